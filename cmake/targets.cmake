@@ -1,0 +1,17 @@
+# genpin_library(NAME DEPENDENCY...) makes the library genpin_NAME from the current directory's
+# sources, and the test program NAME_test from its *_test.cc files.
+function(genpin_library name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc *.h)
+  file(GLOB tests CONFIGURE_DEPENDS *_test.cc)
+  list(FILTER sources EXCLUDE REGEX "_test\\.cc$")
+  add_library(genpin_${name} STATIC ${sources})
+  set_target_properties(genpin_${name} PROPERTIES LINKER_LANGUAGE CXX)
+  target_include_directories(genpin_${name} PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>)
+  target_link_libraries(genpin_${name} PUBLIC ${ARGN})
+  if(tests)
+    add_executable(${name}_test ${tests})
+    target_link_libraries(${name}_test PRIVATE genpin_${name} GTest::gmock GTest::gtest_main
+                                               absl::status_matchers)
+    add_test(NAME ${name} COMMAND ${name}_test)
+  endif()
+endfunction()

@@ -1,0 +1,17 @@
+# genpin_api holds the public messages and services, genpin_proto those of the cluster itself.
+function(genpin_protos target)
+  file(GLOB_RECURSE protos CONFIGURE_DEPENDS ${ARGN})
+  add_library(${target} STATIC ${protos})
+  target_include_directories(${target} SYSTEM PUBLIC $<BUILD_INTERFACE:${CMAKE_CURRENT_BINARY_DIR}>)
+  target_link_libraries(${target} PUBLIC protobuf::libprotobuf gRPC::grpc++)
+  target_compile_options(${target} PRIVATE -w)
+  protobuf_generate(TARGET ${target} IMPORT_DIRS ${CMAKE_CURRENT_SOURCE_DIR})
+  protobuf_generate(
+    TARGET ${target} IMPORT_DIRS ${CMAKE_CURRENT_SOURCE_DIR} LANGUAGE grpc
+    GENERATE_EXTENSIONS .grpc.pb.h .grpc.pb.cc
+    PLUGIN "protoc-gen-grpc=$<TARGET_FILE:gRPC::grpc_cpp_plugin>")
+endfunction()
+
+genpin_protos(genpin_api genpin/v1/*.proto)
+genpin_protos(genpin_proto genpin/internal/*.proto)
+target_link_libraries(genpin_proto PUBLIC genpin_api)

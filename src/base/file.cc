@@ -1,0 +1,103 @@
+#include "base/file.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <utility>
+
+#include "absl/cleanup/cleanup.h"
+#include "base/status.h"
+
+namespace genpin {
+namespace {
+
+absl::Status Failure(std::string_view action, const Path& path) {
+  const int error = errno;
+  return absl::ErrnoToStatus(error, absl::StrCat("cannot ", action, " ", path.string()));
+}
+
+}  // namespace
+
+absl::StatusOr<File> File::Open(const Path& path, int flags) {
+  const int descriptor = open(path.c_str(), flags | O_CLOEXEC, 0644);
+  if (descriptor < 0) return Failure("open", path);
+  return File(path, descriptor);
+}
+
+File::File(File&& other) noexcept
+    : path_(std::move(other.path_)), descriptor_(std::exchange(other.descriptor_, -1)) {}
+
+File& File::operator=(File&& other) noexcept {
+  std::swap(path_, other.path_);
+  std::swap(descriptor_, other.descriptor_);
+  return *this;
+}
+
+File::~File() {
+  if (descriptor_ >= 0) close(descriptor_);
+}
+
+absl::StatusOr<uint64_t> File::Size() const {
+  struct stat status{};
+  if (fstat(descriptor_, &status) != 0) return Failure("measure", path_);
+  return status.st_size;
+}
+
+absl::Status File::Read(uint64_t offset, void* out, size_t bytes) const {
+  for (size_t done = 0; done < bytes;) {
+    const ssize_t got =
+        pread(descriptor_, static_cast<char*>(out) + done, bytes - done, static_cast<off_t>(offset + done));
+    if (got < 0 && errno == EINTR) continue;
+    if (got < 0) return Failure("read", path_);
+    if (got == 0) return absl::DataLossError(absl::StrCat(path_.string(), " is truncated"));
+    done += got;
+  }
+  return absl::OkStatus();
+}
+
+absl::Status File::Write(uint64_t offset, const void* data, size_t bytes) const {
+  for (size_t done = 0; done < bytes;) {
+    const ssize_t put = pwrite(descriptor_, static_cast<const char*>(data) + done, bytes - done,
+                               static_cast<off_t>(offset + done));
+    if (put < 0 && errno == EINTR) continue;
+    if (put < 0) return Failure("write", path_);
+    done += put;
+  }
+  return absl::OkStatus();
+}
+
+absl::Status File::Sync() const {
+  return fsync(descriptor_) == 0 ? absl::OkStatus() : Failure("sync", path_);
+}
+
+absl::StatusOr<std::string> ReadFile(const Path& path) {
+  ASSIGN_OR_RETURN(const File file, File::Open(path, O_RDONLY));
+  // Reads to the end, since files under /proc and /sys do not know their size.
+  std::string content;
+  for (char buffer[1 << 16];;) {
+    const ssize_t got = read(file.descriptor(), buffer, sizeof buffer);
+    if (got < 0 && errno == EINTR) continue;
+    if (got < 0) return Failure("read", path);
+    if (got == 0) return content;
+    content.append(buffer, got);
+  }
+}
+
+absl::Status SyncDirectory(const Path& directory) {
+  ASSIGN_OR_RETURN(const File file, File::Open(directory.empty() ? "." : directory, O_RDONLY | O_DIRECTORY));
+  return file.Sync();
+}
+
+absl::Status WriteFileAtomically(const Path& path, std::string_view content) {
+  const Path temporary = absl::StrCat(path.string(), ".tmp", gettid());
+  const absl::Cleanup remove = [&] { unlink(temporary.c_str()); };
+  ASSIGN_OR_RETURN(const File file, File::Open(temporary, O_WRONLY | O_CREAT | O_TRUNC));
+  RETURN_IF_ERROR(file.Write(0, content.data(), content.size()));
+  RETURN_IF_ERROR(file.Sync());
+  if (rename(temporary.c_str(), path.c_str()) != 0) return Failure("replace", path);
+  return SyncDirectory(path.parent_path());
+}
+
+}  // namespace genpin

@@ -1,0 +1,48 @@
+// Local files. Every error names its path.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+#include "absl/status/statusor.h"
+
+namespace genpin {
+
+using Path = std::filesystem::path;
+
+// An open file. Reads and writes are positional, so threads may share it.
+class File {
+ public:
+  // `flags` are those of open(2).
+  static absl::StatusOr<File> Open(const Path& path, int flags);
+  File(File&& other) noexcept;
+  File& operator=(File&& other) noexcept;
+  ~File();
+
+  absl::StatusOr<uint64_t> Size() const;
+  // Reads exactly `bytes`, or fails with DATA_LOSS if the file ends first.
+  absl::Status Read(uint64_t offset, void* out, size_t bytes) const;
+  absl::Status Write(uint64_t offset, const void* data, size_t bytes) const;
+  absl::Status Sync() const;
+
+  int descriptor() const { return descriptor_; }
+  const Path& path() const { return path_; }
+
+ private:
+  File(Path path, int descriptor) : path_(std::move(path)), descriptor_(descriptor) {}
+
+  Path path_;
+  int descriptor_;
+};
+
+absl::StatusOr<std::string> ReadFile(const Path& path);
+
+// Makes the creations and renames in `directory` durable.
+absl::Status SyncDirectory(const Path& directory);
+
+// Replaces `path` durably: after a crash it holds the old or the new content, whole.
+absl::Status WriteFileAtomically(const Path& path, std::string_view content);
+
+}  // namespace genpin

@@ -1,0 +1,47 @@
+#include "base/sha256.h"
+
+#include <fcntl.h>
+#include <openssl/evp.h>
+
+#include <algorithm>
+
+#include "absl/log/check.h"
+#include "absl/strings/escaping.h"
+#include "base/status.h"
+
+namespace genpin {
+
+Sha256::Sha256() : context_(EVP_MD_CTX_new(), EVP_MD_CTX_free) {
+  CHECK(EVP_DigestInit_ex(context_.get(), EVP_sha256(), nullptr));
+}
+
+void Sha256::Update(std::string_view bytes) {
+  CHECK(EVP_DigestUpdate(context_.get(), bytes.data(), bytes.size()));
+}
+
+std::string Sha256::Finish() {
+  std::string digest(32, '\0');
+  CHECK(EVP_DigestFinal_ex(context_.get(), reinterpret_cast<unsigned char*>(digest.data()), nullptr));
+  return absl::BytesToHexString(digest);
+}
+
+std::string Sha256Of(std::string_view bytes) {
+  Sha256 hash;
+  hash.Update(bytes);
+  return hash.Finish();
+}
+
+absl::StatusOr<std::string> Sha256OfFile(const Path& path) {
+  ASSIGN_OR_RETURN(const File file, File::Open(path, O_RDONLY));
+  ASSIGN_OR_RETURN(const uint64_t size, file.Size());
+  Sha256 hash;
+  std::string buffer(1 << 18, '\0');
+  for (uint64_t offset = 0; offset < size; offset += buffer.size()) {
+    const size_t bytes = std::min<uint64_t>(buffer.size(), size - offset);
+    RETURN_IF_ERROR(file.Read(offset, buffer.data(), bytes));
+    hash.Update({buffer.data(), bytes});
+  }
+  return hash.Finish();
+}
+
+}  // namespace genpin

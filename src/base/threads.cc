@@ -1,0 +1,48 @@
+#include "base/threads.h"
+
+#include <sched.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
+#include <ctime>
+#include <thread>
+#include <vector>
+
+namespace genpin {
+
+size_t CoreCount() {
+  cpu_set_t cores;
+  if (sched_getaffinity(0, sizeof cores, &cores) != 0) return std::thread::hardware_concurrency();
+  return CPU_COUNT(&cores);
+}
+
+void ParallelFor(size_t count, absl::FunctionRef<void(size_t)> body) {
+  std::atomic<size_t> next = 0;
+  auto work = [&] {
+    for (size_t i = next++; i < count; i = next++) body(i);
+  };
+  std::vector<std::jthread> others;
+  for (size_t i = 1; i < std::min(count, CoreCount()); ++i) others.emplace_back(work);
+  work();
+}
+
+void LowerThreadPriority() {
+  setpriority(PRIO_PROCESS, gettid(), 19);
+  // A batch thread does not preempt others when it wakes.
+  const sched_param none{};
+  sched_setscheduler(0, SCHED_BATCH, &none);
+  constexpr int kWhoProcess = 1;
+  constexpr int kLowestBestEffort = (2 << 13) | 7;
+  syscall(SYS_ioprio_set, kWhoProcess, 0, kLowestBestEffort);
+}
+
+double ThreadCpuSeconds() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return static_cast<double>(time.tv_sec) + 1e-9 * static_cast<double>(time.tv_nsec);
+}
+
+}  // namespace genpin

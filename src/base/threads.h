@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstddef>
+
+#include "absl/functional/function_ref.h"
+
+namespace genpin {
+
+// The cores that this process may run on.
+size_t CoreCount();
+
+// Calls `body(i)` for each i below `count`, on up to CoreCount() threads, and waits.
+void ParallelFor(size_t count, absl::FunctionRef<void(size_t)> body);
+
+// Makes the calling thread, and the threads it starts, yield CPU and disk to serving. Permanent.
+void LowerThreadPriority();
+
+// User plus system time of the calling thread.
+double ThreadCpuSeconds();
+
+}  // namespace genpin

@@ -1,0 +1,37 @@
+// The seam between a gateway's protocols (gRPC, JSON) and its request path.
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "base/clock.h"
+#include "genpin/v1/candidates.pb.h"
+
+namespace genpin {
+
+// Requests that arrived together: one unary call, or one message of a stream.
+class Call {
+ public:
+  virtual ~Call() = default;
+
+  // Valid while the call lives.
+  virtual std::span<const v1::CandidatesRequest* const> requests() const = 0;
+
+  // Takes the outcomes of some of the requests, from any thread, and must not block. Each request
+  // gets exactly one outcome. `outcomes` is the caller's, and may be swapped out or serialised.
+  // No response in it may be handed to the transport after `write_by`: it becomes a refusal.
+  virtual void Deliver(v1::ResponseBatch& outcomes, Instant write_by) = 0;
+
+  Instant arrived;
+  Instant deadline = Instant::max();  // of the call itself, besides each request's timeout_ms
+};
+
+class CandidateSource {
+ public:
+  virtual ~CandidateSource() = default;
+
+  // Validates and answers the call's requests. Thread-safe, and never blocks.
+  virtual void Submit(std::shared_ptr<Call> call) = 0;
+};
+
+}  // namespace genpin

@@ -1,0 +1,1 @@
+genpin_library(generation genpin_base genpin_proto)

@@ -1,0 +1,70 @@
+// Plans and merges a group of queries. It does no I/O: the caller carries bytes to Shard::Scan and back.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/functional/function_ref.h"
+#include "index/id_set.h"
+#include "index/searcher.h"
+
+namespace genpin {
+
+// The spans must outlive the batch, or last until the query is answered or dropped.
+struct Query {
+  std::span<const float> vector;  // [dim], finite
+  uint32_t count = 200;           // 1 to 2,000
+  std::span<const int64_t> excluded;
+};
+
+// Valid only during the callback that receives it.
+struct Answer {
+  std::span<const int64_t> item_ids;  // best first
+  std::span<const float> scores;
+  std::span<const uint32_t> missing_shards;  // ascending; may be all of them
+};
+
+// A search runs in rounds. Nearly all queries finish in the first, and none takes more than a few:
+//
+//   while (!batch.finished()) {
+//     std::vector<std::string> requests = batch.Plan();
+//     ... scan each request that is not empty on its shard, or else call Lose(shard) ...
+//     batch.Merge(replies, on_answer);
+//   }
+//
+// One thread at a time. Planning is cheapest with 16 to 256 queries.
+class SearchBatch {
+ public:
+  enum class Mode : uint8_t {
+    kCalibrated,
+    kExact,  // the float32 top of the whole catalog, for audits
+  };
+
+  // `searcher` must outlive the batch. `taken_down` may be null.
+  SearchBatch(const Searcher& searcher, std::span<const Query> queries,
+              std::shared_ptr<const IdSet> taken_down, Mode mode = Mode::kCalibrated);
+  ~SearchBatch();
+
+  // Gives a shard up, at any time. Every later answer lists it as missing, holds none of its
+  // items, and keeps the recall floor over the other shards, which may take a further round.
+  void Lose(uint32_t shard);
+
+  // Stops work on a query, which gets no answer.
+  void Drop(size_t query);
+
+  // Starts a round. Returns each shard's request, which is empty if it is not asked.
+  std::vector<std::string> Plan();
+
+  // Ends the round, with each shard's reply (ignored unless it was asked and is not lost).
+  // A malformed reply loses its shard.
+  void Merge(std::span<const std::string_view> replies,
+             absl::FunctionRef<void(size_t query, const Answer&)> on_answer);
+
+  bool finished() const;
+};
+
+}  // namespace genpin

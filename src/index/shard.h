@@ -1,0 +1,40 @@
+// The replica's half of one generation's index.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "absl/status/statusor.h"
+#include "base/file.h"
+#include "genpin/internal/index.pb.h"
+
+namespace genpin {
+
+struct ScanStats {
+  uint64_t queries = 0;
+  uint64_t items_scanned = 0;
+  uint64_t rows_read = 0;  // float32 rows, which come from the file and not from our own memory
+};
+
+// Immutable and thread-safe.
+class Shard {
+ public:
+  // Copies the codes into memory, and keeps the file open for its float32 rows.
+  static absl::StatusOr<std::unique_ptr<Shard>> Open(const Path& path);
+  ~Shard();
+
+  uint32_t number() const;
+
+  // Answers requests made by SearchBatch::Plan, all in one pass over the lists that they name: the
+  // more queries in a call, the cheaper each is. Overwrites `replies`, one for each request.
+  // A malformed request gets an empty reply. No other does.
+  ScanStats Scan(std::span<const std::string_view> requests, std::span<std::string> replies) const;
+
+  // Whether this machine's kernels reproduce the answer recorded at publish.
+  absl::Status Check(const pb::ShardAnswer& known) const;
+};
+
+}  // namespace genpin

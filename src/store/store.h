@@ -1,0 +1,49 @@
+// The artifact store: strongly consistent objects under keys such as "default/floors/0000000007".
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/functional/function_ref.h"
+#include "absl/status/statusor.h"
+#include "absl/time/time.h"
+#include "base/file.h"
+
+namespace genpin {
+
+struct StoredObject {
+  std::string key;
+  uint64_t bytes = 0;
+  absl::Time modified;  // by the store's clock
+};
+
+// Thread-safe, and every call ends in bounded time. A write is durable and whole when it returns
+// OK, and may still have happened when it returns UNAVAILABLE. A missing key is NOT_FOUND.
+class Store {
+ public:
+  virtual ~Store() = default;
+
+  virtual absl::StatusOr<std::string> Get(std::string_view key) = 0;
+  // Streams the object from `offset` to its end. An error from `sink` stops it and is returned.
+  virtual absl::Status Read(std::string_view key, uint64_t offset,
+                            absl::FunctionRef<absl::Status(std::string_view)> sink) = 0;
+  // Every page, in key order.
+  virtual absl::StatusOr<std::vector<StoredObject>> List(std::string_view prefix) = 0;
+
+  // Create-only: ALREADY_EXISTS if the key is taken.
+  virtual absl::Status Create(std::string_view key, std::string_view content) = 0;
+  // Streams a local file in, replacing any object under `key`.
+  virtual absl::Status Upload(std::string_view key, const Path& file) = 0;
+  // OK if the key is already gone.
+  virtual absl::Status Delete(std::string_view key) = 0;
+  // Frees what uploads that began before `cutoff` and never finished have left under `prefix`.
+  virtual absl::Status DropAbandonedUploads(std::string_view prefix, absl::Time cutoff) = 0;
+};
+
+// `url` is a directory, file:///directory or s3://bucket/prefix[?endpoint=URL].
+absl::StatusOr<std::unique_ptr<Store>> OpenStore(std::string_view url);
+
+}  // namespace genpin
