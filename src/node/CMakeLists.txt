@@ -1,0 +1,1 @@
+genpin_library(node genpin_base genpin_generation)

@@ -1,0 +1,43 @@
+// Which generations a node keeps in memory. No I/O and no clock.
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+namespace genpin {
+
+// The generation ids that a node has heard of. 0 means none.
+struct RolloutIds {
+  uint64_t floor = 0;
+  uint64_t predecessor = 0;  // the floor that this node knew before
+  uint64_t staged = 0;
+  uint64_t acknowledged = 0;
+
+  // From any source: the record, the store's markers or a peer.
+  void HearFloor(uint64_t id);
+  // An older record, as from a restored etcd, lowers nothing.
+  void HearRecord(uint64_t record_floor, uint64_t record_staged, uint64_t record_acknowledged);
+
+  bool operator==(const RolloutIds&) const = default;
+};
+
+struct ResidencyStep {
+  enum class Action : uint8_t {
+    kIdle,
+    kLoad,
+    kUnload,
+    kAwaitAcknowledgement,  // `id` would be a third generation
+  };
+
+  Action action = Action::kIdle;
+  uint64_t id = 0;
+
+  bool operator==(const ResidencyStep&) const = default;
+};
+
+// `postponed` are generations that cannot be loaded just now. They do not hold up the other one,
+// so a broken floor can be replaced by publishing again.
+ResidencyStep NextResidencyStep(const RolloutIds& ids, std::span<const uint64_t> resident,
+                                std::span<const uint64_t> postponed = {});
+
+}  // namespace genpin
