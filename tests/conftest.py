@@ -1,0 +1,48 @@
+"""Fixtures for tests on a real local cluster."""
+
+from contextlib import ExitStack
+
+import pytest
+
+from harness.cluster import local_cluster
+from harness.export import reference_export
+
+
+def pytest_addoption(parser):
+    parser.addoption("--long", action="store_true", help="run the fault tests at their full length and size")
+
+
+@pytest.fixture(scope="session")
+def long(request):
+    return request.config.getoption("--long")
+
+
+@pytest.fixture(scope="session")
+def exports(tmp_path_factory):
+    """Two generations of the reference workload, with 20,000 items. Tests must not change them."""
+    cache = tmp_path_factory.mktemp("exports")
+    return [reference_export(cache, 20_000, generation, requests=5_000) for generation in (1, 2)]
+
+
+@pytest.fixture(scope="session")
+def indexes(tmp_path_factory):
+    """Where clusters keep the indexes that they share."""
+    return tmp_path_factory.mktemp("indexes")
+
+
+@pytest.fixture
+def start_cluster(tmp_path_factory, indexes):
+    """start_cluster(shards, replicas, *flags of `cluster up`) gives a cluster that ends with the test."""
+    with ExitStack() as stack:
+
+        def start(shards=4, replicas=2, *flags):
+            directory = tmp_path_factory.mktemp("cluster")
+            return stack.enter_context(local_cluster(directory, shards, replicas, *flags, indexes=indexes))
+
+        yield start
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    """4 shards of 2 replicas, with nothing published."""
+    return start_cluster()

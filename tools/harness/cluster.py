@@ -1,0 +1,194 @@
+"""Drives a local cluster through the genpin commands, and keeps the timeline for the checker."""
+
+import json
+import signal
+import subprocess
+import time
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any, Literal
+
+from harness import program
+from harness.export import Export
+from harness.process import Node
+from harness.timeline import Publication, Takedown, Timeline
+
+
+class Rollout:
+    """A running `publish` or `rollback`. Its outcome enters the timeline the moment it ends."""
+
+    def __init__(self, process: subprocess.Popen[str], publication: Publication, waits: bool) -> None:
+        self.process, self.publication, self._waits = process, publication, waits
+        watcher = ThreadPoolExecutor(1)
+        self._result: Future[subprocess.CompletedProcess[str]] = watcher.submit(self._watch)
+        watcher.shutdown(wait=False)
+
+    def _watch(self) -> subprocess.CompletedProcess[str]:
+        result = program.finish(self.process, check=False, timeout=3600)
+        self.publication.ended_ns = time.time_ns()
+        if result.returncode == 0:
+            self.publication.generation = int(result.stdout.split()[-1])
+            self.publication.outcome = "acknowledged" if self._waits else "staged"
+        elif result.returncode > 0:
+            self.publication.outcome = "refused"
+        return result
+
+    def done(self) -> bool:
+        return self._result.done()
+
+    def result(self, timeout: float = 900) -> subprocess.CompletedProcess[str]:
+        """Waits for the command, whether or not it succeeds."""
+        return self._result.result(timeout)
+
+    def generation(self, timeout: float = 900) -> int:
+        """Waits for the command, which must succeed."""
+        result = self.result(timeout)
+        if self.publication.generation is None:
+            raise program.CommandError(f"{result.args} exited with {result.returncode}:\n{result.stderr}")
+        return self.publication.generation
+
+
+class Load:
+    """A running `genpin load`."""
+
+    def __init__(self, process: subprocess.Popen[str], record: Path) -> None:
+        self.process, self.record = process, record
+        self._summary: dict[str, Any] | None = None
+
+    def running(self) -> bool:
+        return self.process.poll() is None
+
+    def summary(self) -> dict[str, Any]:
+        """Waits for the end, and returns what `--json` printed."""
+        if self._summary is None:
+            self._summary = json.loads(program.finish(self.process, timeout=3600).stdout)
+        return self._summary
+
+
+class Cluster:
+    """Indexes are built on first use and kept under `indexes`, which clusters may share."""
+
+    def __init__(self, directory: Path, shards: int, indexes: Path | None = None) -> None:
+        self.directory, self.shards = directory, shards
+        self.timeline = Timeline()
+        self._indexes = indexes or directory / "indexes"
+        self._children: list[subprocess.Popen[str]] = []
+
+    def up(self, replicas: int, *flags: object) -> None:
+        sizes = ["--shards", self.shards, "--replicas", replicas]
+        program.genpin("cluster", "up", "--dir", self.directory, *sizes, *flags)
+
+    def down(self) -> None:
+        for child in self._children:
+            child.kill()
+        if (self.directory / "cluster.json").exists():
+            self.resume(*self.nodes())
+            program.genpin("cluster", "down", "--dir", self.directory)
+
+    def start(self, command: str, *args: object) -> subprocess.Popen[str]:
+        """Starts `genpin COMMAND --cluster DIR ARGS`. The command may be two words."""
+        self._children.append(program.start(*command.split(), "--cluster", self.directory, *args))
+        return self._children[-1]
+
+    def run(self, command: str, *args: object, check: bool = True) -> subprocess.CompletedProcess[str]:
+        return program.finish(self.start(command, *args), check)
+
+    # Looking
+
+    def description(self) -> dict[str, Any]:
+        return dict(json.loads((self.directory / "cluster.json").read_text()))
+
+    def nodes(self, role: str | None = None, shard: int | None = None) -> list[Node]:
+        nodes = map(Node.from_json, self.description()["nodes"])
+        return [node for node in nodes if role in (None, node.role) and shard in (None, node.shard)]
+
+    def node(self, name: str) -> Node:
+        return next(node for node in self.nodes() if node.name == name)
+
+    def status(self) -> dict[str, Any]:
+        return dict(json.loads(self.run("status", "--json").stdout))
+
+    def cpu_seconds(self) -> dict[str, float]:
+        """User and system time of the running processes, by role."""
+        totals: dict[str, float] = defaultdict(float)
+        for node in self.nodes():
+            totals[node.role] += node.cpu_seconds()
+        return totals
+
+    def query(self, request: dict[str, Any]) -> tuple[int, dict[str, Any]]:
+        return self.nodes("gateway")[0].query(request)
+
+    # Generations
+
+    def index(self, export: Export) -> Path:
+        out = self._indexes / f"{export.directory.name}-{export.training_run}-shards{self.shards}"
+        self._indexes.mkdir(parents=True, exist_ok=True)
+        return out if out.exists() else export.build_index(self.shards, out)
+
+    def start_publish(self, export: Export, *flags: object) -> Rollout:
+        index = self.index(export)
+        files = ["--tower", export.tower, "--index", index, "--histories", export.histories]
+        return self._start_rollout(str(export.directory), str(index), "publish", *files, *flags)
+
+    def start_rollback(self, generation: int, *flags: object) -> Rollout:
+        earlier = self.timeline.publication(generation)
+        return self._start_rollout(earlier.export, earlier.index, "rollback", "--to", generation, *flags)
+
+    def _start_rollout(self, export: str, index: str, command: str, *args: object) -> Rollout:
+        publication = Publication(export, index, time.time_ns(), 0, "unknown")
+        self.timeline.publications.append(publication)
+        return Rollout(self.start(command, *args), publication, waits="--no-wait" not in args)
+
+    def publish(self, export: Export, *flags: object) -> int:
+        return self.start_publish(export, *flags).generation()
+
+    def rollback(self, generation: int) -> int:
+        return self.start_rollback(generation).generation()
+
+    def takedown(self, action: Literal["add", "remove"], ids: Iterable[int]) -> None:
+        started_ns, listed = time.time_ns(), [int(item) for item in ids]
+        self.run(f"takedown {action}", "--", *listed)
+        self.timeline.takedowns.append(Takedown(action, listed, started_ns, time.time_ns()))
+
+    # Traffic
+
+    def start_load(self, export: Export, rate: int, seconds: int, *flags: object) -> Load:
+        record = self.directory / f"record-{len(self._children)}.jsonl"
+        traffic = ["--requests", export.requests, "--rate", rate, "--seconds", seconds]
+        return Load(self.start("load", *traffic, "--record", record, "--json", *flags), record)
+
+    # Faults
+
+    def kill(self, *nodes: Node, number: signal.Signals = signal.SIGKILL) -> None:
+        """Returns once the processes are gone."""
+        for node in nodes:
+            node.signal(number)
+        for node in nodes:
+            node.wait_for_exit()
+
+    def pause(self, *nodes: Node) -> None:
+        for node in nodes:
+            node.signal(signal.SIGSTOP)
+
+    def resume(self, *nodes: Node) -> None:
+        for node in nodes:
+            node.signal(signal.SIGCONT)
+
+    def restart(self, *nodes: Node) -> None:
+        program.genpin("cluster", "restart", "--dir", self.directory, *(node.name for node in nodes))
+
+
+@contextmanager
+def local_cluster(
+    directory: Path, shards: int, replicas: int, *flags: object, indexes: Path | None = None
+) -> Iterator[Cluster]:
+    """A running cluster, brought down on leaving. The flags go to `cluster up`."""
+    cluster = Cluster(directory, shards, indexes)
+    try:
+        cluster.up(replicas, *flags)
+        yield cluster
+    finally:
+        cluster.down()

@@ -1,0 +1,64 @@
+"""A training export on disk, and the indexes built from it."""
+
+import json
+import subprocess
+import sys
+from dataclasses import dataclass
+from itertools import islice
+from pathlib import Path
+from typing import Any
+
+from harness.program import ROOT, genpin
+
+
+@dataclass(frozen=True)
+class Export:
+    """A directory in the layout that make_export.py writes."""
+
+    directory: Path
+
+    @property
+    def tower(self) -> Path:
+        return self.directory / "tower.onnx"
+
+    @property
+    def vectors(self) -> Path:
+        return self.directory / "item_vectors.npy"
+
+    @property
+    def ids(self) -> Path:
+        return self.directory / "item_ids.npy"
+
+    @property
+    def histories(self) -> Path:
+        return self.directory / "histories.jsonl"
+
+    @property
+    def requests(self) -> Path:
+        return self.directory / "requests.jsonl"
+
+    @property
+    def training_run(self) -> str:
+        return (self.directory / "training_run.txt").read_text().strip()
+
+    def first_requests(self, count: int) -> list[dict[str, Any]]:
+        with self.requests.open() as lines:
+            return [json.loads(line) for line in islice(lines, count)]
+
+    def build_index(self, shards: int, out: Path) -> Path:
+        inputs = ["--vectors", self.vectors, "--ids", self.ids, "--training-run", self.training_run]
+        genpin("index", "build", *inputs, "--shards", shards, "--out", out, timeout=3600)
+        return out
+
+
+def reference_export(
+    cache: Path, items: int, generation: int = 1, seed: int = 0, requests: int = 200_000
+) -> Export:
+    """The reference workload, which is generated under `cache` unless it is there already."""
+    directory = cache / f"items{items}-seed{seed}-generation{generation}-requests{requests}"
+    if not directory.exists():
+        unfinished = directory.with_suffix(".unfinished")
+        sizes = [f"--items={items}", f"--generation={generation}", f"--seed={seed}", f"--requests={requests}"]
+        subprocess.run([sys.executable, ROOT / "tools/make_export.py", unfinished, *sizes], check=True)
+        unfinished.rename(directory)
+    return Export(directory)

@@ -1,0 +1,85 @@
+"""One process of a local cluster, as cluster.json lists it."""
+
+import contextlib
+import json
+import os
+import signal
+import urllib.error
+import urllib.request
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from harness.program import wait_until
+
+_DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+@dataclass(frozen=True)
+class Node:
+    """A snapshot: after a restart, ask the cluster again for the new pid."""
+
+    name: str
+    role: str
+    pid: int
+    data_dir: Path
+    shard: int | None
+    zone: str | None
+    grpc: str | None
+    http: str | None
+
+    @staticmethod
+    def from_json(entry: dict[str, Any]) -> "Node":
+        optional = (entry.get(key) for key in ("shard", "zone", "grpc", "http"))
+        return Node(entry["name"], entry["role"], entry["pid"], Path(entry["data_dir"]), *optional)
+
+    def _stat(self) -> list[str]:
+        """The fields of /proc/PID/stat from the state on, or none if the process is gone."""
+        try:
+            return Path(f"/proc/{self.pid}/stat").read_text().rpartition(")")[2].split()
+        except (FileNotFoundError, ProcessLookupError):
+            return []
+
+    def running(self) -> bool:
+        """A zombie whose other threads have ended holds no port or file, and counts as gone."""
+        stat = self._stat()
+        return bool(stat) and not (stat[0] == "Z" and stat[17] == "1")
+
+    def cpu_seconds(self) -> float:
+        return sum(map(int, self._stat()[11:13])) / os.sysconf("SC_CLK_TCK")
+
+    def signal(self, number: signal.Signals) -> None:
+        if self.running():
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(self.pid, number)
+
+    def wait_for_exit(self) -> None:
+        wait_until(lambda: not self.running(), f"{self.name} to exit")
+
+    def fetch(self, path: str, body: bytes | None = None) -> tuple[int, str]:
+        """The status and text of a GET, or of a POST if there is a body."""
+        request = urllib.request.Request(
+            f"http://{self.http}{path}", body, {"Content-Type": "application/json"}
+        )
+        try:
+            with _DIRECT.open(request, timeout=30) as reply:
+                return reply.status, reply.read().decode()
+        except urllib.error.HTTPError as error:
+            return error.code, error.read().decode()
+
+    def ready(self) -> bool:
+        try:
+            return self.fetch("/readyz")[0] == 200
+        except OSError:
+            return False
+
+    def metrics(self) -> dict[str, float]:
+        """Each sample of /metrics, keyed by its name and labels as printed."""
+        lines = self.fetch("/metrics")[1].splitlines()
+        samples = (line.rpartition(" ") for line in lines if line and not line.startswith("#"))
+        return {name: float(value) for name, _, value in samples}
+
+    def query(self, request: dict[str, Any]) -> tuple[int, dict[str, Any]]:
+        """The HTTP status and proto3 JSON of a gateway's reply."""
+        status, text = self.fetch("/v1/candidates", json.dumps(request).encode())
+        return status, json.loads(text)

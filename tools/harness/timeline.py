@@ -1,0 +1,54 @@
+"""What the operator did to a cluster and when. The checker holds responses against it."""
+
+import json
+from dataclasses import asdict, dataclass, field
+from pathlib import Path
+from typing import Literal
+
+# acknowledged: the command returned on the acknowledgement.
+# staged: it returned earlier (--no-wait), and the generation may be served.
+# refused: it failed, or its generation was aborted or superseded, so that may never be served.
+# unknown: it was killed or lost touch with the cluster, and may have staged a generation.
+Outcome = Literal["acknowledged", "staged", "refused", "unknown"]
+
+
+@dataclass
+class Publication:
+    """One run of `publish` or `rollback`. Times are Unix nanoseconds."""
+
+    export: str
+    index: str
+    started_ns: int
+    ended_ns: int
+    outcome: Outcome
+    generation: int | None = None
+
+
+@dataclass
+class Takedown:
+    """One successful run of `takedown add` or `takedown remove`."""
+
+    action: Literal["add", "remove"]
+    ids: list[int]
+    started_ns: int
+    ended_ns: int
+
+
+@dataclass
+class Timeline:
+    publications: list[Publication] = field(default_factory=list)
+    takedowns: list[Takedown] = field(default_factory=list)
+
+    def write(self, path: Path) -> None:
+        path.write_text(json.dumps(asdict(self), indent=1))
+
+    @staticmethod
+    def read(path: Path) -> "Timeline":
+        data = json.loads(path.read_text())
+        return Timeline(
+            [Publication(**entry) for entry in data["publications"]],
+            [Takedown(**entry) for entry in data.get("takedowns", [])],
+        )
+
+    def publication(self, generation: int) -> Publication:
+        return next(entry for entry in self.publications if entry.generation == generation)
