@@ -24,12 +24,14 @@ struct StoredObject {
 // OK, and may still have happened when it returns UNAVAILABLE. A missing key is NOT_FOUND.
 class Store {
  public:
+  using Sink = absl::FunctionRef<absl::Status(std::string_view)>;
+
   virtual ~Store() = default;
 
-  virtual absl::StatusOr<std::string> Get(std::string_view key) = 0;
+  virtual absl::StatusOr<std::string> Get(std::string_view key);
   // Streams the object from `offset` to its end. An error from `sink` stops it and is returned.
-  virtual absl::Status Read(std::string_view key, uint64_t offset,
-                            absl::FunctionRef<absl::Status(std::string_view)> sink) = 0;
+  // OUT_OF_RANGE if the object is shorter than `offset`.
+  virtual absl::Status Read(std::string_view key, uint64_t offset, Sink sink) = 0;
   // Every page, in key order.
   virtual absl::StatusOr<std::vector<StoredObject>> List(std::string_view prefix) = 0;
 
@@ -43,6 +45,10 @@ class Store {
   virtual absl::Status DropAbandonedUploads(std::string_view prefix, absl::Time cutoff) = 0;
 };
 
+// A key is names joined by slashes. No name is empty or starts with a dot.
+absl::Status CheckKey(std::string_view key);
+
+// The directory or bucket must exist. Opening contacts nothing, so it succeeds during an outage.
 // `url` is a directory, file:///directory or s3://bucket/prefix[?endpoint=URL].
 absl::StatusOr<std::unique_ptr<Store>> OpenStore(std::string_view url);
 

@@ -1,0 +1,1 @@
+genpin_library(cluster genpin_base genpin_proto genpin_security)

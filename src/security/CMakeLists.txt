@@ -1,0 +1,1 @@
+genpin_library(security genpin_base gRPC::grpc++ OpenSSL::SSL)

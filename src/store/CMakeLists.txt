@@ -1,0 +1,1 @@
+genpin_library(store genpin_base)

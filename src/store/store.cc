@@ -1,0 +1,36 @@
+#include "store/store.h"
+
+#include "absl/strings/match.h"
+#include "absl/strings/str_split.h"
+#include "absl/strings/strip.h"
+#include "base/status.h"
+#include "store/directory_store.h"
+
+namespace genpin {
+
+absl::StatusOr<std::string> Store::Get(std::string_view key) {
+  std::string content;
+  RETURN_IF_ERROR(Read(key, 0, [&](std::string_view chunk) {
+    content.append(chunk);
+    return absl::OkStatus();
+  }));
+  return content;
+}
+
+absl::Status CheckKey(std::string_view key) {
+  for (const std::string_view part : absl::StrSplit(key, '/')) {
+    if (part.empty() || part.starts_with('.') || absl::StrContains(part, '\0')) {
+      return absl::InvalidArgumentError(absl::StrCat("'", key, "' is not a valid key in the store"));
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<std::unique_ptr<Store>> OpenStore(std::string_view url) {
+  if (url.empty() || (!absl::ConsumePrefix(&url, "file://") && absl::StrContains(url, "://"))) {
+    return absl::InvalidArgumentError("a store is a directory, file:///directory or s3://bucket/prefix");
+  }
+  return OpenDirectoryStore(url);
+}
+
+}  // namespace genpin
