@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <string>
+#include <string_view>
 
 namespace genpin {
 
@@ -12,5 +13,8 @@ struct GenerationKey {
 
   bool operator==(const GenerationKey&) const = default;
 };
+
+// Whether `text` is a SHA-256 in lower-case hex, and so safe as a file name.
+bool IsDigest(std::string_view text);
 
 }  // namespace genpin

@@ -1,0 +1,166 @@
+#include "node/disk_cache.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <functional>
+#include <system_error>
+#include <vector>
+
+#include "absl/algorithm/container.h"
+#include "absl/log/log.h"
+#include "absl/strings/numbers.h"
+#include "absl/strings/str_format.h"
+#include "base/status.h"
+#include "generation/generation.h"
+
+namespace genpin {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kServedMark = "served";
+constexpr size_t kBlockBytes = 1 << 20;
+
+absl::Status Failure(const std::error_code& error, std::string_view action, const Path& path) {
+  return absl::ErrnoToStatus(error.value(), absl::StrCat("cannot ", action, " ", path.string()));
+}
+
+absl::Status MakeDirectory(const Path& path) {
+  std::error_code error;
+  fs::create_directories(path, error);
+  return Failure(error, "create", path);
+}
+
+// What cannot be removed now is tried again at the next clean-up.
+void Remove(const Path& path) {
+  std::error_code error;
+  fs::remove_all(path, error);
+  LOG_IF(WARNING, error) << Failure(error, "remove", path).message();
+}
+
+std::vector<Path> Entries(const Path& directory) {
+  std::vector<Path> entries;
+  std::error_code error;
+  for (fs::directory_iterator next(directory, error), end; !error && next != end; next.increment(error)) {
+    entries.push_back(next->path());
+  }
+  return entries;
+}
+
+}  // namespace
+
+absl::Status Download::Append(std::string_view bytes) {
+  overran_ = bytes.size() > expected_.bytes() - offset_;
+  if (overran_) return absl::DataLossError("it is longer than its manifest says");
+  RETURN_IF_ERROR(part_.Write(offset_, bytes.data(), bytes.size()));
+  hash_.Update(bytes);
+  offset_ += bytes.size();
+  return absl::OkStatus();
+}
+
+absl::Status Download::Finish() && {
+  if (overran_ || hash_.Finish() != expected_.sha256()) {
+    Remove(part_.path());
+    return absl::DataLossError("it does not match its checksum");
+  }
+  std::error_code error;
+  fs::rename(part_.path(), destination_, error);
+  return Failure(error, "create", destination_);
+}
+
+absl::StatusOr<DiskCache> DiskCache::Open(const Path& directory) {
+  DiskCache cache(directory);
+  RETURN_IF_ERROR(MakeDirectory(cache.files_));
+  RETURN_IF_ERROR(MakeDirectory(cache.generations_));
+  return cache;
+}
+
+absl::StatusOr<File> DiskCache::OpenFile(std::string_view digest) const {
+  if (!IsDigest(digest)) return absl::InvalidArgumentError("a file is named by its SHA-256, in hex");
+  return File::Open(files_ / digest, O_RDONLY);
+}
+
+bool DiskCache::HasIntact(const std::string& digest) const {
+  const Path path = files_ / digest;
+  const absl::StatusOr<std::string> found = Sha256OfFile(path);
+  if (found.ok() && *found == digest) return true;
+  if (!absl::IsNotFound(found.status())) {
+    LOG(WARNING) << path.string() << " is damaged, and will be fetched again. If this repeats, check the disk";
+    Remove(path);
+  }
+  return false;
+}
+
+absl::StatusOr<Download> DiskCache::Resume(const pb::FileRef& file) const {
+  RETURN_IF_ERROR(MakeDirectory(files_));
+  const Path path = files_ / (file.sha256() + ".part");
+  std::error_code absent;
+  if (fs::file_size(path, absent) > file.bytes() && !absent) Remove(path);
+
+  ASSIGN_OR_RETURN(File part, File::Open(path, O_RDWR | O_CREAT));
+  ASSIGN_OR_RETURN(const uint64_t arrived, part.Size());
+  Download download(file, std::move(part), files_ / file.sha256());
+  for (std::string block; download.offset_ < arrived; download.offset_ += block.size()) {
+    block.resize(std::min<uint64_t>(kBlockBytes, arrived - download.offset_));
+    RETURN_IF_ERROR(download.part_.Read(download.offset_, block.data(), block.size()));
+    download.hash_.Update(block);
+  }
+  return download;
+}
+
+absl::StatusOr<std::string> DiskCache::ReadIntact(const std::string& digest) const {
+  if (!HasIntact(digest)) return absl::NotFoundError(absl::StrCat(digest, " is not on this disk"));
+  return ReadFile(files_ / digest);
+}
+
+absl::Status DiskCache::Write(std::string_view content) const {
+  RETURN_IF_ERROR(MakeDirectory(files_));
+  return WriteFileAtomically(files_ / Sha256Of(content), content);
+}
+
+absl::StatusOr<Path> DiskCache::Link(uint64_t generation, const pb::FileRef& file) const {
+  const Path link = DirectoryOf(generation) / file.name();
+  RETURN_IF_ERROR(MakeDirectory(link.parent_path()));
+  Remove(link);  // it may be to a damaged copy that has been replaced since
+  std::error_code error;
+  fs::create_hard_link(files_ / file.sha256(), link, error);
+  RETURN_IF_ERROR(Failure(error, "create", link));
+  return link;
+}
+
+void DiskCache::MarkServed(uint64_t generation) const {
+  // Without the mark, a rollback only takes longer.
+  File::Open(DirectoryOf(generation) / kServedMark, O_WRONLY | O_CREAT).status().IgnoreError();
+}
+
+void DiskCache::CleanGenerations(std::span<const uint64_t> in_use, size_t served_kept) const {
+  std::vector<uint64_t> idle;
+  for (const Path& directory : Entries(generations_)) {
+    uint64_t id = 0;
+    if (absl::SimpleAtoi(directory.filename().string(), &id) && !absl::c_linear_search(in_use, id)) {
+      idle.push_back(id);
+    }
+  }
+  absl::c_sort(idle, std::greater());
+  for (const uint64_t id : idle) {
+    std::error_code ignored;
+    if (served_kept > 0 && fs::exists(DirectoryOf(id) / kServedMark, ignored)) {
+      --served_kept;
+    } else {
+      Remove(DirectoryOf(id));
+    }
+  }
+}
+
+void DiskCache::Clean(std::span<const uint64_t> in_use, std::span<const pb::FileRef> wanted,
+                      size_t served_kept) const {
+  CleanGenerations(in_use, served_kept);
+  for (const Path& path : Entries(files_)) {
+    const auto is_it = [&](const pb::FileRef& file) { return path.stem() == file.sha256(); };
+    std::error_code ignored;
+    if (absl::c_none_of(wanted, is_it) && fs::hard_link_count(path, ignored) == 1) Remove(path);
+  }
+}
+
+}  // namespace genpin

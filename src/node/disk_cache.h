@@ -1,0 +1,83 @@
+// The artifacts on a node's disk:
+//
+//   files/DIGEST          a whole file, which matched its digest when it arrived
+//   files/DIGEST.part     a download to resume
+//   generations/ID/NAME   hard links, so a file that no generation links to is garbage
+//
+// Nothing here is synced, because every load verifies again and fetches what a crash has damaged.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "absl/status/statusor.h"
+#include "base/file.h"
+#include "base/sha256.h"
+#include "genpin/internal/index.pb.h"
+
+namespace genpin {
+
+// One file on its way in. Dropping it keeps what has arrived for the next attempt.
+class Download {
+ public:
+  uint64_t offset() const { return offset_; }
+  bool complete() const { return offset_ == expected_.bytes(); }
+  // DATA_LOSS if the file would grow longer than it should be.
+  absl::Status Append(std::string_view bytes);
+  // Moves the file into the cache, or discards it with DATA_LOSS if it does not match its digest.
+  absl::Status Finish() &&;
+
+ private:
+  friend class DiskCache;
+  Download(pb::FileRef expected, File part, Path destination)
+      : expected_(std::move(expected)), part_(std::move(part)), destination_(std::move(destination)) {}
+
+  pb::FileRef expected_;
+  File part_;
+  Path destination_;
+  Sha256 hash_;
+  uint64_t offset_ = 0;
+  bool overran_ = false;
+};
+
+// One thread changes the cache. Any thread may call OpenFile.
+class DiskCache {
+ public:
+  // Served generations kept beside those in use, so that a rollback reads nothing from the store.
+  static constexpr size_t kKeptForRollback = 2;
+
+  static absl::StatusOr<DiskCache> Open(const Path& directory);
+
+  // Does not verify. `digest` may come from the network.
+  absl::StatusOr<File> OpenFile(std::string_view digest) const;
+  // Reads the whole file. If it is damaged, removes it.
+  bool HasIntact(const std::string& digest) const;
+  absl::StatusOr<Download> Resume(const pb::FileRef& file) const;
+
+  // For small files, such as manifests.
+  absl::StatusOr<std::string> ReadIntact(const std::string& digest) const;
+  absl::Status Write(std::string_view content) const;
+
+  // Gives a cached file its name in the generation's directory, and returns that path.
+  absl::StatusOr<Path> Link(uint64_t generation, const pb::FileRef& file) const;
+  void MarkServed(uint64_t generation) const;
+
+  // Removes all but the generations `in_use`, the newest `served_kept` others that were served, and
+  // the whole or partial files in `wanted`.
+  void Clean(std::span<const uint64_t> in_use, std::span<const pb::FileRef> wanted,
+             size_t served_kept = kKeptForRollback) const;
+
+ private:
+  explicit DiskCache(const Path& directory)
+      : files_(directory / "files"), generations_(directory / "generations") {}
+
+  Path DirectoryOf(uint64_t generation) const { return generations_ / std::to_string(generation); }
+  void CleanGenerations(std::span<const uint64_t> in_use, size_t served_kept) const;
+
+  Path files_;
+  Path generations_;
+};
+
+}  // namespace genpin
