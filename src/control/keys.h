@@ -1,0 +1,33 @@
+// The layout of etcd. Values are binary messages of control.proto unless noted.
+#pragma once
+
+#include <chrono>
+#include <string>
+#include <string_view>
+
+#include "absl/strings/str_cat.h"
+
+namespace genpin::keys {
+
+// The Record. It changes a few times in a rollout, and everyone may watch it.
+inline constexpr char kRecord[] = "/genpin/default/record";
+// The leading controller's name, as text, under its lease. Everyone may watch it.
+inline constexpr char kLeader[] = "/genpin/default/leader";
+// What the rollout waits for, as text, written by the leader.
+inline constexpr char kWaitingFor[] = "/genpin/default/waiting_for";
+// Each node's NodeStatus, under its lease. A gateway's heartbeat writes it. Only controllers watch.
+inline constexpr char kStatuses[] = "/genpin/default/status/";
+// Each replica's Member, under its lease, written with its status when it differs. Gateways watch.
+inline constexpr char kMembers[] = "/genpin/default/members/";
+// Each node's NodePlan, written by the leader. A node watches its own.
+inline constexpr char kPlans[] = "/genpin/default/plans/";
+
+inline std::string Status(std::string_view node) { return absl::StrCat(kStatuses, node); }
+inline std::string Member(std::string_view node) { return absl::StrCat(kMembers, node); }
+inline std::string Plan(std::string_view node) { return absl::StrCat(kPlans, node); }
+
+// The life of a node's lease, which it renews three times as often. A rollout waits this long for a
+// node that has just died.
+inline constexpr std::chrono::seconds kNodeLease{6};
+
+}  // namespace genpin::keys
