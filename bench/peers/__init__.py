@@ -1,0 +1,1 @@
+"""What ScaNN and Faiss spend on the search alone, at the recall that genpin promises."""

@@ -1,0 +1,76 @@
+"""Finds the least effort at which an index reaches a recall target, and times it."""
+
+import sys
+import time
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from peers.indexes import Design, Effort, Index
+from peers.workload import Floats, Rows, Workload
+
+RECALL = np.float32(0.95)
+LADDER = sorted({round(2 ** (step / 6)) for step in range(6 * 13 + 1)})  # steps of 12%
+SUSPECTS = 100
+HOPELESS_SECONDS = 0.012  # a request: several times what a full scan of small codes costs
+
+
+@dataclass(frozen=True)
+class Point:
+    """One effort measured on every query."""
+
+    design: Design
+    effort: Effort
+    cpu_us: float
+    mean_recall: float
+    worst_recall: float
+    share_under_floor: float
+
+    def meets(self, target: str) -> bool:
+        """`target` is "floor" (every response at 0.95) or "mean"."""
+        return self.share_under_floor == 0 if target == "floor" else self.mean_recall >= 0.95
+
+
+class Tuner:
+    """Tunes on the very queries that are judged, which no real deployment can do."""
+
+    def __init__(self, design: Design, workload: Workload, threads: int) -> None:
+        started = time.monotonic()
+        self._design, self._workload = design, workload
+        self._index = Index(design, workload.vectors(), threads)
+        self._all = np.arange(len(workload.queries))
+        self._suspects = self._all[:SUSPECTS]
+        self.points: list[Point] = []
+        print(f"{design}: built in {time.monotonic() - started:.0f} s", file=sys.stderr)
+
+    def _recall(self, which: Rows, effort: Effort) -> tuple[Floats, float]:
+        found, seconds = self._index.search(self._workload.queries[which], effort)
+        return self._workload.recall(which, found), seconds / len(which)
+
+    def measure(self, effort: Effort) -> Point:
+        recall, seconds = self._recall(self._all, effort)
+        self._suspects = np.argsort(recall)[:SUSPECTS]
+        figures = (seconds * 1e6, recall.mean(), recall.min(), (recall < RECALL).mean())
+        point = Point(self._design, effort, *(round(float(x), 5) for x in figures))
+        self.points.append(point)
+        print(point, file=sys.stderr)
+        return point
+
+    def _may_meet(self, target: str, effort: Effort) -> bool | None:
+        """A cheap screen: the hardest queries so far, or a tenth of all. None means give up."""
+        recall, seconds = self._recall(self._suspects if target == "floor" else self._all[::10], effort)
+        if recall.min() >= RECALL if target == "floor" else recall.mean() >= RECALL - 0.003:
+            return True
+        return None if seconds > HOPELESS_SECONDS else False
+
+    def reach(self, target: str, start: Effort) -> Point | None:
+        """Raises the probes from `start` until the target is met, if it can be."""
+        scans_all = self._design.library == "faiss" and self._design.recipe.startswith("PQ")
+        for probes in [start.probes] if scans_all else [p for p in LADDER if p >= start.probes]:
+            effort = replace(start, probes=probes)
+            promising = self._may_meet(target, effort)
+            if promising is None:
+                break
+            if promising and (point := self.measure(effort)).meets(target):
+                return point
+        return None

@@ -1,0 +1,62 @@
+"""The blocking client."""
+
+from collections.abc import Iterable, Sequence
+from os import PathLike
+
+import grpc
+
+from genpin._exchange import MAX_TIMEOUT, Exchange, checked_timeout, groups
+from genpin._gateways import Gateways
+from genpin._messages import Candidates, Refused, Request
+
+
+class Client:
+    """Balances and retries across gateways. Thread-safe; make one for each process, after forking.
+
+    `gateways` are host:port addresses, in a list or joined by commas. `tls_dir` holds ca.pem, and
+    cert.pem and key.pem if the client has a certificate. `timeout` covers all retries.
+    """
+
+    def __init__(
+        self,
+        gateways: str | Sequence[str],
+        *,
+        tls_dir: str | PathLike[str] | None = None,
+        timeout: float = MAX_TIMEOUT,
+    ) -> None:
+        self._timeout = checked_timeout(timeout)
+        self._gateways = Gateways(grpc, gateways, tls_dir)
+
+    def get(self, request: Request) -> Candidates:
+        """Answers one request, or raises Refused."""
+        exchange = Exchange(self._gateways, [request], self._timeout)
+        for gateway, seconds in exchange.attempts():
+            try:
+                exchange.receive(gateway.unary(exchange.only_request(), timeout=seconds))
+            except grpc.RpcError as error:
+                exchange.fail(error)
+        return exchange.only_answer()
+
+    def get_many(self, requests: Iterable[Request]) -> list[Candidates | Refused]:
+        """Answers in order, over the stream. Each 256 requests have a timeout of their own."""
+        outcomes = []
+        for group in groups(requests):
+            exchange = Exchange(self._gateways, group, self._timeout)
+            for gateway, seconds in exchange.attempts():
+                try:
+                    for batch in gateway.stream(iter(exchange.batches()), timeout=seconds):
+                        exchange.receive_batch(batch)
+                except grpc.RpcError as error:
+                    exchange.fail(error)
+            outcomes += exchange.outcomes
+        return outcomes
+
+    def close(self) -> None:
+        for gateway in self._gateways.all:
+            gateway.channel.close()
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
