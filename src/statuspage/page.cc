@@ -1,0 +1,11 @@
+#include "statuspage/page.h"
+
+namespace genpin {
+
+std::string_view StatusPage() {
+  return
+#include "page.inc"
+      ;
+}
+
+}  // namespace genpin
