@@ -135,6 +135,8 @@ class Cluster:
 
     def start_rollback(self, generation: int, *flags: object) -> Rollout:
         earlier = self.timeline.publication(generation)
+        if earlier is None:
+            raise ValueError(f"generation {generation} was not published through this Cluster")
         return self._start_rollout(earlier.export, earlier.index, "rollback", "--to", generation, *flags)
 
     def _start_rollout(self, export: str, index: str, command: str, *args: object) -> Rollout:

@@ -50,5 +50,5 @@ class Timeline:
             [Takedown(**entry) for entry in data.get("takedowns", [])],
         )
 
-    def publication(self, generation: int) -> Publication:
-        return next(entry for entry in self.publications if entry.generation == generation)
+    def publication(self, generation: int) -> Publication | None:
+        return next((entry for entry in self.publications if entry.generation == generation), None)

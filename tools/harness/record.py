@@ -1,0 +1,138 @@
+"""Reads what `genpin load --record` wrote: a sample of whole exchanges, and an event for every request."""
+
+import json
+import re
+from collections.abc import Iterator
+from dataclasses import dataclass
+from functools import cache
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+DEFAULT_COUNT = 200
+
+EVENT = np.dtype(
+    [
+        ("sent_ns", "<i8"),
+        ("received_ns", "<i8"),
+        ("generation", "<u8"),
+        ("code", "<u2"),
+        ("items", "<u2"),
+        ("missing", "<u2"),
+        ("partial", "u1"),
+        ("gateway", "u1"),
+    ]
+)
+
+
+@cache
+def _snake_case(name: str) -> str:
+    return re.sub("[A-Z]", lambda letter: "_" + letter[0].lower(), name)
+
+
+def _fields(message: dict[str, Any]) -> dict[str, Any]:
+    """Proto3 JSON allows both spellings of a field's name."""
+    return {_snake_case(name): value for name, value in message.items()}
+
+
+def _ids(values: list[Any]) -> np.ndarray:
+    return np.fromiter(map(int, values), np.int64, len(values))
+
+
+@dataclass
+class Request:
+    item_ids: np.ndarray
+    weights: np.ndarray
+    count: int
+    excluded: np.ndarray
+    min_generation: int
+    require_complete: bool
+    return_user_vector: bool
+    tag: int
+    features: dict[str, Any]
+
+    @staticmethod
+    def from_json(message: dict[str, Any]) -> "Request":
+        get = _fields(message).get
+        item_ids = _ids(get("item_ids", []))
+        return Request(
+            item_ids=item_ids,
+            weights=np.array(get("weights") or np.ones(len(item_ids)), np.float32),
+            count=int(get("count", 0)) or DEFAULT_COUNT,
+            excluded=_ids(get("exclude_item_ids", [])),
+            min_generation=int(get("min_generation", 0)),
+            require_complete=get("require_complete", False),
+            return_user_vector=get("return_user_vector", False),
+            tag=int(get("tag", 0)),
+            features=get("features", {}),
+        )
+
+
+@dataclass
+class Response:
+    generation: int
+    item_ids: np.ndarray
+    scores: np.ndarray
+    partial: bool
+    missing_shards: list[int]
+    user_vector: np.ndarray
+    tag: int
+
+    @staticmethod
+    def from_json(message: dict[str, Any]) -> "Response":
+        get = _fields(message).get
+        return Response(
+            generation=int(get("generation", 0)),
+            item_ids=_ids(get("item_ids", [])),
+            scores=np.array(get("scores", []), np.float32),
+            partial=get("partial", False),
+            missing_shards=get("missing_shards", []),
+            user_vector=np.array(get("user_vector", []), np.float32),
+            tag=int(get("tag", 0)),
+        )
+
+
+@dataclass
+class Exchange:
+    """An answered request. `line` is its place in the record, from 1."""
+
+    line: int
+    sent_ns: int
+    received_ns: int
+    request: Request
+    response: Response
+
+
+def read_exchanges(record: Path) -> Iterator[Exchange]:
+    with record.open() as lines:
+        for number, entry in enumerate(map(json.loads, lines), 1):
+            if "response" in entry:
+                messages = Request.from_json(entry["request"]), Response.from_json(entry["response"])
+                yield Exchange(number, int(entry["sent_ns"]), int(entry["received_ns"]), *messages)
+
+
+def read_events(record: Path) -> np.ndarray:
+    return np.fromfile(f"{record}.events", EVENT)
+
+
+def events_of(exchanges: list[Exchange]) -> np.ndarray:
+    events = np.zeros(len(exchanges), EVENT)
+    for event, exchange in zip(events, exchanges):
+        event["sent_ns"], event["received_ns"] = exchange.sent_ns, exchange.received_ns
+        event["generation"] = exchange.response.generation
+        event["missing"], event["partial"] = len(exchange.response.missing_shards), exchange.response.partial
+    return events
+
+
+def complete(events: np.ndarray) -> np.ndarray:
+    return np.asarray((events["code"] == 0) & (events["partial"] == 0))
+
+
+def latency_ms(events: np.ndarray) -> np.ndarray:
+    return np.asarray((events["received_ns"] - events["sent_ns"]) / 1e6)
+
+
+def between(events: np.ndarray, from_ns: int, to_ns: int) -> np.ndarray:
+    """The requests that were both sent and answered in this time."""
+    return np.asarray(events[(events["sent_ns"] >= from_ns) & (events["received_ns"] <= to_ns)])

@@ -1,0 +1,134 @@
+"""The right answers for one generation: its own tower in ONNX Runtime, and float32 brute force."""
+
+import os
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import onnxruntime
+from threadpoolctl import threadpool_limits
+
+from harness.export import Export
+from harness.record import Request
+
+# A block of queries against a chunk of items gives at most 4 MB of scores, which stay in cache.
+_MOST_QUERIES = 512
+_ITEMS = 2048
+# Items above the bar are cut back to each query's best once a block has gathered this many.
+_MOST_HITS = 4_000_000
+_TYPES = {"tensor(float)": "float32", "tensor(double)": "float64"}
+
+
+class Tower:
+    """Runs one request at a time, so that no padding or neighbour can change its vector."""
+
+    def __init__(self, path: Path) -> None:
+        options = onnxruntime.SessionOptions()
+        options.intra_op_num_threads = 1
+        self._session = onnxruntime.InferenceSession(path, options, ["CPUExecutionProvider"])
+        self._inputs = self._session.get_inputs()
+
+    def embed(self, request: Request) -> np.ndarray:
+        feed = {}
+        for spec in self._inputs:
+            row = _row(request, spec.name, spec.shape[1:])
+            batch = spec.shape[0] if isinstance(spec.shape[0], int) else 1
+            feed[spec.name] = np.repeat(row[None], batch, 0).astype(_TYPES.get(spec.type, spec.type[7:-1]))
+        return np.asarray(self._session.run(["user_vector"], feed)[0][0], np.float32)
+
+
+def _row(request: Request, name: str, shape: list[Any]) -> np.ndarray:
+    if name in ("item_ids", "weights"):
+        history = request.item_ids if name == "item_ids" else request.weights
+        length = shape[0] if isinstance(shape[0], int) else max(1, len(history))
+        row = np.zeros(length, history.dtype)
+        row[: len(history)] = history[-length:]
+        return row
+    feature = request.features[name]
+    values = [int(value) for value in feature.get("ints", [])] or feature.get("floats", [])
+    return np.reshape(values, [size if isinstance(size, int) else -1 for size in shape])
+
+
+@dataclass
+class Query:
+    """Asks for the `count`th best eligible score, which is known to be at least `bar`."""
+
+    vector: np.ndarray
+    count: int
+    bar: float
+    excluded_rows: np.ndarray
+    missing_shards: list[int]
+
+
+class Reference:
+    def __init__(self, export: Export, index: Path) -> None:
+        self.tower = Tower(export.tower)
+        self._vectors = np.asarray(np.load(export.vectors, mmap_mode="r"))
+        ids = np.load(export.ids).astype(np.int64)
+        self._rows_by_id = np.argsort(ids)
+        self._sorted_ids = ids[self._rows_by_id]
+        self.shard_of_row = np.load(index / "item_shards.npy")
+
+    def rows(self, ids: np.ndarray) -> np.ndarray:
+        """Each id's row in the export, or -1."""
+        places = np.searchsorted(self._sorted_ids, ids).clip(max=len(self._sorted_ids) - 1)
+        return np.where(self._sorted_ids[places] == ids, self._rows_by_id[places], -1)
+
+    def known_rows(self, ids: np.ndarray) -> np.ndarray:
+        rows = np.unique(self.rows(ids))
+        return rows[rows >= 0]
+
+    def vectors(self, rows: np.ndarray | slice) -> np.ndarray:
+        return self._vectors[rows].astype(np.float32, copy=False)
+
+    def last_scores(self, queries: list[Query], barred_rows: np.ndarray) -> np.ndarray:
+        """The last score of each query's exact answer. `barred_rows` are eligible for none of them."""
+        cores = len(os.sched_getaffinity(0))
+        size = int(np.clip(len(queries) / cores, 64, _MOST_QUERIES))
+        allowed = np.ones(len(self._vectors), bool)
+        allowed[barred_rows] = False
+        blocks = [queries[first : first + size] for first in range(0, len(queries), size)]
+        with threadpool_limits(1), ThreadPoolExecutor(cores) as pool:
+            return np.concatenate([[], *pool.map(lambda block: _Scan(self, block, allowed).run(), blocks)])
+
+
+class _Scan:
+    """Scores every item for a block of queries, and keeps only those above a query's bar."""
+
+    def __init__(self, reference: Reference, queries: list[Query], allowed: np.ndarray) -> None:
+        self._reference, self._queries, self._allowed = reference, queries, allowed
+        self._bars = np.array([query.bar for query in queries], np.float32)
+        self._hits: list[tuple[np.ndarray, np.ndarray, np.ndarray]] = []  # query, row, score
+
+    def run(self) -> np.ndarray:
+        users = np.stack([query.vector for query in self._queries])
+        gathered = 0
+        for first in range(0, len(self._allowed), _ITEMS):
+            scores = users @ self._reference.vectors(slice(first, first + _ITEMS)).T
+            places = np.flatnonzero(scores > self._bars[:, None])
+            query, column = np.divmod(places, scores.shape[1])
+            self._hits.append((query, first + column, scores.ravel()[places]))
+            gathered += len(places)
+            if gathered > _MOST_HITS:
+                self._raise_bars()
+                gathered = 0
+        self._raise_bars()
+        return self._bars
+
+    def _raise_bars(self) -> None:
+        owners, rows, scores = (np.concatenate(column) for column in zip(*self._hits))
+        order = np.argsort(owners, kind="stable")
+        groups = np.split(order, np.searchsorted(owners[order], np.arange(1, len(self._queries))))
+        self._hits = []
+        for number, (query, hits) in enumerate(zip(self._queries, groups)):
+            hits = hits[self._eligible(query, rows[hits])]
+            hits = hits[np.argsort(-scores[hits])[: query.count]]
+            if len(hits) == query.count:
+                self._bars[number] = scores[hits[-1]]
+            self._hits.append((owners[hits], rows[hits], scores[hits]))
+
+    def _eligible(self, query: Query, rows: np.ndarray) -> np.ndarray:
+        missing = np.isin(self._reference.shard_of_row[rows], query.missing_shards)
+        return np.asarray(self._allowed[rows] & ~missing & ~np.isin(rows, query.excluded_rows))
