@@ -1,0 +1,2 @@
+add_executable(tower_cost EXCLUDE_FROM_ALL main.cc)
+target_link_libraries(tower_cost PRIVATE genpin_tower genpin_input)

@@ -1,0 +1,1 @@
+genpin_library(input genpin_base genpin_api)

@@ -1,0 +1,20 @@
+// Reads histories.jsonl and requests.jsonl.
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "base/file.h"
+#include "genpin/v1/candidates.pb.h"
+
+namespace genpin {
+
+using RequestCheck = std::function<absl::Status(const v1::CandidatesRequest&)>;
+
+// Each line is one request, as in the JSON API. Returns at least one. The first line that does not
+// parse, or that `check` refuses, is reported with its number. Uses all cores, also for `check`.
+absl::StatusOr<std::vector<v1::CandidatesRequest>> ReadRequests(const Path& path,
+                                                                const RequestCheck& check = nullptr);
+
+}  // namespace genpin
