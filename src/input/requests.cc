@@ -8,8 +8,8 @@
 #include "absl/strings/str_split.h"
 #include "absl/strings/strip.h"
 #include "base/json.h"
+#include "base/parallel_try.h"
 #include "base/status.h"
-#include "base/threads.h"
 
 namespace genpin {
 namespace {
@@ -46,13 +46,10 @@ absl::StatusOr<std::vector<v1::CandidatesRequest>> ReadRequests(const Path& path
   ASSIGN_OR_RETURN(const std::string text, ReadFile(path));
   const std::vector<Line> lines = FilledLines(text);
   std::vector<v1::CandidatesRequest> requests(lines.size());
-  std::vector<absl::Status> outcomes(lines.size());
-  ParallelFor(lines.size(), [&](size_t i) { outcomes[i] = ParseLine(lines[i].text, check, requests[i]); });
-  for (size_t i = 0; i < lines.size(); ++i) {
-    if (!outcomes[i].ok()) {
-      return Annotate(outcomes[i], absl::StrFormat("%s line %d", path.string(), lines[i].number));
-    }
-  }
+  RETURN_IF_ERROR(ParallelTry(lines.size(), [&](size_t i) {
+    return Annotate(ParseLine(lines[i].text, check, requests[i]),
+                    absl::StrFormat("%s line %d", path.string(), lines[i].number));
+  }));
   // Unknown keys are ignored, so a misspelt key would otherwise read as a file of empty histories.
   const auto has_history = [](const Line& line) {
     return absl::StrContains(line.text, "\"item_ids\"") || absl::StrContains(line.text, "\"itemIds\"");
