@@ -1,27 +1,18 @@
 """The asyncio client."""
 
-from collections.abc import Iterable, Sequence
-from os import PathLike
+from collections.abc import Iterable
 
 import grpc
 
-from genpin._exchange import MAX_TIMEOUT, Exchange, checked_timeout, groups
-from genpin._gateways import Gateways
+from genpin._client_base import ClientBase
+from genpin._exchange import Exchange, groups
 from genpin._messages import Candidates, Refused, Request
 
 
-class AsyncClient:
-    """Client for asyncio, with the same arguments. Make it inside the event loop that uses it."""
+class AsyncClient(ClientBase):
+    """Client for asyncio. Make it inside the event loop that uses it."""
 
-    def __init__(
-        self,
-        gateways: str | Sequence[str],
-        *,
-        tls_dir: str | PathLike[str] | None = None,
-        timeout: float = MAX_TIMEOUT,
-    ) -> None:
-        self._timeout = checked_timeout(timeout)
-        self._gateways = Gateways(grpc.aio, gateways, tls_dir)
+    _api = grpc.aio
 
     async def get(self, request: Request) -> Candidates:
         """Answers one request, or raises Refused."""

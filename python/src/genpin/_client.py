@@ -1,31 +1,18 @@
 """The blocking client."""
 
-from collections.abc import Iterable, Sequence
-from os import PathLike
+from collections.abc import Iterable
 
 import grpc
 
-from genpin._exchange import MAX_TIMEOUT, Exchange, checked_timeout, groups
-from genpin._gateways import Gateways
+from genpin._client_base import ClientBase
+from genpin._exchange import Exchange, groups
 from genpin._messages import Candidates, Refused, Request
 
 
-class Client:
-    """Balances and retries across gateways. Thread-safe; make one for each process, after forking.
+class Client(ClientBase):
+    """Balances and retries across gateways. Thread-safe; make one for each process, after forking."""
 
-    `gateways` are host:port addresses, in a list or joined by commas. `tls_dir` holds ca.pem, and
-    cert.pem and key.pem if the client has a certificate. `timeout` covers all retries.
-    """
-
-    def __init__(
-        self,
-        gateways: str | Sequence[str],
-        *,
-        tls_dir: str | PathLike[str] | None = None,
-        timeout: float = MAX_TIMEOUT,
-    ) -> None:
-        self._timeout = checked_timeout(timeout)
-        self._gateways = Gateways(grpc, gateways, tls_dir)
+    _api = grpc
 
     def get(self, request: Request) -> Candidates:
         """Answers one request, or raises Refused."""

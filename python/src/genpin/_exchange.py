@@ -30,12 +30,6 @@ def now() -> float:
     return time.clock_gettime(CLOCK)
 
 
-def checked_timeout(timeout: float) -> float:
-    if not 0 < timeout <= MAX_TIMEOUT:
-        raise ValueError(f"timeout is {timeout}, but must be above 0 and at most {MAX_TIMEOUT} seconds")
-    return timeout
-
-
 def groups(requests: Iterable[Request]) -> Iterator[list[Request]]:
     remaining = iter(requests)
     while group := list(itertools.islice(remaining, REQUESTS_PER_EXCHANGE)):

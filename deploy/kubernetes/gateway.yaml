@@ -1,0 +1,97 @@
+apiVersion: apps/v1
+kind: Deployment
+metadata:
+  name: genpin-gateway
+spec:
+  replicas: 6
+  strategy:
+    rollingUpdate: {maxSurge: 1, maxUnavailable: 0}
+  selector:
+    matchLabels: {app: genpin, role: gateway}
+  template:
+    metadata:
+      labels: {app: genpin, role: gateway}
+    spec:
+      serviceAccountName: genpin
+      securityContext:
+        runAsNonRoot: true
+        fsGroup: 10001
+        seccompProfile: {type: RuntimeDefault}
+      topologySpreadConstraints:
+        - maxSkew: 1
+          topologyKey: topology.kubernetes.io/zone
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: {app: genpin, role: gateway}
+      containers:
+        - name: gateway
+          image: genpin
+          args:
+            - gateway
+            - --etcd=$(ETCD)
+            - --store=$(STORE)
+            - --name=$(POD_NAME)
+            - --zone=$(ZONE)
+            - --listen=0.0.0.0:7400
+            - --advertise=$(POD_IP):7400
+            - --tls-dir=/etc/genpin/tls
+            - --data-dir=/var/lib/genpin/data
+          envFrom:
+            - configMapRef: {name: genpin}
+          env:
+            - name: POD_NAME
+              valueFrom: {fieldRef: {fieldPath: metadata.name}}
+            - name: POD_IP
+              valueFrom: {fieldRef: {fieldPath: status.podIP}}
+            - name: ZONE
+              valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
+          ports:
+            - {name: grpc, containerPort: 7400}
+            - {name: http, containerPort: 7401}
+            - {name: peer, containerPort: 7402}
+          livenessProbe:
+            httpGet: {path: /healthz, port: http, scheme: HTTPS}
+            timeoutSeconds: 5
+            failureThreshold: 6
+          readinessProbe:
+            httpGet: {path: /readyz, port: http, scheme: HTTPS}
+            periodSeconds: 5
+            timeoutSeconds: 3
+          resources:
+            requests: {cpu: "8", memory: 8Gi}
+            limits: {memory: 8Gi}
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
+          volumeMounts:
+            - {name: tls, mountPath: /etc/genpin/tls, readOnly: true}
+            - {name: data, mountPath: /var/lib/genpin}
+      volumes:
+        - name: tls
+          secret: {secretName: genpin-tls, defaultMode: 0440}
+        - name: data
+          emptyDir: {}
+---
+# Headless, so that gRPC clients see every gateway and balance their calls themselves.
+apiVersion: v1
+kind: Service
+metadata:
+  name: genpin-gateway
+  labels: {app: genpin, role: gateway}
+spec:
+  selector: {app: genpin, role: gateway}
+  clusterIP: None
+  ports:
+    - {name: grpc, port: 7400}
+    - {name: http, port: 7401}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: genpin-gateway
+spec:
+  maxUnavailable: 1
+  unhealthyPodEvictionPolicy: AlwaysAllow
+  selector:
+    matchLabels: {app: genpin, role: gateway}

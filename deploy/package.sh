@@ -1,0 +1,36 @@
+#!/usr/bin/env bash
+# Writes a relocatable tarball and the Python client's wheel to dist/. Run by `./dev package`.
+set -euo pipefail
+name=genpin-$(build/bin/genpin --version | grep -oE '[0-9]+\.[0-9]+\.[0-9]+')-linux-$(uname -m)
+scratch=$(mktemp -d)
+trap 'rm -rf "$scratch"' EXIT
+tree=$scratch/$name
+mkdir -p dist "$tree"/{bin,lib,licenses}
+
+# Copies a program and the libraries that it takes from the toolchain, which leaves only glibc.
+bundle() {
+  install -m 755 "$1" "$tree/bin/"
+  { ldd "$1" || true; } | awk -v from="$GENPIN_ENV/" 'index($3, from) == 1 { print $3 }' |
+    xargs -r install -m 755 -t "$tree/lib"
+}
+bundle build/bin/genpin
+bundle "$GENPIN_ENV/bin/etcd"
+bundle "$GENPIN_ENV/bin/etcdctl"
+strip=$(echo "$GENPIN_ENV"/bin/*-conda-linux-gnu-strip)
+"$strip" --strip-debug "$tree"/bin/* "$tree"/lib/*
+# conda's libraries and programs already look in $ORIGIN and $ORIGIN/../lib.
+patchelf --force-rpath --set-rpath '$ORIGIN/../lib' "$tree/bin/genpin"
+python deploy/third_party.py "$GENPIN_ENV" "$tree"
+
+# setuptools leaves its work beside the sources, so it gets a copy.
+cp -r python "$scratch/python"
+cp LICENSE "$scratch/python/"
+pip wheel --quiet --no-deps --no-build-isolation --wheel-dir "$tree/python" "$scratch/python"
+cp "$tree"/python/*.whl dist/
+
+cp -r LICENSE README.md CHANGELOG.md docs examples "$tree/"
+mkdir "$tree"/{deploy,proto,tools}
+cp -r deploy/{Dockerfile,kubernetes,monitoring,systemd} "$tree/deploy/"
+cp --parents proto/genpin/v1/candidates.proto tools/make_export.py "$tree/"
+tar -C "$scratch" --owner=0 --group=0 --exclude=__pycache__ -czf "dist/$name.tar.gz" "$name"
+ls -sh dist/"$name".tar.gz dist/*.whl

@@ -1,0 +1,60 @@
+"""genpin.export, through to a cluster's answers."""
+
+import json
+
+import numpy as np
+import onnx
+import pytest
+
+from genpin import Client, Request
+from genpin.export import write_export
+from harness.export import Export
+
+
+@pytest.fixture
+def training(exports, tmp_path):
+    """What a training job holds: a tower without a stamp, and arrays."""
+    model = onnx.load(exports[0].tower)
+    del model.metadata_props[:]
+    onnx.save(model, tmp_path / "unstamped.onnx")
+    return {
+        "training_run": "nightly-7",
+        "tower": tmp_path / "unstamped.onnx",
+        "item_ids": np.load(exports[0].ids),
+        "item_vectors": np.load(exports[0].vectors),
+        "histories": [Request(**request) for request in exports[0].first_requests(2000)] + [Request([])],
+    }
+
+
+def test_an_export_is_published_and_answers_through_the_client(training, start_cluster, tmp_path):
+    write_export(tmp_path / "export", **training)
+    cluster = start_cluster(2, 1)
+    generation = cluster.publish(Export(tmp_path / "export"))
+    with Client.local(cluster.directory) as client:
+        requests = [Request(r.item_ids, r.weights, return_user_vector=True) for r in training["histories"][:20]]
+        answers = [client.get(requests[0]), *client.get_many(requests)]
+    for answer in answers:
+        best = training["item_ids"][np.argsort(training["item_vectors"] @ answer.user_vector)[-200:]]
+        assert (answer.generation, answer.partial) == (generation, False)
+        assert np.isin(best, answer.item_ids).mean() >= 0.95
+
+
+def test_features_and_large_ids_are_written_as_the_json_api_takes_them(training, tmp_path):
+    histories = [Request([2**53 + 1], features={"hour": 0.5})]
+    write_export(tmp_path / "export", **training | {"histories": histories})
+    line = json.loads((tmp_path / "export/histories.jsonl").read_text())
+    assert (line["item_ids"], line["features"]) == ([str(2**53 + 1)], {"hour": {"floats": [0.5]}})
+
+
+def test_a_refused_export_leaves_nothing_behind(training, exports, tmp_path):
+    faults = {
+        "is from training run": {"tower": exports[0].tower},
+        "pass integers": {"item_ids": training["item_ids"].astype(float)},
+        "one id a row": {"item_ids": training["item_ids"][1:]},
+    }
+    for message, fault in faults.items():
+        with pytest.raises(ValueError, match=message):
+            write_export(tmp_path / "runs/export", **training | fault)
+    assert list((tmp_path / "runs").iterdir()) == []
+    with pytest.raises(FileExistsError):
+        write_export(exports[0].directory, **training)
