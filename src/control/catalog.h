@@ -5,7 +5,7 @@
 //   claims/ID                           a Claim: ids are never reused
 //   verdicts/ID                         "cleared" to commit, or "dead": whichever came first
 //   floors/ID-TAKEDOWNS-MANIFEST        markers; the name says all, so a listing is a reading
-//   takedowns/VERSION                   a whole TakedownList
+//   takedowns/VERSION                   a checksum line, then a whole TakedownList
 //   reservations/, sweeps/              see reservation.h
 #pragma once
 
@@ -15,6 +15,7 @@
 #include <string_view>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "absl/status/statusor.h"
 #include "control/record.h"
 #include "genpin/internal/control.pb.h"
@@ -22,14 +23,6 @@
 #include "store/store.h"
 
 namespace genpin {
-
-inline constexpr uint32_t kManifestFormat = 1;
-
-// Every file that a manifest names: the tower's, the routing table and the shards.
-std::vector<pb::FileRef> FilesOf(const pb::Manifest& manifest);
-
-// Checks `json` against its digest, and refuses an unknown format.
-absl::StatusOr<pb::Manifest> ParseManifest(std::string_view json, std::string_view digest);
 
 enum class Verdict : uint8_t { kCleared, kDead };
 
@@ -42,6 +35,8 @@ class Catalog {
   static constexpr char kVerdicts[] = "default/verdicts/";
   static constexpr char kFloors[] = "default/floors/";
   static constexpr char kTakedowns[] = "default/takedowns/";
+  // Clean-up leaves at least this many of the highest claims and takedown lists.
+  static constexpr uint64_t kNumbersKept = 16;
 
   explicit Catalog(Store& store) : store_(&store) {}
   Store& store() const { return *store_; }
@@ -84,10 +79,15 @@ class Catalog {
 
   // Ascending ids. Version 0 is the empty list. Each version is whole, and replaces all before it.
   absl::StatusOr<std::vector<int64_t>> ReadTakedowns(uint64_t version) const;
-  // ALREADY_EXISTS if that version is taken.
-  absl::Status CreateTakedowns(uint64_t version, const std::vector<int64_t>& ids) const;
+  // Stores the newest list with these changes, and returns its version.
+  absl::StatusOr<uint64_t> ChangeTakedowns(const std::vector<int64_t>& add,
+                                           const std::vector<int64_t>& remove) const;
 
  private:
+  // Creates `content(number)` under the next number of `prefix`, and returns that number.
+  absl::StatusOr<uint64_t> Append(std::string_view prefix,
+                                  absl::FunctionRef<absl::StatusOr<std::string>(uint64_t)> content) const;
+
   Store* store_;
 };
 

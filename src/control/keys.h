@@ -11,7 +11,7 @@ namespace genpin::keys {
 
 // The Record. It changes a few times in a rollout, and everyone may watch it.
 inline constexpr char kRecord[] = "/genpin/default/record";
-// The leading controller's name, as text, under its lease. Everyone may watch it.
+// The leading controller, as the text NAME#NONCE, under its lease. Everyone may watch it.
 inline constexpr char kLeader[] = "/genpin/default/leader";
 // What the rollout waits for, as text, written by the leader.
 inline constexpr char kWaitingFor[] = "/genpin/default/waiting_for";

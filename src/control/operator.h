@@ -66,7 +66,11 @@ class Operator {
   // Polls the record until `done` says true or fails.
   absl::Status Await(absl::FunctionRef<absl::StatusOr<bool>(const pb::Record&)> done,
                      const StatusCallback& on_status);
-  absl::StatusOr<bool> IsAcknowledged(const pb::Record& record, uint64_t id);
+  absl::StatusOr<bool> HasSucceeded(const pb::Record& record, uint64_t id);
+  // Marks a withdrawn id dead. Returns the error that its publisher is owed.
+  absl::Status Bury(uint64_t id, std::string_view fate);
+  absl::Status PutInForce(uint64_t takedowns);
+  absl::StatusOr<pb::Record> ReadRecord();
 
   std::shared_ptr<Etcd> etcd_;
   std::shared_ptr<Store> store_;

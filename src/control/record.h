@@ -13,6 +13,7 @@ namespace genpin {
 
 // The version of the record, and of the catalog's objects.
 inline constexpr uint32_t kControlFormat = 1;
+inline constexpr int kHistoryLength = 16;
 
 // What a gateway must have reached to hold a permit. Both parts only grow.
 struct Fence {
@@ -35,6 +36,8 @@ Duration RequestLife(const pb::ClusterConfig& config);
 // Refuses a damaged value and an unknown format.
 absl::StatusOr<pb::Record> ParseRecord(std::string_view value);
 pb::Record NewRecord(const pb::ClusterConfig& config);
+
+bool IsAcknowledged(const pb::Record& record, const Fence& fence);
 
 // Null once the generation has dropped out of the history.
 const pb::HistoryEntry* FindInHistory(const pb::Record& record, uint64_t id);

@@ -1,0 +1,22 @@
+// The cluster's state as people see it, in a terminal and on the status page.
+#pragma once
+
+#include <string>
+
+#include "control/cluster_state.h"
+#include "genpin/internal/control.pb.h"
+
+namespace genpin {
+
+pb::ClusterStatus BuildStatus(const ClusterState& state);
+
+// Unlike ToJson, this also writes fields that are zero or empty.
+std::string StatusJson(const pb::ClusterStatus& status);
+
+// A few lines for a terminal.
+std::string StatusText(const pb::ClusterStatus& status);
+
+// Such as "40/64 shards, 100/192 replicas and 1/2 gateways ready".
+std::string RolloutText(const pb::ClusterStatus& status);
+
+}  // namespace genpin
