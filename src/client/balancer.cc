@@ -1,0 +1,50 @@
+#include "client/balancer.h"
+
+#include <algorithm>
+#include <optional>
+
+namespace genpin {
+namespace {
+
+constexpr Duration kShortestAvoidance = std::chrono::milliseconds(500);
+constexpr Duration kLongestAvoidance = std::chrono::seconds(8);
+
+}  // namespace
+
+size_t Balancer::Choose(std::span<const size_t> tried, Instant now) {
+  const auto rank = [&](size_t index) {
+    return std::pair(now < gateways_[index].avoid_until, gateways_[index].unanswered);
+  };
+  std::optional<size_t> best;
+  ++turn_;
+  for (size_t step = 0; step < gateways_.size(); ++step) {
+    const size_t index = (turn_ + step) % gateways_.size();
+    if (std::ranges::find(tried, index) != tried.end()) continue;
+    if (!best || rank(index) < rank(*best)) best = index;
+  }
+  return best.value();
+}
+
+void Balancer::Answered(size_t index, Instant now) {
+  Gateway& gateway = gateways_[index];
+  --gateway.unanswered;
+  gateway.last_answer = now;
+  gateway.avoid_for = {};
+}
+
+void Balancer::Failed(size_t index, Instant now) {
+  Gateway& gateway = gateways_[index];
+  --gateway.unanswered;
+  // One fault fails many requests, and counts once.
+  if (now < gateway.avoid_until) return;
+  gateway.avoid_for = std::clamp(2 * gateway.avoid_for, kShortestAvoidance, kLongestAvoidance);
+  gateway.avoid_until = now + gateway.avoid_for;
+}
+
+void Balancer::TimedOut(size_t index, Instant sent, Instant now) {
+  // Avoiding a gateway that is merely slow would overload the others in turn.
+  if (gateways_[index].last_answer < sent) return Failed(index, now);
+  --gateways_[index].unanswered;
+}
+
+}  // namespace genpin

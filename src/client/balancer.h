@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstddef>
+#include <span>
+#include <vector>
+
+#include "base/clock.h"
+
+namespace genpin {
+
+// Chooses the gateway with the fewest unanswered requests among those that have not failed lately.
+// It never gives up on a gateway: when all have failed, it still chooses one. Not thread-safe.
+class Balancer {
+ public:
+  explicit Balancer(size_t gateways) : gateways_(gateways) {}
+
+  // `tried` must leave at least one gateway.
+  size_t Choose(std::span<const size_t> tried, Instant now);
+
+  void Sent(size_t gateway) { ++gateways_[gateway].unanswered; }
+  // Each Sent is followed by one of these three.
+  void Answered(size_t gateway, Instant now);
+  void Failed(size_t gateway, Instant now);
+  void TimedOut(size_t gateway, Instant sent, Instant now);
+
+ private:
+  struct Gateway {
+    size_t unanswered = 0;
+    Instant last_answer;
+    Instant avoid_until;
+    Duration avoid_for{};
+  };
+
+  std::vector<Gateway> gateways_;
+  size_t turn_ = 0;  // breaks ties
+};
+
+}  // namespace genpin

@@ -1,0 +1,199 @@
+#include "client/dispatcher.h"
+
+#include <algorithm>
+
+#include "absl/strings/str_cat.h"
+#include "absl/time/clock.h"
+
+namespace genpin {
+namespace {
+
+using std::chrono::milliseconds;
+
+// The longest life of a request, which the acknowledgement of a cutover waits out.
+constexpr milliseconds kLongestTimeout(1000);
+constexpr size_t kMaxAttempts = 3;
+constexpr size_t kMaxFlights = 250'000;
+// A message over gRPC's 4 MiB would end the stream for the other requests too.
+constexpr size_t kMaxRequestBytes = 4'000'000;
+
+Instant DeadlineOf(const v1::CandidatesRequest& request, Instant now) {
+  const milliseconds timeout(request.timeout_ms());
+  return now + (timeout.count() == 0 ? kLongestTimeout : std::min(timeout, kLongestTimeout));
+}
+
+// Overload is not among these: sending again would feed it.
+bool IsGatewaysFault(const absl::Status& status) {
+  return absl::IsUnavailable(status) || absl::IsCancelled(status) || absl::IsUnknown(status);
+}
+
+absl::Status Closed() { return absl::CancelledError("the client was closed"); }
+
+}  // namespace
+
+Dispatcher::Dispatcher(std::vector<std::string> gateways, LinkMaker make_link)
+    : gateways_(std::move(gateways)), balancer_(gateways_.size()) {
+  for (size_t gateway = 0; gateway < gateways_.size(); ++gateway) {
+    links_.push_back(make_link(gateways_[gateway],
+                               {.answered = std::bind_front(&Dispatcher::OnAnswer, this),
+                                .failed = std::bind_front(&Dispatcher::OnFailure, this),
+                                .all_failed = std::bind_front(&Dispatcher::OnLinkFailure, this, gateway)}));
+  }
+  timer_ = std::thread(&Dispatcher::ExpireFlights, this);
+}
+
+Dispatcher::~Dispatcher() {
+  absl::flat_hash_map<uint64_t, Flight> abandoned;
+  {
+    const absl::MutexLock lock(mutex_);
+    closing_ = true;
+    abandoned.swap(flights_);
+    deadlines_.clear();
+    timer_wake_.Signal();
+  }
+  timer_.join();
+  for (const std::unique_ptr<Link>& link : links_) link->Close();
+  for (const auto& [tag, flight] : abandoned) {
+    flight.done({.status = Closed(), .gateway = flight.tried.back(), .received = absl::Now()});
+  }
+}
+
+void Dispatcher::Send(std::vector<Query> queries) {
+  const Instant now = BootClock::now();
+  std::vector<AttemptPtr> attempts;
+  attempts.reserve(queries.size());
+  std::vector<std::pair<const Query*, absl::Status>> refused;
+  size_t gateway = 0;
+  {
+    const absl::MutexLock lock(mutex_);
+    gateway = balancer_.Choose({}, now);
+    for (Query& query : queries) {
+      if (absl::Status room = CheckRoomFor(query.request); !room.ok()) {
+        refused.emplace_back(&query, std::move(room));
+        continue;
+      }
+      const Instant deadline = DeadlineOf(query.request, now);
+      Flight flight{.done = std::move(query.done), .callers_tag = query.request.tag()};
+      attempts.push_back(Launch(std::move(flight), std::move(query.request), deadline, gateway, now));
+    }
+  }
+  if (!attempts.empty()) links_[gateway]->Send(attempts);
+  for (const auto& [query, status] : refused) {
+    query->done({.status = status, .gateway = gateway, .received = absl::Now()});
+  }
+}
+
+absl::Status Dispatcher::CheckRoomFor(const v1::CandidatesRequest& request) const {
+  if (closing_) return Closed();
+  if (request.ByteSizeLong() > kMaxRequestBytes)
+    return absl::InvalidArgumentError("the request is over 4 MB");
+  if (flights_.size() >= kMaxFlights) return absl::ResourceExhaustedError("too many requests in flight");
+  return absl::OkStatus();
+}
+
+AttemptPtr Dispatcher::Launch(Flight flight, v1::CandidatesRequest request, Instant deadline, size_t gateway,
+                              Instant now) {
+  const uint64_t tag = ++last_tag_;
+  request.set_tag(tag);
+  request.set_timeout_ms(std::chrono::ceil<milliseconds>(deadline - now).count());
+  AttemptPtr attempt = std::make_shared<Attempt>(Attempt{std::move(request), deadline});
+  flight.attempt = attempt;
+  flight.sent = now;
+  flight.tried.push_back(gateway);
+  flights_.emplace(tag, std::move(flight));
+  deadlines_.emplace(deadline, tag);
+  balancer_.Sent(gateway);
+  if (deadline < timer_due_) {
+    timer_due_ = deadline;
+    timer_wake_.Signal();
+  }
+  return attempt;
+}
+
+std::optional<Dispatcher::Flight> Dispatcher::Take(uint64_t tag) {
+  auto entry = flights_.extract(tag);
+  if (!entry) return std::nullopt;
+  deadlines_.erase({entry.mapped().attempt->deadline, tag});
+  return std::move(entry.mapped());
+}
+
+void Dispatcher::OnAnswer(uint64_t tag, v1::CandidatesResponse& response) {
+  absl::ReleasableMutexLock lock(mutex_);
+  // Read in this order, a receipt time is never later than the deadline that it passed.
+  const absl::Time received = absl::Now();
+  const Instant now = BootClock::now();
+  const std::optional<Flight> flight = Take(tag);
+  if (!flight) return;
+  const size_t gateway = flight->tried.back();
+  balancer_.Answered(gateway, now);
+  lock.Release();
+
+  if (now > flight->attempt->deadline) {
+    return flight->done({.status = TimedOut(*flight), .gateway = gateway, .received = received});
+  }
+  response.set_tag(flight->callers_tag);
+  flight->done({.response = &response, .gateway = gateway, .received = received});
+}
+
+void Dispatcher::OnFailure(uint64_t tag, const absl::Status& status) {
+  absl::ReleasableMutexLock lock(mutex_);
+  const Instant now = BootClock::now();
+  std::optional<Flight> flight = Take(tag);
+  if (!flight) return;
+  const size_t gateway = flight->tried.back();
+  if (IsGatewaysFault(status)) {
+    balancer_.Failed(gateway, now);
+  } else if (absl::IsDeadlineExceeded(status)) {
+    balancer_.TimedOut(gateway, flight->sent, now);
+  } else {
+    balancer_.Answered(gateway, now);
+  }
+
+  const AttemptPtr failed = flight->attempt;
+  // With min_generation, another gateway may already have moved on.
+  const bool worth_retrying = IsGatewaysFault(status) || absl::IsFailedPrecondition(status);
+  if (worth_retrying && now < failed->deadline &&
+      flight->tried.size() < std::min(kMaxAttempts, links_.size())) {
+    const size_t next = balancer_.Choose(flight->tried, now);
+    const AttemptPtr attempt = Launch(*std::move(flight), failed->request, failed->deadline, next, now);
+    lock.Release();
+    return links_[next]->Send({&attempt, 1});
+  }
+  lock.Release();
+  flight->done({.status = status, .gateway = gateway, .received = absl::Now()});
+}
+
+void Dispatcher::OnLinkFailure(size_t gateway, const absl::Status& status) {
+  std::vector<uint64_t> tags;
+  {
+    const absl::MutexLock lock(mutex_);
+    for (const auto& [tag, flight] : flights_) {
+      if (flight.tried.back() == gateway) tags.push_back(tag);
+    }
+  }
+  for (const uint64_t tag : tags) OnFailure(tag, status);
+}
+
+void Dispatcher::ExpireFlights() {
+  const absl::MutexLock lock(mutex_);
+  while (!closing_) {
+    const Instant now = BootClock::now();
+    timer_due_ = deadlines_.empty() ? Instant::max() : deadlines_.begin()->first;
+    if (now < timer_due_) {
+      timer_wake_.WaitWithTimeout(&mutex_, absl::FromChrono(timer_due_ - now));
+      continue;
+    }
+    const Flight flight = Take(deadlines_.begin()->second).value();
+    balancer_.TimedOut(flight.tried.back(), flight.sent, now);
+    mutex_.unlock();
+    flight.done({.status = TimedOut(flight), .gateway = flight.tried.back(), .received = absl::Now()});
+    mutex_.lock();
+  }
+}
+
+absl::Status Dispatcher::TimedOut(const Flight& flight) const {
+  return absl::DeadlineExceededError(
+      absl::StrCat("no answer from ", gateways_[flight.tried.back()], " before the deadline"));
+}
+
+}  // namespace genpin

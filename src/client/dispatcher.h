@@ -1,0 +1,62 @@
+#pragma once
+
+#include <optional>
+#include <thread>
+
+#include "absl/container/btree_set.h"
+#include "absl/container/flat_hash_map.h"
+#include "absl/container/inlined_vector.h"
+#include "absl/functional/function_ref.h"
+#include "absl/synchronization/mutex.h"
+#include "client/balancer.h"
+#include "client/client.h"
+#include "client/link.h"
+
+namespace genpin {
+
+// The client over any kind of link: it keeps the requests in flight, their deadlines and retries.
+class Dispatcher final : public Client {
+ public:
+  using LinkMaker = absl::FunctionRef<std::unique_ptr<Link>(const std::string& address, LinkReports)>;
+
+  Dispatcher(std::vector<std::string> gateways, LinkMaker make_link);
+  ~Dispatcher() override;
+
+  void Send(std::vector<Query> queries) override;
+
+ private:
+  struct Flight {
+    AttemptPtr attempt;
+    std::function<void(const Outcome&)> done;
+    uint64_t callers_tag = 0;
+    Instant sent;
+    absl::InlinedVector<size_t, 3> tried;  // gateways; the last one has the attempt
+  };
+
+  void OnAnswer(uint64_t tag, v1::CandidatesResponse& response);
+  void OnFailure(uint64_t tag, const absl::Status& status);
+  void OnLinkFailure(size_t gateway, const absl::Status& status);
+  void ExpireFlights();
+  absl::Status TimedOut(const Flight& flight) const;
+
+  // These need the mutex.
+  absl::Status CheckRoomFor(const v1::CandidatesRequest& request) const;
+  AttemptPtr Launch(Flight flight, v1::CandidatesRequest request, Instant deadline, size_t gateway,
+                    Instant now);
+  std::optional<Flight> Take(uint64_t tag);
+
+  const std::vector<std::string> gateways_;
+  std::vector<std::unique_ptr<Link>> links_;
+
+  absl::Mutex mutex_;  // guards all below; never held while calling a link or a callback
+  Balancer balancer_;
+  absl::flat_hash_map<uint64_t, Flight> flights_;
+  absl::btree_set<std::pair<Instant, uint64_t>> deadlines_;
+  uint64_t last_tag_ = 0;
+  bool closing_ = false;
+  Instant timer_due_ = Instant::max();
+  absl::CondVar timer_wake_;
+  std::thread timer_;
+};
+
+}  // namespace genpin

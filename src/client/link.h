@@ -1,0 +1,46 @@
+// The seam between the client's policy and its transports.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <span>
+
+#include "absl/status/status.h"
+#include "base/clock.h"
+#include "genpin/v1/candidates.pb.h"
+
+namespace genpin {
+
+// One try of a request at one gateway. The request's tag is unique within the client.
+struct Attempt {
+  v1::CandidatesRequest request;
+  Instant deadline;
+};
+
+using AttemptPtr = std::shared_ptr<const Attempt>;
+
+// A link calls these from any thread, holding none of its locks. Unknown tags are ignored.
+struct LinkReports {
+  std::function<void(uint64_t tag, v1::CandidatesResponse&)> answered;
+  std::function<void(uint64_t tag, const absl::Status&)> failed;
+  std::function<void(const absl::Status&)> all_failed;
+};
+
+// Carries attempts to one gateway, and reconnects as needed. Thread-safe.
+class Link {
+ public:
+  virtual ~Link() = default;
+
+  // Never blocks. An attempt whose deadline has passed need not be sent or reported.
+  virtual void Send(std::span<const AttemptPtr> attempts) = 0;
+
+  // Call before destruction. Once it returns, Send does nothing and nothing more is reported.
+  virtual void Close() = 0;
+};
+
+inline absl::Status StatusOf(const v1::Refusal& refusal) {
+  const auto code = static_cast<absl::StatusCode>(refusal.code());
+  return {code == absl::StatusCode::kOk ? absl::StatusCode::kUnknown : code, refusal.message()};
+}
+
+}  // namespace genpin

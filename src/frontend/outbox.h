@@ -1,0 +1,41 @@
+// A stream's outcomes between Deliver and the transport.
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "base/clock.h"
+#include "genpin/v1/candidates.pb.h"
+#include "grpcpp/support/byte_buffer.h"
+#include "grpcpp/support/slice.h"
+
+namespace genpin {
+
+// A serialised ResponseBatch. Parcels laid end to end are again one, so a write copies nothing.
+struct Parcel {
+  grpc::Slice bytes;
+  Instant write_by;
+};
+
+// Serialises `outcomes`, in several parcels if one would be too large a message.
+std::vector<Parcel> Pack(const v1::ResponseBatch& outcomes, Instant write_by);
+
+// Joins parcels into a message, with refusals in place of the responses whose time has passed.
+grpc::ByteBuffer Join(std::vector<Parcel> parcels);
+
+// A queue of parcels. Not thread-safe.
+class Outbox {
+ public:
+  void Push(Parcel parcel);
+  // Removes the oldest parcels, as many as fit one message.
+  std::vector<Parcel> TakeMessage();
+
+  bool empty() const { return parcels_.empty(); }
+  size_t bytes() const { return bytes_; }
+
+ private:
+  std::deque<Parcel> parcels_;
+  size_t bytes_ = 0;
+};
+
+}  // namespace genpin
