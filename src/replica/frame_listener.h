@@ -1,0 +1,40 @@
+// A replica's port for frames. Connections, their memory and their stalls are all bounded.
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "absl/status/status.h"
+#include "wire/channel.h"
+
+namespace genpin {
+
+// Use only on the thread that runs `io`, or while none does. It must not run once this is destroyed.
+class FrameListener {
+ public:
+  using OnFrame = std::function<void(const std::shared_ptr<Channel>&, Frame)>;
+
+  FrameListener(boost::asio::io_context& io, boost::asio::ssl::context* tls, OnFrame on_frame);
+
+  absl::Status Listen(const std::string& address);
+  uint16_t port() const { return acceptor_.local_endpoint().port(); }
+
+ private:
+  void Accept();
+  void Adopt(boost::asio::ip::tcp::socket socket);
+  void CloseStalled(Duration patience);
+
+  boost::asio::io_context& io_;
+  boost::asio::ssl::context* const tls_;
+  const OnFrame on_frame_;
+  const std::shared_ptr<ByteBudget> budget_;
+  boost::asio::ip::tcp::acceptor acceptor_;
+  uint64_t last_number_ = 0;
+  std::map<uint64_t, std::shared_ptr<Channel>> channels_;
+};
+
+}  // namespace genpin
