@@ -1,0 +1,81 @@
+#include "gateway/admission.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+namespace genpin {
+namespace {
+
+using std::chrono::milliseconds;
+
+// A first-in, first-out server on a simulated clock, in steps of a millisecond.
+class Cluster {
+ public:
+  struct Counts {
+    int refused = 0;
+    int within_40_ms = 0;
+  };
+
+  explicit Cluster(Duration least_latency) : least_latency_(least_latency) {}
+
+  Counts Run(int steps, int offered, int capacity) {
+    Counts counts;
+    for (int step = 0; step < steps; ++step) {
+      now_ += milliseconds(1);
+      for (int i = 0; i < offered; ++i) {
+        admission_.Admit(1, now_) ? queue_.push_back(now_) : void(++counts.refused);
+      }
+      for (int i = 0; i < capacity && !queue_.empty() && now_ - queue_.front() >= least_latency_; ++i) {
+        admission_.Finish({.work = 1, .timed = 1, .total_latency = now_ - queue_.front()}, now_);
+        counts.within_40_ms += now_ - queue_.front() <= milliseconds(40) ? 1 : 0;
+        queue_.pop_front();
+      }
+    }
+    return counts;
+  }
+
+  size_t in_flight() const { return admission_.in_flight(); }
+
+ private:
+  Duration least_latency_;
+  Admission admission_;
+  Instant now_{std::chrono::hours(1)};
+  std::deque<Instant> queue_;
+};
+
+TEST(Admission, AStallIsAbsorbedWithoutRefusals) {
+  Cluster cluster(milliseconds(15));
+  EXPECT_EQ(cluster.Run(1000, 70, 100).refused, 0);
+  EXPECT_EQ(cluster.Run(200, 70, 0).refused, 0);
+  EXPECT_EQ(cluster.Run(2000, 70, 100).refused, 0);
+}
+
+TEST(Admission, OneLargeBatchIsAdmittedWhole) {
+  EXPECT_EQ(Cluster(milliseconds(15)).Run(1, 20'000, 10).refused, 0);
+}
+
+TEST(Admission, KeepsGoodputUnderThreefoldOverloadAndRecovers) {
+  Cluster cluster(milliseconds(15));
+  cluster.Run(1000, 70, 100);
+  EXPECT_GT(cluster.Run(30'000, 300, 100).within_40_ms, 0.9 * 30'000 * 100);
+  cluster.Run(1000, 70, 100);
+  const Cluster::Counts after = cluster.Run(5000, 70, 100);
+  EXPECT_EQ(after.refused, 0);
+  EXPECT_EQ(after.within_40_ms, 5000 * 70);
+}
+
+TEST(Admission, StopsRefusingWhenSlownessIsNotLoad) {
+  Cluster cluster(milliseconds(150));
+  cluster.Run(10'000, 20, 100);
+  EXPECT_EQ(cluster.Run(10'000, 20, 100).refused, 0);
+}
+
+TEST(Admission, WorkInFlightIsBoundedWhenNothingFinishes) {
+  Cluster cluster(milliseconds(15));
+  cluster.Run(1000, 300, 0);
+  EXPECT_EQ(cluster.in_flight(), Admission::kMostWork);
+}
+
+}  // namespace
+}  // namespace genpin

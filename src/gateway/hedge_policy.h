@@ -1,0 +1,48 @@
+#pragma once
+
+#include <algorithm>
+#include <chrono>
+
+#include "base/clock.h"
+
+namespace genpin {
+
+// When a frame counts as late, and how many late frames may be sent again. One thread at a time.
+class HedgePolicy {
+ public:
+  // Hedges for each frame, in the long run. Under overload every frame is late, and this is all the
+  // load that hedging can add.
+  static constexpr double kShare = 0.08;
+  // Enough for the frames that are under way when a whole zone goes silent.
+  static constexpr double kBurst = 100;
+
+  // Well beyond the usual latency, so that few healthy frames are sent twice.
+  Duration delay() const {
+    return std::max(kShortestDelay, std::chrono::duration_cast<Duration>(1.3 * p95_));
+  }
+
+  // Steps of 19 up to 1 down come to rest where one reply in twenty is slower.
+  void ObserveReply(Duration latency) {
+    constexpr double kStep = 0.001;
+    p95_ = std::clamp(p95_ * (latency > p95_ ? 1 + 19 * kStep : 1 - kStep), kLowest, kHighest);
+  }
+
+  void EarnFromFrame() { tokens_ = std::min(kBurst, tokens_ + kShare); }
+
+  bool TakeHedge() {
+    if (tokens_ < 1) return false;
+    tokens_ -= 1;
+    return true;
+  }
+
+ private:
+  using Estimate = std::chrono::duration<double, std::milli>;
+  static constexpr Duration kShortestDelay = std::chrono::milliseconds(3);
+  static constexpr Estimate kLowest{2};
+  static constexpr Estimate kHighest{200};
+
+  Estimate p95_{5};
+  double tokens_ = kBurst;
+};
+
+}  // namespace genpin

@@ -1,0 +1,57 @@
+#include "gateway/metrics.h"
+
+namespace genpin {
+namespace {
+
+auto& Counters(prometheus::Registry& registry, const char* name, const char* help) {
+  return prometheus::BuildCounter().Name(name).Help(help).Register(registry);
+}
+
+auto& Gauge(prometheus::Registry& registry, const char* name, const char* help) {
+  return prometheus::BuildGauge().Name(name).Help(help).Register(registry).Add({});
+}
+
+}  // namespace
+
+GatewayMetrics::GatewayMetrics(prometheus::Registry& registry)
+    : requests_(Counters(registry, "genpin_requests_total", "Requests, by outcome.")),
+      refusals_(Counters(registry, "genpin_refusals_total", "Refused requests, by gRPC status code.")),
+      frames_(Counters(registry, "genpin_frames_total", "Search frames sent to replicas, by reason.")),
+      registry_(registry),
+      complete(requests_.Add({{"outcome", "complete"}})),
+      partial(requests_.Add({{"outcome", "partial"}})),
+      refused(requests_.Add({{"outcome", "refused"}})),
+      latency(registry, "genpin_request_seconds", "Time from a request's arrival to its answer."),
+      rounds(Counters(registry, "genpin_rounds_total", "Rounds of search, each for a group of requests.")
+                 .Add({})),
+      later_rounds(Counters(registry, "genpin_later_round_requests_total",
+                            "Requests that went into a further round of search.")
+                       .Add({})),
+      restarts(Counters(registry, "genpin_restarts_total",
+                        "Requests started again because their generation was retired.")
+                   .Add({})),
+      first_frames(frames_.Add({{"reason", "first"}})),
+      hedge_frames(frames_.Add({{"reason", "hedge"}})),
+      failover_frames(frames_.Add({{"reason", "failover"}})),
+      probe_frames(frames_.Add({{"reason", "probe"}})),
+      audited(Counters(registry, "genpin_audited_total", "Answers compared with an exact search.").Add({})),
+      boost(Gauge(registry, "genpin_search_boost", "Levels of search effort added by the live audit.")) {}
+
+void GatewayMetrics::CountRefusals(absl::StatusCode code, size_t count) {
+  refused.Increment(static_cast<double>(count));
+  refusals_.Add({{"code", absl::StatusCodeToString(code)}}).Increment(static_cast<double>(count));
+}
+
+void GatewayMetrics::SetLiveRecall(double mean, double worst) {
+  live_recall_ = mean;
+  Gauge(registry_, "genpin_live_recall", "Mean recall of the last audited answers.").Set(mean);
+  Gauge(registry_, "genpin_live_recall_worst", "Lowest recall of the last audited answers.").Set(worst);
+}
+
+LoadReport GatewayMetrics::Report() {
+  LoadReport report = latency.Recent();
+  if (live_recall_ >= 0) report.live_recall = live_recall_.load();
+  return report;
+}
+
+}  // namespace genpin

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "base/clock.h"
+#include "generation/generation.h"
+
+namespace genpin {
+
+struct ShardResult {
+  // No replica could be asked, or none answered in time. Also set for a shard with no request.
+  bool lost = false;
+  // If lost: a replica has retired the generation, and says that the floor is this. Otherwise 0.
+  uint64_t floor = 0;
+  uint32_t cpu_us = 0;
+  std::string_view reply;
+  std::shared_ptr<const void> storage;  // keeps `reply` valid
+};
+
+// One batch's requests to all shards of one generation. Frames that wait to be sent point into
+// `requests`, so a round may live on after `done`.
+class Round {
+ public:
+  using Done = std::function<void(std::vector<ShardResult>)>;
+
+  // `done` runs once, on a network thread, by `give_up` at the latest.
+  Round(GenerationKey key, std::vector<std::string> requests, Instant give_up, bool audit, Done done)
+      : key(std::move(key)),
+        requests(std::move(requests)),
+        give_up(give_up),
+        audit(audit),
+        results_(this->requests.size()),
+        unsettled_(results_.size()),
+        done_(std::move(done)) {}
+
+  // Call once for each shard, from any thread.
+  void Settle(uint32_t shard, ShardResult result) {
+    results_[shard] = std::move(result);
+    if (--unsettled_ == 0) std::exchange(done_, nullptr)(std::move(results_));
+  }
+
+  const GenerationKey key;
+  const std::vector<std::string> requests;  // by shard; empty if it is not asked
+  const Instant give_up;
+  const bool audit;
+
+ private:
+  std::vector<ShardResult> results_;
+  std::atomic<size_t> unsettled_;
+  Done done_;
+};
+
+// Rounds of one generation that leave together, in one frame for each shard.
+struct Wave {
+  std::vector<std::shared_ptr<Round>> rounds;
+  // Picks the replicas. Gateways whose clocks agree have the same turn at the same time.
+  uint64_t turn = 0;
+};
+
+}  // namespace genpin
