@@ -8,9 +8,10 @@ tree=$scratch/$name
 mkdir -p dist "$tree"/{bin,lib,licenses}
 
 # Copies a program and the libraries that it takes from the toolchain, which leaves only glibc.
+# ldd fails on a static program.
 bundle() {
   install -m 755 "$1" "$tree/bin/"
-  { ldd "$1" || true; } | awk -v from="$GENPIN_ENV/" 'index($3, from) == 1 { print $3 }' |
+  { ldd "$1" 2>/dev/null || true; } | awk -v from="$GENPIN_ENV/" 'index($3, from) == 1 { print $3 }' |
     xargs -r install -m 755 -t "$tree/lib"
 }
 bundle build/bin/genpin
@@ -28,8 +29,8 @@ cp LICENSE "$scratch/python/"
 pip wheel --quiet --no-deps --no-build-isolation --wheel-dir "$tree/python" "$scratch/python"
 cp "$tree"/python/*.whl dist/
 
-cp -r LICENSE README.md CHANGELOG.md docs examples "$tree/"
-mkdir "$tree"/{deploy,proto,tools}
+cp -r LICENSE README.md CHANGELOG.md docs "$tree/"
+mkdir "$tree/deploy"
 cp -r deploy/{Dockerfile,kubernetes,monitoring,systemd} "$tree/deploy/"
 cp --parents proto/genpin/v1/candidates.proto tools/make_export.py "$tree/"
 tar -C "$scratch" --owner=0 --group=0 --exclude=__pycache__ -czf "dist/$name.tar.gz" "$name"

@@ -1,5 +1,6 @@
 """ScaNN and Faiss indexes behind one search call, whole or split into shards."""
 
+import re
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -16,11 +17,17 @@ TRAINING_ROWS = 500_000
 @dataclass(frozen=True)
 class Design:
     library: str  # "faiss" or "scann"
-    recipe: str  # a Faiss factory string, or ScaNN's "LEAVES,SCORING[,soar]"
+    recipe: str  # a Faiss factory string, or ScaNN's "LEAVES,SCORING[,soar][,bf16]"
     shards: int
 
     def __str__(self) -> str:
         return f"{self.library} {self.shards} x {self.recipe}"
+
+    def most_probes(self) -> int:
+        if self.recipe.startswith("HNSW"):
+            return 512
+        lists = re.match(r"(?:IVF)?(\d+),", self.recipe)
+        return int(lists[1]) if lists else 1
 
 
 @dataclass(frozen=True)
@@ -69,12 +76,12 @@ def _build_scann(recipe: str, vectors: Floats, threads: int) -> Search:
     else:
         dimensions_per_block = int(scoring.removeprefix("ah"))
         builder = builder.score_ah(dimensions_per_block, anisotropic_quantization_threshold=0.2)
-    builder = builder.reorder(2 * COUNT, scann.ReorderType.BFLOAT16)
+    precision = scann.ReorderType.BFLOAT16 if "bf16" in options else scann.ReorderType.FLOAT32
+    builder = builder.reorder(2 * COUNT, precision)
     searcher = builder.set_n_training_threads(threads).build()
 
     def search(queries: Floats, effort: Effort) -> tuple[Rows, Floats]:
-        probes = min(effort.probes, int(leaves))
-        rows, scores = searcher.search_batched(queries, effort.hits, effort.rescored, probes)
+        rows, scores = searcher.search_batched(queries, effort.hits, effort.rescored, effort.probes)
         return rows, scores
 
     return search

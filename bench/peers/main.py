@@ -25,10 +25,10 @@ def sweep(design: Design, workload: Workload, threads: int) -> list[Point]:
             point = tuner.reach(target, start)
             if best and point and point.cpu_us > 1.05 * best.cpu_us:
                 break  # re-scoring more no longer pays
-            best = point or best
-        for batch in BATCHES if best else []:
-            assert best
-            tuner.measure(replace(best.effort, batch=batch))
+            best = min(filter(None, (best, point)), key=lambda p: p.cpu_us, default=None)
+        if best:
+            for batch in BATCHES:
+                tuner.measure(replace(best.effort, batch=batch))
     return tuner.points
 
 

@@ -2,6 +2,7 @@
 
 import sys
 import time
+from bisect import bisect_left
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -12,7 +13,6 @@ from peers.workload import Floats, Rows, Workload
 RECALL = np.float32(0.95)
 LADDER = sorted({round(2 ** (step / 6)) for step in range(6 * 13 + 1)})  # steps of 12%
 SUSPECTS = 100
-HOPELESS_SECONDS = 0.012  # a request: several times what a full scan of small codes costs
 
 
 @dataclass(frozen=True)
@@ -56,21 +56,22 @@ class Tuner:
         print(point, file=sys.stderr)
         return point
 
-    def _may_meet(self, target: str, effort: Effort) -> bool | None:
-        """A cheap screen: the hardest queries so far, or a tenth of all. None means give up."""
-        recall, seconds = self._recall(self._suspects if target == "floor" else self._all[::10], effort)
-        if recall.min() >= RECALL if target == "floor" else recall.mean() >= RECALL - 0.003:
-            return True
-        return None if seconds > HOPELESS_SECONDS else False
+    def _may_meet(self, target: str, effort: Effort) -> bool:
+        """A cheap screen, on the hardest queries so far or on a tenth of all."""
+        if target == "floor":
+            return bool(self._recall(self._suspects, effort)[0].min() >= RECALL)
+        return bool(self._recall(self._all[::10], effort)[0].mean() >= RECALL - 0.002)
 
     def reach(self, target: str, start: Effort) -> Point | None:
-        """Raises the probes from `start` until the target is met, if it can be."""
-        scans_all = self._design.library == "faiss" and self._design.recipe.startswith("PQ")
-        for probes in [start.probes] if scans_all else [p for p in LADDER if p >= start.probes]:
-            effort = replace(start, probes=probes)
-            promising = self._may_meet(target, effort)
-            if promising is None:
-                break
-            if promising and (point := self.measure(effort)).meets(target):
+        """The fewest probes from `start` on that meet the target, if any do."""
+        most = self._design.most_probes()
+        efforts = [replace(start, probes=p) for p in LADDER if start.probes <= p < most]
+        efforts.append(replace(start, probes=most))
+        first = 0
+        while True:
+            first = bisect_left(efforts, True, first, key=lambda effort: self._may_meet(target, effort))
+            if first == len(efforts):
+                return None
+            if (point := self.measure(efforts[first])).meets(target):
                 return point
-        return None
+            first += 1
