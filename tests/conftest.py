@@ -46,3 +46,21 @@ def start_cluster(tmp_path_factory, indexes):
 def cluster(start_cluster):
     """4 shards of 2 replicas, with nothing published."""
     return start_cluster()
+
+
+@pytest.fixture
+def start_serving(start_cluster, exports, long):
+    """start_serving(*flags) gives 3 replicas of 4 shards (64 with --long) that serve the first export."""
+
+    def start(*flags, shards=4):
+        cluster = start_cluster(64 if long else shards, 3, *flags)
+        cluster.publish(exports[0])
+        cluster.wait_until_ready()
+        return cluster
+
+    return start
+
+
+@pytest.fixture
+def serving(start_serving):
+    return start_serving()

@@ -2,7 +2,8 @@
 
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
 from functools import lru_cache
 from pathlib import Path
 from typing import Any
@@ -25,10 +26,22 @@ def check_record(record: Path, timeline: Timeline, shards: int) -> Verdict:
 
 
 def check_load(cluster: Cluster, load: Load) -> Verdict:
-    """Waits for the load to end. Leaves the timeline beside its record, so that check.py can judge it again."""
+    """Waits for the load to end. Leaves the timeline beside its record, for check.py."""
     load.summary()
     cluster.timeline.write(load.record.with_suffix(".timeline.json"))
     return check_record(load.record, cluster.timeline, cluster.shards)
+
+
+@contextmanager
+def checked_load(cluster: Cluster, export: Export, *flags: object, rate: int = 200) -> Iterator[Load]:
+    """Keeps traffic flowing from a second before the block to a second after it, which must pass."""
+    load = cluster.start_load(export, rate, 3600, *flags)
+    cluster.wait_for_traffic(load)
+    time.sleep(1)
+    yield load
+    time.sleep(1)
+    load.stop()
+    check_load(cluster, load).require_pass()
 
 
 def check_answers(cluster: Cluster, pairs: Iterable[tuple[dict[str, Any], dict[str, Any]]]) -> Verdict:

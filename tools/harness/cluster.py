@@ -5,15 +5,19 @@ import signal
 import subprocess
 import time
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager
+from dataclasses import replace
 from pathlib import Path
 from typing import Any, Literal
+
+import numpy as np
 
 from harness import program
 from harness.export import Export
 from harness.process import Node
+from harness.record import read_events
 from harness.timeline import Publication, Takedown, Timeline
 
 
@@ -61,6 +65,13 @@ class Load:
     def running(self) -> bool:
         return self.process.poll() is None
 
+    def stop(self) -> None:
+        self.process.send_signal(signal.SIGINT)
+
+    def events(self) -> np.ndarray:
+        self.summary()
+        return read_events(self.record)
+
     def summary(self) -> dict[str, Any]:
         """Waits for the end, and returns what `--json` printed."""
         if self._summary is None:
@@ -74,8 +85,11 @@ class Cluster:
     def __init__(self, directory: Path, shards: int, indexes: Path | None = None) -> None:
         self.directory, self.shards = directory, shards
         self.timeline = Timeline()
+        self.publisher_nice = 0
         self._indexes = indexes or directory / "indexes"
         self._children: list[subprocess.Popen[str]] = []
+        self._relaunched: dict[str, subprocess.Popen[bytes]] = {}
+        self._cpu_of_killed: dict[str, float] = defaultdict(float)
 
     def up(self, replicas: int, *flags: object) -> None:
         sizes = ["--shards", self.shards, "--replicas", replicas]
@@ -84,13 +98,14 @@ class Cluster:
     def down(self) -> None:
         for child in self._children:
             child.kill()
+        self.kill(*map(self.node, self._relaunched))
         if (self.directory / "cluster.json").exists():
             self.resume(*self.nodes())
             program.genpin("cluster", "down", "--dir", self.directory)
 
-    def start(self, command: str, *args: object) -> subprocess.Popen[str]:
+    def start(self, command: str, *args: object, nice: int = 0) -> subprocess.Popen[str]:
         """Starts `genpin COMMAND --cluster DIR ARGS`. The command may be two words."""
-        self._children.append(program.start(*command.split(), "--cluster", self.directory, *args))
+        self._children.append(program.start(*command.split(), "--cluster", self.directory, *args, nice=nice))
         return self._children[-1]
 
     def run(self, command: str, *args: object, check: bool = True) -> subprocess.CompletedProcess[str]:
@@ -102,7 +117,9 @@ class Cluster:
         return dict(json.loads((self.directory / "cluster.json").read_text()))
 
     def nodes(self, role: str | None = None, shard: int | None = None) -> list[Node]:
-        nodes = map(Node.from_json, self.description()["nodes"])
+        pids = {name: process.pid for name, process in self._relaunched.items()}
+        listed = map(Node.from_json, self.description()["nodes"])
+        nodes = (replace(node, pid=pids.get(node.name, node.pid)) for node in listed)
         return [node for node in nodes if role in (None, node.role) and shard in (None, node.shard)]
 
     def node(self, name: str) -> Node:
@@ -111,9 +128,37 @@ class Cluster:
     def status(self) -> dict[str, Any]:
         return dict(json.loads(self.run("status", "--json").stdout))
 
+    def wait_for_status(self, what: str, holds: Callable[[dict[str, Any]], object]) -> dict[str, Any]:
+        """Waits through times when `status` fails, as it does while etcd is away."""
+
+        def poll() -> dict[str, Any] | None:
+            result = self.run("status", "--json", check=False)
+            status = json.loads(result.stdout) if result.returncode == 0 else None
+            return status if status and holds(status) else None
+
+        return program.wait_until(poll, what)
+
+    def wait_until_ready(self, *nodes: Node) -> None:
+        """Waits until the nodes, or else all gateways and replicas, hold the serving generation."""
+        names = {node.name for node in nodes or self.nodes("gateway") + self.nodes("replica")}
+
+        def ready(status: dict[str, Any]) -> bool:
+            return names <= {
+                node["name"]
+                for node in status["nodes"]
+                for held in node["generations"]
+                if node["live"] and (held["generation"], held["state"]) == (status["serving"], "ready")
+            }
+
+        # The status of a killed process lingers for a lease, so ask the new one as well.
+        for node in self.nodes():
+            if node.name in names:
+                program.wait_until(node.ready, f"{node.name} to be ready")
+        self.wait_for_status("the nodes to hold the serving generation", ready)
+
     def cpu_seconds(self) -> dict[str, float]:
-        """User and system time of the running processes, by role."""
-        totals: dict[str, float] = defaultdict(float)
+        """User and system time by role, with that of the processes killed from here."""
+        totals = self._cpu_of_killed.copy()
         for node in self.nodes():
             totals[node.role] += node.cpu_seconds()
         return totals
@@ -142,7 +187,9 @@ class Cluster:
     def _start_rollout(self, export: str, index: str, command: str, *args: object) -> Rollout:
         publication = Publication(export, index, time.time_ns(), 0, "unknown")
         self.timeline.publications.append(publication)
-        return Rollout(self.start(command, *args), publication, waits="--no-wait" not in args)
+        return Rollout(
+            self.start(command, *args, nice=self.publisher_nice), publication, waits="--no-wait" not in args
+        )
 
     def publish(self, export: Export, *flags: object) -> int:
         return self.start_publish(export, *flags).generation()
@@ -162,14 +209,28 @@ class Cluster:
         traffic = ["--requests", export.requests, "--rate", rate, "--seconds", seconds]
         return Load(self.start("load", *traffic, "--record", record, "--json", *flags), record)
 
+    def total(self, role: str, metric: str) -> float:
+        return sum(node.total(metric) for node in self.nodes(role) if node.running())
+
+    def wait_for_traffic(self, load: Load) -> None:
+        """A load takes a while to read its requests."""
+        before = self.total("gateway", "genpin_requests_total")
+        program.wait_until(
+            lambda: not load.running() or self.total("gateway", "genpin_requests_total") > before,
+            "the load to begin",
+        )
+
     # Faults
 
     def kill(self, *nodes: Node, number: signal.Signals = signal.SIGKILL) -> None:
         """Returns once the processes are gone."""
         for node in nodes:
+            self._cpu_of_killed[node.role] += node.cpu_seconds()
             node.signal(number)
         for node in nodes:
             node.wait_for_exit()
+            if process := self._relaunched.pop(node.name, None):
+                process.wait()
 
     def pause(self, *nodes: Node) -> None:
         for node in nodes:
@@ -181,6 +242,20 @@ class Cluster:
 
     def restart(self, *nodes: Node) -> None:
         program.genpin("cluster", "restart", "--dir", self.directory, *(node.name for node in nodes))
+
+    def relaunch(self, node: Node, flags: dict[str, object], wrapper: Iterable[object] = ()) -> Node:
+        """Replaces a node's process with one whose command has these flags too, or in place of its own."""
+        command = node.command()
+        for flag, value in flags.items():
+            if flag in command:
+                del command[command.index(flag) : command.index(flag) + 2]
+            command = [word for word in command if not word.startswith(f"{flag}=")] + [f"{flag}={value}"]
+        self.kill(node)
+        with (self.directory / f"{node.name}.relaunched.log").open("a") as log:
+            self._relaunched[node.name] = subprocess.Popen(
+                [*map(str, wrapper), *command], stdout=log, stderr=log, env=program.ENVIRONMENT
+            )
+        return self.node(node.name)
 
 
 @contextmanager

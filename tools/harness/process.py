@@ -48,6 +48,9 @@ class Node:
     def cpu_seconds(self) -> float:
         return sum(map(int, self._stat()[11:13])) / os.sysconf("SC_CLK_TCK")
 
+    def command(self) -> list[str]:
+        return Path(f"/proc/{self.pid}/cmdline").read_text().split("\0")[:-1]
+
     def signal(self, number: signal.Signals) -> None:
         if self.running():
             with contextlib.suppress(ProcessLookupError):
@@ -78,6 +81,10 @@ class Node:
         lines = self.fetch("/metrics")[1].splitlines()
         samples = (line.rpartition(" ") for line in lines if line and not line.startswith("#"))
         return {name: float(value) for name, _, value in samples}
+
+    def total(self, metric: str) -> float:
+        """The sum of a metric over its labels."""
+        return sum(value for name, value in self.metrics().items() if name.partition("{")[0] == metric)
 
     def query(self, request: dict[str, Any]) -> tuple[int, dict[str, Any]]:
         """The HTTP status and proto3 JSON of a gateway's reply."""

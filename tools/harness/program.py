@@ -9,6 +9,8 @@ from typing import TypeVar
 
 ROOT = Path(__file__).resolve().parents[2]
 GENPIN = Path(os.environ.get("GENPIN", ROOT / "build/bin/genpin"))
+# Local runs hold no cloud credentials, and must never ask a cloud for any.
+ENVIRONMENT = os.environ | {"AWS_EC2_METADATA_DISABLED": "true"}
 
 T = TypeVar("T")
 
@@ -17,13 +19,16 @@ class CommandError(RuntimeError):
     """A command that had to succeed did not."""
 
 
-def start(*args: object, stderr: int | None = subprocess.PIPE) -> subprocess.Popen[str]:
+def start(*args: object, nice: int = 0) -> subprocess.Popen[str]:
     """Starts `genpin ARGS` with its output captured."""
-    # Local runs hold no cloud credentials, and must never ask a cloud for any.
-    env = os.environ | {"AWS_EC2_METADATA_DISABLED": "true"}
-    command = [str(arg) for arg in (GENPIN, *args)]
+    command = [str(arg) for arg in ("nice", f"-n{nice}", GENPIN, *args)]
     return subprocess.Popen(
-        command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=stderr, text=True, env=env
+        command,
+        stdin=subprocess.DEVNULL,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.PIPE,
+        text=True,
+        env=ENVIRONMENT,
     )
 
 

@@ -1,0 +1,78 @@
+"""The fence: gateways that miss a cutover, and replies that straddle one."""
+
+import contextlib
+import time
+
+import pytest
+from outcomes import assert_all_complete, wait_for_missing, window
+
+from harness import faults
+from harness.cable import Cable
+from harness.checker import checked_load
+
+
+def assert_new_or_refused(gateway, generation, seconds=2):
+    for _ in range(seconds * 20):
+        code, response = gateway.query({})
+        assert code == 503 or int(response["generation"]) == generation
+        time.sleep(0.05)
+
+
+def test_a_gateway_paused_across_a_cutover_neither_blocks_it_nor_answers_from_before(start_serving, exports):
+    cluster = start_serving("--gateways", 2)
+    sleeper = cluster.nodes("gateway")[0]
+    with checked_load(cluster, exports[0]) as load:
+        cluster.pause(sleeper)
+        new = cluster.publish(exports[1])
+        cluster.resume(sleeper)
+        assert_new_or_refused(sleeper, new)
+        cluster.wait_until_ready()
+        healed = window()
+    assert_all_complete(load, healed, generation=new)
+
+
+@pytest.mark.parametrize(
+    ("directions", "loses_store"),
+    [((), True), (("requests",), True), (("replies",), True), ((), False)],
+    ids=["both", "requests", "replies", "etcd-only"],
+)
+def test_a_gateway_cut_off_across_a_cutover_never_answers_from_before(
+    start_serving, exports, tmp_path, directions, loses_store
+):
+    cluster = start_serving("--gateways", 2)
+    with Cable() as cable:
+        gateway = faults.put_behind(cable, cluster, cluster.nodes("gateway")[0], store=tmp_path / "store")
+        # These replicas never hear of the cutover either, and would go on answering for the old generation.
+        for replica in cluster.nodes("replica"):
+            if replica.zone == gateway.zone:
+                etcd = ",".join(cable.lead_to(member.grpc) for member in cluster.nodes("etcd"))
+                cluster.relaunch(replica, {"--etcd": etcd, "--store": tmp_path / "store"})
+        cluster.wait_until_ready()
+        with checked_load(cluster, exports[0]) as load:
+            with faults.away(tmp_path / "store") if loses_store else contextlib.nullcontext():
+                cable.cut(*directions)
+                new = cluster.publish(exports[1])
+                assert_new_or_refused(gateway, new)
+            cable.mend()
+            cluster.wait_until_ready()
+            wait_for_missing(cluster, [])
+            healed = window()
+    assert_all_complete(load, healed, generation=new)
+
+
+def test_nothing_is_mixed_when_delayed_replies_straddle_back_to_back_cutovers(start_serving, exports, long):
+    cluster = start_serving("--gateways", 2)
+    with Cable() as cable:
+        for replica in cluster.nodes("replica"):
+            if replica.shard in (0, 1):
+                faults.put_behind(cable, cluster, replica)
+        cluster.wait_until_ready()
+        generations = [cluster.status()["serving"]]
+        with checked_load(cluster, exports[0]) as load:
+            cable.reply_delay_s = 0.2
+            for turn in range(1, 101 if long else 5):
+                rolls_back = turn % 3 == 0
+                generations.append(
+                    cluster.rollback(generations[-2]) if rolls_back else cluster.publish(exports[turn % 2])
+                )
+    assert set(load.events()["generation"].tolist()) - {0} == set(generations)

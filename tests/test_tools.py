@@ -1,0 +1,24 @@
+"""Short runs of the fault driver and the benchmarks, which would otherwise rot unseen."""
+
+import re
+import subprocess
+import sys
+
+from harness.program import ROOT
+
+SMALL = ["--items=20000", "--shards=4", "--seconds=10"]
+
+
+def output_of(script, *args):
+    result = subprocess.run([sys.executable, ROOT / script, *args], capture_output=True, text=True)
+    assert result.returncode == 0, result.stdout + result.stderr
+    return result.stdout
+
+
+def test_random_faults_cause_no_wrong_answer_and_the_cluster_heals(tmp_path, long):
+    assert "PASS" in output_of("tools/chaos.py", f"--seconds={900 if long else 45}", f"--out={tmp_path}")
+
+
+def test_the_rate_benchmark_ends_with_its_three_figures(tmp_path):
+    output = output_of("bench/rate.py", *SMALL, "--rate=200", f"--out={tmp_path}")
+    assert re.search(r"sustained rate: \d+ requests/s\nCPU: [\d.]+ us a request\np99: [\d.]+ ms\n$", output)
