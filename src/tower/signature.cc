@@ -197,11 +197,13 @@ bool Signature::CanShareBatch(const v1::CandidatesRequest& a, const v1::Candidat
   });
 }
 
-v1::CandidatesRequest Signature::BlankRequest() const {
+v1::CandidatesRequest Signature::WithoutHistory(const v1::CandidatesRequest& like) const {
   v1::CandidatesRequest request;
   for (const FeatureInput& input : features_) {
-    (*request.mutable_features())[input.name].mutable_ints()->Resize(
-        input.per_item ? 0 : static_cast<int>(input.step), 0);
+    v1::Feature& feature = (*request.mutable_features())[input.name];
+    if (input.per_item) continue;
+    feature.mutable_ints()->Resize(static_cast<int>(input.step), 0);
+    if (like.features().contains(input.name)) feature = like.features().at(input.name);
   }
   return request;
 }

@@ -42,8 +42,8 @@ class Signature {
   size_t Slots(const v1::CandidatesRequest& request) const;
   // Whether two accepted requests have features of one shape, apart from the history's length.
   bool CanShareBatch(const v1::CandidatesRequest& a, const v1::CandidatesRequest& b) const;
-  // An empty history, with every feature zero.
-  v1::CandidatesRequest BlankRequest() const;
+  // An empty history, with the features of `like`, or zeros where it has none.
+  v1::CandidatesRequest WithoutHistory(const v1::CandidatesRequest& like) const;
 
   // The tensors for accepted requests, in the order of names(). Throws Ort::Exception.
   std::vector<Ort::Value> Fill(Requests requests, size_t slots) const;

@@ -46,7 +46,7 @@ struct Tower::Model {
     const std::vector<int64_t> declared = output.GetTensorTypeAndShapeInfo().GetShape();
     if (declared.size() == 2 && declared[1] > 0) return declared[1];
     // Exporters often leave the size symbolic.
-    const v1::CandidatesRequest blank = signature.BlankRequest();
+    const v1::CandidatesRequest blank = signature.WithoutHistory({});
     const v1::CandidatesRequest* const one = &blank;
     const absl::StatusOr<Ort::Value> vector = Run({&one, 1}, signature.Slots(blank), 0);
     RETURN_IF_ERROR(
@@ -182,6 +182,10 @@ absl::Status Tower::Open(const Path& graph) {
 
 absl::Status Tower::Accepts(const v1::CandidatesRequest& request) const {
   return model_->signature.Accepts(request);
+}
+
+v1::CandidatesRequest Tower::WithoutHistory(const v1::CandidatesRequest& request) const {
+  return model_->signature.WithoutHistory(request);
 }
 
 std::vector<absl::Status> Tower::Embed(Requests requests, std::span<float> vectors) const {

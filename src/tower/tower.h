@@ -40,6 +40,8 @@ class Tower {
 
   // Whether the request has the features that this tower needs. Embed checks this too.
   absl::Status Accepts(const v1::CandidatesRequest& request) const;
+  // The same user's request, before the first view.
+  v1::CandidatesRequest WithoutHistory(const v1::CandidatesRequest& request) const;
 
   // Fills `vectors` [requests, dim] for validated requests, and returns one status for each.
   // A request that makes the tower fail, or give a vector that is not finite, fails alone.

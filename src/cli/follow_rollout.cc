@@ -1,0 +1,60 @@
+#include "cli/follow_rollout.h"
+
+#include <unistd.h>
+
+#include <csignal>
+#include <iostream>
+
+#include "absl/strings/str_format.h"
+#include "base/status.h"
+#include "cli/progress_bar.h"
+
+namespace genpin {
+namespace {
+
+constexpr std::string_view kGoesOn =
+    "The rollout goes on without this command: `genpin status` shows it, and `genpin abort` withdraws it.\n";
+
+extern "C" void SayItGoesOn(int number) {
+  [[maybe_unused]] const ssize_t written = write(STDERR_FILENO, kGoesOn.data(), kGoesOn.size());
+  std::signal(number, SIG_DFL);
+  std::raise(number);
+}
+
+void ShowRollout(const pb::ClusterStatus& status, uint64_t id, ProgressBar& bar) {
+  const pb::ClusterStatus::Rollout& rollout = status.rollout();
+  const std::string waiting =
+      status.waiting_for().empty() ? "" : absl::StrCat("waiting for ", status.waiting_for());
+  if (status.serving().number_value() >= static_cast<double>(id)) {
+    bar.Show("Cutting over", 1, waiting);
+  } else if (rollout.generation() != id) {
+    bar.Show("Rolling out", 0, waiting);
+  } else {
+    bar.Show("Rolling out", rollout.bytes_total() > 0 ? rollout.bytes_done() / rollout.bytes_total() : 0,
+             absl::StrFormat("%d/%d shards ready, %.0f/%.0f MB  %s", rollout.shards_ready(), status.shards(),
+                             rollout.bytes_done() / 1e6, rollout.bytes_total() / 1e6, waiting));
+  }
+}
+
+}  // namespace
+
+absl::Status FollowRollout(Operator& cluster, uint64_t id, bool wait) {
+  ProgressBar bar;
+  if (wait) {
+    for (const int number : {SIGINT, SIGTERM}) std::signal(number, SayItGoesOn);
+  }
+  bar.Print(absl::StrFormat("Generation %d is staged.", id));
+  if (wait) {
+    RETURN_IF_ERROR(cluster.AwaitAcknowledgement(id, [&](const pb::ClusterStatus& status) {
+      ShowRollout(status, id, bar);
+      return absl::OkStatus();
+    }));
+    bar.Print(absl::StrFormat("Generation %d is acknowledged: no response comes from an older one.", id));
+  } else {
+    std::cerr << kGoesOn;
+  }
+  std::cout << id << '\n' << std::flush;
+  return absl::OkStatus();
+}
+
+}  // namespace genpin
