@@ -1,1 +1,3 @@
-genpin_library(node genpin_base genpin_generation)
+find_package(prometheus-cpp CONFIG REQUIRED)
+genpin_library(node genpin_base genpin_control genpin_generation genpin_security genpin_store
+               prometheus-cpp::core)

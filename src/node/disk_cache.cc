@@ -69,19 +69,13 @@ absl::Status Download::Finish() && {
   return Failure(error, "create", destination_);
 }
 
-absl::StatusOr<DiskCache> DiskCache::Open(const Path& directory) {
-  DiskCache cache(directory);
-  RETURN_IF_ERROR(MakeDirectory(cache.files_));
-  RETURN_IF_ERROR(MakeDirectory(cache.generations_));
-  return cache;
-}
-
 absl::StatusOr<File> DiskCache::OpenFile(std::string_view digest) const {
   if (!IsDigest(digest)) return absl::InvalidArgumentError("a file is named by its SHA-256, in hex");
   return File::Open(files_ / digest, O_RDONLY);
 }
 
 bool DiskCache::HasIntact(const std::string& digest) const {
+  if (!IsDigest(digest)) return false;
   const Path path = files_ / digest;
   const absl::StatusOr<std::string> found = Sha256OfFile(path);
   if (found.ok() && *found == digest) return true;
@@ -119,12 +113,12 @@ absl::Status DiskCache::Write(std::string_view content) const {
   return WriteFileAtomically(files_ / Sha256Of(content), content);
 }
 
-absl::StatusOr<Path> DiskCache::Link(uint64_t generation, const pb::FileRef& file) const {
-  const Path link = DirectoryOf(generation) / file.name();
+absl::StatusOr<Path> DiskCache::Link(uint64_t generation, const Path& name, const std::string& digest) const {
+  const Path link = DirectoryOf(generation) / name;
   RETURN_IF_ERROR(MakeDirectory(link.parent_path()));
   Remove(link);  // it may be to a damaged copy that has been replaced since
   std::error_code error;
-  fs::create_hard_link(files_ / file.sha256(), link, error);
+  fs::create_hard_link(files_ / digest, link, error);
   RETURN_IF_ERROR(Failure(error, "create", link));
   return link;
 }

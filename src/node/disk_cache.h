@@ -48,7 +48,8 @@ class DiskCache {
   // Served generations kept beside those in use, so that a rollback reads nothing from the store.
   static constexpr size_t kKeptForRollback = 2;
 
-  static absl::StatusOr<DiskCache> Open(const Path& directory);
+  explicit DiskCache(const Path& directory)
+      : files_(directory / "files"), generations_(directory / "generations") {}
 
   // Does not verify. `digest` may come from the network.
   absl::StatusOr<File> OpenFile(std::string_view digest) const;
@@ -61,7 +62,7 @@ class DiskCache {
   absl::Status Write(std::string_view content) const;
 
   // Gives a cached file its name in the generation's directory, and returns that path.
-  absl::StatusOr<Path> Link(uint64_t generation, const pb::FileRef& file) const;
+  absl::StatusOr<Path> Link(uint64_t generation, const Path& name, const std::string& digest) const;
   void MarkServed(uint64_t generation) const;
 
   // Removes all but the generations `in_use`, the newest `served_kept` others that were served, and
@@ -70,9 +71,6 @@ class DiskCache {
              size_t served_kept = kKeptForRollback) const;
 
  private:
-  explicit DiskCache(const Path& directory)
-      : files_(directory / "files"), generations_(directory / "generations") {}
-
   Path DirectoryOf(uint64_t generation) const { return generations_ / std::to_string(generation); }
   void CleanGenerations(std::span<const uint64_t> in_use, size_t served_kept) const;
 

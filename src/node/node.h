@@ -22,8 +22,8 @@ class Registry;
 
 namespace genpin {
 
-// A loaded generation. A shared_ptr to it keeps it resident, and the last one frees it off the
-// request threads. Each role derives its own.
+// A loaded generation. A shared_ptr to it keeps it resident, so hold one only while it is in use. The
+// node frees it, off the request threads. Each role derives its own.
 struct Resident {
   virtual ~Resident() = default;
 
@@ -85,7 +85,8 @@ struct NodeOptions {
   Security security;
 };
 
-// Thread-safe. Start returns at once, and the node joins and catches up in the background.
+// Thread-safe. Start returns at once, and the node joins and catches up in the background, so
+// `loader` and `report` may be called before it returns. `metrics` must outlive the node.
 class Node {
  public:
   static absl::StatusOr<std::unique_ptr<Node>> Start(const NodeOptions& options, Loader loader,
@@ -113,6 +114,12 @@ class Node {
   absl::Status Ready() const;
   // Tells the cluster that this node is about to stop. It goes on answering.
   void Drain();
+
+ private:
+  struct Parts;
+  explicit Node(std::unique_ptr<Parts> parts);
+
+  std::unique_ptr<Parts> parts_;
 };
 
 }  // namespace genpin

@@ -5,23 +5,14 @@
 #include <optional>
 
 #include "base/clock.h"
-#include "generation/generation.h"
+#include "control/record.h"
 
 namespace genpin {
-
-// What a round reads, from the record in etcd or from the markers in the store. Both parts only grow.
-struct Fence {
-  GenerationKey floor;     // id 0 before the first commit
-  uint64_t takedowns = 0;  // the version of the takedown list
-
-  void Raise(const Fence& other);
-  bool operator==(const Fence&) const = default;
-};
 
 // One attempt to renew the permit. Every reading in it was asked for at or after `began`.
 struct Round {
   Instant began;
-  std::optional<Fence> etcd;  // from a transaction that also wrote
+  std::optional<Fence> etcd;  // from a transaction that also wrote, and found a record
   std::optional<Fence> store;
 };
 
@@ -38,6 +29,9 @@ class Permit {
   Duration renew_interval() const { return life_ / 4; }
   // How long etcd may take before the store is asked as well.
   Duration etcd_patience() const { return life_ / 8; }
+
+  // When the round that renews the present permit should begin. Needs a permit to have been held.
+  Instant renewal_due() const { return expiry_ - life_ + renew_interval(); }
 
   // Whether `round` should now ask the store, if it has not yet.
   bool NeedsStore(const Round& round, Instant now) const;

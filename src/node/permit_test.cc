@@ -38,11 +38,10 @@ TEST_F(PermitTest, EitherSourceRenews) {
   EXPECT_EQ(permit_.expiry(), At(7000));
 }
 
-TEST_F(PermitTest, AsksTheStoreWhenEtcdIsSlowOrEmpty) {
+TEST_F(PermitTest, AsksTheStoreWhenEtcdIsSlow) {
   StartOn(3);
   EXPECT_FALSE(permit_.NeedsStore({.began = At(1000)}, At(1624)));
   EXPECT_TRUE(permit_.NeedsStore({.began = At(1000)}, At(1625)));
-  EXPECT_TRUE(permit_.NeedsStore({.began = At(1000), .etcd = Floor(0)}, At(1001)));
   EXPECT_FALSE(permit_.NeedsStore({.began = At(1000), .etcd = Floor(3)}, At(2000)));
 }
 
@@ -55,8 +54,10 @@ TEST_F(PermitTest, ARestoredEtcdCannotReviveAnOldFloorAfterAPause) {
   EXPECT_EQ(permit_.highest().floor.id, 4);
 }
 
-TEST_F(PermitTest, AnEmptyListingIsNoPermit) {
-  EXPECT_FALSE(permit_.Finish({.began = At(0), .etcd = Floor(3), .store = Floor(0)}, At(1)));
+TEST_F(PermitTest, ARoundWithoutAReadingRenewsNothing) {
+  StartOn(3);
+  EXPECT_FALSE(permit_.Finish({.began = At(1000)}, At(1001)));
+  EXPECT_EQ(permit_.expiry(), At(5000));
 }
 
 TEST_F(PermitTest, SurvivesAHigherFloorAndNeverGoesBack) {

@@ -9,14 +9,15 @@ namespace genpin {
 // The generation ids that a node has heard of. 0 means none.
 struct RolloutIds {
   uint64_t floor = 0;
-  uint64_t predecessor = 0;  // the floor that this node knew before
+  uint64_t predecessor = 0;  // the floor before this one
   uint64_t staged = 0;
   uint64_t acknowledged = 0;
 
-  // From any source: the record, the store's markers or a peer.
+  // From the record or the store's markers.
   void HearFloor(uint64_t id);
   // An older record, as from a restored etcd, lowers nothing.
-  void HearRecord(uint64_t record_floor, uint64_t record_staged, uint64_t record_acknowledged);
+  void HearRecord(uint64_t record_floor, uint64_t record_staged, uint64_t record_acknowledged,
+ uint64_t record_predecessor = 0);
 
   bool operator==(const RolloutIds&) const = default;
 };

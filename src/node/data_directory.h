@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "absl/status/statusor.h"
+#include "base/file.h"
+#include "genpin/internal/node.pb.h"
+
+namespace genpin {
+
+// Holds a node's data directory against other processes, and remembers its cluster and shard.
+// Not thread-safe.
+class DataDirectory {
+ public:
+  static absl::StatusOr<DataDirectory> Open(const Path& path);
+
+  // Empty if the node has never joined.
+  const std::string& cluster_id() const { return identity_.cluster_id(); }
+  std::optional<uint32_t> shard() const;
+
+  // Writes only on a change. If the disk refuses, the next call tries again.
+  absl::Status Remember(const std::string& cluster_id, std::optional<uint32_t> shard);
+
+ private:
+  DataDirectory(File lock, pb::Identity identity) : lock_(std::move(lock)), identity_(std::move(identity)) {}
+
+  File lock_;  // the directory itself
+  pb::Identity identity_;
+};
+
+}  // namespace genpin

@@ -1,0 +1,175 @@
+#include "node/heartbeat.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "absl/algorithm/container.h"
+#include "base/status.h"
+#include "control/keys.h"
+#include "node/memory.h"
+
+namespace genpin {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kTimeout = 2s;
+constexpr Duration kLeaseInterval = Duration(keys::kNodeLease) / 3;
+// A replica with nothing new to say still reports its load, and reads what a quiet watch has missed.
+constexpr Duration kQuietInterval = 8s;
+constexpr Duration kProgressInterval = 1s;
+constexpr Duration kRetryInterval = 500ms;
+// Bounds the rate of exchanges, and lets changes that come close together share one.
+constexpr Duration kLeastInterval = 20ms;
+
+std::string WithoutLoad(pb::NodeStatus status) {
+  status.clear_memory_bytes();
+  status.clear_requests_per_second();
+  status.clear_p99_ms();
+  status.clear_live_recall();
+  return status.SerializeAsString();
+}
+
+std::string ValueOf(const KeyValues& values, std::string_view key) {
+  const auto found = values.find(key);
+  return found == values.end() ? "" : found->second;
+}
+
+}  // namespace
+
+Heartbeat::Heartbeat(NodeContext& node, Etcd& etcd, std::function<LoadReport()> report)
+    : node_(node),
+      etcd_(etcd),
+      report_(std::move(report)),
+      thread_([this](const std::stop_token& stop) { Run(stop); }),
+      mirror_(etcd, WatchedKeys(), [this](const auto& changes) { OnWatched(changes); }) {}
+
+void Heartbeat::LookAgain() {
+  if (!look_again_.exchange(true)) node_.wakeups.heartbeat.Notify();
+}
+
+void Heartbeat::Run(const std::stop_token& stop) {
+  while (!stop.stop_requested()) {
+    const Instant began = BootClock::now();
+    Measure();
+    const absl::Status outcome = Beat();
+    node_.metrics.etcd_reachable.Set(outcome.ok() ? 1 : 0);
+    node_.status.SetProblem(OwnStatus::Concern::kEtcd, outcome);
+    if (!outcome.ok()) look_again_ = true;
+    node_.wakeups.heartbeat.Wait(stop, began + (outcome.ok() ? Interval() : kRetryInterval) - BootClock::now());
+    if (const Duration early = began + kLeastInterval - BootClock::now(); early > 0s) Sleep(stop, early);
+  }
+  // If this fails, the lease runs out by itself.
+  if (lease_ != 0) etcd_.RevokeLease(lease_, kRetryInterval).IgnoreError();
+}
+
+void Heartbeat::Measure() {
+  const uint64_t memory = AnonymousMemory();
+  node_.status.SetLoad(report_(), memory);
+  node_.metrics.memory.Set(static_cast<double>(memory));
+  node_.metrics.floor.Set(static_cast<double>(node_.serving.floor()));
+  node_.metrics.resident.Set(static_cast<double>(node_.serving.resident_count()));
+  if (node_.gateway()) node_.metrics.permit_held->Set(node_.serving.permit_held() ? 1 : 0);
+}
+
+absl::Status Heartbeat::Beat() {
+  if (may_write_) RETURN_IF_ERROR(Annotate(KeepLease(), "cannot reach etcd"));
+  const pb::NodeStatus status = node_.status.Read();
+  if (ExchangeIsDue(status)) RETURN_IF_ERROR(Exchange(status));
+  if (has_planner_) node_.view.HearPlanner();
+  return absl::OkStatus();
+}
+
+absl::Status Heartbeat::KeepLease() {
+  const Instant now = BootClock::now();
+  if (lease_ != 0) {
+    // A little early is better than a whole interval late.
+    if (now - lease_renewed_ < kLeaseInterval / 2) return absl::OkStatus();
+    const absl::Status kept = etcd_.KeepAlive(lease_, kTimeout);
+    if (absl::IsNotFound(kept)) {
+      // Read before writing again: this may be another cluster's etcd by now.
+      lease_ = 0;
+      may_write_ = false;
+      return absl::OkStatus();
+    }
+    RETURN_IF_ERROR(kept);
+  } else {
+    ASSIGN_OR_RETURN(lease_, etcd_.GrantLease(keys::kNodeLease, kTimeout));
+    status_written_.clear();
+    member_in_etcd_.clear();  // it may be the same text under the last lease
+  }
+  lease_renewed_ = now;
+  return absl::OkStatus();
+}
+
+bool Heartbeat::ExchangeIsDue(const pb::NodeStatus& status) {
+  return look_again_.exchange(false) || node_.gateway() || !may_write_ ||
+         WithoutLoad(status) != status_written_ || BootClock::now() - exchanged_ >= kQuietInterval;
+}
+
+absl::Status Heartbeat::Exchange(const pb::NodeStatus& status) {
+  const std::string& name = node_.options.name;
+  Etcd::Transaction transaction{.reads = {keys::kRecord, keys::kLeader, keys::Plan(name), keys::Member(name)}};
+  const bool writes = may_write_;
+  if (writes) {
+    transaction.writes.push_back({keys::Status(name), status.SerializeAsString(), lease_});
+    const std::string member = status.member().SerializeAsString();
+    if (!node_.gateway() && member != member_in_etcd_) {
+      transaction.writes.push_back({keys::Member(name), member, lease_});
+    }
+  }
+
+  const Instant began = BootClock::now();
+  const absl::StatusOr<Etcd::Result> result = etcd_.Run(transaction, kTimeout);
+  if (!result.ok()) {
+    member_in_etcd_.clear();  // unknown, since the write may have happened
+    lease_renewed_ = {};      // and perhaps the lease has ended
+    return Annotate(result.status(), "cannot reach etcd");
+  }
+  exchanged_ = began;
+  if (writes) status_written_ = WithoutLoad(status);
+  member_in_etcd_ = ValueOf(result->values, keys::Member(name));
+  RETURN_IF_ERROR(Hear(result->values, status.member().incarnation(), began, writes));
+  if (may_write_ && !writes) LookAgain();
+  return absl::OkStatus();
+}
+
+absl::Status Heartbeat::Hear(const KeyValues& values, uint64_t incarnation, Instant began, bool wrote) {
+  has_planner_ = false;
+  if (const auto found = values.find(keys::kRecord); found != values.end()) {
+    may_write_ = false;
+    ASSIGN_OR_RETURN(const pb::Record record, ParseRecord(found->second));
+    RETURN_IF_ERROR(node_.view.HearRecord(record, began, wrote));
+    has_planner_ = values.contains(keys::kLeader);
+  }
+  may_write_ = !node_.view.Read().cluster_id.empty();
+
+  pb::NodePlan plan;
+  const bool ours = plan.ParseFromString(ValueOf(values, keys::Plan(node_.options.name))) &&
+                    plan.incarnation() == incarnation;
+  node_.view.HearPlan(ours ? std::move(plan) : pb::NodePlan());
+  return absl::OkStatus();
+}
+
+Duration Heartbeat::Interval() const {
+  Duration interval = kLeaseInterval;
+  if (const Duration renew = node_.view.Read().renew_interval; renew > 0s) interval = std::min(interval, renew);
+  const auto fetching = [](const auto& held) { return held.state() == pb::GenerationStatus::FETCHING; };
+  if (absl::c_any_of(node_.status.Read().generations(), fetching)) interval = std::min(interval, kProgressInterval);
+  return interval;
+}
+
+std::vector<std::string> Heartbeat::WatchedKeys() const {
+  std::vector<std::string> watched = {keys::kRecord, keys::kLeader, keys::Plan(node_.options.name)};
+  if (node_.gateway()) watched.emplace_back(keys::kMembers);
+  return watched;
+}
+
+void Heartbeat::OnWatched(const std::vector<Etcd::Entry>& changes) {
+  if (node_.gateway() && !changes.empty()) node_.view.HearMembers(changes);
+  if (absl::c_any_of(changes, [](const auto& change) { return !change.key.starts_with(keys::kMembers); })) {
+    LookAgain();
+  }
+}
+
+}  // namespace genpin

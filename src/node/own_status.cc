@@ -1,0 +1,96 @@
+#include "node/own_status.h"
+
+#include <utility>
+
+#include "absl/log/log.h"
+#include "absl/strings/str_cat.h"
+#include "base/threads.h"
+
+namespace genpin {
+
+OwnStatus::OwnStatus(pb::Member member, const ClusterView& view, Wakeup& heartbeat)
+    : view_(view), heartbeat_(heartbeat) {
+  *status_.mutable_member() = std::move(member);
+  status_.set_cores(CoreCount());
+}
+
+pb::NodeStatus OwnStatus::Read() const {
+  const ClusterView::Snapshot heard = view_.Read();
+  const std::scoped_lock lock(mutex_);
+  pb::NodeStatus status = status_;
+  status.mutable_member()->set_cluster_id(heard.cluster_id);
+  *status.mutable_floor() = RefOf(heard.fence.floor);
+  status.set_takedowns(heard.takedowns_applied);
+  for (const auto& [id, generation] : generations_) {
+    *status.add_generations() = generation;
+    if (generation.state() == pb::GenerationStatus::READY) status.mutable_member()->add_ready(id);
+  }
+  for (const std::string& problem : problems_) {
+    if (!problem.empty()) absl::StrAppend(status.mutable_problem(), status.problem().empty() ? "" : "; ", problem);
+  }
+  return status;
+}
+
+void OwnStatus::SetPeerAddress(std::string address) {
+  const std::scoped_lock lock(mutex_);
+  status_.mutable_member()->set_peer_address(std::move(address));
+}
+
+void OwnStatus::SetShard(uint32_t shard) {
+  const std::scoped_lock lock(mutex_);
+  status_.mutable_member()->set_shard(shard);
+  heartbeat_.Notify();
+}
+
+void OwnStatus::SetDraining() {
+  const std::scoped_lock lock(mutex_);
+  status_.mutable_member()->set_draining(true);
+  heartbeat_.Notify();
+}
+
+void OwnStatus::SetLoad(const LoadReport& load, uint64_t memory_bytes) {
+  const std::scoped_lock lock(mutex_);
+  status_.set_memory_bytes(memory_bytes);
+  status_.set_requests_per_second(load.requests_per_second);
+  status_.set_p99_ms(load.p99_ms);
+  status_.clear_live_recall();
+  if (load.live_recall) status_.set_live_recall(*load.live_recall);
+}
+
+void OwnStatus::SetProblem(Concern concern, const absl::Status& problem) {
+  std::string before(problem.message());
+  {
+    const std::scoped_lock lock(mutex_);
+    std::swap(before, problems_[static_cast<size_t>(concern)]);
+  }
+  if (before.empty() == problem.ok()) return;
+  LOG_IF(WARNING, !problem.ok()) << problem.message();
+  LOG_IF(INFO, problem.ok()) << "no longer so: " << before;
+  heartbeat_.Notify();
+}
+
+void OwnStatus::SetGeneration(const pb::GenerationStatus& generation) {
+  const std::scoped_lock lock(mutex_);
+  pb::GenerationStatus& known = generations_[generation.generation().id()];
+  pb::GenerationStatus next = generation;
+  next.set_bytes_done(known.bytes_done());
+  next.set_bytes_total(known.bytes_total());
+  if (next.SerializeAsString() == known.SerializeAsString()) return;
+  known = std::move(next);
+  heartbeat_.Notify();
+}
+
+void OwnStatus::SetProgress(uint64_t id, uint64_t bytes_done, uint64_t bytes_total) {
+  const std::scoped_lock lock(mutex_);
+  pb::GenerationStatus& known = generations_.at(id);
+  known.set_bytes_done(bytes_done);
+  known.set_bytes_total(bytes_total);
+}
+
+void OwnStatus::RemoveGeneration(uint64_t id) {
+  const std::scoped_lock lock(mutex_);
+  generations_.erase(id);
+  heartbeat_.Notify();
+}
+
+}  // namespace genpin

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <stop_token>
+
+#include "base/clock.h"
+
+namespace genpin {
+
+// Wakes one background thread. A notice given while it is busy ends its next wait.
+class Wakeup {
+ public:
+  void Notify() {
+    {
+      const std::scoped_lock lock(mutex_);
+      notified_ = true;
+    }
+    changed_.notify_one();
+  }
+
+  void Wait(const std::stop_token& stop, Duration longest) {
+    std::unique_lock lock(mutex_);
+    changed_.wait_for(lock, stop, longest, [this] { return notified_; });
+    notified_ = false;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable_any changed_;
+  bool notified_ = false;
+};
+
+// Ends early on `stop`.
+inline void Sleep(const std::stop_token& stop, Duration duration) { Wakeup().Wait(stop, duration); }
+
+// One for each of a node's threads.
+struct Wakeups {
+  Wakeup heartbeat;
+  Wakeup store_reader;
+  Wakeup keeper;
+};
+
+}  // namespace genpin
