@@ -44,7 +44,8 @@ absl::Status ClusterView::HearRecord(const pb::Record& record, Instant began, bo
   if (wrote) Finish({.began = began, .etcd = FenceOf(record)});
 
   const RolloutIds before = ids_;
-  ids_.HearRecord(record.floor().id(), record.staged().id(), record.acknowledged(), record.predecessor().id());
+  ids_.HearRecord(record.floor().id(), record.staged().id(), record.acknowledged(),
+                  record.predecessor().id());
   staged_ = KeyOf(record.staged());
   if (ids_ != before) wakeups_.keeper.Notify();
   Publish();
@@ -100,7 +101,8 @@ ClusterView::Snapshot ClusterView::Read() const {
   return snapshot;
 }
 
-std::optional<pb::FetchOrder> ClusterView::OrderFor(uint64_t id, const std::vector<std::string>& failed) const {
+std::optional<pb::FetchOrder> ClusterView::OrderFor(uint64_t id,
+                                                    const std::vector<std::string>& failed) const {
   const std::scoped_lock lock(mutex_);
   for (const pb::FetchOrder& order : plan_.orders()) {
     if (order.generation() == id && !absl::c_linear_search(failed, order.peer_address())) return order;

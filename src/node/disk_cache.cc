@@ -80,7 +80,8 @@ bool DiskCache::HasIntact(const std::string& digest) const {
   const absl::StatusOr<std::string> found = Sha256OfFile(path);
   if (found.ok() && *found == digest) return true;
   if (!absl::IsNotFound(found.status())) {
-    LOG(WARNING) << path.string() << " is damaged, and will be fetched again. If this repeats, check the disk";
+    LOG(WARNING) << path.string()
+                 << " is damaged, and will be fetched again. If this repeats, check the disk";
     Remove(path);
   }
   return false;

@@ -46,7 +46,7 @@ class Download {
 class DiskCache {
  public:
   // Served generations kept beside those in use, so that a rollback reads nothing from the store.
-  static constexpr size_t kKeptForRollback = 2;
+  static constexpr size_t kKeptForRollback = 1;
 
   explicit DiskCache(const Path& directory)
       : files_(directory / "files"), generations_(directory / "generations") {}

@@ -64,7 +64,7 @@ class Fetch {
   std::vector<pb::FileRef> files_;
   std::vector<pb::FileRef> missing_;
   std::vector<std::string> failed_peers_;
-  Instant store_turn_;  // when the bytes read from the store so far are paid for
+  Instant store_turn_;        // when the bytes read from the store so far are paid for
   bool interrupted_ = false;  // the last stream was stopped from this end
 };
 

@@ -56,7 +56,8 @@ void Heartbeat::Run(const std::stop_token& stop) {
     node_.metrics.etcd_reachable.Set(outcome.ok() ? 1 : 0);
     node_.status.SetProblem(OwnStatus::Concern::kEtcd, outcome);
     if (!outcome.ok()) look_again_ = true;
-    node_.wakeups.heartbeat.Wait(stop, began + (outcome.ok() ? Interval() : kRetryInterval) - BootClock::now());
+    node_.wakeups.heartbeat.Wait(stop,
+                                 began + (outcome.ok() ? Interval() : kRetryInterval) - BootClock::now());
     if (const Duration early = began + kLeastInterval - BootClock::now(); early > 0s) Sleep(stop, early);
   }
   // If this fails, the lease runs out by itself.
@@ -109,7 +110,8 @@ bool Heartbeat::ExchangeIsDue(const pb::NodeStatus& status) {
 
 absl::Status Heartbeat::Exchange(const pb::NodeStatus& status) {
   const std::string& name = node_.options.name;
-  Etcd::Transaction transaction{.reads = {keys::kRecord, keys::kLeader, keys::Plan(name), keys::Member(name)}};
+  Etcd::Transaction transaction{
+      .reads = {keys::kRecord, keys::kLeader, keys::Plan(name), keys::Member(name)}};
   const bool writes = may_write_;
   if (writes) {
     transaction.writes.push_back({keys::Status(name), status.SerializeAsString(), lease_});
@@ -153,9 +155,11 @@ absl::Status Heartbeat::Hear(const KeyValues& values, uint64_t incarnation, Inst
 
 Duration Heartbeat::Interval() const {
   Duration interval = kLeaseInterval;
-  if (const Duration renew = node_.view.Read().renew_interval; renew > 0s) interval = std::min(interval, renew);
+  if (const Duration renew = node_.view.Read().renew_interval; renew > 0s)
+    interval = std::min(interval, renew);
   const auto fetching = [](const auto& held) { return held.state() == pb::GenerationStatus::FETCHING; };
-  if (absl::c_any_of(node_.status.Read().generations(), fetching)) interval = std::min(interval, kProgressInterval);
+  if (absl::c_any_of(node_.status.Read().generations(), fetching))
+    interval = std::min(interval, kProgressInterval);
   return interval;
 }
 

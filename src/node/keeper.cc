@@ -76,14 +76,12 @@ Duration Keeper::Step(const std::stop_token& stop) {
     return 0s;
   }
   if (FreeUnloaded()) return kFreePoll;
-  if (step.action != ResidencyStep::Action::kLoad) return jobs_.empty() && unloaded_.empty() ? kIdle : kJobPoll;
+  if (step.action != ResidencyStep::Action::kLoad)
+    return jobs_.empty() && unloaded_.empty() ? kIdle : kJobPoll;
 
   Job& job = jobs_.at(step.id);
   if (const absl::Status outcome = Advance(job, stop); !outcome.ok()) Fail(job, outcome);
-  if (resident_.contains(step.id)) {
-    jobs_.erase(step.id);
-    CleanDisk();
-  }
+  if (resident_.contains(step.id)) jobs_.erase(step.id);
   return 0s;
 }
 
@@ -117,7 +115,8 @@ void Keeper::FollowRollout(const ClusterView::Snapshot& heard) {
 std::vector<uint64_t> Keeper::Postponed() const {
   std::vector<uint64_t> ids;
   for (const auto& [id, job] : jobs_) {
-    const bool lacks_order = job.state == State::WAITING && !node_.view.OrderFor(id, job.fetch->failed_peers());
+    const bool lacks_order =
+        job.state == State::WAITING && !node_.view.OrderFor(id, job.fetch->failed_peers());
     if (lacks_order || BootClock::now() < job.retry_at) ids.push_back(id);
   }
   return ids;
@@ -129,7 +128,11 @@ absl::Status Keeper::Advance(Job& job, const std::stop_token& stop) {
     RETURN_IF_ERROR(job.fetch.emplace(sources_, job.key, shard_).Begin());
   }
   Fetch& fetch = *job.fetch;
-  if (!fetch.files().empty()) job.files = fetch.files();
+  if (job.files.empty() && !fetch.files().empty()) {
+    // Now that it is known which old files the new generation shares, and before it needs the room.
+    job.files = fetch.files();
+    CleanDisk();
+  }
   if (fetch.complete()) return Load(job);
 
   const std::optional<pb::FetchOrder> order = node_.view.OrderFor(job.key.id, fetch.failed_peers());
@@ -207,7 +210,8 @@ bool Keeper::FreeUnloaded() {
     for (auto& [id, job] : jobs_) job.retry_at = {};  // it may fit now
   }
   const Instant now = BootClock::now();
-  return absl::c_any_of(unloaded_, [&](const Loaded& loaded) { return now - loaded.unloaded < kFreePatience; });
+  return absl::c_any_of(unloaded_,
+                        [&](const Loaded& loaded) { return now - loaded.unloaded < kFreePatience; });
 }
 
 void Keeper::CleanDisk(size_t served_kept) const {

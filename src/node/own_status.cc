@@ -26,7 +26,8 @@ pb::NodeStatus OwnStatus::Read() const {
     if (generation.state() == pb::GenerationStatus::READY) status.mutable_member()->add_ready(id);
   }
   for (const std::string& problem : problems_) {
-    if (!problem.empty()) absl::StrAppend(status.mutable_problem(), status.problem().empty() ? "" : "; ", problem);
+    if (!problem.empty())
+      absl::StrAppend(status.mutable_problem(), status.problem().empty() ? "" : "; ", problem);
   }
   return status;
 }

@@ -50,7 +50,8 @@ absl::Status CopyForAWhile(pb::Peer::Stub& peer, pb::CopyFileRequest& request, c
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<PeerServer>> PeerServer::Start(const std::string& listen,
-                                                              const Security& security, const DiskCache& cache,
+                                                              const Security& security,
+                                                              const DiskCache& cache,
                                                               std::function<pb::NodeStatus()> status) {
   RETURN_IF_ERROR(CheckListen(security, listen));
   ASSIGN_OR_RETURN(const auto credentials, GrpcServerCredentials(security, Audience::kMembers));
@@ -65,7 +66,8 @@ absl::StatusOr<std::unique_ptr<PeerServer>> PeerServer::Start(const std::string&
   builder.RegisterService(peer.get());
   peer->server_ = builder.BuildAndStart();
   if (!peer->server_) {
-    return absl::UnavailableError(absl::StrCat("cannot listen on ", listen, "; choose another --peer-listen"));
+    return absl::UnavailableError(
+        absl::StrCat("cannot listen on ", listen, "; choose another --peer-listen"));
   }
   return peer;
 }
@@ -110,7 +112,8 @@ absl::Status PeerServer::Send(const pb::CopyFileRequest& request,
   return absl::OkStatus();
 }
 
-absl::Status CopyFromPeer(const std::string& address, const std::shared_ptr<grpc::ChannelCredentials>& credentials,
+absl::Status CopyFromPeer(const std::string& address,
+                          const std::shared_ptr<grpc::ChannelCredentials>& credentials,
                           pb::CopyFileRequest request, const std::stop_token& stop, Sink sink) {
   grpc::ChannelArguments arguments;
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);

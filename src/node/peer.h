@@ -24,8 +24,8 @@ using Sink = absl::FunctionRef<absl::Status(std::string_view)>;
 class PeerServer final : private pb::Peer::Service {
  public:
   // `cache` must outlive the server. `status` is called from any thread.
-  static absl::StatusOr<std::unique_ptr<PeerServer>> Start(const std::string& listen, const Security& security,
-                                                           const DiskCache& cache,
+  static absl::StatusOr<std::unique_ptr<PeerServer>> Start(const std::string& listen,
+                                                           const Security& security, const DiskCache& cache,
                                                            std::function<pb::NodeStatus()> status);
   ~PeerServer() override;
 
@@ -49,7 +49,8 @@ class PeerServer final : private pb::Peer::Service {
 };
 
 // Streams a file to its end. Fails if the peer is dead or slow, or with `sink`'s error.
-absl::Status CopyFromPeer(const std::string& address, const std::shared_ptr<grpc::ChannelCredentials>& credentials,
+absl::Status CopyFromPeer(const std::string& address,
+                          const std::shared_ptr<grpc::ChannelCredentials>& credentials,
                           pb::CopyFileRequest request, const std::stop_token& stop, Sink sink);
 
 }  // namespace genpin

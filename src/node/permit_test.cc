@@ -12,7 +12,9 @@ Fence Floor(uint64_t id, uint64_t takedowns = 0) { return {{id, "manifest"}, tak
 
 class PermitTest : public testing::Test {
  protected:
-  void StartOn(uint64_t floor) { ASSERT_TRUE(permit_.Finish({.began = At(0), .store = Floor(floor)}, At(1))); }
+  void StartOn(uint64_t floor) {
+    ASSERT_TRUE(permit_.Finish({.began = At(0), .store = Floor(floor)}, At(1)));
+  }
 
   Permit permit_{milliseconds(5000)};
 };

@@ -24,7 +24,8 @@ void RolloutIds::HearFloor(uint64_t id) {
   if (staged <= floor) staged = 0;
 }
 
-void RolloutIds::HearRecord(uint64_t record_floor, uint64_t record_staged, uint64_t record_acknowledged, uint64_t record_predecessor) {
+void RolloutIds::HearRecord(uint64_t record_floor, uint64_t record_staged, uint64_t record_acknowledged,
+                            uint64_t record_predecessor) {
   HearFloor(record_floor);
   if (record_floor == floor) predecessor = std::max(predecessor, record_predecessor);
   staged = record_staged > floor ? record_staged : 0;

@@ -17,7 +17,7 @@ struct RolloutIds {
   void HearFloor(uint64_t id);
   // An older record, as from a restored etcd, lowers nothing.
   void HearRecord(uint64_t record_floor, uint64_t record_staged, uint64_t record_acknowledged,
- uint64_t record_predecessor = 0);
+                  uint64_t record_predecessor = 0);
 
   bool operator==(const RolloutIds&) const = default;
 };
