@@ -125,7 +125,7 @@ def burst(case: Case) -> Result:
     start, end = flooding["sent_ns"].min(), flooding["sent_ns"].max()
     steady_good, flood_good = (complete(each) & (latency_ms(each) <= LIMIT_MS) for each in (steady, flooding))
     good_at = np.concatenate([steady["sent_ns"][steady_good], flooding["sent_ns"][flood_good]])
-    goodput = np.count_nonzero((good_at >= start) & (good_at <= end)) / BURST_S / case.highest
+    goodput = int(np.count_nonzero((good_at >= start) & (good_at <= end))) / BURST_S / case.highest
     second = (steady["sent_ns"] - end) // 10**9
     bad_seconds = [at + 1 for at in range(15) if steady_good[second == at].mean() < 0.99]
     recovery = max(bad_seconds, default=0)

@@ -78,7 +78,7 @@ class Chaos:
         """A description, what the fault occupies, and the fault."""
         kind = self._draw.choice(["pause", "pause", "kill", "wipe", "corrupt", "cut", "isolate"])
         if kind in ("cut", "isolate"):
-            directions = self._draw.choice([[], ["requests"], ["replies"]])
+            directions: list[Direction] = self._draw.choice([[], ["requests"], ["replies"]])
             store = self._store if kind == "isolate" else None
             return f"{kind} {' '.join(directions)}", {"cable"}, partial(cut, self._cable, directions, store)
         nodes = [node for node in self._victims() if kind == "pause" or node.name not in self._remote]
