@@ -20,7 +20,6 @@ REQUESTS_PER_MESSAGE = 16  # keeps the largest requests under gRPC's usual 4 MiB
 
 # RESOURCE_EXHAUSTED is absent: a retry would feed the overload.
 GATEWAY_FAULTS = {grpc.StatusCode.UNAVAILABLE, grpc.StatusCode.DEADLINE_EXCEEDED, grpc.StatusCode.CANCELLED}
-WORTH_RETRYING = GATEWAY_FAULTS | {grpc.StatusCode.FAILED_PRECONDITION}
 
 # Linux's monotonic clock stops while a machine is suspended. macOS has only that one, and it runs on.
 CLOCK = getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC)
@@ -91,5 +90,5 @@ class Exchange:
             self._tried[-1].rest()
         for tag in tags & self._pending.keys():
             self.outcomes[tag] = refusal
-            if refusal.code not in WORTH_RETRYING:
+            if refusal.code not in GATEWAY_FAULTS:
                 del self._pending[tag]
