@@ -5,6 +5,7 @@
 #include "absl/strings/strip.h"
 #include "base/status.h"
 #include "store/directory_store.h"
+#include "store/s3_store.h"
 
 namespace genpin {
 
@@ -27,6 +28,7 @@ absl::Status CheckKey(std::string_view key) {
 }
 
 absl::StatusOr<std::unique_ptr<Store>> OpenStore(std::string_view url) {
+  if (url.starts_with("s3://")) return OpenS3Store(url);
   if (url.empty() || (!absl::ConsumePrefix(&url, "file://") && absl::StrContains(url, "://"))) {
     return absl::InvalidArgumentError("a store is a directory, file:///directory or s3://bucket/prefix");
   }

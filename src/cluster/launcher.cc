@@ -1,0 +1,146 @@
+#include "cluster/launcher.h"
+
+#include <algorithm>
+#include <iterator>
+#include <map>
+
+#include "absl/strings/ascii.h"
+#include "absl/time/clock.h"
+#include "base/status.h"
+#include "cluster/cluster_file.h"
+#include "cluster/etcd_members.h"
+#include "cluster/local_http.h"
+#include "cluster/process.h"
+#include "control/operator.h"
+#include "store/s3_store.h"
+
+namespace genpin {
+namespace {
+
+// For one step of one node, on a machine that may be busy starting a thousand others.
+constexpr absl::Duration kPatience = absl::Minutes(2);
+
+LocalNodes Select(const LocalNodes& nodes, absl::FunctionRef<bool(const pb::LocalNode&)> wanted) {
+  LocalNodes selected;
+  std::ranges::copy_if(nodes, std::back_inserter(selected), [&](const auto* node) { return wanted(*node); });
+  return selected;
+}
+
+LocalNodes WithRole(const LocalNodes& nodes, std::string_view role) {
+  return Select(nodes, [&](const pb::LocalNode& node) { return node.role() == role; });
+}
+
+absl::Status Exited(const pb::LocalNode& node) {
+  const std::string log = ReadFile(node.log()).value_or("");
+  const std::string_view text = absl::StripTrailingAsciiWhitespace(log);
+  return absl::AbortedError(
+      absl::StrCat(node.name(), " exited. ", node.log(), " ends with:\n", text.substr(text.rfind('\n') + 1)));
+}
+
+// Repeats `attempt` until it succeeds, `timeout` passes or one of `watched` exits.
+absl::Status Retry(const LocalNodes& watched, absl::Duration timeout,
+                   absl::FunctionRef<absl::Status()> attempt) {
+  for (const absl::Time deadline = absl::Now() + timeout;; absl::SleepFor(absl::Milliseconds(50))) {
+    const absl::Status status = attempt();
+    for (const pb::LocalNode* node : watched) {
+      if (!IsRunning(*node)) return Exited(*node);
+    }
+    if (status.ok() || absl::Now() >= deadline) return status;
+  }
+}
+
+// Copies each replica's shard from `status`, and says what is still missing.
+absl::Status NoteShards(const pb::ClusterStatus& status, const LocalNodes& awaited,
+                        pb::LocalCluster& cluster) {
+  std::map<std::string_view, const pb::ClusterStatus::Node*> live;
+  uint32_t placed = 0;
+  for (const pb::ClusterStatus::Node& node : status.nodes()) {
+    if (!node.live()) continue;
+    live[node.name()] = &node;
+    placed += node.has_shard() ? 1 : 0;
+  }
+  for (pb::LocalNode& node : *cluster.mutable_nodes()) {
+    if (!live.contains(node.name())) continue;
+    node.clear_shard();
+    if (live[node.name()]->has_shard()) node.set_shard(live[node.name()]->shard());
+  }
+  const bool full = placed >= cluster.shards() * cluster.replicas();
+  for (const pb::LocalNode* node : awaited) {
+    if (node->role() != kGatewayRole && node->role() != kReplicaRole) continue;
+    if (!live.contains(node->name()) || (node->role() == kReplicaRole && !node->has_shard() && !full)) {
+      return absl::UnavailableError(absl::StrCat(node->name(), " has not joined; see ", node->log()));
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status Launcher::Start(const LocalNodes& nodes) {
+  const LocalNodes store = WithRole(nodes, kStoreRole);
+  RETURN_IF_ERROR(SpawnAll(store));
+  RETURN_IF_ERROR(StartEtcd(WithRole(nodes, kEtcdRole)));
+  if (!store.empty()) RETURN_IF_ERROR(Retry(store, kPatience, [&] { return CreateS3Bucket(cluster_.store()); }));
+
+  const LocalNodes ours = Select(
+      nodes, [](const pb::LocalNode& node) { return node.role() != kStoreRole && node.role() != kEtcdRole; });
+  RETURN_IF_ERROR(SpawnAll(ours));
+  return AwaitHttp(ours, "/healthz");
+}
+
+absl::Status Launcher::AwaitJoined(const LocalNodes& nodes, absl::Duration timeout) {
+  ASSIGN_OR_RETURN(Operator cluster, Operator::Open(GrpcAddresses(cluster_, kEtcdRole), cluster_.store(),
+                                                    SecurityOf(cluster_, "operator")));
+  const absl::Status joined = Retry(nodes, timeout, [&] {
+    ASSIGN_OR_RETURN(const pb::ClusterStatus status, cluster.ReadStatus());
+    return NoteShards(status, nodes, cluster_);
+  });
+  RETURN_IF_ERROR(WriteClusterFile(directory_, cluster_));
+  return joined;
+}
+
+absl::Status Launcher::SpawnAll(const LocalNodes& nodes, const std::vector<std::string>& more_args) {
+  if (nodes.empty()) return absl::OkStatus();
+  absl::Status status;
+  for (pb::LocalNode* node : nodes) {
+    std::filesystem::create_directories(Path(node->log()).parent_path());
+    if (std::filesystem::create_directories(node->data_dir())) {
+      std::filesystem::permissions(node->data_dir(), std::filesystem::perms::owner_all);
+    }
+    status = Spawn(*node, ports_.claims(), more_args);
+    if (!status.ok()) break;
+  }
+  // Before any wait, so that `cluster down` finds the processes even if this command is interrupted.
+  status.Update(WriteClusterFile(directory_, cluster_));
+  return status;
+}
+
+absl::Status Launcher::StartEtcd(const LocalNodes& members) {
+  const LocalNodes all(cluster_.mutable_nodes()->pointer_begin(), cluster_.mutable_nodes()->pointer_end());
+  const LocalNodes intact = Select(WithRole(all, kEtcdRole), HasEtcdData);
+  const LocalNodes empty = Select(members, std::not_fn(HasEtcdData));
+  RETURN_IF_ERROR(SpawnAll(Select(members, HasEtcdData)));
+  if (empty.size() == 1 && intact.size() == 2) {
+    const absl::Status replaced =
+        Retry(intact, kPatience, [&] { return ReplaceEtcdMember(cluster_, *empty[0], *intact[0]); });
+    RETURN_IF_ERROR(Annotate(replaced, empty[0]->name() + " is empty, and can join only the other two"));
+    RETURN_IF_ERROR(SpawnAll(empty, {"--initial-cluster-state=existing"}));
+  } else {
+    RETURN_IF_ERROR(SpawnAll(empty));
+  }
+  // A member serves clients only once there is a quorum, which may depend on members not started here.
+  return members.size() < 2 ? absl::OkStatus() : AwaitHttp(members, "/health");
+}
+
+absl::Status Launcher::AwaitHttp(const LocalNodes& nodes, std::string_view path) {
+  const Security security = SecurityOf(cluster_, "operator");
+  for (pb::LocalNode* node : nodes) {
+    RETURN_IF_ERROR(Retry({node}, kPatience, [&] {
+      return Annotate(CallLocalHttp(security, node->http(), path).status(),
+                      absl::StrCat(node->name(), " does not answer; see ", node->log()));
+    }));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace genpin
