@@ -6,6 +6,7 @@
 #include "absl/log/log.h"
 #include "absl/strings/str_format.h"
 #include "base/status.h"
+#include "control/pause.h"
 #include "generation/manifest.h"
 
 namespace genpin {
@@ -111,7 +112,7 @@ absl::Status Fetch::FetchFile(const pb::FetchOrder& order, const std::stop_token
 }
 
 absl::Status Fetch::Stream(const pb::FetchOrder& order, const std::string& digest, uint64_t offset,
-                           const std::stop_token& stop, Sink sink) {
+                           const std::stop_token& stop, Store::Sink sink) {
   NodeContext& node = sources_.node;
   const bool from_store = order.peer_address().empty();
   const auto take = [&](std::string_view bytes) {
@@ -138,7 +139,7 @@ bool Fetch::AwaitStoreTurn(size_t bytes, const std::stop_token& stop) {
                                            static_cast<double>(order->bytes_per_second()));
   const Instant now = BootClock::now();
   store_turn_ = std::max(store_turn_, now - kLargestBurst) + std::chrono::duration_cast<Duration>(cost);
-  if (store_turn_ > now) Sleep(stop, store_turn_ - now);
+  if (store_turn_ > now) Pause(stop, store_turn_ - now);
   return true;
 }
 

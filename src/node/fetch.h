@@ -48,7 +48,7 @@ class Fetch {
   absl::Status FetchManifest(const pb::FetchOrder& order, const std::stop_token& stop);
   absl::Status FetchFile(const pb::FetchOrder& order, const std::stop_token& stop);
   absl::Status Stream(const pb::FetchOrder& order, const std::string& digest, uint64_t offset,
-                      const std::stop_token& stop, Sink sink);
+                      const std::stop_token& stop, Store::Sink sink);
   // Keeps to the order's rate. False if the order has been withdrawn.
   bool AwaitStoreTurn(size_t bytes, const std::stop_token& stop);
   absl::Status Blame(const pb::FetchOrder& order, std::string_view name, const std::string& digest,

@@ -6,6 +6,7 @@
 #include "absl/algorithm/container.h"
 #include "base/status.h"
 #include "control/keys.h"
+#include "control/pause.h"
 #include "node/memory.h"
 
 namespace genpin {
@@ -58,7 +59,7 @@ void Heartbeat::Run(const std::stop_token& stop) {
     if (!outcome.ok()) look_again_ = true;
     node_.wakeups.heartbeat.Wait(stop,
                                  began + (outcome.ok() ? Interval() : kRetryInterval) - BootClock::now());
-    if (const Duration early = began + kLeastInterval - BootClock::now(); early > 0s) Sleep(stop, early);
+    if (const Duration early = began + kLeastInterval - BootClock::now(); early > 0s) Pause(stop, early);
   }
   // If this fails, the lease runs out by itself.
   if (lease_ != 0) etcd_.RevokeLease(lease_, kRetryInterval).IgnoreError();
@@ -113,12 +114,10 @@ absl::Status Heartbeat::Exchange(const pb::NodeStatus& status) {
   Etcd::Transaction transaction{
       .reads = {keys::kRecord, keys::kLeader, keys::Plan(name), keys::Member(name)}};
   const bool writes = may_write_;
-  if (writes) {
-    transaction.writes.push_back({keys::Status(name), status.SerializeAsString(), lease_});
-    const std::string member = status.member().SerializeAsString();
-    if (!node_.gateway() && member != member_in_etcd_) {
-      transaction.writes.push_back({keys::Member(name), member, lease_});
-    }
+  const std::string member = node_.gateway() ? "" : status.member().SerializeAsString();
+  if (writes) transaction.writes.push_back({keys::Status(name), status.SerializeAsString(), lease_});
+  if (writes && !node_.gateway() && member != member_in_etcd_) {
+    transaction.writes.push_back({keys::Member(name), member, lease_});
   }
 
   const Instant began = BootClock::now();
@@ -132,7 +131,8 @@ absl::Status Heartbeat::Exchange(const pb::NodeStatus& status) {
   if (writes) status_written_ = WithoutLoad(status);
   member_in_etcd_ = ValueOf(result->values, keys::Member(name));
   RETURN_IF_ERROR(Hear(result->values, status.member().incarnation(), began, writes));
-  if (may_write_ && !writes) LookAgain();
+  const bool member_lost = !node_.gateway() && member != member_in_etcd_;  // as after a restore
+  if (may_write_ && (!writes || member_lost)) LookAgain();
   return absl::OkStatus();
 }
 

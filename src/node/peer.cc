@@ -31,7 +31,7 @@ constexpr auto kCallLength = 5s;
 constexpr uint64_t kLeastBytesPerCall = 5 << 20;
 
 absl::Status CopyForAWhile(pb::Peer::Stub& peer, pb::CopyFileRequest& request, const std::stop_token& stop,
-                           Sink sink) {
+                           Store::Sink sink) {
   grpc::ClientContext context;
   context.set_deadline(std::chrono::system_clock::now() + kCallLength);
   const std::stop_callback cancel(stop, [&] { context.TryCancel(); });
@@ -114,7 +114,7 @@ absl::Status PeerServer::Send(const pb::CopyFileRequest& request,
 
 absl::Status CopyFromPeer(const std::string& address,
                           const std::shared_ptr<grpc::ChannelCredentials>& credentials,
-                          pb::CopyFileRequest request, const std::stop_token& stop, Sink sink) {
+                          pb::CopyFileRequest request, const std::stop_token& stop, Store::Sink sink) {
   grpc::ChannelArguments arguments;
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
   arguments.SetInt(GRPC_ARG_HTTP2_BDP_PROBE, 0);

@@ -11,15 +11,13 @@
 #include <string>
 #include <string_view>
 
-#include "absl/functional/function_ref.h"
 #include "absl/status/statusor.h"
 #include "genpin/internal/control.grpc.pb.h"
 #include "node/disk_cache.h"
 #include "security/security.h"
+#include "store/store.h"
 
 namespace genpin {
-
-using Sink = absl::FunctionRef<absl::Status(std::string_view)>;
 
 class PeerServer final : private pb::Peer::Service {
  public:
@@ -51,6 +49,6 @@ class PeerServer final : private pb::Peer::Service {
 // Streams a file to its end. Fails if the peer is dead or slow, or with `sink`'s error.
 absl::Status CopyFromPeer(const std::string& address,
                           const std::shared_ptr<grpc::ChannelCredentials>& credentials,
-                          pb::CopyFileRequest request, const std::stop_token& stop, Sink sink);
+                          pb::CopyFileRequest request, const std::stop_token& stop, Store::Sink sink);
 
 }  // namespace genpin

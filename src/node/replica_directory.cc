@@ -10,24 +10,24 @@
 namespace genpin {
 
 void ReplicaDirectory::Apply(const std::vector<Etcd::Entry>& changes) {
+  const uint64_t floor_before = watched_floor_;
   for (const Etcd::Entry& change : changes) {
-    if (change.key.starts_with(keys::kMembers)) {
-      ApplyMember(change);
-    } else if (change.key == keys::kRecord && change.value) {
-      const absl::StatusOr<pb::Record> record = ParseRecord(*change.value);
-      if (record.ok()) watched_floor_ = record->floor().id();
+    if (change.key != keys::kRecord || !change.value) continue;
+    const absl::StatusOr<pb::Record> record = ParseRecord(*change.value);
+    if (record.ok()) watched_floor_ = record->floor().id();
+  }
+  // A restored etcd's members are older than ours. Each replica soon writes its own again.
+  const bool restored = watched_floor_ < floor_before;
+  for (const Etcd::Entry& change : changes) {
+    if (!change.key.starts_with(keys::kMembers)) continue;
+    pb::Member member;
+    if (!restored && change.value && member.ParseFromString(*change.value)) {
+      replicas_[change.key] = {std::move(member)};
+    } else if (const auto found = replicas_.find(change.key); found != replicas_.end()) {
+      found->second.live = false;
     }
   }
   ForgetTheDeparted();
-}
-
-void ReplicaDirectory::ApplyMember(const Etcd::Entry& change) {
-  pb::Member member;
-  if (change.value && member.ParseFromString(*change.value)) {
-    replicas_[change.key] = {std::move(member)};
-  } else if (const auto found = replicas_.find(change.key); found != replicas_.end()) {
-    found->second.live = false;
-  }
 }
 
 void ReplicaDirectory::ForgetTheDeparted() {

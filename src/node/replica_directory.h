@@ -28,7 +28,6 @@ class ReplicaDirectory {
     bool live = true;
   };
 
-  void ApplyMember(const Etcd::Entry& change);
   void ForgetTheDeparted();
 
   std::map<std::string, Known> replicas_;  // by key

@@ -5,6 +5,7 @@
 
 #include "absl/log/log.h"
 #include "base/status.h"
+#include "control/pause.h"
 
 namespace genpin {
 namespace {
@@ -32,7 +33,7 @@ void StoreReader::Run(const std::stop_token& stop) {
     outcome.Update(CatchUpOnTakedowns());
     node_.status.SetProblem(OwnStatus::Concern::kStore, outcome);
 
-    if (due || !outcome.ok()) Sleep(stop, kLeastInterval);
+    if (due || !outcome.ok()) Pause(stop, kLeastInterval);
     const Duration retry = node_.gateway() ? kGatewayRetry : kReplicaRetry;
     node_.wakeups.store_reader.Wait(stop, outcome.ok() ? node_.view.StoreDue() - BootClock::now() : retry);
   }

@@ -31,9 +31,6 @@ class Wakeup {
   bool notified_ = false;
 };
 
-// Ends early on `stop`.
-inline void Sleep(const std::stop_token& stop, Duration duration) { Wakeup().Wait(stop, duration); }
-
 // One for each of a node's threads.
 struct Wakeups {
   Wakeup heartbeat;
