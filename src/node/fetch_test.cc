@@ -1,6 +1,7 @@
 #include "node/fetch.h"
 
 #include <gmock/gmock.h>
+#include <grpcpp/security/credentials.h>
 
 #include "base/json.h"
 #include "base/status.h"
