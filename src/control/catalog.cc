@@ -90,8 +90,8 @@ absl::StatusOr<pb::Manifest> Catalog::ReadManifest(std::string_view digest) cons
   return ParseManifest(json, digest);
 }
 
-absl::StatusOr<uint64_t> Catalog::Append(std::string_view prefix,
-                                         absl::FunctionRef<absl::StatusOr<std::string>(uint64_t)> content) const {
+absl::StatusOr<uint64_t> Catalog::Append(
+    std::string_view prefix, absl::FunctionRef<absl::StatusOr<std::string>(uint64_t)> content) const {
   uint64_t created = 0;
   for (int attempt = 0; attempt < kMostAppendAttempts; ++attempt) {
     ASSIGN_OR_RETURN(const std::vector<uint64_t> numbers, ListNumbers(prefix));
@@ -134,7 +134,8 @@ absl::StatusOr<Verdict> Catalog::GiveVerdict(uint64_t id, Verdict wanted) const 
   if (status.ok()) return wanted;
   RETURN_IF_ERROR(IgnoreExisting(status));
   ASSIGN_OR_RETURN(const std::optional<Verdict> given, ReadVerdict(id));
-  if (!given) return absl::UnavailableError(absl::StrCat("the verdict on generation ", id, " was cleaned up"));
+  if (!given)
+    return absl::UnavailableError(absl::StrCat("the verdict on generation ", id, " was cleaned up"));
   return *given;
 }
 
@@ -149,8 +150,8 @@ absl::StatusOr<std::optional<Verdict>> Catalog::ReadVerdict(uint64_t id) const {
 }
 
 absl::Status Catalog::WriteMarker(const Fence& fence) const {
-  const std::string key =
-      absl::StrFormat("%s-%010d-%s", NumberedKey(kFloors, fence.floor.id), fence.takedowns, fence.floor.manifest);
+  const std::string key = absl::StrFormat("%s-%010d-%s", NumberedKey(kFloors, fence.floor.id),
+                                          fence.takedowns, fence.floor.manifest);
   return IgnoreExisting(store_->Create(key, ""));
 }
 

@@ -29,6 +29,7 @@ enum class Verdict : uint8_t { kCleared, kDead };
 // Thread-safe, and cheap to copy. `store` must outlive it.
 class Catalog {
  public:
+  static constexpr char kRoot[] = "default/";
   static constexpr char kFiles[] = "default/files/";
   static constexpr char kManifests[] = "default/manifests/";
   static constexpr char kClaims[] = "default/claims/";

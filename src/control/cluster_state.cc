@@ -19,7 +19,8 @@ void Put(Map& map, std::string_view name, const std::optional<std::string>& valu
 
 absl::Status NoRecordError() {
   return absl::NotFoundError(
-      "etcd holds no record of the cluster; if etcd was wiped run `genpin recover`, or else start a controller");
+      "etcd holds no record of the cluster; if etcd was wiped run `genpin recover`, or else start a "
+      "controller");
 }
 
 std::vector<std::string> ClusterState::Keys() {

@@ -160,7 +160,8 @@ class GrpcEtcd final : public Etcd {
  private:
   using Channel = std::shared_ptr<grpc::Channel>;
 
-  absl::Status Call(Duration timeout, absl::FunctionRef<grpc::Status(const Channel&, grpc::ClientContext&)> call) {
+  absl::Status Call(Duration timeout,
+                    absl::FunctionRef<grpc::Status(const Channel&, grpc::ClientContext&)> call) {
     const Instant deadline = BootClock::now() + timeout;
     const Duration attempt_time = std::max(kLeastAttempt, timeout / 3);
     for (size_t attempt = 1;; ++attempt) {

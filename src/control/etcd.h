@@ -42,6 +42,11 @@ class Etcd {
     bool applied = false;
     int64_t revision = 0;
     KeyValues values;
+
+    std::optional<std::string> Find(std::string_view key) const {
+      const auto found = values.find(key);
+      return found == values.end() ? std::nullopt : std::optional(found->second);
+    }
   };
 
   virtual ~Etcd() = default;

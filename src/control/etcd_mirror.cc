@@ -13,7 +13,9 @@ constexpr Duration kRetryPause = 200ms;
 constexpr Duration kRereadInterval = 20s;
 
 // Up to twice as long, so that a thousand nodes do not come back at once.
-Duration Jittered(Duration duration) { return duration + Duration(RealEnvironment().Random() % duration.count()); }
+Duration Jittered(Duration duration) {
+  return duration + Duration(RealEnvironment().Random() % duration.count());
+}
 
 }  // namespace
 

@@ -23,17 +23,12 @@ constexpr Duration kStatusInterval = 400ms;
 // Each attempt that fails has lost to another writer's success.
 constexpr int kMostSwapAttempts = 100;
 
-std::optional<std::string> RecordIn(const Etcd::Result& result) {
-  const auto found = result.values.find(keys::kRecord);
-  return found == result.values.end() ? std::nullopt : std::optional(found->second);
-}
-
 // Swaps the record for what `change` makes of its value, again if another writer came first.
 absl::StatusOr<pb::Record> Swap(
     Etcd& etcd, absl::FunctionRef<absl::StatusOr<pb::Record>(const std::optional<std::string>&)> change) {
   ASSIGN_OR_RETURN(Etcd::Result result, etcd.Run({.reads = {keys::kRecord}}, kEtcdTimeout));
   for (int attempt = 0; attempt < kMostSwapAttempts; ++attempt) {
-    const std::optional<std::string> value = RecordIn(result);
+    const std::optional<std::string> value = result.Find(keys::kRecord);
     ASSIGN_OR_RETURN(const pb::Record record, change(value));
     ASSIGN_OR_RETURN(result, etcd.Run({.expect = {{keys::kRecord, value}},
                                        .writes = {{keys::kRecord, record.SerializeAsString()}},
@@ -42,13 +37,6 @@ absl::StatusOr<pb::Record> Swap(
     if (result.applied) return record;
   }
   return absl::UnavailableError("too many are changing the cluster at once; try again");
-}
-
-absl::Status CheckSameCluster(const pb::Record& record, const pb::ClusterConfig& config) {
-  if (record.config().cluster_id() == config.cluster_id()) return absl::OkStatus();
-  return absl::FailedPreconditionError(absl::StrCat("etcd belongs to cluster ", record.config().cluster_id(),
-                                                    " but the store to ", config.cluster_id(),
-                                                    "; check --etcd and --store"));
 }
 
 absl::Status CheckFilesStored(const Catalog& catalog, const pb::Manifest& manifest) {
@@ -71,7 +59,8 @@ absl::StatusOr<bool> WasMarked(const Catalog& catalog, uint64_t id) {
 absl::StatusOr<std::vector<pb::HistoryEntry>> HistoryInStore(const Catalog& catalog) {
   ASSIGN_OR_RETURN(const std::vector<uint64_t> ids, catalog.ListNumbers(Catalog::kClaims));
   std::vector<pb::HistoryEntry> history;
-  for (const uint64_t id : ids | std::views::drop(ids.size() - std::min<size_t>(ids.size(), kHistoryLength))) {
+  for (const uint64_t id :
+       ids | std::views::drop(ids.size() - std::min<size_t>(ids.size(), kHistoryLength))) {
     ASSIGN_OR_RETURN(const bool marked, WasMarked(catalog, id));
     ASSIGN_OR_RETURN(const std::optional<Verdict> verdict, catalog.ReadVerdict(id));
     if (!marked && verdict != Verdict::kDead) continue;
@@ -107,7 +96,7 @@ Operator::Operator(std::shared_ptr<Etcd> etcd, std::shared_ptr<Store> store, Env
 
 absl::StatusOr<pb::Record> Operator::ReadRecord() {
   ASSIGN_OR_RETURN(const Etcd::Result result, etcd_->Run({.reads = {keys::kRecord}}, kEtcdTimeout));
-  const std::optional<std::string> value = RecordIn(result);
+  const std::optional<std::string> value = result.Find(keys::kRecord);
   return value ? ParseRecord(*value) : NoRecordError();
 }
 
@@ -184,8 +173,9 @@ absl::Status Operator::Bury(uint64_t id, std::string_view fate) {
   const std::string what = absl::StrCat("generation ", id, " ", fate);
   const absl::StatusOr<Verdict> verdict = catalog().GiveVerdict(id, Verdict::kDead);
   if (!verdict.ok()) {
-    return absl::UnavailableError(absl::StrCat(what, ", but that could not be marked in the store, so it may ",
-                                               "yet serve; see `genpin status`: ", verdict.status().message()));
+    return absl::UnavailableError(
+        absl::StrCat(what, ", but that could not be marked in the store, so it may ",
+                     "yet serve; see `genpin status`: ", verdict.status().message()));
   }
   if (*verdict == Verdict::kDead) return absl::AbortedError(what);
   return absl::UnknownError(absl::StrCat(what, ", after it had been cleared to commit. If etcd lost a write ",
@@ -261,14 +251,16 @@ absl::Status Operator::PutInForce(uint64_t takedowns) {
   return Update([&](pb::Record& record) {
            CatchUp(record, {.takedowns = takedowns});
            return absl::OkStatus();
-         }).status();
+         })
+      .status();
 }
 
 absl::StatusOr<uint64_t> Operator::ChangeTakedowns(const std::vector<int64_t>& add,
                                                    const std::vector<int64_t>& remove) {
   RETURN_IF_ERROR(ReadConfig().status());
   ASSIGN_OR_RETURN(const uint64_t version, catalog().ChangeTakedowns(add, remove));
-  RETURN_IF_ERROR(Annotate(PutInForce(version), "the list is stored but may not be in force; run this again"));
+  RETURN_IF_ERROR(
+      Annotate(PutInForce(version), "the list is stored but may not be in force; run this again"));
   return version;
 }
 

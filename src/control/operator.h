@@ -52,7 +52,8 @@ class Operator {
   absl::StatusOr<uint64_t> AcceptCost();
 
   // Stores a new list and puts it in force. Returns its version.
-  absl::StatusOr<uint64_t> ChangeTakedowns(const std::vector<int64_t>& add, const std::vector<int64_t>& remove);
+  absl::StatusOr<uint64_t> ChangeTakedowns(const std::vector<int64_t>& add,
+                                           const std::vector<int64_t>& remove);
   // Returns once no gateway can answer with an older list.
   absl::Status AwaitTakedowns(uint64_t version, const StatusCallback& on_status = nullptr);
   absl::StatusOr<std::vector<int64_t>> ListTakedowns();

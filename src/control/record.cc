@@ -71,6 +71,13 @@ pb::Record NewRecord(const pb::ClusterConfig& config) {
   return record;
 }
 
+absl::Status CheckSameCluster(const pb::Record& record, const pb::ClusterConfig& config) {
+  if (record.config().cluster_id() == config.cluster_id()) return absl::OkStatus();
+  return absl::InvalidArgumentError(absl::StrCat("etcd belongs to cluster ", record.config().cluster_id(),
+                                                 " but the store to ", config.cluster_id(),
+                                                 "; check --etcd and --store"));
+}
+
 bool IsAcknowledged(const pb::Record& record, const Fence& fence) {
   return record.acknowledged() >= fence.floor.id && record.acknowledged_takedowns() >= fence.takedowns;
 }

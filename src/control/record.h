@@ -36,6 +36,8 @@ Duration RequestLife(const pb::ClusterConfig& config);
 // Refuses a damaged value and an unknown format.
 absl::StatusOr<pb::Record> ParseRecord(std::string_view value);
 pb::Record NewRecord(const pb::ClusterConfig& config);
+// `config` is the store's.
+absl::Status CheckSameCluster(const pb::Record& record, const pb::ClusterConfig& config);
 
 bool IsAcknowledged(const pb::Record& record, const Fence& fence);
 

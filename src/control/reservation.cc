@@ -35,7 +35,8 @@ absl::StatusOr<Reservation> Reservation::Make(Catalog catalog, const pb::Manifes
   const std::string json = ToJson(manifest);
   Reservation reservation(catalog, absl::StrCat(kReservations, absl::Hex(environment.Random())));
   // The name is ours alone, so if it is taken, it was by a first attempt whose reply was lost.
-  if (const absl::Status status = catalog.store().Create(reservation.key_, json); !absl::IsAlreadyExists(status)) {
+  if (const absl::Status status = catalog.store().Create(reservation.key_, json);
+      !absl::IsAlreadyExists(status)) {
     RETURN_IF_ERROR(status);
   }
   absl::flat_hash_set<std::string> keys = {Catalog::ManifestKey(Sha256Of(json))};

@@ -69,7 +69,8 @@ void AddNodes(const ClusterState& state, pb::ClusterStatus& status) {
     if (!node.problem().empty()) status.add_problems(absl::StrCat(node.name(), ": ", node.problem()));
     for (const pb::ClusterStatus::Held& held : node.generations()) {
       if (held.problem().empty()) continue;
-      status.add_problems(absl::StrCat(node.name(), ", generation ", held.generation(), ": ", held.problem()));
+      status.add_problems(
+          absl::StrCat(node.name(), ", generation ", held.generation(), ": ", held.problem()));
     }
   }
 }
@@ -144,7 +145,8 @@ std::string GridText(const pb::ClusterStatus& status) {
   }
   std::string text = "\nreplicas by shard (# ready, . not yet, ! problem, x lost)";
   for (size_t shard = 0; shard < cells.size(); ++shard) {
-    absl::StrAppendFormat(&text, "%s%5d %-*s", shard % kShardsInARow == 0 ? "\n" : "", shard, width, cells[shard]);
+    absl::StrAppendFormat(&text, "%s%5d %-*s", shard % kShardsInARow == 0 ? "\n" : "", shard, width,
+                          cells[shard]);
   }
   return text + "\n";
 }
@@ -154,8 +156,9 @@ std::string HistoryText(const pb::ClusterStatus& status) {
   for (const pb::ClusterStatus::Generation& shown : status.history()) {
     const std::string time = absl::FormatTime(
         "%Y-%m-%d %H:%M:%SZ", absl::FromUnixSeconds(shown.published().seconds()), absl::UTCTimeZone());
-    absl::StrAppendFormat(&text, "%5d %-10s %s  %s%s\n", shown.id(), shown.state(), time, shown.training_run(),
-                          shown.rollback_of() == 0 ? "" : absl::StrCat(" (rollback to ", shown.rollback_of(), ")"));
+    absl::StrAppendFormat(
+        &text, "%5d %-10s %s  %s%s\n", shown.id(), shown.state(), time, shown.training_run(),
+        shown.rollback_of() == 0 ? "" : absl::StrCat(" (rollback to ", shown.rollback_of(), ")"));
   }
   return text;
 }
@@ -187,8 +190,8 @@ pb::ClusterStatus BuildStatus(const ClusterState& state) {
   status.set_replicas(record.config().replicas());
   status.set_controller(state.leader);
   status.set_takedowns_version(record.takedowns());
-  *status.mutable_rollout() =
-      RolloutOf(GroupsOf(state.nodes, record.config()), record.has_staged() ? record.staged() : record.floor());
+  *status.mutable_rollout() = RolloutOf(GroupsOf(state.nodes, record.config()),
+                                        record.has_staged() ? record.staged() : record.floor());
   AddNodes(state, status);
   AddTraffic(state.nodes, status);
   AddHistory(record, status);
@@ -222,8 +225,9 @@ std::string StatusText(const pb::ClusterStatus& status) {
   line("waiting for", status.waiting_for().empty() ? "nothing" : status.waiting_for());
   line("nodes", RolloutText(status));
   line("traffic",
-       absl::StrFormat("%.0f requests/s, p99 %.1f ms%s", status.requests_per_second(), status.p99_ms(),
-                       status.has_live_recall() ? absl::StrFormat(", live recall %.3f", status.live_recall()) : ""));
+       absl::StrFormat(
+           "%.0f requests/s, p99 %.1f ms%s", status.requests_per_second(), status.p99_ms(),
+           status.has_live_recall() ? absl::StrFormat(", live recall %.3f", status.live_recall()) : ""));
   line("controller", status.controller().empty() ? "none" : status.controller());
   return absl::StrCat(text, GridText(status), ProblemsText(status), HistoryText(status));
 }

@@ -1,0 +1,75 @@
+#include <iostream>
+
+#include "absl/strings/numbers.h"
+#include "absl/strings/str_split.h"
+#include "base/file.h"
+#include "cli/operate.h"
+#include "cli/progress_bar.h"
+
+namespace genpin {
+namespace {
+
+struct Arguments {
+  std::vector<std::string> ids;
+  Path file;
+};
+
+// An unsigned id of 2^63 or more is the negative id with the same bits, as in `index build`.
+absl::StatusOr<int64_t> ParseId(std::string_view text) {
+  if (int64_t id = 0; absl::SimpleAtoi(text, &id)) return id;
+  if (uint64_t id = 0; absl::SimpleAtoi(text, &id)) return static_cast<int64_t>(id);
+  return absl::InvalidArgumentError(absl::StrCat("\"", text, "\" is not an item id; nothing was changed"));
+}
+
+absl::StatusOr<std::vector<int64_t>> IdsOf(const Arguments& arguments) {
+  std::string text;
+  if (!arguments.file.empty()) {
+    ASSIGN_OR_RETURN(text, ReadFile(arguments.file));
+  }
+  for (const std::string& id : arguments.ids) absl::StrAppend(&text, " ", id);
+  std::vector<int64_t> ids;
+  for (const std::string_view word : absl::StrSplit(text, absl::ByAnyChar(" ,\t\r\n"), absl::SkipEmpty())) {
+    ASSIGN_OR_RETURN(ids.emplace_back(), ParseId(word));
+  }
+  if (ids.empty()) return absl::InvalidArgumentError("give item ids, or --file");
+  return ids;
+}
+
+absl::Status Change(Operator& cluster, const std::vector<int64_t>& add, const std::vector<int64_t>& remove) {
+  ASSIGN_OR_RETURN(const uint64_t version, cluster.ChangeTakedowns(add, remove));
+  ProgressBar bar;
+  RETURN_IF_ERROR(cluster.AwaitTakedowns(version, [&](const pb::ClusterStatus& status) {
+    bar.Show("Applying", 1, status.waiting_for().empty() ? "" : "waiting for " + status.waiting_for());
+    return absl::OkStatus();
+  }));
+  bar.Print(absl::StrCat("Takedown list ", version, " is in force on every gateway."));
+  return absl::OkStatus();
+}
+
+void AddChange(CLI::App& command, bool adds) {
+  const auto arguments = std::make_shared<Arguments>();
+  command.add_option("ids", arguments->ids, "Item ids");
+  command.add_option("--file", arguments->file, "A file of item ids, one a line")->check(CLI::ExistingFile);
+  OnCluster(command, [=](Operator& cluster) -> absl::Status {
+    ASSIGN_OR_RETURN(const std::vector<int64_t> ids, IdsOf(*arguments));
+    return adds ? Change(cluster, ids, {}) : Change(cluster, {}, ids);
+  });
+}
+
+absl::Status List(Operator& cluster) {
+  ASSIGN_OR_RETURN(const std::vector<int64_t> ids, cluster.ListTakedowns());
+  for (const int64_t id : ids) std::cout << id << '\n';
+  return absl::OkStatus();
+}
+
+const Command kTakedown(40, [](CLI::App& app) {
+  CLI::App& command =
+      *app.add_subcommand("takedown", "Keep items out of every answer")->require_subcommand(1);
+  AddChange(*command.add_subcommand("add", "Take items down, and wait until no gateway can serve them"),
+            true);
+  AddChange(*command.add_subcommand("remove", "Allow items again"), false);
+  OnCluster(*command.add_subcommand("list", "Print the items that are taken down"), List);
+});
+
+}  // namespace
+}  // namespace genpin
