@@ -65,8 +65,7 @@ absl::Status Fetch::ReadManifest(std::string_view json) {
     if (!sources_.cache.HasIntact(file.sha256())) missing_.push_back(file);
   }
   manifest_ = std::move(manifest);
-  ReportProgress(0);
-  return absl::OkStatus();
+  return OpenNextDownload();
 }
 
 absl::Status Fetch::FetchManifest(const pb::FetchOrder& order, const std::stop_token& stop) {
@@ -85,29 +84,37 @@ absl::Status Fetch::FetchManifest(const pb::FetchOrder& order, const std::stop_t
 
 absl::Status Fetch::FetchFile(const pb::FetchOrder& order, const std::stop_token& stop) {
   const pb::FileRef file = missing_.back();
-  ASSIGN_OR_RETURN(Download download, sources_.cache.Resume(file));
-  const bool resumed = download.offset() > 0;
+  const bool resumed = download_->offset() > 0;
   absl::Status written;
   const auto write = [&](std::string_view bytes) {
-    written = download.Append(bytes);
-    ReportProgress(download.offset());
+    written = download_->Append(bytes);
+    ReportProgress();
     return written;
   };
-  const absl::Status streamed =
-      download.complete() ? absl::OkStatus() : Stream(order, file.sha256(), download.offset(), stop, write);
+  const absl::Status streamed = download_->complete()
+                                    ? absl::OkStatus()
+                                    : Stream(order, file.sha256(), download_->offset(), stop, write);
   if (!absl::IsDataLoss(written)) {
     RETURN_IF_ERROR(written);
-    if (!streamed.ok()) return Blame(order, file.name(), file.sha256(), streamed);
+    if (!streamed.ok() && !download_->complete()) return Blame(order, file.name(), file.sha256(), streamed);
   }
 
-  const absl::Status verified = std::move(download).Finish();
-  if (absl::IsDataLoss(verified)) {
-    // The damage in a resumed file may be from an earlier source or a crash. Starting over will tell.
-    return resumed ? absl::OkStatus() : Blame(order, file.name(), file.sha256(), verified);
+  const absl::Status verified = std::move(*download_).Finish();
+  if (verified.ok()) {
+    std::erase_if(missing_, [&](const pb::FileRef& other) { return other.sha256() == file.sha256(); });
   }
-  RETURN_IF_ERROR(verified);
-  std::erase_if(missing_, [&](const pb::FileRef& other) { return other.sha256() == file.sha256(); });
-  ReportProgress(0);
+  RETURN_IF_ERROR(OpenNextDownload());
+  if (!absl::IsDataLoss(verified)) return verified;
+  // The damage in a resumed file may be from an earlier source or a crash. Starting over will tell.
+  return resumed ? absl::OkStatus() : Blame(order, file.name(), file.sha256(), verified);
+}
+
+absl::Status Fetch::OpenNextDownload() {
+  download_.reset();
+  if (!missing_.empty()) {
+    ASSIGN_OR_RETURN(download_, sources_.cache.Resume(missing_.back()));
+  }
+  ReportProgress();
   return absl::OkStatus();
 }
 
@@ -167,7 +174,8 @@ bool Fetch::Wanted() const {
   return heard.Wanted(key_.id) == key_ && !moved;
 }
 
-void Fetch::ReportProgress(uint64_t bytes_of_next) const {
+void Fetch::ReportProgress() const {
+  const uint64_t bytes_of_next = download_ ? download_->offset() : 0;
   const uint64_t total = TotalBytes(files_);
   sources_.node.status.SetProgress(key_.id, total - TotalBytes(missing_) + bytes_of_next, total);
 }

@@ -47,6 +47,7 @@ class Fetch {
   absl::Status ReadManifest(std::string_view json);
   absl::Status FetchManifest(const pb::FetchOrder& order, const std::stop_token& stop);
   absl::Status FetchFile(const pb::FetchOrder& order, const std::stop_token& stop);
+  absl::Status OpenNextDownload();
   absl::Status Stream(const pb::FetchOrder& order, const std::string& digest, uint64_t offset,
                       const std::stop_token& stop, Store::Sink sink);
   // Keeps to the order's rate. False if the order has been withdrawn.
@@ -55,7 +56,7 @@ class Fetch {
                      const absl::Status& failure);
   std::string StoreKey(const std::string& digest) const;
   bool Wanted() const;
-  void ReportProgress(uint64_t bytes_of_next) const;
+  void ReportProgress() const;
 
   const Sources& sources_;
   const GenerationKey key_;
@@ -63,6 +64,9 @@ class Fetch {
   std::optional<pb::Manifest> manifest_;
   std::vector<pb::FileRef> files_;
   std::vector<pb::FileRef> missing_;
+  // Of the last missing file. Resuming hashes all that has arrived, so it is opened before an order is
+  // asked for and kept between orders: the controller withdraws one from a reader that stands still.
+  std::optional<Download> download_;
   std::vector<std::string> failed_peers_;
   Instant store_turn_;        // when the bytes read from the store so far are paid for
   bool interrupted_ = false;  // the last stream was stopped from this end
