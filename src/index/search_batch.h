@@ -64,7 +64,22 @@ class SearchBatch {
   void Merge(std::span<const std::string_view> replies,
              absl::FunctionRef<void(size_t query, const Answer&)> on_answer);
 
-  bool finished() const;
+  size_t open() const { return open_; }  // queries neither answered nor dropped
+  bool finished() const { return open_ == 0; }
+
+ private:
+  struct Search;
+  class Merger;
+
+  void Ask(uint32_t query, float* means, std::vector<std::string>& requests);
+
+  const Searcher& searcher_;
+  std::shared_ptr<const IdSet> taken_down_;
+  std::vector<float> units_;  // [queries, dim]
+  std::vector<Search> searches_;
+  size_t open_ = 0;
+  std::vector<uint32_t> missing_;  // ascending
+  std::vector<bool> asked_;        // each shard, in this round
 };
 
 }  // namespace genpin

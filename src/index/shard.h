@@ -10,6 +10,7 @@
 #include "absl/status/statusor.h"
 #include "base/file.h"
 #include "genpin/internal/index.pb.h"
+#include "index/formats.h"
 
 namespace genpin {
 
@@ -24,9 +25,10 @@ class Shard {
  public:
   // Copies the codes into memory, and keeps the file open for its float32 rows.
   static absl::StatusOr<std::unique_ptr<Shard>> Open(const Path& path);
-  ~Shard();
+  explicit Shard(ShardFile file) : file_(std::move(file)) {}
 
-  uint32_t number() const;
+  uint32_t number() const { return file_.number[0]; }
+  const ShardFile& file() const { return file_; }
 
   // Answers requests made by SearchBatch::Plan, all in one pass over the lists that they name: the
   // more queries in a call, the cheaper each is. Overwrites `replies`, one for each request.
@@ -35,6 +37,12 @@ class Shard {
 
   // Whether this machine's kernels reproduce the answer recorded at publish.
   absl::Status Check(const pb::ShardAnswer& known) const;
+
+  // This machine's best few items for `query` [dim], by the codes alone.
+  pb::ShardAnswer Answer(std::span<const float> query) const;
+
+ private:
+  ShardFile file_;
 };
 
 }  // namespace genpin

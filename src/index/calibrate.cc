@@ -1,0 +1,161 @@
+#include "index/calibrate.h"
+
+#include <algorithm>
+#include <cmath>
+#include <random>
+
+#include "base/threads.h"
+#include "index/trial.h"
+
+namespace genpin {
+namespace {
+
+// The floor allows 10 misses. A sample must stay well inside that, since traffic is far larger.
+constexpr int kMostMisses = 7;
+constexpr int kManyMisses = 5;
+constexpr double kManyMissesShare = 0.002;
+constexpr double kLeastHeadRecall = 0.975;
+// A second round doubles a request's latency and cost.
+constexpr double kSecondRoundShare = 0.03;
+
+constexpr float kLeastDepth = 3.5F;
+constexpr float kDepthStep = 0.15F;
+constexpr size_t kHardQueries = 2000;  // of each kind
+
+bool Holds(const TrialResult& result) {
+  return result.misses.back() <= kMostMisses && result.ShareMissing(kManyMisses) <= kManyMissesShare &&
+         result.head_recall >= kLeastHeadRecall;
+}
+
+// Queries that the sample is unlikely to hold: a user with one view, a trend around an item that
+// nobody watches yet, and a user with the tastes of two.
+std::vector<float> HarderQueries(const LocalIndex& index, std::span<const float> users, uint64_t seed) {
+  constexpr size_t kTrendItems = 16;
+  const size_t dim = index.description().dim();
+  std::vector<float> queries = index.SampleVectors(kHardQueries, seed);
+
+  const Trial around(index, queries);
+  std::vector<int64_t> ids;
+  const auto trend = [&](size_t i) {
+    return around.best_ids(i).first(std::min(kTrendItems, around.best_ids(i).size()));
+  };
+  for (size_t i = 0; i < around.size(); ++i) ids.insert(ids.end(), trend(i).begin(), trend(i).end());
+  const auto vectors = index.VectorsOf(ids);
+  for (size_t i = 0; i < around.size(); ++i) {
+    queries.resize(queries.size() + dim);
+    for (const int64_t id : trend(i)) {
+      std::ranges::transform(vectors.at(id), std::span(queries).last(dim),
+                             queries.end() - std::ssize(vectors.at(id)), std::plus());
+    }
+  }
+
+  std::mt19937_64 random(seed);
+  for (size_t i = 0; i < kHardQueries && !users.empty(); ++i) {
+    const float* one = &users[random() % (users.size() / dim) * dim];
+    const float* other = &users[random() % (users.size() / dim) * dim];
+    std::transform(one, one + dim, other, std::back_inserter(queries), std::plus());
+  }
+  return queries;
+}
+
+pb::RecallReport Report(const std::string& queries, const TrialResult& result) {
+  const auto recall = [](double misses) { return 1 - misses / kTrialCount; };
+  pb::RecallReport report;
+  report.set_queries(queries);
+  report.set_count(result.misses.size());
+  report.set_mean(recall(result.MeanMisses()));
+  report.set_p1(recall(result.misses[result.misses.size() * 99 / 100]));
+  report.set_worst(recall(result.misses.back()));
+  report.set_scanned_share(result.scanned_share);
+  return report;
+}
+
+// One step more effort. Beyond sqrt(dim) standard deviations, probing saves nothing.
+void Deepen(pb::SearchSettings& settings, size_t dim) {
+  settings.set_depth(settings.depth() + std::max(kDepthStep, (settings.depth() - kLeastDepth) / 5));
+  settings.set_exact(settings.depth() > std::max(8.F, std::sqrt(static_cast<float>(dim))));
+}
+
+// Raises `settings` until the trial holds the floor.
+void Tune(const Trial& trial, size_t dim, pb::SearchSettings& settings) {
+  while (!settings.exact() && !Holds(trial.Run(settings))) {
+    pb::SearchSettings other = settings;
+    Deepen(settings, dim);
+    if (settings.precise()) continue;
+    // If much deeper probing does not help, the misses come from rounding.
+    other.set_depth(other.depth() + 1.5F);
+    if (!Holds(trial.Run(other))) settings.set_precise(true);
+  }
+}
+
+// Trades a little more work in the first round for fewer second ones.
+void AvoidSecondRounds(const Trial& trial, pb::SearchSettings& settings) {
+  const auto cost = [](const TrialResult& result) {
+    return (result.scanned_share + 0.01) * (1 + 10 * std::max(0.0, result.second_rounds - kSecondRoundShare));
+  };
+  TrialResult best = trial.Run(settings);
+  for (bool improved = true; improved && best.second_rounds > kSecondRoundShare;) {
+    std::array<pb::SearchSettings, 3> options{settings, settings, settings};
+    options[0].set_surplus(settings.surplus() * 1.3F);
+    options[1].set_depth(settings.depth() + kDepthStep);
+    options[2].set_precise(true);
+    const double before = best.second_rounds;
+    improved = false;
+    for (const pb::SearchSettings& option : options) {
+      TrialResult result = trial.Run(option);
+      const bool costs_rows = option.precise() && !options[0].precise();
+      if (cost(result) < cost(best) && result.second_rounds < before - (costs_rows ? 0.1 : 0.002)) {
+        best = std::move(result);
+        settings = option;
+        improved = true;
+      }
+    }
+  }
+}
+
+}  // namespace
+
+absl::StatusOr<pb::Calibration> Calibrate(const LocalIndex& index, std::span<const float> user_vectors,
+                                          bool exact, const Progress& progress) {
+  const size_t dim = index.description().dim();
+  const size_t users = user_vectors.size() / dim;
+  if (users == 0) return absl::InvalidArgumentError("calibration needs at least one sample history");
+  std::vector<float> tuning;
+  std::vector<float> checking;
+  for (size_t i = 0; i < users; ++i) {
+    const auto user = user_vectors.subspan(i * dim, dim);
+    if (i % 2 == 0) tuning.insert(tuning.end(), user.begin(), user.end());
+    if (i % 2 == 1 || users == 1) checking.insert(checking.end(), user.begin(), user.end());
+  }
+
+  progress("calibrating", 0);
+  const Trial sample(index, tuning);
+  const Trial harder(index, HarderQueries(index, tuning, 1));
+  const Trial held_out(index, checking);
+  progress("calibrating", 0.5);
+
+  pb::Calibration calibration;
+  pb::SearchSettings& settings = *calibration.mutable_settings();
+  settings.set_exact(exact);
+  settings.set_depth(kLeastDepth);
+  settings.set_surplus(1.4F);
+  AvoidSecondRounds(sample, settings);
+  for (const Trial* trial : {&sample, &harder}) Tune(*trial, dim, settings);
+  Deepen(settings, dim);  // slack, for misses too rare to show in a sample
+  Tune(held_out, dim, settings);
+  progress("calibrating", 0.9);
+
+  const TrialResult result = held_out.Run(settings);
+  *calibration.add_reports() = Report("held-out histories", result);
+  *calibration.add_reports() = Report("harder queries", harder.Run(settings));
+  calibration.set_gateway_cpu_us(result.gateway_us);
+  calibration.set_replica_cpu_us(result.replica_us);
+
+  std::vector<float> direction(dim);
+  for (size_t i = 0; i < dim; ++i) direction[i] = std::sin(static_cast<float>(i + 1));
+  for (const auto& shard : index.shards()) *calibration.add_shard_answers() = shard->Answer(direction);
+  progress("calibrating", 1);
+  return calibration;
+}
+
+}  // namespace genpin

@@ -1,0 +1,205 @@
+#include "index/clustering.h"
+
+#include <Eigen/Core>
+#include <algorithm>
+#include <limits>
+#include <numeric>
+#include <random>
+
+#include "base/threads.h"
+#include "index/kernels.h"
+
+namespace genpin {
+namespace {
+
+// A point is compared with this many centroids, which keeps a pass linear in the catalog's size.
+constexpr size_t kNeighbours = 4096;
+constexpr size_t kSmallestList = 4;
+constexpr size_t kListsAtOnce = 8;
+constexpr size_t kPointsAtOnce = 256;
+
+using Rows = Eigen::Matrix<float, Eigen::Dynamic, Eigen::Dynamic, Eigen::RowMajor>;
+
+auto Decoded(const Points& points, uint32_t point) {
+  using Codes = Eigen::Map<const Eigen::RowVectorX<int8_t>>;
+  return Codes(points[point].codes, static_cast<Eigen::Index>(points.width())).cast<float>() *
+         points[point].scale;
+}
+
+Rows Centroids(const Points& points, const Lists& lists) {
+  Rows centroids = Rows::Zero(std::ssize(lists), static_cast<Eigen::Index>(points.width()));
+  ParallelFor(lists.size(), [&](size_t list) {
+    auto centroid = centroids.row(static_cast<Eigen::Index>(list));
+    for (const uint32_t point : lists[list]) centroid += Decoded(points, point);
+    centroid /= static_cast<float>(lists[list].size());
+  });
+  return centroids;
+}
+
+// A plane that cuts a set of rows in two, and the mean squared distance that the cut saves.
+struct Cut {
+  Eigen::VectorXf normal;
+  float offset = 0;
+  float gain = 0;
+};
+
+// Finds the rows' widest direction by power iteration, and the best place to cut across it.
+Cut BestCut(Rows rows, uint64_t seed) {
+  constexpr int kIterations = 6;
+  const Eigen::RowVectorXf mean = rows.colwise().mean();
+  rows.rowwise() -= mean;
+  std::mt19937_64 random(seed);
+  Eigen::VectorXf along =
+      Eigen::VectorXf::NullaryExpr(rows.rows(), [&] { return random() % 2 ? 1.F : -1.F; });
+  Cut cut;
+  for (int i = 0; i < kIterations; ++i) {
+    cut.normal = (rows.transpose() * along.normalized()).normalized();
+    along = rows * cut.normal;
+  }
+  std::ranges::sort(along);
+  const Eigen::Index count = along.size();
+  float below = 0;
+  for (Eigen::Index left = 1; left < count; ++left) {
+    below += along[left - 1];
+    const float gain = below * below / static_cast<float>(left * (count - left));
+    if (gain > cut.gain && std::cmp_greater_equal(std::min(left, count - left), 2 * kSmallestList)) {
+      cut.gain = gain;
+      cut.offset = (along[left - 1] + along[left]) / 2;
+    }
+  }
+  cut.offset += mean.dot(cut.normal);
+  return cut;
+}
+
+Cut BestCut(const Points& points, const std::vector<uint32_t>& list) {
+  constexpr size_t kSample = 1024;
+  const size_t count = std::min(kSample, list.size());
+  Rows rows(count, points.width());
+  for (size_t i = 0; i < count; ++i) {
+    rows.row(static_cast<Eigen::Index>(i)) = Decoded(points, list[i * list.size() / count]);
+  }
+  Cut cut = BestCut(std::move(rows), list[0]);
+  cut.gain *= static_cast<float>(list.size());
+  return cut;
+}
+
+// Centroids ready for the kernels: the nearest one has the highest score plus bias.
+struct Targets {
+  explicit Targets(size_t width) : blocks(width) {}
+
+  void Add(uint32_t list, const CodeRow& centroid, float bias) {
+    blocks.Add(centroid.codes, centroid.scale);
+    biases.resize(blocks.scales().size(), std::numeric_limits<float>::lowest());
+    biases[lists.size()] = bias;
+    lists.push_back(list);
+  }
+
+  BlockWriter blocks;
+  std::vector<float> biases;
+  std::vector<uint32_t> lists;
+};
+
+void AssignTo(const Targets& targets, const Points& points, std::span<const uint32_t> list,
+              std::vector<uint32_t>& assignment) {
+  std::array<CodeRow, kPointsAtOnce> rows;
+  std::array<uint32_t, kPointsAtOnce> best{};
+  for (size_t first = 0; first < list.size(); first += kPointsAtOnce) {
+    const size_t count = std::min(kPointsAtOnce, list.size() - first);
+    for (size_t i = 0; i < count; ++i) rows[i] = points[list[first + i]];
+    BestInBlocks(targets.blocks.blocks(), targets.biases.data(), {rows.data(), count}, best.data());
+    for (size_t i = 0; i < count; ++i) assignment[list[first + i]] = targets.lists[best[i]];
+  }
+}
+
+// The kNeighbours of `all` that are nearest to the centroid with these scores.
+Targets Neighbours(const Targets& all, const Points& centroids, std::span<float> scores) {
+  for (size_t i = 0; i < scores.size(); ++i) scores[i] += all.biases[i];
+  std::vector<float> sorted(scores.begin(), scores.end());
+  std::ranges::nth_element(sorted, sorted.begin() + kNeighbours - 1, std::greater());
+  Targets near(centroids.width());
+  for (size_t i = 0; i < scores.size(); ++i) {
+    if (scores[i] >= sorted[kNeighbours - 1]) near.Add(all.lists[i], centroids[all.lists[i]], all.biases[i]);
+  }
+  return near;
+}
+
+void Bisect(const Rows& centroids, std::span<uint32_t> order) {
+  if (order.size() <= 2) return;
+  const Cut cut = BestCut(centroids(order, Eigen::placeholders::all), order[0]);
+  std::vector<std::pair<float, uint32_t>> along;
+  for (const uint32_t list : order) along.emplace_back(centroids.row(list).dot(cut.normal), list);
+  std::ranges::sort(along);
+  std::ranges::transform(along, order.begin(), &std::pair<float, uint32_t>::second);
+  Bisect(centroids, order.first(order.size() / 2));
+  Bisect(centroids, order.subspan(order.size() / 2));
+}
+
+}  // namespace
+
+void Split(const Points& points, size_t count, Lists& lists) {
+  while (lists.size() < count) {
+    const size_t before = lists.size();
+    std::vector<Cut> cuts(before);
+    ParallelFor(before, [&](size_t list) { cuts[list] = BestCut(points, lists[list]); });
+    std::vector<uint32_t> order(before);
+    std::iota(order.begin(), order.end(), 0);
+    std::ranges::stable_sort(order, std::greater(), [&](uint32_t list) { return cuts[list].gain; });
+    order.resize(std::min(count - before, (before + 1) / 2));
+
+    lists.resize(before + order.size());
+    ParallelFor(order.size(), [&](size_t i) {
+      const Cut& cut = cuts[order[i]];
+      if (cut.gain == 0) return;
+      std::vector<uint32_t> staying;
+      for (const uint32_t point : lists[order[i]]) {
+        (Decoded(points, point).dot(cut.normal) < cut.offset ? staying : lists[before + i]).push_back(point);
+      }
+      lists[order[i]] = std::move(staying);
+    });
+    std::erase_if(lists, [](const auto& list) { return list.empty(); });
+    if (lists.size() == before) return;
+  }
+}
+
+void Reassign(const Points& points, Lists& lists) {
+  const Rows exact = Centroids(points, lists);
+  Points centroids(lists.size(), points.width());
+  Targets all(points.width());
+  for (uint32_t list = 0; list < lists.size(); ++list) {
+    centroids.Set(list, {exact.row(list).data(), points.width()});
+    if (lists[list].size() >= kSmallestList)
+      all.Add(list, centroids[list], -exact.row(list).squaredNorm() / 2);
+  }
+  if (all.lists.empty()) return;
+
+  std::vector<uint32_t> assignment(points.size());
+  if (all.lists.size() <= kNeighbours) {
+    ParallelFor(lists.size(), [&](size_t list) { AssignTo(all, points, lists[list], assignment); });
+  } else {
+    ParallelFor((lists.size() + kListsAtOnce - 1) / kListsAtOnce, [&](size_t task) {
+      const size_t first = task * kListsAtOnce;
+      const size_t count = std::min(kListsAtOnce, lists.size() - first);
+      const size_t stride = all.biases.size();
+      std::vector<float> scores(count * stride);
+      ScoreBlocks(all.blocks.blocks(), {&centroids[first], count}, scores.data(), stride);
+      for (size_t i = 0; i < count; ++i) {
+        const Targets near = Neighbours(all, centroids, {&scores[i * stride], all.lists.size()});
+        AssignTo(near, points, lists[first + i], assignment);
+      }
+    });
+  }
+  for (auto& list : lists) list.clear();
+  for (uint32_t point = 0; point < points.size(); ++point) lists[assignment[point]].push_back(point);
+  std::erase_if(lists, [](const auto& list) { return list.empty(); });
+}
+
+void OrderBySimilarity(const Points& points, Lists& lists) {
+  std::vector<uint32_t> order(lists.size());
+  std::iota(order.begin(), order.end(), 0);
+  Bisect(Centroids(points, lists), order);
+  Lists ordered;
+  for (const uint32_t list : order) ordered.push_back(std::move(lists[list]));
+  lists = std::move(ordered);
+}
+
+}  // namespace genpin

@@ -1,0 +1,62 @@
+#include "index/formats.h"
+
+#include <algorithm>
+
+#include "base/status.h"
+
+namespace genpin {
+namespace {
+
+absl::Status Damaged(const Path& path) {
+  return absl::DataLossError(path.string() +
+                             " is damaged: its parts do not fit together; build the index again");
+}
+
+bool Consistent(const RoutingTable& table) {
+  if (table.first_lists.size() < 2 || table.first_lists[0] != 0) return false;
+  const size_t places = BlocksFor(table.lists()) * kBlockSize;
+  return std::ranges::is_sorted(table.first_lists) && places > 0 && table.mean.size() == table.dim &&
+         table.rotation.size() == table.dim * table.dim && table.covariance.size() == table.rotation.size() &&
+         table.codes.size() == places * CodeWidth(table.dim) && table.scales.size() == places &&
+         table.spreads.size() == places && table.sizes.size() == places;
+}
+
+bool Consistent(const ShardFile& shard) {
+  size_t blocks = 0;
+  for (const ListHeader& list : shard.lists) {
+    if (list.first_block != blocks || list.size == 0 || list.size > kMaxListSize) return false;
+    blocks += BlocksFor(list.size);
+  }
+  const size_t places = blocks * kBlockSize;
+  const size_t width = CodeWidth(shard.dim);
+  const size_t rows = shard.rows.size() / shard.dim;
+  return shard.number.size() == 1 && shard.centroids.size() == shard.lists.size() * width &&
+         shard.codes.size() == places * width && shard.scales.size() == places &&
+         shard.ids.size() == places && shard.row_numbers.size() == places &&
+         std::ranges::all_of(shard.row_numbers, [&](uint32_t row) { return row < rows; });
+}
+
+}  // namespace
+
+absl::StatusOr<RoutingTable> RoutingTable::Open(const Path& path) {
+  RoutingTable table;
+  ASSIGN_OR_RETURN(table.storage, SectionReader::Open(path, kRoutingMagic));
+  table.dim = table.storage.dim();
+  std::span<const std::byte> nothing_on_disk;
+  table.storage.Bind(nothing_on_disk, table.mean, table.rotation, table.covariance, table.first_lists,
+                     table.codes, table.scales, table.spreads, table.sizes);
+  if (!Consistent(table)) return Damaged(path);
+  return table;
+}
+
+absl::StatusOr<ShardFile> ShardFile::Open(const Path& path) {
+  ShardFile shard;
+  ASSIGN_OR_RETURN(shard.storage, SectionReader::Open(path, kShardMagic));
+  shard.dim = shard.storage.dim();
+  shard.storage.Bind(shard.rows, shard.number, shard.lists, shard.centroids, shard.codes, shard.scales,
+                     shard.ids, shard.row_numbers);
+  if (!Consistent(shard)) return Damaged(path);
+  return shard;
+}
+
+}  // namespace genpin

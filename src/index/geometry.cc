@@ -1,0 +1,78 @@
+#include "index/geometry.h"
+
+#include <Eigen/Eigenvalues>
+#include <Eigen/QR>
+#include <random>
+#include <vector>
+
+#include "base/status.h"
+#include "base/threads.h"
+#include "index/kernels.h"
+
+namespace genpin {
+namespace {
+
+constexpr size_t kChunkRows = 8192;
+constexpr size_t kSampleRows = 1 << 16;
+
+Matrix RandomRotation(Eigen::Index dim) {
+  std::mt19937_64 random(dim);
+  std::normal_distribution<double> normal;
+  const Eigen::MatrixXd gaussian = Eigen::MatrixXd::NullaryExpr(dim, dim, [&] { return normal(random); });
+  return Eigen::MatrixXd(gaussian.householderQr().householderQ()).cast<float>();
+}
+
+}  // namespace
+
+Matrix Product(const Matrix& left, const Matrix& right) {
+  Matrix product(left.rows(), right.cols());
+  MultiplyRows(Flat(left), left.cols(), Flat(right), product.data());
+  return product;
+}
+
+absl::Status ForEachChunk(const ItemSource& items, absl::FunctionRef<absl::Status(size_t, Matrix&)> body) {
+  const size_t count = items.ids().size();
+  std::vector<absl::Status> outcomes((count + kChunkRows - 1) / kChunkRows);
+  ParallelFor(outcomes.size(), [&](size_t chunk) {
+    const size_t first = chunk * kChunkRows;
+    Matrix rows(std::min(kChunkRows, count - first), items.dim());
+    outcomes[chunk] = items.Read(first, rows.rows(), rows.data());
+    if (outcomes[chunk].ok()) outcomes[chunk] = body(first, rows);
+  });
+  for (const absl::Status& outcome : outcomes) RETURN_IF_ERROR(outcome);
+  return absl::OkStatus();
+}
+
+absl::StatusOr<Geometry> Geometry::Measure(const ItemSource& items) {
+  const size_t count = items.ids().size();
+  const size_t step = (count + kSampleRows - 1) / kSampleRows;
+  Matrix sample((count + step - 1) / step, items.dim());
+  RETURN_IF_ERROR(ForEachChunk(items, [&](size_t first, Matrix& rows) {
+    for (size_t row = (first + step - 1) / step * step; row < first + rows.rows(); row += step) {
+      sample.row(static_cast<Eigen::Index>(row / step)) = rows.row(static_cast<Eigen::Index>(row - first));
+    }
+    return absl::OkStatus();
+  }));
+
+  Geometry geometry;
+  geometry.mean = sample.cast<double>().colwise().mean().cast<float>();
+  sample.rowwise() -= geometry.mean;
+  const Eigen::MatrixXd covariance = Product(sample.transpose(), sample).cast<double>() / sample.rows();
+  if (!covariance.allFinite()) {
+    return absl::InvalidArgumentError("the item vectors are so long that their products overflow float32");
+  }
+  const Eigen::SelfAdjointEigenSolver<Eigen::MatrixXd> solver(covariance);
+  geometry.axes = solver.eigenvectors().rowwise().reverse().cast<float>();
+  geometry.variances = solver.eigenvalues().reverse().cwiseMax(0).cast<float>();
+  geometry.rotation = RandomRotation(sample.cols());
+  return geometry;
+}
+
+Matrix Geometry::Metric(float power) const {
+  // Directions with next to no variance hold only noise, which must not be magnified.
+  const float typical = std::max(variances.mean(), 1e-30F);
+  const Eigen::VectorXf factors = (variances.array() / typical).max(0.05F).pow((power - 1) / 2);
+  return axes * factors.asDiagonal() * rotation / std::sqrt(typical);
+}
+
+}  // namespace genpin

@@ -1,0 +1,39 @@
+// The catalog's overall shape, and the coordinates that the index derives from it.
+#pragma once
+
+#include <Eigen/Core>
+#include <span>
+
+#include "absl/functional/function_ref.h"
+#include "absl/status/statusor.h"
+#include "index/build.h"
+
+namespace genpin {
+
+using Matrix = Eigen::Matrix<float, Eigen::Dynamic, Eigen::Dynamic, Eigen::RowMajor>;
+
+inline std::span<const float> Flat(const Matrix& matrix) {
+  return {matrix.data(), static_cast<size_t>(matrix.size())};
+}
+
+// `left` times `right`, by the kernels for this processor.
+Matrix Product(const Matrix& left, const Matrix& right);
+
+// Reads the catalog in chunks on all cores. `body` gets the first row's number and the rows.
+// Returns the error of the earliest chunk that failed.
+absl::Status ForEachChunk(const ItemSource& items, absl::FunctionRef<absl::Status(size_t, Matrix&)> body);
+
+struct Geometry {
+  static absl::StatusOr<Geometry> Measure(const ItemSource& items);
+
+  // Maps centred vectors to coordinates in which each principal variance is raised to `power`.
+  Matrix Metric(float power) const;
+
+  Eigen::RowVectorXf mean;
+  Matrix axes;  // the principal axes as columns, widest first
+  Eigen::VectorXf variances;
+  // Orthogonal. Rounding to 8 bits loses least when all dimensions are alike.
+  Matrix rotation;
+};
+
+}  // namespace genpin

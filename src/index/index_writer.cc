@@ -1,0 +1,215 @@
+#include "index/index_writer.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <numeric>
+
+#include "absl/strings/str_format.h"
+#include "base/json.h"
+#include "base/sha256.h"
+#include "base/status.h"
+#include "base/threads.h"
+#include "genpin/internal/index.pb.h"
+#include "index/list_encoder.h"
+
+namespace genpin {
+namespace {
+
+template <class T, class Range>
+void Extend(std::vector<T>& vector, const Range& more) {
+  vector.insert(vector.end(), more.begin(), more.end());
+}
+
+absl::Status InParallel(size_t count, absl::FunctionRef<absl::Status(size_t)> body) {
+  std::vector<absl::Status> outcomes(count);
+  ParallelFor(count, [&](size_t i) { outcomes[i] = body(i); });
+  for (const absl::Status& outcome : outcomes) RETURN_IF_ERROR(outcome);
+  return absl::OkStatus();
+}
+
+class IndexWriter {
+ public:
+  IndexWriter(const ItemSource& items, const Geometry& geometry, const std::vector<Lists>& dealt,
+              Path directory)
+      : items_(items),
+        geometry_(geometry),
+        encoder_(geometry),
+        dealt_(dealt),
+        directory_(std::move(directory)),
+        row_bytes_(items.dim() * sizeof(float)),
+        shard_of_(items.ids().size()),
+        row_of_(shard_of_.size()),
+        rows_in_(dealt.size()),
+        centroids_(CodeWidth(items.dim())) {
+    for (size_t shard = 0; shard < dealt.size(); ++shard) {
+      for (const auto& list : dealt[shard]) {
+        for (const uint32_t item : list) shard_of_[item] = shard;
+      }
+    }
+    for (size_t item = 0; item < shard_of_.size(); ++item) row_of_[item] = rows_in_[shard_of_[item]]++;
+  }
+
+  // Rows keep their order within a shard, so that each chunk of the input is one write to each file.
+  absl::Status WriteRows() {
+    for (size_t shard = 0; shard < dealt_.size(); ++shard) {
+      pb::FileRef& file = *description_.add_shards();
+      file.set_name(absl::StrFormat("shard-%05d.bin", shard));
+      ASSIGN_OR_RETURN(SectionWriter writer,
+                       SectionWriter::Create(directory_ / file.name(), kShardMagic, items_.dim()));
+      rows_offset_ = writer.Reserve(rows_in_[shard] * row_bytes_);
+      writers_.push_back(std::move(writer));
+    }
+    return ForEachChunk(items_, [&](size_t first, Matrix& rows) {
+      std::vector<std::vector<uint32_t>> by_shard(dealt_.size());
+      for (uint32_t i = 0; i < rows.rows(); ++i) by_shard[shard_of_[first + i]].push_back(i);
+      for (size_t shard = 0; shard < by_shard.size(); ++shard) {
+        if (by_shard[shard].empty()) continue;
+        const Matrix picked = rows(by_shard[shard], Eigen::placeholders::all);
+        RETURN_IF_ERROR(
+            writers_[shard].file().Write(rows_offset_ + row_of_[first + by_shard[shard][0]] * row_bytes_,
+                                         picked.data(), picked.rows() * row_bytes_));
+      }
+      return absl::OkStatus();
+    });
+  }
+
+  // Call for each shard in order.
+  absl::Status WriteCodes(uint32_t shard) {
+    ASSIGN_OR_RETURN(const auto encoded, Encode(shard));
+    std::vector<ListHeader> headers;
+    std::vector<int8_t> centroids;
+    std::vector<uint8_t> codes;
+    std::vector<float> scales;
+    std::vector<int64_t> ids;
+    std::vector<uint32_t> rows;
+    for (size_t cluster = 0; cluster < encoded.size(); ++cluster) {
+      for (const EncodedList& list : encoded[cluster]) {
+        headers.push_back(list.header);
+        headers.back().first_block = scales.size() / kBlockSize;
+        Extend(centroids, list.centroid);
+        Extend(codes, list.blocks.codes());
+        Extend(scales, list.blocks.scales());
+        for (const uint32_t member : list.members) {
+          const uint32_t item = dealt_[shard][cluster][member];
+          ids.push_back(items_.ids()[item]);
+          rows.push_back(row_of_[item]);
+        }
+        ids.resize(scales.size());
+        rows.resize(scales.size());
+        AddRoute(list);
+      }
+    }
+    first_lists_.push_back(sizes_.size());
+    return writers_[shard].Finish(std::array{shard}, headers, centroids, codes, scales, ids, rows);
+  }
+
+  absl::Status WriteRouting() {
+    description_.mutable_routing()->set_name("routing.bin");
+    ASSIGN_OR_RETURN(SectionWriter writer, SectionWriter::Create(directory_ / description_.routing().name(),
+                                                                 kRoutingMagic, items_.dim()));
+    const Matrix shapes = Eigen::Map<const Matrix>(shapes_.data(), std::ssize(sizes_), geometry_.mean.size());
+    const Matrix covariance = ResidualCovariance(shapes);
+    sizes_.resize(centroids_.scales().size());
+    spreads_.resize(sizes_.size());
+    writer.Reserve(0);
+    return writer.Finish(std::span(geometry_.mean.data(), items_.dim()), Flat(geometry_.rotation),
+                         Flat(covariance), first_lists_, centroids_.codes(), centroids_.scales(), spreads_,
+                         sizes_);
+  }
+
+  absl::Status Describe(const std::string& training_run) {
+    RETURN_IF_ERROR(Seal(*description_.mutable_routing()));
+    RETURN_IF_ERROR(InParallel(dealt_.size(), [&](size_t shard) {
+      return Seal(*description_.mutable_shards(static_cast<int>(shard)));
+    }));
+    for (int shard = 0; shard < description_.shards_size(); ++shard) {
+      description_.add_shard_memory_bytes(description_.shards(shard).bytes() - rows_in_[shard] * row_bytes_);
+    }
+    description_.set_format(kIndexFormat);
+    description_.set_training_run(training_run);
+    description_.set_dim(items_.dim());
+    description_.set_items(shard_of_.size());
+    return WriteFileAtomically(directory_ / "index.json", ToJson(description_));
+  }
+
+  std::vector<uint16_t> TakeShards() { return std::move(shard_of_); }
+
+ private:
+  absl::StatusOr<std::vector<std::vector<EncodedList>>> Encode(uint32_t shard) const {
+    std::vector<std::vector<EncodedList>> encoded(dealt_[shard].size());
+    ASSIGN_OR_RETURN(const Mapping file,
+                     MapFile(writers_[shard].file(), rows_offset_ + rows_in_[shard] * row_bytes_));
+    const Eigen::Map<const Matrix> all(reinterpret_cast<const float*>(file.get() + rows_offset_),
+                                       rows_in_[shard], geometry_.mean.size());
+    ParallelFor(encoded.size(), [&](size_t cluster) {
+      std::vector<uint32_t> rows;
+      for (const uint32_t item : dealt_[shard][cluster]) rows.push_back(row_of_[item]);
+      encoded[cluster] = encoder_.Encode(all(rows, Eigen::placeholders::all));
+    });
+    return encoded;
+  }
+
+  void AddRoute(const EncodedList& list) {
+    centroids_.Add(list.centroid.data(), list.header.centroid_scale);
+    spreads_.push_back(list.spread);
+    sizes_.push_back(static_cast<float>(list.header.size));
+    Extend(shapes_, list.shape);
+  }
+
+  // A small catalog gives too few samples to fill every direction, so an even part stands in.
+  static Matrix ResidualCovariance(const Matrix& shapes) {
+    const Matrix sum = Product(shapes.transpose(), shapes);
+    const auto samples = static_cast<float>(shapes.rows());
+    const auto dim = static_cast<float>(shapes.cols());
+    return (sum + sum.trace() / samples * Matrix::Identity(sum.rows(), sum.cols())) / (samples + dim);
+  }
+
+  absl::Status Seal(pb::FileRef& reference) const {
+    ASSIGN_OR_RETURN(const File file, File::Open(directory_ / reference.name(), O_RDONLY));
+    ASSIGN_OR_RETURN(*reference.mutable_sha256(), Sha256OfFile(file.path()));
+    ASSIGN_OR_RETURN(const uint64_t bytes, file.Size());
+    reference.set_bytes(bytes);
+    return file.Sync();
+  }
+
+  const ItemSource& items_;
+  const Geometry& geometry_;
+  const ListEncoder encoder_;
+  const std::vector<Lists>& dealt_;
+  const Path directory_;
+  const size_t row_bytes_;
+  std::vector<uint16_t> shard_of_;  // for each item
+  std::vector<uint32_t> row_of_;    // for each item, within its shard
+  std::vector<uint32_t> rows_in_;   // for each shard
+  std::vector<SectionWriter> writers_;
+  uint64_t rows_offset_ = 0;
+  pb::IndexDescription description_;
+
+  std::vector<uint32_t> first_lists_{0};
+  BlockWriter centroids_;
+  std::vector<float> spreads_;
+  std::vector<float> sizes_;
+  std::vector<float> shapes_;
+};
+
+}  // namespace
+
+absl::StatusOr<std::vector<uint16_t>> WriteIndex(const ItemSource& items, const Geometry& geometry,
+                                                 const std::vector<Lists>& dealt,
+                                                 const std::string& training_run, const Path& directory,
+                                                 const Progress& progress) {
+  IndexWriter writer(items, geometry, dealt, directory);
+  progress("writing", 0);
+  RETURN_IF_ERROR(writer.WriteRows());
+  for (uint32_t shard = 0; shard < dealt.size(); ++shard) {
+    progress("writing", 0.3 + 0.5 * shard / static_cast<double>(dealt.size()));
+    RETURN_IF_ERROR(writer.WriteCodes(shard));
+  }
+  RETURN_IF_ERROR(writer.WriteRouting());
+  RETURN_IF_ERROR(writer.Describe(training_run));
+  progress("writing", 1);
+  return writer.TakeShards();
+}
+
+}  // namespace genpin

@@ -1,0 +1,40 @@
+// Turns a cluster's float32 rows into lists of codes, with the statistics that planning needs.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "index/codes.h"
+#include "index/formats.h"
+#include "index/geometry.h"
+
+namespace genpin {
+
+struct EncodedList {
+  ListHeader header;  // but for first_block
+  std::vector<int8_t> centroid;
+  BlockWriter blocks;
+  std::vector<uint32_t> members;  // rows of the cluster, in the order of the codes
+  float spread = 0;
+  Eigen::RowVectorXf shape;  // one member's residual over the spread, as a sample for the covariance
+};
+
+class ListEncoder {
+ public:
+  explicit ListEncoder(const Geometry& geometry);
+
+  // Usually gives one list. Rows far from the rest get lists of their own, so that one spread
+  // describes each list fairly. Thread-safe.
+  std::vector<EncodedList> Encode(const Matrix& rows) const;
+
+ private:
+  // The root mean square score of each residual, under queries that vary as the items do.
+  Eigen::VectorXf Reaches(const Matrix& residuals) const;
+  EncodedList EncodeOne(const Matrix& rotated, const Eigen::VectorXf& lengths,
+                        std::vector<uint32_t> members) const;
+
+  const Geometry& geometry_;
+  Matrix query_metric_;
+};
+
+}  // namespace genpin
