@@ -54,7 +54,7 @@ absl::StatusOr<pb::LocalNode*> Layout::NewNode(std::string_view role) {
 absl::Status Layout::AddStoreServer() {
   ASSIGN_OR_RETURN(pb::LocalNode* const node, NewNode(kStoreRole));
   AddArgs(*node, {"server", "-dir=" + node->data_dir(), absl::StrCat("-ip=", kHost),
-                  absl::StrCat("-ip.bind=", kHost), "-master.telemetry=false", "-s3", "-s3.port.iceberg=0",
+                  absl::StrCat("-ip.bind=", kHost), "-master.telemetry=false", "-s3", "-s3.port.iceberg=0", "-s3.iam=false",
                   "-s3.port=" + node->http().substr(kHost.size() + 1), "-master.volumeSizeLimitMB=1024",
                   "-volume.max=1024"});
   for (const char* flag : {"master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port",

@@ -107,6 +107,7 @@ std::unique_ptr<Aws::S3::S3Client> MakeS3Client(const S3Location& location) {
       Aws::Client::ClientConfigurationInitValues{.shouldDisableIMDS = !amazon});
   if (!location.region.empty()) config.region = location.region;
   config.caFile = TrustedAuthorities();
+  config.disableExpectHeader = true;  // saves a round trip on each write
   config.connectTimeoutMs = kConnectMs;
   config.requestTimeoutMs = kStallMs;
   config.httpRequestTimeoutMs = kRequestMs;
