@@ -31,7 +31,7 @@ TEST(Frame, RefusesABodyThatDisagreesWithItsTable) {
 
 TEST(Frame, RefusesForeignAndOversizedHeaders) {
   EXPECT_FALSE(CheckHeader({.magic = 0}).ok());
-  EXPECT_FALSE(CheckHeader({.kind = FrameKind{}}).ok());
+  EXPECT_FALSE(CheckHeader({.kind = FrameKind{99}}).ok());
   EXPECT_FALSE(CheckHeader({.sections = kMaxSections + 1}).ok());
   EXPECT_FALSE(CheckHeader({.body_bytes = kMaxBodyBytes + 1}).ok());
   EXPECT_THAT(CheckHeader({.version = 9}).message(), HasSubstr("9"));
