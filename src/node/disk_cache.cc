@@ -115,7 +115,7 @@ absl::Status DiskCache::Write(std::string_view content) const {
 }
 
 absl::StatusOr<Path> DiskCache::Link(uint64_t generation, const Path& name, const std::string& digest) const {
-  const Path link = DirectoryOf(generation) / name;
+  Path link = DirectoryOf(generation) / name;
   RETURN_IF_ERROR(MakeDirectory(link.parent_path()));
   Remove(link);  // it may be to a damaged copy that has been replaced since
   std::error_code error;

@@ -99,7 +99,7 @@ absl::Status Fetch::FetchFile(const pb::FetchOrder& order, const std::stop_token
     if (!streamed.ok() && !download_->complete()) return Blame(order, file.name(), file.sha256(), streamed);
   }
 
-  const absl::Status verified = std::move(*download_).Finish();
+  absl::Status verified = std::move(*download_).Finish();
   if (verified.ok()) {
     std::erase_if(missing_, [&](const pb::FileRef& other) { return other.sha256() == file.sha256(); });
   }

@@ -69,8 +69,7 @@ Duration Keeper::Step(const std::stop_token& stop) {
   if (!node_.gateway() && !shard_) return kIdle;
   FollowRollout(heard);
 
-  const auto ids = std::views::keys(resident_);
-  const ResidencyStep step = NextResidencyStep(heard.ids, std::vector(ids.begin(), ids.end()), Postponed());
+  const ResidencyStep step = NextResidencyStep(heard.ids, ResidentIds(), Postponed());
   if (step.action == ResidencyStep::Action::kUnload) {
     Unload(step.id);
     return 0s;
@@ -110,6 +109,11 @@ void Keeper::FollowRollout(const ClusterView::Snapshot& heard) {
     Report(jobs_[id], State::PENDING);
   }
   sources_.cache.MarkServed(heard.ids.floor);
+}
+
+std::vector<uint64_t> Keeper::ResidentIds() const {
+  const auto ids = std::views::keys(resident_);
+  return {ids.begin(), ids.end()};
 }
 
 std::vector<uint64_t> Keeper::Postponed() const {
@@ -215,9 +219,8 @@ bool Keeper::FreeUnloaded() {
 }
 
 void Keeper::CleanDisk(size_t served_kept) const {
-  std::vector<uint64_t> in_use;
+  std::vector<uint64_t> in_use = ResidentIds();
   std::vector<pb::FileRef> wanted;
-  for (const auto& [id, loaded] : resident_) in_use.push_back(id);
   for (const auto& [id, job] : jobs_) {
     in_use.push_back(id);
     wanted.insert(wanted.end(), job.files.begin(), job.files.end());

@@ -42,6 +42,7 @@ class Keeper {
   Duration Step(const std::stop_token& stop);
   void FollowPlacement(const ClusterView::Snapshot& heard);
   void FollowRollout(const ClusterView::Snapshot& heard);
+  std::vector<uint64_t> ResidentIds() const;
   std::vector<uint64_t> Postponed() const;
 
   absl::Status Advance(Job& job, const std::stop_token& stop);
