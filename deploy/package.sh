@@ -1,11 +1,13 @@
 #!/usr/bin/env bash
-# Writes a relocatable tarball and the Python client's wheel to dist/. Run by `./dev package`.
+# Writes a relocatable tarball and the Python wheel to dist/, or to the directory given. Run by
+# `./dev package`.
 set -euo pipefail
 name=genpin-$(build/bin/genpin --version | grep -oE '[0-9]+\.[0-9]+\.[0-9]+')-linux-$(uname -m)
+dist=${1:-dist}
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
 tree=$scratch/$name
-mkdir -p dist "$tree"/{bin,lib,licenses}
+mkdir -p "$dist" "$tree"/{bin,lib,licenses}
 
 # Copies a program and the libraries that it takes from the toolchain, which leaves only glibc.
 # ldd fails on a static program.
@@ -27,11 +29,11 @@ python deploy/third_party.py "$GENPIN_ENV" "$tree"
 cp -r python "$scratch/python"
 cp LICENSE "$scratch/python/"
 pip wheel --quiet --no-deps --no-build-isolation --wheel-dir "$tree/python" "$scratch/python"
-cp "$tree"/python/*.whl dist/
+cp "$tree"/python/*.whl "$dist/"
 
 cp -r LICENSE README.md CHANGELOG.md docs "$tree/"
 mkdir "$tree/deploy"
 cp -r deploy/{Dockerfile,kubernetes,monitoring,systemd} "$tree/deploy/"
 cp --parents proto/genpin/v1/candidates.proto tools/make_export.py "$tree/"
-tar -C "$scratch" --owner=0 --group=0 --exclude=__pycache__ -czf "dist/$name.tar.gz" "$name"
-ls -sh dist/"$name".tar.gz dist/*.whl
+tar -C "$scratch" --owner=0 --group=0 --exclude=__pycache__ -czf "$dist/$name.tar.gz" "$name"
+ls -sh "$dist/$name.tar.gz" "$dist"/*.whl

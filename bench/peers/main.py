@@ -9,12 +9,18 @@ from pathlib import Path
 
 from peers import report
 from peers.designs import BATCHES, DESIGNS, starting_efforts
-from peers.indexes import Design
+from peers.indexes import Design, Effort
 from peers.tuning import Point, Tuner
 from peers.workload import Workload, load_workload
 
 SWEEP_RESULTS = Path(__file__).with_name("sweep.json")
 QUERIES = 10_000
+
+
+def try_batches(tuner: Tuner, point: Point | None) -> None:
+    if point:
+        for batch in BATCHES:
+            tuner.measure(replace(point.effort, batch=batch))
 
 
 def sweep(design: Design, workload: Workload, threads: int) -> list[Point]:
@@ -26,9 +32,7 @@ def sweep(design: Design, workload: Workload, threads: int) -> list[Point]:
             if best and point and point.cpu_us > 1.05 * best.cpu_us:
                 break  # re-scoring more no longer pays
             best = min(filter(None, (best, point)), key=lambda p: p.cpu_us, default=None)
-        if best:
-            for batch in BATCHES:
-                tuner.measure(replace(best.effort, batch=batch))
+        try_batches(tuner, best)
     return tuner.points
 
 
@@ -37,7 +41,7 @@ def repeat(design: Design, workload: Workload, threads: int) -> list[Point]:
     tuner = Tuner(design, workload, threads)
     for (target, _, _), point in reversed(report.winners(report.load(SWEEP_RESULTS)).items()):
         if point.design == design:
-            tuner.reach(target, replace(point.effort, probes=max(1, point.effort.probes * 2 // 3)))
+            try_batches(tuner, tuner.reach(target, Effort(1, point.effort.hits, point.effort.rescored)))
     return tuner.points
 
 
