@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
-#include <optional>
+#include <random>
 #include <vector>
 
 #include "base/threads.h"
@@ -10,11 +10,15 @@
 namespace genpin {
 namespace {
 
-constexpr size_t kRandomItems = 512;
+constexpr size_t kRivals = 512;
 // A tower may forget older views.
 constexpr size_t kNewestViews = 20;
+constexpr size_t kFewestUsersToCompare = 100;
 
-using VectorsById = absl::flat_hash_map<int64_t, std::vector<float>>;
+struct User {
+  std::vector<float> vector;
+  std::vector<const float*> items;
+};
 
 // Leaves out views of no or negative weight, which say nothing for the item.
 std::vector<int64_t> NewestLiked(const v1::CandidatesRequest& request) {
@@ -25,46 +29,71 @@ std::vector<int64_t> NewestLiked(const v1::CandidatesRequest& request) {
   return ids;
 }
 
-std::optional<double> WinsOf(std::span<const float> user, std::span<const int64_t> liked,
-                             const VectorsById& items, std::span<const float> random) {
+double WinsOf(const User& user, std::span<const float* const> rivals) {
   const auto score = [&](const float* item) {
-    return std::transform_reduce(user.begin(), user.end(), item, 0.0F);
+    return std::transform_reduce(user.vector.begin(), user.vector.end(), item, 0.0F);
   };
-  std::vector<float> rivals;
-  for (size_t at = 0; at < random.size(); at += user.size()) rivals.push_back(score(&random[at]));
+  std::vector<float> own(user.items.size());
+  std::ranges::transform(user.items, own.begin(), score);
   double wins = 0;
-  size_t contests = 0;
-  for (const int64_t id : liked) {
-    const auto item = items.find(id);
-    if (item == items.end()) continue;
-    const float own = score(item->second.data());
-    for (const float rival : rivals) wins += own == rival ? 0.5 : own > rival;
-    contests += rivals.size();
+  for (const float* rival : rivals) {
+    const float bar = score(rival);
+    for (const float mine : own) wins += mine == bar ? 0.5 : mine > bar;
   }
-  return contests > 0 ? std::optional(wins / static_cast<double>(contests)) : std::nullopt;
+  return wins / static_cast<double>(own.size() * rivals.size());
+}
+
+double MeanWins(std::span<const User> users, std::span<const float* const> rivals) {
+  std::vector<double> wins(users.size());
+  ParallelFor(users.size(), [&](size_t i) { wins[i] = WinsOf(users[i], rivals); });
+  return std::reduce(wins.begin(), wins.end()) / static_cast<double>(users.size());
+}
+
+double OverRandom(std::span<const User> users, const LocalIndex& index) {
+  const std::vector<float> sample = index.SampleVectors(kRivals, /*seed=*/1);
+  std::vector<const float*> rivals;
+  for (size_t at = 0; at < sample.size(); at += index.description().dim()) rivals.push_back(&sample[at]);
+  return MeanWins(users, rivals);
+}
+
+double OverOthers(std::vector<User> users) {
+  for (size_t d = 0; d < users[0].vector.size(); ++d) {
+    double sum = 0;
+    for (const User& user : users) sum += user.vector[d];
+    for (User& user : users) user.vector[d] -= static_cast<float>(sum / static_cast<double>(users.size()));
+  }
+  std::mt19937 random(1);
+  std::vector<const float*> rivals(kRivals);
+  for (const float*& rival : rivals) {
+    const User& other = users[random() % users.size()];
+    rival = other.items[random() % other.items.size()];
+  }
+  return MeanWins(users, rivals);
 }
 
 }  // namespace
 
 Affinity MeasureAffinity(const LocalIndex& index, std::span<const v1::CandidatesRequest> requests,
                          std::span<const float> vectors) {
-  std::vector<std::vector<int64_t>> liked;
   std::vector<int64_t> all_liked;
   for (const v1::CandidatesRequest& request : requests) {
-    const std::vector<int64_t>& ids = liked.emplace_back(NewestLiked(request));
-    all_liked.insert(all_liked.end(), ids.begin(), ids.end());
+    std::ranges::copy(NewestLiked(request), std::back_inserter(all_liked));
   }
-  const VectorsById items = index.VectorsOf(all_liked);
-  const std::vector<float> random = index.SampleVectors(kRandomItems, /*seed=*/1);
+  const auto items = index.VectorsOf(all_liked);
   const size_t dim = index.description().dim();
-  std::vector<std::optional<double>> wins(requests.size());
-  ParallelFor(requests.size(),
-              [&](size_t i) { wins[i] = WinsOf(vectors.subspan(i * dim, dim), liked[i], items, random); });
-
-  Affinity affinity;
-  for (const std::optional<double>& user : wins) {
-    if (user) affinity.wins += (*user - affinity.wins) / static_cast<double>(++affinity.users);
+  std::vector<User> users;
+  for (size_t i = 0; i < requests.size(); ++i) {
+    const std::span<const float> vector = vectors.subspan(i * dim, dim);
+    User user{.vector = {vector.begin(), vector.end()}};
+    for (const int64_t id : NewestLiked(requests[i])) {
+      if (const auto item = items.find(id); item != items.end()) user.items.push_back(item->second.data());
+    }
+    if (!user.items.empty()) users.push_back(std::move(user));
   }
+
+  Affinity affinity{.users = users.size()};
+  if (!users.empty()) affinity.over_random = OverRandom(users, index);
+  if (users.size() >= kFewestUsersToCompare) affinity.over_others = OverOthers(std::move(users));
   return affinity;
 }
 

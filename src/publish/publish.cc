@@ -44,6 +44,14 @@ absl::Status CheckRunAndDim(const PublishOptions& options, const Tower& tower,
   return absl::OkStatus();
 }
 
+std::string Describe(const Affinity& affinity) {
+  std::string text = absl::StrFormat("a user's own items score above random items %.0f%% of the time",
+                                     100 * affinity.over_random);
+  if (affinity.over_others)
+    absl::StrAppendFormat(&text, ", and above other users' items %.0f%%", 100 * *affinity.over_others);
+  return text;
+}
+
 absl::Status CheckAffinity(const PublishOptions& options, const Affinity& affinity) {
   constexpr std::string_view kOverride = "or give --allow-weak-pair if the model is meant to be so";
   if (options.allow_weak_pair) return absl::OkStatus();
@@ -51,12 +59,11 @@ absl::Status CheckAffinity(const PublishOptions& options, const Affinity& affini
     return Refuse("no item in %s is in index %s, so the pair cannot be checked; use the same ids in both, %s",
                   options.histories.string(), options.index.string(), kOverride);
   }
-  if (affinity.wins < kLeastAffinity) {
+  if (std::min(affinity.over_random, affinity.over_others.value_or(1)) < kLeastAffinity) {
     return Refuse(
-        "tower %s and index %s do not belong together: a user's own history item scores above a random item "
-        "%.0f%% of the time, where chance is 50%% and a pair needs %.0f%%; export both from one checkpoint, "
-        "with the ids in the vectors' order, %s",
-        options.tower.string(), options.index.string(), 100 * affinity.wins, 100 * kLeastAffinity, kOverride);
+        "tower %s and index %s do not belong together: %s, where chance is 50%% and a pair needs %.0f%%; "
+        "export both from one checkpoint, with the ids in the vectors' order, %s",
+        options.tower.string(), options.index.string(), Describe(affinity), 100 * kLeastAffinity, kOverride);
   }
   return absl::OkStatus();
 }
@@ -101,10 +108,7 @@ std::string Report(const CheckedPair& pair) {
   std::string text =
       absl::StrFormat("Training run \"%s\": %d items of %d dimensions.\n", manifest.training_run(),
                       manifest.index().items(), manifest.index().dim());
-  if (pair.affinity.users > 0) {
-    absl::StrAppendFormat(&text, "A user's own item scores above a random one %.1f%% of the time.\n",
-                          100 * pair.affinity.wins);
-  }
+  if (pair.affinity.users > 0) absl::StrAppendFormat(&text, "Pairing: %s.\n", Describe(pair.affinity));
   if (calibration.settings().exact()) text += "Every request scans the whole catalog.\n";
   if (!calibration.reports().empty())
     text += "Recall against exact search:\n  queries    mean      1%   worst  scanned\n";

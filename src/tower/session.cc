@@ -48,7 +48,8 @@ Ort::SessionOptions Options() {
   options.SetLogSeverityLevel(ORT_LOGGING_LEVEL_FATAL);
   // A pattern is kept for each shape ever seen, and batches come in very many shapes.
   options.DisableMemPattern();
-  if (!getenv("X_ARENA")) options.DisableCpuMemArena();
+  // The arena has one lock for all threads, and never gives memory back.
+  options.DisableCpuMemArena();
   return options;
 }
 
@@ -60,7 +61,7 @@ absl::StatusOr<TowerSession> OpenSession(const Path& graph, std::span<const Exte
   Ort::SessionOptions options = Options();
   for (const ExternalTensor& tensor : external) {
     // Other weights stay with ONNX Runtime, whose optimiser may rewrite them.
-    if (!tensor.table || tensor.bytes < kHugePage || getenv("X_LAZY")) continue;
+    if (!tensor.table || tensor.bytes < kHugePage) continue;
     ASSIGN_OR_RETURN(TowerSession::Table table, ReadTable(graph.parent_path(), tensor));
     options.AddInitializer(tensor.name.c_str(), opened.tables.emplace_back(std::move(table)).view);
   }

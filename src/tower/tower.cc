@@ -16,8 +16,8 @@ namespace {
 
 // A batch ends before its intermediate tensors outgrow the core's cache, or before its padding
 // costs more than starting another run does.
-const size_t kMaxBatchSlots = getenv("X_SLOTS") ? atoi(getenv("X_SLOTS")) : 1024;
-const size_t kMaxPaddingSlots = getenv("X_PAD") ? atoi(getenv("X_PAD")) : 128;
+constexpr size_t kMaxBatchSlots = 1024;
+constexpr size_t kMaxPaddingSlots = 128;
 
 }  // namespace
 
