@@ -10,8 +10,7 @@ configMapGenerator:
   - name: genpin
     literals:
       - ETCD=etcd-0.etcd:2379,etcd-1.etcd:2379,etcd-2.etcd:2379
-      - STORE=s3://example-bucket/genpin
-      - AWS_REGION=us-east-1
+      - STORE=s3://example-bucket/genpin?region=us-east-1
       # replica.yaml runs SHARDS x REPLICAS pods. Any more are spares.
       - SHARDS=64
       - REPLICAS=3
