@@ -31,10 +31,11 @@ absl::Status Up(const Settings& settings) {
   ASSIGN_OR_RETURN(const pb::LocalCluster cluster, ClusterUp(settings.directory, settings.shape));
   const Security security = SecurityOf(cluster, "client");
   std::cout << cluster.shards() << " shards x " << cluster.replicas() << " replicas are up in "
-            << settings.directory << "\ngRPC:        " << absl::StrJoin(GrpcAddresses(cluster, kGatewayRole), ",")
+            << settings.directory
+            << "\ngRPC:        " << absl::StrJoin(GrpcAddresses(cluster, kGatewayRole), ",")
             << "\nJSON:        " << UrlOf(security, HttpAddresses(cluster, kGatewayRole).at(0))
-            << "/v1/candidates\nStatus page: " << UrlOf(security, HttpAddresses(cluster, kControllerRole).at(0))
-            << "/\n";
+            << "/v1/candidates\nStatus page: "
+            << UrlOf(security, HttpAddresses(cluster, kControllerRole).at(0)) << "/\n";
   return absl::OkStatus();
 }
 

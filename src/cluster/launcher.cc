@@ -80,7 +80,8 @@ absl::Status Launcher::Start(const LocalNodes& nodes) {
   const LocalNodes store = WithRole(nodes, kStoreRole);
   RETURN_IF_ERROR(SpawnAll(store));
   RETURN_IF_ERROR(StartEtcd(WithRole(nodes, kEtcdRole)));
-  if (!store.empty()) RETURN_IF_ERROR(Retry(store, kPatience, [&] { return CreateS3Bucket(cluster_.store()); }));
+  if (!store.empty())
+    RETURN_IF_ERROR(Retry(store, kPatience, [&] { return PrepareS3Bucket(cluster_.store()); }));
 
   const LocalNodes ours = Select(
       nodes, [](const pb::LocalNode& node) { return node.role() != kStoreRole && node.role() != kEtcdRole; });

@@ -54,9 +54,9 @@ absl::StatusOr<pb::LocalNode*> Layout::NewNode(std::string_view role) {
 absl::Status Layout::AddStoreServer() {
   ASSIGN_OR_RETURN(pb::LocalNode* const node, NewNode(kStoreRole));
   AddArgs(*node, {"server", "-dir=" + node->data_dir(), absl::StrCat("-ip=", kHost),
-                  absl::StrCat("-ip.bind=", kHost), "-master.telemetry=false", "-s3", "-s3.port.iceberg=0", "-s3.iam=false",
-                  "-s3.port=" + node->http().substr(kHost.size() + 1), "-master.volumeSizeLimitMB=1024",
-                  "-volume.max=1024"});
+                  absl::StrCat("-ip.bind=", kHost), "-master.telemetry=false", "-s3", "-s3.port.iceberg=0",
+                  "-s3.iam=false", "-s3.port=" + node->http().substr(kHost.size() + 1),
+                  "-master.volumeSizeLimitMB=1024", "-volume.max=1024", "-master.peers=none"});
   for (const char* flag : {"master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port",
                            "filer.port.grpc", "s3.port.grpc"}) {
     ASSIGN_OR_RETURN(const uint16_t port, ports_.Take());
@@ -99,7 +99,8 @@ absl::Status Layout::AddNodes(std::string_view role, uint32_t count) {
       AddArgs(*node, {"--listen", node->http(), "--shards", absl::StrCat(cluster_.shards()), "--replicas",
                       absl::StrCat(cluster_.replicas())});
     } else {
-      AddArgs(*node, {"--listen", node->grpc(), "--http-listen", node->http(), "--peer-listen", node->peer()});
+      AddArgs(*node,
+              {"--listen", node->grpc(), "--http-listen", node->http(), "--peer-listen", node->peer()});
     }
     if (security.tls()) AddArgs(*node, {"--tls-dir", security.tls_dir});
   }

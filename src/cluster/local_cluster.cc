@@ -52,7 +52,9 @@ struct Held {
     return Read();
   }
 
-  LocalNodes All() { return {cluster.mutable_nodes()->pointer_begin(), cluster.mutable_nodes()->pointer_end()}; }
+  LocalNodes All() {
+    return {cluster.mutable_nodes()->pointer_begin(), cluster.mutable_nodes()->pointer_end()};
+  }
 
   LocalNodes Stopped() {
     LocalNodes nodes = All();
@@ -121,7 +123,8 @@ absl::Status CheckSameShape(const Held& held, const ClusterShape& shape) {
       !shape.store || (shape.store == "s3" ? own_store : StoreUrl(*shape.store) == cluster.store());
   if (shape.shards.value_or(cluster.shards()) == cluster.shards() &&
       shape.replicas.value_or(cluster.replicas()) == cluster.replicas() &&
-      shape.gateways.value_or(gateways) == gateways && same_store && !(shape.tls && cluster.certs().empty())) {
+      shape.gateways.value_or(gateways) == gateways && same_store &&
+      !(shape.tls && cluster.certs().empty())) {
     return absl::OkStatus();
   }
   return absl::FailedPreconditionError(absl::StrCat(

@@ -58,8 +58,9 @@ Identity Issue(const std::string& name, const Identity* issuer, Extensions exten
 }
 
 Identity MakeAuthority(const std::string& name) {
-  return Issue(name, nullptr,
-               {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"}, {NID_key_usage, "critical,keyCertSign"}});
+  return Issue(
+      name, nullptr,
+      {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"}, {NID_key_usage, "critical,keyCertSign"}});
 }
 
 Extensions LeafFor(const std::string& purposes) {
@@ -119,8 +120,9 @@ absl::Status WriteFiles(const Path& out, const Files& files) {
 
 absl::Status MakeCertificates(const Path& out, const CertificateOptions& options) {
   if (exists(out) && !fs::is_empty(out)) {
-    return absl::AlreadyExistsError(absl::StrCat(
-        out.string(), " is not empty; choose another directory, since a cluster may depend on what is there"));
+    return absl::AlreadyExistsError(
+        absl::StrCat(out.string(),
+                     " is not empty; choose another directory, since a cluster may depend on what is there"));
   }
   Extensions node = LeafFor("serverAuth,clientAuth");
   ASSIGN_OR_RETURN(node[NID_subject_alt_name], AlternativeNames(options.hosts));

@@ -60,14 +60,15 @@ class TlsTest : public testing::Test {
   static void TearDownTestSuite() { fs::remove_all(Root()); }
 
   // `host` is the name that the caller believes it has dialled.
-  static bool GrpcConnects(const Security& caller, const Security& listener, Audience audience, Dialing dialing,
-                           const std::string& host = "localhost") {
+  static bool GrpcConnects(const Security& caller, const Security& listener, Audience audience,
+                           Dialing dialing, const std::string& host = "localhost") {
     v1::Candidates::Service unimplemented;
     int port = 0;
-    const auto server = grpc::ServerBuilder()
-                            .AddListeningPort("127.0.0.1:0", *GrpcServerCredentials(listener, audience), &port)
-                            .RegisterService(&unimplemented)
-                            .BuildAndStart();
+    const auto server =
+        grpc::ServerBuilder()
+            .AddListeningPort("127.0.0.1:0", *GrpcServerCredentials(listener, audience), &port)
+            .RegisterService(&unimplemented)
+            .BuildAndStart();
     const auto credentials = GrpcChannelCredentials(caller, dialing);
     if (!credentials.ok()) return false;
     grpc::ChannelArguments arguments;
@@ -136,7 +137,9 @@ TEST_F(TlsTest, OnlyNamedHostsMustBeInTheCertificate) {
 
 TEST_F(TlsTest, BadFilesAreNamed) {
   const Path broken = Root() / "broken";
-  const auto problem = [&] { return GrpcServerCredentials(As("broken"), Audience::kMembers).status().ToString(); };
+  const auto problem = [&] {
+    return GrpcServerCredentials(As("broken"), Audience::kMembers).status().ToString();
+  };
   fs::copy(Root() / "open/node", broken);
   CHECK_OK(WriteFileAtomically(broken / "ca.pem", ""));
   EXPECT_THAT(problem(), HasSubstr("ca.pem holds no certificate"));

@@ -27,7 +27,8 @@ bool IsUpload(const StoredObject& object) {
 
 absl::Status ReadChunks(const File& file, uint64_t offset, Store::Sink sink) {
   ASSIGN_OR_RETURN(const uint64_t size, file.Size());
-  if (offset > size) return absl::OutOfRangeError(absl::StrCat(file.path().string(), " ends before ", offset));
+  if (offset > size)
+    return absl::OutOfRangeError(absl::StrCat(file.path().string(), " ends before ", offset));
   std::string chunk;
   for (; offset < size; offset += chunk.size()) {
     chunk.resize(std::min(kChunkBytes, size - offset));

@@ -14,7 +14,7 @@
 #include <fcntl.h>
 
 #include <algorithm>
-#include <atomic>
+#include <mutex>
 #include <sstream>
 
 #include "absl/strings/numbers.h"
@@ -153,6 +153,15 @@ class S3Store final : public Store {
     return absl::OkStatus();
   }
 
+  absl::Status Prepare() {
+    const auto outcome = client_->CreateBucket(model::CreateBucketRequest().WithBucket(location_.bucket));
+    if (outcome.IsSuccess() ||
+        outcome.GetError().GetResponseCode() == Aws::Http::HttpResponseCode::CONFLICT) {
+      return CheckCreateOnly();
+    }
+    return StatusOf(outcome, "create", "");
+  }
+
  private:
   std::string FullKey(std::string_view key) const { return absl::StrCat(location_.prefix, key); }
   std::string ShortKey(std::string_view full) const {
@@ -196,6 +205,7 @@ class S3Store final : public Store {
 
   // Some S3 servers ignore If-None-Match, and would give one generation id to two publishers.
   absl::Status CheckCreateOnly() {
+    const std::scoped_lock lock(create_only_mutex_);
     for (int attempt = 0; attempt < 2 && !create_only_; ++attempt) {
       const absl::Status status = PutIfAbsent(kCreateOnlyProbe, "genpin\n");
       if (!absl::IsAlreadyExists(status)) RETURN_IF_ERROR(status);
@@ -226,8 +236,8 @@ class S3Store final : public Store {
   }
 
   absl::Status AbortUpload(std::string_view key, const std::string& upload) const {
-    const auto outcome =
-        client_->AbortMultipartUpload(RequestFor<model::AbortMultipartUploadRequest>(key).WithUploadId(upload));
+    const auto outcome = client_->AbortMultipartUpload(
+        RequestFor<model::AbortMultipartUploadRequest>(key).WithUploadId(upload));
     const bool gone =
         !outcome.IsSuccess() && outcome.GetError().GetErrorType() == Aws::S3::S3Errors::NO_SUCH_UPLOAD;
     return gone ? absl::OkStatus() : StatusOf(outcome, "drop an upload of", key);
@@ -235,7 +245,8 @@ class S3Store final : public Store {
 
   const S3Location location_;
   const std::unique_ptr<Aws::S3::S3Client> client_;
-  std::atomic<bool> create_only_ = false;  // once proven
+  std::mutex create_only_mutex_;
+  bool create_only_ = false;  // once proven
 };
 
 }  // namespace
@@ -245,14 +256,9 @@ absl::StatusOr<std::unique_ptr<Store>> OpenS3Store(std::string_view url) {
   return std::make_unique<S3Store>(std::move(location));
 }
 
-absl::Status CreateS3Bucket(std::string_view url) {
-  ASSIGN_OR_RETURN(const S3Location location, S3Location::Parse(url));
-  const auto outcome =
-      MakeS3Client(location)->CreateBucket(model::CreateBucketRequest().WithBucket(location.bucket));
-  if (outcome.IsSuccess() || outcome.GetError().GetResponseCode() == Aws::Http::HttpResponseCode::CONFLICT) {
-    return absl::OkStatus();
-  }
-  return S3Failure(absl::StrCat("create the bucket ", location.bucket), outcome.GetError());
+absl::Status PrepareS3Bucket(std::string_view url) {
+  ASSIGN_OR_RETURN(S3Location location, S3Location::Parse(url));
+  return S3Store(std::move(location)).Prepare();
 }
 
 }  // namespace genpin

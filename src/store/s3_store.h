@@ -12,7 +12,7 @@ namespace genpin {
 // so they need no right to write.
 absl::StatusOr<std::unique_ptr<Store>> OpenS3Store(std::string_view url);
 
-// Makes the bucket that `url` names, unless it is there.
-absl::Status CreateS3Bucket(std::string_view url);
+// Makes the bucket that `url` names, unless it is there, and checks that it takes create-only writes.
+absl::Status PrepareS3Bucket(std::string_view url);
 
 }  // namespace genpin

@@ -25,7 +25,8 @@ class ScriptedS3 {
  public:
   explicit ScriptedS3(std::function<void(const Request&, Response&)> script) : script_(std::move(script)) {
     setenv("AWS_EC2_METADATA_DISABLED", "true", 1);
-    store_ = *OpenStore(absl::StrCat("s3://bucket?endpoint=http://127.0.0.1:", acceptor_.local_endpoint().port()));
+    store_ =
+        *OpenStore(absl::StrCat("s3://bucket?endpoint=http://127.0.0.1:", acceptor_.local_endpoint().port()));
     Accept();
     thread_ = std::jthread([this] { io_.run(); });
   }

@@ -107,8 +107,10 @@ TEST_P(StoreTest, CreateNeverOverwrites) {
 }
 
 TEST_P(StoreTest, OneOfManyRacingCreatorsWins) {
-  constexpr int kCreators = 12;
-  for (int round = 0; round < 40; ++round) {
+  // SeaweedFS makes each loser wait a second for the key's lock.
+  const int kCreators = IsS3() ? 4 : 12;
+  const int kRounds = IsS3() ? 3 : 40;
+  for (int round = 0; round < kRounds; ++round) {
     const std::string key = absl::StrCat("claims/", round);
     std::vector<absl::Status> results(kCreators);
     std::barrier start(kCreators);
@@ -234,7 +236,8 @@ TEST(DirectoryStore, DropsOnlyUploadsOlderThanTheCutoff) {
 }
 
 TEST(OpenStore, RefusesUnknownUrlsWithoutRepeatingSecrets) {
-  for (const char* url : {"", "gs://bucket", "s3://", "s3://id:hunter2@bucket", "s3://bucket?secret=hunter2"}) {
+  for (const char* url :
+       {"", "gs://bucket", "s3://", "s3://id:hunter2@bucket", "s3://bucket?secret=hunter2"}) {
     const absl::Status status = OpenStore(url).status();
     EXPECT_EQ(status.code(), StatusCode::kInvalidArgument) << url;
     EXPECT_THAT(status.message(), testing::Not(testing::HasSubstr("hunter2")));
