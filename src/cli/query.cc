@@ -9,7 +9,6 @@
 #include "cli/command.h"
 #include "cli/options.h"
 #include "client/client.h"
-#include "security/grpc.h"
 
 namespace genpin {
 namespace {
@@ -65,8 +64,7 @@ void PrintTable(const v1::CandidatesResponse& response) {
 absl::Status Ask(const QueryFlags& flags) {
   ASSIGN_OR_RETURN(v1::CandidatesRequest request, RequestOf(flags));
   ASSIGN_OR_RETURN(const ClientTarget target, flags.target());
-  ASSIGN_OR_RETURN(auto credentials, GrpcChannelCredentials(target.security, Dialing::kNamedHost));
-  ASSIGN_OR_RETURN(const auto client, Client::Connect({target.grpc, std::move(credentials)}));
+  ASSIGN_OR_RETURN(const auto client, Client::Connect({target.grpc, target.security.tls_dir}));
   const absl::StatusOr<v1::CandidatesResponse> response = client->Get(std::move(request));
   RETURN_IF_ERROR(Annotate(response.status(), absl::StatusCodeToString(response.status().code())));
   if (flags.json) {

@@ -13,18 +13,18 @@
 #include "absl/status/statusor.h"
 #include "absl/time/time.h"
 #include "genpin/v1/candidates.pb.h"
-#include "grpcpp/security/credentials.h"
 
 namespace genpin {
 
 struct ClientOptions {
   enum class Transport : uint8_t {
-    kStream,  // requests share one stream to each gateway: by far the cheapest
+    kStream,  // requests share one stream to each gateway, which is the cheapest
     kUnary,   // one call for each request, for proxies that balance by call
   };
 
-  std::vector<std::string> gateways;                      // host:port
-  std::shared_ptr<grpc::ChannelCredentials> credentials;  // null means plain text
+  std::vector<std::string> gateways;  // host:port
+  // Holds ca.pem, and cert.pem and key.pem if the gateways ask for them. Empty means plain text.
+  std::string tls_dir;
   Transport transport = Transport::kStream;
 };
 

@@ -4,6 +4,7 @@
 
 #include "absl/strings/str_cat.h"
 #include "absl/time/clock.h"
+#include "base/status.h"
 
 namespace genpin {
 namespace {
@@ -31,14 +32,21 @@ absl::Status Closed() { return absl::CancelledError("the client was closed"); }
 
 }  // namespace
 
-Dispatcher::Dispatcher(std::vector<std::string> gateways, LinkMaker make_link)
-    : gateways_(std::move(gateways)), balancer_(gateways_.size()) {
-  for (size_t gateway = 0; gateway < gateways_.size(); ++gateway) {
-    links_.push_back(make_link(gateways_[gateway],
-                               {.answered = std::bind_front(&Dispatcher::OnAnswer, this),
-                                .failed = std::bind_front(&Dispatcher::OnFailure, this),
-                                .all_failed = std::bind_front(&Dispatcher::OnLinkFailure, this, gateway)}));
+absl::StatusOr<std::unique_ptr<Client>> Dispatcher::Make(const std::vector<std::string>& addresses,
+                                                         LinkMaker make_link) {
+  if (addresses.empty()) return absl::InvalidArgumentError("a client needs at least one gateway");
+  std::vector<HostPort> gateways;
+  for (const std::string& address : addresses) {
+    ASSIGN_OR_RETURN(gateways.emplace_back(), HostPort::Parse(address));
   }
+  return std::unique_ptr<Client>(new Dispatcher(std::move(gateways), make_link));
+}
+
+Dispatcher::Dispatcher(std::vector<HostPort> gateways, LinkMaker make_link)
+    : gateways_(std::move(gateways)), balancer_(gateways_.size()) {
+  const LinkReports reports{.answered = std::bind_front(&Dispatcher::OnAnswer, this),
+                            .failed = std::bind_front(&Dispatcher::OnFailure, this)};
+  for (const HostPort& gateway : gateways_) links_.push_back(make_link(gateway, reports));
   timer_ = std::thread(&Dispatcher::ExpireFlights, this);
 }
 
@@ -163,17 +171,6 @@ void Dispatcher::OnFailure(uint64_t tag, const absl::Status& status) {
   flight->done({.status = status, .gateway = gateway, .received = absl::Now()});
 }
 
-void Dispatcher::OnLinkFailure(size_t gateway, const absl::Status& status) {
-  std::vector<uint64_t> tags;
-  {
-    const absl::MutexLock lock(mutex_);
-    for (const auto& [tag, flight] : flights_) {
-      if (flight.tried.back() == gateway) tags.push_back(tag);
-    }
-  }
-  for (const uint64_t tag : tags) OnFailure(tag, status);
-}
-
 void Dispatcher::ExpireFlights() {
   const absl::MutexLock lock(mutex_);
   while (!closing_) {
@@ -193,7 +190,7 @@ void Dispatcher::ExpireFlights() {
 
 absl::Status Dispatcher::TimedOut(const Flight& flight) const {
   return absl::DeadlineExceededError(
-      absl::StrCat("no answer from ", gateways_[flight.tried.back()], " before the deadline"));
+      absl::StrCat("no answer from ", gateways_[flight.tried.back()].ToString(), " before the deadline"));
 }
 
 }  // namespace genpin

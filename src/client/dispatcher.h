@@ -11,15 +11,17 @@
 #include "client/balancer.h"
 #include "client/client.h"
 #include "client/link.h"
+#include "security/address.h"
 
 namespace genpin {
 
 // The client over any kind of link: it keeps the requests in flight, their deadlines and retries.
 class Dispatcher final : public Client {
  public:
-  using LinkMaker = absl::FunctionRef<std::unique_ptr<Link>(const std::string& address, LinkReports)>;
+  using LinkMaker = absl::FunctionRef<std::unique_ptr<Link>(const HostPort&, LinkReports)>;
 
-  Dispatcher(std::vector<std::string> gateways, LinkMaker make_link);
+  static absl::StatusOr<std::unique_ptr<Client>> Make(const std::vector<std::string>& addresses,
+                                                      LinkMaker make_link);
   ~Dispatcher() override;
 
   void Send(std::vector<Query> queries) override;
@@ -33,9 +35,10 @@ class Dispatcher final : public Client {
     absl::InlinedVector<size_t, 3> tried;  // gateways; the last one has the attempt
   };
 
+  Dispatcher(std::vector<HostPort> gateways, LinkMaker make_link);
+
   void OnAnswer(uint64_t tag, v1::CandidatesResponse& response);
   void OnFailure(uint64_t tag, const absl::Status& status);
-  void OnLinkFailure(size_t gateway, const absl::Status& status);
   void ExpireFlights();
   absl::Status TimedOut(const Flight& flight) const;
 
@@ -45,7 +48,7 @@ class Dispatcher final : public Client {
                     Instant now);
   std::optional<Flight> Take(uint64_t tag);
 
-  const std::vector<std::string> gateways_;
+  const std::vector<HostPort> gateways_;
   std::vector<std::unique_ptr<Link>> links_;
 
   absl::Mutex mutex_;  // guards all below; never held while calling a link or a callback

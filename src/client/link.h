@@ -23,7 +23,6 @@ using AttemptPtr = std::shared_ptr<const Attempt>;
 struct LinkReports {
   std::function<void(uint64_t tag, v1::CandidatesResponse&)> answered;
   std::function<void(uint64_t tag, const absl::Status&)> failed;
-  std::function<void(const absl::Status&)> all_failed;
 };
 
 // Carries attempts to one gateway, and reconnects as needed. Thread-safe.
@@ -34,7 +33,7 @@ class Link {
   // Never blocks. An attempt whose deadline has passed need not be sent or reported.
   virtual void Send(std::span<const AttemptPtr> attempts) = 0;
 
-  // Call before destruction. Once it returns, Send does nothing and nothing more is reported.
+  // Call before destruction. Once it returns, nothing more is sent or reported.
   virtual void Close() = 0;
 };
 

@@ -1,1 +1,1 @@
-genpin_library(frontend genpin_http genpin_api gRPC::grpc++_reflection)
+genpin_library(frontend genpin_http genpin_rpc genpin_proto)

@@ -1,77 +1,81 @@
 #include "frontend/frontend.h"
 
 #include <algorithm>
-#include <thread>
 
-#include "absl/synchronization/notification.h"
 #include "base/status.h"
 #include "base/threads.h"
+#include "frontend/health.h"
 #include "frontend/json_call.h"
-#include "frontend/rpc_server.h"
+#include "frontend/reflection.h"
+#include "frontend/stream_call.h"
+#include "frontend/unary_call.h"
 #include "http/node_routes.h"
+#include "rpc/server.h"
 
 namespace genpin {
 namespace {
 
-constexpr absl::Duration kHealthInterval = absl::Milliseconds(100);
-
 class Servers final : public Frontend {
  public:
-  explicit Servers(std::function<absl::Status()> ready) : ready_(std::move(ready)) {}
+  Servers(std::function<absl::Status()> ready, CandidateSource& source)
+      : ready_(std::move(ready)), source_(source) {}
 
-  absl::Status Start(const FrontendOptions& options, CandidateSource& source, prometheus::Registry& metrics) {
+  absl::Status Start(const FrontendOptions& options, prometheus::Registry& metrics) {
     const size_t threads = std::clamp<size_t>(CoreCount() / 4, 1, 8);
-    RETURN_IF_ERROR(rpc_->Start(options.grpc_listen, options.security, source, threads));
-
-    HttpRoutes routes = NodeRoutes(metrics, [this] { return Ready(); });
-    routes.post["/v1/candidates"] = [&source](const std::string& body, HttpReply reply) {
-      ServeJsonCall(source, body, std::move(reply));
-    };
+    ASSIGN_OR_RETURN(grpc_, rpc::Serve(options.grpc_listen, options.security, threads, Methods()));
     ASSIGN_OR_RETURN(http_,
-                     HttpServer::Start({options.http_listen, options.security, threads}, std::move(routes)));
-    health_ = std::thread(&Servers::ReportHealth, this);
+                     HttpServer::Start({options.http_listen, options.security, threads}, Routes(metrics)));
     return absl::OkStatus();
   }
 
   ~Servers() override {
-    stopping_.Notify();
-    if (!http_) return;
-    health_.join();
-    rpc_.reset();
-    http_->Drain();
+    stopping_ = true;
+    if (grpc_) grpc_->Drain();
+    if (http_) http_->Drain();
   }
 
-  int grpc_port() const override { return rpc_->port(); }
+  int grpc_port() const override { return grpc_->port(); }
   int http_port() const override { return http_->port(); }
 
  private:
+  rpc::Methods Methods() {
+    rpc::Methods methods;
+    methods["/genpin.v1.Candidates/GetCandidates"] = [this] { return MakeUnaryCall(source_); };
+    methods["/genpin.v1.Candidates/StreamCandidates"] = [this] {
+      return MakeStreamCall(source_, unwritten_);
+    };
+    health_.AddTo(methods);
+    AddReflection(methods);
+    return methods;
+  }
+
+  HttpRoutes Routes(prometheus::Registry& metrics) {
+    HttpRoutes routes = NodeRoutes(metrics, [this] { return Ready(); });
+    routes.post["/v1/candidates"] = [this](const std::string& body, HttpReply reply) {
+      ServeJsonCall(source_, body, std::move(reply));
+    };
+    return routes;
+  }
+
   absl::Status Ready() const {
-    return stopping_.HasBeenNotified() ? absl::UnavailableError("the gateway is stopping") : ready_();
+    return stopping_ ? absl::UnavailableError("the gateway is stopping") : ready_();
   }
 
-  // gRPC's health service is told the state, and wakes its watchers each time.
-  void ReportHealth() {
-    bool serving = false;
-    for (bool stopped = false; !stopped;) {
-      stopped = stopping_.WaitForNotificationWithTimeout(kHealthInterval);
-      const bool ready = Ready().ok();
-      if (std::exchange(serving, ready) != ready) rpc_->SetServing(ready);
-    }
-  }
-
-  std::function<absl::Status()> ready_;
-  absl::Notification stopping_;
-  std::unique_ptr<RpcServer> rpc_ = std::make_unique<RpcServer>();
+  const std::function<absl::Status()> ready_;
+  CandidateSource& source_;
+  std::atomic<bool> stopping_ = false;
+  const UnwrittenBytes unwritten_ = std::make_shared<std::atomic<size_t>>(0);
+  Health health_{[this] { return Ready().ok(); }};
+  std::unique_ptr<net::Listener> grpc_;
   std::unique_ptr<HttpServer> http_;
-  std::thread health_;
 };
 
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<Frontend>> Frontend::Start(FrontendOptions options, CandidateSource& source,
                                                           prometheus::Registry& metrics) {
-  auto servers = std::make_unique<Servers>(std::move(options.ready));
-  RETURN_IF_ERROR(servers->Start(options, source, metrics));
+  auto servers = std::make_unique<Servers>(std::move(options.ready), source);
+  RETURN_IF_ERROR(servers->Start(options, metrics));
   return servers;
 }
 

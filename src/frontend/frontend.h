@@ -27,8 +27,8 @@ class Frontend {
   static absl::StatusOr<std::unique_ptr<Frontend>> Start(FrontendOptions options, CandidateSource& source,
                                                          prometheus::Registry& metrics);
 
-  // Drains: reports not ready, sends clients elsewhere, and waits until the source has answered and
-  // released every call. So destroy the frontend while the source still works.
+  // Drains: reports not ready, sends clients elsewhere, and waits a few seconds at most for the
+  // answers in flight. So destroy it while the source still works. A call may outlive it.
   virtual ~Frontend() = default;
 
   virtual int grpc_port() const = 0;

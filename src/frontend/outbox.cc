@@ -2,31 +2,27 @@
 
 #include "absl/log/check.h"
 #include "frontend/outcomes.h"
-#include "grpc/slice.h"
+#include "rpc/protocol.h"
 
 namespace genpin {
 namespace {
 
+// A client can start on one message while the next is on its way.
+constexpr size_t kMessageBytes = 256 << 10;
 // Well under the 4 MiB that a gRPC client accepts by default.
-constexpr size_t kMessageBytes = size_t{1} << 20;
-
-// `bytes` is the result of the batch's last ByteSizeLong, which also cached its parts' sizes.
-grpc::Slice Serialise(const v1::ResponseBatch& batch, size_t bytes) {
-  grpc_slice slice = grpc_slice_malloc(bytes);
-  batch.SerializeWithCachedSizesToArray(GRPC_SLICE_START_PTR(slice));
-  return {slice, grpc::Slice::STEAL_REF};
-}
+constexpr size_t kMaxParcelBytes = size_t{1} << 20;
 
 }  // namespace
 
 std::vector<Parcel> Pack(const v1::ResponseBatch& outcomes, Instant write_by) {
-  const size_t bytes = outcomes.ByteSizeLong();
-  if (bytes <= kMessageBytes) return {{Serialise(outcomes, bytes), write_by}};
-
   std::vector<Parcel> parcels;
+  if (outcomes.ByteSizeLong() <= kMaxParcelBytes) {
+    parcels.push_back({outcomes.SerializeAsString(), write_by});
+    return parcels;
+  }
   v1::ResponseBatch single;
   const auto pack_single = [&] {
-    parcels.push_back({Serialise(single, single.ByteSizeLong()), write_by});
+    parcels.push_back({single.SerializeAsString(), write_by});
     single.Clear();
   };
   for (const v1::CandidatesResponse& response : outcomes.responses()) {
@@ -40,23 +36,20 @@ std::vector<Parcel> Pack(const v1::ResponseBatch& outcomes, Instant write_by) {
   return parcels;
 }
 
-grpc::ByteBuffer Join(std::vector<Parcel> parcels) {
-  std::vector<grpc::Slice> slices;
-  slices.reserve(parcels.size());
-  // Refusing takes time, in which a parcel that was checked before could become late.
-  for (bool refused = true; std::exchange(refused, false);) {
-    const Instant now = BootClock::now();
-    for (Parcel& parcel : parcels) {
-      if (now <= parcel.write_by) continue;
+void AppendJoined(std::vector<Parcel> parcels, std::string& out) {
+  size_t bytes = 0;
+  for (Parcel& parcel : parcels) {
+    if (BootClock::now() > parcel.write_by) {
       v1::ResponseBatch late;
-      CHECK(late.ParseFromArray(parcel.bytes.begin(), static_cast<int>(parcel.bytes.size())));
+      CHECK(late.ParseFromString(parcel.bytes));
       RefuseIfLate(late, parcel.write_by);
-      parcel = {Serialise(late, late.ByteSizeLong()), Instant::max()};
-      refused = true;
+      parcel.bytes = late.SerializeAsString();
     }
+    bytes += parcel.bytes.size();
   }
-  for (Parcel& parcel : parcels) slices.push_back(std::move(parcel.bytes));
-  return {slices.data(), slices.size()};
+  rpc::AppendPrefix(bytes, out);
+  out.reserve(out.size() + bytes);
+  for (const Parcel& parcel : parcels) out += parcel.bytes;
 }
 
 void Outbox::Push(Parcel parcel) {

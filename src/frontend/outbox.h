@@ -2,26 +2,25 @@
 #pragma once
 
 #include <deque>
+#include <string>
 #include <vector>
 
 #include "base/clock.h"
 #include "genpin/v1/candidates.pb.h"
-#include "grpcpp/support/byte_buffer.h"
-#include "grpcpp/support/slice.h"
 
 namespace genpin {
 
-// A serialised ResponseBatch. Parcels laid end to end are again one, so a write copies nothing.
+// A serialised ResponseBatch. Parcels laid end to end are again one.
 struct Parcel {
-  grpc::Slice bytes;
+  std::string bytes;
   Instant write_by;
 };
 
 // Serialises `outcomes`, in several parcels if one would be too large a message.
 std::vector<Parcel> Pack(const v1::ResponseBatch& outcomes, Instant write_by);
 
-// Joins parcels into a message, with refusals in place of the responses whose time has passed.
-grpc::ByteBuffer Join(std::vector<Parcel> parcels);
+// Appends parcels to `out` as one gRPC message, with refusals for the responses whose time has passed.
+void AppendJoined(std::vector<Parcel> parcels, std::string& out);
 
 // A queue of parcels. Not thread-safe.
 class Outbox {

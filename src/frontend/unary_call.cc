@@ -1,58 +1,82 @@
 #include "frontend/unary_call.h"
 
+#include <atomic>
+
 #include "frontend/outcomes.h"
+#include "rpc/protocol.h"
 
 namespace genpin {
 namespace {
 
-class UnaryCall final : public Call, public Completion, public std::enable_shared_from_this<UnaryCall> {
+class UnaryCall final : public rpc::ServerCall, public std::enable_shared_from_this<UnaryCall> {
  public:
-  explicit UnaryCall(RpcQueue& queue) : live_(queue) {}
+  explicit UnaryCall(CandidateSource& source) : source_(source) {}
 
-  void Await() {
-    RpcQueue& queue = live_.queue();
-    self_ = shared_from_this();
-    queue.service.RequestGetCandidates(&context_, &request_, &writer_, queue.completions.get(),
-                                       queue.completions.get(), tag());
+  void OnMessage(std::string_view message) override {
+    if (std::exchange(has_request_, true)) return;
+    const auto request = std::make_shared<Request>(shared_from_this());
+    if (!request->Parse(message))
+      return End(absl::InvalidArgumentError("the message is not a CandidatesRequest"));
+    request->arrived = BootClock::now();
+    request->deadline = deadline();
+    source_.Submit(request);
   }
 
-  std::span<const v1::CandidatesRequest* const> requests() const override { return {&only_request_, 1}; }
-
-  void Deliver(v1::ResponseBatch& outcomes, Instant write_by) override {
-    self_ = shared_from_this();
-    RefuseIfLate(outcomes, write_by);
-    if (!outcomes.responses().empty()) {
-      writer_.Finish(outcomes.responses(0), grpc::Status::OK, tag());
-    } else {
-      const v1::Refusal& refusal = outcomes.refusals(0);
-      writer_.FinishWithError({static_cast<grpc::StatusCode>(refusal.code()), refusal.message()}, tag());
-    }
+  void OnInputEnd() override {
+    if (!has_request_) End(absl::InvalidArgumentError("the call has no request"));
   }
 
-  // Runs when the call arrives, and again when its answer has left.
-  void OnDone(bool ok) override {
-    const std::shared_ptr<UnaryCall> self = std::move(self_);
-    if (!ok || std::exchange(submitted_, true)) return;
-    arrived = BootClock::now();
-    deadline = DeadlineOf(context_);
-    live_.queue().source.Submit(self);
-    AwaitUnaryCall(live_.queue());
+  std::optional<absl::Status> Pull(std::string& out) override {
+    if (!ended_.load(std::memory_order_acquire)) return std::nullopt;
+    if (BootClock::now() > write_by_) return TooLateToSend();
+    out = std::move(response_);
+    return status_;
   }
 
  private:
-  Completion* tag() { return this; }
+  // Apart from the call, so that an answer that waits for a slow client does not keep its request.
+  class Request final : public Call {
+   public:
+    explicit Request(std::shared_ptr<UnaryCall> call) : call_(std::move(call)) {}
 
-  LiveCall live_;
-  std::shared_ptr<UnaryCall> self_;  // set while gRPC holds the tag
-  bool submitted_ = false;
-  grpc::ServerContext context_;
-  grpc::ServerAsyncResponseWriter<v1::CandidatesResponse> writer_{&context_};
-  v1::CandidatesRequest request_;
-  const v1::CandidatesRequest* only_request_ = &request_;
+    bool Parse(std::string_view message) { return request_.ParseFromString(message); }
+    std::span<const v1::CandidatesRequest* const> requests() const override { return {&only_request_, 1}; }
+
+    void Deliver(v1::ResponseBatch& outcomes, Instant write_by) override {
+      if (outcomes.responses().empty()) {
+        const v1::Refusal& refusal = outcomes.refusals(0);
+        return call_->End({static_cast<absl::StatusCode>(refusal.code()), refusal.message()});
+      }
+      rpc::AppendMessage(outcomes.responses(0), call_->response_);
+      call_->write_by_ = write_by;
+      call_->End(absl::OkStatus());
+    }
+
+   private:
+    std::shared_ptr<UnaryCall> call_;
+    v1::CandidatesRequest request_;
+    const v1::CandidatesRequest* only_request_ = &request_;
+  };
+
+  void End(absl::Status status) {
+    status_ = std::move(status);
+    ended_.store(true, std::memory_order_release);
+    Wake();
+  }
+
+  CandidateSource& source_;
+  bool has_request_ = false;
+  // Written by whoever ends the call, and read only after `ended_`.
+  std::string response_;
+  Instant write_by_ = Instant::max();
+  absl::Status status_;
+  std::atomic<bool> ended_ = false;
 };
 
 }  // namespace
 
-void AwaitUnaryCall(RpcQueue& queue) { std::make_shared<UnaryCall>(queue)->Await(); }
+std::shared_ptr<rpc::ServerCall> MakeUnaryCall(CandidateSource& source) {
+  return std::make_shared<UnaryCall>(source);
+}
 
 }  // namespace genpin

@@ -1,10 +1,11 @@
 #pragma once
 
-#include "frontend/rpc.h"
+#include "frontend/candidate_source.h"
+#include "rpc/server_call.h"
 
 namespace genpin {
 
-// Waits for one GetCandidates call. Each call that arrives posts its successor, until shutdown.
-void AwaitUnaryCall(RpcQueue& queue);
+// Serves one call of GetCandidates.
+std::shared_ptr<rpc::ServerCall> MakeUnaryCall(CandidateSource& source);
 
 }  // namespace genpin

@@ -1,2 +1,2 @@
 find_package(prometheus-cpp CONFIG REQUIRED)
-genpin_library(http genpin_base genpin_security prometheus-cpp::core)
+genpin_library(http genpin_net prometheus-cpp::core)

@@ -21,11 +21,12 @@ namespace {
 namespace asio = boost::asio;
 namespace beast = boost::beast;
 namespace http = beast::http;
+using net::Socket;
 using namespace std::chrono_literals;
 
 template <typename T>
-using Task = asio::awaitable<T, HttpWorker::Executor>;
-using PlainStream = beast::basic_stream<asio::ip::tcp, HttpWorker::Executor>;
+using Task = asio::awaitable<T, net::Executor>;
+using PlainStream = beast::basic_stream<asio::ip::tcp, net::Executor>;
 using TlsStream = asio::ssl::stream<PlainStream>;
 using Parser = http::request_parser<http::string_body>;
 
@@ -55,7 +56,7 @@ std::optional<HttpResponse> ErrorFor(beast::error_code error) {
 
 // Where a handler's reply meets the connection that waits for it. Used on the loop's thread only.
 struct Rendezvous {
-  explicit Rendezvous(const HttpWorker::Executor& executor) : timer(executor, kHandlerTime) {}
+  explicit Rendezvous(const net::Executor& executor) : timer(executor, kHandlerTime) {}
 
   asio::steady_timer timer;
   HttpRender render;
@@ -77,10 +78,7 @@ class HttpWorker::Connection {
       : worker_(*worker), site_(*worker->site_), stream_(std::move(stream)) {}
 
   static Task<void> Run(HttpWorker* worker, Stream stream) {
-    const absl::Cleanup leave = [worker] {
-      --worker->connections_;
-      --worker->site_->connections;
-    };
+    const absl::Cleanup leave = [worker] { --worker->connections_; };
     Connection connection(worker, std::move(stream));
     bool open = co_await connection.Handshake();
     while (open) open = co_await connection.Exchange();
@@ -218,9 +216,7 @@ void HttpWorker::Serve(Socket socket) {
     if (oldest == idle_.end()) return;
     std::ignore = (*oldest)->close(ignored);
   }
-  std::ignore = socket.set_option(asio::ip::tcp::no_delay(true), ignored);
   ++connections_;
-  ++site_->connections;
   if (site_->tls) {
     Connection<TlsStream>::Spawn(*this, TlsStream(std::move(socket), *site_->tls));
   } else {
@@ -228,7 +224,8 @@ void HttpWorker::Serve(Socket socket) {
   }
 }
 
-void HttpWorker::CloseIdle() {
+void HttpWorker::Drain(std::chrono::milliseconds /*elapsed*/) {
+  site_->draining = true;
   beast::error_code ignored;
   for (Socket* socket : idle_) {
     // A request that has already arrived is still answered.

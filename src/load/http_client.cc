@@ -133,15 +133,12 @@ class HttpLink final : public Link {
 
 absl::StatusOr<std::unique_ptr<Client>> ConnectOverHttp(const std::vector<std::string>& gateways,
                                                         const Security& security) {
-  if (gateways.empty()) return absl::InvalidArgumentError("a client needs at least one gateway");
-  for (const std::string& gateway : gateways) RETURN_IF_ERROR(HostPort::Parse(gateway).status());
   ASSIGN_OR_RETURN(const TlsContext tls, TlsClientContext(security));
-  const auto make_link = [&](const std::string& gateway, LinkReports reports) -> std::unique_ptr<Link> {
-    HostPort address = *HostPort::Parse(gateway);
-    if (tls) return std::make_unique<HttpLink<TlsStream>>(std::move(address), tls, std::move(reports));
-    return std::make_unique<HttpLink<beast::tcp_stream>>(std::move(address), tls, std::move(reports));
+  const auto make_link = [&](const HostPort& address, LinkReports reports) -> std::unique_ptr<Link> {
+    if (tls) return std::make_unique<HttpLink<TlsStream>>(address, tls, std::move(reports));
+    return std::make_unique<HttpLink<beast::tcp_stream>>(address, tls, std::move(reports));
   };
-  return std::make_unique<Dispatcher>(gateways, make_link);
+  return Dispatcher::Make(gateways, make_link);
 }
 
 }  // namespace genpin

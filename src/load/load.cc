@@ -16,7 +16,6 @@
 #include "load/http_client.h"
 #include "load/lane.h"
 #include "load/tally.h"
-#include "security/grpc.h"
 
 namespace genpin {
 namespace {
@@ -29,15 +28,14 @@ constexpr absl::Duration kCollectInterval = absl::Milliseconds(50);
 // A lane's rate keeps each of its threads, and its connection's at the gateway, well under a core.
 size_t LaneCount(const LoadOptions& options) {
   const double lane_rate = options.interface == Interface::kStream  ? 50'000
-                           : options.interface == Interface::kUnary ? 8'000
+                           : options.interface == Interface::kUnary ? 25'000
                                                                     : 2'000;
   return std::min<size_t>(std::ceil(options.rate / lane_rate), CoreCount());
 }
 
 absl::StatusOr<std::unique_ptr<Client>> Connect(const LoadOptions& options) {
   if (options.interface == Interface::kHttp) return ConnectOverHttp(options.gateways, options.security);
-  ClientOptions client{.gateways = options.gateways};
-  ASSIGN_OR_RETURN(client.credentials, GrpcChannelCredentials(options.security, Dialing::kNamedHost));
+  ClientOptions client{.gateways = options.gateways, .tls_dir = options.security.tls_dir};
   if (options.interface == Interface::kUnary) client.transport = ClientOptions::Transport::kUnary;
   return Client::Connect(client);
 }

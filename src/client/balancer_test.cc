@@ -1,0 +1,57 @@
+#include "client/balancer.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+namespace genpin {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Instant kStart(100s);
+
+std::set<size_t> Choices(Balancer& balancer, Instant now) {
+  std::set<size_t> choices;
+  for (int i = 0; i < 10; ++i) choices.insert(balancer.Choose({}, now));
+  return choices;
+}
+
+TEST(Balancer, TakesTurnsAmongTheLeastBusy) {
+  Balancer balancer(3);
+  balancer.Sent(1);
+  EXPECT_EQ(Choices(balancer, kStart), (std::set<size_t>{0, 2}));
+}
+
+TEST(Balancer, AvoidsAFailedGatewayLongerEachTime) {
+  Balancer balancer(2);
+  for (int i = 0; i < 100; ++i) {
+    balancer.Sent(0);
+    balancer.Failed(0, kStart);
+  }
+  EXPECT_EQ(Choices(balancer, kStart + 400ms), std::set<size_t>{1});
+  EXPECT_EQ(Choices(balancer, kStart + 600ms).size(), 2);
+  balancer.Sent(0);
+  balancer.Failed(0, kStart + 600ms);
+  EXPECT_EQ(Choices(balancer, kStart + 1500ms), std::set<size_t>{1});
+}
+
+TEST(Balancer, RetriesOnAFailedGatewayIfNoOtherIsLeft) {
+  Balancer balancer(2);
+  balancer.Sent(0);
+  balancer.Failed(0, kStart);
+  const size_t tried[] = {1};
+  EXPECT_EQ(balancer.Choose(tried, kStart), 0);
+}
+
+TEST(Balancer, AvoidsASilentGatewayButNotASlowOne) {
+  Balancer balancer(2);
+  for (const size_t gateway : {0, 1, 1}) balancer.Sent(gateway);
+  balancer.Answered(1, kStart + 500ms);
+  balancer.TimedOut(0, kStart, kStart + 1s);
+  balancer.TimedOut(1, kStart, kStart + 1s);
+  EXPECT_EQ(Choices(balancer, kStart + 1s), std::set<size_t>{1});
+}
+
+}  // namespace
+}  // namespace genpin

@@ -1,0 +1,189 @@
+#include "client/client.h"
+
+#include <gmock/gmock.h>
+#include <grpcpp/server_builder.h>
+#include <gtest/gtest.h>
+
+#include "client/dispatcher.h"
+#include "frontend/test_gateway.h"
+#include "genpin/v1/candidates.grpc.pb.h"
+#include "security/certificates.h"
+
+namespace genpin {
+namespace {
+
+using namespace std::chrono_literals;
+using absl::StatusCode;
+using testing::ElementsAre;
+using Transport = ClientOptions::Transport;
+
+v1::CandidatesRequest RequestFor(int64_t item) {
+  v1::CandidatesRequest request;
+  request.add_item_ids(item);
+  request.set_tag(42);
+  return request;
+}
+
+class ClientTest : public testing::TestWithParam<Transport> {
+ protected:
+  static std::unique_ptr<Client> Connect(std::vector<std::string> gateways, std::string tls_dir = "") {
+    return Client::Connect({std::move(gateways), std::move(tls_dir), GetParam()}).value();
+  }
+
+  TestGateway first;
+  TestGateway second;
+};
+
+INSTANTIATE_TEST_SUITE_P(, ClientTest, testing::Values(Transport::kStream, Transport::kUnary));
+
+TEST_P(ClientTest, GivesEachQueryItsOwnAnswerFromAllGateways) {
+  const auto client = Connect({first.grpc, second.grpc});
+  std::atomic<int> right = 0;
+  for (int item = 0; item < 1000;) {
+    std::vector<Query> queries;
+    for (const int end = item + 50; item < end; ++item) {
+      queries.push_back({RequestFor(item), [&right, item](const Outcome& outcome) {
+                           right += outcome.status.ok() && outcome.response->item_ids(0) == item &&
+                                    outcome.response->tag() == 42;
+                         }});
+    }
+    client->Send(std::move(queries));
+    ASSERT_TRUE(Eventually([&] { return right == item; }));
+  }
+  EXPECT_EQ(first.received, 500);
+  EXPECT_EQ(second.received, 500);
+}
+
+TEST_P(ClientTest, RetriesWhatIsUnavailableButNotOverload) {
+  const auto client = Connect({first.grpc, second.grpc});
+  first.refuse_with = second.refuse_with = StatusCode::kResourceExhausted;
+  EXPECT_EQ(client->Get({}).status(), absl::ResourceExhaustedError("100% “refused”\n"));
+  EXPECT_EQ(first.received + second.received, 1);
+  first.refuse_with = StatusCode::kUnavailable;
+  second.refuse_with = StatusCode::kOk;
+  for (int i = 0; i < 10; ++i) EXPECT_TRUE(client->Get({}).ok());
+}
+
+TEST_P(ClientTest, LosesNothingWhenAGatewayStops) {
+  const auto client = Connect({first.grpc, second.grpc});
+  std::atomic<bool> stopped = false;
+  const std::jthread stopping([&] {
+    Eventually([&] { return first.received > 10; });
+    first.Stop();
+    stopped = true;
+  });
+  while (!stopped) ASSERT_EQ(client->Get({}).status(), absl::OkStatus());
+  for (int i = 0; i < 10; ++i) EXPECT_TRUE(client->Get({}).ok());
+}
+
+TEST_P(ClientTest, NamesAGatewayThatIsDownAndReturnsToIt) {
+  const auto client = Connect({first.grpc});
+  ASSERT_TRUE(client->Get({}).ok());
+  first.Stop();
+  const absl::Status down = client->Get({}).status();
+  EXPECT_EQ(down.code(), StatusCode::kUnavailable);
+  EXPECT_THAT(down.message(), testing::HasSubstr(first.grpc));
+  const TestGateway again({}, first.grpc);
+  EXPECT_TRUE(client->Get({}).ok());
+}
+
+TEST_P(ClientTest, EndsAQueryOnceAtItsDeadlineOrWhenClosed) {
+  auto client = Connect({first.grpc});
+  first.Hold();
+  v1::CandidatesRequest request;
+  request.set_timeout_ms(3'600'000);
+  EXPECT_EQ(client->Get(request).status().code(), StatusCode::kDeadlineExceeded);
+  std::vector<StatusCode> codes;
+  client->Send({{request, [&](const Outcome& outcome) { codes.push_back(outcome.status.code()); }}});
+  client.reset();
+  EXPECT_THAT(codes, ElementsAre(StatusCode::kCancelled));
+  first.Release();
+}
+
+TEST_P(ClientTest, RefusesAHugeRequestWithoutSendingIt) {
+  v1::CandidatesRequest request;
+  request.mutable_item_ids()->Resize(1'000'000, 1);
+  EXPECT_EQ(Connect({first.grpc})->Get(request).status().code(), StatusCode::kInvalidArgument);
+}
+
+TEST_P(ClientTest, TrustsOnlyItsAuthorityAndTheNamedHost) {
+  const Path certs = Path(testing::TempDir()) / absl::StrCat("client-certs-", getpid());
+  for (const char* name : {"ours", "theirs"}) ASSERT_TRUE(MakeCertificates(certs / name, {}).ok());
+  const TestGateway secure({.tls_dir = certs / "ours/node"});
+  EXPECT_EQ(Connect({secure.grpc}, certs / "ours/client")->Get({}).status(), absl::OkStatus());
+  EXPECT_FALSE(Connect({secure.grpc}, certs / "theirs/client")->Get({}).ok());
+  EXPECT_FALSE(Connect({secure.grpc})->Get({}).ok());
+  const TestGateway unnamed({.tls_dir = certs / "ours/node"}, "127.0.0.2:0");
+  const std::string address = "127.0.0.2" + unnamed.grpc.substr(unnamed.grpc.find(':'));
+  EXPECT_THAT(Connect({address}, certs / "ours/client")->Get({}).status().message(),
+              testing::HasSubstr("verify"));
+  std::filesystem::remove_all(certs);
+}
+
+// Proxies are built on gRPC's own libraries.
+TEST_P(ClientTest, WorksWithAServerOfGrpcItself) {
+  class Service final : public v1::Candidates::Service {
+    grpc::Status GetCandidates(grpc::ServerContext*, const v1::CandidatesRequest*,
+                               v1::CandidatesResponse* response) override {
+      response->set_generation(3);
+      return grpc::Status::OK;
+    }
+    grpc::Status StreamCandidates(
+        grpc::ServerContext*,
+        grpc::ServerReaderWriter<v1::ResponseBatch, v1::RequestBatch>* stream) override {
+      for (v1::RequestBatch batch; stream->Read(&batch);) {
+        v1::ResponseBatch outcomes;
+        outcomes.add_responses()->set_generation(3);
+        outcomes.mutable_responses(0)->set_tag(batch.requests(0).tag());
+        stream->Write(outcomes);
+      }
+      return grpc::Status::OK;
+    }
+  } service;
+  int port = 0;
+  const auto server = grpc::ServerBuilder()
+                          .AddListeningPort("127.0.0.1:0", grpc::InsecureServerCredentials(), &port)
+                          .RegisterService(&service)
+                          .BuildAndStart();
+  const auto client = Connect({absl::StrCat("127.0.0.1:", port)});
+  for (int i = 0; i < 3; ++i) EXPECT_EQ(client->Get({}).value_or(v1::CandidatesResponse()).generation(), 3);
+}
+
+// As when the client's process is paused, with the answer already in its socket and its timer not yet run.
+TEST(Dispatcher, ChecksTheDeadlineAgainOnReceipt) {
+  struct LateLink final : Link {
+    explicit LateLink(LinkReports to) : reports(std::move(to)) {}
+    void Send(std::span<const AttemptPtr> attempts) override {
+      std::this_thread::sleep_for(attempts[0]->deadline - BootClock::now() + 1ms);
+      v1::CandidatesResponse response;
+      reports.answered(attempts[0]->request.tag(), response);
+    }
+    void Close() override {}
+    LinkReports reports;
+  };
+  const auto client = Dispatcher::Make({"127.0.0.1:1"}, [](const HostPort&, LinkReports reports) {
+                        return std::make_unique<LateLink>(std::move(reports));
+                      }).value();
+  v1::CandidatesRequest request;
+  request.set_timeout_ms(20);
+  // The timer's thread runs the first query's callback, and stays in it.
+  std::atomic<bool> finished = false;
+  const std::thread::id test_thread = std::this_thread::get_id();
+  std::atomic<bool> timer_held = false;
+  std::atomic<bool> timer_released = false;
+  while (!timer_held) {
+    client->Send({{request, [&](const Outcome&) {
+                     if (std::this_thread::get_id() == test_thread) return;
+                     timer_held = true;
+                     Eventually([&] { return finished.load(); });
+                     timer_released = true;
+                   }}});
+    std::this_thread::sleep_for(10ms);
+  }
+  EXPECT_EQ(client->Get(request).status().code(), StatusCode::kDeadlineExceeded);
+  finished = true;
+  EXPECT_TRUE(Eventually([&] { return timer_released.load(); }));
+}
+
+}  // namespace
+}  // namespace genpin

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "client/client.h"
+#include "client/link.h"
+#include "security/address.h"
+#include "security/asio.h"
+
+namespace genpin {
+
+// A link with one thread, which calls `reports`.
+std::unique_ptr<Link> MakeGrpcLink(HostPort gateway, TlsContext tls, ClientOptions::Transport transport,
+                                   LinkReports reports);
+
+}  // namespace genpin

@@ -1,0 +1,43 @@
+// What gRPC adds to HTTP/2: the framing of messages, and the text of two headers.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "absl/status/statusor.h"
+#include "base/clock.h"
+#include "google/protobuf/message_lite.h"
+
+namespace genpin::rpc {
+
+// gRPC's usual limit on a received message.
+inline constexpr size_t kMaxMessageBytes = size_t{4} << 20;
+
+// Appends what goes before a message of `bytes`.
+void AppendPrefix(size_t bytes, std::string& out);
+void AppendMessage(const google::protobuf::MessageLite& message, std::string& out);
+
+// Cuts a call's input into messages, and inflates those that are compressed.
+class MessageReader {
+ public:
+  void Append(std::string_view bytes);
+  // The next message, if it has arrived whole. Valid until the next call of either function.
+  absl::StatusOr<std::optional<std::string_view>> Next();
+
+  size_t buffered() const { return buffer_.size() - start_; }
+
+ private:
+  std::string buffer_;
+  size_t start_ = 0;
+  std::string inflated_;
+};
+
+// grpc-timeout. Gives nothing for a malformed one, or one of more than a day.
+std::optional<Duration> ParseTimeout(std::string_view text);
+
+// grpc-message.
+std::string PercentEncode(std::string_view text);
+std::string PercentDecode(std::string_view text);
+
+}  // namespace genpin::rpc

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "absl/container/flat_hash_map.h"
+#include "absl/status/status.h"
+#include "base/clock.h"
+
+namespace genpin::rpc {
+
+class Wakeups;
+
+// The server's side of one call, unary or streaming. The virtual functions run on the connection's
+// thread and must not block. The connection lets go of the call when it ends, for whatever reason.
+class ServerCall {
+ public:
+  virtual ~ServerCall() = default;
+
+  // While false, no message is delivered, and flow control holds the client back. Asked again after
+  // each Wake and each Pull.
+  virtual bool WantsInput() { return true; }
+  virtual void OnMessage(std::string_view message) = 0;
+  // The client has sent its last message. Pull follows.
+  virtual void OnInputEnd() {}
+  // The server is stopping: a call that could last should end soon. Pull follows.
+  virtual void OnDrain() {}
+
+  // Appends to `out` the messages that are ready, with their prefixes. A status ends the call after
+  // them. Called after Wake, and then whenever the transport has room, until it appends nothing.
+  virtual std::optional<absl::Status> Pull(std::string& out) = 0;
+
+  // Asks for Pull. May be called from any thread, and also after the call or the server has ended.
+  void Wake() const;
+
+  Instant deadline() const { return deadline_; }
+
+ private:
+  friend class ServerConnection;
+
+  std::shared_ptr<Wakeups> wakeups_;
+  uint64_t connection_ = 0;
+  int32_t stream_ = 0;
+  Instant deadline_ = Instant::max();
+};
+
+// Makers of calls, by path: /package.Service/Method.
+using Methods = absl::flat_hash_map<std::string, std::function<std::shared_ptr<ServerCall>()>>;
+
+}  // namespace genpin::rpc
