@@ -91,12 +91,11 @@ void Audit::StartSearch(const std::shared_ptr<Batch>& batch) {
 }
 
 void Audit::Ask(const std::shared_ptr<Batch>& batch) {
-  scatter_.Submit(std::make_shared<Round>(batch->pin.generation->key, batch->search->Plan(), batch->give_up,
-                                          /*audit=*/true, [this, batch](std::vector<ShardResult> results) {
-                                            workers_.Post([this, batch, results = std::move(results)] {
-                                              Merge(batch, results);
-                                            });
-                                          }));
+  scatter_.Submit(std::make_shared<SearchRound>(
+      batch->pin.generation->key, batch->search->Plan(), batch->give_up,
+      /*audit=*/true, [this, batch](std::vector<ShardResult> results) {
+        workers_.Post([this, batch, results = std::move(results)] { Merge(batch, results); });
+      }));
 }
 
 void Audit::Merge(const std::shared_ptr<Batch>& batch, const std::vector<ShardResult>& results) {

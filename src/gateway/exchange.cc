@@ -19,10 +19,10 @@ constexpr int kHopelessDelays = 8;
 // One frame's way to an answer. Its timer, its links' callbacks and its unsent copies keep it alive.
 class Exchange : public std::enable_shared_from_this<Exchange> {
  public:
-  Exchange(Lane& lane, ReplicaSet& replicas, const ShardName& name, uint64_t turn, bool audit)
+  Exchange(ShardLane& lane, ReplicaSet& replicas, const ShardName& name, uint64_t turn, bool audit)
       : lane_(lane), replicas_(replicas), name_(name), turn_(turn), audit_(audit), timer_(lane.io) {}
 
-  void Add(std::shared_ptr<Round> round) { parts_.push_back({std::move(round)}); }
+  void Add(std::shared_ptr<SearchRound> round) { parts_.push_back({std::move(round)}); }
 
   void Advance() {
     const Instant now = BootClock::now();
@@ -38,7 +38,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
 
  private:
   struct Part {
-    std::shared_ptr<Round> round;
+    std::shared_ptr<SearchRound> round;
     bool settled = false;
   };
 
@@ -58,13 +58,13 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   void Hedge(Instant now) {
     const Duration delay = lane_.hedges.delay();
     look_again_ = now + delay;
-    Link* other = replicas_.Choose(name_, turn_, tried_).link;
+    ReplicaLink* other = replicas_.Choose(name_, turn_, tried_).link;
     if (other != nullptr && (lane_.hedges.TakeHedge() || now - last_sent_ > kHopelessDelays * delay)) {
       Send(*other, lane_.metrics.hedge_frames, now);
     }
   }
 
-  void Send(Link& link, prometheus::Counter& counter, Instant now) {
+  void Send(ReplicaLink& link, prometheus::Counter& counter, Instant now) {
     Frame frame{.header = {.kind = audit_ ? FrameKind::kAudit : FrameKind::kScan, .name = name_},
                 .storage = shared_from_this()};
     frame.sections.reserve(parts_.size());
@@ -116,7 +116,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     });
   }
 
-  Lane& lane_;
+  ShardLane& lane_;
   ReplicaSet& replicas_;
   const ShardName name_;
   const uint64_t turn_;
@@ -125,7 +125,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
 
   std::vector<Part> parts_;  // one for each section
   size_t settled_ = 0;
-  absl::InlinedVector<const Link*, 4> tried_;  // only compared, as a link may be gone
+  absl::InlinedVector<const ReplicaLink*, 4> tried_;  // only compared, as a link may be gone
   int under_way_ = 0;
   Instant last_sent_;
   Instant look_again_;
@@ -133,15 +133,15 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
 
 }  // namespace
 
-void AskShard(Lane& lane, ReplicaSet& replicas, uint32_t shard, const Wave& wave) {
-  const Round& first = *wave.rounds.front();
+void AskShard(ShardLane& lane, ReplicaSet& replicas, uint32_t shard, const Wave& wave) {
+  const SearchRound& first = *wave.rounds.front();
   const ShardName name(lane.cluster_id, first.key, shard);
   // A shard with no replica is missing even from an answer that did not need it.
   const ReplicaSet::Choice choice = replicas.Choose(name, wave.turn, {});
   const bool reachable = choice.link != nullptr || choice.worth_waiting;
 
   std::shared_ptr<Exchange> exchange;
-  for (const std::shared_ptr<Round>& round : wave.rounds) {
+  for (const std::shared_ptr<SearchRound>& round : wave.rounds) {
     if (!reachable) {
       round->Settle(shard, {.lost = true, .floor = replicas.FloorPast(name.generation)});
     } else if (round->requests[shard].empty()) {

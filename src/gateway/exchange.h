@@ -11,6 +11,6 @@ namespace genpin {
 // Settles `shard` in every round of `wave`. It sends one frame to one replica, fails over if that
 // fails, hedges if it is late, and gives each round up at its time. Every copy names the wave's
 // generation. Call on the lane's thread.
-void AskShard(Lane& lane, ReplicaSet& replicas, uint32_t shard, const Wave& wave);
+void AskShard(ShardLane& lane, ReplicaSet& replicas, uint32_t shard, const Wave& wave);
 
 }  // namespace genpin

@@ -12,7 +12,7 @@ namespace genpin {
 
 // One network thread's share of the state. Each shard belongs to one lane, so its links and
 // exchanges need no locks.
-struct Lane {
+struct ShardLane {
   boost::asio::io_context& io;
   GatewayMetrics& metrics;
   boost::asio::ssl::context* tls;

@@ -20,16 +20,16 @@ constexpr size_t kMostVerdicts = 4;
 
 }  // namespace
 
-Link::Link(Lane& lane, ReplicaEntry entry, std::function<void()> on_good_news)
+ReplicaLink::ReplicaLink(ShardLane& lane, ReplicaEntry entry, std::function<void()> on_good_news)
     : lane_(lane), entry_(std::move(entry)), on_good_news_(std::move(on_good_news)) {
   Connect();
 }
 
-Link::~Link() {
+ReplicaLink::~ReplicaLink() {
   if (channel_) channel_->Close();
 }
 
-void Link::Update(const ReplicaEntry& entry) {
+void ReplicaLink::Update(const ReplicaEntry& entry) {
   const bool changed = entry.ready != entry_.ready || entry.live != entry_.live;
   entry_ = entry;
   if (!changed) return;
@@ -37,7 +37,7 @@ void Link::Update(const ReplicaEntry& entry) {
   if (!channel_) Connect();
 }
 
-void Link::Connect() {
+void ReplicaLink::Connect() {
   channel_ = Channel::Connect(lane_.io, entry_.frame_address,
                               {.tls = lane_.tls,
                                .budget = lane_.budget,
@@ -46,7 +46,7 @@ void Link::Connect() {
   Send({.header = {.name = ShardName(lane_.cluster_id, {}, entry_.shard)}}, nullptr);
 }
 
-void Link::OnClose(const absl::Status& status) {
+void ReplicaLink::OnClose(const absl::Status& status) {
   if ((greeted_ || failures_ == 0) && !draining_) {
     LOG(WARNING) << "no connection to replica " << entry_.name << " at " << entry_.frame_address << " ("
                  << status.message() << "); using the other replicas of shard " << entry_.shard;
@@ -54,7 +54,7 @@ void Link::OnClose(const absl::Status& status) {
   Disconnect();
 }
 
-void Link::Disconnect() {
+void ReplicaLink::Disconnect() {
   if (channel_) std::exchange(channel_, nullptr)->Close();
   greeted_ = draining_ = false;
   silent_upkeeps_ = late_replies_ = 0;
@@ -67,7 +67,7 @@ void Link::Disconnect() {
   }
 }
 
-void Link::Upkeep() {
+void ReplicaLink::Upkeep() {
   if (!channel_) {
     if (--upkeeps_until_retry_ <= 0) Connect();
   } else if (!scans_.empty() && ++silent_upkeeps_ > kSilenceLimit) {
@@ -75,7 +75,7 @@ void Link::Upkeep() {
   }
 }
 
-Link::Standing Link::StandingFor(const ShardName& name, Instant now) {
+ReplicaLink::Standing ReplicaLink::StandingFor(const ShardName& name, Instant now) {
   if (!greeted_) return failures_ == 0 ? Standing::kUnproven : Standing::kUnusable;
   if (scans_.size() + audits_.size() >= kMostOutstanding) return Standing::kUnusable;
   if (const Standing holds = Holds(name, now); holds != Standing::kGood) return holds;
@@ -87,7 +87,7 @@ Link::Standing Link::StandingFor(const ShardName& name, Instant now) {
 }
 
 // The directory lags, and stands still while etcd is out of reach. So the replica has the last word.
-Link::Standing Link::Holds(const ShardName& name, Instant now) {
+ReplicaLink::Standing ReplicaLink::Holds(const ShardName& name, Instant now) {
   if (!verdicts_.contains(name.generation) && absl::c_linear_search(entry_.ready, name.generation)) {
     return Standing::kGood;
   }
@@ -100,11 +100,11 @@ Link::Standing Link::Holds(const ShardName& name, Instant now) {
   return verdict.state == Verdict::kAwaited ? Standing::kUnproven : Standing::kUnusable;
 }
 
-bool Link::WantsProbe(Instant now) const {
+bool ReplicaLink::WantsProbe(Instant now) const {
   return late_replies_ >= kLateRepliesWhenSlow && scans_.empty() && now - last_sent_ >= kProbePeriod;
 }
 
-void Link::Send(Frame frame, OnReply on_reply) {
+void ReplicaLink::Send(Frame frame, OnReply on_reply) {
   last_sent_ = BootClock::now();
   frame.header.id = ++last_id_;
   (frame.header.kind == FrameKind::kAudit ? audits_ : scans_)
@@ -112,7 +112,7 @@ void Link::Send(Frame frame, OnReply on_reply) {
   channel_->Send(std::move(frame));
 }
 
-void Link::OnFrame(const Frame& reply) {
+void ReplicaLink::OnFrame(const Frame& reply) {
   auto& waiting = audits_.contains(reply.header.id) ? audits_ : scans_;
   const auto found = waiting.find(reply.header.id);
   if (found == waiting.end()) return OnClose(absl::DataLossError("it sent a frame that was not asked for"));
@@ -134,7 +134,7 @@ void Link::OnFrame(const Frame& reply) {
   if (sent.on_reply) sent.on_reply(answered ? &reply : nullptr);
 }
 
-void Link::Learn(const Sent& sent, const FrameHeader& reply, bool answered) {
+void ReplicaLink::Learn(const Sent& sent, const FrameHeader& reply, bool answered) {
   greeted_ = true;
   silent_upkeeps_ = failures_ = 0;
   draining_ = reply.draining != 0;

@@ -12,7 +12,7 @@
 namespace genpin {
 
 // Use only on its lane's thread.
-class Link {
+class ReplicaLink {
  public:
   static constexpr Duration kUpkeepPeriod = std::chrono::milliseconds(100);
 
@@ -29,10 +29,10 @@ class Link {
   using OnReply = std::function<void(const Frame*)>;
 
   // `on_good_news` is called when the link may have become usable.
-  Link(Lane& lane, ReplicaEntry entry, std::function<void()> on_good_news);
-  Link(const Link&) = delete;
-  Link& operator=(const Link&) = delete;
-  ~Link();
+  ReplicaLink(ShardLane& lane, ReplicaEntry entry, std::function<void()> on_good_news);
+  ReplicaLink(const ReplicaLink&) = delete;
+  ReplicaLink& operator=(const ReplicaLink&) = delete;
+  ~ReplicaLink();
 
   const ReplicaEntry& entry() const { return entry_; }
   // Takes a newer entry with the same address.
@@ -71,7 +71,7 @@ class Link {
   void Learn(const Sent& sent, const FrameHeader& reply, bool answered);
   Standing Holds(const ShardName& name, Instant now);
 
-  Lane& lane_;
+  ShardLane& lane_;
   ReplicaEntry entry_;
   const std::function<void()> on_good_news_;
 

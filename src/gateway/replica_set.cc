@@ -9,51 +9,52 @@
 namespace genpin {
 
 void ReplicaSet::Update(std::span<const ReplicaEntry* const> entries) {
-  std::vector<std::unique_ptr<Link>> old = std::exchange(links_, {});
+  std::vector<std::unique_ptr<ReplicaLink>> old = std::exchange(links_, {});
   for (const ReplicaEntry* entry : entries) {
-    const auto known = std::ranges::find_if(old, [&](const std::unique_ptr<Link>& link) {
+    const auto known = std::ranges::find_if(old, [&](const std::unique_ptr<ReplicaLink>& link) {
       return link && link->entry().name == entry->name && link->entry().frame_address == entry->frame_address;
     });
     if (known == old.end()) {
-      links_.push_back(std::make_unique<Link>(lane_, *entry, [this] { unreachable_ = 0; }));
+      links_.push_back(std::make_unique<ReplicaLink>(lane_, *entry, [this] { unreachable_ = 0; }));
     } else {
       links_.emplace_back(std::move(*known))->Update(*entry);
     }
   }
   std::ranges::sort(links_, {}, [](const auto& link) -> const std::string& { return link->entry().name; });
   unreachable_ = 0;
-  for (const std::unique_ptr<Link>& gone : old) {
+  for (const std::unique_ptr<ReplicaLink>& gone : old) {
     if (gone) gone->Disconnect();
   }
 }
 
 void ReplicaSet::Upkeep() {
-  for (const std::unique_ptr<Link>& link : links_) link->Upkeep();
+  for (const std::unique_ptr<ReplicaLink>& link : links_) link->Upkeep();
 }
 
 // Whole waves go to the replicas in turn. That spreads the load as evenly as splitting each wave would,
 // and each scan stays as deep as if there were one replica.
 ReplicaSet::Choice ReplicaSet::Choose(const ShardName& name, uint64_t turn,
-                                      std::span<const Link* const> tried) {
+                                      std::span<const ReplicaLink* const> tried) {
   const Instant now = BootClock::now();
   Choice choice;
-  auto best = Link::Standing::kUnusable;
-  absl::InlinedVector<Link*, 8> equals;
-  for (const std::unique_ptr<Link>& link : links_) {
+  auto best = ReplicaLink::Standing::kUnusable;
+  absl::InlinedVector<ReplicaLink*, 8> equals;
+  for (const std::unique_ptr<ReplicaLink>& link : links_) {
     if (absl::c_linear_search(tried, link.get())) continue;
-    const Link::Standing standing = link->StandingFor(name, now);
-    if (standing == Link::Standing::kSlow && link->WantsProbe(now)) choice.probe = link.get();
+    const ReplicaLink::Standing standing = link->StandingFor(name, now);
+    if (standing == ReplicaLink::Standing::kSlow && link->WantsProbe(now)) choice.probe = link.get();
     if (standing < best) equals.clear();
     if (standing <= best) equals.push_back(link.get());
     best = std::min(best, standing);
   }
   if (tried.empty()) {
-    const bool none = best == Link::Standing::kUnusable && FloorPast(name.generation) == 0;
+    const bool none = best == ReplicaLink::Standing::kUnusable && FloorPast(name.generation) == 0;
     unreachable_.store(none ? name.generation : 0, std::memory_order_relaxed);
   }
-  if (best >= Link::Standing::kUnproven) return {.worth_waiting = best == Link::Standing::kUnproven};
+  if (best >= ReplicaLink::Standing::kUnproven)
+    return {.worth_waiting = best == ReplicaLink::Standing::kUnproven};
   // The shard's number is added so that one zone or host does not get a whole wave.
-  Link* due = links_[(turn + name.shard) % links_.size()].get();
+  ReplicaLink* due = links_[(turn + name.shard) % links_.size()].get();
   choice.link =
       absl::c_linear_search(equals, due) ? due : equals[(turn + name.shard) / links_.size() % equals.size()];
   if (choice.probe == choice.link) choice.probe = nullptr;
@@ -62,7 +63,7 @@ ReplicaSet::Choice ReplicaSet::Choose(const ShardName& name, uint64_t turn,
 
 uint64_t ReplicaSet::FloorPast(uint64_t generation) const {
   uint64_t floor = 0;
-  for (const std::unique_ptr<Link>& link : links_) floor = std::max(floor, link->retired_below());
+  for (const std::unique_ptr<ReplicaLink>& link : links_) floor = std::max(floor, link->retired_below());
   return floor > generation ? floor : 0;
 }
 

@@ -15,29 +15,29 @@ namespace genpin {
 class ReplicaSet {
  public:
   struct Choice {
-    Link* link = nullptr;        // valid until the thread's next task
-    bool worth_waiting = false;  // with no link: one may become usable in a moment
-    Link* probe = nullptr;       // a slow replica that should get a copy
+    ReplicaLink* link = nullptr;   // valid until the thread's next task
+    bool worth_waiting = false;    // with no link: one may become usable in a moment
+    ReplicaLink* probe = nullptr;  // a slow replica that should get a copy
   };
 
   // `unreachable` is for other threads to read. It holds the generation that Choose last found no
   // replica for, until there is any reason for hope, and otherwise 0.
-  ReplicaSet(Lane& lane, std::atomic<uint64_t>& unreachable) : lane_(lane), unreachable_(unreachable) {}
+  ReplicaSet(ShardLane& lane, std::atomic<uint64_t>& unreachable) : lane_(lane), unreachable_(unreachable) {}
 
   // `entries` are this shard's.
   void Update(std::span<const ReplicaEntry* const> entries);
   void Upkeep();
 
   // One of the best replicas that hold `name`, other than those whose addresses are in `tried`.
-  Choice Choose(const ShardName& name, uint64_t turn, std::span<const Link* const> tried);
+  Choice Choose(const ShardName& name, uint64_t turn, std::span<const ReplicaLink* const> tried);
 
   // If a replica has retired `generation`, the floor that it named. Otherwise 0.
   uint64_t FloorPast(uint64_t generation) const;
 
  private:
-  Lane& lane_;
+  ShardLane& lane_;
   std::atomic<uint64_t>& unreachable_;
-  std::vector<std::unique_ptr<Link>> links_;  // by name, which is the same order on every gateway
+  std::vector<std::unique_ptr<ReplicaLink>> links_;  // by name, which is the same order on every gateway
 };
 
 }  // namespace genpin

@@ -117,8 +117,9 @@ class Flight : public std::enable_shared_from_this<Flight> {
       workers.Post([self = std::move(self), results = std::move(results)] { self->Merge(results); });
     };
     path_.metrics.rounds.Increment();
-    path_.scatter.Submit(std::make_shared<Round>(generation_.key, search_->Plan(), GiveUpTime(now, *deadline),
-                                                 /*audit=*/false, std::move(merge)));
+    path_.scatter.Submit(std::make_shared<SearchRound>(generation_.key, search_->Plan(),
+                                                       GiveUpTime(now, *deadline),
+                                                       /*audit=*/false, std::move(merge)));
   }
 
   // Returns the earliest deadline of the requests that are left, if any are.

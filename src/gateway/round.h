@@ -26,12 +26,12 @@ struct ShardResult {
 
 // One batch's requests to all shards of one generation. Frames that wait to be sent point into
 // `requests`, so a round may live on after `done`.
-class Round {
+class SearchRound {
  public:
   using Done = std::function<void(std::vector<ShardResult>)>;
 
   // `done` runs once, on a network thread, by `give_up` at the latest.
-  Round(GenerationKey key, std::vector<std::string> requests, Instant give_up, bool audit, Done done)
+  SearchRound(GenerationKey key, std::vector<std::string> requests, Instant give_up, bool audit, Done done)
       : key(std::move(key)),
         requests(std::move(requests)),
         give_up(give_up),
@@ -59,7 +59,7 @@ class Round {
 
 // Rounds of one generation that leave together, in one frame for each shard.
 struct Wave {
-  std::vector<std::shared_ptr<Round>> rounds;
+  std::vector<std::shared_ptr<SearchRound>> rounds;
   // Picks the replicas. Gateways whose clocks agree have the same turn at the same time.
   uint64_t turn = 0;
 };

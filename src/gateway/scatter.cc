@@ -14,12 +14,12 @@ namespace {
 constexpr size_t kMostShards = size_t{1} << 16;
 constexpr int64_t kLaneBytes = int64_t{4} << 30;
 
-std::vector<Wave> GroupIntoWaves(std::vector<std::shared_ptr<Round>> rounds) {
+std::vector<Wave> GroupIntoWaves(std::vector<std::shared_ptr<SearchRound>> rounds) {
   const uint64_t turn = Pace::Turn();
   std::vector<Wave> waves;
-  for (std::shared_ptr<Round>& round : rounds) {
+  for (std::shared_ptr<SearchRound>& round : rounds) {
     auto wave = std::ranges::find_if(waves, [&](const Wave& other) {
-      const Round& first = *other.rounds.front();
+      const SearchRound& first = *other.rounds.front();
       return first.key == round->key && first.audit == round->audit && other.rounds.size() < kMaxSections &&
              first.requests.size() == round->requests.size();
     });
@@ -41,7 +41,7 @@ class Scatter::LaneThread {
               .tls = scatter.options_.tls,
               .budget = std::make_shared<ByteBudget>(kLaneBytes),
               .hedging = scatter.options_.hedging} {
-    RunEvery(loop_.io(), Link::kUpkeepPeriod, [this] {
+    RunEvery(loop_.io(), ReplicaLink::kUpkeepPeriod, [this] {
       FollowDirectory();
       for (auto& [shard, replicas] : shards_) replicas.Upkeep();
     });
@@ -81,7 +81,7 @@ class Scatter::LaneThread {
   Scatter& scatter_;
   const size_t index_;
   EventLoop loop_{"lane"};
-  Lane lane_;
+  ShardLane lane_;
   std::shared_ptr<const std::vector<ReplicaEntry>> directory_;
   std::map<uint32_t, ReplicaSet> shards_;  // never erased, as exchanges refer to them
 };
@@ -99,7 +99,7 @@ void Scatter::Stop() {
   for (const std::unique_ptr<LaneThread>& lane : lanes_) lane->Stop();
 }
 
-void Scatter::Submit(std::shared_ptr<Round> round) {
+void Scatter::Submit(std::shared_ptr<SearchRound> round) {
   {
     const absl::MutexLock lock(mutex_);
     waiting_.push_back(std::move(round));
@@ -111,7 +111,7 @@ void Scatter::Submit(std::shared_ptr<Round> round) {
 }
 
 void Scatter::SendWaves() {
-  std::vector<std::shared_ptr<Round>> rounds;
+  std::vector<std::shared_ptr<SearchRound>> rounds;
   {
     const absl::MutexLock lock(mutex_);
     rounds.swap(waiting_);

@@ -36,7 +36,7 @@ class Scatter {
   // Waits for the network threads to end. Rounds that are under way are never done.
   void Stop();
 
-  void Submit(std::shared_ptr<Round> round);
+  void Submit(std::shared_ptr<SearchRound> round);
 
   // Whether the last wave found no replica of the shard. Planning without it saves a round.
   bool Unreachable(uint32_t shard, uint64_t generation) const {
@@ -55,7 +55,7 @@ class Scatter {
   std::vector<std::unique_ptr<LaneThread>> lanes_;
 
   absl::Mutex mutex_;
-  std::vector<std::shared_ptr<Round>> waiting_;  // a tick is due whenever there are any
+  std::vector<std::shared_ptr<SearchRound>> waiting_;  // a tick is due whenever there are any
 };
 
 }  // namespace genpin

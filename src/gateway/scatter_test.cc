@@ -81,8 +81,8 @@ class ScatterTest : public testing::Test {
                                                Duration patience = seconds(30)) {
     auto promise = std::make_shared<std::promise<std::vector<ShardResult>>>();
     scatter_->Submit(
-        std::make_shared<Round>(kKey, std::move(requests), BootClock::now() + patience, false,
-                                [promise](auto results) { promise->set_value(std::move(results)); }));
+        std::make_shared<SearchRound>(kKey, std::move(requests), BootClock::now() + patience, false,
+                                      [promise](auto results) { promise->set_value(std::move(results)); }));
     return promise->get_future();
   }
 
