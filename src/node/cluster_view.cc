@@ -114,14 +114,14 @@ std::optional<pb::FetchOrder> ClusterView::OrderFor(uint64_t id,
   return unplanned;
 }
 
-Instant ClusterView::StoreDue() const {
+Duration ClusterView::StoreDueIn() const {
   const std::scoped_lock lock(mutex_);
   const Instant now = BootClock::now();
   // Every node reads the store once, so that a restored etcd cannot hide the floor from it.
-  if (!store_heard_) return now;
-  if (!permit_) return std::max(record_heard_, *store_heard_) + kReplicaStoreInterval;
-  if (!permit_->Held(now)) return now;
-  return permit_->renewal_due() + permit_->etcd_patience();
+  if (!store_heard_) return 0s;
+  if (!permit_) return std::max(record_heard_, *store_heard_) + kReplicaStoreInterval - now;
+  if (!permit_->Held(now)) return 0s;
+  return permit_->renewal_due() + permit_->etcd_patience() - now;
 }
 
 absl::Status ClusterView::Join(const pb::ClusterConfig& config, std::string_view source) {

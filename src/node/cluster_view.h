@@ -53,8 +53,8 @@ class ClusterView {
   Snapshot Read() const;
   // Where the generation's files may be fetched now, other than from the peers in `failed`.
   std::optional<pb::FetchOrder> OrderFor(uint64_t id, const std::vector<std::string>& failed) const;
-  // When the store should next be read, unless etcd answers first.
-  Instant StoreDue() const;
+  // How long until the store should be read, unless etcd answers first. Zero or less means now.
+  Duration StoreDueIn() const;
 
  private:
   absl::Status Join(const pb::ClusterConfig& config, std::string_view source);

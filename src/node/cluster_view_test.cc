@@ -46,7 +46,7 @@ class ClusterViewTest : public testing::Test {
 TEST_F(ClusterViewTest, PinsOnlyOnceTheStoreHasAnswered) {
   ASSERT_TRUE(FromEtcd(5).ok());
   EXPECT_EQ(Pinned(), 0);
-  EXPECT_LE(view_.StoreDue(), BootClock::now() + 1s);
+  EXPECT_LE(view_.StoreDueIn(), 0s);
   ASSERT_TRUE(FromStore(5).ok());
   EXPECT_EQ(Pinned(), 5);
 }

@@ -28,14 +28,14 @@ void StoreReader::LookAgain() {
 
 void StoreReader::Run(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
-    const bool due = look_again_.exchange(false) || node_.view.StoreDue() <= BootClock::now();
+    const bool due = look_again_.exchange(false) || node_.view.StoreDueIn() <= 0s;
     absl::Status outcome = due ? ReadFence() : absl::OkStatus();
     outcome.Update(CatchUpOnTakedowns());
     node_.status.SetProblem(OwnStatus::Concern::kStore, outcome);
 
     if (due || !outcome.ok()) Pause(stop, kLeastInterval);
     const Duration retry = node_.gateway() ? kGatewayRetry : kReplicaRetry;
-    node_.wakeups.store_reader.Wait(stop, outcome.ok() ? node_.view.StoreDue() - BootClock::now() : retry);
+    node_.wakeups.store_reader.Wait(stop, outcome.ok() ? node_.view.StoreDueIn() : retry);
   }
 }
 
