@@ -1,0 +1,1 @@
+genpin_library(simulation genpin_controller genpin_node absl::log_globals)

@@ -1,0 +1,36 @@
+// A deterministic simulation of the real controller, operator, clean-up, permit and residency code,
+// with a simulated clock, network, etcd and store. A run draws faults for a while and checks safety
+// throughout. Then everything heals, and a new generation must reach every node.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace genpin::simulation {
+
+// Bugs to plant, to show that the checks can fail. They are planted in what the real code is given.
+enum class Bug : uint8_t {
+  kNone,
+  kNoPermitWait,          // the acknowledgement waits for D alone
+  kNoRequestWait,         // the acknowledgement waits for T alone
+  kPermitFromEndOfRound,  // a permit runs from when the reply arrived
+  kNoStoreCheck,          // etcd alone can renew a permit that has lapsed
+  kNoProbe,               // a commit trusts the statuses in etcd
+  kRoundWithoutWrite,     // a gateway's etcd round is a plain read
+  kEpochOnlyAtTakeover,   // a controller keeps one epoch for all its writes
+  kNoClearance,           // a commit looks for a dead mark, but leaves no verdict of its own
+  kNoReservation,         // a publisher does not reserve its files
+};
+
+struct Outcome {
+  std::string violation;  // empty if every check held
+  int commits = 0;
+  int withdrawals = 0;  // generations reported as aborted or superseded
+  int takedowns = 0;
+  int restores = 0;  // wipes included
+};
+
+// The same arguments give the same run. If `trace` is given, it receives a line for each event.
+Outcome Simulate(uint64_t seed, Bug bug = Bug::kNone, std::string* trace = nullptr);
+
+}  // namespace genpin::simulation
