@@ -23,7 +23,8 @@ class MemoryStore : public Store {
 
   absl::StatusOr<std::vector<StoredObject>> List(std::string_view prefix) override {
     std::vector<StoredObject> listed;
-    for (auto at = objects_.lower_bound(prefix); at != objects_.end() && at->first.starts_with(prefix); ++at) {
+    for (auto at = objects_.lower_bound(prefix); at != objects_.end() && at->first.starts_with(prefix);
+         ++at) {
       listed.push_back({at->first, at->second.content.size(), at->second.modified});
     }
     return listed;

@@ -34,8 +34,10 @@ void Checker::CheckWindows() {
     return !window.gateway->alive() || window.pins_until + window.request_life <= scheduler_.now();
   });
   for (const Window& window : windows_) {
-    Require(window.fence.floor.id >= acknowledged_.floor.id, "an older generation served after an acknowledgement");
-    Require(window.fence.takedowns >= acknowledged_.takedowns, "an older takedown list served after an acknowledgement");
+    Require(window.fence.floor.id >= acknowledged_.floor.id,
+            "an older generation served after an acknowledgement");
+    Require(window.fence.takedowns >= acknowledged_.takedowns,
+            "an older takedown list served after an acknowledgement");
   }
 }
 
@@ -57,7 +59,8 @@ GenerationKey Checker::highest_committed() const {
 }
 
 void Checker::ToldAcknowledged(uint64_t id) {
-  Require(committed_.contains(id) && acknowledged_.floor.id >= id, "publish returned before the acknowledgement");
+  Require(committed_.contains(id) && acknowledged_.floor.id >= id,
+          "publish returned before the acknowledgement");
 }
 
 void Checker::ToldDead(uint64_t id) {

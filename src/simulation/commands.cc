@@ -25,7 +25,8 @@ class Patient final : public Environment {
 };
 
 void Start(World& world, std::string_view name, Command command) {
-  const std::shared_ptr<Process> process = world.NewProcess(absl::StrCat(name, "-", world.scheduler.Below(1000)));
+  const std::shared_ptr<Process> process =
+      world.NewProcess(absl::StrCat(name, "-", world.scheduler.Below(1000)));
   world.scheduler.Spawn(process, [&world, &process = *process, command = std::move(command)] {
     Patient environment(process);
     Operator cluster(ConnectEtcd(world, process), ConnectStore(world, process), environment);

@@ -42,7 +42,8 @@ class EtcdConnection final : public Etcd {
       CHECK_EQ(write.key, keys::kRecord);
       if (result.applied) world.WriteRecord(*write.value, caller);
     }
-    const std::optional<std::string>& record = transaction.writes.empty() ? world.PerhapsStaleRecord() : world.record();
+    const std::optional<std::string>& record =
+        transaction.writes.empty() ? world.PerhapsStaleRecord() : world.record();
     if (record) result.values[keys::kRecord] = *record;
     return result;
   }
@@ -71,11 +72,12 @@ class StoreConnection final : public Store {
       const absl::Status mark = Get(key).status();
       return absl::IsNotFound(mark) ? absl::OkStatus() : mark.ok() ? absl::AlreadyExistsError(key) : mark;
     }
-    return Call([&world = world_, &process = process_, key = std::string(key), content = std::string(content)] {
-      const absl::Status status = world.store.Create(key, content);
-      if (status.ok()) world.scheduler.Trace("%s creates %.40s", process.name(), key);
-      return status;
-    });
+    return Call(
+        [&world = world_, &process = process_, key = std::string(key), content = std::string(content)] {
+          const absl::Status status = world.store.Create(key, content);
+          if (status.ok()) world.scheduler.Trace("%s creates %.40s", process.name(), key);
+          return status;
+        });
   }
 
   absl::Status Upload(std::string_view key, const Path& file) override {
@@ -98,7 +100,8 @@ class StoreConnection final : public Store {
  private:
   template <typename Effect>
   std::invoke_result_t<Effect> Call(Effect effect) {
-    return world_.Call<std::invoke_result_t<Effect>>(process_, Service::kStore, kStoreTimeout, std::move(effect));
+    return world_.Call<std::invoke_result_t<Effect>>(process_, Service::kStore, kStoreTimeout,
+                                                     std::move(effect));
   }
 
   World& world_;

@@ -13,14 +13,19 @@ constexpr size_t kStackBytes = size_t{96} << 10;
 // makecontext cannot pass a pointer.
 thread_local Scheduler* entering = nullptr;
 
-Duration Scale(Duration duration, double factor) { return std::chrono::duration_cast<Duration>(duration * factor); }
+Duration Scale(Duration duration, double factor) {
+  return std::chrono::duration_cast<Duration>(duration * factor);
+}
 
 }  // namespace
 
-void Scheduler::After(Duration delay, std::function<void()> event) { events_.emplace(now_ + delay, std::move(event)); }
+void Scheduler::After(Duration delay, std::function<void()> event) {
+  events_.emplace(now_ + delay, std::move(event));
+}
 
 void Scheduler::Spawn(const std::shared_ptr<Process>& process, std::function<void()> body) {
-  Fiber& fiber = fibers_.emplace_back(process, std::move(body), std::make_unique_for_overwrite<char[]>(kStackBytes));
+  Fiber& fiber =
+      fibers_.emplace_back(process, std::move(body), std::make_unique_for_overwrite<char[]>(kStackBytes));
   CHECK_EQ(getcontext(&fiber.context), 0);
   fiber.context.uc_stack = {.ss_sp = fiber.stack.get(), .ss_size = kStackBytes};
   fiber.context.uc_link = &home_;
@@ -74,7 +79,10 @@ void Scheduler::Shutdown() {
 }
 
 Process::Process(Scheduler& scheduler, std::string name, double rate)
-    : scheduler_(scheduler), name_(std::move(name)), rate_(rate), boot_(scheduler.UpTo(std::chrono::hours(1))) {}
+    : scheduler_(scheduler),
+      name_(std::move(name)),
+      rate_(rate),
+      boot_(scheduler.UpTo(std::chrono::hours(1))) {}
 
 Instant Process::Now() { return boot_ + Scale(scheduler_.now() - Instant(), rate_); }
 

@@ -6,8 +6,8 @@ namespace genpin::simulation {
 
 using namespace std::chrono_literals;
 
-SimulatedController::SimulatedController(World& world, const pb::ClusterConfig& config, const std::string& name,
-                                         std::function<bool()> leads, Prober prober)
+SimulatedController::SimulatedController(World& world, const pb::ClusterConfig& config,
+                                         const std::string& name, std::function<bool()> leads, Prober prober)
     : world_(world),
       config_(config),
       leads_(std::move(leads)),

@@ -61,14 +61,16 @@ void SimulatedNode::Heartbeat() {
   // A watch may wake it at any time sooner.
   for (;; process_->Sleep(std::min(permit_.renew_interval(), world_.scheduler.UpTo(3s)))) {
     const Instant began = process_->Now();
-    const Reply value = world_.Call<Reply>(*process_, Service::kEtcd, kEtcdTimeout, [&world = world_, status = Status()] {
-      world.WriteStatus(status);
-      return world.bug == Bug::kRoundWithoutWrite ? world.PerhapsStaleRecord() : world.record();
-    });
+    const Reply value =
+        world_.Call<Reply>(*process_, Service::kEtcd, kEtcdTimeout, [&world = world_, status = Status()] {
+          world.WriteStatus(status);
+          return world.bug == Bug::kRoundWithoutWrite ? world.PerhapsStaleRecord() : world.record();
+        });
     if (!value.ok() || !*value) continue;
     const pb::Record record = *ParseRecord(**value);
     Finish({.began = began, .etcd = FenceOf(record)});
-    ids_.HearRecord(record.floor().id(), record.staged().id(), record.acknowledged(), record.predecessor().id());
+    ids_.HearRecord(record.floor().id(), record.staged().id(), record.acknowledged(),
+                    record.predecessor().id());
     staged_ = KeyOf(record.staged());
   }
 }
@@ -77,7 +79,8 @@ void SimulatedNode::ReadStore() {
   for (;; process_->Sleep(kPoll)) {
     const Instant began = process_->Now();
     if (!permit_.Held(began) || began >= permit_.renewal_due() + permit_.etcd_patience()) {
-      if (const absl::StatusOr<Fence> fence = catalog_.ReadFence(); fence.ok()) Finish({.began = began, .store = *fence});
+      if (const absl::StatusOr<Fence> fence = catalog_.ReadFence(); fence.ok())
+        Finish({.began = began, .store = *fence});
     }
     const uint64_t version = permit_.highest().takedowns;
     if (version <= permit_.applied()) continue;

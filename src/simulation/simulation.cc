@@ -26,7 +26,9 @@ constexpr Duration kReadyBeforeCommit = kProbeLife + 8100ms;
 class Run {
  public:
   Run(uint64_t seed, Bug bug, std::string* trace) : world_(seed, bug, trace), scheduler_(world_.scheduler) {
-    world_.on_commit = [this](const GenerationKey& floor, const Process& writer) { CheckReady(floor, writer); };
+    world_.on_commit = [this](const GenerationKey& floor, const Process& writer) {
+      CheckReady(floor, writer);
+    };
   }
   // Threads unwind while the nodes and controllers that they belong to are still there.
   ~Run() { scheduler_.Shutdown(); }
@@ -39,7 +41,8 @@ class Run {
 
     scheduler_.Trace("no more faults");
     world_.weather = {};
-    scheduler_.After(kLongestFault, [&] { StartLastPublish(world_, kShards, [&](uint64_t id) { last_ = id; }); });
+    scheduler_.After(kLongestFault,
+                     [&] { StartLastPublish(world_, kShards, [&](uint64_t id) { last_ = id; }); });
     scheduler_.Run(calm + kLongestFault + kTimeToHeal, [&] { return world_.checker.failed() || Settled(); });
     world_.checker.Require(Settled(), "the cluster did not heal");
     return world_.checker.outcome;
@@ -56,7 +59,8 @@ class Run {
 
     const uint32_t replicas = 1 + scheduler_.Below(2);
     for (uint32_t index = 0; index < kShards * replicas; ++index) {
-      nodes_.push_back(&lives_.emplace_back(world_, config_, absl::StrCat("replica", index), index % kShards));
+      nodes_.push_back(
+          &lives_.emplace_back(world_, config_, absl::StrCat("replica", index), index % kShards));
     }
     for (const char* name : {"gateway0", "gateway1"}) {
       nodes_.push_back(&lives_.emplace_back(world_, config_, name, std::nullopt));
@@ -78,7 +82,8 @@ class Run {
     for (const SimulatedNode* node : nodes_) {
       const std::string& name = node->process().name();
       const bool asked = std::ranges::find(members, name, &pb::Member::name) != members.end();
-      if (asked && node->process().running() && !scheduler_.Chance(world_.weather.loss)) replies[name] = node->Status();
+      if (asked && node->process().running() && !scheduler_.Chance(world_.weather.loss))
+        replies[name] = node->Status();
     }
     return replies;
   }
@@ -89,7 +94,8 @@ class Run {
     for (const SimulatedNode* peer : nodes_) {
       world_.checker.Require(std::ranges::any_of(lives_,
                                                  [&](const SimulatedNode& life) {
-                                                   return life.shard() == peer->shard() && life.LastHeld(floor.id) >= since;
+                                                   return life.shard() == peer->shard() &&
+                                                          life.LastHeld(floor.id) >= since;
                                                  }),
                              "a generation was committed without a ready gateway and replica of each shard");
     }
@@ -102,7 +108,8 @@ class Run {
       node = &lives_.emplace_back(world_, config_, node->process().name(), node->shard());
     }
     const Process& leader = controllers_[leader_]->process();
-    if (!leader.running() || scheduler_.now() < leader.cut_from_etcd_until) leader_ = (leader_ + 1) % kControllers;
+    if (!leader.running() || scheduler_.now() < leader.cut_from_etcd_until)
+      leader_ = (leader_ + 1) % kControllers;
     for (size_t index = 0; index < kControllers; ++index) {
       if (!controllers_[index]->process().alive()) StartController(index);
     }
@@ -129,7 +136,8 @@ class Run {
   void PauseAcrossRestore(Process& process) {
     const Duration pause = 1s + scheduler_.UpTo(kLongestFault - 1s);
     process.Pause(pause);
-    if (scheduler_.Chance(0.5)) scheduler_.After(pause - scheduler_.UpTo(300ms), [this] { world_.RestoreEtcd(); });
+    if (scheduler_.Chance(0.5))
+      scheduler_.After(pause - scheduler_.UpTo(300ms), [this] { world_.RestoreEtcd(); });
   }
   void StrikeCutover() {
     const auto perhaps = [&](Duration within, std::function<void()> fault) {
@@ -143,8 +151,12 @@ class Run {
 
   void BeginStorm(Instant end) {
     const auto perhaps = [&](double most) { return scheduler_.Chance(0.35) ? most * scheduler_.Share() : 0; };
-    world_.weather = {.delay = perhaps(0.15), .loss = perhaps(0.05), .repeat = perhaps(0.2),
-                      .stale_read = perhaps(0.6), .pause = perhaps(0.02), .crash = perhaps(0.01)};
+    world_.weather = {.delay = perhaps(0.15),
+                      .loss = perhaps(0.05),
+                      .repeat = perhaps(0.2),
+                      .stale_read = perhaps(0.6),
+                      .pause = perhaps(0.02),
+                      .crash = perhaps(0.01)};
     delays_ = world_.weather.delay > 0;
     world_.on_fence = [this, end, chance = perhaps(1)] {
       if (scheduler_.now() + 3s < end && scheduler_.Chance(chance)) StrikeCutover();
@@ -169,7 +181,8 @@ class Run {
     sometimes(60s, [this] { both_lead_until_ = FaultEnd(); });
     sometimes(16s, [this] {
       scheduler_.Chance(0.8) ? world_.RestoreEtcd() : world_.WipeEtcd();
-      if (!world_.record() || scheduler_.Chance(0.3)) scheduler_.After(scheduler_.UpTo(8s), [this] { StartRecover(world_); });
+      if (!world_.record() || scheduler_.Chance(0.3))
+        scheduler_.After(scheduler_.UpTo(8s), [this] { StartRecover(world_); });
     });
   }
 

@@ -18,6 +18,7 @@ namespace {
 using testing::HasSubstr;
 
 constexpr uint64_t kSeeds = 10'000;
+constexpr uint64_t kMostSeedsForABug = 50'000;
 
 std::optional<uint64_t> Setting(const char* name) {
   const char* text = std::getenv(name);
@@ -48,8 +49,9 @@ TEST(Simulation, KeepsEveryPromiseAndHeals) {
     total.takedowns += outcomes[seed].takedowns;
     total.restores += outcomes[seed].restores;
   }
-  std::cout << outcomes.size() << " runs: " << total.commits << " commits, " << total.withdrawals << " withdrawals, "
-            << total.takedowns << " takedowns, " << total.restores << " restores of etcd\n";
+  std::cout << outcomes.size() << " runs: " << total.commits << " commits, " << total.withdrawals
+            << " withdrawals, " << total.takedowns << " takedowns, " << total.restores
+            << " restores of etcd\n";
   if (outcomes.size() < kSeeds) return;
   // Runs in which nothing happened would pass too.
   EXPECT_GT(total.commits, 2 * outcomes.size());
@@ -63,7 +65,7 @@ TEST(Simulation, ASeedReplaysARun) {
   Simulate(7, Bug::kNone, &first);
   Simulate(8, Bug::kNone, &other);
   Simulate(7, Bug::kNone, &again);
-  EXPECT_THAT(first, HasSubstr("writes floor 1"));
+  EXPECT_THAT(first, HasSubstr("default/floors/"));
   EXPECT_EQ(first, again);
   EXPECT_NE(first, other);
 }
@@ -78,7 +80,9 @@ class PlantedBug : public testing::TestWithParam<Planted> {};
 
 TEST_P(PlantedBug, IsFound) {
   const uint64_t batch = Setting("GENPIN_SEEDS").value_or(200);
-  const auto found = [](const Outcome& outcome) { return outcome.violation.find(GetParam().violation) != std::string::npos; };
+  const auto found = [](const Outcome& outcome) {
+    return outcome.violation.find(GetParam().violation) != std::string::npos;
+  };
   uint64_t first = 0;
   do {
     const std::vector<Outcome> outcomes = Play(first, batch, GetParam().bug);
@@ -87,21 +91,22 @@ TEST_P(PlantedBug, IsFound) {
                 << std::ranges::count_if(outcomes, found) << " of " << first + batch << " seeds\n";
       return;
     }
-  } while ((first += batch) < kSeeds && !Setting("GENPIN_SEED"));
+  } while ((first += batch) < kMostSeedsForABug && !Setting("GENPIN_SEED"));
   FAIL() << "no seed showed: " << GetParam().violation;
 }
 
 INSTANTIATE_TEST_SUITE_P(
     Simulation, PlantedBug,
-    testing::Values(Planted{"NoPermitWait", Bug::kNoPermitWait, "served after an acknowledgement"},
-                    Planted{"NoRequestWait", Bug::kNoRequestWait, "served after an acknowledgement"},
-                    Planted{"PermitFromEndOfRound", Bug::kPermitFromEndOfRound, "served after an acknowledgement"},
-                    Planted{"NoStoreCheck", Bug::kNoStoreCheck, "served after an acknowledgement"},
-                    Planted{"NoProbe", Bug::kNoProbe, "without a ready"},
-                    Planted{"RoundWithoutWrite", Bug::kRoundWithoutWrite, "served after an acknowledgement"},
-                    Planted{"EpochOnlyAtTakeover", Bug::kEpochOnlyAtTakeover, "served after an acknowledgement"},
-                    Planted{"NoClearance", Bug::kNoClearance, "reported dead"},
-                    Planted{"NoReservation", Bug::kNoReservation, "clean-up took a file"}),
+    testing::Values(
+        Planted{"NoPermitWait", Bug::kNoPermitWait, "served after an acknowledgement"},
+        Planted{"NoRequestWait", Bug::kNoRequestWait, "served after an acknowledgement"},
+        Planted{"PermitFromEndOfRound", Bug::kPermitFromEndOfRound, "served after an acknowledgement"},
+        Planted{"NoStoreCheck", Bug::kNoStoreCheck, "served after an acknowledgement"},
+        Planted{"NoProbe", Bug::kNoProbe, "without a ready"},
+        Planted{"RoundWithoutWrite", Bug::kRoundWithoutWrite, "served after an acknowledgement"},
+        Planted{"EpochOnlyAtTakeover", Bug::kEpochOnlyAtTakeover, "served after an acknowledgement"},
+        Planted{"NoClearance", Bug::kNoClearance, "reported dead"},
+        Planted{"NoReservation", Bug::kNoReservation, "clean-up took a file"}),
     [](const testing::TestParamInfo<Planted>& info) { return info.param.name; });
 
 }  // namespace

@@ -27,8 +27,9 @@ std::shared_ptr<Process> World::NewProcess(std::string name) {
 Duration World::Latency() { return 1us + scheduler.UpTo(scheduler.Chance(weather.delay) ? 4000ms : 10ms); }
 
 bool World::Reaches(const Process& caller, Service service) const {
-  return scheduler.now() >= (service == Service::kEtcd ? std::max(etcd_away_until, caller.cut_from_etcd_until)
-                                                       : std::max(store_away_until, caller.cut_from_store_until));
+  return scheduler.now() >= (service == Service::kEtcd
+                                 ? std::max(etcd_away_until, caller.cut_from_etcd_until)
+                                 : std::max(store_away_until, caller.cut_from_store_until));
 }
 
 void World::PerhapsInterrupt(Process& process) {
@@ -61,12 +62,13 @@ void World::WriteRecord(const std::string& value, const Process& writer) {
   const pb::Record record = *ParseRecord(value);
   if (records_.back() && FenceOf(*ParseRecord(*records_.back())) != FenceOf(record)) on_fence();
   records_.emplace_back(value);
-  scheduler.Trace("%s writes floor %d, staged %d, acknowledged %d, takedowns %d (%d acknowledged)", writer.name(),
-                  record.floor().id(), record.staged().id(), record.acknowledged(), record.takedowns(),
-                  record.acknowledged_takedowns());
+  scheduler.Trace("%s writes floor %d, staged %d, acknowledged %d, takedowns %d (%d acknowledged)",
+                  writer.name(), record.floor().id(), record.staged().id(), record.acknowledged(),
+                  record.takedowns(), record.acknowledged_takedowns());
   checker.Named(KeyOf(record.staged()));
   if (checker.Committed(KeyOf(record.floor()))) on_commit(KeyOf(record.floor()), writer);
-  checker.Acknowledged({.floor = {.id = record.acknowledged()}, .takedowns = record.acknowledged_takedowns()});
+  checker.Acknowledged(
+      {.floor = {.id = record.acknowledged()}, .takedowns = record.acknowledged_takedowns()});
 }
 
 void World::WriteStatus(const pb::NodeStatus& status) {
@@ -101,10 +103,12 @@ void World::CheckStore() {
   for (const GenerationKey& generation : needed) {
     if (generation.id == 0) continue;
     const absl::StatusOr<pb::Manifest> manifest = catalog.ReadManifest(generation.manifest);
-    checker.Require(manifest.ok() && std::ranges::all_of(AllFiles(*manifest), [&](const pb::FileRef& file) {
-                      return store.Get(Catalog::FileKey(file.sha256())).ok();
-                    }),
-                    "clean-up took a file that was in use");
+    checker.Require(
+        manifest.ok() && std::ranges::all_of(AllFiles(*manifest),
+                                             [&](const pb::FileRef& file) {
+                                               return store.Get(Catalog::FileKey(file.sha256())).ok();
+                                             }),
+        "clean-up took a file that was in use");
   }
 }
 

@@ -11,9 +11,9 @@
 
 #include "absl/status/statusor.h"
 #include "control/cluster_state.h"
+#include "control/memory_store.h"
 #include "simulation/checker.h"
 #include "simulation/scheduler.h"
-#include "control/memory_store.h"
 
 namespace genpin::simulation {
 
