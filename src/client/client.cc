@@ -18,7 +18,7 @@ absl::StatusOr<std::unique_ptr<Client>> Client::Connect(const ClientOptions& opt
 absl::StatusOr<v1::CandidatesResponse> Client::Get(v1::CandidatesRequest request) {
   const auto result = std::make_shared<std::promise<absl::StatusOr<v1::CandidatesResponse>>>();
   auto answer = result->get_future();
-  std::vector<Query> queries;
+  std::vector<ClientQuery> queries;
   queries.push_back({std::move(request), [result](const Outcome& outcome) {
                        if (!outcome.status.ok()) return result->set_value(outcome.status);
                        result->set_value(std::move(*outcome.response));

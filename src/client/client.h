@@ -36,7 +36,7 @@ struct Outcome {
   absl::Time received;
 };
 
-struct Query {
+struct ClientQuery {
   // Its deadline is timeout_ms from the send, and at most 1 s. Its tag is echoed, and may repeat.
   v1::CandidatesRequest request;
   // Called exactly once, on any thread, maybe before Send returns. May call Send. Must not block.
@@ -52,7 +52,7 @@ class Client {
   virtual ~Client() = default;
 
   // Never blocks. Queries that are sent together travel together.
-  virtual void Send(std::vector<Query> queries) = 0;
+  virtual void Send(std::vector<ClientQuery> queries) = 0;
 
   // Sends one request and waits for its outcome.
   absl::StatusOr<v1::CandidatesResponse> Get(v1::CandidatesRequest request);

@@ -40,7 +40,7 @@ TEST_P(ClientTest, GivesEachQueryItsOwnAnswerFromAllGateways) {
   const auto client = Connect({first.grpc, second.grpc});
   std::atomic<int> right = 0;
   for (int item = 0; item < 1000;) {
-    std::vector<Query> queries;
+    std::vector<ClientQuery> queries;
     for (const int end = item + 50; item < end; ++item) {
       queries.push_back({RequestFor(item), [&right, item](const Outcome& outcome) {
                            right += outcome.status.ok() && outcome.response->item_ids(0) == item &&

@@ -66,16 +66,16 @@ Dispatcher::~Dispatcher() {
   }
 }
 
-void Dispatcher::Send(std::vector<Query> queries) {
+void Dispatcher::Send(std::vector<ClientQuery> queries) {
   const Instant now = BootClock::now();
   std::vector<AttemptPtr> attempts;
   attempts.reserve(queries.size());
-  std::vector<std::pair<const Query*, absl::Status>> refused;
+  std::vector<std::pair<const ClientQuery*, absl::Status>> refused;
   size_t gateway = 0;
   {
     const absl::MutexLock lock(mutex_);
     gateway = balancer_.Choose({}, now);
-    for (Query& query : queries) {
+    for (ClientQuery& query : queries) {
       if (absl::Status room = CheckRoomFor(query.request); !room.ok()) {
         refused.emplace_back(&query, std::move(room));
         continue;
@@ -158,9 +158,7 @@ void Dispatcher::OnFailure(uint64_t tag, const absl::Status& status) {
   }
 
   const AttemptPtr failed = flight->attempt;
-  // With min_generation, another gateway may already have moved on.
-  const bool worth_retrying = IsGatewaysFault(status) || absl::IsFailedPrecondition(status);
-  if (worth_retrying && now < failed->deadline &&
+  if (IsGatewaysFault(status) && now < failed->deadline &&
       flight->tried.size() < std::min(kMaxAttempts, links_.size())) {
     const size_t next = balancer_.Choose(flight->tried, now);
     const AttemptPtr attempt = Launch(*std::move(flight), failed->request, failed->deadline, next, now);

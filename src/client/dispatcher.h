@@ -24,7 +24,7 @@ class Dispatcher final : public Client {
                                                       LinkMaker make_link);
   ~Dispatcher() override;
 
-  void Send(std::vector<Query> queries) override;
+  void Send(std::vector<ClientQuery> queries) override;
 
  private:
   struct Flight {

@@ -4,6 +4,7 @@
 #include "absl/strings/escaping.h"
 #include "absl/strings/str_cat.h"
 #include "frontend/outcomes.h"
+#include "frontend/response_json.h"
 #include "google/protobuf/json/json.h"
 
 namespace genpin {
@@ -29,22 +30,20 @@ unsigned HttpStatusFor(int code) {
   }
 }
 
-HttpResponse Render(unsigned status, const google::protobuf::Message& message) {
+HttpResponse Render(const v1::Refusal& refusal) {
   google::protobuf::json::PrintOptions options;
   options.always_print_fields_with_no_presence = true;
-  HttpResponse response{.status = status, .content_type = "application/json"};
-  CHECK_OK(google::protobuf::json::MessageToJsonString(message, &response.body, options));
+  HttpResponse response{.status = HttpStatusFor(refusal.code()), .content_type = "application/json"};
+  CHECK_OK(google::protobuf::json::MessageToJsonString(refusal, &response.body, options));
   response.body += '\n';
   return response;
 }
 
-HttpResponse Render(const v1::Refusal& refusal) { return Render(HttpStatusFor(refusal.code()), refusal); }
-
 HttpResponse Render(v1::ResponseBatch& outcome, Instant write_by) {
-  HttpResponse response;
-  if (!outcome.responses().empty()) response = Render(200, outcome.responses(0));
+  HttpResponse response{.content_type = "application/json"};
+  if (!outcome.responses().empty()) response.body = ResponseJson(outcome.responses(0));
   RefuseIfLate(outcome, write_by);
-  return outcome.refusals().empty() ? response : Render(outcome.refusals(0));
+  return outcome.refusals().empty() ? std::move(response) : Render(outcome.refusals(0));
 }
 
 class JsonCall final : public Call {

@@ -12,6 +12,7 @@
 #include "base/json.h"
 #include "base/status.h"
 #include "client/dispatcher.h"
+#include "load/parse_response.h"
 #include "security/address.h"
 #include "security/asio.h"
 
@@ -105,10 +106,9 @@ class HttpLink final : public Link {
   }
 
   void Report(uint64_t tag, const Reply& reply) const {
-    v1::CandidatesResponse response;
     v1::Refusal refusal;
     if (reply.result() == http::status::ok) {
-      if (FromJson(reply.body(), response).ok()) return reports_.answered(tag, response);
+      if (auto response = ParseResponseJson(reply.body())) return reports_.answered(tag, *response);
     } else if (FromJson(reply.body(), refusal).ok()) {
       return reports_.failed(tag, StatusOf(refusal));
     }

@@ -37,7 +37,7 @@ void Lane::Run(const std::stop_token& stop) {
       const absl::MutexLock lock(mutex_);
       harvest_.max_lag = std::max(harvest_.max_lag, now - due);
     }
-    std::vector<Query> batch;
+    std::vector<ClientQuery> batch;
     batch.reserve(std::min<size_t>(kMaxBatch, 2 * schedule_.rate * absl::ToDoubleSeconds(kTick)));
     for (; due <= now && due < schedule_.end && batch.size() < kMaxBatch; due += gap()) {
       batch.push_back(NextQuery(due));
@@ -48,7 +48,7 @@ void Lane::Run(const std::stop_token& stop) {
   --unfinished_;
 }
 
-Query Lane::NextQuery(absl::Time due) {
+ClientQuery Lane::NextQuery(absl::Time due) {
   v1::CandidatesRequest request = requests_[absl::Uniform<size_t>(random_, 0, requests_.size())];
   // Real traffic does not repeat, so nothing may gain from having seen a history before.
   if (request.weights().empty()) request.mutable_weights()->Resize(request.item_ids_size(), 1);

@@ -44,7 +44,7 @@ class Lane {
 
  private:
   void Run(const std::stop_token& stop);
-  Query NextQuery(absl::Time due);
+  ClientQuery NextQuery(absl::Time due);
   Event Note(int64_t sent_ns, const Outcome& outcome);
 
   const std::span<const v1::CandidatesRequest> requests_;

@@ -128,6 +128,10 @@ void ClientConnection::OnData(int32_t id, std::string_view bytes) {
 }
 
 void ClientConnection::OnFrameReceived(const nghttp2_frame& frame) {
+  // The call is over, but its stream would stay open for as long as we might send.
+  if (EndsStream(frame) && nghttp2_session_get_stream_local_close(session(), frame.hd.stream_id) == 0) {
+    nghttp2_submit_rst_stream(session(), NGHTTP2_FLAG_NONE, frame.hd.stream_id, NGHTTP2_NO_ERROR);
+  }
   if (frame.hd.type != NGHTTP2_GOAWAY) return;
   for (const auto& [id, stream] : streams_) nghttp2_session_resume_data(session(), id);
 }

@@ -45,6 +45,11 @@ nghttp2_nv Header(std::string_view name, std::string_view value) {
   return {bytes(name), bytes(value), name.size(), value.size(), NGHTTP2_NV_FLAG_NONE};
 }
 
+bool EndsStream(const nghttp2_frame& frame) {
+  return (frame.hd.type == NGHTTP2_HEADERS || frame.hd.type == NGHTTP2_DATA) &&
+         (frame.hd.flags & NGHTTP2_FLAG_END_STREAM) != 0;
+}
+
 size_t Outgoing::MoveTo(std::span<uint8_t> buffer) {
   const size_t count = bytes.copy(reinterpret_cast<char*>(buffer.data()), buffer.size(), taken);
   taken += count;

@@ -19,6 +19,8 @@ namespace genpin::rpc {
 // A header for nghttp2, which copies it on submission.
 nghttp2_nv Header(std::string_view name, std::string_view value);
 
+bool EndsStream(const nghttp2_frame& frame);
+
 // A stream's bytes that nghttp2 has yet to take.
 struct Outgoing {
   // Also frees `bytes` once they are all taken.

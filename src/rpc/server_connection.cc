@@ -12,11 +12,6 @@ constexpr std::chrono::seconds kLivenessInterval(20);
 // Clients refuse long headers, and would lose the status code with them.
 constexpr size_t kMaxStatusMessage = 2000;
 
-bool EndsStream(const nghttp2_frame& frame) {
-  return (frame.hd.type == NGHTTP2_HEADERS || frame.hd.type == NGHTTP2_DATA) &&
-         (frame.hd.flags & NGHTTP2_FLAG_END_STREAM) != 0;
-}
-
 }  // namespace
 
 void ServerCall::Wake() const { wakeups_->Add({connection_, stream_}); }
@@ -62,13 +57,14 @@ void ServerConnection::OnFrameReceived(const nghttp2_frame& frame) {
     return;
   }
   if (is_request) BeginCall(id, *stream);
-  if (EndsStream(frame)) {
+  if (stream->begun && EndsStream(frame)) {
     stream->input_ended = true;
     Feed(id, *stream);
   }
 }
 
 void ServerConnection::BeginCall(int32_t id, Stream& stream) {
+  stream.begun = true;
   if (!stream.call) return End(id, stream, absl::UnimplementedError("no such method"));
   stream.call->wakeups_ = wakeups_;
   stream.call->connection_ = id_;
@@ -82,7 +78,7 @@ void ServerConnection::BeginCall(int32_t id, Stream& stream) {
 
 void ServerConnection::OnData(int32_t id, std::string_view bytes) {
   Stream* stream = Find(id);
-  if (stream == nullptr || stream->status) return;
+  if (stream == nullptr || !stream->begun || stream->status) return;
   stream->reader.Append(bytes);
   stream->withheld_window += bytes.size();
   Feed(id, *stream);
@@ -211,8 +207,7 @@ void ServerConnection::Drain() {
   nghttp2_submit_goaway(session(), NGHTTP2_FLAG_NONE, nghttp2_session_get_last_proc_stream_id(session()),
                         NGHTTP2_NO_ERROR, nullptr, 0);
   for (auto& [id, stream] : streams_) {
-    // A call whose headers are still arriving has not begun.
-    if (stream.status || !stream.call || !stream.call->wakeups_) continue;
+    if (!stream.begun || stream.status) continue;
     stream.call->OnDrain();
     Respond(id, stream);
   }
