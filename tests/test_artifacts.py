@@ -1,0 +1,100 @@
+"""How generations reach nodes: what leaves the store, what stays on disk, and what fits in memory."""
+
+import shutil
+
+from harness import faults
+from harness.checker import check_answers
+from harness.export import reference_export
+from harness.footprint import disk_bytes, fetched_bytes, holders, stored_bytes
+from harness.program import wait_until
+
+
+def problems_of(status, name):
+    node = next(node for node in status["nodes"] if node["name"] == name)
+    return " ".join(held["problem"] for held in node["generations"])
+
+
+def forget_artifacts(node):
+    for part in ("files", "generations"):
+        shutil.rmtree(node.data_dir / part)
+
+
+def assert_right_answers(cluster, export):
+    requests = [request | {"return_user_vector": True} for request in export.first_requests(20)]
+    check_answers(cluster, [(request, cluster.query(request)[1]) for request in requests]).require_pass()
+
+
+def test_each_byte_leaves_the_store_about_once_and_a_rollback_needs_none(start_serving, exports):
+    cluster = start_serving("--gateways", 2)
+    nodes, first = holders(cluster), cluster.status()["serving"]
+    stored, read = stored_bytes(cluster), fetched_bytes(nodes, "store")
+    cluster.publish(exports[1])
+    cluster.wait_until_ready()
+    size = stored_bytes(cluster) - stored
+    assert size <= fetched_bytes(nodes, "store") - read <= 1.1 * size
+
+    read, copied = fetched_bytes(nodes, "store"), fetched_bytes(nodes, "peer")
+    cluster.rollback(first)
+    cluster.wait_until_ready()
+    assert (fetched_bytes(nodes, "store"), fetched_bytes(nodes, "peer")) == (read, copied)
+    assert_right_answers(cluster, exports[0])
+
+
+def test_a_generation_that_does_not_fit_is_held_with_its_sizes(start_cluster, exports):
+    cluster = start_cluster(2, 1)
+    small = cluster.relaunch(cluster.nodes("replica")[0], {"--memory-limit": "16MiB"})
+    rollout = cluster.start_publish(exports[0])
+    status = cluster.wait_for_status("the sizes", lambda status: "16 MiB" in problems_of(status, small.name))
+    assert status["serving"] is None
+    assert small.running()
+    cluster.relaunch(small, {"--memory-limit": "4GiB"})
+    rollout.generation()
+    assert_right_answers(cluster, exports[0])
+
+
+def test_nodes_catch_up_with_neither_etcd_nor_a_controller(serving):
+    nodes = [serving.nodes("replica")[0], serving.nodes("gateway")[0]]
+    serving.kill(*serving.nodes("etcd"), *serving.nodes("controller"), *nodes)
+    for node in nodes:
+        forget_artifacts(node)
+    serving.restart(*nodes)
+    for node in nodes:
+        wait_until(serving.node(node.name).ready, f"{node.name} to catch up")
+    assert fetched_bytes([serving.node(node.name) for node in nodes], "store") > 0
+
+
+def test_a_replica_catches_up_from_its_peers_while_the_store_is_away(serving):
+    node = serving.nodes("replica")[0]
+    serving.kill(node)
+    forget_artifacts(node)
+    with faults.away(serving.directory / "store"):
+        serving.restart(node)
+        serving.wait_until_ready(serving.node(node.name))
+    assert fetched_bytes([serving.node(node.name)], "peer") > 0
+
+
+def test_peers_whose_files_are_damaged_are_passed_over_for_the_store(serving, exports):
+    node, *peers = serving.nodes("replica", shard=0)
+    serving.kill(node)
+    forget_artifacts(node)
+    for peer in peers:
+        # Replaced and not overwritten, so that what the peers have open stays sound.
+        for path in (peer.data_dir / "files").iterdir():
+            size = path.stat().st_size
+            path.unlink()
+            path.write_bytes(bytes(size))
+    serving.restart(node)
+    serving.wait_until_ready(serving.node(node.name))
+    serving.kill(*peers)
+    assert fetched_bytes([serving.node(node.name)], "store") > 0
+    assert_right_answers(serving, exports[0])
+
+
+def test_a_disk_holds_no_more_than_three_generations(start_cluster, tmp_path):
+    cluster = start_cluster(1, 1)
+    sizes = []
+    for generation in range(1, 6):
+        cluster.publish(reference_export(tmp_path, 2_000, generation, requests=100))
+        sizes.append([disk_bytes(node.data_dir / "files") for node in holders(cluster)])
+    for first, last in zip(sizes[0], sizes[-1], strict=True):
+        assert 2.5 * first < last < 3.5 * first

@@ -1,0 +1,54 @@
+"""What nodes take from the store and from their machines."""
+
+from dataclasses import dataclass
+from pathlib import Path
+
+from harness.cluster import Cluster
+from harness.process import Node
+
+
+def holders(cluster: Cluster) -> list[Node]:
+    """The running nodes that hold generations."""
+    return [node for node in cluster.nodes() if node.role in ("gateway", "replica") and node.running()]
+
+
+def fetched_bytes(nodes: list[Node], source: str) -> int:
+    """Since the nodes started, from `source`: "store" or "peer"."""
+    return int(sum(node.metrics()[f'genpin_fetched_bytes_total{{source="{source}"}}'] for node in nodes))
+
+
+def disk_bytes(directory: Path) -> int:
+    """Hard links to one file count once."""
+    sizes = {}
+    for path in directory.rglob("*"):
+        try:
+            found = path.stat()
+        except FileNotFoundError:
+            continue
+        sizes[found.st_ino] = found.st_size if path.is_file() else 0
+    return sum(sizes.values())
+
+
+def stored_bytes(cluster: Cluster) -> int:
+    """Of the files and manifests in a directory store."""
+    return sum(disk_bytes(cluster.directory / "store/default" / part) for part in ("files", "manifests"))
+
+
+@dataclass(frozen=True)
+class Footprint:
+    memory: int  # without cached files
+    peak_memory: int  # with mapped files, such as the program's
+    threads: int
+    descriptors: int
+
+    @staticmethod
+    def of(node: Node) -> "Footprint":
+        process = Path(f"/proc/{node.pid}")
+        lines = (line.split() for line in (process / "status").read_text().splitlines())
+        status = {words[0]: words[1] for words in lines if len(words) > 1}
+        return Footprint(
+            memory=int(status["RssAnon:"]) << 10,
+            peak_memory=int(status["VmHWM:"]) << 10,
+            threads=int(status["Threads:"]),
+            descriptors=len(list((process / "fd").iterdir())),
+        )
