@@ -7,9 +7,9 @@
 #include "absl/strings/str_format.h"
 #include "absl/strings/str_split.h"
 #include "absl/strings/strip.h"
-#include "base/json.h"
 #include "base/parallel_try.h"
 #include "base/status.h"
+#include "google/protobuf/json/json.h"
 
 namespace genpin {
 namespace {
@@ -32,7 +32,12 @@ std::vector<Line> FilledLines(std::string_view text) {
 }
 
 absl::Status ParseLine(std::string_view line, const RequestCheck& check, v1::CandidatesRequest& request) {
-  if (const absl::Status parsed = FromJson(line, request); !parsed.ok()) {
+  google::protobuf::json::ParseOptions options;
+  options.ignore_unknown_fields = true;
+  // Otherwise a null in a list, which is how pandas writes NaN, would be read as 0.
+  options.allow_legacy_nonconformant_behavior = false;
+  const absl::Status parsed = google::protobuf::json::JsonStringToMessage(line, &request, options);
+  if (!parsed.ok()) {
     return absl::InvalidArgumentError(absl::StrCat(
         parsed.message(), "; each line must be one UTF-8 JSON object such as ",
         R"({"item_ids": [12, 34], "weights": [0.5, 1]}, with ids that are signed 64-bit integers)"));

@@ -39,7 +39,7 @@ TEST(ReadRequests, NamesTheFirstBadLine) {
 }
 
 TEST(ReadRequests, RefusesIdsThatAreNotExact) {
-  for (const char* id : {"1.5", "9.007199254740995e15", "9223372036854775808", "\"abc\""}) {
+  for (const char* id : {"1.5", "null", "9.007199254740995e15", "9223372036854775808", "\"abc\""}) {
     EXPECT_FALSE(Read(absl::StrCat("{\"item_ids\": [", id, "]}")).ok()) << id;
   }
 }

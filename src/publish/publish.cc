@@ -88,17 +88,16 @@ absl::StatusOr<CheckedPair> CheckPair(const PublishOptions& options, uint32_t sh
                    ChecksumFiles(options.tower.parent_path(), options.index, manifest, progress));
 
   progress("Trying the tower", 0);
-  const absl::StatusOr<TowerTrial> trial = TryTower(*tower, options.histories);
-  RETURN_IF_ERROR(Annotate(trial.status(), absl::StrCat("tower ", options.tower.string())));
-  manifest.mutable_tower_answers()->Add(trial->known_answers.begin(), trial->known_answers.end());
-  manifest.set_tower_cpu_us(trial->cpu_us);
+  ASSIGN_OR_RETURN(const TowerTrial trial, TryTower(*tower, options.tower, options.histories));
+  manifest.mutable_tower_answers()->Add(trial.known_answers.begin(), trial.known_answers.end());
+  manifest.set_tower_cpu_us(trial.cpu_us);
   progress("Trying the tower", 1);
 
   ASSIGN_OR_RETURN(const std::unique_ptr<LocalIndex> index, LocalIndex::Open(options.index));
-  pair.affinity = MeasureAffinity(*index, trial->requests, trial->vectors);
+  pair.affinity = MeasureAffinity(*index, trial.requests, trial.vectors);
   RETURN_IF_ERROR(CheckAffinity(options, pair.affinity));
   ASSIGN_OR_RETURN(*manifest.mutable_calibration(),
-                   Calibrate(*index, trial->vectors, options.exact, progress));
+                   Calibrate(*index, trial.vectors, options.exact, progress));
   return pair;
 }
 

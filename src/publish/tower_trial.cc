@@ -20,17 +20,22 @@ constexpr size_t kChunk = 128;
 constexpr size_t kProbes = 256;
 constexpr size_t kKnownAnswers = 8;
 
+absl::Status CheckRuns(const Tower& tower, const Request& request) {
+  RETURN_IF_ERROR(tower.Accepts(request));
+  const absl::Status status = tower.EmbedAlone(request).status();
+  if (status.ok()) return status;
+  return absl::FailedPreconditionError(absl::StrCat(
+      status.message(), "; export a tower that takes any history, of any length and with unknown ids"));
+}
+
 // Shuffles too, so that any part of a sorted file is as good a sample as the whole.
-absl::StatusOr<std::vector<Request>> ReadSample(const Tower& tower, const Path& histories) {
-  ASSIGN_OR_RETURN(
-      std::vector<Request> requests, ReadRequests(histories, [&](const Request& request) {
-        RETURN_IF_ERROR(ValidateRequest(request));
-        RETURN_IF_ERROR(tower.Accepts(request));
-        const absl::Status status = tower.EmbedAlone(request).status();
-        if (status.ok()) return status;
-        return absl::FailedPreconditionError(absl::StrCat(
-            status.message(), "; the tower must take any history, with ids that it does not know"));
-      }));
+absl::StatusOr<std::vector<Request>> ReadSample(const Tower& tower, std::string_view name,
+                                                const Path& histories) {
+  const auto check = [&](const Request& request) {
+    RETURN_IF_ERROR(ValidateRequest(request));
+    return Annotate(CheckRuns(tower, request), name);
+  };
+  ASSIGN_OR_RETURN(std::vector<Request> requests, ReadRequests(histories, check));
   std::ranges::shuffle(requests, std::mt19937(1));
   requests.resize(std::min(requests.size(), kMaxRequests));
   return requests;
@@ -130,11 +135,12 @@ std::vector<pb::TowerAnswer> KnownAnswers(const Tower& tower, const std::vector<
 
 }  // namespace
 
-absl::StatusOr<TowerTrial> TryTower(const Tower& tower, const Path& histories) {
+absl::StatusOr<TowerTrial> TryTower(const Tower& tower, const Path& graph, const Path& histories) {
+  const std::string name = absl::StrCat("tower ", graph.string());
   TowerTrial trial;
-  ASSIGN_OR_RETURN(trial.requests, ReadSample(tower, histories));
-  RETURN_IF_ERROR(EmbedAll(tower, trial));
-  RETURN_IF_ERROR(CheckBehaviour(tower, trial));
+  ASSIGN_OR_RETURN(trial.requests, ReadSample(tower, name, histories));
+  RETURN_IF_ERROR(Annotate(EmbedAll(tower, trial), name));
+  RETURN_IF_ERROR(Annotate(CheckBehaviour(tower, trial), name));
   trial.known_answers = KnownAnswers(tower, trial.requests);
   return trial;
 }

@@ -18,6 +18,6 @@ struct TowerTrial {
 
 // Refuses a tower that fails on a request in `histories` or on an empty history, or whose output
 // depends on anything but the request. Uses all cores.
-absl::StatusOr<TowerTrial> TryTower(const Tower& tower, const Path& histories);
+absl::StatusOr<TowerTrial> TryTower(const Tower& tower, const Path& graph, const Path& histories);
 
 }  // namespace genpin

@@ -1,0 +1,34 @@
+"""The recall floor holds with default settings on data that is hard to search."""
+
+import subprocess
+import sys
+
+import pytest
+
+from hard_cases import CASES
+from harness.checker import check_load
+from harness.cluster import local_cluster
+from harness.export import Export
+from harness.program import ROOT
+
+
+@pytest.fixture(scope="module")
+def shared(tmp_path_factory, long):
+    with local_cluster(tmp_path_factory.mktemp("cluster"), 64 if long else 4, 1) as cluster:
+        yield cluster
+
+
+@pytest.mark.parametrize("case", CASES)
+def test_every_response_is_right(shared, tmp_path, long, case):
+    items = 150 if case == "tiny" else 200_000 if long else 20_000
+    flags = [f"--items={items}", "--seed=11", f"--requests={20_000 if long else 1_000}"]
+    subprocess.run([sys.executable, ROOT / "tools/hard_cases.py", case, tmp_path, *flags], check=True)
+    export = Export(tmp_path)
+    shared.publish(export, "--accept-cost")
+
+    rate, seconds = (1000, 11) if long else (150, 3)
+    load = shared.start_load(export, rate, seconds)
+    verdict = check_load(shared, load)
+    print(case, verdict)
+    verdict.require_pass()
+    assert load.summary()["complete"] >= (10_000 if long else 200)

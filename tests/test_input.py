@@ -1,0 +1,208 @@
+"""`index build` reads ordinary files alike, refuses bad ones by row, and leaves nothing half-written."""
+
+import signal
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from harness import program
+
+ROWS, DIM = 5000, 12
+RNG = np.random.default_rng(0)
+# Every value is exact in float16, so all widths must give the same index.
+VECTORS = RNG.standard_normal((ROWS, DIM)).astype(np.float16).astype(np.float32)
+IDS = np.concatenate([[0, -1, 2**53 + 1, 2**63 - 1, -(2**63)], RNG.integers(-(2**63), 2**63 - 1, ROWS - 5)])
+SMALL_IDS = RNG.permutation(ROWS) - 100
+
+
+def arguments(directory, *inputs):
+    return ["index", "build", *inputs, "--training-run", "run", "--shards", 3, "--out", directory / "index"]
+
+
+def build(directory, *inputs):
+    """Returns the index's description, which has the checksum of each file."""
+    program.genpin(*arguments(directory, *inputs))
+    return (directory / "index/index.json").read_text()
+
+
+def refusal(directory, *inputs):
+    before = set(directory.iterdir())
+    result = program.genpin(*arguments(directory, *inputs), check=False)
+    assert result.returncode == 1, result.stderr
+    assert set(directory.iterdir()) == before
+    return result.stderr
+
+
+def npy(directory, vectors=VECTORS, ids=IDS):
+    np.save(directory / "vectors.npy", vectors)
+    np.save(directory / "ids.npy", ids)
+    return "--vectors", directory / "vectors.npy", "--ids", directory / "ids.npy"
+
+
+def parquet(directory, columns, **options):
+    pq.write_table(pa.table(columns), directory / "items.parquet", **options)
+    return "--vectors", directory / "items.parquet"
+
+
+def changed(array, row, value):
+    copy = array.copy()
+    copy[row] = value
+    return copy
+
+
+@pytest.fixture(scope="module")
+def expected(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("plain")
+    return build(directory, *npy(directory))
+
+
+@pytest.mark.parametrize("order", ["C", "F"])
+@pytest.mark.parametrize("dtype", ["<f2", ">f2", "<f4", ">f4", "<f8", ">f8"])
+def test_npy_vectors(tmp_path, expected, dtype, order):
+    assert build(tmp_path, *npy(tmp_path, VECTORS.astype(dtype, order))) == expected
+
+
+@pytest.mark.parametrize(
+    "ids", [IDS.astype(">i8"), IDS.astype("<u8"), IDS[:, None]], ids=["big", "unsigned", "column"]
+)
+def test_npy_ids(tmp_path, expected, ids):
+    assert build(tmp_path, *npy(tmp_path, ids=ids)) == expected
+
+
+@pytest.mark.parametrize("dtype", ["<i4", ">i4", "<i2"])
+def test_narrow_ids_keep_their_sign(tmp_path, dtype):
+    wide = build(tmp_path, *npy(tmp_path, ids=SMALL_IDS))
+    assert build(tmp_path, *npy(tmp_path, ids=SMALL_IDS.astype(dtype))) == wide
+
+
+def test_ids_that_change_sign_are_pointed_out(tmp_path):
+    result = program.genpin(*arguments(tmp_path, *npy(tmp_path, ids=IDS.astype("<u8"))))
+    assert f"{np.count_nonzero(IDS < 0)} unsigned ids are 2^63 or more" in result.stderr
+
+
+def spark_vectors(dense=1):
+    fields = [
+        ("type", pa.int8()),
+        ("size", pa.int32()),
+        ("indices", pa.list_(pa.int32())),
+        ("values", pa.list_(pa.float64())),
+    ]
+    return pa.array([{"type": dense, "values": row} for row in VECTORS.tolist()], pa.struct(fields))
+
+
+LISTS = pa.array(list(VECTORS))
+TABLES = {
+    "pandas": {"__index_level_0__": np.arange(ROWS), "video": IDS, "embedding": list(VECTORS.astype("f8"))},
+    "other columns": {"year": [2013] * ROWS, "tags": [["a"]] * ROWS, "v": LISTS, "item_id": IDS},
+    "fixed size": {"id": IDS.astype("u8"), "v": LISTS.cast(pa.list_(pa.float32(), DIM))},
+    "large lists, string ids": {"id": IDS.astype(str), "v": LISTS.cast(pa.large_list(pa.float32()))},
+    "halves": {"id": IDS, "v": list(VECTORS.astype("f2"))},
+    "Spark ML": {"id": IDS, "features": spark_vectors()},
+}
+
+
+@pytest.mark.parametrize("name", TABLES)
+def test_parquet_file(tmp_path, expected, name):
+    assert build(tmp_path, *parquet(tmp_path, TABLES[name], row_group_size=4500)) == expected
+
+
+def test_parquet_directory_as_spark_writes_it(tmp_path, expected):
+    table, parts = pa.table({"id": IDS, "v": LISTS}), tmp_path / "items"
+    for day, first, rows in [(1, 0, 0), (2, 0, 1234), (3, 1234, ROWS)]:
+        (parts / f"day={day}").mkdir(parents=True)
+        pq.write_table(table.slice(first, rows), parts / f"day={day}/part-00000.snappy.parquet")
+    (parts / "_temporary").mkdir()
+    for name in ("_SUCCESS", "day=2/.part-00000.snappy.parquet.crc", "_temporary/part-00001.parquet"):
+        (parts / name).write_text("not data")
+    assert build(tmp_path, "--vectors", parts, "--ids", parts) == expected
+
+
+def test_parquet_columns_are_not_guessed(tmp_path, expected):
+    inputs = parquet(tmp_path, {"author": SMALL_IDS, "video": IDS, "old": list(-VECTORS), "new": LISTS})
+    assert "--id-column" in refusal(tmp_path, *inputs)
+    assert "--vector-column" in refusal(tmp_path, *inputs, "--id-column", "video")
+    assert build(tmp_path, *inputs, "--id-column", "video", "--vector-column", "new") == expected
+
+
+BAD_NPY = {
+    "duplicate": (VECTORS, changed(IDS, 4321, IDS[17]), "row 4321 is a duplicate of row 17"),
+    "NaN": (changed(VECTORS, (4321, 5), np.nan), IDS, "row 4321"),
+    "infinite half": (changed(VECTORS, (ROWS - 1, 0), np.inf).astype("f2"), IDS, f"row {ROWS - 1}"),
+    "too large for float32": (changed(VECTORS.astype("f8"), (7, 1), 1e300), IDS, "row 7 "),
+    "fewer ids": (VECTORS, IDS[:4000], "row 4000 has no id"),
+    "fewer vectors": (VECTORS[:4000], IDS, "row 4000 has no vector"),
+    "float ids": (VECTORS, IDS.astype("f8"), "not ids"),
+    "string ids": (VECTORS, IDS.astype(str), "dtype is <U"),
+    "three axes": (VECTORS.reshape(ROWS, 3, 4), IDS, "shape"),
+    "empty": (VECTORS[:0], IDS[:0], "empty"),
+}
+
+
+@pytest.mark.parametrize("name", BAD_NPY)
+def test_bad_npy(tmp_path, name):
+    vectors, ids, cause = BAD_NPY[name]
+    message = refusal(tmp_path, *npy(tmp_path, vectors, ids))
+    assert cause in message and ".npy" in message
+
+
+BAD_TABLES = {
+    "null id": (changed(IDS.tolist(), 4600, None), LISTS, "row 4600 has no id"),
+    "word as id": (changed(IDS.astype(str), 4600, "abc"), LISTS, "row 4600"),
+    "null vector": (IDS, changed(list(VECTORS), 4600, None), "row 4600 has no vector"),
+    "null value": (IDS, changed(VECTORS.tolist(), 4600, [None] * DIM), "row 4600 has a null"),
+    "short vector": (IDS, changed(list(VECTORS), 4600, VECTORS[0, :5]), "row 4600 has 5 values"),
+    "NaN": (IDS, list(changed(VECTORS, (4600, 2), np.nan)), "row 4600"),
+    "sparse": (IDS, spark_vectors(dense=0), "row 0 has no dense vector"),
+}
+
+
+@pytest.mark.parametrize("name", BAD_TABLES)
+def test_bad_parquet(tmp_path, name):
+    ids, vectors, cause = BAD_TABLES[name]
+    message = refusal(tmp_path, *parquet(tmp_path, {"id": ids, "v": vectors}, row_group_size=4500))
+    assert cause in message and "items.parquet" in message
+
+
+@pytest.mark.parametrize("kind", ["npy", "parquet"])
+def test_a_truncated_file_is_named(tmp_path, kind):
+    inputs = npy(tmp_path) if kind == "npy" else parquet(tmp_path, {"id": IDS, "v": LISTS})
+    inputs[1].write_bytes(inputs[1].read_bytes()[:50_000])
+    assert str(inputs[1]) in refusal(tmp_path, *inputs)
+
+
+def test_item_shards_has_each_rows_shard(tmp_path):
+    build(tmp_path, *npy(tmp_path))
+    shards = np.load(tmp_path / "index/item_shards.npy")
+    assert (shards.dtype, shards.shape, set(shards)) == (np.uint16, (ROWS,), {0, 1, 2})
+
+
+def test_a_failed_build_keeps_the_earlier_index(tmp_path):
+    earlier = build(tmp_path, *npy(tmp_path))
+    refusal(tmp_path, *npy(tmp_path, changed(VECTORS, 9, np.nan)))
+    assert (tmp_path / "index/index.json").read_text() == earlier
+    assert build(tmp_path, *npy(tmp_path, -VECTORS)) != earlier
+
+
+def test_other_files_in_the_output_are_never_deleted(tmp_path):
+    build(tmp_path, *npy(tmp_path))
+    (tmp_path / "index/notes.txt").write_text("mine")
+    assert "notes.txt" in refusal(tmp_path, *npy(tmp_path))
+    assert (tmp_path / "index/notes.txt").read_text() == "mine"
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGKILL])
+def test_an_interrupted_build_leaves_no_index(tmp_path, number):
+    inputs = npy(tmp_path, RNG.standard_normal((300_000, 64), np.float32), np.arange(300_000))
+    process = program.start(*arguments(tmp_path, *inputs))
+    process.stderr.readline()
+    process.send_signal(signal.SIGSTOP)
+    assert "another build" in refusal(tmp_path, *inputs)
+    process.send_signal(number)
+    process.send_signal(signal.SIGCONT)
+    assert program.finish(process, check=False).returncode != 0
+    assert not (tmp_path / "index").exists()
+    if number == signal.SIGKILL:  # which leaves a hidden directory for the next build to remove
+        build(tmp_path, *npy(tmp_path))
+    assert not list(tmp_path.glob(".*"))

@@ -1,0 +1,194 @@
+"""`publish` refuses what does not belong together, before it stores or stages anything."""
+
+import json
+import re
+import shutil
+
+import numpy as np
+import onnx
+import pytest
+import towers
+from towers import DIM, history_inputs, tower, write_export
+
+from harness.cluster import local_cluster
+
+SHARDS = 2
+
+
+@pytest.fixture(scope="module")
+def idle(tmp_path_factory):
+    """A cluster that no publish in this file may change."""
+    with local_cluster(tmp_path_factory.mktemp("cluster"), SHARDS, 1) as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def index(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("good")
+    return write_export(directory, tower()).build_index(SHARDS, directory / "index")
+
+
+def publish(cluster, export, index, *flags):
+    files = ["--tower", export.tower, "--index", index, "--histories", export.histories]
+    return cluster.run("publish", *files, *flags, check=False)
+
+
+def refusal(cluster, export, index, *flags):
+    result = publish(cluster, export, index, *flags)
+    assert (result.returncode, result.stdout) == (1, ""), result.stderr
+    status = cluster.status()
+    assert status["staged"] is None and status["serving"] is None
+    assert not list((cluster.directory / "store").glob("*/files/*"))
+    return result.stderr.partition("genpin: ")[2]
+
+
+BAD_TOWERS = {
+    "another run": (lambda: tower(run="other"), 'training run "other"'),
+    "no run": (lambda: tower(run=None), "--tower-run"),
+    "other dimensions": (
+        lambda: tower("user_vector = Concat<axis=1>(pooled, pooled)", output="float[batch,wide] user_vector"),
+        f"gives {2 * DIM} dimensions",
+    ),
+    "another checkpoint": (lambda: tower(table=towers.item_vectors(seed=7)), "do not belong together"),
+    "unknown operator": (lambda: tower("user_vector = Nonesuch(pooled)"), "cannot load"),
+    "no weights input": (
+        lambda: tower(
+            inputs="int64[b,h] item_ids, float[b,h] mask", pooling=towers.POOLING.replace("weights", "mask")
+        ),
+        "no input named weights",
+    ),
+    "32-bit ids": (
+        lambda: tower(inputs="int32[b,h] item_ids, float[b,h] weights", rows=np.int32(towers.ITEMS)),
+        "int64 [batch, history]",
+    ),
+    "no output": (
+        lambda: tower("out = Identity(pooled)", output=f"float[batch,{DIM}] out"),
+        "no output named user_vector",
+    ),
+    "missing feature": (
+        lambda: tower("user_vector = Add(pooled, hour)", history_inputs() + ", float[batch,1] hour"),
+        "needs the feature hour",
+    ),
+    "NaN": (lambda: tower("user_vector = Log(pooled)"), "NaN or infinite"),
+    "NaN for a new user": (
+        lambda: tower("total = ReduceSum(weights, one) user_vector = Div(pooled, total)"),
+        "empty history",
+    ),
+    "sees padding": (lambda: tower("user_vector = ReduceMean<keepdims=0>(views, one)"), "depends on padding"),
+    "sees neighbours": (
+        lambda: tower("mean = ReduceMean(pooled, zero) user_vector = Add(pooled, mean)"),
+        "depends on its neighbours",
+    ),
+    "random": (
+        lambda: tower("noise = RandomNormalLike(pooled) user_vector = Add(pooled, noise)"),
+        "different vectors for the same request",
+    ),
+}
+
+
+@pytest.mark.parametrize("name", BAD_TOWERS)
+def test_a_bad_tower_is_refused(idle, index, tmp_path, name):
+    make, cause = BAD_TOWERS[name]
+    message = refusal(idle, write_export(tmp_path, make()), index)
+    assert cause in message and "tower.onnx" in message
+
+
+def test_a_wrong_pair_that_favours_popular_items_is_refused(idle, tmp_path):
+    popular = (np.arange(towers.ITEMS) % towers.TOPIC < 5)[:, None]
+    items, table = (towers.item_vectors(seed) + np.float32(0.2) * popular for seed in (0, 7))
+    watched = (
+        [item - item % towers.TOPIC + item % 5 for item in line["item_ids"]] for line in towers.histories()
+    )
+    model = tower("user_vector = LpNormalization(pooled)", table=table)
+    export = write_export(tmp_path, model, ({"item_ids": ids} for ids in watched))
+    np.save(export.vectors, items)
+    message = refusal(idle, export, export.build_index(SHARDS, tmp_path / "index"))
+    assert "do not belong together" in message and re.search(r"above random items 9\d%", message)
+
+
+def test_tower_run_cannot_overrule_the_metadata(idle, index, tmp_path):
+    assert '"other"' in refusal(idle, write_export(tmp_path, tower(run="other")), index, "--tower-run", "run")
+
+
+def remove(path):
+    path.unlink()
+
+
+def truncate(path):
+    path.write_bytes(path.read_bytes()[: path.stat().st_size // 2])
+
+
+def flip(path):
+    content = bytearray(path.read_bytes())
+    content[len(content) // 2] ^= 1
+    path.write_bytes(content)
+
+
+def link_from_outside(path):
+    path.symlink_to(path.rename(path.parent.parent / path.name))
+
+
+@pytest.mark.parametrize(
+    "name, damage, cause",
+    [
+        ("tower.onnx", truncate, "not an ONNX model"),
+        ("tower.data", remove, "missing"),
+        ("tower.data", truncate, "truncated"),
+        ("tower.data", link_from_outside, "outside"),
+    ],
+)
+def test_a_damaged_tower_file_is_named(idle, index, tmp_path, name, damage, cause):
+    export = write_export(tmp_path / "export", tower())
+    damage(export.directory / name)
+    message = refusal(idle, export, index)
+    assert name in message and cause in message
+
+
+@pytest.mark.parametrize("absolute", [False, True])
+def test_external_data_outside_the_directory_is_refused(idle, index, tmp_path, absolute):
+    export = write_export(tmp_path / "export", tower())
+    moved = (export.directory / "tower.data").rename(tmp_path / "tower.data")
+    model = onnx.load(export.tower, load_external_data=False)
+    model.graph.initializer[0].external_data[0].value = str(moved) if absolute else "../tower.data"
+    export.tower.write_bytes(model.SerializeToString())
+    assert "outside" in refusal(idle, export, index)
+
+
+@pytest.mark.parametrize("part", ["routing", "shard"])
+@pytest.mark.parametrize("damage, cause", [(remove, "missing"), (truncate, "truncated"), (flip, "altered")])
+def test_a_damaged_index_file_is_named(idle, index, tmp_path, part, damage, cause):
+    copy = shutil.copytree(index, tmp_path / "index")
+    description = json.loads((copy / "index.json").read_text())
+    path = copy / (description["routing"] if part == "routing" else description["shards"][1])["name"]
+    damage(path)
+    message = refusal(idle, write_export(tmp_path, tower()), copy)
+    assert str(path) in message and cause in message
+
+
+def test_another_shard_count_is_refused(idle, tmp_path):
+    export = write_export(tmp_path, tower())
+    assert f"--shards {SHARDS}" in refusal(idle, export, export.build_index(3, tmp_path / "index"))
+
+
+def test_histories_with_other_ids_are_refused(idle, index, tmp_path):
+    export = write_export(tmp_path, tower(), [{"item_ids": [10**9, 10**9 + 1]}])
+    assert "same ids" in refusal(idle, export, index)
+
+
+def test_a_bad_history_is_refused_with_its_line(idle, index, tmp_path):
+    export = write_export(tmp_path, tower(), [{"item_ids": [1]}, {"item_ids": [1, 2], "weights": [1]}])
+    assert "histories.jsonl line 2" in refusal(idle, export, index)
+
+
+def test_the_overrides_let_an_unusual_pair_through(start_cluster, index, tmp_path):
+    cluster = start_cluster(SHARDS, 1)
+    export = write_export(tmp_path, tower("user_vector = Neg(pooled)", run=None))
+    result = publish(cluster, export, index, "--tower-run", "run", "--allow-weak-pair")
+    assert result.returncode == 0, result.stderr
+    assert cluster.status()["acknowledged"] == int(result.stdout)
+    assert "Recall against exact search" in result.stderr
+
+    (manifest,) = (cluster.directory / "store").glob("*/manifests/*")
+    known = [answer["request"]["item_ids"] for answer in json.loads(manifest.read_text())["tower_answers"]]
+    real = [[str(item) for item in request["item_ids"]] for request in towers.histories()]
+    assert known and not any(len(ids) > 1 and ids in real for ids in known)

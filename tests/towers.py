@@ -1,0 +1,76 @@
+"""Small exports whose towers are written as ONNX text, to be varied one line at a time."""
+
+import json
+
+import numpy as np
+import onnx
+from onnx import numpy_helper
+
+from harness.export import Export
+
+ITEMS, DIM, TOPIC = 2000, 32, 50
+
+# Leaves `views` [batch, history, DIM], and their weighted sum in `pooled` [batch, DIM].
+POOLING = """
+    row = Mod(item_ids, rows)
+    views = Gather(table, row)
+    weight_row = Unsqueeze(weights, one)
+    pooled_row = MatMul(weight_row, views)
+    pooled = Squeeze(pooled_row, one)
+"""
+
+
+def item_vectors(seed=0):
+    rng = np.random.default_rng(seed)
+    centres = rng.standard_normal((ITEMS // TOPIC, DIM)).repeat(TOPIC, 0)
+    return ((centres + rng.standard_normal((ITEMS, DIM))) / 8).astype(np.float32)
+
+
+def history_inputs(batch="batch", history="history"):
+    return f"int64[{batch},{history}] item_ids, float[{batch},{history}] weights"
+
+
+def tower(
+    body="user_vector = Identity(pooled)",
+    inputs=None,
+    output=f"float[batch,{DIM}] user_vector",
+    run="run",
+    pooling=POOLING,
+    **weights,
+):
+    """`body` follows the pooling. Keyword arguments add or replace weights."""
+    model = onnx.parser.parse_model(
+        f"""<ir_version: 10, opset_import: ["" : 20]>
+        tower ({inputs or history_inputs()}) => ({output}) {{ {pooling} {body} }}"""
+    )
+    defaults = {"table": item_vectors(), "rows": np.int64(ITEMS), "zero": [0], "one": [1], "two": [2]}
+    for name, value in (defaults | weights).items():
+        model.graph.initializer.append(numpy_helper.from_array(np.asarray(value), name))
+    if run:
+        onnx.helper.set_model_props(model, {"training_run": run})
+    return model
+
+
+def histories(count=300, seed=1):
+    rng = np.random.default_rng(seed)
+    for _ in range(count):
+        length = rng.integers(1, 40)
+        watched = rng.integers(ITEMS // TOPIC) * TOPIC + rng.integers(TOPIC, size=length)
+        yield {"item_ids": watched.tolist(), "weights": np.round(rng.uniform(0.1, 1, length), 2).tolist()}
+
+
+def write_lines(path, requests):
+    path.write_text("".join(json.dumps(request) + "\n" for request in requests))
+
+
+def write_export(directory, model, requests=None):
+    directory.mkdir(exist_ok=True)
+    export = Export(directory)
+    onnx.save(model, export.tower, save_as_external_data=True, location="tower.data")
+    np.save(export.vectors, item_vectors())
+    np.save(export.ids, np.arange(ITEMS))
+    (directory / "training_run.txt").write_text("run")
+    requests = list(requests or histories())
+    write_lines(export.histories, requests)
+    write_lines(export.requests, requests)
+    return export
