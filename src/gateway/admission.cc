@@ -12,6 +12,9 @@ constexpr Duration kWindow = 50ms;
 // A queue stands once latency has been this many targets for this long.
 constexpr int kSlowTargets = 4;
 constexpr Duration kPatience = 400ms;
+constexpr int kOverdueTargets = 8;  // the latency that an overdue request counts as
+// A queue must be able to stand before it is as long as a request lives.
+constexpr Duration kHighestTarget = 200ms;
 constexpr Duration kCalm = 1000ms;
 
 }  // namespace
@@ -28,8 +31,8 @@ bool Admission::Admit(size_t work, Instant now) {
 void Admission::Finish(const Finished& finished, Instant now) {
   in_flight_ -= finished.work;
   window_.work += finished.work;
-  window_.timed += finished.timed;
-  window_.total_latency += finished.total_latency;
+  window_.timed += finished.timed + finished.overdue;
+  window_.total_latency += finished.total_latency + kOverdueTargets * target_ * finished.overdue;
   if (now - window_began_ < kWindow || window_.timed == 0) return;
   const Duration latency = window_.total_latency / static_cast<int64_t>(window_.timed);
   limit_ ? Steer(latency, now) : Watch(latency, now);
@@ -59,7 +62,10 @@ void Admission::Steer(Duration latency, Instant now) {
   if (backlog_) return;
   if (now - last_refusal_ > kCalm) return limit_.reset();
   // Slow with next to no queue: the model or the network is the cause, and refusing cannot help.
-  if (*limit_ <= kLeastLimit && latency > 2 * target_) target_ = latency * 3 / 2;
+  if (*limit_ <= kLeastLimit && latency > 2 * target_ && target_ < kHighestTarget) {
+    target_ = std::min(latency * 3 / 2, kHighestTarget);
+    return limit_.reset();
+  }
   const double step = std::clamp(Seconds(target_) / latency, 0.9, 1.1);
   limit_ = std::clamp<double>(*limit_ * step, kLeastLimit, kMostWork);
 }

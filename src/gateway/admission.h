@@ -16,6 +16,8 @@ struct Finished {
   // Those whose latency tells of load. A partial answer's does not: it waited for a lost shard.
   size_t timed = 0;
   Duration total_latency{};
+  // Those that waited and got no answer. With short deadlines, they are all that overload leaves to see.
+  size_t overdue = 0;
 };
 
 // One thread at a time.

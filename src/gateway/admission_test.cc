@@ -71,6 +71,17 @@ TEST(Admission, StopsRefusingWhenSlownessIsNotLoad) {
   EXPECT_EQ(cluster.Run(10'000, 20, 100).refused, 0);
 }
 
+TEST(Admission, RefusesWhenEveryRequestRunsOutOfTime) {
+  Admission admission;
+  Instant now{std::chrono::hours(1)};
+  ASSERT_TRUE(admission.Admit(5000, now));
+  int steps = 0;
+  for (; steps < 1000 && admission.Admit(100, now += milliseconds(1)); ++steps) {
+    admission.Finish({.work = 100, .overdue = 100}, now);
+  }
+  EXPECT_LT(steps, 1000);
+}
+
 TEST(Admission, WorkInFlightIsBoundedWhenNothingFinishes) {
   Cluster cluster(milliseconds(15));
   cluster.Run(1000, 300, 0);

@@ -55,6 +55,8 @@ void Outcomes::Refuse(Ticket& ticket, const absl::Status& why) {
   if (why.code() != refusal_code_) CountRefusals();
   refusal_code_ = why.code();
   ++refusals_;
+  const bool waited = ticket.work > 0 && now_ - call_->arrived > Admission::kTarget;
+  if (waited && (absl::IsDeadlineExceeded(why) || absl::IsUnavailable(why))) ++finished_.overdue;
 }
 
 v1::ResponseBatch& Outcomes::BatchFor(Ticket& ticket) {
