@@ -29,6 +29,8 @@ constexpr Duration kTick = 50ms;
 constexpr Duration kLeadInterval = 500ms;
 // While nothing changes in etcd, only timers can make work.
 constexpr Duration kIdleInterval = 500ms;
+// A leader that reaches etcd, but not the store or the nodes, must not keep a standby from trying.
+constexpr Duration kStuckTime = 10s;
 constexpr Duration kSweepInterval = 10min;
 constexpr Duration kEtcdTimeout = 3s;
 constexpr int kSecondsBetweenWarnings = 10;
@@ -89,8 +91,11 @@ class RunningController final : public Controller {
     do {
       const absl::Status status = joined_ && State()->record.ok() ? absl::OkStatus() : Join();
       LOG_IF_EVERY_N_SEC(WARNING, !status.ok(), kSecondsBetweenWarnings) << status.message();
-      const bool leads = joined_ && leadership_.Renew();
+      const bool stuck = stuck_.exchange(false);
+      if (stuck) leadership_.Resign();
+      const bool leads = joined_ && !stuck && leadership_.Renew();
       LOG_IF(INFO, leading_.exchange(leads) != leads) << (leads ? "leading" : "standing by");
+      if (stuck) Pause(stop, 2 * kLeadInterval);
     } while (Pause(stop, kLeadInterval));
   }
 
@@ -120,6 +125,7 @@ class RunningController final : public Controller {
 
   void Roll(const std::stop_token& stop) {
     while (Pause(stop, kTick)) {
+      Instant last_well = BootClock::now();
       WhileLeading(stop, [&](const ClusterState& state) {
         const absl::StatusOr<std::string> wait = driver_.Advance(state.nodes);
         const std::string reason = wait.value_or(absl::StrCat("a fault to clear: ", wait.status().message()));
@@ -128,6 +134,8 @@ class RunningController final : public Controller {
           etcd_->Run({.expect = {leadership_.Guard()}, .writes = {{keys::kWaitingFor, reason}}}, kEtcdTimeout)
               .IgnoreError();
         }
+        if (wait.ok() && !wait->ends_with(kUnanswered)) last_well = BootClock::now();
+        stuck_ = BootClock::now() - last_well > kStuckTime;
         return wait.ok() && !reason.empty();
       });
     }
@@ -154,6 +162,7 @@ class RunningController final : public Controller {
   bool joined_ = false;    // Lead's
   RolloutDriver driver_;   // Roll's
   std::atomic<bool> leading_ = false;
+  std::atomic<bool> stuck_ = false;
   const ControllerMetrics metrics_;
 
   std::mutex mutex_;

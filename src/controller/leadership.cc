@@ -1,5 +1,7 @@
 #include "controller/leadership.h"
 
+#include <utility>
+
 #include "control/environment.h"
 #include "control/keys.h"
 
@@ -15,8 +17,8 @@ constexpr std::chrono::seconds kTimeout{2};
 Leadership::Leadership(Etcd& etcd, const std::string& name)
     : etcd_(etcd), identity_(absl::StrCat(name, "#", absl::Hex(RealEnvironment().Random()))) {}
 
-Leadership::~Leadership() {
-  if (lease_ != 0) etcd_.RevokeLease(lease_, kTimeout).IgnoreError();
+void Leadership::Resign() {
+  if (lease_ != 0) etcd_.RevokeLease(std::exchange(lease_, 0), kTimeout).IgnoreError();
 }
 
 bool Leadership::Renew() {

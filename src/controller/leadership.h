@@ -13,11 +13,12 @@ namespace genpin {
 class Leadership {
  public:
   Leadership(Etcd& etcd, const std::string& name);
-  // Hands over at once.
-  ~Leadership();
+  ~Leadership() { Resign(); }
 
   // Call about once a second. Takes the lead if it is free, and returns whether we have it.
   bool Renew();
+  // Frees the lead at once.
+  void Resign();
   // For a transaction that only the leader may make.
   Etcd::Entry Guard() const;
 

@@ -64,7 +64,7 @@ std::optional<Step> CheckProbe(const pb::Record& record, const std::vector<Group
     const std::string lacking =
         Lacking(GroupsOf(probe->replies, record.config()), record.staged(), Quorum::kOne);
     if (lacking.empty()) return std::nullopt;
-    if (now - probe->began < kProbeRetry) return step::Wait{absl::StrCat(lacking, ": no answer to a probe")};
+    if (now - probe->began < kProbeRetry) return step::Wait{absl::StrCat(lacking, kUnanswered)};
   }
   step::Probe next;
   for (const pb::NodeStatus* node : groups | std::views::join) {
