@@ -72,7 +72,8 @@ TEST_F(CatalogTest, PublishingAgainRepairsADamagedManifest) {
 TEST_F(CatalogTest, AnUnknownFormatIsRefused) {
   pb::ClusterConfig config;
   config.set_format(kControlFormat + 1);
-  EXPECT_THAT(catalog.CreateConfig(config).status().message(), HasSubstr("cluster.json has format version 2"));
+  EXPECT_THAT(catalog.CreateConfig(config).status().message(),
+              HasSubstr("cluster.json has format version 2"));
 }
 
 }  // namespace

@@ -48,7 +48,8 @@ TEST(Record, CatchingUpLowersNothingAndAcknowledgesNothing) {
 
 TEST(Record, Format1StaysReadableAndOthersAreRefused) {
   std::string stored;
-  ASSERT_TRUE(absl::HexStringToBytes("0801120a1840200328882730e807220508071201662a05080812017330064002", &stored));
+  ASSERT_TRUE(
+      absl::HexStringToBytes("0801120a1840200328882730e807220508071201662a05080812017330064002", &stored));
   pb::Record record = ParseRecord(stored).value();
   EXPECT_EQ(FenceOf(record), (Fence{{7, "f"}, 2}));
   EXPECT_EQ(record.staged().id(), 8);
@@ -65,7 +66,9 @@ TEST(Status, IdsAreNumbersOrNull) {
               HasSubstr(R"("serving":7,"staged":null,"acknowledged":null,"waiting_for":"a controller)"));
 }
 
-TEST(Status, AWipedEtcdPointsToRecover) { EXPECT_THAT(StatusText(BuildStatus({})), HasSubstr("genpin recover")); }
+TEST(Status, AWipedEtcdPointsToRecover) {
+  EXPECT_THAT(StatusText(BuildStatus({})), HasSubstr("genpin recover"));
+}
 
 }  // namespace
 }  // namespace genpin

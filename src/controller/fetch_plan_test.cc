@@ -26,7 +26,8 @@ class FetchPlan : public testing::Test, protected SampleCluster {
     std::vector<std::string> orders;
     for (const auto& [name, plan] : plans) {
       for (const pb::FetchOrder& order : plan.orders()) {
-        orders.push_back(absl::StrCat(name, "<", order.peer_address().empty() ? "store" : order.peer_address()));
+        orders.push_back(
+            absl::StrCat(name, "<", order.peer_address().empty() ? "store" : order.peer_address()));
       }
     }
     return absl::StrJoin(orders, " ");
@@ -90,7 +91,7 @@ TEST_F(FetchPlan, OnePeerServesOnlyAFewCopiesAtOnce) {
   }
   EXPECT_EQ(Orders(), "gb<ga gc<ga gd<ga");
   Set("gb", 2, State::FETCHED);
-  EXPECT_EQ(Orders(), "gc<ga gd<ga ge<gb gf<ga");
+  EXPECT_EQ(Orders(), "gc<ga gd<ga ge<gb gf<gb");
 }
 
 TEST_F(FetchPlan, ANewLeaderKeepsTheOrdersThatItFinds) {

@@ -20,7 +20,8 @@ struct Placed : SampleCluster {
   void Update() {
     placement.Update(record, nodes, now, plans);
     for (auto& [name, node] : nodes) {
-      if (plans.contains(name) && plans[name].has_shard()) node.mutable_member()->set_shard(plans[name].shard());
+      if (plans.contains(name) && plans[name].has_shard())
+        node.mutable_member()->set_shard(plans[name].shard());
     }
   }
 
@@ -94,9 +95,9 @@ TEST(Placement, ASpareServesUntilAShardHasBeenShortForAWhile) {
   cluster.Update();
   EXPECT_THAT(cluster.ZonesOf(0), UnorderedElementsAre("a", "b", "b"));
   cluster.nodes.erase("1b");
-  cluster.Await(Placement::kSpareDelay / 2);
+  cluster.Await(Placement::kSpareDelay - std::chrono::seconds(1));
   EXPECT_THAT(cluster.ZonesOf(1), UnorderedElementsAre("a"));
-  cluster.Await(Placement::kSpareDelay / 2);
+  cluster.Await(std::chrono::seconds(1));
   EXPECT_THAT(cluster.ZonesOf(0), UnorderedElementsAre("a", "b"));
   EXPECT_THAT(cluster.ZonesOf(1), UnorderedElementsAre("a", "b"));
 }

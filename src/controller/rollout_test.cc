@@ -204,8 +204,9 @@ TEST_F(Rollout, ATakedownDoesNotPutOffAnEarlierAcknowledgement) {
   record.set_takedowns(1);
   EXPECT_EQ(Advance(), "new epoch; mark 2/1; wait: permits from before generation 2 to run out");
   now += 2s;
-  EXPECT_EQ(Advance(),
-            "acknowledged generation 2 and takedown list 0; wait: permits from before takedown list 1 to run out");
+  EXPECT_EQ(
+      Advance(),
+      "acknowledged generation 2 and takedown list 0; wait: permits from before takedown list 1 to run out");
   now += 5s;
   EXPECT_EQ(Advance(), "acknowledged generation 2 and takedown list 1; wait: ");
 }
@@ -226,16 +227,18 @@ TEST_F(Rollout, ARestoreThatAnOperatorMendsUnseenStillStartsTheWaitAgain) {
   now += 1min;
   record = snapshot;
   record.set_takedowns(1);
-  EXPECT_EQ(Advance(), "took over the rollout; mark 1/1; wait: permits from before takedown list 1 to run out");
+  EXPECT_EQ(Advance(),
+            "took over the rollout; mark 1/1; wait: permits from before takedown list 1 to run out");
 }
 
 TEST_F(Rollout, HoldsAGenerationThatCostsTooMuchUntilItIsAccepted) {
   nodes["ga"].set_requests_per_second(7000);
   cost = {.serving = {.replica_us = 100}, .staged = {.replica_us = 2000}};
   StageReady(2);
-  EXPECT_EQ(Advance(),
-            "read cost; wait: `genpin accept` or `genpin abort`: generation 2 costs the replicas 2000 us a request "
-            "instead of 100, so 7000 requests/s would need 20 cores, and they have 6");
+  EXPECT_EQ(
+      Advance(),
+      "read cost; wait: `genpin accept` or `genpin abort`: generation 2 costs the replicas 2000 us a request "
+      "instead of 100, so 7000 requests/s would need 20 cores, and they have 6");
   record.set_cost_accepted(true);
   EXPECT_EQ(Advance(), kCutover);
 }

@@ -24,7 +24,8 @@ struct SampleCluster {
   }
 
   // Each node has a host and an address of its own name.
-  pb::NodeStatus& AddReplica(const std::string& name, std::optional<uint32_t> shard, const std::string& zone = "a") {
+  pb::NodeStatus& AddReplica(const std::string& name, std::optional<uint32_t> shard,
+                             const std::string& zone = "a") {
     pb::NodeStatus& node = nodes[name] = {};
     node.set_cores(1);
     pb::Member& member = *node.mutable_member();

@@ -48,7 +48,9 @@ class Sweep : public testing::Test, protected Environment {
     EXPECT_EQ(SweepStore(catalog, *this), absl::OkStatus());
     std::vector<uint64_t> whole;
     for (uint64_t model = 0; model < 10; ++model) {
-      const auto stored = [&](const pb::FileRef& file) { return store.Get(Catalog::FileKey(file.sha256())).ok(); };
+      const auto stored = [&](const pb::FileRef& file) {
+        return store.Get(Catalog::FileKey(file.sha256())).ok();
+      };
       if (std::ranges::all_of(AllFiles(Model(model)), stored)) whole.push_back(model);
     }
     return whole;

@@ -1,0 +1,121 @@
+"""What an operator does to a running cluster: abort, roll back, take down, recover, add spares."""
+
+import json
+
+import numpy as np
+from outcomes import assert_all_complete, replicas_of, window
+
+from harness import faults, program
+from harness.checker import checked_load
+
+
+def states(cluster):
+    return {entry["id"]: entry["state"] for entry in cluster.status()["history"]}
+
+
+def answer(cluster):
+    """The ids that every gateway gives for an empty history."""
+
+    def ask():
+        replies = [gateway.query({"require_complete": True}) for gateway in cluster.nodes("gateway")]
+        return all(code == 200 for code, _ in replies) and [reply["itemIds"] for _, reply in replies]
+
+    return {int(item) for ids in program.wait_until(ask, "complete answers") for item in ids}
+
+
+def test_aborted_and_superseded_generations_fail_their_publish_and_never_serve(serving, exports):
+    assert "no generation is staged" in serving.run("abort", check=False).stderr
+    lost = replicas_of(serving, [0])
+    serving.kill(*lost)
+    with checked_load(serving, exports[0]) as load:
+        superseded = serving.start_publish(exports[1])
+        serving.wait_for_status("staging", lambda status: status["staged"] == 2)
+        aborted = serving.start_rollback(1)
+        assert "generation 2 was superseded" in superseded.result().stderr
+        serving.run("abort")
+        assert "generation 3 was aborted" in aborted.result().stderr
+        serving.restart(*lost)
+        serving.wait_until_ready()
+        healed = window()
+    assert_all_complete(load, healed, generation=1)
+    assert states(serving) == {1: "serving", 2: "superseded", 3: "aborted"}
+    assert "has never served" in serving.run("rollback", "--to", 2, check=False).stderr
+    assert "does not exist" in serving.run("rollback", "--to", 99, check=False).stderr
+
+
+def test_takedowns_hold_across_generations_restarts_and_recover(start_serving, exports):
+    cluster = start_serving("--gateways", 2)
+    banned = answer(cluster)
+    with checked_load(cluster, exports[0]):
+        cluster.takedown("add", banned)
+        assert len(answer(cluster)) >= 200 and not answer(cluster) & banned
+        cluster.publish(exports[1])
+    everyone = cluster.nodes()
+    cluster.kill(*everyone)
+    for node in cluster.nodes("etcd") + cluster.nodes("gateway"):
+        faults.wipe_disk(node)
+    cluster.restart(*everyone)
+    cluster.wait_for_status("advice", lambda status: "genpin recover" in status["waiting_for"])
+    cluster.run("recover")
+    assert cluster.rollback(1) == 3
+    assert not answer(cluster) & banned
+    assert states(cluster) == {1: "retired", 2: "retired", 3: "serving"}
+    assert list(map(int, cluster.run("takedown list").stdout.split())) == sorted(banned)
+    cluster.takedown("remove", banned)
+    assert len(answer(cluster) & banned) >= 190
+
+
+def test_a_long_takedown_list_comes_from_a_file_and_a_bad_one_changes_nothing(cluster, tmp_path):
+    ids = np.random.default_rng(0).integers(-(2**63), 2**63 - 1, 1_000_000)
+    listed = tmp_path / "ids.txt"
+    listed.write_text("\r\n".join(map(str, ids)))
+    cluster.run("takedown add", "--file", listed)
+    assert '"12x" is not an item id' in cluster.run("takedown add", 11, "12x", check=False).stderr
+    assert list(map(int, cluster.run("takedown list").stdout.split())) == sorted(set(ids.tolist()))
+
+
+def test_a_spare_takes_over_a_lost_shard(start_cluster, exports):
+    cluster = start_cluster(2, 1)
+    cluster.publish(exports[0])
+    program.genpin("cluster", "add", "--dir", cluster.directory, "--replicas", 1)
+    cluster.wait_until_ready()
+    alone = min(([0], [1]), key=lambda shard: len(replicas_of(cluster, shard)))
+    with checked_load(cluster, exports[0]) as load:
+        cluster.kill(*replicas_of(cluster, alone))
+        answer(cluster)
+        healed = window()
+    assert_all_complete(load, healed)
+
+
+def test_a_leader_that_cannot_reach_the_store_gives_way(serving, exports, tmp_path):
+    first, second = serving.nodes("controller")
+    link = tmp_path / "store"
+    link.symlink_to(serving.directory / "store")
+    serving.kill(second)
+    serving.relaunch(first, {"--store": link, "--name": "cut-off"})
+    serving.wait_for_status("its lead", lambda status: status["controller"] == "cut-off")
+    serving.restart(second)
+    link.unlink()
+    assert serving.rollback(1) == 2
+    assert serving.status()["controller"] == second.name
+
+
+def test_a_controller_refuses_another_size(cluster):
+    controller = cluster.nodes("controller")[0]
+    command = controller.command()[1:]
+    cluster.kill(controller)
+    command[command.index("--shards") + 1] = "5"
+    result = program.finish(program.start(*command), check=False)
+    assert result.returncode == 1 and "a cluster of 4 shards and 2 replicas" in result.stderr
+
+
+def test_the_terminal_and_the_page_tell_the_same_story(serving):
+    lost = replicas_of(serving, [1])[0]
+    serving.kill(lost)
+    status = serving.wait_for_status(
+        "the loss", lambda now: now["rollout"]["replicas_live"] == now["shards"] * 3 - 1
+    )
+    assert [node["name"] for node in status["nodes"] if not node["live"]] == [lost.name]
+    assert "x" in serving.run("status").stdout.partition("    1 ")[2][:3]
+    page = json.loads(serving.nodes("controller")[0].fetch("/status.json")[1])
+    assert (page["serving"], page["staged"], page["history"]) == (1, None, status["history"])
