@@ -20,6 +20,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kServedMark = "served";
+constexpr std::string_view kHeld = "held";
 constexpr size_t kBlockBytes = 1 << 20;
 
 absl::Status Failure(const std::error_code& error, std::string_view action, const Path& path) {
@@ -87,13 +88,14 @@ bool DiskCache::HasIntact(const std::string& digest) const {
   return false;
 }
 
-absl::StatusOr<Download> DiskCache::Resume(const pb::FileRef& file) const {
+absl::StatusOr<Download> DiskCache::Resume(uint64_t generation, const pb::FileRef& file) const {
   RETURN_IF_ERROR(MakeDirectory(files_));
   const Path path = files_ / (file.sha256() + ".part");
   std::error_code absent;
   if (fs::file_size(path, absent) > file.bytes() && !absent) Remove(path);
 
   ASSIGN_OR_RETURN(File part, File::Open(path, O_RDWR | O_CREAT));
+  RETURN_IF_ERROR(Link(generation, Path(kHeld) / file.sha256(), path.filename()).status());
   ASSIGN_OR_RETURN(const uint64_t arrived, part.Size());
   Download download(file, std::move(part), files_ / file.sha256());
   for (std::string block; download.offset_ < arrived; download.offset_ += block.size()) {
@@ -124,16 +126,21 @@ absl::StatusOr<Path> DiskCache::Link(uint64_t generation, const Path& name, cons
   return link;
 }
 
+absl::Status DiskCache::Hold(uint64_t generation, const std::string& digest) const {
+  return Link(generation, Path(kHeld) / digest, digest).status();
+}
+
 void DiskCache::MarkServed(uint64_t generation) const {
   // Without the mark, a rollback only takes longer.
   File::Open(DirectoryOf(generation) / kServedMark, O_WRONLY | O_CREAT).status().IgnoreError();
 }
 
-void DiskCache::CleanGenerations(std::span<const uint64_t> in_use, size_t served_kept) const {
+void DiskCache::Clean(uint64_t before, std::span<const uint64_t> in_use, size_t served_kept) const {
   std::vector<uint64_t> idle;
   for (const Path& directory : Entries(generations_)) {
     uint64_t id = 0;
-    if (absl::SimpleAtoi(directory.filename().string(), &id) && !absl::c_linear_search(in_use, id)) {
+    if (absl::SimpleAtoi(directory.filename().string(), &id) && id < before &&
+        !absl::c_linear_search(in_use, id)) {
       idle.push_back(id);
     }
   }
@@ -146,15 +153,9 @@ void DiskCache::CleanGenerations(std::span<const uint64_t> in_use, size_t served
       Remove(DirectoryOf(id));
     }
   }
-}
-
-void DiskCache::Clean(std::span<const uint64_t> in_use, std::span<const pb::FileRef> wanted,
-                      size_t served_kept) const {
-  CleanGenerations(in_use, served_kept);
   for (const Path& path : Entries(files_)) {
-    const auto is_it = [&](const pb::FileRef& file) { return path.stem() == file.sha256(); };
     std::error_code ignored;
-    if (absl::c_none_of(wanted, is_it) && fs::hard_link_count(path, ignored) == 1) Remove(path);
+    if (fs::hard_link_count(path, ignored) == 1) Remove(path);
   }
 }
 

@@ -55,7 +55,8 @@ class DiskCache {
   absl::StatusOr<File> OpenFile(std::string_view digest) const;
   // Reads the whole file. If it is damaged, removes it.
   bool HasIntact(const std::string& digest) const;
-  absl::StatusOr<Download> Resume(const pb::FileRef& file) const;
+  // What arrives belongs to `generation`, and is cleaned up with it.
+  absl::StatusOr<Download> Resume(uint64_t generation, const pb::FileRef& file) const;
 
   // For small files, such as manifests.
   absl::StatusOr<std::string> ReadIntact(const std::string& digest) const;
@@ -63,16 +64,16 @@ class DiskCache {
 
   // Gives a cached file its name in the generation's directory, and returns that path.
   absl::StatusOr<Path> Link(uint64_t generation, const Path& name, const std::string& digest) const;
+  // Makes a cached file belong to the generation, without a name.
+  absl::Status Hold(uint64_t generation, const std::string& digest) const;
   void MarkServed(uint64_t generation) const;
 
-  // Removes all but the generations `in_use`, the newest `served_kept` others that were served, and
-  // the whole or partial files in `wanted`.
-  void Clean(std::span<const uint64_t> in_use, std::span<const pb::FileRef> wanted,
-             size_t served_kept = kKeptForRollback) const;
+  // Removes the generations before `before`, except those `in_use` and the newest `served_kept`
+  // others that were served. Then removes the files that no generation holds.
+  void Clean(uint64_t before, std::span<const uint64_t> in_use, size_t served_kept = kKeptForRollback) const;
 
  private:
   Path DirectoryOf(uint64_t generation) const { return generations_ / std::to_string(generation); }
-  void CleanGenerations(std::span<const uint64_t> in_use, size_t served_kept) const;
 
   Path files_;
   Path generations_;

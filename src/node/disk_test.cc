@@ -34,29 +34,28 @@ TEST_F(DiskCacheTest, KeepsWhatIsInUseAndTheLastServedGeneration) {
   Hold(2, "previous", true);
   Hold(3, "aborted", false);
   Hold(4, "serving", true);
-  cache_.Clean(std::vector<uint64_t>{4}, {});
+  cache_.Clean(5, std::vector<uint64_t>{4});
   EXPECT_FALSE(Has("oldest"));
   EXPECT_TRUE(Has("previous"));
   EXPECT_FALSE(Has("aborted"));
   EXPECT_TRUE(Has("serving"));
-  cache_.Clean(std::vector<uint64_t>{4}, {}, 0);
+  cache_.Clean(5, std::vector<uint64_t>{4}, 0);
   EXPECT_FALSE(Has("previous"));
 }
 
 TEST_F(DiskCacheTest, AFileSharedWithAGenerationInUseOutlivesItsFirstOne) {
   Hold(1, "shared", false);
   ASSERT_TRUE(cache_.Link(2, "file", Sha256Of("shared")).ok());
-  cache_.Clean(std::vector<uint64_t>{2}, {});
+  cache_.Clean(3, std::vector<uint64_t>{2});
   EXPECT_TRUE(Has("shared"));
 }
 
-TEST_F(DiskCacheTest, DropsOnlyThePartialFilesThatNobodyWants) {
-  for (const char* content : {"wanted", "abandoned"}) {
-    ASSERT_TRUE(cache_.Resume(RefTo(content))->Append(std::string_view(content, 3)).ok());
-  }
-  cache_.Clean({}, std::vector{RefTo("wanted")});
-  EXPECT_EQ(cache_.Resume(RefTo("wanted"))->offset(), 3);
-  EXPECT_EQ(cache_.Resume(RefTo("abandoned"))->offset(), 0);
+TEST_F(DiskCacheTest, LoadingTheFloorAfterARestartKeepsALaterGenerationsPartialFile) {
+  ASSERT_TRUE(cache_.Resume(3, RefTo("aborted"))->Append("abo").ok());
+  ASSERT_TRUE(cache_.Resume(5, RefTo("staged"))->Append("sta").ok());
+  cache_.Clean(4, std::vector<uint64_t>{4});
+  EXPECT_EQ(cache_.Resume(5, RefTo("staged"))->offset(), 3);
+  EXPECT_EQ(cache_.Resume(6, RefTo("aborted"))->offset(), 0);
 }
 
 TEST_F(DiskCacheTest, OpensNothingOutsideItself) {

@@ -62,7 +62,11 @@ absl::Status Fetch::ReadManifest(std::string_view json) {
   RETURN_IF_ERROR(sources_.cache.Link(key_.id, "manifest.json", key_.manifest).status());
   files_ = shard_ ? std::vector{manifest.index().shards(static_cast<int>(*shard_))} : GatewayFiles(manifest);
   for (const pb::FileRef& file : files_) {
-    if (!sources_.cache.HasIntact(file.sha256())) missing_.push_back(file);
+    if (sources_.cache.HasIntact(file.sha256())) {
+      RETURN_IF_ERROR(sources_.cache.Hold(key_.id, file.sha256()));
+    } else {
+      missing_.push_back(file);
+    }
   }
   manifest_ = std::move(manifest);
   return OpenNextDownload();
@@ -112,7 +116,7 @@ absl::Status Fetch::FetchFile(const pb::FetchOrder& order, const std::stop_token
 absl::Status Fetch::OpenNextDownload() {
   download_.reset();
   if (!missing_.empty()) {
-    ASSIGN_OR_RETURN(download_, sources_.cache.Resume(missing_.back()));
+    ASSIGN_OR_RETURN(download_, sources_.cache.Resume(key_.id, missing_.back()));
   }
   ReportProgress();
   return absl::OkStatus();

@@ -32,8 +32,8 @@ class Fetch {
   // Verifies what is on the disk already. Call first.
   absl::Status Begin();
   bool complete() const { return manifest_ && missing_.empty(); }
-  // The node's files, as far as they are known.
-  const std::vector<pb::FileRef>& files() const { return files_; }
+  // From then on, the generation holds all of its files that are on the disk.
+  bool has_manifest() const { return manifest_.has_value(); }
   const std::vector<std::string>& failed_peers() const { return failed_peers_; }
 
   // Fetches the manifest or the next file. OK need not mean that it has arrived: the order may have

@@ -3,6 +3,7 @@
 #include <malloc.h>
 
 #include <algorithm>
+#include <iterator>
 #include <ranges>
 #include <utility>
 
@@ -132,10 +133,10 @@ absl::Status Keeper::Advance(Job& job, const std::stop_token& stop) {
     RETURN_IF_ERROR(job.fetch.emplace(sources_, job.key, shard_).Begin());
   }
   Fetch& fetch = *job.fetch;
-  if (job.files.empty() && !fetch.files().empty()) {
+  if (fetch.has_manifest() && !std::exchange(job.made_room, true)) {
     // Now that it is known which old files the new generation shares, and before it needs the room.
-    job.files = fetch.files();
-    CleanDisk();
+    // Later ones stay: a node that has just started may not have heard what is staged.
+    CleanDisk(job.key.id);
   }
   if (fetch.complete()) return Load(job);
 
@@ -177,7 +178,7 @@ void Keeper::Fail(Job& job, const absl::Status& failure) {
   node_.metrics.load_failures.Increment();
   const bool fetched = job.state == State::FETCHED || job.state == State::LOADING;
   // On a full disk, the generation that is wanted now comes before a quick rollback.
-  if (!fetched && absl::IsResourceExhausted(failure)) CleanDisk(0);
+  if (!fetched && absl::IsResourceExhausted(failure)) CleanDisk(UINT64_MAX, 0);
 
   job.fetch.reset();
   job.problem = failure.message();
@@ -218,14 +219,10 @@ bool Keeper::FreeUnloaded() {
                         [&](const Loaded& loaded) { return now - loaded.unloaded < kFreePatience; });
 }
 
-void Keeper::CleanDisk(size_t served_kept) const {
+void Keeper::CleanDisk(uint64_t before, size_t served_kept) const {
   std::vector<uint64_t> in_use = ResidentIds();
-  std::vector<pb::FileRef> wanted;
-  for (const auto& [id, job] : jobs_) {
-    in_use.push_back(id);
-    wanted.insert(wanted.end(), job.files.begin(), job.files.end());
-  }
-  sources_.cache.Clean(in_use, wanted, served_kept);
+  absl::c_copy(std::views::keys(jobs_), std::back_inserter(in_use));
+  sources_.cache.Clean(before, in_use, served_kept);
 }
 
 }  // namespace genpin

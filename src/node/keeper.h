@@ -23,9 +23,9 @@ class Keeper {
   struct Job {
     GenerationKey key;
     pb::GenerationStatus::State state = pb::GenerationStatus::PENDING;
-    std::optional<Fetch> fetch;      // the present attempt
-    std::vector<pb::FileRef> files;  // spared by clean-ups, also between attempts
-    uint64_t memory = 0;             // known once it has been fetched
+    std::optional<Fetch> fetch;  // the present attempt
+    bool made_room = false;
+    uint64_t memory = 0;  // known once it has been fetched
     std::string problem;
     Duration backoff{};
     Instant retry_at;
@@ -54,7 +54,7 @@ class Keeper {
   void Unload(uint64_t id);
   // Frees what no request holds any more. Returns whether the rest is worth waiting for.
   bool FreeUnloaded();
-  void CleanDisk(size_t served_kept = DiskCache::kKeptForRollback) const;
+  void CleanDisk(uint64_t before, size_t served_kept = DiskCache::kKeptForRollback) const;
 
   const Fetch::Sources sources_;
   NodeContext& node_;
