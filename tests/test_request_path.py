@@ -101,7 +101,7 @@ def test_the_audit_measures_live_recall(serving, history):
 
 def test_replicas_turn_garbage_and_idle_strangers_away(serving, history):
     def header(version, body_bytes):
-        return struct.pack("<4sIBBHI", b"GPIN", version, 1, 0, 1, body_bytes).ljust(160, b"\0")
+        return struct.pack("<4sIBBBBI", b"GPIN", version, 1, 0, 0, 1, body_bytes).ljust(160, b"\0")
 
     garbage = [b"", b"GP", os.urandom(4096), b"GET / HTTP/1.1\r\n" * 20, header(9, 0), header(1, 2**32 - 1)]
     replicas = serving.nodes("replica", shard=0)

@@ -19,8 +19,14 @@ constexpr int kHopelessDelays = 8;
 // One frame's way to an answer. Its timer, its links' callbacks and its unsent copies keep it alive.
 class Exchange : public std::enable_shared_from_this<Exchange> {
  public:
-  Exchange(ShardLane& lane, ReplicaSet& replicas, const ShardName& name, uint64_t turn, bool audit)
-      : lane_(lane), replicas_(replicas), name_(name), turn_(turn), audit_(audit), timer_(lane.io) {}
+  Exchange(ShardLane& lane, ReplicaSet& replicas, const ShardName& name, const Wave& wave)
+      : lane_(lane),
+        replicas_(replicas),
+        name_(name),
+        turn_(wave.turn),
+        on_beat_(wave.on_beat),
+        audit_(wave.rounds.front()->audit),
+        timer_(lane.io) {}
 
   void Add(std::shared_ptr<SearchRound> round) { parts_.push_back({std::move(round)}); }
 
@@ -65,7 +71,9 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   }
 
   void Send(ReplicaLink& link, prometheus::Counter& counter, Instant now) {
-    Frame frame{.header = {.kind = audit_ ? FrameKind::kAudit : FrameKind::kScan, .name = name_},
+    Frame frame{.header = {.kind = audit_ ? FrameKind::kAudit : FrameKind::kScan,
+                           .on_beat = on_beat_ && tried_.empty(),
+                           .name = name_},
                 .storage = shared_from_this()};
     frame.sections.reserve(parts_.size());
     Instant last_use = now;
@@ -120,6 +128,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   ReplicaSet& replicas_;
   const ShardName name_;
   const uint64_t turn_;
+  const bool on_beat_;
   const bool audit_;
   Timer timer_;
 
@@ -134,8 +143,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
 }  // namespace
 
 void AskShard(ShardLane& lane, ReplicaSet& replicas, uint32_t shard, const Wave& wave) {
-  const SearchRound& first = *wave.rounds.front();
-  const ShardName name(lane.cluster_id, first.key, shard);
+  const ShardName name(lane.cluster_id, wave.rounds.front()->key, shard);
   // A shard with no replica is missing even from an answer that did not need it.
   const ReplicaSet::Choice choice = replicas.Choose(name, wave.turn, {});
   const bool reachable = choice.link != nullptr || choice.worth_waiting;
@@ -147,7 +155,7 @@ void AskShard(ShardLane& lane, ReplicaSet& replicas, uint32_t shard, const Wave&
     } else if (round->requests[shard].empty()) {
       round->Settle(shard, {});
     } else {
-      if (!exchange) exchange = std::make_shared<Exchange>(lane, replicas, name, wave.turn, first.audit);
+      if (!exchange) exchange = std::make_shared<Exchange>(lane, replicas, name, wave);
       exchange->Add(round);
     }
   }

@@ -62,6 +62,7 @@ struct Wave {
   std::vector<std::shared_ptr<SearchRound>> rounds;
   // Picks the replicas. Gateways whose clocks agree have the same turn at the same time.
   uint64_t turn = 0;
+  bool on_beat = false;  // it leaves on a tick of the longest kind, as do other busy gateways' waves
 };
 
 }  // namespace genpin

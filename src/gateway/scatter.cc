@@ -14,8 +14,8 @@ namespace {
 constexpr size_t kMostShards = size_t{1} << 16;
 constexpr int64_t kLaneBytes = int64_t{4} << 30;
 
-std::vector<Wave> GroupIntoWaves(std::vector<std::shared_ptr<SearchRound>> rounds) {
-  const uint64_t turn = Pace::Turn();
+std::vector<Wave> GroupIntoWaves(std::vector<std::shared_ptr<SearchRound>> rounds, const Pace& pace) {
+  const Wave empty{.turn = Pace::Turn(), .on_beat = pace.tick() == Pace::kLongestTick};
   std::vector<Wave> waves;
   for (std::shared_ptr<SearchRound>& round : rounds) {
     auto wave = std::ranges::find_if(waves, [&](const Wave& other) {
@@ -23,7 +23,7 @@ std::vector<Wave> GroupIntoWaves(std::vector<std::shared_ptr<SearchRound>> round
       return first.key == round->key && first.audit == round->audit && other.rounds.size() < kMaxSections &&
              first.requests.size() == round->requests.size();
     });
-    (wave == waves.end() ? waves.emplace_back(Wave{.turn = turn}) : *wave).rounds.push_back(std::move(round));
+    (wave == waves.end() ? waves.emplace_back(empty) : *wave).rounds.push_back(std::move(round));
   }
   return waves;
 }
@@ -116,7 +116,7 @@ void Scatter::SendWaves() {
     const absl::MutexLock lock(mutex_);
     rounds.swap(waiting_);
   }
-  for (Wave& grouped : GroupIntoWaves(std::move(rounds))) {
+  for (Wave& grouped : GroupIntoWaves(std::move(rounds), pace_)) {
     const auto wave = std::make_shared<const Wave>(std::move(grouped));
     const size_t lanes = std::min(lanes_.size(), wave->rounds.front()->requests.size());
     for (size_t i = 0; i < lanes; ++i) lanes_[i]->Send(wave);

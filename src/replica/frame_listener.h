@@ -13,13 +13,14 @@
 
 namespace genpin {
 
-// Use only on the thread that runs `io`, or while none does. It must not run once this is destroyed.
+// `on_frame` runs on the one thread that runs `io`, which must stop before this is destroyed.
 class FrameListener {
  public:
   using OnFrame = std::function<void(const std::shared_ptr<Channel>&, Frame)>;
 
   FrameListener(boost::asio::io_context& io, boost::asio::ssl::context* tls, OnFrame on_frame);
 
+  // Call once.
   absl::Status Listen(const std::string& address);
   uint16_t port() const { return acceptor_.local_endpoint().port(); }
 

@@ -12,9 +12,9 @@ namespace {
 using std::chrono::microseconds;
 using std::chrono::milliseconds;
 
-// Busy gateways send on the same beat. One that sent within the last few beats is worth a short wait,
-// since a scan that it shares is nearly free.
-constexpr Duration kBusyWithin = milliseconds(25);
+// Busy gateways send on the same beat. One that did so at this replica's last turn is worth a short
+// wait, since a scan that it shares is much cheaper than one of its own.
+constexpr Duration kBusyWithin = milliseconds(200);
 constexpr Duration kLinger = microseconds(800);
 // Reading a frame takes the event loop up to this many turns: its readiness, its header and its body.
 constexpr int kPollsForAFrame = 3;
@@ -87,18 +87,21 @@ void ScanService::OnFrame(const std::shared_ptr<Channel>& channel, Frame request
 
 void ScanService::Enqueue(Job job) {
   const Instant now = job.arrived;
-  senders_[job.channel.get()] = now;
-  waiting_.push_back(std::move(job));
-  if (waiting_.size() == 1)
+  const bool on_beat = job.request.header.on_beat != 0;
+  if (on_beat) senders_[job.channel.get()] = now;
+  if (waiting_.empty())
     absl::erase_if(senders_, [&](const auto& sender) { return now - sender.second > kBusyWithin; });
-  if (waiting_.size() >= senders_.size()) {
-    if (!std::exchange(scan_posted_, true)) ScanAfterReads(kPollsForAFrame);
-  } else if (waiting_.size() == 1) {
-    linger_.expires_after(kLinger);
-    linger_.async_wait([this](const boost::system::error_code& cancelled) {
-      if (!cancelled && !std::exchange(scan_posted_, true)) ScanAfterReads(kPollsForAFrame);
-    });
-  }
+  waiting_.push_back(std::move(job));
+  if (!on_beat || waiting_.size() >= senders_.size()) return ScanSoon();
+  if (waiting_.size() > 1) return;
+  linger_.expires_after(kLinger);
+  linger_.async_wait([this](const boost::system::error_code& cancelled) {
+    if (!cancelled) ScanSoon();
+  });
+}
+
+void ScanService::ScanSoon() {
+  if (!std::exchange(scan_posted_, true)) ScanAfterReads(kPollsForAFrame);
 }
 
 // Lets the loop read on until no more frames come, so that a replica that is behind catches up in one scan.

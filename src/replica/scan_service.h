@@ -65,6 +65,7 @@ class ScanService {
 
   void OnFrame(const std::shared_ptr<Channel>& channel, Frame request);
   void Enqueue(Job job);
+  void ScanSoon();
   void ScanAfterReads(int polls);
   void ScanWaiting();
   void ScanTogether(std::span<const Job> jobs);

@@ -48,7 +48,7 @@ absl::StatusOr<std::vector<std::string_view>> SplitBody(std::string_view body, s
 
 std::string EncodeHead(const Frame& frame) {
   FrameHeader header = frame.header;
-  header.sections = static_cast<uint16_t>(frame.sections.size());
+  header.sections = static_cast<uint8_t>(frame.sections.size());
   header.body_bytes = 0;
   std::string head(sizeof header + frame.sections.size() * sizeof(uint32_t), '\0');
   char* entry = head.data() + sizeof header;

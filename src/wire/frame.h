@@ -49,8 +49,9 @@ struct FrameHeader {
   uint32_t magic = kFrameMagic;
   uint32_t version = kFrameVersion;
   FrameKind kind = FrameKind::kScan;
+  uint8_t on_beat = 0;   // requests: other busy gateways' frames are due at the same moment
   uint8_t draining = 0;  // replies: the replica is about to stop
-  uint16_t sections = 0;
+  uint8_t sections = 0;
   uint32_t body_bytes = 0;
   uint64_t id = 0;            // chosen by the gateway, and echoed; replies come in any order
   uint64_t floor = 0;         // replies: the highest that the replica has heard of
