@@ -1,6 +1,7 @@
 """Drives a local cluster through the genpin commands, and keeps the timeline for the checker."""
 
 import json
+import shutil
 import signal
 import subprocess
 import time
@@ -269,3 +270,5 @@ def local_cluster(
         yield cluster
     finally:
         cluster.down()
+        # Logs and records stay. Each etcd member alone sets aside over 100 MB.
+        shutil.rmtree(directory / "data", ignore_errors=True)
