@@ -1,0 +1,109 @@
+"""`genpin cluster`: starting, restarting, growing and stopping local clusters."""
+
+import json
+import shutil
+import socket
+from collections import Counter
+
+import pytest
+
+from harness.checker import check_answers
+from harness.program import genpin, wait_until
+
+
+def assert_serves(cluster, export, generation):
+    request = export.first_requests(1)[0] | {"return_user_vector": True, "require_complete": True}
+    wait_until(lambda: cluster.query(request)[0] == 200, "a complete answer")
+    _, response = cluster.query(request)
+    assert int(response["generation"]) == generation
+    check_answers(cluster, [(request, response)]).require_pass()
+
+
+def addresses(cluster):
+    return [(node.name, node.grpc, node.http, node.shard) for node in cluster.nodes()]
+
+
+def test_up_places_each_shard_in_three_zones(start_cluster):
+    cluster = start_cluster(3, 3, "--gateways", 2)
+    nodes = cluster.nodes()
+    assert Counter(node.role for node in nodes) == {"etcd": 3, "controller": 2, "gateway": 2, "replica": 9}
+    assert all(node.running() for node in nodes)
+    for shard in range(3):
+        assert len({node.zone for node in cluster.nodes("replica", shard)}) == 3
+
+
+def test_down_and_up_keep_addresses_and_generations(start_cluster, exports):
+    cluster = start_cluster(2, 1)
+    generation = cluster.publish(exports[0])
+    before = addresses(cluster)
+    genpin("cluster", "down", "--dir", cluster.directory)
+    assert not any(node.running() for node in cluster.nodes())
+
+    refused = genpin("cluster", "up", "--dir", cluster.directory, "--shards", 3, check=False)
+    assert refused.returncode == 1 and "--shards 2" in refused.stderr
+    assert not any(node.running() for node in cluster.nodes())
+
+    genpin("cluster", "up", "--dir", cluster.directory)
+    assert addresses(cluster) == before
+    assert_serves(cluster, exports[0], generation)
+
+
+def test_restart_and_add_touch_only_their_nodes(start_cluster):
+    cluster = start_cluster(2, 1)
+    before = {node.name: node.pid for node in cluster.nodes()}
+    cluster.kill(cluster.node("replica-1"))
+    cluster.restart()
+    added = genpin("cluster", "add", "--dir", cluster.directory, "--replicas", 1, "--gateways", 1)
+    assert added.stdout.split() == ["gateway-1", "replica-2"]
+    changed = {node.name for node in cluster.nodes() if node.pid != before.get(node.name)}
+    assert changed == {"replica-1", "gateway-1", "replica-2"}
+    assert all(node.running() for node in cluster.nodes())
+
+    unknown = genpin("cluster", "restart", "--dir", cluster.directory, "gateway-0", "replica-9", check=False)
+    assert unknown.returncode == 1 and "replica-9" in unknown.stderr
+    assert cluster.node("gateway-0").pid == before["gateway-0"]
+
+
+@pytest.mark.parametrize("flags", [[], ["--tls"]], ids=["plain", "tls"])
+def test_an_etcd_member_returns_with_an_empty_disk(start_cluster, exports, flags):
+    cluster = start_cluster(1, 1, *flags)
+    wiped = cluster.node("etcd-0")
+    cluster.kill(wiped)
+    shutil.rmtree(wiped.data_dir)
+    cluster.restart(wiped)
+    cluster.kill(cluster.node("etcd-1"))  # The quorum now needs the new member.
+    wait_until(lambda: cluster.run("status", check=False).returncode == 0, "a quorum")
+    assert cluster.publish(exports[0]) == 1
+
+
+def test_a_node_that_cannot_start_is_explained(start_cluster):
+    cluster = start_cluster(1, 1)
+    gateway = cluster.node("gateway-0")
+    cluster.kill(gateway)
+    with socket.create_server(("127.0.0.1", int(gateway.grpc.rpartition(":")[2]))):
+        result = genpin("cluster", "restart", "--dir", cluster.directory, check=False)
+    assert result.returncode == 1
+    assert "gateway-0 exited" in result.stderr and gateway.grpc in result.stderr
+
+
+def test_down_spares_a_process_that_has_a_former_nodes_pid(start_cluster):
+    stopped, bystander = start_cluster(1, 1), start_cluster(1, 1)
+    stopped.down()
+    path = stopped.directory / "cluster.json"
+    original, description = path.read_text(), stopped.description()
+    description["nodes"][0]["pid"] = bystander.node("gateway-0").pid
+    path.write_text(json.dumps(description))
+    genpin("cluster", "down", "--dir", stopped.directory)
+    path.write_text(original)
+    assert bystander.node("gateway-0").running()
+
+
+def test_a_cluster_on_s3_rolls_out_across_a_restart_of_the_store(start_cluster, exports):
+    cluster = start_cluster(2, 2, "--store", "s3")
+    assert cluster.description()["store"].startswith("s3://genpin?endpoint=http://127.0.0.1:")
+    first = cluster.publish(exports[0])
+    cluster.kill(*cluster.nodes("store"))
+    assert_serves(cluster, exports[0], first)
+    cluster.restart()
+    assert_serves(cluster, exports[1], cluster.publish(exports[1]))
+    assert_serves(cluster, exports[0], cluster.rollback(first))
