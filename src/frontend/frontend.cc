@@ -41,9 +41,7 @@ class Servers final : public Frontend {
   rpc::Methods Methods() {
     rpc::Methods methods;
     methods["/genpin.v1.Candidates/GetCandidates"] = [this] { return MakeUnaryCall(source_); };
-    methods["/genpin.v1.Candidates/StreamCandidates"] = [this] {
-      return MakeStreamCall(source_, unwritten_);
-    };
+    methods["/genpin.v1.Candidates/StreamCandidates"] = [this] { return MakeStreamCall(source_, streams_); };
     health_.AddTo(methods);
     AddReflection(methods);
     return methods;
@@ -64,7 +62,7 @@ class Servers final : public Frontend {
   const std::function<absl::Status()> ready_;
   CandidateSource& source_;
   std::atomic<bool> stopping_ = false;
-  const UnwrittenBytes unwritten_ = std::make_shared<std::atomic<size_t>>(0);
+  const std::shared_ptr<StreamTotals> streams_ = std::make_shared<StreamTotals>();
   Health health_{[this] { return Ready().ok(); }};
   std::unique_ptr<net::Listener> grpc_;
   std::unique_ptr<HttpServer> http_;

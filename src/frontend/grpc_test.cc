@@ -6,6 +6,7 @@
 #include <grpcpp/generic/generic_stub.h>
 #include <gtest/gtest.h>
 
+#include <deque>
 #include <future>
 #include <set>
 
@@ -161,6 +162,15 @@ TEST_F(Grpc, AClientThatDoesNotReadIsHeldBackAloneAndLosesNothing) {
   size_t answers = 0;
   for (v1::ResponseBatch batch; stream->Read(&batch);) answers += batch.responses_size();
   EXPECT_EQ(answers, 10'000);
+}
+
+TEST_F(Grpc, RefusesAStreamBeyondTheLimit) {
+  std::deque<grpc::ClientContext> contexts(8192);
+  std::vector<std::unique_ptr<Stream>> open;
+  open.reserve(contexts.size());
+  for (grpc::ClientContext& each : contexts) open.push_back(stub->StreamCandidates(&each));
+  EXPECT_EQ(stub->StreamCandidates(&context)->Finish().error_code(), grpc::RESOURCE_EXHAUSTED);
+  EXPECT_TRUE(Get().ok());
 }
 
 TEST_F(Grpc, AnswersMayOutliveTheirCallsAndTheServer) {

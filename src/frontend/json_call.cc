@@ -1,8 +1,9 @@
 #include "frontend/json_call.h"
 
+#include <algorithm>
+
 #include "absl/log/check.h"
-#include "absl/strings/escaping.h"
-#include "absl/strings/str_cat.h"
+#include "absl/strings/ascii.h"
 #include "frontend/outcomes.h"
 #include "frontend/response_json.h"
 #include "google/protobuf/json/json.h"
@@ -46,21 +47,30 @@ HttpResponse Render(v1::ResponseBatch& outcome, Instant write_by) {
   return outcome.refusals().empty() ? std::move(response) : Render(outcome.refusals(0));
 }
 
+// The parser's messages have random runs of spaces, and quote the input, which need not be UTF-8.
+std::string Readable(std::string_view message) {
+  std::string text(message.substr(0, 300));
+  absl::RemoveExtraAsciiWhitespace(&text);
+  std::ranges::replace_if(text, std::not_fn(absl::ascii_isprint), '?');
+  return text;
+}
+
 class JsonCall final : public Call {
  public:
   explicit JsonCall(HttpReply reply) : reply_(std::move(reply)) {}
 
   // Unknown fields are an error: a misspelt exclusion list must not be dropped in silence.
   absl::Status Parse(const std::string& body) {
-    return google::protobuf::json::JsonStringToMessage(body, &request_);
+    google::protobuf::json::ParseOptions options;
+    // Otherwise a null in a list, which is how JavaScript writes NaN, would count as 0.
+    options.allow_legacy_nonconformant_behavior = false;
+    return google::protobuf::json::JsonStringToMessage(body, &request_, options);
   }
 
   void Refuse(const absl::Status& parse_error) {
     v1::Refusal refusal;
     refusal.set_code(static_cast<int>(absl::StatusCode::kInvalidArgument));
-    // The parser's message quotes the input, which need not be UTF-8.
-    refusal.set_message(absl::StrCat("the body is not a CandidatesRequest in JSON: ",
-                                     absl::CHexEscape(parse_error.message().substr(0, 300))));
+    refusal.set_message("the body is not a CandidatesRequest in JSON: " + Readable(parse_error.message()));
     reply_([refusal = std::move(refusal)] { return Render(refusal); });
   }
 

@@ -32,7 +32,8 @@ TEST(JsonCall, KeepsLargeIdsExactInEitherSpelling) {
 
 TEST(JsonCall, RefusesBadBodiesBeforeTheSource) {
   TestGateway gateway;
-  for (const char* body : {"", "{", "[]", "\xff\xfe", R"({"item_ids": [1.5]})", R"({"count": -1})"}) {
+  for (const char* body :
+       {"", "{", "[]", "\xff\xfe", R"({"item_ids": [1.5]})", R"({"count": -1})", R"({"weights": [null]})"}) {
     EXPECT_EQ(Post(gateway, body).status, 400) << body;
   }
   EXPECT_THAT(Post(gateway, R"({"exclude_ids": [1]})").body, HasSubstr("exclude_ids"));

@@ -16,13 +16,22 @@ constexpr size_t kMaxUnwrittenBytes = size_t{16} << 20;
 
 // Beyond this in all streams together, those whose clients have stopped reading are ended.
 constexpr size_t kMaxUnwrittenBytesInAll = size_t{1} << 30;
-constexpr size_t kStalledBytes = size_t{1} << 20;
+constexpr size_t kStalledBytes = 256 << 10;
+constexpr size_t kMaxStreams = 8192;
 
 class StreamCall final : public rpc::ServerCall, public std::enable_shared_from_this<StreamCall> {
  public:
-  StreamCall(CandidateSource& source, UnwrittenBytes unwritten)
-      : source_(source), unwritten_(std::move(unwritten)) {}
-  ~StreamCall() override { *unwritten_ -= outbox_.bytes(); }
+  StreamCall(CandidateSource& source, std::shared_ptr<StreamTotals> totals)
+      : source_(source), totals_(std::move(totals)) {
+    if (++totals_->streams > kMaxStreams) {
+      ending_ = absl::ResourceExhaustedError("the gateway has too many streams; send more requests on each");
+    }
+  }
+
+  ~StreamCall() override {
+    --totals_->streams;
+    totals_->unwritten_bytes -= outbox_.bytes();
+  }
 
   bool WantsInput() override {
     const absl::MutexLock lock(mutex_);
@@ -40,7 +49,7 @@ class StreamCall final : public rpc::ServerCall, public std::enable_shared_from_
     absl::ReleasableMutexLock lock(mutex_);
     const size_t before = outbox_.bytes();
     std::vector<Parcel> parcels = outbox_.TakeMessage();
-    *unwritten_ -= before - outbox_.bytes();
+    totals_->unwritten_bytes -= before - outbox_.bytes();
     std::optional<absl::Status> status = outbox_.empty() && unanswered_ == 0 ? ending_ : std::nullopt;
     lock.Release();
     if (!parcels.empty()) AppendJoined(std::move(parcels), out);
@@ -53,14 +62,14 @@ class StreamCall final : public rpc::ServerCall, public std::enable_shared_from_
       const absl::MutexLock lock(mutex_);
       unanswered_ -= requests;
       unanswered_bytes_ -= request_bytes;
-      if (outbox_.bytes() > kStalledBytes && *unwritten_ > kMaxUnwrittenBytesInAll) {
+      if (outbox_.bytes() > kStalledBytes && totals_->unwritten_bytes > kMaxUnwrittenBytesInAll) {
         ending_ =
             absl::ResourceExhaustedError("the client reads its answers too slowly, and some were dropped");
-        *unwritten_ -= std::exchange(outbox_, {}).bytes();
+        totals_->unwritten_bytes -= std::exchange(outbox_, {}).bytes();
         parcels.clear();
       }
       for (Parcel& parcel : parcels) {
-        *unwritten_ += parcel.bytes.size();
+        totals_->unwritten_bytes += parcel.bytes.size();
         outbox_.Push(std::move(parcel));
       }
     }
@@ -75,7 +84,7 @@ class StreamCall final : public rpc::ServerCall, public std::enable_shared_from_
   }
 
   CandidateSource& source_;
-  const UnwrittenBytes unwritten_;
+  const std::shared_ptr<StreamTotals> totals_;
 
   absl::Mutex mutex_;  // guards all below
   Outbox outbox_;
@@ -147,8 +156,9 @@ void StreamCall::OnMessage(std::string_view message) {
 
 }  // namespace
 
-std::shared_ptr<rpc::ServerCall> MakeStreamCall(CandidateSource& source, UnwrittenBytes unwritten) {
-  return std::make_shared<StreamCall>(source, std::move(unwritten));
+std::shared_ptr<rpc::ServerCall> MakeStreamCall(CandidateSource& source,
+                                                std::shared_ptr<StreamTotals> totals) {
+  return std::make_shared<StreamCall>(source, std::move(totals));
 }
 
 }  // namespace genpin

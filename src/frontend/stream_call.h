@@ -7,10 +7,14 @@
 
 namespace genpin {
 
-// The bytes of answers that wait for their clients, in all streams of a server.
-using UnwrittenBytes = std::shared_ptr<std::atomic<size_t>>;
+// Of all streams of a server. Shared, because a stream may outlive the server.
+struct StreamTotals {
+  std::atomic<size_t> streams = 0;
+  std::atomic<size_t> unwritten_bytes = 0;  // of answers that wait for their clients
+};
 
 // Serves one call of StreamCandidates.
-std::shared_ptr<rpc::ServerCall> MakeStreamCall(CandidateSource& source, UnwrittenBytes unwritten);
+std::shared_ptr<rpc::ServerCall> MakeStreamCall(CandidateSource& source,
+                                                std::shared_ptr<StreamTotals> totals);
 
 }  // namespace genpin

@@ -130,6 +130,7 @@ void Connection::WatchLiveness(std::chrono::seconds interval) {
   liveness_.async_wait([this, self = shared_from_this(), interval](error_code) {
     if (closed_) return;
     if (++silent_intervals_ > 3) return Close(absl::UnavailableError("the other end has fallen silent"));
+    if (!writing_) output_.shrink_to_fit();
     if (silent_intervals_ == 2) {
       nghttp2_submit_ping(session(), NGHTTP2_FLAG_NONE, nullptr);
       Flush();

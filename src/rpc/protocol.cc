@@ -15,7 +15,7 @@ namespace genpin::rpc {
 namespace {
 
 constexpr size_t kPrefixBytes = 5;  // a compression flag, and a big-endian length
-constexpr size_t kKeptBytes = 256 << 10;
+constexpr size_t kKeptBytes = 4096;
 
 absl::Status TooLarge() {
   return absl::ResourceExhaustedError("a message is over 4 MiB; send several smaller ones");

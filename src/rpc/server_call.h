@@ -30,7 +30,8 @@ class ServerCall {
   virtual void OnDrain() {}
 
   // Appends to `out` the messages that are ready, with their prefixes. A status ends the call after
-  // them. Called after Wake, and then whenever the transport has room, until it appends nothing.
+  // them. Called at the start and after Wake, and then whenever the transport has room, until it
+  // appends nothing.
   virtual std::optional<absl::Status> Pull(std::string& out) = 0;
 
   // Asks for Pull. May be called from any thread, and also after the call or the server has ended.

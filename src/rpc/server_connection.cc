@@ -70,7 +70,7 @@ void ServerConnection::BeginCall(int32_t id, Stream& stream) {
   stream.call->connection_ = id_;
   stream.call->stream_ = id;
   stream.call->deadline_ = stream.deadline;
-  if (site_.calls <= kMaxCalls) return;
+  if (site_.calls <= kMaxCalls) return Respond(id, stream);
   End(id, stream, absl::ResourceExhaustedError("the gateway has too many open calls"));
   // A client that reads nothing would keep even these refusals open.
   if (site_.calls > 2 * kMaxCalls) nghttp2_session_terminate_session(session(), NGHTTP2_ENHANCE_YOUR_CALM);

@@ -1,0 +1,96 @@
+"""The request API on a real cluster: each interface of `load`, `query`, reflection and the C++ client."""
+
+import json
+import re
+import subprocess
+import sys
+
+import grpc
+import pytest
+from google.protobuf.descriptor_pb2 import FileDescriptorProto
+from google.protobuf.empty_pb2 import Empty
+from google.protobuf.unknown_fields import UnknownFieldSet
+
+from harness.checker import check_load
+from harness.cluster import local_cluster
+from harness.program import GENPIN, ROOT
+
+
+@pytest.fixture(scope="module")
+def served(tmp_path_factory, indexes, exports):
+    directory = tmp_path_factory.mktemp("cluster")
+    with local_cluster(directory, 2, 1, "--gateways", 2, indexes=indexes) as cluster:
+        cluster.publish(exports[0])
+        cluster.wait_until_ready()
+        yield cluster
+
+
+@pytest.mark.parametrize("flags", [[], ["--unary"], ["--http"]])
+def test_load_records_right_answers_from_both_gateways(served, exports, flags):
+    load = served.start_load(exports[0], 100, 2, *flags)
+    summary = load.summary()
+    assert summary["complete"] == summary["sent"] == len(load.events()) > 100
+    assert set(load.events()["gateway"]) == {0, 1}
+    check_load(served, load).require_pass()
+
+
+def test_load_refuses_a_bad_record_path_before_it_runs(served, exports, tmp_path):
+    traffic = ["--requests", exports[0].requests, "--rate", 1, "--seconds", 10_000]
+    result = served.run("load", *traffic, "--record", tmp_path / "absent" / "record", check=False)
+    assert result.returncode == 1
+    assert "absent/record" in result.stderr
+
+
+def test_query_passes_on_its_flags_and_explains_failures(served):
+    history = ["--history", "-12,9007199254740993", "--weights", "0.5,2", "--json"]
+    answer = json.loads(served.run("query", *history).stdout)
+    assert (
+        served.query({"item_ids": [-12, 2**53 + 1], "weights": [0.5, 2]})[1]["itemIds"] == answer["item_ids"]
+    )
+    rest = json.loads(served.run("query", *history, "--exclude", answer["item_ids"][0], "--count", 3).stdout)
+    assert rest["item_ids"] == answer["item_ids"][1:4]
+    assert "not a signed 64-bit id" in served.run("query", "--history", "1,x", check=False).stderr
+    assert "min_generation" in served.run("query", "--min-generation", 99, check=False).stderr
+
+
+def fields(message, number):
+    return [
+        field.data for field in UnknownFieldSet(Empty.FromString(message)) if field.field_number == number
+    ]
+
+
+@pytest.mark.parametrize("version", ["v1", "v1alpha"])
+def test_reflection_describes_the_api_and_nothing_internal(served, version):
+    list_services = b"\x3a\x00"
+    describe = [
+        b"\x22" + bytes([len(name)]) + name for name in (b"genpin.v1.Candidates", b"genpin.pb.Manifest")
+    ]
+    with grpc.insecure_channel(served.nodes("gateway")[0].grpc) as channel:
+        call = channel.stream_stream(f"/grpc.reflection.{version}.ServerReflection/ServerReflectionInfo")
+        listing, public, internal = call(iter([list_services, *describe]), timeout=60)
+    services = [fields(service, 1)[0] for service in fields(fields(listing, 6)[0], 1)]
+    assert services == [b"genpin.v1.Candidates", b"grpc.health.v1.Health"]
+    file = FileDescriptorProto.FromString(fields(fields(public, 4)[0], 1)[0])
+    assert [method.name for method in file.service[0].method] == ["GetCandidates", "StreamCandidates"]
+    assert fields(fields(internal, 7)[0], 1) == [grpc.StatusCode.NOT_FOUND.value[0]]
+
+
+def test_the_documented_cpp_program_builds_against_the_installed_client(served, tmp_path):
+    page = (ROOT / "docs/api.md").read_text()
+    for language, name in (("cmake", "CMakeLists.txt"), ("cpp", "feed.cc")):
+        (tmp_path / name).write_text(re.search(f"```{language}\n(.*?)```", page, re.DOTALL)[1])
+    build, prefix = GENPIN.parents[1], tmp_path / "prefix"
+    cache = (build / "CMakeCache.txt").read_text()
+    compilers = [
+        f"-D{name}={path}" for name, path in re.findall(r"(CMAKE_(?:C|CXX)_COMPILER):\w+=(.*)", cache)
+    ]
+    configure = ["-G", "Ninja", f"-DCMAKE_PREFIX_PATH={prefix};{sys.prefix}", *compilers]
+    for step in (
+        ["--install", build, "--component", "client", "--prefix", prefix],
+        ["-S", tmp_path, "-B", tmp_path / "build", *configure],
+        ["--build", tmp_path / "build"],
+    ):
+        subprocess.run(["cmake", *step], check=True)
+    gateways = [node.grpc for node in served.nodes("gateway")]
+    output = subprocess.check_output([tmp_path / "build/feed", *gateways], text=True)
+    assert output == "200 items from generation 1\n"
