@@ -31,7 +31,7 @@ cp LICENSE "$scratch/python/"
 pip wheel --quiet --no-deps --no-build-isolation --wheel-dir "$tree/python" "$scratch/python"
 cp "$tree"/python/*.whl "$dist/"
 
-cp -r LICENSE README.md CHANGELOG.md docs "$tree/"
+cp -r LICENSE README.md CHANGELOG.md docs examples "$tree/"
 mkdir "$tree/deploy"
 cp -r deploy/{Dockerfile,kubernetes,monitoring,systemd} "$tree/deploy/"
 cp --parents proto/genpin/v1/candidates.proto tools/make_export.py "$tree/"

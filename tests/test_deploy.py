@@ -46,8 +46,8 @@ def test_every_metric_named_is_exported(start_cluster, exports):
     cluster = start_cluster(2, 1)
     cluster.publish(exports[0])
     assert cluster.query({"item_ids": [1], "weights": [1, 1]})[0] == 400
-    load = cluster.start_load(exports[0], 200, 600)
-    wait_until(lambda: cluster.nodes("gateway")[0].total("genpin_audited_total"), "the first audit", 600)
+    load = cluster.start_load(exports[0], 200, 120)
+    wait_until(lambda: cluster.nodes("gateway")[0].total("genpin_audited_total"), "the first audit")
     load.process.terminate()
 
     nodes = [cluster.nodes(role)[0] for role in ("gateway", "replica", "controller")]
