@@ -1,10 +1,11 @@
 """Measure what generations cost the store and the nodes of a local cluster.
 
-rollout  bytes read from the store, their peak rate, and the times of a publish and a rollback
-idle     CPU, threads and memory of nodes that have nothing to do
-memory   a replica with two generations resident, under load and under --memory-limit
-resume   a very large shard file whose download is killed twice
-soak     memory, descriptors, threads, disk and etcd's size over many generations under load
+rollout    bytes read from the store, their peak rate, and the times of a publish and a rollback
+unplanned  bytes read from the store with no controller, when each node reads for itself
+idle       CPU, threads and memory of nodes that have nothing to do
+memory     a one-core replica with two generations resident, under load and under --memory-limit
+resume     a very large shard file whose download is killed twice
+soak       memory, descriptors, threads, disk and etcd's size over many generations under load
 """
 
 import argparse
@@ -54,6 +55,18 @@ def rollout(benchmark: Benchmark, cluster: Cluster, flags: Flags) -> None:
     say(f"rollback: {seconds:.1f} s; {fetched_bytes(nodes, 'store') - read} bytes from the store")
 
 
+def unplanned(benchmark: Benchmark, cluster: Cluster, flags: Flags) -> None:
+    nodes = holders(cluster)
+    stored, read = stored_bytes(cluster), fetched_bytes(nodes, "store")
+    cluster.kill(*cluster.nodes("controller"))
+    cluster.publish(benchmark.exports[1], "--no-wait")
+    wait_until(
+        lambda: all(node.total("genpin_resident_generations") == 2 for node in nodes), "the loads", 900
+    )
+    size, read = stored_bytes(cluster) - stored, fetched_bytes(nodes, "store") - read
+    say(f"{read / MB:.0f} MB from the store, {read / size:.3f} x the generation")
+
+
 def idle(benchmark: Benchmark, cluster: Cluster, flags: Flags) -> None:
     seconds, before = 60, cluster.cpu_seconds()
     time.sleep(seconds)
@@ -64,7 +77,8 @@ def idle(benchmark: Benchmark, cluster: Cluster, flags: Flags) -> None:
 
 
 def memory(benchmark: Benchmark, cluster: Cluster, flags: Flags) -> None:
-    replica = cluster.relaunch(cluster.nodes("replica")[0], {"--memory-limit": flags.memory_limit})
+    one_core = ["taskset", "-c", max(os.sched_getaffinity(0))]
+    replica = cluster.relaunch(cluster.nodes("replica")[0], {"--memory-limit": flags.memory_limit}, one_core)
     cluster.wait_until_ready()
     load = benchmark.start_load(cluster, flags.rate, 3600)
     cluster.wait_for_traffic(load)
@@ -150,7 +164,7 @@ def soak(benchmark: Benchmark, cluster: Cluster, flags: Flags) -> None:
     check_load(cluster, load).require_pass()
 
 
-CASES = {case.__name__: case for case in (rollout, idle, memory, resume, soak)}
+CASES = {case.__name__: case for case in (rollout, unplanned, idle, memory, resume, soak)}
 
 
 def main() -> None:

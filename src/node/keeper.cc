@@ -152,7 +152,6 @@ absl::Status Keeper::Load(Job& job) {
   RETURN_IF_ERROR(Reserve(job));
   Report(job, State::LOADING);
   ASSIGN_OR_RETURN(std::unique_ptr<Resident> generation, loader_(local));
-  malloc_trim(0);  // what parsing took
   generation->key = job.key;
   generation->shard = local.shard;
 
@@ -170,7 +169,13 @@ absl::Status Keeper::Reserve(const Job& job) const {
   uint64_t reserved = 0;
   for (const auto& [id, loaded] : resident_) reserved += loaded.memory;
   for (const Loaded& loaded : unloaded_) reserved += loaded.memory;
-  return CheckFits(job.memory, std::max(reserved, AnonymousMemory()), memory_limit_);
+  const auto check = [&] {
+    return CheckFits(job.memory, std::max(reserved, AnonymousMemory()), memory_limit_);
+  };
+  if (check().ok()) return absl::OkStatus();
+  // Only now, because it locks the request threads' heaps from this low-priority thread.
+  malloc_trim(0);
+  return check();
 }
 
 void Keeper::Fail(Job& job, const absl::Status& failure) {
@@ -211,7 +216,6 @@ void Keeper::Unload(uint64_t id) {
 bool Keeper::FreeUnloaded() {
   // Nothing can find these any more, so a count of one stays one.
   if (std::erase_if(unloaded_, [](const Loaded& loaded) { return loaded.generation.use_count() == 1; }) > 0) {
-    malloc_trim(0);
     for (auto& [id, job] : jobs_) job.retry_at = {};  // it may fit now
   }
   const Instant now = BootClock::now();

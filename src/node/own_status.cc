@@ -38,8 +38,9 @@ void OwnStatus::SetPeerAddress(std::string address) {
 }
 
 void OwnStatus::SetShard(uint32_t shard) {
-  const std::scoped_lock lock(mutex_);
+  std::unique_lock lock(mutex_);
   status_.mutable_member()->set_shard(shard);
+  lock.unlock();
   heartbeat_.Notify();
 }
 
@@ -71,13 +72,14 @@ void OwnStatus::SetProblem(Concern concern, const absl::Status& problem) {
 }
 
 void OwnStatus::SetGeneration(const pb::GenerationStatus& generation) {
-  const std::scoped_lock lock(mutex_);
+  std::unique_lock lock(mutex_);
   pb::GenerationStatus& known = generations_[generation.generation().id()];
   pb::GenerationStatus next = generation;
   next.set_bytes_done(known.bytes_done());
   next.set_bytes_total(known.bytes_total());
   if (next.SerializeAsString() == known.SerializeAsString()) return;
   known = std::move(next);
+  lock.unlock();
   heartbeat_.Notify();
 }
 
@@ -89,8 +91,9 @@ void OwnStatus::SetProgress(uint64_t id, uint64_t bytes_done, uint64_t bytes_tot
 }
 
 void OwnStatus::RemoveGeneration(uint64_t id) {
-  const std::scoped_lock lock(mutex_);
+  std::unique_lock lock(mutex_);
   generations_.erase(id);
+  lock.unlock();
   heartbeat_.Notify();
 }
 
