@@ -60,7 +60,7 @@ def full_run(benchmark: Benchmark, rate: int, flags: argparse.Namespace) -> Run:
             rate,
             flags.seconds,
             during=lambda: roll_out_and_kill(benchmark, cluster, flags.cutovers),
-            sample=flags.sample,
+            sample=flags.sample * 501 // 500,  # A few may be refusals.
         )
     say(f"run at {rate:,}/s {'sustained' if run.summary['sustained'] else 'not sustained'}: {run}")
     verdict = check_load(cluster, run.load)
