@@ -18,13 +18,13 @@ def cpu_seconds(pid: int) -> float:
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
-def measure(server: Path, requests: Path, interface: str, rate: str, seconds: int) -> str:
-    with subprocess.Popen([server], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as gateway:
+def measure(args: argparse.Namespace, interface: str, rate: str) -> str:
+    with subprocess.Popen([args.server], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as gateway:
         assert gateway.stdout is not None
         grpc_port, http_port = gateway.stdout.readline().split()
         address = f"127.0.0.1:{http_port if interface == 'http' else grpc_port}"
-        command = [str(BIN / "genpin"), "load", "--gateway", address, "--requests", str(requests), "--json"]
-        command += ["--rate", rate, "--seconds", str(seconds)]
+        command = [args.generator, "load", "--gateway", address, "--requests", args.requests, "--json"]
+        command += ["--rate", rate, "--seconds", str(args.seconds)]
         command += [] if interface == "stream" else [f"--{interface}"]
         before = cpu_seconds(gateway.pid)
         load = json.loads(subprocess.check_output(command))
@@ -41,10 +41,11 @@ def main() -> None:
     parser.add_argument("runs", nargs="+", metavar="INTERFACE:RATE")
     parser.add_argument("--seconds", type=int, default=5)
     parser.add_argument("--server", type=Path, default=BIN / "canned_gateway")
+    parser.add_argument("--generator", type=Path, default=BIN / "genpin")
     args = parser.parse_args()
     for run in args.runs:
         interface, rate = run.split(":")
-        print(measure(args.server, args.requests, interface, rate, args.seconds), flush=True)
+        print(measure(args, interface, rate), flush=True)
 
 
 if __name__ == "__main__":

@@ -112,7 +112,8 @@ class HttpWorker::Connection {
 
     const size_t reserved = parser.is_done() ? 0 : parser.content_length().value_or(kMaxBodyBytes);
     const absl::Cleanup release = [this, reserved] { site_.body_bytes -= reserved; };
-    if ((site_.body_bytes += reserved) > kMaxBodyBytesInAll && reserved > 0) {
+    site_.body_bytes += reserved;
+    if (reserved > 0 && site_.body_bytes > kMaxBodyBytesInAll) {
       co_return co_await Reject(Error(503, "too many large requests at once; try again"));
     }
     if (!parser.is_done()) error = co_await ReadBody(parser);
