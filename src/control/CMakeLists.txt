@@ -1,1 +1,1 @@
-genpin_library(control genpin_base genpin_proto genpin_generation genpin_store genpin_security)
+genpin_library(control genpin_base genpin_proto genpin_generation genpin_store genpin_rpc)
