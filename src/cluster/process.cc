@@ -93,8 +93,8 @@ absl::Status Spawn(pb::LocalNode& node, const std::vector<int>& inherited_descri
 
   pid_t pid = 0;
   if (const int error = posix_spawnp(&pid, argv[0], &actions, &attributes, argv.data(), environ)) {
-    return absl::ErrnoToStatus(error, absl::StrCat("cannot start ", words[0], " for ", node.name(),
-                                                   "; it must be beside genpin or on PATH"));
+    const char* const hint = error == ENOENT ? ", which must be beside genpin or on PATH" : "";
+    return absl::ErrnoToStatus(error, absl::StrCat("cannot start ", node.name(), " with ", words[0], hint));
   }
   node.set_pid(pid);
   node.set_started(StartOf(pid));

@@ -1,0 +1,40 @@
+// A stream of bytes arriving at a replica's port.
+#include "absl/log/check.h"
+#include "feed.h"
+#include "target.h"
+#include "wire/channel.h"
+
+namespace genpin::fuzz {
+namespace {
+
+using boost::asio::ip::tcp;
+
+constexpr int64_t kBudget = 8 << 20;
+
+void Receive(std::string_view bytes) {
+  const Feed feed;
+  const auto budget = std::make_shared<ByteBudget>(kBudget);
+  {
+    boost::asio::io_context io;
+    std::string copy;  // touches every byte that a frame claims to hold
+    const auto on_frame = [&](const Frame& frame) {
+      for (const std::string_view section : frame.sections) copy = section;
+    };
+    const auto channel = Channel::Accept(tcp::socket(io, tcp::v4(), feed.far_end()),
+                                         {.budget = budget, .on_frame = on_frame, .on_close = [](auto) {}});
+    feed.Send(bytes, [&] { io.poll(); });
+    io.run();
+  }
+  CHECK_EQ(budget->load(), kBudget);
+}
+
+std::vector<std::string> Streams() {
+  const std::string large(100000, 'x');
+  return {EncodeHead({}) + EncodeHead({.sections = {"abc", "", "de"}}) + "abcde" + EncodeHead({}),
+          EncodeHead({}) + EncodeHead({.sections = {large}}) + large};
+}
+
+const Target kFrames("frames", Streams, Receive);
+
+}  // namespace
+}  // namespace genpin::fuzz
