@@ -1,5 +1,6 @@
 """The recall floor holds with default settings on data that is hard to search."""
 
+import re
 import subprocess
 import sys
 
@@ -24,11 +25,13 @@ def test_every_response_is_right(shared, tmp_path, long, case):
     flags = [f"--items={items}", "--seed=11", f"--requests={20_000 if long else 1_000}"]
     subprocess.run([sys.executable, ROOT / "tools/hard_cases.py", case, tmp_path, *flags], check=True)
     export = Export(tmp_path)
-    shared.publish(export, "--accept-cost")
+    rollout = shared.start_publish(export, "--accept-cost")
+    rollout.generation()
 
     rate, seconds = (1000, 11) if long else (150, 3)
     load = shared.start_load(export, rate, seconds)
     verdict = check_load(shared, load)
-    print(case, verdict)
+    report = re.findall(r".*held-out.*|Expected CPU.*|Every request.*", rollout.result().stderr)
+    print(case, verdict, *report, sep="\n")
     verdict.require_pass()
     assert load.summary()["complete"] >= (10_000 if long else 200)

@@ -1,5 +1,6 @@
 """`publish` refuses what does not belong together, before it stores or stages anything."""
 
+import hashlib
 import json
 import re
 import shutil
@@ -11,6 +12,7 @@ import towers
 from towers import DIM, history_inputs, tower, write_export
 
 from harness.cluster import local_cluster
+from harness.program import wait_until
 
 SHARDS = 2
 
@@ -192,3 +194,30 @@ def test_the_overrides_let_an_unusual_pair_through(start_cluster, index, tmp_pat
     known = [answer["request"]["item_ids"] for answer in json.loads(manifest.read_text())["tower_answers"]]
     real = [[str(item) for item in request["item_ids"]] for request in towers.histories()]
     assert known and not any(len(ids) > 1 and ids in real for ids in known)
+
+
+def test_nodes_that_do_not_reproduce_the_known_answers_are_not_ready(start_cluster, tmp_path):
+    cluster = start_cluster(SHARDS, 1)
+    first = cluster.publish(write_export(tmp_path / "export", tower()))
+
+    # Other recorded answers stand for a machine that computes otherwise. A rollback stages them.
+    (path,) = (cluster.directory / "store").glob("*/manifests/*")
+    manifest = json.loads(path.read_text())
+    manifest["tower_answers"][-1]["user_vector"][0] += 1
+    for answer in manifest["calibration"]["shard_answers"]:
+        answer["scores"] = [score + 10 for score in answer["scores"]]
+    digest = hashlib.sha256(json.dumps(manifest).encode()).hexdigest()
+    path.with_name(digest).write_text(json.dumps(manifest))
+    (claim,) = (cluster.directory / "store").glob("*/claims/*")
+    claim.write_text(claim.read_text().replace(path.name, digest))
+    second = int(cluster.run("rollback", "--to", first, "--no-wait").stdout)
+
+    def problems():
+        nodes = cluster.status()["nodes"]
+        found = [
+            held["problem"] for node in nodes for held in node["generations"] if held["generation"] == second
+        ]
+        return found if sum(map(bool, found)) == SHARDS + 1 else None
+
+    assert any("other vectors" in problem for problem in wait_until(problems, "every node to object"))
+    assert int(cluster.query({"item_ids": [1]})[1]["generation"]) == first

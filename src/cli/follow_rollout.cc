@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <iostream>
 
@@ -21,6 +22,14 @@ extern "C" void SayItGoesOn(int number) {
   std::raise(number);
 }
 
+// Bytes alone would fill the bar early: their total counts only the nodes that have begun.
+double ShareDone(const pb::ClusterStatus::Rollout& rollout) {
+  const double fetched = rollout.bytes_done() / std::max(rollout.bytes_total(), 1.0);
+  const double ready = static_cast<double>(rollout.replicas_ready() + rollout.gateways_ready()) /
+                       std::max(rollout.replicas_live() + rollout.gateways_live(), 1U);
+  return (fetched + ready) / 2;
+}
+
 void ShowRollout(const pb::ClusterStatus& status, uint64_t id, ProgressBar& bar) {
   const pb::ClusterStatus::Rollout& rollout = status.rollout();
   const std::string waiting =
@@ -30,7 +39,7 @@ void ShowRollout(const pb::ClusterStatus& status, uint64_t id, ProgressBar& bar)
   } else if (rollout.generation() != id) {
     bar.Show("Rolling out", 0, waiting);
   } else {
-    bar.Show("Rolling out", rollout.bytes_total() > 0 ? rollout.bytes_done() / rollout.bytes_total() : 0,
+    bar.Show("Rolling out", ShareDone(rollout),
              absl::StrFormat("%d/%d shards ready, %.0f/%.0f MB  %s", rollout.shards_ready(), status.shards(),
                              rollout.bytes_done() / 1e6, rollout.bytes_total() / 1e6, waiting));
   }

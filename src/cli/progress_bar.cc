@@ -39,8 +39,10 @@ void ProgressBar::Show(std::string_view step, double done, std::string_view deta
   } else if (!just_finished && now - drawn_ < (terminal_ ? 100ms : 3000ms)) {
     return;
   }
-  drawn_ = now;
   const std::string line = Line(std::clamp(done, 0.0, 1.0), detail, now);
+  if (line == line_ && (line_open_ || !terminal_)) return;
+  line_ = line;
+  drawn_ = now;
   // A line that wrapped could not be redrawn.
   std::cerr << (terminal_ ? "\r" + line.substr(0, TerminalWidth() - 1) + "\x1b[K" : line + "\n");
   line_open_ = terminal_;

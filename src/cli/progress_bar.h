@@ -30,6 +30,7 @@ class ProgressBar {
   const bool terminal_;
   std::mutex mutex_;
   std::string step_;
+  std::string line_;
   double done_ = 0;
   Instant step_began_;
   Instant drawn_;

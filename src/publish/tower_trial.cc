@@ -23,7 +23,7 @@ constexpr size_t kKnownAnswers = 8;
 absl::Status CheckRuns(const Tower& tower, const Request& request) {
   RETURN_IF_ERROR(tower.Accepts(request));
   const absl::Status status = tower.EmbedAlone(request).status();
-  if (status.ok()) return status;
+  if (status.ok()) return absl::OkStatus();
   return absl::FailedPreconditionError(absl::StrCat(
       status.message(), "; export a tower that takes any history, of any length and with unknown ids"));
 }
