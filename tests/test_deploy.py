@@ -21,7 +21,9 @@ def run_tool(name, *args):
 
 def dashboard_queries():
     panels = json.loads((MONITORING / "dashboard.json").read_text())["panels"]
-    return [target["expr"].replace("$__rate_interval", "1m") for panel in panels for target in panel["targets"]]
+    return [
+        target["expr"].replace("$__rate_interval", "1m") for panel in panels for target in panel["targets"]
+    ]
 
 
 def test_alerts_fire_when_they_should():

@@ -31,7 +31,9 @@ def test_an_export_is_published_and_answers_through_the_client(training, start_c
     cluster = start_cluster(2, 1)
     generation = cluster.publish(Export(tmp_path / "export"))
     with Client.local(cluster.directory) as client:
-        requests = [Request(r.item_ids, r.weights, return_user_vector=True) for r in training["histories"][:20]]
+        requests = [
+            Request(r.item_ids, r.weights, return_user_vector=True) for r in training["histories"][:20]
+        ]
         answers = [client.get(requests[0]), *client.get_many(requests)]
     for answer in answers:
         best = training["item_ids"][np.argsort(training["item_vectors"] @ answer.user_vector)[-200:]]

@@ -22,7 +22,12 @@ def browse(tmp_path):
     """Gives the page's markup, without its script, after its first polls."""
 
     def rendered(address):
-        flags = ["--headless", "--no-sandbox", "--disable-background-networking", "--virtual-time-budget=2500"]
+        flags = [
+            "--headless",
+            "--no-sandbox",
+            "--disable-background-networking",
+            "--virtual-time-budget=2500",
+        ]
         command = [BROWSER, *flags, f"--user-data-dir={tmp_path}/profile", "--dump-dom", f"http://{address}/"]
         page = subprocess.run(command, capture_output=True, text=True, check=True, timeout=120).stdout
         return page[page.index("<header>") : page.rindex("<script>")]
@@ -38,7 +43,9 @@ def text_of(markup):
 def page_server(tmp_path):
     """Serves the page from `tmp_path`, beside any status.json that the test puts there."""
     shutil.copy(ROOT / "src/statuspage/page.html", tmp_path / "index.html")
-    with ThreadingHTTPServer(("127.0.0.1", 0), partial(SimpleHTTPRequestHandler, directory=tmp_path)) as server:
+    with ThreadingHTTPServer(
+        ("127.0.0.1", 0), partial(SimpleHTTPRequestHandler, directory=tmp_path)
+    ) as server:
         threading.Thread(target=server.serve_forever).start()
         yield f"127.0.0.1:{server.server_port}"
         server.shutdown()
@@ -57,7 +64,9 @@ def test_it_follows_a_cluster_through_a_lost_shard(start_cluster, exports, brows
 
     cluster.kill(*cluster.nodes("replica", shard=1))
     cluster.publish(exports[1], "--no-wait")
-    wait_until(lambda: not all(node["live"] for node in cluster.status()["nodes"]), "the replica to be missed")
+    wait_until(
+        lambda: not all(node["live"] for node in cluster.status()["nodes"]), "the replica to be missed"
+    )
     wait_until(lambda: cluster.status()["rollout"]["shards_ready"] == 2, "the other shards to load")
     text = text_of(browse(controller))
     assert "Answers are partial: 1 of 3 shards missing" in text
