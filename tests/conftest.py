@@ -9,7 +9,8 @@ from harness.export import reference_export
 
 
 def pytest_addoption(parser):
-    parser.addoption("--long", action="store_true", help="run the fault tests at their full length and size")
+    parser.addoption("--long", action="store_true", help="run the fault tests at their full length")
+    parser.addoption("--shards", type=int, help="run the fault tests on this many shards")
 
 
 @pytest.fixture(scope="session")
@@ -49,11 +50,11 @@ def cluster(start_cluster):
 
 
 @pytest.fixture
-def start_serving(start_cluster, exports, long):
-    """start_serving(*flags) gives 3 replicas of 4 shards (64 with --long) that serve the first export."""
+def start_serving(start_cluster, exports, request):
+    """start_serving(*flags) gives 3 replicas of 4 shards (or --shards) that serve the first export."""
 
     def start(*flags, shards=4):
-        cluster = start_cluster(64 if long else shards, 3, *flags)
+        cluster = start_cluster(request.config.getoption("--shards") or shards, 3, *flags)
         cluster.publish(exports[0])
         cluster.wait_until_ready()
         return cluster

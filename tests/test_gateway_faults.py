@@ -18,6 +18,21 @@ def assert_new_or_refused(gateway, generation, seconds=2):
         time.sleep(0.05)
 
 
+def hold_before_commit(cluster, export, laggard):
+    """Starts a rollout, and returns once it waits for nothing but the paused `laggard`."""
+    old, others = cluster.status()["serving"], len(cluster.nodes("replica")) - 1
+    cluster.index(export)
+    cluster.pause(laggard)
+    rollout = cluster.start_publish(export)
+
+    def held(status):
+        ready = (status["rollout"]["replicas_ready"], status["rollout"]["gateways_ready"]) == (others, 2)
+        return status["serving"] != old or (status["staged"] and ready)
+
+    cluster.wait_for_status("all but one node to be ready", held)
+    return rollout
+
+
 def test_a_gateway_paused_across_a_cutover_neither_blocks_it_nor_answers_from_before(start_serving, exports):
     cluster = start_serving("--gateways", 2)
     sleeper = cluster.nodes("gateway")[0]
@@ -32,12 +47,18 @@ def test_a_gateway_paused_across_a_cutover_neither_blocks_it_nor_answers_from_be
 
 
 @pytest.mark.parametrize(
-    ("directions", "loses_store"),
-    [((), True), (("requests",), True), (("replies",), True), ((), False)],
-    ids=["both", "requests", "replies", "etcd-only"],
+    ("directions", "loses_store", "late"),
+    [
+        ((), True, False),
+        (("requests",), True, False),
+        (("replies",), True, False),
+        ((), False, False),
+        ((), True, True),
+    ],
+    ids=["both", "requests", "replies", "etcd-only", "just-before-the-commit"],
 )
 def test_a_gateway_cut_off_across_a_cutover_never_answers_from_before(
-    start_serving, exports, tmp_path, directions, loses_store
+    start_serving, exports, tmp_path, directions, loses_store, late
 ):
     cluster = start_serving("--gateways", 2)
     with Cable() as cable:
@@ -49,9 +70,14 @@ def test_a_gateway_cut_off_across_a_cutover_never_answers_from_before(
                 cluster.relaunch(replica, {"--etcd": etcd, "--store": tmp_path / "store"})
         cluster.wait_until_ready()
         with checked_load(cluster, exports[0]) as load:
+            # After an early cut, the rollout waits for the gateway's lease, and the permit ends meanwhile.
+            # After a late one, nothing but the wait before the acknowledgement protects clients.
+            laggard = next(node for node in cluster.nodes("replica") if node.zone != gateway.zone)
+            rollout = hold_before_commit(cluster, exports[1], laggard) if late else None
             with faults.away(tmp_path / "store") if loses_store else contextlib.nullcontext():
                 cable.cut(*directions)
-                new = cluster.publish(exports[1])
+                cluster.resume(laggard)
+                new = (rollout or cluster.start_publish(exports[1])).generation()
                 assert_new_or_refused(gateway, new)
             cable.mend()
             cluster.wait_until_ready()
