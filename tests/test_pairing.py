@@ -201,6 +201,7 @@ def test_nodes_that_do_not_reproduce_the_known_answers_are_not_ready(start_clust
     first = cluster.publish(write_export(tmp_path / "export", tower()))
 
     # Other recorded answers stand for a machine that computes otherwise. A rollback stages them.
+    cluster.pause(*cluster.nodes("controller"))  # whose clean-up would drop a manifest that nobody reserved
     (path,) = (cluster.directory / "store").glob("*/manifests/*")
     manifest = json.loads(path.read_text())
     manifest["tower_answers"][-1]["user_vector"][0] += 1
@@ -211,6 +212,7 @@ def test_nodes_that_do_not_reproduce_the_known_answers_are_not_ready(start_clust
     (claim,) = (cluster.directory / "store").glob("*/claims/*")
     claim.write_text(claim.read_text().replace(path.name, digest))
     second = int(cluster.run("rollback", "--to", first, "--no-wait").stdout)
+    cluster.resume(*cluster.nodes("controller"))
 
     def problems():
         nodes = cluster.status()["nodes"]
@@ -221,3 +223,20 @@ def test_nodes_that_do_not_reproduce_the_known_answers_are_not_ready(start_clust
 
     assert any("other vectors" in problem for problem in wait_until(problems, "every node to object"))
     assert int(cluster.query({"item_ids": [1]})[1]["generation"]) == first
+
+
+def test_exact_loses_nothing_and_an_interrupted_wait_goes_on(start_cluster, exports):
+    cluster = start_cluster(SHARDS, 1)
+    rollout = cluster.start_publish(exports[0], "--exact")
+    wait_until(lambda: cluster.status()["serving"] or rollout.done(), "the commit")
+    rollout.process.terminate()
+    printed = rollout.result().stderr
+    assert "scans the whole catalog" in printed
+    assert "goes on without this command" in printed or rollout.process.returncode == 0
+    wait_until(lambda: cluster.status()["acknowledged"], "the acknowledgement")
+
+    vectors, ids = np.load(exports[0].vectors), np.load(exports[0].ids)
+    for request in exports[0].first_requests(50):
+        _, answer = cluster.query({"item_ids": request["item_ids"], "return_user_vector": True})
+        scores = vectors @ np.float32(answer["userVector"])
+        assert set(ids[scores > np.sort(scores)[-200] + 1e-5]) <= set(map(int, answer["itemIds"]))
