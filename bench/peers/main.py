@@ -23,6 +23,15 @@ def try_batches(tuner: Tuner, point: Point | None) -> None:
             tuner.measure(replace(point.effort, batch=batch))
 
 
+def trace_curve(tuner: Tuner, point: Point | None) -> None:
+    """Fills the plot between the two targets, with less effort than the floor's `point`."""
+    if point:
+        for divisor in (2, 4, 8):
+            probes = max(1, point.effort.probes // divisor)
+            rescored = max(point.effort.hits, round(point.effort.rescored / divisor**0.5))
+            tuner.measure(replace(point.effort, probes=probes, rescored=rescored))
+
+
 def sweep(design: Design, workload: Workload, threads: int) -> list[Point]:
     tuner = Tuner(design, workload, threads)
     for target in ("mean", "floor"):
@@ -41,7 +50,12 @@ def repeat(design: Design, workload: Workload, threads: int) -> list[Point]:
     tuner = Tuner(design, workload, threads)
     for (target, _, _), point in reversed(report.winners(report.load(SWEEP_RESULTS)).items()):
         if point.design == design:
-            try_batches(tuner, tuner.reach(target, Effort(1, point.effort.hits, point.effort.rescored)))
+            best = tuner.reach(target, Effort(1, point.effort.hits, point.effort.rescored))
+            if best is None:
+                best = tuner.reach(target, Effort(1, point.effort.hits, 2 * point.effort.rescored))
+            try_batches(tuner, best)
+            if target == "floor":
+                trace_curve(tuner, best)
     return tuner.points
 
 

@@ -5,6 +5,7 @@ from dataclasses import asdict
 from pathlib import Path
 
 from matplotlib.figure import Figure
+from matplotlib.ticker import LogLocator
 
 from peers.indexes import Design, Effort
 from peers.tuning import Point
@@ -74,7 +75,10 @@ def plot(points: list[Point], genpin: list[float] | None, out: Path) -> None:
             axes.plot(genpin[column], genpin[0], "*", color="#1a8a4a", markersize=15, label=label)
         axes.axvline(0.95, color="grey", linewidth=0.8)
         axes.set(xlabel=f"{kind} recall of the top 200", yscale="log")
-        axes.grid(alpha=0.25, which="both")
+        axes.grid(alpha=0.25)
+    panels[0].yaxis.set_major_locator(LogLocator(subs=(1, 2, 5)))
+    panels[0].yaxis.set_major_formatter("{x:,.0f}")
+    panels[0].yaxis.set_minor_formatter("")
     panels[0].set_ylabel("CPU µs a request")
     figure.legend(*panels[0].get_legend_handles_labels(), loc="outside upper center", ncols=3)
     figure.savefig(out, dpi=110)
