@@ -149,6 +149,7 @@ def soak(benchmark: Benchmark, cluster: Cluster, flags: Flags) -> None:
     with ThreadPoolExecutor() as pool:
         more = list(pool.map(lambda n: reference_export(cache, flags.items, n, benchmark.seed), (3, 4)))
     exports = cycle([benchmark.exports[1], *more, benchmark.exports[0]])
+    cluster.publisher_nice = 0
     load = benchmark.start_load(cluster, flags.rate, 86_400)
     for count in range(1, flags.generations + 1):
         cluster.publish(next(exports))

@@ -58,9 +58,22 @@ def test_nodes_catch_up_with_neither_etcd_nor_a_controller(serving):
     for node in nodes:
         forget_artifacts(node)
     serving.restart(*nodes)
-    for node in nodes:
-        wait_until(serving.node(node.name).ready, f"{node.name} to catch up")
-    assert fetched_bytes([serving.node(node.name) for node in nodes], "store") > 0
+    replica, gateway = (serving.node(node.name) for node in nodes)
+    wait_until(replica.ready, "the replica to catch up")
+    wait_until(lambda: "knows of no replica" in gateway.fetch("/readyz")[1], "the gateway to catch up")
+    assert fetched_bytes([replica], "store") > 0
+    serving.restart(*serving.nodes("etcd"))
+    wait_until(gateway.ready, "the gateway to find the replicas")
+
+
+def test_a_paused_peer_is_passed_over_for_the_store(serving):
+    node, *peers = serving.nodes("replica", shard=0)
+    serving.kill(node)
+    forget_artifacts(node)
+    serving.pause(*peers)
+    serving.restart(node)
+    serving.wait_until_ready(serving.node(node.name))
+    assert fetched_bytes([serving.node(node.name)], "store") > 0
 
 
 def test_a_replica_catches_up_from_its_peers_while_the_store_is_away(serving):

@@ -3,6 +3,9 @@
 #include <gmock/gmock.h>
 #include <grpcpp/security/credentials.h>
 
+#include <utility>
+
+#include "absl/time/clock.h"
 #include "base/json.h"
 #include "base/status.h"
 #include "generation/manifest.h"
@@ -161,6 +164,24 @@ TEST_F(FetchTest, GivesUpAPeerThatSendsBadBytes) {
   EXPECT_THAT(fetch_->failed_peers(), ElementsAre(Peer()));
   ASSERT_EQ(Follow(Order()), absl::OkStatus());
   EXPECT_TRUE(Arrived());
+}
+
+TEST_F(FetchTest, ACopyThatOutlastsOneCallGoesOnWhereItWas) {
+  std::string large;
+  for (int i = 0; i < 10; ++i) absl::StrAppend(&large, i, shard_);
+  ASSERT_TRUE(peer_cache_.Write(large).ok());
+  pb::CopyFileRequest request;
+  request.set_cluster_id("ours");
+  request.set_sha256(Sha256Of(large));
+  std::string copied;
+  bool stalled = false;
+  const auto stall_once = [&](std::string_view bytes) {
+    copied.append(bytes);
+    if (copied.size() > (6 << 20) && !std::exchange(stalled, true)) absl::SleepFor(absl::Seconds(5));
+    return absl::OkStatus();
+  };
+  ASSERT_EQ(CopyFromPeer(Peer(), sources_->peer_credentials, request, {}, stall_once), absl::OkStatus());
+  EXPECT_TRUE(copied == large);
 }
 
 TEST_F(FetchTest, APeerServesNoOtherCluster) {

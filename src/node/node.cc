@@ -105,7 +105,11 @@ absl::Status Node::Ready() const {
   if (member.cluster_id().empty()) {
     return absl::UnavailableError(absl::StrCat("this node has not joined a cluster yet. ", status.problem()));
   }
-  if (parts_->context->gateway()) return PinFloor().status();
+  if (parts_->context->gateway()) {
+    RETURN_IF_ERROR(PinFloor().status());
+    if (!replicas()->empty()) return absl::OkStatus();
+    return absl::UnavailableError("this gateway knows of no replica; check that it reaches etcd");
+  }
   if (!member.has_shard()) return absl::UnavailableError("this replica has not been given a shard yet");
   const uint64_t floor = status.floor().id();
   if (floor == 0) return absl::UnavailableError("no generation has been published yet; run genpin publish");

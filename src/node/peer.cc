@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "absl/cleanup/cleanup.h"
+#include "base/clock.h"
 #include "base/status.h"
 #include "base/threads.h"
 #include "security/grpc.h"
@@ -30,8 +31,11 @@ constexpr int kIdleConnectionMs = 60'000;
 constexpr auto kCallLength = 5s;
 constexpr uint64_t kLeastBytesPerCall = 5 << 20;
 
-absl::Status CopyForAWhile(pb::Peer::Stub& peer, pb::CopyFileRequest& request, const std::stop_token& stop,
-                           Store::Sink sink) {
+// Makes one call, and advances `request` past what it brought. Returns whether the file has ended.
+absl::StatusOr<bool> CopyForAWhile(pb::Peer::Stub& peer, pb::CopyFileRequest& request,
+                                   const std::stop_token& stop, Store::Sink sink) {
+  const uint64_t from = request.offset();
+  const Instant deadline = BootClock::now() + kCallLength;
   grpc::ClientContext context;
   context.set_deadline(std::chrono::system_clock::now() + kCallLength);
   const std::stop_callback cancel(stop, [&] { context.TryCancel(); });
@@ -39,12 +43,18 @@ absl::Status CopyForAWhile(pb::Peer::Stub& peer, pb::CopyFileRequest& request, c
   absl::Status taken;
   for (pb::FileChunk chunk; taken.ok() && reader->Read(&chunk);) {
     taken = sink(chunk.data());
-    if (taken.ok()) request.set_offset(request.offset() + chunk.data().size());
+    request.set_offset(request.offset() + chunk.data().size());
   }
   if (!taken.ok()) context.TryCancel();
   const grpc::Status sent = reader->Finish();
   RETURN_IF_ERROR(taken);
-  return {static_cast<absl::StatusCode>(sent.error_code()), sent.error_message()};
+  if (sent.ok()) return true;
+  // Whichever end sees the deadline first decides the code, so go by the clock.
+  if (BootClock::now() < deadline - 100ms) {
+    return absl::Status(static_cast<absl::StatusCode>(sent.error_code()), sent.error_message());
+  }
+  if (request.offset() - from < kLeastBytesPerCall) return absl::DeadlineExceededError("it is too slow");
+  return false;
 }
 
 }  // namespace
@@ -120,14 +130,10 @@ absl::Status CopyFromPeer(const std::string& address,
   arguments.SetInt(GRPC_ARG_HTTP2_BDP_PROBE, 0);
   arguments.SetInt(GRPC_ARG_HTTP2_STREAM_LOOKAHEAD_BYTES, kWindowBytes);
   const auto peer = pb::Peer::NewStub(grpc::CreateCustomChannel(address, credentials, arguments));
-  while (true) {
-    const uint64_t from = request.offset();
-    const auto deadline = std::chrono::steady_clock::now() + kCallLength;
-    absl::Status outcome = CopyForAWhile(*peer, request, stop, sink);
-    // Whichever end sees the deadline first decides the code, so go by the clock.
-    if (outcome.ok() || std::chrono::steady_clock::now() < deadline - 100ms) return outcome;
-    if (request.offset() - from < kLeastBytesPerCall) return absl::DeadlineExceededError("it is too slow");
+  for (bool ended = false; !ended;) {
+    ASSIGN_OR_RETURN(ended, CopyForAWhile(*peer, request, stop, sink));
   }
+  return absl::OkStatus();
 }
 
 }  // namespace genpin
