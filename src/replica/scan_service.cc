@@ -53,6 +53,7 @@ ScanService::ScanService(ScanServiceOptions options, ReplicaMetrics& metrics)
       listener_(loop_.io(), options_.tls, std::bind_front(&ScanService::OnFrame, this)),
       scanner_(CoreCount()),
       linger_(loop_.io()) {
+  auditor_.Post(LowerThreadPriority);
   if (options_.straggler_control) stragglers_.emplace(*options_.straggler_control);
 }
 
@@ -152,10 +153,9 @@ void ScanService::ScanTogether(std::span<const Job> jobs) {
 }
 
 void ScanService::Audit(Job job) {
-  if (audits_ >= kMostAudits) return Reply(job, FrameKind::kDropped);
-  if (!auditor_) auditor_.emplace("audit").Post(LowerThreadPriority);
+  if (audits_ >= kMostAudits || auditor_.GrowTo(1) == 0) return Reply(job, FrameKind::kDropped);
   ++audits_;
-  auditor_->Post([this, job = std::move(job)]() mutable {
+  auditor_.Post([this, job = std::move(job)]() mutable {
     std::optional<Frame> reply;
     if (!job.Expired(BootClock::now()))
       reply = Scanner(1).Scan(job.shard(), std::array{&std::as_const(job.request)}).replies.front();

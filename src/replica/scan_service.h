@@ -90,7 +90,7 @@ class ScanService {
   // When each busy gateway last sent a frame. The keys are only compared.
   absl::flat_hash_map<const Channel*, Instant> senders_;
 
-  std::optional<EventLoop> auditor_;  // started on first need
+  EventLoop auditor_{"audit", 0};  // gets its thread on first need
   int audits_ = 0;
 };
 

@@ -1,7 +1,6 @@
 #include "replica/scanner.h"
 
 #include <algorithm>
-#include <boost/asio/post.hpp>
 #include <latch>
 #include <utility>
 
@@ -37,14 +36,15 @@ Scanner::Result Scanner::Scan(const Shard& shard, std::span<const Frame* const> 
   }
   const auto answers = std::make_shared<std::vector<std::string>>(sections.size());
 
-  const auto wanted = static_cast<size_t>(bytes * seconds_per_byte_ / kSliceSeconds);
-  std::vector<Slice> slices(std::max<size_t>(1, std::min({wanted, cores_, sections.size()})));
+  std::vector<Slice> slices(SliceCount(bytes, sections.size()));
   for (size_t i = 0; i < slices.size(); ++i) {
     const size_t first = sections.size() * i / slices.size();
     const size_t count = sections.size() * (i + 1) / slices.size() - first;
     slices[i] = {std::span(sections).subspan(first, count), std::span(*answers).subspan(first, count)};
   }
+  const Instant began = BootClock::now();
   Run(shard, slices);
+  const std::chrono::duration<double> took = BootClock::now() - began + Duration(1);
 
   Result result;
   double cpu_seconds = 0;
@@ -55,6 +55,7 @@ Scanner::Result Scanner::Scan(const Shard& shard, std::span<const Frame* const> 
     result.stats.rows_read += slice.stats.rows_read;
   }
   seconds_per_byte_ += (cpu_seconds / bytes - seconds_per_byte_) / 4;
+  cores_gained_ += (cpu_seconds / took.count() - cores_gained_) / 4;
 
   auto next = answers->cbegin();
   for (const Frame* request : requests) {
@@ -65,6 +66,13 @@ Scanner::Result Scanner::Scan(const Shard& shard, std::span<const Frame* const> 
   return result;
 }
 
+size_t Scanner::SliceCount(double bytes, size_t sections) {
+  const auto wanted = static_cast<size_t>(bytes * seconds_per_byte_ / kSliceSeconds);
+  // On a busy machine more threads gain no more cores, so the count grows only while it pays.
+  const auto useful = static_cast<size_t>(2.25 * cores_gained_);
+  return 1 + helpers_.GrowTo(std::max<size_t>(1, std::min({wanted, useful, cores_, sections})) - 1);
+}
+
 void Scanner::Run(const Shard& shard, std::span<Slice> slices) {
   std::latch done(std::ssize(slices));
   auto scan = [&](Slice& slice) {
@@ -73,8 +81,7 @@ void Scanner::Run(const Shard& shard, std::span<Slice> slices) {
     slice.cpu_seconds = ThreadCpuSeconds() - began;
     done.count_down();
   };
-  if (slices.size() > 1 && !helpers_) helpers_.emplace(cores_ - 1);
-  for (Slice& slice : slices.subspan(1)) boost::asio::post(*helpers_, [&] { scan(slice); });
+  for (Slice& slice : slices.subspan(1)) helpers_.Post([&] { scan(slice); });
   scan(slices.front());
   done.wait();
 }

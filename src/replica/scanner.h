@@ -1,15 +1,14 @@
 // Answers frames from the shard data that they name.
 #pragma once
 
-#include <boost/asio/thread_pool.hpp>
 #include <memory>
-#include <optional>
 #include <span>
 #include <vector>
 
 #include "absl/status/statusor.h"
 #include "index/shard.h"
 #include "node/node.h"
+#include "wire/event_loop.h"
 #include "wire/frame.h"
 
 namespace genpin {
@@ -44,11 +43,13 @@ class Scanner {
     double cpu_seconds = 0;
   };
 
+  size_t SliceCount(double bytes, size_t sections);
   void Run(const Shard& shard, std::span<Slice> slices);
 
   const size_t cores_;
-  double seconds_per_byte_ = 0;                      // of recent requests
-  std::optional<boost::asio::thread_pool> helpers_;  // started on first need
+  double seconds_per_byte_ = 0;  // of recent requests
+  double cores_gained_ = 1;      // CPU time over wall time, in recent scans
+  EventLoop helpers_{"scan helper", 0};
 };
 
 }  // namespace genpin

@@ -5,9 +5,12 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
 #include <cstddef>
+#include <system_error>
 #include <thread>
 #include <utility>
 #include <vector>
+
+#include "absl/log/check.h"
 
 namespace genpin {
 
@@ -15,14 +18,25 @@ namespace genpin {
 class EventLoop {
  public:
   // `name` (at most 15 characters) shows in profiles.
-  explicit EventLoop(const char* name, size_t threads = 1) : io_(static_cast<int>(threads)) {
-    for (size_t i = 0; i < threads; ++i) {
-      pthread_setname_np(threads_.emplace_back([this] { io_.run(); }).native_handle(), name);
-    }
+  explicit EventLoop(const char* name, size_t threads = 1)
+      : name_(name), io_(threads == 1 ? BOOST_ASIO_CONCURRENCY_HINT_1 : BOOST_ASIO_CONCURRENCY_HINT_DEFAULT) {
+    CHECK_EQ(GrowTo(threads), threads) << "cannot start threads; raise the limit on processes";
   }
   ~EventLoop() { Stop(); }
 
   boost::asio::io_context& io() { return io_; }
+
+  // Returns how many of `threads` there are, which is fewer if the system has none to spare.
+  size_t GrowTo(size_t threads) {
+    try {
+      while (threads_.size() < threads) {
+        pthread_setname_np(threads_.emplace_back([this] { io_.run(); }).native_handle(), name_);
+      }
+    } catch (const std::system_error&) {
+      return threads_.size();
+    }
+    return threads;
+  }
 
   template <typename Task>
   void Post(Task task) {
@@ -36,6 +50,7 @@ class EventLoop {
   }
 
  private:
+  const char* name_;
   boost::asio::io_context io_;
   boost::asio::executor_work_guard<boost::asio::io_context::executor_type> work_{io_.get_executor()};
   std::vector<std::jthread> threads_;
