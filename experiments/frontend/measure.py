@@ -30,7 +30,8 @@ def measure(args: argparse.Namespace, interface: str, rate: str) -> str:
         load = json.loads(subprocess.check_output(command))
         gateway_us = 1e6 * (cpu_seconds(gateway.pid) - before) / load["sent"]
     return (
-        f"{interface:6} {rate:>7}/s  gateway {gateway_us:6.1f} us  generator {load['generator_cpu_us']:6.1f} us"
+        f"{interface:6} {rate:>7}/s  gateway {gateway_us:6.1f} us"
+        f"  generator {load['generator_cpu_us']:6.1f} us"
         f"  p50 {load['p50_ms']:.1f} ms  p99 {load['p99_ms']:.1f} ms  refused {load['refused']}"
     )
 

@@ -1,0 +1,70 @@
+# Serving gRPC without gRPC's library
+
+## The problem
+
+The budget for a whole request is about 120 µs of CPU, and 100,000 unary calls a second should fit on one 32-core
+machine together with the load generator. We expected gRPC's C++ library to cost 35 to 60 µs at each end of a unary
+call, and built the frontend and the client on it: completion queues, raw byte buffers, arenas. Commit `2bf79ec` has
+that version.
+
+Against a source that does no search (`experiments/frontend/`), it cost 138 to 195 µs at the gateway and 131 to 176
+at the client, at 10,000 to 40,000 calls a second. At 60,000 it refused 91% of them. The protocol cost more than the
+search. The profile had nothing to remove: 42% was the kernel, led by wake-ups and context switches, and 32% was
+spread over gRPC itself, with no function above 1%.
+
+## Options
+
+All on a 32-core AMD EPYC virtual machine, over loopback, with 200 items in each answer. CPU in µs a request.
+
+| Option | Unary at 20,000/s, gateway / client | Stream at 200,000/s, gateway / client |
+|---|---|---|
+| gRPC's library, load average 11 to 13 | 158 to 160 / 150 to 154 | 7.2 / 14.9 |
+| The same with its event engine switched off by `GRPC_EXPERIMENTS`, one run | 123 / 104 | 7.4 / 14.8 |
+| gRPC's library, load average 60 to 80 | 85 to 123 / 88 to 119 | 5.1 to 5.9 / 11.3 to 13.1 |
+| **nghttp2 on Asio**, alternating with the row above | **20 to 22 / 21 to 23** | **3.3 to 3.9 / 8.1 to 9.0** |
+| nghttp2 at the gateway, gRPC's library at the client | 23 to 26 / 86 to 97 | not run |
+
+The third row leaves out one of three unary runs, in which 90% of the calls were refused. gRPC's library looks
+cheaper on a busy machine, probably because its threads find more work each time they wake.
+
+nghttp2 won. It does HTTP/2 and nothing else. One thread reads a connection, hands over every request in the read,
+and writes all that is ready in one system call. A finished request is serialised by its worker and put on a list,
+and a burst of them wakes the connection's thread once. The last row matters most: the gateway's saving does not
+depend on our own client.
+
+## What it cost
+
+- `src/rpc/`, about 1,000 lines: message framing, status trailers, timeouts, flow control, pings and draining. Health
+  and reflection are ours too. Traffic between nodes, where calls are rare, stays on gRPC's library.
+- The C++ client takes plain `host:port` lists, not gRPC's resolvers or credential objects.
+- Compatibility is now ours to show. The server's tests use gRPC's C++ client, the client's tests include gRPC's C++
+  server, the Python client uses `grpcio`, and `grpcurl` (Go) was tried by hand. No Java client or proxy was tried.
+- nghttp2's limits on resets suit browsers. A backend that cancels all its calls at their deadline would lose its
+  connection, so the limits are raised.
+
+One thing became stricter. The transport pulls a stream's answers only when flow control has room for them, so the
+check that no answer leaves after its deadline runs closer to the socket.
+
+## JSON
+
+With protobuf's printer and parser, an HTTP request cost the gateway 236 to 254 µs and the generator 250 to 270 at
+5,000/s. Writing responses with `std::to_chars`, and reading them in the generator with Boost.JSON, brought that to 150
+to 188 and 128 to 163. A test has protobuf read the writer's output back bit for bit. Requests still go through
+protobuf's parser, which is about a quarter of what remains: they are the untrusted direction, and their grammar has
+many corners. One corner bit anyway: by default that parser reads `null` in a list as 0, and JavaScript writes NaN as
+`null`.
+
+## Wrong guesses
+
+- That the event engine was the cost. Without it, about a quarter went.
+- That 100,000 and 200,000 unary calls a second collapsed, in some runs, through a bug in flow control. CPU for a
+  request did not rise in those runs. `/proc/PID/task/*/schedstat` showed the gateway's threads running for 1.5 s of 4
+  and waiting for a core for 2 to 3: other work had the machine. With waits of 1.2 s, 200,000/s had a median of 5 ms and
+  no refusal. So these runs give CPU figures, and no sustained rate.
+- That a sample could be drawn with a fixed probability. A run that is stopped early then has too few. Each request
+  now draws a ticket before it is sent, and the lowest tickets stay.
+
+## Still open
+
+A connection is served by one thread, so a single connection carries at most what one core can parse and write. When
+that thread is short of CPU, requests wait in the socket, where the gateway cannot see their age or refuse them early.
