@@ -34,8 +34,8 @@ depend on our own client.
 
 ## What it cost
 
-- `src/rpc/`, about 1,000 lines: message framing, status trailers, timeouts, flow control, pings and draining. Health
-  and reflection are ours too. Traffic between nodes, where calls are rare, stays on gRPC's library.
+- `src/rpc/`, about 1,200 lines: message framing, status trailers, timeouts, flow control, pings and draining. Health
+  and reflection are ours too.
 - The C++ client takes plain `host:port` lists, not gRPC's resolvers or credential objects.
 - Compatibility is now ours to show. The server's tests use gRPC's C++ client, the client's tests include gRPC's C++
   server, the Python client uses `grpcio`, and `grpcurl` (Go) was tried by hand. No Java client or proxy was tried.

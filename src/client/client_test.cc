@@ -112,7 +112,7 @@ TEST_P(ClientTest, TrustsOnlyItsAuthorityAndTheNamedHost) {
   const TestGateway secure({.tls_dir = certs / "ours/node"});
   EXPECT_EQ(Connect({secure.grpc}, certs / "ours/client")->Get({}).status(), absl::OkStatus());
   EXPECT_FALSE(Connect({secure.grpc}, certs / "theirs/client")->Get({}).ok());
-  EXPECT_FALSE(Connect({secure.grpc})->Get({}).ok());
+  EXPECT_THAT(Connect({secure.grpc})->Get({}).status().message(), testing::HasSubstr("--tls-dir"));
   const TestGateway unnamed({.tls_dir = certs / "ours/node"}, "127.0.0.2:0");
   const std::string address = "127.0.0.2" + unnamed.grpc.substr(unnamed.grpc.find(':'));
   EXPECT_THAT(Connect({address}, certs / "ours/client")->Get({}).status().message(),

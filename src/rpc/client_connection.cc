@@ -50,6 +50,7 @@ void ClientConnection::Dial() {
     if (closed()) return;
     if (error) return Fail(error);
     std::ignore = socket().set_option(tcp::no_delay(true), error);
+    unanswered_ = true;
     Start();
   };
   const auto resolver = std::make_shared<tcp::resolver>(socket().get_executor());
@@ -128,6 +129,7 @@ void ClientConnection::OnData(int32_t id, std::string_view bytes) {
 }
 
 void ClientConnection::OnFrameReceived(const nghttp2_frame& frame) {
+  unanswered_ = false;
   // The call is over, but its stream would stay open for as long as we might send.
   if (EndsStream(frame) && nghttp2_session_get_stream_local_close(session(), frame.hd.stream_id) == 0) {
     nghttp2_submit_rst_stream(session(), NGHTTP2_FLAG_NONE, frame.hd.stream_id, NGHTTP2_NO_ERROR);
@@ -146,7 +148,8 @@ void ClientConnection::OnStreamClosed(int32_t id, uint32_t error_code) {
 }
 
 void ClientConnection::OnClosed(const absl::Status& why) {
-  const absl::Status status = Annotate(why, authority_);
+  const char* hint = unanswered_ && tls() == nullptr ? " (if it uses TLS, give --tls-dir)" : "";
+  const absl::Status status(why.code(), absl::StrCat(authority_, ": ", why.message(), hint));
   for (const auto& [id, stream] : std::exchange(streams_, {})) stream.call->OnDone(status);
 }
 

@@ -57,6 +57,7 @@ class ClientConnection final : public Connection {
   const HostPort server_;
   const std::string authority_;
   absl::node_hash_map<int32_t, Stream> streams_;
+  bool unanswered_ = false;  // connected, and no frame has come yet
 };
 
 }  // namespace genpin::rpc
