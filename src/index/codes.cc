@@ -18,12 +18,12 @@ void BlockWriter::Add(const int8_t* codes, float scale) {
     codes_.resize(codes_.size() + kBlockSize * width_, kCodeBias);
     scales_.resize(scales_.size() + kBlockSize, 0);
   }
-  uint8_t* place = &codes_[(size_ - lane) * width_ + 4 * lane];
+  const size_t place = (size_ - lane) * width_ + 4 * lane;
   for (size_t i = 0; i < width_; i += 4) {
     uint32_t four = 0;
     std::memcpy(&four, codes + i, 4);
     four ^= 0x01010101U * kCodeBias;
-    std::memcpy(place + i * kBlockSize, &four, 4);
+    std::memcpy(&codes_[place + i * kBlockSize], &four, 4);
   }
   scales_[size_++] = scale;
 }

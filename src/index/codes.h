@@ -20,7 +20,7 @@ inline constexpr float kRoundingError = 0.2887F;
 constexpr size_t CodeWidth(size_t dim) { return (dim + 7) / 8 * 8; }
 constexpr size_t BlocksFor(size_t vectors) { return (vectors + kBlockSize - 1) / kBlockSize; }
 
-// Vector i is about |scales[i]| times its codes. Unused places in the last block are zero.
+// Vector i is about scales[i] times its codes. Unused places in the last block are zero.
 struct Blocks {
   const uint8_t* codes = nullptr;
   const float* scales = nullptr;
@@ -30,6 +30,18 @@ struct Blocks {
   Blocks Slice(size_t first, size_t blocks) const {
     return {codes + first * kBlockSize * width, scales + first * kBlockSize, blocks, width};
   }
+};
+
+// A list's items. Each is cut into a head, the dimensions that matter most, and a tail.
+struct ListBlocks {
+  Blocks heads;
+  Blocks tails;  // may have no width
+};
+
+// The kernels need the sum of a query's codes to take kCodeBias out again.
+struct CodeSums {
+  int32_t head = 0;
+  int32_t tail = 0;
 };
 
 // One vector's codes, as the kernels take a query.

@@ -12,11 +12,17 @@ absl::Status Damaged(const Path& path) {
                              " is damaged: its parts do not fit together; build the index again");
 }
 
+bool HeadFits(std::span<const uint32_t> head_width, size_t dim) {
+  return head_width.size() == 1 && head_width[0] > 0 && head_width[0] == CodeWidth(head_width[0]) &&
+         head_width[0] <= CodeWidth(dim);
+}
+
 bool Consistent(const RoutingTable& table) {
   if (table.first_lists.size() < 2 || table.first_lists[0] != 0) return false;
   const size_t places = BlocksFor(table.lists()) * kBlockSize;
-  return std::ranges::is_sorted(table.first_lists) && places > 0 && table.mean.size() == table.dim &&
-         table.rotation.size() == table.dim * table.dim && table.covariance.size() == table.rotation.size() &&
+  return HeadFits(table.head_width, table.dim) && std::ranges::is_sorted(table.first_lists) && places > 0 &&
+         table.mean.size() == table.dim && table.rotation.size() == table.dim * table.dim &&
+         table.covariance.size() == table.rotation.size() &&
          table.codes.size() == places * CodeWidth(table.dim) && table.scales.size() == places &&
          table.spreads.size() == places && table.sizes.size() == places;
 }
@@ -31,7 +37,9 @@ bool Consistent(const ShardFile& shard) {
   const size_t width = CodeWidth(shard.dim);
   const size_t rows = shard.rows.size() / shard.dim;
   return shard.number.size() == 1 && shard.centroids.size() == shard.lists.size() * width &&
-         shard.codes.size() == places * width && shard.scales.size() == places &&
+         HeadFits(shard.head_width, shard.dim) && shard.heads.size() == places * shard.head_width[0] &&
+         shard.heads.size() + shard.tails.size() == places * width && shard.head_scales.size() == places &&
+         shard.tail_scales.size() == places && shard.shortest.size() == blocks &&
          shard.ids.size() == places && shard.row_numbers.size() == places &&
          std::ranges::all_of(shard.row_numbers, [&](uint32_t row) { return row < rows; });
 }
@@ -43,8 +51,8 @@ absl::StatusOr<RoutingTable> RoutingTable::Open(const Path& path) {
   ASSIGN_OR_RETURN(table.storage, SectionReader::Open(path, kRoutingMagic));
   table.dim = table.storage.dim();
   std::span<const std::byte> nothing_on_disk;
-  table.storage.Bind(nothing_on_disk, table.mean, table.rotation, table.covariance, table.first_lists,
-                     table.codes, table.scales, table.spreads, table.sizes);
+  table.storage.Bind(nothing_on_disk, table.head_width, table.mean, table.rotation, table.covariance,
+                     table.first_lists, table.codes, table.scales, table.spreads, table.sizes);
   if (!Consistent(table)) return Damaged(path);
   return table;
 }
@@ -53,8 +61,9 @@ absl::StatusOr<ShardFile> ShardFile::Open(const Path& path) {
   ShardFile shard;
   ASSIGN_OR_RETURN(shard.storage, SectionReader::Open(path, kShardMagic));
   shard.dim = shard.storage.dim();
-  shard.storage.Bind(shard.rows, shard.number, shard.lists, shard.centroids, shard.codes, shard.scales,
-                     shard.ids, shard.row_numbers);
+  shard.storage.Bind(shard.rows, shard.number, shard.head_width, shard.lists, shard.centroids, shard.heads,
+                     shard.tails, shard.head_scales, shard.tail_scales, shard.shortest, shard.ids,
+                     shard.row_numbers);
   if (!Consistent(shard)) return Damaged(path);
   return shard;
 }

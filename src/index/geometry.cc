@@ -7,6 +7,7 @@
 
 #include "base/status.h"
 #include "base/threads.h"
+#include "index/codes.h"
 #include "index/kernels.h"
 
 namespace genpin {
@@ -20,6 +21,15 @@ Matrix RandomRotation(Eigen::Index dim) {
   std::normal_distribution<double> normal;
   const Eigen::MatrixXd gaussian = Eigen::MatrixXd::NullaryExpr(dim, dim, [&] { return normal(random); });
   return Eigen::MatrixXd(gaussian.householderQr().householderQ()).cast<float>();
+}
+
+// Enough dimensions for most of a score's variance, if queries vary as the items do, and at most half.
+uint32_t HeadWidth(const Eigen::VectorXf& variances) {
+  const double kShare = getenv("HEAD") ? atof(getenv("HEAD")) : 0.82;
+  const Eigen::ArrayXd effects = variances.cast<double>().array().square();
+  Eigen::Index width = 1;
+  while (2 * width < effects.size() && effects.head(width).sum() < kShare * effects.sum()) ++width;
+  return CodeWidth(width);
 }
 
 }  // namespace
@@ -64,7 +74,12 @@ absl::StatusOr<Geometry> Geometry::Measure(const ItemSource& items) {
   const Eigen::SelfAdjointEigenSolver<Eigen::MatrixXd> solver(covariance);
   geometry.axes = solver.eigenvectors().rowwise().reverse().cast<float>();
   geometry.variances = solver.eigenvalues().reverse().cwiseMax(0).cast<float>();
-  geometry.rotation = RandomRotation(sample.cols());
+  geometry.head_width = HeadWidth(geometry.variances);
+  const Eigen::Index head = std::min<Eigen::Index>(geometry.head_width, sample.cols());
+  const Eigen::Index tail = sample.cols() - head;
+  geometry.rotation = geometry.axes;
+  geometry.rotation.leftCols(head) *= RandomRotation(head);
+  if (tail > 0) geometry.rotation.rightCols(tail) *= RandomRotation(tail);
   return geometry;
 }
 
@@ -72,7 +87,7 @@ Matrix Geometry::Metric(float power) const {
   // Directions with next to no variance hold only noise, which must not be magnified.
   const float typical = std::max(variances.mean(), 1e-30F);
   const Eigen::VectorXf factors = (variances.array() / typical).max(0.05F).pow((power - 1) / 2);
-  return axes * factors.asDiagonal() * rotation / std::sqrt(typical);
+  return axes * factors.asDiagonal() * RandomRotation(axes.cols()) / std::sqrt(typical);
 }
 
 }  // namespace genpin

@@ -32,8 +32,10 @@ struct Geometry {
   Eigen::RowVectorXf mean;
   Matrix axes;  // the principal axes as columns, widest first
   Eigen::VectorXf variances;
-  // Orthogonal. Rounding to 8 bits loses least when all dimensions are alike.
+  // Orthogonal. It puts the widest axes into the first `head_width` dimensions, and evens out the
+  // dimensions within the head and within the tail, since that loses least in rounding to 8 bits.
   Matrix rotation;
+  uint32_t head_width = 0;
 };
 
 }  // namespace genpin

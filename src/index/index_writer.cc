@@ -79,29 +79,36 @@ class IndexWriter {
     ASSIGN_OR_RETURN(const auto encoded, Encode(shard));
     std::vector<ListHeader> headers;
     std::vector<int8_t> centroids;
-    std::vector<uint8_t> codes;
-    std::vector<float> scales;
+    std::vector<uint8_t> heads;
+    std::vector<uint8_t> tails;
+    std::vector<float> head_scales;
+    std::vector<float> tail_scales;
+    std::vector<float> shortest;
     std::vector<int64_t> ids;
     std::vector<uint32_t> rows;
     for (size_t cluster = 0; cluster < encoded.size(); ++cluster) {
       for (const EncodedList& list : encoded[cluster]) {
         headers.push_back(list.header);
-        headers.back().first_block = scales.size() / kBlockSize;
+        headers.back().first_block = shortest.size();
         Extend(centroids, list.centroid);
-        Extend(codes, list.blocks.codes());
-        Extend(scales, list.blocks.scales());
+        Extend(heads, list.heads.codes());
+        Extend(tails, list.tails.codes());
+        Extend(head_scales, list.heads.scales());
+        Extend(tail_scales, list.tails.scales());
+        Extend(shortest, list.shortest);
         for (const uint32_t member : list.members) {
           const uint32_t item = dealt_[shard][cluster][member];
           ids.push_back(items_.ids()[item]);
           rows.push_back(row_of_[item]);
         }
-        ids.resize(scales.size());
-        rows.resize(scales.size());
+        ids.resize(head_scales.size());
+        rows.resize(ids.size());
         AddRoute(list);
       }
     }
     first_lists_.push_back(sizes_.size());
-    return writers_[shard].Finish(std::array{shard}, headers, centroids, codes, scales, ids, rows);
+    return writers_[shard].Finish(std::array{shard}, std::array{geometry_.head_width}, headers, centroids,
+                                  heads, tails, head_scales, tail_scales, shortest, ids, rows);
   }
 
   absl::Status WriteRouting() {
@@ -113,9 +120,9 @@ class IndexWriter {
     sizes_.resize(centroids_.scales().size());
     spreads_.resize(sizes_.size());
     writer.Reserve(0);
-    return writer.Finish(std::span(geometry_.mean.data(), items_.dim()), Flat(geometry_.rotation),
-                         Flat(covariance), first_lists_, centroids_.codes(), centroids_.scales(), spreads_,
-                         sizes_);
+    return writer.Finish(std::array{geometry_.head_width}, std::span(geometry_.mean.data(), items_.dim()),
+                         Flat(geometry_.rotation), Flat(covariance), first_lists_, centroids_.codes(),
+                         centroids_.scales(), spreads_, sizes_);
   }
 
   absl::Status Describe(const std::string& training_run) {

@@ -1,6 +1,7 @@
 #include "index/kernels.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <cstring>
 #include <limits>
@@ -35,11 +36,27 @@ constexpr size_t kTileQueries = 4;
 HWY_INLINE Ints Accumulate(hn::Vec<decltype(kBytes)> codes, const int8_t* query, Ints sum) {
   int32_t four = 0;
   std::memcpy(&four, query, sizeof four);
-  return hn::SumOfMulQuadAccumulate(kInts, codes, hn::BitCast(kSignedBytes, hn::Set(kInts, four)), sum);
+  const auto repeated = hn::BitCast(kSignedBytes, hn::Set(kInts, four));
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3_DL
+  // Highway picks this instruction too, but GCC 14 then copies each sum twice a step and spills
+  // some. It takes both this and EndSums to stop that.
+  asm("vpdpbusd %2, %1, %0" : "+v"(sum.raw) : "v"(codes.raw), "v"(repeated.raw));
+  return sum;
+#else
+  return hn::SumOfMulQuadAccumulate(kInts, codes, repeated, sum);
+#endif
+}
+
+template <size_t kRows, size_t kColumns>
+HWY_INLINE void EndSums([[maybe_unused]] Ints (&sums)[kRows][kColumns]) {
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3_DL
+#pragma GCC unroll 16
+  for (size_t i = 0; i < kRows * kColumns; ++i) asm volatile("" : "+v"(sums[i / kColumns][i % kColumns].raw));
+#endif
 }
 
 HWY_INLINE Floats Scaled(Ints sum, const float* scales) {
-  return hn::Mul(hn::ConvertTo(kFloats, sum), hn::Abs(hn::LoadU(kFloats, scales)));
+  return hn::Mul(hn::ConvertTo(kFloats, sum), hn::LoadU(kFloats, scales));
 }
 
 // Scores kBlocks blocks from `block` on against kQueries queries from `query` on, and passes each
@@ -51,24 +68,30 @@ HWY_INLINE void Tile(const Blocks& blocks, size_t block, const CodeRow* queries,
   const size_t block_bytes = kBlockSize * blocks.width;
   const uint8_t* codes = blocks.codes + block * block_bytes;
   Ints sums[kQueries][kColumns];
+#pragma GCC unroll 4
   for (size_t q = 0; q < kQueries; ++q) {
+#pragma GCC unroll 4
     for (size_t c = 0; c < kColumns; ++c) sums[q][c] = hn::Set(kInts, -kCodeBias * queries[query + q].sum);
   }
   size_t i = 0;
   do {
     hwy::Prefetch(ahead + i * kBlockSize);
+#pragma GCC unroll 4
     for (size_t c = 0; c < kColumns; ++c) {
       const auto column =
           hn::LoadU(kBytes, codes + c / kParts * block_bytes + i * kBlockSize + c % kParts * kLanes * 4);
+#pragma GCC unroll 4
       for (size_t q = 0; q < kQueries; ++q) {
         sums[q][c] = Accumulate(column, queries[query + q].codes + i, sums[q][c]);
       }
     }
     i += 4;
   } while (i < blocks.width);
+  EndSums(sums);
 #pragma GCC unroll 4
   for (size_t q = 0; q < kQueries; ++q) {
     Floats scores[kColumns];
+#pragma GCC unroll 4
     for (size_t c = 0; c < kColumns; ++c) {
       scores[c] = Scaled(sums[q][c], blocks.scales + block * kBlockSize + c * kLanes);
     }
@@ -113,6 +136,7 @@ struct StoreSink {
   template <size_t kColumns>
   HWY_INLINE void operator()(size_t query, size_t block, const Floats (&scores)[kColumns]) const {
     const Floats scale = hn::Set(kFloats, queries[query].scale);
+#pragma GCC unroll 4
     for (size_t c = 0; c < kColumns; ++c) {
       hn::StoreU(hn::Mul(scores[c], scale), kFloats, out + query * stride + block * kBlockSize + c * kLanes);
     }
@@ -123,29 +147,103 @@ struct StoreSink {
   size_t stride;
 };
 
-struct FilterSink {
+// Keeps the blocks in which a head reaches the bar, and starts to fetch their tails.
+struct HeadSink {
   template <size_t kColumns>
-  HWY_INLINE void operator()(size_t query, size_t block, const Floats (&scores)[kColumns]) const {
-    const Floats threshold = hn::Set(kFloats, thresholds[query]);
+  HWY_INLINE void operator()(size_t query, size_t block, const Floats (&scores)[kColumns]) {
+    const Floats bar = hn::Set(kFloats, bars[query].head);
     Floats highest = scores[0];
+#pragma GCC unroll 4
     for (size_t c = 1; c < kColumns; ++c) highest = hn::Max(highest, scores[c]);
-    if (HWY_LIKELY(hn::AllFalse(kFloats, hn::Ge(highest, threshold)))) return;
+    if (HWY_LIKELY(hn::AllFalse(kFloats, hn::Ge(highest, bar)))) return;
+    Survivor* next = out;
+    uint64_t wanted = 0;
+#pragma GCC unroll 4
     for (size_t b = 0; b < kColumns / kParts; ++b) {
-      uint64_t lanes = 0;
+      bool reached = false;
+#pragma GCC unroll 4
       for (size_t part = 0; part < kParts; ++part) {
-        hn::StoreU(scores[b * kParts + part], kFloats, &out->scores[part * kLanes]);
-        lanes |= hn::BitsFromMask(kFloats, hn::Ge(scores[b * kParts + part], threshold)) << (part * kLanes);
+        hn::StoreU(scores[b * kParts + part], kFloats, &next->scores[part * kLanes]);
+        reached |= !hn::AllFalse(kFloats, hn::Ge(scores[b * kParts + part], bar));
       }
-      out->query = query;
-      out->block = block + b;
-      out->lanes = lanes;
-      out += lanes != 0 ? 1 : 0;
+      next->query = query;
+      next->block = block + b;
+      next += reached ? 1 : 0;
+      wanted |= uint64_t{reached} << (block + b);
     }
+    out = next;
+    for (uint64_t fresh = wanted & ~fetched; fresh != 0; fresh &= fresh - 1) {
+      const Blocks tail = tails.Slice(std::countr_zero(fresh), 1);
+      hwy::Prefetch(tail.scales);
+      for (size_t i = 0; i < tail.width; i += 4) hwy::Prefetch(tail.codes + i * kBlockSize);
+    }
+    fetched |= wanted;
   }
 
-  const float* thresholds;
+  const Bar* bars;
+  const Blocks& tails;
   Survivor*& out;
+  uint64_t fetched = 0;  // a bit for each block
 };
+
+// The scores of the vectors from `lane` on in one block.
+HWY_INLINE Floats ScoreBlock(const Blocks& blocks, size_t block, size_t lane, const int8_t* query,
+                             int32_t sum) {
+  const uint8_t* codes = blocks.codes + block * kBlockSize * blocks.width + lane * 4;
+  Ints even = hn::Set(kInts, -kCodeBias * sum);
+  Ints odd = hn::Zero(kInts);
+  for (size_t i = 0; i < blocks.width; i += 8) {
+    even = Accumulate(hn::LoadU(kBytes, codes + i * kBlockSize), query + i, even);
+    odd = Accumulate(hn::LoadU(kBytes, codes + (i + 4) * kBlockSize), query + i + 4, odd);
+  }
+  return Scaled(hn::Add(even, odd), blocks.scales + block * kBlockSize + lane);
+}
+
+// Adds the tails of kCount survivors, side by side to hide the sums' latency. Moves those that
+// reach the whole bar to `out`, which may trail `in`.
+template <size_t kCount>
+HWY_INLINE Survivor* AddTails(const ListBlocks& list, const CodeRow* queries, const Bar* bars,
+                              const Survivor* in, Survivor* out) {
+  const Blocks& tails = list.tails;
+  Ints sums[kCount][kParts];
+  const uint8_t* codes[kCount];
+  const int8_t* query[kCount];
+#pragma GCC unroll 4
+  for (size_t s = 0; s < kCount; ++s) {
+    codes[s] = tails.codes + in[s].block * kBlockSize * tails.width;
+    query[s] = queries[in[s].query].codes + list.heads.width;
+    for (Ints& sum : sums[s]) sum = hn::Set(kInts, -kCodeBias * bars[in[s].query].tail_sum);
+  }
+  for (size_t i = 0; i < tails.width; i += 4) {
+#pragma GCC unroll 4
+    for (size_t s = 0; s < kCount; ++s) {
+#pragma GCC unroll 4
+      for (size_t part = 0; part < kParts; ++part) {
+        const auto column = hn::LoadU(kBytes, codes[s] + i * kBlockSize + part * kLanes * 4);
+        sums[s][part] = Accumulate(column, query[s] + i, sums[s][part]);
+      }
+    }
+  }
+  EndSums(sums);
+#pragma GCC unroll 4
+  for (size_t s = 0; s < kCount; ++s) {
+    const Floats bar = hn::Set(kFloats, bars[in[s].query].whole);
+    uint64_t lanes = 0;
+#pragma GCC unroll 4
+    for (size_t part = 0; part < kParts; ++part) {
+      const Floats scores =
+          hn::Add(hn::LoadU(kFloats, &in[s].scores[part * kLanes]),
+                  Scaled(sums[s][part], tails.scales + in[s].block * kBlockSize + part * kLanes));
+      hn::StoreU(scores, kFloats, &out->scores[part * kLanes]);
+      lanes |= hn::BitsFromMask(kFloats, hn::Ge(scores, bar)) << (part * kLanes);
+    }
+    out->query = in[s].query;
+    out->block = in[s].block;
+    out->lanes = lanes;
+    out += lanes != 0 ? 1 : 0;
+  }
+  return out;
+}
 
 // Keeps each lane's best score and where it was found, [queries, kLanes] each.
 struct BestSink {
@@ -153,6 +251,7 @@ struct BestSink {
   HWY_INLINE void operator()(size_t query, size_t block, const Floats (&scores)[kColumns]) const {
     Floats best = hn::LoadU(kFloats, best_scores + query * kLanes);
     Ints place = hn::LoadU(kInts, best_places + query * kLanes);
+#pragma GCC unroll 4
     for (size_t c = 0; c < kColumns; ++c) {
       const size_t first = block * kBlockSize + c * kLanes;
       const Floats score =
@@ -174,11 +273,16 @@ void ScoreBlocksImpl(const Blocks& blocks, std::span<const CodeRow> queries, flo
   Sweep(blocks, queries, blocks.codes, StoreSink{queries.data(), out, stride});
 }
 
-size_t FilterBlocksImpl(const Blocks& blocks, std::span<const CodeRow> queries, const float* thresholds,
-                        const uint8_t* next, Survivor* out) {
+size_t FilterListImpl(const ListBlocks list, std::span<const CodeRow> queries, const Bar* bars,
+                      const uint8_t* next, Survivor* out) {
   Survivor* end = out;
-  Sweep(blocks, queries, next, FilterSink{thresholds, end});
-  return end - out;
+  Sweep(list.heads, queries, next, HeadSink{bars, list.tails, end});
+  constexpr size_t kAtOnce = kParts == 1 ? 4 : 2;
+  const Survivor* in = out;
+  Survivor* kept = out;
+  for (; in + kAtOnce <= end; in += kAtOnce) kept = AddTails<kAtOnce>(list, queries.data(), bars, in, kept);
+  for (; in < end; ++in) kept = AddTails<1>(list, queries.data(), bars, in, kept);
+  return kept - out;
 }
 
 void BestInBlocksImpl(const Blocks& blocks, const float* biases, std::span<const CodeRow> queries,
@@ -193,16 +297,11 @@ void BestInBlocksImpl(const Blocks& blocks, const float* biases, std::span<const
   }
 }
 
-void AddBlockScoresImpl(const Blocks& block, const int8_t* query, int32_t sum, float weight, float* scores) {
+void AddBlockScoresImpl(const ListBlocks& list, size_t block, const int8_t* query, CodeSums sums,
+                        float weight, float* scores) {
   for (size_t lane = 0; lane < kBlockSize; lane += kLanes) {
-    const uint8_t* codes = block.codes + lane * 4;
-    Ints even = hn::Set(kInts, -kCodeBias * sum);
-    Ints odd = hn::Zero(kInts);
-    for (size_t i = 0; i < block.width; i += 8) {
-      even = Accumulate(hn::LoadU(kBytes, codes + i * kBlockSize), query + i, even);
-      odd = Accumulate(hn::LoadU(kBytes, codes + (i + 4) * kBlockSize), query + i + 4, odd);
-    }
-    const Floats added = Scaled(hn::Add(even, odd), block.scales + lane);
+    const Floats added = hn::Add(ScoreBlock(list.heads, block, lane, query, sums.head),
+                                 ScoreBlock(list.tails, block, lane, query + list.heads.width, sums.tail));
     hn::StoreU(hn::MulAdd(added, hn::Set(kFloats, weight), hn::LoadU(kFloats, scores + lane)), kFloats,
                scores + lane);
   }
@@ -270,19 +369,16 @@ int32_t RoundToCodesImpl(std::span<const float> vector, float factor, int8_t* co
   return hn::ReduceSum(kInts, sum);
 }
 
-int32_t UnpackNibblesImpl(const uint8_t* packed, size_t width, int8_t* codes) {
+void UnpackNibblesImpl(const uint8_t* packed, size_t width, int8_t* codes) {
   const size_t half = width / 2;
   const auto eight = hn::Set(kSignedBytes, 8);
-  Ints sum = hn::Zero(kInts);
   for (size_t i = 0; i < half; i += 4 * kLanes) {
     const auto both = hn::LoadN(kBytes, packed + i, half - i);
-    const auto low = hn::And(both, hn::Set(kBytes, 15));
-    const auto high = hn::ShiftRight<4>(both);
-    hn::StoreN(hn::Sub(hn::BitCast(kSignedBytes, low), eight), kSignedBytes, codes + i, half - i);
-    hn::StoreN(hn::Sub(hn::BitCast(kSignedBytes, high), eight), kSignedBytes, codes + half + i, half - i);
-    sum = hn::SumOfMulQuadAccumulate(kInts, hn::Add(low, high), hn::Set(kSignedBytes, 1), sum);
+    const auto low = hn::BitCast(kSignedBytes, hn::And(both, hn::Set(kBytes, 15)));
+    const auto high = hn::BitCast(kSignedBytes, hn::ShiftRight<4>(both));
+    hn::StoreN(hn::Sub(low, eight), kSignedBytes, codes + i, half - i);
+    hn::StoreN(hn::Sub(high, eight), kSignedBytes, codes + half + i, half - i);
   }
-  return hn::ReduceSum(kInts, sum) - 8 * static_cast<int32_t>(width);
 }
 
 }  // namespace
@@ -297,15 +393,16 @@ void ScoreBlocks(const Blocks& blocks, std::span<const CodeRow> queries, float* 
   HWY_DYNAMIC_DISPATCH(ScoreBlocksImpl)(blocks, queries, out, stride);
 }
 
-HWY_EXPORT(FilterBlocksImpl);
-size_t FilterBlocks(const Blocks& blocks, std::span<const CodeRow> queries, const float* thresholds,
-                    const uint8_t* next, Survivor* out) {
-  return HWY_DYNAMIC_DISPATCH(FilterBlocksImpl)(blocks, queries, thresholds, next, out);
+HWY_EXPORT(FilterListImpl);
+size_t FilterList(const ListBlocks& list, std::span<const CodeRow> queries, const Bar* bars,
+                  const uint8_t* next, Survivor* out) {
+  return HWY_DYNAMIC_DISPATCH(FilterListImpl)(list, queries, bars, next, out);
 }
 
 HWY_EXPORT(AddBlockScoresImpl);
-void AddBlockScores(const Blocks& block, const int8_t* query, int32_t sum, float weight, float* scores) {
-  HWY_DYNAMIC_DISPATCH(AddBlockScoresImpl)(block, query, sum, weight, scores);
+void AddBlockScores(const ListBlocks& list, size_t block, const int8_t* query, CodeSums sums, float weight,
+                    float* scores) {
+  HWY_DYNAMIC_DISPATCH(AddBlockScoresImpl)(list, block, query, sums, weight, scores);
 }
 
 HWY_EXPORT(BestInBlocksImpl);
@@ -336,8 +433,8 @@ int32_t RoundToCodes(std::span<const float> vector, float factor, int8_t* codes)
 }
 
 HWY_EXPORT(UnpackNibblesImpl);
-int32_t UnpackNibbles(const uint8_t* packed, size_t width, int8_t* codes) {
-  return HWY_DYNAMIC_DISPATCH(UnpackNibblesImpl)(packed, width, codes);
+void UnpackNibbles(const uint8_t* packed, size_t width, int8_t* codes) {
+  HWY_DYNAMIC_DISPATCH(UnpackNibblesImpl)(packed, width, codes);
 }
 
 }  // namespace genpin

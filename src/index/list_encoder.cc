@@ -7,14 +7,16 @@
 namespace genpin {
 namespace {
 
-// A score must be within this share of |user| x |item|. We ask that of 7 standard deviations.
-constexpr float kScoreTolerance = 0.005F;
-constexpr float kDeviations = 7;
 // A row that reaches this many times further than the median row goes into another list.
-constexpr float kOutlier = 1.6F;
+const float kOutlier = getenv("OUT") ? atof(getenv("OUT")) : 2;
 
 std::span<const float> RowOf(const Matrix& matrix, Eigen::Index row) {
   return {matrix.row(row).data(), static_cast<size_t>(matrix.cols())};
+}
+
+// The widest members fill the tail of a list's scores, so they weigh more than in a plain mean.
+float UpperMean(const Eigen::VectorXf& values) {
+  return static_cast<float>(std::pow(values.cast<double>().array().cube().square().mean(), 1.0 / 6));
 }
 
 }  // namespace
@@ -49,11 +51,13 @@ EncodedList ListEncoder::EncodeOne(const Matrix& rotated, const Eigen::VectorXf&
                                    std::vector<uint32_t> members) const {
   const Eigen::Index dim = rotated.cols();
   const size_t width = CodeWidth(dim);
+  const Eigen::Index head = geometry_.head_width;
   // Long items are the likeliest hits, so sorting by length gathers hits into few blocks.
   std::ranges::stable_sort(members, std::greater(), [&](uint32_t row) { return lengths[row]; });
   Matrix residuals = rotated(members, Eigen::placeholders::all);
 
-  EncodedList list{.centroid = std::vector<int8_t>(width), .blocks = BlockWriter(width)};
+  EncodedList list{
+      .centroid = std::vector<int8_t>(width), .heads = BlockWriter(head), .tails = BlockWriter(width - head)};
   list.header.size = members.size();
   list.header.longest = residuals.rowwise().norm().maxCoeff();
   list.header.centroid_scale = Quantize(RowOf(residuals.colwise().mean(), 0), list.centroid.data()).scale;
@@ -61,21 +65,19 @@ EncodedList ListEncoder::EncodeOne(const Matrix& rotated, const Eigen::VectorXf&
   residuals.rowwise() -= Codes(list.centroid.data(), dim).cast<float>() * list.header.centroid_scale;
 
   std::vector<int8_t> codes(width);
-  const float deviations = std::min(1.F, kDeviations / std::sqrt(static_cast<float>(dim)));
+  const Eigen::Index head_dim = std::min(dim, head);
   for (Eigen::Index i = 0; i < residuals.rows(); ++i) {
-    const float scale = Quantize(RowOf(residuals, i), codes.data()).scale;
-    const float error = (residuals.row(i) - Codes(codes.data(), dim).cast<float>() * scale).norm();
-    // The query's own rounding and float32's count too, against the vector that the codes describe.
-    const float other =
-        2e-4F * (residuals.row(i).norm() + list.header.longest) + 1e-6F * geometry_.mean.norm();
-    const bool promised = std::hypot(deviations * error, other) < kScoreTolerance * lengths[members[i]];
-    list.blocks.Add(codes.data(), promised ? scale : -scale);
-    list.header.max_scale = std::max(list.header.max_scale, scale);
+    const float head_scale = Quantize(RowOf(residuals, i).first(head_dim), codes.data()).scale;
+    const float tail_scale = Quantize(RowOf(residuals, i).subspan(head_dim), codes.data() + head).scale;
+    list.heads.Add(codes.data(), head_scale);
+    list.tails.Add(codes.data() + head, tail_scale);
+    list.header.max_scale = std::max({list.header.max_scale, head_scale, tail_scale});
+    list.shortest.resize(i / kBlockSize + 1);
+    list.shortest.back() = lengths[members[i]];
   }
 
-  // The widest members fill the tail of a list's scores, so they weigh more than in a plain mean.
-  const Eigen::ArrayXd reaches = Reaches(residuals).cast<double>();
-  list.spread = static_cast<float>(std::pow(reaches.pow(6).mean(), 1.0 / 6));
+  list.spread = UpperMean(Reaches(residuals));
+  list.header.tail_length = UpperMean(residuals.rightCols(dim - head_dim).rowwise().norm());
   list.shape = residuals.row(residuals.rows() / 2) / std::max(list.spread, 1e-30F);
   list.members = std::move(members);
   return list;

@@ -13,7 +13,9 @@ namespace genpin {
 struct EncodedList {
   ListHeader header;  // but for first_block
   std::vector<int8_t> centroid;
-  BlockWriter blocks;
+  BlockWriter heads;
+  BlockWriter tails;
+  std::vector<float> shortest;
   std::vector<uint32_t> members;  // rows of the cluster, in the order of the codes
   float spread = 0;
   Eigen::RowVectorXf shape;  // one member's residual over the spread, as a sample for the covariance

@@ -1,7 +1,7 @@
 // The bytes between SearchBatch and Shard. Nothing in them is aligned.
 //
 // A request is a run of queries, each: QueryHeader, 8-bit codes [width], their next 4 bits
-// [width / 2], with kPrecise the float32 vector [dim], and Probe [probes].
+// [width / 2], if precise the float32 vector [dim], and Probe [probes].
 // A reply is kReplyMark, then for each query with hits, in order: HitsHeader and Hit [hits].
 #pragma once
 
@@ -17,20 +17,22 @@ namespace genpin {
 // The 4-bit code n, from -8 to 7, stands for n / kFineSteps of an 8-bit step.
 inline constexpr int kFineSteps = 16;
 inline constexpr uint32_t kMaxLimit = 1 << 24;
+inline constexpr float kWholeTail = 1e3;  // a tail_reach that rules nothing out
 inline constexpr uint32_t kReplyMark = 0x73746968;
 
 // The query has length 1.
 struct QueryHeader {
-  static constexpr uint32_t kPrecise = 1;  // score the hits in float32
-
   uint32_t query = 0;  // echoed
   uint32_t probes = 0;
-  uint32_t flags = 0;
-  uint32_t limit = 0;   // return at most this many hits
-  float threshold = 0;  // return the items whose true score may reach this,
-  float margin = 0;     // allowing for this many standard deviations of rounding error
+  uint32_t precise : 1 = 0;  // score the hits in float32
+  uint32_t limit : 31 = 0;   // return at most this many hits
+  float threshold = 0;       // return the items whose true score may reach this,
+  float margin = 0;          // allowing for this many standard deviations of rounding error
   float scale = 0;
-  int32_t sum = 0;
+  CodeSums sums;
+  CodeSums fine_sums;
+  float head_share = 0;  // of its squared length
+  float tail_reach = 0;  // the most that a tail of length 1 is taken to add to a score
 };
 
 struct Probe {
@@ -48,11 +50,13 @@ struct HitsHeader {
 struct Hit {
   int64_t id;
   float score;
-  uint32_t error_bits : 24;  // the high bits of a float: the standard deviation of `score`
-  uint32_t tag : 8;
+  // The high 24 bits of a float: the standard deviation of `score`, negated if that is too much to
+  // promise for this item. Then the probe's tag.
+  uint32_t error_and_tag;
 
-  float error() const { return std::bit_cast<float>(static_cast<uint32_t>(error_bits) << 8); }
-  static uint32_t ErrorBits(float error) { return std::bit_cast<uint32_t>(error) >> 8; }
+  float error() const { return std::bit_cast<float>(error_and_tag & ~0xffU); }
+  uint8_t tag() const { return error_and_tag & 0xffU; }
+  static uint32_t Pack(float error, uint8_t tag) { return (std::bit_cast<uint32_t>(error) & ~0xffU) | tag; }
 };
 
 constexpr size_t QueryBodyBytes(size_t dim, bool precise) {
@@ -64,6 +68,18 @@ T Load(const char* bytes) {
   T value;
   std::memcpy(&value, bytes, sizeof value);
   return value;
+}
+
+template <class T>
+char* Put(char* bytes, const T& value) {
+  std::memcpy(bytes, &value, sizeof value);
+  return bytes + sizeof value;
+}
+
+// Lengthens `bytes`, and returns where the new part starts.
+inline char* Extend(std::string& bytes, size_t more) {
+  bytes.resize(bytes.size() + more);
+  return &bytes[bytes.size() - more];
 }
 
 template <class T>

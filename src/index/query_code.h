@@ -3,19 +3,20 @@
 #include <span>
 #include <string>
 
-#include "index/codes.h"
+#include "index/messages.h"
 
 namespace genpin {
 
 // A rotated query rounded to 12 bits. Scans use the first 8, and hits are scored with all.
 struct QueryCode {
-  explicit QueryCode(std::span<const float> rotated);
+  QueryCode(std::span<const float> rotated, size_t head_width);
 
-  CodeRow row() const { return {reinterpret_cast<const int8_t*>(body.data()), sum, scale}; }
+  CodeRow row() const {
+    return {reinterpret_cast<const int8_t*>(body.data()), header.sums.head + header.sums.tail, header.scale};
+  }
 
-  std::string body;  // as it follows a QueryHeader
-  int32_t sum = 0;
-  float scale = 0;
+  QueryHeader header;  // with the fields that describe the codes
+  std::string body;    // as it follows that
 };
 
 }  // namespace genpin

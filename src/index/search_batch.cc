@@ -30,11 +30,21 @@ constexpr float kMargin = 2.5F;
 constexpr float kPreciseMargin = 6;
 
 // Shares of the answer's length. The floor allows 0.05 to be missed.
-const float kMissBudget = Knob("BUDGET", 0.005F);  // expected in lists that are not probed
-const float kEdgeLimit = Knob("EDGE", 0.03F);      // found in the deepest lists that were
-const float kTieLimit = Knob("TIE", 0.08F);        // within rounding error of the last place
+}  // namespace
+float kMissBudget = 0.005F;
+namespace {  // expected in lists that are not probed
+}
+float kEdgeLimit = 0.03F;
+namespace {  // found in the deepest lists that were
+}
+float kTieLimit = 0.08F;
+namespace {  // within rounding error of the last place
 // The deepest lists are those within this many standard deviations of the cut.
-const float kEdge = Knob("EDGEW", 0.6F);
+}
+float kEdge = 0.6F;
+namespace {}
+float kTailShallower = 1;
+namespace {
 constexpr float kDeeper = 0.8F;
 constexpr float kDepthPerBoost = 0.45F;
 
@@ -72,6 +82,7 @@ struct SearchBatch::Search {
   QueryCode code;
   float offset = 0;  // the score of the catalog's mean
   float spread_unit = 0;
+  float tail_unit = 0;
 
   bool open = true;
   int round = 0;
@@ -110,6 +121,14 @@ SearchBatch::SearchBatch(const Searcher& searcher, std::span<const Query> querie
   MultiplyRows(units_, dim, table.rotation, rotated.data());
   MultiplyRows(rotated, dim, table.covariance, stretched.data());
 
+  std::vector<float> tails = rotated;
+  std::vector<float> stretched_tails(tails.size());
+  const size_t head = std::min<size_t>(dim, table.head_width[0]);
+  for (size_t at = 0; at < tails.size(); at += dim) std::fill_n(&tails[at], head, 0);
+  MultiplyRows(tails, dim, table.covariance, stretched_tails.data());
+  float tail_variance = 1e-30F;
+  for (size_t d = head; d < dim; ++d) tail_variance += table.covariance[d * dim + d];
+
   const pb::SearchSettings& settings = searcher.settings();
   const int boost = searcher.boost();
   const bool exact = mode == Mode::kExact || settings.exact() || boost >= Searcher::kMaxBoost;
@@ -121,9 +140,10 @@ SearchBatch::SearchBatch(const Searcher& searcher, std::span<const Query> querie
         .query = queries[i],
         .length = lengths[i],
         .unit = {&units_[at], dim},
-        .code = QueryCode({&rotated[at], dim}),
+        .code = QueryCode({&rotated[at], dim}, table.head_width[0]),
         .offset = Dot(&units_[at], table.mean.data(), dim),
         .spread_unit = std::sqrt(std::max(0.F, Dot(&rotated[at], &stretched[at], dim))),
+        .tail_unit = std::sqrt(std::max(0.F, Dot(&tails[at], &stretched_tails[at], dim)) / tail_variance),
         .depth = exact ? kEveryList : settings.depth() + kDepthPerBoost * static_cast<float>(boost),
         .precise = exact || settings.precise() || boost >= 2,
     });
@@ -194,9 +214,9 @@ void SearchBatch::Ask(uint32_t query, float* means, std::vector<std::string>& re
   const float estimate = EstimateThreshold(lists, search.items, items_left, near);
   const bool everything = estimate == kNoThreshold || search.depth == kEveryList;
   // The centroids' scores are off by the query's rounding, which matters for lists of near copies.
-  const float cut = everything
-                        ? kNoThreshold
-                        : estimate - kPreciseMargin * kRoundingError * search.code.scale * std::abs(estimate);
+  const float cut =
+      everything ? kNoThreshold
+                 : estimate - kPreciseMargin * kRoundingError * search.code.header.scale * std::abs(estimate);
   float depth = 0;
   if (everything) {
     near.Pick(lists, kNoThreshold, 0);
@@ -218,13 +238,13 @@ void SearchBatch::Ask(uint32_t query, float* means, std::vector<std::string>& re
   }
   search.probed_all = count == lists_left;
 
-  QueryHeader header{.query = query,
-                     .flags = search.precise ? QueryHeader::kPrecise : 0,
-                     .limit = search.limit,
-                     .threshold = search.threshold,
-                     .margin = search.precise ? std::max(search.margin, kPreciseMargin) : search.margin,
-                     .scale = search.code.scale,
-                     .sum = search.code.sum};
+  QueryHeader header = search.code.header;
+  header.query = query;
+  header.precise = search.precise ? 1 : 0;
+  header.limit = search.limit;
+  header.threshold = search.threshold;
+  header.margin = search.precise ? std::max(search.margin, kPreciseMargin) : search.margin;
+  header.tail_reach = everything ? kWholeTail : (depth - kTailShallower) * search.tail_unit;
   for (size_t first = 0, shard = 0; first < count; first += header.probes) {
     while (table.first_lists[shard + 1] <= probes[first].list) ++shard;
     size_t last = first;
@@ -296,7 +316,7 @@ class SearchBatch::Merger {
 
     // Hits at the edge of what was probed show that the estimate is wrong for this query.
     const auto at_edge =
-        static_cast<float>(std::ranges::count_if(head, [](const Hit& hit) { return hit.tag != 0; }));
+        static_cast<float>(std::ranges::count_if(head, [](const Hit& hit) { return hit.tag() != 0; }));
     const bool deep_enough =
         !enough || search.probed_all || at_edge <= kEdgeLimit * static_cast<float>(wanted);
     if (!deep_enough) {

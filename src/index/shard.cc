@@ -22,13 +22,28 @@ constexpr float kFloatError = 2e-7F;
 // The 12-bit query's error, as a share of the 8-bit one's. Clamping makes it more than 1 / 16.
 constexpr float kFineError = 0.08F;
 
-// One query of a request. Until the reply is written, a hit's id is its place in the shard.
+// A score must be within this share of |user| x |item|, at this many standard deviations of its error.
+constexpr float kScoreTolerance = 0.005F;
+constexpr float kScoreDeviations = 6.25F;
+
+// One query of a request.
 struct Job {
   QueryHeader header;
   const char* body = nullptr;
   uint32_t request = 0;
+  float inverse_scale = 0;
+  uint32_t hits = 0;
+  uint32_t last_hit = 0;  // in Pass::found_
 
-  bool precise() const { return (header.flags & QueryHeader::kPrecise) != 0; }
+  bool precise() const { return header.precise != 0; }
+};
+
+// All jobs' hits go into one array, which is kinder to the cache than an array for each.
+struct Found {
+  uint32_t place;
+  float score;
+  uint32_t error_and_tag;  // as in Hit
+  uint32_t earlier;        // the job's hit before this one
 };
 
 struct Visit {
@@ -38,6 +53,12 @@ struct Visit {
 };
 constexpr size_t kMaxJobs = 1 << 24;
 
+// What a query's last 4 bits add to a visit. Worked out at its first survivor.
+struct Fine {
+  bool ready = false;
+  float base = 0;
+};
+
 // One pass over a shard. Each thread keeps one, for its buffers.
 class Pass {
  public:
@@ -45,6 +66,7 @@ class Pass {
                 std::span<std::string> replies) {
     shard_ = &shard;
     width_ = CodeWidth(shard.dim);
+    fine_codes_.resize(kQueriesAtOnce * width_);
     stats_ = {};
     jobs_.clear();
     for (size_t i = 0; i < requests.size(); ++i) {
@@ -57,19 +79,25 @@ class Pass {
       }
     }
     stats_.queries = jobs_.size();
-    if (hits_.size() < jobs_.size()) hits_.resize(jobs_.size());
+    found_.clear();
     GroupByList();
     for (size_t i = 0; i < wanted_.size(); ++i) {
       const ListHeader& next = shard.lists[wanted_[std::min(i + 1, wanted_.size() - 1)]];
-      ScanList(wanted_[i], shard.BlocksOf(next).codes);
+      Prefetch(next);
+      ScanList(wanted_[i], shard.BlocksOf(next).heads.codes);
     }
-    for (size_t job = 0; job < jobs_.size(); ++job) Reply(job, replies[jobs_[job].request]);
+    for (Job& job : jobs_) Reply(job, replies[job.request]);
     return stats_;
   }
 
  private:
   Probe ProbeOf(const Job& job, size_t i) const {
     return Load<Probe>(job.body + QueryBodyBytes(shard_->dim, job.precise()) + i * sizeof(Probe));
+  }
+
+  bool Possible(CodeSums sums) const {
+    return std::abs(int64_t{sums.head}) + std::abs(int64_t{sums.tail}) <=
+           static_cast<int64_t>(width_) * kMaxCode;
   }
 
   bool Parse(std::string_view bytes, uint32_t request) {
@@ -79,8 +107,8 @@ class Pass {
       const QueryHeader& header = job.header;
       const size_t size =
           sizeof header + QueryBodyBytes(shard_->dim, job.precise()) + size_t{header.probes} * sizeof(Probe);
-      if (size > bytes.size() || header.limit == 0 || header.limit > kMaxLimit ||
-          std::abs(int64_t{header.sum}) > static_cast<int64_t>(width_) * kMaxCode) {
+      if (size > bytes.size() || header.limit == 0 || header.limit > kMaxLimit || !Possible(header.sums) ||
+          !Possible(header.fine_sums)) {
         return false;
       }
       // Ascending lists cannot repeat, which bounds the work that a request can ask for.
@@ -90,6 +118,7 @@ class Pass {
         least = list + 1;
       }
       jobs_.push_back(job);
+      jobs_.back().inverse_scale = 1 / header.scale;
       bytes.remove_prefix(size);
     }
     return true;
@@ -116,9 +145,18 @@ class Pass {
     }
   }
 
+  // The kernel fetches the codes ahead itself.
+  void Prefetch(const ListHeader& list) const {
+    const float* scales = shard_->BlocksOf(list).heads.scales;
+    for (size_t i = 0; i < list.size; i += kBlockSize) __builtin_prefetch(scales + i);
+    __builtin_prefetch(&shard_->shortest[list.first_block]);
+    const int8_t* centroid = &shard_->centroids[(&list - shard_->lists.data()) * width_];
+    for (size_t i = 0; i < width_; i += 64) __builtin_prefetch(centroid + i);
+  }
+
   void ScanList(uint32_t number, const uint8_t* next) {
     const ListHeader& list = shard_->lists[number];
-    const Blocks blocks = shard_->BlocksOf(list);
+    const ListBlocks blocks = shard_->BlocksOf(list);
     for (size_t first = number == 0 ? 0 : ends_[number - 1]; first < ends_[number]; first += kQueriesAtOnce) {
       const size_t count = std::min<size_t>(kQueriesAtOnce, ends_[number] - first);
       for (size_t i = 0; i < count; ++i) {
@@ -127,31 +165,35 @@ class Pass {
         const QueryHeader& query = job.header;
         const float error = kRoundingError * (list.max_scale + query.scale * list.longest) +
                             kFloatError * std::abs(visit.base);
-        rows_[i] = {reinterpret_cast<const int8_t*>(job.body), query.sum, query.scale};
-        thresholds_[i] = (query.threshold - query.margin * error - visit.base) / query.scale;
+        const float bar = query.threshold - query.margin * error - visit.base;
+        rows_[i] = {reinterpret_cast<const int8_t*>(job.body), query.sums.head, query.scale};
+        bars_[i] = {(bar - query.tail_reach * list.tail_length) * job.inverse_scale, bar * job.inverse_scale,
+                    query.sums.tail};
+        fines_[i].ready = false;
+        __builtin_prefetch(job.body);
       }
-      const size_t found =
-          FilterBlocks(blocks, {rows_.data(), count}, thresholds_.data(), next, survivors_.data());
+      const size_t found = FilterList(blocks, {rows_.data(), count}, bars_.data(), next, survivors_.data());
       for (Survivor& survivor : std::span(survivors_).first(found)) {
-        Refine(number, visits_[first + survivor.query], survivor);
+        Refine(number, blocks, visits_[first + survivor.query], survivor);
       }
       stats_.items_scanned += count * list.size;
     }
   }
 
   // Scores a block's survivors with the query's last 4 bits too, or from their rows.
-  void Refine(uint32_t number, const Visit& visit, Survivor& survivor) {
+  void Refine(uint32_t number, const ListBlocks& blocks, const Visit& visit, Survivor& survivor) {
     const ListHeader& list = shard_->lists[number];
     Job& job = jobs_[visit.job];
     const QueryHeader& query = job.header;
-    fine_.resize(width_);
-    const int32_t sum =
-        UnpackNibbles(reinterpret_cast<const uint8_t*>(job.body) + width_, width_, fine_.data());
-    AddBlockScores(shard_->BlocksOf(list).Slice(survivor.block, 1), fine_.data(), sum, 1.0F / kFineSteps,
-                   survivor.scores.data());
-    const auto centroid =
-        static_cast<float>(DotCodes(fine_.data(), &shard_->centroids[number * width_], width_));
-    const float base = visit.base + query.scale / kFineSteps * list.centroid_scale * centroid;
+    Fine& fine = fines_[survivor.query];
+    int8_t* codes = &fine_codes_[survivor.query * width_];
+    if (!std::exchange(fine.ready, true)) {
+      UnpackNibbles(reinterpret_cast<const uint8_t*>(job.body) + width_, width_, codes);
+      const auto centroid = static_cast<float>(DotCodes(codes, &shard_->centroids[number * width_], width_));
+      fine.base = visit.base + query.scale / kFineSteps * list.centroid_scale * centroid;
+    }
+    AddBlockScores(blocks, survivor.block, codes, query.fine_sums, 1.0F / kFineSteps, survivor.scores.data());
+    const float base = fine.base;
     const float shared_error =
         kRoundingError * kFineError * query.scale * list.longest + kFloatError * std::abs(base);
 
@@ -160,18 +202,24 @@ class Pass {
       if (survivor.block * kBlockSize + lane >= list.size) break;
       const size_t place = (list.first_block + survivor.block) * kBlockSize + lane;
       float score = base + query.scale * survivor.scores[lane];
-      float error = kRoundingError * std::abs(shard_->scales[place]) + shared_error;
+      const float head_scale = shard_->head_scales[place];
+      const float tail_scale = shard_->tail_scales[place];
+      const float step_squared = head_scale * head_scale * query.head_share +
+                                 tail_scale * tail_scale * std::abs(1 - query.head_share);
+      float error = std::sqrt(kRoundingError * kRoundingError * step_squared + shared_error * shared_error);
       if (!(score + query.margin * error >= query.threshold)) continue;
       if (job.precise()) {
         score = ExactScore(job, place);
         error = 0;
-        if (!(score >= query.threshold)) continue;
-      } else if (std::signbit(shard_->scales[place])) {
+        // Once the limit is full, a tie cannot improve the hits.
+        if (!(score >= query.threshold) || (score == query.threshold && job.hits >= query.limit)) continue;
+      } else if (!(kScoreDeviations * error < kScoreTolerance * shard_->shortest[place / kBlockSize])) {
         error = -error;
       }
       __builtin_prefetch(&shard_->ids[place]);
-      hits_[visit.job].push_back({static_cast<int64_t>(place), score, Hit::ErrorBits(error), visit.tag});
-      if (hits_[visit.job].size() == 2 * size_t{query.limit}) KeepBest(visit.job);
+      found_.emplace_back(place, score, Hit::Pack(error, visit.tag), job.last_hit);
+      job.last_hit = found_.size() - 1;
+      if (++job.hits == 2 * query.limit) KeepBest(job);
     }
   }
 
@@ -183,39 +231,43 @@ class Pass {
     return Dot(vector_.data(), shard_->Row(place).data(), vector_.size());
   }
 
-  void KeepBest(size_t job) {
-    std::vector<Hit>& hits = hits_[job];
-    QueryHeader& query = jobs_[job].header;
-    std::ranges::nth_element(hits, hits.begin() + query.limit - 1, std::greater(), &Hit::score);
-    hits.resize(query.limit);
-    query.threshold = std::max(query.threshold, hits.back().score);
+  void KeepBest(Job& job) {
+    best_.clear();
+    for (uint32_t at = job.last_hit; best_.size() < job.hits; at = found_[at].earlier)
+      best_.push_back(found_[at]);
+    job.hits = job.header.limit;
+    std::ranges::nth_element(best_, best_.begin() + job.hits - 1, std::greater(), &Found::score);
+    job.header.threshold = std::max(job.header.threshold, best_[job.hits - 1].score);
+    for (uint32_t i = 0, at = job.last_hit; i < job.hits; ++i, at = found_[at].earlier) {
+      best_[i].earlier = found_[at].earlier;
+      found_[at] = best_[i];
+    }
   }
 
-  void Reply(size_t job, std::string& reply) {
-    std::vector<Hit>& hits = hits_[job];
-    if (hits.empty()) return;
-    const QueryHeader& query = jobs_[job].header;
-    if (hits.size() > query.limit) KeepBest(job);
-    for (Hit& hit : hits) hit.id = shard_->ids[hit.id];
-    const HitsHeader header{query.query, static_cast<uint32_t>(hits.size()), query.threshold};
-    Append(reply, &header);
-    Append(reply, hits.data(), hits.size());
-    hits.clear();
-    if (hits.capacity() > kMaxListSize) hits.shrink_to_fit();
+  void Reply(Job& job, std::string& reply) {
+    if (job.hits == 0) return;
+    if (job.hits > job.header.limit) KeepBest(job);
+    char* out = Extend(reply, sizeof(HitsHeader) + job.hits * sizeof(Hit));
+    out = Put(out, HitsHeader{job.header.query, job.hits, job.header.threshold});
+    for (uint32_t i = 0, at = job.last_hit; i < job.hits; ++i, at = found_[at].earlier) {
+      out = Put(out, Hit{shard_->ids[found_[at].place], found_[at].score, found_[at].error_and_tag});
+    }
   }
 
   const ShardFile* shard_ = nullptr;
   size_t width_ = 0;
   ScanStats stats_;
   std::vector<Job> jobs_;
-  std::vector<std::vector<Hit>> hits_;  // for each job; empty between passes
+  std::vector<Found> found_;
+  std::vector<Found> best_;
   std::vector<Visit> visits_;
   std::vector<uint32_t> ends_;
   std::vector<uint32_t> wanted_;  // the lists with visits
   std::array<CodeRow, kQueriesAtOnce> rows_;
-  std::array<float, kQueriesAtOnce> thresholds_{};
+  std::array<Bar, kQueriesAtOnce> bars_;
+  std::array<Fine, kQueriesAtOnce> fines_;
   std::vector<Survivor> survivors_{kQueriesAtOnce * BlocksFor(kMaxListSize)};
-  std::vector<int8_t> fine_;
+  std::vector<int8_t> fine_codes_;  // [kQueriesAtOnce, width]
   std::vector<float> vector_;
 };
 
@@ -233,12 +285,12 @@ ScanStats Shard::Scan(std::span<const std::string_view> requests, std::span<std:
 
 pb::ShardAnswer Shard::Answer(std::span<const float> query) const {
   constexpr uint32_t kHits = 8;
-  const QueryCode code(query);
-  const QueryHeader header{.probes = static_cast<uint32_t>(file_.lists.size()),
-                           .limit = kHits,
-                           .threshold = std::numeric_limits<float>::lowest(),
-                           .scale = code.scale,
-                           .sum = code.sum};
+  const QueryCode code(query, file_.head_width[0]);
+  QueryHeader header = code.header;
+  header.probes = file_.lists.size();
+  header.limit = kHits;
+  header.threshold = std::numeric_limits<float>::lowest();
+  header.tail_reach = kWholeTail;
   std::string request;
   Append(request, &header);
   request += code.body;
