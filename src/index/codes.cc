@@ -12,6 +12,28 @@ CodeRow Quantize(std::span<const float> vector, int8_t* codes) {
   return row;
 }
 
+FineRow QuantizeFinely(std::span<const float> vector, int8_t* codes, uint8_t* nibbles) {
+  constexpr int kHalf = kFineSteps / 2;
+  constexpr int kBias = kCodeBias * kFineSteps + kHalf;  // makes every step count positive
+  const size_t width = CodeWidth(vector.size());
+  const float scale = MaxMagnitude(vector) / kMaxCode;
+  const float factor = scale > 1e-35F ? kFineSteps / scale : 0;
+  thread_local std::vector<int32_t> buffer;
+  buffer.assign(width, kBias);
+  int32_t* const steps = buffer.data();
+  for (size_t i = 0; i < vector.size(); ++i)
+    steps[i] = static_cast<int32_t>(vector[i] * factor + (kBias + 0.5F));
+  int32_t sum = 0;
+  int32_t fine_sum = 0;
+  for (size_t i = 0; i < width; ++i) {
+    codes[i] = static_cast<int8_t>((steps[i] >> 4) - kCodeBias);
+    sum += (steps[i] >> 4) - kCodeBias;
+    fine_sum += (steps[i] & 15) - kHalf;
+  }
+  for (size_t i = 0; i < width / 2; ++i) nibbles[i] = (steps[i] & 15) | (steps[width / 2 + i] & 15) << 4;
+  return {{codes, sum, scale}, fine_sum};
+}
+
 void BlockWriter::Add(const int8_t* codes, float scale) {
   const size_t lane = size_ % kBlockSize;
   if (lane == 0) {
@@ -26,12 +48,6 @@ void BlockWriter::Add(const int8_t* codes, float scale) {
     std::memcpy(&codes_[place + i * kBlockSize], &four, 4);
   }
   scales_[size_++] = scale;
-}
-
-void BlockWriter::Clear() {
-  size_ = 0;
-  codes_.clear();
-  scales_.clear();
 }
 
 }  // namespace genpin

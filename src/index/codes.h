@@ -17,7 +17,7 @@ inline constexpr int kMaxCode = 127;
 // The error of rounding to a step of 1 has this standard deviation.
 inline constexpr float kRoundingError = 0.2887F;
 
-constexpr size_t CodeWidth(size_t dim) { return (dim + 7) / 8 * 8; }
+constexpr size_t CodeWidth(size_t dim) { return (dim + 63) / 64 * 64; }  // whole cache lines
 constexpr size_t BlocksFor(size_t vectors) { return (vectors + kBlockSize - 1) / kBlockSize; }
 
 // Vector i is about scales[i] times its codes. Unused places in the last block are zero.
@@ -32,18 +32,6 @@ struct Blocks {
   }
 };
 
-// A list's items. Each is cut into a head, the dimensions that matter most, and a tail.
-struct ListBlocks {
-  Blocks heads;
-  Blocks tails;  // may have no width
-};
-
-// The kernels need the sum of a query's codes to take kCodeBias out again.
-struct CodeSums {
-  int32_t head = 0;
-  int32_t tail = 0;
-};
-
 // One vector's codes, as the kernels take a query.
 struct CodeRow {
   const int8_t* codes = nullptr;  // [width]
@@ -54,13 +42,24 @@ struct CodeRow {
 // Rounds `vector` into `codes`, which has at least its size. The rest of `codes` is left alone.
 CodeRow Quantize(std::span<const float> vector, int8_t* codes);
 
+// A vector at 12 bits is scale * (code + fine / kFineSteps), with fine from -8 to 7. Byte i of its
+// nibbles holds fine + 8 for dimension i in the low half, and for width / 2 + i in the high half.
+inline constexpr int kFineSteps = 16;
+
+struct FineRow {
+  CodeRow coarse;
+  int32_t fine_sum = 0;
+};
+
+// Rounds `vector` into `codes` [width] and `nibbles` [width / 2].
+FineRow QuantizeFinely(std::span<const float> vector, int8_t* codes, uint8_t* nibbles);
+
 // Collects vectors into blocks.
 class BlockWriter {
  public:
   explicit BlockWriter(size_t width) : width_(width) {}
 
   void Add(const int8_t* codes, float scale);
-  void Clear();
 
   Blocks blocks() const { return {codes_.data(), scales_.data(), BlocksFor(size_), width_}; }
   std::span<const uint8_t> codes() const { return codes_; }

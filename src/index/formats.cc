@@ -13,7 +13,7 @@ absl::Status Damaged(const Path& path) {
 }
 
 bool HeadFits(std::span<const uint32_t> head_width, size_t dim) {
-  return head_width.size() == 1 && head_width[0] > 0 && head_width[0] == CodeWidth(head_width[0]) &&
+  return head_width.size() == 1 && head_width[0] > 0 && head_width[0] % 4 == 0 &&
          head_width[0] <= CodeWidth(dim);
 }
 
@@ -36,12 +36,11 @@ bool Consistent(const ShardFile& shard) {
   const size_t places = blocks * kBlockSize;
   const size_t width = CodeWidth(shard.dim);
   const size_t rows = shard.rows.size() / shard.dim;
-  return shard.number.size() == 1 && shard.centroids.size() == shard.lists.size() * width &&
-         HeadFits(shard.head_width, shard.dim) && shard.heads.size() == places * shard.head_width[0] &&
-         shard.heads.size() + shard.tails.size() == places * width && shard.head_scales.size() == places &&
-         shard.tail_scales.size() == places && shard.shortest.size() == blocks &&
-         shard.ids.size() == places && shard.row_numbers.size() == places &&
-         std::ranges::all_of(shard.row_numbers, [&](uint32_t row) { return row < rows; });
+  return shard.number.size() == 1 && HeadFits(shard.head_width, shard.dim) &&
+         shard.heads.size() == places * shard.head_width[0] && shard.codes.size() == places * width &&
+         shard.nibbles.size() == places * width / 2 && shard.scales.size() == places &&
+         shard.tags.size() == places &&
+         std::ranges::all_of(shard.tags, [&](const ItemTag& tag) { return tag.row < rows; });
 }
 
 }  // namespace
@@ -61,9 +60,8 @@ absl::StatusOr<ShardFile> ShardFile::Open(const Path& path) {
   ShardFile shard;
   ASSIGN_OR_RETURN(shard.storage, SectionReader::Open(path, kShardMagic));
   shard.dim = shard.storage.dim();
-  shard.storage.Bind(shard.rows, shard.number, shard.head_width, shard.lists, shard.centroids, shard.heads,
-                     shard.tails, shard.head_scales, shard.tail_scales, shard.shortest, shard.ids,
-                     shard.row_numbers);
+  shard.storage.Bind(shard.rows, shard.number, shard.head_width, shard.lists, shard.heads, shard.codes,
+                     shard.nibbles, shard.scales, shard.tags);
   if (!Consistent(shard)) return Damaged(path);
   return shard;
 }

@@ -1,8 +1,7 @@
 // What the routing table and a shard file hold. Members are in the order of their sections.
 //
-// Codes describe vectors after the catalog's mean is taken off and they are rotated (see
-// Geometry::rotation). A list's centroid is exactly its codes times its scale, and an item's codes describe
-// what is left after that centroid.
+// Codes describe vectors after a rotation (see Geometry::rotation). An item is stored three times:
+// its head, less its list's centroid, at 8 bits; the whole of it at 12 bits; and in float32.
 #pragma once
 
 #include <array>
@@ -30,7 +29,7 @@ struct RoutingTable {
   SectionReader storage;
   size_t dim = 0;
   std::span<const uint32_t> head_width;   // [1]
-  std::span<const float> mean;            // [dim]
+  std::span<const float> mean;            // [dim]; taken off before the centroids were rotated
   std::span<const float> rotation;        // [dim, dim]; a row vector goes on its left
   std::span<const float> covariance;      // [dim, dim] of the residuals of a list with spread 1
   std::span<const uint32_t> first_lists;  // [shards + 1]
@@ -43,24 +42,29 @@ struct RoutingTable {
 struct ListHeader {
   uint32_t first_block = 0;
   uint32_t size = 0;
-  float centroid_scale = 0;
-  float longest = 0;      // the greatest length of a centroid plus a residual
-  float max_scale = 0;    // of its items
-  float tail_length = 0;  // of a residual's tail, weighted to the longer ones
+  float head_scale = 0;  // of all its heads' codes
+  float reach = 0;       // the length of the centroid plus that of the longest head
+  // The lengths of what the heads leave out: a mean weighted to the longer ones, and the greatest.
+  float typical_tail = 0;
+  float longest_tail = 0;
 };
 
-// A list's items fill whole blocks. Arrays with one entry for each item follow that padding.
+struct ItemTag {
+  int64_t id = 0;
+  uint32_t row = 0;  // in ShardFile::rows
+  float length = 0;
+};
+
+// A list's items fill whole blocks. An item's place counts that padding, as do the arrays indexed by it.
 struct ShardFile {
   static absl::StatusOr<ShardFile> Open(const Path& path);
 
-  ListBlocks BlocksOf(const ListHeader& list) const {
-    const Blocks all_heads{heads.data(), head_scales.data(), 0, head_width[0]};
-    const Blocks all_tails{tails.data(), tail_scales.data(), 0, CodeWidth(dim) - head_width[0]};
-    const size_t count = BlocksFor(list.size);
-    return {all_heads.Slice(list.first_block, count), all_tails.Slice(list.first_block, count)};
+  Blocks HeadsOf(const ListHeader& list) const {
+    return {&heads[size_t{list.first_block} * kBlockSize * head_width[0]], nullptr, BlocksFor(list.size),
+            head_width[0]};
   }
   // The item's vector as training wrote it. Reading it may touch the disk.
-  std::span<const float> Row(size_t place) const { return rows.subspan(row_numbers[place] * dim, dim); }
+  std::span<const float> Row(size_t place) const { return rows.subspan(tags[place].row * dim, dim); }
 
   SectionReader storage;
   size_t dim = 0;
@@ -68,14 +72,11 @@ struct ShardFile {
   std::span<const uint32_t> number;      // [1]
   std::span<const uint32_t> head_width;  // [1]
   std::span<const ListHeader> lists;
-  std::span<const int8_t> centroids;  // [lists, width]
-  std::span<const uint8_t> heads;
-  std::span<const uint8_t> tails;
-  std::span<const float> head_scales;
-  std::span<const float> tail_scales;
-  std::span<const float> shortest;  // for each block, the length of its shortest item
-  std::span<const int64_t> ids;
-  std::span<const uint32_t> row_numbers;
+  std::span<const uint8_t> heads;    // in blocks
+  std::span<const uint8_t> codes;    // [places, width], plus kCodeBias
+  std::span<const uint8_t> nibbles;  // [places, width / 2]
+  std::span<const float> scales;     // NaN for padding, so that it reaches no threshold
+  std::span<const ItemTag> tags;
 };
 
 }  // namespace genpin

@@ -7,7 +7,6 @@
 
 #include "base/status.h"
 #include "base/threads.h"
-#include "index/codes.h"
 #include "index/kernels.h"
 
 namespace genpin {
@@ -29,7 +28,7 @@ uint32_t HeadWidth(const Eigen::VectorXf& variances) {
   const Eigen::ArrayXd effects = variances.cast<double>().array().square();
   Eigen::Index width = 1;
   while (2 * width < effects.size() && effects.head(width).sum() < kShare * effects.sum()) ++width;
-  return CodeWidth(width);
+  return (width + 3) / 4 * 4;
 }
 
 }  // namespace

@@ -78,37 +78,30 @@ class IndexWriter {
   absl::Status WriteCodes(uint32_t shard) {
     ASSIGN_OR_RETURN(const auto encoded, Encode(shard));
     std::vector<ListHeader> headers;
-    std::vector<int8_t> centroids;
     std::vector<uint8_t> heads;
-    std::vector<uint8_t> tails;
-    std::vector<float> head_scales;
-    std::vector<float> tail_scales;
-    std::vector<float> shortest;
-    std::vector<int64_t> ids;
-    std::vector<uint32_t> rows;
+    std::vector<uint8_t> codes;
+    std::vector<uint8_t> nibbles;
+    std::vector<float> scales;
+    std::vector<ItemTag> tags;
     for (size_t cluster = 0; cluster < encoded.size(); ++cluster) {
       for (const EncodedList& list : encoded[cluster]) {
         headers.push_back(list.header);
-        headers.back().first_block = shortest.size();
-        Extend(centroids, list.centroid);
+        headers.back().first_block = scales.size() / kBlockSize;
         Extend(heads, list.heads.codes());
-        Extend(tails, list.tails.codes());
-        Extend(head_scales, list.heads.scales());
-        Extend(tail_scales, list.tails.scales());
-        Extend(shortest, list.shortest);
-        for (const uint32_t member : list.members) {
-          const uint32_t item = dealt_[shard][cluster][member];
-          ids.push_back(items_.ids()[item]);
-          rows.push_back(row_of_[item]);
+        Extend(codes, list.codes);
+        Extend(nibbles, list.nibbles);
+        Extend(scales, list.scales);
+        for (size_t i = 0; i < list.members.size(); ++i) {
+          const uint32_t item = dealt_[shard][cluster][list.members[i]];
+          tags.push_back({items_.ids()[item], row_of_[item], list.lengths[i]});
         }
-        ids.resize(head_scales.size());
-        rows.resize(ids.size());
+        tags.resize(scales.size());
         AddRoute(list);
       }
     }
     first_lists_.push_back(sizes_.size());
-    return writers_[shard].Finish(std::array{shard}, std::array{geometry_.head_width}, headers, centroids,
-                                  heads, tails, head_scales, tail_scales, shortest, ids, rows);
+    return writers_[shard].Finish(std::array{shard}, std::array{geometry_.head_width}, headers, heads, codes,
+                                  nibbles, scales, tags);
   }
 
   absl::Status WriteRouting() {
@@ -158,7 +151,7 @@ class IndexWriter {
   }
 
   void AddRoute(const EncodedList& list) {
-    centroids_.Add(list.centroid.data(), list.header.centroid_scale);
+    centroids_.Add(list.centroid.data(), list.centroid_scale);
     spreads_.push_back(list.spread);
     sizes_.push_back(static_cast<float>(list.header.size));
     Extend(shapes_, list.shape);

@@ -59,19 +59,21 @@ HWY_INLINE Floats Scaled(Ints sum, const float* scales) {
   return hn::Mul(hn::ConvertTo(kFloats, sum), hn::LoadU(kFloats, scales));
 }
 
-// Scores kBlocks blocks from `block` on against kQueries queries from `query` on, and passes each
-// query's scores [kBlocks * kParts] to `sink`. Prefetches one block's bytes at `ahead`.
-template <size_t kBlocks, size_t kQueries, class Sink>
-HWY_INLINE void Tile(const Blocks& blocks, size_t block, const CodeRow* queries, size_t query,
+HWY_INLINE int32_t Start(const CodeRow& query) { return -kCodeBias * query.sum; }
+HWY_INLINE int32_t Start(const HeadQuery& query) { return -query.bar; }
+
+// Multiplies kBlocks blocks from `block` on by kQueries queries from `query` on, and passes each
+// query's sums [kBlocks * kParts] to `sink`. Prefetches one block's bytes at `ahead`.
+template <size_t kBlocks, size_t kQueries, class Row, class Sink>
+HWY_INLINE void Tile(const Blocks& blocks, size_t block, const Row* queries, size_t query,
                      const uint8_t* ahead, Sink& sink) {
   constexpr size_t kColumns = kBlocks * kParts;
   const size_t block_bytes = kBlockSize * blocks.width;
   const uint8_t* codes = blocks.codes + block * block_bytes;
   Ints sums[kQueries][kColumns];
-#pragma GCC unroll 4
-  for (size_t q = 0; q < kQueries; ++q) {
-#pragma GCC unroll 4
-    for (size_t c = 0; c < kColumns; ++c) sums[q][c] = hn::Set(kInts, -kCodeBias * queries[query + q].sum);
+#pragma GCC unroll 16
+  for (size_t i = 0; i < kQueries * kColumns; ++i) {
+    sums[i / kColumns][i % kColumns] = hn::Set(kInts, Start(queries[query + i / kColumns]));
   }
   size_t i = 0;
   do {
@@ -89,20 +91,13 @@ HWY_INLINE void Tile(const Blocks& blocks, size_t block, const CodeRow* queries,
   } while (i < blocks.width);
   EndSums(sums);
 #pragma GCC unroll 4
-  for (size_t q = 0; q < kQueries; ++q) {
-    Floats scores[kColumns];
-#pragma GCC unroll 4
-    for (size_t c = 0; c < kColumns; ++c) {
-      scores[c] = Scaled(sums[q][c], blocks.scales + block * kBlockSize + c * kLanes);
-    }
-    sink(query + q, block, scores);
-  }
+  for (size_t q = 0; q < kQueries; ++q) sink(query + q, block, sums[q]);
 }
 
 // Passes all queries over kBlocks blocks, which stay in the first cache meanwhile.
-template <size_t kBlocks, class Sink>
-HWY_INLINE void Strip(const Blocks& blocks, size_t block, std::span<const CodeRow> queries,
-                      const uint8_t* next, Sink& sink) {
+template <size_t kBlocks, class Row, class Sink>
+HWY_INLINE void Strip(const Blocks& blocks, size_t block, std::span<const Row> queries, const uint8_t* next,
+                      Sink& sink) {
   const size_t block_bytes = kBlockSize * blocks.width;
   const uint8_t* ahead =
       block + kBlocks < blocks.count ? blocks.codes + (block + kBlocks) * block_bytes : next;
@@ -119,8 +114,8 @@ HWY_INLINE void Strip(const Blocks& blocks, size_t block, std::span<const CodeRo
   if (query < queries.size()) Tile<kBlocks, 1>(blocks, block, queries.data(), query, last_ahead, sink);
 }
 
-template <class Sink>
-HWY_INLINE void Sweep(const Blocks blocks, std::span<const CodeRow> queries, const uint8_t* next, Sink sink) {
+template <class Row, class Sink>
+HWY_INLINE void Sweep(const Blocks blocks, std::span<const Row> queries, const uint8_t* next, Sink& sink) {
   size_t block = 0;
   for (; block + kTileBlocks <= blocks.count; block += kTileBlocks) {
     Strip<kTileBlocks>(blocks, block, queries, next, sink);
@@ -134,128 +129,58 @@ HWY_INLINE void Sweep(const Blocks blocks, std::span<const CodeRow> queries, con
 
 struct StoreSink {
   template <size_t kColumns>
-  HWY_INLINE void operator()(size_t query, size_t block, const Floats (&scores)[kColumns]) const {
+  HWY_INLINE void operator()(size_t query, size_t block, const Ints (&sums)[kColumns]) const {
     const Floats scale = hn::Set(kFloats, queries[query].scale);
 #pragma GCC unroll 4
     for (size_t c = 0; c < kColumns; ++c) {
-      hn::StoreU(hn::Mul(scores[c], scale), kFloats, out + query * stride + block * kBlockSize + c * kLanes);
+      const size_t first = block * kBlockSize + c * kLanes;
+      hn::StoreU(hn::Mul(Scaled(sums[c], scales + first), scale), kFloats, out + query * stride + first);
     }
   }
 
   const CodeRow* queries;
+  const float* scales;
   float* out;
   size_t stride;
 };
 
-// Keeps the blocks in which a head reaches the bar, and starts to fetch their tails.
-struct HeadSink {
+// The sums started at minus the bar, so those that reach it are not negative.
+struct CandidateSink {
   template <size_t kColumns>
-  HWY_INLINE void operator()(size_t query, size_t block, const Floats (&scores)[kColumns]) {
-    const Floats bar = hn::Set(kFloats, bars[query].head);
-    Floats highest = scores[0];
+  HWY_INLINE void operator()(size_t query, size_t block, const Ints (&sums)[kColumns]) {
+    constexpr hn::RebindToUnsigned<decltype(kInts)> kNumbers;
+    Ints signs = sums[0];
 #pragma GCC unroll 4
-    for (size_t c = 1; c < kColumns; ++c) highest = hn::Max(highest, scores[c]);
-    if (HWY_LIKELY(hn::AllFalse(kFloats, hn::Ge(highest, bar)))) return;
-    Survivor* next = out;
-    uint64_t wanted = 0;
+    for (size_t c = 1; c < kColumns; ++c) signs = hn::And(signs, sums[c]);
+    if (HWY_LIKELY(hn::AllTrue(kInts, hn::IsNegative(signs)))) return;
+    const auto label = hn::Set(kNumbers, queries[query].label);
+    auto places = hn::Iota(kNumbers, first_place + block * kBlockSize);
 #pragma GCC unroll 4
-    for (size_t b = 0; b < kColumns / kParts; ++b) {
-      bool reached = false;
-#pragma GCC unroll 4
-      for (size_t part = 0; part < kParts; ++part) {
-        hn::StoreU(scores[b * kParts + part], kFloats, &next->scores[part * kLanes]);
-        reached |= !hn::AllFalse(kFloats, hn::Ge(scores[b * kParts + part], bar));
-      }
-      next->query = query;
-      next->block = block + b;
-      next += reached ? 1 : 0;
-      wanted |= uint64_t{reached} << (block + b);
+    for (size_t c = 0; c < kColumns; ++c) {
+      const auto reached = hn::RebindMask(kNumbers, hn::Ge(sums[c], hn::Zero(kInts)));
+      hn::StoreU(hn::Compress(places, reached), kNumbers, out.places + out.size);
+      hn::StoreU(label, kNumbers, out.labels + out.size);
+      out.size += hn::CountTrue(kNumbers, reached);
+      places = hn::Add(places, hn::Set(kNumbers, kLanes));
     }
-    out = next;
-    for (uint64_t fresh = wanted & ~fetched; fresh != 0; fresh &= fresh - 1) {
-      const Blocks tail = tails.Slice(std::countr_zero(fresh), 1);
-      hwy::Prefetch(tail.scales);
-      for (size_t i = 0; i < tail.width; i += 4) hwy::Prefetch(tail.codes + i * kBlockSize);
-    }
-    fetched |= wanted;
   }
 
-  const Bar* bars;
-  const Blocks& tails;
-  Survivor*& out;
-  uint64_t fetched = 0;  // a bit for each block
+  const HeadQuery* queries;
+  uint32_t first_place;
+  Candidates out;
 };
-
-// The scores of the vectors from `lane` on in one block.
-HWY_INLINE Floats ScoreBlock(const Blocks& blocks, size_t block, size_t lane, const int8_t* query,
-                             int32_t sum) {
-  const uint8_t* codes = blocks.codes + block * kBlockSize * blocks.width + lane * 4;
-  Ints even = hn::Set(kInts, -kCodeBias * sum);
-  Ints odd = hn::Zero(kInts);
-  for (size_t i = 0; i < blocks.width; i += 8) {
-    even = Accumulate(hn::LoadU(kBytes, codes + i * kBlockSize), query + i, even);
-    odd = Accumulate(hn::LoadU(kBytes, codes + (i + 4) * kBlockSize), query + i + 4, odd);
-  }
-  return Scaled(hn::Add(even, odd), blocks.scales + block * kBlockSize + lane);
-}
-
-// Adds the tails of kCount survivors, side by side to hide the sums' latency. Moves those that
-// reach the whole bar to `out`, which may trail `in`.
-template <size_t kCount>
-HWY_INLINE Survivor* AddTails(const ListBlocks& list, const CodeRow* queries, const Bar* bars,
-                              const Survivor* in, Survivor* out) {
-  const Blocks& tails = list.tails;
-  Ints sums[kCount][kParts];
-  const uint8_t* codes[kCount];
-  const int8_t* query[kCount];
-#pragma GCC unroll 4
-  for (size_t s = 0; s < kCount; ++s) {
-    codes[s] = tails.codes + in[s].block * kBlockSize * tails.width;
-    query[s] = queries[in[s].query].codes + list.heads.width;
-    for (Ints& sum : sums[s]) sum = hn::Set(kInts, -kCodeBias * bars[in[s].query].tail_sum);
-  }
-  for (size_t i = 0; i < tails.width; i += 4) {
-#pragma GCC unroll 4
-    for (size_t s = 0; s < kCount; ++s) {
-#pragma GCC unroll 4
-      for (size_t part = 0; part < kParts; ++part) {
-        const auto column = hn::LoadU(kBytes, codes[s] + i * kBlockSize + part * kLanes * 4);
-        sums[s][part] = Accumulate(column, query[s] + i, sums[s][part]);
-      }
-    }
-  }
-  EndSums(sums);
-#pragma GCC unroll 4
-  for (size_t s = 0; s < kCount; ++s) {
-    const Floats bar = hn::Set(kFloats, bars[in[s].query].whole);
-    uint64_t lanes = 0;
-#pragma GCC unroll 4
-    for (size_t part = 0; part < kParts; ++part) {
-      const Floats scores =
-          hn::Add(hn::LoadU(kFloats, &in[s].scores[part * kLanes]),
-                  Scaled(sums[s][part], tails.scales + in[s].block * kBlockSize + part * kLanes));
-      hn::StoreU(scores, kFloats, &out->scores[part * kLanes]);
-      lanes |= hn::BitsFromMask(kFloats, hn::Ge(scores, bar)) << (part * kLanes);
-    }
-    out->query = in[s].query;
-    out->block = in[s].block;
-    out->lanes = lanes;
-    out += lanes != 0 ? 1 : 0;
-  }
-  return out;
-}
 
 // Keeps each lane's best score and where it was found, [queries, kLanes] each.
 struct BestSink {
   template <size_t kColumns>
-  HWY_INLINE void operator()(size_t query, size_t block, const Floats (&scores)[kColumns]) const {
+  HWY_INLINE void operator()(size_t query, size_t block, const Ints (&sums)[kColumns]) const {
     Floats best = hn::LoadU(kFloats, best_scores + query * kLanes);
     Ints place = hn::LoadU(kInts, best_places + query * kLanes);
 #pragma GCC unroll 4
     for (size_t c = 0; c < kColumns; ++c) {
       const size_t first = block * kBlockSize + c * kLanes;
-      const Floats score =
-          hn::MulAdd(scores[c], hn::Set(kFloats, queries[query].scale), hn::LoadU(kFloats, biases + first));
+      const Floats score = hn::MulAdd(Scaled(sums[c], scales + first), hn::Set(kFloats, queries[query].scale),
+                                      hn::LoadU(kFloats, biases + first));
       place = hn::IfThenElse(hn::RebindMask(kInts, hn::Gt(score, best)), hn::Set(kInts, first), place);
       best = hn::Max(best, score);
     }
@@ -264,32 +189,30 @@ struct BestSink {
   }
 
   const CodeRow* queries;
+  const float* scales;
   const float* biases;
   float* best_scores;
   int32_t* best_places;
 };
 
 void ScoreBlocksImpl(const Blocks& blocks, std::span<const CodeRow> queries, float* out, size_t stride) {
-  Sweep(blocks, queries, blocks.codes, StoreSink{queries.data(), out, stride});
+  StoreSink sink{queries.data(), blocks.scales, out, stride};
+  Sweep(blocks, queries, blocks.codes, sink);
 }
 
-size_t FilterListImpl(const ListBlocks list, std::span<const CodeRow> queries, const Bar* bars,
-                      const uint8_t* next, Survivor* out) {
-  Survivor* end = out;
-  Sweep(list.heads, queries, next, HeadSink{bars, list.tails, end});
-  constexpr size_t kAtOnce = kParts == 1 ? 4 : 2;
-  const Survivor* in = out;
-  Survivor* kept = out;
-  for (; in + kAtOnce <= end; in += kAtOnce) kept = AddTails<kAtOnce>(list, queries.data(), bars, in, kept);
-  for (; in < end; ++in) kept = AddTails<1>(list, queries.data(), bars, in, kept);
-  return kept - out;
+void FilterHeadsImpl(const Blocks& heads, uint32_t first_place, std::span<const HeadQuery> queries,
+                     const uint8_t* next, Candidates& out) {
+  CandidateSink sink{queries.data(), first_place, out};
+  Sweep(heads, queries, next, sink);
+  out.size = sink.out.size;
 }
 
 void BestInBlocksImpl(const Blocks& blocks, const float* biases, std::span<const CodeRow> queries,
                       uint32_t* best) {
   std::vector<float> scores(queries.size() * kLanes, std::numeric_limits<float>::lowest());
   std::vector<int32_t> places(scores.size());
-  Sweep(blocks, queries, blocks.codes, BestSink{queries.data(), biases, scores.data(), places.data()});
+  BestSink sink{queries.data(), blocks.scales, biases, scores.data(), places.data()};
+  Sweep(blocks, queries, blocks.codes, sink);
   for (size_t q = 0; q < queries.size(); ++q) {
     const float* lanes = &scores[q * kLanes];
     const size_t lane = std::max_element(lanes, lanes + kLanes) - lanes;
@@ -297,14 +220,60 @@ void BestInBlocksImpl(const Blocks& blocks, const float* biases, std::span<const
   }
 }
 
-void AddBlockScoresImpl(const ListBlocks& list, size_t block, const int8_t* query, CodeSums sums,
-                        float weight, float* scores) {
-  for (size_t lane = 0; lane < kBlockSize; lane += kLanes) {
-    const Floats added = hn::Add(ScoreBlock(list.heads, block, lane, query, sums.head),
-                                 ScoreBlock(list.tails, block, lane, query + list.heads.width, sums.tail));
-    hn::StoreU(hn::MulAdd(added, hn::Set(kFloats, weight), hn::LoadU(kFloats, scores + lane)), kFloats,
-               scores + lane);
+// Multiplies kCount rows by their queries. Each level of this tree halves the lanes that a row's
+// sum takes, so kLanes rows end up with one lane each. kWidth is `width` if known, or else 0.
+template <size_t kCount, size_t kWidth>
+HWY_INLINE Ints RowSums(const uint8_t* rows, size_t width, const uint32_t* places,
+                        const int8_t* const* queries) {
+  if constexpr (kCount == 1) {
+    constexpr size_t kAhead = kRowLookahead - kBlockSize;
+    const size_t bytes = kWidth != 0 ? kWidth : width;
+    Ints sum = hn::Zero(kInts);
+    for (size_t i = 0; i < bytes; i += 4 * kLanes) {
+      if (i % 64 == 0) hwy::Prefetch(rows + places[kAhead] * bytes + i);
+      sum = hn::SumOfMulQuadAccumulate(kInts, hn::LoadU(kBytes, rows + *places * bytes + i),
+                                       hn::LoadU(kSignedBytes, *queries + i), sum);
+    }
+    return sum;
+  } else {
+    constexpr size_t kHalf = kCount / 2;
+    const Ints low = RowSums<kHalf, kWidth>(rows, width, places, queries);
+    const Ints high = RowSums<kHalf, kWidth>(rows, width, places + kHalf, queries + kHalf);
+    return hn::Add(hn::ConcatEven(kInts, high, low), hn::ConcatOdd(kInts, high, low));
   }
+}
+
+void DotRowsImpl(const uint8_t* rows, size_t width, const uint32_t* places, const int8_t* const* queries,
+                 size_t count, int32_t* sums) {
+  for (size_t i = 0; i < count; i += kLanes) {
+    hn::StoreU(width == 128 ? RowSums<kLanes, 128>(rows, width, places + i, queries + i)
+                            : RowSums<kLanes, 0>(rows, width, places + i, queries + i),
+               kInts, sums + i);
+  }
+}
+
+int32_t DotFineImpl(const uint8_t* row, const uint8_t* nibbles, const int8_t* query, size_t width) {
+  const size_t half = width / 2;
+  const auto fifteen = hn::Set(kBytes, 15);
+  const auto centred = [](auto nibble) HWY_ATTR {
+    return hn::Sub(hn::BitCast(kSignedBytes, nibble), hn::Set(kSignedBytes, kFineSteps / 2));
+  };
+  Ints first = hn::Zero(kInts);
+  Ints second = hn::Zero(kInts);
+  for (size_t i = 0; i < half; i += 4 * kLanes) {
+    const size_t left = half - i;
+    const auto of_query = hn::LoadN(kBytes, reinterpret_cast<const uint8_t*>(query) + width + i, left);
+    const auto of_row = hn::LoadN(kBytes, nibbles + i, left);
+    first = hn::SumOfMulQuadAccumulate(kInts, hn::LoadN(kBytes, row + i, left),
+                                       centred(hn::And(of_query, fifteen)), first);
+    first = hn::SumOfMulQuadAccumulate(kInts, hn::LoadN(kBytes, row + half + i, left),
+                                       centred(hn::ShiftRight<4>(of_query)), first);
+    second = hn::SumOfMulQuadAccumulate(kInts, hn::And(of_row, fifteen),
+                                        hn::LoadN(kSignedBytes, query + i, left), second);
+    second = hn::SumOfMulQuadAccumulate(kInts, hn::ShiftRight<4>(of_row),
+                                        hn::LoadN(kSignedBytes, query + half + i, left), second);
+  }
+  return hn::ReduceSum(kInts, hn::Add(first, second));
 }
 
 template <size_t kRows>
@@ -340,15 +309,6 @@ float DotImpl(const float* a, const float* b, size_t size) {
   return hn::ReduceSum(kFloats, sum);
 }
 
-int32_t DotCodesImpl(const int8_t* a, const int8_t* b, size_t size) {
-  Ints sum = hn::Zero(kInts);
-  for (size_t i = 0; i < size; i += 4 * kLanes) {
-    sum = hn::SumOfMulQuadAccumulate(kInts, hn::LoadN(kSignedBytes, a + i, size - i),
-                                     hn::LoadN(kSignedBytes, b + i, size - i), sum);
-  }
-  return hn::ReduceSum(kInts, sum);
-}
-
 float MaxMagnitudeImpl(std::span<const float> vector) {
   Floats highest = hn::Zero(kFloats);
   for (size_t i = 0; i < vector.size(); i += kLanes) {
@@ -369,18 +329,6 @@ int32_t RoundToCodesImpl(std::span<const float> vector, float factor, int8_t* co
   return hn::ReduceSum(kInts, sum);
 }
 
-void UnpackNibblesImpl(const uint8_t* packed, size_t width, int8_t* codes) {
-  const size_t half = width / 2;
-  const auto eight = hn::Set(kSignedBytes, 8);
-  for (size_t i = 0; i < half; i += 4 * kLanes) {
-    const auto both = hn::LoadN(kBytes, packed + i, half - i);
-    const auto low = hn::BitCast(kSignedBytes, hn::And(both, hn::Set(kBytes, 15)));
-    const auto high = hn::BitCast(kSignedBytes, hn::ShiftRight<4>(both));
-    hn::StoreN(hn::Sub(low, eight), kSignedBytes, codes + i, half - i);
-    hn::StoreN(hn::Sub(high, eight), kSignedBytes, codes + half + i, half - i);
-  }
-}
-
 }  // namespace
 }  // namespace genpin::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
@@ -393,16 +341,21 @@ void ScoreBlocks(const Blocks& blocks, std::span<const CodeRow> queries, float* 
   HWY_DYNAMIC_DISPATCH(ScoreBlocksImpl)(blocks, queries, out, stride);
 }
 
-HWY_EXPORT(FilterListImpl);
-size_t FilterList(const ListBlocks& list, std::span<const CodeRow> queries, const Bar* bars,
-                  const uint8_t* next, Survivor* out) {
-  return HWY_DYNAMIC_DISPATCH(FilterListImpl)(list, queries, bars, next, out);
+HWY_EXPORT(FilterHeadsImpl);
+void FilterHeads(const Blocks& heads, uint32_t first_place, std::span<const HeadQuery> queries,
+                 const uint8_t* next, Candidates& out) {
+  HWY_DYNAMIC_DISPATCH(FilterHeadsImpl)(heads, first_place, queries, next, out);
 }
 
-HWY_EXPORT(AddBlockScoresImpl);
-void AddBlockScores(const ListBlocks& list, size_t block, const int8_t* query, CodeSums sums, float weight,
-                    float* scores) {
-  HWY_DYNAMIC_DISPATCH(AddBlockScoresImpl)(list, block, query, sums, weight, scores);
+HWY_EXPORT(DotRowsImpl);
+void DotRows(const uint8_t* rows, size_t width, const uint32_t* places, const int8_t* const* queries,
+             size_t count, int32_t* sums) {
+  HWY_DYNAMIC_DISPATCH(DotRowsImpl)(rows, width, places, queries, count, sums);
+}
+
+HWY_EXPORT(DotFineImpl);
+int32_t DotFine(const uint8_t* row, const uint8_t* nibbles, const int8_t* query, size_t width) {
+  return HWY_DYNAMIC_DISPATCH(DotFineImpl)(row, nibbles, query, width);
 }
 
 HWY_EXPORT(BestInBlocksImpl);
@@ -419,22 +372,12 @@ void MultiplyRows(std::span<const float> in, size_t inner, std::span<const float
 HWY_EXPORT(DotImpl);
 float Dot(const float* a, const float* b, size_t size) { return HWY_DYNAMIC_DISPATCH(DotImpl)(a, b, size); }
 
-HWY_EXPORT(DotCodesImpl);
-int32_t DotCodes(const int8_t* a, const int8_t* b, size_t size) {
-  return HWY_DYNAMIC_DISPATCH(DotCodesImpl)(a, b, size);
-}
-
 HWY_EXPORT(MaxMagnitudeImpl);
 float MaxMagnitude(std::span<const float> vector) { return HWY_DYNAMIC_DISPATCH(MaxMagnitudeImpl)(vector); }
 
 HWY_EXPORT(RoundToCodesImpl);
 int32_t RoundToCodes(std::span<const float> vector, float factor, int8_t* codes) {
   return HWY_DYNAMIC_DISPATCH(RoundToCodesImpl)(vector, factor, codes);
-}
-
-HWY_EXPORT(UnpackNibblesImpl);
-void UnpackNibbles(const uint8_t* packed, size_t width, int8_t* codes) {
-  HWY_DYNAMIC_DISPATCH(UnpackNibblesImpl)(packed, width, codes);
 }
 
 }  // namespace genpin

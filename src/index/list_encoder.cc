@@ -2,7 +2,10 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 #include <numeric>
+
+#include "index/kernels.h"
 
 namespace genpin {
 namespace {
@@ -19,18 +22,33 @@ float UpperMean(const Eigen::VectorXf& values) {
   return static_cast<float>(std::pow(values.cast<double>().array().cube().square().mean(), 1.0 / 6));
 }
 
+void EncodeRows(const Matrix& rows, EncodedList& list) {
+  const size_t width = CodeWidth(rows.cols());
+  const size_t places = BlocksFor(rows.rows()) * kBlockSize;
+  list.codes.resize(places * width);
+  list.nibbles.resize(places * width / 2);
+  list.scales.resize(places, std::numeric_limits<float>::quiet_NaN());
+  for (Eigen::Index i = 0; i < rows.rows(); ++i) {
+    auto* codes = reinterpret_cast<int8_t*>(&list.codes[i * width]);
+    list.scales[i] = QuantizeFinely(RowOf(rows, i), codes, &list.nibbles[i * width / 2]).coarse.scale;
+    list.lengths.push_back(rows.row(i).norm());
+  }
+  for (uint8_t& code : list.codes) code ^= kCodeBias;
+}
+
 }  // namespace
 
 ListEncoder::ListEncoder(const Geometry& geometry)
-    : geometry_(geometry), query_metric_(geometry.rotation.transpose() * geometry.Metric(2)) {}
+    : geometry_(geometry),
+      query_metric_(geometry.rotation.transpose() * geometry.Metric(2)),
+      rotated_mean_(geometry.mean * geometry.rotation) {}
 
 Eigen::VectorXf ListEncoder::Reaches(const Matrix& residuals) const {
   return Product(residuals, query_metric_).rowwise().norm();
 }
 
 std::vector<EncodedList> ListEncoder::Encode(const Matrix& rows) const {
-  const Matrix rotated = Product(rows.rowwise() - geometry_.mean, geometry_.rotation);
-  const Eigen::VectorXf lengths = rows.rowwise().norm();
+  const Matrix rotated = Product(rows, geometry_.rotation);
   const Eigen::VectorXf reaches = Reaches(rotated.rowwise() - rotated.colwise().mean());
   std::vector<uint32_t> order(rows.rows());
   std::iota(order.begin(), order.end(), 0);
@@ -41,44 +59,43 @@ std::vector<EncodedList> ListEncoder::Encode(const Matrix& rows) const {
     const float limit = kOutlier * reaches[first[(order.end() - first) / 2]];
     const auto last =
         std::partition_point(first, order.end(), [&](uint32_t row) { return reaches[row] <= limit; });
-    lists.push_back(EncodeOne(rotated, lengths, {first, last}));
+    lists.push_back(EncodeOne(rotated, {first, last}));
     first = last;
   }
   return lists;
 }
 
-EncodedList ListEncoder::EncodeOne(const Matrix& rotated, const Eigen::VectorXf& lengths,
-                                   std::vector<uint32_t> members) const {
+EncodedList ListEncoder::EncodeOne(const Matrix& rotated, std::vector<uint32_t> members) const {
   const Eigen::Index dim = rotated.cols();
-  const size_t width = CodeWidth(dim);
-  const Eigen::Index head = geometry_.head_width;
+  const Eigen::Index head_dim = std::min<Eigen::Index>(dim, geometry_.head_width);
   // Long items are the likeliest hits, so sorting by length gathers hits into few blocks.
+  const Eigen::VectorXf lengths = rotated.rowwise().norm();
   std::ranges::stable_sort(members, std::greater(), [&](uint32_t row) { return lengths[row]; });
-  Matrix residuals = rotated(members, Eigen::placeholders::all);
+  Matrix rows = rotated(members, Eigen::placeholders::all);
+  EncodedList list{.centroid = std::vector<int8_t>(CodeWidth(dim)),
+                   .heads = BlockWriter(geometry_.head_width)};
+  EncodeRows(rows, list);
 
-  EncodedList list{
-      .centroid = std::vector<int8_t>(width), .heads = BlockWriter(head), .tails = BlockWriter(width - head)};
-  list.header.size = members.size();
-  list.header.longest = residuals.rowwise().norm().maxCoeff();
-  list.header.centroid_scale = Quantize(RowOf(residuals.colwise().mean(), 0), list.centroid.data()).scale;
-  using Codes = Eigen::Map<const Eigen::RowVectorX<int8_t>>;
-  residuals.rowwise() -= Codes(list.centroid.data(), dim).cast<float>() * list.header.centroid_scale;
+  rows.rowwise() -= rotated_mean_;
+  list.centroid_scale = Quantize(RowOf(rows.colwise().mean(), 0), list.centroid.data()).scale;
+  const Eigen::RowVectorXf centroid =
+      Eigen::Map<const Eigen::RowVectorX<int8_t>>(list.centroid.data(), dim).cast<float>() *
+      list.centroid_scale;
+  rows.rowwise() -= centroid;
 
-  std::vector<int8_t> codes(width);
-  const Eigen::Index head_dim = std::min(dim, head);
-  for (Eigen::Index i = 0; i < residuals.rows(); ++i) {
-    const float head_scale = Quantize(RowOf(residuals, i).first(head_dim), codes.data()).scale;
-    const float tail_scale = Quantize(RowOf(residuals, i).subspan(head_dim), codes.data() + head).scale;
-    list.heads.Add(codes.data(), head_scale);
-    list.tails.Add(codes.data() + head, tail_scale);
-    list.header.max_scale = std::max({list.header.max_scale, head_scale, tail_scale});
-    list.shortest.resize(i / kBlockSize + 1);
-    list.shortest.back() = lengths[members[i]];
+  const Eigen::VectorXf tails = rows.rightCols(dim - head_dim).rowwise().norm();
+  list.header = {.size = static_cast<uint32_t>(members.size()),
+                 .head_scale = std::max(rows.leftCols(head_dim).cwiseAbs().maxCoeff() / kMaxCode, 1e-30F),
+                 .reach = centroid.norm() + rows.leftCols(head_dim).rowwise().norm().maxCoeff(),
+                 .typical_tail = UpperMean(tails),
+                 .longest_tail = tails.maxCoeff()};
+  std::vector<int8_t> head(geometry_.head_width);
+  for (Eigen::Index i = 0; i < rows.rows(); ++i) {
+    RoundToCodes(RowOf(rows, i).first(head_dim), 1 / list.header.head_scale, head.data());
+    list.heads.Add(head.data(), 0);
   }
-
-  list.spread = UpperMean(Reaches(residuals));
-  list.header.tail_length = UpperMean(residuals.rightCols(dim - head_dim).rowwise().norm());
-  list.shape = residuals.row(residuals.rows() / 2) / std::max(list.spread, 1e-30F);
+  list.spread = UpperMean(Reaches(rows));
+  list.shape = rows.row(rows.rows() / 2) / std::max(list.spread, 1e-30F);
   list.members = std::move(members);
   return list;
 }

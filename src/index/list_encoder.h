@@ -13,9 +13,13 @@ namespace genpin {
 struct EncodedList {
   ListHeader header;  // but for first_block
   std::vector<int8_t> centroid;
+  float centroid_scale = 0;
+  // As in ShardFile, padded to whole blocks.
   BlockWriter heads;
-  BlockWriter tails;
-  std::vector<float> shortest;
+  std::vector<uint8_t> codes;
+  std::vector<uint8_t> nibbles;
+  std::vector<float> scales;
+  std::vector<float> lengths;
   std::vector<uint32_t> members;  // rows of the cluster, in the order of the codes
   float spread = 0;
   Eigen::RowVectorXf shape;  // one member's residual over the spread, as a sample for the covariance
@@ -32,11 +36,11 @@ class ListEncoder {
  private:
   // The root mean square score of each residual, under queries that vary as the items do.
   Eigen::VectorXf Reaches(const Matrix& residuals) const;
-  EncodedList EncodeOne(const Matrix& rotated, const Eigen::VectorXf& lengths,
-                        std::vector<uint32_t> members) const;
+  EncodedList EncodeOne(const Matrix& rotated, std::vector<uint32_t> members) const;
 
   const Geometry& geometry_;
   Matrix query_metric_;
+  Eigen::RowVectorXf rotated_mean_;
 };
 
 }  // namespace genpin

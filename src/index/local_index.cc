@@ -56,10 +56,10 @@ absl::flat_hash_map<int64_t, std::vector<float>> LocalIndex::VectorsOf(std::span
     for (const ListHeader& list : file.lists) {
       const size_t first = list.first_block * kBlockSize;
       for (size_t place = first; place < first + list.size; ++place) {
-        if (!wanted.contains(file.ids[place])) continue;
+        if (!wanted.contains(file.tags[place].id)) continue;
         std::vector<float> row(file.Row(place).begin(), file.Row(place).end());
         const absl::MutexLock lock(mutex);
-        vectors[file.ids[place]] = std::move(row);
+        vectors[file.tags[place].id] = std::move(row);
       }
     }
   });

@@ -14,8 +14,6 @@
 
 namespace genpin {
 
-// The 4-bit code n, from -8 to 7, stands for n / kFineSteps of an 8-bit step.
-inline constexpr int kFineSteps = 16;
 inline constexpr uint32_t kMaxLimit = 1 << 24;
 inline constexpr float kWholeTail = 1e3;  // a tail_reach that rules nothing out
 inline constexpr uint32_t kReplyMark = 0x73746968;
@@ -29,16 +27,19 @@ struct QueryHeader {
   float threshold = 0;       // return the items whose true score may reach this,
   float margin = 0;          // allowing for this many standard deviations of rounding error
   float scale = 0;
-  CodeSums sums;
-  CodeSums fine_sums;
-  float head_share = 0;  // of its squared length
+  int32_t sum = 0;  // of its 8-bit codes
+  int32_t head_sum = 0;
+  int32_t fine_sum = 0;
+  float tail_length = 0;
   float tail_reach = 0;  // the most that a tail of length 1 is taken to add to a score
 };
 
 struct Probe {
-  uint32_t list : 24;  // within the shard
-  uint32_t tag : 8;    // echoed in the list's hits
-  float base;          // the mean's score, plus the centroid's by the 8-bit codes
+  uint32_t list() const { return list_and_tag >> 8; }   // within the shard
+  uint8_t tag() const { return list_and_tag & 0xffU; }  // echoed in the list's hits
+
+  uint32_t list_and_tag;
+  float base;  // the mean's score, plus the centroid's by the 8-bit codes
 };
 
 struct HitsHeader {
@@ -50,8 +51,7 @@ struct HitsHeader {
 struct Hit {
   int64_t id;
   float score;
-  // The high 24 bits of a float: the standard deviation of `score`, negated if that is too much to
-  // promise for this item. Then the probe's tag.
+  // The high 24 bits of a float, the standard deviation of `score`, and then the probe's tag.
   uint32_t error_and_tag;
 
   float error() const { return std::bit_cast<float>(error_and_tag & ~0xffU); }

@@ -11,9 +11,7 @@ namespace genpin {
 struct QueryCode {
   QueryCode(std::span<const float> rotated, size_t head_width);
 
-  CodeRow row() const {
-    return {reinterpret_cast<const int8_t*>(body.data()), header.sums.head + header.sums.tail, header.scale};
-  }
+  CodeRow row() const { return {reinterpret_cast<const int8_t*>(body.data()), header.sum, header.scale}; }
 
   QueryHeader header;  // with the fields that describe the codes
   std::string body;    // as it follows that

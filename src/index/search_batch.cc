@@ -34,7 +34,7 @@ constexpr float kPreciseMargin = 6;
 float kMissBudget = 0.005F;
 namespace {  // expected in lists that are not probed
 }
-float kEdgeLimit = 0.03F;
+float kEdgeLimit = 0.04F;
 namespace {  // found in the deepest lists that were
 }
 float kTieLimit = 0.08F;
@@ -43,7 +43,7 @@ namespace {  // within rounding error of the last place
 }
 float kEdge = 0.6F;
 namespace {}
-float kTailShallower = 1;
+float kTailShallower = 0.5F;
 namespace {
 constexpr float kDeeper = 0.8F;
 constexpr float kDepthPerBoost = 0.45F;
@@ -232,7 +232,7 @@ void SearchBatch::Ask(uint32_t query, float* means, std::vector<std::string>& re
   for (size_t i = 0; i < near.size(); ++i) {
     const float gap = cut - near.lists().means[i];
     const float deviation = near.lists().spreads[i] * search.spread_unit;
-    probes[count] = {near.number(i), gap > (depth - kEdge) * deviation,
+    probes[count] = {near.number(i) << 8 | (gap > (depth - kEdge) * deviation ? 1 : 0),
                      near.lists().means[i] + search.offset};
     count += gap <= depth * deviation ? 1 : 0;
   }
@@ -246,10 +246,10 @@ void SearchBatch::Ask(uint32_t query, float* means, std::vector<std::string>& re
   header.margin = search.precise ? std::max(search.margin, kPreciseMargin) : search.margin;
   header.tail_reach = everything ? kWholeTail : (depth - kTailShallower) * search.tail_unit;
   for (size_t first = 0, shard = 0; first < count; first += header.probes) {
-    while (table.first_lists[shard + 1] <= probes[first].list) ++shard;
+    while (table.first_lists[shard + 1] <= probes[first].list()) ++shard;
     size_t last = first;
-    for (; last < count && probes[last].list < table.first_lists[shard + 1]; ++last) {
-      probes[last].list -= table.first_lists[shard];
+    for (; last < count && probes[last].list() < table.first_lists[shard + 1]; ++last) {
+      probes[last].list_and_tag -= table.first_lists[shard] << 8;
     }
     header.probes = last - first;
     std::string& request = requests[shard];
@@ -370,14 +370,12 @@ class SearchBatch::Merger {
         mostly_excluded ? 2.5F * static_cast<float>(search.wanted() + search.query.excluded.size()) : 0);
   }
 
-  // Whether 8-bit scores cannot settle this answer: one of them is not promised, or too many tie
-  // for the last place.
+  // Whether so many hits tie for the last place that their codes cannot settle the answer.
   bool TooCoarse(std::span<const Hit> head) const {
-    if (std::ranges::any_of(head, [](const Hit& hit) { return std::signbit(hit.error()); })) return true;
     if (head.size() == ranked_.size()) return false;
     const float last = (head.back().score + ranked_[head.size()].score) / 2;
     const auto ties = std::ranges::count_if(
-        ranked_, [&](const Hit& hit) { return std::abs(hit.score - last) <= std::abs(hit.error()); });
+        ranked_, [&](const Hit& hit) { return std::abs(hit.score - last) <= hit.error(); });
     return static_cast<float>(ties) > kTieLimit * static_cast<float>(head.size());
   }
 

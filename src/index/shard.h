@@ -11,14 +11,9 @@
 #include "base/file.h"
 #include "genpin/internal/index.pb.h"
 #include "index/formats.h"
+#include "index/scan_pass.h"
 
 namespace genpin {
-
-struct ScanStats {
-  uint64_t queries = 0;
-  uint64_t items_scanned = 0;
-  uint64_t rows_read = 0;  // float32 rows, which come from the file and not from our own memory
-};
 
 // Immutable and thread-safe.
 class Shard {
