@@ -27,14 +27,15 @@ absl::Status DeliverMessages(MessageReader& reader, ClientCall& call) {
 }  // namespace
 
 std::shared_ptr<ClientConnection> ClientConnection::Open(asio::io_context& loop, HostPort server,
-                                                         TlsContext tls) {
-  auto connection = std::make_shared<ClientConnection>(loop, std::move(server), std::move(tls));
+                                                         TlsContext tls, Dialing dialing) {
+  auto connection = std::make_shared<ClientConnection>(loop, std::move(server), std::move(tls), dialing);
   connection->WatchLiveness(kLivenessInterval);
   connection->Dial();
   return connection;
 }
 
-ClientConnection::ClientConnection(asio::io_context& loop, HostPort server, TlsContext context)
+ClientConnection::ClientConnection(asio::io_context& loop, HostPort server, TlsContext context,
+                                   Dialing dialing)
     : Connection(Side::kClient, net::Socket(loop), std::move(context)),
       server_(std::move(server)),
       authority_(server_.ToString()) {
@@ -42,7 +43,8 @@ ClientConnection::ClientConnection(asio::io_context& loop, HostPort server, TlsC
   constexpr unsigned char kHttp2[] = {2, 'h', '2'};
   SSL_set_alpn_protos(tls()->native_handle(), kHttp2, sizeof kHttp2);
   SSL_set_tlsext_host_name(tls()->native_handle(), server_.host.c_str());
-  tls()->set_verify_callback(asio::ssl::host_name_verification(server_.host));
+  if (dialing == Dialing::kNamedHost)
+    tls()->set_verify_callback(asio::ssl::host_name_verification(server_.host));
 }
 
 void ClientConnection::Dial() {

@@ -23,10 +23,9 @@ class ClientCall {
 // Makes gRPC calls on one connection. Calls may begin while it is still connecting.
 class ClientConnection final : public Connection {
  public:
-  // With TLS, the server's certificate must name the host.
   static std::shared_ptr<ClientConnection> Open(boost::asio::io_context& loop, HostPort server,
-                                                TlsContext tls);
-  ClientConnection(boost::asio::io_context& loop, HostPort server, TlsContext tls);
+                                                TlsContext tls, Dialing dialing = Dialing::kNamedHost);
+  ClientConnection(boost::asio::io_context& loop, HostPort server, TlsContext tls, Dialing dialing);
 
   // False once the connection has failed or the server is stopping. It never becomes true again.
   bool TakesCalls() const;

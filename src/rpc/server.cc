@@ -77,10 +77,10 @@ int ChooseHttp2(SSL*, const unsigned char** chosen, unsigned char* chosen_size, 
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<net::Listener>> Serve(const std::string& address, const Security& security,
-                                                     size_t threads, Methods methods) {
+                                                     size_t threads, Methods methods, Audience audience) {
   const auto site = std::make_shared<Site>();
   site->methods = std::move(methods);
-  ASSIGN_OR_RETURN(site->tls, TlsServerContext(security, Audience::kClients));
+  ASSIGN_OR_RETURN(site->tls, TlsServerContext(security, audience));
   if (site->tls) SSL_CTX_set_alpn_select_cb(site->tls->native_handle(), ChooseHttp2, nullptr);
   std::vector<std::shared_ptr<net::Worker>> workers(threads);
   for (auto& worker : workers) worker = std::make_shared<ServerWorker>(site, kMaxConnections / threads);

@@ -1,4 +1,4 @@
-// A gRPC server on nghttp2, for the port on which clients send requests. gRPC's own library spends
+// A gRPC server on nghttp2. gRPC's own library spends
 // more CPU on one unary call than the whole search does.
 #pragma once
 
@@ -13,6 +13,7 @@ namespace genpin::rpc {
 
 // Calls, open connections and buffered input are all bounded. Drain lets every call in flight finish.
 absl::StatusOr<std::unique_ptr<net::Listener>> Serve(const std::string& address, const Security& security,
-                                                     size_t threads, Methods methods);
+                                                     size_t threads, Methods methods,
+                                                     Audience audience = Audience::kClients);
 
 }  // namespace genpin::rpc
