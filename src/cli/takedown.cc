@@ -4,7 +4,6 @@
 #include "absl/strings/str_split.h"
 #include "base/file.h"
 #include "cli/operate.h"
-#include "cli/progress_bar.h"
 
 namespace genpin {
 namespace {
@@ -37,12 +36,14 @@ absl::StatusOr<std::vector<int64_t>> IdsOf(const Arguments& arguments) {
 
 absl::Status Change(Operator& cluster, const std::vector<int64_t>& add, const std::vector<int64_t>& remove) {
   ASSIGN_OR_RETURN(const uint64_t version, cluster.ChangeTakedowns(add, remove));
-  ProgressBar bar;
+  std::string shown;
   RETURN_IF_ERROR(cluster.AwaitTakedowns(version, [&](const pb::ClusterStatus& status) {
-    bar.Show("Applying", 1, status.waiting_for().empty() ? "" : "waiting for " + status.waiting_for());
+    if (status.waiting_for().empty() || status.waiting_for() == shown) return absl::OkStatus();
+    shown = status.waiting_for();
+    std::cerr << "Waiting for " << shown << ".\n";
     return absl::OkStatus();
   }));
-  bar.Print(absl::StrCat("Takedown list ", version, " is in force on every gateway."));
+  std::cerr << "Takedown list " << version << " is in force on every gateway.\n";
   return absl::OkStatus();
 }
 

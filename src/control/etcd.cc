@@ -71,6 +71,7 @@ class RemoteEtcd final : public Etcd {
   RemoteEtcd(const std::vector<HostPort>& members, std::string name, TlsContext tls)
       : name_(std::move(name)),
         size_(members.size()),
+        plain_text_(tls == nullptr),
         channels_(members, std::move(tls)),
         current_(RealEnvironment().Random() % size_) {}
 
@@ -143,7 +144,9 @@ class RemoteEtcd final : public Etcd {
       const Duration pause =
           attempt % size_ == 0 ? std::min(kLongestPause, kFirstPause * (attempt / size_)) : 0s;
       if (BootClock::now() + pause >= deadline) {
-        return absl::UnavailableError(absl::StrCat("etcd at ", name_, " is away: ", status.message()));
+        const char* advice = plain_text_ ? "; if it is up and uses TLS, give --tls-dir" : "";
+        return absl::UnavailableError(
+            absl::StrCat("etcd at ", name_, " is away: ", status.message(), advice));
       }
       std::this_thread::sleep_for(pause);
     }
@@ -165,6 +168,7 @@ class RemoteEtcd final : public Etcd {
 
   const std::string name_;
   const int64_t size_;
+  const bool plain_text_;
   Channels channels_;
   std::atomic<size_t> current_;
 };

@@ -1,7 +1,9 @@
 #include "control/status_view.h"
 
 #include <algorithm>
+#include <cmath>
 #include <ranges>
+#include <span>
 
 #include "absl/log/check.h"
 #include "absl/strings/ascii.h"
@@ -86,6 +88,23 @@ void AddTraffic(const LiveNodes& nodes, pb::ClusterStatus& status) {
   }
 }
 
+// A node learns its size only when its turn comes, and until then counts as the mean of its like.
+void AddBytes(std::span<const Group> alike, const pb::GenerationRef& generation,
+              pb::ClusterStatus::Rollout& rollout) {
+  double total = 0;
+  double nodes = 0;
+  double sized = 0;
+  for (const pb::NodeStatus* node : alike | std::views::join) {
+    ++nodes;
+    const pb::GenerationStatus* held = FindGeneration(*node, generation);
+    if (held == nullptr || held->bytes_total() == 0) continue;
+    ++sized;
+    total += held->bytes_total();
+    rollout.set_bytes_done(rollout.bytes_done() + held->bytes_done());
+  }
+  if (sized > 0) rollout.set_bytes_total(rollout.bytes_total() + std::round(total * nodes / sized));
+}
+
 pb::ClusterStatus::Rollout RolloutOf(const std::vector<Group>& groups, const pb::GenerationRef& generation) {
   pb::ClusterStatus::Rollout rollout;
   rollout.set_generation(generation.id());
@@ -97,12 +116,8 @@ pb::ClusterStatus::Rollout RolloutOf(const std::vector<Group>& groups, const pb:
     rollout.set_replicas_ready(rollout.replicas_ready() + ready);
     rollout.set_replicas_live(rollout.replicas_live() + shard.size());
   }
-  for (const pb::NodeStatus* node : groups | std::views::join) {
-    const pb::GenerationStatus* held = FindGeneration(*node, generation);
-    if (held == nullptr) continue;
-    rollout.set_bytes_done(rollout.bytes_done() + held->bytes_done());
-    rollout.set_bytes_total(rollout.bytes_total() + held->bytes_total());
-  }
+  AddBytes(std::span(groups).first(groups.size() - 1), generation, rollout);
+  AddBytes(std::span(groups).last(1), generation, rollout);
   return rollout;
 }
 
@@ -133,6 +148,17 @@ char Symbol(const pb::ClusterStatus::Node& node, uint32_t generation) {
   if (held == node.generations().end()) return '.';
   if (!held->problem().empty()) return '!';
   return held->state() == "ready" ? '#' : '.';
+}
+
+std::string RolloutText(const pb::ClusterStatus& status) {
+  const pb::ClusterStatus::Rollout& rollout = status.rollout();
+  if (rollout.generation() == 0) {
+    return absl::StrFormat("%d replicas and %d gateways live", rollout.replicas_live(),
+                           rollout.gateways_live());
+  }
+  return absl::StrFormat("%d/%d shards, %d/%d replicas and %d/%d gateways ready", rollout.shards_ready(),
+                         status.shards(), rollout.replicas_ready(), rollout.replicas_live(),
+                         rollout.gateways_ready(), rollout.gateways_live());
 }
 
 std::string GridText(const pb::ClusterStatus& status) {
@@ -205,13 +231,6 @@ std::string StatusJson(const pb::ClusterStatus& status) {
   std::string json;
   CHECK_OK(google::protobuf::json::MessageToJsonString(status, &json, options));
   return json;
-}
-
-std::string RolloutText(const pb::ClusterStatus& status) {
-  const pb::ClusterStatus::Rollout& rollout = status.rollout();
-  return absl::StrFormat("%d/%d shards, %d/%d replicas and %d/%d gateways ready", rollout.shards_ready(),
-                         status.shards(), rollout.replicas_ready(), rollout.replicas_live(),
-                         rollout.gateways_ready(), rollout.gateways_live());
 }
 
 std::string StatusText(const pb::ClusterStatus& status) {

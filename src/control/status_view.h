@@ -16,7 +16,4 @@ std::string StatusJson(const pb::ClusterStatus& status);
 // A few lines for a terminal.
 std::string StatusText(const pb::ClusterStatus& status);
 
-// Such as "40/64 shards, 100/192 replicas and 1/2 gateways ready".
-std::string RolloutText(const pb::ClusterStatus& status);
-
 }  // namespace genpin

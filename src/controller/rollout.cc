@@ -131,7 +131,7 @@ Step NextStep(const pb::Record& record, const LiveNodes& nodes, const RolloutMem
   if (!IsAcknowledged(record, FenceOf(record))) {
     return step::Wait{absl::StrCat("permits from before takedown list ", record.takedowns(), " to run out")};
   }
-  return step::Wait{};
+  return step::Wait{record.floor().id() == 0 ? "the first `genpin publish`" : ""};
 }
 
 }  // namespace genpin

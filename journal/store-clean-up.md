@@ -1,0 +1,29 @@
+# Cleaning up the store
+
+## The problem
+
+Files are stored under their digest, so a new generation may need a file that clean-up has just decided to delete: the same tower published
+again, or a rollback. Deletions are unconditional, and either side may pause at any step.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Keep what claims name, and have the publisher upload every file afresh | Lost a file in use in 306 of 10,000 simulated runs (the planted bug `NoReservation`). The runs draw from few models, to provoke this. |
+| Spare files younger than some age | Not built. A rollback does not rewrite its files, and a sweep may have read a file's age before it was uploaded again. |
+| A lock in etcd | Not built. A restore forgets it, and a paused holder deletes after its lease has ended. |
+| **Each side writes its intent, and then reads the other's** | No loss in any run |
+
+A publisher writes a reservation and then lists the sweeps. A sweep writes the keys that it means to delete, and then lists the reservations
+again. One of them sees the other. The notice names its keys, so a controller that dies in mid-sweep delays only a publish of those very
+files, by two minutes.
+
+What remains is a sweep that is paused for over 90 s between its last look at the clock and a deletion. Nothing wrong is served then: the
+rollout waits, and names the file.
+
+## Ids
+
+Deleting old claims opened a second hole: a publisher lists the claims, sleeps through a clean-up, and creates an id that was used and
+deleted. So a claim is listed again after its creation, and given up if it is 16 or more below the highest. Takedown versions share that code.
+
+Age is measured against the newest object in the store, so a controller whose wall clock jumps cannot expire a live reservation.
