@@ -203,8 +203,9 @@ absl::StatusOr<std::vector<float>> Tower::EmbedAlone(const v1::CandidatesRequest
 absl::Status Tower::Check(const pb::Manifest& manifest) const {
   for (const pb::TowerAnswer& known : manifest.tower_answers()) {
     RETURN_IF_ERROR(ValidateRequest(known.request()));
-    ASSIGN_OR_RETURN(const std::vector<float> vector, EmbedAlone(known.request()));
-    if (!SameUserVector(known.user_vector(), vector)) {
+    // The caller logs our error, so it leaves out the run's own, which may quote ids.
+    const absl::StatusOr<std::vector<float>> vector = EmbedAlone(known.request());
+    if (!vector.ok() || !SameUserVector(known.user_vector(), *vector)) {
       return absl::DataLossError(absl::StrFormat(
           "the tower of training run %s gives other vectors here than it did at publish; check that this "
           "machine runs the same genpin release as the publisher",
