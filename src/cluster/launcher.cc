@@ -30,6 +30,8 @@ LocalNodes WithRole(const LocalNodes& nodes, std::string_view role) {
   return Select(nodes, [&](const pb::LocalNode& node) { return node.role() == role; });
 }
 
+bool Joins(const pb::LocalNode* node) { return node->role() == kGatewayRole || node->role() == kReplicaRole; }
+
 absl::Status Exited(const pb::LocalNode& node) {
   const std::string log = ReadFile(node.log()).value_or("");
   const std::string_view text = absl::StripTrailingAsciiWhitespace(log);
@@ -66,7 +68,7 @@ absl::Status NoteShards(const pb::ClusterStatus& status, const LocalNodes& await
   }
   const bool full = placed >= cluster.shards() * cluster.replicas();
   for (const pb::LocalNode* node : awaited) {
-    if (node->role() != kGatewayRole && node->role() != kReplicaRole) continue;
+    if (!Joins(node)) continue;
     if (!live.contains(node->name()) || (node->role() == kReplicaRole && !node->has_shard() && !full)) {
       return absl::UnavailableError(absl::StrCat(node->name(), " has not joined; see ", node->log()));
     }
@@ -75,6 +77,10 @@ absl::Status NoteShards(const pb::ClusterStatus& status, const LocalNodes& await
 }
 
 }  // namespace
+
+LocalNodes AllNodes(pb::LocalCluster& cluster) {
+  return {cluster.mutable_nodes()->pointer_begin(), cluster.mutable_nodes()->pointer_end()};
+}
 
 absl::Status Launcher::Start(const LocalNodes& nodes) {
   const LocalNodes store = WithRole(nodes, kStoreRole);
@@ -86,10 +92,11 @@ absl::Status Launcher::Start(const LocalNodes& nodes) {
   const LocalNodes ours = Select(
       nodes, [](const pb::LocalNode& node) { return node.role() != kStoreRole && node.role() != kEtcdRole; });
   RETURN_IF_ERROR(SpawnAll(ours));
-  return AwaitHttp(ours, "/healthz");
+  return AwaitHttp(ours, &pb::LocalNode::http, "/healthz");
 }
 
 absl::Status Launcher::AwaitJoined(const LocalNodes& nodes, absl::Duration timeout) {
+  if (std::ranges::none_of(nodes, Joins)) return absl::OkStatus();
   ASSIGN_OR_RETURN(Operator cluster, Operator::Open(GrpcAddresses(cluster_, kEtcdRole), cluster_.store(),
                                                     SecurityOf(cluster_, "operator")));
   const absl::Status joined = Retry(nodes, timeout, [&] {
@@ -117,8 +124,7 @@ absl::Status Launcher::SpawnAll(const LocalNodes& nodes, const std::vector<std::
 }
 
 absl::Status Launcher::StartEtcd(const LocalNodes& members) {
-  const LocalNodes all(cluster_.mutable_nodes()->pointer_begin(), cluster_.mutable_nodes()->pointer_end());
-  const LocalNodes intact = Select(WithRole(all, kEtcdRole), HasEtcdData);
+  const LocalNodes intact = Select(WithRole(AllNodes(cluster_), kEtcdRole), HasEtcdData);
   const LocalNodes empty = Select(members, std::not_fn(HasEtcdData));
   RETURN_IF_ERROR(SpawnAll(Select(members, HasEtcdData)));
   if (empty.size() == 1 && intact.size() == 2) {
@@ -130,14 +136,15 @@ absl::Status Launcher::StartEtcd(const LocalNodes& members) {
     RETURN_IF_ERROR(SpawnAll(empty));
   }
   // A member serves clients only once there is a quorum, which may depend on members not started here.
-  return members.size() < 2 ? absl::OkStatus() : AwaitHttp(members, "/health");
+  if (members.size() == 1) return AwaitHttp(members, &pb::LocalNode::peer, "/version");
+  return AwaitHttp(members, &pb::LocalNode::http, "/health");
 }
 
-absl::Status Launcher::AwaitHttp(const LocalNodes& nodes, std::string_view path) {
+absl::Status Launcher::AwaitHttp(const LocalNodes& nodes, Port port, std::string_view path) {
   const Security security = SecurityOf(cluster_, "operator");
   for (pb::LocalNode* node : nodes) {
     RETURN_IF_ERROR(Retry({node}, kPatience, [&] {
-      return Annotate(CallLocalHttp(security, node->http(), path).status(),
+      return Annotate(CallLocalHttp(security, (node->*port)(), path).status(),
                       absl::StrCat(node->name(), " does not answer; see ", node->log()));
     }));
   }

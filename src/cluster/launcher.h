@@ -12,6 +12,8 @@ namespace genpin {
 
 using LocalNodes = std::vector<pb::LocalNode*>;
 
+LocalNodes AllNodes(pb::LocalCluster& cluster);
+
 // Starts nodes of a local cluster in the order in which they need each other, and keeps
 // cluster.json current. Its arguments must outlive it.
 class Launcher {
@@ -25,9 +27,11 @@ class Launcher {
   absl::Status AwaitJoined(const LocalNodes& nodes, absl::Duration timeout);
 
  private:
+  using Port = const std::string& (pb::LocalNode::*)() const;
+
   absl::Status SpawnAll(const LocalNodes& nodes, const std::vector<std::string>& more_args = {});
   absl::Status StartEtcd(const LocalNodes& members);
-  absl::Status AwaitHttp(const LocalNodes& nodes, std::string_view path);
+  absl::Status AwaitHttp(const LocalNodes& nodes, Port port, std::string_view path);
 
   const Path directory_;
   const Ports& ports_;

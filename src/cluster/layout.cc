@@ -40,6 +40,7 @@ absl::StatusOr<pb::LocalNode*> Layout::NewNode(std::string_view role) {
   pb::LocalNode& node = *cluster_.add_nodes();
   node.set_name(absl::StrCat(role, "-", index));
   node.set_role(role);
+  node.set_pid(0);
   node.set_zone(kZones[index % kZones.size()]);
   node.set_data_dir((directory_ / "data" / node.name()).string());
   node.set_log((directory_ / "logs" / (node.name() + ".log")).string());

@@ -30,16 +30,19 @@ constexpr absl::Duration kDrainTime = absl::Seconds(10);
 
 // One command's exclusive hold on a cluster's directory.
 struct Held {
-  absl::Status Lock(const Path& path) {
+  // NOT_FOUND if it holds no cluster, with the lock taken all the same.
+  absl::Status Open(const Path& path) {
     directory = fs::weakly_canonical(fs::absolute(path));
     ASSIGN_OR_RETURN(lock, File::Open(directory, O_RDONLY | O_DIRECTORY));
-    if (flock(lock->descriptor(), LOCK_EX) == 0) return absl::OkStatus();
-    return absl::ErrnoToStatus(errno, "cannot lock " + directory.string());
-  }
-
-  absl::Status Read() {
+    if (flock(lock->descriptor(), LOCK_EX) != 0)
+      return absl::ErrnoToStatus(errno, "cannot lock " + path.string());
     ASSIGN_OR_RETURN(cluster, ReadClusterFile(directory));
     for (const pb::LocalNode& node : cluster.nodes()) {
+      // Paths and pids are absolute, so a copy would act on the original's processes and data.
+      if (const Path home = Path(node.log()).parent_path().parent_path(); home != directory) {
+        return absl::FailedPreconditionError(
+            absl::StrCat("this cluster was made in ", home.string(), ", and works only there"));
+      }
       for (const std::string& address : {node.http(), node.peer(), node.grpc()}) {
         if (const auto parsed = HostPort::Parse(address); parsed.ok()) ports.Keep(parsed->port);
       }
@@ -47,17 +50,8 @@ struct Held {
     return absl::OkStatus();
   }
 
-  absl::Status Open(const Path& path) {
-    RETURN_IF_ERROR(Lock(path));
-    return Read();
-  }
-
-  LocalNodes All() {
-    return {cluster.mutable_nodes()->pointer_begin(), cluster.mutable_nodes()->pointer_end()};
-  }
-
   LocalNodes Stopped() {
-    LocalNodes nodes = All();
+    LocalNodes nodes = AllNodes(cluster);
     std::erase_if(nodes, [](const pb::LocalNode* node) { return IsRunning(*node); });
     return nodes;
   }
@@ -133,15 +127,6 @@ absl::Status CheckSameShape(const Held& held, const ClusterShape& shape) {
       cluster.certs().empty() ? "" : " --tls", "; give only --dir to start it, or choose another directory"));
 }
 
-// Paths in cluster.json are absolute, so a copy would act on the original's processes and data.
-absl::Status CheckInPlace(const Held& held) {
-  if (held.cluster.nodes().empty()) return absl::OkStatus();
-  const Path home = Path(held.cluster.nodes(0).log()).parent_path().parent_path();
-  if (home == held.directory) return absl::OkStatus();
-  return absl::FailedPreconditionError(
-      absl::StrCat("this cluster was made in ", home.string(), ", and runs only there; move it back"));
-}
-
 }  // namespace
 
 absl::StatusOr<pb::LocalCluster> ClusterUp(const Path& directory, const ClusterShape& shape) {
@@ -152,7 +137,6 @@ absl::StatusOr<pb::LocalCluster> ClusterUp(const Path& directory, const ClusterS
     RETURN_IF_ERROR(Create(held, shape));
   } else {
     RETURN_IF_ERROR(opened);
-    RETURN_IF_ERROR(CheckInPlace(held));
     RETURN_IF_ERROR(CheckSameShape(held, shape));
   }
   RETURN_IF_ERROR(StartOrUndo(held, held.Stopped()));
@@ -162,8 +146,7 @@ absl::StatusOr<pb::LocalCluster> ClusterUp(const Path& directory, const ClusterS
 absl::Status ClusterRestart(const Path& directory, const std::vector<std::string>& names) {
   Held held;
   RETURN_IF_ERROR(held.Open(directory));
-  RETURN_IF_ERROR(CheckInPlace(held));
-  LocalNodes nodes = names.empty() ? held.Stopped() : held.All();
+  LocalNodes nodes = names.empty() ? held.Stopped() : AllNodes(held.cluster);
   for (const std::string& name : names) {
     if (std::ranges::count(nodes, name, &pb::LocalNode::name) == 0) {
       return absl::NotFoundError(absl::StrCat("there is no node ", name, "; cluster.json has the names"));
@@ -175,6 +158,9 @@ absl::Status ClusterRestart(const Path& directory, const std::vector<std::string
   RETURN_IF_ERROR(StopInOrder(nodes));
   Launcher launcher(held.directory, held.ports, held.cluster);
   RETURN_IF_ERROR(launcher.Start(nodes));
+  const auto stopped_etcd = std::ranges::count(held.Stopped(), kEtcdRole, &pb::LocalNode::role);
+  if (stopped_etcd > 1) return absl::OkStatus();
+  // Only a node's exit is a failure.
   const absl::Status joined = launcher.AwaitJoined(nodes, kRejoinTime);
   return absl::IsAborted(joined) ? joined : absl::OkStatus();
 }
@@ -183,12 +169,11 @@ absl::StatusOr<std::vector<std::string>> ClusterAdd(const Path& directory, uint3
                                                     uint32_t gateways) {
   Held held;
   RETURN_IF_ERROR(held.Open(directory));
-  RETURN_IF_ERROR(CheckInPlace(held));
   const int before = held.cluster.nodes_size();
   Layout layout(held.directory, held.ports, held.cluster);
   RETURN_IF_ERROR(layout.AddNodes(kGatewayRole, gateways));
   RETURN_IF_ERROR(layout.AddNodes(kReplicaRole, replicas));
-  LocalNodes added = held.All();
+  LocalNodes added = AllNodes(held.cluster);
   added.erase(added.begin(), added.begin() + before);
   RETURN_IF_ERROR(StartOrUndo(held, added));
   std::vector<std::string> names(added.size());
@@ -199,7 +184,7 @@ absl::StatusOr<std::vector<std::string>> ClusterAdd(const Path& directory, uint3
 absl::Status ClusterDown(const Path& directory) {
   Held held;
   RETURN_IF_ERROR(held.Open(directory));
-  return StopInOrder(held.All());
+  return StopInOrder(AllNodes(held.cluster));
 }
 
 }  // namespace genpin

@@ -30,6 +30,8 @@ absl::StatusOr<std::string> CallLocalHttp(const Security& security, std::string_
   curl_easy_setopt(call.get(), CURLOPT_URL, url.c_str());
   curl_easy_setopt(call.get(), CURLOPT_PROXY, "");
   curl_easy_setopt(call.get(), CURLOPT_NOSIGNAL, 1L);
+  // etcd's peer port offers HTTP/2 in the TLS handshake, and then does not speak it.
+  curl_easy_setopt(call.get(), CURLOPT_HTTP_VERSION, CURL_HTTP_VERSION_1_1);
   curl_easy_setopt(call.get(), CURLOPT_TIMEOUT_MS, kTimeoutMs);
   curl_easy_setopt(call.get(), CURLOPT_FAILONERROR, 1L);
   curl_easy_setopt(call.get(), CURLOPT_WRITEFUNCTION, Append);
