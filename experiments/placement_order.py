@@ -26,9 +26,7 @@ def main() -> None:
     for name, rank in RULES.items():
         counts = [shards_with_a_zone_twice(rank, order) for order in orders]
         flawed = sum(count > 0 for count in counts)
-        print(
-            f"{name}: {flawed} of {TRIALS} clusters flawed, mean {sum(counts) / TRIALS} shards, worst {max(counts)}"
-        )
+        print(f"{name}: {flawed} of {TRIALS} clusters flawed, at worst in {max(counts)} shards")
 
 
 if __name__ == "__main__":

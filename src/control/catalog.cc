@@ -79,7 +79,7 @@ absl::Status Catalog::PutFile(const pb::FileRef& file, const Path& source) const
 
 absl::StatusOr<std::string> Catalog::PutManifest(const pb::Manifest& manifest) const {
   const std::string json = ToJson(manifest);
-  const std::string digest = Sha256Of(json);
+  std::string digest = Sha256Of(json);
   if (absl::IsDataLoss(ReadManifest(digest).status())) RETURN_IF_ERROR(store_->Delete(ManifestKey(digest)));
   RETURN_IF_ERROR(IgnoreExisting(store_->Create(ManifestKey(digest), json)));
   return digest;

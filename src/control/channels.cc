@@ -30,7 +30,8 @@ class Mailbox final : public rpc::ClientCall {
 
   absl::Status OnMessage(std::string_view message) override {
     const std::scoped_lock lock(mutex_);
-    if (outcome_ || (waiting_bytes_ += message.size()) > kMostWaitingBytes) return absl::CancelledError();
+    waiting_bytes_ += message.size();
+    if (outcome_ || waiting_bytes_ > kMostWaitingBytes) return absl::CancelledError();
     messages_.emplace_back(message);
     changed_.notify_one();
     return absl::OkStatus();

@@ -71,7 +71,6 @@ class RemoteEtcd final : public Etcd {
   RemoteEtcd(const std::vector<HostPort>& members, std::string name, TlsContext tls)
       : name_(std::move(name)),
         size_(members.size()),
-        plain_text_(tls == nullptr),
         channels_(members, std::move(tls)),
         current_(RealEnvironment().Random() % size_) {}
 
@@ -137,16 +136,14 @@ class RemoteEtcd final : public Etcd {
     const Duration attempt_time = std::max(kLeastAttempt, timeout / 3);
     for (int64_t attempt = 1;; ++attempt) {
       const size_t member = current_;
-      const absl::Status status =
+      absl::Status status =
           Attempt(member, request, response, std::min(attempt_time, deadline - BootClock::now()));
       if (status.ok() || IsFinal(status)) return status;
       Abandon(member);
       const Duration pause =
           attempt % size_ == 0 ? std::min(kLongestPause, kFirstPause * (attempt / size_)) : 0s;
       if (BootClock::now() + pause >= deadline) {
-        const char* advice = plain_text_ ? "; if it is up and uses TLS, give --tls-dir" : "";
-        return absl::UnavailableError(
-            absl::StrCat("etcd at ", name_, " is away: ", status.message(), advice));
+        return absl::UnavailableError(absl::StrCat("etcd at ", name_, " is away: ", status.message()));
       }
       std::this_thread::sleep_for(pause);
     }
@@ -168,7 +165,6 @@ class RemoteEtcd final : public Etcd {
 
   const std::string name_;
   const int64_t size_;
-  const bool plain_text_;
   Channels channels_;
   std::atomic<size_t> current_;
 };

@@ -29,7 +29,7 @@ absl::StatusOr<pb::Record> Swap(
   ASSIGN_OR_RETURN(Etcd::Result result, etcd.Run({.reads = {keys::kRecord}}, kEtcdTimeout));
   for (int attempt = 0; attempt < kMostSwapAttempts; ++attempt) {
     const std::optional<std::string> value = result.Find(keys::kRecord);
-    ASSIGN_OR_RETURN(const pb::Record record, change(value));
+    ASSIGN_OR_RETURN(pb::Record record, change(value));
     ASSIGN_OR_RETURN(result, etcd.Run({.expect = {{keys::kRecord, value}},
                                        .writes = {{keys::kRecord, record.SerializeAsString()}},
                                        .reads = {keys::kRecord}},
@@ -101,7 +101,7 @@ absl::StatusOr<pb::Record> Operator::ReadRecord() {
 }
 
 absl::StatusOr<pb::ClusterConfig> Operator::ReadConfig() {
-  ASSIGN_OR_RETURN(const pb::ClusterConfig config, catalog().ReadConfig());
+  ASSIGN_OR_RETURN(pb::ClusterConfig config, catalog().ReadConfig());
   ASSIGN_OR_RETURN(const pb::Record record, ReadRecord());
   RETURN_IF_ERROR(CheckSameCluster(record, config));
   return config;
@@ -231,7 +231,7 @@ absl::StatusOr<uint64_t> Operator::Abort() {
                     return absl::FailedPreconditionError(
                         absl::StrCat("generation ", id, " has just been committed; use `genpin rollback`"));
                   }).status());
-  const absl::Status status = Bury(id, "was aborted");
+  absl::Status status = Bury(id, "was aborted");
   if (!absl::IsAborted(status)) return status;
   return id;
 }

@@ -180,7 +180,7 @@ class RunningController final : public Controller {
 absl::StatusOr<std::unique_ptr<Controller>> Controller::Start(const ControllerOptions& options) {
   ASSIGN_OR_RETURN(std::unique_ptr<Etcd> etcd, OpenEtcd(options.etcd, options.security));
   ASSIGN_OR_RETURN(std::unique_ptr<Store> store, OpenStore(options.store));
-  ASSIGN_OR_RETURN(Prober prober, MakeGrpcProber(options.security));
+  ASSIGN_OR_RETURN(Prober prober, MakeProber(options.security));
   auto controller =
       std::make_unique<RunningController>(options, std::move(etcd), std::move(store), std::move(prober));
   RETURN_IF_ERROR(controller->Begin());

@@ -1,81 +1,86 @@
 #include "controller/prober.h"
 
-#include <grpcpp/grpcpp.h>
-
 #include <algorithm>
-#include <deque>
 #include <map>
 
 #include "absl/random/random.h"
 #include "base/status.h"
-#include "genpin/internal/control.grpc.pb.h"
-#include "security/grpc.h"
+#include "rpc/client_connection.h"
 
 namespace genpin {
 namespace {
 
+constexpr char kMethod[] = "/genpin.pb.Peer/Probe";
 // Leaves time for the verdict within kProbeLife.
-constexpr std::chrono::seconds kTimeout{2};
+constexpr std::chrono::milliseconds kTimeout{2000};
 // One answer is enough, and each probe costs a handshake.
 constexpr int kMostInGroup = 3;
-
-struct Call {
-  const pb::Member* member;
-  std::unique_ptr<pb::Peer::Stub> stub;
-  grpc::ClientContext context;
-  std::unique_ptr<grpc::ClientAsyncResponseReader<pb::NodeStatus>> reader;
-  pb::NodeStatus reply;
-  grpc::Status status;
-};
 
 int64_t GroupOf(const pb::Member& member) {
   return member.role() == pb::GATEWAY ? -1 : int64_t{member.shard()};
 }
 
-// A new channel each time: probes are rare, and an old channel may be backing off from a node that is back.
-void Start(Call& call, const std::shared_ptr<grpc::ChannelCredentials>& credentials,
-           grpc::CompletionQueue& queue) {
-  grpc::ChannelArguments arguments;
-  arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
-  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
-  call.stub =
-      pb::Peer::NewStub(grpc::CreateCustomChannel(call.member->peer_address(), credentials, arguments));
-  call.context.set_deadline(std::chrono::system_clock::now() + kTimeout);
-  call.reader = call.stub->AsyncProbe(&call.context, {}, &queue);
-  call.reader->Finish(&call.reply, &call.status, &call);
-}
+// One round of probes, on the caller's thread. Probes are rare, so each has a connection of its own.
+class ProbeRound {
+ public:
+  explicit ProbeRound(const pb::GenerationRef& generation) : generation_(generation) {}
 
-LiveNodes ProbeAll(const std::shared_ptr<grpc::ChannelCredentials>& credentials,
-                   std::vector<pb::Member> members, const pb::GenerationRef& generation) {
-  std::ranges::shuffle(members, absl::BitGen());
-  grpc::CompletionQueue queue;
-  std::deque<Call> calls;
-  std::map<int64_t, int> unanswered;  // groups, and how many of each were asked
-  for (const pb::Member& member : members) {
-    if (++unanswered[GroupOf(member)] <= kMostInGroup) Start(calls.emplace_back(&member), credentials, queue);
+  void Ask(const pb::Member& member, const TlsContext& tls) {
+    const absl::StatusOr<HostPort> address = HostPort::Parse(member.peer_address());
+    if (!address.ok() || ++unanswered_[GroupOf(member)] > kMostInGroup) return;
+    ++calls_;
+    rpc::ClientConnection::Open(loop_, *address, tls, Dialing::kAnyNode)
+        ->Begin(kMethod, kTimeout.count(), std::make_shared<Call>(*this));
   }
-  queue.Shutdown();
 
-  LiveNodes replies;
-  void* tag = nullptr;
-  for (bool ok = false; queue.Next(&tag, &ok);) {
-    const Call& call = *static_cast<Call*>(tag);
-    // Another node may have taken the address. Its reply then counts for its own shard and cluster.
-    if (!call.status.ok()) continue;
-    replies[call.reply.member().name()] = call.reply;
-    const bool ready = IsReady(call.reply, generation) && !call.reply.member().draining();
-    if (!ready || unanswered.erase(GroupOf(call.reply.member())) == 0 || !unanswered.empty()) continue;
-    for (Call& other : calls) other.context.TryCancel();
+  LiveNodes Collect() && {
+    if (calls_ > 0) loop_.run_for(kTimeout);
+    return std::move(replies_);
   }
-  return replies;
-}
+
+ private:
+  class Call final : public rpc::ClientCall {
+   public:
+    explicit Call(ProbeRound& round) : round_(round) {}
+
+    bool Pull(std::string& out, bool /*going_away*/) override {
+      rpc::AppendMessage(pb::ProbeRequest(), out);
+      return true;
+    }
+    absl::Status OnMessage(std::string_view message) override {
+      if (pb::NodeStatus reply; reply.ParseFromString(message)) round_.Hear(reply);
+      return absl::OkStatus();
+    }
+    void OnDone(const absl::Status& /*status*/) override {
+      if (--round_.calls_ == 0 || round_.unanswered_.empty()) round_.loop_.stop();
+    }
+
+   private:
+    ProbeRound& round_;
+  };
+
+  // Another node may have taken the address. Its reply then counts for its own shard and cluster.
+  void Hear(const pb::NodeStatus& reply) {
+    replies_[reply.member().name()] = reply;
+    if (IsReady(reply, generation_) && !reply.member().draining()) unanswered_.erase(GroupOf(reply.member()));
+  }
+
+  const pb::GenerationRef& generation_;
+  std::map<int64_t, int> unanswered_;  // groups, and how many of each were asked
+  int calls_ = 0;
+  LiveNodes replies_;
+  boost::asio::io_context loop_{1};  // owns the connections, and closes them when it goes
+};
 
 }  // namespace
 
-absl::StatusOr<Prober> MakeGrpcProber(const Security& security) {
-  ASSIGN_OR_RETURN(const auto credentials, GrpcChannelCredentials(security, Dialing::kAnyNode));
-  return [credentials](const std::vector<pb::Member>& members, const pb::GenerationRef& generation) {
-    return ProbeAll(credentials, members, generation);
+absl::StatusOr<Prober> MakeProber(const Security& security) {
+  ASSIGN_OR_RETURN(const TlsContext tls, TlsClientContext(security));
+  return [tls](std::vector<pb::Member> members, const pb::GenerationRef& generation) {
+    std::ranges::shuffle(members, absl::BitGen());
+    ProbeRound round(generation);
+    for (const pb::Member& member : members) round.Ask(member, tls);
+    return std::move(round).Collect();
   };
 }
 

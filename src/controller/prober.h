@@ -7,6 +7,6 @@
 namespace genpin {
 
 // Probes through the nodes' Peer service.
-absl::StatusOr<Prober> MakeGrpcProber(const Security& security);
+absl::StatusOr<Prober> MakeProber(const Security& security);
 
 }  // namespace genpin
