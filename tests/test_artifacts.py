@@ -1,12 +1,17 @@
 """How generations reach nodes: what leaves the store, what stays on disk, and what fits in memory."""
 
 import shutil
+from pathlib import Path
+
+import grpc
+import pytest
 
 from harness import faults
 from harness.checker import check_answers
+from harness.cluster import local_cluster
 from harness.export import reference_export
 from harness.footprint import disk_bytes, fetched_bytes, holders, stored_bytes
-from harness.program import wait_until
+from harness.program import genpin, wait_until
 
 
 def problems_of(status, name):
@@ -111,3 +116,25 @@ def test_a_disk_holds_no_more_than_three_generations(start_cluster, tmp_path):
         sizes.append([disk_bytes(node.data_dir / "files") for node in holders(cluster)])
     for first, last in zip(sizes[0], sizes[-1], strict=True):
         assert 2.5 * first < last < 3.5 * first
+
+
+def test_with_tls_peers_copy_from_each_other_and_admit_no_client(tmp_path, indexes, exports):
+    certs = tmp_path / "certs"
+    genpin("certs", "--out", certs, "--client-certificates")
+    with local_cluster(tmp_path, 1, 2, "--tls", indexes=indexes) as cluster:
+        cluster.publish(exports[0])
+        peer = next(node["peer"] for node in cluster.description()["nodes"] if node["role"] == "replica")
+
+        def probe(identity):
+            files = (certs / identity / name for name in ("ca.pem", "key.pem", "cert.pem"))
+            with grpc.secure_channel(
+                peer, grpc.ssl_channel_credentials(*map(Path.read_bytes, files))
+            ) as channel:
+                return channel.unary_unary("/genpin.pb.Peer/Probe")(b"", timeout=60)
+
+        assert b"replica" in probe("node")
+        with pytest.raises(grpc.RpcError):
+            probe("client")
+        logs = "".join(path.read_text() for path in (tmp_path / "logs").glob("replica*"))
+        assert logs.count("is ready") == 2
+        assert "cannot copy" not in logs

@@ -139,7 +139,7 @@ absl::Status Fetch::Stream(const pb::FetchOrder& order, const std::string& diges
   request.set_cluster_id(node.view.Read().cluster_id);
   request.set_sha256(digest);
   request.set_offset(offset);
-  return CopyFromPeer(order.peer_address(), sources_.peer_credentials, std::move(request), stop, take);
+  return CopyFromPeer(order.peer_address(), sources_.peer_tls, std::move(request), stop, take);
 }
 
 bool Fetch::AwaitStoreTurn(size_t bytes, const std::stop_token& stop) {

@@ -22,7 +22,7 @@ class Fetch {
   struct Sources {
     NodeContext& node;
     const DiskCache& cache;
-    std::shared_ptr<grpc::ChannelCredentials> peer_credentials;
+    TlsContext peer_tls;
   };
 
   // `shard` is none on a gateway. `sources` must outlive the fetch.

@@ -1,11 +1,7 @@
 #include "node/fetch.h"
 
 #include <gmock/gmock.h>
-#include <grpcpp/security/credentials.h>
 
-#include <utility>
-
-#include "absl/time/clock.h"
 #include "base/json.h"
 #include "base/status.h"
 #include "generation/manifest.h"
@@ -17,11 +13,12 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 
-// A replica of shard 0, with a real directory store and a real peer that holds the same generation.
+// A replica of shard 0, whose file takes several calls to copy, with a real directory store and a real peer
+// that holds the same generation.
 class FetchTest : public ScratchTest {
  protected:
   FetchTest() {
-    for (int i = 0; shard_.size() < (3 << 20); ++i) absl::StrAppend(&shard_, i, " ");
+    for (int i = 0; shard_.size() < (9 << 20); ++i) absl::StrAppend(&shard_, i, " ");
     pb::FileRef file;
     file.set_name("shard-0.bin");
     file.set_sha256(Sha256Of(shard_));
@@ -39,9 +36,9 @@ class FetchTest : public ScratchTest {
     Put(Path("peer/files") / Sha256Of(shard_), shard_);
     store_ = OpenStore((scratch_ / "store").string()).value();
     node_.emplace(NodeOptions(), pb::Member(), "", *store_, registry_);
-    sources_.emplace(*node_, cache_, grpc::InsecureChannelCredentials());
+    sources_.emplace(*node_, cache_, nullptr);
     peer_status_.mutable_member()->set_cluster_id("ours");
-    peer_ = PeerServer::Start("127.0.0.1:0", {}, peer_cache_, [this] { return peer_status_; }).value();
+    peer_ = ServePeers("127.0.0.1:0", {}, peer_cache_, [this] { return peer_status_; }).value();
 
     pb::ClusterConfig config;
     config.set_cluster_id("ours");
@@ -89,7 +86,7 @@ class FetchTest : public ScratchTest {
   DiskCache cache_{scratch_ / "own"};
   DiskCache peer_cache_{scratch_ / "peer"};
   pb::NodeStatus peer_status_;
-  std::unique_ptr<PeerServer> peer_;
+  std::unique_ptr<net::Listener> peer_;
   std::optional<NodeContext> node_;
   std::optional<Fetch::Sources> sources_;
   std::optional<Fetch> fetch_;
@@ -128,7 +125,7 @@ TEST_F(FetchTest, StopsWhenItsOrderIsWithdrawnAndResumesLater) {
 
 TEST_F(FetchTest, KeepsToItsRate) {
   const Instant start = BootClock::now();
-  ASSERT_EQ(Follow(Order("", 10 << 20)), absl::OkStatus());
+  ASSERT_EQ(Follow(Order("", 30 << 20)), absl::OkStatus());
   EXPECT_GE(BootClock::now() - start, std::chrono::milliseconds(250));
 }
 
@@ -164,24 +161,6 @@ TEST_F(FetchTest, GivesUpAPeerThatSendsBadBytes) {
   EXPECT_THAT(fetch_->failed_peers(), ElementsAre(Peer()));
   ASSERT_EQ(Follow(Order()), absl::OkStatus());
   EXPECT_TRUE(Arrived());
-}
-
-TEST_F(FetchTest, ACopyThatOutlastsOneCallGoesOnWhereItWas) {
-  std::string large;
-  for (int i = 0; i < 10; ++i) absl::StrAppend(&large, i, shard_);
-  ASSERT_TRUE(peer_cache_.Write(large).ok());
-  pb::CopyFileRequest request;
-  request.set_cluster_id("ours");
-  request.set_sha256(Sha256Of(large));
-  std::string copied;
-  bool stalled = false;
-  const auto stall_once = [&](std::string_view bytes) {
-    copied.append(bytes);
-    if (copied.size() > (6 << 20) && !std::exchange(stalled, true)) absl::SleepFor(absl::Seconds(5));
-    return absl::OkStatus();
-  };
-  ASSERT_EQ(CopyFromPeer(Peer(), sources_->peer_credentials, request, {}, stall_once), absl::OkStatus());
-  EXPECT_TRUE(copied == large);
 }
 
 TEST_F(FetchTest, APeerServesNoOtherCluster) {

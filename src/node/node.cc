@@ -14,7 +14,6 @@
 #include "node/peer.h"
 #include "node/store_reader.h"
 #include "security/address.h"
-#include "security/grpc.h"
 
 namespace genpin {
 namespace {
@@ -43,7 +42,7 @@ struct Node::Parts {
   std::unique_ptr<Store> store;
   std::unique_ptr<Etcd> etcd;
   std::unique_ptr<NodeContext> context;
-  std::unique_ptr<PeerServer> peer_server;
+  std::unique_ptr<net::Listener> peer_server;
   std::unique_ptr<Keeper> keeper;
   std::unique_ptr<StoreReader> store_reader;
   std::unique_ptr<Heartbeat> heartbeat;
@@ -53,7 +52,7 @@ absl::StatusOr<std::unique_ptr<Node>> Node::Start(const NodeOptions& options, Lo
                                                   std::function<LoadReport()> report,
                                                   prometheus::Registry& metrics) {
   ASSIGN_OR_RETURN(HostPort peer_address, HostPort::Parse(options.advertise));
-  ASSIGN_OR_RETURN(auto peer_credentials, GrpcChannelCredentials(options.security, Dialing::kAnyNode));
+  ASSIGN_OR_RETURN(TlsContext peer_tls, TlsClientContext(options.security));
   ASSIGN_OR_RETURN(DataDirectory directory, DataDirectory::Open(options.data_dir));
   auto parts = std::make_unique<Parts>(std::move(directory), DiskCache(options.data_dir));
   ASSIGN_OR_RETURN(parts->store, OpenStore(options.store));
@@ -62,12 +61,12 @@ absl::StatusOr<std::unique_ptr<Node>> Node::Start(const NodeOptions& options, Lo
                                                  parts->directory.cluster_id(), *parts->store, metrics);
   NodeContext& node = *parts->context;
 
-  ASSIGN_OR_RETURN(parts->peer_server, PeerServer::Start(options.peer_listen, options.security, parts->cache,
-                                                         [&node] { return node.status.Read(); }));
+  ASSIGN_OR_RETURN(parts->peer_server, ServePeers(options.peer_listen, options.security, parts->cache,
+                                                  [&node] { return node.status.Read(); }));
   peer_address.port = parts->peer_server->port();
   node.status.SetPeerAddress(peer_address.ToString());
 
-  parts->keeper = std::make_unique<Keeper>(Fetch::Sources{node, parts->cache, std::move(peer_credentials)},
+  parts->keeper = std::make_unique<Keeper>(Fetch::Sources{node, parts->cache, std::move(peer_tls)},
                                            parts->directory, std::move(loader));
   parts->store_reader = std::make_unique<StoreReader>(node);
   parts->heartbeat = std::make_unique<Heartbeat>(node, *parts->etcd, std::move(report));

@@ -1,139 +1,153 @@
 #include "node/peer.h"
 
-#include <grpcpp/create_channel.h>
-#include <grpcpp/resource_quota.h>
-#include <grpcpp/server_builder.h>
-
 #include <algorithm>
 #include <chrono>
+#include <optional>
 #include <thread>
+#include <utility>
 
-#include "absl/cleanup/cleanup.h"
-#include "base/clock.h"
 #include "base/status.h"
 #include "base/threads.h"
-#include "security/grpc.h"
+#include "rpc/client_connection.h"
+#include "rpc/protocol.h"
+#include "rpc/server.h"
 
 namespace genpin {
 namespace {
 
-using namespace std::chrono_literals;
+constexpr char kProbe[] = "/genpin.pb.Peer/Probe";
+constexpr char kCopyFile[] = "/genpin.pb.Peer/CopyFile";
 
-constexpr size_t kChunkBytes = 256 << 10;
-// What a copy may have in flight, which is all the memory it takes.
-constexpr int kWindowBytes = 4 << 20;
-// Fewer than the server's threads, so that copies never keep a probe out.
-constexpr int kMostCopies = 16;
-constexpr int kMostThreads = 2 * kMostCopies;
-constexpr int kLargestRequest = 4 << 10;
-constexpr int kIdleConnectionMs = 60'000;
-// A copy is a series of calls of this length. A peer that sends less than this in one is given up.
-constexpr auto kCallLength = 5s;
-constexpr uint64_t kLeastBytesPerCall = 5 << 20;
+constexpr uint64_t kChunkBytes = 256 << 10;
+// A copy is a series of calls for this much each. A peer that takes longer over one is given up.
+constexpr uint64_t kBytesPerCall = 4 << 20;
+constexpr std::chrono::seconds kCallTimeout{5};
 
-// Makes one call, and advances `request` past what it brought. Returns whether the file has ended.
-absl::StatusOr<bool> CopyForAWhile(pb::Peer::Stub& peer, pb::CopyFileRequest& request,
-                                   const std::stop_token& stop, Store::Sink sink) {
-  const uint64_t from = request.offset();
-  const Instant deadline = BootClock::now() + kCallLength;
-  grpc::ClientContext context;
-  context.set_deadline(std::chrono::system_clock::now() + kCallLength);
-  const std::stop_callback cancel(stop, [&] { context.TryCancel(); });
-  const auto reader = peer.CopyFile(&context, request);
-  absl::Status taken;
-  for (pb::FileChunk chunk; taken.ok() && reader->Read(&chunk);) {
-    taken = sink(chunk.data());
-    request.set_offset(request.offset() + chunk.data().size());
+class ProbeCall final : public rpc::ServerCall {
+ public:
+  explicit ProbeCall(std::function<pb::NodeStatus()> status) : status_(std::move(status)) {}
+
+  void OnMessage(std::string_view /*message*/) override {}
+  void OnInputEnd() override { asked_ = true; }
+
+  std::optional<absl::Status> Pull(std::string& out) override {
+    if (!asked_) return std::nullopt;
+    rpc::AppendMessage(status_(), out);
+    return absl::OkStatus();
   }
-  if (!taken.ok()) context.TryCancel();
-  const grpc::Status sent = reader->Finish();
-  RETURN_IF_ERROR(taken);
-  if (sent.ok()) return true;
-  // Whichever end sees the deadline first decides the code, so go by the clock.
-  if (BootClock::now() < deadline - 100ms) {
-    return absl::Status(static_cast<absl::StatusCode>(sent.error_code()), sent.error_message());
+
+ private:
+  const std::function<pb::NodeStatus()> status_;
+  bool asked_ = false;
+};
+
+class CopyCall final : public rpc::ServerCall {
+ public:
+  CopyCall(const DiskCache& cache, std::string cluster_id)
+      : cache_(cache), cluster_id_(std::move(cluster_id)) {}
+
+  void OnMessage(std::string_view message) override { opened_ = Open(message); }
+  void OnInputEnd() override { asked_ = true; }
+
+  std::optional<absl::Status> Pull(std::string& out) override {
+    if (!asked_) return std::nullopt;
+    if (!opened_.ok() || offset_ >= end_) return opened_;
+    pb::FileChunk chunk;
+    std::string& data = *chunk.mutable_data();
+    data.resize(std::min(kChunkBytes, end_ - offset_));
+    RETURN_IF_ERROR(file_->Read(offset_, data.data(), data.size()));
+    offset_ += data.size();
+    rpc::AppendMessage(chunk, out);
+    return std::nullopt;
   }
-  if (request.offset() - from < kLeastBytesPerCall) return absl::DeadlineExceededError("it is too slow");
-  return false;
-}
+
+ private:
+  absl::Status Open(std::string_view message) {
+    pb::CopyFileRequest request;
+    if (!request.ParseFromString(message)) return absl::InvalidArgumentError("the request is malformed");
+    if (request.cluster_id() != cluster_id_) {
+      return absl::FailedPreconditionError("this node belongs to another cluster");
+    }
+    ASSIGN_OR_RETURN(file_, cache_.OpenFile(request.sha256()));
+    ASSIGN_OR_RETURN(const uint64_t size, file_->Size());
+    offset_ = std::min(request.offset(), size);
+    end_ = std::min(size, offset_ + kBytesPerCall);
+    return absl::OkStatus();
+  }
+
+  const DiskCache& cache_;
+  const std::string cluster_id_;
+  bool asked_ = false;
+  absl::Status opened_ = absl::InvalidArgumentError("the call has no request");
+  std::optional<File> file_;
+  uint64_t offset_ = 0;
+  uint64_t end_ = 0;
+};
+
+// The calling end of a CopyCall.
+class CopyReader final : public rpc::ClientCall {
+ public:
+  CopyReader(pb::CopyFileRequest request, Store::Sink sink) : request_(std::move(request)), sink_(sink) {}
+
+  bool Pull(std::string& out, bool /*going_away*/) override {
+    rpc::AppendMessage(request_, out);
+    return true;
+  }
+
+  absl::Status OnMessage(std::string_view message) override {
+    if (!chunk_.ParseFromString(message)) return absl::DataLossError("its reply is malformed");
+    bytes_ += chunk_.data().size();
+    return sink_(chunk_.data());
+  }
+
+  void OnDone(const absl::Status& status) override { outcome_ = status; }
+
+  const std::optional<absl::Status>& outcome() const { return outcome_; }
+  uint64_t bytes() const { return bytes_; }
+
+ private:
+  const pb::CopyFileRequest request_;
+  const Store::Sink sink_;
+  pb::FileChunk chunk_;
+  uint64_t bytes_ = 0;
+  std::optional<absl::Status> outcome_;
+};
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<PeerServer>> PeerServer::Start(const std::string& listen,
-                                                              const Security& security,
-                                                              const DiskCache& cache,
-                                                              std::function<pb::NodeStatus()> status) {
-  RETURN_IF_ERROR(CheckListen(security, listen));
-  ASSIGN_OR_RETURN(const auto credentials, GrpcServerCredentials(security, Audience::kMembers));
-  std::unique_ptr<PeerServer> peer(new PeerServer(cache, std::move(status)));
-  grpc::ServerBuilder builder;
-  builder.AddListeningPort(listen, credentials, &peer->port_);
-  builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
-  builder.AddChannelArgument(GRPC_ARG_MAX_CONNECTION_IDLE_MS, kIdleConnectionMs);
-  builder.SetMaxReceiveMessageSize(kLargestRequest);
-  builder.SetResourceQuota(grpc::ResourceQuota().SetMaxThreads(kMostThreads));
-  builder.SetSyncServerOption(grpc::ServerBuilder::MAX_POLLERS, 1);
-  builder.RegisterService(peer.get());
-  peer->server_ = builder.BuildAndStart();
-  if (!peer->server_) {
-    return absl::UnavailableError(
-        absl::StrCat("cannot listen on ", listen, "; choose another --peer-listen"));
-  }
-  return peer;
-}
-
-PeerServer::~PeerServer() {
-  // Cancels running copies, whose readers resume elsewhere.
-  if (server_) server_->Shutdown(std::chrono::system_clock::now());
-}
-
-grpc::Status PeerServer::Probe(grpc::ServerContext*, const pb::ProbeRequest*, pb::NodeStatus* reply) {
-  *reply = status_();
-  return grpc::Status::OK;
-}
-
-grpc::Status PeerServer::CopyFile(grpc::ServerContext*, const pb::CopyFileRequest* request,
-                                  grpc::ServerWriter<pb::FileChunk>* writer) {
-  if (request->cluster_id() != status_().member().cluster_id()) {
-    return {grpc::StatusCode::FAILED_PRECONDITION, "this node belongs to another cluster"};
-  }
-  const absl::Cleanup leave = [this] { --copies_; };
-  if (++copies_ > kMostCopies) return {grpc::StatusCode::RESOURCE_EXHAUSTED, "too many copies at once"};
-  absl::Status sent;
-  // A thread's priority cannot be raised again, and this one answers probes too.
+absl::StatusOr<std::unique_ptr<net::Listener>> ServePeers(const std::string& listen, const Security& security,
+                                                          const DiskCache& cache,
+                                                          const std::function<pb::NodeStatus()>& status) {
+  rpc::Methods methods;
+  methods[kProbe] = [status] { return std::make_shared<ProbeCall>(status); };
+  methods[kCopyFile] = [status, &cache] {
+    return std::make_shared<CopyCall>(cache, status().member().cluster_id());
+  };
+  absl::StatusOr<std::unique_ptr<net::Listener>> listener;
+  // The listener's thread inherits the priority of the one that starts it.
   std::jthread([&] {
     LowerThreadPriority();
-    sent = Send(*request, *writer);
+    listener = rpc::Serve(listen, security, 1, std::move(methods), Audience::kMembers);
   }).join();
-  return {static_cast<grpc::StatusCode>(sent.code()), std::string(sent.message())};
+  return listener;
 }
 
-absl::Status PeerServer::Send(const pb::CopyFileRequest& request,
-                              grpc::ServerWriter<pb::FileChunk>& writer) const {
-  ASSIGN_OR_RETURN(const File file, cache_.OpenFile(request.sha256()));
-  ASSIGN_OR_RETURN(const uint64_t size, file.Size());
-  pb::FileChunk chunk;
-  std::string& data = *chunk.mutable_data();
-  for (uint64_t offset = request.offset(); offset < size; offset += data.size()) {
-    data.resize(std::min<uint64_t>(kChunkBytes, size - offset));
-    RETURN_IF_ERROR(file.Read(offset, data.data(), data.size()));
-    if (!writer.Write(chunk)) return absl::DeadlineExceededError("the call has ended");
+absl::Status CopyFromPeer(const std::string& address, const TlsContext& tls, pb::CopyFileRequest request,
+                          const std::stop_token& stop, Store::Sink sink) {
+  ASSIGN_OR_RETURN(HostPort server, HostPort::Parse(address));
+  boost::asio::io_context loop(1);
+  const std::stop_callback cancel(stop, [&] { loop.stop(); });
+  const auto peer = rpc::ClientConnection::Open(loop, std::move(server), tls, Dialing::kAnyNode);
+  while (true) {
+    const auto call = std::make_shared<CopyReader>(request, sink);
+    const auto deadline = std::chrono::steady_clock::now() + kCallTimeout;
+    peer->Begin(kCopyFile, /*timeout_ms=*/0, call);
+    while (!call->outcome()) {
+      if (loop.run_one_until(deadline) == 0) return absl::DeadlineExceededError("it is too slow");
+    }
+    if (!call->outcome()->ok() || call->bytes() == 0) return *call->outcome();
+    request.set_offset(request.offset() + call->bytes());
   }
-  return absl::OkStatus();
-}
-
-absl::Status CopyFromPeer(const std::string& address,
-                          const std::shared_ptr<grpc::ChannelCredentials>& credentials,
-                          pb::CopyFileRequest request, const std::stop_token& stop, Store::Sink sink) {
-  grpc::ChannelArguments arguments;
-  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
-  arguments.SetInt(GRPC_ARG_HTTP2_BDP_PROBE, 0);
-  arguments.SetInt(GRPC_ARG_HTTP2_STREAM_LOOKAHEAD_BYTES, kWindowBytes);
-  const auto peer = pb::Peer::NewStub(grpc::CreateCustomChannel(address, credentials, arguments));
-  for (bool ended = false; !ended;) {
-    ASSIGN_OR_RETURN(ended, CopyForAWhile(*peer, request, stop, sink));
-  }
-  return absl::OkStatus();
 }
 
 }  // namespace genpin
