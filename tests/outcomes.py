@@ -1,4 +1,4 @@
-"""What the fault tests demand of a client's record, beyond the checker's verdict."""
+"""What the fault tests share: steps of a scenario, and demands beyond the checker's verdict."""
 
 import time
 from collections import Counter
@@ -46,3 +46,20 @@ def missing_of(response):
 
 def replicas_of(cluster, shards):
     return [node for node in cluster.nodes("replica") if node.shard in shards]
+
+
+def publish_until(cluster, export, step):
+    """Starts a publish, and returns it as soon as it has written under this directory of the store."""
+    directory = cluster.directory / "store/default" / step
+    before = set(directory.iterdir())
+    rollout = cluster.start_publish(export)
+    while not rollout.done() and set(directory.iterdir()) <= before:
+        time.sleep(0.001)
+    return rollout
+
+
+def publish_held_by(cluster, export, laggard):
+    """Pauses a replica at the moment of staging, which holds the commit back for as long as its lease."""
+    rollout = publish_until(cluster, export, "manifests")
+    cluster.pause(laggard)
+    return rollout

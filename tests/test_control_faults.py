@@ -5,7 +5,7 @@ import subprocess
 import time
 
 import pytest
-from outcomes import assert_all_complete, wait_for_missing, window
+from outcomes import assert_all_complete, publish_held_by, publish_until, wait_for_missing, window
 
 from harness import faults
 from harness.checker import checked_load
@@ -37,16 +37,19 @@ def is_committed(status):
 @pytest.mark.parametrize("step", ["idle", "staged", "committed"])
 def test_another_controller_takes_over_at_each_step(serving, exports, fault, step):
     leader = serving.node(serving.status()["controller"])
-    laggard = serving.nodes("replica")[:1] if step == "staged" else []  # It holds the rollout there.
+    laggard = serving.nodes("replica")[0]
     serving.index(exports[1])
     with checked_load(serving, exports[0]) as load:
-        rollout = serving.start_publish(exports[1])
-        serving.pause(*laggard)
+        rollout = (
+            publish_held_by(serving, exports[1], laggard)
+            if step == "staged"
+            else serving.start_publish(exports[1])
+        )
         if step != "idle":
             serving.wait_for_status(step, is_committed if step == "committed" else lambda now: now["staged"])
         getattr(serving, fault)(leader)
         lost_at = time.monotonic()
-        serving.resume(*laggard)
+        serving.resume(laggard)
         serving.wait_for_status("a new leader", lambda status: status["controller"] not in ("", leader.name))
         assert time.monotonic() - lost_at < 10
         new = rollout.generation()
@@ -137,13 +140,9 @@ def test_serving_outlasts_the_store_and_the_rollout_finishes_afterwards(serving,
 
 
 def test_a_publisher_killed_at_each_step_can_be_run_again(serving, exports):
-    store = serving.directory / "store/default"
     with checked_load(serving, exports[0]) as load:
         for step in ("files", "manifests", "claims", "floors"):
-            before = set((store / step).iterdir())
-            rollout = serving.start_publish(exports[1])
-            while not rollout.done() and set((store / step).iterdir()) <= before:
-                time.sleep(0.001)
+            rollout = publish_until(serving, exports[1], step)
             rollout.process.kill()
             assert rollout.result().returncode <= 0
         new = serving.publish(exports[1])

@@ -4,7 +4,7 @@ import contextlib
 import time
 
 import pytest
-from outcomes import assert_all_complete, wait_for_missing, window
+from outcomes import assert_all_complete, publish_held_by, wait_for_missing, window
 
 from harness import faults
 from harness.cable import Cable
@@ -21,9 +21,7 @@ def assert_new_or_refused(gateway, generation, seconds=2):
 def hold_before_commit(cluster, export, laggard):
     """Starts a rollout, and returns once it waits for nothing but the paused `laggard`."""
     old, others = cluster.status()["serving"], len(cluster.nodes("replica")) - 1
-    cluster.index(export)
-    cluster.pause(laggard)
-    rollout = cluster.start_publish(export)
+    rollout = publish_held_by(cluster, export, laggard)
 
     def held(status):
         ready = (status["rollout"]["replicas_ready"], status["rollout"]["gateways_ready"]) == (others, 2)
