@@ -89,7 +89,9 @@ absl::Status Spawn(pb::LocalNode& node, const std::vector<int>& inherited_descri
     posix_spawnattr_destroy(&attributes);
   };
   SetDescriptors(node.log(), inherited_descriptors, actions);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);
+  // Out of reach of Ctrl-C, but not in a new session: Linux shares CPU equally between sessions,
+  // which would give a gateway as little as one replica, and void low priorities.
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP);
 
   pid_t pid = 0;
   if (const int error = posix_spawnp(&pid, argv[0], &actions, &attributes, argv.data(), environ)) {

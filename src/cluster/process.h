@@ -10,7 +10,7 @@
 
 namespace genpin {
 
-// Starts the role's program with the node's `args` and then `more_args`, in a session of its own,
+// Starts the role's program with the node's `args` and then `more_args`, in a process group of its own,
 // with its output appended to its log. Notes the process in `node`.
 absl::Status Spawn(pb::LocalNode& node, const std::vector<int>& inherited_descriptors,
                    const std::vector<std::string>& more_args = {});
