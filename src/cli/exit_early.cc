@@ -1,6 +1,6 @@
-// Ends the process before the shared libraries tear themselves down. gRPC's threads outlive main,
-// and crash if OpenSSL frees its tables under them. OPENSSL_INIT_NO_ATEXIT cannot prevent that,
-// because another library starts OpenSSL before any code of ours runs.
+// Ends the process before the shared libraries tear themselves down: a library's thread that outlives
+// main crashes if OpenSSL frees its tables under it. OPENSSL_INIT_NO_ATEXIT comes too late to prevent
+// that, even from a static initialiser.
 #include <cstdio>
 #include <cstdlib>
 #include <iostream>

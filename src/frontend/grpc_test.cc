@@ -1,6 +1,4 @@
 // The client in these tests is gRPC's own library, which shares no code with the server.
-#include "security/grpc.h"
-
 #include <gmock/gmock.h>
 #include <grpcpp/create_channel.h>
 #include <grpcpp/generic/generic_stub.h>
@@ -14,6 +12,7 @@
 #include "genpin/internal/health.grpc.pb.h"
 #include "genpin/v1/candidates.grpc.pb.h"
 #include "security/certificates.h"
+#include "security/tls_files.h"
 
 namespace genpin {
 namespace {
@@ -24,12 +23,17 @@ using grpc::health::v1::HealthCheckResponse;
 using testing::ElementsAre;
 using Stream = grpc::ClientReaderWriter<v1::RequestBatch, v1::ResponseBatch>;
 
+std::shared_ptr<grpc::ChannelCredentials> Credentials(const Security& security) {
+  if (!security.tls()) return grpc::InsecureChannelCredentials();
+  const TlsFiles files = TlsFiles::ForCaller(security).value();
+  return grpc::SslCredentials({files.trusted, files.key, files.cert});
+}
+
 std::shared_ptr<grpc::Channel> Dial(const TestGateway& gateway, const Security& security = {}) {
   grpc::ChannelArguments arguments;
   arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
-  return grpc::CreateCustomChannel(gateway.grpc, *GrpcChannelCredentials(security, Dialing::kNamedHost),
-                                   arguments);
+  return grpc::CreateCustomChannel(gateway.grpc, Credentials(security), arguments);
 }
 
 // Requests tagged from `first`.

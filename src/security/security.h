@@ -1,6 +1,6 @@
 // A cluster has one certificate authority of its own, which signs for its members only: nodes, etcd
 // and operators. Clients hold no certificate of that authority, so none can pass as a member.
-// security/grpc.h and security/asio.h turn these settings into credentials.
+// security/asio.h turns these settings into TLS contexts.
 #pragma once
 
 #include <cstdint>

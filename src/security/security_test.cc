@@ -1,7 +1,6 @@
 #include "security/security.h"
 
 #include <gmock/gmock.h>
-#include <grpcpp/grpcpp.h>
 #include <gtest/gtest.h>
 #include <unistd.h>
 
@@ -11,11 +10,9 @@
 
 #include "absl/log/check.h"
 #include "base/status.h"
-#include "genpin/v1/candidates.grpc.pb.h"
 #include "security/address.h"
 #include "security/asio.h"
 #include "security/certificates.h"
-#include "security/grpc.h"
 
 namespace genpin {
 namespace {
@@ -59,28 +56,7 @@ class TlsTest : public testing::Test {
   }
   static void TearDownTestSuite() { fs::remove_all(Root()); }
 
-  // `host` is the name that the caller believes it has dialled.
-  static bool GrpcConnects(const Security& caller, const Security& listener, Audience audience,
-                           Dialing dialing, const std::string& host = "localhost") {
-    v1::Candidates::Service unimplemented;
-    int port = 0;
-    const auto server =
-        grpc::ServerBuilder()
-            .AddListeningPort("127.0.0.1:0", *GrpcServerCredentials(listener, audience), &port)
-            .RegisterService(&unimplemented)
-            .BuildAndStart();
-    const auto credentials = GrpcChannelCredentials(caller, dialing);
-    if (!credentials.ok()) return false;
-    grpc::ChannelArguments arguments;
-    arguments.SetSslTargetNameOverride(host);
-    const auto channel = grpc::CreateCustomChannel(absl::StrCat("127.0.0.1:", port), *credentials, arguments);
-    grpc::ClientContext context;
-    v1::CandidatesResponse response;
-    return v1::Candidates::NewStub(channel)->GetCandidates(&context, {}, &response).error_code() ==
-           grpc::StatusCode::UNIMPLEMENTED;
-  }
-
-  static bool AsioConnects(const Security& caller, const Security& listener, Audience audience) {
+  static bool Connects(const Security& caller, const Security& listener, Audience audience) {
     using Stream = boost::asio::ssl::stream<boost::asio::local::stream_protocol::socket>;
     boost::asio::io_context io;
     const TlsContext client_context = *TlsClientContext(caller);
@@ -121,25 +97,22 @@ TEST_F(TlsTest, EachListenerAdmitsOnlyItsAudience) {
            {"closed/node", "closed/client", Audience::kMembers, false},
        }) {
     SCOPED_TRACE(absl::StrCat(caller, " calls ", listener));
-    const Dialing dialing = audience == Audience::kMembers ? Dialing::kAnyNode : Dialing::kNamedHost;
-    EXPECT_EQ(GrpcConnects(As(caller), As(listener), audience, dialing), connects);
-    EXPECT_EQ(AsioConnects(As(caller), As(listener), audience), connects);
+    EXPECT_EQ(Connects(As(caller), As(listener), audience), connects);
   }
-  EXPECT_FALSE(GrpcConnects({}, As("open/node"), Audience::kClients, Dialing::kNamedHost));
 }
 
-TEST_F(TlsTest, OnlyNamedHostsMustBeInTheCertificate) {
-  const Security node = As("open/node");
-  EXPECT_TRUE(GrpcConnects(node, node, Audience::kClients, Dialing::kNamedHost, "a.example.test"));
-  EXPECT_FALSE(GrpcConnects(node, node, Audience::kClients, Dialing::kNamedHost, "elsewhere.test"));
-  EXPECT_TRUE(GrpcConnects(node, node, Audience::kMembers, Dialing::kAnyNode, "elsewhere.test"));
+TEST_F(TlsTest, ANodesCertificateNamesItsHostsAndLoopback) {
+  const TlsContext context = *TlsServerContext(As("open/node"), Audience::kClients);
+  X509* const cert = SSL_CTX_get0_certificate(context->native_handle());
+  EXPECT_EQ(X509_check_host(cert, "a.example.test", 0, 0, nullptr), 1);
+  EXPECT_EQ(X509_check_host(cert, "elsewhere.test", 0, 0, nullptr), 0);
+  EXPECT_EQ(X509_check_ip_asc(cert, "192.0.2.1", 0), 1);
+  EXPECT_EQ(X509_check_ip_asc(cert, "127.0.0.1", 0), 1);
 }
 
 TEST_F(TlsTest, BadFilesAreNamed) {
   const Path broken = Root() / "broken";
-  const auto problem = [&] {
-    return GrpcServerCredentials(As("broken"), Audience::kMembers).status().ToString();
-  };
+  const auto problem = [&] { return TlsServerContext(As("broken"), Audience::kMembers).status().ToString(); };
   fs::copy(Root() / "open/node", broken);
   CHECK_OK(WriteFileAtomically(broken / "ca.pem", ""));
   EXPECT_THAT(problem(), HasSubstr("ca.pem holds no certificate"));

@@ -7,7 +7,7 @@
 
 namespace genpin {
 
-// The PEM text of a TLS directory, checked so that gRPC and Asio both accept it.
+// The PEM text of a TLS directory, checked so that an error can name the file at fault.
 struct TlsFiles {
   // `cert` and `key` stay empty if the directory has neither.
   static absl::StatusOr<TlsFiles> ForCaller(const Security& security);
