@@ -37,7 +37,8 @@ void ShowRollout(const pb::ClusterStatus& status, uint64_t id, ProgressBar& bar)
   if (status.serving().number_value() >= static_cast<double>(id)) {
     bar.Show("Cutting over", 1, waiting);
   } else if (rollout.generation() != id) {
-    bar.Show("Rolling out", 0, waiting);
+    // A running controller has yet to see the staging, so what it waits for is out of date.
+    bar.Show("Rolling out", 0, status.controller().empty() ? waiting : "");
   } else {
     bar.Show("Rolling out", ShareDone(rollout),
              absl::StrFormat("%d/%d shards ready, %.0f/%.0f MB  %s", rollout.shards_ready(), status.shards(),
