@@ -7,5 +7,7 @@ scrape_configs:
     scheme: https
     tls_config:
       ca_file: /etc/genpin/tls/ca.pem
+      # `genpin certs` always names localhost, so this admits a node at any address.
+      server_name: localhost
     static_configs:
       - targets: ["controller-1.example.com:7420", "gateway-1.example.com:7401", "replica-1.example.com:7411"]
