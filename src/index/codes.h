@@ -51,8 +51,8 @@ struct FineRow {
   int32_t fine_sum = 0;
 };
 
-// Rounds `vector` into `codes` [width] and `nibbles` [width / 2].
-FineRow QuantizeFinely(std::span<const float> vector, int8_t* codes, uint8_t* nibbles);
+// Rounds `vector` into `codes` [width] and `nibbles` [width / 2]. No value exceeds kMaxCode * `scale`.
+FineRow QuantizeFinely(std::span<const float> vector, float scale, int8_t* codes, uint8_t* nibbles);
 
 // Collects vectors into blocks.
 class BlockWriter {

@@ -17,6 +17,17 @@ bool HeadFits(std::span<const uint32_t> head_width, size_t dim) {
          head_width[0] <= CodeWidth(dim);
 }
 
+bool Within(std::span<const float> values, float least, float most) {
+  return std::ranges::all_of(values, [&](float value) { return value >= least && value <= most; });
+}
+
+bool Plausible(const RoutingTable& table) {
+  constexpr float kHuge = 1e30F;
+  return Within(table.mean, -kHuge, kHuge) && Within(table.rotation, -1.001F, 1.001F) &&
+         Within(table.covariance, -kHuge, kHuge) && Within(table.scales, 0, kHuge) && Within(table.spreads, 0, kHuge) &&
+         Within(table.sizes, 0, kMaxListSize);
+}
+
 bool Consistent(const RoutingTable& table) {
   if (table.first_lists.size() < 2 || table.first_lists[0] != 0) return false;
   const size_t places = BlocksFor(table.lists()) * kBlockSize;
@@ -38,9 +49,9 @@ bool Consistent(const ShardFile& shard) {
   const size_t rows = shard.rows.size() / shard.dim;
   return shard.number.size() == 1 && HeadFits(shard.head_width, shard.dim) &&
          shard.heads.size() == places * shard.head_width[0] && shard.codes.size() == places * width &&
-         shard.nibbles.size() == places * width / 2 && shard.scales.size() == places &&
+         shard.nibbles.size() == places * width / 2 && 
          shard.tags.size() == places &&
-         std::ranges::all_of(shard.tags, [&](const ItemTag& tag) { return tag.row < rows; });
+         std::ranges::all_of(shard.tags, [&](const ItemTag& tag) { return tag.row < rows && (tag.list < shard.lists.size() || tag.list == ItemTag::kPadding); });
 }
 
 }  // namespace
@@ -52,7 +63,7 @@ absl::StatusOr<RoutingTable> RoutingTable::Open(const Path& path) {
   std::span<const std::byte> nothing_on_disk;
   table.storage.Bind(nothing_on_disk, table.head_width, table.mean, table.rotation, table.covariance,
                      table.first_lists, table.codes, table.scales, table.spreads, table.sizes);
-  if (!Consistent(table)) return Damaged(path);
+  if (!Consistent(table) || !Plausible(table)) return Damaged(path);
   return table;
 }
 
@@ -61,7 +72,7 @@ absl::StatusOr<ShardFile> ShardFile::Open(const Path& path) {
   ASSIGN_OR_RETURN(shard.storage, SectionReader::Open(path, kShardMagic));
   shard.dim = shard.storage.dim();
   shard.storage.Bind(shard.rows, shard.number, shard.head_width, shard.lists, shard.heads, shard.codes,
-                     shard.nibbles, shard.scales, shard.tags);
+                     shard.nibbles,  shard.tags);
   if (!Consistent(shard)) return Damaged(path);
   return shard;
 }

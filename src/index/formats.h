@@ -42,6 +42,8 @@ struct RoutingTable {
 struct ListHeader {
   uint32_t first_block = 0;
   uint32_t size = 0;
+  float row_scale = 0;  // of all its items' 12-bit codes
+  float longest = 0;  // of its items
   float head_scale = 0;  // of all its heads' codes
   float reach = 0;       // the length of the centroid plus that of the longest head
   // The lengths of what the heads leave out: a mean weighted to the longer ones, and the greatest.
@@ -50,9 +52,11 @@ struct ListHeader {
 };
 
 struct ItemTag {
+  static constexpr uint32_t kPadding = ~0U;  // in place of a list
+
   int64_t id = 0;
   uint32_t row = 0;  // in ShardFile::rows
-  float length = 0;
+  uint32_t list = kPadding;
 };
 
 // A list's items fill whole blocks. An item's place counts that padding, as do the arrays indexed by it.
@@ -75,7 +79,6 @@ struct ShardFile {
   std::span<const uint8_t> heads;    // in blocks
   std::span<const uint8_t> codes;    // [places, width], plus kCodeBias
   std::span<const uint8_t> nibbles;  // [places, width / 2]
-  std::span<const float> scales;     // NaN for padding, so that it reaches no threshold
   std::span<const ItemTag> tags;
 };
 

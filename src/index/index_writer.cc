@@ -81,27 +81,26 @@ class IndexWriter {
     std::vector<uint8_t> heads;
     std::vector<uint8_t> codes;
     std::vector<uint8_t> nibbles;
-    std::vector<float> scales;
     std::vector<ItemTag> tags;
     for (size_t cluster = 0; cluster < encoded.size(); ++cluster) {
       for (const EncodedList& list : encoded[cluster]) {
         headers.push_back(list.header);
-        headers.back().first_block = scales.size() / kBlockSize;
+        headers.back().first_block = tags.size() / kBlockSize;
         Extend(heads, list.heads.codes());
         Extend(codes, list.codes);
         Extend(nibbles, list.nibbles);
-        Extend(scales, list.scales);
+        
         for (size_t i = 0; i < list.members.size(); ++i) {
           const uint32_t item = dealt_[shard][cluster][list.members[i]];
-          tags.push_back({items_.ids()[item], row_of_[item], list.lengths[i]});
+          tags.push_back({items_.ids()[item], row_of_[item], static_cast<uint32_t>(headers.size() - 1)});
         }
-        tags.resize(scales.size());
+        tags.resize(BlocksFor(tags.size()) * kBlockSize);
         AddRoute(list);
       }
     }
     first_lists_.push_back(sizes_.size());
     return writers_[shard].Finish(std::array{shard}, std::array{geometry_.head_width}, headers, heads, codes,
-                                  nibbles, scales, tags);
+                                  nibbles, tags);
   }
 
   absl::Status WriteRouting() {

@@ -23,6 +23,7 @@ constexpr hn::CappedTag<int32_t, kBlockSize> kInts;
 constexpr hn::Rebind<float, decltype(kInts)> kFloats;
 constexpr hn::Repartition<uint8_t, decltype(kInts)> kBytes;
 constexpr hn::Repartition<int8_t, decltype(kInts)> kSignedBytes;
+constexpr hn::RebindToUnsigned<decltype(kInts)> kNumbers;
 using Ints = hn::Vec<decltype(kInts)>;
 using Floats = hn::Vec<decltype(kFloats)>;
 
@@ -60,7 +61,7 @@ HWY_INLINE Floats Scaled(Ints sum, const float* scales) {
 }
 
 HWY_INLINE int32_t Start(const CodeRow& query) { return -kCodeBias * query.sum; }
-HWY_INLINE int32_t Start(const HeadQuery& query) { return -query.bar; }
+HWY_INLINE int32_t Start(const HeadQuery& query) { return -query.head_bar; }
 
 // Multiplies kBlocks blocks from `block` on by kQueries queries from `query` on, and passes each
 // query's sums [kBlocks * kParts] to `sink`. Prefetches one block's bytes at `ahead`.
@@ -148,21 +149,25 @@ struct StoreSink {
 struct CandidateSink {
   template <size_t kColumns>
   HWY_INLINE void operator()(size_t query, size_t block, const Ints (&sums)[kColumns]) {
-    constexpr hn::RebindToUnsigned<decltype(kInts)> kNumbers;
+    
     Ints signs = sums[0];
 #pragma GCC unroll 4
     for (size_t c = 1; c < kColumns; ++c) signs = hn::And(signs, sums[c]);
     if (HWY_LIKELY(hn::AllTrue(kInts, hn::IsNegative(signs)))) return;
     const auto label = hn::Set(kNumbers, queries[query].label);
+    const Ints bar = hn::Set(kInts, queries[query].row_bar);
+    Candidates to = out;
     auto places = hn::Iota(kNumbers, first_place + block * kBlockSize);
 #pragma GCC unroll 4
     for (size_t c = 0; c < kColumns; ++c) {
       const auto reached = hn::RebindMask(kNumbers, hn::Ge(sums[c], hn::Zero(kInts)));
-      hn::StoreU(hn::Compress(places, reached), kNumbers, out.places + out.size);
-      hn::StoreU(label, kNumbers, out.labels + out.size);
-      out.size += hn::CountTrue(kNumbers, reached);
+      hn::StoreU(hn::Compress(places, reached), kNumbers, to.places + to.size);
+      hn::StoreU(label, kNumbers, to.labels + to.size);
+      hn::StoreU(bar, kInts, to.values + to.size);
+      to.size += hn::CountTrue(kNumbers, reached);
       places = hn::Add(places, hn::Set(kNumbers, kLanes));
     }
+    out.size = to.size;
   }
 
   const HeadQuery* queries;
@@ -223,37 +228,51 @@ void BestInBlocksImpl(const Blocks& blocks, const float* biases, std::span<const
 // Multiplies kCount rows by their queries. Each level of this tree halves the lanes that a row's
 // sum takes, so kLanes rows end up with one lane each. kWidth is `width` if known, or else 0.
 template <size_t kCount, size_t kWidth>
-HWY_INLINE Ints RowSums(const uint8_t* rows, size_t width, const uint32_t* places,
-                        const int8_t* const* queries) {
+HWY_INLINE Ints RowSums(const uint8_t* rows, const int8_t* queries, size_t width, const uint32_t* places,
+                        const uint32_t* labels) {
   if constexpr (kCount == 1) {
-    constexpr size_t kAhead = kRowLookahead - kBlockSize;
+    constexpr size_t kAhead = Candidates::kSlack - kBlockSize;
     const size_t bytes = kWidth != 0 ? kWidth : width;
     Ints sum = hn::Zero(kInts);
     for (size_t i = 0; i < bytes; i += 4 * kLanes) {
       if (i % 64 == 0) hwy::Prefetch(rows + places[kAhead] * bytes + i);
       sum = hn::SumOfMulQuadAccumulate(kInts, hn::LoadU(kBytes, rows + *places * bytes + i),
-                                       hn::LoadU(kSignedBytes, *queries + i), sum);
+                                       hn::LoadU(kSignedBytes, queries + (*labels >> 8) * bytes + i), sum);
     }
     return sum;
   } else {
     constexpr size_t kHalf = kCount / 2;
-    const Ints low = RowSums<kHalf, kWidth>(rows, width, places, queries);
-    const Ints high = RowSums<kHalf, kWidth>(rows, width, places + kHalf, queries + kHalf);
+    const Ints low = RowSums<kHalf, kWidth>(rows, queries, width, places, labels);
+    const Ints high = RowSums<kHalf, kWidth>(rows, queries, width, places + kHalf, labels + kHalf);
     return hn::Add(hn::ConcatEven(kInts, high, low), hn::ConcatOdd(kInts, high, low));
   }
 }
 
-void DotRowsImpl(const uint8_t* rows, size_t width, const uint32_t* places, const int8_t* const* queries,
-                 size_t count, int32_t* sums) {
-  for (size_t i = 0; i < count; i += kLanes) {
-    hn::StoreU(width == 128 ? RowSums<kLanes, 128>(rows, width, places + i, queries + i)
-                            : RowSums<kLanes, 0>(rows, width, places + i, queries + i),
-               kInts, sums + i);
+template <size_t kWidth>
+HWY_INLINE size_t FilterRowsOf(const uint8_t* rows, const int8_t* queries, size_t width, const Candidates in,
+                               Candidates out) {
+  for (size_t i = 0; i < in.size; i += kLanes) {
+    const Ints sums = RowSums<kLanes, kWidth>(rows, queries, width, in.places + i, in.labels + i);
+    const auto reached = hn::Ge(sums, hn::LoadU(kInts, in.values + i));
+    const auto kept = hn::RebindMask(kNumbers, reached);
+    hn::StoreU(hn::Compress(hn::LoadU(kNumbers, in.places + i), kept), kNumbers, out.places + out.size);
+    hn::StoreU(hn::Compress(hn::LoadU(kNumbers, in.labels + i), kept), kNumbers, out.labels + out.size);
+    hn::StoreU(hn::Compress(sums, reached), kInts, out.values + out.size);
+    out.size += hn::CountTrue(kInts, reached);
   }
+  return out.size;
 }
 
-int32_t DotFineImpl(const uint8_t* row, const uint8_t* nibbles, const int8_t* query, size_t width) {
-  const size_t half = width / 2;
+void FilterRowsImpl(const uint8_t* rows, const int8_t* queries, size_t width, Candidates& in, Candidates& out) {
+  std::fill_n(in.places + in.size, Candidates::kSlack, 0);
+  std::fill_n(in.labels + in.size, Candidates::kSlack, 0);
+  std::fill_n(in.values + in.size, Candidates::kSlack, std::numeric_limits<int32_t>::max());
+  out.size = width == 128 ? FilterRowsOf<128>(rows, queries, width, in, out) : FilterRowsOf<0>(rows, queries, width, in, out);
+  in.size = 0;
+}
+
+int32_t DotFineImpl(const uint8_t* row, const uint8_t* nibbles, const int8_t* query, const uint8_t* query_nibbles, size_t width) {
+ const size_t half = width / 2;
   const auto fifteen = hn::Set(kBytes, 15);
   const auto centred = [](auto nibble) HWY_ATTR {
     return hn::Sub(hn::BitCast(kSignedBytes, nibble), hn::Set(kSignedBytes, kFineSteps / 2));
@@ -262,7 +281,7 @@ int32_t DotFineImpl(const uint8_t* row, const uint8_t* nibbles, const int8_t* qu
   Ints second = hn::Zero(kInts);
   for (size_t i = 0; i < half; i += 4 * kLanes) {
     const size_t left = half - i;
-    const auto of_query = hn::LoadN(kBytes, reinterpret_cast<const uint8_t*>(query) + width + i, left);
+    const auto of_query = hn::LoadN(kBytes, query_nibbles + i, left);
     const auto of_row = hn::LoadN(kBytes, nibbles + i, left);
     first = hn::SumOfMulQuadAccumulate(kInts, hn::LoadN(kBytes, row + i, left),
                                        centred(hn::And(of_query, fifteen)), first);
@@ -347,15 +366,14 @@ void FilterHeads(const Blocks& heads, uint32_t first_place, std::span<const Head
   HWY_DYNAMIC_DISPATCH(FilterHeadsImpl)(heads, first_place, queries, next, out);
 }
 
-HWY_EXPORT(DotRowsImpl);
-void DotRows(const uint8_t* rows, size_t width, const uint32_t* places, const int8_t* const* queries,
-             size_t count, int32_t* sums) {
-  HWY_DYNAMIC_DISPATCH(DotRowsImpl)(rows, width, places, queries, count, sums);
+HWY_EXPORT(FilterRowsImpl);
+void FilterRows(const uint8_t* rows, const int8_t* queries, size_t width, Candidates& in, Candidates& out) {
+  HWY_DYNAMIC_DISPATCH(FilterRowsImpl)(rows, queries, width, in, out);
 }
 
 HWY_EXPORT(DotFineImpl);
-int32_t DotFine(const uint8_t* row, const uint8_t* nibbles, const int8_t* query, size_t width) {
-  return HWY_DYNAMIC_DISPATCH(DotFineImpl)(row, nibbles, query, width);
+int32_t DotFine(const uint8_t* row, const uint8_t* nibbles, const int8_t* query, const uint8_t* query_nibbles, size_t width) {
+  return HWY_DYNAMIC_DISPATCH(DotFineImpl)(row, nibbles, query, query_nibbles, width);
 }
 
 HWY_EXPORT(BestInBlocksImpl);

@@ -12,36 +12,37 @@ namespace genpin {
 // Sets out[q * stride + i] to the score of query q and vector i.
 void ScoreBlocks(const Blocks& blocks, std::span<const CodeRow> queries, float* out, size_t stride);
 
-// A query's visit to a list. It asks for the items whose products with `codes`, kCodeBias included,
-// sum to `bar` or more.
+// A query's visit to a list. The bars are for sums of products of codes, kCodeBias included.
 struct HeadQuery {
   const int8_t* codes;
-  int32_t bar;
-  uint32_t label;
+  int32_t head_bar;
+  int32_t row_bar;
+  uint32_t label;  // the query's number times 256, plus anything
 };
 
-// Items that a query wants scored: two arrays, with room for kBlockSize more than will be added.
+// Items on their way through the sieves, each for one query.
 struct Candidates {
+  // The arrays have this much room beyond the items that they may come to hold.
+  static constexpr size_t kSlack = 48;
+
   uint32_t* places;
   uint32_t* labels;
+  int32_t* values;
   size_t size = 0;
 };
 
-// Adds to `out` the items of `heads` that reach a query's bar, numbered from `first_place`. Ignores
-// the scales. The bytes at `next` are prefetched for the next call.
+// Adds to `out` the items of `heads` that reach a query's head_bar, numbered from `first_place`,
+// with the row_bar as their value. Ignores the scales. Prefetches the bytes at `next`.
 void FilterHeads(const Blocks& heads, uint32_t first_place, std::span<const HeadQuery> queries,
                  const uint8_t* next, Candidates& out);
 
-// Sets sums[i] to the product of row places[i] of `rows` [*, width], kCodeBias included, and the
-// codes at queries[i]. All three arrays are readable, and valid, for kRowLookahead more.
-inline constexpr size_t kRowLookahead = 48;
-void DotRows(const uint8_t* rows, size_t width, const uint32_t* places, const int8_t* const* queries,
-             size_t count, int32_t* sums);
+// Empties `in`. Adds to `out` the items whose row of `rows` [places, width], times their query of
+// `queries` [*, width], reaches their value. That product becomes their value.
+void FilterRows(const uint8_t* rows, const int8_t* queries, size_t width, Candidates& in, Candidates& out);
 
 // The products that the last 4 bits add: the row's codes times the query's fine codes, plus the
-// row's nibbles times the query's codes. The row's biases are included. `query` is its codes, then its
-// nibbles.
-int32_t DotFine(const uint8_t* row, const uint8_t* nibbles, const int8_t* query, size_t width);
+// row's nibbles times the query's codes. The row's biases are included.
+int32_t DotFine(const uint8_t* row, const uint8_t* nibbles, const int8_t* query, const uint8_t* query_nibbles, size_t width);
 
 // For each query, the vector with the highest score plus bias. `biases` has one for each place.
 void BestInBlocks(const Blocks& blocks, const float* biases, std::span<const CodeRow> queries,

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
-#include <limits>
+
 #include <numeric>
 
 #include "index/kernels.h"
@@ -12,6 +12,11 @@ namespace {
 
 // A row that reaches this many times further than the median row goes into another list.
 const float kOutlier = getenv("OUT") ? atof(getenv("OUT")) : 2;
+
+// A list's items share a scale, so their lengths may differ by at most this factor. That keeps
+// each score's error far inside 0.005 x |user| x |item|.
+constexpr float kLengthRatio = 4;
+constexpr float kLeastScale = 1e-30F;
 
 std::span<const float> RowOf(const Matrix& matrix, Eigen::Index row) {
   return {matrix.row(row).data(), static_cast<size_t>(matrix.cols())};
@@ -27,11 +32,12 @@ void EncodeRows(const Matrix& rows, EncodedList& list) {
   const size_t places = BlocksFor(rows.rows()) * kBlockSize;
   list.codes.resize(places * width);
   list.nibbles.resize(places * width / 2);
-  list.scales.resize(places, std::numeric_limits<float>::quiet_NaN());
+  list.header.size = rows.rows();
+  list.header.row_scale = std::max(rows.cwiseAbs().maxCoeff() / kMaxCode, kLeastScale);
+  list.header.longest = rows.rowwise().norm().maxCoeff();
   for (Eigen::Index i = 0; i < rows.rows(); ++i) {
     auto* codes = reinterpret_cast<int8_t*>(&list.codes[i * width]);
-    list.scales[i] = QuantizeFinely(RowOf(rows, i), codes, &list.nibbles[i * width / 2]).coarse.scale;
-    list.lengths.push_back(rows.row(i).norm());
+    QuantizeFinely(RowOf(rows, i), list.header.row_scale, codes, &list.nibbles[i * width / 2]);
   }
   for (uint8_t& code : list.codes) code ^= kCodeBias;
 }
@@ -49,18 +55,25 @@ Eigen::VectorXf ListEncoder::Reaches(const Matrix& residuals) const {
 
 std::vector<EncodedList> ListEncoder::Encode(const Matrix& rows) const {
   const Matrix rotated = Product(rows, geometry_.rotation);
+  const Eigen::VectorXf lengths = rotated.rowwise().norm();
   const Eigen::VectorXf reaches = Reaches(rotated.rowwise() - rotated.colwise().mean());
   std::vector<uint32_t> order(rows.rows());
   std::iota(order.begin(), order.end(), 0);
   std::ranges::stable_sort(order, std::less(), [&](uint32_t row) { return reaches[row]; });
 
   std::vector<EncodedList> lists;
-  for (auto first = order.begin(); first != order.end();) {
-    const float limit = kOutlier * reaches[first[(order.end() - first) / 2]];
-    const auto last =
-        std::partition_point(first, order.end(), [&](uint32_t row) { return reaches[row] <= limit; });
-    lists.push_back(EncodeOne(rotated, {first, last}));
-    first = last;
+  for (std::span<uint32_t> rest = order; !rest.empty();) {
+    const float limit = kOutlier * reaches[rest[rest.size() / 2]];
+    std::span band(rest.begin(), std::ranges::partition_point(rest, [&](uint32_t row) { return reaches[row] <= limit; }));
+    rest = rest.subspan(band.size());
+    // Long items are the likeliest hits, so this order also gathers hits into few blocks.
+    std::ranges::stable_sort(band, std::greater(), [&](uint32_t row) { return lengths[row]; });
+    while (!band.empty()) {
+      const float least = lengths[band[0]] / kLengthRatio;
+      const auto end = std::ranges::partition_point(band, [&](uint32_t row) { return lengths[row] >= least; });
+      lists.push_back(EncodeOne(rotated, {band.begin(), end}));
+      band = {end, band.end()};
+    }
   }
   return lists;
 }
@@ -68,9 +81,6 @@ std::vector<EncodedList> ListEncoder::Encode(const Matrix& rows) const {
 EncodedList ListEncoder::EncodeOne(const Matrix& rotated, std::vector<uint32_t> members) const {
   const Eigen::Index dim = rotated.cols();
   const Eigen::Index head_dim = std::min<Eigen::Index>(dim, geometry_.head_width);
-  // Long items are the likeliest hits, so sorting by length gathers hits into few blocks.
-  const Eigen::VectorXf lengths = rotated.rowwise().norm();
-  std::ranges::stable_sort(members, std::greater(), [&](uint32_t row) { return lengths[row]; });
   Matrix rows = rotated(members, Eigen::placeholders::all);
   EncodedList list{.centroid = std::vector<int8_t>(CodeWidth(dim)),
                    .heads = BlockWriter(geometry_.head_width)};
@@ -84,11 +94,10 @@ EncodedList ListEncoder::EncodeOne(const Matrix& rotated, std::vector<uint32_t> 
   rows.rowwise() -= centroid;
 
   const Eigen::VectorXf tails = rows.rightCols(dim - head_dim).rowwise().norm();
-  list.header = {.size = static_cast<uint32_t>(members.size()),
-                 .head_scale = std::max(rows.leftCols(head_dim).cwiseAbs().maxCoeff() / kMaxCode, 1e-30F),
-                 .reach = centroid.norm() + rows.leftCols(head_dim).rowwise().norm().maxCoeff(),
-                 .typical_tail = UpperMean(tails),
-                 .longest_tail = tails.maxCoeff()};
+  list.header.head_scale = std::max(rows.leftCols(head_dim).cwiseAbs().maxCoeff() / kMaxCode, kLeastScale);
+  list.header.reach = centroid.norm() + rows.leftCols(head_dim).rowwise().norm().maxCoeff();
+  list.header.typical_tail = UpperMean(tails);
+  list.header.longest_tail = tails.maxCoeff();
   std::vector<int8_t> head(geometry_.head_width);
   for (Eigen::Index i = 0; i < rows.rows(); ++i) {
     RoundToCodes(RowOf(rows, i).first(head_dim), 1 / list.header.head_scale, head.data());

@@ -18,8 +18,7 @@ struct EncodedList {
   BlockWriter heads;
   std::vector<uint8_t> codes;
   std::vector<uint8_t> nibbles;
-  std::vector<float> scales;
-  std::vector<float> lengths;
+  
   std::vector<uint32_t> members;  // rows of the cluster, in the order of the codes
   float spread = 0;
   Eigen::RowVectorXf shape;  // one member's residual over the spread, as a sample for the covariance

@@ -94,7 +94,8 @@ LocalIndex::Cost LocalIndex::Run(SearchBatch& batch,
       const ScanStats stats = shards_[shard]->Scan({&request, 1}, {&replies[shard], 1});
       cost.scanned.queries += stats.queries;
       cost.scanned.items_scanned += stats.items_scanned;
-      cost.scanned.rows_read += stats.rows_read;
+      cost.scanned.candidates += stats.candidates;
+cost.scanned.rows_read += stats.rows_read;
       cost.bytes += request.size() + replies[shard].size();
     }
     cost.replica_seconds += ThreadCpuSeconds() - planned;

@@ -9,16 +9,30 @@ namespace genpin {
 namespace {
 
 constexpr size_t kMaxJobs = 1 << 24;
-constexpr size_t kQueriesAtOnce = 64;
+constexpr size_t kQueriesAtOnce = 32;
 // A sieve waits for this many items, so that it can fetch them from memory well ahead.
 constexpr size_t kCandidatesAtOnce = 1024;
-constexpr size_t kFinalistsAtOnce = 256;
-constexpr size_t kMostCandidates = kCandidatesAtOnce + kQueriesAtOnce * kMaxListSize + kRowLookahead;
+constexpr size_t kFinalistsAtOnce = 128;
+constexpr size_t kMostCandidates = kCandidatesAtOnce + kQueriesAtOnce * kMaxListSize;
 
 // float32 rounding, as a share of a score.
 constexpr float kFloatError = 2e-7F;
 
+// Rounds down to a sum of products. NaN becomes the lowest.
+int32_t Bar(float sum) {
+  constexpr float kFarthest = 1e9F;  // beyond any sum, yet safe to add to one
+  return static_cast<int32_t>(std::min(kFarthest, std::max(-kFarthest, sum - 1)));
+}
+
 }  // namespace
+
+ScanPass::Queue::Queue(size_t most) : storage(3 * (most + Candidates::kSlack)) {
+  const size_t third = storage.size() / 3;
+  items = {storage.data(), &storage[third], reinterpret_cast<int32_t*>(&storage[2 * third])};
+}
+
+ScanPass::ScanPass() : candidates_(kMostCandidates), finalists_(kMostCandidates + kFinalistsAtOnce) {}
+
 
 ScanStats ScanPass::Run(const ShardFile& shard, std::span<const std::string_view> requests,
                         std::span<std::string> replies) {
@@ -28,10 +42,6 @@ ScanStats ScanPass::Run(const ShardFile& shard, std::span<const std::string_view
   jobs_.clear();
   found_.clear();
   probe_count_ = 0;
-  places_.resize(kMostCandidates);
-  labels_.resize(kMostCandidates);
-  finalists_.resize(kFinalistsAtOnce + kCandidatesAtOnce);
-  candidates_ = {places_.data(), labels_.data()};
 
   for (uint32_t i = 0; i < requests.size(); ++i) {
     replies[i].clear();
@@ -44,8 +54,10 @@ ScanStats ScanPass::Run(const ShardFile& shard, std::span<const std::string_view
     }
   }
   stats_.queries = jobs_.size();
-  sieves_.clear();
-  for (const Job& job : jobs_) sieves_.push_back(SieveOf(job));
+  codes_.resize(std::max(codes_.size(), jobs_.size() * width_ / sizeof(Line)));
+  for (size_t job = 0, line = 0; job < jobs_.size(); ++job) {
+    for (size_t at = 0; at < width_; at += sizeof(Line)) codes_[line++] = Load<Line>(jobs_[job].body + at);
+  }
 
   GroupByList();
   for (size_t i = 0; i < wanted_.size(); ++i) {
@@ -75,21 +87,10 @@ bool ScanPass::Parse(std::string_view bytes, uint32_t request) {
       least = probe.list() + 1;
       probes_[probe_count_++] = {probe.list(), {label | probe.tag(), probe.base}};
     }
-    jobs_.emplace_back(header, bytes.data() + sizeof header, request);
+    jobs_.emplace_back(header, bytes.data() + sizeof header, 1 / header.scale, request);
     bytes.remove_prefix(size);
   }
   return true;
-}
-
-// Rounding to 8 bits errs by kRoundingError * (the item's scale + the query's * the item's length),
-// and an item's length is at most its scale * kMaxCode * sqrt(dim), though usually under half that.
-ScanPass::Sieve ScanPass::SieveOf(const Job& job) const {
-  const QueryHeader& query = job.header;
-  const float length = kMaxCode * std::sqrt(static_cast<float>(width_)) * (query.precise != 0 ? 1 : 0.4F);
-  return {
-      job.codes(),
-      query.margin * kRoundingError * (1 / query.scale + length) - kCodeBias * static_cast<float>(query.sum),
-      query.threshold / query.scale};
 }
 
 void ScanPass::GroupByList() {
@@ -107,8 +108,9 @@ void ScanPass::GroupByList() {
 }
 
 void ScanPass::SieveHeads(uint32_t number, const uint8_t* next) {
-  constexpr float kFarthest = 1e9F;  // beyond any sum, yet safe to add to one
   const ListHeader list = shard_->lists[number];
+  const float per_head_step = 1 / list.head_scale;
+  const float per_row_step = 1 / list.row_scale;
   std::array<HeadQuery, kQueriesAtOnce> queries;  // NOLINT(*-member-init): filled before use
   for (size_t first = number == 0 ? 0 : ends_[number - 1]; first < ends_[number]; first += kQueriesAtOnce) {
     const size_t count = std::min<size_t>(kQueriesAtOnce, ends_[number] - first);
@@ -116,80 +118,57 @@ void ScanPass::SieveHeads(uint32_t number, const uint8_t* next) {
       const Visit visit = visits_[first + i];
       const Job& job = jobs_[visit.label >> 8];
       const QueryHeader& query = job.header;
-      const float error =
-          kRoundingError * (list.head_scale + query.scale * list.reach) + kFloatError * std::abs(visit.base);
-      const float tail =
-          std::min(query.tail_reach * list.typical_tail, query.tail_length * list.longest_tail);
-      const float bar =
-          (query.threshold - visit.base - tail - query.margin * error) / (query.scale * list.head_scale) +
-          kCodeBias * static_cast<float>(query.head_sum);
-      // The order of the arguments turns NaN into the lowest bar.
-      queries[i] = {job.codes(), static_cast<int32_t>(std::min(kFarthest, std::max(-kFarthest, bar - 1))),
-                    visit.label};
-      __builtin_prefetch(job.body);
+      const float margin = query.margin * kRoundingError;
+      const float tail = std::min(query.tail_reach * list.typical_tail, query.tail_length * list.longest_tail);
+      const float head = query.threshold - visit.base - tail - margin * (list.head_scale + query.scale * list.reach) -
+                         kFloatError * std::abs(visit.base);
+      const float row = query.threshold - margin * (list.row_scale + query.scale * list.longest);
+      queries[i] = {CodesOf(visit.label >> 8),
+                    Bar(head * job.inverse_scale * per_head_step + kCodeBias * static_cast<float>(query.head_sum)),
+                    Bar(row * job.inverse_scale * per_row_step + kCodeBias * static_cast<float>(query.sum)), visit.label};
+      __builtin_prefetch(queries[i].codes);
     }
-    FilterHeads(shard_->HeadsOf(list), list.first_block * kBlockSize, {queries.data(), count}, next,
-                candidates_);
+    FilterHeads(shard_->HeadsOf(list), list.first_block * kBlockSize, {queries.data(), count}, next, candidates_.items);
     stats_.items_scanned += count * list.size;
-    if (candidates_.size >= kCandidatesAtOnce) SieveCandidates();
+    if (candidates_.items.size >= kCandidatesAtOnce) SieveCandidates();
   }
 }
 
 void ScanPass::SieveCandidates() {
-  const size_t total = std::exchange(candidates_.size, 0);
-  if (total == 0) return;
-  std::fill_n(&places_[total], kRowLookahead, places_[total - 1]);
-  std::fill_n(&labels_[total], kRowLookahead, labels_[total - 1]);
-  std::array<const int8_t*, kCandidatesAtOnce + kRowLookahead> queries;  // NOLINT(*-member-init)
-  std::array<int32_t, kCandidatesAtOnce + kRowLookahead> sums;           // NOLINT(*-member-init)
-  const float* scales = shard_->scales.data();
-  const Sieve* sieves = sieves_.data();
-  for (size_t first = 0; first < total; first += kCandidatesAtOnce) {
-    const size_t count = std::min(kCandidatesAtOnce, total - first);
-    const uint32_t* places = &places_[first];
-    const uint32_t* labels = &labels_[first];
-    for (size_t i = 0; i < count + kBlockSize; ++i) {
-      queries[i] = sieves[labels[i] >> 8].codes;
-      __builtin_prefetch(scales + places[i]);
-    }
-    DotRows(shard_->codes.data(), width_, places, queries.data(), count, sums.data());
-    Finalist* out = &finalists_[finalist_count_];
-    for (size_t i = 0; i < count; ++i) {
-      const Sieve& sieve = sieves[labels[i] >> 8];
-      *out = {places[i], labels[i], sums[i]};
-      out += (static_cast<float>(sums[i]) + sieve.start) * scales[places[i]] >= sieve.bar ? 1 : 0;
-    }
-    finalist_count_ = out - finalists_.data();
-    if (finalist_count_ >= kFinalistsAtOnce) ScoreFinalists();
-  }
+  stats_.candidates += candidates_.items.size;
+  FilterRows(shard_->codes.data(), CodesOf(0), width_, candidates_.items, finalists_.items);
+  if (finalists_.items.size >= kFinalistsAtOnce) ScoreFinalists();
 }
 
 void ScanPass::ScoreFinalists() {
   constexpr size_t kAhead = 16;
-  const size_t count = std::exchange(finalist_count_, 0);
-  for (size_t i = 0; i < count + kAhead; ++i) {
-    if (i < count) {
-      const size_t place = finalists_[i].place;
+  const Candidates finalists = finalists_.items;
+  finalists_.items.size = 0;
+  for (size_t i = 0; i < finalists.size + kAhead; ++i) {
+    if (i < finalists.size) {
+      const size_t place = finalists.places[i];
       __builtin_prefetch(&shard_->nibbles[place * width_ / 2]);
       __builtin_prefetch(&shard_->tags[place]);
-      __builtin_prefetch(sieves_[finalists_[i].label >> 8].codes + width_ * 3 / 2 - 1);
+      const char* nibbles = jobs_[finalists.labels[i] >> 8].body + width_;
+      __builtin_prefetch(nibbles);
+      __builtin_prefetch(nibbles + width_ / 2 - 1);
     }
-    if (i >= kAhead) Score(finalists_[i - kAhead]);
+    if (i >= kAhead) Score(finalists.places[i - kAhead], finalists.labels[i - kAhead], finalists.values[i - kAhead]);
   }
 }
 
-void ScanPass::Score(const Finalist& finalist) {
-  const size_t place = finalist.place;
-  Job& job = jobs_[finalist.label >> 8];
-  const QueryHeader& query = job.header;
+void ScanPass::Score(uint32_t place, uint32_t label, int32_t sum) {
   const ItemTag& tag = shard_->tags[place];
-  const float scale = shard_->scales[place];
-  const int64_t fine =
-      DotFine(&shard_->codes[place * width_], &shard_->nibbles[place * width_ / 2], job.codes(), width_) -
-      int64_t{kCodeBias} * query.fine_sum - int64_t{kFineSteps / 2} * query.sum;
-  const int64_t coarse = finalist.sum - int64_t{kCodeBias} * query.sum;
-  float score = static_cast<float>(coarse * kFineSteps + fine) * (query.scale / kFineSteps) * scale;
-  float error = kRoundingError / kFineSteps * (scale + query.scale * tag.length);
+  if (tag.list == ItemTag::kPadding) return;
+  const ListHeader& list = shard_->lists[tag.list];
+  Job& job = jobs_[label >> 8];
+  const QueryHeader& query = job.header;
+  const int64_t fine = DotFine(&shard_->codes[place * width_], &shard_->nibbles[place * width_ / 2], CodesOf(label >> 8),
+                               reinterpret_cast<const uint8_t*>(job.body) + width_, width_) -
+                       int64_t{kCodeBias} * query.fine_sum - int64_t{kFineSteps / 2} * query.sum;
+  const int64_t coarse = sum - int64_t{kCodeBias} * query.sum;
+  float score = static_cast<float>(coarse * kFineSteps + fine) * (query.scale / kFineSteps) * list.row_scale;
+  float error = kRoundingError / kFineSteps * (list.row_scale + query.scale * list.longest);
   if (!(score + query.margin * error >= query.threshold)) return;
   if (query.precise != 0) {
     vector_.resize(shard_->dim);
@@ -201,9 +180,9 @@ void ScanPass::Score(const Finalist& finalist) {
     // Once the limit is full, a tie cannot improve the hits.
     if (!(score >= query.threshold) || (score == query.threshold && job.hits >= query.limit)) return;
   }
-  found_.emplace_back(Hit{tag.id, score, Hit::Pack(error, finalist.label & 0xff)}, job.last_hit);
+  found_.emplace_back(Hit{tag.id, score, Hit::Pack(error, label & 0xff)}, job.last_hit);
   job.last_hit = found_.size() - 1;
-  if (++job.hits == 2U * query.limit) KeepBest(finalist.label >> 8);
+  if (++job.hits == 2U * query.limit) KeepBest(label >> 8);
 }
 
 // Cuts the job's hits down to its limit, and raises its threshold to the last of them.
@@ -217,7 +196,6 @@ void ScanPass::KeepBest(uint32_t number) {
   for (uint32_t i = 0, at = job.last_hit; i < job.hits; ++i, at = found_[at].earlier)
     found_[at].hit = best_[i];
   job.header.threshold = std::max(job.header.threshold, best_[job.hits - 1].score);
-  sieves_[number] = SieveOf(job);
 }
 
 void ScanPass::Reply(uint32_t number, std::string& reply) {

@@ -1,6 +1,7 @@
 // One pass over a shard for a batch of queries.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <span>
 #include <string>
@@ -16,7 +17,8 @@ namespace genpin {
 struct ScanStats {
   uint64_t queries = 0;
   uint64_t items_scanned = 0;
-  uint64_t rows_read = 0;  // float32 rows, which come from the file and not from our own memory
+  uint64_t candidates = 0;  // items that passed the first sieve
+ uint64_t rows_read = 0;  // float32 rows, which come from the file and not from our own memory
 };
 
 // Items pass through three sieves. All of a probed list have their heads scored, together for all
@@ -26,6 +28,8 @@ struct ScanStats {
 // Each thread keeps one, for its buffers.
 class ScanPass {
  public:
+  ScanPass();
+
   // As Shard::Scan.
   ScanStats Run(const ShardFile& shard, std::span<const std::string_view> requests,
                 std::span<std::string> replies);
@@ -33,20 +37,12 @@ class ScanPass {
  private:
   // One query of a request.
   struct Job {
-    const int8_t* codes() const { return reinterpret_cast<const int8_t*>(body); }
-
     QueryHeader header;
     const char* body = nullptr;
-    uint32_t request = 0;
+    float inverse_scale = 0;
+ uint32_t request = 0;
     uint32_t hits = 0;
     uint32_t last_hit = 0;  // in found_
-  };
-
-  // What the second sieve needs of a job: an item passes if (sum + start) * its scale reaches `bar`.
-  struct Sieve {
-    const int8_t* codes;
-    float start;
-    float bar;
   };
 
   // A label is a job's number times 256, plus a probe's tag.
@@ -55,10 +51,15 @@ class ScanPass {
     float base;
   };
 
-  struct Finalist {
-    uint32_t place;
-    uint32_t label;
-    int32_t sum;
+  struct Queue {
+    explicit Queue(size_t most);
+
+    std::vector<uint32_t> storage;
+    Candidates items;
+  };
+
+  struct alignas(64) Line {
+    std::array<int8_t, 64> codes;
   };
 
   // All jobs' hits go into one array, which is kinder to the cache than an array for each.
@@ -68,12 +69,12 @@ class ScanPass {
   };
 
   bool Parse(std::string_view bytes, uint32_t request);
-  Sieve SieveOf(const Job& job) const;
+  const int8_t* CodesOf(size_t job) const { return reinterpret_cast<const int8_t*>(codes_.data()) + job * width_; }
   void GroupByList();
   void SieveHeads(uint32_t list, const uint8_t* next);
   void SieveCandidates();
   void ScoreFinalists();
-  void Score(const Finalist& finalist);
+  void Score(uint32_t place, uint32_t label, int32_t sum);
   void KeepBest(uint32_t job);
   void Reply(uint32_t job, std::string& reply);
 
@@ -81,18 +82,15 @@ class ScanPass {
   size_t width_ = 0;
   ScanStats stats_;
   std::vector<Job> jobs_;
-  std::vector<Sieve> sieves_;
+  std::vector<Line> codes_;  // [jobs, width], since a request's own bytes are not aligned
   std::vector<std::pair<uint32_t, Visit>> probes_;  // of all jobs, with their lists
   size_t probe_count_ = 0;
   std::vector<Visit> visits_;     // by list
   std::vector<uint32_t> ends_;    // of each list's visits
   std::vector<uint32_t> wanted_;  // the lists with visits
 
-  std::vector<uint32_t> places_;
-  std::vector<uint32_t> labels_;
-  Candidates candidates_{};
-  std::vector<Finalist> finalists_;
-  size_t finalist_count_ = 0;
+  Queue candidates_;
+  Queue finalists_;
   std::vector<Found> found_;
   std::vector<Hit> best_;
   std::vector<float> vector_;

@@ -95,7 +95,8 @@ TrialResult Trial::Search(const pb::SearchSettings& settings, uint32_t count,
     result.gateway_us += share * 1e6 * cost.gateway_seconds;
     result.replica_us += share * 1e6 * cost.replica_seconds;
     result.bytes += share * static_cast<double>(cost.bytes);
-    result.rows_read += share * static_cast<double>(cost.scanned.rows_read);
+    result.candidates += share * static_cast<double>(cost.scanned.candidates);
+result.rows_read += share * static_cast<double>(cost.scanned.rows_read);
   });
   return result;
 }

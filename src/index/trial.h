@@ -24,7 +24,8 @@ struct TrialResult {
   double gateway_us = 0;
   double replica_us = 0;
   double bytes = 0;
-  double rows_read = 0;
+  double candidates = 0;
+ double rows_read = 0;
 };
 
 // A set of queries, with their exact answers.
