@@ -1,16 +1,12 @@
 #include "index/build.h"
 
-#include <atomic>
+#include <array>
 #include <cmath>
-#include <cstdlib>
 #include <limits>
 #include <numeric>
 
 #include "absl/strings/str_format.h"
-#include "base/json.h"
-#include "base/sha256.h"
 #include "base/status.h"
-#include "base/threads.h"
 #include "index/clustering.h"
 #include "index/dealing.h"
 #include "index/geometry.h"
@@ -19,29 +15,25 @@
 namespace genpin {
 namespace {
 
-double Knob(const char* name, double value) {
-  const char* v = getenv(name);
-  return v ? atof(v) : value;
-}
-
 // Lists hold about 250 items at 2M, and grow slowly from there.
 size_t ListCount(size_t items) {
   const auto count = static_cast<double>(items);
-  return static_cast<size_t>(Knob("LISTS", 1) *
-                             std::max(1.0, std::min(count / 128, 8192 * std::pow(count / 2e6, 0.85))));
+  return static_cast<size_t>(std::max(1.0, std::min(count / 128, 8192 * std::pow(count / 2e6, 0.85))));
 }
 
-// Clustering runs in stages, each in its own metric (see Geometry::Metric).
 struct Stage {
-  double power;
-  double share;  // of the final number of lists
-  int settling;  // passes after that number is reached
+  float variance_power;  // see Geometry::Metric
+  float length_power;    // below 1, so that long items still gather by topic
+  double share;          // of the final number of lists
 };
 
+// The first stage weighs all directions alike, which tells topics apart best. The second cuts
+// large topics along the directions in which their scores vary most.
+constexpr std::array kStages{Stage{0, 0, 0.5}, Stage{1, 0.5, 1}};
+constexpr double kGrowth = 1.25;
+constexpr int kSettlingPasses = 2;
+
 absl::StatusOr<Lists> Cluster(const ItemSource& items, const Geometry& geometry, const Progress& progress) {
-  const std::array kStages{Stage{Knob("P1", 0), Knob("S1", 0.5), (int)Knob("I1", 2)},
-                           Stage{Knob("P2", 1), 1, (int)Knob("I2", 2)}};
-  constexpr double kGrowth = 1.25;
   const size_t count = items.ids().size();
   const auto target = static_cast<double>(ListCount(count));
   Points points(count, items.dim());
@@ -49,22 +41,24 @@ absl::StatusOr<Lists> Cluster(const ItemSource& items, const Geometry& geometry,
   std::iota(lists[0].begin(), lists[0].end(), 0);
   double wanted = target / 64;
   for (const Stage& stage : kStages) {
-    const Matrix metric = geometry.Metric(static_cast<float>(stage.power));
+    const Matrix metric = geometry.Metric(stage.variance_power);
     RETURN_IF_ERROR(ForEachChunk(items, [&](size_t first, Matrix& rows) {
-      const Matrix mapped = Product(rows.rowwise() - geometry.mean, metric);
+      Matrix mapped = Product(rows.rowwise() - geometry.mean, metric);
+      const Eigen::VectorXf factors = mapped.rowwise().norm().array().max(1e-10F).pow(stage.length_power - 1);
+      mapped = factors.asDiagonal() * mapped;
       for (Eigen::Index i = 0; i < rows.rows(); ++i)
         points.Set(first + i, {mapped.row(i).data(), items.dim()});
       return absl::OkStatus();
     }));
-    for (int settled = 0; settled <= stage.settling; settled += wanted == target * stage.share ? 1 : 0) {
+    for (int settled = 0; settled <= kSettlingPasses; settled += wanted == target * stage.share ? 1 : 0) {
       wanted = std::min(wanted * kGrowth, target * stage.share);
       Split(points, static_cast<size_t>(wanted), lists);
       Reassign(points, lists);
-      progress("clustering", 0.95 * wanted / target);
+      progress("Clustering", 0.95 * wanted / target);
     }
   }
   OrderBySimilarity(points, lists);
-  progress("clustering", 1);
+  progress("Clustering", 1);
   return lists;
 }
 
@@ -80,9 +74,9 @@ absl::StatusOr<std::vector<uint16_t>> BuildIndex(const ItemSource& items, const 
   if (options.shards == 0 || options.shards > std::numeric_limits<uint16_t>::max()) {
     return absl::InvalidArgumentError("the number of shards must be from 1 to 65535");
   }
-  progress("reading", 0);
+  progress("Measuring the catalog", 0);
   ASSIGN_OR_RETURN(const Geometry geometry, Geometry::Measure(items));
-  progress("reading", 1);
+  progress("Measuring the catalog", 1);
   ASSIGN_OR_RETURN(Lists lists, Cluster(items, geometry, progress));
   const std::vector<Lists> dealt = DealLists(std::exchange(lists, {}), options.shards);
   return WriteIndex(items, geometry, dealt, options.training_run, directory, progress);

@@ -13,13 +13,13 @@ namespace {
 // The floor allows 10 misses. A sample must stay well inside that, since traffic is far larger.
 constexpr int kMostMisses = 7;
 constexpr int kManyMisses = 5;
-constexpr double kManyMissesShare = 0.002;
+constexpr double kManyMissesShare = 0.001;
 constexpr double kLeastHeadRecall = 0.975;
 // A second round doubles a request's latency and cost.
-constexpr double kSecondRoundShare = 0.03;
+constexpr double kSecondRoundShare = 0.015;
 
-constexpr float kLeastDepth = 3.5F;
-constexpr float kDepthStep = 0.15F;
+constexpr float kLeastDepth = 3.7F;
+constexpr float kDepthStep = 0.1F;
 constexpr size_t kHardQueries = 2000;  // of each kind
 
 bool Holds(const TrialResult& result) {
@@ -73,7 +73,7 @@ pb::RecallReport Report(const std::string& queries, const TrialResult& result) {
 // One step more effort. Beyond sqrt(dim) standard deviations, probing saves nothing.
 void Deepen(pb::SearchSettings& settings, size_t dim) {
   settings.set_depth(settings.depth() + std::max(kDepthStep, (settings.depth() - kLeastDepth) / 5));
-  settings.set_exact(settings.depth() > std::max(8.F, std::sqrt(static_cast<float>(dim))));
+  if (settings.depth() > std::max(8.F, std::sqrt(static_cast<float>(dim)))) settings.set_exact(true);
 }
 
 // Raises `settings` until the trial holds the floor.
@@ -89,27 +89,15 @@ void Tune(const Trial& trial, size_t dim, pb::SearchSettings& settings) {
 }
 
 // Trades a little more work in the first round for fewer second ones.
-void AvoidSecondRounds(const Trial& trial, pb::SearchSettings& settings) {
-  const auto cost = [](const TrialResult& result) {
-    return (result.scanned_share + 0.01) * (1 + 10 * std::max(0.0, result.second_rounds - kSecondRoundShare));
-  };
-  TrialResult best = trial.Run(settings);
-  for (bool improved = true; improved && best.second_rounds > kSecondRoundShare;) {
-    std::array<pb::SearchSettings, 3> options{settings, settings, settings};
-    options[0].set_surplus(settings.surplus() * 1.3F);
-    options[1].set_depth(settings.depth() + kDepthStep);
-    options[2].set_precise(true);
-    const double before = best.second_rounds;
-    improved = false;
-    for (const pb::SearchSettings& option : options) {
-      TrialResult result = trial.Run(option);
-      const bool costs_rows = option.precise() && !options[0].precise();
-      if (cost(result) < cost(best) && result.second_rounds < before - (costs_rows ? 0.1 : 0.002)) {
-        best = std::move(result);
-        settings = option;
-        improved = true;
-      }
-    }
+void AvoidSecondRounds(const Trial& trial, size_t dim, pb::SearchSettings& settings) {
+  constexpr int kMostSteps = 20;
+  for (int step = 0; step < kMostSteps; ++step) {
+    const auto [too_few, too_shallow, too_coarse] = trial.Run(settings).shortfalls;
+    if (std::max({too_few, too_shallow, too_coarse}) <= kSecondRoundShare) return;
+    if (too_few > kSecondRoundShare)
+      settings.set_surplus(settings.surplus() * (too_few > 0.1 ? 1.5F : 1.15F));
+    if (too_shallow > kSecondRoundShare) Deepen(settings, dim);
+    if (too_coarse > kSecondRoundShare) settings.set_precise(true);
   }
 }
 
@@ -128,22 +116,22 @@ absl::StatusOr<pb::Calibration> Calibrate(const LocalIndex& index, std::span<con
     if (i % 2 == 1 || users == 1) checking.insert(checking.end(), user.begin(), user.end());
   }
 
-  progress("calibrating", 0);
+  progress("Calibrating", 0);
   const Trial sample(index, tuning);
   const Trial harder(index, HarderQueries(index, tuning, 1));
   const Trial held_out(index, checking);
-  progress("calibrating", 0.5);
+  progress("Calibrating", 0.5);
 
   pb::Calibration calibration;
   pb::SearchSettings& settings = *calibration.mutable_settings();
   settings.set_exact(exact);
   settings.set_depth(kLeastDepth);
-  settings.set_surplus(1.4F);
-  AvoidSecondRounds(sample, settings);
+  settings.set_surplus(1.1F);
+  AvoidSecondRounds(sample, dim, settings);
   for (const Trial* trial : {&sample, &harder}) Tune(*trial, dim, settings);
   Deepen(settings, dim);  // slack, for misses too rare to show in a sample
   Tune(held_out, dim, settings);
-  progress("calibrating", 0.9);
+  progress("Calibrating", 0.9);
 
   const TrialResult result = held_out.Run(settings);
   *calibration.add_reports() = Report("held-out histories", result);
@@ -154,7 +142,7 @@ absl::StatusOr<pb::Calibration> Calibrate(const LocalIndex& index, std::span<con
   std::vector<float> direction(dim);
   for (size_t i = 0; i < dim; ++i) direction[i] = std::sin(static_cast<float>(i + 1));
   for (const auto& shard : index.shards()) *calibration.add_shard_answers() = shard->Answer(direction);
-  progress("calibrating", 1);
+  progress("Calibrating", 1);
   return calibration;
 }
 

@@ -16,7 +16,7 @@ FineRow QuantizeFinely(std::span<const float> vector, float scale, int8_t* codes
   constexpr int kHalf = kFineSteps / 2;
   constexpr int kBias = kCodeBias * kFineSteps + kHalf;  // makes every step count positive
   const size_t width = CodeWidth(vector.size());
-  
+
   const float factor = scale > 1e-35F ? kFineSteps / scale : 0;
   thread_local std::vector<int32_t> buffer;
   buffer.assign(width, kBias);

@@ -21,13 +21,6 @@ std::vector<Lists> DealLists(const Lists& lists, size_t shards) {
     }
   }
 
-  if (getenv("GROUP")) {
-    size_t g = atoi(getenv("GROUP"));
-    std::vector<Lists> d(shards);
-    for (size_t i = 0; i < pieces.size(); ++i)
-      d[i / g % shards].emplace_back(pieces[i].begin(), pieces[i].end());
-    return d;
-  }
   // In each round every shard gets one list, and the emptiest gets the longest.
   std::vector<Lists> dealt(shards);
   std::vector<size_t> sizes(shards);

@@ -20,28 +20,37 @@ constexpr hn::RebindToUnsigned<decltype(kFloats)> kNumbers;
 constexpr size_t kLanes = hn::MaxLanes(kFloats);
 using Floats = hn::Vec<decltype(kFloats)>;
 
-HWY_INLINE Floats Reach(const ListScores& lists, size_t i, float deviations) {
-  return hn::MulAdd(hn::LoadU(kFloats, lists.spreads + i), hn::Set(kFloats, deviations * lists.unit),
-                    hn::LoadU(kFloats, lists.means + i));
+HWY_INLINE Floats Reach(const float* means, Floats deviations, float times) {
+  return hn::MulAdd(deviations, hn::Set(kFloats, times), hn::LoadU(kFloats, means));
+}
+
+Summit CombineSpreadsImpl(std::span<const float> means, const float* heads, float head_unit,
+                          const float* tails, float tail_unit, float reach_deviations, float* deviations) {
+  Floats mean = hn::Set(kFloats, std::numeric_limits<float>::lowest());
+  Floats reach = mean;
+  for (size_t i = 0; i < means.size(); i += kLanes) {
+    const Floats head = hn::Mul(hn::LoadU(kFloats, heads + i), hn::Set(kFloats, head_unit));
+    const Floats tail = hn::Mul(hn::LoadU(kFloats, tails + i), hn::Set(kFloats, tail_unit));
+    const Floats variance = hn::MulAdd(head, head, hn::MulAdd(tail, tail, hn::Set(kFloats, 1e-36F)));
+    const Floats deviation = hn::Mul(variance, hn::ApproximateReciprocalSqrt(variance));
+    hn::StoreU(deviation, kFloats, deviations + i);
+    mean = hn::Max(mean, hn::LoadU(kFloats, &means[i]));
+    reach = hn::Max(reach, Reach(&means[i], deviation, reach_deviations));
+  }
+  return {hn::ReduceMax(kFloats, mean), hn::ReduceMax(kFloats, reach)};
 }
 
 size_t PickImpl(const ListScores lists, float threshold, float deviations, uint32_t* numbers) {
   size_t count = 0;
   auto places = hn::Iota(kNumbers, 0);
   for (size_t i = 0; i < lists.count; i += kLanes) {
-    const auto near =
-        hn::RebindMask(kNumbers, hn::Ge(Reach(lists, i, deviations), hn::Set(kFloats, threshold)));
+    const Floats reach = Reach(lists.means + i, hn::LoadU(kFloats, lists.deviations + i), deviations);
+    const auto near = hn::RebindMask(kNumbers, hn::Ge(reach, hn::Set(kFloats, threshold)));
     hn::StoreU(hn::Compress(places, near), kNumbers, numbers + count);
     count += hn::CountTrue(kNumbers, near);
     places = hn::Add(places, hn::Set(kNumbers, kLanes));
   }
   return count;
-}
-
-float HighestReachImpl(const ListScores lists, float deviations) {
-  Floats highest = hn::Set(kFloats, std::numeric_limits<float>::lowest());
-  for (size_t i = 0; i < lists.count; i += kLanes) highest = hn::Max(highest, Reach(lists, i, deviations));
-  return hn::ReduceMax(kFloats, highest);
 }
 
 // Lin's approximation of the Gaussian tail: exp(-a z - b z^2) / 2, for z of 0 or more.
@@ -52,8 +61,8 @@ Tail ExpectedAboveImpl(const ListScores lists, float threshold, float deviations
   Floats items = hn::Zero(kFloats);
   Floats density = hn::Zero(kFloats);
   for (size_t i = 0; i < lists.count; i += kLanes) {
-    const Floats inverse = hn::ApproximateReciprocal(
-        hn::Max(hn::Mul(hn::LoadU(kFloats, lists.spreads + i), set(lists.unit)), set(1e-20F)));
+    const Floats inverse =
+        hn::ApproximateReciprocal(hn::Max(hn::LoadU(kFloats, lists.deviations + i), set(1e-20F)));
     const Floats z = hn::Mul(hn::Sub(set(threshold), hn::LoadU(kFloats, lists.means + i)), inverse);
     const Floats far = hn::Min(hn::Abs(z), set(10));
     // exp(x) is about the float whose bits are a linear function of x: good to 3%.
@@ -79,24 +88,26 @@ HWY_EXPORT(PickImpl);
 void Selection::Pick(const ListScores& lists, float threshold, float deviations) {
   if (numbers_.size() < lists.count + kBlockSize) {
     numbers_.resize(lists.count + kBlockSize);
-    for (auto* values : {&means_, &spreads_, &sizes_}) values->resize(numbers_.size());
+    for (auto* values : {&means_, &deviations_, &sizes_}) values->resize(numbers_.size());
   }
   size_ = HWY_DYNAMIC_DISPATCH(PickImpl)(lists, threshold, deviations, numbers_.data());
   for (size_t i = 0; i < size_; ++i) {
     means_[i] = lists.means[numbers_[i]];
-    spreads_[i] = lists.spreads[numbers_[i]];
+    deviations_[i] = lists.deviations[numbers_[i]];
     sizes_[i] = lists.sizes[numbers_[i]];
   }
-  picked_ = {means_.data(), spreads_.data(), sizes_.data(), BlocksFor(size_) * kBlockSize, lists.unit};
+  picked_ = {means_.data(), deviations_.data(), sizes_.data(), BlocksFor(size_) * kBlockSize};
   for (size_t i = size_; i < picked_.count; ++i) {
     means_[i] = -std::numeric_limits<float>::infinity();
-    spreads_[i] = sizes_[i] = 0;
+    deviations_[i] = sizes_[i] = 0;
   }
 }
 
-HWY_EXPORT(HighestReachImpl);
-float HighestReach(const ListScores& lists, float deviations) {
-  return HWY_DYNAMIC_DISPATCH(HighestReachImpl)(lists, deviations);
+HWY_EXPORT(CombineSpreadsImpl);
+Summit CombineSpreads(std::span<const float> means, const float* heads, float head_unit, const float* tails,
+                      float tail_unit, float reach_deviations, float* deviations) {
+  return HWY_DYNAMIC_DISPATCH(CombineSpreadsImpl)(means, heads, head_unit, tails, tail_unit, reach_deviations,
+                                                  deviations);
 }
 
 HWY_EXPORT(ExpectedAboveImpl);

@@ -9,21 +9,29 @@ namespace genpin {
 
 // Lists as one query sees them. Each array is a whole number of blocks long.
 struct ListScores {
-  const float* means = nullptr;
-  const float* spreads = nullptr;  // times `unit` is the standard deviation of a list's scores
+  const float* means = nullptr;  // minus infinity for a list that is left out
+  const float* deviations = nullptr;
   const float* sizes = nullptr;
   size_t count = 0;
-  float unit = 1;
 };
 
-// Some of those lists, in their order. Keep one for many queries.
+struct Summit {
+  float mean = 0;   // the highest of any list
+  float reach = 0;  // the highest mean plus some deviations
+};
+
+// Sets `deviations` to the length of (head_unit * heads[i], tail_unit * tails[i]).
+Summit CombineSpreads(std::span<const float> means, const float* heads, float head_unit, const float* tails,
+                      float tail_unit, float reach_deviations, float* deviations);
+
+// Some lists, in their order. Keep one for many queries.
 class Selection {
  public:
-  // Picks the lists whose mean is within `deviations` standard deviations of `threshold`, or above it.
+  // Picks the lists whose mean is within `deviations` of `threshold`, or above it.
   void Pick(const ListScores& lists, float threshold, float deviations);
 
   size_t size() const { return size_; }
-  uint32_t number(size_t i) const { return numbers_[i]; }
+  const uint32_t* numbers() const { return numbers_.data(); }
   const ListScores& lists() const { return picked_; }
 
  private:
@@ -31,12 +39,9 @@ class Selection {
   ListScores picked_;
   std::vector<uint32_t> numbers_;
   std::vector<float> means_;
-  std::vector<float> spreads_;
+  std::vector<float> deviations_;
   std::vector<float> sizes_;
 };
-
-// The highest of the lists' means plus `deviations` standard deviations.
-float HighestReach(const ListScores& lists, float deviations);
 
 struct Tail {
   float items = 0;

@@ -24,7 +24,8 @@ bool Within(std::span<const float> values, float least, float most) {
 bool Plausible(const RoutingTable& table) {
   constexpr float kHuge = 1e30F;
   return Within(table.mean, -kHuge, kHuge) && Within(table.rotation, -1.001F, 1.001F) &&
-         Within(table.covariance, -kHuge, kHuge) && Within(table.scales, 0, kHuge) && Within(table.spreads, 0, kHuge) &&
+         Within(table.covariance, -kHuge, kHuge) && Within(table.scales, 0, kHuge) &&
+         Within(table.head_spreads, 0, kHuge) && Within(table.tail_spreads, 0, kHuge) &&
          Within(table.sizes, 0, kMaxListSize);
 }
 
@@ -32,10 +33,11 @@ bool Consistent(const RoutingTable& table) {
   if (table.first_lists.size() < 2 || table.first_lists[0] != 0) return false;
   const size_t places = BlocksFor(table.lists()) * kBlockSize;
   return HeadFits(table.head_width, table.dim) && std::ranges::is_sorted(table.first_lists) && places > 0 &&
-         table.mean.size() == table.dim && table.rotation.size() == table.dim * table.dim &&
-         table.covariance.size() == table.rotation.size() &&
+         places < (1 << 24) && table.mean.size() == table.dim &&
+         table.rotation.size() == table.dim * table.dim && table.covariance.size() == table.rotation.size() &&
          table.codes.size() == places * CodeWidth(table.dim) && table.scales.size() == places &&
-         table.spreads.size() == places && table.sizes.size() == places;
+         table.head_spreads.size() == places && table.tail_spreads.size() == places &&
+         table.sizes.size() == places;
 }
 
 bool Consistent(const ShardFile& shard) {
@@ -49,9 +51,10 @@ bool Consistent(const ShardFile& shard) {
   const size_t rows = shard.rows.size() / shard.dim;
   return shard.number.size() == 1 && HeadFits(shard.head_width, shard.dim) &&
          shard.heads.size() == places * shard.head_width[0] && shard.codes.size() == places * width &&
-         shard.nibbles.size() == places * width / 2 && 
-         shard.tags.size() == places &&
-         std::ranges::all_of(shard.tags, [&](const ItemTag& tag) { return tag.row < rows && (tag.list < shard.lists.size() || tag.list == ItemTag::kPadding); });
+         shard.nibbles.size() == places * width / 2 && shard.tags.size() == places &&
+         std::ranges::all_of(shard.tags, [&](const ItemTag& tag) {
+           return tag.row < rows && (tag.list < shard.lists.size() || tag.list == ItemTag::kPadding);
+         });
 }
 
 }  // namespace
@@ -62,7 +65,8 @@ absl::StatusOr<RoutingTable> RoutingTable::Open(const Path& path) {
   table.dim = table.storage.dim();
   std::span<const std::byte> nothing_on_disk;
   table.storage.Bind(nothing_on_disk, table.head_width, table.mean, table.rotation, table.covariance,
-                     table.first_lists, table.codes, table.scales, table.spreads, table.sizes);
+                     table.first_lists, table.codes, table.scales, table.head_spreads, table.tail_spreads,
+                     table.sizes);
   if (!Consistent(table) || !Plausible(table)) return Damaged(path);
   return table;
 }
@@ -72,7 +76,7 @@ absl::StatusOr<ShardFile> ShardFile::Open(const Path& path) {
   ASSIGN_OR_RETURN(shard.storage, SectionReader::Open(path, kShardMagic));
   shard.dim = shard.storage.dim();
   shard.storage.Bind(shard.rows, shard.number, shard.head_width, shard.lists, shard.heads, shard.codes,
-                     shard.nibbles,  shard.tags);
+                     shard.nibbles, shard.tags);
   if (!Consistent(shard)) return Damaged(path);
   return shard;
 }

@@ -31,19 +31,20 @@ struct RoutingTable {
   std::span<const uint32_t> head_width;   // [1]
   std::span<const float> mean;            // [dim]; taken off before the centroids were rotated
   std::span<const float> rotation;        // [dim, dim]; a row vector goes on its left
-  std::span<const float> covariance;      // [dim, dim] of the residuals of a list with spread 1
+  std::span<const float> covariance;      // [dim, dim] of residuals, head and tail apart, at spreads of 1
   std::span<const uint32_t> first_lists;  // [shards + 1]
   std::span<const uint8_t> codes;
   std::span<const float> scales;
-  std::span<const float> spreads;
+  std::span<const float> head_spreads;
+  std::span<const float> tail_spreads;
   std::span<const float> sizes;
 };
 
 struct ListHeader {
   uint32_t first_block = 0;
   uint32_t size = 0;
-  float row_scale = 0;  // of all its items' 12-bit codes
-  float longest = 0;  // of its items
+  float row_scale = 0;   // of all its items' 12-bit codes
+  float longest = 0;     // of its items
   float head_scale = 0;  // of all its heads' codes
   float reach = 0;       // the length of the centroid plus that of the longest head
   // The lengths of what the heads leave out: a mean weighted to the longer ones, and the greatest.

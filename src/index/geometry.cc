@@ -24,7 +24,7 @@ Matrix RandomRotation(Eigen::Index dim) {
 
 // Enough dimensions for most of a score's variance, if queries vary as the items do, and at most half.
 uint32_t HeadWidth(const Eigen::VectorXf& variances) {
-  const double kShare = getenv("HEAD") ? atof(getenv("HEAD")) : 0.90;
+  constexpr double kShare = 0.9;
   const Eigen::ArrayXd effects = variances.cast<double>().array().square();
   Eigen::Index width = 1;
   while (2 * width < effects.size() && effects.head(width).sum() < kShare * effects.sum()) ++width;

@@ -13,6 +13,7 @@ class IdSet {
   explicit IdSet(std::span<const int64_t> ids) : ids_(ids.begin(), ids.end()) {}
 
   bool contains(int64_t id) const { return ids_.contains(id); }
+  void Prefetch(int64_t id) const { ids_.prefetch(id); }
   size_t size() const { return ids_.size(); }
 
  private:

@@ -89,7 +89,7 @@ class IndexWriter {
         Extend(heads, list.heads.codes());
         Extend(codes, list.codes);
         Extend(nibbles, list.nibbles);
-        
+
         for (size_t i = 0; i < list.members.size(); ++i) {
           const uint32_t item = dealt_[shard][cluster][list.members[i]];
           tags.push_back({items_.ids()[item], row_of_[item], static_cast<uint32_t>(headers.size() - 1)});
@@ -108,13 +108,18 @@ class IndexWriter {
     ASSIGN_OR_RETURN(SectionWriter writer, SectionWriter::Create(directory_ / description_.routing().name(),
                                                                  kRoutingMagic, items_.dim()));
     const Matrix shapes = Eigen::Map<const Matrix>(shapes_.data(), std::ssize(sizes_), geometry_.mean.size());
-    const Matrix covariance = ResidualCovariance(shapes);
+    const Eigen::Index head = std::min<Eigen::Index>(shapes.cols(), geometry_.head_width);
+    const Eigen::Index tail = shapes.cols() - head;
+    Matrix covariance = Matrix::Zero(shapes.cols(), shapes.cols());
+    covariance.topLeftCorner(head, head) = ResidualCovariance(shapes.leftCols(head));
+    if (tail > 0) covariance.bottomRightCorner(tail, tail) = ResidualCovariance(shapes.rightCols(tail));
     sizes_.resize(centroids_.scales().size());
-    spreads_.resize(sizes_.size());
+    head_spreads_.resize(sizes_.size());
+    tail_spreads_.resize(sizes_.size());
     writer.Reserve(0);
     return writer.Finish(std::array{geometry_.head_width}, std::span(geometry_.mean.data(), items_.dim()),
                          Flat(geometry_.rotation), Flat(covariance), first_lists_, centroids_.codes(),
-                         centroids_.scales(), spreads_, sizes_);
+                         centroids_.scales(), head_spreads_, tail_spreads_, sizes_);
   }
 
   absl::Status Describe(const std::string& training_run) {
@@ -151,7 +156,8 @@ class IndexWriter {
 
   void AddRoute(const EncodedList& list) {
     centroids_.Add(list.centroid.data(), list.centroid_scale);
-    spreads_.push_back(list.spread);
+    head_spreads_.push_back(list.head_spread);
+    tail_spreads_.push_back(list.header.typical_tail);
     sizes_.push_back(static_cast<float>(list.header.size));
     Extend(shapes_, list.shape);
   }
@@ -187,7 +193,8 @@ class IndexWriter {
 
   std::vector<uint32_t> first_lists_{0};
   BlockWriter centroids_;
-  std::vector<float> spreads_;
+  std::vector<float> head_spreads_;
+  std::vector<float> tail_spreads_;
   std::vector<float> sizes_;
   std::vector<float> shapes_;
 };
@@ -199,15 +206,15 @@ absl::StatusOr<std::vector<uint16_t>> WriteIndex(const ItemSource& items, const 
                                                  const std::string& training_run, const Path& directory,
                                                  const Progress& progress) {
   IndexWriter writer(items, geometry, dealt, directory);
-  progress("writing", 0);
+  progress("Writing", 0);
   RETURN_IF_ERROR(writer.WriteRows());
   for (uint32_t shard = 0; shard < dealt.size(); ++shard) {
-    progress("writing", 0.3 + 0.5 * shard / static_cast<double>(dealt.size()));
+    progress("Writing", 0.3 + 0.5 * shard / static_cast<double>(dealt.size()));
     RETURN_IF_ERROR(writer.WriteCodes(shard));
   }
   RETURN_IF_ERROR(writer.WriteRouting());
   RETURN_IF_ERROR(writer.Describe(training_run));
-  progress("writing", 1);
+  progress("Writing", 1);
   return writer.TakeShards();
 }
 

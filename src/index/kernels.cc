@@ -149,7 +149,6 @@ struct StoreSink {
 struct CandidateSink {
   template <size_t kColumns>
   HWY_INLINE void operator()(size_t query, size_t block, const Ints (&sums)[kColumns]) {
-    
     Ints signs = sums[0];
 #pragma GCC unroll 4
     for (size_t c = 1; c < kColumns; ++c) signs = hn::And(signs, sums[c]);
@@ -263,16 +262,19 @@ HWY_INLINE size_t FilterRowsOf(const uint8_t* rows, const int8_t* queries, size_
   return out.size;
 }
 
-void FilterRowsImpl(const uint8_t* rows, const int8_t* queries, size_t width, Candidates& in, Candidates& out) {
+void FilterRowsImpl(const uint8_t* rows, const int8_t* queries, size_t width, Candidates& in,
+                    Candidates& out) {
   std::fill_n(in.places + in.size, Candidates::kSlack, 0);
   std::fill_n(in.labels + in.size, Candidates::kSlack, 0);
   std::fill_n(in.values + in.size, Candidates::kSlack, std::numeric_limits<int32_t>::max());
-  out.size = width == 128 ? FilterRowsOf<128>(rows, queries, width, in, out) : FilterRowsOf<0>(rows, queries, width, in, out);
+  out.size = width == 128 ? FilterRowsOf<128>(rows, queries, width, in, out)
+                          : FilterRowsOf<0>(rows, queries, width, in, out);
   in.size = 0;
 }
 
-int32_t DotFineImpl(const uint8_t* row, const uint8_t* nibbles, const int8_t* query, const uint8_t* query_nibbles, size_t width) {
- const size_t half = width / 2;
+int32_t DotFineImpl(const uint8_t* row, const uint8_t* nibbles, const int8_t* query,
+                    const uint8_t* query_nibbles, size_t width) {
+  const size_t half = width / 2;
   const auto fifteen = hn::Set(kBytes, 15);
   const auto centred = [](auto nibble) HWY_ATTR {
     return hn::Sub(hn::BitCast(kSignedBytes, nibble), hn::Set(kSignedBytes, kFineSteps / 2));
@@ -372,7 +374,8 @@ void FilterRows(const uint8_t* rows, const int8_t* queries, size_t width, Candid
 }
 
 HWY_EXPORT(DotFineImpl);
-int32_t DotFine(const uint8_t* row, const uint8_t* nibbles, const int8_t* query, const uint8_t* query_nibbles, size_t width) {
+int32_t DotFine(const uint8_t* row, const uint8_t* nibbles, const int8_t* query, const uint8_t* query_nibbles,
+                size_t width) {
   return HWY_DYNAMIC_DISPATCH(DotFineImpl)(row, nibbles, query, query_nibbles, width);
 }
 

@@ -42,7 +42,8 @@ void FilterRows(const uint8_t* rows, const int8_t* queries, size_t width, Candid
 
 // The products that the last 4 bits add: the row's codes times the query's fine codes, plus the
 // row's nibbles times the query's codes. The row's biases are included.
-int32_t DotFine(const uint8_t* row, const uint8_t* nibbles, const int8_t* query, const uint8_t* query_nibbles, size_t width);
+int32_t DotFine(const uint8_t* row, const uint8_t* nibbles, const int8_t* query, const uint8_t* query_nibbles,
+                size_t width);
 
 // For each query, the vector with the highest score plus bias. `biases` has one for each place.
 void BestInBlocks(const Blocks& blocks, const float* biases, std::span<const CodeRow> queries,

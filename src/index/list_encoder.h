@@ -18,24 +18,26 @@ struct EncodedList {
   BlockWriter heads;
   std::vector<uint8_t> codes;
   std::vector<uint8_t> nibbles;
-  
+
   std::vector<uint32_t> members;  // rows of the cluster, in the order of the codes
-  float spread = 0;
-  Eigen::RowVectorXf shape;  // one member's residual over the spread, as a sample for the covariance
+  float head_spread = 0;          // the tail's is header.typical_tail
+  Eigen::RowVectorXf shape;       // one member's residual over the spreads, as a sample for the covariance
 };
 
 class ListEncoder {
  public:
   explicit ListEncoder(const Geometry& geometry);
 
-  // Usually gives one list. Rows far from the rest get lists of their own, so that one spread
-  // describes each list fairly. Thread-safe.
+  // Usually gives one list. Near copies, and rows far from the rest or of another length, get lists
+  // of their own, so that one spread describes each list fairly. Thread-safe.
   std::vector<EncodedList> Encode(const Matrix& rows) const;
 
  private:
   // The root mean square score of each residual, under queries that vary as the items do.
   Eigen::VectorXf Reaches(const Matrix& residuals) const;
-  EncodedList EncodeOne(const Matrix& rotated, std::vector<uint32_t> members) const;
+  void EncodeInBands(const Matrix& rotated, std::span<const uint32_t> members,
+                     std::vector<EncodedList>& lists) const;
+  EncodedList EncodeOne(Matrix rows) const;
 
   const Geometry& geometry_;
   Matrix query_metric_;

@@ -95,7 +95,7 @@ LocalIndex::Cost LocalIndex::Run(SearchBatch& batch,
       cost.scanned.queries += stats.queries;
       cost.scanned.items_scanned += stats.items_scanned;
       cost.scanned.candidates += stats.candidates;
-cost.scanned.rows_read += stats.rows_read;
+      cost.scanned.rows_read += stats.rows_read;
       cost.bytes += request.size() + replies[shard].size();
     }
     cost.replica_seconds += ThreadCpuSeconds() - planned;

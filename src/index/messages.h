@@ -54,8 +54,8 @@ struct Hit {
   // The high 24 bits of a float, the standard deviation of `score`, and then the probe's tag.
   uint32_t error_and_tag;
 
-  float error() const { return std::bit_cast<float>(error_and_tag & ~0xffU); }
-  uint8_t tag() const { return error_and_tag & 0xffU; }
+  static float ErrorOf(uint32_t packed) { return std::bit_cast<float>(packed & ~0xffU); }
+  static uint8_t TagOf(uint32_t packed) { return packed & 0xffU; }
   static uint32_t Pack(float error, uint8_t tag) { return (std::bit_cast<uint32_t>(error) & ~0xffU) | tag; }
 };
 

@@ -11,8 +11,8 @@ namespace genpin {
 QueryCode::QueryCode(std::span<const float> rotated, size_t head_width)
     : body(QueryBodyBytes(rotated.size(), false), '\0') {
   auto* codes = reinterpret_cast<int8_t*>(body.data());
-  const FineRow row =
-      QuantizeFinely(rotated, MaxMagnitude(rotated) / kMaxCode, codes, reinterpret_cast<uint8_t*>(codes) + CodeWidth(rotated.size()));
+  const FineRow row = QuantizeFinely(rotated, MaxMagnitude(rotated) / kMaxCode, codes,
+                                     reinterpret_cast<uint8_t*>(codes) + CodeWidth(rotated.size()));
   header.scale = row.coarse.scale;
   header.sum = row.coarse.sum;
   header.fine_sum = row.fine_sum;

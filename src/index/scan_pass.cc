@@ -33,7 +33,6 @@ ScanPass::Queue::Queue(size_t most) : storage(3 * (most + Candidates::kSlack)) {
 
 ScanPass::ScanPass() : candidates_(kMostCandidates), finalists_(kMostCandidates + kFinalistsAtOnce) {}
 
-
 ScanStats ScanPass::Run(const ShardFile& shard, std::span<const std::string_view> requests,
                         std::span<std::string> replies) {
   shard_ = &shard;
@@ -119,16 +118,21 @@ void ScanPass::SieveHeads(uint32_t number, const uint8_t* next) {
       const Job& job = jobs_[visit.label >> 8];
       const QueryHeader& query = job.header;
       const float margin = query.margin * kRoundingError;
-      const float tail = std::min(query.tail_reach * list.typical_tail, query.tail_length * list.longest_tail);
-      const float head = query.threshold - visit.base - tail - margin * (list.head_scale + query.scale * list.reach) -
+      const float tail =
+          std::min(query.tail_reach * list.typical_tail, query.tail_length * list.longest_tail);
+      const float head = query.threshold - visit.base - tail -
+                         margin * (list.head_scale + query.scale * list.reach) -
                          kFloatError * std::abs(visit.base);
       const float row = query.threshold - margin * (list.row_scale + query.scale * list.longest);
-      queries[i] = {CodesOf(visit.label >> 8),
-                    Bar(head * job.inverse_scale * per_head_step + kCodeBias * static_cast<float>(query.head_sum)),
-                    Bar(row * job.inverse_scale * per_row_step + kCodeBias * static_cast<float>(query.sum)), visit.label};
+      queries[i] = {
+          CodesOf(visit.label >> 8),
+          Bar(head * job.inverse_scale * per_head_step + kCodeBias * static_cast<float>(query.head_sum)),
+          Bar(row * job.inverse_scale * per_row_step + kCodeBias * static_cast<float>(query.sum)),
+          visit.label};
       __builtin_prefetch(queries[i].codes);
     }
-    FilterHeads(shard_->HeadsOf(list), list.first_block * kBlockSize, {queries.data(), count}, next, candidates_.items);
+    FilterHeads(shard_->HeadsOf(list), list.first_block * kBlockSize, {queries.data(), count}, next,
+                candidates_.items);
     stats_.items_scanned += count * list.size;
     if (candidates_.items.size >= kCandidatesAtOnce) SieveCandidates();
   }
@@ -153,7 +157,8 @@ void ScanPass::ScoreFinalists() {
       __builtin_prefetch(nibbles);
       __builtin_prefetch(nibbles + width_ / 2 - 1);
     }
-    if (i >= kAhead) Score(finalists.places[i - kAhead], finalists.labels[i - kAhead], finalists.values[i - kAhead]);
+    if (i >= kAhead)
+      Score(finalists.places[i - kAhead], finalists.labels[i - kAhead], finalists.values[i - kAhead]);
   }
 }
 
@@ -163,9 +168,10 @@ void ScanPass::Score(uint32_t place, uint32_t label, int32_t sum) {
   const ListHeader& list = shard_->lists[tag.list];
   Job& job = jobs_[label >> 8];
   const QueryHeader& query = job.header;
-  const int64_t fine = DotFine(&shard_->codes[place * width_], &shard_->nibbles[place * width_ / 2], CodesOf(label >> 8),
-                               reinterpret_cast<const uint8_t*>(job.body) + width_, width_) -
-                       int64_t{kCodeBias} * query.fine_sum - int64_t{kFineSteps / 2} * query.sum;
+  const int64_t fine =
+      DotFine(&shard_->codes[place * width_], &shard_->nibbles[place * width_ / 2], CodesOf(label >> 8),
+              reinterpret_cast<const uint8_t*>(job.body) + width_, width_) -
+      int64_t{kCodeBias} * query.fine_sum - int64_t{kFineSteps / 2} * query.sum;
   const int64_t coarse = sum - int64_t{kCodeBias} * query.sum;
   float score = static_cast<float>(coarse * kFineSteps + fine) * (query.scale / kFineSteps) * list.row_scale;
   float error = kRoundingError / kFineSteps * (list.row_scale + query.scale * list.longest);

@@ -18,7 +18,7 @@ struct ScanStats {
   uint64_t queries = 0;
   uint64_t items_scanned = 0;
   uint64_t candidates = 0;  // items that passed the first sieve
- uint64_t rows_read = 0;  // float32 rows, which come from the file and not from our own memory
+  uint64_t rows_read = 0;   // float32 rows, which come from the file and not from our own memory
 };
 
 // Items pass through three sieves. All of a probed list have their heads scored, together for all
@@ -40,7 +40,7 @@ class ScanPass {
     QueryHeader header;
     const char* body = nullptr;
     float inverse_scale = 0;
- uint32_t request = 0;
+    uint32_t request = 0;
     uint32_t hits = 0;
     uint32_t last_hit = 0;  // in found_
   };
@@ -69,7 +69,9 @@ class ScanPass {
   };
 
   bool Parse(std::string_view bytes, uint32_t request);
-  const int8_t* CodesOf(size_t job) const { return reinterpret_cast<const int8_t*>(codes_.data()) + job * width_; }
+  const int8_t* CodesOf(size_t job) const {
+    return reinterpret_cast<const int8_t*>(codes_.data()) + job * width_;
+  }
   void GroupByList();
   void SieveHeads(uint32_t list, const uint8_t* next);
   void SieveCandidates();

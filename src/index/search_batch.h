@@ -14,20 +14,6 @@
 
 namespace genpin {
 
-// The spans must outlive the batch, or last until the query is answered or dropped.
-struct Query {
-  std::span<const float> vector;  // [dim], finite
-  uint32_t count = 200;           // 1 to 2,000
-  std::span<const int64_t> excluded;
-};
-
-// Valid only during the callback that receives it.
-struct Answer {
-  std::span<const int64_t> item_ids;  // best first
-  std::span<const float> scores;
-  std::span<const uint32_t> missing_shards;  // ascending; may be all of them
-};
-
 // A search runs in rounds. Nearly all queries finish in the first, and none takes more than a few:
 //
 //   while (!batch.finished()) {
@@ -47,7 +33,6 @@ class SearchBatch {
   // `searcher` must outlive the batch. `taken_down` may be null.
   SearchBatch(const Searcher& searcher, std::span<const Query> queries,
               std::shared_ptr<const IdSet> taken_down, Mode mode = Mode::kCalibrated);
-  ~SearchBatch();
 
   // Gives a shard up, at any time. Every later answer lists it as missing, holds none of its
   // items, and keeps the recall floor over the other shards, which may take a further round.
@@ -68,13 +53,10 @@ class SearchBatch {
   bool finished() const { return open_ == 0; }
 
  private:
-  struct Search;
-  class Merger;
-
-  void Ask(uint32_t query, float* means, std::vector<std::string>& requests);
-
   const Searcher& searcher_;
   std::shared_ptr<const IdSet> taken_down_;
+  Mode mode_;
+  Searcher::Levels levels_;
   std::vector<float> units_;  // [queries, dim]
   std::vector<Search> searches_;
   size_t open_ = 0;

@@ -1,6 +1,7 @@
 #include "index/searcher.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
 #include "base/status.h"
@@ -23,13 +24,42 @@ Searcher::Searcher(std::shared_ptr<const RoutingTable> table, pb::SearchSettings
   }
 }
 
-void Searcher::NoteTakedowns(size_t hits, size_t taken_down) const {
+Searcher::Levels Searcher::levels() const {
+  return {dials_[0].level(), dials_[1].level(), dials_[2].level()};
+}
+
+Effort Searcher::FirstEffort(const Search& search, const Levels& levels, bool takedowns, bool exact) const {
+  const auto [more, deeper, sharper] = levels;
+  const int boost = boost_;
+  exact = exact || settings_.exact() || boost >= kMaxBoost;
+  const auto excluded = static_cast<float>(search.query.excluded.size());
+  // In coarse steps, so that the same request gets the same answer while the share wavers.
+  const float surviving = takedowns ? std::ceil(surviving_share_ * 16) / 16 : 1;
+  const float wanted = static_cast<float>(search.wanted()) / surviving;
+  const float surplus = std::max(1.F, settings_.surplus()) * std::pow(1.4F, static_cast<float>(more));
+  return {
+      // Few of a user's exclusions are usually among their best items. If they are, a second round follows.
+      .items = surplus * (wanted + excluded / 8),
+      .depth = exact
+                   ? kEveryList
+                   : settings_.depth() + 0.2F * static_cast<float>(deeper) + 0.5F * static_cast<float>(boost),
+      .limit = static_cast<uint32_t>(1.25F * wanted + excluded),
+      .precise = exact || settings_.precise() || sharper > 0 || boost >= 2,
+  };
+}
+
+void Searcher::Note(const Levels& levels, const Outcome& outcome) const {
+  for (size_t i = 0; i < kShortfalls && outcome.first_rounds > 0; ++i) {
+    dials_[i].Note(levels[i], outcome.first_rounds, outcome.shortfalls[i]);
+    shortfalls_[i] += outcome.shortfalls[i];
+  }
+  const float before = surviving_share_;
+  if (outcome.hits == 0 || (outcome.hits_taken_down == 0 && before == 1)) return;
   constexpr float kMemory = 200'000;  // hits
-  if (hits == 0) return;
-  const float share = 1 - static_cast<float>(taken_down) / static_cast<float>(hits);
-  const float weight = std::min(1.F, static_cast<float>(hits) / kMemory);
+  const auto hits = static_cast<float>(outcome.hits);
+  const float share = 1 - static_cast<float>(outcome.hits_taken_down) / hits;
   // Racing updates may lose one another, which a hint can afford.
-  surviving_share_ = std::max(0.05F, surviving_share_ + weight * (share - surviving_share_));
+  surviving_share_ = std::clamp(std::lerp(before, share, std::min(1.F, hits / kMemory)), 0.05F, 1.F);
 }
 
 }  // namespace genpin

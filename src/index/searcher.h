@@ -1,6 +1,7 @@
 // The gateway's half of one generation's index.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <cstdint>
 #include <memory>
@@ -9,7 +10,10 @@
 #include "absl/status/statusor.h"
 #include "base/file.h"
 #include "genpin/internal/index.pb.h"
+#include "index/dial.h"
 #include "index/formats.h"
+#include "index/merger.h"
+#include "index/search.h"
 
 namespace genpin {
 
@@ -34,9 +38,23 @@ class Searcher {
   void set_boost(int level) const { boost_ = level; }
   int boost() const { return boost_; }
 
-  // The share of recent hits that were not taken down, by which later queries ask for more.
-  void NoteTakedowns(size_t hits, size_t taken_down) const;
-  float surviving_share() const { return surviving_share_; }
+  // One for each Shortfall. They add to the calibrated effort.
+  using Levels = std::array<int, kShortfalls>;
+  Levels levels() const;
+
+  Effort FirstEffort(const Search& search, const Levels& levels, bool takedowns, bool exact) const;
+
+  // What a batch's round showed.
+  struct Outcome {
+    size_t first_rounds = 0;
+    std::array<size_t, kShortfalls> shortfalls{};  // of those
+    size_t hits = 0;
+    size_t hits_taken_down = 0;
+  };
+  void Note(const Levels& levels, const Outcome& outcome) const;
+
+  // How many first rounds have failed in this way.
+  uint64_t shortfalls(Shortfall kind) const { return shortfalls_[static_cast<size_t>(kind)]; }
 
  private:
   std::shared_ptr<const RoutingTable> table_;
@@ -44,7 +62,9 @@ class Searcher {
   std::vector<float> shard_items_;
   float items_ = 0;
   mutable std::atomic<int> boost_ = 0;
-  mutable std::atomic<float> surviving_share_ = 1;
+  mutable std::array<Dial, kShortfalls> dials_{Dial(12), Dial(10), Dial(1)};
+  mutable std::array<std::atomic<uint64_t>, kShortfalls> shortfalls_{};
+  mutable std::atomic<float> surviving_share_ = 1;  // of recent hits, after takedowns
 };
 
 }  // namespace genpin

@@ -70,12 +70,13 @@ TrialResult Trial::Search(const pb::SearchSettings& settings, uint32_t count,
                           absl::FunctionRef<void(size_t query, const Answer&)> on_answer) const {
   // About as many as a busy cluster scans at once, unless that would leave cores idle.
   const size_t at_once = std::clamp<size_t>(size() / CoreCount() + 1, 128, 1024);
-  const Searcher searcher(index_.routing(), settings);
-  const size_t dim = searcher.dim();
+  const size_t dim = index_.description().dim();
   const double share = 1 / static_cast<double>(size());
   TrialResult result;
   absl::Mutex mutex;
   ParallelFor((size() + at_once - 1) / at_once, [&](size_t task) {
+    // A searcher of its own has no history to adapt to, so it shows the settings alone.
+    const Searcher searcher(index_.routing(), settings);
     const size_t first = task * at_once;
     std::vector<Query> queries;
     for (size_t i = first; i < std::min(size(), first + at_once); ++i) {
@@ -91,12 +92,15 @@ TrialResult Trial::Search(const pb::SearchSettings& settings, uint32_t count,
     for (size_t i = 0; i < found.size(); ++i) on_answer(first + i, {found[i].ids, found[i].scores});
     const absl::MutexLock lock(mutex);
     result.second_rounds += share * static_cast<double>(cost.second_rounds);
+    for (size_t i = 0; i < kShortfalls; ++i) {
+      result.shortfalls[i] += share * static_cast<double>(searcher.shortfalls(static_cast<Shortfall>(i)));
+    }
     result.scanned_share += share * static_cast<double>(cost.scanned.items_scanned) / searcher.items();
     result.gateway_us += share * 1e6 * cost.gateway_seconds;
     result.replica_us += share * 1e6 * cost.replica_seconds;
     result.bytes += share * static_cast<double>(cost.bytes);
     result.candidates += share * static_cast<double>(cost.scanned.candidates);
-result.rows_read += share * static_cast<double>(cost.scanned.rows_read);
+    result.rows_read += share * static_cast<double>(cost.scanned.rows_read);
   });
   return result;
 }

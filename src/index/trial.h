@@ -19,13 +19,14 @@ struct TrialResult {
   std::vector<int> misses;   // for each query, ascending
   double head_recall = 1;    // the lowest mean recall among the answers' first 1, 10 and 50
   double second_rounds = 0;  // the share of queries that took more than one
+  std::array<double, kShortfalls> shortfalls{};  // that share by cause
   double scanned_share = 0;
   // For a mean query.
   double gateway_us = 0;
   double replica_us = 0;
   double bytes = 0;
   double candidates = 0;
- double rows_read = 0;
+  double rows_read = 0;
 };
 
 // A set of queries, with their exact answers.
