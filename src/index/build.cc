@@ -15,32 +15,34 @@
 namespace genpin {
 namespace {
 
-// Lists hold about 250 items at 2M, and grow slowly from there.
-size_t ListCount(size_t items) {
-  const auto count = static_cast<double>(items);
-  return static_cast<size_t>(std::max(1.0, std::min(count / 128, 8192 * std::pow(count / 2e6, 0.85))));
-}
-
 struct Stage {
   float variance_power;  // see Geometry::Metric
   float length_power;    // below 1, so that long items still gather by topic
-  double share;          // of the final number of lists
+  double lists;
 };
 
-// The first stage weighs all directions alike, which tells topics apart best. The second cuts
-// large topics along the directions in which their scores vary most.
-constexpr std::array kStages{Stage{0, 0, 0.5}, Stage{1, 0.5, 1}};
+// The first stage weighs all directions alike, which tells topics apart best. It needs a list for
+// about every 500 items, or small topics hide in mixed lists. The second cuts large topics along
+// the directions in which their scores vary most.
+std::array<Stage, 2> Stages(size_t items) {
+  const auto count = static_cast<double>(items);
+  // About 250 items a list at 2M, and 400 at 40M: planning scores every list.
+  const double lists = std::max(1.0, std::min(count / 128, 8192 * std::pow(count / 2e6, 0.85)));
+  return {Stage{0, 0, std::clamp(count / 500, 0.5 * lists, 0.8 * lists)}, Stage{1, 0.5, lists}};
+}
+
 constexpr double kGrowth = 1.25;
 constexpr int kSettlingPasses = 2;
 
 absl::StatusOr<Lists> Cluster(const ItemSource& items, const Geometry& geometry, const Progress& progress) {
   const size_t count = items.ids().size();
-  const auto target = static_cast<double>(ListCount(count));
+  const std::array stages = Stages(count);
+  const double target = stages.back().lists;
   Points points(count, items.dim());
   Lists lists(1, std::vector<uint32_t>(count));
   std::iota(lists[0].begin(), lists[0].end(), 0);
   double wanted = target / 64;
-  for (const Stage& stage : kStages) {
+  for (const Stage& stage : stages) {
     const Matrix metric = geometry.Metric(stage.variance_power);
     RETURN_IF_ERROR(ForEachChunk(items, [&](size_t first, Matrix& rows) {
       Matrix mapped = Product(rows.rowwise() - geometry.mean, metric);
@@ -50,8 +52,8 @@ absl::StatusOr<Lists> Cluster(const ItemSource& items, const Geometry& geometry,
         points.Set(first + i, {mapped.row(i).data(), items.dim()});
       return absl::OkStatus();
     }));
-    for (int settled = 0; settled <= kSettlingPasses; settled += wanted == target * stage.share ? 1 : 0) {
-      wanted = std::min(wanted * kGrowth, target * stage.share);
+    for (int settled = 0; settled <= kSettlingPasses; settled += wanted == stage.lists ? 1 : 0) {
+      wanted = std::min(wanted * kGrowth, stage.lists);
       Split(points, static_cast<size_t>(wanted), lists);
       Reassign(points, lists);
       progress("Clustering", 0.95 * wanted / target);

@@ -13,7 +13,9 @@ namespace {
 // The floor allows 10 misses. A sample must stay well inside that, since traffic is far larger.
 constexpr int kMostMisses = 7;
 constexpr int kManyMisses = 5;
-constexpr double kManyMissesShare = 0.001;
+// The share of queries that may have many. It falls about fifteenfold with each two more misses.
+constexpr double kSampleShare = 0.001;
+constexpr double kHarderShare = 0.003;
 constexpr double kLeastHeadRecall = 0.975;
 // A second round doubles a request's latency and cost.
 constexpr double kSecondRoundShare = 0.015;
@@ -22,8 +24,8 @@ constexpr float kLeastDepth = 3.7F;
 constexpr float kDepthStep = 0.1F;
 constexpr size_t kHardQueries = 2000;  // of each kind
 
-bool Holds(const TrialResult& result) {
-  return result.misses.back() <= kMostMisses && result.ShareMissing(kManyMisses) <= kManyMissesShare &&
+bool Holds(const TrialResult& result, double share) {
+  return result.misses.back() <= kMostMisses && result.ShareMissing(kManyMisses) <= share &&
          result.head_recall >= kLeastHeadRecall;
 }
 
@@ -77,14 +79,14 @@ void Deepen(pb::SearchSettings& settings, size_t dim) {
 }
 
 // Raises `settings` until the trial holds the floor.
-void Tune(const Trial& trial, size_t dim, pb::SearchSettings& settings) {
-  while (!settings.exact() && !Holds(trial.Run(settings))) {
+void Tune(const Trial& trial, double share, size_t dim, pb::SearchSettings& settings) {
+  while (!settings.exact() && !Holds(trial.Run(settings), share)) {
     pb::SearchSettings other = settings;
     Deepen(settings, dim);
     if (settings.precise()) continue;
     // If much deeper probing does not help, the misses come from rounding.
     other.set_depth(other.depth() + 1.5F);
-    if (!Holds(trial.Run(other))) settings.set_precise(true);
+    if (!Holds(trial.Run(other), share)) settings.set_precise(true);
   }
 }
 
@@ -126,11 +128,12 @@ absl::StatusOr<pb::Calibration> Calibrate(const LocalIndex& index, std::span<con
   pb::SearchSettings& settings = *calibration.mutable_settings();
   settings.set_exact(exact);
   settings.set_depth(kLeastDepth);
-  settings.set_surplus(1.1F);
+  settings.set_surplus(1.2F);
   AvoidSecondRounds(sample, dim, settings);
-  for (const Trial* trial : {&sample, &harder}) Tune(*trial, dim, settings);
+  Tune(sample, kSampleShare, dim, settings);
+  Tune(harder, kHarderShare, dim, settings);
   Deepen(settings, dim);  // slack, for misses too rare to show in a sample
-  Tune(held_out, dim, settings);
+  Tune(held_out, kSampleShare, dim, settings);
   progress("Calibrating", 0.9);
 
   const TrialResult result = held_out.Run(settings);

@@ -1,0 +1,238 @@
+// Build, calibrate, plan, scan and merge together, against brute force.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <numeric>
+#include <random>
+
+#include "absl/log/check.h"
+#include "index/build.h"
+#include "index/calibrate.h"
+#include "index/local_index.h"
+
+namespace genpin {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::ElementsAreArray;
+
+constexpr size_t kDim = 72;
+constexpr uint32_t kShards = 8;
+
+// Topics of 200 items. Item 0 is zero, item 1 is tiny, and items 400 to 699 are near copies.
+struct Catalog : ItemSource {
+  explicit Catalog(size_t count) : vectors(count * kDim), numbers(count) {
+    std::mt19937 random(1);
+    std::normal_distribution<float> normal;
+    std::vector<float> topic(kDim);
+    for (size_t item = 0; item < count; ++item) {
+      numbers[item] = static_cast<int64_t>(item);
+      for (size_t d = 0; d < kDim; ++d) {
+        if (item % 200 == 0) topic[d] = normal(random);
+        float& value = vectors[item * kDim + d];
+        value = (topic[d] + normal(random)) / std::sqrt(static_cast<float>(d + 1));
+        if (item < 2) value *= 1e-6F * static_cast<float>(item);
+        if (item > 400 && item < 700) value = vectors[400 * kDim + d] + 1e-4F * normal(random);
+      }
+    }
+  }
+
+  size_t dim() const override { return kDim; }
+  std::span<const int64_t> ids() const override { return numbers; }
+  absl::Status Read(size_t first, size_t count, float* out) const override {
+    std::copy_n(&vectors[first * kDim], count * kDim, out);
+    return absl::OkStatus();
+  }
+  std::span<const float> operator[](size_t item) const { return {&vectors[item * kDim], kDim}; }
+
+  std::vector<float> vectors;
+  std::vector<int64_t> numbers;
+};
+
+double Score(std::span<const float> a, std::span<const float> b) {
+  return std::inner_product(a.begin(), a.end(), b.begin(), 0.0, std::plus(), std::multiplies<double>());
+}
+
+struct Kept {
+  std::vector<int64_t> ids;
+  std::vector<float> scores;
+  std::vector<uint32_t> missing;
+};
+
+struct World {
+  explicit World(size_t items) : catalog(items) {
+    const Path directory = Path(testing::TempDir()) / absl::StrCat("index-", getpid(), "-", items);
+    const Progress quiet = [](std::string_view, double) {};
+    std::filesystem::create_directories(directory);
+    shard_of = BuildIndex(catalog, {kShards, "run"}, directory, quiet).value();
+    index = LocalIndex::Open(directory).value();
+    std::filesystem::remove_all(directory);
+    calibration = Calibrate(*index, index->SampleVectors(200, 5), false, quiet).value();
+    searcher = std::make_unique<Searcher>(index->routing(), calibration.settings());
+  }
+
+  // Loses `lost` after the first round's requests have gone out.
+  Kept Ask(const Query& query, std::span<const uint32_t> lost = {}, std::span<const int64_t> taken_down = {},
+           SearchBatch::Mode mode = SearchBatch::Mode::kCalibrated) const {
+    Kept kept;
+    SearchBatch batch(*searcher, {&query, 1}, std::make_shared<IdSet>(taken_down), mode);
+    for (int round = 0; !batch.finished(); ++round) {
+      CHECK_LT(round, 12);
+      const std::vector<std::string> requests = batch.Plan();
+      std::vector<std::string> replies(kShards);
+      for (uint32_t shard = 0; shard < kShards; ++shard) {
+        const std::string_view request = requests[shard];
+        index->shards()[shard]->Scan({&request, 1}, {&replies[shard], 1});
+      }
+      for (const uint32_t shard : lost) batch.Lose(shard);
+      batch.Merge(std::vector<std::string_view>(replies.begin(), replies.end()),
+                  [&](size_t, const Answer& answer) {
+                    kept = {{answer.item_ids.begin(), answer.item_ids.end()},
+                            {answer.scores.begin(), answer.scores.end()},
+                            {answer.missing_shards.begin(), answer.missing_shards.end()}};
+                  });
+    }
+    return kept;
+  }
+
+  // Checks the length, eligibility, order and scores, and returns the recall.
+  double Recall(const Query& query, const Kept& kept, std::span<const int64_t> taken_down = {}) const {
+    const IdSet excluded(query.excluded);
+    const IdSet gone(taken_down);
+    const auto eligible = [&](int64_t id) {
+      return !excluded.contains(id) && !gone.contains(id) &&
+             !std::ranges::binary_search(kept.missing, shard_of[id]);
+    };
+    std::vector<double> scores;
+    for (const int64_t id : catalog.ids()) {
+      if (eligible(id)) scores.push_back(Score(query.vector, catalog[id]));
+    }
+    std::ranges::sort(scores, std::greater());
+    const size_t count = std::min<size_t>(query.count, scores.size());
+    EXPECT_EQ(kept.ids.size(), count);
+    EXPECT_EQ(IdSet(kept.ids).size(), count);
+    EXPECT_TRUE(std::ranges::is_sorted(kept.scores, std::greater()));
+    double good = 0;
+    for (size_t i = 0; i < kept.ids.size(); ++i) {
+      const auto item = catalog[kept.ids[i]];
+      const double score = Score(query.vector, item);
+      EXPECT_TRUE(eligible(kept.ids[i]));
+      EXPECT_NEAR(kept.scores[i], score,
+                  0.005 * std::sqrt(Score(item, item) * Score(query.vector, query.vector)));
+      good += score >= scores[count - 1] - 1e-5 * std::abs(scores[count - 1]) ? 1 : 0;
+    }
+    return good / static_cast<double>(count);
+  }
+
+  Catalog catalog;
+  std::vector<uint16_t> shard_of;
+  std::unique_ptr<LocalIndex> index;
+  pb::Calibration calibration;
+  std::unique_ptr<Searcher> searcher;
+};
+
+const World& Large() {
+  static const World world(30'000);
+  return world;
+}
+
+TEST(SearchTest, EachAnswerKeepsTheFloorWithoutScanningEverything) {
+  for (size_t item = 2; item < 30'000; item += 149) {
+    for (const uint32_t count : {200, 2000}) {
+      const Query query{Large().catalog[item], count};
+      EXPECT_GE(Large().Recall(query, Large().Ask(query)), 0.95) << item;
+    }
+  }
+  EXPECT_LT(Large().calibration.reports(0).scanned_share(), 0.6);
+}
+
+TEST(SearchTest, ExactModeMissesNothing) {
+  for (size_t item = 400; item < 30'000; item += 997) {
+    const Query query{Large().catalog[item]};
+    EXPECT_EQ(Large().Recall(query, Large().Ask(query, {}, {}, SearchBatch::Mode::kExact)), 1) << item;
+  }
+}
+
+TEST(SearchTest, AShortAnswerIsTheHeadOfTheFullOne) {
+  const Kept full = Large().Ask({Large().catalog[5000]});
+  EXPECT_THAT(Large().Ask({Large().catalog[5000], 7}).ids, ElementsAreArray(full.ids.data(), 7));
+}
+
+TEST(SearchTest, ShardsLostInMidRequestAreNamedAndTheRestKeepTheFloor) {
+  for (const std::vector<uint32_t>& lost : {std::vector<uint32_t>{3}, {0, 1, 2, 3, 4, 6, 7}}) {
+    for (size_t item = 400; item < 30'000; item += 997) {
+      const Query query{Large().catalog[item]};
+      const Kept kept = Large().Ask(query, lost);
+      EXPECT_EQ(kept.missing, lost);
+      EXPECT_GE(Large().Recall(query, kept), 0.95) << item;
+    }
+  }
+}
+
+TEST(SearchTest, TheUsersBestItemsMayAllBeExcludedOrTakenDown) {
+  Query query{Large().catalog[9000], 2000};
+  const std::vector<int64_t> best = Large().Ask(query).ids;
+  query.count = 200;
+  EXPECT_GE(Large().Recall(query, Large().Ask(query, {}, best), best), 0.95);
+  query.excluded = best;
+  EXPECT_GE(Large().Recall(query, Large().Ask(query)), 0.95);
+}
+
+TEST(SearchTest, AZeroVectorGetsAFullAnswer) {
+  const Query query{Large().catalog[0]};
+  EXPECT_EQ(Large().Recall(query, Large().Ask(query)), 1);
+}
+
+TEST(SearchTest, ASmallCatalogIsReturnedWholeWithRightScoresForTinyVectors) {
+  for (const size_t items : {3, 150}) {
+    const World world(items);
+    const Query query{world.catalog[2]};
+    EXPECT_EQ(world.Recall(query, world.Ask(query)), 1);
+  }
+}
+
+TEST(SearchTest, AMalformedRequestGetsAnEmptyReplyAndThatLosesTheShard) {
+  const Query query{Large().catalog[9000], 2000};
+  SearchBatch batch(*Large().searcher, {&query, 1}, nullptr);
+  std::vector<std::string> requests = batch.Plan();
+  requests[2].pop_back();
+  std::vector<std::string> replies(kShards);
+  for (uint32_t shard = 0; shard < kShards; ++shard) {
+    const std::string_view request = requests[shard];
+    Large().index->shards()[shard]->Scan({&request, 1}, {&replies[shard], 1});
+  }
+  EXPECT_EQ(replies[2], "");
+  std::vector<uint32_t> missing;
+  const auto keep = [&](size_t, const Answer& answer) {
+    missing.assign(answer.missing_shards.begin(), answer.missing_shards.end());
+  };
+  batch.Merge(std::vector<std::string_view>(replies.begin(), replies.end()), keep);
+  Large().index->Run(batch, keep);
+  EXPECT_THAT(missing, ElementsAre(2));
+}
+
+TEST(SearchTest, AShardReproducesOnlyItsOwnKnownAnswer) {
+  EXPECT_TRUE(Large().index->shards()[1]->Check(Large().calibration.shard_answers(1)).ok());
+  EXPECT_FALSE(Large().index->shards()[1]->Check(Large().calibration.shard_answers(2)).ok());
+}
+
+TEST(SearchTest, CalibrationKeepsAWishForExactSearch) {
+  const World world(150);
+  EXPECT_TRUE(
+      Calibrate(*world.index, world.catalog[5], true, [](std::string_view, double) {})->settings().exact());
+}
+
+TEST(DialTest, RisesWhenManyFailAndFallsWhenFewDo) {
+  Dial dial(2);
+  for (int i = 0; i < 1000; ++i) dial.Note(0, 64, 1);
+  EXPECT_EQ(dial.level(), 0);
+  for (int i = 0; i < 20; ++i) dial.Note(0, 64, 30);
+  EXPECT_EQ(dial.level(), 1) << "failures at an earlier level must not raise it again";
+  for (int i = 0; i < 20; ++i) dial.Note(dial.level(), 64, 30);
+  EXPECT_EQ(dial.level(), 2);
+  for (int i = 0; i < 1000; ++i) dial.Note(dial.level(), 64, 0);
+  EXPECT_EQ(dial.level(), 0);
+}
+
+}  // namespace
+}  // namespace genpin
