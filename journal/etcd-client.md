@@ -22,3 +22,13 @@ tried: any call wakes the pool. The first client is `src/control/etcd.cc` as of 
 The HTTP/2 client already existed for the public port, so the change added only a blocking front to it. It gives up etcd's `hasleader` header.
 A member that has lost its leader is now left after a 1 s timeout instead of at once. Replies are limited to 4 MiB, which bounds the size of
 all nodes' statuses together.
+
+## A thousand nodes
+
+The first attempt at 1,024 replicas on one machine never started: with gRPC's pool behind each node's peer port, they needed
+about 32,000 threads, and ran into the kernel's limit on process ids. With that port and the controller's probes on `src/rpc` too, a
+replica has 11 threads, and all 1,024 idle on 0.34 cores.
+
+etcd is now the larger cost, at about one core over its three members. Each node renews its lease every 2 s, writes its status every 8 s and reads
+its watched keys again every 20 to 40 s. A longer lease would cut that, but a rollout waits one lease for a node that has just died, and a rollback
+should take under 15 s with the 6.6 s fence. So the lease is 6 s.

@@ -1,5 +1,6 @@
 """What an operator does to a running cluster: abort, roll back, take down, recover, add spares."""
 
+import hashlib
 import json
 
 import numpy as np
@@ -41,6 +42,29 @@ def test_aborted_and_superseded_generations_fail_their_publish_and_never_serve(s
     assert states(serving) == {1: "serving", 2: "superseded", 3: "aborted"}
     assert "has never served" in serving.run("rollback", "--to", 2, check=False).stderr
     assert "does not exist" in serving.run("rollback", "--to", 99, check=False).stderr
+
+
+def store_costly_twin(cluster):
+    """Makes id 2 an earlier generation with the files of 1, whose tower is said to take 10 s."""
+    store = cluster.directory / "store/default"
+    claim = json.loads((store / "claims/0000000001").read_text())
+    manifest = json.loads((store / "manifests" / claim["generation"]["manifest"]).read_text())
+    text = json.dumps(manifest | {"tower_cpu_us": 1e7})
+    claim["generation"] = {"id": 2, "manifest": hashlib.sha256(text.encode()).hexdigest()}
+    (store / "claims/0000000002").write_text(json.dumps(claim))
+    (store / "manifests" / claim["generation"]["manifest"]).write_text(text)
+    (store / "verdicts/0000000002").write_text("cleared")
+
+
+def test_a_generation_that_costs_too_much_is_held_until_it_is_accepted(serving, exports):
+    store_costly_twin(serving)
+    serving.wait_for_traffic(serving.start_load(exports[0], 200, 600))
+    serving.wait_for_status("the rate", lambda status: status["requests_per_second"] > 50)
+    serving.run("rollback", "--to", 2, "--no-wait")
+    held = serving.wait_for_status("the hold", lambda status: "genpin accept" in status["waiting_for"])
+    assert (held["serving"], held["staged"]) == (1, 3) and "costs the gateways" in held["waiting_for"]
+    assert serving.run("accept").stdout.split() == ["3"]
+    assert serving.status()["acknowledged"] == 3
 
 
 def test_takedowns_hold_across_generations_restarts_and_recover(start_serving, exports):

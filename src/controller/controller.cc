@@ -136,7 +136,8 @@ class RunningController final : public Controller {
         }
         if (wait.ok() && !wait->ends_with(kUnanswered)) last_well = BootClock::now();
         stuck_ = BootClock::now() - last_well > kStuckTime;
-        return wait.ok() && !reason.empty();
+        // A publisher is waiting for the moment that the acknowledgement is due.
+        return wait.ok() && !IsAcknowledged(*state.record, FenceOf(*state.record));
       });
     }
   }
