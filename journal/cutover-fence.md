@@ -51,4 +51,4 @@ paused gateway wakes, and a burst just as the fence rises. The counts became 18 
 epoch rule than the transcripts in `rollout_test.cc` do.
 
 Running the blocking production code on fibers, in place of a model written as state machines, was cheaper than feared: about
-7 ms of CPU a seed. It found no violation in the unmodified code.
+7 ms of CPU a seed. It found no violation in the unmodified code in 100,000 seeds, with 210,065 commits and 334,769 restores or wipes of etcd.
