@@ -4,8 +4,9 @@ namespace genpin {
 namespace {
 
 constexpr Duration kWindow = std::chrono::milliseconds(100);
-// A window also ends at this many arrivals, so that a sudden load is batched from its start.
-constexpr size_t kEnoughArrivals = 200;
+// The tick may grow on this few arrivals, since each that goes alone costs a frame to every shard. It
+// shrinks only at the end of a window.
+constexpr size_t kEnoughArrivals = 16;
 
 Duration TickFor(double requests_per_second) {
   if (requests_per_second >= 2000) return Pace::kLongestTick;
@@ -21,8 +22,9 @@ Duration WallTime() { return std::chrono::system_clock::now().time_since_epoch()
 void Pace::Count(size_t requests, Instant now) {
   arrivals_ += requests;
   const std::chrono::duration<double> elapsed = now - window_began_;
-  if (elapsed < kWindow && arrivals_ < kEnoughArrivals) return;
-  tick_.store(TickFor(static_cast<double>(arrivals_) / elapsed.count()), std::memory_order_relaxed);
+  const Duration fitting = TickFor(static_cast<double>(arrivals_) / elapsed.count());
+  if (elapsed < kWindow && (arrivals_ < kEnoughArrivals || fitting <= tick())) return;
+  tick_.store(fitting, std::memory_order_relaxed);
   window_began_ = now;
   arrivals_ = 0;
 }
