@@ -48,6 +48,7 @@ class KernelsTest : public testing::TestWithParam<int64_t> {
 struct Queue {
   std::vector<std::tuple<uint32_t, uint32_t, int32_t>> Items() const {
     std::vector<std::tuple<uint32_t, uint32_t, int32_t>> all;
+    all.reserve(items.size);
     for (size_t i = 0; i < items.size; ++i) all.emplace_back(places[i], labels[i], values[i]);
     std::ranges::sort(all);
     return all;
