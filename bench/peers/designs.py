@@ -14,7 +14,6 @@ DESIGNS = [
     Design("scann", "64,ah2", 64),
     Design("faiss", "IVF64,PQ64x4fs,RFlat", 64),
     Design("scann", "4000,ah2,soar,bf16", 1),
-    Design("scann", "16000,ah2,soar", 1),
     Design("faiss", "IVF1024,PQ64x4fsr,RFlat", 1),
     Design("faiss", "IVF4096,RaBitQfs,RFlat", 1),
     Design("scann", "4000,ah1,soar", 1),

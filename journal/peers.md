@@ -1,0 +1,53 @@
+# Tuning ScaNN and Faiss as peers
+
+A speed claim against a badly tuned peer is worth nothing. The question was what each library's search alone
+costs when every one of 10,000 responses must reach a recall of 0.95, and when only the mean must.
+
+## Results
+
+CPU µs a request at each design's best settings. Faiss 1.16.1 and ScaNN 1.4.2, 2M items, seed 0, on six cores of
+a 32-core AMD EPYC machine that was heavily loaded. The same search moved by up to 60% between repeats, so the
+order within a third or so is noise. ScaNN's recipes are leaves, scoring (`ah2` is 4-bit codes for two dimensions
+each) and options.
+
+| Shards | Index | Mean 0.95 | Floor |
+|---|---|---|---|
+| 1 | Faiss `IVF4096,PQ64x4fsr,RFlat` | 239 | **1,555** |
+| 1 | Faiss `IVF1024,PQ64x4fsr,RFlat` | **234** | 1,662 |
+| 1 | Faiss `IVF4096,PQ64x4fs,RFlat` | 543 | 2,010 |
+| 1 | Faiss `IVF4096,RaBitQfs,RFlat` | 1,593 | not reached with 9,600 re-scored |
+| 1 | ScaNN `4000,ah2,soar,bf16` | 254 | 1,825 |
+| 1 | ScaNN `4000,ah2,soar` | 274 | 1,980 |
+| 1 | ScaNN `4000,ah2` | 254 | 2,041 |
+| 1 | ScaNN `4000,ah1,soar` | 277 | 2,591 |
+| 1 | ScaNN `4000,int8` | 553 | 10,600 |
+| 64 | Faiss `PQ64x4fs,RFlat`, a full scan | 2,001 | **2,983** |
+| 64 | Faiss `IVF256,PQ64x4fsr,RFlat` | **814** | 4,050 |
+| 64 | Faiss `IVF64,PQ64x4fs,RFlat` | 1,114 | 3,654 |
+| 64 | Faiss `IVF256,PQ64x4fs,RFlat` | 966 | 4,459 |
+| 64 | Faiss `HNSW32` | 3,368 | 43,226 |
+| 64 | ScaNN `256,ah2,soar` | 1,025 | 3,171 |
+| 64 | ScaNN `256,ah2` | 1,036 | 3,632 |
+| 64 | ScaNN `64,ah2` | 1,091 | 4,486 |
+
+The HNSW run was stopped before its last batch sizes, so its points are not in `sweep.json`. ScaNN with 16,000
+leaves had not finished building when the sweep was stopped, and was dropped. It might do better than 4,000.
+Unsharded HNSW was not tried.
+
+## What it shows
+
+- At a mean of 0.95, about a quarter of responses are under 0.95, and the worst has 0.27 to 0.5.
+- The floor costs a fixed-effort index about seven times the mean. Every query pays for the hardest one: Faiss
+  probes 1,149 of 4,096 lists for the floor, and 40 to 72 for the mean.
+- In 64 independent shards, no index reached the floor more cheaply than scanning every 4-bit code.
+- SOAR cuts ScaNN's probes for the floor from 1,625 to 575, but its lists are twice as long, and the time
+  hardly moves.
+
+## Mistakes on the way
+
+- The first sweep re-scored at most 2,400 items unsharded and 32 a shard. Its best floor settings lay on the
+  first edge, and the sharded winners turned out to need 40 to 100. Both ranges were widened.
+- It re-scored ScaNN only in bfloat16, which caps mean recall near 0.9975. Float32 was added in case that cost
+  ScaNN the floor. It does not.
+- It raised the probes one step at a time, and went on past the number of lists. The tuner now bisects on the
+  hundred hardest queries so far, and runs all 10,000 only to confirm.
