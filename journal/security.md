@@ -32,3 +32,17 @@ a cast to `int`. Neither was a bad memory access.
 
 Instrumenting Highway for every instruction set, and Eigen, each took minutes to compile. The fuzz build
 has this machine's kernels only, and leaves two files that parse nothing uninstrumented.
+
+## What TLS costs: a first, noisy look
+
+Two clusters of 64 × 3 with 100,000 items took turns at 20,000 requests/s for 8 s, on commit bb219a1. The
+machine's load average was near 170 on 32 cores, so these figures are good only as a warning.
+
+| | CPU µs a request sent, four runs | Complete answers |
+|---|---|---|
+| Plain | 117, 148, 156, 156 | 71%, 100%, 100%, 100% |
+| TLS | 141, 176, 156, 153 | 32%, 78%, 62%, 60% |
+
+The cipher cannot explain that: `openssl speed` gave 15.6 GB/s for AES-128-GCM and 10.1 for AES-256-GCM on one
+core, or 2 µs for 30 KB. The suspect, not yet confirmed, is that Asio's TLS stream writes one record for each
+system call, where plain text gathers a whole frame into one.
