@@ -6,7 +6,7 @@ costs when every one of 10,000 responses must reach a recall of 0.95, and when o
 ## Results
 
 CPU µs a request at each design's best settings. Faiss 1.16.1 and ScaNN 1.4.2, 2M items, seed 0, on six cores of
-a 32-core AMD EPYC machine that was heavily loaded. The same search moved by up to 60% between repeats, so the
+a 32-core AMD EPYC machine that was heavily loaded. The same search moved by up to 30% between repeats, so the
 order within a third or so is noise. ScaNN's recipes are leaves, scoring (`ah2` is 4-bit codes for two dimensions
 each) and options.
 
