@@ -28,7 +28,7 @@ loop, successful commands crashed too. Backtraces showed `OPENSSL_cleanup` runni
 
 The first 25 s found two faults, both in code that trusted floats where it had checked every size. A reply
 with well-formed sizes could keep a search going round after round, and a routing table holding NaN reached
-a cast to `int`. Neither was a bad memory access.
+a cast to `int`. Neither was a bad memory access. With both fixed, all ten targets ran clean for 45 s each.
 
 Instrumenting Highway for every instruction set, and Eigen, each took minutes to compile. The fuzz build
 has this machine's kernels only, and leaves two files that parse nothing uninstrumented.
