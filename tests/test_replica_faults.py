@@ -75,14 +75,25 @@ def test_lost_shards_are_named_exactly_and_losing_all_is_a_refusal(start_serving
 
 
 def test_a_silent_shard_gives_partial_answers_before_the_deadline(serving, exports):
+    silent = replicas_of(serving, [1])
     with checked_load(serving, exports[0]) as load:
-        serving.pause(*replicas_of(serving, [1]))
-        wait_for_missing(serving, [1])
-        silent = window()
-        serving.resume(*replicas_of(serving, [1]))
+        serving.pause(*silent)
+        paused_ns = time.time_ns()
+        serving.wait_for_status(
+            "the replicas to be given up",
+            lambda status: not any(node["live"] and node.get("shard") == 1 for node in status["nodes"]),
+        )
+        given_up = window()
+        serving.resume(*silent)
         wait_for_missing(serving, [])
     assert np.all(load.events()["code"] == 0)
-    assert np.all(events_in(load, silent)["missing"] == 1)
+    assert np.all(events_in(load, given_up)["missing"] == 1)
+    # Until the gateway knows, a query that has no need of the shard is rightly answered as complete.
+    of_shard = np.load(exports[0].ids)[np.load(serving.index(exports[0]) / "item_shards.npy") == 1]
+    for exchange in read_exchanges(load.record):
+        if paused_ns < exchange.sent_ns and exchange.received_ns < given_up[1]:
+            assert exchange.response.missing_shards in ([], [1])
+            assert not np.isin(exchange.response.item_ids, of_shard).any()
 
 
 def test_a_cutover_waits_for_a_shard_lost_in_mid_rollout(serving, exports, long):
