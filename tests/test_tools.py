@@ -4,6 +4,8 @@ import re
 import subprocess
 import sys
 
+import pytest
+
 from harness.program import ROOT
 
 SMALL = ["--items=20000", "--shards=4", "--seconds=10"]
@@ -19,6 +21,7 @@ def test_random_faults_cause_no_wrong_answer_and_the_cluster_heals(tmp_path, lon
     assert "PASS" in output_of("tools/chaos.py", f"--seconds={900 if long else 45}", f"--out={tmp_path}")
 
 
-def test_the_rate_benchmark_ends_with_its_three_figures(tmp_path):
-    output = output_of("bench/rate.py", *SMALL, "--rate=200", f"--out={tmp_path}")
+@pytest.mark.parametrize("interface", [[], ["--tls", "--unary"]], ids=["stream", "unary-tls"])
+def test_the_rate_benchmark_ends_with_its_three_figures(tmp_path, interface):
+    output = output_of("bench/rate.py", *SMALL, *interface, "--rate=200", f"--out={tmp_path}")
     assert re.search(r"sustained rate: \d+ requests/s\nCPU: [\d.]+ us a request\np99: [\d.]+ ms\n$", output)

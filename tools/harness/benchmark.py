@@ -5,6 +5,7 @@ import hashlib
 import os
 import secrets
 import shutil
+import signal
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -61,6 +62,7 @@ class Run:
 
 class Benchmark:
     def __init__(self, flags: argparse.Namespace) -> None:
+        signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the cluster is brought down.
         self._flags, self._out = flags, flags.out.resolve()
         self.seed = secrets.randbelow(10**9) if flags.seed == "fresh" else int(flags.seed)
         say(f"Preparing {self}")

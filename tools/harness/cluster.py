@@ -119,7 +119,11 @@ class Cluster:
 
     def nodes(self, role: str | None = None, shard: int | None = None) -> list[Node]:
         pids = {name: process.pid for name, process in self._relaunched.items()}
-        listed = map(Node.from_json, self.description()["nodes"])
+        description = self.description()
+        authority = (
+            self.directory / description["certs"] / "client/ca.pem" if description.get("certs") else None
+        )
+        listed = (Node.from_json(entry, authority) for entry in description["nodes"])
         nodes = (replace(node, pid=pids.get(node.name, node.pid)) for node in listed)
         return [node for node in nodes if role in (None, node.role) and shard in (None, node.shard)]
 

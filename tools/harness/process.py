@@ -4,15 +4,22 @@ import contextlib
 import json
 import os
 import signal
+import ssl
 import urllib.error
 import urllib.request
 from dataclasses import dataclass
+from functools import cache
 from pathlib import Path
 from typing import Any
 
 from harness.program import wait_until
 
-_DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+@cache
+def _opener(authority: Path | None) -> urllib.request.OpenerDirector:
+    """Goes through no proxy."""
+    https = urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=authority))
+    return urllib.request.build_opener(urllib.request.ProxyHandler({}), https)
 
 
 @dataclass(frozen=True)
@@ -27,11 +34,13 @@ class Node:
     zone: str | None
     grpc: str | None
     http: str | None
+    authority: Path | None  # the certificate to trust, if the cluster uses TLS
 
     @staticmethod
-    def from_json(entry: dict[str, Any]) -> "Node":
-        optional = (entry.get(key) for key in ("shard", "zone", "grpc", "http"))
-        return Node(entry["name"], entry["role"], entry["pid"], Path(entry["data_dir"]), *optional)
+    def from_json(entry: dict[str, Any], authority: Path | None) -> "Node":
+        optional: dict[str, Any] = {key: entry.get(key) for key in ("shard", "zone", "grpc", "http")}
+        data_dir = Path(entry["data_dir"])
+        return Node(entry["name"], entry["role"], entry["pid"], data_dir, authority=authority, **optional)
 
     def _stat(self) -> list[str]:
         """The fields of /proc/PID/stat from the state on, or none if the process is gone."""
@@ -62,10 +71,12 @@ class Node:
     def fetch(self, path: str, body: bytes | None = None) -> tuple[int, str]:
         """The status and text of a GET, or of a POST if there is a body."""
         request = urllib.request.Request(
-            f"http://{self.http}{path}", body, {"Content-Type": "application/json"}
+            f"{'https' if self.authority else 'http'}://{self.http}{path}",
+            body,
+            {"Content-Type": "application/json"},
         )
         try:
-            with _DIRECT.open(request, timeout=30) as reply:
+            with _opener(self.authority).open(request, timeout=30) as reply:
                 return reply.status, reply.read().decode()
         except urllib.error.HTTPError as error:
             return error.code, error.read().decode()
