@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <cstddef>
 
 #include "base/clock.h"
 
@@ -13,8 +14,9 @@ class HedgePolicy {
   // Hedges for each frame, in the long run. Under overload every frame is late, and this is all the
   // load that hedging can add.
   static constexpr double kShare = 0.08;
-  // Enough for the frames that are under way when a whole zone goes silent.
-  static constexpr double kBurst = 100;
+
+  // Lets enough hedges be saved up for the frames that are under way when a whole zone goes silent.
+  void FitTo(size_t shards) { burst_ = kLeastBurst + 3 * static_cast<double>(shards); }
 
   // Well beyond the usual latency, so that few healthy frames are sent twice.
   Duration delay() const {
@@ -27,7 +29,7 @@ class HedgePolicy {
     p95_ = std::clamp(p95_ * (latency > p95_ ? 1 + 19 * kStep : 1 - kStep), kLowest, kHighest);
   }
 
-  void EarnFromFrame() { tokens_ = std::min(kBurst, tokens_ + kShare); }
+  void EarnFromFrame() { tokens_ = std::min(burst_, tokens_ + kShare); }
 
   bool TakeHedge() {
     if (tokens_ < 1) return false;
@@ -38,11 +40,13 @@ class HedgePolicy {
  private:
   using Estimate = std::chrono::duration<double, std::milli>;
   static constexpr Duration kShortestDelay = std::chrono::milliseconds(3);
+  static constexpr double kLeastBurst = 4;
   static constexpr Estimate kLowest{2};
   static constexpr Estimate kHighest{200};
 
   Estimate p95_{5};
-  double tokens_ = kBurst;
+  double burst_ = kLeastBurst;
+  double tokens_ = kLeastBurst;
 };
 
 }  // namespace genpin

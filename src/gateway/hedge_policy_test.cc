@@ -21,7 +21,7 @@ TEST(HedgePolicy, HedgesStayWithinTheirShareWhenEveryFrameIsLate) {
     policy.EarnFromFrame();
     hedges += policy.TakeHedge() ? 1 : 0;
   }
-  EXPECT_NEAR(hedges, 8000, HedgePolicy::kBurst);
+  EXPECT_NEAR(hedges, 8000, 10);
 }
 
 }  // namespace

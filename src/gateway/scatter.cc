@@ -76,6 +76,7 @@ class Scatter::LaneThread {
       ReplicasOf(entry.shard);
     }
     for (auto& [shard, replicas] : shards_) replicas.Update(entries[shard]);
+    lane_.hedges.FitTo(shards_.size());
   }
 
   Scatter& scatter_;
