@@ -1,0 +1,50 @@
+# Stragglers and overload
+
+## The problem
+
+If 1% of replies are slow, 47% of 64-shard waves wait for one. After one hedge 0.6% still do, so the third replica is
+needed too. But hedges are extra load exactly when everything is slow, and a gateway that queues without limit answers
+nobody in time.
+
+## Hedging
+
+A frame is sent again after 1.3 times the running p95 of replies, from a budget of 8% of frames. We chose a quantile over
+a fixed delay because a scan takes from 0.05 ms to many, by catalog and load.
+
+100,000 items, 64 × 3, 20,000 requests/s, on a 32-core virtual machine with 27 to 29 cores busy with other work. Each row
+has two runs of 5 to 8 s. The noise alone breaks 40 ms, so only the contrast counts. `bench/tail.py` runs these cases.
+
+| Case | Median, ms | Over 40 ms | Hedges, of frames | Partial |
+|---|---|---|---|---|
+| No fault | 20, 33 | 6%, 27% | 2.7%, 2.5% | 0 |
+| 1% of replies delayed by 100 ms | 24, 35 | 14%, 42% | 2.1%, 2.5% | 0 |
+| The same without hedging | 114, 111 | 62%, 73% | 0 | 0 |
+| Two replicas slow by 100 ms | 21, 45 | 8%, 53% | 2.7%, 2.1% | 0 |
+| One replica paused, then one killed | 33, 29 | 34%, 25% | 2.4%, 1.3% | 0 |
+
+Four of the ten runs also refused 6% to 29% of requests as overload, among them one with no fault.
+
+The budget could first save up 100 hedges, enough for a lost zone at 64 shards. An overloaded one-shard cluster, which
+sends about 130 frames a second, then hedged 27% of them for four seconds. Savings now scale with the shards.
+
+A replica's silence is counted in the gateway's own 100 ms checks and not on a clock. Otherwise a gateway that was paused
+would wake and drop every connection.
+
+## When to refuse
+
+| Option | Outcome |
+|---|---|
+| A fixed limit in flight | Not built. The right limit is rate times latency, and the rate differs a hundredfold between models. |
+| Refuse whenever latency is over a target | Not built. A client's one batch of 20,000, or a short stall, would be refused although all could be answered in time. |
+| **No limit until the queue has stood for 0.4 s, then one steered by mean latency** | In the simulation of `admission_test.cc`, over 90% of capacity stays within 40 ms at three times the load, and neither the batch nor a 200 ms stall causes a refusal. |
+
+The price is the first second or so of an overload, in which latency reaches several hundred milliseconds and some
+answers are partial.
+
+The first version learnt latency only from complete answers. At 100,000/s on a starved machine nearly every request ran
+out of time, so it saw almost nothing and refused nothing early: 1.4% were answered and the rest failed at their deadline.
+The simulation had no deadlines, and had passed. Overdue requests now count as very slow ones. In like conditions 12% were
+then answered, with a median of 58 ms, and the rest were refused at once.
+
+If latency stays high with only 256 requests in flight, the cause is the model or the network. The target then rises, or a
+slow model would be throttled for ever.
