@@ -17,7 +17,8 @@ kilobytes, so we did not shorten it to a session handle, which would have been s
 ## Measurements
 
 2M items, 64 × 3, one gateway, streaming, at index commit `d7e12be`, in single runs of 5 s. The 32-core AMD EPYC virtual
-machine had 7 to 20 cores busy with other work, so latency means little and CPU moved by about 10%.
+machine had 7 to 20 cores busy with other work, so latency means little and CPU moved by about 10%. The cluster ran
+at a raised scheduling priority.
 `experiments/waves/variants.patch` has the losers, chosen by environment variables.
 
 | At 20,000/s | Queries in a scan | Frames a second | Scan, µs a request | Gateway's network threads, µs |
@@ -56,6 +57,7 @@ for nothing. Now a frame says whether it left on the beat.
 
 - **The start of a load.** An idle gateway does not wait, and it took 200 arrivals to notice that it was busy. Each of
   those could be a wave of 64 frames, and the first second of most runs was the worst. The tick now grows after 16.
+  Later runs were too noisy to show how much that helped.
 - **Splitting a scan over cores** lets a one-shard cluster use a large machine. On a busy machine it started 31 threads in
   each replica, made scans shallower and gained nothing. The split now grows only while CPU time over wall time does.
 - **One session for each process.** Linux's automatic grouping gives each session an equal share of the CPU. On a local
