@@ -32,6 +32,10 @@ LocalNodes WithRole(const LocalNodes& nodes, std::string_view role) {
 
 bool Joins(const pb::LocalNode* node) { return node->role() == kGatewayRole || node->role() == kReplicaRole; }
 
+absl::StatusOr<Operator> OpenOperator(const pb::LocalCluster& cluster) {
+  return Operator::Open(GrpcAddresses(cluster, kEtcdRole), cluster.store(), SecurityOf(cluster, "operator"));
+}
+
 absl::Status Exited(const pb::LocalNode& node) {
   const std::string log = ReadFile(node.log()).value_or("");
   const std::string_view text = absl::StripTrailingAsciiWhitespace(log);
@@ -95,10 +99,24 @@ absl::Status Launcher::Start(const LocalNodes& nodes) {
   return AwaitHttp(ours, &pb::LocalNode::http, "/healthz");
 }
 
+absl::Status Launcher::RecoverLostRecord() {
+  ASSIGN_OR_RETURN(Operator cluster, OpenOperator(cluster_));
+  ASSIGN_OR_RETURN(const bool has_past, cluster.catalog().HasPast());
+  // Any other trouble with etcd shows while the nodes join.
+  if (!has_past || !absl::IsNotFound(cluster.ReadConfig().status())) return absl::OkStatus();
+  const bool own_store =
+      Path(cluster_.store()) == directory_ / "store" || !HttpAddresses(cluster_, kStoreRole).empty();
+  if (own_store) return cluster.Recover().status();
+  // Two etcds on one store would each acknowledge cutovers that the other's gateways never hear of.
+  return absl::FailedPreconditionError(absl::StrCat(
+      cluster_.store(), " holds a cluster that this etcd does not know, and that may be running elsewhere. ",
+      "If it is not, run `genpin cluster restart --dir ", directory_.string(),
+      "` and `genpin recover --cluster ", directory_.string(), "`"));
+}
+
 absl::Status Launcher::AwaitJoined(const LocalNodes& nodes, absl::Duration timeout) {
   if (std::ranges::none_of(nodes, Joins)) return absl::OkStatus();
-  ASSIGN_OR_RETURN(Operator cluster, Operator::Open(GrpcAddresses(cluster_, kEtcdRole), cluster_.store(),
-                                                    SecurityOf(cluster_, "operator")));
+  ASSIGN_OR_RETURN(Operator cluster, OpenOperator(cluster_));
   const absl::Status joined = Retry(nodes, timeout, [&] {
     ASSIGN_OR_RETURN(const pb::ClusterStatus status, cluster.ReadStatus());
     return NoteShards(status, nodes, cluster_);

@@ -23,6 +23,8 @@ class Launcher {
 
   // Returns when each answers on its port, which needs no other node to be well.
   absl::Status Start(const LocalNodes& nodes);
+  // If etcd is empty and the cluster's own store is not, does what `genpin recover` does.
+  absl::Status RecoverLostRecord();
   // Returns when the cluster lists each gateway and replica, and has filled the shards it can.
   absl::Status AwaitJoined(const LocalNodes& nodes, absl::Duration timeout);
 

@@ -11,6 +11,7 @@
 #include "cluster/launcher.h"
 #include "cluster/layout.h"
 #include "cluster/process.h"
+#include "control/catalog.h"
 #include "security/address.h"
 #include "security/certificates.h"
 #include "store/store.h"
@@ -76,6 +77,7 @@ absl::Status StopInOrder(LocalNodes nodes) {
 absl::Status StartOrUndo(Held& held, const LocalNodes& nodes) {
   Launcher launcher(held.directory, held.ports, held.cluster);
   absl::Status status = launcher.Start(nodes);
+  if (status.ok()) status = launcher.RecoverLostRecord();
   if (status.ok()) status = launcher.AwaitJoined(nodes, kJoinTime);
   if (!status.ok()) StopInOrder(nodes).IgnoreError();
   return status;
@@ -89,8 +91,9 @@ std::string StoreUrl(const std::string& given) {
 absl::Status Create(Held& held, const ClusterShape& shape) {
   pb::LocalCluster& cluster = held.cluster;
   Layout layout(held.directory, held.ports, cluster);
-  cluster.set_shards(shape.shards.value_or(kDefaultShards));
-  cluster.set_replicas(shape.replicas.value_or(kDefaultReplicas));
+  pb::ClusterConfig size;
+  size.set_shards(kDefaultShards);
+  size.set_replicas(kDefaultReplicas);
   if (shape.store == "s3") {
     RETURN_IF_ERROR(layout.AddStoreServer());
   } else {
@@ -98,7 +101,10 @@ absl::Status Create(Held& held, const ClusterShape& shape) {
     if (cluster.store().starts_with('/')) fs::create_directories(cluster.store());
     ASSIGN_OR_RETURN(const std::unique_ptr<Store> store, OpenStore(cluster.store()));
     RETURN_IF_ERROR(store->List("").status());
+    size = Catalog(*store).ReadConfig().value_or(size);
   }
+  cluster.set_shards(shape.shards.value_or(size.shards()));
+  cluster.set_replicas(shape.replicas.value_or(size.replicas()));
   if (shape.tls) {
     cluster.set_certs((held.directory / "certs").string());
     if (!fs::exists(cluster.certs())) RETURN_IF_ERROR(MakeCertificates(cluster.certs(), {}));

@@ -73,6 +73,14 @@ absl::StatusOr<pb::ClusterConfig> Catalog::CreateConfig(const pb::ClusterConfig&
   return ReadConfig();
 }
 
+absl::StatusOr<bool> Catalog::HasPast() const {
+  for (const char* prefix : {kClaims, kTakedowns}) {
+    ASSIGN_OR_RETURN(const std::vector<uint64_t> numbers, ListNumbers(prefix));
+    if (!numbers.empty()) return true;
+  }
+  return false;
+}
+
 absl::Status Catalog::PutFile(const pb::FileRef& file, const Path& source) const {
   return store_->Upload(FileKey(file.sha256()), source);
 }

@@ -54,6 +54,9 @@ class Catalog {
   absl::StatusOr<pb::ClusterConfig> ReadConfig() const;
   // Returns the config that is in force, which is `wanted` only if there was none.
   absl::StatusOr<pb::ClusterConfig> CreateConfig(const pb::ClusterConfig& wanted) const;
+  // Whether anything was ever published or taken down. If so, only `Operator::Recover` may give an
+  // empty etcd its record: the cluster might still have another.
+  absl::StatusOr<bool> HasPast() const;
 
   // Replaces a stored copy, so publishing again repairs a damaged one.
   absl::Status PutFile(const pb::FileRef& file, const Path& source) const;

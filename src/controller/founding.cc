@@ -36,11 +36,8 @@ absl::Status CheckSize(const pb::ClusterConfig& config, uint32_t shards, uint32_
 }
 
 absl::Status CreateRecord(Etcd& etcd, const Catalog& catalog, const pb::ClusterConfig& config) {
-  // A cluster with a past may still have another etcd, which only its operator can know.
-  for (const char* prefix : {Catalog::kClaims, Catalog::kTakedowns}) {
-    ASSIGN_OR_RETURN(const std::vector<uint64_t> past, catalog.ListNumbers(prefix));
-    if (!past.empty()) return NoRecordError();
-  }
+  ASSIGN_OR_RETURN(const bool has_past, catalog.HasPast());
+  if (has_past) return NoRecordError();
   RETURN_IF_ERROR(catalog.WriteMarker({}));
   return etcd
       .Run({.expect = {{keys::kRecord}}, .writes = {{keys::kRecord, NewRecord(config).SerializeAsString()}}},

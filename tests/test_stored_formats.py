@@ -1,0 +1,69 @@
+"""What earlier releases stored still opens. Add an archive for each new format, and never change one.
+
+An archive holds an export of tests/towers.py, its index on 2 shards, and the store of a cluster that
+published it, rolled back to it as generation 2, and took item 7 down.
+"""
+
+import json
+import shutil
+import tarfile
+from pathlib import Path
+
+import pytest
+
+from harness.checker import check_answers
+from harness.cluster import Cluster, local_cluster
+from harness.export import Export
+from harness.program import genpin
+from harness.timeline import Publication, Takedown
+
+
+@pytest.fixture(params=sorted(Path(__file__).with_name("stored").glob("*.tar.xz")), ids=lambda p: p.name)
+def stored(request, tmp_path):
+    with tarfile.open(request.param) as archive:
+        archive.extractall(tmp_path, filter="data")
+    return tmp_path
+
+
+def publish_flags(stored):
+    export = Export(stored / "export")
+    return ["--tower", export.tower, "--index", stored / "index", "--histories", export.histories]
+
+
+def test_a_stored_generation_is_served_and_a_stored_index_published(stored):
+    shutil.copytree(stored / "store", stored / "cluster/store")
+    with local_cluster(stored / "cluster", 2, 1) as cluster:
+        cluster.timeline.publications.append(
+            Publication(str(stored / "export"), str(stored / "index"), 0, 1, "acknowledged", 2)
+        )
+        cluster.timeline.takedowns.append(Takedown("add", [7], 1, 2))
+        cluster.wait_until_ready()
+        requests = [{"item_ids": [item], "return_user_vector": True} for item in range(0, 2000, 7)]
+        answers = [cluster.query(request)[1] for request in requests]
+        check_answers(cluster, zip(requests, answers, strict=True)).require_pass()
+
+        assert cluster.run("publish", *publish_flags(stored)).stdout.split() == ["3"]
+
+
+def test_a_store_outside_the_directory_is_recovered_only_on_request(stored):
+    cluster = Cluster(stored / "cluster", 2)
+    try:
+        refused = genpin(
+            "cluster", "up", "--dir", cluster.directory, "--store", stored / "store", check=False
+        )
+        assert refused.returncode == 1 and "genpin recover" in refused.stderr
+        assert not any(node.running() for node in cluster.nodes())
+        cluster.restart()
+        cluster.run("recover")
+        cluster.wait_until_ready()
+        assert (cluster.status()["serving"], len(cluster.nodes("replica"))) == (2, 2)
+    finally:
+        cluster.down()
+
+
+def test_an_index_of_an_unknown_format_is_refused(stored, start_cluster):
+    path = stored / "index/index.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"format": 99}))
+    result = start_cluster(2, 1).run("publish", *publish_flags(stored), check=False)
+    assert result.returncode == 1
+    assert "format version 99" in result.stderr
