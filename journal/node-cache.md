@@ -27,8 +27,6 @@ A resumed file may hold bytes from a peer, from the store and from before a powe
 on a source only if that source sent the whole file in one go. Otherwise the node starts the file again, and the
 second attempt tells. Blaming the last source would have had `status` call a sound stored file damaged.
 
-Downloads are not synced. Every load hashes its files anyway, so a crash costs a second fetch and never an answer.
-
 ## Cleaning up
 
 Files lie under their digest, and a generation is a directory of hard links to them. The link count is then the
@@ -40,6 +38,10 @@ reference count, it survives a restart, and the tower gets its external data bes
   partial file at the first kill. A restarted node loads the floor first, and cleaned up before it had read the
   staged generation's manifest. Now a partial file is linked into its generation like any other, and a clean-up
   leaves later generations alone. The list is gone. After that, the three runs read 3,348, 3,326 and 3,324 MB.
+- **Downloads were not synced**, on the reasoning that every load hashes its files, so a crash costs only a second
+  fetch. But a power loss hits all nodes at once. Two minutes after a rollout on separate machines, the serving
+  shard came back truncated on all 12 replicas, and the outage lasted about 20 s longer and needed the store.
+  A file is now synced before it gets its name.
 - **Resuming hashed the partial file at each new order.** The controller withdraws an order from a reader that
   stands still for 10 s, so a large enough file would have been hashed, withdrawn and hashed again for ever.
   This was found by reading the two sides together. The hash now happens before the node asks for an order,

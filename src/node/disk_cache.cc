@@ -65,9 +65,11 @@ absl::Status Download::Finish() && {
     Remove(part_.path());
     return absl::DataLossError("it does not match its checksum");
   }
+  RETURN_IF_ERROR(part_.Sync());
   std::error_code error;
   fs::rename(part_.path(), destination_, error);
-  return Failure(error, "create", destination_);
+  RETURN_IF_ERROR(Failure(error, "create", destination_));
+  return SyncDirectory(destination_.parent_path());
 }
 
 absl::StatusOr<File> DiskCache::OpenFile(std::string_view digest) const {

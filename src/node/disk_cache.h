@@ -4,7 +4,8 @@
 //   files/DIGEST.part     a download to resume
 //   generations/ID/NAME   hard links, so a file that no generation links to is garbage
 //
-// Nothing here is synced, because every load verifies again and fetches what a crash has damaged.
+// Whole files are synced, so that a cluster comes back from a power loss without fetching them again.
+// Partial files and links are not: every load verifies its files and makes its links afresh.
 #pragma once
 
 #include <cstdint>
