@@ -1,0 +1,77 @@
+#!/usr/bin/env python3
+"""Plays one host's part in a benchmark on separate machines. Run it on every host. See README.md."""
+
+import argparse
+import json
+import signal
+import subprocess
+import time
+
+from meter import measure
+from plan import PORTS, Host, Plan, new_parser, read_plan
+from servers import command_of, make_buckets, servers_of
+
+WARMUP_S = 3
+_READING_S = 2  # for a generator to read its requests
+
+
+def start(plan: Plan, me: Host, flags: argparse.Namespace) -> None:
+    for server in servers_of(me, flags.dir):
+        server.start(command_of(server, plan, me, flags))
+    if "store" in me.roles:
+        make_buckets(plan)
+
+
+def stop(_plan: Plan, me: Host, flags: argparse.Namespace) -> None:
+    for server in servers_of(me, flags.dir):
+        server.stop(signal.SIGKILL if flags.kill else signal.SIGTERM)
+
+
+def _start_load(plan: Plan, me: Host, flags: argparse.Namespace) -> subprocess.Popen[bytes]:
+    requests = plan.get("requests.jsonl", flags.dir / "requests.jsonl")
+    generators = plan.names("load")
+    gateways = [f"{name}:{PORTS['gateway']}" for name in plan.names("gateway")]
+    command = ["genpin", "load", "--json", f"--gateway={','.join(gateways)}", f"--requests={requests}"]
+    command += [f"--rate={flags.rate // len(generators)}", f"--sample={flags.sample // len(generators)}"]
+    command += [f"--seconds={flags.seconds}", f"--warmup={WARMUP_S}", f"--record={flags.dir}/record"]
+    time.sleep(max(0, flags.at - WARMUP_S - _READING_S - time.time()))
+    return subprocess.Popen(command + ["--unary"] * flags.unary, stdout=subprocess.PIPE)
+
+
+def run(plan: Plan, me: Host, flags: argparse.Namespace) -> None:
+    load = _start_load(plan, me, flags) if "load" in me.roles else None
+    result = measure(servers_of(me, flags.dir), flags.at, flags.seconds)
+    if load:
+        result["load"] = json.loads(load.communicate()[0])
+        for name in ("record", "record.events"):
+            plan.put(f"{flags.name}/{me.name}.{name}", flags.dir / name)
+    # Hosts end up to a few seconds apart, and one that reports at once would disturb the others' last second.
+    time.sleep(1)
+    (flags.dir / "meter.json").write_text(json.dumps(result))
+    plan.put(f"{flags.name}/{me.name}.json", flags.dir / "meter.json")
+
+
+def main() -> None:
+    parser = new_parser(__doc__)
+    commands = parser.add_subparsers(required=True)
+    command = commands.add_parser("start", help="start those of this host's servers that are not running")
+    command.add_argument("--shards", type=int, default=64)
+    command.add_argument("--replicas", type=int, default=3)
+    command.set_defaults(act=start)
+    command = commands.add_parser("stop", help="stop this host's servers")
+    command.add_argument("--kill", action="store_true", help="with SIGKILL")
+    command.set_defaults(act=stop)
+    command = commands.add_parser("run", help="send this host's share of the load, and measure its CPU")
+    command.add_argument("name", help="of the run")
+    command.add_argument("--at", type=float, required=True, help="when to begin, in Unix time")
+    command.add_argument("--seconds", type=int, required=True)
+    command.add_argument("--rate", type=int, required=True, help="of all load hosts together")
+    command.add_argument("--sample", type=int, default=10_000, help="responses to keep for the checker")
+    command.add_argument("--unary", action="store_true")
+    command.set_defaults(act=run)
+    flags = parser.parse_args()
+    flags.act(*read_plan(flags), flags)
+
+
+if __name__ == "__main__":
+    main()

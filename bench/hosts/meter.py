@@ -1,0 +1,60 @@
+"""What one host spends during a run, second by second."""
+
+import os
+import time
+from pathlib import Path
+from typing import Any
+
+from plan import DIRECT, PORTS
+from servers import Server
+
+_TICKS = os.sysconf("SC_CLK_TCK")
+
+
+def _process(pid: int | None) -> tuple[float, int]:
+    """CPU seconds and resident bytes, or zeros if it is gone."""
+    try:
+        fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    except OSError:
+        return 0, 0
+    return (int(fields[11]) + int(fields[12])) / _TICKS, int(fields[21]) * os.sysconf("SC_PAGE_SIZE")
+
+
+def _machine() -> dict[str, float]:
+    user, nice, system, _, _, irq, softirq, steal = map(int, Path("/proc/stat").read_text().split()[1:9])
+    return {"machine": (user + nice + system + irq + softirq) / _TICKS, "stolen": steal / _TICKS}
+
+
+def _metrics(servers: list[Server]) -> dict[str, float]:
+    samples = {}
+    for server in servers:
+        if server.role not in ("gateway", "replica"):
+            continue
+        try:
+            with DIRECT.open(f"http://127.0.0.1:{PORTS[server.role] + 1}/metrics", timeout=2) as reply:
+                lines = reply.read().decode().splitlines()
+        except OSError:  # A run may kill it.
+            continue
+        rows = (line.rpartition(" ") for line in lines if line.startswith("genpin_"))
+        samples |= {name: float(value) for name, _, value in rows}
+    return samples
+
+
+def measure(servers: list[Server], start: float, seconds: int) -> dict[str, Any]:
+    """`cpu` has a list of CPU seconds for each role, and for the machine as a whole."""
+    time.sleep(max(0, start - time.time()))
+    first_metrics = _metrics(servers)
+    cpu: dict[str, list[float]] = {}
+    memory: dict[str, int] = {}
+    before: dict[str, float] = {}
+    for second in range(seconds + 1):
+        time.sleep(max(0, start + second - time.time()))
+        now = _machine()
+        for server in servers:
+            now[server.role], resident = _process(server.pid())
+            memory[server.role] = max(memory.get(server.role, 0), resident)
+        for name in before:
+            cpu.setdefault(name, []).append(round(max(0, now[name] - before[name]), 2))
+        before = now
+    metrics = {"first": first_metrics, "last": _metrics(servers)}
+    return {"cores": os.cpu_count(), "cpu": cpu, "memory": memory, "metrics": metrics}

@@ -1,0 +1,155 @@
+#!/usr/bin/env python3
+"""Publishes, and judges runs, on an operator host of a benchmark on separate machines. See README.md."""
+
+import argparse
+import json
+import subprocess
+import sys
+import time
+import urllib.error
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import figures
+from harness import program
+from harness.checker import check
+from harness.export import Export
+from harness.record import read_events, read_exchanges
+from harness.timeline import Publication, Timeline
+from plan import Host, Plan, new_parser, read_plan
+
+
+def status(plan: Plan, _me: Host, flags: argparse.Namespace) -> None:
+    command = [program.GENPIN, "status", *plan.cluster_flags(), *["--json"] * flags.json]
+    raise SystemExit(subprocess.run(command, env=program.ENVIRONMENT, check=False).returncode)
+
+
+def share(plan: Plan, _me: Host, flags: argparse.Namespace) -> None:
+    plan.put("requests.jsonl", flags.requests)
+
+
+def _own_timeline(flags: argparse.Namespace) -> Timeline:
+    path = flags.dir / "timeline.json"
+    return Timeline.read(path) if path.exists() else Timeline()
+
+
+def _roll_out(plan: Plan, flags: argparse.Namespace, export: str, index: str, command: list[str]) -> None:
+    """The entry is written first, so that the checker knows of a publisher that was killed."""
+    timeline, path = _own_timeline(flags), flags.dir / "timeline.json"
+    entry = Publication(export, index, time.time_ns(), 0, "unknown")
+    timeline.publications.append(entry)
+    timeline.write(path)
+    command = [str(program.GENPIN), *command, *plan.cluster_flags()]
+    result = subprocess.run(command, stdout=subprocess.PIPE, env=program.ENVIRONMENT, check=False)
+    entry.ended_ns = time.time_ns()
+    if result.returncode == 0:
+        entry.outcome, entry.generation = "acknowledged", int(result.stdout)
+    timeline.write(path)
+    plan.put(f"timeline/{flags.me}.json", path)
+    print(f"{entry.outcome} after {(entry.ended_ns - entry.started_ns) / 1e9:.1f} s")
+    raise SystemExit(result.returncode)
+
+
+def publish(plan: Plan, _me: Host, flags: argparse.Namespace) -> None:
+    export, index = Export(flags.export.resolve()), flags.index.resolve()
+    files = [f"--tower={export.tower}", f"--index={index}", f"--histories={export.histories}"]
+    _roll_out(plan, flags, str(export.directory), str(index), ["publish", *files])
+
+
+def rollback(plan: Plan, _me: Host, flags: argparse.Namespace) -> None:
+    earlier = _own_timeline(flags).publication(flags.to)
+    if earlier is None:
+        raise SystemExit(f"run this on the host that published generation {flags.to}")
+    _roll_out(plan, flags, earlier.export, earlier.index, ["rollback", f"--to={flags.to}"])
+
+
+def _fetch_all(plan: Plan, prefix: str, names: list[str], suffix: str, into: Path) -> dict[str, Path]:
+    """Leaves out the hosts that have stored nothing."""
+
+    def fetch(name: str) -> Path | None:
+        try:
+            return plan.get(f"{prefix}/{name}{suffix}", into / f"{prefix}.{name}{suffix}")
+        except urllib.error.HTTPError as error:
+            if error.code != 404:
+                raise
+            return None
+
+    with ThreadPoolExecutor(8) as pool:
+        return {name: path for name, path in zip(names, pool.map(fetch, names)) if path}
+
+
+def _join_records(plan: Plan, run: str, into: Path) -> Path:
+    for suffix in (".record", ".record.events"):
+        parts = _fetch_all(plan, run, plan.names("load"), suffix, into)
+        if absent := set(plan.names("load")) - set(parts):
+            raise SystemExit(f"no record of {run} from {', '.join(sorted(absent))}; has the run ended?")
+        with (into / suffix[1:]).open("wb") as whole:
+            for part in parts.values():
+                whole.write(part.read_bytes())
+                part.unlink()
+    return into / "record"
+
+
+def _join_timelines(plan: Plan, flags: argparse.Namespace, into: Path) -> Timeline:
+    timeline = _own_timeline(flags)
+    others = [name for name in plan.names("operator") if name != flags.me]
+    for path in _fetch_all(plan, "timeline", others, ".json", into).values():
+        timeline.publications += Timeline.read(path).publications
+    timeline.write(into / "timeline.json")
+    return timeline
+
+
+def report(plan: Plan, _me: Host, flags: argparse.Namespace) -> None:
+    into = flags.dir / "runs" / flags.name
+    into.mkdir(parents=True, exist_ok=True)
+    record, timeline = _join_records(plan, flags.name, into), _join_timelines(plan, flags, into)
+    events = read_events(record)
+    meters = {}
+    for name, path in _fetch_all(plan, flags.name, list(plan.hosts), ".json", into).items():
+        meters[name] = json.loads(path.read_text())
+        path.unlink()
+    (into / "meters.json").write_text(json.dumps(meters))
+    result: dict[str, Any] = figures.latency(events)
+    result["rate"] = round(len(events) / len(meters[plan.names("load")[0]]["cpu"]["machine"]))
+    result["roles"] = figures.cost(plan, meters, result["rate"])
+    result["counters"] = figures.counters(meters)
+    result["generator_max_lag_ms"] = max(meters[n]["load"]["generator_max_lag_ms"] for n in plan.names("load"))
+    result["unmeasured_hosts"] = len(plan.hosts) - len(meters)
+    print(json.dumps({name: value for name, value in result.items() if name != "seconds"}), flush=True)
+
+    # An export stays on the host that published it, so each operator judges its own generations' answers.
+    elsewhere = {entry.generation for entry in timeline.publications if not Path(entry.export).exists()}
+    sample = [one for one in read_exchanges(record) if one.response.generation not in elsewhere]
+    verdict = check(sample, events, timeline, flags.shards)
+    (into / "report.json").write_text(json.dumps(result | {"verdict": verdict.to_json()}))
+    print(verdict)
+    sys.exit(0 if verdict.passed else 1)
+
+
+def main() -> None:
+    parser = new_parser(__doc__)
+    commands = parser.add_subparsers(required=True)
+    command = commands.add_parser("status", help="run genpin status")
+    command.add_argument("--json", action="store_true")
+    command.set_defaults(act=status)
+    command = commands.add_parser("share", help="give the load hosts their requests")
+    command.add_argument("requests", type=Path)
+    command.set_defaults(act=share)
+    command = commands.add_parser("publish", help="publish, and note it in the timeline")
+    command.add_argument("export", type=Path)
+    command.add_argument("index", type=Path)
+    command.set_defaults(act=publish)
+    command = commands.add_parser("rollback", help="roll back, and note it in the timeline")
+    command.add_argument("--to", type=int, required=True)
+    command.set_defaults(act=rollback)
+    command = commands.add_parser("report", help="gather a run's figures, and check its record")
+    command.add_argument("name", help="of the run")
+    command.add_argument("--shards", type=int, default=64)
+    command.set_defaults(act=report)
+    flags = parser.parse_args()
+    flags.act(*read_plan(flags), flags)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,101 @@
+"""The server processes of one host."""
+
+import argparse
+import os
+import signal
+import subprocess
+import time
+import urllib.request
+from dataclasses import dataclass
+from pathlib import Path
+
+from plan import DIRECT, ETCD_PEER_PORT, ETCD_PORT, MASTER_PORT, PORTS, S3_PORT, Host, Plan
+
+ENVIRONMENT = os.environ | {"AWS_EC2_METADATA_DISABLED": "true", "GENPIN_STRAGGLERS": "1"}
+
+
+@dataclass(frozen=True)
+class Server:
+    role: str
+    directory: Path
+
+    @property
+    def data(self) -> Path:
+        return self.directory / self.role
+
+    def pid(self) -> int | None:
+        """A pid file can outlive its process, so the process must still name our data directory."""
+        try:
+            pid = int(self.data.with_suffix(".pid").read_text())
+            return pid if bytes(self.data) in Path(f"/proc/{pid}/cmdline").read_bytes() else None
+        except (OSError, ValueError):
+            return None
+
+    def start(self, command: list[str]) -> None:
+        if self.pid():
+            return
+        self.data.mkdir(exist_ok=True)
+        with self.data.with_suffix(".log").open("a") as log:
+            child = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=ENVIRONMENT)
+        self.data.with_suffix(".pid").write_text(str(child.pid))
+
+    def stop(self, number: signal.Signals) -> None:
+        if pid := self.pid():
+            os.kill(pid, number)
+        while self.pid():
+            time.sleep(0.1)
+
+
+def servers_of(me: Host, directory: Path) -> list[Server]:
+    return [Server(role, directory.resolve()) for role in me.roles if role not in ("load", "operator")]
+
+
+def command_of(server: Server, plan: Plan, me: Host, flags: argparse.Namespace) -> list[str]:
+    if server.role in ("store", "volume"):
+        return _seaweed(server, plan, me)
+    if server.role == "etcd":
+        return _etcd(server, plan, me)
+    port = PORTS[server.role]
+    command = ["genpin", server.role, *plan.cluster_flags(), "--insecure", "--zone", me.zone]
+    command += [f"--listen=0.0.0.0:{port}", f"--advertise={me.name}:{port}", f"--data-dir={server.data}"]
+    if server.role == "controller":
+        command += [f"--shards={flags.shards}", f"--replicas={flags.replicas}"]
+    return command
+
+
+def _seaweed(server: Server, plan: Plan, me: Host) -> list[str]:
+    common = [f"-dir={server.data}", f"-ip={me.name}", "-ip.bind=0.0.0.0"]
+    if server.role == "volume":
+        master = plan.addresses("store", MASTER_PORT)
+        return ["weed", "volume", *common, f"-mserver={master}", "-port=8081", "-port.grpc=8082", "-max=0"]
+    master_flags = ["-master.telemetry=false", "-master.peers=none", "-master.volumeSizeLimitMB=1024"]
+    s3 = ["-s3", f"-s3.port={S3_PORT}", "-s3.port.iceberg=0", "-s3.iam=false"]
+    return ["weed", "server", *common, *master_flags, *s3, "-volume.max=0"]
+
+
+def _etcd(server: Server, plan: Plan, me: Host) -> list[str]:
+    members = ",".join(f"{name}=http://{name}:{ETCD_PEER_PORT}" for name in plan.names("etcd"))
+    return [
+        *("etcd", f"--name={me.name}", f"--data-dir={server.data}", f"--initial-cluster={members}"),
+        f"--listen-client-urls=http://0.0.0.0:{ETCD_PORT}",
+        f"--advertise-client-urls=http://{me.name}:{ETCD_PORT}",
+        f"--listen-peer-urls=http://0.0.0.0:{ETCD_PEER_PORT}",
+        f"--initial-advertise-peer-urls=http://{me.name}:{ETCD_PEER_PORT}",
+        *("--logger=zap", "--pre-vote", "--auto-compaction-retention=1m", "--snapshot-count=10000"),
+    ]
+
+
+def make_buckets(plan: Plan) -> None:
+    """Waits for SeaweedFS to start."""
+    for bucket in ("genpin", "bench"):
+        request = urllib.request.Request(f"{plan.s3}/{bucket}", method="PUT")
+        for _ in range(120):
+            try:
+                DIRECT.open(request, timeout=30).close()
+                break
+            except OSError as error:
+                if getattr(error, "code", None) == 409:  # It exists.
+                    break
+                time.sleep(0.5)
+        else:
+            raise SystemExit(f"{plan.s3} does not answer; see store.log")
