@@ -10,6 +10,9 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
 
 # The prebuilt Abseil needs NDEBUG in every configuration, so invariants use CHECK.
 add_compile_definitions(NDEBUG)
+# conda's libstdc++ is configured for an old glibc. Without this, a timed wait on a condition variable
+# follows the wall clock, and setting that back by an hour stops heartbeats for an hour.
+add_compile_definitions(_GLIBCXX_USE_PTHREAD_COND_CLOCKWAIT=1)
 add_compile_options(-O2 -g1 -Wall -Wextra -Wno-missing-field-initializers)
 add_link_options(-Wl,--as-needed)
 
