@@ -3,13 +3,13 @@
 #include <boost/asio/connect.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/read.hpp>
-#include <boost/asio/ssl/stream.hpp>
 #include <deque>
 #include <span>
 #include <utility>
 #include <vector>
 
 #include "security/address.h"
+#include "wire/bulk_tls.h"
 
 namespace genpin {
 namespace {
@@ -18,14 +18,16 @@ namespace asio = boost::asio;
 using asio::ip::tcp;
 using boost::system::error_code;
 
+absl::Status Broken(const error_code& error) { return absl::UnavailableError(error.message()); }
+
 // Bytes drawn from a budget, and returned on destruction.
-class Reservation {
+class BudgetShare {
  public:
-  Reservation(std::shared_ptr<ByteBudget> budget, size_t bytes)
+  BudgetShare(std::shared_ptr<ByteBudget> budget, size_t bytes)
       : budget_(std::move(budget)), bytes_(static_cast<int64_t>(bytes)), fits_((*budget_ -= bytes_) >= 0) {}
-  Reservation(const Reservation&) = delete;
-  Reservation& operator=(const Reservation&) = delete;
-  ~Reservation() { *budget_ += bytes_; }
+  BudgetShare(const BudgetShare&) = delete;
+  BudgetShare& operator=(const BudgetShare&) = delete;
+  ~BudgetShare() { *budget_ += bytes_; }
 
   bool fits() const { return fits_; }
 
@@ -36,19 +38,20 @@ class Reservation {
 };
 
 struct Body {
-  Body(std::shared_ptr<ByteBudget> budget, size_t size) : reservation(std::move(budget), size) {}
+  Body(std::shared_ptr<ByteBudget> budget, size_t size) : share(std::move(budget), size) {}
 
-  Reservation reservation;
+  BudgetShare share;
   std::unique_ptr<char[]> bytes;  // not a vector, which would zero them first
 };
 
-struct Outgoing {
-  Outgoing(std::shared_ptr<ByteBudget> budget, size_t size, Frame sent)
-      : reservation(std::move(budget), size), head(EncodeHead(sent)), frame(std::move(sent)) {}
+struct QueuedFrame {
+  QueuedFrame(std::shared_ptr<ByteBudget> budget, size_t size, Frame sent)
+      : share(std::move(budget), size), head(EncodeHead(sent)), frame(std::move(sent)) {}
 
-  Reservation reservation;
+  BudgetShare share;
   std::string head;
   Frame frame;
+  std::string sealed;  // under TLS, the head and the sections once their turn has come
 };
 
 class TcpChannel final : public Channel, public std::enable_shared_from_this<TcpChannel> {
@@ -75,6 +78,9 @@ class TcpChannel final : public Channel, public std::enable_shared_from_this<Tcp
     std::ignore = socket_.set_option(tcp::no_delay(true), ignored);
     std::ignore = socket_.set_option(tcp::socket::keep_alive(true), ignored);
     auto begin = [this] {
+      error_code error;
+      if (tls_) tls_->Begin(error);
+      if (error) return Fail(Broken(error));
       ReadHeader(0);
       WriteQueued();
     };
@@ -84,9 +90,9 @@ class TcpChannel final : public Channel, public std::enable_shared_from_this<Tcp
 
   void Send(Frame frame) override {
     if (closed_) return;
-    size_t bytes = sizeof(Outgoing) + sizeof(FrameHeader);
+    size_t bytes = sizeof(QueuedFrame) + sizeof(FrameHeader);
     for (const std::string_view section : frame.sections) bytes += section.size();
-    if (!queue_.emplace_back(options_.budget, bytes, std::move(frame)).reservation.fits()) {
+    if (!queue_.emplace_back(options_.budget, bytes, std::move(frame)).share.fits()) {
       return FailSoon(absl::ResourceExhaustedError("too many frames wait to be sent"));
     }
     if (idle_) WriteQueued();
@@ -106,7 +112,7 @@ class TcpChannel final : public Channel, public std::enable_shared_from_this<Tcp
   struct Continuation {
     template <typename... Results>
     void operator()(const error_code& error, const Results&... results) {
-      if (error) return channel->Fail(absl::UnavailableError(error.message()));
+      if (error) return channel->Fail(Broken(error));
       if (!channel->closed_) next(results...);
     }
 
@@ -154,15 +160,26 @@ class TcpChannel final : public Channel, public std::enable_shared_from_this<Tcp
     }
     if (header.body_bytes == 0) return Receive(header, {}, nullptr, 0);
     auto body = std::make_shared<Body>(options_.budget, header.body_bytes);
-    if (!body->reservation.fits()) return Fail(absl::ResourceExhaustedError("too many frames wait"));
+    if (!body->share.fits()) return Fail(absl::ResourceExhaustedError("too many frames wait"));
     body->bytes = std::make_unique_for_overwrite<char[]>(header.body_bytes);
     owed_since_ = BootClock::now();
+    if (tls_) return ReadRecords(header, body, 0);
     // Asking for the next header too shows when the socket is empty, which saves a system call.
     const std::array buffers = {asio::buffer(body->bytes.get(), header.body_bytes),
                                 asio::buffer(&next_header_, sizeof next_header_)};
     Read(buffers, header.body_bytes, [this, header, body](size_t read) {
       Receive(header, {body->bytes.get(), header.body_bytes}, body, read - header.body_bytes);
     });
+  }
+
+  void ReadRecords(const FrameHeader& header, const std::shared_ptr<Body>& body, size_t have) {
+    const asio::mutable_buffer whole(body->bytes.get(), header.body_bytes);
+    error_code error;
+    have += tls_->ReadAvailable(whole + have, error);
+    if (error) return Fail(Broken(error));
+    if (have == whole.size()) return Receive(header, {body->bytes.get(), have}, body, 0);
+    Read(whole + have, 1,
+         [this, header, body, have](size_t read) { ReadRecords(header, body, have + read); });
   }
 
   void Receive(const FrameHeader& header, std::string_view body, std::shared_ptr<const void> storage,
@@ -178,9 +195,15 @@ class TcpChannel final : public Channel, public std::enable_shared_from_this<Tcp
   void WriteQueued() {
     idle_ = queue_.empty();
     if (idle_) return;
-    const Outgoing& next = queue_.front();
+    QueuedFrame& next = queue_.front();
     buffers_.assign({asio::buffer(next.head)});
     for (const std::string_view section : next.frame.sections) buffers_.push_back(asio::buffer(section));
+    if (tls_) {
+      error_code error;
+      next.sealed = tls_->Seal(buffers_, error);
+      if (error) return FailSoon(Broken(error));
+      buffers_.assign({asio::buffer(next.sealed)});
+    }
     Write(buffers_);
   }
 
@@ -197,12 +220,11 @@ class TcpChannel final : public Channel, public std::enable_shared_from_this<Tcp
       buffers.front() += written;
       Write(buffers);
     });
-    if (tls_) return tls_->async_write_some(buffers, std::move(next));
     socket_.async_write_some(buffers, std::move(next));
   }
 
   tcp::socket socket_;
-  std::optional<asio::ssl::stream<tcp::socket&>> tls_;
+  std::optional<BulkTls> tls_;
   ChannelOptions options_;
   bool closed_ = false;
 
@@ -210,7 +232,7 @@ class TcpChannel final : public Channel, public std::enable_shared_from_this<Tcp
   bool greeted_ = false;
   std::optional<Instant> owed_since_ = BootClock::now();
 
-  std::deque<Outgoing> queue_;
+  std::deque<QueuedFrame> queue_;
   std::vector<asio::const_buffer> buffers_;  // of the queue's front
   bool idle_ = false;                        // connected, and not writing
 };

@@ -5,6 +5,8 @@
 #include <boost/asio/write.hpp>
 
 #include "absl/strings/str_cat.h"
+#include "security/asio.h"
+#include "security/certificates.h"
 
 namespace genpin {
 namespace {
@@ -18,7 +20,8 @@ class ChannelTest : public testing::Test {
   ChannelTest() {
     acceptor_.async_accept([this](const boost::system::error_code&, tcp::socket socket) {
       server_ = Channel::Accept(std::move(socket),
-                                {.budget = budget_,
+                                {.tls = server_tls_.get(),
+                                 .budget = budget_,
                                  .on_frame = [this](Frame frame) { frames_.push_back(frame); },
                                  .on_close = [this](const absl::Status& why) { closed_ = why; }});
     });
@@ -37,6 +40,22 @@ class ChannelTest : public testing::Test {
     return {reinterpret_cast<const char*>(&header), sizeof header};
   }
 
+  std::shared_ptr<Channel> Connect() {
+    return Channel::Connect(io_, absl::StrCat("127.0.0.1:", acceptor_.local_endpoint().port()),
+                            {.tls = client_tls_.get(), .budget = std::make_shared<ByteBudget>(kBudget)});
+  }
+
+  void UseTls() {
+    const Path certs = Path(testing::TempDir()) / absl::StrCat("channel-certs-", getpid());
+    ASSERT_TRUE(MakeCertificates(certs, {}).ok());
+    const Security node{.tls_dir = certs / "node"};
+    server_tls_ = TlsServerContext(node, Audience::kMembers).value();
+    client_tls_ = TlsClientContext(node).value();
+    std::filesystem::remove_all(certs);
+  }
+
+  TlsContext server_tls_;
+  TlsContext client_tls_;
   boost::asio::io_context io_;
   tcp::acceptor acceptor_{io_, {boost::asio::ip::address_v4::loopback(), 0}};
   tcp::socket raw_{io_};
@@ -46,11 +65,19 @@ class ChannelTest : public testing::Test {
   absl::Status closed_;
 };
 
-TEST_F(ChannelTest, CarriesFramesLargerThanTheSocketBuffersInOrder) {
+class EitherChannelTest : public ChannelTest, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    if (GetParam()) UseTls();
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Tls, EitherChannelTest, testing::Bool());
+
+TEST_P(EitherChannelTest, CarriesFramesLargerThanTheSocketBuffersInOrder) {
   std::string large(10 << 20, 'x');
   for (size_t i = 0; i < large.size(); ++i) large[i] = static_cast<char>(i % 251);
-  const auto client = Channel::Connect(io_, absl::StrCat("127.0.0.1:", acceptor_.local_endpoint().port()),
-                                       {.budget = std::make_shared<ByteBudget>(kBudget)});
+  const auto client = Connect();
   const std::vector<std::vector<std::string_view>> sent = {{}, {"a", large, "", large}, {}, {"b"}, {"c"}};
   for (const auto& sections : sent) client->Send({.sections = sections});
   RunUntil([&] { return frames_.size() == sent.size(); });
@@ -58,6 +85,27 @@ TEST_F(ChannelTest, CarriesFramesLargerThanTheSocketBuffersInOrder) {
   frames_.clear();
   io_.poll();
   EXPECT_EQ(*budget_, kBudget);
+}
+
+// A replica may scan between any two turns of its loop.
+TEST_P(EitherChannelTest, TakesFewerTurnsOfTheLoopThanAFrameHasRecords) {
+  constexpr size_t kRecords = 25;
+  constexpr size_t kFrames = 20;
+  const std::string section(kRecords << 14, 'x');
+  const auto client = Connect();
+  client->Send({});
+  RunUntil([&] { return !frames_.empty(); });
+  size_t turns = 0;
+  for (size_t i = 0; i < kFrames; ++i) {
+    frames_.clear();
+    client->Send({.sections = {section}});
+    RunUntil([&] {
+      ++turns;
+      return !frames_.empty();
+    });
+  }
+  RecordProperty("turns", turns / kFrames);
+  EXPECT_LT(turns / kFrames, kRecords);
 }
 
 TEST_F(ChannelTest, ReassemblesFramesThatComeByteByByte) {
