@@ -46,6 +46,18 @@ class ConfiguredKeys final : public Aws::Auth::AWSCredentialsProviderChain {
   }
 };
 
+// S3 answers 409 to a conditional write that meets another, and asks for a retry. The SDK makes none.
+class Retries final : public Aws::Client::DefaultRetryStrategy {
+ public:
+  Retries() : DefaultRetryStrategy(kRetries) {}
+
+  bool ShouldRetry(const Aws::Client::AWSError<Aws::Client::CoreErrors>& error,
+                   int64_t retries) const override {
+    if (error.GetExceptionName() == "ConditionalRequestConflict") return retries < kRetries;
+    return DefaultRetryStrategy::ShouldRetry(error, retries);
+  }
+};
+
 // libcurl's own default is a path on the machine that built it.
 std::string TrustedAuthorities() {
   if (const char* const bundle = std::getenv("AWS_CA_BUNDLE")) return bundle;
@@ -111,7 +123,7 @@ std::unique_ptr<Aws::S3::S3Client> MakeS3Client(const S3Location& location) {
   config.connectTimeoutMs = kConnectMs;
   config.requestTimeoutMs = kStallMs;
   config.httpRequestTimeoutMs = kRequestMs;
-  config.retryStrategy = std::make_shared<Aws::Client::DefaultRetryStrategy>(kRetries);
+  config.retryStrategy = std::make_shared<Retries>();
   // Readers verify each file's SHA-256, and not every S3 server accepts the SDK's trailing checksums.
   config.checksumConfig.requestChecksumCalculation = Aws::Client::RequestChecksumCalculation::WHEN_REQUIRED;
   config.checksumConfig.responseChecksumValidation = Aws::Client::ResponseChecksumValidation::WHEN_REQUIRED;

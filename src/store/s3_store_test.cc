@@ -6,6 +6,7 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
+#include <map>
 #include <thread>
 
 #include "absl/strings/str_cat.h"
@@ -65,6 +66,21 @@ TEST(S3Store, RefusesAServerThatOverwrites) {
   EXPECT_EQ(status.code(), StatusCode::kFailedPrecondition);
   EXPECT_THAT(status.message(), HasSubstr("If-None-Match"));
   EXPECT_FALSE(claimed);
+}
+
+TEST(S3Store, RetriesAWriteThatMetAnotherUntilItKnowsWhoWon) {
+  std::map<std::string, int> calls;
+  const ScriptedS3 s3([&](const Request& request, Response& response) {
+    if (++calls[request.target()] == 1 || request.target() == "/bucket/contested") {
+      response.result(http::status::conflict);
+      response.body() = "<Error><Code>ConditionalRequestConflict</Code></Error>";
+    } else if (request.target() != "/bucket/won") {
+      response.result(http::status::precondition_failed);
+    }
+  });
+  EXPECT_EQ(s3->Create("won", "7"), absl::OkStatus());
+  EXPECT_EQ(s3->Create("lost", "7").code(), StatusCode::kAlreadyExists);
+  EXPECT_EQ(s3->Create("contested", "7").code(), StatusCode::kUnavailable);
 }
 
 TEST(S3Store, RetriesAThrottledAndACutReply) {
