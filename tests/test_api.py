@@ -11,6 +11,7 @@ from google.protobuf.descriptor_pb2 import FileDescriptorProto
 from google.protobuf.empty_pb2 import Empty
 from google.protobuf.unknown_fields import UnknownFieldSet
 
+from genpin.v1 import candidates_pb2 as pb
 from harness.checker import check_load
 from harness.cluster import local_cluster
 from harness.program import GENPIN, ROOT
@@ -51,6 +52,18 @@ def test_query_passes_on_its_flags_and_explains_failures(served):
     assert rest["item_ids"] == answer["item_ids"][1:4]
     assert "not a signed 64-bit id" in served.run("query", "--history", "1,x", check=False).stderr
     assert "min_generation" in served.run("query", "--min-generation", 99, check=False).stderr
+
+
+@pytest.mark.parametrize("padding", [62, 63])
+def test_a_refusal_that_cuts_a_name_inside_a_character_spares_the_rest_of_its_stream(served, padding):
+    features = {"x" * padding + "视频": pb.Feature(ints=[1], floats=[1])}
+    requests = [pb.CandidatesRequest(tag=1, features=features), pb.CandidatesRequest(tag=2)]
+    with grpc.insecure_channel(served.nodes("gateway")[0].grpc) as channel:
+        call = channel.stream_stream("/genpin.v1.Candidates/StreamCandidates")
+        replies = call(iter([pb.RequestBatch(requests=requests).SerializeToString()]), timeout=60)
+        outcomes = pb.ResponseBatch.FromString(b"".join(replies))
+    assert [(refusal.tag, refusal.code) for refusal in outcomes.refusals] == [(1, 3)]
+    assert [response.tag for response in outcomes.responses] == [2]
 
 
 def fields(message, number):

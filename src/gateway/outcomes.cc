@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/text.h"
+
 namespace genpin {
 namespace {
 
@@ -51,7 +53,7 @@ void Outcomes::Refuse(Ticket& ticket, const absl::Status& why) {
   v1::Refusal& refusal = *BatchFor(ticket).add_refusals();
   refusal.set_tag(ticket.request->tag());
   refusal.set_code(why.raw_code());
-  refusal.set_message(why.message());
+  refusal.set_message(ValidUtf8(why.message()));
   if (why.code() != refusal_code_) CountRefusals();
   refusal_code_ = why.code();
   ++refusals_;

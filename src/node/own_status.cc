@@ -4,6 +4,7 @@
 
 #include "absl/log/log.h"
 #include "absl/strings/str_cat.h"
+#include "base/text.h"
 #include "base/threads.h"
 
 namespace genpin {
@@ -60,7 +61,7 @@ void OwnStatus::SetLoad(const LoadReport& load, uint64_t memory_bytes) {
 }
 
 void OwnStatus::SetProblem(Concern concern, const absl::Status& problem) {
-  std::string before(problem.message());
+  std::string before = ValidUtf8(problem.message());
   {
     const std::scoped_lock lock(mutex_);
     std::swap(before, problems_[static_cast<size_t>(concern)]);
@@ -75,6 +76,7 @@ void OwnStatus::SetGeneration(const pb::GenerationStatus& generation) {
   std::unique_lock lock(mutex_);
   pb::GenerationStatus& known = generations_[generation.generation().id()];
   pb::GenerationStatus next = generation;
+  next.set_problem(ValidUtf8(generation.problem()));
   next.set_bytes_done(known.bytes_done());
   next.set_bytes_total(known.bytes_total());
   if (next.SerializeAsString() == known.SerializeAsString()) return;

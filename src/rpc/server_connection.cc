@@ -1,6 +1,7 @@
 #include "rpc/server_connection.h"
 
 #include "base/status.h"
+#include "base/text.h"
 #include "rpc/wakeups.h"
 
 namespace genpin::rpc {
@@ -164,7 +165,7 @@ nghttp2_ssize ServerConnection::OnWritable(int32_t id, std::span<uint8_t> buffer
 // A failure before any message goes in the only headers, since gRPC's retry policies act on no other.
 void ServerConnection::SubmitStatus(int32_t id, const Stream& stream) {
   const std::string code = std::to_string(stream.status->raw_code());
-  const std::string message = PercentEncode(stream.status->message().substr(0, kMaxStatusMessage));
+  const std::string message = PercentEncode(ValidUtf8(stream.status->message().substr(0, kMaxStatusMessage)));
   const nghttp2_nv headers[] = {Header(":status", "200"), Header("content-type", "application/grpc"),
                                 Header("grpc-status", code), Header("grpc-message", message)};
   const size_t count = message.empty() ? 3 : 4;

@@ -1,0 +1,26 @@
+# Faults found by a second check
+
+A second client and checker were written from the contract alone, with no code from `tools/harness`, and run against
+a real cluster under kills, pauses, bad disks, restores of etcd and outages of the store. The code was also read
+against what etcd, S3, gRPC and ONNX Runtime document. No answer was mixed, stale or under the recall floor. These
+were found. [fault-tests.md](fault-tests.md) is about the project's own fault tests.
+
+## One bad request could end a whole stream
+
+A refusal quotes the first 64 bytes of a feature's name, and the cut could fall inside a character. Protobuf writes
+such a string, but its readers refuse the whole message. So the client lost its stream with every other user's request
+on it, and a retry would have done the same at the next gateway. The gateway itself parses a batch again when it has
+waited past its deadline, and would have aborted there. That last part was read, not run.
+
+The kind is foreign bytes in a protobuf string. A node's problem can quote a path or a proxy's error page, and the
+controller takes a node whose status it cannot parse for lost. Refusals, gRPC statuses and problems now pass through
+`ValidUtf8`. Mending only the cut would have left the problems. Tests: `tests/test_api.py` and
+`src/node/own_status_test.cc`.
+
+## S3's 409 was taken for an outage
+
+S3 may answer one of two conditional writes to a key with `409 ConditionalRequestConflict` instead of 412, and asks for
+a retry. The SDK does not retry it, and no run against SeaweedFS had shown it. Two publishers or takedowns at once could
+thus have failed with "unavailable" rather than take the next number, though without harm. Reading 409 as "exists" would
+be wrong, since the other write may yet fail, and a marker would then count as written. The client now retries until
+it gets 200 or 412, four times at most. Test: `src/store/s3_store_test.cc`, against a scripted server.

@@ -1,0 +1,12 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+namespace genpin {
+
+// `text` with a question mark for each byte that is not valid UTF-8. An error may quote any bytes, or be cut
+// inside a character, and protobuf's readers refuse a whole message over one such string.
+std::string ValidUtf8(std::string_view text);
+
+}  // namespace genpin
