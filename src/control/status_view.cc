@@ -10,6 +10,7 @@
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_format.h"
 #include "absl/time/time.h"
+#include "control/readiness.h"
 #include "google/protobuf/json/json.h"
 
 namespace genpin {
@@ -121,6 +122,16 @@ pb::ClusterStatus::Rollout RolloutOf(const std::vector<Group>& groups, const pb:
   return rollout;
 }
 
+std::string WaitingFor(const ClusterState& state, const std::vector<Group>& groups) {
+  if (!state.record.ok()) return std::string(state.record.status().message());
+  if (state.leader.empty()) return "a controller: none is running";
+  if (!IsLacking(state.waiting_for)) return state.waiting_for;
+  // The controller wrote that from older statuses than those that are shown beside it.
+  const std::string lacking =
+      state.record->has_staged() ? Lacking(groups, state.record->staged(), Quorum::kAll) : "";
+  return lacking.empty() ? "the controller's next step" : lacking;
+}
+
 std::string StateOf(const pb::HistoryEntry& entry, const pb::Record& record) {
   const uint64_t id = entry.claim().generation().id();
   const bool served =
@@ -208,16 +219,14 @@ pb::ClusterStatus BuildStatus(const ClusterState& state) {
   SetId(*status.mutable_serving(), record.floor().id());
   SetId(*status.mutable_staged(), record.staged().id());
   SetId(*status.mutable_acknowledged(), record.acknowledged());
-  status.set_waiting_for(!state.record.ok()     ? std::string(state.record.status().message())
-                         : state.leader.empty() ? "a controller: none is running"
-                                                : state.waiting_for);
+  const std::vector<Group> groups = GroupsOf(state.nodes, record.config());
+  status.set_waiting_for(WaitingFor(state, groups));
   status.set_cluster_id(record.config().cluster_id());
   status.set_shards(record.config().shards());
   status.set_replicas(record.config().replicas());
   status.set_controller(state.leader);
   status.set_takedowns_version(record.takedowns());
-  *status.mutable_rollout() = RolloutOf(GroupsOf(state.nodes, record.config()),
-                                        record.has_staged() ? record.staged() : record.floor());
+  *status.mutable_rollout() = RolloutOf(groups, record.has_staged() ? record.staged() : record.floor());
   AddNodes(state, status);
   AddTraffic(state.nodes, status);
   AddHistory(record, status);

@@ -9,6 +9,7 @@
 #include "control/etcd_mirror.h"
 #include "control/keys.h"
 #include "control/pause.h"
+#include "control/readiness.h"
 #include "control/status_view.h"
 #include "controller/founding.h"
 #include "controller/leadership.h"

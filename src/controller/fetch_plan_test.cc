@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "absl/strings/str_join.h"
-#include "controller/sample_cluster_test.h"
+#include "control/sample_cluster_test.h"
 
 namespace genpin {
 namespace {

@@ -6,7 +6,7 @@
 #include <numeric>
 #include <random>
 
-#include "controller/sample_cluster_test.h"
+#include "control/sample_cluster_test.h"
 
 namespace genpin {
 namespace {

@@ -4,7 +4,7 @@
 #include <ranges>
 
 #include "absl/strings/str_cat.h"
-#include "controller/readiness.h"
+#include "control/readiness.h"
 
 namespace genpin {
 namespace {

@@ -21,9 +21,6 @@ inline constexpr std::chrono::seconds kPatience{30};
 // How long after it began a probe still counts.
 inline constexpr std::chrono::seconds kProbeLife{3};
 
-// Ends the reason for a wait whose cause may lie with this controller's own network.
-inline constexpr char kUnanswered[] = ": no answer to a probe";
-
 // What one controller has done and found out. It is lost with the process, which only costs time.
 struct RolloutMemory {
   // A marker that this controller has seen in the store, and when.

@@ -7,7 +7,7 @@
 #include <set>
 
 #include "absl/strings/str_join.h"
-#include "controller/sample_cluster_test.h"
+#include "control/sample_cluster_test.h"
 
 namespace genpin {
 namespace {

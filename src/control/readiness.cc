@@ -1,7 +1,8 @@
-#include "controller/readiness.h"
+#include "control/readiness.h"
 
 #include <algorithm>
 
+#include "absl/strings/match.h"
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
 
@@ -9,6 +10,7 @@ namespace genpin {
 namespace {
 
 constexpr size_t kMostNamed = 8;
+constexpr char kToBeReady[] = " to be ready on generation ";
 
 size_t Needed(const Group& group, Quorum quorum) {
   if (quorum == Quorum::kOne || group.empty()) return 1;
@@ -58,8 +60,12 @@ std::string Lacking(const std::vector<Group>& groups, const pb::GenerationRef& g
     for (const pb::NodeStatus* node : late) names.emplace_back(node->member().name());
     parts.push_back(Some(names));
   }
-  return absl::StrCat(absl::StrJoin(parts, " and "), " to be ready on generation ", generation.id(),
+  return absl::StrCat(absl::StrJoin(parts, " and "), kToBeReady, generation.id(),
                       FirstProblem(late, generation));
+}
+
+bool IsLacking(std::string_view reason) {
+  return absl::StrContains(reason, kToBeReady) && !reason.ends_with(kUnanswered);
 }
 
 }  // namespace genpin
