@@ -1,11 +1,9 @@
 #include "client/grpc_link.h"
 
-#include <boost/asio/executor_work_guard.hpp>
-#include <boost/asio/post.hpp>
 #include <deque>
-#include <thread>
 
 #include "absl/container/flat_hash_set.h"
+#include "net/event_loop.h"
 #include "rpc/client_connection.h"
 
 namespace genpin {
@@ -116,29 +114,22 @@ class GrpcLink final : public Link {
         tls_(std::move(tls)),
         transport_(transport),
         reports_(std::move(reports)) {
-    Connect();
-    thread_ = std::thread([this] {
-      const auto keep_running = boost::asio::make_work_guard(loop_);
-      loop_.run();
-    });
+    loop_.Post([this] { Connect(); });
   }
 
   void Send(std::span<const AttemptPtr> attempts) override {
-    boost::asio::post(loop_, [this, copy = std::vector(attempts.begin(), attempts.end())] {
+    loop_.Post([this, copy = std::vector(attempts.begin(), attempts.end())] {
       transport_ == ClientOptions::Transport::kStream ? SendOnStream(copy) : SendAsCalls(copy);
     });
   }
 
-  void Close() override {
-    loop_.stop();
-    thread_.join();
-  }
+  void Close() override { loop_.Stop(); }
 
  private:
   // A connection that is replaced lives on until its calls have ended.
   void Connect() {
     if (connection_ && connection_->TakesCalls()) return;
-    connection_ = rpc::ClientConnection::Open(loop_, gateway_, tls_);
+    connection_ = rpc::ClientConnection::Open(loop_.io(), gateway_, tls_);
     stream_call_.reset();
   }
 
@@ -163,12 +154,11 @@ class GrpcLink final : public Link {
   const TlsContext tls_;
   const ClientOptions::Transport transport_;
   const LinkReports reports_;
-  boost::asio::io_context loop_{1};
+  EventLoop loop_{"genpin client"};
   // Used on the loop's thread only.
   std::shared_ptr<rpc::ClientConnection> connection_;
   std::shared_ptr<StreamCall> stream_call_;
   int32_t stream_ = 0;
-  std::thread thread_;
 };
 
 }  // namespace

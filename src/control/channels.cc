@@ -1,7 +1,6 @@
 #include "control/channels.h"
 
 #include <algorithm>
-#include <boost/asio/post.hpp>
 #include <condition_variable>
 #include <mutex>
 #include <optional>
@@ -71,12 +70,9 @@ class Mailbox final : public rpc::ClientCall {
 }  // namespace
 
 Channels::Channels(std::vector<HostPort> servers, TlsContext tls)
-    : servers_(std::move(servers)),
-      tls_(std::move(tls)),
-      connections_(servers_.size()),
-      thread_([this] { loop_.run(); }) {}
+    : servers_(std::move(servers)), tls_(std::move(tls)), connections_(servers_.size()) {}
 
-Channels::~Channels() { loop_.stop(); }
+Channels::~Channels() { loop_.Stop(); }
 
 absl::Status Channels::Call(size_t server, const Request& request, Duration timeout, Receiver receive,
                             const std::stop_token& stop) {
@@ -84,10 +80,10 @@ absl::Status Channels::Call(size_t server, const Request& request, Duration time
   // The server ends the stream at this deadline, also if we have left it sooner.
   const int64_t timeout_ms =
       std::max<int64_t>(1, std::chrono::ceil<std::chrono::milliseconds>(timeout).count());
-  boost::asio::post(loop_, [this, server, mailbox, timeout_ms] {
+  loop_.Post([this, server, mailbox, timeout_ms] {
     std::shared_ptr<rpc::ClientConnection>& connection = connections_[server];
     if (connection == nullptr || !connection->TakesCalls()) {
-      connection = rpc::ClientConnection::Open(loop_, servers_[server], tls_);
+      connection = rpc::ClientConnection::Open(loop_.io(), servers_[server], tls_);
     }
     connection->Begin(mailbox->method(), timeout_ms, mailbox);
   });
@@ -96,7 +92,7 @@ absl::Status Channels::Call(size_t server, const Request& request, Duration time
 }
 
 void Channels::Close(size_t server) {
-  boost::asio::post(loop_, [this, server] {
+  loop_.Post([this, server] {
     if (const auto connection = std::exchange(connections_[server], nullptr)) {
       connection->Close(absl::UnavailableError("another call to it has failed"));
     }

@@ -2,18 +2,16 @@
 // gRPC's own library wakes its thread pool dozens of times for each call to an idle channel.
 #pragma once
 
-#include <boost/asio/executor_work_guard.hpp>
-#include <boost/asio/io_context.hpp>
 #include <memory>
 #include <stop_token>
 #include <string>
 #include <string_view>
-#include <thread>
 #include <vector>
 
 #include "absl/functional/function_ref.h"
 #include "absl/status/status.h"
 #include "base/clock.h"
+#include "net/event_loop.h"
 #include "rpc/client_connection.h"
 
 namespace genpin {
@@ -40,10 +38,8 @@ class Channels {
  private:
   const std::vector<HostPort> servers_;
   const TlsContext tls_;
-  boost::asio::io_context loop_{1};
+  EventLoop loop_{"rpc calls"};
   std::vector<std::shared_ptr<rpc::ClientConnection>> connections_;  // the thread's
-  boost::asio::executor_work_guard<boost::asio::io_context::executor_type> work_{loop_.get_executor()};
-  std::jthread thread_;
 };
 
 }  // namespace genpin

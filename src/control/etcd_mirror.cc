@@ -1,7 +1,7 @@
 #include "control/etcd_mirror.h"
 
+#include "base/pause.h"
 #include "control/environment.h"
-#include "control/pause.h"
 
 namespace genpin {
 namespace {

@@ -1,4 +1,4 @@
-#include "control/pause.h"
+#include "base/pause.h"
 
 #include <pthread.h>
 

@@ -5,10 +5,10 @@
 #include <thread>
 
 #include "absl/log/log.h"
+#include "base/pause.h"
 #include "base/status.h"
 #include "control/etcd_mirror.h"
 #include "control/keys.h"
-#include "control/pause.h"
 #include "control/readiness.h"
 #include "control/status_view.h"
 #include "controller/founding.h"

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "absl/time/clock.h"
+#include "base/metrics.h"
 #include "control/record.h"
 #include "control/status_view.h"
 #include "prometheus/gauge.h"
@@ -29,28 +30,24 @@ std::vector<prometheus::MetricFamily> ControllerMetrics::Collect() const {
   const pb::ClusterStatus status = BuildStatus(*state);
   const std::vector<Group> groups = GroupsOf(state->nodes, record.config());
   prometheus::Registry registry;
-  const auto family = [&](const char* name, const char* help) -> auto& {
-    return prometheus::BuildGauge().Name(name).Help(help).Register(registry);
-  };
 
-  family("genpin_controller_leader", "1 if this controller leads.").Add({}).Set(leading_() ? 1 : 0);
-  auto& generation = family("genpin_generation", "Generation ids; 0 means none.");
+  Gauge(registry, "genpin_controller_leader", "1 if this controller leads.").Set(leading_() ? 1 : 0);
+  auto& generation = GaugeFamily(registry, "genpin_generation", "Generation ids; 0 means none.");
   generation.Add({{"state", "serving"}}).Set(record.floor().id());
   generation.Add({{"state", "staged"}}).Set(record.staged().id());
   generation.Add({{"state", "acknowledged"}}).Set(record.acknowledged());
-  family("genpin_generation_age_seconds", "Time since the serving generation was published.")
-      .Add({})
+  Gauge(registry, "genpin_generation_age_seconds", "Time since the serving generation was published.")
       .Set(AgeOf(record, record.floor().id()));
   const uint64_t unacknowledged = record.acknowledged() < record.floor().id() ? record.floor().id() : 0;
-  family("genpin_rollout_age_seconds", "Time since the rollout under way began; 0 if there is none.")
-      .Add({})
+  Gauge(registry, "genpin_rollout_age_seconds", "Time since the rollout under way began; 0 if there is none.")
       .Set(std::max(AgeOf(record, unacknowledged), AgeOf(record, record.staged().id())));
 
-  family("genpin_shards", "The cluster's number of shards.").Add({}).Set(status.shards());
-  auto& ready = family("genpin_shards_ready", "Shards with a live replica that is ready on a generation.");
+  Gauge(registry, "genpin_shards", "The cluster's number of shards.").Set(status.shards());
+  auto& ready = GaugeFamily(registry, "genpin_shards_ready",
+                            "Shards with a live replica that is ready on a generation.");
   ready.Add({{"generation", "serving"}}).Set(ShardsReady(groups, record.floor()));
   ready.Add({{"generation", "staged"}}).Set(ShardsReady(groups, record.staged()));
-  auto& nodes = family("genpin_nodes", "Nodes that are live, or were lost in the last hour.");
+  auto& nodes = GaugeFamily(registry, "genpin_nodes", "Nodes that are live, or were lost in the last hour.");
   for (const char* role : {"gateway", "replica"}) {
     for (const bool live : {true, false}) {
       nodes.Add({{"role", role}, {"state", live ? "live" : "lost"}})
@@ -58,8 +55,7 @@ std::vector<prometheus::MetricFamily> ControllerMetrics::Collect() const {
               status.nodes(), [&](const auto& node) { return node.role() == role && node.live() == live; }));
     }
   }
-  family("genpin_problems", "Problems that nodes report; `genpin status` lists them.")
-      .Add({})
+  Gauge(registry, "genpin_problems", "Problems that nodes report; `genpin status` lists them.")
       .Set(status.problems_size());
   return registry.Collect();
 }

@@ -5,12 +5,12 @@
 
 #include "absl/random/random.h"
 #include "base/status.h"
+#include "control/peer_methods.h"
 #include "rpc/client_connection.h"
 
 namespace genpin {
 namespace {
 
-constexpr char kMethod[] = "/genpin.pb.Peer/Probe";
 // Leaves time for the verdict within kProbeLife.
 constexpr std::chrono::milliseconds kTimeout{2000};
 // One answer is enough, and each probe costs a handshake.
@@ -30,7 +30,7 @@ class ProbeRound {
     if (!address.ok() || ++unanswered_[GroupOf(member)] > kMostInGroup) return;
     ++calls_;
     rpc::ClientConnection::Open(loop_, *address, tls, Dialing::kAnyNode)
-        ->Begin(kMethod, kTimeout.count(), std::make_shared<Call>(*this));
+        ->Begin(kProbeMethod, kTimeout.count(), std::make_shared<Call>(*this));
   }
 
   LiveNodes Collect() && {

@@ -1,1 +1,2 @@
 genpin_library(frontend genpin_http genpin_rpc genpin_proto)
+target_link_libraries(frontend_test PRIVATE genpin_grpc_stubs)

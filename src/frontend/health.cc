@@ -1,5 +1,6 @@
 #include "frontend/health.h"
 
+#include "base/pause.h"
 #include "genpin/internal/health.pb.h"
 #include "rpc/protocol.h"
 
@@ -58,20 +59,16 @@ class Health::Probe final : public rpc::ServerCall, public std::enable_shared_fr
   std::optional<absl::Status> ending_;
 };
 
-Health::Health(std::function<bool()> serving) : serving_(std::move(serving)), thread_(&Health::Watch, this) {}
-
-Health::~Health() {
-  stop_.Notify();
-  thread_.join();
-}
+Health::Health(std::function<bool()> serving)
+    : serving_(std::move(serving)), thread_(std::bind_front(&Health::Watch, this)) {}
 
 void Health::AddTo(rpc::Methods& methods) {
   methods["/grpc.health.v1.Health/Check"] = [this] { return std::make_shared<Probe>(*this, false); };
   methods["/grpc.health.v1.Health/Watch"] = [this] { return std::make_shared<Probe>(*this, true); };
 }
 
-void Health::Watch() {
-  while (!stop_.WaitForNotificationWithTimeout(absl::Milliseconds(100))) {
+void Health::Watch(const std::stop_token& stop) {
+  while (Pause(stop, std::chrono::milliseconds(100))) {
     const absl::MutexLock lock(mutex_);
     std::erase_if(watchers_, [](const std::weak_ptr<rpc::ServerCall>& watcher) {
       const std::shared_ptr<rpc::ServerCall> call = watcher.lock();

@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "absl/synchronization/mutex.h"
-#include "absl/synchronization/notification.h"
 #include "rpc/server_call.h"
 
 namespace genpin {
@@ -15,7 +14,6 @@ class Health {
  public:
   // `serving` must be thread-safe.
   explicit Health(std::function<bool()> serving);
-  ~Health();
 
   // This must outlive the server that gets the methods.
   void AddTo(rpc::Methods& methods);
@@ -24,13 +22,12 @@ class Health {
   class Probe;
 
   // Has each watcher look at the state ten times a second, and forgets those that have ended.
-  void Watch();
+  void Watch(const std::stop_token& stop);
 
   const std::function<bool()> serving_;
   absl::Mutex mutex_;
   std::vector<std::weak_ptr<rpc::ServerCall>> watchers_;
-  absl::Notification stop_;
-  std::thread thread_;
+  std::jthread thread_;
 };
 
 }  // namespace genpin

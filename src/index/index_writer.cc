@@ -7,6 +7,7 @@
 
 #include "absl/strings/str_format.h"
 #include "base/json.h"
+#include "base/parallel_try.h"
 #include "base/sha256.h"
 #include "base/status.h"
 #include "base/threads.h"
@@ -19,13 +20,6 @@ namespace {
 template <class T, class Range>
 void Extend(std::vector<T>& vector, const Range& more) {
   vector.insert(vector.end(), more.begin(), more.end());
-}
-
-absl::Status InParallel(size_t count, absl::FunctionRef<absl::Status(size_t)> body) {
-  std::vector<absl::Status> outcomes(count);
-  ParallelFor(count, [&](size_t i) { outcomes[i] = body(i); });
-  for (const absl::Status& outcome : outcomes) RETURN_IF_ERROR(outcome);
-  return absl::OkStatus();
 }
 
 class IndexWriter {
@@ -124,7 +118,7 @@ class IndexWriter {
 
   absl::Status Describe(const std::string& training_run) {
     RETURN_IF_ERROR(Seal(*description_.mutable_routing()));
-    RETURN_IF_ERROR(InParallel(dealt_.size(), [&](size_t shard) {
+    RETURN_IF_ERROR(ParallelTry(dealt_.size(), [&](size_t shard) {
       return Seal(*description_.mutable_shards(static_cast<int>(shard)));
     }));
     for (int shard = 0; shard < description_.shards_size(); ++shard) {

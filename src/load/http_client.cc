@@ -3,16 +3,15 @@
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/detached.hpp>
 #include <boost/asio/ip/tcp.hpp>
-#include <boost/asio/post.hpp>
 #include <boost/asio/ssl.hpp>
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
-#include <thread>
 
 #include "base/json.h"
 #include "base/status.h"
 #include "client/dispatcher.h"
 #include "load/parse_response.h"
+#include "net/event_loop.h"
 #include "security/address.h"
 #include "security/asio.h"
 
@@ -35,13 +34,10 @@ class HttpLink final : public Link {
       : address_(std::move(address)), tls_(std::move(tls)), reports_(std::move(reports)) {}
 
   void Send(std::span<const AttemptPtr> attempts) override {
-    for (const AttemptPtr& attempt : attempts) asio::co_spawn(loop_, Carry(attempt), asio::detached);
+    for (const AttemptPtr& attempt : attempts) asio::co_spawn(loop_.io(), Carry(attempt), asio::detached);
   }
 
-  void Close() override {
-    loop_.stop();
-    thread_.join();
-  }
+  void Close() override { loop_.Stop(); }
 
  private:
   asio::awaitable<void> Carry(AttemptPtr attempt) {
@@ -91,14 +87,14 @@ class HttpLink final : public Link {
   asio::awaitable<std::unique_ptr<Stream>> Connect(Instant deadline) {
     std::unique_ptr<Stream> stream;
     if constexpr (std::is_same_v<Stream, TlsStream>) {
-      stream = std::make_unique<Stream>(loop_, *tls_);
+      stream = std::make_unique<Stream>(loop_.io(), *tls_);
       stream->set_verify_callback(asio::ssl::host_name_verification(address_.host));
     } else {
-      stream = std::make_unique<Stream>(loop_);
+      stream = std::make_unique<Stream>(loop_.io());
     }
     beast::tcp_stream& transport = beast::get_lowest_layer(*stream);
     transport.expires_after(deadline - BootClock::now());
-    const auto endpoints = tcp::resolver(loop_).resolve(address_.host, std::to_string(address_.port));
+    const auto endpoints = tcp::resolver(loop_.io()).resolve(address_.host, std::to_string(address_.port));
     co_await transport.async_connect(endpoints);
     transport.socket().set_option(tcp::no_delay(true));
     if constexpr (std::is_same_v<Stream, TlsStream>) co_await stream->async_handshake(TlsStream::client);
@@ -119,14 +115,10 @@ class HttpLink final : public Link {
   const HostPort address_;
   const TlsContext tls_;
   const LinkReports reports_;
-  asio::io_context loop_;
+  EventLoop loop_{"http client"};
   // Used on the loop's thread only.
   std::vector<std::unique_ptr<Stream>> idle_;
   size_t busy_ = 0;
-  std::thread thread_{[this] {
-    const auto keep_running = asio::make_work_guard(loop_);
-    loop_.run();
-  }};
 };
 
 }  // namespace

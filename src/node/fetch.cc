@@ -5,8 +5,8 @@
 
 #include "absl/log/log.h"
 #include "absl/strings/str_format.h"
+#include "base/pause.h"
 #include "base/status.h"
-#include "control/pause.h"
 #include "generation/manifest.h"
 
 namespace genpin {

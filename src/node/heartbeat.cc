@@ -4,9 +4,9 @@
 #include <utility>
 
 #include "absl/algorithm/container.h"
+#include "base/pause.h"
 #include "base/status.h"
 #include "control/keys.h"
-#include "control/pause.h"
 #include "node/memory.h"
 
 namespace genpin {

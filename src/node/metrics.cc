@@ -1,25 +1,18 @@
 #include "node/metrics.h"
 
+#include "base/metrics.h"
+
 namespace genpin {
 namespace {
 
-prometheus::Gauge& Gauge(prometheus::Registry& registry, const char* name, const char* help) {
-  return prometheus::BuildGauge().Name(name).Help(help).Register(registry).Add({});
-}
-
 prometheus::Counter& Fetched(prometheus::Registry& registry, const char* source) {
-  return prometheus::BuildCounter()
-      .Name("genpin_fetched_bytes_total")
-      .Help("Bytes of artifacts fetched, from the store or from a peer")
-      .Register(registry)
+  return CounterFamily(registry, "genpin_fetched_bytes_total",
+                       "Bytes of artifacts fetched, from the store or from a peer")
       .Add({{"source", source}});
 }
 
 prometheus::Counter& Loads(prometheus::Registry& registry, const char* outcome) {
-  return prometheus::BuildCounter()
-      .Name("genpin_loads_total")
-      .Help("Attempts to fetch and load a generation")
-      .Register(registry)
+  return CounterFamily(registry, "genpin_loads_total", "Attempts to fetch and load a generation")
       .Add({{"outcome", outcome}});
 }
 

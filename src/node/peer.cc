@@ -8,15 +8,13 @@
 
 #include "base/status.h"
 #include "base/threads.h"
+#include "control/peer_methods.h"
 #include "rpc/client_connection.h"
 #include "rpc/protocol.h"
 #include "rpc/server.h"
 
 namespace genpin {
 namespace {
-
-constexpr char kProbe[] = "/genpin.pb.Peer/Probe";
-constexpr char kCopyFile[] = "/genpin.pb.Peer/CopyFile";
 
 constexpr uint64_t kChunkBytes = 256 << 10;
 // A copy is a series of calls for this much each. A peer that takes longer over one is given up.
@@ -119,8 +117,8 @@ absl::StatusOr<std::unique_ptr<net::Listener>> ServePeers(const std::string& lis
                                                           const DiskCache& cache,
                                                           const std::function<pb::NodeStatus()>& status) {
   rpc::Methods methods;
-  methods[kProbe] = [status] { return std::make_shared<ProbeCall>(status); };
-  methods[kCopyFile] = [status, &cache] {
+  methods[kProbeMethod] = [status] { return std::make_shared<ProbeCall>(status); };
+  methods[kCopyFileMethod] = [status, &cache] {
     return std::make_shared<CopyCall>(cache, status().member().cluster_id());
   };
   absl::StatusOr<std::unique_ptr<net::Listener>> listener;
@@ -141,7 +139,7 @@ absl::Status CopyFromPeer(const std::string& address, const TlsContext& tls, pb:
   while (true) {
     const auto call = std::make_shared<CopyReader>(request, sink);
     const auto deadline = std::chrono::steady_clock::now() + kCallTimeout;
-    peer->Begin(kCopyFile, /*timeout_ms=*/0, call);
+    peer->Begin(kCopyFileMethod, /*timeout_ms=*/0, call);
     while (!call->outcome()) {
       if (loop.run_one_until(deadline) == 0) return absl::DeadlineExceededError("it is too slow");
     }

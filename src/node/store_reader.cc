@@ -4,8 +4,8 @@
 #include <vector>
 
 #include "absl/log/log.h"
+#include "base/pause.h"
 #include "base/status.h"
-#include "control/pause.h"
 
 namespace genpin {
 namespace {

@@ -18,7 +18,7 @@ struct Port {
   std::vector<int64_t> shape;
   std::vector<std::string> axis_names;
 };
-using Ports = std::map<std::string, Port>;
+using PortsByName = std::map<std::string, Port>;
 
 Port PortOf(const Ort::TypeInfo& info) {
   if (info.GetONNXType() != ONNX_TYPE_TENSOR) return {};
@@ -27,7 +27,7 @@ Port PortOf(const Ort::TypeInfo& info) {
   return {tensor.GetElementType(), tensor.GetShape(), {names.begin(), names.end()}};
 }
 
-absl::Status Require(const Ports& ports, const std::string& name, ONNXTensorElementDataType type,
+absl::Status Require(const PortsByName& ports, const std::string& name, ONNXTensorElementDataType type,
                      std::string_view kind, std::string_view form) {
   const auto port = ports.find(name);
   if (port == ports.end()) {
@@ -43,7 +43,7 @@ absl::Status Require(const Ports& ports, const std::string& name, ONNXTensorElem
       absl::StrFormat("its %s %s has the wrong type or rank; export it as %s", kind, name, form));
 }
 
-size_t FixedSize(const Ports& inputs, size_t axis) {
+size_t FixedSize(const PortsByName& inputs, size_t axis) {
   int64_t size = 0;
   for (const char* name : {"item_ids", "weights"}) {
     const std::vector<int64_t>& shape = inputs.at(name).shape;
@@ -155,11 +155,11 @@ void CopyHistory(const v1::CandidatesRequest& request, size_t slots, int64_t* id
 }  // namespace
 
 absl::StatusOr<Signature> Signature::Of(const Ort::Session& session) {
-  Ports inputs;
+  PortsByName inputs;
   for (size_t i = 0; const std::string& name : session.GetInputNames()) {
     inputs[name] = PortOf(session.GetInputTypeInfo(i++));
   }
-  Ports outputs;
+  PortsByName outputs;
   for (size_t i = 0; const std::string& name : session.GetOutputNames()) {
     outputs[name] = PortOf(session.GetOutputTypeInfo(i++));
   }

@@ -1,2 +1,2 @@
 find_package(prometheus-cpp CONFIG REQUIRED)
-genpin_library(wire genpin_base genpin_generation genpin_security prometheus-cpp::core OpenSSL::SSL)
+genpin_library(wire genpin_base genpin_generation genpin_net prometheus-cpp::core OpenSSL::SSL)
