@@ -1,0 +1,10 @@
+# These programs use x86 instructions directly, and need AVX-512 VNNI and VBMI to run.
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  find_package(CLI11 CONFIG REQUIRED)
+  add_library(search_rig STATIC mapped_index.cc rig.cc workload.cc)
+  target_include_directories(search_rig PUBLIC ..)
+  target_compile_options(search_rig PUBLIC -O3 -march=icelake-server -fno-math-errno)
+  target_link_libraries(search_rig PUBLIC genpin_index genpin_input genpin_tower CLI11::CLI11)
+  add_executable(dealing_lab dealing_lab.cc)
+  target_link_libraries(dealing_lab PRIVATE search_rig)
+endif()
