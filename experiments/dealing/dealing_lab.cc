@@ -171,12 +171,14 @@ int main(int argc, char** argv) {
   std::vector<size_t> lengths{16, 128};
   std::vector<uint32_t> ways{4, 64};
   bool check = false;
+  int repeats = 1;
   CLI::App app(
       "Compares ways to give lists to shards: in normal traffic, in a trend, and with shard 0 lost.");
   workload.AddFlags(app);
   app.add_option("--runs", lengths, "Lengths of runs of similar lists")->check(CLI::PositiveNumber);
   app.add_option("--ways", ways, "Numbers of shards to split each list over")->check(CLI::PositiveNumber);
   app.add_flag("--check", check, "Also measure recall with the shard lost, by exact search");
+  app.add_option("--repeats", repeats, "The first measurement pays for growing the heap");
   CLI11_PARSE(app, argc, argv);
 
   const std::vector<float> normal = workload.Users(false);
@@ -187,7 +189,9 @@ int main(int argc, char** argv) {
   if (check) scenarios.push_back(scenarios.back().Exact());
   const genpin::MappedIndex index(workload.index);
   absl::PrintF("%d items in %d lists\n", index.items(), index.table().lists());
-  genpin::Show(index, genpin::Dealt(index), scenarios);
-  for (const uint32_t count : ways) genpin::Show(index, genpin::SplitUp(index, count), scenarios);
-  for (const size_t length : lengths) genpin::Show(index, genpin::Runs(index, length), scenarios);
+  for (int i = 0; i < repeats; ++i) {
+    genpin::Show(index, genpin::Dealt(index), scenarios);
+    for (const uint32_t count : ways) genpin::Show(index, genpin::SplitUp(index, count), scenarios);
+    for (const size_t length : lengths) genpin::Show(index, genpin::Runs(index, length), scenarios);
+  }
 }

@@ -88,7 +88,8 @@ std::vector<float> MappedIndex::Centroid(uint32_t list) const {
   const uint8_t* codes = &table_->codes[InBlocks(list, CodeWidth(table_->dim))];
   std::vector<float> centroid(table_->dim);
   for (size_t i = 0; i < centroid.size(); ++i) {
-    centroid[i] = table_->scales[list] * static_cast<float>(codes[i / 4 * 64 + i % 4] - kCodeBias);
+    const int code = codes[i / 4 * 64 + i % 4] - kCodeBias;
+    centroid[i] = table_->scales[list] * static_cast<float>(code);
   }
   return centroid;
 }

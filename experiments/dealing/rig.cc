@@ -89,6 +89,7 @@ struct Wave {
 
   void Merge() {
     std::vector<std::string_view> replies;
+    replies.reserve(shards.size());
     for (const AtShard& at : shards) replies.emplace_back(at.reply);
     const double start = ThreadCpuSeconds();
     std::vector<std::string> joined;
@@ -148,6 +149,7 @@ Measured Total(const std::deque<Wave>& waves, size_t scenario, size_t queries) {
                  .seconds_by_shard = std::vector<double>(shards)};
   std::vector<double> gateway_us;
   std::vector<double> replica_us;
+  std::vector<std::vector<double>> seconds(shards);
   for (const Wave& wave : waves) {
     if (wave.scenario != scenario) continue;
     total.answers.insert(total.answers.end(), wave.answers.begin(), wave.answers.end());
@@ -162,9 +164,10 @@ Measured Total(const std::deque<Wave>& waves, size_t scenario, size_t queries) {
       total.candidates += share * at.stats.candidates;
       total.scanned += share * at.stats.items_scanned;
       total.scanned_by_shard[shard] += share * at.stats.items_scanned;
-      total.seconds_by_shard[shard] += share * at.seconds;
+      seconds[shard].push_back(at.seconds / wave.answers.size());
     }
   }
+  std::ranges::transform(seconds, total.seconds_by_shard.begin(), Median);
   total.gateway_us = Median(gateway_us);
   total.replica_us = Median(replica_us);
   return total;

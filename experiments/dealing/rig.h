@@ -43,8 +43,8 @@ struct Measured {
   double candidates = 0;
   double scanned = 0;
   std::vector<double> scanned_by_shard;
-  std::vector<double> seconds_by_shard;
-  double memory_bytes = 0;  // of all shards
+  std::vector<double> seconds_by_shard;  // of each shard's median batch
+  double memory_bytes = 0;               // of all shards
 };
 
 struct Recall {

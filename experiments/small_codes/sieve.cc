@@ -127,7 +127,8 @@ float Encode(Coding coding, std::span<const float> residual, size_t lane, uint8_
   std::array<int32_t, kDim> codes{};
   std::array<float, kDim> levels{};
   for (size_t i = 0; i < kDim; ++i) {
-    codes[i] = std::clamp(static_cast<int>(residual[i] / step + middle + 0.5F), 0, (1 << coding.bits) - 1);
+    codes[i] =
+        std::clamp(static_cast<int>(std::nearbyint(residual[i] / step + middle)), 0, (1 << coding.bits) - 1);
     levels[i] = static_cast<float>(codes[i]) - middle;
   }
   // Four dimensions at a time, one to a byte. A lookup pairs a dimension with the one four further.

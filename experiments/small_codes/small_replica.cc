@@ -16,8 +16,8 @@ Row Decode(const ShardFile& file, size_t place, float scale) {
   Row row;
   for (size_t i = 0; i < kDim; ++i) {
     const int fine = file.nibbles[place * kDim / 2 + i % (kDim / 2)] >> (i / (kDim / 2) * 4) & 15;
-    row.data()[i] =
-        static_cast<float>((file.codes[place * kDim + i] - kCodeBias) * kFineSteps + fine - kFineSteps / 2);
+    const int steps = (file.codes[place * kDim + i] - kCodeBias) * kFineSteps + fine - kFineSteps / 2;
+    row.data()[i] = static_cast<float>(steps);
   }
   return row * (scale / kFineSteps);
 }
