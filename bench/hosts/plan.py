@@ -23,7 +23,7 @@ class Host:
 class Plan:
     """Reads lines of `NAME ZONE ROLE...`."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, prefix: str) -> None:
         rows = filter(None, (line.partition("#")[0].split() for line in path.read_text().splitlines()))
         self.hosts: dict[str, Host] = {}
         for row in rows:
@@ -33,6 +33,7 @@ class Plan:
         if len(self.names("store")) != 1:
             raise SystemExit(f"{path}: exactly one host must have the role store")
         self.s3 = f"http://{self.names('store')[0]}:{S3_PORT}"
+        self._store = f"s3://genpin/{prefix}".rstrip("/") + f"?endpoint={self.s3}"
 
     def names(self, *roles: str) -> list[str]:
         return [host.name for host in self.hosts.values() if set(roles) & set(host.roles)]
@@ -41,7 +42,7 @@ class Plan:
         return ",".join(f"{name}:{port}" for name in self.names(role))
 
     def cluster_flags(self) -> list[str]:
-        return ["--etcd", self.addresses("etcd", ETCD_PORT), "--store", f"s3://genpin?endpoint={self.s3}"]
+        return ["--etcd", self.addresses("etcd", ETCD_PORT), "--store", self._store]
 
     def put(self, key: str, path: Path) -> None:
         with path.open("rb") as body:
@@ -60,11 +61,12 @@ def new_parser(description: str | None) -> argparse.ArgumentParser:
     parser.add_argument("--hosts", type=Path, required=True, help="lines of NAME ZONE ROLE...")
     parser.add_argument("--me", required=True, help="this host's name in the list")
     parser.add_argument("--dir", type=Path, required=True, help="for data, logs and results")
+    parser.add_argument("--prefix", default="", help="in the store; each cluster needs its own")
     return parser
 
 
 def read_plan(flags: argparse.Namespace) -> tuple[Plan, Host]:
-    plan = Plan(flags.hosts)
+    plan = Plan(flags.hosts, flags.prefix)
     if flags.me not in plan.hosts:
         raise SystemExit(f"{flags.hosts} does not list {flags.me}")
     flags.dir.mkdir(parents=True, exist_ok=True)
