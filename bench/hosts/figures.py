@@ -4,9 +4,9 @@ from collections import Counter
 from typing import Any
 
 import numpy as np
+from plan import Plan
 
 from harness.record import complete, latency_ms
-from plan import Plan
 
 LIMIT_MS = 40
 WINDOW_S = 10
@@ -73,7 +73,9 @@ def cost(plan: Plan, meters: dict[str, Any], rate: float) -> dict[str, Any]:
             "stolen_cores": round(used["stolen"], 2),
             "process_us": round(used[role] * 1e6 / rate, 1),
             "machine_us": round(used["machine"] * 1e6 / rate, 1),
-            "busiest_host": round(max(float(np.mean(one["cpu"]["machine"])) / one["cores"] for one in own), 2),
+            "busiest_host": round(
+                max(float(np.mean(one["cpu"]["machine"])) / one["cores"] for one in own), 2
+            ),
             "most_memory_mb": max(meter["memory"].get(role, 0) for meter in own) // 10**6,
         }
     return roles

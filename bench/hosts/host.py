@@ -12,7 +12,7 @@ from plan import PORTS, Host, Plan, new_parser, read_plan
 from servers import command_of, make_buckets, servers_of
 
 WARMUP_S = 3
-_READING_S = 2  # for a generator to read its requests
+_READING_S = 1  # for a generator to read its requests
 
 
 def start(plan: Plan, me: Host, flags: argparse.Namespace) -> None:

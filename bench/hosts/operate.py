@@ -12,12 +12,13 @@ from pathlib import Path
 from typing import Any
 
 import figures
+from plan import Host, Plan, new_parser, read_plan
+
 from harness import program
 from harness.checker import check
 from harness.export import Export
 from harness.record import read_events, read_exchanges
 from harness.timeline import Publication, Timeline
-from plan import Host, Plan, new_parser, read_plan
 
 
 def status(plan: Plan, _me: Host, flags: argparse.Namespace) -> None:
@@ -114,7 +115,9 @@ def report(plan: Plan, _me: Host, flags: argparse.Namespace) -> None:
     result["rate"] = round(len(events) / len(meters[plan.names("load")[0]]["cpu"]["machine"]))
     result["roles"] = figures.cost(plan, meters, result["rate"])
     result["counters"] = figures.counters(meters)
-    result["generator_max_lag_ms"] = max(meters[n]["load"]["generator_max_lag_ms"] for n in plan.names("load"))
+    result["generator_max_lag_ms"] = max(
+        meters[n]["load"]["generator_max_lag_ms"] for n in plan.names("load")
+    )
     result["unmeasured_hosts"] = len(plan.hosts) - len(meters)
     print(json.dumps({name: value for name, value in result.items() if name != "seconds"}), flush=True)
 

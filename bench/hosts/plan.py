@@ -28,7 +28,9 @@ class Plan:
         self.hosts: dict[str, Host] = {}
         for row in rows:
             if len(row) < 3 or not set(row[2:]) <= set(ROLES):
-                raise SystemExit(f"{path}: '{' '.join(row)}' is not NAME ZONE ROLE..., with roles from {ROLES}")
+                raise SystemExit(
+                    f"{path}: '{' '.join(row)}' is not NAME ZONE ROLE..., with roles from {ROLES}"
+                )
             self.hosts[row[0]] = Host(row[0], row[1], tuple(row[2:]))
         if len(self.names("store")) != 1:
             raise SystemExit(f"{path}: exactly one host must have the role store")

@@ -36,7 +36,9 @@ class Server:
             return
         self.data.mkdir(exist_ok=True)
         with self.data.with_suffix(".log").open("a") as log:
-            child = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=ENVIRONMENT)
+            child = subprocess.Popen(
+                command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=ENVIRONMENT
+            )
         self.data.with_suffix(".pid").write_text(str(child.pid))
 
     def stop(self, number: signal.Signals) -> None:

@@ -5,8 +5,20 @@
 
 #include "absl/algorithm/container.h"
 #include "absl/container/inlined_vector.h"
+#include "absl/random/random.h"
 
 namespace genpin {
+namespace {
+
+// Where in the round of replicas this gateway is, ahead of the first cell. If all gateways kept one
+// place, a replica would get every one's frame at once, and more replicas would not shorten that burst.
+size_t CellOffset(size_t replicas) {
+  constexpr size_t kReplicasInCell = 3;
+  static const auto kDraw = absl::Uniform<uint32_t>(absl::BitGen());
+  return kReplicasInCell * (kDraw % std::max<size_t>(1, replicas / kReplicasInCell));
+}
+
+}  // namespace
 
 void ReplicaSet::Update(std::span<const ReplicaEntry* const> entries) {
   std::vector<std::unique_ptr<ReplicaLink>> old = std::exchange(links_, {});
@@ -54,9 +66,9 @@ ReplicaSet::Choice ReplicaSet::Choose(const ShardName& name, uint64_t turn,
   if (best >= ReplicaLink::Standing::kUnproven)
     return {.worth_waiting = best == ReplicaLink::Standing::kUnproven};
   // The shard's number is added so that one zone or host does not get a whole wave.
-  ReplicaLink* due = links_[(turn + name.shard) % links_.size()].get();
-  choice.link =
-      absl::c_linear_search(equals, due) ? due : equals[(turn + name.shard) / links_.size() % equals.size()];
+  const uint64_t place = turn + name.shard + CellOffset(links_.size());
+  ReplicaLink* due = links_[place % links_.size()].get();
+  choice.link = absl::c_linear_search(equals, due) ? due : equals[place / links_.size() % equals.size()];
   if (choice.probe == choice.link) choice.probe = nullptr;
   return choice;
 }
