@@ -26,7 +26,7 @@ def _machine() -> dict[str, float]:
 
 
 def _metrics(servers: list[Server]) -> dict[str, float]:
-    samples = {}
+    samples: dict[str, float] = {}
     for server in servers:
         if server.role not in ("gateway", "replica"):
             continue

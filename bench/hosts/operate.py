@@ -22,7 +22,7 @@ from harness.timeline import Publication, Timeline
 
 
 def status(plan: Plan, _me: Host, flags: argparse.Namespace) -> None:
-    command = [program.GENPIN, "status", *plan.cluster_flags(), *["--json"] * flags.json]
+    command = [str(program.GENPIN), "status", *plan.cluster_flags(), *["--json"] * flags.json]
     raise SystemExit(subprocess.run(command, env=program.ENVIRONMENT, check=False).returncode)
 
 
