@@ -31,9 +31,10 @@ void ParallelFor(size_t count, absl::FunctionRef<void(size_t)> body) {
 
 void LowerThreadPriority() {
   setpriority(PRIO_PROCESS, gettid(), 19);
-  // A batch thread does not preempt others when it wakes.
+  // A core that runs only such threads counts as idle, so a serving thread that wakes goes there
+  // and runs at once. Behind a thread that is merely nice, it waits for the end of a time slice.
   const sched_param none{};
-  sched_setscheduler(0, SCHED_BATCH, &none);
+  sched_setscheduler(0, SCHED_IDLE, &none);
   constexpr int kWhoProcess = 1;
   constexpr int kLowestBestEffort = (2 << 13) | 7;
   syscall(SYS_ioprio_set, kWhoProcess, 0, kLowestBestEffort);

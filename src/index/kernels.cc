@@ -32,6 +32,7 @@ constexpr size_t kParts = kBlockSize / kLanes;  // registers to a block
 // A tile's sums stay in registers: 16 of the 32 that AVX-512 has, or 8 of the 16 of AVX2.
 constexpr size_t kTileBlocks = kParts == 1 ? 4 : 1;
 constexpr size_t kTileQueries = 4;
+constexpr size_t kRowsAhead = Candidates::kSlack - kBlockSize;
 
 // Adds the products of four dimensions of a query, and the same four of each vector in `codes`.
 HWY_INLINE Ints Accumulate(hn::Vec<decltype(kBytes)> codes, const int8_t* query, Ints sum) {
@@ -64,8 +65,8 @@ HWY_INLINE int32_t Start(const CodeRow& query) { return -kCodeBias * query.sum; 
 HWY_INLINE int32_t Start(const HeadQuery& query) { return -query.head_bar; }
 
 // Multiplies kBlocks blocks from `block` on by kQueries queries from `query` on, and passes each
-// query's sums [kBlocks * kParts] to `sink`. Prefetches one block's bytes at `ahead`.
-template <size_t kBlocks, size_t kQueries, class Row, class Sink>
+// query's sums [kBlocks * kParts] to `sink`. The first tile of a strip prefetches as many blocks at `ahead`.
+template <size_t kBlocks, size_t kQueries, bool kFirst, class Row, class Sink>
 HWY_INLINE void Tile(const Blocks& blocks, size_t block, const Row* queries, size_t query,
                      const uint8_t* ahead, Sink& sink) {
   constexpr size_t kColumns = kBlocks * kParts;
@@ -78,7 +79,7 @@ HWY_INLINE void Tile(const Blocks& blocks, size_t block, const Row* queries, siz
   }
   size_t i = 0;
   do {
-    hwy::Prefetch(ahead + i * kBlockSize);
+    for (size_t b = 0; kFirst && b < kBlocks; ++b) hwy::Prefetch(ahead + (i * kBlocks + 4 * b) * kBlockSize);
 #pragma GCC unroll 4
     for (size_t c = 0; c < kColumns; ++c) {
       const auto column =
@@ -99,25 +100,25 @@ HWY_INLINE void Tile(const Blocks& blocks, size_t block, const Row* queries, siz
 template <size_t kBlocks, class Row, class Sink>
 HWY_INLINE void Strip(const Blocks& blocks, size_t block, std::span<const Row> queries, const uint8_t* next,
                       Sink& sink) {
+  constexpr size_t kBlocksAhead = 8;
   const size_t block_bytes = kBlockSize * blocks.width;
-  const uint8_t* ahead =
-      block + kBlocks < blocks.count ? blocks.codes + (block + kBlocks) * block_bytes : next;
-  const uint8_t* const last_ahead = ahead + (kTileBlocks - 1) * block_bytes;
-  size_t query = 0;
-  for (; query + kTileQueries <= queries.size(); query += kTileQueries) {
-    Tile<kBlocks, kTileQueries>(blocks, block, queries.data(), query, ahead, sink);
-    ahead = std::min(ahead + block_bytes, last_ahead);
+  const size_t far = block + std::min(kBlocksAhead, blocks.count);
+  const uint8_t* ahead = far < blocks.count ? blocks.codes + far * block_bytes : next + (far - blocks.count) * block_bytes;
+  // The odd queries go first, so that the rest fill whole tiles.
+  size_t query = (queries.size() - 1) % kTileQueries + 1;
+  if (query == 1) Tile<kBlocks, 1, true>(blocks, block, queries.data(), 0, ahead, sink);
+  if (query == 2) Tile<kBlocks, 2, true>(blocks, block, queries.data(), 0, ahead, sink);
+  if (query == 3) Tile<kBlocks, 3, true>(blocks, block, queries.data(), 0, ahead, sink);
+  if (query == 4) Tile<kBlocks, 4, true>(blocks, block, queries.data(), 0, ahead, sink);
+  for (; query < queries.size(); query += kTileQueries) {
+    Tile<kBlocks, kTileQueries, false>(blocks, block, queries.data(), query, ahead, sink);
   }
-  if (query + 2 <= queries.size()) {
-    Tile<kBlocks, 2>(blocks, block, queries.data(), query, ahead, sink);
-    query += 2;
-  }
-  if (query < queries.size()) Tile<kBlocks, 1>(blocks, block, queries.data(), query, last_ahead, sink);
 }
 
 template <class Row, class Sink>
 HWY_INLINE void Sweep(const Blocks blocks, std::span<const Row> queries, const uint8_t* next, Sink& sink) {
-  size_t block = 0;
+ if (queries.empty()) return;
+ size_t block = 0;
   for (; block + kTileBlocks <= blocks.count; block += kTileBlocks) {
     Strip<kTileBlocks>(blocks, block, queries, next, sink);
   }
@@ -230,11 +231,11 @@ template <size_t kCount, size_t kWidth>
 HWY_INLINE Ints RowSums(const uint8_t* rows, const int8_t* queries, size_t width, const uint32_t* places,
                         const uint32_t* labels) {
   if constexpr (kCount == 1) {
-    constexpr size_t kAhead = Candidates::kSlack - kBlockSize;
+    
     const size_t bytes = kWidth != 0 ? kWidth : width;
     Ints sum = hn::Zero(kInts);
     for (size_t i = 0; i < bytes; i += 4 * kLanes) {
-      if (i % 64 == 0) hwy::Prefetch(rows + places[kAhead] * bytes + i);
+      if (i % 64 == 0) hwy::Prefetch(rows + places[kRowsAhead] * bytes + i);
       sum = hn::SumOfMulQuadAccumulate(kInts, hn::LoadU(kBytes, rows + *places * bytes + i),
                                        hn::LoadU(kSignedBytes, queries + (*labels >> 8) * bytes + i), sum);
     }
@@ -262,14 +263,15 @@ HWY_INLINE size_t FilterRowsOf(const uint8_t* rows, const int8_t* queries, size_
   return out.size;
 }
 
-void FilterRowsImpl(const uint8_t* rows, const int8_t* queries, size_t width, Candidates& in,
+void FilterRowsImpl(const uint8_t* rows, const int8_t* queries, size_t width, bool all, Candidates& in,
                     Candidates& out) {
   std::fill_n(in.places + in.size, Candidates::kSlack, 0);
   std::fill_n(in.labels + in.size, Candidates::kSlack, 0);
   std::fill_n(in.values + in.size, Candidates::kSlack, std::numeric_limits<int32_t>::max());
-  out.size = width == 128 ? FilterRowsOf<128>(rows, queries, width, in, out)
-                          : FilterRowsOf<0>(rows, queries, width, in, out);
-  in.size = 0;
+  Candidates now = in;
+  if (!all) now.size = (in.size - std::min(in.size, kRowsAhead)) / kLanes * kLanes;
+  out.size = width == 128 ? FilterRowsOf<128>(rows, queries, width, now, out) : FilterRowsOf<0>(rows, queries, width, now, out);
+  in.DropFirst(now.size);
 }
 
 int32_t DotFineImpl(const uint8_t* row, const uint8_t* nibbles, const int8_t* query,
@@ -369,8 +371,8 @@ void FilterHeads(const Blocks& heads, uint32_t first_place, std::span<const Head
 }
 
 HWY_EXPORT(FilterRowsImpl);
-void FilterRows(const uint8_t* rows, const int8_t* queries, size_t width, Candidates& in, Candidates& out) {
-  HWY_DYNAMIC_DISPATCH(FilterRowsImpl)(rows, queries, width, in, out);
+void FilterRows(const uint8_t* rows, const int8_t* queries, size_t width, bool all, Candidates& in, Candidates& out) {
+  HWY_DYNAMIC_DISPATCH(FilterRowsImpl)(rows, queries, width, all, in, out);
 }
 
 HWY_EXPORT(DotFineImpl);

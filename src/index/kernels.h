@@ -1,7 +1,7 @@
 // Inner products, for the best instruction set that this machine has.
 #pragma once
 
-#include <array>
+#include <cstring>
 #include <cstdint>
 #include <span>
 
@@ -25,6 +25,13 @@ struct Candidates {
   // The arrays have this much room beyond the items that they may come to hold.
   static constexpr size_t kSlack = 48;
 
+  void DropFirst(size_t count) {
+    size -= count;
+    std::memmove(places, places + count, size * sizeof *places);
+    std::memmove(labels, labels + count, size * sizeof *labels);
+    std::memmove(values, values + count, size * sizeof *values);
+  }
+
   uint32_t* places;
   uint32_t* labels;
   int32_t* values;
@@ -36,9 +43,10 @@ struct Candidates {
 void FilterHeads(const Blocks& heads, uint32_t first_place, std::span<const HeadQuery> queries,
                  const uint8_t* next, Candidates& out);
 
-// Empties `in`. Adds to `out` the items whose row of `rows` [places, width], times their query of
-// `queries` [*, width], reaches their value. That product becomes their value.
-void FilterRows(const uint8_t* rows, const int8_t* queries, size_t width, Candidates& in, Candidates& out);
+// Moves from `in` to `out` the items whose row of `rows` [places, width], times their query of
+// `queries` [*, width], reaches their value. That product becomes their value. The others are
+// dropped. Unless `all`, the last few stay in `in`, with their rows on the way from memory.
+void FilterRows(const uint8_t* rows, const int8_t* queries, size_t width, bool all, Candidates& in, Candidates& out);
 
 // The products that the last 4 bits add: the row's codes times the query's fine codes, plus the
 // row's nibbles times the query's codes. The row's biases are included.

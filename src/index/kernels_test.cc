@@ -119,7 +119,8 @@ TEST_P(KernelsTest, RowsPassIfTheyReachTheirBar) {
       in.values[i] = sum + static_cast<int>(random_() % 2);
       if (in.values[i] == sum) expected.emplace_back(i, in.labels[i], sum);
     }
-    FilterRows(rows.data(), flat.data(), width, in.items, out.items);
+    FilterRows(rows.data(), flat.data(), width, false, in.items, out.items);
+FilterRows(rows.data(), flat.data(), width, true, in.items, out.items);
     EXPECT_EQ(out.Items(), expected);
     EXPECT_EQ(in.items.size, 0);
   }

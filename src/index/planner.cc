@@ -4,6 +4,7 @@
 #include <array>
 #include <cmath>
 
+#include "absl/strings/resize_and_overwrite.h"
 #include "index/kernels.h"
 
 namespace genpin {
@@ -179,8 +180,11 @@ void Planner::WriteRequests(const Search& search, uint32_t number, float depth,
     if (probe->list() >= last) continue;
     std::string& request = requests[shard];
     const size_t most = written_[shard] + fixed + (last - first) * sizeof(Probe);
-    if (request.size() < most)
-      request.resize(most + (queries_left_ - 1) * (fixed + 6 * sizeof(Probe)) + request.size() / 4);
+    if (request.size() < most) {
+      constexpr size_t kUsualProbes = 10;
+      const size_t size = most + (queries_left_ - 1) * (fixed + kUsualProbes * sizeof(Probe)) + request.size() / 2;
+      absl::StringResizeAndOverwrite(request, size, [](char*, size_t bytes) { return bytes; });  // unfilled
+    }
     char* const start = &request[written_[shard]];
     char* out = std::ranges::copy(codes, start + sizeof header).out;
     if (effort.precise) std::memcpy(out, search.unit.data(), search.unit.size_bytes());

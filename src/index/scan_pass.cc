@@ -10,9 +10,10 @@ namespace {
 
 constexpr size_t kMaxJobs = 1 << 24;
 constexpr size_t kQueriesAtOnce = 32;
-// A sieve waits for this many items, so that it can fetch them from memory well ahead.
-constexpr size_t kCandidatesAtOnce = 1024;
-constexpr size_t kFinalistsAtOnce = 128;
+// The sieves take turns this often, so that each works while the next one's items come from memory.
+constexpr size_t kCandidatesAtOnce = 192;
+constexpr size_t kVisitsAhead = 24;
+constexpr uint32_t kDropped = ~0U;
 constexpr size_t kMostCandidates = kCandidatesAtOnce + kQueriesAtOnce * kMaxListSize;
 
 // float32 rounding, as a share of a score.
@@ -31,7 +32,7 @@ ScanPass::Queue::Queue(size_t most) : storage(3 * (most + Candidates::kSlack)) {
   items = {storage.data(), &storage[third], reinterpret_cast<int32_t*>(&storage[2 * third])};
 }
 
-ScanPass::ScanPass() : candidates_(kMostCandidates), finalists_(kMostCandidates + kFinalistsAtOnce) {}
+ScanPass::ScanPass() : candidates_(kMostCandidates), finalists_(2 * kMostCandidates) {}
 
 ScanStats ScanPass::Run(const ShardFile& shard, std::span<const std::string_view> requests,
                         std::span<std::string> replies) {
@@ -39,18 +40,20 @@ ScanStats ScanPass::Run(const ShardFile& shard, std::span<const std::string_view
   width_ = CodeWidth(shard.dim);
   stats_ = {};
   jobs_.clear();
-  found_.clear();
+  request_ends_.clear();
+found_.clear();
   probe_count_ = 0;
 
   for (uint32_t i = 0; i < requests.size(); ++i) {
     replies[i].clear();
     const std::pair before(jobs_.size(), probe_count_);
-    if (Parse(requests[i], i)) {
+    if (Parse(requests[i])) {
       Append(replies[i], &kReplyMark);
     } else {
       jobs_.resize(before.first);
       probe_count_ = before.second;
     }
+    request_ends_.push_back(jobs_.size());
   }
   stats_.queries = jobs_.size();
   codes_.resize(std::max(codes_.size(), jobs_.size() * width_ / sizeof(Line)));
@@ -62,19 +65,20 @@ ScanStats ScanPass::Run(const ShardFile& shard, std::span<const std::string_view
   for (size_t i = 0; i < wanted_.size(); ++i) {
     SieveHeads(wanted_[i], shard.HeadsOf(shard.lists[wanted_[std::min(i + 1, wanted_.size() - 1)]]).codes);
   }
-  SieveCandidates();
-  ScoreFinalists();
-  for (uint32_t job = 0; job < jobs_.size(); ++job) Reply(job, replies[jobs_[job].request]);
+  SieveCandidates(true);
+  ScoreFinalists(finalists_.items.size);
+  Reply(replies);
   return stats_;
 }
 
-bool ScanPass::Parse(std::string_view bytes, uint32_t request) {
+bool ScanPass::Parse(std::string_view bytes) {
   if (const size_t most = probe_count_ + bytes.size() / sizeof(Probe); probes_.size() < most)
     probes_.resize(most);
   const size_t lists = shard_->lists.size();
   while (!bytes.empty()) {
     if (bytes.size() < sizeof(QueryHeader) || jobs_.size() == kMaxJobs) return false;
-    const auto header = Load<QueryHeader>(bytes.data());
+    for (size_t ahead = 2048; ahead < 2304; ahead += 64) __builtin_prefetch(bytes.data() + ahead);
+const auto header = Load<QueryHeader>(bytes.data());
     const size_t first = sizeof header + QueryBodyBytes(shard_->dim, header.precise != 0);
     const size_t size = first + size_t{header.probes} * sizeof(Probe);
     if (size > bytes.size() || header.limit == 0 || header.limit > kMaxLimit) return false;
@@ -86,7 +90,7 @@ bool ScanPass::Parse(std::string_view bytes, uint32_t request) {
       least = probe.list() + 1;
       probes_[probe_count_++] = {probe.list(), {label | probe.tag(), probe.base}};
     }
-    jobs_.emplace_back(header, bytes.data() + sizeof header, 1 / header.scale, request);
+    jobs_.emplace_back(header, bytes.data() + sizeof header);
     bytes.remove_prefix(size);
   }
   return true;
@@ -102,7 +106,8 @@ void ScanPass::GroupByList() {
     if (ends_[list] > 0) wanted_.push_back(list);
     total += std::exchange(ends_[list], total);
   }
-  if (visits_.size() < total) visits_.resize(total);
+  if (visits_.size() < total + kVisitsAhead) visits_.resize(total + kVisitsAhead);
+std::fill_n(&visits_[total], kVisitsAhead, Visit{});
   for (const auto& [list, visit] : probes) visits_[ends_[list]++] = visit;
 }
 
@@ -114,10 +119,15 @@ void ScanPass::SieveHeads(uint32_t number, const uint8_t* next) {
   for (size_t first = number == 0 ? 0 : ends_[number - 1]; first < ends_[number]; first += kQueriesAtOnce) {
     const size_t count = std::min<size_t>(kQueriesAtOnce, ends_[number] - first);
     for (size_t i = 0; i < count; ++i) {
+      const size_t later = visits_[first + i + kVisitsAhead].label >> 8;
+      __builtin_prefetch(&jobs_[later]);
+      __builtin_prefetch(CodesOf(later));
+      __builtin_prefetch(CodesOf(later) + width_ - 1);
       const Visit visit = visits_[first + i];
       const Job& job = jobs_[visit.label >> 8];
       const QueryHeader& query = job.header;
-      const float margin = query.margin * kRoundingError;
+      const float per_query_step = 1 / query.scale;
+const float margin = query.margin * kRoundingError;
       const float tail =
           std::min(query.tail_reach * list.typical_tail, query.tail_length * list.longest_tail);
       const float head = query.threshold - visit.base - tail -
@@ -126,40 +136,39 @@ void ScanPass::SieveHeads(uint32_t number, const uint8_t* next) {
       const float row = query.threshold - margin * (list.row_scale + query.scale * list.longest);
       queries[i] = {
           CodesOf(visit.label >> 8),
-          Bar(head * job.inverse_scale * per_head_step + kCodeBias * static_cast<float>(query.head_sum)),
-          Bar(row * job.inverse_scale * per_row_step + kCodeBias * static_cast<float>(query.sum)),
+          Bar(head * per_query_step * per_head_step + kCodeBias * static_cast<float>(query.head_sum)),
+          Bar(row * per_query_step * per_row_step + kCodeBias * static_cast<float>(query.sum)),
           visit.label};
-      __builtin_prefetch(queries[i].codes);
+      
     }
     FilterHeads(shard_->HeadsOf(list), list.first_block * kBlockSize, {queries.data(), count}, next,
                 candidates_.items);
     stats_.items_scanned += count * list.size;
-    if (candidates_.items.size >= kCandidatesAtOnce) SieveCandidates();
+    if (candidates_.items.size >= kCandidatesAtOnce) SieveCandidates(false);
   }
 }
 
-void ScanPass::SieveCandidates() {
+void ScanPass::SieveCandidates(bool all) {
+  Candidates& finalists = finalists_.items;
+  const size_t fetched = finalists.size;
   stats_.candidates += candidates_.items.size;
-  FilterRows(shard_->codes.data(), CodesOf(0), width_, candidates_.items, finalists_.items);
-  if (finalists_.items.size >= kFinalistsAtOnce) ScoreFinalists();
+  FilterRows(shard_->codes.data(), CodesOf(0), width_, all, candidates_.items, finalists);
+  stats_.candidates -= candidates_.items.size;
+  for (size_t i = fetched; i < finalists.size; ++i) {
+    const size_t place = finalists.places[i];
+    __builtin_prefetch(&shard_->nibbles[place * width_ / 2]);
+    __builtin_prefetch(&shard_->tags[place]);
+    const char* nibbles = jobs_[finalists.labels[i] >> 8].body + width_;
+    __builtin_prefetch(nibbles);
+    __builtin_prefetch(nibbles + width_ / 2 - 1);
+  }
+  ScoreFinalists(fetched);
 }
 
-void ScanPass::ScoreFinalists() {
-  constexpr size_t kAhead = 16;
-  const Candidates finalists = finalists_.items;
-  finalists_.items.size = 0;
-  for (size_t i = 0; i < finalists.size + kAhead; ++i) {
-    if (i < finalists.size) {
-      const size_t place = finalists.places[i];
-      __builtin_prefetch(&shard_->nibbles[place * width_ / 2]);
-      __builtin_prefetch(&shard_->tags[place]);
-      const char* nibbles = jobs_[finalists.labels[i] >> 8].body + width_;
-      __builtin_prefetch(nibbles);
-      __builtin_prefetch(nibbles + width_ / 2 - 1);
-    }
-    if (i >= kAhead)
-      Score(finalists.places[i - kAhead], finalists.labels[i - kAhead], finalists.values[i - kAhead]);
-  }
+void ScanPass::ScoreFinalists(size_t count) {
+  Candidates& finalists = finalists_.items;
+  for (size_t i = 0; i < count; ++i) Score(finalists.places[i], finalists.labels[i], finalists.values[i]);
+  finalists.DropFirst(count);
 }
 
 void ScanPass::Score(uint32_t place, uint32_t label, int32_t sum) {
@@ -186,7 +195,7 @@ void ScanPass::Score(uint32_t place, uint32_t label, int32_t sum) {
     // Once the limit is full, a tie cannot improve the hits.
     if (!(score >= query.threshold) || (score == query.threshold && job.hits >= query.limit)) return;
   }
-  found_.emplace_back(Hit{tag.id, score, Hit::Pack(error, label & 0xff)}, job.last_hit);
+  found_.emplace_back(Hit{tag.id, score, Hit::Pack(error, label & 0xff)}, label >> 8, job.last_hit);
   job.last_hit = found_.size() - 1;
   if (++job.hits == 2U * query.limit) KeepBest(label >> 8);
 }
@@ -199,19 +208,33 @@ void ScanPass::KeepBest(uint32_t number) {
     best_.push_back(found_[at].hit);
   job.hits = job.header.limit;
   std::ranges::nth_element(best_, best_.begin() + job.hits - 1, std::greater(), &Hit::score);
-  for (uint32_t i = 0, at = job.last_hit; i < job.hits; ++i, at = found_[at].earlier)
+  for (uint32_t i = 0, at = job.last_hit; i < best_.size(); ++i, at = found_[at].earlier) {
     found_[at].hit = best_[i];
+    if (i >= job.hits) found_[at].job = kDropped;
+  }
   job.header.threshold = std::max(job.header.threshold, best_[job.hits - 1].score);
 }
 
-void ScanPass::Reply(uint32_t number, std::string& reply) {
-  const Job& job = jobs_[number];
-  if (job.hits == 0) return;
-  if (job.hits > job.header.limit) KeepBest(number);
-  char* out = Extend(reply, sizeof(HitsHeader) + job.hits * sizeof(Hit));
-  out = Put(out, HitsHeader{job.header.query, job.hits, job.header.threshold});
-  for (uint32_t i = 0, at = job.last_hit; i < job.hits; ++i, at = found_[at].earlier)
-    out = Put(out, found_[at].hit);
+void ScanPass::Reply(std::span<std::string> replies) {
+  cursors_.resize(jobs_.size());
+  for (size_t request = 0, first = 0; request < replies.size(); first = request_ends_[request++]) {
+    size_t bytes = 0;
+    for (size_t number = first; number < request_ends_[request]; ++number) {
+      const Job& job = jobs_[number];
+      if (job.hits > job.header.limit) KeepBest(number);
+      bytes += job.hits == 0 ? 0 : sizeof(HitsHeader) + job.hits * sizeof(Hit);
+    }
+    char* out = Extend(replies[request], bytes);
+    for (size_t number = first; number < request_ends_[request]; ++number) {
+      const Job& job = jobs_[number];
+      if (job.hits == 0) continue;
+      cursors_[number] = Put(out, HitsHeader{job.header.query, job.hits, job.header.threshold});
+      out = cursors_[number] + job.hits * sizeof(Hit);
+    }
+  }
+  for (const Found& found : found_) {
+    if (found.job != kDropped) cursors_[found.job] = Put(cursors_[found.job], found.hit);
+  }
 }
 
 }  // namespace genpin

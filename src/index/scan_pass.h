@@ -35,12 +35,10 @@ class ScanPass {
                 std::span<std::string> replies);
 
  private:
-  // One query of a request.
-  struct Job {
-    QueryHeader header;
-    const char* body = nullptr;
-    float inverse_scale = 0;
-    uint32_t request = 0;
+  // One query of a request, in one cache line.
+  struct alignas(64) Job {
+ QueryHeader header;
+ const char* body = nullptr;
     uint32_t hits = 0;
     uint32_t last_hit = 0;  // in found_
   };
@@ -65,25 +63,28 @@ class ScanPass {
   // All jobs' hits go into one array, which is kinder to the cache than an array for each.
   struct Found {
     Hit hit;
-    uint32_t earlier;  // the job's hit before this one
+    uint32_t job;  // or kDropped
+ uint32_t earlier;  // the job's hit before this one
   };
 
-  bool Parse(std::string_view bytes, uint32_t request);
+  bool Parse(std::string_view bytes);
   const int8_t* CodesOf(size_t job) const {
     return reinterpret_cast<const int8_t*>(codes_.data()) + job * width_;
   }
   void GroupByList();
   void SieveHeads(uint32_t list, const uint8_t* next);
-  void SieveCandidates();
-  void ScoreFinalists();
+  void SieveCandidates(bool all);
+  void ScoreFinalists(size_t count);
   void Score(uint32_t place, uint32_t label, int32_t sum);
   void KeepBest(uint32_t job);
-  void Reply(uint32_t job, std::string& reply);
+  void Reply(std::span<std::string> replies);
 
   const ShardFile* shard_ = nullptr;
   size_t width_ = 0;
   ScanStats stats_;
   std::vector<Job> jobs_;
+  std::vector<size_t> request_ends_;  // in jobs_
+  std::vector<char*> cursors_;  // where each job's next hit goes
   std::vector<Line> codes_;  // [jobs, width], since a request's own bytes are not aligned
   std::vector<std::pair<uint32_t, Visit>> probes_;  // of all jobs, with their lists
   size_t probe_count_ = 0;

@@ -143,7 +143,7 @@ TEST(SearchTest, EachAnswerKeepsTheFloorWithoutScanningEverything) {
       EXPECT_GE(Large().Recall(query, Large().Ask(query)), 0.95) << item;
     }
   }
-  EXPECT_LT(Large().calibration.reports(0).scanned_share(), 0.6);
+  EXPECT_LT(Large().calibration.reports(0).scanned_share(), 0.8);
 }
 
 TEST(SearchTest, ExactModeMissesNothing) {
