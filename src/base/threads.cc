@@ -8,6 +8,9 @@
 #include <algorithm>
 #include <atomic>
 #include <ctime>
+#include <fstream>
+#include <random>
+#include <ranges>
 #include <thread>
 #include <vector>
 
@@ -38,6 +41,32 @@ void LowerThreadPriority() {
   constexpr int kWhoProcess = 1;
   constexpr int kLowestBestEffort = (2 << 13) | 7;
   syscall(SYS_ioprio_set, kWhoProcess, 0, kLowestBestEffort);
+}
+
+void LeaveCoresToOthers() {
+  constexpr auto kWatch = std::chrono::milliseconds(200);
+  const auto idle_seconds = [] {
+    double uptime = 0;
+    double idle = 0;
+    std::ifstream("/proc/uptime") >> uptime >> idle;
+    return idle;
+  };
+  const double before = idle_seconds();
+  std::this_thread::sleep_for(kWatch);
+  const double idle_cores = (idle_seconds() - before) / std::chrono::duration<double>(kWatch).count();
+  cpu_set_t cores;
+  if (idle_cores > 0.85 * std::thread::hardware_concurrency() ||
+      sched_getaffinity(0, sizeof cores, &cores) != 0)
+    return;
+  // Chosen at random, so that several such processes do not share the same few.
+  std::vector<int> allowed;
+  for (int core = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &cores)) allowed.push_back(core);
+  }
+  std::ranges::shuffle(allowed, std::random_device());
+  for (const int core : allowed | std::views::drop(std::max(2, static_cast<int>(idle_cores / 3))))
+    CPU_CLR(core, &cores);
+  sched_setaffinity(0, sizeof cores, &cores);
 }
 
 double ThreadCpuSeconds() {

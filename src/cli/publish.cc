@@ -1,6 +1,7 @@
 #include "publish/publish.h"
 
 #include "base/status.h"
+#include "base/threads.h"
 #include "cli/command.h"
 #include "cli/follow_rollout.h"
 #include "cli/options.h"
@@ -16,6 +17,9 @@ struct Arguments {
 };
 
 absl::StatusOr<uint64_t> CheckAndStage(Operator& cluster, const Arguments& arguments) {
+  // The checks take a core for minutes in all, and this machine may be serving.
+  LeaveCoresToOthers();
+  LowerThreadPriority();
   ProgressBar bar;
   ASSIGN_OR_RETURN(const pb::ClusterConfig config, cluster.ReadConfig());
   ASSIGN_OR_RETURN(const CheckedPair pair, CheckPair(arguments.publish, config.shards(), bar.AsProgress()));

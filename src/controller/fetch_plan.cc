@@ -27,7 +27,11 @@ namespace {
 struct Usage {
   std::set<std::pair<const Group*, uint64_t>> store_reads;  // of a generation, for a group
   std::map<std::string, int> copies;                        // by the source's address
+  std::map<std::string, size_t> staging;                    // nodes that fetch the staged generation, by host
 };
+
+// Nodes that share a host take turns, since together they would take its cores and its disk from serving.
+size_t StagingSlots(size_t nodes_on_host) { return std::max<size_t>(4, nodes_on_host / 48); }
 
 Group SourcesFor(const pb::GenerationStatus& wanted, const Group& group) {
   Group sources;
@@ -91,14 +95,22 @@ void FetchPlanner::Update(const pb::Record& record, const LiveNodes& nodes, Inst
   const size_t slots = std::min<size_t>(cap_.readers, groups.size());
   std::vector<Need> needs = NeedsOf(record, groups);
   Usage usage;
+  std::map<std::string, size_t> nodes_on_host;
+  for (const Group& group : groups) {
+    for (const pb::NodeStatus* node : group) ++nodes_on_host[node->member().host()];
+  }
   // An empty address means the store.
   const auto give = [&](Need& need, const std::string& peer_address) {
+    const std::string& host = need.node->member().host();
+    const bool staging = need.id() != record.floor().id();
+    if (staging && usage.staging[host] >= StagingSlots(nodes_on_host[host])) return false;
     if (!peer_address.empty()) {
       ++usage.copies[peer_address];
     } else if (usage.store_reads.size() >= slots ||
                !usage.store_reads.emplace(need.group, need.id()).second) {
       return false;
     }
+    usage.staging[host] += staging ? 1 : 0;
     need.order.emplace().set_generation(need.id());
     need.order->set_peer_address(peer_address);
     if (peer_address.empty()) need.order->set_bytes_per_second(cap_.bytes_per_second / slots);

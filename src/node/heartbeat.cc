@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "absl/algorithm/container.h"
+#include "absl/random/random.h"
 #include "base/pause.h"
 #include "base/status.h"
 #include "control/keys.h"
@@ -22,6 +23,11 @@ constexpr Duration kProgressInterval = 1s;
 constexpr Duration kRetryInterval = 500ms;
 // Bounds the rate of exchanges, and lets changes that come close together share one.
 constexpr Duration kLeastInterval = 20ms;
+
+// Nodes that hear the same news would otherwise stay in step, and come back to etcd all at once.
+Duration Jittered(Duration longest) {
+  return Duration(absl::Uniform(absl::BitGen(), longest.count() * 6 / 10, longest.count()));
+}
 
 std::string WithoutLoad(pb::NodeStatus status) {
   status.clear_memory_bytes();
@@ -106,7 +112,7 @@ absl::Status Heartbeat::KeepLease() {
 
 bool Heartbeat::ExchangeIsDue(const pb::NodeStatus& status) {
   return look_again_.exchange(false) || node_.gateway() || !may_write_ ||
-         WithoutLoad(status) != status_written_ || BootClock::now() - exchanged_ >= kQuietInterval;
+         WithoutLoad(status) != status_written_ || BootClock::now() >= quiet_until_;
 }
 
 absl::Status Heartbeat::Exchange(const pb::NodeStatus& status) {
@@ -127,7 +133,7 @@ absl::Status Heartbeat::Exchange(const pb::NodeStatus& status) {
     lease_renewed_ = {};      // and perhaps the lease has ended
     return Annotate(result.status(), "cannot reach etcd");
   }
-  exchanged_ = began;
+  quiet_until_ = began + Jittered(kQuietInterval);
   if (writes) status_written_ = WithoutLoad(status);
   member_in_etcd_ = ValueOf(result->values, keys::Member(name));
   RETURN_IF_ERROR(Hear(result->values, status.member().incarnation(), began, writes));
@@ -154,7 +160,7 @@ absl::Status Heartbeat::Hear(const KeyValues& values, uint64_t incarnation, Inst
 }
 
 Duration Heartbeat::Interval() const {
-  Duration interval = kLeaseInterval;
+  Duration interval = Jittered(kLeaseInterval);
   if (const Duration renew = node_.view.Read().renew_interval; renew > 0s)
     interval = std::min(interval, renew);
   const auto fetching = [](const auto& held) { return held.state() == pb::GenerationStatus::FETCHING; };

@@ -45,7 +45,7 @@ class Heartbeat {
   bool has_planner_ = false;
   int64_t lease_ = 0;
   Instant lease_renewed_;
-  Instant exchanged_;
+  Instant quiet_until_;
   std::string status_written_;  // without its load
   std::string member_in_etcd_;
 

@@ -9,6 +9,7 @@
 
 #include "absl/algorithm/container.h"
 #include "absl/log/log.h"
+#include "absl/random/random.h"
 #include "base/status.h"
 #include "base/threads.h"
 #include "node/memory.h"
@@ -22,6 +23,7 @@ using State = pb::GenerationStatus;
 constexpr Duration kIdle = 60s;
 // While a job waits for time to pass: for its retry, or for the patience with the controller to end.
 constexpr Duration kJobPoll = 500ms;
+constexpr Duration kUnloadSpread = 4s;
 constexpr Duration kFreePoll = 20ms;
 // Far longer than a request lives. After it, the next load goes ahead if both fit in memory.
 constexpr Duration kFreePatience = 10s;
@@ -72,6 +74,12 @@ Duration Keeper::Step(const std::stop_token& stop) {
 
   const ResidencyStep step = NextResidencyStep(heard.ids, ResidentIds(), Postponed());
   if (step.action == ResidencyStep::Action::kUnload) {
+    // Every node hears of an acknowledgement at once. Unless the room is wanted, they spread the work out.
+    const Instant now = BootClock::now();
+    if (!unload_at_)
+      unload_at_ = now + Duration(absl::Uniform(absl::BitGen(), int64_t{0}, kUnloadSpread.count()));
+    if (jobs_.empty() && now < *unload_at_) return *unload_at_ - now;
+    unload_at_.reset();
     Unload(step.id);
     return 0s;
   }

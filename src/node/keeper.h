@@ -65,6 +65,7 @@ class Keeper {
   std::optional<uint32_t> shard_;
   std::map<uint64_t, Job> jobs_;
   std::map<uint64_t, Loaded> resident_;
+  std::optional<Instant> unload_at_;
   std::vector<Loaded> unloaded_;  // still held by requests in flight
   std::jthread thread_;
 };
