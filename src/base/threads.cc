@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <ctime>
 #include <fstream>
@@ -41,6 +42,20 @@ void LowerThreadPriority() {
   constexpr int kWhoProcess = 1;
   constexpr int kLowestBestEffort = (2 << 13) | 7;
   syscall(SYS_ioprio_set, kWhoProcess, 0, kLowestBestEffort);
+}
+
+void AskForShortTurns() {
+  // struct sched_attr, which this C library does not declare.
+  struct {
+    uint32_t size = 48;
+    uint32_t policy = SCHED_OTHER;
+    uint64_t flags = 0;
+    int32_t nice = getpriority(PRIO_PROCESS, 0);
+    uint32_t priority = 0;
+    uint64_t turn_ns = 200'000;
+    std::array<uint64_t, 2> unused{};
+  } const attributes;
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
 void LeaveCoresToOthers() {

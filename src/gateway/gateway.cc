@@ -17,7 +17,7 @@ namespace genpin {
 namespace {
 
 // Network threads mostly copy frames, which is about a fifth of a gateway's work.
-size_t LaneCount() { return std::clamp<size_t>(CoreCount() / 4, 1, 8); }
+size_t LaneCount() { return std::min<size_t>((CoreCount() + 3) / 4, 4); }
 
 // The threads and the parts that requests pass through.
 class Pipeline final : public CandidateSource {
@@ -92,6 +92,7 @@ class RunningGateway final : public Gateway {
 
 absl::StatusOr<std::unique_ptr<Gateway>> Gateway::Start(const NodeOptions& options, bool hedging) {
   PrepareProcessForFrames();
+  AskForShortTurns();
   auto gateway = std::make_unique<RunningGateway>();
   RETURN_IF_ERROR(gateway->Start(options, hedging));
   return gateway;

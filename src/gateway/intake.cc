@@ -10,7 +10,7 @@ namespace {
 using std::chrono::milliseconds;
 
 // Planning gets no cheaper beyond this, and smaller groups spread over more cores.
-constexpr size_t kLargestGroup = 128;
+constexpr size_t kLargestGroup = 64;
 constexpr size_t kSmallestGroup = 16;
 constexpr size_t kHeavyWork = 4;
 

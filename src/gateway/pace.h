@@ -13,7 +13,7 @@ namespace genpin {
 
 class Pace {
  public:
-  static constexpr Duration kLongestTick = std::chrono::milliseconds(6);
+  static constexpr Duration kLongestTick = std::chrono::milliseconds(8);
 
   // Notes arrivals. One thread at a time.
   void Count(size_t requests, Instant now);

@@ -25,8 +25,8 @@ constexpr Duration kRetryInterval = 500ms;
 constexpr Duration kLeastInterval = 20ms;
 
 // Nodes that hear the same news would otherwise stay in step, and come back to etcd all at once.
-Duration Jittered(Duration longest) {
-  return Duration(absl::Uniform(absl::BitGen(), longest.count() * 6 / 10, longest.count()));
+Duration Jittered(Duration mean) {
+  return Duration(absl::Uniform(absl::BitGen(), mean.count() / 2, mean.count() * 3 / 2));
 }
 
 std::string WithoutLoad(pb::NodeStatus status) {
@@ -160,7 +160,7 @@ absl::Status Heartbeat::Hear(const KeyValues& values, uint64_t incarnation, Inst
 }
 
 Duration Heartbeat::Interval() const {
-  Duration interval = Jittered(kLeaseInterval);
+  Duration interval = kLeaseInterval;
   if (const Duration renew = node_.view.Read().renew_interval; renew > 0s)
     interval = std::min(interval, renew);
   const auto fetching = [](const auto& held) { return held.state() == pb::GenerationStatus::FETCHING; };
