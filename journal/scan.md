@@ -32,7 +32,7 @@ margin is now tied to the calibrated depth.
 ## Why 12 bits
 
 By our calculation an 8-bit score errs by 0.0006 of |user| × |item|, and about 0.0007 for the unluckiest items. The
-contract allows 0.005, which is too near for 40 million scores a second. Flagging the unlucky items for a
+checker allows 0.005, which is too near for 40 million scores a second. Flagging the unlucky items for a
 float32 round sent first 2% and then, after the rotation, 36% of queries round again. Four more bits, read
 only for the 400 or so items that reach the last sieve, end that, and leave the whole allowance of misses
 to probing. The query travels at 12 bits too, which is 192 bytes for each shard in place of 256.

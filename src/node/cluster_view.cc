@@ -120,8 +120,7 @@ Duration ClusterView::StoreDueIn() const {
   // Every node reads the store once, so that a restored etcd cannot hide the floor from it.
   if (!store_heard_) return 0s;
   if (!permit_) return std::max(record_heard_, *store_heard_) + kReplicaStoreInterval - now;
-  if (!permit_->Held(now)) return 0s;
-  return permit_->renewal_due() + permit_->etcd_patience() - now;
+  return permit_->StoreDueIn(now);
 }
 
 absl::Status ClusterView::Join(const pb::ClusterConfig& config, std::string_view source) {

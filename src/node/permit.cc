@@ -4,10 +4,11 @@
 
 namespace genpin {
 
-bool Permit::NeedsStore(const Round& round, Instant now) const {
-  if (round.store) return false;
-  if (!Held(now)) return true;
-  return !round.etcd && now - round.began >= etcd_patience();
+Duration Permit::StoreDueIn(Instant now) const {
+  if (!Held(now)) return Duration::zero();
+  const Instant renewal_due = expiry_ - life_ + renew_interval();
+  const Duration patience_with_etcd = life_ / 8;
+  return renewal_due + patience_with_etcd - now;
 }
 
 bool Permit::Finish(const Round& round, Instant now) {

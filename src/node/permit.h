@@ -18,23 +18,18 @@ struct Round {
 
 // Not thread-safe. The caller's loop is:
 //
-//   every renew_interval(): start a Round and ask etcd
-//   when NeedsStore(round): ask the store too
-//   after each reading, and after Applied: Finish(round)
+//   every renew_interval(): ask etcd
+//   when StoreDueIn() runs out: ask the store
+//   after each reading: Finish its Round
 class Permit {
  public:
   // `life` is T.
   explicit Permit(Duration life) : life_(life) {}
 
   Duration renew_interval() const { return life_ / 4; }
-  // How long etcd may take before the store is asked as well.
-  Duration etcd_patience() const { return life_ / 8; }
 
-  // When the round that renews the present permit should begin. Needs a permit to have been held.
-  Instant renewal_due() const { return expiry_ - life_ + renew_interval(); }
-
-  // Whether `round` should now ask the store, if it has not yet.
-  bool NeedsStore(const Round& round, Instant now) const;
+  // How long until the store must be asked: at once without a permit, or else when etcd's renewal is late.
+  Duration StoreDueIn(Instant now) const;
 
   // Learns the round's readings, and returns whether they earn a permit from `round.began` on.
   // May be called again for a round that has gained a reading or was waiting for takedowns.

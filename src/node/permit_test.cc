@@ -23,7 +23,7 @@ TEST_F(PermitTest, EtcdAloneCannotStartAGateway) {
   const Round round{.began = At(0), .etcd = Floor(3)};
   EXPECT_FALSE(permit_.Finish(round, At(1)));
   EXPECT_FALSE(permit_.Held(At(1)));
-  EXPECT_TRUE(permit_.NeedsStore(round, At(1)));
+  EXPECT_EQ(permit_.StoreDueIn(At(1)), milliseconds(0));
 }
 
 TEST_F(PermitTest, RunsFromTheBeginningOfItsRound) {
@@ -42,9 +42,10 @@ TEST_F(PermitTest, EitherSourceRenews) {
 
 TEST_F(PermitTest, AsksTheStoreWhenEtcdIsSlow) {
   StartOn(3);
-  EXPECT_FALSE(permit_.NeedsStore({.began = At(1000)}, At(1624)));
-  EXPECT_TRUE(permit_.NeedsStore({.began = At(1000)}, At(1625)));
-  EXPECT_FALSE(permit_.NeedsStore({.began = At(1000), .etcd = Floor(3)}, At(2000)));
+  EXPECT_EQ(permit_.StoreDueIn(At(1874)), milliseconds(1));
+  EXPECT_EQ(permit_.StoreDueIn(At(1875)), milliseconds(0));
+  EXPECT_TRUE(permit_.Finish({.began = At(1250), .etcd = Floor(3)}, At(1875)));
+  EXPECT_EQ(permit_.StoreDueIn(At(1875)), milliseconds(1250));
 }
 
 TEST_F(PermitTest, ARestoredEtcdCannotReviveAnOldFloorAfterAPause) {

@@ -78,7 +78,7 @@ void SimulatedNode::Heartbeat() {
 void SimulatedNode::ReadStore() {
   for (;; process_->Sleep(kPoll)) {
     const Instant began = process_->Now();
-    if (!permit_.Held(began) || began >= permit_.renewal_due() + permit_.etcd_patience()) {
+    if (permit_.StoreDueIn(began) <= Duration::zero()) {
       if (const absl::StatusOr<Fence> fence = catalog_.ReadFence(); fence.ok())
         Finish({.began = began, .store = *fence});
     }
