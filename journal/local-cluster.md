@@ -33,3 +33,14 @@ threads, 16 of them gRPC's pool. That was one reason to take gRPC's library out 
 A member with an empty disk is removed and added again through etcd's JSON gateway, which spares the package
 `etcdctl`. Waiting for a restarted member on its client port would hang whenever there is no quorum, so
 `restart` asks its peer port. Under TLS that port offers HTTP/2 in the handshake and then does not speak it.
+
+## A store with no etcd
+
+`cluster up` on a directory that held only a store waited two minutes, and then named a replica that had not joined.
+The controllers were waiting, as they must, for `genpin recover`: a store with a past may still have another etcd.
+
+| Option | Outcome |
+|---|---|
+| Always recover | A `--store` copied from a running cluster's flags would start a second etcd on it, and void the fence. |
+| Never recover, but say so at once | Safe, but asks for two more commands where there is no doubt. |
+| Recover from a store inside the directory, and refuse any other at once | Chosen. Only this cluster uses such a store. |

@@ -1,0 +1,41 @@
+# Journal
+
+One file for each design decision: the problem, the options with their numbers, and the wrong guesses. Figures are
+those of the commit and the machine of the time. [docs/](../docs) has the current ones, and designs that lost are
+in [experiments/](../experiments) or in a commit that the entry names.
+
+| Search | The question |
+|---|---|
+| [index-layout](index-layout.md) | An index on each shard, or one for the generation that the gateway plans? |
+| [probing](probing.md) | How far must each request search, and how does it know that it was enough? |
+| [scan](scan.md) | How does a replica score its items cheaply? |
+| [small-codes](small-codes.md) | Would smaller codes, or a full scan, be cheaper? |
+| [dealing](dealing.md) | Should a list lie whole on one shard, or be split over all? |
+| [peers](peers.md) | What do ScaNN and Faiss cost at the same recall? |
+
+| The request path | The question |
+|---|---|
+| [client-protocols](client-protocols.md) | Why is gRPC served without gRPC's library? |
+| [tower-runtime](tower-runtime.md) | How are histories of very different lengths batched? |
+| [transport](transport.md) | How long does a gateway gather requests, and which replica gets them? |
+| [tail-and-overload](tail-and-overload.md) | When to hedge, and when to refuse? |
+| [python-client](python-client.md) | How do a blocking and an asyncio client share their rules? |
+
+| Rollouts | The question |
+|---|---|
+| [cutover-fence](cutover-fence.md) | How is a gateway that cannot be reached kept from answering from an old generation? |
+| [pairing-check](pairing-check.md) | How is a wrong pair of tower and index told from a right one? |
+| [placement](placement.md) | Which shard does a new replica get? |
+| [node-cache](node-cache.md) | How does a node fetch, resume and clean up its files? |
+| [node-threads](node-threads.md) | How does loading stay out of the way of requests? |
+| [store-clean-up](store-clean-up.md) | How are files deleted while others may be publishing them? |
+| [etcd-client](etcd-client.md) | How does a thousand nodes' idle traffic stay cheap? |
+| [s3-store](s3-store.md) | How is a store that is gone told from one that is empty? |
+
+| Running and checking | The question |
+|---|---|
+| [local-cluster](local-cluster.md) | How do many clusters share a machine, and survive restarts? |
+| [security](security.md) | Who counts as a member of the cluster, and what does TLS cost? |
+| [checker](checker.md) | How is every sampled answer checked by brute force, quickly? |
+| [fault-tests](fault-tests.md) | How are faults made, and can the tests fail? |
+| [faults](faults.md) | What did a second, independent check find? |
