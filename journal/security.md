@@ -33,7 +33,7 @@ a cast to `int`. Neither was a bad memory access. With both fixed, all ten targe
 Instrumenting Highway for every instruction set, and Eigen, each took minutes to compile. The fuzz build
 has this machine's kernels only, and leaves two files that parse nothing uninstrumented.
 
-## What TLS costs: a first, noisy look
+## What TLS costs
 
 Two clusters of 64 × 3 with 100,000 items took turns at 20,000 requests/s for 8 s, on commit bb219a1. The
 machine's load average was near 170 on 32 cores, so these figures are good only as a warning.
@@ -44,5 +44,26 @@ machine's load average was near 170 on 32 cores, so these figures are good only 
 | TLS | 141, 176, 156, 153 | 32%, 78%, 62%, 60% |
 
 The cipher cannot explain that: `openssl speed` gave 15.6 GB/s for AES-128-GCM and 10.1 for AES-256-GCM on one
-core, or 2 µs for 30 KB. The suspect, not yet confirmed, is that Asio's TLS stream writes one record for each
-system call, where plain text gathers a whole frame into one.
+core, or 2 µs for 30 KB. We suspected that Asio's TLS stream makes a system call for each 16 KB record. Its source
+confirms that, and shows something worse: each record also takes its own turn of the event loop. A replica starts a scan
+after three turns without a new frame, so a frame of many records can wait behind scans, in both directions.
+
+| Option | Outcome |
+|---|---|
+| Larger buffers in Asio's stream | Boost 1.91 fixes them at 17 KB. |
+| `TCP_CORK` around a frame | Not built. It saves packets, but no turns. |
+| OpenSSL directly on the socket | Not built. It would be a second way to shake hands and verify, beside that of gRPC and HTTP. |
+| Keep Asio's stream, seal a frame in memory and write it at once, and read on until the socket is empty | Chosen: `wire/bulk_tls.h`, commit `3eb8116`. It costs one more copy, and reads still make a system call for each record. |
+
+These are runs of 4 s, on 100,000 items and 8 cores of a machine whose load average was 14 to 64.
+
+| | Plain | TLS before | TLS after |
+|---|---|---|---|
+| Turns of the loop for a 400 KB frame, both ends | 4 | 77 | 3 |
+| CPU µs a request, 8 × 2 at 30,000/s | 81, 88 | 106, 113, 130 | 98, 104, 103 |
+| The same at 50,000/s, with the share refused | 74, 77 | 105, 89, 92, 55 (43%) | 81, 87, 95, 81 (7%) |
+| % refused, 4 × 2 at 40,000/s on starved cores, taking turns | 0, 0, 0, 0 | 37, 41, 28, 35 | 0, 0, 32, 24 |
+| The same at 70,000/s | 43, 0, 7, 45 | 9, 0, 71, 62 | 4, 0, 26, 41 |
+
+Only the first row is free of noise, and a unit test holds it. TLS still costs about 10 to 20 µs a request, the client's
+connection included. Shedding fell but did not vanish, so these runs do not show that the turns were its only cause.
