@@ -23,7 +23,8 @@ with other work. They moved by a quarter between runs, so we steered by profile 
 After a rotation to the principal axes, the first 32 dimensions carry 75% of the variance of a score
 within a list, and 48 carry 83%. An item goes on only if its head, plus about three standard deviations
 of its tail, reaches the threshold. With 32 dimensions 6,900 items go on, and with 48 dimensions 3,800.
-The build picks the head's width from the catalog's spectrum, and at most half.
+The build picks the head's width from the catalog's spectrum, and at most half, or
+all of the dimensions where the spectrum is flat.
 
 We had calculated that a margin of 2.8 standard deviations would lose nothing. It lost a great deal: an
 item's length moves its head and tail together. At 2.5 or so, 317 of 60,000 queries broke the floor. The

@@ -95,7 +95,7 @@ was under 0.98.
 The last two rows are ties: a second pass at a margin of 3, which does more work, read up to 8% lower.
 
 Without structure the product loses by half. All dimensions matter alike, so a head of 64 lets a third of
-the catalog through. Small codes are not the cure, since 8 bits do as well. `whole_head.patch` makes the
+the catalog through. Small codes are not the cure, since 8 bits do as well. The build now makes the
 head the whole vector when the spectrum is flat. In `search_lab` that took the replicas from 296 and
 344 µs to 172 and 163 µs (two runs each), for 24% more memory. It was tried on this case alone.
 

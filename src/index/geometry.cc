@@ -22,12 +22,14 @@ Matrix RandomRotation(Eigen::Index dim) {
   return Eigen::MatrixXd(gaussian.householderQr().householderQ()).cast<float>();
 }
 
-// Enough dimensions for most of a score's variance, if queries vary as the items do, and at most half.
+// Enough dimensions for most of a score's variance, if queries vary as the items do.
 uint32_t HeadWidth(const Eigen::VectorXf& variances) {
   constexpr double kShare = 0.9;
   const Eigen::ArrayXd effects = variances.cast<double>().array().square();
   Eigen::Index width = 1;
   while (2 * width < effects.size() && effects.head(width).sum() < kShare * effects.sum()) ++width;
+  // Where the spectrum is flat, half of the dimensions rule out too little to be worth a sieve.
+  if (effects.head(width).sum() < 0.6 * effects.sum()) width = effects.size();
   return (width + 3) / 4 * 4;
 }
 
