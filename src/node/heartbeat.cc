@@ -19,6 +19,8 @@ constexpr Duration kTimeout = 2s;
 constexpr Duration kLeaseInterval = Duration(keys::kNodeLease) / 3;
 // A replica with nothing new to say still reports its load, and reads what a quiet watch has missed.
 constexpr Duration kQuietInterval = 8s;
+constexpr Duration kSpreadForReplica = 10ms;
+constexpr Duration kLongestSpread = 2s;
 constexpr Duration kProgressInterval = 1s;
 constexpr Duration kRetryInterval = 500ms;
 // Bounds the rate of exchanges, and lets changes that come close together share one.
@@ -63,8 +65,9 @@ void Heartbeat::Run(const std::stop_token& stop) {
     node_.metrics.etcd_reachable.Set(outcome.ok() ? 1 : 0);
     node_.status.SetProblem(OwnStatus::Concern::kEtcd, outcome);
     if (!outcome.ok()) look_again_ = true;
-    node_.wakeups.heartbeat.Wait(stop,
-                                 began + (outcome.ok() ? Interval() : kRetryInterval) - BootClock::now());
+    const Instant next =
+        outcome.ok() ? std::min(began + Interval(), quiet_until_.load()) : began + kRetryInterval;
+    node_.wakeups.heartbeat.Wait(stop, next - BootClock::now());
     if (const Duration early = began + kLeastInterval - BootClock::now(); early > 0s) Pause(stop, early);
   }
   // If this fails, the lease runs out by itself.
@@ -112,7 +115,7 @@ absl::Status Heartbeat::KeepLease() {
 
 bool Heartbeat::ExchangeIsDue(const pb::NodeStatus& status) {
   return look_again_.exchange(false) || node_.gateway() || !may_write_ ||
-         WithoutLoad(status) != status_written_ || BootClock::now() >= quiet_until_;
+         WithoutLoad(status) != status_written_ || BootClock::now() >= quiet_until_.load();
 }
 
 absl::Status Heartbeat::Exchange(const pb::NodeStatus& status) {
@@ -127,13 +130,14 @@ absl::Status Heartbeat::Exchange(const pb::NodeStatus& status) {
   }
 
   const Instant began = BootClock::now();
+  quiet_until_ = began + Jittered(kQuietInterval);  // first, so that news during the call is kept
   const absl::StatusOr<Etcd::Result> result = etcd_.Run(transaction, kTimeout);
   if (!result.ok()) {
     member_in_etcd_.clear();  // unknown, since the write may have happened
     lease_renewed_ = {};      // and perhaps the lease has ended
     return Annotate(result.status(), "cannot reach etcd");
   }
-  quiet_until_ = began + Jittered(kQuietInterval);
+
   if (writes) status_written_ = WithoutLoad(status);
   member_in_etcd_ = ValueOf(result->values, keys::Member(name));
   RETURN_IF_ERROR(Hear(result->values, status.member().incarnation(), began, writes));
@@ -149,6 +153,8 @@ absl::Status Heartbeat::Hear(const KeyValues& values, uint64_t incarnation, Inst
     ASSIGN_OR_RETURN(const pb::Record record, ParseRecord(found->second));
     RETURN_IF_ERROR(node_.view.HearRecord(record, began, wrote));
     has_planner_ = values.contains(keys::kLeader);
+    spread_ =
+        std::min(kLongestSpread, kSpreadForReplica * record.config().shards() * record.config().replicas());
   }
   may_write_ = !node_.view.Read().cluster_id.empty();
 
@@ -177,8 +183,18 @@ std::vector<std::string> Heartbeat::WatchedKeys() const {
 
 void Heartbeat::OnWatched(const std::vector<Etcd::Entry>& changes) {
   if (node_.gateway() && !changes.empty()) node_.view.HearMembers(changes);
-  if (absl::c_any_of(changes, [](const auto& change) { return !change.key.starts_with(keys::kMembers); })) {
-    LookAgain();
+  for (const Etcd::Entry& change : changes) {
+    if (change.key.starts_with(keys::kMembers)) continue;
+    if (node_.gateway() || change.key != keys::kRecord) {
+      LookAgain();
+      continue;
+    }
+    // Every replica hears of a new record at once, and none needs it urgently. Reading it, and all
+    // that follows, would take the cores of a host that has many of them.
+    const Duration delay(
+        absl::Uniform(absl::IntervalClosed, absl::BitGen(), int64_t{0}, spread_.load().count()));
+    quiet_until_ = std::min(quiet_until_.load(), BootClock::now() + delay);
+    node_.wakeups.heartbeat.Notify();
   }
 }
 

@@ -39,13 +39,14 @@ class Heartbeat {
   Etcd& etcd_;
   const std::function<LoadReport()> report_;
   std::atomic<bool> look_again_ = true;
+  std::atomic<Instant> quiet_until_;  // the next exchange is due then, at the latest
+  std::atomic<Duration> spread_{};    // over which replicas read a new record
 
   // The thread's own.
   bool may_write_ = false;  // the node has joined, and etcd is not known to be another cluster's
   bool has_planner_ = false;
   int64_t lease_ = 0;
   Instant lease_renewed_;
-  Instant quiet_until_;
   std::string status_written_;  // without its load
   std::string member_in_etcd_;
 
