@@ -27,7 +27,7 @@ constexpr Duration kLongestSearch = seconds(20);
 // Below this count the floor holds for the mean alone.
 constexpr uint32_t kLeastCount = 200;
 
-struct Sample {
+struct AuditedAnswer {
   std::vector<float> vector;
   uint32_t count;
   std::vector<int64_t> excluded;
@@ -38,7 +38,7 @@ struct Sample {
 
 struct Audit::Batch {
   Pin pin;
-  std::vector<Sample> samples;
+  std::vector<AuditedAnswer> samples;
   std::vector<Query> queries;
   std::optional<SearchBatch> search;
   Instant give_up;
@@ -81,7 +81,7 @@ void Audit::Offer(const Pin& pin, const Query& query, const Answer& answer) {
 void Audit::StartSearch(const std::shared_ptr<Batch>& batch) {
   searching_ = true;
   workers_.Post([this, batch] {
-    for (const Sample& sample : batch->samples)
+    for (const AuditedAnswer& sample : batch->samples)
       batch->queries.push_back({sample.vector, sample.count, sample.excluded});
     batch->search.emplace(*GatewayGeneration::Of(batch->pin).searcher, batch->queries, batch->pin.taken_down,
                           SearchBatch::Mode::kExact);

@@ -10,8 +10,8 @@
 #include "gateway/audit_policy.h"
 #include "gateway/metrics.h"
 #include "gateway/scatter.h"
+#include "net/event_loop.h"
 #include "node/node.h"
-#include "wire/event_loop.h"
 
 namespace genpin {
 

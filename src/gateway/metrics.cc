@@ -1,40 +1,28 @@
 #include "gateway/metrics.h"
 
+#include "base/metrics.h"
+
 namespace genpin {
-namespace {
-
-auto& Counters(prometheus::Registry& registry, const char* name, const char* help) {
-  return prometheus::BuildCounter().Name(name).Help(help).Register(registry);
-}
-
-auto& Gauge(prometheus::Registry& registry, const char* name, const char* help) {
-  return prometheus::BuildGauge().Name(name).Help(help).Register(registry).Add({});
-}
-
-}  // namespace
 
 GatewayMetrics::GatewayMetrics(prometheus::Registry& registry)
-    : requests_(Counters(registry, "genpin_requests_total", "Requests, by outcome.")),
-      refusals_(Counters(registry, "genpin_refusals_total", "Refused requests, by gRPC status code.")),
-      frames_(Counters(registry, "genpin_frames_total", "Search frames sent to replicas, by reason.")),
+    : requests_(CounterFamily(registry, "genpin_requests_total", "Requests, by outcome.")),
+      refusals_(CounterFamily(registry, "genpin_refusals_total", "Refused requests, by gRPC status code.")),
+      frames_(CounterFamily(registry, "genpin_frames_total", "Search frames sent to replicas, by reason.")),
       registry_(registry),
       complete(requests_.Add({{"outcome", "complete"}})),
       partial(requests_.Add({{"outcome", "partial"}})),
       refused(requests_.Add({{"outcome", "refused"}})),
       latency(registry, "genpin_request_seconds", "Time from a request's arrival to its answer."),
-      rounds(Counters(registry, "genpin_rounds_total", "Rounds of search, each for a group of requests.")
-                 .Add({})),
-      later_rounds(Counters(registry, "genpin_later_round_requests_total",
-                            "Requests that went into a further round of search.")
-                       .Add({})),
-      restarts(Counters(registry, "genpin_restarts_total",
-                        "Requests started again because their generation was retired.")
-                   .Add({})),
+      rounds(Counter(registry, "genpin_rounds_total", "Rounds of search, each for a group of requests.")),
+      later_rounds(Counter(registry, "genpin_later_round_requests_total",
+                           "Requests that went into a further round of search.")),
+      restarts(Counter(registry, "genpin_restarts_total",
+                       "Requests started again because their generation was retired.")),
       first_frames(frames_.Add({{"reason", "first"}})),
       hedge_frames(frames_.Add({{"reason", "hedge"}})),
       failover_frames(frames_.Add({{"reason", "failover"}})),
       probe_frames(frames_.Add({{"reason", "probe"}})),
-      audited(Counters(registry, "genpin_audited_total", "Answers compared with an exact search.").Add({})),
+      audited(Counter(registry, "genpin_audited_total", "Answers compared with an exact search.")),
       boost(Gauge(registry, "genpin_search_boost", "Levels of search effort added by the live audit.")) {}
 
 void GatewayMetrics::CountRefusals(absl::StatusCode code, size_t count) {

@@ -6,8 +6,8 @@
 #include "gateway/intake.h"
 #include "gateway/metrics.h"
 #include "gateway/scatter.h"
+#include "net/event_loop.h"
 #include "node/node.h"
-#include "wire/event_loop.h"
 
 namespace genpin {
 

@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "gateway/exchange.h"
-#include "wire/event_loop.h"
+#include "net/event_loop.h"
 #include "wire/timer.h"
 
 namespace genpin {

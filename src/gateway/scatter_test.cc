@@ -7,8 +7,8 @@
 #include <thread>
 
 #include "absl/strings/str_cat.h"
+#include "net/event_loop.h"
 #include "wire/channel.h"
-#include "wire/event_loop.h"
 
 namespace genpin {
 namespace {

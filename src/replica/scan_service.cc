@@ -4,6 +4,7 @@
 #include <thread>
 #include <utility>
 
+#include "base/metrics.h"
 #include "base/threads.h"
 
 namespace genpin {
@@ -23,10 +24,6 @@ constexpr size_t kMostWaiting = 4096;
 constexpr int kMostAudits = 4;
 constexpr Duration kDrainQuiet = milliseconds(200);
 constexpr Duration kDrainLimit = milliseconds(2000);
-
-prometheus::Counter& Counter(prometheus::Registry& registry, const char* name, const char* help) {
-  return prometheus::BuildCounter().Name(name).Help(help).Register(registry).Add({});
-}
 
 }  // namespace
 

@@ -10,11 +10,11 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
+#include "net/event_loop.h"
 #include "prometheus/counter.h"
 #include "replica/frame_listener.h"
 #include "replica/scanner.h"
 #include "replica/stragglers.h"
-#include "wire/event_loop.h"
 #include "wire/latency_metric.h"
 #include "wire/timer.h"
 

@@ -7,8 +7,8 @@
 
 #include "absl/status/statusor.h"
 #include "index/shard.h"
+#include "net/event_loop.h"
 #include "node/node.h"
-#include "wire/event_loop.h"
 #include "wire/frame.h"
 
 namespace genpin {

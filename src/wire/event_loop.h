@@ -1,3 +1,0 @@
-#pragma once
-
-#include "net/event_loop.h"  // IWYU pragma: export
