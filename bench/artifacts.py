@@ -149,12 +149,11 @@ def soak(benchmark: Benchmark, cluster: Cluster, flags: Flags) -> None:
     with ThreadPoolExecutor() as pool:
         more = list(pool.map(lambda n: reference_export(cache, flags.items, n, benchmark.seed), (3, 4)))
     exports = cycle([benchmark.exports[1], *more, benchmark.exports[0]])
-    cluster.publisher_nice = 0
     load = benchmark.start_load(cluster, flags.rate, 86_400)
     for count in range(1, flags.generations + 1):
         cluster.publish(next(exports))
         if count % 20 == 0:
-            time.sleep(1)  # for the unloading
+            time.sleep(5)  # for the unloading
             for node in (cluster.nodes(role)[0] for role in ("gateway", "replica", "controller")):
                 disk = disk_bytes(node.data_dir) / MB
                 say(f"after {count}: {node.role} {Footprint.of(node)}, disk {disk:.1f} MB")

@@ -28,6 +28,7 @@ in [experiments/](../experiments) or in a commit that the entry names.
 | [placement](placement.md) | Which shard does a new replica get? |
 | [node-cache](node-cache.md) | How does a node fetch, resume and clean up its files? |
 | [node-threads](node-threads.md) | How does loading stay out of the way of requests? |
+| [quiet-rollouts](quiet-rollouts.md) | Why did a rollout on one machine still break serving, and how long is a tick? |
 | [store-clean-up](store-clean-up.md) | How are files deleted while others may be publishing them? |
 | [etcd-client](etcd-client.md) | How does a thousand nodes' idle traffic stay cheap? |
 | [s3-store](s3-store.md) | How is a store that is gone told from one that is empty? |
@@ -36,6 +37,7 @@ in [experiments/](../experiments) or in a commit that the entry names.
 |---|---|
 | [local-cluster](local-cluster.md) | How do many clusters share a machine, and survive restarts? |
 | [security](security.md) | Who counts as a member of the cluster, and what does TLS cost? |
+| [baseline](baseline.md) | What are later versions measured against? |
 | [checker](checker.md) | How is every sampled answer checked by brute force, quickly? |
 | [fault-tests](fault-tests.md) | How are faults made, and can the tests fail? |
 | [faults](faults.md) | What did a second, independent check find? |

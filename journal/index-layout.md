@@ -84,3 +84,14 @@ Planning scores every centroid, so it grows with the number of lists: 12.7 times
 A second routing level was worked through on paper. Groups of lists hide topics just as mixed lists do,
 so a safe margin would still open a quarter of the groups for a focused user and most for a broad one.
 Second assignments (SOAR) were not tried either. They would need care when a shard is missing.
+
+## 40M items
+
+The share scanned does not fall with the catalog, as we had hoped. It rises. At 40M items (107,000 lists)
+calibration chose depth 5.2, which scans 11.4% and costs 2,500 µs a request, against 4.5% and 110 µs at 2M.
+At depth 4.4 it is 6.6%, but 11 of 20,000 queries then miss seven or more.
+
+We guessed that the second stage pulls items out of their topics when twenty times as many topics compete
+for them, and made its metric nearer to the whitened one (power 0.35). The tail did get lighter, and the
+depth fell to 4.7. But the lists were wider, and it scanned 18.9% for 4,200 µs. We took it out again. Each
+try takes eight minutes of 32 cores, and this is the largest known gain still open.

@@ -7,7 +7,7 @@ import secrets
 import shutil
 import signal
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -95,8 +95,6 @@ class Benchmark:
         with local_cluster(directory, flags.shards, flags.replicas, *extra, indexes=self._indexes) as cluster:
             cluster.publish(self.exports[0])
             cluster.wait_until_ready()
-            # A publisher belongs on a training machine, so here it gets the CPU that serving leaves.
-            cluster.publisher_nice = 19
             yield cluster
 
     def start_load(
@@ -113,9 +111,10 @@ class Benchmark:
         during: Callable[[], object] = lambda: None,
         of: Export | None = None,
         sample: int = 10_000,
+        flags: Iterable[object] = (),
     ) -> Run:
         """Sends `rate` for `seconds`, or for as long as `during` takes if that is longer."""
-        load = self.start_load(cluster, rate, 3600, "--warmup", WARMUP_S, "--sample", sample, of=of)
+        load = self.start_load(cluster, rate, 3600, "--warmup", WARMUP_S, "--sample", sample, *flags, of=of)
         cluster.wait_for_traffic(load)
         time.sleep(WARMUP_S)
         cpu_before, start_ns = cluster.cpu_seconds(), time.time_ns()

@@ -86,7 +86,6 @@ class Cluster:
     def __init__(self, directory: Path, shards: int, indexes: Path | None = None) -> None:
         self.directory, self.shards = directory, shards
         self.timeline = Timeline()
-        self.publisher_nice = 0
         self._indexes = indexes or directory / "indexes"
         self._children: list[subprocess.Popen[str]] = []
         self._relaunched: dict[str, subprocess.Popen[bytes]] = {}
@@ -104,9 +103,9 @@ class Cluster:
             self.resume(*self.nodes())
             program.genpin("cluster", "down", "--dir", self.directory)
 
-    def start(self, command: str, *args: object, nice: int = 0) -> subprocess.Popen[str]:
+    def start(self, command: str, *args: object) -> subprocess.Popen[str]:
         """Starts `genpin COMMAND --cluster DIR ARGS`. The command may be two words."""
-        self._children.append(program.start(*command.split(), "--cluster", self.directory, *args, nice=nice))
+        self._children.append(program.start(*command.split(), "--cluster", self.directory, *args))
         return self._children[-1]
 
     def run(self, command: str, *args: object, check: bool = True) -> subprocess.CompletedProcess[str]:
@@ -192,9 +191,7 @@ class Cluster:
     def _start_rollout(self, export: str, index: str, command: str, *args: object) -> Rollout:
         publication = Publication(export, index, time.time_ns(), 0, "unknown")
         self.timeline.publications.append(publication)
-        return Rollout(
-            self.start(command, *args, nice=self.publisher_nice), publication, waits="--no-wait" not in args
-        )
+        return Rollout(self.start(command, *args), publication, waits="--no-wait" not in args)
 
     def publish(self, export: Export, *flags: object) -> int:
         return self.start_publish(export, *flags).generation()

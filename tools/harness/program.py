@@ -19,9 +19,9 @@ class CommandError(RuntimeError):
     """A command that had to succeed did not."""
 
 
-def start(*args: object, nice: int = 0) -> subprocess.Popen[str]:
+def start(*args: object) -> subprocess.Popen[str]:
     """Starts `genpin ARGS` with its output captured."""
-    command = [str(arg) for arg in ("nice", f"-n{nice}", GENPIN, *args)]
+    command = [str(arg) for arg in (GENPIN, *args)]
     return subprocess.Popen(
         command,
         stdin=subprocess.DEVNULL,
