@@ -13,7 +13,10 @@ constexpr Duration kLongestAvoidance = std::chrono::seconds(8);
 
 size_t Balancer::Choose(std::span<const size_t> tried, Instant now) {
   const auto rank = [&](size_t index) {
-    return std::pair(now < gateways_[index].avoid_until, gateways_[index].unanswered);
+    const Gateway& gateway = gateways_[index];
+    // One that failed may still be silent, so it gets one send until it answers, and not its full share.
+    const bool on_trial = gateway.avoid_for > Duration::zero() && gateway.unanswered > 0;
+    return std::pair(now < gateway.avoid_until || on_trial, gateway.unanswered);
   };
   std::optional<size_t> best;
   ++turn_;

@@ -36,6 +36,18 @@ TEST(Balancer, AvoidsAFailedGatewayLongerEachTime) {
   EXPECT_EQ(Choices(balancer, kStart + 1500ms), std::set<size_t>{1});
 }
 
+TEST(Balancer, RisksOneSendOnAGatewayThatFailed) {
+  Balancer balancer(2);
+  for (const size_t gateway : {0, 1, 1, 1}) balancer.Sent(gateway);
+  balancer.Failed(0, kStart);
+  EXPECT_EQ(balancer.Choose({}, kStart + 1s), 0);
+  balancer.Sent(0);
+  EXPECT_EQ(Choices(balancer, kStart + 1s), std::set<size_t>{1});
+  balancer.Answered(0, kStart + 1s);
+  balancer.Sent(0);
+  EXPECT_EQ(Choices(balancer, kStart + 1s), std::set<size_t>{0});
+}
+
 TEST(Balancer, RetriesOnAFailedGatewayIfNoOtherIsLeft) {
   Balancer balancer(2);
   balancer.Sent(0);
