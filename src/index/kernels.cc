@@ -103,7 +103,8 @@ HWY_INLINE void Strip(const Blocks& blocks, size_t block, std::span<const Row> q
   constexpr size_t kBlocksAhead = 8;
   const size_t block_bytes = kBlockSize * blocks.width;
   const size_t far = block + std::min(kBlocksAhead, blocks.count);
-  const uint8_t* ahead = far < blocks.count ? blocks.codes + far * block_bytes : next + (far - blocks.count) * block_bytes;
+  const uint8_t* ahead =
+      far < blocks.count ? blocks.codes + far * block_bytes : next + (far - blocks.count) * block_bytes;
   // The odd queries go first, so that the rest fill whole tiles.
   size_t query = (queries.size() - 1) % kTileQueries + 1;
   if (query == 1) Tile<kBlocks, 1, true>(blocks, block, queries.data(), 0, ahead, sink);
@@ -117,8 +118,8 @@ HWY_INLINE void Strip(const Blocks& blocks, size_t block, std::span<const Row> q
 
 template <class Row, class Sink>
 HWY_INLINE void Sweep(const Blocks blocks, std::span<const Row> queries, const uint8_t* next, Sink& sink) {
- if (queries.empty()) return;
- size_t block = 0;
+  if (queries.empty()) return;
+  size_t block = 0;
   for (; block + kTileBlocks <= blocks.count; block += kTileBlocks) {
     Strip<kTileBlocks>(blocks, block, queries, next, sink);
   }
@@ -231,7 +232,6 @@ template <size_t kCount, size_t kWidth>
 HWY_INLINE Ints RowSums(const uint8_t* rows, const int8_t* queries, size_t width, const uint32_t* places,
                         const uint32_t* labels) {
   if constexpr (kCount == 1) {
-    
     const size_t bytes = kWidth != 0 ? kWidth : width;
     Ints sum = hn::Zero(kInts);
     for (size_t i = 0; i < bytes; i += 4 * kLanes) {
@@ -270,7 +270,8 @@ void FilterRowsImpl(const uint8_t* rows, const int8_t* queries, size_t width, bo
   std::fill_n(in.values + in.size, Candidates::kSlack, std::numeric_limits<int32_t>::max());
   Candidates now = in;
   if (!all) now.size = (in.size - std::min(in.size, kRowsAhead)) / kLanes * kLanes;
-  out.size = width == 128 ? FilterRowsOf<128>(rows, queries, width, now, out) : FilterRowsOf<0>(rows, queries, width, now, out);
+  out.size = width == 128 ? FilterRowsOf<128>(rows, queries, width, now, out)
+                          : FilterRowsOf<0>(rows, queries, width, now, out);
   in.DropFirst(now.size);
 }
 
@@ -371,7 +372,8 @@ void FilterHeads(const Blocks& heads, uint32_t first_place, std::span<const Head
 }
 
 HWY_EXPORT(FilterRowsImpl);
-void FilterRows(const uint8_t* rows, const int8_t* queries, size_t width, bool all, Candidates& in, Candidates& out) {
+void FilterRows(const uint8_t* rows, const int8_t* queries, size_t width, bool all, Candidates& in,
+                Candidates& out) {
   HWY_DYNAMIC_DISPATCH(FilterRowsImpl)(rows, queries, width, all, in, out);
 }
 

@@ -1,8 +1,8 @@
 // Inner products, for the best instruction set that this machine has.
 #pragma once
 
-#include <cstring>
 #include <cstdint>
+#include <cstring>
 #include <span>
 
 #include "index/codes.h"
@@ -46,7 +46,8 @@ void FilterHeads(const Blocks& heads, uint32_t first_place, std::span<const Head
 // Moves from `in` to `out` the items whose row of `rows` [places, width], times their query of
 // `queries` [*, width], reaches their value. That product becomes their value. The others are
 // dropped. Unless `all`, the last few stay in `in`, with their rows on the way from memory.
-void FilterRows(const uint8_t* rows, const int8_t* queries, size_t width, bool all, Candidates& in, Candidates& out);
+void FilterRows(const uint8_t* rows, const int8_t* queries, size_t width, bool all, Candidates& in,
+                Candidates& out);
 
 // The products that the last 4 bits add: the row's codes times the query's fine codes, plus the
 // row's nibbles times the query's codes. The row's biases are included.

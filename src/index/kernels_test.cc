@@ -120,7 +120,7 @@ TEST_P(KernelsTest, RowsPassIfTheyReachTheirBar) {
       if (in.values[i] == sum) expected.emplace_back(i, in.labels[i], sum);
     }
     FilterRows(rows.data(), flat.data(), width, false, in.items, out.items);
-FilterRows(rows.data(), flat.data(), width, true, in.items, out.items);
+    FilterRows(rows.data(), flat.data(), width, true, in.items, out.items);
     EXPECT_EQ(out.Items(), expected);
     EXPECT_EQ(in.items.size, 0);
   }

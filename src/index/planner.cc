@@ -182,7 +182,8 @@ void Planner::WriteRequests(const Search& search, uint32_t number, float depth,
     const size_t most = written_[shard] + fixed + (last - first) * sizeof(Probe);
     if (request.size() < most) {
       constexpr size_t kUsualProbes = 10;
-      const size_t size = most + (queries_left_ - 1) * (fixed + kUsualProbes * sizeof(Probe)) + request.size() / 2;
+      const size_t size =
+          most + (queries_left_ - 1) * (fixed + kUsualProbes * sizeof(Probe)) + request.size() / 2;
       absl::StringResizeAndOverwrite(request, size, [](char*, size_t bytes) { return bytes; });  // unfilled
     }
     char* const start = &request[written_[shard]];

@@ -41,7 +41,7 @@ ScanStats ScanPass::Run(const ShardFile& shard, std::span<const std::string_view
   stats_ = {};
   jobs_.clear();
   request_ends_.clear();
-found_.clear();
+  found_.clear();
   probe_count_ = 0;
 
   for (uint32_t i = 0; i < requests.size(); ++i) {
@@ -78,7 +78,7 @@ bool ScanPass::Parse(std::string_view bytes) {
   while (!bytes.empty()) {
     if (bytes.size() < sizeof(QueryHeader) || jobs_.size() == kMaxJobs) return false;
     for (size_t ahead = 2048; ahead < 2304; ahead += 64) __builtin_prefetch(bytes.data() + ahead);
-const auto header = Load<QueryHeader>(bytes.data());
+    const auto header = Load<QueryHeader>(bytes.data());
     const size_t first = sizeof header + QueryBodyBytes(shard_->dim, header.precise != 0);
     const size_t size = first + size_t{header.probes} * sizeof(Probe);
     if (size > bytes.size() || header.limit == 0 || header.limit > kMaxLimit) return false;
@@ -107,7 +107,7 @@ void ScanPass::GroupByList() {
     total += std::exchange(ends_[list], total);
   }
   if (visits_.size() < total + kVisitsAhead) visits_.resize(total + kVisitsAhead);
-std::fill_n(&visits_[total], kVisitsAhead, Visit{});
+  std::fill_n(&visits_[total], kVisitsAhead, Visit{});
   for (const auto& [list, visit] : probes) visits_[ends_[list]++] = visit;
 }
 
@@ -127,7 +127,7 @@ void ScanPass::SieveHeads(uint32_t number, const uint8_t* next) {
       const Job& job = jobs_[visit.label >> 8];
       const QueryHeader& query = job.header;
       const float per_query_step = 1 / query.scale;
-const float margin = query.margin * kRoundingError;
+      const float margin = query.margin * kRoundingError;
       const float tail =
           std::min(query.tail_reach * list.typical_tail, query.tail_length * list.longest_tail);
       const float head = query.threshold - visit.base - tail -
@@ -137,9 +137,7 @@ const float margin = query.margin * kRoundingError;
       queries[i] = {
           CodesOf(visit.label >> 8),
           Bar(head * per_query_step * per_head_step + kCodeBias * static_cast<float>(query.head_sum)),
-          Bar(row * per_query_step * per_row_step + kCodeBias * static_cast<float>(query.sum)),
-          visit.label};
-      
+          Bar(row * per_query_step * per_row_step + kCodeBias * static_cast<float>(query.sum)), visit.label};
     }
     FilterHeads(shard_->HeadsOf(list), list.first_block * kBlockSize, {queries.data(), count}, next,
                 candidates_.items);

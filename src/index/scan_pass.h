@@ -37,8 +37,8 @@ class ScanPass {
  private:
   // One query of a request, in one cache line.
   struct alignas(64) Job {
- QueryHeader header;
- const char* body = nullptr;
+    QueryHeader header;
+    const char* body = nullptr;
     uint32_t hits = 0;
     uint32_t last_hit = 0;  // in found_
   };
@@ -63,8 +63,8 @@ class ScanPass {
   // All jobs' hits go into one array, which is kinder to the cache than an array for each.
   struct Found {
     Hit hit;
-    uint32_t job;  // or kDropped
- uint32_t earlier;  // the job's hit before this one
+    uint32_t job;      // or kDropped
+    uint32_t earlier;  // the job's hit before this one
   };
 
   bool Parse(std::string_view bytes);
@@ -84,8 +84,8 @@ class ScanPass {
   ScanStats stats_;
   std::vector<Job> jobs_;
   std::vector<size_t> request_ends_;  // in jobs_
-  std::vector<char*> cursors_;  // where each job's next hit goes
-  std::vector<Line> codes_;  // [jobs, width], since a request's own bytes are not aligned
+  std::vector<char*> cursors_;        // where each job's next hit goes
+  std::vector<Line> codes_;           // [jobs, width], since a request's own bytes are not aligned
   std::vector<std::pair<uint32_t, Visit>> probes_;  // of all jobs, with their lists
   size_t probe_count_ = 0;
   std::vector<Visit> visits_;     // by list
