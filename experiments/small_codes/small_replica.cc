@@ -124,7 +124,7 @@ class SmallPass {
     stats_.candidates += candidates_.items.size;
     Candidates& items = rescoring_.from_file ? candidates_.items : finalists_.items;
     if (!rescoring_.from_file && !jobs_.empty())
-      FilterRows(file.codes.data(), codes_[0].values.data(), kDim, candidates_.items, items);
+      FilterRows(file.codes.data(), codes_[0].values.data(), kDim, true, candidates_.items, items);
     for (size_t i = 0; i < items.size; ++i) __builtin_prefetch(&file.tags[items.places[i]]);
     for (size_t i = 0; i < items.size + kAhead; ++i) {
       if (i < items.size && rescoring_.from_file) {
