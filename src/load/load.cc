@@ -43,7 +43,9 @@ absl::StatusOr<std::unique_ptr<Client>> Connect(const LoadOptions& options) {
 class Run {
  public:
   explicit Run(const LoadOptions& options)
-      : options_(options), sample_(options.record.empty() ? 0 : options.sample) {}
+      : options_(options),
+        sample_(options.record.empty() ? 0 : options.sample,
+                options.rate * std::min<double>(options.seconds, 4)) {}
 
   // Before the run, so that a bad path does not waste one.
   absl::Status OpenRecord() {

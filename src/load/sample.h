@@ -21,7 +21,10 @@ class Sample {
     absl::StatusOr<v1::CandidatesResponse> outcome = absl::UnknownError("no outcome");
   };
 
-  explicit Sample(size_t size) : size_(size), cutoff_(size == 0 ? 0 : 1) {}
+  // The sample fills if the run has `fewest_requests`. Wanting every request at first would stall the
+  // start of a fast run.
+  Sample(size_t size, double fewest_requests)
+      : size_(size), cutoff_(size == 0 ? 0 : 2 * static_cast<double>(size + 50) / fewest_requests) {}
 
   // Every request whose ticket is wanted must later be added.
   bool Wants(double ticket) const { return ticket < cutoff_.load(std::memory_order_relaxed); }

@@ -18,7 +18,7 @@ using namespace std::chrono_literals;
 constexpr Duration kTimeout = 2s;
 constexpr Duration kLeaseInterval = Duration(keys::kNodeLease) / 3;
 // A replica with nothing new to say still reports its load, and reads what a quiet watch has missed.
-constexpr Duration kQuietInterval = 8s;
+constexpr Duration kQuietInterval = 12s;
 constexpr Duration kSpreadForReplica = 10ms;
 constexpr Duration kLongestSpread = 2s;
 constexpr Duration kProgressInterval = 1s;
