@@ -8,6 +8,7 @@
 #include "absl/log/check.h"
 #include "index/build.h"
 #include "index/calibrate.h"
+#include "index/kernels.h"
 #include "index/local_index.h"
 
 namespace genpin {
@@ -214,6 +215,25 @@ TEST(SearchTest, AMalformedRequestGetsAnEmptyReplyAndThatLosesTheShard) {
 TEST(SearchTest, AShardReproducesOnlyItsOwnKnownAnswer) {
   EXPECT_TRUE(Large().index->shards()[1]->Check(Large().calibration.shard_answers(1)).ok());
   EXPECT_FALSE(Large().index->shards()[1]->Check(Large().calibration.shard_answers(2)).ok());
+}
+
+// Otherwise it would depend on the order of the sieves, and a sound shard could fail after an upgrade.
+TEST(SearchTest, AKnownAnswerHoldsTheShardsTrueBest) {
+  const Shard& shard = *Large().index->shards()[0];
+  const ShardFile& file = shard.file();
+  const std::vector<float> queries = Large().index->SampleVectors(200, 1);
+  std::vector<float> rotated(queries.size());
+  MultiplyRows(queries, file.dim, Large().index->routing()->rotation, rotated.data());
+  for (size_t at = 0; at < queries.size(); at += file.dim) {
+    std::vector<float> exact;
+    for (size_t row = 0; row < file.rows.size(); row += file.dim) {
+      exact.push_back(Dot(&queries[at], &file.rows[row], file.dim));
+    }
+    std::ranges::sort(exact, std::greater());
+    exact.resize(8);
+    ASSERT_THAT(shard.Answer({&rotated[at], file.dim}).scores(),
+                testing::Pointwise(testing::FloatNear(2e-3F * exact[0]), exact));
+  }
 }
 
 TEST(SearchTest, CalibrationKeepsAWishForExactSearch) {

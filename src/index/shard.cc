@@ -30,12 +30,15 @@ pb::ShardAnswer Shard::Answer(std::span<const float> query) const {
   header.probes = file_.lists.size();
   header.limit = kHits;
   header.threshold = std::numeric_limits<float>::lowest();
+  // No sieve may drop a true hit. What they drop depends on their order, which the next version may change.
+  constexpr float kBeyondAnyScore = 1e30F;
   header.tail_reach = kWholeTail;
+  header.margin = 2 * std::sqrt(static_cast<float>(file_.dim));
   std::string request;
   Append(request, &header);
   request += code.body;
   for (uint32_t list = 0; list < header.probes; ++list) {
-    const Probe probe{list << 8, 0};
+    const Probe probe{list << 8, kBeyondAnyScore};
     Append(request, &probe);
   }
   const std::string_view view = request;
