@@ -38,6 +38,7 @@ in [experiments/](../experiments) or in a commit that the entry names.
 | [local-cluster](local-cluster.md) | How do many clusters share a machine, and survive restarts? |
 | [security](security.md) | Who counts as a member of the cluster, and what does TLS cost? |
 | [baseline](baseline.md) | What are later versions measured against? |
+| [separate-machines](separate-machines.md) | What did real networks, clocks and power losses show? |
 | [checker](checker.md) | How is every sampled answer checked by brute force, quickly? |
 | [fault-tests](fault-tests.md) | How are faults made, and can the tests fail? |
 | [faults](faults.md) | What did a second, independent check find? |
