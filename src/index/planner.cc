@@ -18,8 +18,6 @@ constexpr float kNear = 2.7F;
 
 // The deepest lists are those within this many standard deviations of the cut.
 constexpr float kEdge = 0.6F;
-// An item's tail is taken to add at most the depth, less this, in its own standard deviations.
-constexpr float kTailShallower = 0.8F;
 
 // Standard deviations of rounding error that a shard allows for.
 constexpr float kMargin = 2.5F;
@@ -28,6 +26,12 @@ constexpr float kPreciseMargin = 6;
 // The share of an answer that the lists left out may be expected to hold. It falls with the
 // depth as the misses themselves do.
 float MissBudget(float depth) { return 0.005F * std::exp((3.8F - depth) / 0.375F); }
+
+// The most that an item's tail is taken to add to its score, in standard deviations. A query that lies
+// mostly in the tail finds its best items there, so it gets more.
+float TailDepth(float depth, float tail_length) {
+  return depth + std::lerp(-0.8F, 0.4F, std::clamp((tail_length * tail_length - 0.45F) / 0.3F, 0.F, 1.F));
+}
 
 // Finds where `items` are expected, between `low` (where more are) and `high`, by Newton's method
 // on the count's logarithm, with bisection when that leaves the bracket.
@@ -162,7 +166,7 @@ void Planner::WriteRequests(const Search& search, uint32_t number, float depth,
   header.precise = effort.precise ? 1 : 0;
   header.limit = effort.limit;
   header.threshold = search.threshold;
-  header.tail_reach = exact ? kWholeTail : (depth - kTailShallower) * search.tail_unit;
+  header.tail_reach = exact ? kWholeTail : TailDepth(depth, header.tail_length) * search.tail_unit;
   // No rounding error can exceed the first of these, so an exact search misses nothing at all.
   header.margin = !effort.precise ? kMargin
                   : exact         ? 2 * std::sqrt(static_cast<float>(table_->dim))
