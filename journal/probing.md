@@ -66,3 +66,11 @@ answer in ten million. That is an extrapolation, and the docs say so.
 
 Our first calibration only asked that the worst of the sample be good. It passed the reference workload
 and failed on heavy-tailed lengths in the first 10,000 live requests.
+
+## A trend in the tail
+
+The hard case with an unseen trend later came down to 0.96, with every check passing. Its queries lie
+mostly in the tail of the dimensions, so the first sieve dropped their best items, and nothing counts what
+that sieve drops. The sieve's margin now grows with the query's share in the tail. The worst of 10,000
+became 0.97 and the first percentile 0.985, from 0.975. The case with queries unlike the items pays for
+it: its scan went from about 460 to 600 µs.
