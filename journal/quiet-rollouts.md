@@ -14,7 +14,7 @@ quarter seconds. There were four separate causes. These are single runs on 24 co
 | Calibration, 10 s | `publish` on every core, at the lowest priority | 156 ms, and 10 to 96% late for most of it (55,000/s) | No worse than without it (65,000/s) |
 | Staging, 1.5 s | 192 nodes hashing, copying and reporting at once | 609 ms, and then 70% refused | 314 ms at its start, nothing refused |
 | The acknowledgement | 192 nodes unloading and reporting at once | 153 ms | 143 ms |
-| Every 8 s | All nodes writing their status, in step since the last record change | 174 ms | Gone from the profile's peaks |
+| Every 8 s | All nodes writing their status, in step since the last record change | 174 ms | No such rhythm in later runs' per-second latencies |
 
 ## Options
 
@@ -39,7 +39,7 @@ amount for each query. At 70,000/s:
 |---|---|---|---|
 | 6 ms, 128 | 208 | 123 | 21 |
 | 9 ms, 64 | 184 | 101 | 19 |
-| 12 ms, 64 | about 175 | about 93 | 27 |
+| 12 ms, 64 (4% refused) | 169 | 90 | 27 |
 
 Smaller groups are planned on more cores at once, which pays for a longer tick. We took 8 ms and 64, to
 leave room for a real network. Keeping to one replica of each shard, so that a backlog would merge into
