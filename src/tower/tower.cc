@@ -7,20 +7,13 @@
 #include "absl/strings/str_format.h"
 #include "base/finite.h"
 #include "base/status.h"
+#include "base/threads.h"
+#include "tower/batch_limits.h"
 #include "tower/external_data.h"
 #include "tower/session.h"
 #include "tower/signature.h"
 
 namespace genpin {
-namespace {
-
-// A batch ends before its intermediate tensors outgrow the core's cache, or before its padding
-// costs more than starting another run does.
-constexpr size_t kMaxBatchSlots = 1024;
-constexpr size_t kMaxPaddingSlots = 128;
-
-}  // namespace
-
 struct Tower::Model {
   // Returns the output, which is [at least requests.size(), dim] if `dim` is given.
   absl::StatusOr<Ort::Value> Run(Requests requests, size_t slots, size_t dim) try {
@@ -54,7 +47,32 @@ struct Tower::Model {
     return vector->GetTensorTypeAndShapeInfo().GetShape()[1];
   }
 
+  // The least CPU seconds of a few runs on empty histories.
+  absl::StatusOr<double> Time(size_t rows, size_t slots) {
+    const v1::CandidatesRequest blank = signature.WithoutHistory({});
+    const std::vector<const v1::CandidatesRequest*> requests(rows, &blank);
+    double least = INFINITY;
+    for (int run = 0; run < 5; ++run) {
+      const double began = ThreadCpuSeconds();
+      RETURN_IF_ERROR(Run(requests, slots, 0).status());
+      least = std::min(least, ThreadCpuSeconds() - began);
+    }
+    return least;
+  }
+
+  absl::StatusOr<BatchLimits> MeasureLimits() {
+    constexpr size_t kRows = 8;
+    constexpr size_t kSlots = 32;
+    const size_t fixed = signature.fixed_history();
+    ASSIGN_OR_RETURN(const double alone, Time(1, fixed > 0 ? fixed : 1));
+    ASSIGN_OR_RETURN(const double small, fixed > 0 ? alone : Time(kRows, 1));
+    ASSIGN_OR_RETURN(const double large, Time(kRows, fixed > 0 ? fixed : kSlots));
+    const size_t further_slots = fixed > 0 ? (kRows - 1) * fixed : kRows * (kSlots - 1);
+    return BatchLimits::For(alone, (large - small) / static_cast<double>(further_slots));
+  }
+
   TowerSession opened;
+  BatchLimits limits;
   Signature signature;
   std::vector<const char*> input_names;
 };
@@ -101,8 +119,9 @@ class Tower::Job {
       const Entry& next = sorted[size];
       used += next.slots;
       const size_t padded = (size + 1) * next.slots;
-      const bool full =
-          fixed > 0 ? size == fixed : padded > kMaxBatchSlots || padded - used > kMaxPaddingSlots;
+      const bool full = fixed > 0 ? size == fixed
+                                  : padded > model_.limits.slots || padded - used > model_.limits.padding ||
+                                        next.slots - sorted[0].slots > BatchLimits::kMaxPaddingOfOne;
       if (full || !model_.signature.CanShareBatch(*requests_[sorted[0].request], *requests_[next.request]))
         break;
     }
@@ -174,6 +193,8 @@ absl::Status Tower::Open(const Path& graph) {
   ASSIGN_OR_RETURN(model_->signature, Signature::Of(session));
   model_->input_names = model_->signature.names();
   ASSIGN_OR_RETURN(dim_, model_->FindDim());
+  // A tower may refuse the trial's blank features, or its length.
+  if (model_->signature.fixed_batch() == 0) model_->limits = model_->MeasureLimits().value_or(BatchLimits());
   const Ort::AllocatedStringPtr run = session.GetModelMetadata().LookupCustomMetadataMapAllocated(
       "training_run", Ort::AllocatorWithDefaultOptions());
   if (run) training_run_ = run.get();
