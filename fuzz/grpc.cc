@@ -56,7 +56,8 @@ std::vector<std::string> Streams() {
   using std::string_literals::operator""s;
   constexpr int kData = 0, kHeaders = 1, kSettings = 4, kEndStream = 1, kEndHeaders = 4;
   const std::string headers = "\x83\x86" + Header(":path", "/s/Echo") + Header(":authority", "a") +
-                              Header("content-type", "application/grpc") + Header("grpc-timeout", "100m");
+                              Header("content-type", "application/grpc") + Header("grpc-timeout", "100m") +
+                              Header("grpc-encoding", "deflate");
   const std::string plain = "\0\0\0\0\3abc"s;
   const std::string deflated = "\1\0\0\0\x0b\x78\x9c\x4b\x4c\x4a\x06\x00\x02\x4d\x01\x27"s;
   return {"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + Http2Frame(kSettings, 0, 0, "") +

@@ -26,7 +26,8 @@ std::string Frame(char type, char flags, char stream, const std::string& payload
 
 std::string GrpcCall(char stream, const std::string& path, const google::protobuf::MessageLite& message) {
   const std::pair<std::string, std::string> headers[] = {
-      {":method", "POST"}, {":scheme", "http"}, {":path", path}, {":authority", "x"}, {"grpc-timeout", "1S"}};
+      {":method", "POST"}, {":scheme", "http"},    {":path", path},
+      {":authority", "x"}, {"grpc-timeout", "1S"}, {"content-type", "application/grpc"}};
   std::string block;
   for (const auto& [name, value] : headers) {
     block += std::string{0, static_cast<char>(name.size())} + name + static_cast<char>(value.size()) + value;

@@ -130,6 +130,22 @@ TEST_F(Grpc, RefusesUnknownMethodsAndUnreadableMessages) {
   EXPECT_TRUE(Get().ok());
 }
 
+TEST_F(Grpc, AUnaryCallTakesExactlyOneRequest) {
+  const grpc::internal::RpcMethod unary("/genpin.v1.Candidates/GetCandidates",
+                                        grpc::internal::RpcMethod::BIDI_STREAMING);
+  using Factory = grpc::internal::ClientReaderWriterFactory<v1::CandidatesRequest, v1::CandidatesResponse>;
+  for (const int requests : {0, 2}) {
+    grpc::ClientContext fresh;
+    const std::unique_ptr<grpc::ClientReaderWriter<v1::CandidatesRequest, v1::CandidatesResponse>> call(
+        Factory::Create(channel.get(), unary, &fresh));
+    for (int i = 0; i < requests; ++i) call->Write(request);
+    call->WritesDone();
+    EXPECT_FALSE(call->Read(&response));
+    EXPECT_EQ(call->Finish().error_code(), grpc::UNIMPLEMENTED);
+  }
+  EXPECT_EQ(gateway.received, 0);
+}
+
 TEST_F(Grpc, AStreamAnswersEachRequestOnceInMessagesThatAClientAccepts) {
   const auto stream = stub->StreamCandidates(&context);
   stream->Write(Batch(0, 1000, 2000));  // 16 MB of answers

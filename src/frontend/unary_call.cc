@@ -13,17 +13,18 @@ class UnaryCall final : public rpc::ServerCall, public std::enable_shared_from_t
   explicit UnaryCall(CandidateSource& source) : source_(source) {}
 
   void OnMessage(std::string_view message) override {
-    if (std::exchange(has_request_, true)) return;
-    const auto request = std::make_shared<Request>(shared_from_this());
-    if (!request->Parse(message))
-      return End(absl::InvalidArgumentError("the message is not a CandidatesRequest"));
-    request->arrived = BootClock::now();
-    request->deadline = deadline();
-    source_.Submit(request);
+    if (++messages_ > 1) return;
+    request_ = std::make_shared<Request>();
+    request_->arrived = BootClock::now();
+    request_->deadline = deadline();
+    if (!request_->Parse(message)) request_ = nullptr;
   }
 
   void OnInputEnd() override {
-    if (!has_request_) End(absl::InvalidArgumentError("the call has no request"));
+    if (messages_ != 1) return End(absl::UnimplementedError("a unary call takes exactly one request"));
+    if (!request_) return End(absl::InvalidArgumentError("the message is not a CandidatesRequest"));
+    request_->AnswerTo(shared_from_this());
+    source_.Submit(std::move(request_));
   }
 
   std::optional<absl::Status> Pull(std::string& out) override {
@@ -37,8 +38,7 @@ class UnaryCall final : public rpc::ServerCall, public std::enable_shared_from_t
   // Apart from the call, so that an answer that waits for a slow client does not keep its request.
   class Request final : public Call {
    public:
-    explicit Request(std::shared_ptr<UnaryCall> call) : call_(std::move(call)) {}
-
+    void AnswerTo(std::shared_ptr<UnaryCall> call) { call_ = std::move(call); }
     bool Parse(std::string_view message) { return request_.ParseFromString(message); }
     std::span<const v1::CandidatesRequest* const> requests() const override { return {&only_request_, 1}; }
 
@@ -65,7 +65,8 @@ class UnaryCall final : public rpc::ServerCall, public std::enable_shared_from_t
   }
 
   CandidateSource& source_;
-  bool has_request_ = false;
+  size_t messages_ = 0;
+  std::shared_ptr<Request> request_;  // until the input ends
   // Written by whoever ends the call, and read only after `ended_`.
   std::string response_;
   Instant write_by_ = Instant::max();

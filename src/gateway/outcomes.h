@@ -9,10 +9,11 @@
 #include "gateway/intake.h"
 #include "gateway/metrics.h"
 #include "index/search_batch.h"
+#include "rpc/wakeups.h"
 
 namespace genpin {
 
-// Neighbours from one call are delivered together, and everything by the destructor. Each method
+// Neighbours from one call are delivered together, and all leave with the destructor. Each method
 // takes the ticket's call. A thread has one of these at a time, for a short while.
 class Outcomes {
  public:
@@ -29,6 +30,7 @@ class Outcomes {
   void Deliver();
   void CountRefusals();
 
+  rpc::WakeBurst burst_;
   Intake& intake_;
   GatewayMetrics& metrics_;
   const Instant now_ = BootClock::now();

@@ -87,6 +87,7 @@ int32_t ClientConnection::Begin(std::string_view method, uint32_t timeout_ms,
     return id;
   }
   streams_[id].call = std::move(call);
+  if (timeout_ms != 0) CancelAfter(id, BootClock::now() + std::chrono::milliseconds(timeout_ms));
   // After 2^30 calls the connection has no stream ids left, and closes when these have ended.
   if (!TakesCalls()) nghttp2_submit_goaway(session(), NGHTTP2_FLAG_NONE, 0, NGHTTP2_NO_ERROR, nullptr, 0);
   Flush();
@@ -114,6 +115,10 @@ void ClientConnection::OnHeader(int32_t id, std::string_view name, std::string_v
     stream->second.code = static_cast<absl::StatusCode>(code);
   } else if (name == "grpc-message") {
     stream->second.message = PercentDecode(value);
+  } else if (name == "grpc-encoding") {
+    stream->second.reader.SetEncoding(value);
+  } else if (name == ":status") {
+    std::ignore = absl::SimpleAtoi(value, &stream->second.http_status);  // nghttp2 has checked it.
   }
 }
 
@@ -122,6 +127,7 @@ void ClientConnection::OnData(int32_t id, std::string_view bytes) {
   if (found == streams_.end() || found->second.code) return;
   Stream& stream = found->second;
   nghttp2_session_consume_stream(session(), id, bytes.size());
+  if (stream.http_status != 200) return;  // a proxy's error page
   stream.reader.Append(bytes);
   if (const absl::Status status = DeliverMessages(stream.reader, *stream.call); !status.ok()) {
     stream.code = status.code();
@@ -142,11 +148,18 @@ void ClientConnection::OnFrameReceived(const nghttp2_frame& frame) {
 
 void ClientConnection::OnStreamClosed(int32_t id, uint32_t error_code) {
   const auto entry = streams_.extract(id);
-  if (!entry) return;
-  const Stream& stream = entry.mapped();
-  if (stream.code) return stream.call->OnDone(absl::Status(*stream.code, stream.message));
-  stream.call->OnDone(absl::UnavailableError(absl::StrCat(
-      authority_, ": the call ended without a gRPC status (", nghttp2_http2_strerror(error_code), ")")));
+  if (entry) entry.mapped().call->OnDone(Outcome(id, entry.mapped(), error_code));
+}
+
+absl::Status ClientConnection::Outcome(int32_t id, const Stream& stream, uint32_t error_code) const {
+  if (stream.code) return {*stream.code, stream.message};
+  if (stream.http_status != 200) {
+    return {CodeForHttpStatus(stream.http_status),
+            absl::StrCat(authority_, ": the reply is HTTP ", stream.http_status, ", and not gRPC")};
+  }
+  if (Overdue(id)) return absl::DeadlineExceededError(absl::StrCat(authority_, ": no reply in time"));
+  return {CodeForReset(error_code), absl::StrCat(authority_, ": the call ended without a gRPC status (",
+                                                 nghttp2_http2_strerror(error_code), ")")};
 }
 
 void ClientConnection::OnClosed(const absl::Status& why) {

@@ -41,11 +41,13 @@ class ClientConnection final : public Connection {
     MessageReader reader;
     Outgoing outgoing;
     bool output_ended = false;
+    int http_status = 200;
     std::optional<absl::StatusCode> code;
     std::string message;
   };
 
   void Dial();
+  absl::Status Outcome(int32_t id, const Stream& stream, uint32_t error_code) const;
   void OnHeader(int32_t id, std::string_view name, std::string_view value) override;
   void OnData(int32_t id, std::string_view bytes) override;
   void OnFrameReceived(const nghttp2_frame& frame) override;

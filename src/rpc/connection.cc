@@ -18,6 +18,8 @@ constexpr size_t kWriteBytes = 256 << 10;
 constexpr uint32_t kStreamWindow = 4 << 20;
 constexpr int32_t kConnectionWindow = 32 << 20;
 constexpr uint32_t kMaxStreams = 16'384;
+// Callers keep their own deadlines. This only frees the streams, so it can be coarse.
+constexpr std::chrono::seconds kSweepInterval(1);
 
 std::string_view Text(const uint8_t* data, size_t size) {
   return {reinterpret_cast<const char*>(data), size};
@@ -64,7 +66,8 @@ Connection::Connection(Side side, net::Socket socket, TlsContext tls)
     : side_(side),
       tls_context_(std::move(tls)),
       socket_(std::move(socket)),
-      liveness_(socket_.get_executor()) {
+      liveness_(socket_.get_executor()),
+      sweep_(socket_.get_executor()) {
   if (tls_context_) tls_.emplace(socket_, *tls_context_);
   nghttp2_session* session = nullptr;
   const auto create = side == Side::kServer ? nghttp2_session_server_new2 : nghttp2_session_client_new2;
@@ -109,6 +112,7 @@ nghttp2_session_callbacks* Connection::Callbacks() {
     nghttp2_session_callbacks_set_on_stream_close_callback(
         all, [](nghttp2_session*, int32_t stream, uint32_t error, void* self) {
           static_cast<Connection*>(self)->OnStreamClosed(stream, error);
+          static_cast<Connection*>(self)->deadlines_.erase(stream);
           return 0;
         });
     return all;
@@ -136,6 +140,34 @@ void Connection::WatchLiveness(std::chrono::seconds interval) {
       Flush();
     }
     WatchLiveness(interval);
+  });
+}
+
+void Connection::CancelAfter(int32_t stream, Instant deadline) {
+  deadlines_[stream] = deadline;
+  if (!sweeping_) CancelOverdueSoon();
+}
+
+bool Connection::Overdue(int32_t stream) const {
+  const auto found = deadlines_.find(stream);
+  return found != deadlines_.end() && found->second < BootClock::now();
+}
+
+void Connection::CancelOverdueSoon() {
+  sweeping_ = true;
+  sweep_.expires_after(kSweepInterval);
+  sweep_.async_wait([this, self = shared_from_this()](error_code) {
+    sweeping_ = false;
+    if (closed_ || deadlines_.empty()) return;
+    // A refusal that is on its way at the deadline tells the client more than a reset does.
+    const Instant limit = BootClock::now() - kSweepInterval;
+    for (auto& [stream, deadline] : deadlines_) {
+      if (deadline > limit || deadline == Instant::min()) continue;
+      nghttp2_submit_rst_stream(session(), NGHTTP2_FLAG_NONE, stream, NGHTTP2_CANCEL);
+      deadline = Instant::min();  // One reset is enough, however long it waits for the socket.
+    }
+    Flush();
+    CancelOverdueSoon();
   });
 }
 
@@ -211,6 +243,7 @@ void Connection::Close(const absl::Status& why) {
   error_code ignored;
   std::ignore = socket_.close(ignored);
   liveness_.cancel();
+  sweep_.cancel();
   OnClosed(why);
 }
 

@@ -10,7 +10,9 @@
 #include <string>
 #include <string_view>
 
+#include "absl/container/flat_hash_map.h"
 #include "absl/status/status.h"
+#include "base/clock.h"
 #include "net/socket.h"
 #include "security/asio.h"
 
@@ -52,6 +54,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void Start();
   // Call after submitting anything to the session from outside the On functions.
   void Flush();
+  // Resets the stream if it is still open a second or so after `deadline`, as gRPC asks of both ends.
+  void CancelAfter(int32_t stream, Instant deadline);
+  // Whether that deadline has passed. Works up to and in OnStreamClosed.
+  bool Overdue(int32_t stream) const;
   void Fail(const boost::system::error_code& error) { Close(absl::UnavailableError(error.message())); }
 
   nghttp2_session* session() const { return session_.get(); }
@@ -77,17 +83,21 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void OnConnected();
   void Read();
   void Write();
+  void CancelOverdueSoon();
 
   const Side side_;
   const TlsContext tls_context_;
   net::Socket socket_;
   std::optional<boost::asio::ssl::stream<net::Socket&>> tls_;
   boost::asio::steady_timer liveness_;
+  boost::asio::steady_timer sweep_;
+  absl::flat_hash_map<int32_t, Instant> deadlines_;  // of open streams
   std::unique_ptr<nghttp2_session, void (*)(nghttp2_session*)> session_{nullptr, nghttp2_session_del};
   std::unique_ptr<uint8_t[]> input_;
   std::string output_;
   int silent_intervals_ = 0;
   bool writing_ = true;  // a write is due or under way, or the handshake is
+  bool sweeping_ = false;
   bool closed_ = false;
 };
 

@@ -1,6 +1,7 @@
 #include "rpc/protocol.h"
 
 #define ZLIB_CONST
+#include <nghttp2/nghttp2.h>
 #include <zlib.h>
 
 #include <boost/endian/conversion.hpp>
@@ -35,8 +36,7 @@ absl::Status Inflate(std::string_view compressed, std::string& out) {
     result = inflate(&stream, Z_NO_FLUSH);
   }
   if (stream.total_out > kMaxMessageBytes) return TooLarge();
-  if (result != Z_STREAM_END)
-    return absl::UnimplementedError("a compressed message is neither gzip nor deflate");
+  if (result != Z_STREAM_END) return absl::InternalError("a compressed message is damaged");
   out.resize(stream.total_out);
   return absl::OkStatus();
 }
@@ -53,7 +53,13 @@ void AppendMessage(const google::protobuf::MessageLite& message, std::string& ou
   const size_t bytes = message.ByteSizeLong();
   out.reserve(out.size() + kPrefixBytes + bytes);
   AppendPrefix(bytes, out);
-  message.AppendToString(&out);
+  out.resize(out.size() + bytes);
+  message.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(out.data() + out.size() - bytes));
+}
+
+void MessageReader::SetEncoding(std::string_view name) {
+  if (name == "identity") return;
+  encoding_ = name == "gzip" || name == "deflate" ? Encoding::kZlib : Encoding::kUnsupported;
 }
 
 void MessageReader::Append(std::string_view bytes) {
@@ -76,6 +82,12 @@ absl::StatusOr<std::optional<std::string_view>> MessageReader::Next() {
   const std::string_view message = std::string_view(buffer_).substr(start_ + kPrefixBytes, bytes);
   start_ += kPrefixBytes + bytes;
   if (prefix[0] == 0) return message;
+  if (prefix[0] != 1 || encoding_ == Encoding::kIdentity) {
+    return absl::InternalError("a message's compressed flag is invalid, or is set without grpc-encoding");
+  }
+  if (encoding_ == Encoding::kUnsupported) {
+    return absl::UnimplementedError("this grpc-encoding is not supported; use gzip, deflate or none");
+  }
   RETURN_IF_ERROR(Inflate(message, inflated_));
   return std::string_view(inflated_);
 }
@@ -118,6 +130,41 @@ std::string PercentDecode(std::string_view text) {
     text.remove_prefix(escaped ? 3 : 1);
   }
   return decoded;
+}
+
+absl::StatusCode CodeForHttpStatus(int status) {
+  switch (status) {
+    case 400:
+      return absl::StatusCode::kInternal;
+    case 401:
+      return absl::StatusCode::kUnauthenticated;
+    case 403:
+      return absl::StatusCode::kPermissionDenied;
+    case 404:
+      return absl::StatusCode::kUnimplemented;
+    case 429:
+    case 502:
+    case 503:
+    case 504:
+      return absl::StatusCode::kUnavailable;
+    default:
+      return absl::StatusCode::kUnknown;
+  }
+}
+
+absl::StatusCode CodeForReset(uint32_t http2_error) {
+  switch (http2_error) {
+    case NGHTTP2_REFUSED_STREAM:
+      return absl::StatusCode::kUnavailable;
+    case NGHTTP2_CANCEL:
+      return absl::StatusCode::kCancelled;
+    case NGHTTP2_ENHANCE_YOUR_CALM:
+      return absl::StatusCode::kResourceExhausted;
+    case NGHTTP2_INADEQUATE_SECURITY:
+      return absl::StatusCode::kPermissionDenied;
+    default:
+      return absl::StatusCode::kInternal;
+  }
 }
 
 }  // namespace genpin::rpc

@@ -1,4 +1,4 @@
-// What gRPC adds to HTTP/2: the framing of messages, and the text of two headers.
+// What gRPC adds to HTTP/2: the framing of messages, the text of two headers, and status codes.
 #pragma once
 
 #include <optional>
@@ -21,6 +21,8 @@ void AppendMessage(const google::protobuf::MessageLite& message, std::string& ou
 // Cuts a call's input into messages, and inflates those that are compressed.
 class MessageReader {
  public:
+  // The value of grpc-encoding, if the call has one.
+  void SetEncoding(std::string_view name);
   void Append(std::string_view bytes);
   // The next message, if it has arrived whole. Valid until the next call of either function.
   absl::StatusOr<std::optional<std::string_view>> Next();
@@ -28,6 +30,9 @@ class MessageReader {
   size_t buffered() const { return buffer_.size() - start_; }
 
  private:
+  enum class Encoding : uint8_t { kIdentity, kZlib, kUnsupported };
+
+  Encoding encoding_ = Encoding::kIdentity;
   std::string buffer_;
   size_t start_ = 0;
   std::string inflated_;
@@ -39,5 +44,9 @@ std::optional<Duration> ParseTimeout(std::string_view text);
 // grpc-message.
 std::string PercentEncode(std::string_view text);
 std::string PercentDecode(std::string_view text);
+
+// What gRPC makes of a call that ended without grpc-status, as a proxy may end one.
+absl::StatusCode CodeForHttpStatus(int status);
+absl::StatusCode CodeForReset(uint32_t http2_error);
 
 }  // namespace genpin::rpc

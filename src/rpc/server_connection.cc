@@ -1,5 +1,6 @@
 #include "rpc/server_connection.h"
 
+#include "absl/strings/match.h"
 #include "base/status.h"
 #include "base/text.h"
 #include "rpc/wakeups.h"
@@ -12,10 +13,11 @@ constexpr size_t kMaxBufferedBytes = size_t{512} << 20;
 constexpr std::chrono::seconds kLivenessInterval(20);
 // Clients refuse long headers, and would lose the status code with them.
 constexpr size_t kMaxStatusMessage = 2000;
+constexpr std::string_view kEncodings = "identity,deflate,gzip";
 
 }  // namespace
 
-void ServerCall::Wake() const { wakeups_->Add({connection_, stream_}); }
+void ServerCall::Wake() const { WakeBurst::Wake(wakeups_, {connection_, stream_}); }
 
 ServerConnection::ServerConnection(net::Socket socket, Site& site, std::shared_ptr<Wakeups> wakeups,
                                    uint64_t id, std::function<void()> on_closed)
@@ -43,7 +45,15 @@ void ServerConnection::OnHeader(int32_t id, std::string_view name, std::string_v
     if (const auto method = site_.methods.find(value); method != site_.methods.end()) {
       stream.call = method->second();
     }
-  } else if (Stream* stream = Find(id); stream != nullptr && name == "grpc-timeout") {
+    return;
+  }
+  Stream* stream = Find(id);
+  if (stream == nullptr) return;
+  if (name == "content-type") {
+    stream->is_grpc = absl::StartsWith(value, "application/grpc");
+  } else if (name == "grpc-encoding") {
+    stream->reader.SetEncoding(value);
+  } else if (name == "grpc-timeout") {
     if (const std::optional<Duration> timeout = ParseTimeout(value))
       stream->deadline = BootClock::now() + *timeout;
   }
@@ -66,6 +76,8 @@ void ServerConnection::OnFrameReceived(const nghttp2_frame& frame) {
 
 void ServerConnection::BeginCall(int32_t id, Stream& stream) {
   stream.begun = true;
+  if (stream.deadline != Instant::max()) CancelAfter(id, stream.deadline);
+  if (!stream.is_grpc) return End(id, stream, absl::InvalidArgumentError("this port serves only gRPC"));
   if (!stream.call) return End(id, stream, absl::UnimplementedError("no such method"));
   stream.call->wakeups_ = wakeups_;
   stream.call->connection_ = id_;
@@ -131,7 +143,7 @@ void ServerConnection::Respond(int32_t id, Stream& stream) {
   if (!stream.status) stream.status = stream.call->Pull(stream.outgoing.bytes);
   if (!stream.outgoing.empty()) {
     const nghttp2_nv headers[] = {Header(":status", "200"), Header("content-type", "application/grpc"),
-                                  Header("grpc-accept-encoding", "identity,deflate,gzip")};
+                                  Header("grpc-accept-encoding", kEncodings)};
     nghttp2_submit_response2(session(), id, headers, std::size(headers), Body());
     stream.responding = true;
   } else if (stream.status) {
@@ -166,11 +178,14 @@ nghttp2_ssize ServerConnection::OnWritable(int32_t id, std::span<uint8_t> buffer
 void ServerConnection::SubmitStatus(int32_t id, const Stream& stream) {
   const std::string code = std::to_string(stream.status->raw_code());
   const std::string message = PercentEncode(ValidUtf8(stream.status->message().substr(0, kMaxStatusMessage)));
-  const nghttp2_nv headers[] = {Header(":status", "200"), Header("content-type", "application/grpc"),
-                                Header("grpc-status", code), Header("grpc-message", message)};
-  const size_t count = message.empty() ? 3 : 4;
+  // Any other client would take a 200 for success.
+  const nghttp2_nv headers[] = {Header(":status", stream.is_grpc ? "200" : "415"),
+                                Header("content-type", "application/grpc"),
+                                Header("grpc-accept-encoding", kEncodings), Header("grpc-status", code),
+                                Header("grpc-message", message)};
+  const size_t count = message.empty() ? 4 : 5;
   if (stream.responding) {
-    nghttp2_submit_trailer(session(), id, headers + 2, count - 2);
+    nghttp2_submit_trailer(session(), id, headers + 3, count - 3);
   } else {
     nghttp2_submit_response2(session(), id, headers, count, nullptr);
   }

@@ -39,6 +39,7 @@ class ServerConnection final : public Connection {
     MessageReader reader;
     size_t counted_bytes = 0;    // this stream's part of Site::buffered_bytes
     size_t withheld_window = 0;  // bytes received, and not yet granted again
+    bool is_grpc = false;        // by its content-type
     bool begun = false;          // its headers have all arrived, and are valid
     bool input_ended = false;
     bool responding = false;  // the response's headers are submitted

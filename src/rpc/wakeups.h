@@ -2,6 +2,8 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -20,12 +22,7 @@ class Wakeups {
   // `notify` is called, under the lock, when the list stops being empty.
   explicit Wakeups(std::function<void()> notify) : notify_(std::move(notify)) {}
 
-  void Add(Entry entry) {
-    const absl::MutexLock lock(mutex_);
-    if (!notify_) return;
-    entries_.push_back(entry);
-    if (entries_.size() == 1) notify_();
-  }
+  void Add(std::span<const Entry> entries);
 
   std::vector<Entry> Take() {
     const absl::MutexLock lock(mutex_);
@@ -42,6 +39,28 @@ class Wakeups {
   absl::Mutex mutex_;
   std::function<void()> notify_;
   std::vector<Entry> entries_;
+};
+
+// Holds back the calls that its thread wakes until it is destroyed. A worker takes microseconds over
+// each answer, so a server thread that was woken for each would sleep and write for each too.
+class WakeBurst {
+ public:
+  WakeBurst();
+  WakeBurst(const WakeBurst&) = delete;
+  WakeBurst& operator=(const WakeBurst&) = delete;
+  ~WakeBurst();
+
+  // At once, if the calling thread has no burst.
+  static void Wake(const std::shared_ptr<Wakeups>& thread, Wakeups::Entry entry);
+
+ private:
+  struct Held {
+    std::shared_ptr<Wakeups> thread;
+    std::vector<Wakeups::Entry> entries;
+  };
+
+  WakeBurst* const outer_;
+  std::vector<Held> held_;
 };
 
 }  // namespace genpin::rpc
