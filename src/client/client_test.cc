@@ -153,10 +153,10 @@ TEST_P(ClientTest, WorksWithAServerOfGrpcItself) {
 TEST(Dispatcher, ChecksTheDeadlineAgainOnReceipt) {
   struct LateLink final : Link {
     explicit LateLink(LinkReports to) : reports(std::move(to)) {}
-    void Send(std::span<const AttemptPtr> attempts) override {
-      std::this_thread::sleep_for(attempts[0]->deadline - BootClock::now() + 1ms);
+    void Send(std::vector<Attempt> attempts) override {
+      std::this_thread::sleep_for(attempts[0].deadline - BootClock::now() + 1ms);
       v1::CandidatesResponse response;
-      reports.answered(attempts[0]->request.tag(), response);
+      reports.answered(attempts[0].tag, response);
     }
     void Close() override {}
     LinkReports reports;

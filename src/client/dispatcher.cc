@@ -25,7 +25,8 @@ Instant DeadlineOf(const v1::CandidatesRequest& request, Instant now) {
 
 // Overload is not among these: sending again would feed it.
 bool IsGatewaysFault(const absl::Status& status) {
-  return absl::IsUnavailable(status) || absl::IsCancelled(status) || absl::IsUnknown(status);
+  return absl::IsUnavailable(status) || absl::IsCancelled(status) || absl::IsUnknown(status) ||
+         absl::IsInternal(status);
 }
 
 absl::Status Closed() { return absl::CancelledError("the client was closed"); }
@@ -68,44 +69,46 @@ Dispatcher::~Dispatcher() {
 
 void Dispatcher::Send(std::vector<ClientQuery> queries) {
   const Instant now = BootClock::now();
-  std::vector<AttemptPtr> attempts;
+  std::vector<Attempt> attempts;
   attempts.reserve(queries.size());
+  for (const ClientQuery& query : queries) {
+    attempts.push_back({.request = std::make_shared<std::string>(query.request.SerializeAsString()),
+                        .deadline = DeadlineOf(query.request, now)});
+  }
   std::vector<std::pair<const ClientQuery*, absl::Status>> refused;
   size_t gateway = 0;
   {
     const absl::MutexLock lock(mutex_);
     gateway = balancer_.Choose({}, now);
-    for (ClientQuery& query : queries) {
-      if (absl::Status room = CheckRoomFor(query.request); !room.ok()) {
-        refused.emplace_back(&query, std::move(room));
+    for (size_t i = 0; i < queries.size(); ++i) {
+      if (absl::Status room = CheckRoomFor(attempts[i]); !room.ok()) {
+        refused.emplace_back(&queries[i], std::move(room));
         continue;
       }
-      const Instant deadline = DeadlineOf(query.request, now);
-      Flight flight{.done = std::move(query.done), .callers_tag = query.request.tag()};
-      attempts.push_back(Launch(std::move(flight), std::move(query.request), deadline, gateway, now));
+      attempts[i - refused.size()] = Launch(
+          {std::move(attempts[i]), std::move(queries[i].done), queries[i].request.tag()}, gateway, now);
     }
   }
-  if (!attempts.empty()) links_[gateway]->Send(attempts);
+  attempts.resize(queries.size() - refused.size());
+  if (!attempts.empty()) links_[gateway]->Send(std::move(attempts));
   for (const auto& [query, status] : refused) {
     query->done({.status = status, .gateway = gateway, .received = absl::Now()});
   }
 }
 
-absl::Status Dispatcher::CheckRoomFor(const v1::CandidatesRequest& request) const {
+absl::Status Dispatcher::CheckRoomFor(const Attempt& attempt) const {
   if (closing_) return Closed();
-  if (request.ByteSizeLong() > kMaxRequestBytes)
+  if (attempt.request->size() > kMaxRequestBytes)
     return absl::InvalidArgumentError("the request is over 4 MB");
   if (flights_.size() >= kMaxFlights) return absl::ResourceExhaustedError("too many requests in flight");
   return absl::OkStatus();
 }
 
-AttemptPtr Dispatcher::Launch(Flight flight, v1::CandidatesRequest request, Instant deadline, size_t gateway,
-                              Instant now) {
-  const uint64_t tag = ++last_tag_;
-  request.set_tag(tag);
-  request.set_timeout_ms(std::chrono::ceil<milliseconds>(deadline - now).count());
-  AttemptPtr attempt = std::make_shared<Attempt>(Attempt{std::move(request), deadline});
-  flight.attempt = attempt;
+Attempt Dispatcher::Launch(Flight flight, size_t gateway, Instant now) {
+  const Instant deadline = flight.attempt.deadline;
+  const uint64_t tag = flight.attempt.tag = ++last_tag_;
+  flight.attempt.timeout_ms = std::chrono::ceil<milliseconds>(deadline - now).count();
+  Attempt attempt = flight.attempt;
   flight.sent = now;
   flight.tried.push_back(gateway);
   flights_.emplace(tag, std::move(flight));
@@ -121,7 +124,7 @@ AttemptPtr Dispatcher::Launch(Flight flight, v1::CandidatesRequest request, Inst
 std::optional<Dispatcher::Flight> Dispatcher::Take(uint64_t tag) {
   auto entry = flights_.extract(tag);
   if (!entry) return std::nullopt;
-  deadlines_.erase({entry.mapped().attempt->deadline, tag});
+  deadlines_.erase({entry.mapped().attempt.deadline, tag});
   return std::move(entry.mapped());
 }
 
@@ -136,7 +139,7 @@ void Dispatcher::OnAnswer(uint64_t tag, v1::CandidatesResponse& response) {
   balancer_.Answered(gateway, now);
   lock.Release();
 
-  if (now > flight->attempt->deadline) {
+  if (now > flight->attempt.deadline) {
     return flight->done({.status = TimedOut(*flight), .gateway = gateway, .received = received});
   }
   response.set_tag(flight->callers_tag);
@@ -157,13 +160,12 @@ void Dispatcher::OnFailure(uint64_t tag, const absl::Status& status) {
     balancer_.Answered(gateway, now);
   }
 
-  const AttemptPtr failed = flight->attempt;
-  if (IsGatewaysFault(status) && now < failed->deadline &&
+  if (IsGatewaysFault(status) && now < flight->attempt.deadline &&
       flight->tried.size() < std::min(kMaxAttempts, links_.size())) {
     const size_t next = balancer_.Choose(flight->tried, now);
-    const AttemptPtr attempt = Launch(*std::move(flight), failed->request, failed->deadline, next, now);
+    Attempt attempt = Launch(*std::move(flight), next, now);
     lock.Release();
-    return links_[next]->Send({&attempt, 1});
+    return links_[next]->Send({std::move(attempt)});
   }
   lock.Release();
   flight->done({.status = status, .gateway = gateway, .received = absl::Now()});

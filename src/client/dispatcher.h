@@ -28,7 +28,7 @@ class Dispatcher final : public Client {
 
  private:
   struct Flight {
-    AttemptPtr attempt;
+    Attempt attempt;
     std::function<void(const Outcome&)> done;
     uint64_t callers_tag = 0;
     Instant sent;
@@ -43,9 +43,9 @@ class Dispatcher final : public Client {
   absl::Status TimedOut(const Flight& flight) const;
 
   // These need the mutex.
-  absl::Status CheckRoomFor(const v1::CandidatesRequest& request) const;
-  AttemptPtr Launch(Flight flight, v1::CandidatesRequest request, Instant deadline, size_t gateway,
-                    Instant now);
+  absl::Status CheckRoomFor(const Attempt& attempt) const;
+  // Gives the flight's attempt a new tag, and returns a copy for the link.
+  Attempt Launch(Flight flight, size_t gateway, Instant now);
   std::optional<Flight> Take(uint64_t tag);
 
   const std::vector<HostPort> gateways_;

@@ -10,7 +10,7 @@ namespace genpin {
 namespace {
 
 constexpr size_t kMessageBytes = size_t{1} << 20;
-constexpr int kMessageRequests = 1024;
+constexpr size_t kMessageRequests = 1024;
 
 absl::Status Unreadable() { return absl::UnknownError("the gateway's reply is not a message of the API"); }
 
@@ -22,12 +22,13 @@ absl::Status Unanswered(const absl::Status& call_status) {
 
 class UnaryCall final : public rpc::ClientCall {
  public:
-  UnaryCall(AttemptPtr attempt, const LinkReports& reports)
-      : attempt_(std::move(attempt)), reports_(reports) {}
+  UnaryCall(Attempt attempt, const LinkReports& reports) : attempt_(std::move(attempt)), reports_(reports) {}
 
   bool Pull(std::string& out, bool /*going_away*/) override {
     // A call without a request is refused at no cost to the gateway.
-    if (BootClock::now() <= attempt_->deadline) rpc::AppendMessage(attempt_->request, out);
+    if (BootClock::now() > attempt_.deadline) return true;
+    rpc::AppendPrefix(attempt_.RequestBytes(), out);
+    attempt_.AppendRequest(out);
     return true;
   }
 
@@ -36,12 +37,12 @@ class UnaryCall final : public rpc::ClientCall {
   }
 
   void OnDone(const absl::Status& status) override {
-    if (status.ok() && response_) return reports_.answered(attempt_->request.tag(), *response_);
-    if (BootClock::now() <= attempt_->deadline) reports_.failed(attempt_->request.tag(), Unanswered(status));
+    if (status.ok() && response_) return reports_.answered(attempt_.tag, *response_);
+    if (BootClock::now() <= attempt_.deadline) reports_.failed(attempt_.tag, Unanswered(status));
   }
 
  private:
-  const AttemptPtr attempt_;
+  const Attempt attempt_;
   const LinkReports& reports_;
   std::optional<v1::CandidatesResponse> response_;
 };
@@ -51,25 +52,26 @@ class StreamCall final : public rpc::ClientCall {
  public:
   explicit StreamCall(const LinkReports& reports) : reports_(reports) {}
 
-  void Add(std::span<const AttemptPtr> attempts) {
+  void Add(std::vector<Attempt> attempts) {
     DropExpired();
-    unsent_.insert(unsent_.end(), attempts.begin(), attempts.end());
+    std::ranges::move(attempts, std::back_inserter(unsent_));
   }
 
   bool ended() const { return ended_; }
 
   bool Pull(std::string& out, bool going_away) override {
     DropExpired();
-    outgoing_.Clear();
-    for (size_t bytes = 0; !unsent_.empty() && outgoing_.requests_size() < kMessageRequests;
-         unsent_.pop_front()) {
-      const v1::CandidatesRequest& request = unsent_.front()->request;
-      bytes += request.ByteSizeLong();
-      if (bytes > kMessageBytes && !outgoing_.requests().empty()) break;
-      *outgoing_.add_requests() = request;
-      unanswered_.insert(request.tag());
+    outgoing_.clear();
+    for (size_t count = 0; !unsent_.empty() && count < kMessageRequests; ++count, unsent_.pop_front()) {
+      const Attempt& attempt = unsent_.front();
+      if (count > 0 && outgoing_.size() + attempt.RequestBytes() > kMessageBytes) break;
+      attempt.AppendToBatch(outgoing_);
+      unanswered_.insert(attempt.tag);
     }
-    if (!outgoing_.requests().empty()) rpc::AppendMessage(outgoing_, out);
+    if (!outgoing_.empty()) {
+      rpc::AppendPrefix(outgoing_.size(), out);
+      out += outgoing_;
+    }
     return going_away && unsent_.empty();
   }
 
@@ -88,21 +90,21 @@ class StreamCall final : public rpc::ClientCall {
     ended_ = true;
     const absl::Status why = Unanswered(status);
     for (const uint64_t tag : unanswered_) reports_.failed(tag, why);
-    for (const AttemptPtr& attempt : unsent_) reports_.failed(attempt->request.tag(), why);
+    for (const Attempt& attempt : unsent_) reports_.failed(attempt.tag, why);
   }
 
  private:
   // This bounds the queue when the gateway has stopped reading.
   void DropExpired() {
     const Instant now = BootClock::now();
-    while (!unsent_.empty() && unsent_.front()->deadline < now) unsent_.pop_front();
+    while (!unsent_.empty() && unsent_.front().deadline < now) unsent_.pop_front();
   }
 
   const LinkReports& reports_;
-  std::deque<AttemptPtr> unsent_;
+  std::deque<Attempt> unsent_;
   absl::flat_hash_set<uint64_t> unanswered_;
   // Kept between messages, for their memory.
-  v1::RequestBatch outgoing_;
+  std::string outgoing_;
   v1::ResponseBatch incoming_;
   bool ended_ = false;
 };
@@ -117,9 +119,10 @@ class GrpcLink final : public Link {
     loop_.Post([this] { Connect(); });
   }
 
-  void Send(std::span<const AttemptPtr> attempts) override {
-    loop_.Post([this, copy = std::vector(attempts.begin(), attempts.end())] {
-      transport_ == ClientOptions::Transport::kStream ? SendOnStream(copy) : SendAsCalls(copy);
+  void Send(std::vector<Attempt> attempts) override {
+    loop_.Post([this, attempts = std::move(attempts)]() mutable {
+      if (transport_ == ClientOptions::Transport::kStream) return SendOnStream(std::move(attempts));
+      for (Attempt& attempt : attempts) SendAsCall(std::move(attempt));
     });
   }
 
@@ -133,21 +136,20 @@ class GrpcLink final : public Link {
     stream_call_.reset();
   }
 
-  void SendOnStream(std::span<const AttemptPtr> attempts) {
+  void SendOnStream(std::vector<Attempt> attempts) {
     Connect();
     const bool open = stream_call_ && !stream_call_->ended();
     if (!open) stream_call_ = std::make_shared<StreamCall>(reports_);
-    stream_call_->Add(attempts);
+    stream_call_->Add(std::move(attempts));
     if (open) return connection_->Wake(stream_);
     stream_ = connection_->Begin("/genpin.v1.Candidates/StreamCandidates", 0, stream_call_);
   }
 
-  void SendAsCalls(std::span<const AttemptPtr> attempts) {
-    for (const AttemptPtr& attempt : attempts) {
-      Connect();
-      connection_->Begin("/genpin.v1.Candidates/GetCandidates", attempt->request.timeout_ms(),
-                         std::make_shared<UnaryCall>(attempt, reports_));
-    }
+  void SendAsCall(Attempt attempt) {
+    Connect();
+    const uint32_t timeout_ms = attempt.timeout_ms;
+    connection_->Begin("/genpin.v1.Candidates/GetCandidates", timeout_ms,
+                       std::make_shared<UnaryCall>(std::move(attempt), reports_));
   }
 
   const HostPort gateway_;

@@ -2,22 +2,13 @@
 #pragma once
 
 #include <functional>
-#include <memory>
-#include <span>
+#include <vector>
 
 #include "absl/status/status.h"
-#include "base/clock.h"
+#include "client/attempt.h"
 #include "genpin/v1/candidates.pb.h"
 
 namespace genpin {
-
-// One try of a request at one gateway. The request's tag is unique within the client.
-struct Attempt {
-  v1::CandidatesRequest request;
-  Instant deadline;
-};
-
-using AttemptPtr = std::shared_ptr<const Attempt>;
 
 // A link calls these from any thread, holding none of its locks. Unknown tags are ignored.
 struct LinkReports {
@@ -31,7 +22,7 @@ class Link {
   virtual ~Link() = default;
 
   // Never blocks. An attempt whose deadline has passed need not be sent or reported.
-  virtual void Send(std::span<const AttemptPtr> attempts) = 0;
+  virtual void Send(std::vector<Attempt> attempts) = 0;
 
   // Call before destruction. Once it returns, nothing more is sent or reported.
   virtual void Close() = 0;

@@ -5,8 +5,9 @@
 #include "absl/log/check.h"
 #include "absl/strings/ascii.h"
 #include "frontend/outcomes.h"
-#include "frontend/response_json.h"
 #include "google/protobuf/json/json.h"
+#include "json/read.h"
+#include "json/write.h"
 
 namespace genpin {
 namespace {
@@ -60,12 +61,7 @@ class JsonCall final : public Call {
   explicit JsonCall(HttpReply reply) : reply_(std::move(reply)) {}
 
   // Unknown fields are an error: a misspelt exclusion list must not be dropped in silence.
-  absl::Status Parse(const std::string& body) {
-    google::protobuf::json::ParseOptions options;
-    // Otherwise a null in a list, which is how JavaScript writes NaN, would count as 0.
-    options.allow_legacy_nonconformant_behavior = false;
-    return google::protobuf::json::JsonStringToMessage(body, &request_, options);
-  }
+  absl::Status Parse(const std::string& body) { return ReadJson(body, UnknownFields::kRefuse, request_); }
 
   void Refuse(const absl::Status& parse_error) {
     v1::Refusal refusal;

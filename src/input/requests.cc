@@ -9,7 +9,7 @@
 #include "absl/strings/strip.h"
 #include "base/parallel_try.h"
 #include "base/status.h"
-#include "google/protobuf/json/json.h"
+#include "json/read.h"
 
 namespace genpin {
 namespace {
@@ -32,11 +32,7 @@ std::vector<Line> FilledLines(std::string_view text) {
 }
 
 absl::Status ParseLine(std::string_view line, const RequestCheck& check, v1::CandidatesRequest& request) {
-  google::protobuf::json::ParseOptions options;
-  options.ignore_unknown_fields = true;
-  // Otherwise a null in a list, which is how pandas writes NaN, would be read as 0.
-  options.allow_legacy_nonconformant_behavior = false;
-  const absl::Status parsed = google::protobuf::json::JsonStringToMessage(line, &request, options);
+  const absl::Status parsed = ReadJson(line, UnknownFields::kIgnore, request);
   if (!parsed.ok()) {
     return absl::InvalidArgumentError(absl::StrCat(
         parsed.message(), "; each line must be one UTF-8 JSON object such as ",

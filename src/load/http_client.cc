@@ -7,10 +7,11 @@
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
 
+#include "absl/log/check.h"
 #include "base/json.h"
 #include "base/status.h"
 #include "client/dispatcher.h"
-#include "load/parse_response.h"
+#include "json/read.h"
 #include "net/event_loop.h"
 #include "security/address.h"
 #include "security/asio.h"
@@ -27,29 +28,37 @@ using Reply = http::response<http::string_body>;
 
 constexpr size_t kMaxConnections = 512;
 
+std::string RequestJson(const Attempt& attempt) {
+  std::string bytes;
+  attempt.AppendRequest(bytes);
+  v1::CandidatesRequest request;
+  CHECK(request.ParseFromString(bytes));
+  return ToJson(request);
+}
+
 template <typename Stream>
 class HttpLink final : public Link {
  public:
   HttpLink(HostPort address, TlsContext tls, LinkReports reports)
       : address_(std::move(address)), tls_(std::move(tls)), reports_(std::move(reports)) {}
 
-  void Send(std::span<const AttemptPtr> attempts) override {
-    for (const AttemptPtr& attempt : attempts) asio::co_spawn(loop_.io(), Carry(attempt), asio::detached);
+  void Send(std::vector<Attempt> attempts) override {
+    for (Attempt& attempt : attempts) asio::co_spawn(loop_.io(), Carry(std::move(attempt)), asio::detached);
   }
 
   void Close() override { loop_.Stop(); }
 
  private:
-  asio::awaitable<void> Carry(AttemptPtr attempt) {
-    const uint64_t tag = attempt->request.tag();
-    if (attempt->deadline < BootClock::now()) co_return;
+  asio::awaitable<void> Carry(Attempt attempt) {
+    const uint64_t tag = attempt.tag;
+    if (attempt.deadline < BootClock::now()) co_return;
     if (busy_ >= kMaxConnections) {
       co_return reports_.failed(tag,
                                 absl::ResourceExhaustedError("all of the client's connections are busy"));
     }
     ++busy_;
     try {
-      Report(tag, co_await Exchange(*attempt));
+      Report(tag, co_await Exchange(attempt));
     } catch (const boost::system::system_error& error) {
       // The other connections are likely to have ended with this one.
       idle_.clear();
@@ -69,7 +78,7 @@ class HttpLink final : public Link {
       stream = std::move(idle_.back());
       idle_.pop_back();
     }
-    http::request<http::string_body> request(http::verb::post, "/v1/candidates", 11, ToJson(attempt.request));
+    http::request<http::string_body> request(http::verb::post, "/v1/candidates", 11, RequestJson(attempt));
     request.set(http::field::host, address_.ToString());
     request.set(http::field::content_type, "application/json");
     request.prepare_payload();
@@ -104,8 +113,10 @@ class HttpLink final : public Link {
   void Report(uint64_t tag, const Reply& reply) const {
     v1::Refusal refusal;
     if (reply.result() == http::status::ok) {
-      if (auto response = ParseResponseJson(reply.body())) return reports_.answered(tag, *response);
-    } else if (FromJson(reply.body(), refusal).ok()) {
+      v1::CandidatesResponse response;
+      if (ReadJson(reply.body(), UnknownFields::kIgnore, response).ok())
+        return reports_.answered(tag, response);
+    } else if (ReadJson(reply.body(), UnknownFields::kIgnore, refusal).ok()) {
       return reports_.failed(tag, StatusOf(refusal));
     }
     reports_.failed(tag, absl::UnknownError(absl::StrCat(address_.ToString(), " replied with HTTP ",

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "absl/base/prefetch.h"
 #include "absl/time/clock.h"
 
 namespace genpin {
@@ -12,6 +13,15 @@ constexpr absl::Duration kTick = absl::Milliseconds(1);
 // After a stall, the backlog leaves in batches of this size, which can go to different gateways.
 constexpr size_t kMaxBatch = 256;
 constexpr absl::Duration kStopCheck = absl::Milliseconds(100);
+
+// The hardware follows a longer array by itself.
+template <typename T>
+void Prefetch(std::span<T> values) {
+  const auto bytes = std::as_bytes(values);
+  for (size_t at = 0; at < std::min<size_t>(bytes.size(), 1024); at += ABSL_CACHELINE_SIZE) {
+    absl::PrefetchToLocalCache(&bytes[at]);
+  }
+}
 
 }  // namespace
 
@@ -27,6 +37,7 @@ void Lane::Run(const std::stop_token& stop) {
   const auto gap = [this] { return absl::Seconds(absl::Exponential(random_, schedule_.rate)); };
   absl::Time due = schedule_.start + gap();
   absl::Time next_tick = schedule_.start;
+  std::vector<Draw> drawn;
   while (due < schedule_.end && !stop.stop_requested()) {
     const absl::Time now = absl::Now();
     if (const absl::Duration wait = std::max(due, next_tick) - now; wait > absl::ZeroDuration()) {
@@ -37,19 +48,30 @@ void Lane::Run(const std::stop_token& stop) {
       const absl::MutexLock lock(mutex_);
       harvest_.max_lag = std::max(harvest_.max_lag, now - due);
     }
-    std::vector<ClientQuery> batch;
-    batch.reserve(std::min<size_t>(kMaxBatch, 2 * schedule_.rate * absl::ToDoubleSeconds(kTick)));
-    for (; due <= now && due < schedule_.end && batch.size() < kMaxBatch; due += gap()) {
-      batch.push_back(NextQuery(due));
+    drawn.clear();
+    for (; due <= now && due < schedule_.end && drawn.size() < kMaxBatch; due += gap()) {
+      drawn.push_back({&requests_[absl::Uniform<size_t>(random_, 0, requests_.size())], due});
     }
     if (due > now) next_tick = now + kTick;
-    client_->Send(std::move(batch));
+    client_->Send(QueriesFor(drawn));
   }
   --unfinished_;
 }
 
-ClientQuery Lane::NextQuery(absl::Time due) {
-  v1::CandidatesRequest request = requests_[absl::Uniform<size_t>(random_, 0, requests_.size())];
+std::vector<ClientQuery> Lane::QueriesFor(std::span<const Draw> drawn) {
+  // A large file of requests is not in cache, and misses that are asked for together overlap.
+  for (const Draw& draw : drawn) Prefetch(std::span(draw.request, 1));
+  for (const Draw& draw : drawn) {
+    Prefetch(std::span(draw.request->item_ids()));
+    Prefetch(std::span(draw.request->weights()));
+  }
+  std::vector<ClientQuery> queries;
+  queries.reserve(drawn.size());
+  for (const Draw& draw : drawn) queries.push_back(QueryFor(*draw.request, draw.due));
+  return queries;
+}
+
+ClientQuery Lane::QueryFor(v1::CandidatesRequest request, absl::Time due) {
   // Real traffic does not repeat, so nothing may gain from having seen a history before.
   if (request.weights().empty()) request.mutable_weights()->Resize(request.item_ids_size(), 1);
   for (float& weight : *request.mutable_weights()) weight *= absl::Uniform(random_, 0.9F, 1.1F);

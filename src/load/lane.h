@@ -43,8 +43,14 @@ class Lane {
   Harvest Collect();
 
  private:
+  struct Draw {
+    const v1::CandidatesRequest* request;
+    absl::Time due;
+  };
+
   void Run(const std::stop_token& stop);
-  ClientQuery NextQuery(absl::Time due);
+  std::vector<ClientQuery> QueriesFor(std::span<const Draw> drawn);
+  ClientQuery QueryFor(v1::CandidatesRequest request, absl::Time due);
   Event Note(int64_t sent_ns, const Outcome& outcome);
 
   const std::span<const v1::CandidatesRequest> requests_;

@@ -27,8 +27,8 @@ constexpr absl::Duration kCollectInterval = absl::Milliseconds(50);
 
 // A lane's rate keeps each of its threads, and its connection's at the gateway, well under a core.
 size_t LaneCount(const LoadOptions& options) {
-  const double lane_rate = options.interface == Interface::kStream  ? 50'000
-                           : options.interface == Interface::kUnary ? 15'000
+  const double lane_rate = options.interface == Interface::kStream  ? 100'000
+                           : options.interface == Interface::kUnary ? 30'000
                                                                     : 2'000;
   return std::min<size_t>(std::ceil(options.rate / lane_rate), CoreCount());
 }

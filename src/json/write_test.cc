@@ -1,4 +1,4 @@
-#include "frontend/response_json.h"
+#include "json/write.h"
 
 #include <gtest/gtest.h>
 

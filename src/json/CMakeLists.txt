@@ -1,0 +1,1 @@
+genpin_library(json genpin_base genpin_api)
