@@ -51,3 +51,12 @@ Unsharded HNSW was not tried.
   ScaNN the floor. It does not.
 - It raised the probes one step at a time, and went on past the number of lists. The tuner now bisects on the
   hundred hardest queries so far, and runs all 10,000 only to confirm.
+
+## Timing them in the same run as genpin
+
+The figures above are from another seed and hour than genpin's, on a host whose speed moves by a third. Repeating the
+winners beside genpin was too slow to be done, because each check of 10,000 queries was also its timing, and so took
+20 to 40 s on one thread. Recall does not depend on threads or batches, so `compare` finds it on many threads, and
+times only the settings that met a target, after all building has ended. The floor hangs on a seed's hardest query,
+so the depth of re-scoring is tuned again as well as the probes. At 100,000 items the whole command took 129 s on
+eight cores.

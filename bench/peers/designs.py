@@ -21,7 +21,6 @@ DESIGNS = [
     Design("faiss", "IVF256,PQ64x4fs,RFlat", 64),
     Design("faiss", "HNSW32", 64),
 ]
-BATCHES = [250, 10_000]  # tried at each design's best settings, besides the usual 1,000
 
 
 def starting_efforts(design: Design, target: str) -> list[Effort]:

@@ -3,6 +3,7 @@
 import re
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 import faiss
@@ -47,9 +48,9 @@ def _build_faiss(recipe: str, vectors: Floats, threads: int) -> Search:
     index = faiss.index_factory(vectors.shape[1], recipe, faiss.METRIC_INNER_PRODUCT)
     index.train(np.ascontiguousarray(vectors[:: max(1, len(vectors) // TRAINING_ROWS)]))
     index.add(vectors)
-    faiss.omp_set_num_threads(1)
 
     def search(queries: Floats, effort: Effort) -> tuple[Rows, Floats]:
+        faiss.omp_set_num_threads(1)  # OpenMP keeps this for each thread.
         for mark, knob in (("IVF", "nprobe"), ("HNSW", "efSearch")):
             if recipe.startswith(mark):
                 faiss.ParameterSpace().set_index_parameter(index, knob, effort.probes)
@@ -94,21 +95,27 @@ class Index:
         build = {"faiss": _build_faiss, "scann": _build_scann}[design.library]
         order = np.random.default_rng(0).permutation(len(vectors))
         self._rows = [np.sort(rows) for rows in np.array_split(order, design.shards)]
-        self._shards = [build(design.recipe, vectors[rows], threads) for rows in self._rows]
+        self._pool = ThreadPoolExecutor(threads)
+        each = max(1, threads // design.shards)
+        self._shards = list(
+            self._pool.map(lambda rows: build(design.recipe, vectors[rows], each), self._rows)
+        )
 
-    def search(self, queries: Floats, effort: Effort) -> tuple[Rows, float]:
-        """The best rows for each query, and the CPU seconds spent inside the library.
+    def search(self, queries: Floats, effort: Effort) -> Rows:
+        """The best rows for each query, found on all threads."""
+        batches = np.array_split(queries, max(5, len(queries) // 250))
+        found = self._pool.map(lambda batch: self._merge(self._ask_shards(batch, effort)), batches)
+        return np.concatenate(list(found))
 
-        Merging the shards' results is not charged to the peer.
-        """
-        merged, seconds = [], 0.0
+    def cpu_us(self, queries: Floats, effort: Effort) -> float:
+        """What the library takes for a query, on one thread. Merging shards is not charged to it."""
+        started = time.thread_time()
         for first in range(0, len(queries), effort.batch):
-            batch = queries[first : first + effort.batch]
-            started = time.process_time()
-            results = [search(batch, effort) for search in self._shards]
-            seconds += time.process_time() - started
-            merged.append(self._merge(results))
-        return np.concatenate(merged), seconds
+            self._ask_shards(queries[first : first + effort.batch], effort)
+        return (time.thread_time() - started) * 1e6 / len(queries)
+
+    def _ask_shards(self, queries: Floats, effort: Effort) -> list[tuple[Rows, Floats]]:
+        return [search(queries, effort) for search in self._shards]
 
     def _merge(self, results: list[tuple[Rows, Floats]]) -> Rows:
         rows = np.hstack([own[found] for own, (found, _) in zip(self._rows, results, strict=True)])

@@ -8,6 +8,7 @@ from matplotlib.figure import Figure
 from matplotlib.ticker import LogLocator
 
 from peers.indexes import Design, Effort
+from peers.main_job import MainJob
 from peers.tuning import Point
 
 TARGETS = ("floor", "mean")
@@ -18,6 +19,7 @@ COLOURS = {"faiss": "#1f6fb2", "scann": "#d9822b"}
 def save(path: Path, export: Path, points: list[Point]) -> None:
     run = (export / "training_run.txt").read_text().strip()
     lines = ",\n".join(json.dumps(asdict(point)) for point in points)
+    path.parent.mkdir(parents=True, exist_ok=True)
     path.write_text(f'{{"training_run": {json.dumps(run)}, "points": [\n{lines}\n]}}\n')
 
 
@@ -47,6 +49,24 @@ def print_table(points: list[Point]) -> None:
         )
 
 
+def print_ratios(points: list[Point], genpin: MainJob) -> None:
+    print(f"| Peer's search alone, against genpin's {genpin.cpu_us:.1f} µs | Floor | Mean 0.95 |")
+    print("|---|---|---|")
+    best = winners(points)
+    for shards, library in sorted({key[1:] for key in best}):
+        cells = [
+            f"{point.cpu_us:,.0f} µs, {point.cpu_us / genpin.cpu_us:.1f} x"
+            if (point := best.get((target, shards, library)))
+            else "not reached"
+            for target in TARGETS
+        ]
+        print(f"| {NAMES[library]}, {_layout(shards)} | {' | '.join(cells)} |")
+
+
+def _layout(shards: int) -> str:
+    return "unsharded" if shards == 1 else f"{shards} shards"
+
+
 def _frontier(pairs: list[tuple[float, float]]) -> list[tuple[float, float]]:
     """The (cost, recall) pairs that no cheaper pair matches."""
     kept: list[tuple[float, float]] = []
@@ -56,23 +76,22 @@ def _frontier(pairs: list[tuple[float, float]]) -> list[tuple[float, float]]:
     return kept
 
 
-def plot(points: list[Point], genpin: list[float] | None, out: Path) -> None:
-    """`genpin` is its CPU µs a request, mean recall and worst recall."""
+def plot(points: list[Point], genpin: MainJob | None, out: Path) -> None:
     figure = Figure(figsize=(10, 4), layout="constrained")
     panels = figure.subplots(1, 2, sharey=True)
-    for column, (axes, kind) in enumerate(zip(panels, ("mean", "worst"), strict=True), start=1):
+    for axes, kind in zip(panels, ("mean", "worst"), strict=True):
         for library, shards in sorted({(p.design.library, p.design.shards) for p in points}):
             own = [p for p in points if (p.design.library, p.design.shards) == (library, shards)]
             costs, recalls = zip(
                 *_frontier([(p.cpu_us, getattr(p, f"{kind}_recall")) for p in own]), strict=True
             )
-            layout = "unsharded" if shards == 1 else f"{shards} shards"
-            label = f"{NAMES[library]}, {layout}, search only"
+            label = f"{NAMES[library]}, {_layout(shards)}, search only"
             style = ".-" if shards == 1 else ".--"
             axes.plot(recalls, costs, style, color=COLOURS[library], label=label)
         if genpin:
             label = "genpin, 64 shards, whole request"
-            axes.plot(genpin[column], genpin[0], "*", color="#1a8a4a", markersize=15, label=label)
+            recall = getattr(genpin, f"{kind}_recall")
+            axes.plot(recall, genpin.cpu_us, "*", color="#1a8a4a", markersize=15, label=label)
         axes.axvline(0.95, color="grey", linewidth=0.8)
         axes.set(xlabel=f"{kind} recall of the top 200", yscale="log")
         axes.grid(alpha=0.25)

@@ -17,7 +17,7 @@ SUSPECTS = 100
 
 @dataclass(frozen=True)
 class Point:
-    """One effort measured on every query."""
+    """One effort, judged on every query."""
 
     design: Design
     effort: Effort
@@ -32,7 +32,10 @@ class Point:
 
 
 class Tuner:
-    """Tunes on the very queries that are judged, which no real deployment can do."""
+    """Tunes on the very queries that are judged, which no real deployment can do.
+
+    Recall is found on all threads, and apart from timing, which wants a quiet machine.
+    """
 
     def __init__(self, design: Design, workload: Workload, threads: int) -> None:
         started = time.monotonic()
@@ -40,27 +43,34 @@ class Tuner:
         self._index = Index(design, workload.vectors(), threads)
         self._all = np.arange(len(workload.queries))
         self._suspects = self._all[:SUSPECTS]
-        self.points: list[Point] = []
+        self._judged: dict[Effort, Point] = {}
         print(f"{design}: built in {time.monotonic() - started:.0f} s", file=sys.stderr)
 
-    def _recall(self, which: Rows, effort: Effort) -> tuple[Floats, float]:
-        found, seconds = self._index.search(self._workload.queries[which], effort)
-        return self._workload.recall(which, found), seconds / len(which)
+    def _recall(self, which: Rows, effort: Effort) -> Floats:
+        return self._workload.recall(which, self._index.search(self._workload.queries[which], effort))
 
-    def measure(self, effort: Effort) -> Point:
-        recall, seconds = self._recall(self._all, effort)
-        self._suspects = np.argsort(recall)[:SUSPECTS]
-        figures = (seconds * 1e6, recall.mean(), recall.min(), (recall < RECALL).mean())
-        point = Point(self._design, effort, *(round(float(x), 5) for x in figures))
-        self.points.append(point)
+    def judge(self, effort: Effort) -> Point:
+        """The point has no time yet."""
+        if effort not in self._judged:
+            recall = self._recall(self._all, effort)
+            self._suspects = np.argsort(recall)[:SUSPECTS]
+            figures = (recall.mean(), recall.min(), (recall < RECALL).mean())
+            self._judged[effort] = Point(self._design, effort, 0, *(round(float(x), 5) for x in figures))
+        return self._judged[effort]
+
+    def time(self, point: Point, queries: int, batch: int = 1000) -> Point:
+        """Times the first `queries`. The size of a batch does not change its answers."""
+        effort = replace(point.effort, batch=batch)
+        cpu_us = self._index.cpu_us(self._workload.queries[:queries], effort)
+        point = replace(point, effort=effort, cpu_us=round(cpu_us, 1))
         print(point, file=sys.stderr)
         return point
 
     def _may_meet(self, target: str, effort: Effort) -> bool:
         """A cheap screen, on the hardest queries so far or on a tenth of all."""
         if target == "floor":
-            return bool(self._recall(self._suspects, effort)[0].min() >= RECALL)
-        return bool(self._recall(self._all[::10], effort)[0].mean() >= RECALL - 0.002)
+            return bool(self._recall(self._suspects, effort).min() >= RECALL)
+        return bool(self._recall(self._all[::10], effort).mean() >= RECALL - 0.002)
 
     def reach(self, target: str, start: Effort) -> Point | None:
         """The fewest probes from `start` on that meet the target, if any do."""
@@ -72,6 +82,6 @@ class Tuner:
             first = bisect_left(efforts, True, first, key=lambda effort: self._may_meet(target, effort))
             if first == len(efforts):
                 return None
-            if (point := self.measure(efforts[first])).meets(target):
+            if (point := self.judge(efforts[first])).meets(target):
                 return point
             first += 1

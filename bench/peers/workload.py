@@ -2,6 +2,7 @@
 
 import itertools
 import json
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -13,6 +14,7 @@ Floats = NDArray[np.float32]
 Rows = NDArray[np.int64]
 
 COUNT = 200
+QUERIES = 10_000
 TIE_TOLERANCE = 1e-5
 QUERIES_PER_BLOCK = 250
 
@@ -54,14 +56,13 @@ def _exact_top(scores: Floats) -> Rows:
     return np.where(scores[rows] >= last - TIE_TOLERANCE * abs(last), rows, -2)
 
 
-def load_workload(export: Path, count: int) -> Workload:
-    """Runs the tower on the export's first `count` requests and answers them by brute force."""
-    queries = _embed(export, count)
+def load_workload(export: Path) -> Workload:
+    """Runs the tower on the export's first requests and answers them by brute force."""
+    queries = _embed(export, QUERIES)
     vectors_file = export / "item_vectors.npy"
     vectors = np.load(vectors_file).astype(np.float32, copy=False)
-    best = [
-        _exact_top(scores)
-        for first in range(0, len(queries), QUERIES_PER_BLOCK)
-        for scores in queries[first : first + QUERIES_PER_BLOCK] @ vectors.T
-    ]
+    best: list[Rows] = []
+    with ThreadPoolExecutor() as pool:
+        for first in range(0, len(queries), QUERIES_PER_BLOCK):
+            best += pool.map(_exact_top, queries[first : first + QUERIES_PER_BLOCK] @ vectors.T)
     return Workload(vectors_file, queries, np.array(best))

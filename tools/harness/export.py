@@ -51,11 +51,18 @@ class Export:
         return out
 
 
+def reference_directory(
+    cache: Path, items: int, generation: int = 1, seed: int = 0, requests: int = 200_000
+) -> Path:
+    """Where `reference_export` keeps an export. It appears only when it is whole."""
+    return cache / f"items{items}-seed{seed}-generation{generation}-requests{requests}"
+
+
 def reference_export(
     cache: Path, items: int, generation: int = 1, seed: int = 0, requests: int = 200_000
 ) -> Export:
     """The reference workload, which is generated under `cache` unless it is there already."""
-    directory = cache / f"items{items}-seed{seed}-generation{generation}-requests{requests}"
+    directory = reference_directory(cache, items, generation, seed, requests)
     if not directory.exists():
         unfinished = directory.with_suffix(".unfinished")
         sizes = [f"--items={items}", f"--generation={generation}", f"--seed={seed}", f"--requests={requests}"]
