@@ -8,20 +8,35 @@ namespace {
 using Seconds = std::chrono::duration<double>;
 using std::chrono_literals::operator""ms;
 
-constexpr Duration kWindow = 50ms;
-// A queue stands once latency has been this many targets for this long.
-constexpr int kSlowTargets = 4;
-constexpr Duration kPatience = 400ms;
+constexpr Duration kWindow = 25ms;
 constexpr int kOverdueTargets = 8;  // the latency that an overdue request counts as
 // A queue must be able to stand before it is as long as a request lives.
 constexpr Duration kHighestTarget = 200ms;
-constexpr Duration kCalm = 1000ms;
+// For each window, so that a lasting change of the model or the network is learnt in some seconds.
+constexpr double kUnloadedRise = 1.002;
+
+// Requests are slow beyond this many targets. Then the limit comes on if the queue stands for so long,
+constexpr int kSlowTargets = 2;
+constexpr Duration kPatience = 600ms;
+// or at once if it would take so much longer to work off. Shards are given up after 600 ms.
+constexpr Duration kLongestQueue = 200ms;
+
+// A limit may be its own cause, since it makes batches smaller. So one that refuses less than this
+// share is lifted for a trial, and stays twice as long each time that it is soon needed again.
+constexpr double kSmallShare = 0.25;
+constexpr Duration kShortestHold = 250ms;
+constexpr Duration kLongestHold = 8000ms;
+
+Duration Scaled(Duration duration, double factor) {
+  return std::chrono::duration_cast<Duration>(duration * factor);
+}
 
 }  // namespace
 
 bool Admission::Admit(size_t work, Instant now) {
+  if (limit_ && static_cast<double>(in_flight_) < *limit_) Question(now);
   if (static_cast<double>(in_flight_) >= limit_.value_or(kMostWork)) {
-    last_refusal_ = now;
+    if (period_) period_->refused += work;
     return false;
   }
   in_flight_ += work;
@@ -30,9 +45,9 @@ bool Admission::Admit(size_t work, Instant now) {
 
 void Admission::Finish(const Finished& finished, Instant now) {
   in_flight_ -= finished.work;
-  window_.work += finished.work;
+  if (period_) period_->finished += finished.work;
   window_.timed += finished.timed + finished.overdue;
-  window_.total_latency += finished.total_latency + kOverdueTargets * target_ * finished.overdue;
+  window_.total_latency += finished.total_latency + kOverdueTargets * Target() * finished.overdue;
   if (now - window_began_ < kWindow || window_.timed == 0) return;
   const Duration latency = window_.total_latency / static_cast<int64_t>(window_.timed);
   limit_ ? Steer(latency, now) : Watch(latency, now);
@@ -41,33 +56,47 @@ void Admission::Finish(const Finished& finished, Instant now) {
   backlog_ = limit_ && static_cast<double>(in_flight_) > 1.25 * *limit_;
 }
 
+// Refusing cannot make requests faster than they are without a queue.
+Duration Admission::Target() const { return std::clamp(Scaled(unloaded_, 1.3), kTarget, kHighestTarget); }
+
 void Admission::Watch(Duration latency, Instant now) {
-  if (latency < target_ / 2) target_ = std::max(kTarget, target_ / 2);
-  if (latency < kSlowTargets * target_ || in_flight_ < kLeastLimit) return slow_since_.reset();
-  if (!slow_since_) {
-    slow_since_ = now;
-    work_since_slow_ = 0;
+  unloaded_ = std::min(latency, std::max(kTarget / 2, Scaled(unloaded_, kUnloadedRise)));
+  if (latency < kSlowTargets * Target() || in_flight_ < kLeastLimit) return period_.reset();
+  if (!period_) {
+    period_ = Period{.began = now};
     return;
   }
-  work_since_slow_ += window_.work;
-  if (now - *slow_since_ < kPatience) return;
-  // By Little's law, this much in flight gives the target latency at the present throughput.
-  const double limit = static_cast<double>(work_since_slow_) * (Seconds(target_) / (now - *slow_since_));
-  limit_ = std::clamp<double>(limit, kLeastLimit, kMostWork);
-  last_refusal_ = now;
-  slow_since_.reset();
+  // There has been a queue throughout, so this is all that the cluster can do.
+  const double capacity = static_cast<double>(period_->finished) / Seconds(now - period_->began).count();
+  const bool too_long = static_cast<double>(in_flight_) > capacity * Seconds(Target() + kLongestQueue).count();
+  if (!too_long && now - period_->began < kPatience) return;
+  // By Little's law, this much in flight gives the target latency.
+  limit_ = std::clamp<double>(capacity * Seconds(Target()).count(), kLeastLimit, kMostWork);
+  hold_ = now - lifted_at_ < kLongestHold ? std::min(2 * hold_, kLongestHold) : kShortestHold;
+  limited_at_ = now;
+  period_ = Period{.began = now};
 }
 
 void Admission::Steer(Duration latency, Instant now) {
-  if (backlog_) return;
-  if (now - last_refusal_ > kCalm) return limit_.reset();
-  // Slow with next to no queue: the model or the network is the cause, and refusing cannot help.
-  if (*limit_ <= kLeastLimit && latency > 2 * target_ && target_ < kHighestTarget) {
-    target_ = std::min(latency * 3 / 2, kHighestTarget);
-    return limit_.reset();
+  if (backlog_) {
+    period_ = Period{.began = now};
+    return;
   }
-  const double step = std::clamp(Seconds(target_) / latency, 0.9, 1.1);
+  // With next to no queue, the model or the network is the cause.
+  unloaded_ = *limit_ <= kLeastLimit ? latency : std::min(unloaded_, latency);
+  const double step = std::clamp(Seconds(Target()) / latency, 0.95, 1.05);
   limit_ = std::clamp<double>(*limit_ * step, kLeastLimit, kMostWork);
+}
+
+void Admission::Question(Instant now) {
+  if (now - period_->began < kShortestHold) return;
+  const auto refused = static_cast<double>(period_->refused);
+  const bool few = refused < kSmallShare * (refused + static_cast<double>(period_->finished));
+  period_ = Period{.began = now};
+  if (refused > 0 && !(few && now - limited_at_ >= hold_)) return;
+  limit_.reset();
+  period_.reset();
+  lifted_at_ = now;
 }
 
 }  // namespace genpin

@@ -1,5 +1,6 @@
-// Decides when to refuse. Bursts and stalls may queue freely. Only a queue that stands turns on a limit
-// on the work in flight, steered so that admitted requests stay fast while the cluster stays busy.
+// Decides when to refuse. Bursts and stalls may queue freely. Only a queue that stands, or that could not
+// be worked off in time, turns on a limit on the work in flight. The limit is steered so that admitted
+// requests stay fast while the cluster stays busy.
 #pragma once
 
 #include <chrono>
@@ -13,10 +14,10 @@ namespace genpin {
 // Requests that have left the gateway. A typical request is one unit of work.
 struct Finished {
   size_t work = 0;
-  // Those whose latency tells of load. A partial answer's does not: it waited for a lost shard.
+  // Those whose latency tells of load: all answers, unless they waited for a silent shard.
   size_t timed = 0;
   Duration total_latency{};
-  // Those that waited and got no answer. With short deadlines, they are all that overload leaves to see.
+  // Those that ran out of time. With short deadlines, they are all that overload leaves to see.
   size_t overdue = 0;
 };
 
@@ -31,23 +32,34 @@ class Admission {
   bool Admit(size_t work, Instant now);
   void Finish(const Finished& finished, Instant now);
 
-  size_t in_flight() const { return in_flight_; }
+  bool overloaded() const { return limit_.has_value(); }
 
  private:
+  // What has happened since a moment.
+  struct Period {
+    Instant began;
+    size_t finished = 0;
+    size_t refused = 0;
+  };
+
+  Duration Target() const;
   void Watch(Duration latency, Instant now);
   void Steer(Duration latency, Instant now);
+  void Question(Instant now);
 
   size_t in_flight_ = 0;
   std::optional<double> limit_;  // only under overload
-  Duration target_ = kTarget;
-  Instant last_refusal_;
+  Duration unloaded_{};          // about the lowest latency of late
 
   Finished window_;
   Instant window_began_;
   bool backlog_ = false;  // the window began with work admitted before the limit
 
-  std::optional<Instant> slow_since_;
-  size_t work_since_slow_ = 0;
+  // With a limit, the time since it was last questioned. Without, the time that requests have been slow.
+  std::optional<Period> period_;
+  Instant limited_at_;
+  Instant lifted_at_;
+  Duration hold_{};  // how long a limit that still refuses stays
 };
 
 }  // namespace genpin

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <deque>
 
 namespace genpin {
@@ -15,6 +16,7 @@ class Cluster {
   struct Counts {
     int refused = 0;
     int within_40_ms = 0;
+    Duration slowest{};
   };
 
   explicit Cluster(Duration least_latency) : least_latency_(least_latency) {}
@@ -29,13 +31,14 @@ class Cluster {
       for (int i = 0; i < capacity && !queue_.empty() && now_ - queue_.front() >= least_latency_; ++i) {
         admission_.Finish({.work = 1, .timed = 1, .total_latency = now_ - queue_.front()}, now_);
         counts.within_40_ms += now_ - queue_.front() <= milliseconds(40) ? 1 : 0;
+        counts.slowest = std::max(counts.slowest, now_ - queue_.front());
         queue_.pop_front();
       }
     }
     return counts;
   }
 
-  size_t in_flight() const { return admission_.in_flight(); }
+  size_t in_flight() const { return queue_.size(); }
 
  private:
   Duration least_latency_;
@@ -69,6 +72,30 @@ TEST(Admission, StopsRefusingWhenSlownessIsNotLoad) {
   Cluster cluster(milliseconds(150));
   cluster.Run(10'000, 20, 100);
   EXPECT_EQ(cluster.Run(10'000, 20, 100).refused, 0);
+}
+
+TEST(Admission, ASuddenOverloadIsRefusedBeforeShardsWouldBeGivenUp) {
+  for (const int offered : {120, 300, 500}) {
+    Cluster cluster(milliseconds(15));
+    cluster.Run(1000, 70, 100);
+    EXPECT_LT(cluster.Run(3000, offered, 100).slowest, milliseconds(500)) << offered;
+  }
+}
+
+TEST(Admission, StopsRefusingNearCapacityWhereLatencyIsOverTheTarget) {
+  for (const int least_latency : {15, 26, 35, 45}) {
+    Cluster cluster{milliseconds(least_latency)};
+    cluster.Run(20'000, 90, 100);
+    EXPECT_GT(cluster.Run(1000, 90, 40).refused, 0);
+    cluster.Run(2000, 90, 100);
+    EXPECT_EQ(cluster.Run(5000, 90, 100).refused, 0) << least_latency;
+  }
+}
+
+TEST(Admission, KeepsMostGoodputUnderASlightOverload) {
+  Cluster cluster(milliseconds(15));
+  cluster.Run(1000, 70, 100);
+  EXPECT_GT(cluster.Run(60'000, 115, 100).within_40_ms, 0.8 * 60'000 * 100);
 }
 
 TEST(Admission, RefusesWhenEveryRequestRunsOutOfTime) {

@@ -15,6 +15,8 @@ constexpr Duration kRecheck = std::chrono::milliseconds(1);
 // With the budget spent, a frame this many times late is still hedged. Load does not explain that, as
 // the usual latency would have risen with it.
 constexpr int kHopelessDelays = 8;
+// A replica that is behind scans all that waits at once, and says nothing meanwhile.
+constexpr Duration kAliveWithin = std::chrono::milliseconds(300);
 
 // One frame's way to an answer. Its timer, its links' callbacks and its unsent copies keep it alive.
 class Exchange : public std::enable_shared_from_this<Exchange> {
@@ -100,9 +102,15 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
 
   void GiveUpUntil(Instant time) {
     for (Part& part : parts_) {
-      if (part.round->give_up <= time)
-        Settle(part, {.lost = true, .floor = replicas_.FloorPast(name_.generation)});
+      if (part.settled || part.round->give_up > time) continue;
+      Settle(part, {.lost = true,
+                    .timeout = time == Instant::max() ? Timeout::kNone : WhyLate(time),
+                    .floor = replicas_.FloorPast(name_.generation)});
     }
+  }
+
+  Timeout WhyLate(Instant now) const {
+    return now - replicas_.LastHeard() < kAliveWithin ? Timeout::kBehind : Timeout::kSilent;
   }
 
   void Settle(Part& part, ShardResult result) {

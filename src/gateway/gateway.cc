@@ -43,8 +43,7 @@ class Pipeline final : public CandidateSource {
   void Submit(std::shared_ptr<Call> call) override {
     std::vector<Ticket> refused = intake_.Add(call, path_.node.request_life());
     if (refused.empty()) return;
-    const absl::Status full =
-        absl::ResourceExhaustedError("overloaded; try later, or add gateways or replicas");
+    const absl::Status full = Overload();
     Outcomes outcomes(intake_, path_.metrics);
     for (Ticket& ticket : refused) outcomes.Refuse(ticket, full);
   }

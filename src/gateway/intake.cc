@@ -63,6 +63,11 @@ void Intake::Finish(const Finished& finished) {
   admission_.Finish(finished, BootClock::now());
 }
 
+bool Intake::Overloaded() {
+  const absl::MutexLock lock(mutex_);
+  return admission_.overloaded();
+}
+
 void Intake::FitGroupsTo(uint32_t shards) {
   group_work_ = std::clamp<size_t>(size_t{8} * shards, kSmallestGroup, kLargestGroup);
 }

@@ -6,6 +6,7 @@
 #include <memory>
 #include <vector>
 
+#include "absl/status/status.h"
 #include "absl/synchronization/mutex.h"
 #include "frontend/candidate_source.h"
 #include "gateway/admission.h"
@@ -22,6 +23,10 @@ struct Ticket {
   size_t work = 0;  // 0 if it was not admitted
 };
 
+inline absl::Status Overload() {
+  return absl::ResourceExhaustedError("overloaded; try later, or add gateways or replicas");
+}
+
 // Thread-safe.
 class Intake {
  public:
@@ -33,6 +38,9 @@ class Intake {
 
   // Gives back the room that requests took.
   void Finish(const Finished& finished);
+
+  // Whether requests are being refused for load.
+  bool Overloaded();
 
   // A group's scan on one shard is not split over cores, so few shards call for small groups.
   void FitGroupsTo(uint32_t shards);

@@ -46,6 +46,7 @@ class ReplicaLink {
   Standing StandingFor(const ShardName& name, Instant now);
   // Whether a slow replica is due a copy of a real frame, to show that it has recovered.
   bool WantsProbe(Instant now) const;
+  Instant last_heard() const { return last_heard_; }
   // The floor that came with the last kRetired, or 0.
   uint64_t retired_below() const { return retired_below_; }
 

@@ -73,6 +73,12 @@ ReplicaSet::Choice ReplicaSet::Choose(const ShardName& name, uint64_t turn,
   return choice;
 }
 
+Instant ReplicaSet::LastHeard() const {
+  Instant last;
+  for (const std::unique_ptr<ReplicaLink>& link : links_) last = std::max(last, link->last_heard());
+  return last;
+}
+
 uint64_t ReplicaSet::FloorPast(uint64_t generation) const {
   uint64_t floor = 0;
   for (const std::unique_ptr<ReplicaLink>& link : links_) floor = std::max(floor, link->retired_below());

@@ -34,6 +34,9 @@ class ReplicaSet {
   // If a replica has retired `generation`, the floor that it named. Otherwise 0.
   uint64_t FloorPast(uint64_t generation) const;
 
+  // When any of the replicas last replied to anything.
+  Instant LastHeard() const;
+
  private:
   ShardLane& lane_;
   std::atomic<uint64_t>& unreachable_;

@@ -142,13 +142,17 @@ class Flight : public std::enable_shared_from_this<Flight> {
   void Merge(const std::vector<ShardResult>& results) {
     std::vector<std::string_view> replies(results.size());
     uint64_t cpu_us = 0;
+    bool behind = false;
     for (uint32_t shard = 0; shard < results.size(); ++shard) {
       if (results[shard].floor != 0) return Restart(results[shard].floor);
       if (results[shard].lost) search_->Lose(shard);
       replies[shard] = results[shard].reply;
       cpu_us += results[shard].cpu_us;
+      behind = behind || results[shard].timeout == Timeout::kBehind;
+      waited_in_vain_ = waited_in_vain_ || results[shard].timeout != Timeout::kNone;
     }
     path_.audit.Earn(cpu_us);
+    if (behind && ShedAsOverload()) return;
     {
       Outcomes outcomes(path_.intake, path_.metrics);
       const Instant now = BootClock::now();
@@ -156,9 +160,17 @@ class Flight : public std::enable_shared_from_this<Flight> {
                      [&](size_t query, const Answer& answer) { Verify(query, answer, now, outcomes); });
     }
     if (search_->finished()) return;
-    path_.metrics.later_rounds.Increment(static_cast<double>(
-        std::ranges::count_if(tickets_, [](const Ticket& open) { return open.call != nullptr; })));
+    path_.metrics.later_rounds.Increment(static_cast<double>(search_->open()));
     Scatter();
+  }
+
+  // Load is never a reason for a partial answer, which would take a further round too.
+  bool ShedAsOverload() {
+    path_.intake.Finish({.overdue = search_->open()});
+    if (!path_.intake.Overloaded()) return false;
+    std::erase_if(tickets_, [](const Ticket& ticket) { return ticket.call == nullptr; });
+    Refuse(path_, tickets_, [](const Ticket&) { return Overload(); });
+    return true;
   }
 
   // The deadline is at most a request's life after its arrival, and the pin was taken after that. So
@@ -175,6 +187,10 @@ class Flight : public std::enable_shared_from_this<Flight> {
       return outcomes.Refuse(ticket, absl::UnavailableError(absl::StrCat(
                                          "require_complete is set, and these shards are missing: ",
                                          absl::StrJoin(answer.missing_shards, ", "))));
+    }
+    // Outcomes times the complete answers. With a shard known to be lost, there are none.
+    if (!answer.missing_shards.empty() && !waited_in_vain_) {
+      path_.intake.Finish({.timed = 1, .total_latency = now - ticket.call->arrived});
     }
     path_.audit.Offer(pin_, queries_[query], answer);
     outcomes.Respond(ticket, generation_.key.id, answer, queries_[query].vector);
@@ -195,6 +211,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
   std::vector<float> vectors_;
   std::vector<Query> queries_;
   std::optional<SearchBatch> search_;
+  bool waited_in_vain_ = false;  // for some shard, in some round
 };
 
 }  // namespace

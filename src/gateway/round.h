@@ -14,9 +14,17 @@
 
 namespace genpin {
 
+// Why a round waited for a shard in vain.
+enum class Timeout : uint8_t {
+  kNone,
+  kBehind,  // its replicas are answering, but too slowly
+  kSilent,
+};
+
 struct ShardResult {
   // No replica could be asked, or none answered in time. Also set for a shard with no request.
   bool lost = false;
+  Timeout timeout = Timeout::kNone;
   // If lost: a replica has retired the generation, and says that the floor is this. Otherwise 0.
   uint64_t floor = 0;
   uint32_t cpu_us = 0;

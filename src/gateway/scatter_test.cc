@@ -150,6 +150,13 @@ TEST_F(ScatterTest, GivesUpASilentShardAtTheRoundsTime) {
   EXPECT_EQ(result.floor, 0);
 }
 
+TEST_F(ScatterTest, TellsAReplicaThatIsBehindFromOneThatIsSilent) {
+  const FakeReplica greets_only(IgnoreScans);
+  Start({&greets_only});
+  EXPECT_EQ(Ask(milliseconds(50)).timeout, Timeout::kBehind);
+  EXPECT_EQ(Ask(milliseconds(400)).timeout, Timeout::kSilent);
+}
+
 TEST_F(ScatterTest, NeverTakesAnAnswerAboutOtherData) {
   for (const ShardName& other : {ShardName("ours", {6, "digest"}, 0), ShardName("ours", {7, "other"}, 0),
                                  ShardName("ours", kKey, 1), ShardName("theirs", kKey, 0)}) {
