@@ -23,10 +23,8 @@ absl::StatusOr<std::unique_ptr<Listener>> Listener::Start(const std::string& add
                                                           const Security& security,
                                                           std::vector<std::shared_ptr<Worker>> workers) {
   RETURN_IF_ERROR(CheckListen(security, address));
-  ASSIGN_OR_RETURN(const HostPort parsed, HostPort::Parse(address));
   std::unique_ptr<Listener> listener(new Listener(std::move(workers)));
-  RETURN_IF_ERROR(listener->Listen(parsed));
-  listener->Accept();
+  RETURN_IF_ERROR(listener->acceptor_.Listen(address));
   for (const auto& worker : listener->workers_) {
     listener->threads_.emplace_back([&loop = worker->loop()] {
       const auto keep_running = asio::make_work_guard(loop);
@@ -37,44 +35,27 @@ absl::StatusOr<std::unique_ptr<Listener>> Listener::Start(const std::string& add
 }
 
 Listener::Listener(std::vector<std::shared_ptr<Worker>> workers)
-    : workers_(std::move(workers)), acceptor_(workers_.front()->loop()), pause_(workers_.front()->loop()) {}
+    : workers_(std::move(workers)),
+      acceptor_(workers_.front()->loop(), std::bind_front(&Listener::Deal, this)) {}
 
 Listener::~Listener() {
   for (const auto& worker : workers_) worker->loop().stop();
   for (std::thread& thread : threads_) thread.join();
 }
 
-absl::Status Listener::Listen(const HostPort& address) try {
-  tcp::resolver resolver(acceptor_.get_executor());
-  const tcp::endpoint endpoint = *resolver.resolve(address.host, std::to_string(address.port)).begin();
-  acceptor_ = tcp::acceptor(acceptor_.get_executor(), endpoint);
-  port_ = acceptor_.local_endpoint().port();
-  return absl::OkStatus();
-} catch (const boost::system::system_error& error) {
-  return absl::UnavailableError(
-      absl::StrCat("cannot listen on ", address.ToString(), ": ", error.code().message()));
-}
-
-void Listener::Accept() {
+void Listener::Deal(tcp::socket accepted) {
   Worker& worker = *workers_[turn_++ % workers_.size()];
-  acceptor_.async_accept([this, &worker](boost::system::error_code error, tcp::socket accepted) {
-    if (!acceptor_.is_open()) return;
-    if (error) {
-      // The usual cause is a lack of descriptors, on which accepting again at once would spin.
-      pause_.expires_after(50ms);
-      return pause_.async_wait([this](boost::system::error_code) { Accept(); });
-    }
-    std::ignore = accepted.set_option(tcp::no_delay(true), error);
-    // The socket joins its loop only now: a pending accept must not refer to a loop that may die first.
-    Socket socket(worker.loop(), acceptor_.local_endpoint().protocol(), accepted.release());
-    asio::post(worker.loop(),
-               [&worker, socket = std::move(socket)]() mutable { worker.Serve(std::move(socket)); });
-    Accept();
-  });
+  boost::system::error_code error;
+  const tcp protocol = accepted.local_endpoint(error).protocol();
+  if (error) return;
+  // The socket joins its loop only now: a pending accept must not refer to a loop that may die first.
+  Socket socket(worker.loop(), protocol, accepted.release());
+  asio::post(worker.loop(),
+             [&worker, socket = std::move(socket)]() mutable { worker.Serve(std::move(socket)); });
 }
 
 void Listener::Drain() {
-  asio::post(acceptor_.get_executor(), asio::use_future([this] { acceptor_.close(); })).get();
+  asio::post(workers_.front()->loop(), asio::use_future([this] { acceptor_.Close(); })).get();
   const Instant began = BootClock::now();
   for (auto elapsed = 0ms; elapsed < kDrainTime;) {
     size_t connections = 0;

@@ -1,11 +1,12 @@
 #pragma once
 
-#include <boost/asio/steady_timer.hpp>
+#include <chrono>
 #include <memory>
 #include <thread>
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "net/acceptor.h"
 #include "net/socket.h"
 #include "security/address.h"
 #include "security/security.h"
@@ -33,7 +34,7 @@ class Listener {
   // Stops the threads, whatever connections remain.
   ~Listener();
 
-  int port() const { return port_; }
+  int port() const { return acceptor_.port(); }
 
   // Stops accepting, and waits for the connections to end, for at most two seconds.
   void Drain();
@@ -41,15 +42,12 @@ class Listener {
  private:
   explicit Listener(std::vector<std::shared_ptr<Worker>> workers);
 
-  absl::Status Listen(const HostPort& address);
-  void Accept();
+  void Deal(boost::asio::ip::tcp::socket accepted);
 
   std::vector<std::shared_ptr<Worker>> workers_;
-  boost::asio::ip::tcp::acceptor acceptor_;  // on the first worker's loop, as is pause_
-  boost::asio::steady_timer pause_;
+  Acceptor acceptor_;  // on the first worker's loop
   std::vector<std::thread> threads_;
   size_t turn_ = 0;
-  int port_ = 0;
 };
 
 }  // namespace genpin::net

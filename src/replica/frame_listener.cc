@@ -5,7 +5,6 @@
 
 #include "absl/log/log.h"
 #include "base/status.h"
-#include "security/address.h"
 #include "wire/timer.h"
 
 namespace genpin {
@@ -17,7 +16,6 @@ using boost::asio::ip::tcp;
 constexpr size_t kMostConnections = 2048;
 constexpr int64_t kMostBytes = 512 << 20;
 constexpr Duration kStallLimit = std::chrono::seconds(5);
-constexpr Duration kAcceptRetry = std::chrono::milliseconds(100);
 
 }  // namespace
 
@@ -26,33 +24,18 @@ FrameListener::FrameListener(boost::asio::io_context& io, boost::asio::ssl::cont
       tls_(tls),
       on_frame_(std::move(on_frame)),
       budget_(std::make_shared<ByteBudget>(kMostBytes)),
-      acceptor_(io) {}
+      acceptor_(io, std::bind_front(&FrameListener::Adopt, this)) {}
 
 absl::Status FrameListener::Listen(const std::string& address) {
-  ASSIGN_OR_RETURN(const HostPort local, HostPort::Parse(address));
-  try {
-    acceptor_ =
-        tcp::acceptor(io_, *tcp::resolver(io_).resolve(local.host, std::to_string(local.port)).begin());
-  } catch (const boost::system::system_error& error) {
-    return absl::UnavailableError(absl::StrCat("cannot listen on ", address, ": ", error.code().message(),
-                                               "; choose another --listen"));
-  }
-  Accept();
+  RETURN_IF_ERROR(acceptor_.Listen(address));
   RunEvery(io_, kStallLimit, [this] { CloseStalled(kStallLimit); });
   return absl::OkStatus();
 }
 
-void FrameListener::Accept() {
-  acceptor_.async_accept([this](const boost::system::error_code& error, tcp::socket socket) {
-    if (error) return RunAfter(io_, kAcceptRetry, [this] { Accept(); });
-    // Idle strangers must not keep a gateway out.
-    if (channels_.size() >= kMostConnections) CloseStalled(Duration::zero());
-    if (channels_.size() < kMostConnections) Adopt(std::move(socket));
-    Accept();
-  });
-}
-
 void FrameListener::Adopt(tcp::socket socket) {
+  // Idle strangers must not keep a gateway out.
+  if (channels_.size() >= kMostConnections) CloseStalled(Duration::zero());
+  if (channels_.size() >= kMostConnections) return;
   const uint64_t number = ++last_number_;
   auto on_close = [this, number](const absl::Status& status) {
     LOG_IF_EVERY_N_SEC(WARNING, !absl::IsUnavailable(status), 10)

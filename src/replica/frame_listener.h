@@ -9,6 +9,7 @@
 #include <string>
 
 #include "absl/status/status.h"
+#include "net/acceptor.h"
 #include "wire/channel.h"
 
 namespace genpin {
@@ -22,10 +23,9 @@ class FrameListener {
 
   // Call once.
   absl::Status Listen(const std::string& address);
-  uint16_t port() const { return acceptor_.local_endpoint().port(); }
+  uint16_t port() const { return acceptor_.port(); }
 
  private:
-  void Accept();
   void Adopt(boost::asio::ip::tcp::socket socket);
   void CloseStalled(Duration patience);
 
@@ -33,7 +33,7 @@ class FrameListener {
   boost::asio::ssl::context* const tls_;
   const OnFrame on_frame_;
   const std::shared_ptr<ByteBudget> budget_;
-  boost::asio::ip::tcp::acceptor acceptor_;
+  net::Acceptor acceptor_;
   uint64_t last_number_ = 0;
   std::map<uint64_t, std::shared_ptr<Channel>> channels_;
 };
