@@ -81,12 +81,39 @@ def cost(plan: Plan, meters: dict[str, Any], rate: float) -> dict[str, Any]:
     return roles
 
 
-def counters(meters: dict[str, Any]) -> dict[str, float]:
+def _grown(meters: dict[str, Any]) -> Counter[str]:
     """How much the nodes' counters grew. A node that was restarted counts from its new start."""
     grown: Counter[str] = Counter()
     for meter in meters.values():
         first, last = meter["metrics"]["first"], meter["metrics"]["last"]
         for name, value in last.items():
-            if name.partition("{")[0].endswith(("_total", "_sum", "_count")):
+            if name.partition("{")[0].endswith(("_total", "_sum", "_count", "_bucket")):
                 grown[name] += value - first[name] if value >= first.get(name, np.inf) else value
-    return {name: round(value, 1) for name, value in sorted(grown.items()) if value}
+    return grown
+
+
+def counters(meters: dict[str, Any]) -> dict[str, float]:
+    grown = sorted(_grown(meters).items())
+    return {name: round(value, 1) for name, value in grown if value and "_seconds_" not in name}
+
+
+def steps(meters: dict[str, Any]) -> dict[str, dict[str, float]]:
+    """The nodes' own latency histograms. The p99 is interpolated within a bucket."""
+    grown, result = _grown(meters), {}
+    for name, count in grown.items():
+        if "_seconds_count" not in name or not count:
+            continue
+        family, _, labels = name.partition("_count")
+        prefix = f"{family}_bucket{labels[:-1] + ',' if labels else '{'}le="
+        buckets = sorted(
+            (float(key[len(prefix) + 1 : -2]), below)
+            for key, below in grown.items()
+            if key.startswith(prefix)
+        )
+        bounds, counts = zip((0.0, 0), *buckets[:-1])
+        result[labels.split('"')[1] if labels else family] = {
+            "count": count,
+            "mean_ms": round(1000 * grown[f"{family}_sum{labels}"] / count, 2),
+            "p99_ms": round(1000 * float(np.interp(0.99 * count, counts, bounds)), 1),
+        }
+    return result

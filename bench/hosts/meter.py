@@ -2,10 +2,11 @@
 
 import os
 import time
+from collections import defaultdict
 from pathlib import Path
 from typing import Any
 
-from plan import DIRECT, PORTS
+from plan import DIRECT
 from servers import Server
 
 _TICKS = os.sysconf("SC_CLK_TCK")
@@ -26,17 +27,17 @@ def _machine() -> dict[str, float]:
 
 
 def _metrics(servers: list[Server]) -> dict[str, float]:
-    samples: dict[str, float] = {}
+    samples: dict[str, float] = defaultdict(float)
     for server in servers:
         if server.role not in ("gateway", "replica"):
             continue
         try:
-            with DIRECT.open(f"http://127.0.0.1:{PORTS[server.role] + 1}/metrics", timeout=2) as reply:
+            with DIRECT.open(f"http://127.0.0.1:{server.port + 1}/metrics", timeout=2) as reply:
                 lines = reply.read().decode().splitlines()
         except OSError:  # A run may kill it.
             continue
-        rows = (line.rpartition(" ") for line in lines if line.startswith("genpin_"))
-        samples |= {name: float(value) for name, _, value in rows}
+        for name, _, value in (line.rpartition(" ") for line in lines if line.startswith("genpin_")):
+            samples[name] += float(value)
     return samples
 
 
@@ -51,7 +52,8 @@ def measure(servers: list[Server], start: float, seconds: int) -> dict[str, Any]
         time.sleep(max(0, start + second - time.time()))
         now = _machine()
         for server in servers:
-            now[server.role], resident = _process(server.pid())
+            seconds_used, resident = _process(server.pid())
+            now[server.role] = now.get(server.role, 0) + seconds_used
             memory[server.role] = max(memory.get(server.role, 0), resident)
         for name in before:
             cpu.setdefault(name, []).append(round(max(0, now[name] - before[name]), 2))

@@ -115,6 +115,7 @@ def report(plan: Plan, _me: Host, flags: argparse.Namespace) -> None:
     result["rate"] = round(len(events) / len(meters[plan.names("load")[0]]["cpu"]["machine"]))
     result["roles"] = figures.cost(plan, meters, result["rate"])
     result["counters"] = figures.counters(meters)
+    result["steps"] = figures.steps(meters)
     result["generator_max_lag_ms"] = max(
         meters[n]["load"]["generator_max_lag_ms"] for n in plan.names("load")
     )

@@ -18,10 +18,15 @@ ENVIRONMENT = os.environ | {"AWS_EC2_METADATA_DISABLED": "true", "GENPIN_STRAGGL
 class Server:
     role: str
     directory: Path
+    number: int = 0  # among this host's servers of that role
 
     @property
     def data(self) -> Path:
-        return self.directory / self.role
+        return self.directory / f"{self.role}{self.number or ''}"
+
+    @property
+    def port(self) -> int:
+        return PORTS[self.role] + 100 * self.number
 
     def pid(self) -> int | None:
         """A pid file can outlive its process, so the process must still name our data directory."""
@@ -49,7 +54,11 @@ class Server:
 
 
 def servers_of(me: Host, directory: Path) -> list[Server]:
-    return [Server(role, directory.resolve()) for role in me.roles if role not in ("load", "operator")]
+    return [
+        Server(role, directory.resolve(), me.roles[:place].count(role))
+        for place, role in enumerate(me.roles)
+        if role not in ("load", "operator")
+    ]
 
 
 def command_of(server: Server, plan: Plan, me: Host, flags: argparse.Namespace) -> list[str]:
@@ -57,7 +66,7 @@ def command_of(server: Server, plan: Plan, me: Host, flags: argparse.Namespace) 
         return _seaweed(server, plan, me)
     if server.role == "etcd":
         return _etcd(server, plan, me)
-    port = PORTS[server.role]
+    port = server.port
     command = ["genpin", server.role, *plan.cluster_flags(), "--insecure", "--zone", me.zone]
     command += [f"--listen=0.0.0.0:{port}", f"--advertise={me.name}:{port}", f"--data-dir={server.data}"]
     if server.role == "controller":

@@ -68,7 +68,8 @@ void Admission::Watch(Duration latency, Instant now) {
   }
   // There has been a queue throughout, so this is all that the cluster can do.
   const double capacity = static_cast<double>(period_->finished) / Seconds(now - period_->began).count();
-  const bool too_long = static_cast<double>(in_flight_) > capacity * Seconds(Target() + kLongestQueue).count();
+  const bool too_long =
+      static_cast<double>(in_flight_) > capacity * Seconds(Target() + kLongestQueue).count();
   if (!too_long && now - period_->began < kPatience) return;
   // By Little's law, this much in flight gives the target latency.
   limit_ = std::clamp<double>(capacity * Seconds(Target()).count(), kLeastLimit, kMostWork);

@@ -25,6 +25,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
       : lane_(lane),
         replicas_(replicas),
         name_(name),
+        left_(wave.left),
         turn_(wave.turn),
         on_beat_(wave.on_beat),
         audit_(wave.rounds.front()->audit),
@@ -115,7 +116,9 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
 
   void Settle(Part& part, ShardResult result) {
     if (std::exchange(part.settled, true)) return;
-    part.round->Settle(name_.shard, std::move(result));
+    if (part.round->Settle(name_.shard, std::move(result)) && !audit_) {
+      lane_.metrics.Time(Step::kShards, BootClock::now() - left_);
+    }
     if (++settled_ == parts_.size()) timer_.cancel();
   }
 
@@ -135,6 +138,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   ShardLane& lane_;
   ReplicaSet& replicas_;
   const ShardName name_;
+  const Instant left_;
   const uint64_t turn_;
   const bool on_beat_;
   const bool audit_;

@@ -1,5 +1,7 @@
 #include "gateway/metrics.h"
 
+#include <algorithm>
+
 #include "base/metrics.h"
 
 namespace genpin {
@@ -23,7 +25,18 @@ GatewayMetrics::GatewayMetrics(prometheus::Registry& registry)
       failover_frames(frames_.Add({{"reason", "failover"}})),
       probe_frames(frames_.Add({{"reason", "probe"}})),
       audited(Counter(registry, "genpin_audited_total", "Answers compared with an exact search.")),
-      boost(Gauge(registry, "genpin_search_boost", "Levels of search effort added by the live audit.")) {}
+      boost(Gauge(registry, "genpin_search_boost", "Levels of search effort added by the live audit.")) {
+  auto& family = prometheus::BuildHistogram()
+                     .Name("genpin_step_seconds")
+                     .Help("Time that a group of requests spent in each step.")
+                     .Register(registry);
+  std::ranges::transform(std::array{"gather", "plan", "tick", "shards", "merge"}, steps_.begin(),
+                         [&](const char* name) { return &family.Add({{"step", name}}, LatencyBounds()); });
+}
+
+void GatewayMetrics::Time(Step step, Duration took) {
+  steps_[static_cast<size_t>(step)]->Observe(std::chrono::duration<double>(took).count());
+}
 
 void GatewayMetrics::CountRefusals(absl::StatusCode code, size_t count) {
   refused.Increment(static_cast<double>(count));

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <array>
 #include <atomic>
+#include <cstdint>
 
 #include "absl/status/status.h"
 #include "prometheus/counter.h"
@@ -10,6 +12,9 @@
 
 namespace genpin {
 
+// Where a group of requests spends its time, in order. A further round repeats all but the first.
+enum class Step : uint8_t { kGather, kPlan, kTick, kShards, kMerge };
+
 // Thread-safe. The registry must outlive it.
 class GatewayMetrics {
   // First, as the counters below are made from them.
@@ -17,11 +22,13 @@ class GatewayMetrics {
   prometheus::Family<prometheus::Counter>& refusals_;
   prometheus::Family<prometheus::Counter>& frames_;
   prometheus::Registry& registry_;
+  std::array<prometheus::Histogram*, 5> steps_{};
   std::atomic<double> live_recall_ = -1;  // negative until the first audit
 
  public:
   explicit GatewayMetrics(prometheus::Registry& registry);
 
+  void Time(Step step, Duration took);
   void CountRefusals(absl::StatusCode code, size_t count);
   // The series appear with the first audit, so that "not measured" never reads as zero.
   void SetLiveRecall(double mean, double worst);

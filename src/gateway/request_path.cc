@@ -41,9 +41,10 @@ class Flight : public std::enable_shared_from_this<Flight> {
           path.workers.io(), kFloorRecheck,
           [&path, floor, tickets = std::move(tickets)]() mutable { Start(path, std::move(tickets), floor); });
     }
+    path.metrics.Time(Step::kGather, now - tickets.front().call->arrived);
     const auto flight = std::make_shared<Flight>(path, *std::move(pin), std::move(tickets));
     flight->Embed();
-    flight->Scatter();
+    flight->Scatter(now);
   }
 
   Flight(const RequestPath& path, Pin pin, std::vector<Ticket> tickets)
@@ -105,7 +106,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
   }
 
   // Plans a round, and sends it to the replicas that hold the pinned generation.
-  void Scatter() {
+  void Scatter(Instant began) {
     const Instant now = BootClock::now();
     const std::optional<Instant> deadline = DropLate(now);
     if (!deadline) return;
@@ -114,12 +115,15 @@ class Flight : public std::enable_shared_from_this<Flight> {
     }
     auto merge = [self = shared_from_this()](std::vector<ShardResult> results) mutable {
       EventLoop& workers = self->path_.workers;
-      workers.Post([self = std::move(self), results = std::move(results)] { self->Merge(results); });
+      workers.Post([self = std::move(self), results = std::move(results), replied = BootClock::now()] {
+        self->Merge(results, replied);
+      });
     };
+    auto round = std::make_shared<SearchRound>(generation_.key, search_->Plan(), GiveUpTime(now, *deadline),
+                                               /*audit=*/false, std::move(merge));
     path_.metrics.rounds.Increment();
-    path_.scatter.Submit(std::make_shared<SearchRound>(generation_.key, search_->Plan(),
-                                                       GiveUpTime(now, *deadline),
-                                                       /*audit=*/false, std::move(merge)));
+    path_.metrics.Time(Step::kPlan, round->planned - began);
+    path_.scatter.Submit(std::move(round));
   }
 
   // Returns the earliest deadline of the requests that are left, if any are.
@@ -139,7 +143,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
   }
 
   // Each reply has been checked to name this cluster, generation, manifest and shard (link.cc).
-  void Merge(const std::vector<ShardResult>& results) {
+  void Merge(const std::vector<ShardResult>& results, Instant replied) {
     std::vector<std::string_view> replies(results.size());
     uint64_t cpu_us = 0;
     bool behind = false;
@@ -159,9 +163,11 @@ class Flight : public std::enable_shared_from_this<Flight> {
       search_->Merge(replies,
                      [&](size_t query, const Answer& answer) { Verify(query, answer, now, outcomes); });
     }
+    const Instant merged = BootClock::now();
+    path_.metrics.Time(Step::kMerge, merged - replied);
     if (search_->finished()) return;
     path_.metrics.later_rounds.Increment(static_cast<double>(search_->open()));
-    Scatter();
+    Scatter(merged);
   }
 
   // Load is never a reason for a partial answer, which would take a further round too.

@@ -48,16 +48,19 @@ class SearchRound {
         unsettled_(results_.size()),
         done_(std::move(done)) {}
 
-  // Call once for each shard, from any thread.
-  void Settle(uint32_t shard, ShardResult result) {
+  // Call once for each shard, from any thread. Returns whether that was the last.
+  bool Settle(uint32_t shard, ShardResult result) {
     results_[shard] = std::move(result);
-    if (--unsettled_ == 0) std::exchange(done_, nullptr)(std::move(results_));
+    if (--unsettled_ > 0) return false;
+    std::exchange(done_, nullptr)(std::move(results_));
+    return true;
   }
 
   const GenerationKey key;
   const std::vector<std::string> requests;  // by shard; empty if it is not asked
   const Instant give_up;
   const bool audit;
+  const Instant planned = BootClock::now();
 
  private:
   std::vector<ShardResult> results_;
@@ -68,6 +71,7 @@ class SearchRound {
 // Rounds of one generation that leave together, in one frame for each shard.
 struct Wave {
   std::vector<std::shared_ptr<SearchRound>> rounds;
+  Instant left;
   // Picks the replicas. Gateways whose clocks agree have the same turn at the same time.
   uint64_t turn = 0;
   bool on_beat = false;  // it leaves on a tick of the longest kind, as do other busy gateways' waves

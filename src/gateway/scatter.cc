@@ -15,7 +15,8 @@ constexpr size_t kMostShards = size_t{1} << 16;
 constexpr int64_t kLaneBytes = int64_t{4} << 30;
 
 std::vector<Wave> GroupIntoWaves(std::vector<std::shared_ptr<SearchRound>> rounds, const Pace& pace) {
-  const Wave empty{.turn = Pace::Turn(), .on_beat = pace.tick() == Pace::kLongestTick};
+  const Wave empty{
+      .left = BootClock::now(), .turn = Pace::Turn(), .on_beat = pace.tick() == Pace::kLongestTick};
   std::vector<Wave> waves;
   for (std::shared_ptr<SearchRound>& round : rounds) {
     auto wave = std::ranges::find_if(waves, [&](const Wave& other) {
@@ -89,7 +90,7 @@ class Scatter::LaneThread {
 
 Scatter::Scatter(ScatterOptions options, boost::asio::io_context& clock, const Pace& pace,
                  GatewayMetrics& metrics)
-    : options_(std::move(options)), clock_(clock), pace_(pace), unreachable_(kMostShards) {
+    : options_(std::move(options)), clock_(clock), pace_(pace), metrics_(metrics), unreachable_(kMostShards) {
   for (size_t i = 0; i < options_.threads; ++i)
     lanes_.push_back(std::make_unique<LaneThread>(*this, i, metrics));
 }
@@ -119,6 +120,7 @@ void Scatter::SendWaves() {
   }
   for (Wave& grouped : GroupIntoWaves(std::move(rounds), pace_)) {
     const auto wave = std::make_shared<const Wave>(std::move(grouped));
+    for (const auto& round : wave->rounds) metrics_.Time(Step::kTick, wave->left - round->planned);
     const size_t lanes = std::min(lanes_.size(), wave->rounds.front()->requests.size());
     for (size_t i = 0; i < lanes; ++i) lanes_[i]->Send(wave);
   }

@@ -51,6 +51,7 @@ class Scatter {
   const ScatterOptions options_;
   boost::asio::io_context& clock_;
   const Pace& pace_;
+  GatewayMetrics& metrics_;
   std::vector<std::atomic<uint64_t>> unreachable_;  // by shard
   std::vector<std::unique_ptr<LaneThread>> lanes_;
 

@@ -18,8 +18,8 @@ absl::Status Acceptor::Listen(const std::string& address) try {
   Accept();
   return absl::OkStatus();
 } catch (const boost::system::system_error& error) {
-  return absl::UnavailableError(absl::StrCat("cannot listen on ", address, ": ", error.code().message(),
-                                             "; choose another address"));
+  return absl::UnavailableError(
+      absl::StrCat("cannot listen on ", address, ": ", error.code().message(), "; choose another address"));
 }
 
 void Acceptor::Accept() {

@@ -28,6 +28,8 @@ double P99Seconds(const std::vector<uint64_t>& cumulative) {
 
 }  // namespace
 
+prometheus::Histogram::BucketBoundaries LatencyBounds() { return {kBounds.begin(), kBounds.end()}; }
+
 LatencyTally::LatencyTally() : counts_(kBounds.size() + 1) {}
 
 void LatencyTally::Add(Duration latency, size_t requests) {
@@ -37,8 +39,8 @@ void LatencyTally::Add(Duration latency, size_t requests) {
 }
 
 LatencyMetric::LatencyMetric(prometheus::Registry& registry, const std::string& name, const std::string& help)
-    : histogram_(prometheus::BuildHistogram().Name(name).Help(help).Register(registry).Add(
-          {}, prometheus::Histogram::BucketBoundaries(kBounds.begin(), kBounds.end()))),
+    : histogram_(
+          prometheus::BuildHistogram().Name(name).Help(help).Register(registry).Add({}, LatencyBounds())),
       reported_counts_(kBounds.size() + 1) {}
 
 void LatencyMetric::Add(const LatencyTally& tally) {

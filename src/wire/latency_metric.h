@@ -11,6 +11,9 @@
 
 namespace genpin {
 
+// The buckets of every latency histogram, in seconds.
+prometheus::Histogram::BucketBoundaries LatencyBounds();
+
 // Latencies that one thread has seen, to be added to a LatencyMetric under one lock.
 class LatencyTally {
  public:
