@@ -84,7 +84,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
       frame.sections.push_back(part.round->requests[name_.shard]);
       last_use = std::max(last_use, part.round->give_up);
     }
-    frame.header.time_left_us = (last_use - now) / std::chrono::microseconds(1);
+    frame.header.time_us = (last_use - now) / std::chrono::microseconds(1);
     link.Send(std::move(frame), [self = shared_from_this()](const Frame* reply) { self->OnReply(reply); });
     counter.Increment();
     tried_.push_back(&link);
@@ -97,7 +97,10 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     if (reply == nullptr) return Advance();
     const auto cpu_us = static_cast<uint32_t>(reply->header.cpu_us / parts_.size());
     for (size_t i = 0; i < parts_.size(); ++i) {
-      Settle(parts_[i], {.cpu_us = cpu_us, .reply = reply->sections[i], .storage = reply->storage});
+      Settle(parts_[i], {.cpu_us = cpu_us,
+                         .scan_us = reply->header.time_us,
+                         .reply = reply->sections[i],
+                         .storage = reply->storage});
     }
   }
 

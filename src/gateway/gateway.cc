@@ -32,7 +32,7 @@ class Pipeline final : public CandidateSource {
                   .hedging = hedging},
                  clock_.io(), pace_, metrics),
         audit_(scatter_, workers_, metrics),
-        path_{node, intake_, scatter_, audit_, metrics, workers_} {}
+        path_{node, intake_, pace_, scatter_, audit_, metrics, workers_} {}
 
   ~Pipeline() override {
     clock_.Stop();

@@ -5,6 +5,7 @@
 #include <cstddef>
 
 #include "base/clock.h"
+#include "gateway/running_p95.h"
 
 namespace genpin {
 
@@ -20,14 +21,11 @@ class HedgePolicy {
 
   // Well beyond the usual latency, so that few healthy frames are sent twice.
   Duration delay() const {
-    return std::max(kShortestDelay, std::chrono::duration_cast<Duration>(1.3 * p95_));
+    const Duration usual = replies_.value();
+    return std::max(kShortestDelay, usual + std::min(usual * 3 / 10, kWidestMargin));
   }
 
-  // Steps of 19 up to 1 down come to rest where one reply in twenty is slower.
-  void ObserveReply(Duration latency) {
-    constexpr double kStep = 0.001;
-    p95_ = std::clamp(p95_ * (latency > p95_ ? 1 + 19 * kStep : 1 - kStep), kLowest, kHighest);
-  }
+  void ObserveReply(Duration latency) { replies_.Observe(latency); }
 
   void EarnFromFrame() { tokens_ = std::min(burst_, tokens_ + kShare); }
 
@@ -38,13 +36,12 @@ class HedgePolicy {
   }
 
  private:
-  using Estimate = std::chrono::duration<double, std::milli>;
   static constexpr Duration kShortestDelay = std::chrono::milliseconds(3);
   static constexpr double kLeastBurst = 4;
-  static constexpr Estimate kLowest{2};
-  static constexpr Estimate kHighest{200};
+  static constexpr Duration kWidestMargin = std::chrono::milliseconds(2);
 
-  Estimate p95_{5};
+  RunningP95 replies_{std::chrono::milliseconds(2), std::chrono::milliseconds(5),
+                      std::chrono::milliseconds(200)};
   double burst_ = kLeastBurst;
   double tokens_ = kLeastBurst;
 };

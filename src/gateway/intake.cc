@@ -51,7 +51,7 @@ std::vector<Ticket> Intake::Add(const std::shared_ptr<Call>& call, Duration life
       group.tickets.push_back(std::move(ticket));
       if (group.work >= group_work_) closed.push_back(std::exchange(group, {}).tickets);
     }
-    const Duration linger = pace_.tick() / 3;
+    const Duration linger = pace_.Linger(pace_.UntilNextTick());
     linger == Duration::zero() ? CloseAll(closed) : CloseLater(linger);
   }
   for (std::vector<Ticket>& tickets : closed) dispatch_(std::move(tickets));

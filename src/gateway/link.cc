@@ -58,6 +58,7 @@ void ReplicaLink::Disconnect() {
   if (channel_) std::exchange(channel_, nullptr)->Close();
   greeted_ = draining_ = false;
   silent_upkeeps_ = late_replies_ = 0;
+  latency_ = {};
   retired_below_ = 0;
   verdicts_.clear();
   upkeeps_until_retry_ = failures_ = std::min(failures_ + 1, kLongestRetry);
@@ -127,8 +128,12 @@ void ReplicaLink::OnFrame(const Frame& reply) {
   const Sent sent = std::move(waiting.extract(found).mapped());
   last_heard_ = BootClock::now();
   if (answered && sent.sections > 0 && &waiting == &scans_) {
-    late_replies_ = last_heard_ - sent.at > 2 * lane_.hedges.delay() ? late_replies_ + 1 : 0;
-    lane_.hedges.ObserveReply(last_heard_ - sent.at);
+    const Duration took = last_heard_ - sent.at;
+    const Duration very_late = 2 * lane_.hedges.delay();
+    late_replies_ = took > very_late ? late_replies_ + 1 : 0;
+    const Duration counted = std::min(took, very_late);  // so that one straggler says little
+    latency_ = latency_ == Duration::zero() ? counted : latency_ + (counted - latency_) / 8;
+    lane_.hedges.ObserveReply(took);
   }
   Learn(sent, reply.header, answered);
   if (sent.on_reply) sent.on_reply(answered ? &reply : nullptr);

@@ -46,6 +46,8 @@ class ReplicaLink {
   Standing StandingFor(const ShardName& name, Instant now);
   // Whether a slow replica is due a copy of a real frame, to show that it has recovered.
   bool WantsProbe(Instant now) const;
+  // A running mean of its replies' latency, or zero before the first.
+  Duration latency() const { return latency_; }
   Instant last_heard() const { return last_heard_; }
   // The floor that came with the last kRetired, or 0.
   uint64_t retired_below() const { return retired_below_; }
@@ -88,6 +90,7 @@ class ReplicaLink {
   std::map<uint64_t, Sent> audits_;
   Instant last_heard_;
   Instant last_sent_;
+  Duration latency_{};
   int late_replies_ = 0;  // in a row
   bool draining_ = false;
   uint64_t retired_below_ = 0;

@@ -7,6 +7,10 @@ constexpr Duration kWindow = std::chrono::milliseconds(100);
 // The tick may grow on this few arrivals, since each that goes alone costs a frame to every shard. It
 // shrinks only at the end of a window.
 constexpr size_t kEnoughArrivals = 16;
+// A scan this long gains little from more queries, and all of them wait for it. So the beat doubles,
+// until scans are so short that halving it again would leave them well under that.
+constexpr Duration kLongScan = std::chrono::milliseconds(6);
+constexpr Duration kShortScan = std::chrono::milliseconds(2);
 
 Duration TickFor(double requests_per_second) {
   if (requests_per_second >= 2000) return Pace::kLongestTick;
@@ -23,10 +27,17 @@ void Pace::Count(size_t requests, Instant now) {
   arrivals_ += requests;
   const std::chrono::duration<double> elapsed = now - window_began_;
   const Duration fitting = TickFor(static_cast<double>(arrivals_) / elapsed.count());
-  if (elapsed < kWindow && (arrivals_ < kEnoughArrivals || fitting <= tick())) return;
-  tick_.store(fitting, std::memory_order_relaxed);
+  if (elapsed < kWindow && (arrivals_ < kEnoughArrivals || fitting <= for_rate_.load())) return;
+  for_rate_ = fitting;
   window_began_ = now;
   arrivals_ = 0;
+}
+
+void Pace::ObserveScan(Duration took) {
+  const Duration mean = scan_.load() + (took - scan_.load()) / 64;
+  scan_ = mean;
+  if (mean > kLongScan) beat_ = kLongestTick / 2;
+  if (mean < kShortScan) beat_ = kLongestTick;
 }
 
 Duration Pace::UntilNextTick() const {
@@ -34,6 +45,13 @@ Duration Pace::UntilNextTick() const {
   return period == Duration::zero() ? period : period - WallTime() % period;
 }
 
-uint64_t Pace::Turn() { return WallTime() / kLongestTick; }
+uint64_t Pace::Turn() const { return WallTime() / beat_.load(); }
+
+Duration Pace::Linger(Duration until_tick) const {
+  const Duration period = tick();
+  if (period == Duration::zero()) return period;
+  const Duration until_last_call = period - (planning_.value() + kLongestTick - until_tick) % period;
+  return std::min(period / 3, until_last_call);
+}
 
 }  // namespace genpin

@@ -36,5 +36,26 @@ TEST_F(PaceTest, AShortGapKeepsTheTickAndALongOneEndsIt) {
   EXPECT_EQ(pace_.tick(), Duration::zero());
 }
 
+TEST_F(PaceTest, TheLastGroupOfATickClosesInTimeToBePlanned) {
+  Arrive(20, microseconds(50));
+  for (int i = 0; i < 1000; ++i) pace_.ObservePlanning(milliseconds(2));
+  EXPECT_EQ(pace_.Linger(milliseconds(7)), Pace::kLongestTick / 3);
+  EXPECT_NEAR(pace_.Linger(milliseconds(3)) / microseconds(1), 1000, 50);
+  EXPECT_EQ(pace_.Linger(milliseconds(1)), Pace::kLongestTick / 3);
+}
+
+TEST_F(PaceTest, LongScansHalveTheTickUntilTheyAreShort) {
+  Arrive(20, microseconds(50));
+  const auto tick_after = [&](Duration scan) {
+    for (int i = 0; i < 500; ++i) pace_.ObserveScan(scan);
+    return pace_.tick();
+  };
+  EXPECT_EQ(tick_after(milliseconds(4)), Pace::kLongestTick);
+  EXPECT_EQ(tick_after(milliseconds(8)), Pace::kLongestTick / 2);
+  EXPECT_EQ(tick_after(milliseconds(4)), Pace::kLongestTick / 2);
+  EXPECT_TRUE(pace_.on_beat());
+  EXPECT_EQ(tick_after(milliseconds(1)), Pace::kLongestTick);
+}
+
 }  // namespace
 }  // namespace genpin

@@ -18,6 +18,17 @@ size_t CellOffset(size_t replicas) {
   return kReplicasInCell * (kDraw % std::max<size_t>(1, replicas / kReplicasInCell));
 }
 
+// Machines differ in speed, and one that is given more than it can scan delays every request. So a
+// replica that is much slower than the fastest loses some of its turns, and the slower the more.
+bool KeepsItsTurn(const ReplicaLink& due, const ReplicaLink& fastest) {
+  constexpr double kLeastShare = 0.1;  // enough to see it recover
+  const Duration tolerated = fastest.latency() * 5 / 4 + std::chrono::milliseconds(3);
+  if (fastest.latency() == Duration::zero() || due.latency() <= tolerated) return true;
+  const double ratio = std::chrono::duration<double>(tolerated) / due.latency();
+  thread_local absl::InsecureBitGen random;
+  return absl::Bernoulli(random, std::max(kLeastShare, ratio * ratio));
+}
+
 }  // namespace
 
 void ReplicaSet::Update(std::span<const ReplicaEntry* const> entries) {
@@ -68,7 +79,9 @@ ReplicaSet::Choice ReplicaSet::Choose(const ShardName& name, uint64_t turn,
   // The shard's number is added so that one zone or host does not get a whole wave.
   const uint64_t place = turn + name.shard + CellOffset(links_.size());
   ReplicaLink* due = links_[place % links_.size()].get();
-  choice.link = absl::c_linear_search(equals, due) ? due : equals[place / links_.size() % equals.size()];
+  if (!absl::c_linear_search(equals, due)) due = equals[place / links_.size() % equals.size()];
+  ReplicaLink* fastest = std::ranges::min(equals, {}, &ReplicaLink::latency);
+  choice.link = KeepsItsTurn(*due, *fastest) ? due : fastest;
   if (choice.probe == choice.link) choice.probe = nullptr;
   return choice;
 }

@@ -146,16 +146,19 @@ class Flight : public std::enable_shared_from_this<Flight> {
   void Merge(const std::vector<ShardResult>& results, Instant replied) {
     std::vector<std::string_view> replies(results.size());
     uint64_t cpu_us = 0;
+    uint64_t scans_us = 0;
     bool behind = false;
     for (uint32_t shard = 0; shard < results.size(); ++shard) {
       if (results[shard].floor != 0) return Restart(results[shard].floor);
       if (results[shard].lost) search_->Lose(shard);
       replies[shard] = results[shard].reply;
       cpu_us += results[shard].cpu_us;
+      scans_us += results[shard].scan_us;
       behind = behind || results[shard].timeout == Timeout::kBehind;
       waited_in_vain_ = waited_in_vain_ || results[shard].timeout != Timeout::kNone;
     }
     path_.audit.Earn(cpu_us);
+    path_.pace.ObserveScan(std::chrono::microseconds(scans_us / results.size()));
     if (behind && ShedAsOverload()) return;
     {
       Outcomes outcomes(path_.intake, path_.metrics);
@@ -223,8 +226,10 @@ class Flight : public std::enable_shared_from_this<Flight> {
 }  // namespace
 
 void Serve(const RequestPath& path, std::vector<Ticket> tickets) {
-  path.workers.Post(
-      [&path, tickets = std::move(tickets)]() mutable { Flight::Start(path, std::move(tickets), 0); });
+  path.workers.Post([&path, tickets = std::move(tickets), closed = BootClock::now()]() mutable {
+    Flight::Start(path, std::move(tickets), 0);
+    path.pace.ObservePlanning(BootClock::now() - closed);
+  });
 }
 
 }  // namespace genpin

@@ -15,6 +15,7 @@ namespace genpin {
 struct RequestPath {
   Node& node;
   Intake& intake;
+  Pace& pace;
   Scatter& scatter;
   Audit& audit;
   GatewayMetrics& metrics;

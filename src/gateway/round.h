@@ -27,7 +27,8 @@ struct ShardResult {
   Timeout timeout = Timeout::kNone;
   // If lost: a replica has retired the generation, and says that the floor is this. Otherwise 0.
   uint64_t floor = 0;
-  uint32_t cpu_us = 0;
+  uint32_t cpu_us = 0;   // this round's share of the scan
+  uint32_t scan_us = 0;  // the whole scan
   std::string_view reply;
   std::shared_ptr<const void> storage;  // keeps `reply` valid
 };
@@ -74,7 +75,7 @@ struct Wave {
   Instant left;
   // Picks the replicas. Gateways whose clocks agree have the same turn at the same time.
   uint64_t turn = 0;
-  bool on_beat = false;  // it leaves on a tick of the longest kind, as do other busy gateways' waves
+  bool on_beat = false;  // other busy gateways' waves leave at the same moment
 };
 
 }  // namespace genpin

@@ -15,8 +15,7 @@ constexpr size_t kMostShards = size_t{1} << 16;
 constexpr int64_t kLaneBytes = int64_t{4} << 30;
 
 std::vector<Wave> GroupIntoWaves(std::vector<std::shared_ptr<SearchRound>> rounds, const Pace& pace) {
-  const Wave empty{
-      .left = BootClock::now(), .turn = Pace::Turn(), .on_beat = pace.tick() == Pace::kLongestTick};
+  const Wave empty{.left = BootClock::now(), .turn = pace.Turn(), .on_beat = pace.on_beat()};
   std::vector<Wave> waves;
   for (std::shared_ptr<SearchRound>& round : rounds) {
     auto wave = std::ranges::find_if(waves, [&](const Wave& other) {

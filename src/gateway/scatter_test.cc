@@ -142,6 +142,24 @@ TEST_F(ScatterTest, HedgesPastTwoSilentReplicas) {
   EXPECT_GE(metrics_.hedge_frames.Value(), 1);
 }
 
+TEST_F(ScatterTest, ASlowerReplicaGetsFewerTurns) {
+  const auto taking = [](Duration time) {
+    return [time](Frame&, Channel&) {
+      std::this_thread::sleep_for(time);
+      return true;
+    };
+  };
+  // Neither is late, since the slower one sets what is usual.
+  const FakeReplica slow(taking(milliseconds(10)));
+  const FakeReplica fast(taking(milliseconds(1)));
+  Start({&slow, &fast});
+  for (int i = 0; i < 300; ++i) {
+    ASSERT_EQ(Ask().reply, "query");
+    std::this_thread::sleep_for(milliseconds(i % 11));
+  }
+  EXPECT_LT(slow.scans(), 120);
+}
+
 TEST_F(ScatterTest, GivesUpASilentShardAtTheRoundsTime) {
   const FakeReplica silent(IgnoreScans);
   Start({&silent});

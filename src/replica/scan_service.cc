@@ -37,7 +37,7 @@ ReplicaMetrics::ReplicaMetrics(prometheus::Registry& registry)
                          "Frames that were late, found no room, or named data that is not held.")) {}
 
 bool ScanService::Job::Expired(Instant now) const {
-  return now - arrived > microseconds(request.header.time_left_us);
+  return now - arrived > microseconds(request.header.time_us);
 }
 
 const Shard& ScanService::Job::shard() const {

@@ -82,8 +82,8 @@ class ScanServiceTest : public testing::Test {
     return replies_[id];
   }
 
-  const Frame& Ask(const ShardName& name, uint32_t time_left_us = kAmpleTimeUs) {
-    return Await(Send({.header = {.time_left_us = time_left_us, .name = name}, .sections = {RequestFor(0)}}));
+  const Frame& Ask(const ShardName& name, uint32_t time_us = kAmpleTimeUs) {
+    return Await(Send({.header = {.time_us = time_us, .name = name}, .sections = {RequestFor(0)}}));
   }
 
   const Path directory_ = Path(testing::TempDir()) / absl::StrCat("scan_service_", getpid());
@@ -108,8 +108,8 @@ TEST_F(ScanServiceTest, EachSectionOfEachFrameGetsItsOwnReply) {
   for (size_t i = 0; i < 12; ++i) {
     const std::vector<std::string_view> sections(requests.begin() + i % 4, requests.end());
     const FrameKind kind = i == 5 ? FrameKind::kAudit : FrameKind::kScan;
-    sent[Send({.header = {.kind = kind, .time_left_us = kAmpleTimeUs, .name = kName},
-               .sections = sections})] = sections;
+    sent[Send({.header = {.kind = kind, .time_us = kAmpleTimeUs, .name = kName}, .sections = sections})] =
+        sections;
   }
   for (const auto& [id, sections] : sent) {
     const Frame& reply = Await(id);
@@ -136,7 +136,7 @@ TEST_F(ScanServiceTest, NamesTheFloorForARetiredGeneration) {
 }
 
 TEST_F(ScanServiceTest, DropsAFrameThatNobodyWaitsFor) {
-  EXPECT_EQ(Ask(kName, /*time_left_us=*/0).header.kind, FrameKind::kDropped);
+  EXPECT_EQ(Ask(kName, /*time_us=*/0).header.kind, FrameKind::kDropped);
 }
 
 TEST_F(ScanServiceTest, SaysThatItDrainsAndStillAnswers) {

@@ -11,7 +11,7 @@ namespace genpin {
 namespace {
 
 // Splitting makes each scan shallower, and so dearer. It pays only where one core could not keep up.
-constexpr double kSliceSeconds = 0.004;
+constexpr double kSliceSeconds = 0.0025;
 
 }  // namespace
 
@@ -57,11 +57,13 @@ Scanner::Result Scanner::Scan(const Shard& shard, std::span<const Frame* const> 
   seconds_per_byte_ += (cpu_seconds / bytes - seconds_per_byte_) / 4;
   cores_gained_ += (cpu_seconds / took.count() - cores_gained_) / 4;
 
+  const auto time_us = static_cast<uint32_t>(1e6 * cpu_seconds / static_cast<double>(slices.size()));
   auto next = answers->cbegin();
   for (const Frame* request : requests) {
     const auto first = std::exchange(next, next + std::ssize(request->sections));
     const auto cpu_us = static_cast<uint32_t>(1e6 * cpu_seconds * request->header.body_bytes / bytes);
-    result.replies.push_back({.header = {.cpu_us = cpu_us}, .sections = {first, next}, .storage = answers});
+    result.replies.push_back(
+        {.header = {.time_us = time_us, .cpu_us = cpu_us}, .sections = {first, next}, .storage = answers});
   }
   return result;
 }

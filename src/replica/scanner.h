@@ -25,7 +25,7 @@ struct ReplicaGeneration : Resident {
 class Scanner {
  public:
   struct Result {
-    std::vector<Frame> replies;  // one for each request, with only the sections and `cpu_us` set
+    std::vector<Frame> replies;  // one for each request, with only the sections and the times set
     ScanStats stats;
   };
 

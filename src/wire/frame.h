@@ -53,10 +53,11 @@ struct FrameHeader {
   uint8_t draining = 0;  // replies: the replica is about to stop
   uint8_t sections = 0;
   uint32_t body_bytes = 0;
-  uint64_t id = 0;            // chosen by the gateway, and echoed; replies come in any order
-  uint64_t floor = 0;         // replies: the highest that the replica has heard of
-  uint32_t time_left_us = 0;  // requests: after this long nobody waits for the reply
-  uint32_t cpu_us = 0;        // replies: this frame's share of the scan
+  uint64_t id = 0;     // chosen by the gateway, and echoed; replies come in any order
+  uint64_t floor = 0;  // replies: the highest that the replica has heard of
+  // Requests: after this long nobody waits for the reply. Replies: the scan's CPU time on each of its cores.
+  uint32_t time_us = 0;
+  uint32_t cpu_us = 0;  // replies: this frame's share of the scan
   ShardName name;
 };
 
