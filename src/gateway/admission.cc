@@ -9,6 +9,8 @@ using Seconds = std::chrono::duration<double>;
 using std::chrono_literals::operator""ms;
 
 constexpr Duration kWindow = 25ms;
+constexpr size_t kLeastQueue = 256;  // with less in flight, load is not why requests are slow
+constexpr size_t kLeastLimit = 32;
 constexpr int kOverdueTargets = 8;  // the latency that an overdue request counts as
 // A queue must be able to stand before it is as long as a request lives.
 constexpr Duration kHighestTarget = 200ms;
@@ -24,6 +26,8 @@ constexpr Duration kLongestQueue = 200ms;
 // A limit may be its own cause, since it makes batches smaller. So one that refuses less than this
 // share is lifted for a trial, and stays twice as long each time that it is soon needed again.
 constexpr double kSmallShare = 0.25;
+constexpr Duration kTrial = 2000ms;
+constexpr Duration kPatienceOnTrial = 50ms;
 constexpr Duration kShortestHold = 250ms;
 constexpr Duration kLongestHold = 8000ms;
 
@@ -61,7 +65,7 @@ Duration Admission::Target() const { return std::clamp(Scaled(unloaded_, 1.3), k
 
 void Admission::Watch(Duration latency, Instant now) {
   unloaded_ = std::min(latency, std::max(kTarget / 2, Scaled(unloaded_, kUnloadedRise)));
-  if (latency < kSlowTargets * Target() || in_flight_ < kLeastLimit) return period_.reset();
+  if (latency < kSlowTargets * Target() || in_flight_ < kLeastQueue) return period_.reset();
   if (!period_) {
     period_ = Period{.began = now};
     return;
@@ -70,10 +74,11 @@ void Admission::Watch(Duration latency, Instant now) {
   const double capacity = static_cast<double>(period_->finished) / Seconds(now - period_->began).count();
   const bool too_long =
       static_cast<double>(in_flight_) > capacity * Seconds(Target() + kLongestQueue).count();
-  if (!too_long && now - period_->began < kPatience) return;
+  const bool on_trial = now - lifted_at_ < kTrial;
+  if (!too_long && now - period_->began < (on_trial ? kPatienceOnTrial : kPatience)) return;
   // By Little's law, this much in flight gives the target latency.
   limit_ = std::clamp<double>(capacity * Seconds(Target()).count(), kLeastLimit, kMostWork);
-  hold_ = now - lifted_at_ < kLongestHold ? std::min(2 * hold_, kLongestHold) : kShortestHold;
+  hold_ = on_trial ? std::min(2 * hold_, kLongestHold) : kShortestHold;
   limited_at_ = now;
   period_ = Period{.began = now};
 }

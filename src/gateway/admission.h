@@ -25,7 +25,6 @@ struct Finished {
 class Admission {
  public:
   static constexpr size_t kMostWork = 100'000;  // bounds memory
-  static constexpr size_t kLeastLimit = 256;
   // Mean latency under overload. It leaves room for the spread within 40 ms.
   static constexpr Duration kTarget = std::chrono::milliseconds(24);
 
