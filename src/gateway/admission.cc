@@ -23,6 +23,9 @@ constexpr Duration kPatience = 600ms;
 // or at once if it would take so much longer to work off. Shards are given up after 600 ms.
 constexpr Duration kLongestQueue = 200ms;
 
+// If a limit has fallen for this long to no avail, the model or the network is why requests are slow.
+constexpr Duration kFutile = 1000ms;
+
 // A limit may be its own cause, since it makes batches smaller. So one that refuses less than this
 // share is lifted for a trial, and stays twice as long each time that it is soon needed again.
 constexpr double kSmallShare = 0.25;
@@ -79,17 +82,19 @@ void Admission::Watch(Duration latency, Instant now) {
   // By Little's law, this much in flight gives the target latency.
   limit_ = std::clamp<double>(capacity * Seconds(Target()).count(), kLeastLimit, kMostWork);
   hold_ = on_trial ? std::min(2 * hold_, kLongestHold) : kShortestHold;
-  limited_at_ = now;
+  limited_at_ = on_target_at_ = now;
   period_ = Period{.began = now};
 }
 
 void Admission::Steer(Duration latency, Instant now) {
-  if (backlog_) {
-    period_ = Period{.began = now};
-    return;
+  if (backlog_) period_ = Period{.began = now};
+  if (backlog_ || latency <= Target()) on_target_at_ = now;
+  if (backlog_) return;
+  if (now - on_target_at_ > kFutile) {
+    unloaded_ = latency;
+    return Lift(now);
   }
-  // With next to no queue, the model or the network is the cause.
-  unloaded_ = *limit_ <= kLeastLimit ? latency : std::min(unloaded_, latency);
+  unloaded_ = std::min(unloaded_, latency);
   const double step = std::clamp(Seconds(Target()) / latency, 0.95, 1.05);
   limit_ = std::clamp<double>(*limit_ * step, kLeastLimit, kMostWork);
 }
@@ -99,7 +104,10 @@ void Admission::Question(Instant now) {
   const auto refused = static_cast<double>(period_->refused);
   const bool few = refused < kSmallShare * (refused + static_cast<double>(period_->finished));
   period_ = Period{.began = now};
-  if (refused > 0 && !(few && now - limited_at_ >= hold_)) return;
+  if (refused == 0 || (few && now - limited_at_ >= hold_)) Lift(now);
+}
+
+void Admission::Lift(Instant now) {
   limit_.reset();
   period_.reset();
   lifted_at_ = now;

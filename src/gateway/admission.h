@@ -45,6 +45,7 @@ class Admission {
   void Watch(Duration latency, Instant now);
   void Steer(Duration latency, Instant now);
   void Question(Instant now);
+  void Lift(Instant now);
 
   size_t in_flight_ = 0;
   std::optional<double> limit_;  // only under overload
@@ -57,6 +58,7 @@ class Admission {
   // With a limit, the time since it was last questioned. Without, the time that requests have been slow.
   std::optional<Period> period_;
   Instant limited_at_;
+  Instant on_target_at_;
   Instant lifted_at_;
   Duration hold_{};  // how long a limit that still refuses stays
 };

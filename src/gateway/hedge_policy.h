@@ -20,10 +20,7 @@ class HedgePolicy {
   void FitTo(size_t shards) { burst_ = kLeastBurst + 3 * static_cast<double>(shards); }
 
   // Well beyond the usual latency, so that few healthy frames are sent twice.
-  Duration delay() const {
-    const Duration usual = replies_.value();
-    return std::max(kShortestDelay, usual + std::min(usual * 3 / 10, kWidestMargin));
-  }
+  Duration delay() const { return std::max(kShortestDelay, replies_.value() * 13 / 10); }
 
   void ObserveReply(Duration latency) { replies_.Observe(latency); }
 
@@ -38,7 +35,6 @@ class HedgePolicy {
  private:
   static constexpr Duration kShortestDelay = std::chrono::milliseconds(3);
   static constexpr double kLeastBurst = 4;
-  static constexpr Duration kWidestMargin = std::chrono::milliseconds(2);
 
   RunningP95 replies_{std::chrono::milliseconds(2), std::chrono::milliseconds(5),
                       std::chrono::milliseconds(200)};
