@@ -5,6 +5,8 @@
 
 #include <cstring>
 
+#include "absl/strings/escaping.h"
+
 namespace genpin {
 namespace {
 
@@ -20,6 +22,25 @@ TEST(Frame, SectionsSurviveEncoding) {
   EXPECT_EQ(header.body_bytes, bytes.size() - sizeof header);
   EXPECT_THAT(*SplitBody(std::string_view(bytes).substr(sizeof header), header.sections),
               ElementsAre("ab", "", "cde"));
+}
+
+// Gateways and replicas of different releases meet during an upgrade. Change these bytes only with the
+// version.
+TEST(Frame, Version1IsTheseBytes) {
+  const Frame frame{.header = {.kind = FrameKind::kAnswer,
+                               .on_beat = 1,
+                               .draining = 1,
+                               .id = 0x0102,
+                               .floor = 7,
+                               .time_us = 900,
+                               .cpu_us = 300,
+                               .name = ShardName("cluster", {9, "digest"}, 63)},
+                    .sections = {"a", "bc"}};
+  EXPECT_EQ(absl::BytesToHexString(EncodeHead(frame) + "abc"),
+            "4750494e01000000030101020b00000002010000000000000700000000000000840300002c010000636c757374657200"
+            "000000000000000000000000000000000000000000000000000000000000000064696765737400000000000000000000"
+            "000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000"
+            "09000000000000003f000000000000000100000002000000616263");
 }
 
 TEST(Frame, RefusesABodyThatDisagreesWithItsTable) {
