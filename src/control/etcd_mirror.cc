@@ -1,7 +1,7 @@
 #include "control/etcd_mirror.h"
 
 #include "base/pause.h"
-#include "control/environment.h"
+#include "base/random_delay.h"
 
 namespace genpin {
 namespace {
@@ -11,11 +11,6 @@ using namespace std::chrono_literals;
 constexpr Duration kReadTimeout = 3s;
 constexpr Duration kRetryPause = 200ms;
 constexpr Duration kRereadInterval = 20s;
-
-// Up to twice as long, so that a thousand nodes do not come back at once.
-Duration Jittered(Duration duration) {
-  return duration + Duration(RealEnvironment().Random() % duration.count());
-}
 
 }  // namespace
 
@@ -30,9 +25,9 @@ void EtcdMirror::Follow(const std::stop_token& stop) {
     absl::StatusOr<Etcd::Result> reading = etcd_.Run({.reads = keys_}, kReadTimeout);
     if (!reading.ok()) continue;
     Replace(std::move(reading->values));
-    etcd_.Watch(keys_, reading->revision, Jittered(kRereadInterval), stop,
+    etcd_.Watch(keys_, reading->revision, RandomDelay(kRereadInterval, 2 * kRereadInterval), stop,
                 [this](const std::vector<Etcd::Entry>& changes) { Apply(changes); });
-  } while (Pause(stop, Jittered(kRetryPause)));
+  } while (Pause(stop, RandomDelay(kRetryPause, 2 * kRetryPause)));
 }
 
 void EtcdMirror::Replace(KeyValues values) {

@@ -4,8 +4,8 @@
 #include <utility>
 
 #include "absl/algorithm/container.h"
-#include "absl/random/random.h"
 #include "base/pause.h"
+#include "base/random_delay.h"
 #include "base/status.h"
 #include "control/keys.h"
 #include "node/memory.h"
@@ -25,11 +25,6 @@ constexpr Duration kProgressInterval = 1s;
 constexpr Duration kRetryInterval = 500ms;
 // Bounds the rate of exchanges, and lets changes that come close together share one.
 constexpr Duration kLeastInterval = 20ms;
-
-// Nodes that hear the same news would otherwise stay in step, and come back to etcd all at once.
-Duration Jittered(Duration mean) {
-  return Duration(absl::Uniform(absl::BitGen(), mean.count() / 2, mean.count() * 3 / 2));
-}
 
 std::string WithoutLoad(pb::NodeStatus status) {
   status.clear_memory_bytes();
@@ -130,7 +125,8 @@ absl::Status Heartbeat::Exchange(const pb::NodeStatus& status) {
   }
 
   const Instant began = BootClock::now();
-  quiet_until_ = began + Jittered(kQuietInterval);  // first, so that news during the call is kept
+  // First, so that news during the call is kept.
+  quiet_until_ = began + RandomDelay(kQuietInterval / 2, kQuietInterval * 3 / 2);
   const absl::StatusOr<Etcd::Result> result = etcd_.Run(transaction, kTimeout);
   if (!result.ok()) {
     member_in_etcd_.clear();  // unknown, since the write may have happened
@@ -191,9 +187,7 @@ void Heartbeat::OnWatched(const std::vector<Etcd::Entry>& changes) {
     }
     // Every replica hears of a new record at once, and none needs it urgently. Reading it, and all
     // that follows, would take the cores of a host that has many of them.
-    const Duration delay(
-        absl::Uniform(absl::IntervalClosed, absl::BitGen(), int64_t{0}, spread_.load().count()));
-    quiet_until_ = std::min(quiet_until_.load(), BootClock::now() + delay);
+    quiet_until_ = std::min(quiet_until_.load(), BootClock::now() + RandomDelay(0s, spread_));
     node_.wakeups.heartbeat.Notify();
   }
 }

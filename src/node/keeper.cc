@@ -9,7 +9,7 @@
 
 #include "absl/algorithm/container.h"
 #include "absl/log/log.h"
-#include "absl/random/random.h"
+#include "base/random_delay.h"
 #include "base/status.h"
 #include "base/threads.h"
 #include "node/memory.h"
@@ -76,8 +76,7 @@ Duration Keeper::Step(const std::stop_token& stop) {
   if (step.action == ResidencyStep::Action::kUnload) {
     // Every node hears of an acknowledgement at once. Unless the room is wanted, they spread the work out.
     const Instant now = BootClock::now();
-    if (!unload_at_)
-      unload_at_ = now + Duration(absl::Uniform(absl::BitGen(), int64_t{0}, kUnloadSpread.count()));
+    if (!unload_at_) unload_at_ = now + RandomDelay(0s, kUnloadSpread);
     if (jobs_.empty() && now < *unload_at_) return *unload_at_ - now;
     unload_at_.reset();
     Unload(step.id);
