@@ -98,6 +98,16 @@ def test_a_long_takedown_list_comes_from_a_file_and_a_bad_one_changes_nothing(cl
     assert list(map(int, cluster.run("takedown list").stdout.split())) == sorted(set(ids.tolist()))
 
 
+def test_a_takedown_file_holds_one_id_a_line(cluster, tmp_path):
+    listed = tmp_path / "ids.csv"
+    for line in ("1,234,567", "1 234 567", "1234567\t3", "1.23457E+18"):
+        listed.write_text(f"7\n{line}\n")
+        assert "ids.csv line 2" in cluster.run("takedown add", "--file", listed, check=False).stderr
+    listed.write_text("-5\r\n\r\n 18446744073709551615 \r\n", encoding="utf-8-sig")
+    cluster.run("takedown add", "--file", listed, "12,34")
+    assert cluster.run("takedown list").stdout.split() == ["-5", "-1", "12", "34"]
+
+
 def test_a_spare_takes_over_a_lost_shard(start_cluster, exports):
     cluster = start_cluster(2, 1)
     cluster.publish(exports[0])

@@ -1,12 +1,17 @@
 #include <iostream>
 
+#include "absl/strings/ascii.h"
+#include "absl/strings/escaping.h"
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_split.h"
+#include "absl/strings/strip.h"
 #include "base/file.h"
 #include "cli/operate.h"
 
 namespace genpin {
 namespace {
+
+constexpr size_t kMostQuoted = 60;
 
 struct Arguments {
   std::vector<std::string> ids;
@@ -17,20 +22,39 @@ struct Arguments {
 absl::StatusOr<int64_t> ParseId(std::string_view text) {
   if (int64_t id = 0; absl::SimpleAtoi(text, &id)) return id;
   if (uint64_t id = 0; absl::SimpleAtoi(text, &id)) return static_cast<int64_t>(id);
-  return absl::InvalidArgumentError(absl::StrCat("\"", text, "\" is not an item id; nothing was changed"));
+  return absl::InvalidArgumentError(absl::StrCat("\"", absl::CHexEscape(text.substr(0, kMostQuoted)),
+                                                 "\" is not an item id; nothing was changed"));
+}
+
+// One id a line and nothing else: "1,234,567", or an id beside a count, would take down other items.
+absl::StatusOr<std::vector<int64_t>> ReadIds(const Path& file) {
+  ASSIGN_OR_RETURN(const std::string text, ReadFile(file));
+  std::vector<int64_t> ids;
+  size_t number = 0;
+  for (std::string_view line : absl::StrSplit(text, '\n')) {
+    ++number;
+    line = absl::StripAsciiWhitespace(absl::StripPrefix(line, "\xEF\xBB\xBF"));
+    if (line.empty()) continue;
+    const absl::StatusOr<int64_t> id = ParseId(line);
+    if (!id.ok()) {
+      return absl::InvalidArgumentError(
+          absl::StrCat(file.string(), " line ", number, ": ", id.status().message(),
+                       ". Write UTF-8 text with one whole number on each line, and no header or separators"));
+    }
+    ids.push_back(*id);
+  }
+  return ids;
 }
 
 absl::StatusOr<std::vector<int64_t>> IdsOf(const Arguments& arguments) {
-  std::string text;
-  if (!arguments.file.empty()) {
-    ASSIGN_OR_RETURN(text, ReadFile(arguments.file));
-  }
-  for (const std::string& id : arguments.ids) absl::StrAppend(&text, " ", id);
   std::vector<int64_t> ids;
-  for (const std::string_view word : absl::StrSplit(text, absl::ByAnyChar(" ,\t\r\n"), absl::SkipEmpty())) {
-    ASSIGN_OR_RETURN(ids.emplace_back(), ParseId(word));
+  if (!arguments.file.empty()) {
+    ASSIGN_OR_RETURN(ids, ReadIds(arguments.file));
   }
-  if (ids.empty()) return absl::InvalidArgumentError("give item ids, or --file");
+  for (const std::string& id : arguments.ids) {
+    ASSIGN_OR_RETURN(ids.emplace_back(), ParseId(id));
+  }
+  if (ids.empty()) return absl::InvalidArgumentError("give item ids, or a --file that holds some");
   return ids;
 }
 
@@ -49,7 +73,7 @@ absl::Status Change(Operator& cluster, const std::vector<int64_t>& add, const st
 
 void AddChange(CLI::App& command, bool adds) {
   const auto arguments = std::make_shared<Arguments>();
-  command.add_option("ids", arguments->ids, "Item ids");
+  command.add_option("ids", arguments->ids, "Item ids")->delimiter(',');
   command.add_option("--file", arguments->file, "A file of item ids, one a line")->check(CLI::ExistingFile);
   OnCluster(command, [=](Operator& cluster) -> absl::Status {
     ASSIGN_OR_RETURN(const std::vector<int64_t> ids, IdsOf(*arguments));
