@@ -44,6 +44,23 @@ def test_aborted_and_superseded_generations_fail_their_publish_and_never_serve(s
     assert "does not exist" in serving.run("rollback", "--to", 99, check=False).stderr
 
 
+def test_a_generation_superseded_without_its_publisher_stays_dead_when_etcd_is_restored(serving):
+    controllers, etcd = serving.nodes("controller"), serving.nodes("etcd")
+    serving.kill(*controllers)
+    serving.run("rollback", "--to", 1, "--no-wait")
+    serving.kill(*etcd)
+    for member in etcd:
+        faults.save_disk(member)
+    serving.restart(*etcd)
+    serving.run("rollback", "--to", 1, "--no-wait")
+    assert states(serving)[2] == "superseded"
+    serving.kill(*serving.nodes("etcd"))
+    for member in etcd:
+        faults.restore_disk(member)
+    serving.restart(*etcd, *controllers)
+    assert serving.wait_for_status("an end", lambda status: not status["staged"])["serving"] == 1
+
+
 def store_costly_twin(cluster):
     """Makes id 2 an earlier generation with the files of 1, whose tower is said to take 10 s."""
     store = cluster.directory / "store/default"

@@ -139,14 +139,18 @@ absl::StatusOr<uint64_t> Operator::Stage(const std::string& manifest_digest, con
   ASSIGN_OR_RETURN(claim, catalog().ClaimId(claim));
   const uint64_t id = claim.generation().id();
 
+  uint64_t superseded = 0;
   const absl::Status status = Update([&](pb::Record& record) {
                                 // It is there already if a first attempt's reply was lost.
                                 if (FindInHistory(record, id) != nullptr) return absl::OkStatus();
+                                superseded = record.staged().id();
                                 return StageIn(record, claim, options.accept_cost);
                               }).status();
-  if (status.ok()) return id;
   // The write may have happened, or may yet. Only the verdict makes this failure true.
-  return Bury(id, absl::StrCat("could not be staged: ", status.message()));
+  if (!status.ok()) return Bury(id, absl::StrCat("could not be staged: ", status.message()));
+  // Its own publisher may not be waiting, and a restored etcd would stage it again.
+  if (superseded != 0) catalog().GiveVerdict(superseded, Verdict::kDead).IgnoreError();
+  return id;
 }
 
 absl::StatusOr<uint64_t> Operator::StageRollback(uint64_t to, bool accept_cost) {
