@@ -196,6 +196,28 @@ def test_the_overrides_let_an_unusual_pair_through(start_cluster, index, tmp_pat
     assert known and not any(len(ids) > 1 and ids in real for ids in known)
 
 
+def test_an_export_that_is_overwritten_during_a_publish_damages_no_stored_file(start_cluster, tmp_path):
+    cluster = start_cluster(SHARDS, 1)
+    export = write_export(tmp_path, tower())
+    cluster.publish(export)
+    store, weights = cluster.directory / "store/default", export.directory / "tower.data"
+    served = weights.read_bytes()
+    digest = hashlib.sha256(served).hexdigest()
+
+    # A clean-up's notice holds the second publish between its checks and its uploads.
+    notice = store / "sweeps/notice"
+    notice.parent.mkdir(exist_ok=True)
+    notice.write_text(f"default/files/{digest}")
+    rollout = cluster.start_publish(export, "--no-wait")
+    wait_until(lambda: list(store.glob("reservations/[!.]*")), "the reservation")
+    flip(weights)
+    notice.unlink()
+    result = rollout.result()
+    assert (store / "files" / digest).read_bytes() == served
+    assert result.returncode == 1 and "tower.data" in result.stderr and "has changed" in result.stderr
+    assert cluster.status()["staged"] is None
+
+
 def test_nodes_that_do_not_reproduce_the_known_answers_are_not_ready(start_cluster, tmp_path):
     cluster = start_cluster(SHARDS, 1)
     first = cluster.publish(write_export(tmp_path / "export", tower()))

@@ -3,10 +3,9 @@
 #include <fcntl.h>
 #include <openssl/evp.h>
 
-#include <algorithm>
-
 #include "absl/log/check.h"
 #include "absl/strings/escaping.h"
+#include "base/pieces.h"
 #include "base/status.h"
 
 namespace genpin {
@@ -33,14 +32,11 @@ std::string Sha256Of(std::string_view bytes) {
 
 absl::StatusOr<std::string> Sha256OfFile(const Path& path) {
   ASSIGN_OR_RETURN(const File file, File::Open(path, O_RDONLY));
-  ASSIGN_OR_RETURN(const uint64_t size, file.Size());
   Sha256 hash;
-  std::string buffer(1 << 18, '\0');
-  for (uint64_t offset = 0; offset < size; offset += buffer.size()) {
-    const size_t bytes = std::min<uint64_t>(buffer.size(), size - offset);
-    RETURN_IF_ERROR(file.Read(offset, buffer.data(), bytes));
-    hash.Update({buffer.data(), bytes});
-  }
+  RETURN_IF_ERROR(ReadPieces(file, 0, 1 << 18, [&](std::string_view piece) {
+    hash.Update(piece);
+    return absl::OkStatus();
+  }));
   return hash.Finish();
 }
 

@@ -82,7 +82,7 @@ absl::StatusOr<bool> Catalog::HasPast() const {
 }
 
 absl::Status Catalog::PutFile(const pb::FileRef& file, const Path& source) const {
-  return store_->Upload(FileKey(file.sha256()), source);
+  return store_->Upload(FileKey(file.sha256()), source, file.sha256());
 }
 
 absl::StatusOr<std::string> Catalog::PutManifest(const pb::Manifest& manifest) const {

@@ -58,7 +58,7 @@ class Catalog {
   // empty etcd its record: the cluster might still have another.
   absl::StatusOr<bool> HasPast() const;
 
-  // Replaces a stored copy, so publishing again repairs a damaged one.
+  // Replaces a stored copy, so publishing again repairs a damaged one. Refuses a `source` that has changed.
   absl::Status PutFile(const pb::FileRef& file, const Path& source) const;
   // Call once all its files are stored. Returns the digest.
   absl::StatusOr<std::string> PutManifest(const pb::Manifest& manifest) const;

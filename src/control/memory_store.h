@@ -36,7 +36,7 @@ class MemoryStore : public Store {
   }
 
   // Stores the file's name in place of its content.
-  absl::Status Upload(std::string_view key, const Path& file) override {
+  absl::Status Upload(std::string_view key, const Path& file, std::string_view /*sha256*/) override {
     objects_[std::string(key)] = {file.string(), clock_()};
     return absl::OkStatus();
   }

@@ -106,7 +106,7 @@ TEST_F(Sweep, APublisherWaitsOutANoticeOnlyIfItNamesItsFiles) {
 
 TEST_F(Sweep, DeletesNoFileWhileAManifestInUseIsUnreadable) {
   const GenerationKey staged = Claim(1);
-  ASSERT_TRUE(store.Upload(Catalog::ManifestKey(staged.manifest), "garbage").ok());
+  ASSERT_TRUE(store.Upload(Catalog::ManifestKey(staged.manifest), "garbage", staged.manifest).ok());
   EXPECT_TRUE(absl::IsDataLoss(SweepStore(catalog, *this)));
   EXPECT_EQ(store.List(Catalog::kFiles)->size(), AllFiles(Model(1)).size());
 }

@@ -11,6 +11,7 @@
 #include "absl/log/log.h"
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_format.h"
+#include "base/pieces.h"
 #include "base/status.h"
 #include "generation/generation.h"
 
@@ -98,13 +99,12 @@ absl::StatusOr<Download> DiskCache::Resume(uint64_t generation, const pb::FileRe
 
   ASSIGN_OR_RETURN(File part, File::Open(path, O_RDWR | O_CREAT));
   RETURN_IF_ERROR(Link(generation, Path(kHeld) / file.sha256(), path.filename()).status());
-  ASSIGN_OR_RETURN(const uint64_t arrived, part.Size());
   Download download(file, std::move(part), files_ / file.sha256());
-  for (std::string block; download.offset_ < arrived; download.offset_ += block.size()) {
-    block.resize(std::min<uint64_t>(kBlockBytes, arrived - download.offset_));
-    RETURN_IF_ERROR(download.part_.Read(download.offset_, block.data(), block.size()));
+  RETURN_IF_ERROR(ReadPieces(download.part_, 0, kBlockBytes, [&](std::string_view block) {
     download.hash_.Update(block);
-  }
+    download.offset_ += block.size();
+    return absl::OkStatus();
+  }));
   return download;
 }
 

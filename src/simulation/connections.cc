@@ -80,8 +80,10 @@ class StoreConnection final : public Store {
         });
   }
 
-  absl::Status Upload(std::string_view key, const Path& file) override {
-    return Call([&store = world_.store, key = std::string(key), file] { return store.Upload(key, file); });
+  absl::Status Upload(std::string_view key, const Path& file, std::string_view sha256) override {
+    return Call([&store = world_.store, key = std::string(key), file, sha256 = std::string(sha256)] {
+      return store.Upload(key, file, sha256);
+    });
   }
 
   absl::Status Delete(std::string_view key) override {

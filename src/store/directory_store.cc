@@ -10,6 +10,7 @@
 #include "absl/cleanup/cleanup.h"
 #include "absl/random/random.h"
 #include "absl/strings/match.h"
+#include "base/pieces.h"
 #include "base/status.h"
 
 namespace genpin {
@@ -25,19 +26,6 @@ bool IsUpload(const StoredObject& object) {
   return Path(object.key).filename().native().starts_with(kUploadPrefix);
 }
 
-absl::Status ReadChunks(const File& file, uint64_t offset, Store::Sink sink) {
-  ASSIGN_OR_RETURN(const uint64_t size, file.Size());
-  if (offset > size)
-    return absl::OutOfRangeError(absl::StrCat(file.path().string(), " ends before ", offset));
-  std::string chunk;
-  for (; offset < size; offset += chunk.size()) {
-    chunk.resize(std::min(kChunkBytes, size - offset));
-    RETURN_IF_ERROR(file.Read(offset, chunk.data(), chunk.size()));
-    RETURN_IF_ERROR(sink(chunk));
-  }
-  return absl::OkStatus();
-}
-
 class DirectoryStore final : public Store {
  public:
   explicit DirectoryStore(Path root) : root_(std::move(root)) {}
@@ -45,7 +33,7 @@ class DirectoryStore final : public Store {
   absl::Status Read(std::string_view key, uint64_t offset, Sink sink) override {
     RETURN_IF_ERROR(CheckKey(key));
     const absl::StatusOr<File> file = File::Open(root_ / key, O_RDONLY);
-    if (file.ok()) return ReadChunks(*file, offset, sink);
+    if (file.ok()) return ReadPieces(*file, offset, kChunkBytes, sink);
     RETURN_IF_ERROR(CheckPresent());
     return file.status();
   }
@@ -62,11 +50,11 @@ class DirectoryStore final : public Store {
     return Write(key, link, [&](const File& file) { return file.Write(0, content.data(), content.size()); });
   }
 
-  absl::Status Upload(std::string_view key, const Path& path) override {
+  absl::Status Upload(std::string_view key, const Path& path, std::string_view sha256) override {
     ASSIGN_OR_RETURN(const File source, File::Open(path, O_RDONLY));
     return Write(key, rename, [&](const File& file) {
       uint64_t written = 0;
-      return ReadChunks(source, 0, [&](std::string_view chunk) {
+      return ReadVerified(source, sha256, kChunkBytes, [&](std::string_view chunk) {
         return file.Write(std::exchange(written, written + chunk.size()), chunk.data(), chunk.size());
       });
     });

@@ -40,12 +40,6 @@ std::shared_ptr<std::iostream> Body(std::string bytes) {
   return std::make_shared<std::stringstream>(std::move(bytes));
 }
 
-absl::StatusOr<std::string> ReadPiece(const File& file, uint64_t offset, uint64_t bytes) {
-  std::string piece(bytes, '\0');
-  RETURN_IF_ERROR(file.Read(offset, piece.data(), bytes));
-  return piece;
-}
-
 class S3Store final : public Store {
  public:
   explicit S3Store(S3Location location) : location_(std::move(location)), client_(MakeS3Client(location_)) {}
@@ -112,12 +106,16 @@ class S3Store final : public Store {
     return PutIfAbsent(key, content);
   }
 
-  absl::Status Upload(std::string_view key, const Path& path) override {
+  absl::Status Upload(std::string_view key, const Path& path, std::string_view sha256) override {
     RETURN_IF_ERROR(CheckKey(key));
     ASSIGN_OR_RETURN(const File file, File::Open(path, O_RDONLY));
     ASSIGN_OR_RETURN(const uint64_t size, file.Size());
     if (size <= kPieceBytes) {
-      ASSIGN_OR_RETURN(std::string content, ReadPiece(file, 0, size));
+      std::string content;
+      RETURN_IF_ERROR(ReadVerified(file, sha256, kPieceBytes, [&](std::string_view piece) {
+        content.append(piece);
+        return absl::OkStatus();
+      }));
       auto request = RequestFor<model::PutObjectRequest>(key);
       request.SetBody(Body(std::move(content)));
       return StatusOf(client_->PutObject(request), "write", key);
@@ -125,7 +123,7 @@ class S3Store final : public Store {
     const auto begun = client_->CreateMultipartUpload(RequestFor<model::CreateMultipartUploadRequest>(key));
     RETURN_IF_ERROR(StatusOf(begun, "write", key));
     const std::string& upload = begun.GetResult().GetUploadId();
-    const absl::Status status = UploadParts(key, upload, file, size);
+    const absl::Status status = UploadParts(key, upload, file, size, sha256);
     if (!status.ok()) AbortUpload(key, upload).IgnoreError();  // clean-up drops it otherwise
     return status;
   }
@@ -217,19 +215,19 @@ class S3Store final : public Store {
                      "twice; use a server that honours conditional writes"));
   }
 
-  absl::Status UploadParts(std::string_view key, const std::string& upload, const File& file,
-                           uint64_t size) const {
+  absl::Status UploadParts(std::string_view key, const std::string& upload, const File& file, uint64_t size,
+                           std::string_view sha256) const {
     const uint64_t part_bytes = std::max(kPieceBytes, (size / kMostParts) + 1);
     model::CompletedMultipartUpload parts;
-    int number = 1;
-    for (uint64_t offset = 0; offset < size; offset += part_bytes, ++number) {
-      ASSIGN_OR_RETURN(std::string part, ReadPiece(file, offset, std::min(part_bytes, size - offset)));
+    RETURN_IF_ERROR(ReadVerified(file, sha256, part_bytes, [&](std::string_view part) {
+      const int number = static_cast<int>(parts.GetParts().size()) + 1;
       auto request = RequestFor<model::UploadPartRequest>(key).WithUploadId(upload).WithPartNumber(number);
-      request.SetBody(Body(std::move(part)));
+      request.SetBody(Body(std::string(part)));
       const auto outcome = client_->UploadPart(request);
       RETURN_IF_ERROR(StatusOf(outcome, "write", key));
       parts.AddParts(model::CompletedPart().WithPartNumber(number).WithETag(outcome.GetResult().GetETag()));
-    }
+      return absl::OkStatus();
+    }));
     auto request = RequestFor<model::CompleteMultipartUploadRequest>(key);
     request.WithUploadId(upload).WithMultipartUpload(parts);
     return StatusOf(client_->CompleteMultipartUpload(request), "write", key);

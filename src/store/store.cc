@@ -3,6 +3,8 @@
 #include "absl/strings/match.h"
 #include "absl/strings/str_split.h"
 #include "absl/strings/strip.h"
+#include "base/pieces.h"
+#include "base/sha256.h"
 #include "base/status.h"
 #include "store/directory_store.h"
 #include "store/s3_store.h"
@@ -25,6 +27,16 @@ absl::Status CheckKey(std::string_view key) {
     }
   }
   return absl::OkStatus();
+}
+
+absl::Status ReadVerified(const File& file, std::string_view sha256, uint64_t piece_bytes, Store::Sink sink) {
+  Sha256 hash;
+  RETURN_IF_ERROR(ReadPieces(file, 0, piece_bytes, [&](std::string_view piece) {
+    hash.Update(piece);
+    return sink(piece);
+  }));
+  if (hash.Finish() == sha256) return absl::OkStatus();
+  return absl::DataLossError("it has changed since it was checked; give each export a directory of its own");
 }
 
 absl::StatusOr<std::unique_ptr<Store>> OpenStore(std::string_view url) {

@@ -37,8 +37,9 @@ class Store {
 
   // Create-only: ALREADY_EXISTS if the key is taken.
   virtual absl::Status Create(std::string_view key, std::string_view content) = 0;
-  // Streams a local file in, replacing any object under `key`.
-  virtual absl::Status Upload(std::string_view key, const Path& file) = 0;
+  // Streams a local file in, replacing any object under `key`. DATA_LOSS, with the store unchanged, unless
+  // the bytes that were read have this SHA-256.
+  virtual absl::Status Upload(std::string_view key, const Path& file, std::string_view sha256) = 0;
   // OK if the key is already gone.
   virtual absl::Status Delete(std::string_view key) = 0;
   // Frees what uploads that began before `cutoff` and never finished have left under `prefix`.
@@ -47,6 +48,9 @@ class Store {
 
 // A key is names joined by slashes. No name is empty or starts with a dot.
 absl::Status CheckKey(std::string_view key);
+
+// Passes all of `file` to `sink`, in pieces of `piece_bytes`. Then DATA_LOSS unless they had this SHA-256.
+absl::Status ReadVerified(const File& file, std::string_view sha256, uint64_t piece_bytes, Store::Sink sink);
 
 // The directory or bucket must exist. Opening contacts nothing, so it succeeds during an outage.
 // `url` is a directory, file:///directory or s3://bucket/prefix[?endpoint=URL].

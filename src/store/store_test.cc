@@ -13,6 +13,7 @@
 #include "absl/log/check.h"
 #include "absl/strings/str_format.h"
 #include "absl/time/clock.h"
+#include "base/sha256.h"
 #include "base/status.h"
 #include "base/threads.h"
 #include "cluster/launcher.h"
@@ -73,7 +74,7 @@ class StoreTest : public testing::TestWithParam<std::string> {
 
   absl::Status Upload(std::string_view key, std::string_view content) const {
     RETURN_IF_ERROR(WriteFileAtomically(Scratch() / "upload", content));
-    return store_->Upload(key, Scratch() / "upload");
+    return store_->Upload(key, Scratch() / "upload", Sha256Of(content));
   }
 
   absl::StatusOr<std::string> ReadFrom(std::string_view key, uint64_t offset) const {
@@ -142,6 +143,18 @@ TEST_P(StoreTest, LargeFilesResumeFromAnyOffset) {
       EXPECT_TRUE(ReadFrom("files/big", offset).value() == content.substr(offset)) << offset;
     }
     EXPECT_EQ(ReadFrom("files/big", size + 1).status().code(), StatusCode::kOutOfRange);
+  }
+}
+
+TEST_P(StoreTest, AFileThatChangedSinceItsChecksumReplacesNothing) {
+  for (const size_t size : {size_t{100}, size_t{9} << 20}) {
+    const std::string checked = Noise(size);
+    ASSERT_EQ(Upload("files/kept", checked), absl::OkStatus());
+    for (const std::string& changed : {std::string(size, 'x'), std::string()}) {
+      ASSERT_EQ(WriteFileAtomically(Scratch() / "upload", changed), absl::OkStatus());
+      EXPECT_TRUE(absl::IsDataLoss(store_->Upload("files/kept", Scratch() / "upload", Sha256Of(checked))));
+      EXPECT_TRUE(store_->Get("files/kept").value() == checked);
+    }
   }
 }
 
