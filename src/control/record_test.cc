@@ -5,6 +5,7 @@
 
 #include "absl/strings/escaping.h"
 #include "control/status_view.h"
+#include "google/protobuf/text_format.h"
 
 namespace genpin {
 namespace {
@@ -57,6 +58,46 @@ TEST(Record, Format1StaysReadableAndOthersAreRefused) {
   EXPECT_EQ(PermitLife(record.config()), std::chrono::seconds(5));
   record.set_format(2);
   EXPECT_THAT(ParseRecord(record.SerializeAsString()).status().message(), HasSubstr("format version 2"));
+}
+
+// Written by format 1, with every field set. etcd keeps it across upgrades.
+TEST(Record, EveryFieldOfFormat1KeepsItsMeaning) {
+  std::string stored;
+  ASSERT_TRUE(absl::HexStringToBytes(
+      "0801120f08011201631840200328882730e80718ffffffffffffffffff01220508071201662a05080a12017330063a05"
+      "08061201704005480450015a0210025a0210015a0210035a0210045a160a1408011205080a1201731a0372756e20022a"
+      "020809",
+      &stored));
+  pb::Record expected;
+  ASSERT_TRUE(google::protobuf::TextFormat::ParseFromString(
+      R"pb(
+        format: 1
+        config { format: 1 cluster_id: "c" shards: 64 replicas: 3 permit_ms: 5000 request_ms: 1000 }
+        epoch: 18446744073709551615
+        floor { id: 7 manifest: "f" }
+        staged { id: 10 manifest: "s" }
+        acknowledged: 6
+        predecessor { id: 6 manifest: "p" }
+        takedowns: 5
+        acknowledged_takedowns: 4
+        cost_accepted: true
+        history { outcome: ACKNOWLEDGED }
+        history { outcome: COMMITTED }
+        history { outcome: ABORTED }
+        history { outcome: SUPERSEDED }
+        history {
+          claim {
+            format: 1
+            generation { id: 10 manifest: "s" }
+            training_run: "run"
+            rollback_of: 2
+            time { seconds: 9 }
+          }
+          outcome: STAGED
+        }
+      )pb",
+      &expected));
+  EXPECT_EQ(ParseRecord(stored).value().SerializeAsString(), expected.SerializeAsString());
 }
 
 TEST(Status, IdsAreNumbersOrNull) {
