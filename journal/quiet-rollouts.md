@@ -27,6 +27,8 @@ quarter seconds. There were four separate causes. These are single runs on 24 co
   It then takes a minute or more in place of 20 s. On a training machine it uses them all.
 - **Taking turns on a host** (kept). The controller lets four nodes of a host fetch a staged generation at
   a time. Staging 192 nodes on one machine takes 7 s in place of 1.5. With one node a host nothing changes.
+  At first each of the four still got an eighth of the store's rate. Sharing all of it among them took the
+  staging of 2M items on 64 × 1 from 4.9 and 4.5 s to 2.8 and 3.3 s, with no requests running.
 - **Jitter** (kept) on unloading and on the quiet status write. Jitter on lease renewals as well raised etcd's
   CPU from 5 to 8 µs a request, presumably by breaking up its batches, and was taken out again.
 

@@ -92,13 +92,16 @@ bool FetchPlanner::StillGood(const Need& need, const pb::FetchOrder& order, Inst
 
 void FetchPlanner::Update(const pb::Record& record, const LiveNodes& nodes, Instant now, Plans& plans) {
   const std::vector<Group> groups = GroupsOf(nodes, record.config());
-  const size_t slots = std::min<size_t>(cap_.readers, groups.size());
   std::vector<Need> needs = NeedsOf(record, groups);
   Usage usage;
   std::map<std::string, size_t> nodes_on_host;
   for (const Group& group : groups) {
     for (const pb::NodeStatus* node : group) ++nodes_on_host[node->member().host()];
   }
+  // The rate is shared among no more readers than can run at once, or part of it would go unused.
+  size_t turns = 0;
+  for (const auto& [host, count] : nodes_on_host) turns += StagingSlots(count);
+  const size_t slots = std::min({size_t{cap_.readers}, groups.size(), turns});
   // An empty address means the store.
   const auto give = [&](Need& need, const std::string& peer_address) {
     const std::string& host = need.node->member().host();

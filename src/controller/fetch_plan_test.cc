@@ -44,6 +44,16 @@ TEST_F(FetchPlan, OneOfAGroupReadsTheStoreAndItsPeersCopy) {
   EXPECT_EQ(Orders(), "0b<0a 0c<0a 1a<store ga<store");
 }
 
+TEST_F(FetchPlan, NodesThatTakeTurnsOnAHostShareTheWholeRate) {
+  record.mutable_config()->set_shards(8);
+  Fill();
+  SetAll(2, State::WAITING);
+  for (auto& [name, node] : nodes) node.mutable_member()->set_host("one");
+  planner = FetchPlanner({.readers = 8, .bytes_per_second = 100});
+  EXPECT_EQ(Orders(), "0a<store 1a<store 2a<store ga<store");
+  EXPECT_EQ(plans["0a"].orders(0).bytes_per_second(), 25);
+}
+
 TEST_F(FetchPlan, ADeadReaderFreesItsSlot) {
   Orders();
   nodes.erase("0a");
