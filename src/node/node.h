@@ -59,6 +59,8 @@ struct ReplicaEntry {
   bool draining = false;
   // False once its heartbeat has lapsed. Only a hint: it may be cut off from etcd alone.
   bool live = true;
+  // Another one means that the process has restarted, which may show in nothing else.
+  uint64_t incarnation = 0;
 };
 
 // Recent figures from a role, for heartbeats, status and the capacity check at publish.

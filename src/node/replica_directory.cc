@@ -53,7 +53,7 @@ std::vector<ReplicaEntry> ReplicaDirectory::Entries(std::string_view cluster_id,
     // wrong guess costs one frame, since a replica answers only for what it holds.
     if (floor > watched_floor_ && !absl::c_linear_search(ready, floor)) ready.push_back(floor);
     entries.push_back({member.name(), member.zone(), member.address(), member.shard(), std::move(ready),
-                       member.draining(), known.live});
+                       member.draining(), known.live, member.incarnation()});
   }
   return entries;
 }
