@@ -29,6 +29,36 @@ The first attempt at 1,024 replicas on one machine never started: with gRPC's po
 about 32,000 threads, and ran into the kernel's limit on process ids. With that port and the controller's probes on `src/rpc` too, a
 replica has 11 threads, and all 1,024 idle on 0.34 cores.
 
-etcd is now the larger cost, at about one core over its three members. Each node renews its lease every 2 s, writes its status every 8 s and reads
-its watched keys again every 20 to 40 s. A longer lease would cut that, but a rollout waits one lease for a node that has just died, and a rollback
-should take under 15 s with the 6.6 s fence. So the lease is 6 s.
+That left etcd as the larger cost. A longer lease would cut it, but a rollout waits one lease for a node that has just died, and a
+rollback should take under 15 s with the 6.6 s fence. So the lease stays at 6 s.
+
+## Fewer and cheaper calls
+
+We took renewals for the cost, as they are four calls in five. Sending each kind alone, at the rate of 1,024 idle replicas, showed that the
+status writes cost more. These are cores of all three members, of which 0.07 is there with no calls (etcd 3.4.16, 6 s each, a busy machine):
+
+| Calls | To any member | To the leader |
+|---|---|---|
+| 512 renewals a second | 0.45 | 0.25 |
+| The same, on streams that stay open | 0.45 | 0.27 |
+| The same, in bursts of 64 | 0.44 | |
+| 85 writes a second | 0.54 | 0.41 |
+| 85 reads a second | 0.25 | 0.22 |
+
+A follower passes each renewal to the leader over HTTP, so nodes now ask who leads, once a term. Open streams and bursts gained nothing.
+`GOMAXPROCS=1` saved about 30% at 192 replicas, but that is a setting of the user's etcd and caps its peak, so we left it.
+
+A rollout cost each replica eight writes, since every hint from a watch was followed by a transaction. Two are needed: `waiting` and
+`ready`. One run of each, with 1,024 replicas on 16 cores of a busy machine:
+
+| | Writes in a rollout | Cores in two rollouts | In a rollback | Idle |
+|---|---|---|---|---|
+| Before | 8,000 | 2.11, 2.00 | 1.62 | 0.92 |
+| The leader, plans from the watch, no write for a passing state, rarer quiet writes | 4,600 | 1.22, 1.34 | 1.27 | 0.47 |
+| **And the record from the watch** | 2,200 | 1.10, 0.92 | 0.90 | 0.39 |
+
+A replica acts on a watched record only if its revision is above the last that it read. A lagging watch or a restored etcd fails that test,
+and the replica asks as before. A gateway always asks, since only a write earns a permit.
+
+The price is in the rare repair. If a restore sets back a replica's status but not the record, only its quiet write mends it, and in the
+largest clusters that may now take 90 s in place of 18.

@@ -31,8 +31,8 @@ One loop that asks etcd and then the store is simpler, but a store that hangs fo
 stop a gateway whose etcd is well. So each source has a thread, and each reading is a round of its own, timed from
 its own start. The rule that etcd alone cannot end a gap in the permit is unchanged.
 
-A watch only says "read again". It runs beside the heartbeat and may lag it, and acting on an older record would
-unload a staged generation that the node has just reported ready.
+A watch runs beside the heartbeat and may lag it, and acting on an older record would unload a staged generation
+that the node has just reported ready. So it first only said "read again". [etcd-client.md](etcd-client.md) has the later rule.
 
 The store's thread first asked `due time <= now`, where the due time could itself be "now". The compiler read the
 right-hand clock first, the store was never due, and no gateway ever got a permit. The unit test had allowed a

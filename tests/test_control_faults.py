@@ -9,6 +9,9 @@ from outcomes import assert_all_complete, publish_held_by, publish_until, wait_f
 
 from harness import faults
 from harness.checker import checked_load
+from harness.program import wait_until
+
+WATCHERS = "etcd_debugging_mvcc_watcher_total"
 
 
 def etcdctl(cluster, *args):
@@ -75,6 +78,18 @@ def test_an_etcd_outage_fails_no_request_and_stops_no_node(serving, exports, lon
         serving.publish(exports[1])
     assert_all_complete(load)
     assert all(node.running() for node in others)
+
+
+def test_nodes_follow_etcds_leader(cluster):
+    def watching():
+        return [member.name for member in cluster.nodes("etcd") if member.total(WATCHERS)]
+
+    first = etcd_leader(cluster)
+    wait_until(lambda: watching() == [first.name], "every node to call the leader")
+    cluster.kill(first)
+    cluster.wait_for_status("an election", lambda status: True)
+    cluster.restart(first)
+    wait_until(lambda: watching() == [etcd_leader(cluster).name], "every node to call the new leader")
 
 
 def test_watchers_that_slept_through_a_compaction_catch_up(start_serving, exports):

@@ -1,3 +1,5 @@
+#include <sys/resource.h>
+
 #include <csignal>
 #include <iostream>
 #include <map>
@@ -12,6 +14,14 @@ namespace {
 std::multimap<int, void (*)(CLI::App&)>& Commands() {
   static std::multimap<int, void (*)(CLI::App&)> commands;
   return commands;
+}
+
+// The usual soft limit is 1,024. A probe round needs more, as does a local etcd, which inherits the limit.
+void AllowManyConnections() {
+  rlimit descriptors{};
+  getrlimit(RLIMIT_NOFILE, &descriptors);
+  descriptors.rlim_cur = descriptors.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &descriptors);
 }
 
 }  // namespace
@@ -33,6 +43,7 @@ int main(int argc, char** argv) try {
   absl::InitializeLog();
   absl::SetStderrThreshold(absl::LogSeverityAtLeast::kInfo);
   std::signal(SIGPIPE, SIG_IGN);
+  genpin::AllowManyConnections();
 
   CLI::App app("Serves video candidates, each answer from one generation of tower and index.", "genpin");
   app.set_version_flag("--version", GENPIN_VERSION);

@@ -20,6 +20,9 @@ constexpr Duration kLeastAttempt = 1s;
 // After every member has failed. It grows with each such sweep.
 constexpr Duration kFirstPause = 200ms;
 constexpr Duration kLongestPause = 1s;
+// Finding the leader only saves work, so it gets little time, and few tries if the leader is out of reach.
+constexpr Duration kLeaderQuestion = 200ms;
+constexpr Duration kLeaderSearchInterval = 10s;
 
 template <typename Request>
 void SetRange(const std::string& key, Request& request) {
@@ -55,7 +58,7 @@ etcd_api::TxnRequest ToWire(const Etcd::Transaction& transaction) {
 std::vector<Etcd::Entry> ChangesIn(const etcd_api::WatchResponse& response) {
   std::vector<Etcd::Entry> changes;
   for (const etcd_api::Event& event : response.events()) {
-    changes.push_back({.key = event.kv().key()});
+    changes.push_back({.key = event.kv().key(), .revision = event.kv().mod_revision()});
     if (event.type() == etcd_api::Event::PUT) changes.back().value = event.kv().value();
   }
   return changes;
@@ -98,7 +101,9 @@ class RemoteEtcd final : public Etcd {
     request.set_id(lease);
     etcd_api::LeaseResponse response;
     RETURN_IF_ERROR(Call("Lease/LeaseKeepAlive", request, response, timeout));
-    return response.ttl_seconds() > 0 ? absl::OkStatus() : absl::NotFoundError("the lease has ended");
+    if (response.ttl_seconds() <= 0) return absl::NotFoundError("the lease has ended");
+    MoveToLeader(response.header().raft_term());
+    return absl::OkStatus();
   }
 
   absl::Status RevokeLease(int64_t lease, Duration timeout) override {
@@ -139,7 +144,7 @@ class RemoteEtcd final : public Etcd {
       absl::Status status =
           Attempt(member, request, response, std::min(attempt_time, deadline - BootClock::now()));
       if (status.ok() || IsFinal(status)) return status;
-      Abandon(member);
+      Move(member, (member + 1) % size_);
       const Duration pause =
           attempt % size_ == 0 ? std::min(kLongestPause, kFirstPause * (attempt / size_)) : 0s;
       if (BootClock::now() + pause >= deadline) {
@@ -158,15 +163,39 @@ class RemoteEtcd final : public Etcd {
     return answered ? absl::OkStatus() : absl::UnavailableError("no reply");
   }
 
-  // Moves on from a member that failed. Its watches would only stay quiet, so they end too.
-  void Abandon(size_t member) {
-    if (current_.compare_exchange_strong(member, (member + 1) % size_)) channels_.Close(member);
+  // A follower passes each renewal on to the leader, which doubles its cost.
+  void MoveToLeader(uint64_t term) {
+    if (term == term_on_leader_ || BootClock::now() < next_search_.load()) return;
+    next_search_ = BootClock::now() + kLeaderSearchInterval;
+    Channels::Request request{.method = "/etcdserverpb.Maintenance/Status"};
+    rpc::AppendMessage(etcd_api::StatusRequest(), request.messages);
+    const size_t from = current_;
+    for (int64_t offset = 0; offset < size_; ++offset) {
+      const size_t member = (from + offset) % size_;
+      etcd_api::StatusResponse status;
+      if (Attempt(member, request, status, kLeaderQuestion).ok() &&
+          status.leader() == status.header().member_id()) {
+        if (member != from) Move(from, member);
+        term_on_leader_ = term;
+        return;
+      }
+      if (member != current_) channels_.Close(member);
+    }
+  }
+
+  // Ends the watches on `from`: only calls show that a member has failed, and a watch would stay quiet.
+  void Move(size_t from, size_t to) {
+    if (!current_.compare_exchange_strong(from, to)) return;
+    term_on_leader_ = 0;
+    channels_.Close(from);
   }
 
   const std::string name_;
   const int64_t size_;
   Channels channels_;
   std::atomic<size_t> current_;
+  std::atomic<uint64_t> term_on_leader_ = 0;  // in which `current_` was found to lead
+  std::atomic<Instant> next_search_;
 };
 
 }  // namespace

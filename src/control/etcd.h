@@ -27,7 +27,8 @@ class Etcd {
   struct Entry {
     std::string key;
     std::optional<std::string> value;
-    int64_t lease = 0;  // for writes: the key goes when this lease ends
+    int64_t lease = 0;     // for writes: the key goes when this lease ends
+    int64_t revision = 0;  // from a watch: when the change was made
   };
 
   // Atomic. If all of `expect` holds, `writes` happen. Then `reads` happen either way.

@@ -119,7 +119,7 @@ Duration ClusterView::StoreDueIn() const {
   const Instant now = BootClock::now();
   // Every node reads the store once, so that a restored etcd cannot hide the floor from it.
   if (!store_heard_) return 0s;
-  if (!permit_) return std::max(record_heard_, *store_heard_) + kReplicaStoreInterval - now;
+  if (!permit_) return std::max({record_heard_, planner_heard_, *store_heard_}) + kReplicaStoreInterval - now;
   return permit_->StoreDueIn(now);
 }
 

@@ -17,8 +17,11 @@ using namespace std::chrono_literals;
 
 constexpr Duration kTimeout = 2s;
 constexpr Duration kLeaseInterval = Duration(keys::kNodeLease) / 3;
-// A replica with nothing new to say still reports its load, and reads what a quiet watch has missed.
-constexpr Duration kQuietInterval = 12s;
+// A replica with nothing new to say still reports its load. A write costs etcd as much as a dozen
+// renewals, so the more replicas there are, the less often each does.
+constexpr Duration kQuietForReplica = 100ms;
+constexpr Duration kShortestQuiet = 12s;
+constexpr Duration kLongestQuiet = 60s;
 constexpr Duration kSpreadForReplica = 10ms;
 constexpr Duration kLongestSpread = 2s;
 constexpr Duration kProgressInterval = 1s;
@@ -26,17 +29,15 @@ constexpr Duration kRetryInterval = 500ms;
 // Bounds the rate of exchanges, and lets changes that come close together share one.
 constexpr Duration kLeastInterval = 20ms;
 
-std::string WithoutLoad(pb::NodeStatus status) {
+// Without what can wait for the next write. The floor is of use only after etcd has gone back, and that
+// changes the record or ends the lease.
+std::string NewsIn(pb::NodeStatus status) {
+  status.clear_floor();
   status.clear_memory_bytes();
   status.clear_requests_per_second();
   status.clear_p99_ms();
   status.clear_live_recall();
   return status.SerializeAsString();
-}
-
-std::string ValueOf(const KeyValues& values, std::string_view key) {
-  const auto found = values.find(key);
-  return found == values.end() ? "" : found->second;
 }
 
 }  // namespace
@@ -60,8 +61,8 @@ void Heartbeat::Run(const std::stop_token& stop) {
     node_.metrics.etcd_reachable.Set(outcome.ok() ? 1 : 0);
     node_.status.SetProblem(OwnStatus::Concern::kEtcd, outcome);
     if (!outcome.ok()) look_again_ = true;
-    const Instant next =
-        outcome.ok() ? std::min(began + Interval(), quiet_until_.load()) : began + kRetryInterval;
+    const Instant next = outcome.ok() ? std::min({began + Interval(), quiet_until_, watched_due_.load()})
+                                      : began + kRetryInterval;
     node_.wakeups.heartbeat.Wait(stop, next - BootClock::now());
     if (const Duration early = began + kLeastInterval - BootClock::now(); early > 0s) Pause(stop, early);
   }
@@ -80,6 +81,7 @@ void Heartbeat::Measure() {
 
 absl::Status Heartbeat::Beat() {
   if (may_write_) RETURN_IF_ERROR(Annotate(KeepLease(), "cannot reach etcd"));
+  if (BootClock::now() >= watched_due_.load()) HearWatchedRecord();
   const pb::NodeStatus status = node_.status.Read();
   if (ExchangeIsDue(status)) RETURN_IF_ERROR(Exchange(status));
   if (has_planner_) node_.view.HearPlanner();
@@ -108,15 +110,29 @@ absl::Status Heartbeat::KeepLease() {
   return absl::OkStatus();
 }
 
+// Spares etcd a call from every replica for each change. But a watch may lag, and acting on an older record
+// would drop a staged generation that has been reported ready. So in any doubt, ask.
+void Heartbeat::HearWatchedRecord() {
+  std::unique_lock lock(mutex_);
+  const Etcd::Entry watched = std::move(watched_record_);
+  watched_due_ = Instant::max();
+  lock.unlock();
+  if (may_write_ && watched.value && watched.revision > revision_heard_ &&
+      HearRecord(*watched.value, BootClock::now(), /*wrote=*/false).ok()) {
+    revision_heard_ = watched.revision;
+  } else {
+    look_again_ = true;
+  }
+}
+
 bool Heartbeat::ExchangeIsDue(const pb::NodeStatus& status) {
-  return look_again_.exchange(false) || node_.gateway() || !may_write_ ||
-         WithoutLoad(status) != status_written_ || BootClock::now() >= quiet_until_.load();
+  return look_again_.exchange(false) || node_.gateway() || !may_write_ || NewsIn(status) != status_written_ ||
+         BootClock::now() >= quiet_until_;
 }
 
 absl::Status Heartbeat::Exchange(const pb::NodeStatus& status) {
   const std::string& name = node_.options.name;
-  Etcd::Transaction transaction{
-      .reads = {keys::kRecord, keys::kLeader, keys::Plan(name), keys::Member(name)}};
+  Etcd::Transaction transaction{.reads = {keys::kRecord, keys::kLeader, keys::Member(name)}};
   const bool writes = may_write_;
   const std::string member = node_.gateway() ? "" : status.member().SerializeAsString();
   if (writes) transaction.writes.push_back({keys::Status(name), status.SerializeAsString(), lease_});
@@ -125,8 +141,8 @@ absl::Status Heartbeat::Exchange(const pb::NodeStatus& status) {
   }
 
   const Instant began = BootClock::now();
-  // First, so that news during the call is kept.
-  quiet_until_ = began + RandomDelay(kQuietInterval / 2, kQuietInterval * 3 / 2);
+  const Duration quiet = std::clamp(kQuietForReplica * replicas_.load(), kShortestQuiet, kLongestQuiet);
+  quiet_until_ = began + RandomDelay(quiet / 2, quiet * 3 / 2);
   const absl::StatusOr<Etcd::Result> result = etcd_.Run(transaction, kTimeout);
   if (!result.ok()) {
     member_in_etcd_.clear();  // unknown, since the write may have happened
@@ -134,30 +150,30 @@ absl::Status Heartbeat::Exchange(const pb::NodeStatus& status) {
     return Annotate(result.status(), "cannot reach etcd");
   }
 
-  if (writes) status_written_ = WithoutLoad(status);
-  member_in_etcd_ = ValueOf(result->values, keys::Member(name));
-  RETURN_IF_ERROR(Hear(result->values, status.member().incarnation(), began, writes));
+  if (writes) status_written_ = NewsIn(status);
+  member_in_etcd_ = result->Find(keys::Member(name)).value_or("");
+  RETURN_IF_ERROR(Hear(*result, began, writes));
   const bool member_lost = !node_.gateway() && member != member_in_etcd_;  // as after a restore
   if (may_write_ && (!writes || member_lost)) LookAgain();
   return absl::OkStatus();
 }
 
-absl::Status Heartbeat::Hear(const KeyValues& values, uint64_t incarnation, Instant began, bool wrote) {
+absl::Status Heartbeat::Hear(const Etcd::Result& result, Instant began, bool wrote) {
+  revision_heard_ = result.revision;
   has_planner_ = false;
-  if (const auto found = values.find(keys::kRecord); found != values.end()) {
+  if (const std::optional<std::string> record = result.Find(keys::kRecord)) {
     may_write_ = false;
-    ASSIGN_OR_RETURN(const pb::Record record, ParseRecord(found->second));
-    RETURN_IF_ERROR(node_.view.HearRecord(record, began, wrote));
-    has_planner_ = values.contains(keys::kLeader);
-    spread_ =
-        std::min(kLongestSpread, kSpreadForReplica * record.config().shards() * record.config().replicas());
+    RETURN_IF_ERROR(HearRecord(*record, began, wrote));
+    has_planner_ = result.values.contains(keys::kLeader);
   }
   may_write_ = !node_.view.Read().cluster_id.empty();
+  return absl::OkStatus();
+}
 
-  pb::NodePlan plan;
-  const bool ours = plan.ParseFromString(ValueOf(values, keys::Plan(node_.options.name))) &&
-                    plan.incarnation() == incarnation;
-  node_.view.HearPlan(ours ? std::move(plan) : pb::NodePlan());
+absl::Status Heartbeat::HearRecord(std::string_view value, Instant began, bool wrote) {
+  ASSIGN_OR_RETURN(const pb::Record record, ParseRecord(value));
+  RETURN_IF_ERROR(node_.view.HearRecord(record, began, wrote));
+  replicas_ = int64_t{record.config().shards()} * record.config().replicas();
   return absl::OkStatus();
 }
 
@@ -181,14 +197,22 @@ void Heartbeat::OnWatched(const std::vector<Etcd::Entry>& changes) {
   if (node_.gateway() && !changes.empty()) node_.view.HearMembers(changes);
   for (const Etcd::Entry& change : changes) {
     if (change.key.starts_with(keys::kMembers)) continue;
-    if (node_.gateway() || change.key != keys::kRecord) {
+    if (change.key.starts_with(keys::kPlans)) {
+      pb::NodePlan plan;
+      const bool ours = plan.ParseFromString(change.value.value_or("")) &&
+                        plan.incarnation() == node_.status.Read().member().incarnation();
+      node_.view.HearPlan(ours ? std::move(plan) : pb::NodePlan());
+    } else if (node_.gateway() || change.key != keys::kRecord) {
       LookAgain();
-      continue;
+    } else {
+      // Every replica hears of a new record at once, and none needs it urgently. Acting on it
+      // all together would take the cores of a host that has many of them.
+      const Duration spread = std::min(kLongestSpread, kSpreadForReplica * replicas_.load());
+      const std::scoped_lock lock(mutex_);
+      watched_record_ = change;
+      watched_due_ = std::min(watched_due_.load(), BootClock::now() + RandomDelay(0s, spread));
+      node_.wakeups.heartbeat.Notify();
     }
-    // Every replica hears of a new record at once, and none needs it urgently. Reading it, and all
-    // that follows, would take the cores of a host that has many of them.
-    quiet_until_ = std::min(quiet_until_.load(), BootClock::now() + RandomDelay(0s, spread_));
-    node_.wakeups.heartbeat.Notify();
   }
 }
 

@@ -1,10 +1,11 @@
-// A node's conversation with etcd: it keeps its lease, writes its status, and reads the record and
-// its plan. On a gateway, each such exchange is also a permit round.
+// A node's conversation with etcd: it keeps its lease, writes its status, reads the record and
+// follows its plan. On a gateway, each reading of the record is also a permit round.
 #pragma once
 
 #include <atomic>
 #include <cstdint>
 #include <functional>
+#include <mutex>
 #include <string>
 #include <thread>
 #include <vector>
@@ -27,9 +28,11 @@ class Heartbeat {
   void Measure();
   absl::Status Beat();
   absl::Status KeepLease();
+  void HearWatchedRecord();
   bool ExchangeIsDue(const pb::NodeStatus& status);
   absl::Status Exchange(const pb::NodeStatus& status);
-  absl::Status Hear(const KeyValues& values, uint64_t incarnation, Instant began, bool wrote);
+  absl::Status Hear(const Etcd::Result& result, Instant began, bool wrote);
+  absl::Status HearRecord(std::string_view value, Instant began, bool wrote);
   Duration Interval() const;
 
   std::vector<std::string> WatchedKeys() const;
@@ -39,20 +42,24 @@ class Heartbeat {
   Etcd& etcd_;
   const std::function<LoadReport()> report_;
   std::atomic<bool> look_again_ = true;
-  std::atomic<Instant> quiet_until_;  // the next exchange is due then, at the latest
-  std::atomic<Duration> spread_{};    // over which replicas read a new record
+  std::atomic<int64_t> replicas_ = 0;  // that the cluster was made for
+
+  // Replicas: the last record that the watch gave, and when to act on it. Both change under the lock.
+  std::mutex mutex_;
+  Etcd::Entry watched_record_;
+  std::atomic<Instant> watched_due_ = Instant::max();
 
   // The thread's own.
   bool may_write_ = false;  // the node has joined, and etcd is not known to be another cluster's
   bool has_planner_ = false;
+  int64_t revision_heard_ = 0;
+  Instant quiet_until_;  // the next exchange is due then, at the latest
   int64_t lease_ = 0;
   Instant lease_renewed_;
-  std::string status_written_;  // without its load
+  std::string status_written_;  // the part that is news
   std::string member_in_etcd_;
 
   std::jthread thread_;
-  // Only a hint to read again. A watch may lag, and acting on an older record would drop a staged
-  // generation that has been reported ready.
   EtcdMirror mirror_;
 };
 

@@ -8,6 +8,15 @@
 #include "base/threads.h"
 
 namespace genpin {
+namespace {
+
+// States that the node leaves by itself, and mostly before it is worth telling anyone.
+bool IsPassing(pb::GenerationStatus::State state) {
+  using State = pb::GenerationStatus;
+  return state == State::PENDING || state == State::FETCHING || state == State::LOADING;
+}
+
+}  // namespace
 
 OwnStatus::OwnStatus(pb::Member member, const ClusterView& view, Wakeup& heartbeat)
     : view_(view), heartbeat_(heartbeat) {
@@ -79,10 +88,12 @@ void OwnStatus::SetGeneration(const pb::GenerationStatus& generation) {
   next.set_problem(ValidUtf8(generation.problem()));
   next.set_bytes_done(known.bytes_done());
   next.set_bytes_total(known.bytes_total());
-  if (next.SerializeAsString() == known.SerializeAsString()) return;
+  const bool changed = next.SerializeAsString() != known.SerializeAsString();
+  const bool urgent = !IsPassing(next.state()) || next.problem() != known.problem() ||
+                      next.failed_peers_size() != known.failed_peers_size();
   known = std::move(next);
   lock.unlock();
-  heartbeat_.Notify();
+  if (changed && urgent) heartbeat_.Notify();
 }
 
 void OwnStatus::SetProgress(uint64_t id, uint64_t bytes_done, uint64_t bytes_total) {

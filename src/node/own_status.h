@@ -16,7 +16,7 @@
 
 namespace genpin {
 
-// Thread-safe. A change that others act on wakes the heartbeat. Bytes and load wait for the next one.
+// Thread-safe. A change that others act on wakes the heartbeat. The rest waits for its next beat.
 class OwnStatus {
  public:
   // What a problem that is not about one generation concerns.
