@@ -30,7 +30,8 @@ ReplicaLink::~ReplicaLink() {
 }
 
 void ReplicaLink::Update(const ReplicaEntry& entry) {
-  const bool changed = entry.ready != entry_.ready || entry.live != entry_.live;
+  const bool changed =
+      entry.ready != entry_.ready || entry.live != entry_.live || entry.incarnation != entry_.incarnation;
   entry_ = entry;
   if (!changed) return;
   verdicts_.clear();
