@@ -6,6 +6,8 @@
 #include <charconv>
 #include <cmath>
 
+#include "absl/container/flat_hash_set.h"
+#include "absl/container/inlined_vector.h"
 #include "google/protobuf/json/json.h"
 
 namespace genpin {
@@ -31,6 +33,11 @@ bool Parse(std::string_view text, float& number) {
   return true;
 }
 
+bool IsMapOfMessages(const FieldDescriptor& field) {
+  return field.is_map() && field.message_type()->map_key()->type() == FieldDescriptor::TYPE_STRING &&
+         field.message_type()->map_value()->message_type() != nullptr;
+}
+
 // Takes Boost.JSON's events, whose names these are. Returning false stops the parser.
 // NOLINTBEGIN(readability-identifier-naming,readability-convert-member-functions-to-static)
 class PlainReader {
@@ -40,22 +47,34 @@ class PlainReader {
   static constexpr size_t max_key_size = SIZE_MAX;
   static constexpr size_t max_string_size = SIZE_MAX;
 
-  explicit PlainReader(Message& message) : message_(message), reflection_(*message.GetReflection()) {}
+  explicit PlainReader(Message& message) : next_(&message) {}
 
   bool ended() const { return ended_; }
 
-  bool on_object_begin(error_code&) { return field_ == nullptr; }
-  bool on_object_end(size_t, error_code&) { return true; }
   bool on_document_begin(error_code&) { return true; }
   bool on_document_end(error_code&) { return ended_ = true; }
 
-  bool on_key(string_view key, size_t length, error_code&) {
-    const google::protobuf::Descriptor& type = *message_.GetDescriptor();
-    field_ = type.FindFieldByName(std::string_view(key));
-    if (field_ == nullptr) field_ = type.FindFieldByCamelcaseName(std::string_view(key));
-    if (field_ == nullptr || key.size() != length || field_->index() >= 64) return false;
-    const uint64_t bit = uint64_t{1} << field_->index();
-    return (std::exchange(seen_, seen_ | bit) & bit) == 0;
+  bool on_object_begin(error_code&) {
+    if (next_ != nullptr) {
+      open_.push_back({.message = std::exchange(next_, nullptr)});
+    } else if (field_ != nullptr && IsMapOfMessages(*field_)) {
+      open_.push_back({.message = open_.back().message, .map = field_});
+    } else {
+      return false;
+    }
+    field_ = nullptr;
+    return true;
+  }
+
+  bool on_object_end(size_t, error_code&) {
+    open_.pop_back();
+    return true;
+  }
+
+  bool on_key(string_view key, size_t, error_code&) {
+    Object& object = open_.back();
+    field_ = nullptr;
+    return object.map != nullptr ? OnMapKey(object, key) : OnFieldName(object, key);
   }
 
   bool on_array_begin(error_code&) {
@@ -66,15 +85,19 @@ class PlainReader {
   bool on_int64(int64_t, string_view text, error_code&) { return OnNumber(text); }
   bool on_uint64(uint64_t, string_view text, error_code&) { return OnNumber(text); }
   bool on_double(double, string_view text, error_code&) { return OnNumber(text); }
-  // Integers may be quoted.
+
   bool on_string(string_view text, size_t, error_code&) {
+    if (IsSingle(FieldDescriptor::CPPTYPE_STRING) && field_->type() == FieldDescriptor::TYPE_STRING) {
+      reflection().SetString(open_.back().message, field_, std::string(text));
+      return true;
+    }
+    // Integers may be quoted.
     return field_ != nullptr && field_->cpp_type() != FieldDescriptor::CPPTYPE_FLOAT && OnNumber(text);
   }
 
   bool on_bool(bool value, error_code&) {
-    if (field_ == nullptr || field_->is_repeated() || field_->cpp_type() != FieldDescriptor::CPPTYPE_BOOL)
-      return false;
-    reflection_.SetBool(&message_, field_, value);
+    if (!IsSingle(FieldDescriptor::CPPTYPE_BOOL)) return false;
+    reflection().SetBool(open_.back().message, field_, value);
     return true;
   }
 
@@ -86,6 +109,36 @@ class PlainReader {
   bool on_comment(string_view, error_code&) { return false; }
 
  private:
+  struct Object {
+    Message* message;
+    const Reflection* reflection = message->GetReflection();
+    const FieldDescriptor* map = nullptr;  // of `message`, if the object is a map
+    uint64_t seen = 0;                     // a bit for each field
+  };
+
+  bool OnFieldName(Object& object, std::string_view name) {
+    const google::protobuf::Descriptor& type = *object.message->GetDescriptor();
+    field_ = type.FindFieldByName(name);
+    if (field_ == nullptr) field_ = type.FindFieldByCamelcaseName(name);
+    if (field_ == nullptr || field_->index() >= 64) return false;
+    const uint64_t bit = uint64_t{1} << field_->index();
+    return (std::exchange(object.seen, object.seen | bit) & bit) == 0;
+  }
+
+  bool OnMapKey(const Object& object, std::string_view key) {
+    if (!map_keys_.emplace(key).second) return false;
+    Message* entry = object.reflection->AddMessage(object.message, object.map);
+    entry->GetReflection()->SetString(entry, entry->GetDescriptor()->map_key(), std::string(key));
+    next_ = entry->GetReflection()->MutableMessage(entry, entry->GetDescriptor()->map_value());
+    return true;
+  }
+
+  const Reflection& reflection() const { return *open_.back().reflection; }
+
+  bool IsSingle(FieldDescriptor::CppType type) const {
+    return field_ != nullptr && !field_->is_repeated() && field_->cpp_type() == type;
+  }
+
   template <typename Number>
   using Setter = void (Reflection::*)(Message*, const FieldDescriptor*, Number) const;
 
@@ -93,7 +146,7 @@ class PlainReader {
   bool Store(std::string_view text, Setter<Number> set, Setter<Number> add) {
     Number number{};
     if (!Parse(text, number)) return false;
-    (reflection_.*(in_list_ ? add : set))(&message_, field_, number);
+    (reflection().*(in_list_ ? add : set))(open_.back().message, field_, number);
     return true;
   }
 
@@ -113,10 +166,10 @@ class PlainReader {
     }
   }
 
-  Message& message_;
-  const Reflection& reflection_;
+  absl::InlinedVector<Object, 3> open_;
+  Message* next_;                           // what the next object fills, if it must be a message
   const FieldDescriptor* field_ = nullptr;  // of the last key
-  uint64_t seen_ = 0;                       // a bit for each field
+  absl::flat_hash_set<std::string> map_keys_;
   bool in_list_ = false;
   bool ended_ = false;
 };
