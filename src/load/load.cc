@@ -127,6 +127,8 @@ absl::StatusOr<pb::LoadSummary> RunLoad(const LoadOptions& options,
     return absl::InvalidArgumentError(
         "the rate and the seconds must be above 0, for at most 4e9 requests in all");
   }
+  // On a busy machine, a wait for a core would count as the latency of the system under test.
+  AskForShortTurns();
   Run run(options);
   RETURN_IF_ERROR(run.OpenRecord());
   RETURN_IF_ERROR(run.StartLanes(requests));
