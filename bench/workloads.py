@@ -16,6 +16,7 @@ from harness.benchmark import Benchmark, add_flags, say
 from harness.checker import check_load
 from harness.cluster import Cluster
 from harness.export import Export
+from harness.process import Node
 
 Request = dict[str, Any]
 
@@ -45,6 +46,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     add_flags(parser)
     parser.add_argument("--seconds", type=int, default=4)
+    parser.add_argument("--rate", type=int, default=20_000, help="large requests are sent at half of it")
     flags = parser.parse_args()
     benchmark = Benchmark(flags)
     export, draw = benchmark.exports[0], random.Random(0)
@@ -57,10 +59,16 @@ def main() -> None:
             check_load(cluster, run.load).require_pass()
             say(f"{name} at {rate:,}/s: {run}")
 
+        def restart(name: str, nodes: list[Node]) -> None:
+            began = time.monotonic()
+            cluster.restart(*nodes)
+            cluster.wait_until_ready(*nodes)
+            say(f"{name}: ready {time.monotonic() - began:.1f} s after a restart")
+
         measure("stream", 100)
-        measure("stream", 20_000)
-        measure("unary", 20_000, "--unary")
-        measure("HTTP", 20_000, "--http")
+        measure("stream", flags.rate)
+        measure("unary", flags.rate, "--unary")
+        measure("HTTP", flags.rate, "--http")
         changes: dict[str, Callable[[Request], Request]] = {
             "count 2,000": lambda _: {"count": 2000},
             "5,000 exclusions": lambda _: {"exclude_item_ids": draw.sample(ids, 5000)},
@@ -69,19 +77,19 @@ def main() -> None:
             },
         }
         for name, change in changes.items():
-            measure(name, 10_000, of=rewritten(cluster, export, change))
+            measure(name, flags.rate // 2, of=rewritten(cluster, export, change))
 
         lost = cluster.nodes("replica", shard=0)
         if flags.shards > 1:
             cluster.kill(*lost)
-            measure("a shard lost", 20_000)
-        began = time.monotonic()
-        cluster.restart(*lost)
-        cluster.wait_until_ready(*lost)
-        say(f"a shard's replicas were ready {time.monotonic() - began:.1f} s after their restart")
+            measure("a shard lost", flags.rate)
+        restart("a shard's replicas", lost)
+        gateway = cluster.nodes("gateway")[:1]
+        cluster.kill(*gateway)
+        restart("a gateway", gateway)
 
         cluster.publish(heavier(cluster, export, 100), "--accept-cost")
-        measure("a tower 100 times heavier", 20_000)
+        measure("a tower 100 times heavier", flags.rate)
 
 
 if __name__ == "__main__":

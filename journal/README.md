@@ -17,6 +17,7 @@ in [experiments/](../experiments) or in a commit that the entry names.
 |---|---|
 | [client-protocols](client-protocols.md) | Why is gRPC served without gRPC's library? |
 | [tower-runtime](tower-runtime.md) | How are histories of very different lengths batched? |
+| [allocator](allocator.md) | Would another `malloc` make requests cheaper? |
 | [transport](transport.md) | How long does a gateway gather requests, and which replica gets them? |
 | [tail-and-overload](tail-and-overload.md) | When to hedge, and when to refuse? |
 | [python-client](python-client.md) | How do a blocking and an asyncio client share their rules? |

@@ -49,10 +49,50 @@ check that no answer leaves after its deadline runs closer to the socket.
 
 With protobuf's printer and parser, an HTTP request cost the gateway 236 to 254 µs and the generator 250 to 270 at
 5,000/s. Writing responses with `std::to_chars`, and reading them in the generator with Boost.JSON, brought that to 150
-to 188 and 128 to 163. A test has protobuf read the writer's output back bit for bit. Requests still go through
-protobuf's parser, which is about a quarter of what remains: they are the untrusted direction, and their grammar has
-many corners. One corner bit anyway: by default that parser reads `null` in a list as 0, and JavaScript writes NaN as
-`null`.
+to 188 and 128 to 163. A test has protobuf read the writer's output back bit for bit.
+
+Requests are the untrusted direction, and their grammar has many corners. One bit: by default protobuf's parser reads
+`null` in a list as 0, and JavaScript writes NaN as `null`. That parser was a third of what remained, so `src/json/` now
+reads plain input from Boost.JSON's events, and hands all else to protobuf, which alone words errors. A test damages
+200,000 requests and compares the two.
+
+## A second pass
+
+Commit `842eba3` against the changes below, alternately, three runs each on eight cores, with no search. CPU in µs.
+
+| | Gateway before | After | Generator before | After |
+|---|---|---|---|---|
+| Stream, 300,000/s | 1.6 to 2.1 | 1.5 to 1.8 | 3.6 to 5.6 | 2.7 to 3.0 |
+| Unary, 150,000/s | 5.6 to 8.8 | 6.2 to 7.3 | 6.0 to 8.9 | 5.5 to 6.0 |
+| HTTP, 10,000/s | 65 to 77 | 44 to 50 | 72 to 81 | 70 to 81 |
+
+- The client serialises a request on the caller's thread, and appends each attempt's tag and timeout as further
+  fields. Before, its own thread copied the request, serialised it and freed it, all out of cache.
+- The generator prefetches the requests it draws, and has half as many threads to wake.
+- A source that does no search hid the largest cost of unary calls. In a real gateway answers are finished microseconds
+  apart, and each woke the connection's thread for a write of its own. A worker now wakes it once for a group. On
+  64 × 1 at 25,000/s that took a gateway from 72 and 65 µs to 63 and 63, or from 0.65 and 0.60 of the replicas' CPU to
+  0.57 and 0.53. That ratio moves less with the host than the times do.
+- With cluster and generator crowded on eight cores, asking for short turns in the generator gave a p99 of 21, 29, 21
+  and 22 ms, against 40, 176, 35 and 19.
+
+## Read against gRPC's specification
+
+gRPC's own clients and servers had passed every test, because they never do these things. The sources were
+`PROTOCOL-HTTP2.md`, `compression.md`, `statuscodes.md` and `http-grpc-status-mapping.md` in gRPC's repository.
+`src/rpc/conformance_test.cc` writes such frames by hand.
+
+| Case | We did | Now |
+|---|---|---|
+| A proxy answers 503 with an HTML page | Read `<html` as the prefix of a huge message, and gave `RESOURCE_EXHAUSTED`, which is never retried | The specified code for each HTTP status |
+| A reset | Always `UNAVAILABLE`, so a server's `ENHANCE_YOUR_CALM` was retried | The specified code for each reset |
+| A call open past its deadline | Left it open, at both ends | Both ends reset it |
+| Compression | Ignored `grpc-encoding`, and called a damaged message unsupported | `UNIMPLEMENTED` or `INTERNAL`, as specified |
+| Two requests in a unary call | Answered the first | `UNIMPLEMENTED` |
+| Another content type | Served it | HTTP 415 |
+
+One difference stays: an unreadable request is `INVALID_ARGUMENT`, as over JSON, where gRPC's libraries say `INTERNAL`.
+Our client retries `INTERNAL` elsewhere, which would not help.
 
 ## Wrong guesses
 

@@ -34,12 +34,32 @@ Limits of 64, 128 and 256 padding slots a batch could not be told apart, and 128
 
 Our own copy won, for the last row more than for speed: it cannot be evicted, so no request waits for a disk.
 
+## Towers that are not small
+
+The limits above suit a tower whose run costs about as much as a few hundred slots. With its hidden layer 100 times
+wider, each run reads 26 MB of weights, and a group of 64 took several runs. So a tower is now timed when it is loaded,
+and a batch may hold as much padding as another run would cost. 64 requests at a call, four threads, runs alternated:
+
+| | Fixed limits | Measured limits | Padding allowed |
+|---|---|---|---|
+| Reference tower | 4.4 to 4.6 | 4.2 to 4.9 | about 500 slots |
+| 100 times heavier | 127 to 150 | 101 to 108 | 8,192, the most |
+
+The heavy tower's 13 million operations a request then run at about 125 a nanosecond, so little is left to gain.
+
+## Prefetching the table's rows
+
+Waiting for rows is about 40% of the reference tower. `experiments/tower_cost/prefetch.patch` rewrites any graph so
+that an operator of ours asks for all rows before each `Gather` on a large table. Alone, the tower went from 4.5 to
+5.6 µs to 3.2 to 4.8. In a serving gateway, ONNX Runtime and copying together went from 17.0% and 16.5% of the samples
+to 16.2% twice, which is under 0.5 µs. That does not pay for changing a user's graph, and for the shapes that ONNX
+Runtime could no longer infer.
+
 ## Wrong guesses
 
 - We expected TLB misses to dominate. On this kernel the file's cache already had large pages, and the first
   comparison showed nothing. A profile puts 42% in the copy inside `Gather`, which is plain cache misses, and 19% in
-  matrix products. The aim of 5 µs is missed by about 4. Prefetching would need an operator of our own in the user's
-  graph, for 2 or 3% of a request, and was not built.
+  matrix products.
 - `AddExternalInitializers` looked like the way to hand the table over, but refuses a tensor that owns its memory.
   `AddInitializer` with a view shares it: the process peaks at 290 MB with the 256 MB table. It overrides by name, and we
   did not want to depend on the optimiser leaving that name's content alone, so only tensors that are read by nothing but

@@ -1,5 +1,6 @@
 // The frontend over a source that does no search, to measure the protocols alone. Like a gateway,
 // it answers from a thread of its own, a few milliseconds' requests at a time.
+// An argument names its TLS directory.
 // Prints its gRPC and HTTP ports, and runs until its standard input closes.
 #include <iostream>
 #include <random>
@@ -64,11 +65,14 @@ class CannedSource final : public CandidateSource {
 }  // namespace
 }  // namespace genpin
 
-int main() {
+int main(int argc, char** argv) {
   genpin::CannedSource source;
   prometheus::Registry metrics;
-  const auto frontend = genpin::Frontend::Start(
-      {.grpc_listen = "127.0.0.1:0", .http_listen = "127.0.0.1:0", .ready = absl::OkStatus}, source, metrics);
+  const auto frontend = genpin::Frontend::Start({.grpc_listen = "127.0.0.1:0",
+                                                 .http_listen = "127.0.0.1:0",
+                                                 .security = {.tls_dir = argc > 1 ? argv[1] : ""},
+                                                 .ready = absl::OkStatus},
+                                                source, metrics);
   CHECK_OK(frontend);
   std::cout << (*frontend)->grpc_port() << ' ' << (*frontend)->http_port() << '\n' << std::flush;
   std::cin.ignore(std::numeric_limits<std::streamsize>::max());

@@ -1,7 +1,7 @@
 """Measures the CPU that each interface costs at both ends, without any search.
 
 ./dev build genpin canned_gateway
-./dev run python experiments/frontend/measure.py EXPORT/requests.jsonl stream:200000 unary:50000 http:5000
+./dev run python experiments/frontend/measure.py EXPORT/requests.jsonl stream:300000 unary:150000 http:5000
 """
 
 import argparse
@@ -19,13 +19,15 @@ def cpu_seconds(pid: int) -> float:
 
 
 def measure(args: argparse.Namespace, interface: str, rate: str) -> str:
-    with subprocess.Popen([args.server], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as gateway:
+    server = [args.server, args.certs / "node"] if args.certs else [args.server]
+    with subprocess.Popen(server, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as gateway:
         assert gateway.stdout is not None
         grpc_port, http_port = gateway.stdout.readline().split()
         address = f"127.0.0.1:{http_port if interface == 'http' else grpc_port}"
         command = [args.generator, "load", "--gateway", address, "--requests", args.requests, "--json"]
         command += ["--rate", rate, "--seconds", str(args.seconds)]
         command += [] if interface == "stream" else [f"--{interface}"]
+        command += ["--tls-dir", args.certs / "client"] if args.certs else []
         before = cpu_seconds(gateway.pid)
         load = json.loads(subprocess.check_output(command))
         gateway_us = 1e6 * (cpu_seconds(gateway.pid) - before) / load["sent"]
@@ -41,6 +43,7 @@ def main() -> None:
     parser.add_argument("requests", type=Path)
     parser.add_argument("runs", nargs="+", metavar="INTERFACE:RATE")
     parser.add_argument("--seconds", type=int, default=5)
+    parser.add_argument("--certs", type=Path, help="from `genpin certs`, to use TLS")
     parser.add_argument("--server", type=Path, default=BIN / "canned_gateway")
     parser.add_argument("--generator", type=Path, default=BIN / "genpin")
     args = parser.parse_args()
