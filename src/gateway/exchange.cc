@@ -15,6 +15,8 @@ constexpr Duration kRecheck = std::chrono::milliseconds(1);
 // With the budget spent, a frame this many times late is still hedged. Load does not explain that, as
 // the usual latency would have risen with it.
 constexpr int kHopelessDelays = 8;
+// So is one this late, since its shard would be given up before the other replicas had had their chance.
+constexpr Duration kHopeless = std::chrono::milliseconds(200);
 // A replica that is behind scans all that waits at once, and says nothing meanwhile.
 constexpr Duration kAliveWithin = std::chrono::milliseconds(300);
 
@@ -68,14 +70,15 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     const Duration delay = lane_.hedges.delay();
     look_again_ = now + delay;
     ReplicaLink* other = replicas_.Choose(name_, turn_, tried_).link;
-    if (other != nullptr && (lane_.hedges.TakeHedge() || now - last_sent_ > kHopelessDelays * delay)) {
+    if (other != nullptr &&
+        (lane_.hedges.TakeHedge() || now - last_sent_ > std::min(kHopelessDelays * delay, kHopeless))) {
       Send(*other, lane_.metrics.hedge_frames, now);
     }
   }
 
   void Send(ReplicaLink& link, prometheus::Counter& counter, Instant now) {
     Frame frame{.header = {.kind = audit_ ? FrameKind::kAudit : FrameKind::kScan,
-                           .on_beat = on_beat_ && tried_.empty(),
+                           .beat = on_beat_ && tried_.empty(),
                            .name = name_},
                 .storage = shared_from_this()};
     frame.sections.reserve(parts_.size());
@@ -99,6 +102,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     for (size_t i = 0; i < parts_.size(); ++i) {
       Settle(parts_[i], {.cpu_us = cpu_us,
                          .scan_us = reply->header.time_us,
+                         .crowded = reply->header.beat != 0,
                          .reply = reply->sections[i],
                          .storage = reply->storage});
     }

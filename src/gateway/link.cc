@@ -60,6 +60,7 @@ void ReplicaLink::Disconnect() {
   greeted_ = draining_ = false;
   silent_upkeeps_ = late_replies_ = 0;
   latency_ = {};
+  seat_ = 0;
   retired_below_ = 0;
   verdicts_.clear();
   upkeeps_until_retry_ = failures_ = std::min(failures_ + 1, kLongestRetry);
@@ -144,6 +145,7 @@ void ReplicaLink::Learn(const Sent& sent, const FrameHeader& reply, bool answere
   greeted_ = true;
   silent_upkeeps_ = failures_ = 0;
   draining_ = reply.draining != 0;
+  seat_ = reply.beat;
   if (reply.kind == FrameKind::kRetired && sent.name.generation != 0) retired_below_ = reply.floor;
   const bool inquiry = sent.sections == 0;
   if (reply.kind == FrameKind::kDropped || (answered && !inquiry)) return;

@@ -48,6 +48,8 @@ class ReplicaLink {
   bool WantsProbe(Instant now) const;
   // A running mean of its replies' latency, or zero before the first.
   Duration latency() const { return latency_; }
+  // This gateway's number among the replica's many busy ones, or 0 if it has few.
+  uint8_t seat() const { return seat_; }
   Instant last_heard() const { return last_heard_; }
   // The floor that came with the last kRetired, or 0.
   uint64_t retired_below() const { return retired_below_; }
@@ -92,6 +94,7 @@ class ReplicaLink {
   Instant last_sent_;
   Duration latency_{};
   int late_replies_ = 0;  // in a row
+  uint8_t seat_ = 0;
   bool draining_ = false;
   uint64_t retired_below_ = 0;
   std::map<uint64_t, Verdict> verdicts_;  // by generation

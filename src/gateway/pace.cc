@@ -7,10 +7,13 @@ constexpr Duration kWindow = std::chrono::milliseconds(100);
 // The tick may grow on this few arrivals, since each that goes alone costs a frame to every shard. It
 // shrinks only at the end of a window.
 constexpr size_t kEnoughArrivals = 16;
-// A scan this long gains little from more queries, and all of them wait for it. So the beat doubles,
-// until scans are so short that halving it again would leave them well under that.
-constexpr Duration kLongScan = std::chrono::milliseconds(6);
-constexpr Duration kShortScan = std::chrono::milliseconds(2);
+// The tick is halved when that costs little. A long scan gains little from more queries, and all of
+// them wait for it. And a large cluster can afford twice as many cheap scans, to make up for the time
+// that its network takes. Each state ends only well past the change that halving itself makes.
+constexpr Duration kLongScan = std::chrono::milliseconds(8);
+constexpr Duration kNoLongerLong = std::chrono::milliseconds(3);
+constexpr Duration kCheapScan = std::chrono::milliseconds(2);
+constexpr Duration kNoLongerCheap = std::chrono::microseconds(2500);
 
 Duration TickFor(double requests_per_second) {
   if (requests_per_second >= 2000) return Pace::kLongestTick;
@@ -33,11 +36,12 @@ void Pace::Count(size_t requests, Instant now) {
   arrivals_ = 0;
 }
 
-void Pace::ObserveScan(Duration took) {
+void Pace::ObserveScan(Duration took, bool crowded) {
   const Duration mean = scan_.load() + (took - scan_.load()) / 64;
   scan_ = mean;
-  if (mean > kLongScan) beat_ = kLongestTick / 2;
-  if (mean < kShortScan) beat_ = kLongestTick;
+  long_scans_ = mean > (long_scans_ ? kNoLongerLong : kLongScan);
+  cheap_scans_ = mean < (cheap_scans_ ? kNoLongerCheap : kCheapScan);
+  beat_ = long_scans_ || (crowded && cheap_scans_) ? kLongestTick / 2 : kLongestTick;
 }
 
 Duration Pace::UntilNextTick() const {

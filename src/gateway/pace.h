@@ -22,8 +22,9 @@ class Pace {
   void Count(size_t requests, Instant now);
   // Notes how long a group took from its closing to its plan.
   void ObservePlanning(Duration took) { planning_.Observe(took); }
-  // Notes the CPU time of the scans that a round was part of, as a mean over its shards.
-  void ObserveScan(Duration took);
+  // Notes the CPU time of the scans that a round was part of, as a mean over its shards, and whether
+  // many other gateways use the same replicas.
+  void ObserveScan(Duration took, bool crowded);
 
   // Zero, or kLongestTick over a power of two, so that gateways at different loads share their beats.
   Duration tick() const { return std::min(for_rate_.load(), beat_.load()); }
@@ -45,6 +46,8 @@ class Pace {
   std::atomic<Duration> for_rate_{};
   std::atomic<Duration> beat_{kLongestTick};
   std::atomic<Duration> scan_{};  // a running mean
+  std::atomic<bool> long_scans_ = false;
+  std::atomic<bool> cheap_scans_ = false;
   RunningP95 planning_{std::chrono::microseconds(100), std::chrono::milliseconds(1), kLongestTick};
 };
 

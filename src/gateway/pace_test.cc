@@ -14,6 +14,11 @@ class PaceTest : public testing::Test {
     for (int i = 0; i < requests; ++i) pace_.Count(1, now_ += gap);
   }
 
+  Duration TickAfterScans(Duration scan, bool crowded) {
+    for (int i = 0; i < 500; ++i) pace_.ObserveScan(scan, crowded);
+    return pace_.tick();
+  }
+
   Pace pace_;
   Instant now_{std::chrono::hours(1)};
 };
@@ -46,15 +51,17 @@ TEST_F(PaceTest, TheLastGroupOfATickClosesInTimeToBePlanned) {
 
 TEST_F(PaceTest, LongScansHalveTheTickUntilTheyAreShort) {
   Arrive(20, microseconds(50));
-  const auto tick_after = [&](Duration scan) {
-    for (int i = 0; i < 500; ++i) pace_.ObserveScan(scan);
-    return pace_.tick();
-  };
-  EXPECT_EQ(tick_after(milliseconds(4)), Pace::kLongestTick);
-  EXPECT_EQ(tick_after(milliseconds(8)), Pace::kLongestTick / 2);
-  EXPECT_EQ(tick_after(milliseconds(4)), Pace::kLongestTick / 2);
+  EXPECT_EQ(TickAfterScans(milliseconds(5), false), Pace::kLongestTick);
+  EXPECT_EQ(TickAfterScans(milliseconds(10), false), Pace::kLongestTick / 2);
+  EXPECT_EQ(TickAfterScans(milliseconds(5), false), Pace::kLongestTick / 2);
   EXPECT_TRUE(pace_.on_beat());
-  EXPECT_EQ(tick_after(milliseconds(1)), Pace::kLongestTick);
+  EXPECT_EQ(TickAfterScans(milliseconds(1), false), Pace::kLongestTick);
+}
+
+TEST_F(PaceTest, OneOfManyGatewaysHalvesTheTickWhileScansAreCheap) {
+  Arrive(20, microseconds(50));
+  EXPECT_EQ(TickAfterScans(milliseconds(1), true), Pace::kLongestTick / 2);
+  EXPECT_EQ(TickAfterScans(milliseconds(5), true), Pace::kLongestTick);
 }
 
 }  // namespace

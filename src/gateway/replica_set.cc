@@ -10,14 +10,6 @@
 namespace genpin {
 namespace {
 
-// Where in the round of replicas this gateway is, ahead of the first cell. If all gateways kept one
-// place, a replica would get every one's frame at once, and more replicas would not shorten that burst.
-size_t CellOffset(size_t replicas) {
-  constexpr size_t kReplicasInCell = 3;
-  static const auto kDraw = absl::Uniform<uint32_t>(absl::BitGen());
-  return kReplicasInCell * (kDraw % std::max<size_t>(1, replicas / kReplicasInCell));
-}
-
 // Machines differ in speed, and one that is given more than it can scan delays every request. So a
 // replica that is much slower than the fastest loses some of its turns, and the slower the more.
 bool KeepsItsTurn(const ReplicaLink& due, const ReplicaLink& fastest) {
@@ -77,13 +69,19 @@ ReplicaSet::Choice ReplicaSet::Choose(const ShardName& name, uint64_t turn,
   if (best >= ReplicaLink::Standing::kUnproven)
     return {.worth_waiting = best == ReplicaLink::Standing::kUnproven};
   // The shard's number is added so that one zone or host does not get a whole wave.
-  const uint64_t place = turn + name.shard + CellOffset(links_.size());
+  const uint64_t place = turn + name.shard + Seat();
   ReplicaLink* due = links_[place % links_.size()].get();
   if (!absl::c_linear_search(equals, due)) due = equals[place / links_.size() % equals.size()];
   ReplicaLink* fastest = std::ranges::min(equals, {}, &ReplicaLink::latency);
   choice.link = KeepsItsTurn(*due, *fastest) ? due : fastest;
   if (choice.probe == choice.link) choice.probe = nullptr;
   return choice;
+}
+
+// Every gateway takes the word of the same replica, so they spread evenly.
+size_t ReplicaSet::Seat() const {
+  const auto telling = std::ranges::find_if(links_, [](const auto& link) { return link->seat() != 0; });
+  return telling == links_.end() ? 0 : (*telling)->seat();
 }
 
 Instant ReplicaSet::LastHeard() const {

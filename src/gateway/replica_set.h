@@ -38,6 +38,10 @@ class ReplicaSet {
   Instant LastHeard() const;
 
  private:
+  // How many turns this gateway is ahead. If many gateways kept one turn, a replica would get all
+  // their frames at once, and more replicas would not shorten that burst.
+  size_t Seat() const;
+
   ShardLane& lane_;
   std::atomic<uint64_t>& unreachable_;
   std::vector<std::unique_ptr<ReplicaLink>> links_;  // by name, which is the same order on every gateway

@@ -148,17 +148,19 @@ class Flight : public std::enable_shared_from_this<Flight> {
     uint64_t cpu_us = 0;
     uint64_t scans_us = 0;
     bool behind = false;
+    bool crowded = false;
     for (uint32_t shard = 0; shard < results.size(); ++shard) {
       if (results[shard].floor != 0) return Restart(results[shard].floor);
       if (results[shard].lost) search_->Lose(shard);
       replies[shard] = results[shard].reply;
       cpu_us += results[shard].cpu_us;
       scans_us += results[shard].scan_us;
+      crowded = crowded || results[shard].crowded;
       behind = behind || results[shard].timeout == Timeout::kBehind;
       waited_in_vain_ = waited_in_vain_ || results[shard].timeout != Timeout::kNone;
     }
     path_.audit.Earn(cpu_us);
-    path_.pace.ObserveScan(std::chrono::microseconds(scans_us / results.size()));
+    path_.pace.ObserveScan(std::chrono::microseconds(scans_us / results.size()), crowded);
     if (behind && ShedAsOverload()) return;
     {
       Outcomes outcomes(path_.intake, path_.metrics);

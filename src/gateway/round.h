@@ -29,6 +29,7 @@ struct ShardResult {
   uint64_t floor = 0;
   uint32_t cpu_us = 0;   // this round's share of the scan
   uint32_t scan_us = 0;  // the whole scan
+  bool crowded = false;  // the replica serves many busy gateways
   std::string_view reply;
   std::shared_ptr<const void> storage;  // keeps `reply` valid
 };

@@ -36,6 +36,7 @@ class FakeReplica {
       auto on_frame = [this, index = channels_.size()](Frame frame) {
         scans_ += frame.sections.empty() ? 0 : 1;
         frame.header.kind = FrameKind::kAnswer;
+        frame.header.beat = 0;
         if (!script_ || script_(frame, *channels_[index])) channels_[index]->Send(std::move(frame));
       };
       channels_.push_back(Channel::Accept(

@@ -17,6 +17,9 @@ using std::chrono::milliseconds;
 // wait, since a scan that it shares is much cheaper than one of its own.
 constexpr Duration kBusyWithin = milliseconds(200);
 constexpr Duration kLinger = microseconds(800);
+// More gateways than this are told to spread over a shard's replicas. Their frames would take longer
+// to come in than the shared scan saves.
+constexpr size_t kMostInOneTurn = 5;
 // Reading a frame takes the event loop up to this many turns: its readiness, its header and its body.
 constexpr int kPollsForAFrame = 3;
 
@@ -85,7 +88,7 @@ void ScanService::OnFrame(const std::shared_ptr<Channel>& channel, Frame request
 
 void ScanService::Enqueue(Job job) {
   const Instant now = job.arrived;
-  const bool on_beat = job.request.header.on_beat != 0;
+  const bool on_beat = job.request.header.beat != 0;
   if (on_beat) senders_[job.channel.get()] = now;
   if (waiting_.empty())
     absl::erase_if(senders_, [&](const auto& sender) { return now - sender.second > kBusyWithin; });
@@ -163,9 +166,17 @@ void ScanService::Audit(Job job) {
   });
 }
 
+uint8_t ScanService::SeatOf(const Channel* sender) const {
+  if (senders_.size() <= kMostInOneTurn) return 0;
+  const auto before =
+      std::ranges::count_if(senders_, [&](const auto& other) { return std::less()(other.first, sender); });
+  return static_cast<uint8_t>(1 + before % 255);
+}
+
 void ScanService::Reply(const Job& job, FrameKind kind, Frame reply) {
   reply.header.kind = kind;
   reply.header.id = job.request.header.id;
+  reply.header.beat = SeatOf(job.channel.get());
   reply.header.floor = options_.floor();
   reply.header.draining = draining_ ? 1 : 0;
   // From the data that was scanned, and never copied from the request.

@@ -70,6 +70,7 @@ class ScanService {
   void ScanWaiting();
   void ScanTogether(std::span<const Job> jobs);
   void Audit(Job job);
+  uint8_t SeatOf(const Channel* sender) const;
   void Reply(const Job& job, FrameKind kind, Frame reply = {});
 
   const ScanServiceOptions options_;

@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <numeric>
 #include <random>
+#include <set>
 
 #include "absl/log/check.h"
 #include "absl/strings/str_cat.h"
@@ -137,6 +138,40 @@ TEST_F(ScanServiceTest, NamesTheFloorForARetiredGeneration) {
 
 TEST_F(ScanServiceTest, DropsAFrameThatNobodyWaitsFor) {
   EXPECT_EQ(Ask(kName, /*time_us=*/0).header.kind, FrameKind::kDropped);
+}
+
+TEST_F(ScanServiceTest, NumbersItsBusyGatewaysOnceTheyAreMany) {
+  std::set<int> seats;
+  size_t replies = 0;
+  std::vector<std::shared_ptr<Channel>> gateways;
+  const std::string request = RequestFor(0);
+  const auto await = [&](size_t count) {
+    for (replies = 0; replies < count;) CHECK_GT(io_.run_one_for(std::chrono::seconds(120)), 0);
+  };
+  const auto seats_of = [&](size_t count) {
+    while (gateways.size() < count) {
+      gateways.push_back(Channel::Connect(io_, absl::StrCat("127.0.0.1:", service_.port()),
+                                          {.budget = std::make_shared<ByteBudget>(1 << 30),
+                                           .on_frame =
+                                               [&](const Frame& reply) {
+                                                 seats.insert(reply.header.beat);
+                                                 ++replies;
+                                               },
+                                           .on_close = [](const absl::Status&) {}}));
+      gateways.back()->Send({});
+      await(1);
+    }
+    for (int wave = 0; wave < 2; ++wave) {
+      seats.clear();
+      for (const auto& gateway : gateways) {
+        gateway->Send({.header = {.beat = 1, .time_us = kAmpleTimeUs, .name = kName}, .sections = {request}});
+      }
+      await(count);
+    }
+    return seats;
+  };
+  EXPECT_EQ(seats_of(5), std::set{0});
+  EXPECT_EQ(seats_of(7), (std::set{1, 2, 3, 4, 5, 6, 7}));
 }
 
 TEST_F(ScanServiceTest, SaysThatItDrainsAndStillAnswers) {

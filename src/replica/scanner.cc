@@ -11,7 +11,7 @@ namespace genpin {
 namespace {
 
 // Splitting makes each scan shallower, and so dearer. It pays only where one core could not keep up.
-constexpr double kSliceSeconds = 0.0025;
+constexpr double kSliceSeconds = 0.003;
 
 }  // namespace
 

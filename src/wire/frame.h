@@ -49,7 +49,9 @@ struct FrameHeader {
   uint32_t magic = kFrameMagic;
   uint32_t version = kFrameVersion;
   FrameKind kind = FrameKind::kScan;
-  uint8_t on_beat = 0;   // requests: other busy gateways' frames are due at the same moment
+  // Requests: 1 if other busy gateways' frames are due at the same moment. Replies: if the replica has
+  // many such gateways, this one's number among them, from 1.
+  uint8_t beat = 0;
   uint8_t draining = 0;  // replies: the replica is about to stop
   uint8_t sections = 0;
   uint32_t body_bytes = 0;

@@ -28,7 +28,7 @@ TEST(Frame, SectionsSurviveEncoding) {
 // version.
 TEST(Frame, Version1IsTheseBytes) {
   const Frame frame{.header = {.kind = FrameKind::kAnswer,
-                               .on_beat = 1,
+                               .beat = 1,
                                .draining = 1,
                                .id = 0x0102,
                                .floor = 7,
