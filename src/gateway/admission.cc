@@ -9,7 +9,7 @@ using Seconds = std::chrono::duration<double>;
 using std::chrono_literals::operator""ms;
 
 constexpr Duration kWindow = 25ms;
-constexpr size_t kLeastQueue = 256;  // with less in flight, load is not why requests are slow
+constexpr double kLeastQueue = 256;  // with less in flight, load is not why requests are slow
 constexpr size_t kLeastLimit = 32;
 constexpr int kOverdueTargets = 8;  // the latency that an overdue request counts as
 // A queue must be able to stand before it is as long as a request lives.
@@ -53,6 +53,7 @@ bool Admission::Admit(size_t work, Instant now) {
 void Admission::Finish(const Finished& finished, Instant now) {
   in_flight_ -= finished.work;
   if (period_) period_->finished += finished.work;
+  window_.work += finished.work;
   window_.timed += finished.timed + finished.overdue;
   window_.total_latency += finished.total_latency + kOverdueTargets * Target() * finished.overdue;
   if (now - window_began_ < kWindow || window_.timed == 0) return;
@@ -68,15 +69,23 @@ Duration Admission::Target() const { return std::clamp(Scaled(unloaded_, 1.3), k
 
 void Admission::Watch(Duration latency, Instant now) {
   unloaded_ = std::min(latency, std::max(kTarget / 2, Scaled(unloaded_, kUnloadedRise)));
-  if (latency < kSlowTargets * Target() || in_flight_ < kLeastQueue) return period_.reset();
+  const Duration slow = kSlowTargets * Target();
+  if (latency < slow) {
+    const double elapsed = Seconds(now - window_began_).count();
+    usual_rate_ += (static_cast<double>(window_.work) / elapsed - usual_rate_) * std::min(1.0, elapsed);
+  }
+  // Slow answers without a queue are not load: clients may have turned to other gateways already.
+  const auto queue = static_cast<double>(in_flight_);
+  if (latency < slow || queue < std::max(kLeastQueue, usual_rate_ * Seconds(slow).count())) {
+    return period_.reset();
+  }
   if (!period_) {
     period_ = Period{.began = now};
     return;
   }
-  // There has been a queue throughout, so this is all that the cluster can do.
+  // There has been a queue throughout, so this is all that the cluster can do, unless it was stalled.
   const double capacity = static_cast<double>(period_->finished) / Seconds(now - period_->began).count();
-  const bool too_long =
-      static_cast<double>(in_flight_) > capacity * Seconds(Target() + kLongestQueue).count();
+  const bool too_long = queue > std::max(capacity, usual_rate_) * Seconds(Target() + kLongestQueue).count();
   const bool on_trial = now - lifted_at_ < kTrial;
   if (!too_long && now - period_->began < (on_trial ? kPatienceOnTrial : kPatience)) return;
   // By Little's law, this much in flight gives the target latency.

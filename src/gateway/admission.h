@@ -50,6 +50,7 @@ class Admission {
   size_t in_flight_ = 0;
   std::optional<double> limit_;  // only under overload
   Duration unloaded_{};          // about the lowest latency of late
+  double usual_rate_ = 0;        // work a second, over the last second that was not slow
 
   Finished window_;
   Instant window_began_;

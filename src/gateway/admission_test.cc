@@ -54,6 +54,13 @@ TEST(Admission, AStallIsAbsorbedWithoutRefusals) {
   EXPECT_EQ(cluster.Run(2000, 70, 100).refused, 0);
 }
 
+TEST(Admission, AMomentAtATenthOfCapacityIsAbsorbedToo) {
+  Cluster cluster(milliseconds(15));
+  cluster.Run(5000, 70, 100);
+  EXPECT_EQ(cluster.Run(150, 70, 10).refused, 0);
+  EXPECT_EQ(cluster.Run(2000, 70, 100).refused, 0);
+}
+
 TEST(Admission, OneLargeBatchIsAdmittedWhole) {
   EXPECT_EQ(Cluster(milliseconds(15)).Run(1, 20'000, 10).refused, 0);
 }
