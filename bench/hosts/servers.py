@@ -26,7 +26,7 @@ class Server:
 
     @property
     def port(self) -> int:
-        return PORTS[self.role] + 100 * self.number
+        return PORTS[self.role] + 30 * self.number
 
     def pid(self) -> int | None:
         """A pid file can outlive its process, so the process must still name our data directory."""
