@@ -4,7 +4,7 @@
 
 #include "absl/log/check.h"
 #include "absl/strings/ascii.h"
-#include "frontend/outcomes.h"
+#include "frontend/too_late.h"
 #include "google/protobuf/json/json.h"
 #include "json/read.h"
 #include "json/write.h"

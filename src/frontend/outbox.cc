@@ -1,7 +1,7 @@
 #include "frontend/outbox.h"
 
 #include "absl/log/check.h"
-#include "frontend/outcomes.h"
+#include "frontend/too_late.h"
 #include "rpc/protocol.h"
 
 namespace genpin {

@@ -2,7 +2,7 @@
 
 #include <atomic>
 
-#include "frontend/outcomes.h"
+#include "frontend/too_late.h"
 #include "rpc/protocol.h"
 
 namespace genpin {

@@ -1,4 +1,4 @@
-#include "frontend/outcomes.h"
+#include "frontend/too_late.h"
 
 namespace genpin {
 
