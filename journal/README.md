@@ -19,6 +19,7 @@ in [experiments/](../experiments) or in a commit that the entry names.
 | [tower-runtime](tower-runtime.md) | How are histories of very different lengths batched? |
 | [allocator](allocator.md) | Would another `malloc` make requests cheaper? |
 | [transport](transport.md) | How long does a gateway gather requests, and which replica gets them? |
+| [latency](latency.md) | Where do the milliseconds go on separate machines, and which ticks and turns save them? |
 | [tail-and-overload](tail-and-overload.md) | When to hedge, and when to refuse? |
 | [python-client](python-client.md) | How do a blocking and an asyncio client share their rules? |
 

@@ -46,5 +46,18 @@ out of time, so it saw almost nothing and refused nothing early: 1.4% were answe
 The simulation had no deadlines, and had passed. Overdue requests now count as very slow ones. In like conditions 12% were
 then answered, with a median of 58 ms, and the rest were refused at once.
 
-If latency stays high with only 256 requests in flight, the cause is the model or the network. The target then rises, or a
-slow model would be throttled for ever.
+## Five ways in which that failed
+
+| Seen | Cause | Now |
+|---|---|---|
+| At 40M items nothing was refused, while answers took 0.6 s. | One shard had no replica, so every answer was partial, and partial answers were not timed. | They are, unless they waited for a silent shard. A round that times out on live replicas counts as overdue. |
+| A threefold burst gave 3,497 partial answers. | The queue grew by 2 s of work a second during the 0.4 s of patience, so shards were given up. | The limit comes on at once if the queue would take 0.2 s to work off. Under the limit, a round that times out on live replicas is refused. |
+| Once tripped near capacity, it kept refusing. | Where latency without a queue was 24 to 48 ms, the limit fell to its floor and stayed there. | The target is at least 1.3 times the lowest latency of late. A limit that refuses under a quarter is lifted for a trial, and one that has not helped for a second is given up. |
+| One gateway of 15 refused 91,000 requests in 2 s, at a normal load. | A stall of its network made capacity look tiny. Then it refused at once, looked the least busy to every client, and drew three times its share. | The queue is also measured against the usual rate. Clients pass over a gateway that has just refused. |
+| With 20 gateways under overload, the median was 40 ms. | The floor of 256 in flight on each was itself a queue, which was taken for a slow model. | The floor is 32, and the median was 28 ms. |
+
+The last was 500,000/s offered to four shards that could scan about 200,000/s, for 12 s. 178,000/s were complete within 40 ms, and none was
+partial. On one 8-core machine with 64 × 3 replicas, 150,000/s offered gave 57,600/s within 40 ms and none partial.
+
+A trial that fails costs latency. At 5% over capacity, p99 was 110 to 160 ms while a failed trial still had the full patience. It now has 50 ms, and
+the next trial waits twice as long.

@@ -19,7 +19,7 @@ kilobytes, so we did not shorten it to a session handle, which would have been s
 2M items, 64 × 3, one gateway, streaming, at index commit `d7e12be`, in single runs of 5 s. The 32-core AMD EPYC virtual
 machine had 7 to 20 cores busy with other work, so latency means little and CPU moved by about 10%. The cluster ran
 at a raised scheduling priority.
-`experiments/waves/variants.patch` has the losers, chosen by environment variables.
+`experiments/waves/variants.patch` has the losers, chosen by environment variables. It applies to commit 8e26b52.
 
 | At 20,000/s | Queries in a scan | Frames a second | Scan, µs a request | Gateway's network threads, µs |
 |---|---|---|---|---|
@@ -48,7 +48,7 @@ round pays for two ticks and two scans within 40 ms. This is worth measuring aga
 *n* is the wall clock divided by the tick, so gateways agree without talking, and a replica waits 0.8 ms for the others.
 Four gateways gave 1.4 and 1.6 frames a scan with aligned clocks, and 1.3 and 1.2 with skewed ones, where 4 is the ideal.
 The machine was saturated and frames left milliseconds late, so this shows only that the wait is too short for a starved
-gateway. It is unproven on machines of their own.
+gateway. [latency.md](latency.md) has it on machines of their own.
 
 The replica first guessed whom to wait for from recent senders. That made two lightly loaded gateways wait for each other
 for nothing. Now a frame says whether it left on the beat.
@@ -63,8 +63,3 @@ for nothing. Now a frame says whether it left on the beat.
 - **One session for each process.** Linux's automatic grouping gives each session an equal share of the CPU. On a local
   cluster the gateway's threads together weighed as much as one replica, and `nice` did nothing between processes. Nodes
   now stay in the session that started them.
-
-## Not measured
-
-Where a whole wave's scan takes over about 12 ms, as it may at 40M items on one-core replicas, splitting the wave would
-trade CPU for latency. We expect little gain, since a third of such a wave still touches nearly every list.
