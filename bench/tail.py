@@ -129,10 +129,11 @@ def burst(case: Case) -> Result:
     second = (steady["sent_ns"] - end) // 10**9
     bad_seconds = [at + 1 for at in range(15) if steady_good[second == at].mean() < 0.99]
     recovery = max(bad_seconds, default=0)
+    partial = sum(int(np.count_nonzero(each["partial"])) for each in (steady, flooding))
     return (
         run,
-        goodput > 0.8 and recovery <= 5,
-        f"goodput {goodput:.0%} of the highest, recovered in {recovery} s",
+        goodput > 0.8 and recovery <= 5 and partial == 0,
+        f"goodput {goodput:.0%} of the highest, recovered in {recovery} s, {partial:,} partial",
     )
 
 

@@ -27,7 +27,7 @@ That is also the likely cause at 1,000,000/s, where 25 gateways shared a turn.
 - **Aligned ticks put two frames in a scan because the replica waits too little.** It was the clocks. These machines boot up to
   60 ms apart, and drift by 17 µs a second. With clocks kept together, three gateways gave 2.3 frames a scan in place of 1.0, and
   replicas took 87 µs a request in place of 108. Waiting 2.5 ms in place of 0.8 gave 2.9 frames and 83 µs, for 1.5 ms of p99.
-- **TCP.** BBR gave 15.4 and 23.7 ms where CUBIC gave 15.4 and 22.5. A frame fits the initial window, so slow start costs nothing.
+- **TCP.** BBR, with clocks apart, gave a p50 and p99 of 15.4 and 23.7 ms where CUBIC gave 15.4 and 22.5. A frame fits the initial window, so slow start costs nothing.
 - **The late answers follow CPU stolen from gateways.** This time none was stolen, and p99 was 40 all the same. No group ever
   took 15 ms to gather, plan or merge. The late answers came every 2.0 s, for 0.2 s, when all 217 machines each sent some 900
   packets of their own outside the tunnel. In a cluster of 258 that beat was gone.
@@ -42,7 +42,7 @@ That is also the likely cause at 1,000,000/s, where 25 gateways shared a turn.
 | **4 ms; the last group closes 1 ms before the tick** | 11.6 | 19.7 | 54 + 89 |
 
 A fixed 1 ms does not suit a heavy tower, so the gateway uses its own p95 of planning. At 40,000/s, a 2 ms tick gave 11.5 and 20.0 ms
-against 12.8 and 19.4 for 4 ms, for 15% more CPU. Sending second rounds at once, without a tick, doubled the hedges and gained
+against 12.8 and 19.4 for 4 ms, for 15% more CPU. Sending second rounds at once, without a tick, gained
 nothing (15.3 and 27.4 ms): only 0.4% of requests have one.
 
 ## Turns
@@ -75,7 +75,7 @@ the replicas' machines about 60% busy.
 | The same, hedging 2 ms past p95 in place of 30% | 19.8 to 21.1 | 33, 36, 42, 72, 106 | 57 to 60 |
 
 Past about 300 queries a scan gets hardly any cheaper, so scans of over 8 ms halve the tick. The tail belongs to the slowest machine:
-with equal turns it was 90% busy and its host throttled it. We first took the earlier hedge for a gain. It tripled the hedges, on
+with equal turns it was 90% busy and its host took CPU from it. We first took the earlier hedge for a gain. It tripled the hedges, on
 replicas that had no time for them.
 
 ## One machine

@@ -57,7 +57,7 @@ then answered, with a median of 58 ms, and the rest were refused at once.
 | With 20 gateways under overload, the median was 40 ms. | The floor of 256 in flight on each was itself a queue, which was taken for a slow model. | The floor is 32, and the median was 28 ms. |
 
 The last was 500,000/s offered to four shards that could scan about 200,000/s, for 12 s. 178,000/s were complete within 40 ms, and none was
-partial. On one 8-core machine with 64 × 3 replicas, 150,000/s offered gave 57,600/s within 40 ms and none partial.
+partial. On one 8-core machine with 64 × 3 replicas, 150,000/s offered gave 57,000/s within 40 ms and none partial.
 
 A trial that fails costs latency. At 5% over capacity, p99 was 110 to 160 ms while a failed trial still had the full patience. It now has 50 ms, and
 the next trial waits twice as long.
