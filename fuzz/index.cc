@@ -68,9 +68,10 @@ void Search(std::shared_ptr<const RoutingTable> table, bool precise,
   SearchBatch batch(searcher, kQueries, nullptr);
   for (int round = 0; !batch.finished(); ++round) {
     CHECK_LT(round, kMostRounds);
-    std::vector<std::string> replies = batch.Plan();
-    if (!replies[0].empty()) replies[0] = first_shard(replies[0]);
-    if (!replies[1].empty()) replies[1] = ScanOne(*Index().shards()[1], replies[1]);
+    const ShardRequests requests = batch.Plan();
+    std::array<std::string, 2> replies;
+    if (!requests[0].empty()) replies[0] = first_shard(requests[0]);
+    if (!requests[1].empty()) replies[1] = ScanOne(*Index().shards()[1], requests[1]);
     batch.Merge(
         std::vector<std::string_view>(replies.begin(), replies.end()),
         [](size_t query, const Answer& answer) { CHECK_LE(answer.item_ids.size(), kQueries[query].count); });

@@ -1,7 +1,8 @@
 """What earlier releases stored still opens. Add an archive for each new format, and never change one.
 
 An archive holds an export of tests/towers.py, its index on 2 shards, and the store of a cluster that
-published it, rolled back to it as generation 2, and took item 7 down.
+published it, rolled back to it as generation 2, and took item 7 down. The index of format 1 was never in
+a release, and is refused.
 """
 
 import json
@@ -17,12 +18,18 @@ from harness.export import Export
 from harness.program import genpin
 from harness.timeline import Publication, Takedown
 
+UNRELEASED, *ARCHIVES = sorted(Path(__file__).with_name("stored").glob("*.tar.xz"))
 
-@pytest.fixture(params=sorted(Path(__file__).with_name("stored").glob("*.tar.xz")), ids=lambda p: p.name)
+
+def unpack(path, directory):
+    with tarfile.open(path) as archive:
+        archive.extractall(directory, filter="data")
+    return directory
+
+
+@pytest.fixture(params=ARCHIVES, ids=lambda p: p.name)
 def stored(request, tmp_path):
-    with tarfile.open(request.param) as archive:
-        archive.extractall(tmp_path, filter="data")
-    return tmp_path
+    return unpack(request.param, tmp_path)
 
 
 def publish_flags(stored):
@@ -67,3 +74,18 @@ def test_an_index_of_an_unknown_format_is_refused(stored, start_cluster):
     result = start_cluster(2, 1).run("publish", *publish_flags(stored), check=False)
     assert result.returncode == 1
     assert "format version 99" in result.stderr
+
+
+def test_a_store_with_an_index_of_format_1_keeps_its_ids_and_takedowns_through_a_rebuild(tmp_path):
+    stored = unpack(UNRELEASED, tmp_path)
+    shutil.copytree(stored / "store", stored / "cluster/store")
+    with local_cluster(stored / "cluster", 2, 1) as cluster:
+        refused = cluster.run("publish", *publish_flags(stored), check=False)
+        assert refused.returncode == 1 and "format version 1" in refused.stderr
+
+        shutil.rmtree(stored / "index")
+        Export(stored / "export").build_index(2, stored / "index")
+        assert cluster.run("publish", *publish_flags(stored)).stdout.split() == ["3"]
+        cluster.wait_until_ready()
+        found = list(map(int, cluster.query({"item_ids": [7], "count": 2000})[1]["itemIds"]))
+        assert len(found) == 1999 and 7 not in found

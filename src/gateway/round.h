@@ -11,6 +11,7 @@
 
 #include "base/clock.h"
 #include "generation/generation.h"
+#include "index/shard_requests.h"
 
 namespace genpin {
 
@@ -41,12 +42,12 @@ class SearchRound {
   using Done = std::function<void(std::vector<ShardResult>)>;
 
   // `done` runs once, on a network thread, by `give_up` at the latest.
-  SearchRound(GenerationKey key, std::vector<std::string> requests, Instant give_up, bool audit, Done done)
+  SearchRound(GenerationKey key, ShardRequests requests, Instant give_up, bool audit, Done done)
       : key(std::move(key)),
         requests(std::move(requests)),
         give_up(give_up),
         audit(audit),
-        results_(this->requests.size()),
+        results_(this->requests.shards),
         unsettled_(results_.size()),
         done_(std::move(done)) {}
 
@@ -59,7 +60,7 @@ class SearchRound {
   }
 
   const GenerationKey key;
-  const std::vector<std::string> requests;  // by shard; empty if it is not asked
+  const ShardRequests requests;
   const Instant give_up;
   const bool audit;
   const Instant planned = BootClock::now();

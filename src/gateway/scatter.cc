@@ -21,7 +21,7 @@ std::vector<Wave> GroupIntoWaves(std::vector<std::shared_ptr<SearchRound>> round
     auto wave = std::ranges::find_if(waves, [&](const Wave& other) {
       const SearchRound& first = *other.rounds.front();
       return first.key == round->key && first.audit == round->audit && other.rounds.size() < kMaxSections &&
-             first.requests.size() == round->requests.size();
+             first.requests.shards == round->requests.shards;
     });
     (wave == waves.end() ? waves.emplace_back(empty) : *wave).rounds.push_back(std::move(round));
   }
@@ -52,7 +52,7 @@ class Scatter::LaneThread {
   void Send(std::shared_ptr<const Wave> wave) {
     loop_.Post([this, wave = std::move(wave)] {
       FollowDirectory();
-      const size_t shards = wave->rounds.front()->requests.size();
+      const size_t shards = wave->rounds.front()->requests.shards;
       for (size_t shard = index_; shard < shards; shard += scatter_.options_.threads) {
         AskShard(lane_, ReplicasOf(shard), shard, *wave);
       }
@@ -120,7 +120,7 @@ void Scatter::SendWaves() {
   for (Wave& grouped : GroupIntoWaves(std::move(rounds), pace_)) {
     const auto wave = std::make_shared<const Wave>(std::move(grouped));
     for (const auto& round : wave->rounds) metrics_.Time(Step::kTick, wave->left - round->planned);
-    const size_t lanes = std::min(lanes_.size(), wave->rounds.front()->requests.size());
+    const size_t lanes = std::min<size_t>(lanes_.size(), wave->rounds.front()->requests.shards);
     for (size_t i = 0; i < lanes; ++i) lanes_[i]->Send(wave);
   }
 }

@@ -78,8 +78,7 @@ class ScatterTest : public testing::Test {
         clock_, pace_, metrics_);
   }
 
-  std::future<std::vector<ShardResult>> Submit(std::vector<std::string> requests,
-                                               Duration patience = seconds(30)) {
+  std::future<std::vector<ShardResult>> Submit(ShardRequests requests, Duration patience = seconds(30)) {
     auto promise = std::make_shared<std::promise<std::vector<ShardResult>>>();
     scatter_->Submit(
         std::make_shared<SearchRound>(kKey, std::move(requests), BootClock::now() + patience, false,
@@ -117,7 +116,7 @@ TEST_F(ScatterTest, RoundsOfOneTickShareAFrame) {
 TEST_F(ScatterTest, AShardWithNoReplicaIsLostEvenIfItWasNotAsked) {
   const FakeReplica replica;
   Start({&replica});
-  const std::vector<ShardResult> results = Submit({"", ""}).get();
+  const std::vector<ShardResult> results = Submit({.bytes = "query", .shards = 2, .left_out = {0, 1}}).get();
   EXPECT_FALSE(results[0].lost);
   EXPECT_TRUE(results[1].lost);
   EXPECT_TRUE(scatter_->Unreachable(1, kKey.id));

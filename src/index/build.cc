@@ -1,6 +1,6 @@
 #include "index/build.h"
 
-#include <array>
+#include <algorithm>
 #include <cmath>
 #include <limits>
 #include <numeric>
@@ -15,50 +15,50 @@
 namespace genpin {
 namespace {
 
-struct Stage {
-  float variance_power;  // see Geometry::Metric
-  float length_power;    // below 1, so that long items still gather by topic
-  double lists;
-};
-
-// The first stage weighs all directions alike, which tells topics apart best. It needs a list for
-// about every 500 items, or small topics hide in mixed lists. The second cuts large topics along
-// the directions in which their scores vary most.
-std::array<Stage, 2> Stages(size_t items) {
-  const auto count = static_cast<double>(items);
-  // About 250 items a list at 2M, and 400 at 40M: planning scores every list.
-  const double lists = std::max(1.0, std::min(count / 128, 8192 * std::pow(count / 2e6, 0.85)));
-  return {Stage{0, 0, std::clamp(count / 500, 0.5 * lists, 0.8 * lists)}, Stage{1, 0.5, lists}};
+// Sets `points` to the items' directions in Geometry::Metric(power), and if `on_sphere` at length 1 in that.
+absl::Status Project(const ItemSource& items, const Geometry& geometry, float power, bool on_sphere,
+                     Points& points) {
+  const Matrix metric = geometry.Metric(power);
+  return ForEachChunk(items, [&](size_t first, Matrix& rows) {
+    Normalise(rows);
+    Matrix mapped = Product(rows.rowwise() - geometry.mean, metric);
+    if (on_sphere) Normalise(mapped);
+    for (Eigen::Index i = 0; i < rows.rows(); ++i) points.Set(first + i, {mapped.row(i).data(), items.dim()});
+    return absl::OkStatus();
+  });
 }
-
-constexpr double kGrowth = 1.25;
-constexpr int kSettlingPasses = 2;
 
 absl::StatusOr<Lists> Cluster(const ItemSource& items, const Geometry& geometry, const Progress& progress) {
   const size_t count = items.ids().size();
-  const std::array stages = Stages(count);
-  const double target = stages.back().lists;
+  // About 250 items a list at 2M, and 400 at 40M: every query scores every centroid.
+  const auto target = std::clamp<size_t>(std::lround(8192 * std::pow(static_cast<double>(count) / 2e6, 0.85)),
+                                         1, std::max<size_t>(1, count / 128));
   Points points(count, items.dim());
   Lists lists(1, std::vector<uint32_t>(count));
   std::iota(lists[0].begin(), lists[0].end(), 0);
-  double wanted = target / 64;
-  for (const Stage& stage : stages) {
-    const Matrix metric = geometry.Metric(stage.variance_power);
-    RETURN_IF_ERROR(ForEachChunk(items, [&](size_t first, Matrix& rows) {
-      Matrix mapped = Product(rows.rowwise() - geometry.mean, metric);
-      const Eigen::VectorXf factors = mapped.rowwise().norm().array().max(1e-10F).pow(stage.length_power - 1);
-      mapped = factors.asDiagonal() * mapped;
-      for (Eigen::Index i = 0; i < rows.rows(); ++i)
-        points.Set(first + i, {mapped.row(i).data(), items.dim()});
-      return absl::OkStatus();
-    }));
-    for (int settled = 0; settled <= kSettlingPasses; settled += wanted == stage.lists ? 1 : 0) {
-      wanted = std::min(wanted * kGrowth, stage.lists);
-      Split(points, static_cast<size_t>(wanted), lists);
-      Reassign(points, lists);
-      progress("Clustering", 0.95 * wanted / target);
-    }
+  const auto report = [&](size_t made) {
+    progress("Clustering", 0.9 * static_cast<double>(made) / static_cast<double>(target));
+  };
+
+  // Topics are told apart best with all directions weighed alike. It takes a list for about every 500
+  // items, or small topics hide in mixed lists.
+  const size_t topics = std::clamp(count / 500, target / 2, target * 4 / 5);
+  RETURN_IF_ERROR(Project(items, geometry, 0, /*on_sphere=*/true, points));
+  Grow(points, topics - topics / 3, lists, report);
+  for (const size_t made : {topics - topics / 6, topics}) {
+    RehomeMisfits(points, lists);
+    GatherMisfits(points, topics / 6, lists);
+    Reassign(points, lists);
+    report(made);
   }
+  RehomeMisfits(points, lists);
+  Reassign(points, lists);
+
+  // Large topics are then cut along the directions in which their scores vary most.
+  RETURN_IF_ERROR(Project(items, geometry, 1, /*on_sphere=*/false, points));
+  Grow(points, target, lists, report);
+  RehomeMisfits(points, lists);
+  Reassign(points, lists);
   OrderBySimilarity(points, lists);
   progress("Clustering", 1);
   return lists;

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 #include <random>
 
 #include "base/threads.h"
+#include "index/kernels.h"
 #include "index/trial.h"
 
 namespace genpin {
@@ -17,11 +19,19 @@ constexpr int kManyMisses = 5;
 constexpr double kSampleShare = 0.001;
 constexpr double kHarderShare = 0.003;
 constexpr double kLeastHeadRecall = 0.975;
-// A second round doubles a request's latency and cost.
+// A second round doubles a request's latency and cost. This share may need one, for each cause.
 constexpr double kSecondRoundShare = 0.015;
+// Where it costs little, they are made too rare to touch the 99th percentile.
+constexpr double kRareShare = 0.003;
+constexpr double kRareCost = 1.2;
 
-constexpr float kLeastDepth = 3.7F;
+constexpr float kLeastDepth = 3.4F;
+constexpr float kUsualDepth = 3.7F;  // steps grow beyond it
 constexpr float kDepthStep = 0.1F;
+constexpr float kLeastSurplus = 0.5F;  // in case the estimate errs on the low side
+constexpr float kLeastFocus = 1;       // the misses that this prevents are too rare to show in a sample
+constexpr float kFocusStep = 0.5F;
+constexpr float kMostFocus = 4;
 constexpr size_t kHardQueries = 2000;  // of each kind
 
 bool Holds(const TrialResult& result, double share) {
@@ -74,32 +84,70 @@ pb::RecallReport Report(const std::string& queries, const TrialResult& result) {
 
 // One step more effort. Beyond sqrt(dim) standard deviations, probing saves nothing.
 void Deepen(pb::SearchSettings& settings, size_t dim) {
-  settings.set_depth(settings.depth() + std::max(kDepthStep, (settings.depth() - kLeastDepth) / 5));
+  settings.set_depth(settings.depth() + std::max(kDepthStep, (settings.depth() - kUsualDepth) / 5));
   if (settings.depth() > std::max(8.F, std::sqrt(static_cast<float>(dim)))) settings.set_exact(true);
 }
 
-// Raises `settings` until the trial holds the floor.
+// How near a trial comes to the floor, with more weight on the queries that come nearest.
+double Danger(const TrialResult& result) {
+  double danger = 1;
+  for (const int misses : result.misses) danger += std::exp2(std::min(misses, 2 * kManyMisses) - kManyMisses);
+  return danger;
+}
+
+// Whether float32 scores mend what a much deeper search does not.
+bool RoundingMatters(const Trial& trial, double share, pb::SearchSettings settings) {
+  settings.set_depth(settings.depth() + 1.5F);
+  const TrialResult coarse = trial.Run(settings);
+  if (Holds(coarse, share)) return false;
+  settings.set_precise(true);
+  const TrialResult precise = trial.Run(settings);
+  return Holds(precise, share) || precise.ShareMissing(kManyMisses) < coarse.ShareMissing(kManyMisses) / 2;
+}
+
+// Raises `settings` until the trial holds the floor, each time in the way that does most for its cost.
 void Tune(const Trial& trial, double share, size_t dim, pb::SearchSettings& settings) {
-  while (!settings.exact() && !Holds(trial.Run(settings), share)) {
-    pb::SearchSettings other = settings;
+  TrialResult now = trial.Run(settings);
+  if (!Holds(now, share) && !settings.precise() && RoundingMatters(trial, share, settings)) {
+    settings.set_precise(true);
+    now = trial.Run(settings);
+  }
+  while (!settings.exact() && !Holds(now, share)) {
+    const auto worth = [&](const TrialResult& next) {
+      return std::log(Danger(now) / Danger(next)) / std::max(next.scanned_share - now.scanned_share, 1e-9);
+    };
+    pb::SearchSettings focused = settings;
+    focused.set_focus(settings.focus() + kFocusStep);
     Deepen(settings, dim);
-    if (settings.precise()) continue;
-    // If much deeper probing does not help, the misses come from rounding.
-    other.set_depth(other.depth() + 1.5F);
-    if (!Holds(trial.Run(other), share)) settings.set_precise(true);
+    TrialResult next = trial.Run(settings);
+    if (focused.focus() <= kMostFocus) {
+      if (TrialResult other = trial.Run(focused); worth(other) > std::max(0.0, worth(next))) {
+        settings = focused;
+        next = std::move(other);
+      }
+    }
+    now = std::move(next);
   }
 }
 
-// Trades a little more work in the first round for fewer second ones.
-void AvoidSecondRounds(const Trial& trial, size_t dim, pb::SearchSettings& settings) {
-  constexpr int kMostSteps = 20;
+// Does more work in the first round, until at most `share` need a second for any cause, or the work
+// would be over `most_cost` times what it was.
+void AvoidSecondRounds(const Trial& trial, double share, double most_cost, size_t dim,
+                       pb::SearchSettings& settings) {
+  constexpr int kMostSteps = 30;
+  TrialResult now = trial.Run(settings);
+  const TrialResult first = now;
   for (int step = 0; step < kMostSteps; ++step) {
-    const auto [too_few, too_shallow, too_coarse] = trial.Run(settings).shortfalls;
-    if (std::max({too_few, too_shallow, too_coarse}) <= kSecondRoundShare) return;
-    if (too_few > kSecondRoundShare)
-      settings.set_surplus(settings.surplus() * (too_few > 0.1 ? 1.5F : 1.15F));
-    if (too_shallow > kSecondRoundShare) Deepen(settings, dim);
-    if (too_coarse > kSecondRoundShare) settings.set_precise(true);
+    const auto [too_few, too_shallow, too_coarse] = now.shortfalls;
+    if (std::max(too_few, too_shallow) <= share && too_coarse <= kSecondRoundShare) return;
+    pb::SearchSettings next = settings;
+    if (too_few > share)
+      next.set_surplus(next.surplus() * (too_few > 0.2 ? 1.3F : too_few > 0.02 ? 1.15F : 1.05F));
+    if (too_shallow > share) Deepen(next, dim);
+    if (too_coarse > kSecondRoundShare) next.set_precise(true);
+    now = trial.Run(next);
+    if (now.scanned_share > most_cost * first.scanned_share || now.bytes > most_cost * first.bytes) return;
+    settings = next;
   }
 }
 
@@ -128,11 +176,13 @@ absl::StatusOr<pb::Calibration> Calibrate(const LocalIndex& index, std::span<con
   pb::SearchSettings& settings = *calibration.mutable_settings();
   settings.set_exact(exact);
   settings.set_depth(kLeastDepth);
-  settings.set_surplus(1.2F);
-  AvoidSecondRounds(sample, dim, settings);
+  settings.set_focus(kLeastFocus);
+  settings.set_surplus(kLeastSurplus);
+  AvoidSecondRounds(sample, kSecondRoundShare, std::numeric_limits<double>::infinity(), dim, settings);
   Tune(sample, kSampleShare, dim, settings);
   Tune(harder, kHarderShare, dim, settings);
   Deepen(settings, dim);  // slack, for misses too rare to show in a sample
+  AvoidSecondRounds(sample, kRareShare, kRareCost, dim, settings);
   Tune(held_out, kSampleShare, dim, settings);
   progress("Calibrating", 0.9);
 
@@ -144,7 +194,8 @@ absl::StatusOr<pb::Calibration> Calibrate(const LocalIndex& index, std::span<con
 
   std::vector<float> direction(dim);
   for (size_t i = 0; i < dim; ++i) direction[i] = std::sin(static_cast<float>(i + 1));
-  for (const auto& shard : index.shards()) *calibration.add_shard_answers() = shard->Answer(direction);
+  Normalise(direction, direction.data());
+  for (const auto& shard : index.shards()) *calibration.add_shard_answers() = shard->Answer(direction, 0);
   progress("Calibrating", 1);
   return calibration;
 }

@@ -15,6 +15,8 @@ namespace {
 // A point is compared with this many centroids, which keeps a pass linear in the catalog's size.
 constexpr size_t kNeighbours = 4096;
 constexpr size_t kSmallestList = 4;
+constexpr double kMisfitShare = 0.15;
+constexpr uint32_t kNoList = ~0U;
 constexpr size_t kListsAtOnce = 8;
 constexpr size_t kPointsAtOnce = 256;
 
@@ -123,6 +125,60 @@ Targets Neighbours(const Targets& all, const Points& centroids, std::span<float>
   return near;
 }
 
+// The lists' centroids. `all` has those of the lists that are large enough to keep.
+struct Centres {
+  Centres(const Points& points, const Lists& lists)
+      : exact(Centroids(points, lists)),
+        coded(lists.size(), points.width(), kMaxShortCode),
+        all(points.width()) {
+    for (uint32_t list = 0; list < lists.size(); ++list) {
+      coded.Set(list, {exact.row(list).data(), points.width()});
+      if (lists[list].size() >= kSmallestList) all.Add(list, coded[list], -exact.row(list).squaredNorm() / 2);
+    }
+  }
+
+  Rows exact;
+  Points coded;
+  Targets all;
+};
+
+// The list of each point, or kNoList.
+std::vector<uint32_t> Assignment(const Points& points, const Lists& lists) {
+  std::vector<uint32_t> assignment(points.size(), kNoList);
+  ParallelFor(lists.size(), [&](size_t list) {
+    for (const uint32_t point : lists[list]) assignment[point] = list;
+  });
+  return assignment;
+}
+
+void Regroup(const std::vector<uint32_t>& assignment, Lists& lists) {
+  for (auto& list : lists) list.clear();
+  for (uint32_t point = 0; point < assignment.size(); ++point) {
+    if (assignment[point] != kNoList) lists[assignment[point]].push_back(point);
+  }
+  std::erase_if(lists, [](const auto& list) { return list.empty(); });
+}
+
+// About `share` of the points, ascending: those that their list's centroid tells least about.
+std::vector<uint32_t> Misfits(const Points& points, const Rows& centroids, const Lists& lists, double share) {
+  constexpr size_t kSample = 1 << 16;
+  std::vector<float> fits(points.size());
+  ParallelFor(lists.size(), [&](size_t list) {
+    const auto centroid = centroids.row(static_cast<Eigen::Index>(list));
+    const float bias = centroid.squaredNorm() / 2;
+    for (const uint32_t point : lists[list]) fits[point] = Decoded(points, point).dot(centroid) - bias;
+  });
+  std::vector<float> sample(kSample);
+  for (size_t i = 0; i < kSample; ++i) sample[i] = fits[i * fits.size() / kSample];
+  const auto cut = sample.begin() + static_cast<ptrdiff_t>(share * kSample);
+  std::ranges::nth_element(sample, cut);
+  std::vector<uint32_t> misfits;
+  for (uint32_t point = 0; point < fits.size(); ++point) {
+    if (fits[point] < *cut) misfits.push_back(point);
+  }
+  return misfits;
+}
+
 void Bisect(const Rows& centroids, std::span<uint32_t> order) {
   if (order.size() <= 2) return;
   const Cut cut = BestCut(centroids(order, Eigen::placeholders::all), order[0]);
@@ -134,8 +190,7 @@ void Bisect(const Rows& centroids, std::span<uint32_t> order) {
   Bisect(centroids, order.subspan(order.size() / 2));
 }
 
-}  // namespace
-
+// Splits lists in two until there are `count`, or none can be split further.
 void Split(const Points& points, size_t count, Lists& lists) {
   while (lists.size() < count) {
     const size_t before = lists.size();
@@ -161,18 +216,24 @@ void Split(const Points& points, size_t count, Lists& lists) {
   }
 }
 
+}  // namespace
+
+void Grow(const Points& points, size_t count, Lists& lists, absl::FunctionRef<void(size_t)> on_step) {
+  size_t wanted = std::max(lists.size(), count / 32);
+  do {
+    wanted = std::min(wanted + wanted / 2 + 1, count);
+    Split(points, wanted, lists);
+    Reassign(points, lists);
+    on_step(wanted);
+  } while (wanted < count);
+}
+
 void Reassign(const Points& points, Lists& lists) {
-  const Rows exact = Centroids(points, lists);
-  Points centroids(lists.size(), points.width());
-  Targets all(points.width());
-  for (uint32_t list = 0; list < lists.size(); ++list) {
-    centroids.Set(list, {exact.row(list).data(), points.width()});
-    if (lists[list].size() >= kSmallestList)
-      all.Add(list, centroids[list], -exact.row(list).squaredNorm() / 2);
-  }
+  const Centres centres(points, lists);
+  const Targets& all = centres.all;
   if (all.lists.empty()) return;
 
-  std::vector<uint32_t> assignment(points.size());
+  std::vector<uint32_t> assignment(points.size(), kNoList);
   if (all.lists.size() <= kNeighbours) {
     ParallelFor(lists.size(), [&](size_t list) { AssignTo(all, points, lists[list], assignment); });
   } else {
@@ -181,16 +242,41 @@ void Reassign(const Points& points, Lists& lists) {
       const size_t count = std::min(kListsAtOnce, lists.size() - first);
       const size_t stride = all.biases.size();
       std::vector<float> scores(count * stride);
-      ScoreBlocks(all.blocks.blocks(), {&centroids[first], count}, scores.data(), stride);
+      ScoreBlocks(all.blocks.blocks(), {&centres.coded[first], count}, scores.data(), stride);
       for (size_t i = 0; i < count; ++i) {
-        const Targets near = Neighbours(all, centroids, {&scores[i * stride], all.lists.size()});
+        const Targets near = Neighbours(all, centres.coded, {&scores[i * stride], all.lists.size()});
         AssignTo(near, points, lists[first + i], assignment);
       }
     });
   }
-  for (auto& list : lists) list.clear();
-  for (uint32_t point = 0; point < points.size(); ++point) lists[assignment[point]].push_back(point);
-  std::erase_if(lists, [](const auto& list) { return list.empty(); });
+  Regroup(assignment, lists);
+}
+
+void RehomeMisfits(const Points& points, Lists& lists) {
+  const Centres centres(points, lists);
+  if (centres.all.lists.size() <= kNeighbours) return;
+  // At most four times the work of comparing every point with its neighbours.
+  const double share = std::min(kMisfitShare, 4.0 * kNeighbours / static_cast<double>(lists.size()));
+  const std::vector<uint32_t> misfits = Misfits(points, centres.exact, lists, share);
+  std::vector<uint32_t> assignment = Assignment(points, lists);
+  ParallelFor((misfits.size() + kPointsAtOnce - 1) / kPointsAtOnce, [&](size_t task) {
+    const auto rest = std::span(misfits).subspan(task * kPointsAtOnce);
+    AssignTo(centres.all, points, rest.first(std::min(kPointsAtOnce, rest.size())), assignment);
+  });
+  Regroup(assignment, lists);
+}
+
+void GatherMisfits(const Points& points, size_t count, Lists& lists) {
+  Lists gathered{Misfits(points, Centroids(points, lists), lists, kMisfitShare)};
+  if (count == 0 || gathered[0].empty()) return;
+  Grow(points, count, gathered, [](size_t) {});
+  Reassign(points, gathered);
+  std::vector<uint32_t> assignment = Assignment(points, lists);
+  for (const auto& list : gathered) {
+    for (const uint32_t point : list) assignment[point] = lists.size();
+    lists.emplace_back();
+  }
+  Regroup(assignment, lists);
 }
 
 void OrderBySimilarity(const Points& points, Lists& lists) {

@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "index/codes.h"
 
 namespace genpin {
@@ -12,11 +13,12 @@ namespace genpin {
 // The catalog as 8-bit codes, in the metric to cluster by.
 class Points {
  public:
-  Points(size_t count, size_t dim) : width_(CodeWidth(dim)), codes_(count * width_), rows_(count) {}
+  Points(size_t count, size_t dim, int most = kMaxCode)
+      : most_(most), width_(CodeWidth(dim)), codes_(count * width_), rows_(count) {}
 
   // Thread-safe for distinct points.
   void Set(size_t point, std::span<const float> vector) {
-    rows_[point] = Quantize(vector, &codes_[point * width_]);
+    rows_[point] = Quantize(vector, most_, &codes_[point * width_]);
   }
 
   const CodeRow& operator[](size_t point) const { return rows_[point]; }
@@ -24,6 +26,7 @@ class Points {
   size_t width() const { return width_; }
 
  private:
+  int most_;
   size_t width_;
   std::vector<int8_t> codes_;
   std::vector<CodeRow> rows_;
@@ -32,11 +35,20 @@ class Points {
 // Each list's points, ascending. No list is empty.
 using Lists = std::vector<std::vector<uint32_t>>;
 
-// Splits lists in two until there are `count`, or none can be split further.
-void Split(const Points& points, size_t count, Lists& lists);
+// Splits lists in two and settles their points, in turn, until there are about `count`. `on_step` gets
+// the number so far.
+void Grow(const Points& points, size_t count, Lists& lists, absl::FunctionRef<void(size_t)> on_step);
 
 // Moves each point to the nearest centroid among those near its own. Tiny lists are dissolved.
 void Reassign(const Points& points, Lists& lists);
+
+// Moves the points that fit their list worst to the nearest centroid of all. A point that is far from
+// its topic does not have that among its centroid's neighbours, and would stay where no user looks.
+void RehomeMisfits(const Points& points, Lists& lists);
+
+// Makes about `count` more lists of the points that fit worst. A topic that no split has found lies
+// spread over many lists, and stands out only once the points that have a topic are set aside.
+void GatherMisfits(const Points& points, size_t count, Lists& lists);
 
 // Puts similar lists next to one another.
 void OrderBySimilarity(const Points& points, Lists& lists);

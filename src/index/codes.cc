@@ -6,8 +6,8 @@
 
 namespace genpin {
 
-CodeRow Quantize(std::span<const float> vector, int8_t* codes) {
-  CodeRow row{.codes = codes, .scale = MaxMagnitude(vector) / kMaxCode};
+CodeRow Quantize(std::span<const float> vector, int most, int8_t* codes) {
+  CodeRow row{.codes = codes, .scale = MaxMagnitude(vector) / static_cast<float>(most)};
   row.sum = RoundToCodes(vector, row.scale > 1e-35F ? 1 / row.scale : 0, codes);
   return row;
 }
@@ -34,19 +34,24 @@ FineRow QuantizeFinely(std::span<const float> vector, float scale, int8_t* codes
   return {{codes, sum, scale}, fine_sum};
 }
 
+void PutInBlock(const int8_t* codes, size_t width, int bias, size_t lane, uint8_t* block) {
+  constexpr uint32_t kEachByte = 0x01010101U;
+  for (size_t i = 0; i < width; i += 4) {
+    uint32_t four = 0;
+    std::memcpy(&four, codes + i, 4);
+    // Flipping the sign bit adds 128. No byte then borrows, since no code is below minus its bias.
+    four = (four ^ kEachByte * kCodeBias) - kEachByte * (kCodeBias - bias);
+    std::memcpy(block + i * kBlockSize + 4 * lane, &four, 4);
+  }
+}
+
 void BlockWriter::Add(const int8_t* codes, float scale) {
   const size_t lane = size_ % kBlockSize;
   if (lane == 0) {
-    codes_.resize(codes_.size() + kBlockSize * width_, kCodeBias);
+    codes_.resize(codes_.size() + kBlockSize * width_, kShortBias);
     scales_.resize(scales_.size() + kBlockSize, 0);
   }
-  const size_t place = (size_ - lane) * width_ + 4 * lane;
-  for (size_t i = 0; i < width_; i += 4) {
-    uint32_t four = 0;
-    std::memcpy(&four, codes + i, 4);
-    four ^= 0x01010101U * kCodeBias;
-    std::memcpy(&codes_[place + i * kBlockSize], &four, 4);
-  }
+  PutInBlock(codes, width_, kShortBias, lane, &codes_[(size_ - lane) * width_]);
   scales_[size_++] = scale;
 }
 

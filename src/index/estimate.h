@@ -1,54 +1,85 @@
-// How many items of each list score above a threshold, if a list's scores are Gaussian.
+// How many items score above a threshold, if the scores of each list are Gaussian.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <span>
 #include <vector>
 
+#include "index/formats.h"
+#include "index/query_code.h"
+
 namespace genpin {
 
-// Lists as one query sees them. Each array is a whole number of blocks long.
-struct ListScores {
-  const float* means = nullptr;  // minus infinity for a list that is left out
-  const float* deviations = nullptr;
-  const float* sizes = nullptr;
+// A promise is the longest length times the centroid's score plus this many of each spread.
+inline constexpr float kPromising = 1.8F;
+// Directions lie on a sphere, so their best scores fall short of a Gaussian's by about this factor.
+inline constexpr float kNarrower = 0.85F;
+
+// Writes to `promises` [queries, places] about the score that each list's best items reach. Lists fall
+// into `groups` groups, a multiple of kBlockSize, and `tops` [queries, groups] gets each one's highest.
+void RankLists(const RoutingTable& table, std::span<const QueryCode* const> queries, size_t groups,
+               float* promises, float* tops);
+
+// Lists that stand for all: a run of the table, in whole blocks.
+struct ListSample {
+  size_t first = 0;
   size_t count = 0;
-};
-
-struct Summit {
-  float mean = 0;   // the highest of any list
-  float reach = 0;  // the highest mean plus some deviations
-};
-
-// Sets `deviations` to the length of (head_unit * heads[i], tail_unit * tails[i]).
-Summit CombineSpreads(std::span<const float> means, const float* heads, float head_unit, const float* tails,
-                      float tail_unit, float reach_deviations, float* deviations);
-
-// Some lists, in their order. Keep one for many queries.
-class Selection {
- public:
-  // Picks the lists whose mean is within `deviations` of `threshold`, or above it.
-  void Pick(const ListScores& lists, float threshold, float deviations);
-
-  size_t size() const { return size_; }
-  const uint32_t* numbers() const { return numbers_.data(); }
-  const ListScores& lists() const { return picked_; }
-
- private:
-  size_t size_ = 0;
-  ListScores picked_;
-  std::vector<uint32_t> numbers_;
-  std::vector<float> means_;
-  std::vector<float> deviations_;
-  std::vector<float> sizes_;
+  float weight = 1;  // how many lists each stands for
 };
 
 struct Tail {
   float items = 0;
   float density = 0;  // items for each unit of score, at the threshold
+  float inside = 0;   // the sum, over the items, of the share of their list that is above it too
 };
 
-// The items expected above `threshold`, in the lists that are at least `deviations` below it.
-Tail ExpectedAbove(const ListScores& lists, float threshold, float deviations);
+// The lists as one query sees them: each of the most promising, and a sample of the rest. Keep one for
+// many queries.
+class Outlook {
+ public:
+  // Takes every list whose promise reaches `cut`. A promise of minus infinity leaves a list out.
+  void Survey(const RoutingTable& table, const QueryHeader& query, const float* promises, float cut,
+              const ListSample& sample);
+
+  // No threshold outside these is worth asking for.
+  float lowest() const { return lowest_; }
+  float highest() const { return highest_; }
+
+  // The items expected above `threshold`.
+  Tail Above(float threshold) const;
+
+  // Works out how deep each list lies for `threshold`, and the hits that it is expected to hold.
+  void Sound(float threshold);
+  // The hits in the lists that lay deeper than `depth`.
+  float Beyond(float depth) const;
+
+  enum Column : uint8_t {
+    kCosine,  // the mean and the deviation of the directions' scores
+    kCosineDeviation,
+    kMean,  // the same of the items' scores
+    kDeviation,
+    kItems,
+    kInverseLongest,
+    kListHandicap,
+    kListContenders,
+    kDepth,  // from Sound
+    kHits,
+    kColumns,
+  };
+  struct Columns {
+    float* operator[](Column column) const { return values + column * count; }
+
+    float* values = nullptr;
+    size_t count = 0;  // in whole blocks
+  };
+
+ private:
+  std::vector<uint32_t> near_;
+  std::vector<float> storage_;
+  Columns columns_;
+  float lowest_ = 0;
+  float highest_ = 0;
+};
 
 }  // namespace genpin

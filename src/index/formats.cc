@@ -25,8 +25,7 @@ bool Plausible(const RoutingTable& table) {
   constexpr float kHuge = 1e30F;
   return Within(table.mean, -kHuge, kHuge) && Within(table.rotation, -1.001F, 1.001F) &&
          Within(table.covariance, -kHuge, kHuge) && Within(table.scales, 0, kHuge) &&
-         Within(table.head_spreads, 0, kHuge) && Within(table.tail_spreads, 0, kHuge) &&
-         Within(table.sizes, 0, kMaxListSize);
+         Within(table.traits, 0, kHuge) && Within({table[kSize], table.places()}, 0, kMaxListSize);
 }
 
 bool Consistent(const RoutingTable& table) {
@@ -36,8 +35,7 @@ bool Consistent(const RoutingTable& table) {
          places < (1 << 24) && table.mean.size() == table.dim &&
          table.rotation.size() == table.dim * table.dim && table.covariance.size() == table.rotation.size() &&
          table.codes.size() == places * CodeWidth(table.dim) && table.scales.size() == places &&
-         table.head_spreads.size() == places && table.tail_spreads.size() == places &&
-         table.sizes.size() == places;
+         table.traits.size() == kTraits * places;
 }
 
 bool Consistent(const ShardFile& shard) {
@@ -50,11 +48,14 @@ bool Consistent(const ShardFile& shard) {
   const size_t width = CodeWidth(shard.dim);
   const size_t rows = shard.rows.size() / shard.dim;
   return shard.number.size() == 1 && HeadFits(shard.head_width, shard.dim) &&
-         shard.heads.size() == places * shard.head_width[0] && shard.codes.size() == places * width &&
-         shard.nibbles.size() == places * width / 2 && shard.tags.size() == places &&
-         std::ranges::all_of(shard.tags, [&](const ItemTag& tag) {
-           return tag.row < rows && (tag.list < shard.lists.size() || tag.list == ItemTag::kPadding);
-         });
+         shard.centroids.size() == shard.lists.size() * width && shard.blocks.size() == blocks &&
+         shard.heads.size() == blocks * HeadBlockBytes(shard.head_width[0]) &&
+         shard.codes.size() == places * width && shard.nibbles.size() == places * width / 2 &&
+         shard.tags.size() == places &&
+         std::ranges::all_of(shard.blocks,
+                             [&](BlockHeader block) { return block.list < shard.lists.size(); }) &&
+         std::ranges::all_of(
+             shard.tags, [&](const ItemTag& tag) { return tag.row < rows || tag.row == ItemTag::kPadding; });
 }
 
 }  // namespace
@@ -65,8 +66,7 @@ absl::StatusOr<RoutingTable> RoutingTable::Open(const Path& path) {
   table.dim = table.storage.dim();
   std::span<const std::byte> nothing_on_disk;
   table.storage.Bind(nothing_on_disk, table.head_width, table.mean, table.rotation, table.covariance,
-                     table.first_lists, table.codes, table.scales, table.head_spreads, table.tail_spreads,
-                     table.sizes);
+                     table.first_lists, table.codes, table.scales, table.traits);
   if (!Consistent(table) || !Plausible(table)) return Damaged(path);
   return table;
 }
@@ -75,8 +75,8 @@ absl::StatusOr<ShardFile> ShardFile::Open(const Path& path) {
   ShardFile shard;
   ASSIGN_OR_RETURN(shard.storage, SectionReader::Open(path, kShardMagic));
   shard.dim = shard.storage.dim();
-  shard.storage.Bind(shard.rows, shard.number, shard.head_width, shard.lists, shard.heads, shard.codes,
-                     shard.nibbles, shard.tags);
+  shard.storage.Bind(shard.rows, shard.number, shard.head_width, shard.lists, shard.centroids, shard.blocks,
+                     shard.heads, shard.codes, shard.nibbles, shard.tags);
   if (!Consistent(shard)) return Damaged(path);
   return shard;
 }

@@ -24,13 +24,15 @@ Matrix RandomRotation(Eigen::Index dim) {
 
 // Enough dimensions for most of a score's variance, if queries vary as the items do.
 uint32_t HeadWidth(const Eigen::VectorXf& variances) {
-  constexpr double kShare = 0.9;
+  constexpr double kShare = 0.94;
   const Eigen::ArrayXd effects = variances.cast<double>().array().square();
   Eigen::Index width = 1;
   while (2 * width < effects.size() && effects.head(width).sum() < kShare * effects.sum()) ++width;
   // Where the spectrum is flat, half of the dimensions rule out too little to be worth a sieve.
   if (effects.head(width).sum() < 0.6 * effects.sum()) width = effects.size();
-  return (width + 3) / 4 * 4;
+  // If the head ends with a cache line of the rows, a tail takes one line less.
+  const auto lines = static_cast<Eigen::Index>(CodeWidth(width));
+  return 4 * width > 3 * lines && lines < effects.size() ? lines : (width + 3) / 4 * 4;
 }
 
 }  // namespace
@@ -39,6 +41,15 @@ Matrix Product(const Matrix& left, const Matrix& right) {
   Matrix product(left.rows(), right.cols());
   MultiplyRows(Flat(left), left.cols(), Flat(right), product.data());
   return product;
+}
+
+Eigen::VectorXf Normalise(Matrix& rows) {
+  Eigen::VectorXf lengths(rows.rows());
+  for (Eigen::Index i = 0; i < rows.rows(); ++i) {
+    const std::span row(rows.row(i).data(), rows.cols());
+    lengths[i] = Normalise(row, row.data());
+  }
+  return lengths;
 }
 
 absl::Status ForEachChunk(const ItemSource& items, absl::FunctionRef<absl::Status(size_t, Matrix&)> body) {
@@ -59,6 +70,9 @@ absl::StatusOr<Geometry> Geometry::Measure(const ItemSource& items) {
   const size_t step = (count + kSampleRows - 1) / kSampleRows;
   Matrix sample((count + step - 1) / step, items.dim());
   RETURN_IF_ERROR(ForEachChunk(items, [&](size_t first, Matrix& rows) {
+    if (!Normalise(rows).array().square().allFinite()) {
+      return absl::InvalidArgumentError("the item vectors are so long that their products overflow float32");
+    }
     for (size_t row = (first + step - 1) / step * step; row < first + rows.rows(); row += step) {
       sample.row(static_cast<Eigen::Index>(row / step)) = rows.row(static_cast<Eigen::Index>(row - first));
     }
@@ -69,9 +83,6 @@ absl::StatusOr<Geometry> Geometry::Measure(const ItemSource& items) {
   geometry.mean = sample.cast<double>().colwise().mean().cast<float>();
   sample.rowwise() -= geometry.mean;
   const Eigen::MatrixXd covariance = Product(sample.transpose(), sample).cast<double>() / sample.rows();
-  if (!covariance.allFinite()) {
-    return absl::InvalidArgumentError("the item vectors are so long that their products overflow float32");
-  }
   const Eigen::SelfAdjointEigenSolver<Eigen::MatrixXd> solver(covariance);
   geometry.axes = solver.eigenvectors().rowwise().reverse().cast<float>();
   geometry.variances = solver.eigenvalues().reverse().cwiseMax(0).cast<float>();

@@ -19,10 +19,14 @@ inline std::span<const float> Flat(const Matrix& matrix) {
 // `left` times `right`, by the kernels for this processor.
 Matrix Product(const Matrix& left, const Matrix& right);
 
+// Brings each row to length 1, unless it is zero, and returns the lengths.
+Eigen::VectorXf Normalise(Matrix& rows);
+
 // Reads the catalog in chunks on all cores. `body` gets the first row's number and the rows.
 // Returns the error of the earliest chunk that failed.
 absl::Status ForEachChunk(const ItemSource& items, absl::FunctionRef<absl::Status(size_t, Matrix&)> body);
 
+// Of the items' directions.
 struct Geometry {
   static absl::StatusOr<Geometry> Measure(const ItemSource& items);
 

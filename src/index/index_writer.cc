@@ -3,7 +3,8 @@
 #include <fcntl.h>
 
 #include <algorithm>
-#include <numeric>
+#include <random>
+#include <ranges>
 
 #include "absl/strings/str_format.h"
 #include "base/json.h"
@@ -72,48 +73,52 @@ class IndexWriter {
   absl::Status WriteCodes(uint32_t shard) {
     ASSIGN_OR_RETURN(const auto encoded, Encode(shard));
     std::vector<ListHeader> headers;
+    std::vector<int8_t> centroids;
+    std::vector<BlockHeader> blocks;
     std::vector<uint8_t> heads;
     std::vector<uint8_t> codes;
     std::vector<uint8_t> nibbles;
     std::vector<ItemTag> tags;
-    for (size_t cluster = 0; cluster < encoded.size(); ++cluster) {
-      for (const EncodedList& list : encoded[cluster]) {
-        headers.push_back(list.header);
-        headers.back().first_block = tags.size() / kBlockSize;
-        Extend(heads, list.heads.codes());
-        Extend(codes, list.codes);
-        Extend(nibbles, list.nibbles);
-
-        for (size_t i = 0; i < list.members.size(); ++i) {
-          const uint32_t item = dealt_[shard][cluster][list.members[i]];
-          tags.push_back({items_.ids()[item], row_of_[item], static_cast<uint32_t>(headers.size() - 1)});
-        }
-        tags.resize(BlocksFor(tags.size()) * kBlockSize);
-        AddRoute(list);
+    for (const EncodedList& list : encoded) {
+      headers.push_back(list.header);
+      headers.back().first_block = blocks.size();
+      Extend(centroids, list.centroid);
+      Extend(heads, list.heads);
+      Extend(codes, list.codes);
+      Extend(nibbles, list.nibbles);
+      for (size_t i = 0; i < list.members.size(); ++i) {
+        const uint32_t item = list.members[i];
+        tags.push_back({items_.ids()[item], row_of_[item], list.lengths[i]});
+        if (i % kBlockSize == 0) blocks.emplace_back(headers.size() - 1, InverseLength(list.lengths[i]));
       }
+      tags.resize(blocks.size() * kBlockSize);
+      AddRoute(list);
     }
-    first_lists_.push_back(sizes_.size());
-    return writers_[shard].Finish(std::array{shard}, std::array{geometry_.head_width}, headers, heads, codes,
-                                  nibbles, tags);
+    first_lists_.push_back(traits_.size());
+    return writers_[shard].Finish(std::array{shard}, std::array{geometry_.head_width}, headers, centroids,
+                                  blocks, heads, codes, nibbles, tags);
   }
 
   absl::Status WriteRouting() {
     description_.mutable_routing()->set_name("routing.bin");
     ASSIGN_OR_RETURN(SectionWriter writer, SectionWriter::Create(directory_ / description_.routing().name(),
                                                                  kRoutingMagic, items_.dim()));
-    const Matrix shapes = Eigen::Map<const Matrix>(shapes_.data(), std::ssize(sizes_), geometry_.mean.size());
+    const Matrix shapes =
+        Eigen::Map<const Matrix>(shapes_.data(), std::ssize(traits_), geometry_.mean.size());
     const Eigen::Index head = std::min<Eigen::Index>(shapes.cols(), geometry_.head_width);
     const Eigen::Index tail = shapes.cols() - head;
     Matrix covariance = Matrix::Zero(shapes.cols(), shapes.cols());
     covariance.topLeftCorner(head, head) = ResidualCovariance(shapes.leftCols(head));
     if (tail > 0) covariance.bottomRightCorner(tail, tail) = ResidualCovariance(shapes.rightCols(tail));
-    sizes_.resize(centroids_.scales().size());
-    head_spreads_.resize(sizes_.size());
-    tail_spreads_.resize(sizes_.size());
+    const size_t places = centroids_.scales().size();
+    std::vector<float> traits(kTraits * places);
+    for (size_t list = 0; list < traits_.size(); ++list) {
+      for (size_t trait = 0; trait < kTraits; ++trait) traits[trait * places + list] = traits_[list][trait];
+    }
     writer.Reserve(0);
     return writer.Finish(std::array{geometry_.head_width}, std::span(geometry_.mean.data(), items_.dim()),
                          Flat(geometry_.rotation), Flat(covariance), first_lists_, centroids_.codes(),
-                         centroids_.scales(), head_spreads_, tail_spreads_, sizes_);
+                         centroids_.scales(), traits);
   }
 
   absl::Status Describe(const std::string& training_run) {
@@ -134,25 +139,31 @@ class IndexWriter {
   std::vector<uint16_t> TakeShards() { return std::move(shard_of_); }
 
  private:
-  absl::StatusOr<std::vector<std::vector<EncodedList>>> Encode(uint32_t shard) const {
+  // The lists' members are items. Planning takes any run of lists for a sample, so they are shuffled.
+  absl::StatusOr<std::vector<EncodedList>> Encode(uint32_t shard) const {
     std::vector<std::vector<EncodedList>> encoded(dealt_[shard].size());
     ASSIGN_OR_RETURN(const Mapping file,
                      MapFile(writers_[shard].file(), rows_offset_ + rows_in_[shard] * row_bytes_));
     const Eigen::Map<const Matrix> all(reinterpret_cast<const float*>(file.get() + rows_offset_),
                                        rows_in_[shard], geometry_.mean.size());
     ParallelFor(encoded.size(), [&](size_t cluster) {
-      std::vector<uint32_t> rows;
-      for (const uint32_t item : dealt_[shard][cluster]) rows.push_back(row_of_[item]);
+      const std::vector<uint32_t>& items = dealt_[shard][cluster];
+      std::vector<uint32_t> rows(items.size());
+      std::ranges::transform(items, rows.begin(), [&](uint32_t item) { return row_of_[item]; });
       encoded[cluster] = encoder_.Encode(all(rows, Eigen::placeholders::all));
+      for (EncodedList& list : encoded[cluster]) {
+        for (uint32_t& member : list.members) member = items[member];
+      }
     });
-    return encoded;
+    std::vector<EncodedList> lists;
+    std::ranges::move(encoded | std::views::join, std::back_inserter(lists));
+    std::ranges::shuffle(lists, std::mt19937(shard));
+    return lists;
   }
 
   void AddRoute(const EncodedList& list) {
-    centroids_.Add(list.centroid.data(), list.centroid_scale);
-    head_spreads_.push_back(list.head_spread);
-    tail_spreads_.push_back(list.header.typical_tail);
-    sizes_.push_back(static_cast<float>(list.header.size));
+    centroids_.Add(list.centroid.data(), list.header.centroid_scale);
+    traits_.push_back(list.traits);
     Extend(shapes_, list.shape);
   }
 
@@ -187,9 +198,7 @@ class IndexWriter {
 
   std::vector<uint32_t> first_lists_{0};
   BlockWriter centroids_;
-  std::vector<float> head_spreads_;
-  std::vector<float> tail_spreads_;
-  std::vector<float> sizes_;
+  std::vector<std::array<float, kTraits>> traits_;
   std::vector<float> shapes_;
 };
 

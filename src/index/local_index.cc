@@ -86,7 +86,7 @@ LocalIndex::Cost LocalIndex::Run(SearchBatch& batch,
   const double start = ThreadCpuSeconds();
   std::vector<std::string> replies(shards_.size());
   while (!batch.finished()) {
-    const std::vector<std::string> requests = batch.Plan();
+    const ShardRequests requests = batch.Plan();
     const double planned = ThreadCpuSeconds();
     for (size_t shard = 0; shard < shards_.size(); ++shard) {
       const std::string_view request = requests[shard];
@@ -94,6 +94,7 @@ LocalIndex::Cost LocalIndex::Run(SearchBatch& batch,
       const ScanStats stats = shards_[shard]->Scan({&request, 1}, {&replies[shard], 1});
       cost.scanned.queries += stats.queries;
       cost.scanned.items_scanned += stats.items_scanned;
+      cost.scanned.visits += stats.visits;
       cost.scanned.candidates += stats.candidates;
       cost.scanned.rows_read += stats.rows_read;
       cost.bytes += request.size() + replies[shard].size();

@@ -75,14 +75,29 @@ void Merger::Gather(uint32_t query, float threshold) {
   complete_above_ = threshold;
 }
 
+// Most of a long list of exclusions is not among the hits, and a bitmap of those says so for less than a set
+// would.
+bool Merger::NoteExclusions(std::span<const int64_t> ids) {
+  if (ids.empty()) return false;
+  const int bits = std::bit_width(hit_count_) + 6;
+  const auto place = [&](int64_t id) {
+    return static_cast<uint64_t>(id) * 0x9e3779b97f4a7c15U >> (64 - bits);
+  };
+  hit_bits_.assign(size_t{1} << (bits - 6), 0);
+  for (const char* hit : std::span(hits_).first(hit_count_)) {
+    const uint64_t at = place(Load<Hit>(hit).id);
+    hit_bits_[at / 64] |= uint64_t{1} << at % 64;
+  }
+  excluded_.clear();
+  for (const int64_t id : ids) {
+    if ((hit_bits_[place(id) / 64] >> place(id) % 64 & 1) != 0) excluded_.insert(id);
+  }
+  return !excluded_.empty();
+}
+
 void Merger::Rank(const Search& search, const IdSet* taken_down) {
   hwy::VQSort(keys_.data(), hit_count_, hwy::SortDescending());
-  const bool excluding = !search.query.excluded.empty();
-  if (excluding) {
-    excluded_.clear();
-    excluded_.reserve(search.query.excluded.size());
-    excluded_.insert(search.query.excluded.begin(), search.query.excluded.end());
-  }
+  const bool excluding = NoteExclusions(search.query.excluded);
   const auto hit_at = [&](size_t rank) { return Load<Hit>(hits_[~static_cast<uint32_t>(keys_[rank])]); };
   const size_t enough = search.wanted() + search.wanted() / 16;
   ids_.resize(enough);
@@ -129,7 +144,7 @@ Shortfall Merger::Judge(uint32_t query, Search& search, const IdSet* taken_down)
       shortfall = Shortfall::kTooCoarse;
     }
     const auto at_edge = std::ranges::count(std::span(errors_and_tags_).first(wanted), kEdgeTag, Hit::TagOf);
-    if (!search.probed_all && static_cast<float>(at_edge) > kEdgeLimit * static_cast<float>(wanted)) {
+    if (!search.scanned_all && static_cast<float>(at_edge) > kEdgeLimit * static_cast<float>(wanted)) {
       effort.depth += kDeeper;
       shortfall = Shortfall::kTooShallow;
     }

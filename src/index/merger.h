@@ -50,6 +50,8 @@ class Merger {
   };
 
   void Gather(uint32_t query, float threshold);
+  // Returns whether any hit may be excluded.
+  bool NoteExclusions(std::span<const int64_t> ids);
   void Rank(const Search& search, const IdSet* taken_down);
   void AskForMore(Search& search) const;
   bool TooManyTies(size_t wanted) const;
@@ -63,7 +65,8 @@ class Merger {
   std::vector<uint64_t> keys_;
   size_t hit_count_ = 0;
   float complete_above_ = 0;  // every item of the probed lists that reaches this is among the hits
-  absl::flat_hash_set<int64_t> excluded_;
+  std::vector<uint64_t> hit_bits_;
+  absl::flat_hash_set<int64_t> excluded_;  // all that are among the hits
   size_t excluded_hits_ = 0;
   // The eligible hits, best first, as far as the judgement needs them.
   std::vector<int64_t> ids_;

@@ -1,11 +1,12 @@
 // The bytes between SearchBatch and Shard. Nothing in them is aligned.
 //
-// A request is a run of queries, each: QueryHeader, 8-bit codes [width], their next 4 bits
-// [width / 2], if precise the float32 vector [dim], and Probe [probes].
+// Every shard gets the same request. It is a run of queries, each: QueryHeader, 8-bit codes [width],
+// their next 4 bits [width / 2], and if precise the float32 vector [dim].
 // A reply is kReplyMark, then for each query with hits, in order: HitsHeader and Hit [hits].
 #pragma once
 
 #include <bit>
+#include <cmath>
 #include <cstdint>
 #include <cstring>
 #include <string>
@@ -15,32 +16,40 @@
 namespace genpin {
 
 inline constexpr uint32_t kMaxLimit = 1 << 24;
-inline constexpr float kWholeTail = 1e3;  // a tail_reach that rules nothing out
+inline constexpr float kWholeTail = 1e30F;  // a tail_reach that rules nothing out
+inline constexpr float kEveryList = 1e30F;  // a depth that rules nothing out
+// Marks the hits among the deepest items scanned: those within kEdge standard deviations of the cut.
+inline constexpr uint8_t kEdgeTag = 1;
+inline constexpr float kEdge = 0.6F;
+inline constexpr float kFloatError = 1e-7F;  // a standard deviation, in a direction's score
 inline constexpr uint32_t kReplyMark = 0x73746968;
 
 // The query has length 1.
 struct QueryHeader {
-  uint32_t query = 0;  // echoed
-  uint32_t probes = 0;
+  uint32_t query = 0;        // echoed
   uint32_t precise : 1 = 0;  // score the hits in float32
   uint32_t limit : 31 = 0;   // return at most this many hits
   float threshold = 0;       // return the items whose true score may reach this,
   float margin = 0;          // allowing for this many standard deviations of rounding error
-  float scale = 0;
-  int32_t sum = 0;  // of its 8-bit codes
-  int32_t head_sum = 0;
-  int32_t fine_sum = 0;
+  float depth = 0;           // scan the items within this many of their list's of the threshold
+  // The standard deviation of a list's directions' scores, for each unit of its two spreads.
+  float head_unit = 0;
+  float tail_unit = 0;
   float tail_length = 0;
   float tail_reach = 0;  // the most that a tail of length 1 is taken to add to a score
+  float offset = 0;      // the score of the catalog's mean direction
+  float scale = 0;
+  int32_t head_sum = 0;  // of its 8-bit codes
+  int32_t tail_sum = 0;
+  int32_t fine_sum = 0;
 };
 
-struct Probe {
-  uint32_t list() const { return list_and_tag >> 8; }   // within the shard
-  uint8_t tag() const { return list_and_tag & 0xffU; }  // echoed in the list's hits
-
-  uint32_t list_and_tag;
-  float base;  // the mean's score, plus the centroid's by the 8-bit codes
-};
+// No tail and no rounding error can exceed these bounds, so nothing above the threshold is missed.
+inline void ScanEverything(QueryHeader& header, size_t dim) {
+  header.depth = kEveryList;
+  header.tail_reach = kWholeTail;
+  header.margin = 2 * std::sqrt(static_cast<float>(dim));
+}
 
 struct HitsHeader {
   uint32_t query = 0;
@@ -51,7 +60,7 @@ struct HitsHeader {
 struct Hit {
   int64_t id;
   float score;
-  // The high 24 bits of a float, the standard deviation of `score`, and then the probe's tag.
+  // The high 24 bits of a float, the standard deviation of `score`, and then kEdgeTag or 0.
   uint32_t error_and_tag;
 
   static float ErrorOf(uint32_t packed) { return std::bit_cast<float>(packed & ~0xffU); }

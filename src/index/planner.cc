@@ -4,20 +4,12 @@
 #include <array>
 #include <cmath>
 
-#include "absl/strings/resize_and_overwrite.h"
-#include "index/kernels.h"
-
 namespace genpin {
-
 namespace {
 
 constexpr size_t kPlannedAtOnce = 16;
+constexpr size_t kLeastSample = 512;
 constexpr float kLeftOut = -std::numeric_limits<float>::infinity();
-// Lists further below a threshold than this add little, and leaving them out errs on the low side.
-constexpr float kNear = 2.7F;
-
-// The deepest lists are those within this many standard deviations of the cut.
-constexpr float kEdge = 0.6F;
 
 // Standard deviations of rounding error that a shard allows for.
 constexpr float kMargin = 2.5F;
@@ -30,177 +22,139 @@ float MissBudget(float depth) { return 0.005F * std::exp((3.8F - depth) / 0.375F
 // The most that an item's tail is taken to add to its score, in standard deviations. A query that lies
 // mostly in the tail finds its best items there, so it gets more.
 float TailDepth(float depth, float tail_length) {
-  return depth + std::lerp(-0.8F, 0.4F, std::clamp((tail_length * tail_length - 0.45F) / 0.3F, 0.F, 1.F));
+  return depth + std::lerp(-0.8F, 0.4F, std::clamp((tail_length * tail_length - 0.35F) / 0.3F, 0.F, 1.F));
 }
 
-// Finds where `items` are expected, between `low` (where more are) and `high`, by Newton's method
-// on the count's logarithm, with bisection when that leaves the bracket.
-float Solve(const ListScores& lists, float items, float low, Tail at_low, float high) {
-  constexpr int kSteps = 16;
-  float threshold = low;
-  Tail tail = at_low;
+// Lists lie in random order, and each shard's are a fair share, so any run of them is a sample.
+ListSample SampleOf(const RoutingTable& table, std::span<const uint32_t> missing) {
+  uint32_t shard = 0;
+  while (shard < missing.size() && missing[shard] == shard) ++shard;
+  const size_t count =
+      std::min(table.places(), BlocksFor(std::max<size_t>(kLeastSample, table.lists() / 64)) * kBlockSize);
+  const size_t first = std::min(table.first_lists[shard] / kBlockSize * kBlockSize, table.places() - count);
+  const auto present = [&](size_t from, size_t to) {
+    const auto within = [&](size_t list) { return std::clamp(list, from, to); };
+    size_t lists = within(table.lists()) - from;
+    for (const uint32_t lost : missing)
+      lists -= within(table.first_lists[lost + 1]) - within(table.first_lists[lost]);
+    return static_cast<float>(lists);
+  };
+  return {first, count, present(0, table.places()) / std::max(1.F, present(first, first + count))};
+}
+
+// The score that about `items` items are expected to reach, by Newton's method on the count's
+// logarithm, with bisection when that leaves the bracket or takes long.
+float EstimateThreshold(const Outlook& outlook, float items) {
+  constexpr int kNewtonSteps = 6;
+  constexpr int kSteps = 28;
+  float low = outlook.lowest();
+  float high = outlook.highest();
+  float threshold = std::lerp(low, high, 0.87F);
   for (int step = 0; step < kSteps; ++step) {
+    const Tail tail = outlook.Above(threshold);
     const float excess = std::log(tail.items / items);
-    if (std::abs(excess) < 0.04F) return threshold;
+    if (std::abs(excess) < 0.03F) return threshold;
     (excess > 0 ? low : high) = threshold;
     threshold += excess * tail.items / tail.density;
-    if (!(threshold > low && threshold < high)) threshold = (low + high) / 2;
-    tail = ExpectedAbove(lists, threshold, kLeftOut);
+    if (step >= kNewtonSteps || !(threshold > low && threshold < high)) threshold = (low + high) / 2;
   }
   return low;
 }
 
-// The score that about `items` items are expected to reach.
-float EstimateThreshold(const ListScores& lists, Summit summit, float items, Selection& near) {
-  float gap = (summit.reach - summit.mean) * 0.9F + 1e-4F * std::abs(summit.reach) + 1e-30F;
-  for (int attempt = 0; attempt < 24; ++attempt, gap *= 1.5F) {
-    const float low = summit.reach - gap;
-    near.Pick(lists, low, kNear);
-    const Tail tail = ExpectedAbove(near.lists(), low, kLeftOut);
-    if (tail.items >= items) return Solve(near.lists(), items, low, tail, summit.reach + gap);
-  }
-  return kNoThreshold;
+// From 0 to 1, how far a query's best items fill their lists. A user of a small topic wants most of it,
+// and so also the few of its items that strayed into other lists, where nothing tells of them.
+float Focus(const Tail& tail) {
+  constexpr float kUsual = 0.07F;
+  constexpr float kFull = 0.3F;
+  return std::clamp((tail.inside / (tail.items + 1) - kUsual) / (kFull - kUsual), 0.F, 1.F);
 }
 
-// Returns how many standard deviations below `threshold` a list may lie and still be probed:
-// `depth`, or more if the rest would hold over `budget` items. Leaves those lists, and more, in `near`.
-float ChooseDepth(const ListScores& lists, float threshold, float depth, float budget, Selection& near) {
-  // Lists this much deeper than the cut hold little of what the cut leaves out.
-  constexpr float kBeyond = 0.6F;
-  constexpr float kStep = 0.1F;
-  constexpr int kStepsAtOnce = 4;
+// `depth`, or more if the lists beyond it would hold over `budget` hits.
+float DepthWithin(const Outlook& outlook, float depth, float budget) {
   constexpr float kDeepest = 20;
   while (depth < kDeepest) {
-    near.Pick(lists, threshold, depth + (kStepsAtOnce - 1) * kStep + kBeyond);
-    for (int step = 0; step < kStepsAtOnce; ++step, depth += kStep) {
-      if (ExpectedAbove(near.lists(), threshold, depth).items <= budget) return depth;
-    }
+    const float excess = outlook.Beyond(depth) / budget;
+    if (!(excess > 1)) return depth;
+    depth += std::max(0.04F, std::log(excess) / 5);  // the hits fall more slowly than that
   }
   return kEveryList;
 }
 
-}  // namespace
-
-std::vector<std::string> Planner::Plan(const Searcher& searcher, std::span<Search> searches,
-                                       std::span<const uint32_t> missing) {
-  const RoutingTable& table = *(table_ = &searcher.table());
-  lists_left_ = table.lists();
-  items_left_ = searcher.items();
-  for (const uint32_t shard : missing) {
-    lists_left_ -= table.first_lists[shard + 1] - table.first_lists[shard];
-    items_left_ -= searcher.items_in(shard);
-  }
-  const size_t stride = table.sizes.size();
-  means_.resize(kPlannedAtOnce * stride);
-  deviations_.resize(stride);
-  probes_.resize(stride + 1);
-  written_.assign(table.shards(), 0);
-  std::vector<std::string> requests(table.shards());
-  queries_left_ = std::ranges::count_if(searches, &Search::open);
-
-  for (uint32_t next = 0; queries_left_ > 0;) {
-    std::array<uint32_t, kPlannedAtOnce> group{};
-    std::array<CodeRow, kPlannedAtOnce> rows;
-    size_t count = 0;
-    for (; next < searches.size() && count < kPlannedAtOnce; ++next) {
-      if (!searches[next].open) continue;
-      group[count] = next;
-      rows[count++] = searches[next].code.row();
-    }
-    ScoreBlocks(table.centroids(), {rows.data(), count}, means_.data(), stride);
-    for (size_t i = 0; i < count; ++i, --queries_left_) {
-      float* means = &means_[i * stride];
-      std::fill(means + table.lists(), means + stride, kLeftOut);
-      for (const uint32_t shard : missing) {
-        std::fill(means + table.first_lists[shard], means + table.first_lists[shard + 1], kLeftOut);
-      }
-      Search& search = searches[group[i]];
-      WriteRequests(search, group[i], ChooseProbes(search, {means, stride}), requests);
-    }
-  }
-  for (size_t shard = 0; shard < requests.size(); ++shard) requests[shard].resize(written_[shard]);
-  return requests;
-}
-
-// Sets the search's threshold and fills probes_. Returns the depth reached.
-float Planner::ChooseProbes(Search& search, std::span<const float> means) {
-  const Summit summit =
-      CombineSpreads(means, table_->head_spreads.data(), search.head_unit, table_->tail_spreads.data(),
-                     search.tail_unit, kNear, deviations_.data());
-  const ListScores lists{means.data(), deviations_.data(), table_->sizes.data(), means.size()};
+void Write(const Search& search, uint32_t number, float depth, std::string& request) {
   const Effort& effort = search.effort;
-  float cut =
-      2 * effort.items > items_left_ ? kNoThreshold : EstimateThreshold(lists, summit, effort.items, near_);
-  float depth = kEveryList;
-  search.threshold = kNoThreshold;
-  if (cut != kNoThreshold) {
-    // Rounding moves a whole list's scores at once, which matters for lists of near copies.
-    cut -= kPreciseMargin * kRoundingError * search.code.header.scale * std::abs(cut);
-    search.threshold = cut + search.offset;
-    depth = ChooseDepth(lists, cut, effort.depth,
-                        MissBudget(effort.depth) * static_cast<float>(search.wanted()), near_);
-  }
-  if (depth == kEveryList) near_.Pick(lists, kNoThreshold, 0);
-
-  const ListScores near = near_.lists();
-  const uint32_t* numbers = near_.numbers();
-  const float offset = search.offset;
-  Probe* out = probes_.data();
-  for (size_t i = 0, count = near_.size(); i < count; ++i) {
-    const float gap = cut - near.means[i];
-    *out = {numbers[i] << 8 | (gap > (depth - kEdge) * near.deviations[i] ? kEdgeTag : 0),
-            near.means[i] + offset};
-    out += gap > depth * near.deviations[i] ? 0 : 1;
-  }
-  probe_count_ = out - probes_.data();
-  search.probed_all = probe_count_ == lists_left_;
-  return depth;
-}
-
-void Planner::WriteRequests(const Search& search, uint32_t number, float depth,
-                            std::vector<std::string>& requests) {
-  const Effort& effort = search.effort;
-  const bool exact = depth == kEveryList;
   QueryHeader header = search.code.header;
   header.query = number;
   header.precise = effort.precise ? 1 : 0;
   header.limit = effort.limit;
   header.threshold = search.threshold;
-  header.tail_reach = exact ? kWholeTail : TailDepth(depth, header.tail_length) * search.tail_unit;
-  // No rounding error can exceed the first of these, so an exact search misses nothing at all.
-  header.margin = !effort.precise ? kMargin
-                  : exact         ? 2 * std::sqrt(static_cast<float>(table_->dim))
-                                  : kPreciseMargin;
-
-  const std::string_view codes = search.code.body;
-  const size_t fixed = sizeof header + QueryBodyBytes(table_->dim, effort.precise);
-  const uint32_t* first_lists = table_->first_lists.data();
-  const Probe* probe = probes_.data();
-  const Probe* const end = probe + probe_count_;
-  probes_[probe_count_].list_and_tag = ~0U;  // ends the last shard's run
-  for (size_t shard = 0; probe != end; ++shard) {
-    const uint32_t first = first_lists[shard];
-    const uint32_t last = first_lists[shard + 1];
-    if (probe->list() >= last) continue;
-    std::string& request = requests[shard];
-    const size_t most = written_[shard] + fixed + (last - first) * sizeof(Probe);
-    if (request.size() < most) {
-      constexpr size_t kUsualProbes = 10;
-      const size_t size =
-          most + (queries_left_ - 1) * (fixed + kUsualProbes * sizeof(Probe)) + request.size() / 2;
-      absl::StringResizeAndOverwrite(request, size, [](char*, size_t bytes) { return bytes; });  // unfilled
-    }
-    char* const start = &request[written_[shard]];
-    char* out = std::ranges::copy(codes, start + sizeof header).out;
-    if (effort.precise) std::memcpy(out, search.unit.data(), search.unit.size_bytes());
-    const Probe* const begin = probe;
-    for (out = start + fixed; probe->list() < last; ++probe) {
-      out = Put(out, Probe{probe->list_and_tag - (first << 8), probe->base});
-    }
-    header.probes = probe - begin;
-    Put(start, header);
-    written_[shard] = out - request.data();
+  if (depth == kEveryList) {
+    ScanEverything(header, search.unit.size());
+  } else {
+    header.depth = depth;
+    header.tail_reach = TailDepth(effort.depth, header.tail_length) * header.tail_unit;
+    header.margin = effort.precise ? kPreciseMargin : kMargin;
   }
+  Append(request, &header);
+  request.append(search.code.body, QueryBodyBytes(search.unit.size(), false));
+  if (effort.precise) Append(request, search.unit.data(), search.unit.size());
+}
+
+}  // namespace
+
+std::string Planner::Plan(const Searcher& searcher, std::span<Search> searches,
+                          std::span<const uint32_t> missing) {
+  const RoutingTable& table = searcher.table();
+  float items_left = searcher.items();
+  for (const uint32_t shard : missing) items_left -= searcher.items_in(shard);
+  const ListSample sample = SampleOf(table, missing);
+  // The lowest of the groups' tops is reached by about groups x ln(groups) lists.
+  const size_t groups = kBlockSize * std::clamp<size_t>(table.lists() / 12'000, 2, 8);
+  promises_.resize(kPlannedAtOnce * table.places());
+  tops_.resize(kPlannedAtOnce * groups);
+  std::string request;
+  request.reserve(searches.size() * (sizeof(QueryHeader) + QueryBodyBytes(table.dim, false)));
+
+  for (uint32_t next = 0; next < searches.size();) {
+    std::array<uint32_t, kPlannedAtOnce> numbers{};
+    std::array<const QueryCode*, kPlannedAtOnce> codes{};
+    size_t count = 0;
+    for (; next < searches.size() && count < kPlannedAtOnce; ++next) {
+      if (!searches[next].open) continue;
+      numbers[count] = next;
+      codes[count++] = &searches[next].code;
+    }
+    RankLists(table, {codes.data(), count}, groups, promises_.data(), tops_.data());
+    for (size_t i = 0; i < count; ++i) {
+      Search& search = searches[numbers[i]];
+      float depth = kEveryList;
+      search.threshold = kNoThreshold;
+      if (2 * search.effort.items <= items_left) {
+        float* promises = &promises_[i * table.places()];
+        std::fill(promises + table.lists(), promises + table.places(), kLeftOut);
+        for (const uint32_t shard : missing) {
+          std::fill(promises + table.first_lists[shard], promises + table.first_lists[shard + 1], kLeftOut);
+        }
+        const float cut = std::ranges::min(std::span(tops_).subspan(i * groups, groups));
+        outlook_.Survey(table, search.code.header, promises, cut, sample);
+        depth = Aim(searcher, search);
+      }
+      search.scanned_all = depth == kEveryList;
+      Write(search, numbers[i], depth, request);
+    }
+  }
+  return request;
+}
+
+float Planner::Aim(const Searcher& searcher, Search& search) {
+  const Effort& effort = search.effort;
+  const float threshold = EstimateThreshold(outlook_, effort.items);
+  if (!std::isfinite(threshold)) return kEveryList;
+  search.threshold = threshold;
+  if (effort.depth == kEveryList) return kEveryList;
+
+  outlook_.Sound(threshold);
+  return DepthWithin(outlook_, effort.depth + searcher.settings().focus() * Focus(outlook_.Above(threshold)),
+                     MissBudget(effort.depth) * static_cast<float>(search.wanted()));
 }
 
 }  // namespace genpin

@@ -1,28 +1,24 @@
 #include "index/scan_pass.h"
 
 #include <algorithm>
-#include <array>
 #include <cmath>
-#include <utility>
+#include <limits>
+
+#include "index/kernels.h"
 
 namespace genpin {
 namespace {
 
 constexpr size_t kMaxJobs = 1 << 24;
-constexpr size_t kQueriesAtOnce = 32;
 // The sieves take turns this often, so that each works while the next one's items come from memory.
 constexpr size_t kCandidatesAtOnce = 192;
-constexpr size_t kVisitsAhead = 24;
-constexpr uint32_t kDropped = ~0U;
-constexpr size_t kMostCandidates = kCandidatesAtOnce + kQueriesAtOnce * kMaxListSize;
+constexpr size_t kMostCandidates = kCandidatesAtOnce + kMostCompany * kStripBlocks * kBlockSize;
+constexpr size_t kStripsAhead = 2;
+constexpr float kInfinity = std::numeric_limits<float>::infinity();
 
-// float32 rounding, as a share of a score.
-constexpr float kFloatError = 2e-7F;
-
-// Rounds down to a sum of products. NaN becomes the lowest.
-int32_t Bar(float sum) {
-  constexpr float kFarthest = 1e9F;  // beyond any sum, yet safe to add to one
-  return static_cast<int32_t>(std::min(kFarthest, std::max(-kFarthest, sum - 1)));
+template <class T>
+void GrowTo(std::vector<T>& buffer, size_t size) {
+  if (buffer.size() < size) buffer.resize(size);
 }
 
 }  // namespace
@@ -32,131 +28,175 @@ ScanPass::Queue::Queue(size_t most) : storage(3 * (most + Candidates::kSlack)) {
   items = {storage.data(), &storage[third], reinterpret_cast<int32_t*>(&storage[2 * third])};
 }
 
-ScanPass::ScanPass() : candidates_(kMostCandidates), finalists_(2 * kMostCandidates) {}
+ScanPass::ScanPass()
+    : candidates_(kMostCandidates),
+      finalists_(2 * kMostCandidates),
+      products_(2 * kMostCandidates + kBlockSize) {}
 
 ScanStats ScanPass::Run(const ShardFile& shard, std::span<const std::string_view> requests,
                         std::span<std::string> replies) {
   shard_ = &shard;
   width_ = CodeWidth(shard.dim);
-  stats_ = {};
   jobs_.clear();
+  nibbles_.clear();
   request_ends_.clear();
-  found_.clear();
-  probe_count_ = 0;
-
   for (uint32_t i = 0; i < requests.size(); ++i) {
     replies[i].clear();
-    const std::pair before(jobs_.size(), probe_count_);
+    const size_t before = jobs_.size();
     if (Parse(requests[i])) {
       Append(replies[i], &kReplyMark);
     } else {
-      jobs_.resize(before.first);
-      probe_count_ = before.second;
+      jobs_.resize(before);
+      nibbles_.resize(before);
     }
     request_ends_.push_back(jobs_.size());
   }
-  stats_.queries = jobs_.size();
-  codes_.resize(std::max(codes_.size(), jobs_.size() * width_ / sizeof(Line)));
-  for (size_t job = 0, line = 0; job < jobs_.size(); ++job) {
-    for (size_t at = 0; at < width_; at += sizeof(Line)) codes_[line++] = Load<Line>(jobs_[job].body + at);
-  }
+  stats_ = {.queries = jobs_.size()};
+  if (jobs_.empty()) return stats_;
+  LayOutQueries();
 
-  GroupByList();
-  for (size_t i = 0; i < wanted_.size(); ++i) {
-    SieveHeads(wanted_[i], shard.HeadsOf(shard.lists[wanted_[std::min(i + 1, wanted_.size() - 1)]]).codes);
+  hits_.Start(jobs_);
+  for (size_t first = 0; first < shard.lists.size(); first += kListsAtOnce) {
+    ScanLists(first, std::min(kListsAtOnce, shard.lists.size() - first));
   }
   SieveCandidates(true);
   ScoreFinalists(finalists_.items.size);
-  Reply(replies);
+  hits_.Write(request_ends_, replies);
   return stats_;
 }
 
 bool ScanPass::Parse(std::string_view bytes) {
-  if (const size_t most = probe_count_ + bytes.size() / sizeof(Probe); probes_.size() < most)
-    probes_.resize(most);
-  const size_t lists = shard_->lists.size();
   while (!bytes.empty()) {
     if (bytes.size() < sizeof(QueryHeader) || jobs_.size() == kMaxJobs) return false;
-    for (size_t ahead = 2048; ahead < 2304; ahead += 64) __builtin_prefetch(bytes.data() + ahead);
     const auto header = Load<QueryHeader>(bytes.data());
-    const size_t first = sizeof header + QueryBodyBytes(shard_->dim, header.precise != 0);
-    const size_t size = first + size_t{header.probes} * sizeof(Probe);
+    const size_t size = sizeof header + QueryBodyBytes(shard_->dim, header.precise != 0);
     if (size > bytes.size() || header.limit == 0 || header.limit > kMaxLimit) return false;
-    const auto label = static_cast<uint32_t>(jobs_.size() << 8);
-    // Ascending lists cannot repeat, which bounds the work that a request can ask for.
-    for (size_t at = first, least = 0; at < size; at += sizeof(Probe)) {
-      const auto probe = Load<Probe>(&bytes[at]);
-      if (probe.list() < least || probe.list() >= lists) return false;
-      least = probe.list() + 1;
-      probes_[probe_count_++] = {probe.list(), {label | probe.tag(), probe.base}};
-    }
-    jobs_.emplace_back(header, bytes.data() + sizeof header);
+    jobs_.emplace_back(header);
+    nibbles_.push_back(reinterpret_cast<const uint8_t*>(bytes.data()) + sizeof header + width_);
     bytes.remove_prefix(size);
   }
   return true;
 }
 
-void ScanPass::GroupByList() {
-  const auto probes = std::span(probes_).first(probe_count_);
-  ends_.assign(shard_->lists.size(), 0);
-  for (const auto& [list, visit] : probes) ++ends_[list];
-  wanted_.clear();
-  uint32_t total = 0;
-  for (uint32_t list = 0; list < ends_.size(); ++list) {
-    if (ends_[list] > 0) wanted_.push_back(list);
-    total += std::exchange(ends_[list], total);
+void ScanPass::LayOutQueries() {
+  const size_t lines = width_ / sizeof(Line);
+  lanes_.resize(BlocksFor(jobs_.size()));
+  lanes_.back() = {};
+  lanes_.back().threshold.fill(std::numeric_limits<float>::quiet_NaN());
+  GrowTo(codes_, jobs_.size() * lines);
+  GrowTo(code_blocks_, lanes_.size() * kBlockSize * lines);
+  for (size_t job = 0; job < jobs_.size(); ++job) {
+    const auto* codes = reinterpret_cast<const char*>(nibbles_[job]) - width_;
+    for (size_t line = 0; line < lines; ++line)
+      codes_[job * lines + line] = Load<Line>(codes + line * sizeof(Line));
+    const size_t lane = job % kBlockSize;
+    PutInBlock(CodesOf(job), width_, kCodeBias, lane, code_blocks_[(job - lane) * lines].bytes.data());
+    const QueryHeader& header = jobs_[job].header;
+    QueryLanes& lanes = lanes_[job / kBlockSize];
+    lanes.threshold[lane] = header.threshold;
+    lanes.depth[lane] = header.depth;
+    lanes.head_unit[lane] = header.head_unit;
+    lanes.tail_unit[lane] = header.tail_unit;
+    lanes.offset[lane] = header.offset;
+    lanes.scale[lane] = header.scale;
   }
-  if (visits_.size() < total + kVisitsAhead) visits_.resize(total + kVisitsAhead);
-  std::fill_n(&visits_[total], kVisitsAhead, Visit{});
-  for (const auto& [list, visit] : probes) visits_[ends_[list]++] = visit;
 }
 
-void ScanPass::SieveHeads(uint32_t number, const uint8_t* next) {
-  const ListHeader list = shard_->lists[number];
-  const float per_head_step = 1 / list.head_scale;
-  const float per_row_step = 1 / list.row_scale;
-  std::array<HeadQuery, kQueriesAtOnce> queries;  // NOLINT(*-member-init): filled before use
-  for (size_t first = number == 0 ? 0 : ends_[number - 1]; first < ends_[number]; first += kQueriesAtOnce) {
-    const size_t count = std::min<size_t>(kQueriesAtOnce, ends_[number] - first);
-    for (size_t i = 0; i < count; ++i) {
-      const size_t later = visits_[first + i + kVisitsAhead].label >> 8;
-      __builtin_prefetch(&jobs_[later]);
-      __builtin_prefetch(CodesOf(later));
-      __builtin_prefetch(CodesOf(later) + width_ - 1);
-      const Visit visit = visits_[first + i];
-      const Job& job = jobs_[visit.label >> 8];
-      const QueryHeader& query = job.header;
-      const float per_query_step = 1 / query.scale;
-      const float margin = query.margin * kRoundingError;
-      const float tail =
-          std::min(query.tail_reach * list.typical_tail, query.tail_length * list.longest_tail);
-      const float head = query.threshold - visit.base - tail -
-                         margin * (list.head_scale + query.scale * list.reach) -
-                         kFloatError * std::abs(visit.base);
-      const float row = query.threshold - margin * (list.row_scale + query.scale * list.longest);
-      queries[i] = {
-          CodesOf(visit.label >> 8),
-          Bar(head * per_query_step * per_head_step + kCodeBias * static_cast<float>(query.head_sum)),
-          Bar(row * per_query_step * per_row_step + kCodeBias * static_cast<float>(query.sum)), visit.label};
+void ScanPass::ScanLists(size_t first, size_t count) {
+  const size_t room = (lanes_.size() + 1) * kBlockSize;
+  GrowTo(visitor_queries_, kListsAtOnce * room);
+  GrowTo(visitor_scores_, 2 * kListsAtOnce * room);
+  std::array<Visitors, kListsAtOnce> visitors{};
+  for (size_t i = 0; i < count; ++i) {
+    visitors[i] = {&visitor_queries_[i * room], &visitor_scores_[2 * i * room],
+                   &visitor_scores_[(2 * i + 1) * room]};
+  }
+  ChooseLists(*shard_, first, code_blocks_[0].bytes.data(), lanes_, {visitors.data(), count});
+
+  size_t most = 0;
+  for (const Visitors& of_list : visitors)
+    most += of_list.size + (of_list.size / kMostCompany + 1) * kBlockSize;
+  GrowTo(visits_, most);
+  GrowTo(visit_numbers_, most);
+  GrowTo(visit_limits_, most);
+  visit_count_ = 0;
+  companies_.clear();
+  strips_.clear();
+  for (size_t i = 0; i < count; ++i) {
+    for (size_t done = 0; done < visitors[i].size; done += kMostCompany) {
+      AddVisits(shard_->lists[first + i], visitors[i], done, std::min(kMostCompany, visitors[i].size - done));
     }
-    FilterHeads(shard_->HeadsOf(list), list.first_block * kBlockSize, {queries.data(), count}, next,
+  }
+
+  for (size_t i = 0; i < strips_.size(); ++i) {
+    const Strip strip = strips_[i];
+    const Strip& ahead = strips_[std::min(i + kStripsAhead, strips_.size() - 1)];
+    Company& company = companies_[strip.company];
+    FilterHeads(*shard_, strip.block, BlocksFor(strip.items), shard_->HeadsAt(ahead.block), company,
                 candidates_.items);
-    stats_.items_scanned += count * list.size;
+    stats_.items_scanned += company.size * strip.items;
     if (candidates_.items.size >= kCandidatesAtOnce) SieveCandidates(false);
   }
+}
+
+// Makes a company of some visitors, and notes the strips that any of them scans.
+void ScanPass::AddVisits(const ListHeader& header, const Visitors& visitors, size_t first, size_t count) {
+  const ListHeader list = header;
+  const float first_inverse_length = shard_->blocks[list.first_block].inverse_length;
+  Visit* const visits = &visits_[visit_count_];
+  const Company company{visits, &visit_numbers_[visit_count_], &visit_limits_[visit_count_], count};
+  float farthest = 0;
+  for (size_t i = 0; i < count; ++i) {
+    const uint32_t number = visitors.queries[first + i];
+    const float cosine = visitors.cosines[first + i];
+    const float deviation = visitors.deviations[first + i];
+    const QueryHeader& query = jobs_[number].header;
+    const float per_step = 0.5F / (query.scale * list.scale);  // of a head's product
+    const float rounding =
+        query.margin * (kRoundingError * (2 * list.scale + query.scale * list.reach) + kFloatError);
+    const float tail = std::min(query.tail_reach * list.tail_spread, query.tail_length * list.longest_tail);
+    // Below a threshold of zero, being short is no drawback.
+    const float per_threshold = 1 / query.threshold;
+    const float limit = query.threshold > 0 && query.depth != kEveryList
+                            ? (cosine + query.depth * deviation) * per_threshold
+                            : kInfinity;
+    const float edge = (cosine + (query.depth - kEdge) * deviation) * per_threshold;
+    const bool at_edge = first_inverse_length > edge - list.handicap * deviation * per_threshold;
+    visits[i] = {CodesOf(number),
+                 query.threshold * per_step,
+                 kShortBias * static_cast<float>(query.head_sum) - (cosine + tail + rounding) * per_step,
+                 kCodeBias * static_cast<float>(query.tail_sum) - 1 + 2 * tail * per_step,
+                 limit == kInfinity ? kInfinity
+                 : at_edge          ? 0
+                                    : edge,
+                 number << 8};
+    company.numbers[i] = i;
+    company.limits[i] = limit;
+    farthest = std::max(farthest, limit);
+  }
+  constexpr uint32_t kStripItems = kStripBlocks * kBlockSize;
+  for (uint32_t item = 0; item < list.size; item += kStripItems) {
+    const uint32_t block = list.first_block + item / kBlockSize;
+    if (!(shard_->blocks[block].inverse_length <= farthest)) break;
+    strips_.emplace_back(block, std::min(kStripItems, list.size - item), companies_.size());
+  }
+  companies_.push_back(company);
+  visit_count_ += count + kBlockSize;
+  stats_.visits += count;
 }
 
 void ScanPass::SieveCandidates(bool all) {
   Candidates& finalists = finalists_.items;
   const size_t fetched = finalists.size;
   stats_.candidates += candidates_.items.size;
-  FilterRows(shard_->codes.data(), CodesOf(0), width_, all, candidates_.items, finalists);
+  FilterTails(*shard_, CodesOf(0), all, candidates_.items, finalists);
   stats_.candidates -= candidates_.items.size;
   for (size_t i = fetched; i < finalists.size; ++i) {
     const size_t place = finalists.places[i];
+    __builtin_prefetch(&shard_->codes[place * width_]);
     __builtin_prefetch(&shard_->nibbles[place * width_ / 2]);
     __builtin_prefetch(&shard_->tags[place]);
-    const char* nibbles = jobs_[finalists.labels[i] >> 8].body + width_;
+    const uint8_t* nibbles = nibbles_[finalists.labels[i] >> 8];
     __builtin_prefetch(nibbles);
     __builtin_prefetch(nibbles + width_ / 2 - 1);
   }
@@ -165,73 +205,37 @@ void ScanPass::SieveCandidates(bool all) {
 
 void ScanPass::ScoreFinalists(size_t count) {
   Candidates& finalists = finalists_.items;
-  for (size_t i = 0; i < count; ++i) Score(finalists.places[i], finalists.labels[i], finalists.values[i]);
+  ScoreRows(*shard_, CodesOf(0), nibbles_.data(), finalists, count, products_.data());
+  for (size_t i = 0; i < count; ++i) Offer(finalists.places[i], finalists.labels[i], products_[i]);
   finalists.DropFirst(count);
 }
 
-void ScanPass::Score(uint32_t place, uint32_t label, int32_t sum) {
+void ScanPass::Offer(uint32_t place, uint32_t label, float product) {
   const ItemTag& tag = shard_->tags[place];
-  if (tag.list == ItemTag::kPadding) return;
-  const ListHeader& list = shard_->lists[tag.list];
-  Job& job = jobs_[label >> 8];
+  if (tag.row == ItemTag::kPadding) return;
+  const ListHeader& list = shard_->lists[shard_->blocks[place / kBlockSize].list];
+  const uint32_t number = label >> 8;
+  const ScanJob& job = jobs_[number];
   const QueryHeader& query = job.header;
-  const int64_t fine =
-      DotFine(&shard_->codes[place * width_], &shard_->nibbles[place * width_ / 2], CodesOf(label >> 8),
-              reinterpret_cast<const uint8_t*>(job.body) + width_, width_) -
-      int64_t{kCodeBias} * query.fine_sum - int64_t{kFineSteps / 2} * query.sum;
-  const int64_t coarse = sum - int64_t{kCodeBias} * query.sum;
-  float score = static_cast<float>(coarse * kFineSteps + fine) * (query.scale / kFineSteps) * list.row_scale;
-  float error = kRoundingError / kFineSteps * (list.row_scale + query.scale * list.longest);
+  constexpr float kFineBias = kCodeBias * kFineSteps + kFineSteps / 2.F;
+  const float sum = static_cast<float>(query.head_sum) + static_cast<float>(query.tail_sum);
+  const float biases = list.scale * (kFineBias * sum + kCodeBias * static_cast<float>(query.fine_sum)) +
+                       list.centroid_scale * kFineBias * static_cast<float>(list.centroid_sum);
+  float score = tag.length * (query.offset + (product - biases) * (query.scale / kFineSteps));
+  float error =
+      tag.length * (kRoundingError / kFineSteps * (list.scale + query.scale * list.reach) + kFloatError);
   if (!(score + query.margin * error >= query.threshold)) return;
   if (query.precise != 0) {
     vector_.resize(shard_->dim);
-    std::memcpy(vector_.data(), job.body + QueryBodyBytes(shard_->dim, false),
-                vector_.size() * sizeof(float));
+    std::memcpy(vector_.data(), nibbles_[number] + width_ / 2, vector_.size() * sizeof(float));
     score = Dot(vector_.data(), shard_->Row(place).data(), vector_.size());
     error = 0;
     ++stats_.rows_read;
     // Once the limit is full, a tie cannot improve the hits.
     if (!(score >= query.threshold) || (score == query.threshold && job.hits >= query.limit)) return;
   }
-  found_.emplace_back(Hit{tag.id, score, Hit::Pack(error, label & 0xff)}, label >> 8, job.last_hit);
-  job.last_hit = found_.size() - 1;
-  if (++job.hits == 2U * query.limit) KeepBest(label >> 8);
-}
-
-// Cuts the job's hits down to its limit, and raises its threshold to the last of them.
-void ScanPass::KeepBest(uint32_t number) {
-  Job& job = jobs_[number];
-  best_.clear();
-  for (uint32_t at = job.last_hit; best_.size() < job.hits; at = found_[at].earlier)
-    best_.push_back(found_[at].hit);
-  job.hits = job.header.limit;
-  std::ranges::nth_element(best_, best_.begin() + job.hits - 1, std::greater(), &Hit::score);
-  for (uint32_t i = 0, at = job.last_hit; i < best_.size(); ++i, at = found_[at].earlier) {
-    found_[at].hit = best_[i];
-    if (i >= job.hits) found_[at].job = kDropped;
-  }
-  job.header.threshold = std::max(job.header.threshold, best_[job.hits - 1].score);
-}
-
-void ScanPass::Reply(std::span<std::string> replies) {
-  cursors_.resize(jobs_.size());
-  for (size_t request = 0, first = 0; request < replies.size(); first = request_ends_[request++]) {
-    size_t bytes = 0;
-    for (size_t number = first; number < request_ends_[request]; ++number) {
-      const Job& job = jobs_[number];
-      if (job.hits > job.header.limit) KeepBest(number);
-      bytes += job.hits == 0 ? 0 : sizeof(HitsHeader) + job.hits * sizeof(Hit);
-    }
-    char* out = Extend(replies[request], bytes);
-    for (size_t number = first; number < request_ends_[request]; ++number) {
-      const Job& job = jobs_[number];
-      if (job.hits == 0) continue;
-      cursors_[number] = Put(out, HitsHeader{job.header.query, job.hits, job.header.threshold});
-      out = cursors_[number] + job.hits * sizeof(Hit);
-    }
-  }
-  for (const Found& found : found_) {
-    if (found.job != kDropped) cursors_[found.job] = Put(cursors_[found.job], found.hit);
+  if (hits_.Add(number, {tag.id, score, Hit::Pack(error, label & 0xff)})) {
+    lanes_[number / kBlockSize].threshold[number % kBlockSize] = query.threshold;
   }
 }
 

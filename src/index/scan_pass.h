@@ -9,21 +9,23 @@
 #include <vector>
 
 #include "index/formats.h"
-#include "index/kernels.h"
+#include "index/hit_collector.h"
 #include "index/messages.h"
+#include "index/sieves.h"
 
 namespace genpin {
 
 struct ScanStats {
   uint64_t queries = 0;
+  uint64_t visits = 0;  // of a query to a list
   uint64_t items_scanned = 0;
-  uint64_t candidates = 0;  // items that passed the first sieve
+  uint64_t candidates = 0;  // items whose head passed
   uint64_t rows_read = 0;   // float32 rows, which come from the file and not from our own memory
 };
 
-// Items pass through three sieves. All of a probed list have their heads scored, together for all
-// the queries that want that list. A few in a hundred are then scored whole at 8 bits, and a tenth
-// of those at 12 bits, or in float32 for a precise query.
+// Each list's centroid is scored for every query. The queries that it is near enough to go down the
+// list together, and each leaves when the items get too short for it. They score the items' heads, the
+// tails of a few in a hundred, and a fifth of those at 12 bits, or in float32 for a precise query.
 //
 // Each thread keeps one, for its buffers.
 class ScanPass {
@@ -35,20 +37,6 @@ class ScanPass {
                 std::span<std::string> replies);
 
  private:
-  // One query of a request, in one cache line.
-  struct alignas(64) Job {
-    QueryHeader header;
-    const char* body = nullptr;
-    uint32_t hits = 0;
-    uint32_t last_hit = 0;  // in found_
-  };
-
-  // A label is a job's number times 256, plus a probe's tag.
-  struct Visit {
-    uint32_t label;
-    float base;
-  };
-
   struct Queue {
     explicit Queue(size_t most);
 
@@ -57,46 +45,54 @@ class ScanPass {
   };
 
   struct alignas(64) Line {
-    std::array<int8_t, 64> codes;
+    std::array<uint8_t, 64> bytes;
   };
 
-  // All jobs' hits go into one array, which is kinder to the cache than an array for each.
-  struct Found {
-    Hit hit;
-    uint32_t job;      // or kDropped
-    uint32_t earlier;  // the job's hit before this one
+  // Some blocks of a list, for one company of its visits.
+  struct Strip {
+    uint32_t block;
+    uint32_t items;
+    uint32_t company;
   };
 
   bool Parse(std::string_view bytes);
+  void LayOutQueries();
   const int8_t* CodesOf(size_t job) const {
     return reinterpret_cast<const int8_t*>(codes_.data()) + job * width_;
   }
-  void GroupByList();
-  void SieveHeads(uint32_t list, const uint8_t* next);
+  void ScanLists(size_t first, size_t count);
+  void AddVisits(const ListHeader& list, const Visitors& visitors, size_t first, size_t count);
   void SieveCandidates(bool all);
   void ScoreFinalists(size_t count);
-  void Score(uint32_t place, uint32_t label, int32_t sum);
-  void KeepBest(uint32_t job);
-  void Reply(std::span<std::string> replies);
+  void Offer(uint32_t place, uint32_t label, float product);
 
   const ShardFile* shard_ = nullptr;
   size_t width_ = 0;
   ScanStats stats_;
-  std::vector<Job> jobs_;
+
+  // For each query.
+  std::vector<ScanJob> jobs_;
+  std::vector<const uint8_t*> nibbles_;  // in its request
+  std::vector<Line> codes_;              // [jobs, width], since a request's own bytes are not aligned
+  std::vector<Line> code_blocks_;
+  std::vector<QueryLanes> lanes_;
   std::vector<size_t> request_ends_;  // in jobs_
-  std::vector<char*> cursors_;        // where each job's next hit goes
-  std::vector<Line> codes_;           // [jobs, width], since a request's own bytes are not aligned
-  std::vector<std::pair<uint32_t, Visit>> probes_;  // of all jobs, with their lists
-  size_t probe_count_ = 0;
-  std::vector<Visit> visits_;     // by list
-  std::vector<uint32_t> ends_;    // of each list's visits
-  std::vector<uint32_t> wanted_;  // the lists with visits
+
+  // For the lists in hand.
+  std::vector<uint32_t> visitor_queries_;
+  std::vector<float> visitor_scores_;
+  std::vector<Visit> visits_;
+  std::vector<uint32_t> visit_numbers_;
+  std::vector<float> visit_limits_;
+  size_t visit_count_ = 0;
+  std::vector<Company> companies_;
+  std::vector<Strip> strips_;
 
   Queue candidates_;
   Queue finalists_;
-  std::vector<Found> found_;
-  std::vector<Hit> best_;
+  std::vector<float> products_;
   std::vector<float> vector_;
+  HitCollector hits_;
 };
 
 }  // namespace genpin

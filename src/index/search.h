@@ -25,7 +25,6 @@ struct Answer {
 };
 
 inline constexpr float kNoThreshold = std::numeric_limits<float>::lowest();
-inline constexpr float kEveryList = std::numeric_limits<float>::infinity();
 
 struct Effort {
   float items = 0;     // ask for the score that this many items are expected to reach
@@ -45,10 +44,6 @@ struct Search {
   float length = 0;             // of the query's vector
   std::span<const float> unit;  // that vector, at length 1. All scores here are its.
   QueryCode code;
-  float offset = 0;  // the score of the catalog's mean
-  // The standard deviation of a list's scores, for each unit of its head's and its tail's spread.
-  float head_unit = 0;
-  float tail_unit = 0;
 
   bool open = true;
   int round = 0;
@@ -56,10 +51,7 @@ struct Search {
 
   // What this round asked for.
   float threshold = 0;
-  bool probed_all = false;
+  bool scanned_all = false;
 };
-
-// Probes of the deepest lists have this tag.
-inline constexpr uint8_t kEdgeTag = 1;
 
 }  // namespace genpin

@@ -8,23 +8,6 @@
 #include "index/planner.h"
 
 namespace genpin {
-namespace {
-
-// Writes `vector` at length 1 to `unit`, and returns its length.
-float Normalise(std::span<const float> vector, float* unit) {
-  double squares = 0;
-  for (const double value : vector) squares += value * value;
-  if (squares == 0) {
-    unit[0] = 1;  // against a zero vector all items tie, so any direction gives a right answer
-    return 0;
-  }
-  const double length = std::sqrt(squares);
-  std::ranges::transform(
-      vector, unit, [inverse = 1 / length](double value) { return static_cast<float>(value * inverse); });
-  return static_cast<float>(length);
-}
-
-}  // namespace
 
 SearchBatch::SearchBatch(const Searcher& searcher, std::span<const Query> queries,
                          std::shared_ptr<const IdSet> taken_down, Mode mode)
@@ -38,26 +21,33 @@ SearchBatch::SearchBatch(const Searcher& searcher, std::span<const Query> querie
   const size_t head = std::min<size_t>(dim, table.head_width[0]);
   units_.resize(queries.size() * dim);
   std::vector<float> lengths(queries.size());
-  for (size_t i = 0; i < queries.size(); ++i) lengths[i] = Normalise(queries[i].vector, &units_[i * dim]);
+  for (size_t i = 0; i < queries.size(); ++i) {
+    lengths[i] = Normalise(queries[i].vector, &units_[i * dim]);
+    // Against a zero vector all items tie, so any direction gives a right answer.
+    if (lengths[i] == 0) units_[i * dim] = 1;
+  }
   std::vector<float> rotated(units_.size());
   std::vector<float> stretched(units_.size());
   MultiplyRows(units_, dim, table.rotation, rotated.data());
   MultiplyRows(rotated, dim, table.covariance, stretched.data());
 
+  const size_t body_bytes = QueryBodyBytes(dim, false);
+  bodies_.resize(queries.size() * body_bytes);
   searches_.reserve(queries.size());
   for (size_t i = 0, at = 0; i < queries.size(); ++i, at += dim) {
     const auto deviation = [&](size_t first, size_t last) {
       return std::sqrt(
           std::max(0.F, Dot(rotated.data() + at + first, stretched.data() + at + first, last - first)));
     };
-    Search& search = searches_.emplace_back(queries[i], lengths[i], std::span(&units_[at], dim),
-                                            QueryCode({&rotated[at], dim}, table.head_width[0]));
-    search.offset = Dot(&units_[at], table.mean.data(), dim);
-    search.head_unit = deviation(0, head);
+    Search& search =
+        searches_.emplace_back(queries[i], lengths[i], std::span(&units_[at], dim),
+                               QueryCode({&rotated[at], dim}, table.head_width[0], &bodies_[i * body_bytes]));
+    QueryHeader& header = search.code.header;
+    header.offset = Dot(&units_[at], table.mean.data(), dim);
+    header.head_unit = deviation(0, head);
     // A few lists may vary along directions in which most do not, so the even spread is the least assumed.
-    const float even =
-        search.code.header.tail_length / std::sqrt(static_cast<float>(std::max<size_t>(1, dim - head)));
-    search.tail_unit = std::max(deviation(head, dim), even);
+    const float even = header.tail_length / std::sqrt(static_cast<float>(std::max<size_t>(1, dim - head)));
+    header.tail_unit = std::max(deviation(head, dim), even);
     search.effort = searcher.FirstEffort(search, levels_, taken_down_ != nullptr, mode == Mode::kExact);
   }
 }
@@ -71,21 +61,17 @@ void SearchBatch::Drop(size_t query) {
   if (std::exchange(searches_[query].open, false)) --open_;
 }
 
-std::vector<std::string> SearchBatch::Plan() {
+ShardRequests SearchBatch::Plan() {
   thread_local Planner planner;
-  std::vector<std::string> requests = planner.Plan(searcher_, searches_, missing_);
-  asked_.clear();
-  for (const std::string& request : requests) asked_.push_back(!request.empty());
-  return requests;
+  return {planner.Plan(searcher_, searches_, missing_), searcher_.shards(), missing_};
 }
 
 void SearchBatch::Merge(std::span<const std::string_view> replies,
                         absl::FunctionRef<void(size_t query, const Answer&)> on_answer) {
   thread_local Merger merger;
   merger.Clear(searches_.size());
-  for (uint32_t shard = 0; shard < asked_.size(); ++shard) {
-    if (asked_[shard] && !std::ranges::binary_search(missing_, shard) && !merger.Add(replies[shard]))
-      Lose(shard);
+  for (uint32_t shard = 0; shard < searcher_.shards(); ++shard) {
+    if (!std::ranges::binary_search(missing_, shard) && !merger.Add(replies[shard])) Lose(shard);
   }
   Searcher::Outcome outcome;
   for (uint32_t query = 0; query < searches_.size(); ++query) {

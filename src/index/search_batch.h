@@ -11,13 +11,14 @@
 #include "absl/functional/function_ref.h"
 #include "index/id_set.h"
 #include "index/searcher.h"
+#include "index/shard_requests.h"
 
 namespace genpin {
 
 // A search runs in rounds. Nearly all queries finish in the first, and none takes more than a few:
 //
 //   while (!batch.finished()) {
-//     std::vector<std::string> requests = batch.Plan();
+//     ShardRequests requests = batch.Plan();
 //     ... scan each request that is not empty on its shard, or else call Lose(shard) ...
 //     batch.Merge(replies, on_answer);
 //   }
@@ -41,10 +42,10 @@ class SearchBatch {
   // Stops work on a query, which gets no answer.
   void Drop(size_t query);
 
-  // Starts a round. Returns each shard's request, which is empty if it is not asked.
-  std::vector<std::string> Plan();
+  // Starts a round.
+  ShardRequests Plan();
 
-  // Ends the round, with each shard's reply (ignored unless it was asked and is not lost).
+  // Ends the round, with each shard's reply (ignored if it is lost).
   // A malformed reply loses its shard.
   void Merge(std::span<const std::string_view> replies,
              absl::FunctionRef<void(size_t query, const Answer&)> on_answer);
@@ -58,10 +59,10 @@ class SearchBatch {
   Mode mode_;
   Searcher::Levels levels_;
   std::vector<float> units_;  // [queries, dim]
+  std::string bodies_;        // of the searches' codes
   std::vector<Search> searches_;
   size_t open_ = 0;
   std::vector<uint32_t> missing_;  // ascending
-  std::vector<bool> asked_;        // each shard, in this round
 };
 
 }  // namespace genpin

@@ -6,6 +6,7 @@
 #include <random>
 
 #include "absl/log/check.h"
+#include "hwy/targets.h"
 #include "index/build.h"
 #include "index/calibrate.h"
 #include "index/kernels.h"
@@ -17,35 +18,35 @@ namespace {
 using ::testing::ElementsAre;
 using ::testing::ElementsAreArray;
 
-constexpr size_t kDim = 72;
 constexpr uint32_t kShards = 8;
 
 // Topics of 200 items. Item 0 is zero, item 1 is tiny, and items 400 to 699 are near copies.
 struct Catalog : ItemSource {
-  explicit Catalog(size_t count) : vectors(count * kDim), numbers(count) {
+  Catalog(size_t count, size_t width) : width(width), vectors(count * width), numbers(count) {
     std::mt19937 random(1);
     std::normal_distribution<float> normal;
-    std::vector<float> topic(kDim);
+    std::vector<float> topic(width);
     for (size_t item = 0; item < count; ++item) {
       numbers[item] = static_cast<int64_t>(item);
-      for (size_t d = 0; d < kDim; ++d) {
+      for (size_t d = 0; d < width; ++d) {
         if (item % 200 == 0) topic[d] = normal(random);
-        float& value = vectors[item * kDim + d];
+        float& value = vectors[item * width + d];
         value = (topic[d] + normal(random)) / std::sqrt(static_cast<float>(d + 1));
         if (item < 2) value *= 1e-6F * static_cast<float>(item);
-        if (item > 400 && item < 700) value = vectors[400 * kDim + d] + 1e-4F * normal(random);
+        if (item > 400 && item < 700) value = vectors[400 * width + d] + 1e-4F * normal(random);
       }
     }
   }
 
-  size_t dim() const override { return kDim; }
+  size_t dim() const override { return width; }
   std::span<const int64_t> ids() const override { return numbers; }
   absl::Status Read(size_t first, size_t count, float* out) const override {
-    std::copy_n(&vectors[first * kDim], count * kDim, out);
+    std::copy_n(&vectors[first * width], count * width, out);
     return absl::OkStatus();
   }
-  std::span<const float> operator[](size_t item) const { return {&vectors[item * kDim], kDim}; }
+  std::span<const float> operator[](size_t item) const { return {&vectors[item * width], width}; }
 
+  size_t width;
   std::vector<float> vectors;
   std::vector<int64_t> numbers;
 };
@@ -61,8 +62,10 @@ struct Kept {
 };
 
 struct World {
-  explicit World(size_t items) : catalog(items) {
-    const Path directory = Path(testing::TempDir()) / absl::StrCat("index-", getpid(), "-", items);
+  explicit World(size_t items, size_t dim = 72) : World(Catalog(items, dim)) {}
+
+  explicit World(Catalog items) : catalog(std::move(items)) {
+    const Path directory = Path(testing::TempDir()) / absl::StrCat("index-", getpid());
     const Progress quiet = [](std::string_view, double) {};
     std::filesystem::create_directories(directory);
     shard_of = BuildIndex(catalog, {kShards, "run"}, directory, quiet).value();
@@ -79,7 +82,7 @@ struct World {
     SearchBatch batch(*searcher, {&query, 1}, std::make_shared<IdSet>(taken_down), mode);
     for (int round = 0; !batch.finished(); ++round) {
       CHECK_LT(round, 12);
-      const std::vector<std::string> requests = batch.Plan();
+      const ShardRequests requests = batch.Plan();
       std::vector<std::string> replies(kShards);
       for (uint32_t shard = 0; shard < kShards; ++shard) {
         const std::string_view request = requests[shard];
@@ -154,6 +157,55 @@ TEST(SearchTest, ExactModeMissesNothing) {
   }
 }
 
+// The sieves have a path for each instruction set, and for the usual width.
+TEST(SearchTest, EveryInstructionSetAndWidthFindsTheSameItems) {
+  for (const size_t dim : {3, 64, 100, 128, 200}) {
+    const World world(6000, dim);
+    for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+      SCOPED_TRACE(absl::StrCat(hwy::TargetName(target), ", dimension ", dim));
+      hwy::SetSupportedTargetsForTest(target);
+      for (size_t item = 800; item < 6000; item += 997) {
+        const Query query{world.catalog[item]};
+        EXPECT_GE(world.Recall(query, world.Ask(query)), 0.95);
+        EXPECT_EQ(world.Recall(query, world.Ask(query, {}, {}, SearchBatch::Mode::kExact)), 1);
+      }
+      EXPECT_TRUE(world.index->shards()[1]->Check(world.calibration.shard_answers(1)).ok());
+    }
+    hwy::SetSupportedTargetsForTest(0);
+  }
+}
+
+// A list is cut where its items get too short, which is the wrong end if all scores are negative.
+TEST(SearchTest, TheShortestItemsWinWhereAllScoresAreNegative) {
+  Catalog catalog(20'000, 72);
+  for (size_t item = 0; item < 20'000; ++item) {
+    const std::span vector(&catalog.vectors[item * 72], 72);
+    vector[71] = 6;
+    for (float& value : vector) value *= 1 + static_cast<float>(item % 97) / 97;
+  }
+  const World world(catalog);
+  for (size_t item = 800; item < 20'000; item += 997) {
+    std::vector<float> vector(catalog[item].begin(), catalog[item].end());
+    vector[71] = -20;
+    const Kept kept = world.Ask({vector});
+    EXPECT_LT(kept.scores[0], 0);
+    EXPECT_GE(world.Recall({vector}, kept), 0.95) << item;
+  }
+}
+
+TEST(SearchTest, AQueryGetsTheSameAnswerAloneAndInADeepBatch) {
+  std::vector<Query> queries;
+  queries.reserve(700);
+  for (size_t i = 0; i < 700; ++i) queries.push_back({Large().catalog[9000 + i % 300]});
+  const Searcher searcher(Large().index->routing(), Large().calibration.settings());
+  SearchBatch batch(searcher, queries, nullptr);
+  std::vector<Kept> answers(queries.size());
+  Large().index->Run(batch, [&](size_t query, const Answer& answer) {
+    answers[query].ids.assign(answer.item_ids.begin(), answer.item_ids.end());
+  });
+  for (size_t i = 0; i < queries.size(); i += 7) EXPECT_EQ(answers[i].ids, Large().Ask(queries[i]).ids) << i;
+}
+
 TEST(SearchTest, AShortAnswerIsTheHeadOfTheFullOne) {
   const Kept full = Large().Ask({Large().catalog[5000]});
   EXPECT_THAT(Large().Ask({Large().catalog[5000], 7}).ids, ElementsAreArray(full.ids.data(), 7));
@@ -195,11 +247,11 @@ TEST(SearchTest, ASmallCatalogIsReturnedWholeWithRightScoresForTinyVectors) {
 TEST(SearchTest, AMalformedRequestGetsAnEmptyReplyAndThatLosesTheShard) {
   const Query query{Large().catalog[9000], 2000};
   SearchBatch batch(*Large().searcher, {&query, 1}, nullptr);
-  std::vector<std::string> requests = batch.Plan();
-  requests[2].pop_back();
+  const ShardRequests requests = batch.Plan();
   std::vector<std::string> replies(kShards);
   for (uint32_t shard = 0; shard < kShards; ++shard) {
-    const std::string_view request = requests[shard];
+    std::string_view request = requests[shard];
+    if (shard == 2) request.remove_suffix(1);
     Large().index->shards()[shard]->Scan({&request, 1}, {&replies[shard], 1});
   }
   EXPECT_EQ(replies[2], "");
@@ -221,7 +273,8 @@ TEST(SearchTest, AShardReproducesOnlyItsOwnKnownAnswer) {
 TEST(SearchTest, AKnownAnswerHoldsTheShardsTrueBest) {
   const Shard& shard = *Large().index->shards()[0];
   const ShardFile& file = shard.file();
-  const std::vector<float> queries = Large().index->SampleVectors(200, 1);
+  std::vector<float> queries = Large().index->SampleVectors(200, 1);
+  for (size_t at = 0; at < queries.size(); at += file.dim) Normalise({&queries[at], file.dim}, &queries[at]);
   std::vector<float> rotated(queries.size());
   MultiplyRows(queries, file.dim, Large().index->routing()->rotation, rotated.data());
   for (size_t at = 0; at < queries.size(); at += file.dim) {
@@ -231,7 +284,8 @@ TEST(SearchTest, AKnownAnswerHoldsTheShardsTrueBest) {
     }
     std::ranges::sort(exact, std::greater());
     exact.resize(8);
-    ASSERT_THAT(shard.Answer({&rotated[at], file.dim}).scores(),
+    const float offset = Dot(&queries[at], Large().index->routing()->mean.data(), file.dim);
+    ASSERT_THAT(shard.Answer({&rotated[at], file.dim}, offset).scores(),
                 testing::Pointwise(testing::FloatNear(2e-3F * exact[0]), exact));
   }
 }

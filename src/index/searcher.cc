@@ -17,7 +17,7 @@ absl::StatusOr<std::unique_ptr<Searcher>> Searcher::Open(const Path& routing,
 Searcher::Searcher(std::shared_ptr<const RoutingTable> table, pb::SearchSettings settings)
     : table_(std::move(table)), settings_(std::move(settings)) {
   for (size_t shard = 0; shard < table_->shards(); ++shard) {
-    const float* sizes = table_->sizes.data();
+    const float* sizes = (*table_)[kSize];
     shard_items_.push_back(static_cast<float>(
         std::accumulate(sizes + table_->first_lists[shard], sizes + table_->first_lists[shard + 1], 0.0)));
     items_ += shard_items_.back();
@@ -36,7 +36,7 @@ Effort Searcher::FirstEffort(const Search& search, const Levels& levels, bool ta
   // In coarse steps, so that the same request gets the same answer while the share wavers.
   const float surviving = takedowns ? std::ceil(surviving_share_ * 16) / 16 : 1;
   const float wanted = static_cast<float>(search.wanted()) / surviving;
-  const float surplus = std::max(1.F, settings_.surplus()) * std::pow(1.4F, static_cast<float>(more));
+  const float surplus = std::max(0.25F, settings_.surplus()) * std::pow(1.4F, static_cast<float>(more));
   return {
       // Few of a user's exclusions are usually among their best items. If they are, a second round follows.
       .items = surplus * (wanted + excluded / 8),

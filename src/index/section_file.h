@@ -11,7 +11,7 @@
 
 namespace genpin {
 
-inline constexpr uint32_t kIndexFormat = 1;
+inline constexpr uint32_t kIndexFormat = 2;
 
 // All numbers in these files are little-endian.
 struct SectionHeader {

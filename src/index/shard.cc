@@ -23,24 +23,16 @@ ScanStats Shard::Scan(std::span<const std::string_view> requests, std::span<std:
   return pass.Run(file_, requests, replies);
 }
 
-pb::ShardAnswer Shard::Answer(std::span<const float> query) const {
+pb::ShardAnswer Shard::Answer(std::span<const float> query, float offset) const {
   constexpr uint32_t kHits = 8;
-  const QueryCode code(query, file_.head_width[0]);
-  QueryHeader header = code.header;
-  header.probes = file_.lists.size();
+  std::string request(sizeof(QueryHeader) + QueryBodyBytes(file_.dim, false), '\0');
+  QueryHeader header = QueryCode(query, file_.head_width[0], &request[sizeof header]).header;
   header.limit = kHits;
   header.threshold = std::numeric_limits<float>::lowest();
+  header.offset = offset;
   // No sieve may drop a true hit. What they drop depends on their order, which the next version may change.
-  constexpr float kBeyondAnyScore = 1e30F;
-  header.tail_reach = kWholeTail;
-  header.margin = 2 * std::sqrt(static_cast<float>(file_.dim));
-  std::string request;
-  Append(request, &header);
-  request += code.body;
-  for (uint32_t list = 0; list < header.probes; ++list) {
-    const Probe probe{list << 8, kBeyondAnyScore};
-    Append(request, &probe);
-  }
+  ScanEverything(header, file_.dim);
+  Put(request.data(), header);
   const std::string_view view = request;
   std::string reply;
   Scan({&view, 1}, {&reply, 1});
@@ -65,7 +57,7 @@ absl::Status Shard::Check(const pb::ShardAnswer& known) const {
     return std::abs(a - b) <= 1e-3F * std::max(std::abs(known.scores(0)), std::abs(*known.scores().rbegin()));
   };
   if (static_cast<size_t>(known.query_size()) == file_.dim &&
-      std::ranges::equal(Answer(known.query()).scores(), known.scores(), close)) {
+      std::ranges::equal(Answer(known.query(), 0).scores(), known.scores(), close)) {
     return absl::OkStatus();
   }
   return absl::DataLossError(absl::StrFormat(

@@ -25,7 +25,7 @@ class Shard {
   uint32_t number() const { return file_.number[0]; }
   const ShardFile& file() const { return file_; }
 
-  // Answers requests made by SearchBatch::Plan, all in one pass over the lists that they name: the
+  // Answers requests made by SearchBatch::Plan, all in one pass over the lists that they need: the
   // more queries in a call, the cheaper each is. Overwrites `replies`, one for each request.
   // A malformed request gets an empty reply. No other does.
   ScanStats Scan(std::span<const std::string_view> requests, std::span<std::string> replies) const;
@@ -33,8 +33,9 @@ class Shard {
   // Whether this machine's kernels reproduce the answer recorded at publish.
   absl::Status Check(const pb::ShardAnswer& known) const;
 
-  // This machine's best few items for `query` [dim], by the codes alone.
-  pb::ShardAnswer Answer(std::span<const float> query) const;
+  // This machine's best few items by the codes alone. `query` [dim] is rotated and has length 1, and
+  // `offset` is its score with the catalog's mean direction.
+  pb::ShardAnswer Answer(std::span<const float> query, float offset) const;
 
  private:
   ShardFile file_;

@@ -68,11 +68,8 @@ TrialResult Trial::Run(const pb::SearchSettings& settings) const {
 
 TrialResult Trial::Search(const pb::SearchSettings& settings, uint32_t count,
                           absl::FunctionRef<void(size_t query, const Answer&)> on_answer) const {
-  // About as many as a busy cluster scans at once, unless that would leave cores idle, or their
-  // probes would take too much memory.
-  const size_t probes = index_.routing()->lists() / (settings.exact() ? 1 : 16) + 1;
-  const size_t most = std::clamp<size_t>((4 << 20) / probes, 16, 1024);
-  const size_t at_once = std::min(most, std::max<size_t>(size() / CoreCount() + 1, 128));
+  // About as many as a busy cluster scans at once, unless that would leave cores idle.
+  const size_t at_once = std::clamp<size_t>(size() / CoreCount() + 1, 128, 1024);
   const size_t dim = index_.description().dim();
   const double share = 1 / static_cast<double>(size());
   TrialResult result;
@@ -102,6 +99,7 @@ TrialResult Trial::Search(const pb::SearchSettings& settings, uint32_t count,
     result.gateway_us += share * 1e6 * cost.gateway_seconds;
     result.replica_us += share * 1e6 * cost.replica_seconds;
     result.bytes += share * static_cast<double>(cost.bytes);
+    result.visits += share * static_cast<double>(cost.scanned.visits);
     result.candidates += share * static_cast<double>(cost.scanned.candidates);
     result.rows_read += share * static_cast<double>(cost.scanned.rows_read);
   });

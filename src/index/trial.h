@@ -25,6 +25,7 @@ struct TrialResult {
   double gateway_us = 0;
   double replica_us = 0;
   double bytes = 0;
+  double visits = 0;
   double candidates = 0;
   double rows_read = 0;
 };

@@ -63,7 +63,7 @@ class ScanServiceTest : public testing::Test {
 
   std::string RequestFor(size_t row) const {
     const Query query{.vector = items_.Row(row)};
-    return SearchBatch(*searcher_, {&query, 1}, nullptr).Plan().front();
+    return SearchBatch(*searcher_, {&query, 1}, nullptr).Plan().bytes;
   }
 
   std::string ScanAlone(std::string_view request) const {
