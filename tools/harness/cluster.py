@@ -235,8 +235,10 @@ class Cluster:
                 process.wait()
 
     def pause(self, *nodes: Node) -> None:
+        """Returns once the processes have stopped."""
         for node in nodes:
             node.signal(signal.SIGSTOP)
+        program.wait_until(lambda: all(node.stopped() for node in nodes), "the nodes to stop")
 
     def resume(self, *nodes: Node) -> None:
         for node in nodes:

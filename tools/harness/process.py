@@ -42,10 +42,10 @@ class Node:
         data_dir = Path(entry["data_dir"])
         return Node(entry["name"], entry["role"], entry["pid"], data_dir, authority=authority, **optional)
 
-    def _stat(self) -> list[str]:
+    def _stat(self, thread: Path | None = None) -> list[str]:
         """The fields of /proc/PID/stat from the state on, or none if the process is gone."""
         try:
-            return Path(f"/proc/{self.pid}/stat").read_text().rpartition(")")[2].split()
+            return ((thread or Path(f"/proc/{self.pid}")) / "stat").read_text().rpartition(")")[2].split()
         except (FileNotFoundError, ProcessLookupError):
             return []
 
@@ -64,6 +64,12 @@ class Node:
         if self.running():
             with contextlib.suppress(ProcessLookupError):
                 os.kill(self.pid, number)
+
+    def stopped(self) -> bool:
+        """Whether no thread runs. On a busy machine, threads go on for a while after SIGSTOP."""
+        return all(
+            self._stat(task)[:1] in ([], ["T"], ["Z"]) for task in Path(f"/proc/{self.pid}/task").glob("*")
+        )
 
     def wait_for_exit(self) -> None:
         wait_until(lambda: not self.running(), f"{self.name} to exit")
