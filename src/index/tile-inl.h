@@ -50,9 +50,14 @@ HWY_INLINE Ints Accumulate(Bytes a, SignedBytes b, Ints sum) {
   // some. It takes both this and EndSums to stop that.
   asm("vpdpbusd %2, %1, %0" : "+v"(sum.raw) : "v"(a.raw), "v"(b.raw));
   return sum;
-#elif HWY_ARCH_X86
+#elif HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX2
+  // Left to itself, GCC 14 holds all of a step's products before it adds any, and runs out of registers.
   constexpr hn::Repartition<int16_t, decltype(kInts)> kPairs;
-  return hn::Add(sum, hn::SumsOf2(hn::SatWidenMulPairwiseAdd(kPairs, a, b)));
+  Ints products;
+  asm("vpmaddubsw %3, %2, %1; vpmaddwd %4, %1, %1; vpaddd %1, %0, %0"
+      : "+v"(sum.raw), "=&v"(products.raw)
+      : "v"(a.raw), "v"(b.raw), "v"(hn::Set(kPairs, 1).raw));
+  return sum;
 #else
   return hn::SumOfMulQuadAccumulate(kInts, a, b, sum);
 #endif
