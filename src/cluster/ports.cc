@@ -4,6 +4,9 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <fstream>
+
 #include "absl/random/random.h"
 #include "base/status.h"
 
@@ -12,7 +15,16 @@ namespace {
 
 constexpr int kBlockPorts = 128;
 constexpr int kFirstBlock = 10240 / kBlockPorts;
-constexpr int kBlocks = (32768 / kBlockPorts) - kFirstBlock;  // Linux's ephemeral ports start at 32768
+
+// An outgoing connection could take a port between our choosing it and a node's listening there. So the
+// blocks end where the ports for those begin, unless that leaves too few.
+int BlockCount() {
+  constexpr int kUsualEnd = 32768;
+  constexpr int kFewestBlocks = 32;
+  int end = kUsualEnd;
+  std::ifstream("/proc/sys/net/ipv4/ip_local_port_range") >> end;
+  return std::max(kFewestBlocks, std::min(end, kUsualEnd) / kBlockPorts - kFirstBlock);
+}
 
 void Share(int socket) {
   const int on = 1;
@@ -62,9 +74,10 @@ std::vector<int> Ports::claims() const {
 
 absl::Status Ports::ClaimBlock() {
   // A random start makes it unlikely that a cluster which is down for now loses its block.
-  const int start = absl::Uniform(absl::BitGen(), 0, kBlocks);
-  for (int i = 0; i < kBlocks; ++i) {
-    const int first = (kFirstBlock + ((start + i) % kBlocks)) * kBlockPorts;
+  const int blocks = BlockCount();
+  const int start = absl::Uniform(absl::BitGen(), 0, blocks);
+  for (int i = 0; i < blocks; ++i) {
+    const int first = (kFirstBlock + ((start + i) % blocks)) * kBlockPorts;
     if (const int socket = Bind(first, /*shared=*/false); socket >= 0) {
       Share(socket);
       claims_[first] = socket;
