@@ -2,12 +2,15 @@
 
 #include <algorithm>
 #include <optional>
+#include <tuple>
 
 namespace genpin {
 namespace {
 
 constexpr Duration kShortestAvoidance = std::chrono::milliseconds(500);
 constexpr Duration kLongestAvoidance = std::chrono::seconds(8);
+// About the time in which a gateway answers what it has admitted.
+constexpr Duration kFullFor = std::chrono::milliseconds(20);
 
 }  // namespace
 
@@ -16,7 +19,7 @@ size_t Balancer::Choose(std::span<const size_t> tried, Instant now) {
     const Gateway& gateway = gateways_[index];
     // One that failed may still be silent, so it gets one send until it answers, and not its full share.
     const bool on_trial = gateway.avoid_for > Duration::zero() && gateway.unanswered > 0;
-    return std::pair(now < gateway.avoid_until || on_trial, gateway.unanswered);
+    return std::tuple(now < gateway.avoid_until || on_trial, now < gateway.full_until, gateway.unanswered);
   };
   std::optional<size_t> best;
   ++turn_;
@@ -33,6 +36,12 @@ void Balancer::Answered(size_t index, Instant now) {
   --gateway.unanswered;
   gateway.last_answer = now;
   gateway.avoid_for = {};
+}
+
+// It refuses at once, so it would otherwise seem the least busy, and draw everyone's requests.
+void Balancer::Full(size_t index, Instant now) {
+  Answered(index, now);
+  gateways_[index].full_until = now + kFullFor;
 }
 
 void Balancer::Failed(size_t index, Instant now) {

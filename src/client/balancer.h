@@ -18,8 +18,9 @@ class Balancer {
   size_t Choose(std::span<const size_t> tried, Instant now);
 
   void Sent(size_t gateway) { ++gateways_[gateway].unanswered; }
-  // Each Sent is followed by one of these three.
+  // Each Sent is followed by one of these four.
   void Answered(size_t gateway, Instant now);
+  void Full(size_t gateway, Instant now);
   void Failed(size_t gateway, Instant now);
   void TimedOut(size_t gateway, Instant sent, Instant now);
 
@@ -27,6 +28,7 @@ class Balancer {
   struct Gateway {
     size_t unanswered = 0;
     Instant last_answer;
+    Instant full_until;
     Instant avoid_until;
     Duration avoid_for{};
   };

@@ -23,6 +23,15 @@ TEST(Balancer, TakesTurnsAmongTheLeastBusy) {
   EXPECT_EQ(Choices(balancer, kStart), (std::set<size_t>{0, 2}));
 }
 
+TEST(Balancer, AGatewayThatRefusesForLoadIsNotTheLeastBusy) {
+  Balancer balancer(2);
+  balancer.Sent(0);
+  balancer.Sent(1);
+  balancer.Full(0, kStart);
+  EXPECT_EQ(Choices(balancer, kStart), std::set<size_t>{1});
+  EXPECT_EQ(Choices(balancer, kStart + 100ms), std::set<size_t>{0});
+}
+
 TEST(Balancer, AvoidsAFailedGatewayLongerEachTime) {
   Balancer balancer(2);
   for (int i = 0; i < 100; ++i) {

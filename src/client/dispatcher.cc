@@ -156,6 +156,8 @@ void Dispatcher::OnFailure(uint64_t tag, const absl::Status& status) {
     balancer_.Failed(gateway, now);
   } else if (absl::IsDeadlineExceeded(status)) {
     balancer_.TimedOut(gateway, flight->sent, now);
+  } else if (absl::IsResourceExhausted(status)) {
+    balancer_.Full(gateway, now);
   } else {
     balancer_.Answered(gateway, now);
   }
