@@ -23,6 +23,9 @@ struct FetchPlanner::Need {
 
 namespace {
 
+// Copies share both nodes' links with the frames of the serving generation, which would queue behind them.
+constexpr uint64_t kStagingCopyRate = 40'000'000;
+
 // What the orders given so far take up.
 struct Usage {
   std::set<std::pair<const Group*, uint64_t>> store_reads;  // of a generation, for a group
@@ -116,7 +119,11 @@ void FetchPlanner::Update(const pb::Record& record, const LiveNodes& nodes, Inst
     usage.staging[host] += staging ? 1 : 0;
     need.order.emplace().set_generation(need.id());
     need.order->set_peer_address(peer_address);
-    if (peer_address.empty()) need.order->set_bytes_per_second(cap_.bytes_per_second / slots);
+    if (peer_address.empty()) {
+      need.order->set_bytes_per_second(cap_.bytes_per_second / slots);
+    } else if (staging && record.floor().id() != 0 && nodes_on_host.size() > 1) {
+      need.order->set_bytes_per_second(kStagingCopyRate);
+    }
     return true;
   };
 

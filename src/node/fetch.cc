@@ -130,7 +130,7 @@ absl::Status Fetch::Stream(const pb::FetchOrder& order, const std::string& diges
     (from_store ? node.metrics.bytes_from_store : node.metrics.bytes_from_peers)
         .Increment(static_cast<double>(bytes.size()));
     RETURN_IF_ERROR(sink(bytes));
-    interrupted_ = !Wanted() || (from_store && !AwaitStoreTurn(bytes.size(), stop)) || stop.stop_requested();
+    interrupted_ = !Wanted() || !AwaitTurn(from_store, bytes.size(), stop) || stop.stop_requested();
     return interrupted_ ? absl::CancelledError() : absl::OkStatus();
   };
   if (from_store) return node.catalog.store().Read(StoreKey(digest), offset, take);
@@ -142,15 +142,16 @@ absl::Status Fetch::Stream(const pb::FetchOrder& order, const std::string& diges
   return CopyFromPeer(order.peer_address(), sources_.peer_tls, std::move(request), stop, take);
 }
 
-bool Fetch::AwaitStoreTurn(size_t bytes, const std::stop_token& stop) {
+bool Fetch::AwaitTurn(bool from_store, size_t bytes, const std::stop_token& stop) {
   const std::optional<pb::FetchOrder> order = sources_.node.view.OrderFor(key_.id, failed_peers_);
-  if (!order || !order->peer_address().empty()) return false;
+  // A copy from a peer needs no turn, so it goes on whatever has become of the order.
+  if (!order || order->peer_address().empty() != from_store) return !from_store;
   if (order->bytes_per_second() == 0) return true;
   const std::chrono::duration<double> cost(static_cast<double>(bytes) /
                                            static_cast<double>(order->bytes_per_second()));
   const Instant now = BootClock::now();
-  store_turn_ = std::max(store_turn_, now - kLargestBurst) + std::chrono::duration_cast<Duration>(cost);
-  if (store_turn_ > now) Pause(stop, store_turn_ - now);
+  turn_ = std::max(turn_, now - kLargestBurst) + std::chrono::duration_cast<Duration>(cost);
+  if (turn_ > now) Pause(stop, turn_ - now);
   return true;
 }
 

@@ -51,7 +51,7 @@ class Fetch {
   absl::Status Stream(const pb::FetchOrder& order, const std::string& digest, uint64_t offset,
                       const std::stop_token& stop, Store::Sink sink);
   // Keeps to the order's rate. False if the order has been withdrawn.
-  bool AwaitStoreTurn(size_t bytes, const std::stop_token& stop);
+  bool AwaitTurn(bool from_store, size_t bytes, const std::stop_token& stop);
   absl::Status Blame(const pb::FetchOrder& order, std::string_view name, const std::string& digest,
                      const absl::Status& failure);
   std::string StoreKey(const std::string& digest) const;
@@ -68,7 +68,7 @@ class Fetch {
   // asked for and kept between orders: the controller withdraws one from a reader that stands still.
   std::optional<Download> download_;
   std::vector<std::string> failed_peers_;
-  Instant store_turn_;        // when the bytes read from the store so far are paid for
+  Instant turn_;              // when the bytes read from the store so far are paid for
   bool interrupted_ = false;  // the last stream was stopped from this end
 };
 

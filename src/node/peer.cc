@@ -18,7 +18,7 @@ namespace {
 
 constexpr uint64_t kChunkBytes = 256 << 10;
 // A copy is a series of calls for this much each. A peer that takes longer over one is given up.
-constexpr uint64_t kBytesPerCall = 4 << 20;
+constexpr uint64_t kBytesPerCall = 1 << 20;
 constexpr std::chrono::seconds kCallTimeout{5};
 
 class ProbeCall final : public rpc::ServerCall {
