@@ -14,9 +14,10 @@ using std::chrono::microseconds;
 using std::chrono::milliseconds;
 
 // Busy gateways send on the same beat. One that did so at this replica's last turn is worth a short
-// wait, since a scan that it shares is much cheaper than one of its own.
+// wait, since a scan that it shares is much cheaper than one of its own. The longer scans take, the more so.
 constexpr Duration kBusyWithin = milliseconds(200);
-constexpr Duration kLinger = microseconds(800);
+constexpr Duration kShortestLinger = microseconds(800);
+constexpr Duration kLongestLinger = milliseconds(2);
 // More gateways than this are told to spread over a shard's replicas. Their frames would take longer
 // to come in than the shared scan saves.
 constexpr size_t kMostInOneTurn = 5;
@@ -95,7 +96,7 @@ void ScanService::Enqueue(Job job) {
   waiting_.push_back(std::move(job));
   if (!on_beat || waiting_.size() >= senders_.size()) return ScanSoon();
   if (waiting_.size() > 1) return;
-  linger_.expires_after(kLinger);
+  linger_.expires_after(std::clamp(usual_scan_ / 2, kShortestLinger, kLongestLinger));
   linger_.async_wait([this](const boost::system::error_code& cancelled) {
     if (!cancelled) ScanSoon();
   });
@@ -131,6 +132,7 @@ void ScanService::ScanWaiting() {
     ScanTogether(rest.first(rest.size() - others));
     rest = rest.last(others);
   }
+  usual_scan_ += (BootClock::now() - now - usual_scan_) / 8;
 }
 
 void ScanService::ScanTogether(std::span<const Job> jobs) {

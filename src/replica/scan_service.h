@@ -88,6 +88,7 @@ class ScanService {
   std::vector<Job> waiting_;  // bounded by the listener's bytes
   bool scan_posted_ = false;
   Timer linger_;
+  Duration usual_scan_{};
   // When each busy gateway last sent a frame. The keys are only compared.
   absl::flat_hash_map<const Channel*, Instant> senders_;
 
