@@ -16,8 +16,6 @@ namespace {
 using Columns = Outlook::Columns;
 using enum Outlook::Column;
 
-constexpr float kLeftOut = -std::numeric_limits<float>::infinity();
-
 HWY_INLINE Floats Allowance(const QueryHeader& query, Floats head_spread, Floats tail_spread) {
   return hn::MulAdd(head_spread, All(kPromising * query.head_unit),
                     hn::Mul(tail_spread, All(kPromising * query.tail_unit)));

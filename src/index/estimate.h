@@ -1,8 +1,8 @@
 // How many items score above a threshold, if the scores of each list are Gaussian.
 #pragma once
 
-#include <array>
 #include <cstdint>
+#include <limits>
 #include <span>
 #include <vector>
 
@@ -15,6 +15,9 @@ namespace genpin {
 inline constexpr float kPromising = 1.8F;
 // Directions lie on a sphere, so their best scores fall short of a Gaussian's by about this factor.
 inline constexpr float kNarrower = 0.85F;
+
+inline constexpr float kLeftOut =
+    -std::numeric_limits<float>::infinity();  // the promise of a list that is missing
 
 // Writes to `promises` [queries, places] about the score that each list's best items reach. Lists fall
 // into `groups` groups, a multiple of kBlockSize, and `tops` [queries, groups] gets each one's highest.
@@ -38,7 +41,7 @@ struct Tail {
 // many queries.
 class Outlook {
  public:
-  // Takes every list whose promise reaches `cut`. A promise of minus infinity leaves a list out.
+  // Takes every list whose promise reaches `cut`.
   void Survey(const RoutingTable& table, const QueryHeader& query, const float* promises, float cut,
               const ListSample& sample);
 

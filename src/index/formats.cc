@@ -47,15 +47,19 @@ bool Consistent(const ShardFile& shard) {
   const size_t places = blocks * kBlockSize;
   const size_t width = CodeWidth(shard.dim);
   const size_t rows = shard.rows.size() / shard.dim;
+  const auto has_rows = [&](const ListHeader& list) {
+    const auto tags = shard.tags.subspan(list.first_block * kBlockSize, BlocksFor(list.size) * kBlockSize);
+    return std::ranges::all_of(tags.first(list.size), [&](const ItemTag& tag) { return tag.row < rows; }) &&
+           std::ranges::all_of(tags.subspan(list.size),
+                               [](const ItemTag& tag) { return tag.row == ItemTag::kPadding; });
+  };
   return shard.number.size() == 1 && HeadFits(shard.head_width, shard.dim) &&
          shard.centroids.size() == shard.lists.size() * width && shard.blocks.size() == blocks &&
          shard.heads.size() == blocks * HeadBlockBytes(shard.head_width[0]) &&
          shard.codes.size() == places * width && shard.nibbles.size() == places * width / 2 &&
-         shard.tags.size() == places &&
+         shard.tags.size() == places && std::ranges::all_of(shard.lists, has_rows) &&
          std::ranges::all_of(shard.blocks,
-                             [&](BlockHeader block) { return block.list < shard.lists.size(); }) &&
-         std::ranges::all_of(
-             shard.tags, [&](const ItemTag& tag) { return tag.row < rows || tag.row == ItemTag::kPadding; });
+                             [&](BlockHeader block) { return block.list < shard.lists.size(); });
 }
 
 }  // namespace

@@ -47,7 +47,7 @@ Eigen::VectorXf Normalise(Matrix& rows) {
   Eigen::VectorXf lengths(rows.rows());
   for (Eigen::Index i = 0; i < rows.rows(); ++i) {
     const std::span row(rows.row(i).data(), rows.cols());
-    lengths[i] = Normalise(row, row.data());
+    lengths[i] = static_cast<float>(Normalise(row, row.data()));
   }
   return lengths;
 }

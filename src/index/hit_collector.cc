@@ -12,6 +12,7 @@ constexpr uint32_t kDropped = ~0U;
 void HitCollector::Start(std::span<ScanJob> jobs) {
   jobs_ = jobs;
   found_.clear();
+  free_.clear();
 }
 
 // Cuts the job's hits down to its limit, and raises its threshold to the last of them.
@@ -24,7 +25,9 @@ void HitCollector::KeepBest(uint32_t number) {
   std::ranges::nth_element(best_, best_.begin() + job.hits - 1, std::greater(), &Hit::score);
   for (uint32_t i = 0, at = job.last_hit; i < best_.size(); ++i, at = found_[at].earlier) {
     found_[at].hit = best_[i];
-    if (i >= job.hits) found_[at].job = kDropped;
+    if (i < job.hits) continue;
+    found_[at].job = kDropped;
+    free_.push_back(at);
   }
   job.header.threshold = std::max(job.header.threshold, best_[job.hits - 1].score);
 }

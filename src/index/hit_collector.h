@@ -26,8 +26,15 @@ class HitCollector {
   // Returns whether that raised the job's threshold, as happens when it has twice its limit.
   bool Add(uint32_t number, const Hit& hit) {
     ScanJob& job = jobs_[number];
-    found_.emplace_back(hit, number, job.last_hit);
-    job.last_hit = found_.size() - 1;
+    const Found found{hit, number, job.last_hit};
+    if (free_.empty()) {
+      job.last_hit = found_.size();
+      found_.push_back(found);
+    } else {
+      job.last_hit = free_.back();
+      free_.pop_back();
+      found_[job.last_hit] = found;
+    }
     if (++job.hits < 2U * job.header.limit) return false;
     KeepBest(number);
     return true;
@@ -48,6 +55,7 @@ class HitCollector {
 
   std::span<ScanJob> jobs_;
   std::vector<Found> found_;
+  std::vector<uint32_t> free_;  // the dropped ones, whose reuse bounds the memory however many items tie
   std::vector<Hit> best_;
   std::vector<char*> cursors_;  // where each job's next hit goes
 };

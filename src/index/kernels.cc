@@ -116,7 +116,7 @@ float MaxMagnitudeImpl(std::span<const float> vector) {
 }
 
 // Dividing by the largest value first keeps the squares within float32's range.
-float NormaliseImpl(std::span<const float> vector, float* unit) {
+double NormaliseImpl(std::span<const float> vector, float* unit) {
   const float largest = MaxMagnitudeImpl(vector);
   const auto divide = [&](const float* from, float by) HWY_ATTR {
     for (size_t i = 0; i < vector.size(); i += kLanes) {
@@ -127,7 +127,7 @@ float NormaliseImpl(std::span<const float> vector, float* unit) {
   divide(vector.data(), largest);
   const float length = std::sqrt(DotImpl(unit, unit, vector.size()));
   divide(unit, length);
-  return largest * length;
+  return double{largest} * length;
 }
 
 int32_t RoundToCodesImpl(std::span<const float> vector, float factor, int8_t* codes) {
@@ -169,7 +169,7 @@ HWY_EXPORT(DotImpl);
 float Dot(const float* a, const float* b, size_t size) { return HWY_DYNAMIC_DISPATCH(DotImpl)(a, b, size); }
 
 HWY_EXPORT(NormaliseImpl);
-float Normalise(std::span<const float> vector, float* unit) {
+double Normalise(std::span<const float> vector, float* unit) {
   return HWY_DYNAMIC_DISPATCH(NormaliseImpl)(vector, unit);
 }
 

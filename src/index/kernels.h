@@ -21,7 +21,7 @@ void MultiplyRows(std::span<const float> in, size_t inner, std::span<const float
 float Dot(const float* a, const float* b, size_t size);
 
 // Writes `vector` at length 1 to `unit`, which may be the same, and returns its length. Zero stays zero.
-float Normalise(std::span<const float> vector, float* unit);
+double Normalise(std::span<const float> vector, float* unit);
 
 float MaxMagnitude(std::span<const float> vector);
 

@@ -75,11 +75,11 @@ TEST_P(KernelsTest, BlocksGiveEveryScoreAndTheBestOne) {
 }
 
 TEST_P(KernelsTest, AVectorOfAnyLengthIsBroughtToLengthOne) {
-  for (const float size : {1e-30F, 1.F, 1e30F}) {
+  for (const float size : {1e-30F, 1.F, 8e37F}) {
     std::vector<float> vector(37);
     vector[0] = 3 * size;
     vector[36] = -4 * size;
-    EXPECT_FLOAT_EQ(Normalise(vector, vector.data()), 5 * size);
+    EXPECT_NEAR(Normalise(vector, vector.data()) / size, 5, 1e-6);
     EXPECT_FLOAT_EQ(vector[36], -0.8F);
   }
   std::vector<float> zero(5);

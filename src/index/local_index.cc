@@ -33,7 +33,7 @@ absl::StatusOr<std::unique_ptr<LocalIndex>> LocalIndex::Open(const Path& directo
   for (size_t i = 0; fits && i < opened.size(); ++i) {
     RETURN_IF_ERROR(opened[i].status());
     const ShardFile& file = (*opened[i])->file();
-    fits = file.number[0] == i && file.dim == table.dim &&
+    fits = file.number[0] == i && file.dim == table.dim && file.head_width[0] == table.head_width[0] &&
            file.lists.size() == table.first_lists[i + 1] - table.first_lists[i];
     items += file.rows.size() / file.dim;
     index->shards_.push_back(*std::move(opened[i]));

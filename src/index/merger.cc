@@ -183,7 +183,7 @@ bool Merger::TooManyTies(size_t wanted) const {
 Answer Merger::Write(const Search& search, std::span<const uint32_t> missing) {
   const size_t count = std::min<size_t>(search.query.count, ranked_);
   const std::span scores(scores_.data(), count);
-  for (const float length = search.length; float& score : scores) score *= length;
+  for (const double length = search.length; float& score : scores) score = static_cast<float>(score * length);
   return {{ids_.data(), count}, scores, missing};
 }
 

@@ -31,7 +31,7 @@ class Merger {
   // Takes in a shard's reply, which must outlive the round. Takes in nothing if it is malformed.
   bool Add(std::string_view reply);
 
-  // Returns the first shortfall, and raises the search's effort to mend it.
+  // Raises the search's effort to mend every shortfall, and returns the one that risks most recall.
   Shortfall Judge(uint32_t query, Search& search, const IdSet* taken_down);
 
   // The answer that Judge has just accepted.

@@ -9,7 +9,6 @@ namespace {
 
 constexpr size_t kPlannedAtOnce = 16;
 constexpr size_t kLeastSample = 512;
-constexpr float kLeftOut = -std::numeric_limits<float>::infinity();
 
 // Standard deviations of rounding error that a shard allows for.
 constexpr float kMargin = 2.5F;

@@ -142,7 +142,6 @@ void ScanPass::ScanLists(size_t first, size_t count) {
 // Makes a company of some visitors, and notes the strips that any of them scans.
 void ScanPass::AddVisits(const ListHeader& header, const Visitors& visitors, size_t first, size_t count) {
   const ListHeader list = header;
-  const float first_inverse_length = shard_->blocks[list.first_block].inverse_length;
   Visit* const visits = &visits_[visit_count_];
   const Company company{visits, &visit_numbers_[visit_count_], &visit_limits_[visit_count_], count};
   float farthest = 0;
@@ -156,19 +155,20 @@ void ScanPass::AddVisits(const ListHeader& header, const Visitors& visitors, siz
         query.margin * (kRoundingError * (2 * list.scale + query.scale * list.reach) + kFloatError);
     const float tail = std::min(query.tail_reach * list.tail_spread, query.tail_length * list.longest_tail);
     // Below a threshold of zero, being short is no drawback.
+    const bool whole = query.threshold <= 0 || query.depth == kEveryList;
     const float per_threshold = 1 / query.threshold;
-    const float limit = query.threshold > 0 && query.depth != kEveryList
-                            ? (cosine + query.depth * deviation) * per_threshold
-                            : kInfinity;
-    const float edge = (cosine + (query.depth - kEdge) * deviation) * per_threshold;
-    const bool at_edge = first_inverse_length > edge - list.handicap * deviation * per_threshold;
+    const float limit = whole ? kInfinity : (cosine + query.depth * deviation) * per_threshold;
+    const float shallow = cosine + (query.depth - kEdge) * deviation;
+    const bool at_edge =
+        (shallow - list.handicap * deviation) * (query.threshold > 0 ? list.longest : list.shortest) <
+        query.threshold;
     visits[i] = {CodesOf(number),
                  query.threshold * per_step,
                  kShortBias * static_cast<float>(query.head_sum) - (cosine + tail + rounding) * per_step,
                  kCodeBias * static_cast<float>(query.tail_sum) - 1 + 2 * tail * per_step,
-                 limit == kInfinity ? kInfinity
-                 : at_edge          ? 0
-                                    : edge,
+                 at_edge ? 0
+                 : whole ? kInfinity
+                         : shallow * per_threshold,
                  number << 8};
     company.numbers[i] = i;
     company.limits[i] = limit;

@@ -41,7 +41,7 @@ struct Search {
   uint32_t wanted() const { return std::max(query.count, kLeastCount); }
 
   Query query;
-  float length = 0;             // of the query's vector
+  double length = 0;            // of the query's vector
   std::span<const float> unit;  // that vector, at length 1. All scores here are its.
   QueryCode code;
 

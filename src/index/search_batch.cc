@@ -20,7 +20,7 @@ SearchBatch::SearchBatch(const Searcher& searcher, std::span<const Query> querie
   const size_t dim = table.dim;
   const size_t head = std::min<size_t>(dim, table.head_width[0]);
   units_.resize(queries.size() * dim);
-  std::vector<float> lengths(queries.size());
+  std::vector<double> lengths(queries.size());
   for (size_t i = 0; i < queries.size(); ++i) {
     lengths[i] = Normalise(queries[i].vector, &units_[i * dim]);
     // Against a zero vector all items tie, so any direction gives a right answer.

@@ -231,6 +231,14 @@ TEST(SearchTest, TheUsersBestItemsMayAllBeExcludedOrTakenDown) {
   EXPECT_GE(Large().Recall(query, Large().Ask(query)), 0.95);
 }
 
+TEST(SearchTest, AVectorTooLongForFloat32StillGetsItsScores) {
+  Catalog catalog(3000, 72);
+  for (float& value : catalog.vectors) value *= 1e-4F;
+  const World world(catalog);
+  const std::vector<float> vector(72, 1e38F);
+  EXPECT_GE(world.Recall({vector}, world.Ask({vector})), 0.95);
+}
+
 TEST(SearchTest, AZeroVectorGetsAFullAnswer) {
   const Query query{Large().catalog[0]};
   EXPECT_EQ(Large().Recall(query, Large().Ask(query)), 1);
