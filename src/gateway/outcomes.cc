@@ -20,14 +20,14 @@ Outcomes::~Outcomes() {
   Deliver();
   CountRefusals();
   if (finished_.work > 0) intake_.Finish(finished_);
-  if (finished_.timed + partial_ == 0) return;
-  metrics_.complete.Increment(static_cast<double>(finished_.timed));
+  if (complete_ + partial_ == 0) return;
+  metrics_.complete.Increment(static_cast<double>(complete_));
   metrics_.partial.Increment(static_cast<double>(partial_));
   metrics_.latency.Add(latencies_);
 }
 
 void Outcomes::Respond(Ticket& ticket, uint64_t generation, const Answer& answer,
-                       std::span<const float> user_vector) {
+                       std::span<const float> user_vector, bool waited_in_vain) {
   v1::CandidatesResponse& response = *BatchFor(ticket).add_responses();
   response.set_tag(ticket.request->tag());
   response.set_generation(generation);
@@ -41,12 +41,10 @@ void Outcomes::Respond(Ticket& ticket, uint64_t generation, const Answer& answer
 
   const Duration latency = now_ - call_->arrived;
   latencies_.Add(latency);
-  if (response.partial()) {
-    ++partial_;
-  } else {
-    ++finished_.timed;
-    finished_.total_latency += latency;
-  }
+  ++(response.partial() ? partial_ : complete_);
+  if (waited_in_vain) return;
+  ++finished_.timed;
+  finished_.total_latency += latency;
 }
 
 void Outcomes::Refuse(Ticket& ticket, const absl::Status& why) {

@@ -22,7 +22,9 @@ class Outcomes {
   Outcomes& operator=(const Outcomes&) = delete;
   ~Outcomes();
 
-  void Respond(Ticket& ticket, uint64_t generation, const Answer& answer, std::span<const float> user_vector);
+  // The latency of an answer that `waited_in_vain` for a shard says nothing of load.
+  void Respond(Ticket& ticket, uint64_t generation, const Answer& answer, std::span<const float> user_vector,
+               bool waited_in_vain);
   void Refuse(Ticket& ticket, const absl::Status& why);
 
  private:
@@ -40,6 +42,7 @@ class Outcomes {
 
   Finished finished_;
   LatencyTally latencies_;
+  size_t complete_ = 0;
   size_t partial_ = 0;
   absl::StatusCode refusal_code_ = absl::StatusCode::kOk;
   size_t refusals_ = 0;  // in a row, with that code

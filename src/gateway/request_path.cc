@@ -145,23 +145,12 @@ class Flight : public std::enable_shared_from_this<Flight> {
   // Each reply has been checked to name this cluster, generation, manifest and shard (link.cc).
   void Merge(const std::vector<ShardResult>& results, Instant replied) {
     std::vector<std::string_view> replies(results.size());
-    uint64_t cpu_us = 0;
-    uint64_t scans_us = 0;
-    bool behind = false;
-    bool crowded = false;
     for (uint32_t shard = 0; shard < results.size(); ++shard) {
       if (results[shard].floor != 0) return Restart(results[shard].floor);
       if (results[shard].lost) search_->Lose(shard);
       replies[shard] = results[shard].reply;
-      cpu_us += results[shard].cpu_us;
-      scans_us += results[shard].scan_us;
-      crowded = crowded || results[shard].crowded;
-      behind = behind || results[shard].timeout == Timeout::kBehind;
-      waited_in_vain_ = waited_in_vain_ || results[shard].timeout != Timeout::kNone;
     }
-    path_.audit.Earn(cpu_us);
-    path_.pace.ObserveScan(std::chrono::microseconds(scans_us / results.size()), crowded);
-    if (behind && ShedAsOverload()) return;
+    if (NoteLoad(results) == Timeout::kBehind && ShedAsOverload()) return;
     {
       Outcomes outcomes(path_.intake, path_.metrics);
       const Instant now = BootClock::now();
@@ -173,6 +162,24 @@ class Flight : public std::enable_shared_from_this<Flight> {
     if (search_->finished()) return;
     path_.metrics.later_rounds.Increment(static_cast<double>(search_->open()));
     Scatter(merged);
+  }
+
+  // Tells the audit and the pace what the scans cost. Returns kBehind if any shard was.
+  Timeout NoteLoad(const std::vector<ShardResult>& results) {
+    uint64_t cpu_us = 0;
+    uint64_t scans_us = 0;
+    bool crowded = false;
+    Timeout timeout = Timeout::kNone;
+    for (const ShardResult& result : results) {
+      cpu_us += result.cpu_us;
+      scans_us += result.scan_us;
+      crowded = crowded || result.crowded;
+      if (result.timeout != Timeout::kNone && timeout != Timeout::kBehind) timeout = result.timeout;
+    }
+    path_.audit.Earn(cpu_us);
+    path_.pace.ObserveScan(std::chrono::microseconds(scans_us / results.size()), crowded);
+    waited_in_vain_ = waited_in_vain_ || timeout != Timeout::kNone;
+    return timeout;
   }
 
   // Load is never a reason for a partial answer, which would take a further round too.
@@ -199,12 +206,8 @@ class Flight : public std::enable_shared_from_this<Flight> {
                                          "require_complete is set, and these shards are missing: ",
                                          absl::StrJoin(answer.missing_shards, ", "))));
     }
-    // Outcomes times the complete answers. With a shard known to be lost, there are none.
-    if (!answer.missing_shards.empty() && !waited_in_vain_) {
-      path_.intake.Finish({.timed = 1, .total_latency = now - ticket.call->arrived});
-    }
     path_.audit.Offer(pin_, queries_[query], answer);
-    outcomes.Respond(ticket, generation_.key.id, answer, queries_[query].vector);
+    outcomes.Respond(ticket, generation_.key.id, answer, queries_[query].vector, waited_in_vain_);
   }
 
   // A retired generation is never a reason for a partial answer.
