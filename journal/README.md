@@ -9,6 +9,9 @@ in [experiments/](../experiments) or in a commit that the entry names.
 | [index-layout](index-layout.md) | An index on each shard, or one for the generation that the gateway plans? |
 | [probing](probing.md) | How far must each request search, and how does it know that it was enough? |
 | [scan](scan.md) | How does a replica score its items cheaply? |
+| [lengths](lengths.md) | Why does a query leave a list before its end? |
+| [choosing-lists](choosing-lists.md) | Does the gateway or the replica pick the lists? |
+| [hidden-topics](hidden-topics.md) | Which answers come nearest the floor, and what keeps them from it? |
 | [small-codes](small-codes.md) | Would smaller codes, or a full scan, be cheaper? |
 | [dealing](dealing.md) | Should a list lie whole on one shard, or be split over all? |
 | [peers](peers.md) | What do ScaNN and Faiss cost at the same recall? |

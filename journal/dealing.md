@@ -15,7 +15,7 @@ is best at all three.
 
 ## Method
 
-`experiments/dealing` takes one built index, moves its lists, and runs the product's own planner, scan
+`experiments/dealing`, at commit 842eba3 and for the index of that time, takes one built index, moves its lists, and runs the product's own planner, scan
 and merger on each layout:
 
 ```sh

@@ -30,3 +30,9 @@ shard with the gateway, since a replica that had heard of the cutover would set 
   gives the replicas up, a query that needs no list of that shard is rightly complete: the record showed such
   answers, given in a few milliseconds with no item of the shard. The test now demands that no answer holds
   an item of it from the pause on, and that every answer names it once the leases have ended.
+
+## A pause that had not begun
+
+On a saturated machine, a test paused every replica of a shard and then got a complete answer. SIGSTOP stops a process only
+once one of its threads has run to take the signal, and the scan thread had answered first. The harness now waits until every
+thread has stopped. The test itself is unchanged.

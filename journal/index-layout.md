@@ -94,4 +94,5 @@ At depth 4.4 it is 6.6%, but 11 of 20,000 queries then miss seven or more.
 We guessed that the second stage pulls items out of their topics when twenty times as many topics compete
 for them, and made its metric nearer to the whitened one (power 0.35). The tail did get lighter, and the
 depth fell to 4.7. But the lists were wider, and it scanned 18.9% for 4,200 µs. We took it out again. Each
-try takes eight minutes of 32 cores, and this is the largest known gain still open.
+try takes eight minutes of 32 cores. [lengths.md](lengths.md) and [hidden-topics.md](hidden-topics.md) have what
+did help, and [choosing-lists.md](choosing-lists.md) why the gateway no longer lists the probes.

@@ -47,3 +47,5 @@ GCC 14 copied each of the 16 sums of a tile twice in every step, and spilled som
 same source cleanly. None of the optimiser flags that we tried helped, nor inline assembly alone, nor a barrier alone.
 The instruction as inline assembly together with a barrier after the loop did. It is the one place with
 an instruction-set branch.
+
+[choosing-lists.md](choosing-lists.md#the-sieves) has the later changes to these sieves.

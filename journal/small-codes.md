@@ -10,7 +10,7 @@ by a head of about 48 dimensions at 8 bits ([scan.md](scan.md)). Two other desig
 
 ## What we built
 
-`experiments/small_codes` is a second replica, which answers the product's own requests:
+`experiments/small_codes`, at commit 842eba3 and for the index of that time, is a second replica, which answers the product's own requests:
 
 ```sh
 ./dev build small_codes_lab

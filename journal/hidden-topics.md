@@ -1,0 +1,56 @@
+# Small topics, and the answers nearest the floor
+
+## The problem
+
+Broad users miss items at random, as the estimate expects. The rare bad answers are different. Of the 12 worst in 200,000
+at 2M items, nearly all were for a user of one small topic, and nearly all of their misses were that topic's **strays**: items
+that lie in some other topic's list, 3.3 to 6 deviations deep. At 40M the share of queries fell only threefold with each two more
+misses, where at 2M it falls over tenfold, and one answer in 16,000 broke the floor after calibration.
+
+The generator's labels showed why. A topic counts as lost here if most of its items are strays.
+
+| Clustering | Strays | Lost topics |
+|---|---|---|
+| 8M items | 11% | 27 of 8,000 |
+| 40M items | 24% | 3,276 of 40,000 |
+| The worst-fitting 15% compared with every centroid, once in each stage | 21% | 2,930 |
+| The same in every pass of the first stage | 18% | 1,505 |
+| **Those points also clustered on their own, twice** | 21% | 1,328 |
+| And a last pass in a nearly whitened metric | 15% | 306 |
+
+We had guessed that comparing a point with only 4,096 near centroids was the cause. It is a small part. A topic that no
+early split finds is spread over hundreds of lists, an item or two in each, where no later split can find it. Once the points
+that do have a topic are set aside, it stands out: two rounds took the first stage from 12,000 lost topics to 794.
+
+At an equal cost, of 40,000 queries in the simulator of [lengths.md](lengths.md):
+
+| Clustering | Missing 5 or more | 7 or more | Worst |
+|---|---|---|---|
+| Misfits compared with every centroid | 12 | 6 | 15 |
+| **And clustered on their own** | 8 | 2 | 8 |
+| And the whitened pass | 16 | 3 | 8 |
+
+The whitened pass brings strays home, but they widen their lists by as much as that gains.
+
+## Focus
+
+Such users can be told in advance: their best items are expected to fill their lists. So they get more depth, and the others do
+not. At 2M items, 200,000 queries and a depth of 3.5:
+
+| More depth for | Scanned | 5 or more | 7 or more | Worst |
+|---|---|---|---|---|
+| Hits in lists under one deviation from the threshold, up to 0.35 more | 2.7% | 70 | 5 | 11 |
+| The mean share of a hit's list that is hit, from 0.12 to 0.45, up to 1 more | 2.8% | 51 | 4 | 11 |
+| The same from 0 to 0.5 | 3.0% | 49 | 4 | 9 |
+| **From 0.08 to 0.3** (0.07 in the product) | 3.2% | 42 | 2 | 7 |
+| That, up to 1.6 more | 4.2% | 31 | 0 | 6 |
+
+A focus of 1 is the least that calibration sets, though a sample of 10,000 would seldom ask for it. It costs a quarter more
+scanning. From there calibration raises the depth or the focus, whichever removes more near misses for its cost.
+
+## Not taken
+
+A stricter check after the merge, with 5 or 3 hits at the edge in place of 8, sent 0.4 to 2% of queries round again, and
+at 40M the worst answer still missed 14 where it had missed 17. Strays lie too deep to show at the edge.
+
+More settling passes, and more lists in the first stage, changed nothing at 2M or made it worse.
