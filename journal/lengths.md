@@ -31,7 +31,7 @@ At 40M the first two rows were 3,405,000 and 2,533,000, and 2,159,000 and 1,259,
 | The longest 0.2 to 0.6% always scanned | 1 to 6% cheaper, for a second kind of list |
 | A second partition by topic (as SOAR), beside the first, at 8M | 7% cheaper before its own scan, for twice the memory |
 | That, with the first weighted by the queries' covariance | Dearer, or never safe |
-| A smaller spread for queries near the centroid, as the sphere suggests | Focused users missed more: 115,000 |
+| A smaller spread for queries near the centroid, as the sphere suggests | Focused users missed more: 132,000 |
 | 4,000 or 5,000 lists in place of 8,000 | No setting was safe |
 
 ## The choice
