@@ -82,7 +82,7 @@ pb::RecallReport Report(const std::string& queries, const TrialResult& result) {
   return report;
 }
 
-// One step more effort. Beyond sqrt(dim) standard deviations, probing saves nothing.
+// One step more effort. Beyond sqrt(dim) standard deviations, leaving lists out saves nothing.
 void Deepen(pb::SearchSettings& settings, size_t dim) {
   settings.set_depth(settings.depth() + std::max(kDepthStep, (settings.depth() - kUsualDepth) / 5));
   if (settings.depth() > std::max(8.F, std::sqrt(static_cast<float>(dim)))) settings.set_exact(true);
@@ -102,7 +102,9 @@ bool RoundingMatters(const Trial& trial, double share, pb::SearchSettings settin
   if (Holds(coarse, share)) return false;
   settings.set_precise(true);
   const TrialResult precise = trial.Run(settings);
-  return Holds(precise, share) || precise.ShareMissing(kManyMisses) < coarse.ShareMissing(kManyMisses) / 2;
+  // Rounding always costs a fraction of a miss, which alone can halve that share.
+  return coarse.head_recall < kLeastHeadRecall ||
+         precise.ShareMissing(kManyMisses) < coarse.ShareMissing(kManyMisses) / 5;
 }
 
 // Raises `settings` until the trial holds the floor, each time in the way that does most for its cost.
@@ -130,6 +132,12 @@ void Tune(const Trial& trial, double share, size_t dim, pb::SearchSettings& sett
   }
 }
 
+float SurplusStep(double too_few) {
+  if (too_few > 0.95) return 1.8F;
+  if (too_few > 0.2) return 1.3F;
+  return too_few > 0.02 ? 1.15F : 1.05F;
+}
+
 // Does more work in the first round, until at most `share` need a second for any cause, or the work
 // would be over `most_cost` times what it was.
 void AvoidSecondRounds(const Trial& trial, double share, double most_cost, size_t dim,
@@ -141,8 +149,7 @@ void AvoidSecondRounds(const Trial& trial, double share, double most_cost, size_
     const auto [too_few, too_shallow, too_coarse] = now.shortfalls;
     if (std::max(too_few, too_shallow) <= share && too_coarse <= kSecondRoundShare) return;
     pb::SearchSettings next = settings;
-    if (too_few > share)
-      next.set_surplus(next.surplus() * (too_few > 0.2 ? 1.3F : too_few > 0.02 ? 1.15F : 1.05F));
+    if (too_few > share) next.set_surplus(next.surplus() * SurplusStep(too_few));
     if (too_shallow > share) Deepen(next, dim);
     if (too_coarse > kSecondRoundShare) next.set_precise(true);
     now = trial.Run(next);
