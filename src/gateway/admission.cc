@@ -34,6 +34,9 @@ constexpr Duration kPatienceOnTrial = 50ms;
 constexpr Duration kShortestHold = 250ms;
 constexpr Duration kLongestHold = 8000ms;
 
+// A shard goes from silent to given up within this time.
+constexpr Duration kStall = 1000ms;
+
 Duration Scaled(Duration duration, double factor) {
   return std::chrono::duration_cast<Duration>(duration * factor);
 }
@@ -52,6 +55,11 @@ bool Admission::Admit(size_t work, Instant now) {
 
 void Admission::Finish(const Finished& finished, Instant now) {
   in_flight_ -= finished.work;
+  if (finished.stalled) {
+    stalled_at_ = now;
+    // At first, a silent shard cannot be told from one that is behind.
+    if (limit_ && now - limited_at_ < kStall) Lift(now);
+  }
   if (period_) period_->finished += finished.work;
   window_.work += finished.work;
   window_.timed += finished.timed + finished.overdue;
@@ -76,7 +84,8 @@ void Admission::Watch(Duration latency, Instant now) {
   }
   // Slow answers without a queue are not load: clients may have turned to other gateways already.
   const auto queue = static_cast<double>(in_flight_);
-  if (latency < slow || queue < std::max(kLeastQueue, usual_rate_ * Seconds(slow).count())) {
+  if (latency < slow || now - stalled_at_ < kStall / 2 ||
+      queue < std::max(kLeastQueue, usual_rate_ * Seconds(slow).count())) {
     return period_.reset();
   }
   if (!period_) {

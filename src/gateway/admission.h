@@ -19,6 +19,8 @@ struct Finished {
   Duration total_latency{};
   // Those that ran out of time. With short deadlines, they are all that overload leaves to see.
   size_t overdue = 0;
+  // Whether requests waited for a few silent shards while the others answered. That queue is not load.
+  bool stalled = false;
 };
 
 // One thread at a time.
@@ -61,6 +63,7 @@ class Admission {
   Instant limited_at_;
   Instant on_target_at_;
   Instant lifted_at_;
+  Instant stalled_at_;
   Duration hold_{};  // how long a limit that still refuses stays
 };
 

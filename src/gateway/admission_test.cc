@@ -116,6 +116,23 @@ TEST(Admission, RefusesWhenEveryRequestRunsOutOfTime) {
   EXPECT_LT(steps, 1000);
 }
 
+TEST(Admission, TheQueueBehindASilentShardIsNotOverload) {
+  Admission admission;
+  Instant now{std::chrono::hours(1)};
+  // Requests with short deadlines run out of time, and the rest pile up.
+  for (int step = 0; step < 1000; ++step) {
+    now += milliseconds(1);
+    const bool known_silent = step >= 300;
+    admission.Finish({.stalled = known_silent}, now);
+    if (admission.Admit(10, now)) {
+      admission.Finish({.work = 1, .overdue = 1}, now);
+    } else {
+      ASSERT_FALSE(known_silent) << step;
+      admission.Finish({.overdue = 1}, now);
+    }
+  }
+}
+
 TEST(Admission, WorkInFlightIsBoundedWhenNothingFinishes) {
   Cluster cluster(milliseconds(15));
   cluster.Run(1000, 300, 0);

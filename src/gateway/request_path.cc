@@ -150,7 +150,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
       if (results[shard].lost) search_->Lose(shard);
       replies[shard] = results[shard].reply;
     }
-    if (NoteLoad(results) == Timeout::kBehind && ShedAsOverload()) return;
+    if (NoteLoad(results) && ShedAsOverload()) return;
     {
       Outcomes outcomes(path_.intake, path_.metrics);
       const Instant now = BootClock::now();
@@ -164,22 +164,23 @@ class Flight : public std::enable_shared_from_this<Flight> {
     Scatter(merged);
   }
 
-  // Tells the audit and the pace what the scans cost. Returns kBehind if any shard was.
-  Timeout NoteLoad(const std::vector<ShardResult>& results) {
+  // Tells the audit, the pace and admission how the round went. Returns whether any shard was behind.
+  bool NoteLoad(const std::vector<ShardResult>& results) {
     uint64_t cpu_us = 0;
     uint64_t scans_us = 0;
-    bool crowded = false;
-    Timeout timeout = Timeout::kNone;
     for (const ShardResult& result : results) {
       cpu_us += result.cpu_us;
       scans_us += result.scan_us;
-      crowded = crowded || result.crowded;
-      if (result.timeout != Timeout::kNone && timeout != Timeout::kBehind) timeout = result.timeout;
     }
     path_.audit.Earn(cpu_us);
-    path_.pace.ObserveScan(std::chrono::microseconds(scans_us / results.size()), crowded);
-    waited_in_vain_ = waited_in_vain_ || timeout != Timeout::kNone;
-    return timeout;
+    path_.pace.ObserveScan(std::chrono::microseconds(scans_us / results.size()),
+                           std::ranges::any_of(results, &ShardResult::crowded));
+    const auto behind = std::ranges::count(results, Timeout::kBehind, &ShardResult::timeout);
+    const auto silent = std::ranges::count(results, Timeout::kSilent, &ShardResult::timeout);
+    if (behind == 0 && silent > 0 && 2 * silent <= std::ssize(results))
+      path_.intake.Finish({.stalled = true});
+    waited_in_vain_ = waited_in_vain_ || behind + silent > 0;
+    return behind > 0;
   }
 
   // Load is never a reason for a partial answer, which would take a further round too.
