@@ -12,7 +12,7 @@ namespace {
 
 // How often to look again while a connection or an inquiry is under way.
 constexpr Duration kRecheck = std::chrono::milliseconds(1);
-// With the budget spent, a frame this many times late is still hedged. Load does not explain that, as
+// With the lane's budget spent, a frame this many times late is still hedged. Load does not explain that, as
 // the usual latency would have risen with it.
 constexpr int kHopelessDelays = 8;
 // So is one this late, since its shard would be given up before the other replicas had had their chance.
@@ -62,6 +62,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     }
     Send(*choice.link, tried_.empty() ? lane_.metrics.first_frames : lane_.metrics.failover_frames, now);
     lane_.hedges.EarnFromFrame();
+    replicas_.hedges().Earn();
     if (choice.probe != nullptr && !audit_) Send(*choice.probe, lane_.metrics.probe_frames, now);
     look_again_ = lane_.hedging && !audit_ ? now + lane_.hedges.delay() : Instant::max();
   }
@@ -69,9 +70,11 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   void Hedge(Instant now) {
     const Duration delay = lane_.hedges.delay();
     look_again_ = now + delay;
+    if (!replicas_.hedges().available()) return;
     ReplicaLink* other = replicas_.Choose(name_, turn_, tried_).link;
     if (other != nullptr &&
         (lane_.hedges.TakeHedge() || now - last_sent_ > std::min(kHopelessDelays * delay, kHopeless))) {
+      replicas_.hedges().Spend();
       Send(*other, lane_.metrics.hedge_frames, now);
     }
   }

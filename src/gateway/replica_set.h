@@ -34,6 +34,8 @@ class ReplicaSet {
   // If a replica has retired `generation`, the floor that it named. Otherwise 0.
   uint64_t FloorPast(uint64_t generation) const;
 
+  HedgeBudget& hedges() { return hedges_; }
+
   // When any of the replicas last replied to anything.
   Instant LastHeard() const;
 
@@ -44,6 +46,7 @@ class ReplicaSet {
 
   ShardLane& lane_;
   std::atomic<uint64_t>& unreachable_;
+  HedgeBudget hedges_ = HedgePolicy::ForOneShard();
   std::vector<std::unique_ptr<ReplicaLink>> links_;  // by name, which is the same order on every gateway
 };
 

@@ -160,6 +160,20 @@ TEST_F(ScatterTest, ASlowerReplicaGetsFewerTurns) {
   EXPECT_LT(slow.scans(), 120);
 }
 
+TEST_F(ScatterTest, HedgesDoNotMultiplyTheLoadOfAShardThatIsBehind) {
+  const FakeReplica first(IgnoreScans);
+  const FakeReplica second(IgnoreScans);
+  const FakeReplica third(IgnoreScans);
+  Start({&first, &second, &third});
+  std::vector<std::future<std::vector<ShardResult>>> rounds;
+  for (int i = 0; i < 200; ++i) {
+    rounds.push_back(Submit({"query"}, milliseconds(300)));
+    std::this_thread::sleep_for(milliseconds(1));
+  }
+  for (auto& round : rounds) round.wait();
+  EXPECT_LE(metrics_.hedge_frames.Value(), 16 + metrics_.first_frames.Value() / 4);
+}
+
 TEST_F(ScatterTest, GivesUpASilentShardAtTheRoundsTime) {
   const FakeReplica silent(IgnoreScans);
   Start({&silent});
