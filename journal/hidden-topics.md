@@ -48,6 +48,21 @@ not. At 2M items, 200,000 queries and a depth of 3.5:
 A focus of 1 is the least that calibration sets, though a sample of 10,000 would seldom ask for it. It costs a quarter more
 scanning. From there calibration raises the depth or the focus, whichever removes more near misses for its cost.
 
+## One unlucky query
+
+In a rollout at 160,000 requests/s, latency broke *after* the cutover, and the profile showed a third more scanning. One of the new
+generation's 6,000 harder queries missed 8, and went on missing 8 until the depth had gone from 3.5 to 4.1. Was that generation
+really the riskier? We drew 300,000 harder queries for each (2M items, seed 231022), at a depth of 3.6:
+
+| | Missing 5 or more | 8 or more | Worst | Scanned, as calibrated |
+|---|---|---|---|---|
+| Generation 1, whose sample had no such query | 185 | 8 | 9 | 3.5% |
+| Generation 2 | 170 | 1 | 8 | 6.5% |
+
+It was not. Simply forgiving one query would weaken the test on data that does have a heavy tail. So a second draw decides, by the
+strict rule. If such queries come 0.1, 1 or 3 times in a draw, effort now rises with a chance of 1%, 50% or 94%, where it was
+10%, 63% and 95% (calculated). Generation 2 then scanned 3.4%, and the worst of 200,000 users missed 6.
+
 ## Not taken
 
 A stricter check after the merge, with 5 or 3 hits at the edge in place of 8, sent 0.4 to 2% of queries round again, and

@@ -12,12 +12,19 @@
 namespace genpin {
 namespace {
 
-// The floor allows 10 misses. A sample must stay well inside that, since traffic is far larger.
+// A sample must stay well inside the floor, since traffic is far larger.
+constexpr int kFloorMisses = 10;
 constexpr int kMostMisses = 7;
 constexpr int kManyMisses = 5;
-// The share of queries that may have many. It falls about fifteenfold with each two more misses.
-constexpr double kSampleShare = 0.001;
-constexpr double kHarderShare = 0.003;
+
+// What a trial must show.
+struct Bar {
+  double share;             // of queries with many misses. It falls about fifteenfold with each two more.
+  int worst = kMostMisses;  // for one query alone
+};
+constexpr Bar kSampleBar{0.001};
+constexpr Bar kHarderBar{0.003};
+
 constexpr double kLeastHeadRecall = 0.975;
 // A second round doubles a request's latency and cost. This share may need one, for each cause.
 constexpr double kSecondRoundShare = 0.015;
@@ -34,9 +41,10 @@ constexpr float kFocusStep = 0.5F;
 constexpr float kMostFocus = 4;
 constexpr size_t kHardQueries = 2000;  // of each kind
 
-bool Holds(const TrialResult& result, double share) {
-  return result.misses.back() <= kMostMisses && result.ShareMissing(kManyMisses) <= share &&
-         result.head_recall >= kLeastHeadRecall;
+bool Holds(const TrialResult& result, Bar bar) {
+  return result.misses.back() <= bar.worst &&
+         std::ranges::count_if(result.misses, [](int misses) { return misses > kMostMisses; }) <= 1 &&
+         result.ShareMissing(kManyMisses) <= bar.share && result.head_recall >= kLeastHeadRecall;
 }
 
 // Queries that the sample is unlikely to hold: a user with one view, a trend around an item that
@@ -96,10 +104,10 @@ double Danger(const TrialResult& result) {
 }
 
 // Whether float32 scores mend what a much deeper search does not.
-bool RoundingMatters(const Trial& trial, double share, pb::SearchSettings settings) {
+bool RoundingMatters(const Trial& trial, Bar bar, pb::SearchSettings settings) {
   settings.set_depth(settings.depth() + 1.5F);
   const TrialResult coarse = trial.Run(settings);
-  if (Holds(coarse, share)) return false;
+  if (Holds(coarse, bar)) return false;
   settings.set_precise(true);
   const TrialResult precise = trial.Run(settings);
   // Rounding always costs a fraction of a miss, which alone can halve that share.
@@ -108,13 +116,13 @@ bool RoundingMatters(const Trial& trial, double share, pb::SearchSettings settin
 }
 
 // Raises `settings` until the trial holds the floor, each time in the way that does most for its cost.
-void Tune(const Trial& trial, double share, size_t dim, pb::SearchSettings& settings) {
+TrialResult Tune(const Trial& trial, Bar bar, size_t dim, pb::SearchSettings& settings) {
   TrialResult now = trial.Run(settings);
-  if (!Holds(now, share) && !settings.precise() && RoundingMatters(trial, share, settings)) {
+  if (!Holds(now, bar) && !settings.precise() && RoundingMatters(trial, bar, settings)) {
     settings.set_precise(true);
     now = trial.Run(settings);
   }
-  while (!settings.exact() && !Holds(now, share)) {
+  while (!settings.exact() && !Holds(now, bar)) {
     const auto worth = [&](const TrialResult& next) {
       return std::log(Danger(now) / Danger(next)) / std::max(next.scanned_share - now.scanned_share, 1e-9);
     };
@@ -130,6 +138,7 @@ void Tune(const Trial& trial, double share, size_t dim, pb::SearchSettings& sett
     }
     now = std::move(next);
   }
+  return now;
 }
 
 float SurplusStep(double too_few) {
@@ -186,11 +195,14 @@ absl::StatusOr<pb::Calibration> Calibrate(const LocalIndex& index, std::span<con
   settings.set_focus(kLeastFocus);
   settings.set_surplus(kLeastSurplus);
   AvoidSecondRounds(sample, kSecondRoundShare, std::numeric_limits<double>::infinity(), dim, settings);
-  Tune(sample, kSampleShare, dim, settings);
-  Tune(harder, kHarderShare, dim, settings);
+  Tune(sample, kSampleBar, dim, settings);
+  // One query near the floor is often chance, and mending it can double every scan. A second draw decides.
+  if (Tune(harder, {kHarderBar.share, kFloorMisses}, dim, settings).misses.back() > kMostMisses) {
+    Tune(Trial(index, HarderQueries(index, tuning, 2)), kHarderBar, dim, settings);
+  }
   Deepen(settings, dim);  // slack, for misses too rare to show in a sample
   AvoidSecondRounds(sample, kRareShare, kRareCost, dim, settings);
-  Tune(held_out, kSampleShare, dim, settings);
+  Tune(held_out, kSampleBar, dim, settings);
   progress("Calibrating", 0.9);
 
   const TrialResult result = held_out.Run(settings);
