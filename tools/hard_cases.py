@@ -132,6 +132,21 @@ def trend(rng: Generator, items: int) -> Case:
     return Case(vectors, usual, live)
 
 
+def small_topics(rng: Generator, items: int) -> Case:
+    topics = items // 130
+    sizes = 1 / (np.arange(topics) + 5)
+    topic = np.sort(rng.choice(topics, items, p=sizes / sizes.sum()))
+    widths = rng.uniform(0.3, 1.2, (topics, 1)).astype(np.float32)
+    vectors = unit(unit(normal(rng, topics, DIM))[topic] + widths[topic] * unit(normal(rng, items, DIM)))
+
+    def watch(rng: Generator) -> Rows:
+        large_and_small = [topic[rng.integers(items)], topic[-1 - rng.integers(items // 4)]]
+        first, last = np.searchsorted(topic, [large_and_small, np.add(large_and_small, 1)])
+        return np.concatenate([rng.integers(*rows, rng.integers(1, 14)) for rows in zip(first, last)])
+
+    return Case(vectors, watch)
+
+
 def odd_histories(rng: Generator, items: int) -> Case:
     def live(rng: Generator) -> Rows:
         length = rng.choice([0, 1, 30, 4000, MAX_HISTORY], p=[0.15, 0.25, 0.59, 0.007, 0.003])
@@ -158,6 +173,7 @@ CASES: dict[str, tuple[Callable[[Generator, int], Case], str]] = {
     "duplicates": (duplicates, "groups of up to 5,000 identical and nearly identical items"),
     "unlike-queries": (unlike_queries, "users point where items hardly vary"),
     "trend": (trend, "live traffic watches new videos that the sample never saw"),
+    "small-topics": (small_topics, "each user has a large topic, and one of a few dozen items"),
     "odd-histories": (odd_histories, "live histories are empty, unknown, unweighted or very long"),
     "tiny": (partial(plain, dim=DIM), "150 items, fewer than a response asks for"),
     "dim64": (partial(plain, dim=64), "64 dimensions"),

@@ -51,14 +51,25 @@ absl::StatusOr<Lists> Cluster(const ItemSource& items, const Geometry& geometry,
     Reassign(points, lists);
     report(made);
   }
-  RehomeMisfits(points, lists);
-  Reassign(points, lists);
+  // Once part of a topic has a list, its other items come out of theirs, which shows the next topic.
+  const size_t most = target + std::max<size_t>(target, 8192);
+  for (int pass = 0; pass < 4; ++pass) {
+    const size_t before = lists.size();
+    SplitMixtures(points, geometry.WhiteDimensions(), most, lists);
+    RehomeMisfits(points, lists);
+    Reassign(points, lists);
+    if (lists.size() <= before) break;
+  }
 
   // Large topics are then cut along the directions in which their scores vary most.
   RETURN_IF_ERROR(Project(items, geometry, 1, /*on_sphere=*/false, points));
   Grow(points, target, lists, report);
   RehomeMisfits(points, lists);
   Reassign(points, lists);
+
+  // That can have mixed topics again.
+  RETURN_IF_ERROR(Project(items, geometry, 0, /*on_sphere=*/true, points));
+  SplitMixtures(points, geometry.WhiteDimensions(), most + target / 8, lists);
   OrderBySimilarity(points, lists);
   progress("Clustering", 1);
   return lists;

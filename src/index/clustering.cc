@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <limits>
 #include <numeric>
+#include <optional>
 #include <random>
 
 #include "base/threads.h"
@@ -15,6 +16,7 @@ namespace {
 // A point is compared with this many centroids, which keeps a pass linear in the catalog's size.
 constexpr size_t kNeighbours = 4096;
 constexpr size_t kSmallestList = 4;
+constexpr size_t kCutSample = 1024;
 constexpr double kMisfitShare = 0.15;
 constexpr uint32_t kNoList = ~0U;
 constexpr size_t kListsAtOnce = 8;
@@ -43,6 +45,7 @@ struct Cut {
   Eigen::VectorXf normal;
   float offset = 0;
   float gain = 0;
+  float variance = 0;  // the mean squared distance before the cut
 };
 
 // Finds the rows' widest direction by power iteration, and the best place to cut across it.
@@ -54,6 +57,7 @@ Cut BestCut(Rows rows, uint64_t seed) {
   Eigen::VectorXf along =
       Eigen::VectorXf::NullaryExpr(rows.rows(), [&] { return random() % 2 ? 1.F : -1.F; });
   Cut cut;
+  cut.variance = rows.squaredNorm() / static_cast<float>(rows.rows());
   for (int i = 0; i < kIterations; ++i) {
     cut.normal = (rows.transpose() * along.normalized()).normalized();
     along = rows * cut.normal;
@@ -74,15 +78,36 @@ Cut BestCut(Rows rows, uint64_t seed) {
 }
 
 Cut BestCut(const Points& points, const std::vector<uint32_t>& list) {
-  constexpr size_t kSample = 1024;
-  const size_t count = std::min(kSample, list.size());
+  const size_t count = std::min(kCutSample, list.size());
   Rows rows(count, points.width());
   for (size_t i = 0; i < count; ++i) {
     rows.row(static_cast<Eigen::Index>(i)) = Decoded(points, list[i * list.size() / count]);
   }
-  Cut cut = BestCut(std::move(rows), list[0]);
-  cut.gain *= static_cast<float>(list.size());
-  return cut;
+  return BestCut(std::move(rows), list[0]);
+}
+
+// Moves the points beyond `cut` from `list` to `other`.
+void Divide(const Points& points, const Cut& cut, std::vector<uint32_t>& list, std::vector<uint32_t>& other) {
+  std::vector<uint32_t> staying;
+  for (const uint32_t point : list) {
+    (Decoded(points, point).dot(cut.normal) < cut.offset ? staying : other).push_back(point);
+  }
+  list = std::move(staying);
+}
+
+// A cut's gain, over the most variance that chance gives any direction of one round cloud. That is the
+// edge of the Marchenko-Pastur law.
+float Lumpiness(const Cut& cut, size_t size, float dimensions) {
+  const float edge =
+      1 / std::sqrt(dimensions) + 1 / std::sqrt(static_cast<float>(std::min(size, kCutSample)));
+  return cut.gain > 0 ? cut.gain / (cut.variance * edge * edge) : 0;
+}
+
+// Round clouds score about 0.6. Where the usual list is less round, calibration sees that and allows for it.
+float LimitOf(std::vector<float> lumpiness) {
+  const auto median = lumpiness.begin() + std::ssize(lumpiness) / 2;
+  std::ranges::nth_element(lumpiness, median);
+  return std::clamp(1.4F * *median, 0.9F, 1.5F);
 }
 
 // Centroids ready for the kernels: the nearest one has the highest score plus bias.
@@ -198,18 +223,15 @@ void Split(const Points& points, size_t count, Lists& lists) {
     ParallelFor(before, [&](size_t list) { cuts[list] = BestCut(points, lists[list]); });
     std::vector<uint32_t> order(before);
     std::iota(order.begin(), order.end(), 0);
-    std::ranges::stable_sort(order, std::greater(), [&](uint32_t list) { return cuts[list].gain; });
+    std::ranges::stable_sort(order, std::greater(), [&](uint32_t list) {
+      return cuts[list].gain * static_cast<float>(lists[list].size());
+    });
     order.resize(std::min(count - before, (before + 1) / 2));
 
     lists.resize(before + order.size());
     ParallelFor(order.size(), [&](size_t i) {
       const Cut& cut = cuts[order[i]];
-      if (cut.gain == 0) return;
-      std::vector<uint32_t> staying;
-      for (const uint32_t point : lists[order[i]]) {
-        (Decoded(points, point).dot(cut.normal) < cut.offset ? staying : lists[before + i]).push_back(point);
-      }
-      lists[order[i]] = std::move(staying);
+      if (cut.gain > 0) Divide(points, cut, lists[order[i]], lists[before + i]);
     });
     std::erase_if(lists, [](const auto& list) { return list.empty(); });
     if (lists.size() == before) return;
@@ -277,6 +299,44 @@ void GatherMisfits(const Points& points, size_t count, Lists& lists) {
     lists.emplace_back();
   }
   Regroup(assignment, lists);
+}
+
+void SplitMixtures(const Points& points, float dimensions, size_t most, Lists& lists) {
+  std::optional<float> limit;
+  std::vector<Cut> cuts;
+  std::vector<float> lumpiness;
+  std::vector<uint32_t> changed(lists.size());
+  std::iota(changed.begin(), changed.end(), 0);
+  while (!changed.empty() && lists.size() < most) {
+    const size_t before = lists.size();
+    cuts.resize(before);
+    lumpiness.resize(before);
+    ParallelFor(changed.size(), [&](size_t i) {
+      const uint32_t list = changed[i];
+      cuts[list] = BestCut(points, lists[list]);
+      lumpiness[list] = Lumpiness(cuts[list], lists[list].size(), dimensions);
+    });
+    if (!limit) limit = LimitOf(lumpiness);
+    changed.clear();
+    for (uint32_t list = 0; list < before; ++list) {
+      if (lumpiness[list] > *limit) changed.push_back(list);
+    }
+    // A cut often takes just one topic out of many, so room is left for further rounds.
+    std::ranges::stable_sort(changed, std::greater(), [&](uint32_t list) { return lumpiness[list]; });
+    changed.resize(std::min(changed.size(), (most - before + 3) / 4));
+    lists.resize(before + changed.size());
+    ParallelFor(changed.size(),
+                [&](size_t i) { Divide(points, cuts[changed[i]], lists[changed[i]], lists[before + i]); });
+    std::vector<uint32_t> halves;
+    for (uint32_t i = 0; i < changed.size(); ++i) {
+      lumpiness[changed[i]] = 0;
+      // No plane parts copies.
+      if (!lists[changed[i]].empty() && !lists[before + i].empty())
+        halves.insert(halves.end(), {changed[i], static_cast<uint32_t>(before + i)});
+    }
+    changed = std::move(halves);
+  }
+  std::erase_if(lists, [](const auto& list) { return list.empty(); });
 }
 
 void OrderBySimilarity(const Points& points, Lists& lists) {

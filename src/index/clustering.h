@@ -50,6 +50,11 @@ void RehomeMisfits(const Points& points, Lists& lists);
 // spread over many lists, and stands out only once the points that have a topic are set aside.
 void GatherMisfits(const Points& points, size_t count, Lists& lists);
 
+// Splits each list that is not one round cloud, the least round first, until there are `most` lists. A search
+// takes a list's scores for Gaussian, and would miss a second topic in it whole. The points must vary alike
+// in `dimensions` directions.
+void SplitMixtures(const Points& points, float dimensions, size_t most, Lists& lists);
+
 // Puts similar lists next to one another.
 void OrderBySimilarity(const Points& points, Lists& lists);
 

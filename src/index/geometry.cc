@@ -14,6 +14,10 @@ namespace {
 
 constexpr size_t kChunkRows = 8192;
 constexpr size_t kSampleRows = 1 << 16;
+// Directions with less than this share of the typical variance hold only noise, which must not be magnified.
+constexpr float kNoise = 0.05F;
+
+float Typical(const Eigen::VectorXf& variances) { return std::max(variances.mean(), 1e-30F); }
 
 Matrix RandomRotation(Eigen::Index dim) {
   std::mt19937_64 random(dim);
@@ -96,10 +100,13 @@ absl::StatusOr<Geometry> Geometry::Measure(const ItemSource& items) {
 }
 
 Matrix Geometry::Metric(float power) const {
-  // Directions with next to no variance hold only noise, which must not be magnified.
-  const float typical = std::max(variances.mean(), 1e-30F);
-  const Eigen::VectorXf factors = (variances.array() / typical).max(0.05F).pow((power - 1) / 2);
+  const float typical = Typical(variances);
+  const Eigen::VectorXf factors = (variances.array() / typical).max(kNoise).pow((power - 1) / 2);
   return axes * factors.asDiagonal() * RandomRotation(axes.cols()) / std::sqrt(typical);
+}
+
+float Geometry::WhiteDimensions() const {
+  return std::max(1.F, (variances.array() / (kNoise * Typical(variances))).min(1).sum());
 }
 
 }  // namespace genpin

@@ -33,6 +33,9 @@ struct Geometry {
   // Maps centred vectors to coordinates in which each principal variance is raised to `power`.
   Matrix Metric(float power) const;
 
+  // How many directions vary alike in Metric(0).
+  float WhiteDimensions() const;
+
   Eigen::RowVectorXf mean;
   Matrix axes;  // the principal axes as columns, widest first
   Eigen::VectorXf variances;
