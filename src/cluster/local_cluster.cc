@@ -53,6 +53,7 @@ struct Held {
 
   LocalNodes Stopped() {
     LocalNodes nodes = AllNodes(cluster);
+    AwaitKilled(nodes);
     std::erase_if(nodes, [](const pb::LocalNode* node) { return IsRunning(*node); });
     return nodes;
   }

@@ -44,6 +44,13 @@ std::string StartOf(int pid) {
   return absl::StrCat(absl::StripAsciiWhitespace(boot), "/", fields[kStart]);
 }
 
+// SIGKILL stays among the process's pending signals until it is gone.
+bool Killed(int pid) {
+  const std::string status = ReadFile(absl::StrCat("/proc/", pid, "/status")).value_or("");
+  const std::pair<std::string, std::string> parts = absl::StrSplit(status, "ShdPnd:");
+  return (std::strtoull(parts.second.c_str(), nullptr, 16) >> (SIGKILL - 1) & 1) != 0;
+}
+
 void Signal(const std::vector<pb::LocalNode*>& nodes, int number) {
   for (const pb::LocalNode* node : nodes) {
     if (IsRunning(*node)) kill(node->pid(), number);
@@ -105,6 +112,11 @@ absl::Status Spawn(pb::LocalNode& node, const std::vector<int>& inherited_descri
 
 bool IsRunning(const pb::LocalNode& node) {
   return !node.started().empty() && StartOf(node.pid()) == node.started();
+}
+
+void AwaitKilled(std::vector<pb::LocalNode*> nodes) {
+  std::erase_if(nodes, [](const pb::LocalNode* node) { return !Killed(node->pid()); });
+  AwaitExit(nodes, absl::Minutes(1));
 }
 
 absl::Status Stop(const std::vector<pb::LocalNode*>& nodes, absl::Duration grace) {

@@ -18,6 +18,9 @@ absl::Status Spawn(pb::LocalNode& node, const std::vector<int>& inherited_descri
 // True also while it is paused. Never true of another process that has the same pid.
 bool IsRunning(const pb::LocalNode& node);
 
+// Waits for those that were killed just now, and so still count as running.
+void AwaitKilled(std::vector<pb::LocalNode*> nodes);
+
 // Asks the processes to stop, kills those still there after `grace`, and waits until all are gone.
 absl::Status Stop(const std::vector<pb::LocalNode*>& nodes, absl::Duration grace);
 
