@@ -19,6 +19,8 @@ constexpr int kHopelessDelays = 8;
 constexpr Duration kHopeless = std::chrono::milliseconds(200);
 // A replica that is behind scans all that waits at once, and says nothing meanwhile.
 constexpr Duration kAliveWithin = std::chrono::milliseconds(300);
+// Less than it takes the queue behind a silent shard to look like overload.
+constexpr Duration kQuietAfter = std::chrono::milliseconds(150);
 
 // One frame's way to an answer. Its timer, its links' callbacks and its unsent copies keep it alive.
 class Exchange : public std::enable_shared_from_this<Exchange> {
@@ -121,7 +123,9 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   }
 
   Timeout WhyLate(Instant now) const {
-    return now - replicas_.LastHeard() < kAliveWithin ? Timeout::kBehind : Timeout::kSilent;
+    const Duration silence = now - replicas_.LastHeard();
+    if (silence < kQuietAfter) return Timeout::kBehind;
+    return silence < kAliveWithin ? Timeout::kQuiet : Timeout::kSilent;
   }
 
   void Settle(Part& part, ShardResult result) {

@@ -175,12 +175,15 @@ class Flight : public std::enable_shared_from_this<Flight> {
     path_.audit.Earn(cpu_us);
     path_.pace.ObserveScan(std::chrono::microseconds(scans_us / results.size()),
                            std::ranges::any_of(results, &ShardResult::crowded));
-    const auto behind = std::ranges::count(results, Timeout::kBehind, &ShardResult::timeout);
-    const auto silent = std::ranges::count(results, Timeout::kSilent, &ShardResult::timeout);
-    if (behind == 0 && silent > 0 && 2 * silent <= std::ssize(results))
+    const auto shards = [&](Timeout why) { return std::ranges::count(results, why, &ShardResult::timeout); };
+    const auto late = std::ssize(results) - shards(Timeout::kNone);
+    if (late == 0) return false;
+    waited_in_vain_ = true;
+    if (shards(Timeout::kBehind) == 0 && 2 * late <= std::ssize(results)) {
       path_.intake.Finish({.stalled = true});
-    waited_in_vain_ = waited_in_vain_ || behind + silent > 0;
-    return behind > 0;
+      return false;
+    }
+    return late > shards(Timeout::kSilent);
   }
 
   // Load is never a reason for a partial answer, which would take a further round too.

@@ -19,6 +19,7 @@ namespace genpin {
 enum class Timeout : uint8_t {
   kNone,
   kBehind,  // its replicas are answering, but too slowly
+  kQuiet,   // not yet long enough to tell: silent if few shards are, and otherwise behind
   kSilent,
 };
 

@@ -186,6 +186,7 @@ TEST_F(ScatterTest, TellsAReplicaThatIsBehindFromOneThatIsSilent) {
   const FakeReplica greets_only(IgnoreScans);
   Start({&greets_only});
   EXPECT_EQ(Ask(milliseconds(50)).timeout, Timeout::kBehind);
+  EXPECT_NE(Ask(milliseconds(120)).timeout, Timeout::kBehind);
   EXPECT_EQ(Ask(milliseconds(400)).timeout, Timeout::kSilent);
 }
 
