@@ -1,7 +1,6 @@
 #include "client/balancer.h"
 
 #include <algorithm>
-#include <optional>
 #include <tuple>
 
 namespace genpin {
@@ -17,9 +16,8 @@ constexpr Duration kFullFor = std::chrono::milliseconds(20);
 size_t Balancer::Choose(std::span<const size_t> tried, Instant now) {
   const auto rank = [&](size_t index) {
     const Gateway& gateway = gateways_[index];
-    // One that failed may still be silent, so it gets one send until it answers, and not its full share.
-    const bool on_trial = gateway.avoid_for > Duration::zero() && gateway.unanswered > 0;
-    return std::tuple(now < gateway.avoid_until || on_trial, now < gateway.full_until, gateway.unanswered);
+    const bool failed = now < gateway.avoid_until || gateway.avoid_for > Duration::zero();
+    return std::tuple(failed, now < gateway.full_until, gateway.unanswered);
   };
   std::optional<size_t> best;
   ++turn_;
@@ -29,6 +27,15 @@ size_t Balancer::Choose(std::span<const size_t> tried, Instant now) {
     if (!best || rank(index) < rank(*best)) best = index;
   }
   return best.value();
+}
+
+std::optional<size_t> Balancer::ToProbe(Instant now) const {
+  for (size_t index = 0; index < gateways_.size(); ++index) {
+    const Gateway& gateway = gateways_[index];
+    if (gateway.avoid_for > Duration::zero() && now >= gateway.avoid_until && gateway.unanswered == 0)
+      return index;
+  }
+  return std::nullopt;
 }
 
 void Balancer::Answered(size_t index, Instant now) {

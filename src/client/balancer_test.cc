@@ -39,20 +39,24 @@ TEST(Balancer, AvoidsAFailedGatewayLongerEachTime) {
     balancer.Failed(0, kStart);
   }
   EXPECT_EQ(Choices(balancer, kStart + 400ms), std::set<size_t>{1});
-  EXPECT_EQ(Choices(balancer, kStart + 600ms).size(), 2);
+  EXPECT_EQ(balancer.ToProbe(kStart + 400ms), std::nullopt);
+  EXPECT_EQ(balancer.ToProbe(kStart + 600ms), 0);
   balancer.Sent(0);
   balancer.Failed(0, kStart + 600ms);
-  EXPECT_EQ(Choices(balancer, kStart + 1500ms), std::set<size_t>{1});
+  EXPECT_EQ(balancer.ToProbe(kStart + 1500ms), std::nullopt);
+  EXPECT_EQ(balancer.ToProbe(kStart + 1700ms), 0);
 }
 
-TEST(Balancer, RisksOneSendOnAGatewayThatFailed) {
+TEST(Balancer, RisksOnlyAProbeOnAGatewayThatFailed) {
   Balancer balancer(2);
   for (const size_t gateway : {0, 1, 1, 1}) balancer.Sent(gateway);
   balancer.Failed(0, kStart);
-  EXPECT_EQ(balancer.Choose({}, kStart + 1s), 0);
-  balancer.Sent(0);
   EXPECT_EQ(Choices(balancer, kStart + 1s), std::set<size_t>{1});
+  EXPECT_EQ(balancer.ToProbe(kStart + 1s), 0);
+  balancer.Sent(0);
+  EXPECT_EQ(balancer.ToProbe(kStart + 1s), std::nullopt);
   balancer.Answered(0, kStart + 1s);
+  EXPECT_EQ(balancer.ToProbe(kStart + 1s), std::nullopt);
   balancer.Sent(0);
   EXPECT_EQ(Choices(balancer, kStart + 1s), std::set<size_t>{0});
 }

@@ -76,6 +76,19 @@ TEST_P(ClientTest, LosesNothingWhenAGatewayStops) {
   for (int i = 0; i < 10; ++i) EXPECT_TRUE(client->Get({}).ok());
 }
 
+TEST_P(ClientTest, LosesNoMoreToAGatewayThatStaysSilentAndReturnsToIt) {
+  const auto client = Connect({first.grpc, second.grpc});
+  first.Hold();
+  ASSERT_NE(client->Get({}).ok(), client->Get({}).ok());  // Gateways take turns.
+  const size_t lost = first.received;
+  ASSERT_TRUE(Eventually([&] {
+    EXPECT_EQ(client->Get({}).status(), absl::OkStatus());
+    return first.received > lost;
+  }));
+  first.Release();
+  EXPECT_TRUE(Eventually([&] { return client->Get({}).ok() && first.received > lost + 20; }));
+}
+
 TEST_P(ClientTest, NamesAGatewayThatIsDownAndReturnsToIt) {
   const auto client = Connect({first.grpc});
   ASSERT_TRUE(client->Get({}).ok());

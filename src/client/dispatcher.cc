@@ -77,6 +77,8 @@ void Dispatcher::Send(std::vector<ClientQuery> queries) {
   }
   std::vector<std::pair<const ClientQuery*, absl::Status>> refused;
   size_t gateway = 0;
+  std::optional<size_t> probed;
+  Attempt probe;
   {
     const absl::MutexLock lock(mutex_);
     gateway = balancer_.Choose({}, now);
@@ -88,8 +90,11 @@ void Dispatcher::Send(std::vector<ClientQuery> queries) {
       attempts[i - refused.size()] = Launch(
           {std::move(attempts[i]), std::move(queries[i].done), queries[i].request.tag()}, gateway, now);
     }
+    attempts.resize(queries.size() - refused.size());
+    if (!attempts.empty()) probed = balancer_.ToProbe(now);
+    if (probed) probe = Launch({attempts.front(), [](const Outcome&) {}}, *probed, now);
   }
-  attempts.resize(queries.size() - refused.size());
+  if (probed) links_[*probed]->Send({std::move(probe)});
   if (!attempts.empty()) links_[gateway]->Send(std::move(attempts));
   for (const auto& [query, status] : refused) {
     query->done({.status = status, .gateway = gateway, .received = absl::Now()});
