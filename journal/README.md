@@ -12,6 +12,7 @@ in [experiments/](../experiments) or in a commit that the entry names.
 | [lengths](lengths.md) | Why does a query leave a list before its end? |
 | [choosing-lists](choosing-lists.md) | Does the gateway or the replica pick the lists? |
 | [hidden-topics](hidden-topics.md) | Which answers come nearest the floor, and what keeps them from it? |
+| [mixed-lists](mixed-lists.md) | Why did one answer in 50,000 break the floor, and how is a list tested? |
 | [small-codes](small-codes.md) | Would smaller codes, or a full scan, be cheaper? |
 | [dealing](dealing.md) | Should a list lie whole on one shard, or be split over all? |
 | [peers](peers.md) | What do ScaNN and Faiss cost at the same recall? |

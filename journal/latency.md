@@ -95,3 +95,13 @@ Staggering gained nothing, and the short tick loses where CPU is the limit. So a
 During a rollout's download, 7% of answers were late and one gateway gave 2,311 partial ones. Nodes copied from each other at full
 speed, and we take it that frames queued behind the copies. A staged generation is now copied at 40 MB/s, and a frame that is
 200 ms late is hedged whatever the budget says.
+
+## What came of it
+
+With these changes and the second index format, the 10-minute run had a p99 of 20.6 ms where it had had 40.9, on half the cores.
+Replicas shared four-core machines this time, so not all of the gain need be ours.
+
+Runs at 40M items and at 1,000,000/s were made on the way, and their records were lost before they were written up. We give no
+figures for them. They led to three fixes: pacing the downloads, a longer wait for other gateways' frames where scans are long
+(fb03fd9), and a hedge budget for each shard (1750300). Before that, one shard that fell behind drew the hedges that all 64 had earned, and
+never caught up.

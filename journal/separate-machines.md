@@ -3,8 +3,8 @@
 ## The problem
 
 Everything else was measured and broken on one machine, where the network is free, there is one clock, and the page
-cache survives every crash. We ran on up to 691 small virtual machines to see what that hides. [docs/performance-hosts.md](../docs/performance-hosts.md)
-has the machines and the results. Every figure here is from a single run.
+cache survives every crash. We ran on up to 691 small virtual machines to see what that hides. `docs/performance-hosts.md` at commit ed5f7c3
+has those machines and results: 200,000/s for 10 minutes had a p99 of 40.9 ms, on 192 one-core replicas and 120 gateway cores. Every figure here is from a single run.
 
 ## Four bugs that one machine had hidden
 
@@ -18,7 +18,8 @@ has the machines and the results. Every figure here is from a single run.
   on the store. A download is now synced before it gets its name. We did not repeat the power loss afterwards.
 - **Clients fed silent gateways.** With a zone cut off, 35,538 requests timed out, in bursts that came at the client's
   back-off intervals. When the avoidance ran out, the silent gateway had the fewest requests in flight, and got its full
-  share. It now gets one send until it answers. A unit test holds that, and the run was not repeated.
+  share. Giving it one send until it answers still lost 8,700 requests in a minute, as a send is a whole batch. It now gets only a copy
+  of one request, which nobody waits for. A test against a silent server holds that, and the run was not repeated.
 - **A known answer depended on the scan's batch size.** After an upgrade, all five replicas of one shard in 64 refused a
   40M generation that they had been serving. The known answer was scanned without centroid scores or a margin, so the sieves
   dropped true hits, and which ones depended on when the threshold rose. It is now the shard's true best, which the old code

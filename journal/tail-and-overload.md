@@ -61,3 +61,13 @@ partial. On one 8-core machine with 64 × 3 replicas, 150,000/s offered gave 57,
 
 A trial that fails costs latency. At 5% over capacity, p99 was 110 to 160 ms while a failed trial still had the full patience. It now has 50 ms, and
 the next trial waits twice as long.
+
+## A silent shard is not load
+
+While all replicas of a shard are paused, every request waits for it, and the queue looks just like an overload's. Refusing then
+is wrong, as partial answers were to be had. Our first cure ignored the queue once a shard had been silent for 300 ms. Its unit test
+passed. An independent client then found refusals in 18 of 18 pauses, of up to 57% of the requests in the first 0.7 s, if 0.3 to 3%
+of them had short deadlines: those timed out first, the shard still counted as behind, and the limit came on at 220 ms.
+
+Calling every shard silent sooner would turn a real overload into partial answers. So after 150 ms a shard is *quiet*, which counts as
+silent only while at least half of the shards answer. The same client then saw no refusal in 12 pauses.
