@@ -16,7 +16,7 @@ These were easy to find, and nothing went back for them.
 ## Options
 
 The assumption can be tested when the index is built. For a round cloud of n points in d dimensions, no direction has much more than
-(1/√n + 1/√d)² of the variance. We compare a list's best cut with that bound. Round clouds score 0.6, and the mixed lists up to 80.
+(1/√n + 1/√d)² of the variance. We compare a list's best cut with that bound. Round clouds score 0.6, and one list in ten of those catalogs scored 9 or more.
 
 Catalogs of 196,000 items in 128 dimensions, with topics of Zipf sizes. Each cell is the share scanned as calibrated, and the most
 misses of 200 in 200,000 or 300,000 queries. The floor is 10.

@@ -18,7 +18,7 @@ has those machines and results: 200,000/s for 10 minutes had a p99 of 40.9 ms, o
   on the store. A download is now synced before it gets its name. We did not repeat the power loss afterwards.
 - **Clients fed silent gateways.** With a zone cut off, 35,538 requests timed out, in bursts that came at the client's
   back-off intervals. When the avoidance ran out, the silent gateway had the fewest requests in flight, and got its full
-  share. Giving it one send until it answers still lost 8,700 requests in a minute, as a send is a whole batch. It now gets only a copy
+  share. Giving it one send until it answers still lost 8,900 requests in a minute, as a send is a whole batch. It now gets only a copy
   of one request, which nobody waits for. A test against a silent server holds that, and the run was not repeated.
 - **A known answer depended on the scan's batch size.** After an upgrade, all five replicas of one shard in 64 refused a
   40M generation that they had been serving. The known answer was scanned without centroid scores or a margin, so the sieves
