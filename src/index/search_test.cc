@@ -175,6 +175,26 @@ TEST(SearchTest, EveryInstructionSetAndWidthFindsTheSameItems) {
   }
 }
 
+// Far tighter than the promise, so that a kernel that lost the low four bits would show.
+TEST(SearchTest, EveryInstructionSetScoresAtTwelveBits) {
+  for (const size_t dim : {64, 100, 128, 200}) {
+    const World world(6000, dim);
+    for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+      hwy::SetSupportedTargetsForTest(target);
+      const auto user = world.catalog[1000];
+      const Kept kept = world.Ask({user});
+      ASSERT_EQ(kept.ids.size(), 200);
+      for (size_t i = 0; i < kept.ids.size(); ++i) {
+        const auto item = world.catalog[kept.ids[i]];
+        EXPECT_NEAR(kept.scores[i], Score(user, item),
+                    3e-4 * std::sqrt(Score(item, item) * Score(user, user)))
+            << hwy::TargetName(target) << ", dimension " << dim;
+      }
+    }
+    hwy::SetSupportedTargetsForTest(0);
+  }
+}
+
 // A list is cut where its items get too short, which is the wrong end if all scores are negative.
 TEST(SearchTest, TheShortestItemsWinWhereAllScoresAreNegative) {
   Catalog catalog(20'000, 72);
