@@ -45,8 +45,19 @@ not. At 2M items, 200,000 queries and a depth of 3.5:
 | **From 0.08 to 0.3** (0.07 in the product) | 3.2% | 42 | 2 | 7 |
 | That, up to 1.6 more | 4.2% | 31 | 0 | 6 |
 
-A focus of 1 is the least that calibration sets, though a sample of 10,000 would seldom ask for it. It costs a quarter more
-scanning. From there calibration raises the depth or the focus, whichever removes more near misses for its cost.
+We first made 1 the least focus, though a sample of 10,000 would seldom ask for it. It costs a quarter more scanning, and it was too
+little. A benchmark on a fresh seed (50417, built with AVX2, commit 932fb1c) got a recall of 0.945: one user in 200,000 missed 11 strays of one topic,
+which lay up to four together in other lists. On that index:
+
+| Depth, focus | Scanned | Replicas, µs with AVX2 | Worst of 200,000 |
+|---|---|---|---|
+| 3.7, 1 | 3.6% | 119 | 11 |
+| 4.0, 1 | 5.0% | 143 | 6 |
+| **3.7, 1.5** | 4.5% | 135 | 6 |
+| 3.7, 2 | 5.8% | 157 | 5 |
+
+With [mixed lists split](mixed-lists.md), the worst of 2,000,000 queries on ten indexes missed 7 even at a focus of 1. But that cannot show that
+an event so rare is gone, so the least focus is now 1.5, at about 7% of a request's CPU. From there calibration raises the depth or the focus, whichever removes more near misses for its cost.
 
 ## One unlucky query
 
