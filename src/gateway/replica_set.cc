@@ -43,6 +43,7 @@ void ReplicaSet::Update(std::span<const ReplicaEntry* const> entries) {
 }
 
 void ReplicaSet::Upkeep() {
+  hedges_.Earn();  // With little traffic, most frames may need a hedge, and none adds real load.
   for (const std::unique_ptr<ReplicaLink>& link : links_) link->Upkeep();
 }
 

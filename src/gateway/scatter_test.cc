@@ -164,6 +164,7 @@ TEST_F(ScatterTest, HedgesDoNotMultiplyTheLoadOfAShardThatIsBehind) {
   const FakeReplica first(IgnoreScans);
   const FakeReplica second(IgnoreScans);
   const FakeReplica third(IgnoreScans);
+  const Instant began = BootClock::now();
   Start({&first, &second, &third});
   std::vector<std::future<std::vector<ShardResult>>> rounds;
   for (int i = 0; i < 200; ++i) {
@@ -171,7 +172,8 @@ TEST_F(ScatterTest, HedgesDoNotMultiplyTheLoadOfAShardThatIsBehind) {
     std::this_thread::sleep_for(milliseconds(1));
   }
   for (auto& round : rounds) round.wait();
-  EXPECT_LE(metrics_.hedge_frames.Value(), 16 + metrics_.first_frames.Value() / 4);
+  const double upkeeps = std::chrono::duration<double>(BootClock::now() - began) / milliseconds(100);
+  EXPECT_LE(metrics_.hedge_frames.Value(), 16 + (metrics_.first_frames.Value() + upkeeps) / 4);
 }
 
 TEST_F(ScatterTest, GivesUpASilentShardAtTheRoundsTime) {

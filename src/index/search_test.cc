@@ -178,18 +178,25 @@ TEST(SearchTest, EveryInstructionSetAndWidthFindsTheSameItems) {
 // Far tighter than the promise, so that a kernel that lost the low four bits would show.
 TEST(SearchTest, EveryInstructionSetScoresAtTwelveBits) {
   for (const size_t dim : {64, 100, 128, 200}) {
-    const World world(6000, dim);
+    World world(6000, dim);
+    pb::SearchSettings coded = world.calibration.settings();
+    coded.set_precise(false);
+    coded.set_exact(false);
+    world.searcher = std::make_unique<Searcher>(world.index->routing(), coded);
     for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+      SCOPED_TRACE(absl::StrCat(hwy::TargetName(target), ", dimension ", dim));
       hwy::SetSupportedTargetsForTest(target);
       const auto user = world.catalog[1000];
       const Kept kept = world.Ask({user});
       ASSERT_EQ(kept.ids.size(), 200);
+      double worst = 0;
       for (size_t i = 0; i < kept.ids.size(); ++i) {
         const auto item = world.catalog[kept.ids[i]];
-        EXPECT_NEAR(kept.scores[i], Score(user, item),
-                    3e-4 * std::sqrt(Score(item, item) * Score(user, user)))
-            << hwy::TargetName(target) << ", dimension " << dim;
+        const double lengths = std::sqrt(Score(item, item) * Score(user, user));
+        worst = std::max(worst, std::abs(kept.scores[i] - Score(user, item)) / lengths);
       }
+      EXPECT_LT(worst, 3e-4);
+      EXPECT_GT(worst, 1e-5) << "these are float32 scores";
     }
     hwy::SetSupportedTargetsForTest(0);
   }
