@@ -1,12 +1,12 @@
 # The baseline
 
-The tag `baseline` is commit `6fd881670f985aa35e33542d7cc0eacc4ee8ea97`: an early commit that serves the main job end
+The baseline is commit `6fd881670f985aa35e33542d7cc0eacc4ee8ea97`: an early commit that serves the main job end
 to end and has `bench/run`. It scans every probed item whole at 8 bits, ticks every 6 ms, and lets a rollout use every
 core. It also has faults that later commits fix, among them a broken recall floor on heavy-tailed lengths. It was not
 shown to sustain 20,000 requests/s.
 
-Both comparisons below ran the two commits in turn, three times each, on a fresh 32-core virtual machine: 2M items,
-64 × 3, streams, one replica killed in a rollout. The checker passed all 16 full runs.
+The comparisons below ran the two commits in turn, three times each, on a fresh 32-core virtual machine: 2M items,
+64 × 3, streams, one replica killed in a rollout. The checker passed every run.
 
 ## A fixed 50,000 requests/s, with three cutovers
 
@@ -35,4 +35,16 @@ This run is what led to [quiet-rollouts.md](quiet-rollouts.md).
 
 The noise is larger than any difference, so this shows no gain in rate. It does show the price of quiet rollouts,
 which take over twice as long under load, and that an AVX2 machine on a contended host is far from our headline.
-The comparison needs repeating on a steady machine.
+
+## A fixed 100,000 requests/s, with the second index format
+
+`bench/run --seed 93266 --rate 100000`, twice, both times on machines without AVX-512 VNNI. Neither commit came near that rate, so
+CPU for each request sent says nothing. The second machine's cores waited up to 647 s for their host.
+
+| | Baseline | `3317c61` | Baseline | `ca19b6e` |
+|---|---|---|---|---|
+| Refused | 67%, 62%, 62% | 37%, 35%, 34% | 83%, 77%, 67% | 64%, 43%, 27% |
+| Median, ms | 84, 103, 106 | 32, 32, 32 | 61, 129, 129 | 32, 32, 31 |
+| p99, ms | 167, 709, 228 | 54, 94, 133 | 184, 918, 623 | 50, 49, 114 |
+| CPU µs for each request sent | 212, 222, 222 | 225, 229, 225 | 138, 158, 207 | 141, 200, 233 |
+| Seconds for the rollout | 28, 24, 27 | 196, 171, 141 | 32, 30, 29 | 104, 139, 166 |

@@ -33,3 +33,12 @@ fifth of a request.
 These made no difference that we could tell from noise, in three alternating runs each: prefetching 5 strips ahead in place
 of 2, prefetching the queries, smaller batches of candidates, starting the sums at the bar, tiles of 8 queries, and unrolling.
 With both threads of a core busy, the heads take about 0.3 ns an item, which is near the multiplier's limit.
+
+## 40M items on one machine
+
+We expected 32 cores to carry 25,000 requests/s, from the cost in full batches. They carried 5,000, and late. A wave of a hundred queries already
+touches nearly every list, so each wave reads 2.7 GB, and the machine's memory bandwidth sets the pace.
+
+Admission then refused nine requests in ten, and we took that for a limit that had trapped itself in small batches. Lifting every limit for a trial each 8 s did
+not help, and was not kept. With no scan split over threads as well, the limit stayed off, and 10,000 and 20,000/s were answered with medians of 43 and 84 ms.
+So the refusals were right. Smaller heads, or splitting a scan by lists and not by queries, are what we would try next.
