@@ -60,3 +60,6 @@ winners beside genpin was too slow to be done, because each check of 10,000 quer
 times only the settings that met a target, after all building has ended. The floor hangs on a seed's hardest query,
 so the depth of re-scoring is tuned again as well as the probes. At 100,000 items the whole command took 129 s on
 eight cores.
+
+At 2M items it took five minutes. On a quiet machine the peers' floor settings were 8 to 36% cheaper than in the table above, so the separate runs
+had flattered us. [docs/performance.md](../docs/performance.md) has that run.
