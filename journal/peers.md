@@ -61,5 +61,5 @@ times only the settings that met a target, after all building has ended. The flo
 so the depth of re-scoring is tuned again as well as the probes. At 100,000 items the whole command took 129 s on
 eight cores.
 
-At 2M items it took five minutes. On a quiet machine the peers' floor settings were 8 to 36% cheaper than in the table above, so the separate runs
+At 2M items it took five minutes. On a quieter machine and another seed, the peers' floor settings were 8 to 36% cheaper than in the table above, so the separate runs
 had flattered us. [docs/performance.md](../docs/performance.md) has that run.
