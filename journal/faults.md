@@ -24,3 +24,10 @@ a retry. The SDK does not retry it, and no run against SeaweedFS had shown it. T
 thus have failed with "unavailable" rather than take the next number, though without harm. Reading 409 as "exists" would
 be wrong, since the other write may yet fail, and a marker would then count as written. The client now retries until
 it gets 200 or 412, four times at most. Test: `src/store/s3_store_test.cc`, against a scripted server.
+
+## A third check
+
+Another client and checker, with catalogs of their own, were written after the second index format. They found the
+[mixed lists](mixed-lists.md), [refusals behind a paused shard](tail-and-overload.md#a-silent-shard-is-not-load), and that `cluster up` skipped a node that
+was still dying. On 14 machines (commit 3317c61), no promise broke in 193,714 judged answers, through partitions, power losses, clock jumps and a replaced machine.
+After the fixes (614496e), 343,072 answers on one machine broke none. In one of 35,000 pairs a short answer was not the head of the answer for 200, and we did not find why.

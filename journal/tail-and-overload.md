@@ -71,3 +71,6 @@ of them had short deadlines: those timed out first, the shard still counted as b
 
 Calling every shard silent sooner would turn a real overload into partial answers. So after 150 ms a shard is *quiet*, which counts as
 silent only while at least half of the shards answer. The same client then saw no refusal in 12 pauses.
+
+It may have a price. In one of that client's two later overloads, with a whole cluster on two cores, 108,000 requests ran out of time in the first 5 s,
+where the other had none. A starved shard may have passed for a quiet one. We have not established that.
