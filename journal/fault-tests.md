@@ -36,3 +36,9 @@ shard with the gateway, since a replica that had heard of the cutover would set 
 On a saturated machine, a test paused every replica of a shard and then got a complete answer. SIGSTOP stops a process only
 once one of its threads has run to take the signal, and the scan thread had answered first. The harness now waits until every
 thread has stopped. The test itself is unchanged.
+
+## A fault that was never made
+
+`test_hedges_answer_for_replicas_that_are_too_slow` failed on a quiet machine, with every answer complete and no hedge. It switched the
+delays on in `os.environ`, of which the harness had taken a copy at import. So no reply was ever delayed, and it had been passing on the
+hedges that a busy machine causes anyway. It now sets the harness's copy. Its load and its assertions are the same.

@@ -10,14 +10,14 @@ import pytest
 
 from harness.checker import check_answers, check_load
 from harness.cluster import local_cluster
-from harness.program import wait_until
+from harness.program import ENVIRONMENT, wait_until
 
 
 @pytest.fixture(scope="module")
 def serving(tmp_path_factory, exports, indexes):
     """4 shards of 3 replicas. Each test leaves it as it found it."""
     with ExitStack() as stack:
-        stack.enter_context(pytest.MonkeyPatch.context()).setenv("GENPIN_STRAGGLERS", "1")
+        stack.enter_context(pytest.MonkeyPatch.context()).setitem(ENVIRONMENT, "GENPIN_STRAGGLERS", "1")
         cluster = stack.enter_context(local_cluster(tmp_path_factory.mktemp("path"), 4, 3, indexes=indexes))
         cluster.publish(exports[0])
         yield cluster
