@@ -48,3 +48,19 @@ CPU for each request sent says nothing. The second machine's cores waited up to 
 | p99, ms | 167, 709, 228 | 54, 94, 133 | 184, 918, 623 | 50, 49, 114 |
 | CPU µs for each request sent | 212, 222, 222 | 225, 229, 225 | 138, 158, 207 | 141, 200, 233 |
 | Seconds for the rollout | 28, 24, 27 | 196, 171, 141 | 32, 30, 29 | 104, 139, 166 |
+
+## A fixed 30,000 requests/s
+
+The same seed, on another machine without VNNI, at a rate that it could hold. Its cores waited under 14 s for their host.
+
+| | Baseline | `93c9faa` |
+|---|---|---|
+| Sustained | No, no, no | Yes, yes, no |
+| Refused | 314,720, 156,340, 224,447 | 0, 0, 0 |
+| Median, ms | 32, 33, 31 | 17, 17, 19 |
+| p99, ms | 901, 725, 455 | 28, 29, 33 |
+| Worst 10 s p99, ms | 979, 942, 582 | 29, 32, 83 |
+| CPU µs for each request sent | 647, 681, 665 | 493, 485, 531 |
+| Seconds for the rollout | 28, 25, 24 | 57, 59, 65 |
+
+None of these machines had the processor that the headline figures are from, so the two commits have never been compared on it.
