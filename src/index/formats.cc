@@ -1,6 +1,7 @@
 #include "index/formats.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/status.h"
 
@@ -62,6 +63,16 @@ bool Consistent(const ShardFile& shard) {
                              [&](BlockHeader block) { return block.list < shard.lists.size(); });
 }
 
+// The kernels multiply these sums in 32 bits.
+bool CentroidsAddUp(const ShardFile& shard) {
+  for (size_t list = 0; list < shard.lists.size(); ++list) {
+    const CodeRow centroid = shard.Centroid(list);
+    if (std::accumulate(centroid.codes, centroid.codes + CodeWidth(shard.dim), 0) != centroid.sum)
+      return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 absl::StatusOr<RoutingTable> RoutingTable::Open(const Path& path) {
@@ -81,7 +92,7 @@ absl::StatusOr<ShardFile> ShardFile::Open(const Path& path) {
   shard.dim = shard.storage.dim();
   shard.storage.Bind(shard.rows, shard.number, shard.head_width, shard.lists, shard.centroids, shard.blocks,
                      shard.heads, shard.codes, shard.nibbles, shard.tags);
-  if (!Consistent(shard)) return Damaged(path);
+  if (!Consistent(shard) || !CentroidsAddUp(shard)) return Damaged(path);
   return shard;
 }
 
