@@ -14,11 +14,11 @@ add_compile_options(-march=native -DHWY_COMPILE_ONLY_STATIC)
 add_link_options(${sanitizers})
 add_subdirectory(.. genpin EXCLUDE_FROM_ALL)
 # These parse nothing, and their linear algebra takes minutes to instrument.
-set_source_files_properties(../src/index/geometry.cc ../src/index/list_encoder.cc
+set_source_files_properties(../src/search/index/geometry.cc ../src/search/index/list_encoder.cc
                             TARGET_DIRECTORY genpin_index PROPERTIES COMPILE_OPTIONS -fno-sanitize=all)
 
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_executable(fuzz ${sources})
 target_link_options(fuzz PRIVATE -fsanitize=fuzzer)
-target_link_libraries(fuzz PRIVATE genpin_generation genpin_index genpin_input genpin_rpc genpin_tower
-                                   genpin_wire)
+target_link_libraries(fuzz PRIVATE genpin_manifest genpin_index genpin_input genpin_grpc genpin_tower
+                                   genpin_frames)

@@ -3,11 +3,11 @@
 
 #include "absl/strings/str_format.h"
 #include "base/sha256.h"
-#include "generation/manifest.h"
-#include "input/items.h"
-#include "input/requests.h"
+#include "commands/input/items.h"
+#include "commands/input/requests.h"
+#include "rollout/manifest/manifest.h"
+#include "search/tower/external_data.h"
 #include "target.h"
-#include "tower/external_data.h"
 
 namespace genpin::fuzz {
 namespace {

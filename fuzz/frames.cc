@@ -1,8 +1,8 @@
 // A stream of bytes arriving at a replica's port.
 #include "absl/log/check.h"
 #include "feed.h"
+#include "io/frames/channel.h"
 #include "target.h"
-#include "wire/channel.h"
 
 namespace genpin::fuzz {
 namespace {

@@ -2,8 +2,8 @@
 #include "absl/log/check.h"
 #include "absl/strings/str_format.h"
 #include "feed.h"
-#include "rpc/server_connection.h"
-#include "rpc/wakeups.h"
+#include "io/grpc/server_connection.h"
+#include "io/grpc/wakeups.h"
 #include "target.h"
 
 namespace genpin::fuzz {

@@ -4,8 +4,8 @@
 #include <random>
 
 #include "absl/log/check.h"
-#include "index/build.h"
-#include "index/local_index.h"
+#include "search/index/build.h"
+#include "search/index/local_index.h"
 #include "target.h"
 
 namespace genpin::fuzz {

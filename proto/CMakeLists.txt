@@ -12,7 +12,7 @@ genpin_protos(genpin_api genpin/v1/*.proto)
 genpin_protos(genpin_proto genpin/internal/*.proto)
 target_link_libraries(genpin_proto PUBLIC genpin_api)
 
-# Only tests use gRPC's library: they hold src/rpc against it.
+# Only tests use gRPC's library: they hold src/io/grpc against it.
 find_package(gRPC CONFIG REQUIRED)
 add_library(genpin_grpc_stubs STATIC)
 target_link_libraries(genpin_grpc_stubs PUBLIC genpin_proto gRPC::grpc++)

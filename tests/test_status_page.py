@@ -42,7 +42,7 @@ def text_of(markup):
 @pytest.fixture
 def page_server(tmp_path):
     """Serves the page from `tmp_path`, beside any status.json that the test puts there."""
-    shutil.copy(ROOT / "src/statuspage/page.html", tmp_path / "index.html")
+    shutil.copy(ROOT / "src/roles/controller/status_page/page.html", tmp_path / "index.html")
     with ThreadingHTTPServer(
         ("127.0.0.1", 0), partial(SimpleHTTPRequestHandler, directory=tmp_path)
     ) as server:

@@ -1,2 +1,2 @@
 add_executable(canned_gateway EXCLUDE_FROM_ALL canned_gateway.cc)
-target_link_libraries(canned_gateway PRIVATE genpin_frontend)
+target_link_libraries(canned_gateway PRIVATE genpin_gateway_api)

@@ -8,7 +8,7 @@
 
 #include "absl/log/check.h"
 #include "absl/synchronization/mutex.h"
-#include "frontend/frontend.h"
+#include "roles/gateway/api/frontend.h"
 
 namespace genpin {
 namespace {

@@ -4,11 +4,11 @@
 
 #include "absl/log/check.h"
 #include "absl/strings/str_format.h"
+#include "commands/input/requests.h"
 #include "hwy/targets.h"
-#include "index/calibrate.h"
-#include "index/trial.h"
-#include "input/requests.h"
-#include "tower/tower.h"
+#include "search/index/calibrate.h"
+#include "search/index/trial.h"
+#include "search/tower/tower.h"
 
 namespace genpin {
 namespace {

@@ -5,8 +5,8 @@
 #include "absl/log/check.h"
 #include "absl/strings/str_format.h"
 #include "base/threads.h"
-#include "input/requests.h"
-#include "tower/tower.h"
+#include "commands/input/requests.h"
+#include "search/tower/tower.h"
 
 namespace genpin {
 namespace {

@@ -5,9 +5,9 @@
 #include <gtest/gtest.h>
 
 #include "client/dispatcher.h"
-#include "frontend/test_gateway.h"
 #include "genpin/v1/candidates.grpc.pb.h"
-#include "security/certificates.h"
+#include "io/tls/certificates.h"
+#include "roles/gateway/api/test_gateway.h"
 
 namespace genpin {
 namespace {

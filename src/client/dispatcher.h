@@ -11,7 +11,7 @@
 #include "client/balancer.h"
 #include "client/client.h"
 #include "client/link.h"
-#include "security/address.h"
+#include "io/tls/address.h"
 
 namespace genpin {
 

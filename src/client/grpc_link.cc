@@ -3,8 +3,8 @@
 #include <deque>
 
 #include "absl/container/flat_hash_set.h"
-#include "net/event_loop.h"
-#include "rpc/client_connection.h"
+#include "io/grpc/client_connection.h"
+#include "io/net/event_loop.h"
 
 namespace genpin {
 namespace {

@@ -2,8 +2,8 @@
 
 #include "client/client.h"
 #include "client/link.h"
-#include "security/address.h"
-#include "security/asio.h"
+#include "io/tls/address.h"
+#include "io/tls/asio.h"
 
 namespace genpin {
 

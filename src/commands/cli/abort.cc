@@ -1,0 +1,18 @@
+#include <iostream>
+
+#include "commands/cli/operate.h"
+
+namespace genpin {
+namespace {
+
+const Command kAbort(32, [](CLI::App& app) {
+  OnCluster(*app.add_subcommand("abort", "Withdraw the staged generation"),
+            [](Operator& cluster) -> absl::Status {
+              ASSIGN_OR_RETURN(const uint64_t id, cluster.Abort());
+              std::cout << "Generation " << id << " is aborted, and will never serve.\n";
+              return absl::OkStatus();
+            });
+});
+
+}  // namespace
+}  // namespace genpin

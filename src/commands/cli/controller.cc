@@ -1,0 +1,47 @@
+#include "roles/controller/controller.h"
+
+#include "base/status.h"
+#include "commands/cli/command.h"
+#include "commands/cli/options.h"
+
+namespace genpin {
+namespace {
+
+constexpr uint64_t kMegabyte = 1'000'000;
+
+void Add(CLI::App& app) {
+  CLI::App& command =
+      *app.add_subcommand("controller", "Run a controller, which places replicas and runs rollouts");
+  const Flags<NodeOptions> flags = AddControllerFlags(command);
+  const auto options = std::make_shared<ControllerOptions>();
+  const auto megabytes = std::make_shared<uint32_t>(options->store_cap.bytes_per_second / kMegabyte);
+  command.add_option("--shards", options->shards, "Create the cluster with this many shards, if it is new")
+      ->check(CLI::Range(1, UINT16_MAX));
+  command.add_option("--replicas", options->replicas, "Replicas of each shard in a new cluster (3)")
+      ->check(CLI::PositiveNumber);
+  command
+      .add_option("--store-readers", options->store_cap.readers, "The most nodes that read the store at once")
+      ->check(CLI::PositiveNumber)
+      ->capture_default_str();
+  command.add_option("--store-rate", *megabytes, "The most MB/s that all nodes together read from the store")
+      ->check(CLI::PositiveNumber)
+      ->capture_default_str();
+  OnRun(command, [=]() -> absl::Status {
+    const StopSignal stop;
+    ASSIGN_OR_RETURN(const NodeOptions node, flags());
+    options->name = node.name;
+    options->etcd = node.etcd;
+    options->store = node.store;
+    options->listen = node.http_listen;
+    options->security = node.security;
+    options->store_cap.bytes_per_second = *megabytes * kMegabyte;
+    ASSIGN_OR_RETURN(const std::unique_ptr<Controller> controller, Controller::Start(*options));
+    stop.Wait();
+    return absl::OkStatus();
+  });
+}
+
+const Command kCommand(92, Add);
+
+}  // namespace
+}  // namespace genpin

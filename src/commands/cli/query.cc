@@ -1,0 +1,98 @@
+#include <iostream>
+
+#include "absl/strings/numbers.h"
+#include "absl/strings/str_format.h"
+#include "absl/strings/str_join.h"
+#include "absl/strings/str_split.h"
+#include "base/json.h"
+#include "base/status.h"
+#include "client/client.h"
+#include "commands/cli/command.h"
+#include "commands/cli/options.h"
+
+namespace genpin {
+namespace {
+
+struct QueryFlags {
+  Flags<ClientTarget> target;
+  std::string history;
+  std::vector<float> weights;
+  std::string exclude;
+  std::string features;
+  uint32_t count = 0;
+  uint64_t min_generation = 0;
+  bool require_complete = false;
+  bool json = false;
+};
+
+// CLI11 would read 010 as octal, 1e17 through a double, and an empty list as one zero.
+absl::Status ParseIds(std::string_view flag, std::string_view list,
+                      google::protobuf::RepeatedField<int64_t>& ids) {
+  for (const std::string_view text : absl::StrSplit(list, ',', absl::SkipWhitespace())) {
+    if (!absl::SimpleAtoi(text, ids.Add())) {
+      return absl::InvalidArgumentError(absl::StrFormat("%s: \"%s\" is not a signed 64-bit id", flag, text));
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<v1::CandidatesRequest> RequestOf(const QueryFlags& flags) {
+  v1::CandidatesRequest request;
+  if (!flags.features.empty()) {
+    RETURN_IF_ERROR(
+        Annotate(FromJson(absl::StrCat(R"({"features":)", flags.features, "}"), request), "--features"));
+  }
+  RETURN_IF_ERROR(ParseIds("--history", flags.history, *request.mutable_item_ids()));
+  RETURN_IF_ERROR(ParseIds("--exclude", flags.exclude, *request.mutable_exclude_item_ids()));
+  request.mutable_weights()->Assign(flags.weights.begin(), flags.weights.end());
+  request.set_count(flags.count);
+  request.set_min_generation(flags.min_generation);
+  request.set_require_complete(flags.require_complete);
+  return request;
+}
+
+void PrintTable(const v1::CandidatesResponse& response) {
+  std::cout << "generation " << response.generation();
+  if (response.partial())
+    std::cout << ", partial: missing shards " << absl::StrJoin(response.missing_shards(), ", ");
+  std::cout << absl::StrFormat("\n%4s  %20s  %s\n", "rank", "item", "score");
+  for (int rank = 0; rank < std::min(response.item_ids_size(), response.scores_size()); ++rank) {
+    std::cout << absl::StrFormat("%4d  %20d  %g\n", rank + 1, response.item_ids(rank), response.scores(rank));
+  }
+}
+
+absl::Status Ask(const QueryFlags& flags) {
+  ASSIGN_OR_RETURN(v1::CandidatesRequest request, RequestOf(flags));
+  ASSIGN_OR_RETURN(const ClientTarget target, flags.target());
+  ASSIGN_OR_RETURN(const auto client, Client::Connect({target.grpc, target.security.tls_dir}));
+  const absl::StatusOr<v1::CandidatesResponse> response = client->Get(std::move(request));
+  RETURN_IF_ERROR(Annotate(response.status(), absl::StatusCodeToString(response.status().code())));
+  if (flags.json) {
+    std::cout << ToJson(*response) << '\n';
+  } else {
+    PrintTable(*response);
+  }
+  return absl::OkStatus();
+}
+
+void AddQuery(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand("query", "Ask for the candidates of one viewing history");
+  const auto flags = std::make_shared<QueryFlags>();
+  flags->target = AddClientFlags(command);
+  command.add_option("--history", flags->history, "Item ids, oldest first, as 12,34,56; none for a new user");
+  command.add_option("--weights", flags->weights, "One for each id of the history; all 1 if not given")
+      ->delimiter(',');
+  command.add_option("--exclude", flags->exclude, "Item ids to leave out");
+  command.add_option("--features", flags->features,
+                     R"(Further tower inputs, as {"hour": {"floats": [20.5]}})");
+  command.add_option("--count", flags->count, "Items to return; 200 if not given");
+  command.add_option("--min-generation", flags->min_generation, "Fail rather than answer from an older one");
+  command.add_flag("--require-complete", flags->require_complete, "Fail rather than answer in part");
+  command.add_flag("--json", flags->json, "Print the response as JSON");
+  OnRun(command, [flags] { return Ask(*flags); });
+}
+
+const Command kQuery(60, AddQuery);
+
+}  // namespace
+}  // namespace genpin

@@ -1,0 +1,27 @@
+#include "roles/replica/replica.h"
+
+#include "base/status.h"
+#include "commands/cli/command.h"
+#include "commands/cli/options.h"
+
+namespace genpin {
+namespace {
+
+void AddReplica(CLI::App& program) {
+  CLI::App& command = *program.add_subcommand("replica", "Run a replica, which holds and scans one shard");
+  const auto flags = AddNodeFlags(command, NodeOptions::Role::kReplica);
+  // Hidden: it is for tests and benchmarks.
+  const CLI::Option* stragglers = command.add_flag("--stragglers")->envname("GENPIN_STRAGGLERS")->group("");
+  OnRun(command, [=]() -> absl::Status {
+    const StopSignal stop;
+    ASSIGN_OR_RETURN(const NodeOptions options, flags());
+    ASSIGN_OR_RETURN(const auto replica, Replica::Start(options, stragglers->as<bool>()));
+    stop.Wait();
+    return absl::OkStatus();
+  });
+}
+
+const Command kReplica(91, AddReplica);
+
+}  // namespace
+}  // namespace genpin

@@ -1,0 +1,43 @@
+// A catalog in .npy or Parquet files. Messages number its rows from 0.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "absl/status/statusor.h"
+#include "base/file.h"
+#include "commands/input/npy.h"
+#include "commands/input/parquet_items.h"
+#include "search/index/build.h"
+
+namespace genpin {
+
+struct ItemFiles {
+  Path vectors;
+  Path ids;  // may be empty if `vectors` is Parquet
+  // For Parquet. Empty means the obvious column.
+  std::string vector_column;
+  std::string id_column;
+};
+
+class FileItems final : public ItemSource {
+ public:
+  // Refuses duplicate ids and mismatched lengths. May fill the file `spill`, which the caller removes.
+  static absl::StatusOr<std::unique_ptr<FileItems>> Open(const ItemFiles& files, const Path& spill);
+  FileItems(Path name, NpyFile vectors, ItemIds ids)
+      : name_(std::move(name)), vectors_(std::move(vectors)), ids_(std::move(ids)) {}
+
+  size_t dim() const override { return vectors_.header().columns; }
+  std::span<const int64_t> ids() const override { return ids_.values; }
+  absl::Status Read(size_t first, size_t count, float* out) const override;
+
+  // The number of unsigned ids of 2^63 or more, which become the negative ids with the same bits.
+  size_t wrapped_ids() const;
+
+ private:
+  Path name_;
+  NpyFile vectors_;
+  ItemIds ids_;
+};
+
+}  // namespace genpin

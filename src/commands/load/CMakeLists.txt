@@ -1,0 +1,3 @@
+find_package(hdr_histogram CONFIG REQUIRED)
+genpin_library(load genpin_base genpin_proto genpin_client genpin_json genpin_tls hdr_histogram::hdr_histogram)
+target_link_libraries(load_test PRIVATE genpin_gateway_api)

@@ -1,0 +1,153 @@
+#include "commands/load/load.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <cmath>
+#include <ctime>
+#include <list>
+#include <map>
+#include <optional>
+
+#include "absl/strings/str_format.h"
+#include "absl/time/clock.h"
+#include "base/status.h"
+#include "base/threads.h"
+#include "commands/load/http_client.h"
+#include "commands/load/lane.h"
+#include "commands/load/tally.h"
+
+namespace genpin {
+namespace {
+
+using Interface = LoadOptions::Interface;
+
+constexpr absl::Duration kConnectTime = absl::Milliseconds(250);
+constexpr absl::Duration kCollectInterval = absl::Milliseconds(50);
+
+// A lane's rate keeps each of its threads, and its connection's at the gateway, well under a core.
+size_t LaneCount(const LoadOptions& options) {
+  const double lane_rate = options.interface == Interface::kStream  ? 100'000
+                           : options.interface == Interface::kUnary ? 30'000
+                                                                    : 2'000;
+  return std::min<size_t>(std::ceil(options.rate / lane_rate), CoreCount());
+}
+
+absl::StatusOr<std::unique_ptr<Client>> Connect(const LoadOptions& options) {
+  if (options.interface == Interface::kHttp) return ConnectOverHttp(options.gateways, options.security);
+  ClientOptions client{.gateways = options.gateways, .tls_dir = options.security.tls_dir};
+  if (options.interface == Interface::kUnary) client.transport = ClientOptions::Transport::kUnary;
+  return Client::Connect(client);
+}
+
+class Run {
+ public:
+  explicit Run(const LoadOptions& options)
+      : options_(options),
+        sample_(options.record.empty() ? 0 : options.sample,
+                options.rate * std::min<double>(options.seconds, 4)) {}
+
+  // Before the run, so that a bad path does not waste one.
+  absl::Status OpenRecord() {
+    if (options_.record.empty()) return absl::OkStatus();
+    constexpr int kReplace = O_WRONLY | O_CREAT | O_TRUNC;
+    ASSIGN_OR_RETURN(sample_file_, File::Open(options_.record, kReplace));
+    ASSIGN_OR_RETURN(events_file_, File::Open(options_.record.string() + ".events", kReplace));
+    return absl::OkStatus();
+  }
+
+  absl::Status StartLanes(std::span<const v1::CandidatesRequest> requests) {
+    std::vector<std::unique_ptr<Client>> clients(LaneCount(options_));
+    for (std::unique_ptr<Client>& client : clients) {
+      ASSIGN_OR_RETURN(client, Connect(options_));
+    }
+    schedule_.rate = options_.rate / static_cast<double>(clients.size());
+    schedule_.start = absl::Now() + kConnectTime;
+    schedule_.measure_from = schedule_.start + absl::Seconds(options_.warmup_seconds);
+    schedule_.end = schedule_.measure_from + absl::Seconds(options_.seconds);
+    for (std::unique_ptr<Client>& client : clients) {
+      lanes_.emplace_back(std::move(client), requests, schedule_, sample_);
+    }
+    return absl::OkStatus();
+  }
+
+  absl::StatusOr<pb::LoadSummary> Finish(const std::atomic<bool>& stop) {
+    while (!stop && absl::Now() < schedule_.measure_from) absl::SleepFor(absl::Milliseconds(1));
+    const std::clock_t cpu_before = std::clock();
+    Tally tally(absl::ToUnixNanos(schedule_.measure_from));
+    for (bool finished = false; !finished;) {
+      absl::SleepFor(kCollectInterval);
+      finished = true;
+      for (Lane& lane : lanes_) {
+        if (stop) lane.Stop();
+        const Lane::Harvest harvest = lane.Collect();
+        RETURN_IF_ERROR(Count(harvest, tally));
+        finished &= harvest.finished;
+      }
+    }
+    const double cpu_us = 1e6 * static_cast<double>(std::clock() - cpu_before) / CLOCKS_PER_SEC;
+    if (sample_file_) RETURN_IF_ERROR(sample_.Write(*sample_file_));
+
+    pb::LoadSummary summary = tally.Summary();
+    summary.set_generator_cpu_us(std::round(10 * cpu_us / std::max(summary.sent(), 1U)) / 10);
+    summary.set_generator_max_lag_ms(static_cast<double>(absl::ToInt64Microseconds(max_lag_)) / 1000);
+    if (!first_refusal_.ok()) summary.set_first_refusal(first_refusal_.ToString());
+    return summary;
+  }
+
+ private:
+  absl::Status Count(const Lane::Harvest& harvest, Tally& tally) {
+    for (const Event& event : harvest.events) tally.Add(event);
+    first_refusal_.Update(harvest.first_refusal);
+    max_lag_ = std::max(max_lag_, harvest.max_lag);
+    if (!events_file_) return absl::OkStatus();
+    const size_t bytes = harvest.events.size() * sizeof(Event);
+    return events_file_->Write(std::exchange(events_bytes_, events_bytes_ + bytes), harvest.events.data(),
+                               bytes);
+  }
+
+  const LoadOptions& options_;
+  Schedule schedule_;
+  Sample sample_;
+  std::optional<File> sample_file_;
+  std::optional<File> events_file_;
+  uint64_t events_bytes_ = 0;
+  absl::Status first_refusal_;
+  absl::Duration max_lag_;
+  std::list<Lane> lanes_;
+};
+
+}  // namespace
+
+absl::StatusOr<pb::LoadSummary> RunLoad(const LoadOptions& options,
+                                        std::span<const v1::CandidatesRequest> requests,
+                                        const std::atomic<bool>& stop) {
+  const bool positive = options.rate > 0 && options.seconds > 0 && options.warmup_seconds >= 0;
+  if (!positive || options.rate * options.seconds > 4e9) {
+    return absl::InvalidArgumentError(
+        "the rate and the seconds must be above 0, for at most 4e9 requests in all");
+  }
+  // On a busy machine, a wait for a core would count as the latency of the system under test.
+  AskForShortTurns();
+  Run run(options);
+  RETURN_IF_ERROR(run.OpenRecord());
+  RETURN_IF_ERROR(run.StartLanes(requests));
+  return run.Finish(stop);
+}
+
+std::string Describe(const pb::LoadSummary& summary) {
+  std::string text = absl::StrFormat(
+      "sent %d: %d complete (%d of them late), %d partial, %d refused\n"
+      "latency in ms: p50 %.2f, p99 %.2f, p99.9 %.2f, max %.2f; p99 of the worst 10 s %.2f\n"
+      "generator: %.1f us of CPU a request, at most %.1f ms behind its schedule\n",
+      summary.sent(), summary.complete(), summary.late(), summary.partial(), summary.refused(),
+      summary.p50_ms(), summary.p99_ms(), summary.p999_ms(), summary.max_ms(), summary.worst_window_p99_ms(),
+      summary.generator_cpu_us(), summary.generator_max_lag_ms());
+  for (const auto& [code, count] : std::map(summary.refusals().begin(), summary.refusals().end())) {
+    absl::StrAppend(&text, "refused with ", code, ": ", count, "\n");
+  }
+  if (summary.refused() > 0) absl::StrAppend(&text, "first refusal: ", summary.first_refusal(), "\n");
+  return text + (summary.sustained() ? "sustained\n" : "not sustained\n");
+}
+
+}  // namespace genpin

@@ -1,0 +1,172 @@
+#include "commands/local_cluster/launcher.h"
+
+#include <algorithm>
+#include <iterator>
+#include <map>
+
+#include "absl/strings/ascii.h"
+#include "absl/time/clock.h"
+#include "base/status.h"
+#include "commands/local_cluster/cluster_file.h"
+#include "commands/local_cluster/etcd_members.h"
+#include "commands/local_cluster/local_http.h"
+#include "commands/local_cluster/process.h"
+#include "io/store/s3_store.h"
+#include "rollout/operator/operator.h"
+
+namespace genpin {
+namespace {
+
+// For one step of one node, on a machine that may be busy starting a thousand others.
+constexpr absl::Duration kPatience = absl::Minutes(2);
+
+LocalNodes Select(const LocalNodes& nodes, absl::FunctionRef<bool(const pb::LocalNode&)> wanted) {
+  LocalNodes selected;
+  std::ranges::copy_if(nodes, std::back_inserter(selected), [&](const auto* node) { return wanted(*node); });
+  return selected;
+}
+
+LocalNodes WithRole(const LocalNodes& nodes, std::string_view role) {
+  return Select(nodes, [&](const pb::LocalNode& node) { return node.role() == role; });
+}
+
+bool Joins(const pb::LocalNode* node) { return node->role() == kGatewayRole || node->role() == kReplicaRole; }
+
+absl::StatusOr<Operator> OpenOperator(const pb::LocalCluster& cluster) {
+  return Operator::Open(GrpcAddresses(cluster, kEtcdRole), cluster.store(), SecurityOf(cluster, "operator"));
+}
+
+absl::Status Exited(const pb::LocalNode& node) {
+  const std::string log = ReadFile(node.log()).value_or("");
+  const std::string_view text = absl::StripTrailingAsciiWhitespace(log);
+  return absl::AbortedError(
+      absl::StrCat(node.name(), " exited. ", node.log(), " ends with:\n", text.substr(text.rfind('\n') + 1)));
+}
+
+// Repeats `attempt` until it succeeds, `timeout` passes or one of `watched` exits.
+absl::Status Retry(const LocalNodes& watched, absl::Duration timeout,
+                   absl::FunctionRef<absl::Status()> attempt) {
+  for (const absl::Time deadline = absl::Now() + timeout;; absl::SleepFor(absl::Milliseconds(50))) {
+    const absl::Status status = attempt();
+    for (const pb::LocalNode* node : watched) {
+      if (!IsRunning(*node)) return Exited(*node);
+    }
+    if (status.ok() || absl::Now() >= deadline) return status;
+  }
+}
+
+// Copies each replica's shard from `status`, and says what is still missing.
+absl::Status NoteShards(const pb::ClusterStatus& status, const LocalNodes& awaited,
+                        pb::LocalCluster& cluster) {
+  std::map<std::string_view, const pb::ClusterStatus::Node*> live;
+  uint32_t placed = 0;
+  for (const pb::ClusterStatus::Node& node : status.nodes()) {
+    if (!node.live()) continue;
+    live[node.name()] = &node;
+    placed += node.has_shard() ? 1 : 0;
+  }
+  for (pb::LocalNode& node : *cluster.mutable_nodes()) {
+    if (!live.contains(node.name())) continue;
+    node.clear_shard();
+    if (live[node.name()]->has_shard()) node.set_shard(live[node.name()]->shard());
+  }
+  const bool full = placed >= cluster.shards() * cluster.replicas();
+  for (const pb::LocalNode* node : awaited) {
+    if (!Joins(node)) continue;
+    if (!live.contains(node->name()) || (node->role() == kReplicaRole && !node->has_shard() && !full)) {
+      return absl::UnavailableError(absl::StrCat(node->name(), " has not joined; see ", node->log()));
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+LocalNodes AllNodes(pb::LocalCluster& cluster) {
+  return {cluster.mutable_nodes()->pointer_begin(), cluster.mutable_nodes()->pointer_end()};
+}
+
+absl::Status Launcher::Start(const LocalNodes& nodes) {
+  const LocalNodes store = WithRole(nodes, kStoreRole);
+  RETURN_IF_ERROR(SpawnAll(store));
+  RETURN_IF_ERROR(StartEtcd(WithRole(nodes, kEtcdRole)));
+  if (!store.empty())
+    RETURN_IF_ERROR(Retry(store, kPatience, [&] { return PrepareS3Bucket(cluster_.store()); }));
+
+  const LocalNodes ours = Select(
+      nodes, [](const pb::LocalNode& node) { return node.role() != kStoreRole && node.role() != kEtcdRole; });
+  RETURN_IF_ERROR(SpawnAll(ours));
+  return AwaitHttp(ours, &pb::LocalNode::http, "/healthz");
+}
+
+absl::Status Launcher::RecoverLostRecord() {
+  ASSIGN_OR_RETURN(Operator cluster, OpenOperator(cluster_));
+  ASSIGN_OR_RETURN(const bool has_past, cluster.catalog().HasPast());
+  // Any other trouble with etcd shows while the nodes join.
+  if (!has_past || !absl::IsNotFound(cluster.ReadConfig().status())) return absl::OkStatus();
+  const bool own_store =
+      Path(cluster_.store()) == directory_ / "store" || !HttpAddresses(cluster_, kStoreRole).empty();
+  if (own_store) return cluster.Recover().status();
+  // Two etcds on one store would each acknowledge cutovers that the other's gateways never hear of.
+  return absl::FailedPreconditionError(absl::StrCat(
+      cluster_.store(), " holds a cluster that this etcd does not know, and that may be running elsewhere. ",
+      "If it is not, run `genpin cluster restart --dir ", directory_.string(),
+      "` and `genpin recover --cluster ", directory_.string(), "`"));
+}
+
+absl::Status Launcher::AwaitJoined(const LocalNodes& nodes, absl::Duration timeout) {
+  if (std::ranges::none_of(nodes, Joins)) return absl::OkStatus();
+  ASSIGN_OR_RETURN(Operator cluster, OpenOperator(cluster_));
+  const absl::Status joined = Retry(nodes, timeout, [&] {
+    ASSIGN_OR_RETURN(const pb::ClusterStatus status, cluster.ReadStatus());
+    return NoteShards(status, nodes, cluster_);
+  });
+  RETURN_IF_ERROR(WriteClusterFile(directory_, cluster_));
+  return joined;
+}
+
+absl::Status Launcher::SpawnAll(const LocalNodes& nodes, const std::vector<std::string>& more_args) {
+  if (nodes.empty()) return absl::OkStatus();
+  absl::Status status;
+  for (pb::LocalNode* node : nodes) {
+    std::filesystem::create_directories(Path(node->log()).parent_path());
+    if (std::filesystem::create_directories(node->data_dir())) {
+      std::filesystem::permissions(node->data_dir(), std::filesystem::perms::owner_all);
+    }
+    status = Spawn(*node, ports_.claims(), more_args);
+    if (!status.ok()) break;
+  }
+  // Before any wait, so that `cluster down` finds the processes even if this command is interrupted.
+  status.Update(WriteClusterFile(directory_, cluster_));
+  return status;
+}
+
+absl::Status Launcher::StartEtcd(const LocalNodes& members) {
+  const LocalNodes intact = Select(WithRole(AllNodes(cluster_), kEtcdRole), HasEtcdData);
+  const LocalNodes empty = Select(members, std::not_fn(HasEtcdData));
+  RETURN_IF_ERROR(SpawnAll(Select(members, HasEtcdData)));
+  if (empty.size() == 1 && intact.size() == 2) {
+    const absl::Status replaced =
+        Retry(intact, kPatience, [&] { return ReplaceEtcdMember(cluster_, *empty[0], *intact[0]); });
+    RETURN_IF_ERROR(Annotate(replaced, empty[0]->name() + " is empty, and can join only the other two"));
+    RETURN_IF_ERROR(SpawnAll(empty, {"--initial-cluster-state=existing"}));
+  } else {
+    RETURN_IF_ERROR(SpawnAll(empty));
+  }
+  // A member serves clients only once there is a quorum, which may depend on members not started here.
+  if (members.size() == 1) return AwaitHttp(members, &pb::LocalNode::peer, "/version");
+  return AwaitHttp(members, &pb::LocalNode::http, "/health");
+}
+
+absl::Status Launcher::AwaitHttp(const LocalNodes& nodes, Port port, std::string_view path) {
+  const Security security = SecurityOf(cluster_, "operator");
+  for (pb::LocalNode* node : nodes) {
+    RETURN_IF_ERROR(Retry({node}, kPatience, [&] {
+      return Annotate(CallLocalHttp(security, (node->*port)(), path).status(),
+                      absl::StrCat(node->name(), " does not answer; see ", node->log()));
+    }));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace genpin

@@ -1,0 +1,29 @@
+// Whether a tower's vectors mean anything to an index. Names and checksums cannot show that.
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "genpin/v1/candidates.pb.h"
+#include "search/index/local_index.h"
+
+namespace genpin {
+
+// How often an item from a user's own history wins. Ties count half, so chance is 0.5.
+struct Affinity {
+  size_t users = 0;  // who watched an item that is in the index
+  double over_random = 0;
+  // Against the items that others watched, by what sets the user apart from the mean user. A wrong
+  // pair beats random items whenever its mean user happens to point towards the popular ones; it
+  // does not beat these. Absent if there are too few users to tell.
+  std::optional<double> over_others;
+};
+
+// Users share their topics, so a wrong pair does not average out to 0.5 however many there are.
+inline constexpr double kLeastAffinity = 0.6;
+
+// `vectors` [requests, dim] are the tower's.
+Affinity MeasureAffinity(const LocalIndex& index, std::span<const v1::CandidatesRequest> requests,
+                         std::span<const float> vectors);
+
+}  // namespace genpin

@@ -1,0 +1,97 @@
+#include "commands/publish/artifacts.h"
+
+#include <algorithm>
+#include <atomic>
+#include <vector>
+
+#include "absl/strings/str_format.h"
+#include "base/parallel_try.h"
+#include "base/sha256.h"
+#include "base/status.h"
+#include "rollout/manifest/manifest.h"
+
+namespace genpin {
+namespace {
+
+// Enough to fill a link, and few enough to leave the store to the gateways' permit rounds.
+constexpr size_t kUploadsAtOnce = 8;
+
+absl::StatusOr<pb::FileRef> Measure(const Path& directory, const std::string& name) {
+  pb::FileRef file;
+  file.set_name(name);
+  ASSIGN_OR_RETURN(*file.mutable_sha256(), Sha256OfFile(directory / name));
+  file.set_bytes(std::filesystem::file_size(directory / name));
+  return file;
+}
+
+absl::Status Verify(const Path& directory, const pb::FileRef& expected) {
+  const absl::StatusOr<pb::FileRef> found = Measure(directory, expected.name());
+  std::string problem;
+  if (!found.ok()) {
+    problem = absl::IsNotFound(found.status())
+                  ? "is missing"
+                  : absl::StrCat("is unreadable (", found.status().message(), ")");
+  } else if (found->bytes() < expected.bytes()) {
+    problem = absl::StrFormat("is truncated, at %d of %d bytes", found->bytes(), expected.bytes());
+  } else if (found->sha256() != expected.sha256() || found->bytes() != expected.bytes()) {
+    problem = "was altered after the build: its checksum differs";
+  } else {
+    return absl::OkStatus();
+  }
+  return absl::DataLossError(absl::StrFormat("%s %s; copy or build the index again",
+                                             (directory / expected.name()).string(), problem));
+}
+
+}  // namespace
+
+absl::StatusOr<std::map<std::string, Path>> ChecksumFiles(const Path& tower_directory,
+                                                          const Path& index_directory, pb::Manifest& manifest,
+                                                          const Progress& progress) {
+  const size_t of_tower = manifest.tower_files_size();
+  std::vector<pb::FileRef> files = AllFiles(manifest);
+  std::atomic<size_t> done = 0;
+  RETURN_IF_ERROR(ParallelTry(files.size(), [&](size_t i) -> absl::Status {
+    if (i < of_tower) {
+      ASSIGN_OR_RETURN(files[i], Measure(tower_directory, files[i].name()));
+    } else {
+      RETURN_IF_ERROR(Verify(index_directory, files[i]));
+    }
+    progress("Checking files", static_cast<double>(++done) / static_cast<double>(files.size()));
+    return absl::OkStatus();
+  }));
+  std::copy_n(files.begin(), of_tower, manifest.mutable_tower_files()->begin());
+  std::map<std::string, Path> sources;
+  for (size_t i = 0; i < files.size(); ++i) {
+    sources[files[i].sha256()] = (i < of_tower ? tower_directory : index_directory) / files[i].name();
+  }
+  return sources;
+}
+
+absl::Status UploadFiles(const StoreLayout& catalog, const pb::Manifest& manifest,
+                         const std::map<std::string, Path>& sources, const Progress& progress) {
+  // The largest go first, so that none is left to finish alone. Equal files go once.
+  std::vector<pb::FileRef> files = AllFiles(manifest);
+  std::ranges::sort(files, std::greater(),
+                    [](const pb::FileRef& file) { return std::pair(file.bytes(), file.sha256()); });
+  files.erase(std::ranges::unique(files, {}, &pb::FileRef::sha256).begin(), files.end());
+  double total = 0;
+  for (const pb::FileRef& file : files) total += static_cast<double>(file.bytes());
+
+  std::atomic<size_t> next = 0;
+  std::atomic<uint64_t> done = 0;
+  progress("Uploading", 0);
+  return ParallelTry(kUploadsAtOnce, [&](size_t) {
+    for (size_t i = next++; i < files.size(); i = next++) {
+      const Path& source = sources.at(files[i].sha256());
+      if (const absl::Status status = catalog.PutFile(files[i], source); !status.ok()) {
+        next = files.size();
+        return Annotate(status,
+                        absl::StrCat("nothing was staged, since ", source.string(), " could not be stored"));
+      }
+      progress("Uploading", static_cast<double>(done += files[i].bytes()) / total);
+    }
+    return absl::OkStatus();
+  });
+}
+
+}  // namespace genpin

@@ -1,0 +1,24 @@
+// The files of a manifest, on the publisher's disk.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "absl/status/statusor.h"
+#include "base/file.h"
+#include "base/progress.h"
+#include "genpin/internal/manifest.pb.h"
+#include "rollout/record/store_layout.h"
+
+namespace genpin {
+
+// Fills in the size and digest of the tower's files, and verifies those of the index's.
+// Returns each file's path, by digest.
+absl::StatusOr<std::map<std::string, Path>> ChecksumFiles(const Path& tower_directory,
+                                                          const Path& index_directory, pb::Manifest& manifest,
+                                                          const Progress& progress);
+
+absl::Status UploadFiles(const StoreLayout& catalog, const pb::Manifest& manifest,
+                         const std::map<std::string, Path>& sources, const Progress& progress);
+
+}  // namespace genpin

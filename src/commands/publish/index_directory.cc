@@ -1,0 +1,97 @@
+#include "commands/publish/index_directory.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <mutex>
+#include <set>
+
+#include "absl/strings/str_format.h"
+#include "base/status.h"
+#include "commands/input/npy.h"
+#include "search/index/local_index.h"
+
+namespace genpin {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kItemShards = "item_shards.npy";
+
+// Keeps Abandon from running between the two renames of Finish.
+std::mutex& Moving() {
+  static std::mutex mutex;
+  return mutex;
+}
+
+// Replacing deletes the directory's content, so all of it must be ours.
+absl::Status CheckReplaceable(const Path& out) {
+  if (!fs::exists(out)) return absl::OkStatus();
+  if (!fs::is_directory(out)) {
+    return absl::FailedPreconditionError(absl::StrCat(out.string(), " is a file; give --out a directory"));
+  }
+  std::set<Path> ours;
+  if (const absl::StatusOr<pb::IndexDescription> earlier = ReadIndexDescription(out); earlier.ok()) {
+    ours = {"index.json", kItemShards, earlier->routing().name()};
+    for (const pb::FileRef& shard : earlier->shards()) ours.insert(shard.name());
+  }
+  for (const fs::directory_entry& entry : fs::directory_iterator(out)) {
+    if (ours.contains(entry.path().filename())) continue;
+    return absl::FailedPreconditionError(
+        absl::StrFormat("%s holds %s, which is not part of a readable index; give --out a directory of its "
+                        "own, or empty this one",
+                        out.string(), entry.path().filename().string()));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<IndexDirectory> IndexDirectory::Begin(const Path& out) try {
+  Path target = fs::weakly_canonical(fs::absolute(out));
+  if (!target.has_filename()) target = target.parent_path();
+  RETURN_IF_ERROR(CheckReplaceable(target));
+  const Path workplace = target.parent_path() / absl::StrCat(".", target.filename().string(), ".unfinished");
+  fs::create_directories(workplace);
+  ASSIGN_OR_RETURN(File lock, File::Open(workplace, O_RDONLY | O_DIRECTORY));
+  if (flock(lock.descriptor(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
+    return absl::FailedPreconditionError(
+        absl::StrCat("another build is writing ", out.string(), "; wait for it to end"));
+  }
+  for (const fs::directory_entry& left : fs::directory_iterator(workplace)) fs::remove_all(left);
+  IndexDirectory directory(std::move(target), std::move(lock));
+  fs::create_directory(directory.fresh());
+  return directory;
+} catch (const fs::filesystem_error& error) {
+  return absl::ErrnoToStatus(error.code().value(), absl::StrCat("cannot write ", error.path1().string()));
+}
+
+IndexDirectory::~IndexDirectory() {
+  std::error_code ignored;
+  if (lock_.descriptor() >= 0) fs::remove_all(workplace(), ignored);
+}
+
+absl::Status IndexDirectory::Finish(std::span<const uint16_t> item_shards) const {
+  RETURN_IF_ERROR(WriteFileAtomically(fresh() / kItemShards, ToNpy(item_shards)));
+  RETURN_IF_ERROR(CheckReplaceable(out_));
+  const std::scoped_lock lock(Moving());
+  const Path earlier = workplace() / "earlier";
+  if ((rename(out_.c_str(), earlier.c_str()) != 0 && errno != ENOENT) ||
+      rename(fresh().c_str(), out_.c_str()) != 0) {
+    const int error = errno;
+    rename(earlier.c_str(), out_.c_str());
+    return absl::ErrnoToStatus(error, absl::StrCat("cannot replace ", out_.string()));
+  }
+  return SyncDirectory(out_.parent_path());
+}
+
+void IndexDirectory::Abandon(const Path& workplace) {
+  const std::scoped_lock lock(Moving());
+  // A file that the build creates meanwhile makes a removal fail.
+  std::error_code error;
+  do {
+    fs::remove_all(workplace, error);
+  } while (error == std::errc::directory_not_empty);
+}
+
+}  // namespace genpin

@@ -1,0 +1,133 @@
+#include "commands/publish/publish.h"
+
+#include "absl/strings/str_format.h"
+#include "base/status.h"
+#include "commands/publish/artifacts.h"
+#include "commands/publish/tower_trial.h"
+#include "rollout/manifest/manifest.h"
+#include "rollout/operator/reservation.h"
+#include "search/index/calibrate.h"
+#include "search/index/local_index.h"
+
+namespace genpin {
+namespace {
+
+template <typename... Args>
+absl::Status Refuse(const absl::FormatSpec<Args...>& format, const Args&... args) {
+  return absl::FailedPreconditionError(absl::StrFormat(format, args...));
+}
+
+absl::Status CheckRunAndDim(const PublishOptions& options, const Tower& tower,
+                            const pb::IndexDescription& index) {
+  const std::string name = options.tower;
+  const std::string& run = tower.training_run().empty() ? options.tower_run : tower.training_run();
+  if (run.empty()) {
+    return Refuse("tower %s names no training run; set its metadata training_run, or give --tower-run", name);
+  }
+  if (!options.tower_run.empty() && options.tower_run != run) {
+    return Refuse(
+        "tower %s is from training run \"%s\", not \"%s\"; leave out --tower-run, which is for a tower "
+        "without metadata",
+        name, run, options.tower_run);
+  }
+  if (run != index.training_run()) {
+    return Refuse(
+        "tower %s is from training run \"%s\", but index %s is from \"%s\"; publish the tower and index of "
+        "one run",
+        name, run, options.index.string(), index.training_run());
+  }
+  if (tower.dim() != index.dim()) {
+    return Refuse(
+        "tower %s gives %d dimensions, but index %s has %d; build the index from this tower's item vectors",
+        name, tower.dim(), options.index.string(), index.dim());
+  }
+  return absl::OkStatus();
+}
+
+std::string Describe(const Affinity& affinity) {
+  std::string text = absl::StrFormat("a user's own items score above random items %.0f%% of the time",
+                                     100 * affinity.over_random);
+  if (affinity.over_others)
+    absl::StrAppendFormat(&text, ", and above other users' items %.0f%%", 100 * *affinity.over_others);
+  return text;
+}
+
+absl::Status CheckAffinity(const PublishOptions& options, const Affinity& affinity) {
+  constexpr std::string_view kOverride = "or give --allow-weak-pair if the model is meant to be so";
+  if (options.allow_weak_pair) return absl::OkStatus();
+  if (affinity.users == 0) {
+    return Refuse("no item in %s is in index %s, so the pair cannot be checked; use the same ids in both, %s",
+                  options.histories.string(), options.index.string(), kOverride);
+  }
+  if (std::min(affinity.over_random, affinity.over_others.value_or(1)) < kLeastAffinity) {
+    return Refuse(
+        "tower %s and index %s do not belong together: %s, where chance is 50%% and a pair needs %.0f%%; "
+        "export both from one checkpoint, with the ids in the vectors' order, %s",
+        options.tower.string(), options.index.string(), Describe(affinity), 100 * kLeastAffinity, kOverride);
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<CheckedPair> CheckPair(const PublishOptions& options, uint32_t shards,
+                                      const Progress& progress) {
+  CheckedPair pair;
+  pb::Manifest& manifest = pair.manifest;
+  ASSIGN_OR_RETURN(*manifest.mutable_index(), ReadIndexDescription(options.index));
+  if (std::cmp_not_equal(manifest.index().shards_size(), shards)) {
+    return Refuse("index %s has %d shards, but the cluster has %d; build it again with --shards %d",
+                  options.index.string(), manifest.index().shards_size(), shards, shards);
+  }
+  ASSIGN_OR_RETURN(const std::unique_ptr<Tower> tower, Tower::Load(options.tower));
+  RETURN_IF_ERROR(CheckRunAndDim(options, *tower, manifest.index()));
+  manifest.set_format(kManifestFormat);
+  manifest.set_training_run(manifest.index().training_run());
+  for (const std::string& name : tower->files()) manifest.add_tower_files()->set_name(name);
+  ASSIGN_OR_RETURN(pair.sources,
+                   ChecksumFiles(options.tower.parent_path(), options.index, manifest, progress));
+
+  progress("Trying the tower", 0);
+  ASSIGN_OR_RETURN(const TowerTrial trial, TryTower(*tower, options.tower, options.histories));
+  manifest.mutable_tower_answers()->Add(trial.known_answers.begin(), trial.known_answers.end());
+  manifest.set_tower_cpu_us(trial.cpu_us);
+  progress("Trying the tower", 1);
+
+  ASSIGN_OR_RETURN(const std::unique_ptr<LocalIndex> index, LocalIndex::Open(options.index));
+  pair.affinity = MeasureAffinity(*index, trial.requests, trial.vectors);
+  RETURN_IF_ERROR(CheckAffinity(options, pair.affinity));
+  ASSIGN_OR_RETURN(*manifest.mutable_calibration(),
+                   Calibrate(*index, trial.vectors, options.exact, progress));
+  return pair;
+}
+
+std::string Report(const CheckedPair& pair) {
+  const pb::Manifest& manifest = pair.manifest;
+  const pb::Calibration& calibration = manifest.calibration();
+  std::string text =
+      absl::StrFormat("Training run \"%s\": %d items of %d dimensions.\n", manifest.training_run(),
+                      manifest.index().items(), manifest.index().dim());
+  if (pair.affinity.users > 0) absl::StrAppendFormat(&text, "Pairing: %s.\n", Describe(pair.affinity));
+  if (calibration.settings().exact()) text += "Every request scans the whole catalog.\n";
+  if (!calibration.reports().empty())
+    text += "Recall against exact search:\n  queries    mean      1%   worst  scanned\n";
+  for (const pb::RecallReport& report : calibration.reports()) {
+    absl::StrAppendFormat(&text, "  %7d  %.4f  %.4f  %.4f  %6.1f%%  %s\n", report.count(), report.mean(),
+                          report.p1(), report.worst(), 100 * report.scanned_share(), report.queries());
+  }
+  absl::StrAppendFormat(
+      &text, "Expected CPU for a request, in microseconds: tower %.0f, plan and merge %.0f, scan %.0f.",
+      manifest.tower_cpu_us(), calibration.gateway_cpu_us(), calibration.replica_cpu_us());
+  return text;
+}
+
+absl::StatusOr<uint64_t> StoreAndStage(Operator& cluster, const CheckedPair& pair,
+                                       const StageOptions& options, const Progress& progress) {
+  const StoreLayout catalog = cluster.catalog();
+  ASSIGN_OR_RETURN(const Reservation reservation, Reservation::Make(catalog, pair.manifest));
+  RETURN_IF_ERROR(UploadFiles(catalog, pair.manifest, pair.sources, progress));
+  ASSIGN_OR_RETURN(const std::string digest, catalog.PutManifest(pair.manifest));
+  return cluster.Stage(digest, options);
+}
+
+}  // namespace genpin

@@ -1,1 +1,0 @@
-genpin_library(control genpin_base genpin_proto genpin_generation genpin_store genpin_rpc)

@@ -1,2 +1,0 @@
-genpin_library(frontend genpin_http genpin_json genpin_rpc genpin_proto)
-target_link_libraries(frontend_test PRIVATE genpin_grpc_stubs)

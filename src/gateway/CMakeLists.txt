@@ -1,1 +1,0 @@
-genpin_library(gateway genpin_wire genpin_node genpin_index genpin_tower genpin_frontend)

@@ -1,1 +1,0 @@
-genpin_library(generation genpin_base genpin_proto)

@@ -1,0 +1,2 @@
+find_package(prometheus-cpp CONFIG REQUIRED)
+genpin_library(frames genpin_base genpin_manifest genpin_net prometheus-cpp::core OpenSSL::SSL)

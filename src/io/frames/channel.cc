@@ -1,0 +1,255 @@
+#include "io/frames/channel.h"
+
+#include <boost/asio/connect.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/read.hpp>
+#include <deque>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "io/frames/bulk_tls.h"
+#include "io/tls/address.h"
+
+namespace genpin {
+namespace {
+
+namespace asio = boost::asio;
+using asio::ip::tcp;
+using boost::system::error_code;
+
+absl::Status Broken(const error_code& error) { return absl::UnavailableError(error.message()); }
+
+// Bytes drawn from a budget, and returned on destruction.
+class BudgetShare {
+ public:
+  BudgetShare(std::shared_ptr<ByteBudget> budget, size_t bytes)
+      : budget_(std::move(budget)), bytes_(static_cast<int64_t>(bytes)), fits_((*budget_ -= bytes_) >= 0) {}
+  BudgetShare(const BudgetShare&) = delete;
+  BudgetShare& operator=(const BudgetShare&) = delete;
+  ~BudgetShare() { *budget_ += bytes_; }
+
+  bool fits() const { return fits_; }
+
+ private:
+  std::shared_ptr<ByteBudget> budget_;
+  int64_t bytes_;
+  bool fits_;
+};
+
+struct Body {
+  Body(std::shared_ptr<ByteBudget> budget, size_t size) : share(std::move(budget), size) {}
+
+  BudgetShare share;
+  std::unique_ptr<char[]> bytes;  // not a vector, which would zero them first
+};
+
+struct QueuedFrame {
+  QueuedFrame(std::shared_ptr<ByteBudget> budget, size_t size, Frame sent)
+      : share(std::move(budget), size), head(EncodeHead(sent)), frame(std::move(sent)) {}
+
+  BudgetShare share;
+  std::string head;
+  Frame frame;
+  std::string sealed;  // under TLS, the head and the sections once their turn has come
+};
+
+class TcpChannel final : public Channel, public std::enable_shared_from_this<TcpChannel> {
+ public:
+  TcpChannel(tcp::socket socket, ChannelOptions options)
+      : socket_(std::move(socket)), options_(std::move(options)) {
+    if (options_.tls != nullptr) tls_.emplace(socket_, *options_.tls);
+  }
+
+  void Dial(const std::string& address) {
+    const absl::StatusOr<HostPort> peer = HostPort::Parse(address);
+    if (!peer.ok()) return FailSoon(peer.status());
+    auto resolver = std::make_shared<tcp::resolver>(socket_.get_executor());
+    resolver->async_resolve(peer->host, std::to_string(peer->port),
+                            Then([this, resolver](const tcp::resolver::results_type& found) {
+                              asio::async_connect(socket_, found, Then([this](const tcp::endpoint&) {
+                                                    Open(asio::ssl::stream_base::client);
+                                                  }));
+                            }));
+  }
+
+  void Open(asio::ssl::stream_base::handshake_type side) {
+    error_code ignored;  // a socket that has already failed fails again on the first read
+    std::ignore = socket_.set_option(tcp::no_delay(true), ignored);
+    std::ignore = socket_.set_option(tcp::socket::keep_alive(true), ignored);
+    auto begin = [this] {
+      error_code error;
+      if (tls_) tls_->Begin(error);
+      if (error) return Fail(Broken(error));
+      ReadHeader(0);
+      WriteQueued();
+    };
+    if (tls_) return tls_->async_handshake(side, Then(begin));
+    begin();
+  }
+
+  void Send(Frame frame) override {
+    if (closed_) return;
+    size_t bytes = sizeof(QueuedFrame) + sizeof(FrameHeader);
+    for (const std::string_view section : frame.sections) bytes += section.size();
+    if (!queue_.emplace_back(options_.budget, bytes, std::move(frame)).share.fits()) {
+      return FailSoon(absl::ResourceExhaustedError("too many frames wait to be sent"));
+    }
+    if (idle_) WriteQueued();
+  }
+
+  void Close() override {
+    closed_ = true;
+    error_code ignored;
+    std::ignore = socket_.close(ignored);
+  }
+
+  std::optional<Instant> owed_since() const override { return owed_since_; }
+
+ private:
+  // A completion handler that keeps the channel alive, and goes on to `next` unless it has failed.
+  template <typename Next>
+  struct Continuation {
+    template <typename... Results>
+    void operator()(const error_code& error, const Results&... results) {
+      if (error) return channel->Fail(Broken(error));
+      if (!channel->closed_) next(results...);
+    }
+
+    std::shared_ptr<TcpChannel> channel;
+    Next next;
+  };
+
+  template <typename Next>
+  Continuation<Next> Then(Next next) {
+    return {shared_from_this(), std::move(next)};
+  }
+
+  void Fail(const absl::Status& status) {
+    if (closed_) return;
+    Close();
+    options_.on_close(status);
+  }
+
+  void FailSoon(const absl::Status& status) {
+    asio::post(socket_.get_executor(), [self = shared_from_this(), status] { self->Fail(status); });
+  }
+
+  // Reads `needed` bytes or more. Asio's own conditions would cut the reads into 64 KiB.
+  template <typename Buffers, typename Next>
+  void Read(const Buffers& buffers, size_t needed, Next next) {
+    auto more = [needed](const error_code& error, size_t read) -> size_t {
+      return error || read >= needed ? 0 : kMaxBodyBytes;
+    };
+    if (tls_) return asio::async_read(*tls_, buffers, more, Then(std::move(next)));
+    asio::async_read(socket_, buffers, more, Then(std::move(next)));
+  }
+
+  // The first `have` bytes of it came with the last body.
+  void ReadHeader(size_t have) {
+    if (have == sizeof next_header_) return ReadBody();
+    Read(asio::buffer(&next_header_, sizeof next_header_) + have, sizeof next_header_ - have,
+         [this](size_t) { ReadBody(); });
+  }
+
+  void ReadBody() {
+    const FrameHeader header = next_header_;
+    if (const absl::Status status = CheckHeader(header); !status.ok()) return Fail(status);
+    if (!greeted_ && header.body_bytes != 0) {
+      return Fail(absl::InvalidArgumentError("the first frame is not empty"));
+    }
+    if (header.body_bytes == 0) return Receive(header, {}, nullptr, 0);
+    auto body = std::make_shared<Body>(options_.budget, header.body_bytes);
+    if (!body->share.fits()) return Fail(absl::ResourceExhaustedError("too many frames wait"));
+    body->bytes = std::make_unique_for_overwrite<char[]>(header.body_bytes);
+    owed_since_ = BootClock::now();
+    if (tls_) return ReadRecords(header, body, 0);
+    // Asking for the next header too shows when the socket is empty, which saves a system call.
+    const std::array buffers = {asio::buffer(body->bytes.get(), header.body_bytes),
+                                asio::buffer(&next_header_, sizeof next_header_)};
+    Read(buffers, header.body_bytes, [this, header, body](size_t read) {
+      Receive(header, {body->bytes.get(), header.body_bytes}, body, read - header.body_bytes);
+    });
+  }
+
+  void ReadRecords(const FrameHeader& header, const std::shared_ptr<Body>& body, size_t have) {
+    const asio::mutable_buffer whole(body->bytes.get(), header.body_bytes);
+    error_code error;
+    have += tls_->ReadAvailable(whole + have, error);
+    if (error) return Fail(Broken(error));
+    if (have == whole.size()) return Receive(header, {body->bytes.get(), have}, body, 0);
+    Read(whole + have, 1,
+         [this, header, body, have](size_t read) { ReadRecords(header, body, have + read); });
+  }
+
+  void Receive(const FrameHeader& header, std::string_view body, std::shared_ptr<const void> storage,
+               size_t read_ahead) {
+    auto sections = SplitBody(body, header.sections);
+    if (!sections.ok()) return Fail(sections.status());
+    greeted_ = true;
+    owed_since_.reset();
+    options_.on_frame({header, *std::move(sections), std::move(storage)});
+    if (!closed_) ReadHeader(read_ahead);
+  }
+
+  void WriteQueued() {
+    idle_ = queue_.empty();
+    if (idle_) return;
+    QueuedFrame& next = queue_.front();
+    buffers_.assign({asio::buffer(next.head)});
+    for (const std::string_view section : next.frame.sections) buffers_.push_back(asio::buffer(section));
+    if (tls_) {
+      error_code error;
+      next.sealed = tls_->Seal(buffers_, error);
+      if (error) return FailSoon(Broken(error));
+      buffers_.assign({asio::buffer(next.sealed)});
+    }
+    Write(buffers_);
+  }
+
+  // Not async_write, which gathers at most 16 buffers into a system call.
+  void Write(std::span<asio::const_buffer> buffers) {
+    auto next = Then([this, buffers](size_t written) mutable {
+      for (; !buffers.empty() && written >= buffers.front().size(); buffers = buffers.subspan(1)) {
+        written -= buffers.front().size();
+      }
+      if (buffers.empty()) {
+        queue_.pop_front();
+        return WriteQueued();
+      }
+      buffers.front() += written;
+      Write(buffers);
+    });
+    socket_.async_write_some(buffers, std::move(next));
+  }
+
+  tcp::socket socket_;
+  std::optional<BulkTls> tls_;
+  ChannelOptions options_;
+  bool closed_ = false;
+
+  FrameHeader next_header_;
+  bool greeted_ = false;
+  std::optional<Instant> owed_since_ = BootClock::now();
+
+  std::deque<QueuedFrame> queue_;
+  std::vector<asio::const_buffer> buffers_;  // of the queue's front
+  bool idle_ = false;                        // connected, and not writing
+};
+
+}  // namespace
+
+std::shared_ptr<Channel> Channel::Connect(asio::io_context& io, const std::string& address,
+                                          ChannelOptions options) {
+  auto channel = std::make_shared<TcpChannel>(tcp::socket(io), std::move(options));
+  channel->Dial(address);
+  return channel;
+}
+
+std::shared_ptr<Channel> Channel::Accept(tcp::socket socket, ChannelOptions options) {
+  auto channel = std::make_shared<TcpChannel>(std::move(socket), std::move(options));
+  channel->Open(asio::ssl::stream_base::server);
+  return channel;
+}
+
+}  // namespace genpin

@@ -1,0 +1,143 @@
+#include "io/frames/channel.h"
+
+#include <gtest/gtest.h>
+
+#include <boost/asio/write.hpp>
+
+#include "absl/strings/str_cat.h"
+#include "io/tls/asio.h"
+#include "io/tls/certificates.h"
+
+namespace genpin {
+namespace {
+
+using boost::asio::ip::tcp;
+
+class ChannelTest : public testing::Test {
+ protected:
+  static constexpr int64_t kBudget = 64 << 20;
+
+  ChannelTest() {
+    acceptor_.async_accept([this](const boost::system::error_code&, tcp::socket socket) {
+      server_ = Channel::Accept(std::move(socket),
+                                {.tls = server_tls_.get(),
+                                 .budget = budget_,
+                                 .on_frame = [this](Frame frame) { frames_.push_back(frame); },
+                                 .on_close = [this](const absl::Status& why) { closed_ = why; }});
+    });
+  }
+
+  void RunUntil(const std::function<bool()>& done) {
+    while (!done()) ASSERT_GT(io_.run_one_for(std::chrono::seconds(30)), 0);
+  }
+
+  void SendRaw(const std::string& bytes) {
+    if (!raw_.is_open()) raw_.connect(acceptor_.local_endpoint());
+    boost::asio::write(raw_, boost::asio::buffer(bytes));
+  }
+
+  static std::string Bytes(const FrameHeader& header) {
+    return {reinterpret_cast<const char*>(&header), sizeof header};
+  }
+
+  std::shared_ptr<Channel> Connect() {
+    return Channel::Connect(io_, absl::StrCat("127.0.0.1:", acceptor_.local_endpoint().port()),
+                            {.tls = client_tls_.get(), .budget = std::make_shared<ByteBudget>(kBudget)});
+  }
+
+  void UseTls() {
+    const Path certs = Path(testing::TempDir()) / absl::StrCat("channel-certs-", getpid());
+    ASSERT_TRUE(MakeCertificates(certs, {}).ok());
+    const Security node{.tls_dir = certs / "node"};
+    server_tls_ = TlsServerContext(node, Audience::kMembers).value();
+    client_tls_ = TlsClientContext(node).value();
+    std::filesystem::remove_all(certs);
+  }
+
+  TlsContext server_tls_;
+  TlsContext client_tls_;
+  boost::asio::io_context io_;
+  tcp::acceptor acceptor_{io_, {boost::asio::ip::address_v4::loopback(), 0}};
+  tcp::socket raw_{io_};
+  std::shared_ptr<ByteBudget> budget_ = std::make_shared<ByteBudget>(kBudget);
+  std::shared_ptr<Channel> server_;
+  std::vector<Frame> frames_;
+  absl::Status closed_;
+};
+
+class EitherChannelTest : public ChannelTest, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    if (GetParam()) UseTls();
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Tls, EitherChannelTest, testing::Bool());
+
+TEST_P(EitherChannelTest, CarriesFramesLargerThanTheSocketBuffersInOrder) {
+  std::string large(10 << 20, 'x');
+  for (size_t i = 0; i < large.size(); ++i) large[i] = static_cast<char>(i % 251);
+  const auto client = Connect();
+  const std::vector<std::vector<std::string_view>> sent = {{}, {"a", large, "", large}, {}, {"b"}, {"c"}};
+  for (const auto& sections : sent) client->Send({.sections = sections});
+  RunUntil([&] { return frames_.size() == sent.size(); });
+  for (size_t i = 0; i < sent.size(); ++i) EXPECT_TRUE(frames_[i].sections == sent[i]) << i;
+  frames_.clear();
+  io_.poll();
+  EXPECT_EQ(*budget_, kBudget);
+}
+
+// A replica may scan between any two turns of its loop.
+TEST_P(EitherChannelTest, TakesFewerTurnsOfTheLoopThanAFrameHasRecords) {
+  constexpr size_t kRecords = 25;
+  constexpr size_t kFrames = 20;
+  const std::string section(kRecords << 14, 'x');
+  const auto client = Connect();
+  client->Send({});
+  RunUntil([&] { return !frames_.empty(); });
+  size_t turns = 0;
+  for (size_t i = 0; i < kFrames; ++i) {
+    frames_.clear();
+    client->Send({.sections = {section}});
+    RunUntil([&] {
+      ++turns;
+      return !frames_.empty();
+    });
+  }
+  RecordProperty("turns", turns / kFrames);
+  EXPECT_LT(turns / kFrames, kRecords);
+}
+
+TEST_F(ChannelTest, ReassemblesFramesThatComeByteByByte) {
+  const std::string frame = EncodeHead({.sections = {"abc"}}) + "abc";
+  for (const char byte : EncodeHead({}) + frame + frame) {
+    SendRaw({byte});
+    io_.poll();
+  }
+  RunUntil([&] { return frames_.size() == 3; });
+  EXPECT_EQ(frames_[2].sections.at(0), "abc");
+  EXPECT_FALSE(server_->owed_since());
+}
+
+TEST_F(ChannelTest, ClosesOnGarbage) {
+  SendRaw(std::string(1000, 'x'));
+  RunUntil([&] { return !closed_.ok(); });
+  EXPECT_TRUE(absl::IsInvalidArgument(closed_));
+  EXPECT_TRUE(frames_.empty());
+}
+
+TEST_F(ChannelTest, AFirstFrameCannotClaimMemory) {
+  SendRaw(Bytes({.body_bytes = 1000}));
+  RunUntil([&] { return !closed_.ok(); });
+  EXPECT_TRUE(absl::IsInvalidArgument(closed_));
+}
+
+TEST_F(ChannelTest, ClosesRatherThanOverdrawItsBudget) {
+  SendRaw(Bytes({}) + Bytes({.body_bytes = kBudget + 1}));
+  RunUntil([&] { return !closed_.ok(); });
+  EXPECT_TRUE(absl::IsResourceExhausted(closed_));
+  EXPECT_EQ(*budget_, kBudget);
+}
+
+}  // namespace
+}  // namespace genpin

@@ -1,0 +1,233 @@
+#include "io/grpc/server_connection.h"
+
+#include "absl/strings/match.h"
+#include "base/status.h"
+#include "base/text.h"
+#include "io/grpc/wakeups.h"
+
+namespace genpin::rpc {
+namespace {
+
+constexpr size_t kMaxCalls = 65'536;
+constexpr size_t kMaxBufferedBytes = size_t{512} << 20;
+constexpr std::chrono::seconds kLivenessInterval(20);
+// Clients refuse long headers, and would lose the status code with them.
+constexpr size_t kMaxStatusMessage = 2000;
+constexpr std::string_view kEncodings = "identity,deflate,gzip";
+
+}  // namespace
+
+void ServerCall::Wake() const { WakeBurst::Wake(wakeups_, {connection_, stream_}); }
+
+ServerConnection::ServerConnection(net::Socket socket, Site& site, std::shared_ptr<Wakeups> wakeups,
+                                   uint64_t id, std::function<void()> on_closed)
+    : Connection(Side::kServer, std::move(socket), site.tls),
+      site_(site),
+      wakeups_(std::move(wakeups)),
+      id_(id),
+      on_closed_(std::move(on_closed)) {}
+
+void ServerConnection::Serve() {
+  WatchLiveness(kLivenessInterval);
+  Start();
+}
+
+ServerConnection::Stream* ServerConnection::Find(int32_t id) {
+  const auto found = streams_.find(id);
+  return found == streams_.end() ? nullptr : &found->second;
+}
+
+void ServerConnection::OnHeader(int32_t id, std::string_view name, std::string_view value) {
+  // nghttp2 has checked that a request names one path, and names it before any plain header.
+  if (name == ":path") {
+    Stream& stream = streams_[id];
+    ++site_.calls;
+    if (const auto method = site_.methods.find(value); method != site_.methods.end()) {
+      stream.call = method->second();
+    }
+    return;
+  }
+  Stream* stream = Find(id);
+  if (stream == nullptr) return;
+  if (name == "content-type") {
+    stream->is_grpc = absl::StartsWith(value, "application/grpc");
+  } else if (name == "grpc-encoding") {
+    stream->reader.SetEncoding(value);
+  } else if (name == "grpc-timeout") {
+    if (const std::optional<Duration> timeout = ParseTimeout(value))
+      stream->deadline = BootClock::now() + *timeout;
+  }
+}
+
+void ServerConnection::OnFrameReceived(const nghttp2_frame& frame) {
+  const int32_t id = frame.hd.stream_id;
+  const bool is_request = frame.hd.type == NGHTTP2_HEADERS && frame.headers.cat == NGHTTP2_HCAT_REQUEST;
+  Stream* stream = Find(id);
+  if (stream == nullptr) {
+    if (is_request) nghttp2_submit_rst_stream(session(), NGHTTP2_FLAG_NONE, id, NGHTTP2_PROTOCOL_ERROR);
+    return;
+  }
+  if (is_request) BeginCall(id, *stream);
+  if (stream->begun && EndsStream(frame)) {
+    stream->input_ended = true;
+    Feed(id, *stream);
+  }
+}
+
+void ServerConnection::BeginCall(int32_t id, Stream& stream) {
+  stream.begun = true;
+  if (stream.deadline != Instant::max()) CancelAfter(id, stream.deadline);
+  if (!stream.is_grpc) return End(id, stream, absl::InvalidArgumentError("this port serves only gRPC"));
+  if (!stream.call) return End(id, stream, absl::UnimplementedError("no such method"));
+  stream.call->wakeups_ = wakeups_;
+  stream.call->connection_ = id_;
+  stream.call->stream_ = id;
+  stream.call->deadline_ = stream.deadline;
+  if (site_.calls <= kMaxCalls) return Respond(id, stream);
+  End(id, stream, absl::ResourceExhaustedError("the gateway has too many open calls"));
+  // A client that reads nothing would keep even these refusals open.
+  if (site_.calls > 2 * kMaxCalls) nghttp2_session_terminate_session(session(), NGHTTP2_ENHANCE_YOUR_CALM);
+}
+
+void ServerConnection::OnData(int32_t id, std::string_view bytes) {
+  Stream* stream = Find(id);
+  if (stream == nullptr || !stream->begun || stream->status) return;
+  stream->reader.Append(bytes);
+  stream->withheld_window += bytes.size();
+  Feed(id, *stream);
+}
+
+void ServerConnection::Feed(int32_t id, Stream& stream) {
+  absl::Status status = DeliverMessages(id, stream);
+  if (stream.reader.buffered() > stream.counted_bytes && site_.buffered_bytes > kMaxBufferedBytes) {
+    status.Update(absl::ResourceExhaustedError("the gateway is receiving too many large messages at once"));
+  }
+  if (!status.ok()) End(id, stream, status);
+  if (const size_t buffered = stream.reader.buffered(); buffered != stream.counted_bytes) {
+    site_.buffered_bytes += buffered - std::exchange(stream.counted_bytes, buffered);
+  }
+}
+
+absl::Status ServerConnection::DeliverMessages(int32_t id, Stream& stream) {
+  while (!stream.status && stream.call->WantsInput()) {
+    ASSIGN_OR_RETURN(const std::optional<std::string_view> message, stream.reader.Next());
+    if (message) {
+      stream.call->OnMessage(*message);
+      continue;
+    }
+    if (stream.withheld_window > 0) {
+      nghttp2_session_consume_stream(session(), id, std::exchange(stream.withheld_window, 0));
+    }
+    if (!std::exchange(stream.input_ended, false)) break;
+    if (stream.reader.buffered() > 0) return absl::InvalidArgumentError("the call ended inside a message");
+    stream.call->OnInputEnd();
+    Respond(id, stream);
+    break;
+  }
+  return absl::OkStatus();
+}
+
+void ServerConnection::Wake(int32_t id) {
+  Stream* stream = Find(id);
+  if (stream == nullptr) return;
+  Respond(id, *stream);
+  Feed(id, *stream);
+  Flush();
+}
+
+void ServerConnection::Respond(int32_t id, Stream& stream) {
+  if (stream.responding) {
+    nghttp2_session_resume_data(session(), id);
+    return;
+  }
+  if (!stream.status) stream.status = stream.call->Pull(stream.outgoing.bytes);
+  if (!stream.outgoing.empty()) {
+    const nghttp2_nv headers[] = {Header(":status", "200"), Header("content-type", "application/grpc"),
+                                  Header("grpc-accept-encoding", kEncodings)};
+    nghttp2_submit_response2(session(), id, headers, std::size(headers), Body());
+    stream.responding = true;
+  } else if (stream.status) {
+    SubmitStatus(id, stream);
+    stream.responding = true;
+  }
+}
+
+void ServerConnection::End(int32_t id, Stream& stream, const absl::Status& status) {
+  if (!stream.status) stream.status = status;
+  stream.reader = {};
+  Respond(id, stream);
+}
+
+nghttp2_ssize ServerConnection::OnWritable(int32_t id, std::span<uint8_t> buffer, uint32_t& flags) {
+  Stream& stream = streams_.at(id);
+  if (stream.outgoing.empty() && !stream.status) {
+    stream.status = stream.call->Pull(stream.outgoing.bytes);
+    // Pulling may have made room for input.
+    if (!stream.outgoing.empty() && (stream.withheld_window > 0 || stream.input_ended)) stream.call->Wake();
+  }
+  if (stream.outgoing.empty() && !stream.status) return NGHTTP2_ERR_DEFERRED;
+  const size_t bytes = stream.outgoing.MoveTo(buffer);
+  if (stream.outgoing.empty() && stream.status) {
+    flags |= NGHTTP2_DATA_FLAG_EOF | NGHTTP2_DATA_FLAG_NO_END_STREAM;
+    SubmitStatus(id, stream);
+  }
+  return static_cast<nghttp2_ssize>(bytes);
+}
+
+// A failure before any message goes in the only headers, since gRPC's retry policies act on no other.
+void ServerConnection::SubmitStatus(int32_t id, const Stream& stream) {
+  const std::string code = std::to_string(stream.status->raw_code());
+  const std::string message = PercentEncode(ValidUtf8(stream.status->message().substr(0, kMaxStatusMessage)));
+  // Any other client would take a 200 for success.
+  const nghttp2_nv headers[] = {Header(":status", stream.is_grpc ? "200" : "415"),
+                                Header("content-type", "application/grpc"),
+                                Header("grpc-accept-encoding", kEncodings), Header("grpc-status", code),
+                                Header("grpc-message", message)};
+  const size_t count = message.empty() ? 4 : 5;
+  if (stream.responding) {
+    nghttp2_submit_trailer(session(), id, headers + 3, count - 3);
+  } else {
+    nghttp2_submit_response2(session(), id, headers, count, nullptr);
+  }
+}
+
+void ServerConnection::OnFrameSent(const nghttp2_frame& frame) {
+  // The call is over, but its stream would stay open until the client stopped sending.
+  if (EndsStream(frame) && nghttp2_session_get_stream_remote_close(session(), frame.hd.stream_id) == 0) {
+    nghttp2_submit_rst_stream(session(), NGHTTP2_FLAG_NONE, frame.hd.stream_id, NGHTTP2_NO_ERROR);
+  }
+}
+
+void ServerConnection::OnStreamClosed(int32_t id, uint32_t /*error_code*/) {
+  const auto stream = streams_.extract(id);
+  if (!stream) return;
+  --site_.calls;
+  if (stream.mapped().counted_bytes > 0) site_.buffered_bytes -= stream.mapped().counted_bytes;
+}
+
+void ServerConnection::OnClosed(const absl::Status& /*why*/) {
+  site_.calls -= streams_.size();
+  for (const auto& [id, stream] : streams_) site_.buffered_bytes -= stream.counted_bytes;
+  streams_.clear();
+  on_closed_();
+}
+
+void ServerConnection::AnnounceDrain() {
+  if (std::exchange(drain_announced_, true)) return;
+  nghttp2_submit_shutdown_notice(session());
+  Flush();
+}
+
+void ServerConnection::Drain() {
+  if (std::exchange(draining_, true)) return;
+  nghttp2_submit_goaway(session(), NGHTTP2_FLAG_NONE, nghttp2_session_get_last_proc_stream_id(session()),
+                        NGHTTP2_NO_ERROR, nullptr, 0);
+  for (auto& [id, stream] : streams_) {
+    if (!stream.begun || stream.status) continue;
+    stream.call->OnDrain();
+    Respond(id, stream);
+  }
+  Flush();
+}
+
+}  // namespace genpin::rpc

@@ -1,0 +1,52 @@
+// The HTTP/1.1 server that every node has. Bodies, connections and idle time are all bounded.
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "absl/container/flat_hash_map.h"
+#include "absl/status/statusor.h"
+#include "io/tls/security.h"
+
+namespace genpin {
+
+struct HttpResponse {
+  unsigned status = 200;
+  std::string content_type = "text/plain; charset=utf-8";
+  std::string body;
+};
+
+// Runs on one of the server's threads, just before its result is written. Must not block for long.
+using HttpRender = std::function<HttpResponse()>;
+
+// Call once, from any thread. It may outlive the server, and then does nothing.
+using HttpReply = std::function<void(HttpRender)>;
+
+// Handlers by exact path. A query string is ignored.
+struct HttpRoutes {
+  absl::flat_hash_map<std::string, HttpRender> get;
+  absl::flat_hash_map<std::string, std::function<void(const std::string& body, HttpReply)>> post;
+};
+
+struct HttpOptions {
+  std::string listen;  // host:port
+  Security security;   // with a TLS directory, the server speaks HTTPS
+  size_t threads = 1;
+};
+
+class HttpServer {
+ public:
+  // Whatever the handlers refer to must outlive the server.
+  static absl::StatusOr<std::unique_ptr<HttpServer>> Start(const HttpOptions& options, HttpRoutes routes);
+  // Closes all connections, and waits for running handlers.
+  virtual ~HttpServer() = default;
+
+  virtual int port() const = 0;
+
+  // Stops accepting, closes idle connections, and waits a bounded time for unanswered requests.
+  virtual void Drain() = 0;
+};
+
+}  // namespace genpin

@@ -1,0 +1,237 @@
+#include "io/http/worker.h"
+
+#include <array>
+#include <boost/asio/as_tuple.hpp>
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/ssl/stream.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/beast/core.hpp>
+#include <boost/beast/http.hpp>
+#include <chrono>
+
+#include "absl/cleanup/cleanup.h"
+#include "absl/log/log.h"
+#include "absl/strings/match.h"
+#include "absl/strings/str_cat.h"
+
+namespace genpin {
+namespace {
+
+namespace asio = boost::asio;
+namespace beast = boost::beast;
+namespace http = beast::http;
+using net::Socket;
+using namespace std::chrono_literals;
+
+template <typename T>
+using Task = asio::awaitable<T, net::Executor>;
+using PlainStream = beast::basic_stream<asio::ip::tcp, net::Executor>;
+using TlsStream = asio::ssl::stream<PlainStream>;
+using Parser = http::request_parser<http::string_body>;
+
+constexpr auto kAwait = asio::as_tuple(asio::deferred);
+// The longest legal history and exclusion list take 0.7 MB as JSON.
+constexpr size_t kMaxBodyBytes = size_t{4} << 20;
+constexpr size_t kMaxBodyBytesInAll = size_t{256} << 20;
+constexpr uint32_t kMaxHeaderBytes = 16 << 10;
+constexpr auto kIdleTime = 75s;  // above the 60 s for which common load balancers reuse a connection
+constexpr auto kTransferTime = 10s;
+constexpr auto kHandlerTime = 10s;
+constexpr auto kLingerTime = 1s;
+
+HttpResponse Error(unsigned status, std::string_view text) {
+  return {.status = status, .body = absl::StrCat(text, "\n")};
+}
+
+// What to tell a client whose request could not be read. Nothing, if it has gone or fallen silent.
+std::optional<HttpResponse> ErrorFor(beast::error_code error) {
+  if (error == http::error::body_limit) return Error(413, "the body is over 4 MiB");
+  if (error == http::error::header_limit) return Error(431, "the header is over 16 KiB");
+  const bool malformed = error.category() == make_error_code(http::error::bad_method).category() &&
+                         error != http::error::end_of_stream && error != http::error::partial_message;
+  if (malformed) return Error(400, absl::StrCat("not an HTTP/1.1 request: ", error.message()));
+  return std::nullopt;
+}
+
+// Where a handler's reply meets the connection that waits for it. Used on the loop's thread only.
+struct Rendezvous {
+  explicit Rendezvous(const net::Executor& executor) : timer(executor, kHandlerTime) {}
+
+  asio::steady_timer timer;
+  HttpRender render;
+};
+
+}  // namespace
+
+template <typename Stream>
+class HttpWorker::Connection {
+ public:
+  static void Spawn(HttpWorker& worker, Stream stream) {
+    asio::co_spawn(worker.loop_, Run(&worker, std::move(stream)), [](const std::exception_ptr& error) {
+      if (error) LOG_EVERY_N_SEC(ERROR, 10) << "an HTTP handler failed, and its connection was closed";
+    });
+  }
+
+ private:
+  Connection(HttpWorker* worker, Stream stream)
+      : worker_(*worker), site_(*worker->site_), stream_(std::move(stream)) {}
+
+  static Task<void> Run(HttpWorker* worker, Stream stream) {
+    const absl::Cleanup leave = [worker] { --worker->connections_; };
+    Connection connection(worker, std::move(stream));
+    bool open = co_await connection.Handshake();
+    while (open) open = co_await connection.Exchange();
+  }
+
+  PlainStream& transport() { return beast::get_lowest_layer(stream_); }
+
+  // Until the result dies, the worker may close this connection to make room or to drain.
+  auto MarkIdle() {
+    const auto place = worker_.idle_.insert(worker_.idle_.end(), &transport().socket());
+    return absl::Cleanup([this, place] { worker_.idle_.erase(place); });
+  }
+
+  Task<bool> Handshake() {
+    if constexpr (std::is_same_v<Stream, TlsStream>) {
+      const auto idle = MarkIdle();
+      transport().expires_after(kTransferTime);
+      const auto [error] = co_await stream_.async_handshake(TlsStream::server, kAwait);
+      if (error) co_return false;
+    }
+    co_return true;
+  }
+
+  // Answers one request, and says whether the connection can carry another.
+  Task<bool> Exchange() {
+    Parser parser;
+    parser.header_limit(kMaxHeaderBytes);
+    parser.body_limit(kMaxBodyBytes);
+    beast::error_code error = co_await ReadHeader(parser);
+    if (error) co_return co_await Reject(ErrorFor(error));
+
+    const size_t reserved = parser.is_done() ? 0 : parser.content_length().value_or(kMaxBodyBytes);
+    const absl::Cleanup release = [this, reserved] { site_.body_bytes -= reserved; };
+    site_.body_bytes += reserved;
+    if (reserved > 0 && site_.body_bytes > kMaxBodyBytesInAll) {
+      co_return co_await Reject(Error(503, "too many large requests at once; try again"));
+    }
+    if (!parser.is_done()) error = co_await ReadBody(parser);
+    if (error) co_return co_await Reject(ErrorFor(error));
+
+    const HttpRender render = co_await Route(parser.get());
+    const bool keep_alive = parser.keep_alive() && !site_.draining;
+    const bool written = co_await Write(render(), keep_alive, parser.get().method() == http::verb::head);
+    co_return written && keep_alive && !site_.draining;
+  }
+
+  Task<beast::error_code> ReadHeader(Parser& parser) {
+    const auto idle = MarkIdle();
+    transport().expires_after(kIdleTime);
+    const auto [error, bytes] = co_await http::async_read_header(stream_, buffer_, parser, kAwait);
+    co_return error;
+  }
+
+  Task<beast::error_code> ReadBody(Parser& parser) {
+    transport().expires_after(kTransferTime);
+    // Beast reads no more than the buffer's capacity at a time.
+    buffer_.reserve(kMaxHeaderBytes);
+    if (absl::EqualsIgnoreCase(std::string_view(parser.get()[http::field::expect]), "100-continue")) {
+      const http::response<http::empty_body> proceed(http::status::continue_, 11);
+      co_await http::async_write(stream_, proceed, kAwait);
+    }
+    const auto [error, bytes] = co_await http::async_read(stream_, buffer_, parser, kAwait);
+    co_return error;
+  }
+
+  Task<HttpRender> Route(const Parser::value_type& request) {
+    const std::string_view target = request.target();
+    const std::string_view path = target.substr(0, target.find('?'));
+    const auto get = site_.routes.get.find(path);
+    const auto post = site_.routes.post.find(path);
+    const bool has_get = get != site_.routes.get.end();
+    const bool has_post = post != site_.routes.post.end();
+    const http::verb method = request.method();
+    if (has_get && (method == http::verb::get || method == http::verb::head)) co_return get->second;
+    if (has_post && method == http::verb::post) {
+      const auto meeting = std::make_shared<Rendezvous>(worker_.loop_.get_executor());
+      post->second(request.body(), ReplyTo(meeting));
+      co_await meeting->timer.async_wait(kAwait);
+      if (meeting->render) co_return std::move(meeting->render);
+      co_return [] { return Error(504, "the request was not answered in time"); };
+    }
+    if (has_get || has_post) co_return [has_post] { return Error(405, has_post ? "use POST" : "use GET"); };
+    co_return [] { return Error(404, "no such path"); };
+  }
+
+  HttpReply ReplyTo(std::weak_ptr<Rendezvous> meeting) {
+    return [owner = worker_.weak_from_this(), meeting = std::move(meeting)](HttpRender render) {
+      const std::shared_ptr<HttpWorker> worker = owner.lock();
+      if (!worker) return;
+      asio::post(worker->loop_, [meeting, render = std::move(render)]() mutable {
+        if (const std::shared_ptr<Rendezvous> waiting = meeting.lock()) {
+          waiting->render = std::move(render);
+          waiting->timer.cancel();
+        }
+      });
+    };
+  }
+
+  Task<bool> Write(HttpResponse content, bool keep_alive, bool header_only) {
+    http::response<http::string_body> response(static_cast<http::status>(content.status), 11);
+    response.set(http::field::content_type, content.content_type);
+    response.set(http::field::cache_control, "no-store");
+    response.set("X-Content-Type-Options", "nosniff");
+    response.keep_alive(keep_alive);
+    response.content_length(content.body.size());
+    if (!header_only) response.body() = std::move(content.body);
+    transport().expires_after(kTransferTime);
+    const auto [error, bytes] = co_await http::async_write(stream_, response, kAwait);
+    co_return !error;
+  }
+
+  // Closing with input unread resets the connection, and the client would lose the error. So this
+  // discards input for a moment first.
+  Task<bool> Reject(std::optional<HttpResponse> response) {
+    if (!response) co_return false;
+    if (!co_await Write(*std::move(response), false, false)) co_return false;
+    beast::error_code error;
+    std::ignore = transport().socket().shutdown(Socket::shutdown_send, error);
+    transport().expires_after(kLingerTime);
+    std::array<char, 8192> discarded{};
+    while (!error) error = std::get<0>(co_await transport().async_read_some(asio::buffer(discarded), kAwait));
+    co_return false;
+  }
+
+  HttpWorker& worker_;
+  HttpSite& site_;
+  Stream stream_;
+  beast::flat_buffer buffer_{size_t{4} * kMaxHeaderBytes};
+};
+
+void HttpWorker::Serve(Socket socket) {
+  beast::error_code ignored;
+  if (connections_ >= max_connections_) {
+    // The longest idle connection makes room, so that idle clients cannot lock out a health check.
+    const auto oldest = std::ranges::find_if(idle_, [](const Socket* idle) { return idle->is_open(); });
+    if (oldest == idle_.end()) return;
+    std::ignore = (*oldest)->close(ignored);
+  }
+  ++connections_;
+  if (site_->tls) {
+    Connection<TlsStream>::Spawn(*this, TlsStream(std::move(socket), *site_->tls));
+  } else {
+    Connection<PlainStream>::Spawn(*this, PlainStream(std::move(socket)));
+  }
+}
+
+void HttpWorker::Drain(std::chrono::milliseconds /*elapsed*/) {
+  site_->draining = true;
+  beast::error_code ignored;
+  for (Socket* socket : idle_) {
+    // A request that has already arrived is still answered.
+    if (socket->available(ignored) == 0) std::ignore = socket->close(ignored);
+  }
+}
+
+}  // namespace genpin

@@ -1,0 +1,40 @@
+#include "io/json/write.h"
+
+#include <gtest/gtest.h>
+
+#include <bit>
+#include <cmath>
+#include <random>
+
+#include "google/protobuf/json/json.h"
+
+namespace genpin {
+namespace {
+
+TEST(ResponseJson, ProtobufReadsBackEveryFieldExactly) {
+  v1::CandidatesResponse response;
+  response.set_generation(UINT64_MAX);
+  response.set_tag(1);
+  response.set_partial(true);
+  response.add_missing_shards(63);
+  response.add_item_ids(INT64_MIN);
+  for (const float special : {INFINITY, -INFINITY, NAN, 0.0F, 1e-45F}) response.add_user_vector(special);
+  std::mt19937_64 random(1);
+  for (int i = 0; i < 2000; ++i) {
+    response.add_item_ids(static_cast<int64_t>(random()));
+    if (const auto score = std::bit_cast<float>(static_cast<uint32_t>(random())); std::isfinite(score)) {
+      response.add_scores(score);
+    }
+  }
+  // A new field must be set above, and written by ResponseJson.
+  std::vector<const google::protobuf::FieldDescriptor*> set_fields;
+  response.GetReflection()->ListFields(response, &set_fields);
+  ASSERT_EQ(set_fields.size(), response.GetDescriptor()->field_count());
+
+  v1::CandidatesResponse parsed;
+  ASSERT_EQ(google::protobuf::json::JsonStringToMessage(ResponseJson(response), &parsed), absl::OkStatus());
+  EXPECT_TRUE(parsed.SerializeAsString() == response.SerializeAsString());
+}
+
+}  // namespace
+}  // namespace genpin

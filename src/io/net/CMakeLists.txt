@@ -1,0 +1,1 @@
+genpin_library(net genpin_base genpin_tls)

@@ -1,0 +1,75 @@
+#include "io/net/listener.h"
+
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/use_future.hpp>
+
+#include "base/clock.h"
+#include "base/status.h"
+
+namespace genpin::net {
+namespace {
+
+namespace asio = boost::asio;
+using asio::ip::tcp;
+using namespace std::chrono_literals;
+
+// A request lives for at most 1 s, so only a client that has stopped reading needs longer.
+constexpr auto kDrainTime = 2s;
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Listener>> Listener::Start(const std::string& address,
+                                                          const Security& security,
+                                                          std::vector<std::shared_ptr<Worker>> workers) {
+  RETURN_IF_ERROR(CheckListen(security, address));
+  std::unique_ptr<Listener> listener(new Listener(std::move(workers)));
+  RETURN_IF_ERROR(listener->acceptor_.Listen(address));
+  for (const auto& worker : listener->workers_) {
+    listener->threads_.emplace_back([&loop = worker->loop()] {
+      const auto keep_running = asio::make_work_guard(loop);
+      loop.run();
+    });
+  }
+  return listener;
+}
+
+Listener::Listener(std::vector<std::shared_ptr<Worker>> workers)
+    : workers_(std::move(workers)),
+      acceptor_(workers_.front()->loop(), std::bind_front(&Listener::Deal, this)) {}
+
+Listener::~Listener() {
+  for (const auto& worker : workers_) worker->loop().stop();
+  for (std::thread& thread : threads_) thread.join();
+}
+
+void Listener::Deal(tcp::socket accepted) {
+  Worker& worker = *workers_[turn_++ % workers_.size()];
+  boost::system::error_code error;
+  const tcp protocol = accepted.local_endpoint(error).protocol();
+  if (error) return;
+  // The socket joins its loop only now: a pending accept must not refer to a loop that may die first.
+  Socket socket(worker.loop(), protocol, accepted.release());
+  asio::post(worker.loop(),
+             [&worker, socket = std::move(socket)]() mutable { worker.Serve(std::move(socket)); });
+}
+
+void Listener::Drain() {
+  asio::post(workers_.front()->loop(), asio::use_future([this] { acceptor_.Close(); })).get();
+  const Instant began = BootClock::now();
+  for (auto elapsed = 0ms; elapsed < kDrainTime;) {
+    size_t connections = 0;
+    for (const auto& worker : workers_) {
+      const auto drain = [&] {
+        worker->Drain(elapsed);
+        return worker->connections();
+      };
+      connections += asio::post(worker->loop(), asio::use_future(drain)).get();
+    }
+    if (connections == 0) return;
+    std::this_thread::sleep_for(10ms);
+    elapsed = std::chrono::floor<std::chrono::milliseconds>(BootClock::now() - began);
+  }
+}
+
+}  // namespace genpin::net

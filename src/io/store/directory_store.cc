@@ -1,0 +1,162 @@
+#include "io/store/directory_store.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+
+#include "absl/cleanup/cleanup.h"
+#include "absl/random/random.h"
+#include "absl/strings/match.h"
+#include "base/pieces.h"
+#include "base/status.h"
+
+namespace genpin {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr uint64_t kChunkBytes = 1 << 20;
+// An object is written beside its final name under this prefix, which no key can have.
+constexpr std::string_view kUploadPrefix = ".upload-";
+
+bool IsUpload(const StoredObject& object) {
+  return Path(object.key).filename().native().starts_with(kUploadPrefix);
+}
+
+class DirectoryStore final : public Store {
+ public:
+  explicit DirectoryStore(Path root) : root_(std::move(root)) {}
+
+  absl::Status Read(std::string_view key, uint64_t offset, Sink sink) override {
+    RETURN_IF_ERROR(CheckKey(key));
+    const absl::StatusOr<File> file = File::Open(root_ / key, O_RDONLY);
+    if (file.ok()) return ReadPieces(*file, offset, kChunkBytes, sink);
+    RETURN_IF_ERROR(CheckPresent());
+    return file.status();
+  }
+
+  absl::StatusOr<std::vector<StoredObject>> List(std::string_view prefix) override {
+    ASSIGN_OR_RETURN(std::vector<StoredObject> objects, ListFiles(prefix));
+    std::erase_if(objects, IsUpload);
+    std::ranges::sort(objects, {}, &StoredObject::key);
+    return objects;
+  }
+
+  absl::Status Create(std::string_view key, std::string_view content) override {
+    // link(2) refuses a name that is taken.
+    return Write(key, link, [&](const File& file) { return file.Write(0, content.data(), content.size()); });
+  }
+
+  absl::Status Upload(std::string_view key, const Path& path, std::string_view sha256) override {
+    ASSIGN_OR_RETURN(const File source, File::Open(path, O_RDONLY));
+    return Write(key, rename, [&](const File& file) {
+      uint64_t written = 0;
+      return ReadVerified(source, sha256, kChunkBytes, [&](std::string_view chunk) {
+        return file.Write(std::exchange(written, written + chunk.size()), chunk.data(), chunk.size());
+      });
+    });
+  }
+
+  absl::Status Delete(std::string_view key) override {
+    RETURN_IF_ERROR(CheckKey(key));
+    return Remove(root_ / key);
+  }
+
+  absl::Status DropAbandonedUploads(std::string_view prefix, absl::Time cutoff) override {
+    ASSIGN_OR_RETURN(const std::vector<StoredObject> files, ListFiles(prefix));
+    for (const StoredObject& file : files) {
+      if (IsUpload(file) && file.modified < cutoff) RETURN_IF_ERROR(Remove(root_ / file.key));
+    }
+    return absl::OkStatus();
+  }
+
+ private:
+  absl::Status CheckPresent() const {
+    std::error_code error;
+    if (fs::is_directory(root_, error)) return absl::OkStatus();
+    return absl::UnavailableError(absl::StrCat("the store's directory ", root_.string(), " is not there"));
+  }
+
+  absl::Status Failure(std::string_view action, const Path& path, int error) const {
+    RETURN_IF_ERROR(CheckPresent());
+    return absl::ErrnoToStatus(error, absl::StrCat("cannot ", action, " ", path.string()));
+  }
+
+  absl::Status Remove(const Path& path) const {
+    if (unlink(path.c_str()) == 0) return SyncDirectory(path.parent_path());
+    return errno == ENOENT ? CheckPresent() : Failure("delete", path, errno);
+  }
+
+  // Makes the directories above `key`, but never the root. Each is synced even if it was there,
+  // since whoever made it may not have got that far.
+  absl::Status MakeParents(std::string_view key) const {
+    Path directory = root_;
+    for (const Path& part : Path(key).parent_path()) {
+      const Path child = directory / part;
+      if (mkdir(child.c_str(), 0755) != 0 && errno != EEXIST) return Failure("create", child, errno);
+      RETURN_IF_ERROR(SyncDirectory(directory));
+      directory = child;
+    }
+    return absl::OkStatus();
+  }
+
+  // Fills a temporary file, makes it durable, and only then gives it the key's name with `expose`.
+  absl::Status Write(std::string_view key, int (*expose)(const char*, const char*),
+                     absl::FunctionRef<absl::Status(const File&)> fill) const {
+    RETURN_IF_ERROR(CheckKey(key));
+    RETURN_IF_ERROR(MakeParents(key));
+    const Path path = root_ / key;
+    const Path temporary =
+        path.parent_path() / absl::StrCat(kUploadPrefix, absl::Hex(absl::Uniform<uint64_t>(absl::BitGen())));
+    const absl::Cleanup remove = [&] { unlink(temporary.c_str()); };
+    const absl::Status status = [&] {
+      ASSIGN_OR_RETURN(const File file, File::Open(temporary, O_WRONLY | O_CREAT | O_EXCL));
+      RETURN_IF_ERROR(fill(file));
+      RETURN_IF_ERROR(file.Sync());
+      const int error = expose(temporary.c_str(), path.c_str()) == 0 ? 0 : errno;
+      // Also when the name was taken: the caller will rely on that object as it would on its own.
+      RETURN_IF_ERROR(SyncDirectory(path.parent_path()));
+      return error == 0 ? absl::OkStatus() : Failure("create", path, error);
+    }();
+    if (!status.ok()) RETURN_IF_ERROR(CheckPresent());
+    return status;
+  }
+
+  // Objects and unfinished uploads, in no order.
+  absl::StatusOr<std::vector<StoredObject>> ListFiles(std::string_view prefix) const {
+    const std::string_view directory = prefix.substr(0, prefix.rfind('/') + 1);
+    std::vector<StoredObject> files;
+    std::error_code error;
+    fs::recursive_directory_iterator entry(root_ / directory, error);
+    if (error == std::errc::no_such_file_or_directory) error.clear();
+    for (; !error && entry != fs::end(entry); entry.increment(error)) {
+      std::string key = entry->path().lexically_relative(root_);
+      struct stat status{};
+      if (!key.starts_with(prefix)) continue;
+      if (stat(entry->path().c_str(), &status) != 0) {
+        if (errno == ENOENT) continue;  // deleted since it was listed
+        return Failure("list", entry->path(), errno);
+      }
+      if (!S_ISREG(status.st_mode)) continue;
+      files.push_back({.key = std::move(key),
+                       .bytes = static_cast<uint64_t>(status.st_size),
+                       .modified = absl::TimeFromTimespec(status.st_mtim)});
+    }
+    if (error) return Failure("list", root_ / directory, error.value());
+    RETURN_IF_ERROR(CheckPresent());
+    return files;
+  }
+
+  const Path root_;
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Store>> OpenDirectoryStore(const Path& root) {
+  return std::make_unique<DirectoryStore>(fs::absolute(root).lexically_normal());
+}
+
+}  // namespace genpin

@@ -1,0 +1,143 @@
+#include "io/store/s3_client.h"
+
+#include <aws/core/Aws.h>
+#include <aws/core/auth/AWSCredentialsProviderChain.h>
+#include <aws/core/client/DefaultRetryStrategy.h>
+
+#include <cstdlib>
+#include <filesystem>
+#include <mutex>
+#include <utility>
+
+#include "absl/strings/match.h"
+#include "absl/strings/str_cat.h"
+#include "absl/strings/str_split.h"
+#include "absl/strings/strip.h"
+
+namespace genpin {
+namespace {
+
+// Callers retry on their own schedule, so these only ride out a hiccup.
+constexpr int kRetries = 3;
+constexpr int kConnectMs = 2000;
+constexpr int kStallMs = 10000;
+constexpr int kRequestMs = 120000;
+
+// Never shut down: a store may be in use until the process ends.
+void StartSdk() {
+  Aws::SDKOptions options;
+  options.cryptoOptions.initAndCleanupOpenSSL = false;
+  // Requests go through libcurl on the caller's thread, so the SDK's thread for each core would idle.
+  options.ioOptions.clientBootstrap_create_fn = [] {
+    Aws::Crt::Io::EventLoopGroup loop(1);
+    Aws::Crt::Io::DefaultHostResolver resolver(loop, /*maxHosts=*/8, /*maxTTL=*/30);
+    return std::make_shared<Aws::Crt::Io::ClientBootstrap>(loop, resolver);
+  };
+  Aws::InitAPI(options);
+}
+
+// For a store that is not Amazon's. Instance and container roles mean nothing to it, and looking
+// for them off Amazon's machines takes seconds. With no keys, requests are anonymous.
+class ConfiguredKeys final : public Aws::Auth::AWSCredentialsProviderChain {
+ public:
+  ConfiguredKeys() {
+    AddProvider(std::make_shared<Aws::Auth::EnvironmentAWSCredentialsProvider>());
+    AddProvider(std::make_shared<Aws::Auth::ProfileConfigFileAWSCredentialsProvider>());
+  }
+};
+
+// S3 answers 409 to a conditional write that meets another, and asks for a retry. The SDK makes none.
+class Retries final : public Aws::Client::DefaultRetryStrategy {
+ public:
+  Retries() : DefaultRetryStrategy(kRetries) {}
+
+  bool ShouldRetry(const Aws::Client::AWSError<Aws::Client::CoreErrors>& error,
+                   int64_t retries) const override {
+    if (error.GetExceptionName() == "ConditionalRequestConflict") return retries < kRetries;
+    return DefaultRetryStrategy::ShouldRetry(error, retries);
+  }
+};
+
+// libcurl's own default is a path on the machine that built it.
+std::string TrustedAuthorities() {
+  if (const char* const bundle = std::getenv("AWS_CA_BUNDLE")) return bundle;
+  const char* const red_hat = "/etc/pki/tls/certs/ca-bundle.crt";
+  return std::filesystem::exists(red_hat) ? red_hat : "/etc/ssl/certs/ca-certificates.crt";
+}
+
+absl::StatusCode CodeOf(const Aws::S3::S3Error& error) {
+  using Http = Aws::Http::HttpResponseCode;
+  if (error.GetErrorType() == Aws::S3::S3Errors::NO_SUCH_KEY) return absl::StatusCode::kNotFound;
+  switch (error.GetResponseCode()) {
+    case Http::PRECONDITION_FAILED:
+      return absl::StatusCode::kAlreadyExists;
+    case Http::REQUESTED_RANGE_NOT_SATISFIABLE:
+      return absl::StatusCode::kOutOfRange;
+    case Http::UNAUTHORIZED:
+    case Http::FORBIDDEN:
+      return absl::StatusCode::kPermissionDenied;
+    default:
+      return absl::StatusCode::kUnavailable;
+  }
+}
+
+}  // namespace
+
+absl::StatusOr<S3Location> S3Location::Parse(std::string_view url) {
+  using Halves = std::pair<std::string_view, std::string_view>;
+  // Leaves the URL out, in case a key was written into it.
+  const absl::Status malformed = absl::InvalidArgumentError(
+      "an S3 store is written s3://bucket/prefix?endpoint=https://host:port&region=NAME, and its keys come "
+      "from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY or a profile");
+  const auto [path, query] = Halves(absl::StrSplit(absl::StripPrefix(url, "s3://"), absl::MaxSplits('?', 1)));
+  const auto [bucket, prefix] = Halves(absl::StrSplit(path, absl::MaxSplits('/', 1)));
+  if (bucket.empty() || absl::StrContains(url, '@')) return malformed;
+
+  S3Location location{.bucket = std::string(bucket)};
+  for (const std::string_view part : absl::StrSplit(prefix, '/', absl::SkipEmpty())) {
+    absl::StrAppend(&location.prefix, part, "/");
+  }
+  for (const std::string_view setting : absl::StrSplit(query, '&', absl::SkipEmpty())) {
+    const auto [name, value] = Halves(absl::StrSplit(setting, absl::MaxSplits('=', 1)));
+    if (name == "endpoint" && (value.starts_with("http://") || value.starts_with("https://"))) {
+      location.endpoint = value;
+    } else if (name == "region") {
+      location.region = value;
+    } else {
+      return malformed;
+    }
+  }
+  return location;
+}
+
+std::unique_ptr<Aws::S3::S3Client> MakeS3Client(const S3Location& location) {
+  static std::once_flag started;
+  std::call_once(started, StartSdk);
+
+  const bool amazon = location.endpoint.empty();
+  Aws::S3::S3ClientConfiguration config(
+      Aws::Client::ClientConfigurationInitValues{.shouldDisableIMDS = !amazon});
+  if (!location.region.empty()) config.region = location.region;
+  config.caFile = TrustedAuthorities();
+  config.disableExpectHeader = true;  // saves a round trip on each write
+  config.connectTimeoutMs = kConnectMs;
+  config.requestTimeoutMs = kStallMs;
+  config.httpRequestTimeoutMs = kRequestMs;
+  config.retryStrategy = std::make_shared<Retries>();
+  // Readers verify each file's SHA-256, and not every S3 server accepts the SDK's trailing checksums.
+  config.checksumConfig.requestChecksumCalculation = Aws::Client::RequestChecksumCalculation::WHEN_REQUIRED;
+  config.checksumConfig.responseChecksumValidation = Aws::Client::ResponseChecksumValidation::WHEN_REQUIRED;
+  if (amazon) return std::make_unique<Aws::S3::S3Client>(config);
+
+  config.endpointOverride = location.endpoint;
+  config.useVirtualAddressing = false;
+  return std::make_unique<Aws::S3::S3Client>(std::make_shared<ConfiguredKeys>(), nullptr, config);
+}
+
+absl::Status S3Failure(std::string_view action, const Aws::S3::S3Error& error) {
+  const std::string& name = error.GetExceptionName();
+  return {CodeOf(error),
+          absl::StrCat("cannot ", action, ": ", name, name.empty() ? "" : ": ", error.GetMessage())};
+}
+
+}  // namespace genpin

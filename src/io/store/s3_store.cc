@@ -1,0 +1,262 @@
+#include "io/store/s3_store.h"
+
+#include <aws/s3/model/AbortMultipartUploadRequest.h>
+#include <aws/s3/model/CompleteMultipartUploadRequest.h>
+#include <aws/s3/model/CreateBucketRequest.h>
+#include <aws/s3/model/CreateMultipartUploadRequest.h>
+#include <aws/s3/model/DeleteObjectRequest.h>
+#include <aws/s3/model/GetObjectRequest.h>
+#include <aws/s3/model/HeadObjectRequest.h>
+#include <aws/s3/model/ListMultipartUploadsRequest.h>
+#include <aws/s3/model/ListObjectsV2Request.h>
+#include <aws/s3/model/PutObjectRequest.h>
+#include <aws/s3/model/UploadPartRequest.h>
+#include <fcntl.h>
+
+#include <algorithm>
+#include <mutex>
+#include <sstream>
+
+#include "absl/strings/numbers.h"
+#include "absl/strings/strip.h"
+#include "base/status.h"
+#include "io/store/s3_client.h"
+
+namespace genpin {
+namespace {
+
+namespace model = Aws::S3::Model;
+
+// Objects move in pieces of this size, each a request of its own that is retried alone. So memory
+// is constant, and a reader that pauses to keep under the rate cap holds no request open.
+constexpr uint64_t kPieceBytes = 8 << 20;
+constexpr uint64_t kMostParts = 10000;  // S3's limit
+// No key starts with a dot, so this is out of everyone's way.
+constexpr std::string_view kCreateOnlyProbe = ".create-only-check";
+
+absl::Time TimeOf(const Aws::Utils::DateTime& time) { return absl::FromUnixMillis(time.Millis()); }
+
+std::shared_ptr<std::iostream> Body(std::string bytes) {
+  return std::make_shared<std::stringstream>(std::move(bytes));
+}
+
+class S3Store final : public Store {
+ public:
+  explicit S3Store(S3Location location) : location_(std::move(location)), client_(MakeS3Client(location_)) {}
+
+  absl::Status Read(std::string_view key, uint64_t offset, Sink sink) override {
+    RETURN_IF_ERROR(CheckKey(key));
+    std::string first_tag;
+    for (uint64_t size = offset + 1; offset < size;) {
+      auto request = RequestFor<model::GetObjectRequest>(key);
+      request.SetRange(absl::StrCat("bytes=", offset, "-", offset + kPieceBytes - 1));
+      const auto outcome = client_->GetObject(request);
+      const absl::Status status = StatusOf(outcome, "read", key);
+      if (absl::IsOutOfRange(status)) return CheckEndsAt(key, offset);
+      RETURN_IF_ERROR(status);
+
+      const model::GetObjectResult& result = outcome.GetResult();
+      if (first_tag.empty()) first_tag = result.GetETag();
+      if (result.GetETag() != first_tag) return Unusable(key, "was replaced while it was read");
+      std::string piece(result.GetContentLength(), '\0');
+      result.GetBody().read(piece.data(), std::ssize(piece));
+      // The range reads "bytes FIRST-LAST/SIZE". An empty object may come without one.
+      const std::string_view range = result.GetContentRange();
+      if (piece.empty()) return CheckEndsAt(key, offset);
+      if (!result.GetBody() || !range.starts_with(absl::StrCat("bytes ", offset, "-")) ||
+          !absl::SimpleAtoi(range.substr(range.rfind('/') + 1), &size)) {
+        return Unusable(key, "did not arrive as the range that was asked for");
+      }
+      RETURN_IF_ERROR(sink(piece));
+      offset += piece.size();
+    }
+    return absl::OkStatus();
+  }
+
+  absl::StatusOr<std::vector<StoredObject>> List(std::string_view prefix) override {
+    model::ListObjectsV2Request request;
+    request.WithBucket(location_.bucket).WithPrefix(FullKey(prefix));
+    std::vector<StoredObject> objects;
+    for (;;) {
+      const auto outcome = client_->ListObjectsV2(request);
+      RETURN_IF_ERROR(StatusOf(outcome, "list", prefix));
+      const model::ListObjectsV2Result& page = outcome.GetResult();
+      // The SDK reads any other well-formed reply, such as a proxy's, as an empty page.
+      if (page.GetName().empty()) return Unusable(prefix, "was not answered with a listing");
+      for (const model::Object& object : page.GetContents()) {
+        std::string key = ShortKey(object.GetKey());
+        if (!CheckKey(key).ok()) continue;
+        objects.push_back({.key = std::move(key),
+                           .bytes = static_cast<uint64_t>(object.GetSize()),
+                           .modified = TimeOf(object.GetLastModified())});
+      }
+      if (!page.GetIsTruncated()) break;
+      if (page.GetNextContinuationToken() == request.GetContinuationToken()) {
+        return Unusable(prefix, "has a listing that does not advance");
+      }
+      request.SetContinuationToken(page.GetNextContinuationToken());
+    }
+    std::ranges::sort(objects, {}, &StoredObject::key);  // not every server's listing is in order
+    return objects;
+  }
+
+  absl::Status Create(std::string_view key, std::string_view content) override {
+    RETURN_IF_ERROR(CheckKey(key));
+    RETURN_IF_ERROR(CheckCreateOnly());
+    return PutIfAbsent(key, content);
+  }
+
+  absl::Status Upload(std::string_view key, const Path& path, std::string_view sha256) override {
+    RETURN_IF_ERROR(CheckKey(key));
+    ASSIGN_OR_RETURN(const File file, File::Open(path, O_RDONLY));
+    ASSIGN_OR_RETURN(const uint64_t size, file.Size());
+    if (size <= kPieceBytes) {
+      std::string content;
+      RETURN_IF_ERROR(ReadVerified(file, sha256, kPieceBytes, [&](std::string_view piece) {
+        content.append(piece);
+        return absl::OkStatus();
+      }));
+      auto request = RequestFor<model::PutObjectRequest>(key);
+      request.SetBody(Body(std::move(content)));
+      return StatusOf(client_->PutObject(request), "write", key);
+    }
+    const auto begun = client_->CreateMultipartUpload(RequestFor<model::CreateMultipartUploadRequest>(key));
+    RETURN_IF_ERROR(StatusOf(begun, "write", key));
+    const std::string& upload = begun.GetResult().GetUploadId();
+    const absl::Status status = UploadParts(key, upload, file, size, sha256);
+    if (!status.ok()) AbortUpload(key, upload).IgnoreError();  // clean-up drops it otherwise
+    return status;
+  }
+
+  absl::Status Delete(std::string_view key) override {
+    RETURN_IF_ERROR(CheckKey(key));
+    return StatusOf(client_->DeleteObject(RequestFor<model::DeleteObjectRequest>(key)), "delete", key);
+  }
+
+  absl::Status DropAbandonedUploads(std::string_view prefix, absl::Time cutoff) override {
+    model::ListMultipartUploadsRequest request;
+    request.WithBucket(location_.bucket).WithPrefix(FullKey(prefix));
+    for (;;) {
+      const auto outcome = client_->ListMultipartUploads(request);
+      RETURN_IF_ERROR(StatusOf(outcome, "list the uploads under", prefix));
+      const model::ListMultipartUploadsResult& page = outcome.GetResult();
+      for (const model::MultipartUpload& upload : page.GetUploads()) {
+        // An upload of unknown age may be in progress.
+        if (!upload.InitiatedHasBeenSet() || TimeOf(upload.GetInitiated()) >= cutoff) continue;
+        RETURN_IF_ERROR(AbortUpload(ShortKey(upload.GetKey()), upload.GetUploadId()));
+      }
+      if (!page.GetIsTruncated() || page.GetNextUploadIdMarker() == request.GetUploadIdMarker()) break;
+      request.WithKeyMarker(page.GetNextKeyMarker()).WithUploadIdMarker(page.GetNextUploadIdMarker());
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status Prepare() {
+    const auto outcome = client_->CreateBucket(model::CreateBucketRequest().WithBucket(location_.bucket));
+    if (outcome.IsSuccess() ||
+        outcome.GetError().GetResponseCode() == Aws::Http::HttpResponseCode::CONFLICT) {
+      return CheckCreateOnly();
+    }
+    return StatusOf(outcome, "create", "");
+  }
+
+ private:
+  std::string FullKey(std::string_view key) const { return absl::StrCat(location_.prefix, key); }
+  std::string ShortKey(std::string_view full) const {
+    return std::string(absl::StripPrefix(full, location_.prefix));
+  }
+  std::string Url(std::string_view key) const {
+    return absl::StrCat("s3://", location_.bucket, "/", FullKey(key));
+  }
+
+  template <typename Request>
+  Request RequestFor(std::string_view key) const {
+    return Request().WithBucket(location_.bucket).WithKey(FullKey(key));
+  }
+
+  template <typename Outcome>
+  absl::Status StatusOf(const Outcome& outcome, std::string_view action, std::string_view key) const {
+    if (outcome.IsSuccess()) return absl::OkStatus();
+    return S3Failure(absl::StrCat(action, " ", Url(key)), outcome.GetError());
+  }
+
+  absl::Status Unusable(std::string_view key, std::string_view what) const {
+    return absl::UnavailableError(absl::StrCat(Url(key), " ", what));
+  }
+
+  // S3 refuses a range that starts at the very end, just as one that starts beyond it.
+  absl::Status CheckEndsAt(std::string_view key, uint64_t offset) const {
+    const auto outcome = client_->HeadObject(RequestFor<model::HeadObjectRequest>(key));
+    RETURN_IF_ERROR(StatusOf(outcome, "measure", key));
+    const auto size = static_cast<uint64_t>(outcome.GetResult().GetContentLength());
+    if (size > offset) return Unusable(key, "arrived without its content");
+    if (size < offset) return absl::OutOfRangeError(absl::StrCat(Url(key), " ends before ", offset));
+    return absl::OkStatus();
+  }
+
+  absl::Status PutIfAbsent(std::string_view key, std::string_view content) const {
+    auto request = RequestFor<model::PutObjectRequest>(key);
+    request.SetIfNoneMatch("*");
+    request.SetBody(Body(std::string(content)));
+    return StatusOf(client_->PutObject(request), "create", key);
+  }
+
+  // Some S3 servers ignore If-None-Match, and would give one generation id to two publishers.
+  absl::Status CheckCreateOnly() {
+    const std::scoped_lock lock(create_only_mutex_);
+    for (int attempt = 0; attempt < 2 && !create_only_; ++attempt) {
+      const absl::Status status = PutIfAbsent(kCreateOnlyProbe, "genpin\n");
+      if (!absl::IsAlreadyExists(status)) RETURN_IF_ERROR(status);
+      if (!status.ok()) create_only_ = true;
+    }
+    if (create_only_) return absl::OkStatus();
+    return absl::FailedPreconditionError(
+        absl::StrCat(Url(""), " overwrote an object despite If-None-Match, so generation ids could be used ",
+                     "twice; use a server that honours conditional writes"));
+  }
+
+  absl::Status UploadParts(std::string_view key, const std::string& upload, const File& file, uint64_t size,
+                           std::string_view sha256) const {
+    const uint64_t part_bytes = std::max(kPieceBytes, (size / kMostParts) + 1);
+    model::CompletedMultipartUpload parts;
+    RETURN_IF_ERROR(ReadVerified(file, sha256, part_bytes, [&](std::string_view part) {
+      const int number = static_cast<int>(parts.GetParts().size()) + 1;
+      auto request = RequestFor<model::UploadPartRequest>(key).WithUploadId(upload).WithPartNumber(number);
+      request.SetBody(Body(std::string(part)));
+      const auto outcome = client_->UploadPart(request);
+      RETURN_IF_ERROR(StatusOf(outcome, "write", key));
+      parts.AddParts(model::CompletedPart().WithPartNumber(number).WithETag(outcome.GetResult().GetETag()));
+      return absl::OkStatus();
+    }));
+    auto request = RequestFor<model::CompleteMultipartUploadRequest>(key);
+    request.WithUploadId(upload).WithMultipartUpload(parts);
+    return StatusOf(client_->CompleteMultipartUpload(request), "write", key);
+  }
+
+  absl::Status AbortUpload(std::string_view key, const std::string& upload) const {
+    const auto outcome = client_->AbortMultipartUpload(
+        RequestFor<model::AbortMultipartUploadRequest>(key).WithUploadId(upload));
+    const bool gone =
+        !outcome.IsSuccess() && outcome.GetError().GetErrorType() == Aws::S3::S3Errors::NO_SUCH_UPLOAD;
+    return gone ? absl::OkStatus() : StatusOf(outcome, "drop an upload of", key);
+  }
+
+  const S3Location location_;
+  const std::unique_ptr<Aws::S3::S3Client> client_;
+  std::mutex create_only_mutex_;
+  bool create_only_ = false;  // once proven
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Store>> OpenS3Store(std::string_view url) {
+  ASSIGN_OR_RETURN(S3Location location, S3Location::Parse(url));
+  return std::make_unique<S3Store>(std::move(location));
+}
+
+absl::Status PrepareS3Bucket(std::string_view url) {
+  ASSIGN_OR_RETURN(S3Location location, S3Location::Parse(url));
+  return S3Store(std::move(location)).Prepare();
+}
+
+}  // namespace genpin

@@ -1,0 +1,135 @@
+// The S3 store against a scripted server, for replies that SeaweedFS cannot be made to give.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <atomic>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/beast/core.hpp>
+#include <boost/beast/http.hpp>
+#include <map>
+#include <thread>
+
+#include "absl/strings/str_cat.h"
+#include "io/store/store.h"
+
+namespace genpin {
+namespace {
+
+namespace http = boost::beast::http;
+using boost::asio::ip::tcp;
+using Request = http::request<http::string_body>;
+using Response = http::response<http::string_body>;
+using absl::StatusCode;
+using testing::HasSubstr;
+
+class ScriptedS3 {
+ public:
+  explicit ScriptedS3(std::function<void(const Request&, Response&)> script) : script_(std::move(script)) {
+    setenv("AWS_EC2_METADATA_DISABLED", "true", 1);
+    store_ =
+        *OpenStore(absl::StrCat("s3://bucket?endpoint=http://127.0.0.1:", acceptor_.local_endpoint().port()));
+    Accept();
+    thread_ = std::jthread([this] { io_.run(); });
+  }
+  ~ScriptedS3() { io_.stop(); }
+
+  Store* operator->() const { return store_.get(); }
+
+ private:
+  void Accept() {
+    acceptor_.async_accept([this](boost::system::error_code error, tcp::socket socket) {
+      boost::beast::flat_buffer buffer;
+      Request request;
+      http::read(socket, buffer, request, error);
+      Response response(http::status::ok, request.version());
+      script_(request, response);
+      response.keep_alive(false);
+      if (!response.has_content_length()) response.prepare_payload();
+      http::write(socket, response, error);
+      Accept();
+    });
+  }
+
+  const std::function<void(const Request&, Response&)> script_;
+  boost::asio::io_context io_;
+  tcp::acceptor acceptor_{io_, {boost::asio::ip::address_v4::loopback(), 0}};
+  std::unique_ptr<Store> store_;
+  std::jthread thread_;
+};
+
+TEST(S3Store, RefusesAServerThatOverwrites) {
+  std::atomic<bool> claimed = false;
+  const ScriptedS3 s3([&](const Request& request, Response&) {
+    if (request.target() == "/bucket/claim") claimed = true;
+  });
+  const absl::Status status = s3->Create("claim", "7");
+  EXPECT_EQ(status.code(), StatusCode::kFailedPrecondition);
+  EXPECT_THAT(status.message(), HasSubstr("If-None-Match"));
+  EXPECT_FALSE(claimed);
+}
+
+TEST(S3Store, RetriesAWriteThatMetAnotherUntilItKnowsWhoWon) {
+  std::map<std::string, int> calls;
+  const ScriptedS3 s3([&](const Request& request, Response& response) {
+    if (++calls[request.target()] == 1 || request.target() == "/bucket/contested") {
+      response.result(http::status::conflict);
+      response.body() = "<Error><Code>ConditionalRequestConflict</Code></Error>";
+    } else if (request.target() != "/bucket/won") {
+      response.result(http::status::precondition_failed);
+    }
+  });
+  EXPECT_EQ(s3->Create("won", "7"), absl::OkStatus());
+  EXPECT_EQ(s3->Create("lost", "7").code(), StatusCode::kAlreadyExists);
+  EXPECT_EQ(s3->Create("contested", "7").code(), StatusCode::kUnavailable);
+}
+
+TEST(S3Store, RetriesAThrottledAndACutReply) {
+  std::atomic<int> calls = 0;
+  const ScriptedS3 s3([&](const Request&, Response& response) {
+    if (++calls == 1) return response.result(http::status::service_unavailable);
+    response.result(http::status::partial_content);
+    response.set(http::field::content_range, "bytes 0-4/5");
+    response.content_length(5);
+    response.body() = calls == 2 ? "wh" : "whole";
+  });
+  EXPECT_EQ(s3->Get("key").value(), "whole");
+  EXPECT_EQ(calls, 3);
+}
+
+TEST(S3Store, RefusesAReplyThatIgnoresTheRange) {
+  const ScriptedS3 s3([](const Request&, Response& response) { response.body() = "whole"; });
+  const auto sink = [](std::string_view) { return absl::InternalError("bytes from the wrong offset"); };
+  EXPECT_EQ(s3->Read("key", 2, sink).code(), StatusCode::kUnavailable);
+}
+
+TEST(S3Store, AProxysPagesAreNotAnswers) {
+  const ScriptedS3 s3([](const Request& request, Response& response) {
+    if (request.target() == "/bucket/key") response.result(http::status::not_found);
+    response.body() = "<html><body>Down for maintenance</body></html>";
+  });
+  EXPECT_EQ(s3->List("floors/").status().code(), StatusCode::kUnavailable);
+  EXPECT_EQ(s3->Get("key").status().code(), StatusCode::kUnavailable);
+}
+
+TEST(S3Store, DropsOnlyUploadsKnownToBeOld) {
+  std::atomic<int> old = 0;
+  std::atomic<int> others = 0;
+  const ScriptedS3 s3([&](const Request& request, Response& response) {
+    if (request.method() == http::verb::delete_) {
+      ++(request.target() == "/bucket/a?uploadId=old" ? old : others);
+      return;
+    }
+    response.body() = R"(<ListMultipartUploadsResult>
+        <Upload><Key>a</Key><UploadId>old</UploadId><Initiated>2001-01-01T00:00:00Z</Initiated></Upload>
+        <Upload><Key>b</Key><UploadId>new</UploadId><Initiated>2003-01-01T00:00:00Z</Initiated></Upload>
+        <Upload><Key>c</Key><UploadId>ageless</UploadId></Upload>
+      </ListMultipartUploadsResult>)";
+  });
+  const absl::Time cutoff = absl::FromCivil(absl::CivilYear(2002), absl::UTCTimeZone());
+  EXPECT_EQ(s3->DropAbandonedUploads("", cutoff), absl::OkStatus());
+  EXPECT_EQ(old, 1);
+  EXPECT_EQ(others, 0);
+}
+
+}  // namespace
+}  // namespace genpin

@@ -1,0 +1,50 @@
+#include "io/store/store.h"
+
+#include "absl/strings/match.h"
+#include "absl/strings/str_split.h"
+#include "absl/strings/strip.h"
+#include "base/pieces.h"
+#include "base/sha256.h"
+#include "base/status.h"
+#include "io/store/directory_store.h"
+#include "io/store/s3_store.h"
+
+namespace genpin {
+
+absl::StatusOr<std::string> Store::Get(std::string_view key) {
+  std::string content;
+  RETURN_IF_ERROR(Read(key, 0, [&](std::string_view chunk) {
+    content.append(chunk);
+    return absl::OkStatus();
+  }));
+  return content;
+}
+
+absl::Status CheckKey(std::string_view key) {
+  for (const std::string_view part : absl::StrSplit(key, '/')) {
+    if (part.empty() || part.starts_with('.') || absl::StrContains(part, '\0')) {
+      return absl::InvalidArgumentError(absl::StrCat("'", key, "' is not a valid key in the store"));
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ReadVerified(const File& file, std::string_view sha256, uint64_t piece_bytes, Store::Sink sink) {
+  Sha256 hash;
+  RETURN_IF_ERROR(ReadPieces(file, 0, piece_bytes, [&](std::string_view piece) {
+    hash.Update(piece);
+    return sink(piece);
+  }));
+  if (hash.Finish() == sha256) return absl::OkStatus();
+  return absl::DataLossError("it has changed since it was checked; give each export a directory of its own");
+}
+
+absl::StatusOr<std::unique_ptr<Store>> OpenStore(std::string_view url) {
+  if (url.starts_with("s3://")) return OpenS3Store(url);
+  if (url.empty() || (!absl::ConsumePrefix(&url, "file://") && absl::StrContains(url, "://"))) {
+    return absl::InvalidArgumentError("a store is a directory, file:///directory or s3://bucket/prefix");
+  }
+  return OpenDirectoryStore(url);
+}
+
+}  // namespace genpin

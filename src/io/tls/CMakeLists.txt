@@ -1,0 +1,1 @@
+genpin_library(tls genpin_base OpenSSL::SSL)

@@ -1,0 +1,134 @@
+#include "io/tls/security.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <boost/asio/local/connect_pair.hpp>
+#include <boost/asio/local/stream_protocol.hpp>
+#include <boost/asio/ssl/stream.hpp>
+
+#include "absl/log/check.h"
+#include "base/status.h"
+#include "io/tls/address.h"
+#include "io/tls/asio.h"
+#include "io/tls/certificates.h"
+
+namespace genpin {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+
+TEST(CheckListen, PlainTextStaysOnLoopbackUnlessAskedFor) {
+  for (const char* address : {"127.0.0.1:1", "127.9.9.9:0", "localhost:1", "[::1]:1"}) {
+    EXPECT_EQ(CheckListen({}, address), absl::OkStatus());
+  }
+  for (const char* address : {"0.0.0.0:1", "[::]:1", "192.0.2.1:1", "127.0.0.1.example:1"}) {
+    EXPECT_THAT(CheckListen({}, address).message(), HasSubstr("--insecure"));
+    EXPECT_EQ(CheckListen({.insecure = true}, address), absl::OkStatus());
+    EXPECT_EQ(CheckListen({.tls_dir = "certs"}, address), absl::OkStatus());
+  }
+}
+
+TEST(HostPort, RefusesWhatIsNotAnAddress) {
+  for (const char* address : {"", "host", ":1", "host:", "host:65536", "host:-1", "::1:1", "http://host:1"}) {
+    EXPECT_FALSE(HostPort::Parse(address).ok()) << address;
+  }
+  EXPECT_EQ(HostPort::Parse("[::1]:7")->ToString(), "[::1]:7");
+}
+
+// Three authorities: "open" admits any client, "closed" demands certificates, "other" is a stranger.
+class TlsTest : public testing::Test {
+ protected:
+  static Path Root() { return Path(testing::TempDir()) / absl::StrCat("genpin-tls-test-", getpid()); }
+  static Security As(const std::string& identity) { return {.tls_dir = Root() / identity}; }
+
+  static void SetUpTestSuite() {
+    CHECK_OK(MakeCertificates(Root() / "open", {.hosts = {"*.example.test", "192.0.2.1"}}));
+    CHECK_OK(MakeCertificates(Root() / "closed", {.client_certificates = true}));
+    CHECK_OK(MakeCertificates(Root() / "other", {}));
+    // Trusts the cluster, which does not trust it.
+    fs::copy(Root() / "other/node", Root() / "stranger");
+    fs::copy(Root() / "closed/node/ca.pem", Root() / "stranger", fs::copy_options::overwrite_existing);
+    fs::create_directory(Root() / "nameless");
+    fs::copy(Root() / "closed/node/ca.pem", Root() / "nameless");
+  }
+  static void TearDownTestSuite() { fs::remove_all(Root()); }
+
+  static bool Connects(const Security& caller, const Security& listener, Audience audience) {
+    using Stream = boost::asio::ssl::stream<boost::asio::local::stream_protocol::socket>;
+    boost::asio::io_context io;
+    const TlsContext client_context = *TlsClientContext(caller);
+    const TlsContext server_context = *TlsServerContext(listener, audience);
+    Stream client(io, *client_context);
+    Stream server(io, *server_context);
+    boost::asio::local::connect_pair(client.next_layer(), server.next_layer());
+    int succeeded = 0;
+    const auto count = [&](boost::system::error_code error) { error ? io.stop() : void(++succeeded); };
+    client.async_handshake(Stream::client, count);
+    server.async_handshake(Stream::server, count);
+    io.run();
+    return succeeded == 2;
+  }
+};
+
+TEST_F(TlsTest, EachListenerAdmitsOnlyItsAudience) {
+  struct Case {
+    const char* caller;
+    const char* listener;
+    Audience audience;
+    bool connects;
+  };
+  for (const auto& [caller, listener, audience, connects] : std::vector<Case>{
+           {"open/client", "open/node", Audience::kClients, true},
+           {"open/client", "open/node", Audience::kMembers, false},
+           {"closed/node", "closed/node", Audience::kMembers, true},
+           {"closed/operator", "closed/node", Audience::kMembers, true},
+           {"closed/client", "closed/node", Audience::kMembers, false},
+           {"stranger", "closed/node", Audience::kMembers, false},
+           {"closed/client", "closed/node", Audience::kClients, true},
+           {"closed/operator", "closed/node", Audience::kClients, true},
+           {"nameless", "closed/node", Audience::kClients, false},
+           {"stranger", "closed/node", Audience::kClients, false},
+           // Callers refuse a listener that is a stranger, or that is not a node.
+           {"closed/node", "stranger", Audience::kMembers, false},
+           {"closed/node", "closed/operator", Audience::kMembers, false},
+           {"closed/node", "closed/client", Audience::kMembers, false},
+       }) {
+    SCOPED_TRACE(absl::StrCat(caller, " calls ", listener));
+    EXPECT_EQ(Connects(As(caller), As(listener), audience), connects);
+  }
+}
+
+TEST_F(TlsTest, ANodesCertificateNamesItsHostsAndLoopback) {
+  const TlsContext context = *TlsServerContext(As("open/node"), Audience::kClients);
+  X509* const cert = SSL_CTX_get0_certificate(context->native_handle());
+  EXPECT_EQ(X509_check_host(cert, "a.example.test", 0, 0, nullptr), 1);
+  EXPECT_EQ(X509_check_host(cert, "elsewhere.test", 0, 0, nullptr), 0);
+  EXPECT_EQ(X509_check_ip_asc(cert, "192.0.2.1", 0), 1);
+  EXPECT_EQ(X509_check_ip_asc(cert, "127.0.0.1", 0), 1);
+}
+
+TEST_F(TlsTest, BadFilesAreNamed) {
+  const Path broken = Root() / "broken";
+  const auto problem = [&] { return TlsServerContext(As("broken"), Audience::kMembers).status().ToString(); };
+  fs::copy(Root() / "open/node", broken);
+  CHECK_OK(WriteFileAtomically(broken / "ca.pem", ""));
+  EXPECT_THAT(problem(), HasSubstr("ca.pem holds no certificate"));
+  fs::copy(Root() / "other/node/key.pem", broken, fs::copy_options::overwrite_existing);
+  EXPECT_THAT(problem(), HasSubstr("key.pem is not"));
+  fs::remove(broken / "cert.pem");
+  EXPECT_THAT(problem(), HasSubstr("cert.pem"));
+}
+
+TEST_F(TlsTest, CertificatesArePrivateAndNeverOverwritten) {
+  EXPECT_EQ(fs::status(Root() / "open/node/key.pem").permissions(),
+            fs::perms::owner_read | fs::perms::owner_write);
+  EXPECT_TRUE(absl::IsAlreadyExists(MakeCertificates(Root() / "open", {})));
+  EXPECT_TRUE(absl::IsInvalidArgument(MakeCertificates(Root() / "new", {.hosts = {"host:7400"}})));
+  EXPECT_FALSE(exists(Root() / "new"));
+}
+
+}  // namespace
+}  // namespace genpin

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <string>
+
+#include "absl/status/statusor.h"
+#include "io/tls/security.h"
+
+namespace genpin {
+
+// The PEM text of a TLS directory, checked so that an error can name the file at fault.
+struct TlsFiles {
+  // `cert` and `key` stay empty if the directory has neither.
+  static absl::StatusOr<TlsFiles> ForCaller(const Security& security);
+  static absl::StatusOr<TlsFiles> ForListener(const Security& security, Audience audience);
+
+  // The authorities that the other side's certificate must come from. Empty if it needs none.
+  std::string trusted;
+  std::string cert;
+  std::string key;
+};
+
+}  // namespace genpin

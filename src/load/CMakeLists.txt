@@ -1,3 +1,0 @@
-find_package(hdr_histogram CONFIG REQUIRED)
-genpin_library(load genpin_base genpin_proto genpin_client genpin_json genpin_security hdr_histogram::hdr_histogram)
-target_link_libraries(load_test PRIVATE genpin_frontend)

@@ -1,1 +1,0 @@
-genpin_library(net genpin_base genpin_security)

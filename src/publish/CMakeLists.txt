@@ -1,1 +1,0 @@
-genpin_library(publish genpin_control genpin_generation genpin_index genpin_input genpin_tower)

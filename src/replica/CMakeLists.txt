@@ -1,1 +1,0 @@
-genpin_library(replica genpin_wire genpin_node genpin_index genpin_http)

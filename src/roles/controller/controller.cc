@@ -1,0 +1,192 @@
+#include "roles/controller/controller.h"
+
+#include <atomic>
+#include <mutex>
+#include <thread>
+
+#include "absl/log/log.h"
+#include "base/pause.h"
+#include "base/status.h"
+#include "io/etcd/etcd_mirror.h"
+#include "io/http/node_routes.h"
+#include "roles/controller/founding.h"
+#include "roles/controller/leadership.h"
+#include "roles/controller/metrics.h"
+#include "roles/controller/plan_writer.h"
+#include "roles/controller/prober.h"
+#include "roles/controller/rollout_driver.h"
+#include "roles/controller/status_page/page.h"
+#include "roles/controller/sweep.h"
+#include "rollout/record/keys.h"
+#include "rollout/record/readiness.h"
+#include "rollout/record/status_view.h"
+
+namespace genpin {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kTick = 50ms;
+constexpr Duration kLeadInterval = 500ms;
+// While nothing changes in etcd, only timers can make work.
+constexpr Duration kIdleInterval = 500ms;
+// A leader that reaches etcd, but not the store or the nodes, must not keep a standby from trying.
+constexpr Duration kStuckTime = 10s;
+constexpr Duration kSweepInterval = 10min;
+constexpr Duration kEtcdTimeout = 3s;
+constexpr int kSecondsBetweenWarnings = 10;
+
+// Each job has a thread of its own, so that a slow store holds up neither the lease nor placement.
+class RunningController final : public Controller {
+ public:
+  RunningController(const ControllerOptions& options, std::unique_ptr<Etcd> etcd,
+                    std::unique_ptr<Store> store, Prober prober)
+      : options_(options),
+        etcd_(std::move(etcd)),
+        store_(std::move(store)),
+        catalog_(*store_),
+        leadership_(*etcd_, options.name),
+        driver_(*etcd_, catalog_, RealEnvironment(), std::move(prober)),
+        metrics_([this] { return State(); }, [this] { return leading_.load(); }),
+        mirror_(*etcd_, ClusterState::Keys(), [this](const auto& changes) { Apply(changes); }) {}
+
+  absl::Status Begin() {
+    if (const absl::Status status = Join(); absl::IsInvalidArgument(status)) return status;
+    HttpRoutes routes = NodeRoutes(metrics_, [this] { return State()->record.status(); });
+    routes.get["/"] = [] {
+      return HttpResponse{.content_type = "text/html; charset=utf-8", .body = std::string(StatusPage())};
+    };
+    routes.get["/status.json"] = [this] {
+      return HttpResponse{.content_type = "application/json", .body = StatusJson(BuildStatus(*State()))};
+    };
+    ASSIGN_OR_RETURN(http_, HttpServer::Start({options_.listen, options_.security}, std::move(routes)));
+    for (const auto job : {&RunningController::Lead, &RunningController::Plan, &RunningController::Roll,
+                           &RunningController::Sweep}) {
+      threads_.emplace_back([this, job](const std::stop_token& stop) { (this->*job)(stop); });
+    }
+    return absl::OkStatus();
+  }
+
+ private:
+  void Apply(const std::vector<Etcd::Entry>& changes) {
+    const std::scoped_lock lock(mutex_);
+    for (const Etcd::Entry& change : changes) state_.Apply(change);
+    snapshot_ = nullptr;
+  }
+
+  // A new pointer means that something has changed.
+  std::shared_ptr<const ClusterState> State() {
+    const std::scoped_lock lock(mutex_);
+    if (snapshot_ == nullptr) snapshot_ = std::make_shared<ClusterState>(state_);
+    return snapshot_;
+  }
+
+  absl::Status Join() {
+    const absl::Status status =
+        EnsureCluster(*etcd_, catalog_, RealEnvironment(), options_.shards, options_.replicas);
+    joined_ = joined_ || status.ok();
+    return status;
+  }
+
+  void Lead(const std::stop_token& stop) {
+    do {
+      const absl::Status status = joined_ && State()->record.ok() ? absl::OkStatus() : Join();
+      LOG_IF_EVERY_N_SEC(WARNING, !status.ok(), kSecondsBetweenWarnings) << status.message();
+      const bool stuck = stuck_.exchange(false);
+      if (stuck) leadership_.Resign();
+      const bool leads = joined_ && !stuck && leadership_.Renew();
+      LOG_IF(INFO, leading_.exchange(leads) != leads) << (leads ? "leading" : "standing by");
+      if (stuck) Pause(stop, 2 * kLeadInterval);
+    } while (Pause(stop, kLeadInterval));
+  }
+
+  // Calls `job` while we lead: soon after each change, and now and then without one. `job` returns
+  // whether it wants to be called on every tick.
+  void WhileLeading(const std::stop_token& stop, absl::FunctionRef<bool(const ClusterState&)> job) {
+    std::shared_ptr<const ClusterState> seen;
+    for (Instant due; leading_ && !stop.stop_requested(); Pause(stop, kTick)) {
+      std::shared_ptr<const ClusterState> state = State();
+      if (!state->record.ok() || (state == seen && BootClock::now() < due)) continue;
+      seen = std::move(state);
+      due = job(*seen) ? Instant() : BootClock::now() + kIdleInterval;
+    }
+  }
+
+  void Plan(const std::stop_token& stop) {
+    while (Pause(stop, kTick)) {
+      PlanWriter writer(*etcd_, leadership_.Guard(), options_.store_cap);
+      WhileLeading(stop, [&](const ClusterState& state) {
+        const absl::Status status = writer.Update(*state.record, state.nodes);
+        LOG_IF_EVERY_N_SEC(WARNING, !status.ok(), kSecondsBetweenWarnings)
+            << "cannot plan: " << status.message();
+        return false;
+      });
+    }
+  }
+
+  void Roll(const std::stop_token& stop) {
+    while (Pause(stop, kTick)) {
+      Instant last_well = BootClock::now();
+      WhileLeading(stop, [&](const ClusterState& state) {
+        const absl::StatusOr<std::string> wait = driver_.Advance(state.nodes);
+        const std::string reason = wait.value_or(absl::StrCat("a fault to clear: ", wait.status().message()));
+        LOG_IF_EVERY_N_SEC(INFO, !reason.empty(), kSecondsBetweenWarnings) << "waiting for " << reason;
+        if (reason != state.waiting_for) {
+          etcd_->Run({.expect = {leadership_.Guard()}, .writes = {{keys::kWaitingFor, reason}}}, kEtcdTimeout)
+              .IgnoreError();
+        }
+        if (wait.ok() && !wait->ends_with(kUnanswered)) last_well = BootClock::now();
+        stuck_ = BootClock::now() - last_well > kStuckTime;
+        // A publisher is waiting for the moment that the acknowledgement is due.
+        return wait.ok() && !IsAcknowledged(*state.record, FenceOf(*state.record));
+      });
+    }
+  }
+
+  void Sweep(const std::stop_token& stop) {
+    uint64_t swept_after = 0;
+    for (Instant due; Pause(stop, kIdleInterval);) {
+      const std::shared_ptr<const ClusterState> state = leading_ ? State() : nullptr;
+      if (state == nullptr || !state->record.ok()) continue;
+      if (state->record->acknowledged() == swept_after && BootClock::now() < due) continue;
+      swept_after = state->record->acknowledged();
+      due = BootClock::now() + kSweepInterval;
+      const absl::Status status = SweepStore(catalog_, RealEnvironment());
+      LOG_IF(WARNING, !status.ok()) << "the store's clean-up will be tried again: " << status.message();
+    }
+  }
+
+  const ControllerOptions options_;
+  const std::unique_ptr<Etcd> etcd_;
+  const std::unique_ptr<Store> store_;
+  const StoreLayout catalog_;
+  Leadership leadership_;  // Lead's
+  bool joined_ = false;    // Lead's
+  RolloutDriver driver_;   // Roll's
+  std::atomic<bool> leading_ = false;
+  std::atomic<bool> stuck_ = false;
+  const ControllerMetrics metrics_;
+
+  std::mutex mutex_;
+  ClusterState state_;
+  std::shared_ptr<const ClusterState> snapshot_;
+
+  // These run threads, so they go first.
+  EtcdMirror mirror_;
+  std::unique_ptr<HttpServer> http_;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Controller>> Controller::Start(const ControllerOptions& options) {
+  ASSIGN_OR_RETURN(std::unique_ptr<Etcd> etcd, OpenEtcd(options.etcd, options.security));
+  ASSIGN_OR_RETURN(std::unique_ptr<Store> store, OpenStore(options.store));
+  ASSIGN_OR_RETURN(Prober prober, MakeProber(options.security));
+  auto controller =
+      std::make_unique<RunningController>(options, std::move(etcd), std::move(store), std::move(prober));
+  RETURN_IF_ERROR(controller->Begin());
+  return controller;
+}
+
+}  // namespace genpin

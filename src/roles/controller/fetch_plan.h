@@ -1,0 +1,49 @@
+// Who reads the store now, and who copies from which peer. No I/O and no clock.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <map>
+#include <string>
+
+#include "base/clock.h"
+#include "rollout/record/cluster_state.h"
+
+namespace genpin {
+
+// For the whole cluster.
+struct StoreCap {
+  uint32_t readers = 8;
+  uint64_t bytes_per_second = 1'000'000'000;
+};
+
+// One node of each group reads the store, and the rest copy from those that have the files.
+class FetchPlanner {
+ public:
+  // A reader that gets no further for this long gives way to the next.
+  static constexpr std::chrono::seconds kStallTime{10};
+  // A source goes on serving requests while it is copied.
+  static constexpr int kMostCopiesFromPeer = 3;
+
+  explicit FetchPlanner(StoreCap cap) : cap_(cap) {}
+
+  // Rewrites the orders in `plans`, where each live node must have one.
+  void Update(const pb::Record& record, const LiveNodes& nodes, Instant now, Plans& plans);
+
+ private:
+  struct Need;
+  // What is known of a node that has been sent to the store.
+  struct Reader {
+    uint64_t bytes_done = 0;
+    Instant progressed;
+  };
+
+  // Most urgent first.
+  std::vector<Need> NeedsOf(const pb::Record& record, const std::vector<Group>& groups);
+  bool StillGood(const Need& need, const pb::FetchOrder& order, Instant now);
+
+  StoreCap cap_;
+  std::map<std::string, Reader> readers_;
+};
+
+}  // namespace genpin

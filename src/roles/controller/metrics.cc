@@ -1,0 +1,63 @@
+#include "roles/controller/metrics.h"
+
+#include <algorithm>
+
+#include "absl/time/clock.h"
+#include "base/metrics.h"
+#include "prometheus/gauge.h"
+#include "prometheus/registry.h"
+#include "rollout/record/record.h"
+#include "rollout/record/status_view.h"
+
+namespace genpin {
+namespace {
+
+double AgeOf(const pb::Record& record, uint64_t id) {
+  const pb::HistoryEntry* entry = FindInHistory(record, id);
+  return entry == nullptr ? 0 : absl::ToUnixSeconds(absl::Now()) - entry->claim().time().seconds();
+}
+
+double ShardsReady(const std::vector<Group>& groups, const pb::GenerationRef& generation) {
+  return std::count_if(groups.begin(), groups.end() - 1,
+                       [&](const Group& shard) { return CountReady(shard, generation) > 0; });
+}
+
+}  // namespace
+
+std::vector<prometheus::MetricFamily> ControllerMetrics::Collect() const {
+  const std::shared_ptr<const ClusterState> state = state_();
+  const pb::Record record = state->record.value_or(pb::Record());
+  const pb::ClusterStatus status = BuildStatus(*state);
+  const std::vector<Group> groups = GroupsOf(state->nodes, record.config());
+  prometheus::Registry registry;
+
+  Gauge(registry, "genpin_controller_leader", "1 if this controller leads.").Set(leading_() ? 1 : 0);
+  auto& generation = GaugeFamily(registry, "genpin_generation", "Generation ids; 0 means none.");
+  generation.Add({{"state", "serving"}}).Set(record.floor().id());
+  generation.Add({{"state", "staged"}}).Set(record.staged().id());
+  generation.Add({{"state", "acknowledged"}}).Set(record.acknowledged());
+  Gauge(registry, "genpin_generation_age_seconds", "Time since the serving generation was published.")
+      .Set(AgeOf(record, record.floor().id()));
+  const uint64_t unacknowledged = record.acknowledged() < record.floor().id() ? record.floor().id() : 0;
+  Gauge(registry, "genpin_rollout_age_seconds", "Time since the rollout under way began; 0 if there is none.")
+      .Set(std::max(AgeOf(record, unacknowledged), AgeOf(record, record.staged().id())));
+
+  Gauge(registry, "genpin_shards", "The cluster's number of shards.").Set(status.shards());
+  auto& ready = GaugeFamily(registry, "genpin_shards_ready",
+                            "Shards with a live replica that is ready on a generation.");
+  ready.Add({{"generation", "serving"}}).Set(ShardsReady(groups, record.floor()));
+  ready.Add({{"generation", "staged"}}).Set(ShardsReady(groups, record.staged()));
+  auto& nodes = GaugeFamily(registry, "genpin_nodes", "Nodes that are live, or were lost in the last hour.");
+  for (const char* role : {"gateway", "replica"}) {
+    for (const bool live : {true, false}) {
+      nodes.Add({{"role", role}, {"state", live ? "live" : "lost"}})
+          .Set(std::ranges::count_if(
+              status.nodes(), [&](const auto& node) { return node.role() == role && node.live() == live; }));
+    }
+  }
+  Gauge(registry, "genpin_problems", "Problems that nodes report; `genpin status` lists them.")
+      .Set(status.problems_size());
+  return registry.Collect();
+}
+
+}  // namespace genpin

@@ -1,0 +1,87 @@
+#include "roles/controller/prober.h"
+
+#include <algorithm>
+#include <map>
+
+#include "absl/random/random.h"
+#include "base/status.h"
+#include "io/grpc/client_connection.h"
+#include "rollout/record/peer_methods.h"
+
+namespace genpin {
+namespace {
+
+// Leaves time for the verdict within kProbeLife.
+constexpr std::chrono::milliseconds kTimeout{2000};
+// One answer is enough, and each probe costs a handshake.
+constexpr int kMostInGroup = 3;
+
+int64_t GroupOf(const pb::Member& member) {
+  return member.role() == pb::GATEWAY ? -1 : int64_t{member.shard()};
+}
+
+// One round of probes, on the caller's thread. Probes are rare, so each has a connection of its own.
+class ProbeRound {
+ public:
+  explicit ProbeRound(const pb::GenerationRef& generation) : generation_(generation) {}
+
+  void Ask(const pb::Member& member, const TlsContext& tls) {
+    const absl::StatusOr<HostPort> address = HostPort::Parse(member.peer_address());
+    if (!address.ok() || ++unanswered_[GroupOf(member)] > kMostInGroup) return;
+    ++calls_;
+    rpc::ClientConnection::Open(loop_, *address, tls, Dialing::kAnyNode)
+        ->Begin(kProbeMethod, kTimeout.count(), std::make_shared<Call>(*this));
+  }
+
+  LiveNodes Collect() && {
+    if (calls_ > 0) loop_.run_for(kTimeout);
+    return std::move(replies_);
+  }
+
+ private:
+  class Call final : public rpc::ClientCall {
+   public:
+    explicit Call(ProbeRound& round) : round_(round) {}
+
+    bool Pull(std::string& out, bool /*going_away*/) override {
+      rpc::AppendMessage(pb::ProbeRequest(), out);
+      return true;
+    }
+    absl::Status OnMessage(std::string_view message) override {
+      if (pb::NodeStatus reply; reply.ParseFromString(message)) round_.Hear(reply);
+      return absl::OkStatus();
+    }
+    void OnDone(const absl::Status& /*status*/) override {
+      if (--round_.calls_ == 0 || round_.unanswered_.empty()) round_.loop_.stop();
+    }
+
+   private:
+    ProbeRound& round_;
+  };
+
+  // Another node may have taken the address. Its reply then counts for its own shard and cluster.
+  void Hear(const pb::NodeStatus& reply) {
+    replies_[reply.member().name()] = reply;
+    if (IsReady(reply, generation_) && !reply.member().draining()) unanswered_.erase(GroupOf(reply.member()));
+  }
+
+  const pb::GenerationRef& generation_;
+  std::map<int64_t, int> unanswered_;  // groups, and how many of each were asked
+  int calls_ = 0;
+  LiveNodes replies_;
+  boost::asio::io_context loop_{1};  // owns the connections, and closes them when it goes
+};
+
+}  // namespace
+
+absl::StatusOr<Prober> MakeProber(const Security& security) {
+  ASSIGN_OR_RETURN(const TlsContext tls, TlsClientContext(security));
+  return [tls](std::vector<pb::Member> members, const pb::GenerationRef& generation) {
+    std::ranges::shuffle(members, absl::BitGen());
+    ProbeRound round(generation);
+    for (const pb::Member& member : members) round.Ask(member, tls);
+    return std::move(round).Collect();
+  };
+}
+
+}  // namespace genpin

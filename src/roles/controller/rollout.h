@@ -1,0 +1,87 @@
+// The rollout's decisions: stage, commit, acknowledge. No I/O and no clock. RolloutDriver carries
+// them out. docs/rollout.md gives the reasons.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/clock.h"
+#include "roles/controller/capacity.h"
+#include "rollout/record/cluster_state.h"
+#include "rollout/record/record.h"
+#include "rollout/record/store_layout.h"
+
+namespace genpin {
+
+// How long a commit waits for the last nodes, once every shard and a gateway are ready.
+inline constexpr std::chrono::seconds kPatience{30};
+// How long after it began a probe still counts.
+inline constexpr std::chrono::seconds kProbeLife{3};
+
+// What one controller has done and found out. It is lost with the process, which only costs time.
+struct RolloutMemory {
+  // A marker that this controller has seen in the store, and when.
+  struct Mark {
+    Fence fence;
+    Instant at;
+  };
+  struct Probe {
+    Instant began;
+    LiveNodes replies;
+  };
+  struct Staged {
+    uint64_t id = 0;
+    std::optional<Instant> covered_since;
+    std::optional<CostChange> cost;
+    std::optional<Probe> probe;
+    std::optional<Verdict> verdict;
+  };
+
+  // Call with each record that is read, before NextStep.
+  void Observe(const pb::Record& record, const LiveNodes& nodes, Instant now);
+  // Call when `after` has replaced `before` in etcd.
+  void Wrote(const pb::Record& before, const pb::Record& after);
+
+  // Each write draws a new epoch. So while etcd shows this one, it has shown `stamped` or higher
+  // ever since: a restored snapshot would have an older epoch.
+  std::optional<uint64_t> epoch;
+  Fence stamped;
+  std::vector<Mark> marks;  // not yet acknowledged, oldest first
+  Fence in_store;           // the highest marker at the last look
+  Staged staged;
+};
+
+namespace step {
+
+struct Wait {
+  std::string reason;  // completes "waiting for ..."; empty if nothing is under way
+};
+// Swap the record for this one, under a new epoch.
+struct Rewrite {
+  pb::Record record;
+  std::string news;  // for the log; may be empty
+};
+struct WriteMarker {
+  Fence fence;
+};
+struct ReadCost {};
+struct Probe {
+  std::vector<pb::Member> nodes;
+};
+// Give the staged generation the verdict "cleared", unless it has been marked dead.
+struct Clear {};
+
+}  // namespace step
+
+using Step =
+    std::variant<step::Wait, step::Rewrite, step::WriteMarker, step::ReadCost, step::Probe, step::Clear>;
+
+Step NextStep(const pb::Record& record, const LiveNodes& nodes, const RolloutMemory& memory, Instant now);
+
+// How long after its marker no gateway can still answer from below a fence.
+Duration AcknowledgementWait(const pb::ClusterConfig& config);
+
+}  // namespace genpin

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "base/environment.h"
+#include "io/etcd/etcd.h"
+#include "roles/controller/rollout.h"
+#include "rollout/record/store_layout.h"
+
+namespace genpin {
+
+// Asks nodes directly for their status, and returns the answers. It may stop at one for each group.
+using Prober = std::function<LiveNodes(const std::vector<pb::Member>&, const pb::GenerationRef&)>;
+
+// Carries out NextStep's decisions. Any number may run at once without harm, though only a single
+// one is sure to get anywhere. Not thread-safe. What it is given must outlive it.
+class RolloutDriver {
+ public:
+  RolloutDriver(Etcd& etcd, StoreLayout catalog, Environment& environment, Prober prober);
+
+  // Takes steps until there is something to wait for, and returns what. Call it again soon.
+  absl::StatusOr<std::string> Advance(const LiveNodes& nodes);
+
+ private:
+  absl::Status ReadRecord();
+  absl::Status LookAtStore();
+  absl::Status Do(const step::Rewrite& step);
+  absl::Status Do(const step::WriteMarker& step);
+  absl::Status Do(const step::ReadCost& step);
+  absl::Status Do(const step::Probe& step);
+  absl::Status Do(const step::Clear& step);
+  static absl::Status Do(const step::Wait&) { return absl::OkStatus(); }
+
+  Etcd& etcd_;
+  const StoreLayout catalog_;
+  Environment& environment_;
+  const Prober prober_;
+  RolloutMemory memory_;
+  std::string value_;  // record_, as etcd holds it
+  pb::Record record_;
+  pb::ClusterConfig config_;  // the store's
+  Instant next_look_ = Instant::min();
+};
+
+}  // namespace genpin

@@ -1,0 +1,139 @@
+#include "roles/controller/sweep.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "rollout/operator/reservation.h"
+#include "testing/memory_store.h"
+#include "testing/sample_manifest.h"
+
+namespace genpin {
+namespace {
+
+// Calls a hook before each creation, to put another party's step there.
+class HookedStore final : public MemoryStore {
+ public:
+  using MemoryStore::MemoryStore;
+  absl::Status Create(std::string_view key, std::string_view content) override {
+    before_create(key);
+    return MemoryStore::Create(key, content);
+  }
+
+  std::function<void(std::string_view)> before_create = [](std::string_view) {};
+};
+
+class Sweep : public testing::Test, protected Environment {
+ protected:
+  Instant Now() override { return Instant(absl::ToChronoNanoseconds(time - absl::UnixEpoch())); }
+  void Sleep(Duration duration) override { time += absl::FromChrono(duration); }
+  uint64_t Random() override { return ++draws; }
+
+  // All models share one tower.
+  static pb::Manifest Model(uint64_t model) { return SampleManifest(0, model, 2); }
+
+  GenerationKey Claim(uint64_t model) {
+    time += absl::Minutes(2);
+    pb::Claim claim;
+    claim.mutable_generation()->set_manifest(*PutSample(catalog, Model(model)));
+    return KeyOf(catalog.ClaimId(claim)->generation());
+  }
+
+  void Serve(uint64_t model, uint64_t takedowns = 0) {
+    const GenerationKey generation = Claim(model);
+    ASSERT_EQ(*catalog.GiveVerdict(generation.id, Verdict::kCleared), Verdict::kCleared);
+    ASSERT_TRUE(catalog.WriteMarker({generation, takedowns}).ok());
+  }
+
+  std::vector<uint64_t> WholeAfterSweep() {
+    EXPECT_EQ(SweepStore(catalog, *this), absl::OkStatus());
+    std::vector<uint64_t> whole;
+    for (uint64_t model = 0; model < 10; ++model) {
+      const auto stored = [&](const pb::FileRef& file) {
+        return store.Get(StoreLayout::FileKey(file.sha256())).ok();
+      };
+      if (std::ranges::all_of(AllFiles(Model(model)), stored)) whole.push_back(model);
+    }
+    return whole;
+  }
+
+  absl::Time time = absl::UnixEpoch();
+  uint64_t draws = 0;
+  HookedStore store{[this] { return time; }};
+  StoreLayout catalog{store};
+};
+
+using testing::ElementsAre;
+
+TEST_F(Sweep, KeepsTheLastFewModelsHoweverOftenOneIsRolledBackTo) {
+  for (const uint64_t model : {0, 1, 2, 3, 4, 5, 4, 5, 4}) Serve(model);
+  EXPECT_THAT(WholeAfterSweep(), ElementsAre(2, 3, 4, 5));
+}
+
+TEST_F(Sweep, KeepsWhatMayYetServeAndDropsWhatIsDeadOrAbandoned) {
+  Serve(0);
+  ASSERT_TRUE(catalog.GiveVerdict(Claim(1).id, Verdict::kDead).ok());
+  Claim(2);
+  ASSERT_TRUE(PutSample(catalog, Model(3)).ok());
+  EXPECT_THAT(WholeAfterSweep(), ElementsAre(0, 2));
+}
+
+TEST_F(Sweep, AReservationHoldsUntilItIsAbandoned) {
+  const absl::StatusOr<Reservation> reservation = Reservation::Make(catalog, Model(1), *this);
+  ASSERT_TRUE(PutSample(catalog, Model(1)).ok());
+  EXPECT_THAT(WholeAfterSweep(), ElementsAre(1));
+  time += absl::FromChrono(kAbandonedAge);
+  Serve(2);
+  EXPECT_THAT(WholeAfterSweep(), ElementsAre(2));
+}
+
+TEST_F(Sweep, SeesAReservationMadeJustBeforeItsNotice) {
+  ASSERT_TRUE(PutSample(catalog, Model(1)).ok());
+  std::optional<Reservation> reservation;
+  store.before_create = [&](std::string_view key) {
+    if (key.starts_with(kSweeps)) reservation.emplace(*Reservation::Make(catalog, Model(1), *this));
+  };
+  EXPECT_THAT(WholeAfterSweep(), ElementsAre(1));
+}
+
+TEST_F(Sweep, APublisherWaitsOutANoticeOnlyIfItNamesItsFiles) {
+  const std::string doomed = StoreLayout::FileKey(Model(1).index().routing().sha256());
+  ASSERT_TRUE(store.Create(absl::StrCat(kSweeps, "stuck"), doomed).ok());
+  ASSERT_TRUE(Reservation::Make(catalog, Model(2), *this).ok());
+  EXPECT_EQ(Now(), Instant());
+  ASSERT_TRUE(Reservation::Make(catalog, Model(1), *this).ok());
+  EXPECT_EQ(Now(), Instant(kSweepLife));
+}
+
+TEST_F(Sweep, DeletesNoFileWhileAManifestInUseIsUnreadable) {
+  const GenerationKey staged = Claim(1);
+  ASSERT_TRUE(store.Upload(StoreLayout::ManifestKey(staged.manifest), "garbage", staged.manifest).ok());
+  EXPECT_TRUE(absl::IsDataLoss(SweepStore(catalog, *this)));
+  EXPECT_EQ(store.List(StoreLayout::kFiles)->size(), AllFiles(Model(1)).size());
+}
+
+TEST_F(Sweep, TheStoreStopsGrowingAndForgetsNeitherTheFenceNorTheLastId) {
+  std::vector<size_t> sizes;
+  for (uint64_t id = 1; id <= 200; ++id) {
+    Serve(id, *catalog.ChangeTakedowns({static_cast<int64_t>(id)}, {}));
+    ASSERT_TRUE(SweepStore(catalog, *this).ok());
+    sizes.push_back(store.List("")->size());
+  }
+  EXPECT_EQ(sizes[199], sizes[49]);
+  EXPECT_EQ(catalog.ReadFence()->floor.id, 200);
+  EXPECT_EQ(catalog.ReadTakedowns(catalog.ReadFence()->takedowns)->size(), 200);
+  EXPECT_EQ(Claim(0).id, 201);
+}
+
+TEST_F(Sweep, AClaimThatSleptThroughACleanUpDoesNotReuseAnId) {
+  bool slept = false;
+  store.before_create = [&](std::string_view key) {
+    if (!key.starts_with(StoreLayout::kClaims) || std::exchange(slept, true)) return;
+    for (int generation = 0; generation < 40; ++generation) Serve(0);
+    ASSERT_TRUE(SweepStore(catalog, *this).ok());
+    ASSERT_FALSE(catalog.ReadClaim(1).ok());
+  };
+  EXPECT_EQ(Claim(1).id, 41);
+}
+
+}  // namespace
+}  // namespace genpin

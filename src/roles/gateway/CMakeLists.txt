@@ -1,0 +1,1 @@
+genpin_library(gateway genpin_frames genpin_node genpin_index genpin_tower genpin_gateway_api)

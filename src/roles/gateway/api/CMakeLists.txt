@@ -1,0 +1,2 @@
+genpin_library(gateway_api genpin_http genpin_json genpin_grpc genpin_proto)
+target_link_libraries(gateway_api_test PRIVATE genpin_grpc_stubs)

@@ -1,0 +1,54 @@
+#include "roles/gateway/api/json_call.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "roles/gateway/api/test_gateway.h"
+
+namespace genpin {
+namespace {
+
+using testing::HasSubstr;
+
+HttpResponse Post(TestGateway& gateway, const std::string& body) {
+  HttpResponse response{.status = 0};
+  ServeJsonCall(gateway, body, [&](const HttpRender& render) { response = render(); });
+  return response;
+}
+
+TEST(JsonCall, KeepsLargeIdsExactInEitherSpelling) {
+  TestGateway gateway;
+  for (const char* body :
+       {R"({"item_ids": [9007199254740993, -9223372036854775807], "weights": [0.5, 2]})",
+        R"({"itemIds": ["9007199254740993", "-9223372036854775807"], "weights": [0.5, 2]})"}) {
+    const HttpResponse response = Post(gateway, body);
+    EXPECT_EQ(response.status, 200);
+    EXPECT_EQ(response.body,
+              R"({"generation":"7","itemIds":["9007199254740993","-9223372036854775807"],"scores":[0.5,2],)"
+              R"("partial":false,"missingShards":[],"userVector":[],"tag":"0"})"
+              "\n");
+  }
+}
+
+TEST(JsonCall, RefusesBadBodiesBeforeTheSource) {
+  TestGateway gateway;
+  for (const char* body :
+       {"", "{", "[]", "\xff\xfe", R"({"item_ids": [1.5]})", R"({"count": -1})", R"({"weights": [null]})"}) {
+    EXPECT_EQ(Post(gateway, body).status, 400) << body;
+  }
+  EXPECT_THAT(Post(gateway, R"({"exclude_ids": [1]})").body, HasSubstr("exclude_ids"));
+  EXPECT_EQ(gateway.received, 0);
+}
+
+TEST(JsonCall, RefusalsAndLateAnswersGetTheirHttpStatus) {
+  TestGateway gateway;
+  gateway.too_late = true;
+  EXPECT_EQ(Post(gateway, "{}").status, 504);
+  gateway.refuse_with = absl::StatusCode::kResourceExhausted;
+  const HttpResponse response = Post(gateway, R"({"tag": 3})");
+  EXPECT_EQ(response.status, 429);
+  EXPECT_THAT(response.body, HasSubstr(R"("tag":"3","code":8)"));
+}
+
+}  // namespace
+}  // namespace genpin

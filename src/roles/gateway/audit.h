@@ -1,0 +1,51 @@
+// The live audit: a few served queries are searched again exactly, and their recall sets the effort.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "absl/synchronization/mutex.h"
+#include "io/net/event_loop.h"
+#include "roles/gateway/audit_policy.h"
+#include "roles/gateway/metrics.h"
+#include "roles/gateway/scatter.h"
+#include "roles/node/node.h"
+
+namespace genpin {
+
+// Thread-safe. One batch of samples is gathered or searched at a time.
+class Audit {
+ public:
+  // `workers` must stop before the audit is destroyed.
+  Audit(Scatter& scatter, EventLoop& workers, GatewayMetrics& metrics);
+  ~Audit();
+
+  // Notes CPU that replicas spent on serving. Audits spend a small share of that.
+  void Earn(uint64_t cpu_us);
+
+  // May copy the query and its answer as a sample. Nearly always it returns at once.
+  void Offer(const Pin& pin, const Query& query, const Answer& answer);
+
+ private:
+  struct Batch;
+
+  void StartSearch(const std::shared_ptr<Batch>& batch);
+  void Ask(const std::shared_ptr<Batch>& batch);
+  void Merge(const std::shared_ptr<Batch>& batch, const std::vector<ShardResult>& results);
+  void Judge(const Batch& batch);
+
+  Scatter& scatter_;
+  EventLoop& workers_;
+  GatewayMetrics& metrics_;
+  std::atomic<int64_t> credit_us_ = 0;
+  std::atomic<bool> searching_ = false;
+  std::atomic<Instant> next_sample_;
+
+  absl::Mutex mutex_;
+  std::shared_ptr<Batch> gathering_;
+  BoostPolicy policy_;
+};
+
+}  // namespace genpin

@@ -1,0 +1,20 @@
+// The gateway role: takes requests from clients, and answers each from one generation.
+#pragma once
+
+#include <memory>
+
+#include "absl/status/statusor.h"
+#include "roles/node/node.h"
+
+namespace genpin {
+
+class Gateway {
+ public:
+  // `hedging` is off only to measure what it is worth.
+  static absl::StatusOr<std::unique_ptr<Gateway>> Start(const NodeOptions& options, bool hedging);
+
+  // Drains: every request that has arrived gets its outcome first.
+  virtual ~Gateway() = default;
+};
+
+}  // namespace genpin

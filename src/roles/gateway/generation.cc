@@ -1,0 +1,20 @@
+#include "roles/gateway/generation.h"
+
+#include "base/status.h"
+
+namespace genpin {
+
+absl::StatusOr<std::unique_ptr<Resident>> GatewayGeneration::Load(const LocalGeneration& files) {
+  auto loaded = std::make_unique<GatewayGeneration>();
+  ASSIGN_OR_RETURN(loaded->tower, Tower::Load(files.tower));
+  RETURN_IF_ERROR(loaded->tower->Check(files.manifest));
+  ASSIGN_OR_RETURN(loaded->searcher, Searcher::Open(files.routing, files.manifest.calibration().settings()));
+  if (loaded->tower->dim() != loaded->searcher->dim()) {
+    return absl::FailedPreconditionError(absl::StrCat("the tower gives ", loaded->tower->dim(),
+                                                      " dimensions and the index has ",
+                                                      loaded->searcher->dim(), "; publish a matching pair"));
+  }
+  return loaded;
+}
+
+}  // namespace genpin

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <memory>
+
+#include "absl/status/statusor.h"
+#include "roles/node/node.h"
+#include "search/index/searcher.h"
+#include "search/tower/tower.h"
+
+namespace genpin {
+
+// A tower and the routing table that was published with it. They are loaded, pinned and freed as one.
+struct GatewayGeneration : Resident {
+  // A Loader.
+  static absl::StatusOr<std::unique_ptr<Resident>> Load(const LocalGeneration& files);
+
+  static const GatewayGeneration& Of(const Pin& pin) {
+    return static_cast<const GatewayGeneration&>(*pin.generation);
+  }
+
+  std::unique_ptr<Tower> tower;
+  std::unique_ptr<Searcher> searcher;
+};
+
+}  // namespace genpin

@@ -1,0 +1,58 @@
+#include "roles/gateway/metrics.h"
+
+#include <algorithm>
+
+#include "base/metrics.h"
+
+namespace genpin {
+
+GatewayMetrics::GatewayMetrics(prometheus::Registry& registry)
+    : requests_(CounterFamily(registry, "genpin_requests_total", "Requests, by outcome.")),
+      refusals_(CounterFamily(registry, "genpin_refusals_total", "Refused requests, by gRPC status code.")),
+      frames_(CounterFamily(registry, "genpin_frames_total", "Search frames sent to replicas, by reason.")),
+      registry_(registry),
+      complete(requests_.Add({{"outcome", "complete"}})),
+      partial(requests_.Add({{"outcome", "partial"}})),
+      refused(requests_.Add({{"outcome", "refused"}})),
+      latency(registry, "genpin_request_seconds", "Time from a request's arrival to its answer."),
+      rounds(Counter(registry, "genpin_rounds_total", "Rounds of search, each for a group of requests.")),
+      later_rounds(Counter(registry, "genpin_later_round_requests_total",
+                           "Requests that went into a further round of search.")),
+      restarts(Counter(registry, "genpin_restarts_total",
+                       "Requests started again because their generation was retired.")),
+      first_frames(frames_.Add({{"reason", "first"}})),
+      hedge_frames(frames_.Add({{"reason", "hedge"}})),
+      failover_frames(frames_.Add({{"reason", "failover"}})),
+      probe_frames(frames_.Add({{"reason", "probe"}})),
+      audited(Counter(registry, "genpin_audited_total", "Answers compared with an exact search.")),
+      boost(Gauge(registry, "genpin_search_boost", "Levels of search effort added by the live audit.")) {
+  auto& family = prometheus::BuildHistogram()
+                     .Name("genpin_step_seconds")
+                     .Help("Time that a group of requests spent in each step.")
+                     .Register(registry);
+  std::ranges::transform(std::array{"gather", "plan", "tick", "shards", "merge"}, steps_.begin(),
+                         [&](const char* name) { return &family.Add({{"step", name}}, LatencyBounds()); });
+}
+
+void GatewayMetrics::Time(Step step, Duration took) {
+  steps_[static_cast<size_t>(step)]->Observe(std::chrono::duration<double>(took).count());
+}
+
+void GatewayMetrics::CountRefusals(absl::StatusCode code, size_t count) {
+  refused.Increment(static_cast<double>(count));
+  refusals_.Add({{"code", absl::StatusCodeToString(code)}}).Increment(static_cast<double>(count));
+}
+
+void GatewayMetrics::SetLiveRecall(double mean, double worst) {
+  live_recall_ = mean;
+  Gauge(registry_, "genpin_live_recall", "Mean recall of the last audited answers.").Set(mean);
+  Gauge(registry_, "genpin_live_recall_worst", "Lowest recall of the last audited answers.").Set(worst);
+}
+
+LoadReport GatewayMetrics::Report() {
+  LoadReport report = latency.Recent();
+  if (live_recall_ >= 0) report.live_recall = live_recall_.load();
+  return report;
+}
+
+}  // namespace genpin

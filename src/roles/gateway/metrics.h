@@ -1,0 +1,52 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+
+#include "absl/status/status.h"
+#include "prometheus/counter.h"
+#include "prometheus/gauge.h"
+#include "prometheus/registry.h"
+#include "roles/node/latency_metric.h"
+
+namespace genpin {
+
+// Where a group of requests spends its time, in order. A further round repeats all but the first.
+enum class Step : uint8_t { kGather, kPlan, kTick, kShards, kMerge };
+
+// Thread-safe. The registry must outlive it.
+class GatewayMetrics {
+  // First, as the counters below are made from them.
+  prometheus::Family<prometheus::Counter>& requests_;
+  prometheus::Family<prometheus::Counter>& refusals_;
+  prometheus::Family<prometheus::Counter>& frames_;
+  prometheus::Registry& registry_;
+  std::array<prometheus::Histogram*, 5> steps_{};
+  std::atomic<double> live_recall_ = -1;  // negative until the first audit
+
+ public:
+  explicit GatewayMetrics(prometheus::Registry& registry);
+
+  void Time(Step step, Duration took);
+  void CountRefusals(absl::StatusCode code, size_t count);
+  // The series appear with the first audit, so that "not measured" never reads as zero.
+  void SetLiveRecall(double mean, double worst);
+  LoadReport Report();
+
+  prometheus::Counter& complete;
+  prometheus::Counter& partial;
+  prometheus::Counter& refused;
+  LatencyMetric latency;
+  prometheus::Counter& rounds;
+  prometheus::Counter& later_rounds;
+  prometheus::Counter& restarts;
+  prometheus::Counter& first_frames;
+  prometheus::Counter& hedge_frames;
+  prometheus::Counter& failover_frames;
+  prometheus::Counter& probe_frames;
+  prometheus::Counter& audited;
+  prometheus::Gauge& boost;
+};
+
+}  // namespace genpin

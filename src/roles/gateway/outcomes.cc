@@ -1,0 +1,79 @@
+#include "roles/gateway/outcomes.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/text.h"
+
+namespace genpin {
+namespace {
+
+// A cleared message keeps its memory, so a thread builds responses without allocating.
+v1::ResponseBatch& ThreadBatch() {
+  thread_local v1::ResponseBatch batch;
+  return batch;
+}
+
+}  // namespace
+
+Outcomes::~Outcomes() {
+  Deliver();
+  CountRefusals();
+  if (finished_.work > 0) intake_.Finish(finished_);
+  if (complete_ + partial_ == 0) return;
+  metrics_.complete.Increment(static_cast<double>(complete_));
+  metrics_.partial.Increment(static_cast<double>(partial_));
+  metrics_.latency.Add(latencies_);
+}
+
+void Outcomes::Respond(Ticket& ticket, uint64_t generation, const Answer& answer,
+                       std::span<const float> user_vector, bool waited_in_vain) {
+  v1::CandidatesResponse& response = *BatchFor(ticket).add_responses();
+  response.set_tag(ticket.request->tag());
+  response.set_generation(generation);
+  response.mutable_item_ids()->Add(answer.item_ids.begin(), answer.item_ids.end());
+  response.mutable_scores()->Add(answer.scores.begin(), answer.scores.end());
+  response.set_partial(!answer.missing_shards.empty());
+  response.mutable_missing_shards()->Add(answer.missing_shards.begin(), answer.missing_shards.end());
+  if (ticket.request->return_user_vector())
+    response.mutable_user_vector()->Add(user_vector.begin(), user_vector.end());
+  write_by_ = std::min(write_by_, ticket.deadline);
+
+  const Duration latency = now_ - call_->arrived;
+  latencies_.Add(latency);
+  ++(response.partial() ? partial_ : complete_);
+  if (waited_in_vain) return;
+  ++finished_.timed;
+  finished_.total_latency += latency;
+}
+
+void Outcomes::Refuse(Ticket& ticket, const absl::Status& why) {
+  v1::Refusal& refusal = *BatchFor(ticket).add_refusals();
+  refusal.set_tag(ticket.request->tag());
+  refusal.set_code(why.raw_code());
+  refusal.set_message(ValidUtf8(why.message()));
+  if (why.code() != refusal_code_) CountRefusals();
+  refusal_code_ = why.code();
+  ++refusals_;
+  const bool waited = ticket.work > 0 && now_ - call_->arrived > Admission::kTarget;
+  if (waited && (absl::IsDeadlineExceeded(why) || absl::IsUnavailable(why))) ++finished_.overdue;
+}
+
+v1::ResponseBatch& Outcomes::BatchFor(Ticket& ticket) {
+  if (ticket.call != call_) Deliver();
+  call_ = std::exchange(ticket.call, nullptr);
+  finished_.work += ticket.work;
+  return ThreadBatch();
+}
+
+void Outcomes::Deliver() {
+  if (call_ == nullptr) return;
+  std::exchange(call_, nullptr)->Deliver(ThreadBatch(), std::exchange(write_by_, Instant::max()));
+  ThreadBatch().Clear();
+}
+
+void Outcomes::CountRefusals() {
+  if (refusals_ > 0) metrics_.CountRefusals(refusal_code_, std::exchange(refusals_, 0));
+}
+
+}  // namespace genpin

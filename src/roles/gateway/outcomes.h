@@ -1,0 +1,51 @@
+// Turns answers and errors into responses and refusals, and hands them to their calls.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+
+#include "absl/status/status.h"
+#include "io/grpc/wakeups.h"
+#include "roles/gateway/intake.h"
+#include "roles/gateway/metrics.h"
+#include "search/index/search_batch.h"
+
+namespace genpin {
+
+// Neighbours from one call are delivered together, and all leave with the destructor. Each method
+// takes the ticket's call. A thread has one of these at a time, for a short while.
+class Outcomes {
+ public:
+  Outcomes(Intake& intake, GatewayMetrics& metrics) : intake_(intake), metrics_(metrics) {}
+  Outcomes(const Outcomes&) = delete;
+  Outcomes& operator=(const Outcomes&) = delete;
+  ~Outcomes();
+
+  // The latency of an answer that `waited_in_vain` for a shard says nothing of load.
+  void Respond(Ticket& ticket, uint64_t generation, const Answer& answer, std::span<const float> user_vector,
+               bool waited_in_vain);
+  void Refuse(Ticket& ticket, const absl::Status& why);
+
+ private:
+  v1::ResponseBatch& BatchFor(Ticket& ticket);
+  void Deliver();
+  void CountRefusals();
+
+  rpc::WakeBurst burst_;
+  Intake& intake_;
+  GatewayMetrics& metrics_;
+  const Instant now_ = BootClock::now();
+
+  std::shared_ptr<Call> call_;
+  Instant write_by_ = Instant::max();
+
+  Finished finished_;
+  LatencyTally latencies_;
+  size_t complete_ = 0;
+  size_t partial_ = 0;
+  absl::StatusCode refusal_code_ = absl::StatusCode::kOk;
+  size_t refusals_ = 0;  // in a row, with that code
+};
+
+}  // namespace genpin

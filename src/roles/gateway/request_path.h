@@ -1,0 +1,28 @@
+#pragma once
+
+#include <vector>
+
+#include "io/net/event_loop.h"
+#include "roles/gateway/audit.h"
+#include "roles/gateway/intake.h"
+#include "roles/gateway/metrics.h"
+#include "roles/gateway/scatter.h"
+#include "roles/node/node.h"
+
+namespace genpin {
+
+// What every request uses. All of it outlives the workers' running.
+struct RequestPath {
+  Node& node;
+  Intake& intake;
+  Pace& pace;
+  Scatter& scatter;
+  Audit& audit;
+  GatewayMetrics& metrics;
+  EventLoop& workers;
+};
+
+// Gives every ticket its outcome, by its deadline unless the workers are behind. Returns at once.
+void Serve(const RequestPath& path, std::vector<Ticket> tickets);
+
+}  // namespace genpin

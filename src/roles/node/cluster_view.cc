@@ -1,0 +1,174 @@
+#include "roles/node/cluster_view.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "absl/algorithm/container.h"
+#include "absl/log/log.h"
+#include "absl/strings/str_format.h"
+#include "base/status.h"
+
+namespace genpin {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Longer than a controller takes to take over from another.
+constexpr Duration kPlannerPatience = 12s;
+// With no controller, nothing enforces the store's cap, so each node reads slowly.
+constexpr uint64_t kUnplannedBytesPerSecond = 32 << 20;
+// A replica that etcd tells nothing looks for a new floor this often.
+constexpr Duration kReplicaStoreInterval = 15s;
+
+}  // namespace
+
+GenerationKey ClusterView::Snapshot::Wanted(uint64_t id) const {
+  if (id == fence.floor.id) return fence.floor;
+  return id == ids.staged ? staged : GenerationKey();
+}
+
+ClusterView::ClusterView(bool gateway, std::string remembered_cluster, Serving& serving, Wakeups& wakeups)
+    : gateway_(gateway),
+      remembered_cluster_(std::move(remembered_cluster)),
+      serving_(serving),
+      wakeups_(wakeups) {
+  ListReplicas();
+  Publish();
+}
+
+absl::Status ClusterView::HearRecord(const pb::Record& record, Instant began, bool wrote) {
+  const std::scoped_lock lock(mutex_);
+  RETURN_IF_ERROR(Join(record.config(), "etcd"));
+  record_heard_ = began;
+  Learn(FenceOf(record));
+  if (wrote) Finish({.began = began, .etcd = FenceOf(record)});
+
+  const RolloutIds before = ids_;
+  ids_.HearRecord(record.floor().id(), record.staged().id(), record.acknowledged(),
+                  record.predecessor().id());
+  staged_ = KeyOf(record.staged());
+  if (ids_ != before) wakeups_.keeper.Notify();
+  Publish();
+  return absl::OkStatus();
+}
+
+absl::Status ClusterView::HearStore(const pb::ClusterConfig& config, const Fence& fence, Instant began) {
+  const std::scoped_lock lock(mutex_);
+  RETURN_IF_ERROR(Join(config, "the store"));
+  store_heard_ = began;
+  Learn(fence);
+  Finish({.began = began, .store = fence});
+  Publish();
+  return absl::OkStatus();
+}
+
+void ClusterView::HearPlan(pb::NodePlan plan) {
+  const std::scoped_lock lock(mutex_);
+  if (plan.SerializeAsString() == plan_.SerializeAsString()) return;
+  plan_ = std::move(plan);
+  wakeups_.keeper.Notify();
+}
+
+void ClusterView::HearPlanner() {
+  const std::scoped_lock lock(mutex_);
+  planner_heard_ = BootClock::now();
+}
+
+void ClusterView::HearMembers(const std::vector<Etcd::Entry>& changes) {
+  const std::scoped_lock lock(mutex_);
+  directory_.Apply(changes);
+  ListReplicas();
+  Publish();
+}
+
+void ClusterView::ApplyTakedowns(uint64_t version, std::shared_ptr<const IdSet> ids) {
+  const std::scoped_lock lock(mutex_);
+  taken_down_ = std::move(ids);
+  permit_->Applied(version);
+  Publish();
+  wakeups_.heartbeat.Notify();  // its last round was waiting for this
+}
+
+ClusterView::Snapshot ClusterView::Read() const {
+  const std::scoped_lock lock(mutex_);
+  Snapshot snapshot{.ids = ids_, .fence = fence_, .staged = staged_};
+  if (config_) snapshot.cluster_id = config_->cluster_id();
+  if (plan_.has_shard()) snapshot.planned_shard = plan_.shard();
+  if (permit_) {
+    snapshot.takedowns_applied = permit_->applied();
+    snapshot.renew_interval = permit_->renew_interval();
+  }
+  return snapshot;
+}
+
+std::optional<pb::FetchOrder> ClusterView::OrderFor(uint64_t id,
+                                                    const std::vector<std::string>& failed) const {
+  const std::scoped_lock lock(mutex_);
+  for (const pb::FetchOrder& order : plan_.orders()) {
+    if (order.generation() == id && !absl::c_linear_search(failed, order.peer_address())) return order;
+  }
+  if (BootClock::now() - planner_heard_ < kPlannerPatience) return std::nullopt;
+  pb::FetchOrder unplanned;
+  unplanned.set_generation(id);
+  unplanned.set_bytes_per_second(kUnplannedBytesPerSecond);
+  return unplanned;
+}
+
+Duration ClusterView::StoreDueIn() const {
+  const std::scoped_lock lock(mutex_);
+  const Instant now = BootClock::now();
+  // Every node reads the store once, so that a restored etcd cannot hide the floor from it.
+  if (!store_heard_) return 0s;
+  if (!permit_) return std::max({record_heard_, planner_heard_, *store_heard_}) + kReplicaStoreInterval - now;
+  return permit_->StoreDueIn(now);
+}
+
+absl::Status ClusterView::Join(const pb::ClusterConfig& config, std::string_view source) {
+  const std::string& own = config_ ? config_->cluster_id() : remembered_cluster_;
+  if (!own.empty() && own != config.cluster_id()) {
+    return absl::FailedPreconditionError(absl::StrFormat(
+        "%s belongs to cluster %s, but this node to cluster %s; correct --etcd and --store, or "
+        "restart with an empty --data-dir to join that cluster",
+        source, config.cluster_id(), own));
+  }
+  if (config_) return absl::OkStatus();
+  LOG(INFO) << "joined cluster " << config.cluster_id();
+  config_ = config;
+  if (gateway_) permit_.emplace(PermitLife(config));
+  ListReplicas();
+  wakeups_.heartbeat.Notify();
+  wakeups_.store_reader.Notify();
+  wakeups_.keeper.Notify();
+  return absl::OkStatus();
+}
+
+void ClusterView::Finish(const Round& round) {
+  if (permit_) permit_->Finish(round, BootClock::now());
+}
+
+void ClusterView::Learn(const Fence& fence) {
+  if (fence_.Covers(fence)) return;
+  fence_.Raise(fence);
+  ids_.HearFloor(fence_.floor.id);
+  ListReplicas();
+  wakeups_.heartbeat.Notify();
+  wakeups_.keeper.Notify();
+  if (gateway_) wakeups_.store_reader.Notify();
+}
+
+void ClusterView::ListReplicas() {
+  replicas_ = std::make_shared<const std::vector<ReplicaEntry>>(
+      directory_.Entries(config_ ? config_->cluster_id() : "", fence_.floor.id));
+}
+
+void ClusterView::Publish() {
+  Serving::Terms terms{.floor = fence_.floor, .taken_down = taken_down_, .replicas = replicas_};
+  if (config_) {
+    terms.cluster_id = config_->cluster_id();
+    terms.request_life = RequestLife(*config_);
+  }
+  if (permit_) terms.permit_expiry = permit_->expiry();
+  serving_.Set(std::move(terms));
+}
+
+}  // namespace genpin

@@ -1,0 +1,86 @@
+#include "roles/node/cluster_view.h"
+
+#include <gmock/gmock.h>
+
+namespace genpin {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+GenerationKey Key(uint64_t id) { return {id, "manifest"}; }
+
+class ClusterViewTest : public testing::Test {
+ protected:
+  ClusterViewTest() {
+    config_.set_cluster_id("ours");
+    config_.set_permit_ms(3'600'000);
+    for (const uint64_t id : {5, 6}) {
+      auto generation = std::make_shared<Resident>();
+      generation->key = Key(id);
+      serving_.Add(generation);
+    }
+  }
+
+  absl::Status FromEtcd(uint64_t floor, Instant began = BootClock::now(), uint64_t takedowns = 0) {
+    pb::Record record = NewRecord(config_);
+    *record.mutable_floor() = RefOf(Key(floor));
+    record.set_takedowns(takedowns);
+    return view_.HearRecord(record, began, /*wrote=*/true);
+  }
+  absl::Status FromStore(uint64_t floor, Instant began = BootClock::now(), uint64_t takedowns = 0) {
+    return view_.HearStore(config_, {Key(floor), takedowns}, began);
+  }
+  // 0 for a refusal.
+  uint64_t Pinned() {
+    const absl::StatusOr<Pin> pin = serving_.PinFloor();
+    return pin.ok() ? pin->generation->key.id : 0;
+  }
+
+  pb::ClusterConfig config_;
+  Serving serving_;
+  Wakeups wakeups_;
+  ClusterView view_{/*gateway=*/true, "ours", serving_, wakeups_};
+};
+
+TEST_F(ClusterViewTest, PinsOnlyOnceTheStoreHasAnswered) {
+  ASSERT_TRUE(FromEtcd(5).ok());
+  EXPECT_EQ(Pinned(), 0);
+  EXPECT_LE(view_.StoreDueIn(), 0s);
+  ASSERT_TRUE(FromStore(5).ok());
+  EXPECT_EQ(Pinned(), 5);
+}
+
+TEST_F(ClusterViewTest, NeverFallsBackToAnOlderResidentGeneration) {
+  ASSERT_TRUE(FromStore(6).ok());
+  ASSERT_TRUE(FromEtcd(5).ok());
+  EXPECT_EQ(Pinned(), 6);
+  ASSERT_TRUE(FromEtcd(7).ok());
+  EXPECT_EQ(Pinned(), 0);
+}
+
+TEST_F(ClusterViewTest, ALapsedPermitIsNotRenewedByEtcdAlone) {
+  ASSERT_TRUE(FromStore(5, BootClock::now() - 2h).ok());
+  ASSERT_TRUE(FromEtcd(5).ok());
+  EXPECT_EQ(Pinned(), 0);
+}
+
+TEST_F(ClusterViewTest, APinCarriesTheTakedownsThatItsPermitRead) {
+  ASSERT_TRUE(FromStore(5, BootClock::now(), 2).ok());
+  EXPECT_EQ(Pinned(), 0);
+  view_.ApplyTakedowns(2, std::make_shared<const IdSet>(std::vector<int64_t>{42}));
+  ASSERT_TRUE(FromStore(5, BootClock::now(), 2).ok());
+  ASSERT_EQ(Pinned(), 5);
+  EXPECT_TRUE(serving_.PinFloor()->taken_down->contains(42));
+}
+
+TEST_F(ClusterViewTest, LearnsNothingFromAnotherCluster) {
+  config_.set_cluster_id("theirs");
+  EXPECT_THAT(FromEtcd(5).message(), HasSubstr("theirs"));
+  EXPECT_THAT(FromStore(5).message(), HasSubstr("theirs"));
+  EXPECT_EQ(serving_.floor(), 0);
+  EXPECT_EQ(Pinned(), 0);
+}
+
+}  // namespace
+}  // namespace genpin

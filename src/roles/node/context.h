@@ -1,0 +1,34 @@
+#pragma once
+
+#include "roles/node/cluster_view.h"
+#include "roles/node/metrics.h"
+#include "roles/node/node.h"
+#include "roles/node/own_status.h"
+#include "roles/node/serving.h"
+#include "roles/node/wakeup.h"
+#include "rollout/record/store_layout.h"
+
+namespace genpin {
+
+// What a node's threads share. All of it is thread-safe, and outlives them.
+struct NodeContext {
+  NodeContext(const NodeOptions& options, const pb::Member& member, const std::string& remembered_cluster,
+              Store& store, prometheus::Registry& registry)
+      : options(options),
+        catalog(store),
+        metrics(registry, gateway()),
+        view(gateway(), remembered_cluster, serving, wakeups),
+        status(member, view, wakeups.heartbeat) {}
+
+  bool gateway() const { return options.role == NodeOptions::Role::kGateway; }
+
+  const NodeOptions options;
+  const StoreLayout catalog;
+  NodeMetrics metrics;
+  Wakeups wakeups;
+  Serving serving;
+  ClusterView view;
+  OwnStatus status;
+};
+
+}  // namespace genpin

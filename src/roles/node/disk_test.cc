@@ -1,0 +1,109 @@
+#include <gmock/gmock.h>
+
+#include "roles/node/data_directory.h"
+#include "roles/node/disk_cache.h"
+#include "roles/node/memory.h"
+#include "roles/node/scratch_test.h"
+
+namespace genpin {
+namespace {
+
+using testing::HasSubstr;
+
+pb::FileRef RefTo(std::string_view content) {
+  pb::FileRef file;
+  file.set_sha256(Sha256Of(content));
+  file.set_bytes(content.size());
+  return file;
+}
+
+class DiskCacheTest : public ScratchTest {
+ protected:
+  void Hold(uint64_t generation, std::string_view content, bool served) {
+    ASSERT_TRUE(cache_.Write(content).ok());
+    ASSERT_TRUE(cache_.Link(generation, "file", Sha256Of(content)).ok());
+    if (served) cache_.MarkServed(generation);
+  }
+  bool Has(std::string_view content) { return cache_.HasIntact(Sha256Of(content)); }
+
+  DiskCache cache_{scratch_};
+};
+
+TEST_F(DiskCacheTest, KeepsWhatIsInUseAndTheLastServedGeneration) {
+  Hold(1, "oldest", true);
+  Hold(2, "previous", true);
+  Hold(3, "aborted", false);
+  Hold(4, "serving", true);
+  cache_.Clean(5, std::vector<uint64_t>{4});
+  EXPECT_FALSE(Has("oldest"));
+  EXPECT_TRUE(Has("previous"));
+  EXPECT_FALSE(Has("aborted"));
+  EXPECT_TRUE(Has("serving"));
+  cache_.Clean(5, std::vector<uint64_t>{4}, 0);
+  EXPECT_FALSE(Has("previous"));
+}
+
+TEST_F(DiskCacheTest, AFileSharedWithAGenerationInUseOutlivesItsFirstOne) {
+  Hold(1, "shared", false);
+  ASSERT_TRUE(cache_.Link(2, "file", Sha256Of("shared")).ok());
+  cache_.Clean(3, std::vector<uint64_t>{2});
+  EXPECT_TRUE(Has("shared"));
+}
+
+TEST_F(DiskCacheTest, LoadingTheFloorAfterARestartKeepsALaterGenerationsPartialFile) {
+  ASSERT_TRUE(cache_.Resume(3, RefTo("aborted"))->Append("abo").ok());
+  ASSERT_TRUE(cache_.Resume(5, RefTo("staged"))->Append("sta").ok());
+  cache_.Clean(4, std::vector<uint64_t>{4});
+  EXPECT_EQ(cache_.Resume(5, RefTo("staged"))->offset(), 3);
+  EXPECT_EQ(cache_.Resume(6, RefTo("aborted"))->offset(), 0);
+}
+
+TEST_F(DiskCacheTest, OpensNothingOutsideItself) {
+  Put("secret", "x");
+  EXPECT_TRUE(absl::IsInvalidArgument(cache_.OpenFile("../secret").status()));
+}
+
+using DataDirectoryTest = ScratchTest;
+
+TEST_F(DataDirectoryTest, RemembersItsClusterAndShardZero) {
+  ASSERT_TRUE(DataDirectory::Open(scratch_)->Remember("abc", 0).ok());
+  const absl::StatusOr<DataDirectory> again = DataDirectory::Open(scratch_);
+  EXPECT_EQ(again->cluster_id(), "abc");
+  EXPECT_EQ(again->shard(), 0);
+}
+
+TEST_F(DataDirectoryTest, RefusesASecondNode) {
+  const absl::StatusOr<DataDirectory> first = DataDirectory::Open(scratch_);
+  EXPECT_THAT(DataDirectory::Open(scratch_).status().message(), HasSubstr("in use by another node"));
+}
+
+TEST_F(DataDirectoryTest, StartsAfreshFromDamageButRefusesALaterFormat) {
+  Put("identity.json", "{\"form");
+  EXPECT_EQ(DataDirectory::Open(scratch_)->cluster_id(), "");
+  Put("identity.json", R"({"format": 99})");
+  EXPECT_THAT(DataDirectory::Open(scratch_).status().message(), HasSubstr("99"));
+}
+
+using MemoryTest = ScratchTest;
+
+TEST_F(MemoryTest, AnAncestorsLimitCounts) {
+  Put("proc/self/cgroup", "0::/pod/container\n");
+  Put("sys/fs/cgroup/pod/container/memory.max", "max\n");
+  Put("sys/fs/cgroup/pod/memory.max", "1000000\n");
+  EXPECT_EQ(SystemMemoryLimit(scratch_), 1'000'000);
+}
+
+TEST_F(MemoryTest, ReadsTheOlderHierarchyAsAContainerSeesIt) {
+  Put("proc/self/cgroup", "5:cpu:/docker/x\n4:memory:/docker/x\n");
+  Put("sys/fs/cgroup/memory/memory.limit_in_bytes", "2000000\n");
+  EXPECT_EQ(SystemMemoryLimit(scratch_), 2'000'000);
+}
+
+TEST_F(MemoryTest, ARefusalGivesTheSizes) {
+  EXPECT_TRUE(CheckFits(100 << 20, 100 << 20, 300 << 20).ok());
+  EXPECT_THAT(CheckFits(100 << 20, 190 << 20, 300 << 20).message(),
+              testing::AllOf(HasSubstr("100 MiB"), HasSubstr("190 MiB"), HasSubstr("300 MiB")));
+}
+
+}  // namespace
+}  // namespace genpin

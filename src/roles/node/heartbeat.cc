@@ -1,0 +1,219 @@
+#include "roles/node/heartbeat.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "absl/algorithm/container.h"
+#include "base/pause.h"
+#include "base/random_delay.h"
+#include "base/status.h"
+#include "roles/node/memory.h"
+#include "rollout/record/keys.h"
+
+namespace genpin {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kTimeout = 2s;
+constexpr Duration kLeaseInterval = Duration(keys::kNodeLease) / 3;
+// A replica with nothing new to say still reports its load. A write costs etcd as much as a dozen
+// renewals, so the more replicas there are, the less often each does.
+constexpr Duration kQuietForReplica = 100ms;
+constexpr Duration kShortestQuiet = 12s;
+constexpr Duration kLongestQuiet = 60s;
+constexpr Duration kSpreadForReplica = 10ms;
+constexpr Duration kLongestSpread = 2s;
+constexpr Duration kProgressInterval = 1s;
+constexpr Duration kRetryInterval = 500ms;
+// Bounds the rate of exchanges, and lets changes that come close together share one.
+constexpr Duration kLeastInterval = 20ms;
+
+// Without what can wait for the next write. The floor is of use only after etcd has gone back, and that
+// changes the record or ends the lease.
+std::string NewsIn(pb::NodeStatus status) {
+  status.clear_floor();
+  status.clear_memory_bytes();
+  status.clear_requests_per_second();
+  status.clear_p99_ms();
+  status.clear_live_recall();
+  return status.SerializeAsString();
+}
+
+}  // namespace
+
+Heartbeat::Heartbeat(NodeContext& node, Etcd& etcd, std::function<LoadReport()> report)
+    : node_(node),
+      etcd_(etcd),
+      report_(std::move(report)),
+      thread_([this](const std::stop_token& stop) { Run(stop); }),
+      mirror_(etcd, WatchedKeys(), [this](const auto& changes) { OnWatched(changes); }) {}
+
+void Heartbeat::LookAgain() {
+  if (!look_again_.exchange(true)) node_.wakeups.heartbeat.Notify();
+}
+
+void Heartbeat::Run(const std::stop_token& stop) {
+  while (!stop.stop_requested()) {
+    const Instant began = BootClock::now();
+    Measure();
+    const absl::Status outcome = Beat();
+    node_.metrics.etcd_reachable.Set(outcome.ok() ? 1 : 0);
+    node_.status.SetProblem(OwnStatus::Concern::kEtcd, outcome);
+    if (!outcome.ok()) look_again_ = true;
+    const Instant next = outcome.ok() ? std::min({began + Interval(), quiet_until_, watched_due_.load()})
+                                      : began + kRetryInterval;
+    node_.wakeups.heartbeat.Wait(stop, next - BootClock::now());
+    if (const Duration early = began + kLeastInterval - BootClock::now(); early > 0s) Pause(stop, early);
+  }
+  // If this fails, the lease runs out by itself.
+  if (lease_ != 0) etcd_.RevokeLease(lease_, kRetryInterval).IgnoreError();
+}
+
+void Heartbeat::Measure() {
+  const uint64_t memory = AnonymousMemory();
+  node_.status.SetLoad(report_(), memory);
+  node_.metrics.memory.Set(static_cast<double>(memory));
+  node_.metrics.floor.Set(static_cast<double>(node_.serving.floor()));
+  node_.metrics.resident.Set(static_cast<double>(node_.serving.resident_count()));
+  if (node_.gateway()) node_.metrics.permit_held->Set(node_.serving.permit_held() ? 1 : 0);
+}
+
+absl::Status Heartbeat::Beat() {
+  if (may_write_) RETURN_IF_ERROR(Annotate(KeepLease(), "cannot reach etcd"));
+  if (BootClock::now() >= watched_due_.load()) HearWatchedRecord();
+  const pb::NodeStatus status = node_.status.Read();
+  if (ExchangeIsDue(status)) RETURN_IF_ERROR(Exchange(status));
+  if (has_planner_) node_.view.HearPlanner();
+  return absl::OkStatus();
+}
+
+absl::Status Heartbeat::KeepLease() {
+  const Instant now = BootClock::now();
+  if (lease_ != 0) {
+    // A little early is better than a whole interval late.
+    if (now - lease_renewed_ < kLeaseInterval / 2) return absl::OkStatus();
+    const absl::Status kept = etcd_.KeepAlive(lease_, kTimeout);
+    if (absl::IsNotFound(kept)) {
+      // Read before writing again: this may be another cluster's etcd by now.
+      lease_ = 0;
+      may_write_ = false;
+      return absl::OkStatus();
+    }
+    RETURN_IF_ERROR(kept);
+  } else {
+    ASSIGN_OR_RETURN(lease_, etcd_.GrantLease(keys::kNodeLease, kTimeout));
+    status_written_.clear();
+    member_in_etcd_.clear();  // it may be the same text under the last lease
+  }
+  lease_renewed_ = now;
+  return absl::OkStatus();
+}
+
+// Spares etcd a call from every replica for each change. But a watch may lag, and acting on an older record
+// would drop a staged generation that has been reported ready. So in any doubt, ask.
+void Heartbeat::HearWatchedRecord() {
+  std::unique_lock lock(mutex_);
+  const Etcd::Entry watched = std::move(watched_record_);
+  watched_due_ = Instant::max();
+  lock.unlock();
+  if (may_write_ && watched.value && watched.revision > revision_heard_ &&
+      HearRecord(*watched.value, BootClock::now(), /*wrote=*/false).ok()) {
+    revision_heard_ = watched.revision;
+  } else {
+    look_again_ = true;
+  }
+}
+
+bool Heartbeat::ExchangeIsDue(const pb::NodeStatus& status) {
+  return look_again_.exchange(false) || node_.gateway() || !may_write_ || NewsIn(status) != status_written_ ||
+         BootClock::now() >= quiet_until_;
+}
+
+absl::Status Heartbeat::Exchange(const pb::NodeStatus& status) {
+  const std::string& name = node_.options.name;
+  Etcd::Transaction transaction{.reads = {keys::kRecord, keys::kLeader, keys::Member(name)}};
+  const bool writes = may_write_;
+  const std::string member = node_.gateway() ? "" : status.member().SerializeAsString();
+  if (writes) transaction.writes.push_back({keys::Status(name), status.SerializeAsString(), lease_});
+  if (writes && !node_.gateway() && member != member_in_etcd_) {
+    transaction.writes.push_back({keys::Member(name), member, lease_});
+  }
+
+  const Instant began = BootClock::now();
+  const Duration quiet = std::clamp(kQuietForReplica * replicas_.load(), kShortestQuiet, kLongestQuiet);
+  quiet_until_ = began + RandomDelay(quiet / 2, quiet * 3 / 2);
+  const absl::StatusOr<Etcd::Result> result = etcd_.Run(transaction, kTimeout);
+  if (!result.ok()) {
+    member_in_etcd_.clear();  // unknown, since the write may have happened
+    lease_renewed_ = {};      // and perhaps the lease has ended
+    return Annotate(result.status(), "cannot reach etcd");
+  }
+
+  if (writes) status_written_ = NewsIn(status);
+  member_in_etcd_ = result->Find(keys::Member(name)).value_or("");
+  RETURN_IF_ERROR(Hear(*result, began, writes));
+  const bool member_lost = !node_.gateway() && member != member_in_etcd_;  // as after a restore
+  if (may_write_ && (!writes || member_lost)) LookAgain();
+  return absl::OkStatus();
+}
+
+absl::Status Heartbeat::Hear(const Etcd::Result& result, Instant began, bool wrote) {
+  revision_heard_ = result.revision;
+  has_planner_ = false;
+  if (const std::optional<std::string> record = result.Find(keys::kRecord)) {
+    may_write_ = false;
+    RETURN_IF_ERROR(HearRecord(*record, began, wrote));
+    has_planner_ = result.values.contains(keys::kLeader);
+  }
+  may_write_ = !node_.view.Read().cluster_id.empty();
+  return absl::OkStatus();
+}
+
+absl::Status Heartbeat::HearRecord(std::string_view value, Instant began, bool wrote) {
+  ASSIGN_OR_RETURN(const pb::Record record, ParseRecord(value));
+  RETURN_IF_ERROR(node_.view.HearRecord(record, began, wrote));
+  replicas_ = int64_t{record.config().shards()} * record.config().replicas();
+  return absl::OkStatus();
+}
+
+Duration Heartbeat::Interval() const {
+  Duration interval = kLeaseInterval;
+  if (const Duration renew = node_.view.Read().renew_interval; renew > 0s)
+    interval = std::min(interval, renew);
+  const auto fetching = [](const auto& held) { return held.state() == pb::GenerationStatus::FETCHING; };
+  if (absl::c_any_of(node_.status.Read().generations(), fetching))
+    interval = std::min(interval, kProgressInterval);
+  return interval;
+}
+
+std::vector<std::string> Heartbeat::WatchedKeys() const {
+  std::vector<std::string> watched = {keys::kRecord, keys::kLeader, keys::Plan(node_.options.name)};
+  if (node_.gateway()) watched.emplace_back(keys::kMembers);
+  return watched;
+}
+
+void Heartbeat::OnWatched(const std::vector<Etcd::Entry>& changes) {
+  if (node_.gateway() && !changes.empty()) node_.view.HearMembers(changes);
+  for (const Etcd::Entry& change : changes) {
+    if (change.key.starts_with(keys::kMembers)) continue;
+    if (change.key.starts_with(keys::kPlans)) {
+      pb::NodePlan plan;
+      const bool ours = plan.ParseFromString(change.value.value_or("")) &&
+                        plan.incarnation() == node_.status.Read().member().incarnation();
+      node_.view.HearPlan(ours ? std::move(plan) : pb::NodePlan());
+    } else if (node_.gateway() || change.key != keys::kRecord) {
+      LookAgain();
+    } else {
+      // Every replica hears of a new record at once, and none needs it urgently. Acting on it
+      // all together would take the cores of a host that has many of them.
+      const Duration spread = std::min(kLongestSpread, kSpreadForReplica * replicas_.load());
+      const std::scoped_lock lock(mutex_);
+      watched_record_ = change;
+      watched_due_ = std::min(watched_due_.load(), BootClock::now() + RandomDelay(0s, spread));
+      node_.wakeups.heartbeat.Notify();
+    }
+  }
+}
+
+}  // namespace genpin

@@ -1,0 +1,122 @@
+#include "roles/node/node.h"
+
+#include <unistd.h>
+
+#include <array>
+#include <utility>
+
+#include "base/environment.h"
+#include "base/status.h"
+#include "io/tls/address.h"
+#include "roles/node/context.h"
+#include "roles/node/data_directory.h"
+#include "roles/node/heartbeat.h"
+#include "roles/node/keeper.h"
+#include "roles/node/peer.h"
+#include "roles/node/store_reader.h"
+
+namespace genpin {
+namespace {
+
+pb::Member NewMember(const NodeOptions& options, const DataDirectory& directory) {
+  std::array<char, 256> host{};
+  gethostname(host.data(), host.size() - 1);
+  const bool gateway = options.role == NodeOptions::Role::kGateway;
+  pb::Member member;
+  member.set_name(options.name);
+  member.set_incarnation(RealEnvironment().Random());
+  member.set_role(gateway ? pb::GATEWAY : pb::REPLICA);
+  member.set_zone(options.zone);
+  member.set_host(host.data());
+  member.set_address(options.advertise);
+  if (!gateway && directory.shard()) member.set_shard(*directory.shard());
+  return member;
+}
+
+}  // namespace
+
+// Each part uses only those above it, and is destroyed before them.
+struct Node::Parts {
+  DataDirectory directory;
+  DiskCache cache;
+  std::unique_ptr<Store> store;
+  std::unique_ptr<Etcd> etcd;
+  std::unique_ptr<NodeContext> context;
+  std::unique_ptr<net::Listener> peer_server;
+  std::unique_ptr<Keeper> keeper;
+  std::unique_ptr<StoreReader> store_reader;
+  std::unique_ptr<Heartbeat> heartbeat;
+};
+
+absl::StatusOr<std::unique_ptr<Node>> Node::Start(const NodeOptions& options, Loader loader,
+                                                  std::function<LoadReport()> report,
+                                                  prometheus::Registry& metrics) {
+  ASSIGN_OR_RETURN(HostPort peer_address, HostPort::Parse(options.advertise));
+  ASSIGN_OR_RETURN(TlsContext peer_tls, TlsClientContext(options.security));
+  ASSIGN_OR_RETURN(DataDirectory directory, DataDirectory::Open(options.data_dir));
+  auto parts = std::make_unique<Parts>(std::move(directory), DiskCache(options.data_dir));
+  ASSIGN_OR_RETURN(parts->store, OpenStore(options.store));
+  ASSIGN_OR_RETURN(parts->etcd, OpenEtcd(options.etcd, options.security));
+  parts->context = std::make_unique<NodeContext>(options, NewMember(options, parts->directory),
+                                                 parts->directory.cluster_id(), *parts->store, metrics);
+  NodeContext& node = *parts->context;
+
+  ASSIGN_OR_RETURN(parts->peer_server, ServePeers(options.peer_listen, options.security, parts->cache,
+                                                  [&node] { return node.status.Read(); }));
+  peer_address.port = parts->peer_server->port();
+  node.status.SetPeerAddress(peer_address.ToString());
+
+  parts->keeper = std::make_unique<Keeper>(Fetch::Sources{node, parts->cache, std::move(peer_tls)},
+                                           parts->directory, std::move(loader));
+  parts->store_reader = std::make_unique<StoreReader>(node);
+  parts->heartbeat = std::make_unique<Heartbeat>(node, *parts->etcd, std::move(report));
+  return std::unique_ptr<Node>(new Node(std::move(parts)));
+}
+
+Node::Node(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
+
+Node::~Node() = default;
+
+absl::StatusOr<Pin> Node::PinFloor() const { return parts_->context->serving.PinFloor(); }
+
+Duration Node::request_life() const { return parts_->context->serving.Get(&Serving::Terms::request_life); }
+
+void Node::HintFloor(uint64_t floor) {
+  if (floor <= this->floor()) return;
+  parts_->heartbeat->LookAgain();
+  parts_->store_reader->LookAgain();
+}
+
+std::shared_ptr<const std::vector<ReplicaEntry>> Node::replicas() const {
+  return parts_->context->serving.Get(&Serving::Terms::replicas);
+}
+
+std::shared_ptr<const Resident> Node::Find(uint64_t id) const { return parts_->context->serving.Find(id); }
+
+uint64_t Node::floor() const { return parts_->context->serving.floor(); }
+
+std::string Node::cluster_id() const { return parts_->context->serving.Get(&Serving::Terms::cluster_id); }
+
+absl::Status Node::Ready() const {
+  const pb::NodeStatus status = parts_->context->status.Read();
+  const pb::Member& member = status.member();
+  if (member.draining()) return absl::UnavailableError("this node is about to stop");
+  if (member.cluster_id().empty()) {
+    return absl::UnavailableError(absl::StrCat("this node has not joined a cluster yet. ", status.problem()));
+  }
+  if (parts_->context->gateway()) {
+    RETURN_IF_ERROR(PinFloor().status());
+    if (!replicas()->empty()) return absl::OkStatus();
+    return absl::UnavailableError("this gateway knows of no replica; check that it reaches etcd");
+  }
+  if (!member.has_shard()) return absl::UnavailableError("this replica has not been given a shard yet");
+  const uint64_t floor = status.floor().id();
+  if (floor == 0) return absl::UnavailableError("no generation has been published yet; run genpin publish");
+  if (Find(floor)) return absl::OkStatus();
+  return absl::UnavailableError(
+      absl::StrCat("this replica has not loaded generation ", floor, " yet; see genpin status"));
+}
+
+void Node::Drain() { parts_->context->status.SetDraining(); }
+
+}  // namespace genpin

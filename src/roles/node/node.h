@@ -1,0 +1,127 @@
+// What gateways and replicas share: joining the cluster, and keeping the right generations resident.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "base/clock.h"
+#include "base/file.h"
+#include "base/id_set.h"
+#include "genpin/internal/manifest.pb.h"
+#include "io/tls/security.h"
+#include "rollout/manifest/generation.h"
+
+namespace prometheus {
+class Registry;
+}
+
+namespace genpin {
+
+// A loaded generation. A shared_ptr to it keeps it resident, so hold one only while it is in use. The
+// node frees it, off the request threads. Each role derives its own.
+struct Resident {
+  virtual ~Resident() = default;
+
+  GenerationKey key;   // set by the node
+  uint32_t shard = 0;  // set by the node; replicas only
+};
+
+// A generation's files on this node's disk, with their checksums verified.
+struct LocalGeneration {
+  GenerationKey key;
+  pb::Manifest manifest;
+  Path tower;    // gateways: the graph, with its external data beside it
+  Path routing;  // gateways
+  uint32_t shard = 0;
+  Path shard_file;  // replicas
+};
+
+// Loads and warms a generation, and checks its known answers. Called on a low-priority thread.
+using Loader = std::function<absl::StatusOr<std::unique_ptr<Resident>>(const LocalGeneration&)>;
+
+// What a gateway may answer from: the floor, taken under a permit.
+struct Pin {
+  std::shared_ptr<const Resident> generation;
+  std::shared_ptr<const IdSet> taken_down;  // null if nothing is
+};
+
+struct ReplicaEntry {
+  std::string name;
+  std::string zone;
+  std::string frame_address;
+  uint32_t shard = 0;
+  std::vector<uint64_t> ready;  // generation ids
+  bool draining = false;
+  // False once its heartbeat has lapsed. Only a hint: it may be cut off from etcd alone.
+  bool live = true;
+  // Another one means that the process has restarted, which may show in nothing else.
+  uint64_t incarnation = 0;
+};
+
+// Recent figures from a role, for heartbeats, status and the capacity check at publish.
+struct LoadReport {
+  double requests_per_second = 0;
+  double p99_ms = 0;
+  std::optional<double> live_recall;
+};
+
+struct NodeOptions {
+  enum class Role : uint8_t { kGateway, kReplica };
+
+  Role role = Role::kReplica;
+  std::string name;
+  std::vector<std::string> etcd;
+  std::string store;
+  Path data_dir;
+  std::string zone;
+  std::string listen;       // host:port; the role's own service (gRPC for clients, or frames)
+  std::string advertise;    // how others reach `listen`
+  std::string peer_listen;  // the node's gRPC service: probes and artifact copies
+  std::string http_listen;
+  uint64_t memory_limit = 0;  // bytes; 0 means the cgroup's or the machine's
+  Security security;
+};
+
+// Thread-safe. Start returns at once, and the node joins and catches up in the background, so
+// `loader` and `report` may be called before it returns. `metrics` must outlive the node.
+class Node {
+ public:
+  static absl::StatusOr<std::unique_ptr<Node>> Start(const NodeOptions& options, Loader loader,
+                                                     std::function<LoadReport()> report,
+                                                     prometheus::Registry& metrics);
+  ~Node();
+
+  // Gateways. Call after the requests to be pinned have arrived. UNAVAILABLE without a permit, or
+  // while the floor is not resident. The response must leave within request_life() of this call.
+  absl::StatusOr<Pin> PinFloor() const;
+  Duration request_life() const;
+  // Gateways: a replica has said that the floor is at least `floor`, so look again now.
+  void HintFloor(uint64_t floor);
+  // Gateways: the last known replicas. A new pointer means that something changed.
+  std::shared_ptr<const std::vector<ReplicaEntry>> replicas() const;
+
+  // Replicas: the generation, if it is resident and ready.
+  std::shared_ptr<const Resident> Find(uint64_t id) const;
+  // The highest floor that this node has heard of.
+  uint64_t floor() const;
+  // Empty until the node has joined.
+  std::string cluster_id() const;
+
+  // For /readyz: OK if the node can serve the floor, or else why not.
+  absl::Status Ready() const;
+  // Tells the cluster that this node is about to stop. It goes on answering.
+  void Drain();
+
+ private:
+  struct Parts;
+  explicit Node(std::unique_ptr<Parts> parts);
+
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace genpin

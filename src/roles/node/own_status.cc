@@ -1,0 +1,113 @@
+#include "roles/node/own_status.h"
+
+#include <utility>
+
+#include "absl/log/log.h"
+#include "absl/strings/str_cat.h"
+#include "base/text.h"
+#include "base/threads.h"
+
+namespace genpin {
+namespace {
+
+// States that the node leaves by itself, and mostly before it is worth telling anyone.
+bool IsPassing(pb::GenerationStatus::State state) {
+  using State = pb::GenerationStatus;
+  return state == State::PENDING || state == State::FETCHING || state == State::LOADING;
+}
+
+}  // namespace
+
+OwnStatus::OwnStatus(pb::Member member, const ClusterView& view, Wakeup& heartbeat)
+    : view_(view), heartbeat_(heartbeat) {
+  *status_.mutable_member() = std::move(member);
+  status_.set_cores(CoreCount());
+}
+
+pb::NodeStatus OwnStatus::Read() const {
+  const ClusterView::Snapshot heard = view_.Read();
+  const std::scoped_lock lock(mutex_);
+  pb::NodeStatus status = status_;
+  status.mutable_member()->set_cluster_id(heard.cluster_id);
+  *status.mutable_floor() = RefOf(heard.fence.floor);
+  status.set_takedowns(heard.takedowns_applied);
+  for (const auto& [id, generation] : generations_) {
+    *status.add_generations() = generation;
+    if (generation.state() == pb::GenerationStatus::READY) status.mutable_member()->add_ready(id);
+  }
+  for (const std::string& problem : problems_) {
+    if (!problem.empty())
+      absl::StrAppend(status.mutable_problem(), status.problem().empty() ? "" : "; ", problem);
+  }
+  return status;
+}
+
+void OwnStatus::SetPeerAddress(std::string address) {
+  const std::scoped_lock lock(mutex_);
+  status_.mutable_member()->set_peer_address(std::move(address));
+}
+
+void OwnStatus::SetShard(uint32_t shard) {
+  std::unique_lock lock(mutex_);
+  status_.mutable_member()->set_shard(shard);
+  lock.unlock();
+  heartbeat_.Notify();
+}
+
+void OwnStatus::SetDraining() {
+  const std::scoped_lock lock(mutex_);
+  status_.mutable_member()->set_draining(true);
+  heartbeat_.Notify();
+}
+
+void OwnStatus::SetLoad(const LoadReport& load, uint64_t memory_bytes) {
+  const std::scoped_lock lock(mutex_);
+  status_.set_memory_bytes(memory_bytes);
+  status_.set_requests_per_second(load.requests_per_second);
+  status_.set_p99_ms(load.p99_ms);
+  status_.clear_live_recall();
+  if (load.live_recall) status_.set_live_recall(*load.live_recall);
+}
+
+void OwnStatus::SetProblem(Concern concern, const absl::Status& problem) {
+  std::string before = ValidUtf8(problem.message());
+  {
+    const std::scoped_lock lock(mutex_);
+    std::swap(before, problems_[static_cast<size_t>(concern)]);
+  }
+  if (before.empty() == problem.ok()) return;
+  LOG_IF(WARNING, !problem.ok()) << problem.message();
+  LOG_IF(INFO, problem.ok()) << "no longer so: " << before;
+  heartbeat_.Notify();
+}
+
+void OwnStatus::SetGeneration(const pb::GenerationStatus& generation) {
+  std::unique_lock lock(mutex_);
+  pb::GenerationStatus& known = generations_[generation.generation().id()];
+  pb::GenerationStatus next = generation;
+  next.set_problem(ValidUtf8(generation.problem()));
+  next.set_bytes_done(known.bytes_done());
+  next.set_bytes_total(known.bytes_total());
+  const bool changed = next.SerializeAsString() != known.SerializeAsString();
+  const bool urgent = !IsPassing(next.state()) || next.problem() != known.problem() ||
+                      next.failed_peers_size() != known.failed_peers_size();
+  known = std::move(next);
+  lock.unlock();
+  if (changed && urgent) heartbeat_.Notify();
+}
+
+void OwnStatus::SetProgress(uint64_t id, uint64_t bytes_done, uint64_t bytes_total) {
+  const std::scoped_lock lock(mutex_);
+  pb::GenerationStatus& known = generations_.at(id);
+  known.set_bytes_done(bytes_done);
+  known.set_bytes_total(bytes_total);
+}
+
+void OwnStatus::RemoveGeneration(uint64_t id) {
+  std::unique_lock lock(mutex_);
+  generations_.erase(id);
+  lock.unlock();
+  heartbeat_.Notify();
+}
+
+}  // namespace genpin

@@ -1,0 +1,50 @@
+// What this node says about itself, in heartbeats and to probes.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "absl/status/status.h"
+#include "genpin/internal/control.pb.h"
+#include "roles/node/cluster_view.h"
+#include "roles/node/node.h"
+#include "roles/node/wakeup.h"
+
+namespace genpin {
+
+// Thread-safe. A change that others act on wakes the heartbeat. The rest waits for its next beat.
+class OwnStatus {
+ public:
+  // What a problem that is not about one generation concerns.
+  enum class Concern : uint8_t { kEtcd, kStore, kDisk };
+
+  OwnStatus(pb::Member member, const ClusterView& view, Wakeup& heartbeat);
+
+  pb::NodeStatus Read() const;
+
+  void SetPeerAddress(std::string address);
+  void SetShard(uint32_t shard);
+  void SetDraining();
+  void SetLoad(const LoadReport& load, uint64_t memory_bytes);
+  // OK clears the problem. Logs when one begins and when it ends.
+  void SetProblem(Concern concern, const absl::Status& problem);
+
+  void SetGeneration(const pb::GenerationStatus& generation);
+  void SetProgress(uint64_t id, uint64_t bytes_done, uint64_t bytes_total);
+  void RemoveGeneration(uint64_t id);
+
+ private:
+  const ClusterView& view_;
+  Wakeup& heartbeat_;
+
+  mutable std::mutex mutex_;
+  pb::NodeStatus status_;
+  std::map<uint64_t, pb::GenerationStatus> generations_;
+  std::array<std::string, 3> problems_;
+};
+
+}  // namespace genpin

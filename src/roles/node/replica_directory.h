@@ -1,0 +1,37 @@
+// A gateway's list of replicas. It must outlast etcd, so a vanished key alone removes nobody.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "genpin/internal/control.pb.h"
+#include "io/etcd/etcd.h"
+#include "roles/node/node.h"
+
+namespace genpin {
+
+// Not thread-safe.
+class ReplicaDirectory {
+ public:
+  // Takes changes to the members and to the record, which must come from one watcher.
+  void Apply(const std::vector<Etcd::Entry>& changes);
+
+  // By name. `floor` is the highest that the gateway has heard of, from anywhere.
+  std::vector<ReplicaEntry> Entries(std::string_view cluster_id, uint64_t floor) const;
+
+ private:
+  struct Known {
+    pb::Member member;
+    bool live = true;
+  };
+
+  void ForgetTheDeparted();
+
+  std::map<std::string, Known> replicas_;  // by key
+  uint64_t watched_floor_ = 0;
+};
+
+}  // namespace genpin

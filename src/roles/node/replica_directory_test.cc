@@ -1,0 +1,93 @@
+#include "roles/node/replica_directory.h"
+
+#include <gmock/gmock.h>
+
+#include "rollout/record/keys.h"
+#include "rollout/record/record.h"
+
+namespace genpin {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+Etcd::Entry Floor(uint64_t id) {
+  pb::ClusterConfig config;
+  config.set_cluster_id("ours");
+  config.set_shards(1);
+  pb::Record record = NewRecord(config);
+  record.mutable_floor()->set_id(id);
+  return {keys::kRecord, record.SerializeAsString()};
+}
+
+struct Replica {
+  std::string name = "a";
+  std::vector<uint64_t> ready = {5};
+  bool draining = false;
+  std::string cluster = "ours";
+
+  operator Etcd::Entry() const {
+    pb::Member member;
+    member.set_cluster_id(cluster);
+    member.set_name(name);
+    member.set_address("host:1");
+    member.set_shard(0);
+    member.mutable_ready()->Assign(ready.begin(), ready.end());
+    member.set_draining(draining);
+    return {keys::Member(name), member.SerializeAsString()};
+  }
+};
+
+class ReplicaDirectoryTest : public testing::Test {
+ protected:
+  ReplicaDirectoryTest() { directory_.Apply({Floor(5), Replica{}}); }
+  std::vector<ReplicaEntry> Entries(uint64_t floor = 5) { return directory_.Entries("ours", floor); }
+
+  const Etcd::Entry lapsed_{keys::Member("a")};
+  ReplicaDirectory directory_;
+};
+
+TEST_F(ReplicaDirectoryTest, OutlastsAWipedEtcd) {
+  directory_.Apply({{keys::kRecord}, lapsed_});
+  ASSERT_EQ(Entries().size(), 1);
+  EXPECT_FALSE(Entries()[0].live);
+  EXPECT_THAT(Entries()[0].ready, ElementsAre(5));
+}
+
+TEST_F(ReplicaDirectoryTest, IgnoresTheOldMembersOfARestoredEtcd) {
+  directory_.Apply({Replica{.ready = {3}}, Floor(3)});
+  directory_.Apply({Floor(5)});
+  EXPECT_THAT(Entries().at(0).ready, ElementsAre(5));
+}
+
+TEST_F(ReplicaDirectoryTest, GuessesReadinessOnlyWhileTheWatchIsBehind) {
+  EXPECT_THAT(Entries(6).at(0).ready, ElementsAre(5, 6));
+  directory_.Apply({Floor(6)});
+  EXPECT_THAT(Entries(6).at(0).ready, ElementsAre(5));
+}
+
+TEST_F(ReplicaDirectoryTest, ForgetsALapsedReplicaOnceItHoldsNothingCurrent) {
+  directory_.Apply({lapsed_});
+  directory_.Apply({Floor(6)});
+  EXPECT_THAT(Entries(6), IsEmpty());
+}
+
+TEST_F(ReplicaDirectoryTest, ForgetsAReplicaThatDrainedAndLeft) {
+  directory_.Apply({Replica{.draining = true}});
+  directory_.Apply({lapsed_});
+  EXPECT_THAT(Entries(), IsEmpty());
+}
+
+TEST_F(ReplicaDirectoryTest, ForgetsAReplicaWhoseAddressAnotherHasTaken) {
+  directory_.Apply({lapsed_, Replica{.name = "b"}});
+  ASSERT_EQ(Entries().size(), 1);
+  EXPECT_EQ(Entries()[0].name, "b");
+}
+
+TEST_F(ReplicaDirectoryTest, ListsNoReplicaOfAnotherCluster) {
+  directory_.Apply({Replica{.name = "b", .cluster = "theirs"}});
+  EXPECT_EQ(Entries().size(), 1);
+}
+
+}  // namespace
+}  // namespace genpin

@@ -1,0 +1,56 @@
+// All that request threads read. Its lock guards only copies of a few pointers.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "roles/node/node.h"
+
+namespace genpin {
+
+// Thread-safe.
+class Serving {
+ public:
+  // Replaced whole, so that a request never sees one round's permit with an earlier round's floor.
+  struct Terms {
+    std::string cluster_id;
+    GenerationKey floor;
+    Instant permit_expiry = Instant::min();
+    Duration request_life{};
+    std::shared_ptr<const IdSet> taken_down;
+    std::shared_ptr<const std::vector<ReplicaEntry>> replicas;
+  };
+
+  void Set(Terms terms);
+  void Add(std::shared_ptr<const Resident> generation);
+  void Remove(uint64_t id);
+
+  absl::StatusOr<Pin> PinFloor() const;
+  std::shared_ptr<const Resident> Find(uint64_t id) const;
+  size_t resident_count() const;
+  bool permit_held() const;
+
+  template <typename T>
+  T Get(T Terms::* field) const {
+    const std::scoped_lock lock(mutex_);
+    return terms_.*field;
+  }
+  uint64_t floor() const { return floor_.load(); }
+
+ private:
+  std::shared_ptr<const Resident> FindLocked(uint64_t id) const;
+
+  // Not a spin lock, as in std::atomic<shared_ptr>: a low-priority thread takes it too, and on one
+  // core a request would spin through its whole time slice.
+  mutable std::mutex mutex_;
+  Terms terms_;
+  std::vector<std::shared_ptr<const Resident>> resident_;
+  std::atomic<uint64_t> floor_ = 0;
+};
+
+}  // namespace genpin

@@ -1,0 +1,1 @@
+genpin_library(replica genpin_frames genpin_node genpin_index genpin_http)

@@ -1,0 +1,59 @@
+#include "roles/replica/replica.h"
+
+#include <optional>
+
+#include "base/status.h"
+#include "io/http/node_routes.h"
+#include "io/tls/asio.h"
+#include "roles/node/allocator.h"
+#include "roles/replica/scan_service.h"
+
+namespace genpin {
+namespace {
+
+class RunningReplica final : public Replica {
+ public:
+  absl::Status Start(const NodeOptions& options, bool stragglers) {
+    ASSIGN_OR_RETURN(tls_, TlsServerContext(options.security, Audience::kMembers));
+    ASSIGN_OR_RETURN(node_, Node::Start(
+                                options, ReplicaGeneration::Load,
+                                [this] { return metrics_.latency.Recent(); }, registry_));
+    service_.emplace(
+        ScanServiceOptions{
+            .find = [this](uint64_t id) { return node_->Find(id); },
+            .floor = [this] { return node_->floor(); },
+            .cluster_id = [this] { return node_->cluster_id(); },
+            .tls = tls_.get(),
+            .straggler_control = stragglers ? std::optional(options.data_dir / "stragglers") : std::nullopt},
+        metrics_);
+    RETURN_IF_ERROR(service_->Listen(options.listen));
+    ASSIGN_OR_RETURN(http_, HttpServer::Start({options.http_listen, options.security},
+                                              NodeRoutes(registry_, [this] { return node_->Ready(); })));
+    return absl::OkStatus();
+  }
+
+  ~RunningReplica() override {
+    if (!service_) return;
+    node_->Drain();
+    service_->Drain();
+  }
+
+ private:
+  prometheus::Registry registry_;
+  ReplicaMetrics metrics_{registry_};
+  TlsContext tls_;
+  std::unique_ptr<Node> node_;
+  std::optional<ScanService> service_;
+  std::unique_ptr<HttpServer> http_;
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Replica>> Replica::Start(const NodeOptions& options, bool stragglers) {
+  PrepareProcessForFrames();
+  auto replica = std::make_unique<RunningReplica>();
+  RETURN_IF_ERROR(replica->Start(options, stragglers));
+  return replica;
+}
+
+}  // namespace genpin

@@ -1,0 +1,1 @@
+genpin_library(manifest genpin_base genpin_proto)

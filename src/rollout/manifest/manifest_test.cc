@@ -1,0 +1,58 @@
+#include "rollout/manifest/manifest.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "base/json.h"
+#include "base/sha256.h"
+
+namespace genpin {
+namespace {
+
+using testing::HasSubstr;
+
+pb::Manifest Small() {
+  pb::Manifest manifest;
+  manifest.set_format(kManifestFormat);
+  const auto fill = [](pb::FileRef* file, const char* name) {
+    file->set_name(name);
+    file->set_sha256(Sha256Of(name));
+  };
+  fill(manifest.add_tower_files(), "tower.onnx");
+  fill(manifest.add_tower_files(), "weights/table.bin");
+  fill(manifest.mutable_index()->mutable_routing(), "routing");
+  fill(manifest.mutable_index()->add_shards(), "shard-0");
+  return manifest;
+}
+
+absl::Status Parse(const pb::Manifest& manifest) {
+  const std::string json = ToJson(manifest);
+  return ParseManifest(json, Sha256Of(json)).status();
+}
+
+TEST(Manifest, ListsEachRolesFiles) {
+  EXPECT_EQ(Parse(Small()), absl::OkStatus());
+  EXPECT_EQ(GatewayFiles(Small()).back().name(), "routing");
+  EXPECT_EQ(AllFiles(Small()).size(), 4);
+}
+
+TEST(Manifest, RefusesAnotherDigest) {
+  EXPECT_THAT(ParseManifest(ToJson(Small()), Sha256Of("other")).status().message(), HasSubstr("checksum"));
+}
+
+TEST(Manifest, RefusesAnUnknownFormat) {
+  pb::Manifest manifest = Small();
+  manifest.set_format(kManifestFormat + 1);
+  EXPECT_FALSE(Parse(manifest).ok());
+}
+
+TEST(Manifest, RefusesNamesThatLeaveTheirDirectory) {
+  for (const char* name : {"", ".", "/etc/x", "../x", "a/../../x", "a/..", "a/"}) {
+    pb::Manifest manifest = Small();
+    manifest.mutable_tower_files(1)->set_name(name);
+    EXPECT_THAT(Parse(manifest).message(), HasSubstr("bad name")) << name;
+  }
+}
+
+}  // namespace
+}  // namespace genpin

@@ -1,0 +1,1 @@
+genpin_library(operator genpin_record)

@@ -1,0 +1,81 @@
+// What an operator can do to a cluster. To publish:
+//
+//   Reservation::Make(catalog, manifest), catalog.PutFile for each file, catalog.PutManifest,
+//   Stage, AwaitAcknowledgement.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "absl/functional/function_ref.h"
+#include "absl/status/statusor.h"
+#include "base/environment.h"
+#include "io/etcd/etcd.h"
+#include "rollout/record/store_layout.h"
+
+namespace genpin {
+
+struct StageOptions {
+  bool accept_cost = false;  // go on even if the cluster may not carry it at the present load
+  uint64_t rollback_of = 0;
+};
+
+// Called a few times a second during a wait. An error ends the wait, and is returned.
+using StatusCallback = std::function<absl::Status(const pb::ClusterStatus&)>;
+
+// Not thread-safe, though its catalog is.
+class Operator {
+ public:
+  static absl::StatusOr<Operator> Open(const std::vector<std::string>& etcd, const std::string& store,
+                                       const Security& security);
+  Operator(std::shared_ptr<Etcd> etcd, std::shared_ptr<Store> store, Environment& environment);
+
+  StoreLayout catalog() const { return StoreLayout(*store_); }
+  // Also checks that etcd and the store belong to the same cluster.
+  absl::StatusOr<pb::ClusterConfig> ReadConfig();
+  // Needs etcd alone.
+  absl::StatusOr<pb::ClusterStatus> ReadStatus();
+
+  // Claims an id for a stored manifest and stages it. From then on it goes on without the caller.
+  absl::StatusOr<uint64_t> Stage(const std::string& manifest_digest, const StageOptions& options = {});
+  // Stages the manifest of an earlier generation under a new id.
+  absl::StatusOr<uint64_t> StageRollback(uint64_t to, bool accept_cost = false);
+  // Waits through outages for as long as `on_status` allows. ABORTED means that the generation was
+  // aborted or superseded, and that it has never been served and never will be.
+  absl::Status AwaitAcknowledgement(uint64_t id, const StatusCallback& on_status = nullptr);
+
+  // Both act on the staged generation, and return its id.
+  absl::StatusOr<uint64_t> Abort();
+  absl::StatusOr<uint64_t> AcceptCost();
+
+  // Stores a new list and puts it in force. Returns its version.
+  absl::StatusOr<uint64_t> ChangeTakedowns(const std::vector<int64_t>& add,
+                                           const std::vector<int64_t>& remove);
+  // Returns once no gateway can answer with an older list.
+  absl::Status AwaitTakedowns(uint64_t version, const StatusCallback& on_status = nullptr);
+  absl::StatusOr<std::vector<int64_t>> ListTakedowns();
+
+  // Rebuilds the record from the store, after etcd was wiped or restored. Harmless at other times.
+  absl::StatusOr<pb::Record> Recover();
+
+ private:
+  // Applies `change` to the record, again if another writer came first. Returns the new record.
+  absl::StatusOr<pb::Record> Update(absl::FunctionRef<absl::Status(pb::Record&)> change);
+  // Polls the record until `done` says true or fails.
+  absl::Status Await(absl::FunctionRef<absl::StatusOr<bool>(const pb::Record&)> done,
+                     const StatusCallback& on_status);
+  absl::StatusOr<bool> HasSucceeded(const pb::Record& record, uint64_t id);
+  // Marks a withdrawn id dead. Returns the error that its publisher is owed.
+  absl::Status Bury(uint64_t id, std::string_view fate);
+  absl::Status PutInForce(uint64_t takedowns);
+  absl::StatusOr<pb::Record> ReadRecord();
+
+  std::shared_ptr<Etcd> etcd_;
+  std::shared_ptr<Store> store_;
+  Environment* environment_;
+};
+
+}  // namespace genpin

@@ -1,0 +1,61 @@
+#include "rollout/operator/reservation.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "absl/container/flat_hash_set.h"
+#include "absl/strings/str_split.h"
+#include "base/json.h"
+#include "base/sha256.h"
+#include "base/status.h"
+#include "rollout/manifest/manifest.h"
+
+namespace genpin {
+namespace {
+
+constexpr std::chrono::milliseconds kPollInterval{250};
+
+absl::StatusOr<bool> IsSweeping(Store& store, const absl::flat_hash_set<std::string>& keys) {
+  ASSIGN_OR_RETURN(const std::vector<StoredObject> sweeps, store.List(kSweeps));
+  for (const StoredObject& sweep : sweeps) {
+    const absl::StatusOr<std::string> doomed = store.Get(sweep.key);
+    if (absl::IsNotFound(doomed.status())) continue;
+    RETURN_IF_ERROR(doomed.status());
+    for (const std::string_view key : absl::StrSplit(*doomed, '\n')) {
+      if (keys.contains(key)) return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace
+
+absl::StatusOr<Reservation> Reservation::Make(StoreLayout catalog, const pb::Manifest& manifest,
+                                              Environment& environment) {
+  const std::string json = ToJson(manifest);
+  Reservation reservation(catalog, absl::StrCat(kReservations, absl::Hex(environment.Random())));
+  // The name is ours alone, so if it is taken, it was by a first attempt whose reply was lost.
+  if (const absl::Status status = catalog.store().Create(reservation.key_, json);
+      !absl::IsAlreadyExists(status)) {
+    RETURN_IF_ERROR(status);
+  }
+  absl::flat_hash_set<std::string> keys = {StoreLayout::ManifestKey(Sha256Of(json))};
+  for (const pb::FileRef& file : AllFiles(manifest)) keys.insert(StoreLayout::FileKey(file.sha256()));
+  // A sweep that began before the reservation is dead by then, and a later one has seen it.
+  for (const Instant end = environment.Now() + kSweepLife; environment.Now() < end;) {
+    ASSIGN_OR_RETURN(const bool sweeping, IsSweeping(catalog.store(), keys));
+    if (!sweeping) break;
+    environment.Sleep(kPollInterval);
+  }
+  return reservation;
+}
+
+Reservation::Reservation(Reservation&& other) noexcept
+    : catalog_(other.catalog_), key_(std::exchange(other.key_, {})) {}
+
+Reservation::~Reservation() {
+  // One that is left behind expires.
+  if (!key_.empty()) catalog_.store().Delete(key_).IgnoreError();
+}
+
+}  // namespace genpin

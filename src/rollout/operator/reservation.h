@@ -1,0 +1,40 @@
+// Keeps the store's clean-up away from files that are being published.
+//
+// A publisher writes a reservation and then looks for sweeps. A sweep announces what it will delete
+// and then looks for reservations. So at least one of the two sees the other.
+#pragma once
+
+#include <chrono>
+#include <string>
+
+#include "absl/status/statusor.h"
+#include "base/environment.h"
+#include "rollout/record/store_layout.h"
+
+namespace genpin {
+
+// Each holds a manifest.
+inline constexpr char kReservations[] = "default/reservations/";
+// Each holds the keys that it may delete, one a line.
+inline constexpr char kSweeps[] = "default/sweeps/";
+// A sweep starts no deletion after a quarter of this, and after all of it counts as dead.
+inline constexpr std::chrono::seconds kSweepLife{120};
+
+// Hold from before the first upload until the generation is staged, when its claim takes over.
+class Reservation {
+ public:
+  // Waits for any sweep that is deleting the manifest or one of its files.
+  static absl::StatusOr<Reservation> Make(StoreLayout catalog, const pb::Manifest& manifest,
+                                          Environment& environment = RealEnvironment());
+  Reservation(Reservation&& other) noexcept;
+  Reservation& operator=(Reservation&&) = delete;
+  ~Reservation();
+
+ private:
+  Reservation(StoreLayout catalog, std::string key) : catalog_(catalog), key_(std::move(key)) {}
+
+  StoreLayout catalog_;
+  std::string key_;  // empty once moved from
+};
+
+}  // namespace genpin

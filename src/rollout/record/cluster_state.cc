@@ -1,0 +1,84 @@
+#include "rollout/record/cluster_state.h"
+
+#include <algorithm>
+
+#include "absl/strings/strip.h"
+#include "rollout/record/keys.h"
+#include "rollout/record/record.h"
+
+namespace genpin {
+namespace {
+
+template <typename Map>
+void Put(Map& map, std::string_view name, const std::optional<std::string>& value) {
+  const std::string key(name);
+  if (!value || !map[key].ParseFromString(*value)) map.erase(key);
+}
+
+}  // namespace
+
+absl::Status NoRecordError() {
+  return absl::NotFoundError(
+      "etcd holds no record of the cluster; if etcd was wiped run `genpin recover`, or else start a "
+      "controller");
+}
+
+std::vector<std::string> ClusterState::Keys() {
+  return {keys::kRecord, keys::kLeader, keys::kWaitingFor, keys::kStatuses, keys::kPlans};
+}
+
+void ClusterState::Apply(const Etcd::Entry& entry) {
+  std::string_view key = entry.key;
+  if (absl::ConsumePrefix(&key, keys::kStatuses)) {
+    Put(nodes, key, entry.value);
+  } else if (absl::ConsumePrefix(&key, keys::kPlans)) {
+    Put(plans, key, entry.value);
+  } else if (key == keys::kRecord) {
+    record = entry.value ? ParseRecord(*entry.value) : NoRecordError();
+  } else if (key == keys::kLeader) {
+    leader = entry.value.value_or("");
+    leader.resize(std::min(leader.size(), leader.rfind('#')));
+  } else if (key == keys::kWaitingFor) {
+    waiting_for = entry.value.value_or("");
+  }
+}
+
+bool BelongsTo(const pb::NodeStatus& node, const pb::ClusterConfig& config) {
+  return node.member().cluster_id() == config.cluster_id();
+}
+
+bool IsGateway(const pb::NodeStatus& node) { return node.member().role() == pb::GATEWAY; }
+
+const pb::GenerationStatus* FindGeneration(const pb::NodeStatus& node, const pb::GenerationRef& generation) {
+  for (const pb::GenerationStatus& held : node.generations()) {
+    if (held.generation().id() == generation.id() && held.generation().manifest() == generation.manifest()) {
+      return &held;
+    }
+  }
+  return nullptr;
+}
+
+bool IsReady(const pb::NodeStatus& node, const pb::GenerationRef& generation) {
+  const pb::GenerationStatus* held = FindGeneration(node, generation);
+  return held != nullptr && held->state() == pb::GenerationStatus::READY;
+}
+
+std::vector<Group> GroupsOf(const LiveNodes& nodes, const pb::ClusterConfig& config) {
+  std::vector<Group> groups(config.shards() + 1);
+  for (const auto& [name, node] : nodes) {
+    const pb::Member& member = node.member();
+    if (!BelongsTo(node, config) || member.draining()) continue;
+    if (IsGateway(node)) {
+      groups.back().push_back(&node);
+    } else if (member.has_shard() && member.shard() < config.shards()) {
+      groups[member.shard()].push_back(&node);
+    }
+  }
+  return groups;
+}
+
+size_t CountReady(const Group& group, const pb::GenerationRef& generation) {
+  return std::ranges::count_if(group, [&](const pb::NodeStatus* node) { return IsReady(*node, generation); });
+}
+
+}  // namespace genpin

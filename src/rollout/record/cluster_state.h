@@ -1,0 +1,49 @@
+// Everything that etcd holds about a cluster, parsed.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "genpin/internal/control.pb.h"
+#include "io/etcd/etcd.h"
+
+namespace genpin {
+
+// The nodes whose leases run, by name.
+using LiveNodes = std::map<std::string, pb::NodeStatus, std::less<>>;
+using Plans = std::map<std::string, pb::NodePlan, std::less<>>;
+
+// What to tell an operator when etcd has no record.
+absl::Status NoRecordError();
+
+struct ClusterState {
+  // The keys to read or follow.
+  static std::vector<std::string> Keys();
+
+  void Apply(const Etcd::Entry& entry);
+
+  absl::StatusOr<pb::Record> record = NoRecordError();
+  std::string leader;  // a controller's name; empty if none leads
+  std::string waiting_for;
+  LiveNodes nodes;
+  Plans plans;
+};
+
+// False for a node whose disk belongs to another cluster, or that has not joined yet.
+bool BelongsTo(const pb::NodeStatus& node, const pb::ClusterConfig& config);
+bool IsGateway(const pb::NodeStatus& node);
+// Null if the node neither holds nor wants the generation.
+const pb::GenerationStatus* FindGeneration(const pb::NodeStatus& node, const pb::GenerationRef& generation);
+bool IsReady(const pb::NodeStatus& node, const pb::GenerationRef& generation);
+
+// Nodes that need the same files and can stand in for each other: a shard's replicas, or the gateways.
+using Group = std::vector<const pb::NodeStatus*>;
+
+// One group for each shard, and last the gateways. Leaves out nodes that are draining or have no shard.
+std::vector<Group> GroupsOf(const LiveNodes& nodes, const pb::ClusterConfig& config);
+size_t CountReady(const Group& group, const pb::GenerationRef& generation);
+
+}  // namespace genpin

@@ -1,0 +1,132 @@
+#include "rollout/record/record.h"
+
+#include <algorithm>
+
+#include "absl/log/check.h"
+#include "base/json.h"
+#include "base/status.h"
+
+namespace genpin {
+namespace {
+
+void SetOutcome(pb::Record& record, uint64_t id, pb::HistoryEntry::Outcome outcome) {
+  for (pb::HistoryEntry& entry : *record.mutable_history()) {
+    if (entry.claim().generation().id() == id) entry.set_outcome(outcome);
+  }
+}
+
+uint64_t HighestId(const pb::Record& record) {
+  const uint64_t last = record.history().empty() ? 0 : record.history().rbegin()->claim().generation().id();
+  return std::max({record.floor().id(), record.staged().id(), last});
+}
+
+void ClearStaged(pb::Record& record) {
+  record.clear_staged();
+  record.clear_cost_accepted();
+}
+
+void RaiseFloor(pb::Record& record, const GenerationKey& floor) {
+  *record.mutable_predecessor() = record.floor();
+  *record.mutable_floor() = RefOf(floor);
+  SetOutcome(record, floor.id, pb::HistoryEntry::COMMITTED);
+}
+
+}  // namespace
+
+void Fence::Raise(const Fence& other) {
+  if (other.floor.id > floor.id) floor = other.floor;
+  takedowns = std::max(takedowns, other.takedowns);
+}
+
+GenerationKey KeyOf(const pb::GenerationRef& generation) { return {generation.id(), generation.manifest()}; }
+
+pb::GenerationRef RefOf(const GenerationKey& generation) {
+  pb::GenerationRef ref;
+  ref.set_id(generation.id);
+  ref.set_manifest(generation.manifest);
+  return ref;
+}
+
+Fence FenceOf(const pb::Record& record) { return {KeyOf(record.floor()), record.takedowns()}; }
+
+Duration PermitLife(const pb::ClusterConfig& config) { return std::chrono::milliseconds(config.permit_ms()); }
+
+Duration RequestLife(const pb::ClusterConfig& config) {
+  return std::chrono::milliseconds(config.request_ms());
+}
+
+absl::StatusOr<pb::Record> ParseRecord(std::string_view value) {
+  pb::Record record;
+  if (!record.ParseFromString(value)) {
+    return absl::DataLossError("the record in etcd is damaged; run `genpin recover`");
+  }
+  RETURN_IF_ERROR(CheckFormat("the record in etcd", record.format(), kControlFormat));
+  return record;
+}
+
+pb::Record NewRecord(const pb::ClusterConfig& config) {
+  pb::Record record;
+  record.set_format(kControlFormat);
+  *record.mutable_config() = config;
+  return record;
+}
+
+absl::Status CheckSameCluster(const pb::Record& record, const pb::ClusterConfig& config) {
+  if (record.config().cluster_id() == config.cluster_id()) return absl::OkStatus();
+  return absl::InvalidArgumentError(absl::StrCat("etcd belongs to cluster ", record.config().cluster_id(),
+                                                 " but the store to ", config.cluster_id(),
+                                                 "; check --etcd and --store"));
+}
+
+bool IsAcknowledged(const pb::Record& record, const Fence& fence) {
+  return record.acknowledged() >= fence.floor.id && record.acknowledged_takedowns() >= fence.takedowns;
+}
+
+const pb::HistoryEntry* FindInHistory(const pb::Record& record, uint64_t id) {
+  for (const pb::HistoryEntry& entry : record.history()) {
+    if (entry.claim().generation().id() == id) return &entry;
+  }
+  return nullptr;
+}
+
+absl::Status StageIn(pb::Record& record, const pb::Claim& claim, bool cost_accepted) {
+  if (const uint64_t highest = HighestId(record); claim.generation().id() <= highest) {
+    return absl::AbortedError(absl::StrCat("generation ", highest, " was staged first"));
+  }
+  if (record.has_staged()) WithdrawStaged(record, pb::HistoryEntry::SUPERSEDED);
+  *record.mutable_staged() = claim.generation();
+  record.set_cost_accepted(cost_accepted);
+  *record.add_history()->mutable_claim() = claim;
+  if (record.history_size() > kHistoryLength) record.mutable_history()->DeleteSubrange(0, 1);
+  return absl::OkStatus();
+}
+
+void WithdrawStaged(pb::Record& record, pb::HistoryEntry::Outcome outcome) {
+  CHECK(record.has_staged());
+  SetOutcome(record, record.staged().id(), outcome);
+  ClearStaged(record);
+}
+
+void CommitStaged(pb::Record& record) {
+  CHECK_GT(record.staged().id(), record.floor().id());
+  RaiseFloor(record, KeyOf(record.staged()));
+  ClearStaged(record);
+}
+
+void Acknowledge(pb::Record& record, const Fence& fence) {
+  CHECK(FenceOf(record).Covers(fence));
+  record.set_acknowledged(std::max(record.acknowledged(), fence.floor.id));
+  record.set_acknowledged_takedowns(std::max(record.acknowledged_takedowns(), fence.takedowns));
+  SetOutcome(record, fence.floor.id, pb::HistoryEntry::ACKNOWLEDGED);
+}
+
+void CatchUp(pb::Record& record, const Fence& committed) {
+  record.set_takedowns(std::max(record.takedowns(), committed.takedowns));
+  if (committed.floor.id <= record.floor().id()) return;
+  if (record.has_staged() && record.staged().id() <= committed.floor.id) {
+    WithdrawStaged(record, pb::HistoryEntry::SUPERSEDED);
+  }
+  RaiseFloor(record, committed.floor);
+}
+
+}  // namespace genpin

@@ -1,0 +1,56 @@
+// The record, and every change that may be made to it. No I/O.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "absl/status/statusor.h"
+#include "base/clock.h"
+#include "genpin/internal/control.pb.h"
+#include "rollout/manifest/generation.h"
+
+namespace genpin {
+
+// The version of the record, and of the catalog's objects.
+inline constexpr uint32_t kControlFormat = 1;
+inline constexpr int kHistoryLength = 16;
+
+// What a gateway must have reached to hold a permit. Both parts only grow.
+struct Fence {
+  GenerationKey floor;
+  uint64_t takedowns = 0;
+
+  // Raises each part to `other`'s, if that is higher.
+  void Raise(const Fence& other);
+  bool Covers(const Fence& other) const { return floor.id >= other.floor.id && takedowns >= other.takedowns; }
+  bool operator==(const Fence&) const = default;
+};
+
+GenerationKey KeyOf(const pb::GenerationRef& generation);
+pb::GenerationRef RefOf(const GenerationKey& generation);
+Fence FenceOf(const pb::Record& record);
+
+Duration PermitLife(const pb::ClusterConfig& config);
+Duration RequestLife(const pb::ClusterConfig& config);
+
+// Refuses a damaged value and an unknown format.
+absl::StatusOr<pb::Record> ParseRecord(std::string_view value);
+pb::Record NewRecord(const pb::ClusterConfig& config);
+// `config` is the store's.
+absl::Status CheckSameCluster(const pb::Record& record, const pb::ClusterConfig& config);
+
+bool IsAcknowledged(const pb::Record& record, const Fence& fence);
+
+// Null once the generation has dropped out of the history.
+const pb::HistoryEntry* FindInHistory(const pb::Record& record, uint64_t id);
+
+// Supersedes a staged generation. ABORTED unless the id is above the floor and all that were staged.
+absl::Status StageIn(pb::Record& record, const pb::Claim& claim, bool cost_accepted);
+// These two need a staged generation.
+void WithdrawStaged(pb::Record& record, pb::HistoryEntry::Outcome outcome);
+void CommitStaged(pb::Record& record);
+void Acknowledge(pb::Record& record, const Fence& fence);
+// Brings a record that etcd has set back up to a fence that is known to have been committed.
+void CatchUp(pb::Record& record, const Fence& committed);
+
+}  // namespace genpin

@@ -1,0 +1,19 @@
+// The cluster's state as people see it, in a terminal and on the status page.
+#pragma once
+
+#include <string>
+
+#include "genpin/internal/control.pb.h"
+#include "rollout/record/cluster_state.h"
+
+namespace genpin {
+
+pb::ClusterStatus BuildStatus(const ClusterState& state);
+
+// Unlike ToJson, this also writes fields that are zero or empty.
+std::string StatusJson(const pb::ClusterStatus& status);
+
+// A few lines for a terminal.
+std::string StatusText(const pb::ClusterStatus& status);
+
+}  // namespace genpin

@@ -1,0 +1,213 @@
+#include "rollout/record/store_layout.h"
+
+#include <algorithm>
+
+#include "absl/container/flat_hash_set.h"
+#include "absl/strings/numbers.h"
+#include "absl/strings/str_format.h"
+#include "absl/strings/str_split.h"
+#include "base/json.h"
+#include "base/sha256.h"
+#include "base/status.h"
+#include "rollout/manifest/manifest.h"
+
+namespace genpin {
+namespace {
+
+constexpr char kConfig[] = "default/cluster.json";
+constexpr std::string_view kCleared = "cleared";
+constexpr std::string_view kDead = "dead";
+// Each attempt that fails has lost to another writer's success.
+constexpr int kMostAppendAttempts = 100;
+
+std::string_view NameOf(std::string_view key) { return key.substr(key.rfind('/') + 1); }
+
+absl::Status IgnoreExisting(const absl::Status& status) {
+  return absl::IsAlreadyExists(status) ? absl::OkStatus() : status;
+}
+
+template <typename Message>
+absl::StatusOr<Message> ReadJson(Store& store, std::string_view key) {
+  ASSIGN_OR_RETURN(const std::string json, store.Get(key));
+  Message message;
+  RETURN_IF_ERROR(Annotate(FromJson(json, message), key));
+  RETURN_IF_ERROR(CheckFormat(key, message.format(), kControlFormat));
+  return message;
+}
+
+}  // namespace
+
+std::string StoreLayout::FileKey(std::string_view sha256) { return absl::StrCat(kFiles, sha256); }
+
+std::string StoreLayout::ManifestKey(std::string_view digest) { return absl::StrCat(kManifests, digest); }
+
+std::string StoreLayout::NumberedKey(std::string_view prefix, uint64_t number) {
+  return absl::StrFormat("%s%010d", prefix, number);
+}
+
+uint64_t StoreLayout::NumberOf(std::string_view key) {
+  uint64_t number = 0;
+  return absl::SimpleAtoi(NameOf(key), &number) ? number : 0;
+}
+
+absl::StatusOr<Fence> StoreLayout::ParseMarker(std::string_view key) {
+  const std::vector<std::string_view> parts = absl::StrSplit(NameOf(key), '-');
+  Fence fence;
+  if (parts.size() != 3 || !absl::SimpleAtoi(parts[0], &fence.floor.id) ||
+      !absl::SimpleAtoi(parts[1], &fence.takedowns)) {
+    return absl::DataLossError(absl::StrCat(key, " in the store is not a floor marker; remove it"));
+  }
+  fence.floor.manifest = parts[2];
+  return fence;
+}
+
+absl::StatusOr<pb::ClusterConfig> StoreLayout::ReadConfig() const {
+  absl::StatusOr<pb::ClusterConfig> config = ReadJson<pb::ClusterConfig>(*store_, kConfig);
+  if (!absl::IsNotFound(config.status())) return config;
+  return absl::NotFoundError(
+      "the store holds no cluster; check --store, or start a controller with --shards and --replicas");
+}
+
+absl::StatusOr<pb::ClusterConfig> StoreLayout::CreateConfig(const pb::ClusterConfig& wanted) const {
+  RETURN_IF_ERROR(IgnoreExisting(store_->Create(kConfig, ToJson(wanted))));
+  return ReadConfig();
+}
+
+absl::StatusOr<bool> StoreLayout::HasPast() const {
+  for (const char* prefix : {kClaims, kTakedowns}) {
+    ASSIGN_OR_RETURN(const std::vector<uint64_t> numbers, ListNumbers(prefix));
+    if (!numbers.empty()) return true;
+  }
+  return false;
+}
+
+absl::Status StoreLayout::PutFile(const pb::FileRef& file, const Path& source) const {
+  return store_->Upload(FileKey(file.sha256()), source, file.sha256());
+}
+
+absl::StatusOr<std::string> StoreLayout::PutManifest(const pb::Manifest& manifest) const {
+  const std::string json = ToJson(manifest);
+  std::string digest = Sha256Of(json);
+  if (absl::IsDataLoss(ReadManifest(digest).status())) RETURN_IF_ERROR(store_->Delete(ManifestKey(digest)));
+  RETURN_IF_ERROR(IgnoreExisting(store_->Create(ManifestKey(digest), json)));
+  return digest;
+}
+
+absl::StatusOr<pb::Manifest> StoreLayout::ReadManifest(std::string_view digest) const {
+  ASSIGN_OR_RETURN(const std::string json, store_->Get(ManifestKey(digest)));
+  return ParseManifest(json, digest);
+}
+
+absl::StatusOr<uint64_t> StoreLayout::Append(
+    std::string_view prefix, absl::FunctionRef<absl::StatusOr<std::string>(uint64_t)> content) const {
+  uint64_t created = 0;
+  for (int attempt = 0; attempt < kMostAppendAttempts; ++attempt) {
+    ASSIGN_OR_RETURN(const std::vector<uint64_t> numbers, ListNumbers(prefix));
+    const uint64_t highest = numbers.empty() ? 0 : numbers.back();
+    // A writer that paused for long may have created a number that was used and cleaned up meanwhile.
+    if (created != 0 && highest < created + kNumbersKept) return created;
+    ASSIGN_OR_RETURN(const std::string bytes, content(highest + 1));
+    const absl::Status status = store_->Create(NumberedKey(prefix, highest + 1), bytes);
+    RETURN_IF_ERROR(IgnoreExisting(status));
+    created = status.ok() ? highest + 1 : 0;
+  }
+  return absl::UnavailableError(absl::StrCat("too many are writing ", prefix, " at once; try again"));
+}
+
+absl::StatusOr<pb::Claim> StoreLayout::ClaimId(pb::Claim claim) const {
+  claim.set_format(kControlFormat);
+  RETURN_IF_ERROR(Append(kClaims, [&](uint64_t id) {
+                    claim.mutable_generation()->set_id(id);
+                    return ToJson(claim);
+                  }).status());
+  return claim;
+}
+
+absl::StatusOr<pb::Claim> StoreLayout::ReadClaim(uint64_t id) const {
+  return ReadJson<pb::Claim>(*store_, NumberedKey(kClaims, id));
+}
+
+absl::StatusOr<std::vector<uint64_t>> StoreLayout::ListNumbers(std::string_view prefix) const {
+  ASSIGN_OR_RETURN(const std::vector<StoredObject> objects, store_->List(prefix));
+  std::vector<uint64_t> numbers;
+  for (const StoredObject& object : objects) {
+    if (const uint64_t number = NumberOf(object.key)) numbers.push_back(number);
+  }
+  return numbers;
+}
+
+absl::StatusOr<Verdict> StoreLayout::GiveVerdict(uint64_t id, Verdict wanted) const {
+  const absl::Status status =
+      store_->Create(NumberedKey(kVerdicts, id), wanted == Verdict::kCleared ? kCleared : kDead);
+  if (status.ok()) return wanted;
+  RETURN_IF_ERROR(IgnoreExisting(status));
+  ASSIGN_OR_RETURN(const std::optional<Verdict> given, ReadVerdict(id));
+  if (!given)
+    return absl::UnavailableError(absl::StrCat("the verdict on generation ", id, " was cleaned up"));
+  return *given;
+}
+
+absl::StatusOr<std::optional<Verdict>> StoreLayout::ReadVerdict(uint64_t id) const {
+  const std::string key = NumberedKey(kVerdicts, id);
+  const absl::StatusOr<std::string> text = store_->Get(key);
+  if (absl::IsNotFound(text.status())) return std::nullopt;
+  RETURN_IF_ERROR(text.status());
+  if (*text == kCleared) return Verdict::kCleared;
+  if (*text == kDead) return Verdict::kDead;
+  return absl::DataLossError(absl::StrCat(key, " in the store is damaged; publish again"));
+}
+
+absl::Status StoreLayout::WriteMarker(const Fence& fence) const {
+  const std::string key = absl::StrFormat("%s-%010d-%s", NumberedKey(kFloors, fence.floor.id),
+                                          fence.takedowns, fence.floor.manifest);
+  return IgnoreExisting(store_->Create(key, ""));
+}
+
+absl::StatusOr<std::vector<Fence>> StoreLayout::ListMarkers() const {
+  ASSIGN_OR_RETURN(const std::vector<StoredObject> objects, store_->List(kFloors));
+  std::vector<Fence> markers;
+  for (const StoredObject& object : objects) {
+    ASSIGN_OR_RETURN(markers.emplace_back(), ParseMarker(object.key));
+  }
+  return markers;
+}
+
+absl::StatusOr<Fence> StoreLayout::ReadFence() const {
+  ASSIGN_OR_RETURN(const std::vector<Fence> markers, ListMarkers());
+  if (markers.empty()) return absl::UnavailableError("the store has no floor marker; check --store");
+  Fence highest;
+  for (const Fence& marker : markers) highest.Raise(marker);
+  return highest;
+}
+
+absl::StatusOr<std::vector<int64_t>> StoreLayout::ReadTakedowns(uint64_t version) const {
+  if (version == 0) return std::vector<int64_t>();
+  const std::string key = NumberedKey(kTakedowns, version);
+  ASSIGN_OR_RETURN(const std::string stored, store_->Get(key));
+  const auto [digest, bytes] = static_cast<std::pair<std::string_view, std::string_view>>(
+      absl::StrSplit(stored, absl::MaxSplits('\n', 1)));
+  pb::TakedownList list;
+  if (Sha256Of(bytes) != digest || !list.ParseFromString(bytes)) {
+    return absl::DataLossError(absl::StrCat(key, " in the store is damaged; restore it from a backup"));
+  }
+  RETURN_IF_ERROR(CheckFormat(key, list.format(), kControlFormat));
+  return std::vector<int64_t>(list.item_ids().begin(), list.item_ids().end());
+}
+
+absl::StatusOr<uint64_t> StoreLayout::ChangeTakedowns(const std::vector<int64_t>& add,
+                                                      const std::vector<int64_t>& remove) const {
+  const absl::flat_hash_set<int64_t> removed(remove.begin(), remove.end());
+  return Append(kTakedowns, [&](uint64_t version) -> absl::StatusOr<std::string> {
+    ASSIGN_OR_RETURN(std::vector<int64_t> ids, ReadTakedowns(version - 1));
+    ids.insert(ids.end(), add.begin(), add.end());
+    std::erase_if(ids, [&](int64_t id) { return removed.contains(id); });
+    std::ranges::sort(ids);
+    pb::TakedownList list;
+    list.set_format(kControlFormat);
+    list.mutable_item_ids()->Assign(ids.begin(), std::unique(ids.begin(), ids.end()));
+    const std::string bytes = list.SerializeAsString();
+    return absl::StrCat(Sha256Of(bytes), "\n", bytes);
+  });
+}
+
+}  // namespace genpin

@@ -1,0 +1,98 @@
+// The layout of the store, under "default/":
+//
+//   cluster.json                        the ClusterConfig
+//   files/SHA256, manifests/SHA256      artifacts, never changed
+//   claims/ID                           a Claim: ids are never reused
+//   verdicts/ID                         "cleared" to commit, or "dead": whichever came first
+//   floors/ID-TAKEDOWNS-MANIFEST        markers; the name says all, so a listing is a reading
+//   takedowns/VERSION                   a checksum line, then a whole TakedownList
+//   reservations/, sweeps/              see reservation.h
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/functional/function_ref.h"
+#include "absl/status/statusor.h"
+#include "genpin/internal/control.pb.h"
+#include "genpin/internal/manifest.pb.h"
+#include "io/store/store.h"
+#include "rollout/record/record.h"
+
+namespace genpin {
+
+enum class Verdict : uint8_t { kCleared, kDead };
+
+// Thread-safe, and cheap to copy. `store` must outlive it.
+class StoreLayout {
+ public:
+  static constexpr char kRoot[] = "default/";
+  static constexpr char kFiles[] = "default/files/";
+  static constexpr char kManifests[] = "default/manifests/";
+  static constexpr char kClaims[] = "default/claims/";
+  static constexpr char kVerdicts[] = "default/verdicts/";
+  static constexpr char kFloors[] = "default/floors/";
+  static constexpr char kTakedowns[] = "default/takedowns/";
+  // Clean-up leaves at least this many of the highest claims and takedown lists.
+  static constexpr uint64_t kNumbersKept = 16;
+
+  explicit StoreLayout(Store& store) : store_(&store) {}
+  Store& store() const { return *store_; }
+
+  static std::string FileKey(std::string_view sha256);
+  static std::string ManifestKey(std::string_view digest);
+  // The key under `prefix` of an id or a version, and back.
+  static std::string NumberedKey(std::string_view prefix, uint64_t number);
+  static uint64_t NumberOf(std::string_view key);
+  // The fence that a marker's key names.
+  static absl::StatusOr<Fence> ParseMarker(std::string_view key);
+
+  // NOT_FOUND before the cluster is created.
+  absl::StatusOr<pb::ClusterConfig> ReadConfig() const;
+  // Returns the config that is in force, which is `wanted` only if there was none.
+  absl::StatusOr<pb::ClusterConfig> CreateConfig(const pb::ClusterConfig& wanted) const;
+  // Whether anything was ever published or taken down. If so, only `Operator::Recover` may give an
+  // empty etcd its record: the cluster might still have another.
+  absl::StatusOr<bool> HasPast() const;
+
+  // Replaces a stored copy, so publishing again repairs a damaged one. Refuses a `source` that has changed.
+  absl::Status PutFile(const pb::FileRef& file, const Path& source) const;
+  // Call once all its files are stored. Returns the digest.
+  absl::StatusOr<std::string> PutManifest(const pb::Manifest& manifest) const;
+  absl::StatusOr<pb::Manifest> ReadManifest(std::string_view digest) const;
+
+  // Gives `claim` an id above every one claimed before.
+  absl::StatusOr<pb::Claim> ClaimId(pb::Claim claim) const;
+  absl::StatusOr<pb::Claim> ReadClaim(uint64_t id) const;
+  // The numbers in use under `prefix`, ascending.
+  absl::StatusOr<std::vector<uint64_t>> ListNumbers(std::string_view prefix) const;
+
+  // Returns the verdict in force, which is `wanted` only if the other was not given first.
+  absl::StatusOr<Verdict> GiveVerdict(uint64_t id, Verdict wanted) const;
+  absl::StatusOr<std::optional<Verdict>> ReadVerdict(uint64_t id) const;
+
+  // OK if the marker exists already.
+  absl::Status WriteMarker(const Fence& fence) const;
+  absl::StatusOr<std::vector<Fence>> ListMarkers() const;
+  // A permit round through the store: the highest fence marked. An empty listing is an error. A new
+  // cluster has a marker for floor 0.
+  absl::StatusOr<Fence> ReadFence() const;
+
+  // Ascending ids. Version 0 is the empty list. Each version is whole, and replaces all before it.
+  absl::StatusOr<std::vector<int64_t>> ReadTakedowns(uint64_t version) const;
+  // Stores the newest list with these changes, and returns its version.
+  absl::StatusOr<uint64_t> ChangeTakedowns(const std::vector<int64_t>& add,
+                                           const std::vector<int64_t>& remove) const;
+
+ private:
+  // Creates `content(number)` under the next number of `prefix`, and returns that number.
+  absl::StatusOr<uint64_t> Append(std::string_view prefix,
+                                  absl::FunctionRef<absl::StatusOr<std::string>(uint64_t)> content) const;
+
+  Store* store_;
+};
+
+}  // namespace genpin

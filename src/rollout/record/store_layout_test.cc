@@ -1,0 +1,81 @@
+#include "rollout/record/store_layout.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "testing/memory_store.h"
+#include "testing/sample_manifest.h"
+
+namespace genpin {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class CatalogTest : public testing::Test {
+ protected:
+  void Overwrite(const std::string& key, const std::string& content) {
+    ASSERT_TRUE(store.Delete(key).ok());
+    ASSERT_TRUE(store.Create(key, content).ok());
+  }
+
+  MemoryStore store{absl::UnixEpoch};
+  StoreLayout catalog{store};
+};
+
+TEST_F(CatalogTest, AnEmptyListingIsNoFence) {
+  EXPECT_FALSE(catalog.ReadFence().ok());
+  ASSERT_TRUE(catalog.WriteMarker({}).ok());
+  EXPECT_EQ(*catalog.ReadFence(), Fence());
+}
+
+TEST_F(CatalogTest, TheFenceIsTheHighestOfEachPart) {
+  for (const Fence& fence : {Fence{{9, "nine"}, 4}, Fence{{10, "ten"}, 2}, Fence{{10, "ten"}, 2}}) {
+    ASSERT_TRUE(catalog.WriteMarker(fence).ok());
+  }
+  EXPECT_EQ(*catalog.ReadFence(), (Fence{{10, "ten"}, 4}));
+}
+
+TEST_F(CatalogTest, TheFirstVerdictStands) {
+  EXPECT_EQ(*catalog.ReadVerdict(1), std::nullopt);
+  EXPECT_EQ(*catalog.GiveVerdict(1, Verdict::kDead), Verdict::kDead);
+  EXPECT_EQ(*catalog.GiveVerdict(1, Verdict::kCleared), Verdict::kDead);
+  EXPECT_EQ(*catalog.GiveVerdict(2, Verdict::kCleared), Verdict::kCleared);
+  EXPECT_EQ(*catalog.GiveVerdict(2, Verdict::kDead), Verdict::kCleared);
+}
+
+TEST_F(CatalogTest, EachTakedownListIsWhole) {
+  EXPECT_EQ(*catalog.ChangeTakedowns({5, INT64_MIN, 5, 0}, {}), 1);
+  EXPECT_EQ(*catalog.ChangeTakedowns({INT64_MAX}, {5, 77}), 2);
+  EXPECT_THAT(*catalog.ReadTakedowns(1), ElementsAre(INT64_MIN, 0, 5));
+  EXPECT_THAT(*catalog.ReadTakedowns(2), ElementsAre(INT64_MIN, 0, INT64_MAX));
+}
+
+TEST_F(CatalogTest, ADamagedTakedownListIsNeitherReadNorBuiltOn) {
+  const std::string key =
+      StoreLayout::NumberedKey(StoreLayout::kTakedowns, *catalog.ChangeTakedowns({5}, {}));
+  std::string bytes = *store.Get(key);
+  bytes.back() ^= 1;
+  Overwrite(key, bytes);
+  EXPECT_TRUE(absl::IsDataLoss(catalog.ReadTakedowns(1).status()));
+  EXPECT_TRUE(absl::IsDataLoss(catalog.ChangeTakedowns({6}, {}).status()));
+}
+
+TEST_F(CatalogTest, PublishingAgainRepairsADamagedManifest) {
+  const pb::Manifest manifest = SampleManifest(1, 1, 2);
+  const std::string digest = *catalog.PutManifest(manifest);
+  Overwrite(StoreLayout::ManifestKey(digest), "{}");
+  EXPECT_TRUE(absl::IsDataLoss(catalog.ReadManifest(digest).status()));
+  EXPECT_EQ(*catalog.PutManifest(manifest), digest);
+  EXPECT_TRUE(catalog.ReadManifest(digest).ok());
+}
+
+TEST_F(CatalogTest, AnUnknownFormatIsRefused) {
+  pb::ClusterConfig config;
+  config.set_format(kControlFormat + 1);
+  EXPECT_THAT(catalog.CreateConfig(config).status().message(),
+              HasSubstr("cluster.json has format version 2"));
+}
+
+}  // namespace
+}  // namespace genpin

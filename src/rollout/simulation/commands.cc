@@ -1,0 +1,110 @@
+#include "rollout/simulation/commands.h"
+
+#include "rollout/operator/operator.h"
+#include "rollout/operator/reservation.h"
+#include "testing/sample_manifest.h"
+
+namespace genpin::simulation {
+namespace {
+
+// Few, so that publishes often share files with each other and with what is being cleaned up.
+constexpr uint64_t kModels = 3;
+
+using Command = std::function<absl::Status(Operator&, Process&)>;
+
+// Waits on the record as often as other processes look, which keeps a run cheap.
+class Patient final : public Environment {
+ public:
+  explicit Patient(Process& process) : process_(process) {}
+  Instant Now() override { return process_.Now(); }
+  void Sleep(Duration duration) override { process_.Sleep(8 * duration); }
+  uint64_t Random() override { return process_.Random(); }
+
+ private:
+  Process& process_;
+};
+
+void Start(World& world, std::string_view name, Command command) {
+  const std::shared_ptr<Process> process =
+      world.NewProcess(absl::StrCat(name, "-", world.scheduler.Below(1000)));
+  world.scheduler.Spawn(process, [&world, &process = *process, command = std::move(command)] {
+    Patient environment(process);
+    Operator cluster(ConnectEtcd(world, process), ConnectStore(world, process), environment);
+    const absl::Status status = command(cluster, process);
+    if (process.alive()) world.scheduler.Trace("%s ends: %s", process.name(), status.ToString());
+  });
+}
+
+absl::Status Follow(World& world, Operator& cluster, uint64_t id) {
+  world.CheckStore();
+  const absl::Status status = cluster.AwaitAcknowledgement(id);
+  if (status.ok()) world.checker.ToldAcknowledged(id);
+  if (absl::IsAborted(status)) world.checker.ToldDead(id);
+  return status;
+}
+
+absl::StatusOr<uint64_t> Stage(Operator& cluster, Process& process, const pb::Manifest& manifest) {
+  ASSIGN_OR_RETURN(const Reservation reservation, Reservation::Make(cluster.catalog(), manifest, process));
+  ASSIGN_OR_RETURN(const std::string digest, PutSample(cluster.catalog(), manifest));
+  return cluster.Stage(digest);
+}
+
+}  // namespace
+
+void StartPublish(World& world, uint32_t shards) {
+  const uint64_t tower = world.scheduler.Below(kModels);
+  const pb::Manifest manifest = SampleManifest(tower, world.scheduler.Below(kModels), shards);
+  Start(world, "publish", [&world, manifest](Operator& cluster, Process& process) -> absl::Status {
+    ASSIGN_OR_RETURN(const uint64_t id, Stage(cluster, process, manifest));
+    return Follow(world, cluster, id);
+  });
+}
+
+void StartRollback(World& world) {
+  const uint64_t to = 1 + world.scheduler.Below(world.checker.highest_committed().id + 1);
+  Start(world, "rollback", [&world, to](Operator& cluster, Process&) -> absl::Status {
+    ASSIGN_OR_RETURN(const uint64_t id, cluster.StageRollback(to));
+    return Follow(world, cluster, id);
+  });
+}
+
+void StartAbort(World& world) {
+  Start(world, "abort", [&world](Operator& cluster, Process&) -> absl::Status {
+    ASSIGN_OR_RETURN(const uint64_t id, cluster.Abort());
+    world.checker.ToldDead(id);
+    return absl::OkStatus();
+  });
+}
+
+void StartTakedown(World& world) {
+  Start(world, "takedown", [&world](Operator& cluster, Process& process) -> absl::Status {
+    const auto item = static_cast<int64_t>(process.Random());
+    ASSIGN_OR_RETURN(const uint64_t version, cluster.ChangeTakedowns({item}, {}));
+    RETURN_IF_ERROR(cluster.AwaitTakedowns(version));
+    world.checker.ToldTakenDown(item, version);
+    return absl::OkStatus();
+  });
+}
+
+void StartRecover(World& world) {
+  Start(world, "recover", [](Operator& cluster, Process&) { return cluster.Recover().status(); });
+}
+
+void StartLastPublish(World& world, uint32_t shards, const std::function<void(uint64_t)>& done) {
+  Start(world, "last-publish", [&world, shards, done](Operator& cluster, Process& process) -> absl::Status {
+    RETURN_IF_ERROR(cluster.Recover().status());
+    // An earlier command that was held up may still supersede it.
+    for (;;) {
+      const absl::StatusOr<uint64_t> id = Stage(cluster, process, SampleManifest(kModels, kModels, shards));
+      const absl::Status status = id.ok() ? Follow(world, cluster, *id) : id.status();
+      if (absl::IsAborted(status) || absl::IsUnknown(status)) continue;
+      RETURN_IF_ERROR(status);
+      ASSIGN_OR_RETURN(const std::vector<int64_t> items, cluster.ListTakedowns());
+      world.checker.ReadTakedowns(UINT64_MAX, items);
+      done(*id);
+      return absl::OkStatus();
+    }
+  });
+}
+
+}  // namespace genpin::simulation

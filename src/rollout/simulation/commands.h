@@ -1,0 +1,20 @@
+// The operator's commands, each run by the real Operator in a process of its own.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+
+#include "rollout/simulation/world.h"
+
+namespace genpin::simulation {
+
+// Each returns at once. What the command reports goes to the checker.
+void StartPublish(World& world, uint32_t shards);
+void StartRollback(World& world);
+void StartAbort(World& world);
+void StartTakedown(World& world);
+void StartRecover(World& world);
+// Recovers, and publishes a model that no other command does. Calls `done` on the acknowledgement.
+void StartLastPublish(World& world, uint32_t shards, const std::function<void(uint64_t id)>& done);
+
+}  // namespace genpin::simulation

@@ -1,0 +1,57 @@
+#include "rollout/simulation/simulated_controller.h"
+
+#include "roles/controller/sweep.h"
+
+namespace genpin::simulation {
+
+using namespace std::chrono_literals;
+
+SimulatedController::SimulatedController(World& world, const pb::ClusterConfig& config,
+                                         const std::string& name, std::function<bool()> leads, Prober prober)
+    : world_(world),
+      config_(config),
+      leads_(std::move(leads)),
+      process_(world.NewProcess(name)),
+      etcd_(ConnectEtcd(world, *process_)),
+      store_(ConnectStore(world, *process_)),
+      first_epoch_(world.scheduler.Random()),
+      driver_(*etcd_, StoreLayout(*store_), *this,
+              [this, prober = std::move(prober)](const auto&... arguments) {
+                LiveNodes replies = prober(arguments...);
+                process_->Block(world_.Latency());
+                return replies;
+              }) {
+  world.scheduler.Trace("%s starts", name);
+  world.scheduler.Spawn(process_, [this] { Roll(); });
+  world.scheduler.Spawn(process_, [this] { Sweep(); });
+}
+
+Instant SimulatedController::Now() {
+  // To leave a part out of the wait is the same as to run the clock that much faster.
+  const int64_t whole = config_.permit_ms() + config_.request_ms();
+  const int64_t left = world_.bug == Bug::kNoPermitWait    ? config_.request_ms()
+                       : world_.bug == Bug::kNoRequestWait ? config_.permit_ms()
+                                                           : whole;
+  return Instant(process_->Now().time_since_epoch() * whole / left);
+}
+
+uint64_t SimulatedController::Random() {
+  return world_.bug == Bug::kEpochOnlyAtTakeover ? first_epoch_ : process_->Random();
+}
+
+void SimulatedController::Roll() {
+  for (;; process_->Sleep(world_.scheduler.UpTo(600ms))) {
+    if (!leads_()) continue;
+    const LiveNodes nodes = world_.Statuses();  // a copy, which grows stale as a mirror's does
+    driver_.Advance(nodes).IgnoreError();
+  }
+}
+
+void SimulatedController::Sweep() {
+  for (;;) {
+    process_->Sleep(world_.scheduler.UpTo(30s));
+    if (leads_()) SweepStore(StoreLayout(*store_), *process_).IgnoreError();
+  }
+}
+
+}  // namespace genpin::simulation

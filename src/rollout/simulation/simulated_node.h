@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "roles/node/permit.h"
+#include "roles/node/residency.h"
+#include "rollout/record/store_layout.h"
+#include "rollout/simulation/world.h"
+
+namespace genpin::simulation {
+
+// One life of a gateway or a replica: the real Permit and residency policy, driven as a node drives them.
+class SimulatedNode {
+ public:
+  // No shard means a gateway. Starts its threads, and must outlive them.
+  SimulatedNode(World& world, const pb::ClusterConfig& config, const std::string& name,
+                std::optional<uint32_t> shard);
+
+  Process& process() const { return *process_; }
+  std::optional<uint32_t> shard() const { return shard_; }
+  pb::NodeStatus Status() const;
+  // Holds `id` and nothing else and, if it is a gateway, may answer from it.
+  bool ServesOnly(uint64_t id) const;
+  // When it was last alive with generation `id` loaded.
+  std::optional<Instant> LastHeld(uint64_t id) const;
+
+ private:
+  void Heartbeat();
+  void ReadStore();
+  void Keep();
+  void Finish(Round round);
+  void Offer();
+
+  World& world_;
+  const pb::ClusterConfig config_;
+  const std::optional<uint32_t> shard_;
+  const std::shared_ptr<Process> process_;
+  const std::shared_ptr<Store> store_;
+  const StoreLayout catalog_;
+  Permit permit_;  // a replica only uses its fence
+  RolloutIds ids_;
+  GenerationKey staged_;
+  std::map<uint64_t, GenerationKey> resident_;
+  std::map<uint64_t, Instant> unloaded_;
+};
+
+}  // namespace genpin::simulation

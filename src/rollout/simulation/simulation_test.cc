@@ -1,0 +1,113 @@
+// GENPIN_SEEDS=N runs N seeds, with each planted bug too. GENPIN_SEED=S prints the run of seed S.
+#include "rollout/simulation/simulation.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <cstdlib>
+#include <iostream>
+
+#include "absl/log/globals.h"
+#include "absl/strings/numbers.h"
+#include "base/threads.h"
+
+namespace genpin::simulation {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr uint64_t kSeeds = 10'000;
+constexpr uint64_t kMostSeedsForABug = 50'000;
+
+std::optional<uint64_t> Setting(const char* name) {
+  const char* text = std::getenv(name);
+  uint64_t number = 0;
+  return text != nullptr && absl::SimpleAtoi(text, &number) ? std::optional(number) : std::nullopt;
+}
+
+std::vector<Outcome> Play(uint64_t first, uint64_t count, Bug bug) {
+  absl::SetMinLogLevel(absl::LogSeverityAtLeast::kWarning);
+  std::vector<Outcome> outcomes(count);
+  if (const std::optional<uint64_t> seed = Setting("GENPIN_SEED")) {
+    std::string trace;
+    outcomes = {Simulate(*seed, bug, &trace)};
+    std::cout << trace;
+  } else {
+    ParallelFor(count, [&](size_t index) { outcomes[index] = Simulate(first + index, bug); });
+  }
+  return outcomes;
+}
+
+TEST(Simulation, KeepsEveryPromiseAndHeals) {
+  const std::vector<Outcome> outcomes = Play(0, Setting("GENPIN_SEEDS").value_or(kSeeds), Bug::kNone);
+  Outcome total;
+  for (size_t seed = 0; seed < outcomes.size(); ++seed) {
+    EXPECT_EQ(outcomes[seed].violation, "") << "replay with GENPIN_SEED=" << seed;
+    total.commits += outcomes[seed].commits;
+    total.withdrawals += outcomes[seed].withdrawals;
+    total.takedowns += outcomes[seed].takedowns;
+    total.restores += outcomes[seed].restores;
+  }
+  std::cout << outcomes.size() << " runs: " << total.commits << " commits, " << total.withdrawals
+            << " withdrawals, " << total.takedowns << " takedowns, " << total.restores
+            << " restores of etcd\n";
+  if (outcomes.size() < kSeeds) return;
+  // Runs in which nothing happened would pass too.
+  EXPECT_GT(total.commits, 2 * outcomes.size());
+  EXPECT_GT(std::min({total.withdrawals, total.takedowns, total.restores}), outcomes.size() / 2);
+}
+
+TEST(Simulation, ASeedReplaysARun) {
+  std::string first;
+  std::string again;
+  std::string other;
+  Simulate(7, Bug::kNone, &first);
+  Simulate(8, Bug::kNone, &other);
+  Simulate(7, Bug::kNone, &again);
+  EXPECT_THAT(first, HasSubstr("default/floors/"));
+  EXPECT_EQ(first, again);
+  EXPECT_NE(first, other);
+}
+
+struct Planted {
+  const char* name;
+  Bug bug;
+  const char* violation;
+};
+
+class PlantedBug : public testing::TestWithParam<Planted> {};
+
+TEST_P(PlantedBug, IsFound) {
+  const uint64_t batch = Setting("GENPIN_SEEDS").value_or(200);
+  const auto found = [](const Outcome& outcome) {
+    return outcome.violation.find(GetParam().violation) != std::string::npos;
+  };
+  uint64_t first = 0;
+  do {
+    const std::vector<Outcome> outcomes = Play(first, batch, GetParam().bug);
+    if (const auto hit = std::ranges::find_if(outcomes, found); hit != outcomes.end()) {
+      std::cout << "found first by seed " << first + (hit - outcomes.begin()) << ", and by "
+                << std::ranges::count_if(outcomes, found) << " of " << first + batch << " seeds\n";
+      return;
+    }
+  } while ((first += batch) < kMostSeedsForABug && !Setting("GENPIN_SEED"));
+  FAIL() << "no seed showed: " << GetParam().violation;
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Simulation, PlantedBug,
+    testing::Values(
+        Planted{"NoPermitWait", Bug::kNoPermitWait, "served after an acknowledgement"},
+        Planted{"NoRequestWait", Bug::kNoRequestWait, "served after an acknowledgement"},
+        Planted{"PermitFromEndOfRound", Bug::kPermitFromEndOfRound, "served after an acknowledgement"},
+        Planted{"NoStoreCheck", Bug::kNoStoreCheck, "served after an acknowledgement"},
+        Planted{"NoProbe", Bug::kNoProbe, "without a ready"},
+        Planted{"RoundWithoutWrite", Bug::kRoundWithoutWrite, "served after an acknowledgement"},
+        Planted{"EpochOnlyAtTakeover", Bug::kEpochOnlyAtTakeover, "served after an acknowledgement"},
+        Planted{"NoClearance", Bug::kNoClearance, "reported dead"},
+        Planted{"NoReservation", Bug::kNoReservation, "clean-up took a file"}),
+    [](const testing::TestParamInfo<Planted>& info) { return info.param.name; });
+
+}  // namespace
+}  // namespace genpin::simulation

@@ -1,0 +1,94 @@
+// What the simulated processes share: etcd, the store, and the network in between.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "rollout/record/cluster_state.h"
+#include "rollout/simulation/checker.h"
+#include "rollout/simulation/scheduler.h"
+#include "testing/memory_store.h"
+
+namespace genpin::simulation {
+
+// Chances for each call. Each run draws its own, and many are zero, because a run with every kind of
+// fault at once gets too little done to meet the rare cases.
+struct Weather {
+  double delay = 0;
+  double loss = 0;
+  double repeat = 0;  // a client's retry after a lost reply
+  double stale_read = 0;
+  double pause = 0;
+  double crash = 0;
+};
+
+enum class Service : uint8_t { kEtcd, kStore };
+
+class World {
+ public:
+  World(uint64_t seed, Bug planted, std::string* trace);
+  ~World() { scheduler.Shutdown(); }
+
+  // Any two clocks' rates differ by at most 10%, and often by just that.
+  std::shared_ptr<Process> NewProcess(std::string name);
+
+  // Runs `effect` at the service, unless the request is lost. After an error, it may have run or may
+  // run yet, so it must own what it uses.
+  template <typename Result>
+  Result Call(Process& caller, Service service, Duration timeout, std::function<Result()> effect) {
+    const auto result = std::make_shared<Result>(absl::UnavailableError("no reply"));
+    if (!Send(caller, service, timeout, [result, effect] { *result = effect(); })) {
+      return absl::UnavailableError("no reply");
+    }
+    return std::move(*result);
+  }
+  Duration Latency();
+
+  // etcd's side. Only the record and the statuses matter to safety.
+  const std::optional<std::string>& record() const { return records_.back(); }
+  const std::optional<std::string>& PerhapsStaleRecord();
+  void WriteRecord(const std::string& value, const Process& writer);
+  void WriteStatus(const pb::NodeStatus& status);
+  const LiveNodes& Statuses();
+  // Goes back to an earlier record of the present timeline.
+  void RestoreEtcd();
+  void WipeEtcd();
+
+  // The files of the newest floor, and of a staged generation that may yet serve, are in the store.
+  void CheckStore();
+
+  const Bug bug;
+  Scheduler scheduler;
+  Checker checker{scheduler};
+  MemoryStore store{[this] { return absl::UnixEpoch() + absl::FromChrono(scheduler.now() - Instant()); }};
+  Weather weather;
+  Instant etcd_away_until;
+  Instant store_away_until;
+  // Called when a generation first becomes the floor.
+  std::function<void(const GenerationKey&, const Process& writer)> on_commit;
+  // Called when the record's fence rises.
+  std::function<void()> on_fence = [] {};
+
+ private:
+  // Returns whether a reply came.
+  bool Send(Process& caller, Service service, Duration timeout, const std::function<void()>& effect);
+  bool Reaches(const Process& caller, Service service) const;
+  void PerhapsInterrupt(Process& process);
+
+  std::vector<std::shared_ptr<Process>> processes_;  // kept, so that no address is used twice
+  std::vector<std::optional<std::string>> records_{std::nullopt};
+  LiveNodes statuses_;
+  std::map<std::string, Instant> leases_;
+};
+
+// A process's own connections.
+std::shared_ptr<Etcd> ConnectEtcd(World& world, Process& process);
+std::shared_ptr<Store> ConnectStore(World& world, Process& process);
+
+}  // namespace genpin::simulation

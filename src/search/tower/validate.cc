@@ -1,0 +1,50 @@
+#include "absl/strings/str_format.h"
+#include "base/finite.h"
+#include "search/tower/tower.h"
+
+namespace genpin {
+namespace {
+
+// Enough for a few values for each item of the longest history.
+constexpr size_t kMaxFeatureValues = 100'000;
+
+template <typename... Args>
+absl::Status Refuse(const absl::FormatSpec<Args...>& format, const Args&... args) {
+  return absl::InvalidArgumentError(absl::StrFormat(format, args...));
+}
+
+absl::Status ValidateFeatures(const v1::CandidatesRequest& request) {
+  size_t values = 0;
+  for (const auto& [name, feature] : request.features()) {
+    if (!feature.ints().empty() && !feature.floats().empty()) {
+      return Refuse("feature %.64s has both ints and floats; give one of them", name);
+    }
+    if (!AllFinite(feature.floats())) return Refuse("feature %.64s has a NaN or infinite value", name);
+    values += feature.ints_size() + feature.floats_size();
+  }
+  if (values > kMaxFeatureValues)
+    return Refuse("features hold %d values; the limit is %d", values, kMaxFeatureValues);
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status ValidateRequest(const v1::CandidatesRequest& request) {
+  if (request.item_ids_size() > kMaxRequestIds) {
+    return Refuse("item_ids has %d ids; send only the newest %d", request.item_ids_size(), kMaxRequestIds);
+  }
+  if (!request.weights().empty() && request.weights_size() != request.item_ids_size()) {
+    return Refuse("there are %d weights for %d item_ids; give one for each, or none", request.weights_size(),
+                  request.item_ids_size());
+  }
+  if (!AllFinite(request.weights())) return Refuse("weights has a NaN or infinite value");
+  if (request.exclude_item_ids_size() > kMaxRequestIds) {
+    return Refuse("exclude_item_ids has %d ids; the limit is %d", request.exclude_item_ids_size(),
+                  kMaxRequestIds);
+  }
+  if (request.count() > kMaxRequestCount)
+    return Refuse("count is %d; the limit is %d", request.count(), kMaxRequestCount);
+  return request.features().empty() ? absl::OkStatus() : ValidateFeatures(request);
+}
+
+}  // namespace genpin

@@ -1,1 +1,0 @@
-genpin_library(security genpin_base OpenSSL::SSL)

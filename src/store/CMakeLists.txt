@@ -1,3 +1,0 @@
-find_package(AWSSDK CONFIG REQUIRED COMPONENTS s3)
-genpin_library(store genpin_base aws-cpp-sdk-s3 aws-cpp-sdk-core AWS::aws-crt-cpp)
-target_link_libraries(store_test PRIVATE genpin_cluster)  # to start SeaweedFS
