@@ -1,5 +1,7 @@
 #include "rollout/manifest/manifest.h"
 
+#include <algorithm>
+
 #include "absl/algorithm/container.h"
 #include "base/file.h"
 #include "base/json.h"
@@ -41,6 +43,20 @@ std::vector<pb::FileRef> GatewayFiles(const pb::Manifest& manifest) {
   std::vector<pb::FileRef> files(manifest.tower_files().begin(), manifest.tower_files().end());
   files.push_back(manifest.index().routing());
   return files;
+}
+
+uint64_t TowerLoadBytes(const pb::Manifest& manifest) {
+  if (manifest.tower_load_bytes() > 0) return manifest.tower_load_bytes();
+  // Without a measurement: a look-up table in external data is held once. Any other weight may be held
+  // as read, as ONNX Runtime's copy and as its packed form. Every run reads all of those, so a tower that
+  // answers in time has few.
+  constexpr uint64_t kCopies = 3;
+  constexpr uint64_t kMostComputedWith = 256 << 20;
+  uint64_t graph = 0;
+  uint64_t external = 0;
+  for (int i = 0; const pb::FileRef& file : manifest.tower_files())
+    (i++ == 0 ? graph : external) += file.bytes();
+  return (kCopies * graph) + external + ((kCopies - 1) * std::min(external, kMostComputedWith));
 }
 
 std::vector<pb::FileRef> AllFiles(const pb::Manifest& manifest) {

@@ -19,6 +19,9 @@ absl::StatusOr<pb::Manifest> ParseManifest(std::string_view json, std::string_vi
 // The tower's files, graph first, and then the routing table.
 std::vector<pb::FileRef> GatewayFiles(const pb::Manifest& manifest);
 
+// The most memory that the tower takes while it loads. Afterwards it keeps about the size of its files.
+uint64_t TowerLoadBytes(const pb::Manifest& manifest);
+
 // The gateway's files, and then every shard.
 std::vector<pb::FileRef> AllFiles(const pb::Manifest& manifest);
 

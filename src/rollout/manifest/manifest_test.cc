@@ -36,6 +36,17 @@ TEST(Manifest, ListsEachRolesFiles) {
   EXPECT_EQ(AllFiles(Small()).size(), 4);
 }
 
+TEST(Manifest, BoundsATowersPeakUnlessItWasMeasured) {
+  pb::Manifest manifest = Small();
+  manifest.mutable_tower_files(0)->set_bytes(400);
+  manifest.mutable_tower_files(1)->set_bytes(10);
+  EXPECT_EQ(TowerLoadBytes(manifest), 1230);
+  manifest.mutable_tower_files(1)->set_bytes(uint64_t{10} << 30);
+  EXPECT_EQ(TowerLoadBytes(manifest), 1200 + (uint64_t{21} << 29));
+  manifest.set_tower_load_bytes(851);
+  EXPECT_EQ(TowerLoadBytes(manifest), 851);
+}
+
 TEST(Manifest, RefusesAnotherDigest) {
   EXPECT_THAT(ParseManifest(ToJson(Small()), Sha256Of("other")).status().message(), HasSubstr("checksum"));
 }
