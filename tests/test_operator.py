@@ -61,27 +61,38 @@ def test_a_generation_superseded_without_its_publisher_stays_dead_when_etcd_is_r
     assert serving.wait_for_status("an end", lambda status: not status["staged"])["serving"] == 1
 
 
-def store_costly_twin(cluster):
-    """Makes id 2 an earlier generation with the files of 1, whose tower is said to take 10 s."""
+def test_a_generation_that_was_cleared_but_never_committed_is_no_rollback_target(start_cluster, exports):
+    cluster = start_cluster(1, 1)
+    cluster.publish(exports[0])
+    cluster.kill(*cluster.nodes("controller"))
+    cluster.publish(exports[1], "--no-wait")
+    # As a controller leaves it, if it dies just before its commit.
+    (cluster.directory / "store/default/verdicts/0000000002").write_text("cleared")
+    cluster.run("rollback", "--to", 1, "--no-wait")
+    assert "has never served" in cluster.run("rollback", "--to", 2, "--no-wait", check=False).stderr
+
+
+def make_costly(cluster):
+    """Gives the claim of generation 1 a manifest whose tower is said to take 10 s."""
     store = cluster.directory / "store/default"
     claim = json.loads((store / "claims/0000000001").read_text())
     manifest = json.loads((store / "manifests" / claim["generation"]["manifest"]).read_text())
     text = json.dumps(manifest | {"tower_cpu_us": 1e7})
-    claim["generation"] = {"id": 2, "manifest": hashlib.sha256(text.encode()).hexdigest()}
-    (store / "claims/0000000002").write_text(json.dumps(claim))
+    claim["generation"]["manifest"] = hashlib.sha256(text.encode()).hexdigest()
+    (store / "reservations/costly").write_text(text)  # or else a clean-up may drop it
+    (store / "claims/0000000001").write_text(json.dumps(claim))
     (store / "manifests" / claim["generation"]["manifest"]).write_text(text)
-    (store / "verdicts/0000000002").write_text("cleared")
 
 
 def test_a_generation_that_costs_too_much_is_held_until_it_is_accepted(serving, exports):
-    store_costly_twin(serving)
+    make_costly(serving)
     serving.wait_for_traffic(serving.start_load(exports[0], 200, 600))
     serving.wait_for_status("the rate", lambda status: status["requests_per_second"] > 50)
-    serving.run("rollback", "--to", 2, "--no-wait")
+    serving.run("rollback", "--to", 1, "--no-wait")
     held = serving.wait_for_status("the hold", lambda status: "genpin accept" in status["waiting_for"])
-    assert (held["serving"], held["staged"]) == (1, 3) and "costs the gateways" in held["waiting_for"]
-    assert serving.run("accept").stdout.split() == ["3"]
-    assert serving.status()["acknowledged"] == 3
+    assert (held["serving"], held["staged"]) == (1, 2) and "costs the gateways" in held["waiting_for"]
+    assert serving.run("accept").stdout.split() == ["2"]
+    assert serving.status()["acknowledged"] == 2
 
 
 def test_takedowns_hold_across_generations_restarts_and_recover(start_serving, exports):

@@ -7,12 +7,17 @@
 #include <iostream>
 
 #include "absl/strings/str_format.h"
+#include "base/json.h"
+#include "base/pause.h"
 #include "base/status.h"
+#include "commands/cli/operate.h"
 #include "commands/cli/progress_bar.h"
 
 namespace genpin {
 namespace {
 
+// Over twice the time from a commit to its acknowledgement, with the default permit.
+constexpr std::chrono::seconds kCommitGrace{15};
 constexpr std::string_view kGoesOn =
     "The rollout goes on without this command: `genpin status` shows it, and `genpin abort` withdraws it.\n";
 
@@ -46,25 +51,110 @@ void ShowRollout(const pb::ClusterStatus& status, uint64_t id, ProgressBar& bar)
   }
 }
 
+void Print(pb::RolloutReport report, const absl::Status& status, bool may_serve) {
+  if (!status.ok()) {
+    report.set_outcome(may_serve ? "unknown" : "refused");
+    report.set_error(status.message());
+  }
+  std::cout << ToJson(report) << '\n' << std::flush;
+}
+
 }  // namespace
 
 absl::Status FollowRollout(Operator& cluster, uint64_t id, bool wait) {
-  ProgressBar bar;
-  if (wait) {
+  RolloutCommand rollout({.no_wait = !wait});
+  const absl::Status status = rollout.StageAndFollow(cluster, [id] { return id; });
+  rollout.Finish(status);
+  return status;
+}
+
+void RolloutCommand::Define(CLI::App& command,
+                            std::function<absl::Status(Operator&, RolloutCommand&)> action) {
+  const auto flags = std::make_shared<RolloutFlags>();
+  command.add_flag("--accept-cost", flags->stage.accept_cost,
+                   "Go on even if the cluster may not carry it at the present load");
+  command.add_flag("--no-wait", flags->no_wait, "Return once the generation is staged");
+  command
+      .add_option("--if-serving", flags->stage.if_serving,
+                  "Refuse unless this generation is the serving one (0: unless none is)")
+      ->check(CLI::NonNegativeNumber);
+  command
+      .add_option("--timeout", flags->timeout_seconds,
+                  "Fail, and withdraw the generation, unless it is committed within this many seconds")
+      ->check(CLI::Range(0.001, 1e9));
+  command.add_flag("--json", flags->json, "Print the outcome as one JSON object, in place of the id");
+  OnRun(command, [flags, target = AddOperatorFlags(command), action = std::move(action)] {
+    RolloutCommand rollout(*flags);
+    const absl::Status status =
+        WithCluster(target, [&](Operator& cluster) { return action(cluster, rollout); });
+    rollout.Finish(status);
+    return status;
+  });
+}
+
+RolloutCommand::RolloutCommand(const RolloutFlags& flags) : flags_(flags) {
+  report_.set_outcome("checked");
+  if (!flags.timeout_seconds) return;
+  const Duration timeout = absl::ToChronoNanoseconds(absl::Seconds(*flags.timeout_seconds));
+  deadline_ = BootClock::now() + timeout;
+  // Checks and uploads cannot be interrupted, and are safe to die in.
+  watchdog_ = std::jthread([timeout, json = flags.json](const std::stop_token& stop) {
+    if (!Pause(stop, timeout)) return;
+    const absl::Status status = absl::DeadlineExceededError("--timeout ran out, and nothing was staged");
+    if (json) Print({}, status, /*may_serve=*/false);
+    std::cerr << "\ngenpin: " << status.message() << '\n';
+    std::_Exit(1);
+  });
+}
+
+absl::Status RolloutCommand::StageAndFollow(Operator& cluster,
+                                            absl::FunctionRef<absl::StatusOr<uint64_t>()> stage) {
+  watchdog_ = {};
+  ASSIGN_OR_RETURN(const uint64_t id, stage());
+  report_.set_generation(id);
+  report_.set_outcome(flags_.no_wait ? "staged" : "acknowledged");
+  if (!flags_.no_wait) {
     for (const int number : {SIGINT, SIGTERM}) std::signal(number, SayItGoesOn);
   }
-  bar.Print(absl::StrFormat("Generation %d is staged.", id));
-  if (wait) {
-    RETURN_IF_ERROR(cluster.AwaitAcknowledgement(id, [&](const pb::ClusterStatus& status) {
-      ShowRollout(status, id, bar);
-      return absl::OkStatus();
-    }));
-    bar.Print(absl::StrFormat("Generation %d is acknowledged: no response comes from an older one.", id));
-  } else {
+  std::cerr << "Generation " << id << " is staged.\n";
+  if (flags_.no_wait) {
     std::cerr << kGoesOn;
+    return absl::OkStatus();
   }
-  std::cout << id << '\n' << std::flush;
+  RETURN_IF_ERROR(Await(cluster, id));
+  std::cerr << "Generation " << id << " is acknowledged: no response comes from an older one.\n";
   return absl::OkStatus();
+}
+
+absl::Status RolloutCommand::Await(Operator& cluster, uint64_t id) {
+  ProgressBar bar;
+  std::string waiting_for;
+  const auto await = [&](Instant deadline) {
+    return cluster.AwaitAcknowledgement(id, [&](const pb::ClusterStatus& status) {
+      ShowRollout(status, id, bar);
+      if (!status.waiting_for().empty()) waiting_for = absl::StrCat(", waiting for ", status.waiting_for());
+      return BootClock::now() < deadline ? absl::OkStatus() : absl::CancelledError();
+    });
+  };
+  absl::Status status = await(deadline_);
+  if (!absl::IsCancelled(status)) return status;
+  status = cluster.Withdraw(id, absl::StrCat("was withdrawn, since --timeout ran out", waiting_for));
+  if (absl::IsAborted(status)) return status;
+  // It cannot be taken back, and a pipeline should not be told of a failure that is about to serve.
+  status = await(BootClock::now() + kCommitGrace);
+  if (!absl::IsCancelled(status)) return status;
+  return absl::UnknownError(absl::StrCat("--timeout ran out", waiting_for, ". Generation ", id,
+                                         " could not be withdrawn, and may serve; see `genpin status`"));
+}
+
+void RolloutCommand::Finish(const absl::Status& status) {
+  watchdog_ = {};
+  const bool staged = report_.generation() != 0;
+  if (flags_.json) {
+    Print(report_, status, /*may_serve=*/absl::IsUnknown(status) || (staged && !absl::IsAborted(status)));
+  } else if (status.ok() && staged) {
+    std::cout << report_.generation() << '\n' << std::flush;
+  }
 }
 
 }  // namespace genpin

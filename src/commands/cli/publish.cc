@@ -4,7 +4,6 @@
 #include "base/threads.h"
 #include "commands/cli/command.h"
 #include "commands/cli/follow_rollout.h"
-#include "commands/cli/options.h"
 #include "commands/cli/progress_bar.h"
 
 namespace genpin {
@@ -12,25 +11,44 @@ namespace {
 
 struct Arguments {
   PublishOptions publish;
-  StageOptions stage;
-  bool no_wait = false;
+  bool dry_run = false;
 };
 
-absl::StatusOr<uint64_t> CheckAndStage(Operator& cluster, const Arguments& arguments) {
+void AddFigures(const pb::Manifest& manifest, pb::RolloutReport& report) {
+  report.set_training_run(manifest.training_run());
+  report.set_items(static_cast<double>(manifest.index().items()));
+  *report.mutable_recall() = manifest.calibration().reports();
+  report.set_tower_cpu_us(manifest.tower_cpu_us());
+  report.set_gateway_cpu_us(manifest.calibration().gateway_cpu_us());
+  report.set_replica_cpu_us(manifest.calibration().replica_cpu_us());
+}
+
+absl::Status Publish(Operator& cluster, const Arguments& arguments, RolloutCommand& rollout) {
   // The checks take a core for minutes in all, and this machine may be serving.
   LeaveCoresToOthers();
   LowerThreadPriority();
   ProgressBar bar;
   ASSIGN_OR_RETURN(const pb::ClusterConfig config, cluster.ReadConfig());
-  ASSIGN_OR_RETURN(const CheckedPair pair, CheckPair(arguments.publish, config.shards(), bar.AsProgress()));
+  RETURN_IF_ERROR(cluster.CheckServing(rollout.stage_options()));
+  ASSIGN_OR_RETURN(const CheckedPair pair,
+                   CheckPair(arguments.publish, cluster.catalog(), config.shards(), bar.AsProgress()));
   bar.Print(Report(pair));
-  return StoreAndStage(cluster, pair, arguments.stage, bar.AsProgress());
+  AddFigures(pair.manifest, rollout.report());
+  if (arguments.dry_run) {
+    bar.Print("The checks passed. This was a dry run: nothing was stored or staged.");
+    return absl::OkStatus();
+  }
+  ASSIGN_OR_RETURN(StoredPair stored, StorePair(cluster.catalog(), pair, bar.AsProgress()));
+  bar.Print("The files are stored.");
+  return rollout.StageAndFollow(cluster, [&] {
+    const Reservation held = std::move(stored.reservation);
+    return cluster.Stage(stored.manifest_digest, rollout.stage_options());
+  });
 }
 
 const Command kPublish(21, [](CLI::App& app) {
   CLI::App& command =
       *app.add_subcommand("publish", "Check a tower and its index, and roll them out as a new generation");
-  const Flags<OperatorTarget> target = AddOperatorFlags(command);
   const auto arguments = std::make_shared<Arguments>();
   PublishOptions& options = arguments->publish;
   command.add_option("--tower", options.tower, "The user tower, as ONNX")
@@ -46,14 +64,9 @@ const Command kPublish(21, [](CLI::App& app) {
   command.add_flag("--exact", options.exact, "Scan the whole catalog for every request");
   command.add_flag("--allow-weak-pair", options.allow_weak_pair,
                    "Go on even if users' own items score no better than random ones");
-  command.add_flag("--accept-cost", arguments->stage.accept_cost,
-                   "Go on even if the cluster may not carry it at the present load");
-  command.add_flag("--no-wait", arguments->no_wait, "Return once the generation is staged");
-  OnRun(command, [target, arguments]() -> absl::Status {
-    ASSIGN_OR_RETURN(const OperatorTarget where, target());
-    ASSIGN_OR_RETURN(Operator cluster, Operator::Open(where.etcd, where.store, where.security));
-    ASSIGN_OR_RETURN(const uint64_t id, CheckAndStage(cluster, *arguments));
-    return FollowRollout(cluster, id, !arguments->no_wait);
+  command.add_flag("--dry-run", arguments->dry_run, "Run every check, and store and stage nothing");
+  RolloutCommand::Define(command, [arguments](Operator& cluster, RolloutCommand& rollout) {
+    return Publish(cluster, *arguments, rollout);
   });
 });
 

@@ -3,9 +3,9 @@
 #include "absl/strings/str_format.h"
 #include "base/status.h"
 #include "commands/publish/artifacts.h"
+#include "commands/publish/run_names.h"
 #include "commands/publish/tower_trial.h"
 #include "rollout/manifest/manifest.h"
-#include "rollout/operator/reservation.h"
 #include "search/index/calibrate.h"
 #include "search/index/local_index.h"
 
@@ -70,8 +70,8 @@ absl::Status CheckAffinity(const PublishOptions& options, const Affinity& affini
 
 }  // namespace
 
-absl::StatusOr<CheckedPair> CheckPair(const PublishOptions& options, uint32_t shards,
-                                      const Progress& progress) {
+absl::StatusOr<CheckedPair> CheckPair(const PublishOptions& options, const StoreLayout& catalog,
+                                      uint32_t shards, const Progress& progress) {
   CheckedPair pair;
   pb::Manifest& manifest = pair.manifest;
   ASSIGN_OR_RETURN(*manifest.mutable_index(), ReadIndexDescription(options.index));
@@ -96,6 +96,8 @@ absl::StatusOr<CheckedPair> CheckPair(const PublishOptions& options, uint32_t sh
   ASSIGN_OR_RETURN(const std::unique_ptr<LocalIndex> index, LocalIndex::Open(options.index));
   pair.affinity = MeasureAffinity(*index, trial.requests, trial.vectors);
   RETURN_IF_ERROR(CheckAffinity(options, pair.affinity));
+  pair.run = DescribeRun(manifest, *index);
+  RETURN_IF_ERROR(CheckRunName(catalog, pair.run, manifest.index(), progress));
   ASSIGN_OR_RETURN(*manifest.mutable_calibration(),
                    Calibrate(*index, trial.vectors, options.exact, progress));
   return pair;
@@ -121,13 +123,13 @@ std::string Report(const CheckedPair& pair) {
   return text;
 }
 
-absl::StatusOr<uint64_t> StoreAndStage(Operator& cluster, const CheckedPair& pair,
-                                       const StageOptions& options, const Progress& progress) {
-  const StoreLayout catalog = cluster.catalog();
-  ASSIGN_OR_RETURN(const Reservation reservation, Reservation::Make(catalog, pair.manifest));
+absl::StatusOr<StoredPair> StorePair(const StoreLayout& catalog, const CheckedPair& pair,
+                                     const Progress& progress) {
+  ASSIGN_OR_RETURN(Reservation reservation, Reservation::Make(catalog, pair.manifest));
   RETURN_IF_ERROR(UploadFiles(catalog, pair.manifest, pair.sources, progress));
-  ASSIGN_OR_RETURN(const std::string digest, catalog.PutManifest(pair.manifest));
-  return cluster.Stage(digest, options);
+  RETURN_IF_ERROR(RecordRun(catalog, pair.run));
+  ASSIGN_OR_RETURN(std::string digest, catalog.PutManifest(pair.manifest));
+  return StoredPair{std::move(digest), std::move(reservation)};
 }
 
 }  // namespace genpin

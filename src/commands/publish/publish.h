@@ -1,4 +1,4 @@
-// From a training run's files to a staged generation.
+// From a training run's files to a manifest in the store, ready to be staged.
 #pragma once
 
 #include <cstdint>
@@ -10,7 +10,8 @@
 #include "base/progress.h"
 #include "commands/publish/affinity.h"
 #include "genpin/internal/manifest.pb.h"
-#include "rollout/operator/operator.h"
+#include "genpin/internal/publishing.pb.h"
+#include "rollout/operator/reservation.h"
 
 namespace genpin {
 
@@ -28,17 +29,23 @@ struct CheckedPair {
   pb::Manifest manifest;
   std::map<std::string, Path> sources;  // where each of its files is, by digest
   Affinity affinity;
+  pb::RunRecord run;
 };
 
 // Checks the pair and calibrates its search, for a cluster of `shards` shards. Changes nothing.
-absl::StatusOr<CheckedPair> CheckPair(const PublishOptions& options, uint32_t shards,
-                                      const Progress& progress);
+absl::StatusOr<CheckedPair> CheckPair(const PublishOptions& options, const StoreLayout& catalog,
+                                      uint32_t shards, const Progress& progress);
 
 // The pair's recall and cost, for the operator to read.
 std::string Report(const CheckedPair& pair);
 
-// Stores the files and then the manifest, and stages it. Returns the new generation's id.
-absl::StatusOr<uint64_t> StoreAndStage(Operator& cluster, const CheckedPair& pair,
-                                       const StageOptions& options, const Progress& progress);
+struct StoredPair {
+  std::string manifest_digest;
+  Reservation reservation;  // hold it until the manifest is staged
+};
+
+// Stores the files, then the record of the run, and last the manifest.
+absl::StatusOr<StoredPair> StorePair(const StoreLayout& catalog, const CheckedPair& pair,
+                                     const Progress& progress);
 
 }  // namespace genpin

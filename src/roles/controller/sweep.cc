@@ -1,7 +1,6 @@
 #include "roles/controller/sweep.h"
 
 #include <algorithm>
-#include <ranges>
 #include <set>
 
 #include "absl/strings/str_join.h"
@@ -40,10 +39,9 @@ absl::Status KeepReserved(Store& store, Keys& kept) {
 // The last few that served, and every later one that may yet.
 absl::StatusOr<Keys> ManifestsInUse(const StoreLayout& catalog) {
   ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog.ListMarkers());
+  ASSIGN_OR_RETURN(const std::vector<GenerationKey> targets, RollbackTargets(catalog, markers));
   Keys digests;
-  for (const Fence& marker : markers | std::views::reverse) {
-    if (marker.floor.id != 0 && digests.size() < kModelsKept) digests.insert(marker.floor.manifest);
-  }
+  for (const GenerationKey& target : targets) digests.insert(target.manifest);
   ASSIGN_OR_RETURN(const std::vector<uint64_t> ids, catalog.ListNumbers(StoreLayout::kClaims));
   for (const uint64_t id : ids) {
     if (!markers.empty() && id <= markers.back().floor.id) continue;
@@ -99,7 +97,7 @@ absl::Status SweepArtifacts(const StoreLayout& catalog, Environment& environment
 // Tells which of the store's small objects have outlived their use.
 class Bookkeeping {
  public:
-  explicit Bookkeeping(const std::vector<StoredObject>& all) {
+  Bookkeeping(const std::vector<StoredObject>& all, const std::vector<GenerationKey>& targets) {
     for (const StoredObject& object : all) now_ = std::max(now_, object.modified);
     for (const StoredObject& object : all) {
       if (!object.key.starts_with(StoreLayout::kFloors)) continue;
@@ -109,6 +107,8 @@ class Bookkeeping {
       if (now_ - object.modified > kLongestListing) settled_.push_back(marker);
     }
     while (floors_.size() > StoreLayout::kNumbersKept) floors_.erase(floors_.begin());
+    if (floors_.size() == StoreLayout::kNumbersKept) oldest_recent_ = *floors_.begin();
+    for (const GenerationKey& target : targets) floors_.insert(target.id);
   }
 
   // The time of the store's last write, which is never ahead of its clock.
@@ -123,7 +123,7 @@ class Bookkeeping {
     if (key.starts_with(StoreLayout::kTakedowns))
       return number + StoreLayout::kNumbersKept <= marked_.takedowns;
     const bool about_an_id = key.starts_with(StoreLayout::kClaims) || key.starts_with(StoreLayout::kVerdicts);
-    return about_an_id && floors_.size() == StoreLayout::kNumbersKept && number < *floors_.begin();
+    return about_an_id && number < oldest_recent_ && !floors_.contains(number);
   }
 
  private:
@@ -137,7 +137,8 @@ class Bookkeeping {
 
   absl::Time now_ = absl::InfinitePast();
   Fence marked_;
-  std::set<uint64_t> floors_;  // the last few
+  std::set<uint64_t> floors_;   // the last few, and those that can be rolled back to
+  uint64_t oldest_recent_ = 0;  // the first of the last few
   std::vector<Fence> settled_;
 };
 
@@ -146,7 +147,9 @@ class Bookkeeping {
 absl::Status SweepStore(const StoreLayout& catalog, Environment& environment) {
   Store& store = catalog.store();
   ASSIGN_OR_RETURN(const std::vector<StoredObject> all, store.List(StoreLayout::kRoot));
-  const Bookkeeping bookkeeping(all);
+  ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog.ListMarkers());
+  ASSIGN_OR_RETURN(const std::vector<GenerationKey> targets, RollbackTargets(catalog, markers));
+  const Bookkeeping bookkeeping(all, targets);
   for (const StoredObject& object : all) {
     if (bookkeeping.IsSpent(object)) RETURN_IF_ERROR(store.Delete(object.key));
   }

@@ -2,16 +2,14 @@
 #pragma once
 
 #include <chrono>
-#include <cstddef>
 
 #include "absl/status/status.h"
 #include "base/environment.h"
+#include "rollout/record/rollback_targets.h"
 #include "rollout/record/store_layout.h"
 
 namespace genpin {
 
-// The files of this many served models stay for rollback, the serving one among them.
-inline constexpr size_t kModelsKept = 4;
 // A reservation or an unfinished upload of this age has lost its publisher.
 inline constexpr std::chrono::hours kAbandonedAge{6};
 

@@ -34,7 +34,9 @@ class Sweep : public testing::Test, protected Environment {
   GenerationKey Claim(uint64_t model) {
     time += absl::Minutes(2);
     pb::Claim claim;
-    claim.mutable_generation()->set_manifest(*PutSample(catalog, Model(model)));
+    pb::Manifest manifest = Model(model);
+    manifest.set_tower_cpu_us(static_cast<double>(++draws));  // a measurement, which never repeats
+    claim.mutable_generation()->set_manifest(*PutSample(catalog, manifest));
     return KeyOf(catalog.ClaimId(claim)->generation());
   }
 
@@ -67,6 +69,18 @@ using testing::ElementsAre;
 TEST_F(Sweep, KeepsTheLastFewModelsHoweverOftenOneIsRolledBackTo) {
   for (const uint64_t model : {0, 1, 2, 3, 4, 5, 4, 5, 4}) Serve(model);
   EXPECT_THAT(WholeAfterSweep(), ElementsAre(2, 3, 4, 5));
+}
+
+TEST_F(Sweep, TheSameFilesAgainAndAgainPushOutNoRollback) {
+  for (const uint64_t model : {0, 1, 2, 3}) Serve(model);
+  for (int repeat = 0; repeat < 40; ++repeat) {
+    Serve(4);
+    ASSERT_THAT(WholeAfterSweep(), ElementsAre(1, 2, 3, 4));
+  }
+  const std::vector<GenerationKey> targets = *RollbackTargets(catalog, *catalog.ListMarkers());
+  ASSERT_EQ(targets.size(), StoreLayout::kNumbersKept + 3);
+  EXPECT_EQ(targets.back().id, 2);
+  for (const GenerationKey& target : targets) EXPECT_TRUE(catalog.ReadClaim(target.id).ok()) << target.id;
 }
 
 TEST_F(Sweep, KeepsWhatMayYetServeAndDropsWhatIsDeadOrAbandoned) {

@@ -80,6 +80,19 @@ void MergeHistory(const std::vector<pb::HistoryEntry>& entries, pb::Record& reco
   record.mutable_history()->DeleteSubrange(0, std::max(0, record.history_size() - kHistoryLength));
 }
 
+// A controller clears a generation before it commits it, and may never get that far. Only a commit counts.
+absl::StatusOr<bool> WasCommitted(const StoreLayout& catalog, const pb::Record& record, uint64_t id) {
+  if (record.floor().id() == id) return true;
+  return WasMarked(catalog, id);
+}
+
+absl::Status CheckIfServing(const StageOptions& options, uint64_t serving) {
+  if (options.if_serving.value_or(serving) == serving) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      absl::StrCat("--if-serving is ", *options.if_serving, ", but ",
+                   serving == 0 ? "no generation" : absl::StrCat("generation ", serving), " is serving"));
+}
+
 absl::Status NothingStagedError() { return absl::FailedPreconditionError("no generation is staged"); }
 
 }  // namespace
@@ -123,6 +136,14 @@ absl::StatusOr<pb::Record> Operator::Update(absl::FunctionRef<absl::Status(pb::R
   });
 }
 
+absl::Status Operator::CheckServing(const StageOptions& options) {
+  if (!options.if_serving) return absl::OkStatus();
+  // The store is ahead of an etcd that was restored.
+  ASSIGN_OR_RETURN(const Fence marked, catalog().ReadFence());
+  ASSIGN_OR_RETURN(const pb::Record record, ReadRecord());
+  return CheckIfServing(options, std::max(record.floor().id(), marked.floor.id));
+}
+
 absl::StatusOr<uint64_t> Operator::Stage(const std::string& manifest_digest, const StageOptions& options) {
   ASSIGN_OR_RETURN(const pb::ClusterConfig config, ReadConfig());
   ASSIGN_OR_RETURN(const pb::Manifest manifest, catalog().ReadManifest(manifest_digest));
@@ -131,6 +152,7 @@ absl::StatusOr<uint64_t> Operator::Stage(const std::string& manifest_digest, con
                                                       " shards; build it with --shards ", config.shards()));
   }
   RETURN_IF_ERROR(CheckFilesStored(catalog(), manifest));
+  RETURN_IF_ERROR(CheckServing(options));
   pb::Claim claim;
   claim.mutable_generation()->set_manifest(manifest_digest);
   claim.set_training_run(manifest.training_run());
@@ -143,28 +165,34 @@ absl::StatusOr<uint64_t> Operator::Stage(const std::string& manifest_digest, con
   const absl::Status status = Update([&](pb::Record& record) {
                                 // It is there already if a first attempt's reply was lost.
                                 if (FindInHistory(record, id) != nullptr) return absl::OkStatus();
+                                RETURN_IF_ERROR(CheckIfServing(options, record.floor().id()));
                                 superseded = record.staged().id();
                                 return StageIn(record, claim, options.accept_cost);
                               }).status();
   // The write may have happened, or may yet. Only the verdict makes this failure true.
-  if (!status.ok()) return Bury(id, absl::StrCat("could not be staged: ", status.message()));
+  if (!status.ok()) {
+    const absl::Status fate = Bury(id, absl::StrCat("could not be staged: ", status.message()));
+    return absl::IsAborted(fate) ? fate : absl::UnknownError(fate.message());
+  }
   // Its own publisher may not be waiting, and a restored etcd would stage it again.
   if (superseded != 0) catalog().GiveVerdict(superseded, Verdict::kDead).IgnoreError();
   return id;
 }
 
-absl::StatusOr<uint64_t> Operator::StageRollback(uint64_t to, bool accept_cost) {
+absl::StatusOr<uint64_t> Operator::StageRollback(uint64_t to, StageOptions options) {
+  options.rollback_of = to;
   const auto attempt = [&]() -> absl::StatusOr<uint64_t> {
     ASSIGN_OR_RETURN(const pb::Claim claim, catalog().ReadClaim(to));
-    ASSIGN_OR_RETURN(const std::optional<Verdict> verdict, catalog().ReadVerdict(to));
-    if (verdict != Verdict::kCleared) {
+    ASSIGN_OR_RETURN(const pb::Record record, ReadRecord());
+    ASSIGN_OR_RETURN(const bool served, WasCommitted(catalog(), record, to));
+    if (!served) {
       return absl::FailedPreconditionError(
           absl::StrCat("generation ", to, " has never served; `genpin status` lists those that have"));
     }
     const std::string& digest = claim.generation().manifest();
     ASSIGN_OR_RETURN(const pb::Manifest manifest, catalog().ReadManifest(digest));
     ASSIGN_OR_RETURN(const Reservation reservation, Reservation::Make(catalog(), manifest, *environment_));
-    return Stage(digest, {.accept_cost = accept_cost, .rollback_of = to});
+    return Stage(digest, options);
   };
   RETURN_IF_ERROR(ReadConfig().status());
   absl::StatusOr<uint64_t> id = attempt();
@@ -222,6 +250,17 @@ absl::StatusOr<bool> Operator::HasSucceeded(const pb::Record& record, uint64_t i
 
 absl::Status Operator::AwaitAcknowledgement(uint64_t id, const StatusCallback& on_status) {
   return Await([&](const pb::Record& record) { return HasSucceeded(record, id); }, on_status);
+}
+
+absl::Status Operator::Withdraw(uint64_t id, std::string_view fate) {
+  absl::Status status = Bury(id, fate);
+  if (!absl::IsAborted(status)) return status;
+  // The verdict is enough. This only lets the nodes drop the generation sooner.
+  Update([&](pb::Record& record) {
+    if (record.staged().id() == id) WithdrawStaged(record, pb::HistoryEntry::ABORTED);
+    return absl::OkStatus();
+  }).IgnoreError();
+  return status;
 }
 
 absl::StatusOr<uint64_t> Operator::Abort() {

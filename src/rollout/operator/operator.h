@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -19,7 +20,8 @@
 namespace genpin {
 
 struct StageOptions {
-  bool accept_cost = false;  // go on even if the cluster may not carry it at the present load
+  bool accept_cost = false;            // go on even if the cluster may not carry it at the present load
+  std::optional<uint64_t> if_serving;  // refuse unless this is the serving generation; 0 is none
   uint64_t rollback_of = 0;
 };
 
@@ -39,13 +41,19 @@ class Operator {
   // Needs etcd alone.
   absl::StatusOr<pb::ClusterStatus> ReadStatus();
 
+  // An early look at `if_serving`. Stage checks it again, in the write that stages.
+  absl::Status CheckServing(const StageOptions& options);
   // Claims an id for a stored manifest and stages it. From then on it goes on without the caller.
+  // After any error but UNKNOWN, the generation never serves.
   absl::StatusOr<uint64_t> Stage(const std::string& manifest_digest, const StageOptions& options = {});
   // Stages the manifest of an earlier generation under a new id.
-  absl::StatusOr<uint64_t> StageRollback(uint64_t to, bool accept_cost = false);
+  absl::StatusOr<uint64_t> StageRollback(uint64_t to, StageOptions options = {});
   // Waits through outages for as long as `on_status` allows. ABORTED means that the generation was
   // aborted or superseded, and that it has never been served and never will be.
   absl::Status AwaitAcknowledgement(uint64_t id, const StatusCallback& on_status = nullptr);
+
+  // Gives up on a generation, unless it is cleared to commit. ABORTED, saying its `fate`, if it did.
+  absl::Status Withdraw(uint64_t id, std::string_view fate);
 
   // Both act on the staged generation, and return its id.
   absl::StatusOr<uint64_t> Abort();

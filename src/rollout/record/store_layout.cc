@@ -180,17 +180,23 @@ absl::StatusOr<Fence> StoreLayout::ReadFence() const {
   return highest;
 }
 
-absl::StatusOr<std::vector<int64_t>> StoreLayout::ReadTakedowns(uint64_t version) const {
-  if (version == 0) return std::vector<int64_t>();
-  const std::string key = NumberedKey(kTakedowns, version);
+std::string StoreLayout::Seal(const google::protobuf::Message& message) {
+  const std::string bytes = message.SerializeAsString();
+  return absl::StrCat(Sha256Of(bytes), "\n", bytes);
+}
+
+absl::Status StoreLayout::Unseal(std::string_view key, google::protobuf::Message& message) const {
   ASSIGN_OR_RETURN(const std::string stored, store_->Get(key));
   const auto [digest, bytes] = static_cast<std::pair<std::string_view, std::string_view>>(
       absl::StrSplit(stored, absl::MaxSplits('\n', 1)));
-  pb::TakedownList list;
-  if (Sha256Of(bytes) != digest || !list.ParseFromString(bytes)) {
-    return absl::DataLossError(absl::StrCat(key, " in the store is damaged; restore it from a backup"));
-  }
-  RETURN_IF_ERROR(CheckFormat(key, list.format(), kControlFormat));
+  if (Sha256Of(bytes) == digest && message.ParseFromString(bytes)) return absl::OkStatus();
+  return absl::DataLossError(absl::StrCat(key, " in the store is damaged; restore it from a backup"));
+}
+
+absl::StatusOr<std::vector<int64_t>> StoreLayout::ReadTakedowns(uint64_t version) const {
+  if (version == 0) return std::vector<int64_t>();
+  ASSIGN_OR_RETURN(const auto list,
+                   ReadSealed<pb::TakedownList>(NumberedKey(kTakedowns, version), kControlFormat));
   return std::vector<int64_t>(list.item_ids().begin(), list.item_ids().end());
 }
 
@@ -205,8 +211,7 @@ absl::StatusOr<uint64_t> StoreLayout::ChangeTakedowns(const std::vector<int64_t>
     pb::TakedownList list;
     list.set_format(kControlFormat);
     list.mutable_item_ids()->Assign(ids.begin(), std::unique(ids.begin(), ids.end()));
-    const std::string bytes = list.SerializeAsString();
-    return absl::StrCat(Sha256Of(bytes), "\n", bytes);
+    return Seal(list);
   });
 }
 

@@ -6,6 +6,7 @@
 //   verdicts/ID                         "cleared" to commit, or "dead": whichever came first
 //   floors/ID-TAKEDOWNS-MANIFEST        markers; the name says all, so a listing is a reading
 //   takedowns/VERSION                   a checksum line, then a whole TakedownList
+//   runs/SHA256_OF_NAME/NUMBER          a sealed RunRecord
 //   reservations/, sweeps/              see reservation.h
 #pragma once
 
@@ -17,6 +18,8 @@
 
 #include "absl/functional/function_ref.h"
 #include "absl/status/statusor.h"
+#include "base/json.h"
+#include "base/status.h"
 #include "genpin/internal/control.pb.h"
 #include "genpin/internal/manifest.pb.h"
 #include "io/store/store.h"
@@ -36,6 +39,7 @@ class StoreLayout {
   static constexpr char kVerdicts[] = "default/verdicts/";
   static constexpr char kFloors[] = "default/floors/";
   static constexpr char kTakedowns[] = "default/takedowns/";
+  static constexpr char kRuns[] = "default/runs/";
   // Clean-up leaves at least this many of the highest claims and takedown lists.
   static constexpr uint64_t kNumbersKept = 16;
 
@@ -87,10 +91,22 @@ class StoreLayout {
   absl::StatusOr<uint64_t> ChangeTakedowns(const std::vector<int64_t>& add,
                                            const std::vector<int64_t>& remove) const;
 
- private:
   // Creates `content(number)` under the next number of `prefix`, and returns that number.
   absl::StatusOr<uint64_t> Append(std::string_view prefix,
                                   absl::FunctionRef<absl::StatusOr<std::string>(uint64_t)> content) const;
+
+  // A sealed object is a checksum line and then a binary message, which has a `format`.
+  static std::string Seal(const google::protobuf::Message& message);
+  template <typename Message>
+  absl::StatusOr<Message> ReadSealed(std::string_view key, uint32_t format) const {
+    Message message;
+    RETURN_IF_ERROR(Unseal(key, message));
+    RETURN_IF_ERROR(CheckFormat(key, message.format(), format));
+    return message;
+  }
+
+ private:
+  absl::Status Unseal(std::string_view key, google::protobuf::Message& message) const;
 
   Store* store_;
 };

@@ -66,6 +66,15 @@ absl::flat_hash_map<int64_t, std::vector<float>> LocalIndex::VectorsOf(std::span
   return vectors;
 }
 
+void LocalIndex::ForEachItem(absl::FunctionRef<void(int64_t id, std::span<const float> row)> visit) const {
+  for (const std::unique_ptr<Shard>& shard : shards_) {
+    const ShardFile& file = shard->file();
+    for (size_t place = 0; place < file.tags.size(); ++place) {
+      if (file.tags[place].row != ItemTag::kPadding) visit(file.tags[place].id, file.Row(place));
+    }
+  }
+}
+
 std::vector<float> LocalIndex::SampleVectors(size_t count, uint64_t seed) const {
   std::mt19937_64 random(seed);
   const size_t dim = description_.dim();

@@ -1,0 +1,149 @@
+#include "commands/publish/run_names.h"
+
+#include <algorithm>
+#include <cstdlib>
+#include <map>
+#include <ranges>
+
+#include "absl/cleanup/cleanup.h"
+#include "absl/strings/str_format.h"
+#include "base/sha256.h"
+#include "base/status.h"
+#include "commands/publish/artifacts.h"
+#include "commands/publish/vector_sketch.h"
+#include "google/protobuf/util/message_differencer.h"
+
+namespace genpin {
+namespace {
+
+using google::protobuf::util::MessageDifferencer;
+
+constexpr uint32_t kRunFormat = 1;
+
+// A name may hold anything, and a key may not.
+std::string PrefixOf(std::string_view run) { return absl::StrCat(StoreLayout::kRuns, Sha256Of(run), "/"); }
+
+pb::RunRecord WithoutVectors(const pb::Manifest& manifest) {
+  pb::RunRecord run;
+  run.set_format(kRunFormat);
+  run.set_training_run(manifest.training_run());
+  for (const pb::FileRef& file : manifest.tower_files()) run.add_tower_files(file.sha256());
+  std::ranges::sort(*run.mutable_tower_files());
+  return run;
+}
+
+// Publishing again is how such files are repaired, so they must not stand in its way.
+bool IsLost(const absl::Status& status) { return absl::IsNotFound(status) || absl::IsDataLoss(status); }
+
+absl::StatusOr<std::vector<pb::RunRecord>> ReadRecords(const StoreLayout& catalog, std::string_view name) {
+  const std::string prefix = PrefixOf(name);
+  ASSIGN_OR_RETURN(const std::vector<uint64_t> numbers, catalog.ListNumbers(prefix));
+  std::vector<pb::RunRecord> records;
+  for (const uint64_t number : numbers) {
+    ASSIGN_OR_RETURN(records.emplace_back(),
+                     catalog.ReadSealed<pb::RunRecord>(StoreLayout::NumberedKey(prefix, number), kRunFormat));
+  }
+  return records;
+}
+
+// The runs that a release without these records has published, by name. That release let a name change
+// its meaning, so the newest generation speaks for it.
+absl::StatusOr<std::map<std::string, pb::RunRecord>> UnrecordedRuns(const StoreLayout& catalog) {
+  ASSIGN_OR_RETURN(const std::vector<uint64_t> ids, catalog.ListNumbers(StoreLayout::kClaims));
+  std::map<std::string, pb::RunRecord> runs;
+  for (const uint64_t id : ids | std::views::reverse) {
+    const absl::Status status = [&]() -> absl::Status {
+      ASSIGN_OR_RETURN(const pb::Claim claim, catalog.ReadClaim(id));
+      const std::string& name = claim.training_run();
+      ASSIGN_OR_RETURN(const std::vector<uint64_t> recorded, catalog.ListNumbers(PrefixOf(name)));
+      if (!recorded.empty() || runs.contains(name)) return absl::OkStatus();
+      ASSIGN_OR_RETURN(const std::optional<Verdict> verdict, catalog.ReadVerdict(id));
+      if (verdict == Verdict::kDead) return absl::OkStatus();
+      ASSIGN_OR_RETURN(const pb::Manifest manifest, catalog.ReadManifest(claim.generation().manifest()));
+      (runs[name] = WithoutVectors(manifest)).set_manifest(claim.generation().manifest());
+      return absl::OkStatus();
+    }();
+    if (!IsLost(status)) RETURN_IF_ERROR(status);
+  }
+  return runs;
+}
+
+// Empty if the index is no longer whole in the store, or is of a format that this release cannot read.
+absl::StatusOr<pb::VectorSketch> SketchStoredIndex(const StoreLayout& catalog, const pb::Manifest& manifest,
+                                                   const Progress& progress) {
+  std::string directory = std::filesystem::temp_directory_path() / "genpin-earlier-index-XXXXXX";
+  if (mkdtemp(directory.data()) == nullptr) {
+    return absl::ErrnoToStatus(errno, absl::StrCat("cannot create ", directory));
+  }
+  const absl::Cleanup remove = [&] {
+    std::error_code ignored;
+    std::filesystem::remove_all(directory, ignored);
+  };
+  const absl::Status fetched = DownloadIndex(catalog, manifest.index(), directory, progress);
+  if (IsLost(fetched)) return pb::VectorSketch();
+  RETURN_IF_ERROR(Annotate(fetched, "cannot compare this run's vectors with those published before"));
+  const absl::StatusOr<std::unique_ptr<LocalIndex>> index = LocalIndex::Open(directory);
+  if (absl::IsFailedPrecondition(index.status())) return pb::VectorSketch();
+  RETURN_IF_ERROR(index.status());
+  return DescribeRun(manifest, **index).sketch();
+}
+
+absl::Status CheckSameSpace(const pb::RunRecord& earlier, const pb::RunRecord& run) {
+  const bool same_tower = std::ranges::equal(earlier.tower_files(), run.tower_files());
+  if (same_tower && !Disagree(earlier.sketch(), run.sketch())) return absl::OkStatus();
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "training run \"%s\" was published before with %s. A run's name stands for one tower and its item "
+      "vectors; export both from one checkpoint, under a new name",
+      run.training_run(), same_tower ? "other vectors for the same ids" : "another tower"));
+}
+
+absl::Status Record(const StoreLayout& catalog, const pb::RunRecord& run) {
+  const auto content = [&](uint64_t /*number*/) -> absl::StatusOr<std::string> {
+    ASSIGN_OR_RETURN(const std::vector<pb::RunRecord> records, ReadRecords(catalog, run.training_run()));
+    for (const pb::RunRecord& earlier : records) {
+      if (MessageDifferencer::Equals(earlier, run)) return absl::AlreadyExistsError("the run is recorded");
+      RETURN_IF_ERROR(CheckSameSpace(earlier, run));
+    }
+    return StoreLayout::Seal(run);
+  };
+  const absl::Status status = catalog.Append(PrefixOf(run.training_run()), content).status();
+  return absl::IsAlreadyExists(status) ? absl::OkStatus() : status;
+}
+
+}  // namespace
+
+pb::RunRecord DescribeRun(const pb::Manifest& manifest, const LocalIndex& index) {
+  VectorSketcher sketcher;
+  index.ForEachItem([&](int64_t id, std::span<const float> row) { sketcher.Add(id, row); });
+  pb::RunRecord run = WithoutVectors(manifest);
+  *run.mutable_sketch() = sketcher.sketch();
+  return run;
+}
+
+absl::Status CheckRunName(const StoreLayout& catalog, const pb::RunRecord& run,
+                          const pb::IndexDescription& index, const Progress& progress) {
+  ASSIGN_OR_RETURN(std::vector<pb::RunRecord> records, ReadRecords(catalog, run.training_run()));
+  if (records.empty()) {
+    ASSIGN_OR_RETURN(const auto unrecorded, UnrecordedRuns(catalog));
+    if (unrecorded.contains(run.training_run())) records.push_back(unrecorded.at(run.training_run()));
+  }
+  for (const pb::RunRecord& earlier : records) RETURN_IF_ERROR(CheckSameSpace(earlier, run));
+  if (records.empty() || records.back().has_sketch()) return absl::OkStatus();
+  pb::RunRecord& earlier = records.back();
+  const absl::StatusOr<pb::Manifest> manifest = catalog.ReadManifest(earlier.manifest());
+  if (IsLost(manifest.status())) return absl::OkStatus();
+  RETURN_IF_ERROR(manifest.status());
+  if (MessageDifferencer::Equals(manifest->index(), index)) return absl::OkStatus();
+  ASSIGN_OR_RETURN(pb::VectorSketch sketch, SketchStoredIndex(catalog, *manifest, progress));
+  *earlier.mutable_sketch() = std::move(sketch);
+  return CheckSameSpace(earlier, run);
+}
+
+absl::Status RecordRun(const StoreLayout& catalog, const pb::RunRecord& run) {
+  // This publish may be the one that pushes their manifests out of the store.
+  ASSIGN_OR_RETURN(const auto unrecorded, UnrecordedRuns(catalog));
+  for (const auto& [name, earlier] : unrecorded) RETURN_IF_ERROR(Record(catalog, earlier));
+  return Record(catalog, run);
+}
+
+}  // namespace genpin

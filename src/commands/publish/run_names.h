@@ -1,0 +1,25 @@
+// A run's name stands for one vector space: one tower, and one vector for each id. The store keeps a
+// record of each pair that was published under a name, long after the pair's files have gone.
+#pragma once
+
+#include "absl/status/status.h"
+#include "base/progress.h"
+#include "genpin/internal/manifest.pb.h"
+#include "genpin/internal/publishing.pb.h"
+#include "rollout/record/store_layout.h"
+#include "search/index/local_index.h"
+
+namespace genpin {
+
+// Reads every vector. The manifest's tower files must have their digests.
+pb::RunRecord DescribeRun(const pb::Manifest& manifest, const LocalIndex& index);
+
+// Refuses a name that has stood for another vector space. Changes nothing.
+absl::Status CheckRunName(const StoreLayout& catalog, const pb::RunRecord& run,
+                          const pb::IndexDescription& index, const Progress& progress);
+
+// Records a run that has passed CheckRunName. Of two publishers that race with one name for different
+// vector spaces, one is refused here.
+absl::Status RecordRun(const StoreLayout& catalog, const pb::RunRecord& run);
+
+}  // namespace genpin

@@ -1,0 +1,58 @@
+#include "commands/publish/vector_sketch.h"
+
+#include <algorithm>
+
+#include "absl/crc/crc32c.h"
+
+namespace genpin {
+namespace {
+
+constexpr int kBuckets = 4096;
+
+// SplitMix64. Sketches are stored, and absl::Hash differs from one process to the next.
+uint64_t Mix(uint64_t value) {
+  value += 0x9e3779b97f4a7c15;
+  value = (value ^ (value >> 30)) * 0xbf58476d1ce4e5b9;
+  value = (value ^ (value >> 27)) * 0x94d049bb133111eb;
+  return value ^ (value >> 31);
+}
+
+int BucketsOf(const pb::VectorSketch& sketch) {
+  return std::min({sketch.sample_ids_size(), sketch.sample_hashes_size(), sketch.id_sums_size(),
+                   sketch.item_sums_size()});
+}
+
+}  // namespace
+
+VectorSketcher::VectorSketcher() : lowest_hashes_(kBuckets, UINT64_MAX) {
+  sketch_.mutable_sample_ids()->Resize(kBuckets, 0);
+  sketch_.mutable_sample_hashes()->Resize(kBuckets, 0);
+  sketch_.mutable_id_sums()->Resize(kBuckets, 0);
+  sketch_.mutable_item_sums()->Resize(kBuckets, 0);
+}
+
+void VectorSketcher::Add(int64_t id, std::span<const float> vector) {
+  const uint64_t id_hash = Mix(id);
+  const absl::crc32c_t crc =
+      absl::ComputeCrc32c({reinterpret_cast<const char*>(vector.data()), vector.size_bytes()});
+  const auto item_hash = static_cast<uint32_t>(Mix(id_hash ^ static_cast<uint32_t>(crc)));
+  const int bucket = static_cast<int>(id_hash % kBuckets);
+  sketch_.set_id_sums(bucket, sketch_.id_sums(bucket) + static_cast<uint32_t>(id_hash >> 32));
+  sketch_.set_item_sums(bucket, sketch_.item_sums(bucket) + item_hash);
+  if (id_hash > lowest_hashes_[bucket]) return;
+  lowest_hashes_[bucket] = id_hash;
+  sketch_.set_sample_ids(bucket, id);
+  sketch_.set_sample_hashes(bucket, item_hash);
+}
+
+bool Disagree(const pb::VectorSketch& a, const pb::VectorSketch& b) {
+  for (int i = 0; i < std::min(BucketsOf(a), BucketsOf(b)); ++i) {
+    if (a.sample_hashes(i) == 0 || b.sample_hashes(i) == 0) continue;
+    if (a.sample_ids(i) != b.sample_ids(i)) continue;
+    if (a.sample_hashes(i) != b.sample_hashes(i)) return true;
+    if (a.id_sums(i) == b.id_sums(i) && a.item_sums(i) != b.item_sums(i)) return true;
+  }
+  return false;
+}
+
+}  // namespace genpin

@@ -1,0 +1,31 @@
+// Tells whether two catalogs give the same ids the same vectors, from 80 kB about each.
+//
+// With equal ids, or a few hundred more or fewer, one changed vector shows. Otherwise the ids that
+// both catalogs sampled are compared: about 4,096 times the share of all ids that they have in common.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "genpin/internal/publishing.pb.h"
+
+namespace genpin {
+
+class VectorSketcher {
+ public:
+  VectorSketcher();
+
+  // In any order.
+  void Add(int64_t id, std::span<const float> vector);
+  const pb::VectorSketch& sketch() const { return sketch_; }
+
+ private:
+  pb::VectorSketch sketch_;
+  std::vector<uint64_t> lowest_hashes_;  // of each bucket's ids
+};
+
+// Whether the sketches show an id that has different vectors in the two catalogs.
+bool Disagree(const pb::VectorSketch& a, const pb::VectorSketch& b);
+
+}  // namespace genpin

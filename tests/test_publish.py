@@ -1,0 +1,128 @@
+"""What a pipeline relies on: a run's name keeps its meaning, and `publish` says what became of a pair."""
+
+import json
+import tarfile
+from pathlib import Path
+
+import numpy as np
+import towers
+from towers import ITEMS, tower, write_export
+
+from harness.cluster import local_cluster
+from harness.export import Export
+from harness.program import wait_until
+
+
+def export_of(directory, run, model=None, vectors=None):
+    export = write_export(directory, model or tower(run=run))
+    (directory / "training_run.txt").write_text(run)
+    return export if vectors is None else with_vectors(export, vectors)
+
+
+def with_vectors(export, vectors):
+    np.save(export.vectors, vectors)
+    np.save(export.ids, np.arange(len(vectors)))
+    return export
+
+
+def publish(cluster, export, *flags):
+    """Builds the index anew, and returns what --json printed."""
+    index = export.build_index(cluster.shards, export.directory / "index")
+    files = ["--tower", export.tower, "--index", index, "--histories", export.histories]
+    result = cluster.run("publish", *files, "--json", *flags, check=False)
+    report = json.loads(result.stdout)
+    assert result.returncode == ("error" in report), result.stderr
+    return report
+
+
+def stored(cluster):
+    return sorted((cluster.directory / "store").rglob("*"))
+
+
+def test_a_name_keeps_its_vector_space_after_its_files_are_gone(start_cluster, tmp_path):
+    cluster = start_cluster(1, 1)
+    vectors = towers.item_vectors()
+    export = export_of(tmp_path / "first", "a/run", vectors=vectors[: ITEMS // 2])
+    assert publish(cluster, export)["generation"] == 1
+    assert publish(cluster, with_vectors(export, vectors))["outcome"] == "acknowledged"
+    for later in "bcde":
+        cluster.publish(export_of(tmp_path / later, later))
+    manifests = cluster.directory / "store/default/manifests"
+    wait_until(lambda: len(list(manifests.iterdir())) == 4, "the clean-up")
+
+    other = export_of(tmp_path / "other", "a/run", tower("user_vector = Add(pooled, pooled)", run="a/run"))
+    assert "with another tower" in publish(cluster, other)["error"]
+    moved = vectors.copy()
+    moved[-1] *= 1.01  # an item that only the second catalog had
+    assert "other vectors for the same ids" in publish(cluster, with_vectors(export, moved))["error"]
+    assert publish(cluster, with_vectors(export, vectors[:-100]), "--no-wait")["generation"] == 7
+
+
+def test_a_name_keeps_the_meaning_that_an_earlier_release_gave_it(tmp_path):
+    with tarfile.open(Path(__file__).parent / "stored/format-2.tar.xz") as archive:
+        archive.extractall(tmp_path, filter="data")
+    (tmp_path / "cluster").mkdir()
+    (tmp_path / "store").rename(tmp_path / "cluster/store")
+    export = Export(tmp_path / "export")
+    run, vectors = export.training_run, np.load(export.vectors)
+    with local_cluster(tmp_path / "cluster", 2, 1) as cluster:
+        other = export_of(tmp_path / "other", run, tower("user_vector = Add(pooled, pooled)", run=run))
+        assert "with another tower" in publish(cluster, other)["error"]
+        assert publish(cluster, with_vectors(export, vectors[:-1]), "--dry-run")["outcome"] == "checked"
+
+        assert publish(cluster, export_of(tmp_path / "next", "next"), "--no-wait")["outcome"] == "staged"
+        assert "other vectors" in publish(cluster, with_vectors(export, vectors * 1.01))["error"]
+        for claim in (1, 2):
+            (cluster.directory / f"store/default/claims/{claim:010}").unlink()
+        assert "with another tower" in publish(cluster, other)["error"]
+
+
+def test_a_dry_run_changes_nothing(start_cluster, tmp_path):
+    cluster = start_cluster(1, 1)
+    before = stored(cluster)
+    report = publish(cluster, export_of(tmp_path / "export", "run"), "--dry-run")
+    assert (report["outcome"], report["training_run"], report["items"]) == ("checked", "run", ITEMS)
+    assert "generation" not in report and stored(cluster) == before
+    wrong = export_of(tmp_path / "wrong", "run", tower(table=towers.item_vectors(seed=7)))
+    assert publish(cluster, wrong, "--dry-run")["outcome"] == "refused"
+
+
+def hold_uploads(cluster, export):
+    """A clean-up's notice holds a publish between its checks and its uploads, until it is removed."""
+    shard = json.loads((cluster.index(export) / "index.json").read_text())["shards"][0]["sha256"]
+    notice = cluster.directory / "store/default/sweeps/notice"
+    notice.parent.mkdir(exist_ok=True)
+    notice.write_text(f"default/files/{shard}")
+    return notice
+
+
+def test_if_serving_holds_at_the_moment_of_staging(start_cluster, tmp_path):
+    cluster = start_cluster(1, 1)
+    first = export_of(tmp_path / "first", "first")
+    second = export_of(tmp_path / "second", "second", vectors=towers.item_vectors() * 2)
+    assert publish(cluster, first, "--if-serving", 0)["generation"] == 1
+    assert "generation 1 is serving" in publish(cluster, second, "--if-serving", 0)["error"]
+
+    notice = hold_uploads(cluster, second)
+    late = cluster.start_publish(second, "--if-serving", 1)
+    wait_until(lambda: list(cluster.directory.glob("store/default/reservations/[!.]*")), "the reservation")
+    assert cluster.run("rollback", "--to", 1, "--if-serving", 1).stdout.split() == ["2"]
+    notice.unlink()
+    assert late.result().returncode == 1 and "generation 2 is serving" in late.result().stderr
+    assert cluster.status()["staged"] is None
+
+
+def test_a_timeout_leaves_nothing_that_could_serve_later(start_cluster, tmp_path):
+    cluster = start_cluster(1, 1)
+    export = export_of(tmp_path / "export", "run")
+    cluster.publish(export)
+    notice = hold_uploads(cluster, export)
+    result = cluster.start_publish(export, "--timeout", 1).result()
+    assert result.returncode == 1 and "nothing was staged" in result.stderr
+    notice.unlink()
+
+    cluster.kill(*cluster.nodes("replica"))
+    result = cluster.run("rollback", "--to", 1, "--timeout", 3, "--json", check=False)
+    report = json.loads(result.stdout)
+    assert (result.returncode, report["outcome"], report["generation"]) == (1, "refused", 2)
+    assert [entry["state"] for entry in cluster.status()["history"]] == ["aborted", "serving"]
