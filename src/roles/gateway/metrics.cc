@@ -25,6 +25,8 @@ GatewayMetrics::GatewayMetrics(prometheus::Registry& registry)
       failover_frames(frames_.Add({{"reason", "failover"}})),
       probe_frames(frames_.Add({{"reason", "probe"}})),
       audited(Counter(registry, "genpin_audited_total", "Answers compared with an exact search.")),
+      answers_under_floor(Counter(registry, "genpin_answers_under_floor_total",
+                                  "Audited answers whose recall was under the floor.")),
       boost(Gauge(registry, "genpin_search_boost", "Levels of search effort added by the live audit.")) {
   auto& family = prometheus::BuildHistogram()
                      .Name("genpin_step_seconds")
@@ -38,9 +40,10 @@ void GatewayMetrics::Time(Step step, Duration took) {
   steps_[static_cast<size_t>(step)]->Observe(std::chrono::duration<double>(took).count());
 }
 
-void GatewayMetrics::CountRefusals(absl::StatusCode code, size_t count) {
+void GatewayMetrics::CountRefusals(const absl::Status& why, size_t count) {
+  rates_.CountRefusals(why, count);
   refused.Increment(static_cast<double>(count));
-  refusals_.Add({{"code", absl::StatusCodeToString(code)}}).Increment(static_cast<double>(count));
+  refusals_.Add({{"code", absl::StatusCodeToString(why.code())}}).Increment(static_cast<double>(count));
 }
 
 void GatewayMetrics::SetLiveRecall(double mean, double worst) {
@@ -52,6 +55,8 @@ void GatewayMetrics::SetLiveRecall(double mean, double worst) {
 LoadReport GatewayMetrics::Report() {
   LoadReport report = latency.Recent();
   if (live_recall_ >= 0) report.live_recall = live_recall_.load();
+  report.answers_under_floor = static_cast<uint64_t>(answers_under_floor.Value());
+  rates_.Report(partial.Value(), BootClock::now(), report);
   return report;
 }
 

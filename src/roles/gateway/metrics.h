@@ -8,6 +8,7 @@
 #include "prometheus/counter.h"
 #include "prometheus/gauge.h"
 #include "prometheus/registry.h"
+#include "roles/gateway/outcome_rates.h"
 #include "roles/node/latency_metric.h"
 
 namespace genpin {
@@ -24,12 +25,14 @@ class GatewayMetrics {
   prometheus::Registry& registry_;
   std::array<prometheus::Histogram*, 5> steps_{};
   std::atomic<double> live_recall_ = -1;  // negative until the first audit
+  OutcomeRates rates_;
 
  public:
   explicit GatewayMetrics(prometheus::Registry& registry);
 
   void Time(Step step, Duration took);
-  void CountRefusals(absl::StatusCode code, size_t count);
+  // `why` stands for all `count` of them, which have its code.
+  void CountRefusals(const absl::Status& why, size_t count);
   // The series appear with the first audit, so that "not measured" never reads as zero.
   void SetLiveRecall(double mean, double worst);
   LoadReport Report();
@@ -46,6 +49,7 @@ class GatewayMetrics {
   prometheus::Counter& failover_frames;
   prometheus::Counter& probe_frames;
   prometheus::Counter& audited;
+  prometheus::Counter& answers_under_floor;
   prometheus::Gauge& boost;
 };
 

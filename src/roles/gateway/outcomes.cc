@@ -52,8 +52,10 @@ void Outcomes::Refuse(Ticket& ticket, const absl::Status& why) {
   refusal.set_tag(ticket.request->tag());
   refusal.set_code(why.raw_code());
   refusal.set_message(ValidUtf8(why.message()));
-  if (why.code() != refusal_code_) CountRefusals();
-  refusal_code_ = why.code();
+  if (why.code() != refusal_.code()) {
+    CountRefusals();
+    refusal_ = why;
+  }
   ++refusals_;
   const bool waited = ticket.work > 0 && now_ - call_->arrived > Admission::kTarget;
   if (waited && (absl::IsDeadlineExceeded(why) || absl::IsUnavailable(why))) ++finished_.overdue;
@@ -73,7 +75,7 @@ void Outcomes::Deliver() {
 }
 
 void Outcomes::CountRefusals() {
-  if (refusals_ > 0) metrics_.CountRefusals(refusal_code_, std::exchange(refusals_, 0));
+  if (refusals_ > 0) metrics_.CountRefusals(refusal_, std::exchange(refusals_, 0));
 }
 
 }  // namespace genpin

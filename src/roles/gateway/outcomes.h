@@ -44,8 +44,8 @@ class Outcomes {
   LatencyTally latencies_;
   size_t complete_ = 0;
   size_t partial_ = 0;
-  absl::StatusCode refusal_code_ = absl::StatusCode::kOk;
-  size_t refusals_ = 0;  // in a row, with that code
+  absl::Status refusal_;
+  size_t refusals_ = 0;  // in a row, with its code
 };
 
 }  // namespace genpin

@@ -33,7 +33,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
   // `floor` is the lowest generation that is still worth asking for.
   static void Start(const RequestPath& path, std::vector<Ticket> tickets, uint64_t floor) {
     const Instant now = BootClock::now();
-    absl::StatusOr<Pin> pin = path.node.PinFloor();
+    absl::StatusOr<Pin> pin = path.pin();
     Refuse(path, tickets, [&](const Ticket& ticket) { return WhyNotServe(ticket, pin, now); });
     if (tickets.empty()) return;
     if (pin->generation->key.id < floor) {
@@ -172,7 +172,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
       cpu_us += result.cpu_us;
       scans_us += result.scan_us;
     }
-    path_.audit.Earn(cpu_us);
+    if (path_.audit != nullptr) path_.audit->Earn(cpu_us);
     path_.pace.ObserveScan(std::chrono::microseconds(scans_us / results.size()),
                            std::ranges::any_of(results, &ShardResult::crowded));
     const auto shards = [&](Timeout why) { return std::ranges::count(results, why, &ShardResult::timeout); };
@@ -210,7 +210,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
                                          "require_complete is set, and these shards are missing: ",
                                          absl::StrJoin(answer.missing_shards, ", "))));
     }
-    path_.audit.Offer(pin_, queries_[query], answer);
+    if (path_.audit != nullptr) path_.audit->Offer(pin_, queries_[query], answer);
     outcomes.Respond(ticket, generation_.key.id, answer, queries_[query].vector, waited_in_vain_);
   }
 

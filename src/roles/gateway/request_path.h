@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "io/net/event_loop.h"
@@ -14,10 +15,11 @@ namespace genpin {
 // What every request uses. All of it outlives the workers' running.
 struct RequestPath {
   Node& node;
+  std::function<absl::StatusOr<Pin>()> pin;  // the floor, except in a trial
   Intake& intake;
   Pace& pace;
   Scatter& scatter;
-  Audit& audit;
+  Audit* audit;  // null in a trial
   GatewayMetrics& metrics;
   EventLoop& workers;
 };

@@ -47,6 +47,10 @@ absl::Status ClusterView::HearRecord(const pb::Record& record, Instant began, bo
   ids_.HearRecord(record.floor().id(), record.staged().id(), record.acknowledged(),
                   record.predecessor().id());
   staged_ = KeyOf(record.staged());
+  staged_is_rollback_ = StagedIsRollback(record);
+  trial_gateways_.clear();
+  for (const pb::Trial::Gateway& gateway : record.trial().gateways())
+    trial_gateways_.push_back(gateway.incarnation());
   if (ids_ != before) wakeups_.keeper.Notify();
   Publish();
   return absl::OkStatus();
@@ -91,7 +95,11 @@ void ClusterView::ApplyTakedowns(uint64_t version, std::shared_ptr<const IdSet> 
 
 ClusterView::Snapshot ClusterView::Read() const {
   const std::scoped_lock lock(mutex_);
-  Snapshot snapshot{.ids = ids_, .fence = fence_, .staged = staged_};
+  Snapshot snapshot{.ids = ids_,
+                    .fence = fence_,
+                    .staged = staged_,
+                    .staged_is_rollback = staged_is_rollback_,
+                    .trial_gateways = trial_gateways_};
   if (config_) snapshot.cluster_id = config_->cluster_id();
   if (plan_.has_shard()) snapshot.planned_shard = plan_.shard();
   if (permit_) {

@@ -27,6 +27,8 @@ class ClusterView {
     RolloutIds ids;
     Fence fence;
     GenerationKey staged;
+    bool staged_is_rollback = false;
+    std::vector<uint64_t> trial_gateways;  // incarnations
     uint64_t takedowns_applied = 0;
     std::optional<uint32_t> planned_shard;
     Duration renew_interval{};  // zero on a replica, and until the node has joined
@@ -74,6 +76,8 @@ class ClusterView {
   Fence fence_;
   RolloutIds ids_;
   GenerationKey staged_;
+  bool staged_is_rollback_ = false;
+  std::vector<uint64_t> trial_gateways_;
   pb::NodePlan plan_;
   Instant planner_heard_ = BootClock::now();
   Instant record_heard_ = BootClock::now();

@@ -5,6 +5,7 @@
 #include <array>
 #include <utility>
 
+#include "absl/algorithm/container.h"
 #include "base/environment.h"
 #include "base/status.h"
 #include "io/tls/address.h"
@@ -27,7 +28,7 @@ pb::Member NewMember(const NodeOptions& options, const DataDirectory& directory)
   member.set_incarnation(RealEnvironment().Random());
   member.set_role(gateway ? pb::GATEWAY : pb::REPLICA);
   member.set_zone(options.zone);
-  member.set_host(host.data());
+  member.set_host(options.host.empty() ? host.data() : options.host);
   member.set_address(options.advertise);
   if (!gateway && directory.shard()) member.set_shard(*directory.shard());
   return member;
@@ -86,6 +87,18 @@ void Node::HintFloor(uint64_t floor) {
   parts_->heartbeat->LookAgain();
   parts_->store_reader->LookAgain();
 }
+
+std::optional<Pin> Node::PinTrial() const {
+  const ClusterView::Snapshot heard = parts_->context->view.Read();
+  if (!absl::c_linear_search(heard.trial_gateways, parts_->context->status.incarnation()))
+    return std::nullopt;
+  absl::StatusOr<Pin> pin = PinFloor();
+  if (!pin.ok()) return std::nullopt;
+  pin->generation = Find(heard.ids.staged);
+  return pin->generation ? std::optional(*std::move(pin)) : std::nullopt;
+}
+
+void Node::ReportTrial(pb::TrialReport report) { parts_->context->status.SetTrial(std::move(report)); }
 
 std::shared_ptr<const std::vector<ReplicaEntry>> Node::replicas() const {
   return parts_->context->serving.Get(&Serving::Terms::replicas);

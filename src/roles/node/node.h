@@ -12,6 +12,7 @@
 #include "base/clock.h"
 #include "base/file.h"
 #include "base/id_set.h"
+#include "genpin/internal/control.pb.h"
 #include "genpin/internal/manifest.pb.h"
 #include "io/tls/security.h"
 #include "rollout/manifest/generation.h"
@@ -65,9 +66,12 @@ struct ReplicaEntry {
 
 // Recent figures from a role, for heartbeats, status and the capacity check at publish.
 struct LoadReport {
-  double requests_per_second = 0;
+  double requests_per_second = 0;  // answered
   double p99_ms = 0;
   std::optional<double> live_recall;
+  double partial_per_second = 0;
+  std::vector<pb::Refusals> refusals;
+  uint64_t answers_under_floor = 0;  // audited answers under the recall floor, since the node started
 };
 
 struct NodeOptions {
@@ -79,6 +83,7 @@ struct NodeOptions {
   std::string store;
   Path data_dir;
   std::string zone;
+  std::string host;         // the machine's name; empty means this process's host name
   std::string listen;       // host:port; the role's own service (gRPC for clients, or frames)
   std::string advertise;    // how others reach `listen`
   std::string peer_listen;  // the node's gRPC service: probes and artifact copies
@@ -102,6 +107,10 @@ class Node {
   Duration request_life() const;
   // Gateways: a replica has said that the floor is at least `floor`, so look again now.
   void HintFloor(uint64_t floor);
+  // Gateways: the staged generation, while the controller asks this one to try it. Nothing that comes
+  // from it may reach a client.
+  std::optional<Pin> PinTrial() const;
+  void ReportTrial(pb::TrialReport report);
   // Gateways: the last known replicas. A new pointer means that something changed.
   std::shared_ptr<const std::vector<ReplicaEntry>> replicas() const;
 

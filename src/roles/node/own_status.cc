@@ -19,7 +19,7 @@ bool IsPassing(pb::GenerationStatus::State state) {
 }  // namespace
 
 OwnStatus::OwnStatus(pb::Member member, const ClusterView& view, Wakeup& heartbeat)
-    : view_(view), heartbeat_(heartbeat) {
+    : view_(view), heartbeat_(heartbeat), incarnation_(member.incarnation()) {
   *status_.mutable_member() = std::move(member);
   status_.set_cores(CoreCount());
 }
@@ -31,6 +31,7 @@ pb::NodeStatus OwnStatus::Read() const {
   status.mutable_member()->set_cluster_id(heard.cluster_id);
   *status.mutable_floor() = RefOf(heard.fence.floor);
   status.set_takedowns(heard.takedowns_applied);
+  if (status.trial().generation() != heard.ids.staged) status.clear_trial();
   for (const auto& [id, generation] : generations_) {
     *status.add_generations() = generation;
     if (generation.state() == pb::GenerationStatus::READY) status.mutable_member()->add_ready(id);
@@ -67,6 +68,15 @@ void OwnStatus::SetLoad(const LoadReport& load, uint64_t memory_bytes) {
   status_.set_p99_ms(load.p99_ms);
   status_.clear_live_recall();
   if (load.live_recall) status_.set_live_recall(*load.live_recall);
+  status_.set_partial_per_second(load.partial_per_second);
+  status_.mutable_refusals()->Assign(load.refusals.begin(), load.refusals.end());
+  status_.set_answers_under_floor(load.answers_under_floor);
+}
+
+void OwnStatus::SetTrial(pb::TrialReport report) {
+  const std::scoped_lock lock(mutex_);
+  *status_.mutable_trial() = std::move(report);
+  heartbeat_.Notify();
 }
 
 void OwnStatus::SetProblem(Concern concern, const absl::Status& problem) {

@@ -25,11 +25,13 @@ class OwnStatus {
   OwnStatus(pb::Member member, const ClusterView& view, Wakeup& heartbeat);
 
   pb::NodeStatus Read() const;
+  uint64_t incarnation() const { return incarnation_; }
 
   void SetPeerAddress(std::string address);
   void SetShard(uint32_t shard);
   void SetDraining();
   void SetLoad(const LoadReport& load, uint64_t memory_bytes);
+  void SetTrial(pb::TrialReport report);
   // OK clears the problem. Logs when one begins and when it ends.
   void SetProblem(Concern concern, const absl::Status& problem);
 
@@ -40,6 +42,7 @@ class OwnStatus {
  private:
   const ClusterView& view_;
   Wakeup& heartbeat_;
+  const uint64_t incarnation_;
 
   mutable std::mutex mutex_;
   pb::NodeStatus status_;

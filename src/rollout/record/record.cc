@@ -23,6 +23,9 @@ uint64_t HighestId(const pb::Record& record) {
 void ClearStaged(pb::Record& record) {
   record.clear_staged();
   record.clear_cost_accepted();
+  record.clear_fewer_copies_accepted();
+  record.clear_held_at();
+  record.clear_trial();
 }
 
 void RaiseFloor(pb::Record& record, const GenerationKey& floor) {
@@ -89,6 +92,11 @@ const pb::HistoryEntry* FindInHistory(const pb::Record& record, uint64_t id) {
   return nullptr;
 }
 
+bool StagedIsRollback(const pb::Record& record) {
+  const pb::HistoryEntry* entry = FindInHistory(record, record.staged().id());
+  return entry != nullptr && entry->claim().rollback_of() != 0;
+}
+
 absl::Status StageIn(pb::Record& record, const pb::Claim& claim, bool cost_accepted) {
   if (const uint64_t highest = HighestId(record); claim.generation().id() <= highest) {
     return absl::AbortedError(absl::StrCat("generation ", highest, " was staged first"));
@@ -99,6 +107,14 @@ absl::Status StageIn(pb::Record& record, const pb::Claim& claim, bool cost_accep
   *record.add_history()->mutable_claim() = claim;
   if (record.history_size() > kHistoryLength) record.mutable_history()->DeleteSubrange(0, 1);
   return absl::OkStatus();
+}
+
+void AcceptStaged(pb::Record& record) {
+  CHECK(record.has_staged());
+  if (!record.has_held_at()) record.set_fewer_copies_accepted(true);
+  record.set_cost_accepted(true);
+  record.clear_held_at();
+  record.clear_trial();
 }
 
 void WithdrawStaged(pb::Record& record, pb::HistoryEntry::Outcome outcome) {

@@ -43,10 +43,12 @@ bool IsAcknowledged(const pb::Record& record, const Fence& fence);
 
 // Null once the generation has dropped out of the history.
 const pb::HistoryEntry* FindInHistory(const pb::Record& record, uint64_t id);
+bool StagedIsRollback(const pb::Record& record);
 
 // Supersedes a staged generation. ABORTED unless the id is above the floor and all that were staged.
 absl::Status StageIn(pb::Record& record, const pb::Claim& claim, bool cost_accepted);
-// These two need a staged generation.
+// These three need a staged generation. Accepting one that is held for its own sake releases that hold alone.
+void AcceptStaged(pb::Record& record);
 void WithdrawStaged(pb::Record& record, pb::HistoryEntry::Outcome outcome);
 void CommitStaged(pb::Record& record);
 void Acknowledge(pb::Record& record, const Fence& fence);

@@ -1,0 +1,201 @@
+#include "roles/gateway/live_trial.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "absl/log/log.h"
+#include "base/pause.h"
+#include "base/text.h"
+#include "base/threads.h"
+#include "roles/gateway/generation.h"
+
+namespace genpin {
+namespace {
+
+using namespace std::chrono_literals;
+
+// One batch a window, because a scan of its own for each request would cost the replicas far more.
+constexpr size_t kBatch = 32;
+constexpr Duration kWindow = 250ms;
+// Nine times in ten, this many hold a kind of request that is 1% of the traffic.
+constexpr size_t kEnough = 256;
+// With too little traffic to fill the batches, and with towers so dear that the windows are long.
+constexpr Duration kLongestInLull = 4s;
+constexpr Duration kLongestTrial = 20s;
+// Of the gateway's cores. Windows grow longer to keep to it.
+constexpr double kCpuShare = 0.1;
+
+// Requests whose outcomes are kept, and whose answers are dropped. A request's tag is its place.
+class MirroredCall final : public Call {
+ public:
+  explicit MirroredCall(std::vector<v1::CandidatesRequest> requests)
+      : requests_(std::move(requests)), outcomes_(requests_.size()), open_(requests_.size()) {
+    arrived = BootClock::now();
+    for (v1::CandidatesRequest& request : requests_) {
+      request.set_tag(pointers_.size());
+      pointers_.push_back(&request);
+    }
+  }
+
+  std::span<const v1::CandidatesRequest* const> requests() const override { return pointers_; }
+
+  void Deliver(v1::ResponseBatch& outcomes, Instant /*write_by*/) override {
+    const absl::MutexLock lock(mutex_);
+    for (const v1::Refusal& refusal : outcomes.refusals())
+      outcomes_[refusal.tag()] = {static_cast<absl::StatusCode>(refusal.code()), refusal.message()};
+    open_ -= outcomes.responses_size() + outcomes.refusals_size();
+  }
+
+  std::vector<absl::Status> Await() {
+    const absl::MutexLock lock(mutex_, absl::Condition(+[](size_t* open) { return *open == 0; }, &open_));
+    return outcomes_;
+  }
+
+ private:
+  std::vector<v1::CandidatesRequest> requests_;
+  std::vector<const v1::CandidatesRequest*> pointers_;
+  absl::Mutex mutex_;
+  std::vector<absl::Status> outcomes_ ABSL_GUARDED_BY(mutex_);
+  size_t open_;  // under the mutex too
+};
+
+// These tell of the cluster at the moment, and not of the generation.
+bool IsPassing(const absl::Status& refusal) {
+  return absl::IsUnavailable(refusal) || absl::IsDeadlineExceeded(refusal) ||
+         absl::IsResourceExhausted(refusal);
+}
+
+// Times the tower in CPU time, which a busy machine leaves alone. Returns each request's outcome.
+std::vector<absl::Status> TimeTower(const Pin& pin, const std::vector<v1::CandidatesRequest>& requests,
+                                    pb::TrialReport::Tower& times) {
+  const Tower& tower = *GatewayGeneration::Of(pin).tower;
+  std::vector<const v1::CandidatesRequest*> pointers;
+  pointers.reserve(requests.size());
+  for (const v1::CandidatesRequest& request : requests) pointers.push_back(&request);
+  std::vector<float> vectors(requests.size() * tower.dim());
+  std::vector<absl::Status> outcomes;
+  const auto milliseconds = [&](Tower::Requests some) {
+    const double began = ThreadCpuSeconds();
+    outcomes = tower.Embed(some, std::span(vectors).first(some.size() * tower.dim()));
+    return 1e3 * (ThreadCpuSeconds() - began);
+  };
+  std::vector<double> alone;
+  alone.reserve(pointers.size());
+  for (size_t i = 0; i < pointers.size(); ++i)
+    alone.push_back(milliseconds(std::span(pointers).subspan(i, 1)));
+  const double batched = milliseconds(pointers);
+  times.set_batched_ms(times.batched_ms() + batched);
+  // A request that took longer than its whole batch met a cold cache or an interrupt.
+  for (const double ms : alone) times.add_alone_ms(static_cast<float>(std::min(ms, batched)));
+  return outcomes;
+}
+
+}  // namespace
+
+LiveTrial::LiveTrial(Node& node, std::function<void(const std::shared_ptr<Call>&)> submit)
+    : node_(node), submit_(std::move(submit)), thread_([this](const std::stop_token& stop) { Run(stop); }) {}
+
+void LiveTrial::Offer(const Call& call) {
+  if (!sampling_.load(std::memory_order_relaxed)) return;
+  const absl::MutexLock lock(mutex_);
+  for (const v1::CandidatesRequest* request : call.requests()) {
+    const size_t place = absl::Uniform(random_, size_t{0}, ++offered_);
+    if (sample_.size() < kBatch) {
+      sample_.push_back(*request);
+    } else if (place < kBatch) {
+      sample_[place] = *request;
+    }
+  }
+}
+
+absl::StatusOr<Pin> LiveTrial::Pinned() const {
+  const absl::MutexLock lock(mutex_);
+  if (!pinned_) return absl::UnavailableError("no trial is under way");
+  return *pinned_;
+}
+
+void LiveTrial::Run(const std::stop_token& stop) {
+  for (uint64_t tried = 0; Pause(stop, kWindow);) {
+    uint64_t asked = 0;
+    if (const std::optional<Pin> staged = node_.PinTrial()) asked = staged->generation->key.id;
+    if (asked == 0 || asked == tried) continue;
+    LOG(INFO) << "trying generation " << asked << " on live requests";
+    if (std::optional<pb::TrialReport> report = Try(asked, stop)) {
+      tried = asked;
+      node_.ReportTrial(*std::move(report));
+    }
+  }
+}
+
+std::optional<pb::TrialReport> LiveTrial::Try(uint64_t generation, const std::stop_token& stop) {
+  pb::TrialReport report;
+  report.set_generation(generation);
+  const Instant began = BootClock::now();
+  Instant end = began + kLongestInLull;
+  for (Duration window = kWindow; report.requests() < kEnough && BootClock::now() + window < end;) {
+    const Requests requests = Sample(window, stop);
+    const std::optional<Pin> staged = node_.PinTrial();
+    const absl::StatusOr<Pin> serving = node_.PinFloor();
+    if (stop.stop_requested() || !serving.ok() || !staged || staged->generation->key.id != generation)
+      return std::nullopt;
+    end = began + (2 * requests.size() > kBatch ? kLongestTrial : kLongestInLull);
+    if (requests.empty()) continue;
+    const Duration took = Compare(*serving, *staged, requests, report);
+    window = std::max(kWindow, std::chrono::duration_cast<Duration>(took / (kCpuShare * CoreCount())));
+  }
+  return report;
+}
+
+LiveTrial::Requests LiveTrial::Sample(Duration window, const std::stop_token& stop) {
+  sampling_ = true;
+  Pause(stop, window);
+  sampling_ = false;
+  Requests requests;
+  {
+    const absl::MutexLock lock(mutex_);
+    requests.swap(sample_);
+    offered_ = 0;
+  }
+  std::erase_if(requests, [](const auto& request) { return !ValidateRequest(request).ok(); });
+  for (v1::CandidatesRequest& request : requests) {
+    request.clear_timeout_ms();
+    request.clear_min_generation();
+  }
+  return requests;
+}
+
+Duration LiveTrial::Compare(const Pin& serving, const Pin& staged, const Requests& requests,
+                            pb::TrialReport& report) {
+  const double began = ThreadCpuSeconds();
+  std::vector<absl::Status> before = TimeTower(serving, requests, *report.mutable_serving());
+  std::vector<absl::Status> after = TimeTower(staged, requests, *report.mutable_staged());
+  // Each tower ran twice here, and runs once more on the path.
+  const std::chrono::duration<double> took(1.5 * (ThreadCpuSeconds() - began));
+
+  Mirror(staged, requests, after);
+  if (!std::ranges::all_of(after, &absl::Status::ok)) Mirror(serving, requests, before);
+  report.set_requests(report.requests() + requests.size());
+  for (size_t i = 0; i < requests.size(); ++i) {
+    if (after[i].ok() || !before[i].ok()) continue;
+    report.set_refused(report.refused() + 1);
+    report.set_refusal(ValidUtf8(after[i].message()));
+  }
+  return std::chrono::duration_cast<Duration>(took);
+}
+
+void LiveTrial::Mirror(const Pin& pin, const Requests& requests, std::vector<absl::Status>& outcomes) {
+  const auto set_pin = [this](std::optional<Pin> next) {
+    const absl::MutexLock lock(mutex_);
+    pinned_ = std::move(next);
+  };
+  set_pin(pin);
+  const auto call = std::make_shared<MirroredCall>(requests);
+  submit_(call);
+  const std::vector<absl::Status> refusals = call->Await();
+  set_pin(std::nullopt);
+  for (size_t i = 0; i < outcomes.size(); ++i) {
+    if (!IsPassing(refusals[i])) outcomes[i].Update(refusals[i]);
+  }
+}
+
+}  // namespace genpin
