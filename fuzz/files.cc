@@ -3,6 +3,7 @@
 
 #include "absl/strings/str_format.h"
 #include "base/sha256.h"
+#include "commands/input/id_list.h"
 #include "commands/input/items.h"
 #include "commands/input/requests.h"
 #include "rollout/manifest/manifest.h"
@@ -48,6 +49,10 @@ Seeds Lines() {
 
 void ReadLines(std::string_view bytes) { ReadRequests(AsFile("fuzzed.jsonl", bytes)).IgnoreError(); }
 
+Seeds IdLists() { return {"1\n-2\n", "Title\nwhy;item_id\n\"a\nb\";12.0\n;\n"}; }
+
+void ReadIdList(std::string_view bytes) { ParseIdList(bytes, "").IgnoreError(); }
+
 // A protobuf field of under 128 bytes.
 std::string Field(int number, const std::string& content) {
   return absl::StrFormat("%c%c%s", (number << 3) | 2, content.size(), content);
@@ -81,6 +86,7 @@ void ReadManifest(std::string_view bytes) {
 
 const Target kNpy("npy", Arrays, ReadItems);
 const Target kJsonLines("json-lines", Lines, ReadLines);
+const Target kIdList("id-list", IdLists, ReadIdList);
 const Target kOnnx("onnx", Graphs, ReadGraph);
 const Target kManifest("manifest", Manifests, ReadManifest);
 

@@ -1,6 +1,10 @@
-"""`index build` reads ordinary files alike, refuses bad ones by row, and leaves nothing half-written."""
+"""Commands read ordinary files alike, refuse bad ones by row, and leave nothing half-written."""
 
+import gzip
+import json
 import signal
+import subprocess
+from decimal import Decimal
 
 import numpy as np
 import pyarrow as pa
@@ -99,6 +103,9 @@ TABLES = {
     "fixed size": {"id": IDS.astype("u8"), "v": LISTS.cast(pa.list_(pa.float32(), DIM))},
     "large lists, string ids": {"id": IDS.astype(str), "v": LISTS.cast(pa.large_list(pa.float32()))},
     "halves": {"id": IDS, "v": list(VECTORS.astype("f2"))},
+    "tensor": {"id": IDS, "v": pa.FixedShapeTensorArray.from_numpy_ndarray(VECTORS)},
+    "capitals": {"id": np.arange(ROWS), "ITEM_ID": IDS, "v": LISTS},
+    "no rival": {"clip": IDS, "live": IDS > 0, "day": np.zeros(ROWS, "datetime64[D]"), "v": LISTS},
     "Spark ML": {"id": IDS, "features": spark_vectors()},
 }
 
@@ -126,6 +133,133 @@ def test_parquet_columns_are_not_guessed(tmp_path, expected):
     assert build(tmp_path, *inputs, "--id-column", "video", "--vector-column", "new") == expected
 
 
+def decimals(values, kind):
+    return pa.array([Decimal(value) for value in values.tolist()], kind)
+
+
+ID_TYPES = {
+    "categorical": (IDS, pa.array(IDS.astype(str)).dictionary_encode()),
+    "categorical integers": (IDS, pa.array(IDS).dictionary_encode()),
+    "string view": (IDS, pa.array(IDS.astype(str).tolist(), pa.string_view())),
+    "decimal": (IDS, decimals(IDS, pa.decimal128(38, 0))),
+    "decimal with a scale": (IDS, decimals(IDS, pa.decimal128(38, 18))),
+    "unsigned as decimal": (IDS, decimals(IDS.astype("u8"), pa.decimal128(20, 0))),
+    "narrow decimal": (SMALL_IDS, decimals(SMALL_IDS, pa.decimal32(9, 2))),
+    "double": (SMALL_IDS, SMALL_IDS.astype("f8")),
+    "float": (SMALL_IDS, SMALL_IDS.astype("f4")),
+}
+
+
+@pytest.mark.parametrize("name", ID_TYPES)
+def test_item_id_is_read_whatever_its_type(tmp_path, name):
+    ids, column = ID_TYPES[name]
+    inputs = parquet(tmp_path, {"item_id": column, "rank": np.arange(ROWS), "v": LISTS})
+    assert build(tmp_path, *inputs) == build(tmp_path, *npy(tmp_path, ids=ids))
+
+
+def test_the_build_says_what_it_read(tmp_path):
+    said = program.genpin(*arguments(tmp_path, *parquet(tmp_path, {"clip": IDS, "v": LISTS}))).stderr
+    assert f"Read {ROWS} rows: ids from column clip of " in said and "vectors from column v of " in said
+
+
+RANK = {"rank": np.arange(ROWS)}
+RANGE_INDEX = {"pandas": json.dumps({"index_columns": [{"kind": "range", "name": "clip", "start": 7}]})}
+UNCLEAR_TABLES = {
+    "binary item_id": ({"item_id": [b"a"] * ROWS, **RANK, "v": LISTS}, "column item_id is binary"),
+    "a rival of another type": ({"clip": [b"a"] * ROWS, **RANK, "v": LISTS}, "cannot tell the ids"),
+    "two usual names": ({"id": SMALL_IDS, "video_id": IDS, "v": LISTS}, "cannot tell the ids"),
+    "unstored index": (pa.table({**RANK, "v": LISTS}, metadata=RANGE_INDEX), "reset_index"),
+    "integer embedding": ({"id": IDS, "embedding": [[1]] * ROWS, "v": LISTS}, "cannot tell the vectors"),
+    "matrices": (
+        {"id": IDS, "v": pa.FixedShapeTensorArray.from_numpy_ndarray(VECTORS.reshape(ROWS, 3, 4))},
+        "flat lists",
+    ),
+}
+
+
+@pytest.mark.parametrize("name", UNCLEAR_TABLES)
+def test_no_other_column_stands_in(tmp_path, name):
+    columns, cause = UNCLEAR_TABLES[name]
+    assert cause in refusal(tmp_path, *parquet(tmp_path, columns))
+
+
+TABLE = pa.table({"id": IDS, "v": LISTS})
+FIRST, REST = TABLE.slice(0, 2500), TABLE.slice(2500)
+SPARK_PART = "part-00000-3f2b8c1e-7a4d-4e0b-9c55-0d6f1a2b3c4d-c000.snappy.parquet"
+
+
+def tree(directory, entries):
+    """Writes tables as Parquet, and None as an empty file."""
+    for name, table in entries.items():
+        (directory / name).parent.mkdir(parents=True, exist_ok=True)
+        (directory / name).touch() if table is None else pq.write_table(table, directory / name)
+    return directory
+
+
+def test_linked_partitions_are_read_once(tmp_path, expected):
+    tree(tmp_path, {"items/day=1/a": FIRST, f"other/day=2/{SPARK_PART}": REST, "other/_SUCCESS": None})
+    for name, target in {"day=2": "../other/day=2", "latest": "day=2", "loop": "."}.items():
+        (tmp_path / "items" / name).symlink_to(target)
+    assert build(tmp_path, "--vectors", tmp_path / "items") == expected
+    (tmp_path / "other").rename(tmp_path / "unmounted")
+    assert "day=2 is a link to nothing" in refusal(tmp_path, "--vectors", tmp_path / "items")
+
+
+BAD_DIRECTORIES = {
+    "running job": ({"_temporary/0/task/b": None}, "unfinished"),
+    "running append": ({"_SUCCESS": None, "_temporary/0/task/b": REST}, "would be left out"),
+    "failed job": ({f"day=2/{SPARK_PART}": REST}, "no _SUCCESS"),
+    "uncommitted job": ({"_started_12": None, "_committed_11": None}, "not committed"),
+    "lost part": ({"_SUCCESS": None, ".part-1.parquet.crc": None}, "part that is missing"),
+    "copy under way": ({"b._COPYING_": REST}, "being copied"),
+    "hidden partition": ({"_day=2/b": REST}, "would be left out"),
+    "Delta table": ({"b": REST, "_delta_log/0.json": None}, "table's log"),
+    "other columns": ({"b": REST.append_column("item_id", [np.arange(2500)])}, "same columns"),
+    "summary of more parts": ({"_metadata": TABLE}, "counts 5000 rows, but the parts hold 2500"),
+}
+
+
+@pytest.mark.parametrize("name", BAD_DIRECTORIES)
+def test_a_directory_that_may_lack_rows(tmp_path, name):
+    entries, cause = BAD_DIRECTORIES[name]
+    assert cause in refusal(tmp_path, "--vectors", tree(tmp_path / "items", {"a": FIRST, **entries}))
+
+
+def test_parts_of_unclear_order_are_not_paired_with_another_file(tmp_path):
+    parts = tree(tmp_path / "items", {"part.2.parquet": FIRST, "part.10.parquet": REST})
+    assert "different orders" in refusal(tmp_path, "--vectors", parts, "--ids", npy(tmp_path)[3])
+    build(tmp_path, "--vectors", parts)
+
+
+def test_parts_joined_into_one_file(tmp_path):
+    for name, table in {"a": FIRST, "b": REST}.items():
+        pq.write_table(table, tmp_path / name, compression="none", use_dictionary=False)
+    (tmp_path / "merged").write_bytes((tmp_path / "a").read_bytes() + (tmp_path / "b").read_bytes())
+    assert "joined end to end" in refusal(tmp_path, "--vectors", tmp_path / "merged")
+
+
+@pytest.mark.parametrize("counts", [1, 2], ids=["file", "row group"])
+def test_a_part_whose_footer_disagrees_with_itself(tmp_path, counts):
+    parts = tree(tmp_path / "items", {"a": FIRST, "b": REST})
+    # In Thrift's encoding, 2,500 rows in the file, each column of ids and the group. These become 2,432 or 0.
+    head, *middle, tail = (parts / "b").read_bytes().split(b"\x16\x88\x27")
+    fields = [b"\x16\x80\x00" if counts == 1 else b"\x16\x80\x26"] + [b"\x16\x88\x27"] * len(middle)
+    if counts == 2:
+        fields[-1] = fields[0]
+    (parts / "b").write_bytes(head + b"".join(map(bytes.__add__, fields, [*middle, tail])))
+    assert "counts" in refusal(tmp_path, "--vectors", parts)
+
+
+def test_sizes_past_the_limits(tmp_path):
+    wide = np.ones((3, 70_000), "f4")
+    assert "2048 dimensions" in refusal(tmp_path, *npy(tmp_path, wide, IDS[:3]))
+    assert "2048 dimensions" in refusal(tmp_path, *parquet(tmp_path, {"id": IDS[:3], "v": list(wide)}))
+    inputs = npy(tmp_path)
+    for path, dtype in (inputs[1], "f2"), (inputs[3], "i1"):  # sparse files
+        np.lib.format.open_memmap(path, "w+", dtype, (2**32, 1))
+    assert "4294967295 items" in refusal(tmp_path, *inputs)
+
+
 BAD_NPY = {
     "duplicate": (VECTORS, changed(IDS, 4321, IDS[17]), "row 4321 is a duplicate of row 17"),
     "NaN": (changed(VECTORS, (4321, 5), np.nan), IDS, "row 4321"),
@@ -150,6 +284,9 @@ def test_bad_npy(tmp_path, name):
 BAD_TABLES = {
     "null id": (changed(IDS.tolist(), 4600, None), LISTS, "row 4600 has no id"),
     "word as id": (changed(IDS.astype(str), 4600, "abc"), LISTS, "row 4600"),
+    "rounded double": (changed(SMALL_IDS.astype("f8"), 4600, 2**53), LISTS, "row 4600: the id"),
+    "rounded float": (changed(SMALL_IDS.astype("f4"), 4600, 2**24), LISTS, "row 4600: the id"),
+    "fraction": (decimals(changed(SMALL_IDS / 1, 4600, 0.5), pa.decimal128(9, 1)), LISTS, "row 4600"),
     "null vector": (IDS, changed(list(VECTORS), 4600, None), "row 4600 has no vector"),
     "null value": (IDS, changed(VECTORS.tolist(), 4600, [None] * DIM), "row 4600 has a null"),
     "short vector": (IDS, changed(list(VECTORS), 4600, VECTORS[0, :5]), "row 4600 has 5 values"),
@@ -206,3 +343,20 @@ def test_an_interrupted_build_leaves_no_index(tmp_path, number):
     if number == signal.SIGKILL:  # which leaves a hidden directory for the next build to remove
         build(tmp_path, *npy(tmp_path))
     assert not list(tmp_path.glob(".*"))
+
+
+def test_takedowns_come_from_a_spreadsheet_or_standard_input(cluster, tmp_path):
+    def takedown(action, data, *flags):
+        command = [program.GENPIN, "takedown", action, "--cluster", cluster.directory, *flags]
+        return subprocess.run(
+            command, input=data, capture_output=True, env=program.ENVIRONMENT
+        ).stderr.decode()
+
+    sheet = "Titel;Item ID\r\nKäse;12\r\n;\r\nb;34\r\nc;12\r\nd;56\r\n"
+    (tmp_path / "ids.csv").write_text(sheet, encoding="cp1252")
+    said = cluster.run("takedown add", "--file", tmp_path / "ids.csv").stderr
+    assert "Read 4 ids from column Item ID, 3 of them distinct." in said
+    assert "Read 2 ids" in takedown("add", b"7\r8")
+    assert "Read 1 id" in takedown("remove", gzip.compress(b"34\n"), "--file", "-")
+    assert "UTF-16" in takedown("add", "9\n".encode("utf-16"), "-")
+    assert cluster.run("takedown list").stdout.split() == ["7", "8", "12", "56"]

@@ -30,6 +30,7 @@ absl::Status Build(const Arguments& arguments) {
   bar.Show("Reading the catalog", 0);
   ASSIGN_OR_RETURN(const auto items, FileItems::Open(arguments.files, directory.workplace() / "vectors"));
   bar.Show("Reading the catalog", 1);
+  bar.Print(absl::StrFormat("Read %d rows: %s.", items->ids().size(), items->origin()));
   if (const size_t wrapped = items->wrapped_ids(); wrapped > 0) {
     bar.Print(
         absl::StrFormat("Note: %d unsigned ids are 2^63 or more. Requests and responses carry them as the "

@@ -1,61 +1,52 @@
+#include <unistd.h>
+
 #include <iostream>
 
-#include "absl/strings/ascii.h"
-#include "absl/strings/escaping.h"
-#include "absl/strings/numbers.h"
-#include "absl/strings/str_split.h"
-#include "absl/strings/strip.h"
-#include "base/file.h"
+#include "absl/container/flat_hash_set.h"
 #include "commands/cli/operate.h"
+#include "commands/input/id_list.h"
+#include "commands/input/ids.h"
+#include "commands/input/text_file.h"
 
 namespace genpin {
 namespace {
 
-constexpr size_t kMostQuoted = 60;
-
 struct Arguments {
   std::vector<std::string> ids;
   Path file;
+  std::string column;
 };
 
-// An unsigned id of 2^63 or more is the negative id with the same bits, as in `index build`.
-absl::StatusOr<int64_t> ParseId(std::string_view text) {
-  if (int64_t id = 0; absl::SimpleAtoi(text, &id)) return id;
-  if (uint64_t id = 0; absl::SimpleAtoi(text, &id)) return static_cast<int64_t>(id);
-  return absl::InvalidArgumentError(absl::StrCat("\"", absl::CHexEscape(text.substr(0, kMostQuoted)),
-                                                 "\" is not an item id; nothing was changed"));
+absl::StatusOr<IdList> ReadIdList(const Path& file, const std::string& column) {
+  ASSIGN_OR_RETURN(const std::string text, ReadText(file));
+  absl::StatusOr<IdList> list = ParseIdList(text, column);
+  if (list.ok()) return list;
+  return absl::InvalidArgumentError(absl::StrCat(NameOfText(file), " ", list.status().message()));
 }
 
-// One id a line and nothing else: "1,234,567", or an id beside a count, would take down other items.
-absl::StatusOr<std::vector<int64_t>> ReadIds(const Path& file) {
-  ASSIGN_OR_RETURN(const std::string text, ReadFile(file));
-  std::vector<int64_t> ids;
-  size_t number = 0;
-  for (std::string_view line : absl::StrSplit(text, '\n')) {
-    ++number;
-    line = absl::StripAsciiWhitespace(absl::StripPrefix(line, "\xEF\xBB\xBF"));
-    if (line.empty()) continue;
-    const absl::StatusOr<int64_t> id = ParseId(line);
-    if (!id.ok()) {
-      return absl::InvalidArgumentError(
-          absl::StrCat(file.string(), " line ", number, ": ", id.status().message(),
-                       ". Write UTF-8 text with one whole number on each line, and no header or separators"));
-    }
-    ids.push_back(*id);
+// Also says what it read.
+absl::StatusOr<std::vector<int64_t>> IdsOf(Arguments arguments) {
+  if (arguments.file.empty() && (std::erase(arguments.ids, kStandardInput) > 0 ||
+                                 (arguments.ids.empty() && isatty(STDIN_FILENO) == 0))) {
+    arguments.file = kStandardInput;
   }
-  return ids;
-}
-
-absl::StatusOr<std::vector<int64_t>> IdsOf(const Arguments& arguments) {
-  std::vector<int64_t> ids;
+  IdList list;
   if (!arguments.file.empty()) {
-    ASSIGN_OR_RETURN(ids, ReadIds(arguments.file));
+    ASSIGN_OR_RETURN(list, ReadIdList(arguments.file, arguments.column));
   }
-  for (const std::string& id : arguments.ids) {
-    ASSIGN_OR_RETURN(ids.emplace_back(), ParseId(id));
+  for (const std::string& text : arguments.ids) {
+    ASSIGN_OR_RETURN(const Id id, ParseId(text));
+    list.ids.push_back(id.value);
   }
-  if (ids.empty()) return absl::InvalidArgumentError("give item ids, or a --file that holds some");
-  return ids;
+  if (list.ids.empty()) {
+    return absl::InvalidArgumentError("give item ids as arguments, in a --file or on standard input");
+  }
+  const size_t distinct = absl::flat_hash_set<int64_t>(list.ids.begin(), list.ids.end()).size();
+  std::cerr << "Read " << list.ids.size() << (list.ids.size() == 1 ? " id" : " ids");
+  if (!list.column.empty()) std::cerr << " from column " << list.column;
+  if (distinct < list.ids.size()) std::cerr << ", " << distinct << " of them distinct";
+  std::cerr << ".\n";
+  return std::move(list.ids);
 }
 
 absl::Status Change(Operator& cluster, const std::vector<int64_t>& add, const std::vector<int64_t>& remove) {
@@ -74,10 +65,12 @@ absl::Status Change(Operator& cluster, const std::vector<int64_t>& add, const st
 void AddChange(CLI::App& command, bool adds) {
   const auto arguments = std::make_shared<Arguments>();
   command.add_option("ids", arguments->ids, "Item ids")->delimiter(',');
-  command.add_option("--file", arguments->file, "A file of item ids, one a line")->check(CLI::ExistingFile);
+  command.add_option("--file", arguments->file, "Item ids, one a line or in CSV; - is standard input");
+  command.add_option("--id-column", arguments->column, "In CSV, if several could be it");
   OnCluster(command, [=](Operator& cluster) -> absl::Status {
-    ASSIGN_OR_RETURN(const std::vector<int64_t> ids, IdsOf(*arguments));
-    return adds ? Change(cluster, ids, {}) : Change(cluster, {}, ids);
+    const absl::StatusOr<std::vector<int64_t>> ids = IdsOf(*arguments);
+    RETURN_IF_ERROR(Annotate(ids.status(), "nothing was changed"));
+    return adds ? Change(cluster, *ids, {}) : Change(cluster, {}, *ids);
   });
 }
 

@@ -1,35 +1,103 @@
 #include "commands/input/items.h"
 
 #include <algorithm>
+#include <optional>
 
 #include "absl/strings/str_format.h"
 #include "base/finite.h"
 #include "base/status.h"
+#include "commands/input/parquet_parts.h"
+#include "search/format/limits.h"
 
 namespace genpin {
 namespace {
 
-absl::StatusOr<ItemIds> ReadNpyIds(const Path& path) {
-  ASSIGN_OR_RETURN(const NpyFile file, NpyFile::Open(path));
-  const NpyHeader& header = file.header();
+// The ids or the vectors, of which only the shape has been read. One of the two formats is set.
+struct Column {
+  Path path;
+  std::optional<NpyFile> npy;
+  std::optional<ParquetTable> parquet;
+  size_t dim = 1;
+
+  size_t rows() const { return npy ? npy->header().rows : parquet->rows(); }
+  std::string Name() const {
+    if (npy) return path.string();
+    const size_t parts = parquet->part_rows().size();
+    return absl::StrCat("column ", parquet->columns()[0], " of ", path.string(),
+                        parts > 1 ? absl::StrCat(" (", parts, " parts)") : "");
+  }
+};
+
+absl::StatusOr<Column> OpenIds(const Path& path, const std::string& name) {
+  Column ids{path};
+  if (IsParquet(path)) {
+    ASSIGN_OR_RETURN(ids.parquet, OpenParquetIds(path, name));
+    return ids;
+  }
+  ASSIGN_OR_RETURN(ids.npy, NpyFile::Open(path));
+  const NpyHeader& header = ids.npy->header();
   if (header.kind == 'f' || header.columns != 1) {
     return absl::InvalidArgumentError(absl::StrFormat(
         "%s holds %s of shape [%d, %d], which are not ids; save one integer for each item, never through "
         "floats",
         path.string(), header.kind == 'f' ? "floats" : "integers", header.rows, header.columns));
   }
-  ItemIds ids{std::vector<int64_t>(header.rows), header.kind == 'u'};
-  RETURN_IF_ERROR(file.Read(0, header.rows, ids.values.data()));
   return ids;
 }
 
-absl::StatusOr<NpyFile> OpenNpyVectors(const Path& path) {
-  ASSIGN_OR_RETURN(NpyFile file, NpyFile::Open(path));
-  if (file.header().kind != 'f') {
+absl::StatusOr<Column> OpenVectors(const Path& path, const std::string& name) {
+  Column vectors{path};
+  if (IsParquet(path)) {
+    ASSIGN_OR_RETURN(vectors.parquet, OpenParquetVectors(path, name));
+    ASSIGN_OR_RETURN(vectors.dim, FirstVectorLength(*vectors.parquet));
+    return vectors;
+  }
+  ASSIGN_OR_RETURN(vectors.npy, NpyFile::Open(path));
+  if (vectors.npy->header().kind != 'f') {
     return absl::InvalidArgumentError(absl::StrCat(
         path.string(), " holds integers, which are not vectors; save floats of shape [items, dim]"));
   }
-  return file;
+  vectors.dim = vectors.npy->header().columns;
+  return vectors;
+}
+
+absl::Status CheckLimits(const Column& vectors) {
+  if (vectors.dim <= kMaxDim && vectors.rows() <= kMaxItems) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      absl::StrFormat("%s has %d items of %d dimensions, and the limits are %d items and %d dimensions; "
+                      "export fewer, with one row for each item",
+                      vectors.Name(), vectors.rows(), vectors.dim, kMaxItems, kMaxDim));
+}
+
+// Ids and vectors are paired by their row numbers.
+absl::Status CheckPairing(const Column& vectors, const Column& ids) {
+  if (vectors.rows() != ids.rows()) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "%s has %d vectors but %s has %d ids, so row %d has no %s; export both from the same table",
+        vectors.path.string(), vectors.rows(), ids.path.string(), ids.rows(),
+        std::min(vectors.rows(), ids.rows()), vectors.rows() > ids.rows() ? "id" : "vector"));
+  }
+  if (vectors.parquet && ids.parquet && vectors.parquet->part_rows() == ids.parquet->part_rows()) {
+    return absl::OkStatus();
+  }
+  for (const Column* column : {&vectors, &ids}) {
+    if (!column->parquet || column->parquet->HasOneOrder()) continue;
+    return absl::InvalidArgumentError(absl::StrCat(
+        column->path.string(),
+        " has parts that readers put in different orders, such as 10 before or after 2, so its rows cannot "
+        "be paired with another file's; keep ids and vectors in one table, or pad the numbers with zeros"));
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<ItemIds> ReadIds(const Column& column) {
+  if (column.parquet) return ReadParquetIds(*column.parquet);
+  ItemIds ids{std::vector<int64_t>(column.rows())};
+  RETURN_IF_ERROR(column.npy->Read(0, column.rows(), ids.values.data()));
+  if (column.npy->header().kind == 'u') {
+    ids.wrapped = std::ranges::count_if(ids.values, [](int64_t id) { return id < 0; });
+  }
+  return ids;
 }
 
 absl::Status CheckDistinct(const Path& path, const std::vector<int64_t>& ids) {
@@ -47,24 +115,23 @@ absl::Status CheckDistinct(const Path& path, const std::vector<int64_t>& ids) {
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<FileItems>> FileItems::Open(const ItemFiles& files, const Path& spill) {
-  const bool parquet = IsParquet(files.vectors);
-  if (files.ids.empty() && !parquet) {
+  if (files.ids.empty() && !IsParquet(files.vectors)) {
     return absl::InvalidArgumentError(
         absl::StrCat(files.vectors.string(), " is not Parquet, so give the items' ids with --ids"));
   }
-  const Path& id_file = files.ids.empty() ? files.vectors : files.ids;
-  ASSIGN_OR_RETURN(ItemIds ids,
-                   IsParquet(id_file) ? ReadParquetIds(id_file, files.id_column) : ReadNpyIds(id_file));
-  RETURN_IF_ERROR(CheckDistinct(id_file, ids.values));
-  ASSIGN_OR_RETURN(NpyFile vectors, parquet ? SpillParquetVectors(files.vectors, files.vector_column, spill)
-                                            : OpenNpyVectors(files.vectors));
-  if (const size_t rows = vectors.header().rows; rows != ids.values.size()) {
-    return absl::InvalidArgumentError(absl::StrFormat(
-        "%s has %d vectors but %s has %d ids, so row %d has no %s; export both from the same table",
-        files.vectors.string(), rows, id_file.string(), ids.values.size(), std::min(rows, ids.values.size()),
-        rows > ids.values.size() ? "id" : "vector"));
+  ASSIGN_OR_RETURN(const Column id_column,
+                   OpenIds(files.ids.empty() ? files.vectors : files.ids, files.id_column));
+  ASSIGN_OR_RETURN(Column vectors, OpenVectors(files.vectors, files.vector_column));
+  RETURN_IF_ERROR(CheckLimits(vectors));
+  RETURN_IF_ERROR(CheckPairing(vectors, id_column));
+  ASSIGN_OR_RETURN(ItemIds ids, ReadIds(id_column));
+  RETURN_IF_ERROR(CheckDistinct(id_column.path, ids.values));
+  std::string origin = absl::StrCat("ids from ", id_column.Name(), ", and vectors from ", vectors.Name());
+  if (vectors.parquet) {
+    ASSIGN_OR_RETURN(vectors.npy, SpillParquetVectors(*vectors.parquet, vectors.dim, spill));
   }
-  return std::make_unique<FileItems>(files.vectors, std::move(vectors), std::move(ids));
+  return std::make_unique<FileItems>(files.vectors, std::move(origin), *std::move(vectors.npy),
+                                     std::move(ids));
 }
 
 absl::Status FileItems::Read(size_t first, size_t count, float* out) const {
@@ -76,10 +143,6 @@ absl::Status FileItems::Read(size_t first, size_t count, float* out) const {
         name_.string(), row, ids_.values[row]));
   }
   return absl::OkStatus();
-}
-
-size_t FileItems::wrapped_ids() const {
-  return ids_.were_unsigned ? std::ranges::count_if(ids_.values, [](int64_t id) { return id < 0; }) : 0;
 }
 
 }  // namespace genpin

@@ -22,20 +22,27 @@ struct ItemFiles {
 
 class FileItems final : public ItemSource {
  public:
-  // Refuses duplicate ids and mismatched lengths. May fill the file `spill`, which the caller removes.
+  // Refuses duplicate ids, mismatched lengths, and sizes past the limits before it reads the rows.
+  // May fill the file `spill`, which the caller removes.
   static absl::StatusOr<std::unique_ptr<FileItems>> Open(const ItemFiles& files, const Path& spill);
-  FileItems(Path name, NpyFile vectors, ItemIds ids)
-      : name_(std::move(name)), vectors_(std::move(vectors)), ids_(std::move(ids)) {}
+  FileItems(Path name, std::string origin, NpyFile vectors, ItemIds ids)
+      : name_(std::move(name)),
+        origin_(std::move(origin)),
+        vectors_(std::move(vectors)),
+        ids_(std::move(ids)) {}
 
   size_t dim() const override { return vectors_.header().columns; }
   std::span<const int64_t> ids() const override { return ids_.values; }
   absl::Status Read(size_t first, size_t count, float* out) const override;
 
   // The number of unsigned ids of 2^63 or more, which become the negative ids with the same bits.
-  size_t wrapped_ids() const;
+  size_t wrapped_ids() const { return ids_.wrapped; }
+  // The files and columns that were read, in words.
+  const std::string& origin() const { return origin_; }
 
  private:
   Path name_;
+  std::string origin_;
   NpyFile vectors_;
   ItemIds ids_;
 };

@@ -1,17 +1,23 @@
 #include "commands/input/parquet_items.h"
 
 #include <arrow/array.h>
+#include <arrow/compute/cast.h>
+#include <arrow/record_batch.h>
 #include <arrow/type.h>
 #include <arrow/type_traits.h>
+#include <arrow/util/decimal.h>
 #include <fcntl.h>
+#include <parquet/exception.h>
 
 #include <atomic>
+#include <cmath>
+#include <limits>
 
-#include "absl/strings/numbers.h"
 #include "absl/strings/str_format.h"
 #include "base/status.h"
 #include "commands/input/float16.h"
-#include "commands/input/parquet_column.h"
+#include "commands/input/ids.h"
+#include "commands/input/item_columns.h"
 
 namespace genpin {
 namespace {
@@ -30,38 +36,70 @@ absl::Status As(const arrow::Array& array, Use use) {
   return status;
 }
 
-bool HoldsIds(const arrow::DataType& type) {
-  return arrow::is_integer(type.id()) || arrow::is_string(type.id());
+// Leaves one class of array for each kind of id. Throws, which the table reports.
+std::shared_ptr<arrow::Array> Widen(const std::shared_ptr<arrow::Array>& array) {
+  const arrow::DataType& type = *array->type();
+  const auto cast = [&](const std::shared_ptr<arrow::DataType>& to) {
+    PARQUET_ASSIGN_OR_THROW(auto result, arrow::compute::Cast(*array, to));
+    return result;
+  };
+  if (type.id() == arrow::Type::DICTIONARY) {
+    return Widen(cast(static_cast<const arrow::DictionaryType&>(type).value_type()));
+  }
+  if (arrow::is_decimal(type.id())) {
+    return cast(arrow::decimal256(arrow::Decimal256Type::kMaxPrecision,
+                                  static_cast<const arrow::DecimalType&>(type).scale()));
+  }
+  if (arrow::is_floating(type.id()) || type.id() == arrow::Type::UINT64) return array;
+  return cast(arrow::is_integer(type.id()) ? arrow::int64() : arrow::large_utf8());
+}
+
+absl::StatusOr<Id> IdAt(const arrow::Int64Array& ids, int64_t i) { return Id{ids.Value(i)}; }
+
+absl::StatusOr<Id> IdAt(const arrow::UInt64Array& ids, int64_t i) {
+  return Id{static_cast<int64_t>(ids.Value(i)), ids.Value(i) > INT64_MAX};
+}
+
+absl::StatusOr<Id> IdAt(const arrow::LargeStringArray& ids, int64_t i) { return ParseId(ids.Value(i)); }
+
+absl::StatusOr<Id> IdAt(const arrow::Decimal256Array& ids, int64_t i) {
+  const int scale = static_cast<const arrow::DecimalType&>(*ids.type()).scale();
+  const arrow::Result<arrow::Decimal256> whole = arrow::Decimal256(ids.Value(i)).Rescale(scale, 0);
+  if (whole.ok()) return ParseId(whole->ToIntegerString());
+  return absl::InvalidArgumentError(absl::StrCat("the id ", ids.FormatValue(i), " is not a whole number"));
+}
+
+// From 2^digits on, a float cannot hold every integer, so it may have been another id.
+template <typename Floats>
+  requires std::is_floating_point_v<typename Floats::value_type>
+absl::StatusOr<Id> IdAt(const Floats& ids, int64_t i) {
+  constexpr int kDigits = std::numeric_limits<typename Floats::value_type>::digits;
+  const double id = ids.Value(i);
+  if (id == std::trunc(id) && std::abs(id) < std::ldexp(1, kDigits)) return Id{static_cast<int64_t>(id)};
+  return absl::InvalidArgumentError(absl::StrFormat(
+      "the id %.17g is a float, and not a whole number under 2^%d, so it may have lost digits; keep ids as "
+      "integers from their source on",
+      id, kDigits));
 }
 
 template <typename Array>
-absl::Status CopyIds(const Array& array, size_t first, int64_t* out) {
+absl::Status CopyIds(const Array& array, size_t first, int64_t* out, std::atomic<size_t>& wrapped) {
+  size_t wrapped_here = 0;
   for (int64_t i = 0; i < array.length(); ++i) {
     if (array.IsNull(i)) return BadRow(first + i, "has no id; drop the row");
-    if constexpr (std::is_integral_v<decltype(array.Value(i))>) {
-      out[i] = static_cast<int64_t>(array.Value(i));  // NOLINT(bugprone-signed-char-misuse)
-    } else if (!absl::SimpleAtoi(array.Value(i), &out[i])) {
-      return BadRow(first + i, "has an id that is not a signed 64-bit integer; number the items");
-    }
+    const absl::StatusOr<Id> id = IdAt(array, i);
+    if (!id.ok()) return Annotate(id.status(), absl::StrCat("row ", first + i));
+    out[i] = id->value;
+    wrapped_here += id->wrapped ? 1 : 0;
   }
+  wrapped += wrapped_here;
   return absl::OkStatus();
-}
-
-// Spark ML's vector type is a struct of type (1 if dense), size, indices and values.
-bool IsSparkVector(const arrow::DataType& type) {
-  return type.id() == arrow::Type::STRUCT && type.num_fields() == 4 && type.field(0)->name() == "type" &&
-         type.field(0)->type()->id() == arrow::Type::INT8 && type.field(3)->name() == "values";
-}
-
-bool HoldsVectors(const arrow::DataType& type) {
-  const arrow::DataType& list = IsSparkVector(type) ? *type.field(3)->type() : type;
-  return arrow::is_list(list.id()) && arrow::is_floating(list.field(0)->type()->id());
 }
 
 // Calls `use` with the batch's array of lists.
 template <typename Use>
 absl::Status AsLists(const arrow::Array& array, size_t first, Use use) {
-  const arrow::Array* lists = &array;
+  const arrow::Array* lists = &StorageOf(array);
   if (IsSparkVector(*array.type())) {
     const auto& fields = static_cast<const arrow::StructArray&>(array);
     const auto& dense = static_cast<const arrow::Int8Array&>(*fields.field(0));
@@ -100,10 +138,41 @@ absl::Status DecodeVectors(const arrow::Array& array, size_t first, size_t dim, 
   });
 }
 
-absl::StatusOr<size_t> FirstVectorLength(const ParquetColumn& column) {
+absl::StatusOr<ParquetTable> OpenColumn(const Path& path, const std::string& wanted,
+                                        decltype(ChooseIdColumn) choose) {
+  return ParquetTable::Open(path,
+                            [&](const arrow::Schema& schema) -> absl::StatusOr<std::vector<std::string>> {
+                              ASSIGN_OR_RETURN(std::string name, choose(schema, wanted));
+                              return std::vector{std::move(name)};
+                            });
+}
+
+}  // namespace
+
+absl::StatusOr<ParquetTable> OpenParquetIds(const Path& path, const std::string& column) {
+  return OpenColumn(path, column, ChooseIdColumn);
+}
+
+absl::StatusOr<ItemIds> ReadParquetIds(const ParquetTable& table) {
+  std::vector<int64_t> ids(table.rows());
+  std::atomic<size_t> wrapped = 0;
+  RETURN_IF_ERROR(table.VisitAll([&](size_t first, const arrow::RecordBatch& batch) {
+    return As<arrow::Int64Array, arrow::UInt64Array, arrow::LargeStringArray, arrow::Decimal256Array,
+              arrow::FloatArray, arrow::DoubleArray>(*Widen(batch.column(0)), [&](const auto& typed) {
+      return CopyIds(typed, first, &ids[first], wrapped);
+    });
+  }));
+  return ItemIds{std::move(ids), wrapped};
+}
+
+absl::StatusOr<ParquetTable> OpenParquetVectors(const Path& path, const std::string& column) {
+  return OpenColumn(path, column, ChooseVectorColumn);
+}
+
+absl::StatusOr<size_t> FirstVectorLength(const ParquetTable& table) {
   size_t dim = 0;
-  RETURN_IF_ERROR(column.VisitFirstBatch([&](size_t, const arrow::Array& array) {
-    return AsLists(array, 0, [&](const auto& lists) {
+  RETURN_IF_ERROR(table.VisitFirstRow([&](size_t, const arrow::RecordBatch& batch) {
+    return AsLists(*batch.column(0), 0, [&](const auto& lists) {
       dim = lists.IsNull(0) ? 0 : lists.value_length(0);
       return dim > 0 ? absl::OkStatus() : BadRow(0, "has no vector; drop the row");
     });
@@ -111,43 +180,15 @@ absl::StatusOr<size_t> FirstVectorLength(const ParquetColumn& column) {
   return dim;
 }
 
-}  // namespace
-
-bool IsParquet(const Path& path) {
-  std::error_code ignored;
-  if (std::filesystem::is_directory(path, ignored)) return true;
-  const absl::StatusOr<File> file = File::Open(path, O_RDONLY);
-  std::string magic(4, '\0');
-  return file.ok() && file->Read(0, magic.data(), magic.size()).ok() && magic == "PAR1";
-}
-
-absl::StatusOr<ItemIds> ReadParquetIds(const Path& path, const std::string& column) {
-  const ColumnRole role{"--id-column", "integers", HoldsIds, {"item_id", "item_ids", "id"}};
-  ASSIGN_OR_RETURN(const ParquetColumn source, ParquetColumn::Open(path, column, role));
-  std::vector<int64_t> ids(source.rows());
-  std::atomic<bool> were_unsigned = false;
-  RETURN_IF_ERROR(source.VisitAll([&](size_t first, const arrow::Array& array) {
-    if (array.type_id() == arrow::Type::UINT64) were_unsigned = true;
-    return As<arrow::Int64Array, arrow::Int32Array, arrow::Int16Array, arrow::Int8Array, arrow::UInt64Array,
-              arrow::UInt32Array, arrow::UInt16Array, arrow::UInt8Array, arrow::StringArray,
-              arrow::LargeStringArray>(array,
-                                       [&](const auto& typed) { return CopyIds(typed, first, &ids[first]); });
-  }));
-  return ItemIds{std::move(ids), were_unsigned};
-}
-
-absl::StatusOr<NpyFile> SpillParquetVectors(const Path& path, const std::string& column, const Path& spill) {
-  const ColumnRole role{"--vector-column", "lists of floats", HoldsVectors, {}};
-  ASSIGN_OR_RETURN(const ParquetColumn source, ParquetColumn::Open(path, column, role));
-  ASSIGN_OR_RETURN(const size_t dim, FirstVectorLength(source));
+absl::StatusOr<NpyFile> SpillParquetVectors(const ParquetTable& table, size_t dim, const Path& spill) {
   ASSIGN_OR_RETURN(File file, File::Open(spill, O_RDWR | O_CREAT | O_TRUNC));
-  RETURN_IF_ERROR(source.VisitAll([&](size_t first, const arrow::Array& array) {
-    std::vector<float> rows(array.length() * dim);
-    RETURN_IF_ERROR(DecodeVectors(array, first, dim, rows.data()));
+  RETURN_IF_ERROR(table.VisitAll([&](size_t first, const arrow::RecordBatch& batch) {
+    std::vector<float> rows(batch.num_rows() * dim);
+    RETURN_IF_ERROR(DecodeVectors(*batch.column(0), first, dim, rows.data()));
     return file.Write(first * dim * sizeof(float), rows.data(), rows.size() * sizeof(float));
   }));
   return NpyFile(std::move(file),
-                 {.kind = 'f', .value_bytes = sizeof(float), .rows = source.rows(), .columns = dim});
+                 {.kind = 'f', .value_bytes = sizeof(float), .rows = table.rows(), .columns = dim});
 }
 
 }  // namespace genpin

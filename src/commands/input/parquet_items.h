@@ -8,20 +8,21 @@
 #include "absl/status/statusor.h"
 #include "base/file.h"
 #include "commands/input/npy.h"
+#include "commands/input/parquet_table.h"
 
 namespace genpin {
 
 struct ItemIds {
   std::vector<int64_t> values;
-  bool were_unsigned = false;  // then the negative values were 2^63 or more
+  size_t wrapped = 0;  // how many were 2^63 or more, and became the negative ids with the same bits
 };
 
-// True for a directory, too.
-bool IsParquet(const Path& path);
+absl::StatusOr<ParquetTable> OpenParquetIds(const Path& path, const std::string& column);
+absl::StatusOr<ItemIds> ReadParquetIds(const ParquetTable& table);
 
-absl::StatusOr<ItemIds> ReadParquetIds(const Path& path, const std::string& column);
-
+absl::StatusOr<ParquetTable> OpenParquetVectors(const Path& path, const std::string& column);
+absl::StatusOr<size_t> FirstVectorLength(const ParquetTable& table);
 // Decodes the vectors once into the file `spill`, since a build reads them often and in any order.
-absl::StatusOr<NpyFile> SpillParquetVectors(const Path& path, const std::string& column, const Path& spill);
+absl::StatusOr<NpyFile> SpillParquetVectors(const ParquetTable& table, size_t dim, const Path& spill);
 
 }  // namespace genpin

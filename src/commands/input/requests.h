@@ -1,4 +1,4 @@
-// Reads histories.jsonl and requests.jsonl.
+// Reads sample histories and traffic: JSON Lines, which may be gzipped, or Parquet.
 #pragma once
 
 #include <functional>
@@ -12,7 +12,7 @@ namespace genpin {
 
 using RequestCheck = std::function<absl::Status(const v1::CandidatesRequest&)>;
 
-// Each line is one request, as in the JSON API. Returns at least one. The first line that does not
+// Each line or row is one request, as in the JSON API. Returns at least one. The first that does not
 // parse, or that `check` refuses, is reported with its number. Uses all cores, also for `check`.
 absl::StatusOr<std::vector<v1::CandidatesRequest>> ReadRequests(const Path& path,
                                                                 const RequestCheck& check = nullptr);

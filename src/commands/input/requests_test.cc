@@ -1,7 +1,13 @@
 #include "commands/input/requests.h"
 
+#include <arrow/io/compressed.h>
+#include <arrow/io/memory.h>
+#include <arrow/json/from_string.h>
+#include <arrow/table.h>
+#include <arrow/util/compression.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <parquet/arrow/writer.h>
 #include <unistd.h>
 
 #include "absl/log/check.h"
@@ -32,6 +38,63 @@ TEST(ReadRequests, TakesLinesAsOrdinaryToolsWriteThem) {
   EXPECT_THAT((*requests)[1].item_ids(), ElementsAre(7));
   EXPECT_EQ((*requests)[1].count(), 5);
   EXPECT_THAT((*requests)[1].features().at("hour").floats(), ElementsAre(3));
+}
+
+std::string Gzip(std::string_view text) {
+  const auto sink = *arrow::io::BufferOutputStream::Create();
+  const auto codec = *arrow::util::Codec::Create(arrow::Compression::GZIP);
+  const auto stream = *arrow::io::CompressedOutputStream::Make(codec.get(), sink);
+  CHECK(stream->Write(text).ok() && stream->Close().ok());
+  return (*sink->Finish())->ToString();
+}
+
+// `rows` is a JSON array of objects.
+std::string Parquet(const arrow::FieldVector& columns, std::string_view rows) {
+  const auto array = *arrow::json::ArrayFromJSONString(arrow::struct_(columns), rows);
+  const auto table = *arrow::Table::FromRecordBatches({*arrow::RecordBatch::FromStructArray(array)});
+  const auto sink = *arrow::io::BufferOutputStream::Create();
+  CHECK(parquet::arrow::WriteTable(*table, arrow::default_memory_pool(), sink).ok());
+  return (*sink->Finish())->ToString();
+}
+
+TEST(ReadRequests, TakesGzipWholeOrNotAtAll) {
+  const std::string joined = Gzip("{\"item_ids\": [1]}\n") + Gzip("{\"item_ids\": [2]}\n");
+  const auto requests = Read(joined);
+  ASSERT_TRUE(requests.ok()) << requests.status();
+  ASSERT_EQ(requests->size(), 2);
+  EXPECT_THAT((*requests)[1].item_ids(), ElementsAre(2));
+  EXPECT_THAT(Read(joined.substr(0, joined.size() - 3)).status().message(), HasSubstr("gzip"));
+}
+
+TEST(ReadRequests, TakesParquetWithTheSameFields) {
+  using arrow::field;
+  const auto feature = arrow::struct_({field("floats", arrow::list(arrow::float64()))});
+  const auto requests =
+      Read(Parquet({field("user", arrow::utf8()), field("item_ids", arrow::list(arrow::int64())),
+                    field("weights", arrow::list(arrow::float32())), field("count", arrow::int32()),
+                    field("excludeItemIds", arrow::list(arrow::float64())),
+                    field("features", arrow::map(arrow::utf8(), feature))},
+                   R"([{"user": "a", "item_ids": [9007199254740993, -2], "weights": [0.1, 1]},
+          {"item_ids": [], "count": 5, "excludeItemIds": [9007199254740991], "features": [["hour", {"floats": [3]}]]}])"));
+  ASSERT_TRUE(requests.ok()) << requests.status();
+  ASSERT_EQ(requests->size(), 2);
+  EXPECT_THAT((*requests)[0].item_ids(), ElementsAre(9007199254740993, -2));
+  EXPECT_THAT((*requests)[0].weights(), ElementsAre(0.1F, 1));
+  EXPECT_EQ((*requests)[1].count(), 5);
+  EXPECT_THAT((*requests)[1].exclude_item_ids(), ElementsAre(9007199254740991));
+  EXPECT_THAT((*requests)[1].features().at("hour").floats(), ElementsAre(3));
+}
+
+TEST(ReadRequests, RefusesParquetThatIsNotExactHistories) {
+  const auto refusal = [](const char* name, std::shared_ptr<arrow::DataType> type, const char* rows) {
+    return std::string(Read(Parquet({arrow::field(name, std::move(type))}, rows)).status().message());
+  };
+  EXPECT_THAT(refusal("history", arrow::list(arrow::int64()), "[[[1]]]"), HasSubstr("item_ids is not among"));
+  EXPECT_THAT(refusal("item_ids", arrow::int64(), "[[1]]"), HasSubstr("row 0:"));
+  EXPECT_THAT(refusal("item_ids", arrow::list(arrow::int64()), "[[[1]], [[null]]]"), HasSubstr("row 1:"));
+  EXPECT_THAT(refusal("item_ids", arrow::list(arrow::float32()), "[[[1]]]"), HasSubstr("rounds ids"));
+  EXPECT_THAT(refusal("item_ids", arrow::list(arrow::float64()), "[[[9007199254740996]]]"),
+              HasSubstr("row 0:"));
 }
 
 TEST(ReadRequests, NamesTheFirstBadLine) {

@@ -1,0 +1,53 @@
+#include "commands/input/id_list.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+namespace genpin {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+TEST(ParseIdList, ReadsListsAsSpreadsheetsSaveThem) {
+  for (const char* text : {
+           "12\n\n -3 \n9007199254740993",
+           "12.0,,\n\"-3\",,\n,,\n9007199254740993,,\n",
+           "clip\n12\n18446744073709551613\n9007199254740993\n",
+           "views,Item ID,why\n5,12,\"spam, and\n44,55,more\"\n,,\n6,-3,5\" nails\n7,9007199254740993,\n",
+           "sep=;\nRemoved on 5 May\n\nwhy;video_id\n1,5;12\na;-3\nwhy;video_id\nb;9007199254740993",
+           "id\titem_id\n1\t12\n2\t-3\n3\t9007199254740993\n",
+       }) {
+    const absl::StatusOr<IdList> list = ParseIdList(text, "");
+    ASSERT_TRUE(list.ok()) << text << list.status();
+    EXPECT_THAT(list->ids, ElementsAre(12, -3, 9007199254740993)) << text;
+  }
+}
+
+TEST(ParseIdList, TakesAnUnusualColumnOnlyByName) {
+  EXPECT_THAT(ParseIdList("url,reports\nx,3\n", "").status().message(), HasSubstr("--id-column"));
+  EXPECT_THAT(ParseIdList("id,video_id\n1,3\n", "").status().message(), HasSubstr("--id-column"));
+  EXPECT_THAT(ParseIdList("id,clip\n1,3\n", "clip")->ids, ElementsAre(3));
+  EXPECT_FALSE(ParseIdList("id\n1\n", "clip").ok());
+}
+
+TEST(ParseIdList, NeitherSkipsNorAltersAnId) {
+  for (const auto& [text, cause] : std::vector<std::pair<std::string, std::string>>{
+           {"１２\n7\n", "line 1: "},
+           {"12x\n7\n", "line 1: \"12x\""},
+           {",12\n7,\n", "line 1: \"\""},
+           {"7\nitem_id\n8\n", "line 2: \"item_id\""},
+           {"1,234,567\n", "line 1: it has several values"},
+           {"id\n1.000\n", "line 2: \"1.000\""},
+           {"id\n1,234\n", "line 2: it has 2 cells"},
+           {"id;why\n1,23457E+18;a\n", "lost digits"},
+           {"9007199254740992.0\n", "lost digits"},
+           {"id,why\n1,\"a\nb\"\n,c\n", "line 4: \"\""},
+           {"id,why\n1,\"a\n2,b\n3,c\n", "line 2: a quote is never closed"},
+       }) {
+    EXPECT_THAT(ParseIdList(text, "").status().message(), HasSubstr(cause)) << text;
+  }
+}
+
+}  // namespace
+}  // namespace genpin

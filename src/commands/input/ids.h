@@ -1,0 +1,28 @@
+// Item ids as people write and name them.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/status/statusor.h"
+
+namespace genpin {
+
+struct Id {
+  int64_t value = 0;
+  bool wrapped = false;  // it was 2^63 or more, and became the negative id with the same bits
+};
+
+// A whole number of 64 bits, signed or not. "12.0" is 12, as far as doubles hold every integer.
+absl::StatusOr<Id> ParseId(std::string_view text);
+
+// `name` in lower case and without separators: ITEM_ID, itemId and "Item ID" are one name.
+std::string PlainName(std::string_view name);
+
+// Where `columns` has the name `wanted` or, if that is empty, the best of the usual names for ids.
+// More than one is ambiguous.
+std::vector<size_t> FindIdColumns(const std::vector<std::string>& columns, const std::string& wanted);
+
+}  // namespace genpin

@@ -1,0 +1,19 @@
+// Which columns of a Parquet table hold the items. `wanted` is the name that the user gave, or empty.
+#pragma once
+
+#include <arrow/type_fwd.h>
+
+#include <string>
+
+#include "absl/status/statusor.h"
+
+namespace genpin {
+
+// Neither passes over a likely column because of its type, nor guesses between two.
+absl::StatusOr<std::string> ChooseIdColumn(const arrow::Schema& schema, const std::string& wanted);
+absl::StatusOr<std::string> ChooseVectorColumn(const arrow::Schema& schema, const std::string& wanted);
+
+// Spark ML's vector type is a struct of type (1 if dense), size, indices and values.
+bool IsSparkVector(const arrow::DataType& type);
+
+}  // namespace genpin

@@ -1,0 +1,62 @@
+// The rows of a Parquet file, or of a directory of them.
+#pragma once
+
+#include <arrow/type_fwd.h>
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "absl/base/attributes.h"
+#include "absl/functional/function_ref.h"
+#include "absl/status/statusor.h"
+#include "base/file.h"
+
+namespace genpin {
+
+// An error in reading a part, or from a callback, gets the name of that part.
+class ParquetTable {
+ public:
+  // The names of the columns to read from a part that has this schema.
+  using Choose = absl::FunctionRef<absl::StatusOr<std::vector<std::string>>(const arrow::Schema&)>;
+  // Some rows of the chosen columns, and the number of the first among all parts' rows.
+  using Visit = absl::FunctionRef<absl::Status(size_t first, const arrow::RecordBatch&)>;
+
+  // Reads the footers alone. Refuses a table with no rows, and parts for which `choose` differs.
+  static absl::StatusOr<ParquetTable> Open(const Path& path, Choose choose);
+
+  size_t rows() const { return rows_; }
+  const std::vector<std::string>& columns() const { return columns_; }
+  // The rows of each part that has any.
+  const std::vector<size_t>& part_rows() const { return part_rows_; }
+  // False if sorting the parts by the numbers in their names, as Dask does, gives another order.
+  bool HasOneOrder() const;
+
+  absl::Status VisitFirstRow(Visit visit) const;
+  // On all cores, in bounded memory.
+  absl::Status VisitAll(Visit visit) const;
+
+ private:
+  struct Group {
+    Path file;
+    int number;
+    size_t first_row;
+    size_t rows;
+  };
+
+  absl::Status AddPart(const Path& file, Choose choose);
+  absl::Status CheckSummary(const Path& file) const;
+  // Visits the group's first `rows` rows.
+  absl::Status VisitGroup(const Group& group, size_t rows, Visit visit) const;
+
+  std::vector<std::string> columns_;
+  std::vector<Group> groups_;  // none is empty
+  std::vector<size_t> part_rows_;
+  size_t rows_ = 0;
+};
+
+// What an extension type, such as a tensor, is stored as. Any other array is returned as it is.
+const arrow::Array& StorageOf(const arrow::Array& array ABSL_ATTRIBUTE_LIFETIME_BOUND);
+const arrow::DataType& StorageOf(const arrow::DataType& type ABSL_ATTRIBUTE_LIFETIME_BOUND);
+
+}  // namespace genpin
