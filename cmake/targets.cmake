@@ -1,13 +1,16 @@
 # genpin_library(NAME DEPENDENCY...) makes the library genpin_NAME from the current directory's
-# sources, and the test program NAME_test from its *_test.cc files.
+# sources, and the test program NAME_test from its *_test.cc files. Headers named test_*.h or
+# *_test.h are for tests alone.
 function(genpin_library name)
   file(GLOB sources CONFIGURE_DEPENDS *.cc *.h)
   file(GLOB tests CONFIGURE_DEPENDS *_test.cc)
-  list(FILTER sources EXCLUDE REGEX "_test\\.cc$")
+  list(FILTER sources EXCLUDE REGEX "_test\\.(cc|h)$|/test_[^/]*\\.h$")
   add_library(genpin_${name} STATIC ${sources})
   set_target_properties(genpin_${name} PROPERTIES LINKER_LANGUAGE CXX)
   target_include_directories(genpin_${name} PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>)
   target_link_libraries(genpin_${name} PUBLIC ${ARGN})
+  file(RELATIVE_PATH module ${PROJECT_SOURCE_DIR} ${CMAKE_CURRENT_SOURCE_DIR})
+  set_property(GLOBAL APPEND PROPERTY GENPIN_MODULES ${module}=genpin_${name})
   if(tests)
     add_executable(${name}_test ${tests})
     target_link_libraries(${name}_test PRIVATE genpin_${name} GTest::gmock GTest::gtest_main)
