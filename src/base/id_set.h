@@ -1,23 +1,47 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <span>
+#include <vector>
 
 #include "absl/container/flat_hash_set.h"
 
 namespace genpin {
 
-// An immutable set of item ids, such as the takedown list.
+// An id that is in both lists is removed.
+struct IdChanges {
+  std::vector<int64_t> added;
+  std::vector<int64_t> removed;
+};
+
+// An immutable set of item ids, such as the takedown list. A set that is made from another shares most
+// of its memory.
 class IdSet {
  public:
-  explicit IdSet(std::span<const int64_t> ids) : ids_(ids.begin(), ids.end()) {}
+  explicit IdSet(std::span<const int64_t> ids = {}) : base_(std::make_shared<Ids>(ids.begin(), ids.end())) {}
 
-  bool contains(int64_t id) const { return ids_.contains(id); }
-  void Prefetch(int64_t id) const { ids_.prefetch(id); }
-  size_t size() const { return ids_.size(); }
+  bool contains(int64_t id) const {
+    return base_->contains(id) != (!flipped_.empty() && flipped_.contains(id));
+  }
+  void Prefetch(int64_t id) const { base_->prefetch(id); }
+  size_t size() const { return size_; }
+  std::vector<int64_t> Sorted() const;
+
+  // Copies the ids that have changed lately. Once they are a 64th of the set, it copies the set.
+  IdSet With(const IdChanges& changes) const;
+  // Exactly the ids that differ, in no order. Walks both sets only if they share no memory.
+  IdChanges Since(const IdSet& earlier) const;
 
  private:
-  absl::flat_hash_set<int64_t> ids_;
+  using Ids = absl::flat_hash_set<int64_t>;
+
+  template <typename Visit>
+  void ForEach(Visit visit) const;
+
+  std::shared_ptr<const Ids> base_;
+  Ids flipped_;  // the ids about which `base_` is wrong
+  size_t size_ = base_->size();
 };
 
 }  // namespace genpin

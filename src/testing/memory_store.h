@@ -60,4 +60,23 @@ class MemoryStore : public Store {
   std::map<std::string, Object, std::less<>> objects_;
 };
 
+// Calls a hook before each read and each creation, to put another party's step there.
+class HookedStore final : public MemoryStore {
+ public:
+  using MemoryStore::MemoryStore;
+
+  absl::Status Read(std::string_view key, uint64_t offset, Sink sink) override {
+    before_read(key);
+    return MemoryStore::Read(key, offset, sink);
+  }
+
+  absl::Status Create(std::string_view key, std::string_view content) override {
+    before_create(key);
+    return MemoryStore::Create(key, content);
+  }
+
+  std::function<void(std::string_view)> before_read = [](std::string_view) {};
+  std::function<void(std::string_view)> before_create = [](std::string_view) {};
+};
+
 }  // namespace genpin

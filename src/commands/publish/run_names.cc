@@ -7,6 +7,7 @@
 
 #include "absl/cleanup/cleanup.h"
 #include "absl/strings/str_format.h"
+#include "base/json.h"
 #include "base/sha256.h"
 #include "base/status.h"
 #include "commands/publish/artifacts.h"
@@ -40,8 +41,9 @@ absl::StatusOr<std::vector<pb::RunRecord>> ReadRecords(const StoreLayout& catalo
   ASSIGN_OR_RETURN(const std::vector<uint64_t> numbers, catalog.ListNumbers(prefix));
   std::vector<pb::RunRecord> records;
   for (const uint64_t number : numbers) {
-    ASSIGN_OR_RETURN(records.emplace_back(),
-                     catalog.ReadSealed<pb::RunRecord>(StoreLayout::NumberedKey(prefix, number), kRunFormat));
+    const std::string key = StoreLayout::NumberedKey(prefix, number);
+    RETURN_IF_ERROR(catalog.Unseal(key, records.emplace_back()));
+    RETURN_IF_ERROR(CheckFormat(key, records.back().format(), kRunFormat));
   }
   return records;
 }

@@ -9,6 +9,7 @@
 #include "base/status.h"
 #include "rollout/manifest/manifest.h"
 #include "rollout/operator/reservation.h"
+#include "rollout/record/takedown_log.h"
 
 namespace genpin {
 namespace {
@@ -113,6 +114,7 @@ class Bookkeeping {
 
   // The time of the store's last write, which is never ahead of its clock.
   absl::Time now() const { return now_; }
+  const Fence& marked() const { return marked_; }
 
   bool IsSpent(const StoredObject& object) const {
     const std::string& key = object.key;
@@ -120,8 +122,6 @@ class Bookkeeping {
     if (key.starts_with(kSweeps)) return now_ - object.modified > absl::FromChrono(kSweepLife);
     if (key.starts_with(StoreLayout::kFloors)) return IsSpentMarker(key);
     const uint64_t number = StoreLayout::NumberOf(key);
-    if (key.starts_with(StoreLayout::kTakedowns))
-      return number + StoreLayout::kNumbersKept <= marked_.takedowns;
     const bool about_an_id = key.starts_with(StoreLayout::kClaims) || key.starts_with(StoreLayout::kVerdicts);
     return about_an_id && number < oldest_recent_ && !floors_.contains(number);
   }
@@ -154,7 +154,9 @@ absl::Status SweepStore(const StoreLayout& catalog, Environment& environment) {
     if (bookkeeping.IsSpent(object)) RETURN_IF_ERROR(store.Delete(object.key));
   }
   RETURN_IF_ERROR(SweepArtifacts(catalog, environment, all));
-  return store.DropAbandonedUploads(StoreLayout::kRoot, bookkeeping.now() - absl::FromChrono(kAbandonedAge));
+  RETURN_IF_ERROR(
+      store.DropAbandonedUploads(StoreLayout::kRoot, bookkeeping.now() - absl::FromChrono(kAbandonedAge)));
+  return TakedownLog(catalog).Compact(bookkeeping.marked().takedowns);
 }
 
 }  // namespace genpin

@@ -4,23 +4,12 @@
 #include <gtest/gtest.h>
 
 #include "rollout/operator/reservation.h"
+#include "rollout/record/takedown_log.h"
 #include "testing/memory_store.h"
 #include "testing/sample_manifest.h"
 
 namespace genpin {
 namespace {
-
-// Calls a hook before each creation, to put another party's step there.
-class HookedStore final : public MemoryStore {
- public:
-  using MemoryStore::MemoryStore;
-  absl::Status Create(std::string_view key, std::string_view content) override {
-    before_create(key);
-    return MemoryStore::Create(key, content);
-  }
-
-  std::function<void(std::string_view)> before_create = [](std::string_view) {};
-};
 
 class Sweep : public testing::Test, protected Environment {
  protected:
@@ -128,11 +117,11 @@ TEST_F(Sweep, DeletesNoFileWhileAManifestInUseIsUnreadable) {
 TEST_F(Sweep, TheStoreStopsGrowingAndForgetsNeitherTheFenceNorTheLastId) {
   std::vector<size_t> sizes;
   for (uint64_t id = 1; id <= 200; ++id) {
-    Serve(id, *catalog.ChangeTakedowns({static_cast<int64_t>(id)}, {}));
+    Serve(id, *TakedownLog(catalog).Append({.added = {static_cast<int64_t>(id)}}, *this));
     ASSERT_TRUE(SweepStore(catalog, *this).ok());
     sizes.push_back(store.List("")->size());
   }
-  EXPECT_EQ(sizes[199], sizes[49]);
+  EXPECT_EQ(sizes[199], sizes[199 - 10 * StoreLayout::kNumbersKept]);  // as long after a checkpoint
   EXPECT_EQ(catalog.ReadFence()->floor.id, 200);
   EXPECT_EQ(catalog.ReadTakedowns(catalog.ReadFence()->takedowns)->size(), 200);
   EXPECT_EQ(Claim(0).id, 201);

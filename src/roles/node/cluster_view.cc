@@ -89,8 +89,10 @@ void ClusterView::ApplyTakedowns(uint64_t version, std::shared_ptr<const IdSet> 
   const std::scoped_lock lock(mutex_);
   taken_down_ = std::move(ids);
   permit_->Applied(version);
+  // Under a stream of takedowns, every new round would name a list that is still to be read.
+  for (const Round& round : std::exchange(waiting_rounds_, {})) Finish(round);
   Publish();
-  wakeups_.heartbeat.Notify();  // its last round was waiting for this
+  wakeups_.heartbeat.Notify();
 }
 
 ClusterView::Snapshot ClusterView::Read() const {
@@ -151,17 +153,21 @@ absl::Status ClusterView::Join(const pb::ClusterConfig& config, std::string_view
 }
 
 void ClusterView::Finish(const Round& round) {
-  if (permit_) permit_->Finish(round, BootClock::now());
+  const Instant now = BootClock::now();
+  if (!permit_ || permit_->Finish(round, now)) return;
+  std::erase_if(waiting_rounds_, [&](const Round& old) { return old.began + PermitLife(*config_) <= now; });
+  // After a gap, etcd's word does not count, and must not come to count because of a later round.
+  if (round.store || permit_->Held(now)) waiting_rounds_.push_back(round);
 }
 
 void ClusterView::Learn(const Fence& fence) {
   if (fence_.Covers(fence)) return;
+  if (fence.takedowns > fence_.takedowns) takedowns_heard_.Notify();
   fence_.Raise(fence);
   ids_.HearFloor(fence_.floor.id);
   ListReplicas();
   wakeups_.heartbeat.Notify();
   wakeups_.keeper.Notify();
-  if (gateway_) wakeups_.store_reader.Notify();
 }
 
 void ClusterView::ListReplicas() {

@@ -50,7 +50,10 @@ class ClusterView {
   // etcd has just answered, and holds a record and a leader.
   void HearPlanner();
   void HearMembers(const std::vector<Etcd::Entry>& changes);
+  // Also grants the permits of the rounds that were waiting for this version or an earlier one.
   void ApplyTakedowns(uint64_t version, std::shared_ptr<const IdSet> ids);
+  // Notified when the fence names a newer takedown list.
+  Wakeup& takedowns_heard() { return takedowns_heard_; }
 
   Snapshot Read() const;
   // Where the generation's files may be fetched now, other than from the peers in `failed`.
@@ -69,10 +72,12 @@ class ClusterView {
   const std::string remembered_cluster_;
   Serving& serving_;
   Wakeups& wakeups_;
+  Wakeup takedowns_heard_;
 
   mutable std::mutex mutex_;
   std::optional<pb::ClusterConfig> config_;
-  std::optional<Permit> permit_;  // gateways that have joined
+  std::optional<Permit> permit_;       // gateways that have joined
+  std::vector<Round> waiting_rounds_;  // recent ones that have earned no permit
   Fence fence_;
   RolloutIds ids_;
   GenerationKey staged_;

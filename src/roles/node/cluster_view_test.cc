@@ -74,6 +74,16 @@ TEST_F(ClusterViewTest, APinCarriesTheTakedownsThatItsPermitRead) {
   EXPECT_TRUE(serving_.PinFloor()->taken_down->contains(42));
 }
 
+TEST_F(ClusterViewTest, AGatewayThatIsAlwaysOneTakedownBehindKeepsAPermit) {
+  const Instant first = BootClock::now();
+  ASSERT_TRUE(FromStore(5, first, 1).ok());
+  for (uint64_t version = 1; version < 4; ++version) {
+    ASSERT_TRUE(FromStore(5, first + version * 1ms, version + 1).ok());
+    view_.ApplyTakedowns(version, nullptr);
+    EXPECT_EQ(serving_.Get(&Serving::Terms::permit_expiry), first + (version - 1) * 1ms + 1h);
+  }
+}
+
 TEST_F(ClusterViewTest, LearnsNothingFromAnotherCluster) {
   config_.set_cluster_id("theirs");
   EXPECT_THAT(FromEtcd(5).message(), HasSubstr("theirs"));

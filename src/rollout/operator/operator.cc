@@ -10,6 +10,7 @@
 #include "rollout/record/cluster_state.h"
 #include "rollout/record/keys.h"
 #include "rollout/record/status_view.h"
+#include "rollout/record/takedown_log.h"
 
 namespace genpin {
 namespace {
@@ -291,17 +292,19 @@ absl::StatusOr<uint64_t> Operator::AcceptCost() {
 }
 
 absl::Status Operator::PutInForce(uint64_t takedowns) {
-  return Update([&](pb::Record& record) {
-           CatchUp(record, {.takedowns = takedowns});
-           return absl::OkStatus();
-         })
-      .status();
+  const absl::StatusOr<pb::Record> updated = Update([&](pb::Record& record) {
+    // In a burst, one write does for all the versions below it.
+    if (record.takedowns() >= takedowns) return absl::AlreadyExistsError("the list is in force");
+    CatchUp(record, {.takedowns = takedowns});
+    return absl::OkStatus();
+  });
+  return absl::IsAlreadyExists(updated.status()) ? absl::OkStatus() : updated.status();
 }
 
 absl::StatusOr<uint64_t> Operator::ChangeTakedowns(const std::vector<int64_t>& add,
                                                    const std::vector<int64_t>& remove) {
   RETURN_IF_ERROR(ReadConfig().status());
-  ASSIGN_OR_RETURN(const uint64_t version, catalog().ChangeTakedowns(add, remove));
+  ASSIGN_OR_RETURN(const uint64_t version, TakedownLog(catalog()).Append({add, remove}, *environment_));
   RETURN_IF_ERROR(
       Annotate(PutInForce(version), "the list is stored but may not be in force; run this again"));
   return version;

@@ -59,7 +59,7 @@ class Operator {
   absl::StatusOr<uint64_t> Abort();
   absl::StatusOr<uint64_t> AcceptCost();
 
-  // Stores a new list and puts it in force. Returns its version.
+  // Stores a change to the list and puts it in force. Returns its version.
   absl::StatusOr<uint64_t> ChangeTakedowns(const std::vector<int64_t>& add,
                                            const std::vector<int64_t>& remove);
   // Returns once no gateway can answer with an older list.

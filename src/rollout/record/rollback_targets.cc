@@ -3,6 +3,7 @@
 #include <ranges>
 #include <set>
 
+#include "base/status.h"
 #include "rollout/manifest/manifest.h"
 
 namespace genpin {

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "absl/container/flat_hash_set.h"
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_format.h"
 #include "absl/strings/str_split.h"
@@ -10,6 +9,7 @@
 #include "base/sha256.h"
 #include "base/status.h"
 #include "rollout/manifest/manifest.h"
+#include "rollout/record/takedown_log.h"
 
 namespace genpin {
 namespace {
@@ -194,25 +194,8 @@ absl::Status StoreLayout::Unseal(std::string_view key, google::protobuf::Message
 }
 
 absl::StatusOr<std::vector<int64_t>> StoreLayout::ReadTakedowns(uint64_t version) const {
-  if (version == 0) return std::vector<int64_t>();
-  ASSIGN_OR_RETURN(const auto list,
-                   ReadSealed<pb::TakedownList>(NumberedKey(kTakedowns, version), kControlFormat));
-  return std::vector<int64_t>(list.item_ids().begin(), list.item_ids().end());
-}
-
-absl::StatusOr<uint64_t> StoreLayout::ChangeTakedowns(const std::vector<int64_t>& add,
-                                                      const std::vector<int64_t>& remove) const {
-  const absl::flat_hash_set<int64_t> removed(remove.begin(), remove.end());
-  return Append(kTakedowns, [&](uint64_t version) -> absl::StatusOr<std::string> {
-    ASSIGN_OR_RETURN(std::vector<int64_t> ids, ReadTakedowns(version - 1));
-    ids.insert(ids.end(), add.begin(), add.end());
-    std::erase_if(ids, [&](int64_t id) { return removed.contains(id); });
-    std::ranges::sort(ids);
-    pb::TakedownList list;
-    list.set_format(kControlFormat);
-    list.mutable_item_ids()->Assign(ids.begin(), std::unique(ids.begin(), ids.end()));
-    return Seal(list);
-  });
+  ASSIGN_OR_RETURN(const Takedowns list, TakedownLog(*this).Read(version));
+  return list.ids->Sorted();
 }
 
 }  // namespace genpin

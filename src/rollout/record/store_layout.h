@@ -5,7 +5,7 @@
 //   claims/ID                           a Claim: ids are never reused
 //   verdicts/ID                         "cleared" to commit, or "dead": whichever came first
 //   floors/ID-TAKEDOWNS-MANIFEST        markers; the name says all, so a listing is a reading
-//   takedowns/VERSION                   a checksum line, then a whole TakedownList
+//   takedowns/, takedown-checkpoints/   a sealed TakedownEntry for each version; see takedown_log.h
 //   runs/SHA256_OF_NAME/NUMBER          a sealed RunRecord
 //   reservations/, sweeps/              see reservation.h
 #pragma once
@@ -18,8 +18,6 @@
 
 #include "absl/functional/function_ref.h"
 #include "absl/status/statusor.h"
-#include "base/json.h"
-#include "base/status.h"
 #include "genpin/internal/control.pb.h"
 #include "genpin/internal/manifest.pb.h"
 #include "io/store/store.h"
@@ -39,6 +37,7 @@ class StoreLayout {
   static constexpr char kVerdicts[] = "default/verdicts/";
   static constexpr char kFloors[] = "default/floors/";
   static constexpr char kTakedowns[] = "default/takedowns/";
+  static constexpr char kTakedownCheckpoints[] = "default/takedown-checkpoints/";
   static constexpr char kRuns[] = "default/runs/";
   // Clean-up leaves at least this many of the highest claims and takedown lists.
   static constexpr uint64_t kNumbersKept = 16;
@@ -85,29 +84,18 @@ class StoreLayout {
   // cluster has a marker for floor 0.
   absl::StatusOr<Fence> ReadFence() const;
 
-  // Ascending ids. Version 0 is the empty list. Each version is whole, and replaces all before it.
+  // TakedownLog::Read from nothing, as ascending ids.
   absl::StatusOr<std::vector<int64_t>> ReadTakedowns(uint64_t version) const;
-  // Stores the newest list with these changes, and returns its version.
-  absl::StatusOr<uint64_t> ChangeTakedowns(const std::vector<int64_t>& add,
-                                           const std::vector<int64_t>& remove) const;
 
   // Creates `content(number)` under the next number of `prefix`, and returns that number.
   absl::StatusOr<uint64_t> Append(std::string_view prefix,
                                   absl::FunctionRef<absl::StatusOr<std::string>(uint64_t)> content) const;
 
-  // A sealed object is a checksum line and then a binary message, which has a `format`.
+  // A sealed object is a checksum line and then a binary message.
   static std::string Seal(const google::protobuf::Message& message);
-  template <typename Message>
-  absl::StatusOr<Message> ReadSealed(std::string_view key, uint32_t format) const {
-    Message message;
-    RETURN_IF_ERROR(Unseal(key, message));
-    RETURN_IF_ERROR(CheckFormat(key, message.format(), format));
-    return message;
-  }
-
- private:
   absl::Status Unseal(std::string_view key, google::protobuf::Message& message) const;
 
+ private:
   Store* store_;
 };
 

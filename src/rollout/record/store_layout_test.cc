@@ -9,7 +9,6 @@
 namespace genpin {
 namespace {
 
-using testing::ElementsAre;
 using testing::HasSubstr;
 
 class CatalogTest : public testing::Test {
@@ -42,23 +41,6 @@ TEST_F(CatalogTest, TheFirstVerdictStands) {
   EXPECT_EQ(*catalog.GiveVerdict(1, Verdict::kCleared), Verdict::kDead);
   EXPECT_EQ(*catalog.GiveVerdict(2, Verdict::kCleared), Verdict::kCleared);
   EXPECT_EQ(*catalog.GiveVerdict(2, Verdict::kDead), Verdict::kCleared);
-}
-
-TEST_F(CatalogTest, EachTakedownListIsWhole) {
-  EXPECT_EQ(*catalog.ChangeTakedowns({5, INT64_MIN, 5, 0}, {}), 1);
-  EXPECT_EQ(*catalog.ChangeTakedowns({INT64_MAX}, {5, 77}), 2);
-  EXPECT_THAT(*catalog.ReadTakedowns(1), ElementsAre(INT64_MIN, 0, 5));
-  EXPECT_THAT(*catalog.ReadTakedowns(2), ElementsAre(INT64_MIN, 0, INT64_MAX));
-}
-
-TEST_F(CatalogTest, ADamagedTakedownListIsNeitherReadNorBuiltOn) {
-  const std::string key =
-      StoreLayout::NumberedKey(StoreLayout::kTakedowns, *catalog.ChangeTakedowns({5}, {}));
-  std::string bytes = *store.Get(key);
-  bytes.back() ^= 1;
-  Overwrite(key, bytes);
-  EXPECT_TRUE(absl::IsDataLoss(catalog.ReadTakedowns(1).status()));
-  EXPECT_TRUE(absl::IsDataLoss(catalog.ChangeTakedowns({6}, {}).status()));
 }
 
 TEST_F(CatalogTest, PublishingAgainRepairsADamagedManifest) {

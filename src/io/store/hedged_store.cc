@@ -1,0 +1,41 @@
+#include "io/store/hedged_store.h"
+
+#include <mutex>
+
+namespace genpin {
+namespace {
+
+constexpr int kMostRequests = 3;
+
+}  // namespace
+
+template <typename Request>
+std::invoke_result_t<Request> HedgedStore::Hedge(Request request) {
+  struct Race {
+    std::once_flag won;
+    std::promise<std::invoke_result_t<Request>> answer;
+  };
+  const auto race = std::make_shared<Race>();
+  auto answer = race->answer.get_future();
+  for (int sent = 0; sent < kMostRequests; ++sent) {
+    if (answer.wait_for(sent * delay_) == std::future_status::ready) break;
+    const absl::MutexLock lock(mutex_);
+    requests_.remove_if(
+        [](const auto& other) { return other.wait_for(Duration()) == std::future_status::ready; });
+    requests_.push_back(std::async(std::launch::async, [race, request] {
+      auto result = request();
+      std::call_once(race->won, [&] { race->answer.set_value(std::move(result)); });
+    }));
+  }
+  return answer.get();
+}
+
+absl::StatusOr<std::string> HedgedStore::Get(std::string_view key) {
+  return Hedge([&store = store_, key = std::string(key)] { return store.Get(key); });
+}
+
+absl::StatusOr<std::vector<StoredObject>> HedgedStore::List(std::string_view prefix) {
+  return Hedge([&store = store_, prefix = std::string(prefix)] { return store.List(prefix); });
+}
+
+}  // namespace genpin
