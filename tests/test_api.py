@@ -35,6 +35,12 @@ def test_load_records_right_answers_from_both_gateways(served, exports, flags):
     check_load(served, load).require_pass()
 
 
+def test_load_gives_requests_its_timeout(served, exports):
+    load = served.start_load(exports[0], 100, 1, "--timeout-ms", 900)
+    load.summary()
+    assert {json.loads(line)["request"]["timeout_ms"] for line in load.record.open()} == {900}
+
+
 def test_load_refuses_a_bad_record_path_before_it_runs(served, exports, tmp_path):
     traffic = ["--requests", exports[0].requests, "--rate", 1, "--seconds", 10_000]
     result = served.run("load", *traffic, "--record", tmp_path / "absent" / "record", check=False)

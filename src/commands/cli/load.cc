@@ -18,6 +18,7 @@ struct LoadFlags {
   Flags<ClientTarget> target;
   LoadOptions options;
   Path requests;
+  uint32_t timeout_ms = 0;
   bool unary = false;
   bool http = false;
   bool json = false;
@@ -39,7 +40,10 @@ absl::Status Print(const pb::LoadSummary& summary, bool as_json) {
 
 absl::Status Load(LoadFlags& flags) {
   ASSIGN_OR_RETURN(const ClientTarget target, flags.target());
-  ASSIGN_OR_RETURN(const auto requests, ReadRequests(flags.requests));
+  ASSIGN_OR_RETURN(auto requests, ReadRequests(flags.requests));
+  if (flags.timeout_ms != 0) {
+    for (v1::CandidatesRequest& request : requests) request.set_timeout_ms(flags.timeout_ms);
+  }
   LoadOptions& options = flags.options;
   options.gateways = flags.http ? target.http : target.grpc;
   options.security = target.security;
@@ -64,6 +68,9 @@ void AddLoad(CLI::App& app) {
       ->check(CLI::PositiveNumber);
   command.add_option("--warmup", options.warmup_seconds, "Seconds of traffic before the run, not counted")
       ->check(CLI::NonNegativeNumber);
+  command
+      .add_option("--timeout-ms", flags->timeout_ms, "Every request's deadline, in place of its own or 1000")
+      ->check(CLI::Range(1, 1000));
   CLI::Option* unary =
       command.add_flag("--unary", flags->unary, "Make unary gRPC calls instead of streaming");
   command.add_flag("--http", flags->http, "Post JSON instead of streaming")->excludes(unary);

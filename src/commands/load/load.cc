@@ -138,15 +138,18 @@ absl::StatusOr<pb::LoadSummary> RunLoad(const LoadOptions& options,
 std::string Describe(const pb::LoadSummary& summary) {
   std::string text = absl::StrFormat(
       "sent %d: %d complete (%d of them late), %d partial, %d refused\n"
-      "latency in ms: p50 %.2f, p99 %.2f, p99.9 %.2f, max %.2f; p99 of the worst 10 s %.2f\n"
+      "latency in ms: p50 %.2f, p99 %.2f, p99.9 %.2f, max %.2f; p99 of the worst 10 s %.2f, and 1 s %.2f\n"
       "generator: %.1f us of CPU a request, at most %.1f ms behind its schedule\n",
       summary.sent(), summary.complete(), summary.late(), summary.partial(), summary.refused(),
       summary.p50_ms(), summary.p99_ms(), summary.p999_ms(), summary.max_ms(), summary.worst_window_p99_ms(),
-      summary.generator_cpu_us(), summary.generator_max_lag_ms());
+      summary.worst_second_p99_ms(), summary.generator_cpu_us(), summary.generator_max_lag_ms());
   for (const auto& [code, count] : std::map(summary.refusals().begin(), summary.refusals().end())) {
     absl::StrAppend(&text, "refused with ", code, ": ", count, "\n");
   }
-  if (summary.refused() > 0) absl::StrAppend(&text, "first refusal: ", summary.first_refusal(), "\n");
+  if (summary.refused() > 0) {
+    absl::StrAppendFormat(&text, "p99 of refusals %.2f ms; the first: %s\n", summary.refusal_p99_ms(),
+                          summary.first_refusal());
+  }
   return text + (summary.sustained() ? "sustained\n" : "not sustained\n");
 }
 

@@ -43,6 +43,18 @@ TEST(Tally, OnePercentOfAWindowMayBeLate) {
   EXPECT_NEAR(straddling.p99_ms(), 5, 0.05);
 }
 
+TEST(Tally, GivesTheWorstSecondAndTheTimeOfRefusals) {
+  const pb::LoadSummary summary = Minute([](int index, Event& event) {
+    if (index == 150 || index == 151) event.received_ns += 95 * kMs;
+    if (index < 5000) return;
+    event.code = 8;
+    event.received_ns += 15 * kMs;
+  });
+  EXPECT_NEAR(summary.worst_second_p99_ms(), 100, 1);
+  EXPECT_NEAR(summary.worst_window_p99_ms(), 5, 0.05);
+  EXPECT_NEAR(summary.refusal_p99_ms(), 20, 0.2);
+}
+
 TEST(Tally, OneInAThousandMayBeIncomplete) {
   EXPECT_TRUE(Minute([](int index, Event& event) { event.partial = index % 1000 == 0; }).sustained());
   const pb::LoadSummary summary = Minute([](int index, Event& event) {

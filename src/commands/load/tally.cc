@@ -54,12 +54,13 @@ void Tally::Add(const Event& event) {
   if (second >= seconds_.size()) seconds_.resize(second + 1);
   Period& period = seconds_[second];
   ++period.sent;
+  const int64_t latency_ns = event.received_ns - event.sent_ns;
+  hdr_record_value((event.code == 0 ? period : refusals_).latency_us.get(),
+                   std::clamp<int64_t>(latency_ns / 1000, 1, kLongestUs));
   if (event.code != 0) {
     ++by_code_[event.code < by_code_.size() ? event.code : static_cast<size_t>(absl::StatusCode::kUnknown)];
     return;
   }
-  const int64_t latency_ns = event.received_ns - event.sent_ns;
-  hdr_record_value(period.latency_us.get(), std::clamp<int64_t>(latency_ns / 1000, 1, kLongestUs));
   if (event.partial != 0) {
     ++period.partial;
   } else {
@@ -87,6 +88,7 @@ pb::LoadSummary Tally::Summary() const {
   summary.set_p99_ms(all.PercentileMs(99));
   summary.set_p999_ms(all.PercentileMs(99.9));
   summary.set_max_ms(all.PercentileMs(100));
+  summary.set_refusal_p99_ms(refusals_.PercentileMs(99));
   for (size_t code = 0; code < by_code_.size(); ++code) {
     if (by_code_[code] == 0) continue;
     (*summary.mutable_refusals())[absl::StatusCodeToString(static_cast<absl::StatusCode>(code))] =
@@ -96,6 +98,8 @@ pb::LoadSummary Tally::Summary() const {
   bool sustained = all.sent > 0 && all.complete * 1000 >= all.sent * 999;
   for (size_t second = 0; second < seconds_.size(); ++second) {
     *summary.add_seconds() = seconds_[second].Report(second);
+    summary.set_worst_second_p99_ms(
+        std::max(summary.worst_second_p99_ms(), seconds_[second].PercentileMs(99)));
     const Period window = Sum(second, kWindowSeconds);
     if (second % kWindowSeconds == 0) *summary.add_windows() = window.Report(second);
     // A run shorter than a window counts as one.

@@ -40,6 +40,7 @@ class Tally {
 
   int64_t start_ns_;
   std::vector<Period> seconds_;
+  Period refusals_;  // only for their times
   std::array<uint64_t, 17> by_code_{};
 };
 
