@@ -28,11 +28,14 @@ class Echo final : public rpc::ServerCall {
 void Receive(std::string_view bytes) {
   rpc::Site site{.methods = {{"/s/Echo", [] { return std::make_shared<Echo>(); }}}};
   const auto wakeups = std::make_shared<rpc::Wakeups>([] {});
+  const auto budget = net::Budget::Make({});
   {
+    net::Turns turns;
     boost::asio::io_context io;
     const Feed feed;
     const auto connection = std::make_shared<rpc::ServerConnection>(
-        net::Socket(io, boost::asio::ip::tcp::v4(), feed.far_end()), site, wakeups, 1, [] {});
+        net::Socket(io, boost::asio::ip::tcp::v4(), feed.far_end()), budget->Open([](const auto&) {}), site,
+        wakeups, turns, 1, [] {});
     connection->Serve();
     feed.Send(bytes, [&] {
       io.poll();
@@ -40,8 +43,8 @@ void Receive(std::string_view bytes) {
     });
     io.run();
   }
-  CHECK_EQ(site.calls.load(), 0U);
-  CHECK_EQ(site.buffered_bytes.load(), 0U);
+  CHECK_EQ(budget->connections(), 0U);
+  CHECK_EQ(budget->bytes(), 0U);
 }
 
 // Both take under 127 bytes.

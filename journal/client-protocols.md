@@ -103,8 +103,3 @@ Our client retries `INTERNAL` elsewhere, which would not help.
   no refusal. So these runs give CPU figures, and no sustained rate.
 - That a sample could be drawn with a fixed probability. A run that is stopped early then has too few. Each request
   now draws a ticket before it is sent, and the lowest tickets stay.
-
-## Still open
-
-A connection is served by one thread, so a single connection carries at most what one core can parse and write. When
-that thread is short of CPU, requests wait in the socket, where the gateway cannot see their age or refuse them early.

@@ -12,12 +12,11 @@ namespace {
 namespace asio = boost::asio;
 using boost::system::error_code;
 
-constexpr size_t kReadBytes = 64 << 10;
 constexpr size_t kWriteBytes = 256 << 10;
 // A stream's window covers 200,000 answers a second over a round trip of 8 ms.
 constexpr uint32_t kStreamWindow = 4 << 20;
 constexpr int32_t kConnectionWindow = 32 << 20;
-constexpr uint32_t kMaxStreams = 16'384;
+constexpr uint32_t kMaxHeaderListBytes = 16 << 10;  // as in gRPC's libraries
 // Callers keep their own deadlines. This only frees the streams, so it can be coarse.
 constexpr std::chrono::seconds kSweepInterval(1);
 
@@ -25,7 +24,9 @@ std::string_view Text(const uint8_t* data, size_t size) {
   return {reinterpret_cast<const char*>(data), size};
 }
 
-const nghttp2_option* Options() {
+}  // namespace
+
+const nghttp2_option* Connection::Options() {
   static const nghttp2_option* const kOptions = [] {
     nghttp2_option* options = nullptr;
     CHECK_EQ(nghttp2_option_new(&options), 0);
@@ -38,13 +39,11 @@ const nghttp2_option* Options() {
   return kOptions;
 }
 
-}  // namespace
-
 nghttp2_nv Header(std::string_view name, std::string_view value) {
   const auto bytes = [](std::string_view text) {
     return reinterpret_cast<uint8_t*>(const_cast<char*>(text.data()));
   };
-  return {bytes(name), bytes(value), name.size(), value.size(), NGHTTP2_NV_FLAG_NONE};
+  return {bytes(name), bytes(value), name.size(), value.size(), NGHTTP2_NV_FLAG_NO_COPY_NAME};
 }
 
 bool EndsStream(const nghttp2_frame& frame) {
@@ -65,7 +64,7 @@ size_t Outgoing::MoveTo(std::span<uint8_t> buffer) {
 Connection::Connection(Side side, net::Socket socket, TlsContext tls)
     : side_(side),
       tls_context_(std::move(tls)),
-      socket_(std::move(socket)),
+      socket_(std::move(socket), /*stamped=*/side == Side::kServer),
       liveness_(socket_.get_executor()),
       sweep_(socket_.get_executor()) {
   if (tls_context_) tls_.emplace(socket_, *tls_context_);
@@ -75,6 +74,7 @@ Connection::Connection(Side side, net::Socket socket, TlsContext tls)
   session_.reset(session);
   const nghttp2_settings_entry settings[] = {{NGHTTP2_SETTINGS_ENABLE_PUSH, 0},
                                              {NGHTTP2_SETTINGS_MAX_CONCURRENT_STREAMS, kMaxStreams},
+                                             {NGHTTP2_SETTINGS_MAX_HEADER_LIST_SIZE, kMaxHeaderListBytes},
                                              {NGHTTP2_SETTINGS_INITIAL_WINDOW_SIZE, kStreamWindow}};
   nghttp2_submit_settings(session, NGHTTP2_FLAG_NONE, settings, std::size(settings));
   nghttp2_session_set_local_window_size(session, NGHTTP2_FLAG_NONE, 0, kConnectionWindow);
@@ -84,12 +84,16 @@ nghttp2_session_callbacks* Connection::Callbacks() {
   static nghttp2_session_callbacks* const kCallbacks = [] {
     nghttp2_session_callbacks* all = nullptr;
     CHECK_EQ(nghttp2_session_callbacks_new(&all), 0);
+    nghttp2_session_callbacks_set_on_begin_headers_callback(
+        all, [](nghttp2_session*, const nghttp2_frame*, void* self) {
+          static_cast<Connection*>(self)->header_bytes_ = 0;
+          return 0;
+        });
     nghttp2_session_callbacks_set_on_header_callback(
         all, [](nghttp2_session*, const nghttp2_frame* frame, const uint8_t* name, size_t name_size,
                 const uint8_t* value, size_t value_size, uint8_t, void* self) {
-          static_cast<Connection*>(self)->OnHeader(frame->hd.stream_id, Text(name, name_size),
-                                                   Text(value, value_size));
-          return 0;
+          return static_cast<Connection*>(self)->TakeHeader(frame->hd.stream_id, Text(name, name_size),
+                                                            Text(value, value_size));
         });
     nghttp2_session_callbacks_set_on_data_chunk_recv_callback(
         all,
@@ -120,6 +124,28 @@ nghttp2_session_callbacks* Connection::Callbacks() {
   return kCallbacks;
 }
 
+int Connection::TakeHeader(int32_t stream, std::string_view name, std::string_view value) {
+  header_bytes_ += name.size() + value.size() + 32;  // as HTTP/2 counts
+  if (header_bytes_ <= kMaxHeaderListBytes) {
+    OnHeader(stream, name, value);
+    return 0;
+  }
+  nghttp2_submit_rst_stream(session(), NGHTTP2_FLAG_NONE, stream, NGHTTP2_ENHANCE_YOUR_CALM);
+  OnHeadersTooLong();
+  return NGHTTP2_ERR_TEMPORAL_CALLBACK_FAILURE;
+}
+
+// A server has many connections. TLS gives one record at a time.
+size_t Connection::ReadBytes() const {
+  if (tls_) return 16 << 10;
+  return side_ == Side::kServer ? 32 << 10 : 64 << 10;
+}
+
+size_t Connection::OutputBytes() const {
+  constexpr size_t kFrameBytes = 256;
+  return output_.capacity() + (nghttp2_session_get_outbound_queue_size(session()) * kFrameBytes);
+}
+
 const nghttp2_data_provider2* Connection::Body() {
   static constexpr nghttp2_data_provider2 kBody{
       .read_callback = [](nghttp2_session*, int32_t stream, uint8_t* buffer, size_t size, uint32_t* flags,
@@ -134,7 +160,10 @@ void Connection::WatchLiveness(std::chrono::seconds interval) {
   liveness_.async_wait([this, self = shared_from_this(), interval](error_code) {
     if (closed_) return;
     if (++silent_intervals_ > 3) return Close(absl::UnavailableError("the other end has fallen silent"));
-    if (!writing_) output_.shrink_to_fit();
+    if (!writing_) {
+      output_.shrink_to_fit();
+      OnTransfer();
+    }
     if (silent_intervals_ == 2) {
       nghttp2_submit_ping(session(), NGHTTP2_FLAG_NONE, nullptr);
       Flush();
@@ -181,7 +210,7 @@ void Connection::Start() {
 }
 
 void Connection::OnConnected() {
-  input_ = std::make_unique_for_overwrite<uint8_t[]>(kReadBytes);
+  input_ = std::make_unique_for_overwrite<uint8_t[]>(ReadBytes());
   Read();
   Write();
 }
@@ -196,10 +225,12 @@ void Connection::Read() {
       return Close(
           absl::UnavailableError(absl::StrCat("not HTTP/2: ", nghttp2_strerror(static_cast<int>(result)))));
     }
+    OnTransfer();
+    if (closed_) return;
     Flush();
     Read();
   };
-  const auto buffer = asio::buffer(input_.get(), kReadBytes);
+  const auto buffer = asio::buffer(input_.get(), ReadBytes());
   if (tls_) return tls_->async_read_some(buffer, std::move(on_read));
   socket_.async_read_some(buffer, std::move(on_read));
 }
@@ -219,13 +250,15 @@ void Connection::Write() {
     if (size == 0) break;
     output_.append(Text(data, size));
   }
+  OnTransfer();
+  if (closed_) return;
   if (output_.empty()) {
     writing_ = false;
     if (nghttp2_session_want_read(session()) != 0) return;
     if (side_ == Side::kClient) return Close(absl::UnavailableError("the connection was closed"));
     // Closing with input unread would reset the connection and lose answers, so the client closes.
     error_code ignored;
-    std::ignore = socket_.shutdown(net::Socket::shutdown_send, ignored);
+    std::ignore = socket().shutdown(net::Socket::shutdown_send, ignored);
     return;
   }
   auto on_written = [this, self = shared_from_this()](error_code error, size_t) {
@@ -241,7 +274,7 @@ void Connection::Write() {
 void Connection::Close(const absl::Status& why) {
   if (std::exchange(closed_, true)) return;
   error_code ignored;
-  std::ignore = socket_.close(ignored);
+  std::ignore = socket().close(ignored);
   liveness_.cancel();
   sweep_.cancel();
   OnClosed(why);

@@ -13,12 +13,12 @@
 #include "absl/container/flat_hash_map.h"
 #include "absl/status/status.h"
 #include "base/clock.h"
-#include "io/net/socket.h"
+#include "io/net/stamped_socket.h"
 #include "io/tls/asio.h"
 
 namespace genpin::rpc {
 
-// A header for nghttp2, which copies it on submission.
+// A header for nghttp2, which copies its value on submission. `name` is a literal, in lower case.
 nghttp2_nv Header(std::string_view name, std::string_view value);
 
 bool EndsStream(const nghttp2_frame& frame);
@@ -46,6 +46,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
  protected:
   enum class Side : uint8_t { kClient, kServer };
 
+  static constexpr uint32_t kMaxStreams = 16'384;
+
   Connection(Side side, net::Socket socket, TlsContext tls);
 
   // Closes the connection after three silent intervals, in which it pings.
@@ -63,11 +65,17 @@ class Connection : public std::enable_shared_from_this<Connection> {
   nghttp2_session* session() const { return session_.get(); }
   // Draws a stream's bytes from OnWritable.
   static const nghttp2_data_provider2* Body();
-  net::Socket& socket() { return socket_; }
-  boost::asio::ssl::stream<net::Socket&>* tls() { return tls_ ? &*tls_ : nullptr; }
+  net::Socket& socket() { return socket_.socket(); }
+  // On a server, when the input that is being handled reached the machine.
+  Instant arrived() const { return socket_.arrived(); }
+  // The memory that frames take on their way to the socket.
+  size_t OutputBytes() const;
+  boost::asio::ssl::stream<net::StampedSocket&>* tls() { return tls_ ? &*tls_ : nullptr; }
   bool closed() const { return closed_; }
 
   virtual void OnHeader(int32_t stream, std::string_view name, std::string_view value) = 0;
+  // The stream is reset, and the rest of its headers are skipped.
+  virtual void OnHeadersTooLong() {}
   // The receiver reopens the stream's window, with nghttp2_session_consume_stream.
   virtual void OnData(int32_t stream, std::string_view bytes) = 0;
   virtual void OnFrameReceived(const nghttp2_frame& /*frame*/) {}
@@ -75,11 +83,16 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // As nghttp2_data_source_read_callback2.
   virtual nghttp2_ssize OnWritable(int32_t stream, std::span<uint8_t> buffer, uint32_t& flags) = 0;
   virtual void OnStreamClosed(int32_t stream, uint32_t error_code) = 0;
+  // After each read and each write, outside nghttp2's callbacks.
+  virtual void OnTransfer() {}
   // The last of these to be called. The streams that are still open end with it.
   virtual void OnClosed(const absl::Status& why) = 0;
 
  private:
+  static const nghttp2_option* Options();
   static nghttp2_session_callbacks* Callbacks();
+  size_t ReadBytes() const;
+  int TakeHeader(int32_t stream, std::string_view name, std::string_view value);
   void OnConnected();
   void Read();
   void Write();
@@ -87,14 +100,15 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   const Side side_;
   const TlsContext tls_context_;
-  net::Socket socket_;
-  std::optional<boost::asio::ssl::stream<net::Socket&>> tls_;
+  net::StampedSocket socket_;
+  std::optional<boost::asio::ssl::stream<net::StampedSocket&>> tls_;
   boost::asio::steady_timer liveness_;
   boost::asio::steady_timer sweep_;
   absl::flat_hash_map<int32_t, Instant> deadlines_;  // of open streams
   std::unique_ptr<nghttp2_session, void (*)(nghttp2_session*)> session_{nullptr, nghttp2_session_del};
   std::unique_ptr<uint8_t[]> input_;
   std::string output_;
+  size_t header_bytes_ = 0;  // of the list that is arriving
   int silent_intervals_ = 0;
   bool writing_ = true;  // a write is due or under way, or the handshake is
   bool sweeping_ = false;

@@ -4,6 +4,7 @@
 #include <nghttp2/nghttp2.h>
 #include <zlib.h>
 
+#include <algorithm>
 #include <boost/endian/conversion.hpp>
 #include <charconv>
 
@@ -16,7 +17,7 @@ namespace genpin::rpc {
 namespace {
 
 constexpr size_t kPrefixBytes = 5;  // a compression flag, and a big-endian length
-constexpr size_t kKeptBytes = 4096;
+constexpr size_t kKeptBytes = 1024;
 
 absl::Status TooLarge() {
   return absl::ResourceExhaustedError("a message is over 4 MiB; send several smaller ones");
@@ -30,7 +31,7 @@ absl::Status Inflate(std::string_view compressed, std::string& out) {
   const absl::Cleanup end = [&stream] { inflateEnd(&stream); };
   int result = Z_OK;
   while (result == Z_OK && stream.total_out <= kMaxMessageBytes) {
-    out.resize((2 * stream.total_out) + 4096);
+    out.resize(std::min((2 * stream.total_out) + 4096, kMaxMessageBytes + 1));
     stream.next_out = reinterpret_cast<Bytef*>(out.data()) + stream.total_out;
     stream.avail_out = out.size() - stream.total_out;
     result = inflate(&stream, Z_NO_FLUSH);
@@ -62,25 +63,52 @@ void MessageReader::SetEncoding(std::string_view name) {
   encoding_ = name == "gzip" || name == "deflate" ? Encoding::kZlib : Encoding::kUnsupported;
 }
 
-void MessageReader::Append(std::string_view bytes) {
-  buffer_.erase(0, std::exchange(start_, 0));
+void MessageReader::Append(std::string_view bytes, Instant arrived) {
+  // Moving the rest is then paid for by what was read.
+  if (start_ >= buffered()) buffer_.erase(0, std::exchange(start_, 0));
   buffer_.append(bytes);
+  if (arrivals_.empty()) {
+    arrivals_.push_back({0, arrived});
+  } else if (arrivals_.back().time != arrived) {
+    arrivals_.push_back({arrivals_.back().end, arrived});
+  }
+  arrivals_.back().end += bytes.size();
 }
 
-absl::StatusOr<std::optional<std::string_view>> MessageReader::Next() {
-  // Only buffered bytes count against a server's budget, so an idle call must not hold on to more.
+size_t MessageReader::NextBytes() const {
+  return boost::endian::load_big_u32(reinterpret_cast<const unsigned char*>(&buffer_[start_ + 1]));
+}
+
+bool MessageReader::NextMayExceed(size_t bytes) const {
+  return buffered() >= kPrefixBytes && buffered() >= kPrefixBytes + NextBytes() &&
+         (buffer_[start_] != 0 || NextBytes() > bytes);
+}
+
+void MessageReader::Clear() {
+  start_ = buffer_.size();
+  arrivals_.clear();
+  Trim();
+}
+
+void MessageReader::Trim() {
   std::string().swap(inflated_);
   if (buffer_.capacity() > kKeptBytes + (4 * buffered())) {
     buffer_.erase(0, std::exchange(start_, 0)).shrink_to_fit();
   }
+}
+
+absl::StatusOr<std::optional<std::string_view>> MessageReader::Next() {
+  Trim();
   if (buffered() < kPrefixBytes) return std::nullopt;
-  const auto* prefix = reinterpret_cast<const unsigned char*>(buffer_.data() + start_);
-  const size_t bytes = boost::endian::load_big_u32(prefix + 1);
+  const char* prefix = &buffer_[start_];
+  const size_t bytes = NextBytes();
   if (bytes > kMaxMessageBytes) return TooLarge();
   if (buffered() < kPrefixBytes + bytes) return std::nullopt;
 
   const std::string_view message = std::string_view(buffer_).substr(start_ + kPrefixBytes, bytes);
   start_ += kPrefixBytes + bytes;
+  arrivals_.erase(arrivals_.begin(),
+                  std::ranges::lower_bound(arrivals_, arrivals_.back().end - buffered(), {}, &Arrival::end));
   if (prefix[0] == 0) return message;
   if (prefix[0] != 1 || encoding_ == Encoding::kIdentity) {
     return absl::InternalError("a message's compressed flag is invalid, or is set without grpc-encoding");

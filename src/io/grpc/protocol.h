@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "absl/container/inlined_vector.h"
 #include "absl/status/statusor.h"
 #include "base/clock.h"
 #include "google/protobuf/message_lite.h"
@@ -23,19 +24,37 @@ class MessageReader {
  public:
   // The value of grpc-encoding, if the call has one.
   void SetEncoding(std::string_view name);
-  void Append(std::string_view bytes);
+  void Append(std::string_view bytes, Instant arrived = {});
+  // Whether the next message has arrived whole, and is compressed or of more than `bytes`.
+  bool NextMayExceed(size_t bytes) const;
   // The next message, if it has arrived whole. Valid until the next call of either function.
   absl::StatusOr<std::optional<std::string_view>> Next();
 
+  // When the last message was whole.
+  Instant arrived() const { return arrivals_.front().time; }
   size_t buffered() const { return buffer_.size() - start_; }
+  // Frees the last message.
+  void Trim();
+  // Frees all input.
+  void Clear();
+  size_t memory() const { return buffer_.capacity() + (arrivals_.capacity() * sizeof(Arrival)); }
 
  private:
   enum class Encoding : uint8_t { kIdentity, kZlib, kUnsupported };
+
+  struct Arrival {
+    uint64_t end;  // of the bytes, counted from the start of the call
+    Instant time;
+  };
+
+  // What the prefix of the next message says.
+  size_t NextBytes() const;
 
   Encoding encoding_ = Encoding::kIdentity;
   std::string buffer_;
   size_t start_ = 0;
   std::string inflated_;
+  absl::InlinedVector<Arrival, 1> arrivals_;
 };
 
 // grpc-timeout. Gives nothing for a malformed one, or one of more than a day.

@@ -28,6 +28,17 @@ TEST(MessageReader, FindsTheSameMessagesHoweverTheBytesArrive) {
   }
 }
 
+TEST(MessageReader, AMessageThatWaitedKeepsTheTimeOfItsLastByte) {
+  MessageReader reader;
+  reader.Append(std::string_view("\0\0\0\0\2a", 6), Instant(1s));
+  reader.Append(std::string_view("b\0\0\0\0\0\0", 7), Instant(2s));
+  reader.Append(std::string_view("\0\0\0\0", 4), Instant(3s));
+  for (const auto time : {2s, 2s, 3s}) {
+    ASSERT_TRUE(reader.Next().value());
+    EXPECT_EQ(reader.arrived(), Instant(time));
+  }
+}
+
 TEST(MessageReader, RefusesAHugeMessageFromItsPrefixAndBadCompression) {
   std::string prefix;
   AppendPrefix(kMaxMessageBytes + 1, prefix);

@@ -1,7 +1,6 @@
 #include "io/grpc/server.h"
 
 #include <boost/asio/post.hpp>
-#include <map>
 
 #include "base/status.h"
 #include "io/grpc/server_connection.h"
@@ -10,15 +9,13 @@
 namespace genpin::rpc {
 namespace {
 
-constexpr size_t kMaxConnections = 8192;
 // Long enough for the calls that a client started before it heard of the drain to arrive.
 constexpr std::chrono::milliseconds kDrainNotice(250);
 
 class ServerWorker final : public net::Worker {
  public:
-  ServerWorker(std::shared_ptr<Site> site, size_t max_connections)
+  explicit ServerWorker(std::shared_ptr<Site> site)
       : site_(std::move(site)),
-        max_connections_(max_connections),
         wakeups_(std::make_shared<Wakeups>([this] { boost::asio::post(loop_, [this] { WakeCalls(); }); })) {}
 
   ~ServerWorker() override { wakeups_->Close(); }
@@ -26,11 +23,11 @@ class ServerWorker final : public net::Worker {
   boost::asio::io_context& loop() override { return loop_; }
   size_t connections() const override { return connections_.size(); }
 
-  void Serve(net::Socket socket) override {
-    if (connections_.size() >= max_connections_ && !CloseOldestIdle()) return;
+  void Serve(net::Socket socket, net::OpenAccount account) override {
     const uint64_t id = ++last_id_;
-    const auto connection = std::make_shared<ServerConnection>(std::move(socket), *site_, wakeups_, id,
-                                                               [this, id] { connections_.erase(id); });
+    const auto connection =
+        std::make_shared<ServerConnection>(std::move(socket), std::move(account), *site_, wakeups_, turns_,
+                                           id, [this, id] { connections_.erase(id); });
     connections_.emplace(id, connection.get());
     connection->Serve();
   }
@@ -51,18 +48,10 @@ class ServerWorker final : public net::Worker {
     }
   }
 
-  bool CloseOldestIdle() {
-    const auto idle =
-        std::ranges::find_if(connections_, [](const auto& entry) { return entry.second->idle(); });
-    if (idle == connections_.end()) return false;
-    idle->second->Close(absl::ResourceExhaustedError("too many connections"));
-    return true;
-  }
-
   const std::shared_ptr<Site> site_;
-  const size_t max_connections_;
   const std::shared_ptr<Wakeups> wakeups_;
-  std::map<uint64_t, ServerConnection*> connections_;  // the open ones, oldest first
+  net::Turns turns_;
+  absl::flat_hash_map<uint64_t, ServerConnection*> connections_;  // the open ones
   uint64_t last_id_ = 0;
   boost::asio::io_context loop_{1};  // last: it owns the connections, which refer to the above
 };
@@ -77,14 +66,15 @@ int ChooseHttp2(SSL*, const unsigned char** chosen, unsigned char* chosen_size, 
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<net::Listener>> Serve(const std::string& address, const Security& security,
-                                                     size_t threads, Methods methods, Audience audience) {
+                                                     size_t threads, Methods methods, Audience audience,
+                                                     std::shared_ptr<net::Budget> budget) {
   const auto site = std::make_shared<Site>();
   site->methods = std::move(methods);
   ASSIGN_OR_RETURN(site->tls, TlsServerContext(security, audience));
   if (site->tls) SSL_CTX_set_alpn_select_cb(site->tls->native_handle(), ChooseHttp2, nullptr);
   std::vector<std::shared_ptr<net::Worker>> workers(threads);
-  for (auto& worker : workers) worker = std::make_shared<ServerWorker>(site, kMaxConnections / threads);
-  return net::Listener::Start(address, security, std::move(workers));
+  for (auto& worker : workers) worker = std::make_shared<ServerWorker>(site);
+  return net::Listener::Start(address, security, std::move(workers), std::move(budget));
 }
 
 }  // namespace genpin::rpc

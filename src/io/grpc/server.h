@@ -11,9 +11,11 @@
 
 namespace genpin::rpc {
 
-// Calls, open connections and buffered input are all bounded. Drain lets every call in flight finish.
+// Connections and their memory are bounded by `budget`, or by one of the server's own. Drain lets every call
+// in flight finish.
 absl::StatusOr<std::unique_ptr<net::Listener>> Serve(const std::string& address, const Security& security,
                                                      size_t threads, Methods methods,
-                                                     Audience audience = Audience::kClients);
+                                                     Audience audience = Audience::kClients,
+                                                     std::shared_ptr<net::Budget> budget = nullptr);
 
 }  // namespace genpin::rpc

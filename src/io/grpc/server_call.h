@@ -9,6 +9,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "absl/status/status.h"
 #include "base/clock.h"
+#include "io/net/budget.h"
 
 namespace genpin::rpc {
 
@@ -38,15 +39,24 @@ class ServerCall {
   void Wake() const;
 
   Instant deadline() const { return deadline_; }
+  // When the message that OnMessage is given reached the machine.
+  Instant arrived() const { return arrived_; }
+  // The call must charge it with whatever it keeps, beyond a kilobyte or so.
+  net::Account& account() const { return *account_; }
 
  private:
   friend class ServerConnection;
 
   std::shared_ptr<Wakeups> wakeups_;
+  std::shared_ptr<net::Account> account_;
   uint64_t connection_ = 0;
   int32_t stream_ = 0;
   Instant deadline_ = Instant::max();
+  Instant arrived_;
 };
+
+// What a call ends with, or a request gets, when its connection's account has no room.
+absl::Status NoRoom();
 
 // Makers of calls, by path: /package.Service/Method.
 using Methods = absl::flat_hash_map<std::string, std::function<std::shared_ptr<ServerCall>()>>;

@@ -8,8 +8,10 @@
 namespace genpin::rpc {
 namespace {
 
-constexpr size_t kMaxCalls = 65'536;
-constexpr size_t kMaxBufferedBytes = size_t{512} << 20;
+// What nghttp2, this class and a call keep for an open stream.
+constexpr size_t kStreamBytes = 2560;
+// Buffers of up to this size count as part of that, so that an ordinary call has no charge of its own.
+constexpr size_t kSmallBufferBytes = 1100;
 constexpr std::chrono::seconds kLivenessInterval(20);
 // Clients refuse long headers, and would lose the status code with them.
 constexpr size_t kMaxStatusMessage = 2000;
@@ -19,17 +21,37 @@ constexpr std::string_view kEncodings = "identity,deflate,gzip";
 
 void ServerCall::Wake() const { WakeBurst::Wake(wakeups_, {connection_, stream_}); }
 
-ServerConnection::ServerConnection(net::Socket socket, Site& site, std::shared_ptr<Wakeups> wakeups,
-                                   uint64_t id, std::function<void()> on_closed)
+absl::Status NoRoom() {
+  return absl::ResourceExhaustedError(
+      "this connection holds too much memory; read its answers, or end some calls");
+}
+
+ServerConnection::ServerConnection(net::Socket socket, net::OpenAccount account, Site& site,
+                                   std::shared_ptr<Wakeups> wakeups, net::Turns& turns, uint64_t id,
+                                   std::function<void()> on_closed)
     : Connection(Side::kServer, std::move(socket), site.tls),
+      open_account_(std::move(account)),
+      account_(open_account_->shared_from_this()),
+      upkeep_(*account_),
       site_(site),
       wakeups_(std::move(wakeups)),
+      turns_(turns),
       id_(id),
       on_closed_(std::move(on_closed)) {}
 
 void ServerConnection::Serve() {
+  account_->OnEviction([this] { Close(absl::ResourceExhaustedError("evicted")); });
   WatchLiveness(kLivenessInterval);
   Start();
+}
+
+void ServerConnection::OnTransfer() {
+  const size_t bytes = (streams_.size() * kStreamBytes) + OutputBytes();
+  std::exchange(heard_message_, false) ? upkeep_.Renew(bytes) : upkeep_.Set(bytes);
+  // Open streams need two frames each at most. More are resets for a client that sends and never reads.
+  if (nghttp2_session_get_outbound_queue_size(session()) <= size_t{3} * kMaxStreams) return;
+  account_->budget().options().on_eviction(net::Eviction::kUnreadFrames);
+  Close(absl::ResourceExhaustedError("the client does not read"));
 }
 
 ServerConnection::Stream* ServerConnection::Find(int32_t id) {
@@ -41,7 +63,7 @@ void ServerConnection::OnHeader(int32_t id, std::string_view name, std::string_v
   // nghttp2 has checked that a request names one path, and names it before any plain header.
   if (name == ":path") {
     Stream& stream = streams_[id];
-    ++site_.calls;
+    stream.buffers = net::Charge(*account_);
     if (const auto method = site_.methods.find(value); method != site_.methods.end()) {
       stream.call = method->second();
     }
@@ -54,8 +76,7 @@ void ServerConnection::OnHeader(int32_t id, std::string_view name, std::string_v
   } else if (name == "grpc-encoding") {
     stream->reader.SetEncoding(value);
   } else if (name == "grpc-timeout") {
-    if (const std::optional<Duration> timeout = ParseTimeout(value))
-      stream->deadline = BootClock::now() + *timeout;
+    if (const std::optional<Duration> timeout = ParseTimeout(value)) stream->deadline = arrived() + *timeout;
   }
 }
 
@@ -79,39 +100,71 @@ void ServerConnection::BeginCall(int32_t id, Stream& stream) {
   if (stream.deadline != Instant::max()) CancelAfter(id, stream.deadline);
   if (!stream.is_grpc) return End(id, stream, absl::InvalidArgumentError("this port serves only gRPC"));
   if (!stream.call) return End(id, stream, absl::UnimplementedError("no such method"));
+  if (!account_->HasRoom()) return End(id, stream, NoRoom());
   stream.call->wakeups_ = wakeups_;
+  stream.call->account_ = account_;
   stream.call->connection_ = id_;
   stream.call->stream_ = id;
   stream.call->deadline_ = stream.deadline;
-  if (site_.calls <= kMaxCalls) return Respond(id, stream);
-  End(id, stream, absl::ResourceExhaustedError("the gateway has too many open calls"));
-  // A client that reads nothing would keep even these refusals open.
-  if (site_.calls > 2 * kMaxCalls) nghttp2_session_terminate_session(session(), NGHTTP2_ENHANCE_YOUR_CALM);
+  Respond(id, stream);
+}
+
+void ServerConnection::OnHeadersTooLong() {
+  account_->budget().options().on_refusal(absl::StatusCode::kResourceExhausted);
 }
 
 void ServerConnection::OnData(int32_t id, std::string_view bytes) {
   Stream* stream = Find(id);
   if (stream == nullptr || !stream->begun || stream->status) return;
-  stream->reader.Append(bytes);
+  if (!account_->HasRoom()) return End(id, *stream, NoRoom());
+  stream->reader.Append(bytes, arrived());
   stream->withheld_window += bytes.size();
   Feed(id, *stream);
 }
 
-void ServerConnection::Feed(int32_t id, Stream& stream) {
-  absl::Status status = DeliverMessages(id, stream);
-  if (stream.reader.buffered() > stream.counted_bytes && site_.buffered_bytes > kMaxBufferedBytes) {
-    status.Update(absl::ResourceExhaustedError("the gateway is receiving too many large messages at once"));
-  }
-  if (!status.ok()) End(id, stream, status);
-  if (const size_t buffered = stream.reader.buffered(); buffered != stream.counted_bytes) {
-    site_.buffered_bytes += buffered - std::exchange(stream.counted_bytes, buffered);
-  }
+void ServerConnection::Feed(int32_t id, Stream& stream, bool has_turn) {
+  if (const absl::Status status = DeliverMessages(id, stream, has_turn); !status.ok())
+    return End(id, stream, status);
+  stream.reader.Trim();
+  ChargeBuffers(stream);
 }
 
-absl::Status ServerConnection::DeliverMessages(int32_t id, Stream& stream) {
-  while (!stream.status && stream.call->WantsInput()) {
+void ServerConnection::ChargeBuffers(Stream& stream) {
+  const size_t bytes = stream.reader.memory() + stream.outgoing.bytes.capacity();
+  stream.buffers.Set(bytes > kSmallBufferBytes ? bytes : 0);
+}
+
+void ServerConnection::AskForTurn() {
+  turns_.Add(socket().get_executor().context(), [this, self = weak_from_this()] {
+    if (const auto alive = self.lock(); alive && !closed()) TakeTurn();
+  });
+}
+
+void ServerConnection::TakeTurn() {
+  if (Stream* stream = Find(awaiting_turn_.front())) {
+    stream->awaits_turn = false;
+    Feed(awaiting_turn_.front(), *stream, /*has_turn=*/true);
+    Flush();
+  }
+  awaiting_turn_.pop_front();
+  if (!awaiting_turn_.empty()) AskForTurn();
+}
+
+absl::Status ServerConnection::DeliverMessages(int32_t id, Stream& stream, bool has_turn) {
+  while (!stream.status && !stream.awaits_turn && stream.call->WantsInput()) {
+    if (stream.reader.NextMayExceed(net::Turns::kLargeInputBytes) && !std::exchange(has_turn, false)) {
+      stream.awaits_turn = true;
+      awaiting_turn_.push_back(id);
+      if (awaiting_turn_.size() == 1) AskForTurn();
+      break;
+    }
     ASSIGN_OR_RETURN(const std::optional<std::string_view> message, stream.reader.Next());
     if (message) {
+      if (!account_->HasRoom()) return NoRoom();
+      account_->NoteRequest(arrived());
+      heard_message_ = true;
+      stream.buffers.Set(0);  // What is buffered is young again.
+      stream.call->arrived_ = stream.reader.arrived();
       stream.call->OnMessage(*message);
       continue;
     }
@@ -150,11 +203,15 @@ void ServerConnection::Respond(int32_t id, Stream& stream) {
     SubmitStatus(id, stream);
     stream.responding = true;
   }
+  ChargeBuffers(stream);
 }
 
 void ServerConnection::End(int32_t id, Stream& stream, const absl::Status& status) {
+  account_->budget().options().on_refusal(status.code());
   if (!stream.status) stream.status = status;
-  stream.reader = {};
+  stream.call = nullptr;
+  stream.reader.Clear();
+  ChargeBuffers(stream);
   Respond(id, stream);
 }
 
@@ -167,6 +224,7 @@ nghttp2_ssize ServerConnection::OnWritable(int32_t id, std::span<uint8_t> buffer
   }
   if (stream.outgoing.empty() && !stream.status) return NGHTTP2_ERR_DEFERRED;
   const size_t bytes = stream.outgoing.MoveTo(buffer);
+  ChargeBuffers(stream);
   if (stream.outgoing.empty() && stream.status) {
     flags |= NGHTTP2_DATA_FLAG_EOF | NGHTTP2_DATA_FLAG_NO_END_STREAM;
     SubmitStatus(id, stream);
@@ -177,7 +235,11 @@ nghttp2_ssize ServerConnection::OnWritable(int32_t id, std::span<uint8_t> buffer
 // A failure before any message goes in the only headers, since gRPC's retry policies act on no other.
 void ServerConnection::SubmitStatus(int32_t id, const Stream& stream) {
   const std::string code = std::to_string(stream.status->raw_code());
-  const std::string message = PercentEncode(ValidUtf8(stream.status->message().substr(0, kMaxStatusMessage)));
+  if (!stream.status->ok() && *stream.status != last_status_) {
+    last_status_ = *stream.status;
+    last_message_ = PercentEncode(ValidUtf8(last_status_.message().substr(0, kMaxStatusMessage)));
+  }
+  const std::string_view message = stream.status->ok() ? std::string_view() : last_message_;
   // Any other client would take a 200 for success.
   const nghttp2_nv headers[] = {Header(":status", stream.is_grpc ? "200" : "415"),
                                 Header("content-type", "application/grpc"),
@@ -198,17 +260,11 @@ void ServerConnection::OnFrameSent(const nghttp2_frame& frame) {
   }
 }
 
-void ServerConnection::OnStreamClosed(int32_t id, uint32_t /*error_code*/) {
-  const auto stream = streams_.extract(id);
-  if (!stream) return;
-  --site_.calls;
-  if (stream.mapped().counted_bytes > 0) site_.buffered_bytes -= stream.mapped().counted_bytes;
-}
+void ServerConnection::OnStreamClosed(int32_t id, uint32_t /*error_code*/) { streams_.erase(id); }
 
 void ServerConnection::OnClosed(const absl::Status& /*why*/) {
-  site_.calls -= streams_.size();
-  for (const auto& [id, stream] : streams_) site_.buffered_bytes -= stream.counted_bytes;
   streams_.clear();
+  open_account_.reset();
   on_closed_();
 }
 

@@ -1,11 +1,12 @@
 #pragma once
 
-#include <atomic>
+#include <deque>
 
 #include "absl/container/node_hash_map.h"
 #include "io/grpc/connection.h"
 #include "io/grpc/protocol.h"
 #include "io/grpc/server_call.h"
+#include "io/net/turns.h"
 
 namespace genpin::rpc {
 
@@ -13,19 +14,16 @@ namespace genpin::rpc {
 struct Site {
   Methods methods;
   TlsContext tls;
-  std::atomic<size_t> calls = 0;
-  std::atomic<size_t> buffered_bytes = 0;  // of input that no call has taken yet
 };
 
 // Serves gRPC calls on one accepted connection.
 class ServerConnection final : public Connection {
  public:
-  ServerConnection(net::Socket socket, Site& site, std::shared_ptr<Wakeups> wakeups, uint64_t id,
-                   std::function<void()> on_closed);
+  ServerConnection(net::Socket socket, net::OpenAccount account, Site& site, std::shared_ptr<Wakeups> wakeups,
+                   net::Turns& turns, uint64_t id, std::function<void()> on_closed);
 
   void Serve();
   void Wake(int32_t stream);
-  bool idle() const { return streams_.empty(); }
 
   // Asks the client to start no more calls. Those already on their way are still served.
   void AnnounceDrain();
@@ -34,42 +32,58 @@ class ServerConnection final : public Connection {
 
  private:
   struct Stream {
-    std::shared_ptr<ServerCall> call;  // null for an unknown method
+    std::shared_ptr<ServerCall> call;  // null for an unknown method, and once the server has ended it
     Instant deadline = Instant::max();
     MessageReader reader;
-    size_t counted_bytes = 0;    // this stream's part of Site::buffered_bytes
+    net::Charge buffers;         // `reader` and `outgoing`
     size_t withheld_window = 0;  // bytes received, and not yet granted again
     bool is_grpc = false;        // by its content-type
     bool begun = false;          // its headers have all arrived, and are valid
     bool input_ended = false;
+    bool awaits_turn = false;
     bool responding = false;  // the response's headers are submitted
     Outgoing outgoing;
     std::optional<absl::Status> status;  // follows `outgoing`
   };
 
   void OnHeader(int32_t id, std::string_view name, std::string_view value) override;
+  void OnHeadersTooLong() override;
   void OnData(int32_t id, std::string_view bytes) override;
   void OnFrameReceived(const nghttp2_frame& frame) override;
   void OnFrameSent(const nghttp2_frame& frame) override;
   nghttp2_ssize OnWritable(int32_t id, std::span<uint8_t> buffer, uint32_t& flags) override;
   void OnStreamClosed(int32_t id, uint32_t error_code) override;
+  void OnTransfer() override;
   void OnClosed(const absl::Status& why) override;
 
   Stream* Find(int32_t id);
   void BeginCall(int32_t id, Stream& stream);
-  // Hands the call its input, as far as it wants it.
-  void Feed(int32_t id, Stream& stream);
-  absl::Status DeliverMessages(int32_t id, Stream& stream);
+  // Hands the call its input, as far as it wants it. A large message needs a turn.
+  void Feed(int32_t id, Stream& stream, bool has_turn = false);
+  absl::Status DeliverMessages(int32_t id, Stream& stream, bool has_turn);
+  void AskForTurn();
+  void TakeTurn();
   // Starts or resumes the response.
   void Respond(int32_t id, Stream& stream);
+  static void ChargeBuffers(Stream& stream);
+  // Refuses the call.
   void End(int32_t id, Stream& stream, const absl::Status& status);
   void SubmitStatus(int32_t id, const Stream& stream);
 
+  net::OpenAccount open_account_;
+  const std::shared_ptr<net::Account> account_;
+  net::Charge upkeep_;  // open streams, and frames on their way out; as old as the last message
   Site& site_;
   const std::shared_ptr<Wakeups> wakeups_;
+  net::Turns& turns_;
+  std::deque<int32_t> awaiting_turn_;
   const uint64_t id_;
   const std::function<void()> on_closed_;
   absl::node_hash_map<int32_t, Stream> streams_;
+  // Under overload, call after call ends with the same status.
+  absl::Status last_status_;
+  std::string last_message_;    // of that, encoded
+  bool heard_message_ = false;  // since the last transfer
   bool drain_announced_ = false;
   bool draining_ = false;
 };

@@ -6,8 +6,6 @@
 namespace genpin {
 namespace {
 
-constexpr size_t kMaxConnections = 8192;
-
 class Server final : public HttpServer {
  public:
   explicit Server(std::unique_ptr<net::Listener> listener) : listener_(std::move(listener)) {}
@@ -26,8 +24,9 @@ absl::StatusOr<std::unique_ptr<HttpServer>> HttpServer::Start(const HttpOptions&
   site->routes = std::move(routes);
   ASSIGN_OR_RETURN(site->tls, TlsServerContext(options.security, Audience::kClients));
   std::vector<std::shared_ptr<net::Worker>> workers(options.threads);
-  for (auto& worker : workers) worker = std::make_shared<HttpWorker>(site, kMaxConnections / options.threads);
-  ASSIGN_OR_RETURN(auto listener, net::Listener::Start(options.listen, options.security, std::move(workers)));
+  for (auto& worker : workers) worker = std::make_shared<HttpWorker>(site);
+  ASSIGN_OR_RETURN(auto listener, net::Listener::Start(options.listen, options.security, std::move(workers),
+                                                       options.budget));
   return std::make_unique<Server>(std::move(listener));
 }
 

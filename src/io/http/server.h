@@ -5,9 +5,12 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <string_view>
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/status/statusor.h"
+#include "base/clock.h"
+#include "io/net/budget.h"
 #include "io/tls/security.h"
 
 namespace genpin {
@@ -24,16 +27,24 @@ using HttpRender = std::function<HttpResponse()>;
 // Call once, from any thread. It may outlive the server, and then does nothing.
 using HttpReply = std::function<void(HttpRender)>;
 
+// Valid during the handler, which must charge `account` with whatever it keeps.
+struct HttpRequest {
+  std::string_view body;
+  Instant arrived;  // when its last byte reached the machine
+  net::Account& account;
+};
+
 // Handlers by exact path. A query string is ignored.
 struct HttpRoutes {
   absl::flat_hash_map<std::string, HttpRender> get;
-  absl::flat_hash_map<std::string, std::function<void(const std::string& body, HttpReply)>> post;
+  absl::flat_hash_map<std::string, std::function<void(const HttpRequest&, HttpReply)>> post;
 };
 
 struct HttpOptions {
   std::string listen;  // host:port
   Security security;   // with a TLS directory, the server speaks HTTPS
   size_t threads = 1;
+  std::shared_ptr<net::Budget> budget;  // null means one of its own
 };
 
 class HttpServer {

@@ -27,10 +27,10 @@ class Http : public testing::Test {
  protected:
   Http() {
     HttpRoutes routes = NodeRoutes(metrics, [] { return absl::UnavailableError("no permit"); });
-    routes.post["/echo"] = [](const std::string& body, const HttpReply& reply) {
-      reply([body] { return HttpResponse{.body = body}; });
+    routes.post["/echo"] = [](const HttpRequest& request, const HttpReply& reply) {
+      reply([body = std::string(request.body)] { return HttpResponse{.body = body}; });
     };
-    routes.post["/held"] = [this](const std::string&, HttpReply reply) { held.set_value(std::move(reply)); };
+    routes.post["/held"] = [this](const HttpRequest&, HttpReply reply) { held.set_value(std::move(reply)); };
     server = HttpServer::Start({.listen = "127.0.0.1:0", .threads = 2}, std::move(routes)).value();
   }
 

@@ -12,8 +12,9 @@
 
 #include "absl/cleanup/cleanup.h"
 #include "absl/log/log.h"
-#include "absl/strings/match.h"
 #include "absl/strings/str_cat.h"
+#include "io/http/request_parser.h"
+#include "io/net/stamped_socket.h"
 
 namespace genpin {
 namespace {
@@ -26,14 +27,12 @@ using namespace std::chrono_literals;
 
 template <typename T>
 using Task = asio::awaitable<T, net::Executor>;
-using PlainStream = beast::basic_stream<asio::ip::tcp, net::Executor>;
+using PlainStream = net::StampedSocket&;
 using TlsStream = asio::ssl::stream<PlainStream>;
-using Parser = http::request_parser<http::string_body>;
 
 constexpr auto kAwait = asio::as_tuple(asio::deferred);
 // The longest legal history and exclusion list take 0.7 MB as JSON.
 constexpr size_t kMaxBodyBytes = size_t{4} << 20;
-constexpr size_t kMaxBodyBytesInAll = size_t{256} << 20;
 constexpr uint32_t kMaxHeaderBytes = 16 << 10;
 constexpr auto kIdleTime = 75s;  // above the 60 s for which common load balancers reuse a connection
 constexpr auto kTransferTime = 10s;
@@ -46,6 +45,7 @@ HttpResponse Error(unsigned status, std::string_view text) {
 
 // What to tell a client whose request could not be read. Nothing, if it has gone or fallen silent.
 std::optional<HttpResponse> ErrorFor(beast::error_code error) {
+  if (error == asio::error::no_memory) return Error(429, "the server is short of memory; try again");
   if (error == http::error::body_limit) return Error(413, "the body is over 4 MiB");
   if (error == http::error::header_limit) return Error(431, "the header is over 16 KiB");
   const bool malformed = error.category() == make_error_code(http::error::bad_method).category() &&
@@ -62,40 +62,75 @@ struct Rendezvous {
   HttpRender render;
 };
 
+// A socket that is closed when its time is up. Shared, since the timer may fire as the connection ends.
+struct Transport : std::enable_shared_from_this<Transport> {
+  explicit Transport(Socket accepted) : stream(std::move(accepted)), timer(stream.get_executor()) {}
+
+  void ExpireAfter(std::chrono::seconds time) {
+    timer.expires_after(time);
+    timer.async_wait([weak = weak_from_this()](beast::error_code cancelled) {
+      if (const std::shared_ptr<Transport> self = weak.lock(); self && !cancelled) self->Close();
+    });
+  }
+
+  void Close() {
+    beast::error_code ignored;
+    std::ignore = stream.socket().close(ignored);
+  }
+
+  net::StampedSocket stream;
+  asio::steady_timer timer;
+};
+
 }  // namespace
 
 template <typename Stream>
 class HttpWorker::Connection {
  public:
-  static void Spawn(HttpWorker& worker, Stream stream) {
-    asio::co_spawn(worker.loop_, Run(&worker, std::move(stream)), [](const std::exception_ptr& error) {
-      if (error) LOG_EVERY_N_SEC(ERROR, 10) << "an HTTP handler failed, and its connection was closed";
-    });
+  static void Spawn(HttpWorker& worker, Socket socket, net::OpenAccount account) {
+    asio::co_spawn(worker.loop_, Run(&worker, std::move(socket), std::move(account)),
+                   [](const std::exception_ptr& error) {
+                     if (error)
+                       LOG_EVERY_N_SEC(ERROR, 10) << "an HTTP handler failed, and its connection was closed";
+                   });
   }
 
  private:
-  Connection(HttpWorker* worker, Stream stream)
-      : worker_(*worker), site_(*worker->site_), stream_(std::move(stream)) {}
+  Connection(HttpWorker* worker, Socket socket, net::OpenAccount account)
+      : worker_(*worker),
+        site_(*worker->site_),
+        transport_(std::make_shared<Transport>(std::move(socket))),
+        account_(std::move(account)) {
+    account_->OnEviction([this] { transport_->Close(); });
+  }
 
-  static Task<void> Run(HttpWorker* worker, Stream stream) {
+  static Task<void> Run(HttpWorker* worker, Socket socket, net::OpenAccount account) {
     const absl::Cleanup leave = [worker] { --worker->connections_; };
-    Connection connection(worker, std::move(stream));
+    Connection connection(worker, std::move(socket), std::move(account));
     bool open = co_await connection.Handshake();
     while (open) open = co_await connection.Exchange();
   }
 
-  PlainStream& transport() { return beast::get_lowest_layer(stream_); }
+  Stream MakeStream() {
+    if constexpr (std::is_same_v<Stream, TlsStream>) {
+      return TlsStream(transport_->stream, *site_.tls);
+    } else {
+      return transport_->stream;
+    }
+  }
 
-  // Until the result dies, the worker may close this connection to make room or to drain.
+  Socket& socket() { return transport_->stream.socket(); }
+
+  // Until the result dies, the worker may close this connection to drain.
   auto MarkIdle() {
-    const auto place = worker_.idle_.insert(worker_.idle_.end(), &transport().socket());
+    const auto place = worker_.idle_.insert(worker_.idle_.end(), &socket());
     return absl::Cleanup([this, place] { worker_.idle_.erase(place); });
   }
 
   Task<bool> Handshake() {
     if constexpr (std::is_same_v<Stream, TlsStream>) {
       const auto idle = MarkIdle();
-      transport().expires_after(kTransferTime);
+      transport_->ExpireAfter(kTransferTime);
       const auto [error] = co_await stream_.async_handshake(TlsStream::server, kAwait);
       if (error) co_return false;
     }
@@ -104,49 +139,45 @@ class HttpWorker::Connection {
 
   // Answers one request, and says whether the connection can carry another.
   Task<bool> Exchange() {
-    Parser parser;
-    parser.header_limit(kMaxHeaderBytes);
-    parser.body_limit(kMaxBodyBytes);
-    beast::error_code error = co_await ReadHeader(parser);
-    if (error) co_return co_await Reject(ErrorFor(error));
-
-    const size_t reserved = parser.is_done() ? 0 : parser.content_length().value_or(kMaxBodyBytes);
-    const absl::Cleanup release = [this, reserved] { site_.body_bytes -= reserved; };
-    site_.body_bytes += reserved;
-    if (reserved > 0 && site_.body_bytes > kMaxBodyBytesInAll) {
-      co_return co_await Reject(Error(503, "too many large requests at once; try again"));
+    RequestParser request(*account_);
+    request.header_limit(kMaxHeaderBytes);
+    request.body_limit(kMaxBodyBytes);
+    beast::error_code error = co_await ReadHeader(request);
+    if (!error && !request.is_done()) error = co_await ReadBody(request);
+    if (error) {
+      request.TakeBody();
+      co_return co_await Reject(ErrorFor(error));
     }
-    if (!parser.is_done()) error = co_await ReadBody(parser);
-    if (error) co_return co_await Reject(ErrorFor(error));
+    account_->NoteRequest(transport_->stream.arrived());
+    transport_->ExpireAfter(kHandlerTime + kTransferTime);
 
-    const HttpRender render = co_await Route(parser.get());
-    const bool keep_alive = parser.keep_alive() && !site_.draining;
-    const bool written = co_await Write(render(), keep_alive, parser.get().method() == http::verb::head);
+    const HttpRender render = co_await Route(request);
+    const bool keep_alive = request.keep_alive() && !site_.draining;
+    const bool written = co_await Write(render(), keep_alive, request.method() == http::verb::head);
     co_return written && keep_alive && !site_.draining;
   }
 
-  Task<beast::error_code> ReadHeader(Parser& parser) {
+  Task<beast::error_code> ReadHeader(RequestParser& request) {
     const auto idle = MarkIdle();
-    transport().expires_after(kIdleTime);
-    const auto [error, bytes] = co_await http::async_read_header(stream_, buffer_, parser, kAwait);
+    transport_->ExpireAfter(kIdleTime);
+    const auto [error, bytes] = co_await http::async_read_header(stream_, buffer_, request, kAwait);
     co_return error;
   }
 
-  Task<beast::error_code> ReadBody(Parser& parser) {
-    transport().expires_after(kTransferTime);
+  Task<beast::error_code> ReadBody(RequestParser& request) {
+    transport_->ExpireAfter(kTransferTime);
     // Beast reads no more than the buffer's capacity at a time.
     buffer_.reserve(kMaxHeaderBytes);
-    if (absl::EqualsIgnoreCase(std::string_view(parser.get()[http::field::expect]), "100-continue")) {
+    if (request.expects_continue()) {
       const http::response<http::empty_body> proceed(http::status::continue_, 11);
       co_await http::async_write(stream_, proceed, kAwait);
     }
-    const auto [error, bytes] = co_await http::async_read(stream_, buffer_, parser, kAwait);
+    const auto [error, bytes] = co_await http::async_read(stream_, buffer_, request, kAwait);
     co_return error;
   }
 
-  Task<HttpRender> Route(const Parser::value_type& request) {
-    const std::string_view target = request.target();
-    const std::string_view path = target.substr(0, target.find('?'));
+  Task<HttpRender> Route(RequestParser& request) {
+    const std::string_view path = request.path();
     const auto get = site_.routes.get.find(path);
     const auto post = site_.routes.post.find(path);
     const bool has_get = get != site_.routes.get.end();
@@ -155,7 +186,12 @@ class HttpWorker::Connection {
     if (has_get && (method == http::verb::get || method == http::verb::head)) co_return get->second;
     if (has_post && method == http::verb::post) {
       const auto meeting = std::make_shared<Rendezvous>(worker_.loop_.get_executor());
-      post->second(request.body(), ReplyTo(meeting));
+      const auto handle = [this, &request, &handler = post->second, waiting = std::weak_ptr(meeting)] {
+        if (waiting.expired()) return;
+        handler({request.TakeBody(), transport_->stream.arrived(), *account_}, ReplyTo(waiting));
+      };
+      request.body_bytes() > net::Turns::kLargeInputBytes ? worker_.turns_.Add(worker_.loop_, handle)
+                                                          : handle();
       co_await meeting->timer.async_wait(kAwait);
       if (meeting->render) co_return std::move(meeting->render);
       co_return [] { return Error(504, "the request was not answered in time"); };
@@ -185,7 +221,8 @@ class HttpWorker::Connection {
     response.keep_alive(keep_alive);
     response.content_length(content.body.size());
     if (!header_only) response.body() = std::move(content.body);
-    transport().expires_after(kTransferTime);
+    const net::Charge charge(*account_, response.body().capacity());
+    transport_->ExpireAfter(kTransferTime);
     const auto [error, bytes] = co_await http::async_write(stream_, response, kAwait);
     co_return !error;
   }
@@ -194,35 +231,29 @@ class HttpWorker::Connection {
   // discards input for a moment first.
   Task<bool> Reject(std::optional<HttpResponse> response) {
     if (!response) co_return false;
+    account_->budget().options().on_refusal(response->status == 400 ? absl::StatusCode::kInvalidArgument
+                                                                    : absl::StatusCode::kResourceExhausted);
     if (!co_await Write(*std::move(response), false, false)) co_return false;
     beast::error_code error;
-    std::ignore = transport().socket().shutdown(Socket::shutdown_send, error);
-    transport().expires_after(kLingerTime);
+    std::ignore = socket().shutdown(Socket::shutdown_send, error);
+    transport_->ExpireAfter(kLingerTime);
     std::array<char, 8192> discarded{};
-    while (!error) error = std::get<0>(co_await transport().async_read_some(asio::buffer(discarded), kAwait));
+    while (!error) error = std::get<0>(co_await socket().async_read_some(asio::buffer(discarded), kAwait));
     co_return false;
   }
 
   HttpWorker& worker_;
   HttpSite& site_;
-  Stream stream_;
-  beast::flat_buffer buffer_{size_t{4} * kMaxHeaderBytes};
+  const std::shared_ptr<Transport> transport_;
+  const net::OpenAccount account_;
+  Stream stream_ = MakeStream();
+  beast::flat_buffer buffer_{size_t{2} * kMaxHeaderBytes};
 };
 
-void HttpWorker::Serve(Socket socket) {
-  beast::error_code ignored;
-  if (connections_ >= max_connections_) {
-    // The longest idle connection makes room, so that idle clients cannot lock out a health check.
-    const auto oldest = std::ranges::find_if(idle_, [](const Socket* idle) { return idle->is_open(); });
-    if (oldest == idle_.end()) return;
-    std::ignore = (*oldest)->close(ignored);
-  }
+void HttpWorker::Serve(Socket socket, net::OpenAccount account) {
   ++connections_;
-  if (site_->tls) {
-    Connection<TlsStream>::Spawn(*this, TlsStream(std::move(socket), *site_->tls));
-  } else {
-    Connection<PlainStream>::Spawn(*this, PlainStream(std::move(socket)));
-  }
+  const auto spawn = site_->tls ? Connection<TlsStream>::Spawn : Connection<PlainStream>::Spawn;
+  spawn(*this, std::move(socket), std::move(account));
 }
 
 void HttpWorker::Drain(std::chrono::milliseconds /*elapsed*/) {

@@ -6,6 +6,7 @@
 
 #include "io/http/server.h"
 #include "io/net/listener.h"
+#include "io/net/turns.h"
 #include "io/tls/asio.h"
 
 namespace genpin {
@@ -15,17 +16,15 @@ struct HttpSite {
   HttpRoutes routes;
   TlsContext tls;
   std::atomic<bool> draining = false;
-  std::atomic<size_t> body_bytes = 0;  // reserved for requests that are being read or answered
 };
 
 // One thread's event loop and connections. Shared, because a late HttpReply may hold it briefly.
 class HttpWorker final : public net::Worker, public std::enable_shared_from_this<HttpWorker> {
  public:
-  HttpWorker(std::shared_ptr<HttpSite> site, size_t max_connections)
-      : site_(std::move(site)), max_connections_(max_connections) {}
+  explicit HttpWorker(std::shared_ptr<HttpSite> site) : site_(std::move(site)) {}
 
   boost::asio::io_context& loop() override { return loop_; }
-  void Serve(net::Socket socket) override;
+  void Serve(net::Socket socket, net::OpenAccount account) override;
   void Drain(std::chrono::milliseconds elapsed) override;
   size_t connections() const override { return connections_; }
 
@@ -34,9 +33,9 @@ class HttpWorker final : public net::Worker, public std::enable_shared_from_this
   class Connection;
 
   std::shared_ptr<HttpSite> site_;
-  size_t max_connections_;
+  net::Turns turns_;
   size_t connections_ = 0;
-  std::list<net::Socket*> idle_;     // waiting for a request, longest first
+  std::list<net::Socket*> idle_;     // waiting for a request
   boost::asio::io_context loop_{1};  // last: it owns the connections, which refer to the above
 };
 

@@ -22,14 +22,17 @@ absl::Status Acceptor::Listen(const std::string& address) try {
       absl::StrCat("cannot listen on ", address, ": ", error.code().message(), "; choose another address"));
 }
 
+void Acceptor::AcceptAfter(std::chrono::milliseconds pause) {
+  pause_.expires_after(pause);
+  pause_.async_wait([this](boost::system::error_code) { Accept(); });
+}
+
 void Acceptor::Accept() {
+  if (has_room_ && !has_room_()) return AcceptAfter(std::chrono::milliseconds(1));
   acceptor_.async_accept([this](boost::system::error_code error, tcp::socket socket) {
     if (!acceptor_.is_open()) return;
-    if (error) {
-      // The usual cause is a lack of descriptors, on which accepting again at once would spin.
-      pause_.expires_after(std::chrono::milliseconds(50));
-      return pause_.async_wait([this](boost::system::error_code) { Accept(); });
-    }
+    // The usual cause is a lack of descriptors, on which accepting again at once would spin.
+    if (error) return AcceptAfter(std::chrono::milliseconds(50));
     std::ignore = socket.set_option(tcp::no_delay(true), error);
     on_socket_(std::move(socket));
     Accept();

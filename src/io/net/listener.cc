@@ -1,5 +1,8 @@
 #include "io/net/listener.h"
 
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/use_future.hpp>
@@ -17,14 +20,26 @@ using namespace std::chrono_literals;
 // A request lives for at most 1 s, so only a client that has stopped reading needs longer.
 constexpr auto kDrainTime = 2s;
 
+// Accepted sockets inherit these.
+void SetOptions(int listening) {
+  const int on = 1;
+  setsockopt(listening, SOL_SOCKET, SO_TIMESTAMPNS, &on, sizeof on);
+  // Or the kernel would queue megabytes, outside the budget, for each client that does not read.
+  const int unsent_bytes = 128 << 10;
+  setsockopt(listening, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &unsent_bytes, sizeof unsent_bytes);
+}
+
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<Listener>> Listener::Start(const std::string& address,
                                                           const Security& security,
-                                                          std::vector<std::shared_ptr<Worker>> workers) {
+                                                          std::vector<std::shared_ptr<Worker>> workers,
+                                                          std::shared_ptr<Budget> budget) {
   RETURN_IF_ERROR(CheckListen(security, address));
-  std::unique_ptr<Listener> listener(new Listener(std::move(workers)));
+  std::unique_ptr<Listener> listener(
+      new Listener(std::move(workers), budget ? std::move(budget) : Budget::Make({})));
   RETURN_IF_ERROR(listener->acceptor_.Listen(address));
+  SetOptions(listener->acceptor_.native_handle());
   for (const auto& worker : listener->workers_) {
     listener->threads_.emplace_back([&loop = worker->loop()] {
       const auto keep_running = asio::make_work_guard(loop);
@@ -34,9 +49,11 @@ absl::StatusOr<std::unique_ptr<Listener>> Listener::Start(const std::string& add
   return listener;
 }
 
-Listener::Listener(std::vector<std::shared_ptr<Worker>> workers)
-    : workers_(std::move(workers)),
-      acceptor_(workers_.front()->loop(), std::bind_front(&Listener::Deal, this)) {}
+Listener::Listener(std::vector<std::shared_ptr<Worker>> workers, std::shared_ptr<Budget> budget)
+    : budget_(std::move(budget)),
+      workers_(std::move(workers)),
+      acceptor_(workers_.front()->loop(), std::bind_front(&Listener::Deal, this),
+                [this] { return budget_->TakesConnections(); }) {}
 
 Listener::~Listener() {
   for (const auto& worker : workers_) worker->loop().stop();
@@ -44,14 +61,19 @@ Listener::~Listener() {
 }
 
 void Listener::Deal(tcp::socket accepted) {
-  Worker& worker = *workers_[turn_++ % workers_.size()];
+  const std::shared_ptr<Worker>& worker = workers_[turn_++ % workers_.size()];
   boost::system::error_code error;
   const tcp protocol = accepted.local_endpoint(error).protocol();
   if (error) return;
   // The socket joins its loop only now: a pending accept must not refer to a loop that may die first.
-  Socket socket(worker.loop(), protocol, accepted.release());
-  asio::post(worker.loop(),
-             [&worker, socket = std::move(socket)]() mutable { worker.Serve(std::move(socket)); });
+  Socket socket(worker->loop(), protocol, accepted.release());
+  OpenAccount account = budget_->Open([owner = std::weak_ptr(worker)](std::function<void()> task) {
+    if (const std::shared_ptr<Worker> running = owner.lock()) asio::post(running->loop(), std::move(task));
+  });
+  asio::post(worker->loop(),
+             [&worker = *worker, socket = std::move(socket), account = std::move(account)]() mutable {
+               worker.Serve(std::move(socket), std::move(account));
+             });
 }
 
 void Listener::Drain() {

@@ -7,6 +7,7 @@
 
 #include "absl/status/statusor.h"
 #include "io/net/acceptor.h"
+#include "io/net/budget.h"
 #include "io/net/socket.h"
 #include "io/tls/address.h"
 #include "io/tls/security.h"
@@ -19,7 +20,7 @@ class Worker {
   virtual ~Worker() = default;
 
   virtual boost::asio::io_context& loop() = 0;
-  virtual void Serve(Socket socket) = 0;
+  virtual void Serve(Socket socket, OpenAccount account) = 0;
   // Called again and again, with the time since the drain began, until no worker has connections.
   virtual void Drain(std::chrono::milliseconds elapsed) = 0;
   virtual size_t connections() const = 0;
@@ -28,9 +29,10 @@ class Worker {
 // Accepts connections, and deals them in turn to workers, for each of which it runs a thread.
 class Listener {
  public:
-  // Refuses plain text beyond loopback, unless `security` allows it.
+  // Refuses plain text beyond loopback, unless `security` allows it. Without a `budget`, it has its own.
   static absl::StatusOr<std::unique_ptr<Listener>> Start(const std::string& address, const Security& security,
-                                                         std::vector<std::shared_ptr<Worker>> workers);
+                                                         std::vector<std::shared_ptr<Worker>> workers,
+                                                         std::shared_ptr<Budget> budget);
   // Stops the threads, whatever connections remain.
   ~Listener();
 
@@ -40,10 +42,11 @@ class Listener {
   void Drain();
 
  private:
-  explicit Listener(std::vector<std::shared_ptr<Worker>> workers);
+  Listener(std::vector<std::shared_ptr<Worker>> workers, std::shared_ptr<Budget> budget);
 
   void Deal(boost::asio::ip::tcp::socket accepted);
 
+  const std::shared_ptr<Budget> budget_;
   std::vector<std::shared_ptr<Worker>> workers_;
   Acceptor acceptor_;  // on the first worker's loop
   std::vector<std::thread> threads_;

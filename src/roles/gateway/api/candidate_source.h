@@ -22,6 +22,8 @@ class Call {
   // No response in it may be handed to the transport after `write_by`: it becomes a refusal.
   virtual void Deliver(v1::ResponseBatch& outcomes, Instant write_by) = 0;
 
+  // When the last of its bytes reached the machine, by the kernel's stamp. So it may be long before Submit,
+  // and a later call may have an earlier time.
   Instant arrived;
   Instant deadline = Instant::max();  // of the call itself, besides each request's timeout_ms
 };

@@ -15,16 +15,30 @@
 namespace genpin {
 namespace {
 
+// One for both ports, since they share the process's memory and descriptors.
+std::shared_ptr<net::Budget> MakeBudget(const FrontendOptions& frontend, PortMetrics metrics) {
+  net::Budget::Options options{.on_refusal = std::bind_front(&PortMetrics::CountRefusal, metrics),
+                               .on_eviction = std::bind_front(&PortMetrics::CountEviction, metrics)};
+  // The most that a connection takes besides its charges.
+  const size_t connection_bytes = frontend.security.tls() ? 160 << 10 : 64 << 10;
+  const uint64_t quarter = frontend.memory_limit / 4;
+  options.bytes = std::min<uint64_t>(options.bytes, quarter);
+  options.connections = std::min<uint64_t>(options.connections, quarter / connection_bytes);
+  return net::Budget::Make(std::move(options));
+}
+
 class Servers final : public Frontend {
  public:
-  Servers(std::function<absl::Status()> ready, CandidateSource& source)
-      : ready_(std::move(ready)), source_(source) {}
+  Servers(const FrontendOptions& options, CandidateSource& source, prometheus::Registry& registry)
+      : ready_(options.ready), source_(source), metrics_(registry), budget_(MakeBudget(options, metrics_)) {}
 
-  absl::Status Start(const FrontendOptions& options, prometheus::Registry& metrics) {
-    const size_t threads = std::clamp<size_t>(CoreCount() / 4, 1, 8);
-    ASSIGN_OR_RETURN(grpc_, rpc::Serve(options.grpc_listen, options.security, threads, Methods()));
-    ASSIGN_OR_RETURN(http_,
-                     HttpServer::Start({options.http_listen, options.security, threads}, Routes(metrics)));
+  absl::Status Start(const FrontendOptions& options, prometheus::Registry& registry) {
+    // Under overload these do most of the work, since even a refused call must be read and answered.
+    const size_t threads = std::clamp<size_t>(CoreCount() / 2, 1, 8);
+    ASSIGN_OR_RETURN(grpc_, rpc::Serve(options.grpc_listen, options.security, threads, Methods(),
+                                       Audience::kClients, budget_));
+    ASSIGN_OR_RETURN(http_, HttpServer::Start({options.http_listen, options.security, threads, budget_},
+                                              Routes(registry)));
     return absl::OkStatus();
   }
 
@@ -40,17 +54,21 @@ class Servers final : public Frontend {
  private:
   rpc::Methods Methods() {
     rpc::Methods methods;
-    methods["/genpin.v1.Candidates/GetCandidates"] = [this] { return MakeUnaryCall(source_); };
-    methods["/genpin.v1.Candidates/StreamCandidates"] = [this] { return MakeStreamCall(source_, streams_); };
+    methods["/genpin.v1.Candidates/GetCandidates"] = [this] { return MakeUnaryCall(source_, metrics_); };
+    methods["/genpin.v1.Candidates/StreamCandidates"] = [this] { return MakeStreamCall(source_, metrics_); };
     health_.AddTo(methods);
     AddReflection(methods);
     return methods;
   }
 
-  HttpRoutes Routes(prometheus::Registry& metrics) {
-    HttpRoutes routes = NodeRoutes(metrics, [this] { return Ready(); });
-    routes.post["/v1/candidates"] = [this](const std::string& body, HttpReply reply) {
-      ServeJsonCall(source_, body, std::move(reply));
+  HttpRoutes Routes(prometheus::Registry& registry) {
+    HttpRoutes routes = NodeRoutes(registry, [this] { return Ready(); });
+    routes.get["/metrics"] = [this, render = routes.get["/metrics"]] {
+      metrics_.Show(*budget_);
+      return render();
+    };
+    routes.post["/v1/candidates"] = [this](const HttpRequest& request, HttpReply reply) {
+      ServeJsonCall(source_, metrics_, request, std::move(reply));
     };
     return routes;
   }
@@ -62,7 +80,8 @@ class Servers final : public Frontend {
   const std::function<absl::Status()> ready_;
   CandidateSource& source_;
   std::atomic<bool> stopping_ = false;
-  const std::shared_ptr<StreamTotals> streams_ = std::make_shared<StreamTotals>();
+  const PortMetrics metrics_;
+  const std::shared_ptr<net::Budget> budget_;
   Health health_{[this] { return Ready().ok(); }};
   std::unique_ptr<net::Listener> grpc_;
   std::unique_ptr<HttpServer> http_;
@@ -70,9 +89,10 @@ class Servers final : public Frontend {
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<Frontend>> Frontend::Start(FrontendOptions options, CandidateSource& source,
+absl::StatusOr<std::unique_ptr<Frontend>> Frontend::Start(const FrontendOptions& options,
+                                                          CandidateSource& source,
                                                           prometheus::Registry& metrics) {
-  auto servers = std::make_unique<Servers>(std::move(options.ready), source);
+  auto servers = std::make_unique<Servers>(options, source, metrics);
   RETURN_IF_ERROR(servers->Start(options, metrics));
   return servers;
 }

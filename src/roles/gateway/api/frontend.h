@@ -19,12 +19,16 @@ struct FrontendOptions {
   Security security;
   // OK, or why the gateway cannot serve. Drives /readyz and gRPC health. Thread-safe.
   std::function<absl::Status()> ready;
+  // What the process may use, if that is known. Clients get a quarter at most, and as much again for
+  // connections.
+  uint64_t memory_limit = UINT64_MAX;
 };
 
 class Frontend {
  public:
   // `source` and `metrics` must outlive the frontend.
-  static absl::StatusOr<std::unique_ptr<Frontend>> Start(FrontendOptions options, CandidateSource& source,
+  static absl::StatusOr<std::unique_ptr<Frontend>> Start(const FrontendOptions& options,
+                                                         CandidateSource& source,
                                                          prometheus::Registry& metrics);
 
   // Drains: reports not ready, sends clients elsewhere, and waits a few seconds at most for the

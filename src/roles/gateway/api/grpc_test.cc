@@ -184,15 +184,6 @@ TEST_F(Grpc, AClientThatDoesNotReadIsHeldBackAloneAndLosesNothing) {
   EXPECT_EQ(answers, 10'000);
 }
 
-TEST_F(Grpc, RefusesAStreamBeyondTheLimit) {
-  std::deque<grpc::ClientContext> contexts(8192);
-  std::vector<std::unique_ptr<Stream>> open;
-  open.reserve(contexts.size());
-  for (grpc::ClientContext& each : contexts) open.push_back(stub->StreamCandidates(&each));
-  EXPECT_EQ(stub->StreamCandidates(&context)->Finish().error_code(), grpc::RESOURCE_EXHAUSTED);
-  EXPECT_TRUE(Get().ok());
-}
-
 TEST_F(Grpc, AnswersMayOutliveTheirCallsAndTheServer) {
   gateway.Hold();
   const auto stream = stub->StreamCandidates(&context);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <thread>
 #include <vector>
@@ -21,12 +22,13 @@ class Health {
  private:
   class Probe;
 
-  // Has each watcher look at the state ten times a second, and forgets those that have ended.
+  // Looks at the state ten times a second, tells the watchers of a change, and forgets those that have ended.
   void Watch(const std::stop_token& stop);
 
   const std::function<bool()> serving_;
+  std::atomic<bool> announced_;  // to watchers
   absl::Mutex mutex_;
-  std::vector<std::weak_ptr<rpc::ServerCall>> watchers_;
+  std::vector<std::weak_ptr<rpc::ServerCall>> watchers_ ABSL_GUARDED_BY(mutex_);
   std::jthread thread_;
 };
 

@@ -4,13 +4,17 @@
 
 #include "absl/log/check.h"
 #include "absl/strings/ascii.h"
+#include "base/status.h"
 #include "google/protobuf/json/json.h"
 #include "io/json/read.h"
 #include "io/json/write.h"
-#include "roles/gateway/api/too_late.h"
+#include "roles/gateway/api/unsent.h"
 
 namespace genpin {
 namespace {
+
+// Twice what the longest legal request has. Parsed, a value may take over 100 bytes.
+constexpr ptrdiff_t kMaxValues = 262'144;
 
 // The mapping that google.rpc.Code documents.
 unsigned HttpStatusFor(int code) {
@@ -41,10 +45,10 @@ HttpResponse Render(const v1::Refusal& refusal) {
   return response;
 }
 
-HttpResponse Render(v1::ResponseBatch& outcome, Instant write_by) {
+HttpResponse Render(v1::ResponseBatch& outcome, Instant write_by, PortMetrics metrics) {
   HttpResponse response{.content_type = "application/json"};
   if (!outcome.responses().empty()) response.body = ResponseJson(outcome.responses(0));
-  RefuseIfLate(outcome, write_by);
+  if (BootClock::now() > write_by) Withhold(outcome, TooLateToSend(), metrics);
   return outcome.refusals().empty() ? std::move(response) : Render(outcome.refusals(0));
 }
 
@@ -58,12 +62,20 @@ std::string Readable(std::string_view message) {
 
 class JsonCall final : public Call {
  public:
-  explicit JsonCall(HttpReply reply) : reply_(std::move(reply)) {}
+  JsonCall(PortMetrics metrics, HttpReply reply) : metrics_(metrics), reply_(std::move(reply)) {}
 
-  // Unknown fields are an error: a misspelt exclusion list must not be dropped in silence.
-  absl::Status Parse(const std::string& body) { return ReadJson(body, UnknownFields::kRefuse, request_); }
+  absl::Status Parse(const HttpRequest& request) {
+    if (std::ssize(request.body) > kMaxValues && std::ranges::count(request.body, ',') > kMaxValues) {
+      return absl::InvalidArgumentError("it has more values than any request may");
+    }
+    // Unknown fields are an error: a misspelt exclusion list must not be dropped in silence.
+    RETURN_IF_ERROR(ReadJson(request.body, UnknownFields::kRefuse, request_));
+    charge_ = net::Charge(request.account, request_.SpaceUsedLong());
+    return absl::OkStatus();
+  }
 
   void Refuse(const absl::Status& parse_error) {
+    metrics_.CountRefusal(absl::StatusCode::kInvalidArgument);
     v1::Refusal refusal;
     refusal.set_code(static_cast<int>(absl::StatusCode::kInvalidArgument));
     refusal.set_message("the body is not a CandidatesRequest in JSON: " + Readable(parse_error.message()));
@@ -74,21 +86,26 @@ class JsonCall final : public Call {
 
   // JSON is slow to write, so the HTTP thread does it and not the source's.
   void Deliver(v1::ResponseBatch& outcomes, Instant write_by) override {
-    reply_([outcome = outcomes, write_by]() mutable { return Render(outcome, write_by); });
+    reply_([outcome = outcomes, write_by, metrics = metrics_]() mutable {
+      return Render(outcome, write_by, metrics);
+    });
   }
 
  private:
+  const PortMetrics metrics_;
   HttpReply reply_;
+  net::Charge charge_;
   v1::CandidatesRequest request_;
   const v1::CandidatesRequest* only_request_ = &request_;
 };
 
 }  // namespace
 
-void ServeJsonCall(CandidateSource& source, const std::string& body, HttpReply reply) {
-  auto call = std::make_shared<JsonCall>(std::move(reply));
-  call->arrived = BootClock::now();
-  if (const absl::Status parsed = call->Parse(body); !parsed.ok()) return call->Refuse(parsed);
+void ServeJsonCall(CandidateSource& source, PortMetrics metrics, const HttpRequest& request,
+                   HttpReply reply) {
+  auto call = std::make_shared<JsonCall>(metrics, std::move(reply));
+  call->arrived = request.arrived;
+  if (const absl::Status parsed = call->Parse(request); !parsed.ok()) return call->Refuse(parsed);
   source.Submit(std::move(call));
 }
 

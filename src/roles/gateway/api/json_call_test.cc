@@ -12,7 +12,10 @@ using testing::HasSubstr;
 
 HttpResponse Post(TestGateway& gateway, const std::string& body) {
   HttpResponse response{.status = 0};
-  ServeJsonCall(gateway, body, [&](const HttpRender& render) { response = render(); });
+  prometheus::Registry metrics;
+  const net::OpenAccount account = net::Budget::Make({})->Open(nullptr);
+  ServeJsonCall(gateway, PortMetrics(metrics), {body, BootClock::now(), *account},
+                [&](const HttpRender& render) { response = render(); });
   return response;
 }
 

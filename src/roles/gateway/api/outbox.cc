@@ -2,7 +2,7 @@
 
 #include "absl/log/check.h"
 #include "io/grpc/protocol.h"
-#include "roles/gateway/api/too_late.h"
+#include "roles/gateway/api/unsent.h"
 
 namespace genpin {
 namespace {
@@ -14,15 +14,19 @@ constexpr size_t kMaxParcelBytes = size_t{1} << 20;
 
 }  // namespace
 
-std::vector<Parcel> Pack(const v1::ResponseBatch& outcomes, Instant write_by) {
+std::vector<Parcel> Pack(const v1::ResponseBatch& outcomes, Instant write_by, net::Account& account) {
   std::vector<Parcel> parcels;
+  const auto pack = [&](const v1::ResponseBatch& batch) {
+    Parcel& parcel = parcels.emplace_back(batch.SerializeAsString(), write_by);
+    parcel.charge = net::Charge(account, sizeof parcel + parcel.bytes.capacity());
+  };
   if (outcomes.ByteSizeLong() <= kMaxParcelBytes) {
-    parcels.push_back({outcomes.SerializeAsString(), write_by});
+    pack(outcomes);
     return parcels;
   }
   v1::ResponseBatch single;
   const auto pack_single = [&] {
-    parcels.push_back({single.SerializeAsString(), write_by});
+    pack(single);
     single.Clear();
   };
   for (const v1::CandidatesResponse& response : outcomes.responses()) {
@@ -36,13 +40,13 @@ std::vector<Parcel> Pack(const v1::ResponseBatch& outcomes, Instant write_by) {
   return parcels;
 }
 
-void AppendJoined(std::vector<Parcel> parcels, std::string& out) {
+void AppendJoined(std::vector<Parcel> parcels, PortMetrics metrics, std::string& out) {
   size_t bytes = 0;
   for (Parcel& parcel : parcels) {
     if (BootClock::now() > parcel.write_by) {
       v1::ResponseBatch late;
       CHECK(late.ParseFromString(parcel.bytes));
-      RefuseIfLate(late, parcel.write_by);
+      Withhold(late, TooLateToSend(), metrics);
       parcel.bytes = late.SerializeAsString();
     }
     bytes += parcel.bytes.size();

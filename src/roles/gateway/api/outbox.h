@@ -7,6 +7,8 @@
 
 #include "base/clock.h"
 #include "genpin/v1/candidates.pb.h"
+#include "io/net/budget.h"
+#include "roles/gateway/api/port_metrics.h"
 
 namespace genpin {
 
@@ -14,13 +16,14 @@ namespace genpin {
 struct Parcel {
   std::string bytes;
   Instant write_by;
+  net::Charge charge;
 };
 
 // Serialises `outcomes`, in several parcels if one would be too large a message.
-std::vector<Parcel> Pack(const v1::ResponseBatch& outcomes, Instant write_by);
+std::vector<Parcel> Pack(const v1::ResponseBatch& outcomes, Instant write_by, net::Account& account);
 
 // Appends parcels to `out` as one gRPC message, with refusals for the responses whose time has passed.
-void AppendJoined(std::vector<Parcel> parcels, std::string& out);
+void AppendJoined(std::vector<Parcel> parcels, PortMetrics metrics, std::string& out);
 
 // A queue of parcels. Not thread-safe.
 class Outbox {

@@ -65,6 +65,7 @@ class ReflectionCall final : public rpc::ServerCall {
       rpc::AppendMessage(Answer(request), unsent_);
     } else {
       ending_ = absl::InvalidArgumentError("the message is not a ServerReflectionRequest");
+      account().budget().options().on_refusal(ending_->code());
     }
     Wake();
   }

@@ -2,8 +2,10 @@
 
 #include "absl/strings/str_cat.h"
 #include "absl/synchronization/mutex.h"
-#include "google/protobuf/arena.h"
+#include "base/status.h"
 #include "roles/gateway/api/outbox.h"
+#include "roles/gateway/api/parsed_message.h"
+#include "roles/gateway/api/unsent.h"
 
 namespace genpin {
 namespace {
@@ -11,27 +13,12 @@ namespace {
 // A stream that exceeds one of these is not read, so flow control holds its client back. They are
 // wide enough that overload reaches the source, which refuses early, instead of queueing unseen.
 constexpr size_t kMaxUnanswered = 16'384;
-constexpr size_t kMaxUnansweredBytes = size_t{32} << 20;
+constexpr size_t kMaxUnansweredBytes = size_t{16} << 20;
 constexpr size_t kMaxUnwrittenBytes = size_t{16} << 20;
-
-// Beyond this in all streams together, those whose clients have stopped reading are ended.
-constexpr size_t kMaxUnwrittenBytesInAll = size_t{1} << 30;
-constexpr size_t kStalledBytes = 256 << 10;
-constexpr size_t kMaxStreams = 8192;
 
 class StreamCall final : public rpc::ServerCall, public std::enable_shared_from_this<StreamCall> {
  public:
-  StreamCall(CandidateSource& source, std::shared_ptr<StreamTotals> totals)
-      : source_(source), totals_(std::move(totals)) {
-    if (++totals_->streams > kMaxStreams) {
-      ending_ = absl::ResourceExhaustedError("the gateway has too many streams; send more requests on each");
-    }
-  }
-
-  ~StreamCall() override {
-    --totals_->streams;
-    totals_->unwritten_bytes -= outbox_.bytes();
-  }
+  StreamCall(CandidateSource& source, PortMetrics metrics) : source_(source), metrics_(metrics) {}
 
   bool WantsInput() override {
     const absl::MutexLock lock(mutex_);
@@ -47,31 +34,22 @@ class StreamCall final : public rpc::ServerCall, public std::enable_shared_from_
 
   std::optional<absl::Status> Pull(std::string& out) override {
     absl::ReleasableMutexLock lock(mutex_);
-    const size_t before = outbox_.bytes();
     std::vector<Parcel> parcels = outbox_.TakeMessage();
-    totals_->unwritten_bytes -= before - outbox_.bytes();
     std::optional<absl::Status> status = outbox_.empty() && unanswered_ == 0 ? ending_ : std::nullopt;
     lock.Release();
-    if (!parcels.empty()) AppendJoined(std::move(parcels), out);
+    if (!parcels.empty()) AppendJoined(std::move(parcels), metrics_, out);
     return status;
   }
 
-  // Queues the outcomes of `requests`. They and `request_bytes` make room for more input.
-  void Send(std::vector<Parcel> parcels, size_t requests, size_t request_bytes) {
+  // Queues outcomes. They and `request_bytes` make room for more input.
+  void Send(v1::ResponseBatch& outcomes, Instant write_by, size_t request_bytes) {
+    if (!account().HasRoom()) Withhold(outcomes, rpc::NoRoom(), metrics_);
+    std::vector<Parcel> parcels = Pack(outcomes, write_by, account());
     {
       const absl::MutexLock lock(mutex_);
-      unanswered_ -= requests;
+      unanswered_ -= outcomes.responses_size() + outcomes.refusals_size();
       unanswered_bytes_ -= request_bytes;
-      if (outbox_.bytes() > kStalledBytes && totals_->unwritten_bytes > kMaxUnwrittenBytesInAll) {
-        ending_ =
-            absl::ResourceExhaustedError("the client reads its answers too slowly, and some were dropped");
-        totals_->unwritten_bytes -= std::exchange(outbox_, {}).bytes();
-        parcels.clear();
-      }
-      for (Parcel& parcel : parcels) {
-        totals_->unwritten_bytes += parcel.bytes.size();
-        outbox_.Push(std::move(parcel));
-      }
+      for (Parcel& parcel : parcels) outbox_.Push(std::move(parcel));
     }
     Wake();
   }
@@ -84,25 +62,23 @@ class StreamCall final : public rpc::ServerCall, public std::enable_shared_from_
   }
 
   CandidateSource& source_;
-  const std::shared_ptr<StreamTotals> totals_;
+  const PortMetrics metrics_;
 
-  absl::Mutex mutex_;  // guards all below
-  Outbox outbox_;
-  size_t unanswered_ = 0;
-  size_t unanswered_bytes_ = 0;
-  std::optional<absl::Status> ending_;
+  absl::Mutex mutex_;
+  Outbox outbox_ ABSL_GUARDED_BY(mutex_);
+  size_t unanswered_ ABSL_GUARDED_BY(mutex_) = 0;
+  size_t unanswered_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::optional<absl::Status> ending_ ABSL_GUARDED_BY(mutex_);
 };
 
-// One message of a stream.
+// One message of a stream. It does not keep the stream, so answers to one that has ended take no memory.
 class Batch final : public Call {
  public:
-  Batch(std::shared_ptr<StreamCall> stream, size_t bytes)
-      : stream_(std::move(stream)), bytes_(bytes), arena_(ArenaFor(bytes)) {}
+  Batch(std::weak_ptr<StreamCall> stream, size_t bytes)
+      : stream_(std::move(stream)), bytes_(bytes), memory_(bytes) {}
 
-  absl::Status Parse(std::string_view message) {
-    if (!batch_->ParseFromString(message)) {
-      return absl::InvalidArgumentError("a message of the stream is not a RequestBatch");
-    }
+  absl::Status Parse(std::string_view message, net::Account& account) {
+    RETURN_IF_ERROR(memory_.Parse(message, batch_, account));
     if (requests().size() > kMaxUnanswered) {
       return absl::InvalidArgumentError(
           absl::StrCat("a RequestBatch holds at most ", kMaxUnanswered, " requests; split it into several"));
@@ -112,36 +88,31 @@ class Batch final : public Call {
   }
 
   std::span<const v1::CandidatesRequest* const> requests() const override {
-    return {batch_->requests().data(), static_cast<size_t>(batch_->requests_size())};
+    return {batch_.requests().data(), static_cast<size_t>(batch_.requests_size())};
   }
 
   void Deliver(v1::ResponseBatch& outcomes, Instant write_by) override {
     const size_t count = outcomes.responses_size() + outcomes.refusals_size();
     if (count == 0) return;
     const bool last = (unanswered_ -= count) == 0;
-    stream_->Send(Pack(outcomes, write_by), count, last ? bytes_ : 0);
+    if (const std::shared_ptr<StreamCall> stream = stream_.lock())
+      stream->Send(outcomes, write_by, last ? bytes_ : 0);
   }
 
  private:
-  // One block usually holds the whole parsed message.
-  static google::protobuf::ArenaOptions ArenaFor(size_t bytes) {
-    google::protobuf::ArenaOptions options;
-    options.start_block_size = options.max_block_size = 1024 + (2 * bytes);
-    return options;
-  }
-
-  std::shared_ptr<StreamCall> stream_;
+  std::weak_ptr<StreamCall> stream_;
   size_t bytes_;
-  google::protobuf::Arena arena_;
-  v1::RequestBatch* batch_ = google::protobuf::Arena::Create<v1::RequestBatch>(&arena_);
+  ParsedMessage memory_;
+  v1::RequestBatch& batch_ = memory_.Make<v1::RequestBatch>();
   std::atomic<size_t> unanswered_ = 0;
 };
 
 void StreamCall::OnMessage(std::string_view message) {
-  const auto batch = std::make_shared<Batch>(shared_from_this(), message.size());
-  batch->arrived = BootClock::now();
+  const auto batch = std::make_shared<Batch>(weak_from_this(), message.size());
+  batch->arrived = arrived();
   batch->deadline = deadline();
-  if (const absl::Status parsed = batch->Parse(message); !parsed.ok()) {
+  if (const absl::Status parsed = batch->Parse(message, account()); !parsed.ok()) {
+    metrics_.CountRefusal(parsed.code());
     EndWith(parsed);
     return Wake();
   }
@@ -156,9 +127,8 @@ void StreamCall::OnMessage(std::string_view message) {
 
 }  // namespace
 
-std::shared_ptr<rpc::ServerCall> MakeStreamCall(CandidateSource& source,
-                                                std::shared_ptr<StreamTotals> totals) {
-  return std::make_shared<StreamCall>(source, std::move(totals));
+std::shared_ptr<rpc::ServerCall> MakeStreamCall(CandidateSource& source, PortMetrics metrics) {
+  return std::make_shared<StreamCall>(source, metrics);
 }
 
 }  // namespace genpin

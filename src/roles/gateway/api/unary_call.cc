@@ -3,81 +3,103 @@
 #include <atomic>
 
 #include "io/grpc/protocol.h"
-#include "roles/gateway/api/too_late.h"
+#include "roles/gateway/api/parsed_message.h"
+#include "roles/gateway/api/unsent.h"
 
 namespace genpin {
 namespace {
 
 class UnaryCall final : public rpc::ServerCall, public std::enable_shared_from_this<UnaryCall> {
  public:
-  explicit UnaryCall(CandidateSource& source) : source_(source) {}
+  UnaryCall(CandidateSource& source, PortMetrics metrics) : source_(source), metrics_(metrics) {}
 
   void OnMessage(std::string_view message) override {
     if (++messages_ > 1) return;
-    request_ = std::make_shared<Request>();
-    request_->arrived = BootClock::now();
+    request_ = std::make_shared<Request>(weak_from_this(), message.size());
+    request_->arrived = arrived();
     request_->deadline = deadline();
-    if (!request_->Parse(message)) request_ = nullptr;
+    if (absl::Status parsed = request_->Parse(message, account()); !parsed.ok()) Refuse(std::move(parsed));
   }
 
   void OnInputEnd() override {
-    if (messages_ != 1) return End(absl::UnimplementedError("a unary call takes exactly one request"));
-    if (!request_) return End(absl::InvalidArgumentError("the message is not a CandidatesRequest"));
-    request_->AnswerTo(shared_from_this());
+    if (state_ == State::kEnded) return;
+    if (messages_ != 1) return Refuse(absl::UnimplementedError("a unary call takes exactly one request"));
     source_.Submit(std::move(request_));
+    // Pull follows, so a refusal that came at once needed no wake-up.
+    State reading = State::kReading;
+    state_.compare_exchange_strong(reading, State::kWaiting);
   }
 
   std::optional<absl::Status> Pull(std::string& out) override {
-    if (!ended_.load(std::memory_order_acquire)) return std::nullopt;
-    if (BootClock::now() > write_by_) return TooLateToSend();
+    if (state_ != State::kEnded) return std::nullopt;
+    if (response_.empty()) return status_;
+    charge_.Set(0);
     out = std::move(response_);
-    return status_;
+    if (BootClock::now() <= write_by_) return absl::OkStatus();
+    out.clear();
+    metrics_.CountUnsent(absl::StatusCode::kDeadlineExceeded, 1);
+    return TooLateToSend();
   }
 
  private:
+  enum class State : uint8_t { kReading, kWaiting, kEnded };
+
   // Apart from the call, so that an answer that waits for a slow client does not keep its request.
   class Request final : public Call {
    public:
-    void AnswerTo(std::shared_ptr<UnaryCall> call) { call_ = std::move(call); }
-    bool Parse(std::string_view message) { return request_.ParseFromString(message); }
-    std::span<const v1::CandidatesRequest* const> requests() const override { return {&only_request_, 1}; }
+    Request(std::weak_ptr<UnaryCall> call, size_t bytes) : call_(std::move(call)), memory_(bytes) {}
+
+    absl::Status Parse(std::string_view message, net::Account& account) {
+      return memory_.Parse(message, *request_, account);
+    }
+    std::span<const v1::CandidatesRequest* const> requests() const override { return {&request_, 1}; }
 
     void Deliver(v1::ResponseBatch& outcomes, Instant write_by) override {
-      if (outcomes.responses().empty()) {
-        const v1::Refusal& refusal = outcomes.refusals(0);
-        return call_->End({static_cast<absl::StatusCode>(refusal.code()), refusal.message()});
-      }
-      rpc::AppendMessage(outcomes.responses(0), call_->response_);
-      call_->write_by_ = write_by;
-      call_->End(absl::OkStatus());
+      if (const std::shared_ptr<UnaryCall> call = call_.lock()) call->End(outcomes, write_by);
     }
 
    private:
-    std::shared_ptr<UnaryCall> call_;
-    v1::CandidatesRequest request_;
-    const v1::CandidatesRequest* only_request_ = &request_;
+    std::weak_ptr<UnaryCall> call_;
+    ParsedMessage memory_;
+    v1::CandidatesRequest* const request_ = &memory_.Make<v1::CandidatesRequest>();
   };
 
-  void End(absl::Status status) {
-    status_ = std::move(status);
-    ended_.store(true, std::memory_order_release);
+  void Refuse(absl::Status why) {
+    metrics_.CountRefusal(why.code());
+    request_ = nullptr;
+    status_ = std::move(why);
+    state_ = State::kEnded;
     Wake();
   }
 
+  void End(v1::ResponseBatch& outcome, Instant write_by) {
+    if (!account().HasRoom()) Withhold(outcome, rpc::NoRoom(), metrics_);
+    if (outcome.responses().empty()) {
+      status_ = {static_cast<absl::StatusCode>(outcome.refusals(0).code()), outcome.refusals(0).message()};
+    } else {
+      rpc::AppendMessage(outcome.responses(0), response_);
+      charge_ = net::Charge(account(), response_.capacity());
+      write_by_ = write_by;
+    }
+    if (state_.exchange(State::kEnded) == State::kWaiting) Wake();
+  }
+
   CandidateSource& source_;
+  const PortMetrics metrics_;
   size_t messages_ = 0;
   std::shared_ptr<Request> request_;  // until the input ends
-  // Written by whoever ends the call, and read only after `ended_`.
+  // Written by whoever ends the call, and read only after that.
   std::string response_;
+  net::Charge charge_;
   Instant write_by_ = Instant::max();
   absl::Status status_;
-  std::atomic<bool> ended_ = false;
+  std::atomic<State> state_ = State::kReading;
 };
 
 }  // namespace
 
-std::shared_ptr<rpc::ServerCall> MakeUnaryCall(CandidateSource& source) {
-  return std::make_shared<UnaryCall>(source);
+std::shared_ptr<rpc::ServerCall> MakeUnaryCall(CandidateSource& source, PortMetrics metrics) {
+  return std::make_shared<UnaryCall>(source, metrics);
 }
 
 }  // namespace genpin

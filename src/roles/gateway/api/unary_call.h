@@ -2,10 +2,11 @@
 
 #include "io/grpc/server_call.h"
 #include "roles/gateway/api/candidate_source.h"
+#include "roles/gateway/api/port_metrics.h"
 
 namespace genpin {
 
 // Serves one call of GetCandidates.
-std::shared_ptr<rpc::ServerCall> MakeUnaryCall(CandidateSource& source);
+std::shared_ptr<rpc::ServerCall> MakeUnaryCall(CandidateSource& source, PortMetrics metrics);
 
 }  // namespace genpin

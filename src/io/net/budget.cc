@@ -1,0 +1,139 @@
+#include "io/net/budget.h"
+
+#include <malloc.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace genpin::net {
+namespace {
+
+// An account tells the budget only of whole units, so most charges touch nothing that threads share.
+constexpr uint64_t kUnit = 16 << 10;
+// Ranking looks at every account, so it is done once for this part of a limit.
+constexpr size_t kRankings = 32;
+
+uint64_t NowMs() { return BootClock::now().time_since_epoch() / std::chrono::milliseconds(1); }
+
+}  // namespace
+
+bool Account::HasRoom() const {
+  return (4 * bytes_.load(std::memory_order_relaxed)) + budget_->bytes() < budget_->options().bytes;
+}
+
+void Account::Add(uint64_t bytes, uint64_t byte_times) {
+  absl::ReleasableMutexLock lock(mutex_);
+  const uint64_t before = bytes_.load(std::memory_order_relaxed);
+  bytes_.store(before + bytes, std::memory_order_relaxed);
+  byte_times_ += byte_times;
+  lock.Release();
+  const uint64_t units = ((before + bytes) / kUnit) - (before / kUnit);
+  if (units != 0) budget_->Add(static_cast<int64_t>(units * kUnit));
+}
+
+void CloseAccount::operator()(Account* account) const {
+  const std::shared_ptr<Account> closing = account->shared_from_this();
+  closing->close_ = nullptr;
+  Budget& budget = closing->budget();
+  const absl::MutexLock lock(budget.mutex_);
+  budget.sockets_ -= budget.open_.erase(closing) + budget.evicted_.erase(closing);
+}
+
+Charge& Charge::operator=(Charge&& other) noexcept {
+  Set(0);
+  account_ = std::move(other.account_);
+  bytes_ = std::exchange(other.bytes_, 0);
+  start_ms_ = other.start_ms_;
+  return *this;
+}
+
+void Charge::Change(size_t bytes, bool renew) {
+  const uint64_t start_ms = renew ? NowMs() : start_ms_;
+  account_->Add(bytes - bytes_, (bytes * start_ms) - (bytes_ * start_ms_));
+  bytes_ = bytes;
+  start_ms_ = start_ms;
+}
+
+Budget::Budget(Options options) : options_(std::move(options)) {
+  rlimit descriptors{};
+  getrlimit(RLIMIT_NOFILE, &descriptors);
+  options_.connections = std::min<size_t>(options_.connections, descriptors.rlim_cur / 2);
+}
+
+OpenAccount Budget::Open(Account::Post post) {
+  const auto account = std::make_shared<Account>(shared_from_this(), std::move(post));
+  absl::ReleasableMutexLock lock(mutex_);
+  const Accounts idlest = open_.size() < options_.connections ? Accounts() : TakeIdlest();
+  open_.insert(account);
+  ++sockets_;
+  lock.Release();
+  Evict(idlest, Eviction::kConnections);
+  return OpenAccount(account.get());
+}
+
+void Budget::Add(int64_t bytes) {
+  const bool pressed = (bytes_ += bytes) > static_cast<int64_t>(options_.bytes / 2);
+  if (bytes < 0 || !pressed) return;
+  growth_ += bytes;
+  if (growth_ < options_.bytes / kRankings) return;
+  growth_ = 0;
+  const Accounts costliest = TakeCostliest();
+  Evict(costliest, Eviction::kMemory);
+  // The allocator keeps what a thread frees for that thread, so each could otherwise keep its own peak.
+  if (!costliest.empty()) costliest.back()->post_([] { malloc_trim(0); });
+}
+
+Budget::Accounts Budget::TakeCostliest() {
+  struct Holding {
+    uint64_t byte_ms;
+    uint64_t bytes;
+    std::shared_ptr<Account> account;
+  };
+  std::vector<Holding> holdings;
+  uint64_t total = 0;  // without what closed connections are about to give back
+  const absl::MutexLock lock(mutex_);
+  for (const std::shared_ptr<Account>& account : open_) {
+    if (account->bytes_ < kUnit) continue;
+    const absl::MutexLock steady(account->mutex_);
+    const uint64_t bytes = account->bytes_;
+    holdings.push_back({(bytes * (NowMs() + 1)) - account->byte_times_, bytes, account});
+    total += bytes;
+  }
+  std::ranges::sort(holdings, {}, &Holding::byte_ms);
+  Accounts taken;
+  for (; total > options_.bytes / 2; holdings.pop_back()) {
+    total -= holdings.back().bytes;
+    evicted_.insert(open_.extract(taken.emplace_back(holdings.back().account)));
+  }
+  return taken;
+}
+
+Budget::Accounts Budget::TakeIdlest() {
+  std::vector<std::pair<Instant, Account*>> used;
+  std::vector<std::pair<Instant, Account*>> unused;
+  for (const std::shared_ptr<Account>& account : open_) {
+    const Instant last = account->last_request_;
+    last == Instant() ? unused.emplace_back(account->opened_, account.get())
+                      : used.emplace_back(last, account.get());
+  }
+  auto& requests = unused.size() >= used.size() ? unused : used;
+  const auto end = requests.begin() + static_cast<ptrdiff_t>((requests.size() + kRankings - 1) / kRankings);
+  std::ranges::nth_element(requests, end);
+  Accounts taken;
+  for (const auto& [time, account] : std::ranges::subrange(requests.begin(), end)) {
+    evicted_.insert(open_.extract(taken.emplace_back(account->shared_from_this())));
+  }
+  return taken;
+}
+
+void Budget::Evict(const Accounts& accounts, Eviction why) const {
+  for (const std::shared_ptr<Account>& account : accounts) {
+    options_.on_eviction(why);
+    account->post_([account] {
+      if (const auto close = std::exchange(account->close_, nullptr)) close();
+    });
+  }
+}
+
+}  // namespace genpin::net

@@ -1,0 +1,139 @@
+// What a server's clients may make it hold: memory, and connections.
+//
+// Whatever is held for a connection is charged to its account, for as long as it is held. Three rules follow.
+// 1. An account that holds over a quarter of the free memory has no room, and its server refuses it more.
+// 2. When over half of the memory is taken, the connections with the most byte-seconds are closed. A busy
+//    client's bytes are milliseconds old, so it outlasts any number of stalled ones.
+// 3. Beyond the limit on connections, the longest idle are closed: of those that have carried a request or of
+//    those that have not, whichever are more. So neither kind can crowd out the other.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "absl/container/flat_hash_set.h"
+#include "absl/status/status.h"
+#include "absl/synchronization/mutex.h"
+#include "base/clock.h"
+
+namespace genpin::net {
+
+class Budget;
+
+// Why a server closed a connection that its client wanted open.
+enum class Eviction : uint8_t { kMemory, kConnections, kUnreadFrames };
+
+// One connection's part of a budget. Thread-safe, except where it says otherwise.
+class Account : public std::enable_shared_from_this<Account> {
+ public:
+  // Runs a task on the connection's thread.
+  using Post = std::function<void(std::function<void()>)>;
+
+  Account(std::shared_ptr<Budget> budget, Post post) : budget_(std::move(budget)), post_(std::move(post)) {}
+
+  Budget& budget() const { return *budget_; }
+  bool HasRoom() const;
+  void NoteRequest(Instant arrived) { last_request_.store(arrived, std::memory_order_relaxed); }
+
+  // On the connection's thread: `close` is called there if the connection is evicted while it is open.
+  void OnEviction(std::function<void()> close) { close_ = std::move(close); }
+
+ private:
+  friend class Budget;
+  friend class Charge;
+  friend struct CloseAccount;
+
+  // Both wrap around, so either may be negative.
+  void Add(uint64_t bytes, uint64_t byte_times);
+
+  const std::shared_ptr<Budget> budget_;
+  const Post post_;
+  std::function<void()> close_;
+  const Instant opened_ = BootClock::now();
+  std::atomic<Instant> last_request_;  // zero before the first
+
+  absl::Mutex mutex_;
+  std::atomic<uint64_t> bytes_ = 0;                  // written under the mutex
+  uint64_t byte_times_ ABSL_GUARDED_BY(mutex_) = 0;  // each charge's bytes times its start in ms
+};
+
+// Held by the connection, for as long as it has its socket. Charges may outlive it.
+struct CloseAccount {
+  void operator()(Account* account) const;
+};
+using OpenAccount = std::unique_ptr<Account, CloseAccount>;
+
+// Bytes that count against an account until the charge is destroyed. Used by one thread at a time.
+class Charge {
+ public:
+  Charge() = default;
+  explicit Charge(Account& account, size_t bytes = 0) : account_(account.shared_from_this()) { Set(bytes); }
+  Charge(Charge&& other) noexcept { *this = std::move(other); }
+  Charge& operator=(Charge&& other) noexcept;
+  ~Charge() { Set(0); }
+
+  // The bytes stay as old as they were, unless there were none.
+  void Set(size_t bytes) {
+    if (bytes != bytes_) Change(bytes, bytes_ == 0);
+  }
+  // For memory that has been put to use again.
+  void Renew(size_t bytes) { Change(bytes, true); }
+  size_t bytes() const { return bytes_; }
+
+ private:
+  void Change(size_t bytes, bool renew);
+
+  std::shared_ptr<Account> account_;
+  size_t bytes_ = 0;
+  uint64_t start_ms_ = 0;
+};
+
+// Thread-safe. Several servers may share one.
+class Budget : public std::enable_shared_from_this<Budget> {
+ public:
+  struct Options {
+    size_t bytes = size_t{512} << 20;
+    // Lowered to half of the limit on descriptors, since the process needs some for itself.
+    size_t connections = 16'384;
+    // For metrics. Called from any thread, while a server runs.
+    std::function<void(absl::StatusCode)> on_refusal = [](absl::StatusCode) {};
+    std::function<void(Eviction)> on_eviction = [](Eviction) {};
+  };
+
+  static std::shared_ptr<Budget> Make(Options options) {
+    return std::shared_ptr<Budget>(new Budget(std::move(options)));
+  }
+
+  OpenAccount Open(Account::Post post);
+  // False while many evicted connections still wait for their threads to close them.
+  bool TakesConnections() const { return sockets_ < options_.connections + (options_.connections / 2); }
+
+  // Leaves out up to 16 KiB of each account.
+  size_t bytes() const { return std::max<int64_t>(bytes_.load(std::memory_order_relaxed), 0); }
+  size_t connections() const { return sockets_; }
+  const Options& options() const { return options_; }
+
+ private:
+  friend class Account;
+  friend struct CloseAccount;
+  using Accounts = std::vector<std::shared_ptr<Account>>;
+
+  explicit Budget(Options options);
+  void Add(int64_t bytes);
+  Accounts TakeCostliest();
+  Accounts TakeIdlest() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void Evict(const Accounts& accounts, Eviction why) const;
+
+  Options options_;
+  std::atomic<int64_t> bytes_ = 0;
+  std::atomic<size_t> growth_ = 0;  // since the accounts were last ranked
+  std::atomic<size_t> sockets_ = 0;
+
+  absl::Mutex mutex_;
+  absl::flat_hash_set<std::shared_ptr<Account>> open_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_set<std::shared_ptr<Account>> evicted_ ABSL_GUARDED_BY(mutex_);  // and not yet closed
+};
+
+}  // namespace genpin::net

@@ -1,0 +1,69 @@
+#include "io/net/budget.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <thread>
+
+namespace genpin::net {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+
+constexpr size_t kMiB = 1 << 20;
+
+class Budgets : public testing::Test {
+ protected:
+  Account& Open() {
+    Account& account =
+        *accounts.emplace_back(budget->Open([](const std::function<void()>& task) { task(); }));
+    account.OnEviction([this, number = accounts.size() - 1] { evicted.push_back(number); });
+    return account;
+  }
+
+  std::shared_ptr<Budget> budget = Budget::Make({.bytes = 100 * kMiB, .connections = 16});
+  std::vector<OpenAccount> accounts;
+  std::vector<size_t> evicted;
+};
+
+TEST_F(Budgets, AShareIsAQuarterOfWhatIsFreeUntilTheLastChargeEnds) {
+  Account& first = Open();
+  Account& second = Open();
+  Charge large(first, 19 * kMiB);
+  EXPECT_TRUE(first.HasRoom());
+  const Charge other(second, 6 * kMiB);
+  EXPECT_FALSE(first.HasRoom());
+  EXPECT_TRUE(second.HasRoom());
+  accounts.clear();
+  EXPECT_EQ(budget->bytes(), 25 * kMiB);
+  large = {};
+  EXPECT_EQ(budget->bytes(), 6 * kMiB);
+}
+
+TEST_F(Budgets, SmallStalledHoldersGoBeforeALargeBusyOne) {
+  Charge busy(Open(), 8 * kMiB);
+  std::vector<Charge> stalled(10);
+  for (Charge& charge : stalled) charge = Charge(Open(), 4 * kMiB);
+  std::this_thread::sleep_for(500ms);
+  busy.Renew(16 * kMiB);
+  EXPECT_EQ(evicted.size(), 2);
+  EXPECT_THAT(evicted, testing::Not(testing::Contains(0)));
+}
+
+TEST_F(Budgets, TheLongestIdleOfTheCommonerKindMakesRoom) {
+  Open().NoteRequest(BootClock::now());
+  for (int i = 0; i < 17; ++i) Open();
+  EXPECT_THAT(evicted, ElementsAre(1, 2));
+  for (int i = 17; i > 3; --i) accounts[i]->NoteRequest(BootClock::now());
+  Open();
+  Open();
+  EXPECT_THAT(evicted, ElementsAre(1, 2, 0, 17));
+  while (accounts.size() < 24) Open();
+  EXPECT_FALSE(budget->TakesConnections());
+  accounts[1].reset();
+  EXPECT_TRUE(budget->TakesConnections());
+}
+
+}  // namespace
+}  // namespace genpin::net
