@@ -37,7 +37,9 @@ def served(tmp_path_factory, indexes, exports):
 @pytest.fixture
 def gateway(served):
     """A fresh process, whose peak memory is the test's own."""
-    node = served.relaunch(served.nodes("gateway")[0], {}, ["prlimit", f"--nofile={DESCRIPTORS}"])
+    node = served.relaunch(
+        served.nodes("gateway")[0], {"--memory-limit": "8GB"}, ["prlimit", f"--nofile={DESCRIPTORS}"]
+    )
     wait_until(lambda: node.ready() and node.query({})[0] == 200, "the gateway to serve")
     return node
 
@@ -185,6 +187,15 @@ def test_answers_that_are_never_read_take_a_connections_share_at_most(gateway, c
     assert gateway.query({})[0] == 200
     connection.close()
     wait_until(lambda: gateway.total("genpin_client_memory_bytes") == 0, "the memory to come back")
+
+
+def test_the_budget_shrinks_with_the_memory_limit(served, connect):
+    gateway = served.relaunch(served.nodes("gateway")[0], {"--memory-limit": "400MB"})
+    wait_until(gateway.ready, "the gateway to serve")
+    for _ in range(100):
+        connect(gateway.http, POST + b"Content-Length: 4000001\r\n\r\n", b" " * LARGEST)
+    assert peak_mb(gateway) < 250
+    assert gateway.query({})[0] == 200
 
 
 def test_resets_do_not_queue_without_limit(gateway, connect):

@@ -13,6 +13,7 @@
 #include "roles/gateway/outcomes.h"
 #include "roles/gateway/request_path.h"
 #include "roles/node/allocator.h"
+#include "roles/node/memory.h"
 
 namespace genpin {
 namespace {
@@ -92,11 +93,14 @@ class RunningGateway final : public Gateway {
         node_,
         Node::Start(options, GatewayGeneration::Load, [this] { return metrics_.Report(); }, registry_));
     pipeline_.emplace(*node_, metrics_, tls_.get(), hedging);
-    ASSIGN_OR_RETURN(frontend_, Frontend::Start({.grpc_listen = options.listen,
-                                                 .http_listen = options.http_listen,
-                                                 .security = options.security,
-                                                 .ready = [this] { return node_->Ready(); }},
-                                                *pipeline_, registry_));
+    ASSIGN_OR_RETURN(frontend_,
+                     Frontend::Start({.grpc_listen = options.listen,
+                                      .http_listen = options.http_listen,
+                                      .security = options.security,
+                                      .ready = [this] { return node_->Ready(); },
+                                      .memory_limit = options.memory_limit != 0 ? options.memory_limit
+                                                                                : SystemMemoryLimit()},
+                                     *pipeline_, registry_));
     return absl::OkStatus();
   }
 

@@ -21,7 +21,7 @@ std::shared_ptr<net::Budget> MakeBudget(const FrontendOptions& frontend, PortMet
                                .on_eviction = std::bind_front(&PortMetrics::CountEviction, metrics)};
   // The most that a connection takes besides its charges.
   const size_t connection_bytes = frontend.security.tls() ? 160 << 10 : 64 << 10;
-  const uint64_t quarter = frontend.memory_limit / 4;
+  const uint64_t quarter = std::max<uint64_t>(frontend.memory_limit / 4, 32 << 20);
   options.bytes = std::min<uint64_t>(options.bytes, quarter);
   options.connections = std::min<uint64_t>(options.connections, quarter / connection_bytes);
   return net::Budget::Make(std::move(options));
