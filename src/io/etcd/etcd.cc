@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <set>
 #include <thread>
 
 #include "absl/strings/str_join.h"
@@ -23,11 +24,20 @@ constexpr Duration kLongestPause = 1s;
 // Finding the leader only saves work, so it gets little time, and few tries if the leader is out of reach.
 constexpr Duration kLeaderQuestion = 200ms;
 constexpr Duration kLeaderSearchInterval = 10s;
+// A reply may have 4 MiB, and a transaction reads a page of each of a few prefixes.
+constexpr int64_t kKeysInPage = 200;
 
 template <typename Request>
 void SetRange(const std::string& key, Request& request) {
   request.set_key(key);
   if (key.ends_with('/')) request.set_range_end(key.substr(0, key.size() - 1) + static_cast<char>('/' + 1));
+}
+
+etcd_api::RangeRequest FirstPage(const std::string& key) {
+  etcd_api::RangeRequest range;
+  SetRange(key, range);
+  range.set_limit(kKeysInPage);
+  return range;
 }
 
 etcd_api::TxnRequest ToWire(const Etcd::Transaction& transaction) {
@@ -49,8 +59,8 @@ etcd_api::TxnRequest ToWire(const Etcd::Transaction& transaction) {
     put.set_lease(write.lease);
   }
   for (const std::string& key : transaction.reads) {
-    SetRange(key, *request.add_success()->mutable_range());
-    SetRange(key, *request.add_failure()->mutable_range());
+    *request.add_success()->mutable_range() = FirstPage(key);
+    *request.add_failure()->mutable_range() = FirstPage(key);
   }
   return request;
 }
@@ -66,7 +76,18 @@ std::vector<Etcd::Entry> ChangesIn(const etcd_api::WatchResponse& response) {
 
 // Another member would answer these just the same.
 bool IsFinal(const absl::Status& status) {
-  return absl::IsNotFound(status) || absl::IsInvalidArgument(status) || absl::IsPermissionDenied(status);
+  return absl::IsNotFound(status) || absl::IsInvalidArgument(status) || absl::IsPermissionDenied(status) ||
+         absl::IsOutOfRange(status);
+}
+
+std::string Explain(const etcd_api::Alarm& alarm) {
+  if (alarm.type() == etcd_api::Alarm::NOSPACE) {
+    return "etcd is full and refuses writes, so nothing can be rolled out or taken down, and nodes' statuses "
+           "are stale; "
+           "run `etcdctl compact`, `defrag` and `alarm disarm`, and start etcd with "
+           "--auto-compaction-retention";
+  }
+  return "etcd has raised an alarm and refuses writes; see `etcdctl alarm list`";
 }
 
 class RemoteEtcd final : public Etcd {
@@ -81,9 +102,11 @@ class RemoteEtcd final : public Etcd {
     etcd_api::TxnResponse response;
     RETURN_IF_ERROR(Call("KV/Txn", ToWire(transaction), response, timeout));
     Result result{.applied = response.succeeded(), .revision = response.header().revision()};
-    for (const etcd_api::ResponseOp& operation : response.responses()) {
-      for (const etcd_api::KeyValue& entry : operation.range().kvs())
-        result.values[entry.key()] = entry.value();
+    // The replies to the reads come last.
+    int at = response.responses_size() - static_cast<int>(transaction.reads.size());
+    if (at < 0) return absl::UnavailableError(absl::StrCat("etcd at ", name_, " left a read unanswered"));
+    for (const std::string& key : transaction.reads) {
+      RETURN_IF_ERROR(ReadPages(key, response.responses(at++).range(), timeout, result));
     }
     return result;
   }
@@ -113,6 +136,14 @@ class RemoteEtcd final : public Etcd {
     return Call("Lease/LeaseRevoke", request, response, timeout);
   }
 
+  absl::StatusOr<std::vector<std::string>> Alarms(Duration timeout) override {
+    etcd_api::AlarmResponse response;
+    RETURN_IF_ERROR(Call("Maintenance/Alarm", etcd_api::AlarmRequest(), response, timeout));
+    std::set<std::string> alarms;  // each member raises its own
+    for (const etcd_api::Alarm& alarm : response.alarms()) alarms.insert(Explain(alarm));
+    return std::vector(alarms.begin(), alarms.end());
+  }
+
   void Watch(const std::vector<std::string>& keys, int64_t revision, Duration duration, std::stop_token stop,
              absl::FunctionRef<void(std::vector<Entry>)> changed) override {
     Channels::Request request{.method = "/etcdserverpb.Watch/Watch", .stays_open = true};
@@ -134,6 +165,22 @@ class RemoteEtcd final : public Etcd {
  private:
   using Message = google::protobuf::MessageLite;
 
+  // Adds `page` and all that follow it. Each has the whole `timeout`.
+  absl::Status ReadPages(const std::string& key, etcd_api::RangeResponse page, Duration timeout,
+                         Result& result) {
+    etcd_api::RangeRequest next = FirstPage(key);
+    next.set_revision(result.revision);
+    for (;;) {
+      for (const etcd_api::KeyValue& entry : page.kvs()) result.values[entry.key()] = entry.value();
+      if (!page.more() || page.kvs().empty()) return absl::OkStatus();
+      next.set_key(page.kvs().rbegin()->key() + '\0');
+      const absl::Status status = Call("KV/Range", next, page, timeout);
+      // The revision has just been compacted, so the next reading will do.
+      if (absl::IsOutOfRange(status)) return absl::UnavailableError(status.message());
+      RETURN_IF_ERROR(status);
+    }
+  }
+
   absl::Status Call(std::string_view method, const Message& message, Message& response, Duration timeout) {
     Channels::Request request{.method = absl::StrCat("/etcdserverpb.", method)};
     rpc::AppendMessage(message, request.messages);
@@ -143,6 +190,8 @@ class RemoteEtcd final : public Etcd {
       const size_t member = current_;
       absl::Status status =
           Attempt(member, request, response, std::min(attempt_time, deadline - BootClock::now()));
+      if (absl::IsResourceExhausted(status))
+        return Annotate(status, absl::StrCat("etcd at ", name_, " refuses"));
       if (status.ok() || IsFinal(status)) return status;
       Move(member, (member + 1) % size_);
       const Duration pause =

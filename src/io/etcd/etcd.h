@@ -31,7 +31,8 @@ class Etcd {
     int64_t revision = 0;  // from a watch: when the change was made
   };
 
-  // Atomic. If all of `expect` holds, `writes` happen. Then `reads` happen either way.
+  // Atomic. If all of `expect` holds, `writes` happen. Then `reads` happen either way. However
+  // many keys they cover, all are read at one revision.
   struct Transaction {
     std::vector<Entry> expect;
     std::vector<Entry> writes;
@@ -54,11 +55,16 @@ class Etcd {
 
   // Calls are thread-safe, and try one member after another until `timeout`. A write that fails may
   // have happened, and one that is not `applied` may have lost to its own first attempt.
-  // NOT_FOUND means that a lease has ended.
+  // NOT_FOUND means that a lease has ended, and RESOURCE_EXHAUSTED that etcd is there but refuses the
+  // call, as it does all writes once it is full.
   virtual absl::StatusOr<Result> Run(const Transaction& transaction, Duration timeout) = 0;
   virtual absl::StatusOr<int64_t> GrantLease(std::chrono::seconds life, Duration timeout) = 0;
   virtual absl::Status KeepAlive(int64_t lease, Duration timeout) = 0;
   virtual absl::Status RevokeLease(int64_t lease, Duration timeout) = 0;
+  // Why etcd refuses writes, if it does, in words for an operator. Reads and leases show nothing of it.
+  virtual absl::StatusOr<std::vector<std::string>> Alarms(Duration /*timeout*/) {
+    return std::vector<std::string>();
+  }
 
   // Reports changes to `keys` after `revision`. Returns after `duration`, on `stop`, or as soon as
   // the member fails: then read afresh. EtcdMirror does all this.

@@ -1,5 +1,7 @@
 #include "io/etcd/etcd_mirror.h"
 
+#include "absl/log/log.h"
+#include "absl/strings/str_join.h"
 #include "base/pause.h"
 #include "base/random_delay.h"
 
@@ -21,9 +23,15 @@ EtcdMirror::EtcdMirror(Etcd& etcd, std::vector<std::string> keys, Listener liste
       thread_([this](const std::stop_token& stop) { Follow(stop); }) {}
 
 void EtcdMirror::Follow(const std::stop_token& stop) {
+  bool failing = false;
   do {
     absl::StatusOr<Etcd::Result> reading = etcd_.Run({.reads = keys_}, kReadTimeout);
-    if (!reading.ok()) continue;
+    if (std::exchange(failing, !reading.ok()) == reading.ok()) {
+      LOG_IF(WARNING, failing) << "cannot follow " << absl::StrJoin(keys_, ", ") << ": "
+                               << reading.status().message();
+      LOG_IF(INFO, !failing) << "following " << absl::StrJoin(keys_, ", ") << " again";
+    }
+    if (failing) continue;
     Replace(std::move(reading->values));
     etcd_.Watch(keys_, reading->revision, RandomDelay(kRereadInterval, 2 * kRereadInterval), stop,
                 [this](const std::vector<Etcd::Entry>& changes) { Apply(changes); });

@@ -11,7 +11,7 @@ namespace genpin {
 
 // Follows some keys on a thread of its own. It reads them all, watches, and reads them all again
 // now and then, because a watch can go quiet. What it reports is a hint: it may lag, and it goes
-// back in time when etcd is wiped or restored.
+// back in time when etcd is wiped or restored. It logs when readings begin to fail, and why.
 class EtcdMirror {
  public:
   // Called on the mirror's thread with what differs from the last call, which after the first

@@ -1,5 +1,6 @@
 #include "io/store/s3_store.h"
 
+#include <aws/core/utils/HashingUtils.h>
 #include <aws/s3/model/AbortMultipartUploadRequest.h>
 #include <aws/s3/model/CompleteMultipartUploadRequest.h>
 #include <aws/s3/model/CreateBucketRequest.h>
@@ -36,8 +37,13 @@ constexpr std::string_view kCreateOnlyProbe = ".create-only-check";
 
 absl::Time TimeOf(const Aws::Utils::DateTime& time) { return absl::FromUnixMillis(time.Millis()); }
 
-std::shared_ptr<std::iostream> Body(std::string bytes) {
-  return std::make_shared<std::stringstream>(std::move(bytes));
+// A bucket with Object Lock refuses a write that has no checksum, and this is the one that every server
+// knows.
+template <typename Request>
+void SetContent(Request& request, std::string bytes) {
+  request.SetContentMD5(
+      Aws::Utils::HashingUtils::Base64Encode(Aws::Utils::HashingUtils::CalculateMD5(bytes)));
+  request.SetBody(std::make_shared<std::stringstream>(std::move(bytes)));
 }
 
 class S3Store final : public Store {
@@ -117,7 +123,7 @@ class S3Store final : public Store {
         return absl::OkStatus();
       }));
       auto request = RequestFor<model::PutObjectRequest>(key);
-      request.SetBody(Body(std::move(content)));
+      SetContent(request, std::move(content));
       return StatusOf(client_->PutObject(request), "write", key);
     }
     const auto begun = client_->CreateMultipartUpload(RequestFor<model::CreateMultipartUploadRequest>(key));
@@ -197,7 +203,7 @@ class S3Store final : public Store {
   absl::Status PutIfAbsent(std::string_view key, std::string_view content) const {
     auto request = RequestFor<model::PutObjectRequest>(key);
     request.SetIfNoneMatch("*");
-    request.SetBody(Body(std::string(content)));
+    SetContent(request, std::string(content));
     return StatusOf(client_->PutObject(request), "create", key);
   }
 
@@ -222,7 +228,7 @@ class S3Store final : public Store {
     RETURN_IF_ERROR(ReadVerified(file, sha256, part_bytes, [&](std::string_view part) {
       const int number = static_cast<int>(parts.GetParts().size()) + 1;
       auto request = RequestFor<model::UploadPartRequest>(key).WithUploadId(upload).WithPartNumber(number);
-      request.SetBody(Body(std::string(part)));
+      SetContent(request, std::string(part));
       const auto outcome = client_->UploadPart(request);
       RETURN_IF_ERROR(StatusOf(outcome, "write", key));
       parts.AddParts(model::CompletedPart().WithPartNumber(number).WithETag(outcome.GetResult().GetETag()));

@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "absl/strings/str_cat.h"
+#include "base/sha256.h"
 #include "io/store/store.h"
 
 namespace genpin {
@@ -39,8 +40,10 @@ class ScriptedS3 {
   void Accept() {
     acceptor_.async_accept([this](boost::system::error_code error, tcp::socket socket) {
       boost::beast::flat_buffer buffer;
-      Request request;
-      http::read(socket, buffer, request, error);
+      http::request_parser<http::string_body> parser;
+      parser.body_limit(16 << 20);
+      http::read(socket, buffer, parser, error);
+      const Request& request = parser.get();
       Response response(http::status::ok, request.version());
       script_(request, response);
       response.keep_alive(false);
@@ -81,6 +84,26 @@ TEST(S3Store, RetriesAWriteThatMetAnotherUntilItKnowsWhoWon) {
   EXPECT_EQ(s3->Create("won", "7"), absl::OkStatus());
   EXPECT_EQ(s3->Create("lost", "7").code(), StatusCode::kAlreadyExists);
   EXPECT_EQ(s3->Create("contested", "7").code(), StatusCode::kUnavailable);
+}
+
+TEST(S3Store, EveryWriteHasTheChecksumThatObjectLockDemands) {
+  std::map<std::string, std::string> checksums;
+  const ScriptedS3 s3([&](const Request& request, Response& response) {
+    if (request.target() == "/bucket/.create-only-check") response.result(http::status::precondition_failed);
+    if (request.method() == http::verb::put) checksums[request.target()] = request["Content-MD5"];
+    if (request.method() == http::verb::post) response.body() = "<Result><UploadId>u</UploadId></Result>";
+  });
+  const Path file = Path(testing::TempDir()) / absl::StrCat("genpin-s3-test-", getpid());
+  for (const auto& [key, content] :
+       {std::pair{"small", std::string("a")}, {"large", std::string((8 << 20) + 1, 'a')}}) {
+    ASSERT_EQ(WriteFileAtomically(file, content), absl::OkStatus());
+    EXPECT_EQ(s3->Upload(key, file, Sha256Of(content)), absl::OkStatus());
+  }
+  std::filesystem::remove(file);
+  EXPECT_EQ(s3->Create("empty", ""), absl::OkStatus());
+  EXPECT_EQ(checksums["/bucket/empty"], "1B2M2Y8AsgTpgAmY7PhCfg==");
+  EXPECT_EQ(checksums["/bucket/small"], "DMF1ucDxtqgxw5niaXcmYQ==");
+  EXPECT_EQ(checksums["/bucket/large?partNumber=2&uploadId=u"], "DMF1ucDxtqgxw5niaXcmYQ==");
 }
 
 TEST(S3Store, RetriesAThrottledAndACutReply) {

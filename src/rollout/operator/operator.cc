@@ -125,7 +125,12 @@ absl::StatusOr<pb::ClusterStatus> Operator::ReadStatus() {
   ASSIGN_OR_RETURN(const Etcd::Result result, etcd_->Run({.reads = ClusterState::Keys()}, kEtcdTimeout));
   ClusterState state;
   for (const auto& [key, value] : result.values) state.Apply({key, value});
-  return BuildStatus(state);
+  pb::ClusterStatus status = BuildStatus(state);
+  const absl::StatusOr<std::vector<std::string>> alarms = etcd_->Alarms(kEtcdTimeout);
+  if (!alarms.ok())
+    status.add_problems(absl::StrCat("cannot read etcd's alarms: ", alarms.status().message()));
+  if (alarms.ok()) status.mutable_problems()->Add(alarms->begin(), alarms->end());
+  return status;
 }
 
 absl::StatusOr<pb::Record> Operator::Update(absl::FunctionRef<absl::Status(pb::Record&)> change) {
@@ -221,7 +226,8 @@ absl::Status Operator::Await(absl::FunctionRef<absl::StatusOr<bool>(const pb::Re
     const absl::StatusOr<pb::Record> record = ReadRecord();
     const absl::StatusOr<bool> finished = record.ok() ? done(*record) : record.status();
     if (finished.value_or(false)) return absl::OkStatus();
-    const bool outage = absl::IsUnavailable(finished.status()) || absl::IsNotFound(finished.status());
+    const bool outage = absl::IsUnavailable(finished.status()) || absl::IsNotFound(finished.status()) ||
+                        absl::IsResourceExhausted(finished.status());
     if (!finished.ok() && !outage) return finished.status();
     if (!on_status || environment_->Now() < next_report) continue;
     next_report = environment_->Now() + kStatusInterval;

@@ -1,0 +1,50 @@
+"""An etcd that is full, or that holds more than one reply can carry."""
+
+import base64
+import json
+import urllib.request
+
+from test_control_faults import etcdctl
+
+
+def call(cluster, method, request):
+    """Uses etcd's JSON gateway, which unlike etcdctl can raise an alarm."""
+    url = f"http://{cluster.nodes('etcd')[0].grpc}/v3/{method}"
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    return json.load(opener.open(url, json.dumps(request).encode(), timeout=60))
+
+
+def test_a_full_etcd_is_named_and_not_taken_for_a_dead_one(start_cluster, exports):
+    cluster = start_cluster(1, 1)
+    cluster.publish(exports[0])
+    call(cluster, "maintenance/alarm", {"action": "ACTIVATE", "memberID": 1, "alarm": "NOSPACE"})
+    assert any("etcd is full" in problem for problem in cluster.status()["problems"])
+    result = cluster.run("takedown add", 1, check=False)
+    assert result.returncode == 1 and "refuses" in result.stderr and "is away" not in result.stderr
+    assert cluster.query({})[0] == 200
+
+    etcdctl(cluster, "alarm", "disarm")
+    assert cluster.rollback(1) == 2
+    assert not any("etcd" in problem for problem in cluster.status()["problems"])
+
+
+def field(number, content):
+    """A length-delimited protobuf field of under 16 kB."""
+    size = len(content)
+    return bytes([number << 3 | 2, *([size] if size < 128 else [size & 127 | 128, size >> 7])]) + content
+
+
+def test_the_statuses_of_a_large_fleet_are_all_read(start_cluster):
+    cluster = start_cluster(1, 1)
+    cluster_id = cluster.status()["cluster_id"].encode()
+    cluster.kill(*cluster.nodes("controller"))
+    names = [f"far-{number}" for number in range(1500)]
+
+    def put(name):
+        member = field(1, cluster_id) + field(2, name.encode()) + field(6, b"h" * 3000)
+        pair = {"key": f"/genpin/default/status/{name}".encode(), "value": field(1, member)}
+        return {"request_put": {part: base64.b64encode(value).decode() for part, value in pair.items()}}
+
+    for first in range(0, len(names), 100):
+        call(cluster, "kv/txn", {"success": [put(name) for name in names[first : first + 100]]})
+    assert {node["name"] for node in cluster.status()["nodes"]} >= set(names)
