@@ -7,7 +7,7 @@
 #include "commands/input/items.h"
 #include "commands/input/requests.h"
 #include "rollout/manifest/manifest.h"
-#include "search/tower/external_data.h"
+#include "search/tower/graph.h"
 #include "target.h"
 
 namespace genpin::fuzz {
@@ -71,7 +71,7 @@ Seeds Graphs() {
 
 void ReadGraph(std::string_view bytes) {
   static const Path table = AsFile("table.data", std::string(32, '\0'));
-  FindExternalTensors(AsFile("fuzzed.onnx", bytes)).IgnoreError();
+  Graph::Read(AsFile("fuzzed.onnx", bytes), nullptr).IgnoreError();
 }
 
 Seeds Manifests() {

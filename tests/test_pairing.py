@@ -44,6 +44,12 @@ def refusal(cluster, export, index, *flags):
     return result.stderr.partition("genpin: ")[2]
 
 
+def spoilt(value):
+    table = np.concatenate([towers.item_vectors(), towers.item_vectors()[:1]])
+    table[-1, 3] = value
+    return table
+
+
 BAD_TOWERS = {
     "another run": (lambda: tower(run="other"), 'training run "other"'),
     "no run": (lambda: tower(run=None), "--tower-run"),
@@ -53,19 +59,40 @@ BAD_TOWERS = {
     ),
     "another checkpoint": (lambda: tower(table=towers.item_vectors(seed=7)), "do not belong together"),
     "unknown operator": (lambda: tower("user_vector = Nonesuch(pooled)"), "cannot load"),
-    "no weights input": (
+    "no ids": (
+        lambda: tower(inputs="float[b,h] weights", pooling="item_ids = Cast<to=7>(weights)" + towers.POOLING),
+        "no ids input",
+    ),
+    "several vectors": (
         lambda: tower(
-            inputs="int64[b,h] item_ids, float[b,h] mask", pooling=towers.POOLING.replace("weights", "mask")
+            "user_vector = Concat<axis=1>(pooled_row, pooled_row)", output=f"float[b,k,{DIM}] user_vector"
         ),
-        "no input named weights",
+        "gives 2 vectors",
     ),
-    "32-bit ids": (
-        lambda: tower(inputs="int32[b,h] item_ids, float[b,h] weights", rows=np.int32(towers.ITEMS)),
-        "int64 [batch, history]",
+    "unknown ids": (
+        lambda: tower(pooling=towers.POOLING.replace("Mod(item_ids, rows)", "Identity(item_ids)")),
+        "does not take the unknown id",
     ),
-    "no output": (
-        lambda: tower("out = Identity(pooled)", output=f"float[batch,{DIM}] out"),
-        "no output named user_vector",
+    "a NaN weight that no sample reads": (lambda: tower(table=spoilt(np.nan)), "infinite weights in: table"),
+    "an infinite float16 weight": (
+        lambda: tower(
+            table=spoilt(-np.inf).astype(np.float16),
+            pooling=towers.POOLING.replace(
+                "views = Gather(table, row)", "half = Gather(table, row) views = Cast<to=1>(half)"
+            ),
+        ),
+        "infinite weights in: table",
+    ),
+    "division by zero": (
+        lambda: tower(pooling=towers.POOLING.replace("Mod(item_ids, rows)", "Mod(one, item_ids)")),
+        "integer division by zero",
+    ),
+    "a crash while loading": (
+        lambda: tower(
+            "user_vector = local.Again(pooled)",
+            functions='<domain: "local", opset_import: ["local" : 1]>Again (a) => (b) { b = local.Again(a) }',
+        ),
+        "crashed",
     ),
     "missing feature": (
         lambda: tower("user_vector = Add(pooled, hour)", history_inputs() + ", float[batch,1] hour"),

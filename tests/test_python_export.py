@@ -60,3 +60,14 @@ def test_a_refused_export_leaves_nothing_behind(training, exports, tmp_path):
     assert list((tmp_path / "runs").iterdir()) == []
     with pytest.raises(FileExistsError):
         write_export(exports[0].directory, **training)
+
+
+def test_vectors_are_recorded_for_publish_to_check(training, start_cluster, tmp_path):
+    cluster = start_cluster(2, 1)
+    write_export(tmp_path / "default", **training)
+    assert len(json.loads((tmp_path / "default/tower.vectors.json").read_text())["answers"]) == 64
+
+    write_export(tmp_path / "other", **training, embed=lambda _: np.ones(128), ports={"padding": "left"})
+    metadata = onnx.load(tmp_path / "other/tower.onnx").metadata_props
+    assert {entry.key: entry.value for entry in metadata}["padding"] == "left"
+    assert "differ from the trainer's" in cluster.start_publish(Export(tmp_path / "other")).result().stderr

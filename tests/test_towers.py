@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 import towers
 from grpc import StatusCode
-from towers import DIM, histories, history_inputs, tower, write_export
+from towers import DIM, histories, history_inputs, tower, write_run
 
 from genpin import Candidates, Client, Refused, Request
 from harness.checker import check_answers
@@ -88,7 +88,7 @@ PLAIN = {
 
 @pytest.mark.parametrize("name", PLAIN)
 def test_answers_are_right(shared, tmp_path, name):
-    shared.publish(write_export(tmp_path / "export", PLAIN[name]()))
+    shared.publish(write_run(tmp_path, PLAIN[name]()))
     requests = [*histories(100, seed=2), {"item_ids": []}, {"item_ids": [5, -3, 2**62]}]
     require_right(shared, requests, ask_together(shared, requests))
 
@@ -118,7 +118,7 @@ def test_features_fill_inputs_and_a_bad_request_fails_alone(shared, tmp_path):
         users=matrix(5, 100),
         moods=matrix(6, 3),
     )
-    shared.publish(write_export(tmp_path / "export", model, with_features(histories())))
+    shared.publish(write_run(tmp_path, model, with_features(histories())))
     good = list(with_features(histories(60, seed=2)))
     spoilers = [
         ({"user": {"ints": [987654]}}, "the tower failed"),
@@ -148,12 +148,12 @@ def test_a_feature_along_the_history_is_padded_with_it(shared, tmp_path):
     requests = [
         request | {"features": {"watched": {"floats": request["weights"][::-1]}}} for request in histories()
     ]
-    shared.publish(write_export(tmp_path / "export", model, requests))
+    shared.publish(write_run(tmp_path, model, requests))
     require_right(shared, requests[:100], ask_together(shared, requests[:100]))
 
 
 def test_a_history_too_long_for_the_tower_fails_alone(shared, tmp_path):
-    shared.publish(write_export(tmp_path / "export", transformer(history_inputs())))
+    shared.publish(write_run(tmp_path, transformer(history_inputs())))
     good = [{"item_ids": list(range(length))} for length in range(60, 65)]
     outcomes = ask_together(shared, [{"item_ids": list(range(65))}, *good])
     assert outcomes[0].code == StatusCode.INVALID_ARGUMENT

@@ -1,6 +1,7 @@
 """Small exports whose towers are written as ONNX text, to be varied one line at a time."""
 
 import json
+import uuid
 
 import numpy as np
 import onnx
@@ -36,12 +37,13 @@ def tower(
     output=f"float[batch,{DIM}] user_vector",
     run="run",
     pooling=POOLING,
+    functions="",
     **weights,
 ):
     """`body` follows the pooling. Keyword arguments add or replace weights."""
     model = onnx.parser.parse_model(
-        f"""<ir_version: 10, opset_import: ["" : 20]>
-        tower ({inputs or history_inputs()}) => ({output}) {{ {pooling} {body} }}"""
+        f"""<ir_version: 10, opset_import: ["" : 20, "local" : 1]>
+        tower ({inputs or history_inputs()}) => ({output}) {{ {pooling} {body} }} {functions}"""
     )
     defaults = {"table": item_vectors(), "rows": np.int64(ITEMS), "zero": [0], "one": [1], "two": [2]}
     for name, value in (defaults | weights).items():
@@ -63,14 +65,22 @@ def write_lines(path, requests):
     path.write_text("".join(json.dumps(request) + "\n" for request in requests))
 
 
-def write_export(directory, model, requests=None):
+def write_export(directory, model, requests=None, run="run"):
     directory.mkdir(exist_ok=True)
     export = Export(directory)
-    onnx.save(model, export.tower, save_as_external_data=True, location="tower.data")
+    onnx.save(model, export.tower, save_as_external_data=True, location="tower.data", size_threshold=100)
     np.save(export.vectors, item_vectors())
     np.save(export.ids, np.arange(ITEMS))
-    (directory / "training_run.txt").write_text("run")
+    (directory / "training_run.txt").write_text(run)
     requests = list(requests or histories())
     write_lines(export.histories, requests)
     write_lines(export.requests, requests)
     return export
+
+
+def write_run(directory, model, requests=None):
+    """An export with a run name of its own, so that one cluster may take many."""
+    run = uuid.uuid4().hex
+    metadata = {entry.key: entry.value for entry in model.metadata_props}
+    onnx.helper.set_model_props(model, metadata | {"training_run": run})
+    return write_export(directory / "export", model, requests, run)

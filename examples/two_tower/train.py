@@ -120,6 +120,7 @@ def export(
             item_ids=catalog.numpy(),
             item_vectors=vectors.numpy(),
             histories=histories,
+            embed=lambda request: tower(*padded([(list(request.item_ids), 0)]))[0].detach().numpy(),
         )
 
 

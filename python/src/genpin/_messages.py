@@ -9,7 +9,7 @@ import grpc
 
 from genpin.v1 import candidates_pb2 as pb
 
-Feature = int | float | Collection[int] | Collection[float]
+Feature = int | float | str | Collection[int] | Collection[float] | Collection[str]
 
 
 @dataclass(frozen=True)
@@ -58,9 +58,13 @@ Outcome = Candidates | Refused
 
 
 def _encode_feature(feature: Feature) -> pb.Feature:
-    values: list[Any] = list(feature) if isinstance(feature, Iterable) else [feature]
+    values: list[Any] = (
+        list(feature) if isinstance(feature, Iterable) and not isinstance(feature, str) else [feature]
+    )
     if all(isinstance(value, Integral) for value in values):
         return pb.Feature(ints=map(int, values))
+    if all(isinstance(value, str) for value in values):
+        return pb.Feature(strings=values)
     return pb.Feature(floats=values)
 
 

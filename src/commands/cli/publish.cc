@@ -1,5 +1,6 @@
 #include "commands/publish/publish.h"
 
+#include "base/crash_notice.h"
 #include "base/status.h"
 #include "base/threads.h"
 #include "commands/cli/command.h"
@@ -24,6 +25,9 @@ void AddFigures(const pb::Manifest& manifest, pb::RolloutReport& report) {
 }
 
 absl::Status Publish(Operator& cluster, const Arguments& arguments, RolloutCommand& rollout) {
+  const CrashNotice notice(
+      "publish crashed, as it may if its files change under it; `genpin status` shows whether it staged "
+      "them");
   // The checks take a core for minutes in all, and this machine may be serving.
   LeaveCoresToOthers();
   LowerThreadPriority();
@@ -46,6 +50,29 @@ absl::Status Publish(Operator& cluster, const Arguments& arguments, RolloutComma
   });
 }
 
+void AddPortFlags(CLI::App& command, pb::TowerPorts& ports) {
+  CLI::App& group =
+      *command.add_option_group("Tower", "For what the tower's metadata, names and types leave open");
+  group.add_option("--ids-input", *ports.mutable_ids_input(), "The input that takes the history's ids");
+  group.add_option("--weights-input", *ports.mutable_weights_input(), "The input that takes their weights");
+  group.add_option("--mask-input", *ports.mutable_mask_input(), "The input that is true for views");
+  group.add_option("--padding-mask-input", *ports.mutable_padding_mask_input(),
+                   "The input that is true for padding");
+  group.add_option("--length-input", *ports.mutable_length_input(),
+                   "The input that takes the number of views");
+  group.add_option("--output", *ports.mutable_output(), "The output that is the user vector");
+  const auto set_side = [&ports](const std::string& side) {
+    ports.set_padding(side == "left" ? pb::TowerPorts::LEFT : pb::TowerPorts::RIGHT);
+  };
+  group
+      .add_option_function<std::string>("--padding", set_side,
+                                        "The side that training padded; right if not given")
+      ->check(CLI::IsMember({"left", "right"}));
+  group.add_option_function<int64_t>(
+      "--padding-id", [&ports](int64_t id) { ports.set_padding_id(id); },
+      "The id that training padded with; 0 if not given");
+}
+
 const Command kPublish(21, [](CLI::App& app) {
   CLI::App& command =
       *app.add_subcommand("publish", "Check a tower and its index, and roll them out as a new generation");
@@ -61,6 +88,7 @@ const Command kPublish(21, [](CLI::App& app) {
       ->required()
       ->check(CLI::ExistingFile);
   command.add_option("--tower-run", options.tower_run, "The training run of a tower that has no metadata");
+  AddPortFlags(command, options.ports);
   command.add_flag("--exact", options.exact, "Scan the whole catalog for every request");
   command.add_flag("--allow-weak-pair", options.allow_weak_pair,
                    "Go on even if users' own items score no better than random ones");

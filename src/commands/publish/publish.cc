@@ -8,6 +8,7 @@
 #include "rollout/manifest/manifest.h"
 #include "search/index/calibrate.h"
 #include "search/index/local_index.h"
+#include "search/tower/ports.h"
 
 namespace genpin {
 namespace {
@@ -15,33 +16,6 @@ namespace {
 template <typename... Args>
 absl::Status Refuse(const absl::FormatSpec<Args...>& format, const Args&... args) {
   return absl::FailedPreconditionError(absl::StrFormat(format, args...));
-}
-
-absl::Status CheckRunAndDim(const PublishOptions& options, const Tower& tower,
-                            const pb::IndexDescription& index) {
-  const std::string name = options.tower;
-  const std::string& run = tower.training_run().empty() ? options.tower_run : tower.training_run();
-  if (run.empty()) {
-    return Refuse("tower %s names no training run; set its metadata training_run, or give --tower-run", name);
-  }
-  if (!options.tower_run.empty() && options.tower_run != run) {
-    return Refuse(
-        "tower %s is from training run \"%s\", not \"%s\"; leave out --tower-run, which is for a tower "
-        "without metadata",
-        name, run, options.tower_run);
-  }
-  if (run != index.training_run()) {
-    return Refuse(
-        "tower %s is from training run \"%s\", but index %s is from \"%s\"; publish the tower and index of "
-        "one run",
-        name, run, options.index.string(), index.training_run());
-  }
-  if (tower.dim() != index.dim()) {
-    return Refuse(
-        "tower %s gives %d dimensions, but index %s has %d; build the index from this tower's item vectors",
-        name, tower.dim(), options.index.string(), index.dim());
-  }
-  return absl::OkStatus();
 }
 
 std::string Describe(const Affinity& affinity) {
@@ -79,19 +53,13 @@ absl::StatusOr<CheckedPair> CheckPair(const PublishOptions& options, const Store
     return Refuse("index %s has %d shards, but the cluster has %d; build it again with --shards %d",
                   options.index.string(), manifest.index().shards_size(), shards, shards);
   }
-  ASSIGN_OR_RETURN(const std::unique_ptr<Tower> tower, Tower::Load(options.tower));
-  RETURN_IF_ERROR(CheckRunAndDim(options, *tower, manifest.index()));
   manifest.set_format(kManifestFormat);
   manifest.set_training_run(manifest.index().training_run());
-  for (const std::string& name : tower->files()) manifest.add_tower_files()->set_name(name);
+  progress("Trying the tower", 0);
+  ASSIGN_OR_RETURN(const TowerTrial trial, TryTower(options, manifest));
+  progress("Trying the tower", 1);
   ASSIGN_OR_RETURN(pair.sources,
                    ChecksumFiles(options.tower.parent_path(), options.index, manifest, progress));
-
-  progress("Trying the tower", 0);
-  ASSIGN_OR_RETURN(const TowerTrial trial, TryTower(*tower, options.tower, options.histories));
-  manifest.mutable_tower_answers()->Add(trial.known_answers.begin(), trial.known_answers.end());
-  manifest.set_tower_cpu_us(trial.cpu_us);
-  progress("Trying the tower", 1);
 
   ASSIGN_OR_RETURN(const std::unique_ptr<LocalIndex> index, LocalIndex::Open(options.index));
   pair.affinity = MeasureAffinity(*index, trial.requests, trial.vectors);
@@ -109,6 +77,8 @@ std::string Report(const CheckedPair& pair) {
   std::string text =
       absl::StrFormat("Training run \"%s\": %d items of %d dimensions.\n", manifest.training_run(),
                       manifest.index().items(), manifest.index().dim());
+  absl::StrAppendFormat(&text, "Tower: %s. It takes %d MiB to load.\n", DescribePorts(manifest.tower_ports()),
+                        TowerLoadBytes(manifest) >> 20);
   if (pair.affinity.users > 0) absl::StrAppendFormat(&text, "Pairing: %s.\n", Describe(pair.affinity));
   if (calibration.settings().exact()) text += "Every request scans the whole catalog.\n";
   if (!calibration.reports().empty())

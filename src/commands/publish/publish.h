@@ -20,6 +20,7 @@ struct PublishOptions {
   Path index;
   Path histories;
   std::string tower_run;  // for a tower without metadata
+  pb::TowerPorts ports;   // those that the operator stated
   bool exact = false;
   bool allow_weak_pair = false;
 };

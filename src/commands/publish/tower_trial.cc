@@ -2,11 +2,18 @@
 
 #include <algorithm>
 #include <atomic>
+#include <fstream>
 #include <random>
+#include <set>
 
+#include "base/crash_notice.h"
 #include "base/parallel_try.h"
 #include "base/status.h"
 #include "commands/input/requests.h"
+#include "commands/publish/tower_feeding.h"
+#include "search/tower/complaints.h"
+#include "search/tower/ports.h"
+#include "search/tower/session.h"
 
 namespace genpin {
 namespace {
@@ -20,94 +27,152 @@ constexpr size_t kChunk = 128;
 constexpr size_t kProbes = 256;
 constexpr size_t kKnownAnswers = 8;
 
-absl::Status CheckRuns(const Tower& tower, const Request& request) {
-  RETURN_IF_ERROR(tower.Accepts(request));
-  const absl::Status status = tower.EmbedAlone(request).status();
-  if (status.ok()) return absl::OkStatus();
-  return absl::FailedPreconditionError(absl::StrCat(
-      status.message(), "; export a tower that takes any history, of any length and with unknown ids"));
+uint64_t ProcessBytes(std::string_view field) {
+  std::ifstream status("/proc/self/status");
+  uint64_t kib = 0;
+  for (std::string word; status >> word && word != field;) {
+  }
+  status >> kib;
+  return kib << 10;
+}
+
+absl::StatusOr<std::shared_ptr<const TowerSession>> OpenAndMeasure(const Path& graph,
+                                                                   pb::Manifest& manifest) {
+  // Resets the peak. Where that is not allowed, an earlier one can only make the figure larger.
+  std::ofstream("/proc/self/clear_refs") << 5;
+  const uint64_t before = ProcessBytes("VmRSS:");
+  ASSIGN_OR_RETURN(std::shared_ptr<const TowerSession> session, TowerSession::Open(graph, nullptr));
+  manifest.set_tower_load_bytes(std::max(ProcessBytes("VmHWM:"), before) - before);
+  return session;
+}
+
+void CheckRun(const PublishOptions& options, const std::string& stamped, const std::string& of_index,
+              Complaints& complaints) {
+  const std::string& run = stamped.empty() ? options.tower_run : stamped;
+  if (run.empty()) {
+    complaints.Add("it names no training run; set its metadata training_run, or give --tower-run");
+  } else if (!options.tower_run.empty() && options.tower_run != run) {
+    complaints.Add(
+        "it is from training run \"%s\", not \"%s\"; leave out --tower-run, which is for a tower without "
+        "metadata",
+        run, options.tower_run);
+  } else if (run != of_index) {
+    complaints.Add(
+        "it is from training run \"%s\", but index %s is from \"%s\"; publish the tower and index of one run",
+        run, options.index.string(), of_index);
+  }
 }
 
 // Shuffles too, so that any part of a sorted file is as good a sample as the whole.
-absl::StatusOr<std::vector<Request>> ReadSample(const Tower& tower, std::string_view name,
-                                                const Path& histories) {
-  const auto check = [&](const Request& request) {
-    RETURN_IF_ERROR(ValidateRequest(request));
-    return Annotate(CheckRuns(tower, request), name);
-  };
-  ASSIGN_OR_RETURN(std::vector<Request> requests, ReadRequests(histories, check));
+absl::StatusOr<std::vector<Request>> ReadSample(const Path& histories) {
+  ASSIGN_OR_RETURN(std::vector<Request> requests, ReadRequests(histories, ValidateRequest));
   std::ranges::shuffle(requests, std::mt19937(1));
   requests.resize(std::min(requests.size(), kMaxRequests));
   return requests;
 }
 
-absl::Status EmbedAll(const Tower& tower, TowerTrial& trial) {
+std::set<std::string> FeatureNames(const std::vector<Request>& requests) {
+  std::set<std::string> names;
+  for (const Request& request : requests) {
+    for (const auto& [name, feature] : request.features()) names.insert(name);
+  }
+  return names;
+}
+
+// Names the first line of `histories` that the tower fails on.
+absl::Status FindFailure(const Tower& tower, const Path& histories) {
+  const auto check = [&](const Request& request) {
+    RETURN_IF_ERROR(ValidateRequest(request));
+    RETURN_IF_ERROR(tower.Accepts(request));
+    const absl::Status status = tower.EmbedAlone(request).status();
+    if (status.ok()) return absl::OkStatus();
+    return absl::FailedPreconditionError(absl::StrCat(
+        status.message(), "; export a tower that takes any history, of any length and with unknown ids"));
+  };
+  return ReadRequests(histories, check).status();
+}
+
+// Returns the CPU microseconds of a mean request.
+absl::StatusOr<double> EmbedAll(const Tower& tower, TowerTrial& trial) {
   std::vector<const Request*> all;
   all.reserve(trial.requests.size());
   for (const Request& request : trial.requests) all.push_back(&request);
-  trial.vectors.resize(all.size() * tower.dim());
+  const size_t width = tower.vectors() * tower.dim();
+  trial.vectors.resize(all.size() * width);
   std::atomic<double> seconds = 0;
   RETURN_IF_ERROR(ParallelTry((all.size() + kChunk - 1) / kChunk, [&](size_t chunk) {
     const size_t first = chunk * kChunk;
     const double began = ThreadCpuSeconds();
     const std::vector<absl::Status> outcomes =
         tower.Embed(std::span(all).subspan(first, std::min(kChunk, all.size() - first)),
-                    std::span(trial.vectors).subspan(first * tower.dim()));
+                    std::span(trial.vectors).subspan(first * width));
     seconds += ThreadCpuSeconds() - began;
     for (const absl::Status& outcome : outcomes) RETURN_IF_ERROR(outcome);
     return absl::OkStatus();
   }));
-  trial.cpu_us = 1e6 * seconds / static_cast<double>(all.size());
+  return 1e6 * seconds / static_cast<double>(all.size());
+}
+
+// Whether the first requests get the same vectors alone as in `vectors`, or if that is empty, twice alone.
+bool Repeats(const Tower& tower, const std::vector<Request>& requests, std::span<const float> vectors) {
+  return ParallelTry(std::min(kProbes, requests.size()),
+                     [&](size_t i) {
+                       ASSIGN_OR_RETURN(const std::vector<float> alone, tower.EmbedAlone(requests[i]));
+                       std::vector<float> again;
+                       if (vectors.empty()) {
+                         ASSIGN_OR_RETURN(again, tower.EmbedAlone(requests[i]));
+                       }
+                       const bool same = SameUserVector(
+                           alone, vectors.empty() ? again : vectors.subspan(i * alone.size(), alone.size()));
+                       return same ? absl::OkStatus() : absl::FailedPreconditionError("");
+                     })
+      .ok();
+}
+
+// Ids past the end of a table of any size, and ones that arithmetic or a narrower type would spoil.
+absl::Status TakesUnknownIds(const Tower& tower, const std::vector<Request>& requests) {
+  const auto viewer =
+      std::ranges::find_if(requests, [](const Request& one) { return !one.item_ids().empty(); });
+  if (viewer == requests.end()) return absl::OkStatus();
+  Request request = tower.Shorten(*viewer, 3);
+  const int bits = tower.narrow_ids() ? 31 : 63;
+  for (int bit = 0; bit <= bits; ++bit) {
+    const auto mask = static_cast<int64_t>((uint64_t{1} << bit) - 1);
+    for (const int64_t id : {mask, (mask / 2) + 1, -mask - 1}) {
+      *request.mutable_item_ids()->rbegin() = id;
+      if (const absl::Status status = tower.EmbedAlone(request).status(); !status.ok()) {
+        return absl::FailedPreconditionError(absl::StrFormat(
+            "it does not take the unknown id %d (%s); users watch videos that are newer than the model, so "
+            "hash ids, or send unknown ones of either sign to a spare row",
+            id, status.message()));
+      }
+    }
+  }
   return absl::OkStatus();
 }
 
-// `longest` is a history length that the tower is known to take.
-absl::Status CheckRepeatsAndIgnoresPadding(const Tower& tower, const Request& request, size_t longest) {
-  ASSIGN_OR_RETURN(const std::vector<float> plain, tower.EmbedAlone(request));
-  ASSIGN_OR_RETURN(const std::vector<float> again, tower.EmbedAlone(request));
-  if (!SameUserVector(plain, again)) {
-    return absl::FailedPreconditionError(
+void CheckBehaviour(const Tower& tower, const Path& graph, const TowerTrial& trial, Complaints& complaints) {
+  complaints.Add(TakesUnknownIds(tower, trial.requests));
+  if (const absl::Status status = tower.EmbedAlone(tower.Shorten(trial.requests[0], 0)).status();
+      !status.ok()) {
+    complaints.Add(
+        "an empty history, as a new user has: %s; make it take a history that is all padding, for example by "
+        "clamping the sum that it divides by",
+        status.message());
+  }
+  // A tower that fails one of these fails the later ones too, for the same reason.
+  if (!Repeats(tower, trial.requests, {})) {
+    complaints.Add(
         "it gives different vectors for the same request; export it in evaluation mode, without dropout or "
         "other randomness");
+  } else if (const absl::Status feeding = CheckFeeding(tower, graph, trial.requests); !feeding.ok()) {
+    complaints.Add(feeding);
+  } else if (!Repeats(tower, trial.requests, trial.vectors)) {
+    complaints.Add(
+        "its output depends on its neighbours in a batch; export it without batch statistics, or with a "
+        "fixed "
+        "batch size of 1");
   }
-  for (const size_t padding : {1, 16, 128}) {
-    const absl::StatusOr<std::vector<float>> padded = tower.EmbedAlone(request, padding);
-    if (padded.ok() ? SameUserVector(plain, *padded) : request.item_ids_size() + padding > longest) continue;
-    return absl::FailedPreconditionError(
-        "its output depends on padding, which gateways add to fill a batch; ignore slots of weight 0 in "
-        "every "
-        "mean, attention and last-item look-up, or export it with a fixed history length");
-  }
-  return absl::OkStatus();
-}
-
-absl::Status CheckIgnoresNeighbours(const Tower& tower, const Request& request,
-                                    std::span<const float> batched) {
-  ASSIGN_OR_RETURN(const std::vector<float> alone, tower.EmbedAlone(request));
-  if (SameUserVector(alone, batched)) return absl::OkStatus();
-  return absl::FailedPreconditionError(
-      "its output depends on its neighbours in a batch; export it without batch statistics or dynamic "
-      "quantisation, or with a fixed batch size of 1");
-}
-
-absl::Status CheckBehaviour(const Tower& tower, const TowerTrial& trial) {
-  const size_t longest =
-      std::ranges::max_element(trial.requests, {}, &Request::item_ids_size)->item_ids_size();
-  const size_t probes = std::min(kProbes, trial.requests.size());
-  // Padding comes first: a tower that fails that test fails the next one too, for another reason.
-  RETURN_IF_ERROR(ParallelTry(
-      probes, [&](size_t i) { return CheckRepeatsAndIgnoresPadding(tower, trial.requests[i], longest); }));
-  RETURN_IF_ERROR(ParallelTry(probes, [&](size_t i) {
-    return CheckIgnoresNeighbours(tower, trial.requests[i],
-                                  std::span(trial.vectors).subspan(i * tower.dim(), tower.dim()));
-  }));
-  const Request newcomer = tower.WithoutHistory(trial.requests[0]);
-  if (const absl::Status status = tower.EmbedAlone(newcomer).status(); !status.ok()) {
-    return absl::FailedPreconditionError(absl::StrCat(
-        "an empty history, as a new user has: ", status.message(),
-        "; make it take one slot of id 0 and weight 0, for example by clamping the sum that it divides by"));
-  }
-  return Annotate(CheckRepeatsAndIgnoresPadding(tower, newcomer, longest), "for an empty history");
 }
 
 // The manifest is stored and copied widely, so it holds nobody's history: each view is another user's.
@@ -133,15 +198,55 @@ std::vector<pb::TowerAnswer> KnownAnswers(const Tower& tower, const std::vector<
   return answers;
 }
 
+// Returns the fault that keeps it from looking for further ones.
+absl::Status Try(const PublishOptions& options, pb::Manifest& manifest, TowerTrial& trial,
+                 Complaints& complaints) {
+  ASSIGN_OR_RETURN(const std::shared_ptr<const TowerSession> session,
+                   OpenAndMeasure(options.tower, manifest));
+  CheckRun(options, session->Metadata("training_run"), manifest.index().training_run(), complaints);
+  if (!session->not_finite().empty()) {
+    complaints.Add("it has NaN or infinite weights in: %s; export a checkpoint from before training diverged",
+                   absl::StrJoin(session->not_finite(), ", "));
+  }
+  ASSIGN_OR_RETURN(trial.requests, ReadSample(options.histories));
+  ASSIGN_OR_RETURN(*manifest.mutable_tower_ports(),
+                   FindPorts(*session, options.ports, FeatureNames(trial.requests)));
+  ASSIGN_OR_RETURN(const std::unique_ptr<Tower> tower, Tower::Create(session, manifest.tower_ports()));
+  if (tower->dim() != manifest.index().dim()) {
+    complaints.Add(
+        "it gives %d dimensions, but index %s has %d; build the index from this tower's item vectors",
+        tower->dim(), options.index.string(), manifest.index().dim());
+  }
+  if (tower->vectors() != 1) {
+    complaints.Add(
+        "it gives %d vectors for a user, and this release searches with one; export it with the output "
+        "[batch, dim]",
+        tower->vectors());
+  }
+  const absl::StatusOr<double> cpu_us = EmbedAll(*tower, trial);
+  if (!cpu_us.ok()) {
+    RETURN_IF_ERROR(FindFailure(*tower, options.histories));
+    return cpu_us.status();
+  }
+  CheckBehaviour(*tower, options.tower, trial, complaints);
+
+  manifest.set_tower_cpu_us(*cpu_us);
+  for (const std::string& name : session->files()) manifest.add_tower_files()->set_name(name);
+  for (pb::TowerAnswer& answer : KnownAnswers(*tower, trial.requests))
+    *manifest.add_tower_answers() = std::move(answer);
+  return absl::OkStatus();
+}
+
 }  // namespace
 
-absl::StatusOr<TowerTrial> TryTower(const Tower& tower, const Path& graph, const Path& histories) {
-  const std::string name = absl::StrCat("tower ", graph.string());
+absl::StatusOr<TowerTrial> TryTower(const PublishOptions& options, pb::Manifest& manifest) {
+  const std::string name = absl::StrCat("tower ", options.tower.string());
+  const CrashNotice notice(
+      name + ": ONNX Runtime crashed on it, and nothing was staged; export it with other operators");
   TowerTrial trial;
-  ASSIGN_OR_RETURN(trial.requests, ReadSample(tower, name, histories));
-  RETURN_IF_ERROR(Annotate(EmbedAll(tower, trial), name));
-  RETURN_IF_ERROR(Annotate(CheckBehaviour(tower, trial), name));
-  trial.known_answers = KnownAnswers(tower, trial.requests);
+  Complaints complaints;
+  complaints.Add(Try(options, manifest, trial, complaints));
+  RETURN_IF_ERROR(Annotate(complaints.status(), name));
   return trial;
 }
 

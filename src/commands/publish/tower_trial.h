@@ -1,10 +1,10 @@
-// Runs a tower on sample requests, to see that gateways can serve it.
+// Loads an export's tower and runs it on sample requests, to see that gateways can serve it.
 #pragma once
 
 #include <vector>
 
 #include "absl/status/statusor.h"
-#include "base/file.h"
+#include "commands/publish/publish.h"
 #include "search/tower/tower.h"
 
 namespace genpin {
@@ -12,12 +12,11 @@ namespace genpin {
 struct TowerTrial {
   std::vector<v1::CandidatesRequest> requests;
   std::vector<float> vectors;  // [requests, dim]
-  std::vector<pb::TowerAnswer> known_answers;
-  double cpu_us = 0;  // for a mean request
 };
 
-// Refuses a tower that fails on a request in `histories` or on an empty history, or whose output
-// depends on anything but the request. Uses all cores.
-absl::StatusOr<TowerTrial> TryTower(const Tower& tower, const Path& graph, const Path& histories);
+// Refuses, with all its faults at once, a tower that does not suit the manifest's index, that fails on
+// a request which it may get, or whose output depends on anything but the request. Otherwise fills in
+// the manifest's tower fields, but for its files' sizes and digests. Uses all cores.
+absl::StatusOr<TowerTrial> TryTower(const PublishOptions& options, pb::Manifest& manifest);
 
 }  // namespace genpin

@@ -6,8 +6,10 @@ namespace genpin {
 
 absl::StatusOr<std::unique_ptr<Resident>> GatewayGeneration::Load(const LocalGeneration& files) {
   auto loaded = std::make_unique<GatewayGeneration>();
-  ASSIGN_OR_RETURN(loaded->tower, Tower::Load(files.tower));
-  RETURN_IF_ERROR(loaded->tower->Check(files.manifest));
+  ASSIGN_OR_RETURN(loaded->tower, Tower::Load(files.tower, files.manifest));
+  if (loaded->tower->vectors() != 1)
+    return absl::FailedPreconditionError(
+        "the tower gives several vectors for a user, and this release searches with one");
   ASSIGN_OR_RETURN(loaded->searcher, Searcher::Open(files.routing, files.manifest.calibration().settings()));
   if (loaded->tower->dim() != loaded->searcher->dim()) {
     return absl::FailedPreconditionError(absl::StrCat("the tower gives ", loaded->tower->dim(),

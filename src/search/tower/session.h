@@ -1,27 +1,55 @@
+// A tower's graph in ONNX Runtime, with no notion of requests.
 #pragma once
 
 #include <onnxruntime_cxx_api.h>
 
-#include <list>
-#include <span>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
 
 #include "absl/status/statusor.h"
 #include "base/file.h"
-#include "search/tower/external_data.h"
+#include "search/tower/graph.h"
 
 namespace genpin {
 
-// An ONNX Runtime session that has no threads of its own and logs nothing.
-struct TowerSession {
-  struct Table {
-    Ort::Value memory;
-    Ort::Value view;  // ONNX Runtime shares only a tensor that does not own its memory
-  };
-  // `session` points at these, so they must not move, and must outlive it.
-  std::list<Table> tables;
-  Ort::Session session{nullptr};
+// An input or an output.
+struct Port {
+  ONNXTensorElementDataType type = ONNX_TENSOR_ELEMENT_DATA_TYPE_UNDEFINED;
+  std::vector<int64_t> shape;  // -1 for a free size; empty if undeclared
+  std::vector<std::string> axis_names;
 };
+using PortsByName = std::map<std::string, Port>;
 
-absl::StatusOr<TowerSession> OpenSession(const Path& graph, std::span<const ExternalTensor> external);
+// Thread-safe. It has no threads of its own, logs nothing, and reads no file once it is open.
+class TowerSession {
+ public:
+  // `expected` is as for Graph::Read.
+  static absl::StatusOr<std::shared_ptr<const TowerSession>> Open(const Path& path, const FileRefs* expected);
+
+  const PortsByName& inputs() const { return inputs_; }
+  const PortsByName& outputs() const { return outputs_; }
+  // Empty if the graph has no such entry.
+  std::string Metadata(const std::string& key) const;
+  const std::vector<std::string>& files() const { return graph_.files; }
+  const std::vector<std::string>& not_finite() const { return graph_.not_finite; }
+  // Whether it takes a scale from all the values of a batch, so that they move each other's results.
+  bool quantises_dynamically() const { return quantises_dynamically_; }
+
+  // Throws Ort::Exception.
+  Ort::Value Run(std::vector<const char*> names, const std::vector<Ort::Value>& inputs,
+                 const char* output) const;
+
+ private:
+  explicit TowerSession(Graph graph);
+
+  Graph graph_;
+  PortsByName inputs_;
+  PortsByName outputs_;
+  std::map<std::string, std::string> metadata_;
+  bool quantises_dynamically_ = false;
+  Ort::Session session_{nullptr};
+};
 
 }  // namespace genpin

@@ -1,72 +1,23 @@
 #include "search/tower/signature.h"
 
 #include <algorithm>
-#include <cstring>
-#include <limits>
-#include <map>
 #include <utility>
 
 #include "absl/strings/str_format.h"
-#include "absl/strings/str_join.h"
 #include "base/status.h"
+#include "search/tower/complaints.h"
+#include "search/tower/element_types.h"
 
 namespace genpin {
 namespace {
 
-struct Port {
-  ONNXTensorElementDataType type = ONNX_TENSOR_ELEMENT_DATA_TYPE_UNDEFINED;
-  std::vector<int64_t> shape;
-  std::vector<std::string> axis_names;
-};
-using PortsByName = std::map<std::string, Port>;
-
-Port PortOf(const Ort::TypeInfo& info) {
-  if (info.GetONNXType() != ONNX_TYPE_TENSOR) return {};
-  const auto tensor = info.GetTensorTypeAndShapeInfo();
-  const std::vector<const char*> names = tensor.GetSymbolicDimensions();
-  return {tensor.GetElementType(), tensor.GetShape(), {names.begin(), names.end()}};
-}
-
-absl::Status Require(const PortsByName& ports, const std::string& name, ONNXTensorElementDataType type,
-                     std::string_view kind, std::string_view form) {
-  const auto port = ports.find(name);
-  if (port == ports.end()) {
-    const auto key = [](std::string* out, const auto& entry) { out->append(entry.first); };
-    return absl::InvalidArgumentError(
-        absl::StrFormat("it has no %s named %s, only: %s; export it with the %s %s, %s", kind, name,
-                        absl::StrJoin(ports, ", ", key), kind, name, form));
-  }
-  // An empty shape is an undeclared one.
-  const size_t rank = port->second.shape.size();
-  if (port->second.type == type && (rank == 2 || rank == 0)) return absl::OkStatus();
-  return absl::InvalidArgumentError(
-      absl::StrFormat("its %s %s has the wrong type or rank; export it as %s", kind, name, form));
-}
-
-size_t FixedSize(const PortsByName& inputs, size_t axis) {
-  int64_t size = 0;
-  for (const char* name : {"item_ids", "weights"}) {
-    const std::vector<int64_t>& shape = inputs.at(name).shape;
-    if (axis < shape.size()) size = std::max(size, shape[axis]);
-  }
-  return size;
-}
-
-// Calls `visit` with a zero of the C++ type for `type`. False if features cannot have that type.
-template <typename Visit>
-bool WithElementType(ONNXTensorElementDataType type, Visit visit) {
-  const auto one_of = [&]<typename... T>(T... zero) {
-    return ((Ort::TypeToTensorType<T>::type == type && (visit(zero), true)) || ...);
-  };
-  return one_of(int64_t{}, int32_t{}, int16_t{}, int8_t{}, uint64_t{}, uint32_t{}, uint16_t{}, uint8_t{},
-                bool{}, float{}, double{}, Ort::Float16_t{});
-}
+constexpr auto kString = ONNX_TENSOR_ELEMENT_DATA_TYPE_STRING;
 
 absl::StatusOr<FeatureInput> FeatureOf(const std::string& name, const Port& port, const Port& history) {
-  if (!WithElementType(port.type, [](auto) {}) || port.shape.empty() ||
+  if ((!IsNumeric(port.type) && port.type != kString) || port.shape.empty() ||
       std::count_if(port.shape.begin() + 1, port.shape.end(), [](int64_t size) { return size <= 0; }) > 1) {
     return absl::InvalidArgumentError(absl::StrFormat(
-        "its input %s cannot be filled from a request's features; export it as integers or floats, with the "
+        "its input %s cannot be filled from a request's features; export it as numbers or strings, with the "
         "batch as the first axis and at most one other axis of free size",
         name));
   }
@@ -81,16 +32,14 @@ absl::StatusOr<FeatureInput> FeatureOf(const std::string& name, const Port& port
   return feature;
 }
 
-size_t SizeOf(const v1::Feature& feature) { return feature.ints_size() + feature.floats_size(); }
+size_t SizeOf(const v1::Feature& feature) {
+  return feature.ints_size() + feature.floats_size() + feature.strings_size();
+}
 
 template <typename T>
-bool Holds(const v1::Feature& feature) {
-  if constexpr (std::is_integral_v<T>) {
-    return feature.floats().empty() && std::ranges::all_of(feature.ints(), [](int64_t value) {
-             return static_cast<int64_t>(static_cast<T>(value)) == value;
-           });
-  }
-  return true;
+bool AllFit(std::span<const int64_t> values) {
+  return std::ranges::all_of(
+      values, [](int64_t value) { return static_cast<int64_t>(static_cast<T>(value)) == value; });
 }
 
 absl::Status CheckFeature(const FeatureInput& input, const v1::CandidatesRequest& request) {
@@ -99,91 +48,91 @@ absl::Status CheckFeature(const FeatureInput& input, const v1::CandidatesRequest
   };
   const auto found = request.features().find(input.name);
   if (found == request.features().end()) return refuse(", which is missing; add it to `features`");
-  const size_t size = SizeOf(found->second);
+  const v1::Feature& feature = found->second;
+  const size_t size = SizeOf(feature);
   if (input.free && !input.per_item) {
     if (size % input.step != 0) return refuse(absl::StrFormat(" with a multiple of %d values", input.step));
   } else if (const size_t needed = input.step * (input.per_item ? request.item_ids_size() : 1);
              size != needed) {
     return refuse(absl::StrFormat(" with %d values, not %d", needed, size));
   }
-  bool fits = false;
-  WithElementType(input.type, [&]<typename T>(T) { fits = Holds<T>(found->second); });
+  if (input.type == kString)
+    return std::cmp_equal(feature.strings_size(), size) ? absl::OkStatus() : refuse(" as `strings`");
+  bool fits = feature.strings().empty();
+  if (IsFloat(input.type)) return fits ? absl::OkStatus() : refuse(" as `floats` or `ints`");
+  WithElementType(input.type, [&]<typename T>(T) {
+    if constexpr (std::is_integral_v<T>) fits &= feature.floats().empty() && AllFit<T>(feature.ints());
+  });
   return fits ? absl::OkStatus() : refuse(" as `ints` within the range of its input's type");
 }
 
-Ort::Value Zeros(const std::vector<int64_t>& shape, ONNXTensorElementDataType type) {
-  Ort::Value tensor =
-      Ort::Value::CreateTensor(Ort::AllocatorWithDefaultOptions(), shape.data(), shape.size(), type);
-  if (const size_t bytes = tensor.GetTensorSizeInBytes())
-    std::memset(tensor.GetTensorMutableRawData(), 0, bytes);
-  return tensor;
+Ort::Value NewTensor(const std::vector<int64_t>& shape, ONNXTensorElementDataType type) {
+  return Ort::Value::CreateTensor(Ort::AllocatorWithDefaultOptions(), shape.data(), shape.size(), type);
 }
 
+// Fills all but `used` of the row with `padding`, and returns the rest.
 template <typename T>
-void CopyRow(const v1::Feature& feature, T* out) {
-  using Via = std::conditional_t<std::is_arithmetic_v<T>, T, float>;
-  const auto convert = [](auto value) { return T(static_cast<Via>(value)); };
-  std::ranges::transform(feature.floats(), std::ranges::transform(feature.ints(), out, convert).out, convert);
+std::span<T> Pad(std::span<T> row, size_t used, bool left, T padding) {
+  std::ranges::fill(left ? row.first(row.size() - used) : row.subspan(used), padding);
+  return left ? row.last(used) : row.first(used);
 }
 
-Ort::Value FillFeature(const FeatureInput& input, Signature::Requests rows, size_t slots) {
-  const size_t width = input.per_item ? slots * input.step : SizeOf(rows[0]->features().at(input.name));
-  std::vector<int64_t> shape = {std::ssize(rows)};
-  for (const int64_t size : input.row_shape) {
-    shape.push_back(size > 0 ? size : static_cast<int64_t>(width / input.step));
-  }
-  Ort::Value tensor = Zeros(shape, input.type);
-  WithElementType(input.type, [&]<typename T>(T) {
-    T* out = tensor.GetTensorMutableData<T>();
-    for (size_t row = 0; row < rows.size(); ++row)
-      CopyRow(rows[row]->features().at(input.name), out + (row * width));
-  });
-  return tensor;
+// Copies the last values, as many as there is room for.
+template <typename T>
+void CopyNewest(const auto& values, std::span<T> out) {
+  std::ranges::transform(std::span(values).last(out.size()), out.begin(),
+                         [](auto value) { return Convert<T>(value); });
 }
 
-// Copies the newest `slots` views.
-void CopyHistory(const v1::CandidatesRequest& request, size_t slots, int64_t* ids, float* weights) {
-  const size_t kept = std::min<size_t>(request.item_ids_size(), slots);
-  std::ranges::copy(std::span(request.item_ids()).last(kept), ids);
-  if (request.weights().empty()) {
-    std::fill_n(weights, kept, 1.0F);
-  } else {
-    std::ranges::copy(std::span(request.weights()).last(kept), weights);
-  }
+void KeepNewest(auto& values, size_t count) {
+  values.erase(values.begin(), values.end() - std::min<size_t>(count, values.size()));
 }
 
 }  // namespace
 
-absl::StatusOr<Signature> Signature::Of(const Ort::Session& session) {
-  PortsByName inputs;
-  for (size_t i = 0; const std::string& name : session.GetInputNames()) {
-    inputs[name] = PortOf(session.GetInputTypeInfo(i++));
-  }
-  PortsByName outputs;
-  for (size_t i = 0; const std::string& name : session.GetOutputNames()) {
-    outputs[name] = PortOf(session.GetOutputTypeInfo(i++));
-  }
-  constexpr auto kFloat = ONNX_TENSOR_ELEMENT_DATA_TYPE_FLOAT;
-  RETURN_IF_ERROR(
-      Require(inputs, "item_ids", ONNX_TENSOR_ELEMENT_DATA_TYPE_INT64, "input", "int64 [batch, history]"));
-  RETURN_IF_ERROR(Require(inputs, "weights", kFloat, "input", "float32 [batch, history]"));
-  RETURN_IF_ERROR(Require(outputs, kUserVector, kFloat, "output", "float32 [batch, dim]"));
-
+absl::StatusOr<Signature> Signature::Of(const PortsByName& inputs, const pb::TowerPorts& ports) {
   Signature signature;
-  signature.fixed_batch_ = FixedSize(inputs, 0);
-  signature.fixed_history_ = FixedSize(inputs, 1);
-  for (const auto& [name, port] : inputs) {
-    if (name == "item_ids" || name == "weights") continue;
-    ASSIGN_OR_RETURN(FeatureInput feature, FeatureOf(name, port, inputs.at("item_ids")));
-    feature.per_item &= signature.fixed_history_ == 0;
-    signature.features_.push_back(std::move(feature));
+  PortsByName others = inputs;
+  for (const auto& [kind, name] : {std::pair(HistoryInput::kIds, ports.ids_input()),
+                                   {HistoryInput::kWeights, ports.weights_input()},
+                                   {HistoryInput::kMask, ports.mask_input()},
+                                   {HistoryInput::kPaddingMask, ports.padding_mask_input()},
+                                   {HistoryInput::kLength, ports.length_input()}}) {
+    if (name.empty() && kind != HistoryInput::kIds) continue;
+    const auto input = others.extract(name);
+    if (input.empty()) return absl::FailedPreconditionError("it has no input named " + name);
+    const std::vector<int64_t>& shape = input.mapped().shape;
+    if (!shape.empty()) signature.fixed_batch_ = std::max<int64_t>(signature.fixed_batch_, shape[0]);
+    if (shape.size() == 2 && kind != HistoryInput::kLength)
+      signature.fixed_history_ = std::max<int64_t>(signature.fixed_history_, shape[1]);
+    signature.history_.push_back({kind, name, input.mapped()});
   }
+  const Port& ids = signature.history_[0].port;
+  signature.narrow_ids_ = ids.type == ONNX_TENSOR_ELEMENT_DATA_TYPE_INT32;
+  signature.pad_left_ = ports.padding() == pb::TowerPorts::LEFT;
+  signature.padding_id_ = ports.padding_id();
+
+  Complaints complaints;
+  if (signature.narrow_ids_ && !std::in_range<int32_t>(ports.padding_id()))
+    complaints.Add("the padding id %d does not fit its int32 ids", ports.padding_id());
+  for (const auto& [name, port] : others) {
+    absl::StatusOr<FeatureInput> feature = FeatureOf(name, port, ids);
+    complaints.Add(feature.status());
+    if (!feature.ok()) continue;
+    feature->per_item &= signature.fixed_history_ == 0;
+    signature.features_.push_back(*std::move(feature));
+  }
+  RETURN_IF_ERROR(complaints.status());
   return signature;
 }
 
 absl::Status Signature::Accepts(const v1::CandidatesRequest& request) const {
-  for (const FeatureInput& input : features_) RETURN_IF_ERROR(CheckFeature(input, request));
-  return absl::OkStatus();
+  if (narrow_ids_ && !AllFit<int32_t>(request.item_ids()))
+    return absl::InvalidArgumentError("the tower takes int32 ids, and item_ids has one outside that range");
+  Complaints complaints;
+  for (const FeatureInput& input : features_) complaints.Add(CheckFeature(input, request));
+  const absl::Status status = complaints.status();
+  return status.ok() ? status : absl::InvalidArgumentError(status.message());
 }
 
 size_t Signature::Slots(const v1::CandidatesRequest& request) const {
@@ -197,38 +146,87 @@ bool Signature::CanShareBatch(const v1::CandidatesRequest& a, const v1::Candidat
   });
 }
 
-v1::CandidatesRequest Signature::WithoutHistory(const v1::CandidatesRequest& like) const {
-  v1::CandidatesRequest request;
+v1::CandidatesRequest Signature::Shorten(const v1::CandidatesRequest& request, size_t views) const {
+  v1::CandidatesRequest shorter = request;
+  KeepNewest(*shorter.mutable_item_ids(), views);
+  KeepNewest(*shorter.mutable_weights(), views);
   for (const FeatureInput& input : features_) {
-    v1::Feature& feature = (*request.mutable_features())[input.name];
-    if (input.per_item) continue;
-    feature.mutable_ints()->Resize(static_cast<int>(input.step), 0);
-    if (like.features().contains(input.name)) feature = like.features().at(input.name);
+    v1::Feature& feature = (*shorter.mutable_features())[input.name];
+    if (input.per_item) {
+      KeepNewest(*feature.mutable_ints(), views * input.step);
+      KeepNewest(*feature.mutable_floats(), views * input.step);
+      KeepNewest(*feature.mutable_strings(), views * input.step);
+    } else if (!request.features().contains(input.name)) {
+      for (size_t i = 0; i < input.step; ++i)
+        input.type == kString ? feature.add_strings("") : feature.add_ints(0);
+    }
   }
-  return request;
+  return shorter;
+}
+
+Ort::Value Signature::FillHistory(const HistoryInput& input, Requests rows, size_t slots) const {
+  const size_t width = input.kind == HistoryInput::kLength ? 1 : slots;
+  std::vector<int64_t> shape = {std::ssize(rows), static_cast<int64_t>(width)};
+  if (input.kind == HistoryInput::kLength && input.port.shape.size() < 2) shape.pop_back();
+  Ort::Value tensor = NewTensor(shape, input.port.type);
+  WithElementType(input.port.type, [&]<typename T>(T) {
+    T* next = tensor.GetTensorMutableData<T>();
+    for (const v1::CandidatesRequest* request : rows) {
+      const std::span row(std::exchange(next, next + width), width);
+      const size_t views = std::min<size_t>(request->item_ids_size(), slots);
+      const auto pad_with = [&](int64_t padding) { return Pad(row, views, pad_left_, Convert<T>(padding)); };
+      if (input.kind == HistoryInput::kIds) {
+        CopyNewest(request->item_ids(), pad_with(padding_id_));
+      } else if (input.kind == HistoryInput::kLength) {
+        row[0] = Convert<T>(views);
+      } else if (input.kind == HistoryInput::kWeights && !request->weights().empty()) {
+        CopyNewest(request->weights(), pad_with(0));
+      } else {
+        const bool marks_padding = input.kind == HistoryInput::kPaddingMask;
+        std::ranges::fill(pad_with(marks_padding), Convert<T>(!marks_padding));
+      }
+    }
+  });
+  return tensor;
+}
+
+Ort::Value Signature::FillFeature(const FeatureInput& input, Requests rows, size_t slots) const {
+  const size_t width = input.per_item ? slots * input.step : SizeOf(rows[0]->features().at(input.name));
+  std::vector<int64_t> shape = {std::ssize(rows)};
+  for (const int64_t size : input.row_shape) {
+    shape.push_back(size > 0 ? size : static_cast<int64_t>(width / input.step));
+  }
+  Ort::Value tensor = NewTensor(shape, input.type);
+  for (size_t row = 0; row < rows.size(); ++row) {
+    const v1::Feature& feature = rows[row]->features().at(input.name);
+    // A new tensor of strings holds empty ones.
+    for (size_t i = (row * width) + (pad_left_ ? width - SizeOf(feature) : 0);
+         const std::string& text : feature.strings())
+      std::ranges::copy(text, tensor.GetResizedStringTensorElementBuffer(i++, text.size()));
+    WithElementType(input.type, [&]<typename T>(T zero) {
+      const std::span out = Pad(std::span(tensor.GetTensorMutableData<T>() + (row * width), width),
+                                SizeOf(feature), pad_left_, zero);
+      feature.ints().empty() ? CopyNewest(feature.floats(), out) : CopyNewest(feature.ints(), out);
+    });
+  }
+  return tensor;
 }
 
 std::vector<Ort::Value> Signature::Fill(Requests requests, size_t slots) const {
   // A fixed batch is filled up with a request that is known to suit the tower as well as any in it.
   std::vector<const v1::CandidatesRequest*> rows(requests.begin(), requests.end());
   rows.resize(std::max(rows.size(), fixed_batch_), requests[0]);
-
-  const std::vector<int64_t> shape = {std::ssize(rows), static_cast<int64_t>(slots)};
   std::vector<Ort::Value> tensors;
-  tensors.reserve(2 + features_.size());
-  auto* ids =
-      tensors.emplace_back(Zeros(shape, ONNX_TENSOR_ELEMENT_DATA_TYPE_INT64)).GetTensorMutableData<int64_t>();
-  auto* weights =
-      tensors.emplace_back(Zeros(shape, ONNX_TENSOR_ELEMENT_DATA_TYPE_FLOAT)).GetTensorMutableData<float>();
-  for (size_t row = 0; row < rows.size(); ++row) {
-    CopyHistory(*rows[row], slots, ids + (row * slots), weights + (row * slots));
-  }
+  tensors.reserve(history_.size() + features_.size());
+  for (const HistoryInput& input : history_) tensors.push_back(FillHistory(input, rows, slots));
   for (const FeatureInput& input : features_) tensors.push_back(FillFeature(input, rows, slots));
   return tensors;
 }
 
 std::vector<const char*> Signature::names() const {
-  std::vector<const char*> names = {"item_ids", "weights"};
+  std::vector<const char*> names;
+  names.reserve(history_.size() + features_.size());
+  for (const HistoryInput& input : history_) names.push_back(input.name.c_str());
   for (const FeatureInput& input : features_) names.push_back(input.name.c_str());
   return names;
 }

@@ -1,4 +1,4 @@
-// A tower's inputs, and how requests fill them.
+// How requests fill a tower's inputs.
 #pragma once
 
 #include <onnxruntime_cxx_api.h>
@@ -9,11 +9,11 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "genpin/internal/manifest.pb.h"
 #include "genpin/v1/candidates.pb.h"
+#include "search/tower/session.h"
 
 namespace genpin {
-
-inline constexpr const char* kUserVector = "user_vector";
 
 // An input other than the history.
 struct FeatureInput {
@@ -29,29 +29,43 @@ class Signature {
  public:
   using Requests = std::span<const v1::CandidatesRequest* const>;
 
-  // Fails if the graph lacks the contract's inputs or output.
-  static absl::StatusOr<Signature> Of(const Ort::Session& session);
+  // Complains of every input that a request cannot fill.
+  static absl::StatusOr<Signature> Of(const PortsByName& inputs, const pb::TowerPorts& ports);
 
   // The size that the graph was exported with, or 0 if it takes any.
   size_t fixed_batch() const { return fixed_batch_; }
   size_t fixed_history() const { return fixed_history_; }
+  bool narrow_ids() const { return narrow_ids_; }  // int32
 
-  // Whether the request has each feature, of the right type and size.
+  // Whether the request's ids fit, and it has each feature, of the right type and size.
   absl::Status Accepts(const v1::CandidatesRequest& request) const;
   // The history slots that the request needs: at least one.
   size_t Slots(const v1::CandidatesRequest& request) const;
   // Whether two accepted requests have features of one shape, apart from the history's length.
   bool CanShareBatch(const v1::CandidatesRequest& a, const v1::CandidatesRequest& b) const;
-  // An empty history, with the features of `like`, or zeros where it has none.
-  v1::CandidatesRequest WithoutHistory(const v1::CandidatesRequest& like) const;
+  // The newest `views` of an accepted request. Of a blank request, one with features that are all zero.
+  v1::CandidatesRequest Shorten(const v1::CandidatesRequest& request, size_t views) const;
 
   // The tensors for accepted requests, in the order of names(). Throws Ort::Exception.
   std::vector<Ort::Value> Fill(Requests requests, size_t slots) const;
   std::vector<const char*> names() const;
 
  private:
+  struct HistoryInput {
+    enum Kind { kIds, kWeights, kMask, kPaddingMask, kLength } kind;
+    std::string name;
+    Port port;
+  };
+
+  Ort::Value FillHistory(const HistoryInput& input, Requests rows, size_t slots) const;
+  Ort::Value FillFeature(const FeatureInput& input, Requests rows, size_t slots) const;
+
   size_t fixed_batch_ = 0;
   size_t fixed_history_ = 0;
+  bool narrow_ids_ = false;
+  bool pad_left_ = false;
+  int64_t padding_id_ = 0;
+  std::vector<HistoryInput> history_;  // the ids first
   std::vector<FeatureInput> features_;
 };
 

@@ -19,52 +19,62 @@ inline constexpr uint32_t kMaxRequestCount = 2'000;
 // Checks a request against the API's limits, whatever the tower. Fails with INVALID_ARGUMENT.
 absl::Status ValidateRequest(const v1::CandidatesRequest& request);
 
+// The distance from `a` to `b`, as a share of a's length.
+double RelativeDistance(std::span<const float> a, std::span<const float> b);
 // Whether two runs of a tower agree, within what the API promises.
 bool SameUserVector(std::span<const float> a, std::span<const float> b);
 
-// Thread-safe. Runs on the calling thread alone.
+class TowerSession;
+
+// Thread-safe. Runs on the calling thread alone. It holds its weights in private memory, about as much
+// as its files, and reads no file once it is loaded.
 class Tower {
  public:
   using Requests = std::span<const v1::CandidatesRequest* const>;
 
-  // External data lies beside `graph`, and must not change while the tower lives. The tower takes
-  // about as much memory as its files, and has no page left to fault in when this returns.
+  // A published tower, whose external data lies beside `graph`. DATA_LOSS if a file is not the
+  // manifest's, and FAILED_PRECONDITION if this machine does not reproduce the known answers.
+  static absl::StatusOr<std::unique_ptr<Tower>> Load(const Path& graph, const pb::Manifest& manifest);
+  // An export's tower, with the ports that FindPorts gives unaided.
   static absl::StatusOr<std::unique_ptr<Tower>> Load(const Path& graph);
+  // Many towers may share a session.
+  static absl::StatusOr<std::unique_ptr<Tower>> Create(std::shared_ptr<const TowerSession> session,
+                                                       const pb::TowerPorts& ports);
   ~Tower();
 
   size_t dim() const { return dim_; }
-  // Empty if the graph's metadata names none.
-  const std::string& training_run() const { return training_run_; }
-  // Relative to the graph's directory: the graph first, then its external data.
-  const std::vector<std::string>& files() const { return files_; }
+  // For each user: more than one if the output is [batch, vectors, dim].
+  size_t vectors() const { return vectors_; }
+  const std::shared_ptr<const TowerSession>& session() const;
+  const pb::TowerPorts& ports() const;
+  // 0 if the graph takes any length.
+  size_t fixed_history() const;
+  bool narrow_ids() const;  // int32
 
   // Whether the request has the features that this tower needs. Embed checks this too.
   absl::Status Accepts(const v1::CandidatesRequest& request) const;
-  // The same user's request, before the first view.
-  v1::CandidatesRequest WithoutHistory(const v1::CandidatesRequest& request) const;
+  // An accepted request with only its newest `views`.
+  v1::CandidatesRequest Shorten(const v1::CandidatesRequest& request, size_t views) const;
 
-  // Fills `vectors` [requests, dim] for validated requests, and returns one status for each.
-  // A request that makes the tower fail, or give a vector that is not finite, fails alone.
+  // Fills `vectors` [requests, vectors(), dim] for validated requests, and returns one status for each.
+  // A request fails alone if the tower fails on it, gives a vector that is not finite, or overruns
+  // its RunBudget.
   std::vector<absl::Status> Embed(Requests requests, std::span<float> vectors) const;
 
-  // The vector of one accepted request, with `padding` further empty slots if the tower takes them.
+  // The vectors of one request, with `padding` further empty slots if Embed ever adds any.
   absl::StatusOr<std::vector<float>> EmbedAlone(const v1::CandidatesRequest& request,
                                                 size_t padding = 0) const;
-
-  // Checks that this machine reproduces the manifest's known answers.
-  absl::Status Check(const pb::Manifest& manifest) const;
 
  private:
   struct Model;
   class Job;
 
   Tower();
-  absl::Status Open(const Path& graph);
+  absl::Status Check(const pb::Manifest& manifest) const;
 
   std::unique_ptr<Model> model_;
   size_t dim_ = 0;
-  std::string training_run_;
-  std::vector<std::string> files_;
+  size_t vectors_ = 0;
 };
 
 }  // namespace genpin

@@ -7,6 +7,8 @@ namespace {
 
 // Enough for a few values for each item of the longest history.
 constexpr size_t kMaxFeatureValues = 100'000;
+// A tower's copies of a string lie outside its RunBudget.
+constexpr size_t kMaxStringBytes = 1024;
 
 template <typename... Args>
 absl::Status Refuse(const absl::FormatSpec<Args...>& format, const Args&... args) {
@@ -16,11 +18,16 @@ absl::Status Refuse(const absl::FormatSpec<Args...>& format, const Args&... args
 absl::Status ValidateFeatures(const v1::CandidatesRequest& request) {
   size_t values = 0;
   for (const auto& [name, feature] : request.features()) {
-    if (!feature.ints().empty() && !feature.floats().empty()) {
-      return Refuse("feature %.64s has both ints and floats; give one of them", name);
+    if (feature.ints().empty() + feature.floats().empty() + feature.strings().empty() < 2) {
+      return Refuse("feature %.64s has more than one of ints, floats and strings; give one of them", name);
+    }
+    for (const std::string& text : feature.strings()) {
+      if (text.size() > kMaxStringBytes)
+        return Refuse("feature %.64s has a string of %d bytes; the limit is %d", name, text.size(),
+                      kMaxStringBytes);
     }
     if (!AllFinite(feature.floats())) return Refuse("feature %.64s has a NaN or infinite value", name);
-    values += feature.ints_size() + feature.floats_size();
+    values += feature.ints_size() + feature.floats_size() + feature.strings_size();
   }
   if (values > kMaxFeatureValues)
     return Refuse("features hold %d values; the limit is %d", values, kMaxFeatureValues);

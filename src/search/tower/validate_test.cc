@@ -20,7 +20,8 @@ TEST(ValidateRequest, RefusesMalformedRequests) {
        {R"({"item_ids": [1, 2], "weights": [1]})", R"({"weights": [1]})",
         R"({"item_ids": [1], "weights": ["NaN"]})", R"({"item_ids": [1], "weights": ["-Infinity"]})",
         R"({"count": 2001})", R"({"features": {"a": {"floats": ["NaN"]}}})",
-        R"({"features": {"a": {"ints": [1], "floats": [1]}}})"}) {
+        R"({"features": {"a": {"ints": [1], "floats": [1]}}})",
+        R"({"features": {"a": {"ints": [1], "strings": ["b"]}}})"}) {
     EXPECT_TRUE(absl::IsInvalidArgument(Validate(json))) << json;
   }
 }

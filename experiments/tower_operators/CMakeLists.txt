@@ -1,0 +1,2 @@
+add_executable(tower_operators EXCLUDE_FROM_ALL main.cc)
+target_link_libraries(tower_operators PRIVATE genpin_tower genpin_input)

@@ -1,0 +1,196 @@
+#include "commands/publish/tower_feeding.h"
+
+#include <algorithm>
+#include <atomic>
+#include <cmath>
+
+#include "absl/strings/str_format.h"
+#include "base/parallel_try.h"
+#include "base/status.h"
+#include "io/json/read.h"
+
+namespace genpin {
+namespace {
+
+using Request = v1::CandidatesRequest;
+using Sample = std::span<const Request>;
+
+constexpr size_t kProbes = 256;
+// Shares of a vector's length. A trainer's half precision, or quantising afterwards, moves it by a few
+// percent.
+constexpr double kTrainerTolerance = 0.1;
+constexpr double kNoise = 1e-3;
+// How much better another way must do before it counts as the intended one.
+constexpr double kClearly = 3;
+
+// Another way of feeding the same graph.
+struct Alternative {
+  std::unique_ptr<Tower> tower;
+  std::string advice;
+  bool denied = false;  // the operator said that this is not the way
+};
+
+absl::StatusOr<std::vector<Alternative>> Alternatives(const Tower& tower) {
+  const pb::TowerPorts& own = tower.ports();
+  const bool left = own.padding() == pb::TowerPorts::LEFT;
+  std::vector<std::pair<pb::TowerPorts, std::string>> ways = {
+      {own, absl::StrFormat("it seems made for padding on the %1$s; give --padding %1$s",
+                            left ? "right" : "left")}};
+  ways[0].first.set_padding(left ? pb::TowerPorts::RIGHT : pb::TowerPorts::LEFT);
+  if (own.mask_input().empty() != own.padding_mask_input().empty()) {
+    const std::string mask = own.mask_input() + own.padding_mask_input();
+    const bool marks_padding = own.mask_input().empty();
+    for (pb::TowerPorts ports : {own, ways[0].first}) {
+      ports.set_mask_input(own.padding_mask_input());
+      ports.set_padding_mask_input(own.mask_input());
+      ways.emplace_back(
+          ports, absl::StrFormat("its mask seems to mark the %s; give --%smask-input %s%s",
+                                 marks_padding ? "views" : "padding", marks_padding ? "" : "padding-", mask,
+                                 ports.padding() == own.padding() ? ""
+                                 : left                           ? " --padding right"
+                                                                  : " --padding left"));
+    }
+  }
+  std::vector<Alternative> alternatives;
+  for (const auto& [ports, advice] : ways) {
+    ASSIGN_OR_RETURN(std::unique_ptr<Tower> other, Tower::Create(tower.session(), ports));
+    alternatives.push_back({std::move(other), advice,
+                            own.padding() != pb::TowerPorts::UNSTATED && ports.padding() != own.padding()});
+  }
+  return alternatives;
+}
+
+bool IgnoresPadding(const Tower& tower, Sample sample) {
+  // A length that the tower is known to take.
+  const size_t longest = std::ranges::max_element(sample, {}, &Request::item_ids_size)->item_ids_size();
+  const Request newcomer = tower.Shorten(sample[0], 0);
+  return ParallelTry(std::min(kProbes, sample.size()) + 1,
+                     [&](size_t i) {
+                       const Request& request = i == 0 ? newcomer : sample[i - 1];
+                       const absl::StatusOr<std::vector<float>> plain = tower.EmbedAlone(request);
+                       if (!plain.ok())
+                         return i == 0 ? absl::OkStatus()
+                                       : plain.status();  // a new user has a check of its own
+                       for (const size_t padding : {1, 16, 128}) {
+                         const absl::StatusOr<std::vector<float>> padded = tower.EmbedAlone(request, padding);
+                         if (padded.ok() ? !SameUserVector(*plain, *padded)
+                                         : request.item_ids_size() + padding <= longest)
+                           return absl::FailedPreconditionError("");
+                       }
+                       return absl::OkStatus();
+                     })
+      .ok();
+}
+
+// How far, on average, the vector of a history that leaves room for padding moves.
+struct Sensitivity {
+  double to_newest_view = 0;
+  double to_padding_id = 0;
+};
+
+// None at all if the tower fails.
+Sensitivity SensitivityOf(const Tower& tower, Sample sample) {
+  std::vector<Request> probes;
+  const size_t views = tower.fixed_history() > 0 ? std::max<size_t>(tower.fixed_history() / 2, 1) : 16;
+  for (const Request& request : sample) {
+    if (!request.item_ids().empty() && probes.size() < kProbes / 4)
+      probes.push_back(tower.Shorten(request, views));
+  }
+  if (probes.empty()) return {};
+  pb::TowerPorts ports = tower.ports();
+  ports.set_padding_id(*probes[0].item_ids().rbegin());
+  const absl::StatusOr<std::unique_ptr<Tower>> repadded = Tower::Create(tower.session(), ports);
+  std::atomic<double> to_view = 0;
+  std::atomic<double> to_padding = 0;
+  const absl::Status ran = ParallelTry(probes.size(), [&](size_t i) {
+    RETURN_IF_ERROR(repadded.status());
+    Request changed = probes[i];
+    *changed.mutable_item_ids()->rbegin() = probes[(i + 1) % probes.size()].item_ids(0);
+    ASSIGN_OR_RETURN(const std::vector<float> plain, tower.EmbedAlone(probes[i]));
+    ASSIGN_OR_RETURN(const std::vector<float> other_view, tower.EmbedAlone(changed));
+    ASSIGN_OR_RETURN(const std::vector<float> other_padding, (*repadded)->EmbedAlone(probes[i]));
+    to_view += std::min(RelativeDistance(plain, other_view), 1.0);
+    to_padding += std::min(RelativeDistance(plain, other_padding), 1.0);
+    return absl::OkStatus();
+  });
+  const auto count = static_cast<double>(probes.size());
+  return ran.ok() ? Sensitivity{to_view / count, to_padding / count} : Sensitivity{};
+}
+
+// Empty if `other` is not clearly the better way.
+std::string WhyBetter(const Sensitivity& own, const Sensitivity& other, bool denied) {
+  if (other.to_newest_view <= kNoise) return "";
+  if (own.to_newest_view <= kNoise / kClearly) return "it ignores the newest view of a short history";
+  if (denied) return "";
+  if (other.to_newest_view > kClearly * own.to_newest_view)
+    return "it barely heeds the newest view of a short history";
+  if (own.to_padding_id > kNoise && other.to_padding_id <= kNoise / kClearly)
+    return "it reads padding as if it were a view";
+  return "";
+}
+
+absl::StatusOr<pb::TrainerVectors> ReadTrainerVectors(const Path& path) {
+  pb::TrainerVectors trainer;
+  if (!std::filesystem::exists(path)) return trainer;
+  ASSIGN_OR_RETURN(const std::string json, ReadFile(path));
+  RETURN_IF_ERROR(Annotate(ReadJson(json, UnknownFields::kRefuse, trainer), path.string()));
+  for (const pb::TowerAnswer& answer : trainer.answers())
+    RETURN_IF_ERROR(Annotate(ValidateRequest(answer.request()), path.string()));
+  return trainer;
+}
+
+// The greatest, and infinite if the tower fails.
+double DistanceFrom(const pb::TrainerVectors& trainer, const Tower& tower) {
+  std::vector<double> distances(trainer.answers_size() + 1);
+  ParallelFor(trainer.answers_size(), [&](size_t i) {
+    const pb::TowerAnswer& answer = trainer.answers(static_cast<int>(i));
+    const absl::StatusOr<std::vector<float>> vector = tower.EmbedAlone(answer.request());
+    const double distance = vector.ok() ? RelativeDistance(answer.user_vector(), *vector) : INFINITY;
+    distances[i] = std::isnan(distance) ? INFINITY : distance;
+  });
+  return std::ranges::max(distances);
+}
+
+absl::Status Refuse(std::string_view fault, std::string_view advice) {
+  return absl::FailedPreconditionError(absl::StrCat(fault, "; ", advice));
+}
+
+}  // namespace
+
+absl::Status CheckFeeding(const Tower& tower, const Path& graph, Sample sample) {
+  const Path trainer_file = Path(graph).replace_extension(".vectors.json");
+  ASSIGN_OR_RETURN(const pb::TrainerVectors trainer, ReadTrainerVectors(trainer_file));
+  ASSIGN_OR_RETURN(const std::vector<Alternative> alternatives, Alternatives(tower));
+  const double distance = DistanceFrom(trainer, tower);
+  const std::string differs =
+      absl::StrFormat("its vectors differ from the trainer's in %s, by up to %.0f%% of their length",
+                      trainer_file.string(), 100 * distance);
+  const bool ignores_padding = IgnoresPadding(tower, sample);
+  constexpr std::string_view kSeesPadding =
+      "its output depends on padding, which gateways add to fill a batch";
+  const Sensitivity own = SensitivityOf(tower, sample);
+
+  for (const Alternative& other : alternatives) {
+    const double other_distance = DistanceFrom(trainer, *other.tower);
+    if (other_distance > kTrainerTolerance || other_distance > kClearly * (distance + kNoise)) continue;
+    if (!IgnoresPadding(*other.tower, sample)) continue;
+    if (distance > kClearly * (other_distance + kNoise)) return Refuse(differs, other.advice);
+    const Sensitivity sensitivity = SensitivityOf(*other.tower, sample);
+    if (!ignores_padding && sensitivity.to_newest_view > kNoise) return Refuse(kSeesPadding, other.advice);
+    if (const std::string why = WhyBetter(own, sensitivity, other.denied); !why.empty()) {
+      return Refuse(why, absl::StrCat(other.advice,
+                                      ". If it was trained as it is fed now, export the trainer's own "
+                                      "vectors, or for a side of padding, state that side"));
+    }
+  }
+  if (!ignores_padding) {
+    return Refuse(kSeesPadding,
+                  "ignore padding slots in every mean, attention and last-item look-up, or export it with a "
+                  "fixed history length");
+  }
+  if (distance <= kTrainerTolerance) return absl::OkStatus();
+  return Refuse(differs,
+                "export both from one checkpoint, and check --padding-id and which input takes what");
+}
+
+}  // namespace genpin

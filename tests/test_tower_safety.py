@@ -1,0 +1,123 @@
+"""Neither a request nor the disk can kill a gateway, hold it up or change its vectors through the tower."""
+
+import json
+import os
+from pathlib import Path
+
+import numpy as np
+import onnx
+import pytest
+import towers
+from grpc import StatusCode
+from test_towers import ask_together, matrix, require_right
+from towers import DIM, histories, history_inputs, tower, write_run
+
+from genpin import Refused
+from harness.cluster import local_cluster
+
+LEAST = -(2**63)
+# Each makes `made` from the feature `n` [1], and then come the values of n that are fatal. 1 is harmless.
+HAZARDS = {
+    "Div": ("made = Div(least, n)", {0: "by zero", -1: "overflows"}),
+    "Mod": ("m = Cast<to=6>(n) made = Mod(least32, m)", {0: "by zero", -1: "overflows"}),
+    "in a function": ("made = local.Share(two, n)", {0: "by zero"}),
+    "in a branch": (
+        """big = Greater(n, two)
+        made = If(big) <then_branch = a () => (int64[1] x) { x = Identity(n) },
+                        else_branch = b () => (int64[1] y) { y = Div(two, n) }>""",
+        {0: "by zero"},
+    ),
+    "Loop": (
+        "made = Loop(n, , two) <body = b (int64 i, bool c, int64[1] s) => (bool c, int64[1] s) {}>",
+        {2**62: "was stopped"},
+    ),
+    "Expand": ("made = Expand(two, n)", {2**28: "MiB of memory", 2**40: "MiB of memory"}),
+    "OneHot": ("some = Slice(two, zero, n) made = OneHot(some, two, off_on)", {0: "empty tensor"}),
+    "Pad": (
+        "cut = Min(n, zero) more = Mul(cut, far) p = Concat<axis=0>(zero, cut, one, more) "
+        'made = Pad<mode="reflect">(grid, p)',
+        {-1: "too little to reflect"},
+    ),
+}
+SHARE = '<domain: "local", opset_import: ["" : 20]> Share (a, b) => (c) { c = Div(a, b) }'
+
+
+@pytest.fixture(scope="module")
+def shared(tmp_path_factory):
+    with local_cluster(tmp_path_factory.mktemp("cluster"), 2, 1) as cluster:
+        yield cluster
+
+
+def with_n(requests, n=1):
+    return [request | {"features": {"n": {"ints": [n]}}} for request in requests]
+
+
+@pytest.mark.parametrize("name", HAZARDS)
+def test_a_fatal_value_fails_alone(shared, tmp_path, name):
+    body, fatal = HAZARDS[name]
+    model = tower(
+        body + " real = Cast<to=1>(made) total = ReduceSum<keepdims=0>(real) "
+        "none = Mul(total, nothing) user_vector = Add(pooled, none)",
+        history_inputs(batch=1) + ", int64[1] n",
+        functions=SHARE,
+        nothing=np.float32(0),
+        least=[LEAST],
+        least32=np.int32([-(2**31)]),
+        off_on=np.float32([0, 1]),
+        grid=np.ones((2, 3), np.float32),
+        far=[-100_000],
+    )
+    shared.publish(write_run(tmp_path, model, with_n(histories())))
+    good = with_n(histories(20, seed=2))
+    for value, cause in fatal.items():
+        outcomes = ask_together(shared, [*with_n(good[:1], value), *good])
+        assert isinstance(outcomes[0], Refused) and outcomes[0].code == StatusCode.INVALID_ARGUMENT
+        assert cause in outcomes[0].message
+        require_right(shared, good, outcomes[1:])
+
+
+def wide_tower(rows):
+    """A large table, and a large matrix that is computed with."""
+    spread = matrix(1, 10_000) / 20
+    return tower(
+        "wide = MatMul(pooled, up) active = Relu(wide) "
+        "more = MatMul(active, down) user_vector = Sum(pooled, more, bias)",
+        table=np.resize(towers.item_vectors(), (rows, DIM)),
+        up=spread.T.copy(),
+        down=spread,
+        bias=np.full(DIM, 0.01, np.float32),
+    )
+
+
+def test_damage_to_a_loaded_towers_files_changes_nothing(cluster, tmp_path):
+    export = write_run(tmp_path, wide_tower(20_000))
+    cluster.publish(export)
+    (weights,) = cluster.nodes("gateway")[0].data_dir.rglob("tower.data")
+    requests = list(histories(20, seed=2))
+    with weights.open("r+b") as file:
+        file.write(bytes(weights.stat().st_size))
+    require_right(cluster, requests, ask_together(cluster, requests))
+    os.truncate(weights, 0)
+    require_right(cluster, requests, ask_together(cluster, requests))
+
+
+@pytest.mark.parametrize("single_file", [False, True])
+def test_the_manifest_holds_the_peak_of_loading(start_cluster, tmp_path, single_file):
+    size, slack = 128 << 20, 16 << 20
+    cluster = start_cluster(2, 1)
+    export = write_run(tmp_path, wide_tower(size // (4 * DIM)))
+    if single_file:
+        onnx.save(onnx.load(export.tower), export.tower)
+    status = Path(f"/proc/{cluster.nodes('gateway')[0].pid}/status")
+
+    def memory(field):
+        return int(status.read_text().partition(field + ":")[2].split()[0]) << 10
+
+    before = memory("VmRSS")
+    cluster.publish(export)
+    (manifest,) = (cluster.directory / "store").glob("*/manifests/*")
+    recorded = int(json.loads(manifest.read_text())["tower_load_bytes"])
+    assert memory("VmHWM") - before - slack < recorded < (2.5 if single_file else 1.5) * size
+    assert memory("VmRSS") - before < 1.5 * size
+    requests = list(histories(20, seed=2))
+    require_right(cluster, requests, ask_together(cluster, requests))
