@@ -20,8 +20,8 @@ The first guess was that opening a stream for each keep-alive was the cost. A pl
 tried: any call wakes the pool. The first client is `src/control/etcd.cc` as of the commit "Add the controller and the operator's commands".
 
 The HTTP/2 client already existed for the public port, so the change added only a blocking front to it. It gives up etcd's `hasleader` header.
-A member that has lost its leader is now left after a 1 s timeout instead of at once. Replies are limited to 4 MiB, which bounds the size of
-all nodes' statuses together.
+A member that has lost its leader is now left after a 1 s timeout instead of at once. Replies are limited to 4 MiB, so prefixes are read in
+pages of 200 keys, all at one revision: 1,500 statuses of 3 kB did not fit in one.
 
 ## A thousand nodes
 

@@ -24,6 +24,6 @@ rollout waits, and names the file.
 ## Ids
 
 Deleting old claims opened a second hole: a publisher lists the claims, sleeps through a clean-up, and creates an id that was used and
-deleted. So a claim is listed again after its creation, and given up if it is 16 or more below the highest. Takedown versions share that code.
+deleted. So a claim is listed again after its creation, and given up if it is 16 or more below the highest. [Takedown versions](takedown-log.md) have the same hole.
 
 Age is measured against the newest object in the store, so a controller whose wall clock jumps cannot expire a live reservation.
