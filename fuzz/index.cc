@@ -4,16 +4,17 @@
 #include <random>
 
 #include "absl/log/check.h"
-#include "search/index/build.h"
-#include "search/index/local_index.h"
+#include "base/sha256.h"
+#include "search/build/build.h"
+#include "search/fit/local_search.h"
+#include "search/format/description.h"
 #include "target.h"
 
 namespace genpin::fuzz {
 namespace {
-
 constexpr size_t kDim = 8;
 constexpr size_t kItems = 150;
-constexpr int kMostRounds = 100;
+constexpr int kMostRounds = 4;
 
 class RandomItems final : public ItemSource {
  public:
@@ -39,60 +40,47 @@ const RandomItems kCatalog;
 const std::array<Query, 2> kQueries = {Query{.vector = std::span(kCatalog.vectors).first(kDim), .count = 5},
                                        Query{.vector = std::span(kCatalog.vectors).last(kDim)}};
 
-const LocalIndex& Index() {
-  static const std::unique_ptr<LocalIndex> index = [] {
-    CHECK_OK(BuildIndex(kCatalog, {.shards = 2, .training_run = "run"}, Scratch(), [](auto, auto) {}));
-    return LocalIndex::Open(Scratch()).value();
+const LocalSearch& Index() {
+  static const LocalSearch index = [] {
+    CHECK_OK(
+        BuildIndex(kCatalog, {.shards = 2, .training_run = "run", .seed = 1}, Scratch(), [](auto, auto) {}));
+    return LocalSearch::Open(Scratch(), {}).value();
   }();
-  return *index;
+  return index;
 }
 
-pb::SearchSettings Settings(bool precise) {
-  pb::SearchSettings settings;
-  settings.set_precise(precise);
-  settings.set_depth(3);
-  settings.set_surplus(1.5);
-  return settings;
+pb::IndexDescription Description() {
+  Index();
+  return ReadIndexDescription(Scratch()).value();
 }
 
 std::string ScanOne(const Shard& shard, std::string_view request) {
-  std::string reply;
-  shard.Scan({&request, 1}, {&reply, 1});
-  return reply;
+  static Scanner scanner;
+  const std::unique_ptr<ScanJob> job = ScanJob::Parse(request, kDim);
+  if (job == nullptr) return {};
+  scanner.Scan(shard, 0, shard.runs(), std::array{job.get()});
+  return job->Reply();
 }
 
-// Searches to the end. `first_shard` stands in for shard 0.
-void Search(std::shared_ptr<const RoutingTable> table, bool precise,
-            absl::FunctionRef<std::string(std::string_view request)> first_shard) {
-  const Searcher searcher(std::move(table), Settings(precise));
+// `first_shard` stands in for shard 0. One that keeps cutting its hits short is left to the deadline.
+void Search(const Searcher& searcher, absl::FunctionRef<std::string(std::string_view request)> first_shard) {
+  static constexpr std::array<uint32_t, 2> kShards{0, 1};
   SearchBatch batch(searcher, kQueries, nullptr);
-  for (int round = 0; !batch.finished(); ++round) {
-    CHECK_LT(round, kMostRounds);
-    const ShardRequests requests = batch.Plan();
-    std::array<std::string, 2> replies;
-    if (!requests[0].empty()) replies[0] = first_shard(requests[0]);
-    if (!requests[1].empty()) replies[1] = ScanOne(*Index().shards()[1], requests[1]);
+  for (int round = 0; !batch.finished() && round < kMostRounds; ++round) {
+    const std::string request = batch.Plan();
+    const std::array replies{first_shard(request), ScanOne(*Index().shards[1], request)};
     batch.Merge(
-        std::vector<std::string_view>(replies.begin(), replies.end()),
+        std::array{ScanReply{std::span(kShards).first(1), replies[0]},
+                   ScanReply{std::span(kShards).last(1), replies[1]}},
         [](size_t query, const Answer& answer) { CHECK_LE(answer.item_ids.size(), kQueries[query].count); });
   }
 }
 
-std::string Honest(std::string_view request) { return ScanOne(*Index().shards()[0], request); }
+std::string Honest(std::string_view request) { return ScanOne(*Index().shards[0], request); }
 
-std::vector<std::string> Requests() {
-  std::vector<std::string> requests;
-  for (const bool precise : {false, true}) {
-    Search(Index().routing(), precise, [&](auto request) { return Honest(requests.emplace_back(request)); });
-  }
-  return requests;
-}
+std::vector<std::string> Requests() { return {SearchBatch(*Index().searcher, kQueries, nullptr).Plan()}; }
 
-std::vector<std::string> Replies() {
-  std::vector<std::string> replies = Requests();
-  for (std::string& reply : replies) reply = Honest(reply);
-  return replies;
-}
+std::vector<std::string> Replies() { return {Honest(Requests().front())}; }
 
 std::vector<std::string> Content(const pb::FileRef& file) {
   return {ReadFile(Scratch() / file.name()).value()};
@@ -101,27 +89,27 @@ std::vector<std::string> Content(const pb::FileRef& file) {
 void ScanRequest(std::string_view bytes) { Honest(bytes); }
 
 void MergeReply(std::string_view bytes) {
-  Search(Index().routing(), bytes.size() % 2 == 0, [&](auto) { return std::string(bytes); });
+  Search(*Index().searcher, [&](auto) { return std::string(bytes); });
 }
 
 void OpenShard(std::string_view bytes) {
-  const auto shard = Shard::Open(AsFile("fuzzed", bytes));
-  if (!shard.ok()) return;
-  for (const bool precise : {false, true}) {
-    Search(Index().routing(), precise, [&](auto request) { return ScanOne(**shard, request); });
-  }
+  pb::IndexDescription index = Description();
+  index.mutable_shards(0)->set_sha256(Sha256Of(bytes));
+  const auto shard = Shard::Open(index, {}, 0, AsFile("fuzzed", bytes));
+  if (shard.ok()) Search(*Index().searcher, [&](auto request) { return ScanOne(**shard, request); });
 }
 
-void OpenRouting(std::string_view bytes) {
-  absl::StatusOr<RoutingTable> table = RoutingTable::Open(AsFile("fuzzed", bytes));
-  if (!table.ok() || table->dim != kDim || table->shards() != 2) return;
-  Search(std::make_shared<RoutingTable>(*std::move(table)), false, Honest);
+void OpenSample(std::string_view bytes) {
+  pb::IndexDescription index = Description();
+  index.mutable_routing()->set_sha256(Sha256Of(bytes));
+  const auto searcher = Searcher::Open(index, {}, AsFile("fuzzed", bytes));
+  if (searcher.ok()) Search(**searcher, Honest);
 }
 
 const Target kRequest("scan-request", Requests, ScanRequest);
 const Target kReply("scan-reply", Replies, MergeReply);
-const Target kShard("shard-file", [] { return Content(Index().description().shards(0)); }, OpenShard);
-const Target kRouting("routing-file", [] { return Content(Index().description().routing()); }, OpenRouting);
+const Target kShard("shard-file", [] { return Content(Description().shards(0)); }, OpenShard);
+const Target kSample("sample-file", [] { return Content(Description().routing()); }, OpenSample);
 
 }  // namespace
 }  // namespace genpin::fuzz

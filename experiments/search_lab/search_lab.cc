@@ -1,78 +1,93 @@
-// Measures the recall and the cost of the search alone, in one process: no tower time, no network.
+// Measures the recall and the cost of the search alone, in one process: no tower, no network.
 #include <CLI/CLI.hpp>
-#include <numeric>
+#include <algorithm>
+#include <atomic>
 
 #include "absl/log/check.h"
 #include "absl/strings/str_format.h"
-#include "commands/input/requests.h"
+#include "base/threads.h"
 #include "hwy/targets.h"
-#include "search/index/calibrate.h"
-#include "search/index/trial.h"
-#include "search/tower/tower.h"
+#include "search/fit/fit.h"
+#include "search/fit/local_search.h"
 
 namespace genpin {
 namespace {
 
 struct Flags {
-  Path export_dir;
   Path index;
-  size_t queries = 20'000;
-  uint32_t lost = 0;
-  std::vector<float> depths;
-  std::vector<float> foci{1};
-  float surplus = 1.3F;
+  Path queries;
+  size_t count = 8192;
+  size_t batch = 1024;
+  size_t checked = 0;
+  size_t shards = SIZE_MAX;
   bool avx2 = false;
+  bool unfitted = false;
 };
 
-std::vector<float> UserVectors(const Tower& tower, const Path& path, size_t most) {
-  const std::vector<v1::CandidatesRequest> requests = ReadRequests(path).value();
-  std::vector<float> vectors(std::min(most, requests.size()) * tower.dim());
-  for (size_t i = 0; i * tower.dim() < vectors.size(); ++i) {
-    const v1::CandidatesRequest* request = &requests[i];
-    CHECK_OK(tower.Embed({&request, 1}, std::span(vectors).subspan(i * tower.dim(), tower.dim()))[0]);
-  }
-  return vectors;
-}
+using Ids = std::vector<int64_t>;
 
-void Show(const pb::SearchSettings& settings, const TrialResult& result) {
-  const auto missing = [&](int least) {
-    return result.ShareMissing(least) * static_cast<double>(result.misses.size());
-  };
+// Returns each query's answer. With some shards only, there are none, and one round is timed.
+std::vector<Ids> Search(const LocalSearch& search, MatrixView vectors, size_t count, size_t batch_size,
+                        SearchBatch::Mode mode) {
+  const double share = static_cast<double>(search.shards.size()) / search.searcher->shards();
+  std::vector<Ids> answers(count);
+  std::vector<SearchCost> costs((count + batch_size - 1) / batch_size);
+  ParallelFor(costs.size(), [&](size_t number) {
+    const size_t first = number * batch_size;
+    std::vector<Query> queries(std::min(batch_size, count - first));
+    for (size_t i = 0; i < queries.size(); ++i)
+      queries[i].vector = RowOf(vectors, (first + i) % vectors.rows());
+    const double began = ThreadCpuSeconds();
+    SearchBatch batch(*search.searcher, queries, nullptr, mode);
+    costs[number].gateway_seconds = ThreadCpuSeconds() - began;
+    const auto keep = [&](size_t i, const Answer& answer) {
+      answers[first + i].assign(answer.item_ids.begin(), answer.item_ids.end());
+    };
+    do {
+      search.RunRound(batch, keep, costs[number]);
+    } while (share == 1 && !batch.finished());
+  });
+  SearchCost all;
+  for (const SearchCost& cost : costs) {
+    all.gateway_seconds += cost.gateway_seconds;
+    all.replica_seconds += cost.replica_seconds;
+    all.queries += cost.queries;
+    all.scanned += cost.scanned;
+  }
+  const auto each = [&](auto total) { return static_cast<double>(total) / static_cast<double>(count); };
   absl::PrintF(
-      "depth %.2f focus %.1f surplus %.2f%s%s: %.0f lists, scanned %.2f%%, %.0f candidates, %.0f float32 "
-      "rows, %.0f bytes; "
-      "misses mean %.2f, worst %d, queries with 3+ %.0f, 5+ %.0f, 7+ %.0f, 11+ %.0f of %d; "
-      "second rounds %.2f%% (%.2f, %.2f, %.2f); gateway %.1f us, replicas %.1f us\n",
-      settings.depth(), settings.focus(), settings.surplus(), settings.precise() ? " precise" : "",
-      settings.exact() ? " exact" : "", result.visits, 100 * result.scanned_share, result.candidates,
-      result.rows_read, result.bytes, result.MeanMisses(), result.misses.back(), missing(3), missing(5),
-      missing(7), missing(11), result.misses.size(), 100 * result.second_rounds, 100 * result.shortfalls[0],
-      100 * result.shortfalls[1], 100 * result.shortfalls[2], result.gateway_us, result.replica_us);
+      "gateway %.1f us, replicas %.1f us; %.0f visits of %.1f columns, %.0f rows, %.0f exact; %.3f%% again\n",
+      1e6 * each(all.gateway_seconds), 1e6 * each(all.replica_seconds) / share,
+      each(all.scanned.visits) / share, each(all.scanned.columns) / each(all.scanned.visits),
+      each(all.scanned.rows) / share, each(all.scanned.exact) / share, 100 * (each(all.queries) - 1));
+  return answers;
 }
 
 void Run(const Flags& flags) {
-  const auto tower = Tower::Load(flags.export_dir / "tower.onnx").value();
-  const auto index = LocalIndex::Open(flags.index).value();
-  std::vector<uint32_t> lost(flags.lost);
-  std::iota(lost.begin(), lost.end(), 0);
-  const Trial trial(*index, UserVectors(*tower, flags.export_dir / "requests.jsonl", flags.queries), lost);
   if (flags.avx2) hwy::DisableTargets(HWY_AVX2 - 1);
-  absl::PrintF("%d items in %d lists, %d shards lost\n", index->description().items(),
-               index->routing()->lists(), flags.lost);
-  pb::SearchSettings settings;
-  if (flags.depths.empty()) {
-    const std::vector<float> sample = UserVectors(*tower, flags.export_dir / "histories.jsonl", 10'000);
-    settings = Calibrate(*index, sample, false, [](std::string_view, double) {}).value().settings();
-    Show(settings, trial.Run(settings));
+  const std::string bytes = ReadFile(flags.queries).value();
+  const std::span values(reinterpret_cast<const float*>(bytes.data()), bytes.size() / sizeof(float));
+  pb::Calibration fitted;
+  if (!flags.unfitted) fitted = FitSearch(flags.index, values, false, [](auto...) {}).value();
+  absl::PrintF("spread %.3f; publish expects gateway %.1f us, replicas %.1f us\n",
+               fitted.settings().cosine_spread(), fitted.gateway_cpu_us(), fitted.replica_cpu_us());
+  const LocalSearch search = LocalSearch::Open(flags.index, fitted.settings(), flags.shards).value();
+  const MatrixView vectors = ViewOf(values, search.searcher->dim());
+  const std::vector<Ids> found =
+      Search(search, vectors, flags.count, flags.batch, SearchBatch::Mode::kAsPublished);
+  if (flags.checked == 0) return;
+
+  size_t missed = 0;
+  size_t worst = 0;
+  for (size_t i = 0;
+       const Ids& exact : Search(search, vectors, flags.checked, 64, SearchBatch::Mode::kExact)) {
+    const IdSet served(found[i++]);
+    const size_t lost = std::ranges::count_if(exact, [&](int64_t id) { return !served.contains(id); });
+    missed += lost;
+    worst = std::max(worst, lost);
   }
-  for (const float focus : flags.foci) {
-    for (const float depth : flags.depths) {
-      settings.set_depth(depth);
-      settings.set_focus(focus);
-      settings.set_surplus(flags.surplus);
-      Show(settings, trial.Run(settings));
-    }
-  }
+  absl::PrintF("against exact search, %d queries missed %d items, and the worst %d\n", flags.checked, missed,
+               worst);
 }
 
 }  // namespace
@@ -80,15 +95,15 @@ void Run(const Flags& flags) {
 
 int main(int argc, char** argv) {
   genpin::Flags flags;
-  CLI::App app("Calibrates on an export's histories, and measures the search on its requests.");
-  app.add_option("export", flags.export_dir)->required();
+  CLI::App app("Times the search of one index, on all cores that it may use");
   app.add_option("index", flags.index)->required();
-  app.add_option("--queries", flags.queries)->capture_default_str();
-  app.add_option("--lost", flags.lost, "Leave out this many shards");
-  app.add_option("--depths", flags.depths, "Try these in place of calibrating");
-  app.add_option("--foci", flags.foci, "With each of these")->capture_default_str();
-  app.add_option("--surplus", flags.surplus, "And with this")->capture_default_str();
-  app.add_flag("--avx2", flags.avx2, "Measure without AVX-512");
+  app.add_option("queries", flags.queries, "User vectors, as raw float32")->required();
+  app.add_option("--count", flags.count, "Queries to time; the file repeats");
+  app.add_option("--batch", flags.batch, "Queries in a scan")->check(CLI::Range(1U, genpin::kMostQueries));
+  app.add_option("--check", flags.checked, "Compare this many with exact search");
+  app.add_option("--shards", flags.shards, "Scan only this many, and scale the cost");
+  app.add_flag("--avx2", flags.avx2, "Leave AVX-512 unused");
+  app.add_flag("--unfitted", flags.unfitted, "Search as for a generation of index format 2");
   CLI11_PARSE(app, argc, argv);
   genpin::Run(flags);
 }

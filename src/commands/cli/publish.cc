@@ -18,7 +18,6 @@ struct Arguments {
 void AddFigures(const pb::Manifest& manifest, pb::RolloutReport& report) {
   report.set_training_run(manifest.training_run());
   report.set_items(static_cast<double>(manifest.index().items()));
-  *report.mutable_recall() = manifest.calibration().reports();
   report.set_tower_cpu_us(manifest.tower_cpu_us());
   report.set_gateway_cpu_us(manifest.calibration().gateway_cpu_us());
   report.set_replica_cpu_us(manifest.calibration().replica_cpu_us());

@@ -8,7 +8,7 @@
 #include "base/file.h"
 #include "commands/input/npy.h"
 #include "commands/input/parquet_items.h"
-#include "search/index/build.h"
+#include "search/build/build.h"
 
 namespace genpin {
 

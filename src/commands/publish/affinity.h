@@ -5,7 +5,7 @@
 #include <span>
 
 #include "genpin/v1/candidates.pb.h"
-#include "search/index/local_index.h"
+#include "search/format/local_index.h"
 
 namespace genpin {
 

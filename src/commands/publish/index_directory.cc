@@ -9,7 +9,7 @@
 #include "absl/strings/str_format.h"
 #include "base/status.h"
 #include "commands/input/npy.h"
-#include "search/index/local_index.h"
+#include "search/format/description.h"
 
 namespace genpin {
 namespace {

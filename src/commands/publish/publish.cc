@@ -6,8 +6,8 @@
 #include "commands/publish/run_names.h"
 #include "commands/publish/tower_trial.h"
 #include "rollout/manifest/manifest.h"
-#include "search/index/calibrate.h"
-#include "search/index/local_index.h"
+#include "search/fit/fit.h"
+#include "search/format/local_index.h"
 #include "search/tower/ports.h"
 
 namespace genpin {
@@ -67,7 +67,7 @@ absl::StatusOr<CheckedPair> CheckPair(const PublishOptions& options, const Store
   pair.run = DescribeRun(manifest, *index);
   RETURN_IF_ERROR(CheckRunName(catalog, pair.run, manifest.index(), progress));
   ASSIGN_OR_RETURN(*manifest.mutable_calibration(),
-                   Calibrate(*index, trial.vectors, options.exact, progress));
+                   FitSearch(options.index, trial.vectors, options.exact, progress));
   return pair;
 }
 
@@ -81,12 +81,6 @@ std::string Report(const CheckedPair& pair) {
                         TowerLoadBytes(manifest) >> 20);
   if (pair.affinity.users > 0) absl::StrAppendFormat(&text, "Pairing: %s.\n", Describe(pair.affinity));
   if (calibration.settings().exact()) text += "Every request scans the whole catalog.\n";
-  if (!calibration.reports().empty())
-    text += "Recall against exact search:\n  queries    mean      1%   worst  scanned\n";
-  for (const pb::RecallReport& report : calibration.reports()) {
-    absl::StrAppendFormat(&text, "  %7d  %.4f  %.4f  %.4f  %6.1f%%  %s\n", report.count(), report.mean(),
-                          report.p1(), report.worst(), 100 * report.scanned_share(), report.queries());
-  }
   absl::StrAppendFormat(
       &text, "Expected CPU for a request, in microseconds: tower %.0f, plan and merge %.0f, scan %.0f.",
       manifest.tower_cpu_us(), calibration.gateway_cpu_us(), calibration.replica_cpu_us());

@@ -33,11 +33,11 @@ struct CheckedPair {
   pb::RunRecord run;
 };
 
-// Checks the pair and calibrates its search, for a cluster of `shards` shards. Changes nothing.
+// Checks the pair and fits its search, for a cluster of `shards` shards. Changes nothing.
 absl::StatusOr<CheckedPair> CheckPair(const PublishOptions& options, const StoreLayout& catalog,
                                       uint32_t shards, const Progress& progress);
 
-// The pair's recall and cost, for the operator to read.
+// The pair's size and cost, for the operator to read.
 std::string Report(const CheckedPair& pair);
 
 struct StoredPair {

@@ -7,7 +7,7 @@
 #include "genpin/internal/manifest.pb.h"
 #include "genpin/internal/publishing.pb.h"
 #include "rollout/record/store_layout.h"
-#include "search/index/local_index.h"
+#include "search/format/local_index.h"
 
 namespace genpin {
 

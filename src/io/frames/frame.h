@@ -17,7 +17,7 @@
 namespace genpin {
 
 inline constexpr uint32_t kFrameMagic = 0x4e495047;  // "GPIN"
-inline constexpr uint32_t kFrameVersion = 1;
+inline constexpr uint32_t kFrameVersion = 2;
 inline constexpr uint32_t kMaxSections = 64;
 inline constexpr uint32_t kMaxBodyBytes = 256 << 20;
 

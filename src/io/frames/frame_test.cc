@@ -26,7 +26,7 @@ TEST(Frame, SectionsSurviveEncoding) {
 
 // Gateways and replicas of different releases meet during an upgrade. Change these bytes only with the
 // version.
-TEST(Frame, Version1IsTheseBytes) {
+TEST(Frame, Version2IsTheseBytes) {
   const Frame frame{.header = {.kind = FrameKind::kAnswer,
                                .beat = 1,
                                .draining = 1,
@@ -37,7 +37,7 @@ TEST(Frame, Version1IsTheseBytes) {
                                .name = ShardName("cluster", {9, "digest"}, 63)},
                     .sections = {"a", "bc"}};
   EXPECT_EQ(absl::BytesToHexString(EncodeHead(frame) + "abc"),
-            "4750494e01000000030101020b00000002010000000000000700000000000000840300002c010000636c757374657200"
+            "4750494e02000000030101020b00000002010000000000000700000000000000840300002c010000636c757374657200"
             "000000000000000000000000000000000000000000000000000000000000000064696765737400000000000000000000"
             "000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000"
             "09000000000000003f000000000000000100000002000000616263");

@@ -1,6 +1,7 @@
 #include "roles/gateway/audit.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 #include <optional>
 #include <utility>
@@ -24,8 +25,7 @@ constexpr Duration kSampleGap = milliseconds(5);
 // A batch keeps its generation resident, so it does not wait long for samples, or for replicas.
 constexpr Duration kLongestGathering = seconds(2);
 constexpr Duration kLongestSearch = seconds(20);
-// Below this count the floor holds for the mean alone.
-constexpr uint32_t kLeastCount = 200;
+constexpr double kRecallFloor = 0.95;
 
 struct AuditedAnswer {
   std::vector<float> vector;
@@ -36,8 +36,21 @@ struct AuditedAnswer {
 
 }  // namespace
 
+double AuditRecall(std::span<const int64_t> served, const Answer& exact) {
+  constexpr float kTie = 1e-5F;
+  if (exact.item_ids.empty()) return 1;
+  const IdSet found(served);
+  const float clearly_better = exact.scores.back() + kTie * std::abs(exact.scores.back());
+  double missed = 0;
+  for (size_t i = 0; i < exact.item_ids.size(); ++i) {
+    if (exact.scores[i] > clearly_better && !found.contains(exact.item_ids[i])) ++missed;
+  }
+  return 1 - missed / static_cast<double>(exact.item_ids.size());
+}
+
 struct Audit::Batch {
   Pin pin;
+  std::vector<uint32_t> missing_shards;  // of all its answers
   std::vector<AuditedAnswer> samples;
   std::vector<Query> queries;
   std::optional<SearchBatch> search;
@@ -56,16 +69,19 @@ void Audit::Earn(uint64_t cpu_us) {
 }
 
 void Audit::Offer(const Pin& pin, const Query& query, const Answer& answer) {
-  if (credit_us_ < 0 || searching_ || query.count < kLeastCount || !answer.missing_shards.empty()) return;
+  // For a shorter answer the floor holds only on average.
+  if (credit_us_ < 0 || searching_ || query.count < SearchBatch::kLeastCount) return;
   const Instant now = BootClock::now();
   if (now < next_sample_.load()) return;
   const absl::MutexLock lock(mutex_);
   if (searching_) return;
   next_sample_ = now + kSampleGap;
   if (!gathering_ || gathering_->pin.generation != pin.generation ||
-      gathering_->pin.taken_down != pin.taken_down) {
+      gathering_->pin.taken_down != pin.taken_down ||
+      !std::ranges::equal(gathering_->missing_shards, answer.missing_shards)) {
     gathering_ = std::make_shared<Batch>();
     gathering_->pin = pin;
+    gathering_->missing_shards.assign(answer.missing_shards.begin(), answer.missing_shards.end());
     RunAfter(workers_.io(), kLongestGathering, [this, batch = std::weak_ptr(gathering_)] {
       const absl::MutexLock lock(mutex_);
       if (gathering_ && gathering_ == batch.lock()) StartSearch(std::exchange(gathering_, nullptr));
@@ -92,24 +108,26 @@ void Audit::StartSearch(const std::shared_ptr<Batch>& batch) {
 
 void Audit::Ask(const std::shared_ptr<Batch>& batch) {
   scatter_.Submit(std::make_shared<SearchRound>(
-      batch->pin.generation->key, batch->search->Plan(), batch->give_up,
+      batch->pin.generation->key,
+      ShardRequests{batch->search->Plan(batch->missing_shards.size()),
+                    GatewayGeneration::Of(batch->pin).searcher->shards()},
+      batch->give_up,
       /*audit=*/true, [this, batch](std::vector<ShardResult> results) {
         workers_.Post([this, batch, results = std::move(results)] { Merge(batch, results); });
       }));
 }
 
 void Audit::Merge(const std::shared_ptr<Batch>& batch, const std::vector<ShardResult>& results) {
-  std::vector<std::string_view> replies;
-  uint32_t dearest = 0;
-  for (const ShardResult& result : results) {
-    replies.push_back(result.reply);
-    dearest = std::max(dearest, result.cpu_us);
-  }
   // A replica that did not answer in time may still have done the work.
+  const uint32_t dearest = std::ranges::max(results, {}, &ShardResult::cpu_us).cpu_us;
   for (const ShardResult& result : results) credit_us_ -= result.lost ? dearest : result.cpu_us;
-  if (std::ranges::none_of(results, &ShardResult::lost)) {
+  std::vector<ScanReply> replies = RepliesOf(results);
+  std::erase_if(replies, [&](const ScanReply& reply) {
+    return std::ranges::binary_search(batch->missing_shards, reply.shards.front());
+  });
+  if (replies.size() + batch->missing_shards.size() == results.size()) {
     batch->search->Merge(replies, [&](size_t query, const Answer& exact) {
-      if (exact.missing_shards.empty())
+      if (std::ranges::equal(exact.missing_shards, batch->missing_shards))
         batch->recalls.push_back(AuditRecall(batch->samples[query].served, exact));
     });
     if (!batch->search->finished()) return Ask(batch);
@@ -120,19 +138,16 @@ void Audit::Merge(const std::shared_ptr<Batch>& batch, const std::vector<ShardRe
 
 void Audit::Judge(const Batch& batch) {
   const auto count = static_cast<double>(batch.recalls.size());
-  const RecallSummary recall{.mean = std::reduce(batch.recalls.begin(), batch.recalls.end()) / count,
-                             .worst = std::ranges::min(batch.recalls)};
-  const Searcher& searcher = *GatewayGeneration::Of(batch.pin).searcher;
-  const absl::MutexLock lock(mutex_);
-  const int boost = policy_.Next(searcher.boost(), recall, BootClock::now());
-  LOG_IF(WARNING, boost > searcher.boost())
-      << "live recall fell to " << recall.worst << " (mean " << recall.mean
-      << "), so search effort rises to level " << boost
-      << "; if this lasts, publish with histories that are more like today's traffic";
-  searcher.set_boost(boost);
+  const double worst = std::ranges::min(batch.recalls);
+  const auto under =
+      std::ranges::count_if(batch.recalls, [](double recall) { return recall < kRecallFloor; });
+  LOG_IF(ERROR, under > 0) << under << " audited answers of generation " << batch.pin.generation->key.id
+                           << " are under the recall floor, the worst at " << worst;
   metrics_.audited.Increment(count);
-  metrics_.SetLiveRecall(recall.mean, recall.worst);
-  metrics_.boost.Set(boost);
+  metrics_.answers_under_floor.Increment(static_cast<double>(under));
+  metrics_.live_recall.Set(batch.pin.generation->key.id,
+                           std::reduce(batch.recalls.begin(), batch.recalls.end()) / count, worst,
+                           BootClock::now());
 }
 
 }  // namespace genpin

@@ -1,4 +1,5 @@
-// The live audit: a few served queries are searched again exactly, and their recall sets the effort.
+// The live audit: a few served queries are searched again exactly, and their recall is reported.
+// It is an alarm, and changes nothing.
 #pragma once
 
 #include <atomic>
@@ -8,12 +9,14 @@
 
 #include "absl/synchronization/mutex.h"
 #include "io/net/event_loop.h"
-#include "roles/gateway/audit_policy.h"
 #include "roles/gateway/metrics.h"
 #include "roles/gateway/scatter.h"
 #include "roles/node/node.h"
 
 namespace genpin {
+
+// The share of `exact` that `served` holds. Items that tie with the last one stand in for each other.
+double AuditRecall(std::span<const int64_t> served, const Answer& exact);
 
 // Thread-safe. One batch of samples is gathered or searched at a time.
 class Audit {
@@ -45,7 +48,6 @@ class Audit {
 
   absl::Mutex mutex_;
   std::shared_ptr<Batch> gathering_;
-  BoostPolicy policy_;
 };
 
 }  // namespace genpin

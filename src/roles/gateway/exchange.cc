@@ -89,7 +89,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     frame.sections.reserve(parts_.size());
     Instant last_use = now;
     for (const Part& part : parts_) {
-      frame.sections.push_back(part.round->requests[name_.shard]);
+      frame.sections.push_back(part.round->requests.bytes);
       last_use = std::max(last_use, part.round->give_up);
     }
     frame.header.time_us = (last_use - now) / std::chrono::microseconds(1);
@@ -178,8 +178,6 @@ void AskShard(ShardLane& lane, ReplicaSet& replicas, uint32_t shard, const Wave&
   for (const std::shared_ptr<SearchRound>& round : wave.rounds) {
     if (!reachable) {
       round->Settle(shard, {.lost = true, .floor = replicas.FloorPast(name.generation)});
-    } else if (round->requests[shard].empty()) {
-      round->Settle(shard, {});
     } else {
       if (!exchange) exchange = std::make_shared<Exchange>(lane, replicas, name, wave);
       exchange->Add(round);

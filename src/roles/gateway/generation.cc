@@ -10,7 +10,8 @@ absl::StatusOr<std::unique_ptr<Resident>> GatewayGeneration::Load(const LocalGen
   if (loaded->tower->vectors() != 1)
     return absl::FailedPreconditionError(
         "the tower gives several vectors for a user, and this release searches with one");
-  ASSIGN_OR_RETURN(loaded->searcher, Searcher::Open(files.routing, files.manifest.calibration().settings()));
+  ASSIGN_OR_RETURN(loaded->searcher, Searcher::Open(files.manifest.index(),
+                                                    files.manifest.calibration().settings(), files.routing));
   if (loaded->tower->dim() != loaded->searcher->dim()) {
     return absl::FailedPreconditionError(absl::StrCat("the tower gives ", loaded->tower->dim(),
                                                       " dimensions and the index has ",

@@ -4,7 +4,7 @@
 
 #include "absl/status/statusor.h"
 #include "roles/node/node.h"
-#include "search/index/searcher.h"
+#include "search/plan/searcher.h"
 #include "search/tower/tower.h"
 
 namespace genpin {

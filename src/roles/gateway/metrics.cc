@@ -10,7 +10,6 @@ GatewayMetrics::GatewayMetrics(prometheus::Registry& registry)
     : requests_(CounterFamily(registry, "genpin_requests_total", "Requests, by outcome.")),
       refusals_(CounterFamily(registry, "genpin_refusals_total", "Refused requests, by gRPC status code.")),
       frames_(CounterFamily(registry, "genpin_frames_total", "Search frames sent to replicas, by reason.")),
-      registry_(registry),
       complete(requests_.Add({{"outcome", "complete"}})),
       partial(requests_.Add({{"outcome", "partial"}})),
       refused(requests_.Add({{"outcome", "refused"}})),
@@ -27,7 +26,7 @@ GatewayMetrics::GatewayMetrics(prometheus::Registry& registry)
       audited(Counter(registry, "genpin_audited_total", "Answers compared with an exact search.")),
       answers_under_floor(Counter(registry, "genpin_answers_under_floor_total",
                                   "Audited answers whose recall was under the floor.")),
-      boost(Gauge(registry, "genpin_search_boost", "Levels of search effort added by the live audit.")) {
+      live_recall(registry) {
   auto& family = prometheus::BuildHistogram()
                      .Name("genpin_step_seconds")
                      .Help("Time that a group of requests spent in each step.")
@@ -46,15 +45,9 @@ void GatewayMetrics::CountRefusals(const absl::Status& why, size_t count) {
   refusals_.Add({{"code", absl::StatusCodeToString(why.code())}}).Increment(static_cast<double>(count));
 }
 
-void GatewayMetrics::SetLiveRecall(double mean, double worst) {
-  live_recall_ = mean;
-  Gauge(registry_, "genpin_live_recall", "Mean recall of the last audited answers.").Set(mean);
-  Gauge(registry_, "genpin_live_recall_worst", "Lowest recall of the last audited answers.").Set(worst);
-}
-
 LoadReport GatewayMetrics::Report() {
   LoadReport report = latency.Recent();
-  if (live_recall_ >= 0) report.live_recall = live_recall_.load();
+  report.live_recall = live_recall.Current(BootClock::now());
   report.answers_under_floor = static_cast<uint64_t>(answers_under_floor.Value());
   rates_.Report(partial.Value(), BootClock::now(), report);
   return report;

@@ -8,6 +8,7 @@
 #include "prometheus/counter.h"
 #include "prometheus/gauge.h"
 #include "prometheus/registry.h"
+#include "roles/gateway/live_recall.h"
 #include "roles/gateway/outcome_rates.h"
 #include "roles/node/latency_metric.h"
 
@@ -22,9 +23,7 @@ class GatewayMetrics {
   prometheus::Family<prometheus::Counter>& requests_;
   prometheus::Family<prometheus::Counter>& refusals_;
   prometheus::Family<prometheus::Counter>& frames_;
-  prometheus::Registry& registry_;
   std::array<prometheus::Histogram*, 5> steps_{};
-  std::atomic<double> live_recall_ = -1;  // negative until the first audit
   OutcomeRates rates_;
 
  public:
@@ -33,8 +32,6 @@ class GatewayMetrics {
   void Time(Step step, Duration took);
   // `why` stands for all `count` of them, which have its code.
   void CountRefusals(const absl::Status& why, size_t count);
-  // The series appear with the first audit, so that "not measured" never reads as zero.
-  void SetLiveRecall(double mean, double worst);
   LoadReport Report();
 
   prometheus::Counter& complete;
@@ -50,7 +47,7 @@ class GatewayMetrics {
   prometheus::Counter& probe_frames;
   prometheus::Counter& audited;
   prometheus::Counter& answers_under_floor;
-  prometheus::Gauge& boost;
+  LiveRecall live_recall;
 };
 
 }  // namespace genpin

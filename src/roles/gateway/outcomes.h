@@ -9,7 +9,7 @@
 #include "io/grpc/wakeups.h"
 #include "roles/gateway/intake.h"
 #include "roles/gateway/metrics.h"
-#include "search/index/search_batch.h"
+#include "search/plan/search_batch.h"
 
 namespace genpin {
 

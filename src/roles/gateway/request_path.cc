@@ -110,18 +110,21 @@ class Flight : public std::enable_shared_from_this<Flight> {
     const Instant now = BootClock::now();
     const std::optional<Instant> deadline = DropLate(now);
     if (!deadline) return;
-    for (uint32_t shard = 0; shard < generation_.searcher->shards(); ++shard) {
-      if (path_.scatter.Unreachable(shard, generation_.key.id)) search_->Lose(shard);
-    }
+    const uint32_t shards = generation_.searcher->shards();
+    size_t unreachable = 0;
+    for (uint32_t shard = 0; shard < shards; ++shard)
+      unreachable += path_.scatter.Unreachable(shard, generation_.key.id) ? 1 : 0;
     auto merge = [self = shared_from_this()](std::vector<ShardResult> results) mutable {
       EventLoop& workers = self->path_.workers;
       workers.Post([self = std::move(self), results = std::move(results), replied = BootClock::now()] {
         self->Merge(results, replied);
       });
     };
-    auto round = std::make_shared<SearchRound>(generation_.key, search_->Plan(), GiveUpTime(now, *deadline),
-                                               /*audit=*/false, std::move(merge));
+    auto round = std::make_shared<SearchRound>(
+        generation_.key, ShardRequests{search_->Plan(unreachable), shards}, GiveUpTime(now, *deadline),
+        /*audit=*/false, std::move(merge));
     path_.metrics.rounds.Increment();
+    path_.metrics.live_recall.NoteServing(generation_.key.id);
     path_.metrics.Time(Step::kPlan, round->planned - began);
     path_.scatter.Submit(std::move(round));
   }
@@ -144,17 +147,14 @@ class Flight : public std::enable_shared_from_this<Flight> {
 
   // Each reply has been checked to name this cluster, generation, manifest and shard (link.cc).
   void Merge(const std::vector<ShardResult>& results, Instant replied) {
-    std::vector<std::string_view> replies(results.size());
-    for (uint32_t shard = 0; shard < results.size(); ++shard) {
-      if (results[shard].floor != 0) return Restart(results[shard].floor);
-      if (results[shard].lost) search_->Lose(shard);
-      replies[shard] = results[shard].reply;
+    for (const ShardResult& result : results) {
+      if (result.floor != 0) return Restart(result.floor);
     }
     if (NoteLoad(results) && ShedAsOverload()) return;
     {
       Outcomes outcomes(path_.intake, path_.metrics);
       const Instant now = BootClock::now();
-      search_->Merge(replies,
+      search_->Merge(RepliesOf(results),
                      [&](size_t query, const Answer& answer) { Verify(query, answer, now, outcomes); });
     }
     const Instant merged = BootClock::now();

@@ -11,7 +11,7 @@
 
 #include "base/clock.h"
 #include "rollout/manifest/generation.h"
-#include "search/index/shard_requests.h"
+#include "search/plan/search_batch.h"
 
 namespace genpin {
 
@@ -24,7 +24,8 @@ enum class Timeout : uint8_t {
 };
 
 struct ShardResult {
-  // No replica could be asked, or none answered in time. Also set for a shard with no request.
+  uint32_t shard = 0;
+  // No replica could be asked, or none answered in time.
   bool lost = false;
   Timeout timeout = Timeout::kNone;
   // If lost: a replica has retired the generation, and says that the floor is this. Otherwise 0.
@@ -34,6 +35,21 @@ struct ShardResult {
   bool crowded = false;  // the replica serves many busy gateways
   std::string_view reply;
   std::shared_ptr<const void> storage;  // keeps `reply` valid
+};
+
+// The replies of the shards that are not lost. It points into `results`.
+inline std::vector<ScanReply> RepliesOf(const std::vector<ShardResult>& results) {
+  std::vector<ScanReply> replies;
+  for (const ShardResult& result : results) {
+    if (!result.lost) replies.push_back({{&result.shard, 1}, result.reply});
+  }
+  return replies;
+}
+
+// What one round asks of the shards, which is the same for all of them.
+struct ShardRequests {
+  std::string bytes;
+  uint32_t shards = 1;
 };
 
 // One batch's requests to all shards of one generation. Frames that wait to be sent point into
@@ -55,6 +71,7 @@ class SearchRound {
   // Call once for each shard, from any thread. Returns whether that was the last.
   bool Settle(uint32_t shard, ShardResult result) {
     results_[shard] = std::move(result);
+    results_[shard].shard = shard;
     if (--unsettled_ > 0) return false;
     std::exchange(done_, nullptr)(std::move(results_));
     return true;

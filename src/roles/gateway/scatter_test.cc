@@ -113,10 +113,10 @@ TEST_F(ScatterTest, RoundsOfOneTickShareAFrame) {
   EXPECT_EQ(replica.scans(), 1);
 }
 
-TEST_F(ScatterTest, AShardWithNoReplicaIsLostEvenIfItWasNotAsked) {
+TEST_F(ScatterTest, AShardWithNoReplicaIsLost) {
   const FakeReplica replica;
   Start({&replica});
-  const std::vector<ShardResult> results = Submit({.bytes = "query", .shards = 2, .left_out = {0, 1}}).get();
+  const std::vector<ShardResult> results = Submit({.bytes = "query", .shards = 2}).get();
   EXPECT_FALSE(results[0].lost);
   EXPECT_TRUE(results[1].lost);
   EXPECT_TRUE(scatter_->Unreachable(1, kKey.id));

@@ -35,7 +35,7 @@ ReplicaMetrics::ReplicaMetrics(prometheus::Registry& registry)
     : latency(registry, "genpin_frame_seconds", "Time from reading a search frame to its reply."),
       scans(Counter(registry, "genpin_scans_total", "Passes over the shard.")),
       queries(Counter(registry, "genpin_scanned_queries_total", "Queries in those passes.")),
-      items(Counter(registry, "genpin_scanned_items_total", "Items scored for those queries.")),
+      items(Counter(registry, "genpin_scanned_items_total", "Items looked at for those queries.")),
       rows(Counter(registry, "genpin_rescored_rows_total", "Items scored again in float32.")),
       unanswered(Counter(registry, "genpin_unanswered_frames_total",
                          "Frames that were late, found no room, or named data that is not held.")) {}
@@ -139,7 +139,7 @@ void ScanService::ScanTogether(std::span<const Job> jobs) {
   std::vector<const Frame*> requests;
   requests.reserve(jobs.size());
   for (const Job& job : jobs) requests.push_back(&job.request);
-  Scanner::Result result = scanner_.Scan(jobs.front().shard(), requests);
+  FrameScanner::Result result = scanner_.Scan(jobs.front().shard(), requests);
 
   const Instant now = BootClock::now();
   LatencyTally latencies;
@@ -149,9 +149,9 @@ void ScanService::ScanTogether(std::span<const Job> jobs) {
   }
   metrics_.latency.Add(latencies);
   metrics_.scans.Increment();
-  metrics_.queries.Increment(static_cast<double>(result.stats.queries));
-  metrics_.items.Increment(static_cast<double>(result.stats.items_scanned));
-  metrics_.rows.Increment(static_cast<double>(result.stats.rows_read));
+  metrics_.queries.Increment(static_cast<double>(result.queries));
+  metrics_.items.Increment(static_cast<double>(result.stats.visits * kTileItems));
+  metrics_.rows.Increment(static_cast<double>(result.stats.exact));
 }
 
 void ScanService::Audit(Job job) {
@@ -160,7 +160,7 @@ void ScanService::Audit(Job job) {
   auditor_.Post([this, job = std::move(job)]() mutable {
     std::optional<Frame> reply;
     if (!job.Expired(BootClock::now()))
-      reply = Scanner(1).Scan(job.shard(), std::array{&std::as_const(job.request)}).replies.front();
+      reply = FrameScanner(1).Scan(job.shard(), std::array{&std::as_const(job.request)}).replies.front();
     loop_.Post([this, job = std::move(job), reply = std::move(reply)] {
       --audits_;
       Reply(job, reply ? FrameKind::kAnswer : FrameKind::kDropped, reply.value_or(Frame{}));

@@ -81,7 +81,7 @@ class ScanService {
   // The rest belongs to the loop's thread.
   EventLoop loop_{"scan"};
   FrameListener listener_;
-  Scanner scanner_;
+  FrameScanner scanner_;
   std::optional<Stragglers> stragglers_;
   std::string cluster_id_;
 

@@ -10,9 +10,9 @@
 
 #include "absl/log/check.h"
 #include "absl/strings/str_cat.h"
-#include "search/index/build.h"
-#include "search/index/local_index.h"
-#include "search/index/search_batch.h"
+#include "search/build/build.h"
+#include "search/format/description.h"
+#include "search/plan/search_batch.h"
 
 namespace genpin {
 namespace {
@@ -48,8 +48,8 @@ class ScanServiceTest : public testing::Test {
     std::filesystem::create_directories(directory_);
     CHECK_OK(BuildIndex(items_, {.shards = 1, .training_run = "run"}, directory_, [](auto...) {}));
     const pb::IndexDescription index = ReadIndexDescription(directory_).value();
-    searcher_ = Searcher::Open(directory_ / index.routing().name(), {}).value();
-    held_->data = Shard::Open(directory_ / index.shards(0).name()).value();
+    searcher_ = Searcher::Open(index, {}, directory_ / index.routing().name()).value();
+    held_->data = Shard::Open(index, {}, 0, directory_ / index.shards(0).name()).value();
     held_->key = kKey;
     CHECK_OK(service_.Listen("127.0.0.1:0"));
     channel_ =
@@ -63,13 +63,13 @@ class ScanServiceTest : public testing::Test {
 
   std::string RequestFor(size_t row) const {
     const Query query{.vector = items_.Row(row)};
-    return SearchBatch(*searcher_, {&query, 1}, nullptr).Plan().bytes;
+    return SearchBatch(*searcher_, {&query, 1}, nullptr).Plan();
   }
 
   std::string ScanAlone(std::string_view request) const {
-    std::string reply;
-    held_->data->Scan({&request, 1}, {&reply, 1});
-    return reply;
+    const std::unique_ptr<ScanJob> job = ScanJob::Parse(request, items_.dim());
+    Scanner().Scan(*held_->data, 0, held_->data->runs(), std::array{job.get()});
+    return job->Reply();
   }
 
   uint64_t Send(Frame frame) {

@@ -17,17 +17,12 @@ constexpr double kSliceSeconds = 0.003;
 
 absl::StatusOr<std::unique_ptr<Resident>> ReplicaGeneration::Load(const LocalGeneration& files) {
   auto loaded = std::make_unique<ReplicaGeneration>();
-  ASSIGN_OR_RETURN(loaded->data, Shard::Open(files.shard_file));
-  const auto& known = files.manifest.calibration().shard_answers();
-  if (loaded->data->number() != files.shard || std::cmp_greater_equal(files.shard, known.size())) {
-    return absl::DataLossError(absl::StrCat(files.shard_file.string(), " is not shard ", files.shard,
-                                            " of its manifest; build the index and publish again"));
-  }
-  RETURN_IF_ERROR(loaded->data->Check(known[static_cast<int>(files.shard)]));
+  ASSIGN_OR_RETURN(loaded->data, Shard::Open(files.manifest.index(), files.manifest.calibration().settings(),
+                                             files.shard, files.shard_file));
   return loaded;
 }
 
-Scanner::Result Scanner::Scan(const Shard& shard, std::span<const Frame* const> requests) {
+FrameScanner::Result FrameScanner::Scan(const Shard& shard, std::span<const Frame* const> requests) {
   std::vector<std::string_view> sections;
   double bytes = 1;
   for (const Frame* request : requests) {
@@ -50,9 +45,8 @@ Scanner::Result Scanner::Scan(const Shard& shard, std::span<const Frame* const> 
   double cpu_seconds = 0;
   for (const Slice& slice : slices) {
     cpu_seconds += slice.cpu_seconds;
-    result.stats.queries += slice.stats.queries;
-    result.stats.items_scanned += slice.stats.items_scanned;
-    result.stats.rows_read += slice.stats.rows_read;
+    result.stats += slice.stats;
+    result.queries += slice.queries;
   }
   seconds_per_byte_ += (cpu_seconds / bytes - seconds_per_byte_) / 4;
   cores_gained_ += (cpu_seconds / took.count() - cores_gained_) / 4;
@@ -68,18 +62,27 @@ Scanner::Result Scanner::Scan(const Shard& shard, std::span<const Frame* const> 
   return result;
 }
 
-size_t Scanner::SliceCount(double bytes, size_t sections) {
+size_t FrameScanner::SliceCount(double bytes, size_t sections) {
   const auto wanted = static_cast<size_t>(bytes * seconds_per_byte_ / kSliceSeconds);
   // On a busy machine more threads gain no more cores, so the count grows only while it pays.
   const auto useful = static_cast<size_t>(2.25 * cores_gained_);
   return 1 + helpers_.GrowTo(std::max<size_t>(1, std::min({wanted, useful, cores_, sections})) - 1);
 }
 
-void Scanner::Run(const Shard& shard, std::span<Slice> slices) {
+void FrameScanner::Run(const Shard& shard, std::span<Slice> slices) {
   std::latch done(std::ssize(slices));
   auto scan = [&](Slice& slice) {
     const double began = ThreadCpuSeconds();
-    slice.stats = shard.Scan(slice.requests, slice.replies);
+    thread_local Scanner scanner;
+    std::vector<std::unique_ptr<ScanJob>> jobs;
+    std::vector<ScanJob*> well_formed;
+    for (const std::string_view request : slice.requests) {
+      if (!jobs.emplace_back(ScanJob::Parse(request, shard.dim()))) continue;
+      well_formed.push_back(jobs.back().get());
+      slice.queries += jobs.back()->size();
+    }
+    slice.stats = scanner.Scan(shard, 0, shard.runs(), well_formed);
+    for (size_t i = 0; i < jobs.size(); ++i) slice.replies[i] = jobs[i] ? jobs[i]->Reply() : "";
     slice.cpu_seconds = ThreadCpuSeconds() - began;
     done.count_down();
   };

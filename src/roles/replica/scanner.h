@@ -9,7 +9,7 @@
 #include "io/frames/frame.h"
 #include "io/net/event_loop.h"
 #include "roles/node/node.h"
-#include "search/index/shard.h"
+#include "search/scan/scanner.h"
 
 namespace genpin {
 
@@ -22,15 +22,16 @@ struct ReplicaGeneration : Resident {
 };
 
 // One thread at a time.
-class Scanner {
+class FrameScanner {
  public:
   struct Result {
     std::vector<Frame> replies;  // one for each request, with only the sections and the times set
     ScanStats stats;
+    size_t queries = 0;
   };
 
   // Scans on the calling thread, unless a scan would take long and `cores` allows more.
-  explicit Scanner(size_t cores) : cores_(cores) {}
+  explicit FrameScanner(size_t cores) : cores_(cores) {}
 
   // All sections of all frames share one pass over the shard.
   Result Scan(const Shard& shard, std::span<const Frame* const> requests);
@@ -40,6 +41,7 @@ class Scanner {
     std::span<const std::string_view> requests;
     std::span<std::string> replies;
     ScanStats stats;
+    size_t queries = 0;
     double cpu_seconds = 0;
   };
 

@@ -1,14 +1,31 @@
-// The sizes that an index can hold.
+// The sizes that an index can hold, and those that it is made of.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 
 namespace genpin {
 
-// A build keeps [dim, dim] matrices and decomposes them, in time that grows with the cube of this.
+// The allowance for rounding grows with the dimension, and has been worked out up to this.
 inline constexpr size_t kMaxDim = 2048;
 // Rows are numbered in 32 bits.
 inline constexpr size_t kMaxItems = UINT32_MAX;
+// The square of an item's length fits a float.
+inline constexpr double kMaxLength = 1.8446e19;
+
+// A scan looks at this many items at once: one bit of each fills a cache line.
+inline constexpr size_t kTileItems = 512;
+// The most items of a run, which is the unit that is dealt to shards and to threads.
+inline constexpr size_t kRunItems = 8 * kTileItems;
+// Bits in an item's signature.
+inline constexpr size_t kHyperplanes = 2048;
+
+// Of a vector at 8 bits, in whole cache lines.
+constexpr size_t ByteWidth(size_t dim) { return (dim + 63) / 64 * 64; }
+
+// Gateways estimate thresholds from a random sample of the catalog. A larger one would cost them more
+// than its better thresholds save.
+constexpr size_t SampleSize(size_t items) { return std::min<size_t>((items + 31) / 32, 640'000); }
 
 }  // namespace genpin

@@ -1,0 +1,202 @@
+// Three passes over the catalog: draw the sample, find each item's list, and write the shards.
+#include "search/build/build.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <atomic>
+#include <limits>
+#include <random>
+#include <ranges>
+
+#include "absl/strings/str_format.h"
+#include "base/json.h"
+#include "base/parallel_try.h"
+#include "base/sha256.h"
+#include "base/status.h"
+#include "search/build/dealing.h"
+#include "search/format/description.h"
+#include "search/format/items.h"
+#include "search/format/limits.h"
+
+namespace genpin {
+namespace {
+
+constexpr size_t kChunkBytes = 16 << 20;
+// Assigning takes time in proportion, and finer lists than this gain a few percent.
+constexpr size_t kMostLists = 4096;
+
+class Builder {
+ public:
+  Builder(const ItemSource& source, const BuildOptions& options, const Path& directory,
+          const Progress& progress)
+      : source_(source), options_(options), directory_(directory), progress_(progress) {}
+
+  absl::StatusOr<std::vector<uint16_t>> Build() {
+    ASSIGN_OR_RETURN(const Items sample, DrawSample());
+    progress_("Clustering", 0);
+    RETURN_IF_ERROR(WriteSample(sample.Regrouped(kSampleListItems)));
+    const Centroids lists =
+        Centroids::Train(ViewOf(sample.rows, dim_), std::min(ids_.size() / kListItems, kMostLists));
+    progress_("Clustering", 1);
+    ASSIGN_OR_RETURN(const Runs runs, CutIntoRuns(lists));
+    ASSIGN_OR_RETURN(std::vector<uint16_t> item_shards, WriteShards(lists, runs));
+    RETURN_IF_ERROR(Describe());
+    return item_shards;
+  }
+
+ private:
+  // Reads the catalog on all cores. `body` gets each chunk's first row number and its rows.
+  absl::Status ForEachChunk(std::string_view step,
+                            absl::FunctionRef<absl::Status(size_t, MatrixView)> body) const {
+    const size_t chunk_rows = kChunkBytes / sizeof(float) / dim_;
+    const size_t chunks = (ids_.size() + chunk_rows - 1) / chunk_rows;
+    std::atomic<size_t> done = 0;
+    progress_(step, 0);
+    return ParallelTry(chunks, [&](size_t chunk) {
+      const size_t first = chunk * chunk_rows;
+      Matrix rows(std::min(chunk_rows, ids_.size() - first), dim_);
+      RETURN_IF_ERROR(source_.Read(first, rows.rows(), rows.data()));
+      RETURN_IF_ERROR(body(first, ViewOf(Flat(rows), dim_)));
+      progress_(step, static_cast<double>(++done) / static_cast<double>(chunks));
+      return absl::OkStatus();
+    });
+  }
+
+  absl::StatusOr<Items> DrawSample() const {
+    std::vector<size_t> chosen(SampleSize(ids_.size()));
+    std::ranges::sample(std::views::iota(size_t{0}, ids_.size()), chosen.begin(), std::ssize(chosen),
+                        std::mt19937_64(~options_.seed));
+    std::ranges::sort(chosen);
+    std::vector<float> rows(chosen.size() * dim_);
+    std::vector<int64_t> ids(chosen.size());
+    RETURN_IF_ERROR(ForEachChunk("Sampling", [&](size_t first, MatrixView chunk) {
+      if (!(chunk.rowwise().norm().array() <= static_cast<float>(kMaxLength)).all())
+        return absl::InvalidArgumentError(
+            "the item vectors are so long that their products overflow float32");
+      for (auto item = std::ranges::lower_bound(chosen, first);
+           item < chosen.end() && *item < first + chunk.rows(); ++item) {
+        std::ranges::copy(RowOf(chunk, *item - first), &rows[(item - chosen.begin()) * dim_]);
+        ids[item - chosen.begin()] = ids_[*item];
+      }
+      return absl::OkStatus();
+    }));
+    Items sample{.dim = dim_};
+    sample.rows = sample.Keep(std::move(rows));
+    sample.ids = sample.Keep(std::move(ids));
+    return sample;
+  }
+
+  absl::Status WriteSample(const Items& sample) {
+    description_.mutable_routing()->set_name("sample.bin");
+    ASSIGN_OR_RETURN(const ItemsWriter writer,
+                     ItemsWriter::Create(directory_ / description_.routing().name(), Items::kNoShard,
+                                         sample.size(), ViewOf(sample.centroids, dim_)));
+    return writer.Write(0, sample.rows, sample.ids, sample.runs);
+  }
+
+  absl::StatusOr<Runs> CutIntoRuns(const Centroids& lists) const {
+    std::vector<Nearest> nearest(ids_.size());
+    RETURN_IF_ERROR(ForEachChunk("Assigning", [&](size_t first, MatrixView rows) {
+      lists.Assign(rows, std::span(nearest).subspan(first, rows.rows()));
+      return absl::OkStatus();
+    }));
+    return Runs(nearest, RunItemsFor(ids_.size(), options_.shards));
+  }
+
+  // Items keep their order within a shard, so that a chunk of the input is one stretch of each file.
+  absl::StatusOr<std::vector<uint16_t>> WriteShards(const Centroids& lists, const Runs& runs) {
+    const std::vector<uint16_t> shard_of_run = DealRuns(runs.all, options_.shards);
+    std::vector<std::vector<uint32_t>> centroids(options_.shards);
+    std::vector<uint32_t> run_in_shard;
+    for (size_t run = 0; run < runs.all.size(); ++run) {
+      run_in_shard.push_back(centroids[shard_of_run[run]].size());
+      centroids[shard_of_run[run]].push_back(runs.all[run].centroid);
+    }
+    std::vector<uint16_t> shard_of(ids_.size());
+    std::vector<uint32_t> row_in_shard(ids_.size());
+    std::vector<uint32_t> sizes(options_.shards);
+    for (size_t item = 0; item < ids_.size(); ++item) {
+      shard_of[item] = shard_of_run[runs.of_item[item]];
+      row_in_shard[item] = sizes[shard_of[item]]++;
+    }
+
+    std::vector<ItemsWriter> writers;
+    for (uint32_t shard = 0; shard < options_.shards; ++shard) {
+      const std::string name = absl::StrFormat("shard-%05d.bin", shard);
+      description_.add_shards()->set_name(name);
+      const Matrix own = lists.rows()(centroids[shard], Eigen::placeholders::all);
+      ASSIGN_OR_RETURN(ItemsWriter writer,
+                       ItemsWriter::Create(directory_ / name, shard, sizes[shard], ViewOf(Flat(own), dim_)));
+      writers.push_back(std::move(writer));
+    }
+    RETURN_IF_ERROR(ForEachChunk("Writing", [&](size_t first, MatrixView chunk) {
+      std::vector<std::vector<size_t>> by_shard(options_.shards);
+      for (size_t item = first; item < first + chunk.rows(); ++item) by_shard[shard_of[item]].push_back(item);
+      for (const std::vector<size_t>& items : by_shard) {
+        if (items.empty()) continue;
+        std::vector<float> rows;
+        std::vector<int64_t> ids;
+        std::vector<uint32_t> item_runs;
+        for (const size_t item : items) {
+          const std::span row = RowOf(chunk, item - first);
+          rows.insert(rows.end(), row.begin(), row.end());
+          ids.push_back(ids_[item]);
+          item_runs.push_back(run_in_shard[runs.of_item[item]]);
+        }
+        RETURN_IF_ERROR(writers[shard_of[items[0]]].Write(row_in_shard[items[0]], rows, ids, item_runs));
+      }
+      return absl::OkStatus();
+    }));
+    return shard_of;
+  }
+
+  absl::Status Describe() {
+    std::vector<pb::FileRef*> files{description_.mutable_routing()};
+    for (pb::FileRef& shard : *description_.mutable_shards()) files.push_back(&shard);
+    std::atomic<size_t> done = 0;
+    RETURN_IF_ERROR(ParallelTry(files.size(), [&](size_t i) {
+      ASSIGN_OR_RETURN(const File file, File::Open(directory_ / files[i]->name(), O_RDONLY));
+      ASSIGN_OR_RETURN(*files[i]->mutable_sha256(), Sha256OfFile(file.path()));
+      ASSIGN_OR_RETURN(const uint64_t bytes, file.Size());
+      files[i]->set_bytes(bytes);
+      RETURN_IF_ERROR(file.Sync());
+      progress_("Sealing", static_cast<double>(++done) / static_cast<double>(files.size()));
+      return absl::OkStatus();
+    }));
+    description_.set_format(kIndexFormat);
+    description_.set_training_run(options_.training_run);
+    description_.set_dim(dim_);
+    description_.set_items(ids_.size());
+    description_.set_seed(options_.seed);
+    for (uint32_t shard = 0; shard < options_.shards; ++shard)
+      description_.add_shard_memory_bytes(ShardLoadBytes(description_, shard));
+    return WriteFileAtomically(directory_ / "index.json", ToJson(description_));
+  }
+
+  const ItemSource& source_;
+  const BuildOptions& options_;
+  const Path& directory_;
+  const Progress& progress_;
+  const size_t dim_ = source_.dim();
+  const std::span<const int64_t> ids_ = source_.ids();
+  pb::IndexDescription description_;
+};
+
+}  // namespace
+
+absl::StatusOr<std::vector<uint16_t>> BuildIndex(const ItemSource& items, const BuildOptions& options,
+                                                 const Path& directory, const Progress& progress) {
+  const size_t count = items.ids().size();
+  if (count == 0 || count > kMaxItems || items.dim() == 0 || items.dim() > kMaxDim) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "cannot index %d items of dimension %d: an index holds 1 to %d items of up to %d dimensions", count,
+        items.dim(), kMaxItems, kMaxDim));
+  }
+  if (options.shards == 0 || options.shards > std::numeric_limits<uint16_t>::max()) {
+    return absl::InvalidArgumentError("the number of shards must be from 1 to 65535");
+  }
+  return Builder(items, options, directory, progress).Build();
+}
+
+}  // namespace genpin

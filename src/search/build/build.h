@@ -1,0 +1,39 @@
+// Builds an index: the gateways' sample, one file for each shard, and index.json.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "base/environment.h"
+#include "base/file.h"
+#include "base/progress.h"
+
+namespace genpin {
+
+// The catalog, which may be far larger than memory. The build reads it through a few times.
+class ItemSource {
+ public:
+  virtual ~ItemSource() = default;
+
+  virtual size_t dim() const = 0;
+  // One for each row, all distinct.
+  virtual std::span<const int64_t> ids() const = 0;
+  // Fills `out` [count, dim] with the rows from `first` on, or fails if one is not finite. Thread-safe.
+  virtual absl::Status Read(size_t first, size_t count, float* out) const = 0;
+};
+
+struct BuildOptions {
+  uint32_t shards = 64;
+  std::string training_run;
+  // The recall guarantee needs one that nobody knew beforehand. Only tests give their own.
+  uint64_t seed = RealEnvironment().Random();
+};
+
+// Writes into `directory`, which exists and is empty. Returns each row's shard.
+absl::StatusOr<std::vector<uint16_t>> BuildIndex(const ItemSource& items, const BuildOptions& options,
+                                                 const Path& directory, const Progress& progress);
+
+}  // namespace genpin

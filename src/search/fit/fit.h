@@ -1,0 +1,17 @@
+// What publish learns from the sample histories. None of it bears on recall.
+#pragma once
+
+#include <span>
+
+#include "absl/status/statusor.h"
+#include "base/file.h"
+#include "base/progress.h"
+#include "genpin/internal/index.pb.h"
+
+namespace genpin {
+
+// Fits the search of the index in `directory` to `user_vectors` [users, dim], and times it on them.
+absl::StatusOr<pb::Calibration> FitSearch(const Path& directory, std::span<const float> user_vectors,
+                                          bool exact, const Progress& progress);
+
+}  // namespace genpin

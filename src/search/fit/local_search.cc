@@ -1,0 +1,44 @@
+#include "search/fit/local_search.h"
+
+#include "base/status.h"
+#include "base/threads.h"
+#include "search/format/description.h"
+
+namespace genpin {
+
+absl::StatusOr<LocalSearch> LocalSearch::Open(const Path& directory, const pb::SearchSettings& settings,
+                                              size_t shards, double miss_chance) {
+  ASSIGN_OR_RETURN(const pb::IndexDescription index, ReadIndexDescription(directory));
+  LocalSearch search;
+  ASSIGN_OR_RETURN(search.searcher, Searcher::Open(index, settings, directory / index.routing().name()));
+  search.shards.resize(std::min<size_t>(shards, index.shards_size()));
+  for (int i = 0; std::unique_ptr<Shard>& shard : search.shards) {
+    ASSIGN_OR_RETURN(shard, Shard::Open(index, settings, i, directory / index.shards(i).name(), miss_chance));
+    ++i;
+  }
+  return search;
+}
+
+void LocalSearch::RunRound(SearchBatch& batch, absl::FunctionRef<void(size_t, const Answer&)> on_answer,
+                           SearchCost& cost) const {
+  thread_local Scanner scanner;
+  cost.queries += batch.open();
+  const double began = ThreadCpuSeconds();
+  const std::string request = batch.Plan();
+
+  const double planned = ThreadCpuSeconds();
+  const std::unique_ptr<ScanJob> job = ScanJob::Parse(request, searcher->dim());
+  std::vector<uint32_t> numbers;
+  for (const std::unique_ptr<Shard>& shard : shards) {
+    cost.scanned += scanner.Scan(*shard, 0, shard->runs(), std::array{job.get()});
+    numbers.push_back(shard->number());
+  }
+  const std::string reply = job->Reply();
+
+  const double scanned = ThreadCpuSeconds();
+  batch.Merge(std::array{ScanReply{numbers, reply}}, on_answer);
+  cost.replica_seconds += scanned - planned;
+  cost.gateway_seconds += (planned - began) + (ThreadCpuSeconds() - scanned);
+}
+
+}  // namespace genpin

@@ -1,0 +1,188 @@
+// Whole searches against brute force. At the guaranteed chance, none of them should miss even one item.
+#include <gmock/gmock.h>
+
+#include "hwy/highway.h"
+#include "search/fit/test_index.h"
+
+namespace genpin {
+namespace {
+
+using testing::ElementsAre;
+
+// Topics of 200 items, with a falling spectrum and unequal lengths.
+Matrix Topical(Eigen::Index count, Eigen::Index dim) {
+  const Matrix centres = Gaussians((count / 200) + 1, dim, 11);
+  const Matrix lengths = (0.2F * Gaussians(count, 1, 12)).array().exp();
+  const Eigen::RowVectorXf spectrum = Eigen::ArrayXf::LinSpaced(dim, 1, static_cast<float>(dim)).pow(-0.3F);
+  Matrix items = Gaussians(count, dim, 13);
+  for (Eigen::Index i = 0; i < count; ++i)
+    items.row(i) = lengths(i) * (items.row(i) + centres.row(i / 200)).cwiseProduct(spectrum);
+  return items;
+}
+
+// Each is the sum of one to eight items.
+Matrix UsersOf(const Matrix& items, Eigen::Index count) {
+  Matrix users = Matrix::Zero(count, items.cols());
+  for (Eigen::Index user = 0; user < count; ++user) {
+    for (Eigen::Index i = 0; i <= user % 8; ++i)
+      users.row(user) += items.row((user * 7919 + i * 104729) % items.rows());
+  }
+  return users;
+}
+
+void ExpectNoMiss(TestIndex& index, std::span<const Query> queries, const IdSet& taken_down = IdSet()) {
+  const auto results = index.Search(queries, std::make_shared<IdSet>(taken_down));
+  for (size_t i = 0; i < queries.size(); ++i)
+    EXPECT_EQ(index.Missed(queries[i], results[i], taken_down), 0) << i;
+}
+
+class SearchTest : public testing::Test {
+ protected:
+  const Matrix items_ = Topical(30'000, 64);
+  const Matrix users_ = UsersOf(items_, 48);
+};
+
+TEST_F(SearchTest, FindsTheBestAndLooksLeaveMostItemsOut) {
+  TestIndex index(items_, {.users = users_});
+  ExpectNoMiss(index, QueriesOf(users_));
+  EXPECT_LT(index.cost.scanned.rows, items_.rows() * users_.rows() / 2);
+  EXPECT_LT(index.cost.scanned.exact, 1500 * users_.rows());
+}
+
+TEST_F(SearchTest, AnyCountWorksAndAShortAnswerIsTheHeadOfTheUsualOne) {
+  TestIndex index(items_, {});
+  for (const uint32_t count : {1, 201, 2000}) ExpectNoMiss(index, QueriesOf(users_, count));
+  const auto usual = index.Search(QueriesOf(users_));
+  const auto few = index.Search(QueriesOf(users_, 150));
+  for (size_t i = 0; i < few.size(); ++i)
+    EXPECT_EQ(few[i].ids, std::vector(&usual[i].ids[0], &usual[i].ids[150]));
+}
+
+TEST_F(SearchTest, ExcludingTheBest10000TakesOneRound) {
+  TestIndex index(items_, {});
+  const Eigen::VectorXd scores = index.Scores(RowOf(users_, 0));
+  std::vector<int64_t> best(index.ids().begin(), index.ids().end());
+  std::ranges::sort(best, std::greater(), [&](int64_t id) { return scores[TestIndex::RowOfId(id)]; });
+  ExpectNoMiss(index, std::array{Query{RowOf(users_, 0), 200, std::span(best).first(10'000)}});
+  EXPECT_EQ(index.cost.queries, 1);
+}
+
+TEST_F(SearchTest, TakedownsOfAnyShareAreLeftOut) {
+  TestIndex index(items_, {});
+  for (const size_t left : {27'000, 3'000, 150, 0})
+    ExpectNoMiss(index, QueriesOf(users_), IdSet(index.ids().subspan(left)));
+}
+
+TEST_F(SearchTest, HiddenItemsAreNeverScored) {
+  TestIndex index(items_, {.shards = 1});
+  const Shard& shard = *index.search.shards[0];
+  const IdSet taken_down(index.ids().subspan(150));
+  const std::vector<Query> queries = QueriesOf(users_);
+  SearchBatch batch(*index.search.searcher, queries, std::make_shared<IdSet>(taken_down));
+  const auto job = ScanJob::Parse(batch.Plan(), shard.dim());
+  const auto hidden = shard.Hide([&](int64_t id) { return taken_down.contains(id); });
+  EXPECT_EQ(Scanner().Scan(shard, 0, shard.runs(), std::array{job.get()}, hidden).rows, 150 * queries.size());
+  batch.Merge(std::array{ScanReply{std::array{0U}, job->Reply()}},
+              [](size_t, const Answer& answer) { EXPECT_EQ(answer.item_ids.size(), 150); });
+  EXPECT_TRUE(batch.finished());
+}
+
+TEST_F(SearchTest, TheFloorHoldsOverTheShardsThatAreLeft) {
+  TestIndex index(items_, {.shards = 64});
+  for (const size_t left : {63, 20, 1}) {
+    index.search.shards.resize(left);
+    ExpectNoMiss(index, QueriesOf(users_));
+    EXPECT_EQ(index.Search(QueriesOf(users_))[0].missing_shards.size(), 64 - left);
+  }
+}
+
+TEST_F(SearchTest, AMalformedOrRepeatedReplyCoversNothing) {
+  TestIndex index(items_.topRows(100), {.shards = 3});
+  const Query query{RowOf(users_, 0)};
+  SearchBatch batch(*index.search.searcher, {&query, 1}, nullptr);
+  const auto job = ScanJob::Parse(batch.Plan(), index.dim());
+  const Shard& shard = *index.search.shards[0];
+  Scanner().Scan(shard, 0, shard.runs(), std::array{job.get()});
+  const std::string reply = job->Reply();
+  const std::array<uint32_t, 3> all{0, 1, 2};
+  batch.Merge(std::array{ScanReply{std::span(all).first(1), reply}, ScanReply{std::span(all).first(2), reply},
+                         ScanReply{std::span(all).last(1), std::string_view(reply).substr(1)}},
+              [&](size_t, const Answer& answer) {
+                EXPECT_THAT(answer.missing_shards, ElementsAre(1, 2));
+                EXPECT_EQ(answer.item_ids.size(), shard.items().size());
+              });
+  EXPECT_TRUE(batch.finished());
+  EXPECT_EQ(ScanJob::Parse("short", index.dim()), nullptr);
+}
+
+TEST_F(SearchTest, CopiesNearCopiesAndItemsThatEqualTheQuery) {
+  Matrix items = items_;
+  const Matrix noise = Gaussians(3000, items.cols(), 21);
+  for (Eigen::Index i = 0; i < 3000; ++i) {
+    items.row(i) = 3 * users_.row(0);
+    items.row(3000 + i) = 3 * users_.row(8) + 1e-4F * noise.row(i);
+  }
+  items.middleRows(6000, users_.rows()) = users_;
+  TestIndex index(items, {.users = users_});
+  ExpectNoMiss(index, QueriesOf(users_));
+}
+
+TEST_F(SearchTest, ZeroTinyAndHugeVectors) {
+  Matrix items = items_;
+  items.topRows(5000).setZero();
+  items.middleRows(5000, 5000) *= 1e-30F;
+  items.middleRows(10'000, 100) *= 1e17F;
+  Matrix users = users_;
+  users.row(0).setZero();
+  users.row(1) *= 1e-20F;
+  users.row(2) *= 1e15F;
+  TestIndex index(items, {.users = users});
+  ExpectNoMiss(index, QueriesOf(users));
+}
+
+TEST_F(SearchTest, NegativeThresholdsAndALargeCommonPart) {
+  TestIndex index(items_.array() + 30, {.users = users_});
+  const Matrix users = users_.array() - 1;
+  ExpectNoMiss(index, QueriesOf(users));
+}
+
+TEST_F(SearchTest, AnUnrepresentativeSampleOfUsersCostsNoRecall) {
+  Matrix odd = Matrix::Zero(5000, items_.cols());
+  odd.col(63).setOnes();
+  TestIndex index(items_, {.users = odd});
+  ExpectNoMiss(index, QueriesOf(users_));
+}
+
+TEST_F(SearchTest, AnExactSearchTakesNoLook) {
+  TestIndex index(items_, {.miss_chance = 4});
+  const std::vector<Query> queries = QueriesOf(users_);
+  const auto results = index.Search(queries, nullptr, SearchBatch::Mode::kExact);
+  for (size_t i = 0; i < queries.size(); ++i) EXPECT_EQ(index.Missed(queries[i], results[i]), 0);
+  EXPECT_EQ(index.cost.scanned.columns, 0);
+}
+
+TEST_F(SearchTest, EveryInstructionSetServesWhatAnyOtherLoaded) {
+  TestIndex index(items_, {.users = users_});
+  for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
+    SCOPED_TRACE(hwy::TargetName(target));
+    hwy::SetSupportedTargetsForTest(target);
+    ExpectNoMiss(index, QueriesOf(users_));
+    TestIndex own(items_.topRows(6000), {.users = users_});
+    hwy::SetSupportedTargetsForTest(0);
+    ExpectNoMiss(own, QueriesOf(users_));
+  }
+}
+
+TEST(Search, AnyDimensionAndAnySize) {
+  for (const auto& [count, dim] :
+       {std::pair(1, 8), {150, 128}, {9000, 1}, {9000, 2}, {9000, 100}, {9000, 300}, {3000, 2048}}) {
+    SCOPED_TRACE(dim);
+    const Matrix items = Topical(count, dim);
+    const Matrix users = UsersOf(items, 8);
+    TestIndex index(items, {.shards = 3, .users = users});
+    ExpectNoMiss(index, QueriesOf(users));
+  }
+}
+
+}  // namespace
+}  // namespace genpin

@@ -1,0 +1,74 @@
+#include "search/format/description.h"
+
+#include <charconv>
+
+#include "base/json.h"
+#include "base/status.h"
+#include "search/format/items.h"
+#include "search/format/limits.h"
+#include "search/format/runs.h"
+#include "search/format/version2.h"
+
+namespace genpin {
+namespace {
+
+absl::Status NotAsDescribed(const Path& path) {
+  return absl::DataLossError(path.string() + " is not the file that its index names; build the index again");
+}
+
+uint64_t RowBytes(const pb::IndexDescription& index) { return std::max(1U, index.dim()) * sizeof(float); }
+
+// A signature, a row of bytes and a few numbers for each item, and a part of a tile lost to each list.
+uint64_t TileBytes(const pb::IndexDescription& index, uint64_t items, uint64_t list_items) {
+  const uint64_t places = items + ((1 + (items / list_items)) * kTileItems);
+  return places * ((kHyperplanes / 8) + ByteWidth(index.dim()) + 16);
+}
+
+}  // namespace
+
+absl::StatusOr<pb::IndexDescription> ReadIndexDescription(const Path& directory) {
+  const Path path = directory / "index.json";
+  ASSIGN_OR_RETURN(const std::string json, ReadFile(path));
+  pb::IndexDescription description;
+  RETURN_IF_ERROR(Annotate(FromJson(json, description), path.string()));
+  RETURN_IF_ERROR(CheckIndexFormat(path.string(), description.format()));
+  return description;
+}
+
+// Format 2 has none. Its digest is as good, as nobody chose a catalog or a query with that in mind.
+uint64_t SeedOf(const pb::IndexDescription& index) {
+  uint64_t seed = index.seed();
+  const std::string_view digits = std::string_view(index.routing().sha256()).substr(0, 16);
+  if (index.format() == 2) std::from_chars(digits.begin(), digits.end(), seed, 16);
+  return seed;
+}
+
+absl::StatusOr<Items> LoadShardItems(const pb::IndexDescription& index, uint32_t shard, const Path& path) {
+  if (std::cmp_greater_equal(shard, index.shards_size())) return NotAsDescribed(path);
+  ASSIGN_OR_RETURN(SectionFile file, SectionFile::Load(path, index.shards(static_cast<int>(shard)).sha256()));
+  ASSIGN_OR_RETURN(const Items items, Items::Read(std::move(file)));
+  if (items.shard != shard || items.dim != index.dim()) return NotAsDescribed(path);
+  return items.runs.empty() ? items.Regrouped(kListItems) : items;
+}
+
+absl::StatusOr<Items> LoadSampleItems(const pb::IndexDescription& index, const Path& path) {
+  ASSIGN_OR_RETURN(SectionFile file, SectionFile::Load(path, index.routing().sha256()));
+  ASSIGN_OR_RETURN(const Items items, file.header().format == 2
+                                          ? ImitateVersion2Sample(file, SampleSize(index.items()))
+                                          : Items::Read(std::move(file)));
+  if (items.shard != Items::kNoShard || items.dim != index.dim()) return NotAsDescribed(path);
+  return items.runs.empty() ? items.Regrouped(kSampleListItems) : items;
+}
+
+uint64_t ShardLoadBytes(const pb::IndexDescription& index, uint32_t shard) {
+  const uint64_t bytes = index.shards(static_cast<int>(shard)).bytes();
+  return bytes + TileBytes(index, bytes / RowBytes(index), kListItems);
+}
+
+uint64_t SampleLoadBytes(const pb::IndexDescription& index) {
+  const uint64_t items = SampleSize(index.items());
+  const uint64_t imitation = index.format() == 2 ? 3 * items * RowBytes(index) : 0;
+  return index.routing().bytes() + imitation + TileBytes(index, items, kSampleListItems);
+}
+
+}  // namespace genpin

@@ -1,0 +1,28 @@
+// index.json, and the files that it names.
+#pragma once
+
+#include <cstdint>
+
+#include "absl/status/statusor.h"
+#include "base/file.h"
+#include "genpin/internal/index.pb.h"
+
+namespace genpin {
+
+struct Items;
+
+// Reads `directory`/index.json.
+absl::StatusOr<pb::IndexDescription> ReadIndexDescription(const Path& directory);
+
+// What the hyperplanes are drawn from.
+uint64_t SeedOf(const pb::IndexDescription& index);
+
+// Verified copies in memory, grouped into runs. DATA_LOSS if the file is not the one described.
+absl::StatusOr<Items> LoadShardItems(const pb::IndexDescription& index, uint32_t shard, const Path& path);
+absl::StatusOr<Items> LoadSampleItems(const pb::IndexDescription& index, const Path& path);
+
+// Upper estimates of the memory that loading takes at its peak.
+uint64_t ShardLoadBytes(const pb::IndexDescription& index, uint32_t shard);
+uint64_t SampleLoadBytes(const pb::IndexDescription& index);
+
+}  // namespace genpin

@@ -1,0 +1,71 @@
+// What a shard's file holds, and the gateways' sample too: items as training wrote them, and their runs.
+// All that a scan reads is derived from these when they are loaded.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "search/format/section_file.h"
+#include "search/math/matrix.h"
+
+namespace genpin {
+
+struct Items {
+  // The sample's number.
+  static constexpr uint32_t kNoShard = UINT32_MAX;
+
+  // Reads a shard's file, or a sample of the present format.
+  static absl::StatusOr<Items> Read(SectionFile file);
+
+  // These items, in runs of new lists of about `list_items`. Uses all cores.
+  Items Regrouped(size_t list_items) const;
+
+  size_t size() const { return ids.size(); }
+  std::span<const float> Row(size_t item) const { return rows.subspan(item * dim, dim); }
+
+  size_t dim = 0;
+  uint32_t shard = kNoShard;
+  std::span<const float> rows;  // [items, dim]
+  std::span<const int64_t> ids;
+  // Both are empty if the items have not been grouped.
+  std::span<const uint32_t> runs;    // each item's
+  std::span<const float> centroids;  // [runs, dim]
+
+  // Keeps `values` alive as long as any copy of this.
+  template <class T>
+  std::span<const T> Keep(std::vector<T> values) {
+    const auto kept = std::make_shared<const std::vector<T>>(std::move(values));
+    storage.push_back(kept);
+    return *kept;
+  }
+  std::vector<std::shared_ptr<const void>> storage;
+};
+
+// Writes one such file. The items may come in any order, and from several threads.
+class ItemsWriter {
+ public:
+  static absl::StatusOr<ItemsWriter> Create(const Path& path, uint32_t shard, size_t items,
+                                            MatrixView centroids);
+
+  // Sets the items from `first` on.
+  absl::Status Write(size_t first, std::span<const float> rows, std::span<const int64_t> ids,
+                     std::span<const uint32_t> runs) const;
+
+ private:
+  ItemsWriter(File file, const SectionHeader& header) : file_(std::move(file)), header_(header) {}
+
+  template <class T>
+  absl::Status Put(size_t section, size_t first, std::span<const T> values) const {
+    return file_.Write(header_.sections[section].offset + (first * sizeof(T)), values.data(),
+                       values.size_bytes());
+  }
+
+  File file_;
+  SectionHeader header_;
+};
+
+}  // namespace genpin

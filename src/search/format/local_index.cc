@@ -1,0 +1,57 @@
+#include "search/format/local_index.h"
+
+#include <random>
+
+#include "absl/container/flat_hash_set.h"
+#include "base/status.h"
+
+namespace genpin {
+
+absl::StatusOr<std::unique_ptr<LocalIndex>> LocalIndex::Open(const Path& directory) {
+  auto index = std::make_unique<LocalIndex>();
+  ASSIGN_OR_RETURN(index->description_, ReadIndexDescription(directory));
+  const pb::IndexDescription& description = index->description_;
+  bool fits = true;
+  size_t items = 0;
+  for (const pb::FileRef& shard : description.shards()) {
+    ASSIGN_OR_RETURN(SectionFile file, SectionFile::Map(directory / shard.name()));
+    ASSIGN_OR_RETURN(Items read, Items::Read(std::move(file)));
+    fits = fits && read.shard == index->shards_.size() && read.dim == description.dim();
+    items += read.size();
+    index->shards_.push_back(std::move(read));
+  }
+  if (!fits || items != description.items() || items == 0) {
+    return absl::DataLossError(absl::StrCat((directory / "index.json").string(),
+                                            " does not describe the files beside it; build the index again"));
+  }
+  return index;
+}
+
+absl::flat_hash_map<int64_t, std::vector<float>> LocalIndex::VectorsOf(std::span<const int64_t> ids) const {
+  const absl::flat_hash_set<int64_t> wanted(ids.begin(), ids.end());
+  absl::flat_hash_map<int64_t, std::vector<float>> vectors;
+  ForEachItem([&](int64_t id, std::span<const float> row) {
+    if (wanted.contains(id)) vectors[id].assign(row.begin(), row.end());
+  });
+  return vectors;
+}
+
+void LocalIndex::ForEachItem(absl::FunctionRef<void(int64_t id, std::span<const float> row)> visit) const {
+  for (const Items& shard : shards_) {
+    for (size_t item = 0; item < shard.size(); ++item) visit(shard.ids[item], shard.Row(item));
+  }
+}
+
+std::vector<float> LocalIndex::SampleVectors(size_t count, uint64_t seed) const {
+  std::mt19937_64 random(seed);
+  std::vector<float> vectors;
+  for (size_t i = 0; i < count; ++i) {
+    size_t item = random() % description_.items();
+    size_t shard = 0;
+    for (; item >= shards_[shard].size(); ++shard) item -= shards_[shard].size();
+    std::ranges::copy(shards_[shard].Row(item), std::back_inserter(vectors));
+  }
+  return vectors;
+}
+
+}  // namespace genpin

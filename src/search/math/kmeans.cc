@@ -1,0 +1,80 @@
+#include "search/math/kmeans.h"
+
+#include <algorithm>
+#include <limits>
+#include <random>
+
+#include "base/threads.h"
+
+namespace genpin {
+namespace {
+
+constexpr size_t kRounds = 8;
+constexpr size_t kBlock = 96;  // points whose scores are held at once
+
+// Squares of the longest vectors nearly fill a float, and scores add a few of them.
+constexpr float kShrink = 1.F / 8;
+
+}  // namespace
+
+Centroids::Centroids(Matrix rows) : rows_(std::move(rows)), origin_(rows_.cols()) {
+  for (Eigen::Index column = 0; column < rows_.cols(); ++column) {
+    Eigen::VectorXf values = rows_.col(column);
+    std::nth_element(values.begin(), values.begin() + (values.size() / 2), values.end());
+    origin_[column] = values[values.size() / 2];
+  }
+  const Matrix centred = (rows_.rowwise() - origin_) * kShrink;
+  packed_ = PackedMatrix<float>(centred.transpose());
+  biases_.assign(packed_.stride(), -std::numeric_limits<float>::infinity());
+  for (Eigen::Index i = 0; i < rows_.rows(); ++i) biases_[i] = -centred.row(i).squaredNorm() / 2;
+}
+
+Centroids Centroids::Train(MatrixView points, size_t count) {
+  std::mt19937_64 random(1);
+  const auto any_point = [&] { return points.row(static_cast<Eigen::Index>(random() % points.rows())); };
+  Matrix rows(std::clamp<size_t>(count, 1, points.rows()), points.cols());
+  for (auto row : rows.rowwise()) row = any_point();
+  for (size_t round = 0; round < kRounds; ++round) {
+    RowMajor<double> sums = RowMajor<double>::Zero(rows.rows(), rows.cols());
+    std::vector<double> sizes(rows.rows());
+    for (Eigen::Index i = 0; const Nearest& nearest : Centroids(rows).AssignAll(points)) {
+      sums.row(nearest.centroid) += points.row(i++).cast<double>();
+      ++sizes[nearest.centroid];
+    }
+    for (Eigen::Index i = 0; i < rows.rows(); ++i) {
+      if (sizes[i] > 0) {
+        rows.row(i) = (sums.row(i) / sizes[i]).cast<float>();
+      } else {
+        rows.row(i) = any_point();
+      }
+    }
+  }
+  return Centroids(std::move(rows));
+}
+
+void Centroids::Assign(MatrixView points, std::span<Nearest> out) const {
+  Eigen::RowVectorXf residual;
+  for (size_t first = 0; first < out.size(); first += kBlock) {
+    const auto block = points.middleRows(first, std::min(kBlock, out.size() - first));
+    const Matrix scores = Times(Matrix((block.rowwise() - origin_) * kShrink), packed_);
+    for (Eigen::Index i = 0; i < block.rows(); ++i) {
+      const auto best = static_cast<uint32_t>(BestWithBias(RowOf(scores, i), biases_.data()));
+      residual = block.row(i) - rows_.row(best);
+      out[first + i] = {best, static_cast<float>(Normalise(Flat(residual), residual.data()))};
+    }
+  }
+}
+
+std::vector<Nearest> Centroids::AssignAll(MatrixView points) const {
+  constexpr size_t kChunk = 32 * kBlock;
+  std::vector<Nearest> all(points.rows());
+  ParallelFor((all.size() + kChunk - 1) / kChunk, [&](size_t chunk) {
+    const size_t first = chunk * kChunk;
+    const size_t size = std::min(kChunk, all.size() - first);
+    Assign(ViewOf(Flat(points).subspan(first * points.cols(), size * points.cols()), points.cols()),
+           std::span(all).subspan(first, size));
+  });
+  return all;
+}
+
+}  // namespace genpin

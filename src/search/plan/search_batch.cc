@@ -1,0 +1,148 @@
+#include "search/plan/search_batch.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "absl/log/check.h"
+#include "hwy/contrib/sort/vqsort.h"
+
+namespace genpin {
+namespace {
+
+// How much more a further round asks for.
+constexpr uint32_t kGrowth = 4;
+
+bool WellFormed(std::string_view reply, size_t queries) {
+  for (HitsHeader header; queries > 0; --queries) {
+    if (!Consume(reply, &header) || reply.size() / sizeof(Hit) < header.hits) return false;
+    reply.remove_prefix(header.hits * sizeof(Hit));
+  }
+  return reply.empty();
+}
+
+// Leaves the best `count` of `hits`, in order.
+void KeepBest(std::vector<Hit>& hits, size_t count) {
+  thread_local std::vector<hwy::K32V32> order;
+  thread_local std::vector<Hit> best;
+  order.resize(hits.size());
+  for (uint32_t i = 0; i < hits.size(); ++i) order[i] = {.value = i, .key = OrderedBits(hits[i].score + 0.F)};
+  hwy::VQSort(order.data(), order.size(), hwy::SortDescending());
+  best.clear();
+  for (size_t first = 0, end = 0; first < std::min(count, order.size()); first = end) {
+    for (; end < order.size() && order[end].key == order[first].key; ++end)
+      best.push_back(hits[order[end].value]);
+    if (end - first > 1)
+      std::ranges::sort(std::span(best).subspan(first), {}, [](const Hit& hit) { return hit.id; });
+  }
+  best.resize(std::min(count, best.size()));
+  hits.swap(best);
+}
+
+}  // namespace
+
+SearchBatch::SearchBatch(const Searcher& searcher, std::span<const Query> queries,
+                         std::shared_ptr<const IdSet> taken_down, Mode mode)
+    : searcher_(searcher),
+      taken_down_(std::move(taken_down)),
+      exact_(mode == Mode::kExact || searcher.exact()),
+      units_(queries.size(), searcher.dim()),
+      picks_(queries.size()),
+      searches_(queries.size()),
+      open_(queries.size()) {
+  CHECK_LE(queries.size(), kMostQueries);
+  std::iota(open_.begin(), open_.end(), 0);
+  for (const uint32_t i : open_) {
+    Search& search = searches_[i];
+    search.count = queries[i].count;
+    search.excluded.insert(queries[i].excluded.begin(), queries[i].excluded.end());
+    search.length = Normalise(queries[i].vector, units_.row(i).data());
+    // A query of length 0 scores every item 0, so the best along any direction are a right answer.
+    if (search.length == 0) units_(i, 0) = 1;
+    // Room for what is dropped here. Replicas may not yet know of the latest takedowns.
+    const size_t hidden =
+        taken_down_ == nullptr ? 0 : std::min<size_t>(taken_down_->size(), kGrowth * search.wanted());
+    search.limit = search.wanted() + search.excluded.size() + hidden;
+  }
+  searcher.planes().Pick(ViewOf(Flat(units_), searcher.dim()), picks_);
+}
+
+void SearchBatch::Drop(size_t query) { std::erase(open_, query); }
+
+std::string SearchBatch::Plan(size_t unreachable_shards) {
+  const double shards = searcher_.shards();
+  const double covered = std::max(1., shards - static_cast<double>(unreachable_shards)) / shards;
+  std::string request;
+  request.reserve(open_.size() * (sizeof(QueryHeader) + (searcher_.dim() * sizeof(float))));
+  for (const uint32_t i : open_) {
+    Search& search = searches_[i];
+    const std::span unit = RowOf(units_, i);
+    const size_t rank = searcher_.RankFor(search.surplus * search.wanted() / covered);
+    search.threshold =
+        searcher_.sample().ScoreAt(rank, unit, picks_[i], [&](int64_t id) { return Eligible(search, id); });
+    QueryHeader header{search.threshold, search.limit, picks_[i]};
+    if (exact_) header.picks.inverse_length = 0;
+    Append(request, &header);
+    Append(request, unit.data(), unit.size());
+  }
+  return request;
+}
+
+void SearchBatch::Merge(std::span<const ScanReply> replies,
+                        absl::FunctionRef<void(size_t, const Answer&)> on_answer) {
+  std::vector<bool> covered(searcher_.shards());
+  std::vector<std::string_view> usable;
+  for (const ScanReply& reply : replies) {
+    const auto is_new = [&](uint32_t shard) { return shard < covered.size() && !covered[shard]; };
+    if (!std::ranges::all_of(reply.shards, is_new) || !WellFormed(reply.bytes, open_.size())) continue;
+    for (const uint32_t shard : reply.shards) covered[shard] = true;
+    usable.push_back(reply.bytes);
+  }
+  std::vector<uint32_t> missing;
+  for (uint32_t shard = 0; shard < covered.size(); ++shard) {
+    if (!covered[shard]) missing.push_back(shard);
+  }
+
+  thread_local std::vector<Hit> hits;
+  std::vector<int64_t> ids;
+  std::vector<float> scores;
+  for (const uint32_t i : std::exchange(open_, {})) {
+    Search& search = searches_[i];
+    if (!Collect(search, usable, hits)) {
+      open_.push_back(i);
+      continue;
+    }
+    KeepBest(hits, search.count);
+    ids.resize(hits.size());
+    scores.resize(hits.size());
+    for (size_t rank = 0; rank < hits.size(); ++rank) {
+      ids[rank] = hits[rank].id;
+      scores[rank] = static_cast<float>(hits[rank].score * search.length);
+    }
+    on_answer(i, {ids, scores, missing});
+  }
+}
+
+// Every reply holds all of its items that score above its threshold. So above the highest threshold nothing
+// is lacking, and if the wanted items reach that, they are the best.
+bool SearchBatch::Collect(Search& search, std::span<std::string_view> replies, std::vector<Hit>& hits) const {
+  hits.clear();
+  float threshold = kNoThreshold;
+  for (std::string_view& reply : replies) {
+    HitsHeader header;
+    Consume(reply, &header);
+    threshold = std::max(threshold, header.threshold);
+    hits.resize(hits.size() + header.hits);
+    Consume(reply, hits.data() + hits.size() - header.hits, header.hits);
+  }
+  std::erase_if(hits, [&](const Hit& hit) { return !(hit.score >= threshold) || !Eligible(search, hit.id); });
+  if (hits.size() >= search.wanted() || threshold == kNoThreshold) return true;
+  if (threshold > search.threshold) {
+    search.limit = std::min<uint64_t>(uint64_t{search.limit} * kGrowth, UINT32_MAX);
+  } else {
+    search.surplus *= kGrowth;
+  }
+  return false;
+}
+
+}  // namespace genpin

@@ -1,0 +1,39 @@
+// The gateway's half of one generation's index.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "absl/status/statusor.h"
+#include "base/file.h"
+#include "genpin/internal/index.pb.h"
+#include "search/plan/sample.h"
+
+namespace genpin {
+
+// Immutable and thread-safe. It reads nothing from disk once it is open. Queries go through a SearchBatch.
+class Searcher {
+ public:
+  // DATA_LOSS if the file is not the sample of `index`.
+  static absl::StatusOr<std::unique_ptr<Searcher>> Open(const pb::IndexDescription& index,
+                                                        const pb::SearchSettings& settings, const Path& path);
+  Searcher(const pb::IndexDescription& index, bool exact, Hyperplanes planes, Sample sample);
+
+  size_t dim() const { return planes_.dim(); }
+  uint32_t shards() const { return shards_; }
+  bool exact() const { return exact_; }
+  const Hyperplanes& planes() const { return planes_; }
+  const Sample& sample() const { return sample_; }
+
+  // The least rank in the sample whose score `wanted` items nearly always reach.
+  size_t RankFor(double wanted) const;
+
+ private:
+  uint32_t shards_;
+  bool exact_;
+  Hyperplanes planes_;
+  Sample sample_;
+  double sampled_share_;
+};
+
+}  // namespace genpin

@@ -1,0 +1,25 @@
+#include "search/scan/shard.h"
+
+#include "base/status.h"
+#include "search/format/description.h"
+
+namespace genpin {
+namespace {
+
+// The time to list and score an item that has passed a look, in reads of a column.
+float RowCost(size_t dim) { return (6 + (3 * static_cast<float>(ByteWidth(dim)) / 64)); }
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Shard>> Shard::Open(const pb::IndexDescription& index,
+                                                   const pb::SearchSettings& settings, uint32_t number,
+                                                   const Path& path, double miss_chance) {
+  ASSIGN_OR_RETURN(Items items, LoadShardItems(index, number, path));
+  const size_t dim = items.dim;
+  ASSIGN_OR_RETURN(const Hyperplanes planes, Hyperplanes::Make(dim, SeedOf(index), settings));
+  ASSIGN_OR_RETURN(Tiles tiles, Tiles::Build(items, planes));
+  const Looks looks(Bars::For(miss_chance), dim, CosineSpread(settings, dim), RowCost(dim));
+  return std::make_unique<Shard>(std::move(items), std::move(tiles), looks);
+}
+
+}  // namespace genpin

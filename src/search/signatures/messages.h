@@ -1,0 +1,59 @@
+// The bytes between a SearchBatch and a ScanJob. Nothing in them is aligned.
+//
+// Every shard gets the same request. For each query it has a QueryHeader, and the vector as float32.
+// A reply covers any number of shards. For each query it has a HitsHeader, and that many Hit.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <cstring>
+#include <limits>
+#include <string>
+#include <string_view>
+
+#include "search/signatures/hyperplanes.h"
+
+namespace genpin {
+
+inline constexpr float kNoThreshold = -std::numeric_limits<float>::infinity();
+inline constexpr uint32_t kMostQueries = 1024;  // in one request
+
+// The query has length 1.
+struct QueryHeader {
+  float threshold = kNoThreshold;  // return the items that score at least this,
+  uint32_t limit = 0;              // but no more than the best so many
+  Picks picks;                     // with an inverse length of 0, no look is taken and the scan is exact
+};
+
+struct HitsHeader {
+  float threshold = 0;  // the request's, or if the limit left hits out, the lowest score that was kept
+  uint32_t hits = 0;
+};
+
+#pragma pack(push, 4)
+struct Hit {
+  int64_t id;
+  float score;
+
+  // Best first. Ties go by id, so that an answer does not depend on which replicas gave it.
+  bool operator<(const Hit& other) const {
+    return score != other.score ? score > other.score : id < other.id;
+  }
+};
+#pragma pack(pop)
+
+template <class T>
+void Append(std::string& bytes, const T* values, size_t count = 1) {
+  bytes.append(reinterpret_cast<const char*>(values), count * sizeof(T));
+}
+
+// Moves values from the front of `bytes`, if it has that many.
+template <class T>
+bool Consume(std::string_view& bytes, T* values, size_t count = 1) {
+  if (bytes.size() / sizeof(T) < count) return false;
+  std::copy_n(bytes.data(), count * sizeof(T), reinterpret_cast<char*>(values));
+  bytes.remove_prefix(count * sizeof(T));
+  return true;
+}
+
+}  // namespace genpin
