@@ -1,6 +1,9 @@
 """How generations reach nodes: what leaves the store, what stays on disk, and what fits in memory."""
 
+import os
 import shutil
+from functools import partial
+from hashlib import sha256
 from pathlib import Path
 
 import grpc
@@ -22,6 +25,27 @@ def problems_of(status, name):
 def forget_artifacts(node):
     for part in ("files", "generations"):
         shutil.rmtree(node.data_dir / part)
+
+
+def largest_file(node):
+    return max((node.data_dir / "files").iterdir(), key=lambda path: path.stat().st_size)
+
+
+def rot(path):
+    """Damages a file as a disk does, with no change of its size or time."""
+    before = path.stat()
+    with path.open("r+b") as file:
+        file.write(b"rot")
+    os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
+
+
+def disk_is_sound(node):
+    """Whether it has a manifest and what that lists for it, each matching its name."""
+    try:
+        files = list((node.data_dir / "files").iterdir())
+        return len(files) >= 2 and all(sha256(path.read_bytes()).hexdigest() == path.name for path in files)
+    except FileNotFoundError:
+        return False
 
 
 def assert_right_answers(cluster, export):
@@ -91,21 +115,48 @@ def test_a_replica_catches_up_from_its_peers_while_the_store_is_away(serving):
     assert fetched_bytes([serving.node(node.name)], "peer") > 0
 
 
-def test_peers_whose_files_are_damaged_are_passed_over_for_the_store(serving, exports):
+def test_peers_whose_files_are_damaged_are_passed_over_and_told(serving, exports):
     node, *peers = serving.nodes("replica", shard=0)
     serving.kill(node)
     forget_artifacts(node)
     for peer in peers:
-        # Replaced and not overwritten, so that what the peers have open stays sound.
-        for path in (peer.data_dir / "files").iterdir():
-            size = path.stat().st_size
-            path.unlink()
-            path.write_bytes(bytes(size))
+        rot(largest_file(peer))
     serving.restart(node)
     serving.wait_until_ready(serving.node(node.name))
+    wait_until(lambda: all(map(disk_is_sound, peers)), "the peers to hear of it, and repair their copies")
     serving.kill(*peers)
-    assert fetched_bytes([serving.node(node.name)], "store") > 0
     assert_right_answers(serving, exports[0])
+
+
+def test_files_damaged_under_a_running_node_are_reported_and_fetched_again(serving, exports):
+    gateway, (cut, wiped, _) = serving.nodes("gateway")[0], serving.nodes("replica", shard=0)
+    os.truncate(largest_file(cut), 4096)
+    forget_artifacts(wiped)
+    with largest_file(gateway).open("ab") as file:
+        file.write(b"x")
+    for node in (gateway, cut, wiped):
+        serving.wait_for_status(
+            "the report", lambda status, name=node.name: f"{name}: " in " ".join(status["problems"])
+        )
+    for node in (gateway, cut, wiped):
+        wait_until(partial(disk_is_sound, node), f"{node.name} to repair its disk")
+        assert node.total("genpin_damaged_files_total") >= 1
+        assert node.metrics()['genpin_loads_total{outcome="ready"}'] == 1
+    serving.wait_for_status("the problems to pass", lambda status: not status["problems"])
+
+
+def test_a_damaged_file_is_not_reused_for_a_rollback(start_cluster, exports):
+    cluster = start_cluster(1, 1)
+    cluster.publish(exports[0])
+    replica = cluster.nodes("replica")[0]
+    first = largest_file(replica)
+    cluster.publish(exports[1])
+    wait_until(lambda: replica.total("genpin_resident_generations") == 1, "the unloading")
+    rot(first)
+    rollout = cluster.start_rollback(1)
+    cluster.wait_for_status("the report", lambda status: "was damaged" in " ".join(status["problems"]))
+    rollout.generation()
+    assert_right_answers(cluster, exports[0])
 
 
 def test_a_disk_holds_no_more_than_three_generations(start_cluster, tmp_path):

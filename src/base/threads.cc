@@ -8,19 +8,47 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <cmath>
 #include <ctime>
 #include <fstream>
 #include <random>
 #include <ranges>
+#include <sstream>
+#include <string>
 #include <thread>
+#include <utility>
 #include <vector>
 
 namespace genpin {
 
+namespace {
+
+double given_cores = 0;
+
+}  // namespace
+
+std::vector<uint32_t> AllowedCpus() {
+  cpu_set_t allowed;
+  const bool known = sched_getaffinity(0, sizeof allowed, &allowed) == 0;
+  std::vector<uint32_t> cpus;
+  for (uint32_t cpu = 0; cpu < (known ? CPU_SETSIZE : std::thread::hardware_concurrency()); ++cpu) {
+    if (!known || CPU_ISSET(cpu, &allowed)) cpus.push_back(cpu);
+  }
+  return cpus;
+}
+
+CpuLimit CoreLimit() {
+  static const CpuLimit kQuota = CpuQuota();
+  return given_cores > 0 ? CpuLimit{.cores = given_cores} : kQuota;
+}
+
+void SetCoreLimit(double cores) { given_cores = cores; }
+
 size_t CoreCount() {
-  cpu_set_t cores;
-  if (sched_getaffinity(0, sizeof cores, &cores) != 0) return std::thread::hardware_concurrency();
-  return CPU_COUNT(&cores);
+  const auto limit = static_cast<size_t>(std::ceil(CoreLimit().cores));
+  if (given_cores > 0) return limit;
+  const size_t cpus = AllowedCpus().size();
+  return limit > 0 ? std::min(limit, cpus) : cpus;
 }
 
 void ParallelFor(size_t count, absl::FunctionRef<void(size_t)> body) {
@@ -42,6 +70,28 @@ void LowerThreadPriority() {
   constexpr int kWhoProcess = 1;
   constexpr int kLowestBestEffort = (2 << 13) | 7;
   syscall(SYS_ioprio_set, kWhoProcess, 0, kLowestBestEffort);
+}
+
+bool SpareCpu::Check() {
+  constexpr auto kShortest = std::chrono::milliseconds(200);  // the kernel counts in hundredths of a second
+  constexpr double kLeastCores = 0.1;
+  const Instant now = BootClock::now();
+  if (now < checked_ + kShortest) return some_;
+  const std::vector<uint32_t> cpus = AllowedCpus();
+  double ticks = 0;
+  std::ifstream stat("/proc/stat");
+  for (std::string line; std::getline(stat, line) && line.starts_with("cpu");) {
+    uint32_t cpu = 0;
+    std::array<double, 5> times{};  // user, nice, system, idle, waiting for a disk
+    if (line.starts_with("cpu ")) continue;
+    std::istringstream(line.substr(3)) >> cpu >> times[0] >> times[1] >> times[2] >> times[3] >> times[4];
+    if (std::ranges::binary_search(cpus, cpu)) ticks += times[1] + times[3] + times[4];
+  }
+  const double before = std::exchange(spare_seconds_, ticks / static_cast<double>(sysconf(_SC_CLK_TCK)));
+  if (checked_ != Instant::min())
+    some_ = spare_seconds_ - before >= kLeastCores * std::chrono::duration<double>(now - checked_).count();
+  checked_ = now;
+  return some_;
 }
 
 void AskForShortTurns() {
@@ -74,12 +124,9 @@ void LeaveCoresToOthers() {
       sched_getaffinity(0, sizeof cores, &cores) != 0)
     return;
   // Chosen at random, so that several such processes do not share the same few.
-  std::vector<int> allowed;
-  for (int core = 0; core < CPU_SETSIZE; ++core) {
-    if (CPU_ISSET(core, &cores)) allowed.push_back(core);
-  }
+  std::vector<uint32_t> allowed = AllowedCpus();
   std::ranges::shuffle(allowed, std::random_device());
-  for (const int core : allowed | std::views::drop(std::max(2, static_cast<int>(idle_cores / 3))))
+  for (const uint32_t core : allowed | std::views::drop(std::max(2, static_cast<int>(idle_cores / 3))))
     CPU_CLR(core, &cores);
   sched_setaffinity(0, sizeof cores, &cores);
 }

@@ -28,6 +28,7 @@ struct SampleCluster {
                              const std::string& zone = "a") {
     pb::NodeStatus& node = nodes[name] = {};
     node.set_cores(1);
+    node.mutable_cpu()->add_cpus(0);
     pb::Member& member = *node.mutable_member();
     member.set_cluster_id("sample");
     member.set_name(name);

@@ -5,7 +5,8 @@ namespace genpin {
 namespace {
 
 const Command kAccept(33, [](CLI::App& app) {
-  CLI::App& command = *app.add_subcommand("accept", "Let a generation that is held for its cost go on");
+  CLI::App& command =
+      *app.add_subcommand("accept", "Let a generation go on that is held, or that waits for spare copies");
   const CLI::Option* no_wait = command.add_flag("--no-wait", "Return without waiting for the cutover");
   OnCluster(command, [no_wait](Operator& cluster) -> absl::Status {
     ASSIGN_OR_RETURN(const uint64_t id, cluster.AcceptCost());

@@ -5,6 +5,7 @@
 
 #include "absl/strings/str_replace.h"
 #include "base/status.h"
+#include "base/threads.h"
 #include "commands/local_cluster/cluster_file.h"
 #include "io/tls/address.h"
 
@@ -156,6 +157,17 @@ Flags<NodeOptions> AddNodeFlags(CLI::App& command, NodeOptions::Role role) {
                   "Such as 4GiB (default: the cgroup's limit, or the machine's memory)")
       ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true).description(""))
       ->type_name("SIZE");
+  command
+      .add_option(
+          "--host", given->host,
+          "The machine, whose cores its nodes share (default: the host name, which in a container is not it)")
+      ->type_name("NAME");
+  command
+      .add_option_function<double>(
+          "--cores", SetCoreLimit,
+          "The CPU that this node may use (default: its cgroup's quota, or all that it can run on)")
+      ->check(CLI::Range(0.01, 4096.0).description(""))
+      ->type_name("N");
   return [given, name = command.get_name()]() -> absl::StatusOr<NodeOptions> {
     ASSIGN_OR_RETURN(NodeOptions options, WithRoleDefaults(*given, name));
     RETURN_IF_ERROR(CompleteListen(options, kHttpPortOffset, options.http_listen));

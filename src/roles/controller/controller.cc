@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "absl/log/log.h"
+#include "absl/time/clock.h"
 #include "base/pause.h"
 #include "base/status.h"
 #include "io/etcd/etcd_mirror.h"
@@ -18,8 +19,9 @@
 #include "roles/controller/status_page/page.h"
 #include "roles/controller/sweep.h"
 #include "rollout/record/keys.h"
-#include "rollout/record/readiness.h"
+#include "rollout/record/rollback_targets.h"
 #include "rollout/record/status_view.h"
+#include "rollout/record/traffic.h"
 
 namespace genpin {
 namespace {
@@ -124,23 +126,47 @@ class RunningController final : public Controller {
     }
   }
 
+  absl::Status WriteAsLeader(std::vector<Etcd::Entry> writes) {
+    return etcd_->Run({.expect = {leadership_.Guard()}, .writes = std::move(writes)}, kEtcdTimeout).status();
+  }
+
+  // Returns the recent peak, which etcd keeps for the next leader.
+  pb::Traffic FollowTraffic(const ClusterState& state) {
+    pb::TrafficPeaks peaks = state.peaks;
+    const pb::Traffic traffic = TrafficOf(Gateways(GroupsOf(state.nodes, state.record->config())));
+    if (NoteTraffic(traffic, absl::Now(), peaks))
+      WriteAsLeader({{keys::kPeaks, peaks.SerializeAsString()}}).IgnoreError();
+    return PeakOf(peaks, absl::Now());
+  }
+
   void Roll(const std::stop_token& stop) {
     while (Pause(stop, kTick)) {
       Instant last_well = BootClock::now();
       WhileLeading(stop, [&](const ClusterState& state) {
-        const absl::StatusOr<std::string> wait = driver_.Advance(state.nodes);
-        const std::string reason = wait.value_or(absl::StrCat("a fault to clear: ", wait.status().message()));
-        LOG_IF_EVERY_N_SEC(INFO, !reason.empty(), kSecondsBetweenWarnings) << "waiting for " << reason;
-        if (reason != state.waiting_for) {
-          etcd_->Run({.expect = {leadership_.Guard()}, .writes = {{keys::kWaitingFor, reason}}}, kEtcdTimeout)
+        const absl::StatusOr<step::Wait> advanced = driver_.Advance(state.nodes, FollowTraffic(state));
+        const step::Wait wait = advanced.value_or(
+            step::Wait{pb::WAIT_FAULT, absl::StrCat("a fault to clear: ", advanced.status().message())});
+        LOG_IF_EVERY_N_SEC(INFO, !wait.text.empty(), kSecondsBetweenWarnings) << "waiting for " << wait.text;
+        if (wait.text != state.waiting_for || wait.reason != state.wait_reason) {
+          WriteAsLeader(
+              {{keys::kWaitingFor, wait.text}, {keys::kWaitReason, pb::WaitReason_Name(wait.reason)}})
               .IgnoreError();
         }
-        if (wait.ok() && !wait->ends_with(kUnanswered)) last_well = BootClock::now();
+        if (advanced.ok() && wait.reason != pb::WAIT_PROBE) last_well = BootClock::now();
         stuck_ = BootClock::now() - last_well > kStuckTime;
         // A publisher is waiting for the moment that the acknowledgement is due.
-        return wait.ok() && !IsAcknowledged(*state.record, FenceOf(*state.record));
+        return advanced.ok() && !IsAcknowledged(*state.record, FenceOf(*state.record));
       });
     }
+  }
+
+  // For `status`, which needs etcd alone.
+  absl::Status ListRollbackTargets() {
+    ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog_.ListMarkers());
+    ASSIGN_OR_RETURN(const std::vector<GenerationKey> targets, RollbackTargets(catalog_, markers));
+    pb::GenerationIds ids;
+    for (const GenerationKey& target : targets) ids.add_ids(target.id);
+    return WriteAsLeader({{keys::kRollbackTargets, ids.SerializeAsString()}});
   }
 
   void Sweep(const std::stop_token& stop) {
@@ -151,7 +177,8 @@ class RunningController final : public Controller {
       if (state->record->acknowledged() == swept_after && BootClock::now() < due) continue;
       swept_after = state->record->acknowledged();
       due = BootClock::now() + kSweepInterval;
-      const absl::Status status = SweepStore(catalog_, RealEnvironment());
+      absl::Status status = ListRollbackTargets();
+      status.Update(SweepStore(catalog_, RealEnvironment()));
       LOG_IF(WARNING, !status.ok()) << "the store's clean-up will be tried again: " << status.message();
     }
   }

@@ -40,7 +40,7 @@ Group SourcesFor(const pb::GenerationStatus& wanted, const Group& group) {
   Group sources;
   for (const pb::NodeStatus* peer : group) {
     const pb::GenerationStatus* held = FindGeneration(*peer, wanted.generation());
-    if (held == nullptr || held->state() < pb::GenerationStatus::FETCHED) continue;
+    if (held == nullptr || StateOnDisk(*held) < pb::GenerationStatus::FETCHED) continue;
     if (!absl::c_linear_search(wanted.failed_peers(), peer->member().peer_address())) sources.push_back(peer);
   }
   return sources;
@@ -62,7 +62,8 @@ std::vector<FetchPlanner::Need> FetchPlanner::NeedsOf(const pb::Record& record,
   for (const Group& group : groups) {
     for (const pb::NodeStatus* node : group) {
       for (const pb::GenerationStatus& held : node->generations()) {
-        if (held.state() != pb::GenerationStatus::WAITING && held.state() != pb::GenerationStatus::FETCHING)
+        if (StateOnDisk(held) != pb::GenerationStatus::WAITING &&
+            StateOnDisk(held) != pb::GenerationStatus::FETCHING)
           continue;
         needs.push_back({node, &held, &group, SourcesFor(held, group)});
       }

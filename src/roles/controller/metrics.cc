@@ -18,8 +18,8 @@ double AgeOf(const pb::Record& record, uint64_t id) {
 }
 
 double ShardsReady(const std::vector<Group>& groups, const pb::GenerationRef& generation) {
-  return std::count_if(groups.begin(), groups.end() - 1,
-                       [&](const Group& shard) { return CountReady(shard, generation) > 0; });
+  return std::ranges::count_if(ShardGroups(groups),
+                               [&](const Group& shard) { return CountReady(shard, generation) > 0; });
 }
 
 }  // namespace
@@ -42,6 +42,16 @@ std::vector<prometheus::MetricFamily> ControllerMetrics::Collect() const {
   Gauge(registry, "genpin_rollout_age_seconds", "Time since the rollout under way began; 0 if there is none.")
       .Set(std::max(AgeOf(record, unacknowledged), AgeOf(record, record.staged().id())));
 
+  Gauge(registry, "genpin_rollout_held", "1 while the staged generation waits for an operator.")
+      .Set(status.held() ? 1 : 0);
+  Gauge(registry, "genpin_rollback_generations", "Earlier generations that can be rolled back to.")
+      .Set(status.rollback_targets_size());
+  Gauge(registry, "genpin_catalog_items", "Items in the serving generation.").Set(status.items());
+  Gauge(registry, "genpin_peak_requests_per_second", "The highest request rate of the last day.")
+      .Set(status.peak_requests_per_second());
+
+  Gauge(registry, "genpin_gateways_ready", "Live gateways that are ready on the serving generation.")
+      .Set(CountReady(Gateways(groups), record.floor()));
   Gauge(registry, "genpin_shards", "The cluster's number of shards.").Set(status.shards());
   auto& ready = GaugeFamily(registry, "genpin_shards_ready",
                             "Shards with a live replica that is ready on a generation.");

@@ -13,7 +13,8 @@ namespace {
 
 // Leaves time for the verdict within kProbeLife.
 constexpr std::chrono::milliseconds kTimeout{2000};
-// One answer is enough, and each probe costs a handshake.
+// A copy and its spare are enough, and each probe costs a handshake.
+constexpr int kEnoughInGroup = 2;
 constexpr int kMostInGroup = 3;
 
 int64_t GroupOf(const pb::Member& member) {
@@ -27,7 +28,9 @@ class ProbeRound {
 
   void Ask(const pb::Member& member, const TlsContext& tls) {
     const absl::StatusOr<HostPort> address = HostPort::Parse(member.peer_address());
-    if (!address.ok() || ++unanswered_[GroupOf(member)] > kMostInGroup) return;
+    if (!address.ok() || ++asked_[GroupOf(member)] > kMostInGroup) return;
+    wanted_[GroupOf(member)] =
+        member.role() == pb::GATEWAY ? 1 : std::min(asked_[GroupOf(member)], kEnoughInGroup);
     ++calls_;
     rpc::ClientConnection::Open(loop_, *address, tls, Dialing::kAnyNode)
         ->Begin(kProbeMethod, kTimeout.count(), std::make_shared<Call>(*this));
@@ -52,7 +55,7 @@ class ProbeRound {
       return absl::OkStatus();
     }
     void OnDone(const absl::Status& /*status*/) override {
-      if (--round_.calls_ == 0 || round_.unanswered_.empty()) round_.loop_.stop();
+      if (--round_.calls_ == 0 || round_.wanted_.empty()) round_.loop_.stop();
     }
 
    private:
@@ -62,11 +65,14 @@ class ProbeRound {
   // Another node may have taken the address. Its reply then counts for its own shard and cluster.
   void Hear(const pb::NodeStatus& reply) {
     replies_[reply.member().name()] = reply;
-    if (IsReady(reply, generation_) && !reply.member().draining()) unanswered_.erase(GroupOf(reply.member()));
+    if (!IsReady(reply, generation_) || reply.member().draining()) return;
+    const auto group = wanted_.find(GroupOf(reply.member()));
+    if (group != wanted_.end() && --group->second == 0) wanted_.erase(group);
   }
 
   const pb::GenerationRef& generation_;
-  std::map<int64_t, int> unanswered_;  // groups, and how many of each were asked
+  std::map<int64_t, int> asked_;   // by group
+  std::map<int64_t, int> wanted_;  // further answers, for the groups that want any
   int calls_ = 0;
   LiveNodes replies_;
   boost::asio::io_context loop_{1};  // owns the connections, and closes them when it goes

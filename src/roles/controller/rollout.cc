@@ -4,6 +4,8 @@
 #include <ranges>
 
 #include "absl/strings/str_cat.h"
+#include "absl/strings/str_join.h"
+#include "roles/controller/trial.h"
 #include "rollout/record/readiness.h"
 
 namespace genpin {
@@ -48,49 +50,125 @@ std::optional<Step> AdvanceFence(pb::Record record, const RolloutMemory& memory,
   return std::nullopt;
 }
 
-std::optional<Step> CheckCost(const pb::Record& record, const std::vector<Group>& groups,
-                              const RolloutMemory::Staged& staged) {
-  if (record.cost_accepted() || record.floor().id() == 0 || RequestRate(groups) == 0) return std::nullopt;
-  if (!staged.cost) return step::ReadCost{};
-  const std::string excess = ExcessCost(*staged.cost, groups);
-  if (excess.empty()) return std::nullopt;
-  return step::Wait{absl::StrCat("`genpin accept` or `genpin abort`: generation ", staged.id, " ", excess)};
+// The staged generation, and all that is known of it.
+struct Candidate {
+  const pb::Record& record;
+  const LiveNodes& nodes;
+  const std::vector<Group> groups;
+  const pb::Traffic peak;
+  const RolloutMemory::Staged& memory;
+  const Instant now;
+
+  bool is_judged() const { return !record.cost_accepted() && record.floor().id() != 0; }
+};
+
+// Nothing that a hold rests on gets better with time: the trial's result and the peak are in the record.
+pb::Traffic PeakToCarry(const pb::Record& record, const pb::Traffic& recent) {
+  if (!record.has_held_at()) return recent;
+  pb::Traffic peak = record.held_at();
+  peak.set_requests_per_second(std::max(peak.requests_per_second(), recent.requests_per_second()));
+  return peak;
 }
 
-// Statuses outlive a dead node by its lease, so only a direct answer allows a commit.
-std::optional<Step> CheckProbe(const pb::Record& record, const std::vector<Group>& groups,
-                               const std::optional<RolloutMemory::Probe>& probe, Instant now) {
-  if (probe && now - probe->began < kProbeLife) {
-    const std::string lacking =
-        Lacking(GroupsOf(probe->replies, record.config()), record.staged(), Quorum::kOne);
-    if (lacking.empty()) return std::nullopt;
-    if (now - probe->began < kProbeRetry) return step::Wait{absl::StrCat(lacking, kUnanswered)};
+std::string Objections(const Candidate& it, const pb::TrialReport& trial) {
+  const Profiles& profiles = *it.memory.profiles;
+  if (StagedIsRollback(it.record)) return DoesNotFit(profiles, trial, it.peak, it.groups, kRollbackTolerance);
+  std::vector<std::string> found = {
+      LosesCatalog(profiles),
+      StopsGateways(it.record.trial(), it.nodes),
+      RefusesMore(trial),
+      DoesNotFit(profiles, trial, it.peak, it.groups),
+  };
+  if (found.back().empty()) found.push_back(IsTooSlow(profiles, trial, it.peak, Gateways(it.groups)));
+  std::erase(found, "");
+  return absl::StrJoin(found, ", and ");
+}
+
+std::optional<Step> AwaitCoverage(const Candidate& it) {
+  std::string lacking = Lacking(it.groups, it.record.staged(), OneOfEach(it.groups));
+  if (lacking.empty()) return std::nullopt;
+  return step::Wait{pb::WAIT_NODES, std::move(lacking)};
+}
+
+std::optional<Step> HoldIfUnfit(const Candidate& it) {
+  if (!it.is_judged()) return std::nullopt;
+  if (!it.memory.profiles) return step::ReadProfiles{};
+  const std::string objections = Objections(it, it.record.trial().result());
+  if (objections.empty()) return std::nullopt;
+  const std::string why = absl::StrCat("generation ", it.memory.id, " ", objections);
+  if (it.record.has_held_at())
+    return step::Wait{pb::WAIT_OPERATOR, "`genpin accept` or `genpin abort`: " + why};
+  pb::Record record = it.record;
+  *record.mutable_held_at() = it.peak;
+  return step::Rewrite{record, "holding the rollout: " + why};
+}
+
+std::optional<Step> AwaitCopies(const Candidate& it) {
+  const pb::GenerationRef& staged = it.record.staged();
+  const Duration patience = StagedIsRollback(it.record) ? kRollbackPatience : kPatience;
+  if (it.now - it.memory.covered_since.value_or(it.now) < patience) {
+    std::string lacking = Lacking(it.groups, staged, Everyone(it.groups));
+    if (!lacking.empty()) return step::Wait{pb::WAIT_NODES, std::move(lacking)};
+  } else if (!it.record.fewer_copies_accepted()) {
+    const std::string lacking = Lacking(it.groups, staged, WithoutStragglers(it.groups, it.record));
+    if (!lacking.empty())
+      return step::Wait{pb::WAIT_COPIES, lacking + ", or `genpin accept` to go on without"};
+  }
+  return std::nullopt;
+}
+
+std::optional<Step> TryOnLiveTraffic(const Candidate& it) {
+  if (!it.is_judged() || StagedIsRollback(it.record)) return std::nullopt;
+  const std::optional<TrialStep> next = NextTrialStep(
+      it.record, it.nodes, [&](const pb::TrialReport& trial) { return !Objections(it, trial).empty(); });
+  if (!next) return std::nullopt;
+  if (const auto* text = std::get_if<std::string>(&*next)) return step::Wait{pb::WAIT_TRIAL, *text};
+  pb::Record record = it.record;
+  *record.mutable_trial() = std::get<pb::Trial>(*next);
+  if (!record.trial().has_result()) return step::Rewrite{record};
+  return step::Rewrite{record, absl::StrCat("tried generation ", it.memory.id, " on ",
+                                            record.trial().result().requests(), " live requests")};
+}
+
+// Statuses outlive a dead node by its lease, so only direct answers allow a commit.
+std::optional<Step> ConfirmByProbe(const Candidate& it) {
+  const pb::Record& record = it.record;
+  if (const auto& probe = it.memory.probe; probe && it.now - probe->began < kProbeLife) {
+    const std::vector<Group> replied = GroupsOf(probe->replies, record.config());
+    const Quorum quorum =
+        record.fewer_copies_accepted() ? OneOfEach(it.groups) : KeepingSpares(it.groups, record.floor());
+    size_t index = 0;
+    while (index < quorum.size() && CountReady(replied[index], record.staged()) >= quorum[index]) ++index;
+    if (index == quorum.size()) return std::nullopt;
+    if (it.now - probe->began < kProbeRetry) {
+      const std::string who =
+          &it.groups[index] == &Gateways(it.groups)
+              ? "a gateway"
+              : absl::StrCat(quorum[index] > 1 ? "two replicas" : "a replica", " of shard ", index);
+      return step::Wait{pb::WAIT_PROBE, absl::StrCat(who, " to be ready on generation ", it.memory.id,
+                                                     ": no answer to a probe")};
+    }
   }
   step::Probe next;
-  for (const pb::NodeStatus* node : groups | std::views::join) {
+  for (const pb::NodeStatus* node : it.groups | std::views::join) {
     if (IsReady(*node, record.staged())) next.nodes.push_back(node->member());
   }
   return next;
 }
 
-Step AdvanceStaged(pb::Record record, const LiveNodes& nodes, const RolloutMemory::Staged& staged,
-                   Instant now) {
-  if (staged.verdict == Verdict::kDead) {
+Step AdvanceStaged(const Candidate& it) {
+  pb::Record record = it.record;
+  if (it.memory.verdict == Verdict::kDead) {
     WithdrawStaged(record, pb::HistoryEntry::ABORTED);
-    return step::Rewrite{record, absl::StrCat("withdrew generation ", staged.id, ", which is marked dead")};
+    return step::Rewrite{record,
+                         absl::StrCat("withdrew generation ", it.memory.id, ", which is marked dead")};
   }
-  const std::vector<Group> groups = GroupsOf(nodes, record.config());
-  const Quorum quorum = !staged.covered_since                     ? Quorum::kOne
-                        : now - *staged.covered_since < kPatience ? Quorum::kAll
-                                                                  : Quorum::kHalf;
-  if (std::string lacking = Lacking(groups, record.staged(), quorum); !lacking.empty()) {
-    return step::Wait{std::move(lacking)};
+  for (const auto rule : {AwaitCoverage, HoldIfUnfit, AwaitCopies, TryOnLiveTraffic, ConfirmByProbe}) {
+    if (std::optional<Step> step = rule(it)) return *std::move(step);
   }
-  if (std::optional<Step> step = CheckCost(record, groups, staged)) return *std::move(step);
-  if (std::optional<Step> step = CheckProbe(record, groups, staged.probe, now)) return *std::move(step);
-  if (!staged.verdict) return step::Clear{};
+  if (!it.memory.verdict) return step::Clear{};
   CommitStaged(record);
-  return step::Rewrite{record, absl::StrCat("committed generation ", staged.id)};
+  return step::Rewrite{record, absl::StrCat("committed generation ", it.memory.id)};
 }
 
 }  // namespace
@@ -103,7 +181,8 @@ Duration AcknowledgementWait(const pb::ClusterConfig& config) {
 void RolloutMemory::Observe(const pb::Record& record, const LiveNodes& nodes, Instant now) {
   if (staged.id != record.staged().id()) staged = {.id = record.staged().id()};
   if (staged.id == 0) return;
-  if (!Lacking(GroupsOf(nodes, record.config()), record.staged(), Quorum::kOne).empty()) {
+  const std::vector<Group> groups = GroupsOf(nodes, record.config());
+  if (!Lacking(groups, record.staged(), OneOfEach(groups)).empty()) {
     staged.covered_since.reset();
   } else if (!staged.covered_since) {
     staged.covered_since = now;
@@ -120,18 +199,24 @@ void RolloutMemory::Wrote(const pb::Record& before, const pb::Record& after) {
   std::erase_if(marks, [&](const Mark& mark) { return IsAcknowledged(after, mark.fence); });
 }
 
-Step NextStep(const pb::Record& record, const LiveNodes& nodes, const RolloutMemory& memory, Instant now) {
+Step NextStep(const pb::Record& record, const LiveNodes& nodes, const pb::Traffic& peak,
+              const RolloutMemory& memory, Instant now) {
   if (std::optional<Step> step = ClaimRecord(record, nodes, memory)) return *std::move(step);
   if (std::optional<Step> step = AdvanceFence(record, memory, now)) return *std::move(step);
   // Nodes hold two generations, and keep the floor's predecessor until the acknowledgement.
   if (record.acknowledged() < record.floor().id()) {
-    return step::Wait{absl::StrCat("permits from before generation ", record.floor().id(), " to run out")};
+    return step::Wait{pb::WAIT_PERMITS,
+                      absl::StrCat("permits from before generation ", record.floor().id(), " to run out")};
   }
-  if (record.has_staged()) return AdvanceStaged(record, nodes, memory.staged, now);
+  if (record.has_staged()) {
+    return AdvanceStaged(
+        {record, nodes, GroupsOf(nodes, record.config()), PeakToCarry(record, peak), memory.staged, now});
+  }
   if (!IsAcknowledged(record, FenceOf(record))) {
-    return step::Wait{absl::StrCat("permits from before takedown list ", record.takedowns(), " to run out")};
+    return step::Wait{pb::WAIT_PERMITS,
+                      absl::StrCat("permits from before takedown list ", record.takedowns(), " to run out")};
   }
-  return step::Wait{record.floor().id() == 0 ? "the first `genpin publish`" : ""};
+  return record.floor().id() == 0 ? step::Wait{pb::WAIT_PUBLISH, "the first `genpin publish`"} : step::Wait{};
 }
 
 }  // namespace genpin

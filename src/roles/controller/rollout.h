@@ -1,4 +1,4 @@
-// The rollout's decisions: stage, commit, acknowledge. No I/O and no clock. RolloutDriver carries
+// The rollout's decisions: hold, try, commit, acknowledge. No I/O and no clock. RolloutDriver carries
 // them out. docs/rollout.md gives the reasons.
 #pragma once
 
@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/clock.h"
-#include "roles/controller/capacity.h"
+#include "roles/controller/holds.h"
 #include "rollout/record/cluster_state.h"
 #include "rollout/record/record.h"
 #include "rollout/record/store_layout.h"
@@ -18,6 +18,7 @@ namespace genpin {
 
 // How long a commit waits for the last nodes, once every shard and a gateway are ready.
 inline constexpr std::chrono::seconds kPatience{30};
+inline constexpr std::chrono::seconds kRollbackPatience{5};
 // How long after it began a probe still counts.
 inline constexpr std::chrono::seconds kProbeLife{3};
 
@@ -35,7 +36,7 @@ struct RolloutMemory {
   struct Staged {
     uint64_t id = 0;
     std::optional<Instant> covered_since;
-    std::optional<CostChange> cost;
+    std::optional<Profiles> profiles;
     std::optional<Probe> probe;
     std::optional<Verdict> verdict;
   };
@@ -57,7 +58,8 @@ struct RolloutMemory {
 namespace step {
 
 struct Wait {
-  std::string reason;  // completes "waiting for ..."; empty if nothing is under way
+  pb::WaitReason reason = pb::WAIT_NOTHING;
+  std::string text;  // completes "waiting for ..."; empty if nothing is under way
 };
 // Swap the record for this one, under a new epoch.
 struct Rewrite {
@@ -67,7 +69,7 @@ struct Rewrite {
 struct WriteMarker {
   Fence fence;
 };
-struct ReadCost {};
+struct ReadProfiles {};
 struct Probe {
   std::vector<pb::Member> nodes;
 };
@@ -77,9 +79,11 @@ struct Clear {};
 }  // namespace step
 
 using Step =
-    std::variant<step::Wait, step::Rewrite, step::WriteMarker, step::ReadCost, step::Probe, step::Clear>;
+    std::variant<step::Wait, step::Rewrite, step::WriteMarker, step::ReadProfiles, step::Probe, step::Clear>;
 
-Step NextStep(const pb::Record& record, const LiveNodes& nodes, const RolloutMemory& memory, Instant now);
+// `peak` is the busiest that the cluster has been of late.
+Step NextStep(const pb::Record& record, const LiveNodes& nodes, const pb::Traffic& peak,
+              const RolloutMemory& memory, Instant now);
 
 // How long after its marker no gateway can still answer from below a fence.
 Duration AcknowledgementWait(const pb::ClusterConfig& config);

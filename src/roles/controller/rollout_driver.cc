@@ -18,17 +18,17 @@ constexpr int kMostSteps = 12;
 RolloutDriver::RolloutDriver(Etcd& etcd, StoreLayout catalog, Environment& environment, Prober prober)
     : etcd_(etcd), catalog_(catalog), environment_(environment), prober_(std::move(prober)) {}
 
-absl::StatusOr<std::string> RolloutDriver::Advance(const LiveNodes& nodes) {
+absl::StatusOr<step::Wait> RolloutDriver::Advance(const LiveNodes& nodes, const pb::Traffic& peak) {
   RETURN_IF_ERROR(LookAtStore());
   for (int steps = 0; steps < kMostSteps; ++steps) {
     RETURN_IF_ERROR(ReadRecord());
     const Instant now = environment_.Now();
     memory_.Observe(record_, nodes, now);
-    const Step step = NextStep(record_, nodes, memory_, now);
-    if (const auto* wait = std::get_if<step::Wait>(&step)) return wait->reason;
+    const Step step = NextStep(record_, nodes, peak, memory_, now);
+    if (const auto* wait = std::get_if<step::Wait>(&step)) return *wait;
     RETURN_IF_ERROR(std::visit([this](const auto& chosen) { return Do(chosen); }, step));
   }
-  return "the record to settle";
+  return step::Wait{pb::WAIT_FAULT, "the record to settle"};
 }
 
 absl::Status RolloutDriver::LookAtStore() {
@@ -74,11 +74,13 @@ absl::Status RolloutDriver::Do(const step::WriteMarker& step) {
   return absl::OkStatus();
 }
 
-absl::Status RolloutDriver::Do(const step::ReadCost& /*step*/) {
+absl::Status RolloutDriver::Do(const step::ReadProfiles& /*step*/) {
   ASSIGN_OR_RETURN(const pb::Manifest staged, catalog_.ReadManifest(record_.staged().manifest()));
   // A damaged floor must not keep out the generation that replaces it.
-  const pb::Manifest serving = catalog_.ReadManifest(record_.floor().manifest()).value_or(pb::Manifest());
-  memory_.staged.cost = {.serving = CostOf(serving), .staged = CostOf(staged)};
+  const absl::StatusOr<pb::Manifest> serving = catalog_.ReadManifest(record_.floor().manifest());
+  if (!absl::IsDataLoss(serving.status()) && !absl::IsNotFound(serving.status()))
+    RETURN_IF_ERROR(serving.status());
+  memory_.staged.profiles = {.serving = ProfileOf(serving.value_or(staged)), .staged = ProfileOf(staged)};
   return absl::OkStatus();
 }
 

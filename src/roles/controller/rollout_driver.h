@@ -13,7 +13,7 @@
 
 namespace genpin {
 
-// Asks nodes directly for their status, and returns the answers. It may stop at one for each group.
+// Asks nodes directly for their status, and returns the answers. It may stop at two for each group.
 using Prober = std::function<LiveNodes(const std::vector<pb::Member>&, const pb::GenerationRef&)>;
 
 // Carries out NextStep's decisions. Any number may run at once without harm, though only a single
@@ -23,14 +23,14 @@ class RolloutDriver {
   RolloutDriver(Etcd& etcd, StoreLayout catalog, Environment& environment, Prober prober);
 
   // Takes steps until there is something to wait for, and returns what. Call it again soon.
-  absl::StatusOr<std::string> Advance(const LiveNodes& nodes);
+  absl::StatusOr<step::Wait> Advance(const LiveNodes& nodes, const pb::Traffic& peak);
 
  private:
   absl::Status ReadRecord();
   absl::Status LookAtStore();
   absl::Status Do(const step::Rewrite& step);
   absl::Status Do(const step::WriteMarker& step);
-  absl::Status Do(const step::ReadCost& step);
+  absl::Status Do(const step::ReadProfiles& step);
   absl::Status Do(const step::Probe& step);
   absl::Status Do(const step::Clear& step);
   static absl::Status Do(const step::Wait&) { return absl::OkStatus(); }

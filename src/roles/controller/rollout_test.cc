@@ -14,10 +14,13 @@ namespace {
 
 using namespace std::chrono_literals;
 using State = pb::GenerationStatus;
+using testing::EndsWith;
 using testing::HasSubstr;
+using testing::StartsWith;
 
 constexpr char kCutover[] =
     "probe; clear; committed generation 2; mark 2/0; wait: permits from before generation 2 to run out";
+constexpr char kHeld[] = "wait: `genpin accept` or `genpin abort`: generation 2 ";
 
 // Two shards of three replicas serve generation 1, under a controller that has taken over.
 class Rollout : public testing::Test, protected SampleCluster {
@@ -28,20 +31,23 @@ class Rollout : public testing::Test, protected SampleCluster {
     EXPECT_EQ(Advance(), "took over the rollout; wait: ");
   }
 
-  void Stage(uint64_t id) {
+  void Stage(uint64_t id, uint64_t rollback_of = 0) {
     pb::Claim claim;
+    claim.set_rollback_of(rollback_of);
     *claim.mutable_generation() = SampleGeneration(id);
     ASSERT_TRUE(StageIn(record, claim, false).ok());
   }
 
-  void StageReady(uint64_t id) {
-    Stage(id);
+  void StageReady(uint64_t id, uint64_t rollback_of = 0) {
+    Stage(id, rollback_of);
     SetAll(id, State::READY);
   }
 
   Step Next() {
     memory.Observe(record, nodes, now);
-    return NextStep(record, nodes, memory, now);
+    if (std::holds_alternative<step::ReadProfiles>(NextStep(record, nodes, peak, memory, now)))
+      memory.staged.profiles = profiles;
+    return NextStep(record, nodes, peak, memory, now);
   }
 
   // Takes one step, which succeeds, and describes it.
@@ -55,13 +61,37 @@ class Rollout : public testing::Test, protected SampleCluster {
     return absl::StrJoin(steps, "; ");
   }
 
+  // "ga" gets a little more than "gb".
+  void SetRate(double rate) {
+    nodes["ga"].set_requests_per_second(0.6 * rate);
+    nodes["gb"].set_requests_per_second(0.4 * rate);
+    peak.set_requests_per_second(std::max(peak.requests_per_second(), rate));
+  }
+
+  // Of 200 requests, each took both towers 0.02 ms, except that `slow` took the staged one `slow_ms`.
+  pb::TrialReport& Tried(const std::string& gateway, int slow = 0, float slow_ms = 0) {
+    pb::TrialReport& report = *nodes[gateway].mutable_trial() = {};
+    report.set_generation(record.staged().id());
+    report.set_requests(200);
+    const auto add = [](pb::TrialReport::Tower& tower, float ms) {
+      tower.add_alone_ms(ms);
+      tower.set_batched_ms(tower.batched_ms() + ms);
+    };
+    for (int i = 0; i < 200; ++i) {
+      add(*report.mutable_serving(), 0.02F);
+      add(*report.mutable_staged(), i < slow ? slow_ms : 0.02F);
+    }
+    return report;
+  }
+
   RolloutMemory memory;
   std::set<std::string> silent;  // their leases run, but they answer no probe
   Verdict verdict = Verdict::kCleared;
-  CostChange cost;
+  Profiles profiles;
+  pb::Traffic peak;
 
  private:
-  static std::string Do(const step::Wait& step) { return "wait: " + step.reason; }
+  static std::string Do(const step::Wait& step) { return "wait: " + step.text; }
   std::string Do(const step::Rewrite& step) {
     const pb::Record before = std::exchange(record, step.record);
     record.set_epoch(++epochs_);
@@ -72,10 +102,7 @@ class Rollout : public testing::Test, protected SampleCluster {
     memory.marks.push_back({step.fence, now});
     return absl::StrCat("mark ", step.fence.floor.id, "/", step.fence.takedowns);
   }
-  std::string Do(const step::ReadCost& /*step*/) {
-    memory.staged.cost = cost;
-    return "read cost";
-  }
+  static std::string Do(const step::ReadProfiles& /*step*/) { return "read profiles again"; }
   std::string Do(const step::Probe& step) {
     memory.staged.probe = {now};
     for (const pb::Member& node : step.nodes) {
@@ -136,7 +163,7 @@ TEST_F(Rollout, NeverLeavesAShardsLoadToAMinority) {
   Set("0c", 2, State::LOADING);
   Advance();
   now += 24h;
-  EXPECT_EQ(Advance(), "wait: 0b, 0c to be ready on generation 2");
+  EXPECT_EQ(Advance(), "wait: 0b, 0c to be ready on generation 2, or `genpin accept` to go on without");
 }
 
 TEST_F(Rollout, DrainingAndForeignNodesAndOtherManifestsDoNotCount) {
@@ -150,8 +177,12 @@ TEST_F(Rollout, DrainingAndForeignNodesAndOtherManifestsDoNotCount) {
 TEST_F(Rollout, AShardThatDiedAfterItsReportHoldsTheCommit) {
   StageReady(2);
   silent = {"1a", "1b", "1c"};
-  EXPECT_EQ(Advance(), "probe; wait: a replica of shard 1 to be ready on generation 2: no answer to a probe");
+  EXPECT_EQ(Advance(),
+            "probe; wait: two replicas of shard 1 to be ready on generation 2: no answer to a probe");
   silent.erase("1b");
+  now += 2s;
+  EXPECT_THAT(Advance(), HasSubstr("no answer to a probe"));
+  silent.erase("1c");
   now += 2s;
   EXPECT_EQ(Advance(), kCutover);
 }
@@ -187,7 +218,7 @@ TEST_F(Rollout, ASuccessorInheritsNeitherProbeNorVerdict) {
   Take();
   EXPECT_EQ(Take(), "clear");
   StageReady(3);
-  EXPECT_THAT(Advance(), testing::StartsWith("probe; clear; committed generation 3"));
+  EXPECT_THAT(Advance(), StartsWith("probe; clear; committed generation 3"));
 }
 
 TEST_F(Rollout, AThirdGenerationWaitsForTheAcknowledgement) {
@@ -231,31 +262,162 @@ TEST_F(Rollout, ARestoreThatAnOperatorMendsUnseenStillStartsTheWaitAgain) {
             "took over the rollout; mark 1/1; wait: permits from before takedown list 1 to run out");
 }
 
-TEST_F(Rollout, HoldsAGenerationThatCostsTooMuchUntilItIsAccepted) {
-  nodes["ga"].set_requests_per_second(7000);
-  cost = {.serving = {.replica_us = 100}, .staged = {.replica_us = 2000}};
+TEST_F(Rollout, DoesNotSpendAShardsLastSpareCopyUnlessThatIsAccepted) {
   StageReady(2);
-  EXPECT_EQ(
-      Advance(),
-      "read cost; wait: `genpin accept` or `genpin abort`: generation 2 costs the replicas 2000 us a request "
-      "instead of 100, so 7000 requests/s would need 20 cores, and they have 6");
+  nodes.erase("0a");
+  Set("0b", 2, State::PENDING).set_problem("disk full");
   record.set_cost_accepted(true);
+  Advance();
+  now += 24h;
+  EXPECT_EQ(Advance(),
+            "wait: 0b to be ready on generation 2 (0b: disk full), or `genpin accept` to go on without");
+  AcceptStaged(record);
+  EXPECT_EQ(Advance(), kCutover);
+}
+
+TEST_F(Rollout, WaitsForAGatewayThatIsCopyingAndNotForOneThatHasFailed) {
+  StageReady(2);
+  Set("gb", 2, State::FETCHING);
+  Advance();
+  now += 24h;
+  EXPECT_THAT(Advance(), StartsWith("wait: gb to be ready"));
+  Set("gb", 2, State::FETCHED).set_problem("it needs more memory");
+  EXPECT_EQ(Advance(), kCutover);
+}
+
+TEST_F(Rollout, HoldsAGenerationThatCostsTooMuchUntilItIsAccepted) {
+  SetRate(7000);
+  profiles = {.serving = {.replica_us = 100}, .staged = {.replica_us = 2000}};
+  StageReady(2);
+  EXPECT_THAT(Advance(), EndsWith(absl::StrCat(
+                             kHeld,
+                             "costs the replicas 2000 us a request instead of 100, so the peak of 7000 "
+                             "requests/s would need 20.0 cores, and they have 6.0")));
+  AcceptStaged(record);
+  EXPECT_FALSE(record.fewer_copies_accepted());
+  EXPECT_EQ(Advance(), kCutover);
+}
+
+TEST_F(Rollout, AHoldOutlastsTheTroughThePeakAndTheControllerButNotMoreCores) {
+  SetRate(7000);
+  SetRate(0);
+  profiles = {.serving = {.replica_us = 100}, .staged = {.replica_us = 2000}};
+  StageReady(2);
+  EXPECT_THAT(Advance(), HasSubstr(kHeld));
+  peak = {};
+  memory = {};
+  EXPECT_THAT(Advance(), HasSubstr(kHeld));
+  nodes["0a"].set_cores(16);
   EXPECT_EQ(Advance(), kCutover);
 }
 
 TEST_F(Rollout, NodesOnOneHostShareItsCores) {
   for (auto& [name, node] : nodes) node.mutable_member()->set_host("one");
-  nodes["ga"].set_requests_per_second(1000);
-  cost = {.serving = {100, 100}, .staged = {500, 500}};
+  SetRate(1000);
+  profiles = {.serving = {50, 50, 100}, .staged = {450, 50, 500}};
   StageReady(2);
   EXPECT_THAT(Advance(), HasSubstr("costs the machines 1000 us a request instead of 200"));
 }
 
 TEST_F(Rollout, AnOverloadedClusterMayStillMoveToALikeGeneration) {
-  nodes["ga"].set_requests_per_second(1e6);
-  cost = {.serving = {50, 100}, .staged = {55, 110}};
+  SetRate(1e6);
+  peak.set_p99_ms(500);
+  profiles = {.serving = {20, 30, 100}, .staged = {22, 33, 110}};
   StageReady(2);
+  Tried("ga", 200, 0.024F);
+  Tried("gb", 200, 0.024F);
   EXPECT_THAT(Advance(), HasSubstr(kCutover));
+}
+
+TEST_F(Rollout, HoldsAGenerationWithUnderHalfOfTheItemsUnlessItIsARollback) {
+  profiles = {.serving = {.items = 1000}, .staged = {.items = 499}};
+  StageReady(2);
+  EXPECT_THAT(Advance(),
+              EndsWith(absl::StrCat(kHeld, "has 499 items, under half of the serving one's 1000")));
+  StageReady(3, /*rollback_of=*/1);
+  EXPECT_THAT(Advance(), HasSubstr("committed generation 3"));
+}
+
+TEST_F(Rollout, TriesOneGatewayAndThenAll) {
+  SetRate(1000);
+  StageReady(2);
+  EXPECT_EQ(Advance(), "new epoch; wait: ga to try generation 2 on live requests");
+  EXPECT_EQ(record.trial().gateways_size(), 1);
+  Tried("ga");
+  EXPECT_EQ(Advance(), "new epoch; wait: gb to try generation 2 on live requests");
+  Tried("gb");
+  EXPECT_EQ(Advance(), absl::StrCat("tried generation 2 on 400 live requests; ", kCutover));
+  EXPECT_FALSE(record.has_trial());
+}
+
+TEST_F(Rollout, ARollbackUnderOverloadSkipsTheTrialAndSoonLeavesAStraggler) {
+  SetRate(1e6);
+  profiles = {.serving = {.replica_us = 100}, .staged = {.replica_us = 150}};
+  StageReady(2, /*rollback_of=*/1);
+  Set("0b", 2, State::LOADING);
+  EXPECT_EQ(Advance(), "wait: 0b to be ready on generation 2");
+  now += kRollbackPatience;
+  EXPECT_EQ(Advance(), kCutover);
+}
+
+TEST_F(Rollout, AFailedTrialGoesNoFurtherAndOutlivesItsGateway) {
+  SetRate(1000);
+  StageReady(2);
+  Tried("ga").set_refused(3);
+  nodes["ga"].mutable_trial()->set_refusal("no such feature");
+  const std::string held =
+      absl::StrCat(kHeld, "refused 3 of 200 live requests that the serving one answers (no such feature)");
+  EXPECT_THAT(Advance(), EndsWith(held));
+  nodes.erase("ga");
+  nodes["gb"].set_requests_per_second(0);
+  EXPECT_EQ(Advance(), held);
+}
+
+TEST_F(Rollout, JudgesATrialInTheTroughByThePeak) {
+  SetRate(4000);
+  SetRate(10);
+  StageReady(2);
+  Tried("ga", 10, 20);
+  EXPECT_THAT(Advance(),
+              HasSubstr("costs the gateways 1019 us a request instead of 20, so the peak of 4000"));
+}
+
+TEST_F(Rollout, HoldsATowerThatFitsButWhoseFewLongRunsDelayTheRest) {
+  SetRate(2000);
+  StageReady(2);
+  Tried("ga", 1, 100);
+  EXPECT_THAT(Advance(), HasSubstr("and the target is 40"));
+  nodes["ga"].set_cores(8);
+  nodes["gb"].set_cores(8);
+  EXPECT_EQ(Advance(), kCutover);
+}
+
+TEST_F(Rollout, AGenerationThatStopsGatewaysNeverGetsTheLastOneAndIsHeld) {
+  SetRate(1000);
+  StageReady(2);
+  Advance();
+  pb::NodeStatus first = nodes.extract("ga").mapped();
+  EXPECT_EQ(Advance(), "new epoch; wait: a second gateway, or `genpin accept`: ga stopped during the trial");
+  const auto restart = [&] {
+    first.mutable_member()->set_incarnation(++starts);
+    nodes["ga"] = first;
+  };
+  restart();
+  EXPECT_EQ(Advance(), "new epoch; wait: ga to try generation 2 on live requests");
+  restart();
+  EXPECT_THAT(Advance(), EndsWith(absl::StrCat(
+                             kHeld, "was being tried on live requests when these gateways stopped: ga, ga")));
+}
+
+TEST_F(Rollout, AGatewayThatWasOnlyCutOffCountsForNothing) {
+  SetRate(1000);
+  StageReady(2);
+  for (int times = 0; times < 3; ++times) {
+    EXPECT_THAT(Advance(), EndsWith("wait: ga to try generation 2 on live requests"));
+    auto away = nodes.extract("ga");
+    Advance();
+    nodes.insert(std::move(away));
+  }
 }
 
 }  // namespace

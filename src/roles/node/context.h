@@ -1,5 +1,8 @@
 #pragma once
 
+#include <atomic>
+#include <cstdint>
+
 #include "roles/node/cluster_view.h"
 #include "roles/node/metrics.h"
 #include "roles/node/node.h"
@@ -29,6 +32,7 @@ struct NodeContext {
   Serving serving;
   ClusterView view;
   OwnStatus status;
+  std::atomic<uint64_t> complaints = 0;  // from peers that got a damaged file from this node
 };
 
 }  // namespace genpin

@@ -1,6 +1,7 @@
 #include "roles/node/disk_cache.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <functional>
@@ -78,17 +79,21 @@ absl::StatusOr<File> DiskCache::OpenFile(std::string_view digest) const {
   return File::Open(files_ / digest, O_RDONLY);
 }
 
-bool DiskCache::HasIntact(const std::string& digest) const {
-  if (!IsDigest(digest)) return false;
+absl::Status DiskCache::Verify(const std::string& digest) const {
   const Path path = files_ / digest;
-  const absl::StatusOr<std::string> found = Sha256OfFile(path);
-  if (found.ok() && *found == digest) return true;
-  if (!absl::IsNotFound(found.status())) {
-    LOG(WARNING) << path.string()
-                 << " is damaged, and will be fetched again. If this repeats, check the disk";
-    Remove(path);
-  }
-  return false;
+  std::error_code unknown;
+  if (!IsDigest(digest) || !fs::exists(path, unknown))
+    return absl::NotFoundError(absl::StrCat(digest, " is not on this disk"));
+  if (Sha256OfFile(path).value_or("") == digest) return absl::OkStatus();
+  Remove(path);
+  return absl::DataLossError(absl::StrCat(path.string(), " does not match its checksum"));
+}
+
+std::string DiskCache::Stamp(const std::string& digest) const {
+  struct stat facts{};
+  if (stat((files_ / digest).c_str(), &facts) != 0) return "";
+  return absl::StrFormat("%d %d %d.%d", facts.st_ino, facts.st_size, facts.st_mtim.tv_sec,
+                         facts.st_mtim.tv_nsec);
 }
 
 absl::StatusOr<Download> DiskCache::Resume(uint64_t generation, const pb::FileRef& file) const {
@@ -109,7 +114,7 @@ absl::StatusOr<Download> DiskCache::Resume(uint64_t generation, const pb::FileRe
 }
 
 absl::StatusOr<std::string> DiskCache::ReadIntact(const std::string& digest) const {
-  if (!HasIntact(digest)) return absl::NotFoundError(absl::StrCat(digest, " is not on this disk"));
+  RETURN_IF_ERROR(Verify(digest));
   return ReadFile(files_ / digest);
 }
 

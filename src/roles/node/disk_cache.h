@@ -54,12 +54,14 @@ class DiskCache {
 
   // Does not verify. `digest` may come from the network.
   absl::StatusOr<File> OpenFile(std::string_view digest) const;
-  // Reads the whole file. If it is damaged, removes it.
-  bool HasIntact(const std::string& digest) const;
+  // Reads the whole file. NOT_FOUND if there is none. DATA_LOSS if it was damaged, and is now removed.
+  absl::Status Verify(const std::string& digest) const;
+  // Changes when the file is written, cut short, replaced or removed, and costs no reading.
+  std::string Stamp(const std::string& digest) const;
   // What arrives belongs to `generation`, and is cleaned up with it.
   absl::StatusOr<Download> Resume(uint64_t generation, const pb::FileRef& file) const;
 
-  // For small files, such as manifests.
+  // For small files, such as manifests. Fails as Verify does.
   absl::StatusOr<std::string> ReadIntact(const std::string& digest) const;
   absl::Status Write(std::string_view content) const;
 

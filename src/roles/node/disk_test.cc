@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "base/cgroup.h"
 #include "roles/node/data_directory.h"
 #include "roles/node/disk_cache.h"
 #include "roles/node/memory.h"
@@ -24,7 +25,7 @@ class DiskCacheTest : public ScratchTest {
     ASSERT_TRUE(cache_.Link(generation, "file", Sha256Of(content)).ok());
     if (served) cache_.MarkServed(generation);
   }
-  bool Has(std::string_view content) { return cache_.HasIntact(Sha256Of(content)); }
+  bool Has(std::string_view content) { return cache_.Verify(Sha256Of(content)).ok(); }
 
   DiskCache cache_{scratch_};
 };
@@ -97,6 +98,34 @@ TEST_F(MemoryTest, ReadsTheOlderHierarchyAsAContainerSeesIt) {
   Put("proc/self/cgroup", "5:cpu:/docker/x\n4:memory:/docker/x\n");
   Put("sys/fs/cgroup/memory/memory.limit_in_bytes", "2000000\n");
   EXPECT_EQ(SystemMemoryLimit(scratch_), 2'000'000);
+}
+
+TEST_F(MemoryTest, ATowerIsChargedItsPeak) {
+  pb::Manifest manifest;
+  manifest.add_tower_files()->set_bytes(100);
+  manifest.set_tower_load_bytes(210);
+  manifest.mutable_index()->mutable_routing()->set_bytes(7);
+  EXPECT_EQ(MemoryToLoad(manifest, std::nullopt), 217);
+}
+
+using CpuQuotaTest = ScratchTest;
+
+TEST_F(CpuQuotaTest, TheTightestOnTheWayUpCounts) {
+  Put("proc/self/cgroup", "0::/pod/container\n");
+  Put("sys/fs/cgroup/pod/container/cpu.max", "max 100000\n");
+  EXPECT_EQ(CpuQuota(scratch_).cores, 0);
+  Put("sys/fs/cgroup/pod/cpu.max", "150000 100000\n");
+  Put("sys/fs/cgroup/cpu.max", "800000 100000\n");
+  EXPECT_EQ(CpuQuota(scratch_).cores, 1.5);
+}
+
+TEST_F(CpuQuotaTest, ReadsTheOlderHierarchyAsAContainerSeesIt) {
+  Put("proc/self/cgroup", "5:cpuset:/other\n4:cpu,cpuacct:/docker/x\n");
+  Put("sys/fs/cgroup/cpu/cpu.cfs_period_us", "100000\n");
+  Put("sys/fs/cgroup/cpu/cpu.cfs_quota_us", "-1\n");
+  EXPECT_EQ(CpuQuota(scratch_).cores, 0);
+  Put("sys/fs/cgroup/cpu/cpu.cfs_quota_us", "50000\n");
+  EXPECT_EQ(CpuQuota(scratch_).cores, 0.5);
 }
 
 TEST_F(MemoryTest, ARefusalGivesTheSizes) {

@@ -26,9 +26,17 @@ uint64_t TotalBytes(const std::vector<pb::FileRef>& files) {
 
 }  // namespace
 
-absl::Status Fetch::Begin() {
+absl::Status Fetch::Begin(bool was_there) {
+  was_there_ = was_there;
   const absl::StatusOr<std::string> json = sources_.cache.ReadIntact(key_.manifest);
+  NoteIfDamaged("the manifest", json.status());
   return json.ok() ? ReadManifest(*json) : absl::OkStatus();
+}
+
+std::vector<std::string> Fetch::Digests() const {
+  std::vector<std::string> digests = {key_.manifest};
+  for (const pb::FileRef& file : files_) digests.push_back(file.sha256());
+  return digests;
 }
 
 absl::Status Fetch::Continue(const pb::FetchOrder& order, const std::stop_token& stop) {
@@ -54,6 +62,13 @@ absl::StatusOr<LocalGeneration> Fetch::Finish() const {
   return local;
 }
 
+void Fetch::NoteIfDamaged(std::string_view name, const absl::Status& verified) const {
+  if (verified.ok() || (absl::IsNotFound(verified) && !was_there_)) return;
+  sources_.node.metrics.damaged_files.Increment();
+  sources_.node.status.NoteDamage(absl::StrFormat("%s of generation %d was %s on this node's disk", name,
+                                                  key_.id, absl::IsNotFound(verified) ? "lost" : "damaged"));
+}
+
 absl::Status Fetch::ReadManifest(std::string_view json) {
   ASSIGN_OR_RETURN(pb::Manifest manifest, ParseManifest(json, key_.manifest));
   if (shard_ && std::cmp_greater_equal(*shard_, manifest.index().shards_size())) {
@@ -62,7 +77,9 @@ absl::Status Fetch::ReadManifest(std::string_view json) {
   RETURN_IF_ERROR(sources_.cache.Link(key_.id, "manifest.json", key_.manifest).status());
   files_ = shard_ ? std::vector{manifest.index().shards(static_cast<int>(*shard_))} : GatewayFiles(manifest);
   for (const pb::FileRef& file : files_) {
-    if (sources_.cache.HasIntact(file.sha256())) {
+    const absl::Status verified = sources_.cache.Verify(file.sha256());
+    NoteIfDamaged(file.name(), verified);
+    if (verified.ok()) {
       RETURN_IF_ERROR(sources_.cache.Hold(key_.id, file.sha256()));
     } else {
       missing_.push_back(file);
@@ -135,11 +152,16 @@ absl::Status Fetch::Stream(const pb::FetchOrder& order, const std::string& diges
   };
   if (from_store) return node.catalog.store().Read(StoreKey(digest), offset, take);
 
-  pb::CopyFileRequest request;
-  request.set_cluster_id(node.view.Read().cluster_id);
-  request.set_sha256(digest);
+  pb::CopyFileRequest request = RequestFor(digest);
   request.set_offset(offset);
   return CopyFromPeer(order.peer_address(), sources_.peer_tls, std::move(request), stop, take);
+}
+
+pb::CopyFileRequest Fetch::RequestFor(const std::string& digest) const {
+  pb::CopyFileRequest request;
+  request.set_cluster_id(sources_.node.view.Read().cluster_id);
+  request.set_sha256(digest);
+  return request;
 }
 
 bool Fetch::AwaitTurn(bool from_store, size_t bytes, const std::stop_token& stop) {
@@ -162,6 +184,8 @@ absl::Status Fetch::Blame(const pb::FetchOrder& order, std::string_view name, co
     LOG(WARNING) << "cannot copy " << name << " from " << order.peer_address()
                  << ", so asking for another source: " << failure.message();
     failed_peers_.push_back(order.peer_address());
+    if (absl::IsDataLoss(failure))
+      ReportDamageToPeer(order.peer_address(), sources_.peer_tls, RequestFor(digest));
     return absl::OkStatus();
   }
   const bool damaged = absl::IsDataLoss(failure) || absl::IsNotFound(failure);

@@ -29,11 +29,15 @@ class Fetch {
   Fetch(const Sources& sources, GenerationKey key, std::optional<uint32_t> shard)
       : sources_(sources), key_(std::move(key)), shard_(shard) {}
 
-  // Verifies what is on the disk already. Call first.
-  absl::Status Begin();
+  // Verifies what is on the disk already, and reports damage. Call first. If every file `was_there`, one
+  // that is missing counts as damage too.
+  absl::Status Begin(bool was_there = false);
   bool complete() const { return manifest_ && missing_.empty(); }
   // From then on, the generation holds all of its files that are on the disk.
   bool has_manifest() const { return manifest_.has_value(); }
+  uint64_t items() const { return manifest_ ? manifest_->index().items() : 0; }
+  // Of the manifest and of this node's files.
+  std::vector<std::string> Digests() const;
   const std::vector<std::string>& failed_peers() const { return failed_peers_; }
 
   // Fetches the manifest or the next file. OK need not mean that it has arrived: the order may have
@@ -44,12 +48,14 @@ class Fetch {
   absl::StatusOr<LocalGeneration> Finish() const;
 
  private:
+  void NoteIfDamaged(std::string_view name, const absl::Status& verified) const;
   absl::Status ReadManifest(std::string_view json);
   absl::Status FetchManifest(const pb::FetchOrder& order, const std::stop_token& stop);
   absl::Status FetchFile(const pb::FetchOrder& order, const std::stop_token& stop);
   absl::Status OpenNextDownload();
   absl::Status Stream(const pb::FetchOrder& order, const std::string& digest, uint64_t offset,
                       const std::stop_token& stop, Store::Sink sink);
+  pb::CopyFileRequest RequestFor(const std::string& digest) const;
   // Keeps to the order's rate. False if the order has been withdrawn.
   bool AwaitTurn(bool from_store, size_t bytes, const std::stop_token& stop);
   absl::Status Blame(const pb::FetchOrder& order, std::string_view name, const std::string& digest,
@@ -68,7 +74,8 @@ class Fetch {
   // asked for and kept between orders: the controller withdraws one from a reader that stands still.
   std::optional<Download> download_;
   std::vector<std::string> failed_peers_;
-  Instant turn_;              // when the bytes read from the store so far are paid for
+  Instant turn_;  // when the bytes read from the store so far are paid for
+  bool was_there_ = false;
   bool interrupted_ = false;  // the last stream was stopped from this end
 };
 

@@ -38,7 +38,9 @@ class FetchTest : public ScratchTest {
     node_.emplace(NodeOptions(), pb::Member(), "", *store_, registry_);
     sources_.emplace(*node_, cache_, nullptr);
     peer_status_.mutable_member()->set_cluster_id("ours");
-    peer_ = ServePeers("127.0.0.1:0", {}, peer_cache_, [this] { return peer_status_; }).value();
+    peer_ = ServePeers(
+                "127.0.0.1:0", {}, peer_cache_, [this] { return peer_status_; }, [this] { ++complaints_; })
+                .value();
 
     pb::ClusterConfig config;
     config.set_cluster_id("ours");
@@ -86,6 +88,7 @@ class FetchTest : public ScratchTest {
   DiskCache cache_{scratch_ / "own"};
   DiskCache peer_cache_{scratch_ / "peer"};
   pb::NodeStatus peer_status_;
+  std::atomic<int> complaints_ = 0;
   std::unique_ptr<net::Listener> peer_;
   std::optional<NodeContext> node_;
   std::optional<Fetch::Sources> sources_;
@@ -151,14 +154,16 @@ TEST_F(FetchTest, ReplacesAFileThatWasDamagedOnItsDisk) {
   Put(Path("own/files") / Sha256Of(shard_), Flipped());
   ASSERT_EQ(Begin(), absl::OkStatus());
   EXPECT_FALSE(fetch_->complete());
+  EXPECT_THAT(node_->status.Read().problem(), HasSubstr("shard-0.bin of generation 1 was damaged"));
   ASSERT_EQ(Follow(Order()), absl::OkStatus());
   EXPECT_TRUE(Arrived());
 }
 
-TEST_F(FetchTest, GivesUpAPeerThatSendsBadBytes) {
+TEST_F(FetchTest, GivesUpAPeerThatSendsBadBytesAndTellsIt) {
   Put(Path("peer/files") / Sha256Of(shard_), Flipped());
   ASSERT_EQ(Follow(Order(Peer())), absl::OkStatus());
   EXPECT_THAT(fetch_->failed_peers(), ElementsAre(Peer()));
+  EXPECT_EQ(complaints_, 1);
   ASSERT_EQ(Follow(Order()), absl::OkStatus());
   EXPECT_TRUE(Arrived());
 }

@@ -8,6 +8,7 @@
 #include "base/random_delay.h"
 #include "base/status.h"
 #include "roles/node/memory.h"
+#include "rollout/record/cluster_state.h"
 #include "rollout/record/keys.h"
 
 namespace genpin {
@@ -37,6 +38,8 @@ std::string NewsIn(pb::NodeStatus status) {
   status.clear_requests_per_second();
   status.clear_p99_ms();
   status.clear_live_recall();
+  status.clear_partial_per_second();
+  status.clear_refusals();
   return status.SerializeAsString();
 }
 
@@ -181,7 +184,7 @@ Duration Heartbeat::Interval() const {
   Duration interval = kLeaseInterval;
   if (const Duration renew = node_.view.Read().renew_interval; renew > 0s)
     interval = std::min(interval, renew);
-  const auto fetching = [](const auto& held) { return held.state() == pb::GenerationStatus::FETCHING; };
+  const auto fetching = [](const auto& held) { return StateOnDisk(held) == pb::GenerationStatus::FETCHING; };
   if (absl::c_any_of(node_.status.Read().generations(), fetching))
     interval = std::min(interval, kProgressInterval);
   return interval;

@@ -1,4 +1,5 @@
-// Carries out the residency rules on one low-priority thread: fetch, reserve, load, unload, clean up.
+// A node's half of a rollout. One thread follows what the cluster wants (residency.h), and brings each
+// generation in (local_copy.h) or lets it go.
 #pragma once
 
 #include <cstdint>
@@ -8,9 +9,11 @@
 #include <thread>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
+#include "base/threads.h"
 #include "roles/node/context.h"
 #include "roles/node/data_directory.h"
-#include "roles/node/fetch.h"
+#include "roles/node/local_copy.h"
 
 namespace genpin {
 
@@ -19,54 +22,34 @@ class Keeper {
   Keeper(Fetch::Sources sources, DataDirectory& directory, Loader loader);
 
  private:
-  // A generation that is wanted and not yet resident.
-  struct Job {
-    GenerationKey key;
-    pb::GenerationStatus::State state = pb::GenerationStatus::PENDING;
-    std::optional<Fetch> fetch;  // the present attempt
-    bool made_room = false;
-    uint64_t memory = 0;  // known once it has been fetched
-    std::string problem;
-    Duration backoff{};
-    Instant retry_at;
-  };
-
-  struct Loaded {
+  // Unloaded, and still held by requests in flight.
+  struct Leaving {
     std::shared_ptr<const Resident> generation;
-    uint64_t memory = 0;
-    Instant unloaded;
+    Instant since;
   };
 
-  void Run(const std::stop_token& stop);
   // Does one thing, and returns how long there is nothing more to do.
   Duration Step(const std::stop_token& stop);
   void FollowPlacement(const ClusterView::Snapshot& heard);
   void FollowRollout(const ClusterView::Snapshot& heard);
-  std::vector<uint64_t> ResidentIds() const;
-  std::vector<uint64_t> Postponed() const;
-
-  absl::Status Advance(Job& job, const std::stop_token& stop);
-  absl::Status Load(Job& job);
-  absl::Status Reserve(const Job& job) const;
-  void Fail(Job& job, const absl::Status& failure);
-  void Report(Job& job, pb::GenerationStatus::State state);
-
-  void Unload(uint64_t id);
+  ResidencyStep NextStep(const ClusterView::Snapshot& heard) const;
+  Duration UnloadSoon(uint64_t id);
+  void Drop(uint64_t id);
   // Frees what no request holds any more. Returns whether the rest is worth waiting for.
-  bool FreeUnloaded();
-  void CleanDisk(uint64_t before, size_t served_kept = DiskCache::kKeptForRollback) const;
+  bool FreeLeaving();
+  void Work(bool urgent, absl::FunctionRef<void()> work);
+  bool Unfinished() const;
+  void CleanDisk(uint64_t before, size_t served_kept) const;
 
-  const Fetch::Sources sources_;
   NodeContext& node_;
   DataDirectory& directory_;
-  const Loader loader_;
-  const uint64_t memory_limit_;
+  const LocalCopy::Means means_;
 
   std::optional<uint32_t> shard_;
-  std::map<uint64_t, Job> jobs_;
-  std::map<uint64_t, Loaded> resident_;
+  std::map<uint64_t, LocalCopy> copies_;  // wanted or resident, by generation
   std::optional<Instant> unload_at_;
-  std::vector<Loaded> unloaded_;  // still held by requests in flight
+  std::vector<Leaving> leaving_;
+  SpareCpu spare_cpu_;
   std::jthread thread_;
 };
 

@@ -2,9 +2,11 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "absl/status/status.h"
 #include "base/file.h"
+#include "genpin/internal/manifest.pb.h"
 
 namespace genpin {
 
@@ -12,10 +14,15 @@ namespace genpin {
 // `root` stands for "/".
 uint64_t SystemMemoryLimit(const Path& root = "/");
 
+// The most that a shard, or else a gateway's part of a generation, takes while it loads.
+uint64_t MemoryToLoad(const pb::Manifest& manifest, std::optional<uint32_t> shard);
+
 // This process's memory that the kernel cannot take back by dropping cached files.
 uint64_t AnonymousMemory();
 
 // RESOURCE_EXHAUSTED, with the sizes, unless `needed` fits beside `used` with room for requests.
 absl::Status CheckFits(uint64_t needed, uint64_t used, uint64_t limit);
+// The same, beside what this process uses.
+absl::Status CheckFitsNow(uint64_t needed, uint64_t limit);
 
 }  // namespace genpin

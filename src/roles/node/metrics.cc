@@ -30,6 +30,8 @@ NodeMetrics::NodeMetrics(prometheus::Registry& registry, bool gateway)
       bytes_from_store(Fetched(registry, "store")),
       bytes_from_peers(Fetched(registry, "peer")),
       loads(Loads(registry, "ready")),
-      load_failures(Loads(registry, "failed")) {}
+      load_failures(Loads(registry, "failed")),
+      damaged_files(Counter(registry, "genpin_damaged_files_total",
+                            "Files on this node's disk that were found damaged or lost")) {}
 
 }  // namespace genpin

@@ -20,6 +20,7 @@ struct NodeMetrics {
   prometheus::Counter& bytes_from_peers;
   prometheus::Counter& loads;
   prometheus::Counter& load_failures;
+  prometheus::Counter& damaged_files;
 };
 
 }  // namespace genpin

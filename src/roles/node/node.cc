@@ -62,8 +62,13 @@ absl::StatusOr<std::unique_ptr<Node>> Node::Start(const NodeOptions& options, Lo
                                                  parts->directory.cluster_id(), *parts->store, metrics);
   NodeContext& node = *parts->context;
 
-  ASSIGN_OR_RETURN(parts->peer_server, ServePeers(options.peer_listen, options.security, parts->cache,
-                                                  [&node] { return node.status.Read(); }));
+  ASSIGN_OR_RETURN(parts->peer_server, ServePeers(
+                                           options.peer_listen, options.security, parts->cache,
+                                           [&node] { return node.status.Read(); },
+                                           [&node] {
+                                             ++node.complaints;
+                                             node.wakeups.keeper.Notify();
+                                           }));
   peer_address.port = parts->peer_server->port();
   node.status.SetPeerAddress(peer_address.ToString());
 

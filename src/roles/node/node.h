@@ -42,7 +42,8 @@ struct LocalGeneration {
   Path shard_file;  // replicas
 };
 
-// Loads and warms a generation, and checks its known answers. Called on a low-priority thread.
+// Loads and warms a generation, and checks its known answers. Called off the request threads.
+// After DATA_LOSS the node verifies its files again, and fetches those that are damaged.
 using Loader = std::function<absl::StatusOr<std::unique_ptr<Resident>>(const LocalGeneration&)>;
 
 // What a gateway may answer from: the floor, taken under a permit.

@@ -1,5 +1,6 @@
 #include "roles/node/own_status.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "absl/log/log.h"
@@ -9,6 +10,9 @@
 
 namespace genpin {
 namespace {
+
+// A repair may be over before anyone has looked.
+constexpr std::chrono::seconds kDamageShown{15};
 
 // States that the node leaves by itself, and mostly before it is worth telling anyone.
 bool IsPassing(pb::GenerationStatus::State state) {
@@ -22,6 +26,10 @@ OwnStatus::OwnStatus(pb::Member member, const ClusterView& view, Wakeup& heartbe
     : view_(view), heartbeat_(heartbeat), incarnation_(member.incarnation()) {
   *status_.mutable_member() = std::move(member);
   status_.set_cores(CoreCount());
+  pb::CpuShare& share = *status_.mutable_cpu();
+  for (const uint32_t cpu : AllowedCpus()) share.add_cpus(cpu);
+  share.set_limit(std::min<double>(CoreLimit().cores, status_.cores()));
+  share.set_cgroup(CoreLimit().cgroup);
 }
 
 pb::NodeStatus OwnStatus::Read() const {
@@ -36,6 +44,7 @@ pb::NodeStatus OwnStatus::Read() const {
     *status.add_generations() = generation;
     if (generation.state() == pb::GenerationStatus::READY) status.mutable_member()->add_ready(id);
   }
+  if (BootClock::now() < damage_shown_until_) status.set_problem(damage_);
   for (const std::string& problem : problems_) {
     if (!problem.empty())
       absl::StrAppend(status.mutable_problem(), status.problem().empty() ? "" : "; ", problem);
@@ -88,6 +97,18 @@ void OwnStatus::SetProblem(Concern concern, const absl::Status& problem) {
   if (before.empty() == problem.ok()) return;
   LOG_IF(WARNING, !problem.ok()) << problem.message();
   LOG_IF(INFO, problem.ok()) << "no longer so: " << before;
+  heartbeat_.Notify();
+}
+
+void OwnStatus::NoteDamage(std::string_view what) {
+  const std::string text =
+      ValidUtf8(absl::StrCat(what, ", and is fetched again; if this repeats, check the disk"));
+  LOG(WARNING) << text;
+  {
+    const std::scoped_lock lock(mutex_);
+    damage_ = text;
+    damage_shown_until_ = BootClock::now() + kDamageShown;
+  }
   heartbeat_.Notify();
 }
 

@@ -34,6 +34,8 @@ class OwnStatus {
   void SetTrial(pb::TrialReport report);
   // OK clears the problem. Logs when one begins and when it ends.
   void SetProblem(Concern concern, const absl::Status& problem);
+  // A file on the disk has turned out damaged or missing. It shows as a problem for a while.
+  void NoteDamage(std::string_view what);
 
   void SetGeneration(const pb::GenerationStatus& generation);
   void SetProgress(uint64_t id, uint64_t bytes_done, uint64_t bytes_total);
@@ -48,6 +50,8 @@ class OwnStatus {
   pb::NodeStatus status_;
   std::map<uint64_t, pb::GenerationStatus> generations_;
   std::array<std::string, 3> problems_;
+  std::string damage_;
+  Instant damage_shown_until_ = Instant::min();
 };
 
 }  // namespace genpin

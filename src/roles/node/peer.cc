@@ -3,11 +3,9 @@
 #include <algorithm>
 #include <chrono>
 #include <optional>
-#include <thread>
 #include <utility>
 
 #include "base/status.h"
-#include "base/threads.h"
 #include "io/grpc/client_connection.h"
 #include "io/grpc/protocol.h"
 #include "io/grpc/server.h"
@@ -41,8 +39,8 @@ class ProbeCall final : public rpc::ServerCall {
 
 class CopyCall final : public rpc::ServerCall {
  public:
-  CopyCall(const DiskCache& cache, std::string cluster_id)
-      : cache_(cache), cluster_id_(std::move(cluster_id)) {}
+  CopyCall(const DiskCache& cache, std::string cluster_id, std::function<void()> suspect)
+      : cache_(cache), cluster_id_(std::move(cluster_id)), suspect_(std::move(suspect)) {}
 
   void OnMessage(std::string_view message) override { opened_ = Open(message); }
   void OnInputEnd() override { asked_ = true; }
@@ -66,6 +64,10 @@ class CopyCall final : public rpc::ServerCall {
     if (request.cluster_id() != cluster_id_) {
       return absl::FailedPreconditionError("this node belongs to another cluster");
     }
+    if (request.damaged()) {
+      suspect_();
+      return absl::OkStatus();
+    }
     ASSIGN_OR_RETURN(file_, cache_.OpenFile(request.sha256()));
     ASSIGN_OR_RETURN(const uint64_t size, file_->Size());
     offset_ = std::min(request.offset(), size);
@@ -75,6 +77,7 @@ class CopyCall final : public rpc::ServerCall {
 
   const DiskCache& cache_;
   const std::string cluster_id_;
+  const std::function<void()> suspect_;
   bool asked_ = false;
   absl::Status opened_ = absl::InvalidArgumentError("the call has no request");
   std::optional<File> file_;
@@ -115,19 +118,14 @@ class CopyReader final : public rpc::ClientCall {
 
 absl::StatusOr<std::unique_ptr<net::Listener>> ServePeers(const std::string& listen, const Security& security,
                                                           const DiskCache& cache,
-                                                          const std::function<pb::NodeStatus()>& status) {
+                                                          const std::function<pb::NodeStatus()>& status,
+                                                          const std::function<void()>& suspect) {
   rpc::Methods methods;
   methods[kProbeMethod] = [status] { return std::make_shared<ProbeCall>(status); };
-  methods[kCopyFileMethod] = [status, &cache] {
-    return std::make_shared<CopyCall>(cache, status().member().cluster_id());
+  methods[kCopyFileMethod] = [status, suspect, &cache] {
+    return std::make_shared<CopyCall>(cache, status().member().cluster_id(), suspect);
   };
-  absl::StatusOr<std::unique_ptr<net::Listener>> listener;
-  // The listener's thread inherits the priority of the one that starts it.
-  std::jthread([&] {
-    LowerThreadPriority();
-    listener = rpc::Serve(listen, security, 1, std::move(methods), Audience::kMembers);
-  }).join();
-  return listener;
+  return rpc::Serve(listen, security, 1, std::move(methods), Audience::kMembers);
 }
 
 absl::Status CopyFromPeer(const std::string& address, const TlsContext& tls, pb::CopyFileRequest request,
@@ -146,6 +144,13 @@ absl::Status CopyFromPeer(const std::string& address, const TlsContext& tls, pb:
     if (!call->outcome()->ok() || call->bytes() == 0) return *call->outcome();
     request.set_offset(request.offset() + call->bytes());
   }
+}
+
+void ReportDamageToPeer(const std::string& address, const TlsContext& tls, pb::CopyFileRequest request) {
+  request.set_damaged(true);
+  CopyFromPeer(address, tls, std::move(request), {}, [](std::string_view) {
+    return absl::CancelledError();
+  }).IgnoreError();
 }
 
 }  // namespace genpin

@@ -37,8 +37,9 @@ struct ResidencyStep {
 };
 
 // `postponed` are generations that cannot be loaded just now. They do not hold up the other one,
-// so a broken floor can be replaced by publishing again.
+// so a broken floor can be replaced by publishing again. A node that lacks the floor keeps the generation
+// that it served last, unless it is `short_of_memory` for the one that it tried to load.
 ResidencyStep NextResidencyStep(const RolloutIds& ids, std::span<const uint64_t> resident,
-                                std::span<const uint64_t> postponed = {});
+                                std::span<const uint64_t> postponed = {}, bool short_of_memory = false);
 
 }  // namespace genpin

@@ -39,6 +39,16 @@ TEST(Residency, TheFloorDisplacesTheStagedGeneration) {
   EXPECT_EQ(Next({.floor = 6, .predecessor = 5, .staged = 7}, {5, 7}), (ResidencyStep{kUnload, 7}));
 }
 
+TEST(Residency, ANodeThatLacksTheFloorKeepsWhatItServedUntilItNeedsTheRoom) {
+  RolloutIds ids{.floor = 6, .predecessor = 5, .acknowledged = 6};
+  EXPECT_EQ(Next(ids, {5}, {6}), ResidencyStep{});
+  EXPECT_EQ(Next(ids, {5}), (ResidencyStep{kLoad, 6}));
+  EXPECT_EQ(NextResidencyStep(ids, {{5}}, {{6}}, /*short_of_memory=*/true), (ResidencyStep{kUnload, 5}));
+  ids = {.floor = 7, .predecessor = 6, .staged = 8, .acknowledged = 7};
+  EXPECT_EQ(Next(ids, {5}, {7}), (ResidencyStep{kLoad, 8}));
+  EXPECT_EQ(Next(ids, {5, 8}), (ResidencyStep{kUnload, 5}));
+}
+
 TEST(Residency, ARestoredRecordLowersNothing) {
   RolloutIds ids;
   ids.HearRecord(5, 6, 5);

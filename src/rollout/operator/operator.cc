@@ -291,7 +291,7 @@ absl::StatusOr<uint64_t> Operator::AcceptCost() {
   RETURN_IF_ERROR(Update([&](pb::Record& record) {
                     if (id == 0) id = record.staged().id();
                     if (id == 0) return NothingStagedError();
-                    if (record.staged().id() == id) record.set_cost_accepted(true);
+                    if (record.staged().id() == id) AcceptStaged(record);
                     return absl::OkStatus();
                   }).status());
   return id;

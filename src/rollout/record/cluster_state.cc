@@ -24,7 +24,8 @@ absl::Status NoRecordError() {
 }
 
 std::vector<std::string> ClusterState::Keys() {
-  return {keys::kRecord, keys::kLeader, keys::kWaitingFor, keys::kStatuses, keys::kPlans};
+  return {keys::kRecord, keys::kLeader,          keys::kWaitingFor, keys::kWaitReason,
+          keys::kPeaks,  keys::kRollbackTargets, keys::kStatuses,   keys::kPlans};
 }
 
 void ClusterState::Apply(const Etcd::Entry& entry) {
@@ -40,6 +41,12 @@ void ClusterState::Apply(const Etcd::Entry& entry) {
     leader.resize(std::min(leader.size(), leader.rfind('#')));
   } else if (key == keys::kWaitingFor) {
     waiting_for = entry.value.value_or("");
+  } else if (key == keys::kWaitReason) {
+    if (!pb::WaitReason_Parse(entry.value.value_or(""), &wait_reason)) wait_reason = pb::WAIT_NOTHING;
+  } else if (key == keys::kPeaks) {
+    if (!peaks.ParseFromString(entry.value.value_or(""))) peaks.Clear();
+  } else if (key == keys::kRollbackTargets) {
+    if (!rollback_targets.ParseFromString(entry.value.value_or(""))) rollback_targets.Clear();
   }
 }
 
@@ -63,6 +70,10 @@ bool IsReady(const pb::NodeStatus& node, const pb::GenerationRef& generation) {
   return held != nullptr && held->state() == pb::GenerationStatus::READY;
 }
 
+pb::GenerationStatus::State StateOnDisk(const pb::GenerationStatus& held) {
+  return held.has_repair() ? held.repair() : held.state();
+}
+
 std::vector<Group> GroupsOf(const LiveNodes& nodes, const pb::ClusterConfig& config) {
   std::vector<Group> groups(config.shards() + 1);
   for (const auto& [name, node] : nodes) {
@@ -76,6 +87,12 @@ std::vector<Group> GroupsOf(const LiveNodes& nodes, const pb::ClusterConfig& con
   }
   return groups;
 }
+
+std::span<const Group> ShardGroups(const std::vector<Group>& groups) {
+  return std::span(groups).first(groups.size() - 1);
+}
+
+const Group& Gateways(const std::vector<Group>& groups) { return groups.back(); }
 
 size_t CountReady(const Group& group, const pb::GenerationRef& generation) {
   return std::ranges::count_if(group, [&](const pb::NodeStatus* node) { return IsReady(*node, generation); });

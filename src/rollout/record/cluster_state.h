@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -28,6 +29,9 @@ struct ClusterState {
   absl::StatusOr<pb::Record> record = NoRecordError();
   std::string leader;  // a controller's name; empty if none leads
   std::string waiting_for;
+  pb::WaitReason wait_reason = pb::WAIT_NOTHING;
+  pb::TrafficPeaks peaks;
+  pb::GenerationIds rollback_targets;
   LiveNodes nodes;
   Plans plans;
 };
@@ -38,12 +42,17 @@ bool IsGateway(const pb::NodeStatus& node);
 // Null if the node neither holds nor wants the generation.
 const pb::GenerationStatus* FindGeneration(const pb::NodeStatus& node, const pb::GenerationRef& generation);
 bool IsReady(const pb::NodeStatus& node, const pb::GenerationRef& generation);
+// What matters for fetching and copying, which a repair sets back.
+pb::GenerationStatus::State StateOnDisk(const pb::GenerationStatus& held);
 
 // Nodes that need the same files and can stand in for each other: a shard's replicas, or the gateways.
 using Group = std::vector<const pb::NodeStatus*>;
 
 // One group for each shard, and last the gateways. Leaves out nodes that are draining or have no shard.
 std::vector<Group> GroupsOf(const LiveNodes& nodes, const pb::ClusterConfig& config);
+std::span<const Group> ShardGroups(const std::vector<Group>& groups);
+const Group& Gateways(const std::vector<Group>& groups);
+// A shard's ready copies, or the ready gateways.
 size_t CountReady(const Group& group, const pb::GenerationRef& generation);
 
 }  // namespace genpin

@@ -13,8 +13,14 @@ namespace genpin::keys {
 inline constexpr char kRecord[] = "/genpin/default/record";
 // The leading controller, as the text NAME#NONCE, under its lease. Everyone may watch it.
 inline constexpr char kLeader[] = "/genpin/default/leader";
-// What the rollout waits for, as text, written by the leader.
+// What the rollout waits for, as text for people and as the name of a WaitReason. The leader writes both at
+// once.
 inline constexpr char kWaitingFor[] = "/genpin/default/waiting_for";
+inline constexpr char kWaitReason[] = "/genpin/default/wait_reason";
+// The TrafficPeaks, written by the leader.
+inline constexpr char kPeaks[] = "/genpin/default/peaks";
+// The GenerationIds of RollbackTargets, written by the leader before each clean-up of the store.
+inline constexpr char kRollbackTargets[] = "/genpin/default/rollback_targets";
 // Each node's NodeStatus, under its lease. A gateway's heartbeat writes it. Only controllers watch.
 inline constexpr char kStatuses[] = "/genpin/default/status/";
 // Each replica's Member, under its lease, written with its status when it differs. Gateways watch.

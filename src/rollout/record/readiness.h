@@ -1,6 +1,7 @@
+// How many nodes a cutover needs, and who is missing.
 #pragma once
 
-#include <cstdint>
+#include <cstddef>
 #include <string>
 #include <vector>
 
@@ -8,17 +9,20 @@
 
 namespace genpin {
 
-// Ends the reason for a wait whose cause may lie with the controller's own network.
-inline constexpr char kUnanswered[] = ": no answer to a probe";
+// For each group, how many of its nodes must be ready. It is never less than one.
+using Quorum = std::vector<size_t>;
 
-// How many live nodes of each group must be ready. It is never less than one.
-enum class Quorum : uint8_t { kOne, kHalf, kAll };
+Quorum OneOfEach(const std::vector<Group>& groups);
+Quorum Everyone(const std::vector<Group>& groups);
+// Two copies of each shard that has two or more of `serving`, so that one more death still costs no answer.
+Quorum KeepingSpares(const std::vector<Group>& groups, const pb::GenerationRef& serving);
+// What a cutover needs once it stops waiting for everyone: those spares, half of each group, and every
+// gateway that serves now and is still on its way to the staged generation.
+Quorum WithoutStragglers(const std::vector<Group>& groups, const pb::Record& record);
 
 // Who is not ready on `generation`, and the first problem that one of them reports, in words that
 // complete "waiting for ...". Empty if every group has its quorum.
-std::string Lacking(const std::vector<Group>& groups, const pb::GenerationRef& generation, Quorum quorum);
-
-// Whether `reason` is what Lacking made of the nodes' statuses.
-bool IsLacking(std::string_view reason);
+std::string Lacking(const std::vector<Group>& groups, const pb::GenerationRef& generation,
+                    const Quorum& quorum);
 
 }  // namespace genpin

@@ -2,29 +2,23 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 #include <ranges>
 #include <span>
 
 #include "absl/log/check.h"
 #include "absl/strings/ascii.h"
 #include "absl/strings/str_cat.h"
-#include "absl/strings/str_format.h"
-#include "absl/time/time.h"
+#include "absl/time/clock.h"
 #include "google/protobuf/json/json.h"
 #include "rollout/record/readiness.h"
+#include "rollout/record/traffic.h"
 
 namespace genpin {
 namespace {
 
-constexpr int kShardsInARow = 8;
-constexpr int kMostProblemsShown = 10;
-
 void SetId(google::protobuf::Value& value, uint64_t id) {
   id == 0 ? value.set_null_value(google::protobuf::NULL_VALUE) : value.set_number_value(id);
-}
-
-std::string IdText(const google::protobuf::Value& id) {
-  return id.has_number_value() ? absl::StrCat(static_cast<uint64_t>(id.number_value())) : "none";
 }
 
 pb::ClusterStatus::Node ViewOf(const pb::NodeStatus& node) {
@@ -78,15 +72,48 @@ void AddNodes(const ClusterState& state, pb::ClusterStatus& status) {
   }
 }
 
-void AddTraffic(const LiveNodes& nodes, pb::ClusterStatus& status) {
-  for (const auto& [name, node] : nodes) {
+void AddRefusals(const pb::NodeStatus& gateway, pb::ClusterStatus& status) {
+  for (const pb::Refusals& more : gateway.refusals()) {
+    status.set_refused_per_second(status.refused_per_second() + more.per_second());
+    const auto known = std::ranges::find(*status.mutable_refusals(), more.code(), &pb::Refusals::code);
+    if (known == status.mutable_refusals()->end()) {
+      *status.add_refusals() = more;
+    } else {
+      known->set_per_second(known->per_second() + more.per_second());
+    }
+  }
+}
+
+void AddTraffic(const ClusterState& state, pb::ClusterStatus& status) {
+  for (const auto& [name, node] : state.nodes) {
     if (!IsGateway(node)) continue;
     status.set_requests_per_second(status.requests_per_second() + node.requests_per_second());
+    status.set_partial_per_second(status.partial_per_second() + node.partial_per_second());
     status.set_p99_ms(std::max(status.p99_ms(), node.p99_ms()));
     if (node.has_live_recall() && (!status.has_live_recall() || node.live_recall() < status.live_recall())) {
       status.set_live_recall(node.live_recall());
     }
+    AddRefusals(node, status);
+    if (node.answers_under_floor() > 0) {
+      status.add_problems(absl::StrCat(name, ": ", node.answers_under_floor(),
+                                       " audited answers were under the recall floor; see its log"));
+    }
   }
+  std::ranges::sort(*status.mutable_refusals(), std::greater(), &pb::Refusals::per_second);
+  status.set_peak_requests_per_second(PeakOf(state.peaks, absl::Now()).requests_per_second());
+  if (status.refused_per_second() > 0 && status.requests_per_second() == 0) {
+    status.add_problems(absl::StrCat("every request is refused: ", status.refusals(0).example()));
+  }
+}
+
+// 0 until some node has the manifest.
+double ItemsIn(const LiveNodes& nodes, const pb::GenerationRef& generation) {
+  uint64_t items = 0;
+  for (const auto& [name, node] : nodes) {
+    if (const pb::GenerationStatus* held = FindGeneration(node, generation))
+      items = std::max(items, held->items());
+  }
+  return static_cast<double>(items);
 }
 
 // A node learns its size only when its turn comes, and until then counts as the mean of its like.
@@ -109,26 +136,26 @@ void AddBytes(std::span<const Group> alike, const pb::GenerationRef& generation,
 pb::ClusterStatus::Rollout RolloutOf(const std::vector<Group>& groups, const pb::GenerationRef& generation) {
   pb::ClusterStatus::Rollout rollout;
   rollout.set_generation(generation.id());
-  rollout.set_gateways_live(groups.back().size());
-  rollout.set_gateways_ready(CountReady(groups.back(), generation));
-  for (const Group& shard : groups | std::views::take(groups.size() - 1)) {
+  rollout.set_gateways_live(Gateways(groups).size());
+  rollout.set_gateways_ready(CountReady(Gateways(groups), generation));
+  for (const Group& shard : ShardGroups(groups)) {
     const size_t ready = CountReady(shard, generation);
     rollout.set_shards_ready(rollout.shards_ready() + (ready > 0 ? 1 : 0));
     rollout.set_replicas_ready(rollout.replicas_ready() + ready);
     rollout.set_replicas_live(rollout.replicas_live() + shard.size());
   }
-  AddBytes(std::span(groups).first(groups.size() - 1), generation, rollout);
-  AddBytes(std::span(groups).last(1), generation, rollout);
+  AddBytes(ShardGroups(groups), generation, rollout);
+  AddBytes({&Gateways(groups), 1}, generation, rollout);
   return rollout;
 }
 
 std::string WaitingFor(const ClusterState& state, const std::vector<Group>& groups) {
   if (!state.record.ok()) return std::string(state.record.status().message());
   if (state.leader.empty()) return "a controller: none is running";
-  if (!IsLacking(state.waiting_for)) return state.waiting_for;
+  if (state.wait_reason != pb::WAIT_NODES) return state.waiting_for;
   // The controller wrote that from older statuses than those that are shown beside it.
   const std::string lacking =
-      state.record->has_staged() ? Lacking(groups, state.record->staged(), Quorum::kAll) : "";
+      state.record->has_staged() ? Lacking(groups, state.record->staged(), Everyone(groups)) : "";
   return lacking.empty() ? "the controller's next step" : lacking;
 }
 
@@ -153,64 +180,6 @@ void AddHistory(const pb::Record& record, pb::ClusterStatus& status) {
   }
 }
 
-char Symbol(const pb::ClusterStatus::Node& node, uint32_t generation) {
-  if (!node.live()) return 'x';
-  const auto held = std::ranges::find(node.generations(), generation, &pb::ClusterStatus::Held::generation);
-  if (held == node.generations().end()) return '.';
-  if (!held->problem().empty()) return '!';
-  return held->state() == "ready" ? '#' : '.';
-}
-
-std::string RolloutText(const pb::ClusterStatus& status) {
-  const pb::ClusterStatus::Rollout& rollout = status.rollout();
-  if (rollout.generation() == 0) {
-    return absl::StrFormat("%d replicas and %d gateways live", rollout.replicas_live(),
-                           rollout.gateways_live());
-  }
-  return absl::StrFormat("%d/%d shards, %d/%d replicas and %d/%d gateways ready", rollout.shards_ready(),
-                         status.shards(), rollout.replicas_ready(), rollout.replicas_live(),
-                         rollout.gateways_ready(), rollout.gateways_live());
-}
-
-std::string GridText(const pb::ClusterStatus& status) {
-  std::vector<std::string> cells(status.shards());
-  size_t width = status.replicas();
-  for (const pb::ClusterStatus::Node& node : status.nodes()) {
-    if (!node.has_shard() || node.shard() >= cells.size()) continue;
-    cells[node.shard()] += Symbol(node, status.rollout().generation());
-    width = std::max(width, cells[node.shard()].size());
-  }
-  std::string text = "\nreplicas by shard (# ready, . not yet, ! problem, x lost)";
-  for (size_t shard = 0; shard < cells.size(); ++shard) {
-    absl::StrAppendFormat(&text, "%s%5d %-*s", shard % kShardsInARow == 0 ? "\n" : "", shard, width,
-                          cells[shard]);
-  }
-  return text + "\n";
-}
-
-std::string HistoryText(const pb::ClusterStatus& status) {
-  std::string text = status.history().empty() ? "" : "\ngenerations\n";
-  for (const pb::ClusterStatus::Generation& shown : status.history()) {
-    const std::string time = absl::FormatTime(
-        "%Y-%m-%d %H:%M:%SZ", absl::FromUnixSeconds(shown.published().seconds()), absl::UTCTimeZone());
-    absl::StrAppendFormat(
-        &text, "%5d %-10s %s  %s%s\n", shown.id(), shown.state(), time, shown.training_run(),
-        shown.rollback_of() == 0 ? "" : absl::StrCat(" (rollback to ", shown.rollback_of(), ")"));
-  }
-  return text;
-}
-
-std::string ProblemsText(const pb::ClusterStatus& status) {
-  std::string text = status.problems().empty() ? "" : "\nproblems\n";
-  for (const std::string& problem : status.problems() | std::views::take(kMostProblemsShown)) {
-    absl::StrAppend(&text, "  ", problem, "\n");
-  }
-  if (status.problems_size() > kMostProblemsShown) {
-    absl::StrAppend(&text, "  and ", status.problems_size() - kMostProblemsShown, " more; see --json\n");
-  }
-  return text;
-}
-
 }  // namespace
 
 pb::ClusterStatus BuildStatus(const ClusterState& state) {
@@ -228,8 +197,15 @@ pb::ClusterStatus BuildStatus(const ClusterState& state) {
   status.set_takedowns_version(record.takedowns());
   *status.mutable_rollout() = RolloutOf(groups, record.has_staged() ? record.staged() : record.floor());
   AddNodes(state, status);
-  AddTraffic(state.nodes, status);
+  AddTraffic(state, status);
+  status.set_items(ItemsIn(state.nodes, record.floor()));
+  status.set_staged_items(ItemsIn(state.nodes, record.staged()));
+  status.set_held(record.has_staged() &&
+                  (state.wait_reason == pb::WAIT_OPERATOR || state.wait_reason == pb::WAIT_COPIES));
   AddHistory(record, status);
+  for (const uint64_t id : state.rollback_targets.ids()) {
+    if (id < record.floor().id()) status.add_rollback_targets(id);
+  }
   return status;
 }
 
@@ -240,24 +216,6 @@ std::string StatusJson(const pb::ClusterStatus& status) {
   std::string json;
   CHECK_OK(google::protobuf::json::MessageToJsonString(status, &json, options));
   return json;
-}
-
-std::string StatusText(const pb::ClusterStatus& status) {
-  std::string text;
-  const auto line = [&](std::string_view label, std::string_view value) {
-    absl::StrAppendFormat(&text, "%-14s%s\n", label, value);
-  };
-  line("serving", IdText(status.serving()));
-  line("acknowledged", IdText(status.acknowledged()));
-  line("staged", IdText(status.staged()));
-  line("waiting for", status.waiting_for().empty() ? "nothing" : status.waiting_for());
-  line("nodes", RolloutText(status));
-  line("traffic",
-       absl::StrFormat(
-           "%.0f requests/s, p99 %.1f ms%s", status.requests_per_second(), status.p99_ms(),
-           status.has_live_recall() ? absl::StrFormat(", live recall %.3f", status.live_recall()) : ""));
-  line("controller", status.controller().empty() ? "none" : status.controller());
-  return absl::StrCat(text, GridText(status), ProblemsText(status), HistoryText(status));
 }
 
 }  // namespace genpin

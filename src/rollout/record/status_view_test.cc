@@ -1,41 +1,62 @@
 #include "rollout/record/status_view.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
-#include "rollout/record/readiness.h"
 #include "testing/sample_cluster.h"
 
 namespace genpin {
 namespace {
 
-class WaitingForTest : public testing::Test {
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class StatusView : public testing::Test, protected SampleCluster {
  protected:
-  WaitingForTest() {
-    cluster_.Fill();
-    *cluster_.record.mutable_staged() = SampleGeneration(1);
-    reason_ = Lacking(GroupsOf(cluster_.nodes, cluster_.record.config()), SampleGeneration(1), Quorum::kOne);
-    cluster_.SetAll(1, pb::GenerationStatus::READY);
+  StatusView() : SampleCluster(3, 1) { Fill(); }
+
+  pb::ClusterStatus Shown(pb::WaitReason reason = pb::WAIT_NOTHING) const {
+    return BuildStatus({.record = record,
+                        .leader = "c",
+                        .waiting_for = "what it wrote",
+                        .wait_reason = reason,
+                        .nodes = nodes});
   }
 
-  std::string Shown() const {
-    return BuildStatus(
-               {.record = cluster_.record, .leader = "c", .waiting_for = reason_, .nodes = cluster_.nodes})
-        .waiting_for();
+  void Refuse(const std::string& gateway, const std::string& code, double per_second) {
+    pb::Refusals& refusals = *nodes[gateway].add_refusals();
+    refusals.set_code(code);
+    refusals.set_per_second(per_second);
+    refusals.set_example("because " + code);
   }
-
-  SampleCluster cluster_{3, 1};
-  std::string reason_;  // from when no node was ready
 };
 
-TEST_F(WaitingForTest, NamesOnlyShardsThatTheCountsLack) {
-  EXPECT_EQ(Shown(), "the controller's next step");
-  cluster_.Set("2a", 1, pb::GenerationStatus::LOADING);
-  EXPECT_EQ(Shown(), "a replica of shard 2 to be ready on generation 1");
+TEST_F(StatusView, NamesOnlyShardsThatTheCountsLack) {
+  *record.mutable_staged() = SampleGeneration(1);
+  SetAll(1, pb::GenerationStatus::READY);
+  EXPECT_EQ(Shown(pb::WAIT_NODES).waiting_for(), "the controller's next step");
+  EXPECT_EQ(Shown(pb::WAIT_PROBE).waiting_for(), "what it wrote");
+  Set("2a", 1, pb::GenerationStatus::LOADING);
+  EXPECT_EQ(Shown(pb::WAIT_NODES).waiting_for(), "a replica of shard 2 to be ready on generation 1");
 }
 
-TEST_F(WaitingForTest, KeepsWhatOnlyAProbeCanShow) {
-  reason_ += kUnanswered;
-  EXPECT_EQ(Shown(), reason_);
+TEST_F(StatusView, AddsUpRefusalsByCauseAndSaysWhenNothingIsAnswered) {
+  Refuse("ga", "UNAVAILABLE", 5);
+  Refuse("ga", "INVALID_ARGUMENT", 4);
+  Refuse("gb", "INVALID_ARGUMENT", 3);
+  EXPECT_EQ(Shown().refused_per_second(), 12);
+  EXPECT_THAT(StatusText(Shown()),
+              HasSubstr("7.0/s INVALID_ARGUMENT: because INVALID_ARGUMENT\nrefused       5.0/s"));
+  EXPECT_THAT(Shown().problems(), ElementsAre("every request is refused: because INVALID_ARGUMENT"));
+  nodes["gb"].set_requests_per_second(100);
+  nodes["gb"].set_partial_per_second(9);
+  EXPECT_THAT(Shown().problems(), ElementsAre());
+  EXPECT_THAT(StatusText(Shown()), HasSubstr("100 requests/s answered (9 partial), 12 refused"));
+}
+
+TEST_F(StatusView, AnAnswerUnderTheFloorIsAProblem) {
+  nodes["gb"].set_answers_under_floor(2);
+  EXPECT_THAT(Shown().problems(),
+              ElementsAre(HasSubstr("gb: 2 audited answers were under the recall floor")));
 }
 
 }  // namespace

@@ -43,9 +43,14 @@ absl::Status Follow(World& world, Operator& cluster, uint64_t id) {
   return status;
 }
 
-absl::StatusOr<uint64_t> Stage(Operator& cluster, Process& process, const pb::Manifest& manifest) {
+absl::StatusOr<uint64_t> Stage(World& world, Operator& cluster, Process& process, pb::Manifest manifest,
+                               Flaw flaw = Flaw::kNone) {
+  manifest.set_training_run(absl::StrCat("flaw ", static_cast<int>(flaw)));
+  manifest.set_tower_cpu_us(1e3 * (flaw == Flaw::kDear ? kDearTowerMs : kUsualTowerMs));
+  if (world.bug != Bug::kNoItemCount) manifest.mutable_index()->set_items(flaw == Flaw::kSmall ? 100 : 1000);
   ASSIGN_OR_RETURN(const Reservation reservation, Reservation::Make(cluster.catalog(), manifest, process));
   ASSIGN_OR_RETURN(const std::string digest, PutSample(cluster.catalog(), manifest));
+  world.flaws[digest] = flaw;
   return cluster.Stage(digest);
 }
 
@@ -54,8 +59,10 @@ absl::StatusOr<uint64_t> Stage(Operator& cluster, Process& process, const pb::Ma
 void StartPublish(World& world, uint32_t shards) {
   const uint64_t tower = world.scheduler.Below(kModels);
   const pb::Manifest manifest = SampleManifest(tower, world.scheduler.Below(kModels), shards);
-  Start(world, "publish", [&world, manifest](Operator& cluster, Process& process) -> absl::Status {
-    ASSIGN_OR_RETURN(const uint64_t id, Stage(cluster, process, manifest));
+  const Flaw flaw =
+      world.scheduler.Chance(world.flaw_chance) ? Flaw(1 + world.scheduler.Below(kFlaws)) : Flaw::kNone;
+  Start(world, "publish", [&world, manifest, flaw](Operator& cluster, Process& process) -> absl::Status {
+    ASSIGN_OR_RETURN(const uint64_t id, Stage(world, cluster, process, manifest, flaw));
     return Follow(world, cluster, id);
   });
 }
@@ -74,6 +81,10 @@ void StartAbort(World& world) {
     world.checker.ToldDead(id);
     return absl::OkStatus();
   });
+}
+
+void StartAccept(World& world) {
+  Start(world, "accept", [](Operator& cluster, Process&) { return cluster.AcceptCost().status(); });
 }
 
 void StartTakedown(World& world) {
@@ -95,7 +106,8 @@ void StartLastPublish(World& world, uint32_t shards, const std::function<void(ui
     RETURN_IF_ERROR(cluster.Recover().status());
     // An earlier command that was held up may still supersede it.
     for (;;) {
-      const absl::StatusOr<uint64_t> id = Stage(cluster, process, SampleManifest(kModels, kModels, shards));
+      const absl::StatusOr<uint64_t> id =
+          Stage(world, cluster, process, SampleManifest(kModels, kModels, shards));
       const absl::Status status = id.ok() ? Follow(world, cluster, *id) : id.status();
       if (absl::IsAborted(status) || absl::IsUnknown(status)) continue;
       RETURN_IF_ERROR(status);

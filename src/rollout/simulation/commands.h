@@ -12,6 +12,7 @@ namespace genpin::simulation {
 void StartPublish(World& world, uint32_t shards);
 void StartRollback(World& world);
 void StartAbort(World& world);
+void StartAccept(World& world);
 void StartTakedown(World& world);
 void StartRecover(World& world);
 // Recovers, and publishes a model that no other command does. Calls `done` on the acknowledgement.

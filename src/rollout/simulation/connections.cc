@@ -32,6 +32,13 @@ class EtcdConnection final : public Etcd {
  private:
   static absl::Status NoLeases() { return absl::UnimplementedError("the simulated etcd has no leases"); }
 
+  static std::string Written(const World& world, const std::string& value) {
+    if (world.bug != Bug::kHoldWithoutPeak) return value;
+    pb::Record record = *ParseRecord(value);
+    if (record.has_held_at()) record.mutable_held_at()->Clear();
+    return record.SerializeAsString();
+  }
+
   static Result Execute(World& world, const Process& caller, const Transaction& transaction) {
     Result result{.applied = true};
     for (const Entry& expected : transaction.expect) {
@@ -40,7 +47,7 @@ class EtcdConnection final : public Etcd {
     }
     for (const Entry& write : transaction.writes) {
       CHECK_EQ(write.key, keys::kRecord);
-      if (result.applied) world.WriteRecord(*write.value, caller);
+      if (result.applied) world.WriteRecord(Written(world, *write.value), caller);
     }
     const std::optional<std::string>& record =
         transaction.writes.empty() ? world.PerhapsStaleRecord() : world.record();

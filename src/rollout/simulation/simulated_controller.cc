@@ -39,11 +39,28 @@ uint64_t SimulatedController::Random() {
   return world_.bug == Bug::kEpochOnlyAtTakeover ? first_epoch_ : process_->Random();
 }
 
+LiveNodes SimulatedController::Misread(LiveNodes nodes) const {
+  for (auto& [name, node] : nodes) {
+    if (world_.bug == Bug::kNoTrial) node.clear_requests_per_second();
+    for (pb::GenerationStatus& held : *node.mutable_generations()) {
+      if (world_.bug == Bug::kSparesUnseen && !IsGateway(node) && held.generation().id() == node.floor().id())
+        held.set_state(pb::GenerationStatus::LOADING);
+      if (world_.bug == Bug::kCopyingLooksFailed && held.state() == pb::GenerationStatus::FETCHING) {
+        held.set_state(pb::GenerationStatus::PENDING);
+        held.set_problem("it is slow");
+      }
+    }
+  }
+  return nodes;
+}
+
 void SimulatedController::Roll() {
   for (;; process_->Sleep(world_.scheduler.UpTo(600ms))) {
     if (!leads_()) continue;
-    const LiveNodes nodes = world_.Statuses();  // a copy, which grows stale as a mirror's does
-    driver_.Advance(nodes).IgnoreError();
+    seen_ = world_.Statuses();  // a copy, which grows stale as a mirror's does
+    pb::Traffic peak = world_.Peak();
+    if (world_.bug == Bug::kNoPeak) peak.set_requests_per_second(world_.rate);
+    driver_.Advance(Misread(seen_), peak).IgnoreError();
   }
 }
 

@@ -17,6 +17,8 @@ class SimulatedController final : private Environment {
                       std::function<bool()> leads, Prober prober);
 
   Process& process() const { return *process_; }
+  // The statuses that its present steps rest on.
+  const LiveNodes& seen() const { return seen_; }
 
  private:
   // The driver's clock and chance, where some bugs are planted.
@@ -24,6 +26,7 @@ class SimulatedController final : private Environment {
   void Sleep(Duration duration) override { process_->Sleep(duration); }
   uint64_t Random() override;
 
+  LiveNodes Misread(LiveNodes nodes) const;
   void Roll();
   void Sweep();
 
@@ -34,6 +37,7 @@ class SimulatedController final : private Environment {
   const std::shared_ptr<Etcd> etcd_;
   const std::shared_ptr<Store> store_;
   const uint64_t first_epoch_;
+  LiveNodes seen_;
   RolloutDriver driver_;
 };
 

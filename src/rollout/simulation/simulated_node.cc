@@ -22,8 +22,10 @@ SimulatedNode::SimulatedNode(World& world, const pb::ClusterConfig& config, cons
       process_(world.NewProcess(name)),
       store_(ConnectStore(world, *process_)),
       catalog_(*store_),
+      incarnation_(world.scheduler.Random()),
       permit_(PermitLife(config)) {
   world.scheduler.Trace("%s starts", name);
+  world.crashed_by.erase(name);
   world.scheduler.Spawn(process_, [this] { Heartbeat(); });
   world.scheduler.Spawn(process_, [this] { Keep(); });
   if (!shard) world.scheduler.Spawn(process_, [this] { ReadStore(); });
@@ -34,13 +36,26 @@ pb::NodeStatus SimulatedNode::Status() const {
   pb::Member& member = *status.mutable_member();
   member.set_cluster_id(config_.cluster_id());
   member.set_name(process_->name());
+  member.set_host(process_->name());
+  member.set_incarnation(incarnation_);
   shard_ ? member.set_shard(*shard_) : member.set_role(pb::GATEWAY);
   *status.mutable_floor() = RefOf(permit_.highest().floor);
   status.set_takedowns(permit_.applied());
-  for (const auto& [id, key] : resident_) {
-    pb::GenerationStatus& held = *status.add_generations();
-    *held.mutable_generation() = RefOf(key);
-    held.set_state(pb::GenerationStatus::READY);
+  status.set_cores(1);
+  status.mutable_cpu();
+  if (!shard_) status.set_requests_per_second(world_.rate);
+  if (trial_.generation() != 0) *status.mutable_trial() = trial_;
+  const auto add = [&](const GenerationKey& key, pb::GenerationStatus::State state) {
+    pb::GenerationStatus* held = status.add_generations();
+    *held->mutable_generation() = RefOf(key);
+    held->set_state(state);
+    return held;
+  };
+  for (const auto& [id, key] : resident_) add(key, pb::GenerationStatus::READY);
+  if (copying_) {
+    add(*copying_, pb::GenerationStatus::FETCHING);
+  } else if (world_.broken_disks.contains(process_->name()) && !resident_.contains(staged_.id)) {
+    add(staged_, pb::GenerationStatus::PENDING)->set_problem("its disk is broken");
   }
   return status;
 }
@@ -72,7 +87,38 @@ void SimulatedNode::Heartbeat() {
     ids_.HearRecord(record.floor().id(), record.staged().id(), record.acknowledged(),
                     record.predecessor().id());
     staged_ = KeyOf(record.staged());
+    Try(record);
   }
+}
+
+void SimulatedNode::Try(const pb::Record& record) {
+  const auto& asked = record.trial().gateways();
+  const bool ours = world_.bug == Bug::kTrialEverywhere
+                        ? !shard_ && !asked.empty()
+                        : std::ranges::count(asked, incarnation_, &pb::Trial::Gateway::incarnation) > 0;
+  if (!ours || trial_.generation() == staged_.id || !resident_.contains(staged_.id)) return;
+  const Flaw flaw = world_.FlawOf(staged_.manifest);
+  if (flaw == Flaw::kCrashes) {
+    const auto same = [&](const auto& other) { return other.second == staged_.id; };
+    // A restored etcd has forgotten the first.
+    world_.checker.Require(
+        std::ranges::none_of(world_.crashed_by, same) || world_.checker.outcome.restores > 0,
+        "a trial took down every gateway");
+    world_.crashed_by[process_->name()] = staged_.id;
+    return process_->Kill();
+  }
+  constexpr int kRequests = 32;
+  const auto time = [](Flaw flaw, pb::TrialReport::Tower& tower) {
+    const double ms = flaw == Flaw::kDear || flaw == Flaw::kSlowLive ? kDearTowerMs : kUsualTowerMs;
+    tower.add_alone_ms(static_cast<float>(ms));
+    tower.set_batched_ms(kRequests * ms);
+  };
+  trial_.Clear();
+  trial_.set_generation(staged_.id);
+  trial_.set_requests(kRequests);
+  trial_.set_refused(flaw == Flaw::kRefuses ? 1 : 0);
+  time(world_.FlawOf(record.floor().manifest()), *trial_.mutable_serving());
+  time(flaw, *trial_.mutable_staged());
 }
 
 void SimulatedNode::ReadStore() {
@@ -102,22 +148,40 @@ void SimulatedNode::Finish(Round round) {
 
 void SimulatedNode::Keep() {
   for (;; process_->Sleep(kPoll)) {
+    if (resident_.contains(ids_.floor)) served_ = ids_.floor;
     const auto ids = std::views::keys(resident_);
-    const ResidencyStep step = NextResidencyStep(ids_, std::vector(ids.begin(), ids.end()));
+    std::vector<uint64_t> postponed;
+    if (world_.broken_disks.contains(process_->name())) postponed = {ids_.floor, ids_.staged};
+    const ResidencyStep step = NextResidencyStep(ids_, std::vector(ids.begin(), ids.end()), postponed,
+                                                 /*short_of_memory=*/world_.bug == Bug::kDropsOld);
     if (step.action == ResidencyStep::Action::kUnload) {
-      resident_.erase(step.id);
-      unloaded_[step.id] = world_.scheduler.now();
+      Unload(step.id);
     } else if (step.action == ResidencyStep::Action::kLoad) {
-      const GenerationKey key = step.id == ids_.floor ? permit_.highest().floor : staged_;
-      if (!store_->Get(StoreLayout::ManifestKey(key.manifest)).ok()) continue;
-      process_->Sleep(world_.scheduler.UpTo(1s));
-      resident_[key.id] = key;
-      world_.checker.Require(resident_.size() <= 2, "a node held three generations");
+      Load(step.id);
     } else {
       continue;
     }
     Offer();
   }
+}
+
+void SimulatedNode::Unload(uint64_t id) {
+  resident_.erase(id);
+  unloaded_[id] = world_.scheduler.now();
+  world_.checker.Require(id != served_ || !resident_.empty(),
+                         "a node that lacks the new generation dropped the old one");
+}
+
+void SimulatedNode::Load(uint64_t id) {
+  const GenerationKey key = id == ids_.floor ? permit_.highest().floor : staged_;
+  if (!store_->Get(StoreLayout::ManifestKey(key.manifest)).ok()) return;
+  copying_ = key;
+  do {
+    process_->Sleep(world_.scheduler.UpTo(1s));
+  } while (world_.slow_links.contains(process_->name()));
+  copying_.reset();
+  resident_[key.id] = key;
+  world_.checker.Require(resident_.size() <= 2, "a node held three generations");
 }
 
 void SimulatedNode::Offer() {

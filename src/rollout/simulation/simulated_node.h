@@ -32,6 +32,9 @@ class SimulatedNode {
   void Heartbeat();
   void ReadStore();
   void Keep();
+  void Unload(uint64_t id);
+  void Load(uint64_t id);
+  void Try(const pb::Record& record);
   void Finish(Round round);
   void Offer();
 
@@ -41,11 +44,15 @@ class SimulatedNode {
   const std::shared_ptr<Process> process_;
   const std::shared_ptr<Store> store_;
   const StoreLayout catalog_;
+  const uint64_t incarnation_;
   Permit permit_;  // a replica only uses its fence
   RolloutIds ids_;
   GenerationKey staged_;
   std::map<uint64_t, GenerationKey> resident_;
   std::map<uint64_t, Instant> unloaded_;
+  std::optional<GenerationKey> copying_;
+  uint64_t served_ = 0;  // the last floor that was resident
+  pb::TrialReport trial_;
 };
 
 }  // namespace genpin::simulation

@@ -7,6 +7,7 @@
 #include "absl/log/check.h"
 #include "roles/controller/founding.h"
 #include "rollout/simulation/commands.h"
+#include "rollout/simulation/cutover_rules.h"
 #include "rollout/simulation/simulated_controller.h"
 #include "rollout/simulation/simulated_node.h"
 
@@ -26,9 +27,7 @@ constexpr Duration kReadyBeforeCommit = kProbeLife + 8100ms;
 class Run {
  public:
   Run(uint64_t seed, Bug bug, std::string* trace) : world_(seed, bug, trace), scheduler_(world_.scheduler) {
-    world_.on_commit = [this](const GenerationKey& floor, const Process& writer) {
-      CheckReady(floor, writer);
-    };
+    world_.on_commit = std::bind_front(&Run::CheckCommit, this);
   }
   // Threads unwind while the nodes and controllers that they belong to are still there.
   ~Run() { scheduler_.Shutdown(); }
@@ -36,13 +35,17 @@ class Run {
   Outcome Play() {
     Found();
     const Instant calm = scheduler_.now() + kStormLength;
-    BeginStorm(calm);
+    if (scheduler_.Chance(0.4)) BeginTraffic();
+    scheduler_.Chance(0.1) ? BeginStraggler() : BeginStorm(calm);
     scheduler_.Run(calm, [&] { return world_.checker.failed(); });
 
     scheduler_.Trace("no more faults");
     world_.weather = {};
-    scheduler_.After(kLongestFault,
-                     [&] { StartLastPublish(world_, kShards, [&](uint64_t id) { last_ = id; }); });
+    scheduler_.After(kLongestFault, [&] {
+      world_.broken_disks.clear();
+      world_.slow_links.clear();
+      StartLastPublish(world_, kShards, [&](uint64_t id) { last_ = id; });
+    });
     scheduler_.Run(calm + kLongestFault + kTimeToHeal, [&] { return world_.checker.failed() || Settled(); });
     world_.checker.Require(Settled(), "the cluster did not heal");
     return world_.checker.outcome;
@@ -89,17 +92,14 @@ class Run {
     return replies;
   }
 
-  void CheckReady(const GenerationKey& floor, const Process& controller) {
+  void CheckCommit(const pb::Record& before, const Process& controller) {
     // Without delays on the network, the write follows the probe closely.
     const Instant since = controller.RunningSince(delays_ ? kReadyBeforeCommit : kProbeLife + 50ms);
-    for (const SimulatedNode* peer : nodes_) {
-      world_.checker.Require(std::ranges::any_of(lives_,
-                                                 [&](const SimulatedNode& life) {
-                                                   return life.shard() == peer->shard() &&
-                                                          life.LastHeld(floor.id) >= since;
-                                                 }),
-                             "a generation was committed without a ready gateway and replica of each shard");
-    }
+    const auto writer =
+        std::ranges::find(controller_lives_, &controller, [](auto& life) { return &life.process(); });
+    world_.checker.Require(writer != controller_lives_.end(), "a generation was committed by no controller");
+    if (writer != controller_lives_.end()) CheckCopies(world_, before, writer->seen(), lives_, since);
+    CheckFitToServe(world_, before);
   }
 
   // Restarts what has died, and passes on the lead as a lease would.
@@ -150,6 +150,25 @@ class Run {
     if (scheduler_.Chance(0.5)) PauseAcrossRestore(AnyGateway());
   }
 
+  // Day turns to night, and later the day's peak is forgotten.
+  void BeginTraffic() {
+    world_.rate = kDayRate;
+    world_.flaw_chance = scheduler_.Share();
+    const Duration dusk = scheduler_.UpTo(kStormLength);
+    scheduler_.After(dusk, [this] { world_.rate = kNightRate; });
+    scheduler_.After(dusk + scheduler_.UpTo(kStormLength), [this] { world_.peaks.Clear(); });
+  }
+
+  // One node falls behind for longer than a commit's patience. In a storm, no rollout would last that long.
+  void BeginStraggler() {
+    StartPublish(world_, kShards);
+    scheduler_.After(8s, [this] {
+      const std::string& name = nodes_[scheduler_.Below(nodes_.size())]->process().name();
+      (scheduler_.Chance(0.5) ? world_.broken_disks : world_.slow_links).insert(name);
+      StartPublish(world_, kShards);
+    });
+  }
+
   void BeginStorm(Instant end) {
     const auto perhaps = [&](double most) { return scheduler_.Chance(0.35) ? most * scheduler_.Share() : 0; };
     world_.weather = {.delay = perhaps(0.15),
@@ -170,6 +189,7 @@ class Run {
     };
     sometimes(24s, [this] { StartRollback(world_); });
     sometimes(10s, [this] { StartAbort(world_); });
+    sometimes(60s, [this] { StartAccept(world_); });
     sometimes(16s, [this] { StartTakedown(world_); });
     sometimes(12s, [this] { AnyProcess().Kill(); });
     sometimes(16s, [this] { AnyProcess().Pause(scheduler_.UpTo(kLongestFault)); });

@@ -20,12 +20,22 @@ enum class Bug : uint8_t {
   kEpochOnlyAtTakeover,   // a controller keeps one epoch for all its writes
   kNoClearance,           // a commit looks for a dead mark, but leaves no verdict of its own
   kNoReservation,         // a publisher does not reserve its files
+  kNoTrial,               // gateways seem idle to the controller
+  kTrialEverywhere,       // every gateway takes part as soon as one is asked
+  kNoPeak,                // a generation is judged by the present rate
+  kHoldWithoutPeak,       // a hold does not record the rate that it rests on
+  kNoItemCount,           // manifests do not say how large the catalog is
+  kSparesUnseen,          // the controller does not see which replicas hold the serving generation
+  kCopyingLooksFailed,    // a gateway that is still copying seems to have failed
+  kDropsOld,              // a node that lacks the new generation always seems to need the room
 };
 
 struct Outcome {
   std::string violation;  // empty if every check held
   int commits = 0;
   int withdrawals = 0;  // generations reported as aborted or superseded
+  int holds = 0;
+  int trials = 0;  // that reached a result
   int takedowns = 0;
   int restores = 0;  // wipes included
 };

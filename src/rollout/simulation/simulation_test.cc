@@ -46,16 +46,19 @@ TEST(Simulation, KeepsEveryPromiseAndHeals) {
     EXPECT_EQ(outcomes[seed].violation, "") << "replay with GENPIN_SEED=" << seed;
     total.commits += outcomes[seed].commits;
     total.withdrawals += outcomes[seed].withdrawals;
+    total.holds += outcomes[seed].holds;
+    total.trials += outcomes[seed].trials;
     total.takedowns += outcomes[seed].takedowns;
     total.restores += outcomes[seed].restores;
   }
   std::cout << outcomes.size() << " runs: " << total.commits << " commits, " << total.withdrawals
-            << " withdrawals, " << total.takedowns << " takedowns, " << total.restores
-            << " restores of etcd\n";
+            << " withdrawals, " << total.holds << " holds, " << total.trials << " trials, " << total.takedowns
+            << " takedowns, " << total.restores << " restores of etcd\n";
   if (outcomes.size() < kSeeds) return;
   // Runs in which nothing happened would pass too.
   EXPECT_GT(total.commits, 2 * outcomes.size());
   EXPECT_GT(std::min({total.withdrawals, total.takedowns, total.restores}), outcomes.size() / 2);
+  EXPECT_GT(std::min(total.holds, total.trials), outcomes.size() / 20);
 }
 
 TEST(Simulation, ASeedReplaysARun) {
@@ -106,7 +109,15 @@ INSTANTIATE_TEST_SUITE_P(
         Planted{"RoundWithoutWrite", Bug::kRoundWithoutWrite, "served after an acknowledgement"},
         Planted{"EpochOnlyAtTakeover", Bug::kEpochOnlyAtTakeover, "served after an acknowledgement"},
         Planted{"NoClearance", Bug::kNoClearance, "reported dead"},
-        Planted{"NoReservation", Bug::kNoReservation, "clean-up took a file"}),
+        Planted{"NoReservation", Bug::kNoReservation, "clean-up took a file"},
+        Planted{"NoTrial", Bug::kNoTrial, "fails on live traffic"},
+        Planted{"TrialEverywhere", Bug::kTrialEverywhere, "took down every gateway"},
+        Planted{"NoPeak", Bug::kNoPeak, "does not fit the peak"},
+        Planted{"HoldWithoutPeak", Bug::kHoldWithoutPeak, "a hold released itself"},
+        Planted{"NoItemCount", Bug::kNoItemCount, "lacks most of the catalog"},
+        Planted{"SparesUnseen", Bug::kSparesUnseen, "last spare copy"},
+        Planted{"CopyingLooksFailed", Bug::kCopyingLooksFailed, "still copying"},
+        Planted{"DropsOld", Bug::kDropsOld, "dropped the old one"}),
     [](const testing::TestParamInfo<Planted>& info) { return info.param.name; });
 
 }  // namespace

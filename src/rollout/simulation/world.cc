@@ -5,6 +5,7 @@
 #include "rollout/manifest/manifest.h"
 #include "rollout/record/keys.h"
 #include "rollout/record/store_layout.h"
+#include "rollout/record/traffic.h"
 
 namespace genpin::simulation {
 namespace {
@@ -60,13 +61,16 @@ const std::optional<std::string>& World::PerhapsStaleRecord() {
 
 void World::WriteRecord(const std::string& value, const Process& writer) {
   const pb::Record record = *ParseRecord(value);
-  if (records_.back() && FenceOf(*ParseRecord(*records_.back())) != FenceOf(record)) on_fence();
+  const pb::Record before = records_.back() ? *ParseRecord(*records_.back()) : record;
+  if (FenceOf(before) != FenceOf(record)) on_fence();
+  checker.outcome.holds += record.has_held_at() && !before.has_held_at() ? 1 : 0;
+  checker.outcome.trials += record.trial().has_result() && !before.trial().has_result() ? 1 : 0;
   records_.emplace_back(value);
   scheduler.Trace("%s writes floor %d, staged %d, acknowledged %d, takedowns %d (%d acknowledged)",
                   writer.name(), record.floor().id(), record.staged().id(), record.acknowledged(),
                   record.takedowns(), record.acknowledged_takedowns());
   checker.Named(KeyOf(record.staged()));
-  if (checker.Committed(KeyOf(record.floor()))) on_commit(KeyOf(record.floor()), writer);
+  if (checker.Committed(KeyOf(record.floor()))) on_commit(before, writer);
   checker.Acknowledged(
       {.floor = {.id = record.acknowledged()}, .takedowns = record.acknowledged_takedowns()});
 }
@@ -74,7 +78,15 @@ void World::WriteRecord(const std::string& value, const Process& writer) {
 void World::WriteStatus(const pb::NodeStatus& status) {
   statuses_[status.member().name()] = status;
   leases_[status.member().name()] = scheduler.now() + keys::kNodeLease;
+  if (IsGateway(status)) NoteTraffic(TrafficOf({&status}), absl::UnixEpoch(), peaks);
 }
+
+Flaw World::FlawOf(const std::string& manifest) const {
+  const auto found = flaws.find(manifest);
+  return found == flaws.end() ? Flaw::kNone : found->second;
+}
+
+pb::Traffic World::Peak() const { return PeakOf(peaks, absl::UnixEpoch()); }
 
 const LiveNodes& World::Statuses() {
   std::erase_if(statuses_, [&](const auto& entry) { return leases_[entry.first] < scheduler.now(); });

@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -13,6 +14,7 @@
 #include "rollout/record/cluster_state.h"
 #include "rollout/simulation/checker.h"
 #include "rollout/simulation/scheduler.h"
+#include "rollout/simulation/traits.h"
 #include "testing/memory_store.h"
 
 namespace genpin::simulation {
@@ -63,15 +65,27 @@ class World {
   // The files of the newest floor, and of a staged generation that may yet serve, are in the store.
   void CheckStore();
 
+  Flaw FlawOf(const std::string& manifest) const;
+  pb::Traffic Peak() const;
+
   const Bug bug;
   Scheduler scheduler;
   Checker checker{scheduler};
   MemoryStore store{[this] { return absl::UnixEpoch() + absl::FromChrono(scheduler.now() - Instant()); }};
   Weather weather;
+  double flaw_chance = 0;             // of a publish
+  std::map<std::string, Flaw> flaws;  // by manifest
+  double rate = 0;                    // at each gateway
+  pb::TrafficPeaks peaks;
+  // By name, so that a restart cures neither.
+  std::set<std::string> broken_disks;
+  std::set<std::string> slow_links;
+  // The gateways that are down because of a trial, and the generation that they tried.
+  std::map<std::string, uint64_t> crashed_by;
   Instant etcd_away_until;
   Instant store_away_until;
-  // Called when a generation first becomes the floor.
-  std::function<void(const GenerationKey&, const Process& writer)> on_commit;
+  // Called when a generation first becomes the floor, with the record in which it was staged.
+  std::function<void(const pb::Record& before, const Process& writer)> on_commit;
   // Called when the record's fence rises.
   std::function<void()> on_fence = [] {};
 

@@ -1,0 +1,44 @@
+// Whether a staged generation is fit to replace the serving one. No I/O and no clock.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "genpin/internal/manifest.pb.h"
+#include "rollout/record/cluster_state.h"
+
+namespace genpin {
+
+// Two measurements of like models lie this far apart.
+inline constexpr double kNoise = 1.25;
+// A rollback is urgent and its model has served before, so only a plain difference holds it.
+inline constexpr double kRollbackTolerance = 2;
+
+// What a manifest says of a generation. The times are CPU for a mean request, as measured at publish.
+struct Profile {
+  double tower_us = 0;
+  double gateway_search_us = 0;
+  double replica_us = 0;  // all shards together
+  uint64_t items = 0;
+};
+
+struct Profiles {
+  Profile serving;
+  Profile staged;
+};
+
+Profile ProfileOf(const pb::Manifest& manifest);
+
+// Each is empty if it finds no fault. Otherwise it gives the figures, in words that complete "generation 7
+// ...".
+std::string LosesCatalog(const Profiles& profiles);
+std::string RefusesMore(const pb::TrialReport& trial);
+// These two pass a generation that costs about what the serving one does, however busy the cluster is.
+// `trial` is empty if there has been none.
+std::string DoesNotFit(Profiles profiles, const pb::TrialReport& trial, const pb::Traffic& peak,
+                       const std::vector<Group>& groups, double tolerance = kNoise);
+std::string IsTooSlow(const Profiles& profiles, const pb::TrialReport& trial, const pb::Traffic& peak,
+                      const Group& gateways);
+
+}  // namespace genpin

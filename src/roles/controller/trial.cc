@@ -1,0 +1,120 @@
+#include "roles/controller/trial.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "absl/strings/str_cat.h"
+#include "absl/strings/str_join.h"
+#include "rollout/record/traffic.h"
+
+namespace genpin {
+namespace {
+
+// Under this many requests a second, a trial would see next to none.
+constexpr double kIdleRate = 1;
+// Every node watches the record, which keeps the result.
+constexpr int kMostTimesKept = 1024;
+// One gateway may die of anything.
+constexpr size_t kMostStopped = 1;
+
+// Null if that process has gone. One that was only paused or cut off comes back.
+const pb::NodeStatus* Find(const pb::Trial::Gateway& gateway, const LiveNodes& nodes) {
+  const auto found = nodes.find(gateway.name());
+  const bool same = found != nodes.end() && found->second.member().incarnation() == gateway.incarnation();
+  return same ? &found->second : nullptr;
+}
+
+std::vector<std::string> StillStopped(const pb::Trial& trial, const LiveNodes& nodes) {
+  std::vector<std::string> names;
+  for (const pb::Trial::Gateway& gateway : trial.stopped()) {
+    if (Find(gateway, nodes) == nullptr) names.push_back(gateway.name());
+  }
+  return names;
+}
+
+pb::Trial Asking(pb::Trial trial, const Group& gateways) {
+  trial.clear_gateways();
+  for (const pb::NodeStatus* node : gateways) {
+    pb::Trial::Gateway& gateway = *trial.add_gateways();
+    gateway.set_name(node->member().name());
+    gateway.set_incarnation(node->member().incarnation());
+  }
+  return trial;
+}
+
+void AddTimes(const pb::TrialReport::Tower& more, int most, pb::TrialReport::Tower& all) {
+  all.set_batched_ms(all.batched_ms() + more.batched_ms());
+  all.mutable_alone_ms()->Add(more.alone_ms().begin(),
+                              more.alone_ms().begin() + std::min(most, more.alone_ms_size()));
+}
+
+pb::TrialReport Merge(const Group& gateways) {
+  pb::TrialReport all;
+  const int most = std::max(1, kMostTimesKept / static_cast<int>(gateways.size()));
+  for (const pb::NodeStatus* gateway : gateways) {
+    const pb::TrialReport& report = gateway->trial();
+    all.set_generation(report.generation());
+    all.set_requests(all.requests() + report.requests());
+    all.set_refused(all.refused() + report.refused());
+    if (report.refused() > 0) all.set_refusal(report.refusal());
+    AddTimes(report.serving(), most, *all.mutable_serving());
+    AddTimes(report.staged(), most, *all.mutable_staged());
+  }
+  return all;
+}
+
+// A generation that may have stopped one gateway is not tried on the last one that it has not.
+std::optional<TrialStep> Begin(const pb::Trial& trial, const Group& ready, const LiveNodes& nodes) {
+  if (TrafficOf(ready).requests_per_second() < kIdleRate && trial.stopped().empty()) return std::nullopt;
+  const pb::NodeStatus* busiest =
+      std::ranges::max(ready, {}, [](auto* gateway) { return RequestRate(*gateway); });
+  const std::vector<std::string> stopped = StillStopped(trial, nodes);
+  if (ready.size() == 1 && !stopped.empty() && stopped.front() != busiest->member().name()) {
+    return absl::StrCat("a second gateway, or `genpin accept`: ", stopped.front(),
+                        " stopped during the trial");
+  }
+  return Asking(trial, {busiest});
+}
+
+}  // namespace
+
+std::optional<TrialStep> NextTrialStep(const pb::Record& record, const LiveNodes& nodes,
+                                       absl::FunctionRef<bool(const pb::TrialReport&)> fails) {
+  pb::Trial trial = record.trial();
+  if (trial.has_result()) return std::nullopt;
+  Group ready = Gateways(GroupsOf(nodes, record.config()));
+  // One that reports no CPU share is of a release without trials.
+  std::erase_if(ready, [&](const pb::NodeStatus* gateway) {
+    return !IsReady(*gateway, record.staged()) || !IsReady(*gateway, record.floor()) || !gateway->has_cpu();
+  });
+  if (trial.gateways().empty()) return ready.empty() ? std::nullopt : Begin(trial, ready, nodes);
+
+  Group asked;
+  for (const pb::Trial::Gateway& gateway : record.trial().gateways()) {
+    const pb::NodeStatus* node = Find(gateway, nodes);
+    const bool known =
+        std::ranges::count(trial.stopped(), gateway.incarnation(), &pb::Trial::Gateway::incarnation) > 0;
+    if (node == nullptr && !known) *trial.add_stopped() = gateway;
+    if (node == nullptr || std::ranges::find(ready, node) == ready.end()) return Asking(trial, {});
+    asked.push_back(node);
+  }
+  for (const pb::NodeStatus* gateway : asked) {
+    if (gateway->trial().generation() == record.staged().id()) continue;
+    return absl::StrCat(gateway->member().name(), " to try generation ", record.staged().id(),
+                        " on live requests");
+  }
+  pb::TrialReport result = Merge(asked);
+  if (asked.size() == 1 && ready.size() > 1 && !fails(result)) return Asking(trial, ready);
+  trial.clear_gateways();
+  *trial.mutable_result() = std::move(result);
+  return trial;
+}
+
+std::string StopsGateways(const pb::Trial& trial, const LiveNodes& nodes) {
+  const std::vector<std::string> stopped = StillStopped(trial, nodes);
+  if (stopped.size() <= kMostStopped) return "";
+  return absl::StrCat("was being tried on live requests when these gateways stopped: ",
+                      absl::StrJoin(stopped, ", "));
+}
+
+}  // namespace genpin

@@ -1,0 +1,23 @@
+// The course of the trial on live traffic: one gateway first, then all. No I/O and no clock.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+
+#include "absl/functional/function_ref.h"
+#include "rollout/record/cluster_state.h"
+
+namespace genpin {
+
+// The trial as it should now be recorded, or else what it waits for.
+using TrialStep = std::variant<pb::Trial, std::string>;
+
+// Nothing once the trial is over, or if there is no traffic to try. `fails` judges the figures so far.
+std::optional<TrialStep> NextTrialStep(const pb::Record& record, const LiveNodes& nodes,
+                                       absl::FunctionRef<bool(const pb::TrialReport&)> fails);
+
+// Empty unless gateways keep stopping during the trial. Otherwise words that complete "generation 7 ...".
+std::string StopsGateways(const pb::Trial& trial, const LiveNodes& nodes);
+
+}  // namespace genpin

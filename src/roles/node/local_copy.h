@@ -1,0 +1,79 @@
+// One generation on one node, from its first byte to its repairs: verify, fetch, fit, load, watch.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "roles/node/fetch.h"
+
+namespace genpin {
+
+// It shows in the node's status while it lives, and serves once it is ready. One thread at a time.
+class LocalCopy {
+ public:
+  struct Means {
+    Fetch::Sources sources;
+    Loader loader;
+    uint64_t memory_limit = 0;
+    // Removes unused generations below `before` from the disk, but for `served_kept` that have served.
+    std::function<void(uint64_t before, size_t served_kept)> clean_disk;
+  };
+
+  // `shard` is none on a gateway. `means` must outlive the copy.
+  LocalCopy(const Means& means, GenerationKey key, std::optional<uint32_t> shard);
+  LocalCopy(const LocalCopy&) = delete;
+  LocalCopy& operator=(const LocalCopy&) = delete;
+  ~LocalCopy();
+
+  const GenerationKey& key() const { return key_; }
+  // Null until it is ready.
+  const std::shared_ptr<const Resident>& resident() const { return resident_; }
+  bool short_of_memory() const { return short_of_memory_; }
+  // Whether it has yet to be loaded, or its files repaired.
+  bool unfinished() const { return !resident_ || repairing_; }
+
+  // False while it waits for an order or a retry, and while it is ready and its files look untouched.
+  bool CanAdvance() const;
+  // Takes one step. A failure is reported, and tried again later.
+  void Advance(const std::stop_token& stop);
+  void RetryNow() { retry_at_ = {}; }
+
+ private:
+  absl::Status Step(const std::stop_token& stop);
+  absl::Status Load(const LocalGeneration& files);
+  absl::Status CheckMemory();
+  void Fail(const absl::Status& failure);
+  void Report(pb::GenerationStatus::State state);
+  std::vector<std::string> Stamps() const;
+
+  const Means& means_;
+  NodeContext& node_;
+  const GenerationKey key_;
+  const std::optional<uint32_t> shard_;
+  pb::GenerationStatus::State state_ = pb::GenerationStatus::PENDING;
+  std::shared_ptr<const Resident> resident_;
+
+  std::optional<Fetch> fetch_;  // the present attempt
+  bool awaits_order_ = false;
+  bool made_room_ = false;
+  uint64_t items_ = 0;
+  uint64_t memory_ = 0;  // known once it has been fetched
+  bool short_of_memory_ = false;
+  std::string problem_;
+  Duration backoff_{};
+  Instant retry_at_;
+
+  // The files when they were last verified. Answers never depend on them, but peers and restarts do.
+  std::vector<std::string> digests_;
+  std::vector<std::string> stamps_;
+  uint64_t complaints_ = 0;
+  Instant verify_at_;
+  bool repairing_ = false;
+};
+
+}  // namespace genpin

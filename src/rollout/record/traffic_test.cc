@@ -1,0 +1,44 @@
+#include "rollout/record/traffic.h"
+
+#include <gtest/gtest.h>
+
+namespace genpin {
+namespace {
+
+const absl::Time kNoon = absl::UnixEpoch() + absl::Hours(1000);
+
+pb::Traffic At(double rate, double p99_ms = 10) {
+  pb::Traffic traffic;
+  traffic.set_requests_per_second(rate);
+  traffic.set_p99_ms(p99_ms);
+  return traffic;
+}
+
+TEST(Traffic, ThePeakOutlastsTheNightAndNotTheNextDay) {
+  pb::TrafficPeaks peaks;
+  NoteTraffic(At(1000), kNoon, peaks);
+  for (int hour = 1; hour <= 30; ++hour) {
+    NoteTraffic(At(50), kNoon + absl::Hours(hour), peaks);
+    EXPECT_EQ(PeakOf(peaks, kNoon + absl::Hours(hour)).requests_per_second(), hour <= 24 ? 1000 : 50);
+  }
+  EXPECT_EQ(peaks.hours_size(), 25);
+}
+
+TEST(Traffic, SteadyTrafficChangesNothingAndASlowSecondIsForgotten) {
+  pb::TrafficPeaks peaks;
+  EXPECT_TRUE(NoteTraffic(At(1000, 300), kNoon, peaks));
+  EXPECT_FALSE(NoteTraffic(At(100, 2), kNoon, peaks));
+  EXPECT_TRUE(NoteTraffic(At(990, 12), kNoon, peaks));
+  EXPECT_FALSE(NoteTraffic(At(1020, 11), kNoon, peaks));
+  EXPECT_EQ(PeakOf(peaks, kNoon).p99_ms(), 12);
+}
+
+TEST(Traffic, RefusedRequestsCount) {
+  pb::NodeStatus gateway;
+  gateway.set_requests_per_second(60);
+  gateway.add_refusals()->set_per_second(40);
+  EXPECT_EQ(TrafficOf({&gateway, &gateway}).requests_per_second(), 200);
+}
+
+}  // namespace
+}  // namespace genpin

@@ -1,0 +1,51 @@
+#include "rollout/simulation/cutover_rules.h"
+
+#include <algorithm>
+#include <set>
+
+namespace genpin::simulation {
+
+void CheckFitToServe(World& world, const pb::Record& before) {
+  if (before.cost_accepted() || before.floor().id() == 0) return;
+  const Flaw flaw = world.FlawOf(before.staged().manifest());
+  const Flaw old_flaw = world.FlawOf(before.floor().manifest());
+  if (flaw == Flaw::kNone || old_flaw != Flaw::kNone) return;
+  Checker& checker = world.checker;
+  // No run adds capacity enough for a dear model.
+  checker.Require(!before.has_held_at() || flaw == Flaw::kCrashes, "a hold released itself");
+  const bool busy = world.Peak().requests_per_second() >= kDayRate;
+  checker.Require(flaw != Flaw::kDear || !busy, "a generation was committed that does not fit the peak");
+  if (StagedIsRollback(before)) return;
+  checker.Require(flaw != Flaw::kSmall, "a generation was committed that lacks most of the catalog");
+  const bool fails_live =
+      flaw == Flaw::kRefuses || flaw == Flaw::kCrashes || (flaw == Flaw::kSlowLive && busy);
+  checker.Require(!fails_live || world.rate == 0, "a generation was committed that fails on live traffic");
+}
+
+void CheckCopies(World& world, const pb::Record& before, const LiveNodes& seen,
+                 const std::deque<SimulatedNode>& lives, Instant since) {
+  const std::vector<Group> groups = GroupsOf(seen, before.config());
+  for (uint32_t shard = 0; shard < groups.size(); ++shard) {
+    const bool gateways = shard == before.config().shards();
+    std::set<std::string> holders;
+    for (const SimulatedNode& life : lives) {
+      if (life.shard() == (gateways ? std::nullopt : std::optional(shard)) &&
+          life.LastHeld(before.staged().id()) >= since)
+        holders.insert(life.process().name());
+    }
+    world.checker.Require(!holders.empty(),
+                          "a generation was committed without a ready gateway and replica of each shard");
+    if (before.fewer_copies_accepted() || gateways) continue;
+    world.checker.Require(holders.size() >= 2 || CountReady(groups[shard], before.floor()) < 2,
+                          "a cutover spent a shard's last spare copy");
+  }
+  const auto cut_off = [&](const pb::NodeStatus* gateway) {
+    const pb::GenerationStatus* next = FindGeneration(*gateway, before.staged());
+    return IsReady(*gateway, before.floor()) && next != nullptr &&
+           next->state() == pb::GenerationStatus::FETCHING;
+  };
+  world.checker.Require(before.fewer_copies_accepted() || std::ranges::none_of(Gateways(groups), cut_off),
+                        "a cutover put a gateway out of service that was still copying");
+}
+
+}  // namespace genpin::simulation

@@ -1,0 +1,24 @@
+// What may be wrong with a simulated model, and the traffic that shows it.
+#pragma once
+
+#include <cstdint>
+
+namespace genpin::simulation {
+
+enum class Flaw : uint8_t {
+  kNone,
+  kSmall,     // a tenth of the catalog
+  kDear,      // its manifest shows that it fits by night, and not by day
+  kSlowLive,  // the same, but only live requests show it
+  kRefuses,   // some live requests
+  kCrashes,   // a gateway that tries it
+};
+inline constexpr uint64_t kFlaws = 5;
+
+// For each gateway, which has one core.
+inline constexpr double kDayRate = 1000;
+inline constexpr double kNightRate = 10;
+inline constexpr double kUsualTowerMs = 0.05;
+inline constexpr double kDearTowerMs = 5;
+
+}  // namespace genpin::simulation

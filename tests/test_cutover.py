@@ -1,0 +1,160 @@
+"""When a rollout waits, on a real cluster: the trial on live traffic, holds, spare copies and capacity."""
+
+import os
+import subprocess
+import time
+from contextlib import contextmanager
+
+import numpy as np
+import onnx
+import pytest
+import towers
+from towers import DIM, ITEMS
+
+from harness.program import wait_until
+
+# Costs the square of the history's length, and changes no vector.
+ATTENTION = """
+    turned = Transpose<perm=[0,2,1]>(views)
+    logits = MatMul(views, turned)
+    shares = Softmax(logits)
+    mean = ReduceMean<keepdims=0>(shares, one)
+    total = ReduceMean(mean, one)
+    nothing = Mul(total, naught)
+    user_vector = Add(pooled, nothing)
+"""
+
+
+@pytest.fixture
+def export(tmp_path):
+    def write(run, **tower):
+        made = towers.write_export(tmp_path / run, towers.tower(**tower))
+        model = onnx.load(made.tower, load_external_data=False)
+        onnx.helper.set_model_props(model, {"training_run": f"{tmp_path.name}-{run}"})
+        onnx.save(model, made.tower)
+        (made.directory / "training_run.txt").write_text(f"{tmp_path.name}-{run}")
+        return made
+
+    return write
+
+
+def start_traffic(cluster, export, rate, requests=None):
+    if requests:
+        towers.write_lines(export.requests, requests)
+    load = cluster.start_load(export, rate, 600)
+    cluster.wait_for_status("the peak", lambda status: status["peak_requests_per_second"] > 0.8 * rate)
+    return load
+
+
+@contextmanager
+def busy(cpu, processes):
+    spin = ["taskset", "-c", str(cpu), "sh", "-c", "while :; do :; done"]
+    spinning = [subprocess.Popen(spin) for _ in range(processes)]
+    try:
+        yield
+    finally:
+        for process in spinning:
+            process.kill()
+            process.wait()
+
+
+def hold(cluster):
+    status = cluster.wait_for_status("a verdict", lambda status: status["held"] or not status["staged"])
+    assert status["held"], "the generation went live"
+    return status["waiting_for"]
+
+
+def test_a_tower_that_is_slow_only_on_live_histories_is_held_until_cores_are_added(start_cluster, export):
+    cluster = start_cluster(2, 1)
+    gateway = cluster.relaunch(cluster.nodes("gateway")[0], {"--cores": 0.5, "--host": "small"})
+    plain, slow = export("plain"), export("slow", body=ATTENTION, naught=np.float32(0))
+    cluster.publish(plain)
+    long = {"item_ids": list(range(1500))}
+    load = start_traffic(cluster, plain, 1000, [*towers.histories(30), *[long] * 10])
+    rollout = cluster.start_publish(slow)
+    cluster.wait_for_status("the staging", lambda status: status["staged"] or rollout.done())
+    assert "costs the gateways" in hold(cluster)
+
+    # Neither the trough nor new controllers release it.
+    load.stop()
+    assert set(load.events()["generation"]) <= {0, 1}
+    cluster.wait_for_status("the trough", lambda status: status["requests_per_second"] == 0)
+    controllers = cluster.nodes("controller")
+    cluster.kill(*controllers)
+    cluster.wait_for_status("the lease to end", lambda status: not status["controller"])
+    cluster.restart(*controllers)
+    cluster.wait_for_status("a leader", lambda status: status["controller"])
+    time.sleep(3)
+    assert "costs the gateways" in hold(cluster)
+
+    cluster.relaunch(gateway, {"--cores": 64})
+    assert rollout.generation() == 2
+
+
+def test_a_tower_that_refuses_live_requests_is_held_and_a_sound_one_passes(start_cluster, export):
+    cluster = start_cluster(2, 1, "--gateways", 2)
+    plain = export("plain")
+    needy = export(
+        "needy",
+        inputs=f"{towers.history_inputs()}, float[batch,{DIM}] taste",
+        body="user_vector = Add(pooled, taste)",
+    )
+    taste = {"features": {"taste": {"floats": [0] * DIM}}}
+    towers.write_lines(needy.histories, [request | taste for request in towers.histories()])
+    cluster.publish(plain)
+    load = start_traffic(cluster, plain, 300)
+    cluster.publish(needy, "--no-wait")
+    reason = hold(cluster)
+    assert "live requests that the serving one answers" in reason and "taste" in reason
+
+    assert cluster.publish(export("sound")) == 3
+    logs = [(cluster.directory / f"logs/{node.name}.log").read_text() for node in cluster.nodes("gateway")]
+    assert sum("trying generation 2" in log for log in logs) == 1
+    assert sum("trying generation 3" in log for log in logs) == 2
+    load.stop()
+    assert set(load.events()["generation"]) <= {0, 1, 3}
+    # Mirrored requests show in no figure.
+    assert cluster.total("gateway", "genpin_requests_total") <= load.summary()["sent"]
+
+
+def test_a_catalog_of_under_half_is_held_until_it_is_accepted(start_cluster, export):
+    cluster = start_cluster(2, 1)
+    cluster.publish(export("whole"))
+    part = export("part")
+    for path in (part.vectors, part.ids):
+        np.save(path, np.load(path)[: ITEMS * 2 // 5])
+    cluster.publish(part, "--no-wait")
+    assert "has 800 items, under half of the serving one's 2000" in hold(cluster)
+    cluster.run("accept")
+    assert (cluster.status()["serving"], cluster.status()["items"]) == (2, 800)
+
+
+def test_the_last_spare_copy_is_spent_only_when_accepted_and_the_straggler_keeps_the_old(
+    start_cluster, export
+):
+    cluster = start_cluster(1, 2)
+    cluster.publish(export("first"))
+    stuck = cluster.nodes("replica")[0]
+    # It has no room for a directory of that name.
+    (stuck.data_dir / "generations/2").touch()
+    cluster.publish(export("second"), "--no-wait")
+    assert f"{stuck.name} to be ready on generation 2" in hold(cluster)
+    cluster.run("accept")
+    wait_until(lambda: cluster.nodes("gateway")[0].total("genpin_resident_generations") == 1, "the unloading")
+    assert stuck.total("genpin_resident_generations") == 1
+
+
+@pytest.mark.parametrize("command", ["rollback", "publish"])
+def test_saturated_replicas_load_at_a_priority_that_gets_them_cpu(start_cluster, exports, command):
+    cluster = start_cluster(1, 2)
+    cluster.publish(exports[0])
+    cluster.publish(exports[1])
+    cpu = max(os.sched_getaffinity(0))
+    for replica in cluster.nodes("replica"):
+        cluster.relaunch(replica, {}, wrapper=["taskset", "-c", cpu])
+    cluster.wait_until_ready()
+    with busy(cpu, processes=8):
+        time.sleep(4)
+        # At idle priority they would get a 3,000th of the core, and minutes would pass.
+        rollout = cluster.start_rollback(1) if command == "rollback" else cluster.start_publish(exports[0])
+        assert rollout.generation(timeout=90) == 3
