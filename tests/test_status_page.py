@@ -60,6 +60,7 @@ def test_it_follows_a_cluster_through_a_lost_shard(start_cluster, exports, brows
     page = browse(controller)
     assert "Serving generation 1" in text_of(page)
     assert f"1 serving {exports[0].training_run}" in text_of(page)
+    assert "Catalog 20,000 items" in text_of(page)
     assert page.count("generation 1 ready") == 4  # three replicas and the gateway
 
     cluster.kill(*cluster.nodes("replica", shard=1))
@@ -74,6 +75,19 @@ def test_it_follows_a_cluster_through_a_lost_shard(start_cluster, exports, brows
     assert "Waiting for" in text
 
 
+def test_it_is_not_green_while_every_request_is_refused(start_cluster, exports, browse, tmp_path):
+    cluster = start_cluster(1, 1)
+    cluster.publish(exports[0])
+    cluster.publish(exports[1])
+    (tmp_path / "requests.jsonl").write_text('{"item_ids": [1], "min_generation": 9}\n')
+    cluster.start("load", "--requests", tmp_path / "requests.jsonl", "--rate", 100, "--seconds", 600)
+    cluster.wait_for_status("refusals", lambda status: status["refusals"] and status["rollback_targets"])
+    text = text_of(browse(cluster.nodes("controller")[0].http))
+    assert "Every request is refused" in text
+    assert "UNAVAILABLE: this gateway serves generation 2, which is below min_generation 9" in text
+    assert "1 retired · can be rolled back to" in text
+
+
 def test_text_from_users_stays_text(page_server, tmp_path, browse):
     markup = '"><blink>x</blink>'
     held = {"generation": 1, "state": "ready", "bytes_done": 1, "bytes_total": 1, "problem": markup}
@@ -85,13 +99,17 @@ def test_text_from_users_stays_text(page_server, tmp_path, browse):
         "replicas": 1,
         "requests_per_second": 0,
         "p99_ms": 0,
+        "partial_per_second": 0,
+        "refused_per_second": 2,
+        "refusals": [{"code": "INVALID_ARGUMENT", "per_second": 2, "example": markup}],
+        "rollback_targets": [],
         "problems": [markup],
         "nodes": [node | {"generations": [held]}],
         "history": [{"id": 1, "state": "serving", "training_run": markup, "manifest": markup}],
     }
     (tmp_path / "status.json").write_text(json.dumps(status))
     page = browse(page_server)
-    assert text_of(page).count(markup) == 4  # the controller, the problem, the wait and the run
+    assert text_of(page).count(markup) == 5  # the controller, the problem, the refusal, the wait and the run
     assert "<blink>" not in re.sub(r'="[^"]*"', "", page)
 
 

@@ -2,15 +2,34 @@
 groups:
   - name: genpin-answers
     rules:
+      - alert: GenpinNothingAnswered
+        # Whatever the cause: no gateway, a model that finds every request invalid, or traffic that has vanished.
+        expr: |
+          (sum(rate(genpin_requests_total{outcome!="refused"}[1m])) or vector(0)) == 0
+            and max(genpin_generation{state="serving"}) > 0
+            and (max(genpin_peak_requests_per_second) >= 1 or max(genpin_gateways_ready) == 0)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: No request is being answered
       - alert: GenpinRefusing
         # Invalid requests are the caller's fault, and do not count.
         expr: |
-          sum(rate(genpin_refusals_total{code!~"INVALID_ARGUMENT|NOT_FOUND"}[2m]))
-            / sum(rate(genpin_requests_total[2m])) > 0.01
+          sum by (code) (rate(genpin_refusals_total{code!~"INVALID_ARGUMENT|NOT_FOUND"}[2m]))
+            / scalar(sum(rate(genpin_requests_total[2m]))) > 0.01
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: "{{ $value | humanizePercentage }} of requests are refused"
+          summary: "{{ $value | humanizePercentage }} of requests are refused as {{ $labels.code }}"
+      - alert: GenpinInvalidRequests
+        # So many are more likely the model's fault than the callers'.
+        expr: |
+          sum by (code) (rate(genpin_refusals_total{code=~"INVALID_ARGUMENT|NOT_FOUND"}[2m]))
+            / scalar(sum(rate(genpin_requests_total[2m]))) > 0.05
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of requests are refused as {{ $labels.code }}"
       - alert: GenpinPartialAnswers
         expr: |
           sum(rate(genpin_requests_total{outcome="partial"}[2m]))
@@ -26,11 +45,10 @@ groups:
         annotations:
           summary: "p99 latency is {{ $value | humanizeDuration }}"
       - alert: GenpinLowRecall
-        expr: min(avg_over_time(genpin_live_recall_worst[5m])) < 0.95
-        for: 5m
+        expr: sum(increase(genpin_answers_under_floor_total[1h])) > 0
         labels: {severity: ticket}
         annotations:
-          summary: Audited answers stay under the recall floor
+          summary: An audited answer was under the recall floor
       - alert: GenpinShardMissing
         expr: |
           max(genpin_shards) - max(genpin_shards_ready{generation="serving"}) > 0
@@ -48,6 +66,17 @@ groups:
 
   - name: genpin-rollouts
     rules:
+      - alert: GenpinRolloutHeld
+        expr: max(genpin_rollout_held) == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: A rollout waits for an operator, and `genpin status` says why
+      - alert: GenpinCatalogShrank
+        expr: max(genpin_catalog_items) > 0 < 0.5 * max(max_over_time(genpin_catalog_items[1d]))
+        labels: {severity: ticket}
+        annotations:
+          summary: "The catalog has {{ $value | humanize }} items, under half of what it had within a day"
       - alert: GenpinRolloutStuck
         expr: max(genpin_rollout_age_seconds) > 1800
         labels: {severity: ticket}
@@ -86,6 +115,11 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: Nodes report problems, which `genpin status` lists
+      - alert: GenpinDamagedFile
+        expr: increase(genpin_damaged_files_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} found a damaged file on its disk"
       - alert: GenpinNoRoomForRollout
         expr: |
           genpin_memory_bytes / genpin_memory_limit_bytes > 0.6

@@ -14,7 +14,7 @@ tests:
     promql_expr_test:
       - {expr: ALERTS, eval_time: 20m, exp_samples: []}
 
-  - name: a lost shard pages, and callers' mistakes do not
+  - name: a lost shard pages, and callers' mistakes are not counted as the cluster's refusals
     interval: 30s
     input_series:
       - {series: genpin_shards, values: 64x20}
@@ -35,6 +35,60 @@ tests:
           - exp_labels: {severity: page}
             exp_annotations: {summary: 50% of answers lack a shard}
       - {alertname: GenpinRefusing, eval_time: 5m, exp_alerts: []}
+
+  - name: a model that refuses everything as invalid pages
+    interval: 30s
+    input_series:
+      - {series: 'genpin_generation{state="serving"}', values: 7x20}
+      - {series: genpin_peak_requests_per_second, values: 900x20}
+      - {series: 'genpin_requests_total{outcome="complete"}', values: 0+500x4 2000x16}
+      - {series: 'genpin_requests_total{outcome="refused"}', values: 0x4 0+500x16}
+      - {series: 'genpin_refusals_total{code="INVALID_ARGUMENT"}', values: 0x4 0+500x16}
+    alert_rule_test:
+      - {alertname: GenpinNothingAnswered, eval_time: 2m, exp_alerts: []}
+      - alertname: GenpinNothingAnswered
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: No request is being answered}
+      - alertname: GenpinInvalidRequests
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: page, code: INVALID_ARGUMENT}
+            exp_annotations: {summary: 100% of requests are refused as INVALID_ARGUMENT}
+
+  - name: a cluster without a gateway pages, and one that nobody uses does not
+    interval: 1m
+    input_series:
+      - {series: 'genpin_generation{state="serving"}', values: 7x20}
+      - {series: genpin_peak_requests_per_second, values: 0x20}
+      - {series: genpin_gateways_ready, values: 2x10 0x10}
+    alert_rule_test:
+      - {alertname: GenpinNothingAnswered, eval_time: 9m, exp_alerts: []}
+      - alertname: GenpinNothingAnswered
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: No request is being answered}
+
+  - name: one answer under the floor, and a catalog that shrinks, are noticed
+    interval: 1m
+    input_series:
+      - {series: genpin_answers_under_floor_total, values: 0x5 1x5}
+      - {series: genpin_catalog_items, values: 2000x5 900x5}
+    alert_rule_test:
+      - {alertname: GenpinLowRecall, eval_time: 4m, exp_alerts: []}
+      - {alertname: GenpinCatalogShrank, eval_time: 4m, exp_alerts: []}
+      - alertname: GenpinLowRecall
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: An audited answer was under the recall floor}
+      - alertname: GenpinCatalogShrank
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "The catalog has 900 items, under half of what it had within a day"}
 
   - name: controllers that are up but do not lead are noticed
     interval: 1m

@@ -1,0 +1,55 @@
+# When a cutover is safe
+
+## The problem
+
+At 5724c97 "safe" meant verified files, half of each shard, and a cost that fitted the present rate. Each of these
+was then seen on a real cluster:
+
+| Case | At 5724c97 | Now |
+|---|---|---|
+| A tower with attention, sampled on 20 views a user, while one live user in 20 has 2,000 | Acknowledged, and 64% of requests refused | Held: 2,354 µs a request instead of 53, so 13.3 cores of 4. All 323,384 requests complete. |
+| A gateway under a quota of one core, and a tower of 1.5 ms at 1,300 requests/s | The host's cores were counted, and it went live | Held: 2.7 cores of 1.0 |
+| One replica dead, one with a broken disk, and the third dies after the commit | Every answer partial | No commit, and no partial answer |
+| A rollback of 400,000 items on two replicas that share a core with a busy loop, with over half of the requests refused | Not ready after 90 s | 8.8 s |
+
+These are single runs on a machine that was busy with other work. The options below were weighed, and only the chosen
+ones were built.
+
+## The trial
+
+- **What it measures.** The obvious figure is the mirrored requests' latency. But that is latency at the present load, on a
+  machine that may be busy with anything, and the question is about the peak. So the gateway runs the same requests through
+  both towers and takes CPU time, alone and in a batch, and the controller scales that. The whole path runs only to find refusals.
+- **Why a queue is played through.** The tower's p99 misses a kind of request that is 0.5% of the traffic and takes 100 ms,
+  and at 1,000 requests/s its mean fits on a core. Yet half of all requests then wait behind one. Replaying the trial's times
+  as Poisson arrivals shows this, and shows that eight cores mend it.
+- **A reservoir and a batch** every 250 ms, in place of every hundredth request. A fixed share is nothing by night and too much by
+  day, and a query alone costs a replica nearly what a batch does.
+- **A second path** in the gateway, in place of a flag on each request. The flag would have reached admission, the audit and every metric.
+- **A gateway that dies** in the trial may have met a fatal request, or a power cut. Holding at once would turn each unlucky kill into
+  a page, and going on would kill them all in turn. So there is one more attempt, and never on the last other gateway.
+
+It cannot see a kind of request that is much rarer than 1 in 256 for each gateway, or a search that is dearer on live queries than on the sample.
+
+## Holds
+
+The old hold was worked out afresh from the present rate, so it ended at night. A flag that only an operator clears would ignore new
+machines. Asking again when cores change would ask the gateways that were just restarted with more cores, and have forgotten
+their trial. So the record keeps the *evidence*, the peak and the trial's times, and the verdict is always computed from that and today's cores.
+
+The peak is one figure an hour in etcd. A peak kept by each gateway would be lost at a restart, and their sum counts traffic twice after it has moved.
+
+Counting refusals in the peak nearly undid the rollback: under overload nothing fits, so a difference of 1.25 between two
+manifests, which noise can make, would have held it. A rollback is therefore held only at twice the cost.
+
+## Priority
+
+`SCHED_IDLE` has a weight of 3 against 1,024, and a thread without privileges cannot leave it. Giving it up would cost every
+ordinary rollout [its quiet](quiet-rollouts.md). So each step of a load runs on a new thread, which is lowered only if the work is not
+urgent and the node's CPUs have lately had idle time. A step that began at idle priority just before saturation still crawls, and the next waits for it.
+
+## Damage on the disk
+
+Answers come from memory, so the disk's copy matters only to peers, restarts and rollbacks. Comparing size, time and inode every 3 s costs
+two or three system calls and finds what people and programs do to a file. What a disk does is found by a peer's checksum, or by an hourly
+reading, which the page cache may satisfy. `inotify` would add a mechanism and find no more.
