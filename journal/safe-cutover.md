@@ -28,6 +28,9 @@ ones were built.
 - **A second path** in the gateway, in place of a flag on each request. The flag would have reached admission, the audit and every metric.
 - **A gateway that dies** in the trial may have met a fatal request, or a power cut. Holding at once would turn each unlucky kill into
   a page, and going on would kill them all in turn. So there is one more attempt, and never on the last other gateway.
+- **Who is asked.** We first asked the busiest gateway with a live status, and waited for every serving gateway that had not failed.
+  Two older fault tests then hung: one gateway had been cut off a moment before and was blamed on the model, and one could write to etcd but not read.
+  Now a gateway must echo the record's new epoch to be asked, and must have heard of the generation to be waited for.
 
 It cannot see a kind of request that is much rarer than 1 in 256 for each gateway, or a search that is dearer on live queries than on the sample.
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
@@ -119,8 +120,9 @@ std::optional<Step> AwaitCopies(const Candidate& it) {
 
 std::optional<Step> TryOnLiveTraffic(const Candidate& it) {
   if (!it.is_judged() || StagedIsRollback(it.record)) return std::nullopt;
-  const std::optional<TrialStep> next = NextTrialStep(
-      it.record, it.nodes, [&](const pb::TrialReport& trial) { return !Objections(it, trial).empty(); });
+  const std::optional<TrialStep> next =
+      NextTrialStep(it.record, it.nodes, it.now - it.memory.epoch_since,
+                    [&](const pb::TrialReport& trial) { return !Objections(it, trial).empty(); });
   if (!next) return std::nullopt;
   if (const auto* text = std::get_if<std::string>(&*next)) return step::Wait{pb::WAIT_TRIAL, *text};
   pb::Record record = it.record;
@@ -181,6 +183,7 @@ Duration AcknowledgementWait(const pb::ClusterConfig& config) {
 void RolloutMemory::Observe(const pb::Record& record, const LiveNodes& nodes, Instant now) {
   if (staged.id != record.staged().id()) staged = {.id = record.staged().id()};
   if (staged.id == 0) return;
+  if (std::exchange(staged.epoch, record.epoch()) != record.epoch()) staged.epoch_since = now;
   const std::vector<Group> groups = GroupsOf(nodes, record.config());
   if (!Lacking(groups, record.staged(), OneOfEach(groups)).empty()) {
     staged.covered_since.reset();

@@ -35,6 +35,8 @@ struct RolloutMemory {
   };
   struct Staged {
     uint64_t id = 0;
+    uint64_t epoch = 0;
+    Instant epoch_since;
     std::optional<Instant> covered_since;
     std::optional<Profiles> profiles;
     std::optional<Probe> probe;

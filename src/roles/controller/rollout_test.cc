@@ -44,6 +44,9 @@ class Rollout : public testing::Test, protected SampleCluster {
   }
 
   Step Next() {
+    for (auto& [name, node] : nodes) {
+      if (!deaf.contains(name)) node.set_epoch(record.epoch());
+    }
     memory.Observe(record, nodes, now);
     if (std::holds_alternative<step::ReadProfiles>(NextStep(record, nodes, peak, memory, now)))
       memory.staged.profiles = profiles;
@@ -86,6 +89,7 @@ class Rollout : public testing::Test, protected SampleCluster {
 
   RolloutMemory memory;
   std::set<std::string> silent;  // their leases run, but they answer no probe
+  std::set<std::string> deaf;    // their leases run, but they read no record
   Verdict verdict = Verdict::kCleared;
   Profiles profiles;
   pb::Traffic peak;
@@ -285,6 +289,27 @@ TEST_F(Rollout, WaitsForAGatewayThatIsCopyingAndNotForOneThatHasFailed) {
   EXPECT_EQ(Advance(), kCutover);
 }
 
+TEST_F(Rollout, AGatewayThatNeverHearsOfTheGenerationIsNotCopyingIt) {
+  StageReady(2);
+  nodes["gb"].mutable_generations()->RemoveLast();
+  Advance();
+  now += kPatience;
+  EXPECT_EQ(Advance(), kCutover);
+}
+
+TEST_F(Rollout, TheTrialPassesOverGatewaysThatAreOutOfTouch) {
+  SetRate(1000);
+  StageReady(2);
+  EXPECT_EQ(Take(), "new epoch");
+  EXPECT_EQ(Take(), "new epoch");
+  deaf = {"ga"};
+  EXPECT_THAT(Advance(), EndsWith("wait: ga to try generation 2 on live requests"));
+  now += 12s;
+  EXPECT_THAT(Advance(), EndsWith("wait: gb to try generation 2 on live requests"));
+  Tried("gb");
+  EXPECT_THAT(Advance(), EndsWith(kCutover));
+}
+
 TEST_F(Rollout, HoldsAGenerationThatCostsTooMuchUntilItIsAccepted) {
   SetRate(7000);
   profiles = {.serving = {.replica_us = 100}, .staged = {.replica_us = 2000}};
@@ -341,7 +366,7 @@ TEST_F(Rollout, HoldsAGenerationWithUnderHalfOfTheItemsUnlessItIsARollback) {
 TEST_F(Rollout, TriesOneGatewayAndThenAll) {
   SetRate(1000);
   StageReady(2);
-  EXPECT_EQ(Advance(), "new epoch; wait: ga to try generation 2 on live requests");
+  EXPECT_EQ(Advance(), "new epoch; new epoch; wait: ga to try generation 2 on live requests");
   EXPECT_EQ(record.trial().gateways_size(), 1);
   Tried("ga");
   EXPECT_EQ(Advance(), "new epoch; wait: gb to try generation 2 on live requests");

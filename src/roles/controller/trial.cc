@@ -5,6 +5,7 @@
 
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
+#include "rollout/record/keys.h"
 #include "rollout/record/traffic.h"
 
 namespace genpin {
@@ -14,6 +15,8 @@ namespace {
 constexpr double kIdleRate = 1;
 // Every node watches the record, which keeps the result.
 constexpr int kMostTimesKept = 1024;
+// Longer than a lease, so that a gateway that has died is first seen as stopped.
+constexpr Duration kLongestEcho = 2 * keys::kNodeLease;
 // One gateway may die of anything.
 constexpr size_t kMostStopped = 1;
 
@@ -63,13 +66,33 @@ pb::TrialReport Merge(const Group& gateways) {
   return all;
 }
 
-// A generation that may have stopped one gateway is not tried on the last one that it has not.
-std::optional<TrialStep> Begin(const pb::Trial& trial, const Group& ready, const LiveNodes& nodes) {
-  if (TrafficOf(ready).requests_per_second() < kIdleRate && trial.stopped().empty()) return std::nullopt;
+bool HasReported(const pb::NodeStatus& gateway, const pb::Record& record) {
+  return gateway.trial().generation() == record.staged().id();
+}
+
+// A status outlives its gateway by a lease, and a cut may be one way. Neither echoes a new epoch.
+Group InTouch(Group gateways, const pb::Record& record) {
+  std::erase_if(gateways, [&](const pb::NodeStatus* gateway) { return gateway->epoch() != record.epoch(); });
+  return gateways;
+}
+
+std::optional<TrialStep> ChooseFirst(const pb::Record& record, const Group& ready, const LiveNodes& nodes) {
+  const pb::Trial& trial = record.trial();
+  const bool idle = TrafficOf(ready).requests_per_second() < kIdleRate;
+  if (ready.empty() || (idle && trial.stopped().empty())) return std::nullopt;
+  if (!record.has_trial()) return trial;  // for the new epoch
+  Group candidates = InTouch(ready, record);
+  std::erase_if(candidates,
+                [&](const pb::NodeStatus* gateway) { return !idle && RequestRate(*gateway) == 0; });
+  if (candidates.empty())
+    return absl::StrCat("a gateway to try generation ", record.staged().id(), " on live requests");
   const pb::NodeStatus* busiest =
-      std::ranges::max(ready, {}, [](auto* gateway) { return RequestRate(*gateway); });
+      std::ranges::max(candidates, {}, [](auto* gateway) { return RequestRate(*gateway); });
+
+  // A generation that may have stopped one gateway is not risked on the only other.
   const std::vector<std::string> stopped = StillStopped(trial, nodes);
-  if (ready.size() == 1 && !stopped.empty() && stopped.front() != busiest->member().name()) {
+  if (ready.size() == 1 && !stopped.empty() && stopped.front() != busiest->member().name() &&
+      !HasReported(*busiest, record)) {
     return absl::StrCat("a second gateway, or `genpin accept`: ", stopped.front(),
                         " stopped during the trial");
   }
@@ -78,7 +101,7 @@ std::optional<TrialStep> Begin(const pb::Trial& trial, const Group& ready, const
 
 }  // namespace
 
-std::optional<TrialStep> NextTrialStep(const pb::Record& record, const LiveNodes& nodes,
+std::optional<TrialStep> NextTrialStep(const pb::Record& record, const LiveNodes& nodes, Duration epoch_age,
                                        absl::FunctionRef<bool(const pb::TrialReport&)> fails) {
   pb::Trial trial = record.trial();
   if (trial.has_result()) return std::nullopt;
@@ -87,24 +110,27 @@ std::optional<TrialStep> NextTrialStep(const pb::Record& record, const LiveNodes
   std::erase_if(ready, [&](const pb::NodeStatus* gateway) {
     return !IsReady(*gateway, record.staged()) || !IsReady(*gateway, record.floor()) || !gateway->has_cpu();
   });
-  if (trial.gateways().empty()) return ready.empty() ? std::nullopt : Begin(trial, ready, nodes);
+  if (trial.gateways().empty()) return ChooseFirst(record, ready, nodes);
 
+  // Start again if one of those that were asked cannot go on.
+  const Group in_touch = InTouch(ready, record);
+  const Group& able = epoch_age < kLongestEcho ? ready : in_touch;
   Group asked;
   for (const pb::Trial::Gateway& gateway : record.trial().gateways()) {
     const pb::NodeStatus* node = Find(gateway, nodes);
     const bool known =
         std::ranges::count(trial.stopped(), gateway.incarnation(), &pb::Trial::Gateway::incarnation) > 0;
     if (node == nullptr && !known) *trial.add_stopped() = gateway;
-    if (node == nullptr || std::ranges::find(ready, node) == ready.end()) return Asking(trial, {});
+    if (std::ranges::find(able, node) == able.end()) return Asking(trial, {});
     asked.push_back(node);
   }
   for (const pb::NodeStatus* gateway : asked) {
-    if (gateway->trial().generation() == record.staged().id()) continue;
+    if (HasReported(*gateway, record)) continue;
     return absl::StrCat(gateway->member().name(), " to try generation ", record.staged().id(),
                         " on live requests");
   }
   pb::TrialReport result = Merge(asked);
-  if (asked.size() == 1 && ready.size() > 1 && !fails(result)) return Asking(trial, ready);
+  if (asked.size() == 1 && in_touch.size() > 1 && !fails(result)) return Asking(trial, in_touch);
   trial.clear_gateways();
   *trial.mutable_result() = std::move(result);
   return trial;

@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "absl/functional/function_ref.h"
+#include "base/clock.h"
 #include "rollout/record/cluster_state.h"
 
 namespace genpin {
@@ -13,8 +14,9 @@ namespace genpin {
 // The trial as it should now be recorded, or else what it waits for.
 using TrialStep = std::variant<pb::Trial, std::string>;
 
-// Nothing once the trial is over, or if there is no traffic to try. `fails` judges the figures so far.
-std::optional<TrialStep> NextTrialStep(const pb::Record& record, const LiveNodes& nodes,
+// Nothing once the trial is over, or if there is no traffic to try. The record has had its epoch for
+// `epoch_age`. `fails` judges the figures so far.
+std::optional<TrialStep> NextTrialStep(const pb::Record& record, const LiveNodes& nodes, Duration epoch_age,
                                        absl::FunctionRef<bool(const pb::TrialReport&)> fails);
 
 // Empty unless gateways keep stopping during the trial. Otherwise words that complete "generation 7 ...".

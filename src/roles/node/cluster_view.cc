@@ -47,6 +47,8 @@ absl::Status ClusterView::HearRecord(const pb::Record& record, Instant began, bo
   ids_.HearRecord(record.floor().id(), record.staged().id(), record.acknowledged(),
                   record.predecessor().id());
   staged_ = KeyOf(record.staged());
+  if (gateway_ && record.has_trial() && record.epoch() != epoch_) wakeups_.heartbeat.Notify();  // to echo it
+  epoch_ = record.epoch();
   staged_is_rollback_ = StagedIsRollback(record);
   trial_gateways_.clear();
   for (const pb::Trial::Gateway& gateway : record.trial().gateways())
@@ -100,6 +102,7 @@ ClusterView::Snapshot ClusterView::Read() const {
   Snapshot snapshot{.ids = ids_,
                     .fence = fence_,
                     .staged = staged_,
+                    .epoch = epoch_,
                     .staged_is_rollback = staged_is_rollback_,
                     .trial_gateways = trial_gateways_};
   if (config_) snapshot.cluster_id = config_->cluster_id();

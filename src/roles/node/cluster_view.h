@@ -27,6 +27,7 @@ class ClusterView {
     RolloutIds ids;
     Fence fence;
     GenerationKey staged;
+    uint64_t epoch = 0;
     bool staged_is_rollback = false;
     std::vector<uint64_t> trial_gateways;  // incarnations
     uint64_t takedowns_applied = 0;
@@ -81,6 +82,7 @@ class ClusterView {
   Fence fence_;
   RolloutIds ids_;
   GenerationKey staged_;
+  uint64_t epoch_ = 0;
   bool staged_is_rollback_ = false;
   std::vector<uint64_t> trial_gateways_;
   pb::NodePlan plan_;

@@ -39,6 +39,7 @@ pb::NodeStatus OwnStatus::Read() const {
   status.mutable_member()->set_cluster_id(heard.cluster_id);
   *status.mutable_floor() = RefOf(heard.fence.floor);
   status.set_takedowns(heard.takedowns_applied);
+  if (status.member().role() == pb::GATEWAY) status.set_epoch(heard.epoch);
   if (status.trial().generation() != heard.ids.staged) status.clear_trial();
   for (const auto& [id, generation] : generations_) {
     *status.add_generations() = generation;

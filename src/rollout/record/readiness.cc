@@ -10,11 +10,12 @@ namespace {
 
 constexpr size_t kMostNamed = 8;
 
-// Its last attempt failed, and it has not begun another.
-bool HasFailed(const pb::NodeStatus& node, const pb::GenerationRef& generation) {
+// It has heard of the generation, and is not between a failed attempt and the next.
+bool IsOnItsWay(const pb::NodeStatus& node, const pb::GenerationRef& generation) {
   const pb::GenerationStatus* held = FindGeneration(node, generation);
-  return held != nullptr && !held->problem().empty() &&
-         (held->state() == pb::GenerationStatus::PENDING || held->state() == pb::GenerationStatus::FETCHED);
+  if (held == nullptr) return false;
+  return held->problem().empty() ||
+         (held->state() != pb::GenerationStatus::PENDING && held->state() != pb::GenerationStatus::FETCHED);
 }
 
 template <typename Item>
@@ -58,7 +59,7 @@ Quorum WithoutStragglers(const std::vector<Group>& groups, const pb::Record& rec
   Quorum quorum = KeepingSpares(groups, record.floor());
   const size_t gateways = std::ranges::count_if(Gateways(groups), [&](const pb::NodeStatus* gateway) {
     return IsReady(*gateway, record.staged()) ||
-           (IsReady(*gateway, record.floor()) && !HasFailed(*gateway, record.staged()));
+           (IsReady(*gateway, record.floor()) && IsOnItsWay(*gateway, record.staged()));
   });
   quorum.back() = std::max(quorum.back(), gateways);
   for (size_t index = 0; index < groups.size(); ++index)

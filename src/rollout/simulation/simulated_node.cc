@@ -43,6 +43,7 @@ pb::NodeStatus SimulatedNode::Status() const {
   status.set_takedowns(permit_.applied());
   status.set_cores(1);
   status.mutable_cpu();
+  status.set_epoch(epoch_);
   if (!shard_) status.set_requests_per_second(world_.rate);
   if (trial_.generation() != 0) *status.mutable_trial() = trial_;
   const auto add = [&](const GenerationKey& key, pb::GenerationStatus::State state) {
@@ -87,6 +88,7 @@ void SimulatedNode::Heartbeat() {
     ids_.HearRecord(record.floor().id(), record.staged().id(), record.acknowledged(),
                     record.predecessor().id());
     staged_ = KeyOf(record.staged());
+    epoch_ = record.epoch();
     Try(record);
   }
 }

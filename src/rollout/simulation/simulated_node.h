@@ -52,6 +52,7 @@ class SimulatedNode {
   std::map<uint64_t, Instant> unloaded_;
   std::optional<GenerationKey> copying_;
   uint64_t served_ = 0;  // the last floor that was resident
+  uint64_t epoch_ = 0;
   pb::TrialReport trial_;
 };
 
