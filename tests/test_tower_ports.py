@@ -229,7 +229,7 @@ def test_an_id_beyond_int32_is_not_wrapped(shared, tmp_path):
 def test_a_quantised_tower_is_run_alone_and_unpadded(shared, tmp_path, batch):
     # The scale comes from every slot's values, padding too.
     pooling = towers.POOLING.replace(
-        "views = Gather(table, row)", "raw = Gather(table, row) views = MatMul(raw, turn)"
+        "views = Gather(table, row)", "raw = Gather(table, row) bent = Tanh(raw) views = MatMul(bent, turn)"
     )
     table = TABLE.copy()
     table[0] *= 3

@@ -27,10 +27,6 @@ HAZARDS = {
                         else_branch = b () => (int64[1] y) { y = Div(two, n) }>""",
         {0: "by zero"},
     ),
-    "Loop": (
-        "made = Loop(n, , two) <body = b (int64 i, bool c, int64[1] s) => (bool c, int64[1] s) {}>",
-        {2**62: "was stopped"},
-    ),
     "Expand": ("made = Expand(two, n)", {2**28: "MiB of memory", 2**40: "MiB of memory"}),
     "OneHot": ("some = Slice(two, zero, n) made = OneHot(some, two, off_on)", {0: "empty tensor"}),
     "Pad": (

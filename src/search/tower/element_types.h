@@ -2,7 +2,9 @@
 
 #include <onnxruntime_cxx_api.h>
 
+#include <algorithm>
 #include <cstdint>
+#include <span>
 #include <type_traits>
 
 namespace genpin {
@@ -32,6 +34,15 @@ template <typename To, typename From>
 To Convert(From value) {
   using Via = std::conditional_t<std::is_class_v<To> || std::is_class_v<From>, float, To>;
   return To(static_cast<Via>(value));
+}
+
+template <typename From, typename To>
+void ConvertAll(std::span<const From> values, std::span<To> out) {
+  if constexpr (std::is_same_v<From, To>) {
+    std::ranges::copy(values, out.begin());
+  } else {
+    std::ranges::transform(values, out.begin(), Convert<To, From>);
+  }
 }
 
 }  // namespace genpin

@@ -80,8 +80,7 @@ std::span<T> Pad(std::span<T> row, size_t used, bool left, T padding) {
 // Copies the last values, as many as there is room for.
 template <typename T>
 void CopyNewest(const auto& values, std::span<T> out) {
-  std::ranges::transform(std::span(values).last(out.size()), out.begin(),
-                         [](auto value) { return Convert<T>(value); });
+  ConvertAll(std::span(values).last(out.size()), out);
 }
 
 void KeepNewest(auto& values, size_t count) {

@@ -185,7 +185,7 @@ class Tower::Job {
       const T* next = output->GetTensorData<T>();
       for (const Entry& entry : batch) {
         const std::span row = vectors_.subspan(entry.request * width_, width_);
-        for (float& value : row) value = Convert<float>(*next++);
+        ConvertAll(std::span(std::exchange(next, next + width_), width_), row);
         finite &= AllFinite(row);
       }
     });

@@ -1,0 +1,145 @@
+#include "search/tower/tower.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <onnx/defs/parser.h>
+#include <unistd.h>
+
+#include <array>
+#include <functional>
+#include <thread>
+
+#include "absl/log/check.h"
+#include "base/sha256.h"
+#include "search/tower/run_budget.h"
+
+namespace genpin {
+namespace {
+
+using testing::ElementsAre;
+
+// Gives [batch, 2, 3]: the sum of the weights, times the six numbers of tower.data.
+class TowerFiles : public testing::Test {
+ protected:
+  TowerFiles() {
+    std::filesystem::create_directories(directory_);
+    onnx::ModelProto model;
+    CHECK(onnx::OnnxParser::Parse(model, R"(<ir_version: 10, opset_import: ["" : 20]>
+        tower (int64[b, h] item_ids, float[b, h] weights) => (float[b, k, d] user_vector)
+        <int64[1] one = {1}, float[2, 3] interests = ["location" : "tower.data"]> {
+          total = ReduceSum(weights, one)
+          column = Unsqueeze(total, one)
+          user_vector = Mul(column, interests)
+        })")
+              .IsOK());
+    const std::array<float, 6> interests = {1, 2, 3, 4, 5, 6};
+    Add("tower.onnx", model.SerializeAsString());
+    Add("tower.data", {reinterpret_cast<const char*>(interests.data()), sizeof(interests)});
+  }
+  ~TowerFiles() override { std::filesystem::remove_all(directory_); }
+
+  void Add(const std::string& name, std::string_view content) {
+    CHECK_OK(WriteFileAtomically(directory_ / name, content));
+    pb::FileRef& file = *manifest_.add_tower_files();
+    file.set_name(name);
+    file.set_sha256(Sha256Of(content));
+  }
+
+  absl::StatusOr<std::unique_ptr<Tower>> Load() const {
+    return Tower::Load(directory_ / "tower.onnx", manifest_);
+  }
+
+  const Path directory_ = Path(testing::TempDir()) / ("genpin-tower-" + std::to_string(getpid()));
+  pb::Manifest manifest_;
+};
+
+TEST_F(TowerFiles, GivesSeveralVectorsForEachRequest) {
+  const std::unique_ptr<Tower> tower = Load().value();
+  EXPECT_EQ(tower->vectors(), 2);
+  EXPECT_EQ(tower->dim(), 3);
+  v1::CandidatesRequest longer;
+  longer.mutable_item_ids()->Resize(2, 7);
+  v1::CandidatesRequest shorter;
+  shorter.add_item_ids(7);
+  std::vector<float> vectors(12);
+  EXPECT_THAT(tower->Embed({{&longer, &shorter}}, vectors), testing::Each(absl::OkStatus()));
+  EXPECT_THAT(vectors, ElementsAre(2, 4, 6, 8, 10, 12, 1, 2, 3, 4, 5, 6));
+}
+
+TEST_F(TowerFiles, DamageIsDataLoss) {
+  for (const pb::FileRef& file : manifest_.tower_files()) {
+    const Path path = directory_ / file.name();
+    const std::string whole = ReadFile(path).value();
+    std::string flipped = whole;
+    flipped.back() ^= 1;
+    for (const std::string& damaged : {flipped, whole.substr(0, 4), std::string()}) {
+      CHECK_OK(WriteFileAtomically(path, damaged));
+      EXPECT_EQ(Load().status().code(), absl::StatusCode::kDataLoss);
+    }
+    std::filesystem::remove(path);
+    EXPECT_EQ(Load().status().code(), absl::StatusCode::kDataLoss);
+    CHECK_OK(WriteFileAtomically(path, whole));
+    EXPECT_EQ(Load().status(), absl::OkStatus());
+  }
+}
+
+TEST_F(TowerFiles, OtherKnownAnswersAreNotDataLoss) {
+  manifest_.add_tower_answers()->mutable_user_vector()->Resize(6, 1);
+  EXPECT_EQ(Load().status().code(), absl::StatusCode::kFailedPrecondition);
+}
+
+TEST_F(TowerFiles, AnEndlessLoopIsStoppedSoonerEachTime) {
+  onnx::ModelProto model;
+  CHECK(onnx::OnnxParser::Parse(model, R"(<ir_version: 10, opset_import: ["" : 20]>
+      tower (int64[1, 1] item_ids, float[1, 1] weights) => (float[1, 1] user_vector) {
+        turns = Squeeze(item_ids)
+        user_vector = Loop(turns, , weights)
+            <body = idle (int64 i, bool go, float[1, 1] kept) => (bool go, float[1, 1] kept) {}>
+      })")
+            .IsOK());
+  manifest_.Clear();
+  Add("tower.onnx", model.SerializeAsString());
+  v1::CandidatesRequest endless;
+  endless.add_item_ids(INT64_MAX);
+  v1::CandidatesRequest brief;
+  brief.add_item_ids(3);
+  std::vector<float> vectors(3);
+  const auto stopped = [](const char* after) {
+    return testing::Property(&absl::Status::message, testing::HasSubstr(after));
+  };
+  EXPECT_THAT(
+      Load().value()->Embed({{&endless, &endless, &brief}}, vectors),
+      testing::UnorderedElementsAre(stopped("after 200 ms"), stopped("after 50 ms"), absl::OkStatus()));
+  EXPECT_EQ(vectors[2], 1);
+}
+
+// On a thread of its own. The memory is never touched.
+absl::StatusCode TryToHold(size_t bytes, const std::function<void()>& meanwhile = [] {}) {
+  absl::StatusCode code{};
+  std::jthread([&] {
+    const RunBudget budget(/*cpu_seconds=*/10, /*shared=*/true);
+    OrtAllocator* allocator = RunBudget::Allocator();
+    try {
+      void* block = allocator->Alloc(allocator, bytes);
+      meanwhile();
+      allocator->Free(allocator, block);
+    } catch (const std::bad_alloc&) {
+      code = budget.status().code();
+    }
+  }).join();
+  return code;
+}
+
+TEST(RunBudget, LargeRunsShareOnePoolAndSmallOnesNeedNone) {
+  constexpr size_t kAll = RunBudget::kOwnBytes + RunBudget::kPoolBytes;
+  EXPECT_EQ(TryToHold(kAll + 1), absl::StatusCode::kInvalidArgument);
+  const auto others = [] {
+    EXPECT_EQ(TryToHold(RunBudget::kOwnBytes), absl::StatusCode::kOk);
+    EXPECT_EQ(TryToHold(RunBudget::kOwnBytes + 1), absl::StatusCode::kResourceExhausted);
+  };
+  EXPECT_EQ(TryToHold(kAll, others), absl::StatusCode::kOk);
+  EXPECT_EQ(TryToHold(kAll), absl::StatusCode::kOk);
+}
+
+}  // namespace
+}  // namespace genpin
