@@ -55,15 +55,47 @@ that an operator of ours asks for all rows before each `Gather` on a large table
 to 16.2% twice, which is under 0.5 µs. That does not pay for changing a user's graph, and for the shapes that ONNX
 Runtime could no longer infer.
 
+## Nothing is read from the disk after loading
+
+ONNX Runtime mapped every weight but the large tables. One flipped bit in a serving gateway's file made 300 of 300 answers
+wrong, and truncating it killed the process. Now each file is read once, hashed as it is copied, and the runtime gets the
+graph from memory. Small weights go into the graph, and large ones through `AddExternalInitializers`, which copies them.
+A table would be held twice that way, so it becomes an input of the graph, and each run is handed a view of it. That also
+replaced `AddInitializer`, and our outline of ONNX's messages gave way to its own library, as the graph is now rewritten.
+
+| Peak MiB of `tower_cost` | At 3687975 | Now |
+|---|---|---|
+| A tiny tower | 27 | 63 |
+| A 400 MiB table, external | 427 | 459 |
+| The same in a single file | 829 | 845 |
+| Two 100 MiB matrices, external | 326 | 560 |
+| The same in a single file | 410 | 560 |
+
+Matrices pay: they are held as read, as the runtime's copy and, one at a time, packed. No rule on file sizes fits all rows,
+so `publish` measures the peak and the manifest records it. Older manifests get a bound that takes up to 256 MiB of external data
+for matrices. Taking all of it so would have kept an upgraded gateway from loading a large table that it had been serving.
+
+A request of the reference tower took 4.5 to 8.7 µs before and 5.0 to 8.3 after (one thread, 64 at a call, 18 passes each,
+alternated, on a crowded machine). The least suggests a cost of about 0.5 µs, for this and the [guards](tower-guards.md).
+
+## Which side was padded?
+
+A tower of fixed length that reads its last slot passed every check when padded on the right, and gave most users one vector.
+The trainer's vectors settle it, but only the trainer can make them: running the ONNX file with our padding would repeat our
+mistake. So `publish` also feeds the tower the other ways (other side, inverted mask), and compares how far the vector moves
+with the newest view and with the padding's id. Of 11 untrained PyTorch exports (means, GRUs and transformers, from both exporters), it
+refused the 3 made for the left and passed the other 8. Pooling with learned positions looks alike from both sides, and needs the vectors.
+`publish` refuses and names the flag rather than switch sides, as a model may have been trained the odd way.
+
 ## Wrong guesses
 
 - We expected TLB misses to dominate. On this kernel the file's cache already had large pages, and the first
   comparison showed nothing. A profile puts 42% in the copy inside `Gather`, which is plain cache misses, and 19% in
   matrix products.
-- `AddExternalInitializers` looked like the way to hand the table over, but refuses a tensor that owns its memory.
-  `AddInitializer` with a view shares it: the process peaks at 290 MB with the 256 MB table. It overrides by name, and we
-  did not want to depend on the optimiser leaving that name's content alone, so only tensors that are read by nothing but
-  `Gather` take this path.
+- `AddExternalInitializers` looked like the way to hand the table over, but refuses a tensor that owns its memory, and
+  copies any other. `AddInitializer` with a view shared it, but overrides by name, and leaves the graph pointing at the file.
+- Our first test of a quantised tower passed on the old code too: the quantiser had joined the look-up to the product, so
+  nothing was scaled at run time.
 
 ## Failures
 

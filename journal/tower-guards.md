@@ -1,0 +1,52 @@
+# Keeping one request from killing a gateway through its tower
+
+## The problem
+
+A tower with `watched / (duration + 1)` on integers published cleanly. One request then raised SIGFPE inside ONNX Runtime
+1.24, and the client's retries took it to all three gateways. A run also had no bound on its time or memory.
+
+## What else crashes
+
+`experiments/tower_operators` feeds extreme values and empty tensors to 126 small graphs, up to 1,500 requests each.
+
+| Input | Operators | End |
+|---|---|---|
+| A divisor of 0, or the least integer over -1 | `Div`, `Mod` | SIGFPE |
+| An empty tensor, as a feature with no values gives | `OneHot`, `Einsum`, `LpNormalization` | SIGFPE |
+| | `GatherND`, `RNN`, `GRU`, `LSTM`, `InstanceNormalization` | SIGSEGV or SIGABRT |
+| An index or a length out of range | `Pad` (reflect), `Trilu`, `RotaryEmbedding`, `MaxUnpool`, and Microsoft's `Attention`, `MultiHeadAttention` and `GroupQueryAttention` | The same |
+| A large count | `Loop` | No end |
+
+`Range`, `Expand`, `Tile`, `ConstantOfShape` and `TopK` check their arguments, but the first four allocate whatever those ask for.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Refuse graphs in which a request's values reach such an input | Leaves stored towers unsafe, and refuses every GRU and `einsum`. |
+| Run the tower in another process | Covers unknown crashes too, but adds a hand-over to a 6 µs step, and a reload after each fatal request. Not built. |
+| Catch the signal | Cannot unwind the runtime, and some crashes corrupt the heap first. |
+| **Insert checking operators when the graph is loaded** | Chosen. It covers stored towers, subgraphs and functions, and the request gets a message. |
+
+ONNX's type inference tells float divisions from integer ones, so that the former keep their fusions. What it cannot
+type is guarded. `MaxUnpool` and `GroupQueryAttention` would need their whole shape logic repeated, and are refused.
+
+Time and memory are bounded in the allocator, which every operator calls. The runtime's own `terminate` flag would need a
+watching thread, and follows the wall clock, so a paused machine would fail good requests. A loop's body need not allocate, and gets a
+guard of its own. Each overrun quarters the time of the call's later runs, down to four times the tower's measured cost, so
+that a batch of fatal requests costs little more than one.
+
+With the guards, none of the 126 graphs crashed, 2 were refused, and the slowest request took 281 ms of CPU.
+
+## Wrong guesses
+
+- The first sweep ran in the Python package, a separate build, and missed `RotaryEmbedding`. Only the sweep through our own loader found it.
+- We blamed negative pads for `Pad`, and guarded those. Pads longer than the axis still crashed.
+- When `publish` first tried unknown ids, it refused our own example, whose `clamp` is right. The runtime's int64 `Min`, `Max`
+  and `Clip` compare the low halves as signed: `Min(4294967295, 2000)` gave 4294967295. They are now rewritten as a comparison and
+  a `Where`. `Sign` has the same fault, and is left.
+
+## What is not covered
+
+The list is what a sweep found, not a proof: a read out of bounds that does not crash goes unseen, and most of Microsoft's operators were not
+tried. One operator is never interrupted, so a product of matrices that fit in memory can overrun the time. Sweep again with each new runtime.
