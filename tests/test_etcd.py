@@ -6,6 +6,8 @@ import urllib.request
 
 from test_control_faults import etcdctl
 
+from harness.program import wait_until
+
 
 def call(cluster, method, request):
     """Uses etcd's JSON gateway, which unlike etcdctl can raise an alarm."""
@@ -19,6 +21,7 @@ def test_a_full_etcd_is_named_and_not_taken_for_a_dead_one(start_cluster, export
     cluster.publish(exports[0])
     call(cluster, "maintenance/alarm", {"action": "ACTIVATE", "memberID": 1, "alarm": "NOSPACE"})
     assert any("etcd is full" in problem for problem in cluster.status()["problems"])
+    wait_until(lambda: "etcd is full" in cluster.nodes("controller")[0].fetch("/status.json")[1], "the page")
     result = cluster.run("takedown add", 1, check=False)
     assert result.returncode == 1 and "refuses" in result.stderr and "is away" not in result.stderr
     assert cluster.query({})[0] == 200

@@ -35,6 +35,7 @@ constexpr Duration kIdleInterval = 500ms;
 // A leader that reaches etcd, but not the store or the nodes, must not keep a standby from trying.
 constexpr Duration kStuckTime = 10s;
 constexpr Duration kSweepInterval = 10min;
+constexpr Duration kAlarmInterval = 5s;
 constexpr Duration kEtcdTimeout = 3s;
 constexpr int kSecondsBetweenWarnings = 10;
 
@@ -63,7 +64,7 @@ class RunningController final : public Controller {
     };
     ASSIGN_OR_RETURN(http_, HttpServer::Start({options_.listen, options_.security}, std::move(routes)));
     for (const auto job : {&RunningController::Lead, &RunningController::Plan, &RunningController::Roll,
-                           &RunningController::Sweep}) {
+                           &RunningController::Sweep, &RunningController::FollowAlarms}) {
       threads_.emplace_back([this, job](const std::stop_token& stop) { (this->*job)(stop); });
     }
     return absl::OkStatus();
@@ -180,6 +181,16 @@ class RunningController final : public Controller {
       absl::Status status = ListRollbackTargets();
       status.Update(SweepStore(catalog_, RealEnvironment()));
       LOG_IF(WARNING, !status.ok()) << "the store's clean-up will be tried again: " << status.message();
+    }
+  }
+
+  void FollowAlarms(const std::stop_token& stop) {
+    while (Pause(stop, kAlarmInterval)) {
+      absl::StatusOr<std::vector<std::string>> alarms = etcd_->Alarms(kEtcdTimeout);
+      const std::scoped_lock lock(mutex_);
+      if (!alarms.ok() || *alarms == state_.alarms) continue;
+      state_.alarms = *std::move(alarms);
+      snapshot_ = nullptr;
     }
   }
 

@@ -5,6 +5,7 @@
 #include "roles/node/disk_cache.h"
 #include "roles/node/memory.h"
 #include "roles/node/scratch_test.h"
+#include "search/format/description.h"
 
 namespace genpin {
 namespace {
@@ -104,8 +105,9 @@ TEST_F(MemoryTest, ATowerIsChargedItsPeak) {
   pb::Manifest manifest;
   manifest.add_tower_files()->set_bytes(100);
   manifest.set_tower_load_bytes(210);
-  manifest.mutable_index()->mutable_routing()->set_bytes(7);
-  EXPECT_EQ(MemoryToLoad(manifest, std::nullopt), 217);
+  manifest.mutable_index()->set_dim(32);
+  manifest.mutable_index()->set_items(1000);
+  EXPECT_EQ(MemoryToLoad(manifest, std::nullopt), 210 + SampleLoadBytes(manifest.index()));
 }
 
 using CpuQuotaTest = ScratchTest;

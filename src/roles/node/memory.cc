@@ -9,6 +9,7 @@
 #include "absl/strings/str_format.h"
 #include "base/cgroup.h"
 #include "rollout/manifest/manifest.h"
+#include "search/format/description.h"
 
 namespace genpin {
 namespace {
@@ -31,10 +32,7 @@ uint64_t SystemMemoryLimit(const Path& root) {
 
 uint64_t MemoryToLoad(const pb::Manifest& manifest, std::optional<uint32_t> shard) {
   const pb::IndexDescription& index = manifest.index();
-  if (!shard) return index.routing().bytes() + TowerLoadBytes(manifest);
-  const auto number = static_cast<int>(*shard);
-  return number < index.shard_memory_bytes_size() ? index.shard_memory_bytes(number)
-                                                  : index.shards(number).bytes();
+  return shard ? ShardLoadBytes(index, *shard) : SampleLoadBytes(index) + TowerLoadBytes(manifest);
 }
 
 uint64_t AnonymousMemory() {

@@ -125,12 +125,10 @@ absl::StatusOr<pb::ClusterStatus> Operator::ReadStatus() {
   ASSIGN_OR_RETURN(const Etcd::Result result, etcd_->Run({.reads = ClusterState::Keys()}, kEtcdTimeout));
   ClusterState state;
   for (const auto& [key, value] : result.values) state.Apply({key, value});
-  pb::ClusterStatus status = BuildStatus(state);
   const absl::StatusOr<std::vector<std::string>> alarms = etcd_->Alarms(kEtcdTimeout);
-  if (!alarms.ok())
-    status.add_problems(absl::StrCat("cannot read etcd's alarms: ", alarms.status().message()));
-  if (alarms.ok()) status.mutable_problems()->Add(alarms->begin(), alarms->end());
-  return status;
+  state.alarms =
+      alarms.value_or(std::vector{absl::StrCat("cannot read etcd's alarms: ", alarms.status().message())});
+  return BuildStatus(state);
 }
 
 absl::StatusOr<pb::Record> Operator::Update(absl::FunctionRef<absl::Status(pb::Record&)> change) {

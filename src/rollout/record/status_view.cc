@@ -196,6 +196,7 @@ pb::ClusterStatus BuildStatus(const ClusterState& state) {
   status.set_controller(state.leader);
   status.set_takedowns_version(record.takedowns());
   *status.mutable_rollout() = RolloutOf(groups, record.has_staged() ? record.staged() : record.floor());
+  status.mutable_problems()->Add(state.alarms.begin(), state.alarms.end());
   AddNodes(state, status);
   AddTraffic(state, status);
   status.set_items(ItemsIn(state.nodes, record.floor()));
