@@ -51,7 +51,7 @@ def faults(target: str, sources: list[Path], declared: list[str], modules: dict[
                 if (owner is None or TEST_FILE.match(str(header))) and header not in sources:
                     sources.append(header)
             if owner not in (None, target, *declared):
-                yield f"{source} includes {name}: add {owner} to the dependencies of {target} in its CMakeLists.txt"
+                yield f"{source} includes {name}: add {owner} to the dependencies of {target} in CMake"
 
 
 def main() -> int:
