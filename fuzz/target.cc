@@ -70,10 +70,4 @@ extern "C" int LLVMFuzzerTestOneInput(const char* bytes, size_t size) {
   return 0;
 }
 
-// ONNX Runtime's processor detection keeps one table for the life of the process.
-extern "C" const char* __lsan_default_suppressions() { return "leak:cpuinfo_x86_linux_init"; }
-
-// Prebuilt libraries fill our containers without telling the sanitizer.
-extern "C" const char* __asan_default_options() { return "detect_container_overflow=0"; }
-
 }  // namespace genpin::fuzz

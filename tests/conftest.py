@@ -11,6 +11,20 @@ from harness.export import reference_export
 def pytest_addoption(parser):
     parser.addoption("--long", action="store_true", help="run the fault tests at their full length")
     parser.addoption("--shards", type=int, help="run the fault tests on this many shards")
+    parser.addoption(
+        "--may-skip", action="append", metavar="FILE", help="fail if tests elsewhere are skipped"
+    )
+
+
+def pytest_sessionfinish(session):
+    allowed = session.config.getoption("--may-skip")
+    reporter = session.config.pluginmanager.get_plugin("terminalreporter")
+    if allowed is None or reporter is None:
+        return
+    for report in reporter.stats.get("skipped", []):
+        if report.nodeid.partition("::")[0] not in allowed:
+            reporter.write_line(f"\n{report.nodeid} was skipped, and may not be", red=True)
+            session.exitstatus = session.exitstatus or pytest.ExitCode.TESTS_FAILED
 
 
 @pytest.fixture(scope="session")
