@@ -19,6 +19,7 @@ cold CI run. Living with them took three things.
 We expected to keep TSan to tests without gRPC. With the mutex visible and calls from uninstrumented libraries ignored, a whole
 cluster runs under it through two rollouts and a rollback. The first runs found no fault in the product.
 
+Eigen's templates are not instrumented. With them, one file took 7 minutes to compile and another over 10.
 The simulation's 10,000 seeds took 180 s under ASan, so it runs 200 there, and its fibers crash TSan.
 
 ## Includes

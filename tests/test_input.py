@@ -1,10 +1,13 @@
 """Commands read ordinary files alike, refuse bad ones by row, and leave nothing half-written."""
 
 import gzip
+import hashlib
 import json
 import signal
 import subprocess
+import tarfile
 from decimal import Decimal
+from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
@@ -12,6 +15,8 @@ import pyarrow.parquet as pq
 import pytest
 
 from harness import program
+from harness.cluster import local_cluster
+from harness.export import Export
 
 ROWS, DIM = 5000, 12
 RNG = np.random.default_rng(0)
@@ -25,10 +30,25 @@ def arguments(directory, *inputs):
     return ["index", "build", *inputs, "--training-run", "run", "--shards", 3, "--out", directory / "index"]
 
 
+def digest(ids, vectors):
+    order = np.argsort(ids)
+    return hashlib.sha256(ids[order].tobytes() + vectors.reshape(len(ids), -1)[order].tobytes()).hexdigest()
+
+
+def content(directory):
+    """A digest of the ids and vectors in the index. Each build deals them to shards in another way."""
+
+    def section(number, dtype):
+        for path in sorted(directory.glob("index/shard-*")):
+            offset, size = np.fromfile(path, "<u8", 2, offset=16 + 16 * number).tolist()
+            yield np.frombuffer(path.read_bytes()[offset : offset + size], dtype)
+
+    return digest(np.concatenate([*section(2, "<i8")]), np.concatenate([*section(4, "<f4")]))
+
+
 def build(directory, *inputs):
-    """Returns the index's description, which has the checksum of each file."""
     program.genpin(*arguments(directory, *inputs))
-    return (directory / "index/index.json").read_text()
+    return content(directory)
 
 
 def refusal(directory, *inputs):
@@ -57,9 +77,8 @@ def changed(array, row, value):
 
 
 @pytest.fixture(scope="module")
-def expected(tmp_path_factory):
-    directory = tmp_path_factory.mktemp("plain")
-    return build(directory, *npy(directory))
+def expected():
+    return digest(IDS, VECTORS)
 
 
 @pytest.mark.parametrize("order", ["C", "F"])
@@ -154,7 +173,7 @@ ID_TYPES = {
 def test_item_id_is_read_whatever_its_type(tmp_path, name):
     ids, column = ID_TYPES[name]
     inputs = parquet(tmp_path, {"item_id": column, "rank": np.arange(ROWS), "v": LISTS})
-    assert build(tmp_path, *inputs) == build(tmp_path, *npy(tmp_path, ids=ids))
+    assert build(tmp_path, *inputs) == digest(ids, VECTORS)
 
 
 def test_the_build_says_what_it_read(tmp_path):
@@ -318,7 +337,7 @@ def test_item_shards_has_each_rows_shard(tmp_path):
 def test_a_failed_build_keeps_the_earlier_index(tmp_path):
     earlier = build(tmp_path, *npy(tmp_path))
     refusal(tmp_path, *npy(tmp_path, changed(VECTORS, 9, np.nan)))
-    assert (tmp_path / "index/index.json").read_text() == earlier
+    assert content(tmp_path) == earlier
     assert build(tmp_path, *npy(tmp_path, -VECTORS)) != earlier
 
 
@@ -360,3 +379,18 @@ def test_takedowns_come_from_a_spreadsheet_or_standard_input(cluster, tmp_path):
     assert "Read 1 id" in takedown("remove", gzip.compress(b"34\n"), "--file", "-")
     assert "UTF-16" in takedown("add", "9\n".encode("utf-16"), "-")
     assert cluster.run("takedown list").stdout.split() == ["7", "8", "12", "56"]
+
+
+@pytest.mark.parametrize("index", ["new", "format-2"])
+def test_takedown_add_says_how_many_the_catalog_has(tmp_path, index):
+    with tarfile.open(Path(__file__).with_name("stored") / "format-2.tar.xz") as archive:
+        archive.extractall(tmp_path, filter="data")
+    export = Export(tmp_path / "export")
+    if index == "new":
+        export.build_index(2, tmp_path / "new")
+    with local_cluster(tmp_path / "cluster", 2, 1) as cluster:
+        flags = ["--tower", export.tower, "--histories", export.histories]
+        cluster.run("publish", *flags, "--index", tmp_path / ("new" if index == "new" else "index"))
+        ids = np.load(export.ids)
+        said = cluster.run("takedown add", "--", *ids[1:], ids[1], -5).stderr
+        assert f"has {len(ids) - 1} of the {len(ids)}. It lacks -5," in said

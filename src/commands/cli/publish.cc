@@ -83,9 +83,10 @@ const Command kPublish(21, [](CLI::App& app) {
   command.add_option("--index", options.index, "What `genpin index build` wrote")
       ->required()
       ->check(CLI::ExistingDirectory);
-  command.add_option("--histories", options.histories, "About 10,000 sample requests, as JSON Lines")
+  command
+      .add_option("--histories", options.histories, "About 10,000 sample requests, as JSON Lines or Parquet")
       ->required()
-      ->check(CLI::ExistingFile);
+      ->check(CLI::ExistingPath);
   command.add_option("--tower-run", options.tower_run, "The training run of a tower that has no metadata");
   AddPortFlags(command, options.ports);
   command.add_flag("--exact", options.exact, "Scan the whole catalog for every request");

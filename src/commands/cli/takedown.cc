@@ -1,8 +1,10 @@
 #include <unistd.h>
 
+#include <algorithm>
 #include <iostream>
 
-#include "absl/container/flat_hash_set.h"
+#include "absl/strings/str_join.h"
+#include "commands/cli/catalog_lookup.h"
 #include "commands/cli/operate.h"
 #include "commands/input/id_list.h"
 #include "commands/input/ids.h"
@@ -10,6 +12,8 @@
 
 namespace genpin {
 namespace {
+
+constexpr size_t kMostShown = 5;
 
 struct Arguments {
   std::vector<std::string> ids;
@@ -24,7 +28,7 @@ absl::StatusOr<IdList> ReadIdList(const Path& file, const std::string& column) {
   return absl::InvalidArgumentError(absl::StrCat(NameOfText(file), " ", list.status().message()));
 }
 
-// Also says what it read.
+// Distinct. Also says what it read.
 absl::StatusOr<std::vector<int64_t>> IdsOf(Arguments arguments) {
   if (arguments.file.empty() && (std::erase(arguments.ids, kStandardInput) > 0 ||
                                  (arguments.ids.empty() && isatty(STDIN_FILENO) == 0))) {
@@ -41,10 +45,12 @@ absl::StatusOr<std::vector<int64_t>> IdsOf(Arguments arguments) {
   if (list.ids.empty()) {
     return absl::InvalidArgumentError("give item ids as arguments, in a --file or on standard input");
   }
-  const size_t distinct = absl::flat_hash_set<int64_t>(list.ids.begin(), list.ids.end()).size();
-  std::cerr << "Read " << list.ids.size() << (list.ids.size() == 1 ? " id" : " ids");
+  const size_t read = list.ids.size();
+  std::ranges::sort(list.ids);
+  list.ids.erase(std::ranges::unique(list.ids).begin(), list.ids.end());
+  std::cerr << "Read " << read << (read == 1 ? " id" : " ids");
   if (!list.column.empty()) std::cerr << " from column " << list.column;
-  if (distinct < list.ids.size()) std::cerr << ", " << distinct << " of them distinct";
+  if (list.ids.size() < read) std::cerr << ", " << list.ids.size() << " of them distinct";
   std::cerr << ".\n";
   return std::move(list.ids);
 }
@@ -62,6 +68,37 @@ absl::Status Change(Operator& cluster, const std::vector<int64_t>& add, const st
   return absl::OkStatus();
 }
 
+// Ids that a spreadsheet has rounded, or that are of another kind, look like any others until they are looked
+// up.
+absl::Status SayHowManyAreServed(Operator& cluster, const std::vector<int64_t>& ids) {
+  ASSIGN_OR_RETURN(const pb::ClusterStatus status, cluster.ReadStatus());
+  if (!status.serving().has_number_value()) {
+    std::cerr << "No generation is serving, so the catalog has none of them yet.\n";
+    return absl::OkStatus();
+  }
+  const auto serving = static_cast<uint64_t>(status.serving().number_value());
+  ASSIGN_OR_RETURN(const std::vector<int64_t> missing, MissingFromIndex(cluster.catalog(), serving, ids));
+  std::cerr << "The catalog of generation " << serving << " has " << ids.size() - missing.size() << " of the "
+            << ids.size() << ".";
+  if (!missing.empty()) {
+    std::cerr << " It lacks "
+              << absl::StrJoin(std::span(missing).first(std::min(missing.size(), kMostShown)), ", ")
+              << (missing.size() > kMostShown ? " and more" : "")
+              << ", which will be kept out of later generations too.";
+  }
+  std::cerr << '\n';
+  return absl::OkStatus();
+}
+
+// The count comes last, so that it can neither delay nor fail a takedown.
+absl::Status Add(Operator& cluster, const std::vector<int64_t>& ids) {
+  RETURN_IF_ERROR(Change(cluster, ids, {}));
+  if (const absl::Status said = SayHowManyAreServed(cluster, ids); !said.ok()) {
+    std::cerr << "Cannot tell how many of them the catalog has: " << said.message() << ".\n";
+  }
+  return absl::OkStatus();
+}
+
 void AddChange(CLI::App& command, bool adds) {
   const auto arguments = std::make_shared<Arguments>();
   command.add_option("ids", arguments->ids, "Item ids")->delimiter(',');
@@ -70,7 +107,7 @@ void AddChange(CLI::App& command, bool adds) {
   OnCluster(command, [=](Operator& cluster) -> absl::Status {
     const absl::StatusOr<std::vector<int64_t>> ids = IdsOf(*arguments);
     RETURN_IF_ERROR(Annotate(ids.status(), "nothing was changed"));
-    return adds ? Change(cluster, *ids, {}) : Change(cluster, {}, *ids);
+    return adds ? Add(cluster, *ids) : Change(cluster, {}, *ids);
   });
 }
 
