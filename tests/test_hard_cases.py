@@ -1,12 +1,12 @@
 """The recall floor holds with default settings on data that is hard to search."""
 
-import re
+import json
 import subprocess
 import sys
 
 import pytest
 
-from hard_cases import CASES
+from hard_cases import CASES, write_export
 from harness.checker import check_load
 from harness.cluster import local_cluster
 from harness.export import Export
@@ -31,7 +31,13 @@ def test_every_response_is_right(shared, tmp_path, long, case):
     rate, seconds = (1000, 11) if long else (150, 3)
     load = shared.start_load(export, rate, seconds)
     verdict = check_load(shared, load)
-    report = re.findall(r".*held-out.*|Expected CPU.*|Every request.*", rollout.result().stderr)
-    print(case, verdict, *report, sep="\n")
+    print(case, verdict, rollout.result().stderr, sep="\n")
     verdict.require_pass()
     assert load.summary()["complete"] >= (10_000 if long else 200)
+
+
+def test_two_builds_of_one_catalog_draw_different_seeds(tmp_path):
+    write_export(tmp_path, "tiny", 150, seed=0, requests=1)
+    indexes = [Export(tmp_path).build_index(1, tmp_path / name) for name in "ab"]
+    first, second = (json.loads((index / "index.json").read_text())["seed"] for index in indexes)
+    assert first != second

@@ -147,6 +147,52 @@ def small_topics(rng: Generator, items: int) -> Case:
     return Case(vectors, watch)
 
 
+def fan_of(groups: Rows, usual: Viewer, usual_views: int) -> Viewer:
+    """Has watched about a dozen items of one row of `groups`, after up to `usual_views` as anyone might."""
+
+    def watch(rng: Generator) -> Rows:
+        followed = rng.choice(groups[rng.integers(len(groups))], rng.integers(8, 18), replace=False)
+        return np.concatenate([usual(rng)[:usual_views], followed])
+
+    return watch
+
+
+def scattered_groups(rng: Generator, items: int, size: int, most: int | None = None) -> Rows:
+    """Disjoint groups of rows from all over the catalog, one group to a row."""
+    return rng.permutation(items)[: items // size * size].reshape(-1, size)[:most]
+
+
+def creators(rng: Generator, items: int, dim: int = DIM) -> Case:
+    centres = unit(normal(rng, items // ITEMS_PER_TOPIC + 1, dim))
+    vectors = centres[np.arange(items) // ITEMS_PER_TOPIC] + np.float32(0.6) * unit(normal(rng, items, dim))
+    channels = scattered_groups(rng, items, 50)
+    vectors[channels] += np.float32(0.6) * unit(normal(rng, len(channels), dim))[:, None]
+    vectors *= rng.lognormal(0, 0.1, (items, 1)).astype(np.float32)
+    usual = topical_viewer(items)
+    return Case(vectors, usual, fan_of(channels, usual, 3))
+
+
+def series(rng: Generator, items: int) -> Case:
+    vectors = unit(normal(rng, items, DIM) * spectrum(DIM, 0.5))
+    episodes = scattered_groups(rng, items, 200)
+    marks = np.float32(0.33) * unit(normal(rng, len(episodes), DIM // 2))
+    vectors[episodes, DIM // 2 :] += marks[:, None]
+
+    def usual(rng: Generator) -> Rows:
+        return rng.integers(items, size=history_length(rng))
+
+    return Case(unit(vectors), usual, fan_of(episodes, usual, 15))
+
+
+def trending_sound(rng: Generator, items: int) -> Case:
+    vectors = topical_vectors(rng, items)
+    videos = scattered_groups(rng, items, 100, most=40)
+    strengths = rng.uniform(0.3, 0.7, (len(videos), 1)).astype(np.float32)
+    vectors[videos] += (strengths * unit(normal(rng, len(videos), DIM)))[:, None]
+    usual = topical_viewer(items)
+    return Case(unit(vectors), usual, fan_of(videos, usual, 10))
+
+
 def odd_histories(rng: Generator, items: int) -> Case:
     def live(rng: Generator) -> Rows:
         length = rng.choice([0, 1, 30, 4000, MAX_HISTORY], p=[0.15, 0.25, 0.59, 0.007, 0.003])
@@ -174,6 +220,9 @@ CASES: dict[str, tuple[Callable[[Generator, int], Case], str]] = {
     "unlike-queries": (unlike_queries, "users point where items hardly vary"),
     "trend": (trend, "live traffic watches new videos that the sample never saw"),
     "small-topics": (small_topics, "each user has a large topic, and one of a few dozen items"),
+    "creators": (creators, "live users follow a creator, whose videos lie one or two to a topic"),
+    "series": (series, "live users follow a series, marked faintly where items vary least"),
+    "trending-sound": (trending_sound, "live users have just watched one of 40 sounds, used across topics"),
     "odd-histories": (odd_histories, "live histories are empty, unknown, unweighted or very long"),
     "tiny": (partial(plain, dim=DIM), "150 items, fewer than a response asks for"),
     "dim64": (partial(plain, dim=64), "64 dimensions"),
