@@ -3,6 +3,9 @@
 An archive holds an export of tests/towers.py, its index on 2 shards, and the store of a cluster that
 published it, rolled back to it as generation 2, and took item 7 down. The index of format 1 was never in
 a release, and is refused.
+
+creators-format-2.tar.xz is the store that release 5724c97 made of the hard case "creators", at 10,000 items
+of 32 dimensions rounded to eighths. That release's answers lacked an item for 3 of its 400 fans.
 """
 
 import json
@@ -18,7 +21,8 @@ from harness.export import Export
 from harness.program import genpin
 from harness.timeline import Publication, Takedown
 
-UNRELEASED, *ARCHIVES = sorted(Path(__file__).with_name("stored").glob("*.tar.xz"))
+STORED = Path(__file__).with_name("stored")
+UNRELEASED, *ARCHIVES = sorted(STORED.glob("format-*.tar.xz"))
 
 
 def unpack(path, directory):
@@ -50,6 +54,29 @@ def test_a_stored_generation_is_served_and_a_stored_index_published(stored):
         check_answers(cluster, zip(requests, answers, strict=True)).require_pass()
 
         assert cluster.run("publish", *publish_flags(stored)).stdout.split() == ["3"]
+
+
+def test_a_generation_of_format_2_loses_no_item_of_a_creator_before_or_after_a_rollback(tmp_path):
+    stored = unpack(STORED / "creators-format-2.tar.xz", tmp_path)
+    export = Export(stored / "export")
+    fans = export.first_requests(400)
+    shutil.copytree(stored / "store", stored / "cluster/store")
+    with local_cluster(stored / "cluster", 2, 1) as cluster:
+        cluster.timeline.publications.append(
+            Publication(str(export.directory), str(stored / "index"), 0, 1, "acknowledged", 1)
+        )
+
+        def judge():
+            cluster.wait_until_ready()
+            verdict = check_answers(cluster, [(fan, cluster.query(fan)[1]) for fan in fans])
+            verdict.require_pass()
+            return verdict
+
+        assert judge().recalls == [1] * len(fans)
+        assert cluster.publish(export) == 2
+        assert judge().generations == [2]
+        assert cluster.rollback(1) == 3
+        assert judge().recalls == [1] * len(fans)
 
 
 def test_a_store_outside_the_directory_is_recovered_only_on_request(stored):
