@@ -66,7 +66,10 @@ Seeds Graphs() {
   const std::string table = "\x08\x04\x08\x02\x10\x01" + Field(8, "t") + entry("location", "table.data") +
                             entry("offset", "0") + entry("length", "32") + "\x70\x01";
   const std::string node = Field(1, "t") + Field(1, "ids") + Field(2, "out") + Field(4, "Gather");
-  return {"\x08\x08" + Field(7, Field(1, node) + Field(5, table))};
+  return {"\x08\x08" + Field(7, Field(1, node) + Field(5, table)),
+          // A later field wins, so here its type is 36, which ONNX lacks, and its length is left to be worked
+          // out.
+          "\x08\x08" + Field(7, Field(1, node) + Field(5, table + "\x10\x24" + entry("length", "0")))};
 }
 
 void ReadGraph(std::string_view bytes) {

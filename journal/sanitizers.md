@@ -17,7 +17,7 @@ cold CI run. Living with them took three things.
   OpenSSL's clean-up at exit. Turning that clean-up off keeps real leaks of certificates and contexts visible, as a suppression would not.
 
 We expected to keep TSan to tests without gRPC. With the mutex visible and calls from uninstrumented libraries ignored, a whole
-cluster runs under it through two rollouts and a rollback. The first runs found no fault in the product.
+cluster runs under it through two rollouts and a rollback.
 
 Eigen's templates are not instrumented. With them, one file took 7 minutes to compile and another over 10.
 The simulation's 10,000 seeds took 180 s under ASan, so it runs 200 there, and its fibers crash TSan.

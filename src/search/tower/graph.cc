@@ -167,6 +167,10 @@ class Reader {
   }
 
   absl::Status Place(onnx::TensorProto& tensor, bool in_main_graph) try {
+    if (!onnx::TensorProto::DataType_IsValid(tensor.data_type())) {
+      return absl::InvalidArgumentError(
+          absl::StrFormat("a tensor has the unknown type %d; export it again", tensor.data_type()));
+    }
     const bool external = tensor.data_location() == onnx::TensorProto::EXTERNAL;
     ASSIGN_OR_RETURN(Bytes bytes, external ? ExternalBytes(tensor) : InlineBytes(tensor));
     if (expected_ == nullptr && !HasFiniteWeights(tensor, bytes)) graph_.not_finite.push_back(tensor.name());
