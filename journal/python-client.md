@@ -22,8 +22,8 @@ the requests' deadline, and there is no reader thread or tag table to keep alive
 ## Retries
 
 - The first version retried `FAILED_PRECONDITION`, expecting it for `min_generation`. Gateways answer
-  `UNAVAILABLE`, so that branch was dead. The price is that a unary client cannot tell "this gateway is behind"
-  from "this gateway is down", and passes it over for 2 s in both cases.
+  `UNAVAILABLE`, so that branch was dead, and a gateway that was merely behind was passed over as if it were down.
+  A refusal's [reason](one-name.md) now tells them apart.
 - An attempt that gets the whole timeout lets a paused gateway use it up, with no time left
   for a retry. Halving every timeout would double the load from callers with 40 ms budgets just when the cluster
   is slow. So a gateway is given up only after 0.5 s of silence, and only if another is listed.

@@ -1,11 +1,15 @@
-"""An etcd that is full, or that holds more than one reply can carry."""
+"""An etcd that is full, holds more than one reply can carry, or has several addresses."""
 
 import base64
 import json
+import socket
+import subprocess
 import urllib.request
 
+import pytest
 from test_control_faults import etcdctl
 
+from harness import program
 from harness.program import wait_until
 
 
@@ -51,3 +55,32 @@ def test_the_statuses_of_a_large_fleet_are_all_read(start_cluster):
     for first in range(0, len(names), 100):
         call(cluster, "kv/txn", {"success": [put(name) for name in names[first : first + 100]]})
     assert {node["name"] for node in cluster.status()["nodes"]} >= set(names)
+
+
+def test_every_address_of_a_name_is_tried(tmp_path):
+    if subprocess.run(["unshare", "-rm", "true"]).returncode != 0:
+        pytest.skip("a hosts file of its own needs a mount namespace")
+    (tmp_path / "hosts").write_text("127.0.0.1 etcd.test\n127.0.0.2 etcd.test\n")
+    (tmp_path / "host.conf").write_text("multi on\n")
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        port = silent.getsockname()[1]
+        client, peer = f"http://127.0.0.2:{port}", f"http://127.0.0.3:{port}"
+        flags = [
+            f"--listen-client-urls={client}",
+            f"--advertise-client-urls={client}",
+            f"--listen-peer-urls={peer}",
+        ]
+        flags += [f"--initial-advertise-peer-urls={peer}", f"--initial-cluster=default={peer}"]
+        with subprocess.Popen(["etcd", *flags], cwd=tmp_path, stderr=subprocess.DEVNULL) as etcd:
+            try:
+                health = ["etcdctl", f"--endpoints={client}", "endpoint", "health"]
+                program.wait_until(
+                    lambda: subprocess.run(health, capture_output=True).returncode == 0, "etcd"
+                )
+                script = 'mount --bind hosts /etc/hosts && mount --bind host.conf /etc/host.conf && exec "$@"'
+                status = [program.GENPIN, "status", "--etcd", f"etcd.test:{port}", "--store", tmp_path]
+                subprocess.run(
+                    ["unshare", "-rm", "sh", "-c", script, "sh", *status], cwd=tmp_path, check=True
+                )
+            finally:
+                etcd.kill()

@@ -13,7 +13,7 @@ from grpc import StatusCode
 
 from genpin import AsyncClient, Client, Refused, Request, _exchange
 from genpin.v1 import candidates_pb2 as pb
-from harness.program import ROOT
+from harness.program import ROOT, wait_until
 
 
 class ScriptedGateway:
@@ -39,7 +39,9 @@ class ScriptedGateway:
         batch = pb.ResponseBatch()
         for request in reversed(requests):
             self.seen.append(request)
-            if code := self.refuse(request):
+            if request.min_generation > 7:
+                batch.refusals.add(tag=request.tag, code=14, reason="MIN_GENERATION")
+            elif code := self.refuse(request):
                 batch.refusals.add(tag=request.tag, code=code.value[0], message="scripted")
             else:
                 batch.responses.add(tag=request.tag, generation=7, item_ids=request.item_ids)
@@ -47,6 +49,9 @@ class ScriptedGateway:
 
     def unary(self, request, context):
         batch = self.answer([request], context)
+        if request.min_generation > 7:
+            context.set_trailing_metadata([("genpin-reason", "MIN_GENERATION")])
+            context.abort(StatusCode.UNAVAILABLE, "scripted")
         if batch.refusals:
             context.abort(self.refuse(request), "scripted")
         return batch.responses[0]
@@ -141,6 +146,41 @@ def test_dead_and_silent_gateways_cost_no_answer(gateway, connect):
     assert len(silent.seen) < 4
 
 
+def test_a_silent_gateway_gets_no_caller_until_it_has_answered_a_probe(gateway, connect):
+    wake = threading.Event()
+    silent = gateway(lambda request: wake.wait() and None)
+    client = connect(silent, gateway())
+
+    def callers():
+        client.get(Request([1]))
+        return sum(len(request.item_ids) for request in silent.seen)
+
+    try:
+        wait_until(lambda: callers() and len(silent.seen) > 1, "a probe")
+        assert callers() == 1
+    finally:
+        wake.set()
+    wait_until(lambda: callers() > 1, "the gateway to be used again")
+
+
+def test_a_requests_own_demand_is_retried_and_benches_no_gateway(gateway, connect):
+    servers = [gateway() for _ in range(4)]
+    client = connect(*servers)
+    with pytest.raises(Refused) as refused:
+        client.get(Request([1], min_generation=8))
+    (streamed,) = client.get_many([Request([1], min_generation=8)])
+    assert refused.value.reason == streamed.reason == "MIN_GENERATION"
+    assert sum(len(server.seen) for server in servers) == 6
+    for _ in range(8):
+        client.get(Request([2]))
+    assert [sum(request.item_ids == [2] for request in server.seen) for server in servers] == [2] * 4
+
+
+def test_a_proxys_reset_is_retried_at_the_only_address(gateway, connect):
+    server = gateway(lambda request: len(server.seen) == 1 and StatusCode.INTERNAL)
+    assert connect(server).get(Request([1])).item_ids == [1]
+
+
 @pytest.mark.parametrize("code", [StatusCode.RESOURCE_EXHAUSTED, StatusCode.INVALID_ARGUMENT])
 def test_overload_and_bad_requests_are_not_retried(gateway, connect, code):
     servers = [gateway(lambda request: code), gateway(lambda request: code)]
@@ -170,8 +210,7 @@ def test_a_request_does_not_print_its_history():
 
 
 def test_generated_messages_match_the_proto(tmp_path):
-    outputs = [f"--python_out={tmp_path}", f"--pyi_out={tmp_path}"]
-    protoc = [sys.executable, "-m", "grpc_tools.protoc", "-Iproto", *outputs]
-    subprocess.run([*protoc, "proto/genpin/v1/candidates.proto"], cwd=ROOT, check=True)
+    """After a change to it, run tools/generate_python.py."""
+    subprocess.run([sys.executable, ROOT / "tools/generate_python.py", tmp_path], check=True)
     for name in ("genpin/v1/candidates_pb2.py", "genpin/v1/candidates_pb2.pyi"):
         assert (tmp_path / name).read_text() == (ROOT / "python/src" / name).read_text()

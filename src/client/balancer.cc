@@ -10,29 +10,45 @@ constexpr Duration kShortestAvoidance = std::chrono::milliseconds(500);
 constexpr Duration kLongestAvoidance = std::chrono::seconds(8);
 // About the time in which a gateway answers what it has admitted.
 constexpr Duration kFullFor = std::chrono::milliseconds(20);
+// A request that gave a gateway less than this to answer says nothing of the gateway.
+constexpr Duration kShortestSilence = std::chrono::milliseconds(25);
 
 }  // namespace
+
+size_t Balancer::Add(bool reserve) {
+  const size_t index =
+      std::ranges::find(gateways_, Gateway::State::kFree, &Gateway::state) - gateways_.begin();
+  if (index == gateways_.size()) gateways_.emplace_back();
+  gateways_[index] = {.state = reserve ? Gateway::State::kReserve : Gateway::State::kInUse};
+  return index;
+}
+
+bool Balancer::Remove(size_t index) {
+  Gateway& gateway = gateways_[index];
+  gateway.state = gateway.unanswered == 0 ? Gateway::State::kFree : Gateway::State::kLeaving;
+  return gateway.unanswered == 0;
+}
 
 size_t Balancer::Choose(std::span<const size_t> tried, Instant now) {
   const auto rank = [&](size_t index) {
     const Gateway& gateway = gateways_[index];
     const bool failed = now < gateway.avoid_until || gateway.avoid_for > Duration::zero();
-    return std::tuple(failed, now < gateway.full_until, gateway.unanswered);
+    return std::tuple(std::ranges::count(tried, index), failed, gateway.state, now < gateway.full_until,
+                      gateway.unanswered);
   };
   std::optional<size_t> best;
-  ++turn_;
-  for (size_t step = 0; step < gateways_.size(); ++step) {
-    const size_t index = (turn_ + step) % gateways_.size();
-    if (std::ranges::find(tried, index) != tried.end()) continue;
-    if (!best || rank(index) < rank(*best)) best = index;
+  for (size_t step = 1; step <= gateways_.size(); ++step) {
+    const size_t index = (last_choice_ + step) % gateways_.size();
+    if (gateways_[index].listed() && (!best || rank(index) < rank(*best))) best = index;
   }
-  return best.value();
+  return last_choice_ = best.value();
 }
 
 std::optional<size_t> Balancer::ToProbe(Instant now) const {
   for (size_t index = 0; index < gateways_.size(); ++index) {
     const Gateway& gateway = gateways_[index];
-    if (gateway.avoid_for > Duration::zero() && now >= gateway.avoid_until && gateway.unanswered == 0)
+    if (gateway.listed() && gateway.avoid_for > Duration::zero() && now >= gateway.avoid_until &&
+        gateway.unanswered == 0)
       return index;
   }
   return std::nullopt;
@@ -62,8 +78,12 @@ void Balancer::Failed(size_t index, Instant now) {
 
 void Balancer::TimedOut(size_t index, Instant sent, Instant now) {
   // Avoiding a gateway that is merely slow would overload the others in turn.
-  if (gateways_[index].last_answer < sent) return Failed(index, now);
-  --gateways_[index].unanswered;
+  Gateway& gateway = gateways_[index];
+  if (gateway.last_answer < sent) {
+    if (gateway.silent_since <= gateway.last_answer) gateway.silent_since = sent;
+    if (now - gateway.silent_since >= kShortestSilence) return Failed(index, now);
+  }
+  --gateway.unanswered;
 }
 
 }  // namespace genpin

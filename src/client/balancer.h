@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <optional>
 #include <span>
 #include <vector>
@@ -13,9 +14,15 @@ namespace genpin {
 // since. It never gives up on a gateway: when all have failed, it still chooses one. Not thread-safe.
 class Balancer {
  public:
-  explicit Balancer(size_t gateways) : gateways_(gateways) {}
+  explicit Balancer(size_t gateways = 0) : gateways_(gateways) {}
 
-  // `tried` must leave at least one gateway.
+  // Returns its number, which may be that of one that was removed. A `reserve` is chosen only when no other
+  // is both untried and sound.
+  size_t Add(bool reserve);
+  // It is not chosen again. Once this has returned true, it has no requests left and its number is free.
+  bool Remove(size_t gateway);
+
+  // The one that `tried` names least often.
   size_t Choose(std::span<const size_t> tried, Instant now);
 
   // A gateway that failed, and is due to be tested. It may still be silent, so no caller should wait for it.
@@ -30,15 +37,21 @@ class Balancer {
 
  private:
   struct Gateway {
+    enum class State : uint8_t { kInUse, kReserve, kLeaving, kFree };
+
+    bool listed() const { return state == State::kInUse || state == State::kReserve; }
+
+    State state = State::kInUse;
     size_t unanswered = 0;
     Instant last_answer;
+    Instant silent_since;  // the sending of the first request to time out after that answer
     Instant full_until;
     Instant avoid_until;
     Duration avoid_for{};  // zero once it has answered
   };
 
   std::vector<Gateway> gateways_;
-  size_t turn_ = 0;  // breaks ties
+  size_t last_choice_ = 0;  // breaks ties
 };
 
 }  // namespace genpin

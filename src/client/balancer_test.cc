@@ -69,6 +69,31 @@ TEST(Balancer, RetriesOnAFailedGatewayIfNoOtherIsLeft) {
   EXPECT_EQ(balancer.Choose(tried, kStart), 0);
 }
 
+TEST(Balancer, OneHopelessDeadlineBenchesNoGatewayButARunOfThemDoes) {
+  Balancer balancer(2);
+  for (const Instant sent : {kStart, kStart + 30ms}) {
+    EXPECT_EQ(Choices(balancer, sent), (std::set<size_t>{0, 1}));
+    balancer.Sent(0);
+    balancer.TimedOut(0, sent, sent + 1ms);
+  }
+  EXPECT_EQ(Choices(balancer, kStart + 40ms), std::set<size_t>{1});
+}
+
+TEST(Balancer, KeepsAReserveForRetriesAndANumberUntilItsRequestsEnd) {
+  Balancer balancer(1);
+  const size_t reserve = balancer.Add(true);
+  EXPECT_EQ(Choices(balancer, kStart), std::set<size_t>{0});
+  const size_t tried[] = {0};
+  EXPECT_EQ(balancer.Choose(tried, kStart), reserve);
+  balancer.Sent(0);
+  EXPECT_FALSE(balancer.Remove(0));
+  EXPECT_EQ(Choices(balancer, kStart), std::set<size_t>{reserve});
+  EXPECT_EQ(balancer.Add(false), 2);
+  balancer.Answered(0, kStart);
+  EXPECT_TRUE(balancer.Remove(0));
+  EXPECT_EQ(balancer.Add(false), 0);
+}
+
 TEST(Balancer, AvoidsASilentGatewayButNotASlowOne) {
   Balancer balancer(2);
   for (const size_t gateway : {0, 1, 1}) balancer.Sent(gateway);

@@ -10,9 +10,10 @@ namespace genpin {
 
 absl::StatusOr<std::unique_ptr<Client>> Client::Connect(const ClientOptions& options) {
   ASSIGN_OR_RETURN(const TlsContext tls, TlsClientContext({.tls_dir = options.tls_dir}));
-  return Dispatcher::Make(options.gateways, [&](const HostPort& gateway, LinkReports reports) {
-    return MakeGrpcLink(gateway, tls, options.transport, std::move(reports));
-  });
+  return Dispatcher::Make(options.gateways,
+                          [tls, transport = options.transport](const Endpoint& gateway, LinkReports reports) {
+                            return MakeGrpcLink(gateway, tls, transport, std::move(reports));
+                          });
 }
 
 absl::StatusOr<v1::CandidatesResponse> Client::Get(v1::CandidatesRequest request) {

@@ -22,14 +22,14 @@ struct ClientOptions {
     kUnary,   // one call for each request, for proxies that balance by call
   };
 
-  std::vector<std::string> gateways;  // host:port
+  std::vector<std::string> gateways;  // host:port. Each address of a name counts as a gateway.
   // Holds ca.pem, and cert.pem and key.pem if the gateways ask for them. Empty means plain text.
   std::string tls_dir;
   Transport transport = Transport::kStream;
 };
 
 struct Outcome {
-  absl::Status status;
+  absl::Status status;  // A refusal's reason, if it has one, is the payload "genpin-reason".
   // Null unless the status is OK. Valid during the callback, which may move from it.
   v1::CandidatesResponse* response = nullptr;
   size_t gateway = 0;  // the last one tried, as an index of ClientOptions::gateways

@@ -64,6 +64,18 @@ TEST_P(ClientTest, RetriesWhatIsUnavailableButNotOverload) {
   for (int i = 0; i < 10; ++i) EXPECT_TRUE(client->Get({}).ok());
 }
 
+TEST_P(ClientTest, ARequestsOwnDemandIsRetriedAndBenchesNoGateway) {
+  const TestGateway third;
+  const TestGateway fourth;
+  const auto client = Connect({first.grpc, second.grpc, third.grpc, fourth.grpc});
+  v1::CandidatesRequest request;
+  request.set_min_generation(TestGateway::kGeneration + 1);
+  EXPECT_EQ(ReasonOf(client->Get(request).status()), v1::Refusal::MIN_GENERATION);
+  for (int i = 0; i < 9; ++i) ASSERT_TRUE(client->Get({}).ok());
+  EXPECT_THAT((std::vector<size_t>{first.received, second.received, third.received, fourth.received}),
+              testing::Each(3));
+}
+
 TEST_P(ClientTest, LosesNothingWhenAGatewayStops) {
   const auto client = Connect({first.grpc, second.grpc});
   std::atomic<bool> stopped = false;
@@ -174,7 +186,7 @@ TEST(Dispatcher, ChecksTheDeadlineAgainOnReceipt) {
     void Close() override {}
     LinkReports reports;
   };
-  const auto client = Dispatcher::Make({"127.0.0.1:1"}, [](const HostPort&, LinkReports reports) {
+  const auto client = Dispatcher::Make({"127.0.0.1:1"}, [](const Endpoint&, LinkReports reports) {
                         return std::make_unique<LateLink>(std::move(reports));
                       }).value();
   v1::CandidatesRequest request;

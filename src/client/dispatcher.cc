@@ -1,9 +1,14 @@
 #include "client/dispatcher.h"
 
 #include <algorithm>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <map>
+#include <set>
 
 #include "absl/strings/str_cat.h"
 #include "absl/time/clock.h"
+#include "base/pause.h"
 #include "base/status.h"
 
 namespace genpin {
@@ -14,6 +19,7 @@ using std::chrono::milliseconds;
 // The longest life of a request, which the acknowledgement of a cutover waits out.
 constexpr milliseconds kLongestTimeout(1000);
 constexpr size_t kMaxAttempts = 3;
+constexpr std::chrono::seconds kLookUpInterval(5);
 constexpr size_t kMaxFlights = 250'000;
 // A message over gRPC's 4 MiB would end the stream for the other requests too.
 constexpr size_t kMaxRequestBytes = 4'000'000;
@@ -24,9 +30,20 @@ Instant DeadlineOf(const v1::CandidatesRequest& request, Instant now) {
 }
 
 // Overload is not among these: sending again would feed it.
-bool IsGatewaysFault(const absl::Status& status) {
+bool MayRetry(const absl::Status& status) {
   return absl::IsUnavailable(status) || absl::IsCancelled(status) || absl::IsUnknown(status) ||
          absl::IsInternal(status);
+}
+
+// Empty if the look-up fails.
+std::set<std::string> AddressesOf(const HostPort& name) {
+  boost::asio::io_context io;
+  boost::system::error_code error;
+  std::set<std::string> addresses;
+  for (const auto& found : boost::asio::ip::tcp::resolver(io).resolve(name.host, "", error)) {
+    addresses.insert(found.endpoint().address().to_string());
+  }
+  return addresses;
 }
 
 absl::Status Closed() { return absl::CancelledError("the client was closed"); }
@@ -40,15 +57,65 @@ absl::StatusOr<std::unique_ptr<Client>> Dispatcher::Make(const std::vector<std::
   for (const std::string& address : addresses) {
     ASSIGN_OR_RETURN(gateways.emplace_back(), HostPort::Parse(address));
   }
-  return std::unique_ptr<Client>(new Dispatcher(std::move(gateways), make_link));
+  return std::unique_ptr<Client>(new Dispatcher(std::move(gateways), std::move(make_link)));
 }
 
-Dispatcher::Dispatcher(std::vector<HostPort> gateways, LinkMaker make_link)
-    : gateways_(std::move(gateways)), balancer_(gateways_.size()) {
-  const LinkReports reports{.answered = std::bind_front(&Dispatcher::OnAnswer, this),
-                            .failed = std::bind_front(&Dispatcher::OnFailure, this)};
-  for (const HostPort& gateway : gateways_) links_.push_back(make_link(gateway, reports));
+Dispatcher::Dispatcher(std::vector<HostPort> names, LinkMaker make_link)
+    : names_(std::move(names)), make_link_(std::move(make_link)) {
+  // A name's reserve serves until the first look-up, and finds a new gateway when all that are known have
+  // gone.
+  for (size_t name = 0; name < names_.size(); ++name) {
+    const bool is_address = names_[name].IsAddress();
+    AddGateway(name, is_address ? names_[name].host : "", /*reserve=*/!is_address);
+  }
   timer_ = std::thread(&Dispatcher::ExpireFlights, this);
+  if (!std::ranges::all_of(names_, &HostPort::IsAddress)) {
+    resolver_ = std::jthread(std::bind_front(&Dispatcher::FollowNames, this));
+  }
+}
+
+size_t Dispatcher::AddGateway(size_t name, const std::string& address, bool reserve) {
+  std::shared_ptr<Link> link =
+      make_link_({names_[name], address}, {.answered = std::bind_front(&Dispatcher::OnAnswer, this),
+                                           .failed = std::bind_front(&Dispatcher::OnFailure, this)});
+  const absl::MutexLock lock(mutex_);
+  const size_t gateway = balancer_.Add(reserve);
+  gateways_.resize(std::max(gateways_.size(), gateway + 1));
+  gateways_[gateway] = {name, std::move(link)};
+  return gateway;
+}
+
+void Dispatcher::FollowNames(const std::stop_token& stop) {
+  std::vector<std::map<std::string, size_t>> known(names_.size());  // gateways, by address
+  std::vector<size_t> leaving;
+  do {
+    for (size_t name = 0; name < names_.size() && !stop.stop_requested(); ++name) {
+      if (names_[name].IsAddress()) continue;
+      const std::set<std::string> addresses = AddressesOf(names_[name]);
+      if (addresses.empty()) continue;  // The gateways may well outlast the name server.
+      for (const std::string& address : addresses) {
+        if (!known[name].contains(address))
+          known[name][address] = AddGateway(name, address, /*reserve=*/false);
+      }
+      std::erase_if(known[name], [&](const auto& entry) {
+        if (!addresses.contains(entry.first)) leaving.push_back(entry.second);
+        return !addresses.contains(entry.first);
+      });
+    }
+    RemoveGateways(leaving);
+  } while (Pause(stop, kLookUpInterval));
+}
+
+void Dispatcher::RemoveGateways(std::vector<size_t>& leaving) {
+  std::vector<std::shared_ptr<Link>> unused;
+  {
+    const absl::MutexLock lock(mutex_);
+    std::erase_if(leaving, [&](size_t gateway) {
+      if (balancer_.Remove(gateway)) unused.push_back(std::move(gateways_[gateway].link));
+      return gateways_[gateway].link == nullptr;
+    });
+  }
+  for (const std::shared_ptr<Link>& link : unused) link->Close();
 }
 
 Dispatcher::~Dispatcher() {
@@ -61,9 +128,12 @@ Dispatcher::~Dispatcher() {
     timer_wake_.Signal();
   }
   timer_.join();
-  for (const std::unique_ptr<Link>& link : links_) link->Close();
+  resolver_ = {};
+  for (const Gateway& gateway : gateways_) {
+    if (gateway.link) gateway.link->Close();
+  }
   for (const auto& [tag, flight] : abandoned) {
-    flight.done({.status = Closed(), .gateway = flight.tried.back(), .received = absl::Now()});
+    flight.done({.status = Closed(), .gateway = flight.name, .received = absl::Now()});
   }
 }
 
@@ -76,12 +146,13 @@ void Dispatcher::Send(std::vector<ClientQuery> queries) {
                         .deadline = DeadlineOf(query.request, now)});
   }
   std::vector<std::pair<const ClientQuery*, absl::Status>> refused;
-  size_t gateway = 0;
-  std::optional<size_t> probed;
+  Gateway chosen;
+  Gateway probed;
   Attempt probe;
   {
     const absl::MutexLock lock(mutex_);
-    gateway = balancer_.Choose({}, now);
+    const size_t gateway = balancer_.Choose({}, now);
+    chosen = gateways_[gateway];
     for (size_t i = 0; i < queries.size(); ++i) {
       if (absl::Status room = CheckRoomFor(attempts[i]); !room.ok()) {
         refused.emplace_back(&queries[i], std::move(room));
@@ -91,13 +162,15 @@ void Dispatcher::Send(std::vector<ClientQuery> queries) {
           {std::move(attempts[i]), std::move(queries[i].done), queries[i].request.tag()}, gateway, now);
     }
     attempts.resize(queries.size() - refused.size());
-    if (!attempts.empty()) probed = balancer_.ToProbe(now);
-    if (probed) probe = Launch({attempts.front(), [](const Outcome&) {}}, *probed, now);
+    if (const std::optional<size_t> failed = attempts.empty() ? std::nullopt : balancer_.ToProbe(now)) {
+      probed = gateways_[*failed];
+      probe = Launch({attempts.front(), [](const Outcome&) {}}, *failed, now);
+    }
   }
-  if (probed) links_[*probed]->Send({std::move(probe)});
-  if (!attempts.empty()) links_[gateway]->Send(std::move(attempts));
+  if (probed.link) probed.link->Send({std::move(probe)});
+  if (!attempts.empty()) chosen.link->Send(std::move(attempts));
   for (const auto& [query, status] : refused) {
-    query->done({.status = status, .gateway = gateway, .received = absl::Now()});
+    query->done({.status = status, .gateway = chosen.name, .received = absl::Now()});
   }
 }
 
@@ -116,6 +189,7 @@ Attempt Dispatcher::Launch(Flight flight, size_t gateway, Instant now) {
   Attempt attempt = flight.attempt;
   flight.sent = now;
   flight.tried.push_back(gateway);
+  flight.name = gateways_[gateway].name;
   flights_.emplace(tag, std::move(flight));
   deadlines_.emplace(deadline, tag);
   balancer_.Sent(gateway);
@@ -140,15 +214,14 @@ void Dispatcher::OnAnswer(uint64_t tag, v1::CandidatesResponse& response) {
   const Instant now = BootClock::now();
   const std::optional<Flight> flight = Take(tag);
   if (!flight) return;
-  const size_t gateway = flight->tried.back();
-  balancer_.Answered(gateway, now);
+  balancer_.Answered(flight->tried.back(), now);
   lock.Release();
 
   if (now > flight->attempt.deadline) {
-    return flight->done({.status = TimedOut(*flight), .gateway = gateway, .received = received});
+    return flight->done({.status = TimedOut(*flight), .gateway = flight->name, .received = received});
   }
   response.set_tag(flight->callers_tag);
-  flight->done({.response = &response, .gateway = gateway, .received = received});
+  flight->done({.response = &response, .gateway = flight->name, .received = received});
 }
 
 void Dispatcher::OnFailure(uint64_t tag, const absl::Status& status) {
@@ -157,7 +230,7 @@ void Dispatcher::OnFailure(uint64_t tag, const absl::Status& status) {
   std::optional<Flight> flight = Take(tag);
   if (!flight) return;
   const size_t gateway = flight->tried.back();
-  if (IsGatewaysFault(status)) {
+  if (MayRetry(status) && !HasReason(status)) {
     balancer_.Failed(gateway, now);
   } else if (absl::IsDeadlineExceeded(status)) {
     balancer_.TimedOut(gateway, flight->sent, now);
@@ -167,15 +240,15 @@ void Dispatcher::OnFailure(uint64_t tag, const absl::Status& status) {
     balancer_.Answered(gateway, now);
   }
 
-  if (IsGatewaysFault(status) && now < flight->attempt.deadline &&
-      flight->tried.size() < std::min(kMaxAttempts, links_.size())) {
+  if (MayRetry(status) && now < flight->attempt.deadline && flight->tried.size() < kMaxAttempts) {
     const size_t next = balancer_.Choose(flight->tried, now);
     Attempt attempt = Launch(*std::move(flight), next, now);
+    const std::shared_ptr<Link> link = gateways_[next].link;
     lock.Release();
-    return links_[next]->Send({std::move(attempt)});
+    return link->Send({std::move(attempt)});
   }
   lock.Release();
-  flight->done({.status = status, .gateway = gateway, .received = absl::Now()});
+  flight->done({.status = status, .gateway = flight->name, .received = absl::Now()});
 }
 
 void Dispatcher::ExpireFlights() {
@@ -190,14 +263,14 @@ void Dispatcher::ExpireFlights() {
     const Flight flight = Take(deadlines_.begin()->second).value();
     balancer_.TimedOut(flight.tried.back(), flight.sent, now);
     mutex_.unlock();
-    flight.done({.status = TimedOut(flight), .gateway = flight.tried.back(), .received = absl::Now()});
+    flight.done({.status = TimedOut(flight), .gateway = flight.name, .received = absl::Now()});
     mutex_.lock();
   }
 }
 
 absl::Status Dispatcher::TimedOut(const Flight& flight) const {
   return absl::DeadlineExceededError(
-      absl::StrCat("no answer from ", gateways_[flight.tried.back()].ToString(), " before the deadline"));
+      absl::StrCat("no answer from ", names_[flight.name].ToString(), " before the deadline"));
 }
 
 }  // namespace genpin

@@ -1,24 +1,23 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <thread>
 
 #include "absl/container/btree_set.h"
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/inlined_vector.h"
-#include "absl/functional/function_ref.h"
 #include "absl/synchronization/mutex.h"
 #include "client/balancer.h"
 #include "client/client.h"
 #include "client/link.h"
-#include "io/tls/address.h"
 
 namespace genpin {
 
 // The client over any kind of link: it keeps the requests in flight, their deadlines and retries.
 class Dispatcher final : public Client {
  public:
-  using LinkMaker = absl::FunctionRef<std::unique_ptr<Link>(const HostPort&, LinkReports)>;
+  using LinkMaker = std::function<std::unique_ptr<Link>(const Endpoint&, LinkReports)>;
 
   static absl::StatusOr<std::unique_ptr<Client>> Make(const std::vector<std::string>& addresses,
                                                       LinkMaker make_link);
@@ -33,9 +32,21 @@ class Dispatcher final : public Client {
     uint64_t callers_tag = 0;
     Instant sent;
     absl::InlinedVector<size_t, 3> tried;  // gateways; the last one has the attempt
+    size_t name = 0;                       // of that one
   };
 
-  Dispatcher(std::vector<HostPort> gateways, LinkMaker make_link);
+  struct Gateway {
+    size_t name = 0;  // an index of names_
+    std::shared_ptr<Link> link;
+  };
+
+  Dispatcher(std::vector<HostPort> names, LinkMaker make_link);
+
+  size_t AddGateway(size_t name, const std::string& address, bool reserve);
+  // Keeps a gateway for each address of the names, until `stop`.
+  void FollowNames(const std::stop_token& stop);
+  // Closes those that have no requests left.
+  void RemoveGateways(std::vector<size_t>& leaving);
 
   void OnAnswer(uint64_t tag, v1::CandidatesResponse& response);
   void OnFailure(uint64_t tag, const absl::Status& status);
@@ -48,11 +59,12 @@ class Dispatcher final : public Client {
   Attempt Launch(Flight flight, size_t gateway, Instant now);
   std::optional<Flight> Take(uint64_t tag);
 
-  const std::vector<HostPort> gateways_;
-  std::vector<std::unique_ptr<Link>> links_;
+  const std::vector<HostPort> names_;
+  const LinkMaker make_link_;
 
   absl::Mutex mutex_;  // guards all below; never held while calling a link or a callback
   Balancer balancer_;
+  std::vector<Gateway> gateways_;  // by the balancer's numbers
   absl::flat_hash_map<uint64_t, Flight> flights_;
   absl::btree_set<std::pair<Instant, uint64_t>> deadlines_;
   uint64_t last_tag_ = 0;
@@ -60,6 +72,7 @@ class Dispatcher final : public Client {
   Instant timer_due_ = Instant::max();
   absl::CondVar timer_wake_;
   std::thread timer_;
+  std::jthread resolver_;  // only if some gateway is given by name
 };
 
 }  // namespace genpin

@@ -111,12 +111,12 @@ class StreamCall final : public rpc::ClientCall {
 
 class GrpcLink final : public Link {
  public:
-  GrpcLink(HostPort gateway, TlsContext tls, ClientOptions::Transport transport, LinkReports reports)
+  GrpcLink(Endpoint gateway, TlsContext tls, ClientOptions::Transport transport, LinkReports reports)
       : gateway_(std::move(gateway)),
         tls_(std::move(tls)),
         transport_(transport),
         reports_(std::move(reports)) {
-    loop_.Post([this] { Connect(); });
+    if (!gateway_.address.empty()) loop_.Post([this] { Connect(); });
   }
 
   void Send(std::vector<Attempt> attempts) override {
@@ -132,7 +132,8 @@ class GrpcLink final : public Link {
   // A connection that is replaced lives on until its calls have ended.
   void Connect() {
     if (connection_ && connection_->TakesCalls()) return;
-    connection_ = rpc::ClientConnection::Open(loop_.io(), gateway_, tls_);
+    connection_ = rpc::ClientConnection::Open(loop_.io(), gateway_.name, tls_, Dialing::kNamedHost, dials_++,
+                                              gateway_.address);
     stream_call_.reset();
   }
 
@@ -152,7 +153,7 @@ class GrpcLink final : public Link {
                        std::make_shared<UnaryCall>(std::move(attempt), reports_));
   }
 
-  const HostPort gateway_;
+  const Endpoint gateway_;
   const TlsContext tls_;
   const ClientOptions::Transport transport_;
   const LinkReports reports_;
@@ -161,11 +162,12 @@ class GrpcLink final : public Link {
   std::shared_ptr<rpc::ClientConnection> connection_;
   std::shared_ptr<StreamCall> stream_call_;
   int32_t stream_ = 0;
+  size_t dials_ = 0;
 };
 
 }  // namespace
 
-std::unique_ptr<Link> MakeGrpcLink(HostPort gateway, TlsContext tls, ClientOptions::Transport transport,
+std::unique_ptr<Link> MakeGrpcLink(Endpoint gateway, TlsContext tls, ClientOptions::Transport transport,
                                    LinkReports reports) {
   return std::make_unique<GrpcLink>(std::move(gateway), std::move(tls), transport, std::move(reports));
 }

@@ -7,8 +7,18 @@
 #include "absl/status/status.h"
 #include "client/attempt.h"
 #include "genpin/v1/candidates.pb.h"
+#include "io/grpc/refusal.h"
+#include "io/tls/address.h"
 
 namespace genpin {
+
+// Where a link leads.
+struct Endpoint {
+  HostPort name;        // as the user gave it, which the certificate must bear
+  std::string address;  // one of its IP addresses. If empty, the link looks the name up whenever it connects.
+
+  HostPort Dialled() const { return {address.empty() ? name.host : address, name.port}; }
+};
 
 // A link calls these from any thread, holding none of its locks. Unknown tags are ignored.
 struct LinkReports {
@@ -16,7 +26,8 @@ struct LinkReports {
   std::function<void(uint64_t tag, const absl::Status&)> failed;
 };
 
-// Carries attempts to one gateway, and reconnects as needed. Thread-safe.
+// Carries attempts to one gateway, and reconnects as needed. One without an address connects only when it is
+// first used. Thread-safe.
 class Link {
  public:
   virtual ~Link() = default;
@@ -27,10 +38,5 @@ class Link {
   // Call before destruction. Once it returns, nothing more is sent or reported.
   virtual void Close() = 0;
 };
-
-inline absl::Status StatusOf(const v1::Refusal& refusal) {
-  const auto code = static_cast<absl::StatusCode>(refusal.code());
-  return {code == absl::StatusCode::kOk ? absl::StatusCode::kUnknown : code, refusal.message()};
-}
 
 }  // namespace genpin

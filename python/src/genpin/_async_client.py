@@ -39,8 +39,8 @@ class AsyncClient(ClientBase):
         return outcomes
 
     async def close(self) -> None:
-        for gateway in self._gateways.all:
-            await gateway.channel.close()
+        for channel in self._gateways.close():
+            await channel.close()
 
     async def __aenter__(self) -> "AsyncClient":
         return self

@@ -39,8 +39,8 @@ class Client(ClientBase):
         return outcomes
 
     def close(self) -> None:
-        for gateway in self._gateways.all:
-            gateway.channel.close()
+        for channel in self._gateways.close():
+            channel.close()
 
     def __enter__(self) -> "Client":
         return self

@@ -6,8 +6,17 @@ from collections.abc import Iterable, Iterator
 
 import grpc
 
-from genpin._gateways import Gateway, Gateways
-from genpin._messages import Candidates, Outcome, Refused, Request, decode, decode_refusal, encode
+from genpin._gateways import GATEWAY_FAULTS, Gateway, Gateways
+from genpin._messages import (
+    Candidates,
+    Outcome,
+    Refused,
+    Request,
+    decode,
+    decode_error,
+    decode_refusal,
+    encode,
+)
 from genpin.v1 import candidates_pb2 as pb
 
 # A cutover is acknowledged only after a request this old has run out. So a client that keeps to it
@@ -17,9 +26,6 @@ MAX_ATTEMPTS = 3
 PATIENCE = 0.5  # seconds after which a silent gateway is given up for another
 REQUESTS_PER_EXCHANGE = 256
 REQUESTS_PER_MESSAGE = 16  # keeps the largest requests under gRPC's usual 4 MiB
-
-# RESOURCE_EXHAUSTED is absent: a retry would feed the overload.
-GATEWAY_FAULTS = {grpc.StatusCode.UNAVAILABLE, grpc.StatusCode.DEADLINE_EXCEEDED, grpc.StatusCode.CANCELLED}
 
 # Linux's monotonic clock stops while a machine is suspended. macOS has only that one, and it runs on.
 CLOCK = getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC)
@@ -52,7 +58,7 @@ class Exchange:
         """Yields where to send, and the seconds to allow."""
         while self._pending and len(self._tried) < MAX_ATTEMPTS and (left := self._deadline - now()) > 0:
             self._tried.append(self._gateways.choose(self._tried))
-            has_fallback = len(self._tried) < min(MAX_ATTEMPTS, len(self._gateways.all))
+            has_fallback = len(self._tried) < MAX_ATTEMPTS and self._gateways.has_several()
             yield self._tried[-1], min(left, PATIENCE) if has_fallback else left
 
     def batches(self) -> list[pb.RequestBatch]:
@@ -83,10 +89,10 @@ class Exchange:
 
     def fail(self, error: grpc.RpcError) -> None:
         """The call as a whole ended in `error`."""
-        self._refuse(list(self._pending), Refused(error.code(), error.details() or ""))
+        self._refuse(list(self._pending), decode_error(error))
 
     def _refuse(self, tags: list[int], refusal: Refused) -> None:
-        if refusal.code in GATEWAY_FAULTS:
+        if refusal.code in GATEWAY_FAULTS and not refusal.reason:
             self._tried[-1].rest()
         for tag in tags & self._pending.keys():
             self.outcomes[tag] = refusal

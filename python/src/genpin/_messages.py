@@ -44,11 +44,11 @@ class Candidates:
 
 
 class Refused(Exception):
-    """No answer was given, for the reason in `code` and `message`."""
+    """No answer was given. `reason` names the request's own demand that was not met, if that is why."""
 
-    def __init__(self, code: grpc.StatusCode, message: str) -> None:
-        super().__init__(code, message)
-        self.code, self.message = code, message
+    def __init__(self, code: grpc.StatusCode, message: str, reason: str = "") -> None:
+        super().__init__(code, message, reason)
+        self.code, self.message, self.reason = code, message, reason
 
     def __str__(self) -> str:
         return f"{self.code.name}: {self.message}"
@@ -95,4 +95,11 @@ def decode(response: pb.CandidatesResponse) -> Candidates:
 
 def decode_refusal(refusal: pb.Refusal) -> Refused:
     codes = (code for code in grpc.StatusCode if code.value[0] == refusal.code)
-    return Refused(next(codes, grpc.StatusCode.UNKNOWN), refusal.message)
+    known = refusal.reason in pb.Refusal.Reason.values()
+    reason = pb.Refusal.Reason.Name(refusal.reason) if known else str(refusal.reason)
+    return Refused(next(codes, grpc.StatusCode.UNKNOWN), refusal.message, reason if refusal.reason else "")
+
+
+def decode_error(error: grpc.RpcError) -> Refused:
+    reasons = (str(value) for key, value in error.trailing_metadata() or () if key == "genpin-reason")
+    return Refused(error.code(), error.details() or "", next(reasons, ""))

@@ -39,8 +39,11 @@ std::string RequestJson(const Attempt& attempt) {
 template <typename Stream>
 class HttpLink final : public Link {
  public:
-  HttpLink(HostPort address, TlsContext tls, LinkReports reports)
-      : address_(std::move(address)), tls_(std::move(tls)), reports_(std::move(reports)) {}
+  HttpLink(const Endpoint& gateway, TlsContext tls, LinkReports reports)
+      : address_(gateway.name),
+        dialled_(gateway.Dialled()),
+        tls_(std::move(tls)),
+        reports_(std::move(reports)) {}
 
   void Send(std::vector<Attempt> attempts) override {
     for (Attempt& attempt : attempts) asio::co_spawn(loop_.io(), Carry(std::move(attempt)), asio::detached);
@@ -103,7 +106,7 @@ class HttpLink final : public Link {
     }
     beast::tcp_stream& transport = beast::get_lowest_layer(*stream);
     transport.expires_after(deadline - BootClock::now());
-    const auto endpoints = tcp::resolver(loop_.io()).resolve(address_.host, std::to_string(address_.port));
+    const auto endpoints = tcp::resolver(loop_.io()).resolve(dialled_.host, std::to_string(address_.port));
     co_await transport.async_connect(endpoints);
     transport.socket().set_option(tcp::no_delay(true));
     if constexpr (std::is_same_v<Stream, TlsStream>) co_await stream->async_handshake(TlsStream::client);
@@ -124,6 +127,7 @@ class HttpLink final : public Link {
   }
 
   const HostPort address_;
+  const HostPort dialled_;
   const TlsContext tls_;
   const LinkReports reports_;
   EventLoop loop_{"http client"};
@@ -137,7 +141,7 @@ class HttpLink final : public Link {
 absl::StatusOr<std::unique_ptr<Client>> ConnectOverHttp(const std::vector<std::string>& gateways,
                                                         const Security& security) {
   ASSIGN_OR_RETURN(const TlsContext tls, TlsClientContext(security));
-  const auto make_link = [&](const HostPort& address, LinkReports reports) -> std::unique_ptr<Link> {
+  const auto make_link = [tls](const Endpoint& address, LinkReports reports) -> std::unique_ptr<Link> {
     if (tls) return std::make_unique<HttpLink<TlsStream>>(address, tls, std::move(reports));
     return std::make_unique<HttpLink<beast::tcp_stream>>(address, tls, std::move(reports));
   };

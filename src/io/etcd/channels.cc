@@ -70,7 +70,10 @@ class Mailbox final : public rpc::ClientCall {
 }  // namespace
 
 Channels::Channels(std::vector<HostPort> servers, TlsContext tls)
-    : servers_(std::move(servers)), tls_(std::move(tls)), connections_(servers_.size()) {}
+    : servers_(std::move(servers)),
+      tls_(std::move(tls)),
+      connections_(servers_.size()),
+      dials_(servers_.size()) {}
 
 Channels::~Channels() { loop_.Stop(); }
 
@@ -83,7 +86,8 @@ absl::Status Channels::Call(size_t server, const Request& request, Duration time
   loop_.Post([this, server, mailbox, timeout_ms] {
     std::shared_ptr<rpc::ClientConnection>& connection = connections_[server];
     if (connection == nullptr || !connection->TakesCalls()) {
-      connection = rpc::ClientConnection::Open(loop_.io(), servers_[server], tls_);
+      connection = rpc::ClientConnection::Open(loop_.io(), servers_[server], tls_, Dialing::kNamedHost,
+                                               dials_[server]++);
     }
     connection->Begin(mailbox->method(), timeout_ms, mailbox);
   });

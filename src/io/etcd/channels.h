@@ -16,7 +16,8 @@
 
 namespace genpin {
 
-// Thread-safe. Each server is dialled on first use, and again after its connection has ended.
+// Thread-safe. Each server is dialled on first use, and again after its connection has ended. If its
+// name has several addresses, each dialling begins with the next, since one may accept and stay silent.
 class Channels {
  public:
   struct Request {
@@ -39,7 +40,8 @@ class Channels {
   const std::vector<HostPort> servers_;
   const TlsContext tls_;
   EventLoop loop_{"rpc calls"};
-  std::vector<std::shared_ptr<rpc::ClientConnection>> connections_;  // the thread's
+  std::vector<std::shared_ptr<rpc::ClientConnection>> connections_;  // the thread's, as is the next
+  std::vector<size_t> dials_;
 };
 
 }  // namespace genpin

@@ -1,5 +1,6 @@
 #include "io/grpc/client_connection.h"
 
+#include <algorithm>
 #include <boost/asio/connect.hpp>
 #include <boost/asio/ssl/host_name_verification.hpp>
 
@@ -27,10 +28,11 @@ absl::Status DeliverMessages(MessageReader& reader, ClientCall& call) {
 }  // namespace
 
 std::shared_ptr<ClientConnection> ClientConnection::Open(asio::io_context& loop, HostPort server,
-                                                         TlsContext tls, Dialing dialing) {
+                                                         TlsContext tls, Dialing dialing,
+                                                         size_t first_address, const std::string& address) {
   auto connection = std::make_shared<ClientConnection>(loop, std::move(server), std::move(tls), dialing);
   connection->WatchLiveness(kLivenessInterval);
-  connection->Dial();
+  connection->Dial(address.empty() ? connection->server_.host : address, first_address);
   return connection;
 }
 
@@ -47,7 +49,7 @@ ClientConnection::ClientConnection(asio::io_context& loop, HostPort server, TlsC
     tls()->set_verify_callback(asio::ssl::host_name_verification(server_.host));
 }
 
-void ClientConnection::Dial() {
+void ClientConnection::Dial(const std::string& host, size_t first_address) {
   auto on_connected = [this, self = shared_from_this()](error_code error, const tcp::endpoint&) {
     if (closed()) return;
     if (error) return Fail(error);
@@ -56,12 +58,16 @@ void ClientConnection::Dial() {
     Start();
   };
   const auto resolver = std::make_shared<tcp::resolver>(socket().get_executor());
-  resolver->async_resolve(
-      server_.host, std::to_string(server_.port), tcp::resolver::numeric_service,
-      [this, resolver, on_connected](error_code error, const tcp::resolver::results_type& found) {
-        if (error || closed()) return Fail(error);
-        asio::async_connect(socket(), found, on_connected);
-      });
+  resolver->async_resolve(host, std::to_string(server_.port), tcp::resolver::numeric_service,
+                          [this, resolver, on_connected, first_address](
+                              error_code error, const tcp::resolver::results_type& found) {
+                            if (error || closed()) return Fail(error);
+                            std::vector<tcp::endpoint> addresses(found.begin(), found.end());
+                            std::ranges::rotate(
+                                addresses,
+                                addresses.begin() + static_cast<ptrdiff_t>(first_address % addresses.size()));
+                            asio::async_connect(socket(), addresses, on_connected);
+                          });
 }
 
 bool ClientConnection::TakesCalls() const {
@@ -115,6 +121,8 @@ void ClientConnection::OnHeader(int32_t id, std::string_view name, std::string_v
     stream->second.code = static_cast<absl::StatusCode>(code);
   } else if (name == "grpc-message") {
     stream->second.message = PercentDecode(value);
+  } else if (name == kReasonKey) {
+    stream->second.reason.emplace(value);
   } else if (name == "grpc-encoding") {
     stream->second.reader.SetEncoding(value);
   } else if (name == ":status") {
@@ -152,7 +160,11 @@ void ClientConnection::OnStreamClosed(int32_t id, uint32_t error_code) {
 }
 
 absl::Status ClientConnection::Outcome(int32_t id, const Stream& stream, uint32_t error_code) const {
-  if (stream.code) return {*stream.code, stream.message};
+  if (stream.code) {
+    absl::Status status(*stream.code, stream.message);
+    if (stream.reason) status.SetPayload(kReasonKey, *stream.reason);
+    return status;
+  }
   if (stream.http_status != 200) {
     return {CodeForHttpStatus(stream.http_status),
             absl::StrCat(authority_, ": the reply is HTTP ", stream.http_status, ", and not gRPC")};

@@ -23,8 +23,11 @@ class ClientCall {
 // Makes gRPC calls on one connection. Calls may begin while it is still connecting.
 class ClientConnection final : public Connection {
  public:
+  // The name's addresses are tried in turn, from the one at `first_address` (modulo their number).
+  // Or `address` is the only one, and the name serves just for the certificate and the requests.
   static std::shared_ptr<ClientConnection> Open(boost::asio::io_context& loop, HostPort server,
-                                                TlsContext tls, Dialing dialing = Dialing::kNamedHost);
+                                                TlsContext tls, Dialing dialing = Dialing::kNamedHost,
+                                                size_t first_address = 0, const std::string& address = "");
   ClientConnection(boost::asio::io_context& loop, HostPort server, TlsContext tls, Dialing dialing);
 
   // False once the connection has failed or the server is stopping. It never becomes true again.
@@ -44,9 +47,10 @@ class ClientConnection final : public Connection {
     int http_status = 200;
     std::optional<absl::StatusCode> code;
     std::string message;
+    std::optional<absl::Cord> reason;
   };
 
-  void Dial();
+  void Dial(const std::string& host, size_t first_address);
   absl::Status Outcome(int32_t id, const Stream& stream, uint32_t error_code) const;
   void OnHeader(int32_t id, std::string_view name, std::string_view value) override;
   void OnData(int32_t id, std::string_view bytes) override;

@@ -15,6 +15,9 @@ namespace genpin::rpc {
 // gRPC's usual limit on a received message.
 inline constexpr size_t kMaxMessageBytes = size_t{4} << 20;
 
+// A status's payload of this name travels as a trailer. Its value must be fit for a header.
+inline constexpr std::string_view kReasonKey = "genpin-reason";
+
 // Appends what goes before a message of `bytes`.
 void AppendPrefix(size_t bytes, std::string& out);
 void AppendMessage(const google::protobuf::MessageLite& message, std::string& out);

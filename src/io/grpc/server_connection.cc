@@ -240,16 +240,20 @@ void ServerConnection::SubmitStatus(int32_t id, const Stream& stream) {
     last_message_ = PercentEncode(ValidUtf8(last_status_.message().substr(0, kMaxStatusMessage)));
   }
   const std::string_view message = stream.status->ok() ? std::string_view() : last_message_;
-  // Any other client would take a 200 for success.
-  const nghttp2_nv headers[] = {Header(":status", stream.is_grpc ? "200" : "415"),
-                                Header("content-type", "application/grpc"),
-                                Header("grpc-accept-encoding", kEncodings), Header("grpc-status", code),
-                                Header("grpc-message", message)};
-  const size_t count = message.empty() ? 4 : 5;
+  absl::InlinedVector<nghttp2_nv, 6> headers;
+  if (!stream.responding) {
+    // Any other client would take a 200 for success.
+    headers = {Header(":status", stream.is_grpc ? "200" : "415"), Header("content-type", "application/grpc"),
+               Header("grpc-accept-encoding", kEncodings)};
+  }
+  headers.push_back(Header("grpc-status", code));
+  if (!message.empty()) headers.push_back(Header("grpc-message", message));
+  std::optional<absl::Cord> reason = stream.status->GetPayload(kReasonKey);
+  if (reason) headers.push_back(Header(kReasonKey, reason->Flatten()));
   if (stream.responding) {
-    nghttp2_submit_trailer(session(), id, headers + 3, count - 3);
+    nghttp2_submit_trailer(session(), id, headers.data(), headers.size());
   } else {
-    nghttp2_submit_response2(session(), id, headers, count, nullptr);
+    nghttp2_submit_response2(session(), id, headers.data(), headers.size(), nullptr);
   }
 }
 

@@ -27,6 +27,12 @@ std::string HostPort::ToString() const {
   return absl::StrContains(host, ':') ? absl::StrCat("[", host, "]:", port) : absl::StrCat(host, ":", port);
 }
 
+bool HostPort::IsAddress() const {
+  boost::system::error_code error;
+  boost::asio::ip::make_address(host, error);
+  return !error;
+}
+
 bool HostPort::IsLoopback() const {
   boost::system::error_code error;
   const auto ip = boost::asio::ip::make_address(host, error);

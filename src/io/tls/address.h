@@ -12,6 +12,8 @@ namespace genpin {
 struct HostPort {
   static absl::StatusOr<HostPort> Parse(std::string_view address);
   std::string ToString() const;
+  // An IP address, rather than a name.
+  bool IsAddress() const;
   bool IsLoopback() const;
   // 0.0.0.0 or ::, which others cannot dial.
   bool IsWildcard() const;

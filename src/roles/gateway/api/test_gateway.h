@@ -64,6 +64,13 @@ class TestGateway final : public CandidateSource {
   void Answer(Call& call) const {
     v1::ResponseBatch outcomes;
     for (const v1::CandidatesRequest* request : call.requests()) {
+      if (request->min_generation() > kGeneration) {
+        v1::Refusal& refusal = *outcomes.add_refusals();
+        refusal.set_tag(request->tag());
+        refusal.set_code(static_cast<int>(absl::StatusCode::kUnavailable));
+        refusal.set_reason(v1::Refusal::MIN_GENERATION);
+        continue;
+      }
       if (refuse_with != absl::StatusCode::kOk) {
         v1::Refusal& refusal = *outcomes.add_refusals();
         refusal.set_tag(request->tag());

@@ -2,7 +2,7 @@
 
 #include <atomic>
 
-#include "io/grpc/protocol.h"
+#include "io/grpc/refusal.h"
 #include "roles/gateway/api/parsed_message.h"
 #include "roles/gateway/api/unsent.h"
 
@@ -75,7 +75,7 @@ class UnaryCall final : public rpc::ServerCall, public std::enable_shared_from_t
   void End(v1::ResponseBatch& outcome, Instant write_by) {
     if (!account().HasRoom()) Withhold(outcome, rpc::NoRoom(), metrics_);
     if (outcome.responses().empty()) {
-      status_ = {static_cast<absl::StatusCode>(outcome.refusals(0).code()), outcome.refusals(0).message()};
+      status_ = StatusOf(outcome.refusals(0));
     } else {
       rpc::AppendMessage(outcome.responses(0), response_);
       charge_ = net::Charge(account(), response_.capacity());
