@@ -67,3 +67,13 @@ These are runs of 4 s, on 100,000 items and 8 cores of a machine whose load aver
 
 Only the first row is free of noise, and a unit test holds it. TLS still costs about 10 to 20 µs a request, the client's
 connection included. Shedding fell but did not vanish, so these runs do not show that the turns were its only cause.
+
+## Renewal
+
+At `5724c97` every certificate and its authority expired on one day, the authority's key was gone, and files were read only at start.
+Handing every listener and caller a new context would have touched each of them. Instead one context reads its directory in
+OpenSSL's handshake callbacks, at most once a second, and keeps the last usable files, since a key and its certificate are not
+replaced in one step. The metric is of the certificate in use, not the one on disk, so a renewal that did not take still alerts.
+
+Two recipes had never been run beyond loopback, whose address every certificate names. OpenSSL ignores `*.etcd`, and etcd matches a
+peer's wildcard only against reverse DNS. `tests/test_recipes.py` now runs the page's own commands on separate addresses.

@@ -45,7 +45,7 @@ def test_every_alert_has_a_remedy():
 def test_every_metric_named_is_exported(start_cluster, exports):
     sources = [MONITORING / "alerts.yml", MONITORING / "dashboard.json", ROOT / "docs/monitoring.md"]
     text = "".join(source.read_text() for source in sources)
-    cluster = start_cluster(2, 1)
+    cluster = start_cluster(2, 1, "--tls")
     cluster.publish(exports[0])
     assert cluster.query({"item_ids": [1], "weights": [1, 1]})[0] == 400
     load = cluster.start_load(exports[0], 200, 120)

@@ -1,8 +1,11 @@
 """A TLS cluster from end to end, and the refusal to listen in plain text."""
 
 import json
+import re
 import shutil
 import ssl
+import subprocess
+import time
 import urllib.error
 import urllib.request
 
@@ -10,7 +13,7 @@ import pytest
 
 from harness.checker import check_load
 from harness.cluster import local_cluster
-from harness.program import genpin
+from harness.program import genpin, wait_until
 
 
 @pytest.fixture(scope="module")
@@ -60,6 +63,38 @@ def test_a_client_certificate_cannot_change_the_cluster(secured):
     assert secured.run("query", "--history", 1, *as_client).stdout
     assert secured.run("rollback", "--to", 1, *as_client, check=False).returncode == 1
     assert [generation["id"] for generation in secured.status()["history"]] == [1]
+
+
+def test_renewed_certificates_are_used_without_a_restart_and_their_expiry_is_exported(secured):
+    def expiries():
+        nodes = [secured.nodes(role)[0] for role in ("gateway", "replica", "controller")]
+        pages = [https(secured, "operator", node.http, "/metrics").decode() for node in nodes]
+        return [
+            int(re.search(r"^genpin_certificate_expiry_timestamp_seconds (\d+)", page, re.MULTILINE)[1])
+            for page in pages
+        ]
+
+    before = expiries()
+    assert before == pytest.approx([time.time() + 365 * 86400] * 3, abs=3600)
+    genpin("certs", "--out", secured.directory / "certs", "--renew")
+    wait_until(lambda: min(expiries()) > max(before), "the new certificates")
+    assert secured.run("query", "--history", 1).stdout
+
+
+def test_status_warns_of_a_certificate_that_expires_soon(secured):
+    certs = secured.directory / "certs"
+    authority = ["-CA", "authority/cluster/cert.pem", "-CAkey", "authority/cluster/key.pem"]
+    subprocess.run(
+        ["openssl", "x509", "-in", "node/cert.pem", *authority, "-days", "29", "-out", "soon.pem"],
+        cwd=certs,
+        check=True,
+    )
+    (certs / "soon.pem").rename(certs / "node/cert.pem")
+    secured.wait_for_status(
+        "a warning", lambda status: "gateway-0: its certificate expires on" in str(status["problems"])
+    )
+    genpin("certs", "--out", certs, "--renew")
+    secured.wait_for_status("no warning", lambda status: not status["problems"])
 
 
 def test_logs_hold_no_history_and_no_key(secured):

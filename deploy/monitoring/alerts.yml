@@ -115,6 +115,11 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: Nodes report problems, which `genpin status` lists
+      - alert: GenpinCertificateExpiring
+        expr: min(genpin_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "A node's certificate expires in {{ $value | humanizeDuration }}"
       - alert: GenpinDamagedFile
         expr: increase(genpin_damaged_files_total[1h]) > 0
         labels: {severity: ticket}

@@ -100,3 +100,15 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket}
             exp_annotations: {summary: "No controller leads, so rollouts and takedowns cannot finish"}
+
+  - name: a certificate is noticed 30 days before it expires
+    interval: 1m
+    input_series:
+      - {series: genpin_certificate_expiry_timestamp_seconds, values: 2592120x10}
+    alert_rule_test:
+      - {alertname: GenpinCertificateExpiring, eval_time: 1m, exp_alerts: []}
+      - alertname: GenpinCertificateExpiring
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "A node's certificate expires in 29d 23h 59m 0s"}

@@ -42,7 +42,8 @@ struct HttpRoutes {
 
 struct HttpOptions {
   std::string listen;  // host:port
-  Security security;   // with a TLS directory, the server speaks HTTPS
+  Security security;   // with a TLS directory, the server speaks HTTPS, and adds its certificate's expiry to
+                       // /metrics
   size_t threads = 1;
   std::shared_ptr<net::Budget> budget;  // null means one of its own
 };

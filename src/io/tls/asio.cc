@@ -1,49 +1,155 @@
 #include "io/tls/asio.h"
 
+#include <openssl/err.h>
+
+#include <algorithm>
+#include <functional>
+
+#include "absl/log/log.h"
+#include "absl/synchronization/mutex.h"
+#include "absl/time/clock.h"
+#include "base/clock.h"
+#include "base/file.h"
 #include "base/status.h"
+#include "io/tls/openssl.h"
 #include "io/tls/tls_files.h"
 
 namespace genpin {
 namespace {
 
 namespace ssl = boost::asio::ssl;
+using ReadFiles = std::function<absl::StatusOr<TlsFiles>()>;
 
-absl::StatusOr<TlsContext> MakeContext(ssl::context::method method, const TlsFiles& files,
-                                       const Security& security) try {
-  auto context = std::make_shared<ssl::context>(method);
-  SSL_CTX* const native = context->native_handle();
-  SSL_CTX_set_min_proto_version(native, TLS1_2_VERSION);
-  // With AES instructions, this is the cheapest of TLS 1.3's ciphers. OpenSSL would choose AES-256.
-  SSL_CTX_set_ciphersuites(native,
-                           "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
-  // OpenSSL fails a client that resumes a verified session, unless the server has named its context.
-  const unsigned char name[] = "genpin";
-  SSL_CTX_set_session_id_context(native, name, sizeof name);
-  if (!files.cert.empty()) {
-    context->use_certificate_chain(boost::asio::buffer(files.cert));
-    context->use_private_key(boost::asio::buffer(files.key), ssl::context::pem);
+std::vector<absl::Time> Expiries(const std::string& pem) {
+  const OpenSslPtr<STACK_OF(X509)> certs = ParseCertificates(pem);
+  std::vector<absl::Time> expiries;
+  for (int i = 0; i < sk_X509_num(certs.get()); ++i) {
+    tm time{};
+    ASN1_TIME_to_tm(X509_get0_notAfter(sk_X509_value(certs.get(), i)), &time);
+    expiries.push_back(absl::FromTM(time, absl::UTCTimeZone()));
   }
-  if (!files.trusted.empty()) {
-    context->add_certificate_authority(boost::asio::buffer(files.trusted));
-    context->set_verify_mode(ssl::verify_peer | ssl::verify_fail_if_no_peer_cert);
+  return expiries;
+}
+
+absl::Time FirstExpiry(const TlsFiles& files) {
+  std::vector<absl::Time> expiries = Expiries(files.cert);
+  // While an authority is being replaced, ca.pem holds both.
+  expiries.push_back(std::ranges::max(Expiries(files.authority)));
+  return std::ranges::min(expiries);
+}
+
+// One state of a TLS directory, ready for handshakes.
+struct Credentials {
+  explicit Credentials(TlsFiles read) : files(std::move(read)) {}
+
+  TlsFiles files;
+  absl::Time expiry = FirstExpiry(files);
+  OpenSslPtr<STACK_OF(X509)> trusted = ParseCertificates(files.trusted);
+  OpenSslPtr<STACK_OF(X509)> chain = ParseCertificates(files.cert);
+  OpenSslPtr<X509> cert{sk_X509_shift(chain.get())};
+  OpenSslPtr<EVP_PKEY> key = cert ? ParseKey(files.key) : nullptr;
+};
+
+// Gives each handshake the present credentials. So holders of the context need never replace it.
+class Context final : public ssl::context {
+ public:
+  Context(method side, Path directory, ReadFiles read, TlsFiles files)
+      : context(side),
+        directory_(std::move(directory)),
+        read_(std::move(read)),
+        credentials_(std::make_shared<Credentials>(std::move(files))) {
+    SSL_CTX* const native = native_handle();
+    SSL_CTX_set_min_proto_version(native, TLS1_2_VERSION);
+    // With AES instructions, this is the cheapest of TLS 1.3's ciphers. OpenSSL would choose AES-256.
+    SSL_CTX_set_ciphersuites(native,
+                             "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
+    set_verify_mode(ssl::verify_peer | ssl::verify_fail_if_no_peer_cert);
+    SSL_CTX_set_cert_verify_callback(native, Verify, this);
+    if (side == tls_server) {
+      SSL_CTX_set_client_hello_cb(native, Greet, this);
+    } else {
+      SSL_CTX_set_cert_cb(
+          native, [](SSL* connection, void* self) { return Present(connection, *Of(self)); }, this);
+    }
   }
-  return context;
-} catch (const boost::system::system_error& error) {
-  return absl::InvalidArgumentError(absl::StrCat("cannot use ", security.tls_dir, ": ", error.what()));
+
+  std::shared_ptr<const Credentials> Current() {
+    const absl::MutexLock lock(mutex_);
+    if (BootClock::now() < read_at_ + std::chrono::seconds(1)) return credentials_;
+    read_at_ = BootClock::now();
+    // Checking a key takes far longer than reading it.
+    std::string text;
+    for (const char* name : {"ca.pem", "client-ca.pem", "cert.pem", "key.pem"})
+      text += ReadFile(directory_ / name).value_or("");
+    if (text == text_) return credentials_;
+    absl::StatusOr<TlsFiles> files = read_();
+    if (!files.ok()) {
+      LOG_EVERY_N_SEC(WARNING, 60) << "keeping the certificates in use: " << files.status().message();
+    } else {
+      text_ = std::move(text);
+      credentials_ = std::make_shared<Credentials>(*std::move(files));
+    }
+    ERR_clear_error();  // What bad files left there would fail the handshake.
+    return credentials_;
+  }
+
+ private:
+  static std::shared_ptr<const Credentials> Of(void* self) { return static_cast<Context*>(self)->Current(); }
+
+  static int Present(SSL* connection, const Credentials& now) {
+    return now.cert ? SSL_use_cert_and_key(connection, now.cert.get(), now.key.get(), now.chain.get(), 1) : 1;
+  }
+
+  static int Greet(SSL* connection, int* /*alert*/, void* self) {
+    const std::shared_ptr<const Credentials> now = Of(self);
+    if (now->files.trusted.empty()) SSL_set_verify(connection, SSL_VERIFY_NONE, nullptr);
+    // A session is resumed without a check of its certificate, so only under the same authorities.
+    const size_t authorities = std::hash<std::string>()(now->files.trusted);
+    SSL_set_session_id_context(connection, reinterpret_cast<const unsigned char*>(&authorities),
+                               sizeof authorities);
+    return Present(connection, *now);
+  }
+
+  static int Verify(X509_STORE_CTX* check, void* self) {
+    const std::shared_ptr<const Credentials> now = Of(self);
+    X509_STORE_CTX_set0_trusted_stack(check, now->trusted.get());
+    return X509_verify_cert(check) == 1 ? 1 : 0;
+  }
+
+  const Path directory_;
+  const ReadFiles read_;
+  absl::Mutex mutex_;
+  std::string text_ ABSL_GUARDED_BY(mutex_);  // of the files in use
+  std::shared_ptr<const Credentials> credentials_ ABSL_GUARDED_BY(mutex_);
+  Instant read_at_ ABSL_GUARDED_BY(mutex_) = BootClock::now();
+};
+
+absl::StatusOr<TlsContext> MakeContext(ssl::context::method side, const Security& security,
+                                       const ReadFiles& read) {
+  ASSIGN_OR_RETURN(TlsFiles files, read());
+  return std::make_shared<Context>(side, security.tls_dir, read, std::move(files));
 }
 
 }  // namespace
 
 absl::StatusOr<TlsContext> TlsServerContext(const Security& security, Audience audience) {
   if (!security.tls()) return TlsContext();
-  ASSIGN_OR_RETURN(const TlsFiles files, TlsFiles::ForListener(security, audience));
-  return MakeContext(ssl::context::tls_server, files, security);
+  return MakeContext(ssl::context::tls_server, security,
+                     [=] { return TlsFiles::ForListener(security, audience); });
 }
 
 absl::StatusOr<TlsContext> TlsClientContext(const Security& security) {
   if (!security.tls()) return TlsContext();
-  ASSIGN_OR_RETURN(const TlsFiles files, TlsFiles::ForCaller(security));
-  return MakeContext(ssl::context::tls_client, files, security);
+  return MakeContext(ssl::context::tls_client, security, [=] { return TlsFiles::ForCaller(security); });
+}
+
+absl::Time ExpiryOf(ssl::context& context) { return static_cast<Context&>(context).Current()->expiry; }
+
+absl::Status CheckExpiry(ssl::context& context) {
+  const absl::Time expiry = ExpiryOf(context);
+  if (expiry > absl::Now() + absl::Hours(30 * 24)) return absl::OkStatus();
+  return absl::FailedPreconditionError(absl::FormatTime(
+      "its certificate expires on %Y-%m-%d at %H:%M UTC; renew it", expiry, absl::UTCTimeZone()));
 }
 
 }  // namespace genpin

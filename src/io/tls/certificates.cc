@@ -9,6 +9,9 @@
 
 #include "absl/log/check.h"
 #include "absl/strings/ascii.h"
+#include "absl/strings/match.h"
+#include "absl/strings/str_join.h"
+#include "absl/strings/str_split.h"
 #include "absl/strings/strip.h"
 #include "base/status.h"
 #include "io/tls/openssl.h"
@@ -19,6 +22,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr int kValidDays = 365;
+constexpr int kAuthorityDays = 3650;
+constexpr const char* kHostsFile = "authority/hosts";
 
 using Extensions = std::map<int, std::string>;  // in OpenSSL's configuration syntax
 using Files = std::map<std::string, std::string>;
@@ -39,7 +44,8 @@ Identity Issue(const std::string& name, const Identity* issuer, Extensions exten
   CHECK(ASN1_INTEGER_set_uint64(X509_get_serialNumber(cert), serial));
   // Valid since yesterday, for machines whose clocks lag.
   CHECK(X509_time_adj_ex(X509_getm_notBefore(cert), -1, 0, nullptr));
-  CHECK(X509_time_adj_ex(X509_getm_notAfter(cert), kValidDays, 0, nullptr));
+  CHECK(X509_time_adj_ex(X509_getm_notAfter(cert), issuer != nullptr ? kValidDays : kAuthorityDays, 0,
+                         nullptr));
   CHECK(X509_set_pubkey(cert, made.key.get()));
   CHECK(X509_NAME_add_entry_by_txt(X509_get_subject_name(cert), "CN", MBSTRING_UTF8,
                                    reinterpret_cast<const unsigned char*>(name.c_str()), -1, -1, 0));
@@ -99,6 +105,10 @@ absl::StatusOr<std::string> AlternativeNames(const std::vector<std::string>& hos
       return absl::InvalidArgumentError(
           absl::StrCat("'", host, "' is not a host; give a name, *.domain or an IP address, with no port"));
     }
+    if (name != host && !absl::StrContains(name, '.')) {
+      return absl::InvalidArgumentError(
+          absl::StrCat("TLS libraries ignore a wildcard as wide as '", host, "'; list the hosts by name"));
+    }
     absl::StrAppend(&names, not_ip ? ",DNS:" : ",IP:", host);
   }
   return names;
@@ -116,27 +126,66 @@ absl::Status WriteFiles(const Path& out, const Files& files) {
   return absl::OkStatus();
 }
 
+absl::StatusOr<Identity> ReadIdentity(const Path& directory) {
+  ASSIGN_OR_RETURN(const std::string key, ReadFile(directory / "key.pem"));
+  ASSIGN_OR_RETURN(const std::string cert, ReadFile(directory / "cert.pem"));
+  Identity read{ParseKey(key), OpenSslPtr<X509>(sk_X509_shift(ParseCertificates(cert).get()))};
+  if (read.key && read.cert && X509_check_private_key(read.cert.get(), read.key.get()) == 1) return read;
+  return absl::InvalidArgumentError(
+      absl::StrCat(directory.string(), " does not hold a certificate and its key"));
+}
+
+// Adds all but the authorities' own files.
+absl::Status IssueAll(const std::map<std::string, Identity>& authorities, const std::string& hosts,
+                      Files& files) {
+  Extensions server = LeafFor("serverAuth,clientAuth");
+  ASSIGN_OR_RETURN(server[NID_subject_alt_name],
+                   AlternativeNames(absl::StrSplit(hosts, '\n', absl::SkipEmpty())));
+  files[kHostsFile] = hosts;
+  AddIdentity("node", Issue("genpin node", &authorities.at("cluster"), server), files);
+  AddIdentity("operator", Issue("genpin operator", &authorities.at("cluster"), LeafFor("clientAuth")), files);
+  AddIdentity("etcd-peer", Issue("genpin etcd", &authorities.at("etcd-peer"), server), files);
+  if (const auto clients = authorities.find("client"); clients != authorities.end()) {
+    AddIdentity("client", Issue("genpin client", &clients->second, LeafFor("clientAuth")), files);
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::Status MakeCertificates(const Path& out, const CertificateOptions& options) {
   if (exists(out) && !fs::is_empty(out)) {
-    return absl::AlreadyExistsError(
-        absl::StrCat(out.string(),
-                     " is not empty; choose another directory, since a cluster may depend on what is there"));
+    return absl::AlreadyExistsError(absl::StrCat(out.string(),
+                                                 " is not empty; give --renew, or choose another directory, "
+                                                 "since a cluster may depend on what is there"));
   }
-  Extensions node = LeafFor("serverAuth,clientAuth");
-  ASSIGN_OR_RETURN(node[NID_subject_alt_name], AlternativeNames(options.hosts));
-
+  std::map<std::string, Identity> authorities;
+  const auto add = [&](const std::string& name) {
+    return CertPem(authorities[name] = MakeAuthority(absl::StrCat("genpin ", name, " authority")));
+  };
   Files files;
-  const Identity members = MakeAuthority("genpin cluster authority");
-  files["node/ca.pem"] = files["operator/ca.pem"] = files["client/ca.pem"] = CertPem(members);
-  AddIdentity("node", Issue("genpin node", &members, node), files);
-  AddIdentity("operator", Issue("genpin operator", &members, LeafFor("clientAuth")), files);
-  if (options.client_certificates) {
-    const Identity clients = MakeAuthority("genpin client authority");
-    files["node/client-ca.pem"] = CertPem(clients);
-    AddIdentity("client", Issue("genpin client", &clients, LeafFor("clientAuth")), files);
+  files["node/ca.pem"] = files["operator/ca.pem"] = files["client/ca.pem"] = add("cluster");
+  files["etcd-peer/ca.pem"] = add("etcd-peer");
+  if (options.client_certificates) files["node/client-ca.pem"] = add("client");
+  for (const auto& [name, authority] : authorities) AddIdentity("authority/" + name, authority, files);
+  RETURN_IF_ERROR(IssueAll(authorities, absl::StrJoin(options.hosts, "\n"), files));
+  return WriteFiles(out, files);
+}
+
+absl::Status RenewCertificates(const Path& out, const std::vector<std::string>& hosts) {
+  if (!exists(out / kHostsFile)) {
+    return absl::NotFoundError(absl::StrCat(out.string(),
+                                            " has no authority/ to renew with; make a new set, and change "
+                                            "the authority as docs/security.md says"));
   }
+  std::map<std::string, Identity> authorities;
+  for (const std::string name : {"cluster", "etcd-peer", "client"}) {
+    if (name == "client" && !exists(out / "authority" / name)) continue;
+    ASSIGN_OR_RETURN(authorities[name], ReadIdentity(out / "authority" / name));
+  }
+  ASSIGN_OR_RETURN(const std::string earlier_hosts, ReadFile(out / kHostsFile));
+  Files files;
+  RETURN_IF_ERROR(IssueAll(authorities, hosts.empty() ? earlier_hosts : absl::StrJoin(hosts, "\n"), files));
   return WriteFiles(out, files);
 }
 

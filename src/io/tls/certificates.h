@@ -15,8 +15,11 @@ struct CertificateOptions {
   bool client_certificates = false;
 };
 
-// Makes a new authority, and writes the TLS directories node/, operator/ and client/ under `out`,
-// which must be empty or absent. The authority's key is not kept.
+// Makes new authorities, and writes the TLS directories node/, operator/, client/ and etcd-peer/ under `out`,
+// which must be empty or absent. The authorities' keys go to authority/.
 absl::Status MakeCertificates(const Path& out, const CertificateOptions& options);
+
+// Replaces each cert.pem and key.pem under `out`. Without `hosts`, they name the same as before.
+absl::Status RenewCertificates(const Path& out, const std::vector<std::string>& hosts);
 
 }  // namespace genpin

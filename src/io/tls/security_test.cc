@@ -9,10 +9,12 @@
 #include <boost/asio/ssl/stream.hpp>
 
 #include "absl/log/check.h"
+#include "absl/time/clock.h"
 #include "base/status.h"
 #include "io/tls/address.h"
 #include "io/tls/asio.h"
 #include "io/tls/certificates.h"
+#include "io/tls/openssl.h"
 
 namespace genpin {
 namespace {
@@ -57,10 +59,12 @@ class TlsTest : public testing::Test {
   static void TearDownTestSuite() { fs::remove_all(Root()); }
 
   static bool Connects(const Security& caller, const Security& listener, Audience audience) {
+    return Connects(*TlsClientContext(caller), *TlsServerContext(listener, audience));
+  }
+
+  static bool Connects(const TlsContext& client_context, const TlsContext& server_context) {
     using Stream = boost::asio::ssl::stream<boost::asio::local::stream_protocol::socket>;
     boost::asio::io_context io;
-    const TlsContext client_context = *TlsClientContext(caller);
-    const TlsContext server_context = *TlsServerContext(listener, audience);
     Stream client(io, *client_context);
     Stream server(io, *server_context);
     boost::asio::local::connect_pair(client.next_layer(), server.next_layer());
@@ -91,6 +95,7 @@ TEST_F(TlsTest, EachListenerAdmitsOnlyItsAudience) {
            {"closed/operator", "closed/node", Audience::kClients, true},
            {"nameless", "closed/node", Audience::kClients, false},
            {"stranger", "closed/node", Audience::kClients, false},
+           {"closed/node", "closed/etcd-peer", Audience::kMembers, false},
            // Callers refuse a listener that is a stranger, or that is not a node.
            {"closed/node", "stranger", Audience::kMembers, false},
            {"closed/node", "closed/operator", Audience::kMembers, false},
@@ -101,13 +106,37 @@ TEST_F(TlsTest, EachListenerAdmitsOnlyItsAudience) {
   }
 }
 
-TEST_F(TlsTest, ANodesCertificateNamesItsHostsAndLoopback) {
-  const TlsContext context = *TlsServerContext(As("open/node"), Audience::kClients);
-  X509* const cert = SSL_CTX_get0_certificate(context->native_handle());
+TEST_F(TlsTest, ARenewedCertificateNamesItsHostsAndLoopback) {
+  CHECK_OK(RenewCertificates(Root() / "open", {}));
+  const auto chain = ParseCertificates(*ReadFile(Root() / "open/node/cert.pem"));
+  X509* const cert = sk_X509_value(chain.get(), 0);
   EXPECT_EQ(X509_check_host(cert, "a.example.test", 0, 0, nullptr), 1);
   EXPECT_EQ(X509_check_host(cert, "elsewhere.test", 0, 0, nullptr), 0);
   EXPECT_EQ(X509_check_ip_asc(cert, "192.0.2.1", 0), 1);
   EXPECT_EQ(X509_check_ip_asc(cert, "127.0.0.1", 0), 1);
+}
+
+TEST_F(TlsTest, BothEndsFollowTheirFilesUnlessTheyAreBroken) {
+  const auto install = [](const std::string& from) {
+    fs::copy(Root() / from, Root() / "live",
+             fs::copy_options::overwrite_existing | fs::copy_options::recursive);
+    absl::SleepFor(absl::Milliseconds(1100));
+  };
+  fs::copy(Root() / "open/node", Root() / "live");
+  const TlsContext caller = *TlsClientContext(As("live"));
+  const TlsContext listener = *TlsServerContext(As("live"), Audience::kMembers);
+  const auto member_of = [&](const std::string& cluster) {
+    const bool calls = Connects(caller, *TlsServerContext(As(cluster + "/node"), Audience::kMembers));
+    EXPECT_EQ(Connects(*TlsClientContext(As(cluster + "/node")), listener), calls);
+    return calls;
+  };
+  install("other/node/key.pem");
+  EXPECT_TRUE(member_of("open"));
+  EXPECT_FALSE(member_of("other"));
+  install("other/node");
+  EXPECT_FALSE(member_of("open"));
+  EXPECT_TRUE(member_of("other"));
+  EXPECT_NEAR(absl::ToDoubleHours(ExpiryOf(*listener) - absl::Now()), 365 * 24, 1);
 }
 
 TEST_F(TlsTest, BadFilesAreNamed) {
@@ -127,6 +156,7 @@ TEST_F(TlsTest, CertificatesArePrivateAndNeverOverwritten) {
             fs::perms::owner_read | fs::perms::owner_write);
   EXPECT_TRUE(absl::IsAlreadyExists(MakeCertificates(Root() / "open", {})));
   EXPECT_TRUE(absl::IsInvalidArgument(MakeCertificates(Root() / "new", {.hosts = {"host:7400"}})));
+  EXPECT_TRUE(absl::IsInvalidArgument(MakeCertificates(Root() / "new", {.hosts = {"*.etcd"}})));
   EXPECT_FALSE(exists(Root() / "new"));
 }
 

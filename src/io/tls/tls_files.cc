@@ -1,7 +1,5 @@
 #include "io/tls/tls_files.h"
 
-#include <openssl/pem.h>
-
 #include "base/file.h"
 #include "base/status.h"
 #include "io/tls/openssl.h"
@@ -9,12 +7,8 @@
 namespace genpin {
 namespace {
 
-OpenSslPtr<BIO> Reader(const std::string& pem) {
-  return OpenSslPtr<BIO>(BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())));
-}
-
 OpenSslPtr<X509> ParseCertificate(const std::string& pem) {
-  return OpenSslPtr<X509>(PEM_read_bio_X509(Reader(pem).get(), nullptr, nullptr, nullptr));
+  return OpenSslPtr<X509>(sk_X509_shift(ParseCertificates(pem).get()));
 }
 
 absl::StatusOr<std::string> ReadCertificate(const Path& path) {
@@ -33,9 +27,7 @@ absl::Status ReadIdentity(const Path& directory, TlsFiles& files) {
     return absl::FailedPreconditionError(
         absl::StrCat((directory / "cert.pem").string(), " has expired; issue a new one"));
   }
-  char no_passphrase[] = "";  // or OpenSSL would ask for one on the terminal
-  const OpenSslPtr<EVP_PKEY> key(
-      PEM_read_bio_PrivateKey(Reader(files.key).get(), nullptr, nullptr, no_passphrase));
+  const OpenSslPtr<EVP_PKEY> key = ParseKey(files.key);
   if (!key || X509_check_private_key(cert.get(), key.get()) != 1) {
     return absl::InvalidArgumentError(absl::StrCat(
         (directory / "key.pem").string(), " is not the unencrypted PEM key of the cert.pem beside it"));
@@ -48,7 +40,8 @@ absl::Status ReadIdentity(const Path& directory, TlsFiles& files) {
 absl::StatusOr<TlsFiles> TlsFiles::ForCaller(const Security& security) {
   const Path directory = security.tls_dir;
   TlsFiles files;
-  ASSIGN_OR_RETURN(files.trusted, ReadCertificate(directory / "ca.pem"));
+  ASSIGN_OR_RETURN(files.authority, ReadCertificate(directory / "ca.pem"));
+  files.trusted = files.authority;
   if (exists(directory / "cert.pem") || exists(directory / "key.pem")) {
     RETURN_IF_ERROR(ReadIdentity(directory, files));
   }
@@ -59,12 +52,12 @@ absl::StatusOr<TlsFiles> TlsFiles::ForListener(const Security& security, Audienc
   const Path directory = security.tls_dir;
   TlsFiles files;
   RETURN_IF_ERROR(ReadIdentity(directory, files));
-  ASSIGN_OR_RETURN(const std::string members, ReadCertificate(directory / "ca.pem"));
+  ASSIGN_OR_RETURN(files.authority, ReadCertificate(directory / "ca.pem"));
   if (audience == Audience::kMembers) {
-    files.trusted = members;
+    files.trusted = files.authority;
   } else if (exists(directory / "client-ca.pem")) {
     ASSIGN_OR_RETURN(const std::string clients, ReadCertificate(directory / "client-ca.pem"));
-    files.trusted = absl::StrCat(members, "\n", clients);
+    files.trusted = absl::StrCat(files.authority, "\n", clients);
   }
   return files;
 }

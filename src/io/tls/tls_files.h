@@ -13,6 +13,7 @@ struct TlsFiles {
   static absl::StatusOr<TlsFiles> ForCaller(const Security& security);
   static absl::StatusOr<TlsFiles> ForListener(const Security& security, Audience audience);
 
+  std::string authority;  // ca.pem
   // The authorities that the other side's certificate must come from. Empty if it needs none.
   std::string trusted;
   std::string cert;

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <cstdint>
 
+#include "io/tls/asio.h"
 #include "roles/node/cluster_view.h"
 #include "roles/node/metrics.h"
 #include "roles/node/node.h"
@@ -26,6 +27,7 @@ struct NodeContext {
   bool gateway() const { return options.role == NodeOptions::Role::kGateway; }
 
   const NodeOptions options;
+  const TlsContext tls = TlsClientContext(options.security).value_or(nullptr);  // to watch its expiry
   const StoreLayout catalog;
   NodeMetrics metrics;
   Wakeups wakeups;

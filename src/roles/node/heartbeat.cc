@@ -76,6 +76,7 @@ void Heartbeat::Run(const std::stop_token& stop) {
 void Heartbeat::Measure() {
   const uint64_t memory = AnonymousMemory();
   node_.status.SetLoad(report_(), memory);
+  if (node_.tls) node_.status.SetProblem(OwnStatus::Concern::kCertificate, CheckExpiry(*node_.tls));
   node_.metrics.memory.Set(static_cast<double>(memory));
   node_.metrics.floor.Set(static_cast<double>(node_.serving.floor()));
   node_.metrics.resident.Set(static_cast<double>(node_.serving.resident_count()));

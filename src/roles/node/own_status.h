@@ -20,7 +20,7 @@ namespace genpin {
 class OwnStatus {
  public:
   // What a problem that is not about one generation concerns.
-  enum class Concern : uint8_t { kEtcd, kStore, kDisk };
+  enum class Concern : uint8_t { kEtcd, kStore, kDisk, kCertificate };
 
   OwnStatus(pb::Member member, const ClusterView& view, Wakeup& heartbeat);
 
@@ -49,7 +49,7 @@ class OwnStatus {
   mutable std::mutex mutex_;
   pb::NodeStatus status_;
   std::map<uint64_t, pb::GenerationStatus> generations_;
-  std::array<std::string, 3> problems_;
+  std::array<std::string, 4> problems_;
   std::string damage_;
   Instant damage_shown_until_ = Instant::min();
 };
