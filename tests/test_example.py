@@ -19,7 +19,7 @@ def run(script, *args):
     return subprocess.run(command, env=env, check=True, stdout=subprocess.PIPE, text=True).stdout
 
 
-@pytest.mark.skipif(not PYTHON, reason="set GENPIN_TORCH_PYTHON to the example environment's python")
+@pytest.mark.skipif(not PYTHON, reason="set GENPIN_TORCH_PYTHON to a python with the example's packages")
 def test_hit_rates_match(cluster, tmp_path):
     lines = (
         " ".join(map(str, [user, *dict.fromkeys(line["item_ids"])]))
