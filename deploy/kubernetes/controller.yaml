@@ -29,9 +29,11 @@ spec:
             - --etcd=$(ETCD)
             - --store=$(STORE)
             - --name=$(POD_NAME)
-            - --zone=$(ZONE)
-            - --listen=0.0.0.0:7420
-            - --advertise=$(POD_IP):7420
+            # Apart from its value, which may be empty.
+            - --zone
+            - $(ZONE)
+            - --listen=[::]:7420
+            - --advertise=[$(POD_IP)]:7420
             - --tls-dir=/etc/genpin/tls
             - --shards=$(SHARDS)
             - --replicas=$(REPLICAS)

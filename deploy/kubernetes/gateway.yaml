@@ -31,9 +31,13 @@ spec:
             - --etcd=$(ETCD)
             - --store=$(STORE)
             - --name=$(POD_NAME)
-            - --zone=$(ZONE)
-            - --listen=0.0.0.0:7400
-            - --advertise=$(POD_IP):7400
+            # Apart from its value, which may be empty.
+            - --zone
+            - $(ZONE)
+            - --host=$(NODE_NAME)
+            - --cores=$(CORES)
+            - --listen=[::]:7400
+            - --advertise=[$(POD_IP)]:7400
             - --tls-dir=/etc/genpin/tls
             - --data-dir=/var/lib/genpin/data
           envFrom:
@@ -43,6 +47,10 @@ spec:
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
             - name: POD_IP
               valueFrom: {fieldRef: {fieldPath: status.podIP}}
+            - name: NODE_NAME
+              valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
+            - name: CORES
+              valueFrom: {resourceFieldRef: {resource: requests.cpu}}
             - name: ZONE
               valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
           ports:
@@ -73,7 +81,7 @@ spec:
         - name: data
           emptyDir: {}
 ---
-# Headless, so that gRPC clients see every gateway and balance their calls themselves.
+# Headless, so that clients see every gateway and balance their calls themselves.
 apiVersion: v1
 kind: Service
 metadata:

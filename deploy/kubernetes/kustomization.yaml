@@ -1,15 +1,19 @@
-# Needs an etcd cluster, an S3 bucket that the service account may use, and the secret genpin-tls.
+# Needs an S3 bucket that the service account may use, and the secrets that docs/deployment.md makes.
 apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
-resources: [account.yaml, controller.yaml, gateway.yaml, replica.yaml]
+resources: [account.yaml, etcd.yaml, controller.yaml, gateway.yaml, replica.yaml, publish.yaml]
 images:
   - name: genpin
+    newName: registry.example.com/genpin
+    newTag: 0.1.0
+  # genpin's image has etcd 3.4, which is past its end of life. For production, name a current release's.
+  - name: etcd
     newName: registry.example.com/genpin
     newTag: 0.1.0
 configMapGenerator:
   - name: genpin
     literals:
-      - ETCD=etcd-0.etcd:2379,etcd-1.etcd:2379,etcd-2.etcd:2379
+      - ETCD=genpin-etcd-0.genpin-etcd:2379,genpin-etcd-1.genpin-etcd:2379,genpin-etcd-2.genpin-etcd:2379
       - STORE=s3://example-bucket/genpin?region=us-east-1
       # replica.yaml runs SHARDS x REPLICAS pods. Any more are spares.
       - SHARDS=64

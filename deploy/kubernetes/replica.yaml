@@ -33,9 +33,13 @@ spec:
             - --etcd=$(ETCD)
             - --store=$(STORE)
             - --name=$(POD_NAME)
-            - --zone=$(ZONE)
-            - --listen=0.0.0.0:7410
-            - --advertise=$(POD_IP):7410
+            # Apart from its value, which may be empty.
+            - --zone
+            - $(ZONE)
+            - --host=$(NODE_NAME)
+            - --cores=$(CORES)
+            - --listen=[::]:7410
+            - --advertise=[$(POD_IP)]:7410
             - --tls-dir=/etc/genpin/tls
             - --data-dir=/var/lib/genpin/data
           envFrom:
@@ -45,6 +49,10 @@ spec:
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
             - name: POD_IP
               valueFrom: {fieldRef: {fieldPath: status.podIP}}
+            - name: NODE_NAME
+              valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
+            - name: CORES
+              valueFrom: {resourceFieldRef: {resource: requests.cpu}}
             - name: ZONE
               valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
           ports:
@@ -59,6 +67,7 @@ spec:
             httpGet: {path: /readyz, port: http, scheme: HTTPS}
             periodSeconds: 5
             timeoutSeconds: 3
+          # 700 bytes an item, for two generations: this suits a shard of up to 1 million items.
           resources:
             requests: {cpu: "1", memory: 2Gi}
             limits: {memory: 2Gi}

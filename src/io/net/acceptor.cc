@@ -1,5 +1,6 @@
 #include "io/net/acceptor.h"
 
+#include <boost/asio/ip/v6_only.hpp>
 #include <utility>
 
 #include "base/status.h"
@@ -12,8 +13,18 @@ using boost::asio::ip::tcp;
 absl::Status Acceptor::Listen(const std::string& address) try {
   ASSIGN_OR_RETURN(const HostPort local, HostPort::Parse(address));
   tcp::resolver resolver(acceptor_.get_executor());
-  const tcp::endpoint endpoint = *resolver.resolve(local.host, std::to_string(local.port)).begin();
-  acceptor_ = tcp::acceptor(acceptor_.get_executor(), endpoint);
+  tcp::endpoint endpoint = *resolver.resolve(local.host, std::to_string(local.port)).begin();
+  if (endpoint.address() == boost::asio::ip::address_v6::any()) {
+    // [::] stands for every address, also where the kernel has no IPv6.
+    boost::system::error_code no_ipv6;
+    std::ignore = acceptor_.open(tcp::v6(), no_ipv6);
+    no_ipv6 ? endpoint.address(boost::asio::ip::address_v4::any())
+            : acceptor_.set_option(boost::asio::ip::v6_only(false));
+  }
+  if (!acceptor_.is_open()) acceptor_.open(endpoint.protocol());
+  acceptor_.set_option(tcp::acceptor::reuse_address(true));
+  acceptor_.bind(endpoint);
+  acceptor_.listen();
   port_ = acceptor_.local_endpoint().port();
   Accept();
   return absl::OkStatus();
