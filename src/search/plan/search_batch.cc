@@ -13,14 +13,6 @@ namespace {
 // How much more a further round asks for.
 constexpr uint32_t kGrowth = 4;
 
-bool WellFormed(std::string_view reply, size_t queries) {
-  for (HitsHeader header; queries > 0; --queries) {
-    if (!Consume(reply, &header) || reply.size() / sizeof(Hit) < header.hits) return false;
-    reply.remove_prefix(header.hits * sizeof(Hit));
-  }
-  return reply.empty();
-}
-
 // Leaves the best `count` of `hits`, in order.
 void KeepBest(std::vector<Hit>& hits, size_t count) {
   thread_local std::vector<hwy::K32V32> order;
@@ -40,6 +32,14 @@ void KeepBest(std::vector<Hit>& hits, size_t count) {
 }
 
 }  // namespace
+
+bool WellFormed(std::string_view reply, size_t queries) {
+  for (HitsHeader header; queries > 0; --queries) {
+    if (!Consume(reply, &header) || reply.size() / sizeof(Hit) < header.hits) return false;
+    reply.remove_prefix(header.hits * sizeof(Hit));
+  }
+  return reply.empty();
+}
 
 SearchBatch::SearchBatch(const Searcher& searcher, std::span<const Query> queries,
                          std::shared_ptr<const IdSet> taken_down, Mode mode)

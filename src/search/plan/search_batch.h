@@ -30,11 +30,15 @@ struct Answer {
   std::span<const uint32_t> missing_shards;  // ascending; may be all of them
 };
 
-// What one ScanJob replied, after it had scanned the whole of these shards.
+// What one ScanJob replied, after it had scanned these shards. If jobs shared a shard, all their replies must
+// be given and well formed, and only one of them names it.
 struct ScanReply {
   std::span<const uint32_t> shards;
   std::string_view bytes;
 };
+
+// Whether `reply` has the form of one to so many queries.
+bool WellFormed(std::string_view reply, size_t queries);
 
 // A search runs in rounds. A round asks for the items above a threshold, and a query is answered if
 // enough come. About one in a thousand goes round again, with a lower one:
