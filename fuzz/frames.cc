@@ -18,7 +18,9 @@ void Receive(std::string_view bytes) {
     boost::asio::io_context io;
     std::string copy;  // touches every byte that a frame claims to hold
     const auto on_frame = [&](const Frame& frame) {
-      for (const std::string_view section : frame.sections) copy = section;
+      copy = frame.payload;
+      constexpr size_t kRuns = 11;
+      for (const Part& part : frame.parts) CHECK_LE(part.RunAt(part.to, kRuns), kRuns);
     };
     const auto channel = Channel::Accept(tcp::socket(io, tcp::v4(), feed.far_end()),
                                          {.budget = budget, .on_frame = on_frame, .on_close = [](auto) {}});
@@ -30,8 +32,9 @@ void Receive(std::string_view bytes) {
 
 std::vector<std::string> Streams() {
   const std::string large(100000, 'x');
-  return {EncodeHead({}) + EncodeHead({.sections = {"abc", "", "de"}}) + "abcde" + EncodeHead({}),
-          EncodeHead({}) + EncodeHead({.sections = {large}}) + large};
+  return {EncodeHead({}) + EncodeHead({.parts = {{1}, {2, 10, 20}}, .payload = "abcde"}) + "abcde" +
+              EncodeHead({}),
+          EncodeHead({}) + EncodeHead({.payload = large}) + large};
 }
 
 const Target kFrames("frames", Streams, Receive);

@@ -8,17 +8,16 @@ from contextlib import ExitStack, suppress
 
 import pytest
 
+from harness import faults
 from harness.checker import check_answers, check_load
 from harness.cluster import local_cluster
-from harness.program import ENVIRONMENT, wait_until
+from harness.program import wait_until
 
 
 @pytest.fixture(scope="module")
 def serving(tmp_path_factory, exports, indexes):
     """4 shards of 3 replicas. Each test leaves it as it found it."""
-    with ExitStack() as stack:
-        stack.enter_context(pytest.MonkeyPatch.context()).setitem(ENVIRONMENT, "GENPIN_STRAGGLERS", "1")
-        cluster = stack.enter_context(local_cluster(tmp_path_factory.mktemp("path"), 4, 3, indexes=indexes))
+    with local_cluster(tmp_path_factory.mktemp("path"), 4, 3, indexes=indexes) as cluster:
         cluster.publish(exports[0])
         yield cluster
 
@@ -77,20 +76,19 @@ def test_a_silent_shard_gives_a_partial_answer_in_time_and_then_returns(serving,
     wait_until(lambda: serving.query(history | {"require_complete": True})[0] == 200, "the shard to return")
 
 
-def test_hedges_answer_for_replicas_that_are_too_slow(serving, exports):
-    controls = [serving.nodes("replica", shard)[0].data_dir / "stragglers" for shard in range(4)]
-    hedges = gateway_metric(serving, 'genpin_frames_total{reason="hedge"}')
-    for control in controls:
-        control.write_text("0.2 900")  # later than any request waits
-    try:
-        load = serving.start_load(exports[0], 200, 5)
+def test_other_copies_answer_for_replies_that_are_late(start_serving, exports):
+    cluster = start_serving()
+    # Two of each shard's three, so that some frames need both of the others.
+    slow = [node for shard in range(4) for node in cluster.nodes("replica", shard)[:2]]
+    with faults.stragglers(cluster, slow):
+        faults.delay_replies(slow, 0.2, 1100)  # later than any request waits
+        load = cluster.start_load(exports[0], 200, 5)
         summary = load.summary()
-    finally:
-        for control in controls:
-            control.unlink()
     assert summary["complete"] == summary["sent"]
-    assert gateway_metric(serving, 'genpin_frames_total{reason="hedge"}') > hedges
-    check_load(serving, load).require_pass()
+    assert cluster.total("gateway", "genpin_frames_total") > gateway_metric(
+        cluster, 'genpin_frames_total{reason="first"}'
+    )
+    check_load(cluster, load).require_pass()
 
 
 def test_the_audit_measures_live_recall(serving, history):
@@ -101,9 +99,9 @@ def test_the_audit_measures_live_recall(serving, history):
 
 def test_replicas_turn_garbage_and_idle_strangers_away(serving, history):
     def header(version, body_bytes):
-        return struct.pack("<4sIBBBBI", b"GPIN", version, 1, 0, 0, 1, body_bytes).ljust(160, b"\0")
+        return struct.pack("<4sIBBBBI", b"GPIN", version, 1, 0, 0, 0, body_bytes).ljust(160, b"\0")
 
-    garbage = [b"", b"GP", os.urandom(4096), b"GET / HTTP/1.1\r\n" * 20, header(9, 0), header(1, 2**32 - 1)]
+    garbage = [b"", b"GP", os.urandom(4096), b"GET / HTTP/1.1\r\n" * 20, header(1, 0), header(2, 2**32 - 1)]
     replicas = serving.nodes("replica", shard=0)
     with ExitStack() as stack:
         strangers = []

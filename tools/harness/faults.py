@@ -1,13 +1,15 @@
 """Faults beyond signals: cut links, an absent store, and damaged disks."""
 
 import shutil
+import subprocess
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 from harness.cable import Cable
 from harness.cluster import Cluster
 from harness.process import Node
+from harness.program import GENPIN
 
 
 def put_behind(cable: Cable, cluster: Cluster, node: Node, store: Path | None = None) -> Node:
@@ -23,6 +25,29 @@ def put_behind(cable: Cable, cluster: Cluster, node: Node, store: Path | None = 
         store.symlink_to(cluster.directory / "store")
         flags["--store"] = store
     return cluster.relaunch(node, flags)
+
+
+@contextmanager
+def stragglers(cluster: Cluster, replicas: list[Node]) -> Iterator[None]:
+    """Starts the replicas again behind proxies (tools/straggler), so that `delay_replies` works on them."""
+    with ExitStack() as stack:
+        for node in replicas:
+            command = [GENPIN.with_name("straggler"), "127.0.0.1:0", str(node.grpc), _delay_file(node)]
+            proxy = stack.enter_context(subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE))
+            stack.callback(proxy.kill)
+            assert proxy.stdout
+            cluster.relaunch(node, {"--advertise": f"127.0.0.1:{int(proxy.stdout.readline())}"})
+        cluster.wait_until_ready()
+        yield
+
+
+def delay_replies(replicas: list[Node], share: float, milliseconds: int = 100) -> None:
+    for node in replicas:
+        _delay_file(node).write_text(f"{share} {milliseconds}")
+
+
+def _delay_file(node: Node) -> Path:
+    return node.data_dir.with_suffix(".delay")
 
 
 @contextmanager

@@ -10,12 +10,10 @@ namespace {
 void AddGateway(CLI::App& program) {
   CLI::App& command = *program.add_subcommand("gateway", "Run a gateway, which answers clients' requests");
   const auto flags = AddNodeFlags(command, NodeOptions::Role::kGateway);
-  // Hidden: it is for benchmarks.
-  const CLI::Option* no_hedging = command.add_flag("--no-hedging")->envname("GENPIN_NO_HEDGING")->group("");
   OnRun(command, [=]() -> absl::Status {
     const StopSignal stop;
     ASSIGN_OR_RETURN(const NodeOptions options, flags());
-    ASSIGN_OR_RETURN(const auto gateway, Gateway::Start(options, !no_hedging->as<bool>()));
+    ASSIGN_OR_RETURN(const auto gateway, Gateway::Start(options));
     stop.Wait();
     return absl::OkStatus();
   });

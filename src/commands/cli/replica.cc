@@ -10,12 +10,10 @@ namespace {
 void AddReplica(CLI::App& program) {
   CLI::App& command = *program.add_subcommand("replica", "Run a replica, which holds and scans one shard");
   const auto flags = AddNodeFlags(command, NodeOptions::Role::kReplica);
-  // Hidden: it is for tests and benchmarks.
-  const CLI::Option* stragglers = command.add_flag("--stragglers")->envname("GENPIN_STRAGGLERS")->group("");
   OnRun(command, [=]() -> absl::Status {
     const StopSignal stop;
     ASSIGN_OR_RETURN(const NodeOptions options, flags());
-    ASSIGN_OR_RETURN(const auto replica, Replica::Start(options, stragglers->as<bool>()));
+    ASSIGN_OR_RETURN(const auto replica, Replica::Start(options));
     stop.Wait();
     return absl::OkStatus();
   });

@@ -51,7 +51,7 @@ struct QueuedFrame {
   BudgetShare share;
   std::string head;
   Frame frame;
-  std::string sealed;  // under TLS, the head and the sections once their turn has come
+  std::string sealed;  // under TLS, the head and the payload once their turn has come
 };
 
 class TcpChannel final : public Channel, public std::enable_shared_from_this<TcpChannel> {
@@ -90,8 +90,8 @@ class TcpChannel final : public Channel, public std::enable_shared_from_this<Tcp
 
   void Send(Frame frame) override {
     if (closed_) return;
-    size_t bytes = sizeof(QueuedFrame) + sizeof(FrameHeader);
-    for (const std::string_view section : frame.sections) bytes += section.size();
+    const size_t bytes = sizeof(QueuedFrame) + sizeof(FrameHeader) + (2 * frame.parts.size() * sizeof(Part)) +
+                         frame.payload.size();
     if (!queue_.emplace_back(options_.budget, bytes, std::move(frame)).share.fits()) {
       return FailSoon(absl::ResourceExhaustedError("too many frames wait to be sent"));
     }
@@ -184,11 +184,12 @@ class TcpChannel final : public Channel, public std::enable_shared_from_this<Tcp
 
   void Receive(const FrameHeader& header, std::string_view body, std::shared_ptr<const void> storage,
                size_t read_ahead) {
-    auto sections = SplitBody(body, header.sections);
-    if (!sections.ok()) return Fail(sections.status());
+    absl::StatusOr<Frame> frame = DecodeFrame(header, body);
+    if (!frame.ok()) return Fail(frame.status());
+    frame->storage = std::move(storage);
     greeted_ = true;
     owed_since_.reset();
-    options_.on_frame({header, *std::move(sections), std::move(storage)});
+    options_.on_frame(*std::move(frame));
     if (!closed_) ReadHeader(read_ahead);
   }
 
@@ -196,8 +197,7 @@ class TcpChannel final : public Channel, public std::enable_shared_from_this<Tcp
     idle_ = queue_.empty();
     if (idle_) return;
     QueuedFrame& next = queue_.front();
-    buffers_.assign({asio::buffer(next.head)});
-    for (const std::string_view section : next.frame.sections) buffers_.push_back(asio::buffer(section));
+    buffers_.assign({asio::buffer(next.head), asio::buffer(next.frame.payload)});
     if (tls_) {
       error_code error;
       next.sealed = tls_->Seal(buffers_, error);
@@ -207,7 +207,7 @@ class TcpChannel final : public Channel, public std::enable_shared_from_this<Tcp
     Write(buffers_);
   }
 
-  // Not async_write, which gathers at most 16 buffers into a system call.
+  // Not async_write, which cuts the writes into 64 KiB.
   void Write(std::span<asio::const_buffer> buffers) {
     auto next = Then([this, buffers](size_t written) mutable {
       for (; !buffers.empty() && written >= buffers.front().size(); buffers = buffers.subspan(1)) {

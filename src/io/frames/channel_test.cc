@@ -78,27 +78,26 @@ TEST_P(EitherChannelTest, CarriesFramesLargerThanTheSocketBuffersInOrder) {
   std::string large(10 << 20, 'x');
   for (size_t i = 0; i < large.size(); ++i) large[i] = static_cast<char>(i % 251);
   const auto client = Connect();
-  const std::vector<std::vector<std::string_view>> sent = {{}, {"a", large, "", large}, {}, {"b"}, {"c"}};
-  for (const auto& sections : sent) client->Send({.sections = sections});
+  const std::vector<std::string_view> sent = {"", large, large, "", "b", "c"};
+  for (const std::string_view payload : sent) client->Send({.payload = payload});
   RunUntil([&] { return frames_.size() == sent.size(); });
-  for (size_t i = 0; i < sent.size(); ++i) EXPECT_TRUE(frames_[i].sections == sent[i]) << i;
+  for (size_t i = 0; i < sent.size(); ++i) EXPECT_TRUE(frames_[i].payload == sent[i]) << i;
   frames_.clear();
   io_.poll();
   EXPECT_EQ(*budget_, kBudget);
 }
 
-// A replica may scan between any two turns of its loop.
 TEST_P(EitherChannelTest, TakesFewerTurnsOfTheLoopThanAFrameHasRecords) {
   constexpr size_t kRecords = 25;
   constexpr size_t kFrames = 20;
-  const std::string section(kRecords << 14, 'x');
+  const std::string payload(kRecords << 14, 'x');
   const auto client = Connect();
   client->Send({});
   RunUntil([&] { return !frames_.empty(); });
   size_t turns = 0;
   for (size_t i = 0; i < kFrames; ++i) {
     frames_.clear();
-    client->Send({.sections = {section}});
+    client->Send({.payload = payload});
     RunUntil([&] {
       ++turns;
       return !frames_.empty();
@@ -109,13 +108,13 @@ TEST_P(EitherChannelTest, TakesFewerTurnsOfTheLoopThanAFrameHasRecords) {
 }
 
 TEST_F(ChannelTest, ReassemblesFramesThatComeByteByByte) {
-  const std::string frame = EncodeHead({.sections = {"abc"}}) + "abc";
+  const std::string frame = EncodeHead({.parts = {{7}}, .payload = "abc"}) + "abc";
   for (const char byte : EncodeHead({}) + frame + frame) {
     SendRaw({byte});
     io_.poll();
   }
   RunUntil([&] { return frames_.size() == 3; });
-  EXPECT_EQ(frames_[2].sections.at(0), "abc");
+  EXPECT_EQ(frames_[2].payload, "abc");
   EXPECT_FALSE(server_->owed_since());
 }
 

@@ -1,70 +1,74 @@
-// Decides when to refuse. Bursts and stalls may queue freely. Only a queue that stands, or that could not
-// be worked off in time, turns on a limit on the work in flight. The limit is steered so that admitted
-// requests stay fast while the cluster stays busy.
+// Decides when requests start, wait or are refused. A typical request is one unit of work.
+//
+// A window limits the work in flight. It shrinks while that work queues for longer than a target, anywhere on
+// its way, and grows otherwise. Work that finds it full waits. If work keeps coming faster than it starts,
+// that is overload, and then work that finds the window full is refused at once. So a burst or a stall costs
+// time, and only a lasting excess costs refusals.
 #pragma once
 
 #include <chrono>
 #include <cstddef>
-#include <optional>
 
 #include "base/clock.h"
 
 namespace genpin {
 
-// Requests that have left the gateway. A typical request is one unit of work.
-struct Finished {
-  size_t work = 0;
-  // Those whose latency tells of load: all answers, unless they waited for a silent shard.
-  size_t timed = 0;
-  Duration total_latency{};
-  // Those that ran out of time. With short deadlines, they are all that overload leaves to see.
-  size_t overdue = 0;
-  // Whether requests waited for a few silent shards while the others answered. That queue is not load.
-  bool stalled = false;
-};
-
 // One thread at a time.
 class Admission {
  public:
   static constexpr size_t kMostWork = 100'000;  // bounds memory
-  // Mean latency under overload. It leaves room for the spread within 40 ms.
-  static constexpr Duration kTarget = std::chrono::milliseconds(24);
+  static constexpr Duration kStep = std::chrono::milliseconds(10);
+  // With the scan's period and the gateway's own work, it leaves room for the spread within 40 ms.
+  static constexpr Duration kTarget = std::chrono::milliseconds(9);
 
-  bool Admit(size_t work, Instant now);
-  void Finish(const Finished& finished, Instant now);
+  // Whether to take work that reached the machine `age` ago. If so, it is held until it starts or is dropped.
+  bool Admit(size_t work, Duration age);
+  bool HasRoom() const { return static_cast<double>(in_flight_) < window_; }
+  void Start(size_t work);
+  void Drop(size_t work) { held_ -= work; }
+  void Finish(size_t work) { in_flight_ -= work; }
 
-  bool overloaded() const { return limit_.has_value(); }
+  // Notes how long work that has started spent in queues.
+  void Observe(Duration queueing);
+  // Call every kStep. The queueing delay counts as at least `least`. `waiting` says whether any work waits
+  // for room.
+  void Step(Duration least, bool waiting);
+
+  bool overloaded() const { return overloaded_; }
+  double window() const { return window_; }
+  size_t held() const { return held_; }
+  Duration queueing() const { return queueing_; }
 
  private:
-  // What has happened since a moment.
-  struct Period {
-    Instant began;
-    size_t finished = 0;
-    size_t refused = 0;
-  };
+  void Steer(Duration queueing);
+  void Judge(bool waiting);
 
-  Duration Target() const;
-  void Watch(Duration latency, Instant now);
-  void Steer(Duration latency, Instant now);
-  void Question(Instant now);
-  void Lift(Instant now);
+  static constexpr double kIdleWindow = 1024;
 
+  double window_ = kIdleWindow;
   size_t in_flight_ = 0;
-  std::optional<double> limit_;  // only under overload
-  Duration unloaded_{};          // about the lowest latency of late
-  double usual_rate_ = 0;        // work a second, over the last second that was not slow
+  size_t held_ = 0;
+  bool overloaded_ = false;
+  Duration queueing_{};
+  Duration inside_{};  // its part after the start
 
-  Finished window_;
-  Instant window_began_;
-  bool backlog_ = false;  // the window began with work admitted before the limit
+  // Since the last step.
+  Duration youngest_ = Duration::max();
+  Duration observed_{};
+  int observations_ = 0;
 
-  // With a limit, the time since it was last questioned. Without, the time that requests have been slow.
-  std::optional<Period> period_;
-  Instant limited_at_;
-  Instant on_target_at_;
-  Instant lifted_at_;
-  Instant stalled_at_;
-  Duration hold_{};  // how long a limit that still refuses stays
+  // Since the last judgement.
+  struct Period {
+    int steps = 0;
+    size_t came = 0;  // and is not a backlog from before
+    size_t started = 0;
+    size_t refused = 0;
+    bool waited_throughout = true;
+  } period_;
+  int periods_behind_ = 0;
+  size_t excess_ = 0;        // over those
+  double most_started_ = 0;  // in a period, lately
+  double refused_share_ = 0;
 };
 
 }  // namespace genpin

@@ -2,141 +2,175 @@
 
 #include <gtest/gtest.h>
 
-#include <algorithm>
 #include <deque>
+#include <vector>
 
 namespace genpin {
 namespace {
 
 using std::chrono::milliseconds;
 
-// A first-in, first-out server on a simulated clock, in steps of a millisecond.
+// Gateways before one first-in, first-out server, in steps of a millisecond. Rates are for a millisecond too.
 class Cluster {
  public:
   struct Counts {
+    int offered = 0;
     int refused = 0;
     int within_40_ms = 0;
-    Duration slowest{};
+    int slowest = 0;
   };
 
-  explicit Cluster(Duration least_latency) : least_latency_(least_latency) {}
+  // Gateway i is offered i + 1 shares of the load.
+  explicit Cluster(int least_latency = 18, size_t gateways = 1)
+      : least_latency(least_latency), gateways_(gateways) {}
 
   Counts Run(int steps, int offered, int capacity) {
-    Counts counts;
-    for (int step = 0; step < steps; ++step) {
-      now_ += milliseconds(1);
-      for (int i = 0; i < offered; ++i) {
-        admission_.Admit(1, now_) ? queue_.push_back(now_) : void(++counts.refused);
+    for (Gateway& gateway : gateways_) gateway.counts = {};
+    const size_t shares = gateways_.size() * (gateways_.size() + 1) / 2;
+    for (int step = 0; step < steps; ++step, ++now_) {
+      for (size_t turn = 0; turn < gateways_.size(); ++turn) {
+        const size_t i = (now_ + turn) % gateways_.size();
+        Offer(gateways_[i], static_cast<int>(offered * (i + 1) / shares));
       }
-      for (int i = 0; i < capacity && !queue_.empty() && now_ - queue_.front() >= least_latency_; ++i) {
-        admission_.Finish({.work = 1, .timed = 1, .total_latency = now_ - queue_.front()}, now_);
-        counts.within_40_ms += now_ - queue_.front() <= milliseconds(40) ? 1 : 0;
-        counts.slowest = std::max(counts.slowest, now_ - queue_.front());
-        queue_.pop_front();
+      for (int i = 0; i < capacity && !queue_.empty(); ++i, queue_.pop_front()) {
+        queue_.front().served = now_;
+        leaving_.push_back(queue_.front());
       }
+      for (; !leaving_.empty() && leaving_.front().served + least_latency <= now_; leaving_.pop_front())
+        Finish(leaving_.front());
     }
-    return counts;
+    Counts all;
+    for (const Gateway& gateway : gateways_) {
+      all.refused += gateway.counts.refused;
+      all.within_40_ms += gateway.counts.within_40_ms;
+      all.slowest = std::max(all.slowest, gateway.counts.slowest);
+    }
+    return all;
   }
 
-  size_t in_flight() const { return queue_.size(); }
+  double RefusedShare(size_t i) const {
+    return 1. * gateways_[i].counts.refused / gateways_[i].counts.offered;
+  }
+
+  int least_latency;
 
  private:
-  Duration least_latency_;
-  Admission admission_;
-  Instant now_{std::chrono::hours(1)};
-  std::deque<Instant> queue_;
+  struct Gateway {
+    Admission admission;
+    std::vector<int> waiting;
+    Counts counts;
+  };
+  struct Request {
+    Gateway* gateway;
+    int arrived;
+    int started;
+    int served = 0;
+  };
+
+  void Offer(Gateway& gateway, int requests) {
+    auto& [admission, waiting, counts] = gateway;
+    counts.offered += requests;
+    for (int i = 0; i < requests; ++i)
+      admission.Admit(1, {}) ? waiting.push_back(now_) : void(++counts.refused);
+    for (; !waiting.empty() && (admission.HasRoom() || admission.overloaded()); waiting.pop_back()) {
+      admission.Start(1);
+      queue_.push_back({&gateway, waiting.back(), now_});
+    }
+    if (milliseconds(now_) % Admission::kStep != Duration::zero()) return;
+    admission.Step({}, !waiting.empty());
+    if (!admission.overloaded()) return;
+    admission.Drop(waiting.size());
+    counts.refused += static_cast<int>(std::exchange(waiting, {}).size());
+  }
+
+  void Finish(const Request& request) const {
+    auto& [admission, waiting, counts] = *request.gateway;
+    admission.Observe(milliseconds(request.served - request.started));
+    admission.Finish(1);
+    counts.within_40_ms += now_ - request.arrived <= 40 ? 1 : 0;
+    counts.slowest = std::max(counts.slowest, now_ - request.arrived);
+  }
+
+  int now_ = 0;
+  std::vector<Gateway> gateways_;
+  std::deque<Request> queue_;
+  std::deque<Request> leaving_;
 };
 
+TEST(Admission, AStepFromIdleIsNotRefused) {
+  Cluster cluster;
+  cluster.Run(1000, 0, 200);
+  EXPECT_EQ(cluster.Run(2000, 160, 200).refused, 0);
+}
+
 TEST(Admission, AStallIsAbsorbedWithoutRefusals) {
-  Cluster cluster(milliseconds(15));
+  Cluster cluster;
   EXPECT_EQ(cluster.Run(1000, 70, 100).refused, 0);
   EXPECT_EQ(cluster.Run(200, 70, 0).refused, 0);
   EXPECT_EQ(cluster.Run(2000, 70, 100).refused, 0);
 }
 
 TEST(Admission, AMomentAtATenthOfCapacityIsAbsorbedToo) {
-  Cluster cluster(milliseconds(15));
+  Cluster cluster;
   cluster.Run(5000, 70, 100);
   EXPECT_EQ(cluster.Run(150, 70, 10).refused, 0);
   EXPECT_EQ(cluster.Run(2000, 70, 100).refused, 0);
 }
 
-TEST(Admission, OneLargeBatchIsAdmittedWhole) {
-  EXPECT_EQ(Cluster(milliseconds(15)).Run(1, 20'000, 10).refused, 0);
-}
-
-TEST(Admission, KeepsGoodputUnderThreefoldOverloadAndRecovers) {
-  Cluster cluster(milliseconds(15));
-  cluster.Run(1000, 70, 100);
-  EXPECT_GT(cluster.Run(30'000, 300, 100).within_40_ms, 0.9 * 30'000 * 100);
-  cluster.Run(1000, 70, 100);
-  const Cluster::Counts after = cluster.Run(5000, 70, 100);
+TEST(Admission, OneLargeBatchIsAnsweredWholeAndDelaysNobodyElse) {
+  Cluster cluster;
+  EXPECT_EQ(cluster.Run(1, 20'000, 50).refused, 0);
+  cluster.Run(100, 20, 50);
+  const Cluster::Counts after = cluster.Run(2000, 20, 50);
   EXPECT_EQ(after.refused, 0);
-  EXPECT_EQ(after.within_40_ms, 5000 * 70);
+  EXPECT_GT(after.within_40_ms, 0.98 * 2000 * 20);
 }
 
-TEST(Admission, StopsRefusingWhenSlownessIsNotLoad) {
-  Cluster cluster(milliseconds(150));
-  cluster.Run(10'000, 20, 100);
-  EXPECT_EQ(cluster.Run(10'000, 20, 100).refused, 0);
-}
-
-TEST(Admission, ASuddenOverloadIsRefusedBeforeShardsWouldBeGivenUp) {
-  for (const int offered : {120, 300, 500}) {
-    Cluster cluster(milliseconds(15));
-    cluster.Run(1000, 70, 100);
-    EXPECT_LT(cluster.Run(3000, offered, 100).slowest, milliseconds(500)) << offered;
+TEST(Admission, KeepsGoodputUnderAnyOverloadAndRecovers) {
+  for (const int capacity : {4, 100}) {
+    for (const double times : {1.25, 3., 10.}) {
+      SCOPED_TRACE(testing::Message() << times << " times " << capacity);
+      Cluster cluster;
+      const int usual = capacity * 3 / 4;
+      cluster.Run(1000, usual, capacity);
+      const Cluster::Counts during = cluster.Run(20'000, static_cast<int>(times * capacity), capacity);
+      EXPECT_GT(during.within_40_ms, 0.9 * 20'000 * capacity);
+      EXPECT_LT(during.slowest, 1000);
+      cluster.Run(500, usual, capacity);
+      const Cluster::Counts after = cluster.Run(5000, usual, capacity);
+      EXPECT_EQ(after.refused, 0);
+      EXPECT_EQ(after.within_40_ms, 5000 * usual);
+    }
   }
 }
 
-TEST(Admission, StopsRefusingNearCapacityWhereLatencyIsOverTheTarget) {
+TEST(Admission, GatewaysShedAlike) {
+  Cluster cluster(18, 3);
+  cluster.Run(3000, 600, 200);
+  EXPECT_GT(cluster.Run(5000, 600, 200).within_40_ms, 0.95 * 5000 * 200);
+  for (size_t gateway = 0; gateway < 3; ++gateway) EXPECT_NEAR(cluster.RefusedShare(gateway), 2. / 3, 0.05);
+}
+
+// As with a slow tower, a distant zone, or a silent shard.
+TEST(Admission, SlownessThatIsNoQueueIsNotRefused) {
+  Cluster cluster;
+  cluster.Run(1000, 70, 100);
+  cluster.least_latency = 600;
+  EXPECT_EQ(cluster.Run(5000, 70, 100).refused, 0);
+}
+
+TEST(Admission, StopsRefusingNearCapacityWhateverTheLatency) {
   for (const int least_latency : {15, 26, 35, 45}) {
-    Cluster cluster{milliseconds(least_latency)};
-    cluster.Run(20'000, 90, 100);
+    Cluster cluster(least_latency);
+    EXPECT_EQ(cluster.Run(20'000, 90, 100).refused, 0);
     EXPECT_GT(cluster.Run(1000, 90, 40).refused, 0);
     cluster.Run(2000, 90, 100);
     EXPECT_EQ(cluster.Run(5000, 90, 100).refused, 0) << least_latency;
   }
 }
 
-TEST(Admission, KeepsMostGoodputUnderASlightOverload) {
-  Cluster cluster(milliseconds(15));
-  cluster.Run(1000, 70, 100);
-  EXPECT_GT(cluster.Run(60'000, 115, 100).within_40_ms, 0.8 * 60'000 * 100);
-}
-
-TEST(Admission, RefusesWhenEveryRequestRunsOutOfTime) {
-  Admission admission;
-  Instant now{std::chrono::hours(1)};
-  ASSERT_TRUE(admission.Admit(5000, now));
-  int steps = 0;
-  for (; steps < 1000 && admission.Admit(100, now += milliseconds(1)); ++steps) {
-    admission.Finish({.work = 100, .overdue = 100}, now);
-  }
-  EXPECT_LT(steps, 1000);
-}
-
-TEST(Admission, TheQueueBehindASilentShardIsNotOverload) {
-  Admission admission;
-  Instant now{std::chrono::hours(1)};
-  // Requests with short deadlines run out of time, and the rest pile up.
-  for (int step = 0; step < 1000; ++step) {
-    now += milliseconds(1);
-    const bool known_silent = step >= 300;
-    admission.Finish({.stalled = known_silent}, now);
-    if (admission.Admit(10, now)) {
-      admission.Finish({.work = 1, .overdue = 1}, now);
-    } else {
-      ASSERT_FALSE(known_silent) << step;
-      admission.Finish({.overdue = 1}, now);
-    }
-  }
-}
-
-TEST(Admission, WorkInFlightIsBoundedWhenNothingFinishes) {
-  Cluster cluster(milliseconds(15));
-  cluster.Run(1000, 300, 0);
-  EXPECT_EQ(cluster.in_flight(), Admission::kMostWork);
+TEST(Admission, WorkIsBoundedWhenNothingFinishes) {
+  EXPECT_GE(Cluster().Run(1000, 300, 0).refused, 300'000 - static_cast<int>(Admission::kMostWork));
 }
 
 }  // namespace

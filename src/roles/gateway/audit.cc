@@ -58,7 +58,7 @@ struct Audit::Batch {
   std::vector<double> recalls;
 };
 
-Audit::Audit(Scatter& scatter, EventLoop& workers, GatewayMetrics& metrics)
+Audit::Audit(Scatter& scatter, Workers& workers, GatewayMetrics& metrics)
     : scatter_(scatter), workers_(workers), metrics_(metrics) {}
 
 Audit::~Audit() = default;
@@ -96,7 +96,7 @@ void Audit::Offer(const Pin& pin, const Query& query, const Answer& answer) {
 
 void Audit::StartSearch(const std::shared_ptr<Batch>& batch) {
   searching_ = true;
-  workers_.Post([this, batch] {
+  workers_.Post(Priority::kAudit, [this, batch] {
     for (const AuditedAnswer& sample : batch->samples)
       batch->queries.push_back({sample.vector, sample.count, sample.excluded});
     batch->search.emplace(*GatewayGeneration::Of(batch->pin).searcher, batch->queries, batch->pin.taken_down,
@@ -107,26 +107,19 @@ void Audit::StartSearch(const std::shared_ptr<Batch>& batch) {
 }
 
 void Audit::Ask(const std::shared_ptr<Batch>& batch) {
-  scatter_.Submit(std::make_shared<SearchRound>(
-      batch->pin.generation->key,
-      ShardRequests{batch->search->Plan(batch->missing_shards.size()),
-                    GatewayGeneration::Of(batch->pin).searcher->shards()},
-      batch->give_up,
-      /*audit=*/true, [this, batch](std::vector<ShardResult> results) {
-        workers_.Post([this, batch, results = std::move(results)] { Merge(batch, results); });
-      }));
+  Round round = GatewayGeneration::PlanRound(batch->pin, *batch->search, batch->missing_shards, 0);
+  round.priority = Priority::kAudit;
+  round.give_up = round.deadline = batch->give_up;
+  round.done = [this, batch](RoundResult result) {
+    workers_.Post(Priority::kAudit, [this, batch, result = std::move(result)] { Merge(batch, result); });
+  };
+  scatter_.Submit(std::move(round));
 }
 
-void Audit::Merge(const std::shared_ptr<Batch>& batch, const std::vector<ShardResult>& results) {
-  // A replica that did not answer in time may still have done the work.
-  const uint32_t dearest = std::ranges::max(results, {}, &ShardResult::cpu_us).cpu_us;
-  for (const ShardResult& result : results) credit_us_ -= result.lost ? dearest : result.cpu_us;
-  std::vector<ScanReply> replies = RepliesOf(results);
-  std::erase_if(replies, [&](const ScanReply& reply) {
-    return std::ranges::binary_search(batch->missing_shards, reply.shards.front());
-  });
-  if (replies.size() + batch->missing_shards.size() == results.size()) {
-    batch->search->Merge(replies, [&](size_t query, const Answer& exact) {
+void Audit::Merge(const std::shared_ptr<Batch>& batch, const RoundResult& result) {
+  credit_us_ -= static_cast<int64_t>(result.cpu_us);
+  if (result.end == RoundResult::End::kScanned && result.missing == batch->missing_shards) {
+    batch->search->Merge(result.Replies(), [&](size_t query, const Answer& exact) {
       if (std::ranges::equal(exact.missing_shards, batch->missing_shards))
         batch->recalls.push_back(AuditRecall(batch->samples[query].served, exact));
     });

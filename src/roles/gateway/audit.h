@@ -8,9 +8,9 @@
 #include <vector>
 
 #include "absl/synchronization/mutex.h"
-#include "io/net/event_loop.h"
 #include "roles/gateway/metrics.h"
 #include "roles/gateway/scatter.h"
+#include "roles/gateway/workers.h"
 #include "roles/node/node.h"
 
 namespace genpin {
@@ -22,7 +22,7 @@ double AuditRecall(std::span<const int64_t> served, const Answer& exact);
 class Audit {
  public:
   // `workers` must stop before the audit is destroyed.
-  Audit(Scatter& scatter, EventLoop& workers, GatewayMetrics& metrics);
+  Audit(Scatter& scatter, Workers& workers, GatewayMetrics& metrics);
   ~Audit();
 
   // Notes CPU that replicas spent on serving. Audits spend a small share of that.
@@ -36,11 +36,11 @@ class Audit {
 
   void StartSearch(const std::shared_ptr<Batch>& batch);
   void Ask(const std::shared_ptr<Batch>& batch);
-  void Merge(const std::shared_ptr<Batch>& batch, const std::vector<ShardResult>& results);
+  void Merge(const std::shared_ptr<Batch>& batch, const RoundResult& result);
   void Judge(const Batch& batch);
 
   Scatter& scatter_;
-  EventLoop& workers_;
+  Workers& workers_;
   GatewayMetrics& metrics_;
   std::atomic<int64_t> credit_us_ = 0;
   std::atomic<bool> searching_ = false;

@@ -1,189 +1,231 @@
 #include "roles/gateway/exchange.h"
 
 #include <algorithm>
+#include <deque>
 #include <memory>
+#include <optional>
 #include <utility>
 
-#include "absl/container/inlined_vector.h"
+#include "absl/algorithm/container.h"
 #include "io/net/timer.h"
 
 namespace genpin {
 namespace {
 
-// How often to look again while a connection or an inquiry is under way.
-constexpr Duration kRecheck = std::chrono::milliseconds(1);
-// With the lane's budget spent, a frame this many times late is still hedged. Load does not explain that, as
-// the usual latency would have risen with it.
-constexpr int kHopelessDelays = 8;
-// So is one this late, since its shard would be given up before the other replicas had had their chance.
-constexpr Duration kHopeless = std::chrono::milliseconds(200);
-// A replica that is behind scans all that waits at once, and says nothing meanwhile.
-constexpr Duration kAliveWithin = std::chrono::milliseconds(300);
-// Less than it takes the queue behind a silent shard to look like overload.
-constexpr Duration kQuietAfter = std::chrono::milliseconds(150);
+using std::chrono::microseconds;
 
-// One frame's way to an answer. Its timer, its links' callbacks and its unsent copies keep it alive.
+// How often to look again at shards that have no copy to ask, or only silent ones.
+constexpr Duration kRecheck = std::chrono::milliseconds(2);
+
+// Its timer, its links' callbacks and its unsent frames keep it alive.
 class Exchange : public std::enable_shared_from_this<Exchange> {
  public:
-  Exchange(ShardLane& lane, ReplicaSet& replicas, const ShardName& name, const Wave& wave)
-      : lane_(lane),
-        replicas_(replicas),
-        name_(name),
-        left_(wave.left),
-        turn_(wave.turn),
-        on_beat_(wave.on_beat),
-        audit_(wave.rounds.front()->audit),
-        timer_(lane.io) {}
+  Exchange(Lane& lane, Round round) : lane_(lane), round_(std::move(round)), timer_(lane.io()) {}
 
-  void Add(std::shared_ptr<SearchRound> round) { parts_.push_back({std::move(round)}); }
-
-  void Advance() {
-    const Instant now = BootClock::now();
-    GiveUpUntil(now);
-    if (Settled()) return;
-    if (under_way_ == 0) {
-      SendOrGiveUp(now);
-    } else if (now >= look_again_) {
-      Hedge(now);
+  void Begin() {
+    root_ = &asks_.emplace_back();
+    for (uint32_t shard = 0; shard < round_.shards; ++shard) {
+      if (!std::ranges::binary_search(round_.skipped, shard)) root_->parts.push_back({shard});
     }
-    if (!Settled()) Wait();
+    Advance();
   }
 
  private:
-  struct Part {
-    std::shared_ptr<SearchRound> round;
-    bool settled = false;
+  // Parts, and the replica that was asked for them.
+  struct Ask {
+    std::vector<Part> parts;
+    std::shared_ptr<ReplicaLink> link;  // null for the root, and for parts that had no copy left
+    Ask* parent = nullptr;
+    std::vector<Ask*> replacements;  // share its parts out among them
+    bool pending = false;
+    bool covered = false;  // by its answer, or by all its replacements
+    Instant sent;
+    Instant overdue;
+    std::optional<Frame> answer;
+    Duration transit{};
   };
 
-  void SendOrGiveUp(Instant now) {
-    const ReplicaSet::Choice choice = replicas_.Choose(name_, turn_, tried_);
-    if (choice.link == nullptr) {
-      look_again_ = now + kRecheck;
-      if (!choice.worth_waiting) GiveUpUntil(Instant::max());
-      return;
-    }
-    Send(*choice.link, tried_.empty() ? lane_.metrics.first_frames : lane_.metrics.failover_frames, now);
-    lane_.hedges.EarnFromFrame();
-    replicas_.hedges().Earn();
-    if (choice.probe != nullptr && !audit_) Send(*choice.probe, lane_.metrics.probe_frames, now);
-    look_again_ = lane_.hedging && !audit_ ? now + lane_.hedges.delay() : Instant::max();
-  }
-
-  void Hedge(Instant now) {
-    const Duration delay = lane_.hedges.delay();
-    look_again_ = now + delay;
-    if (!replicas_.hedges().available()) return;
-    ReplicaLink* other = replicas_.Choose(name_, turn_, tried_).link;
-    if (other != nullptr &&
-        (lane_.hedges.TakeHedge() || now - last_sent_ > std::min(kHopelessDelays * delay, kHopeless))) {
-      replicas_.hedges().Spend();
-      Send(*other, lane_.metrics.hedge_frames, now);
-    }
-  }
-
-  void Send(ReplicaLink& link, prometheus::Counter& counter, Instant now) {
-    Frame frame{.header = {.kind = audit_ ? FrameKind::kAudit : FrameKind::kScan,
-                           .beat = on_beat_ && tried_.empty(),
-                           .name = name_},
-                .storage = shared_from_this()};
-    frame.sections.reserve(parts_.size());
-    Instant last_use = now;
-    for (const Part& part : parts_) {
-      frame.sections.push_back(part.round->requests.bytes);
-      last_use = std::max(last_use, part.round->give_up);
-    }
-    frame.header.time_us = (last_use - now) / std::chrono::microseconds(1);
-    link.Send(std::move(frame), [self = shared_from_this()](const Frame* reply) { self->OnReply(reply); });
-    counter.Increment();
-    tried_.push_back(&link);
-    last_sent_ = now;
-    ++under_way_;
-  }
-
-  void OnReply(const Frame* reply) {
-    --under_way_;
-    if (reply == nullptr) return Advance();
-    const auto cpu_us = static_cast<uint32_t>(reply->header.cpu_us / parts_.size());
-    for (size_t i = 0; i < parts_.size(); ++i) {
-      Settle(parts_[i], {.cpu_us = cpu_us,
-                         .scan_us = reply->header.time_us,
-                         .crowded = reply->header.beat != 0,
-                         .reply = reply->sections[i],
-                         .storage = reply->storage});
-    }
-  }
-
-  void GiveUpUntil(Instant time) {
-    for (Part& part : parts_) {
-      if (part.settled || part.round->give_up > time) continue;
-      Settle(part, {.lost = true,
-                    .timeout = time == Instant::max() ? Timeout::kNone : WhyLate(time),
-                    .floor = replicas_.FloorPast(name_.generation)});
-    }
-  }
-
-  Timeout WhyLate(Instant now) const {
-    const Duration silence = now - replicas_.LastHeard();
-    if (silence < kQuietAfter) return Timeout::kBehind;
-    return silence < kAliveWithin ? Timeout::kQuiet : Timeout::kSilent;
-  }
-
-  void Settle(Part& part, ShardResult result) {
-    if (std::exchange(part.settled, true)) return;
-    if (part.round->Settle(name_.shard, std::move(result)) && !audit_) {
-      lane_.metrics.Time(Step::kShards, BootClock::now() - left_);
-    }
-    if (++settled_ == parts_.size()) timer_.cancel();
-  }
-
-  bool Settled() const { return settled_ == parts_.size(); }
-
-  void Wait() {
-    Instant until = look_again_;
-    for (const Part& part : parts_) {
-      if (!part.settled) until = std::min(until, part.round->give_up);
-    }
-    timer_.expires_at(until);
+  void Advance() {
+    if (!round_.done) return;
+    const Instant now = BootClock::now();
+    next_ = now < round_.give_up ? round_.give_up : std::min(round_.deadline, now + kRecheck);
+    const bool hope = now < round_.deadline && Tend(*root_, now);
+    if ((!hope || now >= round_.give_up) && Conclude(now, /*last_chance=*/!hope)) return;
+    timer_.expires_at(next_);
     timer_.async_wait([self = shared_from_this()](const boost::system::error_code& cancelled) {
       if (!cancelled) self->Advance();
     });
   }
 
-  ShardLane& lane_;
-  ReplicaSet& replicas_;
-  const ShardName name_;
-  const Instant left_;
-  const uint64_t turn_;
-  const bool on_beat_;
-  const bool audit_;
-  Timer timer_;
+  // Replaces what has failed or is overdue. Returns whether more of it may yet be covered.
+  bool Tend(Ask& ask, Instant now) {
+    if (ask.covered) return false;
+    if (ask.replacements.empty() && (!ask.pending || now >= ask.overdue)) Replace(ask, now);
+    bool hope = ask.pending;
+    for (Ask* replacement : ask.replacements) hope |= Tend(*replacement, now);
+    if (!ask.replacements.empty()) return hope;
+    hope = hope || lane_.Unproven(round_.key.id);
+    if (hope) next_ = std::min(next_, ask.pending ? ask.overdue : now + kRecheck);
+    return hope;
+  }
 
-  std::vector<Part> parts_;  // one for each section
-  size_t settled_ = 0;
-  absl::InlinedVector<const ReplicaLink*, 4> tried_;  // only compared, as a link may be gone
-  int under_way_ = 0;
-  Instant last_sent_;
-  Instant look_again_;
+  void Replace(Ask& ask, Instant now) {
+    if (ask.pending) {
+      ask.link->Suspect(now);
+      ask.overdue = now + ask.link->Patience(Priority::kUrgent);
+    }
+    const Lane::Routes& routes = lane_.RoutesFor(round_);
+    std::vector<size_t> tried;
+    for (const Ask* earlier = &ask; earlier != nullptr; earlier = earlier->parent) {
+      if (earlier->link) tried.push_back(absl::c_find(routes.links, earlier->link) - routes.links.begin());
+    }
+    const bool first = tried.empty();
+    std::vector<Division::Share> shares = routes.division.Divide(ask.parts, tried, first, turn_);
+    const auto is_placed = [](const Division::Share& share) { return share.replica != Division::kNobody; };
+    const auto is_heard = [&](const Division::Share& share) {
+      return is_placed(share) && routes.links[share.replica]->standing() != Standing::kSilent;
+    };
+    if (std::ranges::none_of(shares, is_placed)) return;
+    // A silent replica is not doing its work, so moving that to one that is heard from adds no load.
+    const bool hedge =
+        ask.pending && (ask.link->standing() != Standing::kSilent || std::ranges::none_of(shares, is_heard));
+    if (hedge && !lane_.TakeHedge()) return;
+
+    const bool hurry = !first && round_.priority == Priority::kOrdinary;
+    for (Division::Share& share : shares) {
+      Ask& replacement = asks_.emplace_back(Ask{.parts = std::move(share.parts), .parent = &ask});
+      ask.replacements.push_back(&replacement);
+      if (is_placed(share))
+        Send(replacement, routes.links[share.replica], hurry ? Priority::kUrgent : round_.priority, now);
+    }
+    if (first) lane_.EarnHedges(shares.size());
+    GatewayMetrics& metrics = lane_.metrics();
+    prometheus::Counter& later = hedge ? metrics.hedge_frames : metrics.failover_frames;
+    (first ? metrics.first_frames : later)
+        .Increment(static_cast<double>(std::ranges::count_if(shares, is_placed)));
+  }
+
+  void Send(Ask& ask, std::shared_ptr<ReplicaLink> link, Priority priority, Instant now) {
+    ask.link = std::move(link);
+    ask.pending = true;
+    ask.sent = BootClock::now();
+    // Work that waits behind other work has no usual latency.
+    const Duration least =
+        priority > Priority::kOrdinary ? (round_.give_up - round_.planned) / 4 : Duration();
+    ask.overdue = ask.sent + std::max(least, ask.link->Patience(priority));
+    ask.link->Send({.header = {.kind = FrameKind::kScan,
+                               .priority = priority,
+                               .takedowns_or_floor = round_.takedown_version,
+                               .time_us = static_cast<uint32_t>((round_.deadline - now) / microseconds(1)),
+                               .name = lane_.NameOf(round_)},
+                    .parts = ask.parts,
+                    .payload = round_.request,
+                    .storage = shared_from_this()},
+                   [self = shared_from_this(), &ask](const Frame* reply) { self->OnReply(ask, reply); });
+  }
+
+  void OnReply(Ask& ask, const Frame* reply) {
+    ask.pending = false;
+    if (!round_.done) return;
+    if (reply == nullptr || !WellFormed(reply->payload, round_.queries)) return Advance();
+    cpu_us_ += reply->header.cpu_us;
+    // An answer that comes second tells nothing of what the round waited for.
+    if (ask.covered) return;
+    ask.answer = *reply;
+    ask.transit = BootClock::now() - ask.sent - microseconds(reply->header.time_us);
+    ask.covered = true;
+    for (Ask* above = ask.parent; above != nullptr && !above->covered; above = above->parent) {
+      // From the end, where the last to be sent are.
+      if (!std::all_of(above->replacements.rbegin(), above->replacements.rend(), std::mem_fn(&Ask::covered)))
+        break;
+      above->covered = true;
+    }
+    if (root_->covered || std::ranges::none_of(asks_, &Ask::pending)) Advance();
+  }
+
+  // Gathers the answers that count, and the shards that lack a part.
+  static void Collect(Ask& ask, std::vector<Ask*>& answered, std::vector<uint32_t>& missing) {
+    if (ask.answer) return answered.push_back(&ask);
+    for (Ask* replacement : ask.replacements) Collect(*replacement, answered, missing);
+    if (!ask.replacements.empty()) return;
+    for (const Part& part : ask.parts) missing.push_back(part.shard);
+  }
+
+  // Ends the round, unless it is still worth waiting for a live replica. Load is never a reason for a
+  // partial answer.
+  bool Conclude(Instant now, bool last_chance) {
+    std::vector<Ask*> answered;
+    std::vector<uint32_t> missing;
+    Collect(*root_, answered, missing);
+    RoundResult result{.floor = missing.empty() ? 0 : lane_.FloorPast(round_.key.id)};
+    if (result.floor != 0) {
+      result.end = RoundResult::End::kRetired;
+    } else if (std::ranges::any_of(missing, [&](uint32_t shard) { return HasLiveCopy(shard); })) {
+      if (!last_chance) return false;
+      result.end = RoundResult::End::kOverdue;
+      result.queueing = now - round_.planned;
+    } else {
+      missing.insert(missing.end(), round_.skipped.begin(), round_.skipped.end());
+      std::ranges::sort(missing);
+      missing.erase(std::ranges::unique(missing).begin(), missing.end());
+      round_.skipped = std::move(missing);
+      // A reply's hits cannot be told apart by shard, so one that has a part of a missing shard is of no use.
+      const auto is_missing = [&](const Part& part) {
+        return std::ranges::binary_search(round_.skipped, part.shard);
+      };
+      if (std::ranges::any_of(answered,
+                              [&](Ask* ask) { return std::ranges::any_of(ask->parts, is_missing); })) {
+        Begin();
+        return true;
+      }
+      Fill(answered, result);
+    }
+    result.cpu_us = cpu_us_;
+    timer_.cancel();
+    std::exchange(round_.done, nullptr)(std::move(result));
+    return true;
+  }
+
+  bool HasLiveCopy(uint32_t shard) {
+    const Lane::Routes& routes = lane_.RoutesFor(round_);
+    return std::ranges::any_of(routes.division.copies(shard),
+                               [&](size_t copy) { return !routes.links[copy]->gone(); });
+  }
+
+  void Fill(std::span<Ask* const> answered, RoundResult& result) {
+    result.missing = round_.skipped;
+    if (answered.empty()) return;
+    Duration slowest{};
+    Duration nearest = Duration::max();
+    result.answers.reserve(answered.size());
+    for (Ask* ask : answered) {
+      slowest = std::max<Duration>(slowest, microseconds(ask->answer->header.queued_us));
+      nearest = std::min(nearest, ask->transit);
+      RoundResult::Answered& answer = result.answers.emplace_back(*std::move(ask->answer));
+      for (const Part& part : ask->parts) {
+        if (part.from == 0) answer.shards.push_back(part.shard);
+      }
+    }
+    // What delays the way to every replica is a queue at this end.
+    result.queueing = (began_ - round_.planned) + lane_.Congestion(nearest) + slowest;
+  }
+
+  Lane& lane_;
+  Round round_;
+  const uint64_t turn_ = lane_.NextTurn();
+  const Instant began_ = BootClock::now();
+  Timer timer_;
+  std::deque<Ask> asks_;
+  Ask* root_ = nullptr;
+  Instant next_;  // when to advance
+  uint64_t cpu_us_ = 0;
 };
 
 }  // namespace
 
-void AskShard(ShardLane& lane, ReplicaSet& replicas, uint32_t shard, const Wave& wave) {
-  const ShardName name(lane.cluster_id, wave.rounds.front()->key, shard);
-  // A shard with no replica is missing even from an answer that did not need it.
-  const ReplicaSet::Choice choice = replicas.Choose(name, wave.turn, {});
-  const bool reachable = choice.link != nullptr || choice.worth_waiting;
-
-  std::shared_ptr<Exchange> exchange;
-  for (const std::shared_ptr<SearchRound>& round : wave.rounds) {
-    if (!reachable) {
-      round->Settle(shard, {.lost = true, .floor = replicas.FloorPast(name.generation)});
-    } else {
-      if (!exchange) exchange = std::make_shared<Exchange>(lane, replicas, name, wave);
-      exchange->Add(round);
-    }
-  }
-  if (exchange) exchange->Advance();
+void StartExchange(Lane& lane, Round round) {
+  lane.FollowDirectory();
+  std::make_shared<Exchange>(lane, std::move(round))->Begin();
 }
 
 }  // namespace genpin

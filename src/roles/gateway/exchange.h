@@ -1,16 +1,13 @@
 #pragma once
 
-#include <cstdint>
-
 #include "roles/gateway/lane.h"
-#include "roles/gateway/replica_set.h"
 #include "roles/gateway/round.h"
 
 namespace genpin {
 
-// Settles `shard` in every round of `wave`. It sends one frame to one replica, fails over if that
-// fails, hedges if it is late, and gives each round up at its time. Every copy names the wave's
-// generation. Call on the lane's thread.
-void AskShard(ShardLane& lane, ReplicaSet& replicas, uint32_t shard, const Wave& wave);
+// Has every shard of the round scanned once. The parts of a frame that fails or is overdue go to their other
+// copies, and whichever is complete first counts: that frame, or all that replaced it. Every frame names the
+// round's generation. Call on the lane's thread.
+void StartExchange(Lane& lane, Round round);
 
 }  // namespace genpin

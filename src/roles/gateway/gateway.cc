@@ -10,7 +10,6 @@
 #include "roles/gateway/api/frontend.h"
 #include "roles/gateway/generation.h"
 #include "roles/gateway/live_trial.h"
-#include "roles/gateway/outcomes.h"
 #include "roles/gateway/request_path.h"
 #include "roles/node/allocator.h"
 #include "roles/node/memory.h"
@@ -18,40 +17,40 @@
 namespace genpin {
 namespace {
 
-// Network threads mostly copy frames, which is about a fifth of a gateway's work.
-size_t LaneCount() { return std::min<size_t>((CoreCount() + 3) / 4, 4); }
+// Network threads mostly copy frames, which is up to half of a gateway's work if there are many replicas.
+size_t LaneCount() { return std::min<size_t>((CoreCount() + 1) / 2, 4); }
 
-// Admits a call's requests to a path, and refuses those that there is no room for.
-void Admit(const RequestPath& path, const std::shared_ptr<Call>& call) {
-  std::vector<Ticket> refused = path.intake.Add(call, path.node.request_life());
-  if (refused.empty()) return;
-  const absl::Status full = Overload();
-  Outcomes outcomes(path.intake, path.metrics);
-  for (Ticket& ticket : refused) outcomes.Refuse(ticket, full);
-}
+// An intake, and the path that its requests take.
+struct Entrance {
+  template <typename MakePath>
+  Entrance(EventLoop& clock, LoadGauges* gauges, const Entrance* ahead, MakePath make_path)
+      : intake(clock.io(), {.start = [this](Intake::Tickets tickets) { Serve(path, std::move(tickets)); },
+                            .shed = [this](Intake::Tickets tickets) { Shed(path, std::move(tickets)); },
+                            .gauges = gauges,
+                            .ahead = ahead == nullptr ? nullptr : &ahead->intake}),
+        path(make_path(intake)) {}
+
+  Intake intake;
+  const RequestPath path;
+};
 
 // The threads and the parts that requests pass through.
 class Pipeline final : public CandidateSource {
  public:
-  Pipeline(Node& node, GatewayMetrics& metrics, boost::asio::ssl::context* tls, bool hedging)
-      : intake_(clock_.io(), pace_,
-                [this](std::vector<Ticket> tickets) { Serve(path_, std::move(tickets)); }),
-        trial_intake_(clock_.io(), trial_pace_,
-                      [this](std::vector<Ticket> tickets) { Serve(trial_path_, std::move(tickets)); }),
+  Pipeline(Node& node, GatewayMetrics& metrics, boost::asio::ssl::context* tls)
+      : node_(node),
+        metrics_(metrics),
         scatter_({.replicas = [&node] { return node.replicas(); },
                   .cluster_id = [&node] { return node.cluster_id(); },
-                  .tls = tls,
-                  .threads = LaneCount(),
-                  .hedging = hedging},
-                 clock_.io(), pace_, metrics),
+                  .tls = tls},
+                 LaneCount(), metrics),
         audit_(scatter_, workers_, metrics),
-        path_{node,    [&node] { return node.PinFloor(); }, intake_, pace_, scatter_, &audit_, metrics,
-              workers_},
-        trial_path_{node,           [this] { return trial_.Pinned(); },
-                    trial_intake_,  trial_pace_,
-                    scatter_,       nullptr,
-                    trial_metrics_, trial_worker_},
-        trial_(node, [this](const std::shared_ptr<Call>& call) { Admit(trial_path_, call); }) {}
+        ordinary_(clock_, &metrics.ordinary, nullptr,
+                  std::bind_front(&Pipeline::LivePath, this, Priority::kOrdinary)),
+        costly_(clock_, &metrics.costly, &ordinary_,
+                std::bind_front(&Pipeline::LivePath, this, Priority::kCostly)),
+        mirrored_(clock_, nullptr, nullptr, std::bind_front(&Pipeline::TrialPath, this)),
+        trial_(node, [this](const std::shared_ptr<Call>& call) { Enter(call, mirrored_, mirrored_); }) {}
 
   ~Pipeline() override {
     trial_.Stop();
@@ -63,36 +62,58 @@ class Pipeline final : public CandidateSource {
 
   void Submit(std::shared_ptr<Call> call) override {
     trial_.Offer(*call);
-    Admit(path_, call);
+    Enter(call, ordinary_, costly_);
   }
 
  private:
-  EventLoop clock_{"clock"};  // a thread of its own, so that ticks do not queue behind work
-  EventLoop workers_{"worker", CoreCount()};
-  Pace pace_;
-  Intake intake_;
-  // Mirrored requests share only the way to the replicas. They take no worker from live ones, and show in
-  // none of their figures.
-  EventLoop trial_worker_{"trial"};
+  RequestPath LivePath(Priority priority, Intake& intake) {
+    return {node_,   [this] { return node_.PinFloor(); }, intake, priority, scatter_, &audit_, metrics_,
+            workers_};
+  }
+
+  // Mirrored requests share only the way to the replicas, and wait behind live ones there. They take no
+  // worker from them, and show in none of their figures.
+  RequestPath TrialPath(Intake& intake) {
+    return {node_,          [this] { return trial_.Pinned(); },
+            intake,         Priority::kCostly,
+            scatter_,       nullptr,
+            trial_metrics_, trial_worker_};
+  }
+
+  void Enter(const std::shared_ptr<Call>& call, Entrance& ordinary, Entrance& costly) {
+    const Duration life = node_.request_life();
+    std::array<Intake::Tickets, 2> tickets;
+    for (const v1::CandidatesRequest* request : call->requests()) {
+      Ticket ticket(call, request, life);
+      tickets[ticket.costly() ? 1 : 0].push_back(std::move(ticket));
+    }
+    ordinary.intake.Add(std::move(tickets[0]));
+    costly.intake.Add(std::move(tickets[1]));
+  }
+
+  Node& node_;
+  GatewayMetrics& metrics_;
+  EventLoop clock_{"clock"};  // a thread of its own, so that closing groups does not queue behind work
+  Workers workers_{"worker", CoreCount()};
+  Workers trial_worker_{"trial", 1};
   prometheus::Registry trial_registry_;
   GatewayMetrics trial_metrics_{trial_registry_};
-  Pace trial_pace_;
-  Intake trial_intake_;
   Scatter scatter_;
   Audit audit_;
-  RequestPath path_;
-  RequestPath trial_path_;
+  Entrance ordinary_;
+  Entrance costly_;
+  Entrance mirrored_;
   LiveTrial trial_;
 };
 
 class RunningGateway final : public Gateway {
  public:
-  absl::Status Start(const NodeOptions& options, bool hedging) {
+  absl::Status Start(const NodeOptions& options) {
     ASSIGN_OR_RETURN(tls_, TlsClientContext(options.security));
     ASSIGN_OR_RETURN(
         node_,
         Node::Start(options, GatewayGeneration::Load, [this] { return metrics_.Report(); }, registry_));
-    pipeline_.emplace(*node_, metrics_, tls_.get(), hedging);
+    pipeline_.emplace(*node_, metrics_, tls_.get());
     ASSIGN_OR_RETURN(frontend_,
                      Frontend::Start({.grpc_listen = options.listen,
                                       .http_listen = options.http_listen,
@@ -119,11 +140,11 @@ class RunningGateway final : public Gateway {
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<Gateway>> Gateway::Start(const NodeOptions& options, bool hedging) {
+absl::StatusOr<std::unique_ptr<Gateway>> Gateway::Start(const NodeOptions& options) {
   PrepareProcessForFrames();
   AskForShortTurns();
   auto gateway = std::make_unique<RunningGateway>();
-  RETURN_IF_ERROR(gateway->Start(options, hedging));
+  RETURN_IF_ERROR(gateway->Start(options));
   return gateway;
 }
 

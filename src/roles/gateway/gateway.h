@@ -10,8 +10,7 @@ namespace genpin {
 
 class Gateway {
  public:
-  // `hedging` is off only to measure what it is worth.
-  static absl::StatusOr<std::unique_ptr<Gateway>> Start(const NodeOptions& options, bool hedging);
+  static absl::StatusOr<std::unique_ptr<Gateway>> Start(const NodeOptions& options);
 
   // Drains: every request that has arrived gets its outcome first.
   virtual ~Gateway() = default;

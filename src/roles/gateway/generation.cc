@@ -17,7 +17,18 @@ absl::StatusOr<std::unique_ptr<Resident>> GatewayGeneration::Load(const LocalGen
                                                       " dimensions and the index has ",
                                                       loaded->searcher->dim(), "; publish a matching pair"));
   }
+  loaded->items = files.manifest.index().items();
   return loaded;
+}
+
+Round GatewayGeneration::PlanRound(const Pin& pin, SearchBatch& search, std::vector<uint32_t> skipped,
+                                   size_t unreachable) {
+  return {.key = pin.generation->key,
+          .shards = Of(pin).searcher->shards(),
+          .items = Of(pin).items,
+          .request = search.Plan(std::max(unreachable, skipped.size())),
+          .queries = search.open(),
+          .skipped = std::move(skipped)};
 }
 
 }  // namespace genpin

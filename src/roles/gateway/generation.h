@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "absl/status/statusor.h"
+#include "roles/gateway/round.h"
 #include "roles/node/node.h"
 #include "search/plan/searcher.h"
 #include "search/tower/tower.h"
@@ -18,8 +19,13 @@ struct GatewayGeneration : Resident {
     return static_cast<const GatewayGeneration&>(*pin.generation);
   }
 
+  // The next round of `search`, without its priority, times and callback.
+  static Round PlanRound(const Pin& pin, SearchBatch& search, std::vector<uint32_t> skipped,
+                         size_t unreachable);
+
   std::unique_ptr<Tower> tower;
   std::unique_ptr<Searcher> searcher;
+  uint64_t items = 0;
 };
 
 }  // namespace genpin

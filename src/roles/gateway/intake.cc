@@ -1,20 +1,21 @@
 #include "roles/gateway/intake.h"
 
 #include <algorithm>
-#include <bit>
 #include <utility>
 
 namespace genpin {
 namespace {
 
+using std::chrono::microseconds;
 using std::chrono::milliseconds;
 
 // Planning gets no cheaper beyond this, and smaller groups spread over more cores.
 constexpr size_t kLargestGroup = 64;
-constexpr size_t kSmallestGroup = 16;
-constexpr size_t kHeavyWork = 4;
+// A group stays open for about as long as its frames cost, within these bounds.
+constexpr Duration kFrameCost = microseconds(50);
+constexpr Duration kShortestGathering = milliseconds(1);
+constexpr Duration kLongestGathering = milliseconds(3);
 
-// A rough measure of both time and memory, in typical requests.
 size_t WorkOf(const v1::CandidatesRequest& request) {
   size_t values = request.item_ids_size() + request.exclude_item_ids_size();
   for (const auto& [name, feature] : request.features())
@@ -30,70 +31,115 @@ Instant DeadlineOf(const v1::CandidatesRequest& request, const Call& call, Durat
 
 }  // namespace
 
-Intake::Intake(boost::asio::io_context& clock, Pace& pace, std::function<void(std::vector<Ticket>)> dispatch)
-    : clock_(clock), pace_(pace), dispatch_(std::move(dispatch)), group_work_(kLargestGroup) {}
+Ticket::Ticket(std::shared_ptr<Call> its_call, const v1::CandidatesRequest* its_request, Duration life)
+    : call(std::move(its_call)),
+      request(its_request),
+      deadline(DeadlineOf(*request, *call, life)),
+      work(WorkOf(*request)) {}
 
-std::vector<Ticket> Intake::Add(const std::shared_ptr<Call>& call, Duration life) {
-  std::vector<Ticket> refused;
-  Groups closed;
+const absl::Status& Overload() {
+  static const absl::Status kStatus =
+      absl::ResourceExhaustedError("overloaded; try later, or add gateways or replicas");
+  return kStatus;
+}
+
+Intake::Intake(boost::asio::io_context& clock, Options options)
+    : clock_(clock), options_(std::move(options)), gathering_(kShortestGathering) {
+  RunEvery(clock_, Admission::kStep, [this] { Step(); });
+}
+
+template <typename Change>
+void Intake::Update(Change change) {
+  Actions actions;
   {
     const absl::MutexLock lock(mutex_);
+    change(actions);
+    for (; !waiting_.empty() && (admission_.HasRoom() || admission_.overloaded()); waiting_.pop_back()) {
+      admission_.Start(waiting_.back().work);
+      for (Ticket& ticket : waiting_.back().tickets) ticket.started = true;
+      actions.start.push_back(std::move(waiting_.back().tickets));
+    }
+  }
+  for (Tickets& tickets : actions.start) options_.start(std::move(tickets));
+  if (!actions.shed.empty()) options_.shed(std::move(actions.shed));
+}
+
+void Intake::Add(Tickets tickets) {
+  if (tickets.empty()) return;
+  Update([&](Actions& actions) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     const Instant now = BootClock::now();
-    pace_.Count(call->requests().size(), now);
-    for (const v1::CandidatesRequest* request : call->requests()) {
-      Ticket ticket{call, request, DeadlineOf(*request, *call, life), WorkOf(*request)};
-      if (!admission_.Admit(ticket.work, now)) {
-        refused.emplace_back(std::move(ticket)).work = 0;
-        continue;
+    const Duration age = now - tickets.front().call->arrived;
+    for (Ticket& ticket : tickets) {
+      if (now < ticket.deadline && admission_.Admit(ticket.work, age)) {
+        Gather(std::move(ticket));
+      } else {
+        actions.shed.push_back(std::move(ticket));
       }
-      Group& group = GroupFor(ticket, now);
-      group.work += ticket.work;
-      group.tickets.push_back(std::move(ticket));
-      if (group.work >= group_work_) closed.push_back(std::exchange(group, {}).tickets);
     }
-    const Duration linger = pace_.Linger(pace_.UntilNextTick());
-    linger == Duration::zero() ? CloseAll(closed) : CloseLater(linger);
+    if (!closing_later_) CloseGroups(now);
+  });
+}
+
+void Intake::Gather(Ticket ticket) {
+  // A group waits for its replicas as one, so it holds only deadlines that lie close together.
+  const Duration tolerance = (ticket.deadline - ticket.call->arrived) / 4;
+  auto group = std::ranges::find_if(open_, [&](const Group& open) {
+    return std::chrono::abs(open.tickets.front().deadline - ticket.deadline) <= tolerance;
+  });
+  if (group == open_.end()) group = open_.emplace(group);
+  group->work += ticket.work;
+  group->earliest_deadline = std::min(group->earliest_deadline, ticket.deadline);
+  group->tickets.push_back(std::move(ticket));
+  if (group->work < kLargestGroup) return;
+  waiting_.push_back(std::move(*group));
+  open_.erase(group);
+  closed_ = BootClock::now();
+}
+
+// Groups close no more often than the gathering time, so a request that comes after a lull does not wait.
+void Intake::CloseGroups(Instant now) {
+  const Duration left = closed_ + gathering_.load() - now;
+  closing_later_ = !open_.empty() && left > Duration::zero();
+  if (closing_later_) {
+    return RunAfter(clock_, left, [this] {
+      Update([this](Actions&) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) { CloseGroups(BootClock::now()); });
+    });
   }
-  for (std::vector<Ticket>& tickets : closed) dispatch_(std::move(tickets));
-  return refused;
+  if (!open_.empty()) closed_ = now;
+  for (Group& group : std::exchange(open_, {})) waiting_.push_back(std::move(group));
 }
 
-void Intake::Finish(const Finished& finished) {
+void Intake::Finish(size_t work) {
+  Update([&](Actions&) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) { admission_.Finish(work); });
+}
+
+void Intake::Observe(Duration queueing, size_t frames) {
+  if (frames > 0)
+    gathering_ = std::clamp<Duration>(kFrameCost * frames, kShortestGathering, kLongestGathering);
   const absl::MutexLock lock(mutex_);
-  admission_.Finish(finished, BootClock::now());
+  // Work that waits behind other work is allowed twice the target.
+  admission_.Observe(options_.ahead == nullptr ? queueing : queueing / 2);
 }
 
-bool Intake::Overloaded() {
-  const absl::MutexLock lock(mutex_);
-  return admission_.overloaded();
-}
-
-void Intake::FitGroupsTo(uint32_t shards) {
-  group_work_ = std::clamp<size_t>(size_t{8} * shards, kSmallestGroup, kLargestGroup);
-}
-
-Intake::Group& Intake::GroupFor(const Ticket& ticket, Instant now) {
-  const uint64_t left_ms = ticket.deadline > now ? (ticket.deadline - now) / milliseconds(1) : 0;
-  const size_t deadline_class = std::min<size_t>(std::bit_width(left_ms), kDeadlineClasses - 1);
-  return open_[2 * deadline_class + (ticket.work >= kHeavyWork ? 1 : 0)];
-}
-
-void Intake::CloseAll(Groups& closed) {
-  for (Group& group : open_) {
-    if (!group.tickets.empty()) closed.push_back(std::exchange(group, {}).tickets);
-  }
-}
-
-void Intake::CloseLater(Duration linger) {
-  if (std::exchange(closing_later_, true)) return;
-  RunAfter(clock_, linger, [this] {
-    Groups closed;
-    {
-      const absl::MutexLock lock(mutex_);
-      closing_later_ = false;
-      CloseAll(closed);
+void Intake::Step() {
+  Update([&](Actions& actions) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    admission_.Step(options_.ahead == nullptr ? Duration() : options_.ahead->queueing_.load() * 3 / 2,
+                    !waiting_.empty());
+    queueing_ = admission_.queueing();
+    const Instant now = BootClock::now();
+    for (Group& group : waiting_) {
+      if (!admission_.overloaded() && now < group.earliest_deadline) continue;
+      for (Ticket& ticket : std::exchange(group.tickets, {})) {
+        const bool stays = !admission_.overloaded() && now < ticket.deadline;
+        if (!stays) {
+          admission_.Drop(ticket.work);
+          group.work -= ticket.work;
+        }
+        (stays ? group.tickets : actions.shed).push_back(std::move(ticket));
+      }
     }
-    for (std::vector<Ticket>& tickets : closed) dispatch_(std::move(tickets));
+    std::erase_if(waiting_, [](const Group& group) { return group.tickets.empty(); });
+    if (options_.gauges != nullptr) options_.gauges->Show(admission_);
   });
 }
 

@@ -1,7 +1,7 @@
-// Admits requests, and gathers them into groups that travel the request path together.
+// Admits requests of one class, and gathers them into groups that travel the request path together.
 #pragma once
 
-#include <array>
+#include <deque>
 #include <functional>
 #include <memory>
 #include <vector>
@@ -11,63 +11,81 @@
 #include "io/net/timer.h"
 #include "roles/gateway/admission.h"
 #include "roles/gateway/api/candidate_source.h"
-#include "roles/gateway/pace.h"
+#include "roles/gateway/metrics.h"
 
 namespace genpin {
 
 // A request that is owed its one outcome.
 struct Ticket {
+  // It lives no longer than `life`.
+  Ticket(std::shared_ptr<Call> its_call, const v1::CandidatesRequest* its_request, Duration life);
+
+  // Such requests have a window of their own, and wait behind the others at every step.
+  bool costly() const { return work >= 4; }
+
   std::shared_ptr<Call> call;  // keeps `request` valid; null once the outcome is delivered
-  const v1::CandidatesRequest* request = nullptr;
+  const v1::CandidatesRequest* request;
   Instant deadline;
-  size_t work = 0;  // 0 if it was not admitted
+  size_t work;  // a rough measure of both time and memory, in typical requests
+  bool started = false;
 };
 
-inline absl::Status Overload() {
-  return absl::ResourceExhaustedError("overloaded; try later, or add gateways or replicas");
-}
+const absl::Status& Overload();
 
 // Thread-safe.
 class Intake {
  public:
-  // `dispatch` takes each group, and must not block. `clock` must stop before the intake is destroyed.
-  Intake(boost::asio::io_context& clock, Pace& pace, std::function<void(std::vector<Ticket>)> dispatch);
+  using Tickets = std::vector<Ticket>;
+  struct Options {
+    // Each takes tickets, and must not block.
+    std::function<void(Tickets)> start;
+    std::function<void(Tickets)> shed;
+    LoadGauges* gauges = nullptr;
+    // If given, this intake makes way before that one's requests queue.
+    const Intake* ahead = nullptr;
+  };
 
-  // Returns the requests that there is no room for. None of the others lives longer than `life`.
-  std::vector<Ticket> Add(const std::shared_ptr<Call>& call, Duration life);
+  // `clock` must stop before the intake is destroyed.
+  Intake(boost::asio::io_context& clock, Options options);
 
+  // The tickets are of one call.
+  void Add(Tickets tickets);
   // Gives back the room that requests took.
-  void Finish(const Finished& finished);
-
-  // Whether requests are being refused for load.
-  bool Overloaded();
-
-  // A group's scan on one shard is not split over cores, so few shards call for small groups.
-  void FitGroupsTo(uint32_t shards);
+  void Finish(size_t work);
+  // Notes how long a round spent in queues, and how many frames it took.
+  void Observe(Duration queueing, size_t frames);
 
  private:
   struct Group {
-    std::vector<Ticket> tickets;
+    Tickets tickets;
     size_t work = 0;
+    Instant earliest_deadline = Instant::max();
   };
-  using Groups = std::vector<std::vector<Ticket>>;
+  // What to do once the lock is released.
+  struct Actions {
+    std::vector<Tickets> start;
+    Tickets shed;
+  };
 
-  Group& GroupFor(const Ticket& ticket, Instant now);
-  void CloseAll(Groups& closed);
-  void CloseLater(Duration linger);
+  void Gather(Ticket ticket) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void CloseGroups(Instant now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void Step();
+  // Runs `change` under the lock, and then starts the groups that there is room for.
+  template <typename Change>
+  void Update(Change change);
 
   boost::asio::io_context& clock_;
-  Pace& pace_;
-  const std::function<void(std::vector<Ticket>)> dispatch_;
-  std::atomic<size_t> group_work_;
+  const Options options_;
+  std::atomic<Duration> queueing_{};
+  std::atomic<Duration> gathering_{};
 
   absl::Mutex mutex_;
-  Admission admission_;
-  // A group gives a shard up as one, and moves at the pace of its slowest. So it holds only deadlines
-  // within a factor of two, and either heavy or ordinary requests.
-  static constexpr size_t kDeadlineClasses = 11;
-  std::array<Group, 2 * kDeadlineClasses> open_;
-  bool closing_later_ = false;
+  Admission admission_ ABSL_GUARDED_BY(mutex_);
+  std::vector<Group> open_ ABSL_GUARDED_BY(mutex_);
+  // Closed groups that wait for room. The newest starts first, so a backlog delays only itself.
+  std::deque<Group> waiting_ ABSL_GUARDED_BY(mutex_);
+  Instant closed_ ABSL_GUARDED_BY(mutex_);
+  bool closing_later_ ABSL_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace genpin

@@ -1,25 +1,76 @@
+// One network thread's view of the replicas. It has its own link to each, and a round stays on one lane, so
+// nothing here needs a lock.
 #pragma once
 
-#include <boost/asio/io_context.hpp>
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <map>
 #include <memory>
-#include <string>
+#include <vector>
 
-#include "io/frames/channel.h"
-#include "roles/gateway/hedge_policy.h"
+#include "roles/gateway/link.h"
 #include "roles/gateway/metrics.h"
+#include "roles/gateway/round.h"
 
 namespace genpin {
 
-// One network thread's share of the state. Each shard belongs to one lane, so its links and
-// exchanges need no locks.
-struct ShardLane {
-  boost::asio::io_context& io;
-  GatewayMetrics& metrics;
-  boost::asio::ssl::context* tls;
-  std::shared_ptr<ByteBudget> budget;
-  bool hedging;
-  std::string cluster_id;
-  HedgePolicy hedges;
+struct LaneOptions {
+  // Thread-safe, and as those of Node.
+  std::function<std::shared_ptr<const std::vector<ReplicaEntry>>()> replicas;
+  std::function<std::string()> cluster_id;
+  boost::asio::ssl::context* tls = nullptr;  // must outlive the lane
+};
+
+// Use only on the one thread that runs `io`.
+class Lane {
+ public:
+  // The ways to one generation's shards. The division's replicas are these links.
+  struct Routes {
+    std::vector<std::shared_ptr<ReplicaLink>> links;
+    Division division;
+    uint64_t changes = 0;
+  };
+
+  Lane(boost::asio::io_context& io, LaneOptions options, GatewayMetrics& metrics);
+
+  // Call before each round.
+  void FollowDirectory();
+  // Valid until the thread's next task.
+  const Routes& RoutesFor(const Round& round);
+  DataName NameOf(const Round& round) const { return {context_.cluster_id, round.key}; }
+  // Whether a replica may prove to hold the generation in a moment.
+  bool Unproven(uint64_t generation) const;
+  // If a replica has retired `generation`, the floor that it named. Otherwise 0.
+  uint64_t FloorPast(uint64_t generation) const;
+  // How many shards had no replica when the generation was last divided. Any thread may call this.
+  size_t Unreachable(uint64_t generation) const;
+
+  // Hedges past replicas that are alive add load, so they are held to a share of the frames.
+  void EarnHedges(size_t frames);
+  bool TakeHedge();
+
+  // How much longer than the shortest ever seen a frame's time in the network is.
+  Duration Congestion(Duration transit) {
+    return transit - (shortest_transit_ = std::min(shortest_transit_, transit));
+  }
+  uint64_t NextTurn() { return ++turns_; }
+  boost::asio::io_context& io() const { return context_.io; }
+  GatewayMetrics& metrics() const { return metrics_; }
+
+ private:
+  void Upkeep();
+
+  const LaneOptions options_;
+  GatewayMetrics& metrics_;
+  LinkContext context_;
+  std::shared_ptr<const std::vector<ReplicaEntry>> directory_;
+  std::map<std::string, std::shared_ptr<ReplicaLink>> links_;  // by name, the same order on every gateway
+  std::map<uint64_t, Routes> routes_;                          // by generation
+  std::atomic<uint64_t> unreachable_ = 0;                      // a generation, and a number of its shards
+  double hedges_ = 0;
+  Duration shortest_transit_ = Duration::max();
+  uint64_t turns_ = 0;
 };
 
 }  // namespace genpin

@@ -3,25 +3,26 @@
 #include <algorithm>
 #include <utility>
 
-#include "absl/algorithm/container.h"
 #include "absl/log/log.h"
 
 namespace genpin {
 namespace {
 
+using std::chrono::microseconds;
+using std::chrono::milliseconds;
+
 // No request lives longer than this many upkeeps, so nobody gains from a longer wait.
-constexpr int kSilenceLimit = 10;
+constexpr int kQuietLimit = 10;
 constexpr int kLongestRetry = 10;
-// One late reply is chance.
-constexpr int kLateRepliesWhenSlow = 2;
-constexpr Duration kProbePeriod = std::chrono::milliseconds(250);
-constexpr size_t kMostOutstanding = 1024;
-constexpr size_t kMostVerdicts = 4;
+constexpr Duration kInquiryPeriod = milliseconds(250);
+constexpr size_t kMostGenerations = 4;
+constexpr Duration kLeastLatency = milliseconds(1);
+constexpr Duration kFirstLatency = milliseconds(3);
 
 }  // namespace
 
-ReplicaLink::ReplicaLink(ShardLane& lane, ReplicaEntry entry, std::function<void()> on_good_news)
-    : lane_(lane), entry_(std::move(entry)), on_good_news_(std::move(on_good_news)) {
+ReplicaLink::ReplicaLink(LinkContext& context, ReplicaEntry entry)
+    : context_(context), entry_(std::move(entry)) {
   Connect();
 }
 
@@ -34,124 +35,166 @@ void ReplicaLink::Update(const ReplicaEntry& entry) {
       entry.ready != entry_.ready || entry.live != entry_.live || entry.incarnation != entry_.incarnation;
   entry_ = entry;
   if (!changed) return;
-  verdicts_.clear();
+  holdings_.clear();
   if (!channel_) Connect();
 }
 
 void ReplicaLink::Connect() {
-  channel_ = Channel::Connect(lane_.io, entry_.frame_address,
-                              {.tls = lane_.tls,
-                               .budget = lane_.budget,
+  latency_ = kFirstLatency;
+  channel_ = Channel::Connect(context_.io, entry_.frame_address,
+                              {.tls = context_.tls,
+                               .budget = context_.budget,
                                .on_frame = [this](const Frame& reply) { OnFrame(reply); },
                                .on_close = [this](const absl::Status& status) { OnClose(status); }});
-  Send({.header = {.name = ShardName(lane_.cluster_id, {}, entry_.shard)}}, nullptr);
+  Ping();
 }
 
+void ReplicaLink::Ping() { Send({.header = {.name = {context_.cluster_id, {}}}}, nullptr); }
+
 void ReplicaLink::OnClose(const absl::Status& status) {
-  if ((greeted_ || failures_ == 0) && !draining_) {
-    LOG(WARNING) << "no connection to replica " << entry_.name << " at " << entry_.frame_address << " ("
-                 << status.message() << "); using the other replicas of shard " << entry_.shard;
-  }
+  LOG_IF_EVERY_N_SEC(WARNING, (greeted_ || failures_ == 0) && report_.draining == 0, 0.05)
+      << "no connection to replica " << entry_.name << " at " << entry_.frame_address << " ("
+      << status.message() << "); using the other copies of its shards";
   Disconnect();
 }
 
 void ReplicaLink::Disconnect() {
   if (channel_) std::exchange(channel_, nullptr)->Close();
-  greeted_ = draining_ = false;
-  silent_upkeeps_ = late_replies_ = 0;
-  latency_ = {};
-  seat_ = 0;
-  retired_below_ = 0;
-  verdicts_.clear();
+  greeted_ = late_ = silent_ = false;
+  quiet_upkeeps_ = silent_upkeeps_ = 0;
+  report_ = {};
+  holdings_.clear();
   upkeeps_until_retry_ = failures_ = std::min(failures_ + 1, kLongestRetry);
-  scans_.merge(audits_);
-  for (const auto& [id, sent] : std::exchange(scans_, {})) {
+  ++context_.changes;
+  for (const auto& [id, sent] : std::exchange(sent_, {})) {
     if (sent.on_reply) sent.on_reply(nullptr);
   }
 }
 
-void ReplicaLink::Upkeep() {
+void ReplicaLink::Upkeep(Duration usual) {
   if (!channel_) {
     if (--upkeeps_until_retry_ <= 0) Connect();
-  } else if (!scans_.empty() && ++silent_upkeeps_ > kSilenceLimit) {
-    OnClose(absl::DeadlineExceededError("it has been silent for a second"));
+    return;
+  }
+  if (silent_) ++silent_upkeeps_;
+  if (!sent_.empty()) ++quiet_upkeeps_;
+  if (quiet_upkeeps_ > kQuietLimit)
+    return OnClose(absl::DeadlineExceededError("it has been silent for a second"));
+  if (quiet_upkeeps_ > 1 || suspected_ > heard_) Suspect(BootClock::now());
+  // By then most of its frames would be hedged if it were like the others.
+  late_ = latency_ > (3 * usual) + milliseconds(10);
+  if (late_ && !silent_) Ping();
+}
+
+Division::Replica ReplicaLink::Describe(const DataName& name, uint32_t shards) {
+  if (!greeted_) return {};
+  const auto [known, is_new] = holdings_.try_emplace(name.generation);
+  Holdings& holdings = known->second;
+  if (is_new && std::ranges::count(entry_.ready, name.generation) > 0) holdings.shards = {entry_.shard};
+  std::erase_if(holdings.shards, [&](uint32_t shard) { return shard >= shards; });
+  if (holdings.shards.empty()) Inquire(name, shards);
+  Division::Replica described{holdings.shards, standing(), 1, static_cast<double>(report_.speed),
+                              report_.busy_percent / 100.};
+  if (holdings_.size() > kMostGenerations) holdings_.erase(holdings_.begin());
+  return described;
+}
+
+void ReplicaLink::Inquire(const DataName& name, uint32_t shards) {
+  const auto known = holdings_.find(name.generation);
+  const Instant now = BootClock::now();
+  if (known == holdings_.end() || now - known->second.asked < kInquiryPeriod) return;
+  known->second.asked = now;
+  Frame inquiry{.header = {.name = name}};
+  for (uint32_t shard = 0; shard < shards; ++shard) inquiry.parts.push_back({shard});
+  Send(std::move(inquiry), nullptr);
+}
+
+bool ReplicaLink::Unproven(uint64_t generation) const {
+  if (!greeted_) return failures_ == 0;
+  const auto known = holdings_.find(generation);
+  return known != holdings_.end() && !known->second.told && !silent_;
+}
+
+uint64_t ReplicaLink::FloorPast(uint64_t generation) const {
+  const auto known = holdings_.find(generation);
+  const bool retired =
+      known != holdings_.end() && known->second.shards.empty() && known->second.floor > generation;
+  return retired ? known->second.floor : 0;
+}
+
+Duration ReplicaLink::Patience(Priority priority) const {
+  const Duration paced = microseconds(priority == Priority::kUrgent ? 0 : report_.period_us);
+  return paced + (latency_ * 5 / 4) + kLeastLatency;
+}
+
+void ReplicaLink::Suspect(Instant now) {
+  if (!greeted_ || now - heard_ < Patience(Priority::kOrdinary)) return;
+  if (suspected_ < heard_) {
+    suspected_ = now;
+    Ping();
+  } else if (now - suspected_ >= Patience(Priority::kUrgent)) {
+    Change(silent_, true);
   }
 }
 
-ReplicaLink::Standing ReplicaLink::StandingFor(const ShardName& name, Instant now) {
-  if (!greeted_) return failures_ == 0 ? Standing::kUnproven : Standing::kUnusable;
-  if (scans_.size() + audits_.size() >= kMostOutstanding) return Standing::kUnusable;
-  if (const Standing holds = Holds(name, now); holds != Standing::kGood) return holds;
-  if (!scans_.empty() && now - std::max(last_heard_, scans_.begin()->second.at) >= lane_.hedges.delay()) {
-    return Standing::kSilent;
-  }
-  const bool slow = late_replies_ >= kLateRepliesWhenSlow || draining_ || entry_.draining;
-  return slow ? Standing::kSlow : Standing::kGood;
-}
-
-// The directory lags, and stands still while etcd is out of reach. So the replica has the last word.
-ReplicaLink::Standing ReplicaLink::Holds(const ShardName& name, Instant now) {
-  if (!verdicts_.contains(name.generation) && absl::c_linear_search(entry_.ready, name.generation)) {
-    return Standing::kGood;
-  }
-  Verdict& verdict = verdicts_[name.generation];
-  if (verdict.state == Verdict::kHeld) return Standing::kGood;
-  if (now - verdict.asked >= kProbePeriod) {
-    verdict.asked = now;
-    Send({.header = {.name = name}}, nullptr);
-  }
-  return verdict.state == Verdict::kAwaited ? Standing::kUnproven : Standing::kUnusable;
-}
-
-bool ReplicaLink::WantsProbe(Instant now) const {
-  return late_replies_ >= kLateRepliesWhenSlow && scans_.empty() && now - last_sent_ >= kProbePeriod;
+Standing ReplicaLink::standing() const {
+  if (silent_) return Standing::kSilent;
+  return late_ || report_.draining != 0 || entry_.draining ? Standing::kLate : Standing::kGood;
 }
 
 void ReplicaLink::Send(Frame frame, OnReply on_reply) {
-  last_sent_ = BootClock::now();
   frame.header.id = ++last_id_;
-  (frame.header.kind == FrameKind::kAudit ? audits_ : scans_)
-      .emplace(last_id_, Sent{last_sent_, frame.header.name, frame.sections.size(), std::move(on_reply)});
+  sent_.emplace_hint(sent_.end(), last_id_,
+                     Sent{BootClock::now(), frame.header, frame.parts, std::move(on_reply)});
   channel_->Send(std::move(frame));
 }
 
 void ReplicaLink::OnFrame(const Frame& reply) {
-  auto& waiting = audits_.contains(reply.header.id) ? audits_ : scans_;
-  const auto found = waiting.find(reply.header.id);
-  if (found == waiting.end()) return OnClose(absl::DataLossError("it sent a frame that was not asked for"));
-  if (reply.header.name.cluster != found->second.name.cluster) {
+  const auto found = sent_.find(reply.header.id);
+  if (found == sent_.end()) return OnClose(absl::DataLossError("it sent a frame that was not asked for"));
+  if (reply.header.name.cluster != found->second.header.name.cluster) {
     return OnClose(absl::FailedPreconditionError("it has not joined this cluster"));
   }
   const bool answered = reply.header.kind == FrameKind::kAnswer;
-  if (answered &&
-      (reply.header.name != found->second.name || reply.sections.size() != found->second.sections)) {
+  if (answered && (reply.header.name != found->second.header.name || reply.parts != found->second.parts)) {
     return OnClose(absl::DataLossError("it answered for other data than was asked for"));
   }
-  const Sent sent = std::move(waiting.extract(found).mapped());
-  last_heard_ = BootClock::now();
-  if (answered && sent.sections > 0 && &waiting == &scans_) {
-    const Duration took = last_heard_ - sent.at;
-    const Duration very_late = 2 * lane_.hedges.delay();
-    late_replies_ = took > very_late ? late_replies_ + 1 : 0;
-    const Duration counted = std::min(took, very_late);  // so that one straggler says little
-    latency_ = latency_ == Duration::zero() ? counted : latency_ + (counted - latency_) / 8;
-    lane_.hedges.ObserveReply(took);
-  }
-  Learn(sent, reply.header, answered);
+  const Sent sent = std::move(sent_.extract(found).mapped());
+  Learn(sent, reply);
   if (sent.on_reply) sent.on_reply(answered ? &reply : nullptr);
 }
 
-void ReplicaLink::Learn(const Sent& sent, const FrameHeader& reply, bool answered) {
-  greeted_ = true;
-  silent_upkeeps_ = failures_ = 0;
-  draining_ = reply.draining != 0;
-  seat_ = reply.beat;
-  if (reply.kind == FrameKind::kRetired && sent.name.generation != 0) retired_below_ = reply.floor;
-  const bool inquiry = sent.sections == 0;
-  if (reply.kind == FrameKind::kDropped || (answered && !inquiry)) return;
-  verdicts_[sent.name.generation].state = answered ? Verdict::kHeld : Verdict::kNotHeld;
-  if (verdicts_.size() > kMostVerdicts) verdicts_.erase(verdicts_.begin());
-  if (inquiry) on_good_news_();
+void ReplicaLink::Learn(const Sent& sent, const Frame& reply) {
+  heard_ = BootClock::now();
+  quiet_upkeeps_ = silent_upkeeps_ = failures_ = 0;
+  Change(greeted_, true);
+  Change(silent_, false);
+  Change(report_.draining, reply.header.draining);
+  report_ = reply.header;
+
+  const bool longer = heard_ - sent.at - microseconds(reply.header.paced_us) > latency_;
+  if (sent.header.kind == FrameKind::kScan && sent.header.priority <= Priority::kOrdinary) {
+    // Steps of 19 up to 1 down come to rest where one in twenty is longer.
+    latency_ = std::max(kLeastLatency, latency_ + (latency_ / 200 * (longer ? 19 : -1)));
+    timed_ = heard_;
+  } else if (late_ && !longer && sent.parts.empty()) {
+    latency_ -= latency_ / 5;
+  }
+
+  const auto known = holdings_.find(sent.header.name.generation);
+  if (reply.header.kind != FrameKind::kHolds || sent.parts.empty() || known == holdings_.end()) return;
+  // Its word replaces ours for the shards that it was asked about.
+  std::vector<uint32_t> shards = known->second.shards;
+  std::erase_if(shards, [&](uint32_t shard) {
+    return std::ranges::binary_search(sent.parts, shard, {}, &Part::shard);
+  });
+  for (const Part& part : reply.parts) {
+    if (std::ranges::binary_search(sent.parts, part.shard, {}, &Part::shard)) shards.push_back(part.shard);
+  }
+  std::ranges::sort(shards);
+  Change(known->second.shards, shards);
+  known->second.told = true;
+  known->second.floor = reply.header.takedowns_or_floor;
 }
 
 }  // namespace genpin

@@ -1,35 +1,37 @@
-// A gateway's connection to one replica, and what it has learnt about that replica.
+// One lane's connection to one replica, and what it has learnt about that replica.
 #pragma once
 
 #include <cstdint>
 #include <functional>
 #include <map>
 #include <memory>
+#include <string>
+#include <vector>
 
-#include "roles/gateway/lane.h"
+#include "io/frames/channel.h"
+#include "roles/gateway/division.h"
 #include "roles/node/node.h"
 
 namespace genpin {
+
+// What the links of a lane share.
+struct LinkContext {
+  boost::asio::io_context& io;
+  boost::asio::ssl::context* tls;
+  std::shared_ptr<ByteBudget> budget;
+  std::string cluster_id;
+  uint64_t changes = 0;  // rises whenever the work should be divided anew
+};
 
 // Use only on its lane's thread.
 class ReplicaLink {
  public:
   static constexpr Duration kUpkeepPeriod = std::chrono::milliseconds(100);
 
-  // Whether to send a scan here, best first.
-  enum class Standing : uint8_t {
-    kGood,
-    kSlow,      // its last replies were late, or it is about to stop
-    kSilent,    // it owes a reply, and has sent nothing since
-    kUnproven,  // do not send, but we shall know in a moment
-    kUnusable,
-  };
-
   // Gets a kAnswer that matches its request, or else null. Never called from within Send.
   using OnReply = std::function<void(const Frame*)>;
 
-  // `on_good_news` is called when the link may have become usable.
-  ReplicaLink(ShardLane& lane, ReplicaEntry entry, std::function<void()> on_good_news);
+  ReplicaLink(LinkContext& context, ReplicaEntry entry);
   ReplicaLink(const ReplicaLink&) = delete;
   ReplicaLink& operator=(const ReplicaLink&) = delete;
   ~ReplicaLink();
@@ -39,65 +41,79 @@ class ReplicaLink {
   void Update(const ReplicaEntry& entry);
   // Fails what is under way.
   void Disconnect();
-  // Call every kUpkeepPeriod.
-  void Upkeep();
+  // Call every kUpkeepPeriod, with the median latency() of the links in use.
+  void Upkeep(Duration usual);
 
-  // Asks the replica, in the background, if the directory does not list the generation as ready.
-  Standing StandingFor(const ShardName& name, Instant now);
-  // Whether a slow replica is due a copy of a real frame, to show that it has recovered.
-  bool WantsProbe(Instant now) const;
-  // A running mean of its replies' latency, or zero before the first.
+  // What it can scan of a generation of so many shards. The directory lags, and stands still while etcd is
+  // out of reach, so the replica itself is asked in the background, and has the last word.
+  Division::Replica Describe(const DataName& name, uint32_t shards);
+  // Whether we shall know in a moment what it holds.
+  bool Unproven(uint64_t generation) const;
+  // Asks again, unless it did so lately.
+  void Inquire(const DataName& name, uint32_t shards);
+  // If it has retired `generation`, the floor that it named. Otherwise 0.
+  uint64_t FloorPast(uint64_t generation) const;
+
+  // The running 95th percentile of its replies' latency, without the time that they were paced on purpose.
   Duration latency() const { return latency_; }
-  // This gateway's number among the replica's many busy ones, or 0 if it has few.
-  uint8_t seat() const { return seat_; }
-  Instant last_heard() const { return last_heard_; }
-  // The floor that came with the last kRetired, or 0.
-  uint64_t retired_below() const { return retired_below_; }
+  bool InUse(Instant now) const { return now - timed_ < std::chrono::seconds(1); }
+  // When a frame counts as overdue.
+  Duration Patience(Priority priority) const;
+  // Notes an overdue frame. If nothing else has come meanwhile, it sends an inquiry, which even a busy
+  // replica answers at once. If that is overdue too, the replica is silent until anything comes.
+  void Suspect(Instant now);
+  Standing standing() const;
+  // Silent for so long that load does not explain it.
+  bool gone() const { return silent_upkeeps_ >= 2; }
 
-  // The standing must be kSilent or better.
+  // Only to a link that Describe gave shards for, within the same task.
   void Send(Frame frame, OnReply on_reply);
 
  private:
   struct Sent {
     Instant at;
-    ShardName name;
-    size_t sections;
+    FrameHeader header;
+    std::vector<Part> parts;
     OnReply on_reply;
   };
-  // What the replica itself has said about a generation, which overrules the directory.
-  struct Verdict {
-    enum : uint8_t { kAwaited, kHeld, kNotHeld } state = kAwaited;
+  struct Holdings {
+    std::vector<uint32_t> shards;
+    bool told = false;   // by the replica
+    uint64_t floor = 0;  // that it named then
     Instant asked;
   };
 
   void Connect();
   void OnClose(const absl::Status& status);
   void OnFrame(const Frame& reply);
-  void Learn(const Sent& sent, const FrameHeader& reply, bool answered);
-  Standing Holds(const ShardName& name, Instant now);
+  void Learn(const Sent& sent, const Frame& reply);
+  void Ping();
+  template <typename T>
+  void Change(T& field, T value) {
+    if (std::exchange(field, value) != value) ++context_.changes;
+  }
 
-  ShardLane& lane_;
+  LinkContext& context_;
   ReplicaEntry entry_;
-  const std::function<void()> on_good_news_;
 
   std::shared_ptr<Channel> channel_;
   bool greeted_ = false;
   int failures_ = 0;  // connections in a row that never got a greeting, or have ended
   // Counted in upkeeps and not in time, so that our own pause is not taken for the replica's.
+  int quiet_upkeeps_ = 0;  // while it owes a reply
   int silent_upkeeps_ = 0;
   int upkeeps_until_retry_ = 0;
 
-  uint64_t last_id_ = 0;
-  std::map<uint64_t, Sent> scans_;  // oldest first
-  std::map<uint64_t, Sent> audits_;
-  Instant last_heard_;
-  Instant last_sent_;
+  uint32_t last_id_ = 0;
+  std::map<uint32_t, Sent> sent_;
+  std::map<uint64_t, Holdings> holdings_;  // by generation
+  FrameHeader report_;                     // of its last reply
+  Instant heard_;
+  Instant suspected_;
+  Instant timed_;
   Duration latency_{};
-  int late_replies_ = 0;  // in a row
-  uint8_t seat_ = 0;
-  bool draining_ = false;
-  uint64_t retired_below_ = 0;
-  std::map<uint64_t, Verdict> verdicts_;  // by generation
+  bool late_ = false;
+  bool silent_ = false;
 };
 
 }  // namespace genpin

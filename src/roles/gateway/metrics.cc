@@ -6,10 +6,33 @@
 
 namespace genpin {
 
+LoadGauges::LoadGauges(prometheus::Registry& registry, const char* work_class)
+    : window_(GaugeFamily(registry, "genpin_admission_window", "The most work that may be in flight.")
+                  .Add({{"class", work_class}})),
+      held_(GaugeFamily(registry, "genpin_admission_waiting", "Work that is admitted and has not started.")
+                .Add({{"class", work_class}})),
+      queueing_(GaugeFamily(registry, "genpin_queueing_seconds", "The queueing delay that steers the window.")
+                    .Add({{"class", work_class}})),
+      overloaded_(
+          GaugeFamily(registry, "genpin_overloaded", "1 while work that finds the window full is refused.")
+              .Add({{"class", work_class}})) {}
+
+void LoadGauges::Show(const Admission& admission) {
+  window_.Set(admission.window());
+  held_.Set(static_cast<double>(admission.held()));
+  queueing_.Set(std::chrono::duration<double>(admission.queueing()).count());
+  overloaded_.Set(admission.overloaded() ? 1 : 0);
+}
+
 GatewayMetrics::GatewayMetrics(prometheus::Registry& registry)
     : requests_(CounterFamily(registry, "genpin_requests_total", "Requests, by outcome.")),
       refusals_(CounterFamily(registry, "genpin_refusals_total", "Refused requests, by gRPC status code.")),
       frames_(CounterFamily(registry, "genpin_frames_total", "Search frames sent to replicas, by reason.")),
+      replica_latency_(
+          Gauge(registry, "genpin_replica_latency_seconds",
+                "The median over replicas of their 95th percentile, without pacing. Hedges follow it.")),
+      replicas_(GaugeFamily(registry, "genpin_avoided_replicas",
+                            "Replicas that get work only if no other copy can, by reason.")),
       complete(requests_.Add({{"outcome", "complete"}})),
       partial(requests_.Add({{"outcome", "partial"}})),
       refused(requests_.Add({{"outcome", "refused"}})),
@@ -22,16 +45,17 @@ GatewayMetrics::GatewayMetrics(prometheus::Registry& registry)
       first_frames(frames_.Add({{"reason", "first"}})),
       hedge_frames(frames_.Add({{"reason", "hedge"}})),
       failover_frames(frames_.Add({{"reason", "failover"}})),
-      probe_frames(frames_.Add({{"reason", "probe"}})),
       audited(Counter(registry, "genpin_audited_total", "Answers compared with an exact search.")),
       answers_under_floor(Counter(registry, "genpin_answers_under_floor_total",
                                   "Audited answers whose recall was under the floor.")),
-      live_recall(registry) {
+      live_recall(registry),
+      ordinary(registry, "ordinary"),
+      costly(registry, "costly") {
   auto& family = prometheus::BuildHistogram()
                      .Name("genpin_step_seconds")
                      .Help("Time that a group of requests spent in each step.")
                      .Register(registry);
-  std::ranges::transform(std::array{"gather", "plan", "tick", "shards", "merge"}, steps_.begin(),
+  std::ranges::transform(std::array{"gather", "plan", "shards", "merge"}, steps_.begin(),
                          [&](const char* name) { return &family.Add({{"step", name}}, LatencyBounds()); });
 }
 
@@ -43,6 +67,12 @@ void GatewayMetrics::CountRefusals(const absl::Status& why, size_t count) {
   rates_.CountRefusals(why, count);
   refused.Increment(static_cast<double>(count));
   refusals_.Add({{"code", absl::StatusCodeToString(why.code())}}).Increment(static_cast<double>(count));
+}
+
+void GatewayMetrics::NoteReplicas(Duration latency, double late, double silent) {
+  replica_latency_.Set(std::chrono::duration<double>(latency).count());
+  replicas_.Add({{"reason", "late"}}).Set(late);
+  replicas_.Add({{"reason", "silent"}}).Set(silent);
 }
 
 LoadReport GatewayMetrics::Report() {

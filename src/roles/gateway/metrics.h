@@ -8,6 +8,7 @@
 #include "prometheus/counter.h"
 #include "prometheus/gauge.h"
 #include "prometheus/registry.h"
+#include "roles/gateway/admission.h"
 #include "roles/gateway/live_recall.h"
 #include "roles/gateway/outcome_rates.h"
 #include "roles/node/latency_metric.h"
@@ -15,7 +16,20 @@
 namespace genpin {
 
 // Where a group of requests spends its time, in order. A further round repeats all but the first.
-enum class Step : uint8_t { kGather, kPlan, kTick, kShards, kMerge };
+enum class Step : uint8_t { kGather, kPlan, kShards, kMerge };
+
+// The state of one class's load control.
+class LoadGauges {
+ public:
+  LoadGauges(prometheus::Registry& registry, const char* work_class);
+  void Show(const Admission& admission);
+
+ private:
+  prometheus::Gauge& window_;
+  prometheus::Gauge& held_;
+  prometheus::Gauge& queueing_;
+  prometheus::Gauge& overloaded_;
+};
 
 // Thread-safe. The registry must outlive it.
 class GatewayMetrics {
@@ -23,7 +37,9 @@ class GatewayMetrics {
   prometheus::Family<prometheus::Counter>& requests_;
   prometheus::Family<prometheus::Counter>& refusals_;
   prometheus::Family<prometheus::Counter>& frames_;
-  std::array<prometheus::Histogram*, 5> steps_{};
+  std::array<prometheus::Histogram*, 4> steps_{};
+  prometheus::Gauge& replica_latency_;
+  prometheus::Family<prometheus::Gauge>& replicas_;
   OutcomeRates rates_;
 
  public:
@@ -32,6 +48,7 @@ class GatewayMetrics {
   void Time(Step step, Duration took);
   // `why` stands for all `count` of them, which have its code.
   void CountRefusals(const absl::Status& why, size_t count);
+  void NoteReplicas(Duration latency, double late, double silent);
   LoadReport Report();
 
   prometheus::Counter& complete;
@@ -44,10 +61,11 @@ class GatewayMetrics {
   prometheus::Counter& first_frames;
   prometheus::Counter& hedge_frames;
   prometheus::Counter& failover_frames;
-  prometheus::Counter& probe_frames;
   prometheus::Counter& audited;
   prometheus::Counter& answers_under_floor;
   LiveRecall live_recall;
+  LoadGauges ordinary;
+  LoadGauges costly;
 };
 
 }  // namespace genpin

@@ -19,7 +19,7 @@ v1::ResponseBatch& ThreadBatch() {
 Outcomes::~Outcomes() {
   Deliver();
   CountRefusals();
-  if (finished_.work > 0) intake_.Finish(finished_);
+  if (finished_work_ > 0) intake_.Finish(finished_work_);
   if (complete_ + partial_ == 0) return;
   metrics_.complete.Increment(static_cast<double>(complete_));
   metrics_.partial.Increment(static_cast<double>(partial_));
@@ -27,7 +27,7 @@ Outcomes::~Outcomes() {
 }
 
 void Outcomes::Respond(Ticket& ticket, uint64_t generation, const Answer& answer,
-                       std::span<const float> user_vector, bool waited_in_vain) {
+                       std::span<const float> user_vector) {
   v1::CandidatesResponse& response = *BatchFor(ticket).add_responses();
   response.set_tag(ticket.request->tag());
   response.set_generation(generation);
@@ -39,12 +39,8 @@ void Outcomes::Respond(Ticket& ticket, uint64_t generation, const Answer& answer
     response.mutable_user_vector()->Add(user_vector.begin(), user_vector.end());
   write_by_ = std::min(write_by_, ticket.deadline);
 
-  const Duration latency = now_ - call_->arrived;
-  latencies_.Add(latency);
+  latencies_.Add(now_ - call_->arrived);
   ++(response.partial() ? partial_ : complete_);
-  if (waited_in_vain) return;
-  ++finished_.timed;
-  finished_.total_latency += latency;
 }
 
 void Outcomes::Refuse(Ticket& ticket, const absl::Status& why) {
@@ -57,14 +53,12 @@ void Outcomes::Refuse(Ticket& ticket, const absl::Status& why) {
     refusal_ = why;
   }
   ++refusals_;
-  const bool waited = ticket.work > 0 && now_ - call_->arrived > Admission::kTarget;
-  if (waited && (absl::IsDeadlineExceeded(why) || absl::IsUnavailable(why))) ++finished_.overdue;
 }
 
 v1::ResponseBatch& Outcomes::BatchFor(Ticket& ticket) {
   if (ticket.call != call_) Deliver();
   call_ = std::exchange(ticket.call, nullptr);
-  finished_.work += ticket.work;
+  if (ticket.started) finished_work_ += ticket.work;
   return ThreadBatch();
 }
 

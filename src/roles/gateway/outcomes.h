@@ -22,9 +22,7 @@ class Outcomes {
   Outcomes& operator=(const Outcomes&) = delete;
   ~Outcomes();
 
-  // The latency of an answer that `waited_in_vain` for a shard says nothing of load.
-  void Respond(Ticket& ticket, uint64_t generation, const Answer& answer, std::span<const float> user_vector,
-               bool waited_in_vain);
+  void Respond(Ticket& ticket, uint64_t generation, const Answer& answer, std::span<const float> user_vector);
   void Refuse(Ticket& ticket, const absl::Status& why);
 
  private:
@@ -40,7 +38,7 @@ class Outcomes {
   std::shared_ptr<Call> call_;
   Instant write_by_ = Instant::max();
 
-  Finished finished_;
+  size_t finished_work_ = 0;
   LatencyTally latencies_;
   size_t complete_ = 0;
   size_t partial_ = 0;

@@ -21,17 +21,26 @@ constexpr uint32_t kDefaultCount = 200;
 // How often to look for a floor that a replica has told us of.
 constexpr Duration kFloorRecheck = milliseconds(2);
 
-// When to stop waiting for shards. The rest of the time is for one more round, which makes up for
-// the lost shards, and for the answer's way to the client.
+// A request with less time than this cannot wait for others to share its scan.
+constexpr Duration kUrgentLife = milliseconds(30);
+
+// When to stop waiting for silent shards. The rest of the time is for one more round, which makes up for
+// them, and for the answer's way to the client.
 Instant GiveUpTime(Instant now, Instant deadline) { return now + (deadline - now) * 3 / 5; }
+
+absl::Status WhyTooLate(const Ticket& ticket, Instant now) {
+  if (now < ticket.deadline) return absl::OkStatus();
+  return absl::DeadlineExceededError("the deadline passed before the answer was ready");
+}
 
 // Requests on their way through one generation. It is pinned once, when the flight is made, and the
 // tower, the routing table, every frame and the responses all take the generation from that pin. To
 // change generation, the tickets move to a new flight. One worker at a time has it.
 class Flight : public std::enable_shared_from_this<Flight> {
  public:
-  // `floor` is the lowest generation that is still worth asking for.
-  static void Start(const RequestPath& path, std::vector<Ticket> tickets, uint64_t floor) {
+  // `floor` is the lowest generation that is still worth asking for. They have `waited` for a worker.
+  static void Start(const RequestPath& path, std::vector<Ticket> tickets, uint64_t floor,
+                    Duration waited = {}) {
     const Instant now = BootClock::now();
     absl::StatusOr<Pin> pin = path.pin();
     Refuse(path, tickets, [&](const Ticket& ticket) { return WhyNotServe(ticket, pin, now); });
@@ -43,8 +52,9 @@ class Flight : public std::enable_shared_from_this<Flight> {
     }
     path.metrics.Time(Step::kGather, now - tickets.front().call->arrived);
     const auto flight = std::make_shared<Flight>(path, *std::move(pin), std::move(tickets));
+    flight->queueing_ = waited;
     flight->Embed();
-    flight->Scatter(now);
+    flight->Scatter(now, {});
   }
 
   Flight(const RequestPath& path, Pin pin, std::vector<Ticket> tickets)
@@ -67,11 +77,6 @@ class Flight : public std::enable_shared_from_this<Flight> {
                                                  request.min_generation()));
     }
     return WhyTooLate(ticket, now);
-  }
-
-  static absl::Status WhyTooLate(const Ticket& ticket, Instant now) {
-    if (now < ticket.deadline) return absl::OkStatus();
-    return absl::DeadlineExceededError("the deadline passed before the answer was ready");
   }
 
   // Refuses and removes the tickets that `why` finds fault with.
@@ -102,97 +107,73 @@ class Flight : public std::enable_shared_from_this<Flight> {
     }
     Refuse(path_, tickets_, [&](const Ticket& ticket) { return embedded[&ticket - tickets_.data()]; });
     search_.emplace(*generation_.searcher, queries_, pin_.taken_down);
-    path_.intake.FitGroupsTo(generation_.searcher->shards());
   }
 
   // Plans a round, and sends it to the replicas that hold the pinned generation.
-  void Scatter(Instant began) {
+  void Scatter(Instant began, std::vector<uint32_t> missing) {
     const Instant now = BootClock::now();
-    const std::optional<Instant> deadline = DropLate(now);
-    if (!deadline) return;
-    const uint32_t shards = generation_.searcher->shards();
-    size_t unreachable = 0;
-    for (uint32_t shard = 0; shard < shards; ++shard)
-      unreachable += path_.scatter.Unreachable(shard, generation_.key.id) ? 1 : 0;
-    auto merge = [self = shared_from_this()](std::vector<ShardResult> results) mutable {
-      EventLoop& workers = self->path_.workers;
-      workers.Post([self = std::move(self), results = std::move(results), replied = BootClock::now()] {
-        self->Merge(results, replied);
+    Instant earliest = Instant::max();
+    Instant latest = Instant::min();
+    // A further round has no time to lose either.
+    bool urgent = rounds_++ > 0;
+    {
+      Outcomes outcomes(path_.intake, path_.metrics);
+      for (size_t i = 0; i < tickets_.size(); ++i) {
+        Ticket& ticket = tickets_[i];
+        if (ticket.call == nullptr) continue;
+        if (const absl::Status late = WhyTooLate(ticket, now); !late.ok()) {
+          search_->Drop(i);
+          outcomes.Refuse(ticket, late);
+          continue;
+        }
+        earliest = std::min(earliest, ticket.deadline);
+        latest = std::max(latest, ticket.deadline);
+        urgent |= ticket.deadline - ticket.call->arrived < kUrgentLife;
+      }
+    }
+    if (search_->finished()) return;
+    Round round = GatewayGeneration::PlanRound(pin_, *search_, std::move(missing),
+                                               path_.scatter.Unreachable(generation_.key.id));
+    round.priority = urgent && path_.priority == Priority::kOrdinary ? Priority::kUrgent : path_.priority;
+    round.give_up = GiveUpTime(now, earliest);
+    round.deadline = latest;
+    round.done = [self = shared_from_this(), planned = round.planned](RoundResult result) mutable {
+      const RequestPath& path = self->path_;
+      const Instant replied = BootClock::now();
+      path.metrics.Time(Step::kShards, replied - planned);
+      path.workers.Post(path.priority, [self = std::move(self), result = std::move(result), replied] {
+        self->Merge(result, replied);
       });
     };
-    auto round = std::make_shared<SearchRound>(
-        generation_.key, ShardRequests{search_->Plan(unreachable), shards}, GiveUpTime(now, *deadline),
-        /*audit=*/false, std::move(merge));
     path_.metrics.rounds.Increment();
     path_.metrics.live_recall.NoteServing(generation_.key.id);
-    path_.metrics.Time(Step::kPlan, round->planned - began);
+    path_.metrics.Time(Step::kPlan, round.planned - began);
     path_.scatter.Submit(std::move(round));
   }
 
-  // Returns the earliest deadline of the requests that are left, if any are.
-  std::optional<Instant> DropLate(Instant now) {
-    Outcomes outcomes(path_.intake, path_.metrics);
-    std::optional<Instant> earliest;
-    for (size_t i = 0; i < tickets_.size(); ++i) {
-      if (tickets_[i].call == nullptr) continue;
-      if (const absl::Status late = WhyTooLate(tickets_[i], now); late.ok()) {
-        earliest = std::min(earliest.value_or(Instant::max()), tickets_[i].deadline);
-      } else {
-        search_->Drop(i);
-        outcomes.Refuse(tickets_[i], late);
-      }
-    }
-    return earliest;
-  }
-
-  // Each reply has been checked to name this cluster, generation, manifest and shard (link.cc).
-  void Merge(const std::vector<ShardResult>& results, Instant replied) {
-    for (const ShardResult& result : results) {
-      if (result.floor != 0) return Restart(result.floor);
-    }
-    if (NoteLoad(results) && ShedAsOverload()) return;
+  // Each reply has been checked to name this cluster, generation and manifest, and its parts (link.cc).
+  void Merge(const RoundResult& result, Instant replied) {
+    const Instant now = BootClock::now();
+    if (result.end == RoundResult::End::kRetired) return Restart(result.floor);
+    if (rounds_ == 1)
+      path_.intake.Observe(queueing_ + result.queueing + (now - replied), result.answers.size());
+    if (path_.audit != nullptr) path_.audit->Earn(result.cpu_us);
+    if (result.end == RoundResult::End::kOverdue) return Shed(path_, TakeOpenTickets());
     {
       Outcomes outcomes(path_.intake, path_.metrics);
-      const Instant now = BootClock::now();
-      search_->Merge(RepliesOf(results),
+      search_->Merge(result.Replies(),
                      [&](size_t query, const Answer& answer) { Verify(query, answer, now, outcomes); });
     }
     const Instant merged = BootClock::now();
     path_.metrics.Time(Step::kMerge, merged - replied);
     if (search_->finished()) return;
     path_.metrics.later_rounds.Increment(static_cast<double>(search_->open()));
-    Scatter(merged);
+    Scatter(merged, result.missing);
   }
 
-  // Tells the audit, the pace and admission how the round went. Returns whether any shard was behind.
-  bool NoteLoad(const std::vector<ShardResult>& results) {
-    uint64_t cpu_us = 0;
-    uint64_t scans_us = 0;
-    for (const ShardResult& result : results) {
-      cpu_us += result.cpu_us;
-      scans_us += result.scan_us;
-    }
-    if (path_.audit != nullptr) path_.audit->Earn(cpu_us);
-    path_.pace.ObserveScan(std::chrono::microseconds(scans_us / results.size()),
-                           std::ranges::any_of(results, &ShardResult::crowded));
-    const auto shards = [&](Timeout why) { return std::ranges::count(results, why, &ShardResult::timeout); };
-    const auto late = std::ssize(results) - shards(Timeout::kNone);
-    if (late == 0) return false;
-    waited_in_vain_ = true;
-    if (shards(Timeout::kBehind) == 0 && 2 * late <= std::ssize(results)) {
-      path_.intake.Finish({.stalled = true});
-      return false;
-    }
-    return late > shards(Timeout::kSilent);
-  }
-
-  // Load is never a reason for a partial answer, which would take a further round too.
-  bool ShedAsOverload() {
-    path_.intake.Finish({.overdue = search_->open()});
-    if (!path_.intake.Overloaded()) return false;
+  std::vector<Ticket> TakeOpenTickets() {
     std::erase_if(tickets_, [](const Ticket& ticket) { return ticket.call == nullptr; });
-    Refuse(path_, tickets_, [](const Ticket&) { return Overload(); });
-    return true;
+    return std::move(tickets_);
   }
 
   // The deadline is at most a request's life after its arrival, and the pin was taken after that. So
@@ -211,15 +192,15 @@ class Flight : public std::enable_shared_from_this<Flight> {
                                          absl::StrJoin(answer.missing_shards, ", "))));
     }
     if (path_.audit != nullptr) path_.audit->Offer(pin_, queries_[query], answer);
-    outcomes.Respond(ticket, generation_.key.id, answer, queries_[query].vector, waited_in_vain_);
+    outcomes.Respond(ticket, generation_.key.id, answer, queries_[query].vector);
   }
 
   // A retired generation is never a reason for a partial answer.
   void Restart(uint64_t floor) {
-    std::erase_if(tickets_, [](const Ticket& ticket) { return ticket.call == nullptr; });
-    path_.metrics.restarts.Increment(static_cast<double>(tickets_.size()));
+    std::vector<Ticket> tickets = TakeOpenTickets();
+    path_.metrics.restarts.Increment(static_cast<double>(tickets.size()));
     path_.node.HintFloor(floor);
-    Start(path_, std::move(tickets_), floor);
+    Start(path_, std::move(tickets), floor);
   }
 
   const RequestPath& path_;
@@ -229,16 +210,26 @@ class Flight : public std::enable_shared_from_this<Flight> {
   std::vector<float> vectors_;
   std::vector<Query> queries_;
   std::optional<SearchBatch> search_;
-  bool waited_in_vain_ = false;  // for some shard, in some round
+  int rounds_ = 0;
+  Duration queueing_{};  // before the first
 };
 
 }  // namespace
 
 void Serve(const RequestPath& path, std::vector<Ticket> tickets) {
-  path.workers.Post([&path, tickets = std::move(tickets), closed = BootClock::now()]() mutable {
-    Flight::Start(path, std::move(tickets), 0);
-    path.pace.ObservePlanning(BootClock::now() - closed);
-  });
+  path.workers.Post(path.priority,
+                    [&path, tickets = std::move(tickets), posted = BootClock::now()]() mutable {
+                      Flight::Start(path, std::move(tickets), 0, BootClock::now() - posted);
+                    });
+}
+
+void Shed(const RequestPath& path, std::vector<Ticket> tickets) {
+  const Instant now = BootClock::now();
+  Outcomes outcomes(path.intake, path.metrics);
+  for (Ticket& ticket : tickets) {
+    const absl::Status late = WhyTooLate(ticket, now);
+    outcomes.Refuse(ticket, late.ok() ? Overload() : late);
+  }
 }
 
 }  // namespace genpin

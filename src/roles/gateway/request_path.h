@@ -3,11 +3,11 @@
 #include <functional>
 #include <vector>
 
-#include "io/net/event_loop.h"
 #include "roles/gateway/audit.h"
 #include "roles/gateway/intake.h"
 #include "roles/gateway/metrics.h"
 #include "roles/gateway/scatter.h"
+#include "roles/gateway/workers.h"
 #include "roles/node/node.h"
 
 namespace genpin {
@@ -17,14 +17,17 @@ struct RequestPath {
   Node& node;
   std::function<absl::StatusOr<Pin>()> pin;  // the floor, except in a trial
   Intake& intake;
-  Pace& pace;
+  Priority priority;
   Scatter& scatter;
   Audit* audit;  // null in a trial
   GatewayMetrics& metrics;
-  EventLoop& workers;
+  Workers& workers;
 };
 
 // Gives every ticket its outcome, by its deadline unless the workers are behind. Returns at once.
 void Serve(const RequestPath& path, std::vector<Ticket> tickets);
+
+// Refuses tickets that found no room in time.
+void Shed(const RequestPath& path, std::vector<Ticket> tickets);
 
 }  // namespace genpin

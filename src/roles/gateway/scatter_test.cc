@@ -19,7 +19,10 @@ using std::chrono::seconds;
 
 const GenerationKey kKey{7, "digest"};
 
-// Echoes sections, after `script` has had its way with the reply. A false result holds the reply back.
+using End = RoundResult::End;
+
+// Holds whatever it is asked about, and finds nothing. `script` may change the reply, and a false result
+// holds it back.
 class FakeReplica {
  public:
   using Script = std::function<bool(Frame& reply, Channel&)>;
@@ -34,9 +37,13 @@ class FakeReplica {
   void Accept() {
     acceptor_.async_accept([this](const boost::system::error_code&, tcp::socket socket) {
       auto on_frame = [this, index = channels_.size()](Frame frame) {
-        scans_ += frame.sections.empty() ? 0 : 1;
-        frame.header.kind = FrameKind::kAnswer;
-        frame.header.beat = 0;
+        const bool scan = frame.header.kind == FrameKind::kScan;
+        scans_ += scan ? 1 : 0;
+        frame = {.header = {.kind = scan ? FrameKind::kAnswer : FrameKind::kHolds,
+                            .id = frame.header.id,
+                            .name = frame.header.name},
+                 .parts = frame.parts,
+                 .payload = scan ? std::string_view("\0\0\0\0\0\0\0\0", sizeof(HitsHeader)) : ""};
         if (!script_ || script_(frame, *channels_[index])) channels_[index]->Send(std::move(frame));
       };
       channels_.push_back(Channel::Accept(
@@ -53,172 +60,217 @@ class FakeReplica {
   std::vector<std::shared_ptr<Channel>> channels_;
 };
 
-bool IgnoreScans(Frame& reply, Channel&) { return reply.sections.empty(); }
+bool IsScan(const Frame& reply) { return reply.header.kind == FrameKind::kAnswer; }
 
-FakeReplica::Script Refuse(FrameKind kind, uint64_t floor = 0) {
+// Alive, and behind.
+bool IgnoreScans(Frame& reply, Channel&) { return !IsScan(reply); }
+
+// Sends nothing from its first scan on.
+FakeReplica::Script Pause() {
+  return [paused = false](Frame& reply, Channel&) mutable { return !(paused |= IsScan(reply)); };
+}
+
+// Holds only these shards.
+FakeReplica::Script Hold(std::vector<uint32_t> shards, uint64_t floor = 0) {
   return [=](Frame& reply, Channel&) {
-    reply.header.kind = kind;
-    reply.header.floor = floor;
-    reply.sections.clear();
+    reply.header.takedowns_or_floor = floor;
+    if (std::erase_if(reply.parts,
+                      [&](const Part& part) { return std::ranges::count(shards, part.shard) == 0; }) > 0) {
+      reply.header.kind = FrameKind::kHolds;
+      reply.payload = {};
+    }
     return true;
   };
 }
 
 class ScatterTest : public testing::Test {
  protected:
-  // All are replicas of shard 0.
-  void Start(const std::vector<const FakeReplica*>& replicas,
-             const std::vector<uint64_t>& ready = {kKey.id}) {
+  // The directory lists shard 0 for each. They tell of others when they are asked.
+  void Start(const std::vector<const FakeReplica*>& replicas, uint64_t ready = kKey.id) {
     auto directory = std::make_shared<std::vector<ReplicaEntry>>();
     for (const FakeReplica* replica : replicas) {
-      directory->push_back({.name = replica->address(), .frame_address = replica->address(), .ready = ready});
+      directory->push_back(
+          {.name = absl::StrCat(directory->size()), .frame_address = replica->address(), .ready = {ready}});
     }
     scatter_.emplace(
-        ScatterOptions{.replicas = [directory] { return directory; }, .cluster_id = [] { return "ours"; }},
-        clock_, pace_, metrics_);
+        LaneOptions{.replicas = [directory] { return directory; }, .cluster_id = [] { return "ours"; }}, 1,
+        metrics_);
   }
 
-  std::future<std::vector<ShardResult>> Submit(ShardRequests requests, Duration patience = seconds(30)) {
-    auto promise = std::make_shared<std::promise<std::vector<ShardResult>>>();
-    scatter_->Submit(
-        std::make_shared<SearchRound>(kKey, std::move(requests), BootClock::now() + patience, false,
-                                      [promise](auto results) { promise->set_value(std::move(results)); }));
+  std::future<RoundResult> Submit(Duration patience, uint64_t items = 1) {
+    auto promise = std::make_shared<std::promise<RoundResult>>();
+    const Instant now = BootClock::now();
+    scatter_->Submit({.key = kKey,
+                      .shards = shards_,
+                      .items = items,
+                      .request = "query",
+                      .queries = 1,
+                      .give_up = now + patience / 2,
+                      .deadline = now + patience,
+                      .done = [promise](RoundResult result) { promise->set_value(std::move(result)); }});
     return promise->get_future();
   }
 
-  ShardResult Ask(Duration patience = seconds(30)) { return Submit({"query"}, patience).get().front(); }
-
-  // Goes on until `replica` has had its turn, and expects every round to be answered.
-  void AskUntilTried(const FakeReplica& replica) {
-    while (replica.scans() == 0) ASSERT_EQ(Ask().reply, "query");
+  // Fails unless the answers hold all of each shard that is not missing, once, and nothing else.
+  RoundResult Ask(Duration patience = seconds(30), uint64_t items = 1) {
+    RoundResult result = Submit(patience, items).get();
+    if (result.end != End::kScanned) return result;
+    std::vector<int> scanned(shards_);
+    std::vector<int> named(shards_);
+    for (const auto& [frame, shards] : result.answers) {
+      for (const Part& part : frame.parts) scanned[part.shard] += part.to - part.from;
+      for (const uint32_t shard : shards) ++named[shard];
+    }
+    for (uint32_t shard = 0; shard < shards_; ++shard) {
+      EXPECT_EQ(named[shard] + std::ranges::count(result.missing, shard), 1);
+      EXPECT_EQ(scanned[shard], named[shard] * Part::kWhole);
+    }
+    return result;
   }
 
+  bool Complete(uint64_t items = 1) {
+    const RoundResult result = Ask(seconds(30), items);
+    return result.end == End::kScanned && result.missing.empty();
+  }
+
+  // Each gets a part of every round.
+  void AskUntilTried(const FakeReplica& replica) {
+    while (replica.scans() == 0) ASSERT_TRUE(Complete(kLarge));
+  }
+
+  static constexpr uint64_t kLarge = 100'000'000;
+
+  uint32_t shards_ = 1;
   prometheus::Registry registry_;
   GatewayMetrics metrics_{registry_};
-  boost::asio::io_context clock_;
-  Pace pace_;
   std::optional<Scatter> scatter_;
 };
 
-TEST_F(ScatterTest, RoundsOfOneTickShareAFrame) {
-  const FakeReplica replica;
+TEST_F(ScatterTest, AShardWithNoReplicaIsMissing) {
+  const FakeReplica replica(Hold({0, 2}));
   Start({&replica});
-  pace_.Count(1000, BootClock::now());
-  pace_.Count(1000, BootClock::now());
-  auto first = Submit({"first"});
-  auto second = Submit({"second"});
-  clock_.run();
-  EXPECT_EQ(first.get().front().reply, "first");
-  EXPECT_EQ(second.get().front().reply, "second");
-  EXPECT_EQ(replica.scans(), 1);
+  shards_ = 3;
+  const RoundResult result = Ask();
+  EXPECT_EQ(result.end, End::kScanned);
+  EXPECT_EQ(result.missing, std::vector<uint32_t>{1});
+  EXPECT_EQ(scatter_->Unreachable(kKey.id), 1);
 }
 
-TEST_F(ScatterTest, AShardWithNoReplicaIsLost) {
-  const FakeReplica replica;
-  Start({&replica});
-  const std::vector<ShardResult> results = Submit({.bytes = "query", .shards = 2}).get();
-  EXPECT_FALSE(results[0].lost);
-  EXPECT_TRUE(results[1].lost);
-  EXPECT_TRUE(scatter_->Unreachable(1, kKey.id));
-}
-
-TEST_F(ScatterTest, FailsOverWhenAReplicaDiesWithAFrame) {
+TEST_F(ScatterTest, FailsOverWhenAReplicaDiesOrRepliesBadly) {
   const FakeReplica dying([](Frame& reply, Channel& channel) {
-    if (!reply.sections.empty()) channel.Close();
+    if (IsScan(reply)) channel.Close();
+    return true;
+  });
+  const FakeReplica garbling([](Frame& reply, Channel&) {
+    if (IsScan(reply)) reply.payload = "?";
     return true;
   });
   const FakeReplica healthy;
-  Start({&dying, &healthy});
+  Start({&dying, &garbling, &healthy});
+  shards_ = 4;
   AskUntilTried(dying);
+  AskUntilTried(garbling);
 }
 
-TEST_F(ScatterTest, HedgesPastTwoSilentReplicas) {
-  const FakeReplica first(IgnoreScans);
-  const FakeReplica second(IgnoreScans);
+TEST_F(ScatterTest, GetsPastTwoReplicasThatDoNotAnswer) {
+  const FakeReplica paused(Pause());
+  const FakeReplica behind(IgnoreScans);
   const FakeReplica healthy;
-  Start({&first, &second, &healthy});
-  AskUntilTried(first);
-  AskUntilTried(second);
-  EXPECT_GE(metrics_.hedge_frames.Value(), 1);
+  Start({&paused, &behind, &healthy});
+  AskUntilTried(paused);
+  AskUntilTried(behind);
 }
 
-TEST_F(ScatterTest, ASlowerReplicaGetsFewerTurns) {
-  const auto taking = [](Duration time) {
-    return [time](Frame&, Channel&) {
-      std::this_thread::sleep_for(time);
+TEST_F(ScatterTest, APartOfAMissingShardNeverReachesTheAnswer) {
+  // The first answers for its own part of shard 1, which begins it. Neither does for the rest.
+  const auto script = [](Frame& reply, Channel& channel) {
+    const Part last = reply.parts.empty() ? Part() : reply.parts.back();
+    return !IsScan(reply) || last.from == 0 || Hold({0})(reply, channel);
+  };
+  const FakeReplica first(script);
+  const FakeReplica second(script);
+  Start({&first, &second}, /*ready=*/0);
+  shards_ = 2;
+  RoundResult result;
+  while (result.missing.empty()) result = Ask(seconds(30), kLarge);
+  EXPECT_EQ(result.missing, std::vector<uint32_t>{1});
+}
+
+TEST_F(ScatterTest, ASlowerReplicaGetsLessWork) {
+  const auto reporting = [](uint32_t speed) {
+    return [speed](Frame& reply, Channel&) {
+      reply.header.speed = speed;
       return true;
     };
   };
-  // Neither is late, since the slower one sets what is usual.
-  const FakeReplica slow(taking(milliseconds(10)));
-  const FakeReplica fast(taking(milliseconds(1)));
+  const FakeReplica slow(reporting(1000));
+  const FakeReplica fast(reporting(3000));
   Start({&slow, &fast});
-  for (int i = 0; i < 300; ++i) {
-    ASSERT_EQ(Ask().reply, "query");
-    std::this_thread::sleep_for(milliseconds(i % 11));
-  }
-  EXPECT_LT(slow.scans(), 120);
+  RoundResult result;
+  while (result.answers.size() < 2) result = Ask(seconds(30), kLarge);
+  EXPECT_NEAR(result.answers[0].frame.parts[0].to, Part::kWhole / 4., 2);
 }
 
-TEST_F(ScatterTest, HedgesDoNotMultiplyTheLoadOfAShardThatIsBehind) {
-  const FakeReplica first(IgnoreScans);
-  const FakeReplica second(IgnoreScans);
-  const FakeReplica third(IgnoreScans);
-  const Instant began = BootClock::now();
+TEST_F(ScatterTest, HedgesDoNotMultiplyTheLoadOfReplicasThatAreBehind) {
+  // They answer, but always a frame of long ago.
+  const auto lagging = [] {
+    return [held = std::deque<Frame>()](Frame& reply, Channel& channel) mutable {
+      if (!IsScan(reply)) return true;
+      held.push_back(reply);
+      for (; held.size() > 50; held.pop_front()) channel.Send(held.front());
+      return false;
+    };
+  };
+  const FakeReplica first(lagging());
+  const FakeReplica second(lagging());
+  const FakeReplica third(lagging());
   Start({&first, &second, &third});
-  std::vector<std::future<std::vector<ShardResult>>> rounds;
-  for (int i = 0; i < 200; ++i) {
-    rounds.push_back(Submit({"query"}, milliseconds(300)));
+  std::vector<std::future<RoundResult>> rounds;
+  for (int i = 0; i < 300; ++i) {
+    rounds.push_back(Submit(milliseconds(300), kLarge));
     std::this_thread::sleep_for(milliseconds(1));
   }
   for (auto& round : rounds) round.wait();
-  const double upkeeps = std::chrono::duration<double>(BootClock::now() - began) / milliseconds(100);
-  EXPECT_LE(metrics_.hedge_frames.Value(), 16 + (metrics_.first_frames.Value() + upkeeps) / 4);
+  EXPECT_GT(metrics_.hedge_frames.Value(), 0);
+  EXPECT_LE(metrics_.hedge_frames.Value(), 19 + metrics_.first_frames.Value() / 20);
 }
 
-TEST_F(ScatterTest, GivesUpASilentShardAtTheRoundsTime) {
-  const FakeReplica silent(IgnoreScans);
+TEST_F(ScatterTest, ASilentShardIsMissingAndOneThatIsBehindIsNot) {
+  const FakeReplica silent(Pause());
   Start({&silent});
-  const ShardResult result = Ask(milliseconds(50));
-  EXPECT_TRUE(result.lost);
-  EXPECT_EQ(result.floor, 0);
-}
-
-TEST_F(ScatterTest, TellsAReplicaThatIsBehindFromOneThatIsSilent) {
-  const FakeReplica greets_only(IgnoreScans);
-  Start({&greets_only});
-  EXPECT_EQ(Ask(milliseconds(50)).timeout, Timeout::kBehind);
-  EXPECT_NE(Ask(milliseconds(120)).timeout, Timeout::kBehind);
-  EXPECT_EQ(Ask(milliseconds(400)).timeout, Timeout::kSilent);
+  EXPECT_EQ(Ask().missing, std::vector<uint32_t>{0});
+  const FakeReplica behind(IgnoreScans);
+  Start({&behind});
+  EXPECT_EQ(Ask(milliseconds(900)).end, End::kOverdue);
 }
 
 TEST_F(ScatterTest, NeverTakesAnAnswerAboutOtherData) {
-  for (const ShardName& other : {ShardName("ours", {6, "digest"}, 0), ShardName("ours", {7, "other"}, 0),
-                                 ShardName("ours", kKey, 1), ShardName("theirs", kKey, 0)}) {
+  const std::vector<std::function<void(Frame&)>> lies = {
+      [](Frame& reply) { reply.header.name = DataName("ours", {6, "digest"}); },
+      [](Frame& reply) { reply.header.name = DataName("ours", {7, "other"}); },
+      [](Frame& reply) { reply.header.name = DataName("theirs", kKey); },
+      [](Frame& reply) { reply.parts[0].shard = 1; }, [](Frame& reply) { --reply.parts[0].to; }};
+  for (const auto& lie : lies) {
     const FakeReplica liar([&](Frame& reply, Channel&) {
-      if (!reply.sections.empty()) reply.header.name = other;
+      if (IsScan(reply)) lie(reply);
       return true;
     });
     Start({&liar});
-    while (liar.scans() == 0) EXPECT_TRUE(Ask().lost);
+    while (liar.scans() == 0) EXPECT_TRUE(Ask().answers.empty());
   }
 }
 
 TEST_F(ScatterTest, ReportsTheFloorOfAReplicaThatRetiredTheGeneration) {
-  const FakeReplica moved_on(Refuse(FrameKind::kRetired, 9));
+  const FakeReplica moved_on(Hold({}, 9));
   Start({&moved_on});
   for (int i = 0; i < 3; ++i) EXPECT_EQ(Ask().floor, 9);
-  EXPECT_FALSE(scatter_->Unreachable(0, kKey.id));
 }
 
 TEST_F(ScatterTest, AsksAReplicaWhatItHoldsWhenTheDirectoryLags) {
-  const FakeReplica without(Refuse(FrameKind::kNotHeld));
+  const FakeReplica without(Hold({}));
   const FakeReplica with;
-  Start({&without, &with}, /*ready=*/{});
-  for (int i = 0; i < 20; ++i) {
-    EXPECT_EQ(Ask().reply, "query");
-    std::this_thread::sleep_for(Pace::kLongestTick);
-  }
+  Start({&without, &with}, /*ready=*/0);
+  for (int i = 0; i < 20; ++i) EXPECT_TRUE(Complete());
   EXPECT_EQ(without.scans(), 0);
 }
 

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/status.h"
+#include "base/threads.h"
 #include "io/http/node_routes.h"
 #include "io/tls/asio.h"
 #include "roles/node/allocator.h"
@@ -13,19 +14,23 @@ namespace {
 
 class RunningReplica final : public Replica {
  public:
-  absl::Status Start(const NodeOptions& options, bool stragglers) {
+  absl::Status Start(const NodeOptions& options) {
     ASSIGN_OR_RETURN(tls_, TlsServerContext(options.security, Audience::kMembers));
-    ASSIGN_OR_RETURN(node_, Node::Start(
-                                options, ReplicaGeneration::Load,
-                                [this] { return metrics_.latency.Recent(); }, registry_));
-    service_.emplace(
-        ScanServiceOptions{
-            .find = [this](uint64_t id) { return node_->Find(id); },
-            .floor = [this] { return node_->floor(); },
-            .cluster_id = [this] { return node_->cluster_id(); },
-            .tls = tls_.get(),
-            .straggler_control = stragglers ? std::optional(options.data_dir / "stragglers") : std::nullopt},
-        metrics_);
+    ASSIGN_OR_RETURN(node_,
+                     Node::Start(
+                         options, [](const LocalGeneration& files) { return ServedShard::Load(files, {}); },
+                         [this] { return metrics_.latency.Recent(); }, registry_));
+    service_.emplace(ScanServiceOptions{.find =
+                                            [this](uint64_t generation, uint32_t shard) {
+                                              auto held = node_->Find(generation);
+                                              return held != nullptr && held->shard == shard ? held : nullptr;
+                                            },
+                                        .floor = [this] { return node_->floor(); },
+                                        .cluster_id = [this] { return node_->cluster_id(); },
+                                        .takedowns = [] { return Takedowns(); },
+                                        .tls = tls_.get(),
+                                        .cores = CoreCount()},
+                     metrics_);
     RETURN_IF_ERROR(service_->Listen(options.listen));
     ASSIGN_OR_RETURN(http_, HttpServer::Start({options.http_listen, options.security},
                                               NodeRoutes(registry_, [this] { return node_->Ready(); })));
@@ -49,10 +54,10 @@ class RunningReplica final : public Replica {
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<Replica>> Replica::Start(const NodeOptions& options, bool stragglers) {
+absl::StatusOr<std::unique_ptr<Replica>> Replica::Start(const NodeOptions& options) {
   PrepareProcessForFrames();
   auto replica = std::make_unique<RunningReplica>();
-  RETURN_IF_ERROR(replica->Start(options, stragglers));
+  RETURN_IF_ERROR(replica->Start(options));
   return replica;
 }
 

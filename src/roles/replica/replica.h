@@ -1,4 +1,4 @@
-// The replica role: holds one shard of up to two generations, and scans it for gateways.
+// The replica role: holds shards of up to two generations, and scans them for gateways.
 #pragma once
 
 #include <memory>
@@ -10,10 +10,9 @@ namespace genpin {
 
 class Replica {
  public:
-  // With `stragglers`, the file "stragglers" in the data directory delays replies (stragglers.h).
-  static absl::StatusOr<std::unique_ptr<Replica>> Start(const NodeOptions& options, bool stragglers);
+  static absl::StatusOr<std::unique_ptr<Replica>> Start(const NodeOptions& options);
 
-  // Drains: gateways move to the shard's other replicas first.
+  // Drains: gateways move to the other copies first.
   virtual ~Replica() = default;
 };
 

@@ -18,7 +18,8 @@ namespace genpin {
 namespace {
 
 const GenerationKey kKey{7, "digest"};
-const ShardName kName("ours", kKey, 0);
+const DataName kName("ours", kKey);
+constexpr uint32_t kShards = 2;
 constexpr uint32_t kAmpleTimeUs = 600'000'000;
 
 class RandomItems final : public ItemSource {
@@ -38,7 +39,7 @@ class RandomItems final : public ItemSource {
   }
 
  private:
-  std::vector<int64_t> ids_ = std::vector<int64_t>(1000);
+  std::vector<int64_t> ids_ = std::vector<int64_t>(30'000);
   std::vector<float> values_ = std::vector<float>(ids_.size() * 16);
 };
 
@@ -46,30 +47,47 @@ class ScanServiceTest : public testing::Test {
  protected:
   ScanServiceTest() {
     std::filesystem::create_directories(directory_);
-    CHECK_OK(BuildIndex(items_, {.shards = 1, .training_run = "run"}, directory_, [](auto...) {}));
+    CHECK_OK(BuildIndex(items_, {.shards = kShards, .training_run = "run"}, directory_, [](auto...) {}));
     const pb::IndexDescription index = ReadIndexDescription(directory_).value();
     searcher_ = Searcher::Open(index, {}, directory_ / index.routing().name()).value();
-    held_->data = Shard::Open(index, {}, 0, directory_ / index.shards(0).name()).value();
-    held_->key = kKey;
+    for (int number = 0; std::shared_ptr<ServedShard>& shard : held_) {
+      shard = std::make_shared<ServedShard>(
+          Shard::Open(index, {}, number, directory_ / index.shards(number).name()).value());
+      shard->key = kKey;
+      ++number;
+    }
     CHECK_OK(service_.Listen("127.0.0.1:0"));
     channel_ =
         Channel::Connect(io_, absl::StrCat("127.0.0.1:", service_.port()),
                          {.budget = std::make_shared<ByteBudget>(1 << 30),
                           .on_frame = [this](const Frame& reply) { replies_[reply.header.id] = reply; },
                           .on_close = [](const absl::Status& why) { ADD_FAILURE() << why; }});
-    Send({});
+    Await(Send({}));
   }
   ~ScanServiceTest() override { std::filesystem::remove_all(directory_); }
 
+  // About 1% of the items reach its threshold, and its limit leaves none of them out.
   std::string RequestFor(size_t row) const {
     const Query query{.vector = items_.Row(row)};
-    return SearchBatch(*searcher_, {&query, 1}, nullptr).Plan();
+    std::string request = SearchBatch(*searcher_, {&query, 1}, nullptr).Plan();
+    auto& header = *reinterpret_cast<QueryHeader*>(request.data());
+    header.threshold = 2.3F;
+    header.limit = items_.ids().size();
+    return request;
   }
 
-  std::string ScanAlone(std::string_view request) const {
+  static std::multiset<int64_t> IdsIn(std::string_view reply) {
+    std::multiset<int64_t> ids;
+    reply.remove_prefix(sizeof(HitsHeader));
+    for (Hit hit{}; Consume(reply, &hit);) ids.insert(int64_t{hit.id});
+    return ids;
+  }
+
+  std::multiset<int64_t> ScanAlone(std::string_view request) const {
     const std::unique_ptr<ScanJob> job = ScanJob::Parse(request, items_.dim());
-    Scanner().Scan(*held_->data, 0, held_->data->runs(), std::array{job.get()});
-    return job->Reply();
+    for (const auto& shard : held_)
+      Scanner().Scan(shard->data(), 0, shard->data().runs(), std::array{job.get()});
+    return IdsIn(job->Reply());
   }
 
   uint64_t Send(Frame frame) {
@@ -83,100 +101,91 @@ class ScanServiceTest : public testing::Test {
     return replies_[id];
   }
 
-  const Frame& Ask(const ShardName& name, uint32_t time_us = kAmpleTimeUs) {
-    return Await(Send({.header = {.time_us = time_us, .name = name}, .sections = {RequestFor(0)}}));
+  uint64_t Scan(std::string request, FrameHeader header = {}, std::vector<Part> parts = {{0}, {1}}) {
+    header.kind = FrameKind::kScan;
+    if (header.name == DataName()) header.name = kName;
+    if (header.time_us == 0) header.time_us = kAmpleTimeUs;
+    const auto bytes = std::make_shared<std::string>(std::move(request));
+    return Send({header, std::move(parts), *bytes, bytes});
   }
+
+  FrameKind Ask(const FrameHeader& header = {}) { return Await(Scan(RequestFor(0), header)).header.kind; }
 
   const Path directory_ = Path(testing::TempDir()) / absl::StrCat("scan_service_", getpid());
   const RandomItems items_;
   std::unique_ptr<Searcher> searcher_;
-  const std::shared_ptr<ReplicaGeneration> held_ = std::make_shared<ReplicaGeneration>();
+  std::array<std::shared_ptr<ServedShard>, kShards> held_;
+  Takedowns takedowns_;  // set before a test's first frame
   prometheus::Registry registry_;
   ReplicaMetrics metrics_{registry_};
-  ScanService service_{{.find = [this](uint64_t id) { return id == kKey.id ? held_ : nullptr; },
-                        .floor = [] { return kKey.id; },
-                        .cluster_id = [] { return "ours"; }},
-                       metrics_};
+  ScanService service_{
+      {.find = [this](uint64_t id,
+                      uint32_t shard) { return id == kKey.id && shard < kShards ? held_[shard] : nullptr; },
+       .floor = [] { return kKey.id; },
+       .cluster_id = [] { return "ours"; },
+       .takedowns = [this] { return takedowns_; },
+       .cores = 4},
+      metrics_};
   boost::asio::io_context io_;
   std::shared_ptr<Channel> channel_;
   uint64_t last_id_ = 0;
   std::map<uint64_t, Frame> replies_;
 };
 
-TEST_F(ScanServiceTest, EachSectionOfEachFrameGetsItsOwnReply) {
-  const std::vector<std::string> requests = {RequestFor(1), "malformed", RequestFor(2), RequestFor(3)};
-  std::map<uint64_t, std::vector<std::string_view>> sent;
-  for (size_t i = 0; i < 12; ++i) {
-    const std::vector<std::string_view> sections(requests.begin() + i % 4, requests.end());
-    const FrameKind kind = i == 5 ? FrameKind::kAudit : FrameKind::kScan;
-    sent[Send({.header = {.kind = kind, .time_us = kAmpleTimeUs, .name = kName}, .sections = sections})] =
-        sections;
+TEST_F(ScanServiceTest, FramesThatShareScansEachGetTheHitsOfTheirOwnParts) {
+  constexpr uint16_t kCut = Part::kWhole / 2;
+  std::vector<std::array<uint64_t, 2>> sent;
+  for (size_t row = 0; row < 200; ++row) {
+    const FrameHeader header{.priority = static_cast<Priority>(row % kPriorities)};
+    sent.push_back(
+        {Scan(RequestFor(row), header, {{0, 0, kCut}, {1}}), Scan(RequestFor(row), header, {{0, kCut}})});
   }
-  for (const auto& [id, sections] : sent) {
-    const Frame& reply = Await(id);
-    EXPECT_EQ(reply.header.name, kName);
-    ASSERT_EQ(reply.sections.size(), sections.size());
-    for (size_t i = 0; i < sections.size(); ++i) EXPECT_EQ(reply.sections[i], ScanAlone(sections[i]));
-  }
-}
-
-TEST_F(ScanServiceTest, AnswersOnlyAnExactMatch) {
-  EXPECT_EQ(Ask(kName).header.kind, FrameKind::kAnswer);
-  for (const ShardName& other : {ShardName("ours", {8, "digest"}, 0), ShardName("ours", {7, "other"}, 0),
-                                 ShardName("ours", kKey, 1), ShardName("theirs", kKey, 0)}) {
-    const Frame& reply = Ask(other);
-    EXPECT_EQ(reply.header.kind, FrameKind::kNotHeld);
-    EXPECT_TRUE(reply.sections.empty());
+  for (size_t row = 0; row < sent.size(); ++row) {
+    const Frame& second = Await(sent[row][1]);
+    EXPECT_EQ(second.header.name, kName);
+    EXPECT_EQ(second.parts, (std::vector<Part>{{0, kCut}}));
+    std::multiset<int64_t> ids = IdsIn(Await(sent[row][0]).payload);
+    ids.merge(IdsIn(second.payload));
+    EXPECT_EQ(ids, ScanAlone(RequestFor(row)));
   }
 }
 
-TEST_F(ScanServiceTest, NamesTheFloorForARetiredGeneration) {
-  const Frame& reply = Ask(ShardName("ours", {6, "digest"}, 0));
-  EXPECT_EQ(reply.header.kind, FrameKind::kRetired);
-  EXPECT_EQ(reply.header.floor, kKey.id);
+TEST_F(ScanServiceTest, AnswersOnlyAnExactMatchAndSaysWhatItHolds) {
+  EXPECT_EQ(Ask(), FrameKind::kAnswer);
+  for (const DataName& other :
+       {DataName("ours", {6, "digest"}), DataName("ours", {7, "other"}), DataName("theirs", kKey)}) {
+    const Frame& reply = Await(Scan(RequestFor(0), {.name = other}));
+    EXPECT_EQ(reply.header.kind, FrameKind::kHolds);
+    EXPECT_EQ(reply.header.takedowns_or_floor, kKey.id);
+    EXPECT_TRUE(reply.parts.empty() && reply.payload.empty());
+  }
+  const Frame& reply = Await(Scan(RequestFor(0), {}, {{1}, {2}}));
+  EXPECT_EQ(reply.header.kind, FrameKind::kHolds);
+  EXPECT_EQ(reply.parts, std::vector<Part>{{1}});
 }
 
-TEST_F(ScanServiceTest, DropsAFrameThatNobodyWaitsFor) {
-  EXPECT_EQ(Ask(kName, /*time_us=*/0).header.kind, FrameKind::kDropped);
-}
-
-TEST_F(ScanServiceTest, NumbersItsBusyGatewaysOnceTheyAreMany) {
-  std::set<int> seats;
-  size_t replies = 0;
-  std::vector<std::shared_ptr<Channel>> gateways;
+TEST_F(ScanServiceTest, DropsAFrameThatIsMalformedOrThatNobodyWaitsFor) {
+  EXPECT_EQ(Await(Scan("malformed")).header.kind, FrameKind::kDropped);
   const std::string request = RequestFor(0);
-  const auto await = [&](size_t count) {
-    for (replies = 0; replies < count;) CHECK_GT(io_.run_one_for(std::chrono::seconds(120)), 0);
-  };
-  const auto seats_of = [&](size_t count) {
-    while (gateways.size() < count) {
-      gateways.push_back(Channel::Connect(io_, absl::StrCat("127.0.0.1:", service_.port()),
-                                          {.budget = std::make_shared<ByteBudget>(1 << 30),
-                                           .on_frame =
-                                               [&](const Frame& reply) {
-                                                 seats.insert(reply.header.beat);
-                                                 ++replies;
-                                               },
-                                           .on_close = [](const absl::Status&) {}}));
-      gateways.back()->Send({});
-      await(1);
-    }
-    for (int wave = 0; wave < 2; ++wave) {
-      seats.clear();
-      for (const auto& gateway : gateways) {
-        gateway->Send({.header = {.beat = 1, .time_us = kAmpleTimeUs, .name = kName}, .sections = {request}});
-      }
-      await(count);
-    }
-    return seats;
-  };
-  EXPECT_EQ(seats_of(5), std::set{0});
-  EXPECT_EQ(seats_of(7), (std::set{1, 2, 3, 4, 5, 6, 7}));
+  EXPECT_EQ(Await(Send({{.kind = FrameKind::kScan, .name = kName}, {{0}}, request})).header.kind,
+            FrameKind::kDropped);
+}
+
+TEST_F(ScanServiceTest, HidesTakenDownItemsOnlyForTheirVersionOfTheList) {
+  const std::multiset<int64_t> all = ScanAlone(RequestFor(0));
+  const std::vector<int64_t> taken(all.begin(), std::next(all.begin(), 100));
+  const std::multiset<int64_t> rest(std::next(all.begin(), 100), all.end());
+  takedowns_ = {5, std::make_shared<IdSet>(taken)};
+  while (held_[0]->MaskFor(5) == nullptr || held_[1]->MaskFor(5) == nullptr) Ask();
+  std::map<uint64_t, uint64_t> sent;
+  for (const uint64_t version : {4, 5, 6, 0, 5})
+    sent[Scan(RequestFor(0), {.takedowns_or_floor = version})] = version;
+  for (const auto& [id, version] : sent) EXPECT_EQ(IdsIn(Await(id).payload), version == 5 ? rest : all);
 }
 
 TEST_F(ScanServiceTest, SaysThatItDrainsAndStillAnswers) {
   service_.Drain();
-  const Frame& reply = Ask(kName);
+  const Frame& reply = Await(Scan(RequestFor(0)));
   EXPECT_EQ(reply.header.kind, FrameKind::kAnswer);
   EXPECT_TRUE(reply.header.draining);
 }
