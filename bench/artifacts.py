@@ -107,7 +107,6 @@ def store_padded_generation(cluster: Cluster, size: int) -> tuple[int, str]:
     with padded.open("rb") as file:
         shard.update(sha256=hashlib.file_digest(file, "sha256").hexdigest(), bytes=size)
     padded.rename(store / "files" / shard["sha256"])
-    manifest["index"]["shard_memory_bytes"][0] = size
 
     text, number = json.dumps(manifest).encode(), int(claimed.name) + 1
     claim["generation"] = {"id": number, "manifest": hashlib.sha256(text).hexdigest()}

@@ -45,7 +45,7 @@ def missing_of(response):
 
 
 def replicas_of(cluster, shards):
-    return [node for node in cluster.nodes("replica") if node.shard in shards]
+    return [node for node in cluster.nodes("replica") if set(node.shards) & set(shards)]
 
 
 def publish_until(cluster, export, step):

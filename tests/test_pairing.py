@@ -194,11 +194,6 @@ def test_a_damaged_index_file_is_named(idle, index, tmp_path, part, damage, caus
     assert str(path) in message and cause in message
 
 
-def test_another_shard_count_is_refused(idle, tmp_path):
-    export = write_export(tmp_path, tower())
-    assert f"--shards {SHARDS}" in refusal(idle, export, export.build_index(3, tmp_path / "index"))
-
-
 def test_histories_with_other_ids_are_refused(idle, index, tmp_path):
     export = write_export(tmp_path, tower(), [{"item_ids": [10**9, 10**9 + 1]}])
     assert "same ids" in refusal(idle, export, index)

@@ -91,8 +91,9 @@ def test_it_is_not_green_while_every_request_is_refused(start_cluster, exports, 
 def test_text_from_users_stays_text(page_server, tmp_path, browse):
     markup = '"><blink>x</blink>'
     held = {"generation": 1, "state": "ready", "bytes_done": 1, "bytes_total": 1, "problem": markup}
-    node = dict.fromkeys(["name", "zone", "address", "problem"], markup)
-    node |= {"role": "replica", "shard": 0, "live": True, "draining": False, "memory_bytes": 1}
+    held["ready_shards"] = [0]
+    node = dict.fromkeys(["name", "zone", "address", "problem", "version"], markup)
+    node |= {"role": "replica", "shards": [0], "live": True, "draining": False, "memory_bytes": 1}
     status = dict.fromkeys(["waiting_for", "cluster_id", "controller"], markup) | {
         "serving": 1,
         "shards": 1,

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <cstdint>
+#include <thread>
 #include <utility>
 
 #include "base/sha256.h"
@@ -16,6 +17,9 @@ namespace {
 
 constexpr size_t kHugePage = 2 << 20;
 constexpr size_t kPiece = 256 << 10;  // hashed while it is still in the cache
+constexpr size_t kReleasedAtOnce = 4 * kHugePage;
+
+thread_local Duration release_pause{};
 
 }  // namespace
 
@@ -40,8 +44,18 @@ Pages& Pages::operator=(Pages&& other) noexcept {
 }
 
 Pages::~Pages() {
+  // Unlike munmap, this does not hold up the page faults of other threads.
+  for (size_t offset = 0; release_pause > Duration() && offset < bytes_.size(); offset += kReleasedAtOnce) {
+    const size_t size = std::min(kReleasedAtOnce, bytes_.size() - offset);
+    madvise(bytes_.data() + offset, size, MADV_DONTNEED);
+    std::this_thread::sleep_for(release_pause * size / kReleasedAtOnce);
+  }
   if (!mapping_.empty()) munmap(mapping_.data(), mapping_.size());
 }
+
+GradualRelease::GradualRelease(Duration pause) : before_(std::exchange(release_pause, pause)) {}
+
+GradualRelease::~GradualRelease() { release_pause = before_; }
 
 absl::StatusOr<Pages> ReadVerified(const Path& path, std::string_view sha256) {
   ASSIGN_OR_RETURN(const File file, File::Open(path, O_RDONLY));

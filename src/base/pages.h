@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "absl/status/statusor.h"
+#include "base/clock.h"
 #include "base/file.h"
 
 namespace genpin {
@@ -24,6 +25,19 @@ class Pages {
  private:
   std::span<std::byte> mapping_;
   std::span<std::byte> bytes_;
+};
+
+// While it lives, Pages that this thread destroys go back to the kernel in small pieces, with a pause after
+// each. A gigabyte at once can stall a virtual machine's network for a tenth of a second.
+class GradualRelease {
+ public:
+  explicit GradualRelease(Duration pause);
+  GradualRelease(const GradualRelease&) = delete;
+  GradualRelease& operator=(const GradualRelease&) = delete;
+  ~GradualRelease();
+
+ private:
+  const Duration before_;
 };
 
 // A private copy of a whole file, which nothing that happens to the disk can change. DATA_LOSS if the

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "absl/strings/str_cat.h"
+#include "rollout/record/assignment.h"
 #include "rollout/record/cluster_state.h"
 #include "rollout/record/record.h"
 
@@ -27,7 +28,6 @@ struct SampleCluster {
   pb::NodeStatus& AddReplica(const std::string& name, std::optional<uint32_t> shard,
                              const std::string& zone = "a") {
     pb::NodeStatus& node = nodes[name] = {};
-    node.set_cores(1);
     node.mutable_cpu()->add_cpus(0);
     pb::Member& member = *node.mutable_member();
     member.set_cluster_id("sample");
@@ -36,7 +36,13 @@ struct SampleCluster {
     member.set_peer_address(name);
     member.set_zone(zone);
     member.set_incarnation(++starts);
-    if (shard) member.set_shard(*shard);
+    member.set_cores(1);
+    member.mutable_release();
+    if (shard) {
+      pb::Assignment::Layout& layout = *member.mutable_assignment()->add_layouts();
+      layout.set_shard_count(record.config().shards());
+      layout.add_shards(*shard);
+    }
     return node;
   }
 
@@ -58,26 +64,47 @@ struct SampleCluster {
     AddGateway("gb");
   }
 
-  pb::GenerationStatus& Set(const std::string& name, uint64_t id, pb::GenerationStatus::State state) {
-    auto& generations = *nodes.at(name).mutable_generations();
-    auto held = std::ranges::find(generations, id, [](const auto& one) { return one.generation().id(); });
+  // Of the node's first shard, unless one is given.
+  pb::GenerationStatus& Set(const std::string& name, uint64_t id, pb::GenerationStatus::State state,
+                            std::optional<uint32_t> shard = std::nullopt) {
+    pb::NodeStatus& node = nodes.at(name);
+    if (!shard && !IsGateway(node)) shard = ShardsOf(name, id).at(0);
+    auto& generations = *node.mutable_generations();
+    auto held = std::ranges::find_if(generations, [&](const pb::GenerationStatus& one) {
+      return one.generation().id() == id && one.shard() == shard.value_or(0);
+    });
     pb::GenerationStatus& status = held == generations.end() ? *generations.Add() : *held;
-    *status.mutable_generation() = SampleGeneration(id);
+    *status.mutable_generation() = Generation(id);
+    if (shard) status.set_shard(*shard);
     status.set_state(state);
     return status;
   }
 
+  pb::GenerationRef Generation(uint64_t id) const {
+    pb::GenerationRef generation = SampleGeneration(id);
+    if (shard_counts.contains(id)) generation.set_shards(shard_counts.at(id));
+    return generation;
+  }
+
+  std::vector<uint32_t> ShardsOf(const std::string& name, uint64_t id) const {
+    return HeldShards(nodes.at(name).member().assignment(), ShardCount(Generation(id), record.config()));
+  }
+
   void SetAll(uint64_t id, pb::GenerationStatus::State state) {
-    for (const auto& [name, node] : nodes) Set(name, id, state);
+    for (const auto& [name, node] : nodes) {
+      if (IsGateway(node)) Set(name, id, state);
+      for (const uint32_t shard : ShardsOf(name, id)) Set(name, id, state, shard);
+    }
   }
 
   void Serve(uint64_t id) {
-    *record.mutable_floor() = SampleGeneration(id);
+    *record.mutable_floor() = Generation(id);
     record.set_acknowledged(id);
     SetAll(id, pb::GenerationStatus::READY);
   }
 
   pb::Record record;
+  std::map<uint64_t, uint32_t> shard_counts;  // of the generations that have their own
   LiveNodes nodes;
   Instant now;
   uint64_t starts = 0;

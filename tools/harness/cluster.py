@@ -116,6 +116,10 @@ class Cluster:
     def description(self) -> dict[str, Any]:
         return dict(json.loads((self.directory / "cluster.json").read_text()))
 
+    def refresh(self) -> None:
+        """Brings the shards in cluster.json up to date. Also starts whatever is stopped."""
+        program.genpin("cluster", "up", "--dir", self.directory)
+
     def nodes(self, role: str | None = None, shard: int | None = None) -> list[Node]:
         pids = {name: process.pid for name, process in self._relaunched.items()}
         description = self.description()
@@ -124,7 +128,7 @@ class Cluster:
         )
         listed = (Node.from_json(entry, authority) for entry in description["nodes"])
         nodes = (replace(node, pid=pids.get(node.name, node.pid)) for node in listed)
-        return [node for node in nodes if role in (None, node.role) and shard in (None, node.shard)]
+        return [node for node in nodes if role in (None, node.role) and shard in (None, *node.shards)]
 
     def node(self, name: str) -> Node:
         return next(node for node in self.nodes() if node.name == name)
@@ -264,12 +268,20 @@ class Cluster:
 
 @contextmanager
 def local_cluster(
-    directory: Path, shards: int, replicas: int, *flags: object, indexes: Path | None = None
+    directory: Path,
+    shards: int,
+    replicas: int,
+    *flags: object,
+    hosts: int | None = None,
+    indexes: Path | None = None,
 ) -> Iterator[Cluster]:
-    """A running cluster, brought down on leaving. The flags go to `cluster up`."""
+    """A running cluster, brought down on leaving. The flags go to `cluster up`.
+
+    `hosts` replica processes share all copies. Without it, each copy has a process of its own.
+    """
     cluster = Cluster(directory, shards, indexes)
     try:
-        cluster.up(replicas, *flags)
+        cluster.up(replicas, *flags, *(["--hosts", hosts] if hosts else []))
         yield cluster
     finally:
         cluster.down()

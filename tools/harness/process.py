@@ -30,7 +30,8 @@ class Node:
     role: str
     pid: int
     data_dir: Path
-    shard: int | None
+    shard: int | None  # if it has exactly one
+    shards: tuple[int, ...]
     zone: str | None
     grpc: str | None
     http: str | None
@@ -39,6 +40,7 @@ class Node:
     @staticmethod
     def from_json(entry: dict[str, Any], authority: Path | None) -> "Node":
         optional: dict[str, Any] = {key: entry.get(key) for key in ("shard", "zone", "grpc", "http")}
+        optional["shards"] = tuple(entry.get("shards", ()))
         data_dir = Path(entry["data_dir"])
         return Node(entry["name"], entry["role"], entry["pid"], data_dir, authority=authority, **optional)
 

@@ -58,6 +58,9 @@ void AddCluster(CLI::App& app) {
   CLI::App& up = AddVerb(cluster, "up", "Create a cluster, or start a stopped one with its data", *settings);
   up.add_option("--shards", settings->shape.shards, "Shards of the index (default: 4)")->check(count);
   up.add_option("--replicas", settings->shape.replicas, "Replicas of each shard (default: 2)")->check(count);
+  up.add_option("--hosts", settings->shape.hosts,
+                "Replica processes, which share all copies (default: one for each copy)")
+      ->check(count);
   up.add_option("--gateways", settings->shape.gateways, "Gateways (default: 1)")->check(count);
   up.add_option("--store", settings->shape.store, "A store, or s3 to start SeaweedFS (default: DIR/store)")
       ->type_name("URL");

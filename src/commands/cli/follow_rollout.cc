@@ -46,7 +46,7 @@ void ShowRollout(const pb::ClusterStatus& status, uint64_t id, ProgressBar& bar)
     bar.Show("Rolling out", 0, status.controller().empty() ? waiting : "");
   } else {
     bar.Show("Rolling out", ShareDone(rollout),
-             absl::StrFormat("%d/%d shards ready, %.0f/%.0f MB  %s", rollout.shards_ready(), status.shards(),
+             absl::StrFormat("%d/%d shards ready, %.0f/%.0f MB  %s", rollout.shards_ready(), rollout.shards(),
                              rollout.bytes_done() / 1e6, rollout.bytes_total() / 1e6, waiting));
   }
 }

@@ -31,10 +31,9 @@ absl::Status Publish(Operator& cluster, const Arguments& arguments, RolloutComma
   LeaveCoresToOthers();
   LowerThreadPriority();
   ProgressBar bar;
-  ASSIGN_OR_RETURN(const pb::ClusterConfig config, cluster.ReadConfig());
+  RETURN_IF_ERROR(cluster.ReadConfig().status());
   RETURN_IF_ERROR(cluster.CheckServing(rollout.stage_options()));
-  ASSIGN_OR_RETURN(const CheckedPair pair,
-                   CheckPair(arguments.publish, cluster.catalog(), config.shards(), bar.AsProgress()));
+  ASSIGN_OR_RETURN(const CheckedPair pair, CheckPair(arguments.publish, cluster.catalog(), bar.AsProgress()));
   bar.Print(Report(pair));
   AddFigures(pair.manifest, rollout.report());
   if (arguments.dry_run) {

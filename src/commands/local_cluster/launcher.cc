@@ -55,25 +55,24 @@ absl::Status Retry(const LocalNodes& watched, absl::Duration timeout,
   }
 }
 
-// Copies each replica's shard from `status`, and says what is still missing.
+// Copies each replica's shards from `status`, and says what is still missing.
 absl::Status NoteShards(const pb::ClusterStatus& status, const LocalNodes& awaited,
                         pb::LocalCluster& cluster) {
   std::map<std::string_view, const pb::ClusterStatus::Node*> live;
-  uint32_t placed = 0;
   for (const pb::ClusterStatus::Node& node : status.nodes()) {
-    if (!node.live()) continue;
-    live[node.name()] = &node;
-    placed += node.has_shard() ? 1 : 0;
+    if (node.live()) live[node.name()] = &node;
   }
   for (pb::LocalNode& node : *cluster.mutable_nodes()) {
     if (!live.contains(node.name())) continue;
+    *node.mutable_shards() = live[node.name()]->shards();
     node.clear_shard();
-    if (live[node.name()]->has_shard()) node.set_shard(live[node.name()]->shard());
+    if (node.shards_size() == 1) node.set_shard(node.shards(0));
   }
-  const bool full = placed >= cluster.shards() * cluster.replicas();
   for (const pb::LocalNode* node : awaited) {
     if (!Joins(node)) continue;
-    if (!live.contains(node->name()) || (node->role() == kReplicaRole && !node->has_shard() && !full)) {
+    const auto found = live.find(node->name());
+    if (found == live.end() ||
+        (node->role() == kReplicaRole && node->shards().empty() && !found->second->drained())) {
       return absl::UnavailableError(absl::StrCat(node->name(), " has not joined; see ", node->log()));
     }
   }
@@ -115,7 +114,7 @@ absl::Status Launcher::RecoverLostRecord() {
 }
 
 absl::Status Launcher::AwaitJoined(const LocalNodes& nodes, absl::Duration timeout) {
-  if (std::ranges::none_of(nodes, Joins)) return absl::OkStatus();
+  if (!nodes.empty() && std::ranges::none_of(nodes, Joins)) return absl::OkStatus();
   ASSIGN_OR_RETURN(Operator cluster, OpenOperator(cluster_));
   const absl::Status joined = Retry(nodes, timeout, [&] {
     ASSIGN_OR_RETURN(const pb::ClusterStatus status, cluster.ReadStatus());

@@ -25,7 +25,7 @@ class Launcher {
   absl::Status Start(const LocalNodes& nodes);
   // If etcd is empty and the cluster's own store is not, does what `genpin recover` does.
   absl::Status RecoverLostRecord();
-  // Returns when the cluster lists each gateway and replica, and has filled the shards it can.
+  // Returns when the cluster lists each gateway and replica, and has given each replica its shards.
   absl::Status AwaitJoined(const LocalNodes& nodes, absl::Duration timeout);
 
  private:

@@ -106,6 +106,12 @@ absl::Status Create(Held& held, const ClusterShape& shape) {
   }
   cluster.set_shards(shape.shards.value_or(size.shards()));
   cluster.set_replicas(shape.replicas.value_or(size.replicas()));
+  const uint32_t hosts = shape.hosts.value_or(cluster.shards() * cluster.replicas());
+  if (hosts < cluster.replicas()) {
+    return absl::InvalidArgumentError(absl::StrCat("--hosts must be at least --replicas, ",
+                                                   cluster.replicas(),
+                                                   ", as no process holds two copies of a shard"));
+  }
   if (shape.tls) {
     cluster.set_certs((held.directory / "certs").string());
     if (!fs::exists(cluster.certs())) RETURN_IF_ERROR(MakeCertificates(cluster.certs(), {}));
@@ -113,25 +119,27 @@ absl::Status Create(Held& held, const ClusterShape& shape) {
   RETURN_IF_ERROR(layout.AddEtcd());
   RETURN_IF_ERROR(layout.AddNodes(kControllerRole, kControllers));
   RETURN_IF_ERROR(layout.AddNodes(kGatewayRole, shape.gateways.value_or(1)));
-  return layout.AddNodes(kReplicaRole, cluster.shards() * cluster.replicas());
+  return layout.AddNodes(kReplicaRole, hosts);
 }
 
 absl::Status CheckSameShape(const Held& held, const ClusterShape& shape) {
   const pb::LocalCluster& cluster = held.cluster;
   const size_t gateways = GrpcAddresses(cluster, kGatewayRole).size();
+  const size_t hosts = GrpcAddresses(cluster, kReplicaRole).size();
   const bool own_store = !HttpAddresses(cluster, kStoreRole).empty();
   const bool same_store =
       !shape.store || (shape.store == "s3" ? own_store : StoreUrl(*shape.store) == cluster.store());
   if (shape.shards.value_or(cluster.shards()) == cluster.shards() &&
       shape.replicas.value_or(cluster.replicas()) == cluster.replicas() &&
-      shape.gateways.value_or(gateways) == gateways && same_store &&
+      shape.hosts.value_or(hosts) == hosts && shape.gateways.value_or(gateways) == gateways && same_store &&
       !(shape.tls && cluster.certs().empty())) {
     return absl::OkStatus();
   }
-  return absl::FailedPreconditionError(absl::StrCat(
-      held.directory.string(), " holds a cluster with --shards ", cluster.shards(), " --replicas ",
-      cluster.replicas(), " --gateways ", gateways, " --store ", own_store ? "s3" : cluster.store(),
-      cluster.certs().empty() ? "" : " --tls", "; give only --dir to start it, or choose another directory"));
+  return absl::FailedPreconditionError(
+      absl::StrCat(held.directory.string(), " holds a cluster with --shards ", cluster.shards(),
+                   " --replicas ", cluster.replicas(), " --hosts ", hosts, " --gateways ", gateways,
+                   " --store ", own_store ? "s3" : cluster.store(), cluster.certs().empty() ? "" : " --tls",
+                   "; give only --dir to start it, or choose another directory"));
 }
 
 }  // namespace

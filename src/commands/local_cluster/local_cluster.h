@@ -17,6 +17,7 @@ namespace genpin {
 struct ClusterShape {
   std::optional<uint32_t> shards;
   std::optional<uint32_t> replicas;  // of each shard
+  std::optional<uint32_t> hosts;     // replica processes, which share all copies
   std::optional<uint32_t> gateways;
   std::optional<std::string> store;  // a store's URL, or "s3" for a SeaweedFS of the cluster's own
   bool tls = false;

@@ -45,14 +45,10 @@ absl::Status CheckAffinity(const PublishOptions& options, const Affinity& affini
 }  // namespace
 
 absl::StatusOr<CheckedPair> CheckPair(const PublishOptions& options, const StoreLayout& catalog,
-                                      uint32_t shards, const Progress& progress) {
+                                      const Progress& progress) {
   CheckedPair pair;
   pb::Manifest& manifest = pair.manifest;
   ASSIGN_OR_RETURN(*manifest.mutable_index(), ReadIndexDescription(options.index));
-  if (std::cmp_not_equal(manifest.index().shards_size(), shards)) {
-    return Refuse("index %s has %d shards, but the cluster has %d; build it again with --shards %d",
-                  options.index.string(), manifest.index().shards_size(), shards, shards);
-  }
   manifest.set_format(kManifestFormat);
   manifest.set_training_run(manifest.index().training_run());
   progress("Trying the tower", 0);

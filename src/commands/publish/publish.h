@@ -33,9 +33,9 @@ struct CheckedPair {
   pb::RunRecord run;
 };
 
-// Checks the pair and fits its search, for a cluster of `shards` shards. Changes nothing.
+// Checks the pair and fits its search. Changes nothing.
 absl::StatusOr<CheckedPair> CheckPair(const PublishOptions& options, const StoreLayout& catalog,
-                                      uint32_t shards, const Progress& progress);
+                                      const Progress& progress);
 
 // The pair's size and cost, for the operator to read.
 std::string Report(const CheckedPair& pair);

@@ -17,9 +17,9 @@ double CoresOfMachine(const std::set<const pb::NodeStatus*>& nodes) {
   for (const pb::NodeStatus* node : nodes) {
     const pb::CpuShare& share = node->cpu();
     cpus.insert(share.cpus().begin(), share.cpus().end());
-    most_of_one = std::max<size_t>(most_of_one, node->cores());
+    most_of_one = std::max<size_t>(most_of_one, node->member().cores());
     if (share.cgroup() == 0 || cgroups.insert(share.cgroup()).second)
-      allowed += share.limit() > 0 ? share.limit() : node->cores();
+      allowed += share.limit() > 0 ? share.limit() : node->member().cores();
   }
   return std::min(allowed, static_cast<double>(std::max(cpus.size(), most_of_one)));
 }

@@ -17,7 +17,7 @@ class Capacity : public testing::Test, protected SampleCluster {
            uint64_t cgroup = 0) {
     pb::NodeStatus& node = AddReplica(absl::StrCat(nodes.size()), 0);
     node.mutable_member()->set_host(host);
-    node.set_cores(limit > 0 ? std::ceil(limit) : cpus.size());
+    node.mutable_member()->set_cores(limit > 0 ? std::ceil(limit) : cpus.size());
     node.mutable_cpu()->mutable_cpus()->Assign(cpus.begin(), cpus.end());
     node.mutable_cpu()->set_limit(limit);
     node.mutable_cpu()->set_cgroup(cgroup);

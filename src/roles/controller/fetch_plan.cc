@@ -2,70 +2,105 @@
 
 #include <algorithm>
 #include <optional>
+#include <ranges>
 #include <set>
 #include <tuple>
 
 #include "absl/algorithm/container.h"
+#include "rollout/record/assignment.h"
 
 namespace genpin {
 
-// A node that lacks files of a generation.
+// A node that lacks the files of a shard, or a gateway's.
 struct FetchPlanner::Need {
   const pb::NodeStatus* node;
   const pb::GenerationStatus* held;
-  const Group* group;
   Group sources;  // peers that have the files, and have not failed this node
+  bool served;    // some node is ready with them
   std::optional<pb::FetchOrder> order;
 
   const std::string& name() const { return node->member().name(); }
+  const std::string& host() const { return node->member().host(); }
   uint64_t id() const { return held->generation().id(); }
+  std::pair<uint64_t, int64_t> files() const {
+    return {id(), held->has_shard() ? int64_t{held->shard()} : -1};
+  }
 };
 
 namespace {
 
-// Copies share both nodes' links with the frames of the serving generation, which would queue behind them.
-constexpr uint64_t kStagingCopyRate = 40'000'000;
+// For each machine. Copies share its link with the frames of the serving generation, which would queue
+// behind them.
+constexpr uint64_t kCopyRate = 160'000'000;
+// A node gets further orders up to both of these, so that it does not wait for each small shard.
+constexpr size_t kMostOrders = 8;
+constexpr uint64_t kMostOrderedBytes = 64 << 20;
 
-// What the orders given so far take up.
+// What the orders given so far take up. Sets hold nodes' names.
 struct Usage {
-  std::set<std::pair<const Group*, uint64_t>> store_reads;  // of a generation, for a group
-  std::map<std::string, int> copies;                        // by the source's address
-  std::map<std::string, size_t> staging;                    // nodes that fetch the staged generation, by host
+  struct Queue {
+    bool full() const { return orders >= kMostOrders || bytes >= kMostOrderedBytes; }
+
+    size_t orders = 0;
+    uint64_t bytes = 0;
+  };
+  using Nodes = std::set<std::string_view>;
+
+  std::set<std::pair<uint64_t, int64_t>> store_reads;
+  Nodes readers;
+  std::map<std::string_view, Nodes> copiers;  // by the source's address
+  std::map<std::string_view, Nodes> staging;  // those that fetch the staged generation, by host
+  std::map<std::string_view, Queue> queues;   // by node
 };
 
+bool Admits(const Usage::Nodes& nodes, size_t most, std::string_view name) {
+  return nodes.size() < most || nodes.contains(name);
+}
+
 // Nodes that share a host take turns, since together they would take its cores and its disk from serving.
-size_t StagingSlots(size_t nodes_on_host) { return std::max<size_t>(4, nodes_on_host / 48); }
+size_t StagingSlots(size_t nodes_on_host) {
+  return std::min(nodes_on_host, std::max<size_t>(4, nodes_on_host / 48));
+}
+
+uint64_t BytesDone(const pb::NodeStatus& node) {
+  uint64_t bytes = 0;
+  for (const pb::GenerationStatus& held : node.generations()) bytes += held.bytes_done();
+  return bytes;
+}
 
 Group SourcesFor(const pb::GenerationStatus& wanted, const Group& group) {
   Group sources;
   for (const pb::NodeStatus* peer : group) {
-    const pb::GenerationStatus* held = FindGeneration(*peer, wanted.generation());
+    const pb::GenerationStatus* held = FindCopy(*peer, wanted.generation(), wanted.shard());
     if (held == nullptr || StateOnDisk(*held) < pb::GenerationStatus::FETCHED) continue;
     if (!absl::c_linear_search(wanted.failed_peers(), peer->member().peer_address())) sources.push_back(peer);
   }
   return sources;
 }
 
-const pb::NodeStatus* FreeSource(const Group& sources, const pb::NodeStatus& node, Usage& usage) {
-  const auto copies = [&](const pb::NodeStatus* peer) { return usage.copies[peer->member().peer_address()]; };
-  const pb::NodeStatus* best = std::ranges::min(sources, {}, [&](const pb::NodeStatus* peer) {
-    return std::tuple(copies(peer), peer->member().zone() != node.member().zone());
-  });
-  return copies(best) < FetchPlanner::kMostCopiesFromPeer ? best : nullptr;
+const std::string& LeastBusy(const Group& sources, const pb::NodeStatus& node, Usage& usage) {
+  const auto rank = [&](const pb::NodeStatus* peer) {
+    const Usage::Nodes& copiers = usage.copiers[peer->member().peer_address()];
+    return std::tuple(copiers.size() - copiers.count(node.member().name()),
+                      peer->member().zone() != node.member().zone());
+  };
+  return std::ranges::min(sources, {}, rank)->member().peer_address();
 }
 
 }  // namespace
 
-std::vector<FetchPlanner::Need> FetchPlanner::NeedsOf(const pb::Record& record,
-                                                      const std::vector<Group>& groups) {
+std::vector<FetchPlanner::Need> FetchPlanner::NeedsOf(const pb::Record& record, const LiveNodes& nodes) {
   std::vector<Need> needs;
-  for (const Group& group : groups) {
-    for (const pb::NodeStatus* node : group) {
-      for (const pb::GenerationStatus& held : node->generations()) {
-        if (StateOnDisk(held) != pb::GenerationStatus::WAITING &&
-            StateOnDisk(held) != pb::GenerationStatus::FETCHING)
+  for (const pb::GenerationRef& generation : {record.floor(), record.staged()}) {
+    const std::vector<Group> groups = GroupsOf(nodes, record.config(), generation);
+    for (uint32_t index = 0; index < groups.size(); ++index) {
+      for (const pb::NodeStatus* node : groups[index]) {
+        const pb::GenerationStatus* held = FindCopy(*node, generation, index);
+        if (held == nullptr || (StateOnDisk(*held) != pb::GenerationStatus::WAITING &&
+                                StateOnDisk(*held) != pb::GenerationStatus::FETCHING))
           continue;
-        needs.push_back({node, &held, &group, SourcesFor(held, group)});
+        needs.push_back(
+            {node, held, SourcesFor(*held, groups[index]), CountReady(groups[index], generation, index) > 0});
       }
     }
   }
@@ -73,8 +108,7 @@ std::vector<FetchPlanner::Need> FetchPlanner::NeedsOf(const pb::Record& record,
   // gateways start first. A node that has had its turn goes behind one that has not.
   const auto rank = [&](const Need& need) {
     const auto reader = readers_.find(need.name());
-    return std::tuple(need.id() != record.floor().id(), CountReady(*need.group, need.held->generation()) > 0,
-                      !IsGateway(*need.node),
+    return std::tuple(need.id() != record.floor().id(), need.served, !IsGateway(*need.node),
                       reader == readers_.end() ? Instant::min() : reader->second.progressed);
   };
   std::ranges::stable_sort(needs, {}, rank);
@@ -82,48 +116,52 @@ std::vector<FetchPlanner::Need> FetchPlanner::NeedsOf(const pb::Record& record,
 }
 
 bool FetchPlanner::StillGood(const Need& need, const pb::FetchOrder& order, Instant now) {
-  if (order.generation() != need.id()) return false;
+  if (order.generation() != need.id() || order.shard() != need.held->shard()) return false;
   if (!order.peer_address().empty()) {
     return absl::c_any_of(need.sources, [&](const pb::NodeStatus* peer) {
       return peer->member().peer_address() == order.peer_address();
     });
   }
-  const Reader current{need.held->bytes_done(), now};
+  const Reader current{BytesDone(*need.node), now};
   Reader& reader = readers_.try_emplace(need.name(), current).first->second;
   if (reader.bytes_done != current.bytes_done) reader = current;
   return now - reader.progressed < kStallTime;
 }
 
 void FetchPlanner::Update(const pb::Record& record, const LiveNodes& nodes, Instant now, Plans& plans) {
-  const std::vector<Group> groups = GroupsOf(nodes, record.config());
-  std::vector<Need> needs = NeedsOf(record, groups);
+  std::vector<Need> needs = NeedsOf(record, nodes);
   Usage usage;
-  std::map<std::string, size_t> nodes_on_host;
-  for (const Group& group : groups) {
-    for (const pb::NodeStatus* node : group) ++nodes_on_host[node->member().host()];
-  }
+  std::map<std::string_view, size_t> nodes_on_host;
+  for (const pb::NodeStatus& node : std::views::values(nodes)) ++nodes_on_host[node.member().host()];
   // The rate is shared among no more readers than can run at once, or part of it would go unused.
   size_t turns = 0;
   for (const auto& [host, count] : nodes_on_host) turns += StagingSlots(count);
-  const size_t slots = std::min({size_t{cap_.readers}, groups.size(), turns});
+  const size_t groups =
+      size_t{1} + ShardCount(record.has_staged() ? record.staged() : record.floor(), record.config());
+  const size_t slots = std::min({size_t{cap_.readers}, groups, turns});
   // An empty address means the store.
   const auto give = [&](Need& need, const std::string& peer_address) {
-    const std::string& host = need.node->member().host();
     const bool staging = need.id() != record.floor().id();
-    if (staging && usage.staging[host] >= StagingSlots(nodes_on_host[host])) return false;
-    if (!peer_address.empty()) {
-      ++usage.copies[peer_address];
-    } else if (usage.store_reads.size() >= slots ||
-               !usage.store_reads.emplace(need.group, need.id()).second) {
+    const bool from_store = peer_address.empty();
+    const size_t host_slots = StagingSlots(nodes_on_host[need.host()]);
+    Usage::Nodes& sharers = from_store ? usage.readers : usage.copiers[peer_address];
+    Usage::Queue& queue = usage.queues[need.name()];
+    if ((staging && !Admits(usage.staging[need.host()], host_slots, need.name())) ||
+        !Admits(sharers, from_store ? slots : kMostCopiesFromPeer, need.name()) ||
+        (from_store && !usage.store_reads.insert(need.files()).second)) {
       return false;
     }
-    usage.staging[host] += staging ? 1 : 0;
+    sharers.insert(need.name());
+    if (staging) usage.staging[need.host()].insert(need.name());
+    ++queue.orders;
+    queue.bytes += need.held->bytes_total() != 0 ? need.held->bytes_total() : kMostOrderedBytes;
     need.order.emplace().set_generation(need.id());
+    if (need.held->has_shard()) need.order->set_shard(need.held->shard());
     need.order->set_peer_address(peer_address);
-    if (peer_address.empty()) {
+    if (from_store) {
       need.order->set_bytes_per_second(cap_.bytes_per_second / slots);
-    } else if (staging && record.floor().id() != 0 && nodes_on_host.size() > 1) {
-      need.order->set_bytes_per_second(kStagingCopyRate);
+    } else if ((staging || need.served) && record.floor().id() != 0 && nodes_on_host.size() > 1) {
+      need.order->set_bytes_per_second(kCopyRate / host_slots);
     }
     return true;
   };
@@ -133,12 +171,18 @@ void FetchPlanner::Update(const pb::Record& record, const LiveNodes& nodes, Inst
       if (StillGood(need, order, now)) give(need, order.peer_address());
     }
   }
-  for (Need& need : needs) {
-    if (need.order) continue;
-    if (need.sources.empty()) {
-      if (give(need, "")) readers_[need.name()] = {need.held->bytes_done(), now};
-    } else if (const pb::NodeStatus* source = FreeSource(need.sources, *need.node, usage)) {
-      give(need, source->member().peer_address());
+  // In each generation the store's readers come first, as the others wait for them.
+  for (const uint64_t id : {record.floor().id(), record.staged().id()}) {
+    const auto open = [&](const Need& need) {
+      return need.id() == id && !need.order && !usage.queues[need.name()].full();
+    };
+    for (Need& need : needs) {
+      if (!open(need) || !need.sources.empty()) continue;
+      const bool reading = usage.readers.contains(need.name());
+      if (give(need, "") && !reading) readers_[need.name()] = {BytesDone(*need.node), now};
+    }
+    for (Need& need : needs) {
+      if (open(need) && !need.sources.empty()) give(need, LeastBusy(need.sources, *need.node, usage));
     }
   }
 

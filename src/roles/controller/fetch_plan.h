@@ -17,7 +17,8 @@ struct StoreCap {
   uint64_t bytes_per_second = 1'000'000'000;
 };
 
-// One node of each group reads the store, and the rest copy from those that have the files.
+// One node of each group reads the store, and the rest copy from those that have the files. A node
+// carries out its orders one at a time, so the caps count nodes.
 class FetchPlanner {
  public:
   // A reader that gets no further for this long gives way to the next.
@@ -34,12 +35,12 @@ class FetchPlanner {
   struct Need;
   // What is known of a node that has been sent to the store.
   struct Reader {
-    uint64_t bytes_done = 0;
+    uint64_t bytes_done = 0;  // of all its shards
     Instant progressed;
   };
 
   // Most urgent first.
-  std::vector<Need> NeedsOf(const pb::Record& record, const std::vector<Group>& groups);
+  std::vector<Need> NeedsOf(const pb::Record& record, const LiveNodes& nodes);
   bool StillGood(const Need& need, const pb::FetchOrder& order, Instant now);
 
   StoreCap cap_;

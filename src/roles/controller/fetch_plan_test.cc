@@ -16,6 +16,7 @@ class FetchPlan : public testing::Test, protected SampleCluster {
   FetchPlan() : SampleCluster(3, 3) {
     Fill();
     Serve(1);
+    *record.mutable_staged() = Generation(2);
     SetAll(2, State::WAITING);
   }
 
@@ -52,6 +53,24 @@ TEST_F(FetchPlan, NodesThatTakeTurnsOnAHostShareTheWholeRate) {
   planner = FetchPlanner({.readers = 8, .bytes_per_second = 100});
   EXPECT_EQ(Orders(), "0a<store 1a<store 2a<store ga<store");
   EXPECT_EQ(plans["0a"].orders(0).bytes_per_second(), 25);
+}
+
+TEST_F(FetchPlan, ProcessesWithManyShardsReadEachOnceAndQueueOnlySmallOnes) {
+  std::erase_if(nodes, [](const auto& node) { return node.first != "0a" && node.first != "0b"; });
+  for (auto& [name, node] : nodes) {
+    for (const uint32_t shard : {1, 2})
+      node.mutable_member()->mutable_assignment()->mutable_layouts(0)->add_shards(shard);
+  }
+  SetAll(2, State::WAITING);
+  EXPECT_EQ(Orders(), "0a<store 0b<store");
+  EXPECT_EQ(plans["0b"].orders(0).shard(), 1);
+  for (auto& [name, node] : nodes) {
+    for (State& held : *node.mutable_generations()) held.set_bytes_total(1000);
+  }
+  Set("0a", 2, State::FETCHED, 0);
+  EXPECT_EQ(Orders(), "0a<store 0b<0a 0b<store");
+  Set("0b", 2, State::WAITING, 0).set_bytes_total(1 << 30);
+  EXPECT_EQ(Orders(), "0a<store 0b<0a 0b<store") << "an order that is under way stays";
 }
 
 TEST_F(FetchPlan, ADeadReaderFreesItsSlot) {

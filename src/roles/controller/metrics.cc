@@ -17,18 +17,13 @@ double AgeOf(const pb::Record& record, uint64_t id) {
   return entry == nullptr ? 0 : absl::ToUnixSeconds(absl::Now()) - entry->claim().time().seconds();
 }
 
-double ShardsReady(const std::vector<Group>& groups, const pb::GenerationRef& generation) {
-  return std::ranges::count_if(ShardGroups(groups),
-                               [&](const Group& shard) { return CountReady(shard, generation) > 0; });
-}
-
 }  // namespace
 
 std::vector<prometheus::MetricFamily> ControllerMetrics::Collect() const {
   const std::shared_ptr<const ClusterState> state = state_();
   const pb::Record record = state->record.value_or(pb::Record());
   const pb::ClusterStatus status = BuildStatus(*state);
-  const std::vector<Group> groups = GroupsOf(state->nodes, record.config());
+  const std::vector<Group> groups = GroupsOf(state->nodes, record.config(), record.floor());
   prometheus::Registry registry;
 
   Gauge(registry, "genpin_controller_leader", "1 if this controller leads.").Set(leading_() ? 1 : 0);
@@ -52,11 +47,12 @@ std::vector<prometheus::MetricFamily> ControllerMetrics::Collect() const {
 
   Gauge(registry, "genpin_gateways_ready", "Live gateways that are ready on the serving generation.")
       .Set(CountReady(Gateways(groups), record.floor()));
-  Gauge(registry, "genpin_shards", "The cluster's number of shards.").Set(status.shards());
+  Gauge(registry, "genpin_shards", "Shards of the serving generation.").Set(status.shards());
   auto& ready = GaugeFamily(registry, "genpin_shards_ready",
                             "Shards with a live replica that is ready on a generation.");
-  ready.Add({{"generation", "serving"}}).Set(ShardsReady(groups, record.floor()));
-  ready.Add({{"generation", "staged"}}).Set(ShardsReady(groups, record.staged()));
+  ready.Add({{"generation", "serving"}}).Set(CountCovered(groups, record.floor()));
+  ready.Add({{"generation", "staged"}})
+      .Set(CountCovered(GroupsOf(state->nodes, record.config(), record.staged()), record.staged()));
   auto& nodes = GaugeFamily(registry, "genpin_nodes", "Nodes that are live, or were lost in the last hour.");
   for (const char* role : {"gateway", "replica"}) {
     for (const bool live : {true, false}) {

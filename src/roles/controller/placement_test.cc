@@ -5,23 +5,33 @@
 
 #include <numeric>
 #include <random>
+#include <set>
 
 #include "testing/sample_cluster.h"
 
 namespace genpin {
 namespace {
 
+using namespace std::chrono_literals;
+using testing::AllOf;
+using testing::Each;
+using testing::ElementsAre;
+using testing::Ge;
+using testing::IsEmpty;
+using testing::Le;
+using testing::SizeIs;
 using testing::UnorderedElementsAre;
+using Shards = std::vector<uint32_t>;
 
 struct Placed : SampleCluster {
   using SampleCluster::SampleCluster;
 
-  // The nodes do as they are told.
+  // The nodes take their shards, and load none.
   void Update() {
     placement.Update(record, nodes, now, plans);
     for (auto& [name, node] : nodes) {
-      if (plans.contains(name) && plans[name].has_shard())
-        node.mutable_member()->set_shard(plans[name].shard());
+      if (plans[name].has_assignment())
+        *node.mutable_member()->mutable_assignment() = plans[name].assignment();
     }
   }
 
@@ -31,11 +41,55 @@ struct Placed : SampleCluster {
     Update();
   }
 
+  // Processes "first" to "last - 1", each on its own machine, in three zones.
+  void Start(int first, int last) {
+    for (int node = first; node < last; ++node)
+      AddReplica(absl::StrCat(node), std::nullopt, absl::StrCat("z", node % 3));
+  }
+
+  void StartAndServe(int processes) {
+    Start(0, processes);
+    Await(Placement::kShortestLull);
+    Serve(1);
+  }
+
+  Shards Owned(const std::string& name, uint32_t count = 0) const {
+    const auto& shards =
+        LayoutOf(plans.at(name).assignment(), count ? count : record.config().shards()).shards();
+    return {shards.begin(), shards.end()};
+  }
+
+  std::map<std::string, Shards> AllOwned() const {
+    std::map<std::string, Shards> all;
+    for (const auto& [name, node] : nodes) all[name] = Owned(name);
+    return all;
+  }
+
+  std::vector<size_t> Loads(uint32_t count = 0) const {
+    std::vector<size_t> loads;
+    for (const auto& [name, node] : nodes) loads.push_back(Owned(name, count).size());
+    return loads;
+  }
+
   std::vector<std::string> ZonesOf(uint32_t shard) const {
     std::vector<std::string> zones;
-    const std::vector<Group> groups = GroupsOf(nodes, record.config());
-    for (const pb::NodeStatus* node : groups[shard]) zones.push_back(node->member().zone());
+    for (const auto& [name, node] : nodes) {
+      if (std::ranges::count(Owned(name), shard) > 0) zones.push_back(node.member().zone());
+    }
     return zones;
+  }
+
+  void ExpectEveryZoneOnce() const {
+    for (uint32_t shard = 0; shard < record.config().shards(); ++shard)
+      EXPECT_THAT(ZonesOf(shard), UnorderedElementsAre("z0", "z1", "z2")) << "shard " << shard;
+  }
+
+  size_t FewestReady() const {
+    const std::vector<Group> groups = GroupsOf(nodes, record.config());
+    size_t fewest = SIZE_MAX;
+    for (uint32_t shard = 0; shard < record.config().shards(); ++shard)
+      fewest = std::min(fewest, CountReady(groups[shard], record.floor(), shard));
+    return fewest;
   }
 
   Placement placement;
@@ -44,18 +98,152 @@ struct Placed : SampleCluster {
 
 TEST(Placement, EveryShardGetsEveryZoneWhateverTheOrderOfJoining) {
   for (unsigned seed = 0; seed < 20; ++seed) {
-    std::vector<int> order(48);
+    std::vector<int> order(seed % 2 == 0 ? 48 : 12);
     std::iota(order.begin(), order.end(), 0);
     std::ranges::shuffle(order, std::mt19937(seed));
     Placed cluster(16, 3);
     for (const int node : order) {
-      cluster.AddReplica(absl::StrCat(node), std::nullopt, absl::StrCat("z", node % 3));
-      cluster.Update();
+      cluster.Start(node, node + 1);
+      cluster.Await(seed < 10 ? 0s : 1min);
     }
-    for (uint32_t shard = 0; shard < 16; ++shard) {
-      EXPECT_THAT(cluster.ZonesOf(shard), UnorderedElementsAre("z0", "z1", "z2")) << "seed " << seed;
-    }
+    cluster.Await(1min);
+    EXPECT_THAT(cluster.Loads(), Each(48 / order.size())) << "seed " << seed;
+    cluster.ExpectEveryZoneOnce();
   }
+}
+
+TEST(Placement, TheFirstMachinesGetNothingWhileOthersAreStillJoining) {
+  Placed cluster(64, 3);
+  cluster.Start(0, 2);
+  cluster.Await(1h);
+  for (int node = 2; node < 24; ++node) {
+    cluster.Start(node, node + 1);
+    cluster.Await(4s);
+    EXPECT_THAT(cluster.Loads(), Each(0));
+  }
+  cluster.Await(Placement::kLongestLull);
+  EXPECT_THAT(cluster.Loads(), Each(8));
+}
+
+TEST(Placement, AMachinesLossIsSharedByMany) {
+  Placed cluster(64, 3);
+  cluster.StartAndServe(24);
+  cluster.ExpectEveryZoneOnce();
+  for (const auto& [name, shards] : cluster.AllOwned()) {
+    size_t partners = 0;
+    for (const auto& [other, its] : cluster.AllOwned())
+      partners += other != name && std::ranges::find_first_of(shards, its) != shards.end() ? 1 : 0;
+    EXPECT_GE(partners, 12) << "of the 16 that machine " << name << " could have";
+  }
+}
+
+TEST(Placement, SharesFollowCoresAndCopiesShareNoMachine) {
+  Placed cluster(24, 2);
+  cluster.Start(0, 6);
+  for (const char* name : {"0", "1"}) cluster.nodes[name].mutable_member()->set_cores(2);
+  cluster.nodes["3"].mutable_member()->set_host("2");
+  cluster.Await(1min);
+  EXPECT_THAT(cluster.Loads(), ElementsAre(12, 12, 6, 6, 6, 6));
+  for (const uint32_t shard : cluster.Owned("2")) EXPECT_EQ(std::ranges::count(cluster.Owned("3"), shard), 0);
+}
+
+TEST(Placement, ARestartMovesNothingAndALongLossIsRepaired) {
+  Placed cluster(16, 3);
+  cluster.StartAndServe(6);
+  const auto before = cluster.AllOwned();
+  auto away = cluster.nodes.extract("0");
+  cluster.Await(Placement::kRepairDelay - 1s);
+  EXPECT_THAT(cluster.Loads(), Each(8));
+  away.mapped().mutable_member()->set_incarnation(99);
+  cluster.nodes.insert(std::move(away));
+  cluster.Await(1h);
+  EXPECT_EQ(cluster.AllOwned(), before);
+
+  away = cluster.nodes.extract("0");
+  cluster.Await(Placement::kRepairDelay);
+  EXPECT_THAT(cluster.Loads(), Each(AllOf(Ge(9), Le(10))));
+  cluster.nodes.insert(std::move(away));
+  cluster.Update();
+  EXPECT_THAT(cluster.Loads(), Each(8));
+  cluster.ExpectEveryZoneOnce();
+}
+
+TEST(Placement, AnEmptyDiskGetsItsOldShardsAtOnce) {
+  Placed cluster(16, 3);
+  cluster.StartAndServe(6);
+  const auto before = cluster.AllOwned();
+  cluster.Start(0, 2);
+  cluster.Update();
+  EXPECT_EQ(cluster.AllOwned(), before);
+}
+
+TEST(Placement, ARepairLeavesRoomForTheNextGeneration) {
+  Placed cluster(16, 3);
+  cluster.StartAndServe(6);
+  for (auto& [name, node] : cluster.nodes) {
+    node.mutable_generations(0)->set_load_bytes(100);
+    node.set_memory_limit(2100);
+  }
+  for (const char* name : {"0", "1"}) cluster.nodes.erase(name);
+  cluster.Await(Placement::kRepairDelay);
+  EXPECT_THAT(cluster.Loads(), Each(9));
+}
+
+TEST(Placement, JoinersTakeOnlyTheirShareAndNoCopyGoesBeforeItsSuccessorIsReady) {
+  Placed cluster(16, 3);
+  cluster.StartAndServe(3);
+  cluster.Start(3, 6);
+  cluster.Await(1min);
+  EXPECT_THAT(cluster.Loads(), Each(8));
+  EXPECT_EQ(cluster.FewestReady(), 3);
+  EXPECT_THAT(cluster.ShardsOf("0", 1), SizeIs(16));
+  cluster.Serve(1);
+  cluster.Update();
+  EXPECT_THAT(cluster.ShardsOf("0", 1), SizeIs(8));
+  cluster.ExpectEveryZoneOnce();
+}
+
+TEST(Placement, ADrainedMachineServesUntilOthersAreReady) {
+  for (const int processes : {4, 12}) {
+    Placed cluster(4, 3);
+    cluster.StartAndServe(processes);
+    cluster.record.add_drained("0");
+    cluster.Await(1h);
+    EXPECT_THAT(cluster.Owned("0"), IsEmpty());
+    EXPECT_EQ(cluster.FewestReady(), 3);
+    cluster.Serve(1);
+    cluster.Update();
+    EXPECT_THAT(cluster.ShardsOf("0", 1), IsEmpty());
+    EXPECT_EQ(cluster.FewestReady(), 3);
+  }
+}
+
+TEST(Placement, EachShardCountHasItsOwnLayoutAndTheOldOneIsKeptForARollback) {
+  Placed cluster(4, 3);
+  cluster.StartAndServe(12);
+  const auto before = cluster.AllOwned();
+  cluster.shard_counts = {{2, 16}, {3, 16}};
+  for (const uint64_t id : {2, 3}) {
+    EXPECT_EQ(cluster.AllOwned(), before);
+    *cluster.record.mutable_staged() = cluster.Generation(id);
+    cluster.Update();
+    EXPECT_THAT(cluster.Loads(16), Each(4));
+    CommitStaged(cluster.record);
+    cluster.Update();
+  }
+  EXPECT_THAT(cluster.Loads(), Each(0));
+}
+
+TEST(Placement, ARestoredEtcdsPlansGiveWayToWhatNodesHave) {
+  Placed cluster(16, 3);
+  cluster.StartAndServe(3);
+  const Plans snapshot = cluster.plans;
+  cluster.Start(3, 6);
+  cluster.Await(1min);
+  const auto before = cluster.AllOwned();
+  cluster.plans = snapshot;
+  cluster.Update();
+  EXPECT_EQ(cluster.AllOwned(), before);
 }
 
 TEST(Placement, InOneZoneAShardsReplicasGetDifferentHosts) {
@@ -64,7 +252,7 @@ TEST(Placement, InOneZoneAShardsReplicasGetDifferentHosts) {
   cluster.AddReplica("b", 1).mutable_member()->set_host("right");
   cluster.AddReplica("c", std::nullopt).mutable_member()->set_host("left");
   cluster.Update();
-  EXPECT_EQ(cluster.plans["c"].shard(), 1);
+  EXPECT_THAT(cluster.Owned("c"), ElementsAre(1));
 }
 
 TEST(Placement, AReturningNodeKeepsTheShardOnItsDisk) {
@@ -73,7 +261,7 @@ TEST(Placement, AReturningNodeKeepsTheShardOnItsDisk) {
   cluster.Update();
   cluster.AddReplica("b", 1);
   cluster.Update();
-  EXPECT_EQ(cluster.plans["b"].shard(), 1);
+  EXPECT_THAT(cluster.Owned("b"), ElementsAre(1));
 }
 
 TEST(Placement, ANodeWithAnEmptyDiskGoesWhereItIsNeededMost) {
@@ -83,36 +271,36 @@ TEST(Placement, ANodeWithAnEmptyDiskGoesWhereItIsNeededMost) {
   for (const char* name : {"0a", "2a", "2b"}) cluster.nodes.erase(name);
   cluster.AddReplica("0a", std::nullopt);
   cluster.Update();
-  EXPECT_EQ(cluster.plans["0a"].shard(), 2);
-  EXPECT_FALSE(cluster.plans["ga"].has_shard());
+  EXPECT_THAT(cluster.Owned("0a"), ElementsAre(2));
+  EXPECT_FALSE(cluster.plans["ga"].has_assignment());
 }
 
 TEST(Placement, ASpareServesUntilAShardHasBeenShortForAWhile) {
   Placed cluster(2, 2);
   cluster.Fill();
   cluster.AddReplica("spare", std::nullopt, "b");
-  cluster.Serve(1);
   cluster.Update();
+  cluster.Serve(1);
   EXPECT_THAT(cluster.ZonesOf(0), UnorderedElementsAre("a", "b", "b"));
   cluster.nodes.erase("1b");
-  cluster.Await(Placement::kSpareDelay - std::chrono::seconds(1));
+  cluster.Await(Placement::kSpareDelay - 1s);
   EXPECT_THAT(cluster.ZonesOf(1), UnorderedElementsAre("a"));
-  cluster.Await(std::chrono::seconds(1));
+  cluster.Await(1s);
   EXPECT_THAT(cluster.ZonesOf(0), UnorderedElementsAre("a", "b"));
   EXPECT_THAT(cluster.ZonesOf(1), UnorderedElementsAre("a", "b"));
 }
 
 TEST(Placement, AShardNeverGivesUpItsOnlyReadyReplica) {
   Placed cluster(2, 1);
-  cluster.AddReplica("a-ready", 0);
+  cluster.AddReplica("a-ready", 0).mutable_member()->add_ready();
   cluster.Serve(1);
   cluster.AddReplica("b-loading", 0);
   cluster.Await(Placement::kSpareDelay);
-  EXPECT_EQ(cluster.plans["a-ready"].shard(), 0);
-  EXPECT_EQ(cluster.plans["b-loading"].shard(), 1);
+  EXPECT_THAT(cluster.ShardsOf("a-ready", 1), ElementsAre(0));
+  EXPECT_THAT(cluster.ShardsOf("b-loading", 1), ElementsAre(1));
 }
 
-TEST(Placement, OnlySparesMoveAndLostNodesAreForgottenInTime) {
+TEST(Placement, WithOneShardEachOnlySparesMoveAndLostNodesAreForgottenInTime) {
   Placed cluster(2, 2);
   cluster.Fill();
   cluster.Update();
@@ -121,8 +309,39 @@ TEST(Placement, OnlySparesMoveAndLostNodesAreForgottenInTime) {
   cluster.Await(Placement::kSpareDelay);
   EXPECT_TRUE(cluster.plans.contains("1a"));
   cluster.Await(Placement::kLostMemory);
+  cluster.Await(Placement::kLostMemory);
   EXPECT_FALSE(cluster.plans.contains("1a"));
   EXPECT_THAT(cluster.ZonesOf(0), UnorderedElementsAre("a", "b"));
+  EXPECT_THAT(cluster.ZonesOf(1), IsEmpty());
+}
+
+TEST(Placement, AnyFleetComesToRestWithEveryCopyPlaced) {
+  for (unsigned seed = 0; seed < 200; ++seed) {
+    std::mt19937 random(seed);
+    Placed cluster(2 + (random() % 20), 1 + (random() % 3));
+    for (int node = 0, count = 3 + static_cast<int>(random() % 30); node < count; ++node) {
+      pb::Member& member =
+          *cluster.AddReplica(absl::StrCat(node), std::nullopt, absl::StrCat(random() % 3)).mutable_member();
+      member.set_host(absl::StrCat(random() % (1 + (seed % 9))));
+      member.set_cores(1 << (random() % 5));
+      if (random() % 4 == 0) cluster.Await(1min);
+    }
+    for (int round = 0; round < 10; ++round) cluster.Await(1min);
+    const auto before = cluster.AllOwned();
+    cluster.Update();
+    EXPECT_EQ(cluster.AllOwned(), before) << "seed " << seed;
+    EXPECT_THAT(cluster.Loads(), Each(Ge(1))) << "seed " << seed;
+    for (uint32_t shard = 0; shard < cluster.record.config().shards(); ++shard)
+      EXPECT_GE(cluster.ZonesOf(shard).size(), cluster.record.config().replicas()) << "seed " << seed;
+  }
+}
+
+TEST(Placement, AThousandMachinesShareAThousandShards) {
+  Placed cluster(1024, 3);
+  cluster.StartAndServe(1000);
+  for (int node = 0; node < 50; ++node) cluster.nodes.erase(absl::StrCat(node));
+  cluster.Await(Placement::kRepairDelay);
+  EXPECT_THAT(cluster.Loads(), Each(AllOf(Ge(3), Le(4))));
 }
 
 }  // namespace

@@ -17,8 +17,14 @@ constexpr std::chrono::milliseconds kTimeout{2000};
 constexpr int kEnoughInGroup = 2;
 constexpr int kMostInGroup = 3;
 
-int64_t GroupOf(const pb::Member& member) {
-  return member.role() == pb::GATEWAY ? -1 : int64_t{member.shard()};
+constexpr int64_t kGateways = -1;
+
+// The groups in which the node is ready.
+std::vector<int64_t> ReadyGroups(const pb::Member& member, const pb::GenerationRef& generation) {
+  const auto ready = std::ranges::find(member.ready(), generation.id(), &pb::Member::Ready::generation);
+  if (member.role() == pb::GATEWAY) return {kGateways};
+  if (ready == member.ready().end()) return {};
+  return {ready->shards().begin(), ready->shards().end()};
 }
 
 // One round of probes, on the caller's thread. Probes are rare, so each has a connection of its own.
@@ -28,9 +34,11 @@ class ProbeRound {
 
   void Ask(const pb::Member& member, const TlsContext& tls) {
     const absl::StatusOr<HostPort> address = HostPort::Parse(member.peer_address());
-    if (!address.ok() || ++asked_[GroupOf(member)] > kMostInGroup) return;
-    wanted_[GroupOf(member)] =
-        member.role() == pb::GATEWAY ? 1 : std::min(asked_[GroupOf(member)], kEnoughInGroup);
+    const std::vector<int64_t> groups = ReadyGroups(member, generation_);
+    const auto full = [&](int64_t group) { return asked_[group] >= kMostInGroup; };
+    if (!address.ok() || std::ranges::all_of(groups, full)) return;
+    for (const int64_t group : groups)
+      wanted_[group] = std::min(++asked_[group], group == kGateways ? 1 : kEnoughInGroup);
     ++calls_;
     rpc::ClientConnection::Open(loop_, *address, tls, Dialing::kAnyNode)
         ->Begin(kProbeMethod, kTimeout.count(), std::make_shared<Call>(*this));
@@ -62,12 +70,15 @@ class ProbeRound {
     ProbeRound& round_;
   };
 
-  // Another node may have taken the address. Its reply then counts for its own shard and cluster.
+  // Another node may have taken the address. Its reply then counts for its own shards and cluster.
   void Hear(const pb::NodeStatus& reply) {
     replies_[reply.member().name()] = reply;
-    if (!IsReady(reply, generation_) || reply.member().draining()) return;
-    const auto group = wanted_.find(GroupOf(reply.member()));
-    if (group != wanted_.end() && --group->second == 0) wanted_.erase(group);
+    if (reply.member().draining()) return;
+    for (const int64_t ready : ReadyGroups(reply.member(), generation_)) {
+      const auto group = wanted_.find(ready);
+      if (group != wanted_.end() && IsReady(reply, generation_, ready) && --group->second == 0)
+        wanted_.erase(group);
+    }
   }
 
   const pb::GenerationRef& generation_;

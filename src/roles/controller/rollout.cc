@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 #include <utility>
 
 #include "absl/strings/str_cat.h"
@@ -85,6 +86,13 @@ std::string Objections(const Candidate& it, const pb::TrialReport& trial) {
   return absl::StrJoin(found, ", and ");
 }
 
+std::optional<Step> AwaitUpgrades(const Candidate& it) {
+  if (it.record.fewer_copies_accepted()) return std::nullopt;
+  std::string unable = CannotRead(it.nodes, it.record);
+  if (unable.empty()) return std::nullopt;
+  return step::Wait{pb::WAIT_COPIES, unable + ", or `genpin accept` to go on without"};
+}
+
 std::optional<Step> AwaitCoverage(const Candidate& it) {
   std::string lacking = Lacking(it.groups, it.record.staged(), OneOfEach(it.groups));
   if (lacking.empty()) return std::nullopt;
@@ -111,7 +119,7 @@ std::optional<Step> AwaitCopies(const Candidate& it) {
     std::string lacking = Lacking(it.groups, staged, Everyone(it.groups));
     if (!lacking.empty()) return step::Wait{pb::WAIT_NODES, std::move(lacking)};
   } else if (!it.record.fewer_copies_accepted()) {
-    const std::string lacking = Lacking(it.groups, staged, WithoutStragglers(it.groups, it.record));
+    const std::string lacking = Lacking(it.groups, staged, WithoutStragglers(it.nodes, it.record));
     if (!lacking.empty())
       return step::Wait{pb::WAIT_COPIES, lacking + ", or `genpin accept` to go on without"};
   }
@@ -136,11 +144,12 @@ std::optional<Step> TryOnLiveTraffic(const Candidate& it) {
 std::optional<Step> ConfirmByProbe(const Candidate& it) {
   const pb::Record& record = it.record;
   if (const auto& probe = it.memory.probe; probe && it.now - probe->began < kProbeLife) {
-    const std::vector<Group> replied = GroupsOf(probe->replies, record.config());
+    const std::vector<Group> replied = GroupsOf(probe->replies, record.config(), record.staged());
     const Quorum quorum =
-        record.fewer_copies_accepted() ? OneOfEach(it.groups) : KeepingSpares(it.groups, record.floor());
+        record.fewer_copies_accepted() ? OneOfEach(it.groups) : KeepingSpares(it.nodes, record);
     size_t index = 0;
-    while (index < quorum.size() && CountReady(replied[index], record.staged()) >= quorum[index]) ++index;
+    while (index < quorum.size() && CountReady(replied[index], record.staged(), index) >= quorum[index])
+      ++index;
     if (index == quorum.size()) return std::nullopt;
     if (it.now - probe->began < kProbeRetry) {
       const std::string who =
@@ -152,8 +161,12 @@ std::optional<Step> ConfirmByProbe(const Candidate& it) {
     }
   }
   step::Probe next;
-  for (const pb::NodeStatus* node : it.groups | std::views::join) {
-    if (IsReady(*node, record.staged())) next.nodes.push_back(node->member());
+  std::set<const pb::NodeStatus*> asked;
+  for (uint32_t index = 0; index < it.groups.size(); ++index) {
+    for (const pb::NodeStatus* node : it.groups[index]) {
+      if (IsReady(*node, record.staged(), index) && asked.insert(node).second)
+        next.nodes.push_back(node->member());
+    }
   }
   return next;
 }
@@ -165,7 +178,8 @@ Step AdvanceStaged(const Candidate& it) {
     return step::Rewrite{record,
                          absl::StrCat("withdrew generation ", it.memory.id, ", which is marked dead")};
   }
-  for (const auto rule : {AwaitCoverage, HoldIfUnfit, AwaitCopies, TryOnLiveTraffic, ConfirmByProbe}) {
+  for (const auto rule :
+       {AwaitUpgrades, AwaitCoverage, HoldIfUnfit, AwaitCopies, TryOnLiveTraffic, ConfirmByProbe}) {
     if (std::optional<Step> step = rule(it)) return *std::move(step);
   }
   if (!it.memory.verdict) return step::Clear{};
@@ -184,7 +198,7 @@ void RolloutMemory::Observe(const pb::Record& record, const LiveNodes& nodes, In
   if (staged.id != record.staged().id()) staged = {.id = record.staged().id()};
   if (staged.id == 0) return;
   if (std::exchange(staged.epoch, record.epoch()) != record.epoch()) staged.epoch_since = now;
-  const std::vector<Group> groups = GroupsOf(nodes, record.config());
+  const std::vector<Group> groups = GroupsOf(nodes, record.config(), record.staged());
   if (!Lacking(groups, record.staged(), OneOfEach(groups)).empty()) {
     staged.covered_since.reset();
   } else if (!staged.covered_since) {
@@ -212,8 +226,8 @@ Step NextStep(const pb::Record& record, const LiveNodes& nodes, const pb::Traffi
                       absl::StrCat("permits from before generation ", record.floor().id(), " to run out")};
   }
   if (record.has_staged()) {
-    return AdvanceStaged(
-        {record, nodes, GroupsOf(nodes, record.config()), PeakToCarry(record, peak), memory.staged, now});
+    return AdvanceStaged({record, nodes, GroupsOf(nodes, record.config(), record.staged()),
+                          PeakToCarry(record, peak), memory.staged, now});
   }
   if (!IsAcknowledged(record, FenceOf(record))) {
     return step::Wait{pb::WAIT_PERMITS,

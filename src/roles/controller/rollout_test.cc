@@ -34,7 +34,7 @@ class Rollout : public testing::Test, protected SampleCluster {
   void Stage(uint64_t id, uint64_t rollback_of = 0) {
     pb::Claim claim;
     claim.set_rollback_of(rollback_of);
-    *claim.mutable_generation() = SampleGeneration(id);
+    *claim.mutable_generation() = Generation(id);
     ASSERT_TRUE(StageIn(record, claim, false).ok());
   }
 
@@ -279,6 +279,39 @@ TEST_F(Rollout, DoesNotSpendAShardsLastSpareCopyUnlessThatIsAccepted) {
   EXPECT_EQ(Advance(), kCutover);
 }
 
+TEST_F(Rollout, AnotherShardCountNeedsItsOwnShardsAndTheirSpares) {
+  shard_counts[2] = 3;
+  for (const char* name : {"0a", "0b"}) {
+    pb::Assignment::Layout& layout = *nodes[name].mutable_member()->mutable_assignment()->add_layouts();
+    layout.set_shard_count(3);
+    for (const uint32_t shard : {0, 1, 2}) layout.add_shards(shard);
+  }
+  StageReady(2);
+  Set("0a", 2, State::LOADING, 2);
+  Set("0b", 2, State::LOADING, 2);
+  EXPECT_EQ(Advance(), "wait: a replica of shard 2 to be ready on generation 2");
+  Set("0a", 2, State::READY, 2);
+  Advance();
+  now += 24h;
+  EXPECT_EQ(Advance(), "wait: 0b to be ready on generation 2, or `genpin accept` to go on without");
+  Set("0b", 2, State::READY, 2);
+  EXPECT_EQ(Advance(), kCutover);
+  EXPECT_EQ(FenceOf(record).floor.shards, 3);
+}
+
+TEST_F(Rollout, HoldsAGenerationThatSomeNodeCannotRead) {
+  for (auto& [name, node] : nodes) node.mutable_member()->mutable_release()->set_newest_index_format(4);
+  nodes["1c"].mutable_member()->mutable_release()->set_newest_index_format(3);
+  nodes["gb"].mutable_member()->clear_release();
+  StageReady(2);
+  record.mutable_history(0)->mutable_claim()->set_index_format(4);
+  EXPECT_THAT(Advance(),
+              StartsWith("wait: 1c, gb to run a release that can serve generation 2 (index format 4)"));
+  nodes["1c"].mutable_member()->mutable_release()->set_newest_index_format(4);
+  nodes.erase("gb");
+  EXPECT_EQ(Advance(), kCutover);
+}
+
 TEST_F(Rollout, WaitsForAGatewayThatIsCopyingAndNotForOneThatHasFailed) {
   StageReady(2);
   Set("gb", 2, State::FETCHING);
@@ -332,7 +365,7 @@ TEST_F(Rollout, AHoldOutlastsTheTroughThePeakAndTheControllerButNotMoreCores) {
   peak = {};
   memory = {};
   EXPECT_THAT(Advance(), HasSubstr(kHeld));
-  nodes["0a"].set_cores(16);
+  nodes["0a"].mutable_member()->set_cores(16);
   EXPECT_EQ(Advance(), kCutover);
 }
 
@@ -412,8 +445,8 @@ TEST_F(Rollout, HoldsATowerThatFitsButWhoseFewLongRunsDelayTheRest) {
   StageReady(2);
   Tried("ga", 1, 100);
   EXPECT_THAT(Advance(), HasSubstr("and the target is 40"));
-  nodes["ga"].set_cores(8);
-  nodes["gb"].set_cores(8);
+  nodes["ga"].mutable_member()->set_cores(8);
+  nodes["gb"].mutable_member()->set_cores(8);
   EXPECT_EQ(Advance(), kCutover);
 }
 

@@ -106,9 +106,10 @@ std::optional<TrialStep> NextTrialStep(const pb::Record& record, const LiveNodes
   pb::Trial trial = record.trial();
   if (trial.has_result()) return std::nullopt;
   Group ready = Gateways(GroupsOf(nodes, record.config()));
-  // One that reports no CPU share is of a release without trials.
+  // The first release has no trials.
   std::erase_if(ready, [&](const pb::NodeStatus* gateway) {
-    return !IsReady(*gateway, record.staged()) || !IsReady(*gateway, record.floor()) || !gateway->has_cpu();
+    return !IsReady(*gateway, record.staged()) || !IsReady(*gateway, record.floor()) ||
+           !gateway->member().has_release();
   });
   if (trial.gateways().empty()) return ChooseFirst(record, ready, nodes);
 

@@ -90,11 +90,11 @@ Division::Replica ReplicaLink::Describe(const DataName& name, uint32_t shards) {
   if (!greeted_) return {};
   const auto [known, is_new] = holdings_.try_emplace(name.generation);
   Holdings& holdings = known->second;
-  if (is_new && std::ranges::count(entry_.ready, name.generation) > 0) holdings.shards = {entry_.shard};
+  if (is_new && entry_.ready.contains(name.generation)) holdings.shards = entry_.ready.at(name.generation);
   std::erase_if(holdings.shards, [&](uint32_t shard) { return shard >= shards; });
   if (holdings.shards.empty()) Inquire(name, shards);
-  Division::Replica described{holdings.shards, standing(), 1, static_cast<double>(report_.speed),
-                              report_.busy_percent / 100.};
+  Division::Replica described{holdings.shards, standing(), static_cast<double>(entry_.cores),
+                              static_cast<double>(report_.speed), report_.busy_percent / 100.};
   if (holdings_.size() > kMostGenerations) holdings_.erase(holdings_.begin());
   return described;
 }

@@ -89,8 +89,9 @@ class ScatterTest : public testing::Test {
   void Start(const std::vector<const FakeReplica*>& replicas, uint64_t ready = kKey.id) {
     auto directory = std::make_shared<std::vector<ReplicaEntry>>();
     for (const FakeReplica* replica : replicas) {
-      directory->push_back(
-          {.name = absl::StrCat(directory->size()), .frame_address = replica->address(), .ready = {ready}});
+      directory->push_back({.name = absl::StrCat(directory->size()),
+                            .frame_address = replica->address(),
+                            .ready = {{ready, {0}}}});
     }
     scatter_.emplace(
         LaneOptions{.replicas = [directory] { return directory; }, .cluster_id = [] { return "ours"; }}, 1,

@@ -7,6 +7,7 @@
 #include "absl/log/log.h"
 #include "absl/strings/str_format.h"
 #include "base/status.h"
+#include "rollout/record/assignment.h"
 
 namespace genpin {
 namespace {
@@ -27,11 +28,16 @@ GenerationKey ClusterView::Snapshot::Wanted(uint64_t id) const {
   return id == ids.staged ? staged : GenerationKey();
 }
 
-ClusterView::ClusterView(bool gateway, std::string remembered_cluster, Serving& serving, Wakeups& wakeups)
+std::vector<uint32_t> ClusterView::Snapshot::ShardsOf(const GenerationKey& key) const {
+  return HeldShards(*assignment, ShardCount(key));
+}
+
+ClusterView::ClusterView(bool gateway, pb::Identity identity, Serving& serving, Wakeups& wakeups)
     : gateway_(gateway),
-      remembered_cluster_(std::move(remembered_cluster)),
+      identity_(std::move(identity)),
       serving_(serving),
-      wakeups_(wakeups) {
+      wakeups_(wakeups),
+      assignment_(std::make_shared<pb::Assignment>(gateway ? pb::Assignment() : identity_.assignment())) {
   ListReplicas();
   Publish();
 }
@@ -72,6 +78,10 @@ void ClusterView::HearPlan(pb::NodePlan plan) {
   const std::scoped_lock lock(mutex_);
   if (plan.SerializeAsString() == plan_.SerializeAsString()) return;
   plan_ = std::move(plan);
+  if (plan_.has_assignment() && plan_.assignment().version() >= assignment_->version()) {
+    assignment_ = std::make_shared<pb::Assignment>(plan_.assignment());
+    wakeups_.heartbeat.Notify();
+  }
   wakeups_.keeper.Notify();
 }
 
@@ -87,10 +97,11 @@ void ClusterView::HearMembers(const std::vector<Etcd::Entry>& changes) {
   Publish();
 }
 
-void ClusterView::ApplyTakedowns(uint64_t version, std::shared_ptr<const IdSet> ids) {
+void ClusterView::ApplyTakedowns(Takedowns list) {
   const std::scoped_lock lock(mutex_);
-  taken_down_ = std::move(ids);
-  permit_->Applied(version);
+  takedowns_ = std::move(list);
+  if (!permit_) return Publish();
+  permit_->Applied(takedowns_.version);
   // Under a stream of takedowns, every new round would name a list that is still to be read.
   for (const Round& round : std::exchange(waiting_rounds_, {})) Finish(round);
   Publish();
@@ -105,8 +116,11 @@ ClusterView::Snapshot ClusterView::Read() const {
                     .epoch = epoch_,
                     .staged_is_rollback = staged_is_rollback_,
                     .trial_gateways = trial_gateways_};
-  if (config_) snapshot.cluster_id = config_->cluster_id();
-  if (plan_.has_shard()) snapshot.planned_shard = plan_.shard();
+  snapshot.assignment = assignment_;
+  if (config_) {
+    snapshot.cluster_id = config_->cluster_id();
+    snapshot.usual_shards = config_->shards();
+  }
   if (permit_) {
     snapshot.takedowns_applied = permit_->applied();
     snapshot.renew_interval = permit_->renew_interval();
@@ -114,11 +128,13 @@ ClusterView::Snapshot ClusterView::Read() const {
   return snapshot;
 }
 
-std::optional<pb::FetchOrder> ClusterView::OrderFor(uint64_t id,
+std::optional<pb::FetchOrder> ClusterView::OrderFor(uint64_t id, std::optional<uint32_t> shard,
                                                     const std::vector<std::string>& failed) const {
   const std::scoped_lock lock(mutex_);
   for (const pb::FetchOrder& order : plan_.orders()) {
-    if (order.generation() == id && !absl::c_linear_search(failed, order.peer_address())) return order;
+    if (order.generation() == id && order.shard() == shard.value_or(0) &&
+        !absl::c_linear_search(failed, order.peer_address()))
+      return order;
   }
   if (BootClock::now() - planner_heard_ < kPlannerPatience) return std::nullopt;
   pb::FetchOrder unplanned;
@@ -137,7 +153,7 @@ Duration ClusterView::StoreDueIn() const {
 }
 
 absl::Status ClusterView::Join(const pb::ClusterConfig& config, std::string_view source) {
-  const std::string& own = config_ ? config_->cluster_id() : remembered_cluster_;
+  const std::string& own = config_ ? config_->cluster_id() : identity_.cluster_id();
   if (!own.empty() && own != config.cluster_id()) {
     return absl::FailedPreconditionError(absl::StrFormat(
         "%s belongs to cluster %s, but this node to cluster %s; correct --etcd and --store, or "
@@ -148,6 +164,13 @@ absl::Status ClusterView::Join(const pb::ClusterConfig& config, std::string_view
   LOG(INFO) << "joined cluster " << config.cluster_id();
   config_ = config;
   if (gateway_) permit_.emplace(PermitLife(config));
+  if (!gateway_ && identity_.has_shard() && assignment_->layouts().empty()) {
+    pb::Assignment assignment;
+    pb::Assignment::Layout& layout = *assignment.add_layouts();
+    layout.set_shard_count(config.shards());
+    layout.add_shards(identity_.shard());
+    assignment_ = std::make_shared<pb::Assignment>(std::move(assignment));
+  }
   ListReplicas();
   wakeups_.heartbeat.Notify();
   wakeups_.store_reader.Notify();
@@ -175,11 +198,11 @@ void ClusterView::Learn(const Fence& fence) {
 
 void ClusterView::ListReplicas() {
   replicas_ = std::make_shared<const std::vector<ReplicaEntry>>(
-      directory_.Entries(config_ ? config_->cluster_id() : "", fence_.floor.id));
+      directory_.Entries(config_.value_or(pb::ClusterConfig()), RefOf(fence_.floor)));
 }
 
 void ClusterView::Publish() {
-  Serving::Terms terms{.floor = fence_.floor, .taken_down = taken_down_, .replicas = replicas_};
+  Serving::Terms terms{.floor = fence_.floor, .takedowns = takedowns_, .replicas = replicas_};
   if (config_) {
     terms.cluster_id = config_->cluster_id();
     terms.request_life = RequestLife(*config_);

@@ -10,6 +10,7 @@
 
 #include "absl/status/status.h"
 #include "genpin/internal/control.pb.h"
+#include "genpin/internal/node.pb.h"
 #include "roles/node/permit.h"
 #include "roles/node/replica_directory.h"
 #include "roles/node/residency.h"
@@ -31,15 +32,21 @@ class ClusterView {
     bool staged_is_rollback = false;
     std::vector<uint64_t> trial_gateways;  // incarnations
     uint64_t takedowns_applied = 0;
-    std::optional<uint32_t> planned_shard;
+    uint32_t usual_shards = 0;
+    std::shared_ptr<const pb::Assignment> assignment;
     Duration renew_interval{};  // zero on a replica, and until the node has joined
 
     // The floor's or the staged generation's key, or else one with id 0.
     GenerationKey Wanted(uint64_t id) const;
+    uint32_t ShardCount(const GenerationKey& key) const {
+      return key.shards != 0 ? key.shards : usual_shards;
+    }
+    // This replica's, ascending.
+    std::vector<uint32_t> ShardsOf(const GenerationKey& key) const;
   };
 
-  // `remembered_cluster` is empty, or the only cluster that this node may join.
-  ClusterView(bool gateway, std::string remembered_cluster, Serving& serving, Wakeups& wakeups);
+  // If `identity` names a cluster, the node may join no other.
+  ClusterView(bool gateway, pb::Identity identity, Serving& serving, Wakeups& wakeups);
 
   // A reading that was asked for at or after `began`. Both refuse another cluster's, and learn nothing
   // from it. Only an etcd transaction that `wrote` can renew the permit.
@@ -52,13 +59,14 @@ class ClusterView {
   void HearPlanner();
   void HearMembers(const std::vector<Etcd::Entry>& changes);
   // Also grants the permits of the rounds that were waiting for this version or an earlier one.
-  void ApplyTakedowns(uint64_t version, std::shared_ptr<const IdSet> ids);
+  void ApplyTakedowns(Takedowns list);
   // Notified when the fence names a newer takedown list.
   Wakeup& takedowns_heard() { return takedowns_heard_; }
 
   Snapshot Read() const;
   // Where the generation's files may be fetched now, other than from the peers in `failed`.
-  std::optional<pb::FetchOrder> OrderFor(uint64_t id, const std::vector<std::string>& failed) const;
+  std::optional<pb::FetchOrder> OrderFor(uint64_t id, std::optional<uint32_t> shard,
+                                         const std::vector<std::string>& failed) const;
   // How long until the store should be read, unless etcd answers first. Zero or less means now.
   Duration StoreDueIn() const;
 
@@ -70,7 +78,7 @@ class ClusterView {
   void Publish();
 
   const bool gateway_;
-  const std::string remembered_cluster_;
+  const pb::Identity identity_;
   Serving& serving_;
   Wakeups& wakeups_;
   Wakeup takedowns_heard_;
@@ -86,10 +94,11 @@ class ClusterView {
   bool staged_is_rollback_ = false;
   std::vector<uint64_t> trial_gateways_;
   pb::NodePlan plan_;
+  std::shared_ptr<const pb::Assignment> assignment_;  // outlasts the plan
   Instant planner_heard_ = BootClock::now();
   Instant record_heard_ = BootClock::now();
   std::optional<Instant> store_heard_;
-  std::shared_ptr<const IdSet> taken_down_;
+  Takedowns takedowns_;
   ReplicaDirectory directory_;
   std::shared_ptr<const std::vector<ReplicaEntry>> replicas_;
 };

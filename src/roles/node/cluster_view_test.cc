@@ -10,6 +10,12 @@ using testing::HasSubstr;
 
 GenerationKey Key(uint64_t id) { return {id, "manifest"}; }
 
+pb::Identity Ours() {
+  pb::Identity identity;
+  identity.set_cluster_id("ours");
+  return identity;
+}
+
 class ClusterViewTest : public testing::Test {
  protected:
   ClusterViewTest() {
@@ -40,7 +46,7 @@ class ClusterViewTest : public testing::Test {
   pb::ClusterConfig config_;
   Serving serving_;
   Wakeups wakeups_;
-  ClusterView view_{/*gateway=*/true, "ours", serving_, wakeups_};
+  ClusterView view_{/*gateway=*/true, Ours(), serving_, wakeups_};
 };
 
 TEST_F(ClusterViewTest, PinsOnlyOnceTheStoreHasAnswered) {
@@ -68,10 +74,11 @@ TEST_F(ClusterViewTest, ALapsedPermitIsNotRenewedByEtcdAlone) {
 TEST_F(ClusterViewTest, APinCarriesTheTakedownsThatItsPermitRead) {
   ASSERT_TRUE(FromStore(5, BootClock::now(), 2).ok());
   EXPECT_EQ(Pinned(), 0);
-  view_.ApplyTakedowns(2, std::make_shared<const IdSet>(std::vector<int64_t>{42}));
+  view_.ApplyTakedowns({2, std::make_shared<const IdSet>(std::vector<int64_t>{42})});
   ASSERT_TRUE(FromStore(5, BootClock::now(), 2).ok());
   ASSERT_EQ(Pinned(), 5);
   EXPECT_TRUE(serving_.PinFloor()->taken_down->contains(42));
+  EXPECT_EQ(serving_.PinFloor()->takedown_version, 2);
 }
 
 TEST_F(ClusterViewTest, AGatewayThatIsAlwaysOneTakedownBehindKeepsAPermit) {
@@ -79,9 +86,27 @@ TEST_F(ClusterViewTest, AGatewayThatIsAlwaysOneTakedownBehindKeepsAPermit) {
   ASSERT_TRUE(FromStore(5, first, 1).ok());
   for (uint64_t version = 1; version < 4; ++version) {
     ASSERT_TRUE(FromStore(5, first + version * 1ms, version + 1).ok());
-    view_.ApplyTakedowns(version, nullptr);
+    view_.ApplyTakedowns({version});
     EXPECT_EQ(serving_.Get(&Serving::Terms::permit_expiry), first + (version - 1) * 1ms + 1h);
   }
+}
+
+TEST_F(ClusterViewTest, AReplicaStartsFromTheFirstReleasesShardAndNeverGoesBackToAnOlderAssignment) {
+  pb::Identity identity = Ours();
+  identity.set_shard(2);
+  config_.set_shards(4);
+  ClusterView view(/*gateway=*/false, identity, serving_, wakeups_);
+  ASSERT_TRUE(view.HearStore(config_, {Key(5)}, BootClock::now()).ok());
+  EXPECT_THAT(view.Read().ShardsOf(Key(5)), testing::ElementsAre(2));
+  for (const uint32_t version : {3, 1}) {
+    pb::NodePlan plan;
+    plan.mutable_assignment()->set_version(version);
+    plan.mutable_assignment()->add_layouts()->set_shard_count(4);
+    plan.mutable_assignment()->mutable_layouts(0)->add_shards(version);
+    view.HearPlan(plan);
+  }
+  view.HearPlan({});
+  EXPECT_THAT(view.Read().ShardsOf(Key(5)), testing::ElementsAre(3));
 }
 
 TEST_F(ClusterViewTest, LearnsNothingFromAnotherCluster) {

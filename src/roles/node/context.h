@@ -16,12 +16,12 @@ namespace genpin {
 
 // What a node's threads share. All of it is thread-safe, and outlives them.
 struct NodeContext {
-  NodeContext(const NodeOptions& options, const pb::Member& member, const std::string& remembered_cluster,
+  NodeContext(const NodeOptions& options, const pb::Member& member, const pb::Identity& identity,
               Store& store, prometheus::Registry& registry)
       : options(options),
         catalog(store),
         metrics(registry, gateway()),
-        view(gateway(), remembered_cluster, serving, wakeups),
+        view(gateway(), identity, serving, wakeups),
         status(member, view, wakeups.heartbeat) {}
 
   bool gateway() const { return options.role == NodeOptions::Role::kGateway; }

@@ -44,16 +44,12 @@ absl::StatusOr<DataDirectory> DataDirectory::Open(const Path& path) {
   return DataDirectory(std::move(lock), std::move(identity));
 }
 
-std::optional<uint32_t> DataDirectory::shard() const {
-  return identity_.has_shard() ? std::optional(identity_.shard()) : std::nullopt;
-}
-
-absl::Status DataDirectory::Remember(const std::string& cluster_id, std::optional<uint32_t> shard) {
-  if (cluster_id == this->cluster_id() && shard == this->shard()) return absl::OkStatus();
+absl::Status DataDirectory::Remember(const std::string& cluster_id, const pb::Assignment& assignment) {
   pb::Identity identity;
   identity.set_format(kIdentityFormat);
   identity.set_cluster_id(cluster_id);
-  if (shard) identity.set_shard(*shard);
+  if (assignment.ByteSizeLong() > 0) *identity.mutable_assignment() = assignment;
+  if (identity.SerializeAsString() == identity_.SerializeAsString()) return absl::OkStatus();
   RETURN_IF_ERROR(WriteFileAtomically(lock_.path() / kIdentityFile, ToJson(identity)));
   identity_ = std::move(identity);
   return absl::OkStatus();

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <cstdint>
-#include <optional>
 #include <string>
 
 #include "absl/status/statusor.h"
@@ -10,18 +8,17 @@
 
 namespace genpin {
 
-// Holds a node's data directory against other processes, and remembers its cluster and shard.
+// Holds a node's data directory against other processes, and remembers its cluster and shards.
 // Not thread-safe.
 class DataDirectory {
  public:
   static absl::StatusOr<DataDirectory> Open(const Path& path);
 
   // Empty if the node has never joined.
-  const std::string& cluster_id() const { return identity_.cluster_id(); }
-  std::optional<uint32_t> shard() const;
+  const pb::Identity& identity() const { return identity_; }
 
   // Writes only on a change. If the disk refuses, the next call tries again.
-  absl::Status Remember(const std::string& cluster_id, std::optional<uint32_t> shard);
+  absl::Status Remember(const std::string& cluster_id, const pb::Assignment& assignment);
 
  private:
   DataDirectory(File lock, pb::Identity identity) : lock_(std::move(lock)), identity_(std::move(identity)) {}

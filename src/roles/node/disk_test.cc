@@ -67,11 +67,13 @@ TEST_F(DiskCacheTest, OpensNothingOutsideItself) {
 
 using DataDirectoryTest = ScratchTest;
 
-TEST_F(DataDirectoryTest, RemembersItsClusterAndShardZero) {
-  ASSERT_TRUE(DataDirectory::Open(scratch_)->Remember("abc", 0).ok());
+TEST_F(DataDirectoryTest, RemembersItsClusterAndShards) {
+  pb::Assignment assignment;
+  assignment.add_layouts()->add_shards(0);
+  ASSERT_TRUE(DataDirectory::Open(scratch_)->Remember("abc", assignment).ok());
   const absl::StatusOr<DataDirectory> again = DataDirectory::Open(scratch_);
-  EXPECT_EQ(again->cluster_id(), "abc");
-  EXPECT_EQ(again->shard(), 0);
+  EXPECT_EQ(again->identity().cluster_id(), "abc");
+  EXPECT_THAT(again->identity().assignment().layouts(0).shards(), testing::ElementsAre(0));
 }
 
 TEST_F(DataDirectoryTest, RefusesASecondNode) {
@@ -81,7 +83,7 @@ TEST_F(DataDirectoryTest, RefusesASecondNode) {
 
 TEST_F(DataDirectoryTest, StartsAfreshFromDamageButRefusesALaterFormat) {
   Put("identity.json", "{\"form");
-  EXPECT_EQ(DataDirectory::Open(scratch_)->cluster_id(), "");
+  EXPECT_EQ(DataDirectory::Open(scratch_)->identity().cluster_id(), "");
   Put("identity.json", R"({"format": 99})");
   EXPECT_THAT(DataDirectory::Open(scratch_).status().message(), HasSubstr("99"));
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "absl/algorithm/container.h"
 #include "absl/log/log.h"
 #include "absl/strings/str_format.h"
 #include "base/pause.h"
@@ -165,7 +166,7 @@ pb::CopyFileRequest Fetch::RequestFor(const std::string& digest) const {
 }
 
 bool Fetch::AwaitTurn(bool from_store, size_t bytes, const std::stop_token& stop) {
-  const std::optional<pb::FetchOrder> order = sources_.node.view.OrderFor(key_.id, failed_peers_);
+  const std::optional<pb::FetchOrder> order = sources_.node.view.OrderFor(key_.id, shard_, failed_peers_);
   // A copy from a peer needs no turn, so it goes on whatever has become of the order.
   if (!order || order->peer_address().empty() != from_store) return !from_store;
   if (order->bytes_per_second() == 0) return true;
@@ -199,14 +200,13 @@ std::string Fetch::StoreKey(const std::string& digest) const {
 
 bool Fetch::Wanted() const {
   const ClusterView::Snapshot heard = sources_.node.view.Read();
-  const bool moved = shard_ && heard.planned_shard && heard.planned_shard != shard_;
-  return heard.Wanted(key_.id) == key_ && !moved;
+  return heard.Wanted(key_.id) == key_ && (!shard_ || absl::c_binary_search(heard.ShardsOf(key_), *shard_));
 }
 
 void Fetch::ReportProgress() const {
   const uint64_t bytes_of_next = download_ ? download_->offset() : 0;
   const uint64_t total = TotalBytes(files_);
-  sources_.node.status.SetProgress(key_.id, total - TotalBytes(missing_) + bytes_of_next, total);
+  sources_.node.status.SetProgress({key_.id, shard_}, total - TotalBytes(missing_) + bytes_of_next, total);
 }
 
 }  // namespace genpin

@@ -1,4 +1,4 @@
-// Brings this node's files of one generation onto its disk, verified.
+// Brings one shard, or a gateway's files of a generation, onto its disk, verified.
 #pragma once
 
 #include <cstdint>

@@ -35,7 +35,7 @@ class FetchTest : public ScratchTest {
     Put(Path("peer/files") / key_.manifest, manifest_);
     Put(Path("peer/files") / Sha256Of(shard_), shard_);
     store_ = OpenStore((scratch_ / "store").string()).value();
-    node_.emplace(NodeOptions(), pb::Member(), "", *store_, registry_);
+    node_.emplace(NodeOptions(), pb::Member(), pb::Identity(), *store_, registry_);
     sources_.emplace(*node_, cache_, nullptr);
     peer_status_.mutable_member()->set_cluster_id("ours");
     peer_ = ServePeers(
@@ -44,9 +44,11 @@ class FetchTest : public ScratchTest {
 
     pb::ClusterConfig config;
     config.set_cluster_id("ours");
+    config.set_shards(1);
     EXPECT_TRUE(node_->view.HearStore(config, {key_}, BootClock::now()).ok());
     pb::GenerationStatus status;
     *status.mutable_generation() = RefOf(key_);
+    status.set_shard(0);
     node_->status.SetGeneration(status);
   }
 
@@ -58,6 +60,9 @@ class FetchTest : public ScratchTest {
 
   pb::FetchOrder Order(const std::string& peer = "", uint64_t bytes_per_second = 0) {
     pb::NodePlan plan;
+    pb::Assignment::Layout& layout = *plan.mutable_assignment()->add_layouts();
+    layout.set_shard_count(1);
+    layout.add_shards(0);
     pb::FetchOrder& order = *plan.add_orders();
     order.set_generation(key_.id);
     order.set_peer_address(peer);

@@ -8,6 +8,7 @@
 #include "base/random_delay.h"
 #include "base/status.h"
 #include "roles/node/memory.h"
+#include "rollout/record/assignment.h"
 #include "rollout/record/cluster_state.h"
 #include "rollout/record/keys.h"
 
@@ -177,7 +178,9 @@ absl::Status Heartbeat::Hear(const Etcd::Result& result, Instant began, bool wro
 absl::Status Heartbeat::HearRecord(std::string_view value, Instant began, bool wrote) {
   ASSIGN_OR_RETURN(const pb::Record record, ParseRecord(value));
   RETURN_IF_ERROR(node_.view.HearRecord(record, began, wrote));
-  replicas_ = int64_t{record.config().shards()} * record.config().replicas();
+  const uint32_t shards = ShardCount(record);
+  const int own = LayoutOf(*node_.view.Read().assignment, shards).shards_size();
+  replicas_ = int64_t{shards} * record.config().replicas() / std::max(1, own);
   return absl::OkStatus();
 }
 

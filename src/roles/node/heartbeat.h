@@ -42,7 +42,7 @@ class Heartbeat {
   Etcd& etcd_;
   const std::function<LoadReport()> report_;
   std::atomic<bool> look_again_ = true;
-  std::atomic<int64_t> replicas_ = 0;  // that the cluster was made for
+  std::atomic<int64_t> replicas_ = 0;  // processes, if all have as many shards as this one
 
   // Replicas: the last record that the watch gave, and when to act on it. Both change under the lock.
   std::mutex mutex_;

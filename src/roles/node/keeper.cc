@@ -6,6 +6,7 @@
 
 #include "absl/algorithm/container.h"
 #include "absl/log/log.h"
+#include "base/pages.h"
 #include "base/random_delay.h"
 #include "roles/node/memory.h"
 
@@ -22,6 +23,11 @@ constexpr Duration kUnloadSpread = 4s;
 constexpr Duration kFreePoll = 20ms;
 // Far longer than a request lives. After it, the next load goes ahead if both fit in memory.
 constexpr Duration kFreePatience = 10s;
+// For gateways to hear that a shard has moved.
+constexpr Duration kLinger = 2s;
+// Between two pieces of memory that are given back, and the same while a load waits for them.
+constexpr Duration kFreePause = 10ms;
+constexpr Duration kHurriedFreePause = 1ms;
 
 }  // namespace
 
@@ -33,12 +39,12 @@ Keeper::Keeper(Fetch::Sources sources, DataDirectory& directory, Loader loader)
           .loader = std::move(loader),
           .memory_limit = node_.options.memory_limit != 0 ? node_.options.memory_limit : SystemMemoryLimit(),
           .clean_disk = std::bind_front(&Keeper::CleanDisk, this)},
-      shard_(node_.gateway() ? std::nullopt : directory.shard()),
       thread_([this](const std::stop_token& stop) {
         while (!stop.stop_requested()) {
           if (const Duration pause = Step(stop); pause > 0s) node_.wakeups.keeper.Wait(stop, pause);
         }
       }) {
+  node_.status.SetMemoryLimit(means_.memory_limit);
   node_.metrics.memory_limit.Set(static_cast<double>(means_.memory_limit));
 }
 
@@ -46,64 +52,102 @@ Duration Keeper::Step(const std::stop_token& stop) {
   spare_cpu_.Check();
   const ClusterView::Snapshot heard = node_.view.Read();
   if (heard.cluster_id.empty()) return kIdle;
-  FollowPlacement(heard);
-  if (!node_.gateway() && !shard_) return kIdle;
-  FollowRollout(heard);
+  node_.status.SetProblem(OwnStatus::Concern::kDisk,
+                          directory_.Remember(heard.cluster_id, *heard.assignment));
+  Follow(heard);
 
   // Let go first, so that the memory is free for what comes.
   const ResidencyStep step = NextStep(heard);
+  if (FreeOne()) return 0s;
   if (step.action == ResidencyStep::Action::kUnload) return UnloadSoon(step.id);
-  if (FreeLeaving()) return kFreePoll;
+  const Instant now = BootClock::now();
+  if (absl::c_any_of(leaving_, [&](const Leaving& one) { return now - one.hidden_at < kFreePatience; }))
+    return kFreePoll;
 
-  if (step.action == ResidencyStep::Action::kLoad) {
-    const bool urgent = step.id == heard.ids.floor || heard.staged_is_rollback;
-    Work(urgent, [&] { copies_.at(step.id).Advance(stop); });
+  const std::vector<uint64_t> resident = ResidentGenerations();
+  for (const uint64_t id : {heard.ids.floor, heard.ids.staged}) {
+    if (step != ResidencyStep{ResidencyStep::Action::kLoad, id} && !absl::c_linear_search(resident, id))
+      continue;
+    LocalCopy* copy = NextCopy(id, /*resident=*/false);
+    if (copy == nullptr) continue;
+    Work(/*urgent=*/id == heard.ids.floor || heard.staged_is_rollback, [&] {
+      copy->Advance(stop);
+      MakeRoom(id);
+    });
     return 0s;
   }
 
   // With nothing to load, keep the disk as sound as the memory.
-  for (auto& [id, copy] : copies_) {
-    if (!copy.resident() || heard.Wanted(id) != copy.key() || !copy.CanAdvance()) continue;
-    Work(/*urgent=*/false, [&] { copy.Advance(stop); });
+  for (const uint64_t id : {heard.ids.floor, heard.ids.staged}) {
+    LocalCopy* copy = NextCopy(id, /*resident=*/true);
+    if (copy == nullptr) continue;
+    Work(/*urgent=*/false, [&] { copy->Advance(stop); });
     return 0s;
   }
   return Unfinished() || !leaving_.empty() ? kWaitingPoll : kIdle;
 }
 
-void Keeper::FollowPlacement(const ClusterView::Snapshot& heard) {
-  if (!node_.gateway() && heard.planned_shard && heard.planned_shard != shard_) {
-    // First, so that no status shows the new shard as ready with the old one's generations.
-    while (!copies_.empty()) Drop(copies_.begin()->first);
-    shard_ = heard.planned_shard;
-    node_.status.SetShard(*shard_);
-    LOG(INFO) << "placed on shard " << *shard_;
-  }
-  node_.status.SetProblem(OwnStatus::Concern::kDisk, directory_.Remember(heard.cluster_id, shard_));
-}
-
-void Keeper::FollowRollout(const ClusterView::Snapshot& heard) {
-  std::erase_if(copies_, [&](const auto& entry) {
-    return !entry.second.resident() && heard.Wanted(entry.first) != entry.second.key();
-  });
+void Keeper::Follow(const ClusterView::Snapshot& heard) {
+  Drop(
+      [&](const Copies::value_type& entry) {
+        const auto& [id, shard] = entry.first;
+        const LocalCopy& copy = entry.second;
+        if (!copy.resident() && heard.Wanted(id) != copy.key()) return true;
+        return shard && !absl::c_binary_search(heard.ShardsOf(copy.key()), *shard);
+      },
+      kLinger);
   for (const uint64_t id : {heard.ids.floor, heard.ids.staged}) {
-    if (id != 0) copies_.try_emplace(id, means_, heard.Wanted(id), shard_);
+    if (id == 0) continue;
+    const GenerationKey key = heard.Wanted(id);
+    if (node_.gateway()) copies_.try_emplace({id, std::nullopt}, means_, key, std::nullopt);
+    for (const uint32_t shard : heard.ShardsOf(key)) copies_.try_emplace({id, shard}, means_, key, shard);
   }
+  std::erase_if(room_made_for_, [&](uint64_t id) { return CopiesOf(id).empty(); });
   means_.sources.cache.MarkServed(heard.ids.floor);
 }
 
-ResidencyStep Keeper::NextStep(const ClusterView::Snapshot& heard) const {
-  std::vector<uint64_t> resident;
-  std::vector<uint64_t> postponed;
-  bool short_of_memory = false;
-  for (const auto& [id, copy] : copies_) {
-    if (copy.resident()) {
-      resident.push_back(id);
-    } else if (!copy.CanAdvance()) {
-      postponed.push_back(id);
-    }
-    short_of_memory = short_of_memory || copy.short_of_memory();
+std::ranges::subrange<Keeper::Copies::iterator> Keeper::CopiesOf(uint64_t id) {
+  return {copies_.lower_bound({id, std::nullopt}), copies_.lower_bound({id + 1, std::nullopt})};
+}
+
+LocalCopy* Keeper::NextCopy(uint64_t id, bool resident) {
+  LocalCopy* best = nullptr;
+  LocalCopy::Next least = LocalCopy::Next::kNothing;
+  for (LocalCopy& copy : std::views::values(CopiesOf(id))) {
+    if ((copy.resident() != nullptr) != resident) continue;
+    if (const LocalCopy::Next next = copy.next(); next < least)
+      std::tie(best, least) = std::pair(&copy, next);
   }
-  return NextResidencyStep(heard.ids, resident, postponed, short_of_memory);
+  return best;
+}
+
+// Those of which any part is.
+std::vector<uint64_t> Keeper::ResidentGenerations() const {
+  std::vector<uint64_t> ids;
+  for (const LocalCopy& copy : std::views::values(copies_)) {
+    if (copy.resident() && !absl::c_linear_search(ids, copy.key().id)) ids.push_back(copy.key().id);
+  }
+  return ids;
+}
+
+ResidencyStep Keeper::NextStep(const ClusterView::Snapshot& heard) {
+  std::vector<uint64_t> postponed;
+  for (const uint64_t id : {heard.ids.floor, heard.ids.staged}) {
+    if (NextCopy(id, /*resident=*/false) == nullptr) postponed.push_back(id);
+  }
+  // A replica that has no part in the floor needs no older generation to fall back on.
+  const bool let_go = CopiesOf(heard.ids.floor).empty() ||
+                      std::ranges::any_of(std::views::values(copies_), &LocalCopy::short_of_memory);
+  return NextResidencyStep(heard.ids, ResidentGenerations(), postponed, let_go);
+}
+
+// Once it is known which old files the generation shares. Later generations stay: a node that has just
+// started may not have heard what is staged.
+void Keeper::MakeRoom(uint64_t id) {
+  if (std::ranges::all_of(std::views::values(CopiesOf(id)), &LocalCopy::knows_files) &&
+      room_made_for_.insert(id).second) {
+    CleanDisk(id, DiskCache::kKeptForRollback);
+  }
 }
 
 // Every node hears of an acknowledgement at once. Unless the room is wanted, they spread the work out.
@@ -112,28 +156,33 @@ Duration Keeper::UnloadSoon(uint64_t id) {
   if (!unload_at_) unload_at_ = now + RandomDelay(0s, kUnloadSpread);
   if (!Unfinished() && now < *unload_at_) return *unload_at_ - now;
   unload_at_.reset();
-  Drop(id);
+  Drop([&](const Copies::value_type& entry) { return entry.first.first == id; }, 0s);
+  LOG(INFO) << "generation " << id << " is unloaded";
   return 0s;
 }
 
-void Keeper::Drop(uint64_t id) {
-  if (const std::shared_ptr<const Resident>& resident = copies_.at(id).resident()) {
-    leaving_.push_back({resident, BootClock::now()});
-    LOG(INFO) << "generation " << id << " is unloaded";
-  }
-  copies_.erase(id);
+void Keeper::Drop(absl::FunctionRef<bool(const Copies::value_type&)> unwanted, Duration linger) {
+  std::erase_if(copies_, [&](const Copies::value_type& entry) {
+    if (!unwanted(entry)) return false;
+    if (entry.second.resident()) leaving_.push_back({entry.second.resident(), BootClock::now() + linger});
+    return true;
+  });
 }
 
-bool Keeper::FreeLeaving() {
-  // Nothing can find these any more, so a count of one stays one.
-  const auto unused = [](const Leaving& leaving) { return leaving.generation.use_count() == 1; };
-  if (absl::c_any_of(leaving_, unused)) {
-    Work(/*urgent=*/Unfinished(), [&] { std::erase_if(leaving_, unused); });
-    for (auto& [id, copy] : copies_) copy.RetryNow();  // it may fit now
-  }
+bool Keeper::FreeOne() {
   const Instant now = BootClock::now();
-  return absl::c_any_of(leaving_,
-                        [&](const Leaving& leaving) { return now - leaving.since < kFreePatience; });
+  for (const Leaving& leaving : leaving_) {
+    if (now >= leaving.hidden_at) node_.serving.Remove(*leaving.generation);
+  }
+  // Nothing can find it any more, so a count of one stays one.
+  const auto unused =
+      absl::c_find_if(leaving_, [](const Leaving& one) { return one.generation.use_count() == 1; });
+  if (unused == leaving_.end()) return false;
+  // At normal priority, as it takes locks that request threads need.
+  const GradualRelease gradually(Unfinished() ? kHurriedFreePause : kFreePause);
+  leaving_.erase(unused);
+  for (LocalCopy& copy : std::views::values(copies_)) copy.RetryNow();  // it may fit now
+  return true;
 }
 
 // Work yields to serving, unless it is urgent or would then never end. It then has the share of one thread.
@@ -151,7 +200,7 @@ bool Keeper::Unfinished() const {
 }
 
 void Keeper::CleanDisk(uint64_t before, size_t served_kept) const {
-  const auto ids = std::views::keys(copies_);
+  const auto ids = std::views::keys(std::views::keys(copies_));
   means_.sources.cache.Clean(before, std::vector(ids.begin(), ids.end()), served_kept);
 }
 

@@ -1,11 +1,13 @@
 // A node's half of a rollout. One thread follows what the cluster wants (residency.h), and brings each
-// generation in (local_copy.h) or lets it go.
+// shard in (local_copy.h) or lets it go.
 #pragma once
 
 #include <cstdint>
 #include <map>
 #include <memory>
 #include <optional>
+#include <ranges>
+#include <set>
 #include <thread>
 #include <vector>
 
@@ -22,21 +24,26 @@ class Keeper {
   Keeper(Fetch::Sources sources, DataDirectory& directory, Loader loader);
 
  private:
-  // Unloaded, and still held by requests in flight.
+  // No longer listed, but requests may still hold it, and until `hidden_at` find it.
   struct Leaving {
     std::shared_ptr<const Resident> generation;
-    Instant since;
+    Instant hidden_at;
   };
+  using Copies = std::map<CopyId, LocalCopy>;
 
   // Does one thing, and returns how long there is nothing more to do.
   Duration Step(const std::stop_token& stop);
-  void FollowPlacement(const ClusterView::Snapshot& heard);
-  void FollowRollout(const ClusterView::Snapshot& heard);
-  ResidencyStep NextStep(const ClusterView::Snapshot& heard) const;
+  void Follow(const ClusterView::Snapshot& heard);
+  std::ranges::subrange<Copies::iterator> CopiesOf(uint64_t id);
+  // The generation's most pressing copy, of those that are resident or of those that are not. May be null.
+  LocalCopy* NextCopy(uint64_t id, bool resident);
+  std::vector<uint64_t> ResidentGenerations() const;
+  ResidencyStep NextStep(const ClusterView::Snapshot& heard);
+  void MakeRoom(uint64_t id);
   Duration UnloadSoon(uint64_t id);
-  void Drop(uint64_t id);
-  // Frees what no request holds any more. Returns whether the rest is worth waiting for.
-  bool FreeLeaving();
+  void Drop(absl::FunctionRef<bool(const Copies::value_type&)> unwanted, Duration linger);
+  // Frees one that no request holds any more. Returns whether it did.
+  bool FreeOne();
   void Work(bool urgent, absl::FunctionRef<void()> work);
   bool Unfinished() const;
   void CleanDisk(uint64_t before, size_t served_kept) const;
@@ -45,8 +52,8 @@ class Keeper {
   DataDirectory& directory_;
   const LocalCopy::Means means_;
 
-  std::optional<uint32_t> shard_;
-  std::map<uint64_t, LocalCopy> copies_;  // wanted or resident, by generation
+  Copies copies_;  // wanted or resident
+  std::set<uint64_t> room_made_for_;
   std::optional<Instant> unload_at_;
   std::vector<Leaving> leaving_;
   SpareCpu spare_cpu_;

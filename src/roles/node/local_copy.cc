@@ -28,15 +28,25 @@ LocalCopy::LocalCopy(const Means& means, GenerationKey key, std::optional<uint32
   Report(State::PENDING);
 }
 
-LocalCopy::~LocalCopy() {
-  node_.status.RemoveGeneration(key_.id);
-  node_.serving.Remove(key_.id);
+LocalCopy::~LocalCopy() { node_.status.RemoveGeneration({key_.id, shard_}); }
+
+LocalCopy::Next LocalCopy::next() const {
+  const Instant now = BootClock::now();
+  if (!unfinished()) {
+    const bool due = now >= verify_at_ || node_.complaints != complaints_ || Stamps() != stamps_;
+    return due ? Next::kVerify : Next::kNothing;
+  }
+  if (now < retry_at_) return Next::kNothing;
+  if (!fetch_ || ManifestHasArrived()) return Next::kVerify;
+  if (fetch_->complete()) return Next::kLoad;
+  const std::optional<pb::FetchOrder> order = node_.view.OrderFor(key_.id, shard_, fetch_->failed_peers());
+  if (!order) return state_ == State::WAITING ? Next::kNothing : Next::kVerify;  // to ask for one
+  return order->peer_address().empty() ? Next::kReadStore : Next::kCopy;
 }
 
-bool LocalCopy::CanAdvance() const {
-  const Instant now = BootClock::now();
-  if (!unfinished()) return now >= verify_at_ || node_.complaints != complaints_ || Stamps() != stamps_;
-  return now >= retry_at_ && (!awaits_order_ || node_.view.OrderFor(key_.id, fetch_->failed_peers()));
+// For another shard.
+bool LocalCopy::ManifestHasArrived() const {
+  return !fetch_->has_manifest() && means_.sources.cache.Stamp(key_.manifest) != manifest_stamp_;
 }
 
 void LocalCopy::Advance(const std::stop_token& stop) {
@@ -45,24 +55,24 @@ void LocalCopy::Advance(const std::stop_token& stop) {
 
 absl::Status LocalCopy::Step(const std::stop_token& stop) {
   // Verify what the disk has.
-  if (!fetch_) {
+  if (!fetch_ || ManifestHasArrived()) {
     if (short_of_memory_) RETURN_IF_ERROR(CheckMemory());  // spares a retry the hashing
     complaints_ = node_.complaints;
     RETURN_IF_ERROR(fetch_.emplace(means_.sources, key_, shard_).Begin(/*was_there=*/!unfinished()));
+    manifest_stamp_ = means_.sources.cache.Stamp(key_.manifest);
     repairing_ = resident_ != nullptr;
   }
-  // Make room, now that it is known which old files this generation shares. Later generations stay: a node
-  // that has just started may not have heard what is staged.
-  if (fetch_->has_manifest() && !std::exchange(made_room_, true)) {
-    items_ = fetch_->items();
-    means_.clean_disk(key_.id, DiskCache::kKeptForRollback);
-  }
+  // Before any file is fetched, the keeper gets the chance to make room.
+  const bool learnt = fetch_->has_manifest() && !std::exchange(knows_files_, true);
+  if (learnt) items_ = fetch_->items();
   // Fetch the rest, from where the controller says.
   if (!fetch_->complete()) {
-    const std::optional<pb::FetchOrder> order = node_.view.OrderFor(key_.id, fetch_->failed_peers());
-    awaits_order_ = !order;
+    const std::optional<pb::FetchOrder> order = node_.view.OrderFor(key_.id, shard_, fetch_->failed_peers());
     Report(order ? State::FETCHING : State::WAITING);
-    return order ? fetch_->Continue(*order, stop) : absl::OkStatus();
+    if (!order || learnt) return absl::OkStatus();
+    RETURN_IF_ERROR(fetch_->Continue(*order, stop));
+    if (fetch_->complete()) Report(State::FETCHED);  // peers need not wait for the load
+    return absl::OkStatus();
   }
   // Load, unless this was only a look at the files or their repair.
   ASSIGN_OR_RETURN(const LocalGeneration files, fetch_->Finish());
@@ -90,7 +100,7 @@ absl::Status LocalCopy::Load(const LocalGeneration& files) {
   resident_ = std::move(generation);
   node_.serving.Add(resident_);
   node_.metrics.loads.Increment();
-  LOG(INFO) << "generation " << key_.id << " is ready";
+  LOG(INFO) << Name() << " is ready";
   return absl::OkStatus();
 }
 
@@ -101,7 +111,7 @@ absl::Status LocalCopy::CheckMemory() {
 }
 
 void LocalCopy::Fail(const absl::Status& failure) {
-  LOG(WARNING) << "cannot " << (resident_ ? "repair" : "load") << " generation " << key_.id
+  LOG(WARNING) << "cannot " << (resident_ ? "repair" : "load") << " " << Name()
                << ", and will try again: " << failure.message();
   node_.metrics.load_failures.Increment();
   // A loader that finds damage has read other bytes than were verified. The next attempt verifies again,
@@ -111,7 +121,6 @@ void LocalCopy::Fail(const absl::Status& failure) {
   if (!fetched && absl::IsResourceExhausted(failure)) means_.clean_disk(UINT64_MAX, 0);
 
   fetch_.reset();
-  awaits_order_ = false;
   repairing_ = resident_ != nullptr;
   problem_ = failure.message();
   backoff_ = std::clamp(2 * backoff_, kFirstBackoff,
@@ -126,12 +135,18 @@ void LocalCopy::Report(State::State state) {
   *status.mutable_generation() = RefOf(key_);
   status.set_state(resident_ ? State::READY : state);
   if (repairing_) status.set_repair(state);
+  if (shard_) status.set_shard(*shard_);
   status.set_items(items_);
+  status.set_load_bytes(memory_);
   status.set_problem(problem_);
   if (fetch_) {
     for (const std::string& peer : fetch_->failed_peers()) status.add_failed_peers(peer);
   }
   node_.status.SetGeneration(status);
+}
+
+std::string LocalCopy::Name() const {
+  return absl::StrCat(shard_ ? absl::StrCat("shard ", *shard_, " of ") : "", "generation ", key_.id);
 }
 
 std::vector<std::string> LocalCopy::Stamps() const {

@@ -1,4 +1,5 @@
-// One generation on one node, from its first byte to its repairs: verify, fetch, fit, load, watch.
+// One shard or a gateway's part of a generation, from its first byte to its repairs: verify, fetch, fit,
+// load, watch.
 #pragma once
 
 #include <cstdint>
@@ -13,7 +14,8 @@
 
 namespace genpin {
 
-// It shows in the node's status while it lives, and serves once it is ready. One thread at a time.
+// It shows in the node's status while it lives, and serves from when it is ready until its owner removes it.
+// One thread at a time.
 class LocalCopy {
  public:
   struct Means {
@@ -23,6 +25,8 @@ class LocalCopy {
     // Removes unused generations below `before` from the disk, but for `served_kept` that have served.
     std::function<void(uint64_t before, size_t served_kept)> clean_disk;
   };
+  // What Advance would do, the most pressing first: other nodes wait for the first two.
+  enum class Next : uint8_t { kReadStore, kVerify, kLoad, kCopy, kNothing };
 
   // `shard` is none on a gateway. `means` must outlive the copy.
   LocalCopy(const Means& means, GenerationKey key, std::optional<uint32_t> shard);
@@ -37,18 +41,23 @@ class LocalCopy {
   // Whether it has yet to be loaded, or its files repaired.
   bool unfinished() const { return !resident_ || repairing_; }
 
-  // False while it waits for an order or a retry, and while it is ready and its files look untouched.
-  bool CanAdvance() const;
+  // From then on, its generation holds those of its files that are on the disk.
+  bool knows_files() const { return knows_files_; }
+
+  // Nothing while it waits for an order or a retry, and while it is ready and its files look untouched.
+  Next next() const;
   // Takes one step. A failure is reported, and tried again later.
   void Advance(const std::stop_token& stop);
   void RetryNow() { retry_at_ = {}; }
 
  private:
+  bool ManifestHasArrived() const;
   absl::Status Step(const std::stop_token& stop);
   absl::Status Load(const LocalGeneration& files);
   absl::Status CheckMemory();
   void Fail(const absl::Status& failure);
   void Report(pb::GenerationStatus::State state);
+  std::string Name() const;
   std::vector<std::string> Stamps() const;
 
   const Means& means_;
@@ -59,8 +68,8 @@ class LocalCopy {
   std::shared_ptr<const Resident> resident_;
 
   std::optional<Fetch> fetch_;  // the present attempt
-  bool awaits_order_ = false;
-  bool made_room_ = false;
+  std::string manifest_stamp_;  // when that began
+  bool knows_files_ = false;
   uint64_t items_ = 0;
   uint64_t memory_ = 0;  // known once it has been fetched
   bool short_of_memory_ = false;

@@ -8,6 +8,7 @@
 #include "absl/algorithm/container.h"
 #include "base/environment.h"
 #include "base/status.h"
+#include "base/threads.h"
 #include "io/tls/address.h"
 #include "roles/node/context.h"
 #include "roles/node/data_directory.h"
@@ -15,11 +16,13 @@
 #include "roles/node/keeper.h"
 #include "roles/node/peer.h"
 #include "roles/node/store_reader.h"
+#include "rollout/record/assignment.h"
+#include "search/format/section_file.h"
 
 namespace genpin {
 namespace {
 
-pb::Member NewMember(const NodeOptions& options, const DataDirectory& directory) {
+pb::Member NewMember(const NodeOptions& options) {
   std::array<char, 256> host{};
   gethostname(host.data(), host.size() - 1);
   const bool gateway = options.role == NodeOptions::Role::kGateway;
@@ -30,7 +33,11 @@ pb::Member NewMember(const NodeOptions& options, const DataDirectory& directory)
   member.set_zone(options.zone);
   member.set_host(options.host.empty() ? host.data() : options.host);
   member.set_address(options.advertise);
-  if (!gateway && directory.shard()) member.set_shard(*directory.shard());
+  member.set_cores(CoreCount());
+  pb::Release& release = *member.mutable_release();
+  release.set_version(GENPIN_VERSION);
+  release.set_oldest_index_format(kOldestIndexFormat);
+  release.set_newest_index_format(kIndexFormat);
   return member;
 }
 
@@ -58,8 +65,8 @@ absl::StatusOr<std::unique_ptr<Node>> Node::Start(const NodeOptions& options, Lo
   auto parts = std::make_unique<Parts>(std::move(directory), DiskCache(options.data_dir));
   ASSIGN_OR_RETURN(parts->store, OpenStore(options.store));
   ASSIGN_OR_RETURN(parts->etcd, OpenEtcd(options.etcd, options.security));
-  parts->context = std::make_unique<NodeContext>(options, NewMember(options, parts->directory),
-                                                 parts->directory.cluster_id(), *parts->store, metrics);
+  parts->context = std::make_unique<NodeContext>(options, NewMember(options), parts->directory.identity(),
+                                                 *parts->store, metrics);
   NodeContext& node = *parts->context;
 
   ASSIGN_OR_RETURN(parts->peer_server, ServePeers(
@@ -99,7 +106,7 @@ std::optional<Pin> Node::PinTrial() const {
     return std::nullopt;
   absl::StatusOr<Pin> pin = PinFloor();
   if (!pin.ok()) return std::nullopt;
-  pin->generation = Find(heard.ids.staged);
+  pin->generation = Find(heard.ids.staged, 0);
   return pin->generation ? std::optional(*std::move(pin)) : std::nullopt;
 }
 
@@ -109,7 +116,11 @@ std::shared_ptr<const std::vector<ReplicaEntry>> Node::replicas() const {
   return parts_->context->serving.Get(&Serving::Terms::replicas);
 }
 
-std::shared_ptr<const Resident> Node::Find(uint64_t id) const { return parts_->context->serving.Find(id); }
+std::shared_ptr<const Resident> Node::Find(uint64_t generation, uint32_t shard) const {
+  return parts_->context->serving.Find(generation, shard);
+}
+
+Takedowns Node::takedowns() const { return parts_->context->serving.Get(&Serving::Terms::takedowns); }
 
 uint64_t Node::floor() const { return parts_->context->serving.floor(); }
 
@@ -127,10 +138,13 @@ absl::Status Node::Ready() const {
     if (!replicas()->empty()) return absl::OkStatus();
     return absl::UnavailableError("this gateway knows of no replica; check that it reaches etcd");
   }
-  if (!member.has_shard()) return absl::UnavailableError("this replica has not been given a shard yet");
-  const uint64_t floor = status.floor().id();
+  const ClusterView::Snapshot heard = parts_->context->view.Read();
+  const auto& shards = LayoutOf(member.assignment(), heard.ShardCount(heard.fence.floor)).shards();
+  const uint64_t floor = heard.fence.floor.id;
   if (floor == 0) return absl::UnavailableError("no generation has been published yet; run genpin publish");
-  if (Find(floor)) return absl::OkStatus();
+  if (shards.empty()) return absl::UnavailableError("this replica has not been given a shard");
+  if (absl::c_all_of(shards, [&](uint32_t shard) { return Find(floor, shard) != nullptr; }))
+    return absl::OkStatus();
   return absl::UnavailableError(
       absl::StrCat("this replica has not loaded generation ", floor, " yet; see genpin status"));
 }

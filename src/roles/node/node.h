@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -16,6 +17,7 @@
 #include "genpin/internal/manifest.pb.h"
 #include "io/tls/security.h"
 #include "rollout/manifest/generation.h"
+#include "rollout/record/takedown_log.h"
 
 namespace prometheus {
 class Registry;
@@ -23,8 +25,8 @@ class Registry;
 
 namespace genpin {
 
-// A loaded generation. A shared_ptr to it keeps it resident, so hold one only while it is in use. The
-// node frees it, off the request threads. Each role derives its own.
+// A loaded shard, or a gateway's part of a generation. A shared_ptr to it keeps it resident, so hold one only
+// while it is in use. The node frees it, off the request threads. Each role derives its own.
 struct Resident {
   virtual ~Resident() = default;
 
@@ -42,7 +44,8 @@ struct LocalGeneration {
   Path shard_file;  // replicas
 };
 
-// Loads and warms a generation, and checks its known answers. Called off the request threads.
+// Loads and warms a generation, and checks its known answers. Called off the request threads, and on
+// a replica once for each shard.
 // After DATA_LOSS the node verifies its files again, and fetches those that are damaged.
 using Loader = std::function<absl::StatusOr<std::unique_ptr<Resident>>(const LocalGeneration&)>;
 
@@ -50,14 +53,16 @@ using Loader = std::function<absl::StatusOr<std::unique_ptr<Resident>>(const Loc
 struct Pin {
   std::shared_ptr<const Resident> generation;
   std::shared_ptr<const IdSet> taken_down;  // null if nothing is
+  uint64_t takedown_version = 0;            // of that list
 };
 
 struct ReplicaEntry {
   std::string name;
   std::string zone;
   std::string frame_address;
-  uint32_t shard = 0;
-  std::vector<uint64_t> ready;  // generation ids
+  std::map<uint64_t, std::vector<uint32_t>> ready;  // by generation id: its ready shards, ascending
+  uint32_t cores = 1;
+  std::string host;
   bool draining = false;
   // False once its heartbeat has lapsed. Only a hint: it may be cut off from etcd alone.
   bool live = true;
@@ -115,8 +120,11 @@ class Node {
   // Gateways: the last known replicas. A new pointer means that something changed.
   std::shared_ptr<const std::vector<ReplicaEntry>> replicas() const;
 
-  // Replicas: the generation, if it is resident and ready.
-  std::shared_ptr<const Resident> Find(uint64_t id) const;
+  // Replicas: the shard, if it is resident and ready. One that has moved is found for a little longer than
+  // it is listed.
+  std::shared_ptr<const Resident> Find(uint64_t generation, uint32_t shard) const;
+  // The latest list that this node has read. A replica's may be behind a gateway's, or ahead of it.
+  Takedowns takedowns() const;
   // The highest floor that this node has heard of.
   uint64_t floor() const;
   // Empty until the node has joined.

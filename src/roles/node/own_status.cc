@@ -25,10 +25,9 @@ bool IsPassing(pb::GenerationStatus::State state) {
 OwnStatus::OwnStatus(pb::Member member, const ClusterView& view, Wakeup& heartbeat)
     : view_(view), heartbeat_(heartbeat), incarnation_(member.incarnation()) {
   *status_.mutable_member() = std::move(member);
-  status_.set_cores(CoreCount());
   pb::CpuShare& share = *status_.mutable_cpu();
   for (const uint32_t cpu : AllowedCpus()) share.add_cpus(cpu);
-  share.set_limit(std::min<double>(CoreLimit().cores, status_.cores()));
+  share.set_limit(std::min<double>(CoreLimit().cores, status_.member().cores()));
   share.set_cgroup(CoreLimit().cgroup);
 }
 
@@ -36,14 +35,20 @@ pb::NodeStatus OwnStatus::Read() const {
   const ClusterView::Snapshot heard = view_.Read();
   const std::scoped_lock lock(mutex_);
   pb::NodeStatus status = status_;
-  status.mutable_member()->set_cluster_id(heard.cluster_id);
+  pb::Member& member = *status.mutable_member();
+  member.set_cluster_id(heard.cluster_id);
+  if (member.role() == pb::REPLICA) *member.mutable_assignment() = *heard.assignment;
   *status.mutable_floor() = RefOf(heard.fence.floor);
   status.set_takedowns(heard.takedowns_applied);
-  if (status.member().role() == pb::GATEWAY) status.set_epoch(heard.epoch);
+  if (member.role() == pb::GATEWAY) status.set_epoch(heard.epoch);
   if (status.trial().generation() != heard.ids.staged) status.clear_trial();
-  for (const auto& [id, generation] : generations_) {
+  for (const auto& [copy, generation] : generations_) {
     *status.add_generations() = generation;
-    if (generation.state() == pb::GenerationStatus::READY) status.mutable_member()->add_ready(id);
+    if (generation.state() != pb::GenerationStatus::READY) continue;
+    const auto& [id, shard] = copy;
+    if (member.ready().empty() || member.ready().rbegin()->generation() != id)
+      member.add_ready()->set_generation(id);
+    if (shard) member.mutable_ready()->rbegin()->add_shards(*shard);
   }
   if (BootClock::now() < damage_shown_until_) status.set_problem(damage_);
   for (const std::string& problem : problems_) {
@@ -58,11 +63,9 @@ void OwnStatus::SetPeerAddress(std::string address) {
   status_.mutable_member()->set_peer_address(std::move(address));
 }
 
-void OwnStatus::SetShard(uint32_t shard) {
-  std::unique_lock lock(mutex_);
-  status_.mutable_member()->set_shard(shard);
-  lock.unlock();
-  heartbeat_.Notify();
+void OwnStatus::SetMemoryLimit(uint64_t bytes) {
+  const std::scoped_lock lock(mutex_);
+  status_.set_memory_limit(bytes);
 }
 
 void OwnStatus::SetDraining() {
@@ -115,7 +118,9 @@ void OwnStatus::NoteDamage(std::string_view what) {
 
 void OwnStatus::SetGeneration(const pb::GenerationStatus& generation) {
   std::unique_lock lock(mutex_);
-  pb::GenerationStatus& known = generations_[generation.generation().id()];
+  pb::GenerationStatus& known =
+      generations_[{generation.generation().id(),
+                    generation.has_shard() ? std::optional(generation.shard()) : std::nullopt}];
   pb::GenerationStatus next = generation;
   next.set_problem(ValidUtf8(generation.problem()));
   next.set_bytes_done(known.bytes_done());
@@ -128,16 +133,16 @@ void OwnStatus::SetGeneration(const pb::GenerationStatus& generation) {
   if (changed && urgent) heartbeat_.Notify();
 }
 
-void OwnStatus::SetProgress(uint64_t id, uint64_t bytes_done, uint64_t bytes_total) {
+void OwnStatus::SetProgress(const CopyId& copy, uint64_t bytes_done, uint64_t bytes_total) {
   const std::scoped_lock lock(mutex_);
-  pb::GenerationStatus& known = generations_.at(id);
+  pb::GenerationStatus& known = generations_.at(copy);
   known.set_bytes_done(bytes_done);
   known.set_bytes_total(bytes_total);
 }
 
-void OwnStatus::RemoveGeneration(uint64_t id) {
+void OwnStatus::RemoveGeneration(const CopyId& copy) {
   std::unique_lock lock(mutex_);
-  generations_.erase(id);
+  generations_.erase(copy);
   lock.unlock();
   heartbeat_.Notify();
 }

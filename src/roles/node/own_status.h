@@ -16,6 +16,9 @@
 
 namespace genpin {
 
+// A generation's id, and one of its shards or else, on a gateway, none.
+using CopyId = std::pair<uint64_t, std::optional<uint32_t>>;
+
 // Thread-safe. A change that others act on wakes the heartbeat. The rest waits for its next beat.
 class OwnStatus {
  public:
@@ -28,7 +31,7 @@ class OwnStatus {
   uint64_t incarnation() const { return incarnation_; }
 
   void SetPeerAddress(std::string address);
-  void SetShard(uint32_t shard);
+  void SetMemoryLimit(uint64_t bytes);
   void SetDraining();
   void SetLoad(const LoadReport& load, uint64_t memory_bytes);
   void SetTrial(pb::TrialReport report);
@@ -38,8 +41,8 @@ class OwnStatus {
   void NoteDamage(std::string_view what);
 
   void SetGeneration(const pb::GenerationStatus& generation);
-  void SetProgress(uint64_t id, uint64_t bytes_done, uint64_t bytes_total);
-  void RemoveGeneration(uint64_t id);
+  void SetProgress(const CopyId& copy, uint64_t bytes_done, uint64_t bytes_total);
+  void RemoveGeneration(const CopyId& copy);
 
  private:
   const ClusterView& view_;
@@ -48,7 +51,7 @@ class OwnStatus {
 
   mutable std::mutex mutex_;
   pb::NodeStatus status_;
-  std::map<uint64_t, pb::GenerationStatus> generations_;
+  std::map<CopyId, pb::GenerationStatus> generations_;
   std::array<std::string, 4> problems_;
   std::string damage_;
   Instant damage_shown_until_ = Instant::min();

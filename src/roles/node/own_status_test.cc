@@ -9,7 +9,7 @@ namespace {
 TEST(OwnStatus, StaysReadableWhateverBytesAProblemQuotes) {
   Serving serving;
   Wakeups wakeups;
-  const ClusterView view(/*gateway=*/false, "ours", serving, wakeups);
+  const ClusterView view(/*gateway=*/false, {}, serving, wakeups);
   OwnStatus status({}, view, wakeups.heartbeat);
   status.SetProblem(OwnStatus::Concern::kStore, absl::UnavailableError("acc\xe8s"));
   pb::GenerationStatus generation;

@@ -4,6 +4,7 @@
 
 #include "absl/algorithm/container.h"
 #include "absl/container/flat_hash_set.h"
+#include "rollout/record/assignment.h"
 #include "rollout/record/keys.h"
 #include "rollout/record/record.h"
 
@@ -38,22 +39,27 @@ void ReplicaDirectory::ForgetTheDeparted() {
   std::erase_if(replicas_, [&](const auto& entry) {
     const auto& [member, live] = entry.second;
     if (live) return false;
-    const bool outdated = absl::c_all_of(member.ready(), [&](uint64_t id) { return id < watched_floor_; });
+    const bool outdated = absl::c_all_of(
+        member.ready(), [&](const pb::Member::Ready& ready) { return ready.generation() < watched_floor_; });
     return outdated || member.draining() || addresses_in_use.contains(member.address());
   });
 }
 
-std::vector<ReplicaEntry> ReplicaDirectory::Entries(std::string_view cluster_id, uint64_t floor) const {
+std::vector<ReplicaEntry> ReplicaDirectory::Entries(const pb::ClusterConfig& config,
+                                                    const pb::GenerationRef& floor) const {
   std::vector<ReplicaEntry> entries;
   for (const auto& [key, known] : replicas_) {
     const pb::Member& member = known.member;
-    if (!member.has_shard() || member.cluster_id() != cluster_id) continue;
-    std::vector<uint64_t> ready(member.ready().begin(), member.ready().end());
+    if (member.cluster_id() != config.cluster_id() || member.assignment().layouts().empty()) continue;
+    std::map<uint64_t, std::vector<uint32_t>> ready;
+    for (const pb::Member::Ready& one : member.ready())
+      ready[one.generation()].assign(one.shards().begin(), one.shards().end());
     // The watch has missed a commit, and so perhaps the news of who is ready for it. Most are, and a
     // wrong guess costs one frame, since a replica answers only for what it holds.
-    if (floor > watched_floor_ && !absl::c_linear_search(ready, floor)) ready.push_back(floor);
-    entries.push_back({member.name(), member.zone(), member.address(), member.shard(), std::move(ready),
-                       member.draining(), known.live, member.incarnation()});
+    if (floor.id() > watched_floor_)
+      ready[floor.id()] = HeldShards(member.assignment(), ShardCount(floor, config));
+    entries.push_back({member.name(), member.zone(), member.address(), std::move(ready), member.cores(),
+                       member.host(), member.draining(), known.live, member.incarnation()});
   }
   return entries;
 }

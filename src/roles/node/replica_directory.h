@@ -20,7 +20,7 @@ class ReplicaDirectory {
   void Apply(const std::vector<Etcd::Entry>& changes);
 
   // By name. `floor` is the highest that the gateway has heard of, from anywhere.
-  std::vector<ReplicaEntry> Entries(std::string_view cluster_id, uint64_t floor) const;
+  std::vector<ReplicaEntry> Entries(const pb::ClusterConfig& config, const pb::GenerationRef& floor) const;
 
  private:
   struct Known {

@@ -10,12 +10,18 @@ namespace {
 
 using testing::ElementsAre;
 using testing::IsEmpty;
+using testing::Key;
+using testing::Pair;
 
-Etcd::Entry Floor(uint64_t id) {
+pb::ClusterConfig Config() {
   pb::ClusterConfig config;
   config.set_cluster_id("ours");
-  config.set_shards(1);
-  pb::Record record = NewRecord(config);
+  config.set_shards(4);
+  return config;
+}
+
+Etcd::Entry Floor(uint64_t id) {
+  pb::Record record = NewRecord(Config());
   record.mutable_floor()->set_id(id);
   return {keys::kRecord, record.SerializeAsString()};
 }
@@ -31,8 +37,14 @@ struct Replica {
     member.set_cluster_id(cluster);
     member.set_name(name);
     member.set_address("host:1");
-    member.set_shard(0);
-    member.mutable_ready()->Assign(ready.begin(), ready.end());
+    pb::Assignment::Layout& layout = *member.mutable_assignment()->add_layouts();
+    layout.set_shard_count(4);
+    layout.add_shards(1);
+    layout.add_shards(3);
+    for (const uint64_t id : ready) {
+      member.add_ready()->set_generation(id);
+      member.mutable_ready()->rbegin()->add_shards(1);
+    }
     member.set_draining(draining);
     return {keys::Member(name), member.SerializeAsString()};
   }
@@ -41,7 +53,9 @@ struct Replica {
 class ReplicaDirectoryTest : public testing::Test {
  protected:
   ReplicaDirectoryTest() { directory_.Apply({Floor(5), Replica{}}); }
-  std::vector<ReplicaEntry> Entries(uint64_t floor = 5) { return directory_.Entries("ours", floor); }
+  std::vector<ReplicaEntry> Entries(uint64_t floor = 5) {
+    return directory_.Entries(Config(), RefOf({floor}));
+  }
 
   const Etcd::Entry lapsed_{keys::Member("a")};
   ReplicaDirectory directory_;
@@ -51,19 +65,19 @@ TEST_F(ReplicaDirectoryTest, OutlastsAWipedEtcd) {
   directory_.Apply({{keys::kRecord}, lapsed_});
   ASSERT_EQ(Entries().size(), 1);
   EXPECT_FALSE(Entries()[0].live);
-  EXPECT_THAT(Entries()[0].ready, ElementsAre(5));
+  EXPECT_THAT(Entries()[0].ready, ElementsAre(Pair(5, ElementsAre(1))));
 }
 
 TEST_F(ReplicaDirectoryTest, IgnoresTheOldMembersOfARestoredEtcd) {
   directory_.Apply({Replica{.ready = {3}}, Floor(3)});
   directory_.Apply({Floor(5)});
-  EXPECT_THAT(Entries().at(0).ready, ElementsAre(5));
+  EXPECT_THAT(Entries().at(0).ready, ElementsAre(Pair(5, ElementsAre(1))));
 }
 
 TEST_F(ReplicaDirectoryTest, GuessesReadinessOnlyWhileTheWatchIsBehind) {
-  EXPECT_THAT(Entries(6).at(0).ready, ElementsAre(5, 6));
+  EXPECT_THAT(Entries(6).at(0).ready, ElementsAre(Key(5), Pair(6, ElementsAre(1, 3))));
   directory_.Apply({Floor(6)});
-  EXPECT_THAT(Entries(6).at(0).ready, ElementsAre(5));
+  EXPECT_THAT(Entries(6).at(0).ready, ElementsAre(Pair(5, ElementsAre(1))));
 }
 
 TEST_F(ReplicaDirectoryTest, ForgetsALapsedReplicaOnceItHoldsNothingCurrent) {

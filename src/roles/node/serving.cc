@@ -1,5 +1,6 @@
 #include "roles/node/serving.h"
 
+#include <set>
 #include <utility>
 
 #include "absl/strings/str_cat.h"
@@ -14,17 +15,20 @@ void Serving::Set(Terms terms) {
 
 void Serving::Add(std::shared_ptr<const Resident> generation) {
   const std::scoped_lock lock(mutex_);
-  resident_.push_back(std::move(generation));
+  const std::pair key(generation->key.id, generation->shard);
+  resident_[key] = std::move(generation);
 }
 
-void Serving::Remove(uint64_t id) {
+void Serving::Remove(const Resident& generation) {
   const std::scoped_lock lock(mutex_);
-  std::erase_if(resident_, [id](const auto& generation) { return generation->key.id == id; });
+  // It may have been loaded again.
+  absl::erase_if(resident_, [&](const auto& entry) { return entry.second.get() == &generation; });
 }
 
 absl::StatusOr<Pin> Serving::PinFloor() const {
   std::unique_lock lock(mutex_);
-  Pin pin{FindLocked(terms_.floor.id), terms_.taken_down};
+  const auto& [version, ids] = terms_.takedowns;
+  Pin pin{FindLocked(terms_.floor.id, 0), ids->size() == 0 ? nullptr : ids, version};
   const bool loaded = pin.generation && pin.generation->key == terms_.floor;
   const Instant expiry = terms_.permit_expiry;
   const uint64_t floor = terms_.floor.id;
@@ -42,23 +46,23 @@ absl::StatusOr<Pin> Serving::PinFloor() const {
   return pin;
 }
 
-std::shared_ptr<const Resident> Serving::Find(uint64_t id) const {
+std::shared_ptr<const Resident> Serving::Find(uint64_t id, uint32_t shard) const {
   const std::scoped_lock lock(mutex_);
-  return FindLocked(id);
+  return FindLocked(id, shard);
 }
 
 size_t Serving::resident_count() const {
   const std::scoped_lock lock(mutex_);
-  return resident_.size();
+  std::set<uint64_t> ids;
+  for (const auto& [key, generation] : resident_) ids.insert(key.first);
+  return ids.size();
 }
 
 bool Serving::permit_held() const { return BootClock::now() < Get(&Terms::permit_expiry); }
 
-std::shared_ptr<const Resident> Serving::FindLocked(uint64_t id) const {
-  for (const auto& generation : resident_) {
-    if (generation->key.id == id) return generation;
-  }
-  return nullptr;
+std::shared_ptr<const Resident> Serving::FindLocked(uint64_t id, uint32_t shard) const {
+  const auto found = resident_.find(std::pair(id, shard));
+  return found == resident_.end() ? nullptr : found->second;
 }
 
 }  // namespace genpin

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "absl/container/flat_hash_map.h"
 #include "absl/status/statusor.h"
 #include "roles/node/node.h"
 
@@ -22,17 +23,17 @@ class Serving {
     GenerationKey floor;
     Instant permit_expiry = Instant::min();
     Duration request_life{};
-    std::shared_ptr<const IdSet> taken_down;
+    Takedowns takedowns;
     std::shared_ptr<const std::vector<ReplicaEntry>> replicas;
   };
 
   void Set(Terms terms);
   void Add(std::shared_ptr<const Resident> generation);
-  void Remove(uint64_t id);
+  void Remove(const Resident& generation);
 
   absl::StatusOr<Pin> PinFloor() const;
-  std::shared_ptr<const Resident> Find(uint64_t id) const;
-  size_t resident_count() const;
+  std::shared_ptr<const Resident> Find(uint64_t id, uint32_t shard) const;
+  size_t resident_count() const;  // of generations
   bool permit_held() const;
 
   template <typename T>
@@ -43,13 +44,13 @@ class Serving {
   uint64_t floor() const { return floor_.load(); }
 
  private:
-  std::shared_ptr<const Resident> FindLocked(uint64_t id) const;
+  std::shared_ptr<const Resident> FindLocked(uint64_t id, uint32_t shard) const;
 
   // Not a spin lock, as in std::atomic<shared_ptr>: a low-priority thread takes it too, and on one
   // core a request would spin through its whole time slice.
   mutable std::mutex mutex_;
   Terms terms_;
-  std::vector<std::shared_ptr<const Resident>> resident_;
+  absl::flat_hash_map<std::pair<uint64_t, uint32_t>, std::shared_ptr<const Resident>> resident_;
   std::atomic<uint64_t> floor_ = 0;
 };
 

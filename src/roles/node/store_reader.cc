@@ -21,7 +21,6 @@ StoreReader::StoreReader(NodeContext& node)
     : node_(node),
       store_(node.catalog.store(), kHedgeDelay),
       thread_([this](const std::stop_token& stop) { Run(stop); }) {
-  if (!node.gateway()) return;
   takedowns_.emplace(
       TakedownLog(catalog_), node.view.takedowns_heard(),
       [this] { return node_.view.Read().fence.takedowns; },
@@ -56,7 +55,7 @@ absl::Status StoreReader::ReadFence() {
 }
 
 void StoreReader::Apply(const absl::StatusOr<Takedowns>& list) {
-  if (list.ok()) node_.view.ApplyTakedowns(list->version, list->ids->size() == 0 ? nullptr : list->ids);
+  if (list.ok()) node_.view.ApplyTakedowns(*list);
   Report(&Outcomes::takedowns, list.status());
 }
 

@@ -1,4 +1,4 @@
-// Reads the fence from the store when etcd does not supply it, and a gateway's takedown list. Each has a
+// Reads the fence from the store when etcd does not supply it, and the takedown list. Each has a
 // thread of its own, so that neither delays the other, and a hanging store never delays etcd's rounds.
 #pragma once
 

@@ -1,5 +1,6 @@
 #include "roles/replica/replica.h"
 
+#include <atomic>
 #include <optional>
 
 #include "base/status.h"
@@ -16,21 +17,22 @@ class RunningReplica final : public Replica {
  public:
   absl::Status Start(const NodeOptions& options) {
     ASSIGN_OR_RETURN(tls_, TlsServerContext(options.security, Audience::kMembers));
-    ASSIGN_OR_RETURN(node_,
-                     Node::Start(
-                         options, [](const LocalGeneration& files) { return ServedShard::Load(files, {}); },
-                         [this] { return metrics_.latency.Recent(); }, registry_));
-    service_.emplace(ScanServiceOptions{.find =
-                                            [this](uint64_t generation, uint32_t shard) {
-                                              auto held = node_->Find(generation);
-                                              return held != nullptr && held->shard == shard ? held : nullptr;
-                                            },
-                                        .floor = [this] { return node_->floor(); },
-                                        .cluster_id = [this] { return node_->cluster_id(); },
-                                        .takedowns = [] { return Takedowns(); },
-                                        .tls = tls_.get(),
-                                        .cores = CoreCount()},
-                     metrics_);
+    ASSIGN_OR_RETURN(node_, Node::Start(
+                                options,
+                                [this](const LocalGeneration& files) {
+                                  return ServedShard::Load(files,
+                                                           started_ ? node_->takedowns() : Takedowns());
+                                },
+                                [this] { return metrics_.latency.Recent(); }, registry_));
+    started_ = true;
+    service_.emplace(
+        ScanServiceOptions{.find = [this](uint64_t id, uint32_t shard) { return node_->Find(id, shard); },
+                           .floor = [this] { return node_->floor(); },
+                           .cluster_id = [this] { return node_->cluster_id(); },
+                           .takedowns = [this] { return node_->takedowns(); },
+                           .tls = tls_.get(),
+                           .cores = CoreCount()},
+        metrics_);
     RETURN_IF_ERROR(service_->Listen(options.listen));
     ASSIGN_OR_RETURN(http_, HttpServer::Start({options.http_listen, options.security},
                                               NodeRoutes(registry_, [this] { return node_->Ready(); })));
@@ -47,6 +49,7 @@ class RunningReplica final : public Replica {
   prometheus::Registry registry_;
   ReplicaMetrics metrics_{registry_};
   TlsContext tls_;
+  std::atomic<bool> started_ = false;  // the loader may be called before `node_` is set
   std::unique_ptr<Node> node_;
   std::optional<ScanService> service_;
   std::unique_ptr<HttpServer> http_;

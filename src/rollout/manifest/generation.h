@@ -10,6 +10,7 @@ namespace genpin {
 struct GenerationKey {
   uint64_t id = 0;
   std::string manifest;
+  uint32_t shards = 0;  // 0 if it has as many as the cluster was created with
 
   bool operator==(const GenerationKey&) const = default;
 };

@@ -151,14 +151,13 @@ absl::Status Operator::CheckServing(const StageOptions& options) {
 absl::StatusOr<uint64_t> Operator::Stage(const std::string& manifest_digest, const StageOptions& options) {
   ASSIGN_OR_RETURN(const pb::ClusterConfig config, ReadConfig());
   ASSIGN_OR_RETURN(const pb::Manifest manifest, catalog().ReadManifest(manifest_digest));
-  if (std::cmp_not_equal(manifest.index().shards_size(), config.shards())) {
-    return absl::FailedPreconditionError(absl::StrCat("the index has ", manifest.index().shards_size(),
-                                                      " shards; build it with --shards ", config.shards()));
-  }
   RETURN_IF_ERROR(CheckFilesStored(catalog(), manifest));
   RETURN_IF_ERROR(CheckServing(options));
   pb::Claim claim;
   claim.mutable_generation()->set_manifest(manifest_digest);
+  if (std::cmp_not_equal(manifest.index().shards_size(), config.shards()))
+    claim.mutable_generation()->set_shards(manifest.index().shards_size());
+  claim.set_index_format(manifest.index().format());
   claim.set_training_run(manifest.training_run());
   claim.set_rollback_of(options.rollback_of);
   claim.mutable_time()->set_seconds(absl::ToUnixSeconds(absl::Now()));

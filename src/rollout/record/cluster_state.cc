@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "absl/strings/strip.h"
+#include "rollout/record/assignment.h"
 #include "rollout/record/keys.h"
 #include "rollout/record/record.h"
 
@@ -56,17 +57,19 @@ bool BelongsTo(const pb::NodeStatus& node, const pb::ClusterConfig& config) {
 
 bool IsGateway(const pb::NodeStatus& node) { return node.member().role() == pb::GATEWAY; }
 
-const pb::GenerationStatus* FindGeneration(const pb::NodeStatus& node, const pb::GenerationRef& generation) {
+const pb::GenerationStatus* FindCopy(const pb::NodeStatus& node, const pb::GenerationRef& generation,
+                                     std::optional<uint32_t> shard) {
   for (const pb::GenerationStatus& held : node.generations()) {
-    if (held.generation().id() == generation.id() && held.generation().manifest() == generation.manifest()) {
+    if (held.generation().id() == generation.id() && (!held.has_shard() || held.shard() == shard) &&
+        held.generation().manifest() == generation.manifest()) {
       return &held;
     }
   }
   return nullptr;
 }
 
-bool IsReady(const pb::NodeStatus& node, const pb::GenerationRef& generation) {
-  const pb::GenerationStatus* held = FindGeneration(node, generation);
+bool IsReady(const pb::NodeStatus& node, const pb::GenerationRef& generation, std::optional<uint32_t> shard) {
+  const pb::GenerationStatus* held = FindCopy(node, generation, shard);
   return held != nullptr && held->state() == pb::GenerationStatus::READY;
 }
 
@@ -74,16 +77,15 @@ pb::GenerationStatus::State StateOnDisk(const pb::GenerationStatus& held) {
   return held.has_repair() ? held.repair() : held.state();
 }
 
-std::vector<Group> GroupsOf(const LiveNodes& nodes, const pb::ClusterConfig& config) {
-  std::vector<Group> groups(config.shards() + 1);
+std::vector<Group> GroupsOf(const LiveNodes& nodes, const pb::ClusterConfig& config,
+                            const pb::GenerationRef& generation) {
+  const uint32_t shards = ShardCount(generation, config);
+  std::vector<Group> groups(shards + 1);
   for (const auto& [name, node] : nodes) {
     const pb::Member& member = node.member();
     if (!BelongsTo(node, config) || member.draining()) continue;
-    if (IsGateway(node)) {
-      groups.back().push_back(&node);
-    } else if (member.has_shard() && member.shard() < config.shards()) {
-      groups[member.shard()].push_back(&node);
-    }
+    if (IsGateway(node)) groups.back().push_back(&node);
+    for (const uint32_t shard : HeldShards(member.assignment(), shards)) groups[shard].push_back(&node);
   }
   return groups;
 }
@@ -94,8 +96,16 @@ std::span<const Group> ShardGroups(const std::vector<Group>& groups) {
 
 const Group& Gateways(const std::vector<Group>& groups) { return groups.back(); }
 
-size_t CountReady(const Group& group, const pb::GenerationRef& generation) {
-  return std::ranges::count_if(group, [&](const pb::NodeStatus* node) { return IsReady(*node, generation); });
+size_t CountReady(const Group& group, const pb::GenerationRef& generation, std::optional<uint32_t> shard) {
+  return std::ranges::count_if(group,
+                               [&](const pb::NodeStatus* node) { return IsReady(*node, generation, shard); });
+}
+
+size_t CountCovered(const std::vector<Group>& groups, const pb::GenerationRef& generation) {
+  size_t covered = 0;
+  for (uint32_t shard = 0; shard < ShardGroups(groups).size(); ++shard)
+    covered += CountReady(groups[shard], generation, shard) > 0 ? 1 : 0;
+  return covered;
 }
 
 }  // namespace genpin

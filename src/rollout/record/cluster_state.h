@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -40,20 +41,28 @@ struct ClusterState {
 // False for a node whose disk belongs to another cluster, or that has not joined yet.
 bool BelongsTo(const pb::NodeStatus& node, const pb::ClusterConfig& config);
 bool IsGateway(const pb::NodeStatus& node);
-// Null if the node neither holds nor wants the generation.
-const pb::GenerationStatus* FindGeneration(const pb::NodeStatus& node, const pb::GenerationRef& generation);
-bool IsReady(const pb::NodeStatus& node, const pb::GenerationRef& generation);
+// The node's copy of a shard, or a gateway's of the generation, whatever `shard` is. Null if the node
+// neither holds nor wants it.
+const pb::GenerationStatus* FindCopy(const pb::NodeStatus& node, const pb::GenerationRef& generation,
+                                     std::optional<uint32_t> shard = std::nullopt);
+bool IsReady(const pb::NodeStatus& node, const pb::GenerationRef& generation,
+             std::optional<uint32_t> shard = std::nullopt);
 // What matters for fetching and copying, which a repair sets back.
 pb::GenerationStatus::State StateOnDisk(const pb::GenerationStatus& held);
 
 // Nodes that need the same files and can stand in for each other: a shard's replicas, or the gateways.
 using Group = std::vector<const pb::NodeStatus*>;
 
-// One group for each shard, and last the gateways. Leaves out nodes that are draining or have no shard.
-std::vector<Group> GroupsOf(const LiveNodes& nodes, const pb::ClusterConfig& config);
+// One group for each shard of the generation, and last the gateways. A replica is in the group of each
+// shard that it holds. Leaves out nodes that are about to stop.
+std::vector<Group> GroupsOf(const LiveNodes& nodes, const pb::ClusterConfig& config,
+                            const pb::GenerationRef& generation = {});
 std::span<const Group> ShardGroups(const std::vector<Group>& groups);
 const Group& Gateways(const std::vector<Group>& groups);
 // A shard's ready copies, or the ready gateways.
-size_t CountReady(const Group& group, const pb::GenerationRef& generation);
+size_t CountReady(const Group& group, const pb::GenerationRef& generation,
+                  std::optional<uint32_t> shard = std::nullopt);
+// How many shards have a ready copy.
+size_t CountCovered(const std::vector<Group>& groups, const pb::GenerationRef& generation);
 
 }  // namespace genpin

@@ -2,8 +2,11 @@
 
 #include <algorithm>
 
+#include "absl/algorithm/container.h"
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
+#include "rollout/record/assignment.h"
+#include "rollout/record/record.h"
 
 namespace genpin {
 namespace {
@@ -12,7 +15,7 @@ constexpr size_t kMostNamed = 8;
 
 // It has heard of the generation, and is not between a failed attempt and the next.
 bool IsOnItsWay(const pb::NodeStatus& node, const pb::GenerationRef& generation) {
-  const pb::GenerationStatus* held = FindGeneration(node, generation);
+  const pb::GenerationStatus* held = FindCopy(node, generation);
   if (held == nullptr) return false;
   return held->problem().empty() ||
          (held->state() != pb::GenerationStatus::PENDING && held->state() != pb::GenerationStatus::FETCHED);
@@ -27,9 +30,10 @@ std::string Some(const std::vector<Item>& items) {
 
 std::string FirstProblem(const Group& nodes, const pb::GenerationRef& generation) {
   for (const pb::NodeStatus* node : nodes) {
-    const pb::GenerationStatus* held = FindGeneration(*node, generation);
-    const std::string& problem =
-        held != nullptr && !held->problem().empty() ? held->problem() : node->problem();
+    const auto held = absl::c_find_if(node->generations(), [&](const pb::GenerationStatus& copy) {
+      return copy.generation().id() == generation.id() && !copy.problem().empty();
+    });
+    const std::string& problem = held != node->generations().end() ? held->problem() : node->problem();
     if (!problem.empty()) return absl::StrCat(" (", node->member().name(), ": ", problem, ")");
   }
   return "";
@@ -48,15 +52,21 @@ Quorum Everyone(const std::vector<Group>& groups) {
   return quorum;
 }
 
-Quorum KeepingSpares(const std::vector<Group>& groups, const pb::GenerationRef& serving) {
+Quorum KeepingSpares(const LiveNodes& nodes, const pb::Record& record) {
+  const std::vector<Group> serving = GroupsOf(nodes, record.config(), record.floor());
   Quorum quorum;
-  for (const Group& shard : ShardGroups(groups)) quorum.push_back(CountReady(shard, serving) >= 2 ? 2 : 1);
+  for (uint32_t shard = 0; shard < ShardGroups(serving).size(); ++shard)
+    quorum.push_back(CountReady(serving[shard], record.floor(), shard) >= 2 ? 2 : 1);
+  // Under another count, each new shard takes items from all of the old ones.
+  if (const uint32_t shards = ShardCount(record.staged(), record.config()); shards != quorum.size())
+    quorum = Quorum(shards, std::min<size_t>(std::ranges::max(quorum), record.config().replicas()));
   quorum.push_back(1);
   return quorum;
 }
 
-Quorum WithoutStragglers(const std::vector<Group>& groups, const pb::Record& record) {
-  Quorum quorum = KeepingSpares(groups, record.floor());
+Quorum WithoutStragglers(const LiveNodes& nodes, const pb::Record& record) {
+  const std::vector<Group> groups = GroupsOf(nodes, record.config(), record.staged());
+  Quorum quorum = KeepingSpares(nodes, record);
   const size_t gateways = std::ranges::count_if(Gateways(groups), [&](const pb::NodeStatus* gateway) {
     return IsReady(*gateway, record.staged()) ||
            (IsReady(*gateway, record.floor()) && IsOnItsWay(*gateway, record.staged()));
@@ -67,17 +77,36 @@ Quorum WithoutStragglers(const std::vector<Group>& groups, const pb::Record& rec
   return quorum;
 }
 
+std::string CannotRead(const LiveNodes& nodes, const pb::Record& record) {
+  const pb::HistoryEntry* entry = FindInHistory(record, record.staged().id());
+  const uint32_t format = entry != nullptr ? entry->claim().index_format() : 0;
+  std::vector<std::string_view> names;
+  for (const auto& [name, node] : nodes) {
+    const pb::Member& member = node.member();
+    if (!BelongsTo(node, record.config()) || member.draining() || IsDrained(record, member)) continue;
+    const pb::Release& release = member.release();
+    const bool reads =
+        format == 0 || (release.oldest_index_format() <= format && format <= release.newest_index_format());
+    // The first release takes no part in placement, so nothing would keep its shards covered.
+    if (!reads || !member.has_release()) names.emplace_back(name);
+  }
+  if (names.empty()) return "";
+  return absl::StrCat(Some(names), " to run a release that can serve generation ", record.staged().id(),
+                      format == 0 ? "" : absl::StrCat(" (index format ", format, ")"));
+}
+
 std::string Lacking(const std::vector<Group>& groups, const pb::GenerationRef& generation,
                     const Quorum& quorum) {
   std::vector<size_t> bare_shards;
   Group late;
   for (size_t index = 0; index < groups.size(); ++index) {
     const Group& group = groups[index];
-    const size_t ready = CountReady(group, generation);
+    const size_t ready = CountReady(group, generation, index);
     if (ready >= quorum[index]) continue;
     if (ready == 0 && index + 1 < groups.size()) bare_shards.push_back(index);
-    std::ranges::copy_if(group, std::back_inserter(late),
-                         [&](const pb::NodeStatus* node) { return !IsReady(*node, generation); });
+    for (const pb::NodeStatus* node : group) {
+      if (!IsReady(*node, generation, index) && !absl::c_linear_search(late, node)) late.push_back(node);
+    }
   }
 
   std::vector<std::string> parts;

@@ -14,11 +14,15 @@ using Quorum = std::vector<size_t>;
 
 Quorum OneOfEach(const std::vector<Group>& groups);
 Quorum Everyone(const std::vector<Group>& groups);
-// Two copies of each shard that has two or more of `serving`, so that one more death still costs no answer.
-Quorum KeepingSpares(const std::vector<Group>& groups, const pb::GenerationRef& serving);
+// Two copies of each staged shard that has two or more now, so that one more death still costs no answer.
+Quorum KeepingSpares(const LiveNodes& nodes, const pb::Record& record);
 // What a cutover needs once it stops waiting for everyone: those spares, half of each group, and every
 // gateway that serves now and is still on its way to the staged generation.
-Quorum WithoutStragglers(const std::vector<Group>& groups, const pb::Record& record);
+Quorum WithoutStragglers(const LiveNodes& nodes, const pb::Record& record);
+
+// The nodes whose release cannot read the staged generation, in words that complete "waiting for ...".
+// Empty if there are none.
+std::string CannotRead(const LiveNodes& nodes, const pb::Record& record);
 
 // Who is not ready on `generation`, and the first problem that one of them reports, in words that
 // complete "waiting for ...". Empty if every group has its quorum.

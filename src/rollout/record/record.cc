@@ -41,12 +41,15 @@ void Fence::Raise(const Fence& other) {
   takedowns = std::max(takedowns, other.takedowns);
 }
 
-GenerationKey KeyOf(const pb::GenerationRef& generation) { return {generation.id(), generation.manifest()}; }
+GenerationKey KeyOf(const pb::GenerationRef& generation) {
+  return {generation.id(), generation.manifest(), generation.shards()};
+}
 
 pb::GenerationRef RefOf(const GenerationKey& generation) {
   pb::GenerationRef ref;
   ref.set_id(generation.id);
   ref.set_manifest(generation.manifest);
+  ref.set_shards(generation.shards);
   return ref;
 }
 

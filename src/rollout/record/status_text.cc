@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <map>
 #include <ranges>
 
 #include "absl/strings/str_cat.h"
@@ -17,12 +18,12 @@ std::string IdText(const google::protobuf::Value& id) {
   return id.has_number_value() ? absl::StrCat(static_cast<uint64_t>(id.number_value())) : "none";
 }
 
-char Symbol(const pb::ClusterStatus::Node& node, uint32_t generation) {
+char Symbol(const pb::ClusterStatus::Node& node, uint32_t generation, uint32_t shard) {
   if (!node.live()) return 'x';
   const auto held = std::ranges::find(node.generations(), generation, &pb::ClusterStatus::Held::generation);
   if (held == node.generations().end()) return '.';
-  if (!held->problem().empty()) return '!';
-  return held->state() == "ready" ? '#' : '.';
+  if (std::ranges::binary_search(held->ready_shards(), shard)) return '#';
+  return held->problem().empty() ? '.' : '!';
 }
 
 std::string RolloutText(const pb::ClusterStatus& status) {
@@ -32,17 +33,22 @@ std::string RolloutText(const pb::ClusterStatus& status) {
                            rollout.gateways_live());
   }
   return absl::StrFormat("%d/%d shards, %d/%d replicas and %d/%d gateways ready", rollout.shards_ready(),
-                         status.shards(), rollout.replicas_ready(), rollout.replicas_live(),
+                         rollout.shards(), rollout.replicas_ready(), rollout.replicas_live(),
                          rollout.gateways_ready(), rollout.gateways_live());
 }
 
 std::string GridText(const pb::ClusterStatus& status) {
   std::vector<std::string> cells(status.shards());
   size_t width = status.replicas();
+  const bool resharding = status.rollout().shards() != status.shards();
+  const uint32_t generation =
+      resharding ? static_cast<uint32_t>(status.serving().number_value()) : status.rollout().generation();
   for (const pb::ClusterStatus::Node& node : status.nodes()) {
-    if (!node.has_shard() || node.shard() >= cells.size()) continue;
-    cells[node.shard()] += Symbol(node, status.rollout().generation());
-    width = std::max(width, cells[node.shard()].size());
+    for (const uint32_t shard : node.shards()) {
+      if (shard >= cells.size()) continue;
+      cells[shard] += Symbol(node, generation, shard);
+      width = std::max(width, cells[shard].size());
+    }
   }
   std::string text = "\nreplicas by shard (# ready, . not yet, ! problem, x lost)";
   for (size_t shard = 0; shard < cells.size(); ++shard) {
@@ -83,6 +89,16 @@ std::string TrafficText(const pb::ClusterStatus& status) {
       status.peak_requests_per_second());
 }
 
+std::string VersionsText(const pb::ClusterStatus& status) {
+  std::map<std::string_view, int> counts;
+  for (const pb::ClusterStatus::Node& node : status.nodes()) {
+    if (node.live()) ++counts[node.version()];
+  }
+  return absl::StrJoin(counts, ", ", [](std::string* out, const auto& count) {
+    absl::StrAppendFormat(out, "%s on %d node%s", count.first, count.second, count.second == 1 ? "" : "s");
+  });
+}
+
 std::string CatalogText(const pb::ClusterStatus& status) {
   return absl::StrFormat(
       "%.0f items%s", status.items(),
@@ -101,6 +117,11 @@ std::string StatusText(const pb::ClusterStatus& status) {
   line("staged", IdText(status.staged()));
   line("waiting for", status.waiting_for().empty() ? "nothing" : status.waiting_for());
   line("nodes", RolloutText(status));
+  if (const std::string versions = VersionsText(status); !versions.empty()) line("versions", versions);
+  for (const pb::ClusterStatus::Node& node : status.nodes()) {
+    if (node.drained())
+      line("drained", node.name() + (node.generations().empty() ? "" : " (still hands over its shards)"));
+  }
   if (status.items() + status.staged_items() > 0) line("catalog", CatalogText(status));
   line("traffic", TrafficText(status));
   for (const pb::Refusals& refusals : status.refusals())

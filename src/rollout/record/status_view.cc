@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <functional>
+#include <map>
 #include <ranges>
 #include <span>
 
@@ -11,6 +12,7 @@
 #include "absl/strings/str_cat.h"
 #include "absl/time/clock.h"
 #include "google/protobuf/json/json.h"
+#include "rollout/record/assignment.h"
 #include "rollout/record/readiness.h"
 #include "rollout/record/traffic.h"
 
@@ -21,44 +23,73 @@ void SetId(google::protobuf::Value& value, uint64_t id) {
   id == 0 ? value.set_null_value(google::protobuf::NULL_VALUE) : value.set_number_value(id);
 }
 
-pb::ClusterStatus::Node ViewOf(const pb::NodeStatus& node) {
+// The shard that is being worked on speaks for the node, and none is ready until all are.
+int Prominence(pb::GenerationStatus::State state) {
+  return state == pb::GenerationStatus::READY ? -1 : static_cast<int>(state);
+}
+
+void AddGenerations(const pb::NodeStatus& node, pb::ClusterStatus::Node& view) {
+  std::map<uint64_t, std::vector<const pb::GenerationStatus*>> generations;
+  for (const pb::GenerationStatus& held : node.generations())
+    generations[held.generation().id()].push_back(&held);
+  for (const auto& [id, copies] : generations) {
+    pb::ClusterStatus::Held& shown = *view.add_generations();
+    shown.set_generation(id);
+    const auto* first = std::ranges::max(copies, {}, [](auto* held) { return Prominence(held->state()); });
+    shown.set_state(absl::AsciiStrToLower(pb::GenerationStatus::State_Name(first->state())));
+    for (const pb::GenerationStatus* held : copies) {
+      shown.set_bytes_done(shown.bytes_done() + held->bytes_done());
+      shown.set_bytes_total(shown.bytes_total() + held->bytes_total());
+      if (shown.problem().empty()) shown.set_problem(held->problem());
+      if (held->has_shard() && held->state() == pb::GenerationStatus::READY)
+        shown.add_ready_shards(held->shard());
+    }
+  }
+}
+
+void SetShards(const pb::Assignment& assignment, const pb::Record& record, pb::ClusterStatus::Node& view) {
+  *view.mutable_shards() = LayoutOf(assignment, ShardCount(record)).shards();
+  if (view.shards_size() == 1) view.set_shard(view.shards(0));
+}
+
+pb::ClusterStatus::Node ViewOf(const pb::NodeStatus& node, const pb::Record& record, const Plans& plans) {
   const pb::Member& member = node.member();
   pb::ClusterStatus::Node view;
   view.set_name(member.name());
   view.set_role(IsGateway(node) ? "gateway" : "replica");
   view.set_zone(member.zone());
+  view.set_host(member.host());
   view.set_address(member.address());
-  if (member.has_shard()) view.set_shard(member.shard());
+  view.set_version(member.has_release() ? member.release().version() : "the first release");
+  // Plans change together, and nodes follow one by one.
+  const auto plan = plans.find(member.name());
+  const bool planned = plan != plans.end() && plan->second.incarnation() == member.incarnation();
+  SetShards(planned ? plan->second.assignment() : member.assignment(), record, view);
   view.set_live(true);
   view.set_draining(member.draining());
+  view.set_drained(IsDrained(record, member));
   view.set_memory_bytes(node.memory_bytes());
   view.set_requests_per_second(node.requests_per_second());
   view.set_p99_ms(node.p99_ms());
   view.set_problem(node.problem());
-  for (const pb::GenerationStatus& held : node.generations()) {
-    pb::ClusterStatus::Held& shown = *view.add_generations();
-    shown.set_generation(held.generation().id());
-    shown.set_state(absl::AsciiStrToLower(pb::GenerationStatus::State_Name(held.state())));
-    shown.set_bytes_done(held.bytes_done());
-    shown.set_bytes_total(held.bytes_total());
-    shown.set_problem(held.problem());
-  }
+  AddGenerations(node, view);
   return view;
 }
 
-pb::ClusterStatus::Node ViewOfLost(const std::string& name, const pb::NodePlan& plan) {
+pb::ClusterStatus::Node ViewOfLost(const std::string& name, const pb::NodePlan& plan,
+                                   const pb::Record& record) {
   pb::ClusterStatus::Node view;
   view.set_name(name);
-  view.set_role(plan.has_shard() ? "replica" : "gateway");
+  view.set_role(plan.role() == pb::GATEWAY ? "gateway" : "replica");
   view.set_zone(plan.zone());
-  if (plan.has_shard()) view.set_shard(plan.shard());
+  SetShards(plan.assignment(), record, view);
   return view;
 }
 
-void AddNodes(const ClusterState& state, pb::ClusterStatus& status) {
-  for (const auto& [name, node] : state.nodes) *status.add_nodes() = ViewOf(node);
+void AddNodes(const ClusterState& state, const pb::Record& record, pb::ClusterStatus& status) {
+  for (const auto& [name, node] : state.nodes) *status.add_nodes() = ViewOf(node, record, state.plans);
   for (const auto& [name, plan] : state.plans) {
-    if (!state.nodes.contains(name)) *status.add_nodes() = ViewOfLost(name, plan);
+    if (!state.nodes.contains(name)) *status.add_nodes() = ViewOfLost(name, plan, record);
   }
   std::sort(status.mutable_nodes()->pointer_begin(), status.mutable_nodes()->pointer_end(),
             [](const auto* a, const auto* b) { return a->name() < b->name(); });
@@ -110,8 +141,9 @@ void AddTraffic(const ClusterState& state, pb::ClusterStatus& status) {
 double ItemsIn(const LiveNodes& nodes, const pb::GenerationRef& generation) {
   uint64_t items = 0;
   for (const auto& [name, node] : nodes) {
-    if (const pb::GenerationStatus* held = FindGeneration(node, generation))
-      items = std::max(items, held->items());
+    for (const pb::GenerationStatus& held : node.generations()) {
+      if (held.generation().id() == generation.id()) items = std::max(items, held.items());
+    }
   }
   return static_cast<double>(items);
 }
@@ -122,13 +154,15 @@ void AddBytes(std::span<const Group> alike, const pb::GenerationRef& generation,
   double total = 0;
   double nodes = 0;
   double sized = 0;
-  for (const pb::NodeStatus* node : alike | std::views::join) {
-    ++nodes;
-    const pb::GenerationStatus* held = FindGeneration(*node, generation);
-    if (held == nullptr || held->bytes_total() == 0) continue;
-    ++sized;
-    total += held->bytes_total();
-    rollout.set_bytes_done(rollout.bytes_done() + held->bytes_done());
+  for (uint32_t shard = 0; shard < alike.size(); ++shard) {
+    for (const pb::NodeStatus* node : alike[shard]) {
+      ++nodes;
+      const pb::GenerationStatus* held = FindCopy(*node, generation, shard);
+      if (held == nullptr || held->bytes_total() == 0) continue;
+      ++sized;
+      total += held->bytes_total();
+      rollout.set_bytes_done(rollout.bytes_done() + held->bytes_done());
+    }
   }
   if (sized > 0) rollout.set_bytes_total(rollout.bytes_total() + std::round(total * nodes / sized));
 }
@@ -138,11 +172,11 @@ pb::ClusterStatus::Rollout RolloutOf(const std::vector<Group>& groups, const pb:
   rollout.set_generation(generation.id());
   rollout.set_gateways_live(Gateways(groups).size());
   rollout.set_gateways_ready(CountReady(Gateways(groups), generation));
-  for (const Group& shard : ShardGroups(groups)) {
-    const size_t ready = CountReady(shard, generation);
-    rollout.set_shards_ready(rollout.shards_ready() + (ready > 0 ? 1 : 0));
-    rollout.set_replicas_ready(rollout.replicas_ready() + ready);
-    rollout.set_replicas_live(rollout.replicas_live() + shard.size());
+  rollout.set_shards(ShardGroups(groups).size());
+  rollout.set_shards_ready(CountCovered(groups, generation));
+  for (uint32_t shard = 0; shard < rollout.shards(); ++shard) {
+    rollout.set_replicas_ready(rollout.replicas_ready() + CountReady(groups[shard], generation, shard));
+    rollout.set_replicas_live(rollout.replicas_live() + groups[shard].size());
   }
   AddBytes(ShardGroups(groups), generation, rollout);
   AddBytes({&Gateways(groups), 1}, generation, rollout);
@@ -188,16 +222,17 @@ pb::ClusterStatus BuildStatus(const ClusterState& state) {
   SetId(*status.mutable_serving(), record.floor().id());
   SetId(*status.mutable_staged(), record.staged().id());
   SetId(*status.mutable_acknowledged(), record.acknowledged());
-  const std::vector<Group> groups = GroupsOf(state.nodes, record.config());
+  const pb::GenerationRef& newest = record.has_staged() ? record.staged() : record.floor();
+  const std::vector<Group> groups = GroupsOf(state.nodes, record.config(), newest);
   status.set_waiting_for(WaitingFor(state, groups));
   status.set_cluster_id(record.config().cluster_id());
-  status.set_shards(record.config().shards());
+  status.set_shards(ShardCount(record));
   status.set_replicas(record.config().replicas());
   status.set_controller(state.leader);
   status.set_takedowns_version(record.takedowns());
-  *status.mutable_rollout() = RolloutOf(groups, record.has_staged() ? record.staged() : record.floor());
+  *status.mutable_rollout() = RolloutOf(groups, newest);
   status.mutable_problems()->Add(state.alarms.begin(), state.alarms.end());
-  AddNodes(state, status);
+  AddNodes(state, record, status);
   AddTraffic(state, status);
   status.set_items(ItemsIn(state.nodes, record.floor()));
   status.set_staged_items(ItemsIn(state.nodes, record.staged()));

@@ -53,8 +53,9 @@ uint64_t StoreLayout::NumberOf(std::string_view key) {
 absl::StatusOr<Fence> StoreLayout::ParseMarker(std::string_view key) {
   const std::vector<std::string_view> parts = absl::StrSplit(NameOf(key), '-');
   Fence fence;
-  if (parts.size() != 3 || !absl::SimpleAtoi(parts[0], &fence.floor.id) ||
-      !absl::SimpleAtoi(parts[1], &fence.takedowns)) {
+  if (parts.size() < 3 || parts.size() > 4 || !absl::SimpleAtoi(parts[0], &fence.floor.id) ||
+      !absl::SimpleAtoi(parts[1], &fence.takedowns) ||
+      (parts.size() == 4 && !absl::SimpleAtoi(parts[3], &fence.floor.shards))) {
     return absl::DataLossError(absl::StrCat(key, " in the store is not a floor marker; remove it"));
   }
   fence.floor.manifest = parts[2];
@@ -158,8 +159,9 @@ absl::StatusOr<std::optional<Verdict>> StoreLayout::ReadVerdict(uint64_t id) con
 }
 
 absl::Status StoreLayout::WriteMarker(const Fence& fence) const {
-  const std::string key = absl::StrFormat("%s-%010d-%s", NumberedKey(kFloors, fence.floor.id),
-                                          fence.takedowns, fence.floor.manifest);
+  std::string key = absl::StrFormat("%s-%010d-%s", NumberedKey(kFloors, fence.floor.id), fence.takedowns,
+                                    fence.floor.manifest);
+  if (fence.floor.shards != 0) absl::StrAppend(&key, "-", fence.floor.shards);
   return IgnoreExisting(store_->Create(key, ""));
 }
 

@@ -4,7 +4,8 @@
 //   files/SHA256, manifests/SHA256      artifacts, never changed
 //   claims/ID                           a Claim: ids are never reused
 //   verdicts/ID                         "cleared" to commit, or "dead": whichever came first
-//   floors/ID-TAKEDOWNS-MANIFEST        markers; the name says all, so a listing is a reading
+//   floors/ID-TAKEDOWNS-MANIFEST        markers; the name says all, so a listing is a reading. It
+//                                       ends in -SHARDS where the count is not the ClusterConfig's
 //   takedowns/, takedown-checkpoints/   a sealed TakedownEntry for each version; see takedown_log.h
 //   runs/SHA256_OF_NAME/NUMBER          a sealed RunRecord
 //   reservations/, sweeps/              see reservation.h

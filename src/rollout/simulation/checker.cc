@@ -49,13 +49,13 @@ bool Checker::Committed(const GenerationKey& generation) {
 }
 
 void Checker::Named(const GenerationKey& generation) {
-  const std::string& manifest = manifests_.try_emplace(generation.id, generation.manifest).first->second;
-  Require(manifest == generation.manifest, "an id was used twice");
+  Require(keys_.try_emplace(generation.id, generation).first->second == generation,
+          "an id was used twice, or lost its shard count");
 }
 
 GenerationKey Checker::highest_committed() const {
   if (committed_.empty()) return {};
-  return {*committed_.rbegin(), manifests_.at(*committed_.rbegin())};
+  return keys_.at(*committed_.rbegin());
 }
 
 void Checker::ToldAcknowledged(uint64_t id) {

@@ -52,7 +52,7 @@ class Checker {
   Scheduler& scheduler_;
   std::vector<Window> windows_;
   Fence acknowledged_;
-  std::map<uint64_t, std::string> manifests_;
+  std::map<uint64_t, GenerationKey> keys_;
   std::set<uint64_t> committed_;
   std::set<uint64_t> served_;
   std::set<uint64_t> dead_;

@@ -24,23 +24,24 @@ void CheckFitToServe(World& world, const pb::Record& before) {
 
 void CheckCopies(World& world, const pb::Record& before, const LiveNodes& seen,
                  const std::deque<SimulatedNode>& lives, Instant since) {
-  const std::vector<Group> groups = GroupsOf(seen, before.config());
+  const std::vector<Group> groups = GroupsOf(seen, before.config(), before.staged());
+  const std::vector<Group> serving = GroupsOf(seen, before.config(), before.floor());
   for (uint32_t shard = 0; shard < groups.size(); ++shard) {
-    const bool gateways = shard == before.config().shards();
+    const bool gateways = shard == ShardGroups(groups).size();
     std::set<std::string> holders;
     for (const SimulatedNode& life : lives) {
-      if (life.shard() == (gateways ? std::nullopt : std::optional(shard)) &&
-          life.LastHeld(before.staged().id()) >= since)
+      if (life.LastHeld({before.staged().id(), gateways ? std::nullopt : std::optional(shard)}) >= since)
         holders.insert(life.process().name());
     }
     world.checker.Require(!holders.empty(),
                           "a generation was committed without a ready gateway and replica of each shard");
     if (before.fewer_copies_accepted() || gateways) continue;
-    world.checker.Require(holders.size() >= 2 || CountReady(groups[shard], before.floor()) < 2,
+    const uint32_t old = serving.size() == groups.size() ? shard : 0;
+    world.checker.Require(holders.size() >= 2 || CountReady(serving[old], before.floor(), old) < 2,
                           "a cutover spent a shard's last spare copy");
   }
   const auto cut_off = [&](const pb::NodeStatus* gateway) {
-    const pb::GenerationStatus* next = FindGeneration(*gateway, before.staged());
+    const pb::GenerationStatus* next = FindCopy(*gateway, before.staged());
     return IsReady(*gateway, before.floor()) && next != nullptr &&
            next->state() == pb::GenerationStatus::FETCHING;
   };

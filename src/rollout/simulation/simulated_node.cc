@@ -4,6 +4,8 @@
 #include <ranges>
 #include <vector>
 
+#include "rollout/record/assignment.h"
+
 namespace genpin::simulation {
 namespace {
 
@@ -15,10 +17,10 @@ constexpr Duration kPoll = 500ms;
 }  // namespace
 
 SimulatedNode::SimulatedNode(World& world, const pb::ClusterConfig& config, const std::string& name,
-                             std::optional<uint32_t> shard)
+                             std::optional<pb::Assignment> assignment)
     : world_(world),
       config_(config),
-      shard_(shard),
+      assignment_(std::move(assignment)),
       process_(world.NewProcess(name)),
       store_(ConnectStore(world, *process_)),
       catalog_(*store_),
@@ -28,7 +30,7 @@ SimulatedNode::SimulatedNode(World& world, const pb::ClusterConfig& config, cons
   world.crashed_by.erase(name);
   world.scheduler.Spawn(process_, [this] { Heartbeat(); });
   world.scheduler.Spawn(process_, [this] { Keep(); });
-  if (!shard) world.scheduler.Spawn(process_, [this] { ReadStore(); });
+  if (!assignment_) world.scheduler.Spawn(process_, [this] { ReadStore(); });
 }
 
 pb::NodeStatus SimulatedNode::Status() const {
@@ -38,38 +40,50 @@ pb::NodeStatus SimulatedNode::Status() const {
   member.set_name(process_->name());
   member.set_host(process_->name());
   member.set_incarnation(incarnation_);
-  shard_ ? member.set_shard(*shard_) : member.set_role(pb::GATEWAY);
+  member.set_role(assignment_ ? pb::REPLICA : pb::GATEWAY);
+  if (assignment_) *member.mutable_assignment() = *assignment_;
+  member.set_cores(1);
+  member.mutable_release();
   *status.mutable_floor() = RefOf(permit_.highest().floor);
   status.set_takedowns(permit_.applied());
-  status.set_cores(1);
-  status.mutable_cpu();
   status.set_epoch(epoch_);
-  if (!shard_) status.set_requests_per_second(world_.rate);
+  if (!assignment_) status.set_requests_per_second(world_.rate);
   if (trial_.generation() != 0) *status.mutable_trial() = trial_;
-  const auto add = [&](const GenerationKey& key, pb::GenerationStatus::State state) {
-    pb::GenerationStatus* held = status.add_generations();
-    *held->mutable_generation() = RefOf(key);
-    held->set_state(state);
-    return held;
+  const auto add = [&](const GenerationKey& key, pb::GenerationStatus::State state,
+                       const char* problem = "") {
+    for (const std::optional<uint32_t> shard : PartsOf(key)) {
+      pb::GenerationStatus& held = *status.add_generations();
+      *held.mutable_generation() = RefOf(key);
+      if (shard) held.set_shard(*shard);
+      const auto loaded = loaded_.find({key.id, shard});
+      held.set_state(loaded != loaded_.end() && !loaded->second ? pb::GenerationStatus::READY : state);
+      held.set_problem(problem);
+    }
   };
   for (const auto& [id, key] : resident_) add(key, pb::GenerationStatus::READY);
   if (copying_) {
     add(*copying_, pb::GenerationStatus::FETCHING);
   } else if (world_.broken_disks.contains(process_->name()) && !resident_.contains(staged_.id)) {
-    add(staged_, pb::GenerationStatus::PENDING)->set_problem("its disk is broken");
+    add(staged_, pb::GenerationStatus::PENDING, "its disk is broken");
   }
   return status;
 }
 
-bool SimulatedNode::ServesOnly(uint64_t id) const {
-  const bool may_answer = permit_.Held(process_->Now()) && permit_.highest().floor.id == id;
-  return resident_.size() == 1 && resident_.contains(id) && (shard_ || may_answer);
+std::vector<std::optional<uint32_t>> SimulatedNode::PartsOf(const GenerationKey& key) const {
+  if (!assignment_) return {std::nullopt};
+  const std::vector<uint32_t> shards = HeldShards(*assignment_, ShardCount(RefOf(key), config_));
+  return {shards.begin(), shards.end()};
 }
 
-std::optional<Instant> SimulatedNode::LastHeld(uint64_t id) const {
-  if (resident_.contains(id)) return process_->alive() ? world_.scheduler.now() : process_->killed_at();
-  const auto found = unloaded_.find(id);
-  return found == unloaded_.end() ? std::nullopt : std::optional(found->second);
+bool SimulatedNode::ServesOnly(uint64_t id) const {
+  const bool may_answer = permit_.Held(process_->Now()) && permit_.highest().floor.id == id;
+  return resident_.size() == 1 && resident_.contains(id) && (assignment_ || may_answer);
+}
+
+std::optional<Instant> SimulatedNode::LastHeld(const CopyId& copy) const {
+  const auto found = loaded_.find(copy);
+  if (found == loaded_.end()) return std::nullopt;
+  return found->second.value_or(process_->alive() ? world_.scheduler.now() : process_->killed_at());
 }
 
 void SimulatedNode::Heartbeat() {
@@ -96,7 +110,7 @@ void SimulatedNode::Heartbeat() {
 void SimulatedNode::Try(const pb::Record& record) {
   const auto& asked = record.trial().gateways();
   const bool ours = world_.bug == Bug::kTrialEverywhere
-                        ? !shard_ && !asked.empty()
+                        ? !assignment_ && !asked.empty()
                         : std::ranges::count(asked, incarnation_, &pb::Trial::Gateway::incarnation) > 0;
   if (!ours || trial_.generation() == staged_.id || !resident_.contains(staged_.id)) return;
   const Flaw flaw = world_.FlawOf(staged_.manifest);
@@ -168,8 +182,9 @@ void SimulatedNode::Keep() {
 }
 
 void SimulatedNode::Unload(uint64_t id) {
+  for (const std::optional<uint32_t> shard : PartsOf(resident_.at(id)))
+    loaded_[{id, shard}] = world_.scheduler.now();
   resident_.erase(id);
-  unloaded_[id] = world_.scheduler.now();
   world_.checker.Require(id != served_ || !resident_.empty(),
                          "a node that lacks the new generation dropped the old one");
 }
@@ -178,16 +193,19 @@ void SimulatedNode::Load(uint64_t id) {
   const GenerationKey key = id == ids_.floor ? permit_.highest().floor : staged_;
   if (!store_->Get(StoreLayout::ManifestKey(key.manifest)).ok()) return;
   copying_ = key;
-  do {
-    process_->Sleep(world_.scheduler.UpTo(1s));
-  } while (world_.slow_links.contains(process_->name()));
+  for (const std::optional<uint32_t> shard : PartsOf(key)) {
+    do {
+      process_->Sleep(world_.scheduler.UpTo(1s));
+    } while (world_.slow_links.contains(process_->name()));
+    loaded_[{key.id, shard}].reset();
+  }
   copying_.reset();
   resident_[key.id] = key;
   world_.checker.Require(resident_.size() <= 2, "a node held three generations");
 }
 
 void SimulatedNode::Offer() {
-  if (shard_) return;
+  if (assignment_) return;
   const GenerationKey& floor = permit_.highest().floor;
   const Instant now = process_->Now();
   const bool answers = permit_.Held(now) && resident_.contains(floor.id);

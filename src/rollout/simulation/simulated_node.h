@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "roles/node/own_status.h"
 #include "roles/node/permit.h"
 #include "roles/node/residency.h"
 #include "rollout/record/store_layout.h"
@@ -16,19 +17,20 @@ namespace genpin::simulation {
 // One life of a gateway or a replica: the real Permit and residency policy, driven as a node drives them.
 class SimulatedNode {
  public:
-  // No shard means a gateway. Starts its threads, and must outlive them.
+  // No assignment means a gateway. Starts its threads, and must outlive them.
   SimulatedNode(World& world, const pb::ClusterConfig& config, const std::string& name,
-                std::optional<uint32_t> shard);
+                std::optional<pb::Assignment> assignment);
 
   Process& process() const { return *process_; }
-  std::optional<uint32_t> shard() const { return shard_; }
+  const std::optional<pb::Assignment>& assignment() const { return assignment_; }
   pb::NodeStatus Status() const;
   // Holds `id` and nothing else and, if it is a gateway, may answer from it.
   bool ServesOnly(uint64_t id) const;
-  // When it was last alive with generation `id` loaded.
-  std::optional<Instant> LastHeld(uint64_t id) const;
+  // When it was last alive with this loaded.
+  std::optional<Instant> LastHeld(const CopyId& copy) const;
 
  private:
+  std::vector<std::optional<uint32_t>> PartsOf(const GenerationKey& key) const;
   void Heartbeat();
   void ReadStore();
   void Keep();
@@ -40,7 +42,7 @@ class SimulatedNode {
 
   World& world_;
   const pb::ClusterConfig config_;
-  const std::optional<uint32_t> shard_;
+  const std::optional<pb::Assignment> assignment_;
   const std::shared_ptr<Process> process_;
   const std::shared_ptr<Store> store_;
   const StoreLayout catalog_;
@@ -48,8 +50,8 @@ class SimulatedNode {
   Permit permit_;  // a replica only uses its fence
   RolloutIds ids_;
   GenerationKey staged_;
-  std::map<uint64_t, GenerationKey> resident_;
-  std::map<uint64_t, Instant> unloaded_;
+  std::map<uint64_t, GenerationKey> resident_;       // whole
+  std::map<CopyId, std::optional<Instant>> loaded_;  // and when it was unloaded
   std::optional<GenerationKey> copying_;
   uint64_t served_ = 0;  // the last floor that was resident
   uint64_t epoch_ = 0;

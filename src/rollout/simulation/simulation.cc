@@ -17,12 +17,25 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr uint32_t kShards = 2;
+constexpr uint32_t kOtherShards = 4;
 constexpr size_t kControllers = 2;
 constexpr Duration kStormLength = 45s;
 constexpr Duration kLongestFault = 15s;
 constexpr Duration kTimeToHeal = 60s;
 // A probe's life, and the longest that the commit's write can take to arrive.
 constexpr Duration kReadyBeforeCommit = kProbeLife + 8100ms;
+
+// Copies are dealt out in turn.
+pb::Assignment ShareOf(uint32_t process, uint32_t processes, uint32_t replicas) {
+  pb::Assignment assignment;
+  for (const uint32_t shards : {kShards, kOtherShards}) {
+    pb::Assignment::Layout& layout = *assignment.add_layouts();
+    layout.set_shard_count(shards);
+    for (uint32_t copy = process; copy < shards * replicas; copy += processes)
+      layout.add_shards(copy / replicas);
+  }
+  return assignment;
+}
 
 class Run {
  public:
@@ -62,9 +75,11 @@ class Run {
     config_ = ParseRecord(*world_.record())->config();
 
     const uint32_t replicas = 1 + scheduler_.Below(2);
-    for (uint32_t index = 0; index < kShards * replicas; ++index) {
-      nodes_.push_back(
-          &lives_.emplace_back(world_, config_, absl::StrCat("replica", index), index % kShards));
+    const uint32_t processes = replicas + scheduler_.Below(replicas + 1);
+    reshards_ = scheduler_.Chance(0.3);
+    for (uint32_t index = 0; index < processes; ++index) {
+      nodes_.push_back(&lives_.emplace_back(world_, config_, absl::StrCat("replica", index),
+                                            ShareOf(index, processes, replicas)));
     }
     for (const char* name : {"gateway0", "gateway1"}) {
       nodes_.push_back(&lives_.emplace_back(world_, config_, name, std::nullopt));
@@ -72,6 +87,8 @@ class Run {
     for (size_t index = 0; index < kControllers; ++index) StartController(index);
     Every(4s, Instant::max(), [this] { Supervise(); });
   }
+
+  void Publish() { StartPublish(world_, reshards_ && scheduler_.Chance(0.5) ? kOtherShards : kShards); }
 
   void StartController(size_t index) {
     controllers_[index] = &controller_lives_.emplace_back(
@@ -106,7 +123,7 @@ class Run {
   void Supervise() {
     for (SimulatedNode*& node : nodes_) {
       if (node->process().alive() || scheduler_.Chance(0.3)) continue;
-      node = &lives_.emplace_back(world_, config_, node->process().name(), node->shard());
+      node = &lives_.emplace_back(world_, config_, node->process().name(), node->assignment());
     }
     const Process& leader = controllers_[leader_]->process();
     if (!leader.running() || scheduler_.now() < leader.cut_from_etcd_until)
@@ -161,11 +178,11 @@ class Run {
 
   // One node falls behind for longer than a commit's patience. In a storm, no rollout would last that long.
   void BeginStraggler() {
-    StartPublish(world_, kShards);
+    Publish();
     scheduler_.After(8s, [this] {
       const std::string& name = nodes_[scheduler_.Below(nodes_.size())]->process().name();
       (scheduler_.Chance(0.5) ? world_.broken_disks : world_.slow_links).insert(name);
-      StartPublish(world_, kShards);
+      Publish();
     });
   }
 
@@ -182,8 +199,8 @@ class Run {
       if (scheduler_.now() + 3s < end && scheduler_.Chance(chance)) StrikeCutover();
     };
 
-    StartPublish(world_, kShards);
-    Every(24s, end, [this] { StartPublish(world_, kShards); });
+    Publish();
+    Every(24s, end, [this] { Publish(); });
     const auto sometimes = [&](Duration longest_gap, const std::function<void()>& action) {
       if (scheduler_.Chance(0.4)) Every(longest_gap, end, action);
     };
@@ -223,6 +240,7 @@ class Run {
   size_t leader_ = 0;
   Instant both_lead_until_;
   bool delays_ = false;
+  bool reshards_ = false;
   uint64_t last_ = 0;  // the generation published after the storm, once it is acknowledged
 };
 

@@ -169,8 +169,6 @@ class Builder {
     description_.set_dim(dim_);
     description_.set_items(ids_.size());
     description_.set_seed(options_.seed);
-    for (uint32_t shard = 0; shard < options_.shards; ++shard)
-      description_.add_shard_memory_bytes(ShardLoadBytes(description_, shard));
     return WriteFileAtomically(directory_ / "index.json", ToJson(description_));
   }
 
