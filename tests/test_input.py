@@ -271,8 +271,8 @@ def test_a_part_whose_footer_disagrees_with_itself(tmp_path, counts):
 
 def test_sizes_past_the_limits(tmp_path):
     wide = np.ones((3, 70_000), "f4")
-    assert "2048 dimensions" in refusal(tmp_path, *npy(tmp_path, wide, IDS[:3]))
-    assert "2048 dimensions" in refusal(tmp_path, *parquet(tmp_path, {"id": IDS[:3], "v": list(wide)}))
+    assert "8192 dimensions" in refusal(tmp_path, *npy(tmp_path, wide, IDS[:3]))
+    assert "8192 dimensions" in refusal(tmp_path, *parquet(tmp_path, {"id": IDS[:3], "v": list(wide)}))
     inputs = npy(tmp_path)
     for path, dtype in (inputs[1], "f2"), (inputs[3], "i1"):  # sparse files
         np.lib.format.open_memmap(path, "w+", dtype, (2**32, 1))

@@ -30,7 +30,7 @@ void Run(const Flags& flags) {
   constexpr size_t kCount = SearchBatch::kLeastCount;
   pb::Calibration fitted;
   if (!flags.unfitted)
-    fitted = FitSearch(flags.index, FloatsOf(ReadFile(flags.sample).value()), false, [](auto...) {}).value();
+    fitted = FitSearch(flags.index, FloatsOf(ReadFile(flags.sample).value()), {}, [](auto...) {}).value();
   const LocalSearch search =
       LocalSearch::Open(flags.index, fitted.settings(), SIZE_MAX, flags.look_chance * kLookSteps.size())
           .value();

@@ -20,6 +20,7 @@ struct Flags {
   size_t batch = 1024;
   size_t checked = 0;
   size_t shards = SIZE_MAX;
+  float mean_recall = 0;
   bool avx2 = false;
   bool unfitted = false;
 };
@@ -56,9 +57,11 @@ std::vector<Ids> Search(const LocalSearch& search, MatrixView vectors, size_t co
   }
   const auto each = [&](auto total) { return static_cast<double>(total) / static_cast<double>(count); };
   absl::PrintF(
-      "gateway %.1f us, replicas %.1f us; %.0f visits of %.1f columns, %.0f rows, %.0f exact; %.3f%% again\n",
+      "gateway %.1f us, replicas %.1f us; %.0f sweeps, %.0f looks of %.1f columns, %.0f rows, %.0f exact; "
+      "%.3f%% again\n",
       1e6 * each(all.gateway_seconds), 1e6 * each(all.replica_seconds) / share,
-      each(all.scanned.visits) / share, each(all.scanned.columns) / each(all.scanned.visits),
+      each(all.scanned.sweeps) / share, each(all.scanned.visits - all.scanned.sweeps) / share,
+      each(all.scanned.columns) / each(all.scanned.visits - all.scanned.sweeps),
       each(all.scanned.rows) / share, each(all.scanned.exact) / share, 100 * (each(all.queries) - 1));
   return answers;
 }
@@ -68,9 +71,11 @@ void Run(const Flags& flags) {
   const std::string bytes = ReadFile(flags.queries).value();
   const std::span values(reinterpret_cast<const float*>(bytes.data()), bytes.size() / sizeof(float));
   pb::Calibration fitted;
-  if (!flags.unfitted) fitted = FitSearch(flags.index, values, false, [](auto...) {}).value();
-  absl::PrintF("spread %.3f; publish expects gateway %.1f us, replicas %.1f us\n",
-               fitted.settings().cosine_spread(), fitted.gateway_cpu_us(), fitted.replica_cpu_us());
+  if (!flags.unfitted)
+    fitted = FitSearch(flags.index, values, {.mean_recall = flags.mean_recall}, [](auto...) {}).value();
+  absl::PrintF("spread %.3f, share %.3f; publish expects gateway %.1f us, replicas %.1f us\n",
+               fitted.settings().cosine_spread(), fitted.settings().scanned_share(), fitted.gateway_cpu_us(),
+               fitted.replica_cpu_us());
   const LocalSearch search = LocalSearch::Open(flags.index, fitted.settings(), flags.shards).value();
   const MatrixView vectors = ViewOf(values, search.searcher->dim());
   const std::vector<Ids> found =
@@ -102,6 +107,7 @@ int main(int argc, char** argv) {
   app.add_option("--batch", flags.batch, "Queries in a scan")->check(CLI::Range(1U, genpin::kMostQueries));
   app.add_option("--check", flags.checked, "Compare this many with exact search");
   app.add_option("--shards", flags.shards, "Scan only this many, and scale the cost");
+  app.add_option("--mean-recall", flags.mean_recall);
   app.add_flag("--avx2", flags.avx2, "Leave AVX-512 unused");
   app.add_flag("--unfitted", flags.unfitted, "Search as for a generation of index format 2");
   CLI11_PARSE(app, argc, argv);

@@ -88,7 +88,13 @@ const Command kPublish(21, [](CLI::App& app) {
       ->check(CLI::ExistingPath);
   command.add_option("--tower-run", options.tower_run, "The training run of a tower that has no metadata");
   AddPortFlags(command, options.ports);
-  command.add_flag("--exact", options.exact, "Scan the whole catalog for every request");
+  CLI::Option* exact =
+      command.add_flag("--exact", options.search.exact, "Scan the whole catalog for every request");
+  command
+      .add_option("--mean-recall", options.search.mean_recall,
+                  "Pay less, and get this recall on average in place of the floor for every answer")
+      ->check(CLI::Range(0.5, 0.999))
+      ->excludes(exact);
   command.add_flag("--allow-weak-pair", options.allow_weak_pair,
                    "Go on even if users' own items score no better than random ones");
   command.add_flag("--dry-run", arguments->dry_run, "Run every check, and store and stage nothing");

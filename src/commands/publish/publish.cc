@@ -63,7 +63,7 @@ absl::StatusOr<CheckedPair> CheckPair(const PublishOptions& options, const Store
   pair.run = DescribeRun(manifest, *index);
   RETURN_IF_ERROR(CheckRunName(catalog, pair.run, manifest.index(), progress));
   ASSIGN_OR_RETURN(*manifest.mutable_calibration(),
-                   FitSearch(options.index, trial.vectors, options.exact, progress));
+                   FitSearch(options.index, trial.vectors, options.search, progress));
   return pair;
 }
 
@@ -76,6 +76,11 @@ std::string Report(const CheckedPair& pair) {
   absl::StrAppendFormat(&text, "Tower: %s. It takes %d MiB to load.\n", DescribePorts(manifest.tower_ports()),
                         TowerLoadBytes(manifest) >> 20);
   if (pair.affinity.users > 0) absl::StrAppendFormat(&text, "Pairing: %s.\n", Describe(pair.affinity));
+  if (calibration.settings().mean_recall() > 0) {
+    absl::StrAppendFormat(
+        &text, "For a mean recall of %g, a request scans %.0f%% of the catalog. No answer has a floor.\n",
+        calibration.settings().mean_recall(), 100 * calibration.settings().scanned_share());
+  }
   if (calibration.settings().exact()) text += "Every request scans the whole catalog.\n";
   absl::StrAppendFormat(
       &text, "Expected CPU for a request, in microseconds: tower %.0f, plan and merge %.0f, scan %.0f.",

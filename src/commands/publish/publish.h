@@ -12,6 +12,7 @@
 #include "genpin/internal/manifest.pb.h"
 #include "genpin/internal/publishing.pb.h"
 #include "rollout/operator/reservation.h"
+#include "search/fit/fit.h"
 
 namespace genpin {
 
@@ -21,7 +22,7 @@ struct PublishOptions {
   Path histories;
   std::string tower_run;  // for a tower without metadata
   pb::TowerPorts ports;   // those that the operator stated
-  bool exact = false;
+  FitOptions search;
   bool allow_weak_pair = false;
 };
 

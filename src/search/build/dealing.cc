@@ -1,6 +1,7 @@
 #include "search/build/dealing.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 #include <queue>
 
@@ -20,15 +21,17 @@ std::vector<uint16_t> DealRuns(std::span<const Runs::Run> runs, size_t shards) {
   std::iota(order.begin(), order.end(), 0);
   std::ranges::stable_sort(order, std::greater(), [&](uint32_t run) { return runs[run].radius; });
 
-  using Load = std::pair<size_t, uint16_t>;  // items, and the shard that has them
+  using Load = std::pair<double, uint16_t>;  // work, and the shard that has it
   std::priority_queue<Load, std::vector<Load>, std::greater<>> lightest;
   for (size_t shard = 0; shard < shards; ++shard) lightest.emplace(0, shard);
   std::vector<uint16_t> shard_of(runs.size());
-  for (const uint32_t run : order) {
-    const auto [items, shard] = lightest.top();
+  for (size_t rank = 0; rank < order.size(); ++rank) {
+    // The widest runs take some times as long to scan as the rest.
+    const double width = 1 - (static_cast<double>(rank) / static_cast<double>(order.size()));
+    const auto [work, shard] = lightest.top();
     lightest.pop();
-    shard_of[run] = shard;
-    lightest.emplace(items + runs[run].size, shard);
+    shard_of[order[rank]] = shard;
+    lightest.emplace(work + (runs[order[rank]].size * (1 + (2 * std::pow(width, 4)))), shard);
   }
   return shard_of;
 }

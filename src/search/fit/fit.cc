@@ -5,6 +5,7 @@
 #include "base/status.h"
 #include "base/threads.h"
 #include "search/fit/local_search.h"
+#include "search/fit/scanned_share.h"
 #include "search/format/description.h"
 
 namespace genpin {
@@ -20,6 +21,7 @@ constexpr double kLeastVariance = 0.01;
 constexpr size_t kMostRows = 16384;
 constexpr size_t kTimedQueries = 768;
 constexpr size_t kTimedItems = 200'000;
+constexpr size_t kJudgedItems = 1'000'000;
 
 // The sum of the outer products of the rows' directions.
 Square Moments(Matrix rows) {
@@ -63,11 +65,8 @@ pb::SearchSettings FitSettings(const Items& sample, MatrixView users) {
   return settings;
 }
 
-// Shards are alike, so a few of them stand for all.
-absl::Status Time(const Path& directory, const pb::IndexDescription& index, MatrixView users,
-                  pb::Calibration& calibration) {
-  const size_t shards = (kTimedItems * index.shards_size() + index.items() - 1) / index.items();
-  ASSIGN_OR_RETURN(const LocalSearch search, LocalSearch::Open(directory, calibration.settings(), shards));
+// `search` holds the share `held` of the items.
+void Time(const LocalSearch& search, double held, MatrixView users, pb::Calibration& calibration) {
   std::vector<Query> queries(kTimedQueries);
   for (size_t i = 0; i < queries.size(); ++i)
     queries[i].vector = RowOf(users, i * users.rows() / queries.size());
@@ -77,19 +76,15 @@ absl::Status Time(const Path& directory, const pb::IndexDescription& index, Matr
   cost.gateway_seconds = ThreadCpuSeconds() - began;
   search.RunRound(batch, [](size_t, const Answer&) {}, cost);
 
-  size_t items = 0;
-  for (const std::unique_ptr<Shard>& shard : search.shards) items += shard->items().size();
   const double each = 1e6 / static_cast<double>(cost.queries);
   calibration.set_gateway_cpu_us(each * cost.gateway_seconds);
-  calibration.set_replica_cpu_us(each * cost.replica_seconds * static_cast<double>(index.items()) /
-                                 static_cast<double>(items));
-  return absl::OkStatus();
+  calibration.set_replica_cpu_us(each * cost.replica_seconds / held);
 }
 
 }  // namespace
 
 absl::StatusOr<pb::Calibration> FitSearch(const Path& directory, std::span<const float> user_vectors,
-                                          bool exact, const Progress& progress) {
+                                          const FitOptions& options, const Progress& progress) {
   constexpr std::string_view kStep = "Fitting the search";
   progress(kStep, 0);
   ASSIGN_OR_RETURN(const pb::IndexDescription index, ReadIndexDescription(directory));
@@ -99,9 +94,22 @@ absl::StatusOr<pb::Calibration> FitSearch(const Path& directory, std::span<const
     ASSIGN_OR_RETURN(const Items sample, LoadSampleItems(index, directory / index.routing().name()));
     *calibration.mutable_settings() = FitSettings(sample, users);
   }
-  calibration.mutable_settings()->set_exact(exact);
-  progress(kStep, 0.3);
-  RETURN_IF_ERROR(Time(directory, index, users, calibration));
+  pb::SearchSettings& settings = *calibration.mutable_settings();
+  settings.set_exact(options.exact);
+  settings.set_mean_recall(options.mean_recall);
+  // Shards are alike, so a few of them stand for all.
+  const size_t items = options.mean_recall > 0 ? kJudgedItems : kTimedItems;
+  ASSIGN_OR_RETURN(LocalSearch search,
+                   LocalSearch::Open(directory, settings,
+                                     (items * index.shards_size() + index.items() - 1) / index.items()));
+  double held = 0;
+  for (const std::unique_ptr<Shard>& shard : search.shards)
+    held += static_cast<double>(shard->items().size());
+  held /= static_cast<double>(index.items());
+  progress(kStep, 0.5);
+  if (options.mean_recall > 0)
+    settings.set_scanned_share(FitScannedShare(search, held, users, options.mean_recall));
+  Time(search, held, users, calibration);
   progress(kStep, 1);
   return calibration;
 }

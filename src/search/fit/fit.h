@@ -1,4 +1,4 @@
-// What publish learns from the sample histories. None of it bears on recall.
+// What publish learns from the sample histories. None of it bears on the guarantee.
 #pragma once
 
 #include <span>
@@ -10,8 +10,13 @@
 
 namespace genpin {
 
+struct FitOptions {
+  bool exact = false;
+  float mean_recall = 0;  // in place of the guarantee; under 1
+};
+
 // Fits the search of the index in `directory` to `user_vectors` [users, dim], and times it on them.
 absl::StatusOr<pb::Calibration> FitSearch(const Path& directory, std::span<const float> user_vectors,
-                                          bool exact, const Progress& progress);
+                                          const FitOptions& options, const Progress& progress);
 
 }  // namespace genpin

@@ -68,7 +68,7 @@ class Hurtful {
     TestIndex index(items_, {.shards = 2, .seed = seed, .miss_chance = miss_chance});
     const Matrix users = Matrix::Identity(kQueries, kDim);
     std::vector<double> lost;
-    for (const TestIndex::Result& result : index.Search(QueriesOf(users))) {
+    for (const TestIndex::Result& result : index.SearchSingly(QueriesOf(users))) {
       const auto found = std::ranges::count_if(result.ids, [&](int64_t id) {
         const int64_t place = TestIndex::RowOfId(id) - (std::ssize(lost) * kCrowd);
         return place >= 0 && place < planting_.items;
@@ -172,7 +172,7 @@ TEST(Guarantee, OrdinaryDataLosesNoMoreThanTheFormulaAllows) {
   Rate rate;
   for (uint64_t seed = 0; seed < 3; ++seed) {
     TestIndex index(items, {.seed = seed, .miss_chance = kMissChance, .users = users});
-    const auto results = index.Search(queries);
+    const auto results = index.SearchSingly(queries);
     for (size_t i = 0; i < queries.size(); ++i)
       rate.Add(static_cast<double>(index.Missed(queries[i], results[i])) / 200);
   }

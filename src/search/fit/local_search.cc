@@ -19,21 +19,24 @@ absl::StatusOr<LocalSearch> LocalSearch::Open(const Path& directory, const pb::S
   return search;
 }
 
+std::string LocalSearch::Scan(std::string_view request, ScanStats& stats) const {
+  thread_local Scanner scanner;
+  const std::unique_ptr<ScanJob> job = ScanJob::Parse(request, searcher->dim());
+  for (const std::unique_ptr<Shard>& shard : shards)
+    stats += scanner.Scan(*shard, 0, shard->runs(), std::array{job.get()});
+  return job->Reply();
+}
+
 void LocalSearch::RunRound(SearchBatch& batch, absl::FunctionRef<void(size_t, const Answer&)> on_answer,
                            SearchCost& cost) const {
-  thread_local Scanner scanner;
   cost.queries += batch.open();
   const double began = ThreadCpuSeconds();
   const std::string request = batch.Plan();
 
   const double planned = ThreadCpuSeconds();
-  const std::unique_ptr<ScanJob> job = ScanJob::Parse(request, searcher->dim());
-  std::vector<uint32_t> numbers;
-  for (const std::unique_ptr<Shard>& shard : shards) {
-    cost.scanned += scanner.Scan(*shard, 0, shard->runs(), std::array{job.get()});
-    numbers.push_back(shard->number());
-  }
-  const std::string reply = job->Reply();
+  const std::string reply = Scan(request, cost.scanned);
+  std::vector<uint32_t> numbers(shards.size());
+  std::ranges::transform(shards, numbers.begin(), &Shard::number);
 
   const double scanned = ThreadCpuSeconds();
   batch.Merge(std::array{ScanReply{numbers, reply}}, on_answer);

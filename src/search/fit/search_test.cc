@@ -45,6 +45,10 @@ class SearchTest : public testing::Test {
 TEST_F(SearchTest, FindsTheBestAndLooksLeaveMostItemsOut) {
   TestIndex index(items_, {.users = users_});
   ExpectNoMiss(index, QueriesOf(users_));
+  EXPECT_GT(index.cost.scanned.sweeps, 0);
+  index.cost = {};
+  index.SearchSingly(QueriesOf(users_));
+  EXPECT_EQ(index.cost.scanned.sweeps, 0);
   EXPECT_LT(index.cost.scanned.rows, items_.rows() * users_.rows() / 2);
   EXPECT_LT(index.cost.scanned.exact, 1500 * users_.rows());
 }
@@ -81,7 +85,8 @@ TEST_F(SearchTest, HiddenItemsAreNeverScored) {
   SearchBatch batch(*index.search.searcher, queries, std::make_shared<IdSet>(taken_down));
   const auto job = ScanJob::Parse(batch.Plan(), shard.dim());
   const auto hidden = shard.Hide([&](int64_t id) { return taken_down.contains(id); });
-  EXPECT_EQ(Scanner().Scan(shard, 0, shard.runs(), std::array{job.get()}, hidden).rows, 150 * queries.size());
+  EXPECT_EQ(Scanner().Scan(shard, 0, shard.runs(), std::array{job.get()}, hidden).exact,
+            150 * queries.size());
   batch.Merge(std::array{ScanReply{std::array{0U}, job->Reply()}},
               [](size_t, const Answer& answer) { EXPECT_EQ(answer.item_ids.size(), 150); });
   EXPECT_TRUE(batch.finished());
@@ -159,6 +164,22 @@ TEST_F(SearchTest, AnExactSearchTakesNoLook) {
   const auto results = index.Search(queries, nullptr, SearchBatch::Mode::kExact);
   for (size_t i = 0; i < queries.size(); ++i) EXPECT_EQ(index.Missed(queries[i], results[i]), 0);
   EXPECT_EQ(index.cost.scanned.columns, 0);
+}
+
+TEST_F(SearchTest, AMeanRecallIsReachedForOtherUsersWithLessWork) {
+  const Matrix users = UsersOf(items_, 1200);
+  TestIndex index(items_, {.users = users.topRows(1000), .mean_recall = 0.9});
+  const Matrix others = users.bottomRows(200);
+  const std::vector<Query> queries = QueriesOf(others);
+  size_t missed = 0;
+  for (size_t i = 0; const TestIndex::Result& result : index.Search(queries))
+    missed += index.Missed(queries[i++], result);
+  EXPECT_GT(missed, 0);
+  EXPECT_LT(missed, 0.1 * 200 * 200);
+
+  TestIndex guaranteed(items_, {.users = users});
+  guaranteed.Search(queries);
+  EXPECT_LT(index.cost.scanned.visits, guaranteed.cost.scanned.visits);
 }
 
 TEST_F(SearchTest, EveryInstructionSetServesWhatAnyOtherLoaded) {

@@ -23,6 +23,7 @@ class TestIndex final : public ItemSource {
     uint64_t seed = 1;
     double miss_chance = kGuaranteedMissChance;
     Matrix users;  // to fit the search to, if there are any
+    float mean_recall = 0;
   };
   struct Result {
     std::vector<int64_t> ids;
@@ -40,7 +41,9 @@ class TestIndex final : public ItemSource {
     const Progress quiet = [](auto...) {};
     shard_of = BuildIndex(*this, {.shards = options.shards, .seed = options.seed}, directory, quiet).value();
     if (options.users.rows() > 0)
-      settings = FitSearch(directory, Flat(options.users), false, quiet).value().settings();
+      settings = FitSearch(directory, Flat(options.users), {.mean_recall = options.mean_recall}, quiet)
+                     .value()
+                     .settings();
     search = LocalSearch::Open(directory, settings, SIZE_MAX, options.miss_chance).value();
     std::filesystem::remove_all(directory);
   }
@@ -65,6 +68,13 @@ class TestIndex final : public ItemSource {
       };
       search.RunRound(batch, keep, cost);
     }
+    return results;
+  }
+
+  // A lone query always takes its looks, where a batch might sweep the tile and lose nothing.
+  std::vector<Result> SearchSingly(std::span<const Query> queries) {
+    std::vector<Result> results;
+    for (const Query& query : queries) results.push_back(Search({&query, 1}).front());
     return results;
   }
 

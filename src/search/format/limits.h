@@ -7,8 +7,10 @@
 
 namespace genpin {
 
-// The allowance for rounding grows with the dimension, and has been worked out up to this.
-inline constexpr size_t kMaxDim = 2048;
+// The allowance for rounding grows with the dimension, until looks rule nothing out.
+inline constexpr size_t kMaxDim = 8192;
+// Format 2 allowed this, and products of so many bytes just fit 32 bits.
+inline constexpr size_t kMaxStoredDim = 65536;
 // Rows are numbered in 32 bits.
 inline constexpr size_t kMaxItems = UINT32_MAX;
 // The square of an item's length fits a float.
@@ -26,6 +28,6 @@ constexpr size_t ByteWidth(size_t dim) { return (dim + 63) / 64 * 64; }
 
 // Gateways estimate thresholds from a random sample of the catalog. A larger one would cost them more
 // than its better thresholds save.
-constexpr size_t SampleSize(size_t items) { return std::min<size_t>((items + 31) / 32, 640'000); }
+constexpr size_t SampleSize(size_t items) { return std::min<size_t>((items + 31) / 32, 1'280'000); }
 
 }  // namespace genpin

@@ -23,7 +23,7 @@ bool WellFormed(const SectionHeader& header, uint64_t size) {
     if (offset < end || offset % kAlignment != 0 || offset > size || bytes > size - offset) return false;
     end = offset + bytes;
   }
-  return header.dim > 0;
+  return header.dim > 0 && header.dim <= kMaxStoredDim;
 }
 
 }  // namespace
@@ -70,10 +70,6 @@ absl::StatusOr<SectionFile> SectionFile::Checked() && {
   if (bytes_.size() < sizeof(SectionHeader)) return Damaged();
   RETURN_IF_ERROR(CheckIndexFormat(path_.string(), header().format));
   if (!WellFormed(header(), bytes_.size())) return Damaged();
-  if (header().dim > kMaxDim) {
-    return absl::FailedPreconditionError(
-        absl::StrCat(path_.string(), " has ", header().dim, " dimensions, and the most is ", kMaxDim));
-  }
   return std::move(*this);
 }
 

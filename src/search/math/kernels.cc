@@ -9,6 +9,7 @@
 #include "hwy/foreach_target.h"
 // After foreach_target.h:
 #include "hwy/highway.h"
+#include "search/math/lanes-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace genpin::HWY_NAMESPACE {
@@ -74,6 +75,31 @@ float Dot(const float* a, const float* b, size_t size) {
   return hn::ReduceSum(kFloats, sum);
 }
 
+// The products of kCount vectors, each spread over as many neighbouring lanes as that leaves it.
+template <size_t kCount>
+HWY_INLINE hn::Vec<decltype(kFloats)> SomeDots(const float* const* vectors, const float* other, size_t size) {
+  if constexpr (kCount > 4) {
+    const auto low = SomeDots<kCount / 2>(vectors, other, size);
+    return AddNeighbours(kFloats, low, SomeDots<kCount / 2>(vectors + (kCount / 2), other, size));
+  } else {
+    hn::Vec<decltype(kFloats)> sums[4] = {hn::Zero(kFloats), hn::Zero(kFloats), hn::Zero(kFloats),
+                                          hn::Zero(kFloats)};
+    ForEachVector(size, [&](auto load, size_t) HWY_ATTR {
+#pragma GCC unroll 4
+      for (size_t i = 0; i < 4; ++i) sums[i] = hn::MulAdd(load(vectors[i]), load(other), sums[i]);
+    });
+    return AddNeighbours(kFloats, AddNeighbours(kFloats, sums[0], sums[1]),
+                         AddNeighbours(kFloats, sums[2], sums[3]));
+  }
+}
+
+void Dots(const float* const* vectors, size_t count, const float* other, size_t size, float* out) {
+  size_t i = 0;
+  for (; i + kLanes <= count; i += kLanes)
+    hn::StoreU(SomeDots<kLanes>(vectors + i, other, size), kFloats, out + i);
+  for (; i < count; ++i) out[i] = Dot(vectors[i], other, size);
+}
+
 double Normalise(const float* vector, size_t size, float* unit) {
   constexpr hn::Repartition<double, decltype(kFloats)> kDoubles;
   auto squares = hn::Zero(kDoubles);
@@ -101,14 +127,14 @@ size_t BestWithBias(const float* values, const float* biases, size_t size) {
   return 0;
 }
 
-Rounding RoundToBytes(const float* vector, size_t size, int8_t* bytes) {
+Rounding RoundToBytes(const float* vector, size_t size, int8_t* bytes, int range) {
   constexpr hn::RebindToSigned<decltype(kFloats)> kInts;
   constexpr hn::Rebind<int8_t, decltype(kFloats)> kBytes;
   constexpr float kLeastScale = 1e-32F;  // its inverse is finite
   constexpr float kSlack = 1e-4F;        // covers the rounding of these sums, and of each product
   auto most = hn::Zero(kFloats);
   ForEachVector(size, [&](auto load, size_t) HWY_ATTR { most = hn::Max(most, hn::Abs(load(vector))); });
-  const float scale = std::max(hn::ReduceMax(kFloats, most) / 127, kLeastScale);
+  const float scale = std::max(hn::ReduceMax(kFloats, most) / static_cast<float>(range), kLeastScale);
   auto squares = hn::Zero(kFloats);
   auto sum = hn::Zero(kInts);
   ForEachVector(size, [&](auto load, size_t i) HWY_ATTR {
@@ -131,6 +157,7 @@ HWY_AFTER_NAMESPACE();
 namespace genpin {
 
 HWY_EXPORT(Dot);
+HWY_EXPORT(Dots);
 HWY_EXPORT(Normalise);
 HWY_EXPORT(BestWithBias);
 HWY_EXPORT(RoundToBytes);
@@ -144,6 +171,10 @@ template class PackedMatrix<double>;
 
 float Dot(const float* a, const float* b, size_t size) { return HWY_DYNAMIC_DISPATCH(Dot)(a, b, size); }
 
+void Dots(std::span<const float* const> vectors, const float* other, size_t size, float* out) {
+  HWY_DYNAMIC_DISPATCH(Dots)(vectors.data(), vectors.size(), other, size, out);
+}
+
 double Normalise(std::span<const float> vector, float* unit) {
   return HWY_DYNAMIC_DISPATCH(Normalise)(vector.data(), vector.size(), unit);
 }
@@ -152,8 +183,8 @@ size_t BestWithBias(std::span<const float> values, const float* biases) {
   return HWY_DYNAMIC_DISPATCH(BestWithBias)(values.data(), biases, values.size());
 }
 
-Rounding RoundToBytes(std::span<const float> vector, int8_t* bytes) {
-  return HWY_DYNAMIC_DISPATCH(RoundToBytes)(vector.data(), vector.size(), bytes);
+Rounding RoundToBytes(std::span<const float> vector, int8_t* bytes, int range) {
+  return HWY_DYNAMIC_DISPATCH(RoundToBytes)(vector.data(), vector.size(), bytes, range);
 }
 
 }  // namespace genpin

@@ -45,6 +45,9 @@ class PackedMatrix {
 
 float Dot(const float* a, const float* b, size_t size);
 
+// Sets out[i] to Dot(vectors[i], other, size), up to the order of the sum.
+void Dots(std::span<const float* const> vectors, const float* other, size_t size, float* out);
+
 // Writes `vector` at length 1 to `unit`, which may be the same, and returns its length. Zero stays zero.
 double Normalise(std::span<const float> vector, float* unit);
 
@@ -64,6 +67,7 @@ struct Rounding {
   int32_t sum = 0;  // of the bytes
 };
 
-Rounding RoundToBytes(std::span<const float> vector, int8_t* bytes);
+// No byte is further than `range` from 0.
+Rounding RoundToBytes(std::span<const float> vector, int8_t* bytes, int range = 127);
 
 }  // namespace genpin

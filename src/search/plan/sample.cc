@@ -5,7 +5,6 @@
 
 #include "base/status.h"
 #include "hwy/contrib/sort/vqsort.h"
-#include "search/signatures/messages.h"
 
 namespace genpin {
 namespace {
@@ -15,11 +14,12 @@ constexpr double kMissChance = 2;
 // One query reads alone, so columns and rows both come from memory, a line at a time.
 float RowCost(size_t dim) { return (1 + (static_cast<float>(ByteWidth(dim)) / 64)); }
 // In standard deviations of a tile's scores: its best item's usual lead, and the least that is looked for.
-constexpr float kUsualLead = 3;
+constexpr float kUsualLead = 2.5;
 constexpr float kLeastLead = 2.5;
-// The search ends when this many tiles in a row, and this share of all that it has visited, had nothing.
-constexpr size_t kLeastFruitless = 6;
-constexpr float kFruitlessShare = 0.3F;
+// A find raises the threshold, which saves about this share of the whole scan, in visits to the sample. The
+// search ends when it has gone that long without one.
+constexpr float kWorthOfAFind = 1.F / 700;
+constexpr size_t kLeastPatience = 6;
 
 }  // namespace
 
@@ -29,8 +29,8 @@ class Sample::Search {
  public:
   using Eligible = absl::FunctionRef<bool(int64_t)>;
 
-  float Run(const Sample& sample, size_t rank, std::span<const float> unit, const Picks& picks,
-            Eligible eligible) {
+  Cut Run(const Sample& sample, size_t rank, float share, std::span<const float> unit, const Picks& picks,
+          Eligible eligible) {
     sample_ = &sample;
     rank_ = rank;
     bytes_.assign(ByteWidth(unit.size()), 0);
@@ -46,12 +46,10 @@ class Sample::Search {
       fruitless = ScoreRows(eligible) || best_.size() < rank_ ? 0 : fruitless + 1;
       passed_.swap(passing_);
       passed_count_ = passing;
-      if (fruitless >= kLeastFruitless &&
-          static_cast<float>(fruitless) >= kFruitlessShare * static_cast<float>(next))
-        break;
+      if (fruitless >= sample.patience_) break;
     }
     ScoreRows(eligible);
-    return Threshold();
+    return {Threshold(), share < 1 && best_.size() == rank_ ? MostNeeded(share) : kEveryTile};
   }
 
  private:
@@ -76,6 +74,13 @@ class Sample::Search {
     const float need = Threshold() - centroid_scores_[sample_->run_of_tile_[tile]];
     return std::max(kLeastLead * sample_->cosine_spread_,
                     need * query_.inverse_length * tiles().inverse_radii()[tile]);
+  }
+
+  float MostNeeded(float share) {
+    for (hwy::K32V32& tile : order_) tile.key = OrderedBits(NeededCosine(tile.value));
+    const auto last = static_cast<size_t>(share * static_cast<float>(order_.size()));
+    hwy::VQSelect(order_.data(), order_.size(), last, hwy::SortAscending());
+    return NeededCosine(order_[last].value);
   }
 
   void FetchColumns(size_t tile) const {
@@ -141,24 +146,28 @@ class Sample::Search {
   std::array<int32_t, kTileItems + kPairsPadding> products_;
 };
 
-absl::StatusOr<Sample> Sample::Build(const Items& items, const Hyperplanes& planes, float cosine_spread) {
+absl::StatusOr<Sample> Sample::Build(const Items& items, const Hyperplanes& planes, float cosine_spread,
+                                     size_t catalog_items) {
   ASSIGN_OR_RETURN(Tiles tiles, Tiles::Build(items, planes));
-  return Sample(std::move(tiles), {items.ids.begin(), items.ids.end()}, cosine_spread);
+  return Sample(std::move(tiles), {items.ids.begin(), items.ids.end()}, cosine_spread, catalog_items);
 }
 
-Sample::Sample(Tiles tiles, std::vector<int64_t> ids, float cosine_spread)
+Sample::Sample(Tiles tiles, std::vector<int64_t> ids, float cosine_spread, size_t catalog_items)
     : tiles_(std::move(tiles)),
       ids_(std::move(ids)),
       cosine_spread_(cosine_spread),
+      patience_(
+          std::max(kLeastPatience,
+                   static_cast<size_t>(kWorthOfAFind * static_cast<float>(catalog_items) / kTileItems))),
       looks_(Bars::For(kMissChance), tiles_.dim(), cosine_spread, RowCost(tiles_.dim())) {
   for (uint32_t run = 0; run < tiles_.runs().size(); ++run)
     run_of_tile_.insert(run_of_tile_.end(), tiles_.runs()[run].tiles, run);
 }
 
-float Sample::ScoreAt(size_t rank, std::span<const float> unit, const Picks& picks,
-                      absl::FunctionRef<bool(int64_t)> eligible) const {
+Sample::Cut Sample::CutAt(size_t rank, float share, std::span<const float> unit, const Picks& picks,
+                          absl::FunctionRef<bool(int64_t)> eligible) const {
   thread_local Search search;
-  return rank > size() ? kNoThreshold : search.Run(*this, rank, unit, picks, eligible);
+  return rank > size() ? Cut() : search.Run(*this, rank, share, unit, picks, eligible);
 }
 
 }  // namespace genpin

@@ -5,31 +5,12 @@
 #include <numeric>
 
 #include "absl/log/check.h"
-#include "hwy/contrib/sort/vqsort.h"
 
 namespace genpin {
 namespace {
 
 // How much more a further round asks for.
 constexpr uint32_t kGrowth = 4;
-
-// Leaves the best `count` of `hits`, in order.
-void KeepBest(std::vector<Hit>& hits, size_t count) {
-  thread_local std::vector<hwy::K32V32> order;
-  thread_local std::vector<Hit> best;
-  order.resize(hits.size());
-  for (uint32_t i = 0; i < hits.size(); ++i) order[i] = {.value = i, .key = OrderedBits(hits[i].score + 0.F)};
-  hwy::VQSort(order.data(), order.size(), hwy::SortDescending());
-  best.clear();
-  for (size_t first = 0, end = 0; first < std::min(count, order.size()); first = end) {
-    for (; end < order.size() && order[end].key == order[first].key; ++end)
-      best.push_back(hits[order[end].value]);
-    if (end - first > 1)
-      std::ranges::sort(std::span(best).subspan(first), {}, [](const Hit& hit) { return hit.id; });
-  }
-  best.resize(std::min(count, best.size()));
-  hits.swap(best);
-}
 
 }  // namespace
 
@@ -78,9 +59,12 @@ std::string SearchBatch::Plan(size_t unreachable_shards) {
     Search& search = searches_[i];
     const std::span unit = RowOf(units_, i);
     const size_t rank = searcher_.RankFor(search.surplus * search.wanted() / covered);
-    search.threshold =
-        searcher_.sample().ScoreAt(rank, unit, picks_[i], [&](int64_t id) { return Eligible(search, id); });
-    QueryHeader header{search.threshold, search.limit, picks_[i]};
+    // A further round also looks at more tiles, and in the end at all.
+    const float share = exact_ ? 1 : static_cast<float>(search.surplus) * searcher_.scanned_share();
+    const Sample::Cut cut = searcher_.sample().CutAt(rank, share, unit, picks_[i],
+                                                     [&](int64_t id) { return Eligible(search, id); });
+    search.threshold = cut.threshold;
+    QueryHeader header{cut.threshold, search.limit, cut.most_needed, picks_[i]};
     if (exact_) header.picks.inverse_length = 0;
     Append(request, &header);
     Append(request, unit.data(), unit.size());
@@ -128,13 +112,7 @@ void SearchBatch::Merge(std::span<const ScanReply> replies,
 bool SearchBatch::Collect(Search& search, std::span<std::string_view> replies, std::vector<Hit>& hits) const {
   hits.clear();
   float threshold = kNoThreshold;
-  for (std::string_view& reply : replies) {
-    HitsHeader header;
-    Consume(reply, &header);
-    threshold = std::max(threshold, header.threshold);
-    hits.resize(hits.size() + header.hits);
-    Consume(reply, hits.data() + hits.size() - header.hits, header.hits);
-  }
+  for (std::string_view& reply : replies) threshold = std::max(threshold, ConsumeHits(reply, hits));
   std::erase_if(hits, [&](const Hit& hit) { return !(hit.score >= threshold) || !Eligible(search, hit.id); });
   if (hits.size() >= search.wanted() || threshold == kNoThreshold) return true;
   if (threshold > search.threshold) {

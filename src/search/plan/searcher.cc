@@ -12,13 +12,16 @@ absl::StatusOr<std::unique_ptr<Searcher>> Searcher::Open(const pb::IndexDescript
                                                          const Path& path) {
   ASSIGN_OR_RETURN(const Items items, LoadSampleItems(index, path));
   ASSIGN_OR_RETURN(Hyperplanes planes, Hyperplanes::Make(items.dim, SeedOf(index), settings));
-  ASSIGN_OR_RETURN(Sample sample, Sample::Build(items, planes, CosineSpread(settings, items.dim)));
-  return std::make_unique<Searcher>(index, settings.exact(), std::move(planes), std::move(sample));
+  ASSIGN_OR_RETURN(Sample sample,
+                   Sample::Build(items, planes, CosineSpread(settings, items.dim), index.items()));
+  return std::make_unique<Searcher>(index, settings, std::move(planes), std::move(sample));
 }
 
-Searcher::Searcher(const pb::IndexDescription& index, bool exact, Hyperplanes planes, Sample sample)
+Searcher::Searcher(const pb::IndexDescription& index, const pb::SearchSettings& settings, Hyperplanes planes,
+                   Sample sample)
     : shards_(index.shards_size()),
-      exact_(exact),
+      exact_(settings.exact()),
+      scanned_share_(settings.mean_recall() > 0 ? std::max(0.F, settings.scanned_share()) : 1),
       planes_(std::move(planes)),
       sample_(std::move(sample)),
       sampled_share_(static_cast<double>(sample_.size()) /
@@ -27,7 +30,7 @@ Searcher::Searcher(const pb::IndexDescription& index, bool exact, Hyperplanes pl
 // The sample holds a Poisson number of the wanted items, whose root is nearly normal with a deviation of 1/2.
 // A second round doubles a request's latency, so it must be much rarer than one in a hundred.
 size_t Searcher::RankFor(double wanted) const {
-  constexpr double kDeviations = 2.75;
+  constexpr double kDeviations = 2.5;
   return static_cast<size_t>(std::ceil(std::pow(std::sqrt(wanted * sampled_share_) + (kDeviations / 2), 2)));
 }
 

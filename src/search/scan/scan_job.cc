@@ -12,6 +12,7 @@ ScanJob::ScanJob(size_t queries, size_t dim)
       thresholds_(queries),
       hits_(queries) {
   queries_.reserve(queries);
+  aims_.reserve(queries);
 }
 
 std::unique_ptr<ScanJob> ScanJob::Parse(std::string_view request, size_t dim) {
@@ -26,7 +27,10 @@ std::unique_ptr<ScanJob> ScanJob::Parse(std::string_view request, size_t dim) {
     constexpr float kNearlyUnit = 1.01F;
     if (header.limit == 0 || std::isnan(header.threshold) || !(Dot(vector, vector, dim) < kNearlyUnit))
       return nullptr;
-    job->queries_.emplace_back(std::span(vector, dim), header.picks, &job->bytes_[i * job->stride_]);
+    const PreparedQuery& query =
+        job->queries_.emplace_back(std::span(vector, dim), header.picks, &job->bytes_[i * job->stride_]);
+    job->aims_.emplace_back(query.inverse_length, header.most_needed, 1 / query.rounding.scale,
+                            query.rounding.error, query.product_bias());
     job->thresholds_[i].store(header.threshold, std::memory_order_relaxed);
     job->hits_[i].limit = header.limit;
   }
@@ -48,8 +52,7 @@ void ScanJob::Add(std::span<const Found> found) {
 void ScanJob::Trim(size_t query) {
   auto& [limit, all] = hits_[query];
   if (all.size() <= limit) return;
-  std::nth_element(all.begin(), all.begin() + (limit - 1), all.end());
-  all.resize(limit);
+  KeepBest(all, limit);
   thresholds_[query].store(all.back().score, std::memory_order_relaxed);
 }
 

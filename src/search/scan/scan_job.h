@@ -23,7 +23,16 @@ class ScanJob {
   static std::unique_ptr<ScanJob> Parse(std::string_view request, size_t dim);
 
   size_t size() const { return queries_.size(); }
-  const PreparedQuery& query(size_t i) const { return queries_[i]; }
+  const ColumnOffset* columns(size_t i) const { return queries_[i].columns.data(); }
+  // What each run's scan reads of every query.
+  struct Aim {
+    float inverse_length;
+    float most_needed;
+    float inverse_scale;
+    float error;
+    int32_t product_bias;
+  };
+  const Aim& aim(size_t i) const { return aims_[i]; }
   const float* vector(size_t i) const { return &vectors_[i * stride_]; }
   const int8_t* bytes(size_t i) const { return &bytes_[i * stride_]; }
   // It rises once there are more hits than the limit.
@@ -49,6 +58,7 @@ class ScanJob {
 
   const size_t stride_;
   std::vector<PreparedQuery> queries_;
+  std::vector<Aim> aims_;
   hwy::AlignedVector<float> vectors_;
   hwy::AlignedVector<int8_t> bytes_;
   std::vector<std::atomic<float>> thresholds_;

@@ -19,10 +19,8 @@ constexpr size_t kCacheLine = 64;
 uint32_t High(uint64_t key) { return key >> 32U; }
 uint32_t Low(uint64_t key) { return static_cast<uint32_t>(key); }
 
-// Sorts as `need` does. A need under 0 takes no look, like one of 0.
-uint64_t Key(float need, size_t query) {
-  return uint64_t{std::bit_cast<uint32_t>(need > 0 ? need : 0)} << 32U | query;
-}
+// Sorts as `need` does, which is not negative.
+uint64_t Key(float need, size_t query) { return uint64_t{std::bit_cast<uint32_t>(need)} << 32U | query; }
 float NeedOf(uint64_t key) { return std::bit_cast<float>(High(key)); }
 
 void Fetch(const void* first, size_t bytes) {
@@ -35,6 +33,7 @@ void Fetch(const void* first, size_t bytes) {
 ScanStats& ScanStats::operator+=(const ScanStats& other) {
   visits += other.visits;
   columns += other.columns;
+  sweeps += other.sweeps;
   rows += other.rows;
   exact += other.exact;
   return *this;
@@ -53,13 +52,13 @@ ScanStats Scanner::Scan(const Shard& shard, size_t first_run, size_t runs, std::
   stats_ = {};
   while (!jobs.empty()) {
     sources_.clear();
-    queries_.clear();
+    columns_.clear();
     vectors_.clear();
     bytes_.clear();
     for (; !jobs.empty() && sources_.size() < kQueriesAtOnce; jobs = jobs.subspan(1)) {
       for (uint32_t query = 0; query < jobs.front()->size(); ++query) {
         sources_.emplace_back(jobs.front(), query);
-        queries_.push_back(&jobs.front()->query(query));
+        columns_.push_back(jobs.front()->columns(query));
         vectors_.push_back(jobs.front()->vector(query));
         bytes_.push_back(jobs.front()->bytes(query));
       }
@@ -70,8 +69,9 @@ ScanStats Scanner::Scan(const Shard& shard, size_t first_run, size_t runs, std::
 }
 
 void Scanner::ScanRun(size_t run) {
-  AimAt(run);
   const Tiles::Run& tiles = shard_->tiles().runs()[run];
+  if (tiles.tiles == 0) return;
+  AimAt(run);
   for (size_t tile = tiles.first_tile; tile < tiles.first_tile + tiles.tiles; ++tile) ScanTile(tile);
   TestRows();
   ScoreContenders();
@@ -80,20 +80,30 @@ void Scanner::ScanRun(size_t run) {
 void Scanner::AimAt(size_t run_number) {
   const Tiles::Run& run = shard_->tiles().runs()[run_number];
   const std::span centroid = RowOf(shard_->tiles().centroids(), run_number);
-  needs_.resize(sources_.size());
+  const float most_possible = shard_->looks().most_possible();
+  const float radius = 1 / shard_->tiles().inverse_radii()[run.first_tile];
+  centroid_scores_.resize(sources_.size());
+  least_radii_.resize(sources_.size());
   bounds_.resize(sources_.size());
+  needs_.resize(sources_.size());
+  Dots(vectors_, centroid.data(), centroid.size(), centroid_scores_.data());
+  size_t kept = 0;
   for (size_t i = 0; i < sources_.size(); ++i) {
-    const PreparedQuery& query = *queries_[i];
-    const float need = sources_[i].job->threshold(sources_[i].query) -
-                       Dot(vectors_[i], centroid.data(), centroid.size()) - run.score_error;
-    needs_[i] = Key(need * query.inverse_length, i);
+    const auto [job, query] = sources_[i];
+    const ScanJob::Aim& aim = job->aim(query);
+    const float need = job->threshold(query) - centroid_scores_[i] - run.score_error;
+    const float mapped_need = std::max(0.F, need * aim.inverse_length);
+    least_radii_[i] = mapped_need / std::min(most_possible, aim.most_needed);
     // By Cauchy-Schwarz, each side's rounding changes a product by at most its error times the other's
     // length.
-    const float inverse_scale = 1 / query.rounding.scale;
-    bounds_[i] = {query.product_bias(), run.row_error * inverse_scale,
-                  (need * inverse_scale) - (query.rounding.error * run.longest_row)};
+    bounds_[i] = {aim.product_bias, run.row_error * aim.inverse_scale,
+                  (need * aim.inverse_scale) - (aim.error * run.longest_row)};
+    needs_[kept] = Key(mapped_need, i);
+    kept += least_radii_[i] <= radius ? 1 : 0;
   }
-  // Then neighbours take looks of one length, and the queries that no item can satisfy come last.
+  needs_.resize(kept);
+  blocks_.Clear(ByteWidth(centroid.size()));
+  // Then neighbours take looks of one length, and those that are best swept come first.
   hwy::VQSort(needs_.data(), needs_.size(), hwy::SortAscending());
 }
 
@@ -102,13 +112,22 @@ void Scanner::ScanTile(size_t tile) {
   const Looks& looks = shard_->looks();
   const float inverse_radius = tiles.inverse_radii()[tile];
   const size_t width = ByteWidth(tiles.dim());
-  const std::span visitors(needs_.begin(), std::ranges::partition_point(needs_, [&](uint64_t key) {
-                             return looks.Possible(NeedOf(key) * inverse_radius);
-                           }));
+  // Tiles get narrower, so a query that leaves does not come back.
+  size_t kept = 0;
+  for (size_t i = 0; i < needs_.size(); ++i) {
+    const bool stays = least_radii_[Low(needs_[i])] <= 1 / inverse_radius;
+    if (i < blocks_.size() && !stays) blocks_.Clear(width);
+    needs_[kept] = needs_[i];
+    kept += stays ? 1 : 0;
+  }
+  needs_.resize(kept);
+  std::span<const uint64_t> visitors = needs_;
+  stats_.visits += visitors.size();
+  visitors = visitors.subspan(Sweep(tile, visitors));
+
   Ahead ahead{tiles.Columns(tile) + kHyperplanes};
   if (visitors.size() >= kVisitsToFetchAhead)
     ahead.for_each_visit = (kHyperplanes + visitors.size() - 1) / visitors.size();
-  stats_.visits += visitors.size();
 
   std::array<Visit, kMostVisits> visits;
   for (size_t first = 0; first < visitors.size(); first += kMostVisits) {
@@ -116,7 +135,7 @@ void Scanner::ScanTile(size_t tile) {
     size_t steps = 0;
     for (size_t i = 0; i < count; ++i) {
       const uint64_t key = visitors[first + i];
-      visits[i] = {queries_[Low(key)]->columns.data(), Low(key), looks.For(NeedOf(key) * inverse_radius)};
+      visits[i] = {columns_[Low(key)], Low(key), looks.For(NeedOf(key) * inverse_radius)};
       steps += visits[i].look.steps;
     }
     stats_.columns += steps * kStepPlanes;
@@ -126,9 +145,41 @@ void Scanner::ScanTile(size_t tile) {
     TestRows();
     passed_.swap(passing_);
     passed_count_ = passing;
-    for (const Pair& pair : std::span(passed_).first(std::min(passing, kTileItems)))
+    for (const Pair& pair : std::span(passed_).first(std::min(passing, kTileItems))) {
       Fetch(tiles.rows() + (pair.place * width), width);
+      Fetch(&tiles.row_scales()[pair.place], 1);
+    }
   }
+}
+
+// Returns how many of the first visitors it has dealt with.
+size_t Scanner::Sweep(size_t tile, std::span<const uint64_t> visitors) {
+  const Tiles& tiles = shard_->tiles();
+  const size_t width = ByteWidth(tiles.dim());
+  const RowKernels kernels = RowKernelsHere();
+  const float block_cost = kernels.sweep_cost * static_cast<float>(width / 64 * kernels.block_size);
+  size_t swept = 0;
+  while (swept < visitors.size()) {
+    const std::span block = visitors.subspan(swept, std::min(kernels.block_size, visitors.size() - swept));
+    float look_cost = 0;
+    for (const uint64_t key : block)
+      look_cost += shard_->looks().Cost(NeedOf(key) * tiles.inverse_radii()[tile]);
+    if (look_cost < block_cost) break;
+    swept += block.size();
+  }
+  while (blocks_.size() < swept) {
+    const uint32_t query = Low(visitors[blocks_.size()]);
+    blocks_.Add(query, bytes_[query], bounds_[query]);
+  }
+  const size_t place = tile * kTileItems;
+  for (size_t first = 0; first < swept; first += QueryBlocks::kMostAtOnce) {
+    contender_count_ += blocks_.Sweep(first, std::min(QueryBlocks::kMostAtOnce, swept - first),
+                                      tiles.rows() + (place * width), &tiles.row_scales()[place],
+                                      hidden_[tile], place, &contenders_[contender_count_]);
+    if (contender_count_ >= kContendersAtOnce) ScoreContenders();
+  }
+  stats_.sweeps += swept;
+  return swept;
 }
 
 void Scanner::TestRows() {

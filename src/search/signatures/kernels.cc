@@ -175,43 +175,6 @@ size_t LookAtTile(const Bits* columns, const Bits& hidden, uint32_t first_place,
   return ListPassed(words, firsts, kept, passed);
 }
 
-constexpr hn::ScalableTag<int32_t> kInts;
-
-// The products of kPairs pairs, each spread over as many neighbouring lanes as that leaves it.
-template <size_t kPairs>
-HWY_INLINE hn::Vec<decltype(kInts)> Products(const uint8_t* rows, const int8_t* const* queries, size_t width,
-                                             const Pair* pairs) {
-  if constexpr (kPairs > 1) {
-    const auto low = Products<kPairs / 2>(rows, queries, width, pairs);
-    const auto high = Products<kPairs / 2>(rows, queries, width, pairs + (kPairs / 2));
-    return hn::Add(hn::ConcatEven(kInts, high, low), hn::ConcatOdd(kInts, high, low));
-  } else {
-    constexpr hn::ScalableTag<uint8_t> kUnsigned;
-    constexpr hn::ScalableTag<int8_t> kSigned;
-    const uint8_t* row = rows + (pairs->place * width);
-    const int8_t* query = queries[pairs->query];
-    auto sum = hn::Zero(kInts);
-    for (size_t i = 0; i < width; i += hn::MaxLanes(kSigned))
-      sum =
-          hn::SumOfMulQuadAccumulate(kInts, hn::Load(kUnsigned, row + i), hn::Load(kSigned, query + i), sum);
-    return sum;
-  }
-}
-
-void MultiplyPairs(const uint8_t* rows, const int8_t* const* queries, size_t width, Pair* pairs, size_t count,
-                   int32_t* products) {
-  constexpr size_t kLanes = hn::MaxLanes(kInts);
-  std::fill_n(pairs + count, kLanes, pairs[0]);
-  const auto multiply = [&](auto known_width) HWY_ATTR {
-    for (size_t i = 0; i < count; i += kLanes)
-      hn::StoreU(Products<kLanes>(rows, queries, known_width, pairs + i), kInts, products + i);
-  };
-  // The usual widths are worth unrolling.
-  if (width == 128) return multiply(std::integral_constant<size_t, 128>());
-  if (width == 64) return multiply(std::integral_constant<size_t, 64>());
-  multiply(width);
-}
-
 }  // namespace
 }  // namespace genpin::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
@@ -222,7 +185,6 @@ namespace genpin {
 HWY_EXPORT(StoreSigns);
 HWY_EXPORT(KeysAbove);
 HWY_EXPORT(LookAtTile);
-HWY_EXPORT(MultiplyPairs);
 
 void StoreSigns(std::span<const float> products, size_t word, Bits* columns) {
   HWY_DYNAMIC_DISPATCH(StoreSigns)(products.data(), products.size(), word, columns);
@@ -236,11 +198,6 @@ size_t LookAtTile(const Bits* columns, const Bits& hidden, uint32_t first_place,
                   std::span<const Visit> visits, Ahead ahead, Pair* passed) {
   return HWY_DYNAMIC_DISPATCH(LookAtTile)(columns, hidden, first_place, visits.data(), visits.size(), ahead,
                                           passed);
-}
-
-void MultiplyPairs(const uint8_t* rows, const int8_t* const* queries, size_t width, std::span<Pair> pairs,
-                   int32_t* products) {
-  HWY_DYNAMIC_DISPATCH(MultiplyPairs)(rows, queries, width, pairs.data(), pairs.size(), products);
 }
 
 }  // namespace genpin

@@ -1,4 +1,5 @@
-// The inner loops of a search, for the best instruction set that this machine has. All give the same bits.
+// The inner loops over signatures, for the best instruction set that this machine has. All give the same
+// bits.
 #pragma once
 
 #include <cstdint>
@@ -47,11 +48,5 @@ struct Ahead {
 // kMostVisits. `passed` has room for kTileItems a visit.
 size_t LookAtTile(const Bits* columns, const Bits& hidden, uint32_t first_place,
                   std::span<const Visit> visits, Ahead ahead, Pair* passed);
-
-// For each pair, the product of its row, `width` unsigned bytes, and its query's signed ones. `pairs` and
-// `products` have room for kPairsPadding more, and those pairs are overwritten.
-inline constexpr size_t kPairsPadding = 16;
-void MultiplyPairs(const uint8_t* rows, const int8_t* const* queries, size_t width, std::span<Pair> pairs,
-                   int32_t* products);
 
 }  // namespace genpin

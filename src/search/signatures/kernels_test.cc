@@ -6,6 +6,7 @@
 #include <numeric>
 #include <random>
 
+#include "search/signatures/row_kernels.h"
 #include "search/signatures/test_targets.h"
 
 namespace genpin {
@@ -70,12 +71,14 @@ TEST(Kernels, ProductsOfBytesNeitherSaturateNorWrap) {
   for (const size_t dim : kDims) {
     const size_t width = ByteWidth(dim);
     hwy::AlignedVector<uint8_t> rows(kRows * width, 255);
-    hwy::AlignedVector<int8_t> bytes(3 * width, 127);
-    std::fill_n(&bytes[width], width, -127);
     std::generate(rows.begin() + width, rows.end(), std::ref(random));
-    std::generate(bytes.begin() + (2 * width), bytes.end(), std::ref(random));
-    const std::array<const int8_t*, 3> queries{bytes.data(), &bytes[width], &bytes[2 * width]};
     OnEveryTarget([&] {
+      const int range = RowKernelsHere().query_range;
+      hwy::AlignedVector<int8_t> bytes(3 * width, static_cast<int8_t>(range));
+      std::fill_n(&bytes[width], width, -range);
+      std::generate(bytes.begin() + (2 * width), bytes.end(),
+                    [&] { return std::uniform_int_distribution(-range, range)(random); });
+      const std::array<const int8_t*, 3> queries{bytes.data(), &bytes[width], &bytes[2 * width]};
       constexpr uint32_t kPairs = 3 * kRows;
       std::array<Pair, kPairs + kPairsPadding> pairs;
       std::array<int32_t, kPairs + kPairsPadding> products;

@@ -7,9 +7,6 @@
 namespace genpin {
 namespace {
 
-// Rows cost less when all of a tile's are read in order.
-constexpr double kDenseShare = 0.4;
-
 double Below(double deviations) { return std::erfc(-deviations / std::numbers::sqrt2) / 2; }
 
 // The share of ordinary items that pass each bar. Their cosines are taken for normal, and so are their
@@ -42,8 +39,7 @@ float CosineSpread(const pb::SearchSettings& settings, size_t dim) {
 
 Looks::Looks(const Bars& bars, size_t dim, float cosine_spread, float row_cost)
     : slack_(Hyperplanes::CosineSlack(dim)) {
-  std::array<double, kLevels> costs;
-  costs.fill(kDenseShare * row_cost * kTileItems);
+  costs_.fill(row_cost * kTileItems);
   for (size_t look = 0; look < kLookSteps.size(); ++look) {
     const auto planes = static_cast<double>(kLookSteps[look] * kStepPlanes);
     const auto shares = PassingShares(planes, cosine_spread);
@@ -51,8 +47,8 @@ Looks::Looks(const Bars& bars, size_t dim, float cosine_spread, float row_cost)
       const size_t bar = bars.at(look, level);
       if (bar > Look::kHighestBar) continue;
       const double cost = planes + (shares[bar] * row_cost * kTileItems);
-      if (cost >= costs[level]) continue;
-      costs[level] = cost;
+      if (cost >= costs_[level]) continue;
+      costs_[level] = static_cast<float>(cost);
       looks_[level] = {kLookSteps[look], static_cast<uint8_t>(bar)};
     }
   }

@@ -25,18 +25,22 @@ class Looks {
   // `row_cost` is the time that an item takes after passing, in reads of a column.
   Looks(const Bars& bars, size_t dim, float cosine_spread, float row_cost);
 
-  // Whether an item can have a cosine of at least `needed`.
-  bool Possible(float needed) const { return needed <= 1 + slack_; }
+  // No item has a greater cosine, even with rounding.
+  float most_possible() const { return 1 + slack_; }
 
-  // The cheapest look that keeps such items.
-  Look For(float needed) const {
-    return looks_[static_cast<size_t>(
-        std::min<float>(std::max(0.F, (needed - slack_) * kLevels), kLevels - 1))];
-  }
+  // The cheapest look that keeps the items with a cosine of at least `needed`.
+  Look For(float needed) const { return looks_[Level(needed)]; }
+  // What that is expected to take, with its rows, in reads of a column. It does not rise with `needed`.
+  float Cost(float needed) const { return costs_[Level(needed)]; }
 
  private:
+  size_t Level(float needed) const {
+    return static_cast<size_t>(std::min<float>(std::max(0.F, (needed - slack_) * kLevels), kLevels - 1));
+  }
+
   float slack_;
   std::array<Look, kLevels> looks_;
+  std::array<float, kLevels> costs_{};
 };
 
 }  // namespace genpin

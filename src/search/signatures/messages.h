@@ -10,19 +10,23 @@
 #include <limits>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "search/signatures/hyperplanes.h"
 
 namespace genpin {
 
 inline constexpr float kNoThreshold = -std::numeric_limits<float>::infinity();
+inline constexpr float kEveryTile = std::numeric_limits<float>::infinity();
 inline constexpr uint32_t kMostQueries = 1024;  // in one request
 
 // The query has length 1.
 struct QueryHeader {
   float threshold = kNoThreshold;  // return the items that score at least this,
   uint32_t limit = 0;              // but no more than the best so many
-  Picks picks;                     // with an inverse length of 0, no look is taken and the scan is exact
+  // Leave out the tiles whose items would need a greater cosine than this. Only --mean-recall sets one.
+  float most_needed = kEveryTile;
+  Picks picks;  // with an inverse length of 0, no look is taken and the scan is exact
 };
 
 struct HitsHeader {
@@ -34,13 +38,12 @@ struct HitsHeader {
 struct Hit {
   int64_t id;
   float score;
-
-  // Best first. Ties go by id, so that an answer does not depend on which replicas gave it.
-  bool operator<(const Hit& other) const {
-    return score != other.score ? score > other.score : id < other.id;
-  }
 };
 #pragma pack(pop)
+
+// Leaves the best `count`, best first. Ties go by id, so that an answer does not depend on which replicas
+// gave it.
+void KeepBest(std::vector<Hit>& hits, size_t count);
 
 template <class T>
 void Append(std::string& bytes, const T* values, size_t count = 1) {
@@ -55,5 +58,9 @@ bool Consume(std::string_view& bytes, T* values, size_t count = 1) {
   bytes.remove_prefix(count * sizeof(T));
   return true;
 }
+
+// Moves one query's hits from the front of a well-formed reply to the end of `hits`, and returns its
+// threshold.
+float ConsumeHits(std::string_view& reply, std::vector<Hit>& hits);
 
 }  // namespace genpin

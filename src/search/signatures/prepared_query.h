@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <span>
 
-#include "search/signatures/kernels.h"
+#include "search/signatures/row_kernels.h"
 #include "search/signatures/tiles.h"
 
 namespace genpin {
@@ -13,7 +13,8 @@ struct PreparedQuery {
   PreparedQuery() = default;
   // `bytes` [ByteWidth(dim)] are zero, and aligned to 64. They get the rounded query.
   PreparedQuery(std::span<const float> unit, const Picks& picks, int8_t* bytes)
-      : rounding(RoundToBytes(unit, bytes)), inverse_length(picks.inverse_length) {
+      : rounding(RoundToBytes(unit, bytes, RowKernelsHere().query_range)),
+        inverse_length(picks.inverse_length) {
     std::ranges::transform(picks.planes, columns.begin(), OffsetOf);
   }
 
