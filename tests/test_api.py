@@ -11,6 +11,7 @@ from google.protobuf.descriptor_pb2 import FileDescriptorProto
 from google.protobuf.empty_pb2 import Empty
 from google.protobuf.unknown_fields import UnknownFieldSet
 
+from genpin import Client, Refused, Request
 from genpin.v1 import candidates_pb2 as pb
 from harness.checker import check_load
 from harness.cluster import local_cluster
@@ -70,6 +71,19 @@ def test_a_refusal_that_cuts_a_name_inside_a_character_spares_the_rest_of_its_st
         outcomes = pb.ResponseBatch.FromString(b"".join(replies))
     assert [(refusal.tag, refusal.code) for refusal in outcomes.refusals] == [(1, 3)]
     assert [response.tag for response in outcomes.responses] == [2]
+
+
+def test_a_refusal_names_the_requests_own_demand(served):
+    with Client.local(served.directory) as client:
+        with pytest.raises(Refused) as refused:
+            client.get(Request([1], min_generation=99))
+        assert refused.value.reason == "MIN_GENERATION"
+        replica = served.nodes("replica")[0]
+        served.kill(replica)
+        (streamed,) = client.get_many([Request([1], require_complete=True)])
+        served.restart(replica)
+        served.wait_until_ready()
+    assert streamed.reason == "REQUIRE_COMPLETE"
 
 
 def fields(message, number):

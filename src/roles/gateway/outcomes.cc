@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/text.h"
+#include "io/grpc/refusal.h"
 
 namespace genpin {
 namespace {
@@ -47,6 +48,7 @@ void Outcomes::Refuse(Ticket& ticket, const absl::Status& why) {
   v1::Refusal& refusal = *BatchFor(ticket).add_refusals();
   refusal.set_tag(ticket.request->tag());
   refusal.set_code(why.raw_code());
+  refusal.set_reason(ReasonOf(why));
   refusal.set_message(ValidUtf8(why.message()));
   if (why.code() != refusal_.code()) {
     CountRefusals();

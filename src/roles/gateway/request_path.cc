@@ -8,6 +8,7 @@
 
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
+#include "io/grpc/refusal.h"
 #include "io/net/timer.h"
 #include "roles/gateway/generation.h"
 #include "roles/gateway/outcomes.h"
@@ -72,9 +73,10 @@ class Flight : public std::enable_shared_from_this<Flight> {
     }
     if (!pin.ok()) return pin.status();
     if (pin->generation->key.id < request.min_generation()) {
-      return absl::UnavailableError(absl::StrCat("this gateway serves generation ", pin->generation->key.id,
-                                                 ", which is below min_generation ",
-                                                 request.min_generation()));
+      return WithReason(
+          absl::UnavailableError(absl::StrCat("this gateway serves generation ", pin->generation->key.id,
+                                              ", which is below min_generation ", request.min_generation())),
+          v1::Refusal::MIN_GENERATION);
     }
     return WhyTooLate(ticket, now);
   }
@@ -187,9 +189,10 @@ class Flight : public std::enable_shared_from_this<Flight> {
                       absl::StrCat("no shard of generation ", generation_.key.id, " answered in time")));
     }
     if (!answer.missing_shards.empty() && ticket.request->require_complete()) {
-      return outcomes.Refuse(ticket, absl::UnavailableError(absl::StrCat(
-                                         "require_complete is set, and these shards are missing: ",
-                                         absl::StrJoin(answer.missing_shards, ", "))));
+      return outcomes.Refuse(ticket, WithReason(absl::UnavailableError(absl::StrCat(
+                                                    "require_complete is set, and these shards are missing: ",
+                                                    absl::StrJoin(answer.missing_shards, ", "))),
+                                                v1::Refusal::REQUIRE_COMPLETE));
     }
     if (path_.audit != nullptr) path_.audit->Offer(pin_, queries_[query], answer);
     outcomes.Respond(ticket, generation_.key.id, answer, queries_[query].vector);
