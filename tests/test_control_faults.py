@@ -14,6 +14,12 @@ from harness.program import wait_until
 WATCHERS = "etcd_debugging_mvcc_watcher_total"
 
 
+@pytest.fixture
+def serving(start_serving):
+    """Each replica process holds several shards here, and one in the tests of replicas' faults."""
+    return start_serving("--hosts", 4)
+
+
 def etcdctl(cluster, *args):
     endpoints = ",".join(member.grpc for member in cluster.nodes("etcd"))
     command = ["etcdctl", f"--endpoints={endpoints}", "--write-out=json", *map(str, args)]

@@ -1,8 +1,9 @@
-"""Replica processes that hold many shards."""
+"""Replica processes that hold many shards, and shards that move: joining, draining, resharding."""
 
 import json
 from collections import Counter
 
+import pytest
 from outcomes import assert_all_complete, wait_for_missing, window
 
 from harness import faults
@@ -66,6 +67,85 @@ def test_lost_hosts_cost_exactly_the_shards_that_only_they_held_and_return_to_th
     assert_all_complete(load, healed)
     cluster.refresh()
     assert {node.name: node.shards for node in cluster.nodes("replica")} == before
+
+
+def loads(status):
+    return [len(node["shards"]) for node in status["nodes"] if node["role"] == "replica" and node["live"]]
+
+
+def wait_for_rest(cluster, expected):
+    """Until the live replicas own so many shards each, are ready on them, and hold no others."""
+
+    def rests(status):
+        return sorted(loads(status)) == expected and all(
+            [shard for held in node["generations"] for shard in held["ready_shards"]] == node["shards"]
+            for node in status["nodes"]
+            if node["live"]
+        )
+
+    return cluster.wait_for_status(f"loads of {expected}", rests)
+
+
+# With one copy of each shard, any gap in a move shows as a partial answer.
+@pytest.mark.parametrize("copies", [1, 2])
+def test_machines_join_and_are_drained_with_no_partial_answer(start_cluster, exports, copies):
+    cluster = start_cluster(12, copies, "--hosts", 2)
+    cluster.publish(exports[0])
+    first = cluster.node("replica-0")
+    with checked_load(cluster, exports[0]) as load:
+        genpin("cluster", "add", "--dir", cluster.directory, "--replicas", 2)
+        wait_for_rest(cluster, [3 * copies] * 4)
+        rollout = cluster.start_publish(exports[1])
+        cluster.wait_for_status("staging", lambda status: status["staged"] or status["serving"] == 2)
+        assert "replica-0 can be stopped now" in cluster.run("drain", first.name).stderr
+        cluster.kill(first)
+        new = rollout.generation()
+        status = wait_for_rest(cluster, [4 * copies] * 3)
+        assert ready_copies(status) == dict.fromkeys(range(12), copies)
+        cluster.restart(first)
+        assert cluster.node(first.name).shards == () and "drained       replica-0" in cluster.run("status").stdout
+        cluster.run("drain", "--undo", first.name)
+        wait_for_rest(cluster, [3 * copies] * 4)
+        healed = window(3)
+    assert_all_complete(load)
+    assert_all_complete(load, healed, generation=new)
+
+
+def test_a_drain_that_cannot_work_is_refused(start_cluster):
+    cluster = start_cluster(1, 2)
+    assert "no live replica has the name" in cluster.run("drain", "gateway-0", check=False).stderr
+    assert "would leave 1 replica processes" in cluster.run("drain", "replica-0", check=False).stderr
+    assert "is not drained" in cluster.run("drain", "--undo", "replica-0", check=False).stderr
+    status = cluster.status()
+    assert status["drained"] == []
+    assert {node["version"] for node in status["nodes"]} == {genpin("--version").stdout.strip()}
+
+
+def test_publishing_another_shard_count_reshards_and_a_rollback_undoes_it(start_cluster, exports):
+    cluster = start_cluster(16, 2, "--hosts", 4)
+    first = cluster.publish(exports[0])
+    before = {node.name: node.shards for node in cluster.nodes("replica")}
+    with checked_load(cluster, exports[0]) as load:
+        cluster.shards = 64
+        second = cluster.publish(exports[1])
+        assert wait_for_rest(cluster, [32] * 4)["shards"] == 64
+        fetched = fetched_bytes(holders(cluster), "store")
+        cluster.rollback(first)
+        assert wait_for_rest(cluster, [8] * 4)["shards"] == 16
+        assert fetched_bytes(holders(cluster), "store") == fetched
+        cluster.refresh()
+        assert {node.name: node.shards for node in cluster.nodes("replica")} == before
+        last = cluster.rollback(second)
+    assert_all_complete(load)
+
+    # The store alone knows the count.
+    cluster.kill(*cluster.nodes())
+    for member in cluster.nodes("etcd"):
+        faults.wipe_disk(member)
+    cluster.refresh()
+    status = wait_for_rest(cluster, [32] * 4)
+    assert (status["serving"], status["shards"]) == (last, 64)
+    wait_for_missing(cluster, [])
 
 
 def test_a_data_directory_of_the_first_release_keeps_its_shard(start_cluster, exports):

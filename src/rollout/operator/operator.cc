@@ -121,10 +121,15 @@ absl::StatusOr<pb::ClusterConfig> Operator::ReadConfig() {
   return config;
 }
 
-absl::StatusOr<pb::ClusterStatus> Operator::ReadStatus() {
+absl::StatusOr<ClusterState> Operator::ReadState() {
   ASSIGN_OR_RETURN(const Etcd::Result result, etcd_->Run({.reads = ClusterState::Keys()}, kEtcdTimeout));
   ClusterState state;
   for (const auto& [key, value] : result.values) state.Apply({key, value});
+  return state;
+}
+
+absl::StatusOr<pb::ClusterStatus> Operator::ReadStatus() {
+  ASSIGN_OR_RETURN(ClusterState state, ReadState());
   const absl::StatusOr<std::vector<std::string>> alarms = etcd_->Alarms(kEtcdTimeout);
   state.alarms =
       alarms.value_or(std::vector{absl::StrCat("cannot read etcd's alarms: ", alarms.status().message())});

@@ -15,6 +15,7 @@
 #include "absl/status/statusor.h"
 #include "base/environment.h"
 #include "io/etcd/etcd.h"
+#include "rollout/record/cluster_state.h"
 #include "rollout/record/store_layout.h"
 
 namespace genpin {
@@ -66,6 +67,13 @@ class Operator {
   absl::Status AwaitTakedowns(uint64_t version, const StatusCallback& on_status = nullptr);
   absl::StatusOr<std::vector<int64_t>> ListTakedowns();
 
+  // `names` are of replicas or of their machines. Refuses to leave fewer processes than a shard has copies.
+  absl::Status Drain(const std::vector<std::string>& names);
+  absl::Status Undrain(const std::vector<std::string>& names);
+  // Returns once they hold nothing. Until then `on_progress` gets the copies left, and what is in the way.
+  absl::Status AwaitDrained(const std::vector<std::string>& names,
+                            absl::FunctionRef<void(size_t, std::string_view)> on_progress);
+
   // Rebuilds the record from the store, after etcd was wiped or restored. Harmless at other times.
   absl::StatusOr<pb::Record> Recover();
 
@@ -80,6 +88,7 @@ class Operator {
   absl::Status Bury(uint64_t id, std::string_view fate);
   absl::Status PutInForce(uint64_t takedowns);
   absl::StatusOr<pb::Record> ReadRecord();
+  absl::StatusOr<ClusterState> ReadState();
 
   std::shared_ptr<Etcd> etcd_;
   std::shared_ptr<Store> store_;

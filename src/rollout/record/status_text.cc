@@ -118,9 +118,10 @@ std::string StatusText(const pb::ClusterStatus& status) {
   line("waiting for", status.waiting_for().empty() ? "nothing" : status.waiting_for());
   line("nodes", RolloutText(status));
   if (const std::string versions = VersionsText(status); !versions.empty()) line("versions", versions);
-  for (const pb::ClusterStatus::Node& node : status.nodes()) {
-    if (node.drained())
-      line("drained", node.name() + (node.generations().empty() ? "" : " (still hands over its shards)"));
+  if (!status.drained().empty()) {
+    const bool busy = std::ranges::any_of(
+        status.nodes(), [](const auto& node) { return node.drained() && !node.generations().empty(); });
+    line(busy ? "draining" : "drained", absl::StrJoin(status.drained(), ", "));
   }
   if (status.items() + status.staged_items() > 0) line("catalog", CatalogText(status));
   line("traffic", TrafficText(status));

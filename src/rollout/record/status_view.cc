@@ -228,6 +228,7 @@ pb::ClusterStatus BuildStatus(const ClusterState& state) {
   status.set_cluster_id(record.config().cluster_id());
   status.set_shards(ShardCount(record));
   status.set_replicas(record.config().replicas());
+  *status.mutable_drained() = record.drained();
   status.set_controller(state.leader);
   status.set_takedowns_version(record.takedowns());
   *status.mutable_rollout() = RolloutOf(groups, newest);

@@ -1,0 +1,121 @@
+// The Operator's part in moving shards off replicas. Placement does the moving.
+#include <algorithm>
+
+#include "absl/algorithm/container.h"
+#include "base/status.h"
+#include "rollout/operator/operator.h"
+#include "rollout/record/assignment.h"
+
+namespace genpin {
+namespace {
+
+constexpr std::chrono::milliseconds kPollInterval{400};
+
+bool IsNamed(const pb::NodeStatus& node, const std::vector<std::string>& names) {
+  const pb::Member& member = node.member();
+  return !IsGateway(node) &&
+         (absl::c_linear_search(names, member.name()) || absl::c_linear_search(names, member.host()));
+}
+
+absl::Status CheckEnoughStay(const pb::Record& record, const LiveNodes& nodes) {
+  const auto staying = absl::c_count_if(nodes, [&](const auto& entry) {
+    const pb::Member& member = entry.second.member();
+    return member.role() == pb::REPLICA && BelongsTo(entry.second, record.config()) && !member.draining() &&
+           !IsDrained(record, member);
+  });
+  if (staying >= record.config().replicas()) return absl::OkStatus();
+  return absl::FailedPreconditionError(absl::StrCat("that would leave ", staying, " replica processes for the ",
+                                                    record.config().replicas(),
+                                                    " copies of each shard; start another first"));
+}
+
+// Why a drain may not be getting anywhere. Empty if nothing shows.
+std::string Obstacle(const ClusterState& state, bool unplaced) {
+  if (state.leader.empty()) return "no controller is running";
+  for (const auto& [name, node] : state.nodes) {
+    for (const pb::GenerationStatus& held : node.generations()) {
+      if (!held.problem().empty()) return absl::StrCat(name, ": ", held.problem());
+    }
+  }
+  return unplaced ? "no other replica has the memory for some of them, beside a second generation" : "";
+}
+
+// Whether a shard that the node is handing over has too few new owners.
+bool LacksSuccessor(const pb::NodeStatus& node, const ClusterState& state) {
+  for (const pb::Assignment::Layout& layout : node.member().assignment().layouts()) {
+    for (const uint32_t shard : layout.leaving()) {
+      const auto owners = absl::c_count_if(state.plans, [&](const auto& plan) {
+        return absl::c_binary_search(LayoutOf(plan.second.assignment(), layout.shard_count()).shards(), shard);
+      });
+      if (owners < state.record->config().replicas()) return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace
+
+absl::Status Operator::Drain(const std::vector<std::string>& names) {
+  ASSIGN_OR_RETURN(const ClusterState state, ReadState());
+  RETURN_IF_ERROR(state.record.status());
+  for (const std::string& name : names) {
+    if (absl::c_any_of(state.nodes, [&](const auto& entry) { return IsNamed(entry.second, {name}); })) continue;
+    return absl::NotFoundError(
+        absl::StrCat("no live replica has the name or the host ", name, "; `genpin status --json` lists them"));
+  }
+  return Update([&](pb::Record& record) {
+           for (const std::string& name : names) {
+             if (!absl::c_linear_search(record.drained(), name)) record.add_drained(name);
+           }
+           return CheckEnoughStay(record, state.nodes);
+         })
+      .status();
+}
+
+absl::Status Operator::Undrain(const std::vector<std::string>& names) {
+  ASSIGN_OR_RETURN(const pb::Record before, ReadRecord());
+  for (const std::string& name : names) {
+    if (!absl::c_linear_search(before.drained(), name))
+      return absl::NotFoundError(absl::StrCat(name, " is not drained; `genpin status` lists what is"));
+  }
+  return Update([&](pb::Record& record) {
+           auto& drained = *record.mutable_drained();
+           const auto named = [&](const std::string& name) { return absl::c_linear_search(names, name); };
+           drained.erase(std::remove_if(drained.begin(), drained.end(), named), drained.end());
+           return absl::OkStatus();
+         })
+      .status();
+}
+
+absl::Status Operator::AwaitDrained(const std::vector<std::string>& names,
+                                    absl::FunctionRef<void(size_t, std::string_view)> on_progress) {
+  // One that dies meanwhile has not handed anything over.
+  std::map<std::string, size_t> holding;
+  for (;; environment_->Sleep(kPollInterval)) {
+    const absl::StatusOr<ClusterState> state = ReadState();
+    if (absl::IsUnavailable(state.status())) continue;
+    RETURN_IF_ERROR(state.status());
+    RETURN_IF_ERROR(state->record.status());
+    for (const std::string& name : names) {
+      if (!absl::c_linear_search(state->record->drained(), name))
+        return absl::AbortedError(absl::StrCat("the drain of ", name, " was undone, or lost with etcd"));
+    }
+    bool unplaced = false;
+    for (const auto& [name, node] : state->nodes) {
+      if (!IsNamed(node, names)) continue;
+      holding[name] = std::max<size_t>(
+          node.generations_size(), HeldShards(node.member().assignment(), ShardCount(*state->record)).size());
+      unplaced = unplaced || LacksSuccessor(node, *state);
+    }
+    size_t copies = 0;
+    for (const auto& [name, count] : holding) {
+      if (count > 0 && !state->nodes.contains(name))
+        return absl::AbortedError(absl::StrCat(name, " was lost before its shards had moved; see `genpin status`"));
+      copies += count;
+    }
+    if (copies == 0) return absl::OkStatus();
+    on_progress(copies, Obstacle(*state, unplaced));
+  }
+}
+
+}  // namespace genpin
