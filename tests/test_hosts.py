@@ -103,7 +103,10 @@ def test_machines_join_and_are_drained_with_no_partial_answer(start_cluster, exp
         status = wait_for_rest(cluster, [4 * copies] * 3)
         assert ready_copies(status) == dict.fromkeys(range(12), copies)
         cluster.restart(first)
-        assert cluster.node(first.name).shards == () and "drained       replica-0" in cluster.run("status").stdout
+        assert (
+            cluster.node(first.name).shards == ()
+            and "drained       replica-0" in cluster.run("status").stdout
+        )
         cluster.run("drain", "--undo", first.name)
         wait_for_rest(cluster, [3 * copies] * 4)
         healed = window(3)
@@ -129,11 +132,11 @@ def test_publishing_another_shard_count_reshards_and_a_rollback_undoes_it(start_
         cluster.shards = 64
         second = cluster.publish(exports[1])
         assert wait_for_rest(cluster, [32] * 4)["shards"] == 64
+        assert [len(node.shards) for node in cluster.nodes("replica")] == [32] * 4
         fetched = fetched_bytes(holders(cluster), "store")
         cluster.rollback(first)
         assert wait_for_rest(cluster, [8] * 4)["shards"] == 16
         assert fetched_bytes(holders(cluster), "store") == fetched
-        cluster.refresh()
         assert {node.name: node.shards for node in cluster.nodes("replica")} == before
         last = cluster.rollback(second)
     assert_all_complete(load)

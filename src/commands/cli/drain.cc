@@ -29,12 +29,15 @@ absl::Status Drain(Operator& cluster, const Arguments& arguments) {
 }
 
 const Command kDrain(42, [](CLI::App& app) {
-  CLI::App& command = *app.add_subcommand("drain", "Move replicas' shards to the others, so that they can go");
+  CLI::App& command =
+      *app.add_subcommand("drain", "Move replicas' shards to the others, so that they can go");
   const auto arguments = std::make_shared<Arguments>();
   command.add_option("names", arguments->names, "Replicas, or machines by their --host")->required();
   command.add_flag("--undo", arguments->undo, "Let them hold shards again");
   command.add_flag("--no-wait", arguments->no_wait, "Return without waiting for the shards to move");
-  OnCluster(command, [arguments](Operator& cluster) { return Drain(cluster, *arguments); });
+  OnRun(command, [arguments, target = AddOperatorFlags(command)] {
+    return MoveShards(target, [&](Operator& cluster) { return Drain(cluster, *arguments); });
+  });
 });
 
 }  // namespace

@@ -72,7 +72,7 @@ void RolloutCommand::Define(CLI::App& command,
                             std::function<absl::Status(Operator&, RolloutCommand&)> action) {
   const auto flags = std::make_shared<RolloutFlags>();
   command.add_flag("--accept-cost", flags->stage.accept_cost,
-                   "Go on even if the cluster may not carry it at the present load");
+                   "Skip the trial on live traffic, and the holds for cost, latency and size");
   command.add_flag("--no-wait", flags->no_wait, "Return once the generation is staged");
   command
       .add_option("--if-serving", flags->stage.if_serving,
@@ -86,7 +86,7 @@ void RolloutCommand::Define(CLI::App& command,
   OnRun(command, [flags, target = AddOperatorFlags(command), action = std::move(action)] {
     RolloutCommand rollout(*flags);
     const absl::Status status =
-        WithCluster(target, [&](Operator& cluster) { return action(cluster, rollout); });
+        MoveShards(target, [&](Operator& cluster) { return action(cluster, rollout); });
     rollout.Finish(status);
     return status;
   });

@@ -6,6 +6,7 @@
 #include "base/status.h"
 #include "commands/cli/command.h"
 #include "commands/cli/options.h"
+#include "commands/local_cluster/local_cluster.h"
 #include "rollout/operator/operator.h"
 
 namespace genpin {
@@ -15,6 +16,20 @@ inline absl::Status WithCluster(const Flags<OperatorTarget>& target,
   ASSIGN_OR_RETURN(const OperatorTarget where, target());
   ASSIGN_OR_RETURN(Operator cluster, Operator::Open(where.etcd, where.store, where.security));
   return action(cluster);
+}
+
+// For an action after which shards may lie elsewhere, which a local cluster's description is to show.
+inline absl::Status MoveShards(const Flags<OperatorTarget>& target,
+                               absl::FunctionRef<absl::Status(Operator&)> action) {
+  return WithCluster(target, [&](Operator& cluster) -> absl::Status {
+    ASSIGN_OR_RETURN(const OperatorTarget where, target());
+    RETURN_IF_ERROR(action(cluster));
+    if (where.directory.empty()) return absl::OkStatus();
+    // The action has succeeded, whatever becomes of this.
+    if (const auto status = cluster.ReadStatus(); status.ok())
+      ClusterNoteShards(where.directory, *status).IgnoreError();
+    return absl::OkStatus();
+  });
 }
 
 // Adds the flags that name a cluster, and runs `action` on it if `command` is chosen.

@@ -106,6 +106,7 @@ Flags<OperatorTarget> AddOperatorFlags(CLI::App& command) {
   AddTlsDir(command, given->security);
   return [=]() -> absl::StatusOr<OperatorTarget> {
     OperatorTarget target = *given;
+    target.directory = *directory;
     if (!directory->empty()) {
       ASSIGN_OR_RETURN(const pb::LocalCluster cluster, ReadClusterFile(*directory));
       if (target.etcd.empty()) target.etcd = GrpcAddresses(cluster, kEtcdRole);

@@ -21,6 +21,7 @@ struct OperatorTarget {
   std::vector<std::string> etcd;
   std::string store;
   Security security;
+  std::string directory;  // of a local cluster
 };
 
 // --cluster DIR, or --etcd and --store, with --tls-dir.

@@ -1,5 +1,7 @@
 #include "commands/local_cluster/cluster_file.h"
 
+#include <algorithm>
+
 #include "base/json.h"
 #include "base/status.h"
 
@@ -28,6 +30,15 @@ absl::StatusOr<pb::LocalCluster> ReadClusterFile(const Path& directory) {
 absl::Status WriteClusterFile(const Path& directory, pb::LocalCluster cluster) {
   cluster.set_format(kFormat);
   return WriteFileAtomically(FileIn(directory), ToJson(cluster) + "\n");
+}
+
+void NoteShards(const pb::ClusterStatus& status, pb::LocalCluster& cluster) {
+  for (const pb::ClusterStatus::Node& shown : status.nodes()) {
+    const auto node = std::ranges::find(*cluster.mutable_nodes(), shown.name(), &pb::LocalNode::name);
+    if (!shown.live() || node == cluster.mutable_nodes()->end()) continue;
+    *node->mutable_shards() = shown.shards();
+    shown.has_shard() ? node->set_shard(shown.shard()) : node->clear_shard();
+  }
 }
 
 std::vector<std::string> GrpcAddresses(const pb::LocalCluster& cluster, std::string_view role) {

@@ -7,6 +7,7 @@
 
 #include "absl/status/statusor.h"
 #include "base/file.h"
+#include "genpin/internal/control.pb.h"
 #include "genpin/internal/local_cluster.pb.h"
 #include "io/tls/security.h"
 
@@ -21,6 +22,9 @@ inline constexpr std::string_view kStoreRole = "store";
 // NOT_FOUND if `directory` holds no cluster.
 absl::StatusOr<pb::LocalCluster> ReadClusterFile(const Path& directory);
 absl::Status WriteClusterFile(const Path& directory, pb::LocalCluster cluster);
+
+// Copies each live replica's shards from `status`.
+void NoteShards(const pb::ClusterStatus& status, pb::LocalCluster& cluster);
 
 // The `grpc` addresses of the nodes with `role`.
 std::vector<std::string> GrpcAddresses(const pb::LocalCluster& cluster, std::string_view role);

@@ -55,18 +55,11 @@ absl::Status Retry(const LocalNodes& watched, absl::Duration timeout,
   }
 }
 
-// Copies each replica's shards from `status`, and says what is still missing.
-absl::Status NoteShards(const pb::ClusterStatus& status, const LocalNodes& awaited,
-                        pb::LocalCluster& cluster) {
+// Says which node has not joined, or has no shards yet.
+absl::Status CheckJoined(const pb::ClusterStatus& status, const LocalNodes& awaited) {
   std::map<std::string_view, const pb::ClusterStatus::Node*> live;
   for (const pb::ClusterStatus::Node& node : status.nodes()) {
     if (node.live()) live[node.name()] = &node;
-  }
-  for (pb::LocalNode& node : *cluster.mutable_nodes()) {
-    if (!live.contains(node.name())) continue;
-    *node.mutable_shards() = live[node.name()]->shards();
-    node.clear_shard();
-    if (node.shards_size() == 1) node.set_shard(node.shards(0));
   }
   for (const pb::LocalNode* node : awaited) {
     if (!Joins(node)) continue;
@@ -118,7 +111,8 @@ absl::Status Launcher::AwaitJoined(const LocalNodes& nodes, absl::Duration timeo
   ASSIGN_OR_RETURN(Operator cluster, OpenOperator(cluster_));
   const absl::Status joined = Retry(nodes, timeout, [&] {
     ASSIGN_OR_RETURN(const pb::ClusterStatus status, cluster.ReadStatus());
-    return NoteShards(status, nodes, cluster_);
+    NoteShards(status, cluster_);
+    return CheckJoined(status, nodes);
   });
   RETURN_IF_ERROR(WriteClusterFile(directory_, cluster_));
   return joined;

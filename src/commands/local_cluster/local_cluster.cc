@@ -196,6 +196,15 @@ absl::StatusOr<std::vector<std::string>> ClusterAdd(const Path& directory, uint3
   return names;
 }
 
+absl::Status ClusterNoteShards(const Path& directory, const pb::ClusterStatus& status) {
+  Held held;
+  RETURN_IF_ERROR(held.Open(directory));
+  const std::string before = held.cluster.SerializeAsString();
+  NoteShards(status, held.cluster);
+  if (held.cluster.SerializeAsString() == before) return absl::OkStatus();
+  return WriteClusterFile(held.directory, held.cluster);
+}
+
 absl::Status ClusterDown(const Path& directory) {
   Held held;
   RETURN_IF_ERROR(held.Open(directory));

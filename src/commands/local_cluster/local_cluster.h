@@ -9,6 +9,7 @@
 
 #include "absl/status/statusor.h"
 #include "base/file.h"
+#include "genpin/internal/control.pb.h"
 #include "genpin/internal/local_cluster.pb.h"
 
 namespace genpin {
@@ -33,6 +34,9 @@ absl::Status ClusterRestart(const Path& directory, const std::vector<std::string
 // Returns the new nodes' names.
 absl::StatusOr<std::vector<std::string>> ClusterAdd(const Path& directory, uint32_t replicas,
                                                     uint32_t gateways);
+
+// Brings the shards in cluster.json up to date.
+absl::Status ClusterNoteShards(const Path& directory, const pb::ClusterStatus& status);
 
 // Stops every process and keeps all data.
 absl::Status ClusterDown(const Path& directory);

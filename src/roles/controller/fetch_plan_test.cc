@@ -43,6 +43,10 @@ TEST_F(FetchPlan, OneOfAGroupReadsTheStoreAndItsPeersCopy) {
   EXPECT_EQ(plans["0a"].orders(0).bytes_per_second(), 50);
   Set("0a", 2, State::FETCHED);
   EXPECT_EQ(Orders(), "0b<0a 0c<0a 1a<store ga<store");
+  EXPECT_EQ(plans["0b"].orders(0).bytes_per_second(), 160'000'000);
+  nodes["1b"].mutable_member()->set_host("0b");
+  Orders();
+  EXPECT_EQ(plans["0b"].orders(0).bytes_per_second(), 80'000'000) << "nodes share their machine's rate";
 }
 
 TEST_F(FetchPlan, NodesThatTakeTurnsOnAHostShareTheWholeRate) {

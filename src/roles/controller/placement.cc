@@ -233,7 +233,9 @@ void Placement::Arrange(uint32_t shard_count, const Round& round, ShardMap& map)
     if (waited >= kRepairDelay && settled && most > 1) due.insert(shard);
     awaited = awaited || !due.contains(shard);
   }
-  map.Fill([&](size_t, uint32_t shard) { return due.contains(shard); });
+  map.Fill([&](size_t taker, uint32_t shard) {
+    return due.contains(shard) && map.processes()[taker].shards.size() < map.processes()[taker].room;
+  });
 
   map.Trim();
   if (most > 1 && (!settled || awaited)) return;

@@ -189,6 +189,23 @@ TEST(Placement, ARepairLeavesRoomForTheNextGeneration) {
   EXPECT_THAT(cluster.Loads(), Each(9));
 }
 
+TEST(Placement, TightMemoryKeepsNeitherAReplacementNorAJoinerFromItsShare) {
+  Placed cluster(16, 3);
+  cluster.StartAndServe(3);
+  const auto tighten = [&] {
+    for (auto& [name, node] : cluster.nodes) node.set_memory_limit(1000);
+  };
+  cluster.nodes["0"].mutable_generations(0)->set_load_bytes(100);
+  cluster.Start(3, 6);
+  tighten();
+  cluster.Await(1min);
+  EXPECT_THAT(cluster.Loads(), Each(8));
+  cluster.Start(5, 6);
+  tighten();
+  cluster.Update();
+  EXPECT_THAT(cluster.Loads(), Each(8));
+}
+
 TEST(Placement, JoinersTakeOnlyTheirShareAndNoCopyGoesBeforeItsSuccessorIsReady) {
   Placed cluster(16, 3);
   cluster.StartAndServe(3);

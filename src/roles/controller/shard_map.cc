@@ -91,9 +91,13 @@ int ShardMap::Overlap(size_t process, uint32_t shard) const {
   return overlap;
 }
 
-bool ShardMap::CanTake(size_t process, uint32_t shard) const {
-  const Process& taker = processes_[process];
-  return taker.shards.size() < taker.room && !taker.shards.contains(shard);
+// Or else would be no fuller than the giver.
+bool ShardMap::HasRoom(size_t to, size_t from) const {
+  const auto fullness = [&](size_t process, int more) {
+    return (static_cast<double>(processes_[process].shards.size()) + more) /
+           static_cast<double>(processes_[process].room);
+  };
+  return fullness(to, 1) <= std::max(1.0, fullness(from, -1));
 }
 
 void ShardMap::Move(uint32_t shard, size_t from, size_t to) {
@@ -122,7 +126,7 @@ void ShardMap::Fill(absl::FunctionRef<bool(size_t, uint32_t)> may) {
     // The zone counts for more than the number of copies, or the last takers would have a single choice.
     Best<std::tuple<bool, Shortfall, size_t, bool, int>, uint32_t> best;
     for (const uint32_t shard : wanting) {
-      if (!CanTake(taker, shard) || !may(taker, shard)) continue;
+      if (processes_[taker].shards.contains(shard) || !may(taker, shard)) continue;
       best.Offer({!owners_[shard].empty(), Change(shard, kNobody, taker), owners_[shard].size(),
                   !processes_[taker].former.contains(shard), Overlap(taker, shard)},
                  shard);
@@ -149,7 +153,7 @@ void ShardMap::AddSpares() {
                   !processes_[spare].former.contains(shard)},
                  shard);
     }
-    if (CanTake(spare, *best.choice)) Move(*best.choice, kNobody, spare);
+    Move(*best.choice, kNobody, spare);
   }
 }
 
@@ -190,7 +194,7 @@ bool ShardMap::MoveOneFrom(size_t from) {
     const bool spread = ShortfallAfter(shard, kNobody, kNobody) == Shortfall();
     for (size_t to = 0; to < processes_.size(); ++to) {
       const double load = NextCost(to) - LastCost(from);
-      if ((spread && load >= 0) || !CanTake(to, shard)) continue;
+      if ((spread && load >= 0) || processes_[to].shards.contains(shard) || !HasRoom(to, from)) continue;
       const auto [machines, zones] = Change(shard, from, to);
       if (std::tuple(machines, load, zones) < std::tuple(0, 0.0, 0))
         best.Offer({machines, load, zones, Overlap(to, shard)}, {shard, to});

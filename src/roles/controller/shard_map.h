@@ -21,7 +21,7 @@ class ShardMap {
     std::string_view machine;
     std::string_view zone;
     double cores = 1;
-    size_t room = SIZE_MAX;  // the most shards that it may be given
+    size_t room = SIZE_MAX;  // how many shards fit well
     std::set<uint32_t> shards;
     std::set<uint32_t> former;  // preferred, where all else is equal
     bool serves = false;        // so that moving it would waste a loaded copy
@@ -60,7 +60,7 @@ class ShardMap {
   double NextCost(size_t process) const;
   double LastCost(size_t process) const;
   int Overlap(size_t process, uint32_t shard) const;
-  bool CanTake(size_t process, uint32_t shard) const;
+  bool HasRoom(size_t to, size_t from) const;
   void Move(uint32_t shard, size_t from, size_t to);
   bool MoveOneFrom(size_t from);
   bool SwapOneOf(uint32_t shard);

@@ -24,8 +24,8 @@ absl::Status CheckEnoughStay(const pb::Record& record, const LiveNodes& nodes) {
            !IsDrained(record, member);
   });
   if (staying >= record.config().replicas()) return absl::OkStatus();
-  return absl::FailedPreconditionError(absl::StrCat("that would leave ", staying, " replica processes for the ",
-                                                    record.config().replicas(),
+  return absl::FailedPreconditionError(absl::StrCat("that would leave ", staying,
+                                                    " replica processes for the ", record.config().replicas(),
                                                     " copies of each shard; start another first"));
 }
 
@@ -45,7 +45,8 @@ bool LacksSuccessor(const pb::NodeStatus& node, const ClusterState& state) {
   for (const pb::Assignment::Layout& layout : node.member().assignment().layouts()) {
     for (const uint32_t shard : layout.leaving()) {
       const auto owners = absl::c_count_if(state.plans, [&](const auto& plan) {
-        return absl::c_binary_search(LayoutOf(plan.second.assignment(), layout.shard_count()).shards(), shard);
+        return absl::c_binary_search(LayoutOf(plan.second.assignment(), layout.shard_count()).shards(),
+                                     shard);
       });
       if (owners < state.record->config().replicas()) return true;
     }
@@ -59,9 +60,10 @@ absl::Status Operator::Drain(const std::vector<std::string>& names) {
   ASSIGN_OR_RETURN(const ClusterState state, ReadState());
   RETURN_IF_ERROR(state.record.status());
   for (const std::string& name : names) {
-    if (absl::c_any_of(state.nodes, [&](const auto& entry) { return IsNamed(entry.second, {name}); })) continue;
-    return absl::NotFoundError(
-        absl::StrCat("no live replica has the name or the host ", name, "; `genpin status --json` lists them"));
+    if (absl::c_any_of(state.nodes, [&](const auto& entry) { return IsNamed(entry.second, {name}); }))
+      continue;
+    return absl::NotFoundError(absl::StrCat("no live replica has the name or the host ", name,
+                                            "; `genpin status --json` lists them"));
   }
   return Update([&](pb::Record& record) {
            for (const std::string& name : names) {
@@ -110,7 +112,8 @@ absl::Status Operator::AwaitDrained(const std::vector<std::string>& names,
     size_t copies = 0;
     for (const auto& [name, count] : holding) {
       if (count > 0 && !state->nodes.contains(name))
-        return absl::AbortedError(absl::StrCat(name, " was lost before its shards had moved; see `genpin status`"));
+        return absl::AbortedError(
+            absl::StrCat(name, " was lost before its shards had moved; see `genpin status`"));
       copies += count;
     }
     if (copies == 0) return absl::OkStatus();
