@@ -39,14 +39,14 @@ def estimate(benchmark: Benchmark) -> int:
 
 def roll_out_and_kill(benchmark: Benchmark, cluster: Cluster, cutovers: int) -> None:
     time.sleep(2)
-    rollout = cluster.start_publish(benchmark.exports[1])
+    rollout = cluster.start_publish(benchmark.exports[1], *benchmark.publish_flags)
     time.sleep(3)
-    # Gateways favour some replicas, and killing an idle one would show nothing.
-    cluster.kill(max(cluster.nodes("replica", shard=0), key=lambda node: node.cpu_seconds()))
+    # Killing an idle one would show nothing.
+    cluster.kill(max(cluster.nodes("replica"), key=lambda node: node.cpu_seconds()))
     second = rollout.generation()
     say(f"  the rollout took {(rollout.publication.ended_ns - rollout.publication.started_ns) / 1e9:.0f} s")
     if cutovers > 1:
-        cluster.publish(benchmark.exports[0])
+        cluster.publish(benchmark.exports[0], *benchmark.publish_flags)
     if cutovers > 2:
         cluster.rollback(second)
     time.sleep(3)

@@ -27,13 +27,19 @@ def stop(_plan: Plan, me: Host, flags: argparse.Namespace) -> None:
         server.stop(signal.SIGKILL if flags.kill else signal.SIGTERM)
 
 
+def fetch(plan: Plan, me: Host, flags: argparse.Namespace) -> None:
+    if "load" in me.roles:
+        plan.get("requests.jsonl", flags.dir / "requests.jsonl")
+
+
 def _start_load(plan: Plan, me: Host, flags: argparse.Namespace) -> subprocess.Popen[bytes]:
-    requests = plan.get("requests.jsonl", flags.dir / "requests.jsonl")
+    requests = flags.dir / "requests.jsonl"
     generators = plan.names("load")
     gateways = [f"{name}:{PORTS['gateway']}" for name in plan.names("gateway")]
     command = ["genpin", "load", "--json", f"--gateway={','.join(gateways)}", f"--requests={requests}"]
     command += [f"--rate={flags.rate // len(generators)}", f"--sample={flags.sample // len(generators)}"]
     command += [f"--seconds={flags.seconds}", f"--warmup={WARMUP_S}", f"--record={flags.dir}/record"]
+    command += [f"--timeout-ms={flags.timeout_ms}"]
     time.sleep(max(0, flags.at - WARMUP_S - _READING_S - time.time()))
     return subprocess.Popen(command + ["--unary"] * flags.unary, stdout=subprocess.PIPE)
 
@@ -61,12 +67,15 @@ def main() -> None:
     command = commands.add_parser("stop", help="stop this host's servers")
     command.add_argument("--kill", action="store_true", help="with SIGKILL")
     command.set_defaults(act=stop)
+    command = commands.add_parser("fetch", help="get the requests that the operator has shared")
+    command.set_defaults(act=fetch)
     command = commands.add_parser("run", help="send this host's share of the load, and measure its CPU")
     command.add_argument("name", help="of the run")
     command.add_argument("--at", type=float, required=True, help="when to begin, in Unix time")
     command.add_argument("--seconds", type=int, required=True)
     command.add_argument("--rate", type=int, required=True, help="of all load hosts together")
     command.add_argument("--sample", type=int, default=10_000, help="responses to keep for the checker")
+    command.add_argument("--timeout-ms", type=int, default=1000)
     command.add_argument("--unary", action="store_true")
     command.set_defaults(act=run)
     flags = parser.parse_args()

@@ -55,7 +55,7 @@ def _roll_out(plan: Plan, flags: argparse.Namespace, export: str, index: str, co
 def publish(plan: Plan, _me: Host, flags: argparse.Namespace) -> None:
     export, index = Export(flags.export.resolve()), flags.index.resolve()
     files = [f"--tower={export.tower}", f"--index={index}", f"--histories={export.histories}"]
-    _roll_out(plan, flags, str(export.directory), str(index), ["publish", *files])
+    _roll_out(plan, flags, str(export.directory), str(index), ["publish", *files, *flags.more])
 
 
 def rollback(plan: Plan, _me: Host, flags: argparse.Namespace) -> None:
@@ -143,6 +143,7 @@ def main() -> None:
     command = commands.add_parser("publish", help="publish, and note it in the timeline")
     command.add_argument("export", type=Path)
     command.add_argument("index", type=Path)
+    command.add_argument("more", nargs=argparse.REMAINDER, help="further flags for genpin publish")
     command.set_defaults(act=publish)
     command = commands.add_parser("rollback", help="roll back, and note it in the timeline")
     command.add_argument("--to", type=int, required=True)

@@ -6,9 +6,9 @@ import urllib.request
 from dataclasses import dataclass
 from pathlib import Path
 
-ROLES = ("store", "volume", "etcd", "controller", "gateway", "replica", "load", "operator")
+ROLES = ("store", "volume", "etcd", "controller", "gateway", "replica", "straggler", "load", "operator")
 ETCD_PORT, ETCD_PEER_PORT, S3_PORT, MASTER_PORT = 2379, 2380, 8333, 9333
-PORTS = {"gateway": 7400, "replica": 7410, "controller": 7420}
+PORTS = {"gateway": 7400, "replica": 7410, "controller": 7420, "straggler": 7409}
 
 DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from plan import DIRECT, ETCD_PEER_PORT, ETCD_PORT, MASTER_PORT, PORTS, S3_PORT, Host, Plan
 
-ENVIRONMENT = os.environ | {"AWS_EC2_METADATA_DISABLED": "true", "GENPIN_STRAGGLERS": "1"}
+ENVIRONMENT = os.environ | {"AWS_EC2_METADATA_DISABLED": "true"}
 
 
 @dataclass(frozen=True)
@@ -66,9 +66,24 @@ def command_of(server: Server, plan: Plan, me: Host, flags: argparse.Namespace) 
         return _seaweed(server, plan, me)
     if server.role == "etcd":
         return _etcd(server, plan, me)
+    if server.role == "straggler":
+        replica = Server("replica", server.directory, server.number)
+        return [
+            "straggler",
+            f"0.0.0.0:{server.port}",
+            f"127.0.0.1:{replica.port}",
+            str(server.data / "control"),
+        ]
     port = server.port
+    advertised = port
+    if server.role == "replica" and "straggler" in me.roles:
+        advertised = Server("straggler", server.directory, server.number).port
     command = ["genpin", server.role, *plan.cluster_flags(), "--insecure", "--zone", me.zone]
-    command += [f"--listen=0.0.0.0:{port}", f"--advertise={me.name}:{port}", f"--data-dir={server.data}"]
+    command += [
+        f"--listen=0.0.0.0:{port}",
+        f"--advertise={me.name}:{advertised}",
+        f"--data-dir={server.data}",
+    ]
     if server.role == "controller":
         command += [f"--shards={flags.shards}", f"--replicas={flags.replicas}"]
     return command

@@ -36,6 +36,8 @@ def add_flags(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--seed", default="0", help="of the workload: a number, or 'fresh' to draw one")
     parser.add_argument("--shards", type=int, default=64)
     parser.add_argument("--replicas", type=int, default=3)
+    parser.add_argument("--hosts", type=int, default=4, help="replica processes, which share all copies")
+    parser.add_argument("--mean-recall", type=float, help="publish with this in place of the guarantee")
     parser.add_argument("--gateways", type=int, default=1)
     parser.add_argument("--unary", action="store_true", help="unary gRPC calls in place of streams")
     parser.add_argument("--tls", action="store_true")
@@ -65,6 +67,8 @@ class Benchmark:
         signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the cluster is brought down.
         self._flags, self._out = flags, flags.out.resolve()
         self.seed = secrets.randbelow(10**9) if flags.seed == "fresh" else int(flags.seed)
+        self.mean_recall: float | None = flags.mean_recall
+        self.publish_flags = ["--mean-recall", flags.mean_recall] if flags.mean_recall else []
         say(f"Preparing {self}")
         with ThreadPoolExecutor() as pool:
             self.exports: list[Export] = list(pool.map(self._export, (1, 2)))
@@ -81,7 +85,7 @@ class Benchmark:
     def __str__(self) -> str:
         flags = self._flags
         return (
-            f"{flags.items:,} items, seed {self.seed}, {flags.shards} x {flags.replicas}, "
+            f"{flags.items:,} items, seed {self.seed}, {flags.shards} x {flags.replicas} in {flags.hosts} processes, "
             f"{flags.gateways} gateway(s), {'unary' if flags.unary else 'stream'}"
             f"{' over TLS' if flags.tls else ''}, {len(os.sched_getaffinity(0))} cores"
         )
@@ -92,8 +96,10 @@ class Benchmark:
         flags, directory = self._flags, self._out / "cluster"
         shutil.rmtree(directory, ignore_errors=True)
         extra = ["--gateways", flags.gateways, *["--tls"] * flags.tls]
-        with local_cluster(directory, flags.shards, flags.replicas, *extra, indexes=self._indexes) as cluster:
-            cluster.publish(self.exports[0])
+        with local_cluster(
+            directory, flags.shards, flags.replicas, *extra, hosts=flags.hosts, indexes=self._indexes
+        ) as cluster:
+            cluster.publish(self.exports[0], *self.publish_flags)
             cluster.wait_until_ready()
             yield cluster
 

@@ -46,11 +46,11 @@ TEST_F(SearchTest, FindsTheBestAndLooksLeaveMostItemsOut) {
   TestIndex index(items_, {.users = users_});
   ExpectNoMiss(index, QueriesOf(users_));
   EXPECT_GT(index.cost.scanned.sweeps, 0);
+  EXPECT_LT(index.cost.scanned.exact, 1500 * users_.rows());
   index.cost = {};
   index.SearchSingly(QueriesOf(users_));
-  EXPECT_EQ(index.cost.scanned.sweeps, 0);
-  EXPECT_LT(index.cost.scanned.rows, items_.rows() * users_.rows() / 2);
-  EXPECT_LT(index.cost.scanned.exact, 1500 * users_.rows());
+  EXPECT_LT(index.cost.scanned.rows + (kTileItems * index.cost.scanned.sweeps),
+            items_.rows() * users_.rows() / 2);
 }
 
 TEST_F(SearchTest, AnyCountWorksAndAShortAnswerIsTheHeadOfTheUsualOne) {

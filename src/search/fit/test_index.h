@@ -71,7 +71,7 @@ class TestIndex final : public ItemSource {
     return results;
   }
 
-  // A lone query always takes its looks, where a batch might sweep the tile and lose nothing.
+  // A lone query takes looks where a batch would sweep the tile, and so lose nothing.
   std::vector<Result> SearchSingly(std::span<const Query> queries) {
     std::vector<Result> results;
     for (const Query& query : queries) results.push_back(Search({&query, 1}).front());
