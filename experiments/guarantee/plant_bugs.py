@@ -73,6 +73,7 @@ def main() -> int:
         ROOT,
         args.tree,
         ignore=lambda folder, names: ignored(folder, names) | ({"build"} if Path(folder) == ROOT else set()),
+        copy_function=shutil.copy,  # with new times, so that no earlier bug stays built
         dirs_exist_ok=True,
     )
     if failed := failing_test(args.tree):

@@ -180,28 +180,46 @@ TEST(Guarantee, OrdinaryDataLosesNoMoreThanTheFormulaAllows) {
   EXPECT_LE(rate.mean(), kLookChance);
 }
 
-// With no look, only the hard bounds can lose an item. Here they have no slack: one large coordinate sets
-// the scale of the item or the query, and all that makes the score is rounded away.
+// With no look, only the hard bounds can lose an item. One large coordinate sets the scale of the best items,
+// or of the query, and all that makes their score is rounded away. A crowd that rounds well lies just below
+// them.
 TEST(Guarantee, TheBoundAt8BitsHoldsWhenAllRoundingErrorsLineUp) {
-  for (const Eigen::Index dim : {16, 128, 1000}) {
-    for (const bool in_query : {false, true}) {
-      Matrix items = Matrix::Zero(9000, dim);
-      Matrix user = Matrix::Constant(1, dim, in_query ? 0.49F : 127);
-      user(0, 0) = in_query ? 127 : 0;
-      // Most items are zero, so the centroid is near that. The others score from 1 to 1.0001 times as much.
-      for (Eigen::Index i = 0; i < 1000; ++i) {
-        items.row(i).setConstant(in_query ? 127 : 0.49F);
-        items(i, 0) = in_query ? 0 : 127;
-        items.row(i) *= 1 + (1e-7F * static_cast<float>(i * i % 1009));
-        items.row(1000 + i) = -items.row(i);
-      }
+  for (const Eigen::Index dim : {16, 128, 500}) {
+    Eigen::RowVectorXf lopsided = Eigen::RowVectorXf::Constant(dim, 0.49);
+    Eigen::RowVectorXf even = Eigen::RowVectorXf::Ones(dim);
+    lopsided[0] = 127;
+    even[0] = 0;
+    for (const auto& [user, best] : {std::pair(even, lopsided), {lopsided, even}}) {
+      Matrix items = Matrix::Zero(5000, dim);
+      items.topRows(1000).rowwise() = user * (0.98F * user.dot(best) / user.squaredNorm());
+      items.middleRows(1000, 20).rowwise() = best;
+      items.middleRows(2000, 1020) = -items.topRows(1020);
       TestIndex index(items, {.shards = 3});
       const Query query{Flat(user)};
       OnEveryTarget([&] {
         const auto results = index.Search({&query, 1}, nullptr, SearchBatch::Mode::kExact);
-        EXPECT_EQ(index.Missed(query, results[0]), 0) << dim << " " << in_query;
+        EXPECT_EQ(index.Missed(query, results[0]), 0) << dim << " " << user[0];
       });
     }
+  }
+}
+
+// The guarantee is about float32 scores, so no bound may rule out an item that rounding has lifted.
+TEST(Guarantee, AnAnswerIsTheBestByFloat32ScoresEvenWhereTheyAreMostlyRounding) {
+  constexpr Eigen::Index kDim = 64;
+  const Matrix common = Gaussians(1, kDim, 1).normalized();
+  Matrix users = Gaussians(8, kDim, 2);
+  users -= users * common.transpose() * common;
+  TestIndex index(Gaussians(9000, kDim, 3).rowwise() + (1e7F * common.row(0)), {});
+  for (size_t user = 0; const TestIndex::Result& result : index.Search(QueriesOf(users))) {
+    std::array<float, kDim> unit;
+    Normalise(RowOf(users, user++), unit.data());
+    const auto score = [&](int64_t id) {
+      return Dot(unit.data(), RowOf(index.items(), TestIndex::RowOfId(id)).data(), kDim);
+    };
+    const float last = score(result.ids.back());
+    const auto better = [&](int64_t id) { return score(id) > last; };
+    EXPECT_EQ(std::ranges::count_if(index.ids(), better), std::ranges::count_if(result.ids, better));
   }
 }
 
