@@ -74,8 +74,9 @@ def take_core(cores: "Queue[int]") -> None:
 
 
 def run(args: argparse.Namespace, job: Job) -> Outcome:
-    workload = job.draw(secrets.randbits(32), max(1, round(job.users * args.share)))
-    answers, costs = [], []
+    seed = secrets.randbits(32)
+    workload = job.draw(seed, max(1, round(job.users * args.share)))
+    answers, costs, index_seeds = [], [], []
     with TemporaryDirectory() as directory:
         call = partial(subprocess.run, cwd=directory, check=True, stdout=subprocess.PIPE)
         np.save(f"{directory}/items.npy", workload.items)
@@ -98,10 +99,14 @@ def run(args: argparse.Namespace, job: Job) -> Outcome:
         flags += ["--unfitted"] if args.unfitted else []
         for _ in range(min(job.builds, args.builds or job.builds)):
             call([args.genpin.resolve(), *build], stderr=subprocess.DEVNULL)
+            index_seeds.append(json.loads(Path(directory, "index/index.json").read_text()).get("seed"))
             search = call([args.answer_queries.resolve(), "index", "sample", "users", "answers", *flags])
             costs.append(json.loads(search.stdout))
             answers.append(np.fromfile(f"{directory}/answers", np.int32).reshape(-1, brute_force.COUNT))
     misses = brute_force.misses(workload.items, workload.users, np.stack(answers, axis=1))
+    if misses.any() and not args.look_chance:
+        user, worst = np.unravel_index(misses.argmax(), misses.shape)
+        print(f"{job.name}, seed {seed}: user {user} lacks {misses.max()} at index seed {index_seeds[worst]}")
     return Outcome(len(workload.items), misses, costs)
 
 

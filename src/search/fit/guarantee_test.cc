@@ -192,8 +192,8 @@ TEST(Guarantee, TheBoundAt8BitsHoldsWhenAllRoundingErrorsLineUp) {
     for (const auto& [user, best] : {std::pair(even, lopsided), {lopsided, even}}) {
       Matrix items = Matrix::Zero(5000, dim);
       items.topRows(1000).rowwise() = user * (0.98F * user.dot(best) / user.squaredNorm());
-      items.middleRows(1000, 20).rowwise() = best;
-      items.middleRows(2000, 1020) = -items.topRows(1020);
+      items.middleRows(1000, 200).rowwise() = best;
+      items.middleRows(2000, 1200) = -items.topRows(1200);
       TestIndex index(items, {.shards = 3});
       const Query query{Flat(user)};
       OnEveryTarget([&] {
