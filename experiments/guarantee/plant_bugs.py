@@ -40,15 +40,15 @@ BUGS = [
         "order[first]]",
         "order[first + directions.rows() - 1]]",
     ),
-    ("no allowance for a row's rounding", "scan/scanner.cc", "run.row_error * inverse_scale", "0"),
-    ("no allowance for the query's", "scan/scanner.cc", "query.rounding.error * run.longest_row", "0"),
+    ("no allowance for a row's rounding", "scan/scanner.cc", "run.row_error * aim.inverse_scale", "0"),
+    ("no allowance for the query's", "scan/scanner.cc", "aim.error * run.longest_row", "0"),
     ("no allowance for float32", "scan/scanner.cc", " - run.score_error", ""),
     ("short answers accepted", "plan/search_batch.cc", "hits.size() >= search.wanted()", "!hits.empty()"),
     (
         "a reply's limit ignored",
         "plan/search_batch.cc",
-        "std::max(threshold, header.threshold)",
-        "search.threshold",
+        "std::max(threshold, ConsumeHits(reply, hits))",
+        "(ConsumeHits(reply, hits), search.threshold)",
     ),
 ]
 

@@ -12,7 +12,7 @@ TEST(Looks, NoneIsStricterThanTheBarForItsCosineLessTheSlack) {
        {std::tuple(2UL, 0.7F, 2.F), {128, 0.1F, 12}, {kMaxDim, 0.02F, 100}}) {
     const Looks looks(bars, dim, spread, row_cost);
     const double slack = Hyperplanes::CosineSlack(dim);
-    EXPECT_TRUE(looks.Possible(1 + (0.9 * slack)));
+    EXPECT_GE(looks.most_possible(), 1 + (0.9 * slack));
     EXPECT_GT(looks.For(1).steps, 0);
     for (int step = -1000; step <= 1000; ++step) {
       const float needed = static_cast<float>(step) / 1000;
