@@ -60,8 +60,9 @@ void Run(const Flags& flags) {
 
   const auto each = [&](auto sum) { return static_cast<double>(sum) / static_cast<double>(total); };
   absl::PrintF(R"({"gateway_us": %f, "replica_us": %f, "rows": %f, "exact": %f, "again": %f})",
-               1e6 * each(cost.gateway_seconds), 1e6 * each(cost.replica_seconds), each(cost.scanned.rows),
-               each(cost.scanned.exact), each(again));
+               1e6 * each(cost.gateway_seconds), 1e6 * each(cost.replica_seconds),
+               each(cost.scanned.rows + (cost.scanned.sweeps * kTileItems)), each(cost.scanned.exact),
+               each(again));
 }
 
 }  // namespace
