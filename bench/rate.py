@@ -65,7 +65,11 @@ def full_run(benchmark: Benchmark, rate: int, flags: argparse.Namespace) -> Run:
     say(f"run at {rate:,}/s {'sustained' if run.summary['sustained'] else 'not sustained'}: {run}")
     verdict = check_load(cluster, run.load)
     say(str(verdict))
-    if not verdict.passed:
+    if benchmark.mean_recall:
+        right = set(verdict.broken) <= {"recall"} and verdict.recall()["mean"] >= benchmark.mean_recall
+    else:
+        right = verdict.passed
+    if not right:
         raise SystemExit(1)
     return run
 
