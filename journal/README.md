@@ -6,38 +6,35 @@ in [experiments/](../experiments) or in a commit that the entry names.
 
 | Search | The question |
 |---|---|
-| [index-layout](index-layout.md) | An index on each shard, or one for the generation that the gateway plans? |
-| [probing](probing.md) | How far must each request search, and how does it know that it was enough? |
-| [scan](scan.md) | How does a replica score its items cheaply? |
-| [lengths](lengths.md) | Why does a query leave a list before its end? |
-| [choosing-lists](choosing-lists.md) | Does the gateway or the replica pick the lists? |
-| [hidden-topics](hidden-topics.md) | Which answers come nearest the floor, and what keeps them from it? |
-| [mixed-lists](mixed-lists.md) | Why did one answer in 50,000 break the floor, and how is a list tested? |
-| [small-codes](small-codes.md) | Would smaller codes, or a full scan, be cheaper? |
-| [dealing](dealing.md) | Should a list lie whole on one shard, or be split over all? |
 | [peers](peers.md) | What do ScaNN and Faiss cost at the same recall? |
+| [testing-the-guarantee](testing-the-guarantee.md) | How was the recall guarantee tested, and what broke? |
 
 | The request path | The question |
 |---|---|
 | [client-protocols](client-protocols.md) | Why is gRPC served without gRPC's library? |
-| [tower-runtime](tower-runtime.md) | How are histories of very different lengths batched? |
-| [allocator](allocator.md) | Would another `malloc` make requests cheaper? |
-| [transport](transport.md) | How long does a gateway gather requests, and which replica gets them? |
-| [latency](latency.md) | Where do the milliseconds go on separate machines, and which ticks and turns save them? |
-| [tail-and-overload](tail-and-overload.md) | When to hedge, and when to refuse? |
+| [client-budget](client-budget.md) | How is memory charged to connections, whom does a gateway close, and when did a request arrive? |
+| [json](json.md) | Why did our JSON reader go, and the writer stay? |
+| [one-name](one-name.md) | How do clients follow DNS, and whose fault is a refusal? |
 | [python-client](python-client.md) | How do a blocking and an asyncio client share their rules? |
+| [tower-runtime](tower-runtime.md) | How is a tower loaded, fed and batched? |
+| [tower-guards](tower-guards.md) | Which values crash ONNX Runtime, and how is a run bounded? |
+| [allocator](allocator.md) | Would another `malloc` make requests cheaper? |
 
 | Rollouts | The question |
 |---|---|
 | [cutover-fence](cutover-fence.md) | How is a gateway that cannot be reached kept from answering from an old generation? |
+| [safe-cutover](safe-cutover.md) | When is a cutover safe, and what keeps a hold in place? |
+| [input-files](input-files.md) | Which columns, directories and lists were misread in silence? |
 | [pairing-check](pairing-check.md) | How is a wrong pair of tower and index told from a right one? |
-| [placement](placement.md) | Which shard does a new replica get? |
+| [run-names](run-names.md) | How is a run's name held to one vector space, after its files are gone? |
+| [takedown-log](takedown-log.md) | How does a takedown cost only its size, and never a gateway's permit? |
 | [node-cache](node-cache.md) | How does a node fetch, resume and clean up its files? |
 | [node-threads](node-threads.md) | How does loading stay out of the way of requests? |
-| [quiet-rollouts](quiet-rollouts.md) | Why did a rollout on one machine still break serving, and how long is a tick? |
+| [quiet-rollouts](quiet-rollouts.md) | Why did a rollout on one machine still break serving? |
 | [store-clean-up](store-clean-up.md) | How are files deleted while others may be publishing them? |
 | [etcd-client](etcd-client.md) | How does a thousand nodes' idle traffic stay cheap? |
 | [s3-store](s3-store.md) | How is a store that is gone told from one that is empty? |
+| [earlier-rollout-figures](earlier-rollout-figures.md) | What did rollouts and artifacts cost at earlier commits? |
 
 | Running and checking | The question |
 |---|---|
@@ -48,3 +45,20 @@ in [experiments/](../experiments) or in a commit that the entry names.
 | [checker](checker.md) | How is every sampled answer checked by brute force, quickly? |
 | [fault-tests](fault-tests.md) | How are faults made, and can the tests fail? |
 | [faults](faults.md) | What did a second, independent check find? |
+| [sanitizers](sanitizers.md) | How do ASan and TSan work beside prebuilt libraries? |
+
+| Designs that are gone, last in 5724c97 | The question |
+|---|---|
+| [index-layout](index-layout.md) | An index on each shard, or one for the generation that the gateway plans? |
+| [probing](probing.md) | How far must each request search, and how does it know that it was enough? |
+| [scan](scan.md) | How does a replica score its items cheaply? |
+| [lengths](lengths.md) | Why does a query leave a list before its end? |
+| [choosing-lists](choosing-lists.md) | Does the gateway or the replica pick the lists? |
+| [hidden-topics](hidden-topics.md) | Which answers come nearest the floor, and what keeps them from it? |
+| [mixed-lists](mixed-lists.md) | Why did one answer in 50,000 break the floor, and how is a list tested? |
+| [small-codes](small-codes.md) | Would smaller codes, or a full scan, be cheaper? |
+| [dealing](dealing.md) | Should a list lie whole on one shard, or be split over all? |
+| [transport](transport.md) | How long does a gateway gather requests, and which replica gets them? |
+| [latency](latency.md) | Where do the milliseconds go on separate machines, and which ticks and turns save them? |
+| [tail-and-overload](tail-and-overload.md) | When to hedge, and when to refuse? |
+| [placement](placement.md) | Which shard does a new replica get? |

@@ -1,5 +1,8 @@
 # Replicas choose their own lists
 
+> The choice of lists by replicas is gone: [search.md](../docs/search.md) has what replaced it.
+> The last commit with the code, and with any experiment named here without a commit, is 5724c97.
+
 ## The problem
 
 The gateway named each list to scan in 8 bytes. At 40M items that was 95 to 290 kB a request, and on small virtual

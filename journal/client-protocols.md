@@ -52,9 +52,8 @@ With protobuf's printer and parser, an HTTP request cost the gateway 236 to 254 
 to 188 and 128 to 163. A test has protobuf read the writer's output back bit for bit.
 
 Requests are the untrusted direction, and their grammar has many corners. One bit: by default protobuf's parser reads
-`null` in a list as 0, and JavaScript writes NaN as `null`. That parser was a third of what remained, so `src/json/` now
-reads plain input from Boost.JSON's events, and hands all else to protobuf, which alone words errors. A test damages
-200,000 requests and compares the two.
+`null` in a list as 0, and JavaScript writes NaN as `null`. That parser was a third of what remained, so for a time we
+read plain input from Boost.JSON's events, and handed all else to protobuf. [json.md](json.md) tells why that reader went.
 
 ## A second pass
 
@@ -103,3 +102,23 @@ Our client retries `INTERNAL` elsewhere, which would not help.
   no refusal. So these runs give CPU figures, and no sustained rate.
 - That a sample could be drawn with a fixed probability. A run that is stopped early then has too few. Each request
   now draws a ticket before it is sent, and the lowest tickets stay.
+
+## What each interface cost at 5724c97
+
+CPU for one request of the reference workload with 200 items in its answer, against a gateway that does no search.
+The ranges are of three 4 s runs over loopback, on eight cores of an AMD EPYC virtual machine that was busy with other
+work. No run had a refusal, or a p99 over 6.3 ms.
+
+| Interface | Rate | Gateway | Generator |
+|---|---|---|---|
+| Stream | 300,000/s | 1.5 to 1.8 µs | 2.7 to 3.0 µs |
+| Stream with TLS | 300,000/s | 2.7 to 3.0 µs | 3.3 to 4.5 µs |
+| Unary | 150,000/s | 6.2 to 7.3 µs | 5.5 to 6.0 µs |
+| Unary with TLS | 150,000/s | 6.3 to 9.2 µs | 5.9 to 8.3 µs |
+| HTTP | 10,000/s | 44 to 50 µs | 70 to 81 µs |
+
+```sh
+./dev build genpin canned_gateway    # since then, configure with -DGENPIN_EXPERIMENTS=ON first
+./dev run python experiments/frontend/measure.py EXPORT/requests.jsonl --seconds 4 \
+    stream:300000 unary:150000 http:10000    # --certs DIR for TLS
+```

@@ -1,5 +1,8 @@
 # Which shard gets which list
 
+> The index whose lists this deals out is gone: [search.md](../docs/search.md) has what replaced it.
+> The last commit with the code, and with any experiment named here without a commit, is 5724c97.
+
 ## The problem
 
 A request at 2M items probes a few hundred lists, and they are alike. Where they lie decides how many

@@ -1,6 +1,6 @@
 # Earlier figures on rollouts and artifacts
 
-These were in the manual, and date from commit 5724c97 or before.
+These were in the manual, and date from commit 5724c97 or before unless they say otherwise.
 
 ## What a takedown list costs
 
@@ -38,3 +38,25 @@ The figures are from commits 5496ef7 to ff27a19, in which nodes did not sync the
 | `resume --items 5000 --shards 1 --replicas 1` | A 10 GB shard file, with the replica killed twice: the three runs read 3,348, 3,326 and 3,324 MB, each with a peak of 67 MB resident. |
 | `soak --items 5000 --shards 2 --replicas 2 --rate 500` | 200 generations in 30 minutes, with all 880,926 requests complete and the checker passing. Threads, descriptors, nodes' disks and the store were the same after 200 as after 20. After 20, 100 and 200, a replica took 11.9, 12.5 and 12.5 MB, the gateway 41.1, 50.9 and 51.2 MB, and etcd's database 0.6, 0.7 and 0.7 MB. |
 | `idle --items 5000 --shards 4` | An idle replica takes 0.03% of a core, 11 threads and 9 MB. |
+
+## Seeds that find each planted bug
+
+`GENPIN_SEEDS=10000 build/bin/simulation_test` at commit 952831c. `T` is a permit's life, and `D` a request's.
+
+| Planted bug | Seeds of 10,000 that find it |
+|---|---|
+| No wait for `T` | 6,588 |
+| No wait for `D` | 56 |
+| A permit timed from the end of its round | 9 |
+| No look at the store after a permit has lapsed | 20 |
+| A commit without the probe | 8 |
+| An etcd round that only reads | 10 |
+| A new epoch only at a takeover | 2 |
+| A commit that checks for a dead mark, but leaves no verdict | 52 |
+| A publisher that reserves no files | 203 |
+| No trial; a trial on all gateways at once | 132; 66 |
+| No peak; a hold that forgets it | 11; 11 |
+| No count of items | 35 |
+| Spares not counted | 283 |
+| A copying gateway taken for failed | 183 |
+| A straggler that drops the old generation | 262 |

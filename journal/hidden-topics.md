@@ -1,5 +1,8 @@
 # Small topics, and the answers nearest the floor
 
+> The calibrated search, with its focus and boost, is gone: [search.md](../docs/search.md) has what replaced it.
+> The last commit with the code, and with any experiment named here without a commit, is 5724c97.
+
 ## The problem
 
 Broad users miss items at random, as the estimate expects. The rare bad answers are different. Of the 12 worst in 200,000

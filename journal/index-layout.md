@@ -1,5 +1,8 @@
 # One index for the generation, planned at the gateway
 
+> The index described here, with its routing table and lists by direction, is gone: [search.md](../docs/search.md) has what replaced it.
+> The last commit with the code, and with any experiment named here without a commit, is 5724c97.
+
 ## The problem
 
 200,000 requests/s on 64 shards are 12.8M shard searches a second. With an index of its own on each

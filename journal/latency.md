@@ -1,5 +1,8 @@
 # Where the milliseconds go
 
+> Ticks and turns are gone: [architecture.md](../docs/architecture.md) has what replaced them.
+> The last commit with the code, and with any experiment named here without a commit, is 5724c97.
+
 ## The problem
 
 On separate machines, 200,000 requests/s had a median of 19 ms and a p99 of 41, while the processes used a tenth of their

@@ -1,5 +1,8 @@
 # Direction times length
 
+> The search by direction and length is gone: [search.md](../docs/search.md) has what replaced it.
+> The last commit with the code, and with any experiment named here without a commit, is 5724c97.
+
 ## The problem
 
 At 40M items a request scanned 9 to 11% of the catalog, and on one seed calibration went to 30% and 3,160 µs.

@@ -1,5 +1,8 @@
 # Lists that hold several topics
 
+> The calibrated search that needed this test of lists is gone: [search.md](../docs/search.md) has what replaced it.
+> The last commit with the code, and with any experiment named here without a commit, is 5724c97.
+
 ## The problem
 
 An independent checker, with catalogs of its own making, got complete answers with a recall of **0.84**. They were 5 in 200,000 on

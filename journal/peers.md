@@ -1,5 +1,8 @@
 # Tuning ScaNN and Faiss as peers
 
+> genpin's figures here are of the calibrated search, which is gone.
+> The last commit with the code, and with any experiment named here without a commit, is 5724c97.
+
 A speed claim against a badly tuned peer is worth nothing. The question was what each library's search alone
 costs when every one of 10,000 responses must reach a recall of 0.95, and when only the mean must.
 

@@ -1,5 +1,8 @@
 # Placing replicas
 
+> This placed one shard on each process, and is gone: [rollout.md](../docs/rollout.md#placement) has what replaced it.
+> The last commit with the code, and with any experiment named here without a commit, is 5724c97.
+
 ## The problem
 
 Replicas join one at a time and start fetching at once, so each must be placed without knowing who comes next. A shard with two

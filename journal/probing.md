@@ -1,5 +1,8 @@
 # How far to probe, and how to know that it was enough
 
+> Calibrated probing is gone: [search.md](../docs/search.md) has what replaced it.
+> The last commit with the code, and with any experiment named here without a commit, is 5724c97.
+
 ## The problem
 
 An answer may miss 10 of its 200 items, and that must hold for every one of billions of answers, on data

@@ -1,5 +1,8 @@
 # Keeping a rollout from disturbing serving
 
+> Ticks and calibration are gone, and the rest stands.
+> The last commit with the code, and with any experiment named here without a commit, is 5724c97.
+
 ## The problem
 
 On one machine, a cluster that carried 70,000 requests/s with ease did not sustain 50,000/s through a

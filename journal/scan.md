@@ -1,5 +1,8 @@
 # Three sieves in place of one scan
 
+> The scan by sieves is gone: [search.md](../docs/search.md) has what replaced it.
+> The last commit with the code, and with any experiment named here without a commit, is 5724c97.
+
 ## The problem
 
 A request probes about 90,000 items. We planned on one cycle an item, which AVX-512 VNNI allows on paper,

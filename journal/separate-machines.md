@@ -1,5 +1,8 @@
 # Separate machines
 
+> These runs used ticks, sieves and the first admission, which are gone.
+> The last commit with the code, and with any experiment named here without a commit, is 5724c97.
+
 ## The problem
 
 Everything else was measured and broken on one machine, where the network is free, there is one clock, and the page

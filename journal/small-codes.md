@@ -1,5 +1,8 @@
 # Small codes, and scanning everything
 
+> The index against which this was measured is gone: [search.md](../docs/search.md) has what replaced it.
+> The last commit with the code, and with any experiment named here without a commit, is 5724c97.
+
 ## The problem
 
 Replicas spend most of a request's CPU. The product probes about 5% of the catalog, and first sieves it

@@ -1,5 +1,8 @@
 # Stragglers and overload
 
+> These rules for hedging and admission are gone: [architecture.md](../docs/architecture.md) has what replaced them.
+> The last commit with the code, and with any experiment named here without a commit, is 5724c97.
+
 ## The problem
 
 If 1% of replies are slow, 47% of 64-shard waves wait for one. After one hedge 0.6% still do, so the third replica is

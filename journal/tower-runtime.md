@@ -49,7 +49,7 @@ The heavy tower's 13 million operations a request then run at about 125 a nanose
 
 ## Prefetching the table's rows
 
-Waiting for rows is about 40% of the reference tower. `experiments/tower_cost/prefetch.patch` rewrites any graph so
+Waiting for rows is about 40% of the reference tower. `experiments/tower_cost/prefetch.patch`, last in commit 5724c97, rewrites any graph so
 that an operator of ours asks for all rows before each `Gather` on a large table. Alone, the tower went from 4.5 to
 5.6 µs to 3.2 to 4.8. In a serving gateway, ONNX Runtime and copying together went from 17.0% and 16.5% of the samples
 to 16.2% twice, which is under 0.5 µs. That does not pay for changing a user's graph, and for the shapes that ONNX

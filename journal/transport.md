@@ -1,5 +1,8 @@
 # Frames and waves
 
+> Ticks, waves and turns are gone: [architecture.md](../docs/architecture.md) has what replaced them.
+> The last commit with the code, and with any experiment named here without a commit, is 5724c97.
+
 ## The problem
 
 200,000 requests a second on 64 shards is 12.8 million shard searches a second. At 30 µs for each end of a gRPC call,
