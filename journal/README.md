@@ -6,6 +6,9 @@ in [experiments/](../experiments) or in a commit that the entry names.
 
 | Search | The question |
 |---|---|
+| [recall-guarantee](recall-guarantee.md) | How can the recall floor hold on any data? |
+| [thresholds](thresholds.md) | How does a gateway know which score is good enough? |
+| [scan-costs](scan-costs.md) | What makes the guaranteed scan cheaper? |
 | [peers](peers.md) | What do ScaNN and Faiss cost at the same recall? |
 | [testing-the-guarantee](testing-the-guarantee.md) | How was the recall guarantee tested, and what broke? |
 
@@ -28,6 +31,7 @@ in [experiments/](../experiments) or in a commit that the entry names.
 | [pairing-check](pairing-check.md) | How is a wrong pair of tower and index told from a right one? |
 | [run-names](run-names.md) | How is a run's name held to one vector space, after its files are gone? |
 | [takedown-log](takedown-log.md) | How does a takedown cost only its size, and never a gateway's permit? |
+| [many-shards](many-shards.md) | How are many shards shared among processes, and moved? |
 | [node-cache](node-cache.md) | How does a node fetch, resume and clean up its files? |
 | [node-threads](node-threads.md) | How does loading stay out of the way of requests? |
 | [quiet-rollouts](quiet-rollouts.md) | Why did a rollout on one machine still break serving? |

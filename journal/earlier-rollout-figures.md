@@ -41,22 +41,22 @@ The figures are from commits 5496ef7 to ff27a19, in which nodes did not sync the
 
 ## Seeds that find each planted bug
 
-`GENPIN_SEEDS=10000 build/bin/simulation_test` at commit 952831c. `T` is a permit's life, and `D` a request's.
+`GENPIN_SEEDS=10000 build/bin/simulation_test` at commit 1397653. `T` is a permit's life, and `D` a request's.
 
 | Planted bug | Seeds of 10,000 that find it |
 |---|---|
 | No wait for `T` | 6,588 |
-| No wait for `D` | 56 |
-| A permit timed from the end of its round | 9 |
-| No look at the store after a permit has lapsed | 20 |
-| A commit without the probe | 8 |
-| An etcd round that only reads | 10 |
-| A new epoch only at a takeover | 2 |
-| A commit that checks for a dead mark, but leaves no verdict | 52 |
-| A publisher that reserves no files | 203 |
-| No trial; a trial on all gateways at once | 132; 66 |
-| No peak; a hold that forgets it | 11; 11 |
-| No count of items | 35 |
-| Spares not counted | 283 |
-| A copying gateway taken for failed | 183 |
-| A straggler that drops the old generation | 262 |
+| No wait for `D` | 57 |
+| A permit timed from the end of its round | 5 |
+| No look at the store after a permit has lapsed | 16 |
+| A commit without the probe | 9 |
+| An etcd round that only reads | 7 |
+| A new epoch only at a takeover | 4 |
+| A commit that checks for a dead mark, but leaves no verdict | 48 |
+| A publisher that reserves no files | 250 |
+| No trial; a trial on all gateways at once | 135; 54 |
+| No peak; a hold that forgets it | 10; 9 |
+| No count of items | 29 |
+| Spares not counted | 268 |
+| A copying gateway taken for failed | 226 |
+| A straggler that drops the old generation | 297 |
