@@ -1,98 +1,200 @@
-"""Measure the tail of a local cluster under stragglers, a lost replica, a trend and a burst.
+"""Measure the tail of a local cluster under faults, overload, takedowns and costly requests.
 
-Give it the rate that bench/run found. Each case runs at 70% of that, and is judged by the checker.
+Give it the highest sustained rate, which bench/run finds. Every case is judged by the checker too.
 """
 
 import argparse
 import json
 import random
+import signal
 import time
 from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 from typing import Any
 
 import numpy as np
 
-from harness import program
+from harness import faults
 from harness.benchmark import Benchmark, Run, add_flags, say
-from harness.checker import check_load, check_record
+from harness.checker import check_load
 from harness.cluster import Cluster
 from harness.export import Export
 from harness.process import Node
 from harness.record import complete, latency_ms
+from make_export import Catalog
 
 LIMIT_MS = 40
-BURST_S = 30
+Request = dict[str, Any]
+Result = tuple[Run, bool, str]  # whether the target was met, and the figures that decide it
 
 
 @dataclass
 class Case:
     benchmark: Benchmark
     cluster: Cluster
-    highest: int
+    peak: int
     seconds: int
+    timeout_ms: int
 
-    def run(self, during: Callable[[], object] = lambda: None, **options: Any) -> Run:
-        return self.benchmark.run(self.cluster, int(0.7 * self.highest), self.seconds, during, **options)
+    @property
+    def flags(self) -> list[object]:
+        return ["--timeout-ms", self.timeout_ms]
 
-    def frames(self) -> Counter[str]:
-        counts: Counter[str] = Counter()
-        for gateway in self.cluster.nodes("gateway"):
-            for name, value in gateway.metrics().items():
-                if name.startswith("genpin_frames_total"):
-                    counts[name.split('"')[1]] += int(value)
-        return counts
+    def run(self, share: float, during: Callable[[], object] = lambda: None, **options: Any) -> Run:
+        rate = int(share * self.peak)
+        return self.benchmark.run(self.cluster, rate, self.seconds, during, flags=self.flags, **options)
 
-    def busiest(self, count: int) -> list[Node]:
-        """Gateways favour some replicas, and a fault in an idle one would show nothing."""
+    def events(self, share: float, seconds: int, of: Export | None = None) -> np.ndarray:
+        """Of a generator of its own, with no warm-up."""
+        rate = int(share * self.peak)
+        return self.benchmark.start_load(self.cluster, rate, seconds, *self.flags, of=of).events()
+
+    def busiest(self) -> Node:
+        """A fault in an idle replica would show nothing."""
         before = {node: node.cpu_seconds() for node in self.cluster.nodes("replica")}
         time.sleep(1)
-        return sorted(before, key=lambda node: before[node] - node.cpu_seconds())[:count]
+        return max(before, key=lambda node: node.cpu_seconds() - before[node])
+
+    def traffic(self, requests: list[Request]) -> Export:
+        export = Export(self.cluster.directory)
+        export.requests.write_text("".join(json.dumps(request) + "\n" for request in requests))
+        return export
 
 
-Result = tuple[Run, bool, str]  # whether the target was met, and the figures that decide it
+def good(events: np.ndarray) -> np.ndarray:
+    return complete(events) & (latency_ms(events) <= LIMIT_MS)
 
 
-def delay(replicas: Iterable[Node], share: float) -> None:
-    for replica in replicas:
-        (replica.data_dir / "stragglers").write_text(f"{share} 100")
+def recovery_s(events: np.ndarray, since_ns: int) -> float:
+    """Until the last quarter of a second in which under 99% were good."""
+    quarter = (events["sent_ns"] - since_ns) // 250_000_000
+    bad = [at + 1 for at in np.unique(quarter[quarter >= 0]) if good(events[quarter == at]).mean() < 0.99]
+    return float(max(bad, default=0) / 4)
 
 
-def quiet(case: Case) -> Result:
-    run = case.run()
-    return run, run.summary["sustained"], ""
+def sustained(run: Run, figures: str = "") -> Result:
+    return run, run.summary["sustained"], figures
+
+
+def lose_replica(fault: str, case: Case) -> Result:
+    run = case.run(0.8, lambda: getattr(case.cluster, fault)(case.busiest()))
+    worst = run.summary["worst_second_p99_ms"]
+    return run, run.summary["complete"] == run.summary["sent"] and worst < LIMIT_MS, f"worst 1 s p99 {worst:.1f} ms"
+
+
+def zone(case: Case) -> Result:
+    """Its replicas are paused, which to a gateway is the same as cut off."""
+    replicas, cut_ns = case.cluster.nodes("replica"), []
+
+    def cut() -> None:
+        rollout = case.cluster.start_publish(case.benchmark.exports[1])
+        case.cluster.wait_for_status("staging", lambda status: status["staged"])
+        cut_ns.append(time.time_ns())
+        case.cluster.pause(*(node for node in replicas if node.zone == replicas[0].zone))
+        rollout.generation()
+
+    run = case.run(0.6, cut)
+    recovery = recovery_s(run.load.events(), cut_ns[0])
+    return run, recovery <= 1, f"recovered in {recovery} s"
 
 
 def stragglers(case: Case) -> Result:
-    delay(case.cluster.nodes("replica"), 0.01)
-    run, frames = case.run(), case.frames()
-    extra = frames.total() / frames["first"] - 1
-    return run, run.summary["sustained"] and extra <= 0.1, f"{extra:.1%} more frames"
+    replicas = case.cluster.nodes("replica")
+    with faults.stragglers(case.cluster, replicas):
+        faults.delay_replies(replicas, 0.01)
+        return sustained(case.run(0.8))
 
 
-def slow_pair(case: Case) -> Result:
-    def redraw() -> None:
-        draw = random.Random(0)
-        for _ in range(case.seconds // 10):
-            slow = draw.sample(case.busiest(case.cluster.shards), 2)
-            delay(slow, 1)
-            time.sleep(9)
-            delay(slow, 0)
+def slow(case: Case) -> Result:
+    """One replica is stopped for 2 ms in every 3."""
 
-    run = case.run(redraw)
-    return run, run.summary["sustained"], ""
+    def throttle() -> None:
+        node, end = case.busiest(), time.monotonic() + case.seconds
+        while time.monotonic() < end:
+            for number, seconds in ((signal.SIGSTOP, 0.002), (signal.SIGCONT, 0.001)):
+                node.signal(number)
+                time.sleep(seconds)
+
+    return sustained(case.run(0.8, throttle))
 
 
-def lose_replica(case: Case, fault: Callable[[Node], None]) -> Result:
-    def strike() -> None:
-        time.sleep(case.seconds / 3)
-        fault(*case.busiest(1))
+def step(case: Case) -> Result:
+    refused = int(np.count_nonzero(case.events(0.8, 3)["code"]))
+    return case.run(0.8), refused == 0, f"{refused:,} refused"
 
-    run = case.run(strike)
-    worst = max(second["p99_ms"] for second in run.summary["seconds"])
-    whole = run.summary["complete"] == run.summary["sent"]
-    return run, whole and worst < LIMIT_MS, f"worst 1 s p99 {worst:.1f} ms"
+
+def stall(case: Case) -> Result:
+    def freeze() -> None:
+        nodes = case.cluster.nodes()
+        time.sleep(1)
+        for node in nodes:
+            node.signal(signal.SIGSTOP)
+        time.sleep(0.2)
+        case.cluster.resume(*nodes)
+
+    run = case.run(0.8, freeze)
+    events = run.load.events()
+    lost = events[~complete(events)]
+    early = int(np.count_nonzero(latency_ms(lost) < case.timeout_ms - 1))
+    return run, early == 0, f"{len(lost) / (0.8 * case.peak):.2f} s of requests lost, {early:,} before their deadline"
+
+
+def overload(times: float, case: Case) -> Result:
+    """A second generator makes up the rest."""
+    floods = []
+
+    def flood() -> None:
+        floods.append(case.events(times - 0.7, case.seconds))
+        time.sleep(5)
+
+    run = case.run(0.7, flood)
+    start, end = floods[0]["sent_ns"].min(), floods[0]["sent_ns"].max()
+    events = np.concatenate([run.load.events(), floods[0]])
+    during = events[(events["sent_ns"] >= start) & (events["sent_ns"] <= end)]
+    goodput = np.count_nonzero(good(during)) / case.seconds / case.peak
+    refusal_ms = np.percentile(latency_ms(during[during["code"] != 0]), [50, 99])
+    shed = [(during["code"][during["gateway"] == one] != 0).mean() for one in np.unique(during["gateway"])]
+    partial_answers, recovery = int(np.count_nonzero(events["partial"])), recovery_s(run.load.events(), end)
+    return (
+        run,
+        bool(goodput >= 0.9 and refusal_ms[1] < 5 and partial_answers == 0 and recovery <= 2),
+        f"goodput {goodput:.0%} of the peak, refusals p50 {refusal_ms[0]:.1f} and p99 {refusal_ms[1]:.1f} ms, "
+        f"gateways shed {min(shed):.0%} to {max(shed):.0%}, {partial_answers} partial, recovered in {recovery} s",
+    )
+
+
+def takedown(choose: Callable[[Case, np.ndarray], np.ndarray], case: Case) -> Result:
+    ids = choose(case, np.load(case.benchmark.exports[0].ids))
+    return sustained(case.run(0.7, lambda: case.cluster.takedown("add", ids)), f"{len(ids):,} ids")
+
+
+def largest_topic(case: Case, ids: np.ndarray) -> np.ndarray:
+    return ids[: Catalog(len(ids), case.benchmark.seed).sizes[0]]
+
+
+def most_items(_: Case, ids: np.ndarray) -> np.ndarray:
+    return np.random.default_rng(0).permutation(ids)[: len(ids) * 9 // 10]
+
+
+def costly(change: Callable[[Case, Request], Request], case: Case) -> Result:
+    """The run is of the ordinary requests alone."""
+    traffic = case.traffic([change(case, request) for request in case.benchmark.exports[0].first_requests(40)])
+    others = []
+    run = case.run(0.475, lambda: others.append(case.events(0.025, case.seconds, traffic)))
+    return sustained(run, f"{complete(others[0]).mean():.0%} of the costly were answered")
+
+
+def without_the_best(case: Case, request: Request) -> Request:
+    best: list[str] = []
+    for _ in range(5):
+        best += case.cluster.query(request | {"count": 2000, "exclude_item_ids": best})[1]["itemIds"]
+    return request | {"exclude_item_ids": best}
+
+
+def long_history(_: Case, request: Request) -> Request:
+    return {"item_ids": ((request.get("item_ids") or [1]) * 10_000)[:10_000]}
 
 
 def trend(case: Case) -> Result:
@@ -104,48 +206,25 @@ def trend(case: Case) -> Result:
         request["item_ids"] = draw.choices(viral, k=len(request["item_ids"]))
         if "exclude_item_ids" in request:
             request["exclude_item_ids"] = request["item_ids"]
-    traffic = Export(case.cluster.directory)
-    traffic.requests.write_text("".join(json.dumps(request) + "\n" for request in requests))
-    run = case.run(of=traffic)
-    return run, run.summary["sustained"], ""
-
-
-def burst(case: Case) -> Result:
-    """A second generator brings the total to three times the highest rate."""
-    extra = []
-
-    def flood() -> None:
-        extra.append(case.benchmark.start_load(case.cluster, int(2.3 * case.highest), BURST_S))
-        extra[0].summary()
-        time.sleep(15)
-
-    run = case.run(flood)
-    check_record(extra[0].record, case.cluster.timeline, case.cluster.shards).require_pass()
-    steady, flooding = run.load.events(), extra[0].events()
-    start, end = flooding["sent_ns"].min(), flooding["sent_ns"].max()
-    steady_good, flood_good = (complete(each) & (latency_ms(each) <= LIMIT_MS) for each in (steady, flooding))
-    good_at = np.concatenate([steady["sent_ns"][steady_good], flooding["sent_ns"][flood_good]])
-    goodput = int(np.count_nonzero((good_at >= start) & (good_at <= end))) / BURST_S / case.highest
-    second = (steady["sent_ns"] - end) // 10**9
-    bad_seconds = [at + 1 for at in range(15) if steady_good[second == at].mean() < 0.99]
-    recovery = max(bad_seconds, default=0)
-    partial = sum(int(np.count_nonzero(each["partial"])) for each in (steady, flooding))
-    return (
-        run,
-        goodput > 0.8 and recovery <= 5 and partial == 0,
-        f"goodput {goodput:.0%} of the highest, recovered in {recovery} s, {partial:,} partial",
-    )
+    return sustained(case.run(0.7, of=case.traffic(requests)))
 
 
 CASES: dict[str, Callable[[Case], Result]] = {
-    "quiet": quiet,
+    "quiet": lambda case: sustained(case.run(0.8)),
+    "killed": partial(lose_replica, "kill"),
+    "paused": partial(lose_replica, "pause"),
+    "zone": zone,
     "stragglers": stragglers,
-    "unhedged": stragglers,
-    "slow-pair": slow_pair,
-    "killed": lambda case: lose_replica(case, case.cluster.kill),
-    "paused": lambda case: lose_replica(case, case.cluster.pause),
+    "slow": slow,
+    "step": step,
+    "stall": stall,
+    **{f"overload-{times}": partial(overload, times) for times in (1.3, 3, 10)},
+    "takedown-topic": partial(takedown, largest_topic),
+    "takedown-most": partial(takedown, most_items),
+    "costly-count": partial(costly, lambda _, request: request | {"count": 2000}),
+    "costly-exclusions": partial(costly, without_the_best),
+    "costly-history": partial(costly, long_history),
     "trend": trend,
-    "burst": burst,
 }
 
 
@@ -154,21 +233,19 @@ def main() -> int:
     add_flags(parser)
     parser.add_argument("--highest", type=int, required=True, help="the highest sustained rate")
     parser.add_argument("--seconds", type=int, default=60)
+    parser.add_argument("--timeout-ms", type=int, default=50)
     parser.add_argument("--cases", nargs="+", choices=CASES, default=CASES)
     flags = parser.parse_args()
     benchmark = Benchmark(flags)
-    program.ENVIRONMENT["GENPIN_STRAGGLERS"] = "1"
     rows = []
     for name in flags.cases:
-        program.ENVIRONMENT.pop("GENPIN_NO_HEDGING", None)
-        if name == "unhedged":
-            program.ENVIRONMENT["GENPIN_NO_HEDGING"] = "1"
         with benchmark.cluster() as cluster:
-            run, met, figures = CASES[name](Case(benchmark, cluster, flags.highest, flags.seconds))
+            case = Case(benchmark, cluster, flags.highest, flags.seconds, flags.timeout_ms)
+            run, met, figures = CASES[name](case)
         check_load(cluster, run.load).require_pass()
         rows.append(f"| {name} | {'met' if met else 'missed'} | {run} | {figures} |")
         say(rows[-1])
-    print(f"\n{benchmark}, at {int(0.7 * flags.highest):,} requests/s\n")
+    print(f"\n{benchmark}, with a peak of {flags.highest:,} requests/s\n")
     print("| Case | Target | Run | |\n|---|---|---|---|", *rows, sep="\n")
     return 0
 

@@ -8,7 +8,7 @@ namespace genpin {
 namespace {
 
 void AddReplica(CLI::App& program) {
-  CLI::App& command = *program.add_subcommand("replica", "Run a replica, which holds and scans one shard");
+  CLI::App& command = *program.add_subcommand("replica", "Run a replica, which holds and scans shards");
   const auto flags = AddNodeFlags(command, NodeOptions::Role::kReplica);
   OnRun(command, [=]() -> absl::Status {
     const StopSignal stop;

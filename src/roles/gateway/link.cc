@@ -112,7 +112,7 @@ void ReplicaLink::Inquire(const DataName& name, uint32_t shards) {
 bool ReplicaLink::Unproven(uint64_t generation) const {
   if (!greeted_) return failures_ == 0;
   const auto known = holdings_.find(generation);
-  return known != holdings_.end() && !known->second.told && !silent_;
+  return known != holdings_.end() && known->second.asked != Instant() && !known->second.told && !silent_;
 }
 
 uint64_t ReplicaLink::FloorPast(uint64_t generation) const {
