@@ -18,12 +18,12 @@ constexpr double kFastestChange = 1.25;
 constexpr double kMillisecondsForEachHalving = 1.5;
 
 constexpr int kStepsInPeriod = 5;
-// Overload is so many periods in a row in which more came than started, and so much in all. That outlasts a
-// stall. A period counts threefold if more came than has lately ever started, which no stall explains.
+// It is overload once a queue has grown in so many more periods than it has shrunk, and by so much. That
+// outlasts a stall. A period counts threefold if more came than has lately ever started, which no stall explains.
 constexpr int kPeriodsBehind = 6;
 constexpr double kSurge = 1.2;
 constexpr double kBestKept = 0.99;
-constexpr size_t kLeastExcess = 512;
+constexpr double kLeastExcess = 512;
 
 }  // namespace
 
@@ -75,11 +75,11 @@ void Admission::Judge(bool waiting) {
   period_.waited_throughout &= waiting;
   if (++period_.steps < kStepsInPeriod) return;
   const Period period = std::exchange(period_, {});
-  const bool behind = period.waited_throughout && period.came > period.started;
   most_started_ = std::max(kBestKept * most_started_, static_cast<double>(period.started));
   const bool surge = static_cast<double>(period.came) > kSurge * most_started_;
-  periods_behind_ = behind ? periods_behind_ + (surge ? 3 : 1) : 0;
-  excess_ = behind ? excess_ + period.came - period.started : 0;
+  const double excess = static_cast<double>(period.came) - static_cast<double>(period.started);
+  periods_behind_ = period.waited_throughout ? std::max(0, periods_behind_ + (excess <= 0 ? -1 : surge ? 3 : 1)) : 0;
+  excess_ = period.waited_throughout ? excess_ + excess : 0;
   const double share =
       overloaded_ ? static_cast<double>(period.refused) / static_cast<double>(period.came + 1) : 0;
   refused_share_ = (refused_share_ + share) / 2;

@@ -14,7 +14,7 @@ namespace {
 
 using std::chrono::microseconds;
 
-// How often to look again at shards that have no copy to ask, or only silent ones.
+// How often to look again at parts that are overdue, or have no copy to ask.
 constexpr Duration kRecheck = std::chrono::milliseconds(2);
 
 // Its timer, its links' callbacks and its unsent frames keep it alive.
@@ -72,7 +72,8 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   void Replace(Ask& ask, Instant now) {
     if (ask.pending) {
       ask.link->Suspect(now);
-      ask.overdue = now + ask.link->Patience(Priority::kUrgent);
+      ask.overdue = now + kRecheck;
+      if (ask.link->Behind(ask.sent, now)) return;
     }
     const Lane::Routes& routes = lane_.RoutesFor(round_);
     std::vector<size_t> tried;

@@ -177,6 +177,7 @@ void ReplicaLink::Learn(const Sent& sent, const Frame& reply) {
     // Steps of 19 up to 1 down come to rest where one in twenty is longer.
     latency_ = std::max(kLeastLatency, latency_ + (latency_ / 200 * (longer ? 19 : -1)));
     timed_ = heard_;
+    if (sent.header.priority == Priority::kOrdinary) newest_answered_ = std::max(newest_answered_, sent.at);
   } else if (late_ && !longer && sent.parts.empty()) {
     latency_ -= latency_ / 5;
   }

@@ -62,6 +62,9 @@ class ReplicaLink {
   // Notes an overdue frame. If nothing else has come meanwhile, it sends an inquiry, which even a busy
   // replica answers at once. If that is overdue too, the replica is silent until anything comes.
   void Suspect(Instant now);
+  // Whether it is still working through the frames from before one that was `sent` then. Such a frame is not
+  // lost, and a hedge would only add to the load that it waits behind.
+  bool Behind(Instant sent, Instant now) const { return newest_answered_ < sent && now - timed_ < Patience(Priority::kUrgent); }
   Standing standing() const;
   // Silent for so long that load does not explain it.
   bool gone() const { return silent_upkeeps_ >= 2; }
@@ -110,7 +113,8 @@ class ReplicaLink {
   FrameHeader report_;                     // of its last reply
   Instant heard_;
   Instant suspected_;
-  Instant timed_;
+  Instant timed_;            // when it last gave a sample of its latency
+  Instant newest_answered_;  // when the latest ordinary frame that it has answered was sent
   Duration latency_{};
   bool late_ = false;
   bool silent_ = false;
