@@ -81,7 +81,11 @@ def sustained(run: Run, figures: str = "") -> Result:
 def lose_replica(fault: str, case: Case) -> Result:
     run = case.run(0.8, lambda: getattr(case.cluster, fault)(case.busiest()))
     worst = run.summary["worst_second_p99_ms"]
-    return run, run.summary["complete"] == run.summary["sent"] and worst < LIMIT_MS, f"worst 1 s p99 {worst:.1f} ms"
+    return (
+        run,
+        run.summary["complete"] == run.summary["sent"] and worst < LIMIT_MS,
+        f"worst 1 s p99 {worst:.1f} ms",
+    )
 
 
 def zone(case: Case) -> Result:
@@ -138,7 +142,11 @@ def stall(case: Case) -> Result:
     events = run.load.events()
     lost = events[~complete(events)]
     early = int(np.count_nonzero(latency_ms(lost) < case.timeout_ms - 1))
-    return run, early == 0, f"{len(lost) / (0.8 * case.peak):.2f} s of requests lost, {early:,} before their deadline"
+    return (
+        run,
+        early == 0,
+        f"{len(lost) / (0.8 * case.peak):.2f} s of requests lost, {early:,} before their deadline",
+    )
 
 
 def overload(times: float, case: Case) -> Result:
@@ -180,7 +188,9 @@ def most_items(_: Case, ids: np.ndarray) -> np.ndarray:
 
 def costly(change: Callable[[Case, Request], Request], case: Case) -> Result:
     """The run is of the ordinary requests alone."""
-    traffic = case.traffic([change(case, request) for request in case.benchmark.exports[0].first_requests(40)])
+    traffic = case.traffic(
+        [change(case, request) for request in case.benchmark.exports[0].first_requests(40)]
+    )
     others = []
     run = case.run(0.475, lambda: others.append(case.events(0.025, case.seconds, traffic)))
     return sustained(run, f"{complete(others[0]).mean():.0%} of the costly were answered")

@@ -32,7 +32,9 @@ def test_overload_is_refused_never_partial_and_passes(start_cluster, exports, ti
     wait_until(overloaded, "the gateway to shed")
     events = flood.events()
     wait_until(lambda: not overloaded(), "the gateway to stop shedding")
-    counted = sum(gateway.metrics()[f'genpin_requests_total{{outcome="{one}"}}'] for one in ("complete", "refused"))
+    counted = sum(
+        gateway.metrics()[f'genpin_requests_total{{outcome="{one}"}}'] for one in ("complete", "refused")
+    )
     after = cluster.start_load(exports[0], 100, 1)
 
     assert_all_complete(after)

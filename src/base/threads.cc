@@ -94,19 +94,28 @@ bool SpareCpu::Check() {
   return some_;
 }
 
-void AskForShortTurns() {
+namespace {
+
+// A turn of 0 is the kernel's default.
+void SetTurns(uint64_t turn_ns, int nicer) {
   // struct sched_attr, which this C library does not declare.
   struct {
     uint32_t size = 48;
     uint32_t policy = SCHED_OTHER;
     uint64_t flags = 0;
-    int32_t nice = getpriority(PRIO_PROCESS, 0);
+    int32_t nice = 0;
     uint32_t priority = 0;
-    uint64_t turn_ns = 200'000;
+    uint64_t turn_ns = 0;
     std::array<uint64_t, 2> unused{};
-  } const attributes;
+  } const attributes{.nice = getpriority(PRIO_PROCESS, getpid()) + nicer, .turn_ns = turn_ns};
   syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
+
+}  // namespace
+
+void AskForShortTurns() { SetTurns(200'000, 0); }
+
+void MakeWayForShortTurns() { SetTurns(0, 5); }
 
 void LeaveCoresToOthers() {
   constexpr auto kWatch = std::chrono::milliseconds(200);

@@ -19,7 +19,8 @@ constexpr double kMillisecondsForEachHalving = 1.5;
 
 constexpr int kStepsInPeriod = 5;
 // It is overload once a queue has grown in so many more periods than it has shrunk, and by so much. That
-// outlasts a stall. A period counts threefold if more came than has lately ever started, which no stall explains.
+// outlasts a stall. A period counts threefold if more came than has lately ever started, which no stall
+// explains.
 constexpr int kPeriodsBehind = 6;
 constexpr double kSurge = 1.2;
 constexpr double kBestKept = 0.99;
@@ -78,7 +79,10 @@ void Admission::Judge(bool waiting) {
   most_started_ = std::max(kBestKept * most_started_, static_cast<double>(period.started));
   const bool surge = static_cast<double>(period.came) > kSurge * most_started_;
   const double excess = static_cast<double>(period.came) - static_cast<double>(period.started);
-  periods_behind_ = period.waited_throughout ? std::max(0, periods_behind_ + (excess <= 0 ? -1 : surge ? 3 : 1)) : 0;
+  periods_behind_ = period.waited_throughout ? std::max(0, periods_behind_ + (excess <= 0 ? -1
+                                                                              : surge     ? 3
+                                                                                          : 1))
+                                             : 0;
   excess_ = period.waited_throughout ? excess_ + excess : 0;
   const double share =
       overloaded_ ? static_cast<double>(period.refused) / static_cast<double>(period.came + 1) : 0;

@@ -19,7 +19,7 @@ class Admission {
   static constexpr size_t kMostWork = 100'000;  // bounds memory
   static constexpr Duration kStep = std::chrono::milliseconds(10);
   // With the scan's period and the gateway's own work, it leaves room for the spread within 40 ms.
-  static constexpr Duration kTarget = std::chrono::milliseconds(9);
+  static constexpr Duration kTarget = std::chrono::milliseconds(10);
 
   // Whether to take work that reached the machine `age` ago. If so, it is held until it starts or is dropped.
   bool Admit(size_t work, Duration age);
@@ -66,7 +66,7 @@ class Admission {
     bool waited_throughout = true;
   } period_;
   int periods_behind_ = 0;
-  size_t excess_ = 0;        // over those
+  double excess_ = 0;
   double most_started_ = 0;  // in a period, lately
   double refused_share_ = 0;
 };

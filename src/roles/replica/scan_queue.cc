@@ -6,6 +6,8 @@
 #include <cmath>
 #include <utility>
 
+#include "base/threads.h"
+
 namespace genpin {
 namespace {
 
@@ -19,6 +21,8 @@ constexpr Duration kLongestPeriod = milliseconds(12);
 // its longest as the queries that would come in that time rise between these.
 constexpr double kFewestSharing = 4;
 constexpr double kMostSharing = 32;
+// With fewer queries, reading the run takes most of a scan, and refusing some would hardly shorten it.
+constexpr double kDeepScan = 128;
 constexpr Duration kRateMemory = milliseconds(50);
 // Another thread is woken when the runs are this far behind, and gets this long to show its effect.
 constexpr Duration kBehind = microseconds(400);
@@ -102,6 +106,7 @@ void ScanQueue::WakeAnother(Instant now) {
 }
 
 void ScanQueue::Work() {
+  MakeWayForShortTurns();
   Scanner scanner;
   Entries entries;
   const absl::MutexLock lock(mutex_);
@@ -189,7 +194,7 @@ Instant ScanQueue::Scan(const DueRun& run, Instant began, Scanner& scanner, Entr
     scan.dropped |= !live(entry);
     if (--scan.runs_left > 0) continue;
     if (scan.priority == Priority::kOrdinary && queries > 0)
-      scan.load_share = static_cast<double>(queries) / WorkOf(queries);
+      scan.load_share = std::min(1., static_cast<double>(queries) / kDeepScan);
     traffic_[IndexOf(scan.priority)].held -= scan.job->size();
     finished.splice(finished.end(), scans_, scan.place);
   }

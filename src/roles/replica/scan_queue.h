@@ -40,7 +40,7 @@ struct QueuedScan {
   bool dropped = false;  // it expired or found no room, and the job's hits are not all
   Duration paced{};      // from its arrival until its last run was due
   Duration cpu{};
-  // Of the time of its last scan, the share that grows with the load. The rest is spent reading the run.
+  // The share of its delay that counts as load. It is less than 1 if its last scan served few queries.
   double load_share = 1;
   size_t runs_left = 0;
   std::list<QueuedScan>::iterator place;
