@@ -64,8 +64,9 @@ void Admission::Steer(Duration queueing) {
   const auto in_flight = static_cast<double>(in_flight_);
   const double slack = Milliseconds(kTarget - queueing).count() -
                        (kMillisecondsForEachHalving * std::log2(std::max(1 - refused_share_, 1. / 16)));
-  // The last cut has yet to take effect.
-  if (slack < 0 && in_flight > kFastestChange * window_) return;
+  steps_over_ = slack < 0 ? steps_over_ + 1 : 0;
+  // A hiccup is no reason for a cut, and nor is a queue that the last cut has yet to shorten.
+  if (slack < 0 && ((!overloaded_ && steps_over_ < kStepsInPeriod) || in_flight > kFastestChange * window_)) return;
   // Work that waits for a silent shard or a distant one needs room, and is no load.
   const bool idle = !overloaded_ && queueing < kTarget / 2;
   window_ *= idle ? kFastestChange : std::max(1 + (kGain * slack), 1 / kFastestChange);

@@ -49,6 +49,7 @@ class Admission {
   size_t in_flight_ = 0;
   size_t held_ = 0;
   bool overloaded_ = false;
+  int steps_over_ = 0;  // the target, in a row
   Duration queueing_{};
   Duration inside_{};  // its part after the start
 

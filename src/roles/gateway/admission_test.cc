@@ -103,6 +103,18 @@ TEST(Admission, AStepFromIdleIsNotRefused) {
   EXPECT_EQ(cluster.Run(2000, 160, 200).refused, 0);
 }
 
+TEST(Admission, AHiccupLeavesTheWindowAlone) {
+  Admission admission;
+  const double before = admission.window();
+  admission.Admit(400, {});
+  admission.Start(400);
+  for (int step = 0; step < 4; ++step) {
+    admission.Observe(milliseconds(50));
+    admission.Step({}, false);
+  }
+  EXPECT_EQ(admission.window(), before);
+}
+
 TEST(Admission, AStallIsAbsorbedWithoutRefusals) {
   Cluster cluster;
   EXPECT_EQ(cluster.Run(1000, 70, 100).refused, 0);
