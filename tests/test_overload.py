@@ -1,6 +1,7 @@
 """More load than a real cluster can take."""
 
 import os
+import random
 
 import numpy as np
 import pytest
@@ -15,21 +16,19 @@ DEADLINE_EXCEEDED, RESOURCE_EXHAUSTED = 4, 8
 
 @pytest.mark.parametrize("timeout_ms", [1000, 200])
 def test_overload_is_refused_never_partial_and_passes(start_cluster, exports, timeout_ms):
-    cluster = start_cluster(4, 2)
+    cluster = start_cluster(4, 2, "--hosts", 2)
+    # Exact scans on one core each, so that any machine's generator can outrun them.
+    for replica in cluster.nodes("replica"):
+        cluster.relaunch(replica, {}, ["taskset", "-c", random.choice(list(os.sched_getaffinity(0)))])
     cluster.publish(exports[0], "--exact")
     cluster.wait_until_ready()
-    # Exact scans on a single core, so that any machine's generator can outrun them.
-    core = {max(os.sched_getaffinity(0))}
-    for replica in cluster.nodes("replica"):
-        for thread in os.listdir(f"/proc/{replica.pid}/task"):
-            os.sched_setaffinity(int(thread), core)
     gateway = cluster.nodes("gateway")[0]
 
     def overloaded():
         return gateway.metrics()['genpin_overloaded{class="ordinary"}']
 
-    flood = cluster.start_load(exports[0], 30_000, 4, "--timeout-ms", timeout_ms, "--sample", 200)
-    wait_until(overloaded, "the gateway to shed")
+    flood = cluster.start_load(exports[0], 60_000, 4, "--timeout-ms", timeout_ms, "--sample", 200)
+    wait_until(overloaded, "the gateway to shed", timeout=20)
     events = flood.events()
     wait_until(lambda: not overloaded(), "the gateway to stop shedding")
     counted = sum(

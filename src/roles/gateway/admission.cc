@@ -14,6 +14,7 @@ constexpr double kLeastWindow = 64;
 // back, and twice this would swing.
 constexpr double kGain = 0.005;
 constexpr double kFastestChange = 1.25;
+constexpr int kStepsOfGoodNews = 2;
 // A gateway that admits a smaller share than the others allows a longer queue, so they end up alike.
 constexpr double kMillisecondsForEachHalving = 1.5;
 
@@ -50,14 +51,15 @@ void Admission::Observe(Duration queueing) {
   ++observations_;
 }
 
-void Admission::Step(Duration least, bool waiting) {
-  if (observations_ > 0 || in_flight_ == 0)
-    inside_ = std::exchange(observed_, {}) / std::max(1, std::exchange(observations_, 0));
+void Admission::Step(const Signs& signs) {
+  const bool news = observations_ > 0 || in_flight_ == 0 || signs.stalled;
+  if (news) inside_ = std::exchange(observed_, {}) / std::max(1, std::exchange(observations_, 0));
   // If even the youngest request was old when it was read, the ports are behind.
   const Duration youngest = std::exchange(youngest_, Duration::max());
   queueing_ = inside_ + (youngest == Duration::max() ? Duration() : youngest);
-  Steer(std::max(least, queueing_));
-  Judge(waiting);
+  steps_without_news_ = news ? 0 : steps_without_news_ + 1;
+  Steer(std::max(signs.least, queueing_));
+  Judge(signs.waiting);
 }
 
 void Admission::Steer(Duration queueing) {
@@ -66,7 +68,10 @@ void Admission::Steer(Duration queueing) {
                        (kMillisecondsForEachHalving * std::log2(std::max(1 - refused_share_, 1. / 16)));
   steps_over_ = slack < 0 ? steps_over_ + 1 : 0;
   // A hiccup is no reason for a cut, and nor is a queue that the last cut has yet to shorten.
-  if (slack < 0 && ((!overloaded_ && steps_over_ < kStepsInPeriod) || in_flight > kFastestChange * window_)) return;
+  if (slack < 0 && ((!overloaded_ && steps_over_ < kStepsInPeriod) || in_flight > kFastestChange * window_))
+    return;
+  // A shared scan that is swamped finishes nothing at all, so no news is not good news.
+  if (slack >= 0 && steps_without_news_ > kStepsOfGoodNews) return;
   // Work that waits for a silent shard or a distant one needs room, and is no load.
   const bool idle = !overloaded_ && queueing < kTarget / 2;
   window_ *= idle ? kFastestChange : std::max(1 + (kGain * slack), 1 / kFastestChange);

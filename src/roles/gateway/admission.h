@@ -30,9 +30,13 @@ class Admission {
 
   // Notes how long work that has started spent in queues.
   void Observe(Duration queueing);
-  // Call every kStep. The queueing delay counts as at least `least`. `waiting` says whether any work waits
-  // for room.
-  void Step(Duration least, bool waiting);
+  struct Signs {
+    bool waiting = false;  // some work waits for room
+    bool stalled = false;  // the work in flight waits for a silent shard
+    Duration least{};      // that the queueing delay counts as
+  };
+  // Call every kStep.
+  void Step(const Signs& signs);
 
   bool overloaded() const { return overloaded_; }
   double window() const { return window_; }
@@ -50,6 +54,7 @@ class Admission {
   size_t held_ = 0;
   bool overloaded_ = false;
   int steps_over_ = 0;  // the target, in a row
+  int steps_without_news_ = 0;
   Duration queueing_{};
   Duration inside_{};  // its part after the start
 

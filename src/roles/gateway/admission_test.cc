@@ -53,6 +53,7 @@ class Cluster {
   }
 
   int least_latency;
+  bool stalled = false;
 
  private:
   struct Gateway {
@@ -77,7 +78,7 @@ class Cluster {
       queue_.push_back({&gateway, waiting.back(), now_});
     }
     if (milliseconds(now_) % Admission::kStep != Duration::zero()) return;
-    admission.Step({}, !waiting.empty());
+    admission.Step({.waiting = !waiting.empty(), .stalled = stalled});
     if (!admission.overloaded()) return;
     admission.Drop(waiting.size());
     counts.refused += static_cast<int>(std::exchange(waiting, {}).size());
@@ -110,7 +111,7 @@ TEST(Admission, AHiccupLeavesTheWindowAlone) {
   admission.Start(400);
   for (int step = 0; step < 4; ++step) {
     admission.Observe(milliseconds(50));
-    admission.Step({}, false);
+    admission.Step({});
   }
   EXPECT_EQ(admission.window(), before);
 }
@@ -163,12 +164,22 @@ TEST(Admission, GatewaysShedAlike) {
   for (size_t gateway = 0; gateway < 3; ++gateway) EXPECT_NEAR(cluster.RefusedShare(gateway), 2. / 3, 0.05);
 }
 
-// As with a slow tower, a distant zone, or a silent shard.
-TEST(Admission, SlownessThatIsNoQueueIsNotRefused) {
+// As with a slow tower, or a distant zone.
+TEST(Admission, StopsRefusingWhenSlownessIsNotLoad) {
+  Cluster cluster;
+  cluster.Run(1000, 70, 100);
+  cluster.least_latency = 150;
+  cluster.Run(2000, 70, 100);
+  EXPECT_EQ(cluster.Run(5000, 70, 100).refused, 0);
+}
+
+TEST(Admission, TheQueueBehindASilentShardIsNotOverload) {
   Cluster cluster;
   cluster.Run(1000, 70, 100);
   cluster.least_latency = 600;
-  EXPECT_EQ(cluster.Run(5000, 70, 100).refused, 0);
+  EXPECT_EQ(cluster.Run(100, 70, 100).refused, 0);
+  cluster.stalled = true;
+  EXPECT_EQ(cluster.Run(2000, 70, 100).refused, 0);
 }
 
 TEST(Admission, StopsRefusingNearCapacityWhateverTheLatency) {
@@ -181,8 +192,16 @@ TEST(Admission, StopsRefusingNearCapacityWhateverTheLatency) {
   }
 }
 
-TEST(Admission, WorkIsBoundedWhenNothingFinishes) {
-  EXPECT_GE(Cluster().Run(1000, 300, 0).refused, 300'000 - static_cast<int>(Admission::kMostWork));
+TEST(Admission, TheWindowDoesNotGrowWhileNothingFinishes) {
+  Cluster cluster;
+  cluster.Run(1000, 1, 100);
+  EXPECT_GT(cluster.Run(1000, 30, 0).refused, 28'000);
+}
+
+TEST(Admission, WorkIsBoundedBehindASilentShard) {
+  Cluster cluster;
+  cluster.stalled = true;
+  EXPECT_GE(cluster.Run(1000, 300, 0).refused, 300'000 - static_cast<int>(Admission::kMostWork));
 }
 
 }  // namespace

@@ -161,11 +161,10 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     RoundResult result{.floor = missing.empty() ? 0 : lane_.FloorPast(round_.key.id)};
     if (result.floor != 0) {
       result.end = RoundResult::End::kRetired;
-    } else if (AnyCopy(missing, [](const ReplicaLink& link) { return !link.gone(); })) {
+    } else if (std::ranges::any_of(missing, [&](uint32_t shard) { return HasLiveCopy(shard); })) {
       if (!last_chance) return false;
       result.end = RoundResult::End::kOverdue;
-      if (AnyCopy(missing, [](const ReplicaLink& link) { return link.standing() != Standing::kSilent; }))
-        result.queueing = now - round_.planned;
+      if (!lane_.stalled()) result.queueing = now - round_.planned;
     } else {
       missing.insert(missing.end(), round_.skipped.begin(), round_.skipped.end());
       std::ranges::sort(missing);
@@ -188,12 +187,10 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     return true;
   }
 
-  bool AnyCopy(std::span<const uint32_t> shards, bool (*holds)(const ReplicaLink&)) {
-    if (shards.empty()) return false;
+  bool HasLiveCopy(uint32_t shard) {
     const Lane::Routes& routes = lane_.RoutesFor(round_);
-    return std::ranges::any_of(shards, [&](uint32_t shard) {
-      return std::ranges::any_of(routes.division.copies(shard), [&](size_t copy) { return holds(*routes.links[copy]); });
-    });
+    return std::ranges::any_of(routes.division.copies(shard),
+                               [&](size_t copy) { return !routes.links[copy]->gone(); });
   }
 
   void Fill(std::span<Ask* const> answered, RoundResult& result) {

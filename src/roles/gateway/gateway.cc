@@ -23,9 +23,11 @@ size_t LaneCount() { return std::min<size_t>((CoreCount() + 1) / 2, 4); }
 // An intake, and the path that its requests take.
 struct Entrance {
   template <typename MakePath>
-  Entrance(EventLoop& clock, LoadGauges* gauges, const Entrance* ahead, MakePath make_path)
+  Entrance(EventLoop& clock, const Scatter& scatter, LoadGauges* gauges, const Entrance* ahead,
+           MakePath make_path)
       : intake(clock.io(), {.start = [this](Intake::Tickets tickets) { Serve(path, std::move(tickets)); },
                             .shed = [this](Intake::Tickets tickets) { Shed(path, std::move(tickets)); },
+                            .stalled = [&scatter] { return scatter.stalled(); },
                             .gauges = gauges,
                             .ahead = ahead == nullptr ? nullptr : &ahead->intake}),
         path(make_path(intake)) {}
@@ -45,11 +47,11 @@ class Pipeline final : public CandidateSource {
                   .tls = tls},
                  LaneCount(), metrics),
         audit_(scatter_, workers_, metrics),
-        ordinary_(clock_, &metrics.ordinary, nullptr,
+        ordinary_(clock_, scatter_, &metrics.ordinary, nullptr,
                   std::bind_front(&Pipeline::LivePath, this, Priority::kOrdinary)),
-        costly_(clock_, &metrics.costly, &ordinary_,
+        costly_(clock_, scatter_, &metrics.costly, &ordinary_,
                 std::bind_front(&Pipeline::LivePath, this, Priority::kCostly)),
-        mirrored_(clock_, nullptr, nullptr, std::bind_front(&Pipeline::TrialPath, this)),
+        mirrored_(clock_, scatter_, nullptr, nullptr, std::bind_front(&Pipeline::TrialPath, this)),
         trial_(node, [this](const std::shared_ptr<Call>& call) { Enter(call, mirrored_, mirrored_); }) {}
 
   ~Pipeline() override {

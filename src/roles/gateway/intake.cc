@@ -123,8 +123,10 @@ void Intake::Observe(Duration queueing, size_t frames) {
 
 void Intake::Step() {
   Update([&](Actions& actions) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
-    admission_.Step(options_.ahead == nullptr ? Duration() : options_.ahead->queueing_.load() * 3 / 2,
-                    !waiting_.empty());
+    admission_.Step(
+        {.waiting = !waiting_.empty(),
+         .stalled = options_.stalled(),
+         .least = options_.ahead == nullptr ? Duration() : options_.ahead->queueing_.load() * 3 / 2});
     queueing_ = admission_.queueing();
     const Instant now = BootClock::now();
     for (Group& group : waiting_) {

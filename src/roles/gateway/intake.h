@@ -37,9 +37,10 @@ class Intake {
  public:
   using Tickets = std::vector<Ticket>;
   struct Options {
-    // Each takes tickets, and must not block.
+    // None of them may block.
     std::function<void(Tickets)> start;
     std::function<void(Tickets)> shed;
+    std::function<bool()> stalled;
     LoadGauges* gauges = nullptr;
     // If given, this intake makes way before that one's requests queue.
     const Intake* ahead = nullptr;

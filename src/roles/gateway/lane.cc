@@ -77,8 +77,13 @@ const Lane::Routes& Lane::RoutesFor(const Round& round) {
   }
   Division division(std::move(replicas), round.shards, round.items);
   uint64_t unreachable = 0;
-  for (uint32_t shard = 0; shard < round.shards; ++shard)
+  uint32_t silent = 0;
+  for (uint32_t shard = 0; shard < round.shards; ++shard) {
+    const auto is_silent = [&](size_t copy) { return holders[copy]->standing() == Standing::kSilent; };
     unreachable += division.copies(shard).empty() ? 1 : 0;
+    silent += std::ranges::all_of(division.copies(shard), is_silent) ? 1 : 0;
+  }
+  stalled_ = silent > unreachable && 2 * silent <= round.shards;
   if (unreachable > 0) {
     for (const std::shared_ptr<ReplicaLink>& link : holders) link->Inquire(name, round.shards);
   }

@@ -45,6 +45,9 @@ class Lane {
   uint64_t FloorPast(uint64_t generation) const;
   // How many shards had no replica when the generation was last divided. Any thread may call this.
   size_t Unreachable(uint64_t generation) const;
+  // Whether rounds wait for a few shards whose copies are all silent. That is no sign of load, as it would be
+  // with most shards. Any thread may call this.
+  bool stalled() const { return stalled_; }
 
   // Hedges past replicas that are alive add load, so they are held to a share of the frames.
   void EarnHedges(size_t frames);
@@ -68,6 +71,7 @@ class Lane {
   std::map<std::string, std::shared_ptr<ReplicaLink>> links_;  // by name, the same order on every gateway
   std::map<uint64_t, Routes> routes_;                          // by generation
   std::atomic<uint64_t> unreachable_ = 0;                      // a generation, and a number of its shards
+  std::atomic<bool> stalled_ = false;
   double hedges_ = 0;
   Duration shortest_transit_ = Duration::max();
   uint64_t turns_ = 0;

@@ -1,6 +1,7 @@
 // Carries rounds to the replicas and back, on network threads that take them in turn.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <deque>
 
@@ -29,6 +30,10 @@ class Scatter {
 
   // How many shards lately had no replica. Planning without them saves a round.
   size_t Unreachable(uint64_t generation) const { return lanes_.front().lane.Unreachable(generation); }
+
+  bool stalled() const {
+    return std::ranges::any_of(lanes_, [](const LaneThread& thread) { return thread.lane.stalled(); });
+  }
 
  private:
   struct LaneThread {
