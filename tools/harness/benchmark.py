@@ -85,8 +85,8 @@ class Benchmark:
     def __str__(self) -> str:
         flags = self._flags
         return (
-            f"{flags.items:,} items, seed {self.seed}, {flags.shards} x {flags.replicas} in {flags.hosts} processes, "
-            f"{flags.gateways} gateway(s), {'unary' if flags.unary else 'stream'}"
+            f"{flags.items:,} items, seed {self.seed}, {flags.shards} x {flags.replicas} "
+            f"in {flags.hosts} processes, {flags.gateways} gateway(s), {'unary' if flags.unary else 'stream'}"
             f"{' over TLS' if flags.tls else ''}, {len(os.sched_getaffinity(0))} cores"
         )
 

@@ -157,7 +157,8 @@ size_t Scanner::Sweep(size_t tile, std::span<const uint64_t> visitors) {
   const Tiles& tiles = shard_->tiles();
   const size_t width = ByteWidth(tiles.dim());
   const RowKernels kernels = RowKernelsHere();
-  const float block_cost = kernels.sweep_cost * static_cast<float>(width / 64 * kernels.block_size);
+  const size_t block_lines = width / 64 * kernels.block_size;
+  const float block_cost = kernels.sweep_cost * static_cast<float>(block_lines);
   size_t swept = 0;
   while (swept < visitors.size()) {
     const std::span block = visitors.subspan(swept, std::min(kernels.block_size, visitors.size() - swept));

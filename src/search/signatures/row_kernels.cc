@@ -165,7 +165,9 @@ size_t Sweep(const int32_t* blocks, size_t width, size_t first, size_t count, co
   Pair* end = kept;
   for (size_t block = first / kLanes, left = (count + kLanes - 1) / kLanes; left > 0;) {
     const size_t taken = std::min(left, kSweptBlocks);
-    const auto sweep = taken == 1 ? SweepBlocks<1> : taken == 2 ? SweepBlocks<2> : SweepBlocks<kSweptBlocks>;
+    const auto sweep = taken == kSweptBlocks ? SweepBlocks<kSweptBlocks>
+                       : taken == 1          ? SweepBlocks<1>
+                                             : SweepBlocks<2>;
     end = sweep(blocks + (block * (kFields + (width / 4)) * kLanes), width, tile, end);
     block += taken;
     left -= taken;
