@@ -1,23 +1,23 @@
 #pragma once
 
 #include <atomic>
-#include <mutex>
 
 #include "absl/status/status.h"
+#include "absl/synchronization/mutex.h"
 #include "base/threads.h"
 
 namespace genpin {
 
 // ParallelFor with a body that can fail. Returns the error of the lowest i, and skips later ones.
 inline absl::Status ParallelTry(size_t count, absl::FunctionRef<absl::Status(size_t)> body) {
-  std::mutex mutex;
+  absl::Mutex mutex;
   std::atomic<size_t> failed_at = count;
   absl::Status failure;
   ParallelFor(count, [&](size_t i) {
     if (i > failed_at) return;
     absl::Status status = body(i);
     if (status.ok()) return;
-    const std::scoped_lock lock(mutex);
+    const absl::MutexLock lock(mutex);
     if (i > failed_at) return;
     failed_at = i;
     failure = std::move(status);

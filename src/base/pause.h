@@ -1,19 +1,17 @@
 #pragma once
 
-#include <condition_variable>
-#include <mutex>
 #include <stop_token>
 
+#include "absl/synchronization/notification.h"
 #include "base/clock.h"
 
 namespace genpin {
 
 // Sleeps for `duration`, or until `stop`. Returns whether to go on.
 inline bool Pause(const std::stop_token& stop, Duration duration) {
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
-  std::condition_variable_any().wait_for(lock, stop, duration, [] { return false; });
-  return !stop.stop_requested();
+  absl::Notification stopped;
+  const std::stop_callback on_stop(stop, [&] { stopped.Notify(); });
+  return !stopped.WaitForNotificationWithTimeout(absl::FromChrono(duration));
 }
 
 }  // namespace genpin

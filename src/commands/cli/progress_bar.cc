@@ -28,7 +28,7 @@ ProgressBar::ProgressBar() : terminal_(isatty(STDERR_FILENO) != 0) {}
 ProgressBar::~ProgressBar() { EndLine(); }
 
 void ProgressBar::Show(std::string_view step, double done, std::string_view detail) {
-  const std::scoped_lock lock(mutex_);
+  const absl::MutexLock lock(mutex_);
   const Instant now = BootClock::now();
   const bool just_finished = done >= 1 && done_ < 1;
   done_ = done;
@@ -49,7 +49,7 @@ void ProgressBar::Show(std::string_view step, double done, std::string_view deta
 }
 
 void ProgressBar::Print(std::string_view text) {
-  const std::scoped_lock lock(mutex_);
+  const absl::MutexLock lock(mutex_);
   EndLine();
   std::cerr << text << '\n';
 }

@@ -1,9 +1,9 @@
 #pragma once
 
-#include <mutex>
 #include <string>
 #include <string_view>
 
+#include "absl/synchronization/mutex.h"
 #include "base/clock.h"
 #include "base/progress.h"
 
@@ -24,17 +24,18 @@ class ProgressBar {
   Progress AsProgress();
 
  private:
-  std::string Line(double done, std::string_view detail, Instant now) const;
-  void EndLine();
+  std::string Line(double done, std::string_view detail, Instant now) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void EndLine() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const bool terminal_;
-  std::mutex mutex_;
-  std::string step_;
-  std::string line_;
-  double done_ = 0;
-  Instant step_began_;
-  Instant drawn_;
-  bool line_open_ = false;
+  absl::Mutex mutex_;
+  std::string step_ ABSL_GUARDED_BY(mutex_);
+  std::string line_ ABSL_GUARDED_BY(mutex_);
+  double done_ ABSL_GUARDED_BY(mutex_) = 0;
+  Instant step_began_ ABSL_GUARDED_BY(mutex_);
+  Instant drawn_ ABSL_GUARDED_BY(mutex_);
+  bool line_open_ ABSL_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace genpin

@@ -3,10 +3,10 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
-#include <mutex>
 #include <set>
 
 #include "absl/strings/str_format.h"
+#include "absl/synchronization/mutex.h"
 #include "base/status.h"
 #include "commands/input/npy.h"
 #include "search/format/description.h"
@@ -19,10 +19,7 @@ namespace fs = std::filesystem;
 constexpr const char* kItemShards = "item_shards.npy";
 
 // Keeps Abandon from running between the two renames of Finish.
-std::mutex& Moving() {
-  static std::mutex mutex;
-  return mutex;
-}
+constinit absl::Mutex moving(absl::kConstInit);
 
 // Replacing deletes the directory's content, so all of it must be ours.
 absl::Status CheckReplaceable(const Path& out) {
@@ -74,7 +71,7 @@ IndexDirectory::~IndexDirectory() {
 absl::Status IndexDirectory::Finish(std::span<const uint16_t> item_shards) const {
   RETURN_IF_ERROR(WriteFileAtomically(fresh() / kItemShards, ToNpy(item_shards)));
   RETURN_IF_ERROR(CheckReplaceable(out_));
-  const std::scoped_lock lock(Moving());
+  const absl::MutexLock lock(moving);
   const Path earlier = workplace() / "earlier";
   if ((rename(out_.c_str(), earlier.c_str()) != 0 && errno != ENOENT) ||
       rename(fresh().c_str(), out_.c_str()) != 0) {
@@ -86,7 +83,7 @@ absl::Status IndexDirectory::Finish(std::span<const uint16_t> item_shards) const
 }
 
 void IndexDirectory::Abandon(const Path& workplace) {
-  const std::scoped_lock lock(Moving());
+  const absl::MutexLock lock(moving);
   // A file that the build creates meanwhile makes a removal fail.
   std::error_code error;
   do {

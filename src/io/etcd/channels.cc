@@ -1,12 +1,11 @@
 #include "io/etcd/channels.h"
 
 #include <algorithm>
-#include <condition_variable>
-#include <mutex>
 #include <optional>
 #include <utility>
 
 #include "absl/cleanup/cleanup.h"
+#include "absl/synchronization/mutex.h"
 #include "base/status.h"
 
 namespace genpin {
@@ -28,43 +27,45 @@ class Mailbox final : public rpc::ClientCall {
   }
 
   absl::Status OnMessage(std::string_view message) override {
-    const std::scoped_lock lock(mutex_);
+    const absl::MutexLock lock(mutex_);
     waiting_bytes_ += message.size();
     if (outcome_ || waiting_bytes_ > kMostWaitingBytes) return absl::CancelledError();
     messages_.emplace_back(message);
-    changed_.notify_one();
     return absl::OkStatus();
   }
 
   void OnDone(const absl::Status& status) override {
-    const std::scoped_lock lock(mutex_);
+    const absl::MutexLock lock(mutex_);
     outcome_ = status;
-    changed_.notify_one();
   }
 
   absl::Status Drain(Duration timeout, Channels::Receiver receive, const std::stop_token& stop) {
     const auto deadline = std::chrono::steady_clock::now() + timeout;
+    const std::stop_callback on_stop(stop,
+                                     [this] { OnDone(absl::DeadlineExceededError("no reply in time")); });
     for (;;) {
-      std::unique_lock lock(mutex_);
-      if (!changed_.wait_until(lock, stop, deadline, [&] { return outcome_ || !messages_.empty(); })) {
+      absl::ReleasableMutexLock lock(mutex_);
+      if (!mutex_.AwaitWithTimeout(absl::Condition(this, &Mailbox::HasNews),
+                                   absl::FromChrono(deadline - std::chrono::steady_clock::now()))) {
         return absl::DeadlineExceededError("no reply in time");
       }
       if (messages_.empty()) return *outcome_;
       const std::vector<std::string> messages = std::exchange(messages_, {});
       waiting_bytes_ = 0;
-      lock.unlock();
+      lock.Release();
       for (const std::string& message : messages) RETURN_IF_ERROR(receive(message));
       if (stop.stop_requested()) return absl::CancelledError();
     }
   }
 
  private:
+  bool HasNews() const ABSL_SHARED_LOCKS_REQUIRED(mutex_) { return outcome_ || !messages_.empty(); }
+
   Channels::Request request_;  // the loop's
-  std::mutex mutex_;
-  std::condition_variable_any changed_;
-  std::vector<std::string> messages_;
-  size_t waiting_bytes_ = 0;
-  std::optional<absl::Status> outcome_;
+  absl::Mutex mutex_;
+  std::vector<std::string> messages_ ABSL_GUARDED_BY(mutex_);
+  size_t waiting_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::optional<absl::Status> outcome_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace

@@ -15,11 +15,11 @@
 #include <fcntl.h>
 
 #include <algorithm>
-#include <mutex>
 #include <sstream>
 
 #include "absl/strings/numbers.h"
 #include "absl/strings/strip.h"
+#include "absl/synchronization/mutex.h"
 #include "base/status.h"
 #include "io/store/s3_client.h"
 
@@ -209,7 +209,7 @@ class S3Store final : public Store {
 
   // Some S3 servers ignore If-None-Match, and would give one generation id to two publishers.
   absl::Status CheckCreateOnly() {
-    const std::scoped_lock lock(create_only_mutex_);
+    const absl::MutexLock lock(create_only_mutex_);
     for (int attempt = 0; attempt < 2 && !create_only_; ++attempt) {
       const absl::Status status = PutIfAbsent(kCreateOnlyProbe, "genpin\n");
       if (!absl::IsAlreadyExists(status)) RETURN_IF_ERROR(status);
@@ -249,8 +249,8 @@ class S3Store final : public Store {
 
   const S3Location location_;
   const std::unique_ptr<Aws::S3::S3Client> client_;
-  std::mutex create_only_mutex_;
-  bool create_only_ = false;  // once proven
+  absl::Mutex create_only_mutex_;
+  bool create_only_ ABSL_GUARDED_BY(create_only_mutex_) = false;  // once proven
 };
 
 }  // namespace
