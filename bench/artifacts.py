@@ -95,8 +95,8 @@ def memory(benchmark: Benchmark, cluster: Cluster, flags: Flags) -> None:
     say(f"one generation {alone / MB:.0f} MB, peak with two {peak / MB:.0f} MB, then {after / MB:.0f} MB")
 
 
-def store_padded_generation(cluster: Cluster, size: int) -> tuple[int, str]:
-    """Copies the serving generation with shard 0 padded to `size`. Returns its id and that file's digest."""
+def store_padded_generation(cluster: Cluster, size: int) -> str:
+    """Makes a rollback to the first generation fetch shard 0 padded to `size`. Returns that file's digest."""
     store = cluster.directory / "store/default"
     (claimed,) = (store / "claims").iterdir()
     claim = json.loads(claimed.read_text())
@@ -106,26 +106,25 @@ def store_padded_generation(cluster: Cluster, size: int) -> tuple[int, str]:
     os.truncate(padded, size)
     with padded.open("rb") as file:
         shard.update(sha256=hashlib.file_digest(file, "sha256").hexdigest(), bytes=size)
-    padded.rename(store / "files" / shard["sha256"])
 
-    text, number = json.dumps(manifest).encode(), int(claimed.name) + 1
-    claim["generation"] = {"id": number, "manifest": hashlib.sha256(text).hexdigest()}
+    text = json.dumps(manifest).encode()
+    (store / "reservations/padded").write_bytes(text)  # or else a clean-up may drop the file
+    padded.rename(store / "files" / shard["sha256"])
+    claim["generation"]["manifest"] = hashlib.sha256(text).hexdigest()
     (store / "manifests" / claim["generation"]["manifest"]).write_bytes(text)
-    name = str(number).zfill(len(claimed.name))
-    (store / "claims" / name).write_text(json.dumps(claim))
-    shutil.copy(store / "verdicts" / claimed.name, store / "verdicts" / name)
-    return number, shard["sha256"]
+    claimed.write_text(json.dumps(claim))
+    return str(shard["sha256"])
 
 
 def resume(benchmark: Benchmark, cluster: Cluster, flags: Flags) -> None:
     """The padded file is fetched and verified, and then held, since it does not fit in memory."""
     size = int(flags.gigabytes * 1e9)
-    number, digest = store_padded_generation(cluster, size)
+    digest = store_padded_generation(cluster, size)
     limit: dict[str, object] = {"--memory-limit": flags.memory_limit}
     replica = cluster.relaunch(cluster.nodes("replica", shard=0)[0], limit)
     whole = replica.data_dir / "files" / digest
     part = whole.with_suffix(".part")
-    cluster.run("rollback", "--to", number, "--no-wait")
+    cluster.run("rollback", "--to", 1, "--no-wait")
 
     def follow(node: Node, done: Callable[[], bool]) -> None:
         wait_until(done, "the download", timeout=1800)
@@ -171,7 +170,7 @@ def main() -> None:
     add_flags(parser)
     parser.add_argument("case", choices=CASES)
     parser.add_argument("--rate", type=int, default=1000, help="requests/s, for memory and soak")
-    parser.add_argument("--memory-limit", default="420MB", help="for memory and resume")
+    parser.add_argument("--memory-limit", default="1600MB", help="for memory and resume")
     parser.add_argument("--gigabytes", type=float, default=10, help="for resume")
     parser.add_argument("--generations", type=int, default=200, help="for soak")
     flags = parser.parse_args()

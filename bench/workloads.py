@@ -38,6 +38,9 @@ def heavier(cluster: Cluster, export: Export, times: int) -> Export:
             weights.CopyFrom(numpy_helper.from_array(values.astype(np.float32), weights.name))
     heavy = Export(cluster.directory / "heavy" / export.directory.name)
     shutil.copytree(export.directory, heavy.directory, ignore=shutil.ignore_patterns("tower.*"))
+    run = f"{export.training_run}-heavy"  # A run's name stands for one tower.
+    (heavy.directory / "training_run.txt").write_text(run)
+    onnx.helper.set_model_props(model, {"training_run": run})
     onnx.save(model, heavy.tower)
     return heavy
 
