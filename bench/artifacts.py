@@ -173,7 +173,9 @@ def main() -> None:
     parser.add_argument("--memory-limit", default="1600MB", help="for memory and resume")
     parser.add_argument("--gigabytes", type=float, default=10, help="for resume")
     parser.add_argument("--generations", type=int, default=200, help="for soak")
+    parser.set_defaults(hosts=0)
     flags = parser.parse_args()
+    flags.hosts = flags.hosts or flags.shards * flags.replicas
     benchmark = Benchmark(flags)
     with benchmark.cluster() as cluster:
         CASES[flags.case](benchmark, cluster, flags)

@@ -85,7 +85,8 @@ def main() -> None:
         lost = cluster.nodes("replica", shard=0)
         if flags.shards > 1:
             cluster.kill(*lost)
-            measure("a shard lost", flags.rate)
+            missing = set.intersection(*(set(node.shards) for node in lost))
+            measure(f"{len(missing)} of {flags.shards} shards lost", flags.rate)
         restart("a shard's replicas", lost)
         gateway = cluster.nodes("gateway")[:1]
         cluster.kill(*gateway)
