@@ -84,6 +84,8 @@ def command_of(server: Server, plan: Plan, me: Host, flags: argparse.Namespace) 
         f"--advertise={me.name}:{advertised}",
         f"--data-dir={server.data}",
     ]
+    if server.role == "gateway" and "replica" in me.roles:
+        command += ["--cores=2"]
     if server.role == "controller":
         command += [f"--shards={flags.shards}", f"--replicas={flags.replicas}"]
     return command
