@@ -121,9 +121,13 @@ def test_peers_whose_files_are_damaged_are_passed_over_and_told(serving, exports
     forget_artifacts(node)
     for peer in peers:
         rot(largest_file(peer))
+    read_before = fetched_bytes(peers, "store")
     serving.restart(node)
     serving.wait_until_ready(serving.node(node.name))
     wait_until(lambda: all(map(disk_is_sound, peers)), "the peers to hear of it, and repair their copies")
+    # A peer that has repaired its copy may pass it on, so any of the three may be the one to read the store.
+    assert fetched_bytes([serving.node(node.name), *peers], "store") > read_before
+    assert disk_is_sound(node)
     serving.kill(*peers)
     assert_right_answers(serving, exports[0])
 
