@@ -1,10 +1,10 @@
 #include "roles/controller/controller.h"
 
 #include <atomic>
-#include <mutex>
 #include <thread>
 
 #include "absl/log/log.h"
+#include "absl/synchronization/mutex.h"
 #include "absl/time/clock.h"
 #include "base/pause.h"
 #include "base/status.h"
@@ -72,14 +72,14 @@ class RunningController final : public Controller {
 
  private:
   void Apply(const std::vector<Etcd::Entry>& changes) {
-    const std::scoped_lock lock(mutex_);
+    const absl::MutexLock lock(mutex_);
     for (const Etcd::Entry& change : changes) state_.Apply(change);
     snapshot_ = nullptr;
   }
 
   // A new pointer means that something has changed.
   std::shared_ptr<const ClusterState> State() {
-    const std::scoped_lock lock(mutex_);
+    const absl::MutexLock lock(mutex_);
     if (snapshot_ == nullptr) snapshot_ = std::make_shared<ClusterState>(state_);
     return snapshot_;
   }
@@ -187,7 +187,7 @@ class RunningController final : public Controller {
   void FollowAlarms(const std::stop_token& stop) {
     while (Pause(stop, kAlarmInterval)) {
       absl::StatusOr<std::vector<std::string>> alarms = etcd_->Alarms(kEtcdTimeout);
-      const std::scoped_lock lock(mutex_);
+      const absl::MutexLock lock(mutex_);
       if (!alarms.ok() || *alarms == state_.alarms) continue;
       state_.alarms = *std::move(alarms);
       snapshot_ = nullptr;
@@ -205,9 +205,9 @@ class RunningController final : public Controller {
   std::atomic<bool> stuck_ = false;
   const ControllerMetrics metrics_;
 
-  std::mutex mutex_;
-  ClusterState state_;
-  std::shared_ptr<const ClusterState> snapshot_;
+  absl::Mutex mutex_;
+  ClusterState state_ ABSL_GUARDED_BY(mutex_);
+  std::shared_ptr<const ClusterState> snapshot_ ABSL_GUARDED_BY(mutex_);
 
   // These run threads, so they go first.
   EtcdMirror mirror_;

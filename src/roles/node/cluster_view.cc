@@ -43,7 +43,7 @@ ClusterView::ClusterView(bool gateway, pb::Identity identity, Serving& serving, 
 }
 
 absl::Status ClusterView::HearRecord(const pb::Record& record, Instant began, bool wrote) {
-  const std::scoped_lock lock(mutex_);
+  const absl::MutexLock lock(mutex_);
   RETURN_IF_ERROR(Join(record.config(), "etcd"));
   record_heard_ = began;
   Learn(FenceOf(record));
@@ -65,7 +65,7 @@ absl::Status ClusterView::HearRecord(const pb::Record& record, Instant began, bo
 }
 
 absl::Status ClusterView::HearStore(const pb::ClusterConfig& config, const Fence& fence, Instant began) {
-  const std::scoped_lock lock(mutex_);
+  const absl::MutexLock lock(mutex_);
   RETURN_IF_ERROR(Join(config, "the store"));
   store_heard_ = began;
   Learn(fence);
@@ -75,7 +75,7 @@ absl::Status ClusterView::HearStore(const pb::ClusterConfig& config, const Fence
 }
 
 void ClusterView::HearPlan(pb::NodePlan plan) {
-  const std::scoped_lock lock(mutex_);
+  const absl::MutexLock lock(mutex_);
   if (plan.SerializeAsString() == plan_.SerializeAsString()) return;
   plan_ = std::move(plan);
   if (plan_.has_assignment() && plan_.assignment().version() >= assignment_->version()) {
@@ -86,19 +86,19 @@ void ClusterView::HearPlan(pb::NodePlan plan) {
 }
 
 void ClusterView::HearPlanner() {
-  const std::scoped_lock lock(mutex_);
+  const absl::MutexLock lock(mutex_);
   planner_heard_ = BootClock::now();
 }
 
 void ClusterView::HearMembers(const std::vector<Etcd::Entry>& changes) {
-  const std::scoped_lock lock(mutex_);
+  const absl::MutexLock lock(mutex_);
   directory_.Apply(changes);
   ListReplicas();
   Publish();
 }
 
 void ClusterView::ApplyTakedowns(Takedowns list) {
-  const std::scoped_lock lock(mutex_);
+  const absl::MutexLock lock(mutex_);
   takedowns_ = std::move(list);
   if (!permit_) return Publish();
   permit_->Applied(takedowns_.version);
@@ -109,7 +109,7 @@ void ClusterView::ApplyTakedowns(Takedowns list) {
 }
 
 ClusterView::Snapshot ClusterView::Read() const {
-  const std::scoped_lock lock(mutex_);
+  const absl::MutexLock lock(mutex_);
   Snapshot snapshot{.ids = ids_,
                     .fence = fence_,
                     .staged = staged_,
@@ -130,7 +130,7 @@ ClusterView::Snapshot ClusterView::Read() const {
 
 std::optional<pb::FetchOrder> ClusterView::OrderFor(uint64_t id, std::optional<uint32_t> shard,
                                                     const std::vector<std::string>& failed) const {
-  const std::scoped_lock lock(mutex_);
+  const absl::MutexLock lock(mutex_);
   for (const pb::FetchOrder& order : plan_.orders()) {
     if (order.generation() == id && order.shard() == shard.value_or(0) &&
         !absl::c_linear_search(failed, order.peer_address()))
@@ -144,7 +144,7 @@ std::optional<pb::FetchOrder> ClusterView::OrderFor(uint64_t id, std::optional<u
 }
 
 Duration ClusterView::StoreDueIn() const {
-  const std::scoped_lock lock(mutex_);
+  const absl::MutexLock lock(mutex_);
   const Instant now = BootClock::now();
   // Every node reads the store once, so that a restored etcd cannot hide the floor from it.
   if (!store_heard_) return 0s;
@@ -181,7 +181,8 @@ absl::Status ClusterView::Join(const pb::ClusterConfig& config, std::string_view
 void ClusterView::Finish(const Round& round) {
   const Instant now = BootClock::now();
   if (!permit_ || permit_->Finish(round, now)) return;
-  std::erase_if(waiting_rounds_, [&](const Round& old) { return old.began + PermitLife(*config_) <= now; });
+  const Duration life = PermitLife(*config_);
+  std::erase_if(waiting_rounds_, [&](const Round& old) { return old.began + life <= now; });
   // After a gap, etcd's word does not count, and must not come to count because of a later round.
   if (round.store || permit_->Held(now)) waiting_rounds_.push_back(round);
 }

@@ -3,12 +3,12 @@
 
 #include <cstdint>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "absl/status/status.h"
+#include "absl/synchronization/mutex.h"
 #include "genpin/internal/control.pb.h"
 #include "genpin/internal/node.pb.h"
 #include "roles/node/permit.h"
@@ -71,11 +71,12 @@ class ClusterView {
   Duration StoreDueIn() const;
 
  private:
-  absl::Status Join(const pb::ClusterConfig& config, std::string_view source);
-  void Finish(const Round& round);
-  void Learn(const Fence& fence);
-  void ListReplicas();
-  void Publish();
+  absl::Status Join(const pb::ClusterConfig& config, std::string_view source)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void Finish(const Round& round) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void Learn(const Fence& fence) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void ListReplicas() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void Publish() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const bool gateway_;
   const pb::Identity identity_;
@@ -83,24 +84,24 @@ class ClusterView {
   Wakeups& wakeups_;
   Wakeup takedowns_heard_;
 
-  mutable std::mutex mutex_;
-  std::optional<pb::ClusterConfig> config_;
-  std::optional<Permit> permit_;       // gateways that have joined
-  std::vector<Round> waiting_rounds_;  // recent ones that have earned no permit
-  Fence fence_;
-  RolloutIds ids_;
-  GenerationKey staged_;
-  uint64_t epoch_ = 0;
-  bool staged_is_rollback_ = false;
-  std::vector<uint64_t> trial_gateways_;
-  pb::NodePlan plan_;
-  std::shared_ptr<const pb::Assignment> assignment_;  // outlasts the plan
-  Instant planner_heard_ = BootClock::now();
-  Instant record_heard_ = BootClock::now();
-  std::optional<Instant> store_heard_;
-  Takedowns takedowns_;
-  ReplicaDirectory directory_;
-  std::shared_ptr<const std::vector<ReplicaEntry>> replicas_;
+  mutable absl::Mutex mutex_;
+  std::optional<pb::ClusterConfig> config_ ABSL_GUARDED_BY(mutex_);
+  std::optional<Permit> permit_ ABSL_GUARDED_BY(mutex_);       // gateways that have joined
+  std::vector<Round> waiting_rounds_ ABSL_GUARDED_BY(mutex_);  // recent ones that have earned no permit
+  Fence fence_ ABSL_GUARDED_BY(mutex_);
+  RolloutIds ids_ ABSL_GUARDED_BY(mutex_);
+  GenerationKey staged_ ABSL_GUARDED_BY(mutex_);
+  uint64_t epoch_ ABSL_GUARDED_BY(mutex_) = 0;
+  bool staged_is_rollback_ ABSL_GUARDED_BY(mutex_) = false;
+  std::vector<uint64_t> trial_gateways_ ABSL_GUARDED_BY(mutex_);
+  pb::NodePlan plan_ ABSL_GUARDED_BY(mutex_);
+  std::shared_ptr<const pb::Assignment> assignment_ ABSL_GUARDED_BY(mutex_);  // outlasts the plan
+  Instant planner_heard_ ABSL_GUARDED_BY(mutex_) = BootClock::now();
+  Instant record_heard_ ABSL_GUARDED_BY(mutex_) = BootClock::now();
+  std::optional<Instant> store_heard_ ABSL_GUARDED_BY(mutex_);
+  Takedowns takedowns_ ABSL_GUARDED_BY(mutex_);
+  ReplicaDirectory directory_ ABSL_GUARDED_BY(mutex_);
+  std::shared_ptr<const std::vector<ReplicaEntry>> replicas_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace genpin

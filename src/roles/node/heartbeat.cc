@@ -118,10 +118,10 @@ absl::Status Heartbeat::KeepLease() {
 // Spares etcd a call from every replica for each change. But a watch may lag, and acting on an older record
 // would drop a staged generation that has been reported ready. So in any doubt, ask.
 void Heartbeat::HearWatchedRecord() {
-  std::unique_lock lock(mutex_);
+  absl::ReleasableMutexLock lock(mutex_);
   const Etcd::Entry watched = std::move(watched_record_);
   watched_due_ = Instant::max();
-  lock.unlock();
+  lock.Release();
   if (may_write_ && watched.value && watched.revision > revision_heard_ &&
       HearRecord(*watched.value, BootClock::now(), /*wrote=*/false).ok()) {
     revision_heard_ = watched.revision;
@@ -215,7 +215,7 @@ void Heartbeat::OnWatched(const std::vector<Etcd::Entry>& changes) {
       // Every replica hears of a new record at once, and none needs it urgently. Acting on it
       // all together would take the cores of a host that has many of them.
       const Duration spread = std::min(kLongestSpread, kSpreadForReplica * replicas_.load());
-      const std::scoped_lock lock(mutex_);
+      const absl::MutexLock lock(mutex_);
       watched_record_ = change;
       watched_due_ = std::min(watched_due_.load(), BootClock::now() + RandomDelay(0s, spread));
       node_.wakeups.heartbeat.Notify();

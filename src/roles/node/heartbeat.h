@@ -5,11 +5,11 @@
 #include <atomic>
 #include <cstdint>
 #include <functional>
-#include <mutex>
 #include <string>
 #include <thread>
 #include <vector>
 
+#include "absl/synchronization/mutex.h"
 #include "io/etcd/etcd.h"
 #include "io/etcd/etcd_mirror.h"
 #include "roles/node/context.h"
@@ -45,8 +45,8 @@ class Heartbeat {
   std::atomic<int64_t> replicas_ = 0;  // processes, if all have as many shards as this one
 
   // Replicas: the last record that the watch gave, and when to act on it. Both change under the lock.
-  std::mutex mutex_;
-  Etcd::Entry watched_record_;
+  absl::Mutex mutex_;
+  Etcd::Entry watched_record_ ABSL_GUARDED_BY(mutex_);
   std::atomic<Instant> watched_due_ = Instant::max();
 
   // The thread's own.

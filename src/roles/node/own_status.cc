@@ -33,7 +33,7 @@ OwnStatus::OwnStatus(pb::Member member, const ClusterView& view, Wakeup& heartbe
 
 pb::NodeStatus OwnStatus::Read() const {
   const ClusterView::Snapshot heard = view_.Read();
-  const std::scoped_lock lock(mutex_);
+  const absl::MutexLock lock(mutex_);
   pb::NodeStatus status = status_;
   pb::Member& member = *status.mutable_member();
   member.set_cluster_id(heard.cluster_id);
@@ -59,23 +59,23 @@ pb::NodeStatus OwnStatus::Read() const {
 }
 
 void OwnStatus::SetPeerAddress(std::string address) {
-  const std::scoped_lock lock(mutex_);
+  const absl::MutexLock lock(mutex_);
   status_.mutable_member()->set_peer_address(std::move(address));
 }
 
 void OwnStatus::SetMemoryLimit(uint64_t bytes) {
-  const std::scoped_lock lock(mutex_);
+  const absl::MutexLock lock(mutex_);
   status_.set_memory_limit(bytes);
 }
 
 void OwnStatus::SetDraining() {
-  const std::scoped_lock lock(mutex_);
+  const absl::MutexLock lock(mutex_);
   status_.mutable_member()->set_draining(true);
   heartbeat_.Notify();
 }
 
 void OwnStatus::SetLoad(const LoadReport& load, uint64_t memory_bytes) {
-  const std::scoped_lock lock(mutex_);
+  const absl::MutexLock lock(mutex_);
   status_.set_memory_bytes(memory_bytes);
   status_.set_requests_per_second(load.requests_per_second);
   status_.set_p99_ms(load.p99_ms);
@@ -87,7 +87,7 @@ void OwnStatus::SetLoad(const LoadReport& load, uint64_t memory_bytes) {
 }
 
 void OwnStatus::SetTrial(pb::TrialReport report) {
-  const std::scoped_lock lock(mutex_);
+  const absl::MutexLock lock(mutex_);
   *status_.mutable_trial() = std::move(report);
   heartbeat_.Notify();
 }
@@ -95,7 +95,7 @@ void OwnStatus::SetTrial(pb::TrialReport report) {
 void OwnStatus::SetProblem(Concern concern, const absl::Status& problem) {
   std::string before = ValidUtf8(problem.message());
   {
-    const std::scoped_lock lock(mutex_);
+    const absl::MutexLock lock(mutex_);
     std::swap(before, problems_[static_cast<size_t>(concern)]);
   }
   if (before.empty() == problem.ok()) return;
@@ -109,7 +109,7 @@ void OwnStatus::NoteDamage(std::string_view what) {
       ValidUtf8(absl::StrCat(what, ", and is fetched again; if this repeats, check the disk"));
   LOG(WARNING) << text;
   {
-    const std::scoped_lock lock(mutex_);
+    const absl::MutexLock lock(mutex_);
     damage_ = text;
     damage_shown_until_ = BootClock::now() + kDamageShown;
   }
@@ -117,7 +117,7 @@ void OwnStatus::NoteDamage(std::string_view what) {
 }
 
 void OwnStatus::SetGeneration(const pb::GenerationStatus& generation) {
-  std::unique_lock lock(mutex_);
+  absl::ReleasableMutexLock lock(mutex_);
   pb::GenerationStatus& known =
       generations_[{generation.generation().id(),
                     generation.has_shard() ? std::optional(generation.shard()) : std::nullopt}];
@@ -129,21 +129,21 @@ void OwnStatus::SetGeneration(const pb::GenerationStatus& generation) {
   const bool urgent = !IsPassing(next.state()) || next.problem() != known.problem() ||
                       next.failed_peers_size() != known.failed_peers_size();
   known = std::move(next);
-  lock.unlock();
+  lock.Release();
   if (changed && urgent) heartbeat_.Notify();
 }
 
 void OwnStatus::SetProgress(const CopyId& copy, uint64_t bytes_done, uint64_t bytes_total) {
-  const std::scoped_lock lock(mutex_);
+  const absl::MutexLock lock(mutex_);
   pb::GenerationStatus& known = generations_.at(copy);
   known.set_bytes_done(bytes_done);
   known.set_bytes_total(bytes_total);
 }
 
 void OwnStatus::RemoveGeneration(const CopyId& copy) {
-  std::unique_lock lock(mutex_);
+  absl::ReleasableMutexLock lock(mutex_);
   generations_.erase(copy);
-  lock.unlock();
+  lock.Release();
   heartbeat_.Notify();
 }
 

@@ -4,11 +4,11 @@
 #include <array>
 #include <cstdint>
 #include <map>
-#include <mutex>
 #include <optional>
 #include <string>
 
 #include "absl/status/status.h"
+#include "absl/synchronization/mutex.h"
 #include "genpin/internal/control.pb.h"
 #include "roles/node/cluster_view.h"
 #include "roles/node/node.h"
@@ -49,12 +49,12 @@ class OwnStatus {
   Wakeup& heartbeat_;
   const uint64_t incarnation_;
 
-  mutable std::mutex mutex_;
-  pb::NodeStatus status_;
-  std::map<CopyId, pb::GenerationStatus> generations_;
-  std::array<std::string, 4> problems_;
-  std::string damage_;
-  Instant damage_shown_until_ = Instant::min();
+  mutable absl::Mutex mutex_;
+  pb::NodeStatus status_ ABSL_GUARDED_BY(mutex_);
+  std::map<CopyId, pb::GenerationStatus> generations_ ABSL_GUARDED_BY(mutex_);
+  std::array<std::string, 4> problems_ ABSL_GUARDED_BY(mutex_);
+  std::string damage_ ABSL_GUARDED_BY(mutex_);
+  Instant damage_shown_until_ ABSL_GUARDED_BY(mutex_) = Instant::min();
 };
 
 }  // namespace genpin
