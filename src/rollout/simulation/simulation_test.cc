@@ -58,7 +58,8 @@ TEST(Simulation, KeepsEveryPromiseAndHeals) {
   // Runs in which nothing happened would pass too.
   EXPECT_GT(total.commits, 2 * outcomes.size());
   EXPECT_GT(std::min({total.withdrawals, total.takedowns, total.restores}), outcomes.size() / 2);
-  EXPECT_GT(std::min(total.holds, total.trials), outcomes.size() / 40);
+  EXPECT_GT(total.holds, outcomes.size() / 25);
+  EXPECT_GT(total.trials, outcomes.size() / 4);
 }
 
 TEST(Simulation, ASeedReplaysARun) {
