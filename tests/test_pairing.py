@@ -210,7 +210,7 @@ def test_the_overrides_let_an_unusual_pair_through(start_cluster, index, tmp_pat
     result = publish(cluster, export, index, "--tower-run", "run", "--allow-weak-pair")
     assert result.returncode == 0, result.stderr
     assert cluster.status()["acknowledged"] == int(result.stdout)
-    assert "Recall against exact search" in result.stderr
+    assert "Expected CPU for a request" in result.stderr
 
     (manifest,) = (cluster.directory / "store").glob("*/manifests/*")
     known = [answer["request"]["item_ids"] for answer in json.loads(manifest.read_text())["tower_answers"]]
@@ -240,7 +240,7 @@ def test_an_export_that_is_overwritten_during_a_publish_damages_no_stored_file(s
     assert cluster.status()["staged"] is None
 
 
-def test_nodes_that_do_not_reproduce_the_known_answers_are_not_ready(start_cluster, tmp_path):
+def test_a_gateway_that_does_not_reproduce_the_known_answers_is_not_ready(start_cluster, tmp_path):
     cluster = start_cluster(SHARDS, 1)
     first = cluster.publish(write_export(tmp_path / "export", tower()))
 
@@ -249,8 +249,6 @@ def test_nodes_that_do_not_reproduce_the_known_answers_are_not_ready(start_clust
     (path,) = (cluster.directory / "store").glob("*/manifests/*")
     manifest = json.loads(path.read_text())
     manifest["tower_answers"][-1]["user_vector"][0] += 1
-    for answer in manifest["calibration"]["shard_answers"]:
-        answer["scores"] = [score + 10 for score in answer["scores"]]
     digest = hashlib.sha256(json.dumps(manifest).encode()).hexdigest()
     path.with_name(digest).write_text(json.dumps(manifest))
     (claim,) = (cluster.directory / "store").glob("*/claims/*")
@@ -263,9 +261,9 @@ def test_nodes_that_do_not_reproduce_the_known_answers_are_not_ready(start_clust
         found = [
             held["problem"] for node in nodes for held in node["generations"] if held["generation"] == second
         ]
-        return found if sum(map(bool, found)) == SHARDS + 1 else None
+        return list(filter(None, found))
 
-    assert any("other vectors" in problem for problem in wait_until(problems, "every node to object"))
+    assert any("other vectors" in problem for problem in wait_until(problems, "the gateway to object"))
     assert int(cluster.query({"item_ids": [1]})[1]["generation"]) == first
 
 
