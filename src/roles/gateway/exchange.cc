@@ -196,19 +196,23 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   void Fill(std::span<Ask* const> answered, RoundResult& result) {
     result.missing = round_.skipped;
     if (answered.empty()) return;
-    Duration slowest{};
+    std::vector<Duration> queued;
     Duration nearest = Duration::max();
     result.answers.reserve(answered.size());
     for (Ask* ask : answered) {
-      slowest = std::max<Duration>(slowest, microseconds(ask->answer->header.queued_us));
+      queued.emplace_back(microseconds(ask->answer->header.queued_us));
       nearest = std::min(nearest, ask->transit);
       RoundResult::Answered& answer = result.answers.emplace_back(*std::move(ask->answer));
       for (const Part& part : ask->parts) {
         if (part.from == 0) answer.shards.push_back(part.shard);
       }
     }
+    // Work is divided by speed, so load makes most replicas queue. Among many, one always has a hiccup,
+    // which refusing requests would not mend.
+    const auto usual = queued.begin() + (std::ssize(queued) * 3 / 4);
+    std::ranges::nth_element(queued, usual);
     // What delays the way to every replica is a queue at this end.
-    result.queueing = (began_ - round_.planned) + lane_.Congestion(nearest) + slowest;
+    result.queueing = (began_ - round_.planned) + lane_.Congestion(nearest) + *usual;
   }
 
   Lane& lane_;
