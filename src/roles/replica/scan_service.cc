@@ -57,9 +57,10 @@ void ScanService::OnFrame(const std::shared_ptr<Channel>& channel, const Frame& 
     reply.header.name = {cluster_id_, shard->key};
     reply.parts.push_back({shard->data().number(), part.from, part.to});
     if (shard->ClaimHiding(takedowns.version)) hider_.Post([shard, takedowns] { shard->Hide(takedowns); });
-    const size_t runs = shard->data().runs();
-    scan.runs.push_back({shard, part.RunAt(part.from, runs), part.RunAt(part.to, runs),
-                         shard->MaskFor(request.header.takedowns_or_floor)});
+    const Shard& data = shard->data();
+    const auto run_at = [&](uint16_t bound) { return data.FirstRunOf(part.RunAt(bound, data.stretches())); };
+    scan.runs.push_back(
+        {shard, run_at(part.from), run_at(part.to), shard->MaskFor(request.header.takedowns_or_floor)});
   }
   if (is_scan && reply.parts == request.parts) {
     last_scan_ = now;

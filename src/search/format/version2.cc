@@ -2,7 +2,7 @@
 
 #include <Eigen/Cholesky>
 #include <algorithm>
-#include <numeric>
+#include <random>
 
 #include "search/format/limits.h"
 
@@ -93,7 +93,10 @@ absl::StatusOr<Items> ImitateVersion2Sample(const SectionFile& routing, size_t c
 
   Items items{.dim = dim};
   items.rows = items.Keep(std::move(rows));
-  items.ids = items.Keep(std::vector<int64_t>(count));
+  // Ids that no request is likely to exclude.
+  std::vector<int64_t> ids(count);
+  std::ranges::generate(ids, std::mt19937_64(3));
+  items.ids = items.Keep(std::move(ids));
   return items;
 }
 

@@ -27,6 +27,9 @@ class Shard {
   uint32_t number() const { return items_.shard; }
   size_t dim() const { return items_.dim; }
   size_t runs() const { return tiles_.runs().size(); }
+  // Stretches of runs that hold the same items on every copy, and so can be shared out among the copies.
+  size_t stretches() const { return items_.regrouped ? 1 : runs(); }
+  size_t FirstRunOf(size_t stretch) const { return items_.regrouped ? stretch * runs() : stretch; }
   const Items& items() const { return items_; }
   const Tiles& tiles() const { return tiles_; }
   const Looks& looks() const { return looks_; }
