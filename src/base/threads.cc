@@ -97,7 +97,7 @@ bool SpareCpu::Check() {
 namespace {
 
 // A turn of 0 is the kernel's default.
-void SetTurns(uint64_t turn_ns, int nicer) {
+void SetTurns(uint64_t turn_ns) {
   // struct sched_attr, which this C library does not declare.
   struct {
     uint32_t size = 48;
@@ -107,15 +107,15 @@ void SetTurns(uint64_t turn_ns, int nicer) {
     uint32_t priority = 0;
     uint64_t turn_ns = 0;
     std::array<uint64_t, 2> unused{};
-  } const attributes{.nice = getpriority(PRIO_PROCESS, getpid()) + nicer, .turn_ns = turn_ns};
+  } const attributes{.nice = getpriority(PRIO_PROCESS, 0), .turn_ns = turn_ns};
   syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
 }  // namespace
 
-void AskForShortTurns() { SetTurns(200'000, 0); }
+void AskForShortTurns() { SetTurns(200'000); }
 
-void MakeWayForShortTurns() { SetTurns(0, 5); }
+void AskForOrdinaryTurns() { SetTurns(0); }
 
 void LeaveCoresToOthers() {
   constexpr auto kWatch = std::chrono::milliseconds(200);

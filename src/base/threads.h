@@ -42,8 +42,8 @@ class SpareCpu {
 // Asks that the calling thread, and the threads it starts, run sooner after waking and for less
 // long. It gains no more CPU. Kernels before 6.12 ignore it.
 void AskForShortTurns();
-// For a thread that computes without a pause beside such threads: ordinary turns, and a lower weight.
-void MakeWayForShortTurns();
+// Undoes that, for a thread that computes without a pause.
+void AskForOrdinaryTurns();
 
 // If this machine is busy, keeps the calling thread, and the threads it starts, to a few of its cores.
 // Low priority alone is not enough: once no core is idle, the kernel stops spreading the serving

@@ -106,7 +106,7 @@ void ScanQueue::WakeAnother(Instant now) {
 }
 
 void ScanQueue::Work() {
-  MakeWayForShortTurns();
+  AskForOrdinaryTurns();
   Scanner scanner;
   Entries entries;
   const absl::MutexLock lock(mutex_);
