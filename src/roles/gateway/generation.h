@@ -10,7 +10,7 @@
 
 namespace genpin {
 
-// A tower and the routing table that was published with it. They are loaded, pinned and freed as one.
+// A tower and the sample that was published with it. They are loaded, pinned and freed as one.
 struct GatewayGeneration : Resident {
   // A Loader.
   static absl::StatusOr<std::unique_ptr<Resident>> Load(const LocalGeneration& files);

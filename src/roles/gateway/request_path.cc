@@ -35,7 +35,7 @@ absl::Status WhyTooLate(const Ticket& ticket, Instant now) {
 }
 
 // Requests on their way through one generation. It is pinned once, when the flight is made, and the
-// tower, the routing table, every frame and the responses all take the generation from that pin. To
+// tower, the sample, every frame and the responses all take the generation from that pin. To
 // change generation, the tickets move to a new flight. One worker at a time has it.
 class Flight : public std::enable_shared_from_this<Flight> {
  public:
