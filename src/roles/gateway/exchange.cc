@@ -16,6 +16,8 @@ using std::chrono::microseconds;
 
 // How often to look again at parts that are overdue, or have no copy to ask.
 constexpr Duration kRecheck = std::chrono::milliseconds(2);
+// Load does not explain a frame that others have overtaken for this long.
+constexpr int kPatiencesUntilLost = 8;
 
 // Its timer, its links' callbacks and its unsent frames keep it alive.
 class Exchange : public std::enable_shared_from_this<Exchange> {
@@ -41,6 +43,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     bool covered = false;  // by its answer, or by all its replacements
     Instant sent;
     Instant overdue;
+    Instant lost;  // from then on it is replaced whatever the budget
     std::optional<Frame> answer;
     Duration transit{};
   };
@@ -90,7 +93,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     // A silent replica is not doing its work, so moving that to one that is heard from adds no load.
     const bool hedge =
         ask.pending && (ask.link->standing() != Standing::kSilent || std::ranges::none_of(shares, is_heard));
-    if (hedge && !lane_.TakeHedge()) return;
+    if (hedge && now < ask.lost && !lane_.TakeHedge()) return;
 
     const bool hurry = !first && round_.priority == Priority::kOrdinary;
     for (Division::Share& share : shares) {
@@ -114,6 +117,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     const Duration least =
         priority > Priority::kOrdinary ? (round_.give_up - round_.planned) / 4 : Duration();
     ask.overdue = ask.sent + std::max(least, ask.link->Patience(priority));
+    ask.lost = ask.sent + (kPatiencesUntilLost * (ask.overdue - ask.sent));
     ask.link->Send({.header = {.kind = FrameKind::kScan,
                                .priority = priority,
                                .takedowns_or_floor = round_.takedown_version,
