@@ -168,8 +168,9 @@ def overload(times: float, case: Case) -> Result:
     return (
         run,
         bool(goodput >= 0.9 and refusal_ms[1] < 5 and partial_answers == 0 and recovery <= 2),
-        f"goodput {goodput:.0%} of the peak, refusals p50 {refusal_ms[0]:.1f} and p99 {refusal_ms[1]:.1f} ms, "
-        f"gateways shed {min(shed):.0%} to {max(shed):.0%}, {partial_answers} partial, recovered in {recovery} s",
+        f"goodput {goodput:.0%} of the peak, {partial_answers} partial, recovered in {recovery} s, "
+        f"refusals p50 {refusal_ms[0]:.1f} and p99 {refusal_ms[1]:.1f} ms, "
+        f"gateways shed {min(shed):.0%} to {max(shed):.0%}",
     )
 
 
