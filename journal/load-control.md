@@ -22,7 +22,7 @@ Admission and gathering take 421 lines, where they took 590 with the ticks and t
 | 14 of 120,000 requests were answered in a surge, and none refused. | A swamped shared scan delays all its frames at once, so no round ended. The window went on growing on its last good news. | It grows only on fresh news, or while a few shards are silent. |
 | The window fell to its floor and stayed, with 8 queries in a scan. | Reading the runs took longer than the target, and a smaller window does not shorten that. | A replica counts its delay in full only from 128 queries a scan. |
 | In a slight overload, 2% of requests waited out their whole second. | The queue did not grow in enough periods in a row. | Periods in which it shrinks count down, and do not reset. |
-| On a starved machine, up to half as many failovers as frames. | One overdue frame made a replica silent. | It must also leave an inquiry unanswered. |
+| On a starved machine, nearly as many failovers as first frames. | One overdue frame made a replica silent. | It must also leave an inquiry unanswered. |
 | Hedges sat at their budget under load. | Every frame is overdue when the queue grows. | A replica that still answers in order is not hedged. |
 | With a fifth of two copies' replies lost, 4 of 987 requests ran out of time. | The budget was spent. | A frame that is eight times overdue is replaced regardless. |
 | Simulated gateways shed 49%, 63% and 75%. | One saw 1 ms less delay than another. | The allowance for shedding more is 1.5 ms for each halving, not 1. With that bias gone too, they are within 5 points. A real bias would still show. |
