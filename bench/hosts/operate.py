@@ -123,7 +123,8 @@ def report(plan: Plan, _me: Host, flags: argparse.Namespace) -> None:
     print(json.dumps({name: value for name, value in result.items() if name != "seconds"}), flush=True)
 
     # An export stays on the host that published it, so each operator judges its own generations' answers.
-    elsewhere = {entry.generation for entry in timeline.publications if not Path(entry.export).exists()}
+    own = _own_timeline(flags)
+    elsewhere = {entry.generation for entry in timeline.publications if entry not in own.publications}
     sample = [one for one in read_exchanges(record) if one.response.generation not in elsewhere]
     verdict = check(sample, events, timeline, flags.shards)
     (into / "report.json").write_text(json.dumps(result | {"verdict": verdict.to_json()}))
