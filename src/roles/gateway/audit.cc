@@ -6,7 +6,6 @@
 #include <optional>
 #include <utility>
 
-#include "absl/log/log.h"
 #include "io/net/timer.h"
 #include "roles/gateway/generation.h"
 
@@ -25,7 +24,6 @@ constexpr Duration kSampleGap = milliseconds(5);
 // A batch keeps its generation resident, so it does not wait long for samples, or for replicas.
 constexpr Duration kLongestGathering = seconds(2);
 constexpr Duration kLongestSearch = seconds(20);
-constexpr double kRecallFloor = 0.95;
 
 struct AuditedAnswer {
   std::vector<float> vector;
@@ -132,10 +130,8 @@ void Audit::Merge(const std::shared_ptr<Batch>& batch, const RoundResult& result
 void Audit::Judge(const Batch& batch) {
   const auto count = static_cast<double>(batch.recalls.size());
   const double worst = std::ranges::min(batch.recalls);
-  const auto under =
-      std::ranges::count_if(batch.recalls, [](double recall) { return recall < kRecallFloor; });
-  LOG_IF(ERROR, under > 0) << under << " audited answers of generation " << batch.pin.generation->key.id
-                           << " are under the recall floor, the worst at " << worst;
+  const size_t under =
+      alarm_.Judge(batch.pin.generation->key.id, GatewayGeneration::Of(batch.pin).mean_recall, batch.recalls);
   metrics_.audited.Increment(count);
   metrics_.answers_under_floor.Increment(static_cast<double>(under));
   metrics_.live_recall.Set(batch.pin.generation->key.id,

@@ -9,6 +9,7 @@
 
 #include "absl/synchronization/mutex.h"
 #include "roles/gateway/metrics.h"
+#include "roles/gateway/recall_alarm.h"
 #include "roles/gateway/scatter.h"
 #include "roles/gateway/workers.h"
 #include "roles/node/node.h"
@@ -45,6 +46,7 @@ class Audit {
   std::atomic<int64_t> credit_us_ = 0;
   std::atomic<bool> searching_ = false;
   std::atomic<Instant> next_sample_;
+  RecallAlarm alarm_;  // belongs to the batch that is being searched
 
   absl::Mutex mutex_;
   std::shared_ptr<Batch> gathering_;

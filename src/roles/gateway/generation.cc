@@ -18,6 +18,7 @@ absl::StatusOr<std::unique_ptr<Resident>> GatewayGeneration::Load(const LocalGen
                                                       loaded->searcher->dim(), "; publish a matching pair"));
   }
   loaded->items = files.manifest.index().items();
+  loaded->mean_recall = files.manifest.calibration().settings().mean_recall();
   return loaded;
 }
 

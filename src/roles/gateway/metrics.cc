@@ -46,8 +46,9 @@ GatewayMetrics::GatewayMetrics(prometheus::Registry& registry)
       hedge_frames(frames_.Add({{"reason", "hedge"}})),
       failover_frames(frames_.Add({{"reason", "failover"}})),
       audited(Counter(registry, "genpin_audited_total", "Answers compared with an exact search.")),
-      answers_under_floor(Counter(registry, "genpin_answers_under_floor_total",
-                                  "Audited answers whose recall was under the floor.")),
+      answers_under_floor(
+          Counter(registry, "genpin_answers_under_floor_total",
+                  "Audited answers under the recall floor, or in a window under --mean-recall.")),
       live_recall(registry),
       ordinary(registry, "ordinary"),
       costly(registry, "costly") {

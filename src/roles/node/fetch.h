@@ -36,6 +36,7 @@ class Fetch {
   // From then on, the generation holds all of its files that are on the disk.
   bool has_manifest() const { return manifest_.has_value(); }
   uint64_t items() const { return manifest_ ? manifest_->index().items() : 0; }
+  float mean_recall() const { return manifest_ ? manifest_->calibration().settings().mean_recall() : 0; }
   // Of the manifest and of this node's files.
   std::vector<std::string> Digests() const;
   const std::vector<std::string>& failed_peers() const { return failed_peers_; }

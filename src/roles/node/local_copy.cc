@@ -64,7 +64,10 @@ absl::Status LocalCopy::Step(const std::stop_token& stop) {
   }
   // Before any file is fetched, the keeper gets the chance to make room.
   const bool learnt = fetch_->has_manifest() && !std::exchange(knows_files_, true);
-  if (learnt) items_ = fetch_->items();
+  if (learnt) {
+    items_ = fetch_->items();
+    mean_recall_ = fetch_->mean_recall();
+  }
   // Fetch the rest, from where the controller says.
   if (!fetch_->complete()) {
     const std::optional<pb::FetchOrder> order = node_.view.OrderFor(key_.id, shard_, fetch_->failed_peers());
@@ -137,6 +140,7 @@ void LocalCopy::Report(State::State state) {
   if (repairing_) status.set_repair(state);
   if (shard_) status.set_shard(*shard_);
   status.set_items(items_);
+  status.set_mean_recall(mean_recall_);
   status.set_load_bytes(memory_);
   status.set_problem(problem_);
   if (fetch_) {

@@ -71,6 +71,7 @@ class LocalCopy {
   std::string manifest_stamp_;  // when that began
   bool knows_files_ = false;
   uint64_t items_ = 0;
+  float mean_recall_ = 0;
   uint64_t memory_ = 0;  // known once it has been fetched
   bool short_of_memory_ = false;
   std::string problem_;

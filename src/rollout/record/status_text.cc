@@ -124,6 +124,8 @@ std::string StatusText(const pb::ClusterStatus& status) {
     line(busy ? "draining" : "drained", absl::StrJoin(status.drained(), ", "));
   }
   if (status.items() + status.staged_items() > 0) line("catalog", CatalogText(status));
+  if (status.has_mean_recall())
+    line("recall", absl::StrFormat("a mean of %g, and no floor for each answer", status.mean_recall()));
   line("traffic", TrafficText(status));
   for (const pb::Refusals& refusals : status.refusals())
     line("refused",

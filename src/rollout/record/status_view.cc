@@ -127,7 +127,7 @@ void AddTraffic(const ClusterState& state, pb::ClusterStatus& status) {
     AddRefusals(node, status);
     if (node.answers_under_floor() > 0) {
       status.add_problems(absl::StrCat(name, ": ", node.answers_under_floor(),
-                                       " audited answers were under the recall floor; see its log"));
+                                       " audited answers were under the promised recall; see its log"));
     }
   }
   std::ranges::sort(*status.mutable_refusals(), std::greater(), &pb::Refusals::per_second);
@@ -137,15 +137,14 @@ void AddTraffic(const ClusterState& state, pb::ClusterStatus& status) {
   }
 }
 
-// 0 until some node has the manifest.
-double ItemsIn(const LiveNodes& nodes, const pb::GenerationRef& generation) {
-  uint64_t items = 0;
+// Any node's status of the generation that tells of its manifest, or else an empty one.
+const pb::GenerationStatus& Described(const LiveNodes& nodes, const pb::GenerationRef& generation) {
   for (const auto& [name, node] : nodes) {
     for (const pb::GenerationStatus& held : node.generations()) {
-      if (held.generation().id() == generation.id()) items = std::max(items, held.items());
+      if (held.generation().id() == generation.id() && held.items() > 0) return held;
     }
   }
-  return static_cast<double>(items);
+  return pb::GenerationStatus::default_instance();
 }
 
 // A node learns its size only when its turn comes, and until then counts as the mean of its like.
@@ -235,8 +234,10 @@ pb::ClusterStatus BuildStatus(const ClusterState& state) {
   status.mutable_problems()->Add(state.alarms.begin(), state.alarms.end());
   AddNodes(state, record, status);
   AddTraffic(state, status);
-  status.set_items(ItemsIn(state.nodes, record.floor()));
-  status.set_staged_items(ItemsIn(state.nodes, record.staged()));
+  const pb::GenerationStatus& serving = Described(state.nodes, record.floor());
+  status.set_items(static_cast<double>(serving.items()));
+  if (serving.mean_recall() > 0) status.set_mean_recall(serving.mean_recall());
+  status.set_staged_items(static_cast<double>(Described(state.nodes, record.staged()).items()));
   status.set_held(record.has_staged() &&
                   (state.wait_reason == pb::WAIT_OPERATOR || state.wait_reason == pb::WAIT_COPIES));
   AddHistory(record, status);

@@ -56,7 +56,7 @@ TEST_F(StatusView, AddsUpRefusalsByCauseAndSaysWhenNothingIsAnswered) {
 TEST_F(StatusView, AnAnswerUnderTheFloorIsAProblem) {
   nodes["gb"].set_answers_under_floor(2);
   EXPECT_THAT(Shown().problems(),
-              ElementsAre(HasSubstr("gb: 2 audited answers were under the recall floor")));
+              ElementsAre(HasSubstr("gb: 2 audited answers were under the promised recall")));
 }
 
 }  // namespace
