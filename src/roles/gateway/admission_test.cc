@@ -157,6 +157,20 @@ TEST(Admission, KeepsGoodputUnderAnyOverloadAndRecovers) {
   }
 }
 
+TEST(Admission, KeepsMostGoodputUnderASlightOverload) {
+  Cluster cluster;
+  cluster.Run(1000, 70, 100);
+  EXPECT_GT(cluster.Run(60'000, 115, 100).within_40_ms, 0.8 * 60'000 * 100);
+}
+
+TEST(Admission, ASuddenOverloadHoldsNoRequestForLong) {
+  for (const int offered : {120, 300, 500}) {
+    Cluster cluster;
+    cluster.Run(1000, 70, 100);
+    EXPECT_LT(cluster.Run(3000, offered, 100).slowest, 500) << offered;
+  }
+}
+
 TEST(Admission, GatewaysShedAlike) {
   Cluster cluster(18, 3);
   cluster.Run(3000, 600, 200);

@@ -106,6 +106,7 @@ class ScatterTest : public testing::Test {
                       .items = items,
                       .request = "query",
                       .queries = 1,
+                      .skipped = skipped_,
                       .give_up = now + patience / 2,
                       .deadline = now + patience,
                       .done = [promise](RoundResult result) { promise->set_value(std::move(result)); }});
@@ -142,6 +143,7 @@ class ScatterTest : public testing::Test {
   static constexpr uint64_t kLarge = 100'000'000;
 
   uint32_t shards_ = 1;
+  std::vector<uint32_t> skipped_;
   prometheus::Registry registry_;
   GatewayMetrics metrics_{registry_};
   std::optional<Scatter> scatter_;
@@ -155,6 +157,14 @@ TEST_F(ScatterTest, AShardWithNoReplicaIsMissing) {
   EXPECT_EQ(result.end, End::kScanned);
   EXPECT_EQ(result.missing, std::vector<uint32_t>{1});
   EXPECT_EQ(scatter_->Unreachable(kKey.id), 1);
+}
+
+TEST_F(ScatterTest, AShardThatIsNotAskedIsMissing) {
+  const FakeReplica replica;
+  Start({&replica});
+  shards_ = 3;
+  skipped_ = {1};
+  EXPECT_EQ(Ask().missing, skipped_);
 }
 
 TEST_F(ScatterTest, FailsOverWhenAReplicaDiesOrRepliesBadly) {

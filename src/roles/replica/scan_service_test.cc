@@ -152,8 +152,8 @@ TEST_F(ScanServiceTest, FramesThatShareScansEachGetTheHitsOfTheirOwnParts) {
 
 TEST_F(ScanServiceTest, AnswersOnlyAnExactMatchAndSaysWhatItHolds) {
   EXPECT_EQ(Ask(), FrameKind::kAnswer);
-  for (const DataName& other :
-       {DataName("ours", {6, "digest"}), DataName("ours", {7, "other"}), DataName("theirs", kKey)}) {
+  for (const DataName& other : {DataName("ours", {6, "digest"}), DataName("ours", {8, "digest"}),
+                                DataName("ours", {7, "other"}), DataName("theirs", kKey)}) {
     const Frame& reply = Await(Scan(RequestFor(0), {.name = other}));
     EXPECT_EQ(reply.header.kind, FrameKind::kHolds);
     EXPECT_EQ(reply.header.takedowns_or_floor, kKey.id);
