@@ -85,9 +85,7 @@ def test_other_copies_answer_for_replies_that_are_late(start_serving, exports):
         load = cluster.start_load(exports[0], 200, 5)
         summary = load.summary()
     assert summary["complete"] == summary["sent"]
-    assert cluster.total("gateway", "genpin_frames_total") > gateway_metric(
-        cluster, 'genpin_frames_total{reason="first"}'
-    )
+    assert gateway_metric(cluster, 'genpin_frames_total{reason="hedge"}') > 0
     check_load(cluster, load).require_pass()
 
 
