@@ -24,6 +24,13 @@ Lane::Lane(boost::asio::io_context& io, LaneOptions options, GatewayMetrics& met
   RunEvery(io, ReplicaLink::kUpkeepPeriod, [this] { Upkeep(); });
 }
 
+Lane::~Lane() {
+  for (const auto& [name, link] : links_) {
+    link->Abandon();
+    link->Disconnect();
+  }
+}
+
 void Lane::FollowDirectory() {
   if (context_.cluster_id.empty()) context_.cluster_id = options_.cluster_id();
   auto latest = options_.replicas();

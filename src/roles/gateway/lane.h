@@ -33,6 +33,8 @@ class Lane {
   };
 
   Lane(boost::asio::io_context& io, LaneOptions options, GatewayMetrics& metrics);
+  // `io` must have stopped.
+  ~Lane();
 
   // Call before each round.
   void FollowDirectory();

@@ -41,6 +41,8 @@ class ReplicaLink {
   void Update(const ReplicaEntry& entry);
   // Fails what is under way.
   void Disconnect();
+  // Drops its callbacks uncalled, since they may be all that keeps their exchange, and so this link, alive.
+  void Abandon() { sent_.clear(); }
   // Call every kUpkeepPeriod, with the median latency() of the links in use.
   void Upkeep(Duration usual);
 
