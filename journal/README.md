@@ -16,6 +16,7 @@ in [experiments/](../experiments) or in a commit that the entry names.
 |---|---|
 | [shared-scan](shared-scan.md) | When does a replica scan, and for whom? |
 | [dividing-work](dividing-work.md) | Which copy of a shard scans what? |
+| [load-control](load-control.md) | When does a request start, wait, get hedged or get refused? |
 | [client-protocols](client-protocols.md) | Why is gRPC served without gRPC's library? |
 | [client-budget](client-budget.md) | How is memory charged to connections, whom does a gateway close, and when did a request arrive? |
 | [json](json.md) | Why did our JSON reader go, and the writer stay? |
