@@ -182,6 +182,15 @@ TEST_F(SearchTest, AMeanRecallIsReachedForOtherUsersWithLessWork) {
   EXPECT_LT(index.cost.scanned.visits, guaranteed.cost.scanned.visits);
 }
 
+TEST_F(SearchTest, WithAMeanRecallTooAShortAnswerIsTheHeadOfTheUsualOneInAnyBatch) {
+  const Matrix users = UsersOf(items_, 300);
+  TestIndex index(items_, {.users = users, .mean_recall = 0.9});
+  const auto usual = index.Search(QueriesOf(users));
+  const auto few = index.SearchSingly(QueriesOf(users, 150));
+  for (size_t i = 0; i < few.size(); ++i)
+    EXPECT_EQ(few[i].ids, std::vector(&usual[i].ids[0], &usual[i].ids[150]));
+}
+
 TEST_F(SearchTest, EveryInstructionSetServesWhatAnyOtherLoaded) {
   TestIndex index(items_, {.users = users_});
   for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {

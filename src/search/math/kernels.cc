@@ -1,6 +1,7 @@
 #include "search/math/kernels.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <limits>
 
@@ -97,7 +98,10 @@ void Dots(const float* const* vectors, size_t count, const float* other, size_t 
   size_t i = 0;
   for (; i + kLanes <= count; i += kLanes)
     hn::StoreU(SomeDots<kLanes>(vectors + i, other, size), kFloats, out + i);
-  for (; i < count; ++i) out[i] = Dot(vectors[i], other, size);
+  if (i == count) return;
+  std::array<const float*, kLanes> rest;
+  for (size_t lane = 0; lane < kLanes; ++lane) rest[lane] = vectors[std::min(i + lane, count - 1)];
+  hn::StoreN(SomeDots<kLanes>(rest.data(), other, size), kFloats, out + i, count - i);
 }
 
 double Normalise(const float* vector, size_t size, float* unit) {

@@ -45,7 +45,7 @@ class PackedMatrix {
 
 float Dot(const float* a, const float* b, size_t size);
 
-// Sets out[i] to Dot(vectors[i], other, size), up to the order of the sum.
+// Sets out[i] to Dot(vectors[i], other, size), up to the order of the sum, which is the same for each.
 void Dots(std::span<const float* const> vectors, const float* other, size_t size, float* out);
 
 // Writes `vector` at length 1 to `unit`, which may be the same, and returns its length. Zero stays zero.

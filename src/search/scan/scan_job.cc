@@ -29,8 +29,8 @@ std::unique_ptr<ScanJob> ScanJob::Parse(std::string_view request, size_t dim) {
       return nullptr;
     const PreparedQuery& query =
         job->queries_.emplace_back(std::span(vector, dim), header.picks, &job->bytes_[i * job->stride_]);
-    job->aims_.emplace_back(query.inverse_length, header.most_needed, 1 / query.rounding.scale,
-                            query.rounding.error, query.product_bias());
+    job->aims_.emplace_back(header.threshold, query.inverse_length, header.most_needed,
+                            1 / query.rounding.scale, query.rounding.error, query.product_bias());
     job->thresholds_[i].store(header.threshold, std::memory_order_relaxed);
     job->hits_[i].limit = header.limit;
   }

@@ -26,6 +26,7 @@ class ScanJob {
   const ColumnOffset* columns(size_t i) const { return queries_[i].columns.data(); }
   // What each run's scan reads of every query.
   struct Aim {
+    float first_threshold;
     float inverse_length;
     float most_needed;
     float inverse_scale;

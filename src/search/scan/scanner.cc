@@ -80,6 +80,7 @@ void Scanner::ScanRun(size_t run) {
 void Scanner::AimAt(size_t run_number) {
   const Tiles::Run& run = shard_->tiles().runs()[run_number];
   const std::span centroid = RowOf(shard_->tiles().centroids(), run_number);
+  const bool lossy = shard_->lossy();
   const float most_possible = shard_->looks().most_possible();
   const float radius = 1 / shard_->tiles().inverse_radii()[run.first_tile];
   centroid_scores_.resize(sources_.size());
@@ -92,7 +93,8 @@ void Scanner::AimAt(size_t run_number) {
     const auto [job, query] = sources_[i];
     const ScanJob::Aim& aim = job->aim(query);
     const float need = job->threshold(query) - centroid_scores_[i] - run.score_error;
-    const float mapped_need = std::max(0.F, need * aim.inverse_length);
+    const float look_need = lossy ? aim.first_threshold - centroid_scores_[i] - run.score_error : need;
+    const float mapped_need = std::max(0.F, look_need * aim.inverse_length);
     least_radii_[i] = mapped_need / std::min(most_possible, aim.most_needed);
     // By Cauchy-Schwarz, each side's rounding changes a product by at most its error times the other's
     // length.
@@ -166,6 +168,8 @@ size_t Scanner::Sweep(size_t tile, std::span<const uint64_t> visitors) {
     for (const uint64_t key : block)
       look_cost += shard_->looks().Cost(NeedOf(key) * tiles.inverse_radii()[tile]);
     if (look_cost < block_cost) break;
+    const Looks& looks = shard_->looks();
+    if (shard_->lossy() && looks.For(NeedOf(block.back()) * tiles.inverse_radii()[tile]).steps > 0) break;
     swept += block.size();
   }
   while (blocks_.size() < swept) {

@@ -27,7 +27,7 @@ absl::StatusOr<std::unique_ptr<Shard>> Shard::Open(const pb::IndexDescription& i
   const Looks looks(
       Bars::For(settings.mean_recall() > 0 ? MissChanceFor(settings.mean_recall()) : miss_chance), dim,
       CosineSpread(settings, dim), RowCost(dim));
-  return std::make_unique<Shard>(std::move(items), std::move(tiles), looks);
+  return std::make_unique<Shard>(std::move(items), std::move(tiles), looks, settings.mean_recall() > 0);
 }
 
 }  // namespace genpin

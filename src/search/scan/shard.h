@@ -21,8 +21,8 @@ class Shard {
                                                      const pb::SearchSettings& settings, uint32_t number,
                                                      const Path& path,
                                                      double miss_chance = kGuaranteedMissChance);
-  Shard(Items items, Tiles tiles, const Looks& looks)
-      : items_(std::move(items)), tiles_(std::move(tiles)), looks_(looks) {}
+  Shard(Items items, Tiles tiles, const Looks& looks, bool lossy = false)
+      : items_(std::move(items)), tiles_(std::move(tiles)), looks_(looks), lossy_(lossy) {}
 
   uint32_t number() const { return items_.shard; }
   size_t dim() const { return items_.dim; }
@@ -33,6 +33,8 @@ class Shard {
   const Items& items() const { return items_; }
   const Tiles& tiles() const { return tiles_; }
   const Looks& looks() const { return looks_; }
+  // Under --mean-recall, misses show in answers. A query must then take the same looks in any batch.
+  bool lossy() const { return lossy_; }
 
   // For a scan that leaves these ids out. Walks all items.
   std::vector<Bits> Hide(absl::FunctionRef<bool(int64_t id)> hide) const {
@@ -43,6 +45,7 @@ class Shard {
   Items items_;
   Tiles tiles_;
   Looks looks_;
+  bool lossy_;
 };
 
 }  // namespace genpin
