@@ -47,6 +47,7 @@ in [experiments/](../experiments) or in a commit that the entry names.
 |---|---|
 | [local-cluster](local-cluster.md) | How do many clusters share a machine, and survive restarts? |
 | [security](security.md) | Who counts as a member of the cluster, and what does TLS cost? |
+| [guaranteed-speed](guaranteed-speed.md) | Why does the guaranteed search miss its speed targets, and what is next? |
 | [baseline](baseline.md) | What are later versions measured against? |
 | [separate-machines](separate-machines.md) | What did real networks, clocks and power losses show? |
 | [checker](checker.md) | How is every sampled answer checked by brute force, quickly? |
@@ -68,4 +69,5 @@ in [experiments/](../experiments) or in a commit that the entry names.
 | [transport](transport.md) | How long does a gateway gather requests, and which replica gets them? |
 | [latency](latency.md) | Where do the milliseconds go on separate machines, and which ticks and turns save them? |
 | [tail-and-overload](tail-and-overload.md) | When to hedge, and when to refuse? |
+| [first-release-figures](first-release-figures.md) | How fast was the first release? |
 | [placement](placement.md) | Which shard does a new replica get? |

@@ -48,7 +48,8 @@ thresholds of their own near the 500th score, which by the model costs a fifth m
 
 Signatures, 2,048 of them, in one group. On AVX-512 they cost about what look-ups do, and they win on proof, portability and size of code. Groups
 buy nothing once their coarser lists are counted. One group also means that the guarantee needs nothing of the layout, so shards of the old
-format are served as they lie, and a lost shard changes no bound.
+format need only be regrouped in memory, and a lost shard changes no bound. That regrouping first differed between processors, which lost items when a shard was split between its copies.
+An independent check found it, in 119 of 600 answers, and such shards now stay whole.
 
 Two smaller choices followed.
 
@@ -66,5 +67,6 @@ Two smaller choices followed.
   real scan had 37,000. We had already chosen by then. The table above is from the mended model, and the sweep of [scan-costs.md](scan-costs.md) recovered most of the loss.
 - We took the needed cosine for about 0.6 everywhere. It runs from 0.3 to over 1, and users with broad tastes, whose 500th score is under 0.48, make most of the cost.
 - The independent check found the claim false as first worded, where float32 cannot order the items at all. The docs now say that such items count as tied.
+- **The model priced arithmetic alone.** In a cluster, reading 256 bytes an item for each batch, and sending 512 bytes of picks to each replica, turned out to set the limits. See [guaranteed-speed.md](guaranteed-speed.md).
 
 `--mean-recall` and `--exact` are the same engine. See [scan-costs.md](scan-costs.md), and [thresholds.md](thresholds.md) for the gateway's half.

@@ -42,6 +42,8 @@ One number is fitted: the share of tiles that a query visits. The bars are loose
 | 2 | 0.19 | 278 | 0.967 | 163 |
 | 4 | 0.21 | 320 | 0.969 | 159 |
 
+We took 3. Sweeps are now left out in this mode, since they made an answer depend on its batch.
+
 It makes a tenth of the visits and saves under two thirds of the time, because what is left waits for memory. A batch still reads most of each tile's 128 kB, and 600 float32 rows a query come from anywhere. The search of
 5724c97 did the same job in about 100 µs, with fine lists that could be left out whole. Picking among only the first 512 hyperplanes would read a quarter as much. Not built.
 

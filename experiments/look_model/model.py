@@ -24,7 +24,7 @@ _TAILS = np.array([math.erfc(x / 2**0.5) / 2 for x in _GRID])
 
 
 def tail(deviations: Floats) -> Floats:
-    return np.interp(deviations, _GRID, _TAILS)
+    return np.asarray(np.interp(deviations, _GRID, _TAILS))
 
 
 def centroids_of(items: Floats, count: int) -> Floats:

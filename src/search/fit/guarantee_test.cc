@@ -64,11 +64,12 @@ class Hurtful {
   }
 
   // Each query's share of planted items that is lost.
-  std::vector<double> Lost(uint64_t seed, double miss_chance) const {
+  std::vector<double> Lost(uint64_t seed, double miss_chance, bool singly = true) const {
     TestIndex index(items_, {.shards = 2, .seed = seed, .miss_chance = miss_chance});
     const Matrix users = Matrix::Identity(kQueries, kDim);
     std::vector<double> lost;
-    for (const TestIndex::Result& result : index.SearchSingly(QueriesOf(users))) {
+    const std::vector<Query> queries = QueriesOf(users);
+    for (const TestIndex::Result& result : singly ? index.SearchSingly(queries) : index.Search(queries)) {
       const auto found = std::ranges::count_if(result.ids, [&](int64_t id) {
         const int64_t place = TestIndex::RowOfId(id) - (std::ssize(lost) * kCrowd);
         return place >= 0 && place < planting_.items;
@@ -129,8 +130,10 @@ TEST(Guarantee, ThatTestCatchesBarsForTheWrongChance) {
 }
 
 TEST(Guarantee, CatalogsBuiltToHurtLoseNothingAtTheRealChance) {
-  for (const Planting& planting : kPlantings)
+  for (const Planting& planting : kPlantings) {
     EXPECT_EQ(Measure(planting, kGuaranteedMissChance, 1).items.mean(), 0);
+    EXPECT_EQ(std::ranges::max(Hurtful(planting).Lost(1, kGuaranteedMissChance, /*singly=*/false)), 0);
+  }
 }
 
 // Copies of an unlucky item fail for one query every time, which is why builds must not share a seed.
