@@ -116,14 +116,12 @@ class RunningGateway final : public Gateway {
         node_,
         Node::Start(options, GatewayGeneration::Load, [this] { return metrics_.Report(); }, registry_));
     pipeline_.emplace(*node_, metrics_, tls_.get());
-    ASSIGN_OR_RETURN(frontend_,
-                     Frontend::Start({.grpc_listen = options.listen,
-                                      .http_listen = options.http_listen,
-                                      .security = options.security,
-                                      .ready = [this] { return node_->Ready(); },
-                                      .memory_limit = options.memory_limit != 0 ? options.memory_limit
-                                                                                : SystemMemoryLimit()},
-                                     *pipeline_, registry_));
+    ASSIGN_OR_RETURN(frontend_, Frontend::Start({.grpc_listen = options.listen,
+                                                 .http_listen = options.http_listen,
+                                                 .security = options.security,
+                                                 .ready = [this] { return node_->Ready(); },
+                                                 .memory_limit = MemoryLimit(options.memory_limit)},
+                                                *pipeline_, registry_));
     return absl::OkStatus();
   }
 

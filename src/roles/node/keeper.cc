@@ -34,11 +34,10 @@ constexpr Duration kHurriedFreePause = 1ms;
 Keeper::Keeper(Fetch::Sources sources, DataDirectory& directory, Loader loader)
     : node_(sources.node),
       directory_(directory),
-      means_{
-          .sources = std::move(sources),
-          .loader = std::move(loader),
-          .memory_limit = node_.options.memory_limit != 0 ? node_.options.memory_limit : SystemMemoryLimit(),
-          .clean_disk = std::bind_front(&Keeper::CleanDisk, this)},
+      means_{.sources = std::move(sources),
+             .loader = std::move(loader),
+             .memory_limit = MemoryLimit(node_.options.memory_limit),
+             .clean_disk = std::bind_front(&Keeper::CleanDisk, this)},
       thread_([this](const std::stop_token& stop) {
         while (!stop.stop_requested()) {
           if (const Duration pause = Step(stop); pause > 0s) node_.wakeups.keeper.Wait(stop, pause);

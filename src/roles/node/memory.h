@@ -13,6 +13,8 @@ namespace genpin {
 // The least of the machine's memory and the limits of this process's cgroup and its ancestors.
 // `root` stands for "/".
 uint64_t SystemMemoryLimit(const Path& root = "/");
+// `given`, or the system's if that is 0.
+inline uint64_t MemoryLimit(uint64_t given) { return given != 0 ? given : SystemMemoryLimit(); }
 
 // The most that a shard, or else a gateway's part of a generation, takes while it loads.
 uint64_t MemoryToLoad(const pb::Manifest& manifest, std::optional<uint32_t> shard);

@@ -8,10 +8,13 @@
 #include "io/http/node_routes.h"
 #include "io/tls/asio.h"
 #include "roles/node/allocator.h"
+#include "roles/node/memory.h"
 #include "roles/replica/scan_service.h"
 
 namespace genpin {
 namespace {
+
+uint64_t ScanMemory(const NodeOptions& options) { return MemoryLimit(options.memory_limit) / 4; }
 
 class RunningReplica final : public Replica {
  public:
@@ -31,7 +34,8 @@ class RunningReplica final : public Replica {
                            .cluster_id = [this] { return node_->cluster_id(); },
                            .takedowns = [this] { return node_->takedowns(); },
                            .tls = tls_.get(),
-                           .cores = CoreCount()},
+                           .cores = CoreCount(),
+                           .scan_memory = ScanMemory(options)},
         metrics_);
     RETURN_IF_ERROR(service_->Listen(options.listen));
     ASSIGN_OR_RETURN(http_, HttpServer::Start({options.http_listen, options.security},
@@ -59,6 +63,7 @@ class RunningReplica final : public Replica {
 
 absl::StatusOr<std::unique_ptr<Replica>> Replica::Start(const NodeOptions& options) {
   PrepareProcessForFrames();
+  PrepareProcessForScans(ScanMemory(options));
   auto replica = std::make_unique<RunningReplica>();
   RETURN_IF_ERROR(replica->Start(options));
   return replica;

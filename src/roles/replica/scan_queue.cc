@@ -29,7 +29,7 @@ constexpr Duration kBehind = microseconds(400);
 constexpr Duration kWakeGap = microseconds(50);
 // A run may be taken so early, which saves a sleep for each.
 constexpr Duration kEarly = microseconds(500);
-// Gateways admit far fewer. A query takes a few kilobytes, or up to some hundred if it is costly.
+// In queries. Gateways admit far fewer.
 constexpr std::array<size_t, kPriorities> kMostHeld = {16'384, 32'768, 2'048, 512};
 
 size_t IndexOf(Priority priority) { return static_cast<size_t>(priority); }
@@ -52,7 +52,7 @@ void ScanQueue::Add(QueuedScan added) {
   absl::ReleasableMutexLock lock(mutex_);
   Traffic& traffic = traffic_[IndexOf(priority)];
   for (const QueuedScan::Runs& runs : added.runs) added.runs_left += runs.end - runs.first;
-  added.dropped = traffic.held >= kMostHeld[IndexOf(priority)];
+  added.dropped = traffic.held >= kMostHeld[IndexOf(priority)] || held_bytes_ >= memory_;
   if (added.dropped || added.runs_left == 0) {
     lock.Release();
     return added.done(added);
@@ -60,6 +60,7 @@ void ScanQueue::Add(QueuedScan added) {
   QueuedScan& scan = scans_.emplace_front(std::move(added));
   scan.place = scans_.begin();
   traffic.held += scan.job->size();
+  held_bytes_ += scan.job->most_bytes();
   Pace(priority, scan.job->size(), now);
 
   const bool urgent = priority == Priority::kUrgent;
@@ -196,6 +197,7 @@ Instant ScanQueue::Scan(const DueRun& run, Instant began, Scanner& scanner, Entr
     if (scan.priority == Priority::kOrdinary && queries > 0)
       scan.load_share = std::min(1., static_cast<double>(queries) / kDeepScan);
     traffic_[IndexOf(scan.priority)].held -= scan.job->size();
+    held_bytes_ -= scan.job->most_bytes();
     finished.splice(finished.end(), scans_, scan.place);
   }
   if (finished.empty()) return ended;

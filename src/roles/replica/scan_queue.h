@@ -49,8 +49,10 @@ struct QueuedScan {
 // Thread-safe.
 class ScanQueue {
  public:
-  // Threads are started as they are needed, up to one for each core.
-  ScanQueue(size_t cores, ReplicaMetrics& metrics) : cores_(cores), metrics_(metrics) {}
+  // Threads are started as they are needed, up to one for each core. A scan is dropped if those that wait
+  // may take `memory` bytes already.
+  ScanQueue(size_t cores, size_t memory, ReplicaMetrics& metrics)
+      : cores_(cores), memory_(memory), metrics_(metrics) {}
   ~ScanQueue();
 
   void Add(QueuedScan scan);
@@ -77,7 +79,7 @@ class ScanQueue {
   };
   using DueRuns = std::priority_queue<DueRun, std::vector<DueRun>, std::greater<>>;
   struct Traffic {
-    size_t held = 0;    // queries, for the bound on memory
+    size_t held = 0;    // queries
     double recent = 0;  // queries that came, fading with time
     Instant counted;
     Duration period{};
@@ -93,6 +95,7 @@ class ScanQueue {
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const size_t cores_;
+  const size_t memory_;
   ReplicaMetrics& metrics_;
 
   mutable absl::Mutex mutex_;
@@ -104,6 +107,7 @@ class ScanQueue {
   bool auditing_ ABSL_GUARDED_BY(mutex_) = false;
   bool stopping_ ABSL_GUARDED_BY(mutex_) = false;
   std::list<QueuedScan> scans_ ABSL_GUARDED_BY(mutex_);
+  size_t held_bytes_ ABSL_GUARDED_BY(mutex_) = 0;                 // the most that their jobs can take
   std::array<DueRuns, kPriorities> due_ ABSL_GUARDED_BY(mutex_);  // urgent runs are among the ordinary
   std::array<Traffic, kPriorities> traffic_ ABSL_GUARDED_BY(mutex_);
 

@@ -25,7 +25,7 @@ ScanService::ScanService(ScanServiceOptions options, ReplicaMetrics& metrics)
     : options_(std::move(options)),
       metrics_(metrics),
       listener_(loop_.io(), options_.tls, std::bind_front(&ScanService::OnFrame, this)),
-      queue_(options_.cores, metrics) {
+      queue_(options_.cores, options_.scan_memory, metrics) {
   loop_.Post(AskForShortTurns);
   RunEvery(loop_.io(), kMeasurePeriod, [this] { queue_.Measure(kMeasurePeriod); });
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <cstdint>
 #include <functional>
 #include <memory>
 #include <string>
@@ -20,6 +21,7 @@ struct ScanServiceOptions {
   std::function<Takedowns()> takedowns;
   boost::asio::ssl::context* tls = nullptr;  // must outlive the service
   size_t cores = 1;
+  size_t scan_memory = SIZE_MAX;  // bytes
 };
 
 class ScanService {

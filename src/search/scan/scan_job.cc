@@ -4,9 +4,15 @@
 #include <cmath>
 
 namespace genpin {
+namespace {
+
+size_t MostHits(size_t limit) { return limit + (limit / 2); }
+
+}  // namespace
 
 ScanJob::ScanJob(size_t queries, size_t dim)
     : stride_(ByteWidth(dim)),
+      most_bytes_(queries * (sizeof(PreparedQuery) + (stride_ * (sizeof(float) + sizeof(int8_t))))),
       vectors_(queries * stride_),
       bytes_(queries * stride_),
       thresholds_(queries),
@@ -33,6 +39,7 @@ std::unique_ptr<ScanJob> ScanJob::Parse(std::string_view request, size_t dim) {
                             1 / query.rounding.scale, query.rounding.error, query.product_bias());
     job->thresholds_[i].store(header.threshold, std::memory_order_relaxed);
     job->hits_[i].limit = header.limit;
+    job->most_bytes_ += MostHits(header.limit) * sizeof(Hit);
   }
   return job;
 }
@@ -45,7 +52,7 @@ void ScanJob::Add(std::span<const Found> found) {
     auto& [limit, all] = hits_[query];
     if (all.empty()) all.reserve(kUsualHits);
     all.push_back(hit);
-    if (all.size() > size_t{limit} + (limit / 2)) Trim(query);
+    if (all.size() > MostHits(limit)) Trim(query);
   }
 }
 

@@ -23,6 +23,8 @@ class ScanJob {
   static std::unique_ptr<ScanJob> Parse(std::string_view request, size_t dim);
 
   size_t size() const { return queries_.size(); }
+  // What it takes with as many hits as it may hold.
+  size_t most_bytes() const { return most_bytes_; }
   const ColumnOffset* columns(size_t i) const { return queries_[i].columns.data(); }
   // What each run's scan reads of every query.
   struct Aim {
@@ -58,6 +60,7 @@ class ScanJob {
   void Trim(size_t query) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const size_t stride_;
+  size_t most_bytes_;
   std::vector<PreparedQuery> queries_;
   std::vector<Aim> aims_;
   hwy::AlignedVector<float> vectors_;

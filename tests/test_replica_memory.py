@@ -1,0 +1,27 @@
+"""A replica scans in bounded memory, however much is asked of it at once."""
+
+import grpc
+
+from genpin.v1 import candidates_pb2 as pb
+from harness.export import reference_export
+from harness.footprint import Footprint
+
+MEMORY_LIMIT_MB = 200
+LARGEST_BATCH = pb.RequestBatch(requests=[pb.CandidatesRequest(count=2000)] * 16_384).SerializeToString()
+
+
+def test_the_largest_batches_keep_a_replica_within_its_limit(start_cluster, tmp_path):
+    cluster = start_cluster(4, 1, "--gateways", 1)
+    limit = {"--memory-limit": f"{MEMORY_LIMIT_MB}MB"}
+    replicas = [cluster.relaunch(node, limit) for node in cluster.nodes("replica")]
+    generation = cluster.publish(reference_export(tmp_path, 100_000, 1, requests=100))
+    cluster.wait_until_ready()
+
+    with grpc.insecure_channel(cluster.nodes("gateway")[0].grpc, [("grpc.enable_http_proxy", 0)]) as channel:
+        stream = channel.stream_stream("/genpin.v1.Candidates/StreamCandidates")
+        for _ in range(3):
+            assert list(stream(iter([LARGEST_BATCH]), timeout=60))
+
+    peaks_mb = [Footprint.of(node).peak_memory >> 20 for node in replicas]
+    assert max(peaks_mb) < MEMORY_LIMIT_MB
+    assert cluster.rollback(generation) > generation
