@@ -47,3 +47,14 @@ In the simulation of `admission_test.cc`, over 90% of capacity stays within 40 m
 
 Two misses are known. In the first 0.1 to 0.3 s of an overload requests wait before they are refused, so the p99 of refusals over a short run is their deadline or 100 ms, not 5. And under overload a sixth of the
 answers came after 40 ms. A target of 6 ms there, in place of 10, gave a p50 of 28 ms in one run, but other load had risen, and fewer were answered. We kept 10.
+
+## Hedges beyond the budget
+
+A frame that was eight times overdue used to be hedged whatever the budget. When every replica is short of CPU, all
+frames are that late. The unit test of the budget failed under the sanitizers on a busy machine, and with 40 copies of
+it on two cores it failed 80 times of 80, with up to 1,729 hedges for 900 frames. Our first guess, that one hedge
+became two frames, could not explain that many.
+
+Dropping the exception would leave requests waiting on a replica that answers inquiries and no scans. So it now holds
+only if the other copy has answered a later frame, which shows that the work would not wait there too. The same test
+then passed 80 times of 80.

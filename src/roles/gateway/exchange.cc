@@ -43,7 +43,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     bool covered = false;  // by its answer, or by all its replacements
     Instant sent;
     Instant overdue;
-    Instant lost;  // from then on it is replaced whatever the budget
+    Instant lost;  // from then on, replicas that are past it take it over whatever the budget
     std::optional<Frame> answer;
     Duration transit{};
   };
@@ -93,7 +93,11 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     // A silent replica is not doing its work, so moving that to one that is heard from adds no load.
     const bool hedge =
         ask.pending && (ask.link->standing() != Standing::kSilent || std::ranges::none_of(shares, is_heard));
-    if (hedge && now < ask.lost && !lane_.TakeHedge()) return;
+    const auto is_ahead = [&](const Division::Share& share) {
+      return !is_placed(share) || routes.links[share.replica]->AnsweredSince(ask.sent);
+    };
+    const bool lost = now >= ask.lost && std::ranges::all_of(shares, is_ahead);
+    if (hedge && !lost && !lane_.TakeHedge()) return;
 
     const bool hurry = !first && round_.priority == Priority::kOrdinary;
     for (Division::Share& share : shares) {

@@ -67,8 +67,10 @@ class ReplicaLink {
   // Whether it is still working through the frames from before one that was `sent` then. Such a frame is not
   // lost, and a hedge would only add to the load that it waits behind.
   bool Behind(Instant sent, Instant now) const {
-    return newest_answered_ < sent && now - timed_ < Patience(Priority::kUrgent);
+    return !AnsweredSince(sent) && now - timed_ < Patience(Priority::kUrgent);
   }
+  // Whether it has answered a frame that was `sent` then or later.
+  bool AnsweredSince(Instant sent) const { return newest_answered_ >= sent; }
   Standing standing() const;
   // Silent for so long that load does not explain it.
   bool gone() const { return silent_upkeeps_ >= 2; }
