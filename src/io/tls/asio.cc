@@ -18,7 +18,7 @@ namespace genpin {
 namespace {
 
 namespace ssl = boost::asio::ssl;
-using ReadFiles = std::function<absl::StatusOr<TlsFiles>()>;
+using ReadFiles = std::function<absl::StatusOr<TlsFiles>(const TlsFiles& in_use)>;
 
 std::vector<absl::Time> Expiries(const std::string& pem) {
   const OpenSslPtr<STACK_OF(X509)> certs = ParseCertificates(pem);
@@ -80,17 +80,25 @@ class Context final : public ssl::context {
     // Checking a key takes far longer than reading it.
     std::string text;
     for (const char* name : {"ca.pem", "client-ca.pem", "cert.pem", "key.pem"})
-      text += ReadFile(directory_ / name).value_or("");
+      absl::StrAppend(&text, name, ReadFile(directory_ / name).value_or(""));
+    refusal_ = absl::OkStatus();
     if (text == text_) return credentials_;
-    absl::StatusOr<TlsFiles> files = read_();
+    absl::StatusOr<TlsFiles> files = read_(credentials_->files);
     if (!files.ok()) {
-      LOG_EVERY_N_SEC(WARNING, 60) << "keeping the certificates in use: " << files.status().message();
+      refusal_ = Annotate(files.status(), "keeping the certificates in use");
+      LOG_EVERY_N_SEC(WARNING, 60) << refusal_.message();
     } else {
       text_ = std::move(text);
       credentials_ = std::make_shared<Credentials>(*std::move(files));
     }
     ERR_clear_error();  // What bad files left there would fail the handshake.
     return credentials_;
+  }
+
+  // Why the files, as last read, are not the ones in use.
+  absl::Status refusal() {
+    const absl::MutexLock lock(mutex_);
+    return refusal_;
   }
 
  private:
@@ -121,12 +129,13 @@ class Context final : public ssl::context {
   absl::Mutex mutex_;
   std::string text_ ABSL_GUARDED_BY(mutex_);  // of the files in use
   std::shared_ptr<const Credentials> credentials_ ABSL_GUARDED_BY(mutex_);
+  absl::Status refusal_ ABSL_GUARDED_BY(mutex_);
   Instant read_at_ ABSL_GUARDED_BY(mutex_) = BootClock::now();
 };
 
 absl::StatusOr<TlsContext> MakeContext(ssl::context::method side, const Security& security,
                                        const ReadFiles& read) {
-  ASSIGN_OR_RETURN(TlsFiles files, read());
+  ASSIGN_OR_RETURN(TlsFiles files, read({}));
   return std::make_shared<Context>(side, security.tls_dir, read, std::move(files));
 }
 
@@ -134,20 +143,22 @@ absl::StatusOr<TlsContext> MakeContext(ssl::context::method side, const Security
 
 absl::StatusOr<TlsContext> TlsServerContext(const Security& security, Audience audience) {
   if (!security.tls()) return TlsContext();
-  return MakeContext(ssl::context::tls_server, security,
-                     [=] { return TlsFiles::ForListener(security, audience); });
+  return MakeContext(ssl::context::tls_server, security, [=](const TlsFiles& in_use) {
+    return TlsFiles::ForListener(security, audience, in_use);
+  });
 }
 
 absl::StatusOr<TlsContext> TlsClientContext(const Security& security) {
   if (!security.tls()) return TlsContext();
-  return MakeContext(ssl::context::tls_client, security, [=] { return TlsFiles::ForCaller(security); });
+  return MakeContext(ssl::context::tls_client, security,
+                     [=](const TlsFiles& in_use) { return TlsFiles::ForCaller(security, in_use); });
 }
 
 absl::Time ExpiryOf(ssl::context& context) { return static_cast<Context&>(context).Current()->expiry; }
 
 absl::Status CheckExpiry(ssl::context& context) {
   const absl::Time expiry = ExpiryOf(context);
-  if (expiry > absl::Now() + absl::Hours(30 * 24)) return absl::OkStatus();
+  if (expiry > absl::Now() + absl::Hours(30 * 24)) return static_cast<Context&>(context).refusal();
   return absl::FailedPreconditionError(absl::FormatTime(
       "its certificate expires on %Y-%m-%d at %H:%M UTC; renew it", expiry, absl::UTCTimeZone()));
 }

@@ -20,7 +20,7 @@ absl::StatusOr<TlsContext> TlsClientContext(const Security& security);
 
 // When the certificate that `context` now presents, or its authority, runs out.
 absl::Time ExpiryOf(boost::asio::ssl::context& context);
-// An error from 30 days before that.
+// An error from 30 days before that, and while its files cannot be used.
 absl::Status CheckExpiry(boost::asio::ssl::context& context);
 
 }  // namespace genpin

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <openssl/pem.h>
 #include <unistd.h>
 
 #include <boost/asio/local/connect_pair.hpp>
@@ -137,6 +138,42 @@ TEST_F(TlsTest, BothEndsFollowTheirFilesUnlessTheyAreBroken) {
   EXPECT_FALSE(member_of("open"));
   EXPECT_TRUE(member_of("other"));
   EXPECT_NEAR(absl::ToDoubleHours(ExpiryOf(*listener) - absl::Now()), 365 * 24, 1);
+}
+
+TEST_F(TlsTest, AFileThatVanishesDropsNeitherACheckNorAnIdentity) {
+  fs::copy(Root() / "closed/node", Root() / "vanishing");
+  const TlsContext listener = *TlsServerContext(As("vanishing"), Audience::kClients);
+  fs::copy(Root() / "closed/client", Root() / "forgetful");
+  const TlsContext caller = *TlsClientContext(As("forgetful"));
+  for (const char* file : {"vanishing/client-ca.pem", "forgetful/cert.pem", "forgetful/key.pem"}) {
+    fs::remove(Root() / file);
+  }
+  absl::SleepFor(absl::Milliseconds(1100));
+  EXPECT_FALSE(Connects(*TlsClientContext(As("nameless")), listener));
+  EXPECT_TRUE(Connects(caller, *TlsServerContext(As("closed/node"), Audience::kClients)));
+  EXPECT_THAT(CheckExpiry(*listener).message(), HasSubstr("client-ca.pem"));
+
+  fs::create_symlink("nowhere", Root() / "vanishing/client-ca.pem");
+  EXPECT_FALSE(TlsServerContext(As("vanishing"), Audience::kClients).ok());
+}
+
+TEST_F(TlsTest, CertificatesThatAreNotValidYetAreNotAdopted) {
+  const auto key = ParseKey(*ReadFile(Root() / "open/authority/cluster/key.pem"));
+  for (const std::string name : {"cert.pem", "ca.pem"}) {
+    const std::string early = "early-" + name;
+    fs::copy(Root() / "open/node", Root() / early);
+    const TlsContext listener = *TlsServerContext(As(early), Audience::kMembers);
+    const auto certs = ParseCertificates(*ReadFile(Root() / early / name));
+    X509* const cert = sk_X509_value(certs.get(), 0);
+    X509_gmtime_adj(X509_getm_notBefore(cert), 600);
+    ASSERT_GT(X509_sign(cert, key.get(), EVP_sha256()), 0);
+    ASSERT_EQ(
+        PEM_write_bio_X509(OpenSslPtr<BIO>(BIO_new_file((Root() / early / name).c_str(), "w")).get(), cert),
+        1);
+    absl::SleepFor(absl::Milliseconds(1100));
+    EXPECT_TRUE(Connects(*TlsClientContext(As("open/node")), listener)) << name;
+    EXPECT_THAT(CheckExpiry(*listener).message(), HasSubstr(name + " is not valid yet"));
+  }
 }
 
 TEST_F(TlsTest, BadFilesAreNamed) {

@@ -11,22 +11,38 @@ OpenSslPtr<X509> ParseCertificate(const std::string& pem) {
   return OpenSslPtr<X509>(sk_X509_shift(ParseCertificates(pem).get()));
 }
 
-absl::StatusOr<std::string> ReadCertificate(const Path& path) {
+// A chain needs all its certificates. A file of authorities needs any one, as it holds two during a change.
+enum class Needs : uint8_t { kAll, kAny };
+
+absl::StatusOr<std::string> ReadCertificates(const Path& path, Needs needs) {
   ASSIGN_OR_RETURN(std::string pem, ReadFile(path));
-  if (!ParseCertificate(pem)) {
-    return absl::InvalidArgumentError(absl::StrCat(path.string(), " holds no certificate in PEM form"));
+  const OpenSslPtr<STACK_OF(X509)> certs = ParseCertificates(pem);
+  std::string_view problem = " holds no certificate in PEM form";
+  int valid = 0;
+  for (int i = 0; i < sk_X509_num(certs.get()); ++i) {
+    const X509* const cert = sk_X509_value(certs.get(), i);
+    if (X509_cmp_current_time(X509_get0_notAfter(cert)) < 0) {
+      problem = " has expired; issue a new one";
+    } else if (X509_cmp_current_time(X509_get0_notBefore(cert)) > 0) {
+      problem = " is not valid yet; wait for its start, or check this machine's clock";
+    } else {
+      ++valid;
+    }
   }
-  return pem;
+  if (valid > 0 && (needs == Needs::kAny || valid == sk_X509_num(certs.get()))) return pem;
+  return absl::FailedPreconditionError(absl::StrCat(path.string(), problem));
+}
+
+// A link whose target is gone counts, so that reading it fails.
+bool IsThere(const Path& path) {
+  std::error_code error;
+  return symlink_status(path, error).type() != std::filesystem::file_type::not_found;
 }
 
 absl::Status ReadIdentity(const Path& directory, TlsFiles& files) {
-  ASSIGN_OR_RETURN(files.cert, ReadCertificate(directory / "cert.pem"));
+  ASSIGN_OR_RETURN(files.cert, ReadCertificates(directory / "cert.pem", Needs::kAll));
   ASSIGN_OR_RETURN(files.key, ReadFile(directory / "key.pem"));
   const OpenSslPtr<X509> cert = ParseCertificate(files.cert);
-  if (X509_cmp_current_time(X509_get0_notAfter(cert.get())) < 0) {
-    return absl::FailedPreconditionError(
-        absl::StrCat((directory / "cert.pem").string(), " has expired; issue a new one"));
-  }
   const OpenSslPtr<EVP_PKEY> key = ParseKey(files.key);
   if (!key || X509_check_private_key(cert.get(), key.get()) != 1) {
     return absl::InvalidArgumentError(absl::StrCat(
@@ -37,26 +53,27 @@ absl::Status ReadIdentity(const Path& directory, TlsFiles& files) {
 
 }  // namespace
 
-absl::StatusOr<TlsFiles> TlsFiles::ForCaller(const Security& security) {
+absl::StatusOr<TlsFiles> TlsFiles::ForCaller(const Security& security, const TlsFiles& in_use) {
   const Path directory = security.tls_dir;
   TlsFiles files;
-  ASSIGN_OR_RETURN(files.authority, ReadCertificate(directory / "ca.pem"));
+  ASSIGN_OR_RETURN(files.authority, ReadCertificates(directory / "ca.pem", Needs::kAny));
   files.trusted = files.authority;
-  if (exists(directory / "cert.pem") || exists(directory / "key.pem")) {
+  if (!in_use.cert.empty() || IsThere(directory / "cert.pem") || IsThere(directory / "key.pem")) {
     RETURN_IF_ERROR(ReadIdentity(directory, files));
   }
   return files;
 }
 
-absl::StatusOr<TlsFiles> TlsFiles::ForListener(const Security& security, Audience audience) {
+absl::StatusOr<TlsFiles> TlsFiles::ForListener(const Security& security, Audience audience,
+                                               const TlsFiles& in_use) {
   const Path directory = security.tls_dir;
   TlsFiles files;
   RETURN_IF_ERROR(ReadIdentity(directory, files));
-  ASSIGN_OR_RETURN(files.authority, ReadCertificate(directory / "ca.pem"));
+  ASSIGN_OR_RETURN(files.authority, ReadCertificates(directory / "ca.pem", Needs::kAny));
   if (audience == Audience::kMembers) {
     files.trusted = files.authority;
-  } else if (exists(directory / "client-ca.pem")) {
-    ASSIGN_OR_RETURN(const std::string clients, ReadCertificate(directory / "client-ca.pem"));
+  } else if (!in_use.trusted.empty() || IsThere(directory / "client-ca.pem")) {
+    ASSIGN_OR_RETURN(const std::string clients, ReadCertificates(directory / "client-ca.pem", Needs::kAny));
     files.trusted = absl::StrCat(files.authority, "\n", clients);
   }
   return files;

@@ -25,7 +25,7 @@ using Stream = grpc::ClientReaderWriter<v1::RequestBatch, v1::ResponseBatch>;
 
 std::shared_ptr<grpc::ChannelCredentials> Credentials(const Security& security) {
   if (!security.tls()) return grpc::InsecureChannelCredentials();
-  const TlsFiles files = TlsFiles::ForCaller(security).value();
+  const TlsFiles files = TlsFiles::ForCaller(security, {}).value();
   return grpc::SslCredentials({files.trusted, files.key, files.cert});
 }
 
