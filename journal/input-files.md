@@ -27,8 +27,11 @@ believed a row group that counted fewer than its columns. The counts must now ag
 
 ## Takedown lists
 
-A wrong id takes down another video and leaves the right one up, so nothing is inferred from values: `url,reports` has one
-numeric column, and it is not the ids. The first rule for a one-column header was "a first line with no ASCII digit". Saving
+Trusting a column called `id` was wrong: in `id,movie_id,reason` it numbers the tickets. So was taking the first column under a
+header with one name, since pandas and R put row numbers there. Only `item_id` now settles the choice, in Parquet too.
+
+A wrong id takes down another video and leaves the right one up, so values can refuse a column but never choose one:
+`url,reports` has one numeric column, and it is not the ids. The first rule for a one-column header was "a first line with no ASCII digit". Saving
 the samples in 110 other ways showed that it dropped an id typed in full-width digits. A header is now letters only.
 
 Arrow's CSV parser is fed a row at a time, because title rows and the table differ in width. A million lines take 0.5 s.

@@ -117,7 +117,8 @@ def spark_vectors(dense=1):
 
 LISTS = pa.array(list(VECTORS))
 TABLES = {
-    "pandas": {"__index_level_0__": np.arange(ROWS), "video": IDS, "embedding": list(VECTORS.astype("f8"))},
+    "pandas": {"__index_level_0__": np.arange(ROWS), "id": IDS, "embedding": list(VECTORS.astype("f8"))},
+    "id beside words": {"id": IDS, "title": ["Up"] * ROWS, "score": [0.5] * ROWS, "v": LISTS},
     "other columns": {"year": [2013] * ROWS, "tags": [["a"]] * ROWS, "v": LISTS, "item_id": IDS},
     "fixed size": {"id": IDS.astype("u8"), "v": LISTS.cast(pa.list_(pa.float32(), DIM))},
     "large lists, string ids": {"id": IDS.astype(str), "v": LISTS.cast(pa.large_list(pa.float32()))},
@@ -187,6 +188,10 @@ UNCLEAR_TABLES = {
     "binary item_id": ({"item_id": [b"a"] * ROWS, **RANK, "v": LISTS}, "column item_id is binary"),
     "a rival of another type": ({"clip": [b"a"] * ROWS, **RANK, "v": LISTS}, "cannot tell the ids"),
     "two usual names": ({"id": SMALL_IDS, "video_id": IDS, "v": LISTS}, "cannot tell the ids"),
+    "id beside a named id": ({"id": SMALL_IDS, "movieId": IDS, "v": LISTS}, "cannot tell the ids"),
+    "id beside numbers": ({"id": SMALL_IDS, "movie": IDS, "v": LISTS}, "cannot tell the ids"),
+    "id beside digits": ({"id": SMALL_IDS, "movie": IDS.astype(str), "v": LISTS}, "cannot tell the ids"),
+    "unnamed index": ({"__index_level_0__": IDS, **RANK, "v": LISTS}, "cannot tell the ids"),
     "unstored index": (pa.table({**RANK, "v": LISTS}, metadata=RANGE_INDEX), "reset_index"),
     "integer embedding": ({"id": IDS, "embedding": [[1]] * ROWS, "v": LISTS}, "cannot tell the vectors"),
     "matrices": (

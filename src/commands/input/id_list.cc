@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <set>
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/str_format.h"
@@ -80,6 +81,17 @@ struct Header {
   char delimiter = ',';
 };
 
+absl::Status CannotTell(size_t line, const Row& columns) {
+  return BadLine(line, absl::StrCat("cannot tell the ids among the columns \"",
+                                    absl::StrJoin(columns, "\", \""), "\"; name theirs with --id-column"));
+}
+
+Row Pick(const Row& row, const auto& columns) {
+  Row picked;
+  for (const size_t column : columns) picked.push_back(row[column]);
+  return picked;
+}
+
 // Moves `rows` past the header. That is the first row to name the ids, unless a row above it holds one.
 // Failing that, it is a first row of one cell of letters, which cannot be a mistyped id.
 absl::StatusOr<Header> ReadHeader(Rows& rows, const std::string& wanted) {
@@ -88,7 +100,8 @@ absl::StatusOr<Header> ReadHeader(Rows& rows, const std::string& wanted) {
   for (Rows ahead = rows; !ahead.done();) {
     const char delimiter = DelimiterOf(ahead.NextLine());
     ASSIGN_OR_RETURN(Row row, ahead.Next(delimiter));
-    if (const std::vector<size_t> found = FindIdColumns(row, wanted); found.size() == 1) {
+    if (const std::vector<size_t> found = FindIdColumns(row, wanted); !found.empty()) {
+      if (found.size() > 1) return CannotTell(ahead.line(), Pick(row, found));
       rows = ahead;
       return Header{std::move(row), found[0], delimiter};
     }
@@ -105,13 +118,26 @@ absl::StatusOr<Header> ReadHeader(Rows& rows, const std::string& wanted) {
   };
   if (wanted.empty() && !std::ranges::all_of(first.names, is_words))
     return Header{.delimiter = first.delimiter};
-  if (!wanted.empty() || FilledCells(first.names) > 1) {
-    return BadLine(after_first->line(),
-                   absl::StrFormat("cannot tell the ids among the columns (%s); name theirs with --id-column",
-                                   absl::StrJoin(first.names, ", ")));
-  }
+  if (!wanted.empty() || FilledCells(first.names) > 1) return CannotTell(after_first->line(), first.names);
   rows = *after_first;
+  first.column = std::ranges::find_if_not(first.names, &std::string::empty) - first.names.begin();
   return first;
+}
+
+// Refuses a header that does not say what its ids are of, if another column holds some too. pandas and R put
+// row labels first, without a name, and a column called id outranks those.
+absl::Status CheckNoRival(Rows rows, const Header& header) {
+  const size_t line = rows.line();
+  const Row& names = header.names;
+  const size_t first = names[0].empty() && !FindIdColumns(names, "").empty() ? 1 : 0;
+  std::set<size_t> rivals = {header.column};
+  while (!rows.done()) {
+    ASSIGN_OR_RETURN(const Row row, rows.Next(header.delimiter));
+    for (size_t i = first; i < std::min(row.size(), names.size()); ++i) {
+      if (i != header.column && LooksLikeId(row[i])) rivals.insert(i);
+    }
+  }
+  return rivals.size() > 1 ? CannotTell(line, Pick(names, rivals)) : absl::OkStatus();
 }
 
 // "1,234,567", or an id beside a count, would take down other items.
@@ -134,6 +160,9 @@ absl::StatusOr<IdList> ParseIdList(std::string_view text, const std::string& col
   Rows rows(ended);
   ASSIGN_OR_RETURN(const Header header, ReadHeader(rows, column));
   IdList list{.column = header.names.empty() ? "" : header.names[header.column]};
+  if (column.empty() && header.names.size() > 1 && !NamesItems(list.column)) {
+    RETURN_IF_ERROR(CheckNoRival(rows, header));
+  }
   while (!rows.done()) {
     ASSIGN_OR_RETURN(const Row row, rows.Next(header.delimiter));
     // Lists that were joined repeat their header.

@@ -31,6 +31,29 @@ TEST(ParseIdList, TakesAnUnusualColumnOnlyByName) {
   EXPECT_FALSE(ParseIdList("id\n1\n", "clip").ok());
 }
 
+TEST(ParseIdList, NeverChoosesBetweenColumnsThatCouldBeTheIds) {
+  for (const auto& [text, columns] : std::vector<std::pair<std::string, std::string>>{
+           {",movie_id\n0,5077\n", R"("", "movie_id")"},
+           {"\"\",\"movieId\"\n\"1\",5077\n", R"("", "movieId")"},
+           {"clip,\n1,5077\n", R"("clip", "")"},
+           {"id,movie_id,reason\n31,5077,dmca\n", R"("id", "movie_id")"},
+           {"Tickets\nID;movieId\n31;tt5077\n", R"("ID", "movieId")"},
+           {"id,why,movie\n31,a,\n32,b,8012\n", R"("id", "movie")"},
+           {"id,movie\n31,1.23457E+18\n", R"("id", "movie")"},
+           {"video_id,content id\n31,5077\n", R"("video_id", "content id")"},
+       }) {
+    EXPECT_THAT(ParseIdList(text, "").status().message(),
+                testing::AllOf(HasSubstr(columns), HasSubstr("--id-column")))
+        << text;
+  }
+  EXPECT_THAT(ParseIdList(",movie_id\n0,5077\n", "movie_id")->ids, ElementsAre(5077));
+  EXPECT_THAT(ParseIdList("id,movie\n5077,1\n", "id")->ids, ElementsAre(5077));
+  for (const char* text : {",clip,\n,5077,\n", ",id\n0,5077\n", "id,why,day\n5077,spam,2027-01-05\n",
+                           "video_id,views,paid\n5077,3,1\n"}) {
+    EXPECT_THAT(ParseIdList(text, "").value_or(IdList{}).ids, ElementsAre(5077)) << text;
+  }
+}
+
 TEST(ParseIdList, NeitherSkipsNorAltersAnId) {
   for (const auto& [text, cause] : std::vector<std::pair<std::string, std::string>>{
            {"１２\n7\n", "line 1: "},

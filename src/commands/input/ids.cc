@@ -16,11 +16,11 @@ namespace {
 
 constexpr size_t kMostQuoted = 60;
 constexpr int64_t kExactInDouble = int64_t{1} << std::numeric_limits<double>::digits;
+const LazyRE2 kRounded = {R"([-+]?\d+(\.0|([.,]\d*)?[eE]\+?\d+))"};
 
 }  // namespace
 
 absl::StatusOr<Id> ParseId(std::string_view text) {
-  static const LazyRE2 kFloat = {R"([-+]?\d+(\.0|([.,]\d*)?[eE][-+]?\d+))"};
   text = absl::StripAsciiWhitespace(text);
   if (int64_t id = 0; absl::SimpleAtoi(text, &id)) return Id{id};
   if (uint64_t id = 0; absl::SimpleAtoi(text, &id)) return Id{static_cast<int64_t>(id), true};
@@ -30,7 +30,7 @@ absl::StatusOr<Id> ParseId(std::string_view text) {
   }
   return absl::InvalidArgumentError(
       absl::StrFormat("\"%s\" is not an item id: %s", absl::CHexEscape(text.substr(0, kMostQuoted)),
-                      RE2::FullMatch(text, *kFloat)
+                      RE2::FullMatch(text, *kRounded)
                           ? "it was a float and may have lost digits, so keep ids as text or integers"
                           : "an id is a whole number of 64 bits, without separators"));
 }
@@ -51,8 +51,17 @@ std::vector<size_t> FindIdColumns(const std::vector<std::string>& columns, const
     return where([&](const std::string& column) { return absl::c_linear_search(names, PlainName(column)); });
   };
   if (!wanted.empty()) return where([&](const std::string& column) { return column == wanted; });
-  const std::vector<size_t> best = among({"itemid", "itemids"});
-  return best.empty() ? among({"id", "ids", "videoid", "videoids"}) : best;
+  std::vector<size_t> found = among({"itemid", "itemids"});
+  if (!found.empty() || among({"id", "ids", "videoid", "videoids"}).empty()) return found;
+  static const LazyRE2 kIdWord = {"(?i:(^|[^a-z]|video)ids?($|[^a-z]))|[a-z]I[dD]s?$"};
+  return where([](const std::string& column) { return RE2::PartialMatch(column, *kIdWord); });
 }
+
+bool NamesItems(std::string_view name) {
+  static const LazyRE2 kNames = {"(item|video)ids?"};
+  return RE2::FullMatch(PlainName(name), *kNames);
+}
+
+bool LooksLikeId(std::string_view text) { return ParseId(text).ok() || RE2::FullMatch(text, *kRounded); }
 
 }  // namespace genpin

@@ -21,8 +21,13 @@ absl::StatusOr<Id> ParseId(std::string_view text);
 // `name` in lower case and without separators: ITEM_ID, itemId and "Item ID" are one name.
 std::string PlainName(std::string_view name);
 
-// Where `columns` has the name `wanted` or, if that is empty, the best of the usual names for ids.
-// More than one is ambiguous.
+// Where `columns` has the name `wanted` or, if that is empty, item_id. Failing that, and if it has id or
+// video_id, all that are named as ids of something. More than one is ambiguous.
 std::vector<size_t> FindIdColumns(const std::vector<std::string>& columns, const std::string& wanted);
+
+// Whether `name` says what its ids are of. If it does not, any other column of numbers could be the items'.
+bool NamesItems(std::string_view name);
+// Whether `text` is an id, or was one until it was rounded.
+bool LooksLikeId(std::string_view text);
 
 }  // namespace genpin

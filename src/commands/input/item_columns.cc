@@ -16,6 +16,8 @@
 namespace genpin {
 namespace {
 
+constexpr std::string_view kRowLabels = "__index_level_0__";  // an index of pandas that has no name
+
 struct Role {
   std::string_view what;
   std::string_view flag;
@@ -43,11 +45,11 @@ bool HoldsVectors(const arrow::DataType& type) {
          (tensor == nullptr || std::ranges::count_if(tensor->shape(), [](int64_t n) { return n > 1; }) <= 1);
 }
 
-// Whether the writer may have meant it as the ids, readable or not. pandas' row labels are not.
+// Whether the writer may have meant it as the ids, readable or not.
 bool MayBeIds(const arrow::Field& field) {
   const arrow::Type::type id = StorageOf(*field.type()).id();
-  return field.name() != "__index_level_0__" && id != arrow::Type::BOOL && !arrow::is_temporal(id) &&
-         !arrow::is_list(id) && !IsListOfFloats(*field.type());
+  return id != arrow::Type::BOOL && !arrow::is_temporal(id) && !arrow::is_list(id) &&
+         !IsListOfFloats(*field.type());
 }
 
 bool MayBeVectors(const arrow::Field& field) {
@@ -101,8 +103,20 @@ absl::StatusOr<std::string> ChooseIdColumn(const arrow::Schema& schema, const st
         "pandas did not store its index %s as a column; save it after reset_index(), or name the ids with %s",
         index, kRole.flag));
   }
-  if (found.empty() && wanted.empty()) found = Where(schema, MayBeIds);
+  if (found.empty() && wanted.empty()) {
+    found = Where(schema, MayBeIds);
+    if (found.size() == 1 && names[found[0]] == kRowLabels) found.clear();
+  }
   return TheOnly(found, schema, wanted, kRole);
+}
+
+std::vector<std::string> PossibleIdColumns(const arrow::Schema& schema) {
+  std::vector<std::string> names;
+  for (const auto& field : schema.fields()) {
+    if (MayBeIds(*field) && HoldsIds(*field->type()) && field->name() != kRowLabels)
+      names.push_back(field->name());
+  }
+  return names;
 }
 
 absl::StatusOr<std::string> ChooseVectorColumn(const arrow::Schema& schema, const std::string& wanted) {

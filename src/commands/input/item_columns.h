@@ -4,6 +4,7 @@
 #include <arrow/type_fwd.h>
 
 #include <string>
+#include <vector>
 
 #include "absl/status/statusor.h"
 
@@ -12,6 +13,9 @@ namespace genpin {
 // Neither passes over a likely column because of its type, nor guesses between two.
 absl::StatusOr<std::string> ChooseIdColumn(const arrow::Schema& schema, const std::string& wanted);
 absl::StatusOr<std::string> ChooseVectorColumn(const arrow::Schema& schema, const std::string& wanted);
+
+// Those that have a name, and a type that ids can have.
+std::vector<std::string> PossibleIdColumns(const arrow::Schema& schema);
 
 // Spark ML's vector type is a struct of type (1 if dense), size, indices and values.
 bool IsSparkVector(const arrow::DataType& type);

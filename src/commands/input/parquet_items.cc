@@ -14,6 +14,7 @@
 #include <limits>
 
 #include "absl/strings/str_format.h"
+#include "absl/strings/str_join.h"
 #include "base/status.h"
 #include "commands/input/float16.h"
 #include "commands/input/ids.h"
@@ -96,6 +97,13 @@ absl::Status CopyIds(const Array& array, size_t first, int64_t* out, std::atomic
   return absl::OkStatus();
 }
 
+absl::Status DecodeIds(const std::shared_ptr<arrow::Array>& array, size_t first, int64_t* out,
+                       std::atomic<size_t>& wrapped) {
+  return As<arrow::Int64Array, arrow::UInt64Array, arrow::LargeStringArray, arrow::Decimal256Array,
+            arrow::FloatArray, arrow::DoubleArray>(
+      *Widen(array), [&](const auto& typed) { return CopyIds(typed, first, out, wrapped); });
+}
+
 // Calls `use` with the batch's array of lists.
 template <typename Use>
 absl::Status AsLists(const arrow::Array& array, size_t first, Use use) {
@@ -147,20 +155,40 @@ absl::StatusOr<ParquetTable> OpenColumn(const Path& path, const std::string& wan
                             });
 }
 
+// Titles and scores have types that ids can have too, so the first row decides.
+absl::Status CheckNoRival(const Path& path) {
+  std::vector<std::string> possible;
+  ASSIGN_OR_RETURN(const ParquetTable table, ParquetTable::Open(path, [&](const arrow::Schema& schema) {
+                     if (possible.empty()) possible = PossibleIdColumns(schema);
+                     return possible;
+                   }));
+  return table.VisitFirstRow([](size_t, const arrow::RecordBatch& batch) {
+    std::vector<std::string> rivals;
+    for (int i = 0; i < batch.num_columns(); ++i) {
+      std::atomic<size_t> wrapped = 0;
+      if (int64_t id = 0; DecodeIds(batch.column(i), 0, &id, wrapped).ok())
+        rivals.push_back(batch.column_name(i));
+    }
+    if (rivals.size() <= 1) return absl::OkStatus();
+    return absl::InvalidArgumentError(absl::StrCat("cannot tell the ids among the columns ",
+                                                   absl::StrJoin(rivals, ", "),
+                                                   "; name theirs with --id-column"));
+  });
+}
+
 }  // namespace
 
 absl::StatusOr<ParquetTable> OpenParquetIds(const Path& path, const std::string& column) {
-  return OpenColumn(path, column, ChooseIdColumn);
+  ASSIGN_OR_RETURN(ParquetTable table, OpenColumn(path, column, ChooseIdColumn));
+  if (column.empty() && !NamesItems(table.columns()[0])) RETURN_IF_ERROR(CheckNoRival(path));
+  return table;
 }
 
 absl::StatusOr<ItemIds> ReadParquetIds(const ParquetTable& table) {
   std::vector<int64_t> ids(table.rows());
   std::atomic<size_t> wrapped = 0;
   RETURN_IF_ERROR(table.VisitAll([&](size_t first, const arrow::RecordBatch& batch) {
-    return As<arrow::Int64Array, arrow::UInt64Array, arrow::LargeStringArray, arrow::Decimal256Array,
-              arrow::FloatArray, arrow::DoubleArray>(*Widen(batch.column(0)), [&](const auto& typed) {
-      return CopyIds(typed, first, &ids[first], wrapped);
-    });
+    return DecodeIds(batch.column(0), first, &ids[first], wrapped);
   }));
   return ItemIds{std::move(ids), wrapped};
 }
