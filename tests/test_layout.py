@@ -40,3 +40,21 @@ def test_includes(tmp_path, source, header, fault):
     command += ["--modules", *(f"src/{module}={name}" for module, name in MODULES.items())]
     result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
     assert result.returncode == bool(fault) and (fault or "") in result.stderr, result.stderr
+
+
+@pytest.mark.parametrize(
+    "namespace, definition, fault",
+    [
+        ("genpin", "class Lane final : public Base {", True),
+        ("genpin", "struct Lane {};", True),
+        ("genpin", "class Lane;", False),
+        ("genpin::rpc", "class Lane {", False),
+        ("genpin {\nnamespace", "class Lane {", False),
+    ],
+)
+def test_a_type_is_defined_once(tmp_path, namespace, definition, fault):
+    (tmp_path / "a.h").write_text("namespace genpin {\nclass Lane {\n};\n}  // namespace genpin\n")
+    (tmp_path / "b.cc").write_text(f"namespace {namespace} {{\n{definition}\n")
+    command = [sys.executable, ROOT / "cmake/check_names.py", "a.h", "b.cc"]
+    result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
+    assert result.returncode == fault and ("genpin::Lane" in result.stderr) == fault, result.stderr

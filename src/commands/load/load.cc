@@ -14,7 +14,7 @@
 #include "base/status.h"
 #include "base/threads.h"
 #include "commands/load/http_client.h"
-#include "commands/load/lane.h"
+#include "commands/load/sender.h"
 #include "commands/load/tally.h"
 
 namespace genpin {
@@ -25,8 +25,8 @@ using Interface = LoadOptions::Interface;
 constexpr absl::Duration kConnectTime = absl::Milliseconds(250);
 constexpr absl::Duration kCollectInterval = absl::Milliseconds(50);
 
-// A lane's rate keeps each of its threads, and its connection's at the gateway, well under a core.
-size_t LaneCount(const LoadOptions& options) {
+// A sender's rate keeps each of its threads, and its connection's at the gateway, well under a core.
+size_t SenderCount(const LoadOptions& options) {
   const double lane_rate = options.interface == Interface::kStream  ? 100'000
                            : options.interface == Interface::kUnary ? 30'000
                                                                     : 2'000;
@@ -56,8 +56,8 @@ class Run {
     return absl::OkStatus();
   }
 
-  absl::Status StartLanes(std::span<const v1::CandidatesRequest> requests) {
-    std::vector<std::unique_ptr<Client>> clients(LaneCount(options_));
+  absl::Status StartSenders(std::span<const v1::CandidatesRequest> requests) {
+    std::vector<std::unique_ptr<Client>> clients(SenderCount(options_));
     for (std::unique_ptr<Client>& client : clients) {
       ASSIGN_OR_RETURN(client, Connect(options_));
     }
@@ -66,7 +66,7 @@ class Run {
     schedule_.measure_from = schedule_.start + absl::Seconds(options_.warmup_seconds);
     schedule_.end = schedule_.measure_from + absl::Seconds(options_.seconds);
     for (std::unique_ptr<Client>& client : clients) {
-      lanes_.emplace_back(std::move(client), requests, schedule_, sample_);
+      senders_.emplace_back(std::move(client), requests, schedule_, sample_);
     }
     return absl::OkStatus();
   }
@@ -78,9 +78,9 @@ class Run {
     for (bool finished = false; !finished;) {
       absl::SleepFor(kCollectInterval);
       finished = true;
-      for (Lane& lane : lanes_) {
-        if (stop) lane.Stop();
-        const Lane::Harvest harvest = lane.Collect();
+      for (Sender& sender : senders_) {
+        if (stop) sender.Stop();
+        const Sender::Harvest harvest = sender.Collect();
         RETURN_IF_ERROR(Count(harvest, tally));
         finished &= harvest.finished;
       }
@@ -96,7 +96,7 @@ class Run {
   }
 
  private:
-  absl::Status Count(const Lane::Harvest& harvest, Tally& tally) {
+  absl::Status Count(const Sender::Harvest& harvest, Tally& tally) {
     for (const Event& event : harvest.events) tally.Add(event);
     first_refusal_.Update(harvest.first_refusal);
     max_lag_ = std::max(max_lag_, harvest.max_lag);
@@ -108,13 +108,13 @@ class Run {
 
   const LoadOptions& options_;
   Schedule schedule_;
-  Sample sample_;
+  Reservoir sample_;
   std::optional<File> sample_file_;
   std::optional<File> events_file_;
   uint64_t events_bytes_ = 0;
   absl::Status first_refusal_;
   absl::Duration max_lag_;
-  std::list<Lane> lanes_;
+  std::list<Sender> senders_;
 };
 
 }  // namespace
@@ -131,7 +131,7 @@ absl::StatusOr<pb::LoadSummary> RunLoad(const LoadOptions& options,
   AskForShortTurns();
   Run run(options);
   RETURN_IF_ERROR(run.OpenRecord());
-  RETURN_IF_ERROR(run.StartLanes(requests));
+  RETURN_IF_ERROR(run.StartSenders(requests));
   return run.Finish(stop);
 }
 

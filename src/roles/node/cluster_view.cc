@@ -102,8 +102,8 @@ void ClusterView::ApplyTakedowns(Takedowns list) {
   takedowns_ = std::move(list);
   if (!permit_) return Publish();
   permit_->Applied(takedowns_.version);
-  // Under a stream of takedowns, every new round would name a list that is still to be read.
-  for (const Round& round : std::exchange(waiting_rounds_, {})) Finish(round);
+  // Under a stream of takedowns, every new renewal would name a list that is still to be read.
+  for (const Renewal& renewal : std::exchange(waiting_renewals_, {})) Finish(renewal);
   Publish();
   wakeups_.heartbeat.Notify();
 }
@@ -178,13 +178,13 @@ absl::Status ClusterView::Join(const pb::ClusterConfig& config, std::string_view
   return absl::OkStatus();
 }
 
-void ClusterView::Finish(const Round& round) {
+void ClusterView::Finish(const Renewal& renewal) {
   const Instant now = BootClock::now();
-  if (!permit_ || permit_->Finish(round, now)) return;
+  if (!permit_ || permit_->Finish(renewal, now)) return;
   const Duration life = PermitLife(*config_);
-  std::erase_if(waiting_rounds_, [&](const Round& old) { return old.began + life <= now; });
-  // After a gap, etcd's word does not count, and must not come to count because of a later round.
-  if (round.store || permit_->Held(now)) waiting_rounds_.push_back(round);
+  std::erase_if(waiting_renewals_, [&](const Renewal& old) { return old.began + life <= now; });
+  // After a gap, etcd's word does not count, and must not come to count because of a later renewal.
+  if (renewal.store || permit_->Held(now)) waiting_renewals_.push_back(renewal);
 }
 
 void ClusterView::Learn(const Fence& fence) {

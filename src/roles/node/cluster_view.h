@@ -58,7 +58,7 @@ class ClusterView {
   // etcd has just answered, and holds a record and a leader.
   void HearPlanner();
   void HearMembers(const std::vector<Etcd::Entry>& changes);
-  // Also grants the permits of the rounds that were waiting for this version or an earlier one.
+  // Also grants the permits of the renewals that were waiting for this version or an earlier one.
   void ApplyTakedowns(Takedowns list);
   // Notified when the fence names a newer takedown list.
   Wakeup& takedowns_heard() { return takedowns_heard_; }
@@ -73,7 +73,7 @@ class ClusterView {
  private:
   absl::Status Join(const pb::ClusterConfig& config, std::string_view source)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void Finish(const Round& round) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void Finish(const Renewal& renewal) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void Learn(const Fence& fence) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void ListReplicas() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void Publish() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -86,8 +86,8 @@ class ClusterView {
 
   mutable absl::Mutex mutex_;
   std::optional<pb::ClusterConfig> config_ ABSL_GUARDED_BY(mutex_);
-  std::optional<Permit> permit_ ABSL_GUARDED_BY(mutex_);       // gateways that have joined
-  std::vector<Round> waiting_rounds_ ABSL_GUARDED_BY(mutex_);  // recent ones that have earned no permit
+  std::optional<Permit> permit_ ABSL_GUARDED_BY(mutex_);           // gateways that have joined
+  std::vector<Renewal> waiting_renewals_ ABSL_GUARDED_BY(mutex_);  // recent ones that have earned no permit
   Fence fence_ ABSL_GUARDED_BY(mutex_);
   RolloutIds ids_ ABSL_GUARDED_BY(mutex_);
   GenerationKey staged_ ABSL_GUARDED_BY(mutex_);

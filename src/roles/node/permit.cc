@@ -11,16 +11,16 @@ Duration Permit::StoreDueIn(Instant now) const {
   return renewal_due + patience_with_etcd - now;
 }
 
-bool Permit::Finish(const Round& round, Instant now) {
+bool Permit::Finish(const Renewal& renewal, Instant now) {
   Fence read;
-  if (round.etcd) read.Raise(*round.etcd);
-  if (round.store) read.Raise(*round.store);
+  if (renewal.etcd) read.Raise(*renewal.etcd);
+  if (renewal.store) read.Raise(*renewal.store);
   Learn(read);
 
   // After a gap in the permit, etcd may have been wiped or restored unseen. Only the store can tell.
-  const bool counts = round.store || (round.etcd && Held(now));
+  const bool counts = renewal.store || (renewal.etcd && Held(now));
   if (!counts || applied_ < read.takedowns) return false;
-  expiry_ = std::max(expiry_, round.began + life_);
+  expiry_ = std::max(expiry_, renewal.began + life_);
   return true;
 }
 

@@ -10,7 +10,7 @@
 namespace genpin {
 
 // One attempt to renew the permit. Every reading in it was asked for at or after `began`.
-struct Round {
+struct Renewal {
   Instant began;
   std::optional<Fence> etcd;  // from a transaction that also wrote, and found a record
   std::optional<Fence> store;
@@ -20,7 +20,7 @@ struct Round {
 //
 //   every renew_interval(): ask etcd
 //   when StoreDueIn() runs out: ask the store
-//   after each reading: Finish its Round
+//   after each reading: Finish its Renewal
 class Permit {
  public:
   // `life` is T.
@@ -31,11 +31,11 @@ class Permit {
   // How long until the store must be asked: at once without a permit, or else when etcd's renewal is late.
   Duration StoreDueIn(Instant now) const;
 
-  // Learns the round's readings, and returns whether they earn a permit from `round.began` on.
-  // May be called again for a round that has gained a reading or was waiting for takedowns.
-  bool Finish(const Round& round, Instant now);
+  // Learns the renewal's readings, and returns whether they earn a permit from `renewal.began` on.
+  // May be called again for a renewal that has gained a reading or was waiting for takedowns.
+  bool Finish(const Renewal& renewal, Instant now);
 
-  // Raises the fence from outside a round, as from a watch. The permit is neither lost nor extended.
+  // Raises the fence from outside a renewal, as from a watch. The permit is neither lost nor extended.
   void Learn(const Fence& fence) { highest_.Raise(fence); }
 
   // Says that requests pinned from now on exclude this version of the takedown list.

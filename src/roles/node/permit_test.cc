@@ -20,8 +20,8 @@ class PermitTest : public testing::Test {
 };
 
 TEST_F(PermitTest, EtcdAloneCannotStartAGateway) {
-  const Round round{.began = At(0), .etcd = Floor(3)};
-  EXPECT_FALSE(permit_.Finish(round, At(1)));
+  const Renewal renewal{.began = At(0), .etcd = Floor(3)};
+  EXPECT_FALSE(permit_.Finish(renewal, At(1)));
   EXPECT_FALSE(permit_.Held(At(1)));
   EXPECT_EQ(permit_.StoreDueIn(At(1)), milliseconds(0));
 }
@@ -50,10 +50,10 @@ TEST_F(PermitTest, AsksTheStoreWhenEtcdIsSlow) {
 
 TEST_F(PermitTest, ARestoredEtcdCannotReviveAnOldFloorAfterAPause) {
   StartOn(3);
-  Round round{.began = At(60000), .etcd = Floor(3)};
-  EXPECT_FALSE(permit_.Finish(round, At(60001)));
-  round.store = Floor(4);
-  EXPECT_TRUE(permit_.Finish(round, At(60002)));
+  Renewal renewal{.began = At(60000), .etcd = Floor(3)};
+  EXPECT_FALSE(permit_.Finish(renewal, At(60001)));
+  renewal.store = Floor(4);
+  EXPECT_TRUE(permit_.Finish(renewal, At(60002)));
   EXPECT_EQ(permit_.highest().floor.id, 4);
 }
 
@@ -73,11 +73,11 @@ TEST_F(PermitTest, SurvivesAHigherFloorAndNeverGoesBack) {
 
 TEST_F(PermitTest, WaitsForTheTakedownsThatItsRoundRead) {
   StartOn(3);
-  const Round round{.began = At(1000), .etcd = Floor(3, 7)};
-  EXPECT_FALSE(permit_.Finish(round, At(1001)));
+  const Renewal renewal{.began = At(1000), .etcd = Floor(3, 7)};
+  EXPECT_FALSE(permit_.Finish(renewal, At(1001)));
   EXPECT_EQ(permit_.expiry(), At(5000));
   permit_.Applied(7);
-  EXPECT_TRUE(permit_.Finish(round, At(1500)));
+  EXPECT_TRUE(permit_.Finish(renewal, At(1500)));
   EXPECT_EQ(permit_.expiry(), At(6000));
 }
 

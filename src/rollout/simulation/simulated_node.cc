@@ -154,10 +154,10 @@ void SimulatedNode::ReadStore() {
   }
 }
 
-void SimulatedNode::Finish(Round round) {
-  if (world_.bug == Bug::kPermitFromEndOfRound) round.began = process_->Now();
-  if (world_.bug == Bug::kNoStoreCheck && round.etcd) round.store = round.etcd;
-  permit_.Finish(round, process_->Now());
+void SimulatedNode::Finish(Renewal renewal) {
+  if (world_.bug == Bug::kPermitFromEndOfRound) renewal.began = process_->Now();
+  if (world_.bug == Bug::kNoStoreCheck && renewal.etcd) renewal.store = renewal.etcd;
+  permit_.Finish(renewal, process_->Now());
   ids_.HearFloor(permit_.highest().floor.id);
   Offer();
 }

@@ -37,7 +37,7 @@ class SimulatedNode {
   void Unload(uint64_t id);
   void Load(uint64_t id);
   void Try(const pb::Record& record);
-  void Finish(Round round);
+  void Finish(Renewal renewal);
   void Offer();
 
   World& world_;

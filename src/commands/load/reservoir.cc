@@ -1,4 +1,4 @@
-#include "commands/load/sample.h"
+#include "commands/load/reservoir.h"
 
 #include <algorithm>
 #include <vector>
@@ -18,21 +18,21 @@ std::string OutcomeJson(const absl::StatusOr<v1::CandidatesResponse>& outcome) {
   return absl::StrCat(R"("refusal":)", ToJson(refusal));
 }
 
-std::string Line(const Sample::Entry& entry) {
+std::string Line(const Reservoir::Entry& entry) {
   return absl::StrCat(R"({"sent_ns":)", entry.event.sent_ns, R"(,"received_ns":)", entry.event.received_ns,
                       R"(,"request":)", ToJson(entry.request), ",", OutcomeJson(entry.outcome), "}\n");
 }
 
 }  // namespace
 
-void Sample::Add(double ticket, Entry entry) {
+void Reservoir::Add(double ticket, Entry entry) {
   const absl::MutexLock lock(mutex_);
   entries_.emplace(ticket, std::move(entry));
   if (entries_.size() <= size_) return;
   cutoff_ = entries_.extract(std::prev(entries_.end())).key();
 }
 
-absl::Status Sample::Write(const File& file) const {
+absl::Status Reservoir::Write(const File& file) const {
   const absl::MutexLock lock(mutex_);
   std::vector<const Entry*> ordered;
   ordered.reserve(entries_.size());

@@ -13,7 +13,7 @@ namespace genpin {
 
 // A uniform sample of a run of unknown length: each request draws a ticket from 0 to 1 before it is
 // sent, and the lowest tickets stay. So a request's outcome has no part in the choice. Thread-safe.
-class Sample {
+class Reservoir {
  public:
   struct Entry {
     v1::CandidatesRequest request;
@@ -23,7 +23,7 @@ class Sample {
 
   // The sample fills if the run has `fewest_requests`. Wanting every request at first would stall the
   // start of a fast run.
-  Sample(size_t size, double fewest_requests)
+  Reservoir(size_t size, double fewest_requests)
       : size_(size), cutoff_(size == 0 ? 0 : 2 * static_cast<double>(size + 50) / fewest_requests) {}
 
   // Every request whose ticket is wanted must later be added.

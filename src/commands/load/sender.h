@@ -11,7 +11,7 @@
 #include "absl/time/time.h"
 #include "client/client.h"
 #include "commands/load/event.h"
-#include "commands/load/sample.h"
+#include "commands/load/reservoir.h"
 
 namespace genpin {
 
@@ -23,7 +23,7 @@ struct Schedule {
 };
 
 // One thread that sends Poisson arrivals through a client of its own, however the answers lag.
-class Lane {
+class Sender {
  public:
   struct Harvest {
     std::vector<Event> events;
@@ -32,9 +32,9 @@ class Lane {
     bool finished = false;  // there will be no more events
   };
 
-  // Starts sending. `requests` and `sample` must outlive the lane.
-  Lane(std::unique_ptr<Client> client, std::span<const v1::CandidatesRequest> requests, Schedule schedule,
-       Sample& sample);
+  // Starts sending. `requests` and `sample` must outlive the sender.
+  Sender(std::unique_ptr<Client> client, std::span<const v1::CandidatesRequest> requests, Schedule schedule,
+         Reservoir& sample);
 
   // Sends nothing more. What is in flight is still counted.
   void Stop() { sender_.request_stop(); }
@@ -55,7 +55,7 @@ class Lane {
 
   const std::span<const v1::CandidatesRequest> requests_;
   const Schedule schedule_;
-  Sample& sample_;
+  Reservoir& sample_;
   absl::InsecureBitGen random_;
   std::atomic<size_t> unfinished_ = 1;  // the measured requests in flight, and the sender
 

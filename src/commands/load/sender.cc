@@ -1,4 +1,4 @@
-#include "commands/load/lane.h"
+#include "commands/load/sender.h"
 
 #include <algorithm>
 
@@ -25,15 +25,15 @@ void Prefetch(std::span<T> values) {
 
 }  // namespace
 
-Lane::Lane(std::unique_ptr<Client> client, std::span<const v1::CandidatesRequest> requests, Schedule schedule,
-           Sample& sample)
+Sender::Sender(std::unique_ptr<Client> client, std::span<const v1::CandidatesRequest> requests,
+               Schedule schedule, Reservoir& sample)
     : requests_(requests),
       schedule_(schedule),
       sample_(sample),
       client_(std::move(client)),
       sender_([this](const std::stop_token& stop) { Run(stop); }) {}
 
-void Lane::Run(const std::stop_token& stop) {
+void Sender::Run(const std::stop_token& stop) {
   const auto gap = [this] { return absl::Seconds(absl::Exponential(random_, schedule_.rate)); };
   absl::Time due = schedule_.start + gap();
   absl::Time next_tick = schedule_.start;
@@ -58,7 +58,7 @@ void Lane::Run(const std::stop_token& stop) {
   --unfinished_;
 }
 
-std::vector<ClientQuery> Lane::QueriesFor(std::span<const Draw> drawn) {
+std::vector<ClientQuery> Sender::QueriesFor(std::span<const Draw> drawn) {
   // A large file of requests is not in cache, and misses that are asked for together overlap.
   for (const Draw& draw : drawn) Prefetch(std::span(draw.request, 1));
   for (const Draw& draw : drawn) {
@@ -71,7 +71,7 @@ std::vector<ClientQuery> Lane::QueriesFor(std::span<const Draw> drawn) {
   return queries;
 }
 
-ClientQuery Lane::QueryFor(v1::CandidatesRequest request, absl::Time due) {
+ClientQuery Sender::QueryFor(v1::CandidatesRequest request, absl::Time due) {
   // Real traffic does not repeat, so nothing may gain from having seen a history before.
   if (request.weights().empty()) request.mutable_weights()->Resize(request.item_ids_size(), 1);
   for (float& weight : *request.mutable_weights()) weight *= absl::Uniform(random_, 0.9F, 1.1F);
@@ -88,7 +88,7 @@ ClientQuery Lane::QueryFor(v1::CandidatesRequest request, absl::Time due) {
   }
   request.set_return_user_vector(true);
   return {request, [this, sent_ns, ticket, request](const Outcome& outcome) mutable {
-            Sample::Entry entry{.request = std::move(request), .event = Note(sent_ns, outcome)};
+            Reservoir::Entry entry{.request = std::move(request), .event = Note(sent_ns, outcome)};
             if (outcome.status.ok()) {
               entry.outcome = *outcome.response;
             } else {
@@ -99,7 +99,7 @@ ClientQuery Lane::QueryFor(v1::CandidatesRequest request, absl::Time due) {
           }};
 }
 
-Event Lane::Note(int64_t sent_ns, const Outcome& outcome) {
+Event Sender::Note(int64_t sent_ns, const Outcome& outcome) {
   Event event{.sent_ns = sent_ns,
               .received_ns = absl::ToUnixNanos(outcome.received),
               .code = static_cast<uint16_t>(outcome.status.code()),
@@ -116,7 +116,7 @@ Event Lane::Note(int64_t sent_ns, const Outcome& outcome) {
   return event;
 }
 
-Lane::Harvest Lane::Collect() {
+Sender::Harvest Sender::Collect() {
   const bool finished = unfinished_ == 0;
   const absl::MutexLock lock(mutex_);
   harvest_.finished = finished;
