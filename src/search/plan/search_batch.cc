@@ -14,13 +14,16 @@ constexpr uint32_t kGrowth = 4;
 
 }  // namespace
 
-bool WellFormed(std::string_view reply, size_t queries) {
+std::optional<std::string_view> TakeReply(std::string_view& reply, size_t queries) {
+  const std::string_view whole = reply;
   for (HitsHeader header; queries > 0; --queries) {
-    if (!Consume(reply, &header) || reply.size() / sizeof(Hit) < header.hits) return false;
+    if (!Consume(reply, &header) || reply.size() / sizeof(Hit) < header.hits) return std::nullopt;
     reply.remove_prefix(header.hits * sizeof(Hit));
   }
-  return reply.empty();
+  return whole.substr(0, whole.size() - reply.size());
 }
+
+bool WellFormed(std::string_view reply, size_t queries) { return TakeReply(reply, queries) && reply.empty(); }
 
 SearchBatch::SearchBatch(const Searcher& searcher, std::span<const Query> queries,
                          std::shared_ptr<const IdSet> taken_down, Mode mode)

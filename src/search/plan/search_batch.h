@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -37,6 +38,9 @@ struct ScanReply {
   std::string_view bytes;
 };
 
+// Requests can be joined end to end, up to kMostQueries, and the reply is then their replies end to end. This
+// takes that of the first so many queries from the front of `reply`, if it has the form of one.
+std::optional<std::string_view> TakeReply(std::string_view& reply, size_t queries);
 // Whether `reply` has the form of one to so many queries.
 bool WellFormed(std::string_view reply, size_t queries);
 
