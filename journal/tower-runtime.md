@@ -87,6 +87,11 @@ with the newest view and with the padding's id. Of 11 untrained PyTorch exports 
 refused the 3 made for the left and passed the other 8. Pooling with learned positions looks alike from both sides, and needs the vectors.
 `publish` refuses and names the flag rather than switch sides, as a model may have been trained the odd way.
 
+That still guessed the right where the probes saw no difference, and a tower trained on the left passed. Now a tower of fixed
+length whose output differs between the sides needs a stated side, trainer's vectors that tell the two apart, or to read padding only when it is on the left. Two kinds are not asked.
+One of free length must give what it gives unpadded, which has no side. And the inputs `item_ids` and `weights` are the standard
+export, which is defined as padded on the right: asking there would refuse every such transformer that is published today.
+
 ## Wrong guesses
 
 - We expected TLB misses to dominate. On this kernel the file's cache already had large pages, and the first

@@ -182,6 +182,46 @@ def test_the_trainers_vectors_settle_what_no_probe_can(shared, tmp_path):
     require_vectors(shared, trained)
 
 
+def by_position(weights, slots=SLOTS):
+    """Looks alike from both sides, but gives other vectors."""
+    gains = np.random.default_rng(0).uniform(0.5, 1.5, slots).astype(np.float32)
+    model = tower(
+        inputs=f"int64[b,{slots}] item_ids, float[b,{slots}] {weights}",
+        pooling=f"scaled = Mul({weights}, gains)" + towers.POOLING.replace("weights", "scaled"),
+        gains=gains,
+    )
+    return model, lambda request: (request["weights"] * gains[: len(request["weights"])]) @ views(request)
+
+
+def test_a_side_that_matters_is_not_guessed(shared, tmp_path):
+    model, right_padded = by_position("dwell")
+    export = write_run(tmp_path, model)
+    question = "--padding left or --padding right"
+    assert question in refusal(shared, export)
+
+    def write_vectors(requests):
+        answers = [{"request": r, "user_vector": right_padded(r).tolist()} for r in requests]
+        (export.directory / "tower.vectors.json").write_text(json.dumps({"answers": answers}))
+
+    write_vectors([{"item_ids": list(range(SLOTS)), "weights": [1] * SLOTS}])
+    assert question in refusal(shared, export)
+    shared.publish(export, "--padding", "right")
+    write_vectors(REQUESTS)
+    shared.publish(export)
+    require_vectors(shared, right_padded)
+
+
+def test_the_side_is_asked_for_though_no_sample_needs_padding(shared, tmp_path):
+    full = [request for request in histories() if len(request["item_ids"]) >= 4]
+    assert "which side" in refusal(shared, write_run(tmp_path, by_position("dwell", 4)[0], full))
+
+
+def test_the_standard_export_is_padded_on_the_right(shared, tmp_path):
+    model, right_padded = by_position("weights")
+    shared.publish(write_run(tmp_path, model))
+    require_vectors(shared, right_padded)
+
+
 def test_string_features(shared, tmp_path):
     model = tower(
         """codes = ai.onnx.ml.LabelEncoder<keys_strings=["de", "日本"],

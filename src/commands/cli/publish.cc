@@ -64,7 +64,7 @@ void AddPortFlags(CLI::App& command, pb::TowerPorts& ports) {
   };
   group
       .add_option_function<std::string>("--padding", set_side,
-                                        "The side that training padded; right if not given")
+                                        "The side that training padded; asked for if it matters")
       ->check(CLI::IsMember({"left", "right"}));
   group.add_option_function<int64_t>(
       "--padding-id", [&ports](int64_t id) { ports.set_padding_id(id); },

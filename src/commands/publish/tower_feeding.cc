@@ -8,6 +8,7 @@
 #include "base/parallel_try.h"
 #include "base/status.h"
 #include "io/json/read.h"
+#include "search/tower/ports.h"
 
 namespace genpin {
 namespace {
@@ -30,6 +31,7 @@ struct Alternative {
   bool denied = false;  // the operator said that this is not the way
 };
 
+// The first differs only in the side of the padding.
 absl::StatusOr<std::vector<Alternative>> Alternatives(const Tower& tower) {
   const pb::TowerPorts& own = tower.ports();
   const bool left = own.padding() == pb::TowerPorts::LEFT;
@@ -117,6 +119,10 @@ Sensitivity SensitivityOf(const Tower& tower, Sample sample) {
   return ran.ok() ? Sensitivity{to_view / count, to_padding / count} : Sensitivity{};
 }
 
+bool OnlyFirstReadsPadding(const Sensitivity& first, const Sensitivity& second) {
+  return first.to_padding_id > kNoise && second.to_padding_id <= kNoise / kClearly;
+}
+
 // Empty if `other` is not clearly the better way.
 std::string WhyBetter(const Sensitivity& own, const Sensitivity& other, bool denied) {
   if (other.to_newest_view <= kNoise) return "";
@@ -124,8 +130,7 @@ std::string WhyBetter(const Sensitivity& own, const Sensitivity& other, bool den
   if (denied) return "";
   if (other.to_newest_view > kClearly * own.to_newest_view)
     return "it barely heeds the newest view of a short history";
-  if (own.to_padding_id > kNoise && other.to_padding_id <= kNoise / kClearly)
-    return "it reads padding as if it were a view";
+  if (OnlyFirstReadsPadding(own, other)) return "it reads padding as if it were a view";
   return "";
 }
 
@@ -149,6 +154,28 @@ double DistanceFrom(const pb::TrainerVectors& trainer, const Tower& tower) {
     distances[i] = std::isnan(distance) ? INFINITY : distance;
   });
   return std::ranges::max(distances);
+}
+
+// The inputs item_ids and weights are the standard export, which is defined as padded on the right.
+bool KnowsSide(const pb::TowerPorts& ports) {
+  const pb::TowerPorts standard = StandardPorts();
+  return ports.padding() != pb::TowerPorts::UNSTATED ||
+         (ports.ids_input() == standard.ids_input() && ports.weights_input() == standard.weights_input());
+}
+
+// Whether a history gets another vector from `mirrored`, which pads on the other side. Histories are also
+// tried short, since those of the sample may all fill the tower's length.
+bool SideMatters(const Tower& tower, const Tower& mirrored, Sample sample) {
+  return !ParallelTry(std::min(kProbes, sample.size()), [&](size_t i) {
+            for (const size_t views : {size_t{1}, tower.fixed_history() / 2, tower.fixed_history() - 1}) {
+              const Request request = tower.Shorten(sample[i], views);
+              const absl::StatusOr<std::vector<float>> own = tower.EmbedAlone(request);
+              const absl::StatusOr<std::vector<float>> other = mirrored.EmbedAlone(request);
+              if (other.ok() && (!own.ok() || !SameUserVector(*own, *other)))
+                return absl::FailedPreconditionError("");
+            }
+            return absl::OkStatus();
+          }).ok();
 }
 
 absl::Status Refuse(std::string_view fault, std::string_view advice) {
@@ -188,9 +215,20 @@ absl::Status CheckFeeding(const Tower& tower, const Path& graph, Sample sample) 
                   "ignore padding slots in every mean, attention and last-item look-up, or export it with a "
                   "fixed history length");
   }
-  if (distance <= kTrainerTolerance) return absl::OkStatus();
-  return Refuse(differs,
-                "export both from one checkpoint, and check --padding-id and which input takes what");
+  if (distance > kTrainerTolerance) {
+    return Refuse(differs,
+                  "export both from one checkpoint, and check --padding-id and which input takes what");
+  }
+  // A tower of free length has just been seen to give what it gives with no padding at all.
+  if (tower.fixed_history() == 0 || KnowsSide(tower.ports())) return absl::OkStatus();
+  const Tower& mirrored = *alternatives.front().tower;
+  const bool trainer_agrees = DistanceFrom(trainer, mirrored) > kClearly * (distance + kNoise);
+  if (trainer_agrees || !SideMatters(tower, mirrored, sample)) return absl::OkStatus();
+  if (own.to_newest_view > kNoise && OnlyFirstReadsPadding(SensitivityOf(mirrored, sample), own))
+    return absl::OkStatus();
+  return Refuse("its output depends on which side is padded, and nothing shows which side training padded",
+                "give --padding left or --padding right, or export the trainer's own vectors for some short "
+                "histories");
 }
 
 }  // namespace genpin
