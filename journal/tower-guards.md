@@ -38,13 +38,27 @@ that a batch of fatal requests costs little more than one.
 
 With the guards, none of the 126 graphs crashed, 2 were refused, and the slowest request took 281 ms of CPU.
 
+## Large integers
+
+`tests/test_tower_integers.py` compares the operators that compute on int64 and uint64 with ONNX's reference evaluator.
+
+| Fault of the runtime | Operators | Remedy |
+|---|---|---|
+| Compares the low halves as signed | `Min`, `Max`, `Clip`, `Sign`, `ReduceMin`, `ReduceMax` | Worked out again |
+| Goes through a double | `Mod` with `fmod=1`, `Pow` | Worked out again |
+| Goes through a float, or has no whole result | `Shrink`, `ReduceLogSum`, `ReduceLogSumExp` | Refused |
+
+A rewrite into other operators needs the type, which is unknown in a function's body and after any of Microsoft's operators.
+So an operator of ours follows the runtime's, sees the type when it runs, and passes other types on. The runtime still checks the
+shapes. The evaluator is itself wrong for `ReduceMean` (doubles), `OneHot` out of range and `ScatterElements` with `mul`.
+
 ## Wrong guesses
 
 - The first sweep ran in the Python package, a separate build, and missed `RotaryEmbedding`. Only the sweep through our own loader found it.
 - We blamed negative pads for `Pad`, and guarded those. Pads longer than the axis still crashed.
 - When `publish` first tried unknown ids, it refused our own example, whose `clamp` is right. The runtime's int64 `Min`, `Max`
-  and `Clip` compare the low halves as signed: `Min(4294967295, 2000)` gave 4294967295. They are now rewritten as a comparison and
-  a `Where`. `Sign` has the same fault, and is left.
+  and `Clip` compare the low halves as signed: `Min(4294967295, 2000)` gave 4294967295. Rewriting those three as a comparison and
+  a `Where` was not enough: see below.
 
 ## What is not covered
 

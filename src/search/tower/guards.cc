@@ -10,8 +10,9 @@
 #include "absl/strings/str_cat.h"
 #include "search/tower/complaints.h"
 #include "search/tower/element_types.h"
+#include "search/tower/exact_integers.h"
+#include "search/tower/graph.h"
 #include "search/tower/guard_operators.h"
-#include "search/tower/int64_bounds.h"
 
 namespace genpin {
 namespace {
@@ -29,6 +30,12 @@ struct Scope {
   ONNXTensorElementDataType TypeOf(const std::string& name) const {
     const auto type = types.find(name);
     return static_cast<ONNXTensorElementDataType>(type == types.end() ? 0 : type->second);
+  }
+
+  bool MayBeWideInteger(const std::string& name) const {
+    const ONNXTensorElementDataType type = TypeOf(name);
+    return type == ONNX_TENSOR_ELEMENT_DATA_TYPE_UNDEFINED || type == ONNX_TENSOR_ELEMENT_DATA_TYPE_INT64 ||
+           type == ONNX_TENSOR_ELEMENT_DATA_TYPE_UINT64;
   }
 
   bool IsSafeDivisor(const std::string& name) const {
@@ -66,6 +73,7 @@ class Guarder {
   absl::Status Guard(onnx::ModelProto& model, const onnx::ModelProto& typed) && {
     Guard(*model.mutable_graph(), typed.graph(), {}, /*nested=*/false);
     ImportGuards(*model.mutable_opset_import());
+    in_function_ = true;
     for (int i = 0; i < model.functions_size(); ++i) {
       onnx::FunctionProto& function = *model.mutable_functions(i);
       Guard(*function.mutable_node(), typed.functions(i).node(), {});
@@ -78,7 +86,10 @@ class Guarder {
 
  private:
   void Guard(onnx::GraphProto& graph, const onnx::GraphProto& typed, Scope scope, bool nested) {
-    for (const onnx::TensorProto& tensor : typed.initializer()) scope.constants[tensor.name()] = &tensor;
+    for (const onnx::TensorProto& tensor : typed.initializer()) {
+      scope.constants[tensor.name()] = &tensor;
+      scope.types[tensor.name()] = tensor.data_type();
+    }
     for (const onnx::ValueInfoProto& input : typed.input()) {
       // A subgraph's input hides an outer name. An initializer among the main graph's inputs is never fed.
       if (nested) scope.constants.erase(input.name());
@@ -102,9 +113,9 @@ class Guarder {
       for (int j = 0; j < node.attribute_size(); ++j)
         Guard(*node.mutable_attribute(j), twin.attribute(j), scope);
       GuardInputs(node, scope, guarded);
-      if (node.input_size() > 0 && scope.TypeOf(node.input(0)) == ONNX_TENSOR_ELEMENT_DATA_TYPE_INT64)
-        MendInt64Bounds(node, guarded);
       *guarded.Add() = std::move(node);
+      if (twin.input_size() > 0 && scope.MayBeWideInteger(twin.input(0)))
+        MendIntegers(*guarded.rbegin(), in_function_, guarded);
     }
     nodes.Swap(&guarded);
   }
@@ -190,6 +201,7 @@ class Guarder {
     return guard;
   }
 
+  bool in_function_ = false;
   int added_ = 0;
   Complaints complaints_;
 };
@@ -198,6 +210,10 @@ class Guarder {
 
 absl::Status AddGuards(onnx::ModelProto& model) {
   onnx::ModelProto typed = model;
+  // ONNX's inference crashes on a LabelEncoder whose input has no known type, so it is not shown any.
+  ForEachNode(typed, [](NodeProto& node) {
+    if (node.op_type() == "LabelEncoder") node.set_op_type("Unknown");
+  });
   try {
     onnx::shape_inference::InferShapes(typed);
   } catch (const std::exception&) {

@@ -8,7 +8,7 @@
 
 namespace genpin {
 
-// Also applies MendInt64Bounds. The session then needs GuardOperators(). Fails if the model has such an
+// Also applies MendIntegers. The session then needs GuardOperators(). Fails if the model has such an
 // operator that no guard suits.
 absl::Status AddGuards(onnx::ModelProto& model);
 
