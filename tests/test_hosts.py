@@ -1,6 +1,7 @@
 """Replica processes that hold many shards, and shards that move: joining, draining, resharding."""
 
 import json
+import os
 from collections import Counter
 
 import pytest
@@ -41,6 +42,13 @@ def test_hosts_share_all_copies_and_read_each_shard_from_the_store_once(start_cl
     assert_all_complete(load)
     manifest = max(path.stat().st_size for path in (cluster.directory / "store/default/manifests").iterdir())
     assert size <= read <= size + (len(nodes) - 1) * manifest
+
+
+def test_local_replicas_divide_the_cores(start_cluster):
+    cluster = start_cluster(4, 1, "--hosts", 3)
+    replicas = [node["args"] for node in cluster.description()["nodes"] if node["role"] == "replica"]
+    cores = [int(args[args.index("--cores") + 1]) for args in replicas]
+    assert len(set(cores)) == 1 and 3 <= sum(cores) < len(os.sched_getaffinity(0)) + 3
 
 
 def test_too_few_hosts_are_refused(tmp_path):

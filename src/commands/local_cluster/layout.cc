@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <array>
 #include <initializer_list>
+#include <optional>
 #include <vector>
 
 #include "absl/strings/str_join.h"
 #include "base/status.h"
+#include "base/threads.h"
 #include "commands/local_cluster/cluster_file.h"
 #include "commands/local_cluster/local_http.h"
 
@@ -26,6 +28,15 @@ void AddEtcdTls(const Path& tls, pb::LocalNode& member) {
     AddArgs(member, {side + "cert-file", tls / "cert.pem", side + "key-file", tls / "key.pem",
                      side + "trusted-ca-file", tls / "ca.pem", side + "client-cert-auth"});
   }
+}
+
+// The first replicas divide the machine's cores. Later ones get as many, so that all stay alike.
+std::optional<std::string> ReplicaCores(const pb::LocalCluster& cluster, uint32_t new_replicas) {
+  const auto first = std::ranges::find(cluster.nodes(), kReplicaRole, &pb::LocalNode::role);
+  if (first == cluster.nodes().end())
+    return absl::StrCat(1 + ((CoreCount() - 1) / std::max(1U, new_replicas)));
+  const auto flag = std::ranges::find(first->args(), "--cores");
+  return first->args().end() - flag > 1 ? std::optional(flag[1]) : std::nullopt;
 }
 
 }  // namespace
@@ -92,6 +103,7 @@ absl::Status Layout::AddEtcd() {
 absl::Status Layout::AddNodes(std::string_view role, uint32_t count) {
   const std::string etcd = absl::StrJoin(GrpcAddresses(cluster_, kEtcdRole), ",");
   const Security security = SecurityOf(cluster_, "node");
+  const std::optional<std::string> cores = ReplicaCores(cluster_, count);
   for (uint32_t i = 0; i < count; ++i) {
     ASSIGN_OR_RETURN(pb::LocalNode* const node, NewNode(role));
     AddArgs(*node, {node->role(), "--name", node->name(), "--zone", node->zone(), "--data-dir",
@@ -103,6 +115,7 @@ absl::Status Layout::AddNodes(std::string_view role, uint32_t count) {
       AddArgs(*node,
               {"--listen", node->grpc(), "--http-listen", node->http(), "--peer-listen", node->peer()});
     }
+    if (role == kReplicaRole && cores) AddArgs(*node, {"--cores", *cores});
     if (security.tls()) AddArgs(*node, {"--tls-dir", security.tls_dir});
   }
   return absl::OkStatus();
