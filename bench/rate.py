@@ -31,24 +31,26 @@ def estimate(benchmark: Benchmark) -> int:
     with benchmark.cluster() as cluster:
         while not settled(held, failed):
             run = benchmark.run(cluster, rate, TRIAL_S, sample=1)
-            say(f"trial at {rate:,}/s {'held' if run.summary['sustained'] else 'failed'}: {run}")
-            held, failed = (rate, failed) if run.summary["sustained"] else (held, rate)
+            say(f"trial at {rate:,}/s {'held' if run.sustained else 'failed'}: {run}")
+            held, failed = (rate, failed) if run.sustained else (held, rate)
             rate = next_rate(held, failed, 2)
     return max(held, LOWEST_RATE)
 
 
 def roll_out_and_kill(benchmark: Benchmark, cluster: Cluster, cutovers: int) -> None:
     time.sleep(2)
-    rollout = cluster.start_publish(benchmark.exports[1], *benchmark.publish_flags)
+    rollout = cluster.start_publish(
+        benchmark.exports[1], *benchmark.publish_flags, *benchmark.rollout_timeout
+    )
     time.sleep(3)
     # Killing an idle one would show nothing.
     cluster.kill(max(cluster.nodes("replica"), key=lambda node: node.cpu_seconds()))
     second = rollout.generation()
     say(f"  the rollout took {(rollout.publication.ended_ns - rollout.publication.started_ns) / 1e9:.0f} s")
     if cutovers > 1:
-        cluster.publish(benchmark.exports[0], *benchmark.publish_flags)
+        cluster.publish(benchmark.exports[0], *benchmark.publish_flags, *benchmark.rollout_timeout)
     if cutovers > 2:
-        cluster.rollback(second)
+        cluster.rollback(second, *benchmark.rollout_timeout)
     time.sleep(3)
 
 
@@ -62,7 +64,7 @@ def full_run(benchmark: Benchmark, rate: int, flags: argparse.Namespace) -> Run:
             during=lambda: roll_out_and_kill(benchmark, cluster, flags.cutovers),
             sample=flags.sample * 501 // 500,  # A few may be refusals.
         )
-    say(f"run at {rate:,}/s {'sustained' if run.summary['sustained'] else 'not sustained'}: {run}")
+    say(f"run at {rate:,}/s {'sustained' if run.sustained else 'not sustained'}: {run}")
     verdict = check_load(cluster, run.load)
     say(str(verdict))
     if benchmark.mean_recall:
@@ -81,7 +83,7 @@ def search(benchmark: Benchmark, flags: argparse.Namespace) -> tuple[int, Run]:
     while True:
         began = elapsed()
         run = full_run(benchmark, rate, flags)
-        if run.summary["sustained"]:
+        if run.sustained:
             held, best = rate, run
         else:
             failed = rate
@@ -109,7 +111,9 @@ def main() -> int:
 
     by_role = ", ".join(f"{role} {cpu:.1f}" for role, cpu in run.cpu_us.items())
     print(f"\n{benchmark}\nus by role: {by_role}; load generator {run.summary['generator_cpu_us']:.1f}")
-    print(f"sustained rate: {rate if run.summary['sustained'] else 0} requests/s")
+    if not run.sustained:
+        print(f"missed {rate:,} requests/s: {run}")
+    print(f"sustained rate: {rate if run.sustained else 0} requests/s")
     print(f"CPU: {sum(run.cpu_us.values()):.1f} us a request")
     print(f"p99: {run.summary['p99_ms']:.2f} ms")
     return 0

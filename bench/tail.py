@@ -75,7 +75,7 @@ def recovery_s(events: np.ndarray, since_ns: int) -> float:
 
 
 def sustained(run: Run, figures: str = "") -> Result:
-    return run, run.summary["sustained"], figures
+    return run, run.sustained, figures
 
 
 def lose_replica(fault: str, case: Case) -> Result:
@@ -93,15 +93,15 @@ def zone(case: Case) -> Result:
     replicas, cut_ns = case.cluster.nodes("replica"), []
 
     def cut() -> None:
-        rollout = case.cluster.start_publish(case.benchmark.exports[1])
-        case.cluster.wait_for_status("staging", lambda status: status["staged"])
+        rollout = case.cluster.start_publish(case.benchmark.exports[1], *case.benchmark.rollout_timeout)
+        case.cluster.wait_for_status("staging", lambda status: status["staged"] or rollout.done())
         cut_ns.append(time.time_ns())
         case.cluster.pause(*(node for node in replicas if node.zone == replicas[0].zone))
         rollout.generation()
 
     run = case.run(0.6, cut)
     recovery = recovery_s(run.load.events(), cut_ns[0])
-    return run, recovery <= 1, f"recovered in {recovery} s"
+    return run, recovery <= 1 and not run.failed_rollout, f"recovered in {recovery} s"
 
 
 def stragglers(case: Case) -> Result:
@@ -162,7 +162,8 @@ def overload(times: float, case: Case) -> Result:
     events = np.concatenate([run.load.events(), floods[0]])
     during = events[(events["sent_ns"] >= start) & (events["sent_ns"] <= end)]
     goodput = np.count_nonzero(good(during)) / case.seconds / case.peak
-    refusal_ms = np.percentile(latency_ms(during[during["code"] != 0]), [50, 99])
+    refused = during[during["code"] != 0]
+    refusal_ms = np.percentile(latency_ms(refused), [50, 99]) if len(refused) else np.zeros(2)
     shed = [(during["code"][during["gateway"] == one] != 0).mean() for one in np.unique(during["gateway"])]
     partial_answers, recovery = int(np.count_nonzero(events["partial"])), recovery_s(run.load.events(), end)
     return (

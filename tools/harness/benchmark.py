@@ -16,7 +16,7 @@ from typing import Any
 
 from harness.cluster import Cluster, Load, local_cluster
 from harness.export import Export, reference_export
-from harness.program import GENPIN, ROOT
+from harness.program import GENPIN, ROOT, RolloutError
 from harness.record import between
 
 WARMUP_S = 2
@@ -40,6 +40,9 @@ def add_flags(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--mean-recall", type=float, help="publish with this in place of the guarantee")
     parser.add_argument("--gateways", type=int, default=1)
     parser.add_argument("--unary", action="store_true", help="unary gRPC calls in place of streams")
+    parser.add_argument(
+        "--rollout-timeout", type=float, default=240, help="seconds; a slower one under load is a miss"
+    )
     parser.add_argument("--tls", action="store_true")
     parser.add_argument(
         "--out", type=Path, default=ROOT / "out", help="where data is cached and runs are kept"
@@ -51,6 +54,11 @@ class Run:
     load: Load
     summary: dict[str, Any]
     cpu_us: dict[str, float]  # for each request, by role
+    failed_rollout: str  # why, if one failed
+
+    @property
+    def sustained(self) -> bool:
+        return bool(self.summary["sustained"]) and not self.failed_rollout
 
     def __str__(self) -> str:
         counts = ", ".join(
@@ -59,6 +67,7 @@ class Run:
         return (
             f"{counts}; p50 {self.summary['p50_ms']:.1f} ms, p99 {self.summary['p99_ms']:.1f} ms, "
             f"worst window {self.summary['worst_window_p99_ms']:.1f} ms; {sum(self.cpu_us.values()):.0f} us"
+            f"{self.failed_rollout and f'; a rollout failed: {self.failed_rollout}'}"
         )
 
 
@@ -69,6 +78,7 @@ class Benchmark:
         self.seed = secrets.randbelow(10**9) if flags.seed == "fresh" else int(flags.seed)
         self.mean_recall: float | None = flags.mean_recall
         self.publish_flags = ["--mean-recall", flags.mean_recall] if flags.mean_recall else []
+        self.rollout_timeout = ["--timeout", flags.rollout_timeout]
         say(f"Preparing {self}")
         with ThreadPoolExecutor() as pool:
             self.exports: list[Export] = list(pool.map(self._export, (1, 2)))
@@ -124,10 +134,14 @@ class Benchmark:
         cluster.wait_for_traffic(load)
         time.sleep(WARMUP_S)
         cpu_before, start_ns = cluster.cpu_seconds(), time.time_ns()
-        during()
+        failed_rollout = ""
+        try:
+            during()
+        except RolloutError as error:
+            failed_rollout = str(error).strip().splitlines()[-1]
         time.sleep(max(0, seconds - (time.time_ns() - start_ns) / 1e9))
         cpu_after, end_ns = cluster.cpu_seconds(), time.time_ns()
         load.stop()
         requests = max(1, len(between(load.events(), start_ns, end_ns)))
         cpu_us = {role: (cpu_after[role] - cpu_before[role]) * 1e6 / requests for role in cpu_after}
-        return Run(load, load.summary(), cpu_us)
+        return Run(load, load.summary(), cpu_us, failed_rollout)

@@ -4,13 +4,15 @@ import json
 import shutil
 import signal
 import subprocess
+import sys
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import contextmanager
 from dataclasses import replace
 from pathlib import Path
+from tempfile import NamedTemporaryFile
 from typing import Any, Literal
 
 import numpy as np
@@ -21,12 +23,22 @@ from harness.process import Node
 from harness.record import read_events
 from harness.timeline import Publication, Takedown, Timeline
 
+ROLLOUT_TIMEOUT_S = 840
+SILENCE_S = 20  # A longer wait says what it is for.
+
 
 class Rollout:
     """A running `publish` or `rollback`. Its outcome enters the timeline the moment it ends."""
 
-    def __init__(self, process: subprocess.Popen[str], publication: Publication, waits: bool) -> None:
+    def __init__(
+        self,
+        process: subprocess.Popen[str],
+        publication: Publication,
+        waits: bool,
+        waiting_for: Callable[[], str],
+    ) -> None:
         self.process, self.publication, self._waits = process, publication, waits
+        self._waiting_for = waiting_for
         watcher = ThreadPoolExecutor(1)
         self._result: Future[subprocess.CompletedProcess[str]] = watcher.submit(self._watch)
         watcher.shutdown(wait=False)
@@ -46,13 +58,20 @@ class Rollout:
 
     def result(self, timeout: float = 900) -> subprocess.CompletedProcess[str]:
         """Waits for the command, whether or not it succeeds."""
-        return self._result.result(timeout)
+        began = time.monotonic()
+        while wait([self._result], min(SILENCE_S, began + timeout - time.monotonic())).not_done:
+            waited = time.monotonic() - began
+            news = f"after {waited:.0f} s, the rollout waits for {self._waiting_for()}"
+            if waited >= timeout:
+                raise TimeoutError(news)
+            print(news, file=sys.stderr, flush=True)
+        return self._result.result()
 
     def generation(self, timeout: float = 900) -> int:
         """Waits for the command, which must succeed."""
         result = self.result(timeout)
         if self.publication.generation is None:
-            raise program.CommandError(f"{result.args} exited with {result.returncode}:\n{result.stderr}")
+            raise program.RolloutError(f"{result.args} exited with {result.returncode}:\n{result.stderr}")
         return self.publication.generation
 
 
@@ -136,6 +155,12 @@ class Cluster:
     def status(self) -> dict[str, Any]:
         return dict(json.loads(self.run("status", "--json").stdout))
 
+    def waiting_for(self) -> str:
+        result = self.run("status", "--json", check=False)
+        if result.returncode != 0:
+            return f"a cluster that answers: {result.stderr.strip()}"
+        return str(json.loads(result.stdout)["waiting_for"] or "nothing in the cluster")
+
     def wait_for_status(self, what: str, holds: Callable[[dict[str, Any]], object]) -> dict[str, Any]:
         """Waits through times when `status` fails, as it does while etcd is away."""
 
@@ -144,7 +169,10 @@ class Cluster:
             status = json.loads(result.stdout) if result.returncode == 0 else None
             return status if status and holds(status) else None
 
-        return program.wait_until(poll, what)
+        try:
+            return program.wait_until(poll, what)
+        except TimeoutError as error:
+            raise TimeoutError(f"{error}; the rollout waits for {self.waiting_for()}") from None
 
     def wait_until_ready(self, *nodes: Node) -> None:
         """Waits until the nodes, or else all gateways and replicas, hold the serving generation."""
@@ -195,17 +223,22 @@ class Cluster:
     def _start_rollout(self, export: str, index: str, command: str, *args: object) -> Rollout:
         publication = Publication(export, index, time.time_ns(), 0, "unknown")
         self.timeline.publications.append(publication)
-        return Rollout(self.start(command, *args), publication, waits="--no-wait" not in args)
+        limit = [] if "--timeout" in args else ["--timeout", ROLLOUT_TIMEOUT_S]
+        process = self.start(command, *args, *limit)
+        return Rollout(process, publication, "--no-wait" not in args, self.waiting_for)
 
     def publish(self, export: Export, *flags: object) -> int:
         return self.start_publish(export, *flags).generation()
 
-    def rollback(self, generation: int) -> int:
-        return self.start_rollback(generation).generation()
+    def rollback(self, generation: int, *flags: object) -> int:
+        return self.start_rollback(generation, *flags).generation()
 
     def takedown(self, action: Literal["add", "remove"], ids: Iterable[int]) -> None:
-        started_ns, listed = time.time_ns(), [int(item) for item in ids]
-        self.run(f"takedown {action}", "--", *listed)
+        listed = [int(item) for item in ids]
+        with NamedTemporaryFile("w", dir=self.directory, suffix=".txt") as file:
+            print(*listed, sep="\n", file=file, flush=True)
+            started_ns = time.time_ns()
+            self.run(f"takedown {action}", "--file", file.name)
         self.timeline.takedowns.append(Takedown(action, listed, started_ns, time.time_ns()))
 
     # Traffic

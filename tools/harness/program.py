@@ -19,6 +19,10 @@ class CommandError(RuntimeError):
     """A command that had to succeed did not."""
 
 
+class RolloutError(CommandError):
+    """That command was `publish` or `rollback`."""
+
+
 def start(*args: object) -> subprocess.Popen[str]:
     """Starts `genpin ARGS` with its output captured."""
     command = [str(arg) for arg in (GENPIN, *args)]
