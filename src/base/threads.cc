@@ -11,8 +11,7 @@
 #include <cmath>
 #include <ctime>
 #include <fstream>
-#include <random>
-#include <ranges>
+#include <optional>
 #include <sstream>
 #include <string>
 #include <thread>
@@ -24,6 +23,24 @@ namespace genpin {
 namespace {
 
 double given_cores = 0;
+thread_local std::optional<Background> background_here;
+
+// A turn of 0 is the kernel's default.
+void Schedule(uint32_t policy, int32_t nice, uint64_t turn_ns) {
+  // struct sched_attr, which this C library does not declare.
+  struct {
+    uint32_t size = 48;
+    uint32_t policy = SCHED_OTHER;
+    uint64_t flags = 0;
+    int32_t nice = 0;
+    uint32_t priority = 0;
+    uint64_t turn_ns = 0;
+    std::array<uint64_t, 2> unused{};
+  } const attributes{.policy = policy, .nice = nice, .turn_ns = turn_ns};
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
+
+int32_t Niceness() { return getpriority(PRIO_PROCESS, 0); }
 
 }  // namespace
 
@@ -56,27 +73,32 @@ void ParallelFor(size_t count, absl::FunctionRef<void(size_t)> body) {
   auto work = [&] {
     for (size_t i = next++; i < count; i = next++) body(i);
   };
+  const size_t threads = std::min(count, background_here ? background_here->threads : CoreCount());
   std::vector<std::jthread> others;
-  for (size_t i = 1; i < std::min(count, CoreCount()); ++i) others.emplace_back(work);
+  for (size_t i = 1; i < threads; ++i) {
+    others.emplace_back([&work, inherited = background_here] {
+      background_here = inherited;
+      work();
+    });
+  }
   work();
 }
 
-void LowerThreadPriority() {
-  setpriority(PRIO_PROCESS, gettid(), 19);
-  // A core that runs only such threads counts as idle, so a serving thread that wakes goes there
-  // and runs at once. Behind a thread that is merely nice, it waits for the end of a time slice.
-  const sched_param none{};
-  sched_setscheduler(0, SCHED_IDLE, &none);
+void EnterBackground(Background background) {
+  background_here = std::move(background);
+  // Not SCHED_IDLE, which gets a 300th of a busy core and which a thread cannot leave.
+  constexpr int32_t kNicer = 10;
+  Schedule(SCHED_BATCH, Niceness() + kNicer, 0);
   constexpr int kWhoProcess = 1;
   constexpr int kLowestBestEffort = (2 << 13) | 7;
   syscall(SYS_ioprio_set, kWhoProcess, 0, kLowestBestEffort);
 }
 
-bool SpareCpu::Check() {
-  constexpr auto kShortest = std::chrono::milliseconds(200);  // the kernel counts in hundredths of a second
-  constexpr double kLeastCores = 0.1;
+bool BackgroundCancelled() { return background_here && background_here->cancelled(); }
+
+double IdleCpu::Share() {
   const Instant now = BootClock::now();
-  if (now < checked_ + kShortest) return some_;
+  if (now < checked_ + kShortest) return share_;
   const std::vector<uint32_t> cpus = AllowedCpus();
   double ticks = 0;
   std::ifstream stat("/proc/stat");
@@ -85,60 +107,24 @@ bool SpareCpu::Check() {
     std::array<double, 5> times{};  // user, nice, system, idle, waiting for a disk
     if (line.starts_with("cpu ")) continue;
     std::istringstream(line.substr(3)) >> cpu >> times[0] >> times[1] >> times[2] >> times[3] >> times[4];
-    if (std::ranges::binary_search(cpus, cpu)) ticks += times[1] + times[3] + times[4];
+    if (std::ranges::binary_search(cpus, cpu)) ticks += times[3] + times[4];
   }
-  const double before = std::exchange(spare_seconds_, ticks / static_cast<double>(sysconf(_SC_CLK_TCK)));
+  const double before = std::exchange(
+      idle_seconds_, ticks / static_cast<double>(sysconf(_SC_CLK_TCK)) / static_cast<double>(cpus.size()));
   if (checked_ != Instant::min())
-    some_ = spare_seconds_ - before >= kLeastCores * std::chrono::duration<double>(now - checked_).count();
+    share_ =
+        std::clamp((idle_seconds_ - before) / std::chrono::duration<double>(now - checked_).count(), 0., 1.);
   checked_ = now;
-  return some_;
+  return share_;
 }
 
-namespace {
-
-// A turn of 0 is the kernel's default.
-void SetTurns(uint64_t turn_ns) {
-  // struct sched_attr, which this C library does not declare.
-  struct {
-    uint32_t size = 48;
-    uint32_t policy = SCHED_OTHER;
-    uint64_t flags = 0;
-    int32_t nice = 0;
-    uint32_t priority = 0;
-    uint64_t turn_ns = 0;
-    std::array<uint64_t, 2> unused{};
-  } const attributes{.nice = getpriority(PRIO_PROCESS, 0), .turn_ns = turn_ns};
-  syscall(SYS_sched_setattr, 0, &attributes, 0);
+size_t IdleCpu::SpareThreads() {
+  return std::max<size_t>(1, std::lround(Share() * static_cast<double>(CoreCount()) / 3));
 }
 
-}  // namespace
+void AskForShortTurns() { Schedule(SCHED_OTHER, Niceness(), 200'000); }
 
-void AskForShortTurns() { SetTurns(200'000); }
-
-void AskForOrdinaryTurns() { SetTurns(0); }
-
-void LeaveCoresToOthers() {
-  constexpr auto kWatch = std::chrono::milliseconds(200);
-  const auto idle_seconds = [] {
-    double uptime = 0;
-    double idle = 0;
-    std::ifstream("/proc/uptime") >> uptime >> idle;
-    return idle;
-  };
-  const double before = idle_seconds();
-  std::this_thread::sleep_for(kWatch);
-  const double idle_cores = (idle_seconds() - before) / std::chrono::duration<double>(kWatch).count();
-  cpu_set_t cores;
-  if (idle_cores > 0.85 * std::thread::hardware_concurrency() ||
-      sched_getaffinity(0, sizeof cores, &cores) != 0)
-    return;
-  // Chosen at random, so that several such processes do not share the same few.
-  std::vector<uint32_t> allowed = AllowedCpus();
-  std::ranges::shuffle(allowed, std::random_device());
-  for (const uint32_t core : allowed | std::views::drop(std::max(2, static_cast<int>(idle_cores / 3))))
-    CPU_CLR(core, &cores);
-  sched_setaffinity(0, sizeof cores, &cores);
-}
+void AskForOrdinaryTurns() { Schedule(SCHED_OTHER, Niceness(), 0); }
 
 double ThreadCpuSeconds() {
   timespec time{};

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <vector>
 
 #include "absl/functional/function_ref.h"
@@ -21,22 +22,40 @@ void SetCoreLimit(double cores);
 // How many threads this process can keep busy: its limit, rounded up, or else its CPUs.
 size_t CoreCount();
 
-// Calls `body(i)` for each i below `count`, on up to CoreCount() threads, and waits.
+// Calls `body(i)` for each i below `count`, on up to CoreCount() threads or as many as Background allows, and
+// waits.
 void ParallelFor(size_t count, absl::FunctionRef<void(size_t)> body);
 
-// Makes the calling thread, and the threads it starts, yield CPU and disk to serving. Permanent.
-void LowerThreadPriority();
+struct Background {
+  // For ParallelFor. Low priority alone is not enough: once no core is idle, the kernel stops spreading the
+  // serving threads out, and they queue behind one another.
+  size_t threads = 1;
+  // Whether the result is no longer wanted. Called from all of those threads.
+  std::function<bool()> cancelled = [] { return false; };
+};
 
-// Tells whether a thread of low priority would starve on this process's CPUs. One thread at a time.
-class SpareCpu {
+// Makes the calling thread, and the threads it starts, yield CPU and disk to serving. Each still gets a tenth
+// of a core that it shares with a busy thread. Permanent.
+void EnterBackground(Background background);
+// ParallelTry asks before each piece. Never true outside background work.
+bool BackgroundCancelled();
+
+// How idle this process's CPUs are. One thread at a time.
+class IdleCpu {
  public:
-  // Whether there was any between the last two calls that lay far enough apart to tell.
-  bool Check();
+  // The least time between two calls that tells anything: the kernel counts in hundredths of a second.
+  static constexpr Duration kShortest = std::chrono::milliseconds(200);
+
+  IdleCpu() { Share(); }
+  // From 0 to 1, between the last two calls that lay far enough apart.
+  double Share();
+  // As many as would leave most of that idle, and at least one.
+  size_t SpareThreads();
 
  private:
   Instant checked_ = Instant::min();
-  double spare_seconds_ = 0;
-  bool some_ = true;
+  double idle_seconds_ = 0;
+  double share_ = 0;
 };
 
 // Asks that the calling thread, and the threads it starts, run sooner after waking and for less
@@ -44,11 +63,6 @@ class SpareCpu {
 void AskForShortTurns();
 // Undoes that, for a thread that computes without a pause.
 void AskForOrdinaryTurns();
-
-// If this machine is busy, keeps the calling thread, and the threads it starts, to a few of its cores.
-// Low priority alone is not enough: once no core is idle, the kernel stops spreading the serving
-// threads out, and they queue behind one another. Watches the machine for a moment. Permanent.
-void LeaveCoresToOthers();
 
 // User plus system time of the calling thread.
 double ThreadCpuSeconds();

@@ -1,5 +1,7 @@
 #include "commands/publish/publish.h"
 
+#include <thread>
+
 #include "base/crash_notice.h"
 #include "base/status.h"
 #include "base/threads.h"
@@ -9,6 +11,8 @@
 
 namespace genpin {
 namespace {
+
+constexpr double kUnusedMachine = 0.85;  // the share of its CPU that is idle
 
 struct Arguments {
   PublishOptions publish;
@@ -28,8 +32,9 @@ absl::Status Publish(Operator& cluster, const Arguments& arguments, RolloutComma
       "publish crashed, as it may if its files change under it; `genpin status` shows whether it staged "
       "them");
   // The checks take a core for minutes in all, and this machine may be serving.
-  LeaveCoresToOthers();
-  LowerThreadPriority();
+  IdleCpu idle;
+  std::this_thread::sleep_for(IdleCpu::kShortest);
+  EnterBackground({.threads = idle.Share() > kUnusedMachine ? CoreCount() : idle.SpareThreads()});
   ProgressBar bar;
   RETURN_IF_ERROR(cluster.ReadConfig().status());
   RETURN_IF_ERROR(cluster.CheckServing(rollout.stage_options()));

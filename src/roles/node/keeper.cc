@@ -48,7 +48,7 @@ Keeper::Keeper(Fetch::Sources sources, DataDirectory& directory, Loader loader)
 }
 
 Duration Keeper::Step(const std::stop_token& stop) {
-  spare_cpu_.Check();
+  idle_cpu_.Share();
   const ClusterView::Snapshot heard = node_.view.Read();
   if (heard.cluster_id.empty()) return kIdle;
   node_.status.SetProblem(OwnStatus::Concern::kDisk,
@@ -69,7 +69,8 @@ Duration Keeper::Step(const std::stop_token& stop) {
       continue;
     LocalCopy* copy = NextCopy(id, /*resident=*/false);
     if (copy == nullptr) continue;
-    Work(/*urgent=*/id == heard.ids.floor || heard.staged_is_rollback, [&] {
+    const bool urgent = id == heard.ids.floor || heard.ids.floor == 0 || heard.staged_is_rollback;
+    Work(*copy, urgent, stop, [&] {
       copy->Advance(stop);
       MakeRoom(id);
     });
@@ -80,7 +81,7 @@ Duration Keeper::Step(const std::stop_token& stop) {
   for (const uint64_t id : {heard.ids.floor, heard.ids.staged}) {
     LocalCopy* copy = NextCopy(id, /*resident=*/true);
     if (copy == nullptr) continue;
-    Work(/*urgent=*/false, [&] { copy->Advance(stop); });
+    Work(*copy, /*urgent=*/false, stop, [&] { copy->Advance(stop); });
     return 0s;
   }
   return Unfinished() || !leaving_.empty() ? kWaitingPoll : kIdle;
@@ -184,12 +185,16 @@ bool Keeper::FreeOne() {
   return true;
 }
 
-// Work yields to serving, unless it is urgent or would then never end. It then has the share of one thread.
-// A thread cannot get its priority back, hence a new one each time.
-void Keeper::Work(bool urgent, absl::FunctionRef<void()> work) {
-  if (urgent || !spare_cpu_.Check()) return work();
+// Work that is not urgent yields to serving, and ends early if its generation is withdrawn. A thread cannot
+// get its priority back, hence a new one each time.
+void Keeper::Work(const LocalCopy& copy, bool urgent, const std::stop_token& stop,
+                  absl::FunctionRef<void()> work) {
+  if (urgent) return work();
+  const auto cancelled = [&] {
+    return stop.stop_requested() || node_.view.Read().Wanted(copy.key().id) != copy.key();
+  };
   const std::jthread yielding([&] {
-    LowerThreadPriority();
+    EnterBackground({.threads = idle_cpu_.SpareThreads(), .cancelled = cancelled});
     work();
   });
 }

@@ -44,7 +44,7 @@ class Keeper {
   void Drop(absl::FunctionRef<bool(const Copies::value_type&)> unwanted, Duration linger);
   // Frees one that no request holds any more. Returns whether it did.
   bool FreeOne();
-  void Work(bool urgent, absl::FunctionRef<void()> work);
+  void Work(const LocalCopy& copy, bool urgent, const std::stop_token& stop, absl::FunctionRef<void()> work);
   bool Unfinished() const;
   void CleanDisk(uint64_t before, size_t served_kept) const;
 
@@ -56,7 +56,7 @@ class Keeper {
   std::set<uint64_t> room_made_for_;
   std::optional<Instant> unload_at_;
   std::vector<Leaving> leaving_;
-  SpareCpu spare_cpu_;
+  IdleCpu idle_cpu_;
   std::jthread thread_;
 };
 

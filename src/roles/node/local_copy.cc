@@ -6,6 +6,7 @@
 #include "absl/log/log.h"
 #include "base/random_delay.h"
 #include "base/status.h"
+#include "base/threads.h"
 #include "roles/node/memory.h"
 
 namespace genpin {
@@ -50,7 +51,7 @@ bool LocalCopy::ManifestHasArrived() const {
 }
 
 void LocalCopy::Advance(const std::stop_token& stop) {
-  if (const absl::Status outcome = Step(stop); !outcome.ok()) Fail(outcome);
+  if (const absl::Status outcome = Step(stop); !outcome.ok() && !BackgroundCancelled()) Fail(outcome);
 }
 
 absl::Status LocalCopy::Step(const std::stop_token& stop) {

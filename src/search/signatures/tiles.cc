@@ -4,8 +4,8 @@
 #include <limits>
 #include <numeric>
 
+#include "base/parallel_try.h"
 #include "base/status.h"
-#include "base/threads.h"
 
 namespace genpin {
 namespace {
@@ -46,7 +46,10 @@ absl::StatusOr<Tiles> Tiles::Build(const Items& items, const Hyperplanes& planes
   tiles.items_ = Take<uint32_t>(memory, places);
   tiles.inverse_radii_.resize(count);
   tiles.padding_.resize(count);
-  ParallelFor(members.size(), [&](size_t run) { tiles.Fill(run, members[run], items, planes); });
+  RETURN_IF_ERROR(ParallelTry(members.size(), [&](size_t run) {
+    tiles.Fill(run, members[run], items, planes);
+    return absl::OkStatus();
+  }));
   return tiles;
 }
 
