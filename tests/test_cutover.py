@@ -42,7 +42,7 @@ def start_traffic(cluster, export, rate, requests=None):
     if requests:
         towers.write_lines(export.requests, requests)
     load = cluster.start_load(export, rate, 600)
-    cluster.wait_for_status("the peak", lambda status: status["peak_requests_per_second"] > 0.8 * rate)
+    cluster.wait_for_status("the traffic", lambda status: status["requests_per_second"] > 0.8 * rate)
     return load
 
 
@@ -127,6 +127,44 @@ def test_a_catalog_of_under_half_is_held_until_it_is_accepted(start_cluster, exp
     assert "has 800 items, under half of the serving one's 2000" in hold(cluster)
     cluster.run("accept")
     assert (cluster.status()["serving"], cluster.status()["items"]) == (2, 800)
+
+
+def test_accept_releases_only_the_generation_and_the_reason_that_were_shown(start_cluster, export):
+    cluster = start_cluster(2, 1)
+    whole = export("whole")
+    part = export(
+        "part",
+        inputs=f"{towers.history_inputs()}, float[batch,{DIM}] taste",
+        body="user_vector = Add(pooled, taste)",
+    )
+    taste = {"features": {"taste": {"floats": [0] * DIM}}}
+    towers.write_lines(part.histories, [request | taste for request in towers.histories()])
+    for path in (part.vectors, part.ids):
+        np.save(path, np.load(path)[: ITEMS * 2 // 5])
+    cluster.publish(whole)
+    start_traffic(cluster, whole, 300)
+
+    def wait_for(command):
+        cluster.wait_for_status(command, lambda status: f"`{command}`" in status["waiting_for"])
+
+    for generation in (2, 3):
+        cluster.publish(part, "--no-wait")
+        wait_for(f"genpin accept {generation} --for small")
+    assert "generation 2 was held too" in cluster.run("accept", "--no-wait", check=False).stderr
+    assert "generation 2 is not staged" in cluster.run("accept", 2, "--no-wait", check=False).stderr
+    cluster.run("accept", "--for", "small", 3, "--no-wait")
+    wait_for("genpin accept 3 --for refusals")
+    assert "have changed" in cluster.run("accept", 3, "--no-wait", check=False).stderr
+    assert cluster.status()["serving"] == 1
+
+
+def test_a_wait_for_a_rollout_says_what_it_is_for(start_cluster, export):
+    cluster = start_cluster(1, 1)
+    cluster.kill(*cluster.nodes("gateway"))
+    rollout = cluster.start_publish(export("first"))
+    cluster.wait_for_status("the wait", lambda status: "gateway" in status["waiting_for"])
+    with pytest.raises(TimeoutError, match="gateway"):
+        rollout.result(timeout=1)
 
 
 def test_the_last_spare_copy_is_spent_only_when_accepted_and_the_straggler_keeps_the_old(

@@ -1,5 +1,6 @@
 #include "roles/controller/controller.h"
 
+#include <algorithm>
 #include <atomic>
 #include <thread>
 
@@ -131,13 +132,14 @@ class RunningController final : public Controller {
     return etcd_->Run({.expect = {leadership_.Guard()}, .writes = std::move(writes)}, kEtcdTimeout).status();
   }
 
-  // Returns the recent peak, which etcd keeps for the next leader.
+  // Returns what a generation must carry: the present traffic or the peak, which etcd keeps for the next
+  // leader.
   pb::Traffic FollowTraffic(const ClusterState& state) {
     pb::TrafficPeaks peaks = state.peaks;
     const pb::Traffic traffic = TrafficOf(Gateways(GroupsOf(state.nodes, state.record->config())));
-    if (NoteTraffic(traffic, absl::Now(), peaks))
+    if (NoteTraffic(recent_traffic_.Sustained(traffic, BootClock::now()), absl::Now(), peaks))
       WriteAsLeader({{keys::kPeaks, peaks.SerializeAsString()}}).IgnoreError();
-    return PeakOf(peaks, absl::Now());
+    return std::ranges::max(PeakOf(peaks, absl::Now()), traffic, {}, &pb::Traffic::requests_per_second);
   }
 
   void Roll(const std::stop_token& stop) {
@@ -198,9 +200,10 @@ class RunningController final : public Controller {
   const std::unique_ptr<Etcd> etcd_;
   const std::unique_ptr<Store> store_;
   const StoreLayout catalog_;
-  Leadership leadership_;  // Lead's
-  bool joined_ = false;    // Lead's
-  RolloutDriver driver_;   // Roll's
+  Leadership leadership_;         // Lead's
+  bool joined_ = false;           // Lead's
+  RolloutDriver driver_;          // Roll's
+  RecentTraffic recent_traffic_;  // Roll's
   std::atomic<bool> leading_ = false;
   std::atomic<bool> stuck_ = false;
   const ControllerMetrics metrics_;

@@ -2,14 +2,12 @@
 
 #include <algorithm>
 #include <cmath>
-#include <functional>
 #include <numeric>
-#include <queue>
-#include <random>
 #include <span>
 
 #include "absl/strings/str_format.h"
 #include "roles/controller/capacity.h"
+#include "rollout/record/objections.h"
 
 namespace genpin {
 namespace {
@@ -21,7 +19,10 @@ constexpr int kLeastForAMean = 32;
 constexpr double kLatencyTargetMs = 40;
 // A cluster that misses its target already may still take a generation that adds less than this.
 constexpr double kNegligibleMs = kLatencyTargetMs / 10;
-constexpr int kModelledRequests = 5'000;
+// A tower's work is not counted, so its times must differ by more than noise makes them: when one gateway
+// takes both in turn, and when two publishers take one each, on any machines under any load.
+constexpr double kNoiseInTrial = 1.5;
+constexpr double kNoiseAtPublish = 5;
 
 using Times = pb::TrialReport::Tower;
 
@@ -33,29 +34,53 @@ double P99(std::vector<double> values) {
 
 double P99Alone(const Times& times) { return P99({times.alone_ms().begin(), times.alone_ms().end()}); }
 
-// The p99 of the time that requests like the trial's would spend waiting for a core of one gateway, and
-// in the tower. It plays the queue through, because a few long requests hold up many short ones.
-// `batched_ms` and `search_ms` are a mean request's.
+// The p99 of the time that requests like the trial's would spend waiting for a core of one gateway, and in
+// the tower. A few long requests hold up many short ones, so the wait grows with the mean square of the times
+// (Sakasegawa's approximation). `batched_ms` and `search_ms` are a mean request's.
 double P99AtGateway(const Times& times, double batched_ms, double search_ms, double per_second,
                     double cores) {
   const double alone_ms =
       std::reduce(times.alone_ms().begin(), times.alone_ms().end(), 0.0) / times.alone_ms_size();
   const double batching = alone_ms > batched_ms ? batched_ms / alone_ms : 1;
-  const double workers = std::max(1.0, std::floor(cores));
-  std::priority_queue free_at(std::greater<>{}, std::vector<double>(static_cast<size_t>(workers)));
-  std::minstd_rand random;  // NOLINT: the same figures must get the same verdict
-  std::exponential_distribution gap(per_second / 1e3);
-  std::vector<double> latencies(kModelledRequests);
-  double now = 0;
-  for (double& latency : latencies) {
-    now += gap(random);
-    const double tower_ms = times.alone_ms(static_cast<int>(random() % times.alone_ms_size()));
-    const double start = std::max(now, free_at.top());
-    free_at.pop();
-    free_at.push(start + (tower_ms * batching + search_ms) * workers / cores);
-    latency = start - now + tower_ms;
+  double sum = 0;
+  double squares = 0;
+  for (const double tower_ms : times.alone_ms()) {
+    const double ms = (tower_ms * batching) + search_ms;
+    sum += ms;
+    squares += ms * ms;
   }
-  return P99(std::move(latencies));
+  // Near full cores the least difference would look large. Whether they get so full is for DoesNotFit.
+  const double used = std::min(kUsableShare, per_second * 1e-3 * sum / times.alone_ms_size() / cores);
+  const double share_waiting = std::pow(used, std::sqrt(2 * (std::max(1.0, cores) + 1)) - 1);
+  if (share_waiting <= 0.01) return P99Alone(times);
+  const double mean_wait_ms = squares / (2 * sum) / (cores * (1 - used));
+  return P99Alone(times) + (mean_wait_ms * std::log(100 * share_waiting));
+}
+
+// Puts two times in the proportion of their counts, at the lower of their prices, since noise only adds time.
+// Without both counts they are taken to be alike.
+void Reprice(double& one_us, double one_count, double& other_us, double other_count) {
+  if (one_count == 0 || other_count == 0) one_count = other_count = 1;
+  const double price = std::min(one_us / one_count, other_us / other_count);
+  one_us = price * one_count;
+  other_us = price * other_count;
+}
+
+// The times as one undisturbed machine would have taken them.
+Profiles WithoutNoise(Profiles profiles, const pb::TrialReport& trial) {
+  auto& [serving, staged] = profiles;
+  Reprice(serving.replica_us, serving.replica_work, staged.replica_us, staged.replica_work);
+  // A gateway searches a fixed share of the items.
+  Reprice(serving.gateway_search_us, static_cast<double>(serving.items), staged.gateway_search_us,
+          static_cast<double>(staged.items));
+  const bool tried = trial.requests() >= kLeastForAMean;
+  if (tried) {
+    serving.tower_us = 1e3 * trial.serving().batched_ms() / trial.requests();
+    staged.tower_us = 1e3 * trial.staged().batched_ms() / trial.requests();
+  }
+  if (staged.tower_us <= (tried ? kNoiseInTrial : kNoiseAtPublish) * serving.tower_us)
+    staged.tower_us = std::min(staged.tower_us, serving.tower_us);
+  return profiles;
 }
 
 }  // namespace
@@ -64,7 +89,8 @@ Profile ProfileOf(const pb::Manifest& manifest) {
   return {.tower_us = manifest.tower_cpu_us(),
           .gateway_search_us = manifest.calibration().gateway_cpu_us(),
           .replica_us = manifest.calibration().replica_cpu_us(),
-          .items = manifest.index().items()};
+          .items = manifest.index().items(),
+          .replica_work = manifest.calibration().replica_work()};
 }
 
 std::string LosesCatalog(const Profiles& profiles) {
@@ -79,37 +105,31 @@ std::string RefusesMore(const pb::TrialReport& trial) {
                          trial.requests(), trial.refusal());
 }
 
-std::string DoesNotFit(Profiles profiles, const pb::TrialReport& trial, const pb::Traffic& peak,
-                       const std::vector<Group>& groups, double tolerance) {
-  auto& [serving, staged] = profiles;
-  if (trial.requests() >= kLeastForAMean) {
-    serving.tower_us = 1e3 * trial.serving().batched_ms() / trial.requests();
-    staged.tower_us = 1e3 * trial.staged().batched_ms() / trial.requests();
-  }
-  struct Pool {
-    const char* name;
-    std::span<const Group> groups;
-    double (*us)(const Profile&);
+std::vector<Objection> DoesNotFit(const Profiles& profiles, const pb::TrialReport& trial,
+                                  const pb::Traffic& peak, const std::vector<Group>& groups,
+                                  double tolerance) {
+  const Profiles costs = WithoutNoise(profiles, trial);
+  std::vector<Objection> found;
+  const auto check = [&](std::string_view name, std::string_view who, std::span<const Group> pool,
+                         double (*us)(const Profile&)) {
+    const double needed = peak.requests_per_second() * us(costs.staged) * 1e-6 / kUsableShare;
+    const double cores = Cores(pool);
+    if (us(costs.staged) <= us(costs.serving) * tolerance || needed <= cores) return;
+    found.push_back(
+        {name, absl::StrFormat("costs the %s %.0f us a request instead of %.0f, so the peak of %.0f "
+                               "requests/s would need %.1f cores, and they have %.1f",
+                               who, us(costs.staged), us(costs.serving), peak.requests_per_second(), needed,
+                               cores)});
   };
-  for (const Pool& pool : {
-           Pool{"replicas", ShardGroups(groups), [](const Profile& one) { return one.replica_us; }},
-           Pool{"gateways",
-                {&Gateways(groups), 1},
-                [](const Profile& one) { return one.tower_us + one.gateway_search_us; }},
-           Pool{"machines", groups,
-                [](const Profile& one) { return one.tower_us + one.gateway_search_us + one.replica_us; }},
-       }) {
-    if (pool.us(staged) <= pool.us(serving) * tolerance) continue;
-    const double needed = peak.requests_per_second() * pool.us(staged) * 1e-6 / kUsableShare;
-    const double cores = Cores(pool.groups);
-    if (needed <= cores) continue;
-    return absl::StrFormat(
-        "costs the %s %.0f us a request instead of %.0f, so the peak of %.0f requests/s would need %.1f "
-        "cores, "
-        "and they have %.1f",
-        pool.name, pool.us(staged), pool.us(serving), peak.requests_per_second(), needed, cores);
+  check(objection::kReplicaCost, "replicas", ShardGroups(groups),
+        [](const Profile& one) { return one.replica_us; });
+  check(objection::kGatewayCost, "gateways", {&Gateways(groups), 1},
+        [](const Profile& one) { return one.tower_us + one.gateway_search_us; });
+  if (found.empty()) {
+    check(objection::kMachineCost, "machines", groups,
+          [](const Profile& one) { return one.tower_us + one.gateway_search_us + one.replica_us; });
   }
-  return "";
+  return found;
 }
 
 std::string IsTooSlow(const Profiles& profiles, const pb::TrialReport& trial, const pb::Traffic& peak,
@@ -120,13 +140,11 @@ std::string IsTooSlow(const Profiles& profiles, const pb::TrialReport& trial, co
   if (serving.alone_ms().empty() || staged.alone_ms().empty() || peak.requests_per_second() == 0 ||
       cores == 0)
     return "";
-  // Against the whole of a request's cost, or noise in a cheap tower would tip a full queue over.
-  const double search_ms = profiles.serving.gateway_search_us / 1e3;
-  const double all_searches_ms = search_ms * trial.requests();
-  if (staged.batched_ms() + all_searches_ms <= kNoise * (serving.batched_ms() + all_searches_ms) &&
-      P99Alone(staged) <= kNoise * P99Alone(serving) + kNegligibleMs) {
+  if (staged.batched_ms() <= kNoiseInTrial * serving.batched_ms() &&
+      P99Alone(staged) <= (kNoiseInTrial * P99Alone(serving)) + kNegligibleMs) {
     return "";
   }
+  const double search_ms = WithoutNoise(profiles, trial).serving.gateway_search_us / 1e3;
   const auto count = static_cast<double>(gateways.size());
   const auto p99 = [&](const Times& times) {
     return P99AtGateway(times, times.batched_ms() / trial.requests(), search_ms,

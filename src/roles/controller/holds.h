@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "genpin/internal/manifest.pb.h"
@@ -10,8 +11,8 @@
 
 namespace genpin {
 
-// Two measurements of like models lie this far apart.
-inline constexpr double kNoise = 1.25;
+// The costs of like models lie this far apart.
+inline constexpr double kTolerance = 1.25;
 // A rollback is urgent and its model has served before, so only a plain difference holds it.
 inline constexpr double kRollbackTolerance = 2;
 
@@ -21,11 +22,17 @@ struct Profile {
   double gateway_search_us = 0;
   double replica_us = 0;  // all shards together
   uint64_t items = 0;
+  double replica_work = 0;  // counted, where `replica_us` is timed; 0 if unknown
 };
 
 struct Profiles {
   Profile serving;
   Profile staged;
+};
+
+struct Objection {
+  std::string_view name;  // from rollout/record/objections.h
+  std::string text;
 };
 
 Profile ProfileOf(const pb::Manifest& manifest);
@@ -36,8 +43,9 @@ std::string LosesCatalog(const Profiles& profiles);
 std::string RefusesMore(const pb::TrialReport& trial);
 // These two pass a generation that costs about what the serving one does, however busy the cluster is.
 // `trial` is empty if there has been none.
-std::string DoesNotFit(Profiles profiles, const pb::TrialReport& trial, const pb::Traffic& peak,
-                       const std::vector<Group>& groups, double tolerance = kNoise);
+std::vector<Objection> DoesNotFit(const Profiles& profiles, const pb::TrialReport& trial,
+                                  const pb::Traffic& peak, const std::vector<Group>& groups,
+                                  double tolerance);
 std::string IsTooSlow(const Profiles& profiles, const pb::TrialReport& trial, const pb::Traffic& peak,
                       const Group& gateways);
 

@@ -42,7 +42,7 @@ std::vector<prometheus::MetricFamily> ControllerMetrics::Collect() const {
   Gauge(registry, "genpin_rollback_generations", "Earlier generations that can be rolled back to.")
       .Set(status.rollback_targets_size());
   Gauge(registry, "genpin_catalog_items", "Items in the serving generation.").Set(status.items());
-  Gauge(registry, "genpin_peak_requests_per_second", "The highest request rate of the last day.")
+  Gauge(registry, "genpin_peak_requests_per_second", "The highest sustained rate of answers in the last day.")
       .Set(status.peak_requests_per_second());
 
   Gauge(registry, "genpin_gateways_ready", "Live gateways that are ready on the serving generation.")

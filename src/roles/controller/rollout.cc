@@ -8,6 +8,7 @@
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
 #include "roles/controller/trial.h"
+#include "rollout/record/objections.h"
 #include "rollout/record/readiness.h"
 
 namespace genpin {
@@ -72,25 +73,36 @@ pb::Traffic PeakToCarry(const pb::Record& record, const pb::Traffic& recent) {
   return peak;
 }
 
-std::string Objections(const Candidate& it, const pb::TrialReport& trial) {
+// Those that have not been accepted.
+std::vector<Objection> Objections(const Candidate& it, const pb::TrialReport& trial) {
   const Profiles& profiles = *it.memory.profiles;
-  if (StagedIsRollback(it.record)) return DoesNotFit(profiles, trial, it.peak, it.groups, kRollbackTolerance);
-  std::vector<std::string> found = {
-      LosesCatalog(profiles),
-      StopsGateways(it.record.trial(), it.nodes),
-      RefusesMore(trial),
-      DoesNotFit(profiles, trial, it.peak, it.groups),
-  };
-  if (found.back().empty()) found.push_back(IsTooSlow(profiles, trial, it.peak, Gateways(it.groups)));
-  std::erase(found, "");
-  return absl::StrJoin(found, ", and ");
+  const bool rollback = StagedIsRollback(it.record);
+  std::vector<Objection> found =
+      DoesNotFit(profiles, trial, it.peak, it.groups, rollback ? kRollbackTolerance : kTolerance);
+  if (!rollback) {
+    found.insert(found.end(), {{objection::kSmall, LosesCatalog(profiles)},
+                               {objection::kStoppedGateways, StopsGateways(it.record.trial(), it.nodes)},
+                               {objection::kRefusals, RefusesMore(trial)},
+                               {objection::kSlow, IsTooSlow(profiles, trial, it.peak, Gateways(it.groups))}});
+  }
+  std::erase_if(found,
+                [&](const Objection& one) { return one.text.empty() || IsAccepted(it.record, one.name); });
+  return found;
+}
+
+// The objection is in the record before it is shown, so that `genpin accept` can release it alone.
+Step WaitOrGoWithout(const Candidate& it, pb::WaitReason reason, std::string_view objection,
+                     std::string_view what) {
+  pb::Record record = it.record;
+  if (Object(record, {std::string(objection)})) return step::Rewrite{record};
+  return step::Wait{reason, absl::StrCat(what, ", or ", AcceptCommand(record), " to go on without")};
 }
 
 std::optional<Step> AwaitUpgrades(const Candidate& it) {
-  if (it.record.fewer_copies_accepted()) return std::nullopt;
-  std::string unable = CannotRead(it.nodes, it.record);
+  if (IsAccepted(it.record, objection::kOldNodes)) return std::nullopt;
+  const std::string unable = CannotRead(it.nodes, it.record);
   if (unable.empty()) return std::nullopt;
-  return step::Wait{pb::WAIT_COPIES, unable + ", or `genpin accept` to go on without"};
+  return WaitOrGoWithout(it, pb::WAIT_COPIES, objection::kOldNodes, unable);
 }
 
 std::optional<Step> AwaitCoverage(const Candidate& it) {
@@ -102,12 +114,17 @@ std::optional<Step> AwaitCoverage(const Candidate& it) {
 std::optional<Step> HoldIfUnfit(const Candidate& it) {
   if (!it.is_judged()) return std::nullopt;
   if (!it.memory.profiles) return step::ReadProfiles{};
-  const std::string objections = Objections(it, it.record.trial().result());
-  if (objections.empty()) return std::nullopt;
-  const std::string why = absl::StrCat("generation ", it.memory.id, " ", objections);
-  if (it.record.has_held_at())
-    return step::Wait{pb::WAIT_OPERATOR, "`genpin accept` or `genpin abort`: " + why};
+  std::vector<std::string> names;
+  std::vector<std::string> texts;
+  for (const Objection& one : Objections(it, it.record.trial().result())) {
+    names.emplace_back(one.name);
+    texts.push_back(one.text);
+  }
+  if (names.empty()) return std::nullopt;
+  const std::string why = absl::StrCat("generation ", it.memory.id, " ", absl::StrJoin(texts, ", and "));
   pb::Record record = it.record;
+  if (!Object(record, names) && record.has_held_at())
+    return step::Wait{pb::WAIT_OPERATOR, absl::StrCat(AcceptCommand(record), " or `genpin abort`: ", why)};
   *record.mutable_held_at() = it.peak;
   return step::Rewrite{record, "holding the rollout: " + why};
 }
@@ -120,8 +137,7 @@ std::optional<Step> AwaitCopies(const Candidate& it) {
     if (!lacking.empty()) return step::Wait{pb::WAIT_NODES, std::move(lacking)};
   } else if (!it.record.fewer_copies_accepted()) {
     const std::string lacking = Lacking(it.groups, staged, WithoutStragglers(it.nodes, it.record));
-    if (!lacking.empty())
-      return step::Wait{pb::WAIT_COPIES, lacking + ", or `genpin accept` to go on without"};
+    if (!lacking.empty()) return WaitOrGoWithout(it, pb::WAIT_COPIES, objection::kCopies, lacking);
   }
   return std::nullopt;
 }
@@ -133,6 +149,10 @@ std::optional<Step> TryOnLiveTraffic(const Candidate& it) {
                     [&](const pb::TrialReport& trial) { return !Objections(it, trial).empty(); });
   if (!next) return std::nullopt;
   if (const auto* text = std::get_if<std::string>(&*next)) return step::Wait{pb::WAIT_TRIAL, *text};
+  if (const auto* last = std::get_if<LastGateway>(&*next)) {
+    return WaitOrGoWithout(it, pb::WAIT_TRIAL, objection::kStoppedGateways,
+                           absl::StrCat("a second gateway, as ", last->stopped, " stopped during the trial"));
+  }
   pb::Record record = it.record;
   *record.mutable_trial() = std::get<pb::Trial>(*next);
   if (!record.trial().has_result()) return step::Rewrite{record};

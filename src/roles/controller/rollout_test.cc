@@ -7,6 +7,7 @@
 #include <set>
 
 #include "absl/strings/str_join.h"
+#include "rollout/record/objections.h"
 #include "testing/sample_cluster.h"
 
 namespace genpin {
@@ -20,7 +21,14 @@ using testing::StartsWith;
 
 constexpr char kCutover[] =
     "probe; clear; committed generation 2; mark 2/0; wait: permits from before generation 2 to run out";
-constexpr char kHeld[] = "wait: `genpin accept` or `genpin abort`: generation 2 ";
+
+std::string Held(std::string_view objections, std::string_view why = "") {
+  return absl::StrCat("wait: `genpin accept 2 --for ", objections, "` or `genpin abort`: generation 2 ", why);
+}
+
+Profiles ScanCosts(double serving, double staged) {
+  return {{.replica_us = serving, .replica_work = serving}, {.replica_us = staged, .replica_work = staged}};
+}
 
 // Two shards of three replicas serve generation 1, under a controller that has taken over.
 class Rollout : public testing::Test, protected SampleCluster {
@@ -167,7 +175,9 @@ TEST_F(Rollout, NeverLeavesAShardsLoadToAMinority) {
   Set("0c", 2, State::LOADING);
   Advance();
   now += 24h;
-  EXPECT_EQ(Advance(), "wait: 0b, 0c to be ready on generation 2, or `genpin accept` to go on without");
+  EXPECT_EQ(Advance(),
+            "new epoch; wait: 0b, 0c to be ready on generation 2, or `genpin accept 2 --for copies` to go on "
+            "without");
 }
 
 TEST_F(Rollout, DrainingAndForeignNodesAndOtherManifestsDoNotCount) {
@@ -274,8 +284,9 @@ TEST_F(Rollout, DoesNotSpendAShardsLastSpareCopyUnlessThatIsAccepted) {
   Advance();
   now += 24h;
   EXPECT_EQ(Advance(),
-            "wait: 0b to be ready on generation 2 (0b: disk full), or `genpin accept` to go on without");
-  AcceptStaged(record);
+            "new epoch; wait: 0b to be ready on generation 2 (0b: disk full), or `genpin accept 2 --for "
+            "copies` to go on without");
+  EXPECT_TRUE(AcceptStaged(record, {}).ok());
   EXPECT_EQ(Advance(), kCutover);
 }
 
@@ -293,7 +304,9 @@ TEST_F(Rollout, AnotherShardCountNeedsItsOwnShardsAndTheirSpares) {
   Set("0a", 2, State::READY, 2);
   Advance();
   now += 24h;
-  EXPECT_EQ(Advance(), "wait: 0b to be ready on generation 2, or `genpin accept` to go on without");
+  EXPECT_EQ(
+      Advance(),
+      "new epoch; wait: 0b to be ready on generation 2, or `genpin accept 2 --for copies` to go on without");
   Set("0b", 2, State::READY, 2);
   EXPECT_EQ(Advance(), kCutover);
   EXPECT_EQ(FenceOf(record).floor.shards, 3);
@@ -305,8 +318,9 @@ TEST_F(Rollout, HoldsAGenerationThatSomeNodeCannotRead) {
   nodes["gb"].mutable_member()->clear_release();
   StageReady(2);
   record.mutable_history(0)->mutable_claim()->set_index_format(4);
-  EXPECT_THAT(Advance(),
-              StartsWith("wait: 1c, gb to run a release that can serve generation 2 (index format 4)"));
+  EXPECT_THAT(
+      Advance(),
+      StartsWith("new epoch; wait: 1c, gb to run a release that can serve generation 2 (index format 4)"));
   nodes["1c"].mutable_member()->mutable_release()->set_newest_index_format(4);
   nodes.erase("gb");
   EXPECT_EQ(Advance(), kCutover);
@@ -317,7 +331,7 @@ TEST_F(Rollout, WaitsForAGatewayThatIsCopyingAndNotForOneThatHasFailed) {
   Set("gb", 2, State::FETCHING);
   Advance();
   now += 24h;
-  EXPECT_THAT(Advance(), StartsWith("wait: gb to be ready"));
+  EXPECT_THAT(Advance(), StartsWith("new epoch; wait: gb to be ready"));
   Set("gb", 2, State::FETCHED).set_problem("it needs more memory");
   EXPECT_EQ(Advance(), kCutover);
 }
@@ -345,26 +359,85 @@ TEST_F(Rollout, TheTrialPassesOverGatewaysThatAreOutOfTouch) {
 
 TEST_F(Rollout, HoldsAGenerationThatCostsTooMuchUntilItIsAccepted) {
   SetRate(7000);
-  profiles = {.serving = {.replica_us = 100}, .staged = {.replica_us = 2000}};
+  profiles = ScanCosts(100, 2000);
   StageReady(2);
-  EXPECT_THAT(Advance(), EndsWith(absl::StrCat(
-                             kHeld,
-                             "costs the replicas 2000 us a request instead of 100, so the peak of 7000 "
-                             "requests/s would need 20.0 cores, and they have 6.0")));
-  AcceptStaged(record);
+  EXPECT_THAT(Advance(),
+              EndsWith(Held("replica-cost",
+                            "costs the replicas 2000 us a request instead of 100, so the peak of 7000 "
+                            "requests/s would need 20.0 cores, and they have 6.0")));
+  EXPECT_TRUE(AcceptStaged(record, {}).ok());
   EXPECT_FALSE(record.fewer_copies_accepted());
+  EXPECT_THAT(Advance(), EndsWith("wait: ga to try generation 2 on live requests"));
+  Tried("ga");
+  Tried("gb");
+  EXPECT_THAT(Advance(), EndsWith(kCutover));
+}
+
+TEST_F(Rollout, AcceptingOneObjectionLeavesTheTrialAndItsVerdict) {
+  SetRate(1000);
+  profiles = {.serving = {.items = 1000}, .staged = {.items = 400}};
+  StageReady(2);
+  EXPECT_FALSE(AcceptStaged(record, {}).ok());
+  EXPECT_THAT(Advance(), HasSubstr(Held("small")));
+  EXPECT_FALSE(AcceptStaged(record, {2, {"refusals"}}).ok());
+  EXPECT_TRUE(AcceptStaged(record, {}).ok());
+  Tried("ga").set_refused(200);
+  EXPECT_THAT(Advance(), HasSubstr(Held("refusals")));
+  // Whoever saw only the first hold releases nothing.
+  EXPECT_THAT(AcceptStaged(record, {2}).message(), HasSubstr("`genpin accept 2 --for refusals`"));
+  EXPECT_TRUE(AcceptStaged(record, {2, {"small"}}).ok());
+  EXPECT_THAT(Advance(), HasSubstr(Held("refusals")));
+  EXPECT_TRUE(AcceptStaged(record, {2, {"refusals"}}).ok());
   EXPECT_EQ(Advance(), kCutover);
+}
+
+TEST_F(Rollout, AcceptNeverReleasesTheSuccessorOfWhatWasReviewed) {
+  profiles = {.serving = {.items = 1000}, .staged = {.items = 400}};
+  StageReady(2);
+  Advance();
+  StageReady(3);
+  Advance();
+  EXPECT_FALSE(AcceptStaged(record, {}).ok());
+  EXPECT_FALSE(AcceptStaged(record, {2, {"small"}}).ok());
+  EXPECT_THAT(Advance(), StartsWith("wait: `genpin accept 3 --for small`"));
+  EXPECT_TRUE(AcceptStaged(record, {3}).ok());
+  EXPECT_THAT(Advance(), HasSubstr("committed generation 3"));
+}
+
+TEST_F(Rollout, TimesThatNoCountBearsOutHoldNothing) {
+  SetRate(1e6);
+  peak.set_p99_ms(39);
+  // Published on a slower and busier machine, after a manifest with no count.
+  profiles = {.serving = {20, 30, 124, 1000, 0}, .staged = {80, 120, 500, 1000, 7}};
+  StageReady(2);
+  Advance();
+  memory.staged.profiles->serving.replica_work = 7;
+  for (const char* gateway : {"ga", "gb"}) {
+    pb::TrialReport::Tower& staged = *Tried(gateway, 3, 1).mutable_staged();
+    staged.set_batched_ms(1.4 * nodes[gateway].trial().serving().batched_ms());
+  }
+  EXPECT_THAT(Advance(), HasSubstr(kCutover));
+  EXPECT_EQ(record.history(0).questions(), 0);
+}
+
+TEST_F(Rollout, CountedWorkHoldsAGenerationThatAFasterMachineTimed) {
+  SetRate(7000);
+  profiles = {.serving = {.replica_us = 900, .replica_work = 1},
+              .staged = {.replica_us = 900, .replica_work = 2}};
+  StageReady(2);
+  EXPECT_THAT(Advance(),
+              HasSubstr(Held("replica-cost", "costs the replicas 900 us a request instead of 450")));
 }
 
 TEST_F(Rollout, AHoldOutlastsTheTroughThePeakAndTheControllerButNotMoreCores) {
   SetRate(7000);
   SetRate(0);
-  profiles = {.serving = {.replica_us = 100}, .staged = {.replica_us = 2000}};
+  profiles = ScanCosts(100, 2000);
   StageReady(2);
-  EXPECT_THAT(Advance(), HasSubstr(kHeld));
+  EXPECT_THAT(Advance(), HasSubstr(Held("replica-cost")));
   peak = {};
   memory = {};
-  EXPECT_THAT(Advance(), HasSubstr(kHeld));
+  EXPECT_THAT(Advance(), HasSubstr(Held("replica-cost")));
   nodes["0a"].mutable_member()->set_cores(16);
   EXPECT_EQ(Advance(), kCutover);
 }
@@ -372,7 +445,7 @@ TEST_F(Rollout, AHoldOutlastsTheTroughThePeakAndTheControllerButNotMoreCores) {
 TEST_F(Rollout, NodesOnOneHostShareItsCores) {
   for (auto& [name, node] : nodes) node.mutable_member()->set_host("one");
   SetRate(1000);
-  profiles = {.serving = {50, 50, 100}, .staged = {450, 50, 500}};
+  profiles = {.serving = {50, 50, 100, 1, 100}, .staged = {450, 50, 500, 1, 500}};
   StageReady(2);
   EXPECT_THAT(Advance(), HasSubstr("costs the machines 1000 us a request instead of 200"));
 }
@@ -380,7 +453,7 @@ TEST_F(Rollout, NodesOnOneHostShareItsCores) {
 TEST_F(Rollout, AnOverloadedClusterMayStillMoveToALikeGeneration) {
   SetRate(1e6);
   peak.set_p99_ms(500);
-  profiles = {.serving = {20, 30, 100}, .staged = {22, 33, 110}};
+  profiles = {.serving = {20, 30, 100, 1, 100}, .staged = {22, 33, 110, 1, 110}};
   StageReady(2);
   Tried("ga", 200, 0.024F);
   Tried("gb", 200, 0.024F);
@@ -390,8 +463,7 @@ TEST_F(Rollout, AnOverloadedClusterMayStillMoveToALikeGeneration) {
 TEST_F(Rollout, HoldsAGenerationWithUnderHalfOfTheItemsUnlessItIsARollback) {
   profiles = {.serving = {.items = 1000}, .staged = {.items = 499}};
   StageReady(2);
-  EXPECT_THAT(Advance(),
-              EndsWith(absl::StrCat(kHeld, "has 499 items, under half of the serving one's 1000")));
+  EXPECT_THAT(Advance(), EndsWith(Held("small", "has 499 items, under half of the serving one's 1000")));
   StageReady(3, /*rollback_of=*/1);
   EXPECT_THAT(Advance(), HasSubstr("committed generation 3"));
 }
@@ -410,7 +482,7 @@ TEST_F(Rollout, TriesOneGatewayAndThenAll) {
 
 TEST_F(Rollout, ARollbackUnderOverloadSkipsTheTrialAndSoonLeavesAStraggler) {
   SetRate(1e6);
-  profiles = {.serving = {.replica_us = 100}, .staged = {.replica_us = 150}};
+  profiles = ScanCosts(100, 150);
   StageReady(2, /*rollback_of=*/1);
   Set("0b", 2, State::LOADING);
   EXPECT_EQ(Advance(), "wait: 0b to be ready on generation 2");
@@ -424,7 +496,7 @@ TEST_F(Rollout, AFailedTrialGoesNoFurtherAndOutlivesItsGateway) {
   Tried("ga").set_refused(3);
   nodes["ga"].mutable_trial()->set_refusal("no such feature");
   const std::string held =
-      absl::StrCat(kHeld, "refused 3 of 200 live requests that the serving one answers (no such feature)");
+      Held("refusals", "refused 3 of 200 live requests that the serving one answers (no such feature)");
   EXPECT_THAT(Advance(), EndsWith(held));
   nodes.erase("ga");
   nodes["gb"].set_requests_per_second(0);
@@ -455,7 +527,10 @@ TEST_F(Rollout, AGenerationThatStopsGatewaysNeverGetsTheLastOneAndIsHeld) {
   StageReady(2);
   Advance();
   pb::NodeStatus first = nodes.extract("ga").mapped();
-  EXPECT_EQ(Advance(), "new epoch; wait: a second gateway, or `genpin accept`: ga stopped during the trial");
+  EXPECT_EQ(
+      Advance(),
+      "new epoch; new epoch; wait: a second gateway, as ga stopped during the trial, or `genpin accept 2 "
+      "--for stopped-gateways` to go on without");
   const auto restart = [&] {
     first.mutable_member()->set_incarnation(++starts);
     nodes["ga"] = first;
@@ -463,8 +538,9 @@ TEST_F(Rollout, AGenerationThatStopsGatewaysNeverGetsTheLastOneAndIsHeld) {
   restart();
   EXPECT_EQ(Advance(), "new epoch; wait: ga to try generation 2 on live requests");
   restart();
-  EXPECT_THAT(Advance(), EndsWith(absl::StrCat(
-                             kHeld, "was being tried on live requests when these gateways stopped: ga, ga")));
+  EXPECT_THAT(Advance(),
+              EndsWith(Held("stopped-gateways",
+                            "was being tried on live requests when these gateways stopped: ga, ga")));
 }
 
 TEST_F(Rollout, AGatewayThatWasOnlyCutOffCountsForNothing) {

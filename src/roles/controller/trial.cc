@@ -6,7 +6,7 @@
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
 #include "rollout/record/keys.h"
-#include "rollout/record/traffic.h"
+#include "rollout/record/objections.h"
 
 namespace genpin {
 namespace {
@@ -19,6 +19,13 @@ constexpr int kMostTimesKept = 1024;
 constexpr Duration kLongestEcho = 2 * keys::kNodeLease;
 // One gateway may die of anything.
 constexpr size_t kMostStopped = 1;
+
+// Refused requests count, since they can be mirrored too.
+double RequestRate(const pb::NodeStatus& gateway) {
+  double rate = gateway.requests_per_second();
+  for (const pb::Refusals& refusals : gateway.refusals()) rate += refusals.per_second();
+  return rate;
+}
 
 // Null if that process has gone. One that was only paused or cut off comes back.
 const pb::NodeStatus* Find(const pb::Trial::Gateway& gateway, const LiveNodes& nodes) {
@@ -78,7 +85,9 @@ Group InTouch(Group gateways, const pb::Record& record) {
 
 std::optional<TrialStep> ChooseFirst(const pb::Record& record, const Group& ready, const LiveNodes& nodes) {
   const pb::Trial& trial = record.trial();
-  const bool idle = TrafficOf(ready).requests_per_second() < kIdleRate;
+  double rate = 0;
+  for (const pb::NodeStatus* gateway : ready) rate += RequestRate(*gateway);
+  const bool idle = rate < kIdleRate;
   if (ready.empty() || (idle && trial.stopped().empty())) return std::nullopt;
   if (!record.has_trial()) return trial;  // for the new epoch
   Group candidates = InTouch(ready, record);
@@ -92,9 +101,8 @@ std::optional<TrialStep> ChooseFirst(const pb::Record& record, const Group& read
   // A generation that may have stopped one gateway is not risked on the only other.
   const std::vector<std::string> stopped = StillStopped(trial, nodes);
   if (ready.size() == 1 && !stopped.empty() && stopped.front() != busiest->member().name() &&
-      !HasReported(*busiest, record)) {
-    return absl::StrCat("a second gateway, or `genpin accept`: ", stopped.front(),
-                        " stopped during the trial");
+      !HasReported(*busiest, record) && !IsAccepted(record, objection::kStoppedGateways)) {
+    return LastGateway{stopped.front()};
   }
   return Asking(trial, {busiest});
 }

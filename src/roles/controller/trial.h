@@ -11,8 +11,13 @@
 
 namespace genpin {
 
+// The trial would risk the only gateway that is left.
+struct LastGateway {
+  std::string stopped;  // the other one
+};
+
 // The trial as it should now be recorded, or else what it waits for.
-using TrialStep = std::variant<pb::Trial, std::string>;
+using TrialStep = std::variant<pb::Trial, std::string, LastGateway>;
 
 // Nothing once the trial is over, or if there is no traffic to try. The record has had its epoch for
 // `epoch_age`. `fails` judges the figures so far.

@@ -1,6 +1,7 @@
 #include "roles/gateway/live_trial.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "absl/log/log.h"
@@ -65,30 +66,43 @@ bool IsPassing(const absl::Status& refusal) {
          absl::IsResourceExhausted(refusal);
 }
 
-// Times the tower in CPU time, which a busy machine leaves alone. Returns each request's outcome.
-std::vector<absl::Status> TimeTower(const Pin& pin, const std::vector<v1::CandidatesRequest>& requests,
-                                    pb::TrialReport::Tower& times) {
-  const Tower& tower = *GatewayGeneration::Of(pin).tower;
-  std::vector<const v1::CandidatesRequest*> pointers;
-  pointers.reserve(requests.size());
-  for (const v1::CandidatesRequest& request : requests) pointers.push_back(&request);
-  std::vector<float> vectors(requests.size() * tower.dim());
-  std::vector<absl::Status> outcomes;
-  const auto milliseconds = [&](Tower::Requests some) {
+// The least CPU time that a tower has taken for some requests, each alone and all in a batch. The least,
+// because a cold cache, an interrupt or a stalled virtual machine only adds time.
+class TowerTimer {
+ public:
+  TowerTimer(const Pin& pin, const std::vector<v1::CandidatesRequest>& requests)
+      : tower_(*GatewayGeneration::Of(pin).tower),
+        vectors_(requests.size() * tower_.dim()),
+        alone_ms_(requests.size(), HUGE_VAL) {
+    for (const v1::CandidatesRequest& request : requests) requests_.push_back(&request);
+  }
+
+  void Time() {
+    for (size_t i = 0; i < requests_.size(); ++i) Time(std::span(requests_).subspan(i, 1), alone_ms_[i]);
+    Time(requests_, batched_ms_);
+  }
+
+  // Returns each request's outcome.
+  std::vector<absl::Status> AddTo(pb::TrialReport::Tower& times) const {
+    times.set_batched_ms(times.batched_ms() + batched_ms_);
+    for (const double ms : alone_ms_) times.add_alone_ms(static_cast<float>(std::min(ms, batched_ms_)));
+    return outcomes_;
+  }
+
+ private:
+  void Time(Tower::Requests some, double& least_ms) {
     const double began = ThreadCpuSeconds();
-    outcomes = tower.Embed(some, std::span(vectors).first(some.size() * tower.dim()));
-    return 1e3 * (ThreadCpuSeconds() - began);
-  };
-  std::vector<double> alone;
-  alone.reserve(pointers.size());
-  for (size_t i = 0; i < pointers.size(); ++i)
-    alone.push_back(milliseconds(std::span(pointers).subspan(i, 1)));
-  const double batched = milliseconds(pointers);
-  times.set_batched_ms(times.batched_ms() + batched);
-  // A request that took longer than its whole batch met a cold cache or an interrupt.
-  for (const double ms : alone) times.add_alone_ms(static_cast<float>(std::min(ms, batched)));
-  return outcomes;
-}
+    outcomes_ = tower_.Embed(some, std::span(vectors_).first(some.size() * tower_.dim()));
+    least_ms = std::min(least_ms, 1e3 * (ThreadCpuSeconds() - began));
+  }
+
+  const Tower& tower_;
+  std::vector<const v1::CandidatesRequest*> requests_;
+  std::vector<float> vectors_;
+  std::vector<absl::Status> outcomes_;
+  std::vector<double> alone_ms_;
+  double batched_ms_ = HUGE_VAL;
+};
 
 }  // namespace
 
@@ -167,10 +181,13 @@ LiveTrial::Requests LiveTrial::Sample(Duration window, const std::stop_token& st
 Duration LiveTrial::Compare(const Pin& serving, const Pin& staged, const Requests& requests,
                             pb::TrialReport& report) {
   const double began = ThreadCpuSeconds();
-  std::vector<absl::Status> before = TimeTower(serving, requests, *report.mutable_serving());
-  std::vector<absl::Status> after = TimeTower(staged, requests, *report.mutable_staged());
-  // Each tower ran twice here, and runs once more on the path.
-  const std::chrono::duration<double> took(1.5 * (ThreadCpuSeconds() - began));
+  TowerTimer serving_timer(serving, requests);
+  TowerTimer staged_timer(staged, requests);
+  for (TowerTimer* timer : {&serving_timer, &staged_timer, &serving_timer, &staged_timer}) timer->Time();
+  std::vector<absl::Status> before = serving_timer.AddTo(*report.mutable_serving());
+  std::vector<absl::Status> after = staged_timer.AddTo(*report.mutable_staged());
+  // Each tower ran four times here, and runs once more on the path.
+  const std::chrono::duration<double> took(1.25 * (ThreadCpuSeconds() - began));
 
   Mirror(staged, requests, after);
   if (!std::ranges::all_of(after, &absl::Status::ok)) Mirror(serving, requests, before);

@@ -288,15 +288,20 @@ absl::StatusOr<uint64_t> Operator::Abort() {
   return id;
 }
 
-absl::StatusOr<uint64_t> Operator::AcceptCost() {
-  uint64_t id = 0;
+absl::StatusOr<uint64_t> Operator::Accept(const Acceptance& acceptance) {
+  // Settled on the first reading. A later one may show other objections, or this very write with its reply
+  // lost.
+  std::optional<Acceptance> settled;
   RETURN_IF_ERROR(Update([&](pb::Record& record) {
-                    if (id == 0) id = record.staged().id();
-                    if (id == 0) return NothingStagedError();
-                    if (record.staged().id() == id) AcceptStaged(record);
-                    return absl::OkStatus();
+                    if (settled && record.floor().id() == settled->generation) return absl::OkStatus();
+                    if (!record.has_staged()) return NothingStagedError();
+                    if (settled) return AcceptStaged(record, *settled);
+                    settled = {record.staged().id(), acceptance.objections};
+                    if (acceptance.objections.empty())
+                      settled->objections.assign(record.objections().begin(), record.objections().end());
+                    return AcceptStaged(record, acceptance);
                   }).status());
-  return id;
+  return *settled->generation;
 }
 
 absl::Status Operator::PutInForce(uint64_t takedowns) {

@@ -16,6 +16,7 @@
 #include "base/environment.h"
 #include "io/etcd/etcd.h"
 #include "rollout/record/cluster_state.h"
+#include "rollout/record/objections.h"
 #include "rollout/record/store_layout.h"
 
 namespace genpin {
@@ -58,7 +59,7 @@ class Operator {
 
   // Both act on the staged generation, and return its id.
   absl::StatusOr<uint64_t> Abort();
-  absl::StatusOr<uint64_t> AcceptCost();
+  absl::StatusOr<uint64_t> Accept(const Acceptance& acceptance);
 
   // Stores a change to the list and puts it in force. Returns its version.
   absl::StatusOr<uint64_t> ChangeTakedowns(const std::vector<int64_t>& add,

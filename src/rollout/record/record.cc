@@ -26,6 +26,8 @@ void ClearStaged(pb::Record& record) {
   record.clear_fewer_copies_accepted();
   record.clear_held_at();
   record.clear_trial();
+  record.clear_objections();
+  record.clear_accepted();
 }
 
 void RaiseFloor(pb::Record& record, const GenerationKey& floor) {
@@ -110,14 +112,6 @@ absl::Status StageIn(pb::Record& record, const pb::Claim& claim, bool cost_accep
   *record.add_history()->mutable_claim() = claim;
   if (record.history_size() > kHistoryLength) record.mutable_history()->DeleteSubrange(0, 1);
   return absl::OkStatus();
-}
-
-void AcceptStaged(pb::Record& record) {
-  CHECK(record.has_staged());
-  if (!record.has_held_at()) record.set_fewer_copies_accepted(true);
-  record.set_cost_accepted(true);
-  record.clear_held_at();
-  record.clear_trial();
 }
 
 void WithdrawStaged(pb::Record& record, pb::HistoryEntry::Outcome outcome) {

@@ -47,8 +47,7 @@ bool StagedIsRollback(const pb::Record& record);
 
 // Supersedes a staged generation. ABORTED unless the id is above the floor and all that were staged.
 absl::Status StageIn(pb::Record& record, const pb::Claim& claim, bool cost_accepted);
-// These three need a staged generation. Accepting one that is held for its own sake releases that hold alone.
-void AcceptStaged(pb::Record& record);
+// These two need a staged generation.
 void WithdrawStaged(pb::Record& record, pb::HistoryEntry::Outcome outcome);
 void CommitStaged(pb::Record& record);
 void Acknowledge(pb::Record& record, const Fence& fence);

@@ -1,11 +1,15 @@
 #include "rollout/record/traffic.h"
 
+#include <algorithm>
+#include <functional>
 #include <utility>
+#include <vector>
 
 namespace genpin {
 namespace {
 
 constexpr int64_t kHoursKept = 24;
+constexpr int64_t kSecondsKept = 60;
 // Figures this close count as the same, which spares etcd a write for every heartbeat.
 constexpr double kSameRate = 1.05;
 constexpr double kSameLatency = 1.25;
@@ -14,23 +18,30 @@ int64_t HourOf(absl::Time time) { return (time - absl::UnixEpoch()) / absl::Hour
 
 }  // namespace
 
-double RequestRate(const pb::NodeStatus& gateway) {
-  double rate = gateway.requests_per_second();
-  for (const pb::Refusals& refusals : gateway.refusals()) rate += refusals.per_second();
-  return rate;
-}
-
 pb::Traffic TrafficOf(const Group& gateways) {
   double rate = 0;
   double weighted_ms = 0;
   for (const pb::NodeStatus* gateway : gateways) {
-    rate += RequestRate(*gateway);
-    weighted_ms += RequestRate(*gateway) * gateway->p99_ms();
+    rate += gateway->requests_per_second();
+    weighted_ms += gateway->requests_per_second() * gateway->p99_ms();
   }
   pb::Traffic traffic;
   traffic.set_requests_per_second(rate);
   traffic.set_p99_ms(rate > 0 ? weighted_ms / rate : 0);
   return traffic;
+}
+
+pb::Traffic RecentTraffic::Sustained(const pb::Traffic& traffic, Instant now) {
+  const int64_t second = now.time_since_epoch() / std::chrono::seconds(1);
+  by_second_[second] = traffic;
+  by_second_.erase(by_second_.begin(), by_second_.upper_bound(second - kSecondsKept));
+  std::vector<pb::Traffic> seconds;
+  seconds.reserve(kSecondsKept);
+  for (const auto& [at, one] : by_second_) seconds.push_back(one);
+  seconds.resize(kSecondsKept);  // those that were missed count as idle
+  const auto median = seconds.begin() + (kSecondsKept / 2);
+  std::ranges::nth_element(seconds, median, std::greater(), &pb::Traffic::requests_per_second);
+  return *median;
 }
 
 bool NoteTraffic(pb::Traffic traffic, absl::Time now, pb::TrafficPeaks& peaks) {

@@ -33,11 +33,27 @@ TEST(Traffic, SteadyTrafficChangesNothingAndASlowSecondIsForgotten) {
   EXPECT_EQ(PeakOf(peaks, kNoon).p99_ms(), 12);
 }
 
-TEST(Traffic, RefusedRequestsCount) {
+TEST(Traffic, RefusedRequestsDoNotCount) {
   pb::NodeStatus gateway;
   gateway.set_requests_per_second(60);
   gateway.add_refusals()->set_per_second(40);
-  EXPECT_EQ(TrafficOf({&gateway, &gateway}).requests_per_second(), 200);
+  EXPECT_EQ(TrafficOf({&gateway, &gateway}).requests_per_second(), 120);
+}
+
+TEST(Traffic, ABurstIsNotSustainedAndAMinuteIs) {
+  RecentTraffic recent;
+  Instant now;
+  const auto highest = [&](double rate, int seconds) {
+    double most = 0;
+    for (int tick = 0; tick < 20 * seconds; ++tick, now += std::chrono::milliseconds(50))
+      most = std::max(most, recent.Sustained(At(rate), now).requests_per_second());
+    return most;
+  };
+  EXPECT_EQ(highest(9000, 20), 0);
+  EXPECT_EQ(highest(100, 120), 100);
+  EXPECT_EQ(highest(9000, 20), 100);
+  EXPECT_EQ(highest(100, 60), 100);
+  EXPECT_EQ(highest(500, 60), 500);
 }
 
 }  // namespace

@@ -84,7 +84,7 @@ void StartAbort(World& world) {
 }
 
 void StartAccept(World& world) {
-  Start(world, "accept", [](Operator& cluster, Process&) { return cluster.AcceptCost().status(); });
+  Start(world, "accept", [](Operator& cluster, Process&) { return cluster.Accept({}).status(); });
 }
 
 void StartTakedown(World& world) {

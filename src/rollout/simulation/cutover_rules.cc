@@ -3,13 +3,25 @@
 #include <algorithm>
 #include <set>
 
+#include "rollout/record/objections.h"
+
 namespace genpin::simulation {
+namespace {
+
+bool WasAccepted(const pb::Record& record, Flaw flaw) {
+  if (flaw == Flaw::kSmall) return IsAccepted(record, objection::kSmall);
+  if (flaw == Flaw::kRefuses) return IsAccepted(record, objection::kRefusals);
+  if (flaw == Flaw::kCrashes) return IsAccepted(record, objection::kStoppedGateways);
+  return IsAccepted(record, objection::kGatewayCost) || IsAccepted(record, objection::kMachineCost);
+}
+
+}  // namespace
 
 void CheckFitToServe(World& world, const pb::Record& before) {
   if (before.cost_accepted() || before.floor().id() == 0) return;
   const Flaw flaw = world.FlawOf(before.staged().manifest());
   const Flaw old_flaw = world.FlawOf(before.floor().manifest());
-  if (flaw == Flaw::kNone || old_flaw != Flaw::kNone) return;
+  if (flaw == Flaw::kNone || old_flaw != Flaw::kNone || WasAccepted(before, flaw)) return;
   Checker& checker = world.checker;
   // No run adds capacity enough for a dear model.
   checker.Require(!before.has_held_at() || flaw == Flaw::kCrashes, "a hold released itself");

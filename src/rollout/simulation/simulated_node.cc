@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "rollout/record/assignment.h"
+#include "rollout/record/objections.h"
 
 namespace genpin::simulation {
 namespace {
@@ -117,9 +118,10 @@ void SimulatedNode::Try(const pb::Record& record) {
   if (flaw == Flaw::kCrashes) {
     const auto same = [&](const auto& other) { return other.second == staged_.id; };
     // A restored etcd has forgotten the first.
-    world_.checker.Require(
-        std::ranges::none_of(world_.crashed_by, same) || world_.checker.outcome.restores > 0,
-        "a trial took down every gateway");
+    world_.checker.Require(std::ranges::none_of(world_.crashed_by, same) ||
+                               world_.checker.outcome.restores > 0 ||
+                               IsAccepted(record, objection::kStoppedGateways),
+                           "a trial took down every gateway");
     world_.crashed_by[process_->name()] = staged_.id;
     return process_->Kill();
   }

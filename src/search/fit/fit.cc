@@ -79,6 +79,7 @@ void Time(const LocalSearch& search, double held, MatrixView users, pb::Calibrat
   const double each = 1e6 / static_cast<double>(cost.queries);
   calibration.set_gateway_cpu_us(each * cost.gateway_seconds);
   calibration.set_replica_cpu_us(each * cost.replica_seconds / held);
+  calibration.set_replica_work(cost.scanned.work(users.cols()) / static_cast<double>(cost.queries) / held);
 }
 
 }  // namespace

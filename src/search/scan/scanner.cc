@@ -45,6 +45,13 @@ Scanner::Scanner()
       products_(kMostPassing),
       contenders_(kContendersAtOnce + kMostPassing) {}
 
+// In reads of a column.
+double ScanStats::work(size_t dim) const {
+  const uint64_t lines = ByteWidth(dim) / kCacheLine;
+  return static_cast<double>(columns + (sweeps * 140 * lines) + (rows * (4 + (2 * lines))) +
+                             (exact * 16 * lines));
+}
+
 ScanStats Scanner::Scan(const Shard& shard, size_t first_run, size_t runs, std::span<ScanJob* const> jobs,
                         std::span<const Bits> hidden) {
   shard_ = &shard;

@@ -22,6 +22,8 @@ struct ScanStats {
   uint64_t exact = 0;    // scored in float32
 
   ScanStats& operator+=(const ScanStats& other);
+  // In proportion to the time that this takes on an undisturbed core. Rollouts compare generations by it.
+  double work(size_t dim) const;
 };
 
 // One thread's working memory, of at most a few megabytes.

@@ -1,0 +1,44 @@
+// Why a staged generation waits for an operator, and what `genpin accept` releases. No I/O.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/status/status.h"
+#include "genpin/internal/control.pb.h"
+
+namespace genpin {
+
+// The record stores these names, and operators type them.
+namespace objection {
+inline constexpr std::string_view kSmall = "small";
+inline constexpr std::string_view kReplicaCost = "replica-cost";
+inline constexpr std::string_view kGatewayCost = "gateway-cost";
+inline constexpr std::string_view kMachineCost = "machine-cost";
+inline constexpr std::string_view kSlow = "slow";
+inline constexpr std::string_view kRefusals = "refusals";
+inline constexpr std::string_view kStoppedGateways = "stopped-gateways";
+inline constexpr std::string_view kCopies = "copies";
+inline constexpr std::string_view kOldNodes = "old-nodes";
+}  // namespace objection
+
+bool IsAccepted(const pb::Record& record, std::string_view objection);
+
+// Records that an operator is about to be shown these. Returns whether the record changed.
+bool Object(pb::Record& record, const std::vector<std::string>& objections);
+// The command that accepts the recorded objections and nothing else, in backticks.
+std::string AcceptCommand(const pb::Record& record);
+
+// Either part may be left out where the operator can have seen only one.
+struct Acceptance {
+  std::optional<uint64_t> generation;
+  std::vector<std::string> objections;
+};
+
+// Needs a staged generation. Changes nothing if it fails.
+absl::Status AcceptStaged(pb::Record& record, const Acceptance& acceptance);
+
+}  // namespace genpin
