@@ -1,4 +1,6 @@
 // A stream of bytes arriving at a replica's port.
+#include <algorithm>
+
 #include "absl/log/check.h"
 #include "feed.h"
 #include "io/frames/channel.h"
@@ -19,8 +21,7 @@ void Receive(std::string_view bytes) {
     std::string copy;  // touches every byte that a frame claims to hold
     const auto on_frame = [&](const Frame& frame) {
       copy = frame.payload;
-      constexpr size_t kRuns = 11;
-      for (const Part& part : frame.parts) CHECK_LE(part.RunAt(part.to, kRuns), kRuns);
+      CHECK(std::ranges::is_sorted(frame.shards));
     };
     const auto channel = Channel::Accept(tcp::socket(io, tcp::v4(), feed.far_end()),
                                          {.budget = budget, .on_frame = on_frame, .on_close = [](auto) {}});
@@ -32,8 +33,7 @@ void Receive(std::string_view bytes) {
 
 std::vector<std::string> Streams() {
   const std::string large(100000, 'x');
-  return {EncodeHead({}) + EncodeHead({.parts = {{1}, {2, 10, 20}}, .payload = "abcde"}) + "abcde" +
-              EncodeHead({}),
+  return {EncodeHead({}) + EncodeHead({.shards = {1, 2}, .payload = "abcde"}) + "abcde" + EncodeHead({}),
           EncodeHead({}) + EncodeHead({.payload = large}) + large};
 }
 

@@ -90,8 +90,8 @@ class TcpChannel final : public Channel, public std::enable_shared_from_this<Tcp
 
   void Send(Frame frame) override {
     if (closed_) return;
-    const size_t bytes = sizeof(QueuedFrame) + sizeof(FrameHeader) + (2 * frame.parts.size() * sizeof(Part)) +
-                         frame.payload.size();
+    const size_t bytes = sizeof(QueuedFrame) + sizeof(FrameHeader) +
+                         (2 * frame.shards.size() * sizeof(uint32_t)) + frame.payload.size();
     if (!queue_.emplace_back(options_.budget, bytes, std::move(frame)).share.fits()) {
       return FailSoon(absl::ResourceExhaustedError("too many frames wait to be sent"));
     }

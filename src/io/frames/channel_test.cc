@@ -108,7 +108,7 @@ TEST_P(EitherChannelTest, TakesFewerTurnsOfTheLoopThanAFrameHasRecords) {
 }
 
 TEST_F(ChannelTest, ReassemblesFramesThatComeByteByByte) {
-  const std::string frame = EncodeHead({.parts = {{7}}, .payload = "abc"}) + "abc";
+  const std::string frame = EncodeHead({.shards = {7}, .payload = "abc"}) + "abc";
   for (const char byte : EncodeHead({}) + frame + frame) {
     SendRaw({byte});
     io_.poll();

@@ -6,7 +6,6 @@
 #include <optional>
 #include <utility>
 
-#include "absl/algorithm/container.h"
 #include "io/net/timer.h"
 
 namespace genpin {
@@ -14,10 +13,10 @@ namespace {
 
 using std::chrono::microseconds;
 
-// How often to look again at parts that are overdue, or have no copy to ask.
+// How often to look again at shards that are overdue, or have no copy to ask.
 constexpr Duration kRecheck = std::chrono::milliseconds(2);
-// Load does not explain a frame that others have overtaken for this long.
-constexpr int kPatiencesUntilLost = 8;
+// A frame that is this late is taken for lost, and its hedge needs no budget.
+constexpr int kPatiencesUntilLost = 4;
 
 // Its timer, its links' callbacks and its unsent frames keep it alive.
 class Exchange : public std::enable_shared_from_this<Exchange> {
@@ -25,25 +24,24 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   Exchange(Lane& lane, Round round) : lane_(lane), round_(std::move(round)), timer_(lane.io()) {}
 
   void Begin() {
-    root_ = &asks_.emplace_back();
     for (uint32_t shard = 0; shard < round_.shards; ++shard) {
-      if (!std::ranges::binary_search(round_.skipped, shard)) root_->parts.push_back({shard});
+      if (!std::ranges::binary_search(round_.skipped, shard)) root_.shards.push_back(shard);
     }
     Advance();
   }
 
  private:
-  // Parts, and the replica that was asked for them.
+  // Shards, and the replica that was asked for them.
   struct Ask {
-    std::vector<Part> parts;
-    std::shared_ptr<ReplicaLink> link;  // null for the root, and for parts that had no copy left
+    std::vector<uint32_t> shards;
+    std::shared_ptr<ReplicaLink> link;  // null for the root, and for shards that had no copy left
     Ask* parent = nullptr;
-    std::vector<Ask*> replacements;  // share its parts out among them
+    std::vector<Ask*> replacements;  // share its shards out among them
+    size_t uncovered = 0;            // of those
     bool pending = false;
     bool covered = false;  // by its answer, or by all its replacements
     Instant sent;
     Instant overdue;
-    Instant lost;  // from then on, replicas that are past it take it over whatever the budget
     std::optional<Frame> answer;
     Duration transit{};
   };
@@ -52,7 +50,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     if (!round_.done) return;
     const Instant now = BootClock::now();
     next_ = now < round_.give_up ? round_.give_up : std::min(round_.deadline, now + kRecheck);
-    const bool hope = now < round_.deadline && Tend(*root_, now);
+    const bool hope = now < round_.deadline && Tend(root_, now);
     if ((!hope || now >= round_.give_up) && Conclude(now, /*last_chance=*/!hope)) return;
     timer_.expires_at(next_);
     timer_.async_wait([self = shared_from_this()](const boost::system::error_code& cancelled) {
@@ -68,66 +66,59 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     for (Ask* replacement : ask.replacements) hope |= Tend(*replacement, now);
     if (!ask.replacements.empty()) return hope;
     hope = hope || lane_.Unproven(round_.key.id);
-    if (hope) next_ = std::min(next_, ask.pending ? ask.overdue : now + kRecheck);
+    if (hope) next_ = std::min(next_, ask.pending && now < ask.overdue ? ask.overdue : now + kRecheck);
     return hope;
   }
 
   void Replace(Ask& ask, Instant now) {
-    if (ask.pending) {
-      ask.link->Suspect(now);
-      ask.overdue = now + kRecheck;
-      if (ask.link->Behind(ask.sent, now)) return;
-    }
-    const Lane::Routes& routes = lane_.RoutesFor(round_);
-    std::vector<size_t> tried;
+    std::vector<const ReplicaLink*> tried;
     for (const Ask* earlier = &ask; earlier != nullptr; earlier = earlier->parent) {
-      if (earlier->link) tried.push_back(absl::c_find(routes.links, earlier->link) - routes.links.begin());
+      if (earlier->link) tried.push_back(earlier->link.get());
     }
-    const bool first = tried.empty();
-    std::vector<Division::Share> shares = routes.division.Divide(ask.parts, tried, first, turn_);
-    const auto is_placed = [](const Division::Share& share) { return share.replica != Division::kNobody; };
-    const auto is_heard = [&](const Division::Share& share) {
-      return is_placed(share) && routes.links[share.replica]->standing() != Standing::kSilent;
-    };
-    if (std::ranges::none_of(shares, is_placed)) return;
-    // A silent replica is not doing its work, so moving that to one that is heard from adds no load.
-    const bool hedge =
-        ask.pending && (ask.link->standing() != Standing::kSilent || std::ranges::none_of(shares, is_heard));
-    const auto is_ahead = [&](const Division::Share& share) {
-      return !is_placed(share) || routes.links[share.replica]->AnsweredSince(ask.sent);
-    };
-    const bool lost = now >= ask.lost && std::ranges::all_of(shares, is_ahead);
-    if (hedge && !lost && !lane_.TakeHedge()) return;
+    std::vector<Routes::Share> shares = lane_.RoutesFor(round_).Divide(ask.shards, tried, now);
+    const auto frames =
+        std::ranges::count_if(shares, [](const auto& share) { return share.link != nullptr; });
+    if (frames < std::ssize(shares)) lane_.Inquire(round_);
+    // A replica that has failed or is silent is not doing its work, so moving that adds no load.
+    const bool hedge = ask.pending && !ask.link->silent();
+    if (frames == 0 || (hedge && !MayHedge(ask, shares, now))) return;
 
-    const bool hurry = !first && round_.priority == Priority::kOrdinary;
-    for (Division::Share& share : shares) {
-      Ask& replacement = asks_.emplace_back(Ask{.parts = std::move(share.parts), .parent = &ask});
+    ask.uncovered = shares.size();
+    for (Routes::Share& share : shares) {
+      Ask& replacement = asks_.emplace_back(Ask{std::move(share.shards), std::move(share.link), &ask});
       ask.replacements.push_back(&replacement);
-      if (is_placed(share))
-        Send(replacement, routes.links[share.replica], hurry ? Priority::kUrgent : round_.priority, now);
+      if (!replacement.link) continue;
+      hedge ? replacement.link->account().TakeHedge() : replacement.link->account().EarnHedge();
+      Send(replacement, now);
     }
-    if (first) lane_.EarnHedges(shares.size());
     GatewayMetrics& metrics = lane_.metrics();
     prometheus::Counter& later = hedge ? metrics.hedge_frames : metrics.failover_frames;
-    (first ? metrics.first_frames : later)
-        .Increment(static_cast<double>(std::ranges::count_if(shares, is_placed)));
+    (tried.empty() ? metrics.first_frames : later).Increment(static_cast<double>(frames));
   }
 
-  void Send(Ask& ask, std::shared_ptr<ReplicaLink> link, Priority priority, Instant now) {
-    ask.link = std::move(link);
+  // A hedge to a copy that is behind too would only lengthen the queue that it waits in.
+  bool MayHedge(const Ask& ask, std::span<const Routes::Share> shares, Instant now) const {
+    const bool lost = now - ask.sent > kPatiencesUntilLost * (ask.overdue - ask.sent);
+    return std::ranges::all_of(shares, [&](const Routes::Share& share) {
+      return !share.link || (share.link->account().Lag(now) <= lane_.patience() &&
+                             (lost || share.link->account().CanTakeHedge()));
+    });
+  }
+
+  void Send(Ask& ask, Instant now) {
     ask.pending = true;
+    ++pending_;
     ask.sent = BootClock::now();
     // Work that waits behind other work has no usual latency.
     const Duration least =
-        priority > Priority::kOrdinary ? (round_.give_up - round_.planned) / 4 : Duration();
-    ask.overdue = ask.sent + std::max(least, ask.link->Patience(priority));
-    ask.lost = ask.sent + (kPatiencesUntilLost * (ask.overdue - ask.sent));
+        round_.priority == Priority::kOrdinary ? Duration() : (round_.give_up - round_.planned) / 4;
+    ask.overdue = ask.sent + std::max(least, lane_.patience());
     ask.link->Send({.header = {.kind = FrameKind::kScan,
-                               .priority = priority,
+                               .priority = round_.priority,
                                .takedowns_or_floor = round_.takedown_version,
                                .time_us = static_cast<uint32_t>((round_.deadline - now) / microseconds(1)),
                                .name = lane_.NameOf(round_)},
-                    .parts = ask.parts,
+                    .shards = ask.shards,
                     .payload = round_.request,
                     .storage = shared_from_this()},
                    [self = shared_from_this(), &ask](const Frame* reply) { self->OnReply(ask, reply); });
@@ -135,6 +126,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
 
   void OnReply(Ask& ask, const Frame* reply) {
     ask.pending = false;
+    --pending_;
     if (!round_.done) return;
     if (reply == nullptr || !WellFormed(reply->payload, round_.queries)) return Advance();
     cpu_us_ += reply->header.cpu_us;
@@ -143,21 +135,19 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     ask.answer = *reply;
     ask.transit = BootClock::now() - ask.sent - microseconds(reply->header.time_us);
     ask.covered = true;
-    for (Ask* above = ask.parent; above != nullptr && !above->covered; above = above->parent) {
-      // From the end, where the last to be sent are.
-      if (!std::all_of(above->replacements.rbegin(), above->replacements.rend(), std::mem_fn(&Ask::covered)))
-        break;
+    for (Ask* above = ask.parent; above != nullptr && !above->covered && --above->uncovered == 0;
+         above = above->parent) {
       above->covered = true;
     }
-    if (root_->covered || std::ranges::none_of(asks_, &Ask::pending)) Advance();
+    if (root_.covered || pending_ == 0) Advance();
   }
 
-  // Gathers the answers that count, and the shards that lack a part.
+  // Gathers the answers that count, and the shards that lack one.
   static void Collect(Ask& ask, std::vector<Ask*>& answered, std::vector<uint32_t>& missing) {
     if (ask.answer) return answered.push_back(&ask);
     for (Ask* replacement : ask.replacements) Collect(*replacement, answered, missing);
     if (!ask.replacements.empty()) return;
-    for (const Part& part : ask.parts) missing.push_back(part.shard);
+    missing.insert(missing.end(), ask.shards.begin(), ask.shards.end());
   }
 
   // Ends the round, unless it is still worth waiting for a live replica. Load is never a reason for a
@@ -165,28 +155,19 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   bool Conclude(Instant now, bool last_chance) {
     std::vector<Ask*> answered;
     std::vector<uint32_t> missing;
-    Collect(*root_, answered, missing);
+    Collect(root_, answered, missing);
     RoundResult result{.floor = missing.empty() ? 0 : lane_.FloorPast(round_.key.id)};
     if (result.floor != 0) {
       result.end = RoundResult::End::kRetired;
-    } else if (std::ranges::any_of(missing, [&](uint32_t shard) { return HasLiveCopy(shard); })) {
+    } else if (std::ranges::any_of(missing,
+                                   [&](uint32_t shard) { return lane_.RoutesFor(round_).Heard(shard); })) {
       if (!last_chance) return false;
       result.end = RoundResult::End::kOverdue;
       if (!lane_.stalled()) result.queueing = now - round_.planned;
     } else {
-      missing.insert(missing.end(), round_.skipped.begin(), round_.skipped.end());
-      std::ranges::sort(missing);
-      missing.erase(std::ranges::unique(missing).begin(), missing.end());
-      round_.skipped = std::move(missing);
-      // A reply's hits cannot be told apart by shard, so one that has a part of a missing shard is of no use.
-      const auto is_missing = [&](const Part& part) {
-        return std::ranges::binary_search(round_.skipped, part.shard);
-      };
-      if (std::ranges::any_of(answered,
-                              [&](Ask* ask) { return std::ranges::any_of(ask->parts, is_missing); })) {
-        Begin();
-        return true;
-      }
+      result.missing = std::move(missing);
+      result.missing.insert(result.missing.end(), round_.skipped.begin(), round_.skipped.end());
+      std::ranges::sort(result.missing);
       Fill(answered, result);
     }
     result.cpu_us = cpu_us_;
@@ -195,14 +176,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     return true;
   }
 
-  bool HasLiveCopy(uint32_t shard) {
-    const Lane::Routes& routes = lane_.RoutesFor(round_);
-    return std::ranges::any_of(routes.division.copies(shard),
-                               [&](size_t copy) { return !routes.links[copy]->gone(); });
-  }
-
   void Fill(std::span<Ask* const> answered, RoundResult& result) {
-    result.missing = round_.skipped;
     if (answered.empty()) return;
     std::vector<Duration> queued;
     Duration nearest = Duration::max();
@@ -210,13 +184,9 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     for (Ask* ask : answered) {
       queued.emplace_back(microseconds(ask->answer->header.queued_us));
       nearest = std::min(nearest, ask->transit);
-      RoundResult::Answered& answer = result.answers.emplace_back(*std::move(ask->answer));
-      for (const Part& part : ask->parts) {
-        if (part.from == 0) answer.shards.push_back(part.shard);
-      }
+      result.answers.push_back({std::move(ask->shards), ask->answer->payload, ask->answer->storage});
     }
-    // Work is divided by speed, so load makes most replicas queue. Among many, one always has a hiccup,
-    // which refusing requests would not mend.
+    // Load makes most replicas queue. Among many, one always has a hiccup, which refusals would not mend.
     const auto usual = queued.begin() + (std::ssize(queued) * 3 / 4);
     std::ranges::nth_element(queued, usual);
     // What delays the way to every replica is a queue at this end.
@@ -225,20 +195,17 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
 
   Lane& lane_;
   Round round_;
-  const uint64_t turn_ = lane_.NextTurn();
   const Instant began_ = BootClock::now();
   Timer timer_;
-  std::deque<Ask> asks_;
-  Ask* root_ = nullptr;
+  Ask root_;
+  std::deque<Ask> asks_;  // all others
+  size_t pending_ = 0;
   Instant next_;  // when to advance
   uint64_t cpu_us_ = 0;
 };
 
 }  // namespace
 
-void StartExchange(Lane& lane, Round round) {
-  lane.FollowDirectory();
-  std::make_shared<Exchange>(lane, std::move(round))->Begin();
-}
+void StartExchange(Lane& lane, Round round) { std::make_shared<Exchange>(lane, std::move(round))->Begin(); }
 
 }  // namespace genpin

@@ -17,8 +17,8 @@
 namespace genpin {
 namespace {
 
-// Network threads mostly copy frames, which is up to half of a gateway's work if there are many replicas.
-size_t LaneCount() { return std::min<size_t>((CoreCount() + 1) / 2, 4); }
+// Each lane sends frames of its own to every replica, so there are no more than it takes to copy the bytes.
+size_t LaneCount() { return std::min<size_t>((CoreCount() + 7) / 8, 4); }
 
 // An intake, and the path that its requests take.
 struct Entrance {

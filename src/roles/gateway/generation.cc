@@ -17,7 +17,6 @@ absl::StatusOr<std::unique_ptr<Resident>> GatewayGeneration::Load(const LocalGen
                                                       " dimensions and the index has ",
                                                       loaded->searcher->dim(), "; publish a matching pair"));
   }
-  loaded->items = files.manifest.index().items();
   loaded->mean_recall = files.manifest.calibration().settings().mean_recall();
   return loaded;
 }
@@ -26,7 +25,6 @@ Round GatewayGeneration::PlanRound(const Pin& pin, SearchBatch& search, std::vec
                                    size_t unreachable) {
   return {.key = pin.generation->key,
           .shards = Of(pin).searcher->shards(),
-          .items = Of(pin).items,
           .takedown_version = pin.takedown_version,
           .request = search.Plan(std::max(unreachable, skipped.size())),
           .queries = search.open(),

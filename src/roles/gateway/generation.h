@@ -25,7 +25,6 @@ struct GatewayGeneration : Resident {
 
   std::unique_ptr<Tower> tower;
   std::unique_ptr<Searcher> searcher;
-  uint64_t items = 0;
   double mean_recall = 0;  // 0 if each answer has the floor
 };
 

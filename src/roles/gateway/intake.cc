@@ -3,18 +3,17 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/tunable.h"
+#include "roles/gateway/round.h"
+
 namespace genpin {
 namespace {
 
-using std::chrono::microseconds;
 using std::chrono::milliseconds;
 
-// Planning gets no cheaper beyond this, and smaller groups spread over more cores.
-constexpr size_t kLargestGroup = 64;
-// A group stays open for about as long as its frames cost, within these bounds.
-constexpr Duration kFrameCost = microseconds(50);
-constexpr Duration kShortestGathering = milliseconds(1);
-constexpr Duration kLongestGathering = milliseconds(3);
+// The tower and planning get little cheaper beyond this, and smaller groups spread over more cores.
+const size_t kLargestGroup = Tunable("GROUP", 32);
+const Duration kGathering = std::chrono::microseconds(Tunable("GATHER_US", 1000));
 
 size_t WorkOf(const v1::CandidatesRequest& request) {
   size_t values = request.item_ids_size() + request.exclude_item_ids_size();
@@ -44,7 +43,7 @@ const absl::Status& Overload() {
 }
 
 Intake::Intake(boost::asio::io_context& clock, Options options)
-    : clock_(clock), options_(std::move(options)), gathering_(kShortestGathering) {
+    : clock_(clock), options_(std::move(options)) {
   RunEvery(clock_, Admission::kStep, [this] { Step(); });
 }
 
@@ -81,10 +80,8 @@ void Intake::Add(Tickets tickets) {
 }
 
 void Intake::Gather(Ticket ticket) {
-  // A group waits for its replicas as one, so it holds only deadlines that lie close together.
-  const Duration tolerance = (ticket.deadline - ticket.call->arrived) / 4;
   auto group = std::ranges::find_if(open_, [&](const Group& open) {
-    return std::chrono::abs(open.tickets.front().deadline - ticket.deadline) <= tolerance;
+    return DeadlinesAgree(open.tickets.front().deadline, ticket.deadline, ticket.call->arrived);
   });
   if (group == open_.end()) group = open_.emplace(group);
   group->work += ticket.work;
@@ -98,7 +95,7 @@ void Intake::Gather(Ticket ticket) {
 
 // Groups close no more often than the gathering time, so a request that comes after a lull does not wait.
 void Intake::CloseGroups(Instant now) {
-  const Duration left = closed_ + gathering_.load() - now;
+  const Duration left = closed_ + kGathering - now;
   closing_later_ = !open_.empty() && left > Duration::zero();
   if (closing_later_) {
     return RunAfter(clock_, left, [this] {
@@ -113,9 +110,7 @@ void Intake::Finish(size_t work) {
   Update([&](Actions&) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) { admission_.Finish(work); });
 }
 
-void Intake::Observe(Duration queueing, size_t frames) {
-  if (frames > 0)
-    gathering_ = std::clamp<Duration>(kFrameCost * frames, kShortestGathering, kLongestGathering);
+void Intake::Observe(Duration queueing) {
   const absl::MutexLock lock(mutex_);
   // Work that waits behind other work is allowed twice the target.
   admission_.Observe(options_.ahead == nullptr ? queueing : queueing / 2);

@@ -53,8 +53,8 @@ class Intake {
   void Add(Tickets tickets);
   // Gives back the room that requests took.
   void Finish(size_t work);
-  // Notes how long a round spent in queues, and how many frames it took.
-  void Observe(Duration queueing, size_t frames);
+  // Notes how long a round spent in queues.
+  void Observe(Duration queueing);
 
  private:
   struct Group {
@@ -78,7 +78,6 @@ class Intake {
   boost::asio::io_context& clock_;
   const Options options_;
   std::atomic<Duration> queueing_{};
-  std::atomic<Duration> gathering_{};
 
   absl::Mutex mutex_;
   Admission admission_ ABSL_GUARDED_BY(mutex_);

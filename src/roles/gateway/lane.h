@@ -9,9 +9,9 @@
 #include <memory>
 #include <vector>
 
-#include "roles/gateway/link.h"
 #include "roles/gateway/metrics.h"
 #include "roles/gateway/round.h"
+#include "roles/gateway/routes.h"
 
 namespace genpin {
 
@@ -25,41 +25,32 @@ struct LaneOptions {
 // Use only on the one thread that runs `io`.
 class Lane {
  public:
-  // The ways to one generation's shards. The division's replicas are these links.
-  struct Routes {
-    std::vector<std::shared_ptr<ReplicaLink>> links;
-    Division division;
-    uint64_t changes = 0;
-  };
-
   Lane(boost::asio::io_context& io, LaneOptions options, GatewayMetrics& metrics);
   // `io` must have stopped.
   ~Lane();
 
-  // Call before each round.
+  // Call before each departure.
   void FollowDirectory();
   // Valid until the thread's next task.
   const Routes& RoutesFor(const Round& round);
   DataName NameOf(const Round& round) const { return {context_.cluster_id, round.key}; }
+  // Asks every replica what it holds, since a shard is short of copies.
+  void Inquire(const Round& round);
   // Whether a replica may prove to hold the generation in a moment.
   bool Unproven(uint64_t generation) const;
   // If a replica has retired `generation`, the floor that it named. Otherwise 0.
   uint64_t FloorPast(uint64_t generation) const;
-  // How many shards had no replica when the generation was last divided. Any thread may call this.
+  // How many shards had no replica when the generation was last routed. Any thread may call this.
   size_t Unreachable(uint64_t generation) const;
   // Whether rounds wait for a few shards whose copies are all silent. That is no sign of load, as it would be
   // with most shards. Any thread may call this.
   bool stalled() const { return stalled_; }
 
-  // Hedges past replicas that are alive add load, so they are held to a share of the frames.
-  void EarnHedges(size_t frames);
-  bool TakeHedge();
-
   // How much longer than the shortest ever seen a frame's time in the network is.
   Duration Congestion(Duration transit) {
     return transit - (shortest_transit_ = std::min(shortest_transit_, transit));
   }
-  uint64_t NextTurn() { return ++turns_; }
+  Duration patience() const { return *context_.patience; }
   boost::asio::io_context& io() const { return context_.io; }
   GatewayMetrics& metrics() const { return metrics_; }
 
@@ -70,13 +61,12 @@ class Lane {
   GatewayMetrics& metrics_;
   LinkContext context_;
   std::shared_ptr<const std::vector<ReplicaEntry>> directory_;
-  std::map<std::string, std::shared_ptr<ReplicaLink>> links_;  // by name, the same order on every gateway
+  std::map<std::string, std::shared_ptr<ReplicaLink>> links_;  // by name
   std::map<uint64_t, Routes> routes_;                          // by generation
-  std::atomic<uint64_t> unreachable_ = 0;                      // a generation, and a number of its shards
+  uint64_t routed_changes_ = 0;
+  std::atomic<uint64_t> unreachable_ = 0;  // a generation, and a number of its shards
   std::atomic<bool> stalled_ = false;
-  double hedges_ = 0;
   Duration shortest_transit_ = Duration::max();
-  uint64_t turns_ = 0;
 };
 
 }  // namespace genpin

@@ -28,9 +28,8 @@ GatewayMetrics::GatewayMetrics(prometheus::Registry& registry)
     : requests_(CounterFamily(registry, "genpin_requests_total", "Requests, by outcome.")),
       refusals_(CounterFamily(registry, "genpin_refusals_total", "Refused requests, by gRPC status code.")),
       frames_(CounterFamily(registry, "genpin_frames_total", "Search frames sent to replicas, by reason.")),
-      replica_latency_(
-          Gauge(registry, "genpin_replica_latency_seconds",
-                "The median over replicas of their 95th percentile, without pacing. Hedges follow it.")),
+      replica_latency_(Gauge(registry, "genpin_replica_latency_seconds",
+                             "How long a frame may take before it is hedged.")),
       replicas_(GaugeFamily(registry, "genpin_avoided_replicas",
                             "Replicas that get work only if no other copy can, by reason.")),
       complete(requests_.Add({{"outcome", "complete"}})),

@@ -22,9 +22,6 @@ constexpr uint32_t kDefaultCount = 200;
 // How often to look for a floor that a replica has told us of.
 constexpr Duration kFloorRecheck = milliseconds(2);
 
-// A request with less time than this cannot wait for others to share its scan.
-constexpr Duration kUrgentLife = milliseconds(30);
-
 // When to stop waiting for silent shards. The rest of the time is for one more round, which makes up for
 // them, and for the answer's way to the client.
 Instant GiveUpTime(Instant now, Instant deadline) { return now + (deadline - now) * 3 / 5; }
@@ -116,8 +113,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
     const Instant now = BootClock::now();
     Instant earliest = Instant::max();
     Instant latest = Instant::min();
-    // A further round has no time to lose either.
-    bool urgent = rounds_++ > 0;
+    ++rounds_;
     {
       Outcomes outcomes(path_.intake, path_.metrics);
       for (size_t i = 0; i < tickets_.size(); ++i) {
@@ -130,13 +126,12 @@ class Flight : public std::enable_shared_from_this<Flight> {
         }
         earliest = std::min(earliest, ticket.deadline);
         latest = std::max(latest, ticket.deadline);
-        urgent |= ticket.deadline - ticket.call->arrived < kUrgentLife;
       }
     }
     if (search_->finished()) return;
     Round round = GatewayGeneration::PlanRound(pin_, *search_, std::move(missing),
                                                path_.scatter.Unreachable(generation_.key.id));
-    round.priority = urgent && path_.priority == Priority::kOrdinary ? Priority::kUrgent : path_.priority;
+    round.priority = path_.priority;
     round.give_up = GiveUpTime(now, earliest);
     round.deadline = latest;
     round.done = [self = shared_from_this(), planned = round.planned](RoundResult result) mutable {
@@ -153,12 +148,11 @@ class Flight : public std::enable_shared_from_this<Flight> {
     path_.scatter.Submit(std::move(round));
   }
 
-  // Each reply has been checked to name this cluster, generation and manifest, and its parts (link.cc).
+  // Each reply has been checked to name this cluster, generation and manifest, and its shards (link.cc).
   void Merge(const RoundResult& result, Instant replied) {
     const Instant now = BootClock::now();
     if (result.end == RoundResult::End::kRetired) return Restart(result.floor);
-    if (rounds_ == 1)
-      path_.intake.Observe(queueing_ + result.queueing + (now - replied), result.answers.size());
+    if (rounds_ == 1) path_.intake.Observe(queueing_ + result.queueing + (now - replied));
     if (path_.audit != nullptr) path_.audit->Earn(result.cpu_us);
     if (result.end == RoundResult::End::kOverdue) return Shed(path_, TakeOpenTickets());
     {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -22,28 +23,33 @@ struct RoundResult {
   std::vector<ScanReply> Replies() const {
     std::vector<ScanReply> replies;
     replies.reserve(answers.size());
-    for (const Answered& answer : answers) replies.push_back({answer.shards, answer.frame.payload});
+    for (const Answered& answer : answers) replies.push_back({answer.shards, answer.hits});
     return replies;
   }
 
   struct Answered {
-    Frame frame;
-    std::vector<uint32_t> shards;  // whose first part it has
+    std::vector<uint32_t> shards;
+    std::string_view hits;
+    std::shared_ptr<const void> storage;  // keeps them valid
   };
 
   End end = End::kScanned;
   uint64_t floor = 0;             // if retired
-  std::vector<Answered> answers;  // hold each run of the covered shards once, and nothing else
+  std::vector<Answered> answers;  // hold each covered shard once, and nothing else
   std::vector<uint32_t> missing;  // ascending
-  Duration queueing{};            // in the lane, the network and the slowest replica
+  Duration queueing{};            // in the lane, the network and the replicas
   uint64_t cpu_us = 0;
 };
+
+// Requests that wait for their replicas as one must have deadlines that lie close together.
+inline bool DeadlinesAgree(Instant theirs, Instant ours, Instant now) {
+  return std::chrono::abs(theirs - ours) <= (ours - now) / 4;
+}
 
 // One SearchBatch's request to all shards of one generation.
 struct Round {
   GenerationKey key;
   uint32_t shards = 1;
-  uint64_t items = 0;
   uint64_t takedown_version = 0;
   Priority priority = Priority::kOrdinary;
   std::string request;

@@ -6,7 +6,7 @@
 #include <deque>
 
 #include "io/net/event_loop.h"
-#include "roles/gateway/exchange.h"
+#include "roles/gateway/departures.h"
 
 namespace genpin {
 
@@ -25,7 +25,7 @@ class Scatter {
   void Submit(Round round) {
     LaneThread& thread = lanes_[turns_++ % lanes_.size()];
     thread.loop.Post(
-        [&thread, round = std::move(round)]() mutable { StartExchange(thread.lane, std::move(round)); });
+        [&thread, round = std::move(round)]() mutable { thread.departures.Add(std::move(round)); });
   }
 
   // How many shards lately had no replica. Planning without them saves a round.
@@ -42,6 +42,7 @@ class Scatter {
 
     EventLoop loop{"lane"};
     Lane lane;
+    Departures departures{lane};
   };
 
   std::deque<LaneThread> lanes_;

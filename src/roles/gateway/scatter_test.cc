@@ -21,8 +21,16 @@ const GenerationKey kKey{7, "digest"};
 
 using End = RoundResult::End;
 
-// Holds whatever it is asked about, and finds nothing. `script` may change the reply, and a false result
-// holds it back.
+// It is also a reply of no hits, which tells queries apart by their number.
+std::string Request(uint32_t number) {
+  const HitsHeader header{.threshold = static_cast<float>(number)};
+  std::string bytes;
+  Append(bytes, &header);
+  return bytes;
+}
+
+// Holds whatever it is asked about, and echoes each request. `script` may change the reply, and a false
+// result holds it back.
 class FakeReplica {
  public:
   using Script = std::function<bool(Frame& reply, Channel&)>;
@@ -42,8 +50,9 @@ class FakeReplica {
         frame = {.header = {.kind = scan ? FrameKind::kAnswer : FrameKind::kHolds,
                             .id = frame.header.id,
                             .name = frame.header.name},
-                 .parts = frame.parts,
-                 .payload = scan ? std::string_view("\0\0\0\0\0\0\0\0", sizeof(HitsHeader)) : ""};
+                 .shards = frame.shards,
+                 .payload = frame.payload,
+                 .storage = frame.storage};
         if (!script_ || script_(frame, *channels_[index])) channels_[index]->Send(std::move(frame));
       };
       channels_.push_back(Channel::Accept(
@@ -74,8 +83,8 @@ FakeReplica::Script Pause() {
 FakeReplica::Script Hold(std::vector<uint32_t> shards, uint64_t floor = 0) {
   return [=](Frame& reply, Channel&) {
     reply.header.takedowns_or_floor = floor;
-    if (std::erase_if(reply.parts,
-                      [&](const Part& part) { return std::ranges::count(shards, part.shard) == 0; }) > 0) {
+    if (std::erase_if(reply.shards, [&](uint32_t shard) { return std::ranges::count(shards, shard) == 0; }) >
+        0) {
       reply.header.kind = FrameKind::kHolds;
       reply.payload = {};
     }
@@ -98,13 +107,12 @@ class ScatterTest : public testing::Test {
         metrics_);
   }
 
-  std::future<RoundResult> Submit(Duration patience, uint64_t items = 1) {
+  std::future<RoundResult> Submit(Duration patience, uint32_t number = 0) {
     auto promise = std::make_shared<std::promise<RoundResult>>();
     const Instant now = BootClock::now();
     scatter_->Submit({.key = kKey,
                       .shards = shards_,
-                      .items = items,
-                      .request = "query",
+                      .request = Request(number),
                       .queries = 1,
                       .skipped = skipped_,
                       .give_up = now + patience / 2,
@@ -113,34 +121,28 @@ class ScatterTest : public testing::Test {
     return promise->get_future();
   }
 
-  // Fails unless the answers hold all of each shard that is not missing, once, and nothing else.
-  RoundResult Ask(Duration patience = seconds(30), uint64_t items = 1) {
-    RoundResult result = Submit(patience, items).get();
+  // Fails unless the answers hold each shard that is not missing, once, and nothing else.
+  RoundResult Ask(Duration patience = seconds(30)) {
+    RoundResult result = Submit(patience).get();
     if (result.end != End::kScanned) return result;
-    std::vector<int> scanned(shards_);
-    std::vector<int> named(shards_);
-    for (const auto& [frame, shards] : result.answers) {
-      for (const Part& part : frame.parts) scanned[part.shard] += part.to - part.from;
-      for (const uint32_t shard : shards) ++named[shard];
-    }
-    for (uint32_t shard = 0; shard < shards_; ++shard) {
-      EXPECT_EQ(named[shard] + std::ranges::count(result.missing, shard), 1);
-      EXPECT_EQ(scanned[shard], named[shard] * Part::kWhole);
-    }
+    std::vector<uint32_t> named = result.missing;
+    for (const RoundResult::Answered& answer : result.answers)
+      named.insert(named.end(), answer.shards.begin(), answer.shards.end());
+    EXPECT_EQ(named.size(), shards_);
+    for (uint32_t shard = 0; shard < shards_; ++shard) EXPECT_EQ(std::ranges::count(named, shard), 1);
     return result;
   }
 
-  bool Complete(uint64_t items = 1) {
-    const RoundResult result = Ask(seconds(30), items);
+  bool Complete() {
+    const RoundResult result = Ask(seconds(30));
     return result.end == End::kScanned && result.missing.empty();
   }
 
-  // Each gets a part of every round.
+  // Copies take turns.
   void AskUntilTried(const FakeReplica& replica) {
-    while (replica.scans() == 0) ASSERT_TRUE(Complete(kLarge));
+    for (int i = 0; i < 100'000 && replica.scans() == 0; ++i) ASSERT_TRUE(Complete());
+    ASSERT_GT(replica.scans(), 0);
   }
-
-  static constexpr uint64_t kLarge = 100'000'000;
 
   uint32_t shards_ = 1;
   std::vector<uint32_t> skipped_;
@@ -192,34 +194,63 @@ TEST_F(ScatterTest, GetsPastTwoReplicasThatDoNotAnswer) {
   AskUntilTried(behind);
 }
 
-TEST_F(ScatterTest, APartOfAMissingShardNeverReachesTheAnswer) {
-  // The first answers for its own part of shard 1, which begins it. Neither does for the rest.
-  const auto script = [](Frame& reply, Channel& channel) {
-    const Part last = reply.parts.empty() ? Part() : reply.parts.back();
-    return !IsScan(reply) || last.from == 0 || Hold({0})(reply, channel);
-  };
-  const FakeReplica first(script);
-  const FakeReplica second(script);
-  Start({&first, &second}, /*ready=*/0);
-  shards_ = 2;
-  RoundResult result;
-  while (result.missing.empty()) result = Ask(seconds(30), kLarge);
-  EXPECT_EQ(result.missing, std::vector<uint32_t>{1});
+TEST_F(ScatterTest, ARoundTakesOneFrameForEachSetOfCopies) {
+  const std::array<FakeReplica, 4> replicas{FakeReplica(Hold({0, 2})), FakeReplica(Hold({1, 3})),
+                                            FakeReplica(Hold({0, 2})), FakeReplica(Hold({1, 3}))};
+  Start({replicas.data(), &replicas[1], &replicas[2], &replicas[3]}, /*ready=*/0);
+  shards_ = 4;
+  for (const FakeReplica& replica : replicas) AskUntilTried(replica);
+  for (int i = 0; i < 20; ++i) EXPECT_EQ(Ask().answers.size(), 2);
 }
 
-TEST_F(ScatterTest, ASlowerReplicaGetsLessWork) {
-  const auto reporting = [](uint32_t speed) {
-    return [speed](Frame& reply, Channel&) {
-      reply.header.speed = speed;
+TEST_F(ScatterTest, ACopyIsFoundThoughTheOthersHadToldOfEveryShard) {
+  std::atomic<bool> garbles = false;
+  const FakeReplica garbling([&](Frame& reply, Channel&) {
+    if (IsScan(reply) && garbles) reply.payload = "?";
+    return true;
+  });
+  // It greets only once the other has covered all shards, so no gap has made the gateway ask what it holds.
+  std::promise<void> greet;
+  const FakeReplica late([greeted = greet.get_future().share()](Frame&, Channel&) {
+    greeted.wait();
+    return true;
+  });
+  Start({&garbling, &late});
+  shards_ = 4;
+  EXPECT_TRUE(Complete());
+  greet.set_value();
+  AskUntilTried(late);
+  garbles = true;
+  for (int i = 0; i < 20; ++i) EXPECT_TRUE(Complete());
+}
+
+TEST_F(ScatterTest, ABusierReplicaGetsLessWork) {
+  const auto reporting = [](uint8_t percent) {
+    return [percent](Frame& reply, Channel&) {
+      reply.header.busy_percent = percent;
       return true;
     };
   };
-  const FakeReplica slow(reporting(1000));
-  const FakeReplica fast(reporting(3000));
-  Start({&slow, &fast});
-  RoundResult result;
-  while (result.answers.size() < 2) result = Ask(seconds(30), kLarge);
-  EXPECT_NEAR(result.answers[0].frame.parts[0].to, Part::kWhole / 4., 2);
+  const FakeReplica busy(reporting(90));
+  const FakeReplica idle(reporting(30));
+  Start({&busy, &idle});
+  AskUntilTried(busy);
+  AskUntilTried(idle);
+  for (int i = 0; i < 400; ++i) ASSERT_TRUE(Complete());
+  EXPECT_LT(3 * busy.scans(), idle.scans());
+}
+
+TEST_F(ScatterTest, RoundsThatTravelTogetherEachGetTheirOwnReply) {
+  const FakeReplica replica;
+  Start({&replica});
+  std::vector<std::future<RoundResult>> rounds;
+  for (uint32_t i = 0; i < 500; ++i) rounds.push_back(Submit(seconds(30), i));
+  for (uint32_t i = 0; i < rounds.size(); ++i) {
+    const RoundResult result = rounds[i].get();
+    ASSERT_EQ(result.answers.size(), 1);
+    EXPECT_EQ(result.answers[0].hits, Request(i));
+  }
+  EXPECT_LT(replica.scans(), rounds.size());
 }
 
 TEST_F(ScatterTest, HedgesDoNotMultiplyTheLoadOfReplicasThatAreBehind) {
@@ -238,7 +269,7 @@ TEST_F(ScatterTest, HedgesDoNotMultiplyTheLoadOfReplicasThatAreBehind) {
   Start({&first, &second, &third});
   std::vector<std::future<RoundResult>> rounds;
   for (int i = 0; i < 300; ++i) {
-    rounds.push_back(Submit(milliseconds(300), kLarge));
+    rounds.push_back(Submit(milliseconds(300)));
     std::this_thread::sleep_for(milliseconds(1));
   }
   for (auto& round : rounds) round.wait();
@@ -260,7 +291,7 @@ TEST_F(ScatterTest, NeverTakesAnAnswerAboutOtherData) {
       [](Frame& reply) { reply.header.name = DataName("ours", {6, "digest"}); },
       [](Frame& reply) { reply.header.name = DataName("ours", {7, "other"}); },
       [](Frame& reply) { reply.header.name = DataName("theirs", kKey); },
-      [](Frame& reply) { reply.parts[0].shard = 1; }, [](Frame& reply) { --reply.parts[0].to; }};
+      [](Frame& reply) { reply.shards[0] = 1; }, [](Frame& reply) { reply.shards.clear(); }};
   for (const auto& lie : lies) {
     const FakeReplica liar([&](Frame& reply, Channel&) {
       if (IsScan(reply)) lie(reply);

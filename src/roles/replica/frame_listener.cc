@@ -12,8 +12,8 @@ namespace {
 
 using boost::asio::ip::tcp;
 
-// Each gateway takes one.
-constexpr size_t kMostConnections = 2048;
+// Each gateway takes up to four.
+constexpr size_t kMostConnections = 8192;
 constexpr int64_t kMostBytes = 512 << 20;
 constexpr Duration kStallLimit = std::chrono::seconds(5);
 

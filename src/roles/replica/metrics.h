@@ -9,14 +9,12 @@ namespace genpin {
 struct ReplicaMetrics {
   explicit ReplicaMetrics(prometheus::Registry& registry)
       : latency(registry, "genpin_frame_seconds", "Time from reading a search frame to its reply."),
-        scans(Counter(registry, "genpin_scans_total", "Scans of a run.")),
+        scans(Counter(registry, "genpin_scans_total", "Scans of a slice of a shard.")),
         queries(Counter(registry, "genpin_scanned_queries_total", "Queries in those scans.")),
         items(Counter(registry, "genpin_scanned_items_total", "Items looked at for those queries.")),
         rows(Counter(registry, "genpin_rescored_rows_total", "Items scored again in float32.")),
         unanswered(Counter(registry, "genpin_unanswered_frames_total",
                            "Frames that were late, found no room, or named data that is not held.")),
-        period(Gauge(registry, "genpin_scan_period_seconds", "The least time between two scans of a run.")),
-        speed(Gauge(registry, "genpin_scan_speed", "Queries times runs that one core scans in a second.")),
         busy(Gauge(registry, "genpin_scan_busy_ratio", "The share of the replica's cores that scan.")) {}
 
   LatencyMetric latency;
@@ -25,8 +23,6 @@ struct ReplicaMetrics {
   prometheus::Counter& items;
   prometheus::Counter& rows;
   prometheus::Counter& unanswered;
-  prometheus::Gauge& period;
-  prometheus::Gauge& speed;
   prometheus::Gauge& busy;
 };
 

@@ -13,11 +13,9 @@ namespace {
 using std::chrono::microseconds;
 using std::chrono::milliseconds;
 
-constexpr Duration kMeasurePeriod = milliseconds(100);
+constexpr Duration kUpkeepPeriod = milliseconds(100);
 constexpr Duration kDrainQuiet = milliseconds(200);
 constexpr Duration kDrainLimit = milliseconds(2000);
-
-uint16_t Saturated(double value) { return static_cast<uint16_t>(std::clamp<double>(value, 0, UINT16_MAX)); }
 
 }  // namespace
 
@@ -27,7 +25,7 @@ ScanService::ScanService(ScanServiceOptions options, ReplicaMetrics& metrics)
       listener_(loop_.io(), options_.tls, std::bind_front(&ScanService::OnFrame, this)),
       queue_(options_.cores, options_.scan_memory, metrics) {
   loop_.Post(AskForShortTurns);
-  RunEvery(loop_.io(), kMeasurePeriod, [this] { queue_.Measure(kMeasurePeriod); });
+  RunEvery(loop_.io(), kUpkeepPeriod, [this] { queue_.Upkeep(kUpkeepPeriod); });
 }
 
 ScanService::~ScanService() { loop_.Stop(); }
@@ -45,40 +43,39 @@ void ScanService::Drain() {
 void ScanService::OnFrame(const std::shared_ptr<Channel>& channel, const Frame& request) {
   const Instant now = BootClock::now();
   if (cluster_id_.empty()) cluster_id_ = options_.cluster_id();
-  const bool is_scan = request.header.kind == FrameKind::kScan && !request.parts.empty();
+  const bool is_scan = request.header.kind == FrameKind::kScan && !request.shards.empty();
   const Takedowns takedowns = options_.takedowns();
   Frame reply{.header = {.kind = FrameKind::kHolds, .id = request.header.id, .name = {cluster_id_, {}}}};
-  QueuedScan scan{.priority = request.header.priority, .expires = now + microseconds(request.header.time_us)};
-  for (const Part& part : request.parts) {
-    auto shard = std::static_pointer_cast<const ServedShard>(
-        options_.find(request.header.name.generation, part.shard));
+  QueuedScan scan{.priority = request.header.priority,
+                  .arrived = now,
+                  .expires = now + microseconds(request.header.time_us)};
+  for (const uint32_t number : request.shards) {
+    auto shard =
+        std::static_pointer_cast<const ServedShard>(options_.find(request.header.name.generation, number));
     if (shard == nullptr || DataName(cluster_id_, shard->key) != request.header.name) continue;
     // The reply's names come from the data, and are never copied from the request.
     reply.header.name = {cluster_id_, shard->key};
-    reply.parts.push_back({shard->data().number(), part.from, part.to});
+    reply.shards.push_back(shard->data().number());
     if (shard->ClaimHiding(takedowns.version)) hider_.Post([shard, takedowns] { shard->Hide(takedowns); });
-    const Shard& data = shard->data();
-    const auto run_at = [&](uint16_t bound) { return data.FirstRunOf(part.RunAt(bound, data.stretches())); };
-    scan.runs.push_back(
-        {shard, run_at(part.from), run_at(part.to), shard->MaskFor(request.header.takedowns_or_floor)});
+    scan.targets.push_back({shard, shard->MaskFor(request.header.takedowns_or_floor)});
   }
-  if (is_scan && reply.parts == request.parts) {
+  if (is_scan && reply.shards == request.shards) {
     last_scan_ = now;
     reply.header.kind = FrameKind::kDropped;
-    scan.job = ScanJob::Parse(request.payload, scan.runs.front().shard->data().dim());
+    scan.job = ScanJob::Parse(request.payload, scan.targets.front().shard->data().dim());
   }
   if (scan.job == nullptr) {
     if (is_scan) metrics_.unanswered.Increment();
     return Send(*channel, std::move(reply));
   }
-  scan.done = [this, channel, reply = std::move(reply), now](QueuedScan& done) mutable {
-    Answer(channel, std::move(reply), now, done);
+  scan.done = [this, channel, reply = std::move(reply)](QueuedScan& done) mutable {
+    Answer(channel, std::move(reply), done);
   };
   queue_.Add(std::move(scan));
 }
 
 // On a scanning thread.
-void ScanService::Answer(std::shared_ptr<Channel> channel, Frame reply, Instant arrived, QueuedScan& scan) {
+void ScanService::Answer(std::shared_ptr<Channel> channel, Frame reply, QueuedScan& scan) {
   if (scan.dropped) {
     metrics_.unanswered.Increment();
   } else {
@@ -87,29 +84,24 @@ void ScanService::Answer(std::shared_ptr<Channel> channel, Frame reply, Instant 
     reply.payload = *hits;
     reply.storage = hits;
   }
-  reply.header.paced_us = scan.paced / microseconds(1);
   reply.header.cpu_us = scan.cpu / microseconds(1);
-  const double load_share = scan.load_share;
+  reply.header.queued_us = scan.queued / microseconds(1);
   const bool timed = scan.priority != Priority::kAudit;
-  loop_.Post(
-      [this, channel = std::move(channel), reply = std::move(reply), arrived, load_share, timed]() mutable {
-        const Duration took = BootClock::now() - arrived;
-        reply.header.time_us = took / microseconds(1);
-        reply.header.queued_us = Saturated(load_share * (1. * reply.header.time_us - reply.header.paced_us));
-        Send(*channel, std::move(reply));
-        LatencyTally latency;
-        latency.Add(took);
-        if (timed) metrics_.latency.Add(latency);
-      });
+  loop_.Post([this, channel = std::move(channel), reply = std::move(reply), arrived = scan.arrived,
+              timed]() mutable {
+    const Duration took = BootClock::now() - arrived;
+    reply.header.time_us = took / microseconds(1);
+    Send(*channel, std::move(reply));
+    LatencyTally latency;
+    latency.Add(took);
+    if (timed) metrics_.latency.Add(latency);
+  });
 }
 
 void ScanService::Send(Channel& channel, Frame reply) {
-  const ScanQueue::Figures figures = queue_.figures();
   reply.header.takedowns_or_floor = options_.floor();
   reply.header.draining = draining_ ? 1 : 0;
-  reply.header.period_us = figures.period / microseconds(1);
-  reply.header.speed = Saturated(figures.speed / 1000);
-  reply.header.busy_percent = static_cast<uint8_t>(100 * figures.busy);
+  reply.header.busy_percent = static_cast<uint8_t>(100 * queue_.busy());
   channel.Send(std::move(reply));
 }
 

@@ -38,7 +38,7 @@ class ScanService {
 
  private:
   void OnFrame(const std::shared_ptr<Channel>& channel, const Frame& request);
-  void Answer(std::shared_ptr<Channel> channel, Frame reply, Instant arrived, QueuedScan& scan);
+  void Answer(std::shared_ptr<Channel> channel, Frame reply, QueuedScan& scan);
   void Send(Channel& channel, Frame reply);
 
   const ScanServiceOptions options_;

@@ -101,12 +101,12 @@ class ScanServiceTest : public testing::Test {
     return replies_[id];
   }
 
-  uint64_t Scan(std::string request, FrameHeader header = {}, std::vector<Part> parts = {{0}, {1}}) {
+  uint64_t Scan(std::string request, FrameHeader header = {}, std::vector<uint32_t> shards = {0, 1}) {
     header.kind = FrameKind::kScan;
     if (header.name == DataName()) header.name = kName;
     if (header.time_us == 0) header.time_us = kAmpleTimeUs;
     const auto bytes = std::make_shared<std::string>(std::move(request));
-    return Send({header, std::move(parts), *bytes, bytes});
+    return Send({header, std::move(shards), *bytes, bytes});
   }
 
   FrameKind Ask(const FrameHeader& header = {}) { return Await(Scan(RequestFor(0), header)).header.kind; }
@@ -132,21 +132,22 @@ class ScanServiceTest : public testing::Test {
   std::map<uint64_t, Frame> replies_;
 };
 
-TEST_F(ScanServiceTest, FramesThatShareScansEachGetTheHitsOfTheirOwnParts) {
-  constexpr uint16_t kCut = Part::kWhole / 2;
-  std::vector<std::array<uint64_t, 2>> sent;
+TEST_F(ScanServiceTest, FramesThatShareScansEachGetTheHitsOfTheirOwnShards) {
+  std::vector<std::array<uint64_t, 3>> sent;
   for (size_t row = 0; row < 200; ++row) {
     const FrameHeader header{.priority = static_cast<Priority>(row % kPriorities)};
-    sent.push_back(
-        {Scan(RequestFor(row), header, {{0, 0, kCut}, {1}}), Scan(RequestFor(row), header, {{0, kCut}})});
+    sent.push_back({Scan(RequestFor(row), header, {1}), Scan(RequestFor(row), header, {0}),
+                    Scan(RequestFor(row), header)});
+    io_.poll();
   }
   for (size_t row = 0; row < sent.size(); ++row) {
     const Frame& second = Await(sent[row][1]);
     EXPECT_EQ(second.header.name, kName);
-    EXPECT_EQ(second.parts, (std::vector<Part>{{0, kCut}}));
+    EXPECT_EQ(second.shards, std::vector<uint32_t>{0});
     std::multiset<int64_t> ids = IdsIn(Await(sent[row][0]).payload);
     ids.merge(IdsIn(second.payload));
     EXPECT_EQ(ids, ScanAlone(RequestFor(row)));
+    EXPECT_EQ(ids, IdsIn(Await(sent[row][2]).payload));
   }
 }
 
@@ -157,17 +158,17 @@ TEST_F(ScanServiceTest, AnswersOnlyAnExactMatchAndSaysWhatItHolds) {
     const Frame& reply = Await(Scan(RequestFor(0), {.name = other}));
     EXPECT_EQ(reply.header.kind, FrameKind::kHolds);
     EXPECT_EQ(reply.header.takedowns_or_floor, kKey.id);
-    EXPECT_TRUE(reply.parts.empty() && reply.payload.empty());
+    EXPECT_TRUE(reply.shards.empty() && reply.payload.empty());
   }
-  const Frame& reply = Await(Scan(RequestFor(0), {}, {{1}, {2}}));
+  const Frame& reply = Await(Scan(RequestFor(0), {}, {1, 2}));
   EXPECT_EQ(reply.header.kind, FrameKind::kHolds);
-  EXPECT_EQ(reply.parts, std::vector<Part>{{1}});
+  EXPECT_EQ(reply.shards, std::vector<uint32_t>{1});
 }
 
 TEST_F(ScanServiceTest, DropsAFrameThatIsMalformedOrThatNobodyWaitsFor) {
   EXPECT_EQ(Await(Scan("malformed")).header.kind, FrameKind::kDropped);
   const std::string request = RequestFor(0);
-  EXPECT_EQ(Await(Send({{.kind = FrameKind::kScan, .name = kName}, {{0}}, request})).header.kind,
+  EXPECT_EQ(Await(Send({{.kind = FrameKind::kScan, .name = kName}, {0}, request})).header.kind,
             FrameKind::kDropped);
 }
 

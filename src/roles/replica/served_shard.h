@@ -7,43 +7,24 @@
 
 #include "absl/status/statusor.h"
 #include "absl/synchronization/mutex.h"
-#include "io/frames/frame.h"
 #include "roles/node/node.h"
 #include "rollout/record/takedown_log.h"
 #include "search/scan/shard.h"
 
 namespace genpin {
 
-struct QueuedScan;
-
 // One shard of one generation, and what a replica keeps beside it. Thread-safe.
 class ServedShard : public Resident {
  public:
   using Mask = std::shared_ptr<const std::vector<Bits>>;
 
-  // The frames of one priority that wait for one run.
-  struct Waiting {
-    struct Entry {
-      QueuedScan* scan;
-      const std::vector<Bits>* hidden;  // may be null
-    };
-
-    std::vector<Entry> entries;
-    Instant scanned;  // when its last scan began
-    Instant due;      // its next, if there are entries
-  };
-
-  explicit ServedShard(std::unique_ptr<Shard> data) : data_(std::move(data)), waiting_(data_->runs()) {}
+  explicit ServedShard(std::unique_ptr<Shard> data) : data_(std::move(data)) {}
 
   // A Loader, but for the takedowns.
   static absl::StatusOr<std::unique_ptr<Resident>> Load(const LocalGeneration& files,
                                                         const Takedowns& takedowns);
 
   const Shard& data() const { return *data_; }
-  // Only for the ScanQueue, under its lock.
-  Waiting& waiting(size_t run, Priority priority) const {
-    return waiting_[run][static_cast<size_t>(priority)];
-  }
 
   // Hides exactly the items of that version of the takedown list. Null if it has no such mask.
   Mask MaskFor(uint64_t takedown_version) const;
@@ -56,7 +37,6 @@ class ServedShard : public Resident {
 
  private:
   const std::unique_ptr<const Shard> data_;
-  mutable std::vector<std::array<Waiting, kPriorities>> waiting_;
   mutable std::atomic<uint64_t> claimed_ = 0;
   mutable absl::Mutex mutex_;
   // The newest first. Gateways learn of a version at different moments, so the one before is kept too.

@@ -1,0 +1,49 @@
+#include "roles/gateway/account.h"
+
+#include <numeric>
+
+#include "absl/random/random.h"
+#include "base/tunable.h"
+
+namespace genpin {
+namespace {
+
+constexpr Duration kMargin = std::chrono::milliseconds(1);
+constexpr double kHedgeShare = 0.1;
+constexpr double kHedgesSaved = 8;
+const int64_t kPatiencePercent = Tunable("PATIENCE", 150);
+
+}  // namespace
+
+void Patience::Observe(Duration round_trip) {
+  // Steps of three up to one down come to rest where one in four is longer.
+  upper_quartile_ += upper_quartile_ / 256 * (round_trip > upper_quartile_ ? 3 : -1);
+  upper_quartile_ = std::max(upper_quartile_, kMargin);
+}
+
+Duration Patience::operator*() const { return (upper_quartile_ * kPatiencePercent / 100) + kMargin; }
+
+// Gateways begin at random places, or all would send to the same copy at once.
+Account::Account() : turn_(absl::Uniform(absl::InsecureBitGen(), 0., 1.)), hedges_(kHedgesSaved) {}
+
+void Account::Settle(Instant sent) {
+  while (!owed_.empty() && owed_.front() <= sent) owed_.pop_front();
+}
+
+double Account::Weight() const {
+  const double spare = 1.1 - busy_;  // Copies that are all fully busy still share by their cores.
+  return cores_ * spare * spare / static_cast<double>(1 + owed_.size());
+}
+
+size_t Account::NextInTurn(std::span<Account* const> copies) {
+  const double total =
+      std::transform_reduce(copies.begin(), copies.end(), 0., std::plus(), std::mem_fn(&Account::Weight));
+  for (Account* copy : copies) copy->turn_ += copy->Weight() / total;
+  const auto next = std::ranges::max_element(copies, {}, &Account::turn_);
+  (*next)->turn_ -= 1;
+  return next - copies.begin();
+}
+
+void Account::EarnHedge() { hedges_ = std::min(kHedgesSaved, hedges_ + kHedgeShare); }
+
+}  // namespace genpin

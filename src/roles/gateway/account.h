@@ -1,0 +1,61 @@
+// What a gateway chooses and hedges by: the frames that a copy owes, and how long frames usually take.
+// No I/O and no clock.
+#pragma once
+
+#include <algorithm>
+#include <deque>
+#include <span>
+
+#include "base/clock.h"
+
+namespace genpin {
+
+// How long an ordinary frame may take before it is overdue. One estimate serves for all replicas, so a slow
+// one cannot raise its own bar.
+class Patience {
+ public:
+  void Observe(Duration round_trip);
+  Duration operator*() const;
+
+ private:
+  Duration upper_quartile_ = std::chrono::milliseconds(3);
+};
+
+// One copy's dealings with one lane.
+class Account {
+ public:
+  Account();
+
+  // An ordinary frame, known by the time it was sent.
+  void Owe(Instant sent) { owed_.push_back(sent); }
+  // Replies come in the order of their frames, but for accidents. So this settles the earlier frames too, and
+  // one lost reply is not held against the copy.
+  void Settle(Instant sent);
+  void Forgive() { owed_.clear(); }
+  // The age of the oldest frame that it owes.
+  Duration Lag(Instant now) const { return owed_.empty() ? Duration() : now - owed_.front(); }
+
+  void Report(double cores, double busy) { cores_ = cores, busy_ = busy; }
+  // Call at intervals. A copy that is passed over sends no reports, so its last one must not count for ever.
+  void Age() { busy_ *= 0.9; }
+
+  // Which of these copies takes the next frame. They take turns, in proportion to the cores that they have to
+  // spare, and less often the more they owe.
+  static size_t NextInTurn(std::span<Account* const> copies);
+
+  // Hedges add load, so a copy takes at most a tenth as many as it takes other frames.
+  void EarnHedge();
+  bool CanTakeHedge() const { return hedges_ >= 1; }
+  void TakeHedge() { hedges_ = std::max(0., hedges_ - 1); }
+
+ private:
+  double Weight() const;
+
+  std::deque<Instant> owed_;
+  double cores_ = 1;
+  double busy_ = 0;
+  double turn_;  // how many frames it is short of its share
+  double hedges_;
+};
+
+}  // namespace genpin

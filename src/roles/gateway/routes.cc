@@ -1,0 +1,68 @@
+#include "roles/gateway/routes.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "absl/algorithm/container.h"
+#include "absl/container/inlined_vector.h"
+
+namespace genpin {
+namespace {
+
+std::shared_ptr<ReplicaLink> Choose(const Routes::Copies& copies, std::span<const ReplicaLink* const> tried,
+                                    Instant now) {
+  absl::InlinedVector<const std::shared_ptr<ReplicaLink>*, 16> best;
+  absl::InlinedVector<Account*, 16> accounts;
+  Duration least = Duration::max();
+  for (const std::shared_ptr<ReplicaLink>& copy : copies) {
+    const Duration arrears = copy->Arrears(now);
+    if (arrears > least || absl::c_linear_search(tried, copy.get())) continue;
+    if (arrears < std::exchange(least, arrears)) best.clear(), accounts.clear();
+    best.push_back(&copy);
+    accounts.push_back(&copy->account());
+  }
+  return best.empty() ? nullptr : *best[Account::NextInTurn(accounts)];
+}
+
+}  // namespace
+
+Routes::Routes(const std::vector<Copies>& by_shard) {
+  std::map<Copies, uint32_t> numbers;
+  std::set<std::shared_ptr<ReplicaLink>> links;
+  for (const Copies& copies : by_shard) {
+    const auto [set, is_new] = numbers.try_emplace(copies, sets_.size());
+    if (is_new) sets_.push_back(copies), links.insert(copies.begin(), copies.end());
+    set_of_shard_.push_back(set->second);
+    unreachable_ += copies.empty() ? 1 : 0;
+  }
+  width_ = std::min(sets_.size(), links.size());
+}
+
+std::vector<Routes::Share> Routes::Divide(std::span<const uint32_t> shards,
+                                          std::span<const ReplicaLink* const> tried, Instant now) const {
+  std::vector<Share> shares;
+  std::vector<size_t> share_of_set(sets_.size(), SIZE_MAX);
+  for (const uint32_t shard : shards) {
+    size_t& share = share_of_set[set_of_shard_[shard]];
+    if (share == SIZE_MAX) {
+      std::shared_ptr<ReplicaLink> link = Choose(sets_[set_of_shard_[shard]], tried, now);
+      share = std::ranges::find(shares, link, &Share::link) - shares.begin();
+      if (share == shares.size()) shares.push_back({std::move(link)});
+    }
+    shares[share].shards.push_back(shard);
+  }
+  return shares;
+}
+
+bool Routes::Heard(uint32_t shard) const {
+  return !std::ranges::all_of(sets_[set_of_shard_[shard]], &ReplicaLink::silent);
+}
+
+bool Routes::Stalled() const {
+  size_t unheard = 0;
+  for (uint32_t shard = 0; shard < set_of_shard_.size(); ++shard) unheard += Heard(shard) ? 0 : 1;
+  return unheard > unreachable_ && 2 * unheard <= set_of_shard_.size();
+}
+
+}  // namespace genpin
