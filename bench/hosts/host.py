@@ -36,8 +36,12 @@ def _start_load(plan: Plan, me: Host, flags: argparse.Namespace) -> subprocess.P
     requests = flags.dir / "requests.jsonl"
     generators = plan.names("load")
     gateways = [f"{name}:{PORTS['gateway']}" for name in plan.names("gateway")]
+    rate = flags.rate // len(generators)
+    if flags.subsets:
+        own = gateways[generators.index(me.name) :: len(generators)]
+        gateways, rate = own, flags.rate * len(own) // len(gateways)
     command = ["genpin", "load", "--json", f"--gateway={','.join(gateways)}", f"--requests={requests}"]
-    command += [f"--rate={flags.rate // len(generators)}", f"--sample={flags.sample // len(generators)}"]
+    command += [f"--rate={rate}", f"--sample={flags.sample // len(generators)}"]
     command += [f"--seconds={flags.seconds}", f"--warmup={WARMUP_S}", f"--record={flags.dir}/record"]
     command += [f"--timeout-ms={flags.timeout_ms}"]
     time.sleep(max(0, flags.at - WARMUP_S - _READING_S - time.time()))
@@ -63,6 +67,7 @@ def main() -> None:
     command = commands.add_parser("start", help="start those of this host's servers that are not running")
     command.add_argument("--shards", type=int, default=64)
     command.add_argument("--replicas", type=int, default=3)
+    command.add_argument("--row-width", type=int)
     command.set_defaults(act=start)
     command = commands.add_parser("stop", help="stop this host's servers")
     command.add_argument("--kill", action="store_true", help="with SIGKILL")
@@ -76,6 +81,7 @@ def main() -> None:
     command.add_argument("--rate", type=int, required=True, help="of all load hosts together")
     command.add_argument("--sample", type=int, default=10_000, help="responses to keep for the checker")
     command.add_argument("--timeout-ms", type=int, default=1000)
+    command.add_argument("--subsets", action="store_true", help="each load host calls gateways of its own")
     command.add_argument("--unary", action="store_true")
     command.set_defaults(act=run)
     flags = parser.parse_args()

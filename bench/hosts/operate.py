@@ -121,6 +121,9 @@ def report(plan: Plan, _me: Host, flags: argparse.Namespace) -> None:
     )
     result["unmeasured_hosts"] = len(plan.hosts) - len(meters)
     print(json.dumps({name: value for name, value in result.items() if name != "seconds"}), flush=True)
+    if flags.no_check:
+        (into / "report.json").write_text(json.dumps(result))
+        return
 
     # An export stays on the host that published it, so each operator judges its own generations' answers.
     own = _own_timeline(flags)
@@ -152,6 +155,7 @@ def main() -> None:
     command = commands.add_parser("report", help="gather a run's figures, and check its record")
     command.add_argument("name", help="of the run")
     command.add_argument("--shards", type=int, default=64)
+    command.add_argument("--no-check", action="store_true", help="give only the figures")
     command.set_defaults(act=report)
     flags = parser.parse_args()
     flags.act(*read_plan(flags), flags)

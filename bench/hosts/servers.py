@@ -88,6 +88,7 @@ def command_of(server: Server, plan: Plan, me: Host, flags: argparse.Namespace) 
         command += ["--cores=2"]
     if server.role == "controller":
         command += [f"--shards={flags.shards}", f"--replicas={flags.replicas}"]
+        command += [f"--row-width={flags.row_width}"] if flags.row_width else []
     return command
 
 
