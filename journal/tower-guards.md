@@ -7,13 +7,16 @@ A tower with `watched / (duration + 1)` on integers published cleanly. One reque
 
 ## What else crashes
 
-`experiments/tower_operators` feeds extreme values and empty tensors to 126 small graphs, up to 1,500 requests each.
+`experiments/tower_operators` feeds extreme values and empty tensors to small graphs, up to 1,500 requests each.
 
 | Input | Operators | End |
 |---|---|---|
 | A divisor of 0, or the least integer over -1 | `Div`, `Mod` | SIGFPE |
 | An empty tensor, as a feature with no values gives | `OneHot`, `Einsum`, `LpNormalization` | SIGFPE |
 | | `GatherND`, `RNN`, `GRU`, `LSTM`, `InstanceNormalization` | SIGSEGV or SIGABRT |
+| | `DFT`, and Microsoft's `SkipLayerNormalization` and `MultiHeadAttention` | SIGFPE |
+| | `ConvTranspose`, `LRN`; `Conv` with an empty kernel | SIGSEGV; no end |
+| Two inputs of unequal lengths | `GatherND` with `batch_dims`, the keys and values of `Attention` | SIGFPE, SIGSEGV |
 | An index or a length out of range | `Pad` (reflect), `Trilu`, `RotaryEmbedding`, `MaxUnpool`, and Microsoft's `Attention`, `MultiHeadAttention` and `GroupQueryAttention` | The same |
 | A large count | `Loop` | No end |
 
@@ -31,12 +34,15 @@ A tower with `watched / (duration + 1)` on integers published cleanly. One reque
 ONNX's type inference tells float divisions from integer ones, so that the former keep their fusions. What it cannot
 type is guarded. `MaxUnpool` and `GroupQueryAttention` would need their whole shape logic repeated, and are refused.
 
+A newer runtime would mend `GatherND`, which was reported fixed in 1.24.3. But the only `onnxruntime-cpp` after 1.24.2 that we could get from
+conda-forge was 1.26.0, built for CUDA alone, so we stay on 1.24.2 and guard it.
+
 Time and memory are bounded in the allocator, which every operator calls. The runtime's own `terminate` flag would need a
 watching thread, and follows the wall clock, so a paused machine would fail good requests. A loop's body need not allocate, and gets a
 guard of its own. Each overrun quarters the time of the call's later runs, down to four times the tower's measured cost, so
 that a batch of fatal requests costs little more than one.
 
-With the guards, none of the 126 graphs crashed, 2 were refused, and the slowest request took 281 ms of CPU.
+With the guards, none of the first 126 graphs crashed, 2 were refused, and the slowest request took 281 ms of CPU.
 
 ## Large integers
 
@@ -55,6 +61,7 @@ shapes. The evaluator is itself wrong for `ReduceMean` (doubles), `OneHot` out o
 ## Wrong guesses
 
 - The first sweep ran in the Python package, a separate build, and missed `RotaryEmbedding`. Only the sweep through our own loader found it.
+- The first sweep varied one input of an operator, and so missed inputs that disagree with each other.
 - We blamed negative pads for `Pad`, and guarded those. Pads longer than the axis still crashed.
 - When `publish` first tried unknown ids, it refused our own example, whose `clamp` is right. The runtime's int64 `Min`, `Max`
   and `Clip` compare the low halves as signed: `Min(4294967295, 2000)` gave 4294967295. Rewriting those three as a comparison and

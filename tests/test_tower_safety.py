@@ -29,13 +29,35 @@ HAZARDS = {
     ),
     "Expand": ("made = Expand(two, n)", {2**28: "MiB of memory", 2**40: "MiB of memory"}),
     "OneHot": ("some = Slice(two, zero, n) made = OneHot(some, two, off_on)", {0: "empty tensor"}),
+    "GatherND": (
+        "data = Expand(kernel, deep) size = Sub(three, n) count = Concat<axis=0>(one, size, one) "
+        "at = Expand(zero, count) made = GatherND<batch_dims=2>(data, at)",
+        {2: "batch axes"},
+    ),
+    "ConvTranspose": ("cut = Slice(kernel, zero, n, two) made = ConvTranspose(cut, kernel)", {0: "empty"}),
+    "ConvTranspose in a function": (
+        "cut = Slice(kernel, zero, n, two) made = local.Spread(cut, kernel)",
+        {0: "empty"},
+    ),
+    "Conv": ("cut = Slice(kernel, zero, n, two) made = Conv(kernel, cut)", {0: "empty"}),
+    "LRN": (
+        "cut = Slice(kernel, zero, n, one) up = Unsqueeze(cut, two) made = LRN<size=3>(up)",
+        {0: "empty"},
+    ),
+    "DFT": ("cut = Slice(kernel, zero, n, two) up = Unsqueeze(cut, three) made = DFT(up)", {0: "empty"}),
+    "Attention": (
+        "cut = Slice(kernel, zero, n, one) "
+        "made = Attention<q_num_heads=1, kv_num_heads=1>(kernel, kernel, cut)",
+        {0: "keys and values"},
+    ),
     "Pad": (
         "cut = Min(n, zero) more = Mul(cut, far) p = Concat<axis=0>(zero, cut, one, more) "
         'made = Pad<mode="reflect">(grid, p)',
         {-1: "too little to reflect"},
     ),
 }
-SHARE = '<domain: "local", opset_import: ["" : 20]> Share (a, b) => (c) { c = Div(a, b) }'
+FUNCTIONS = """<domain: "local", opset_import: ["" : 23]> Share (a, b) => (c) { c = Div(a, b) }
+    <domain: "local", opset_import: ["" : 23]> Spread (a, b) => (c) { c = ConvTranspose(a, b) }"""
 
 
 @pytest.fixture(scope="module")
@@ -55,7 +77,10 @@ def test_a_fatal_value_fails_alone(shared, tmp_path, name):
         body + " real = Cast<to=1>(made) total = ReduceSum<keepdims=0>(real) "
         "none = Mul(total, nothing) user_vector = Add(pooled, none)",
         history_inputs(batch=1) + ", int64[1] n",
-        functions=SHARE,
+        functions=FUNCTIONS,
+        kernel=np.ones((1, 1, 2), np.float32),
+        deep=[1, 2, 2],
+        three=[3],
         nothing=np.float32(0),
         least=[LEAST],
         least32=np.int32([-(2**31)]),
@@ -63,6 +88,7 @@ def test_a_fatal_value_fails_alone(shared, tmp_path, name):
         grid=np.ones((2, 3), np.float32),
         far=[-100_000],
     )
+    model.opset_import[0].version = 23
     shared.publish(write_run(tmp_path, model, with_n(histories())))
     good = with_n(histories(20, seed=2))
     for value, cause in fatal.items():

@@ -67,8 +67,22 @@ std::span<const int64_t> ContextShape(const Guarded& in) {
 }
 
 const char* CheckIndices(const Guarded& in) {
-  const bool empty = std::ranges::count(ContextShape(in), 0) > 0;
+  const std::span<const int64_t> data = ContextShape(in);
+  const std::vector<int64_t> indices = in.value.GetTensorTypeAndShapeInfo().GetShape();
+  const auto batch_axes = static_cast<size_t>(in.axis.value_or(0));
+  if (batch_axes > std::min(data.size(), indices.size()) ||
+      !std::ranges::equal(data.first(batch_axes), std::span(indices).first(batch_axes)))
+    return "the batch axes of a look-up's data and indices differ";
+  const bool empty = std::ranges::count(data, 0) > 0;
   return empty && Count(in.value) > 0 ? "a look-up in an empty tensor" : nullptr;
+}
+
+const char* CheckValues(const Guarded& in) {
+  const std::vector<int64_t> keys = in.context.GetTensorTypeAndShapeInfo().GetShape();
+  const std::vector<int64_t> values = in.value.GetTensorTypeAndShapeInfo().GetShape();
+  const bool alike = !keys.empty() && keys.size() == values.size() &&
+                     std::equal(keys.begin(), keys.end() - 1, values.begin());
+  return alike ? nullptr : "an attention's keys and values differ in number";
 }
 
 const char* CheckRows(const Guarded& in) {
@@ -160,6 +174,7 @@ OrtCustomOpDomain* GuardOperators() {
     domain.Add(new Operator(kCountGuard, CheckRange<0>));
     domain.Add(new Operator(kFilledGuard, CheckFilled));
     domain.Add(new Operator(kIndicesGuard, CheckIndices));
+    domain.Add(new Operator(kValuesGuard, CheckValues));
     domain.Add(new Operator(kRowsGuard, CheckRows));
     domain.Add(new Operator(kReflectionGuard, CheckReflection));
     domain.Add(new Operator(kTurnGuard, CheckTurn));

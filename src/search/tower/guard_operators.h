@@ -12,8 +12,10 @@ inline constexpr const char* kDivisorGuard = "CheckDivisor";  // the context is 
 inline constexpr const char* kOffsetGuard = "CheckOffset";    // an integer of either sign, far from overflow
 inline constexpr const char* kCountGuard = "CheckCount";      // the same, and not negative
 inline constexpr const char* kFilledGuard = "CheckFilled";    // not empty, or not along the attribute `axis`
-inline constexpr const char* kIndicesGuard = "CheckIndices";  // none, if the context is an empty shape
-inline constexpr const char* kRowsGuard = "CheckRows";        // within the first axis of the context, a shape
+// None, if the context is an empty shape, and of the context's sizes on the axes before `axis`.
+inline constexpr const char* kIndicesGuard = "CheckIndices";
+inline constexpr const char* kValuesGuard = "CheckValues";  // of the context's shape, but for the last axis
+inline constexpr const char* kRowsGuard = "CheckRows";      // within the first axis of the context, a shape
 inline constexpr const char* kReflectionGuard =
     "CheckReflection";                                  // pads that the context, a shape, can fill
 inline constexpr const char* kTurnGuard = "CheckTurn";  // the RunBudget has time left

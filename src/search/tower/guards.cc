@@ -61,6 +61,11 @@ const onnx::AttributeProto* Attribute(const NodeProto& node, std::string_view na
   return found == node.attribute().end() ? nullptr : &*found;
 }
 
+// In a function, `value` may refer to an attribute of the caller.
+void SetAxis(NodeProto& guard, const onnx::AttributeProto& value) {
+  (*guard.add_attribute() = value).set_name("axis");
+}
+
 void ImportGuards(google::protobuf::RepeatedPtrField<onnx::OperatorSetIdProto>& imports) {
   onnx::OperatorSetIdProto& import = *imports.Add();
   import.set_domain(kGuardDomain);
@@ -127,7 +132,15 @@ class Guarder {
              !scope.constants.contains(node.input(input));
     };
     const auto guard = [&](const char* kind, int input, int context) -> NodeProto& {
-      return Insert(kind, node.input(context), *node.mutable_input(input), before);
+      const std::string unguarded = node.input(input);
+      NodeProto& added = Insert(kind, node.input(context), *node.mutable_input(input), before);
+      if (in_function_ && input == 0) {
+        // The result takes its type from this input, and the runtime infers none through our operators.
+        NodeProto& typed = NewNode("CastLike", node.input(0), before);
+        typed.add_input(unguarded);
+        node.set_input(0, typed.output(0));
+      }
+      return added;
     };
     const auto guard_if_varying = [&](const char* kind, int input) {
       if (varies(input)) guard(kind, input, input);
@@ -155,19 +168,30 @@ class Guarder {
       }
     } else if (contributed && (op == "Attention" || op == "QAttention" || op == "MultiHeadAttention")) {
       guard_if_varying(kCountGuard, op == "Attention" ? 3 : op == "QAttention" ? 5 : 4);  // the mask
+      if (op == "MultiHeadAttention") guard_if_varying(kFilledGuard, 0);
+    } else if (op == "Attention") {
+      if (node.input_size() >= 3 && node.domain().empty()) guard(kValuesGuard, 2, 1);
     } else if (op == "GatherND") {
-      if (varies(0)) guard_by_shape(kIndicesGuard, 1, 0);
+      const onnx::AttributeProto* batch_dims = Attribute(node, "batch_dims");
+      if (node.input_size() == 2 && !node.input(1).empty() && (varies(0) || batch_dims != nullptr)) {
+        guard_by_shape(kIndicesGuard, 1, 0);
+        if (batch_dims != nullptr) SetAxis(*before.rbegin(), *batch_dims);
+      }
     } else if (op == "RotaryEmbedding") {
       guard_by_shape(kRowsGuard, contributed ? 1 : 3, 2);  // the positions, and a table of angles
     } else if (op == "OneHot" || op == "RNN" || op == "GRU" || op == "LSTM" || op == "DynamicQuantizeLSTM" ||
-               op == "InstanceNormalization") {
+               op == "InstanceNormalization" || op == "LRN" || op == "DFT") {
       guard_if_varying(kFilledGuard, 0);
+    } else if (op == "Conv" || op == "FusedConv" || op == "ConvInteger" || op == "SkipLayerNormalization" ||
+               op == "SkipSimplifiedLayerNormalization") {
+      guard_if_varying(kFilledGuard, 1);
+    } else if (op == "ConvTranspose" || op == "ConvTransposeWithDynamicPads") {
+      for (const int input : {0, 1}) guard_if_varying(kFilledGuard, input);
     } else if (op == "Einsum") {
       for (int input = 0; input < node.input_size(); ++input) guard_if_varying(kFilledGuard, input);
     } else if (op == "LpNormalization" && varies(0)) {
       const onnx::AttributeProto* axis = Attribute(node, "axis");
-      *guard(kFilledGuard, 0, 0).add_attribute() =
-          axis != nullptr ? *axis : onnx::MakeAttribute("axis", int64_t{-1});
+      SetAxis(guard(kFilledGuard, 0, 0), axis != nullptr ? *axis : onnx::MakeAttribute("axis", int64_t{-1}));
     } else if (op == "Loop") {
       for (onnx::AttributeProto& attribute : *node.mutable_attribute()) {
         if (attribute.has_g()) GuardTurns(*attribute.mutable_g());
