@@ -1,6 +1,6 @@
 # Keeping a rollout from disturbing serving
 
-> Ticks and calibration are gone, and the rest stands.
+> Ticks, calibration and [idle priority](safe-cutover.md#priority) are gone, and the rest stands.
 > The last commit with the code, and with any experiment named here without a commit, is 5724c97.
 
 ## The problem

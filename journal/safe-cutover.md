@@ -20,9 +20,9 @@ ones were built.
 - **What it measures.** The obvious figure is the mirrored requests' latency. But that is latency at the present load, on a
   machine that may be busy with anything, and the question is about the peak. So the gateway runs the same requests through
   both towers and takes CPU time, alone and in a batch, and the controller scales that. The whole path runs only to find refusals.
-- **Why a queue is played through.** The tower's p99 misses a kind of request that is 0.5% of the traffic and takes 100 ms,
-  and at 1,000 requests/s its mean fits on a core. Yet half of all requests then wait behind one. Replaying the trial's times
-  as Poisson arrivals shows this, and shows that eight cores mend it.
+- **Why the queue counts.** The tower's p99 misses a kind of request that is 0.5% of the traffic and takes 100 ms,
+  and at 1,000 requests/s its mean fits on a core. Yet half of all requests then wait behind one. We first replayed the trial's times
+  as Poisson arrivals. Near full cores that turned any difference into a long wait, so a formula replaced it, taken at no more than 70% load.
 - **A reservoir and a batch** every 250 ms, in place of every hundredth request. A fixed share is nothing by night and too much by
   day, and a query alone costs a replica nearly what a batch does.
 - **A second path** in the gateway, in place of a flag on each request. The flag would have reached admission, the audit and every metric.
@@ -42,14 +42,30 @@ their trial. So the record keeps the *evidence*, the peak and the trial's times,
 
 The peak is one figure an hour in etcd. A peak kept by each gateway would be lost at a restart, and their sum counts traffic twice after it has moved.
 
-Counting refusals in the peak nearly undid the rollback: under overload nothing fits, so a difference of 1.25 between two
-manifests, which noise can make, would have held it. A rollback is therefore held only at twice the cost.
+**Noise.** 0.2.0 compared the CPU times of two publishes, and held the serving files for costing "228 µs instead of 124", at a peak that
+12 s of mostly refused requests had set. A wider tolerance would have hidden real doublings, so the scan is counted. Two generations of
+200,000 items, one published under overload, were timed at 100 and 132 µs and counted at 72,496 and 72,821. A tower's work is not counted. The trial takes
+the least of two turns for each, and the margins of 1.5 there and 5 between publishers are judgement: 1.8 seen from load, on machines that differ twofold.
+The peak is the median second of a minute, and counts answers alone.
+
+**Accepting.** One flag used to skip every hold and the trial, for whatever was staged. Naming the generation is not enough, since a wait for
+copies can turn into a failed trial while the operator types. So the record has the objections that were shown, and how often they changed.
 
 ## Priority
 
-`SCHED_IDLE` has a weight of 3 against 1,024, and a thread without privileges cannot leave it. Giving it up would cost every
-ordinary rollout [its quiet](quiet-rollouts.md). So each step of a load runs on a new thread, which is lowered only if the work is not
-urgent and the node's CPUs have lately had idle time. A step that began at idle priority just before saturation still crawls, and the next waits for it.
+`SCHED_IDLE` has a weight of 3 against 1,024, and a thread without privileges cannot leave it. Choosing it only while cores were idle left a step
+that began just before a surge crawling: a rollback waited 150 s behind one. It now takes 15.2 s, with or without a superseded load.
+
+Fourteen threads that wake for 1 ms of work and fill 4.5 of 7 cores, in single runs of 3 s:
+
+| Beside them | p99 ms | p99.9 ms |
+|---|---|---|
+| Nothing | 2.1 | 2.9 |
+| 7 threads at `SCHED_IDLE`, as before | 2.2 | 6.4 |
+| 7 at nice 10 | 5.6 | 8.2 |
+| 1 at nice 10 (chosen: a third of the idle cores) | 2.4 | 2.9 |
+
+We expected turns of 10 ms to let waking threads in sooner. With one thread they changed nothing.
 
 ## Damage on the disk
 

@@ -136,6 +136,11 @@ def test_a_takedown_file_holds_one_id_a_line(cluster, tmp_path):
     assert cluster.run("takedown list").stdout.split() == ["-5", "-1", "12", "34"]
 
 
+def test_the_harness_takes_down_more_ids_than_a_command_line_holds(cluster):
+    cluster.takedown("add", range(10**15, 10**15 + 500_000))
+    assert len(cluster.run("takedown list").stdout.split()) == 500_000
+
+
 def test_a_spare_takes_over_a_lost_shard(start_cluster, exports):
     cluster = start_cluster(2, 1)
     cluster.publish(exports[0])
