@@ -95,11 +95,14 @@ def command_of(server: Server, plan: Plan, me: Host, flags: argparse.Namespace) 
 def _seaweed(server: Server, plan: Plan, me: Host) -> list[str]:
     common = [f"-dir={server.data}", f"-ip={me.name}", "-ip.bind=0.0.0.0"]
     if server.role == "volume":
-        master = plan.addresses("store", MASTER_PORT)
+        master = f"{plan.addresses('store', MASTER_PORT)}.{MASTER_PORT + 1}"
         return ["weed", "volume", *common, f"-mserver={master}", "-port=8081", "-port.grpc=8082", "-max=0"]
     master_flags = ["-master.telemetry=false", "-master.peers=none", "-master.volumeSizeLimitMB=1024"]
     s3 = ["-s3", f"-s3.port={S3_PORT}", "-s3.port.iceberg=0", "-s3.iam=false"]
-    return ["weed", "server", *common, *master_flags, *s3, "-volume.max=0"]
+    # Its own choices lie among the ports that some hosts give to outgoing connections.
+    grpc = {"master": MASTER_PORT + 1, "s3": S3_PORT + 1, "filer": 8889, "volume": 8079}
+    ports = [f"-{part}.port.grpc={port}" for part, port in grpc.items()]
+    return ["weed", "server", *common, *master_flags, *s3, *ports, "-volume.max=0"]
 
 
 def _etcd(server: Server, plan: Plan, me: Host) -> list[str]:
