@@ -108,8 +108,9 @@ def test_machines_join_and_are_drained_with_no_partial_answer(start_cluster, exp
         assert "replica-0 can be stopped now" in cluster.run("drain", first.name).stderr
         cluster.kill(first)
         new = rollout.generation()
-        status = wait_for_rest(cluster, [4 * copies] * 3)
-        assert ready_copies(status) == dict.fromkeys(range(12), copies)
+        sets = 3 // copies
+        status = wait_for_rest(cluster, [12 // sets] * 3)
+        assert ready_copies(status) == dict.fromkeys(range(12), 3 // sets)
         cluster.restart(first)
         assert (
             cluster.node(first.name).shards == ()
@@ -120,6 +121,18 @@ def test_machines_join_and_are_drained_with_no_partial_answer(start_cluster, exp
         healed = window(3)
     assert_all_complete(load)
     assert_all_complete(load, healed, generation=new)
+
+
+def test_the_row_width_of_a_running_cluster_changes_with_no_partial_answer(start_cluster, exports):
+    cluster = start_cluster(12, 1, "--hosts", 6, "--row-width", 2)
+    cluster.publish(exports[0])
+    with checked_load(cluster, exports[0]) as load:
+        for width in (2, 3, 1):
+            genpin("cluster", "up", "--dir", cluster.directory, "--row-width", width)
+            status = wait_for_rest(cluster, [12 // width] * 6)
+            assert ready_copies(status) == dict.fromkeys(range(12), 6 // width)
+            assert len({tuple(node["shards"]) for node in status["nodes"] if node["shards"]}) == width
+    assert_all_complete(load)
 
 
 def test_a_drain_that_cannot_work_is_refused(start_cluster):

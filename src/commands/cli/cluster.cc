@@ -61,6 +61,10 @@ void AddCluster(CLI::App& app) {
   up.add_option("--hosts", settings->shape.hosts,
                 "Replica processes, which share all copies (default: one for each copy)")
       ->check(count);
+  up.add_option(
+        "--row-width", settings->shape.row_width,
+        "The most replica processes that one request goes to (default: 16 with --hosts, else --shards)")
+      ->check(count);
   up.add_option("--gateways", settings->shape.gateways, "Gateways (default: 1)")->check(count);
   up.add_option("--store", settings->shape.store, "A store, or s3 to start SeaweedFS (default: DIR/store)")
       ->type_name("URL");

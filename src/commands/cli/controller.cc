@@ -20,6 +20,11 @@ void Add(CLI::App& app) {
   command.add_option("--replicas", options->replicas, "Replicas of each shard in a new cluster (3)")
       ->check(CLI::PositiveNumber);
   command
+      .add_option("--row-width", options->row_width,
+                  "The most replicas that one request goes to; further ones hold further copies")
+      ->check(CLI::Range(1, UINT16_MAX))
+      ->capture_default_str();
+  command
       .add_option("--store-readers", options->store_cap.readers, "The most nodes that read the store at once")
       ->check(CLI::PositiveNumber)
       ->capture_default_str();

@@ -41,6 +41,13 @@ std::optional<std::string> ReplicaCores(const pb::LocalCluster& cluster, uint32_
 
 }  // namespace
 
+bool SetFlag(const std::string& flag, const std::string& value, pb::LocalNode& node) {
+  const auto found = std::ranges::find(*node.mutable_args(), flag);
+  if (node.mutable_args()->end() - found > 1) return std::exchange(found[1], value) != value;
+  AddArgs(node, {flag, value});
+  return true;
+}
+
 absl::StatusOr<std::string> Layout::NewAddress() {
   ASSIGN_OR_RETURN(const uint16_t port, ports_.Take());
   return absl::StrCat(kHost, ":", port);

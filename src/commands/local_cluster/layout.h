@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 #include <string_view>
 
 #include "absl/status/status.h"
@@ -10,6 +11,9 @@
 #include "genpin/internal/local_cluster.pb.h"
 
 namespace genpin {
+
+// Adds the flag to the node's command line, or changes its value. False if it had that value already.
+bool SetFlag(const std::string& flag, const std::string& value, pb::LocalNode& node);
 
 // Adds nodes to a description. It starts nothing. Its arguments must outlive it.
 class Layout {

@@ -89,6 +89,16 @@ std::string StoreUrl(const std::string& given) {
   return absl::StrContains(given, "://") ? given : fs::weakly_canonical(fs::absolute(given)).string();
 }
 
+// Returns the controllers whose command line has changed.
+LocalNodes SetRowWidth(pb::LocalCluster& cluster, uint32_t width) {
+  LocalNodes changed;
+  for (pb::LocalNode& node : *cluster.mutable_nodes()) {
+    if (node.role() == kControllerRole && SetFlag("--row-width", absl::StrCat(width), node))
+      changed.push_back(&node);
+  }
+  return changed;
+}
+
 absl::Status Create(Held& held, const ClusterShape& shape) {
   pb::LocalCluster& cluster = held.cluster;
   Layout layout(held.directory, held.ports, cluster);
@@ -118,6 +128,7 @@ absl::Status Create(Held& held, const ClusterShape& shape) {
   }
   RETURN_IF_ERROR(layout.AddEtcd());
   RETURN_IF_ERROR(layout.AddNodes(kControllerRole, kControllers));
+  if (!shape.hosts) SetRowWidth(cluster, cluster.shards());
   RETURN_IF_ERROR(layout.AddNodes(kGatewayRole, shape.gateways.value_or(1)));
   return layout.AddNodes(kReplicaRole, hosts);
 }
@@ -154,6 +165,7 @@ absl::StatusOr<pb::LocalCluster> ClusterUp(const Path& directory, const ClusterS
     RETURN_IF_ERROR(opened);
     RETURN_IF_ERROR(CheckSameShape(held, shape));
   }
+  if (shape.row_width) RETURN_IF_ERROR(StopInOrder(SetRowWidth(held.cluster, *shape.row_width)));
   RETURN_IF_ERROR(StartOrUndo(held, held.Stopped()));
   return held.cluster;
 }

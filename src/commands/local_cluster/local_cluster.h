@@ -17,8 +17,9 @@ namespace genpin {
 // What is left out takes its default in a new cluster, and stays as it is in an existing one.
 struct ClusterShape {
   std::optional<uint32_t> shards;
-  std::optional<uint32_t> replicas;  // of each shard
-  std::optional<uint32_t> hosts;     // replica processes, which share all copies
+  std::optional<uint32_t> replicas;   // of each shard
+  std::optional<uint32_t> hosts;      // replica processes, which share all copies
+  std::optional<uint32_t> row_width;  // may be changed in an existing cluster
   std::optional<uint32_t> gateways;
   std::optional<std::string> store;  // a store's URL, or "s3" for a SeaweedFS of the cluster's own
   bool tls = false;

@@ -118,7 +118,7 @@ class RunningController final : public Controller {
 
   void Plan(const std::stop_token& stop) {
     while (Pause(stop, kTick)) {
-      PlanWriter writer(*etcd_, leadership_.Guard(), options_.store_cap);
+      PlanWriter writer(*etcd_, leadership_.Guard(), options_.store_cap, options_.row_width);
       WhileLeading(stop, [&](const ClusterState& state) {
         const absl::Status status = writer.Update(*state.record, state.nodes);
         LOG_IF_EVERY_N_SEC(WARNING, !status.ok(), kSecondsBetweenWarnings)

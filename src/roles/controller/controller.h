@@ -9,6 +9,7 @@
 #include "absl/status/statusor.h"
 #include "io/tls/security.h"
 #include "roles/controller/fetch_plan.h"
+#include "roles/controller/placement.h"
 
 namespace genpin {
 
@@ -20,6 +21,7 @@ struct ControllerOptions {
   Security security;
   uint32_t shards = 0;  // these two create the cluster; 0 joins whatever exists
   uint32_t replicas = 0;
+  uint32_t row_width = kDefaultRowWidth;
   StoreCap store_cap;
 };
 

@@ -1,29 +1,15 @@
 #include "roles/controller/placement.h"
 
 #include <algorithm>
+#include <functional>
 #include <ranges>
 #include <set>
 
 #include "absl/algorithm/container.h"
+#include "absl/hash/hash.h"
 #include "rollout/record/assignment.h"
 
 namespace genpin {
-
-struct Placement::Round {
-  struct Replica {
-    const pb::NodeStatus* node;
-    pb::Assignment* assignment;  // in its plan
-    pb::Assignment before;       // this round
-    pb::Assignment former;       // of its last incarnation, if this one is new
-    bool drained;
-  };
-
-  const pb::Record& record;
-  Plans& plans;
-  const Instant now;
-  std::vector<Replica> replicas;  // the drained ones last
-};
-
 namespace {
 
 using Layout = pb::Assignment::Layout;
@@ -31,7 +17,7 @@ using Layout = pb::Assignment::Layout;
 // Of a node's limit. The rest is for requests.
 constexpr double kMemoryForShards = 0.9;
 
-std::set<uint32_t> SetOf(const Layout& layout) { return {layout.shards().begin(), layout.shards().end()}; }
+size_t DivideUp(size_t a, size_t b) { return (a + b - 1) / b; }
 
 void SetLayout(Layout layout, pb::Assignment& assignment) {
   auto& layouts = *assignment.mutable_layouts();
@@ -46,16 +32,6 @@ void SetLayout(Layout layout, pb::Assignment& assignment) {
   }
 }
 
-// The floor and the staged generation, as far as they have this count.
-std::vector<pb::GenerationRef> GenerationsWith(uint32_t shard_count, const pb::Record& record) {
-  std::vector<pb::GenerationRef> generations;
-  for (const pb::GenerationRef& generation : {record.floor(), record.staged()}) {
-    if (generation.id() != 0 && ShardCount(generation, record.config()) == shard_count)
-      generations.push_back(generation);
-  }
-  return generations;
-}
-
 // A rollback finds the predecessor's layout on the disks. And the node may be ahead of a restored etcd.
 void DropUnusedLayouts(const pb::Record& record, const pb::NodeStatus& node, pb::Assignment& assignment) {
   std::set<uint32_t> used = {ShardCount(record)};
@@ -68,197 +44,189 @@ void DropUnusedLayouts(const pb::Record& record, const pb::NodeStatus& node, pb:
                 layouts.end());
 }
 
-// The most that a replica owns or, if it is lost, owned.
-size_t MostOwned(uint32_t shard_count, const Plans& plans) {
-  size_t most = 0;
-  for (const pb::NodePlan& plan : std::views::values(plans))
-    most = std::max<size_t>(most, LayoutOf(plan.assignment(), shard_count).shards_size());
-  return most;
-}
-
-// 0 until some node knows.
-uint64_t LargestShard(uint32_t shard_count, const pb::ClusterConfig& config, const pb::NodeStatus& node) {
-  uint64_t bytes = 0;
-  for (const pb::GenerationStatus& held : node.generations()) {
-    if (ShardCount(held.generation(), config) == shard_count) bytes = std::max(bytes, held.load_bytes());
-  }
-  return bytes;
-}
-
-// So many that the next generation still fits beside them.
-size_t RoomOf(const pb::NodeStatus& node, uint64_t shard_bytes) {
-  if (shard_bytes == 0 || node.memory_limit() == 0) return SIZE_MAX;
-  return std::max<size_t>(1, static_cast<size_t>(kMemoryForShards * node.memory_limit()) / (2 * shard_bytes));
-}
-
 }  // namespace
 
+// The placing of one shard count.
+struct Placement::Round {
+  const Layout& Of(const Machine& machine) const { return LayoutOf(machine.plan->assignment(), shards); }
+  bool Has(const pb::GenerationRef& generation) const {
+    return generation.id() != 0 && ShardCount(generation, record.config()) == shards;
+  }
+  size_t Count(auto which) const {
+    return absl::c_count_if(machines, [&](const Machine& one) { return !one.drained && which(one); });
+  }
+  size_t PresentSets() const;
+  std::optional<size_t> SetsForMemory() const;
+  std::vector<uint32_t> Loaded(const Machine& machine) const;
+  void Assign(const Cut& cut, const std::vector<std::optional<uint32_t>>& sets) const;
+  bool MustKeep(const Machine& machine, uint32_t shard, const std::vector<const Machine*>& owners) const;
+
+  const pb::Record& record;
+  const std::vector<Machine>& machines;
+  const uint32_t shards;
+};
+
+// What most machines were last told, since one that returns may have missed a change. 0 if none has shards.
+size_t Placement::Round::PresentSets() const {
+  std::map<size_t, int> votes = {{0, 0}};
+  for (const Machine& machine : machines) {
+    const Layout& layout = Of(machine);
+    if (machine.node == nullptr || layout.shards().empty()) continue;
+    ++votes[std::min<size_t>(shards,
+                             layout.sets() != 0 ? layout.sets() : DivideUp(shards, layout.shards_size()))];
+  }
+  return std::ranges::max_element(votes, {}, [](const auto& vote) { return vote.second; })->first;
+}
+
+// The fewest with which two generations fit in every machine. None until some node knows a shard's size.
+std::optional<size_t> Placement::Round::SetsForMemory() const {
+  uint64_t shard_bytes = 0;
+  uint64_t memory = UINT64_MAX;
+  for (const Machine& machine : machines) {
+    if (machine.node == nullptr) continue;
+    for (const pb::GenerationStatus& held : machine.node->generations()) {
+      if (Has(held.generation())) shard_bytes = std::max(shard_bytes, held.load_bytes());
+    }
+    if (!machine.drained && machine.failed_for < kGivenUpAfter && machine.node->memory_limit() != 0)
+      memory = std::min(memory, machine.node->memory_limit());
+  }
+  if (memory == UINT64_MAX || (!Has(record.floor()) && !Has(record.staged()))) return 1;
+  if (shard_bytes == 0) return std::nullopt;
+  return DivideUp(shards,
+                  std::max<size_t>(1, static_cast<size_t>(kMemoryForShards * memory) / (2 * shard_bytes)));
+}
+
+std::vector<uint32_t> Placement::Round::Loaded(const Machine& machine) const {
+  std::vector<uint32_t> loaded = HeldShards(machine.plan->assignment(), shards);
+  if (machine.node != nullptr && Has(record.floor()))
+    std::erase_if(loaded, [&](uint32_t shard) { return !IsReady(*machine.node, record.floor(), shard); });
+  return loaded;
+}
+
 void Placement::Update(const pb::Record& record, const LiveNodes& nodes, Instant now, Plans& plans) {
-  Round round{.record = record, .plans = plans, .now = now};
-  Enroll(nodes, round);
+  const std::vector<Machine> machines = roll_call_.Take(record, nodes, now, plans);
+  std::vector<std::string> before;
+  before.reserve(machines.size());
+  for (const Machine& machine : machines) before.push_back(machine.plan->assignment().SerializeAsString());
   std::set<uint32_t> counts = {ShardCount(record)};
   if (record.has_staged()) counts.insert(ShardCount(record.staged(), record.config()));
-  std::erase_if(layouts_, [&](const auto& entry) { return !counts.contains(entry.first); });
-  for (const uint32_t shard_count : counts) Place(shard_count, round);
-  for (const Round::Replica& replica : round.replicas) {
-    DropUnusedLayouts(record, *replica.node, *replica.assignment);
-    if (replica.assignment->SerializeAsString() != replica.before.SerializeAsString())
-      replica.assignment->set_version(replica.before.version() + 1);
+  for (const uint32_t shards : counts) {
+    const Round round{record, machines, shards};
+    if (const std::optional<Cut> cut = ChooseCut(round)) round.Assign(*cut, ChooseSets(round, *cut));
   }
-  ForgetLost(record, nodes, now, plans);
+  for (size_t index = 0; index < machines.size(); ++index) {
+    if (machines[index].node == nullptr) continue;
+    pb::Assignment& assignment = *machines[index].plan->mutable_assignment();
+    DropUnusedLayouts(record, *machines[index].node, assignment);
+    if (assignment.SerializeAsString() != before[index]) assignment.set_version(assignment.version() + 1);
+  }
 }
 
-// A replica that has just started keeps the shards on its disk.
-void Placement::Enroll(const LiveNodes& nodes, Round& round) {
-  for (const auto& [name, node] : nodes) {
-    if (!BelongsTo(node, round.record.config())) continue;
-    const pb::Member& member = node.member();
-    if (!first_join_ || (!IsGateway(node) && !round.plans.contains(name))) {
-      if (!first_join_ || Settled(round.now)) first_join_ = round.now;
-      last_join_ = round.now;
-    }
-    pb::NodePlan& plan = round.plans[name];
-    pb::Assignment former;
-    if (plan.incarnation() != member.incarnation()) {
-      former = plan.assignment();
-      plan.Clear();
-    }
-    plan.set_incarnation(member.incarnation());
-    plan.set_zone(member.zone());
-    plan.set_role(member.role());
-    if (IsGateway(node) || member.draining() || !member.has_release()) continue;
-    if (!plan.has_assignment() || plan.assignment().version() < member.assignment().version())
-      *plan.mutable_assignment() = member.assignment();
-    round.replicas.push_back({&node, plan.mutable_assignment(), plan.assignment(), std::move(former),
-                              IsDrained(round.record, member)});
-  }
-  std::ranges::stable_partition(round.replicas, std::not_fn(&Round::Replica::drained));
-}
-
-bool Placement::Settled(Instant now) const {
-  return first_join_ &&
-         now - last_join_ >= std::clamp<Duration>(last_join_ - *first_join_, kShortestLull, kLongestLull);
-}
-
-void Placement::Place(uint32_t shard_count, Round& round) {
-  const pb::Record& record = round.record;
-  uint64_t shard_bytes = 0;
-  for (const Round::Replica& replica : round.replicas)
-    shard_bytes = std::max(shard_bytes, LargestShard(shard_count, record.config(), *replica.node));
-  std::vector<ShardMap::Process> processes;
-  for (const Round::Replica& replica : round.replicas) {
-    if (replica.drained) break;
-    const pb::Member& member = replica.node->member();
-    processes.push_back({.machine = member.host(),
-                         .zone = member.zone(),
-                         .cores = static_cast<double>(std::max(1U, member.cores())),
-                         .room = RoomOf(*replica.node, shard_bytes),
-                         .shards = SetOf(LayoutOf(*replica.assignment, shard_count)),
-                         .former = SetOf(LayoutOf(replica.former, shard_count)),
-                         .serves = !member.ready().empty()});
-  }
-  ShardMap map(shard_count, record.config().replicas(), std::move(processes));
-  Arrange(shard_count, round, map);
-
-  const std::vector<pb::GenerationRef> generations = GenerationsWith(shard_count, record);
-  const size_t enough = std::clamp<size_t>(map.processes().size(), 1, record.config().replicas());
-  const auto still_needed = [&](const pb::NodeStatus& node, uint32_t shard) {
-    // New owners never load the predecessor, which gateways may ask for until the acknowledgement.
-    if (record.acknowledged() < record.floor().id() && IsReady(node, record.predecessor(), shard))
-      return true;
-    if (absl::c_none_of(generations, [&](const auto& one) { return IsReady(node, one, shard); }))
-      return false;
-    Group owners;
-    for (const size_t owner : map.owners(shard)) owners.push_back(round.replicas[owner].node);
-    return absl::c_any_of(generations,
-                          [&](const auto& one) { return CountReady(owners, one, shard) < enough; });
+// The sets grow in number only for machines that are trusted, and shrink only for those that are given up.
+std::optional<Cut> Placement::ChooseCut(const Round& round) const {
+  const size_t present = round.PresentSets();
+  const std::optional<size_t> for_memory = round.SetsForMemory();
+  const size_t widest = std::min<size_t>(round.shards, std::max<size_t>(row_width_, for_memory.value_or(1)));
+  const auto sets_of = [&](size_t machines) {
+    return std::clamp<size_t>(machines / round.record.config().replicas(), 1, widest);
   };
-  for (size_t index = 0; index < round.replicas.size(); ++index) {
-    const Round::Replica& replica = round.replicas[index];
+  size_t wanted = sets_of(round.Count(std::mem_fn(&Machine::sound)));
+  if (present != 0) {
+    const auto hoped_for = [](const Machine& machine) { return machine.failed_for < kGivenUpAfter; };
+    // After a loss of etcd, a machine that is still to come has no plan to show for it.
+    const bool all_known = roll_call_.watched_for() >= kGivenUpAfter || !round.record.drained().empty() ||
+                           !absl::c_all_of(round.machines, hoped_for);
+    wanted = std::clamp(present, sets_of(round.Count(std::mem_fn(&Machine::trusted))),
+                        all_known ? sets_of(round.Count(hoped_for)) : widest);
+    // Fewer sets are of no use if they do not fit, or if no machine works.
+    if (wanted < present && (wanted < for_memory.value_or(present) || round.Count(hoped_for) == 0))
+      wanted = present;
+  }
+  // While machines are joining, wait for the rest, unless a new layout has all that it can use.
+  if (wanted != present && !roll_call_.settled() &&
+      (present != 0 ||
+       round.Count(std::mem_fn(&Machine::sound)) < widest * round.record.config().replicas())) {
+    return std::nullopt;
+  }
+  return Cut{round.shards, static_cast<uint32_t>(wanted)};
+}
+
+std::vector<std::optional<uint32_t>> Placement::ChooseSets(const Round& round, const Cut& cut) {
+  std::vector<std::optional<uint32_t>> sets;
+  std::vector<Seat> seats;
+  std::vector<size_t> seated;
+  for (const Machine& machine : round.machines) {
+    const auto& owned = round.Of(machine).shards();
+    std::optional<uint32_t>& set = sets.emplace_back();
+    if (machine.drained) continue;
+    set = cut.Match({owned.data(), owned.data() + owned.size()});
+    if (machine.sound || (set && machine.failed_for < kPlaceKeptFor)) {
+      const pb::NodePlan& plan = *machine.plan;
+      seats.push_back({plan.host(), plan.zone(), plan.cores(), round.Loaded(machine), set,
+                       /*present=*/machine.sound, /*movable=*/machine.sound && roll_call_.settled()});
+      seated.push_back(sets.size() - 1);
+    } else if (!set) {
+      // It counts for nothing, but needs shards to show that it works again.
+      set = owned.empty() ? sets.size() % cut.sets : cut.SetOf(std::min(owned[0], cut.shards - 1));
+    }
+  }
+  size_t hash = absl::HashOf(cut.sets);
+  for (const Seat& seat : seats)
+    hash = absl::HashOf(hash, seat.host, seat.zone, seat.cores, seat.set, seat.movable);
+  if (at_rest_[cut.shards] == hash) return sets;
+  FillSets(cut, round.record.config().replicas(), seats);
+  bool moved = false;
+  for (size_t index = 0; index < seats.size(); ++index)
+    moved |= std::exchange(sets[seated[index]], seats[index].set) != seats[index].set;
+  if (!moved) at_rest_[cut.shards] = hash;
+  return sets;
+}
+
+void Placement::Round::Assign(const Cut& cut, const std::vector<std::optional<uint32_t>>& sets) const {
+  std::vector<std::vector<const Machine*>> members(cut.sets);
+  for (size_t index = 0; index < machines.size(); ++index) {
+    if (sets[index] && machines[index].trusted) members[*sets[index]].push_back(&machines[index]);
+  }
+  for (size_t index = 0; index < machines.size(); ++index) {
+    const Machine& machine = machines[index];
+    if (machine.node == nullptr) continue;
     Layout layout;
-    layout.set_shard_count(shard_count);
-    if (!replica.drained) {
-      const std::set<uint32_t>& shards = map.processes()[index].shards;
-      layout.mutable_shards()->Assign(shards.begin(), shards.end());
+    layout.set_shard_count(shards);
+    layout.set_sets(cut.sets);
+    if (sets[index])
+      absl::c_copy(cut.ShardsOf(*sets[index]),
+                   google::protobuf::RepeatedFieldBackInserter(layout.mutable_shards()));
+    for (const uint32_t shard : HeldShards(machine.plan->assignment(), shards)) {
+      const uint32_t set = cut.SetOf(shard);
+      if (set != sets[index] && MustKeep(machine, shard, members[set])) layout.add_leaving(shard);
     }
-    for (const uint32_t shard : HeldShards(*replica.assignment, shard_count)) {
-      if (!absl::c_binary_search(layout.shards(), shard) && still_needed(*replica.node, shard))
-        layout.add_leaving(shard);
-    }
-    SetLayout(std::move(layout), *replica.assignment);
+    SetLayout(std::move(layout), *machine.plan->mutable_assignment());
   }
 }
 
-void Placement::Arrange(uint32_t shard_count, const Round& round, ShardMap& map) {
-  const size_t replicas = round.record.config().replicas();
-  const size_t count = map.processes().size();
-  const bool settled = Settled(round.now);
-  const size_t most = MostOwned(shard_count, round.plans);
-
-  // A new layout waits until it is known among how many it is shared.
-  if (most == 0) {
-    if (count < shard_count * replicas && (!settled || count < std::min<size_t>(replicas, shard_count)))
-      return;
-    const bool one_each = count >= shard_count * replicas;
-    map.Fill([&](size_t taker, uint32_t) { return !one_each || map.processes()[taker].shards.empty(); });
-    one_each ? map.Spread() : map.Balance();
-    return map.AddSpares();
-  }
-
-  // A process with nothing replaces a lost one.
-  std::vector<bool> idle;
-  for (const ShardMap::Process& process : map.processes()) idle.push_back(process.shards.empty());
-  map.Fill([&](size_t taker, uint32_t shard) {
-    const ShardMap::Process& process = map.processes()[taker];
-    return idle[taker] && process.shards.size() < most &&
-           (most == 1 || settled || process.former.contains(shard));
-  });
-
-  // The others step in for a drained one at once, and for a lost one when it has had time to return.
-  Memory& memory = layouts_[shard_count];
-  std::set<uint32_t> due;
-  for (const Round::Replica& replica : round.replicas | std::views::filter(&Round::Replica::drained))
-    absl::c_copy(HeldShards(*replica.assignment, shard_count), std::inserter(due, due.end()));
-  std::vector<uint32_t> shards(shard_count);
-  absl::c_iota(shards, 0);
-  std::ranges::stable_sort(shards, {}, [&](uint32_t shard) { return map.owners(shard).size(); });
-  bool awaited = false;
-  for (const uint32_t shard : shards) {
-    if (!map.IsShort(shard)) {
-      memory.short_since.erase(shard);
-      continue;
-    }
-    const Duration waited = round.now - memory.short_since.try_emplace(shard, round.now).first->second;
-    if (waited >= kSpareDelay || due.contains(shard)) map.MoveSpareTo(shard);
-    if (waited >= kRepairDelay && settled && most > 1) due.insert(shard);
-    awaited = awaited || !due.contains(shard);
-  }
-  map.Fill([&](size_t taker, uint32_t shard) {
-    return due.contains(shard) && map.processes()[taker].shards.size() < map.processes()[taker].room;
-  });
-
-  map.Trim();
-  if (most > 1 && (!settled || awaited)) return;
-  if (most > 1 && memory.balanced != map.Fingerprint()) {
-    map.Balance();
-    memory.balanced = map.Fingerprint();
-  }
-  map.AddSpares();
-}
-
-void Placement::ForgetLost(const pb::Record& record, const LiveNodes& nodes, Instant now, Plans& plans) {
-  std::erase_if(plans, [&](const auto& entry) {
-    const std::string& name = entry.first;
-    if (nodes.contains(name)) return false;
-    // One that owned nothing, as after a drain, is not missed.
-    const pb::NodePlan& plan = entry.second;
-    if (plan.has_assignment() && LayoutOf(plan.assignment(), ShardCount(record)).shards().empty())
-      return true;
-    return now - lost_since_.try_emplace(name, now).first->second >= kLostMemory;
-  });
-  std::erase_if(lost_since_, [&](const auto& entry) {
-    return nodes.contains(entry.first) || !plans.contains(entry.first);
-  });
+// The only place where a copy is let go.
+bool Placement::Round::MustKeep(const Machine& machine, uint32_t shard,
+                                const std::vector<const Machine*>& owners) const {
+  const auto holds = [&](const pb::GenerationRef& generation) {
+    return Has(generation) && IsReady(*machine.node, generation, shard);
+  };
+  const auto usable = [&](const pb::GenerationRef& generation) -> size_t {
+    return absl::c_count_if(owners, [&](const Machine* owner) {
+      // No order to drop it may still be on its way.
+      const pb::Assignment& followed = owner->node->member().assignment();
+      return owner->proven && IsReady(*owner->node, generation, shard) &&
+             followed.version() == owner->plan->assignment().version() &&
+             absl::c_binary_search(LayoutOf(followed, shards).shards(), shard);
+    });
+  };
+  const size_t replicas = record.config().replicas();
+  // New owners never load the predecessor, which gateways may ask for until the acknowledgement.
+  if (record.acknowledged() < record.floor().id() && holds(record.predecessor())) return true;
+  if (holds(record.staged()) && usable(record.staged()) < replicas) return true;
+  // One that was already leaving stays through a restart.
+  const bool serves =
+      holds(record.floor()) || (Has(record.floor()) && absl::c_binary_search(Of(machine).leaving(), shard));
+  return serves && usable(record.floor()) < std::max(replicas, owners.size());
 }
 
 }  // namespace genpin

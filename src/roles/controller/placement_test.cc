@@ -5,6 +5,7 @@
 
 #include <numeric>
 #include <random>
+#include <ranges>
 #include <set>
 
 #include "testing/sample_cluster.h"
@@ -24,7 +25,8 @@ using testing::UnorderedElementsAre;
 using Shards = std::vector<uint32_t>;
 
 struct Placed : SampleCluster {
-  using SampleCluster::SampleCluster;
+  Placed(uint32_t shards, uint32_t replicas, uint32_t width = kDefaultRowWidth)
+      : SampleCluster(shards, replicas), placement(width) {}
 
   // The nodes take their shards, and load none.
   void Update() {
@@ -37,8 +39,7 @@ struct Placed : SampleCluster {
 
   void Await(Duration duration) {
     Update();
-    now += duration;
-    Update();
+    for (const Instant end = now + duration; now < end; Update()) now = std::min<Instant>(end, now + 5s);
   }
 
   // Processes "first" to "last - 1", each on its own machine, in three zones.
@@ -49,7 +50,7 @@ struct Placed : SampleCluster {
 
   void StartAndServe(int processes) {
     Start(0, processes);
-    Await(Placement::kShortestLull);
+    Await(RollCall::kShortestLull);
     Serve(1);
   }
 
@@ -84,6 +85,16 @@ struct Placed : SampleCluster {
       EXPECT_THAT(ZonesOf(shard), UnorderedElementsAre("z0", "z1", "z2")) << "shard " << shard;
   }
 
+  // How many members each set has.
+  std::vector<size_t> SetSizes() const {
+    std::map<Shards, size_t> sets;
+    for (const auto& [name, shards] : AllOwned()) {
+      if (!shards.empty()) ++sets[shards];
+    }
+    const auto sizes = std::views::values(sets);
+    return {sizes.begin(), sizes.end()};
+  }
+
   size_t FewestReady() const {
     const std::vector<Group> groups = GroupsOf(nodes, record.config());
     size_t fewest = SIZE_MAX;
@@ -114,37 +125,96 @@ TEST(Placement, EveryShardGetsEveryZoneWhateverTheOrderOfJoining) {
 
 TEST(Placement, TheFirstMachinesGetNothingWhileOthersAreStillJoining) {
   Placed cluster(64, 3);
-  cluster.Start(0, 2);
-  cluster.Await(1h);
-  for (int node = 2; node < 24; ++node) {
+  for (int node = 0; node < 24; ++node) {
     cluster.Start(node, node + 1);
     cluster.Await(4s);
     EXPECT_THAT(cluster.Loads(), Each(0));
   }
-  cluster.Await(Placement::kLongestLull);
+  cluster.Await(RollCall::kLongestLull);
   EXPECT_THAT(cluster.Loads(), Each(8));
 }
 
-TEST(Placement, AMachinesLossIsSharedByMany) {
-  Placed cluster(64, 3);
-  cluster.StartAndServe(24);
-  cluster.ExpectEveryZoneOnce();
-  for (const auto& [name, shards] : cluster.AllOwned()) {
-    size_t partners = 0;
-    for (const auto& [other, its] : cluster.AllOwned())
-      partners += other != name && std::ranges::find_first_of(shards, its) != shards.end() ? 1 : 0;
-    EXPECT_GE(partners, 12) << "of the 16 that machine " << name << " could have";
+TEST(Placement, MachinesBeyondTheRowWidthBecomeFurtherCopies) {
+  for (const uint32_t width : {16, 64}) {
+    Placed cluster(64, 3, width);
+    cluster.StartAndServe(192);
+    EXPECT_THAT(cluster.SetSizes(), AllOf(SizeIs(width), Each(192 / width)));
+    for (uint32_t shard = 0; shard < 64; ++shard)
+      EXPECT_EQ(std::ranges::count(cluster.ZonesOf(shard), "z1"), 64 / width);
   }
 }
 
-TEST(Placement, SharesFollowCoresAndCopiesShareNoMachine) {
-  Placed cluster(24, 2);
-  cluster.Start(0, 6);
-  for (const char* name : {"0", "1"}) cluster.nodes[name].mutable_member()->set_cores(2);
-  cluster.nodes["3"].mutable_member()->set_host("2");
+TEST(Placement, MachinesThatStartWithinSecondsFormEvenSets) {
+  for (int machines = 30; machines <= 250; machines += 11) {
+    Placed cluster(64, 3);
+    for (int node = 0; node < machines; node += 7) {
+      cluster.Start(node, std::min(machines, node + 7));
+      cluster.Await(100ms);
+    }
+    cluster.Await(RollCall::kShortestLull);
+    const int sets = std::min(16, machines / 3);
+    EXPECT_THAT(cluster.SetSizes(), SizeIs(sets));
+    EXPECT_THAT(cluster.SetSizes(), Each(AllOf(Ge(machines / sets), Le((machines + sets - 1) / sets))))
+        << machines;
+  }
+}
+
+TEST(Placement, AnotherRowWidthRecutsARunningCluster) {
+  Placed cluster(16, 2, 16);
+  cluster.StartAndServe(32);
+  for (const uint32_t width : {4, 5, 16}) {
+    const size_t before = cluster.FewestReady();
+    cluster.placement = Placement(width);
+    cluster.Await(1min);
+    EXPECT_GE(cluster.FewestReady(), std::min<size_t>(before, 32 / width));
+    cluster.Serve(1);
+    cluster.Update();
+    EXPECT_THAT(cluster.SetSizes(), SizeIs(width));
+    for (const auto& [name, shards] : cluster.AllOwned()) EXPECT_EQ(cluster.ShardsOf(name, 1), shards);
+  }
+}
+
+TEST(Placement, ScatteredCopiesOfAnEarlierReleaseBecomeRows) {
+  Placed cluster(16, 3);
+  cluster.Start(0, 12);
+  for (uint32_t node = 0; node < 12; ++node) {
+    auto& layout = *cluster.nodes[absl::StrCat(node)].mutable_member()->mutable_assignment()->add_layouts();
+    layout.set_shard_count(16);
+    for (uint32_t shard = 0; shard < 16; ++shard) {
+      if ((shard + (shard / 4 * (node % 3))) % 4 == node / 3) layout.add_shards(shard);
+    }
+  }
+  cluster.Serve(1);
   cluster.Await(1min);
-  EXPECT_THAT(cluster.Loads(), ElementsAre(12, 12, 6, 6, 6, 6));
-  for (const uint32_t shard : cluster.Owned("2")) EXPECT_EQ(std::ranges::count(cluster.Owned("3"), shard), 0);
+  EXPECT_GE(cluster.FewestReady(), 3);
+  cluster.Serve(1);
+  cluster.Update();
+  EXPECT_THAT(cluster.SetSizes(), ElementsAre(3, 3, 3, 3));
+  for (const auto& [name, shards] : cluster.AllOwned()) EXPECT_EQ(cluster.ShardsOf(name, 1), shards);
+  cluster.ExpectEveryZoneOnce();
+}
+
+TEST(Placement, SetsOutnumberTheRowWidthIfMemoryDemandsIt) {
+  Placed cluster(16, 2, 2);
+  cluster.StartAndServe(16);
+  for (auto& [name, node] : cluster.nodes) {
+    node.mutable_generations(0)->set_load_bytes(100);
+    node.set_memory_limit(900);
+  }
+  cluster.Update();
+  EXPECT_THAT(cluster.SetSizes(), ElementsAre(4, 4, 4, 4));
+}
+
+TEST(Placement, SetsGetEqualCoresAndCopiesShareNoMachine) {
+  Placed cluster(24, 2);
+  for (int node = 0; node < 6; ++node) cluster.AddReplica(absl::StrCat(node), std::nullopt);
+  for (const char* name : {"0", "1", "4"}) cluster.nodes[name].mutable_member()->set_cores(2);
+  cluster.nodes["2"].mutable_member()->set_host("0");
+  cluster.Await(1min);
+  std::map<Shards, uint32_t> cores;
+  for (const auto& [name, node] : cluster.nodes) cores[cluster.Owned(name)] += node.member().cores();
+  EXPECT_THAT(cores, AllOf(SizeIs(3), Each(testing::Pair(SizeIs(8), 3))));
+  EXPECT_NE(cluster.Owned("0"), cluster.Owned("2"));
 }
 
 TEST(Placement, ARestartMovesNothingAndALongLossIsRepaired) {
@@ -152,7 +222,7 @@ TEST(Placement, ARestartMovesNothingAndALongLossIsRepaired) {
   cluster.StartAndServe(6);
   const auto before = cluster.AllOwned();
   auto away = cluster.nodes.extract("0");
-  cluster.Await(Placement::kRepairDelay - 1s);
+  cluster.Await(kGivenUpAfter - 1s);
   EXPECT_THAT(cluster.Loads(), Each(8));
   away.mapped().mutable_member()->set_incarnation(99);
   cluster.nodes.insert(std::move(away));
@@ -160,10 +230,12 @@ TEST(Placement, ARestartMovesNothingAndALongLossIsRepaired) {
   EXPECT_EQ(cluster.AllOwned(), before);
 
   away = cluster.nodes.extract("0");
-  cluster.Await(Placement::kRepairDelay);
-  EXPECT_THAT(cluster.Loads(), Each(AllOf(Ge(9), Le(10))));
+  cluster.Await(kGivenUpAfter);
+  EXPECT_THAT(cluster.Loads(), Each(16));
   cluster.nodes.insert(std::move(away));
   cluster.Update();
+  cluster.Serve(1);
+  cluster.Await(RollCall::kShortestLull);
   EXPECT_THAT(cluster.Loads(), Each(8));
   cluster.ExpectEveryZoneOnce();
 }
@@ -185,8 +257,9 @@ TEST(Placement, ARepairLeavesRoomForTheNextGeneration) {
     node.set_memory_limit(2100);
   }
   for (const char* name : {"0", "1"}) cluster.nodes.erase(name);
-  cluster.Await(Placement::kRepairDelay);
-  EXPECT_THAT(cluster.Loads(), Each(9));
+  cluster.Await(kGivenUpAfter);
+  EXPECT_THAT(cluster.Loads(), Each(8));
+  EXPECT_THAT(cluster.SetSizes(), ElementsAre(2, 2));
 }
 
 TEST(Placement, TightMemoryKeepsNeitherAReplacementNorAJoinerFromItsShare) {
@@ -281,14 +354,14 @@ TEST(Placement, AReturningNodeKeepsTheShardOnItsDisk) {
   EXPECT_THAT(cluster.Owned("b"), ElementsAre(1));
 }
 
-TEST(Placement, ANodeWithAnEmptyDiskGoesWhereItIsNeededMost) {
+TEST(Placement, ANewNodeGoesWhereItIsNeededMost) {
   Placed cluster(3, 2);
   cluster.Fill();
   cluster.Update();
   for (const char* name : {"0a", "2a", "2b"}) cluster.nodes.erase(name);
-  cluster.AddReplica("0a", std::nullopt);
+  cluster.AddReplica("new", std::nullopt);
   cluster.Update();
-  EXPECT_THAT(cluster.Owned("0a"), ElementsAre(2));
+  EXPECT_THAT(cluster.Owned("new"), ElementsAre(2));
   EXPECT_FALSE(cluster.plans["ga"].has_assignment());
 }
 
@@ -300,7 +373,7 @@ TEST(Placement, ASpareServesUntilAShardHasBeenShortForAWhile) {
   cluster.Serve(1);
   EXPECT_THAT(cluster.ZonesOf(0), UnorderedElementsAre("a", "b", "b"));
   cluster.nodes.erase("1b");
-  cluster.Await(Placement::kSpareDelay - 1s);
+  cluster.Await(kPlaceKeptFor - 1s);
   EXPECT_THAT(cluster.ZonesOf(1), UnorderedElementsAre("a"));
   cluster.Await(1s);
   EXPECT_THAT(cluster.ZonesOf(0), UnorderedElementsAre("a", "b"));
@@ -309,27 +382,26 @@ TEST(Placement, ASpareServesUntilAShardHasBeenShortForAWhile) {
 
 TEST(Placement, AShardNeverGivesUpItsOnlyReadyReplica) {
   Placed cluster(2, 1);
-  cluster.AddReplica("a-ready", 0).mutable_member()->add_ready();
+  cluster.AddReplica("a-ready", 0);
   cluster.Serve(1);
   cluster.AddReplica("b-loading", 0);
-  cluster.Await(Placement::kSpareDelay);
+  cluster.Await(kPlaceKeptFor);
   EXPECT_THAT(cluster.ShardsOf("a-ready", 1), ElementsAre(0));
   EXPECT_THAT(cluster.ShardsOf("b-loading", 1), ElementsAre(1));
 }
 
-TEST(Placement, WithOneShardEachOnlySparesMoveAndLostNodesAreForgottenInTime) {
+TEST(Placement, TheLastMachinesTakeEveryShardAndLostNodesAreForgottenInTime) {
   Placed cluster(2, 2);
   cluster.Fill();
   cluster.Update();
   cluster.nodes.erase("1a");
   cluster.nodes.erase("1b");
-  cluster.Await(Placement::kSpareDelay);
+  cluster.Await(kGivenUpAfter);
   EXPECT_TRUE(cluster.plans.contains("1a"));
-  cluster.Await(Placement::kLostMemory);
-  cluster.Await(Placement::kLostMemory);
+  cluster.Await(RollCall::kLostMemory);
   EXPECT_FALSE(cluster.plans.contains("1a"));
   EXPECT_THAT(cluster.ZonesOf(0), UnorderedElementsAre("a", "b"));
-  EXPECT_THAT(cluster.ZonesOf(1), IsEmpty());
+  EXPECT_THAT(cluster.ZonesOf(1), UnorderedElementsAre("a", "b"));
 }
 
 TEST(Placement, AnyFleetComesToRestWithEveryCopyPlaced) {
@@ -354,10 +426,10 @@ TEST(Placement, AnyFleetComesToRestWithEveryCopyPlaced) {
 }
 
 TEST(Placement, AThousandMachinesShareAThousandShards) {
-  Placed cluster(1024, 3);
+  Placed cluster(1024, 3, 1024);
   cluster.StartAndServe(1000);
   for (int node = 0; node < 50; ++node) cluster.nodes.erase(absl::StrCat(node));
-  cluster.Await(Placement::kRepairDelay);
+  cluster.Await(kGivenUpAfter);
   EXPECT_THAT(cluster.Loads(), Each(AllOf(Ge(3), Le(4))));
 }
 

@@ -37,8 +37,8 @@ std::vector<Etcd::Entry> Changes(const Plans& before, const Plans& after) {
 
 }  // namespace
 
-PlanWriter::PlanWriter(Etcd& etcd, Etcd::Entry guard, StoreCap cap)
-    : etcd_(etcd), guard_(std::move(guard)), fetch_planner_(cap) {}
+PlanWriter::PlanWriter(Etcd& etcd, Etcd::Entry guard, StoreCap cap, uint32_t row_width)
+    : etcd_(etcd), guard_(std::move(guard)), placement_(row_width), fetch_planner_(cap) {}
 
 absl::Status PlanWriter::Update(const pb::Record& record, const LiveNodes& nodes) {
   if (BootClock::now() >= trusted_until_) RETURN_IF_ERROR(Reread());

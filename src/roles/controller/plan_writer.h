@@ -14,7 +14,7 @@ namespace genpin {
 class PlanWriter {
  public:
   // Writes only while `guard` holds.
-  PlanWriter(Etcd& etcd, Etcd::Entry guard, StoreCap cap);
+  PlanWriter(Etcd& etcd, Etcd::Entry guard, StoreCap cap, uint32_t row_width);
 
   absl::Status Update(const pb::Record& record, const LiveNodes& nodes);
 

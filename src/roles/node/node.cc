@@ -15,6 +15,7 @@
 #include "roles/node/heartbeat.h"
 #include "roles/node/keeper.h"
 #include "roles/node/peer.h"
+#include "roles/node/reach_check.h"
 #include "roles/node/store_reader.h"
 #include "rollout/record/assignment.h"
 #include "search/format/section_file.h"
@@ -54,6 +55,7 @@ struct Node::Parts {
   std::unique_ptr<Keeper> keeper;
   std::unique_ptr<StoreReader> store_reader;
   std::unique_ptr<Heartbeat> heartbeat;
+  std::unique_ptr<ReachCheck> reach_check;  // gateways
 };
 
 absl::StatusOr<std::unique_ptr<Node>> Node::Start(const NodeOptions& options, Loader loader,
@@ -83,6 +85,7 @@ absl::StatusOr<std::unique_ptr<Node>> Node::Start(const NodeOptions& options, Lo
                                            parts->directory, std::move(loader));
   parts->store_reader = std::make_unique<StoreReader>(node);
   parts->heartbeat = std::make_unique<Heartbeat>(node, *parts->etcd, std::move(report));
+  if (node.gateway()) parts->reach_check = std::make_unique<ReachCheck>(node);
   return std::unique_ptr<Node>(new Node(std::move(parts)));
 }
 

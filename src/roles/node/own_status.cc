@@ -86,6 +86,13 @@ void OwnStatus::SetLoad(const LoadReport& load, uint64_t memory_bytes) {
   status_.set_answers_under_floor(load.answers_under_floor);
 }
 
+void OwnStatus::SetUnreached(const std::vector<uint64_t>& incarnations) {
+  const absl::MutexLock lock(mutex_);
+  if (std::ranges::equal(incarnations, status_.unreached())) return;
+  status_.mutable_unreached()->Assign(incarnations.begin(), incarnations.end());
+  heartbeat_.Notify();
+}
+
 void OwnStatus::SetTrial(pb::TrialReport report) {
   const absl::MutexLock lock(mutex_);
   *status_.mutable_trial() = std::move(report);

@@ -6,6 +6,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "absl/status/status.h"
 #include "absl/synchronization/mutex.h"
@@ -34,6 +35,7 @@ class OwnStatus {
   void SetMemoryLimit(uint64_t bytes);
   void SetDraining();
   void SetLoad(const LoadReport& load, uint64_t memory_bytes);
+  void SetUnreached(const std::vector<uint64_t>& incarnations);
   void SetTrial(pb::TrialReport report);
   // OK clears the problem. Logs when one begins and when it ends.
   void SetProblem(Concern concern, const absl::Status& problem);

@@ -50,7 +50,7 @@ std::vector<ReplicaEntry> ReplicaDirectory::Entries(const pb::ClusterConfig& con
   std::vector<ReplicaEntry> entries;
   for (const auto& [key, known] : replicas_) {
     const pb::Member& member = known.member;
-    if (member.cluster_id() != config.cluster_id() || member.assignment().layouts().empty()) continue;
+    if (member.cluster_id() != config.cluster_id()) continue;
     std::map<uint64_t, std::vector<uint32_t>> ready;
     for (const pb::Member::Ready& one : member.ready())
       ready[one.generation()].assign(one.shards().begin(), one.shards().end());

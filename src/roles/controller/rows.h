@@ -1,0 +1,40 @@
+// Machines that hold the same shards form a set, and a row is one machine of each set. This says which
+// shards each set holds, and which set each machine is in. No I/O and no clock.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string_view>
+#include <vector>
+
+namespace genpin {
+
+// Shards in even runs, one for each set.
+struct Cut {
+  std::vector<uint32_t> ShardsOf(uint32_t set) const;
+  uint32_t SetOf(uint32_t shard) const;
+  // The set that has exactly these, which are ascending.
+  std::optional<uint32_t> Match(std::span<const uint32_t> owned) const;
+
+  uint32_t shards = 1;
+  uint32_t sets = 1;  // no more than there are shards
+};
+
+struct Seat {
+  std::string_view host;
+  std::string_view zone;
+  uint32_t cores = 1;
+  std::vector<uint32_t> loaded;  // the shards that it need not fetch, ascending
+  std::optional<uint32_t> set;
+  bool present = true;  // or else it is only expected back
+  bool movable = false;
+};
+
+// Gives a set to each machine that has none, and moves the movable ones while that brings these aims nearer,
+// the weightiest first: `replicas` members in each set, on as many hosts, in as many zones, cores in
+// proportion to shards, and zones evenly. Whoever is not present has a set, and is not movable.
+void FillSets(const Cut& cut, uint32_t replicas, std::vector<Seat>& seats);
+
+}  // namespace genpin

@@ -1,0 +1,36 @@
+// A gateway tries to connect to every replica, also to those that it has no requests for yet, and reports
+// where it cannot. So no shard is left to a replica that only seems ready.
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <string>
+#include <thread>
+
+#include "roles/node/context.h"
+
+namespace genpin {
+
+class ReachCheck {
+ public:
+  explicit ReachCheck(NodeContext& node);
+  ~ReachCheck() { io_.stop(); }
+
+ private:
+  struct Target {
+    Instant due = Instant::min();
+    int failures = 0;  // in a row
+  };
+
+  void Step();
+  void Try(const std::string& address, const std::shared_ptr<Target>& target);
+
+  NodeContext& node_;
+  std::map<uint64_t, std::shared_ptr<Target>> targets_;  // by incarnation
+  boost::asio::io_context io_{1};
+  std::jthread thread_;
+};
+
+}  // namespace genpin

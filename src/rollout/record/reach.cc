@@ -1,0 +1,39 @@
+#include "rollout/record/reach.h"
+
+#include <ranges>
+
+#include "absl/strings/str_format.h"
+
+namespace genpin {
+
+Reach::Reach(const LiveNodes& nodes, const pb::ClusterConfig& config) {
+  for (const pb::NodeStatus& node : std::views::values(nodes)) {
+    if (!BelongsTo(node, config) || node.member().draining()) continue;
+    ++(IsGateway(node) ? gateways_ : addresses_[node.member().address()]);
+    for (const uint64_t incarnation : node.unreached()) ++reports_[incarnation];
+  }
+}
+
+// A connection to such an address succeeds, but to one of them only.
+bool Reach::SharesAddress(const pb::NodeStatus& replica) const {
+  const auto found = addresses_.find(replica.member().address());
+  return found != addresses_.end() && !found->first.empty() && found->second > 1;
+}
+
+int Reach::Failing(const pb::NodeStatus& replica) const {
+  if (SharesAddress(replica)) return gateways_;
+  const auto found = reports_.find(replica.member().incarnation());
+  return found == reports_.end() ? 0 : found->second;
+}
+
+std::string Reach::Problem(const pb::NodeStatus& replica) const {
+  const std::string& address = replica.member().address();
+  if (SharesAddress(replica))
+    return absl::StrFormat("another replica advertises %s too; correct --advertise", address);
+  if (!AnyFails(replica)) return "";
+  return absl::StrFormat(
+      "%d of %d gateways cannot connect to %s; check that it runs, its --advertise and the firewall",
+      Failing(replica), gateways_, address);
+}
+
+}  // namespace genpin

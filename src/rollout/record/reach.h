@@ -1,0 +1,40 @@
+// Which replicas the gateways cannot connect to, by their own reports.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <map>
+#include <string>
+#include <string_view>
+
+#include "rollout/record/cluster_state.h"
+
+namespace genpin {
+
+// A gateway reports a replica after so many attempts in a row, each of which may take so long.
+inline constexpr int kReachAttempts = 2;
+inline constexpr std::chrono::milliseconds kReachTimeout{1500};
+// After a replica has joined. It leaves time for etcd to carry the news both ways.
+inline constexpr std::chrono::seconds kReachKnownWithin{5};
+
+// What it is given must outlive it.
+class Reach {
+ public:
+  Reach(const LiveNodes& nodes, const pb::ClusterConfig& config);
+
+  bool AnyFails(const pb::NodeStatus& replica) const { return Failing(replica) > 0; }
+  // Then the fault is more likely the replica's than the gateways'.
+  bool MostFail(const pb::NodeStatus& replica) const { return 2 * Failing(replica) > gateways_; }
+  // For an operator. Empty if there is none.
+  std::string Problem(const pb::NodeStatus& replica) const;
+
+ private:
+  bool SharesAddress(const pb::NodeStatus& replica) const;
+  int Failing(const pb::NodeStatus& replica) const;
+
+  int gateways_ = 0;
+  std::map<uint64_t, int> reports_;            // by incarnation
+  std::map<std::string_view, int> addresses_;  // how many replicas claim each
+};
+
+}  // namespace genpin
