@@ -65,7 +65,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     bool hope = ask.pending;
     for (Ask* replacement : ask.replacements) hope |= Tend(*replacement, now);
     if (!ask.replacements.empty()) return hope;
-    hope = hope || lane_.Unproven(round_.key.id);
+    hope = hope || lane_.Unproven(round_);
     if (hope) next_ = std::min(next_, ask.pending && now < ask.overdue ? ask.overdue : now + kRecheck);
     return hope;
   }

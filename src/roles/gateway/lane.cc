@@ -73,11 +73,12 @@ const Routes& Lane::RoutesFor(const Round& round) {
 
 void Lane::Inquire(const Round& round) {
   const DataName name = NameOf(round);
-  for (const auto& [unused, link] : links_) link->Inquire(name, round.shards);
+  for (const auto& [unused, link] : links_) link->Inquire(name, round.shards, round.planned);
 }
 
-bool Lane::Unproven(uint64_t generation) const {
-  return std::ranges::any_of(links_, [&](const auto& link) { return link.second->Unproven(generation); });
+bool Lane::Unproven(const Round& round) const {
+  return std::ranges::any_of(
+      links_, [&](const auto& link) { return link.second->Unproven(round.key.id, round.planned); });
 }
 
 uint64_t Lane::FloorPast(uint64_t generation) const {

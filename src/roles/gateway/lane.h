@@ -37,7 +37,7 @@ class Lane {
   // Asks every replica what it holds, since a shard is short of copies.
   void Inquire(const Round& round);
   // Whether a replica may prove to hold the generation in a moment.
-  bool Unproven(uint64_t generation) const;
+  bool Unproven(const Round& round) const;
   // If a replica has retired `generation`, the floor that it named. Otherwise 0.
   uint64_t FloorPast(uint64_t generation) const;
   // How many shards had no replica when the generation was last routed. Any thread may call this.

@@ -91,26 +91,31 @@ std::vector<uint32_t> ReplicaLink::ShardsOf(const DataName& name, uint32_t shard
   Holdings& holdings = known->second;
   if (is_new && entry_.ready.contains(name.generation)) holdings.shards = entry_.ready.at(name.generation);
   std::erase_if(holdings.shards, [&](uint32_t shard) { return shard >= shards; });
-  if (holdings.shards.empty()) Inquire(name, shards);
+  if (is_new && holdings.shards.empty()) Inquire(name, shards, BootClock::now());
   std::vector<uint32_t> held = holdings.shards;
   if (holdings_.size() > kMostGenerations) holdings_.erase(holdings_.begin());
   return held;
 }
 
-void ReplicaLink::Inquire(const DataName& name, uint32_t shards) {
+void ReplicaLink::Inquire(const DataName& name, uint32_t shards, Instant since) {
+  upkeeps_until_retry_ = 0;
   const auto known = holdings_.find(name.generation);
-  const Instant now = BootClock::now();
-  if (known == holdings_.end() || now - known->second.asked < kInquiryPeriod) return;
-  known->second.asked = now;
+  if (known == holdings_.end()) return;
+  Holdings& holdings = known->second;
+  if (holdings.asked >= (holdings.shards.empty() ? since : since - kInquiryPeriod)) return;
+  holdings.asked = BootClock::now();
   Frame inquiry{.header = {.name = name}, .shards = std::vector<uint32_t>(shards)};
   std::iota(inquiry.shards.begin(), inquiry.shards.end(), 0);
   Send(std::move(inquiry), nullptr);
 }
 
-bool ReplicaLink::Unproven(uint64_t generation) const {
+bool ReplicaLink::Unproven(uint64_t generation, Instant since) const {
   if (!greeted_) return failures_ == 0;
   const auto known = holdings_.find(generation);
-  return known != holdings_.end() && known->second.asked != Instant() && !known->second.told && !silent();
+  if (known == holdings_.end() || silent_) return false;
+  const Holdings& holdings = known->second;
+  const bool outdated = holdings.shards.empty() ? holdings.told < since : holdings.told == Instant();
+  return holdings.asked > holdings.told && outdated;
 }
 
 uint64_t ReplicaLink::FloorPast(uint64_t generation) const {
@@ -167,7 +172,7 @@ void ReplicaLink::LearnHoldings(const Sent& sent, const Frame& reply) {
   std::ranges::set_intersection(reply.shards, sent.shards, std::back_inserter(shards));
   std::ranges::sort(shards);
   if (std::exchange(holdings.shards, shards) != shards) ++context_.changes;
-  holdings.told |= sent.header.kind == FrameKind::kInquiry;
+  if (sent.header.kind == FrameKind::kInquiry) holdings.told = std::max(holdings.told, sent.at);
   holdings.floor = reply.header.takedowns_or_floor;
 }
 

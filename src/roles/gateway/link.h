@@ -50,10 +50,11 @@ class ReplicaLink {
   // What it can scan of a generation of so many shards. The directory lags, and stands still while etcd is
   // out of reach, so the replica itself is asked in the background, and has the last word.
   std::vector<uint32_t> ShardsOf(const DataName& name, uint32_t shards);
-  // Whether we shall know in a moment what it holds.
-  bool Unproven(uint64_t generation) const;
-  // Asks again, unless it did so lately.
-  void Inquire(const DataName& name, uint32_t shards);
+  // Asks what it holds, unless it was asked lately. One that held nothing may be about to finish loading, so
+  // for it only an inquiry from `since` on counts.
+  void Inquire(const DataName& name, uint32_t shards, Instant since);
+  // Whether we shall know that in a moment.
+  bool Unproven(uint64_t generation, Instant since) const;
   // If it has retired `generation`, the floor that it named. Otherwise 0.
   uint64_t FloorPast(uint64_t generation) const;
 
@@ -76,9 +77,9 @@ class ReplicaLink {
   };
   struct Holdings {
     std::vector<uint32_t> shards;
-    bool told = false;   // by the replica, of all of them
     uint64_t floor = 0;  // that it named last
     Instant asked;
+    Instant told;  // when the last inquiry that it has answered was sent
   };
 
   void Connect();

@@ -308,6 +308,16 @@ TEST_F(ScatterTest, ReportsTheFloorOfAReplicaThatRetiredTheGeneration) {
   for (int i = 0; i < 3; ++i) EXPECT_EQ(Ask().floor, 9);
 }
 
+TEST_F(ScatterTest, AShardIsBackAsSoonAsItsReplicaHasLoadedIt) {
+  std::atomic<bool> loaded = false;
+  const FakeReplica replica(
+      [&](Frame& reply, Channel& channel) { return loaded || Hold({})(reply, channel); });
+  Start({&replica});
+  for (int i = 0; i < 3; ++i) EXPECT_FALSE(Complete());
+  loaded = true;
+  EXPECT_TRUE(Complete());
+}
+
 TEST_F(ScatterTest, AsksAReplicaWhatItHoldsWhenTheDirectoryLags) {
   const FakeReplica without(Hold({}));
   const FakeReplica with;

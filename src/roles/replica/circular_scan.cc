@@ -9,7 +9,7 @@ namespace genpin {
 namespace {
 
 // Below the longest period, a pass keeps the cores busy for one part in so many of its period.
-constexpr int kPeriodInPasses = 4;
+const int64_t kPeriodInPasses = Tunable("PASSES", 4);
 // Reading a slice costs about as much as scanning it for so many queries, and no lighter load saves that.
 constexpr size_t kReadingInQueries = 32;
 
