@@ -72,8 +72,7 @@ const Routes& Lane::RoutesFor(const Round& round) {
 }
 
 void Lane::Inquire(const Round& round) {
-  const DataName name = NameOf(round);
-  for (const auto& [unused, link] : links_) link->Inquire(name, round.shards, round.planned);
+  for (const auto& [name, link] : links_) link->Inquire(round.key.id, round.planned);
 }
 
 bool Lane::Unproven(const Round& round) const {

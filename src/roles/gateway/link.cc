@@ -83,28 +83,32 @@ void ReplicaLink::Upkeep() {
   silent_ = suspected_;
   suspected_ = greeted_ && (quiet_upkeeps_ > 1 || account_.Lag(BootClock::now()) > *context_.patience);
   if (suspected_) Ping();
+  for (const auto& [generation, holdings] : holdings_) {
+    if (holdings.shards.empty() && holdings.floor <= generation)
+      Inquire(generation, BootClock::now() - kInquiryPeriod);
+  }
 }
 
 std::vector<uint32_t> ReplicaLink::ShardsOf(const DataName& name, uint32_t shards) {
   if (!greeted_) return {};
-  const auto [known, is_new] = holdings_.try_emplace(name.generation);
+  const auto [known, is_new] = holdings_.try_emplace(name.generation, Holdings{name, shards});
   Holdings& holdings = known->second;
   if (is_new && entry_.ready.contains(name.generation)) holdings.shards = entry_.ready.at(name.generation);
   std::erase_if(holdings.shards, [&](uint32_t shard) { return shard >= shards; });
-  if (is_new && holdings.shards.empty()) Inquire(name, shards, BootClock::now());
+  if (is_new && holdings.shards.empty()) Inquire(name.generation, BootClock::now());
   std::vector<uint32_t> held = holdings.shards;
   if (holdings_.size() > kMostGenerations) holdings_.erase(holdings_.begin());
   return held;
 }
 
-void ReplicaLink::Inquire(const DataName& name, uint32_t shards, Instant since) {
+void ReplicaLink::Inquire(uint64_t generation, Instant since) {
   upkeeps_until_retry_ = 0;
-  const auto known = holdings_.find(name.generation);
+  const auto known = holdings_.find(generation);
   if (known == holdings_.end()) return;
   Holdings& holdings = known->second;
   if (holdings.asked >= (holdings.shards.empty() ? since : since - kInquiryPeriod)) return;
   holdings.asked = BootClock::now();
-  Frame inquiry{.header = {.name = name}, .shards = std::vector<uint32_t>(shards)};
+  Frame inquiry{.header = {.name = holdings.name}, .shards = std::vector<uint32_t>(holdings.shard_count)};
   std::iota(inquiry.shards.begin(), inquiry.shards.end(), 0);
   Send(std::move(inquiry), nullptr);
 }

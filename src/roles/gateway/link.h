@@ -52,7 +52,7 @@ class ReplicaLink {
   std::vector<uint32_t> ShardsOf(const DataName& name, uint32_t shards);
   // Asks what it holds, unless it was asked lately. One that held nothing may be about to finish loading, so
   // for it only an inquiry from `since` on counts.
-  void Inquire(const DataName& name, uint32_t shards, Instant since);
+  void Inquire(uint64_t generation, Instant since);
   // Whether we shall know that in a moment.
   bool Unproven(uint64_t generation, Instant since) const;
   // If it has retired `generation`, the floor that it named. Otherwise 0.
@@ -76,6 +76,8 @@ class ReplicaLink {
     OnReply on_reply;
   };
   struct Holdings {
+    DataName name;
+    uint32_t shard_count = 0;
     std::vector<uint32_t> shards;
     uint64_t floor = 0;  // that it named last
     Instant asked;
