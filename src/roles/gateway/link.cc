@@ -175,6 +175,8 @@ void ReplicaLink::LearnHoldings(const Sent& sent, const Frame& reply) {
   std::ranges::set_difference(holdings.shards, sent.shards, std::back_inserter(shards));
   std::ranges::set_intersection(reply.shards, sent.shards, std::back_inserter(shards));
   std::ranges::sort(shards);
+  // One that turns a scan down and is past its generation has retired it, whichever shards it was asked for.
+  if (sent.header.kind == FrameKind::kScan && reply.header.takedowns_or_floor > known->first) shards.clear();
   if (std::exchange(holdings.shards, shards) != shards) ++context_.changes;
   if (sent.header.kind == FrameKind::kInquiry) holdings.told = std::max(holdings.told, sent.at);
   holdings.floor = reply.header.takedowns_or_floor;

@@ -194,6 +194,15 @@ TEST_F(ScatterTest, GetsPastTwoReplicasThatDoNotAnswer) {
   AskUntilTried(behind);
 }
 
+TEST_F(ScatterTest, ACopyThatDoesNotAnswerIsPassedOver) {
+  const FakeReplica behind(IgnoreScans);
+  const FakeReplica healthy;
+  Start({&behind, &healthy});
+  AskUntilTried(behind);
+  for (int i = 0; i < 100; ++i) ASSERT_TRUE(Complete());
+  EXPECT_LE(behind.scans(), 2);
+}
+
 TEST_F(ScatterTest, ARoundTakesOneFrameForEachSetOfCopies) {
   const std::array<FakeReplica, 4> replicas{FakeReplica(Hold({0, 2})), FakeReplica(Hold({1, 3})),
                                             FakeReplica(Hold({0, 2})), FakeReplica(Hold({1, 3}))};
@@ -316,6 +325,20 @@ TEST_F(ScatterTest, AShardIsBackAsSoonAsItsReplicaHasLoadedIt) {
   for (int i = 0; i < 3; ++i) EXPECT_FALSE(Complete());
   loaded = true;
   EXPECT_TRUE(Complete());
+}
+
+TEST_F(ScatterTest, ReportsTheFloorThoughAReplicaWasAskedForOnlySomeOfItsShards) {
+  std::atomic<bool> retired = false;
+  const FakeReplica both([&](Frame& reply, Channel& channel) {
+    reply.header.draining = 1;  // So shard 0 goes to the other.
+    return (retired ? Hold({}, 9) : Hold({0, 1}))(reply, channel);
+  });
+  const FakeReplica first(Hold({0}));
+  Start({&both, &first}, /*ready=*/0);
+  shards_ = 2;
+  AskUntilTried(first);
+  retired = true;
+  EXPECT_EQ(Ask().floor, 9);
 }
 
 TEST_F(ScatterTest, AsksAReplicaWhatItHoldsWhenTheDirectoryLags) {
