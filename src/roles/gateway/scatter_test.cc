@@ -253,6 +253,7 @@ TEST_F(ScatterTest, RoundsThatTravelTogetherEachGetTheirOwnReply) {
   const FakeReplica replica;
   Start({&replica});
   std::vector<std::future<RoundResult>> rounds;
+  rounds.reserve(500);
   for (uint32_t i = 0; i < 500; ++i) rounds.push_back(Submit(seconds(30), i));
   for (uint32_t i = 0; i < rounds.size(); ++i) {
     const RoundResult result = rounds[i].get();
