@@ -1,0 +1,293 @@
+#include "roles/replica/circular_scan.h"
+
+#include <gtest/gtest.h>
+
+#include <future>
+#include <map>
+#include <numeric>
+#include <random>
+#include <set>
+
+#include "roles/replica/scan_queue.h"
+
+namespace genpin {
+namespace {
+
+using std::chrono::hours;
+using std::chrono::milliseconds;
+
+using Place = CircularScan::Place;
+using Shards = std::vector<std::shared_ptr<const ServedShard>>;
+using Slice = CircularScan::Slice;
+
+constexpr size_t kDim = 8;
+constexpr Instant kStart(hours(1));
+
+// One item in each run.
+std::shared_ptr<const ServedShard> ShardOf(size_t runs) {
+  static const Hyperplanes kPlanes = Hyperplanes::Make(kDim, 1, {}).value();
+  static const Looks kLooks(Bars::For(kGuaranteedMissChance), kDim, 0.3F, 8);
+  std::vector<uint32_t> numbers(runs);
+  std::iota(numbers.begin(), numbers.end(), 0);
+  Items items{.dim = kDim};
+  items.rows = items.Keep(std::vector<float>(runs * kDim, 1));
+  items.centroids = items.Keep(std::vector<float>(runs * kDim));
+  items.ids = items.Keep(std::vector<int64_t>(runs));
+  items.runs = items.Keep(numbers);
+  return std::make_shared<ServedShard>(
+      std::make_unique<Shard>(items, Tiles::Build(items, kPlanes).value(), kLooks));
+}
+
+QueuedScan ScanOf(const Shards& shards, Instant expires = Instant::max()) {
+  const QueryHeader header{.limit = 1};
+  const std::array<float, kDim> vector{1};
+  std::string request;
+  Append(request, &header);
+  Append(request, vector.data(), vector.size());
+  QueuedScan scan{.job = ScanJob::Parse(request, kDim), .arrived = kStart, .expires = expires};
+  for (const auto& shard : shards) scan.targets.push_back({shard, std::make_shared<std::vector<Bits>>()});
+  return scan;
+}
+
+// Keeps its own account of what each frame is still owed.
+class Audited {
+ public:
+  explicit Audited(size_t slice_runs) : circle_(/*cores=*/3, slice_runs) {}
+
+  void Join(const Shards& shards, Duration life) {
+    QueuedScan scan = ScanOf(shards, now_ + life);
+    Frame frame{.expires = scan.expires};
+    for (const auto& [shard, hidden] : scan.targets) {
+      frame.masks[shard.get()] = hidden.get();
+      for (size_t run = 0; run < shard->data().runs(); ++run) frame.owed.insert({shard.get(), run});
+    }
+    if (frame.owed.empty()) return;
+    frames_[scan.job.get()] = frame;
+    circle_.Join(std::move(scan));
+  }
+
+  void Take() {
+    const bool owes = std::ranges::any_of(
+        frames_, [](const auto& frame) { return !frame.second.expired && !frame.second.owed.empty(); });
+    ASSERT_EQ(circle_.due() != Instant::max(), owes);
+    if (!owes) return;
+    now_ = std::max(now_, circle_.due());
+    Slice& slice = under_way_.emplace_back();
+    circle_.Take(now_, slice);
+    ASSERT_FALSE(slice.readers.empty());
+    for (const Slice::Reader& reader : slice.readers) {
+      Frame& frame = frames_.at(reader.job);
+      EXPECT_FALSE(frame.expired);
+      EXPECT_EQ(reader.hidden, frame.masks.at(slice.place.shard));
+      ++frame.slices_under_way;
+      for (size_t i = 0; i < slice.runs; ++i)
+        EXPECT_EQ(frame.owed.erase({slice.place.shard, slice.place.run + i}), 1);
+    }
+    // Nobody is passed over.
+    for (const auto& [job, frame] : frames_) EXPECT_TRUE(frame.expired || !frame.owed.contains(slice.place));
+  }
+
+  void Finish(size_t which) {
+    if (under_way_.empty()) return;
+    const auto slice = under_way_.begin() + static_cast<ptrdiff_t>(which % under_way_.size());
+    for (const Slice::Reader& reader : slice->readers) --frames_.at(reader.job).slices_under_way;
+    const Instant began = std::exchange(now_, now_ + milliseconds(1));
+    CircularScan::Members ended;
+    circle_.Finish(*slice, began, now_, ended);
+    under_way_.erase(slice);
+    Settle(ended);
+  }
+
+  void Expire() {
+    for (auto& [job, frame] : frames_) frame.expired = !frame.owed.empty() && frame.expires <= now_;
+    CircularScan::Members ended;
+    circle_.Expire(now_, ended);
+    Settle(ended);
+  }
+
+  size_t waiting() const { return frames_.size(); }
+  int ended(bool dropped) const { return ended_[dropped ? 1 : 0]; }
+
+ private:
+  struct Frame {
+    Instant expires;
+    std::map<const ServedShard*, const std::vector<Bits>*> masks;
+    std::set<Place> owed;  // run by run
+    int slices_under_way = 0;
+    bool expired = false;
+
+    bool over() const { return slices_under_way == 0 && (expired || owed.empty()); }
+  };
+
+  void Settle(const CircularScan::Members& ended) {
+    for (const CircularScan::Member& member : ended) {
+      const Frame& frame = frames_.at(member.scan.job.get());
+      EXPECT_TRUE(frame.over());
+      EXPECT_EQ(member.scan.dropped, !frame.owed.empty());
+      ++ended_[member.scan.dropped ? 1 : 0];
+      frames_.erase(member.scan.job.get());
+    }
+    for (const auto& [job, frame] : frames_) EXPECT_FALSE(frame.over());
+  }
+
+  CircularScan circle_;
+  Instant now_ = kStart;
+  std::map<const ScanJob*, Frame> frames_;
+  std::vector<Slice> under_way_;
+  std::array<int, 2> ended_{};
+};
+
+TEST(CircularScan, EachFrameGetsEachOfItsRunsOnceOrIsDropped) {
+  for (const size_t slice_runs : {1, 3, 8}) {
+    std::mt19937 random(slice_runs);
+    Shards shards = {ShardOf(0), ShardOf(1), ShardOf(3), ShardOf(8), ShardOf(17)};
+    Audited circle(slice_runs);
+    for (int step = 0; step < 20'000 && !HasFailure(); ++step) {
+      const size_t dice = random() % 100;
+      std::ranges::shuffle(shards, random);
+      if (dice == 0) {
+        shards[0] = ShardOf(random() % 20);  // The cursor may still be on the one that goes.
+      } else if (dice < 6) {
+        const Shards some(shards.begin(), shards.end() - static_cast<ptrdiff_t>(random() % shards.size()));
+        circle.Join(some, milliseconds(random() % 30));
+      } else if (dice < 15) {
+        circle.Expire();
+      } else if (dice < 55) {
+        circle.Take();
+      } else {
+        circle.Finish(random());
+      }
+    }
+    for (int step = 0; step < 1000; ++step) circle.Take(), circle.Finish(0);
+    EXPECT_EQ(circle.waiting(), 0);
+    EXPECT_GT(circle.ended(/*dropped=*/false), 50);
+    EXPECT_GT(circle.ended(/*dropped=*/true), 50);
+  }
+}
+
+// Has it go round once, long before kStart, which leaves the cursor at the end.
+void GoRound(CircularScan& circle, const Shards& shards) {
+  const Instant early = kStart - std::chrono::seconds(1);
+  Slice slice;
+  CircularScan::Members ended;
+  for (circle.Join(ScanOf(shards)); ended.empty(); circle.Finish(slice, early, early, ended))
+    circle.Take(early, slice);
+}
+
+// When the next pass is due after one that took `work`, counted from that one's beginning.
+Duration PeriodAfter(Duration work, size_t cores) {
+  const Shards shards = {ShardOf(1)};
+  CircularScan circle(cores, 1);
+  GoRound(circle, shards);
+  Slice slice;
+  CircularScan::Members ended;
+  circle.Join(ScanOf(shards));
+  EXPECT_LE(circle.due(), kStart);
+  circle.Take(kStart, slice);
+  circle.Join(ScanOf(shards));
+  EXPECT_EQ(circle.due(), kStart + CircularScan::kLongestPeriod);  // for as long as the pass lasts
+  circle.Finish(slice, kStart, kStart + work, ended);
+  return circle.due() - kStart;
+}
+
+TEST(CircularScan, PassesFollowTheirWorkUpToTheLongestPeriod) {
+  const Duration little = CircularScan::kLongestPeriod / 100;
+  EXPECT_GT(PeriodAfter(little, 1), little);
+  EXPECT_EQ(PeriodAfter(2 * little, 1), 2 * PeriodAfter(little, 1));
+  EXPECT_EQ(PeriodAfter(2 * little, 2), PeriodAfter(little, 1));
+  EXPECT_EQ(PeriodAfter(hours(1), 1), CircularScan::kLongestPeriod);
+}
+
+TEST(CircularScan, AFrameJoinsThePassUnderWayAndWaitsOnlyForWhatItMissed) {
+  const Shards shards = {ShardOf(3)};
+  CircularScan circle(1, 1);
+  GoRound(circle, shards);
+  CircularScan::Members ended;
+  std::vector<std::pair<size_t, size_t>> runs_and_readers;
+  const auto scan = [&] {
+    Slice slice;
+    circle.Take(kStart, slice);
+    circle.Finish(slice, kStart, kStart + milliseconds(1), ended);
+    runs_and_readers.emplace_back(slice.place.run, slice.readers.size());
+  };
+  circle.Join(ScanOf(shards));
+  scan();
+  circle.Join(ScanOf(shards));
+  while (circle.due() <= kStart) scan();
+  EXPECT_EQ(ended.size(), 1);
+  scan();
+  EXPECT_EQ(ended.size(), 2);
+  EXPECT_EQ(runs_and_readers, (decltype(runs_and_readers){{0, 1}, {1, 2}, {2, 2}, {0, 1}}));
+  EXPECT_EQ(circle.due(), Instant::max());
+}
+
+class ScanQueueTest : public testing::Test {
+ protected:
+  // Tells whether it was dropped.
+  static std::future<bool> Add(ScanQueue& queue, const Shards& shards, Priority priority, Duration life) {
+    QueuedScan scan = ScanOf(shards, BootClock::now() + life);
+    for (QueuedScan::Target& target : scan.targets) target.hidden = nullptr;
+    const auto dropped = std::make_shared<std::promise<bool>>();
+    scan.priority = priority;
+    scan.arrived = scan.expires - life;
+    scan.done = [dropped](QueuedScan& done) { dropped->set_value(done.dropped); };
+    queue.Add(std::move(scan));
+    return dropped->get_future();
+  }
+
+  prometheus::Registry registry_;
+  ReplicaMetrics metrics_{registry_};
+};
+
+TEST_F(ScanQueueTest, ExpiredWorkIsFreedThoughNoThreadHasTimeForIt) {
+  for (const Priority priority : {Priority::kCostly, Priority::kAudit}) {
+    const Shards serving = {ShardOf(2)};
+    // Room for one scan of that priority.
+    ScanQueue queue(1, ScanOf(serving).job->most_bytes() << static_cast<int>(priority), metrics_);
+    std::promise<void> taken;
+    std::promise<void> release;
+    QueuedScan endless = ScanOf(serving);
+    endless.targets[0].hidden = nullptr;
+    endless.done = [&taken, released = release.get_future().share()](QueuedScan&) {
+      taken.set_value();
+      released.wait();
+    };
+    queue.Add(std::move(endless));
+    taken.get_future().wait();
+
+    Shards retired = {ShardOf(2)};
+    const std::weak_ptr<const ServedShard> watched = retired[0];
+    std::future<bool> starved = Add(queue, std::exchange(retired, {}), priority, milliseconds(1));
+    EXPECT_TRUE(Add(queue, serving, priority, hours(1)).get());
+    EXPECT_FALSE(watched.expired());
+    std::this_thread::sleep_for(milliseconds(2));
+    queue.Upkeep(milliseconds(100));
+    EXPECT_TRUE(watched.expired());
+
+    std::future<bool> next = Add(queue, serving, priority, hours(1));
+    release.set_value();
+    EXPECT_TRUE(starved.get());
+    EXPECT_FALSE(next.get());
+  }
+}
+
+// Nothing but the queue's own signals and alarms wakes a thread here.
+TEST_F(ScanQueueTest, NoScanIsLeftWaitingBesideIdleThreads) {
+  const Shards shards = {ShardOf(1), ShardOf(9), ShardOf(20)};
+  ScanQueue queue(4, SIZE_MAX, metrics_);
+  std::mt19937 random(1);
+  for (int burst = 0; burst < 200; ++burst) {
+    std::vector<std::future<bool>> scans;
+    for (size_t left = 1 + (random() % 4); left > 0; --left) {
+      const auto priority = static_cast<Priority>(random() % kPriorities);
+      scans.push_back(Add(queue, {shards[random() % shards.size()]}, priority, hours(1)));
+    }
+    for (std::future<bool>& dropped : scans) {
+      ASSERT_EQ(dropped.wait_for(std::chrono::minutes(2)), std::future_status::ready);
+      EXPECT_FALSE(dropped.get());
+    }
+  }
+}
+
+}  // namespace
+}  // namespace genpin
