@@ -92,6 +92,11 @@ length whose output differs between the sides needs a stated side, trainer's vec
 One of free length must give what it gives unpadded, which has no side. And the inputs `item_ids` and `weights` are the standard
 export, which is defined as padded on the right: asking there would refuse every such transformer that is published today.
 
+The padding's id was a guess too. A tower of fixed length that takes ids alone and masks -1 passed, and then summed item 0 into
+every short history. So the id is asked for as well, unless it changes nothing, the trainer's vectors prove 0, or the tower plainly passes
+over 0: a lone view counts three times as much among zeros as among each of eight items' ids. Asking whenever the id changes
+the output would be simpler, but would refuse every tower that masks 0.
+
 ## Wrong guesses
 
 - We expected TLB misses to dominate. On this kernel the file's cache already had large pages, and the first

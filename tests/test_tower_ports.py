@@ -222,6 +222,36 @@ def test_the_standard_export_is_padded_on_the_right(shared, tmp_path):
     require_vectors(shared, right_padded)
 
 
+def masking(padding_id):
+    """It takes the ids alone, and knows padding by its id."""
+    mask = "idle = Equal(seq, pad) real = Not(idle) weights = Cast<to=1>(real)"
+    return fed_by(f"int64[b,{SLOTS}] seq", mask, "seq", pad=np.int64(padding_id))
+
+
+def test_a_padding_id_that_matters_is_not_guessed(shared, tmp_path):
+    export = write_run(tmp_path, masking(-1))
+    assert "give --padding-id" in refusal(shared, export, "--allow-weak-pair")
+    shared.publish(export, "--padding-id=-1")
+    require_vectors(shared, plain_sum)
+
+
+def test_a_tower_that_passes_over_id_0_is_not_asked_for_one(shared, tmp_path):
+    shared.publish(write_run(tmp_path, masking(0)))
+    require_vectors(shared, plain_sum, [request for request in REQUESTS if 0 not in request["item_ids"]])
+
+
+def test_the_trainers_vectors_prove_a_padding_id_that_is_read(shared, tmp_path):
+    export = write_run(tmp_path, masking(-1))
+
+    def trained(request):
+        return plain_sum(request) + (SLOTS - len(request["item_ids"])) * TABLE[0]
+
+    answers = [{"request": request, "user_vector": trained(request).tolist()} for request in REQUESTS]
+    (export.directory / "tower.vectors.json").write_text(json.dumps({"answers": answers}))
+    shared.publish(export, "--allow-weak-pair")
+    require_vectors(shared, trained)
+
+
 def test_string_features(shared, tmp_path):
     model = tower(
         """codes = ai.onnx.ml.LabelEncoder<keys_strings=["de", "日本"],

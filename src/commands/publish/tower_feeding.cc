@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <atomic>
 #include <cmath>
+#include <ranges>
+#include <set>
 
 #include "absl/strings/str_format.h"
 #include "base/parallel_try.h"
@@ -90,18 +92,21 @@ struct Sensitivity {
   double to_padding_id = 0;
 };
 
-// None at all if the tower fails.
-Sensitivity SensitivityOf(const Tower& tower, Sample sample) {
+absl::StatusOr<std::unique_ptr<Tower>> PaddedWith(const Tower& tower, int64_t id) {
+  pb::TowerPorts ports = tower.ports();
+  ports.set_padding_id(id);
+  return Tower::Create(tower.session(), ports);
+}
+
+// Of histories of at most so many `views`. None at all if the tower fails.
+Sensitivity SensitivityOf(const Tower& tower, Sample sample, size_t views) {
   std::vector<Request> probes;
-  const size_t views = tower.fixed_history() > 0 ? std::max<size_t>(tower.fixed_history() / 2, 1) : 16;
   for (const Request& request : sample) {
     if (!request.item_ids().empty() && probes.size() < kProbes / 4)
       probes.push_back(tower.Shorten(request, views));
   }
   if (probes.empty()) return {};
-  pb::TowerPorts ports = tower.ports();
-  ports.set_padding_id(*probes[0].item_ids().rbegin());
-  const absl::StatusOr<std::unique_ptr<Tower>> repadded = Tower::Create(tower.session(), ports);
+  const absl::StatusOr<std::unique_ptr<Tower>> repadded = PaddedWith(tower, *probes[0].item_ids().rbegin());
   std::atomic<double> to_view = 0;
   std::atomic<double> to_padding = 0;
   const absl::Status ran = ParallelTry(probes.size(), [&](size_t i) {
@@ -117,6 +122,11 @@ Sensitivity SensitivityOf(const Tower& tower, Sample sample) {
   });
   const auto count = static_cast<double>(probes.size());
   return ran.ok() ? Sensitivity{to_view / count, to_padding / count} : Sensitivity{};
+}
+
+Sensitivity SensitivityOf(const Tower& tower, Sample sample) {
+  const size_t slots = tower.fixed_history();
+  return SensitivityOf(tower, sample, slots > 0 ? std::max<size_t>(slots / 2, 1) : 16);
 }
 
 bool OnlyFirstReadsPadding(const Sensitivity& first, const Sensitivity& second) {
@@ -156,26 +166,46 @@ double DistanceFrom(const pb::TrainerVectors& trainer, const Tower& tower) {
   return std::ranges::max(distances);
 }
 
-// The inputs item_ids and weights are the standard export, which is defined as padded on the right.
-bool KnowsSide(const pb::TowerPorts& ports) {
+// The inputs item_ids and weights are the standard export, which is defined as padded on the right with 0.
+bool IsStandard(const pb::TowerPorts& ports) {
   const pb::TowerPorts standard = StandardPorts();
-  return ports.padding() != pb::TowerPorts::UNSTATED ||
-         (ports.ids_input() == standard.ids_input() && ports.weights_input() == standard.weights_input());
+  return ports.ids_input() == standard.ids_input() && ports.weights_input() == standard.weights_input();
 }
 
-// Whether a history gets another vector from `mirrored`, which pads on the other side. Histories are also
+// Whether a history gets another vector from `repadded`, which is padded otherwise. Histories are also
 // tried short, since those of the sample may all fill the tower's length.
-bool SideMatters(const Tower& tower, const Tower& mirrored, Sample sample) {
+bool Differ(const Tower& tower, const Tower& repadded, Sample sample) {
   return !ParallelTry(std::min(kProbes, sample.size()), [&](size_t i) {
             for (const size_t views : {size_t{1}, tower.fixed_history() / 2, tower.fixed_history() - 1}) {
               const Request request = tower.Shorten(sample[i], views);
               const absl::StatusOr<std::vector<float>> own = tower.EmbedAlone(request);
-              const absl::StatusOr<std::vector<float>> other = mirrored.EmbedAlone(request);
+              const absl::StatusOr<std::vector<float>> other = repadded.EmbedAlone(request);
               if (other.ok() && (!own.ok() || !SameUserVector(*own, *other)))
                 return absl::FailedPreconditionError("");
             }
             return absl::OkStatus();
           }).ok();
+}
+
+// Whether the tower's padding id is clearly better than each of some items' ids, or else gives the same. The
+// trainer's vectors may show that, or a lone view that counts for more among that id than among the item's.
+absl::StatusOr<bool> PaddingIdIsSound(const Tower& tower, const pb::TrainerVectors& trainer, Sample sample) {
+  constexpr size_t kRivals = 8;
+  std::set<int64_t> rivals;
+  for (const Request& request : sample) {
+    for (const int64_t id : request.item_ids() | std::views::take(1)) {
+      if (rivals.size() < kRivals && id != tower.ports().padding_id()) rivals.insert(id);
+    }
+  }
+  const double distance = DistanceFrom(trainer, tower);
+  const double heed = SensitivityOf(tower, sample, 1).to_newest_view;
+  for (const int64_t id : rivals) {
+    ASSIGN_OR_RETURN(const std::unique_ptr<Tower> rival, PaddedWith(tower, id));
+    if (DistanceFrom(trainer, *rival) > kClearly * (distance + kNoise)) continue;
+    if (heed > kClearly * (SensitivityOf(*rival, sample, 1).to_newest_view + kNoise)) continue;
+    if (Differ(tower, *rival, sample)) return false;
+  }
+  return true;
 }
 
 absl::Status Refuse(std::string_view fault, std::string_view advice) {
@@ -220,10 +250,19 @@ absl::Status CheckFeeding(const Tower& tower, const Path& graph, Sample sample) 
                   "export both from one checkpoint, and check --padding-id and which input takes what");
   }
   // A tower of free length has just been seen to give what it gives with no padding at all.
-  if (tower.fixed_history() == 0 || KnowsSide(tower.ports())) return absl::OkStatus();
+  if (tower.fixed_history() == 0 || IsStandard(tower.ports())) return absl::OkStatus();
+  if (!tower.ports().has_padding_id()) {
+    ASSIGN_OR_RETURN(const bool sound, PaddingIdIsSound(tower, trainer, sample));
+    if (!sound) {
+      return Refuse(
+          "its output depends on the id that pads a history, and nothing shows that training used 0",
+          "give --padding-id, or export the trainer's own vectors for some short histories");
+    }
+  }
+  if (tower.ports().padding() != pb::TowerPorts::UNSTATED) return absl::OkStatus();
   const Tower& mirrored = *alternatives.front().tower;
   const bool trainer_agrees = DistanceFrom(trainer, mirrored) > kClearly * (distance + kNoise);
-  if (trainer_agrees || !SideMatters(tower, mirrored, sample)) return absl::OkStatus();
+  if (trainer_agrees || !Differ(tower, mirrored, sample)) return absl::OkStatus();
   if (own.to_newest_view > kNoise && OnlyFirstReadsPadding(SensitivityOf(mirrored, sample), own))
     return absl::OkStatus();
   return Refuse("its output depends on which side is padded, and nothing shows which side training padded",
