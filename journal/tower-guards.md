@@ -56,7 +56,8 @@ With the guards, none of the first 126 graphs crashed, 2 were refused, and the s
 
 A rewrite into other operators needs the type, which is unknown in a function's body and after any of Microsoft's operators.
 So an operator of ours follows the runtime's, sees the type when it runs, and passes other types on. The runtime still checks the
-shapes. The evaluator is itself wrong for `ReduceMean` (doubles), `OneHot` out of range and `ScatterElements` with `mul`.
+shapes. The evaluator is itself wrong for `ReduceMean` (doubles), `OneHot` out of range and `ScatterElements` with `mul`, where it
+overwrites. The runtime's products there are exact.
 
 ## Wrong guesses
 

@@ -78,7 +78,7 @@ CASES = [
     "y = GatherElements(a, places)",
     "y = ReverseSequence<batch_axis=0, time_axis=1>(a, lengths)",
     "s = SplitToSequence(a) y = ConcatFromSequence<axis=1>(s)",
-    *(f'y = ScatterElements<reduction="{how}">(a, places, b)' for how in ("add", "min", "max")),
+    *(f'y = ScatterElements<reduction="{how}">(a, places, b)' for how in ("add", "mul", "min", "max")),
     *(f'y = ScatterND<reduction="{how}">(a, lines, b)' for how in ("add", "mul", "min", "max")),
     "t = Gather(a, axis) f = Gather(t, axis) s = Div(f, three) e = Add(s, three) y = Range(s, e, axis)",
     "y = ai.onnx.ml.ArrayFeatureExtractor(a, pair)",
@@ -89,8 +89,11 @@ UNSIGNED = [
     *BOTH_SIGNS,
     *(f't = CastLike(three, a) y = BitShift<direction="{way}">(a, t)' for way in ("LEFT", "RIGHT")),
 ]
-# The evaluator takes a mean through doubles.
-EXACT = {"y = ReduceMean(a, one)": "t = ReduceSum(a, one) s = Shape<start=1>(a) y = Div(t, s)"}
+# The evaluator takes a mean through doubles, and its ScatterElements overwrites where it should multiply.
+EXACT = {
+    "y = ReduceMean(a, one)": "t = ReduceSum(a, one) s = Shape<start=1>(a) y = Div(t, s)",
+    'y = ScatterElements<reduction="mul">(a, places, b)': 'y = ScatterND<reduction="mul">(a, cells, b)',
+}
 CONSTANTS = {
     "low": 5,
     "high": 2**53 + 1,
@@ -109,6 +112,7 @@ CONSTANTS = {
     "some": [True, False, True, True],
     "lengths": [8, 3, 1, 5],
     "places": np.arange(32).reshape(4, 8) % 3,
+    "cells": [[[(8 * row + column) % 3, column] for column in range(8)] for row in range(4)],  # of `places`
     "lines": [[1], [0], [1], [3]],
 }
 EDGES = [sign * (2**bits + step) for bits in (2, 31, 32, 53, 62) for step in (-1, 0, 1) for sign in (1, -1)]

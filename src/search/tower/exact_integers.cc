@@ -147,8 +147,8 @@ struct Kernel {
     const std::span values = ValuesOf<T>(input);
     if (values.size() <= out.size()) return;
     Shape reduced = axes;
-    for (const double axis : ValuesOf<double>(tensors.GetInput(kParameter)))
-      reduced.push_back(static_cast<int64_t>(axis));
+    const std::span given = ValuesOf<double>(tensors.GetInput(kParameter));
+    for (const double axis : given) reduced.push_back(static_cast<int64_t>(axis));
     Shape kept = reduced.empty() ? Shape() : ShapeOf(input);
     for (const int64_t axis : reduced) kept.at(axis < 0 ? axis + kept.size() : axis) = 1;
     Broadcast(ShapeOf(input), kept, [&](size_t i, size_t j) { out[j] = extreme(out[j], values[i]); });
