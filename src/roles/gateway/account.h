@@ -34,6 +34,8 @@ class Account {
   void Forgive() { owed_.clear(); }
   // The age of the oldest frame that it owes.
   Duration Lag(Instant now) const { return owed_.empty() ? Duration() : now - owed_.front(); }
+  // Whether a further frame would wait in a queue. One old frame alone may be a reply that was lost.
+  bool Queues(Instant now, Duration patience) const { return owed_.size() > 1 && Lag(now) > patience; }
 
   void Report(double cores, double busy) { cores_ = cores, busy_ = busy; }
   // Call at intervals. A copy that is passed over sends no reports, so its last one must not count for ever.

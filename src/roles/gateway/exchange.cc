@@ -100,7 +100,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   bool MayHedge(const Ask& ask, std::span<const Routes::Share> shares, Instant now) const {
     const bool lost = now - ask.sent > kPatiencesUntilLost * (ask.overdue - ask.sent);
     return std::ranges::all_of(shares, [&](const Routes::Share& share) {
-      return !share.link || (share.link->account().Lag(now) <= lane_.patience() &&
+      return !share.link || (!share.link->account().Queues(now, lane_.patience()) &&
                              (lost || share.link->account().CanTakeHedge()));
     });
   }

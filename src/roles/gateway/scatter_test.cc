@@ -203,6 +203,20 @@ TEST_F(ScatterTest, ACopyThatDoesNotAnswerIsPassedOver) {
   EXPECT_LE(behind.scans(), 2);
 }
 
+TEST_F(ScatterTest, ACopyThatLostOneReplyStillTakesAHedge) {
+  std::atomic<bool> loses = false;
+  const auto losing = [&](Frame& reply, Channel&) { return !IsScan(reply) || !loses.exchange(false); };
+  const FakeReplica first(losing);
+  const FakeReplica second(losing);
+  Start({&first, &second});
+  AskUntilTried(first);
+  AskUntilTried(second);
+  for (int i = 0; i < 4; ++i) {
+    loses = true;
+    ASSERT_TRUE(Complete());
+  }
+}
+
 TEST_F(ScatterTest, ARoundTakesOneFrameForEachSetOfCopies) {
   const std::array<FakeReplica, 4> replicas{FakeReplica(Hold({0, 2})), FakeReplica(Hold({1, 3})),
                                             FakeReplica(Hold({0, 2})), FakeReplica(Hold({1, 3}))};
