@@ -292,12 +292,15 @@ TEST_F(ScatterTest, HedgesDoNotMultiplyTheLoadOfReplicasThatAreBehind) {
   const FakeReplica third(lagging());
   Start({&first, &second, &third});
   std::vector<std::future<RoundResult>> rounds;
+  // No hedge is due once all are behind, so the first round has the copies to itself.
+  rounds.push_back(Submit(seconds(1)));
+  while (metrics_.hedge_frames.Value() == 0)
+    ASSERT_EQ(rounds[0].wait_for(milliseconds(1)), std::future_status::timeout);
   for (int i = 0; i < 300; ++i) {
     rounds.push_back(Submit(milliseconds(300)));
     std::this_thread::sleep_for(milliseconds(1));
   }
   for (auto& round : rounds) round.wait();
-  EXPECT_GT(metrics_.hedge_frames.Value(), 0);
   EXPECT_LE(metrics_.hedge_frames.Value(), 19 + metrics_.first_frames.Value() / 20);
 }
 
