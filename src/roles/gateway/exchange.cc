@@ -73,7 +73,11 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   void Replace(Ask& ask, Instant now) {
     std::vector<const ReplicaLink*> tried;
     for (const Ask* earlier = &ask; earlier != nullptr; earlier = earlier->parent) {
-      if (earlier->link) tried.push_back(earlier->link.get());
+      // One that refused because some of the shards have moved may be the only copy of the others.
+      const bool moved = earlier->link && !earlier->pending &&
+                         !std::ranges::includes(earlier->link->ShardsOf(lane_.NameOf(round_), round_.shards),
+                                                earlier->shards);
+      if (earlier->link && !moved) tried.push_back(earlier->link.get());
     }
     std::vector<Routes::Share> shares = lane_.RoutesFor(round_).Divide(ask.shards, tried, now);
     const auto frames =
@@ -93,7 +97,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     }
     GatewayMetrics& metrics = lane_.metrics();
     prometheus::Counter& later = hedge ? metrics.hedge_frames : metrics.failover_frames;
-    (tried.empty() ? metrics.first_frames : later).Increment(static_cast<double>(frames));
+    (ask.parent == nullptr ? metrics.first_frames : later).Increment(static_cast<double>(frames));
   }
 
   // A hedge to a copy that is behind too would only lengthen the queue that it waits in.

@@ -161,6 +161,20 @@ TEST_F(ScatterTest, AShardWithNoReplicaIsMissing) {
   EXPECT_EQ(scatter_->Unreachable(kKey.id), 1);
 }
 
+TEST_F(ScatterTest, AReplicaThatHasDroppedAShardIsAskedAgainForTheRest) {
+  std::atomic<bool> dropped = false;
+  const FakeReplica replica(
+      [&](Frame& reply, Channel& channel) { return !dropped || Hold({0})(reply, channel); });
+  Start({&replica});
+  shards_ = 2;
+  ASSERT_TRUE(Complete());
+  ASSERT_TRUE(Complete());
+  dropped = true;
+  const RoundResult result = Ask();
+  EXPECT_EQ(result.end, End::kScanned);
+  EXPECT_EQ(result.missing, std::vector<uint32_t>{1});
+}
+
 TEST_F(ScatterTest, AShardThatIsNotAskedIsMissing) {
   const FakeReplica replica;
   Start({&replica});
