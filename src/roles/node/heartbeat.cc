@@ -50,6 +50,7 @@ Heartbeat::Heartbeat(NodeContext& node, Etcd& etcd, std::function<LoadReport()> 
     : node_(node),
       etcd_(etcd),
       report_(std::move(report)),
+      claim_(node.status.Read().member()),
       thread_([this](const std::stop_token& stop) { Run(stop); }),
       mirror_(etcd, WatchedKeys(), [this](const auto& changes) { OnWatched(changes); }) {}
 
@@ -138,11 +139,18 @@ bool Heartbeat::ExchangeIsDue(const pb::NodeStatus& status) {
 absl::Status Heartbeat::Exchange(const pb::NodeStatus& status) {
   const std::string& name = node_.options.name;
   Etcd::Transaction transaction{.reads = {keys::kRecord, keys::kLeader, keys::Member(name)}};
-  const bool writes = may_write_;
-  const std::string member = node_.gateway() ? "" : status.member().SerializeAsString();
-  if (writes) transaction.writes.push_back({keys::Status(name), status.SerializeAsString(), lease_});
-  if (writes && !node_.gateway() && member != member_in_etcd_) {
-    transaction.writes.push_back({keys::Member(name), member, lease_});
+  claim_.AddTo(transaction, may_write_ ? lease_ : 0);
+  const bool named = claim_.Check().ok();
+  const bool listed = named && !node_.gateway();
+  const std::string member = listed ? status.member().SerializeAsString() : "";
+  if (may_write_) {
+    const pb::NodeStatus aside = claim_.StandAside(status);
+    const std::string aside_key = keys::Status(aside.member().name());
+    transaction.writes.push_back(named ? Etcd::Entry{keys::Status(name), status.SerializeAsString(), lease_}
+                                       : Etcd::Entry{aside_key, aside.SerializeAsString(), lease_});
+    if (named && status_written_.empty()) transaction.writes.push_back({.key = aside_key});
+    if (listed && member != member_in_etcd_)
+      transaction.writes.push_back({keys::Member(name), member, lease_});
   }
 
   const Instant began = BootClock::now();
@@ -155,11 +163,14 @@ absl::Status Heartbeat::Exchange(const pb::NodeStatus& status) {
     return Annotate(result.status(), "cannot reach etcd");
   }
 
-  if (writes) status_written_ = NewsIn(status);
+  const bool wrote = may_write_ && result->applied;
+  if (wrote) status_written_ = named ? NewsIn(status) : "";  // so that it asks for the name at every beat
+  claim_.Hear(*result);
+  node_.status.SetProblem(OwnStatus::Concern::kName, claim_.Check());
   member_in_etcd_ = result->Find(keys::Member(name)).value_or("");
-  RETURN_IF_ERROR(Hear(*result, began, writes));
-  const bool member_lost = !node_.gateway() && member != member_in_etcd_;  // as after a restore
-  if (may_write_ && (!writes || member_lost)) LookAgain();
+  RETURN_IF_ERROR(Hear(*result, began, wrote));
+  const bool member_lost = listed && member != member_in_etcd_;  // as after a restore
+  if (may_write_ && (!wrote || member_lost)) LookAgain();
   return absl::OkStatus();
 }
 

@@ -13,6 +13,7 @@
 #include "io/etcd/etcd.h"
 #include "io/etcd/etcd_mirror.h"
 #include "roles/node/context.h"
+#include "roles/node/name_claim.h"
 
 namespace genpin {
 
@@ -58,6 +59,7 @@ class Heartbeat {
   Instant lease_renewed_;
   std::string status_written_;  // the part that is news
   std::string member_in_etcd_;
+  NameClaim claim_;
 
   std::jthread thread_;
   EtcdMirror mirror_;

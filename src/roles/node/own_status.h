@@ -24,7 +24,7 @@ using CopyId = std::pair<uint64_t, std::optional<uint32_t>>;
 class OwnStatus {
  public:
   // What a problem that is not about one generation concerns.
-  enum class Concern : uint8_t { kEtcd, kStore, kDisk, kCertificate };
+  enum class Concern : uint8_t { kEtcd, kStore, kDisk, kCertificate, kName };
 
   OwnStatus(pb::Member member, const ClusterView& view, Wakeup& heartbeat);
 
@@ -54,7 +54,7 @@ class OwnStatus {
   mutable absl::Mutex mutex_;
   pb::NodeStatus status_ ABSL_GUARDED_BY(mutex_);
   std::map<CopyId, pb::GenerationStatus> generations_ ABSL_GUARDED_BY(mutex_);
-  std::array<std::string, 4> problems_ ABSL_GUARDED_BY(mutex_);
+  std::array<std::string, 5> problems_ ABSL_GUARDED_BY(mutex_);
   std::string damage_ ABSL_GUARDED_BY(mutex_);
   Instant damage_shown_until_ ABSL_GUARDED_BY(mutex_) = Instant::min();
 };

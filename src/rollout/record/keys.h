@@ -25,11 +25,14 @@ inline constexpr char kRollbackTargets[] = "/genpin/default/rollback_targets";
 inline constexpr char kStatuses[] = "/genpin/default/status/";
 // Each replica's Member, under its lease, written with its status when it differs. Gateways watch.
 inline constexpr char kMembers[] = "/genpin/default/members/";
+// Which process has each node name, as text, under its lease. Nobody watches.
+inline constexpr char kNames[] = "/genpin/default/names/";
 // Each node's NodePlan, written by the leader. A node watches its own.
 inline constexpr char kPlans[] = "/genpin/default/plans/";
 
 inline std::string Status(std::string_view node) { return absl::StrCat(kStatuses, node); }
 inline std::string Member(std::string_view node) { return absl::StrCat(kMembers, node); }
+inline std::string Name(std::string_view node) { return absl::StrCat(kNames, node); }
 inline std::string Plan(std::string_view node) { return absl::StrCat(kPlans, node); }
 
 // The life of a node's lease, which it renews three times as often. A rollout waits this long for a
