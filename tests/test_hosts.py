@@ -2,7 +2,9 @@
 
 import json
 import os
+import socket
 from collections import Counter
+from contextlib import contextmanager
 
 import pytest
 from outcomes import assert_all_complete, wait_for_missing, window
@@ -10,7 +12,7 @@ from outcomes import assert_all_complete, wait_for_missing, window
 from harness import faults
 from harness.checker import checked_load
 from harness.footprint import fetched_bytes, holders, stored_bytes
-from harness.program import genpin, wait_until
+from harness.program import genpin, start, wait_until
 
 
 def ready_copies(status):
@@ -133,6 +135,70 @@ def test_the_row_width_of_a_running_cluster_changes_with_no_partial_answer(start
             assert ready_copies(status) == dict.fromkeys(range(12), 6 // width)
             assert len({tuple(node["shards"]) for node in status["nodes"] if node["shards"]}) == width
     assert_all_complete(load)
+
+
+@contextmanager
+def further_replica(cluster, directory, name, *flags):
+    """One that cluster.json does not know."""
+    etcd = ",".join(node.grpc for node in cluster.nodes("etcd"))
+    places = ["--etcd", etcd, "--store", cluster.description()["store"], "--data-dir", directory / name]
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        listen = f"127.0.0.1:{free.getsockname()[1]}"
+    ports = ["--listen", listen, "--http-listen", "127.0.0.1:0", "--peer-listen", "127.0.0.1:0"]
+    process = start("replica", "--name", name, *places, *ports, *flags)
+    try:
+        yield listen
+    finally:
+        process.kill()
+        process.communicate()
+
+
+def test_a_joiner_that_gateways_cannot_reach_takes_no_shard_away(start_cluster, exports, tmp_path):
+    cluster = start_cluster(4, 1, "--hosts", 1)
+    cluster.publish(exports[0])
+    with socket.socket() as closed, checked_load(cluster, exports[0]) as load:
+        closed.bind(("127.0.0.1", 0))
+        with further_replica(
+            cluster, tmp_path, "joiner", "--advertise", f"127.0.0.1:{closed.getsockname()[1]}"
+        ):
+            cluster.wait_for_status(
+                "the problem", lambda now: "gateways cannot connect" in str(now["problems"])
+            )
+            cluster.wait_for_status("it to load", lambda now: max(ready_copies(now).values()) == 2)
+            cluster.publish(exports[1])
+            nodes = {node["name"]: node for node in cluster.status()["nodes"]}
+    assert nodes["replica-0"]["shards"] == [0, 1, 2, 3]
+    assert_all_complete(load)
+
+
+def test_a_second_replica_of_one_name_waits_until_the_name_is_free(start_cluster, exports, tmp_path):
+    cluster = start_cluster(1, 1)
+    cluster.publish(exports[0])
+    (first,) = cluster.nodes("replica")
+
+    def addresses(status):
+        return [node["address"] for node in status["nodes"] if node["name"].startswith(first.name)]
+
+    with further_replica(cluster, tmp_path, first.name) as second:
+        status = cluster.wait_for_status("the problem", lambda now: "is in use at" in str(now["problems"]))
+        assert addresses(status) == [first.grpc, second]
+        cluster.kill(first)
+        cluster.wait_for_status(
+            "the second to serve",
+            lambda now: addresses(now) == [second] and ready_copies(now) and not now["problems"],
+        )
+        wait_for_missing(cluster, [])
+
+
+def test_a_rollback_to_another_shard_count_goes_on_without_a_lost_replica(start_cluster, exports):
+    cluster = start_cluster(4, 2, "--hosts", 4)
+    first = cluster.publish(exports[0])
+    cluster.shards = 16
+    assert "reshards the cluster from 4 shards to 16" in cluster.start_publish(exports[1]).result().stderr
+    cluster.kill(cluster.node("replica-1"))
+    cluster.wait_for_status("the loss", lambda status: len(loads(status)) == 3)
+    cluster.rollback(first, "--timeout", 50)
+    wait_for_missing(cluster, [])
 
 
 def test_a_drain_that_cannot_work_is_refused(start_cluster):

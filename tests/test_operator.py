@@ -167,13 +167,17 @@ def test_a_leader_that_cannot_reach_the_store_gives_way(serving, exports, tmp_pa
     assert serving.status()["controller"] == second.name
 
 
-def test_a_controller_refuses_another_size(cluster):
+def test_a_controller_refuses_other_replicas_but_not_other_shards(cluster):
     controller = cluster.nodes("controller")[0]
     command = controller.command()[1:]
     cluster.kill(controller)
-    command[command.index("--shards") + 1] = "5"
+    command[command.index("--replicas") + 1] = "5"
     result = program.finish(program.start(*command), check=False)
-    assert result.returncode == 1 and "a cluster of 4 shards and 2 replicas" in result.stderr
+    assert result.returncode == 1 and "a cluster of 2 replicas" in result.stderr
+    cluster.kill(*cluster.nodes("controller")[1:])
+    cluster.restart(controller)
+    cluster.relaunch(cluster.node(controller.name), {"--shards": 5, "--name": "resharded"})
+    assert cluster.wait_for_status("its lead", lambda now: now["controller"] == "resharded")["shards"] == 4
 
 
 def test_the_terminal_and_the_page_tell_the_same_story(serving):
@@ -183,6 +187,8 @@ def test_the_terminal_and_the_page_tell_the_same_story(serving):
         "the loss", lambda now: now["rollout"]["replicas_live"] == now["shards"] * 3 - 1
     )
     assert [node["name"] for node in status["nodes"] if not node["live"]] == [lost.name]
-    assert "x" in serving.run("status").stdout.partition("    1 ")[2][:3]
+    text, copies = serving.run("status").stdout, status["shards"] * 3
+    assert "x" in text.partition("    1 ")[2][:3]
+    assert f"lost          {lost.name}\n" in text and f"{copies - 1}/{copies} replicas" in text
     page = json.loads(serving.nodes("controller")[0].fetch("/status.json")[1])
     assert (page["serving"], page["staged"], page["history"]) == (1, None, status["history"])

@@ -15,6 +15,6 @@ configMapGenerator:
     literals:
       - ETCD=genpin-etcd-0.genpin-etcd:2379,genpin-etcd-1.genpin-etcd:2379,genpin-etcd-2.genpin-etcd:2379
       - STORE=s3://example-bucket/genpin?region=us-east-1
-      # replica.yaml runs SHARDS x REPLICAS pods. Fewer and larger ones would share the shards.
+      # replica.yaml runs SHARDS x REPLICAS pods. Each holds several shards if its memory allows.
       - SHARDS=64
       - REPLICAS=3

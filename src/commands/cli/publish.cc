@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "absl/strings/str_format.h"
 #include "base/crash_notice.h"
 #include "base/status.h"
 #include "base/threads.h"
@@ -40,6 +41,12 @@ absl::Status Publish(Operator& cluster, const Arguments& arguments, RolloutComma
   RETURN_IF_ERROR(cluster.CheckServing(rollout.stage_options()));
   ASSIGN_OR_RETURN(const CheckedPair pair, CheckPair(arguments.publish, cluster.catalog(), bar.AsProgress()));
   bar.Print(Report(pair));
+  ASSIGN_OR_RETURN(const pb::ClusterStatus status, cluster.ReadStatus());
+  if (const uint32_t shards = pair.manifest.index().shards_size(); shards != status.shards()) {
+    bar.Print(absl::StrFormat(
+        "This reshards the cluster from %d shards to %d. To keep them, give `index build` --shards %d.",
+        status.shards(), shards, status.shards()));
+  }
   AddFigures(pair.manifest, rollout.report());
   if (arguments.dry_run) {
     bar.Print("The checks passed. This was a dry run: nothing was stored or staged.");

@@ -112,7 +112,12 @@ absl::Status Create(Held& held, const ClusterShape& shape) {
     if (cluster.store().starts_with('/')) fs::create_directories(cluster.store());
     ASSIGN_OR_RETURN(const std::unique_ptr<Store> store, OpenStore(cluster.store()));
     RETURN_IF_ERROR(store->List("").status());
-    size = StoreLayout(*store).ReadConfig().value_or(size);
+    const absl::StatusOr<pb::ClusterConfig> stored = StoreLayout(*store).ReadConfig();
+    size = stored.value_or(size);
+    if (stored.ok() && shape.shards.value_or(size.shards()) != size.shards()) {
+      return absl::InvalidArgumentError(absl::StrCat("the store holds a cluster of ", size.shards(),
+                                                     " shards; leave out --shards, or use a new store"));
+    }
   }
   cluster.set_shards(shape.shards.value_or(size.shards()));
   cluster.set_replicas(shape.replicas.value_or(size.replicas()));

@@ -88,6 +88,7 @@ class RunningController final : public Controller {
   absl::Status Join() {
     const absl::Status status =
         EnsureCluster(*etcd_, catalog_, RealEnvironment(), options_.shards, options_.replicas);
+    LOG_IF(INFO, status.ok() && !joined_) << "joined the cluster, with a row width of " << options_.row_width;
     joined_ = joined_ || status.ok();
     return status;
   }

@@ -25,14 +25,12 @@ pb::ClusterConfig NewConfig(Environment& environment, uint32_t shards, uint32_t 
   return config;
 }
 
-absl::Status CheckSize(const pb::ClusterConfig& config, uint32_t shards, uint32_t replicas) {
-  if ((shards == 0 || shards == config.shards()) && (replicas == 0 || replicas == config.replicas())) {
-    return absl::OkStatus();
-  }
+// The shard count is not checked, as any publish may change it.
+absl::Status CheckReplicas(const pb::ClusterConfig& config, uint32_t replicas) {
+  if (replicas == 0 || replicas == config.replicas()) return absl::OkStatus();
   return absl::InvalidArgumentError(
-      absl::StrFormat("the store holds a cluster of %d shards and %d replicas; leave out --shards and "
-                      "--replicas, or use a new store",
-                      config.shards(), config.replicas()));
+      absl::StrFormat("the store holds a cluster of %d replicas; leave out --replicas, or use a new store",
+                      config.replicas()));
 }
 
 absl::Status CreateRecord(Etcd& etcd, const StoreLayout& catalog, const pb::ClusterConfig& config) {
@@ -56,7 +54,7 @@ absl::Status EnsureCluster(Etcd& etcd, const StoreLayout& catalog, Environment& 
     config = catalog.CreateConfig(NewConfig(environment, shards, replicas));
   }
   RETURN_IF_ERROR(config.status());
-  RETURN_IF_ERROR(CheckSize(*config, shards, replicas));
+  RETURN_IF_ERROR(CheckReplicas(*config, replicas));
   if (!value) return CreateRecord(etcd, catalog, *config);
   ASSIGN_OR_RETURN(const pb::Record record, ParseRecord(*value));
   return CheckSameCluster(record, *config);

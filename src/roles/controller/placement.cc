@@ -141,6 +141,9 @@ std::optional<Cut> Placement::ChooseCut(const Round& round) const {
     // Fewer sets are of no use if they do not fit, or if no machine works.
     if (wanted < present && (wanted < for_memory.value_or(present) || round.Count(hoped_for) == 0))
       wanted = present;
+    // Machines that have too much for their memory fail until this happens.
+    wanted = std::max(
+        wanted, std::min(for_memory.value_or(1), sets_of(round.Count(std::mem_fn(&Machine::reachable)))));
   }
   // While machines are joining, wait for the rest, unless a new layout has all that it can use.
   if (wanted != present && !roll_call_.settled() &&
@@ -155,6 +158,11 @@ std::vector<std::optional<uint32_t>> Placement::ChooseSets(const Round& round, c
   std::vector<std::optional<uint32_t>> sets;
   std::vector<Seat> seats;
   std::vector<size_t> seated;
+  // A machine that moves needs the memory that a rollout, or its last move, may be using.
+  const bool busy = round.record.has_staged() || round.Count([&](const Machine& one) {
+    return one.sound && !round.Of(one).leaving().empty();
+  }) > 0;
+  const Moves moves = !roll_call_.settled() ? Moves::kNever : busy ? Moves::kForCopies : Moves::kForAny;
   for (const Machine& machine : round.machines) {
     const auto& owned = round.Of(machine).shards();
     std::optional<uint32_t>& set = sets.emplace_back();
@@ -163,7 +171,7 @@ std::vector<std::optional<uint32_t>> Placement::ChooseSets(const Round& round, c
     if (machine.sound || (set && machine.failed_for < kPlaceKeptFor)) {
       const pb::NodePlan& plan = *machine.plan;
       seats.push_back({plan.host(), plan.zone(), plan.cores(), round.Loaded(machine), set,
-                       /*present=*/machine.sound, /*movable=*/machine.sound && roll_call_.settled()});
+                       /*present=*/machine.sound, machine.sound ? moves : Moves::kNever});
       seated.push_back(sets.size() - 1);
     } else if (!set) {
       // It counts for nothing, but needs shards to show that it works again.
@@ -172,7 +180,7 @@ std::vector<std::optional<uint32_t>> Placement::ChooseSets(const Round& round, c
   }
   size_t hash = absl::HashOf(cut.sets);
   for (const Seat& seat : seats)
-    hash = absl::HashOf(hash, seat.host, seat.zone, seat.cores, seat.set, seat.movable);
+    hash = absl::HashOf(hash, seat.host, seat.zone, seat.cores, seat.set, seat.moves);
   if (at_rest_[cut.shards] == hash) return sets;
   FillSets(cut, round.record.config().replicas(), seats);
   bool moved = false;
@@ -222,7 +230,11 @@ bool Placement::Round::MustKeep(const Machine& machine, uint32_t shard,
   const size_t replicas = record.config().replicas();
   // New owners never load the predecessor, which gateways may ask for until the acknowledgement.
   if (record.acknowledged() < record.floor().id() && holds(record.predecessor())) return true;
-  if (holds(record.staged()) && usable(record.staged()) < replicas) return true;
+  // The commit may be counting on it. But it must not keep the memory that the machine's own shards need.
+  const auto fails = [&](uint32_t own) { return HasFailed(*machine.node, record.staged(), own); };
+  if (holds(record.staged()) && usable(record.staged()) < replicas &&
+      absl::c_none_of(Of(machine).shards(), fails))
+    return true;
   // One that was already leaving stays through a restart.
   const bool serves =
       holds(record.floor()) || (Has(record.floor()) && absl::c_binary_search(Of(machine).leaving(), shard));

@@ -20,13 +20,14 @@ constexpr Duration kSteadyRun = 60s;
 enum class Work : uint8_t { kFails, kLoads, kServes };
 
 Work WorkOf(const pb::Record& record, const pb::NodeStatus& node, const pb::Assignment& assignment) {
-  if (record.floor().id() == 0) return Work::kServes;
+  // A staged generation that does not load is no reason to move what serves.
+  const pb::GenerationRef& generation = record.floor().id() != 0 ? record.floor() : record.staged();
+  if (generation.id() == 0) return Work::kServes;
   const auto& shards = LayoutOf(assignment, ShardCount(record)).shards();
   Work work = shards.empty() ? Work::kLoads : Work::kServes;
   for (const uint32_t shard : shards) {
-    if (IsReady(node, record.floor(), shard)) continue;
-    const pb::GenerationStatus* copy = FindCopy(node, record.floor(), shard);
-    if (copy != nullptr && !copy->problem().empty()) return Work::kFails;
+    if (IsReady(node, generation, shard)) continue;
+    if (HasFailed(node, generation, shard)) return Work::kFails;
     work = Work::kLoads;
   }
   return work;
@@ -45,7 +46,7 @@ std::vector<Machine> RollCall::Take(const pb::Record& record, const LiveNodes& n
   const Duration elapsed = (now - counted_until_) / kStep * kStep;
   counted_until_ += elapsed;
   for (const auto& [name, node] : nodes) {
-    if (BelongsTo(node, record.config())) Enroll(node, plans);
+    if (BelongsTo(node, record.config())) Enroll(record, node, plans);
   }
 
   const Reach reach(nodes, record.config());
@@ -57,17 +58,15 @@ std::vector<Machine> RollCall::Take(const pb::Record& record, const LiveNodes& n
     const pb::NodeStatus* node = listed && !live->second.member().draining() ? &live->second : nullptr;
     Seen& seen = seen_.try_emplace(name, Seen{plan.incarnation(), node != nullptr, now}).first->second;
     Machine machine = Judge(record, node, node != nullptr && !reach.MostFail(*node), elapsed, seen, plan);
-    // One that owned nothing, as after a drain, is not missed.
-    const bool missed =
-        !plan.has_assignment() || !LayoutOf(plan.assignment(), ShardCount(record)).shards().empty();
+    machine.drained =
+        absl::c_linear_search(record.drained(), name) || absl::c_linear_search(record.drained(), plan.host());
+    const bool missed = !machine.drained || !LayoutOf(plan.assignment(), ShardCount(record)).shards().empty();
     if (!listed && (!missed || now - seen.since >= kLostMemory)) {
       seen_.erase(name);
       entry = plans.erase(entry);
       continue;
     }
     machine.proven = machine.trusted && now - seen.since >= kReachKnownWithin && !reach.AnyFails(*node);
-    machine.drained =
-        absl::c_linear_search(record.drained(), name) || absl::c_linear_search(record.drained(), plan.host());
     if (plan.has_assignment()) machines.push_back(machine);
     ++entry;
   }
@@ -75,7 +74,7 @@ std::vector<Machine> RollCall::Take(const pb::Record& record, const LiveNodes& n
 }
 
 // A replica that starts again keeps its shards: those on its disk, or else those of its name.
-void RollCall::Enroll(const pb::NodeStatus& node, Plans& plans) {
+void RollCall::Enroll(const pb::Record& record, const pb::NodeStatus& node, Plans& plans) {
   const pb::Member& member = node.member();
   if (member.draining() && !plans.contains(member.name())) return;
   pb::NodePlan& plan = plans[member.name()];
@@ -87,7 +86,7 @@ void RollCall::Enroll(const pb::NodeStatus& node, Plans& plans) {
   plan.set_cores(member.cores());
   if (IsGateway(node) || !member.has_release()) plan.clear_assignment();
   if (!TakesPart(member)) return;
-  if (!plan.has_assignment()) NoteJoin();
+  if (!plan.has_assignment() && !IsDrained(record, member)) NoteJoin();
   if (!plan.has_assignment() || plan.assignment().version() < member.assignment().version())
     *plan.mutable_assignment() = member.assignment();
 }
@@ -106,7 +105,7 @@ Machine RollCall::Judge(const pb::Record& record, const pb::NodeStatus* node, bo
   }
   if (work == Work::kServes && now_ - seen.since >= kSteadyRun) plan.clear_returns();
   const bool flaps = plan.returns() >= kFlaps;
-  const bool sound = work == Work::kServes || (working && !flaps);
+  const bool sound = flaps ? work == Work::kServes && now_ - seen.since >= kPlaceKeptFor : working;
   if (!sound) {
     plan.set_failed_seconds(std::min<Duration>((plan.failed_seconds() * 1s) + elapsed, kGivenUpAfter) / 1s);
   } else if (work == Work::kServes && !flaps) {
@@ -114,6 +113,7 @@ Machine RollCall::Judge(const pb::Record& record, const pb::NodeStatus* node, bo
   }
   return {.node = node,
           .plan = &plan,
+          .reachable = reachable,
           .sound = sound,
           .trusted = sound && !flaps && plan.failed_seconds() == 0,
           .failed_for = sound ? 0s : plan.failed_seconds() * 1s};

@@ -23,7 +23,8 @@ struct Machine {
   const pb::NodeStatus* node = nullptr;  // null while it is away or stopping
   pb::NodePlan* plan = nullptr;
   bool drained = false;
-  bool sound = false;     // it serves its shards, or is loading them with no sign of trouble
+  bool reachable = false;
+  bool sound = false;     // and it serves its shards, or is loading them with no sign of trouble
   bool trusted = false;   // and has no trouble on record
   bool proven = false;    // and every gateway has had time to find it out of reach, and none has
   Duration failed_for{};  // since it was last trusted; zero while it is sound
@@ -52,7 +53,7 @@ class RollCall {
     Instant since;  // either of those changed
   };
 
-  void Enroll(const pb::NodeStatus& node, Plans& plans);
+  void Enroll(const pb::Record& record, const pb::NodeStatus& node, Plans& plans);
   void NoteJoin();
   Machine Judge(const pb::Record& record, const pb::NodeStatus* node, bool reachable, Duration elapsed,
                 Seen& seen, pb::NodePlan& plan);

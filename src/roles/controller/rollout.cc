@@ -9,6 +9,7 @@
 #include "absl/strings/str_join.h"
 #include "roles/controller/trial.h"
 #include "rollout/record/objections.h"
+#include "rollout/record/reach.h"
 #include "rollout/record/readiness.h"
 
 namespace genpin {
@@ -133,7 +134,7 @@ std::optional<Step> AwaitCopies(const Candidate& it) {
   const pb::GenerationRef& staged = it.record.staged();
   const Duration patience = StagedIsRollback(it.record) ? kRollbackPatience : kPatience;
   if (it.now - it.memory.covered_since.value_or(it.now) < patience) {
-    std::string lacking = Lacking(it.groups, staged, Everyone(it.groups));
+    std::string lacking = Lacking(it.groups, staged, EveryoneAndSpares(it.nodes, it.record));
     if (!lacking.empty()) return step::Wait{pb::WAIT_NODES, std::move(lacking)};
   } else if (!it.record.fewer_copies_accepted()) {
     const std::string lacking = Lacking(it.groups, staged, WithoutStragglers(it.nodes, it.record));
@@ -218,7 +219,8 @@ void RolloutMemory::Observe(const pb::Record& record, const LiveNodes& nodes, In
   if (staged.id != record.staged().id()) staged = {.id = record.staged().id()};
   if (staged.id == 0) return;
   if (std::exchange(staged.epoch, record.epoch()) != record.epoch()) staged.epoch_since = now;
-  const std::vector<Group> groups = GroupsOf(nodes, record.config(), record.staged());
+  const LiveNodes usable = InReach(nodes, record.config());
+  const std::vector<Group> groups = GroupsOf(usable, record.config(), record.staged());
   if (!Lacking(groups, record.staged(), OneOfEach(groups)).empty()) {
     staged.covered_since.reset();
   } else if (!staged.covered_since) {
@@ -246,7 +248,8 @@ Step NextStep(const pb::Record& record, const LiveNodes& nodes, const pb::Traffi
                       absl::StrCat("permits from before generation ", record.floor().id(), " to run out")};
   }
   if (record.has_staged()) {
-    return AdvanceStaged({record, nodes, GroupsOf(nodes, record.config(), record.staged()),
+    const LiveNodes usable = InReach(nodes, record.config());
+    return AdvanceStaged({record, usable, GroupsOf(usable, record.config(), record.staged()),
                           PeakToCarry(record, peak), memory.staged, now});
   }
   if (!IsAcknowledged(record, FenceOf(record))) {

@@ -82,7 +82,7 @@ class Seating {
     Count(/*present=*/false);
     std::vector<Seat*> movable;
     for (Seat& seat : seats_) {
-      if (seat.movable) movable.push_back(&seat);
+      if (seat.moves != Moves::kNever) movable.push_back(&seat);
     }
     // Moving a machine wastes what it has loaded.
     std::ranges::stable_sort(movable, {}, [&](const Seat* seat) { return sets_[*seat->set].Loaded(*seat); });
@@ -116,7 +116,7 @@ class Seating {
                           seat->loaded.size());
       });
       (*chosen)->set = set - sets_.begin();
-      (*chosen)->movable = true;
+      (*chosen)->moves = Moves::kForAny;
       set->Add(**chosen, 1);
       waiting.erase(chosen);
     }
@@ -129,6 +129,7 @@ class Seating {
   }
 
   // How the cost would change if `seat` went to the set `to`, and `other`, if any, came from there.
+  // It is no gain if they may not move for it.
   Cost Change(Seat& seat, uint32_t to, Seat* other) {
     const uint32_t from = *seat.set;
     const auto cost = [&] { return Combine(sets_[from].cost(), sets_[to].cost(), std::plus()); };
@@ -138,7 +139,9 @@ class Seating {
     const Cost after = cost();
     if (other != nullptr) Move(*other, to);
     Move(seat, from);
-    return Combine(after, before, std::minus());
+    const Cost change = Combine(after, before, std::minus());
+    const bool free = seat.moves == Moves::kForAny && (other == nullptr || other->moves == Moves::kForAny);
+    return free || change[0] != 0 ? change : Cost();
   }
 
   bool MoveAlone(Seat& seat) {

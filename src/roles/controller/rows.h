@@ -22,6 +22,9 @@ struct Cut {
   uint32_t sets = 1;  // no more than there are shards
 };
 
+// For which aims a machine may change sets.
+enum class Moves : uint8_t { kNever, kForCopies, kForAny };
+
 struct Seat {
   std::string_view host;
   std::string_view zone;
@@ -29,12 +32,12 @@ struct Seat {
   std::vector<uint32_t> loaded;  // the shards that it need not fetch, ascending
   std::optional<uint32_t> set;
   bool present = true;  // or else it is only expected back
-  bool movable = false;
+  Moves moves = Moves::kNever;
 };
 
-// Gives a set to each machine that has none, and moves the movable ones while that brings these aims nearer,
+// Gives a set to each machine that has none, and moves the others while that brings these aims nearer,
 // the weightiest first: `replicas` members in each set, on as many hosts, in as many zones, cores in
-// proportion to shards, and zones evenly. Whoever is not present has a set, and is not movable.
+// proportion to shards, and zones evenly. Whoever is not present has a set, and never moves.
 void FillSets(const Cut& cut, uint32_t replicas, std::vector<Seat>& seats);
 
 }  // namespace genpin

@@ -5,6 +5,7 @@
 #include "base/status.h"
 #include "rollout/operator/operator.h"
 #include "rollout/record/assignment.h"
+#include "rollout/record/reach.h"
 
 namespace genpin {
 namespace {
@@ -32,7 +33,9 @@ absl::Status CheckEnoughStay(const pb::Record& record, const LiveNodes& nodes) {
 // Why a drain may not be getting anywhere. Empty if nothing shows.
 std::string Obstacle(const ClusterState& state, bool unplaced) {
   if (state.leader.empty()) return "no controller is running";
+  const Reach reach(state.nodes, state.record->config());
   for (const auto& [name, node] : state.nodes) {
+    if (reach.AnyFails(node)) return absl::StrCat(name, ": ", reach.Problem(node));
     for (const pb::GenerationStatus& held : node.generations()) {
       if (!held.problem().empty()) return absl::StrCat(name, ": ", held.problem());
     }

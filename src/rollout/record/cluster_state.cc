@@ -73,6 +73,11 @@ bool IsReady(const pb::NodeStatus& node, const pb::GenerationRef& generation, st
   return held != nullptr && held->state() == pb::GenerationStatus::READY;
 }
 
+bool HasFailed(const pb::NodeStatus& node, const pb::GenerationRef& generation, uint32_t shard) {
+  const pb::GenerationStatus* held = FindCopy(node, generation, shard);
+  return held != nullptr && held->state() != pb::GenerationStatus::READY && !held->problem().empty();
+}
+
 pb::GenerationStatus::State StateOnDisk(const pb::GenerationStatus& held) {
   return held.has_repair() ? held.repair() : held.state();
 }

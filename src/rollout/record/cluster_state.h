@@ -47,6 +47,8 @@ const pb::GenerationStatus* FindCopy(const pb::NodeStatus& node, const pb::Gener
                                      std::optional<uint32_t> shard = std::nullopt);
 bool IsReady(const pb::NodeStatus& node, const pb::GenerationRef& generation,
              std::optional<uint32_t> shard = std::nullopt);
+// Whether its last attempt to load the copy failed.
+bool HasFailed(const pb::NodeStatus& node, const pb::GenerationRef& generation, uint32_t shard);
 // What matters for fetching and copying, which a repair sets back.
 pb::GenerationStatus::State StateOnDisk(const pb::GenerationStatus& held);
 

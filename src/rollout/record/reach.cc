@@ -1,6 +1,7 @@
 #include "rollout/record/reach.h"
 
 #include <ranges>
+#include <vector>
 
 #include "absl/strings/str_format.h"
 
@@ -17,7 +18,7 @@ Reach::Reach(const LiveNodes& nodes, const pb::ClusterConfig& config) {
 // A connection to such an address succeeds, but to one of them only.
 bool Reach::SharesAddress(const pb::NodeStatus& replica) const {
   const auto found = addresses_.find(replica.member().address());
-  return found != addresses_.end() && !found->first.empty() && found->second > 1;
+  return !IsGateway(replica) && found != addresses_.end() && !found->first.empty() && found->second > 1;
 }
 
 int Reach::Failing(const pb::NodeStatus& replica) const {
@@ -34,6 +35,16 @@ std::string Reach::Problem(const pb::NodeStatus& replica) const {
   return absl::StrFormat(
       "%d of %d gateways cannot connect to %s; check that it runs, its --advertise and the firewall",
       Failing(replica), gateways_, address);
+}
+
+LiveNodes InReach(LiveNodes nodes, const pb::ClusterConfig& config) {
+  std::vector<std::string> lost;
+  const Reach reach(nodes, config);
+  for (const auto& [name, node] : nodes) {
+    if (reach.MostFail(node)) lost.push_back(name);
+  }
+  for (const std::string& name : lost) nodes.erase(name);
+  return nodes;
 }
 
 }  // namespace genpin

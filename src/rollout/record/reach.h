@@ -37,4 +37,7 @@ class Reach {
   std::map<std::string_view, int> addresses_;  // how many replicas claim each
 };
 
+// Without the replicas that most gateways cannot reach.
+LiveNodes InReach(LiveNodes nodes, const pb::ClusterConfig& config);
+
 }  // namespace genpin

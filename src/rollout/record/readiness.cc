@@ -58,9 +58,21 @@ Quorum KeepingSpares(const LiveNodes& nodes, const pb::Record& record) {
   for (uint32_t shard = 0; shard < ShardGroups(serving).size(); ++shard)
     quorum.push_back(CountReady(serving[shard], record.floor(), shard) >= 2 ? 2 : 1);
   // Under another count, each new shard takes items from all of the old ones.
-  if (const uint32_t shards = ShardCount(record.staged(), record.config()); shards != quorum.size())
-    quorum = Quorum(shards, std::min<size_t>(std::ranges::max(quorum), record.config().replicas()));
+  if (ShardCount(record.staged(), record.config()) != quorum.size()) {
+    const auto [fewest, most] = std::ranges::minmax(quorum);
+    const std::vector<Group> staged = GroupsOf(nodes, record.config(), record.staged());
+    quorum.clear();
+    for (const Group& group : ShardGroups(staged))
+      quorum.push_back(std::min<size_t>(std::clamp(group.size(), fewest, most), record.config().replicas()));
+  }
   quorum.push_back(1);
+  return quorum;
+}
+
+Quorum EveryoneAndSpares(const LiveNodes& nodes, const pb::Record& record) {
+  Quorum quorum = Everyone(GroupsOf(nodes, record.config(), record.staged()));
+  if (!record.fewer_copies_accepted())
+    std::ranges::transform(quorum, KeepingSpares(nodes, record), quorum.begin(), std::ranges::max);
   return quorum;
 }
 
@@ -72,8 +84,15 @@ Quorum WithoutStragglers(const LiveNodes& nodes, const pb::Record& record) {
            (IsReady(*gateway, record.floor()) && IsOnItsWay(*gateway, record.staged()));
   });
   quorum.back() = std::max(quorum.back(), gateways);
-  for (size_t index = 0; index < groups.size(); ++index)
-    quorum[index] = std::max(quorum[index], (groups[index].size() + 1) / 2);
+  for (size_t index = 0; index < groups.size(); ++index) {
+    // A replica that cannot load the serving generation either has no load that others would inherit.
+    const size_t able = std::ranges::count_if(groups[index], [&](const pb::NodeStatus* node) {
+      const pb::GenerationRef& own = record.floor().id() != 0 ? record.floor() : record.staged();
+      return std::ranges::none_of(HeldShards(node->member().assignment(), ShardCount(record)),
+                                  [&](uint32_t shard) { return HasFailed(*node, own, shard); });
+    });
+    quorum[index] = std::max(quorum[index], (able + 1) / 2);
+  }
   return quorum;
 }
 
@@ -98,12 +117,14 @@ std::string CannotRead(const LiveNodes& nodes, const pb::Record& record) {
 std::string Lacking(const std::vector<Group>& groups, const pb::GenerationRef& generation,
                     const Quorum& quorum) {
   std::vector<size_t> bare_shards;
+  std::vector<size_t> thin_shards;
   Group late;
   for (size_t index = 0; index < groups.size(); ++index) {
     const Group& group = groups[index];
     const size_t ready = CountReady(group, generation, index);
     if (ready >= quorum[index]) continue;
     if (ready == 0 && index + 1 < groups.size()) bare_shards.push_back(index);
+    thin_shards.push_back(index);
     for (const pb::NodeStatus* node : group) {
       if (!IsReady(*node, generation, index) && !absl::c_linear_search(late, node)) late.push_back(node);
     }
@@ -116,10 +137,11 @@ std::string Lacking(const std::vector<Group>& groups, const pb::GenerationRef& g
   }
   if (CountReady(Gateways(groups), generation) == 0) parts.emplace_back("a gateway");
   if (parts.empty()) {
-    if (late.empty()) return "";
+    if (thin_shards.empty()) return "";
     std::vector<std::string_view> names;
     for (const pb::NodeStatus* node : late) names.emplace_back(node->member().name());
-    parts.push_back(Some(names));
+    parts.push_back(late.empty() ? absl::StrCat("a second replica of shard ", Some(thin_shards))
+                                 : Some(names));
   }
   return absl::StrCat(absl::StrJoin(parts, " and "), " to be ready on generation ", generation.id(),
                       FirstProblem(late, generation));

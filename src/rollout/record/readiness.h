@@ -15,7 +15,9 @@ using Quorum = std::vector<size_t>;
 Quorum OneOfEach(const std::vector<Group>& groups);
 Quorum Everyone(const std::vector<Group>& groups);
 // Two copies of each staged shard that has two or more now, so that one more death still costs no answer.
+// Under another shard count, a shard that has one machine left may go without while a serving shard does.
 Quorum KeepingSpares(const LiveNodes& nodes, const pb::Record& record);
+Quorum EveryoneAndSpares(const LiveNodes& nodes, const pb::Record& record);
 // What a cutover needs once it stops waiting for everyone: those spares, half of each group, and every
 // gateway that serves now and is still on its way to the staged generation.
 Quorum WithoutStragglers(const LiveNodes& nodes, const pb::Record& record);

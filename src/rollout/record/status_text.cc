@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <map>
 #include <ranges>
+#include <vector>
 
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_format.h"
@@ -32,9 +33,29 @@ std::string RolloutText(const pb::ClusterStatus& status) {
     return absl::StrFormat("%d replicas and %d gateways live", rollout.replicas_live(),
                            rollout.gateways_live());
   }
+  const uint32_t wanted = std::max(rollout.replicas_live(), rollout.shards() * status.replicas());
   return absl::StrFormat("%d/%d shards, %d/%d replicas and %d/%d gateways ready", rollout.shards_ready(),
-                         rollout.shards(), rollout.replicas_ready(), rollout.replicas_live(),
-                         rollout.gateways_ready(), rollout.gateways_live());
+                         rollout.shards(), rollout.replicas_ready(), wanted, rollout.gateways_ready(),
+                         rollout.gateways_live());
+}
+
+std::string RowsText(const pb::ClusterStatus& status) {
+  std::map<std::vector<uint32_t>, int> sets;
+  for (const pb::ClusterStatus::Node& node : status.nodes()) {
+    if (node.live() && !node.shards().empty()) ++sets[{node.shards().begin(), node.shards().end()}];
+  }
+  if (sets.empty()) return "";
+  const auto [fewest, most] = std::ranges::minmax(std::views::values(sets));
+  return absl::StrCat(sets.size(), sets.size() == 1 ? " set of " : " sets of ", fewest,
+                      most > fewest ? absl::StrCat(" to ", most) : "");
+}
+
+std::string LostText(const pb::ClusterStatus& status) {
+  std::vector<std::string_view> names;
+  for (const pb::ClusterStatus::Node& node : status.nodes()) {
+    if (!node.live()) names.emplace_back(node.name());
+  }
+  return absl::StrJoin(names, ", ");
 }
 
 std::string GridText(const pb::ClusterStatus& status) {
@@ -117,6 +138,8 @@ std::string StatusText(const pb::ClusterStatus& status) {
   line("staged", IdText(status.staged()));
   line("waiting for", status.waiting_for().empty() ? "nothing" : status.waiting_for());
   line("nodes", RolloutText(status));
+  if (const std::string lost = LostText(status); !lost.empty()) line("lost", lost);
+  if (const std::string rows = RowsText(status); !rows.empty()) line("replicas", rows);
   if (const std::string versions = VersionsText(status); !versions.empty()) line("versions", versions);
   if (!status.drained().empty()) {
     const bool busy = std::ranges::any_of(

@@ -13,6 +13,7 @@
 #include "absl/time/clock.h"
 #include "google/protobuf/json/json.h"
 #include "rollout/record/assignment.h"
+#include "rollout/record/reach.h"
 #include "rollout/record/readiness.h"
 #include "rollout/record/traffic.h"
 
@@ -87,7 +88,11 @@ pb::ClusterStatus::Node ViewOfLost(const std::string& name, const pb::NodePlan& 
 }
 
 void AddNodes(const ClusterState& state, const pb::Record& record, pb::ClusterStatus& status) {
-  for (const auto& [name, node] : state.nodes) *status.add_nodes() = ViewOf(node, record, state.plans);
+  const Reach reach(state.nodes, record.config());
+  for (const auto& [name, node] : state.nodes) {
+    pb::ClusterStatus::Node& view = *status.add_nodes() = ViewOf(node, record, state.plans);
+    if (view.problem().empty()) view.set_problem(reach.Problem(node));
+  }
   for (const auto& [name, plan] : state.plans) {
     if (!state.nodes.contains(name)) *status.add_nodes() = ViewOfLost(name, plan, record);
   }
@@ -182,13 +187,17 @@ pb::ClusterStatus::Rollout RolloutOf(const std::vector<Group>& groups, const pb:
   return rollout;
 }
 
-std::string WaitingFor(const ClusterState& state, const std::vector<Group>& groups) {
+std::string WaitingFor(const ClusterState& state) {
   if (!state.record.ok()) return std::string(state.record.status().message());
   if (state.leader.empty()) return "a controller: none is running";
   if (state.wait_reason != pb::WAIT_NODES) return state.waiting_for;
   // The controller wrote that from older statuses than those that are shown beside it.
-  const std::string lacking =
-      state.record->has_staged() ? Lacking(groups, state.record->staged(), Everyone(groups)) : "";
+  const pb::Record& record = *state.record;
+  const LiveNodes usable = InReach(state.nodes, record.config());
+  const std::string lacking = record.has_staged()
+                                  ? Lacking(GroupsOf(usable, record.config(), record.staged()),
+                                            record.staged(), EveryoneAndSpares(usable, record))
+                                  : "";
   return lacking.empty() ? "the controller's next step" : lacking;
 }
 
@@ -223,7 +232,7 @@ pb::ClusterStatus BuildStatus(const ClusterState& state) {
   SetId(*status.mutable_acknowledged(), record.acknowledged());
   const pb::GenerationRef& newest = record.has_staged() ? record.staged() : record.floor();
   const std::vector<Group> groups = GroupsOf(state.nodes, record.config(), newest);
-  status.set_waiting_for(WaitingFor(state, groups));
+  status.set_waiting_for(WaitingFor(state));
   status.set_cluster_id(record.config().cluster_id());
   status.set_shards(ShardCount(record));
   status.set_replicas(record.config().replicas());

@@ -1,6 +1,7 @@
 #include "rollout/simulation/cutover_rules.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "rollout/record/objections.h"
@@ -49,7 +50,13 @@ void CheckCopies(World& world, const pb::Record& before, const LiveNodes& seen,
                           "a generation was committed without a ready gateway and replica of each shard");
     if (before.fewer_copies_accepted() || gateways) continue;
     const uint32_t old = serving.size() == groups.size() ? shard : 0;
-    world.checker.Require(holders.size() >= 2 || CountReady(serving[old], before.floor(), old) < 2,
+    // Under another count, a shard with one machine left may go without a spare if a serving shard does.
+    const auto lacks_spare = [&](uint32_t one) { return CountReady(serving[one], before.floor(), one) < 2; };
+    if (serving.size() != groups.size() && groups[shard].size() < 2 &&
+        std::ranges::any_of(std::views::iota(size_t{0}, ShardGroups(serving).size()), lacks_spare)) {
+      continue;
+    }
+    world.checker.Require(holders.size() >= 2 || lacks_spare(old),
                           "a cutover spent a shard's last spare copy");
   }
   const auto cut_off = [&](const pb::NodeStatus* gateway) {

@@ -11,6 +11,7 @@
 #include "absl/log/globals.h"
 #include "absl/strings/numbers.h"
 #include "base/threads.h"
+#include "rollout/simulation/fleet.h"
 
 namespace genpin::simulation {
 namespace {
@@ -18,6 +19,7 @@ namespace {
 using testing::HasSubstr;
 
 constexpr uint64_t kSeeds = 10'000;
+constexpr uint64_t kFleetSeeds = 1000;
 constexpr uint64_t kMostSeedsForABug = 50'000;
 
 std::optional<uint64_t> Setting(const char* name) {
@@ -26,21 +28,24 @@ std::optional<uint64_t> Setting(const char* name) {
   return text != nullptr && absl::SimpleAtoi(text, &number) ? std::optional(number) : std::nullopt;
 }
 
-std::vector<Outcome> Play(uint64_t first, uint64_t count, Bug bug) {
+template <typename Result, typename Planted>
+std::vector<Result> Play(Result (*simulate)(uint64_t, Planted, std::string*), uint64_t first, uint64_t count,
+                         Planted bug) {
   absl::SetMinLogLevel(absl::LogSeverityAtLeast::kWarning);
-  std::vector<Outcome> outcomes(count);
+  std::vector<Result> outcomes(count);
   if (const std::optional<uint64_t> seed = Setting("GENPIN_SEED")) {
     std::string trace;
-    outcomes = {Simulate(*seed, bug, &trace)};
+    outcomes = {simulate(*seed, bug, &trace)};
     std::cout << trace;
   } else {
-    ParallelFor(count, [&](size_t index) { outcomes[index] = Simulate(first + index, bug); });
+    ParallelFor(count, [&](size_t index) { outcomes[index] = simulate(first + index, bug, nullptr); });
   }
   return outcomes;
 }
 
 TEST(Simulation, KeepsEveryPromiseAndHeals) {
-  const std::vector<Outcome> outcomes = Play(0, Setting("GENPIN_SEEDS").value_or(kSeeds), Bug::kNone);
+  const std::vector<Outcome> outcomes =
+      Play(Simulate, 0, Setting("GENPIN_SEEDS").value_or(kSeeds), Bug::kNone);
   Outcome total;
   for (size_t seed = 0; seed < outcomes.size(); ++seed) {
     EXPECT_EQ(outcomes[seed].violation, "") << "replay with GENPIN_SEED=" << seed;
@@ -74,6 +79,33 @@ TEST(Simulation, ASeedReplaysARun) {
   EXPECT_NE(first, other);
 }
 
+TEST(Fleet, NoMoveCostsACopyAndAllHeals) {
+  const auto outcomes =
+      Play(SimulateFleet, 0, Setting("GENPIN_SEEDS").value_or(kFleetSeeds), FleetBug::kNone);
+  FleetOutcome total;
+  for (size_t seed = 0; seed < outcomes.size(); ++seed) {
+    EXPECT_EQ(outcomes[seed].violation, "") << "replay with GENPIN_SEED=" << seed;
+    total.drops += outcomes[seed].drops;
+    total.commits += outcomes[seed].commits;
+  }
+  const size_t healed = std::ranges::count_if(outcomes, &FleetOutcome::could_heal);
+  std::cout << outcomes.size() << " runs: " << total.drops << " copies moved, " << total.commits
+            << " commits, " << healed << " had to heal\n";
+  if (outcomes.size() < kFleetSeeds) return;
+  EXPECT_GT(total.drops, 5 * outcomes.size());
+  EXPECT_GT(total.commits, 2 * outcomes.size());
+  EXPECT_GT(healed, outcomes.size() * 3 / 4);
+}
+
+TEST(Fleet, PlantedBugsAreFound) {
+  for (const auto& [bug, violation] : {std::pair(FleetBug::kReachUnseen, "a move lowered"),
+                                       std::pair(FleetBug::kProblemsUnseen, "never regained"),
+                                       std::pair(FleetBug::kNoMemory, "never regained")}) {
+    EXPECT_THAT(Play(SimulateFleet, 0, 100, bug),
+                testing::Contains(testing::Field(&FleetOutcome::violation, HasSubstr(violation))));
+  }
+}
+
 struct Planted {
   const char* name;
   Bug bug;
@@ -89,7 +121,7 @@ TEST_P(PlantedBug, IsFound) {
   };
   uint64_t first = 0;
   do {
-    const std::vector<Outcome> outcomes = Play(first, batch, GetParam().bug);
+    const std::vector<Outcome> outcomes = Play(Simulate, first, batch, GetParam().bug);
     if (const auto hit = std::ranges::find_if(outcomes, found); hit != outcomes.end()) {
       std::cout << "found first by seed " << first + (hit - outcomes.begin()) << ", and by "
                 << std::ranges::count_if(outcomes, found) << " of " << first + batch << " seeds\n";

@@ -1,0 +1,307 @@
+#include "rollout/simulation/fleet.h"
+
+#include <algorithm>
+#include <array>
+#include <deque>
+#include <functional>
+#include <ranges>
+
+#include "absl/algorithm/container.h"
+#include "absl/log/check.h"
+#include "absl/strings/str_format.h"
+#include "absl/strings/str_join.h"
+#include "roles/controller/placement.h"
+#include "roles/controller/rollout.h"
+#include "rollout/record/assignment.h"
+#include "rollout/simulation/fleet_machine.h"
+#include "testing/sample_cluster.h"
+
+namespace genpin::simulation {
+namespace {
+
+// In seconds.
+constexpr int kStorm = 300;
+constexpr int kTimeToHeal = 600;
+constexpr int kLease = 6;
+constexpr int kReachReport = 3;
+constexpr int kStuckLeader = 10;
+// Nobody can be blamed for counting on a copy that failed so recently.
+constexpr int kUnnoticed = kLease + 2;
+
+constexpr std::array<uint32_t, 3> kShardCounts = {4, 6, 12};
+
+class Fleet : SampleCluster {
+ public:
+  Fleet(uint64_t seed, FleetBug bug, std::string* trace)
+      : SampleCluster(kShardCounts[seed % 3], 1 + (seed / 3 % 3)), random_(seed), bug_(bug), trace_(trace) {}
+
+  FleetOutcome Play() {
+    memory_ = kCatalogBytes * (Below(3) == 0 ? 5 : 20) / 4;
+    width_ = 1 + Below(6);
+    for (uint32_t count = (replicas() * (2 + Below(2))) + Below(4); count > 0; --count) Join();
+    NewLeader();
+    Publish(record.config().shards(), /*rollback_of=*/0);
+    const uint32_t gap = 5 + Below(40);
+    while (second_ < kStorm && outcome_.violation.empty()) {
+      if (Below(gap) == 0) Disturb();
+      Step();
+    }
+    Note("no more faults");
+    Publish(kShardCounts[Below(3)], /*rollback_of=*/0);
+    outcome_.could_heal = CanHold(record.floor()) && CanHold(record.staged());
+    while (outcome_.could_heal && outcome_.violation.empty() && !Unhealed().empty()) {
+      Step();
+      if (second_ == kStorm + kTimeToHeal) Fail(Unhealed());
+    }
+    return outcome_;
+  }
+
+ private:
+  uint32_t Below(size_t limit) { return random_() % limit; }
+  size_t replicas() const { return record.config().replicas(); }
+  void Note(std::string_view event) {
+    if (trace_ != nullptr) absl::StrAppendFormat(trace_, "%4d %s\n", second_, event);
+  }
+  void Fail(std::string_view violation) {
+    if (outcome_.violation.empty()) outcome_.violation = absl::StrCat(violation, ", at second ", second_);
+  }
+
+  FleetMachine& Join() {
+    pb::Member member =
+        SampleCluster(1, 1)
+            .AddReplica(absl::StrCat("m", machines_.size()), std::nullopt, absl::StrCat(Below(3)))
+            .member();
+    member.set_cores(1 + Below(2));
+    Note(member.name() + " joins");
+    return machines_.emplace_back(member, memory_);
+  }
+
+  void Afflict(FleetMachine& machine, Trouble trouble) {
+    constexpr std::array kNames = {"restarts", "dies", "is out of reach", "is full", "flaps"};
+    Note(absl::StrCat(machine.member().name(), " ", kNames[static_cast<size_t>(trouble)]));
+    machine.Suffer(trouble, second_);
+  }
+
+  void Publish(uint32_t shards, uint64_t rollback_of) {
+    const uint64_t id = shard_counts.size() + 1;
+    shard_counts[id] = shards;
+    pb::Claim claim;
+    claim.set_rollback_of(rollback_of);
+    *claim.mutable_generation() = Generation(id);
+    CHECK_OK(StageIn(record, claim, /*cost_accepted=*/true));
+    Note(absl::StrFormat("generation %d of %d shards is staged", id, shards));
+  }
+
+  void NewLeader() {
+    Note(absl::StrCat("a new leader, with a row width of ", width_));
+    placement_.emplace(width_);
+    rollout_ = {};
+    last_well_ = second_;
+  }
+
+  void Disturb() {
+    FleetMachine& any = machines_[Below(machines_.size())];
+    const auto trouble = [&] { return static_cast<Trouble>(1 + Below(4)); };
+    switch (Below(10)) {
+      case 0:
+        return Afflict(any, trouble());
+      case 1:
+        if (Below(2) == 0) any.WipeDisk();
+        return Afflict(any, Trouble::kNone);
+      case 2:
+      case 3: {
+        const Trouble shared = Below(2) == 0 ? trouble() : Trouble::kNone;
+        for (uint32_t count = 1 + Below(3); count > 0; --count) Afflict(Join(), shared);
+        return;
+      }
+      case 4:
+        Note(any.member().name() + " is drained");
+        return record.add_drained(any.member().name());
+      case 5:
+        return Publish(kShardCounts[Below(3)], /*rollback_of=*/0);
+      case 6:
+        return Publish(ShardCount(record.predecessor(), record.config()), record.predecessor().id());
+      case 7:
+        width_ = 1 + Below(6);
+        return NewLeader();
+      case 8:
+        Note("etcd loses the plans");
+        plans_.clear();
+        return NewLeader();
+      default:
+        Note("all drains are undone");
+        return record.clear_drained();
+    }
+  }
+
+  // The controller acts on what was reported a second ago.
+  void Step() {
+    now = Instant() + std::chrono::seconds(++second_);
+    Control();
+    std::vector<uint32_t> dropped;
+    for (FleetMachine& machine : machines_)
+      absl::c_copy(machine.Step(record, plans_, second_, random_), std::back_inserter(dropped));
+    for (const uint32_t shard : dropped) {
+      ++outcome_.drops;
+      // An order from just before the commit was about a copy that did not serve yet.
+      if (Usable(record.floor(), shard, second_ - kUnnoticed) < (second_ == committed_at_ ? 1 : replicas()))
+        Fail(absl::StrCat("a move lowered the usable copies of shard ", shard));
+    }
+    Report();
+  }
+
+  void Report() {
+    pb::NodeStatus& gateway = AddGateway("gateway");
+    gateway.mutable_member()->set_incarnation(0);
+    for (const uint64_t id : {record.floor().id(), record.staged().id()}) {
+      if (id != 0) Set("gateway", id, pb::GenerationStatus::READY);
+    }
+    for (const FleetMachine& machine : machines_) {
+      const std::string& name = machine.member().name();
+      if (machine.running()) {
+        pb::NodeStatus& node = nodes[name] = machine.Status(record);
+        leases_[name] = second_ + kLease;
+        for (pb::GenerationStatus& held : *node.mutable_generations()) {
+          if (bug_ == FleetBug::kProblemsUnseen) held.clear_problem();
+        }
+      }
+      if (leases_[name] <= second_) nodes.erase(name);
+      if (machine.out_of_reach_for(second_) >= kReachReport && bug_ != FleetBug::kReachUnseen &&
+          nodes.contains(name))
+        gateway.add_unreached(machine.member().incarnation());
+    }
+  }
+
+  void Control() {
+    if (bug_ == FleetBug::kNoMemory) {
+      for (auto& [name, plan] : plans_) plan.clear_returns();
+      if (second_ % kStuckLeader == 0) {
+        for (auto& [name, plan] : plans_) plan.clear_failed_seconds();
+      }
+    }
+    const Plans before = trace_ != nullptr ? plans_ : Plans();
+    placement_->Update(record, nodes, now, plans_);
+    for (const auto& [name, plan] : before) {
+      const auto after = plans_.find(name);
+      if (after == plans_.end() || after->second.assignment().version() == plan.assignment().version())
+        continue;
+      for (const pb::Assignment::Layout& layout : after->second.assignment().layouts()) {
+        Note(absl::StrFormat("  %s has %s of %d, and leaves %s", name, absl::StrJoin(layout.shards(), ","),
+                             layout.shard_count(), absl::StrJoin(layout.leaving(), ",")));
+      }
+    }
+    for (bool busy = true; busy;) {
+      rollout_.Observe(record, nodes, now);
+      busy = std::visit([this](const auto& step) { return Do(step); },
+                        NextStep(record, nodes, {}, rollout_, now));
+    }
+    if (second_ - last_well_ > kStuckLeader) NewLeader();
+  }
+
+  // Each says whether there is more to do.
+  bool Do(const step::Wait& step) {
+    if (std::exchange(waiting_for_, step.text) != step.text) Note("waiting for " + step.text);
+    if (step.reason != pb::WAIT_PROBE) last_well_ = second_;
+    return false;
+  }
+  bool Do(const step::Rewrite& step) {
+    const pb::Record before = std::exchange(record, step.record);
+    record.set_epoch(random_());
+    rollout_.Wrote(before, record);
+    if (record.floor().id() == before.floor().id()) return true;
+    ++outcome_.commits;
+    committed_at_ = second_;
+    if (Fewest(record.floor(), second_ - kUnnoticed) == 0) Fail("a cutover left a shard no usable copy");
+    return true;
+  }
+  bool Do(const step::WriteMarker& step) {
+    rollout_.marks.push_back({step.fence, now});
+    return true;
+  }
+  bool Do(const step::Probe& step) {
+    rollout_.staged.probe = {now};
+    for (const FleetMachine& machine : machines_) {
+      const std::string& name = machine.member().name();
+      if (machine.running() && std::ranges::count(step.nodes, name, &pb::Member::name) > 0)
+        rollout_.staged.probe->replies[name] = machine.Status(record);
+    }
+    rollout_.staged.probe->replies["gateway"] = nodes.at("gateway");
+    return true;
+  }
+  bool Do(const step::Clear& /*step*/) {
+    rollout_.staged.verdict = Verdict::kCleared;
+    return true;
+  }
+  bool Do(const step::ReadProfiles& /*step*/) {
+    rollout_.staged.profiles.emplace();
+    return true;
+  }
+
+  size_t Usable(const pb::GenerationRef& generation, uint32_t shard, int since) const {
+    return absl::c_count_if(
+        machines_, [&](const FleetMachine& one) { return one.Usable(generation.id(), shard, since); });
+  }
+  size_t Fewest(const pb::GenerationRef& generation, int since) const {
+    size_t fewest = SIZE_MAX;
+    for (uint32_t shard = 0; shard < ShardCount(generation, record.config()); ++shard)
+      fewest = std::min(fewest, Usable(generation, shard, since));
+    return fewest;
+  }
+  bool Works(const FleetMachine& machine) const {
+    return machine.trouble() == Trouble::kNone && !IsDrained(record, machine.member());
+  }
+  size_t Working() const { return absl::c_count_if(machines_, std::bind_front(&Fleet::Works, this)); }
+
+  // In rows, with room for two generations and a tenth to spare.
+  bool CanHold(const pb::GenerationRef& generation) const {
+    const uint64_t shards = ShardCount(generation, record.config());
+    const uint64_t room = memory_ * 9 / 10 / (2 * kCatalogBytes / shards);
+    // A drained machine may be serving the spare copy, which a cutover must not spend.
+    const size_t least = record.drained().empty() ? 1 : std::min<size_t>(2, replicas());
+    return Working() >= least && room * std::max<size_t>(1, Working() / replicas()) >= shards;
+  }
+
+  // Empty once all is well.
+  std::string Unhealed() const {
+    if (record.has_staged() || record.acknowledged() < record.floor().id())
+      return "a rollout never ended, and waits for " + waiting_for_;
+    if (Fewest(record.floor(), second_) < std::min(replicas(), Working()))
+      return "a shard never regained its copies";
+    if (Working() < replicas()) return "";
+    std::map<std::vector<uint32_t>, size_t> sets;
+    for (const FleetMachine& machine : machines_) {
+      const std::vector<uint32_t> held = HeldShards(machine.member().assignment(), ShardCount(record));
+      if (Works(machine)) ++sets[held];
+      if (machine.trouble() == Trouble::kNone && Works(machine) == held.empty())
+        return "a machine stayed idle, or undrained";
+    }
+    size_t shards = 0;
+    for (const auto& [held, members] : sets)
+      shards += members >= replicas() ? held.size() : ShardCount(record) + 1;
+    return shards == ShardCount(record) ? "" : "the rows stayed broken";
+  }
+
+  std::mt19937_64 random_;
+  const FleetBug bug_;
+  std::string* const trace_;
+  int second_ = 0;
+  uint64_t memory_ = 0;  // of each machine
+  uint32_t width_ = 0;
+  std::deque<FleetMachine> machines_;
+  std::map<std::string, int> leases_;
+  Plans plans_;
+  std::optional<Placement> placement_;
+  RolloutMemory rollout_;
+  std::string waiting_for_;
+  int last_well_ = 0;
+  int committed_at_ = 0;
+  FleetOutcome outcome_;
+};
+
+}  // namespace
+
+FleetOutcome SimulateFleet(uint64_t seed, FleetBug bug, std::string* trace) {
+  return Fleet(seed, bug, trace).Play();
+}
+
+}  // namespace genpin::simulation
