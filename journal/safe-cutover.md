@@ -67,6 +67,11 @@ Fourteen threads that wake for 1 ms of work and fill 4.5 of 7 cores, in single r
 
 We expected turns of 10 ms to let waking threads in sooner. With one thread they changed nothing.
 
+A loading thread also holds up others. In 0.2.0, 168 requests once timed out within a second in the etcd outage test, which ends with a
+rollout. That did not recur in 25 outages on crowded cores. But with a cluster and two busy loops on one core, a replica's threads waited in `mprotect`
+for the kernel's lock on the address space while an idle-priority loader waited for the core, once for over 4 s. Such a wait in a gateway would
+explain the timeouts, though we saw none there. At nice 10 the longest such wait was 0.25 s, and 35 rollouts failed none of 173,000 requests.
+
 ## Damage on the disk
 
 Answers come from memory, so the disk's copy matters only to peers, restarts and rollbacks. Comparing size, time and inode every 3 s costs
