@@ -35,6 +35,7 @@ in [experiments/](../experiments) or in a commit that the entry names.
 | [run-names](run-names.md) | How is a run's name held to one vector space, after its files are gone? |
 | [takedown-log](takedown-log.md) | How does a takedown cost only its size, and never a gateway's permit? |
 | [many-shards](many-shards.md) | How are many shards shared among processes, and moved? |
+| [rows](rows.md) | Which machines hold the same shards, and when may one drop a copy? |
 | [node-cache](node-cache.md) | How does a node fetch, resume and clean up its files? |
 | [node-threads](node-threads.md) | How does loading stay out of the way of requests? |
 | [quiet-rollouts](quiet-rollouts.md) | Why did a rollout on one machine still break serving? |

@@ -20,6 +20,8 @@ fetches everything anyway. But a drain cannot wait for a publish, and a new towe
 
 ## How many shards a process may take
 
+> Superseded by [rows](rows.md), but for the lull. The last commit with the code is 3368a36.
+
 Nobody tells the controller how many machines there will be. A `--hosts` flag on the controller would have been exact,
 but is one more number to keep right at every scale-out. So it waits for a lull in joining: 5 s, or as long as the wave has
 lasted, up to 30 s. A wrong guess costs only copying, since later machines take over their share, and a shard that is not

@@ -1,7 +1,7 @@
 # Placing replicas
 
-> This placed one shard on each process, and is gone: [rollout.md](../docs/rollout.md#placement) has what replaced it.
-> The last commit with the code, and with any experiment named here without a commit, is 5724c97.
+> This placed one shard on each process, and is superseded by [rows](rows.md). The last commit with its rules for zones and
+> spares is 3368a36, and the last with any experiment named here without a commit is 5724c97.
 
 ## The problem
 
