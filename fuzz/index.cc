@@ -42,8 +42,8 @@ const std::array<Query, 2> kQueries = {Query{.vector = std::span(kCatalog.vector
 
 const LocalSearch& Index() {
   static const LocalSearch index = [] {
-    CHECK_OK(
-        BuildIndex(kCatalog, {.shards = 2, .training_run = "run", .seed = 1}, Scratch(), [](auto, auto) {}));
+    CHECK_OK(BuildIndex(kCatalog, {.shards = 2, .training_run = "run", .seed = 1, .sample_seed = 2},
+                        Scratch(), [](auto, auto) {}));
     return LocalSearch::Open(Scratch(), {}).value();
   }();
   return index;

@@ -18,7 +18,7 @@ struct Flags {
   Path sample;
   Path queries;
   Path answers;
-  double look_chance = kGuaranteedMissChance / kLookSteps.size();
+  double look_chance = kGuaranteedMissChance;
   bool unfitted = false;
 };
 
@@ -32,8 +32,7 @@ void Run(const Flags& flags) {
   if (!flags.unfitted)
     fitted = FitSearch(flags.index, FloatsOf(ReadFile(flags.sample).value()), {}, [](auto...) {}).value();
   const LocalSearch search =
-      LocalSearch::Open(flags.index, fitted.settings(), SIZE_MAX, flags.look_chance * kLookSteps.size())
-          .value();
+      LocalSearch::Open(flags.index, fitted.settings(), SIZE_MAX, flags.look_chance).value();
   const std::string bytes = ReadFile(flags.queries).value();
   const MatrixView vectors = ViewOf(FloatsOf(bytes), search.searcher->dim());
   const size_t total = vectors.rows();

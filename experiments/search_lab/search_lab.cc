@@ -57,12 +57,12 @@ std::vector<Ids> Search(const LocalSearch& search, MatrixView vectors, size_t co
   }
   const auto each = [&](auto total) { return static_cast<double>(total) / static_cast<double>(count); };
   absl::PrintF(
-      "gateway %.1f us, replicas %.1f us; %.0f sweeps, %.0f looks of %.1f columns, %.0f rows, %.0f exact; "
+      "gateway %.1f us, replicas %.1f us; %.0f sweeps, %.0f looks of %.1f lines, %.0f rows, %.0f exact; "
       "%.3f%% again\n",
       1e6 * each(all.gateway_seconds), 1e6 * each(all.replica_seconds) / share,
       each(all.scanned.sweeps) / share, each(all.scanned.visits - all.scanned.sweeps) / share,
-      each(all.scanned.columns) / each(all.scanned.visits - all.scanned.sweeps),
-      each(all.scanned.rows) / share, each(all.scanned.exact) / share, 100 * (each(all.queries) - 1));
+      each(all.scanned.lines) / each(all.scanned.visits - all.scanned.sweeps), each(all.scanned.rows) / share,
+      each(all.scanned.exact) / share, 100 * (each(all.queries) - 1));
   return answers;
 }
 

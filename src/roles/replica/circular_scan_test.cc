@@ -25,8 +25,7 @@ constexpr Instant kStart(hours(1));
 
 // One item in each run.
 std::shared_ptr<const ServedShard> ShardOf(size_t runs) {
-  static const Hyperplanes kPlanes = Hyperplanes::Make(kDim, 1, {}).value();
-  static const Looks kLooks(Bars::For(kGuaranteedMissChance), kDim, 0.3F, 8);
+  static const auto kCodebook = Codebook::For(kDim, 1, {}, kGuaranteedMissChance).value();
   std::vector<uint32_t> numbers(runs);
   std::iota(numbers.begin(), numbers.end(), 0);
   Items items{.dim = kDim};
@@ -35,7 +34,7 @@ std::shared_ptr<const ServedShard> ShardOf(size_t runs) {
   items.ids = items.Keep(std::vector<int64_t>(runs));
   items.runs = items.Keep(numbers);
   return std::make_shared<ServedShard>(
-      std::make_unique<Shard>(items, Tiles::Build(items, kPlanes).value(), kLooks));
+      std::make_unique<Shard>(items, Tiles::Build(items, kCodebook->rotation()).value(), kCodebook));
 }
 
 QueuedScan ScanOf(const Shards& shards, Instant expires = Instant::max()) {

@@ -66,7 +66,7 @@ class Builder {
   absl::StatusOr<Items> DrawSample() const {
     std::vector<size_t> chosen(SampleSize(ids_.size()));
     std::ranges::sample(std::views::iota(size_t{0}, ids_.size()), chosen.begin(), std::ssize(chosen),
-                        std::mt19937_64(~options_.seed));
+                        std::mt19937_64(options_.sample_seed));
     std::ranges::sort(chosen);
     std::vector<float> rows(chosen.size() * dim_);
     std::vector<int64_t> ids(chosen.size());

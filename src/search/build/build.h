@@ -30,6 +30,8 @@ struct BuildOptions {
   std::string training_run;
   // The recall guarantee needs one that nobody knew beforehand. Only tests give their own.
   uint64_t seed = RealEnvironment().Random();
+  // Lists, the map and thresholds follow from the sample, and must know nothing of that seed.
+  uint64_t sample_seed = RealEnvironment().Random();
 };
 
 // Writes into `directory`, which exists and is empty. Returns each row's shard.

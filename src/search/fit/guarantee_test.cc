@@ -3,18 +3,32 @@
 #include <cmath>
 
 #include "absl/strings/str_format.h"
+#include "search/codes/test_targets.h"
+#include "search/codes/test_trials.h"
 #include "search/fit/test_index.h"
 #include "search/format/description.h"
 #include "search/format/runs.h"
-#include "search/signatures/test_targets.h"
 
 namespace genpin {
 namespace {
 
-// An item takes one look, and which one hardly depends on its own signature. So this bounds its chance of a
-// miss here, without the theorem's union over all looks.
-constexpr double kLookChance = 0.1;
-constexpr double kMissChance = kLookChance * kLookSteps.size();
+// The bound is some times too cautious, most of all at wide chances. So rates are held against what its bars
+// lose in a simulation of items that lie exactly at their levels, which is stricter.
+constexpr double kMissChance = 0.5;
+constexpr size_t kHurtfulDim = 64;
+
+double LookChance() {
+  static const double chance = [] {
+    const LookPlan plan(kHurtfulDim, kMissChance, CosineSpread({}, kHurtfulDim), RowCost(kHurtfulDim));
+    double most = 0;
+    for (int level = 90; level < kLevels; level += 6)
+      most = std::max(most, SimulatedMissRate(kHurtfulDim, plan, plan.For(level, 0), level, CosineAt(level)));
+    std::cout << "a look loses up to " << most << "\n";
+    return most;
+  }();
+  return chance;
+}
+
 constexpr int kFewestUnderFloor = 11;  // misses, of 200
 
 // What share of something was lost in each of some independent trials.
@@ -80,7 +94,7 @@ class Hurtful {
   }
 
  private:
-  static constexpr Eigen::Index kDim = 64;
+  static constexpr Eigen::Index kDim = kHurtfulDim;
   static constexpr Eigen::Index kCrowd = (2 * kListItems / kQueries) + 1;
 
   Planting planting_;
@@ -115,18 +129,19 @@ constexpr std::array kPlantings{
     Planting{30, 0.99, 1}, Planting{20, 1, 0, true}};
 
 TEST(Guarantee, CatalogsBuiltToHurtLoseNoMoreThanTheFormulaAllows) {
+  ASSERT_LT(LookChance(), kMissChance);
   Rate all;
   for (const Planting& planting : kPlantings) {
     const Rates rates = Measure(planting, kMissChance, planting.difference < 0.5 ? 10 : 2);
-    EXPECT_LE(rates.items.least(), kLookChance);
-    EXPECT_LE(rates.answers.least(), kLookChance * planting.items / kFewestUnderFloor);
+    EXPECT_LE(rates.items.least(), LookChance());
+    EXPECT_LE(rates.answers.least(), LookChance() * planting.items / kFewestUnderFloor);
     all.Add(rates.items.mean());
   }
-  EXPECT_GT(all.mean(), kLookChance / 10) << "these catalogs no longer come near the bars";
+  EXPECT_GT(all.mean(), LookChance() / 10) << "these catalogs no longer come near the bars";
 }
 
 TEST(Guarantee, ThatTestCatchesBarsForTheWrongChance) {
-  EXPECT_GT(Measure({100, 0.6, 1}, 3 * kMissChance, 2).items.least(), kLookChance);
+  EXPECT_GT(Measure({100, 0.6, 1}, 3 * kMissChance, 2).items.least(), LookChance());
 }
 
 TEST(Guarantee, CatalogsBuiltToHurtLoseNothingAtTheRealChance) {
@@ -151,6 +166,8 @@ TEST(Guarantee, AMissRecursUnderItsOwnSeedAndNotUnderOthers) {
 
 TEST(Guarantee, EachBuildDrawsItsOwnSeedAndFormat2TakesItsDigest) {
   EXPECT_NE(BuildOptions().seed, BuildOptions().seed);
+  const BuildOptions options;
+  EXPECT_NE(options.sample_seed, options.seed);
   pb::IndexDescription index;
   index.set_format(2);
   index.mutable_routing()->set_sha256("fedcba9876543210" + std::string(48, '5'));
@@ -180,7 +197,7 @@ TEST(Guarantee, OrdinaryDataLosesNoMoreThanTheFormulaAllows) {
       rate.Add(static_cast<double>(index.Missed(queries[i], results[i])) / 200);
   }
   EXPECT_GT(rate.mean(), 0);
-  EXPECT_LE(rate.mean(), kLookChance);
+  EXPECT_LE(rate.mean(), LookChance());
 }
 
 // With no look, only the hard bounds can lose an item. One large coordinate sets the scale of the best items,

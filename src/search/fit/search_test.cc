@@ -71,6 +71,20 @@ TEST_F(SearchTest, ExcludingTheBest10000TakesOneRound) {
   EXPECT_EQ(index.cost.queries, 1);
 }
 
+TEST_F(SearchTest, ARequestIsAVectorAndAHeaderAndFurtherRoundsSaySo) {
+  TestIndex index(items_, {});
+  const Query query{RowOf(users_, 0)};
+  SearchBatch batch(*index.search.searcher, {&query, 1}, nullptr);
+  for (const Caution caution : {Caution::kFirstRound, Caution::kFurtherRound}) {
+    const std::string request = batch.Plan();
+    ASSERT_EQ(request.size(), 12 + query.vector.size_bytes());
+    // It has scanned nothing, so too few hits come.
+    const auto job = ScanJob::Parse(request, index.dim());
+    EXPECT_EQ(job->header(0).caution, caution);
+    batch.Merge(std::array{ScanReply{std::array{0U, 1U, 2U, 3U}, job->Reply()}}, [](auto...) {});
+  }
+}
+
 TEST_F(SearchTest, TakedownsOfAnyShareAreLeftOut) {
   TestIndex index(items_, {});
   for (const size_t left : {27'000, 3'000, 150, 0})
@@ -163,7 +177,7 @@ TEST_F(SearchTest, AnExactSearchTakesNoLook) {
   const std::vector<Query> queries = QueriesOf(users_);
   const auto results = index.Search(queries, nullptr, SearchBatch::Mode::kExact);
   for (size_t i = 0; i < queries.size(); ++i) EXPECT_EQ(index.Missed(queries[i], results[i]), 0);
-  EXPECT_EQ(index.cost.scanned.columns, 0);
+  EXPECT_EQ(index.cost.scanned.lines, 0);
 }
 
 TEST_F(SearchTest, AMeanRecallIsReachedForOtherUsersWithLessWork) {

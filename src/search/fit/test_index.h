@@ -39,7 +39,10 @@ class TestIndex final : public ItemSource {
     const Path directory = Path(testing::TempDir()) / absl::StrCat("index-", getpid());
     std::filesystem::create_directories(directory);
     const Progress quiet = [](auto...) {};
-    shard_of = BuildIndex(*this, {.shards = options.shards, .seed = options.seed}, directory, quiet).value();
+    shard_of =
+        BuildIndex(*this, {.shards = options.shards, .seed = options.seed, .sample_seed = ~options.seed},
+                   directory, quiet)
+            .value();
     if (options.users.rows() > 0)
       settings = FitSearch(directory, Flat(options.users), {.mean_recall = options.mean_recall}, quiet)
                      .value()

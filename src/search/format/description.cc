@@ -18,10 +18,10 @@ absl::Status NotAsDescribed(const Path& path) {
 
 uint64_t RowBytes(const pb::IndexDescription& index) { return std::max(1U, index.dim()) * sizeof(float); }
 
-// A signature, a row of bytes and a few numbers for each item, and a part of a tile lost to each list.
+// Codes, a row of bytes and a few numbers for each item, and a part of a tile lost to each list.
 uint64_t TileBytes(const pb::IndexDescription& index, uint64_t items, uint64_t list_items) {
   const uint64_t places = items + ((1 + (items / list_items)) * kTileItems);
-  return places * ((kHyperplanes / 8) + ByteWidth(index.dim()) + 16);
+  return places * ((CodeAxes(index.dim()) / 4) + ByteWidth(index.dim()) + 12);
 }
 
 }  // namespace

@@ -14,7 +14,7 @@ struct Items;
 // Reads `directory`/index.json.
 absl::StatusOr<pb::IndexDescription> ReadIndexDescription(const Path& directory);
 
-// What the hyperplanes are drawn from.
+// What the rotation is drawn from.
 uint64_t SeedOf(const pb::IndexDescription& index);
 
 // Verified copies in memory, grouped into runs. DATA_LOSS if the file is not the one described.

@@ -38,7 +38,6 @@ absl::StatusOr<Items> Items::Read(SectionFile file) {
 
 Items Items::Regrouped(size_t list_items) const {
   Items grouped = *this;
-  grouped.regrouped = true;
   if (size() == 0) return grouped;
   const Centroids lists = Centroids::Train(ViewOf(rows, dim), size() / list_items);
   Runs cut(lists.AssignAll(ViewOf(rows, dim)), kRunItems);

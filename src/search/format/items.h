@@ -34,8 +34,6 @@ struct Items {
   // Both are empty if the items have not been grouped.
   std::span<const uint32_t> runs;    // each item's
   std::span<const float> centroids;  // [runs, dim]
-  // Whether this process made the runs. Another processor rounds otherwise, and may make others.
-  bool regrouped = false;
 
   // Keeps `values` alive as long as any copy of this.
   template <class T>

@@ -7,7 +7,6 @@
 
 namespace genpin {
 
-// The allowance for rounding grows with the dimension, until looks rule nothing out.
 inline constexpr size_t kMaxDim = 8192;
 // Format 2 allowed this, and products of so many bytes just fit 32 bits.
 inline constexpr size_t kMaxStoredDim = 65536;
@@ -20,8 +19,12 @@ inline constexpr double kMaxLength = 1.8446e19;
 inline constexpr size_t kTileItems = 512;
 // The most items of a run, which is the unit that is dealt to shards and to threads.
 inline constexpr size_t kRunItems = 8 * kTileItems;
-// Bits in an item's signature.
-inline constexpr size_t kHyperplanes = 2048;
+
+// Vectors are padded with zeros to this dimension, and rotated.
+constexpr size_t RotatedDim(size_t dim) { return std::max<size_t>(128, (dim + 31) / 32 * 32); }
+// Along this many of the axes, an item then has a code of 2 bits.
+inline constexpr size_t kMostAxes = 1024;
+constexpr size_t CodeAxes(size_t dim) { return std::min(RotatedDim(dim), kMostAxes); }
 
 // Of a vector at 8 bits, in whole cache lines.
 constexpr size_t ByteWidth(size_t dim) { return (dim + 63) / 64 * 64; }

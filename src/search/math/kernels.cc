@@ -131,14 +131,17 @@ size_t BestWithBias(const float* values, const float* biases, size_t size) {
   return 0;
 }
 
-Rounding RoundToBytes(const float* vector, size_t size, int8_t* bytes, int range) {
+float ByteScale(const float* values, size_t size, int range) {
+  constexpr float kLeastScale = 1e-32F;  // its inverse is finite
+  auto most = hn::Zero(kFloats);
+  ForEachVector(size, [&](auto load, size_t) HWY_ATTR { most = hn::Max(most, hn::Abs(load(values))); });
+  return std::max(hn::ReduceMax(kFloats, most) / static_cast<float>(range), kLeastScale);
+}
+
+Rounding RoundToBytes(const float* vector, size_t size, float scale, int8_t* bytes) {
   constexpr hn::RebindToSigned<decltype(kFloats)> kInts;
   constexpr hn::Rebind<int8_t, decltype(kFloats)> kBytes;
-  constexpr float kLeastScale = 1e-32F;  // its inverse is finite
-  constexpr float kSlack = 1e-4F;        // covers the rounding of these sums, and of each product
-  auto most = hn::Zero(kFloats);
-  ForEachVector(size, [&](auto load, size_t) HWY_ATTR { most = hn::Max(most, hn::Abs(load(vector))); });
-  const float scale = std::max(hn::ReduceMax(kFloats, most) / static_cast<float>(range), kLeastScale);
+  constexpr float kSlack = 1e-4F;  // covers the rounding of these sums, and of each product
   auto squares = hn::Zero(kFloats);
   auto sum = hn::Zero(kInts);
   ForEachVector(size, [&](auto load, size_t i) HWY_ATTR {
@@ -149,8 +152,9 @@ Rounding RoundToBytes(const float* vector, size_t size, int8_t* bytes, int range
     sum = hn::Add(sum, rounded);
     hn::StoreN(hn::DemoteTo(kBytes, rounded), kBytes, bytes + i, size - i);
   });
-  return {scale, std::sqrt(hn::ReduceSum(kFloats, squares)) + (kSlack * std::sqrt(static_cast<float>(size))),
-          hn::ReduceSum(kInts, sum)};
+  return {
+      scale * (std::sqrt(hn::ReduceSum(kFloats, squares)) + (kSlack * std::sqrt(static_cast<float>(size)))),
+      hn::ReduceSum(kInts, sum)};
 }
 
 }  // namespace
@@ -164,6 +168,7 @@ HWY_EXPORT(Dot);
 HWY_EXPORT(Dots);
 HWY_EXPORT(Normalise);
 HWY_EXPORT(BestWithBias);
+HWY_EXPORT(ByteScale);
 HWY_EXPORT(RoundToBytes);
 
 template <class T>
@@ -187,8 +192,12 @@ size_t BestWithBias(std::span<const float> values, const float* biases) {
   return HWY_DYNAMIC_DISPATCH(BestWithBias)(values.data(), biases, values.size());
 }
 
-Rounding RoundToBytes(std::span<const float> vector, int8_t* bytes, int range) {
-  return HWY_DYNAMIC_DISPATCH(RoundToBytes)(vector.data(), vector.size(), bytes, range);
+float ByteScale(std::span<const float> values, int range) {
+  return HWY_DYNAMIC_DISPATCH(ByteScale)(values.data(), values.size(), range);
+}
+
+Rounding RoundToBytes(std::span<const float> vector, float scale, int8_t* bytes) {
+  return HWY_DYNAMIC_DISPATCH(RoundToBytes)(vector.data(), vector.size(), scale, bytes);
 }
 
 }  // namespace genpin

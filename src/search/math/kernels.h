@@ -60,14 +60,14 @@ inline uint32_t OrderedBits(float value) {
   return static_cast<uint32_t>(bits ^ ((bits >> 31) | INT32_MIN));
 }
 
-// A vector is about `scale` times its bytes.
+// A vector is about a scale times its bytes.
 struct Rounding {
-  float scale = 0;
-  float error = 0;  // at least the length of the difference, in units of `scale`
+  float error = 0;  // at least the length of the difference
   int32_t sum = 0;  // of the bytes
 };
 
-// No byte is further than `range` from 0.
-Rounding RoundToBytes(std::span<const float> vector, int8_t* bytes, int range = 127);
+// The least scale at which no byte is further than `range` from 0.
+float ByteScale(std::span<const float> values, int range = 127);
+Rounding RoundToBytes(std::span<const float> vector, float scale, int8_t* bytes);
 
 }  // namespace genpin

@@ -19,6 +19,15 @@ HWY_INLINE Vector AddNeighbours(Tag tag, Vector low, Vector high) {
   return hn::Add(hn::ConcatEven(tag, high, low), hn::ConcatOdd(tag, high, low));
 }
 
+// Stores a whole vector, with the `wanted` lanes first, and returns how many those are. CompressStore is ten
+// times slower on Zen 4.
+template <class Tag, class Vector, class Mask, class T>
+HWY_INLINE size_t KeepLanes(Tag tag, Vector values, Mask wanted, T* out) {
+  namespace hn = hwy::HWY_NAMESPACE;
+  hn::StoreU(hn::Compress(values, wanted), tag, out);
+  return hn::CountTrue(tag, wanted);
+}
+
 }  // namespace genpin::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 

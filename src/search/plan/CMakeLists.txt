@@ -1,2 +1,2 @@
-genpin_library(plan genpin_signatures)
+genpin_library(plan genpin_codes)
 target_compile_options(genpin_plan PRIVATE -O3)

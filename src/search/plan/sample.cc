@@ -9,9 +9,11 @@
 namespace genpin {
 namespace {
 
-// Each look may lose a tenth of this, of the items that barely reach the score sought.
-constexpr double kMissChance = 2;
-// One query reads alone, so columns and rows both come from memory, a line at a time.
+// Nothing is promised of this search, so its rotation need not be secret.
+constexpr uint64_t kSeed = 0x5a3b1e0f7c9d2468;
+// A look then loses about a tenth of the items that barely reach the score sought.
+constexpr double kMissChance = 0.5;
+// One query reads alone, so codes and rows both come from memory, a line at a time.
 float RowCost(size_t dim) { return (1 + (static_cast<float>(ByteWidth(dim)) / 64)); }
 // In standard deviations of a tile's scores: its best item's usual lead, and the least that is looked for.
 constexpr float kUsualLead = 2.5;
@@ -20,108 +22,142 @@ constexpr float kLeastLead = 2.5;
 // search ends when it has gone that long without one.
 constexpr float kWorthOfAFind = 1.F / 700;
 constexpr size_t kLeastPatience = 6;
+constexpr size_t kGuesses = 2;
+
+int LevelAt(float cosine) {
+  return kLevels + static_cast<int>(std::floor(kLevelsPerE * std::log(std::clamp(cosine, 1e-3F, 1.F))));
+}
 
 }  // namespace
 
 // Visits the tiles one at a time, the most promising first. It works on three at once, since each step waits
-// for memory: one's columns are on the way, one is looked at, and one has its rows scored.
+// for memory: one's codes are on the way, one is looked at, and one has its rows scored.
 class Sample::Search {
  public:
   using Eligible = absl::FunctionRef<bool(int64_t)>;
 
-  Cut Run(const Sample& sample, size_t rank, float share, std::span<const float> unit, const Picks& picks,
-          Eligible eligible) {
+  Cut Run(const Sample& sample, size_t rank, float share, std::span<const float> unit,
+          const PreparedQueries::Query& query, Eligible eligible) {
     sample_ = &sample;
     rank_ = rank;
-    bytes_.assign(ByteWidth(unit.size()), 0);
-    query_ = PreparedQuery(unit, picks, bytes_.data());
-    best_.clear();
+    query_ = &query;
     OrderTiles(unit);
-
-    size_t fruitless = 0;
-    passed_count_ = 0;
-    for (size_t next = 0; next < order_.size(); ++next) {
-      if (next + 1 < order_.size()) FetchColumns(order_[next + 1].value);
-      const size_t passing = LookAt(order_[next].value);
-      fruitless = ScoreRows(eligible) || best_.size() < rank_ ? 0 : fruitless + 1;
-      passed_.swap(passing_);
-      passed_count_ = passing;
-      if (fruitless >= sample.patience_) break;
+    known_ = kNoThreshold;
+    least_cosine_ = kLeastLead * sample.cosine_spread_;
+    const size_t visited = VisitTiles(kGuesses, eligible);
+    // In a small sample the items sought lead by less, and most were left out. Their score is at least this.
+    if (!order_.empty() && NeededCosine(order_[visited / 4].value) <= least_cosine_) {
+      known_ = Threshold();
+      least_cosine_ = 0;
+      VisitTiles(0, eligible);
     }
-    ScoreRows(eligible);
-    return {Threshold(), share < 1 && best_.size() == rank_ ? MostNeeded(share) : kEveryTile};
+    return {Threshold(),
+            static_cast<int16_t>(share < 1 && Threshold() != kNoThreshold ? EndLevel(share) : kLevels)};
   }
 
  private:
+  struct Pairs {
+    size_t tile = 0;
+    size_t count = 0;
+    std::vector<Pair> all = std::vector<Pair>(kTileItems + kPadding);
+  };
+
   const Tiles& tiles() const { return sample_->tiles_; }
-  float Threshold() const { return best_.size() < rank_ ? kNoThreshold : best_.front(); }
+  float Threshold() const { return best_.size() < rank_ ? known_ : best_.front(); }
+
+  // Until there is a threshold, a level is only a guess. After so many of those, tiles are scored whole.
+  // Returns how many it has visited.
+  size_t VisitTiles(size_t guesses, Eligible eligible) {
+    best_.clear();
+    passed_.count = 0;
+    size_t next = 0;
+    for (size_t fruitless = 0; next < order_.size() && fruitless < sample_->patience_; ++next) {
+      if (next + 1 < order_.size()) FetchCodes(order_[next + 1].value);
+      LookAt(order_[next].value, Threshold() == kNoThreshold && next >= guesses);
+      fruitless = ScoreRows(eligible) || Threshold() == kNoThreshold ? 0 : fruitless + 1;
+      std::swap(passed_, passing_);
+    }
+    ScoreRows(eligible);
+    return next;
+  }
 
   void OrderTiles(std::span<const float> unit) {
-    const float lead = kUsualLead * sample_->cosine_spread_ / query_.inverse_length;
+    const float lead = kUsualLead * sample_->cosine_spread_ / query_->inverse_length;
     centroid_scores_.resize(tiles().runs().size());
     for (size_t run = 0; run < centroid_scores_.size(); ++run)
       centroid_scores_[run] = Dot(unit.data(), RowOf(tiles().centroids(), run).data(), unit.size());
-    order_.resize(sample_->run_of_tile_.size());
-    for (uint32_t tile = 0; tile < order_.size(); ++tile) {
-      const float promise =
-          centroid_scores_[sample_->run_of_tile_[tile]] + (lead / tiles().inverse_radii()[tile]);
-      order_[tile] = {.value = tile, .key = OrderedBits(promise)};
+    order_.resize(tiles().all().size());
+    for (uint32_t number = 0; const Tiles::Tile& tile : tiles().all()) {
+      order_[number] = {.value = number,
+                        .key = OrderedBits(centroid_scores_[tile.run] + (lead * tile.radius))};
+      ++number;
     }
     hwy::VQSort(order_.data(), order_.size(), hwy::SortDescending());
   }
 
-  float NeededCosine(size_t tile) const {
-    const float need = Threshold() - centroid_scores_[sample_->run_of_tile_[tile]];
-    return std::max(kLeastLead * sample_->cosine_spread_,
-                    need * query_.inverse_length * tiles().inverse_radii()[tile]);
+  float NeededCosine(size_t number) const {
+    const Tiles::Tile& tile = tiles().all()[number];
+    const float need = Threshold() - centroid_scores_[tile.run];
+    return std::max(least_cosine_, need * query_->inverse_length / tile.radius);
   }
+  int NeededLevel(size_t tile) const { return std::min(kLevels - 1, LevelAt(NeededCosine(tile))); }
 
-  float MostNeeded(float share) {
+  int EndLevel(float share) {
     for (hwy::K32V32& tile : order_) tile.key = OrderedBits(NeededCosine(tile.value));
     const auto last = static_cast<size_t>(share * static_cast<float>(order_.size()));
     hwy::VQSelect(order_.data(), order_.size(), last, hwy::SortAscending());
-    return NeededCosine(order_[last].value);
+    return NeededLevel(order_[last].value) + 1;
   }
 
-  void FetchColumns(size_t tile) const {
-    const size_t columns = sample_->looks_.For(NeededCosine(tile)).steps * kStepPlanes;
-    for (size_t i = 0; i < columns; ++i)
-      __builtin_prefetch(tiles().Columns(tile)->words.data() + query_.columns[i], 0, 2);
-  }
-
-  size_t LookAt(size_t tile) {
-    const float needed = NeededCosine(tile);
-    // Until there is a threshold, `needed` is only a guess, and an item left out may be all that is lacking.
-    const bool starved = best_.size() < rank_ && tile != order_[0].value && tile != order_[1].value;
-    const Visit visit{query_.columns.data(), 0, starved ? Look() : sample_->looks_.For(needed)};
-    const size_t count = LookAtTile(tiles().Columns(tile), tiles().padding()[tile], tile * kTileItems,
-                                    {&visit, 1}, {}, passing_.data());
-    for (const Pair& pair : std::span(passing_).first(count)) {
-      for (size_t at = 0; at < bytes_.size(); at += 64)
-        __builtin_prefetch(tiles().rows() + (pair.place * bytes_.size()) + at, 0, 2);
-      __builtin_prefetch(&tiles().row_scales()[pair.place], 0, 2);
+  void FetchCodes(size_t number) const {
+    const CodedTile tile = tiles().Coded(number, tiles().padding()[number]);
+    __builtin_prefetch(tile.classes);
+    __builtin_prefetch(tile.hidden);
+    const size_t look = sample_->plan_.For(NeededLevel(number), tile.usual_class);
+    if (look == LookPlan::kNoLook) return;
+    for (int i = 0; i < 2 * kLooks[look].ranks[0]; ++i) {
+      const Codes& codes = tile.codes[query_->coded->picks[i] / kAxisWords];
+      __builtin_prefetch(&codes.high, 0, 2);
+      if (i < 2 * kLooks[look].ranks[1]) __builtin_prefetch(&codes.low, 0, 2);
     }
-    return count;
+  }
+
+  void LookAt(size_t number, bool whole) {
+    const CodedTile tile = tiles().Coded(number, tiles().padding()[number]);
+    const Key visitor = tile.key + ((whole ? -kClasses : NeededLevel(number)) << kLevelBits);
+    passing_.tile = number;
+    passing_.count =
+        LookAtTile(tile, sample_->plan_, {&visitor, 1}, &query_->coded, {}, passing_.all.data()).pairs;
+    const size_t width = ByteWidth(tiles().dim());
+    for (const Pair& pair : std::span(passing_.all).first(passing_.count)) {
+      for (size_t at = 0; at < width; at += 64)
+        __builtin_prefetch(tiles().Rows(number) + (pair.item * width) + at, 0, 2);
+    }
   }
 
   // Returns whether any of them is now among the best.
   bool ScoreRows(Eligible eligible) {
-    if (passed_count_ == 0) return false;
-    const std::span pairs = std::span(passed_).first(passed_count_);
-    const int8_t* bytes = bytes_.data();
-    MultiplyPairs(tiles().rows(), &bytes, bytes_.size(), pairs, products_.data());
-    const size_t run_number = sample_->run_of_tile_[pairs[0].place / kTileItems];
-    const Tiles::Run& run = tiles().runs()[run_number];
+    if (passed_.count == 0) return false;
+    const Tiles::Tile& tile = tiles().all()[passed_.tile];
     // Three standard deviations of the rounding, or copies of the item would often score below it.
     const float deviations = std::min(1.F, 3 / std::sqrt(static_cast<float>(tiles().dim())));
-    const float base = centroid_scores_[run_number] - run.score_error -
-                       (deviations * query_.rounding.error * query_.rounding.scale * run.longest_row);
+    const float base =
+        centroid_scores_[tile.run] - tiles().runs()[tile.run].score_error -
+        (deviations * (tile.rounding.error + (query_->rounding.error * tile.rounding.longest)));
+    const float need = Threshold() - base;
+    const float no_error = 0;
+    std::array<int32_t, kPadding> start;
+    FindStarts({&need, 1}, {&query_->inverse_scale, &no_error, &query_->rounding.sum}, {tile.rounding.scale},
+               start.data());
+    const size_t kept =
+        TestPairs({tiles().Rows(passed_.tile), ByteWidth(tiles().dim()), &query_->bytes, start.data()},
+                  std::span(passed_.all).first(passed_.count), margins_.data());
     bool found = false;
-    for (size_t i = 0; i < pairs.size(); ++i) {
-      const auto product = static_cast<float>(products_[i] - query_.product_bias());
-      const float score = base + (((product * query_.rounding.scale) - (deviations * run.row_error)) *
-                                  tiles().row_scales()[pairs[i].place]);
-      if (!(score > Threshold()) || !eligible(sample_->ids_[tiles().items()[pairs[i].place]])) continue;
+    for (size_t i = 0; i < kept; ++i) {
+      const int64_t product = int64_t{margins_[i]} - start[0] - (kRowBias * query_->rounding.sum);
+      const float score = base + (static_cast<float>(product) / query_->inverse_scale * tile.rounding.scale);
+      const size_t place = (passed_.tile * kTileItems) + passed_.all[i].item;
+      if (!(score > Threshold()) || !eligible(sample_->ids_[place])) continue;
       if (best_.size() == rank_) {
         std::ranges::pop_heap(best_, std::greater());
         best_.pop_back();
@@ -133,41 +169,44 @@ class Sample::Search {
     return found;
   }
 
-  PreparedQuery query_;
   const Sample* sample_ = nullptr;
+  const PreparedQueries::Query* query_ = nullptr;
   size_t rank_ = 0;
-  hwy::AlignedVector<int8_t> bytes_;
+  float known_ = kNoThreshold;
+  float least_cosine_ = 0;
   std::vector<float> centroid_scores_;
   std::vector<hwy::K32V32> order_;
   std::vector<float> best_;  // a heap, with the lowest first
-  std::vector<Pair> passing_ = std::vector<Pair>(kTileItems + kPairsPadding);
-  std::vector<Pair> passed_ = passing_;
-  size_t passed_count_ = 0;
-  std::array<int32_t, kTileItems + kPairsPadding> products_;
+  Pairs passing_;
+  Pairs passed_;
+  std::array<int32_t, kTileItems + kPadding> margins_;
 };
 
-absl::StatusOr<Sample> Sample::Build(const Items& items, const Hyperplanes& planes, float cosine_spread,
+absl::StatusOr<Sample> Sample::Build(const Items& items, const pb::SearchSettings& settings,
                                      size_t catalog_items) {
-  ASSIGN_OR_RETURN(Tiles tiles, Tiles::Build(items, planes));
-  return Sample(std::move(tiles), {items.ids.begin(), items.ids.end()}, cosine_spread, catalog_items);
+  ASSIGN_OR_RETURN(Rotation rotation, Rotation::Make(items.dim, kSeed, settings));
+  ASSIGN_OR_RETURN(Tiles tiles, Tiles::Build(items, rotation));
+  return Sample(std::move(rotation), std::move(tiles), items, CosineSpread(settings, items.dim),
+                catalog_items);
 }
 
-Sample::Sample(Tiles tiles, std::vector<int64_t> ids, float cosine_spread, size_t catalog_items)
-    : tiles_(std::move(tiles)),
-      ids_(std::move(ids)),
+Sample::Sample(Rotation rotation, Tiles tiles, const Items& items, float cosine_spread, size_t catalog_items)
+    : rotation_(std::move(rotation)),
+      tiles_(std::move(tiles)),
+      size_(items.size()),
       cosine_spread_(cosine_spread),
       patience_(
           std::max(kLeastPatience,
                    static_cast<size_t>(kWorthOfAFind * static_cast<float>(catalog_items) / kTileItems))),
-      looks_(Bars::For(kMissChance), tiles_.dim(), cosine_spread, RowCost(tiles_.dim())) {
-  for (uint32_t run = 0; run < tiles_.runs().size(); ++run)
-    run_of_tile_.insert(run_of_tile_.end(), tiles_.runs()[run].tiles, run);
+      plan_(rotation_.dim(), kMissChance, cosine_spread, RowCost(tiles_.dim())) {
+  for (const uint32_t item : tiles_.items()) ids_.push_back(items.ids[item]);
 }
 
-Sample::Cut Sample::CutAt(size_t rank, float share, std::span<const float> unit, const Picks& picks,
+Sample::Cut Sample::CutAt(size_t rank, float share, std::span<const float> unit,
+                          const PreparedQueries::Query& prepared,
                           absl::FunctionRef<bool(int64_t)> eligible) const {
   thread_local Search search;
-  return rank > size() ? Cut() : search.Run(*this, rank, share, unit, picks, eligible);
+  return rank > size() ? Cut() : search.Run(*this, rank, share, unit, prepared, eligible);
 }
 
 }  // namespace genpin

@@ -8,40 +8,48 @@
 
 #include "absl/functional/function_ref.h"
 #include "absl/status/statusor.h"
-#include "search/signatures/messages.h"
-#include "search/signatures/prepared_query.h"
+#include "search/codes/messages.h"
+#include "search/codes/prepared_queries.h"
+#include "search/codes/tiles.h"
 
 namespace genpin {
 
 // Immutable and thread-safe.
 class Sample {
  public:
-  static absl::StatusOr<Sample> Build(const Items& items, const Hyperplanes& planes, float cosine_spread,
+  static absl::StatusOr<Sample> Build(const Items& items, const pb::SearchSettings& settings,
                                       size_t catalog_items);
 
-  size_t size() const { return ids_.size(); }
+  size_t size() const { return size_; }
+  size_t dim() const { return rotation_.dim(); }
+
+  // For the sample's own rotation, since a threshold must know nothing of the replicas'.
+  PreparedQueries Prepare(MatrixView units) const {
+    return {units, rotation_, plan_, [](size_t) { return 1; }};
+  }
 
   struct Cut {
     // A little under the score of the `rank`-th best eligible item, if there are that many. The search is a
     // hasty one, and what it misses only lowers this.
     float threshold = kNoThreshold;
-    // The cosine with which `share` of the tiles could reach that.
-    float most_needed = kEveryTile;
+    // The level under which `share` of the tiles could reach that.
+    int16_t end_level = kLevels;
   };
-  Cut CutAt(size_t rank, float share, std::span<const float> unit, const Picks& picks,
+  Cut CutAt(size_t rank, float share, std::span<const float> unit, const PreparedQueries::Query& prepared,
             absl::FunctionRef<bool(int64_t id)> eligible) const;
 
  private:
   class Search;
 
-  Sample(Tiles tiles, std::vector<int64_t> ids, float cosine_spread, size_t catalog_items);
+  Sample(Rotation rotation, Tiles tiles, const Items& items, float cosine_spread, size_t catalog_items);
 
+  Rotation rotation_;
   Tiles tiles_;
-  std::vector<int64_t> ids_;
+  size_t size_;
+  std::vector<int64_t> ids_;  // by place
   float cosine_spread_;
   size_t patience_;
-  Looks looks_;
-  std::vector<uint32_t> run_of_tile_;
+  LookPlan plan_;
 };
 
 }  // namespace genpin

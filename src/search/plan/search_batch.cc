@@ -29,9 +29,8 @@ SearchBatch::SearchBatch(const Searcher& searcher, std::span<const Query> querie
                          std::shared_ptr<const IdSet> taken_down, Mode mode)
     : searcher_(searcher),
       taken_down_(std::move(taken_down)),
-      exact_(mode == Mode::kExact || searcher.exact()),
+      caution_(mode == Mode::kExact || searcher.exact() ? Caution::kExact : Caution::kFirstRound),
       units_(queries.size(), searcher.dim()),
-      picks_(queries.size()),
       searches_(queries.size()),
       open_(queries.size()) {
   CHECK_LE(queries.size(), kMostQueries);
@@ -48,7 +47,7 @@ SearchBatch::SearchBatch(const Searcher& searcher, std::span<const Query> querie
         taken_down_ == nullptr ? 0 : std::min<size_t>(taken_down_->size(), kGrowth * search.wanted());
     search.limit = search.wanted() + search.excluded.size() + hidden;
   }
-  searcher.planes().Pick(ViewOf(Flat(units_), searcher.dim()), picks_);
+  prepared_ = searcher.sample().Prepare(ViewOf(Flat(units_), searcher.dim()));
 }
 
 void SearchBatch::Drop(size_t query) { std::erase(open_, query); }
@@ -63,15 +62,16 @@ std::string SearchBatch::Plan(size_t unreachable_shards) {
     const std::span unit = RowOf(units_, i);
     const size_t rank = searcher_.RankFor(search.surplus * search.wanted() / covered);
     // A further round also looks at more tiles, and in the end at all.
-    const float share = exact_ ? 1 : static_cast<float>(search.surplus) * searcher_.scanned_share();
-    const Sample::Cut cut = searcher_.sample().CutAt(rank, share, unit, picks_[i],
+    const float share =
+        caution_ == Caution::kExact ? 1 : static_cast<float>(search.surplus) * searcher_.scanned_share();
+    const Sample::Cut cut = searcher_.sample().CutAt(rank, share, unit, prepared_[i],
                                                      [&](int64_t id) { return Eligible(search, id); });
     search.threshold = cut.threshold;
-    QueryHeader header{cut.threshold, search.limit, cut.most_needed, picks_[i]};
-    if (exact_) header.picks.inverse_length = 0;
+    const QueryHeader header{cut.threshold, search.limit, cut.end_level, caution_};
     Append(request, &header);
     Append(request, unit.data(), unit.size());
   }
+  caution_ = std::max(caution_, Caution::kFurtherRound);
   return request;
 }
 

@@ -12,8 +12,8 @@
 #include "absl/container/flat_hash_set.h"
 #include "absl/functional/function_ref.h"
 #include "base/id_set.h"
+#include "search/codes/messages.h"
 #include "search/plan/searcher.h"
-#include "search/signatures/messages.h"
 
 namespace genpin {
 
@@ -31,8 +31,7 @@ struct Answer {
   std::span<const uint32_t> missing_shards;  // ascending; may be all of them
 };
 
-// What one ScanJob replied, after it had scanned these shards. If jobs shared a shard, all their replies must
-// be given and well formed, and only one of them names it.
+// What one ScanJob replied, after it had scanned these shards.
 struct ScanReply {
   std::span<const uint32_t> shards;
   std::string_view bytes;
@@ -103,9 +102,9 @@ class SearchBatch {
 
   const Searcher& searcher_;
   const std::shared_ptr<const IdSet> taken_down_;
-  const bool exact_;
+  Caution caution_;  // of the next round
   Matrix units_;
-  std::vector<Picks> picks_;
+  PreparedQueries prepared_;  // for the sample
   std::vector<Search> searches_;
   std::vector<uint32_t> open_;
 };

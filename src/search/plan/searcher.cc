@@ -11,18 +11,14 @@ absl::StatusOr<std::unique_ptr<Searcher>> Searcher::Open(const pb::IndexDescript
                                                          const pb::SearchSettings& settings,
                                                          const Path& path) {
   ASSIGN_OR_RETURN(const Items items, LoadSampleItems(index, path));
-  ASSIGN_OR_RETURN(Hyperplanes planes, Hyperplanes::Make(items.dim, SeedOf(index), settings));
-  ASSIGN_OR_RETURN(Sample sample,
-                   Sample::Build(items, planes, CosineSpread(settings, items.dim), index.items()));
-  return std::make_unique<Searcher>(index, settings, std::move(planes), std::move(sample));
+  ASSIGN_OR_RETURN(Sample sample, Sample::Build(items, settings, index.items()));
+  return std::make_unique<Searcher>(index, settings, std::move(sample));
 }
 
-Searcher::Searcher(const pb::IndexDescription& index, const pb::SearchSettings& settings, Hyperplanes planes,
-                   Sample sample)
+Searcher::Searcher(const pb::IndexDescription& index, const pb::SearchSettings& settings, Sample sample)
     : shards_(index.shards_size()),
       exact_(settings.exact()),
       scanned_share_(settings.mean_recall() > 0 ? std::max(0.F, settings.scanned_share()) : 1),
-      planes_(std::move(planes)),
       sample_(std::move(sample)),
       sampled_share_(static_cast<double>(sample_.size()) /
                      static_cast<double>(std::max<uint64_t>(1, index.items()))) {}

@@ -17,17 +17,15 @@ class Searcher {
   // DATA_LOSS if the file is not the sample of `index`.
   static absl::StatusOr<std::unique_ptr<Searcher>> Open(const pb::IndexDescription& index,
                                                         const pb::SearchSettings& settings, const Path& path);
-  Searcher(const pb::IndexDescription& index, const pb::SearchSettings& settings, Hyperplanes planes,
-           Sample sample);
+  Searcher(const pb::IndexDescription& index, const pb::SearchSettings& settings, Sample sample);
 
-  size_t dim() const { return planes_.dim(); }
+  size_t dim() const { return sample_.dim(); }
   uint32_t shards() const { return shards_; }
   bool exact() const { return exact_; }
   // Of the tiles. It is 1 unless the generation was published with --mean-recall.
   float scanned_share() const { return scanned_share_; }
   // For fitting it, while no batch is planning.
   void set_scanned_share(float share) { scanned_share_ = share; }
-  const Hyperplanes& planes() const { return planes_; }
   const Sample& sample() const { return sample_; }
 
   // The least rank in the sample whose score `wanted` items nearly always reach.
@@ -37,7 +35,6 @@ class Searcher {
   uint32_t shards_;
   bool exact_;
   float scanned_share_;
-  Hyperplanes planes_;
   Sample sample_;
   double sampled_share_;
 };

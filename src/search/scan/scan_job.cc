@@ -11,37 +11,38 @@ size_t MostHits(size_t limit) { return limit + (limit / 2); }
 }  // namespace
 
 ScanJob::ScanJob(size_t queries, size_t dim)
-    : stride_(ByteWidth(dim)),
-      most_bytes_(queries * (sizeof(PreparedQuery) + (stride_ * (sizeof(float) + sizeof(int8_t))))),
-      vectors_(queries * stride_),
-      bytes_(queries * stride_),
+    : dim_(dim),
+      most_bytes_(queries * (sizeof(QueryHeader) + (dim * sizeof(float)) + PreparedQueries::Bytes(dim))),
+      headers_(queries),
+      vectors_(queries * dim),
       thresholds_(queries),
-      hits_(queries) {
-  queries_.reserve(queries);
-  aims_.reserve(queries);
-}
+      hits_(queries) {}
 
 std::unique_ptr<ScanJob> ScanJob::Parse(std::string_view request, size_t dim) {
   const size_t each = sizeof(QueryHeader) + (dim * sizeof(float));
   if (request.empty() || request.size() % each != 0 || request.size() / each > kMostQueries) return nullptr;
   std::unique_ptr<ScanJob> job(new ScanJob(request.size() / each, dim));
-  const absl::MutexLock lock(job->mutex_);
-  QueryHeader header;
-  for (size_t i = 0; Consume(request, &header); ++i) {
-    float* vector = &job->vectors_[i * job->stride_];
+  for (size_t i = 0; QueryHeader& header : job->headers_) {
+    float* vector = &job->vectors_[i * dim];
+    Consume(request, &header);
     Consume(request, vector, dim);
     constexpr float kNearlyUnit = 1.01F;
-    if (header.limit == 0 || std::isnan(header.threshold) || !(Dot(vector, vector, dim) < kNearlyUnit))
+    if (header.limit == 0 || std::isnan(header.threshold) || header.end_level > kLevels ||
+        header.caution > Caution::kExact || !(Dot(vector, vector, dim) < kNearlyUnit)) {
       return nullptr;
-    const PreparedQuery& query =
-        job->queries_.emplace_back(std::span(vector, dim), header.picks, &job->bytes_[i * job->stride_]);
-    job->aims_.emplace_back(header.threshold, query.inverse_length, header.most_needed,
-                            1 / query.rounding.scale, query.rounding.error, query.product_bias());
-    job->thresholds_[i].store(header.threshold, std::memory_order_relaxed);
-    job->hits_[i].limit = header.limit;
+    }
+    job->thresholds_[i++].store(header.threshold, std::memory_order_relaxed);
     job->most_bytes_ += MostHits(header.limit) * sizeof(Hit);
   }
   return job;
+}
+
+void ScanJob::Prepare(const Shard& shard) {
+  absl::call_once(preparing_, [&] {
+    prepared_ = PreparedQueries(
+        ViewOf(vectors_, dim_), shard.codebook().rotation(), shard.codebook().plan(),
+        [&](size_t i) { return headers_[i].caution == Caution::kFirstRound ? 1 : kFurtherShare; });
+  });
 }
 
 void ScanJob::Add(std::span<const Found> found) {
@@ -49,15 +50,16 @@ void ScanJob::Add(std::span<const Found> found) {
   const absl::MutexLock lock(mutex_);
   for (const auto& [query, hit] : found) {
     if (hit.score < threshold(query)) continue;
-    auto& [limit, all] = hits_[query];
+    std::vector<Hit>& all = hits_[query];
     if (all.empty()) all.reserve(kUsualHits);
     all.push_back(hit);
-    if (all.size() > MostHits(limit)) Trim(query);
+    if (all.size() > MostHits(headers_[query].limit)) Trim(query);
   }
 }
 
 void ScanJob::Trim(size_t query) {
-  auto& [limit, all] = hits_[query];
+  std::vector<Hit>& all = hits_[query];
+  const size_t limit = headers_[query].limit;
   if (all.size() <= limit) return;
   KeepBest(all, limit);
   thresholds_[query].store(all.back().score, std::memory_order_relaxed);
@@ -68,12 +70,12 @@ std::string ScanJob::Reply() {
   size_t hits = 0;
   for (size_t query = 0; query < size(); ++query) {
     Trim(query);
-    hits += hits_[query].all.size();
+    hits += hits_[query].size();
   }
   std::string reply;
   reply.reserve((size() * sizeof(HitsHeader)) + (hits * sizeof(Hit)));
   for (size_t query = 0; query < size(); ++query) {
-    const std::vector<Hit>& all = hits_[query].all;
+    const std::vector<Hit>& all = hits_[query];
     const HitsHeader header{threshold(query), static_cast<uint32_t>(all.size())};
     Append(reply, &header);
     Append(reply, all.data(), all.size());

@@ -9,9 +9,11 @@
 #include <string_view>
 #include <vector>
 
+#include "absl/base/call_once.h"
 #include "absl/synchronization/mutex.h"
-#include "search/signatures/messages.h"
-#include "search/signatures/prepared_query.h"
+#include "search/codes/messages.h"
+#include "search/codes/prepared_queries.h"
+#include "search/scan/shard.h"
 
 namespace genpin {
 
@@ -22,22 +24,16 @@ class ScanJob {
   // Null if the request is malformed. Keeps no pointer into it.
   static std::unique_ptr<ScanJob> Parse(std::string_view request, size_t dim);
 
-  size_t size() const { return queries_.size(); }
+  size_t size() const { return headers_.size(); }
   // What it takes with as many hits as it may hold.
   size_t most_bytes() const { return most_bytes_; }
-  const ColumnOffset* columns(size_t i) const { return queries_[i].columns.data(); }
-  // What each run's scan reads of every query.
-  struct Aim {
-    float first_threshold;
-    float inverse_length;
-    float most_needed;
-    float inverse_scale;
-    float error;
-    int32_t product_bias;
-  };
-  const Aim& aim(size_t i) const { return aims_[i]; }
-  const float* vector(size_t i) const { return &vectors_[i * stride_]; }
-  const int8_t* bytes(size_t i) const { return &bytes_[i * stride_]; }
+
+  // Rotates and rounds the queries for all shards of `shard`'s generation. Only the first call does anything.
+  void Prepare(const Shard& shard);
+
+  const QueryHeader& header(size_t i) const { return headers_[i]; }
+  const float* vector(size_t i) const { return &vectors_[i * dim_]; }
+  const PreparedQueries::Query& prepared(size_t i) const { return prepared_[i]; }
   // It rises once there are more hits than the limit.
   float threshold(size_t i) const { return thresholds_[i].load(std::memory_order_relaxed); }
 
@@ -51,23 +47,18 @@ class ScanJob {
   std::string Reply();
 
  private:
-  struct Hits {
-    uint32_t limit = 0;
-    std::vector<Hit> all;
-  };
-
   ScanJob(size_t queries, size_t dim);
   void Trim(size_t query) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
-  const size_t stride_;
+  const size_t dim_;
   size_t most_bytes_;
-  std::vector<PreparedQuery> queries_;
-  std::vector<Aim> aims_;
+  std::vector<QueryHeader> headers_;
   hwy::AlignedVector<float> vectors_;
-  hwy::AlignedVector<int8_t> bytes_;
+  absl::once_flag preparing_;
+  PreparedQueries prepared_;
   std::vector<std::atomic<float>> thresholds_;
   absl::Mutex mutex_;
-  std::vector<Hits> hits_ ABSL_GUARDED_BY(mutex_);
+  std::vector<std::vector<Hit>> hits_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace genpin

@@ -2,243 +2,271 @@
 
 #include <algorithm>
 #include <bit>
+#include <vector>
 
-#include "hwy/contrib/sort/vqsort.h"
+#include "search/scan/itinerary.h"
 
 namespace genpin {
 namespace {
 
-// More would push the tile out of the core's cache.
-constexpr size_t kQueriesAtOnce = 2048;
-// With fewer visits, most of a tile's columns are not read at all.
-constexpr size_t kVisitsToFetchAhead = 16;
-constexpr size_t kMostPassing = (kMostVisits * kTileItems) + kPairsPadding;
-constexpr size_t kContendersAtOnce = 1024;
-constexpr size_t kCacheLine = 64;
+constexpr size_t kLine = 64;
+// With more, they are scored without waiting for their memory.
+constexpr size_t kMostContenders = 1024;
+// Jobs get their hits at the end of a pass. With this many for each query they get them at once, so that
+// thresholds can rise.
+constexpr size_t kMostFoundEach = 32;
 
-uint32_t High(uint64_t key) { return key >> 32U; }
-uint32_t Low(uint64_t key) { return static_cast<uint32_t>(key); }
+// Addresses for an Ahead.
+class Wanted {
+ public:
+  void Clear() { end_ = addresses_.data(); }
+  // What finds no room would not stay in the cache either.
+  void Add(const void* first, size_t bytes) {
+    if (end_ + (bytes / kSpan) >= addresses_.end()) return;
+    for (size_t at = 0; at < bytes; at += kSpan) *end_++ = static_cast<const char*>(first) + at;
+  }
+  Ahead all() const { return {addresses_.data(), end_}; }
 
-// Sorts as `need` does, which is not negative.
-uint64_t Key(float need, size_t query) { return uint64_t{std::bit_cast<uint32_t>(need)} << 32U | query; }
-float NeedOf(uint64_t key) { return std::bit_cast<float>(High(key)); }
+  void FetchNow() const {
+    for (const char* address : all()) {
+      __builtin_prefetch(address, 0, 2);
+      __builtin_prefetch(address + kLine, 0, 2);
+    }
+  }
 
-void Fetch(const void* first, size_t bytes) {
-  for (size_t at = 0; at < bytes; at += kCacheLine)
-    __builtin_prefetch(static_cast<const char*>(first) + at, 0, 2);
-}
+ private:
+  static constexpr size_t kSpan = 2 * kLine;
+  std::array<const char*, 4096> addresses_;
+  const char** end_ = addresses_.data();
+};
 
 }  // namespace
 
+// Each test waits for memory, so each runs one tile behind the one before it. While a tile is looked at,
+// memory is fetched for the next one's look, and for the later tests of the last two.
+class Scanner::Pipeline {
+ public:
+  ScanStats Scan(const Shard& shard, size_t first_run, size_t runs, std::span<ScanJob* const> jobs,
+                 std::span<const Bits> hidden) {
+    shard_ = &shard;
+    jobs_ = jobs;
+    hidden_ = hidden.empty() ? shard.tiles().padding() : hidden;
+    width_ = ByteWidth(shard.dim());
+    kernels_ = RowKernelsHere();
+    stats_ = {};
+    found_.resize(std::max(found_.size(), jobs.size()));
+    plan_ = &shard.codebook().plan();
+    for (uint32_t job = 0; job < jobs.size(); ++job) {
+      jobs[job]->Prepare(shard);
+      if (party_.size + jobs[job]->size() > kMostQueries) Pass(first_run, runs);
+      for (uint32_t query = 0; query < jobs[job]->size(); ++query) party_.Add(job, *jobs[job], query);
+    }
+    if (party_.size > 0) Pass(first_run, runs);
+    return stats_;
+  }
+
+ private:
+  struct Stage {
+    Stop stop;
+    size_t swept = 0;  // of the first visitors
+    Passed passed;
+  };
+  struct Contender {
+    uint32_t query;
+    uint32_t item;
+  };
+
+  const Tiles& tiles() const { return shard_->tiles(); }
+
+  void Pass(size_t first_run, size_t runs) {
+    itinerary_.Start(tiles(), first_run, runs, party_);
+    sweeper_.Forget();
+    for (Stage& stage : stages_) stage.stop.count = stage.swept = stage.passed.pairs = 0;
+    size_t turn = 0;
+    do {
+      Stage& next = stages_[(turn + 2) % stages_.size()];
+      Stage& now = stages_[(turn + 1) % stages_.size()];
+      Stage& last = stages_[turn++ % stages_.size()];
+      wanted_.Clear();
+      WantRows(last);
+      WantVectors();
+      itinerary_.Next(next.stop);
+      next.swept = BestSwept(next.stop);
+      WantCodes(next);
+      Look(now);
+      ScoreContenders();
+      TestRows(last);
+      Sweep(now);
+      passing_.swap(passed_);
+    } while (std::ranges::any_of(stages_, [](const Stage& stage) { return stage.stop.count > 0; }));
+    Deliver();
+    party_.size = 0;
+  }
+
+  // How many of the first visitors had better go without a look. A block costs the same however full it is.
+  size_t BestSwept(const Stop& stop) const {
+    if (stop.count == 0) return 0;
+    const Tiles::Tile& tile = tiles().all()[stop.tile];
+    const float block_cost = kernels_.sweep_cost * static_cast<float>(width_ * kernels_.block_size) / kLine;
+    size_t swept = 0;
+    while (swept < stop.count) {
+      const auto cost = [&](Key key) { return plan_->Cost(LevelOf(key, tile.key) + tile.usual_class); };
+      std::span block = stop.visitors().subspan(swept, std::min(kernels_.block_size, stop.count - swept));
+      if (cost(block.front()) * static_cast<float>(block.size()) < block_cost) break;
+      while (shard_->codebook().lossy() && !block.empty() &&
+             plan_->For(LevelOf(block.back(), tile.key), tile.usual_class) != LookPlan::kNoLook) {
+        block = block.first(block.size() - 1);
+      }
+      float look_cost = 0;
+      for (const Key key : block) look_cost += cost(key);
+      if (look_cost < block_cost) break;
+      swept += block.size();
+    }
+    return swept;
+  }
+
+  void WantCodes(const Stage& stage) {
+    const std::span lookers = stage.stop.visitors().subspan(stage.swept);
+    if (lookers.empty()) return;
+    const CodedTile tile = tiles().Coded(stage.stop.tile, hidden_[stage.stop.tile]);
+    __builtin_prefetch(tile.classes);
+    __builtin_prefetch(tile.hidden);
+    // A look picks about a third of the axes.
+    if (lookers.size() > 3) return wanted_.Add(tile.codes, tiles().axes() * sizeof(Codes));
+    for (const Key key : lookers) {
+      const size_t look = plan_->For(LevelOf(key, tile.key), tile.usual_class);
+      if (look == LookPlan::kNoLook) continue;
+      for (const Pick pick : std::span(party_.coded[QueryOf(key)]->picks).first(2 * kLooks[look].ranks[0]))
+        wanted_.Add(&tile.codes[pick / kAxisWords], sizeof(Codes));
+    }
+  }
+
+  void WantRows(const Stage& stage) {
+    if (stage.passed.pairs == 0 || stage.swept > 0) return;
+    const uint8_t* rows = tiles().Rows(stage.stop.tile);
+    for (uint64_t word : stage.passed.items) {
+      for (; word != 0; word &= word - 1) wanted_.Add(rows + (std::countr_zero(word) * width_), width_);
+      rows += 64 * width_;
+    }
+  }
+
+  void WantVectors() {
+    const Items& items = shard_->items();
+    for (const Contender& contender : contenders_) {
+      wanted_.Add(items.Row(contender.item).data(), items.dim * sizeof(float));
+      __builtin_prefetch(&items.ids[contender.item], 0, 2);
+    }
+  }
+
+  void Look(Stage& stage) {
+    const std::span lookers = stage.stop.visitors().subspan(stage.swept);
+    stats_.visits += stage.stop.count;
+    stage.passed.pairs = 0;
+    if (lookers.empty()) return wanted_.FetchNow();
+    stage.passed = LookAtTile(tiles().Coded(stage.stop.tile, hidden_[stage.stop.tile]), *plan_, lookers,
+                              party_.coded.data(), wanted_.all(), passing_.get());
+    stats_.lines += stage.passed.lines;
+  }
+
+  RowTest RowTestOf(const Stop& stop) const {
+    return {tiles().Rows(stop.tile), width_, party_.bytes.data(), stop.starts.data()};
+  }
+
+  void TestRows(const Stage& stage) {
+    if (stage.passed.pairs == 0) return;
+    stats_.rows += stage.passed.pairs;
+    const std::span pairs(passed_.get(), stage.passed.pairs);
+    AddContenders(stage.stop, pairs.first(TestPairs(RowTestOf(stage.stop), pairs, nullptr)));
+  }
+
+  void Sweep(const Stage& stage) {
+    stats_.sweeps += stage.swept;
+    for (size_t first = 0; first < stage.swept; first += Sweeper::kMostAtOnce) {
+      const size_t kept = sweeper_.Sweep(RowTestOf(stage.stop), hidden_[stage.stop.tile],
+                                         stage.stop.visitors().first(stage.swept), first, passed_.get());
+      AddContenders(stage.stop, {passed_.get(), kept});
+    }
+  }
+
+  void AddContenders(const Stop& stop, std::span<const Pair> pairs) {
+    const uint32_t* items = &tiles().items()[stop.tile * kTileItems];
+    for (const Pair pair : pairs) {
+      contenders_.emplace_back(pair.query, items[pair.item]);
+      if (contenders_.size() == kMostContenders) ScoreContenders();
+    }
+  }
+
+  void ScoreContenders() {
+    const Items& items = shard_->items();
+    for (const auto [query, item] : contenders_) {
+      const float score = Dot(party_.vectors[query], items.Row(item).data(), items.dim);
+      if (!(score >= party_.thresholds[query])) continue;
+      found_[party_.sources[query].job].push_back({party_.sources[query].query, {items.ids[item], score}});
+      ++found_count_;
+    }
+    stats_.exact += contenders_.size();
+    contenders_.clear();
+    if (found_count_ < kMostFoundEach * party_.size) return;
+    Deliver();
+    for (size_t i = 0; i < party_.size; ++i)
+      party_.thresholds[i] = jobs_[party_.sources[i].job]->threshold(party_.sources[i].query);
+  }
+
+  void Deliver() {
+    for (size_t job = 0; job < jobs_.size(); ++job) {
+      if (!found_[job].empty()) jobs_[job]->Add(found_[job]);
+      found_[job].clear();
+    }
+    found_count_ = 0;
+  }
+
+  // Only what is used of it is ever touched.
+  static std::unique_ptr<Pair[]> RoomForPairs() {
+    return std::make_unique_for_overwrite<Pair[]>((kMostQueries * kTileItems) + kPadding);
+  }
+
+  const Shard* shard_ = nullptr;
+  std::span<ScanJob* const> jobs_;
+  std::span<const Bits> hidden_;
+  size_t width_ = 0;
+  RowKernels kernels_{};
+  const LookPlan* plan_ = nullptr;
+  ScanStats stats_;
+
+  Party party_;
+  Itinerary itinerary_;
+  std::array<Stage, 3> stages_;
+  Wanted wanted_;
+  Sweeper sweeper_;
+  std::unique_ptr<Pair[]> passing_ = RoomForPairs();  // of the present tile
+  std::unique_ptr<Pair[]> passed_ = RoomForPairs();   // of the last
+  std::vector<Contender> contenders_;
+  std::vector<std::vector<ScanJob::Found>> found_;  // by job
+  size_t found_count_ = 0;
+};
+
 ScanStats& ScanStats::operator+=(const ScanStats& other) {
   visits += other.visits;
-  columns += other.columns;
+  lines += other.lines;
   sweeps += other.sweeps;
   rows += other.rows;
   exact += other.exact;
   return *this;
 }
 
-Scanner::Scanner()
-    : passing_(kMostPassing),
-      passed_(kMostPassing),
-      products_(kMostPassing),
-      contenders_(kContendersAtOnce + kMostPassing) {}
-
-// In reads of a column.
+// In reads of a line.
 double ScanStats::work(size_t dim) const {
-  const uint64_t lines = ByteWidth(dim) / kCacheLine;
-  return static_cast<double>(columns + (sweeps * 140 * lines) + (rows * (4 + (2 * lines))) +
-                             (exact * 16 * lines));
+  const uint64_t row_lines = ByteWidth(dim) / kLine;
+  return static_cast<double>(lines + (16 * visits) + (260 * row_lines * sweeps) + (32 * row_lines * exact)) +
+         (RowCost(dim) * static_cast<double>(rows));
 }
+
+Scanner::Scanner() : pipeline_(std::make_unique<Pipeline>()) {}
+Scanner::~Scanner() = default;
 
 ScanStats Scanner::Scan(const Shard& shard, size_t first_run, size_t runs, std::span<ScanJob* const> jobs,
                         std::span<const Bits> hidden) {
-  shard_ = &shard;
-  hidden_ = hidden.empty() ? shard.tiles().padding() : hidden;
-  stats_ = {};
-  while (!jobs.empty()) {
-    sources_.clear();
-    columns_.clear();
-    vectors_.clear();
-    bytes_.clear();
-    for (; !jobs.empty() && sources_.size() < kQueriesAtOnce; jobs = jobs.subspan(1)) {
-      for (uint32_t query = 0; query < jobs.front()->size(); ++query) {
-        sources_.emplace_back(jobs.front(), query);
-        columns_.push_back(jobs.front()->columns(query));
-        vectors_.push_back(jobs.front()->vector(query));
-        bytes_.push_back(jobs.front()->bytes(query));
-      }
-    }
-    for (size_t run = first_run; run < first_run + runs; ++run) ScanRun(run);
-  }
-  return stats_;
-}
-
-void Scanner::ScanRun(size_t run) {
-  const Tiles::Run& tiles = shard_->tiles().runs()[run];
-  if (tiles.tiles == 0) return;
-  AimAt(run);
-  for (size_t tile = tiles.first_tile; tile < tiles.first_tile + tiles.tiles; ++tile) ScanTile(tile);
-  TestRows();
-  ScoreContenders();
-}
-
-void Scanner::AimAt(size_t run_number) {
-  const Tiles::Run& run = shard_->tiles().runs()[run_number];
-  const std::span centroid = RowOf(shard_->tiles().centroids(), run_number);
-  const bool lossy = shard_->lossy();
-  const float most_possible = shard_->looks().most_possible();
-  const float radius = 1 / shard_->tiles().inverse_radii()[run.first_tile];
-  centroid_scores_.resize(sources_.size());
-  least_radii_.resize(sources_.size());
-  bounds_.resize(sources_.size());
-  needs_.resize(sources_.size());
-  Dots(vectors_, centroid.data(), centroid.size(), centroid_scores_.data());
-  size_t kept = 0;
-  for (size_t i = 0; i < sources_.size(); ++i) {
-    const auto [job, query] = sources_[i];
-    const ScanJob::Aim& aim = job->aim(query);
-    const float need = job->threshold(query) - centroid_scores_[i] - run.score_error;
-    const float look_need = lossy ? aim.first_threshold - centroid_scores_[i] - run.score_error : need;
-    const float mapped_need = std::max(0.F, look_need * aim.inverse_length);
-    least_radii_[i] = mapped_need / std::min(most_possible, aim.most_needed);
-    // By Cauchy-Schwarz, each side's rounding changes a product by at most its error times the other's
-    // length.
-    bounds_[i] = {aim.product_bias, run.row_error * aim.inverse_scale,
-                  (need * aim.inverse_scale) - (aim.error * run.longest_row)};
-    needs_[kept] = Key(mapped_need, i);
-    kept += least_radii_[i] <= radius ? 1 : 0;
-  }
-  needs_.resize(kept);
-  blocks_.Clear(ByteWidth(centroid.size()));
-  // Then neighbours take looks of one length, and those that are best swept come first.
-  hwy::VQSort(needs_.data(), needs_.size(), hwy::SortAscending());
-}
-
-void Scanner::ScanTile(size_t tile) {
-  const Tiles& tiles = shard_->tiles();
-  const Looks& looks = shard_->looks();
-  const float inverse_radius = tiles.inverse_radii()[tile];
-  const size_t width = ByteWidth(tiles.dim());
-  // Tiles get narrower, so a query that leaves does not come back.
-  size_t kept = 0;
-  for (size_t i = 0; i < needs_.size(); ++i) {
-    const bool stays = least_radii_[Low(needs_[i])] <= 1 / inverse_radius;
-    if (i < blocks_.size() && !stays) blocks_.Clear(width);
-    needs_[kept] = needs_[i];
-    kept += stays ? 1 : 0;
-  }
-  needs_.resize(kept);
-  std::span<const uint64_t> visitors = needs_;
-  stats_.visits += visitors.size();
-  visitors = visitors.subspan(Sweep(tile, visitors));
-
-  Ahead ahead{tiles.Columns(tile) + kHyperplanes};
-  if (visitors.size() >= kVisitsToFetchAhead)
-    ahead.for_each_visit = (kHyperplanes + visitors.size() - 1) / visitors.size();
-
-  std::array<Visit, kMostVisits> visits;
-  for (size_t first = 0; first < visitors.size(); first += kMostVisits) {
-    const size_t count = std::min(kMostVisits, visitors.size() - first);
-    size_t steps = 0;
-    for (size_t i = 0; i < count; ++i) {
-      const uint64_t key = visitors[first + i];
-      visits[i] = {columns_[Low(key)], Low(key), looks.For(NeedOf(key) * inverse_radius)};
-      steps += visits[i].look.steps;
-    }
-    stats_.columns += steps * kStepPlanes;
-    const size_t passing = LookAtTile(tiles.Columns(tile), hidden_[tile], tile * kTileItems,
-                                      std::span(visits).first(count), ahead, passing_.data());
-    ahead.first += count * ahead.for_each_visit;
-    TestRows();
-    passed_.swap(passing_);
-    passed_count_ = passing;
-    for (const Pair& pair : std::span(passed_).first(std::min(passing, kTileItems))) {
-      Fetch(tiles.rows() + (pair.place * width), width);
-      Fetch(&tiles.row_scales()[pair.place], 1);
-    }
-  }
-}
-
-// Returns how many of the first visitors it has dealt with.
-size_t Scanner::Sweep(size_t tile, std::span<const uint64_t> visitors) {
-  const Tiles& tiles = shard_->tiles();
-  const size_t width = ByteWidth(tiles.dim());
-  const RowKernels kernels = RowKernelsHere();
-  const size_t block_lines = width / 64 * kernels.block_size;
-  const float block_cost = kernels.sweep_cost * static_cast<float>(block_lines);
-  size_t swept = 0;
-  while (swept < visitors.size()) {
-    const std::span block = visitors.subspan(swept, std::min(kernels.block_size, visitors.size() - swept));
-    float look_cost = 0;
-    for (const uint64_t key : block)
-      look_cost += shard_->looks().Cost(NeedOf(key) * tiles.inverse_radii()[tile]);
-    if (look_cost < block_cost) break;
-    const Looks& looks = shard_->looks();
-    if (shard_->lossy() && looks.For(NeedOf(block.back()) * tiles.inverse_radii()[tile]).steps > 0) break;
-    swept += block.size();
-  }
-  while (blocks_.size() < swept) {
-    const uint32_t query = Low(visitors[blocks_.size()]);
-    blocks_.Add(query, bytes_[query], bounds_[query]);
-  }
-  const size_t place = tile * kTileItems;
-  for (size_t first = 0; first < swept; first += QueryBlocks::kMostAtOnce) {
-    contender_count_ += blocks_.Sweep(first, std::min(QueryBlocks::kMostAtOnce, swept - first),
-                                      tiles.rows() + (place * width), &tiles.row_scales()[place],
-                                      hidden_[tile], place, &contenders_[contender_count_]);
-    if (contender_count_ >= kContendersAtOnce) ScoreContenders();
-  }
-  stats_.sweeps += swept;
-  return swept;
-}
-
-void Scanner::TestRows() {
-  const std::span pairs = std::span(passed_).first(std::exchange(passed_count_, 0));
-  if (pairs.empty()) return;
-  const Tiles& tiles = shard_->tiles();
-  MultiplyPairs(tiles.rows(), bytes_.data(), ByteWidth(tiles.dim()), pairs, products_.data());
-  const float* scales = tiles.row_scales().data();
-  size_t kept = contender_count_;
-  for (size_t i = 0; i < pairs.size(); ++i) {
-    const RowBound& bound = bounds_[pairs[i].query];
-    contenders_[kept] = pairs[i];
-    kept +=
-        (static_cast<float>(products_[i] - bound.bias) + bound.slack) * scales[pairs[i].place] >= bound.least
-            ? 1
-            : 0;
-  }
-  stats_.rows += pairs.size();
-  contender_count_ = kept;
-  if (kept >= kContendersAtOnce) ScoreContenders();
-}
-
-void Scanner::ScoreContenders() {
-  constexpr size_t kFetchAhead = 6;
-  const Items& items = shard_->items();
-  // By query, so that each job is locked once.
-  exact_.clear();
-  for (const auto [query, place] : std::span(contenders_).first(std::exchange(contender_count_, 0)))
-    exact_.push_back(uint64_t{query} << 32U | shard_->tiles().items()[place]);
-  hwy::VQSort(exact_.data(), exact_.size(), hwy::SortAscending());
-  for (size_t i = 0, fetched = 0; i < exact_.size(); ++i) {
-    for (; fetched < std::min(exact_.size(), i + kFetchAhead); ++fetched) {
-      Fetch(items.Row(Low(exact_[fetched])).data(), items.dim * sizeof(float));
-      Fetch(&items.ids[Low(exact_[fetched])], 1);
-    }
-    const uint32_t query = High(exact_[i]);
-    const uint32_t item = Low(exact_[i]);
-    const Source& source = sources_[query];
-    const float score = Dot(vectors_[query], items.Row(item).data(), items.dim);
-    if (score >= source.job->threshold(source.query))
-      found_.push_back({source.query, {items.ids[item], score}});
-    if (found_.empty() || (i + 1 < exact_.size() && sources_[High(exact_[i + 1])].job == source.job))
-      continue;
-    source.job->Add(found_);
-    found_.clear();
-  }
-  stats_.exact += exact_.size();
+  return pipeline_->Scan(shard, first_run, runs, jobs, hidden);
 }
 
 }  // namespace genpin

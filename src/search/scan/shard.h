@@ -8,8 +8,8 @@
 #include "absl/status/statusor.h"
 #include "base/file.h"
 #include "genpin/internal/index.pb.h"
-#include "search/signatures/looks.h"
-#include "search/signatures/tiles.h"
+#include "search/codes/tiles.h"
+#include "search/scan/codebook.h"
 
 namespace genpin {
 
@@ -21,20 +21,15 @@ class Shard {
                                                      const pb::SearchSettings& settings, uint32_t number,
                                                      const Path& path,
                                                      double miss_chance = kGuaranteedMissChance);
-  Shard(Items items, Tiles tiles, const Looks& looks, bool lossy = false)
-      : items_(std::move(items)), tiles_(std::move(tiles)), looks_(looks), lossy_(lossy) {}
+  Shard(Items items, Tiles tiles, std::shared_ptr<const Codebook> codebook)
+      : items_(std::move(items)), tiles_(std::move(tiles)), codebook_(std::move(codebook)) {}
 
   uint32_t number() const { return items_.shard; }
   size_t dim() const { return items_.dim; }
   size_t runs() const { return tiles_.runs().size(); }
-  // Stretches of runs that hold the same items on every copy, and so can be shared out among the copies.
-  size_t stretches() const { return items_.regrouped ? 1 : runs(); }
-  size_t FirstRunOf(size_t stretch) const { return items_.regrouped ? stretch * runs() : stretch; }
   const Items& items() const { return items_; }
   const Tiles& tiles() const { return tiles_; }
-  const Looks& looks() const { return looks_; }
-  // Under --mean-recall, misses show in answers. A query must then take the same looks in any batch.
-  bool lossy() const { return lossy_; }
+  const Codebook& codebook() const { return *codebook_; }
 
   // For a scan that leaves these ids out. Walks all items.
   std::vector<Bits> Hide(absl::FunctionRef<bool(int64_t id)> hide) const {
@@ -44,8 +39,7 @@ class Shard {
  private:
   Items items_;
   Tiles tiles_;
-  Looks looks_;
-  bool lossy_;
+  std::shared_ptr<const Codebook> codebook_;
 };
 
 }  // namespace genpin

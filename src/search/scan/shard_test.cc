@@ -1,42 +1,104 @@
-#include "search/scan/shard.h"
-
 #include <gtest/gtest.h>
 
-#include <set>
+#include <numeric>
+
+#include "search/scan/scanner.h"
 
 namespace genpin {
 namespace {
 
-std::set<uint32_t> ItemsOf(const Shard& shard, size_t stretch) {
-  std::set<uint32_t> members;
-  for (uint32_t item = 0; item < shard.items().size(); ++item) {
-    const size_t run = shard.items().runs[item];
-    if (run >= shard.FirstRunOf(stretch) && run < shard.FirstRunOf(stretch + 1)) members.insert(item);
-  }
-  return members;
+constexpr size_t kDim = 32;
+
+std::shared_ptr<const Codebook> CodebookFor(uint64_t seed, const pb::SearchSettings& settings = {}) {
+  return Codebook::For(kDim, seed, settings, kGuaranteedMissChance).value();
 }
 
-// Lists of another size stand in for another processor's rounding.
-TEST(Shard, CopiesThatMadeOtherRunsStillAgreeOnTheirStretches) {
-  constexpr size_t kDim = 8;
-  const Matrix rows = Gaussians(3000, kDim, 1);
-  const std::vector<int64_t> ids(rows.rows());
-  const Hyperplanes planes = Hyperplanes::Make(kDim, 1, {}).value();
-  const auto load = [&](size_t list_items) {
-    const Items items = Items{.dim = kDim, .rows = Flat(rows), .ids = ids}.Regrouped(list_items);
-    return Shard(items, Tiles::Build(items, planes).value(),
-                 Looks(Bars::For(kGuaranteedMissChance), kDim, 0.3F, 8));
-  };
-  const Shard one = load(500);
-  const Shard other = load(700);
-  ASSERT_NE(one.runs(), other.runs());
-  ASSERT_EQ(one.stretches(), other.stretches());
-  size_t covered = 0;
-  for (size_t stretch = 0; stretch < one.stretches(); ++stretch) {
-    EXPECT_EQ(ItemsOf(one, stretch), ItemsOf(other, stretch));
-    covered += ItemsOf(one, stretch).size();
+TEST(Codebook, OnlyShardsOfOneGenerationShareOne) {
+  pb::SearchSettings lossy;
+  lossy.set_mean_recall(0.9F);
+  const auto codebook = CodebookFor(1);
+  EXPECT_EQ(CodebookFor(1), codebook);
+  EXPECT_NE(CodebookFor(2), codebook);
+  EXPECT_NE(CodebookFor(1, lossy), codebook);
+}
+
+class ShardTest : public testing::Test {
+ protected:
+  Shard Load(const std::shared_ptr<const Codebook>& codebook) const {
+    const Items items = Items{.dim = kDim, .rows = Flat(rows_), .ids = ids_}.Regrouped(3000);
+    return {items, Tiles::Build(items, codebook->rotation()).value(), codebook};
   }
-  EXPECT_EQ(covered, ids.size());
+
+  std::unique_ptr<ScanJob> JobFor(size_t first_row, size_t queries, const QueryHeader& header) const {
+    std::string request;
+    for (size_t row = first_row; row < first_row + queries; ++row) {
+      const Eigen::RowVectorXf unit = rows_.row(row).normalized();
+      Append(request, &header);
+      Append(request, unit.data(), kDim);
+    }
+    return ScanJob::Parse(request, kDim);
+  }
+
+  static std::vector<std::vector<int64_t>> Found(ScanJob& job) {
+    const std::string bytes = job.Reply();
+    std::vector<std::vector<int64_t>> found(job.size());
+    for (std::string_view reply = bytes; std::vector<int64_t>& ids : found) {
+      std::vector<Hit> hits;
+      ConsumeHits(reply, hits);
+      KeepBest(hits, hits.size());
+      for (const Hit& hit : hits) ids.push_back(hit.id);
+    }
+    return found;
+  }
+
+  const Matrix rows_ = Gaussians(9000, kDim, 1);
+  const std::vector<int64_t> ids_ = [] {
+    std::vector<int64_t> ids(9000);
+    std::iota(ids.begin(), ids.end(), 0);
+    return ids;
+  }();
+};
+
+TEST_F(ShardTest, ThousandsOfQueriesInSlicesFindWhatEachJobFindsAlone) {
+  const Shard shard = Load(CodebookFor(1));
+  const auto job = [&](size_t i) {
+    return JobFor(200 * i, 150 + i, {.threshold = 3.5F, .limit = 20, .caution = static_cast<Caution>(i % 3)});
+  };
+  std::vector<std::unique_ptr<ScanJob>> owned;
+  std::vector<ScanJob*> jobs;
+  while (jobs.size() < 16) jobs.push_back(owned.emplace_back(job(jobs.size())).get());
+  Scanner scanner;
+  for (size_t run = shard.runs(); run-- > 0;) scanner.Scan(shard, run, 1, jobs);
+  for (size_t i = 0; i < jobs.size(); ++i) {
+    const auto alone = JobFor(200 * i, 150 + i, {.threshold = 3.5F, .limit = 20, .caution = Caution::kExact});
+    scanner.Scan(shard, 0, shard.runs(), std::array{alone.get()});
+    EXPECT_EQ(Found(*jobs[i]), Found(*alone));
+  }
+}
+
+// What is found depends on the rotation, and the guarantee is for looks that do not.
+TEST_F(ShardTest, AThresholdThatRisesWithTheHitsChangesNoLook) {
+  const Shard shard = Load(CodebookFor(1));
+  const auto scan = [&](uint32_t limit) {
+    const auto job = JobFor(0, 1, {.threshold = 3.5F, .limit = limit});
+    Scanner().Scan(shard, 0, shard.runs(), std::array{job.get()});
+    job->Reply();
+    return std::pair(Scanner().Scan(shard, 0, shard.runs(), std::array{job.get()}), job->threshold(0));
+  };
+  const auto [risen, higher] = scan(1);
+  const auto [steady, first] = scan(9000);
+  ASSERT_GT(higher, first + 0.5F);
+  EXPECT_GT(steady.lines, 0);
+  EXPECT_EQ(risen.lines, steady.lines);
+}
+
+TEST_F(ShardTest, AFurtherRoundHasLooserBars) {
+  const Shard shard = Load(CodebookFor(1));
+  const auto rows = [&](Caution caution) {
+    const auto job = JobFor(0, 1, {.threshold = 3.5F, .limit = 200, .caution = caution});
+    return Scanner().Scan(shard, 0, shard.runs(), std::array{job.get()}).rows;
+  };
+  EXPECT_GT(rows(Caution::kFurtherRound), rows(Caution::kFirstRound));
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-#include "search/signatures/tiles.h"
+#include "search/codes/tiles.h"
 
 #include <algorithm>
 #include <limits>
@@ -10,7 +10,7 @@
 namespace genpin {
 namespace {
 
-// Shorter residuals count as this long, so that the inverse is finite.
+// Shorter residuals count as this long, so that the logarithm is finite.
 constexpr double kLeastRadius = 1e-30;
 
 template <class T>
@@ -22,7 +22,7 @@ std::span<T> Take(std::span<std::byte>& memory, size_t count) {
 
 }  // namespace
 
-absl::StatusOr<Tiles> Tiles::Build(const Items& items, const Hyperplanes& planes) {
+absl::StatusOr<Tiles> Tiles::Build(const Items& items, const Rotation& rotation) {
   Tiles tiles;
   tiles.centroids_ = ViewOf(items.centroids, items.dim);
   std::vector<std::vector<uint32_t>> members(tiles.centroids_.rows());
@@ -37,29 +37,30 @@ absl::StatusOr<Tiles> Tiles::Build(const Items& items, const Hyperplanes& planes
     return absl::FailedPreconditionError("a shard is too large; build the index with more");
 
   const size_t width = ByteWidth(items.dim);
-  ASSIGN_OR_RETURN(tiles.memory_,
-                   Pages::Allocate(places * ((kHyperplanes / 8) + width + sizeof(float) + sizeof(uint32_t))));
+  tiles.axes_ = rotation.axes();
+  ASSIGN_OR_RETURN(tiles.memory_, Pages::Allocate((count * tiles.axes_ * sizeof(Codes)) +
+                                                  (places * (width + sizeof(uint32_t)))));
   std::span memory = tiles.memory_.bytes();
-  tiles.columns_ = Take<Bits>(memory, count * kHyperplanes);
+  tiles.codes_ = Take<Codes>(memory, count * tiles.axes_);
   tiles.rows_ = Take<uint8_t>(memory, places * width);
-  tiles.row_scales_ = Take<float>(memory, places);
   tiles.items_ = Take<uint32_t>(memory, places);
-  tiles.inverse_radii_.resize(count);
+  tiles.all_.resize(count);
+  tiles.classes_.resize(count);
   tiles.padding_.resize(count);
   RETURN_IF_ERROR(ParallelTry(members.size(), [&](size_t run) {
-    tiles.Fill(run, members[run], items, planes);
+    tiles.Fill(run, members[run], items, rotation);
     return absl::OkStatus();
   }));
   return tiles;
 }
 
 void Tiles::Fill(size_t run_number, std::span<const uint32_t> members, const Items& items,
-                 const Hyperplanes& planes) {
+                 const Rotation& rotation) {
   Run& run = runs_[run_number];
   const Eigen::RowVectorXd centroid = centroids_.row(static_cast<Eigen::Index>(run_number)).cast<double>();
   const RowMajor<double> residuals =
       ViewOf(items.rows, items.dim)(members, Eigen::placeholders::all).cast<double>().rowwise() - centroid;
-  const RowMajor<double> mapped = planes.Map(residuals);
+  const RowMajor<double> mapped = rotation.Map(residuals);
   // A length that is not a number counts as the least, which keeps the order strict.
   const Eigen::VectorXd radii =
       mapped.rowwise().norm().unaryExpr([](double r) { return std::max(kLeastRadius, r); });
@@ -67,34 +68,57 @@ void Tiles::Fill(size_t run_number, std::span<const uint32_t> members, const Ite
   std::iota(order.begin(), order.end(), 0);
   std::ranges::stable_sort(order, std::greater(), [&](uint32_t i) { return radii[i]; });
 
-  const size_t width = ByteWidth(dim());
-  Eigen::RowVectorXf residual;
+  float longest_row = 0;
   for (size_t tile = run.first_tile, first = 0; first < order.size(); ++tile, first += kTileItems) {
-    Matrix directions(std::min(kTileItems, order.size() - first), dim());
-    for (Eigen::Index lane = 0; lane < directions.rows(); ++lane) {
-      const uint32_t i = order[first + lane];
-      const size_t place = (tile * kTileItems) + lane;
-      directions.row(lane) = (mapped.row(i) * (1 / radii[i])).cast<float>();
-      residual = residuals.row(i).cast<float>();
-      const std::span row = rows_.subspan(place * width, width);
-      const Rounding rounding = RoundToBytes(Flat(residual), reinterpret_cast<int8_t*>(row.data()));
-      for (uint8_t& byte : row) byte ^= kRowBias;
-      row_scales_[place] = rounding.scale;
-      items_[place] = members[i];
-      run.row_error = std::max(run.row_error, rounding.error);
-      run.longest_row = std::max(
-          run.longest_row, static_cast<float>(residuals.row(i).norm()) + (rounding.error * rounding.scale));
+    const std::span own = std::span(order).subspan(first, std::min(kTileItems, order.size() - first));
+    RowMajor<double> directions(own.size(), dim());
+    Matrix rows(own.size(), dim());
+    for (Eigen::Index lane = 0; const uint32_t i : own) {
+      directions.row(lane) = mapped.row(i) * (1 / radii[i]);
+      rows.row(lane) = residuals.row(i).cast<float>();
+      items_[(tile * kTileItems) + lane++] = members[i];
     }
-    planes.Sign(directions, columns_.subspan(tile * kHyperplanes, kHyperplanes));
-    inverse_radii_[tile] = static_cast<float>(1 / radii[order[first]]);
-    for (size_t lane = directions.rows(); lane < kTileItems; ++lane)
+    all_[tile].run = run_number;
+    rotation.Encode(directions, codes_.subspan(tile * axes_, axes_));
+    FillRows(tile, rows);
+    FillClasses(tile, radii(own));
+    for (size_t lane = own.size(); lane < kTileItems; ++lane)
       padding_[tile].words[lane / 64] |= uint64_t{1} << (lane % 64);
+    longest_row = std::max(longest_row, all_[tile].rounding.longest);
   }
   // A product errs by at most `dim` roundings of the item's length. The rest is for the sums that compare
   // scores.
   const auto roundings = static_cast<float>((2 * dim()) + 32);
-  run.score_error = roundings * ((0x1p-24F * (static_cast<float>(centroid.norm()) + run.longest_row)) +
+  run.score_error = roundings * ((0x1p-24F * (static_cast<float>(centroid.norm()) + longest_row)) +
                                  std::numeric_limits<float>::min());
+}
+
+void Tiles::FillRows(size_t tile, const Matrix& residuals) {
+  const size_t width = ByteWidth(dim());
+  TileRounding& rounding = all_[tile].rounding;
+  rounding.scale = ByteScale(Flat(residuals));
+  for (Eigen::Index lane = 0; lane < residuals.rows(); ++lane) {
+    const std::span row = rows_.subspan(((tile * kTileItems) + lane) * width, width);
+    auto* const bytes = reinterpret_cast<int8_t*>(row.data());
+    const float error = RoundToBytes(RowOf(residuals, lane), rounding.scale, bytes).error;
+    int32_t squares = 0;
+    for (const int8_t byte : std::span(bytes, width)) squares += byte * byte;
+    for (uint8_t& byte : row) byte ^= kRowBias;
+    rounding.error = std::max(rounding.error, error);
+    rounding.longest = std::max(rounding.longest, rounding.scale * std::sqrt(static_cast<float>(squares)));
+  }
+}
+
+void Tiles::FillClasses(size_t tile, const Eigen::VectorXd& radii) {
+  all_[tile].radius = static_cast<float>(radii[0]);
+  all_[tile].key = TileKey(radii[0]);
+  auto* const classes = reinterpret_cast<uint8_t*>(classes_[tile].words.data());
+  for (Eigen::Index first = 0; first < radii.size(); first += 8) {
+    const double levels = kLevelsPerE * std::log(radii[0] / radii[first]);
+    classes[first / 8] = static_cast<uint8_t>(std::min<double>(kClasses - 1, levels));
+  }
+  // The longer items pass more often, so they count for more in the choice of a look.
+  all_[tile].usual_class = classes[radii.size() * 2 / 5 / 8];
 }
 
 std::vector<Bits> Tiles::Hide(absl::FunctionRef<bool(uint32_t)> hide) const {

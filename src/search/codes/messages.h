@@ -12,21 +12,27 @@
 #include <string_view>
 #include <vector>
 
-#include "search/signatures/hyperplanes.h"
+#include "search/codes/visits.h"
 
 namespace genpin {
 
 inline constexpr float kNoThreshold = -std::numeric_limits<float>::infinity();
-inline constexpr float kEveryTile = std::numeric_limits<float>::infinity();
-inline constexpr uint32_t kMostQueries = 1024;  // in one request
+inline constexpr uint32_t kMostQueries = 1U << kQueryBits;  // in one request
+
+// Which bars a query's looks take.
+enum class Caution : uint16_t {
+  kFirstRound,
+  kFurtherRound,
+  kExact,  // no look is taken
+};
 
 // The query has length 1.
 struct QueryHeader {
   float threshold = kNoThreshold;  // return the items that score at least this,
   uint32_t limit = 0;              // but no more than the best so many
-  // Leave out the tiles whose items would need a greater cosine than this. Only --mean-recall sets one.
-  float most_needed = kEveryTile;
-  Picks picks;  // with an inverse length of 0, no look is taken and the scan is exact
+  // Leave out the tiles whose items would need this level or more. Only --mean-recall lowers it.
+  int16_t end_level = kLevels;
+  Caution caution = Caution::kFirstRound;
 };
 
 struct HitsHeader {

@@ -1,6 +1,7 @@
-#include "search/signatures/messages.h"
+#include "search/codes/messages.h"
 
 #include "hwy/contrib/sort/vqsort.h"
+#include "search/math/kernels.h"
 
 namespace genpin {
 

@@ -1,0 +1,177 @@
+#include "search/codes/bars.h"
+
+#include <boost/math/distributions/normal.hpp>
+#include <cmath>
+#include <numbers>
+#include <utility>
+
+namespace genpin {
+namespace {
+
+// What one pick adds to the bound.
+struct Term {
+  double log_moment;  // of exp(lean * shortfall)
+  double blur;        // half the chance that two tilted draws of the shortfall differ by 1
+};
+
+// For a query's coordinate of `z`, if the item's random part is normal. A lower z only makes shortfalls
+// greater.
+//
+// At any cosine from this one up, the item's coordinate is at least the lesser of z and its value here. So an
+// edge that z does not exceed counts as not reached.
+Term TermOf(double z, int high_weight, double cosine, const Tilt& tilt) {
+  const double sine = std::sqrt(1 - (cosine * cosine));
+  const auto below = [&](double edge) {
+    if (z <= std::max(0., edge)) return 1.;
+    const double deviations = (((edge - (cosine * z)) / sine) - (tilt.mean * z)) / tilt.deviation;
+    return std::erfc(-deviations / std::numbers::sqrt2) / 2;
+  };
+  const std::array reached = high_weight == 1
+                                 ? std::array{below(0), 0., 0., 0.}
+                                 : std::array{below(kOuterEdge), below(0), below(-kOuterEdge), 0.};
+  const double step = std::exp(tilt.lean * std::max(1, high_weight / 2));
+  double moment = 1 - reached[0];
+  double neighbours = 0;
+  double last = moment;
+  double leaning = step;
+  for (size_t steps = 1; steps < reached.size(); ++steps, leaning *= step) {
+    const double mass = leaning * (reached[steps - 1] - reached[steps]);
+    moment += mass;
+    neighbours += mass * std::exchange(last, mass);
+  }
+  return {std::max(0., std::log(moment)), high_weight > 2 ? 0 : neighbours / moment / moment};
+}
+
+// Chernoff's bound supposes that the tilted sum always equals the bar. But it takes no value with a chance
+// over exp(-v) I0(v), where v is the sum of the blurs. That is under this, over the root of v.
+constexpr double kMostPeak = 0.469;
+
+double LogPeak(const Tilt& tilt) { return std::log(kMostPeak / -std::expm1(-tilt.lean)); }
+
+// The item's random part is uniform on the sphere at right angles to the query. At the picks, its density is
+// at most that of the normal values times this factor, and times 1 / sqrt(the share of the query not picked).
+double LogFactor(double dim, const Look& look, const Tilt& tilt) {
+  const double picks = 2 * look.ranks[0];
+  const double power = (dim - picks - 3) / 2;
+  const double variance = tilt.deviation * tilt.deviation;
+  int sign = 0;
+  return lgamma_r((dim - 1) / 2, &sign) - lgamma_r(power + 1, &sign) +
+         (picks / 2 * std::log(2 * variance / dim)) + (power * (std::log(2 * power * variance / dim) - 1)) +
+         (dim * (1 + (tilt.mean * tilt.mean)) / (2 * variance));
+}
+
+// At least the logarithm of `value`, by at most 0.06. The bits of a float are nearly its logarithm already.
+float LogAbove(float value) {
+  constexpr float kMostBehind = 0.0861F;
+  return std::numbers::ln2_v<float> *
+         ((static_cast<float>(std::bit_cast<int32_t>(value)) * 0x1p-23F) - 127 + kMostBehind);
+}
+
+}  // namespace
+
+double TypicalCoordinate(size_t rotated_dim, double rank) {
+  return -quantile(boost::math::normal(), (rank + 0.6) / static_cast<double>(CodeAxes(rotated_dim)));
+}
+
+Tuning Tune(size_t rotated_dim, const Look& look, double cosine, double miss_chance, const Tilt& near) {
+  // A few ranks of each weight stand for all.
+  constexpr int kParts = 3;
+  struct Part {
+    double z;
+    int high_weight;
+    double picks;
+  };
+  std::vector<Part> parts;
+  const auto dim = static_cast<double>(rotated_dim);
+  double unpicked = 1;
+  for (int digit = 0; look.Ranks(digit) > 0; ++digit) {
+    const double ranks = static_cast<double>(look.Ranks(digit) - look.Ranks(digit + 1)) / kParts;
+    for (int part = 0; part < kParts; ++part) {
+      const double z = TypicalCoordinate(rotated_dim, look.Ranks(digit + 1) + ((part + 0.5) * ranks) - 0.5);
+      parts.emplace_back(z, 1 << digit, 2 * ranks);
+      unpicked -= 2 * ranks * z * z / dim;
+    }
+  }
+  const auto shortfall = [&](const Tilt& tilt, double chance) {
+    double log_bound = LogFactor(dim, look, tilt) - (std::log(unpicked) / 2);
+    double blur = 0;
+    for (const Part& part : parts) {
+      const Term term = TermOf(part.z, part.high_weight, cosine, tilt);
+      log_bound += part.picks * term.log_moment;
+      blur += part.picks * term.blur;
+    }
+    log_bound += std::min(0., LogPeak(tilt) - (std::log(blur) / 2));
+    return (log_bound - std::log(chance)) / tilt.lean;
+  };
+
+  // Near a chance of 1 the best lean would be none. Past kMostLean the shortfall is under 1 already.
+  const double aim = std::min(0.1, miss_chance);
+  constexpr double kMostLean = 25;
+  Tuning best{near, shortfall(near, aim)};
+  for (double factor = 1.04; factor > 1.004;) {
+    const double before = best.shortfall;
+    for (const auto knob : {&Tilt::lean, &Tilt::mean, &Tilt::deviation}) {
+      for (const double change : {factor, 1 / factor}) {
+        Tilt other = best.tilt;
+        other.*knob *= change;
+        if (const double its = shortfall(other, aim); its < best.shortfall && other.lean < kMostLean)
+          best = {other, its};
+      }
+    }
+    if (!(best.shortfall < before - 1e-4)) factor = std::sqrt(factor);
+  }
+  return {best.tilt, shortfall(best.tilt, miss_chance)};
+}
+
+Bars::Bars(size_t rotated_dim, const Look& look, int first_level, std::span<const Tilt, kBarLevels> tilts)
+    : rotated_dim_(static_cast<double>(rotated_dim)),
+      look_(look),
+      // The greatest shortfall then fits 16 bits, with each of its terms rounded up.
+      unit_(static_cast<float>(2 * look.MeanShortfall()) / 65'000),
+      terms_(std::bit_width(static_cast<unsigned>(look.HighWeight(0))) * kSteps) {
+  for (int i = 0; i < kBarLevels; ++i) {
+    const double cosine = CosineAt(std::min(first_level + i, kLevels - 1));
+    inverse_leans_[i] = static_cast<float>(1 / tilts[i].lean);
+    squared_peaks_[i] = static_cast<float>(std::exp(2 * LogPeak(tilts[i])) / kBlurUnit);
+    log_factors_[i] = static_cast<float>(LogFactor(rotated_dim_, look, tilts[i]));
+    for (size_t row = 0; row < terms_.size(); ++row) {
+      const double z = static_cast<double>(row % kSteps) / kStepsPerUnit;
+      const Term term = TermOf(z, 1 << (row / kSteps), cosine, tilts[i]);
+      terms_[row].shortfalls[i] = static_cast<uint16_t>(std::ceil(term.log_moment / tilts[i].lean / unit_));
+      terms_[row].blurs[i] = static_cast<uint16_t>(term.blur / kBlurUnit);
+    }
+  }
+}
+
+CounterStarts Bars::For(std::span<const double> picked, double miss_chance) const {
+  Terms sums{};
+  double squares = 0;
+  for (int digit = 0; look_.Ranks(digit) > 0; ++digit) {
+    for (int pick = 2 * look_.Ranks(digit + 1); pick < 2 * look_.Ranks(digit); ++pick) {
+      const double z = picked[pick];
+      squares += z * z;
+      const Terms& terms = terms_[(digit * kSteps) + static_cast<int>(std::min<double>(
+                                                         kSteps - 1, std::max(0., z * kStepsPerUnit)))];
+      for (int i = 0; i < kBarLevels; ++i) {
+        sums.shortfalls[i] += terms.shortfalls[i];
+        sums.blurs[i] += terms.blurs[i];
+      }
+    }
+  }
+  // The last term is for float32.
+  const auto log_rest =
+      static_cast<float>(-std::log(miss_chance * std::sqrt(1 - (squares / rotated_dim_))) + 1e-3);
+  const int highest = (1 << look_.Digits()) - 1;
+  CounterStarts starts;
+  for (int i = 0; i < kBarLevels; ++i) {
+    const float log_peak =
+        LogAbove(squared_peaks_[i] / std::max(squared_peaks_[i], static_cast<float>(sums.blurs[i]))) / 2;
+    // A shortfall of this or more has at most that chance, so the bar may be its whole part.
+    const float unlikely = (unit_ * static_cast<float>(sums.shortfalls[i])) +
+                           ((log_factors_[i] + log_rest + log_peak) * inverse_leans_[i]);
+    starts[i] = highest - static_cast<int>(std::max(0.F, std::min(static_cast<float>(highest), unlikely)));
+  }
+  return starts;
+}
+
+}  // namespace genpin

@@ -1,0 +1,78 @@
+// How great a shortfall a look must forgive, given the query's picked coordinates. docs/search.md derives
+// this.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "search/codes/looks.h"
+
+namespace genpin {
+
+// The chance that a first round loses a given item. By Markov's inequality, over a twentieth of any set of
+// items is then lost with a chance under 20 times this: 9e-7.
+inline constexpr double kGuaranteedMissChance = 4.5e-8;
+// Further rounds may take any of the looks, and each look has this share of that chance.
+inline constexpr double kFurtherShare = 0.1 / kLooks.size();
+static_assert(20 * kGuaranteedMissChance * (1 + (kLooks.size() * kFurtherShare)) < 1e-6);
+
+// The free numbers of the bound. Any positive ones keep it true, and good ones make it tight.
+struct Tilt {
+  double lean = 1;  // of Chernoff's inequality
+  // The item's random part is compared with independent normal values. Their mean is a multiple of the
+  // query's.
+  double mean = 0.1;
+  double deviation = 1;
+};
+
+// The best tilt for a typical query, and the shortfall that it then reaches with at most the chance.
+struct Tuning {
+  Tilt tilt;
+  double shortfall = 0;
+};
+// The search begins at `near`. Vectors are rotated in `rotated_dim` dimensions.
+Tuning Tune(size_t rotated_dim, const Look& look, double cosine, double miss_chance, const Tilt& near = {});
+
+// A typical query's coordinate of that rank from either end.
+double TypicalCoordinate(size_t rotated_dim, double rank);
+
+// A look has bars for this many levels, and the last serves for higher ones.
+inline constexpr int kBarLevels = 32;
+
+// For each level, what the look's counter starts at so as to overflow just past the bar. At 0, every item
+// passes.
+using CounterStarts = std::array<uint8_t, kBarLevels>;
+
+// One look's bars for any query. Immutable and thread-safe.
+class Bars {
+ public:
+  // `tilts` are for the levels from `first_level`.
+  Bars(size_t rotated_dim, const Look& look, int first_level, std::span<const Tilt, kBarLevels> tilts);
+
+  // An item at a level, or above it, exceeds that level's bar with at most `miss_chance`. `picked` are the
+  // query's coordinates at its picks, with the low ones negated.
+  CounterStarts For(std::span<const double> picked, double miss_chance) const;
+
+ private:
+  // Coordinates are rounded down to these steps.
+  static constexpr int kStepsPerUnit = 128;
+  static constexpr int kSteps = 4 * kStepsPerUnit;
+  static constexpr double kBlurUnit = 1. / 512;
+  // By level, what one pick adds. Each is rounded to the cautious side.
+  struct alignas(128) Terms {
+    std::array<uint16_t, kBarLevels> shortfalls;  // in units of `unit_`
+    std::array<uint16_t, kBarLevels> blurs;
+  };
+
+  double rotated_dim_;
+  Look look_;
+  float unit_;
+  std::array<float, kBarLevels> inverse_leans_{};
+  std::array<float, kBarLevels> log_factors_{};
+  std::array<float, kBarLevels> squared_peaks_{};  // times the sum of the blurs
+  std::vector<Terms> terms_;                       // [the logarithm of the pick's high weight, step]
+};
+
+}  // namespace genpin

@@ -1,0 +1,92 @@
+#include "search/codes/look_plan.h"
+
+#include <boost/math/distributions/normal.hpp>
+#include <cmath>
+
+#include "search/format/limits.h"
+
+namespace genpin {
+namespace {
+
+constexpr int kNever = kLevels + kClasses;
+// A tile takes the look that suits its usual item, so a look has bars for this many lower levels too.
+constexpr int kLevelsBelow = 8;
+
+// The standard deviation of ordinary items' shortfalls. Their cosines are taken for normal.
+double ShortfallSpread(size_t rotated_dim, const Look& look, double cosine_spread) {
+  const boost::math::normal normal;
+  double slope = 0;  // of the shortfall against the cosine
+  double variance = 0;
+  for (int rank = 0; rank < look.ranks[0]; ++rank) {
+    const double z = TypicalCoordinate(rotated_dim, rank);
+    const int weight = look.HighWeight(rank);
+    const double step = std::max(1, weight / 2);
+    const double outer = weight == 1 ? 0 : 2;  // edges that count, besides 0
+    slope += 2 * z * step * (pdf(normal, 0) + (outer * pdf(normal, kOuterEdge)));
+    variance += 2 * step * step * (0.25 + (2 * outer * cdf(normal, -kOuterEdge)));
+  }
+  // A rotation keeps the cosine, which independent coordinates would blur by this variance.
+  const double blur = 1 / static_cast<double>(rotated_dim);
+  return std::sqrt(variance + (slope * slope * ((cosine_spread * cosine_spread) - blur)));
+}
+
+}  // namespace
+
+float CosineSpread(const pb::SearchSettings& settings, size_t dim) {
+  // Trained vectors use about half of their dimensions.
+  return settings.cosine_spread() > 0 ? std::min(1.F, settings.cosine_spread())
+                                      : std::sqrt(2 / static_cast<float>(dim + 1));
+}
+
+LookPlan::LookPlan(size_t dim, double miss_chance, float cosine_spread, float row_cost)
+    : miss_chance_(miss_chance) {
+  const size_t rotated_dim = RotatedDim(dim);
+  std::array<std::array<double, kLevels>, kNoLook + 1> costs;
+  for (auto& of_look : costs) of_look.fill(HUGE_VAL);
+  costs[kNoLook].fill(row_cost * kTileItems);
+  std::vector<std::array<Tilt, kLevels + kBarLevels>> tilts(kLooks.size());
+  for (size_t look = 0; look < kLooks.size() && kLooks[look].Fits(CodeAxes(dim)); ++look) {
+    const boost::math::normal ordinary(kLooks[look].MeanShortfall(),
+                                       ShortfallSpread(rotated_dim, kLooks[look], cosine_spread));
+    Tuning tuning;
+    for (int level = 0; level < kLevels; ++level) {
+      tuning = Tune(rotated_dim, kLooks[look], CosineAt(level), miss_chance, tuning.tilt);
+      std::fill(tilts[look].begin() + level, tilts[look].end(), tuning.tilt);
+      if (tuning.shortfall < kLooks[look].MeanShortfall())
+        costs[look][level] = kLooks[look].Lines() + (cdf(ordinary, tuning.shortfall) * costs[kNoLook][level]);
+    }
+  }
+
+  // Going down from the top, each look takes the stretch of levels over which it gains most on longer ones.
+  std::ranges::copy(costs[kNoLook], costs_.begin());
+  best_from_.fill(kNever);
+  first_levels_.fill(kNever);
+  int top = kLevels;
+  for (size_t look = 0; look < kLooks.size(); ++look) {
+    double gain = 0;
+    double most = 0;
+    const int bottom = std::max(0, top + kLevelsBelow - kBarLevels);
+    for (int level = top - 1; level >= bottom && costs[look][level] < HUGE_VAL; --level) {
+      double other = HUGE_VAL;
+      for (size_t longer = look + 1; longer <= kNoLook; ++longer)
+        other = std::min(other, costs[longer][level]);
+      gain += other - costs[look][level];
+      if (gain <= most) continue;
+      most = gain;
+      best_from_[look] = level;
+    }
+    for (; top > best_from_[look]; --top) costs_[top - 1] = static_cast<float>(costs[look][top - 1]);
+    if (best_from_[look] == kNever) continue;
+    const int first = first_levels_[look] = std::max(0, best_from_[look] - kLevelsBelow);
+    bars_[look].emplace(rotated_dim, kLooks[look], first,
+                        std::span(tilts[look]).subspan(first).first<kBarLevels>());
+  }
+}
+
+size_t LookPlan::For(int level, int usual_class) const {
+  size_t look = 0;
+  while (look < kNoLook && level < From(look, usual_class)) ++look;
+  return look;
+}
+
+}  // namespace genpin

@@ -1,0 +1,50 @@
+// Which look to take at each level. Any choice keeps the guarantee if it knows nothing of the rotation, so
+// this may guess at the data.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+#include <optional>
+
+#include "genpin/internal/index.pb.h"
+#include "search/codes/bars.h"
+
+namespace genpin {
+
+// The settings' cosine spread, or a usual one.
+float CosineSpread(const pb::SearchSettings& settings, size_t dim);
+
+// Each 8 items of a tile have a class: they need that many levels more than its longest item, or further.
+inline constexpr int kClasses = 96;
+
+// Immutable and thread-safe.
+class LookPlan {
+ public:
+  // Stands for no look, which every item passes.
+  static constexpr size_t kNoLook = kLooks.size();
+
+  // `row_cost` is the time that an item takes after passing, in reads of a line. The bound is some times too
+  // cautious, so a `miss_chance` over 1 makes sense where nothing is promised.
+  LookPlan(size_t dim, double miss_chance, float cosine_spread, float row_cost);
+
+  double miss_chance() const { return miss_chance_; }
+  // Empty for a look that is never taken.
+  const std::optional<Bars>& bars(size_t look) const { return bars_[look]; }
+  int first_level(size_t look) const { return first_levels_[look]; }  // of those bars
+
+  // The least level of a tile's longest item at which it gets this look, unless it gets a shorter one.
+  int From(size_t look, int usual_class) const { return best_from_[look] - usual_class; }
+  size_t For(int level, int usual_class) const;
+  // What a visit is expected to take, with its rows, in reads of a line.
+  float Cost(int level) const { return costs_[std::clamp(level, 0, kLevels - 1)]; }
+
+ private:
+  double miss_chance_;
+  std::array<std::optional<Bars>, kLooks.size()> bars_;
+  std::array<int, kLooks.size()> first_levels_;
+  std::array<int, kLooks.size()> best_from_;
+  std::array<float, kLevels> costs_;
+};
+
+}  // namespace genpin

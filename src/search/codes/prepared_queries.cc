@@ -1,0 +1,54 @@
+#include "search/codes/prepared_queries.h"
+
+#include "hwy/contrib/sort/vqsort.h"
+#include "search/codes/row_kernels.h"
+
+namespace genpin {
+namespace {
+
+// The bars hold for any picks that depend on the query's coordinates alone, so close ones may come in any
+// order.
+void Code(std::span<const double> coordinates, const LookPlan& plan, double miss_chance, CodedQuery& coded) {
+  constexpr uint32_t kAxisMask = kMostAxes - 1;
+  std::array<uint32_t, kMostAxes> keys;
+  const auto axes = static_cast<uint32_t>(coordinates.size());
+  for (uint32_t axis = 0; axis < axes; ++axis)
+    keys[axis] = (OrderedBits(static_cast<float>(coordinates[axis])) & ~kAxisMask) | axis;
+  hwy::VQSort(keys.data(), axes, hwy::SortAscending());
+
+  std::array<double, std::tuple_size_v<decltype(coded.picks)>> picked;
+  for (int look = 0, rank = 0; look < std::ssize(kLooks); ++look) {
+    if (!plan.bars(look)) continue;
+    for (; rank < kLooks[look].ranks[0]; ++rank) {
+      const uint32_t low = keys[rank] & kAxisMask;
+      const uint32_t high = keys[axes - 1 - rank] & kAxisMask;
+      coded.picks[2 * rank] = low * kAxisWords;
+      coded.picks[(2 * rank) + 1] = high * kAxisWords;
+      picked[2 * rank] = -coordinates[low];
+      picked[(2 * rank) + 1] = coordinates[high];
+    }
+    coded.starts[look] = plan.bars(look)->For(picked, miss_chance);
+  }
+}
+
+}  // namespace
+
+size_t PreparedQueries::Bytes(size_t dim) { return sizeof(Query) + sizeof(CodedQuery) + ByteWidth(dim); }
+
+PreparedQueries::PreparedQueries(MatrixView units, const Rotation& rotation, const LookPlan& plan,
+                                 absl::FunctionRef<double(size_t)> share_of)
+    : queries_(units.rows()),
+      coded_(std::make_unique_for_overwrite<CodedQuery[]>(units.rows())),
+      bytes_(units.rows() * ByteWidth(units.cols())) {
+  const Rotation::Rotated rotated = rotation.Rotate(units);
+  const int range = RowKernelsHere().query_range;
+  for (Eigen::Index i = 0; i < units.rows(); ++i) {
+    Code(RowOf(rotated.coordinates, i), plan, share_of(i) * plan.miss_chance(), coded_[i]);
+    int8_t* const bytes = &bytes_[i * ByteWidth(units.cols())];
+    const float scale = ByteScale(RowOf(units, i), range);
+    queries_[i] = {&coded_[i], bytes, static_cast<float>(1 / rotated.lengths[i]), 1 / scale,
+                   RoundToBytes(RowOf(units, i), scale, bytes)};
+  }
+}
+
+}  // namespace genpin

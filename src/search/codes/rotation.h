@@ -1,0 +1,58 @@
+// The random axes of one index. An item's codes say roughly where its residual lies along each. A query picks
+// those along which it is most extreme, where an item close to it nearly always lies on its side.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+
+#include "absl/status/statusor.h"
+#include "genpin/internal/index.pb.h"
+#include "search/codes/looks.h"
+#include "search/format/limits.h"
+#include "search/math/matrix.h"
+
+namespace genpin {
+
+// One bit for each item of a tile.
+struct alignas(64) Bits {
+  std::array<uint64_t, kTileItems / 64> words{};
+};
+
+// A tile's codes along one axis.
+struct Codes {
+  Bits high;
+  Bits low;
+};
+
+// Immutable and thread-safe. It works in double precision, so that no rounding has to be allowed for.
+class Rotation {
+ public:
+  static absl::StatusOr<Rotation> Make(size_t dim, uint64_t seed, const pb::SearchSettings& settings);
+
+  size_t dim() const { return axes_.cols(); }
+  size_t axes() const { return axes_.rows(); }
+
+  // The residuals in the space where codes are taken.
+  RowMajor<double> Map(const RowMajor<double>& residuals) const;
+
+  // Fills `codes`, which are zero and one for each axis, for up to kTileItems mapped residuals of length 1 or
+  // 0.
+  void Encode(const RowMajor<double>& directions, std::span<Codes> codes) const;
+
+  // The coordinates of the queries' directions after the map, and the lengths that they have there.
+  struct Rotated {
+    RowMajor<double> coordinates;
+    Eigen::VectorXd lengths;
+  };
+  Rotated Rotate(MatrixView queries) const;
+
+ private:
+  Rotation() = default;
+
+  RowMajor<double> axes_;  // [axes, dim], scaled so that a unit vector's coordinates have variance 1
+  PackedMatrix<double> residual_map_;  // empty for the identity
+  PackedMatrix<double> query_axes_;    // the queries' map, and then the axes
+};
+
+}  // namespace genpin

@@ -1,0 +1,214 @@
+#include "search/codes/row_kernels.h"
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+#include <utility>
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "search/codes/row_kernels.cc"
+#include "hwy/foreach_target.h"
+// After foreach_target.h:
+#include "hwy/highway.h"
+#include "search/math/lanes-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace genpin::HWY_NAMESPACE {
+namespace {
+
+namespace hn = hwy::HWY_NAMESPACE;
+
+constexpr hn::ScalableTag<int32_t> kInts;
+constexpr hn::ScalableTag<float> kFloats;
+constexpr hn::ScalableTag<uint8_t> kUnsigned;
+constexpr hn::ScalableTag<int8_t> kSigned;
+constexpr size_t kLanes = hn::MaxLanes(kInts);
+using Ints = hn::Vec<decltype(kInts)>;
+
+// Without an instruction for four products, x86 adds two in 16 bits. Those must not saturate.
+constexpr bool kInTwoSteps = HWY_ARCH_X86 && HWY_TARGET > HWY_AVX3_DL;
+
+HWY_INLINE Ints AddProducts(hn::Vec<decltype(kUnsigned)> row, hn::Vec<decltype(kSigned)> query, Ints sum) {
+  if constexpr (kInTwoSteps) {
+    constexpr hn::ScalableTag<int16_t> kShorts;
+    const auto pairs = hn::SatWidenMulPairwiseAdd(kShorts, row, query);
+    return hn::Add(sum, hn::WidenMulPairwiseAdd(kInts, pairs, hn::Set(kShorts, 1)));
+  } else {
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3_DL
+    // With the intrinsic, GCC copies every sum twice in each turn of a loop, which doubles a sweep's time.
+    asm("vpdpbusd %2, %1, %0" : "+v"(sum.raw) : "v"(row.raw), "v"(query.raw));
+    return sum;
+#else
+    return hn::SumOfMulQuadAccumulate(kInts, row, query, sum);
+#endif
+  }
+}
+
+RowKernels RowKernelsHere() { return {kInTwoSteps ? 63 : 127, kLanes, kInTwoSteps ? 330.F : 260.F}; }
+
+// By Cauchy-Schwarz, each side's rounding changes a product by at most its error times the other's length.
+void FindStarts(const float* needs, size_t count, const QueryRoundings& queries, const TileRounding& tile,
+                int32_t* starts) {
+  constexpr float kBeyond = 1.07e9F;  // any product of kMaxStoredDim bytes, and the sum of the two fits
+  for (size_t i = 0; i < count; i += kLanes) {
+    const auto load = [&](const float* values) HWY_ATTR { return hn::LoadN(kFloats, values + i, count - i); };
+    const auto slack =
+        hn::MulAdd(load(queries.errors), hn::Set(kFloats, tile.longest), hn::Set(kFloats, tile.error));
+    const auto least = hn::Mul(hn::Mul(hn::Sub(load(needs), slack), load(queries.inverse_scales)),
+                               hn::Set(kFloats, 1 / tile.scale));
+    const Ints product =
+        hn::FloorInt(hn::Clamp(least, hn::Set(kFloats, -kBeyond), hn::Set(kFloats, kBeyond)));
+    const Ints bias = hn::Mul(hn::LoadN(kInts, queries.sums + i, count - i), hn::Set(kInts, kRowBias));
+    hn::StoreU(hn::Neg(hn::Add(product, bias)), kInts, starts + i);
+  }
+}
+
+// The margins of kPairs pairs, each spread over as many neighbouring lanes as that leaves it.
+template <size_t kPairs>
+HWY_INLINE Ints Margins(const RowTest& test, size_t width, const Pair* pairs) {
+  if constexpr (kPairs > 1) {
+    const auto low = Margins<kPairs / 2>(test, width, pairs);
+    return AddNeighbours(kInts, low, Margins<kPairs / 2>(test, width, pairs + (kPairs / 2)));
+  } else {
+    const uint8_t* row = test.rows + (pairs->item * width);
+    const int8_t* query = test.queries[pairs->query];
+    constexpr hn::Full128<int32_t> kFour;
+    Ints sum = hn::ZeroExtendResizeBitCast(kInts, kFour, hn::LoadN(kFour, test.starts + pairs->query, 1));
+    for (size_t i = 0; i < width; i += hn::MaxLanes(kSigned))
+      sum = AddProducts(hn::Load(kUnsigned, row + i), hn::Load(kSigned, query + i), sum);
+    return sum;
+  }
+}
+
+size_t TestPairs(RowTest test, Pair* pairs, size_t count, int32_t* margins) {
+  std::fill_n(pairs + count, kLanes, pairs[0]);
+  auto* const packed = reinterpret_cast<int32_t*>(pairs);
+  const auto keep = [&](auto known_width) HWY_ATTR {
+    size_t kept = 0;
+    for (size_t i = 0; i < count; i += kLanes) {
+      const Ints margin = Margins<kLanes>(test, known_width, pairs + i);
+      const auto reach = hn::And(hn::Ge(margin, hn::Zero(kInts)), hn::FirstN(kInts, count - i));
+      if (margins != nullptr) KeepLanes(kInts, margin, reach, margins + kept);
+      kept += KeepLanes(kInts, hn::LoadU(kInts, packed + i), reach, packed + kept);
+    }
+    return kept;
+  };
+  // The usual widths are worth unrolling.
+  if (test.width == 128) return keep(std::integral_constant<size_t, 128>());
+  if (test.width == 64) return keep(std::integral_constant<size_t, 64>());
+  return keep(test.width);
+}
+
+// Eight rows where there are 32 registers.
+constexpr size_t kSweptRows = HWY_TARGET <= HWY_AVX3 || HWY_ARCH_ARM_A64 ? 8 : 4;
+constexpr size_t kSweptBlocks = kSweptRows == 8 ? 3 : 2;
+
+// A block has a vector for each four bytes of its queries.
+template <size_t kBlocks>
+HWY_NOINLINE Pair* SweepBlocks(const RowTest& test, const Bits& hidden_items, const int32_t* blocks,
+                               std::span<const Key> visitors, Pair* kept) {
+  const size_t width = test.width;
+  alignas(64) std::array<int32_t, kBlocks * kLanes> starts;
+  starts.fill(INT32_MIN / 2);  // so that the unused lanes seldom stop the loop
+  for (size_t i = 0; i < visitors.size(); ++i) starts[i] = test.starts[QueryOf(visitors[i])];
+  for (size_t item = 0; item < kTileItems; item += kSweptRows) {
+    constexpr uint64_t kAll = (1U << kSweptRows) - 1;
+    const uint64_t hidden = (hidden_items.words[item / 64] >> (item % 64)) & kAll;
+    if (hidden == kAll) continue;
+    const uint8_t* rows = test.rows + (item * width);
+    Ints sums[kBlocks * kSweptRows];
+#pragma GCC unroll 24
+    for (size_t i = 0; i < kBlocks * kSweptRows; ++i)
+      sums[i] = hn::Load(kInts, &starts[i / kSweptRows * kLanes]);
+#pragma GCC unroll 1
+    for (size_t at = 0; at == 0 || at < width; at += 4) {
+      __builtin_prefetch(rows + (2 * kSweptRows * width) + (at * kSweptRows));
+#pragma GCC unroll 8
+      for (size_t row = 0; row < kSweptRows; ++row) {
+        int32_t four = 0;
+        std::memcpy(&four, rows + (row * width) + at, sizeof four);
+#pragma GCC unroll 3
+        for (size_t block = 0; block < kBlocks; ++block) {
+          Ints& sum = sums[(block * kSweptRows) + row];
+          const Ints queries = hn::Load(kInts, blocks + (((block * width) + at) * (kLanes / 4)));
+          sum = AddProducts(hn::BitCast(kUnsigned, hn::Set(kInts, four)), hn::BitCast(kSigned, queries), sum);
+        }
+      }
+    }
+    // A bit for each margin that is not negative, so that one loop finds them all.
+    std::array<uint16_t, kBlocks * kSweptRows> met;
+#pragma GCC unroll 24
+    for (size_t i = 0; i < kBlocks * kSweptRows; ++i)
+      met[i] = hn::BitsFromMask(kInts, hn::Gt(sums[i], hn::Set(kInts, -1)));
+    for (size_t i = 0; i < met.size(); i += 4) {
+      uint64_t bits = 0;
+      for (std::memcpy(&bits, &met[i], sizeof bits); bits != 0; bits &= bits - 1) {
+        const size_t sum = i + (std::countr_zero(bits) / 16);
+        const size_t lane = (sum / kSweptRows * kLanes) + (std::countr_zero(bits) % 16);
+        if (lane >= visitors.size()) continue;
+        *kept = {static_cast<uint16_t>(item + (sum % kSweptRows)),
+                 static_cast<uint16_t>(QueryOf(visitors[lane]))};
+        kept += ~hidden >> (sum % kSweptRows) & 1U;
+      }
+    }
+  }
+  return kept;
+}
+
+size_t Sweep(const RowTest& test, const Bits& hidden, std::span<const Key> visitors, uint32_t* held,
+             int32_t* blocks, Pair* kept) {
+  const size_t block_ints = test.width / 4 * kLanes;
+  for (size_t i = 0; i < visitors.size(); ++i) {
+    const uint32_t query = QueryOf(visitors[i]);
+    if (std::exchange(held[i], query) == query) continue;
+    int32_t* const lane = blocks + (i / kLanes * block_ints) + (i % kLanes);
+    const int8_t* const bytes = test.queries[query];
+    for (size_t at = 0, fours = test.width / 4; at < fours; ++at)
+      std::memcpy(lane + (at * kLanes), bytes + (4 * at), 4);
+  }
+  Pair* end = kept;
+  for (; !visitors.empty(); blocks += kSweptBlocks * block_ints) {
+    const std::span some = visitors.first(std::min(visitors.size(), kSweptBlocks * kLanes));
+    constexpr std::array kSweeps{SweepBlocks<1>, SweepBlocks<2>, SweepBlocks<kSweptBlocks>};
+    end = kSweeps[(some.size() - 1) / kLanes](test, hidden, blocks, some, end);
+    visitors = visitors.subspan(some.size());
+  }
+  return end - kept;
+}
+
+}  // namespace
+}  // namespace genpin::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace genpin {
+
+HWY_EXPORT(RowKernelsHere);
+HWY_EXPORT(FindStarts);
+HWY_EXPORT(TestPairs);
+HWY_EXPORT(Sweep);
+
+RowKernels RowKernelsHere() { return HWY_DYNAMIC_DISPATCH(RowKernelsHere)(); }
+
+void FindStarts(std::span<const float> needs, const QueryRoundings& queries, const TileRounding& tile,
+                int32_t* starts) {
+  HWY_DYNAMIC_DISPATCH(FindStarts)(needs.data(), needs.size(), queries, tile, starts);
+}
+
+size_t TestPairs(const RowTest& test, std::span<Pair> pairs, int32_t* margins) {
+  return HWY_DYNAMIC_DISPATCH(TestPairs)(test, pairs.data(), pairs.size(), margins);
+}
+
+size_t Sweeper::Sweep(const RowTest& test, const Bits& hidden, std::span<const Key> visitors, size_t first,
+                      Pair* kept) {
+  if (held_.size() < first + kMostAtOnce) {
+    held_.resize(first + kMostAtOnce, UINT32_MAX);
+    blocks_.resize(std::max(blocks_.size(), held_.size() * test.width / 4));
+  }
+  return HWY_DYNAMIC_DISPATCH(Sweep)(test, hidden,
+                                     visitors.subspan(first, std::min(kMostAtOnce, visitors.size() - first)),
+                                     &held_[first], &blocks_[first * test.width / 4], kept);
+}
+
+}  // namespace genpin
+#endif

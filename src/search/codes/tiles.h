@@ -1,0 +1,75 @@
+// Items as a search reads them. Each run is ordered by the length of its mapped residuals, longest first,
+// and cut into tiles. An item's place counts the padding at the end of each run.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "absl/functional/function_ref.h"
+#include "absl/status/statusor.h"
+#include "base/pages.h"
+#include "search/codes/code_kernels.h"
+#include "search/codes/row_kernels.h"
+#include "search/format/items.h"
+
+namespace genpin {
+
+// Immutable and thread-safe.
+class Tiles {
+ public:
+  struct Run {
+    uint32_t first_tile = 0;
+    uint32_t tiles = 0;
+    // Bounds what float32 adds to a unit query's scores, of the centroid and an item together.
+    float score_error = 0;
+  };
+  struct Tile {
+    uint32_t run = 0;
+    float radius = 0;  // its longest mapped residual
+    Key key = 0;       // likewise
+    int usual_class = 0;
+    TileRounding rounding;
+  };
+
+  // `items` are grouped into runs. Uses all cores.
+  static absl::StatusOr<Tiles> Build(const Items& items, const Rotation& rotation);
+
+  size_t dim() const { return centroids_.cols(); }
+  size_t axes() const { return axes_; }
+  std::span<const Run> runs() const { return runs_; }
+  const Matrix& centroids() const { return centroids_; }  // one for each run
+
+  std::span<const Tile> all() const { return all_; }
+  std::span<const Bits> padding() const { return padding_; }
+  CodedTile Coded(size_t tile, const Bits& hidden) const {
+    return {&codes_[tile * axes_], &classes_[tile], &hidden, all_[tile].key, all_[tile].usual_class};
+  }
+  // The residuals at 8 bits.
+  const uint8_t* Rows(size_t tile) const { return &rows_[tile * kTileItems * ByteWidth(dim())]; }
+
+  // By place, the number in Items.
+  std::span<const uint32_t> items() const { return items_; }
+
+  // For each tile, its padding and the items for which `hide` holds.
+  std::vector<Bits> Hide(absl::FunctionRef<bool(uint32_t item)> hide) const;
+
+ private:
+  Tiles() = default;
+  void Fill(size_t run, std::span<const uint32_t> members, const Items& items, const Rotation& rotation);
+  void FillRows(size_t tile, const Matrix& residuals);
+  void FillClasses(size_t tile, const Eigen::VectorXd& radii);
+
+  size_t axes_ = 0;
+  std::vector<Run> runs_;
+  Matrix centroids_;
+  std::vector<Tile> all_;
+  std::vector<Bits> classes_;
+  std::vector<Bits> padding_;
+  Pages memory_;
+  std::span<Codes> codes_;
+  std::span<uint8_t> rows_;
+  std::span<uint32_t> items_;
+};
+
+}  // namespace genpin

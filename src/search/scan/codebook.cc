@@ -1,0 +1,42 @@
+#include "search/scan/codebook.h"
+
+#include <map>
+
+#include "absl/base/no_destructor.h"
+#include "absl/synchronization/mutex.h"
+#include "base/status.h"
+
+namespace genpin {
+namespace {
+
+// Most of the best items lie well above the threshold, and are missed far less often than this.
+double MissChanceFor(float mean_recall) { return std::max(kGuaranteedMissChance, 10. * (1 - mean_recall)); }
+
+}  // namespace
+
+float RowCost(size_t dim) { return 3 + (2 * static_cast<float>(ByteWidth(dim)) / 64); }
+
+absl::StatusOr<std::shared_ptr<const Codebook>> Codebook::For(size_t dim, uint64_t seed,
+                                                              const pb::SearchSettings& settings,
+                                                              double miss_chance) {
+  using Arguments = std::tuple<size_t, uint64_t, std::string, double>;
+  static absl::NoDestructor<absl::Mutex> mutex;  // guards `known`
+  static absl::NoDestructor<std::map<Arguments, std::weak_ptr<const Codebook>>> known;
+  const absl::MutexLock lock(*mutex);
+  std::erase_if(*known, [](const auto& entry) { return entry.second.expired(); });
+  std::weak_ptr<const Codebook>& entry = (*known)[{dim, seed, settings.SerializeAsString(), miss_chance}];
+  std::shared_ptr<const Codebook> codebook = entry.lock();
+  if (codebook == nullptr) {
+    ASSIGN_OR_RETURN(Rotation rotation, Rotation::Make(dim, seed, settings));
+    entry = codebook = std::make_shared<const Codebook>(std::move(rotation), settings, miss_chance);
+  }
+  return codebook;
+}
+
+Codebook::Codebook(Rotation rotation, const pb::SearchSettings& settings, double miss_chance)
+    : rotation_(std::move(rotation)),
+      plan_(rotation_.dim(), settings.mean_recall() > 0 ? MissChanceFor(settings.mean_recall()) : miss_chance,
+            CosineSpread(settings, rotation_.dim()), RowCost(rotation_.dim())),
+      lossy_(settings.mean_recall() > 0) {}
+
+}  // namespace genpin

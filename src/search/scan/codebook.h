@@ -1,0 +1,36 @@
+// What all shards of a generation share: the rotation, and the looks.
+#pragma once
+
+#include <memory>
+
+#include "absl/status/statusor.h"
+#include "genpin/internal/index.pb.h"
+#include "search/codes/look_plan.h"
+#include "search/codes/rotation.h"
+
+namespace genpin {
+
+// Immutable and thread-safe.
+class Codebook {
+ public:
+  // While one lives, equal arguments give that same one.
+  static absl::StatusOr<std::shared_ptr<const Codebook>> For(size_t dim, uint64_t seed,
+                                                             const pb::SearchSettings& settings,
+                                                             double miss_chance);
+  Codebook(Rotation rotation, const pb::SearchSettings& settings, double miss_chance);
+
+  const Rotation& rotation() const { return rotation_; }
+  const LookPlan& plan() const { return plan_; }
+  // Under --mean-recall, misses show in answers. A query must then take the same looks in any batch.
+  bool lossy() const { return lossy_; }
+
+ private:
+  Rotation rotation_;
+  LookPlan plan_;
+  bool lossy_;
+};
+
+// The time to list and test an item that has passed a look, in reads of a line.
+float RowCost(size_t dim);
+
+}  // namespace genpin

@@ -1,0 +1,80 @@
+#include "search/scan/itinerary.h"
+
+#include <algorithm>
+
+#include "hwy/contrib/sort/vqsort.h"
+
+namespace genpin {
+
+void Party::Add(uint32_t job_number, const ScanJob& job, uint32_t query) {
+  const PreparedQueries::Query& prepared = job.prepared(query);
+  const size_t i = size++;
+  sources[i] = {job_number, query};
+  vectors[i] = job.vector(query);
+  coded[i] = prepared.coded;
+  bytes[i] = prepared.bytes;
+  first_thresholds[i] =
+      job.header(query).caution == Caution::kExact ? kNoThreshold : job.header(query).threshold;
+  thresholds[i] = job.threshold(query);
+  inverse_lengths[i] = prepared.inverse_length;
+  end_levels[i] = job.header(query).end_level;
+  inverse_scales[i] = prepared.inverse_scale;
+  errors[i] = prepared.rounding.error;
+  sums[i] = prepared.rounding.sum;
+}
+
+void Itinerary::Start(const Tiles& tiles, size_t first_run, size_t runs, const Party& party) {
+  tiles_ = &tiles;
+  party_ = &party;
+  ends_differ_ = std::ranges::min(std::span(party.end_levels).first(party.size)) < kLevels;
+  next_run_ = first_run;
+  end_run_ = first_run + runs;
+  count_ = 0;
+}
+
+void Itinerary::Enter(size_t run_number) {
+  const Tiles::Run& run = tiles_->runs()[run_number];
+  const size_t size = party_->size;
+  next_tile_ = run.first_tile;
+  end_tile_ = run.first_tile + run.tiles;
+  count_ = 0;
+  if (run.tiles == 0) return;
+  const std::span centroid = RowOf(tiles_->centroids(), run_number);
+  Dots(std::span(party_->vectors).first(size), centroid.data(), centroid.size(), needs_.data());
+  for (size_t i = 0; i < size; ++i) {
+    const float given = needs_[i] + run.score_error;
+    first_needs_[i] = party_->first_thresholds[i] - given;
+    needs_[i] = party_->thresholds[i] - given;
+  }
+  count_ = KeysOf(std::span(first_needs_).first(size), party_->inverse_lengths.data(),
+                  party_->end_levels.data(), tiles_->all()[next_tile_].key, keys_.data());
+  // Then neighbours take the same look, and those that are best swept come first.
+  hwy::VQSort(keys_.data(), count_, hwy::SortAscending());
+}
+
+void Itinerary::Next(Stop& stop) {
+  for (stop.count = 0; stop.count == 0;) {
+    while (count_ == 0 || next_tile_ == end_tile_) {
+      if (next_run_ == end_run_) return;
+      Enter(next_run_++);
+    }
+    // A run's tiles get narrower, so a query that leaves does not come back.
+    const Key tile = tiles_->all()[stop.tile = next_tile_++].key;
+    if (ends_differ_) {
+      size_t kept = 0;
+      for (const Key key : std::span(keys_).first(count_)) {
+        keys_[kept] = key;
+        kept += LevelOf(key, tile) < party_->end_levels[QueryOf(key)] ? 1 : 0;
+      }
+      count_ = kept;
+    }
+    while (count_ > 0 && LevelOf(keys_[count_ - 1], tile) >= kLevels) --count_;
+    stop.count = count_;
+  }
+  std::copy_n(keys_.begin(), count_, stop.keys.begin());
+  FindStarts(std::span(needs_).first(party_->size),
+             {party_->inverse_scales.data(), party_->errors.data(), party_->sums.data()},
+             tiles_->all()[stop.tile].rounding, stop.starts.data());
+}
+
+}  // namespace genpin
