@@ -44,8 +44,9 @@ Our wrong guesses:
 - A lost machine with no shards need not be remembered. One that flapped was then new at each start, and the lull never came.
 - Any better seating is worth a move. A flapping machine made two others swap sets again and again, until they held both sets and had no
   memory for the rollout. Now a machine moves during a rollout, or during another move, only to give a set its copies.
-- The simulation was too strict in three places, which account for the first row's 1 and a few rarer runs. It blamed the controller for a machine that had
-  gone out of reach 2 s before, let a staged copy load ahead of a serving one, and expected a cutover to spend a drained machine's spare copy.
+- The simulation was too strict in four places when the middle column was measured. It blamed the controller for a machine that had
+  gone out of reach 2 s before, let a staged copy load ahead of a serving one, took a staged copy that was dropped in the second of
+  the commit for a serving one, and expected a cutover to spend a drained machine's spare copy.
 
 The test with a single copy found one more on a real cluster. A gateway that had asked a replica what it holds also learnt of shards that it
 was about to drop. The replica later refused the whole frame, and was not asked again for the rest: up to 12 refused requests in a run.
