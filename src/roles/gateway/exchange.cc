@@ -182,19 +182,15 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
 
   void Fill(std::span<Ask* const> answered, RoundResult& result) {
     if (answered.empty()) return;
-    std::vector<Duration> queued;
     Duration nearest = Duration::max();
     result.answers.reserve(answered.size());
     for (Ask* ask : answered) {
-      queued.emplace_back(microseconds(ask->answer->header.queued_us));
       nearest = std::min(nearest, ask->transit);
       result.answers.push_back({std::move(ask->shards), ask->answer->payload, ask->answer->storage});
     }
-    // Load makes most replicas queue. Among many, one always has a hiccup, which refusals would not mend.
-    const auto usual = queued.begin() + (std::ssize(queued) * 3 / 4);
-    std::ranges::nth_element(queued, usual);
     // What delays the way to every replica is a queue at this end.
-    result.queueing = (began_ - round_.planned) + lane_.Congestion(nearest) + *usual;
+    result.queueing = (began_ - round_.planned) + lane_.Congestion(nearest) +
+                      lane_.RoutesFor(round_).Queueing(round_.priority, BootClock::now());
   }
 
   Lane& lane_;

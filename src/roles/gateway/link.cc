@@ -134,6 +134,10 @@ Duration ReplicaLink::Arrears(Instant now) const {
   return std::max(account_.Lag(now) - *context_.patience, Duration(draining_ || entry_.draining ? 1 : 0));
 }
 
+Duration ReplicaLink::Queueing(Priority priority, Instant now) const {
+  return std::max(queued_[static_cast<size_t>(priority)], account_.Lag(now) - *context_.patience);
+}
+
 void ReplicaLink::Send(Frame frame, OnReply on_reply) {
   const Instant now = BootClock::now();
   frame.header.id = ++last_id_;
@@ -158,6 +162,8 @@ void ReplicaLink::OnFrame(const Frame& reply) {
   if (!std::exchange(greeted_, true)) ++context_.changes;
   draining_ = reply.header.draining != 0;
   account_.Report(std::max(1U, entry_.cores), std::min(1., reply.header.busy_percent / 100.));
+  if (answered)
+    queued_[static_cast<size_t>(sent.header.priority)] = std::chrono::microseconds(reply.header.queued_us);
   if (IsOrdinaryScan(sent.header)) {
     account_.Settle(sent.at);
     if (answered) context_.patience.Observe(BootClock::now() - sent.at);

@@ -1,6 +1,7 @@
 // One lane's connection to one replica, and what that replica holds.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -64,6 +65,8 @@ class ReplicaLink {
   Account& account() { return account_; }
   // How far it is behind, or zero. One that is about to stop counts as just behind, and a silent one as last.
   Duration Arrears(Instant now) const;
+  // How long its last frame of that priority queued, or its arrears if those are more.
+  Duration Queueing(Priority priority, Instant now) const;
 
   // Only to a link that ShardsOf gave shards for, within the same task.
   void Send(Frame frame, OnReply on_reply);
@@ -107,6 +110,7 @@ class ReplicaLink {
   std::map<uint32_t, Sent> sent_;
   std::map<uint64_t, Holdings> holdings_;  // by generation
   Account account_;
+  std::array<Duration, kPriorities> queued_{};
 };
 
 }  // namespace genpin

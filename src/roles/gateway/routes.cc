@@ -59,6 +59,18 @@ bool Routes::Heard(uint32_t shard) const {
   return !std::ranges::all_of(sets_[set_of_shard_[shard]], &ReplicaLink::silent);
 }
 
+Duration Routes::Queueing(Priority priority, Instant now) const {
+  Duration longest{};
+  for (const Copies& copies : sets_) {
+    Duration best = Duration::max();
+    for (const std::shared_ptr<ReplicaLink>& copy : copies) {
+      if (!copy->silent()) best = std::min(best, copy->Queueing(priority, now));
+    }
+    if (best != Duration::max()) longest = std::max(longest, best);
+  }
+  return longest;
+}
+
 bool Routes::Stalled() const {
   size_t unheard = 0;
   for (uint32_t shard = 0; shard < set_of_shard_.size(); ++shard) unheard += Heard(shard) ? 0 : 1;

@@ -32,6 +32,9 @@ class Routes {
   size_t unreachable_shards() const { return unreachable_; }
   // Whether rounds wait for a few shards whose copies are all silent.
   bool Stalled() const;
+  // The queue at the set that has the longest. A set's is that of its best copy, since one copy's hiccup is
+  // no reason to refuse requests.
+  Duration Queueing(Priority priority, Instant now) const;
   // The most frames that a round takes, if nothing fails.
   size_t width() const { return width_; }
 

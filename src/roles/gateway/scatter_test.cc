@@ -261,6 +261,30 @@ TEST_F(ScatterTest, ACopyIsFoundThoughTheOthersHadToldOfEveryShard) {
   for (int i = 0; i < 20; ++i) EXPECT_TRUE(Complete());
 }
 
+TEST_F(ScatterTest, OneSetsQueueIsLoadAndOneCopysIsNot) {
+  constexpr Duration kQueue = seconds(1000);
+  const auto queueing = [&](std::vector<uint32_t> shards, const std::atomic<bool>& queues) {
+    return [&queues, hold = Hold(std::move(shards)), kQueue](Frame& reply, Channel& channel) {
+      if (queues) reply.header.queued_us = kQueue / std::chrono::microseconds(1);
+      return hold(reply, channel);
+    };
+  };
+  const std::atomic<bool> always = true;
+  std::atomic<bool> both = false;
+  const FakeReplica first(queueing({0}, always));
+  const FakeReplica second(queueing({0}, both));
+  const std::array<FakeReplica, 4> others{FakeReplica(Hold({1})), FakeReplica(Hold({2})),
+                                          FakeReplica(Hold({3})), FakeReplica(Hold({4}))};
+  Start({&first, &second, others.data(), &others[1], &others[2], &others[3]}, /*ready=*/0);
+  shards_ = 5;
+  AskUntilTried(first);
+  AskUntilTried(second);
+  EXPECT_LT(Ask().queueing, kQueue);
+  both = true;
+  for (const int before = second.scans(); second.scans() < before + 3;) ASSERT_TRUE(Complete());
+  EXPECT_GE(Ask().queueing, kQueue);
+}
+
 TEST_F(ScatterTest, ABusierReplicaGetsLessWork) {
   const auto reporting = [](uint8_t percent) {
     return [percent](Frame& reply, Channel&) {
