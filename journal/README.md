@@ -14,8 +14,7 @@ in [experiments/](../experiments) or in a commit that the entry names.
 
 | The request path | The question |
 |---|---|
-| [shared-scan](shared-scan.md) | When does a replica scan, and for whom? |
-| [dividing-work](dividing-work.md) | Which copy of a shard scans what? |
+| [circular-scan](circular-scan.md) | Which copy gets a frame, when is it scanned, and when is it hedged? |
 | [load-control](load-control.md) | When does a request start, wait, get hedged or get refused? |
 | [client-protocols](client-protocols.md) | Why is gRPC served without gRPC's library? |
 | [client-budget](client-budget.md) | How is memory charged to connections, whom does a gateway close, and when did a request arrive? |
@@ -72,3 +71,8 @@ in [experiments/](../experiments) or in a commit that the entry names.
 | [tail-and-overload](tail-and-overload.md) | When to hedge, and when to refuse? |
 | [first-release-figures](first-release-figures.md) | How fast was the first release? |
 | [placement](placement.md) | Which shard does a new replica get? |
+
+| Designs that are gone, last in 3368a36 | The question |
+|---|---|
+| [shared-scan](shared-scan.md) | When does a replica scan, and for whom? |
+| [dividing-work](dividing-work.md) | Which copy of a shard scans what? |

@@ -1,5 +1,7 @@
 # Which copy scans what
 
+> This design is gone: see [circular-scan](circular-scan.md). The last commit with its code is 3368a36.
+
 ## The problem
 
 In the first release whole waves went to a shard's copies in turn. So all three read the shard, each for a third of the queries, and paid its fixed cost three

@@ -1,5 +1,7 @@
 # One load control
 
+> Admission is as told here. The hedging is gone: see [circular-scan](circular-scan.md). The last commit with it is 3368a36.
+
 ## The problem
 
 Admission had 18 constants, and hedging two budgets, two overrides and five standings ([tail-and-overload.md](tail-and-overload.md)). It steered by latency, so it needed

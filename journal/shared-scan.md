@@ -1,5 +1,7 @@
 # When a replica scans
 
+> This design is gone: see [circular-scan](circular-scan.md). The last commit with its code is 3368a36.
+
 ## The problem
 
 A scan's cost is mostly fixed. One query alone took 6.9 ms of a core at 2M items, 8 took 3.9 ms each, 32 took 2.8, 128 took 1.2 and 400 took 0.66
