@@ -5,6 +5,8 @@
 #include <numbers>
 #include <utility>
 
+#include "search/math/kernels.h"
+
 namespace genpin {
 namespace {
 
@@ -137,27 +139,27 @@ Bars::Bars(size_t rotated_dim, const Look& look, int first_level, std::span<cons
     for (size_t row = 0; row < terms_.size(); ++row) {
       const double z = static_cast<double>(row % kSteps) / kStepsPerUnit;
       const Term term = TermOf(z, 1 << (row / kSteps), cosine, tilts[i]);
-      terms_[row].shortfalls[i] = static_cast<uint16_t>(std::ceil(term.log_moment / tilts[i].lean / unit_));
-      terms_[row].blurs[i] = static_cast<uint16_t>(term.blur / kBlurUnit);
+      terms_[row][i] = static_cast<uint16_t>(std::ceil(term.log_moment / tilts[i].lean / unit_));
+      terms_[row][kBarLevels + i] = static_cast<uint16_t>(term.blur / kBlurUnit);
     }
   }
 }
 
 CounterStarts Bars::For(std::span<const double> picked, double miss_chance) const {
-  Terms sums{};
+  std::array<const uint16_t*, 2 * kLooks.back().ranks[0]> rows;
   double squares = 0;
   for (int digit = 0; look_.Ranks(digit) > 0; ++digit) {
     for (int pick = 2 * look_.Ranks(digit + 1); pick < 2 * look_.Ranks(digit); ++pick) {
       const double z = picked[pick];
       squares += z * z;
-      const Terms& terms = terms_[(digit * kSteps) + static_cast<int>(std::min<double>(
-                                                         kSteps - 1, std::max(0., z * kStepsPerUnit)))];
-      for (int i = 0; i < kBarLevels; ++i) {
-        sums.shortfalls[i] += terms.shortfalls[i];
-        sums.blurs[i] += terms.blurs[i];
-      }
+      rows[pick] =
+          terms_[(digit * kSteps) + static_cast<int>(z > 0 ? std::min(z * kStepsPerUnit, kSteps - 1.) : 0)]
+              .data();
     }
   }
+  static_assert(sizeof(Terms) == kRowShorts * sizeof(uint16_t));
+  Terms sums;
+  AddRows(std::span(rows).first(2 * look_.ranks[0]), sums.data());
   // The last term is for float32.
   const auto log_rest =
       static_cast<float>(-std::log(miss_chance * std::sqrt(1 - (squares / rotated_dim_))) + 1e-3);
@@ -165,10 +167,11 @@ CounterStarts Bars::For(std::span<const double> picked, double miss_chance) cons
   CounterStarts starts;
   for (int i = 0; i < kBarLevels; ++i) {
     const float log_peak =
-        LogAbove(squared_peaks_[i] / std::max(squared_peaks_[i], static_cast<float>(sums.blurs[i]))) / 2;
+        LogAbove(squared_peaks_[i] / std::max(squared_peaks_[i], static_cast<float>(sums[kBarLevels + i]))) /
+        2;
     // A shortfall of this or more has at most that chance, so the bar may be its whole part.
-    const float unlikely = (unit_ * static_cast<float>(sums.shortfalls[i])) +
-                           ((log_factors_[i] + log_rest + log_peak) * inverse_leans_[i]);
+    const float unlikely =
+        (unit_ * static_cast<float>(sums[i])) + ((log_factors_[i] + log_rest + log_peak) * inverse_leans_[i]);
     starts[i] = highest - static_cast<int>(std::max(0.F, std::min(static_cast<float>(highest), unlikely)));
   }
   return starts;

@@ -60,11 +60,9 @@ class Bars {
   static constexpr int kStepsPerUnit = 128;
   static constexpr int kSteps = 4 * kStepsPerUnit;
   static constexpr double kBlurUnit = 1. / 512;
-  // By level, what one pick adds. Each is rounded to the cautious side.
-  struct alignas(128) Terms {
-    std::array<uint16_t, kBarLevels> shortfalls;  // in units of `unit_`
-    std::array<uint16_t, kBarLevels> blurs;
-  };
+  // By level, what one pick adds to the bar in units of `unit_`, and then its blurs. Each is rounded to the
+  // cautious side.
+  struct alignas(128) Terms : std::array<uint16_t, 2 * kBarLevels> {};
 
   double rotated_dim_;
   Look look_;

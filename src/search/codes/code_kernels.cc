@@ -160,107 +160,107 @@ class Counter {
 class Visiting {
  public:
   Visiting(const CodedTile& tile, const LookPlan& plan, std::span<const Key> visitors,
-           const CodedQuery* const* queries, Ahead ahead, Pair* pairs)
-      : tile_(tile),
-        plan_(plan),
-        first_(visitors.data()),
-        end_(first_ + visitors.size()),
-        queries_(queries),
-        ahead_(ahead.data()),
-        ahead_end_(ahead_ + ahead.size()),
-        pace_((ahead.size() + visitors.size() - 1) / visitors.size()),
-        pairs_(pairs) {}
+           const CodedQuery* const* queries, Ahead& ahead, Pair* pairs)
+      : tile_(tile), plan_(plan), visitors_(visitors), queries_(queries), ahead_(ahead), pairs_(pairs) {}
 
   // Takes the visitors from the last, whose look is the shortest.
-  template <size_t kNumber = 0>
-  HWY_INLINE Passed All() {
-    if constexpr (kNumber > LookPlan::kNoLook) {
-      ListPairs();
-      passed_.items = items_.words;
-      return passed_;
-    } else {
-      const Key least = kNumber == LookPlan::kNoLook
-                            ? INT32_MIN
-                            : tile_.key + (plan_.From(kNumber, tile_.usual_class) << kLevelBits);
-      while (end_ > first_ && end_[-1] >= least) {
-        if (words_ + kTileWords > kMostWords / 2) ListPairs();
-        Visit<kNumber>(least);
-      }
-      return All<kNumber + 1>();
+  Passed All() {
+    while (!visitors_.empty()) {
+      const std::span some = visitors_.last(std::min(visitors_.size(), kMostVisits));
+      visitors_ = visitors_.first(visitors_.size() - some.size());
+      Look<0>(some);
+      ListPairs(some);
     }
+    passed_.items = items_.words;
+    return passed_;
   }
 
  private:
-  static constexpr size_t kMostWords = 512;
+  static constexpr size_t kMostVisits = 32;
+  static constexpr int kLinesASpan = HWY_TARGET <= HWY_AVX3 ? 12 : 8;  // read while one is fetched
+  static constexpr size_t kParts = sizeof(Bits) / sizeof(uint32_t);
 
-  // Keeps the words in which some item passed, without a branch, until there is no room.
   template <size_t kNumber>
-  HWY_NOINLINE void Visit(Key least) {
-    const Key* visitor = end_;
-    const Key* const stop = end_ - std::min<size_t>(end_ - first_, kMostWords / 2 / kTileWords);
-    const char* const* ahead = ahead_;
-    size_t words = words_;
-    const Key first_key =
-        kNumber == LookPlan::kNoLook ? 0 : tile_.key + (plan_.first_level(kNumber) << kLevelBits);
-    do {
-      for (const auto* const until = std::min(ahead + pace_, ahead_end_); ahead < until; ++ahead) {
-        __builtin_prefetch(*ahead, 0, 2);
-        __builtin_prefetch(*ahead + 64, 0, 2);
-      }
-      const Key key = *--visitor;
-      if constexpr (kNumber != LookPlan::kNoLook) {
-        const CodedQuery* later = queries_[QueryOf(*std::max(first_, visitor - 2))];
-        __builtin_prefetch(&later->starts[kNumber]);
-        constexpr int kPicks = 2 * kLooks[kNumber].ranks[0];
-#pragma GCC unroll 16
-        for (int pick = 0; pick < kPicks; pick += 32) __builtin_prefetch(&later->picks[pick]);
-      }
-#pragma GCC unroll 1
-      for (size_t word = 0; word < kTileWords; word += kWordLanes) {
-        Words failed = hn::Load(kWords, &tile_.hidden->words[word]);
-        if constexpr (kNumber != LookPlan::kNoLook) {
-          const uint64_t* codes = &tile_.codes->high.words[word];
-          const CodedQuery* query = queries_[QueryOf(key)];
-          // Or GCC works out every address before the loop, and keeps them on the stack.
-          asm volatile("" : "+r"(codes), "+r"(query));
-          const auto starts = StartsOf(query->starts[kNumber], std::min(LevelOf(key, first_key), kBarLevels),
-                                       hn::Load(kWords, &tile_.classes->words[word]));
-          const Words over = Counter<kNumber>(codes, query->picks.data(), starts).Overflows();
-          failed = hn::Or(failed, hn::BitCast(kWords, hn::IfThenZeroElse(hn::Eq(starts, hn::Zero(kBytes)),
-                                                                         hn::BitCast(kBytes, over))));
-        }
-        const Words passing = hn::Not(failed);
-        uint64_t* const items = &items_.words[word];
-        hn::Store(hn::Or(hn::Load(kWords, items), passing), kWords, items);
-        const auto some = hn::Ne(passing, hn::Zero(kWords));
-        const Words firsts = hn::Add(hn::Set(kWords, (QueryOf(key) << 16U) + (64 * word)),
-                                     hn::ShiftLeft<6>(hn::Iota(kWords, 0)));
-        KeepLanes(kWords, passing, some, passing_ + words);
-        words += KeepLanes(kWords, firsts, some, firsts_ + words);
-      }
-    } while (visitor > stop && visitor[-1] >= least);
-    if constexpr (kNumber != LookPlan::kNoLook) passed_.lines += (end_ - visitor) * kLooks[kNumber].Lines();
-    end_ = visitor;
-    ahead_ = ahead;
-    words_ = words;
+  HWY_INLINE void Look(std::span<const Key> visitors) {
+    if constexpr (kNumber == LookPlan::kNoLook) {
+      std::fill_n(failed_, visitors.size(), *tile_.hidden);
+    } else {
+      const Key least = tile_.key + (plan_.From(kNumber, tile_.usual_class) << kLevelBits);
+      if (visitors.back() >= least) visitors = visitors.first(Visit<kNumber>(visitors, least));
+      if (!visitors.empty()) Look<kNumber + 1>(visitors);
+    }
   }
 
-  // Takes the lowest bit of every word until none is left, which has no branch to mispredict.
-  HWY_NOINLINE void ListPairs() {
-    constexpr hn::Rebind<uint32_t, decltype(kWords)> kPairs;
+  // Takes the last visitors, down to `least`, and returns how many are left.
+  template <size_t kNumber>
+  HWY_NOINLINE size_t Visit(std::span<const Key> visitors, Key least) {
+    constexpr int kPicks = 2 * kLooks[kNumber].ranks[0];
+    constexpr int kLines = kLooks[kNumber].Lines();
+    const Key first_key = tile_.key + (plan_.first_level(kNumber) << kLevelBits);
+    const CodedQuery* const* const queries = queries_;
+    const Key* const lowest = visitors_.data();
+    size_t left = visitors.size();
+    do {
+      ahead_.Fetch<(kLines / kLinesASpan) + 1>();
+      const Key key = visitors[--left];
+      const CodedQuery* later =
+          queries[QueryOf(*(&visitors[left] - std::min<ptrdiff_t>(2, &visitors[left] - lowest)))];
+      __builtin_prefetch(&later->starts[kNumber]);
+#pragma GCC unroll 16
+      for (int pick = 0; pick < kPicks; pick += 32) __builtin_prefetch(&later->picks[pick]);
+#pragma GCC unroll 1
+      for (size_t word = 0; word < kTileWords; word += kWordLanes) {
+        const uint64_t* codes = &tile_.codes->high.words[word];
+        const CodedQuery* query = queries[QueryOf(key)];
+        // Or GCC works out every address before the loop, and keeps them on the stack.
+        asm volatile("" : "+r"(codes), "+r"(query));
+        const auto starts = StartsOf(query->starts[kNumber], std::min(LevelOf(key, first_key), kBarLevels),
+                                     hn::Load(kWords, &tile_.classes->words[word]));
+        const auto over =
+            hn::BitCast(kBytes, Counter<kNumber>(codes, query->picks.data(), starts).Overflows());
+        const Words failed = hn::BitCast(kWords, hn::IfThenZeroElse(hn::Eq(starts, hn::Zero(kBytes)), over));
+        hn::Store(hn::Or(failed, hn::Load(kWords, &tile_.hidden->words[word])), kWords,
+                  &failed_[left].words[word]);
+      }
+    } while (left > 0 && visitors[left - 1] >= least);
+    passed_.lines += (visitors.size() - left) * kLines;
+    return left;
+  }
+
+  // Keeps the parts in which some item passed, and takes the lowest bit of each until none is left. That has
+  // hardly a branch to mispredict.
+  HWY_NOINLINE void ListPairs(std::span<const Key> visitors) {
+    constexpr hn::ScalableTag<uint32_t> kTag;
+    constexpr size_t kLanes = hn::MaxLanes(kTag);
+    alignas(64) uint32_t parts[(kMostVisits + 1) * kParts];
+    alignas(64) uint32_t firsts[(kMostVisits + 1) * kParts];  // the pair of each part's first item
+    size_t count = 0;
+    for (size_t at = 0; at < kParts; at += kLanes) {
+      auto* const all = reinterpret_cast<uint32_t*>(&items_) + at;
+      auto items = hn::Load(kTag, all);
+      const auto first_items = hn::ShiftLeft<5>(hn::Iota(kTag, at));
+      for (size_t i = 0; i < visitors.size(); ++i) {
+        const auto part = hn::Not(hn::Load(kTag, reinterpret_cast<const uint32_t*>(&failed_[i]) + at));
+        const auto some = hn::Ne(part, hn::Zero(kTag));
+        items = hn::Or(items, part);
+        KeepLanes(kTag, part, some, parts + count);
+        count += KeepLanes(kTag, hn::Or(hn::Set(kTag, QueryOf(visitors[i]) << 16U), first_items), some,
+                           firsts + count);
+      }
+      hn::Store(items, kTag, all);
+    }
     auto* out = reinterpret_cast<uint32_t*>(pairs_ + passed_.pairs);
-    for (size_t count = std::exchange(words_, 0); count > 0;) {
+    while (count > 0) {
       size_t kept = 0;
-      for (size_t i = 0; i < count; i += kWordLanes) {
-        const Words word = hn::Load(kWords, passing_ + i);
-        const Words first = hn::Load(kWords, firsts_ + i);
-        const Words less = hn::Sub(word, hn::Set(kWords, 1));
-        hn::StoreU(hn::TruncateTo(kPairs, hn::Add(first, hn::PopulationCount(hn::AndNot(word, less)))),
-                   kPairs, out + i);
-        const Words rest = hn::And(word, less);
-        const auto more = hn::And(hn::Ne(rest, hn::Zero(kWords)), hn::FirstN(kWords, count - i));
-        KeepLanes(kWords, rest, more, passing_ + kept);
-        kept += KeepLanes(kWords, first, more, firsts_ + kept);
+      for (size_t i = 0; i < count; i += kLanes) {
+        ahead_.Fetch<1>();
+        const auto part = hn::Load(kTag, parts + i);
+        const auto first = hn::Load(kTag, firsts + i);
+        hn::StoreU(hn::Or(first, hn::TrailingZeroCount(part)), kTag, out + i);
+        const auto rest = hn::And(part, hn::Sub(part, hn::Set(kTag, 1)));
+        const auto more = hn::And(hn::Ne(rest, hn::Zero(kTag)), hn::FirstN(kTag, count - i));
+        KeepLanes(kTag, rest, more, parts + kept);
+        kept += KeepLanes(kTag, first, more, firsts + kept);
       }
       out += std::exchange(count, kept);
     }
@@ -269,22 +269,19 @@ class Visiting {
 
   const CodedTile tile_;
   const LookPlan& plan_;
-  const Key* const first_;
-  const Key* end_;
+  std::span<const Key> visitors_;  // that wait
   const CodedQuery* const* const queries_;
-  const char* const* ahead_;
-  const char* const* const ahead_end_;
-  const size_t pace_;
+  Ahead& ahead_;
   Pair* const pairs_;
   Passed passed_;
   Bits items_;
-  size_t words_ = 0;
-  alignas(64) uint64_t passing_[kMostWords + kTileWords];
-  alignas(64) uint64_t firsts_[kMostWords + kTileWords];  // the pair of each word's first item
+  union {  // so that it is not cleared first
+    Bits failed_[kMostVisits];
+  };
 };
 
 Passed LookAtTile(const CodedTile& tile, const LookPlan& plan, std::span<const Key> visitors,
-                  const CodedQuery* const* queries, Ahead ahead, Pair* pairs) {
+                  const CodedQuery* const* queries, Ahead& ahead, Pair* pairs) {
   return Visiting(tile, plan, visitors, queries, ahead, pairs).All();
 }
 
@@ -309,7 +306,7 @@ size_t KeysOf(std::span<const float> needs, const float* inverse_lengths, const 
 }
 
 Passed LookAtTile(const CodedTile& tile, const LookPlan& plan, std::span<const Key> visitors,
-                  const CodedQuery* const* queries, Ahead ahead, Pair* pairs) {
+                  const CodedQuery* const* queries, Ahead& ahead, Pair* pairs) {
   if (visitors.empty()) return {};
   return HWY_DYNAMIC_DISPATCH(LookAtTile)(tile, plan, visitors, queries, ahead, pairs);
 }

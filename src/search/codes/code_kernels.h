@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <span>
 
+#include "search/codes/ahead.h"
 #include "search/codes/look_plan.h"
 #include "search/codes/rotation.h"
 #include "search/codes/visits.h"
@@ -38,9 +39,6 @@ struct CodedTile {
   int usual_class = 0;
 };
 
-// Memory to bring into the cache meanwhile, two lines from each address.
-using Ahead = std::span<const char* const>;
-
 struct Passed {
   size_t pairs = 0;
   size_t lines = 0;               // that were read
@@ -50,6 +48,6 @@ struct Passed {
 // Writes a pair for each item that is not hidden and passes a visitor's look. `visitors` ascend, and are
 // below kLevels. `pairs` has room for kTileItems a visitor.
 Passed LookAtTile(const CodedTile& tile, const LookPlan& plan, std::span<const Key> visitors,
-                  const CodedQuery* const* queries, Ahead ahead, Pair* pairs);
+                  const CodedQuery* const* queries, Ahead& ahead, Pair* pairs);
 
 }  // namespace genpin

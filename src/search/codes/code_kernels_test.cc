@@ -73,11 +73,12 @@ void ExpectScalarLooks(const LookPlan& plan) {
 
   OnEveryTarget([&] {
     for (const size_t at_once : {1, 37, 1024}) {
+      Ahead ahead;
       std::vector<std::pair<int, int>> found;
       std::vector<Pair> pairs((at_once * kTileItems) + kPadding);
       for (size_t first = 0; first < visitors.size(); first += at_once) {
         const auto some = std::span(visitors).subspan(first, std::min(at_once, visitors.size() - first));
-        const Passed passed = LookAtTile(tile, plan, some, pointers.data(), {}, pairs.data());
+        const Passed passed = LookAtTile(tile, plan, some, pointers.data(), ahead, pairs.data());
         Bits items;
         for (const Pair& pair : std::span(pairs).first(passed.pairs)) {
           found.emplace_back(pair.query, pair.item);

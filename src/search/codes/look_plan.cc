@@ -9,8 +9,6 @@ namespace genpin {
 namespace {
 
 constexpr int kNever = kLevels + kClasses;
-// A tile takes the look that suits its usual item, so a look has bars for this many lower levels too.
-constexpr int kLevelsBelow = 8;
 
 // The standard deviation of ordinary items' shortfalls. Their cosines are taken for normal.
 double ShortfallSpread(size_t rotated_dim, const Look& look, double cosine_spread) {

@@ -17,6 +17,9 @@ float CosineSpread(const pb::SearchSettings& settings, size_t dim);
 
 // Each 8 items of a tile have a class: they need that many levels more than its longest item, or further.
 inline constexpr int kClasses = 96;
+// A tile takes the look that suits its usual class, up to this one. So a look has bars for this many lower
+// levels.
+inline constexpr int kLevelsBelow = 8;
 
 // Immutable and thread-safe.
 class LookPlan {

@@ -54,8 +54,9 @@ void FindStarts(const float* needs, size_t count, const QueryRoundings& queries,
     const auto load = [&](const float* values) HWY_ATTR { return hn::LoadN(kFloats, values + i, count - i); };
     const auto slack =
         hn::MulAdd(load(queries.errors), hn::Set(kFloats, tile.longest), hn::Set(kFloats, tile.error));
-    const auto least = hn::Mul(hn::Mul(hn::Sub(load(needs), slack), load(queries.inverse_scales)),
-                               hn::Set(kFloats, 1 / tile.scale));
+    const auto least = hn::Mul(
+        hn::Mul(hn::NegMulAdd(slack, load(queries.slacks), load(needs)), load(queries.inverse_scales)),
+        hn::Set(kFloats, 1 / tile.scale));
     const Ints product =
         hn::FloorInt(hn::Clamp(least, hn::Set(kFloats, -kBeyond), hn::Set(kFloats, kBeyond)));
     const Ints bias = hn::Mul(hn::LoadN(kInts, queries.sums + i, count - i), hn::Set(kInts, kRowBias));
@@ -63,29 +64,56 @@ void FindStarts(const float* needs, size_t count, const QueryRoundings& queries,
   }
 }
 
-// The margins of kPairs pairs, each spread over as many neighbouring lanes as that leaves it.
+// Zero, but for its first lane.
+HWY_INLINE Ints LoadOne(const int32_t& value) {
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX2
+  Ints lanes;
+  asm("vmovd %1, %x0" : "=v"(lanes.raw) : "m"(value));  // for which GCC has no intrinsic that takes one step
+  return lanes;
+#else
+  return hn::LoadN(kInts, &value, 1);
+#endif
+}
+
+// The margins of kPairs pairs, in parts that the steps add up: first within each 128 bits, which is cheaper,
+// and then across them. With as many pairs as lanes, each lane is one pair's.
 template <size_t kPairs>
 HWY_INLINE Ints Margins(const RowTest& test, size_t width, const Pair* pairs) {
   if constexpr (kPairs > 1) {
-    const auto low = Margins<kPairs / 2>(test, width, pairs);
-    return AddNeighbours(kInts, low, Margins<kPairs / 2>(test, width, pairs + (kPairs / 2)));
+    const Ints a = Margins<kPairs / 2>(test, width, pairs);
+    const Ints b = Margins<kPairs / 2>(test, width, pairs + (kPairs / 2));
+    if constexpr (kPairs == 2) {
+      return hn::Add(hn::InterleaveLower(kInts, a, b), hn::InterleaveUpper(kInts, a, b));
+    } else if constexpr (kPairs == 4) {
+      constexpr hn::ScalableTag<int64_t> kLongs;
+      const auto x = hn::BitCast(kLongs, a);
+      const auto y = hn::BitCast(kLongs, b);
+      return hn::Add(hn::BitCast(kInts, hn::InterleaveLower(kLongs, x, y)),
+                     hn::BitCast(kInts, hn::InterleaveUpper(kLongs, x, y)));
+    } else {
+      const Ints lane = hn::Iota(kInts, 0);
+      const Ints even = hn::Add(lane, hn::AndNot(hn::Set(kInts, 3), lane));
+      return hn::Add(
+          hn::TwoTablesLookupLanes(kInts, a, b, hn::IndicesFromVec(kInts, even)),
+          hn::TwoTablesLookupLanes(kInts, a, b, hn::IndicesFromVec(kInts, hn::Add(even, hn::Set(kInts, 4)))));
+    }
   } else {
     const uint8_t* row = test.rows + (pairs->item * width);
     const int8_t* query = test.queries[pairs->query];
-    constexpr hn::Full128<int32_t> kFour;
-    Ints sum = hn::ZeroExtendResizeBitCast(kInts, kFour, hn::LoadN(kFour, test.starts + pairs->query, 1));
+    Ints sum = LoadOne(test.starts[pairs->query]);
     for (size_t i = 0; i < width; i += hn::MaxLanes(kSigned))
       sum = AddProducts(hn::Load(kUnsigned, row + i), hn::Load(kSigned, query + i), sum);
     return sum;
   }
 }
 
-size_t TestPairs(RowTest test, Pair* pairs, size_t count, int32_t* margins) {
+size_t TestPairs(RowTest test, Pair* pairs, size_t count, Ahead& ahead, int32_t* margins) {
   std::fill_n(pairs + count, kLanes, pairs[0]);
   auto* const packed = reinterpret_cast<int32_t*>(pairs);
   const auto keep = [&](auto known_width) HWY_ATTR {
     size_t kept = 0;
     for (size_t i = 0; i < count; i += kLanes) {
+      ahead.Fetch<4>();
       const Ints margin = Margins<kLanes>(test, known_width, pairs + i);
       const auto reach = hn::And(hn::Ge(margin, hn::Zero(kInts)), hn::FirstN(kInts, count - i));
       if (margins != nullptr) KeepLanes(kInts, margin, reach, margins + kept);
@@ -195,8 +223,8 @@ void FindStarts(std::span<const float> needs, const QueryRoundings& queries, con
   HWY_DYNAMIC_DISPATCH(FindStarts)(needs.data(), needs.size(), queries, tile, starts);
 }
 
-size_t TestPairs(const RowTest& test, std::span<Pair> pairs, int32_t* margins) {
-  return HWY_DYNAMIC_DISPATCH(TestPairs)(test, pairs.data(), pairs.size(), margins);
+size_t TestPairs(const RowTest& test, std::span<Pair> pairs, Ahead& ahead, int32_t* margins) {
+  return HWY_DYNAMIC_DISPATCH(TestPairs)(test, pairs.data(), pairs.size(), ahead, margins);
 }
 
 size_t Sweeper::Sweep(const RowTest& test, const Bits& hidden, std::span<const Key> visitors, size_t first,

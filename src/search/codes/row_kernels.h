@@ -8,6 +8,7 @@
 #include <span>
 #include <vector>
 
+#include "search/codes/ahead.h"
 #include "search/codes/rotation.h"
 #include "search/codes/visits.h"
 
@@ -36,7 +37,11 @@ struct QueryRoundings {
   const float* inverse_scales;
   const float* errors;  // the length of the difference
   const int32_t* sums;  // of the bytes
+  const float* slacks;  // the share of the worst rounding that is allowed for
 };
+
+// The share that is three standard deviations, where rounding errors do not line up.
+inline float LikelySlack(size_t dim) { return std::min(1.F, 3 / std::sqrt(static_cast<float>(dim))); }
 
 // For queries of length 1, whose product with a residual must reach their `needs`.
 void FindStarts(std::span<const float> needs, const QueryRoundings& queries, const TileRounding& tile,
@@ -52,7 +57,7 @@ struct RowTest {
 
 // Moves to the front the pairs whose margin is not negative, and returns how many. `margins` gets those, or
 // is null.
-size_t TestPairs(const RowTest& test, std::span<Pair> pairs, int32_t* margins);
+size_t TestPairs(const RowTest& test, std::span<Pair> pairs, Ahead& ahead, int32_t* margins);
 
 // Tests whole tiles, with queries side by side, a block to a vector.
 class Sweeper {

@@ -38,7 +38,8 @@ class Rows {
     const size_t count = pairs.size();
     pairs.resize(count + kPadding);
     std::vector<int32_t> margins(pairs.size());
-    pairs.resize(TestPairs(test(), std::span(pairs).first(count), margins.data()));
+    Ahead ahead;
+    pairs.resize(TestPairs(test(), std::span(pairs).first(count), ahead, margins.data()));
     std::vector<Key> all(kQueries);
     std::iota(all.begin(), all.end(), 0);
     EXPECT_EQ(Sorted(pairs), Expected(all));

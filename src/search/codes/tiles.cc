@@ -118,7 +118,7 @@ void Tiles::FillClasses(size_t tile, const Eigen::VectorXd& radii) {
     classes[first / 8] = static_cast<uint8_t>(std::min<double>(kClasses - 1, levels));
   }
   // The longer items pass more often, so they count for more in the choice of a look.
-  all_[tile].usual_class = classes[radii.size() * 2 / 5 / 8];
+  all_[tile].usual_class = std::min<int>(kLevelsBelow, classes[radii.size() * 2 / 5 / 8]);
 }
 
 std::vector<Bits> Tiles::Hide(absl::FunctionRef<bool(uint32_t)> hide) const {

@@ -33,14 +33,33 @@ std::vector<std::vector<Hit>> BestHits(const LocalSearch& search, std::span<cons
   return best;
 }
 
+// Leaves of each query's `hits` those that are among the best of the whole catalog, as its sample tells. A
+// fixed number of them would often reach down to the threshold, where far more are missed.
+void KeepCatalogsBest(const Searcher& searcher, std::span<const Query> queries,
+                      std::span<std::vector<Hit>> hits) {
+  const auto rank = static_cast<size_t>(std::ceil(SearchBatch::kLeastCount * searcher.sampled_share()));
+  std::vector<float> unit(searcher.dim());
+  for (size_t i = 0; i < queries.size(); ++i) {
+    if (Normalise(queries[i].vector, unit.data()) == 0) continue;
+    const PreparedQueries prepared = searcher.sample().Prepare(ViewOf(unit, unit.size()));
+    const float least =
+        searcher.sample().CutAt(rank, 1, unit, prepared[0], [](int64_t) { return true; }).threshold;
+    std::erase_if(hits[i], [&](const Hit& hit) { return hit.score < least; });
+  }
+}
+
 }  // namespace
 
 float FitScannedShare(LocalSearch& search, double held, MatrixView users, float mean_recall) {
   std::vector<Query> queries(std::min<size_t>(users.rows(), kMostUsers));
   for (size_t i = 0; i < queries.size(); ++i)
     queries[i].vector = RowOf(users, i * users.rows() / queries.size());
-  const auto count = static_cast<size_t>(std::ceil(held * SearchBatch::kLeastCount));
-  const auto exact = BestHits(search, queries, count, SearchBatch::Mode::kExact);
+  const size_t count = SearchBatch::kLeastCount;
+  auto exact = BestHits(search, queries, count, SearchBatch::Mode::kExact);
+  if (held < 1) KeepCatalogsBest(*search.searcher, queries, exact);
+  double usual = 0;  // hits of a query
+  for (const std::vector<Hit>& hits : exact)
+    usual += static_cast<double>(hits.size()) / static_cast<double>(queries.size());
 
   const auto suffices = [&](float share) {
     search.searcher->set_scanned_share(share);
@@ -54,7 +73,7 @@ float FitScannedShare(LocalSearch& search, double held, MatrixView users, float 
       if (exact[i].empty()) continue;
       const auto right =
           std::ranges::count_if(found[i], [&](const Hit& hit) { return hit.score >= exact[i].back().score; });
-      missed[i] = 1 - (static_cast<double>(right) / static_cast<double>(exact[i].size()));
+      missed[i] = static_cast<double>(std::max<ptrdiff_t>(0, std::ssize(exact[i]) - right)) / usual;
     }
     const double error =
         std::sqrt((missed - missed.mean()).square().mean() / static_cast<double>(missed.size()));

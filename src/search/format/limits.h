@@ -31,6 +31,6 @@ constexpr size_t ByteWidth(size_t dim) { return (dim + 63) / 64 * 64; }
 
 // Gateways estimate thresholds from a random sample of the catalog. A larger one would cost them more
 // than its better thresholds save.
-constexpr size_t SampleSize(size_t items) { return std::min<size_t>((items + 31) / 32, 1'280'000); }
+constexpr size_t SampleSize(size_t items) { return std::min<size_t>((items + 15) / 16, 1'280'000); }
 
 }  // namespace genpin

@@ -11,13 +11,13 @@ namespace {
 
 // Nothing is promised of this search, so its rotation need not be secret.
 constexpr uint64_t kSeed = 0x5a3b1e0f7c9d2468;
-// A look then loses about a tenth of the items that barely reach the score sought.
-constexpr double kMissChance = 0.5;
+// A look then loses about one in thirty of the items that barely reach the score sought.
+constexpr double kMissChance = 0.2;
 // One query reads alone, so codes and rows both come from memory, a line at a time.
 float RowCost(size_t dim) { return (1 + (static_cast<float>(ByteWidth(dim)) / 64)); }
 // In standard deviations of a tile's scores: its best item's usual lead, and the least that is looked for.
-constexpr float kUsualLead = 2.5;
-constexpr float kLeastLead = 2.5;
+constexpr float kUsualLead = 2;
+constexpr float kLeastLead = 2.2;
 // A find raises the threshold, which saves about this share of the whole scan, in visits to the sample. The
 // search ends when it has gone that long without one.
 constexpr float kWorthOfAFind = 1.F / 700;
@@ -127,7 +127,7 @@ class Sample::Search {
     const Key visitor = tile.key + ((whole ? -kClasses : NeededLevel(number)) << kLevelBits);
     passing_.tile = number;
     passing_.count =
-        LookAtTile(tile, sample_->plan_, {&visitor, 1}, &query_->coded, {}, passing_.all.data()).pairs;
+        LookAtTile(tile, sample_->plan_, {&visitor, 1}, &query_->coded, ahead_, passing_.all.data()).pairs;
     const size_t width = ByteWidth(tiles().dim());
     for (const Pair& pair : std::span(passing_.all).first(passing_.count)) {
       for (size_t at = 0; at < width; at += 64)
@@ -139,19 +139,19 @@ class Sample::Search {
   bool ScoreRows(Eligible eligible) {
     if (passed_.count == 0) return false;
     const Tiles::Tile& tile = tiles().all()[passed_.tile];
-    // Three standard deviations of the rounding, or copies of the item would often score below it.
-    const float deviations = std::min(1.F, 3 / std::sqrt(static_cast<float>(tiles().dim())));
+    // Without this, copies of the item would often score below it.
+    const float deviations = LikelySlack(tiles().dim());
     const float base =
         centroid_scores_[tile.run] - tiles().runs()[tile.run].score_error -
         (deviations * (tile.rounding.error + (query_->rounding.error * tile.rounding.longest)));
     const float need = Threshold() - base;
     const float no_error = 0;
     std::array<int32_t, kPadding> start;
-    FindStarts({&need, 1}, {&query_->inverse_scale, &no_error, &query_->rounding.sum}, {tile.rounding.scale},
-               start.data());
+    FindStarts({&need, 1}, {&query_->inverse_scale, &no_error, &query_->rounding.sum, &no_error},
+               {tile.rounding.scale}, start.data());
     const size_t kept =
         TestPairs({tiles().Rows(passed_.tile), ByteWidth(tiles().dim()), &query_->bytes, start.data()},
-                  std::span(passed_.all).first(passed_.count), margins_.data());
+                  std::span(passed_.all).first(passed_.count), ahead_, margins_.data());
     bool found = false;
     for (size_t i = 0; i < kept; ++i) {
       const int64_t product = int64_t{margins_[i]} - start[0] - (kRowBias * query_->rounding.sum);
@@ -177,6 +177,7 @@ class Sample::Search {
   std::vector<float> centroid_scores_;
   std::vector<hwy::K32V32> order_;
   std::vector<float> best_;  // a heap, with the lowest first
+  Ahead ahead_;              // always empty
   Pairs passing_;
   Pairs passed_;
   std::array<int32_t, kTileItems + kPadding> margins_;

@@ -1,5 +1,5 @@
 // A random sample of the catalog, in which a gateway finds each query's threshold. If the k-th best of
-// a 32nd of the items scores t, then about 32 k items reach t, whatever the catalog and the query are like.
+// a 16th of the items scores t, then about 16 k items reach t, whatever the catalog and the query are like.
 #pragma once
 
 #include <cstdint>

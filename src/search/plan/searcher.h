@@ -27,6 +27,7 @@ class Searcher {
   // For fitting it, while no batch is planning.
   void set_scanned_share(float share) { scanned_share_ = share; }
   const Sample& sample() const { return sample_; }
+  double sampled_share() const { return sampled_share_; }  // of the items
 
   // The least rank in the sample whose score `wanted` items nearly always reach.
   size_t RankFor(double wanted) const;

@@ -9,8 +9,11 @@
 namespace genpin {
 namespace {
 
-// Most of the best items lie well above the threshold, and are missed far less often than this.
-double MissChanceFor(float mean_recall) { return std::max(kGuaranteedMissChance, 10. * (1 - mean_recall)); }
+// The bound is some times too cautious, and most of the best items lie well above the threshold. So bars use
+// up about a fifth of the misses that are allowed.
+double MissChanceFor(float mean_recall) {
+  return std::clamp(12. * (1 - mean_recall), kGuaranteedMissChance, 0.7);
+}
 
 }  // namespace
 

@@ -6,21 +6,22 @@
 
 namespace genpin {
 
-void Party::Add(uint32_t job_number, const ScanJob& job, uint32_t query) {
+void Party::Add(uint32_t job_number, const ScanJob& job, uint32_t query, float slack) {
+  const bool exact = job.header(query).caution == Caution::kExact;
   const PreparedQueries::Query& prepared = job.prepared(query);
   const size_t i = size++;
   sources[i] = {job_number, query};
   vectors[i] = job.vector(query);
   coded[i] = prepared.coded;
   bytes[i] = prepared.bytes;
-  first_thresholds[i] =
-      job.header(query).caution == Caution::kExact ? kNoThreshold : job.header(query).threshold;
+  first_thresholds[i] = exact ? kNoThreshold : job.header(query).threshold;
   thresholds[i] = job.threshold(query);
   inverse_lengths[i] = prepared.inverse_length;
   end_levels[i] = job.header(query).end_level;
   inverse_scales[i] = prepared.inverse_scale;
   errors[i] = prepared.rounding.error;
   sums[i] = prepared.rounding.sum;
+  slacks[i] = exact ? 1 : slack;
 }
 
 void Itinerary::Start(const Tiles& tiles, size_t first_run, size_t runs, const Party& party) {
@@ -72,9 +73,10 @@ void Itinerary::Next(Stop& stop) {
     stop.count = count_;
   }
   std::copy_n(keys_.begin(), count_, stop.keys.begin());
-  FindStarts(std::span(needs_).first(party_->size),
-             {party_->inverse_scales.data(), party_->errors.data(), party_->sums.data()},
-             tiles_->all()[stop.tile].rounding, stop.starts.data());
+  FindStarts(
+      std::span(needs_).first(party_->size),
+      {party_->inverse_scales.data(), party_->errors.data(), party_->sums.data(), party_->slacks.data()},
+      tiles_->all()[stop.tile].rounding, stop.starts.data());
 }
 
 }  // namespace genpin

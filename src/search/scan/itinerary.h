@@ -16,7 +16,8 @@ using ByQuery = std::array<T, kMostQueries + kPadding>;
 // The queries of one pass over the runs, from any jobs, laid out for the kernels. What else may differ
 // between queries, such as a mask of items, belongs here.
 struct Party {
-  void Add(uint32_t job_number, const ScanJob& job, uint32_t query);
+  // `slack` is as in QueryRoundings. An exact query takes all.
+  void Add(uint32_t job_number, const ScanJob& job, uint32_t query, float slack);
 
   struct Source {
     uint32_t job;
@@ -35,6 +36,7 @@ struct Party {
   ByQuery<float> inverse_scales;
   ByQuery<float> errors;
   ByQuery<int32_t> sums;
+  ByQuery<float> slacks;
 };
 
 // One tile, and what its tests need.

@@ -16,30 +16,6 @@ constexpr size_t kMostContenders = 1024;
 // thresholds can rise.
 constexpr size_t kMostFoundEach = 32;
 
-// Addresses for an Ahead.
-class Wanted {
- public:
-  void Clear() { end_ = addresses_.data(); }
-  // What finds no room would not stay in the cache either.
-  void Add(const void* first, size_t bytes) {
-    if (end_ + (bytes / kSpan) >= addresses_.end()) return;
-    for (size_t at = 0; at < bytes; at += kSpan) *end_++ = static_cast<const char*>(first) + at;
-  }
-  Ahead all() const { return {addresses_.data(), end_}; }
-
-  void FetchNow() const {
-    for (const char* address : all()) {
-      __builtin_prefetch(address, 0, 2);
-      __builtin_prefetch(address + kLine, 0, 2);
-    }
-  }
-
- private:
-  static constexpr size_t kSpan = 2 * kLine;
-  std::array<const char*, 4096> addresses_;
-  const char** end_ = addresses_.data();
-};
-
 }  // namespace
 
 // Each test waits for memory, so each runs one tile behind the one before it. While a tile is looked at,
@@ -55,11 +31,12 @@ class Scanner::Pipeline {
     kernels_ = RowKernelsHere();
     stats_ = {};
     found_.resize(std::max(found_.size(), jobs.size()));
+    const float slack = shard.codebook().lossy() ? LikelySlack(shard.dim()) : 1;
     plan_ = &shard.codebook().plan();
     for (uint32_t job = 0; job < jobs.size(); ++job) {
       jobs[job]->Prepare(shard);
       if (party_.size + jobs[job]->size() > kMostQueries) Pass(first_run, runs);
-      for (uint32_t query = 0; query < jobs[job]->size(); ++query) party_.Add(job, *jobs[job], query);
+      for (uint32_t query = 0; query < jobs[job]->size(); ++query) party_.Add(job, *jobs[job], query, slack);
     }
     if (party_.size > 0) Pass(first_run, runs);
     return stats_;
@@ -87,16 +64,18 @@ class Scanner::Pipeline {
       Stage& next = stages_[(turn + 2) % stages_.size()];
       Stage& now = stages_[(turn + 1) % stages_.size()];
       Stage& last = stages_[turn++ % stages_.size()];
-      wanted_.Clear();
       WantRows(last);
       WantVectors();
+      const size_t needed_now = ahead_.size();
       itinerary_.Next(next.stop);
       next.swept = BestSwept(next.stop);
       WantCodes(next);
       Look(now);
+      ahead_.FetchUpTo(needed_now);
       ScoreContenders();
       TestRows(last);
       Sweep(now);
+      ahead_.Finish();
       passing_.swap(passed_);
     } while (std::ranges::any_of(stages_, [](const Stage& stage) { return stage.stop.count > 0; }));
     Deliver();
@@ -132,12 +111,12 @@ class Scanner::Pipeline {
     __builtin_prefetch(tile.classes);
     __builtin_prefetch(tile.hidden);
     // A look picks about a third of the axes.
-    if (lookers.size() > 3) return wanted_.Add(tile.codes, tiles().axes() * sizeof(Codes));
+    if (lookers.size() > 3) return ahead_.Add(tile.codes, tiles().axes() * sizeof(Codes));
     for (const Key key : lookers) {
       const size_t look = plan_->For(LevelOf(key, tile.key), tile.usual_class);
       if (look == LookPlan::kNoLook) continue;
       for (const Pick pick : std::span(party_.coded[QueryOf(key)]->picks).first(2 * kLooks[look].ranks[0]))
-        wanted_.Add(&tile.codes[pick / kAxisWords], sizeof(Codes));
+        ahead_.Add(&tile.codes[pick / kAxisWords], sizeof(Codes));
     }
   }
 
@@ -145,7 +124,7 @@ class Scanner::Pipeline {
     if (stage.passed.pairs == 0 || stage.swept > 0) return;
     const uint8_t* rows = tiles().Rows(stage.stop.tile);
     for (uint64_t word : stage.passed.items) {
-      for (; word != 0; word &= word - 1) wanted_.Add(rows + (std::countr_zero(word) * width_), width_);
+      for (; word != 0; word &= word - 1) ahead_.Add(rows + (std::countr_zero(word) * width_), width_);
       rows += 64 * width_;
     }
   }
@@ -153,7 +132,7 @@ class Scanner::Pipeline {
   void WantVectors() {
     const Items& items = shard_->items();
     for (const Contender& contender : contenders_) {
-      wanted_.Add(items.Row(contender.item).data(), items.dim * sizeof(float));
+      ahead_.Add(items.Row(contender.item).data(), items.dim * sizeof(float));
       __builtin_prefetch(&items.ids[contender.item], 0, 2);
     }
   }
@@ -162,9 +141,9 @@ class Scanner::Pipeline {
     const std::span lookers = stage.stop.visitors().subspan(stage.swept);
     stats_.visits += stage.stop.count;
     stage.passed.pairs = 0;
-    if (lookers.empty()) return wanted_.FetchNow();
+    if (lookers.empty()) return;
     stage.passed = LookAtTile(tiles().Coded(stage.stop.tile, hidden_[stage.stop.tile]), *plan_, lookers,
-                              party_.coded.data(), wanted_.all(), passing_.get());
+                              party_.coded.data(), ahead_, passing_.get());
     stats_.lines += stage.passed.lines;
   }
 
@@ -176,7 +155,7 @@ class Scanner::Pipeline {
     if (stage.passed.pairs == 0) return;
     stats_.rows += stage.passed.pairs;
     const std::span pairs(passed_.get(), stage.passed.pairs);
-    AddContenders(stage.stop, pairs.first(TestPairs(RowTestOf(stage.stop), pairs, nullptr)));
+    AddContenders(stage.stop, pairs.first(TestPairs(RowTestOf(stage.stop), pairs, ahead_, nullptr)));
   }
 
   void Sweep(const Stage& stage) {
@@ -236,7 +215,7 @@ class Scanner::Pipeline {
   Party party_;
   Itinerary itinerary_;
   std::array<Stage, 3> stages_;
-  Wanted wanted_;
+  Ahead ahead_;
   Sweeper sweeper_;
   std::unique_ptr<Pair[]> passing_ = RoomForPairs();  // of the present tile
   std::unique_ptr<Pair[]> passed_ = RoomForPairs();   // of the last
