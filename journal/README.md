@@ -31,6 +31,7 @@ in [experiments/](../experiments) or in a commit that the entry names.
 | [safe-cutover](safe-cutover.md) | When is a cutover safe, and what keeps a hold in place? |
 | [input-files](input-files.md) | Which columns, directories and lists were misread in silence? |
 | [pairing-check](pairing-check.md) | How is a wrong pair of tower and index told from a right one? |
+| [answer-quality](answer-quality.md) | How are broken item vectors told from a sound retraining? |
 | [run-names](run-names.md) | How is a run's name held to one vector space, after its files are gone? |
 | [takedown-log](takedown-log.md) | How does a takedown cost only its size, and never a gateway's permit? |
 | [many-shards](many-shards.md) | How are many shards shared among processes, and moved? |

@@ -6,7 +6,6 @@ import time
 from contextlib import contextmanager
 
 import numpy as np
-import onnx
 import pytest
 import towers
 from towers import DIM, ITEMS
@@ -29,10 +28,7 @@ ATTENTION = """
 def export(tmp_path):
     def write(run, **tower):
         made = towers.write_export(tmp_path / run, towers.tower(**tower))
-        model = onnx.load(made.tower, load_external_data=False)
-        onnx.helper.set_model_props(model, {"training_run": f"{tmp_path.name}-{run}"})
-        onnx.save(model, made.tower)
-        (made.directory / "training_run.txt").write_text(f"{tmp_path.name}-{run}")
+        towers.rename(made, f"{tmp_path.name}-{run}")
         return made
 
     return write

@@ -84,3 +84,10 @@ def write_run(directory, model, requests=None):
     metadata = {entry.key: entry.value for entry in model.metadata_props}
     onnx.helper.set_model_props(model, metadata | {"training_run": run})
     return write_export(directory / "export", model, requests, run)
+
+
+def rename(export, run):
+    model = onnx.load(export.tower, load_external_data=False)
+    onnx.helper.set_model_props(model, {"training_run": run})
+    onnx.save(model, export.tower)
+    (export.directory / "training_run.txt").write_text(run)

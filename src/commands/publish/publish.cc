@@ -26,6 +26,10 @@ std::string Describe(const Affinity& affinity) {
   return text;
 }
 
+bool IsWeak(const Affinity& affinity) {
+  return std::min(affinity.over_random, affinity.over_others.value_or(1)) < kLeastAffinity;
+}
+
 absl::Status CheckAffinity(const PublishOptions& options, const Affinity& affinity) {
   constexpr std::string_view kOverride = "or give --allow-weak-pair if the model is meant to be so";
   if (options.allow_weak_pair) return absl::OkStatus();
@@ -33,7 +37,7 @@ absl::Status CheckAffinity(const PublishOptions& options, const Affinity& affini
     return Refuse("no item in %s is in index %s, so the pair cannot be checked; use the same ids in both, %s",
                   options.histories.string(), options.index.string(), kOverride);
   }
-  if (std::min(affinity.over_random, affinity.over_others.value_or(1)) < kLeastAffinity) {
+  if (IsWeak(affinity)) {
     return Refuse(
         "tower %s and index %s do not belong together: %s, where chance is 50%% and a pair needs %.0f%%; "
         "export both from one checkpoint, with the ids in the vectors' order, %s",
@@ -62,6 +66,9 @@ absl::StatusOr<CheckedPair> CheckPair(const PublishOptions& options, const Store
   RETURN_IF_ERROR(CheckAffinity(options, pair.affinity));
   pair.run = DescribeRun(manifest, *index);
   RETURN_IF_ERROR(CheckRunName(catalog, pair.run, manifest.index(), progress));
+  // The operator has said that a weak pair is meant to be so.
+  if (!IsWeak(pair.affinity))
+    *manifest.mutable_quality() = MeasureQuality(*index, pair.run.sketch(), trial.held_out);
   ASSIGN_OR_RETURN(*manifest.mutable_calibration(),
                    FitSearch(options.index, trial.vectors, options.search, progress));
   return pair;

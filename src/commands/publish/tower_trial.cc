@@ -26,6 +26,7 @@ constexpr size_t kMaxRequests = 20'000;
 constexpr size_t kChunk = 128;
 constexpr size_t kProbes = 256;
 constexpr size_t kKnownAnswers = 8;
+constexpr size_t kHeldOut = 4096;
 
 uint64_t ProcessBytes(std::string_view field) {
   std::ifstream status("/proc/self/status");
@@ -198,6 +199,24 @@ std::vector<pb::TowerAnswer> KnownAnswers(const Tower& tower, const std::vector<
   return answers;
 }
 
+// A view of no or negative weight says nothing for its item.
+HeldOut HoldOutNewest(const Tower& tower, const std::vector<Request>& requests) {
+  std::vector<const Request*> users;
+  for (const Request& request : requests) {
+    const bool liked = request.weights().empty() || *request.weights().rbegin() > 0;
+    if (request.item_ids_size() > 1 && liked && users.size() < kHeldOut) users.push_back(&request);
+  }
+  std::vector<absl::StatusOr<std::vector<float>>> vectors(users.size());
+  ParallelFor(users.size(), [&](size_t i) { vectors[i] = tower.EmbedAlone(tower.WithoutNewest(*users[i])); });
+  HeldOut held_out;
+  for (size_t i = 0; i < users.size(); ++i) {
+    if (!vectors[i].ok()) continue;
+    held_out.views.push_back(*users[i]->item_ids().rbegin());
+    held_out.vectors.insert(held_out.vectors.end(), vectors[i]->begin(), vectors[i]->end());
+  }
+  return held_out;
+}
+
 // Returns the fault that keeps it from looking for further ones.
 absl::Status Try(const PublishOptions& options, pb::Manifest& manifest, TowerTrial& trial,
                  Complaints& complaints) {
@@ -230,6 +249,7 @@ absl::Status Try(const PublishOptions& options, pb::Manifest& manifest, TowerTri
   }
   CheckBehaviour(*tower, options.tower, trial, complaints);
 
+  trial.held_out = HoldOutNewest(*tower, trial.requests);
   manifest.set_tower_cpu_us(*cpu_us);
   for (const std::string& name : session->files()) manifest.add_tower_files()->set_name(name);
   for (pb::TowerAnswer& answer : KnownAnswers(*tower, trial.requests))

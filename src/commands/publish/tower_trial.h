@@ -5,6 +5,7 @@
 
 #include "absl/status/statusor.h"
 #include "commands/publish/publish.h"
+#include "commands/publish/quality.h"
 #include "search/tower/tower.h"
 
 namespace genpin {
@@ -12,6 +13,7 @@ namespace genpin {
 struct TowerTrial {
   std::vector<v1::CandidatesRequest> requests;
   std::vector<float> vectors;  // [requests, dim]
+  HeldOut held_out;
 };
 
 // Refuses, with all its faults at once, a tower that does not suit the manifest's index, that fails on

@@ -24,6 +24,13 @@ constexpr double kNegligibleMs = kLatencyTargetMs / 10;
 constexpr double kNoiseInTrial = 1.5;
 constexpr double kNoiseAtPublish = 5;
 
+// Hit rates and overlaps depend on the catalog, so those of two that share under this much say nothing.
+constexpr double kLeastSharedCatalog = 0.2;
+// Retraining moves a hit rate by a few percent, and an overlap by a tenth or two (journal/answer-quality.md).
+constexpr double kLeastHitRatio = 0.75;
+constexpr double kMostOverlapRatio = 3;
+constexpr double kNegligibleOverlap = 0.02;
+
 using Times = pb::TrialReport::Tower;
 
 double P99(std::vector<double> values) {
@@ -83,6 +90,18 @@ Profiles WithoutNoise(Profiles profiles, const pb::TrialReport& trial) {
   return profiles;
 }
 
+// Of the ids that either has.
+double SharedCatalog(const pb::AnswerQuality& one, const pb::AnswerQuality& other) {
+  int either = 0;
+  int both = 0;
+  for (int i = 0; i < std::min(one.catalog_sketch_size(), other.catalog_sketch_size()); ++i) {
+    if (one.catalog_sketch(i) == 0 && other.catalog_sketch(i) == 0) continue;
+    ++either;
+    both += one.catalog_sketch(i) == other.catalog_sketch(i);
+  }
+  return static_cast<double>(both) / std::max(either, 1);
+}
+
 }  // namespace
 
 Profile ProfileOf(const pb::Manifest& manifest) {
@@ -90,13 +109,43 @@ Profile ProfileOf(const pb::Manifest& manifest) {
           .gateway_search_us = manifest.calibration().gateway_cpu_us(),
           .replica_us = manifest.calibration().replica_cpu_us(),
           .items = manifest.index().items(),
-          .replica_work = manifest.calibration().replica_work()};
+          .replica_work = manifest.calibration().replica_work(),
+          .quality = manifest.quality()};
 }
 
 std::string LosesCatalog(const Profiles& profiles) {
   if (2 * profiles.staged.items >= profiles.serving.items) return "";
   return absl::StrFormat("has %d items, under half of the serving one's %d", profiles.staged.items,
                          profiles.serving.items);
+}
+
+std::string AnswersWorse(const Profiles& profiles) {
+  const pb::AnswerQuality& serving = profiles.serving.quality;
+  const pb::AnswerQuality& staged = profiles.staged.quality;
+  if (SharedCatalog(serving, staged) < kLeastSharedCatalog) return "";
+  // Three standard errors of two shares of so many users, so that a small sample holds nothing by chance.
+  const auto chance = [&](double one, double other) {
+    const double mean = (one + other) / 2;
+    return 3 * std::sqrt(mean * (1 - mean) * ((1.0 / serving.users()) + (1.0 / staged.users())));
+  };
+  for (int depth = 0; depth < std::min(serving.hits_size(), staged.hits_size()); ++depth) {
+    const double before = static_cast<double>(serving.hits(depth)) / serving.users();
+    const double after = static_cast<double>(staged.hits(depth)) / staged.users();
+    if (const double least = kLeastHitRatio * before; after >= least - chance(least, after)) continue;
+    return absl::StrFormat(
+        "ranks the next view of %.0f%% of sample users in the best %.2g%% of the catalog, where the serving "
+        "one "
+        "does for %.0f%%",
+        100 * after, std::ldexp(50, -depth), 100 * before);
+  }
+  // Answers from a smaller catalog have more in common.
+  const double shrinkage =
+      static_cast<double>(profiles.serving.items) / static_cast<double>(profiles.staged.items);
+  const double most = (kMostOverlapRatio * std::max(1.0, shrinkage) * serving.overlap()) + kNegligibleOverlap;
+  if (staged.overlap() <= most + chance(serving.overlap(), staged.overlap())) return "";
+  return absl::StrFormat(
+      "fills its answers with few items: two sample users have %.0f%% of theirs in common instead of %.0f%%",
+      100 * staged.overlap(), 100 * serving.overlap());
 }
 
 std::string RefusesMore(const pb::TrialReport& trial) {

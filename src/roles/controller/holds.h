@@ -23,6 +23,7 @@ struct Profile {
   double replica_us = 0;  // all shards together
   uint64_t items = 0;
   double replica_work = 0;  // counted, where `replica_us` is timed; 0 if unknown
+  pb::AnswerQuality quality;
 };
 
 struct Profiles {
@@ -40,6 +41,7 @@ Profile ProfileOf(const pb::Manifest& manifest);
 // Each is empty if it finds no fault. Otherwise it gives the figures, in words that complete "generation 7
 // ...".
 std::string LosesCatalog(const Profiles& profiles);
+std::string AnswersWorse(const Profiles& profiles);
 std::string RefusesMore(const pb::TrialReport& trial);
 // These two pass a generation that costs about what the serving one does, however busy the cluster is.
 // `trial` is empty if there has been none.

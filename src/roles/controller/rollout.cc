@@ -82,6 +82,7 @@ std::vector<Objection> Objections(const Candidate& it, const pb::TrialReport& tr
       DoesNotFit(profiles, trial, it.peak, it.groups, rollback ? kRollbackTolerance : kTolerance);
   if (!rollback) {
     found.insert(found.end(), {{objection::kSmall, LosesCatalog(profiles)},
+                               {objection::kQuality, AnswersWorse(profiles)},
                                {objection::kStoppedGateways, StopsGateways(it.record.trial(), it.nodes)},
                                {objection::kRefusals, RefusesMore(trial)},
                                {objection::kSlow, IsTooSlow(profiles, trial, it.peak, Gateways(it.groups))}});

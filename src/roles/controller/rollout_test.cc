@@ -468,6 +468,39 @@ TEST_F(Rollout, HoldsAGenerationWithUnderHalfOfTheItemsUnlessItIsARollback) {
   EXPECT_THAT(Advance(), HasSubstr("committed generation 3"));
 }
 
+// Of 1,000 items, with the ids from `first_id` on.
+Profile Answering(uint32_t users, std::vector<uint32_t> hits, float overlap, int64_t first_id = 1) {
+  Profile profile{.items = 1000};
+  profile.quality.set_users(users);
+  profile.quality.mutable_hits()->Assign(hits.begin(), hits.end());
+  profile.quality.set_overlap(overlap);
+  for (int i = 0; i < 100; ++i) profile.quality.add_catalog_sketch(first_id + i);
+  return profile;
+}
+
+TEST_F(Rollout, HoldsAGenerationThatAnswersFarWorseUnlessItIsARollback) {
+  profiles = {Answering(4000, {3600, 2000}, 0.05), Answering(4000, {3500, 1000}, 0.05)};
+  StageReady(2);
+  EXPECT_THAT(Advance(), EndsWith(Held("quality",
+                                       "ranks the next view of 25% of sample users in the best 25% of the "
+                                       "catalog, where the serving one does for 50%")));
+  profiles.staged = Answering(4000, {3600, 2000}, 0.4);
+  StageReady(3);
+  EXPECT_THAT(Advance(), EndsWith("two sample users have 40% of theirs in common instead of 5%"));
+  StageReady(4, /*rollback_of=*/1);
+  EXPECT_THAT(Advance(), HasSubstr("committed generation 4"));
+}
+
+TEST(Quality, OnlyAClearLossOnALikeCatalogCounts) {
+  const Profile sound = Answering(4000, {3600, 2000}, 0.05);
+  const Profile unmeasured = {.items = 1000};
+  EXPECT_EQ(AnswersWorse({sound, Answering(4000, {3300, 1600}, 0.1)}), "");
+  EXPECT_EQ(AnswersWorse({sound, Answering(10, {6, 2}, 0.2)}), "");
+  EXPECT_EQ(AnswersWorse({sound, Answering(4000, {2000, 1000}, 0.4, /*first_id=*/5000)}), "");
+  EXPECT_EQ(AnswersWorse({sound, unmeasured}), "");
+  EXPECT_EQ(AnswersWorse({unmeasured, Answering(4000, {2000, 1000}, 0.4)}), "");
+}
+
 TEST_F(Rollout, TriesOneGatewayAndThenAll) {
   SetRate(1000);
   StageReady(2);

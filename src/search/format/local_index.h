@@ -18,6 +18,7 @@ class LocalIndex {
   static absl::StatusOr<std::unique_ptr<LocalIndex>> Open(const Path& directory);
 
   const pb::IndexDescription& description() const { return description_; }
+  const std::vector<Items>& shards() const { return shards_; }
 
   // The vectors of those of `ids` that are in the index. Walks all ids, so ask once.
   absl::flat_hash_map<int64_t, std::vector<float>> VectorsOf(std::span<const int64_t> ids) const;

@@ -87,6 +87,10 @@ void KeepNewest(auto& values, size_t count) {
   values.erase(values.begin(), values.end() - std::min<size_t>(count, values.size()));
 }
 
+void DropNewest(auto& values, size_t count) {
+  values.erase(values.end() - std::min<size_t>(count, values.size()), values.end());
+}
+
 }  // namespace
 
 absl::StatusOr<Signature> Signature::Of(const PortsByName& inputs, const pb::TowerPorts& ports) {
@@ -161,6 +165,20 @@ v1::CandidatesRequest Signature::Shorten(const v1::CandidatesRequest& request, s
     }
   }
   return shorter;
+}
+
+v1::CandidatesRequest Signature::WithoutNewest(const v1::CandidatesRequest& request) const {
+  v1::CandidatesRequest earlier = request;
+  DropNewest(*earlier.mutable_item_ids(), 1);
+  DropNewest(*earlier.mutable_weights(), 1);
+  for (const FeatureInput& input : features_) {
+    if (!input.per_item) continue;
+    v1::Feature& feature = earlier.mutable_features()->at(input.name);
+    DropNewest(*feature.mutable_ints(), input.step);
+    DropNewest(*feature.mutable_floats(), input.step);
+    DropNewest(*feature.mutable_strings(), input.step);
+  }
+  return earlier;
 }
 
 Ort::Value Signature::FillHistory(const HistoryInput& input, Requests rows, size_t slots) const {

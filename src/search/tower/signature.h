@@ -45,6 +45,7 @@ class Signature {
   bool CanShareBatch(const v1::CandidatesRequest& a, const v1::CandidatesRequest& b) const;
   // The newest `views` of an accepted request. Of a blank request, one with features that are all zero.
   v1::CandidatesRequest Shorten(const v1::CandidatesRequest& request, size_t views) const;
+  v1::CandidatesRequest WithoutNewest(const v1::CandidatesRequest& request) const;
 
   // The tensors for accepted requests, in the order of names(). Throws Ort::Exception.
   std::vector<Ort::Value> Fill(Requests requests, size_t slots) const;

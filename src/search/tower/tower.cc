@@ -266,6 +266,10 @@ v1::CandidatesRequest Tower::Shorten(const v1::CandidatesRequest& request, size_
   return model_->signature.Shorten(request, views);
 }
 
+v1::CandidatesRequest Tower::WithoutNewest(const v1::CandidatesRequest& request) const {
+  return model_->signature.WithoutNewest(request);
+}
+
 std::vector<absl::Status> Tower::Embed(Requests requests, std::span<float> vectors) const {
   return Job(*this, requests, vectors, kPatience).Run(0);
 }

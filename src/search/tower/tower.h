@@ -55,6 +55,8 @@ class Tower {
   absl::Status Accepts(const v1::CandidatesRequest& request) const;
   // An accepted request with only its newest `views`.
   v1::CandidatesRequest Shorten(const v1::CandidatesRequest& request, size_t views) const;
+  // An accepted request as it was one view earlier. It must have one.
+  v1::CandidatesRequest WithoutNewest(const v1::CandidatesRequest& request) const;
 
   // Fills `vectors` [requests, vectors(), dim] for validated requests, and returns one status for each.
   // A request fails alone if the tower fails on it, gives a vector that is not finite, or overruns
