@@ -1,4 +1,4 @@
-# The controller gives each pod a shard, and a pod that returns keeps the one on its volume.
+# The controller gives each pod its shards, and a pod that returns keeps those on its volume.
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
@@ -8,6 +8,8 @@ spec:
   serviceName: genpin-replica
   # No replica is ready before the first publish, which needs them all.
   podManagementPolicy: Parallel
+  # Kubernetes does not know which pods share a shard. `genpin status` says which to delete next.
+  updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {app: genpin, role: replica}
   template:

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "absl/strings/str_cat.h"
+#include "io/frames/frame.h"
 #include "rollout/record/assignment.h"
 #include "rollout/record/cluster_state.h"
 #include "rollout/record/record.h"
@@ -37,7 +38,7 @@ struct SampleCluster {
     member.set_zone(zone);
     member.set_incarnation(++starts);
     member.set_cores(1);
-    member.mutable_release();
+    member.mutable_release()->set_frames(kFrameVersion);
     if (shard) {
       pb::Assignment::Layout& layout = *member.mutable_assignment()->add_layouts();
       layout.set_shard_count(record.config().shards());

@@ -8,6 +8,7 @@
 #include "absl/algorithm/container.h"
 #include "absl/hash/hash.h"
 #include "rollout/record/assignment.h"
+#include "rollout/record/upgrade.h"
 
 namespace genpin {
 namespace {
@@ -64,6 +65,7 @@ struct Placement::Round {
   const pb::Record& record;
   const std::vector<Machine>& machines;
   const uint32_t shards;
+  const std::set<uint32_t>& gateway_frames;
 };
 
 // What most machines were last told, since one that returns may have missed a change. 0 if none has shards.
@@ -110,8 +112,12 @@ void Placement::Update(const pb::Record& record, const LiveNodes& nodes, Instant
   for (const Machine& machine : machines) before.push_back(machine.plan->assignment().SerializeAsString());
   std::set<uint32_t> counts = {ShardCount(record)};
   if (record.has_staged()) counts.insert(ShardCount(record.staged(), record.config()));
+  std::set<uint32_t> gateway_frames;
+  for (const pb::NodeStatus& node : std::views::values(nodes)) {
+    if (IsGateway(node)) gateway_frames.insert(FramesOf(node));
+  }
   for (const uint32_t shards : counts) {
-    const Round round{record, machines, shards};
+    const Round round{record, machines, shards, gateway_frames};
     if (const std::optional<Cut> cut = ChooseCut(round)) round.Assign(*cut, ChooseSets(round, *cut));
   }
   for (size_t index = 0; index < machines.size(); ++index) {
@@ -218,27 +224,32 @@ bool Placement::Round::MustKeep(const Machine& machine, uint32_t shard,
   const auto holds = [&](const pb::GenerationRef& generation) {
     return Has(generation) && IsReady(*machine.node, generation, shard);
   };
-  const auto usable = [&](const pb::GenerationRef& generation) -> size_t {
-    return absl::c_count_if(owners, [&](const Machine* owner) {
+  // Whether fewer than `least` owners can be used, or none by the gateways that use this copy.
+  const auto lacks = [&](const pb::GenerationRef& generation, size_t least) {
+    auto usable = std::views::filter(owners, [&](const Machine* owner) {
       // No order to drop it may still be on its way.
       const pb::Assignment& followed = owner->node->member().assignment();
       return owner->proven && IsReady(*owner->node, generation, shard) &&
              followed.version() == owner->plan->assignment().version() &&
              absl::c_binary_search(LayoutOf(followed, shards).shards(), shard);
     });
+    const uint32_t frames = FramesOf(*machine.node);
+    const auto alike = [&](const Machine* owner) { return FramesOf(*owner->node) == frames; };
+    return std::cmp_less(std::ranges::distance(usable), least) ||
+           (gateway_frames.contains(frames) && std::ranges::none_of(usable, alike));
   };
   const size_t replicas = record.config().replicas();
   // New owners never load the predecessor, which gateways may ask for until the acknowledgement.
   if (record.acknowledged() < record.floor().id() && holds(record.predecessor())) return true;
   // The commit may be counting on it. But it must not keep the memory that the machine's own shards need.
   const auto fails = [&](uint32_t own) { return HasFailed(*machine.node, record.staged(), own); };
-  if (holds(record.staged()) && usable(record.staged()) < replicas &&
+  if (holds(record.staged()) && lacks(record.staged(), replicas) &&
       absl::c_none_of(Of(machine).shards(), fails))
     return true;
   // One that was already leaving stays through a restart.
   const bool serves =
       holds(record.floor()) || (Has(record.floor()) && absl::c_binary_search(Of(machine).leaving(), shard));
-  return serves && usable(record.floor()) < std::max(replicas, owners.size());
+  return serves && lacks(record.floor(), std::max(replicas, owners.size()));
 }
 
 }  // namespace genpin

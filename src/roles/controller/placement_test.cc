@@ -308,6 +308,22 @@ TEST(Placement, ADrainedMachineServesUntilOthersAreReady) {
   }
 }
 
+TEST(Placement, ACopyStaysWhileItsReleaseHasGatewaysAndNoOtherCopy) {
+  Placed cluster(1, 1);
+  cluster.Start(0, 2);
+  cluster.AddGateway("old");
+  for (const std::string name : {"0", "old"})
+    cluster.nodes[name].mutable_member()->mutable_release()->clear_frames();
+  cluster.Await(RollCall::kShortestLull);
+  cluster.Serve(1);
+  cluster.record.add_drained("0");
+  cluster.Await(1min);
+  EXPECT_THAT(cluster.ShardsOf("0", 1), ElementsAre(0));
+  cluster.nodes.erase("old");
+  cluster.Update();
+  EXPECT_THAT(cluster.ShardsOf("0", 1), IsEmpty());
+}
+
 TEST(Placement, EachShardCountHasItsOwnLayoutAndTheOldOneIsKeptForARollback) {
   Placed cluster(4, 3);
   cluster.StartAndServe(12);

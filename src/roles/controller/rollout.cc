@@ -11,6 +11,7 @@
 #include "rollout/record/objections.h"
 #include "rollout/record/reach.h"
 #include "rollout/record/readiness.h"
+#include "rollout/record/upgrade.h"
 
 namespace genpin {
 namespace {
@@ -144,6 +145,12 @@ std::optional<Step> AwaitCopies(const Candidate& it) {
   return std::nullopt;
 }
 
+std::optional<Step> AwaitEveryRelease(const Candidate& it) {
+  const std::string stranded = Stranded(it.nodes, it.record);
+  if (stranded.empty() || IsAccepted(it.record, objection::kOldNodes)) return std::nullopt;
+  return WaitOrGoWithout(it, pb::WAIT_COPIES, objection::kOldNodes, stranded);
+}
+
 std::optional<Step> TryOnLiveTraffic(const Candidate& it) {
   if (!it.is_judged() || StagedIsRollback(it.record)) return std::nullopt;
   const std::optional<TrialStep> next =
@@ -201,7 +208,7 @@ Step AdvanceStaged(const Candidate& it) {
                          absl::StrCat("withdrew generation ", it.memory.id, ", which is marked dead")};
   }
   for (const auto rule :
-       {AwaitUpgrades, AwaitCoverage, HoldIfUnfit, AwaitCopies, TryOnLiveTraffic, ConfirmByProbe}) {
+       {AwaitUpgrades, AwaitCoverage, HoldIfUnfit, AwaitCopies, AwaitEveryRelease, TryOnLiveTraffic, ConfirmByProbe}) {
     if (std::optional<Step> step = rule(it)) return *std::move(step);
   }
   if (!it.memory.verdict) return step::Clear{};

@@ -128,6 +128,16 @@ ClusterView::Snapshot ClusterView::Read() const {
   return snapshot;
 }
 
+absl::Status ClusterView::CheckReplicas() const {
+  const absl::MutexLock lock(mutex_);
+  if (const std::optional<uint32_t> shard = directory_.OnlyInOtherReleases(fence_.floor.id)) {
+    return absl::UnavailableError(
+        absl::StrCat("only replicas of another release hold shard ", *shard, "; see genpin status"));
+  }
+  if (!replicas_->empty()) return absl::OkStatus();
+  return absl::UnavailableError("this gateway knows of no replica; check that it reaches etcd");
+}
+
 std::optional<pb::FetchOrder> ClusterView::OrderFor(uint64_t id, std::optional<uint32_t> shard,
                                                     const std::vector<std::string>& failed) const {
   const absl::MutexLock lock(mutex_);

@@ -64,6 +64,8 @@ class ClusterView {
   Wakeup& takedowns_heard() { return takedowns_heard_; }
 
   Snapshot Read() const;
+  // Whether a gateway has the replicas to be ready.
+  absl::Status CheckReplicas() const;
   // Where the generation's files may be fetched now, other than from the peers in `failed`.
   std::optional<pb::FetchOrder> OrderFor(uint64_t id, std::optional<uint32_t> shard,
                                          const std::vector<std::string>& failed) const;

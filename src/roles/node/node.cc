@@ -9,6 +9,7 @@
 #include "base/environment.h"
 #include "base/status.h"
 #include "base/threads.h"
+#include "io/frames/frame.h"
 #include "io/tls/address.h"
 #include "roles/node/context.h"
 #include "roles/node/data_directory.h"
@@ -37,6 +38,7 @@ pb::Member NewMember(const NodeOptions& options) {
   member.set_cores(CoreCount());
   pb::Release& release = *member.mutable_release();
   release.set_version(GENPIN_VERSION);
+  release.set_frames(kFrameVersion);
   release.set_oldest_index_format(kOldestIndexFormat);
   release.set_newest_index_format(kIndexFormat);
   return member;
@@ -138,8 +140,7 @@ absl::Status Node::Ready() const {
   }
   if (parts_->context->gateway()) {
     RETURN_IF_ERROR(PinFloor().status());
-    if (!replicas()->empty()) return absl::OkStatus();
-    return absl::UnavailableError("this gateway knows of no replica; check that it reaches etcd");
+    return parts_->context->view.CheckReplicas();
   }
   const ClusterView::Snapshot heard = parts_->context->view.Read();
   const auto& shards = LayoutOf(member.assignment(), heard.ShardCount(heard.fence.floor)).shards();

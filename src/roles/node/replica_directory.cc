@@ -4,6 +4,7 @@
 
 #include "absl/algorithm/container.h"
 #include "absl/container/flat_hash_set.h"
+#include "io/frames/frame.h"
 #include "rollout/record/assignment.h"
 #include "rollout/record/keys.h"
 #include "rollout/record/record.h"
@@ -50,7 +51,7 @@ std::vector<ReplicaEntry> ReplicaDirectory::Entries(const pb::ClusterConfig& con
   std::vector<ReplicaEntry> entries;
   for (const auto& [key, known] : replicas_) {
     const pb::Member& member = known.member;
-    if (member.cluster_id() != config.cluster_id()) continue;
+    if (member.cluster_id() != config.cluster_id() || member.release().frames() != kFrameVersion) continue;
     std::map<uint64_t, std::vector<uint32_t>> ready;
     for (const pb::Member::Ready& one : member.ready())
       ready[one.generation()].assign(one.shards().begin(), one.shards().end());
@@ -62,6 +63,19 @@ std::vector<ReplicaEntry> ReplicaDirectory::Entries(const pb::ClusterConfig& con
                        member.host(), member.draining(), known.live, member.incarnation()});
   }
   return entries;
+}
+
+std::optional<uint32_t> ReplicaDirectory::OnlyInOtherReleases(uint64_t generation) const {
+  std::map<uint32_t, bool> usable;  // by shard
+  for (const auto& [key, known] : replicas_) {
+    for (const pb::Member::Ready& ready : known.member.ready()) {
+      if (!known.live || ready.generation() != generation) continue;
+      for (const uint32_t shard : ready.shards())
+        usable[shard] |= known.member.release().frames() == kFrameVersion;
+    }
+  }
+  const auto found = absl::c_find_if(usable, [](const auto& entry) { return !entry.second; });
+  return found == usable.end() ? std::nullopt : std::optional(found->first);
 }
 
 }  // namespace genpin

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "io/frames/frame.h"
 #include "rollout/record/keys.h"
 #include "rollout/record/record.h"
 
@@ -31,11 +32,13 @@ struct Replica {
   std::vector<uint64_t> ready = {5};
   bool draining = false;
   std::string cluster = "ours";
+  uint32_t frames = kFrameVersion;
 
   operator Etcd::Entry() const {
     pb::Member member;
     member.set_cluster_id(cluster);
     member.set_name(name);
+    member.mutable_release()->set_frames(frames);
     member.set_address("host:1");
     pb::Assignment::Layout& layout = *member.mutable_assignment()->add_layouts();
     layout.set_shard_count(4);
@@ -101,6 +104,15 @@ TEST_F(ReplicaDirectoryTest, ForgetsAReplicaWhoseAddressAnotherHasTaken) {
 TEST_F(ReplicaDirectoryTest, ListsNoReplicaOfAnotherCluster) {
   directory_.Apply({Replica{.name = "b", .cluster = "theirs"}});
   EXPECT_EQ(Entries().size(), 1);
+}
+
+TEST(ReplicaDirectory, NamesAShardThatOnlyAnotherReleaseHolds) {
+  ReplicaDirectory directory;
+  directory.Apply({Floor(5), Replica{.name = "old", .frames = 0}, Replica{.ready = {}}});
+  EXPECT_EQ(directory.Entries(Config(), {}).size(), 1);
+  EXPECT_EQ(directory.OnlyInOtherReleases(5), 1);
+  directory.Apply({Replica{}});
+  EXPECT_EQ(directory.OnlyInOtherReleases(5), std::nullopt);
 }
 
 }  // namespace

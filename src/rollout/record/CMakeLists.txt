@@ -1,1 +1,1 @@
-genpin_library(record genpin_base genpin_proto genpin_manifest genpin_store genpin_etcd)
+genpin_library(record genpin_base genpin_proto genpin_manifest genpin_store genpin_etcd genpin_frames)

@@ -16,6 +16,7 @@
 #include "rollout/record/reach.h"
 #include "rollout/record/readiness.h"
 #include "rollout/record/traffic.h"
+#include "rollout/record/upgrade.h"
 
 namespace genpin {
 namespace {
@@ -249,6 +250,8 @@ pb::ClusterStatus BuildStatus(const ClusterState& state) {
   status.set_staged_items(static_cast<double>(Described(state.nodes, record.staged()).items()));
   status.set_held(record.has_staged() &&
                   (state.wait_reason == pb::WAIT_OPERATOR || state.wait_reason == pb::WAIT_COPIES));
+  for (const std::string& name : UpgradeNext(InReach(state.nodes, record.config()), record))
+    status.add_upgrade_next(name);
   AddHistory(record, status);
   for (const uint64_t id : state.rollback_targets.ids()) {
     if (id < record.floor().id()) status.add_rollback_targets(id);

@@ -1,0 +1,63 @@
+#include "rollout/record/upgrade.h"
+
+#include <gmock/gmock.h>
+
+#include "absl/strings/str_join.h"
+#include "io/frames/frame.h"
+#include "testing/sample_cluster.h"
+
+namespace genpin {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+struct Outdated : SampleCluster {
+  Outdated(uint32_t shards, uint32_t replicas) : SampleCluster(shards, replicas) {
+    Fill();
+    AddGateway("gc");
+    Serve(1);
+    for (const auto& [name, node] : nodes) Speak(name, 0);
+  }
+  void Speak(const std::string& name, uint32_t frames) {
+    nodes.at(name).mutable_member()->mutable_release()->set_frames(frames);
+  }
+  std::vector<std::string> Steps() {
+    std::vector<std::string> steps;
+    for (auto next = UpgradeNext(nodes, record); !next.empty(); next = UpgradeNext(nodes, record)) {
+      steps.push_back(absl::StrJoin(next, " "));
+      for (const std::string& name : next) Speak(name, kFrameVersion);
+    }
+    return steps;
+  }
+};
+
+TEST(Upgrade, GoesARowAtATimeAndKeepsTheLastForTheOldGateways) {
+  EXPECT_THAT(Outdated(2, 3).Steps(), ElementsAre("0a 1a", "ga", "0b 1b", "gb", "gc", "0c 1c"));
+  EXPECT_THAT(Outdated(1, 6).Steps(), ElementsAre("0a 0b", "ga", "0c 0d", "gb", "0e", "gc", "0f"));
+  EXPECT_THAT(Outdated(2, 1).Steps(), IsEmpty());
+}
+
+TEST(Upgrade, TakesNoSecondCopyWhileOneIsAwayOrLoading) {
+  Outdated cluster(3, 3);
+  cluster.nodes.erase("0a");
+  cluster.Speak("1a", kFrameVersion);
+  cluster.Set("1a", 1, pb::GenerationStatus::LOADING);
+  EXPECT_THAT(UpgradeNext(cluster.nodes, cluster.record), ElementsAre("2a"));
+}
+
+TEST(Upgrade, ACommitWaitsForEveryReleaseThatHasAllShardsNow) {
+  Outdated cluster(2, 3);
+  for (const std::string name : {"0a", "0b", "ga"}) cluster.Speak(name, kFrameVersion);
+  *cluster.record.mutable_staged() = cluster.Generation(2);
+  cluster.SetAll(2, pb::GenerationStatus::READY);
+  EXPECT_EQ(Stranded(cluster.nodes, cluster.record), "");
+  cluster.Set("0c", 2, pb::GenerationStatus::FETCHING);
+  EXPECT_THAT(Stranded(cluster.nodes, cluster.record), HasSubstr("every shard of generation 2"));
+  for (const std::string name : {"gb", "gc"}) cluster.Speak(name, kFrameVersion);
+  EXPECT_EQ(Stranded(cluster.nodes, cluster.record), "");
+}
+
+}  // namespace
+}  // namespace genpin
