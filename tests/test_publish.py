@@ -1,6 +1,7 @@
 """What a pipeline relies on: a run's name keeps its meaning, and `publish` says what became of a pair."""
 
 import json
+import signal
 import tarfile
 from pathlib import Path
 
@@ -126,3 +127,60 @@ def test_a_timeout_leaves_nothing_that_could_serve_later(start_cluster, tmp_path
     report = json.loads(result.stdout)
     assert (result.returncode, report["outcome"], report["generation"]) == (1, "refused", 2)
     assert [entry["state"] for entry in cluster.status()["history"]] == ["aborted", "serving"]
+
+
+def test_a_retry_of_what_went_through_succeeds(start_cluster, tmp_path):
+    cluster = start_cluster(1, 1)
+    first, second = (export_of(tmp_path / run, run, vectors=towers.item_vectors() * len(run)) for run in ("a", "bb"))
+    cluster.publish(first)
+    for _ in range(2):
+        report = publish(cluster, second, "--if-serving", 1)
+        assert (report["outcome"], report["generation"]) == ("acknowledged", 2)
+    assert publish(cluster, second, "--if-serving", 1, "--exact")["outcome"] == "refused"
+    for _ in range(2):
+        assert cluster.run("rollback", "--to", 1, "--if-serving", 2).stdout.split() == ["3"]
+    assert cluster.run("rollback", "--to", 2, "--if-serving", 2, check=False).returncode == 1
+
+
+def test_a_stopped_command_prints_what_became_of_it(start_cluster, tmp_path):
+    def stop(rollout):
+        rollout.process.terminate()
+        assert rollout.result().returncode == -signal.SIGTERM
+        report = json.loads(rollout.result().stdout)
+        return report["outcome"], report.get("generation")
+
+    cluster = start_cluster(1, 1)
+    export = export_of(tmp_path / "export", "run")
+    notice = hold_uploads(cluster, export)
+    early = cluster.start_publish(export, "--json")
+    wait_until(lambda: list(cluster.directory.glob("store/default/reservations/[!.]*")), "the reservation")
+    assert stop(early) == ("refused", None)
+    notice.unlink()
+
+    cluster.kill(*cluster.nodes("replica"))
+    late = cluster.start_publish(export, "--json")
+    cluster.wait_for_status("the wait", lambda now: "a replica of shard" in now["waiting_for"])
+    assert stop(late) in [("staged", 1), ("unknown", None)]  # It may not have heard of its own write yet.
+    assert cluster.status()["staged"] == 1
+
+
+def test_a_held_generation_can_be_left_staged(start_cluster, tmp_path):
+    cluster = start_cluster(1, 1)
+    export = export_of(tmp_path / "export", "run")
+    cluster.publish(export)
+    small = export_of(tmp_path / "small", "small", vectors=towers.item_vectors()[: ITEMS // 3])
+    report = publish(cluster, small, "--leave-held")
+    assert (report["outcome"], report["generation"]) == ("held", 2) and "genpin accept" in report["error"]
+    assert cluster.status()["staged"] == 2
+    assert publish(cluster, export, "--leave-held")["outcome"] == "acknowledged"
+
+
+def test_publish_foretells_resharding_and_memory(start_cluster, tmp_path):
+    cluster = start_cluster(1, 1)
+    export = export_of(tmp_path / "export", "run")
+    assert "reshards_from" not in publish(cluster, export, "--dry-run")
+    cluster.shards = 2
+    report = publish(cluster, export, "--dry-run")
+    assert (report["reshards_from"], report["shards"]) == (1, 2)
+    files = sum(int(shard["bytes"]) for shard in json.loads((export.directory / "index/index.json").read_text())["shards"])
+    assert report["replica_memory_bytes"] >= files and report["gateway_memory_bytes"] > 0

@@ -1,7 +1,5 @@
 #include "commands/cli/follow_rollout.h"
 
-#include <unistd.h>
-
 #include <algorithm>
 #include <csignal>
 #include <iostream>
@@ -10,6 +8,7 @@
 #include "base/json.h"
 #include "base/pause.h"
 #include "base/status.h"
+#include "commands/cli/last_words.h"
 #include "commands/cli/operate.h"
 #include "commands/cli/progress_bar.h"
 
@@ -20,12 +19,6 @@ namespace {
 constexpr std::chrono::seconds kCommitGrace{15};
 constexpr std::string_view kGoesOn =
     "The rollout goes on without this command: `genpin status` shows it, and `genpin abort` withdraws it.\n";
-
-extern "C" void SayItGoesOn(int number) {
-  [[maybe_unused]] const ssize_t written = write(STDERR_FILENO, kGoesOn.data(), kGoesOn.size());
-  std::signal(number, SIG_DFL);
-  std::raise(number);
-}
 
 // Bytes alone would fill the bar early: their total counts only the nodes that have begun.
 double ShareDone(const pb::ClusterStatus::Rollout& rollout) {
@@ -51,19 +44,17 @@ void ShowRollout(const pb::ClusterStatus& status, uint64_t id, ProgressBar& bar)
   }
 }
 
-void Print(pb::RolloutReport report, const absl::Status& status, bool may_serve) {
-  if (!status.ok()) {
-    report.set_outcome(may_serve ? "unknown" : "refused");
-    report.set_error(status.message());
-  }
-  std::cout << ToJson(report) << '\n' << std::flush;
+std::string Failure(pb::RolloutReport report, std::string_view outcome, std::string_view error) {
+  report.set_outcome(outcome);
+  report.set_error(error);
+  return ToJson(report) + '\n';
 }
 
 }  // namespace
 
 absl::Status FollowRollout(Operator& cluster, uint64_t id, bool wait) {
   RolloutCommand rollout({.no_wait = !wait});
-  const absl::Status status = rollout.StageAndFollow(cluster, [id] { return id; });
+  const absl::Status status = rollout.StageAndFollow(cluster, [id] { return id; }, nullptr);
   rollout.Finish(status);
   return status;
 }
@@ -74,6 +65,8 @@ void RolloutCommand::Define(CLI::App& command,
   command.add_flag("--accept-cost", flags->stage.accept_cost,
                    "Skip the trial on live traffic, and the holds for cost, latency and size");
   command.add_flag("--no-wait", flags->no_wait, "Return once the generation is staged");
+  command.add_flag("--leave-held", flags->leave_held,
+                   "Fail as soon as the generation is held, and leave it staged for `genpin accept`");
   command
       .add_option("--if-serving", flags->stage.if_serving,
                   "Refuse unless this generation is the serving one (0: unless none is)")
@@ -94,6 +87,7 @@ void RolloutCommand::Define(CLI::App& command,
 
 RolloutCommand::RolloutCommand(const RolloutFlags& flags) : flags_(flags) {
   report_.set_outcome("checked");
+  IfStopped("refused", "\nStopped, and nothing was staged.\n");
   if (!flags.timeout_seconds) return;
   const Duration timeout = absl::ToChronoNanoseconds(absl::Seconds(*flags.timeout_seconds));
   deadline_ = BootClock::now() + timeout;
@@ -101,24 +95,41 @@ RolloutCommand::RolloutCommand(const RolloutFlags& flags) : flags_(flags) {
   watchdog_ = std::jthread([timeout, json = flags.json](const std::stop_token& stop) {
     if (!Pause(stop, timeout)) return;
     const absl::Status status = absl::DeadlineExceededError("--timeout ran out, and nothing was staged");
-    if (json) Print({}, status, /*may_serve=*/false);
+    if (json) std::cout << Failure({}, "refused", status.message()) << std::flush;
     std::cerr << "\ngenpin: " << status.message() << '\n';
     std::_Exit(1);
   });
 }
 
+void RolloutCommand::IfStopped(std::string_view outcome, std::string_view words) const {
+  SetLastWords(flags_.json ? Failure(report_, outcome, "stopped by a signal") : "", std::string(words));
+}
+
+std::optional<uint64_t> RolloutCommand::EarlierRun(Operator& cluster, const IsOurs& is_ours) const {
+  if (!flags_.stage.if_serving) return std::nullopt;
+  const absl::StatusOr<pb::ClusterStatus> status = cluster.ReadStatus();
+  if (!status.ok()) return std::nullopt;
+  const auto id = static_cast<uint64_t>(status->serving().number_value());
+  const auto entry = std::ranges::find(status->history(), id, &pb::ClusterStatus::Generation::id);
+  if (id <= *flags_.stage.if_serving || entry == status->history().end()) return std::nullopt;
+  const absl::StatusOr<pb::Manifest> manifest = cluster.catalog().ReadManifest(entry->manifest());
+  return manifest.ok() && is_ours(*entry, *manifest) ? std::optional(id) : std::nullopt;
+}
+
 absl::Status RolloutCommand::StageAndFollow(Operator& cluster,
-                                            absl::FunctionRef<absl::StatusOr<uint64_t>()> stage) {
+                                            absl::FunctionRef<absl::StatusOr<uint64_t>()> stage,
+                                            const IsOurs& is_ours) {
   watchdog_ = {};
-  ASSIGN_OR_RETURN(const uint64_t id, stage());
+  IfStopped("unknown", "Stopped while staging: `genpin status` shows whether that happened.\n");
+  const absl::StatusOr<uint64_t> staged = stage();
+  const std::optional<uint64_t> earlier = staged.ok() ? std::nullopt : EarlierRun(cluster, is_ours);
+  ASSIGN_OR_RETURN(const uint64_t id, earlier ? *earlier : staged);
   report_.set_generation(id);
   report_.set_outcome(flags_.no_wait ? "staged" : "acknowledged");
-  if (!flags_.no_wait) {
-    for (const int number : {SIGINT, SIGTERM}) std::signal(number, SayItGoesOn);
-  }
-  std::cerr << "Generation " << id << " is staged.\n";
+  IfStopped("staged", kGoesOn);
+  std::cerr << "Generation " << id << (earlier ? " serves these files already.\n" : " is staged.\n");
   if (flags_.no_wait) {
-    std::cerr << kGoesOn;
+    if (!earlier) std::cerr << kGoesOn;
     return absl::OkStatus();
   }
   RETURN_IF_ERROR(Await(cluster, id));
@@ -133,6 +144,8 @@ absl::Status RolloutCommand::Await(Operator& cluster, uint64_t id) {
     return cluster.AwaitAcknowledgement(id, [&](const pb::ClusterStatus& status) {
       ShowRollout(status, id, bar);
       if (!status.waiting_for().empty()) waiting_for = absl::StrCat(", waiting for ", status.waiting_for());
+      held_ = flags_.leave_held && status.held() && status.rollout().generation() == id;
+      if (held_) return absl::FailedPreconditionError(absl::StrCat("generation ", id, " is held", waiting_for));
       return BootClock::now() < deadline ? absl::OkStatus() : absl::CancelledError();
     });
   };
@@ -149,12 +162,17 @@ absl::Status RolloutCommand::Await(Operator& cluster, uint64_t id) {
 
 void RolloutCommand::Finish(const absl::Status& status) {
   watchdog_ = {};
+  for (const int number : {SIGINT, SIGTERM}) std::signal(number, SIG_IGN);  // The last word is said once.
   const bool staged = report_.generation() != 0;
-  if (flags_.json) {
-    Print(report_, status, /*may_serve=*/absl::IsUnknown(status) || (staged && !absl::IsAborted(status)));
+  const bool may_serve = absl::IsUnknown(status) || (staged && !absl::IsAborted(status));
+  if (flags_.json && status.ok()) {
+    std::cout << ToJson(report_) << '\n';
+  } else if (flags_.json) {
+    std::cout << Failure(report_, held_ ? "held" : may_serve ? "unknown" : "refused", status.message());
   } else if (status.ok() && staged) {
-    std::cout << report_.generation() << '\n' << std::flush;
+    std::cout << report_.generation() << '\n';
   }
+  std::cout.flush();
 }
 
 }  // namespace genpin

@@ -17,6 +17,7 @@ namespace genpin {
 struct RolloutFlags {
   StageOptions stage;
   bool no_wait = false;
+  bool leave_held = false;
   bool json = false;
   std::optional<double> timeout_seconds;
 };
@@ -35,21 +36,28 @@ class RolloutCommand {
   // For --json. The outcome, the generation and the error are filled in here.
   pb::RolloutReport& report() { return report_; }
 
+  // Whether a generation is the one that this command would stage.
+  using IsOurs = std::function<bool(const pb::ClusterStatus::Generation&, const pb::Manifest&)>;
+  // The serving generation, if it is ours and has replaced that of --if-serving: this run is a retry.
+  std::optional<uint64_t> EarlierRun(Operator& cluster, const IsOurs& is_ours) const;
+
   // Calls `stage`, and follows the generation whose id it returns. Until this call, the timeout
   // ends the process wherever it is. From this call on, it withdraws the generation.
-  absl::Status StageAndFollow(Operator& cluster, absl::FunctionRef<absl::StatusOr<uint64_t>()> stage);
+  absl::Status StageAndFollow(Operator& cluster, absl::FunctionRef<absl::StatusOr<uint64_t>()> stage, const IsOurs& is_ours);
 
  private:
   friend absl::Status FollowRollout(Operator& cluster, uint64_t id, bool wait);
 
   explicit RolloutCommand(const RolloutFlags& flags);
 
+  void IfStopped(std::string_view outcome, std::string_view words) const;
   absl::Status Await(Operator& cluster, uint64_t id);
   void Finish(const absl::Status& status);
 
   const RolloutFlags flags_;
   Instant deadline_ = Instant::max();
   pb::RolloutReport report_;
+  bool held_ = false;
   std::jthread watchdog_;
 };
 

@@ -1,6 +1,9 @@
 #include "commands/publish/publish.h"
 
+#include <algorithm>
+#include <cmath>
 #include <thread>
+#include <tuple>
 
 #include "absl/strings/str_format.h"
 #include "base/crash_notice.h"
@@ -9,6 +12,9 @@
 #include "commands/cli/command.h"
 #include "commands/cli/follow_rollout.h"
 #include "commands/cli/progress_bar.h"
+#include "roles/node/memory.h"
+#include "rollout/manifest/manifest.h"
+#include "search/format/description.h"
 
 namespace genpin {
 namespace {
@@ -26,6 +32,21 @@ void AddFigures(const pb::Manifest& manifest, pb::RolloutReport& report) {
   report.set_tower_cpu_us(manifest.tower_cpu_us());
   report.set_gateway_cpu_us(manifest.calibration().gateway_cpu_us());
   report.set_replica_cpu_us(manifest.calibration().replica_cpu_us());
+  report.set_shards(manifest.index().shards_size());
+  uint64_t shard_bytes = 0;
+  for (uint32_t shard = 0; shard < report.shards(); ++shard) shard_bytes += MemoryToLoad(manifest, shard);
+  report.set_replica_memory_bytes(static_cast<double>(shard_bytes));
+  report.set_gateway_memory_bytes(static_cast<double>(MemoryToLoad(manifest, std::nullopt)));
+}
+
+// Their timings always differ.
+bool AnswerAlike(const pb::Manifest& a, const pb::Manifest& b) {
+  const auto choices = [](const pb::Manifest& manifest) {
+    const pb::SearchSettings& settings = manifest.calibration().settings();
+    return std::tuple(manifest.tower_ports().SerializeAsString(), settings.exact(), settings.mean_recall());
+  };
+  return std::ranges::equal(AllFiles(a), AllFiles(b), {}, &pb::FileRef::sha256, &pb::FileRef::sha256) &&
+         choices(a) == choices(b);
 }
 
 absl::Status Publish(Operator& cluster, const Arguments& arguments, RolloutCommand& rollout) {
@@ -38,25 +59,40 @@ absl::Status Publish(Operator& cluster, const Arguments& arguments, RolloutComma
   EnterBackground({.threads = idle.Share() > kUnusedMachine ? CoreCount() : idle.SpareThreads()});
   ProgressBar bar;
   RETURN_IF_ERROR(cluster.ReadConfig().status());
-  RETURN_IF_ERROR(cluster.CheckServing(rollout.stage_options()));
+  if (absl::Status expected = cluster.CheckServing(rollout.stage_options()); !expected.ok()) {
+    ASSIGN_OR_RETURN(const pb::IndexDescription index, ReadIndexDescription(arguments.publish.index));
+    const auto same_run = [&](const auto&, const pb::Manifest& serving) {
+      return serving.training_run() == index.training_run();
+    };
+    if (arguments.dry_run || !rollout.EarlierRun(cluster, same_run)) return expected;
+  }
   ASSIGN_OR_RETURN(const CheckedPair pair, CheckPair(arguments.publish, cluster.catalog(), bar.AsProgress()));
   bar.Print(Report(pair));
   ASSIGN_OR_RETURN(const pb::ClusterStatus status, cluster.ReadStatus());
   if (const uint32_t shards = pair.manifest.index().shards_size(); shards != status.shards()) {
+    rollout.report().set_reshards_from(status.shards());
     bar.Print(absl::StrFormat(
         "This reshards the cluster from %d shards to %d. To keep them, give `index build` --shards %d.",
         status.shards(), shards, status.shards()));
   }
   AddFigures(pair.manifest, rollout.report());
+  bar.Print(absl::StrFormat(
+      "Memory: %.0f MiB for one copy of all shards, and %.0f MiB on each gateway. A rollout needs that beside "
+      "the serving generation.",
+      std::ceil(rollout.report().replica_memory_bytes() / (1 << 20)),
+      std::ceil(rollout.report().gateway_memory_bytes() / (1 << 20))));
   if (arguments.dry_run) {
     bar.Print("The checks passed. This was a dry run: nothing was stored or staged.");
     return absl::OkStatus();
   }
   ASSIGN_OR_RETURN(StoredPair stored, StorePair(cluster.catalog(), pair, bar.AsProgress()));
   bar.Print("The files are stored.");
-  return rollout.StageAndFollow(cluster, [&] {
+  const auto stage = [&] {
     const Reservation held = std::move(stored.reservation);
     return cluster.Stage(stored.manifest_digest, rollout.stage_options());
+  };
+  return rollout.StageAndFollow(cluster, stage, [&](const auto&, const pb::Manifest& serving) {
+    return AnswerAlike(serving, pair.manifest);
   });
 }
 

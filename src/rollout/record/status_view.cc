@@ -248,7 +248,8 @@ pb::ClusterStatus BuildStatus(const ClusterState& state) {
   status.set_items(static_cast<double>(serving.items()));
   if (serving.mean_recall() > 0) status.set_mean_recall(serving.mean_recall());
   status.set_staged_items(static_cast<double>(Described(state.nodes, record.staged()).items()));
-  status.set_held(record.has_staged() &&
+  // The reason may still be that of a generation which this one has superseded.
+  status.set_held(record.has_staged() && !record.objections().empty() &&
                   (state.wait_reason == pb::WAIT_OPERATOR || state.wait_reason == pb::WAIT_COPIES));
   for (const std::string& name : UpgradeNext(InReach(state.nodes, record.config()), record))
     status.add_upgrade_next(name);
