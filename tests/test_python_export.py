@@ -1,6 +1,7 @@
 """genpin.export, through to a cluster's answers."""
 
 import json
+import os
 
 import numpy as np
 import onnx
@@ -46,6 +47,16 @@ def test_features_and_large_ids_are_written_as_the_json_api_takes_them(training,
     write_export(tmp_path / "export", **training | {"histories": histories})
     line = json.loads((tmp_path / "export/histories.jsonl").read_text())
     assert (line["item_ids"], line["features"]) == ([str(2**53 + 1)], {"hour": {"floats": [0.5]}})
+
+
+def test_the_umask_decides_who_may_read_an_export(training, tmp_path):
+    before = os.umask(0o027)
+    try:
+        write_export(tmp_path / "export", **training)
+    finally:
+        os.umask(before)
+    assert (tmp_path / "export").stat().st_mode & 0o777 == 0o750
+    assert {path.stat().st_mode & 0o777 for path in (tmp_path / "export").iterdir()} == {0o640}
 
 
 def test_a_refused_export_leaves_nothing_behind(training, exports, tmp_path):

@@ -167,7 +167,8 @@ def test_the_manifests_serve_and_publish_each_export_once(exports, tmp_path, pre
     ]
     assert subprocess.check_output(members).count(b"machine-1") == 2
     wait_until(lambda: all(map(succeeds, kubelet.probes)), "every probe to pass")
-    for name in ("genpin-gateway", "genpin-gateway.default", "genpin-gateway.default.svc.cluster.local"):
+    full_name = "genpin-gateway.default.svc.cluster.local"
+    for name in ("genpin-gateway", "genpin-gateway.default", full_name, f"{full_name}."):
         genpin("query", "--gateway", f"{name}:7400", "--tls-dir", tmp_path / "certs/client")
         with Client(f"{name}:7400", tls_dir=tmp_path / "certs/client") as client:
             assert client.get(Request([1])).generation == 1

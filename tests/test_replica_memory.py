@@ -5,6 +5,7 @@ import grpc
 from genpin.v1 import candidates_pb2 as pb
 from harness.export import reference_export
 from harness.footprint import Footprint
+from harness.network import Network, isolated
 
 MEMORY_LIMIT_MB = 200
 LARGEST_BATCH = pb.RequestBatch(requests=[pb.CandidatesRequest(count=2000)] * 16_384).SerializeToString()
@@ -25,3 +26,19 @@ def test_the_largest_batches_keep_a_replica_within_its_limit(start_cluster, tmp_
     peaks_mb = [Footprint.of(node).peak_memory >> 20 for node in replicas]
     assert max(peaks_mb) < MEMORY_LIMIT_MB
     assert cluster.rollback(generation) > generation
+
+
+@isolated
+def test_a_rollout_goes_on_once_the_cgroups_limit_is_raised(start_cluster, exports, tmp_path):
+    Network(tmp_path)
+    cluster = start_cluster(1, 1)
+    group = tmp_path / "cgroup"
+    group.mkdir()
+    (group / "self").write_text("0::/\n")
+    (group / "memory.high").write_text(f"{20 << 20}\n")
+    mock = f'mount --bind {group} /sys/fs/cgroup && mount --bind {group}/self /proc/$$/cgroup && exec "$@"'
+    cluster.relaunch(cluster.nodes("replica")[0], {}, ["unshare", "--mount", "sh", "-c", mock, "-"])
+    rollout = cluster.start_publish(exports[0])
+    cluster.wait_for_status("the limit", lambda now: "the limit is 20 MiB" in now["waiting_for"])
+    (group / "memory.high").write_text("max\n")
+    assert rollout.generation(60) == 1

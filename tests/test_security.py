@@ -11,6 +11,8 @@ import urllib.request
 
 import pytest
 
+from genpin import Client, Request
+from genpin._gateways import REFRESH_SECONDS
 from harness.checker import check_load
 from harness.cluster import local_cluster
 from harness.program import genpin, wait_until
@@ -79,6 +81,27 @@ def test_renewed_certificates_are_used_without_a_restart_and_their_expiry_is_exp
     genpin("certs", "--out", secured.directory / "certs", "--renew")
     wait_until(lambda: min(expiries()) > max(before), "the new certificates")
     assert secured.run("query", "--history", 1).stdout
+
+
+def test_the_python_client_keeps_its_last_usable_files(secured, tmp_path):
+    def answers():
+        time.sleep(1.1 * REFRESH_SECONDS)
+        return client.get(Request([1])).generation == 1
+
+    issued, mine = secured.directory / "certs/client", tmp_path / "mine"
+    shutil.copytree(issued, mine)
+    with Client(secured.node("gateway-0").grpc, tls_dir=mine) as client:
+        genpin("certs", "--out", issued.parent, "--renew")
+        shutil.copy(issued / "cert.pem", mine)
+        assert answers()
+        (mine / "cert.pem").unlink()
+        assert answers()
+        shutil.copytree(issued, mine, dirs_exist_ok=True)
+        (mine / "ca.pem").write_text("")
+        assert answers()
+        shutil.copy(issued / "ca.pem", mine)
+        assert answers()
+        assert (issued / "cert.pem").read_bytes() in client._gateways._pems
 
 
 def test_status_warns_of_a_certificate_that_expires_soon(secured):

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import random
+import ssl
 import threading
 import time
 from collections.abc import Sequence
@@ -41,6 +42,18 @@ CHANNEL_OPTIONS = {
 def _read_pems(tls_dir: Path) -> list[bytes]:
     identity = ["key.pem", "cert.pem"] if (tls_dir / "cert.pem").exists() else []
     return [(tls_dir / name).read_bytes() for name in ["ca.pem", *identity]]
+
+
+def _are_usable(tls_dir: Path, pems: list[bytes]) -> bool:
+    """Whether `pems`, which were read from `tls_dir`, are whole and their key is the certificate's."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    try:
+        context.load_verify_locations(tls_dir / "ca.pem")
+        if len(pems) > 1:
+            context.load_cert_chain(tls_dir / "cert.pem", tls_dir / "key.pem", password="")
+    except ssl.SSLError:
+        return False
+    return _read_pems(tls_dir) == pems
 
 
 class Gateway:
@@ -159,9 +172,11 @@ class Gateways:
                     gateway.probe()
 
     def _reread_pems(self) -> bool:
-        """Whether they have changed."""
+        """Whether they have changed. Half a renewal, or the loss of the certificate, is no change."""
         before = self._pems
         if self._tls_dir:
             with contextlib.suppress(OSError):  # They are being replaced.
-                self._pems = _read_pems(self._tls_dir)
+                pems = _read_pems(self._tls_dir)
+                if pems != before and len(pems) >= len(before) and _are_usable(self._tls_dir, pems):
+                    self._pems = pems
         return self._pems != before

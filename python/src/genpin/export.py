@@ -1,6 +1,7 @@
 """Writes what training hands to genpin. Needs the `export` extra: numpy and onnx."""
 
 import json
+import shutil
 import tempfile
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from importlib.util import find_spec
@@ -51,6 +52,8 @@ def _write_tower(
         )
     onnx.helper.set_model_props(model, metadata | {key: str(value) for key, value in ports.items()})
     onnx.save(model, directory / "tower.onnx", save_as_external_data=True, location="tower.data")
+    for data in directory.glob("tower.data"):  # onnx makes it private, whatever the umask.
+        shutil.copymode(directory / "tower.onnx", data)
 
 
 def _as_json(request: Request) -> dict[str, Any]:

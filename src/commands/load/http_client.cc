@@ -100,7 +100,7 @@ class HttpLink final : public Link {
     std::unique_ptr<Stream> stream;
     if constexpr (std::is_same_v<Stream, TlsStream>) {
       stream = std::make_unique<Stream>(loop_.io(), *tls_);
-      stream->set_verify_callback(asio::ssl::host_name_verification(address_.host));
+      stream->set_verify_callback(asio::ssl::host_name_verification(address_.TlsName()));
     } else {
       stream = std::make_unique<Stream>(loop_.io());
     }

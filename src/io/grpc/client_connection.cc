@@ -44,9 +44,10 @@ ClientConnection::ClientConnection(asio::io_context& loop, HostPort server, TlsC
   if (tls() == nullptr) return;
   constexpr unsigned char kHttp2[] = {2, 'h', '2'};
   SSL_set_alpn_protos(tls()->native_handle(), kHttp2, sizeof kHttp2);
-  SSL_set_tlsext_host_name(tls()->native_handle(), server_.host.c_str());
+  const std::string name = server_.TlsName();
+  SSL_set_tlsext_host_name(tls()->native_handle(), name.c_str());
   if (dialing == Dialing::kNamedHost)
-    tls()->set_verify_callback(asio::ssl::host_name_verification(server_.host));
+    tls()->set_verify_callback(asio::ssl::host_name_verification(name));
 }
 
 void ClientConnection::Dial(const std::string& host, size_t first_address) {

@@ -4,6 +4,7 @@
 #include <aws/core/auth/AWSCredentialsProviderChain.h>
 #include <aws/core/client/DefaultRetryStrategy.h>
 
+#include <algorithm>
 #include <cstdlib>
 #include <filesystem>
 #include <mutex>
@@ -19,6 +20,9 @@ namespace {
 
 // Callers retry on their own schedule, so these only ride out a hiccup.
 constexpr int kRetries = 3;
+// S3 asks for patience while it scales a prefix. These wait for about 25 s in all.
+constexpr int kSlowDownRetries = 30;
+constexpr int64_t kLongestDelayMs = 1000;
 constexpr int kConnectMs = 2000;
 constexpr int kStallMs = 10000;
 constexpr int kRequestMs = 120000;
@@ -54,7 +58,13 @@ class Retries final : public Aws::Client::DefaultRetryStrategy {
   bool ShouldRetry(const Aws::Client::AWSError<Aws::Client::CoreErrors>& error,
                    int64_t retries) const override {
     if (error.GetExceptionName() == "ConditionalRequestConflict") return retries < kRetries;
+    if (error.GetExceptionName() == "SlowDown") return retries < kSlowDownRetries;
     return DefaultRetryStrategy::ShouldRetry(error, retries);
+  }
+
+  int64_t CalculateDelayBeforeNextRetry(const Aws::Client::AWSError<Aws::Client::CoreErrors>& error,
+                                        int64_t retries) const override {
+    return std::min(DefaultRetryStrategy::CalculateDelayBeforeNextRetry(error, retries), kLongestDelayMs);
   }
 };
 

@@ -119,6 +119,16 @@ TEST(S3Store, RetriesAThrottledAndACutReply) {
   EXPECT_EQ(calls, 3);
 }
 
+TEST(S3Store, OutlastsASlowDown) {
+  std::atomic<int> calls = 0;
+  const ScriptedS3 s3([&](const Request&, Response& response) {
+    if (++calls > 6) return;
+    response.result(http::status::service_unavailable);
+    response.body() = "<Error><Code>SlowDown</Code></Error>";
+  });
+  EXPECT_EQ(s3->Delete("key"), absl::OkStatus());
+}
+
 TEST(S3Store, RefusesAReplyThatIgnoresTheRange) {
   const ScriptedS3 s3([](const Request&, Response& response) { response.body() = "whole"; });
   const auto sink = [](std::string_view) { return absl::InternalError("bytes from the wrong offset"); };

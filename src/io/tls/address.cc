@@ -27,6 +27,8 @@ std::string HostPort::ToString() const {
   return absl::StrContains(host, ':') ? absl::StrCat("[", host, "]:", port) : absl::StrCat(host, ":", port);
 }
 
+std::string HostPort::TlsName() const { return std::string(absl::StripSuffix(host, ".")); }
+
 bool HostPort::IsAddress() const {
   boost::system::error_code error;
   boost::asio::ip::make_address(host, error);

@@ -12,6 +12,8 @@ namespace genpin {
 struct HostPort {
   static absl::StatusOr<HostPort> Parse(std::string_view address);
   std::string ToString() const;
+  // As certificates and TLS have it: without a final dot.
+  std::string TlsName() const;
   // An IP address, rather than a name.
   bool IsAddress() const;
   bool IsLoopback() const;

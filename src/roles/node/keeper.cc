@@ -36,19 +36,25 @@ Keeper::Keeper(Fetch::Sources sources, DataDirectory& directory, Loader loader)
       directory_(directory),
       means_{.sources = std::move(sources),
              .loader = std::move(loader),
-             .memory_limit = MemoryLimit(node_.options.memory_limit),
              .clean_disk = std::bind_front(&Keeper::CleanDisk, this)},
       thread_([this](const std::stop_token& stop) {
         while (!stop.stop_requested()) {
           if (const Duration pause = Step(stop); pause > 0s) node_.wakeups.keeper.Wait(stop, pause);
         }
-      }) {
-  node_.status.SetMemoryLimit(means_.memory_limit);
-  node_.metrics.memory_limit.Set(static_cast<double>(means_.memory_limit));
+      }) {}
+
+// A container can be resized while it runs.
+void Keeper::FollowMemoryLimit() {
+  const uint64_t limit = MemoryLimit(node_.options.memory_limit);
+  if (std::exchange(means_.memory_limit, limit) == limit) return;
+  node_.status.SetMemoryLimit(limit);
+  node_.metrics.memory_limit.Set(static_cast<double>(limit));
+  for (LocalCopy& copy : std::views::values(copies_)) copy.RetryNow();
 }
 
 Duration Keeper::Step(const std::stop_token& stop) {
   idle_cpu_.Share();
+  FollowMemoryLimit();
   const ClusterView::Snapshot heard = node_.view.Read();
   if (heard.cluster_id.empty()) return kIdle;
   node_.status.SetProblem(OwnStatus::Concern::kDisk,

@@ -33,6 +33,7 @@ class Keeper {
 
   // Does one thing, and returns how long there is nothing more to do.
   Duration Step(const std::stop_token& stop);
+  void FollowMemoryLimit();
   void Follow(const ClusterView::Snapshot& heard);
   std::ranges::subrange<Copies::iterator> CopiesOf(uint64_t id);
   // The generation's most pressing copy, of those that are resident or of those that are not. May be null.
@@ -50,7 +51,7 @@ class Keeper {
 
   NodeContext& node_;
   DataDirectory& directory_;
-  const LocalCopy::Means means_;
+  LocalCopy::Means means_;
 
   Copies copies_;  // wanted or resident
   std::set<uint64_t> room_made_for_;

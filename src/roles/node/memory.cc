@@ -22,7 +22,7 @@ constexpr uint64_t kHeadroom = 32 << 20;
 uint64_t SystemMemoryLimit(const Path& root) {
   auto least = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
   for (const Path& directory : CgroupDirectories("memory", root)) {
-    for (const char* file : {"memory.max", "memory.limit_in_bytes"}) {
+    for (const char* file : {"memory.max", "memory.high", "memory.limit_in_bytes"}) {
       uint64_t limit = 0;  // "max" is no number, and means no limit
       if (std::ifstream(directory / file) >> limit) least = std::min(least, limit);
     }
