@@ -44,12 +44,20 @@ Our wrong guesses:
 - A lost machine with no shards need not be remembered. One that flapped was then new at each start, and the lull never came.
 - Any better seating is worth a move. A flapping machine made two others swap sets again and again, until they held both sets and had no
   memory for the rollout. Now a machine moves during a rollout, or during another move, only to give a set its copies.
-- The simulation was too strict in four places when the middle column was measured. It blamed the controller for a machine that had
-  gone out of reach 2 s before, let a staged copy load ahead of a serving one, took a staged copy that was dropped in the second of
-  the commit for a serving one, and expected a cutover to spend a drained machine's spare copy.
+- The simulation was too strict in three places when the middle column was measured. It blamed the controller for a machine that had
+  gone out of reach 2 s before, let a staged copy load ahead of a serving one, and expected a cutover to spend a drained machine's spare copy.
+- A drop in the second of a commit was harmless. A machine short of memory drops the staged copies that it is handing over, and in one run
+  of 10,000 the commit had counted one as the spare. Placement and the commit now share one test for such a copy.
 
 The test with a single copy found one more on a real cluster. A gateway that had asked a replica what it holds also learnt of shards that it
 was about to drop. The replica later refused the whole frame, and was not asked again for the rest: up to 12 refused requests in a run.
+
+## Upgrades
+
+A gateway speaks only to replicas with its frames, so for a while there are two clusters. Restarting by zone is safe only if every zone holds
+every shard, and Kubernetes restarts by ordinal. Speaking both frames would have kept the old scan alive. Instead, `status` works out which nodes
+can be spared, and neither a move nor a commit takes a release's last copy. From 3368a36, with nine machines that formed rows meanwhile and a
+publish in the middle, all 14,754 answers were complete.
 
 ## Figures
 
@@ -63,5 +71,3 @@ that 3368a36 had placed were in four sets of three 2.6 s after `cluster up` with
 - Sets differ by one shard. At 48 sets of 64 shards some have twice the work of others, so a width should divide the shards.
 - A loss that changes the number of sets shifts most runs, so most machines fetch some shards.
 - Gateways look at a replica that was in reach only every 10 to 20 s. A firewall that closes in between may cost a copy until the repair.
-- A machine that cannot load its own staged shards drops the staged ones that it is handing over. A commit in that same moment may have
-  counted them. The shard then has fewer copies until its new owners have loaded it.

@@ -131,12 +131,16 @@ def test_a_timeout_leaves_nothing_that_could_serve_later(start_cluster, tmp_path
 
 def test_a_retry_of_what_went_through_succeeds(start_cluster, tmp_path):
     cluster = start_cluster(1, 1)
-    first, second = (export_of(tmp_path / run, run, vectors=towers.item_vectors() * len(run)) for run in ("a", "bb"))
+    first, second = (
+        export_of(tmp_path / run, run, vectors=towers.item_vectors() * len(run)) for run in ("a", "bb")
+    )
     cluster.publish(first)
     for _ in range(2):
         report = publish(cluster, second, "--if-serving", 1)
         assert (report["outcome"], report["generation"]) == ("acknowledged", 2)
     assert publish(cluster, second, "--if-serving", 1, "--exact")["outcome"] == "refused"
+    shorter = with_vectors(second, np.load(second.vectors)[:-1])
+    assert publish(cluster, shorter, "--if-serving", 1)["outcome"] == "refused"
     for _ in range(2):
         assert cluster.run("rollback", "--to", 1, "--if-serving", 2).stdout.split() == ["3"]
     assert cluster.run("rollback", "--to", 2, "--if-serving", 2, check=False).returncode == 1
@@ -182,5 +186,8 @@ def test_publish_foretells_resharding_and_memory(start_cluster, tmp_path):
     cluster.shards = 2
     report = publish(cluster, export, "--dry-run")
     assert (report["reshards_from"], report["shards"]) == (1, 2)
-    files = sum(int(shard["bytes"]) for shard in json.loads((export.directory / "index/index.json").read_text())["shards"])
+    files = sum(
+        int(shard["bytes"])
+        for shard in json.loads((export.directory / "index/index.json").read_text())["shards"]
+    )
     assert report["replica_memory_bytes"] >= files and report["gateway_memory_bytes"] > 0

@@ -127,7 +127,7 @@ absl::Status RolloutCommand::StageAndFollow(Operator& cluster,
   report_.set_generation(id);
   report_.set_outcome(flags_.no_wait ? "staged" : "acknowledged");
   IfStopped("staged", kGoesOn);
-  std::cerr << "Generation " << id << (earlier ? " serves these files already.\n" : " is staged.\n");
+  std::cerr << "Generation " << id << (earlier ? " is this one, and serves already.\n" : " is staged.\n");
   if (flags_.no_wait) {
     if (!earlier) std::cerr << kGoesOn;
     return absl::OkStatus();
@@ -145,7 +145,8 @@ absl::Status RolloutCommand::Await(Operator& cluster, uint64_t id) {
       ShowRollout(status, id, bar);
       if (!status.waiting_for().empty()) waiting_for = absl::StrCat(", waiting for ", status.waiting_for());
       held_ = flags_.leave_held && status.held() && status.rollout().generation() == id;
-      if (held_) return absl::FailedPreconditionError(absl::StrCat("generation ", id, " is held", waiting_for));
+      if (held_)
+        return absl::FailedPreconditionError(absl::StrCat("generation ", id, " is held", waiting_for));
       return BootClock::now() < deadline ? absl::OkStatus() : absl::CancelledError();
     });
   };

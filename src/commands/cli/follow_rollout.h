@@ -43,7 +43,8 @@ class RolloutCommand {
 
   // Calls `stage`, and follows the generation whose id it returns. Until this call, the timeout
   // ends the process wherever it is. From this call on, it withdraws the generation.
-  absl::Status StageAndFollow(Operator& cluster, absl::FunctionRef<absl::StatusOr<uint64_t>()> stage, const IsOurs& is_ours);
+  absl::Status StageAndFollow(Operator& cluster, absl::FunctionRef<absl::StatusOr<uint64_t>()> stage,
+                              const IsOurs& is_ours);
 
  private:
   friend absl::Status FollowRollout(Operator& cluster, uint64_t id, bool wait);

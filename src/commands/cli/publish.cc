@@ -1,6 +1,5 @@
 #include "commands/publish/publish.h"
 
-#include <algorithm>
 #include <cmath>
 #include <thread>
 #include <tuple>
@@ -13,7 +12,6 @@
 #include "commands/cli/follow_rollout.h"
 #include "commands/cli/progress_bar.h"
 #include "roles/node/memory.h"
-#include "rollout/manifest/manifest.h"
 #include "search/format/description.h"
 
 namespace genpin {
@@ -39,14 +37,11 @@ void AddFigures(const pb::Manifest& manifest, pb::RolloutReport& report) {
   report.set_gateway_memory_bytes(static_cast<double>(MemoryToLoad(manifest, std::nullopt)));
 }
 
-// Their timings always differ.
-bool AnswerAlike(const pb::Manifest& a, const pb::Manifest& b) {
-  const auto choices = [](const pb::Manifest& manifest) {
-    const pb::SearchSettings& settings = manifest.calibration().settings();
-    return std::tuple(manifest.tower_ports().SerializeAsString(), settings.exact(), settings.mean_recall());
-  };
-  return std::ranges::equal(AllFiles(a), AllFiles(b), {}, &pb::FileRef::sha256, &pb::FileRef::sha256) &&
-         choices(a) == choices(b);
+// What its publisher chose. Timings and an index's files differ from run to run.
+auto Choices(const pb::Manifest& manifest) {
+  const pb::SearchSettings& settings = manifest.calibration().settings();
+  return std::tuple(manifest.pair_digest(), manifest.index().shards_size(),
+                    manifest.tower_ports().SerializeAsString(), settings.exact(), settings.mean_recall());
 }
 
 absl::Status Publish(Operator& cluster, const Arguments& arguments, RolloutCommand& rollout) {
@@ -76,11 +71,12 @@ absl::Status Publish(Operator& cluster, const Arguments& arguments, RolloutComma
         status.shards(), shards, status.shards()));
   }
   AddFigures(pair.manifest, rollout.report());
-  bar.Print(absl::StrFormat(
-      "Memory: %.0f MiB for one copy of all shards, and %.0f MiB on each gateway. A rollout needs that beside "
-      "the serving generation.",
-      std::ceil(rollout.report().replica_memory_bytes() / (1 << 20)),
-      std::ceil(rollout.report().gateway_memory_bytes() / (1 << 20))));
+  bar.Print(
+      absl::StrFormat("Memory: %.0f MiB for one copy of all shards, and %.0f MiB on each gateway. A rollout "
+                      "needs that beside "
+                      "the serving generation.",
+                      std::ceil(rollout.report().replica_memory_bytes() / (1 << 20)),
+                      std::ceil(rollout.report().gateway_memory_bytes() / (1 << 20))));
   if (arguments.dry_run) {
     bar.Print("The checks passed. This was a dry run: nothing was stored or staged.");
     return absl::OkStatus();
@@ -92,7 +88,7 @@ absl::Status Publish(Operator& cluster, const Arguments& arguments, RolloutComma
     return cluster.Stage(stored.manifest_digest, rollout.stage_options());
   };
   return rollout.StageAndFollow(cluster, stage, [&](const auto&, const pb::Manifest& serving) {
-    return AnswerAlike(serving, pair.manifest);
+    return Choices(serving) == Choices(pair.manifest);
   });
 }
 

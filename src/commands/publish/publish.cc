@@ -1,6 +1,7 @@
 #include "commands/publish/publish.h"
 
 #include "absl/strings/str_format.h"
+#include "base/sha256.h"
 #include "base/status.h"
 #include "commands/publish/artifacts.h"
 #include "commands/publish/run_names.h"
@@ -65,6 +66,7 @@ absl::StatusOr<CheckedPair> CheckPair(const PublishOptions& options, const Store
   pair.affinity = MeasureAffinity(*index, trial.requests, trial.vectors);
   RETURN_IF_ERROR(CheckAffinity(options, pair.affinity));
   pair.run = DescribeRun(manifest, *index);
+  manifest.set_pair_digest(Sha256Of(pair.run.SerializeAsString()));
   RETURN_IF_ERROR(CheckRunName(catalog, pair.run, manifest.index(), progress));
   // The operator has said that a weak pair is meant to be so.
   if (!IsWeak(pair.affinity))

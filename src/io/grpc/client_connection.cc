@@ -46,8 +46,7 @@ ClientConnection::ClientConnection(asio::io_context& loop, HostPort server, TlsC
   SSL_set_alpn_protos(tls()->native_handle(), kHttp2, sizeof kHttp2);
   const std::string name = server_.TlsName();
   SSL_set_tlsext_host_name(tls()->native_handle(), name.c_str());
-  if (dialing == Dialing::kNamedHost)
-    tls()->set_verify_callback(asio::ssl::host_name_verification(name));
+  if (dialing == Dialing::kNamedHost) tls()->set_verify_callback(asio::ssl::host_name_verification(name));
 }
 
 void ClientConnection::Dial(const std::string& host, size_t first_address) {

@@ -8,6 +8,7 @@
 #include "absl/algorithm/container.h"
 #include "absl/hash/hash.h"
 #include "rollout/record/assignment.h"
+#include "rollout/record/readiness.h"
 #include "rollout/record/upgrade.h"
 
 namespace genpin {
@@ -74,8 +75,8 @@ size_t Placement::Round::PresentSets() const {
   for (const Machine& machine : machines) {
     const Layout& layout = Of(machine);
     if (machine.node == nullptr || layout.shards().empty()) continue;
-    ++votes[std::min<size_t>(shards,
-                             layout.sets() != 0 ? layout.sets() : DivideUp(shards, layout.shards_size()))];
+    ++votes[std::clamp<size_t>(layout.sets() != 0 ? layout.sets() : shards / layout.shards_size(), 1,
+                               shards)];
   }
   return std::ranges::max_element(votes, {}, [](const auto& vote) { return vote.second; })->first;
 }
@@ -241,10 +242,8 @@ bool Placement::Round::MustKeep(const Machine& machine, uint32_t shard,
   const size_t replicas = record.config().replicas();
   // New owners never load the predecessor, which gateways may ask for until the acknowledgement.
   if (record.acknowledged() < record.floor().id() && holds(record.predecessor())) return true;
-  // The commit may be counting on it. But it must not keep the memory that the machine's own shards need.
-  const auto fails = [&](uint32_t own) { return HasFailed(*machine.node, record.staged(), own); };
-  if (holds(record.staged()) && lacks(record.staged(), replicas) &&
-      absl::c_none_of(Of(machine).shards(), fails))
+  // The commit may be counting on it.
+  if (holds(record.staged()) && lacks(record.staged(), replicas) && !IsInTheWay(*machine.node, record, shard))
     return true;
   // One that was already leaving stays through a restart.
   const bool serves =

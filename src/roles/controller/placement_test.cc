@@ -194,6 +194,19 @@ TEST(Placement, ScatteredCopiesOfAnEarlierReleaseBecomeRows) {
   cluster.ExpectEveryZoneOnce();
 }
 
+TEST(Placement, AnEarlierReleasesUnevenSharesAreCutOnlyOnce) {
+  Placed cluster(16, 3);
+  cluster.Start(0, 9);
+  for (uint32_t node = 0; node < 9; ++node) {
+    auto& layout = *cluster.nodes[absl::StrCat(node)].mutable_member()->mutable_assignment()->add_layouts();
+    layout.set_shard_count(16);
+    for (uint32_t shard = node / 3; shard < 16; shard += 3) layout.add_shards(shard);
+  }
+  cluster.Serve(1);
+  cluster.Await(RollCall::kLongestLull);
+  EXPECT_THAT(cluster.SetSizes(), ElementsAre(3, 3, 3));
+}
+
 TEST(Placement, SetsOutnumberTheRowWidthIfMemoryDemandsIt) {
   Placed cluster(16, 2, 2);
   cluster.StartAndServe(16);
@@ -379,6 +392,23 @@ TEST(Placement, ANewNodeGoesWhereItIsNeededMost) {
   cluster.Update();
   EXPECT_THAT(cluster.Owned("new"), ElementsAre(2));
   EXPECT_FALSE(cluster.plans["ga"].has_assignment());
+}
+
+TEST(Placement, AnEmptyDiskLeavesItsOldShardForOneThatHasNoCopy) {
+  Placed cluster(3, 2);
+  cluster.Fill();
+  cluster.Serve(1);
+  cluster.Await(1min);
+  for (const char* name : {"2a", "2b"}) cluster.nodes.erase(name);
+  cluster.AddReplica("0a", std::nullopt);
+  cluster.Await(kPlaceKeptFor);
+  EXPECT_THAT(cluster.Owned("0a"), ElementsAre(2));
+}
+
+TEST(Placement, FewerMachinesThanCopiesServeOnceNoMoreCome) {
+  Placed cluster(64, 3);
+  cluster.StartAndServe(2);
+  EXPECT_THAT(cluster.Loads(), Each(64));
 }
 
 TEST(Placement, ASpareServesUntilAShardHasBeenShortForAWhile) {

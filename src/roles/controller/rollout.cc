@@ -9,7 +9,6 @@
 #include "absl/strings/str_join.h"
 #include "roles/controller/trial.h"
 #include "rollout/record/objections.h"
-#include "rollout/record/reach.h"
 #include "rollout/record/readiness.h"
 #include "rollout/record/upgrade.h"
 
@@ -207,8 +206,8 @@ Step AdvanceStaged(const Candidate& it) {
     return step::Rewrite{record,
                          absl::StrCat("withdrew generation ", it.memory.id, ", which is marked dead")};
   }
-  for (const auto rule :
-       {AwaitUpgrades, AwaitCoverage, HoldIfUnfit, AwaitCopies, AwaitEveryRelease, TryOnLiveTraffic, ConfirmByProbe}) {
+  for (const auto rule : {AwaitUpgrades, AwaitCoverage, HoldIfUnfit, AwaitCopies, AwaitEveryRelease,
+                          TryOnLiveTraffic, ConfirmByProbe}) {
     if (std::optional<Step> step = rule(it)) return *std::move(step);
   }
   if (!it.memory.verdict) return step::Clear{};
@@ -227,7 +226,7 @@ void RolloutMemory::Observe(const pb::Record& record, const LiveNodes& nodes, In
   if (staged.id != record.staged().id()) staged = {.id = record.staged().id()};
   if (staged.id == 0) return;
   if (std::exchange(staged.epoch, record.epoch()) != record.epoch()) staged.epoch_since = now;
-  const LiveNodes usable = InReach(nodes, record.config());
+  const LiveNodes usable = Dependable(nodes, record);
   const std::vector<Group> groups = GroupsOf(usable, record.config(), record.staged());
   if (!Lacking(groups, record.staged(), OneOfEach(groups)).empty()) {
     staged.covered_since.reset();
@@ -256,7 +255,7 @@ Step NextStep(const pb::Record& record, const LiveNodes& nodes, const pb::Traffi
                       absl::StrCat("permits from before generation ", record.floor().id(), " to run out")};
   }
   if (record.has_staged()) {
-    const LiveNodes usable = InReach(nodes, record.config());
+    const LiveNodes usable = Dependable(nodes, record);
     return AdvanceStaged({record, usable, GroupsOf(usable, record.config(), record.staged()),
                           PeakToCarry(record, peak), memory.staged, now});
   }

@@ -312,6 +312,16 @@ TEST_F(Rollout, AnotherShardCountNeedsItsOwnShardsAndTheirSpares) {
   EXPECT_EQ(FenceOf(record).floor.shards, 3);
 }
 
+TEST_F(Rollout, CountsNoCopyThatItsMachineIsAboutToDropForRoom) {
+  for (const char* name : {"1a", "1b", "1c"}) nodes.erase(name);
+  nodes["0a"].mutable_member()->mutable_assignment()->mutable_layouts(0)->add_leaving(1);
+  StageReady(2);
+  Set("0a", 2, State::FETCHED, 0).set_problem("out of memory");
+  Advance();
+  now += 1min;
+  EXPECT_THAT(Advance(), StartsWith("wait: a replica of shard 1 "));
+}
+
 TEST_F(Rollout, HoldsAGenerationThatSomeNodeCannotRead) {
   for (auto& [name, node] : nodes) node.mutable_member()->mutable_release()->set_newest_index_format(4);
   nodes["1c"].mutable_member()->mutable_release()->set_newest_index_format(3);

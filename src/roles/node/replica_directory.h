@@ -20,7 +20,8 @@ class ReplicaDirectory {
   // Takes changes to the members and to the record, which must come from one watcher.
   void Apply(const std::vector<Etcd::Entry>& changes);
 
-  // Those that speak our frames, by name. `floor` is the highest that the gateway has heard of, from anywhere.
+  // Those that speak our frames, by name. `floor` is the highest that the gateway has heard of, from
+  // anywhere.
   std::vector<ReplicaEntry> Entries(const pb::ClusterConfig& config, const pb::GenerationRef& floor) const;
   // A shard of the generation that replicas hold, but none that speaks our frames.
   std::optional<uint32_t> OnlyInOtherReleases(uint64_t generation) const;

@@ -6,6 +6,7 @@
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
 #include "rollout/record/assignment.h"
+#include "rollout/record/reach.h"
 #include "rollout/record/record.h"
 
 namespace genpin {
@@ -94,6 +95,23 @@ Quorum WithoutStragglers(const LiveNodes& nodes, const pb::Record& record) {
     quorum[index] = std::max(quorum[index], (able + 1) / 2);
   }
   return quorum;
+}
+
+bool IsInTheWay(const pb::NodeStatus& node, const pb::Record& record, uint32_t shard) {
+  const auto& layout = LayoutOf(node.member().assignment(), ShardCount(record.staged(), record.config()));
+  return absl::c_binary_search(layout.leaving(), shard) &&
+         absl::c_any_of(layout.shards(), [&](uint32_t own) { return HasFailed(node, record.staged(), own); });
+}
+
+LiveNodes Dependable(const LiveNodes& nodes, const pb::Record& record) {
+  LiveNodes usable = InReach(nodes, record.config());
+  for (auto& [name, node] : usable) {
+    for (pb::GenerationStatus& held : *node.mutable_generations()) {
+      if (held.generation().id() == record.staged().id() && IsInTheWay(node, record, held.shard()))
+        held.set_state(pb::GenerationStatus::FETCHED);
+    }
+  }
+  return usable;
 }
 
 std::string CannotRead(const LiveNodes& nodes, const pb::Record& record) {

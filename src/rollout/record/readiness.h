@@ -22,6 +22,12 @@ Quorum EveryoneAndSpares(const LiveNodes& nodes, const pb::Record& record);
 // gateway that serves now and is still on its way to the staged generation.
 Quorum WithoutStragglers(const LiveNodes& nodes, const pb::Record& record);
 
+// Whether the node is handing this shard over, and cannot load a staged one of its own. The staged copy may
+// then be dropped at any moment, to make room.
+bool IsInTheWay(const pb::NodeStatus& node, const pb::Record& record, uint32_t shard);
+// What a commit may count on: the nodes in reach, without such copies.
+LiveNodes Dependable(const LiveNodes& nodes, const pb::Record& record);
+
 // The nodes whose release cannot read the staged generation, in words that complete "waiting for ...".
 // Empty if there are none.
 std::string CannotRead(const LiveNodes& nodes, const pb::Record& record);

@@ -194,7 +194,7 @@ std::string WaitingFor(const ClusterState& state) {
   if (state.wait_reason != pb::WAIT_NODES) return state.waiting_for;
   // The controller wrote that from older statuses than those that are shown beside it.
   const pb::Record& record = *state.record;
-  const LiveNodes usable = InReach(state.nodes, record.config());
+  const LiveNodes usable = Dependable(state.nodes, record);
   const std::string lacking = record.has_staged()
                                   ? Lacking(GroupsOf(usable, record.config(), record.staged()),
                                             record.staged(), EveryoneAndSpares(usable, record))

@@ -35,7 +35,9 @@ struct Outdated : SampleCluster {
 
 TEST(Upgrade, GoesARowAtATimeAndKeepsTheLastForTheOldGateways) {
   EXPECT_THAT(Outdated(2, 3).Steps(), ElementsAre("0a 1a", "ga", "0b 1b", "gb", "gc", "0c 1c"));
-  EXPECT_THAT(Outdated(1, 6).Steps(), ElementsAre("0a 0b", "ga", "0c 0d", "gb", "0e", "gc", "0f"));
+  Outdated ample(1, 6);
+  ample.record.mutable_config()->set_replicas(3);
+  EXPECT_THAT(ample.Steps(), ElementsAre("0a 0b", "ga", "0c 0d", "gb", "0e", "gc", "0f"));
   EXPECT_THAT(Outdated(2, 1).Steps(), IsEmpty());
 }
 

@@ -49,15 +49,14 @@ void CheckCopies(World& world, const pb::Record& before, const LiveNodes& seen,
     world.checker.Require(!holders.empty(),
                           "a generation was committed without a ready gateway and replica of each shard");
     if (before.fewer_copies_accepted() || gateways) continue;
-    const uint32_t old = serving.size() == groups.size() ? shard : 0;
-    // Under another count, a shard with one machine left may go without a spare if a serving shard does.
     const auto lacks_spare = [&](uint32_t one) { return CountReady(serving[one], before.floor(), one) < 2; };
-    if (serving.size() != groups.size() && groups[shard].size() < 2 &&
-        std::ranges::any_of(std::views::iota(size_t{0}, ShardGroups(serving).size()), lacks_spare)) {
-      continue;
-    }
-    world.checker.Require(holders.size() >= 2 || lacks_spare(old),
-                          "a cutover spent a shard's last spare copy");
+    // Under another count, it takes items from every serving shard. With one machine left it may be as the
+    // worst of them, and otherwise only as the best.
+    const auto old = std::views::iota(size_t{0}, ShardGroups(serving).size());
+    const bool excused = serving.size() == groups.size() ? lacks_spare(shard)
+                         : groups[shard].size() < 2      ? std::ranges::any_of(old, lacks_spare)
+                                                         : std::ranges::all_of(old, lacks_spare);
+    world.checker.Require(holders.size() >= 2 || excused, "a cutover spent a shard's last spare copy");
   }
   const auto cut_off = [&](const pb::NodeStatus* gateway) {
     const pb::GenerationStatus* next = FindCopy(*gateway, before.staged());

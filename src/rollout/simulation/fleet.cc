@@ -13,6 +13,8 @@
 #include "roles/controller/placement.h"
 #include "roles/controller/rollout.h"
 #include "rollout/record/assignment.h"
+#include "rollout/record/reach.h"
+#include "rollout/record/readiness.h"
 #include "rollout/simulation/fleet_machine.h"
 #include "testing/sample_cluster.h"
 
@@ -143,8 +145,9 @@ class Fleet : SampleCluster {
       absl::c_copy(machine.Step(record, plans_, second_, random_), std::back_inserter(dropped));
     for (const uint32_t shard : dropped) {
       ++outcome_.drops;
-      // An order from just before the commit was about a copy that did not serve yet.
-      if (Usable(record.floor(), shard, second_ - kUnnoticed) < (second_ == committed_at_ ? 1 : replicas()))
+      // An order from just before the commit was about a staged copy, which the commit must not have counted.
+      const size_t least = std::min(replicas(), second_ == committed_at_ ? commit_quorum_[shard] : SIZE_MAX);
+      if (Usable(record.floor(), shard, second_ - kUnnoticed) < least)
         Fail(absl::StrCat("a move lowered the usable copies of shard ", shard));
     }
     Report();
@@ -211,6 +214,7 @@ class Fleet : SampleCluster {
     if (record.floor().id() == before.floor().id()) return true;
     ++outcome_.commits;
     committed_at_ = second_;
+    commit_quorum_ = KeepingSpares(InReach(nodes, before.config()), before);
     if (Fewest(record.floor(), second_ - kUnnoticed) == 0) Fail("a cutover left a shard no usable copy");
     return true;
   }
@@ -295,6 +299,7 @@ class Fleet : SampleCluster {
   std::string waiting_for_;
   int last_well_ = 0;
   int committed_at_ = 0;
+  Quorum commit_quorum_;
   FleetOutcome outcome_;
 };
 
