@@ -114,7 +114,8 @@ absl::StatusOr<Header> ReadHeader(Rows& rows, const std::string& wanted) {
   if (!after_first) return Header{};
   const auto is_words = [](const std::string& cell) {
     static const LazyRE2 kWords = {"[[:alpha:]_ ]*"};
-    return RE2::FullMatch(cell, *kWords);
+    static const LazyRE2 kMissingNumber = {"(?i)nan|na|null|none|inf|infinity"};
+    return RE2::FullMatch(cell, *kWords) && !RE2::FullMatch(cell, *kMissingNumber);
   };
   if (wanted.empty() && !std::ranges::all_of(first.names, is_words))
     return Header{.delimiter = first.delimiter};

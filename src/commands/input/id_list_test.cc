@@ -58,6 +58,7 @@ TEST(ParseIdList, NeitherSkipsNorAltersAnId) {
   for (const auto& [text, cause] : std::vector<std::pair<std::string, std::string>>{
            {"１２\n7\n", "line 1: "},
            {"12x\n7\n", "line 1: \"12x\""},
+           {"NaN\n7\n", "line 1: \"NaN\""},
            {",12\n7,\n", "line 1: \"\""},
            {"7\nitem_id\n8\n", "line 2: \"item_id\""},
            {"1,234,567\n", "line 1: it has several values"},

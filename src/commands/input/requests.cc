@@ -1,13 +1,18 @@
 #include "commands/input/requests.h"
 
+#include <re2/re2.h>
+
 #include <algorithm>
+#include <cmath>
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/match.h"
+#include "absl/strings/numbers.h"
 #include "absl/strings/str_format.h"
 #include "absl/strings/str_split.h"
 #include "base/parallel_try.h"
 #include "base/status.h"
+#include "commands/input/ids.h"
 #include "commands/input/parquet_parts.h"
 #include "commands/input/parquet_requests.h"
 #include "commands/input/text_file.h"
@@ -32,6 +37,18 @@ std::vector<Line> FilledLines(std::string_view text) {
   return lines;
 }
 
+// Protobuf reads a number with a point or an exponent through a double.
+absl::Status CheckNoRoundedId(std::string_view line) {
+  static const LazyRE2 kIds = {R"re("(?:item_ids|itemIds)"\s*:\s*\[([^\]]*[.eE][^\]]*))re"};
+  std::string_view ids;
+  if (!RE2::PartialMatch(line, *kIds, &ids)) return absl::OkStatus();
+  for (const std::string_view id : absl::StrSplit(ids, absl::ByAnyChar(",\" \t"), absl::SkipEmpty())) {
+    if (double value = 0; absl::SimpleAtod(id, &value) && std::abs(value) >= 0x1p53)
+      RETURN_IF_ERROR(ParseId(id).status());
+  }
+  return absl::OkStatus();
+}
+
 absl::Status ParseLine(std::string_view line, const RequestCheck& check, v1::CandidatesRequest& request) {
   const absl::Status parsed = ReadJson(line, UnknownFields::kIgnore, request);
   if (!parsed.ok()) {
@@ -41,6 +58,7 @@ absl::Status ParseLine(std::string_view line, const RequestCheck& check, v1::Can
         cause, "; each line or row must be one request, such as ",
         R"({"item_ids": [12, 34], "weights": [0.5, 1]}, with ids that are signed 64-bit integers)"));
   }
+  RETURN_IF_ERROR(CheckNoRoundedId(line));
   return check ? check(request) : absl::OkStatus();
 }
 

@@ -40,6 +40,13 @@ TEST(ReadRequests, TakesLinesAsOrdinaryToolsWriteThem) {
   EXPECT_THAT((*requests)[1].features().at("hour").floats(), ElementsAre(3));
 }
 
+TEST(ReadRequests, RefusesAnIdThatAFloatMayHaveRounded) {
+  for (const char* id : {"9007199254740993.0", "1.2345678901234568e+18", "\"9007199254740993.0\""})
+    EXPECT_FALSE(Read(absl::StrCat(R"({"item_ids": [7, )", id, "]}")).ok()) << id;
+  EXPECT_EQ(Read(R"({"item_ids": [1e3, 9007199254740993], "weights": [1, 1e17]})").status(),
+            absl::OkStatus());
+}
+
 std::string Gzip(std::string_view text) {
   const auto sink = *arrow::io::BufferOutputStream::Create();
   const auto codec = *arrow::util::Codec::Create(arrow::Compression::GZIP);
