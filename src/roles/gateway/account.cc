@@ -11,7 +11,7 @@ namespace {
 constexpr Duration kMargin = std::chrono::milliseconds(1);
 constexpr double kHedgeShare = 0.1;
 constexpr double kHedgesSaved = 8;
-const int64_t kPatiencePercent = Tunable("PATIENCE", 150);
+const int64_t kPatiencePercent = Tunable("PATIENCE", 125);
 
 }  // namespace
 

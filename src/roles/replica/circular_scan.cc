@@ -8,15 +8,16 @@
 namespace genpin {
 namespace {
 
-// Below the longest period, a pass keeps the cores busy for one part in so many of its period.
-const int64_t kPeriodInPasses = Tunable("PASSES", 4);
+// A rest is at most so many times as long as its pass, so that a lone request need not wait.
+constexpr int kRestInPasses = 3;
+// A frame that takes longer than this has queued.
+constexpr Duration kUsualPass = std::chrono::milliseconds(6);
 // Reading a slice costs about as much as scanning it for so many queries, and no lighter load saves that.
 constexpr size_t kReadingInQueries = 32;
 
 }  // namespace
 
-// A frame, its hedge and both their ways through the network fit in 40 ms.
-const Duration CircularScan::kLongestPeriod = std::chrono::microseconds(Tunable("PERIOD_US", 6000));
+const Duration CircularScan::kLongestRest = std::chrono::microseconds(Tunable("REST_US", 2000));
 
 void CircularScan::Join(QueuedScan scan) {
   Member& member = members_.emplace_back(Member{.scan = std::move(scan)});
@@ -51,8 +52,8 @@ void CircularScan::Await(Place place) {
 Instant CircularScan::due() const {
   if (next_.shard == nullptr) return Instant::max();
   if (next_ > cursor_) return Instant::min();
-  const Duration period = kPeriodInPasses * pass_work_ / static_cast<int64_t>(cores_);
-  return pass_began_ + (under_way() ? kLongestPeriod : std::min(kLongestPeriod, period));
+  const Duration pass = pass_work_ / static_cast<int64_t>(cores_);
+  return pass_began_ + pass + (under_way() ? kLongestRest : std::min(kLongestRest, kRestInPasses * pass));
 }
 
 void CircularScan::Take(Instant now, Slice& slice) {
@@ -85,8 +86,8 @@ void CircularScan::Finish(const Slice& slice, Instant began, Instant now, Member
     QueuedScan& scan = reader.member->scan;
     scan.cpu += (now - began) * scan.job->size() / std::max<size_t>(1, slice.queries);
     if (--reader.member->slices_under_way > 0 || reader.member->slices_to_take > 0) continue;
-    const Duration beyond_period = std::max(Duration(), now - scan.arrived - kLongestPeriod);
-    scan.queued = beyond_period * slice.queries / (slice.queries + kReadingInQueries);
+    const Duration beyond_usual = std::max(Duration(), now - scan.arrived - kUsualPass);
+    scan.queued = beyond_usual * slice.queries / (slice.queries + kReadingInQueries);
     ended.splice(ended.end(), members_, reader.member);
   }
 }

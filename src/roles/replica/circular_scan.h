@@ -38,8 +38,8 @@ struct QueuedScan {
 
 class CircularScan {
  public:
-  // A pass begins at most this long after the last one did, and sooner if that keeps the cores mostly idle.
-  static const Duration kLongestPeriod;
+  // A rest between passes lets more queries share the next, and leaves the cores to the network.
+  static const Duration kLongestRest;
 
   // Where a slice begins. Any order of shards serves, if all members keep the same.
   struct Place {

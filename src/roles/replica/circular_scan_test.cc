@@ -184,17 +184,17 @@ Duration PeriodAfter(Duration work, size_t cores) {
   EXPECT_LE(circle.due(), kStart);
   circle.Take(kStart, slice);
   circle.Join(ScanOf(shards));
-  EXPECT_EQ(circle.due(), kStart + CircularScan::kLongestPeriod);  // for as long as the pass lasts
+  EXPECT_EQ(circle.due(), kStart + CircularScan::kLongestRest);  // for as long as the pass lasts
   circle.Finish(slice, kStart, kStart + work, ended);
   return circle.due() - kStart;
 }
 
-TEST(CircularScan, PassesFollowTheirWorkUpToTheLongestPeriod) {
-  const Duration little = CircularScan::kLongestPeriod / 100;
+TEST(CircularScan, RestsFollowTheirPassUpToTheLongest) {
+  const Duration little = CircularScan::kLongestRest / 100;
   EXPECT_GT(PeriodAfter(little, 1), little);
   EXPECT_EQ(PeriodAfter(2 * little, 1), 2 * PeriodAfter(little, 1));
   EXPECT_EQ(PeriodAfter(2 * little, 2), PeriodAfter(little, 1));
-  EXPECT_EQ(PeriodAfter(hours(1), 1), CircularScan::kLongestPeriod);
+  EXPECT_EQ(PeriodAfter(hours(1), 1), hours(1) + CircularScan::kLongestRest);
 }
 
 TEST(CircularScan, AFrameJoinsThePassUnderWayAndWaitsOnlyForWhatItMissed) {
