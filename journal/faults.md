@@ -31,3 +31,15 @@ Another client and checker, with catalogs of their own, were written after the s
 [mixed lists](mixed-lists.md), [refusals behind a paused shard](tail-and-overload.md#a-silent-shard-is-not-load), and that `cluster up` skipped a node that
 was still dying. On 14 machines (commit 3317c61), no promise broke in 193,714 judged answers, through partitions, power losses, clock jumps and a replaced machine.
 After the fixes (614496e), 343,072 answers on one machine broke none. In one of 35,000 pairs a short answer was not the head of the answer for 200, and we did not find why.
+
+## A fourth check
+
+A new client, checker, tower and catalog (50,000 items) were written for rows, sets and the circular scan. Five clusters on one machine lost zones, sets, gateways,
+controllers and etcd, had replies delayed, were joined, drained, recut, resharded and flooded, all amid rollouts and takedowns. At eb0a383 no promise broke in 188,812
+answers, each judged by brute force, and the worst recall was 1.0. Each check also caught a doctored record.
+
+| Seen | Cause | Outcome |
+|---|---|---|
+| In 461 of 6,340 pairs of equal requests the user vectors differed, though no head did. An earlier run's largest difference was 2.6e-7 of the length. | A float32 tower rounds differently from batch to batch. This may explain the third check's pair. | The docs promise the head only for one user vector. |
+| A gateway cut off from etcd refused for 6 s after a commit. | It cannot hear of a staged generation, and fetches without an order only after 12 s with no word from a controller. | Safe, and now in the docs. The check had wrongly demanded answers. |
+| Answers stayed complete with a set's listed members killed. | Another set had restarted so often that replicas were changing sets, and two live ones held the shards. | The check was wrong, and now asks who else holds a shard. |
