@@ -22,6 +22,7 @@ in [experiments/](../experiments) or in a commit that the entry names.
 | [one-name](one-name.md) | How do clients follow DNS, and whose fault is a refusal? |
 | [python-client](python-client.md) | How do a blocking and an asyncio client share their rules? |
 | [tower-runtime](tower-runtime.md) | How is a tower loaded, fed and batched? |
+| [tower-crashes](tower-crashes.md) | A tower process, or recovery from the signal? |
 | [tower-guards](tower-guards.md) | Which values crash ONNX Runtime, and how is a run bounded? |
 | [allocator](allocator.md) | Would another `malloc` make requests cheaper? |
 

@@ -27,12 +27,15 @@ A tower with `watched / (duration + 1)` on integers published cleanly. One reque
 | Option | Verdict |
 |---|---|
 | Refuse graphs in which a request's values reach such an input | Leaves stored towers unsafe, and refuses every GRU and `einsum`. |
-| Run the tower in another process | Covers unknown crashes too, but adds a hand-over to a 6 µs step, and a reload after each fatal request. Not built. |
-| Catch the signal | Cannot unwind the runtime, and some crashes corrupt the heap first. |
+| Run the tower in another process | Covers unknown crashes too, but adds a hand-over to a 6 µs step, and a reload after each fatal request. [Measured later](tower-crashes.md). |
+| Catch the signal | Cannot unwind the runtime, and some crashes corrupt the heap first. [Added later](tower-crashes.md), behind the guards. |
 | **Insert checking operators when the graph is loaded** | Chosen. It covers stored towers, subgraphs and functions, and the request gets a message. |
 
 ONNX's type inference tells float divisions from integer ones, so that the former keep their fusions. What it cannot
 type is guarded. `MaxUnpool` and `GroupQueryAttention` would need their whole shape logic repeated, and are refused.
+
+The first guards on `OneHot` and `Einsum` refused a user with an empty feature, for whom ONNX defines a result. Those two now get a zero in
+place of nothing, and their result is cut back to its true shape.
 
 A newer runtime would mend `GatherND`, which was reported fixed in 1.24.3. But the only `onnxruntime-cpp` after 1.24.2 that we could get from
 conda-forge was 1.26.0, built for CUDA alone, so we stay on 1.24.2 and guard it.

@@ -6,9 +6,11 @@ from pathlib import Path
 
 import numpy as np
 import onnx
+import onnx.inliner
 import pytest
 import towers
 from grpc import StatusCode
+from onnx.reference import ReferenceEvaluator
 from test_towers import ask_together, matrix, require_right
 from towers import DIM, histories, history_inputs, tower, write_run
 
@@ -28,7 +30,10 @@ HAZARDS = {
         {0: "by zero"},
     ),
     "Expand": ("made = Expand(two, n)", {2**28: "MiB of memory", 2**40: "MiB of memory"}),
-    "OneHot": ("some = Slice(two, zero, n) made = OneHot(some, two, off_on)", {0: "empty tensor"}),
+    "no guard": (
+        "cut = Slice(off_on, zero, n) made = com.microsoft.BiasGelu(cut, cut)",
+        {0: "crashed (SIGFPE)"},
+    ),
     "GatherND": (
         "data = Expand(kernel, deep) size = Sub(three, n) count = Concat<axis=0>(one, size, one) "
         "at = Expand(zero, count) made = GatherND<batch_dims=2>(data, at)",
@@ -89,6 +94,7 @@ def test_a_fatal_value_fails_alone(shared, tmp_path, name):
         far=[-100_000],
     )
     model.opset_import[0].version = 23
+    model.opset_import.add(domain="com.microsoft", version=1)
     shared.publish(write_run(tmp_path, model, with_n(histories())))
     good = with_n(histories(20, seed=2))
     for value, cause in fatal.items():
@@ -96,6 +102,44 @@ def test_a_fatal_value_fails_alone(shared, tmp_path, name):
         assert isinstance(outcomes[0], Refused) and outcomes[0].code == StatusCode.INVALID_ARGUMENT
         assert cause in outcomes[0].message
         require_right(shared, good, outcomes[1:])
+
+
+# Each makes `made` from `hot`, the OneHot of the feature `genres` [1, n].
+WITH_EMPTY = {
+    "OneHot": "made = ReduceSum(hot, one)",
+    "OneHot along another axis": "up = OneHot<axis=1>(genres, depth, off_on) made = Shape(up)",
+    "Einsum over it": 'made = Einsum<equation="bnk,bnj->bkj">(hot, hot)',
+    "Einsum along it": 'kept = Einsum<equation="...k, k -> ...">(hot, off_on) made = Shape(kept)',
+    "Einsum without an arrow": 'kept = Einsum<equation="bna,k">(hot, off_on) made = Shape(kept)',
+    "in a function": "made = local.Count(hot)",
+}
+
+
+@pytest.mark.parametrize("name", WITH_EMPTY)
+def test_a_feature_without_values_gets_what_onnx_defines(shared, tmp_path, name):
+    model = tower(
+        f"hot = OneHot(genres, depth, off_on) {WITH_EMPTY[name]} real = Cast<to=1>(made) "
+        "total = ReduceSum<keepdims=0>(real) more = Mul(total, step) user_vector = Add(pooled, more)",
+        history_inputs(batch=1) + ", int64[1, n] genres",
+        functions='<domain: "local", opset_import: ["" : 20]> '
+        'Count (a) => (b) { b = Einsum<equation="bnk->bk">(a) }',
+        off_on=np.float32([0, 1]),
+        depth=np.int64(2),
+        step=np.float32(0.05),
+    )
+
+    def liking(requests, genres):
+        return [request | {"features": {"genres": {"ints": genres}}} for request in requests]
+
+    shared.publish(write_run(tmp_path, model, liking(histories(), [1])))
+    for genres in ([], [0, 1, 1]):
+        (request,) = liking(histories(1, seed=2), genres)
+        feed = {key: np.array([request[key]], kind) for key, kind in [("item_ids", int), ("weights", "f")]}
+        inline = onnx.inliner.inline_local_functions(onnx.load(tmp_path / "export/tower.onnx"))
+        (user,) = ReferenceEvaluator(inline).run(None, feed | {"genres": np.array([genres], int)})
+        code, answer = shared.nodes("gateway")[0].query(request)
+        assert code == 200, answer
+        assert answer["scores"][0] == pytest.approx((towers.item_vectors() @ user[0]).max(), rel=1e-3)
 
 
 def wide_tower(rows):

@@ -140,9 +140,10 @@ def test_features_fill_inputs_and_a_bad_request_fails_alone(shared, tmp_path):
     assert logs and not any("idx=987654" in log.read_text(errors="replace") for log in logs)
 
 
-def test_a_feature_along_the_history_is_padded_with_it(shared, tmp_path):
+@pytest.mark.parametrize("axis", ["history", "unk__5"])
+def test_a_feature_along_the_history_is_padded_with_it(shared, tmp_path, axis):
     model = tower(
-        inputs=history_inputs() + ", float[batch,history] watched",
+        inputs=history_inputs() + f", float[batch,{axis}] watched",
         pooling="both = Mul(weights, watched)" + towers.POOLING.replace("weights", "both"),
     )
     requests = [

@@ -230,6 +230,7 @@ absl::Status Try(const PublishOptions& options, pb::Manifest& manifest, TowerTri
   ASSIGN_OR_RETURN(trial.requests, ReadSample(options.histories));
   ASSIGN_OR_RETURN(*manifest.mutable_tower_ports(),
                    FindPorts(*session, options.ports, FeatureNames(trial.requests)));
+  FindViewFeatures(*session, trial.requests, *manifest.mutable_tower_ports());
   ASSIGN_OR_RETURN(const std::unique_ptr<Tower> tower, Tower::Create(session, manifest.tower_ports()));
   if (tower->dim() != manifest.index().dim()) {
     complaints.Add(

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "search/tower/element_types.h"
+#include "search/tower/empty_operands.h"
 #include "search/tower/exact_integers.h"
 #include "search/tower/run_budget.h"
 
@@ -178,6 +179,7 @@ OrtCustomOpDomain* GuardOperators() {
     domain.Add(new Operator(kRowsGuard, CheckRows));
     domain.Add(new Operator(kReflectionGuard, CheckReflection));
     domain.Add(new Operator(kTurnGuard, CheckTurn));
+    AddEmptyOperators(domain);
     AddExactOperators(domain);
     return domain.release();
   }();

@@ -10,6 +10,7 @@
 #include "absl/strings/str_cat.h"
 #include "search/tower/complaints.h"
 #include "search/tower/element_types.h"
+#include "search/tower/empty_operands.h"
 #include "search/tower/exact_integers.h"
 #include "search/tower/graph.h"
 #include "search/tower/guard_operators.h"
@@ -117,6 +118,11 @@ class Guarder {
         for (const std::string& name : node.output()) scope.constants[name] = &value->t();
       for (int j = 0; j < node.attribute_size(); ++j)
         Guard(*node.mutable_attribute(j), twin.attribute(j), scope);
+      if ((node.op_type() == "OneHot" || node.op_type() == "Einsum") && !node.input().empty() &&
+          node.output_size() == 1) {
+        AddTakingEmpty(std::move(node), scope, guarded);
+        continue;
+      }
       GuardInputs(node, scope, guarded);
       *guarded.Add() = std::move(node);
       if (twin.input_size() > 0 && scope.MayBeWideInteger(twin.input(0)))
@@ -134,12 +140,8 @@ class Guarder {
     const auto guard = [&](const char* kind, int input, int context) -> NodeProto& {
       const std::string unguarded = node.input(input);
       NodeProto& added = Insert(kind, node.input(context), *node.mutable_input(input), before);
-      if (in_function_ && input == 0) {
-        // The result takes its type from this input, and the runtime infers none through our operators.
-        NodeProto& typed = NewNode("CastLike", node.input(0), before);
-        typed.add_input(unguarded);
-        node.set_input(0, typed.output(0));
-      }
+      // The result takes its type from this input.
+      if (input == 0) node.set_input(0, Typed(added, unguarded, before).output(0));
       return added;
     };
     const auto guard_if_varying = [&](const char* kind, int input) {
@@ -179,7 +181,7 @@ class Guarder {
       }
     } else if (op == "RotaryEmbedding") {
       guard_by_shape(kRowsGuard, contributed ? 1 : 3, 2);  // the positions, and a table of angles
-    } else if (op == "OneHot" || op == "RNN" || op == "GRU" || op == "LSTM" || op == "DynamicQuantizeLSTM" ||
+    } else if (op == "RNN" || op == "GRU" || op == "LSTM" || op == "DynamicQuantizeLSTM" ||
                op == "InstanceNormalization" || op == "LRN" || op == "DFT") {
       guard_if_varying(kFilledGuard, 0);
     } else if (op == "Conv" || op == "FusedConv" || op == "ConvInteger" || op == "SkipLayerNormalization" ||
@@ -187,8 +189,6 @@ class Guarder {
       guard_if_varying(kFilledGuard, 1);
     } else if (op == "ConvTranspose" || op == "ConvTransposeWithDynamicPads") {
       for (const int input : {0, 1}) guard_if_varying(kFilledGuard, input);
-    } else if (op == "Einsum") {
-      for (int input = 0; input < node.input_size(); ++input) guard_if_varying(kFilledGuard, input);
     } else if (op == "LpNormalization" && varies(0)) {
       const onnx::AttributeProto* axis = Attribute(node, "axis");
       SetAxis(guard(kFilledGuard, 0, 0), axis != nullptr ? *axis : onnx::MakeAttribute("axis", int64_t{-1}));
@@ -200,6 +200,35 @@ class Guarder {
       complaints_.Add(
           "a request could crash its operator %s, which trusts its indices; export it without that", op);
     }
+  }
+
+  // See empty_operands.h.
+  void AddTakingEmpty(NodeProto node, const Scope& scope, Nodes& nodes) {
+    std::vector<std::string> shapes;
+    for (int i = 0; i < (node.op_type() == "Einsum" ? node.input_size() : 1); ++i) {
+      const std::string operand = node.input(i);
+      shapes.push_back(NewNode("Shape", operand, nodes).output(0));
+      if (scope.constants.contains(operand)) continue;
+      NodeProto& filled = NewNode(kFillEmpty, operand, nodes);
+      filled.set_domain(kGuardDomain);
+      node.set_input(i, Typed(filled, operand, nodes).output(0));
+    }
+    const std::string output = std::exchange(*node.mutable_output(0), absl::StrCat("genpin/", ++added_));
+    *nodes.Add() = node;
+    NodeProto& restored = NewNode(kRestoreEmpty, node.output(0), nodes);
+    restored.set_domain(kGuardDomain);
+    restored.mutable_input()->Add(shapes.begin(), shapes.end());
+    *restored.mutable_attribute() = node.attribute();
+    Typed(restored, node.output(0), nodes).set_output(0, output);
+  }
+
+  // The node that gives the output of `ours` the type of `like`. In a function, the runtime infers no type
+  // through our operators.
+  NodeProto& Typed(NodeProto& ours, const std::string& like, Nodes& nodes) {
+    if (!in_function_) return ours;
+    NodeProto& typed = NewNode("CastLike", ours.output(0), nodes);
+    typed.add_input(like);
+    return typed;
   }
 
   // A body need not allocate. Its incoming condition, as the context, keeps the guard from being folded away.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdlib>
 #include <new>
+#include <utility>
 
 #include "absl/strings/str_format.h"
 #include "base/threads.h"
@@ -15,7 +16,7 @@ using Clock = std::chrono::steady_clock;
 // The CPU clock is a system call, which a run of ordinary length never makes. It decides, and not the
 // wall clock, so that a busy or paused machine stops no run.
 constexpr auto kCheckEvery = std::chrono::microseconds(500);
-// A block's size lies before it. ONNX Runtime's kernels want this alignment, and may read a little
+// Room for a block's header. ONNX Runtime's kernels want this alignment, and may read a little
 // past a block's end.
 constexpr size_t kMargin = 64;
 
@@ -34,9 +35,22 @@ RunBudget::RunBudget(double cpu_seconds, bool shared)
 }
 
 RunBudget::~RunBudget() {
+  while (blocks_.next != &blocks_) {
+    Header* const left = blocks_.next;
+    left->Unlink();
+    if (crashed_) std::free(left);
+  }
   Hold(-held_);
   current = nullptr;
 }
+
+void RunBudget::Header::Unlink() {
+  previous->next = next;
+  next->previous = previous;
+  previous = next = this;
+}
+
+void RunBudget::NoteCrash() { current->crashed_ = true; }
 
 void RunBudget::Stop(absl::Status why) {
   status_ = std::move(why);
@@ -87,14 +101,20 @@ OrtAllocator* RunBudget::Allocator() {
       void* block = nullptr;
       if (bytes > PTRDIFF_MAX || posix_memalign(&block, kMargin, bytes + (2 * kMargin)) != 0)
         throw std::bad_alloc();
-      *static_cast<int64_t*>(block) = static_cast<int64_t>(bytes);
+      auto* header = new (block) Header{.bytes = static_cast<int64_t>(bytes)};
+      if (current != nullptr) {
+        header->previous = &current->blocks_;
+        header->next = std::exchange(current->blocks_.next, header);
+        header->next->previous = header;
+      }
       return static_cast<std::byte*>(block) + kMargin;
     };
     made.Free = [](OrtAllocator*, void* address) {
       if (address == nullptr) return;
-      void* block = static_cast<std::byte*>(address) - kMargin;
-      if (current != nullptr) current->Hold(-*static_cast<int64_t*>(block));
-      std::free(block);
+      auto* header = reinterpret_cast<Header*>(static_cast<std::byte*>(address) - kMargin);
+      if (current != nullptr) current->Hold(-header->bytes);
+      header->Unlink();
+      std::free(header);
     };
     return made;
   }();

@@ -32,8 +32,19 @@ class RunBudget {
   static OrtAllocator* Allocator();
   // Throws as the allocator would, for a loop that may never call it.
   static void CheckTime();
+  // The run's tensors have lost their owners, so the budget frees those that are left at its end.
+  static void NoteCrash();
 
  private:
+  // Lies before each block. The blocks of a run form a ring.
+  struct Header {
+    void Unlink();
+
+    int64_t bytes = 0;
+    Header* previous = this;
+    Header* next = this;
+  };
+
   void Take(size_t bytes);
   // Returns how much of the pool is then in use.
   int64_t Hold(int64_t bytes);
@@ -46,6 +57,8 @@ class RunBudget {
   std::atomic<int64_t> own_pool_ = 0;
   std::atomic<int64_t>& pool_;
   absl::Status status_;
+  Header blocks_;
+  bool crashed_ = false;
 };
 
 }  // namespace genpin

@@ -2,8 +2,10 @@
 
 #include <onnxruntime_session_options_config_keys.h>
 
+#include "absl/log/log.h"
 #include "absl/strings/str_format.h"
 #include "base/status.h"
+#include "search/tower/containment.h"
 #include "search/tower/guard_operators.h"
 #include "search/tower/guards.h"
 #include "search/tower/run_budget.h"
@@ -91,8 +93,17 @@ Ort::Value TowerSession::Run(std::vector<const char*> names, const std::vector<O
   values.insert(values.end(), graph_.tables.values.begin(), graph_.tables.values.end());
   for (const std::string& name : graph_.tables.names) names.push_back(name.c_str());
   OrtValue* result = nullptr;
-  Ort::ThrowOnError(
-      Ort::GetApi().Run(session_, nullptr, names.data(), values.data(), values.size(), &output, 1, &result));
+  OrtStatus* status = nullptr;
+  const char* const crash = RunContained([&] {
+    status =
+        Ort::GetApi().Run(session_, nullptr, names.data(), values.data(), values.size(), &output, 1, &result);
+  });
+  if (crash != nullptr) {
+    RunBudget::NoteCrash();
+    LOG_EVERY_N_SEC(WARNING, 60) << "a request crashed the tower (" << crash << "), and is refused";
+    throw std::runtime_error(absl::StrCat("ONNX Runtime crashed (", crash, ")"));
+  }
+  Ort::ThrowOnError(status);
   return Ort::Value(result);
 }
 

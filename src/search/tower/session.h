@@ -22,7 +22,7 @@ struct Port {
 };
 using PortsByName = std::map<std::string, Port>;
 
-// Thread-safe. It has no threads of its own, logs nothing, and reads no file once it is open.
+// Thread-safe. It has no threads of its own, logs only crashes, and reads no file once it is open.
 class TowerSession {
  public:
   // `expected` is as for Graph::Read.
@@ -37,7 +37,7 @@ class TowerSession {
   // Whether it takes a scale from all the values of a batch, so that they move each other's results.
   bool quantises_dynamically() const { return quantises_dynamically_; }
 
-  // Throws Ort::Exception.
+  // Throws if the run fails or crashes. Needs a RunBudget, whose allocator `inputs` should come from.
   Ort::Value Run(std::vector<const char*> names, const std::vector<Ort::Value>& inputs,
                  const char* output) const;
 

@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <utility>
 
+#include "absl/algorithm/container.h"
 #include "absl/strings/str_format.h"
 #include "base/status.h"
 #include "search/tower/complaints.h"
 #include "search/tower/element_types.h"
+#include "search/tower/run_budget.h"
 
 namespace genpin {
 namespace {
@@ -30,10 +32,6 @@ absl::StatusOr<FeatureInput> FeatureOf(const std::string& name, const Port& port
   feature.per_item = feature.free && port.shape[1] <= 0 && history.axis_names.size() == 2 &&
                      !port.axis_names[1].empty() && port.axis_names[1] == history.axis_names[1];
   return feature;
-}
-
-size_t SizeOf(const v1::Feature& feature) {
-  return feature.ints_size() + feature.floats_size() + feature.strings_size();
 }
 
 template <typename T>
@@ -67,7 +65,7 @@ absl::Status CheckFeature(const FeatureInput& input, const v1::CandidatesRequest
 }
 
 Ort::Value NewTensor(const std::vector<int64_t>& shape, ONNXTensorElementDataType type) {
-  return Ort::Value::CreateTensor(Ort::AllocatorWithDefaultOptions(), shape.data(), shape.size(), type);
+  return Ort::Value::CreateTensor(RunBudget::Allocator(), shape.data(), shape.size(), type);
 }
 
 // Fills all but `used` of the row with `padding`, and returns the rest.
@@ -92,6 +90,10 @@ void DropNewest(auto& values, size_t count) {
 }
 
 }  // namespace
+
+size_t SizeOf(const v1::Feature& feature) {
+  return feature.ints_size() + feature.floats_size() + feature.strings_size();
+}
 
 absl::StatusOr<Signature> Signature::Of(const PortsByName& inputs, const pb::TowerPorts& ports) {
   Signature signature;
@@ -122,6 +124,7 @@ absl::StatusOr<Signature> Signature::Of(const PortsByName& inputs, const pb::Tow
     absl::StatusOr<FeatureInput> feature = FeatureOf(name, port, ids);
     complaints.Add(feature.status());
     if (!feature.ok()) continue;
+    feature->per_item |= feature->free && absl::c_linear_search(ports.view_features(), name);
     feature->per_item &= signature.fixed_history_ == 0;
     signature.features_.push_back(*std::move(feature));
   }

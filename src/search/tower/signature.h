@@ -25,6 +25,8 @@ struct FeatureInput {
   bool per_item = false;  // the free axis is the history's, so rows are padded as the history is
 };
 
+size_t SizeOf(const v1::Feature& feature);
+
 class Signature {
  public:
   using Requests = std::span<const v1::CandidatesRequest* const>;
