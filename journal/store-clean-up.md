@@ -27,3 +27,12 @@ Deleting old claims opened a second hole: a publisher lists the claims, sleeps t
 deleted. So a claim is listed again after its creation, and given up if it is 16 or more below the highest. [Takedown versions](takedown-log.md) have the same hole.
 
 Age is measured against the newest object in the store, so a controller whose wall clock jumps cannot expire a live reservation.
+
+## Which models stay
+
+With only the last four, a job that built one bad run again and again pushed out every other, since each build has new files. Nobody tells the
+cluster which model is good, so two signs stand for that: an operator rolled back to it, or it served for six hours. The last such model stays, and the last of
+another training run. Four bad runs in a row still push out a model that served only briefly.
+
+For the same reason a model that was rolled back is known by its run's name, and not by its files. That is read from the claims of the generations
+that served. The record's history would not do: sixteen held retries would push the rollback out of it.

@@ -84,6 +84,16 @@ def test_a_gateway_cut_off_across_a_cutover_never_answers_from_before(
     assert_all_complete(load, healed, generation=new)
 
 
+def publish_even_if_rolled_back(cluster, export, generation):
+    rollout = cluster.start_publish(export)
+    status = cluster.wait_for_status(
+        "a verdict", lambda status: "rolled-back" in status["waiting_for"] or rollout.done()
+    )
+    if "rolled-back" in status["waiting_for"]:
+        cluster.run("accept", generation, "--for", "rolled-back", "--no-wait")
+    return rollout.generation()
+
+
 def test_nothing_is_mixed_when_delayed_replies_straddle_back_to_back_cutovers(start_serving, exports, long):
     cluster = start_serving("--gateways", 2)
     with Cable() as cable:
@@ -97,6 +107,8 @@ def test_nothing_is_mixed_when_delayed_replies_straddle_back_to_back_cutovers(st
             for turn in range(1, 101 if long else 5):
                 rolls_back = turn % 3 == 0
                 generations.append(
-                    cluster.rollback(generations[-2]) if rolls_back else cluster.publish(exports[turn % 2])
+                    cluster.rollback(generations[-2])
+                    if rolls_back
+                    else publish_even_if_rolled_back(cluster, exports[turn % 2], generations[-1] + 1)
                 )
     assert set(load.events()["generation"].tolist()) - {0} == set(generations)

@@ -8,6 +8,7 @@
 #include "absl/strings/str_format.h"
 #include "roles/controller/capacity.h"
 #include "rollout/record/objections.h"
+#include "rollout/record/record.h"
 
 namespace genpin {
 namespace {
@@ -146,6 +147,13 @@ std::string AnswersWorse(const Profiles& profiles) {
   return absl::StrFormat(
       "fills its answers with few items: two sample users have %.0f%% of theirs in common instead of %.0f%%",
       100 * staged.overlap(), 100 * serving.overlap());
+}
+
+std::string WasRolledBack(const pb::Record& record) {
+  const pb::HistoryEntry* entry = FindInHistory(record, record.staged().id());
+  if (entry == nullptr || entry->claim().undone_by() == 0) return "";
+  return absl::StrFormat("is of training run \"%s\", from which generation %d rolled back",
+                         entry->claim().training_run(), entry->claim().undone_by());
 }
 
 std::string RefusesMore(const pb::TrialReport& trial) {

@@ -42,6 +42,7 @@ Profile ProfileOf(const pb::Manifest& manifest);
 // ...".
 std::string LosesCatalog(const Profiles& profiles);
 std::string AnswersWorse(const Profiles& profiles);
+std::string WasRolledBack(const pb::Record& record);
 std::string RefusesMore(const pb::TrialReport& trial);
 // These two pass a generation that costs about what the serving one does, however busy the cluster is.
 // `trial` is empty if there has been none.

@@ -64,6 +64,11 @@ struct Candidate {
   const Instant now;
 
   bool is_judged() const { return !record.cost_accepted() && record.floor().id() != 0; }
+  // Whether the commit has waited long enough for the last nodes.
+  bool is_overdue() const {
+    return now - memory.covered_since.value_or(now) >=
+           (StagedIsRollback(record) ? kRollbackPatience : kPatience);
+  }
 };
 
 // Nothing that a hold rests on gets better with time: the trial's result and the peak are in the record.
@@ -78,13 +83,15 @@ pb::Traffic PeakToCarry(const pb::Record& record, const pb::Traffic& recent) {
 std::vector<Objection> Objections(const Candidate& it, const pb::TrialReport& trial) {
   const Profiles& profiles = *it.memory.profiles;
   const bool rollback = StagedIsRollback(it.record);
-  std::vector<Objection> found =
-      DoesNotFit(profiles, trial, it.peak, it.groups, rollback ? kRollbackTolerance : kTolerance);
+  // A rollback's trial times nothing.
+  std::vector<Objection> found = DoesNotFit(profiles, rollback ? pb::TrialReport() : trial, it.peak,
+                                            it.groups, rollback ? kRollbackTolerance : kTolerance);
+  found.push_back({objection::kRefusals, RefusesMore(trial)});
   if (!rollback) {
     found.insert(found.end(), {{objection::kSmall, LosesCatalog(profiles)},
+                               {objection::kRolledBack, WasRolledBack(it.record)},
                                {objection::kQuality, AnswersWorse(profiles)},
                                {objection::kStoppedGateways, StopsGateways(it.record.trial(), it.nodes)},
-                               {objection::kRefusals, RefusesMore(trial)},
                                {objection::kSlow, IsTooSlow(profiles, trial, it.peak, Gateways(it.groups))}});
   }
   std::erase_if(found,
@@ -133,8 +140,7 @@ std::optional<Step> HoldIfUnfit(const Candidate& it) {
 
 std::optional<Step> AwaitCopies(const Candidate& it) {
   const pb::GenerationRef& staged = it.record.staged();
-  const Duration patience = StagedIsRollback(it.record) ? kRollbackPatience : kPatience;
-  if (it.now - it.memory.covered_since.value_or(it.now) < patience) {
+  if (!it.is_overdue()) {
     std::string lacking = Lacking(it.groups, staged, EveryoneAndSpares(it.nodes, it.record));
     if (!lacking.empty()) return step::Wait{pb::WAIT_NODES, std::move(lacking)};
   } else if (!it.record.fewer_copies_accepted()) {
@@ -150,11 +156,7 @@ std::optional<Step> AwaitEveryRelease(const Candidate& it) {
   return WaitOrGoWithout(it, pb::WAIT_COPIES, objection::kOldNodes, stranded);
 }
 
-std::optional<Step> TryOnLiveTraffic(const Candidate& it) {
-  if (!it.is_judged() || StagedIsRollback(it.record)) return std::nullopt;
-  const std::optional<TrialStep> next =
-      NextTrialStep(it.record, it.nodes, it.now - it.memory.epoch_since,
-                    [&](const pb::TrialReport& trial) { return !Objections(it, trial).empty(); });
+std::optional<Step> FollowTrial(const Candidate& it, const std::optional<TrialStep>& next) {
   if (!next) return std::nullopt;
   if (const auto* text = std::get_if<std::string>(&*next)) return step::Wait{pb::WAIT_TRIAL, *text};
   if (const auto* last = std::get_if<LastGateway>(&*next)) {
@@ -166,6 +168,20 @@ std::optional<Step> TryOnLiveTraffic(const Candidate& it) {
   if (!record.trial().has_result()) return step::Rewrite{record};
   return step::Rewrite{record, absl::StrCat("tried generation ", it.memory.id, " on ",
                                             record.trial().result().requests(), " live requests")};
+}
+
+// While the last replicas load, so that it seldom costs a slow rollback any time.
+std::optional<Step> TryRollback(const Candidate& it) {
+  if (!it.is_judged() || !StagedIsRollback(it.record)) return std::nullopt;
+  return FollowTrial(it, NextRollbackTrialStep(it.record, it.nodes, it.is_overdue(),
+                                               it.now - it.memory.tried_since.value_or(it.now)));
+}
+
+std::optional<Step> TryOnLiveTraffic(const Candidate& it) {
+  if (!it.is_judged() || StagedIsRollback(it.record)) return std::nullopt;
+  return FollowTrial(
+      it, NextTrialStep(it.record, it.nodes, it.now - it.memory.epoch_since,
+                        [&](const pb::TrialReport& trial) { return !Objections(it, trial).empty(); }));
 }
 
 // Statuses outlive a dead node by its lease, so only direct answers allow a commit.
@@ -206,8 +222,8 @@ Step AdvanceStaged(const Candidate& it) {
     return step::Rewrite{record,
                          absl::StrCat("withdrew generation ", it.memory.id, ", which is marked dead")};
   }
-  for (const auto rule : {AwaitUpgrades, AwaitCoverage, HoldIfUnfit, AwaitCopies, AwaitEveryRelease,
-                          TryOnLiveTraffic, ConfirmByProbe}) {
+  for (const auto rule : {AwaitUpgrades, AwaitCoverage, HoldIfUnfit, TryRollback, AwaitCopies,
+                          AwaitEveryRelease, TryOnLiveTraffic, ConfirmByProbe}) {
     if (std::optional<Step> step = rule(it)) return *std::move(step);
   }
   if (!it.memory.verdict) return step::Clear{};
@@ -226,6 +242,7 @@ void RolloutMemory::Observe(const pb::Record& record, const LiveNodes& nodes, In
   if (staged.id != record.staged().id()) staged = {.id = record.staged().id()};
   if (staged.id == 0) return;
   if (std::exchange(staged.epoch, record.epoch()) != record.epoch()) staged.epoch_since = now;
+  if (record.has_trial() && !staged.tried_since) staged.tried_since = now;
   const LiveNodes usable = Dependable(nodes, record);
   const std::vector<Group> groups = GroupsOf(usable, record.config(), record.staged());
   if (!Lacking(groups, record.staged(), OneOfEach(groups)).empty()) {

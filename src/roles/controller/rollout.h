@@ -38,6 +38,7 @@ struct RolloutMemory {
     uint64_t epoch = 0;
     Instant epoch_since;
     std::optional<Instant> covered_since;
+    std::optional<Instant> tried_since;
     std::optional<Profiles> profiles;
     std::optional<Probe> probe;
     std::optional<Verdict> verdict;

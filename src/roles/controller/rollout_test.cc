@@ -523,14 +523,36 @@ TEST_F(Rollout, TriesOneGatewayAndThenAll) {
   EXPECT_FALSE(record.has_trial());
 }
 
-TEST_F(Rollout, ARollbackUnderOverloadSkipsTheTrialAndSoonLeavesAStraggler) {
+TEST_F(Rollout, ARollbackUnderOverloadSoonLeavesASilentTrialAndAStraggler) {
   SetRate(1e6);
   profiles = ScanCosts(100, 150);
   StageReady(2, /*rollback_of=*/1);
   Set("0b", 2, State::LOADING);
-  EXPECT_EQ(Advance(), "wait: 0b to be ready on generation 2");
-  now += kRollbackPatience;
+  EXPECT_EQ(Advance(), "new epoch; wait: ga to try generation 2 on live requests");
+  now += 3s;
+  EXPECT_EQ(Advance(), "tried generation 2 on 0 live requests; wait: 0b to be ready on generation 2");
+  now += kRollbackPatience - 3s;
   EXPECT_EQ(Advance(), kCutover);
+}
+
+TEST_F(Rollout, ARollbackThatRefusesLiveRequestsIsHeldAndASlowOneIsNot) {
+  SetRate(4000);
+  StageReady(2, /*rollback_of=*/1);
+  Set("gb", 2, State::LOADING);
+  EXPECT_EQ(Advance(), "wait: gb to be ready on generation 2");
+  Set("gb", 2, State::READY);
+  Advance();
+  Tried("ga", 10, 20);
+  Tried("gb").set_refused(200);
+  EXPECT_THAT(Advance(), HasSubstr(Held("refusals", "refused 200 of 400")));
+  EXPECT_TRUE(AcceptStaged(record, {}).ok());
+  EXPECT_EQ(Advance(), kCutover);
+}
+
+TEST_F(Rollout, AGatewayThatRefusesEverythingIsNotIdle) {
+  nodes["gb"].add_refusals()->set_per_second(100);
+  StageReady(2);
+  EXPECT_THAT(Advance(), EndsWith("wait: gb to try generation 2 on live requests"));
 }
 
 TEST_F(Rollout, AFailedTrialGoesNoFurtherAndOutlivesItsGateway) {

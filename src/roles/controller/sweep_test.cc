@@ -20,9 +20,11 @@ class Sweep : public testing::Test, protected Environment {
   // All models share one tower.
   static pb::Manifest Model(uint64_t model) { return SampleManifest(0, model, 2); }
 
-  GenerationKey Claim(uint64_t model) {
+  GenerationKey Claim(uint64_t model, uint64_t rollback_of = 0) {
     time += absl::Minutes(2);
     pb::Claim claim;
+    claim.set_training_run(run);
+    claim.set_rollback_of(rollback_of);
     pb::Manifest manifest = Model(model);
     manifest.set_tower_cpu_us(static_cast<double>(++draws));  // a measurement, which never repeats
     claim.mutable_generation()->set_manifest(*PutSample(catalog, manifest));
@@ -34,6 +36,8 @@ class Sweep : public testing::Test, protected Environment {
     ASSERT_EQ(*catalog.GiveVerdict(generation.id, Verdict::kCleared), Verdict::kCleared);
     ASSERT_TRUE(catalog.WriteMarker({generation, takedowns}).ok());
   }
+
+  void RollBack(uint64_t model, uint64_t to) { ASSERT_TRUE(catalog.WriteMarker({Claim(model, to), 0}).ok()); }
 
   std::vector<uint64_t> WholeAfterSweep() {
     EXPECT_EQ(SweepStore(catalog, *this), absl::OkStatus());
@@ -49,6 +53,7 @@ class Sweep : public testing::Test, protected Environment {
 
   absl::Time time = absl::UnixEpoch();
   uint64_t draws = 0;
+  std::string run;  // of the next claims
   HookedStore store{[this] { return time; }};
   StoreLayout catalog{store};
 };
@@ -70,6 +75,46 @@ TEST_F(Sweep, TheSameFilesAgainAndAgainPushOutNoRollback) {
   ASSERT_EQ(targets.size(), StoreLayout::kNumbersKept + 3);
   EXPECT_EQ(targets.back().id, 2);
   for (const GenerationKey& target : targets) EXPECT_TRUE(catalog.ReadClaim(target.id).ok()) << target.id;
+}
+
+TEST_F(Sweep, KeepsTheModelThatWasRolledBackToOrServedLongUntilAnotherHas) {
+  for (const uint64_t model : {0, 1}) Serve(model);
+  RollBack(0, /*to=*/1);
+  for (const uint64_t model : {2, 3, 4, 5}) Serve(model);
+  EXPECT_THAT(WholeAfterSweep(), ElementsAre(0, 2, 3, 4, 5));
+  time += absl::FromChrono(kProvenAge);
+  for (const uint64_t model : {6, 7, 8, 9}) Serve(model);
+  EXPECT_THAT(WholeAfterSweep(), ElementsAre(5, 6, 7, 8, 9));
+}
+
+TEST_F(Sweep, AJobThatBuildsOneRunAgainAndAgainLeavesTheRunBefore) {
+  Serve(0);
+  run = "retried";
+  for (uint64_t build = 0; build < 40; ++build) {
+    Serve(1 + (build % 9));
+    ASSERT_THAT(WholeAfterSweep(), testing::Contains(0));
+  }
+}
+
+TEST_F(Sweep, RemembersWhatARollbackUndidUntilItServesAgain) {
+  const auto undone_by = [&](const std::string& name) {
+    EXPECT_EQ(SweepStore(catalog, *this), absl::OkStatus());
+    pb::Manifest manifest = Model(9);
+    manifest.set_training_run(name);
+    return *UndoneBy(catalog, *catalog.ListMarkers(), manifest);
+  };
+  for (uint64_t model = 0; const char* name : {"good", "bad", "worse"}) {
+    run = name;
+    Serve(model++);
+  }
+  run = "good";
+  RollBack(0, /*to=*/1);
+  for (int retry = 0; retry < 40; ++retry) ASSERT_TRUE(catalog.GiveVerdict(Claim(1).id, Verdict::kDead).ok());
+  EXPECT_THAT((std::vector{undone_by("good"), undone_by("bad"), undone_by("worse"), undone_by("new")}),
+              ElementsAre(0, 4, 4, 0));
+  run = "bad";
+  Serve(1);
+  EXPECT_THAT((std::vector{undone_by("bad"), undone_by("worse")}), ElementsAre(0, 4));
 }
 
 TEST_F(Sweep, KeepsWhatMayYetServeAndDropsWhatIsDeadOrAbandoned) {

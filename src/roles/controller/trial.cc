@@ -17,6 +17,8 @@ constexpr double kIdleRate = 1;
 constexpr int kMostTimesKept = 1024;
 // Longer than a lease, so that a gateway that has died is first seen as stopped.
 constexpr Duration kLongestEcho = 2 * keys::kNodeLease;
+// Gateways take a second. A rollback goes on without those that take much longer.
+constexpr Duration kLongestRollbackTrial = std::chrono::seconds(3);
 // One gateway may die of anything.
 constexpr size_t kMostStopped = 1;
 
@@ -25,6 +27,21 @@ double RequestRate(const pb::NodeStatus& gateway) {
   double rate = gateway.requests_per_second();
   for (const pb::Refusals& refusals : gateway.refusals()) rate += refusals.per_second();
   return rate;
+}
+
+bool IsIdle(const Group& gateways) {
+  double rate = 0;
+  for (const pb::NodeStatus* gateway : gateways) rate += RequestRate(*gateway);
+  return rate < kIdleRate;
+}
+
+// The first release has no trials.
+Group ServingGateways(const pb::Record& record, const LiveNodes& nodes) {
+  Group gateways = Gateways(GroupsOf(nodes, record.config()));
+  std::erase_if(gateways, [&](const pb::NodeStatus* gateway) {
+    return !IsReady(*gateway, record.floor()) || !gateway->member().has_release();
+  });
+  return gateways;
 }
 
 // Null if that process has gone. One that was only paused or cut off comes back.
@@ -60,7 +77,7 @@ void AddTimes(const pb::TrialReport::Tower& more, int most, pb::TrialReport::Tow
 
 pb::TrialReport Merge(const Group& gateways) {
   pb::TrialReport all;
-  const int most = std::max(1, kMostTimesKept / static_cast<int>(gateways.size()));
+  const int most = std::max(1, kMostTimesKept / std::max<int>(1, std::ssize(gateways)));
   for (const pb::NodeStatus* gateway : gateways) {
     const pb::TrialReport& report = gateway->trial();
     all.set_generation(report.generation());
@@ -77,6 +94,10 @@ bool HasReported(const pb::NodeStatus& gateway, const pb::Record& record) {
   return gateway.trial().generation() == record.staged().id();
 }
 
+std::string ToTry(std::string_view who, const pb::Record& record) {
+  return absl::StrCat(who, " to try generation ", record.staged().id(), " on live requests");
+}
+
 // A status outlives its gateway by a lease, and a cut may be one way. Neither echoes a new epoch.
 Group InTouch(Group gateways, const pb::Record& record) {
   std::erase_if(gateways, [&](const pb::NodeStatus* gateway) { return gateway->epoch() != record.epoch(); });
@@ -85,16 +106,13 @@ Group InTouch(Group gateways, const pb::Record& record) {
 
 std::optional<TrialStep> ChooseFirst(const pb::Record& record, const Group& ready, const LiveNodes& nodes) {
   const pb::Trial& trial = record.trial();
-  double rate = 0;
-  for (const pb::NodeStatus* gateway : ready) rate += RequestRate(*gateway);
-  const bool idle = rate < kIdleRate;
+  const bool idle = IsIdle(ready);
   if (ready.empty() || (idle && trial.stopped().empty())) return std::nullopt;
   if (!record.has_trial()) return trial;  // for the new epoch
   Group candidates = InTouch(ready, record);
   std::erase_if(candidates,
                 [&](const pb::NodeStatus* gateway) { return !idle && RequestRate(*gateway) == 0; });
-  if (candidates.empty())
-    return absl::StrCat("a gateway to try generation ", record.staged().id(), " on live requests");
+  if (candidates.empty()) return ToTry("a gateway", record);
   const pb::NodeStatus* busiest =
       std::ranges::max(candidates, {}, [](auto* gateway) { return RequestRate(*gateway); });
 
@@ -113,12 +131,8 @@ std::optional<TrialStep> NextTrialStep(const pb::Record& record, const LiveNodes
                                        absl::FunctionRef<bool(const pb::TrialReport&)> fails) {
   pb::Trial trial = record.trial();
   if (trial.has_result()) return std::nullopt;
-  Group ready = Gateways(GroupsOf(nodes, record.config()));
-  // The first release has no trials.
-  std::erase_if(ready, [&](const pb::NodeStatus* gateway) {
-    return !IsReady(*gateway, record.staged()) || !IsReady(*gateway, record.floor()) ||
-           !gateway->member().has_release();
-  });
+  Group ready = ServingGateways(record, nodes);
+  std::erase_if(ready, [&](const pb::NodeStatus* gateway) { return !IsReady(*gateway, record.staged()); });
   if (trial.gateways().empty()) return ChooseFirst(record, ready, nodes);
 
   // Start again if one of those that were asked cannot go on.
@@ -134,14 +148,37 @@ std::optional<TrialStep> NextTrialStep(const pb::Record& record, const LiveNodes
     asked.push_back(node);
   }
   for (const pb::NodeStatus* gateway : asked) {
-    if (HasReported(*gateway, record)) continue;
-    return absl::StrCat(gateway->member().name(), " to try generation ", record.staged().id(),
-                        " on live requests");
+    if (!HasReported(*gateway, record)) return ToTry(gateway->member().name(), record);
   }
   pb::TrialReport result = Merge(asked);
   if (asked.size() == 1 && in_touch.size() > 1 && !fails(result)) return Asking(trial, in_touch);
   trial.clear_gateways();
   *trial.mutable_result() = std::move(result);
+  return trial;
+}
+
+std::optional<TrialStep> NextRollbackTrialStep(const pb::Record& record, const LiveNodes& nodes, bool overdue,
+                                               Duration age) {
+  if (record.trial().has_result()) return std::nullopt;
+  if (record.trial().gateways().empty()) {
+    Group ready = ServingGateways(record, nodes);
+    const size_t late = std::erase_if(
+        ready, [&](const pb::NodeStatus* gateway) { return !IsReady(*gateway, record.staged()); });
+    if ((late > 0 && !overdue) || IsIdle(ready)) return std::nullopt;
+    return Asking({}, ready);
+  }
+  Group reported;
+  for (const pb::Trial::Gateway& gateway : record.trial().gateways()) {
+    const pb::NodeStatus* node = Find(gateway, nodes);
+    if (node == nullptr) continue;
+    if (HasReported(*node, record)) {
+      reported.push_back(node);
+    } else if (age < kLongestRollbackTrial) {
+      return ToTry(gateway.name(), record);
+    }
+  }
+  pb::Trial trial;
+  *trial.mutable_result() = Merge(reported);
   return trial;
 }
 

@@ -24,6 +24,11 @@ using TrialStep = std::variant<pb::Trial, std::string, LastGateway>;
 std::optional<TrialStep> NextTrialStep(const pb::Record& record, const LiveNodes& nodes, Duration epoch_age,
                                        absl::FunctionRef<bool(const pb::TrialReport&)> fails);
 
+// A rollback's model has served, so all gateways try it at once, and briefly. Unless `overdue`, it begins
+// only when all are ready. It has been under way for `age`.
+std::optional<TrialStep> NextRollbackTrialStep(const pb::Record& record, const LiveNodes& nodes, bool overdue,
+                                               Duration age);
+
 // Empty unless gateways keep stopping during the trial. Otherwise words that complete "generation 7 ...".
 std::string StopsGateways(const pb::Trial& trial, const LiveNodes& nodes);
 

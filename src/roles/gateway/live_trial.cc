@@ -23,6 +23,7 @@ constexpr size_t kEnough = 256;
 // With too little traffic to fill the batches, and with towers so dear that the windows are long.
 constexpr Duration kLongestInLull = 4s;
 constexpr Duration kLongestTrial = 20s;
+constexpr Duration kRollbackTrial = 1s;
 // Of the gateway's cores. Windows grow longer to keep to it.
 constexpr double kCpuShare = 0.1;
 
@@ -64,6 +65,28 @@ class MirroredCall final : public Call {
 bool IsPassing(const absl::Status& refusal) {
   return absl::IsUnavailable(refusal) || absl::IsDeadlineExceeded(refusal) ||
          absl::IsResourceExhausted(refusal);
+}
+
+void CountRefusals(std::span<const absl::Status> serving, std::span<const absl::Status> staged,
+                   pb::TrialReport& report) {
+  report.set_requests(report.requests() + staged.size());
+  for (size_t i = 0; i < staged.size(); ++i) {
+    if (staged[i].ok() || IsPassing(staged[i]) || !serving[i].ok()) continue;
+    report.set_refused(report.refused() + 1);
+    report.set_refusal(ValidUtf8(staged[i].message()));
+  }
+}
+
+// All that a rollback asks. The serving tower may be very slow, and the replicas saturated.
+void CompareRefusals(const Pin& serving, const Pin& staged,
+                     const std::vector<v1::CandidatesRequest>& requests, pb::TrialReport& report) {
+  std::vector<absl::Status> before(requests.size());
+  std::vector<absl::Status> after(requests.size());
+  for (size_t i = 0; i < requests.size(); ++i) {
+    after[i] = GatewayGeneration::Of(staged).tower->EmbedAlone(requests[i]).status();
+    if (!after[i].ok()) before[i] = GatewayGeneration::Of(serving).tower->EmbedAlone(requests[i]).status();
+  }
+  CountRefusals(before, after, report);
 }
 
 // The least CPU time that a tower has taken for some requests, each alone and all in a batch. The least,
@@ -145,13 +168,18 @@ std::optional<pb::TrialReport> LiveTrial::Try(uint64_t generation, const std::st
   pb::TrialReport report;
   report.set_generation(generation);
   const Instant began = BootClock::now();
-  Instant end = began + kLongestInLull;
+  const bool rollback = node_.staged_is_rollback();
+  Instant end = began + (rollback ? kRollbackTrial : kLongestInLull);
   for (Duration window = kWindow; report.requests() < kEnough && BootClock::now() + window < end;) {
     const Requests requests = Sample(window, stop);
     const std::optional<Pin> staged = node_.PinTrial();
     const absl::StatusOr<Pin> serving = node_.PinFloor();
     if (stop.stop_requested() || !serving.ok() || !staged || staged->generation->key.id != generation)
       return std::nullopt;
+    if (rollback) {
+      CompareRefusals(*serving, *staged, requests, report);
+      continue;
+    }
     end = began + (2 * requests.size() > kBatch ? kLongestTrial : kLongestInLull);
     if (requests.empty()) continue;
     const Duration took = Compare(*serving, *staged, requests, report);
@@ -191,12 +219,7 @@ Duration LiveTrial::Compare(const Pin& serving, const Pin& staged, const Request
 
   Mirror(staged, requests, after);
   if (!std::ranges::all_of(after, &absl::Status::ok)) Mirror(serving, requests, before);
-  report.set_requests(report.requests() + requests.size());
-  for (size_t i = 0; i < requests.size(); ++i) {
-    if (after[i].ok() || !before[i].ok()) continue;
-    report.set_refused(report.refused() + 1);
-    report.set_refusal(ValidUtf8(after[i].message()));
-  }
+  CountRefusals(before, after, report);
   return std::chrono::duration_cast<Duration>(took);
 }
 

@@ -115,6 +115,8 @@ std::optional<Pin> Node::PinTrial() const {
   return pin->generation ? std::optional(*std::move(pin)) : std::nullopt;
 }
 
+bool Node::staged_is_rollback() const { return parts_->context->view.Read().staged_is_rollback; }
+
 void Node::ReportTrial(pb::TrialReport report) { parts_->context->status.SetTrial(std::move(report)); }
 
 std::shared_ptr<const std::vector<ReplicaEntry>> Node::replicas() const {

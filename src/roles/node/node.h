@@ -116,6 +116,7 @@ class Node {
   // Gateways: the staged generation, while the controller asks this one to try it. Nothing that comes
   // from it may reach a client.
   std::optional<Pin> PinTrial() const;
+  bool staged_is_rollback() const;
   void ReportTrial(pb::TrialReport report);
   // Gateways: the last known replicas. A new pointer means that something changed.
   std::shared_ptr<const std::vector<ReplicaEntry>> replicas() const;

@@ -9,6 +9,7 @@
 #include "rollout/operator/reservation.h"
 #include "rollout/record/cluster_state.h"
 #include "rollout/record/keys.h"
+#include "rollout/record/rollback_targets.h"
 #include "rollout/record/status_view.h"
 #include "rollout/record/takedown_log.h"
 
@@ -165,6 +166,11 @@ absl::StatusOr<uint64_t> Operator::Stage(const std::string& manifest_digest, con
   claim.set_index_format(manifest.index().format());
   claim.set_training_run(manifest.training_run());
   claim.set_rollback_of(options.rollback_of);
+  if (options.rollback_of == 0) {
+    ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog().ListMarkers());
+    ASSIGN_OR_RETURN(const uint64_t undone_by, UndoneBy(catalog(), markers, manifest));
+    claim.set_undone_by(undone_by);
+  }
   claim.mutable_time()->set_seconds(absl::ToUnixSeconds(absl::Now()));
   ASSIGN_OR_RETURN(claim, catalog().ClaimId(claim));
   const uint64_t id = claim.generation().id();

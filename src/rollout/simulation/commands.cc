@@ -45,7 +45,7 @@ absl::Status Follow(World& world, Operator& cluster, uint64_t id) {
 
 absl::StatusOr<uint64_t> Stage(World& world, Operator& cluster, Process& process, pb::Manifest manifest,
                                Flaw flaw = Flaw::kNone) {
-  manifest.set_training_run(absl::StrCat("flaw ", static_cast<int>(flaw)));
+  manifest.set_training_run(absl::StrCat("flaw ", static_cast<int>(flaw), " of ", process.name()));
   manifest.set_tower_cpu_us(1e3 * (flaw == Flaw::kDear ? kDearTowerMs : kUsualTowerMs));
   if (world.bug != Bug::kNoItemCount) manifest.mutable_index()->set_items(flaw == Flaw::kSmall ? 100 : 1000);
   ASSIGN_OR_RETURN(const Reservation reservation, Reservation::Make(cluster.catalog(), manifest, process));

@@ -117,8 +117,8 @@ void SimulatedNode::Try(const pb::Record& record) {
   const Flaw flaw = world_.FlawOf(staged_.manifest);
   if (flaw == Flaw::kCrashes) {
     const auto same = [&](const auto& other) { return other.second == staged_.id; };
-    // A restored etcd has forgotten the first.
-    world_.checker.Require(std::ranges::none_of(world_.crashed_by, same) ||
+    // A restored etcd has forgotten the first. A rollback asks all at once, as its commit would.
+    world_.checker.Require(std::ranges::none_of(world_.crashed_by, same) || StagedIsRollback(record) ||
                                world_.checker.outcome.restores > 0 ||
                                IsAccepted(record, objection::kStoppedGateways),
                            "a trial took down every gateway");
