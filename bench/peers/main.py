@@ -36,6 +36,12 @@ def compare(args: argparse.Namespace) -> None:
     report.plot(points, genpin, args.plot)
 
 
+def alone(args: argparse.Namespace) -> None:
+    winners = report.winners(report.load(SWEEP_RESULTS))
+    unsharded = {key: point for key, point in winners.items() if point.design.shards == 1}
+    report.print_table(finalists.measure(unsharded, load_workload(args.export), lambda: None))
+
+
 def sweep_designs(args: argparse.Namespace) -> None:
     designs = [design for design in DESIGNS if args.only in str(design)]
     points: list[Point] = []
@@ -65,6 +71,10 @@ def main() -> None:
     mode.add_argument("--out", type=Path, default=ROOT / "out", help="for the data and peers.json")
     mode.add_argument("--plot", type=Path, default=PLOT)
     mode.add_argument("flags", nargs="*", help="after --, further flags for bench/run")
+
+    mode = modes.add_parser("alone", help="time the best unsharded designs, to set beside search_lab")
+    mode.set_defaults(run=alone)
+    mode.add_argument("export", type=Path, help="written by tools/make_export.py")
 
     mode = modes.add_parser("sweep", help="try every design")
     mode.set_defaults(run=sweep_designs)

@@ -69,7 +69,7 @@ spec:
             httpGet: {path: /readyz, port: http, scheme: HTTPS}
             periodSeconds: 5
             timeoutSeconds: 3
-          # 930 bytes an item, for two generations: this suits a shard of up to 1 million items.
+          # 700 bytes an item, for two generations: this suits a shard of up to 1 million items.
           resources:
             requests: {cpu: "1", memory: 2Gi}
             limits: {memory: 2Gi}

@@ -74,7 +74,8 @@ int main(int argc, char** argv) {
   app.add_option("sample", flags.sample, "User vectors to fit the search to, as raw float32")->required();
   app.add_option("queries", flags.queries, "User vectors to answer, likewise")->required();
   app.add_option("answers", flags.answers, "Gets 200 int32 for each, padded with -1")->required();
-  app.add_option("--look-chance", flags.look_chance, "Widen one look's chance of missing an item to this");
+  app.add_option("--look-chance", flags.look_chance,
+                 "Widen the bound on the chance of missing an item to this");
   app.add_flag("--unfitted", flags.unfitted, "Search as for a stored generation of index format 2");
   CLI11_PARSE(app, argc, argv);
   genpin::Run(flags);

@@ -54,9 +54,9 @@ class Outcome:
 
 def jobs(logs: list[Path]) -> list[Job]:
     """The longest first."""
-    listed = 4 * [Job("reference 2M", partial(workloads.reference, LARGE), 12_000, 3)]
+    listed = 4 * [Job("reference 2M", partial(workloads.reference, LARGE), 18_000, 8)]
     for name in CROSS_CUTTING:
-        listed.append(Job(f"{name} 2M", partial(workloads.hard_case, name, LARGE), 12_000, 3))
+        listed.append(Job(f"{name} 2M", partial(workloads.hard_case, name, LARGE), 18_000, 8))
     listed += 4 * [Job("reference", partial(workloads.reference, SMALL), 40_000, 6)]
     for name in CASES:
         draw = partial(workloads.hard_case, name, 150 if name == "tiny" else SMALL)

@@ -18,31 +18,41 @@ from harness.program import ROOT
 BUGS = [
     ("a shared seed", "format/description.cc", "seed = index.seed()", "seed = 7"),
     ("a fixed seed for builds", "build/build.h", "RealEnvironment().Random()", "7"),
-    ("bars one too low", "signatures/bars.cc", "  return most;", "  return most - (most > 0);"),
-    ("no union over looks", "signatures/bars.cc", "miss_chance / kLookSteps.size()", "miss_chance"),
-    ("cells judged at their best", "signatures/bars.cc", "roots + (width / 2)", "roots - (width / 2.1)"),
-    ("a look's bar one too low", "signatures/looks.cc", "<uint8_t>(bar)", "<uint8_t>(bar - (bar > 0))"),
-    ("the bar of the next level", "signatures/looks.h", "slack_) * kLevels)", "slack_) * kLevels + 1)"),
+    ("bars one too low", "codes/bars.cc", "(highest), unlikely)", "(highest), unlikely - 1)"),
+    ("no factor for the sphere", "codes/bars.cc", "std::sqrt(1 - (squares / rotated_dim_))", "1"),
+    ("bars for one cosine only", "codes/bars.cc", "z <= std::max(0., edge)", "z <= 0"),
+    ("coordinates rounded up", "codes/bars.cc", "min(z * kStepsPerUnit,", "min(z * kStepsPerUnit + 0.5,"),
+    ("the bar of the next level", "codes/bars.cc", "first_level + i,", "first_level + i + 1,"),
+    ("a look's bars one level off", "codes/look_plan.cc", "kLooks[look], first,", "kLooks[look], first + 1,"),
+    ("a tile's level one too high", "codes/visits.h", "* kStepsPerE) + 1;", "* kStepsPerE) - 2;"),
+    ("no union over looks", "scan/scan_job.cc", "1 : kAnyLookShare", "1 : 1"),
+    ("a further round as the first", "plan/search_batch.cc", "Caution::kAnyLook);", "Caution::kFirstRound);"),
     (
-        "correlated hyperplanes",
-        "signatures/hyperplanes.cc",
-        "  planes.packed_normals_ =",
-        "  planes.normals_.topRows(1024) = 0.3F * planes.normals_.topRows(1024) + 0.954F * "
-        "planes.normals_.bottomRows(1024);\n  planes.packed_normals_ =",
+        "looks that follow the hits",
+        "scan/itinerary.cc",
+        "job.header(query).threshold",
+        "job.threshold(query)",
     ),
-    ("repeated picks", "signatures/hyperplanes.cc", "= keys[i] %", "= keys[i % 8 == 7 ? i - 1 : i] %"),
-    ("the query's map untransposed", "signatures/hyperplanes.cc", "(inverse.transpose())", "(inverse)"),
-    ("a counter that wraps", "signatures/kernels.cc", "hn::Or(failed_, carry)", "hn::Xor(failed_, carry)"),
-    ("a counter that reads a pick twice", "signatures/kernels.cc", "Add(in(15),", "Add(in(14),"),
     (
-        "a tile's shortest radius",
-        "signatures/tiles.cc",
-        "order[first]]",
-        "order[first + directions.rows() - 1]]",
+        "a rotation that is not uniform",
+        "codes/rotation.cc",
+        "diagonal().cwiseSign()",
+        "diagonal().cwiseAbs().cwiseSign()",
     ),
-    ("no allowance for a row's rounding", "scan/scanner.cc", "run.row_error * aim.inverse_scale", "0"),
-    ("no allowance for the query's", "scan/scanner.cc", "aim.error * run.longest_row", "0"),
-    ("no allowance for float32", "scan/scanner.cc", " - run.score_error", ""),
+    (
+        "repeated picks",
+        "codes/prepared_queries.cc",
+        "keys[rank] &",
+        "keys[rank % 8 == 7 ? rank - 1 : rank] &",
+    ),
+    ("the query's map untransposed", "codes/rotation.cc", "axes_ * inverse)", "axes_ * inverse.transpose())"),
+    ("a counter that wraps", "codes/code_kernels.cc", "hn::Or(earlier,", "hn::Xor(earlier,"),
+    ("a counter that reads a pick twice", "codes/code_kernels.cc", "[2 * kRank]", "[2 * (kRank & ~1)]"),
+    ("a tile's shortest radius", "codes/tiles.cc", "TileKey(radii[0])", "TileKey(radii[radii.size() - 1])"),
+    ("a class rounded up", "codes/tiles.cc", "kClasses - 1, levels)", "kClasses - 1, levels + 0.5)"),
+    ("no allowance for a row's rounding", "codes/row_kernels.cc", "tile.error", "0.F"),
+    ("no allowance for the query's", "codes/row_kernels.cc", "tile.longest", "0.F"),
+    ("no allowance for float32", "scan/itinerary.cc", " + run.score_error", ""),
     ("short answers accepted", "plan/search_batch.cc", "hits.size() >= search.wanted()", "!hits.empty()"),
     (
         "a reply's limit ignored",
@@ -54,7 +64,7 @@ BUGS = [
 
 
 def failing_test(tree: Path) -> str | None:
-    for program in ("signatures_test", "fit_test"):
+    for program in ("scan_test", "codes_test", "fit_test"):
         subprocess.run([tree / "dev", "build", program], check=True, stdout=subprocess.DEVNULL)
         command: list[Path | str] = [tree / "build/bin" / program, "--gtest_fail_fast"]
         result = subprocess.run(command, capture_output=True, text=True, timeout=600)

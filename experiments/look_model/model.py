@@ -1,4 +1,4 @@
-"""Prices signatures and look-ups for one layout, by counting on real scores. No search is run.
+"""Prices the signatures of 3368a36 and look-ups for one layout, by counting on real scores. No search is run.
 
 model.py ITEMS.npy QUERIES.npy --lists 244 --classes 16 --chance 4.5e-9
 

@@ -14,9 +14,9 @@ namespace genpin {
 // The chance that a first round loses a given item. By Markov's inequality, over a twentieth of any set of
 // items is then lost with a chance under 20 times this: 9e-7.
 inline constexpr double kGuaranteedMissChance = 4.5e-8;
-// Further rounds may take any of the looks, and each look has this share of that chance.
-inline constexpr double kFurtherShare = 0.1 / kLooks.size();
-static_assert(20 * kGuaranteedMissChance * (1 + (kLooks.size() * kFurtherShare)) < 1e-6);
+// Where the choice of a look may depend on the rotation, each look has this share of that chance.
+inline constexpr double kAnyLookShare = 0.1 / kLooks.size();
+static_assert(20 * kGuaranteedMissChance * (1 + (kLooks.size() * kAnyLookShare)) < 1e-6);
 
 // The free numbers of the bound. Any positive ones keep it true, and good ones make it tight.
 struct Tilt {

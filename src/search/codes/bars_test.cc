@@ -88,6 +88,28 @@ TEST(Bars, AreThoseOfTheFormulaButForRoundingUp) {
   EXPECT_GT(compared, 70);
 }
 
+TEST(Bars, ThoseOfAPlanAreForTheLevelsThatItNames) {
+  const LookPlan plan(128, kGuaranteedMissChance, 0.1F, 8);
+  double excess = 0;
+  int compared = 0;
+  std::mt19937_64 random(1);
+  for (size_t look = 2; look <= 6; ++look) {
+    std::array<Tilt, kBarLevels> tilts;
+    const int first = plan.first_level(look);
+    for (int i = 0; i < kBarLevels; ++i)
+      tilts[i] =
+          Tune(128, kLooks[look], CosineAt(std::min(first + i, kLevels - 1)), kGuaranteedMissChance).tilt;
+    const Bars own(128, kLooks[look], first, tilts);
+    for (int query = 0; query < 50; ++query, ++compared) {
+      const std::vector<double> picked = RotatedQuery(NormalVector(128, random)).Picked(kLooks[look]);
+      excess += plan.bars(look)->For(picked, kGuaranteedMissChance)[10] -
+                own.For(picked, kGuaranteedMissChance)[10];
+    }
+  }
+  // One level is worth about half a step of the bar.
+  EXPECT_NEAR(excess / compared, 0, 0.15);
+}
+
 TEST(Bars, RoundingACoordinateNeverTightensOne) {
   const LookPlan plan(128, kGuaranteedMissChance, 0.1F, 8);
   for (size_t look = 0; look < kLooks.size(); ++look) {

@@ -22,8 +22,8 @@ inline constexpr uint32_t kMostQueries = 1U << kQueryBits;  // in one request
 // Which bars a query's looks take.
 enum class Caution : uint16_t {
   kFirstRound,
-  kFurtherRound,
-  kExact,  // no look is taken
+  kAnyLook,  // looser ones, for a threshold that may depend on the rotation, as a further round's does
+  kExact,    // no look is taken
 };
 
 // The query has length 1.

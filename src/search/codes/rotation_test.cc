@@ -53,7 +53,7 @@ TEST(Rotation, PicksAndBarsAreThoseOfTheMappedQuery) {
     EXPECT_TRUE(rotation.Map(RowMajor<double>::Identity(dim, dim)).isApprox(map));
     const LookPlan plan(dim, kGuaranteedMissChance, 0.1F, 8);
     OnEveryTarget([&] {
-      const auto share_of = [](size_t query) { return query % 2 == 0 ? 1 : kFurtherShare; };
+      const auto share_of = [](size_t query) { return query % 2 == 0 ? 1 : kAnyLookShare; };
       const PreparedQueries prepared(ViewOf(Flat(queries), dim), rotation, plan, share_of);
       for (Eigen::Index query = 0; query < queries.rows(); ++query) {
         EXPECT_NEAR(prepared[query].inverse_length * mapped.row(query).norm(), 1, 1e-6);

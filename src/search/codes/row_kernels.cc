@@ -144,6 +144,8 @@ HWY_NOINLINE Pair* SweepBlocks(const RowTest& test, const Bits& hidden_items, co
     const uint64_t hidden = (hidden_items.words[item / 64] >> (item % 64)) & kAll;
     if (hidden == kAll) continue;
     const uint8_t* rows = test.rows + (item * width);
+    // Or GCC keeps the starts in registers that the loop needs.
+    asm volatile("" : "+m"(starts));
     Ints sums[kBlocks * kSweptRows];
 #pragma GCC unroll 24
     for (size_t i = 0; i < kBlocks * kSweptRows; ++i)
@@ -151,6 +153,10 @@ HWY_NOINLINE Pair* SweepBlocks(const RowTest& test, const Bits& hidden_items, co
 #pragma GCC unroll 1
     for (size_t at = 0; at == 0 || at < width; at += 4) {
       __builtin_prefetch(rows + (2 * kSweptRows * width) + (at * kSweptRows));
+      Ints queries[kBlocks];
+#pragma GCC unroll 3
+      for (size_t block = 0; block < kBlocks; ++block)
+        queries[block] = hn::Load(kInts, blocks + (((block * width) + at) * (kLanes / 4)));
 #pragma GCC unroll 8
       for (size_t row = 0; row < kSweptRows; ++row) {
         int32_t four = 0;
@@ -158,8 +164,8 @@ HWY_NOINLINE Pair* SweepBlocks(const RowTest& test, const Bits& hidden_items, co
 #pragma GCC unroll 3
         for (size_t block = 0; block < kBlocks; ++block) {
           Ints& sum = sums[(block * kSweptRows) + row];
-          const Ints queries = hn::Load(kInts, blocks + (((block * width) + at) * (kLanes / 4)));
-          sum = AddProducts(hn::BitCast(kUnsigned, hn::Set(kInts, four)), hn::BitCast(kSigned, queries), sum);
+          sum = AddProducts(hn::BitCast(kUnsigned, hn::Set(kInts, four)),
+                            hn::BitCast(kSigned, queries[block]), sum);
         }
       }
     }
@@ -167,7 +173,7 @@ HWY_NOINLINE Pair* SweepBlocks(const RowTest& test, const Bits& hidden_items, co
     std::array<uint16_t, kBlocks * kSweptRows> met;
 #pragma GCC unroll 24
     for (size_t i = 0; i < kBlocks * kSweptRows; ++i)
-      met[i] = hn::BitsFromMask(kInts, hn::Gt(sums[i], hn::Set(kInts, -1)));
+      met[i] = hn::BitsFromMask(kInts, hn::Not(hn::IsNegative(sums[i])));
     for (size_t i = 0; i < met.size(); i += 4) {
       uint64_t bits = 0;
       for (std::memcpy(&bits, &met[i], sizeof bits); bits != 0; bits &= bits - 1) {

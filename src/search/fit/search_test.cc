@@ -75,7 +75,7 @@ TEST_F(SearchTest, ARequestIsAVectorAndAHeaderAndFurtherRoundsSaySo) {
   TestIndex index(items_, {});
   const Query query{RowOf(users_, 0)};
   SearchBatch batch(*index.search.searcher, {&query, 1}, nullptr);
-  for (const Caution caution : {Caution::kFirstRound, Caution::kFurtherRound}) {
+  for (const Caution caution : {Caution::kFirstRound, Caution::kAnyLook}) {
     const std::string request = batch.Plan();
     ASSERT_EQ(request.size(), 12 + query.vector.size_bytes());
     // It has scanned nothing, so too few hits come.
@@ -83,6 +83,14 @@ TEST_F(SearchTest, ARequestIsAVectorAndAHeaderAndFurtherRoundsSaySo) {
     EXPECT_EQ(job->header(0).caution, caution);
     batch.Merge(std::array{ScanReply{std::array{0U, 1U, 2U, 3U}, job->Reply()}}, [](auto...) {});
   }
+}
+
+TEST_F(SearchTest, ExcludingAWholeAnswerTakesTheLooserBars) {
+  TestIndex index(items_, {});
+  const std::array queries{Query{RowOf(users_, 0), 200, index.ids().first(200)}, Query{RowOf(users_, 0)}};
+  const auto job = ScanJob::Parse(SearchBatch(*index.search.searcher, queries, nullptr).Plan(), index.dim());
+  EXPECT_EQ(job->header(0).caution, Caution::kAnyLook);
+  EXPECT_EQ(job->header(1).caution, Caution::kFirstRound);
 }
 
 TEST_F(SearchTest, TakedownsOfAnyShareAreLeftOut) {

@@ -29,7 +29,6 @@ SearchBatch::SearchBatch(const Searcher& searcher, std::span<const Query> querie
                          std::shared_ptr<const IdSet> taken_down, Mode mode)
     : searcher_(searcher),
       taken_down_(std::move(taken_down)),
-      caution_(mode == Mode::kExact || searcher.exact() ? Caution::kExact : Caution::kFirstRound),
       units_(queries.size(), searcher.dim()),
       searches_(queries.size()),
       open_(queries.size()) {
@@ -39,6 +38,9 @@ SearchBatch::SearchBatch(const Searcher& searcher, std::span<const Query> querie
     Search& search = searches_[i];
     search.count = queries[i].count;
     search.excluded.insert(queries[i].excluded.begin(), queries[i].excluded.end());
+    // So many may hold earlier answers, through which the threshold would know something of the rotation.
+    if (search.excluded.size() >= kLeastCount) search.caution = Caution::kAnyLook;
+    if (mode == Mode::kExact || searcher.exact()) search.caution = Caution::kExact;
     search.length = Normalise(queries[i].vector, units_.row(i).data());
     // A query of length 0 scores every item 0, so the best along any direction are a right answer.
     if (search.length == 0) units_(i, 0) = 1;
@@ -62,16 +64,17 @@ std::string SearchBatch::Plan(size_t unreachable_shards) {
     const std::span unit = RowOf(units_, i);
     const size_t rank = searcher_.RankFor(search.surplus * search.wanted() / covered);
     // A further round also looks at more tiles, and in the end at all.
-    const float share =
-        caution_ == Caution::kExact ? 1 : static_cast<float>(search.surplus) * searcher_.scanned_share();
+    const float share = search.caution == Caution::kExact
+                            ? 1
+                            : static_cast<float>(search.surplus) * searcher_.scanned_share();
     const Sample::Cut cut = searcher_.sample().CutAt(rank, share, unit, prepared_[i],
                                                      [&](int64_t id) { return Eligible(search, id); });
     search.threshold = cut.threshold;
-    const QueryHeader header{cut.threshold, search.limit, cut.end_level, caution_};
+    const QueryHeader header{cut.threshold, search.limit, cut.end_level, search.caution};
+    search.caution = std::max(search.caution, Caution::kAnyLook);
     Append(request, &header);
     Append(request, unit.data(), unit.size());
   }
-  caution_ = std::max(caution_, Caution::kFurtherRound);
   return request;
 }
 

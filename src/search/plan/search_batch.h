@@ -91,7 +91,8 @@ class SearchBatch {
     double length = 0;   // of the query. All scores here are of its direction.
     double surplus = 1;  // ask for this many times the wanted items
     uint32_t limit = 0;
-    float threshold = kNoThreshold;  // of this round
+    float threshold = kNoThreshold;          // of this round
+    Caution caution = Caution::kFirstRound;  // of the next
   };
 
   bool Eligible(const Search& search, int64_t id) const {
@@ -102,7 +103,6 @@ class SearchBatch {
 
   const Searcher& searcher_;
   const std::shared_ptr<const IdSet> taken_down_;
-  Caution caution_;  // of the next round
   Matrix units_;
   PreparedQueries prepared_;  // for the sample
   std::vector<Search> searches_;

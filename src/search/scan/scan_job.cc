@@ -41,7 +41,7 @@ void ScanJob::Prepare(const Shard& shard) {
   absl::call_once(preparing_, [&] {
     prepared_ = PreparedQueries(
         ViewOf(vectors_, dim_), shard.codebook().rotation(), shard.codebook().plan(),
-        [&](size_t i) { return headers_[i].caution == Caution::kFirstRound ? 1 : kFurtherShare; });
+        [&](size_t i) { return headers_[i].caution == Caution::kFirstRound ? 1 : kAnyLookShare; });
   });
 }
 

@@ -98,7 +98,7 @@ TEST_F(ShardTest, AFurtherRoundHasLooserBars) {
     const auto job = JobFor(0, 1, {.threshold = 3.5F, .limit = 200, .caution = caution});
     return Scanner().Scan(shard, 0, shard.runs(), std::array{job.get()}).rows;
   };
-  EXPECT_GT(rows(Caution::kFurtherRound), rows(Caution::kFirstRound));
+  EXPECT_GT(rows(Caution::kAnyLook), rows(Caution::kFirstRound));
 }
 
 }  // namespace
