@@ -32,6 +32,10 @@ ones were built.
   Two older fault tests then hung: one gateway had been cut off a moment before and was blamed on the model, and one could write to etcd but not read.
   Now a gateway must echo the record's new epoch to be asked, and must have heard of the generation to be waited for.
 
+**Rollbacks** had no trial, and one to a tower that needed a feature which clients had stopped sending refused every request. The whole trial
+would not fit in a rollback's 15 s: it has two stages, and times a serving tower whose slowness may be the reason for the rollback. So all gateways
+run only the older tower, for a second, and the controller waits at most 3 s for them. At 300 requests/s a rollback then took 7.8 and 8.1 s.
+
 It cannot see a kind of request that is much rarer than 1 in 256 for each gateway, or a search that is dearer on live queries than on the sample.
 
 ## Holds

@@ -32,5 +32,7 @@ nothing that they change.
 
 For both reasons the guards stay: they leak nothing, stop stray reads and writes and endless loops, and tell the client the cause.
 
+The handler first left the signal mask to `SA_NODEFER`. ThreadSanitizer overrides that, and the second crash on a thread was fatal.
+
 Throwing from the handler would have run the destructors. It was not built: a frame that faults outside a call has no entry in its
 exception table, which terminates the process.

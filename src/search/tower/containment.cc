@@ -35,7 +35,9 @@ void LeaveIfContained(const char* why) {
   siglongjmp(*to, 1);
 }
 
-void OnFault(int signal, siginfo_t* info, void* /*context*/) {
+void OnFault(int signal, siginfo_t* info, void* context) {
+  // Restoring the mask here spares every run a system call to save it.
+  pthread_sigmask(SIG_SETMASK, &static_cast<ucontext_t*>(context)->uc_sigmask, nullptr);
   const bool sent = info->si_code <= 0;
   for (const Fault& fault : faults) {
     if (fault.signal != signal) continue;
@@ -48,8 +50,7 @@ void OnFault(int signal, siginfo_t* info, void* /*context*/) {
 void InstallHandlers() {
   struct sigaction action{};
   action.sa_sigaction = OnFault;
-  // With SA_NODEFER there is no signal mask to restore, and so no system call to save one.
-  action.sa_flags = SA_SIGINFO | SA_ONSTACK | SA_NODEFER;
+  action.sa_flags = SA_SIGINFO | SA_ONSTACK;
   for (Fault& fault : faults) sigaction(fault.signal, &action, &fault.earlier);
   earlier_terminate = std::set_terminate([] {
     LeaveIfContained("std::terminate");

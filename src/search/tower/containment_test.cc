@@ -12,7 +12,7 @@ namespace {
 
 void TouchForbiddenPage() {
   static void* const page = mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  *static_cast<volatile char*>(page) = 1;
+  [[maybe_unused]] const char byte = *static_cast<volatile char*>(page);
 }
 
 TEST(Containment, EachThreadSurvivesCrashAfterCrash) {
