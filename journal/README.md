@@ -15,6 +15,7 @@ in [experiments/](../experiments) or in a commit that the entry names.
 | The request path | The question |
 |---|---|
 | [circular-scan](circular-scan.md) | Which copy gets a frame, when is it scanned, and when is it hedged? |
+| [two-hundred-thousand](two-hundred-thousand.md) | Which layouts and passes hold the target on separate machines, and what made the tail? |
 | [load-control](load-control.md) | When does a request start, wait, get hedged or get refused? |
 | [client-protocols](client-protocols.md) | Why is gRPC served without gRPC's library? |
 | [client-budget](client-budget.md) | How is memory charged to connections, whom does a gateway close, and when did a request arrive? |

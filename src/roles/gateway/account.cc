@@ -10,7 +10,8 @@ namespace {
 
 constexpr Duration kMargin = std::chrono::milliseconds(1);
 constexpr double kHedgeShare = 0.1;
-constexpr double kHedgesSaved = 8;
+// All gateways spend theirs at once after a hiccup, so more would be a surge of load.
+const double kHedgesSaved = Tunable("SAVED", 3);
 const int64_t kPatiencePercent = Tunable("PATIENCE", 125);
 
 }  // namespace

@@ -10,19 +10,23 @@
 namespace genpin {
 namespace {
 
+// If more than a third were passed over, the rest would be swamped, and fall behind in turn.
 std::shared_ptr<ReplicaLink> Choose(const Routes::Copies& copies, std::span<const ReplicaLink* const> tried,
                                     Instant now) {
-  absl::InlinedVector<const std::shared_ptr<ReplicaLink>*, 16> best;
-  absl::InlinedVector<Account*, 16> accounts;
-  Duration least = Duration::max();
-  for (const std::shared_ptr<ReplicaLink>& copy : copies) {
-    const Duration arrears = copy->Arrears(now);
-    if (arrears > least || absl::c_linear_search(tried, copy.get())) continue;
-    if (arrears < std::exchange(least, arrears)) best.clear(), accounts.clear();
-    best.push_back(&copy);
-    accounts.push_back(&copy->account());
+  absl::InlinedVector<std::pair<Duration, size_t>, 16> ranked;  // arrears, and the copy
+  for (size_t copy = 0; copy < copies.size(); ++copy) {
+    if (!absl::c_linear_search(tried, copies[copy].get()))
+      ranked.emplace_back(copies[copy]->Arrears(now), copy);
   }
-  return best.empty() ? nullptr : *best[Account::NextInTurn(accounts)];
+  std::ranges::sort(ranked);
+  const auto pass_over = [&](size_t most, auto unfit) {
+    for (; most > 0 && ranked.size() > 1 && unfit(ranked.back()); --most) ranked.pop_back();
+  };
+  pass_over(SIZE_MAX, [&](const auto& last) { return copies[last.second]->silent(); });
+  pass_over(std::max<size_t>(1, ranked.size() / 3), [](const auto& last) { return last.first > Duration(); });
+  absl::InlinedVector<Account*, 16> accounts;
+  for (const auto& [arrears, copy] : ranked) accounts.push_back(&copies[copy]->account());
+  return ranked.empty() ? nullptr : copies[ranked[Account::NextInTurn(accounts)].second];
 }
 
 }  // namespace

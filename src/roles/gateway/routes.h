@@ -22,8 +22,8 @@ class Routes {
 
   explicit Routes(const std::vector<Copies>& by_shard);
 
-  // Gives each of `shards` to a copy that is not `tried`: the next in turn, or if all are behind, the least
-  // so.
+  // Gives each of `shards` to a copy that is not `tried`: the next in turn, but for those that are most
+  // behind.
   std::vector<Share> Divide(std::span<const uint32_t> shards, std::span<const ReplicaLink* const> tried,
                             Instant now) const;
 

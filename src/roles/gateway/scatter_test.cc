@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <future>
+#include <numeric>
 #include <thread>
 
 #include "absl/strings/str_cat.h"
@@ -215,6 +216,22 @@ TEST_F(ScatterTest, ACopyThatDoesNotAnswerIsPassedOver) {
   AskUntilTried(behind);
   for (int i = 0; i < 100; ++i) ASSERT_TRUE(Complete());
   EXPECT_LE(behind.scans(), 2);
+}
+
+TEST_F(ScatterTest, TheLastCopyThatKeepsUpIsNotGivenEverything) {
+  const std::array<FakeReplica, 5> behind{FakeReplica(IgnoreScans), FakeReplica(IgnoreScans),
+                                          FakeReplica(IgnoreScans), FakeReplica(IgnoreScans),
+                                          FakeReplica(IgnoreScans)};
+  const FakeReplica healthy;
+  Start({behind.data(), &behind[1], &behind[2], &behind[3], &behind[4], &healthy});
+  const auto others = [&] {
+    return std::transform_reduce(behind.begin(), behind.end(), 0, std::plus(),
+                                 std::mem_fn(&FakeReplica::scans));
+  };
+  for (const FakeReplica& replica : behind) AskUntilTried(replica);
+  const int before = others();
+  for (int i = 0; i < 30; ++i) ASSERT_TRUE(Complete());
+  EXPECT_GT(others(), before + 3);
 }
 
 TEST_F(ScatterTest, ACopyThatLostOneReplyStillTakesAHedge) {
