@@ -21,7 +21,7 @@ and the 4,096 items that score highest for their length and the mean user. One p
 | Reference, 200,000 | 0.822; other seeds 0.819, 0.829 | 0.479 | 0.001 for 0.183 | 0.022, 0.428 |
 | Reference, 2M | 0.827 | 0.514 | 0.001 for 0.333 | 0.006, 0.392 |
 | KuaiRec | 0.939, 0.942 | 0.477 | 0.547 for 0.645: passes | 0.441, 0.527; hit rate 0.071 for 0.645 |
-| MovieTweetings | 0.919 | 0.452 | 0.048 for 0.607 | 0.383, 0.527; hit rate 0.396 for 0.607 |
+| MovieTweetings | 0.919, 0.922 | 0.452 | 0.048 for 0.607 | 0.383, 0.527; hit rate 0.396 for 0.607 |
 
 A generation is held if a hit rate falls by a quarter, or the overlap triples, by more than three standard errors.
 
