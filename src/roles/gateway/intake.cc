@@ -12,7 +12,7 @@ namespace {
 using std::chrono::milliseconds;
 
 // The tower and planning get little cheaper beyond this, and smaller groups spread over more cores.
-const size_t kLargestGroup = Tunable("GROUP", 32);
+const size_t kLargestGroup = Tunable("GROUP", 16);
 const Duration kGathering = std::chrono::microseconds(Tunable("GATHER_US", 1000));
 
 size_t WorkOf(const v1::CandidatesRequest& request) {
