@@ -153,8 +153,8 @@ double RareChance(const RotatedQuery& query, const Look& look, double cosine, in
   std::vector<Draw> draws(kDraws);
   for (auto& [its, noise] : draws) its = distance(noise = NormalVector(query.dim(), random));
   double chance = 1;
-  for (double stride = 0.6; chance > kNegligible;
-       chance *= static_cast<double>(kKept) / kDraws, stride *= 0.93) {
+  double stride = 0.6;
+  while (chance > kNegligible) {
     std::ranges::sort(draws, {}, &Draw::first);
     const double limit = draws[kKept].first;
     if (limit <= 0)
@@ -169,6 +169,8 @@ double RareChance(const RotatedQuery& query, const Look& look, double cosine, in
         if (const double its = distance(moved); its < limit) draws[i] = {its, moved};
       }
     }
+    chance *= static_cast<double>(kKept) / kDraws;
+    stride *= 0.93;
   }
   return chance;
 }
