@@ -6,9 +6,8 @@ in [experiments/](../experiments) or in a commit that the entry names.
 
 | Search | The question |
 |---|---|
-| [recall-guarantee](recall-guarantee.md) | How can the recall floor hold on any data? |
+| [rotated-codes](rotated-codes.md) | How does the guaranteed scan read only 32 bytes an item, and where do its bars come from? |
 | [thresholds](thresholds.md) | How does a gateway know which score is good enough? |
-| [scan-costs](scan-costs.md) | What makes the guaranteed scan cheaper? |
 | [peers](peers.md) | What do ScaNN and Faiss cost at the same recall? |
 | [testing-the-guarantee](testing-the-guarantee.md) | How was the recall guarantee tested, and what broke? |
 
@@ -77,5 +76,7 @@ in [experiments/](../experiments) or in a commit that the entry names.
 
 | Designs that are gone, last in 3368a36 | The question |
 |---|---|
+| [recall-guarantee](recall-guarantee.md) | How can the recall floor hold on any data? |
+| [scan-costs](scan-costs.md) | What made the scan of signatures cheaper? |
 | [shared-scan](shared-scan.md) | When does a replica scan, and for whom? |
 | [dividing-work](dividing-work.md) | Which copy of a shard scans what? |

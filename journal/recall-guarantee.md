@@ -1,5 +1,7 @@
 # A recall floor that does not depend on the data
 
+Signatures were last in 3368a36. [rotated-codes.md](rotated-codes.md) has what replaced them.
+
 ## The problem
 
 The search of 5724c97 scanned the lists within some standard deviations of a threshold, and `publish` calibrated how many. With

@@ -1,5 +1,7 @@
 # Making the guaranteed scan cheaper
 
+Signatures were last in 3368a36. [rotated-codes.md](rotated-codes.md) has what replaced them.
+
 All figures are `search_lab` on the reference workload at 2M items, in batches of 1,024, on a Zen 5 machine that others kept busy. Times moved by a fifth between
 runs, so the counts matter more.
 

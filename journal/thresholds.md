@@ -28,7 +28,7 @@ The sample is searched by the same kernels with loose bars, best tile first. Wha
 | | 1 in 32 | 4,838 | 168 | 744 |
 | | 1 in 16, with lists half as long | 4,736 | 218 | 555 |
 
-The rows at 40M come from different builds and slightly different look tables, so the first step overstates the gain by up to 3%. We took 1 in 32, up to 1.28M items.
+The rows at 40M come from different builds and slightly different look tables, so the first step overstates the gain by up to 3%. We took 1 in 32, up to 1.28M items, and 1 in 16 with [rotated codes](rotated-codes.md).
 
 | Margin, in deviations | Second rounds | Scan at 2M, µs |
 |---|---|---|

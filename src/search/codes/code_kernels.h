@@ -15,7 +15,7 @@ namespace genpin {
 void StoreCodes(std::span<const double> coordinates, size_t word, Codes* codes);
 
 // Writes the key of each query i for which needs[i] * inverse_lengths[i] is under ends[i] as a level of
-// `tile`, and returns how many.
+// `tile`, and returns how many. All arrays have room for kPadding more.
 size_t KeysOf(std::span<const float> needs, const float* inverse_lengths, const int32_t* ends, Key tile,
               Key* keys);
 
