@@ -164,6 +164,20 @@ TEST(Guarantee, AMissRecursUnderItsOwnSeedAndNotUnderOthers) {
   EXPECT_LT(again, 4);
 }
 
+TEST(Guarantee, ShardsAreRotatedByTheirIndexsSeedAndTheSampleIsNot) {
+  const Matrix items = Gaussians(100, 8, 1);
+  const MatrixView query = ViewOf(RowOf(items, 0), 8);
+  std::vector<std::vector<Pick>> sample_picks;
+  for (const uint64_t seed : {5, 6}) {
+    const TestIndex index(items, {.seed = seed});
+    EXPECT_TRUE(index.search.shards[1]->codebook().rotation().Rotate(query).coordinates.isApprox(
+        Rotation::Make(8, seed, {}).value().Rotate(query).coordinates));
+    const PreparedQueries prepared = index.search.searcher->sample().Prepare(query);
+    sample_picks.emplace_back(prepared[0].coded->picks.begin(), prepared[0].coded->picks.begin() + 12);
+  }
+  EXPECT_EQ(sample_picks[0], sample_picks[1]);
+}
+
 TEST(Guarantee, EachBuildDrawsItsOwnSeedAndFormat2TakesItsDigest) {
   EXPECT_NE(BuildOptions().seed, BuildOptions().seed);
   const BuildOptions options;
@@ -225,12 +239,12 @@ TEST(Guarantee, TheBoundAt8BitsHoldsWhenAllRoundingErrorsLineUp) {
 }
 
 // The guarantee is about float32 scores, so no bound may rule out an item that rounding has lifted.
-TEST(Guarantee, AnAnswerIsTheBestByFloat32ScoresEvenWhereTheyAreMostlyRounding) {
+void ExpectBestByFloat32Scores(float common_length) {
   constexpr Eigen::Index kDim = 64;
   const Matrix common = Gaussians(1, kDim, 1).normalized();
   Matrix users = Gaussians(8, kDim, 2);
   users -= users * common.transpose() * common;
-  TestIndex index(Gaussians(9000, kDim, 3).rowwise() + (1e7F * common.row(0)), {});
+  TestIndex index(Gaussians(9000, kDim, 3).rowwise() + (common_length * common.row(0)), {});
   for (size_t user = 0; const TestIndex::Result& result : index.Search(QueriesOf(users))) {
     std::array<float, kDim> unit;
     Normalise(RowOf(users, user++), unit.data());
@@ -241,6 +255,10 @@ TEST(Guarantee, AnAnswerIsTheBestByFloat32ScoresEvenWhereTheyAreMostlyRounding) 
     const auto better = [&](int64_t id) { return score(id) > last; };
     EXPECT_EQ(std::ranges::count_if(index.ids(), better), std::ranges::count_if(result.ids, better));
   }
+}
+
+TEST(Guarantee, AnAnswerIsTheBestByFloat32ScoresEvenWhereTheyAreMostlyRounding) {
+  for (const float common_length : {1e7F, 4e7F, 2e8F}) ExpectBestByFloat32Scores(common_length);
 }
 
 }  // namespace
