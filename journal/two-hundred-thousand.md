@@ -27,3 +27,27 @@ Gateways' own steps were never slow, but 24 of 31 replicas had held frames for o
 
 We read that as one hiccup made large by our own rules. Any copy that was behind was passed over, so the last one that kept up got eight times its share, and then the next. And every link had eight
 hedges saved, which is 180 ms of a set's traffic when all gateways spend them together. Now at most a third of a set is passed over, and three hedges are saved.
+
+## 40M items, seed 854675: 192 eight-core replicas and 40 four-core gateways
+
+Trials of 8 to 12 s on 44a3cf1, all on the same machines. The controllers were restarted with another `--row-width`, and each recut took under a minute.
+
+| Sets × copies | Offered | Answered | p50, ms | p99, ms | Mean ms in a replica | Mean ms for all shards | Replica cores in use |
+|---|---|---|---|---|---|---|---|
+| 64 × 3 | 80,000 | All | 37 | 110 | 4.9 | 31 | 685 |
+| 32 × 6 | 80,000 | All | 28 | 54 | 5.5 | 22 | 818 |
+| 16 × 12 | 80,000 | All | 29 | 53 | 7.5 | 23 | 956 |
+| 64 × 3 | 200,000 | 70% | 53 | 142 | 7.2 | 47 | The load hosts began 8 s apart |
+| 32 × 6 | 200,000 | 83% | 50 | 126 | 11.8 | 43 | 1,023 |
+| 16 × 12 | 200,000 | 93% | 50 | 99 | 17.0 | 44 | 1,167 |
+| 16 × 3, a quarter of the machines | 25,000 | All | 29 | 59 | 8.3 | 25 | 256 |
+| The same | 50,000 | 75% | 44 | 122 | 12.6 | 36 | 275 |
+
+**No layout keeps 40 ms, and each fails in its own way.** Wide rows fail in the network: at 64 × 3 a frame is 5 ms in its replica and the round takes 31, with 10,000 frames a second through each gateway's tunnel, and half of the
+rounds wait for a hedge. Narrow rows fail in the scan. The two quarter runs had 58 and 111 queries in a pass, at 10.2 and 7.5 ms each. That is about 4.5 ms a query, and 330 core-ms for each pass of each row.
+The plan allowed 3.8 ms in all.
+
+We had taken the pass for 86 ms, from the codes alone. But a query also reads 300,000 rows of 128 bytes, so a pass of 100 reads half of all rows, which is twice the bytes of the codes. The search alone, on one of these machines, took 5.9 ms
+in passes of 100 and 4.2 in passes of 400. Huge pages were not the cause: 92% of a replica's memory was in them.
+
+What is left to try, in order: rows of 4 bits under a bound like the looks', rotations for groups of items (a fifth less in the prototype), and a threshold nearer the 200th score (a fifth less if it were exact).
