@@ -3,7 +3,6 @@
 #include <numeric>
 
 #include "absl/random/random.h"
-#include "base/tunable.h"
 
 namespace genpin {
 namespace {
@@ -11,8 +10,7 @@ namespace {
 constexpr Duration kMargin = std::chrono::milliseconds(1);
 constexpr double kHedgeShare = 0.1;
 // All gateways spend theirs at once after a hiccup, so more would be a surge of load.
-const double kHedgesSaved = Tunable("SAVED", 3);
-const int64_t kPatiencePercent = Tunable("PATIENCE", 125);
+constexpr double kHedgesSaved = 3;
 
 }  // namespace
 
@@ -22,7 +20,7 @@ void Patience::Observe(Duration round_trip) {
   upper_quartile_ = std::max(upper_quartile_, kMargin);
 }
 
-Duration Patience::operator*() const { return (upper_quartile_ * kPatiencePercent / 100) + kMargin; }
+Duration Patience::operator*() const { return (upper_quartile_ * 5 / 4) + kMargin; }
 
 // Gateways begin at random places, or all would send to the same copy at once.
 Account::Account() : turn_(absl::Uniform(absl::InsecureBitGen(), 0., 1.)), hedges_(kHedgesSaved) {}

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/tunable.h"
 #include "roles/gateway/exchange.h"
 
 namespace genpin {
@@ -12,8 +11,8 @@ namespace {
 using std::chrono::microseconds;
 
 // Departures lie this far apart for each frame that they take, so a lane sends about 4,000 frames a second.
-const Duration kGapForEachFrame = microseconds(Tunable("FRAME_US", 250));
-const Duration kLongestGap = microseconds(Tunable("GAP_US", 6000));
+constexpr Duration kGapForEachFrame = microseconds(250);
+constexpr Duration kLongestGap = std::chrono::milliseconds(6);
 
 bool Alike(const Round& a, const Round& b) {
   return a.key == b.key && a.takedown_version == b.takedown_version && a.priority == b.priority &&

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/tunable.h"
 #include "roles/gateway/round.h"
 
 namespace genpin {
@@ -12,8 +11,8 @@ namespace {
 using std::chrono::milliseconds;
 
 // The tower and planning get little cheaper beyond this, and smaller groups spread over more cores.
-const size_t kLargestGroup = Tunable("GROUP", 16);
-const Duration kGathering = std::chrono::microseconds(Tunable("GATHER_US", 1000));
+constexpr size_t kLargestGroup = 16;
+constexpr Duration kGathering = milliseconds(1);
 
 size_t WorkOf(const v1::CandidatesRequest& request) {
   size_t values = request.item_ids_size() + request.exclude_item_ids_size();

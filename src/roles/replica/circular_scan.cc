@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/tunable.h"
-
 namespace genpin {
 namespace {
 
@@ -16,8 +14,6 @@ constexpr Duration kUsualPass = std::chrono::milliseconds(6);
 constexpr size_t kReadingInQueries = 32;
 
 }  // namespace
-
-const Duration CircularScan::kLongestRest = std::chrono::microseconds(Tunable("REST_US", 2000));
 
 void CircularScan::Join(QueuedScan scan) {
   Member& member = members_.emplace_back(Member{.scan = std::move(scan)});

@@ -39,7 +39,7 @@ struct QueuedScan {
 class CircularScan {
  public:
   // A rest between passes lets more queries share the next, and leaves the cores to the network.
-  static const Duration kLongestRest;
+  static constexpr Duration kLongestRest = std::chrono::milliseconds(2);
 
   // Where a slice begins. Any order of shards serves, if all members keep the same.
   struct Place {

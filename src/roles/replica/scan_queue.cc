@@ -7,14 +7,13 @@
 
 #include "absl/cleanup/cleanup.h"
 #include "base/threads.h"
-#include "base/tunable.h"
 
 namespace genpin {
 namespace {
 
 // An ordinary slice is long enough to hide its set-up. The others are of one run, since nothing interrupts
 // them.
-const size_t kOrdinarySliceRuns = Tunable("SLICE_RUNS", 8);
+constexpr size_t kOrdinarySliceRuns = 8;
 
 // Frames that hide different items take a scan each, which is only so while a takedown spreads.
 ScanStats ScanSlice(CircularScan::Slice& slice, size_t thread, Scanner& scanner) {
