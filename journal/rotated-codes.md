@@ -73,6 +73,21 @@ where the product then took 724 and 527. At 40M a query takes 64,000 looks of 54
 `--mean-recall 0.95` takes 96 µs at 2M in passes of 1,024, and about 910 at 40M in passes of 256. Its mean is 0.974 at 2M, so the fit is still too cautious. A bound of 0.15, 0.5 or 1.5 on the bars cost 142 to 173 µs in an earlier run,
 and at 2 the fit left no tile out.
 
+On the same catalog and cores, minutes earlier, Faiss took 1,581 µs for a worst recall of 0.95 and 226 for that mean, and ScaNN 1,627 and 234. The guaranteed scan took 362 in passes of 1,024.
+
+## How it was tested
+
+| Link | How | Result |
+|---|---|---|
+| The formula | A second working, by a search and by sums over a grid | Equal but for rounding up |
+| The chance itself | Multilevel splitting on the sphere, with no formula, for each look at one level, at 128 and 384 dimensions | All under 4.5e-8 |
+| Real rotations | 300 seeds against random vectors, at a wide chance, in 3 to 130 dimensions | Within 4.5 standard errors |
+| Catalogs built to hurt | At a wide chance, against what its bars lose in a simulation | Within it |
+| Planted bugs | 24, in `plant_bugs.py` | The tests caught 22 at first. A shared seed and a missing allowance for float32 needed new ones. |
+| Whole searches | `outcomes.py`: 11,089,000 answers, 1,008,000 of them at 2M items | No item missed, and at most 0.1% of a row's queries took a second round |
+
+At 2M items, fans of a creator, a series or a sound took 860 to 1,370 µs there, most of it in sweeps. No Arm machine or emulator has run these kernels.
+
 ## Wrong guesses
 
 - **A look's bars covered 16 classes above one level.** The first tile of a run is far wider, and its long items all passed: 123,000 rows a query. Then the longest look's 32 levels lay too low: 60,000.

@@ -1,5 +1,7 @@
 # Testing a chance of one in a million
 
+These figures are of signatures, last in 3368a36. [rotated-codes.md](rotated-codes.md) has the same tests of what replaced them.
+
 ## The problem
 
 The previous search passed every test that we had, and broke on the first data that its tests had not imagined. The new one claims

@@ -46,7 +46,7 @@ class ShardTest : public testing::Test {
       std::vector<Hit> hits;
       ConsumeHits(reply, hits);
       KeepBest(hits, hits.size());
-      for (const Hit& hit : hits) ids.push_back(hit.id);
+      for (const Hit& hit : hits) ids.push_back(int64_t{hit.id});
     }
     return found;
   }
