@@ -84,13 +84,10 @@ def test_a_gateway_cut_off_across_a_cutover_never_answers_from_before(
     assert_all_complete(load, healed, generation=new)
 
 
-def publish_even_if_rolled_back(cluster, export, generation):
+def publish_after_its_rollback(cluster, export, generation):
     rollout = cluster.start_publish(export)
-    status = cluster.wait_for_status(
-        "a verdict", lambda status: "rolled-back" in status["waiting_for"] or rollout.done()
-    )
-    if "rolled-back" in status["waiting_for"]:
-        cluster.run("accept", generation, "--for", "rolled-back", "--no-wait")
+    cluster.wait_for_status("the hold", lambda status: "rolled-back" in status["waiting_for"])
+    cluster.run("accept", generation, "--for", "rolled-back", "--no-wait")
     return rollout.generation()
 
 
@@ -105,10 +102,11 @@ def test_nothing_is_mixed_when_delayed_replies_straddle_back_to_back_cutovers(st
         with checked_load(cluster, exports[0]) as load:
             cable.reply_delay_s = 0.2
             for turn in range(1, 101 if long else 5):
-                rolls_back = turn % 3 == 0
-                generations.append(
-                    cluster.rollback(generations[-2])
-                    if rolls_back
-                    else publish_even_if_rolled_back(cluster, exports[turn % 2], generations[-1] + 1)
-                )
+                export = exports[turn % 2]
+                if turn % 3 == 0:
+                    generations.append(cluster.rollback(generations[-2]))
+                elif turn % 3 == 1 and turn > 1:
+                    generations.append(publish_after_its_rollback(cluster, export, generations[-1] + 1))
+                else:
+                    generations.append(cluster.publish(export))
     assert set(load.events()["generation"].tolist()) - {0} == set(generations)
