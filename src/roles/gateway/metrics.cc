@@ -30,8 +30,8 @@ GatewayMetrics::GatewayMetrics(prometheus::Registry& registry)
       frames_(CounterFamily(registry, "genpin_frames_total", "Search frames sent to replicas, by reason.")),
       replica_latency_(Gauge(registry, "genpin_replica_latency_seconds",
                              "How long a frame may take before it is hedged.")),
-      replicas_(GaugeFamily(registry, "genpin_avoided_replicas",
-                            "Replicas that get work only if no other copy can, by reason.")),
+      replicas_(
+          GaugeFamily(registry, "genpin_avoided_replicas", "Replicas that are behind or silent, by reason.")),
       complete(requests_.Add({{"outcome", "complete"}})),
       partial(requests_.Add({{"outcome", "partial"}})),
       refused(requests_.Add({{"outcome", "refused"}})),
