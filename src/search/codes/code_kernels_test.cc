@@ -122,14 +122,19 @@ TEST(Kernels, FloatProductsErrByNoMoreThanIsAllowedFor) {
   for (const size_t dim : kDims) {
     const Matrix left = Gaussians(9, dim, 6);
     const Matrix right = Gaussians(70, dim, 7);
+    std::vector<const float*> rows(right.rows());
+    for (size_t j = 0; j < rows.size(); ++j) rows[j] = RowOf(right, j).data();
     OnEveryTarget([&] {
       const Matrix products = Times(left, PackedMatrix<float>(right.transpose()));
       for (Eigen::Index i = 0; i < left.rows(); ++i) {
+        std::vector<float> dots(rows.size());
+        Dots(rows, RowOf(left, i).data(), dim, dots.data());
         for (Eigen::Index j = 0; j < right.rows(); ++j) {
           const double exact = left.row(i).cast<double>().dot(right.row(j).cast<double>());
           const double allowed =
               0x1p-24 * static_cast<double>(dim) * left.row(i).norm() * right.row(j).norm();
           EXPECT_NEAR(products(i, j), exact, allowed);
+          EXPECT_NEAR(dots[j], exact, allowed);
           EXPECT_NEAR(Dot(RowOf(left, i).data(), RowOf(right, j).data(), dim), exact, allowed);
         }
       }

@@ -76,7 +76,7 @@ TEST(Rotation, PicksAndBarsAreThoseOfTheMappedQuery) {
 
 TEST(Rotation, CodesAreRightEvenBesideTheirEdges) {
   constexpr size_t kItems = 70;
-  for (const size_t dim : {2, 100, 300}) {
+  for (const size_t dim : {2, 100, 300, 1030}) {
     const Rotation rotation = Rotation::Make(dim, 4, {}).value();
     const RowMajor<double> axes = AxesOf(rotation);
     // Item i lies just beside an edge of axis i.
