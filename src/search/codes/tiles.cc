@@ -74,7 +74,7 @@ void Tiles::Fill(size_t run_number, std::span<const uint32_t> members, const Ite
     RowMajor<double> directions(own.size(), dim());
     Matrix rows(own.size(), dim());
     for (Eigen::Index lane = 0; const uint32_t i : own) {
-      directions.row(lane) = mapped.row(i) * (1 / radii[i]);
+      directions.row(lane) = mapped.row(i).normalized();
       rows.row(lane) = residuals.row(i).cast<float>();
       items_[(tile * kTileItems) + lane++] = members[i];
     }

@@ -42,5 +42,23 @@ TEST(Tiles, AnItemsLevelIsNeverAboveTheCosineThatItNeeds) {
   }
 }
 
+// The bars are for directions of length 1, and a shorter one would not reach the outer edges.
+TEST(Tiles, CodesDoNotDependOnAResidualsLength) {
+  constexpr size_t kDim = 20;
+  const auto low_bits = [](float size) {
+    const Matrix row = size * Gaussians(1, kDim, 1);
+    const std::vector<int64_t> ids(1);
+    const std::vector<uint32_t> runs(1);
+    const std::vector<float> centroid(kDim);
+    const Items items{.dim = kDim, .rows = Flat(row), .ids = ids, .runs = runs, .centroids = centroid};
+    const Tiles tiles = Tiles::Build(items, Rotation::Make(kDim, 1, {}).value()).value();
+    std::vector<uint64_t> bits;
+    for (const Codes& codes : std::span(tiles.Coded(0, tiles.padding()[0]).codes, tiles.axes()))
+      bits.push_back(codes.low.words[0]);
+    return bits;
+  };
+  for (const float size : {0x1p-110F, 0x1p60F}) EXPECT_EQ(low_bits(size), low_bits(1));
+}
+
 }  // namespace
 }  // namespace genpin
