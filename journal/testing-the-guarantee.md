@@ -89,3 +89,20 @@ put to several builds, and one brute force judges them all. It has no exclusions
 
 At a hundredth of its size, none of 103,330 answers missed an item. Data without structure was dearest: 85% of its items were scored at 8 bits, against 55% for
 `creators` and 7% for the reference workload, all at 200,000 items.
+
+## A second check of the rotated codes
+
+Someone who had not written the derivation followed it against the code, and found every step right. Three things around it were mended. The bound for
+paging was true only of a `count` of 200. Takedowns were not among the assumptions. And a residual under 1e-30 was coded at less than length 1, outside the proof,
+though no miss came of it. Markov's step never needed a `count` of 200.
+
+| Check | Result |
+|---|---|
+| 1,260 bars by importance sampling given the query, at 128, 160, 384, 1,024 and 8,192 dimensions | None uses over 0.50 of its chance. The median is 0.016 at 128, 0.06 at 384 and 0.17 at 8,192. |
+| That sampler against plain draws, at a chance of 0.01 | Within 8% wherever they had 100 misses |
+| Five mean bars against the prototype's simulation | Within 1 |
+| Real rotations of axis-aligned items in 1,030 to 8,192 dimensions, at a chance of 0.3 | Within 9% of the rate for random vectors |
+| 12,432 answers against float64, in 1 to 8,192 dimensions: copies, near ties, axes, rank 3, lengths from 1e-33 to 1.8e19 | No item missed, beyond float32's rounding. Half had exclusions, and a third a lost shard on AVX2. |
+
+The slack is about one step of a short look's bar. At 128 dimensions the two longest looks could be at least 2 lower. Tilting the whole Gaussian vector, and normalising it
+afterwards, was too noisy to use. The tests had come to measure one level of each look, so `bar_chances_test.cc` now measures them all.
