@@ -19,7 +19,8 @@ using namespace std::chrono_literals;
 constexpr Duration kIdle = 3s;
 // While a copy waits for time to pass: for its retry, or for the patience with the controller to end.
 constexpr Duration kWaitingPoll = 500ms;
-constexpr Duration kUnloadSpread = 4s;
+// Freeing a generation can stall a node for a moment, so few may do it in the same seconds.
+constexpr Duration kUnloadSpread = 30s;
 constexpr Duration kFreePoll = 20ms;
 // Far longer than a request lives. After it, the next load goes ahead if both fit in memory.
 constexpr Duration kFreePatience = 10s;
