@@ -38,3 +38,10 @@ A gateway that cannot read a new list at all must still stop, or the acknowledge
 A store request could stall for 10 s, and a permit has about 3 s left when the store is asked. That stopped gateways when etcd was down and the markers stalled, and also
 when etcd was up and a takedown's version stalled. A timeout of 1 s would mend both, but would fail every round on a store that always takes 1.2 s, and could not end a hanging read of a directory.
 So these readings are hedged, after 0.4 s and 1.2 s.
+
+## Masks under a stream
+
+A replica hid items only for exactly the frame's version. With 45,000 popular items down and ten small takedowns a second, gateways and replicas seldom agreed,
+scans ran with no mask, and 30% of 1,000 requests a second were refused on two cores. An older mask is right unless an id was removed since, which a replica that is behind cannot know.
+So the frame says how many earlier versions are subsets of its own. None was refused then, and p99 was 60 ms, against 22 with no stream.
+A removal still leaves frames without a mask until the replica has its version, so a stream of removals is not helped.

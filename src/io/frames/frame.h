@@ -65,10 +65,11 @@ struct FrameHeader {
   uint64_t takedowns_or_floor = 0;
   // Scans: after this long nobody waits for the reply. Replies: how long the frame was in the replica.
   uint32_t time_us = 0;
-  // The rest is for replies.
+  // These two are for replies.
   uint32_t cpu_us = 0;     // this frame's share of the scans
   uint32_t queued_us = 0;  // of its time, what a lighter load would have saved
-  uint32_t unused = 0;
+  // Scans: so many versions before the one above took down nothing that it does not.
+  uint32_t takedown_subsets = 0;
   DataName name;
 };
 

@@ -121,6 +121,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
                                .priority = round_.priority,
                                .takedowns_or_floor = round_.takedown_version,
                                .time_us = static_cast<uint32_t>((round_.deadline - now) / microseconds(1)),
+                               .takedown_subsets = round_.takedown_subsets,
                                .name = lane_.NameOf(round_)},
                     .shards = ask.shards,
                     .payload = round_.request,

@@ -26,6 +26,7 @@ Round GatewayGeneration::PlanRound(const Pin& pin, SearchBatch& search, std::vec
   return {.key = pin.generation->key,
           .shards = Of(pin).searcher->shards(),
           .takedown_version = pin.takedown_version,
+          .takedown_subsets = pin.takedown_subsets,
           .request = search.Plan(std::max(unreachable, skipped.size())),
           .queries = search.open(),
           .skipped = std::move(skipped)};

@@ -27,8 +27,8 @@ void Serving::Remove(const Resident& generation) {
 
 absl::StatusOr<Pin> Serving::PinFloor() const {
   std::unique_lock lock(mutex_);
-  const auto& [version, ids] = terms_.takedowns;
-  Pin pin{FindLocked(terms_.floor.id, 0), ids->size() == 0 ? nullptr : ids, version};
+  const auto& [version, ids, subsets] = terms_.takedowns;
+  Pin pin{FindLocked(terms_.floor.id, 0), ids->size() == 0 ? nullptr : ids, version, subsets};
   const bool loaded = pin.generation && pin.generation->key == terms_.floor;
   const Instant expiry = terms_.permit_expiry;
   const uint64_t floor = terms_.floor.id;

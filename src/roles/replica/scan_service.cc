@@ -57,7 +57,8 @@ void ScanService::OnFrame(const std::shared_ptr<Channel>& channel, const Frame& 
     reply.header.name = {cluster_id_, shard->key};
     reply.shards.push_back(shard->data().number());
     if (shard->ClaimHiding(takedowns.version)) hider_.Post([shard, takedowns] { shard->Hide(takedowns); });
-    scan.targets.push_back({shard, shard->MaskFor(request.header.takedowns_or_floor)});
+    scan.targets.push_back(
+        {shard, shard->MaskFor(request.header.takedowns_or_floor, request.header.takedown_subsets)});
   }
   if (is_scan && reply.shards == request.shards) {
     last_scan_ = now;

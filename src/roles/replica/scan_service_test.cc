@@ -184,6 +184,29 @@ TEST_F(ScanServiceTest, HidesTakenDownItemsOnlyForTheirVersionOfTheList) {
   for (const auto& [id, version] : sent) EXPECT_EQ(IdsIn(Await(id).payload), version == 5 ? rest : all);
 }
 
+TEST_F(ScanServiceTest, HidesWhatAnEarlierListTookDownIfTheFramesListHoldsAllOfIt) {
+  const std::multiset<int64_t> all = ScanAlone(RequestFor(0));
+  const std::vector<int64_t> ids(all.begin(), all.end());
+  // Version 10 takes down ten ids, version 20 twenty, and so on.
+  for (const size_t version : {10, 20, 30, 40}) {
+    takedowns_ = {version, std::make_shared<IdSet>(std::span(ids).first(version))};
+    for (const auto& shard : held_) {
+      ASSERT_TRUE(shard->ClaimHiding(version));
+      shard->Hide(takedowns_);
+    }
+  }
+  const auto found = [&](uint64_t version, uint32_t subsets) {
+    return IdsIn(
+        Await(Scan(RequestFor(0), {.takedowns_or_floor = version, .takedown_subsets = subsets})).payload);
+  };
+  const auto without = [&](int first) { return std::multiset<int64_t>(ids.begin() + first, ids.end()); };
+  EXPECT_EQ(found(45, 45), without(40));
+  EXPECT_EQ(found(45, 5), without(40));
+  EXPECT_EQ(found(45, 4), all);
+  EXPECT_EQ(found(19, 19), without(10));
+  EXPECT_EQ(found(9, 9), all);
+}
+
 TEST_F(ScanServiceTest, SaysThatItDrainsAndStillAnswers) {
   service_.Drain();
   const Frame& reply = Await(Scan(RequestFor(0)));

@@ -1,8 +1,17 @@
 #include "roles/replica/served_shard.h"
 
+#include <algorithm>
+#include <span>
+
 #include "base/status.h"
 
 namespace genpin {
+namespace {
+
+// Nodes apply at most ten versions a second, so this serves a gateway that is most of a second behind.
+constexpr size_t kMasksKept = 8;
+
+}  // namespace
 
 absl::StatusOr<std::unique_ptr<Resident>> ServedShard::Load(const LocalGeneration& files,
                                                             const Takedowns& takedowns) {
@@ -13,10 +22,10 @@ absl::StatusOr<std::unique_ptr<Resident>> ServedShard::Load(const LocalGeneratio
   return loaded;
 }
 
-ServedShard::Mask ServedShard::MaskFor(uint64_t takedown_version) const {
+ServedShard::Mask ServedShard::MaskFor(uint64_t takedown_version, uint32_t subsets) const {
   const absl::MutexLock lock(mutex_);
   for (const auto& [version, mask] : masks_) {
-    if (version == takedown_version) return mask;
+    if (version <= takedown_version && takedown_version - version <= subsets) return mask;
   }
   return nullptr;
 }
@@ -26,7 +35,12 @@ void ServedShard::Hide(const Takedowns& takedowns) const {
   auto mask = std::make_shared<const std::vector<Bits>>(
       data_->Hide([&](int64_t id) { return takedowns.ids->contains(id); }));
   const absl::MutexLock lock(mutex_);
-  masks_[1] = std::exchange(masks_[0], {takedowns.version, std::move(mask)});
+  // Frames share a scan only if they share a mask, and a small takedown leaves most shards as they were.
+  if (!masks_.empty() &&
+      std::ranges::equal(std::as_bytes(std::span(*masks_.front().second)), std::as_bytes(std::span(*mask))))
+    mask = masks_.front().second;
+  masks_.emplace_front(takedowns.version, std::move(mask));
+  if (masks_.size() > kMasksKept) masks_.pop_back();
 }
 
 }  // namespace genpin

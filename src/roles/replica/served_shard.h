@@ -1,7 +1,7 @@
 #pragma once
 
-#include <array>
 #include <atomic>
+#include <deque>
 #include <memory>
 #include <vector>
 
@@ -26,8 +26,9 @@ class ServedShard : public Resident {
 
   const Shard& data() const { return *data_; }
 
-  // Hides exactly the items of that version of the takedown list. Null if it has no such mask.
-  Mask MaskFor(uint64_t takedown_version) const;
+  // The newest mask of that version of the takedown list, or of one of the `subsets` before it. Null if it
+  // has no such mask.
+  Mask MaskFor(uint64_t takedown_version, uint32_t subsets = 0) const;
   // Whether the caller is the first to learn of this version, and so is to call Hide.
   bool ClaimHiding(uint64_t takedown_version) const {
     return claimed_.exchange(takedown_version) != takedown_version;
@@ -39,8 +40,8 @@ class ServedShard : public Resident {
   const std::unique_ptr<const Shard> data_;
   mutable std::atomic<uint64_t> claimed_ = 0;
   mutable absl::Mutex mutex_;
-  // The newest first. Gateways learn of a version at different moments, so the one before is kept too.
-  mutable std::array<std::pair<uint64_t, Mask>, 2> masks_ ABSL_GUARDED_BY(mutex_);
+  // The newest first. Gateways learn of a version at different moments, so a few earlier ones are kept too.
+  mutable std::deque<std::pair<uint64_t, Mask>> masks_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace genpin

@@ -78,8 +78,10 @@ absl::StatusOr<Takedowns> TakedownLog::Replay(const Takedowns& from, uint64_t ve
   if (version <= from.version) return from;
   std::shared_ptr<const IdSet> base = from.ids;
   absl::flat_hash_map<int64_t, bool> taken_down;  // newest first, so an id's first mention is its last word
+  uint64_t grown_since = from.version - from.subsets;
   for (uint64_t at = version; at > from.version; --at) {
     ASSIGN_OR_RETURN(const pb::TakedownEntry entry, ReadEntry(catalog_, StoreLayout::kTakedowns, at));
+    if (entry.format() == kWhole || !entry.removed().empty()) grown_since = std::max(grown_since, at);
     if (entry.format() == kWhole) {
       base = FromWhole(at, entry).ids;
       break;
@@ -90,7 +92,8 @@ absl::StatusOr<Takedowns> TakedownLog::Replay(const Takedowns& from, uint64_t ve
   IdChanges changes;
   for (const auto& [id, added] : std::exchange(taken_down, {}))
     (added ? changes.added : changes.removed).push_back(id);
-  return Takedowns{version, std::make_shared<IdSet>(base->With(changes))};
+  return Takedowns{version, std::make_shared<IdSet>(base->With(changes)),
+                   static_cast<uint32_t>(version - grown_since)};
 }
 
 absl::StatusOr<Takedowns> TakedownLog::Read(uint64_t version, const Takedowns& known) const {

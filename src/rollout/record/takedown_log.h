@@ -20,6 +20,8 @@ namespace genpin {
 struct Takedowns {
   uint64_t version = 0;
   std::shared_ptr<const IdSet> ids = std::make_shared<IdSet>();
+  // So many versions before this one are known to be subsets of it, as no id has been removed since.
+  uint32_t subsets = 0;
 };
 
 // Thread-safe, and cheap to copy.

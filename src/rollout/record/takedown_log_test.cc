@@ -44,6 +44,18 @@ TEST_F(TakedownLogTest, TheLastWordOnAnIdStands) {
   EXPECT_THAT(log.Read(3)->ids->Sorted(), ElementsAre(INT64_MIN, 5, INT64_MAX));
 }
 
+TEST_F(TakedownLogTest, CountsTheVersionsSinceTheLastRemoval) {
+  GrowTo(3);
+  Change({.removed = {2}});
+  Change({.added = {2}});
+  Change({.added = {9}});
+  const std::vector<uint32_t> subsets = {0, 1, 2, 3, 0, 1, 2};
+  for (uint64_t known = 0; known < subsets.size(); ++known) {
+    for (uint64_t wanted = known; wanted < subsets.size(); ++wanted)
+      EXPECT_EQ(log.Read(wanted, *log.Read(known))->subsets, subsets[wanted]) << known << " to " << wanted;
+  }
+}
+
 TEST_F(TakedownLogTest, AChangeToALongListIsWrittenAndReadAlone) {
   Change({.added = UpTo(100'000)});
   const Takedowns known = *log.Read(Change({.added = {-1}}));
@@ -63,6 +75,7 @@ TEST_F(TakedownLogTest, BuildsOnTheWholeListsOfTheFirstRelease) {
   ASSERT_TRUE(store.Create(Key(40), StoreLayout::Seal(list)).ok());
   ASSERT_EQ(Change({.added = {9}, .removed = {8}}), 41);
   EXPECT_THAT(log.Read(41)->ids->Sorted(), ElementsAre(-3, 9));
+  EXPECT_EQ(log.Read(40)->subsets, 0);
   ASSERT_EQ(log.Compact(41), absl::OkStatus());
   EXPECT_THAT(log.Read(41)->ids->Sorted(), ElementsAre(-3, 9));
 }
