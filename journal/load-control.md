@@ -50,6 +50,19 @@ In the simulation of `admission_test.cc`, over 90% of capacity stays within 40 m
 Two misses are known. In the first 0.1 to 0.3 s of an overload requests wait before they are refused, so the p99 of refusals over a short run is their deadline or 100 ms, not 5. And under overload a sixth of the
 answers came after 40 ms. A target of 6 ms there, in place of 10, gave a p50 of 28 ms in one run, but other load had risen, and fewer were answered. We kept 10.
 
+## Large batches
+
+One client sent a large batch, waited for it and paused 0.25 s, beside another's 1,000 requests a second. 500,000 items, 32 replicas on four cores of a busy machine, one run each:
+
+| The other's p99, ms | Batches of 1,000 | Of 4,000 |
+|---|---|---|
+| All ordinary | 132 | 213 |
+| A batch over 256 is costly | 90 | 129 |
+| **And the idle costly window is 64, not 1,024** | 30 | 44 |
+
+Priority alone did little, probably since it holds within a process and not between those that share cores. No request was refused, and a batch of 4,000 took 569 ms in place of 432.
+Batches of 256 stay ordinary, as a client's backlog leaves in those. They still raise the other's p99 from 8 ms to 48.
+
 ## Hedges beyond the budget
 
 A frame that was eight times overdue used to be hedged whatever the budget. When every replica is short of CPU, all

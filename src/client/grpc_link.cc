@@ -10,7 +10,7 @@ namespace genpin {
 namespace {
 
 constexpr size_t kMessageBytes = size_t{1} << 20;
-constexpr size_t kMessageRequests = 1024;
+constexpr size_t kMessageRequests = 256;  // a gateway serves a larger batch behind other requests
 
 absl::Status Unreadable() { return absl::UnknownError("the gateway's reply is not a message of the API"); }
 

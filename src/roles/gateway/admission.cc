@@ -9,7 +9,6 @@ namespace {
 
 using Milliseconds = std::chrono::duration<double, std::milli>;
 
-constexpr double kLeastWindow = 64;
 // Of the window, in a step, for each millisecond off the target. News of a change takes about 30 ms to come
 // back, and twice this would swing.
 constexpr double kGain = 0.005;
@@ -75,7 +74,7 @@ void Admission::Steer(Duration queueing) {
   // Work that waits for a silent shard or a distant one needs room, and is no load.
   const bool idle = !overloaded_ && queueing < kTarget / 2;
   window_ *= idle ? kFastestChange : std::max(1 + (kGain * slack), 1 / kFastestChange);
-  window_ = std::clamp(window_, kLeastWindow, std::clamp<double>(2 * in_flight, kIdleWindow, kMostWork));
+  window_ = std::clamp(window_, kLeastWindow, std::clamp<double>(2 * in_flight, idle_window_, kMostWork));
 }
 
 void Admission::Judge(bool waiting) {

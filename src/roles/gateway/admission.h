@@ -20,6 +20,11 @@ class Admission {
   static constexpr Duration kStep = std::chrono::milliseconds(10);
   // With the scan's period and the gateway's own work, it leaves room for the spread within 40 ms.
   static constexpr Duration kTarget = std::chrono::milliseconds(10);
+  static constexpr double kIdleWindow = 1024;
+  static constexpr double kLeastWindow = 64;
+
+  // A burst after a lull starts up to `idle_window` at once.
+  explicit Admission(double idle_window = kIdleWindow) : idle_window_(idle_window) {}
 
   // Whether to take work that reached the machine `age` ago. If so, it is held until it starts or is dropped.
   bool Admit(size_t work, Duration age);
@@ -47,9 +52,8 @@ class Admission {
   void Steer(Duration queueing);
   void Judge(bool waiting);
 
-  static constexpr double kIdleWindow = 1024;
-
-  double window_ = kIdleWindow;
+  double idle_window_;
+  double window_ = idle_window_;
   size_t in_flight_ = 0;
   size_t held_ = 0;
   bool overloaded_ = false;

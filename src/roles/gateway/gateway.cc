@@ -17,6 +17,9 @@
 namespace genpin {
 namespace {
 
+// A larger call would fill the ordinary window by itself, and every other client would wait behind it.
+constexpr size_t kLargestOrdinaryCall = 256;
+
 // Each lane sends frames of its own to every replica, so there are no more than it takes to copy the bytes.
 size_t LaneCount() { return std::min<size_t>((CoreCount() + 7) / 8, 4); }
 
@@ -84,10 +87,11 @@ class Pipeline final : public CandidateSource {
 
   void Enter(const std::shared_ptr<Call>& call, Entrance& ordinary, Entrance& costly) {
     const Duration life = node_.request_life();
+    const bool bulk = call->requests().size() > kLargestOrdinaryCall;
     std::array<Intake::Tickets, 2> tickets;
     for (const v1::CandidatesRequest* request : call->requests()) {
       Ticket ticket(call, request, life);
-      tickets[ticket.costly() ? 1 : 0].push_back(std::move(ticket));
+      tickets[bulk || ticket.costly() ? 1 : 0].push_back(std::move(ticket));
     }
     ordinary.intake.Add(std::move(tickets[0]));
     costly.intake.Add(std::move(tickets[1]));

@@ -42,7 +42,9 @@ const absl::Status& Overload() {
 }
 
 Intake::Intake(boost::asio::io_context& clock, Options options)
-    : clock_(clock), options_(std::move(options)) {
+    : clock_(clock),
+      options_(std::move(options)),
+      admission_(options_.ahead == nullptr ? Admission::kIdleWindow : Admission::kLeastWindow) {
   RunEvery(clock_, Admission::kStep, [this] { Step(); });
 }
 
