@@ -1,4 +1,4 @@
-"""Fails if two files define a type of one name. The linker would mix up their inline members, and say nothing."""
+"""Fails if two files define a type of one name, whose inline members the linker would silently mix up."""
 
 import re
 import sys
