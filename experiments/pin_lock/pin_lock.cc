@@ -46,7 +46,7 @@ void Measure(const char* name) {
 
   // It never rests, so that being preempted inside the lock is common and can be timed.
   const std::jthread writer([&](const std::stop_token& stop) {
-    genpin::LowerThreadPriority();
+    genpin::EnterBackground({});
     while (!stop.stop_requested()) holder.store(value);
   });
   std::vector<double> waits_us;

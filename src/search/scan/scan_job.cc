@@ -38,7 +38,7 @@ std::unique_ptr<ScanJob> ScanJob::Parse(std::string_view request, size_t dim) {
 }
 
 void ScanJob::Prepare(const Shard& shard) {
-  absl::call_once(preparing_, [&] {
+  std::call_once(preparing_, [&] {
     prepared_ = PreparedQueries(
         ViewOf(vectors_, dim_), shard.codebook().rotation(), shard.codebook().plan(),
         [&](size_t i) { return headers_[i].caution == Caution::kFirstRound ? 1 : kAnyLookShare; });

@@ -4,12 +4,12 @@
 #include <atomic>
 #include <cstdint>
 #include <memory>
+#include <mutex>
 #include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
-#include "absl/base/call_once.h"
 #include "absl/synchronization/mutex.h"
 #include "search/codes/messages.h"
 #include "search/codes/prepared_queries.h"
@@ -54,7 +54,7 @@ class ScanJob {
   size_t most_bytes_;
   std::vector<QueryHeader> headers_;
   hwy::AlignedVector<float> vectors_;
-  absl::once_flag preparing_;
+  std::once_flag preparing_;
   PreparedQueries prepared_;
   std::vector<std::atomic<float>> thresholds_;
   absl::Mutex mutex_;
