@@ -240,7 +240,8 @@ def test_a_tower_that_passes_over_id_0_is_not_asked_for_one(shared, tmp_path):
     require_vectors(shared, plain_sum, [request for request in REQUESTS if 0 not in request["item_ids"]])
 
 
-def test_the_trainers_vectors_prove_a_padding_id_that_is_read(shared, tmp_path):
+def test_the_trainers_vectors_prove_a_padding_id_that_is_read(cluster, tmp_path):
+    """Its answers are poor, so it would be held behind another test's tower."""
     export = write_run(tmp_path, masking(-1))
 
     def trained(request):
@@ -248,8 +249,8 @@ def test_the_trainers_vectors_prove_a_padding_id_that_is_read(shared, tmp_path):
 
     answers = [{"request": request, "user_vector": trained(request).tolist()} for request in REQUESTS]
     (export.directory / "tower.vectors.json").write_text(json.dumps({"answers": answers}))
-    shared.publish(export, "--allow-weak-pair")
-    require_vectors(shared, trained)
+    cluster.publish(export, "--allow-weak-pair")
+    require_vectors(cluster, trained)
 
 
 def test_string_features(shared, tmp_path):
