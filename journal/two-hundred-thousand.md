@@ -28,6 +28,17 @@ Gateways' own steps were never slow, but 24 of 31 replicas had held frames for o
 We read that as one hiccup made large by our own rules. Any copy that was behind was passed over, so the last one that kept up got eight times its share, and then the next. And every link had eight
 hedges saved, which is 180 ms of a set's traffic when all gateways spend them together. Now at most a third of a set is passed over, and three hedges are saved.
 
+Two more runs of 300 s followed, on other replica machines and seed 697860. All answers were complete, and the checker was clean. Neither was sustained. The hosts stole three times as much CPU as in the first run.
+
+| Code | p99, ms | Worst window's p99 | Windows with over 1% late | Median window's late share | Frames held for over 60 ms |
+|---|---|---|---|---|---|
+| f85ccee, as above | 35.2 | 63.0 | 48 | 0.25% | 1,714 |
+| 69c650c, with those two changes and groups of 16 | 40.8 | 61.9 | 187 | 1.12% | 0 |
+| 3cc1b7b, unloading spread over 30 s in place of 4 | 38.6 | 46.0 | 66 | 0.76% | Not counted |
+
+The pile-ups in replicas were gone in the second run. Its worst seconds, as in two rollouts before, were the four in which all nodes freed the old generation. Spreading that out halved the worst window's late share. We did not
+find what stalls a node as it frees memory. The higher usual tail may come from the hosts, or from groups of 16, which made 40% more frames. We did not run the two apart, and that is the first thing to try.
+
 ## 40M items, seed 854675: 192 eight-core replicas and 40 four-core gateways
 
 Trials of 8 to 12 s on 44a3cf1, all on the same machines. The controllers were restarted with another `--row-width`, and each recut took under a minute.
@@ -50,4 +61,18 @@ The plan allowed 3.8 ms in all.
 We had taken the pass for 86 ms, from the codes alone. But a query also reads 300,000 rows of 128 bytes, so a pass of 100 reads half of all rows, which is twice the bytes of the codes. The search alone, on one of these machines, took 5.9 ms
 in passes of 100 and 4.2 in passes of 400. Huge pages were not the cause: 92% of a replica's memory was in them.
 
+A long run at 16 × 12 with a `publish` was begun and given up. Its upload ran at 70 MB/s, so the cutover would have come after the run's end. So no 40M rollout was measured, and nor was `--mean-recall` in a cluster.
+
 What is left to try, in order: rows of 4 bits under a bound like the looks', rotations for groups of items (a fifth less in the prototype), and a threshold nearer the 200th score (a fifth less if it were exact).
+
+## One machine
+
+`bench/run --hosts 3 --seed 918274` on a 32-core machine without AVX-512, alternating. Each had a rate that we expected it to hold, and neither did.
+
+| Run | 3368a36 at 7,500/s: within 40 ms a second, and p99 | 3cc1b7b at 30,000/s |
+|---|---|---|
+| 1 | 3,400, 61 ms | 14,400, 46 ms |
+| 2 | 4,600, 58 ms | 15,700, 41 ms |
+| 3 | 4,300, 59 ms | 14,300, 47 ms |
+
+On a Zen 4 machine, without faults, four replicas answered at most 42,000/s and three 46,000/s, at about 590 and 530 µs in the replicas. Nearly all cores were then busy, with a quarter of the scan in sweeps.
