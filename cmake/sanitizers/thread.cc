@@ -4,6 +4,7 @@
 #include <dlfcn.h>
 #include <sanitizer/tsan_interface.h>
 
+#include "absl/base/internal/spinlock_wait.h"
 #include "absl/synchronization/mutex.h"
 
 // The AWS SDK does not join its threads.
@@ -99,4 +100,14 @@ bool absl::CondVar::WaitCommon(Mutex* mutex, KernelTimeout t) {
   static auto* const real = Hidden<bool(CondVar*, Mutex*, KernelTimeout)>();
   __tsan_release(mutex);
   return Acquired(mutex, real(this, mutex, t));
+}
+
+// Where absl::call_once waits for the thread that came first.
+uint32_t absl::base_internal::SpinLockWait(std::atomic<uint32_t>* word, int count,
+                                           const SpinLockWaitTransition transitions[], SchedulingMode mode) {
+  static auto* const real =
+      Hidden<uint32_t(std::atomic<uint32_t>*, int, const SpinLockWaitTransition*, SchedulingMode)>();
+  const uint32_t before = real(word, count, transitions, mode);
+  __tsan_acquire(word);
+  return before;
 }
