@@ -43,3 +43,13 @@ answers, each judged by brute force, and the worst recall was 1.0. Each check al
 | In 461 of 6,340 pairs of equal requests the user vectors differed, though no head did. An earlier run's largest difference was 2.6e-7 of the length. | A float32 tower rounds differently from batch to batch. This may explain the third check's pair. | The docs promise the head only for one user vector. |
 | A gateway cut off from etcd refused for 6 s after a commit. | It cannot hear of a staged generation, and fetches without an order only after 12 s with no word from a controller. | Safe, and now in the docs. The check had wrongly demanded answers. |
 | Answers stayed complete with a set's listed members killed. | Another set had restarted so often that replicas were changing sets, and two live ones held the shards. | The check was wrong, and now asks who else holds a shard. |
+
+## The same check on 794f68c
+
+No answer of 186,883 was mixed, stale, wrongly flagged or under the recall floor. Two things failed.
+
+- **One answer lacked four shards that had a live copy.** There was one copy of each shard, and the gateway had been paused through a join and a drain. It answered 3 ms after it woke, probably before its list of
+  replicas had caught up. The answer named the shards. This is not mended.
+- One scenario did not end: the script waited for a further commit when the one it wanted had already come.
+
+A run before it had also stopped at the new `rolled-back` hold, which the script now accepts.
