@@ -50,6 +50,6 @@ No answer of 186,883 was mixed, stale, wrongly flagged or under the recall floor
 
 - **One answer lacked four shards that had a live copy.** There was one copy of each shard, and the gateway had been paused through a join and a drain. It answered 3 ms after it woke, probably before its list of
   replicas had caught up. The answer named the shards. This is not mended.
-- One scenario did not end: the script waited for a further commit when the one it wanted had already come.
+- One scenario did not end: the script waited for a further commit when the one it wanted had already come. With the script mended, that scenario passed.
 
 A run before it had also stopped at the new `rolled-back` hold, which the script now accepts.
