@@ -106,7 +106,7 @@ def test_numpy_values_and_large_ids_arrive_exactly(gateway, connect):
     assert answer.item_ids == ids.tolist()
     assert dict(server.seen[0].features) == {
         "user": pb.Feature(ints=[2**60 + 1]),
-        "hour": pb.Feature(floats=[0.5]),
+        "hour": pb.Feature(floats=[0.5], doubles=[0.5]),
         "tags": pb.Feature(ints=[1, 2]),
     }
 

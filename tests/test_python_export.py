@@ -46,7 +46,10 @@ def test_features_and_large_ids_are_written_as_the_json_api_takes_them(training,
     histories = [Request([2**53 + 1], features={"hour": 0.5})]
     write_export(tmp_path / "export", **training | {"histories": histories})
     line = json.loads((tmp_path / "export/histories.jsonl").read_text())
-    assert (line["item_ids"], line["features"]) == ([str(2**53 + 1)], {"hour": {"floats": [0.5]}})
+    assert (line["item_ids"], line["features"]) == (
+        [str(2**53 + 1)],
+        {"hour": {"floats": [0.5], "doubles": [0.5]}},
+    )
 
 
 def test_the_umask_decides_who_may_read_an_export(training, tmp_path):

@@ -3,12 +3,15 @@
 import numpy as np
 import pytest
 import towers
-from grpc import StatusCode
+from grpc import RpcError, StatusCode, insecure_channel
 from towers import DIM, histories, history_inputs, tower, write_run
 
 from genpin import Candidates, Client, Refused, Request
+from genpin.v1 import candidates_pb2 as pb
 from harness.checker import check_answers
 from harness.cluster import local_cluster
+
+GET = "/genpin.v1.Candidates/GetCandidates"
 
 
 @pytest.fixture(scope="module")
@@ -138,6 +141,43 @@ def test_features_fill_inputs_and_a_bad_request_fails_alone(shared, tmp_path):
     require_right(shared, good, outcomes[len(bad) + 1 :])
     logs = list(shared.directory.rglob("*.log"))
     assert logs and not any("idx=987654" in log.read_text(errors="replace") for log in logs)
+
+
+def test_a_float64_feature_is_never_rounded(shared, tmp_path):
+    model = tower(
+        inputs=history_inputs() + ", double[batch,1] now, double[batch,history] seen_at, float[batch,1] gain",
+        pooling="gap = Sub(now, seen_at) age = Cast<to=1>(gap) loud = Mul(weights, gain) both = Mul(loud, age)"
+        + towers.POOLING.replace("weights", "both"),
+    )
+    now = 1.79e9 + 0.25  # float32 has steps of 128 here
+    requests = [
+        request
+        | {
+            "features": {
+                "now": {"doubles": [now]},
+                "seen_at": {"doubles": [now - weight for weight in reversed(request["weights"])]},
+                "gain": {"doubles": [0.1]},
+            }
+        }
+        for request in histories()
+    ]
+    shared.publish(write_run(tmp_path, model, requests))
+    require_right(shared, requests[:100], ask_together(shared, requests[:100]))
+
+    def ask(**change):
+        features = {"now": {"doubles": [now]}, "seen_at": {"doubles": [now - 1]}, "gain": {"floats": [1]}}
+        request = pb.CandidatesRequest(item_ids=[7], features=features | change, return_user_vector=True)
+        with insecure_channel(shared.nodes("gateway")[0].grpc) as channel:
+            call = channel.unary_unary(
+                GET, pb.CandidatesRequest.SerializeToString, pb.CandidatesResponse.FromString
+            )
+            return call(request).user_vector
+
+    assert ask() == pytest.approx(towers.item_vectors()[7])
+    assert ask(now={"ints": [2**53]}, seen_at={"ints": [2**53 - 1]}) == pytest.approx(ask())
+    for change in ({"now": {"floats": [now]}}, {"now": {"ints": [2**53 + 1]}}, {"gain": {"doubles": [1e39]}}):
+        with pytest.raises(RpcError, match="`doubles`"):
+            ask(**change)
 
 
 @pytest.mark.parametrize("axis", ["history", "unk__5"])

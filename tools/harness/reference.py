@@ -47,7 +47,11 @@ def _row(request: Request, name: str, shape: list[Any]) -> np.ndarray:
         row[: len(history)] = history[-length:]
         return row
     feature = request.features[name]
-    values = [int(value) for value in feature.get("ints", [])] or feature.get("floats", [])
+    values = (
+        [int(value) for value in feature.get("ints", [])]
+        or feature.get("doubles")
+        or feature.get("floats", [])
+    )
     return np.reshape(values, [size if isinstance(size, int) else -1 for size in shape])
 
 

@@ -75,14 +75,15 @@ TEST(ReadRequests, TakesGzipWholeOrNotAtAll) {
 
 TEST(ReadRequests, TakesParquetWithTheSameFields) {
   using arrow::field;
-  const auto feature = arrow::struct_({field("floats", arrow::list(arrow::float64()))});
+  const auto feature = arrow::struct_(
+      {field("floats", arrow::list(arrow::float64())), field("doubles", arrow::list(arrow::float64()))});
   const auto requests =
       Read(Parquet({field("user", arrow::utf8()), field("item_ids", arrow::list(arrow::int64())),
                     field("weights", arrow::list(arrow::float32())), field("count", arrow::int32()),
                     field("excludeItemIds", arrow::list(arrow::float64())),
                     field("features", arrow::map(arrow::utf8(), feature))},
                    R"([{"user": "a", "item_ids": [9007199254740993, -2], "weights": [0.1, 1]},
-          {"item_ids": [], "count": 5, "excludeItemIds": [9007199254740991], "features": [["hour", {"floats": [3]}]]}])"));
+          {"item_ids": [], "count": 5, "excludeItemIds": [9007199254740991], "features": [["hour", {"floats": [3]}], ["now", {"doubles": [1790000000.1]}]]}])"));
   ASSERT_TRUE(requests.ok()) << requests.status();
   ASSERT_EQ(requests->size(), 2);
   EXPECT_THAT((*requests)[0].item_ids(), ElementsAre(9007199254740993, -2));
@@ -90,6 +91,7 @@ TEST(ReadRequests, TakesParquetWithTheSameFields) {
   EXPECT_EQ((*requests)[1].count(), 5);
   EXPECT_THAT((*requests)[1].exclude_item_ids(), ElementsAre(9007199254740991));
   EXPECT_THAT((*requests)[1].features().at("hour").floats(), ElementsAre(3));
+  EXPECT_THAT((*requests)[1].features().at("now").doubles(), ElementsAre(1790000000.1));
 }
 
 TEST(ReadRequests, RefusesParquetThatIsNotExactHistories) {

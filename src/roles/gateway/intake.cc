@@ -17,7 +17,7 @@ constexpr Duration kGathering = milliseconds(1);
 size_t WorkOf(const v1::CandidatesRequest& request) {
   size_t values = request.item_ids_size() + request.exclude_item_ids_size();
   for (const auto& [name, feature] : request.features())
-    values += feature.ints_size() + feature.floats_size();
+    values += feature.ints_size() + std::max(feature.floats_size(), feature.doubles_size());
   constexpr size_t kTypical = 256;
   return 1 + values / kTypical + std::min<size_t>(request.count(), 2048) / kTypical;
 }

@@ -1,6 +1,8 @@
 #include "search/tower/signature.h"
 
 #include <algorithm>
+#include <cfloat>
+#include <cmath>
 #include <utility>
 
 #include "absl/algorithm/container.h"
@@ -40,6 +42,11 @@ bool AllFit(std::span<const int64_t> values) {
       values, [](int64_t value) { return static_cast<int64_t>(static_cast<T>(value)) == value; });
 }
 
+bool IsExactAsDouble(int64_t value) {
+  const auto rounded = static_cast<double>(value);
+  return rounded < 0x1p63 && static_cast<int64_t>(rounded) == value;
+}
+
 absl::Status CheckFeature(const FeatureInput& input, const v1::CandidatesRequest& request) {
   const auto refuse = [&](std::string_view why) {
     return absl::InvalidArgumentError(absl::StrFormat("the tower needs the feature %s%s", input.name, why));
@@ -57,9 +64,19 @@ absl::Status CheckFeature(const FeatureInput& input, const v1::CandidatesRequest
   if (input.type == kString)
     return std::cmp_equal(feature.strings_size(), size) ? absl::OkStatus() : refuse(" as `strings`");
   bool fits = feature.strings().empty();
-  if (IsFloat(input.type)) return fits ? absl::OkStatus() : refuse(" as `floats` or `ints`");
+  if (input.type == ONNX_TENSOR_ELEMENT_DATA_TYPE_DOUBLE) {
+    // `floats` arrive rounded, and nothing tells what they lost.
+    fits &=
+        feature.floats_size() <= feature.doubles_size() && absl::c_all_of(feature.ints(), IsExactAsDouble);
+    return fits ? absl::OkStatus() : refuse(" as `doubles`, or as `ints` that a float64 holds exactly");
+  }
+  if (IsFloat(input.type)) {
+    fits &= absl::c_all_of(feature.doubles(), [](double value) { return std::abs(value) <= FLT_MAX; });
+    return fits ? absl::OkStatus() : refuse(" as `floats`, `ints`, or `doubles` within a float32's range");
+  }
+  fits &= feature.floats().empty() && feature.doubles().empty();
   WithElementType(input.type, [&]<typename T>(T) {
-    if constexpr (std::is_integral_v<T>) fits &= feature.floats().empty() && AllFit<T>(feature.ints());
+    if constexpr (std::is_integral_v<T>) fits &= AllFit<T>(feature.ints());
   });
   return fits ? absl::OkStatus() : refuse(" as `ints` within the range of its input's type");
 }
@@ -92,7 +109,8 @@ void DropNewest(auto& values, size_t count) {
 }  // namespace
 
 size_t SizeOf(const v1::Feature& feature) {
-  return feature.ints_size() + feature.floats_size() + feature.strings_size();
+  return feature.ints_size() + std::max(feature.floats_size(), feature.doubles_size()) +
+         feature.strings_size();
 }
 
 absl::StatusOr<Signature> Signature::Of(const PortsByName& inputs, const pb::TowerPorts& ports) {
@@ -161,6 +179,7 @@ v1::CandidatesRequest Signature::Shorten(const v1::CandidatesRequest& request, s
     if (input.per_item) {
       KeepNewest(*feature.mutable_ints(), views * input.step);
       KeepNewest(*feature.mutable_floats(), views * input.step);
+      KeepNewest(*feature.mutable_doubles(), views * input.step);
       KeepNewest(*feature.mutable_strings(), views * input.step);
     } else if (!request.features().contains(input.name)) {
       for (size_t i = 0; i < input.step; ++i)
@@ -179,6 +198,7 @@ v1::CandidatesRequest Signature::WithoutNewest(const v1::CandidatesRequest& requ
     v1::Feature& feature = earlier.mutable_features()->at(input.name);
     DropNewest(*feature.mutable_ints(), input.step);
     DropNewest(*feature.mutable_floats(), input.step);
+    DropNewest(*feature.mutable_doubles(), input.step);
     DropNewest(*feature.mutable_strings(), input.step);
   }
   return earlier;
@@ -226,7 +246,11 @@ Ort::Value Signature::FillFeature(const FeatureInput& input, Requests rows, size
     WithElementType(input.type, [&]<typename T>(T zero) {
       const std::span out = Pad(std::span(tensor.GetTensorMutableData<T>() + (row * width), width),
                                 SizeOf(feature), pad_left_, zero);
-      feature.ints().empty() ? CopyNewest(feature.floats(), out) : CopyNewest(feature.ints(), out);
+      if (!feature.doubles().empty()) {
+        CopyNewest(feature.doubles(), out);
+      } else {
+        feature.ints().empty() ? CopyNewest(feature.floats(), out) : CopyNewest(feature.ints(), out);
+      }
     });
   }
   return tensor;

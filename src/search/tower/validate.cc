@@ -1,5 +1,10 @@
+#include <algorithm>
+#include <cmath>
+
 #include "absl/strings/str_format.h"
 #include "base/finite.h"
+#include "search/tower/element_types.h"
+#include "search/tower/signature.h"
 #include "search/tower/tower.h"
 
 namespace genpin {
@@ -18,16 +23,23 @@ absl::Status Refuse(const absl::FormatSpec<Args...>& format, const Args&... args
 absl::Status ValidateFeatures(const v1::CandidatesRequest& request) {
   size_t values = 0;
   for (const auto& [name, feature] : request.features()) {
-    if (feature.ints().empty() + feature.floats().empty() + feature.strings().empty() < 2) {
-      return Refuse("feature %.64s has more than one of ints, floats and strings; give one of them", name);
+    const auto& doubles = feature.doubles();
+    if (!std::ranges::all_of(doubles, [](double value) { return std::isfinite(value); }) ||
+        (doubles.empty() && !AllFinite(feature.floats())))
+      return Refuse("feature %.64s has a NaN or infinite value", name);
+    const bool repeats_doubles =
+        std::ranges::equal(feature.floats(), doubles, {}, {}, Convert<float, double>);
+    const bool no_floats = feature.floats().empty() || repeats_doubles;
+    if (feature.ints().empty() + no_floats + doubles.empty() + feature.strings().empty() < 3) {
+      return Refuse("feature %.64s has more than one of ints, floats, doubles and strings; give one of them",
+                    name);
     }
     for (const std::string& text : feature.strings()) {
       if (text.size() > kMaxStringBytes)
         return Refuse("feature %.64s has a string of %d bytes; the limit is %d", name, text.size(),
                       kMaxStringBytes);
     }
-    if (!AllFinite(feature.floats())) return Refuse("feature %.64s has a NaN or infinite value", name);
-    values += feature.ints_size() + feature.floats_size() + feature.strings_size();
+    values += SizeOf(feature);
   }
   if (values > kMaxFeatureValues)
     return Refuse("features hold %d values; the limit is %d", values, kMaxFeatureValues);

@@ -16,11 +16,16 @@ absl::Status Validate(std::string_view json) {
 
 TEST(ValidateRequest, RefusesMalformedRequests) {
   EXPECT_TRUE(Validate("{}").ok());
+  EXPECT_TRUE(Validate(R"({"features": {"a": {"floats": [0.1], "doubles": [0.1]}}})").ok());
   for (const char* json :
        {R"({"item_ids": [1, 2], "weights": [1]})", R"({"weights": [1]})",
         R"({"item_ids": [1], "weights": ["NaN"]})", R"({"item_ids": [1], "weights": ["-Infinity"]})",
         R"({"count": 2001})", R"({"features": {"a": {"floats": ["NaN"]}}})",
         R"({"features": {"a": {"ints": [1], "floats": [1]}}})",
+        R"({"features": {"a": {"doubles": ["Infinity"]}}})",
+        R"({"features": {"a": {"ints": [1], "doubles": [1]}}})",
+        R"({"features": {"a": {"floats": [1], "doubles": [2]}}})",
+        R"({"features": {"a": {"floats": [1, 2], "doubles": [1]}}})",
         R"({"features": {"a": {"ints": [1], "strings": ["b"]}}})"}) {
     EXPECT_TRUE(absl::IsInvalidArgument(Validate(json))) << json;
   }

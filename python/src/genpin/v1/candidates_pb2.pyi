@@ -41,14 +41,16 @@ class CandidatesRequest(_message.Message):
     def __init__(self, item_ids: _Optional[_Iterable[int]] = ..., weights: _Optional[_Iterable[float]] = ..., count: _Optional[int] = ..., exclude_item_ids: _Optional[_Iterable[int]] = ..., min_generation: _Optional[int] = ..., require_complete: _Optional[bool] = ..., return_user_vector: _Optional[bool] = ..., tag: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., features: _Optional[_Mapping[str, Feature]] = ..., model: _Optional[str] = ...) -> None: ...
 
 class Feature(_message.Message):
-    __slots__ = ("ints", "floats", "strings")
+    __slots__ = ("ints", "floats", "strings", "doubles")
     INTS_FIELD_NUMBER: _ClassVar[int]
     FLOATS_FIELD_NUMBER: _ClassVar[int]
     STRINGS_FIELD_NUMBER: _ClassVar[int]
+    DOUBLES_FIELD_NUMBER: _ClassVar[int]
     ints: _containers.RepeatedScalarFieldContainer[int]
     floats: _containers.RepeatedScalarFieldContainer[float]
     strings: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, ints: _Optional[_Iterable[int]] = ..., floats: _Optional[_Iterable[float]] = ..., strings: _Optional[_Iterable[str]] = ...) -> None: ...
+    doubles: _containers.RepeatedScalarFieldContainer[float]
+    def __init__(self, ints: _Optional[_Iterable[int]] = ..., floats: _Optional[_Iterable[float]] = ..., strings: _Optional[_Iterable[str]] = ..., doubles: _Optional[_Iterable[float]] = ...) -> None: ...
 
 class CandidatesResponse(_message.Message):
     __slots__ = ("generation", "item_ids", "scores", "partial", "missing_shards", "user_vector", "tag")
