@@ -11,12 +11,17 @@
 
 namespace genpin {
 
-// The chance that a first round loses a given item. By Markov's inequality, over a twentieth of any set of
-// items is then lost with a chance under 20 times this: 9e-7.
-inline constexpr double kGuaranteedMissChance = 4.5e-8;
-// Where the choice of a look may depend on the rotation, each look has this share of that chance.
-inline constexpr double kAnyLookShare = 0.1 / kLooks.size();
-static_assert(20 * kGuaranteedMissChance * (1 + (kLooks.size() * kAnyLookShare)) < 1e-6);
+// An answer of n items is under the floor only if over n / 20 of the best n + m are lost, whichever m ids it
+// excludes. By Markov's inequality, that has 20 (1 + m / n) times the chance that a given item is lost.
+inline constexpr size_t kLeastAnswer = 200;
+// This is that chance in a first round, which excludes fewer than n.
+inline constexpr double kGuaranteedMissChance = 2e-8;
+// Where the choice of a look may depend on the rotation, each look has this share of it, for so many ids.
+inline constexpr size_t kMostExcluded = 10'000;
+inline constexpr double kAnyLookShare = 0.49 / (1 + (kMostExcluded / kLeastAnswer)) / kLooks.size();
+static_assert(20 * kGuaranteedMissChance *
+                  (2 + ((1 + (kMostExcluded / kLeastAnswer)) * kLooks.size() * kAnyLookShare)) <
+              1e-6);
 
 // The free numbers of the bound. Any positive ones keep it true, and good ones make it tight.
 struct Tilt {

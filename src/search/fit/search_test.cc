@@ -93,6 +93,62 @@ TEST_F(SearchTest, ExcludingAWholeAnswerTakesTheLooserBars) {
   EXPECT_EQ(job->header(1).caution, Caution::kFirstRound);
 }
 
+// Exclusions may come from earlier answers, and so know of the rotation.
+TEST_F(SearchTest, AFirstRoundsThresholdIsTheSameWhateverItExcludes) {
+  TestIndex index(items_, {});
+  int first_rounds = 0;
+  for (Eigen::Index user = 0; user < users_.rows(); ++user) {
+    std::vector<Query> queries{{RowOf(users_, user)}};
+    const std::vector<int64_t> answer = index.Search(queries)[0].ids;
+    for (const size_t seen : {10, 20, 50, 199})
+      queries.push_back({RowOf(users_, user), 200, std::span(answer).first(seen)});
+    const auto job =
+        ScanJob::Parse(SearchBatch(*index.search.searcher, queries, nullptr).Plan(), index.dim());
+    for (size_t i = 1; i < queries.size(); ++i) {
+      if (job->header(i).caution != Caution::kFirstRound) continue;
+      ++first_rounds;
+      EXPECT_EQ(job->header(i).threshold, job->header(0).threshold);
+    }
+    index.cost = {};
+    ExpectNoMiss(index, queries);
+    EXPECT_LE(index.cost.queries, queries.size() + 2) << "paging should seldom take a second round";
+  }
+  EXPECT_GT(first_rounds, users_.rows());
+}
+
+// The wanted items are among the best 200 + m of the catalog, and an answer fails only if 10 of those are
+// lost. So Markov's inequality leaves each look this chance, and the bars must be no tighter than those for
+// it.
+TEST_F(SearchTest, TheBarsKeepOneInAMillionForAnyExclusions) {
+  TestIndex index(items_, {});
+  const Shard& shard = *index.search.shards[0];
+  const LookPlan& plan = shard.codebook().plan();
+  const std::vector<int64_t> unknown = [] {
+    std::vector<int64_t> ids(10'000);
+    std::iota(ids.begin(), ids.end(), int64_t{1} << 40);
+    return ids;
+  }();
+  for (const auto& [excluded, looks] : {std::pair<size_t, size_t>(199, 1), {10'000, kLooks.size()}}) {
+    const double chance = 1e-6 * 10 / static_cast<double>((200 + excluded) * looks);
+    std::vector<Query> queries = QueriesOf(users_);
+    for (Query& query : queries) query.excluded = std::span(unknown).first(excluded);
+    const auto job =
+        ScanJob::Parse(SearchBatch(*index.search.searcher, queries, nullptr).Plan(), index.dim());
+    job->Prepare(shard);
+    const PreparedQueries allowed(ViewOf(std::span(job->vector(0), users_.size()), index.dim()),
+                                  shard.codebook().rotation(), plan,
+                                  [&](size_t) { return chance / plan.miss_chance(); });
+    size_t tighter = 0;
+    for (size_t i = 0; i < queries.size(); ++i) {
+      for (size_t look = 0; look < kLooks.size(); ++look) {
+        for (int level = 0; plan.bars(look) && level < kBarLevels; ++level)
+          tighter += job->prepared(i).coded->starts[look][level] > allowed[i].coded->starts[look][level];
+      }
+    }
+    EXPECT_EQ(tighter, 0) << excluded;
+  }
+}
+
 TEST_F(SearchTest, TakedownsOfAnyShareAreLeftOut) {
   TestIndex index(items_, {});
   for (const size_t left : {27'000, 3'000, 150, 0})

@@ -24,6 +24,8 @@ constexpr float kWorthOfAFind = 1.F / 700;
 constexpr size_t kLeastPatience = 6;
 constexpr size_t kGuesses = 2;
 
+constexpr auto kScoreOf = [](const Hit& hit) { return hit.score; };
+
 int LevelAt(float cosine) {
   return kLevels + static_cast<int>(std::floor(kLevelsPerE * std::log(std::clamp(cosine, 1e-3F, 1.F))));
 }
@@ -52,7 +54,8 @@ class Sample::Search {
       VisitTiles(0, eligible);
     }
     return {Threshold(),
-            static_cast<int16_t>(share < 1 && Threshold() != kNoThreshold ? EndLevel(share) : kLevels)};
+            static_cast<int16_t>(share < 1 && Threshold() != kNoThreshold ? EndLevel(share) : kLevels),
+            best_};
   }
 
  private:
@@ -63,7 +66,7 @@ class Sample::Search {
   };
 
   const Tiles& tiles() const { return sample_->tiles_; }
-  float Threshold() const { return best_.size() < rank_ ? known_ : best_.front(); }
+  float Threshold() const { return best_.size() < rank_ ? known_ : best_.front().score; }
 
   // Until there is a threshold, a level is only a guess. After so many of those, tiles are scored whole.
   // Returns how many it has visited.
@@ -159,11 +162,11 @@ class Sample::Search {
       const size_t place = (passed_.tile * kTileItems) + passed_.all[i].item;
       if (!(score > Threshold()) || !eligible(sample_->ids_[place])) continue;
       if (best_.size() == rank_) {
-        std::ranges::pop_heap(best_, std::greater());
+        std::ranges::pop_heap(best_, std::greater(), kScoreOf);
         best_.pop_back();
       }
-      best_.push_back(score);
-      std::ranges::push_heap(best_, std::greater());
+      best_.push_back({sample_->ids_[place], score});
+      std::ranges::push_heap(best_, std::greater(), kScoreOf);
       found = true;
     }
     return found;
@@ -176,8 +179,8 @@ class Sample::Search {
   float least_cosine_ = 0;
   std::vector<float> centroid_scores_;
   std::vector<hwy::K32V32> order_;
-  std::vector<float> best_;  // a heap, with the lowest first
-  Ahead ahead_;              // always empty
+  std::vector<Hit> best_;  // a heap, with the lowest first
+  Ahead ahead_;            // always empty
   Pairs passing_;
   Pairs passed_;
   std::array<int32_t, kTileItems + kPadding> margins_;

@@ -34,6 +34,8 @@ class Sample {
     float threshold = kNoThreshold;
     // The level under which `share` of the tiles could reach that.
     int16_t end_level = kLevels;
+    // The items that were found to reach it, until this thread's next search.
+    std::span<const Hit> best;
   };
   Cut CutAt(size_t rank, float share, std::span<const float> unit, const PreparedQueries::Query& prepared,
             absl::FunctionRef<bool(int64_t id)> eligible) const;

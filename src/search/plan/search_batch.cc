@@ -11,6 +11,8 @@ namespace {
 
 // How much more a further round asks for.
 constexpr uint32_t kGrowth = 4;
+// If one in so many of the sample's best items is excluded, a second round is still rare.
+constexpr size_t kRankForEachExcluded = 8;
 
 }  // namespace
 
@@ -38,9 +40,10 @@ SearchBatch::SearchBatch(const Searcher& searcher, std::span<const Query> querie
     Search& search = searches_[i];
     search.count = queries[i].count;
     search.excluded.insert(queries[i].excluded.begin(), queries[i].excluded.end());
-    // So many may hold earlier answers, through which the threshold would know something of the rotation.
+    // The first round's bars allow for fewer.
     if (search.excluded.size() >= kLeastCount) search.caution = Caution::kAnyLook;
-    if (mode == Mode::kExact || searcher.exact()) search.caution = Caution::kExact;
+    if (mode == Mode::kExact || searcher.exact() || search.excluded.size() > kMostExcluded)
+      search.caution = Caution::kExact;
     search.length = Normalise(queries[i].vector, units_.row(i).data());
     // A query of length 0 scores every item 0, so the best along any direction are a right answer.
     if (search.length == 0) units_(i, 0) = 1;
@@ -54,6 +57,27 @@ SearchBatch::SearchBatch(const Searcher& searcher, std::span<const Query> querie
 
 void SearchBatch::Drop(size_t query) { std::erase(open_, query); }
 
+// Exclusions may hold earlier answers, which know something of the rotation. So a first round's threshold
+// takes no notice of them. Where that would leave too few items, the query takes the bars for any look.
+Sample::Cut SearchBatch::CutFor(uint32_t query, double covered) {
+  Search& search = searches_[query];
+  const size_t rank = searcher_.RankFor(search.surplus * search.wanted() / covered);
+  // A further round also looks at more tiles, and in the end at all.
+  const float share =
+      search.caution == Caution::kExact ? 1 : static_cast<float>(search.surplus) * searcher_.scanned_share();
+  const auto cut_among = [&](absl::FunctionRef<bool(int64_t)> eligible) {
+    return searcher_.sample().CutAt(rank, share, RowOf(units_, query), prepared_[query], eligible);
+  };
+  if (search.caution == Caution::kFirstRound) {
+    const Sample::Cut cut = cut_among([&](int64_t id) { return !TakenDown(id); });
+    const size_t excluded =
+        std::ranges::count_if(cut.best, [&](const Hit& hit) { return search.excluded.contains(hit.id); });
+    if (excluded <= rank / kRankForEachExcluded) return cut;
+    search.caution = Caution::kAnyLook;
+  }
+  return cut_among([&](int64_t id) { return Eligible(search, id); });
+}
+
 std::string SearchBatch::Plan(size_t unreachable_shards) {
   const double shards = searcher_.shards();
   const double covered = std::max(1., shards - static_cast<double>(unreachable_shards)) / shards;
@@ -62,13 +86,7 @@ std::string SearchBatch::Plan(size_t unreachable_shards) {
   for (const uint32_t i : open_) {
     Search& search = searches_[i];
     const std::span unit = RowOf(units_, i);
-    const size_t rank = searcher_.RankFor(search.surplus * search.wanted() / covered);
-    // A further round also looks at more tiles, and in the end at all.
-    const float share = search.caution == Caution::kExact
-                            ? 1
-                            : static_cast<float>(search.surplus) * searcher_.scanned_share();
-    const Sample::Cut cut = searcher_.sample().CutAt(rank, share, unit, prepared_[i],
-                                                     [&](int64_t id) { return Eligible(search, id); });
+    const Sample::Cut cut = CutFor(i, covered);
     search.threshold = cut.threshold;
     const QueryHeader header{cut.threshold, search.limit, cut.end_level, search.caution};
     search.caution = std::max(search.caution, Caution::kAnyLook);

@@ -61,7 +61,7 @@ class SearchBatch {
   };
 
   // A shorter answer is the head of one this long.
-  static constexpr uint32_t kLeastCount = 200;
+  static constexpr uint32_t kLeastCount = kLeastAnswer;
 
   // `searcher` must outlive the batch. `taken_down` may be null. The scans may leave out those ids, and no
   // others.
@@ -95,9 +95,12 @@ class SearchBatch {
     Caution caution = Caution::kFirstRound;  // of the next
   };
 
+  bool TakenDown(int64_t id) const { return taken_down_ != nullptr && taken_down_->contains(id); }
   bool Eligible(const Search& search, int64_t id) const {
-    return !search.excluded.contains(id) && (taken_down_ == nullptr || !taken_down_->contains(id));
+    return !search.excluded.contains(id) && !TakenDown(id);
   }
+  // The threshold for a query's next round. It may raise the search's caution.
+  Sample::Cut CutFor(uint32_t query, double covered);
   // Takes the search's hits from the front of each reply. Returns whether they settle it.
   bool Collect(Search& search, std::span<std::string_view> replies, std::vector<Hit>& hits) const;
 
