@@ -174,10 +174,16 @@ def test_the_manifest_holds_the_peak_of_loading(start_cluster, tmp_path, single_
     export = write_run(tmp_path, wide_tower(size // (4 * DIM)))
     if single_file:
         onnx.save(onnx.load(export.tower), export.tower)
-    status = Path(f"/proc/{cluster.nodes('gateway')[0].pid}/status")
+    gateway = cluster.nodes("gateway")[0]
 
     def memory(field):
-        return int(status.read_text().partition(field + ":")[2].split()[0]) << 10
+        """Of the gateway and its tower's host, without the program's own pages, which the two share."""
+        texts = [Path(f"/proc/{pid}/status").read_text() for pid in gateway.family()[:2]]
+        values = [
+            {name: int(text.partition(name + ":")[2].split()[0]) for name in (field, "RssFile")}
+            for text in texts
+        ]
+        return sum(value[field] - value["RssFile"] for value in values) << 10
 
     before = memory("VmRSS")
     cluster.publish(export)

@@ -12,13 +12,17 @@ from servers import Server
 _TICKS = os.sysconf("SC_CLK_TCK")
 
 
-def _process(pid: int | None) -> tuple[float, int]:
-    """CPU seconds and resident bytes, or zeros if it is gone."""
+def _process(pid: int | None, forked: bool = False) -> tuple[float, int]:
+    """CPU seconds and resident bytes, with its children's, or zeros if it is gone. Forks share memory."""
     try:
         fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+        lists = [path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/children")]
     except OSError:
         return 0, 0
-    return (int(fields[11]) + int(fields[12])) / _TICKS, int(fields[21]) * os.sysconf("SC_PAGE_SIZE")
+    children = [_process(int(child), forked=True) for child in " ".join(lists).split()]
+    seconds = sum(map(int, fields[11:15])) / _TICKS + sum(seconds for seconds, _ in children)
+    shared = 0 if forked else sum(resident for _, resident in children)
+    return seconds, int(fields[21]) * os.sysconf("SC_PAGE_SIZE") + shared
 
 
 def _machine() -> dict[str, float]:

@@ -1,4 +1,2 @@
 add_executable(tower_cost EXCLUDE_FROM_ALL main.cc)
 target_link_libraries(tower_cost PRIVATE genpin_tower genpin_input)
-add_executable(tower_containment EXCLUDE_FROM_ALL containment.cc)
-target_link_libraries(tower_containment PRIVATE genpin_tower genpin_input)

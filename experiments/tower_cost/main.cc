@@ -1,4 +1,4 @@
-// Prints the CPU that a tower takes for each request: tower_cost TOWER REQUESTS THREADS CHUNK
+// Prints the CPU that a tower takes for each request: tower_cost TOWER REQUESTS THREADS CHUNK [batches]
 #include <atomic>
 #include <iostream>
 
@@ -6,6 +6,8 @@
 #include "absl/strings/str_format.h"
 #include "base/threads.h"
 #include "commands/input/requests.h"
+#include "search/tower/child.h"
+#include "search/tower/session.h"
 #include "search/tower/tower.h"
 
 namespace genpin {
@@ -17,11 +19,11 @@ double MicrosecondsEach(const Tower& tower, Tower::Requests requests, size_t thr
   std::atomic<double> seconds = 0;
   ParallelFor(threads, [&](size_t thread) {
     std::vector<float> vectors(chunk * tower.dim());
-    const double began = ThreadCpuSeconds();
+    const double began = ThreadAndTowerCpuSeconds();
     for (size_t i = thread; i < chunks; i += threads) {
       CHECK_OK(tower.Embed(requests.subspan(i * chunk, chunk), vectors)[0]);
     }
-    seconds += ThreadCpuSeconds() - began;
+    seconds += ThreadAndTowerCpuSeconds() - began;
   });
   return 1e6 * seconds / static_cast<double>(chunks * chunk);
 }
@@ -30,11 +32,15 @@ double MicrosecondsEach(const Tower& tower, Tower::Requests requests, size_t thr
 }  // namespace genpin
 
 int main(int argc, char** argv) {
-  QCHECK_EQ(argc, 5) << "usage: tower_cost TOWER REQUESTS THREADS CHUNK";
+  genpin::ActAsTowerHostIfAsked(argv);
+  QCHECK_GE(argc, 5) << "usage: tower_cost TOWER REQUESTS THREADS CHUNK [batches]";
   const auto requests = genpin::ReadRequests(argv[2]);
   QCHECK_OK(requests);
-  const auto tower = genpin::Tower::Load(argv[1]);
+  auto tower = genpin::Tower::Load(argv[1]);
   QCHECK_OK(tower);
+  genpin::pb::TowerPorts ports = (*tower)->ports();
+  ports.set_batches(argc > 5);
+  tower = genpin::Tower::Create((*tower)->session(), ports);
   std::vector<const genpin::v1::CandidatesRequest*> pointers;
   for (const auto& request : *requests) pointers.push_back(&request);
   for (const char* pass : {"first", "second", "third"}) {

@@ -1,7 +1,9 @@
 // Large blocks of memory, and files that are read into them.
 #pragma once
 
+#include <atomic>
 #include <cstddef>
+#include <cstdint>
 #include <span>
 #include <string_view>
 
@@ -39,6 +41,12 @@ class GradualRelease {
  private:
   const Duration before_;
 };
+
+// What this process's children hold for it, in bytes.
+inline std::atomic<uint64_t>& ChildrenMemory() {
+  static std::atomic<uint64_t> bytes = 0;
+  return bytes;
+}
 
 // A private copy of a whole file, which nothing that happens to the disk can change. DATA_LOSS if the
 // SHA-256 of the bytes that were copied is not `sha256`.

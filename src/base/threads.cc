@@ -18,6 +18,8 @@
 #include <utility>
 #include <vector>
 
+#include "absl/synchronization/mutex.h"
+
 namespace genpin {
 
 namespace {
@@ -41,6 +43,41 @@ void Schedule(uint32_t policy, int32_t nice, uint64_t turn_ns) {
 }
 
 int32_t Niceness() { return getpriority(PRIO_PROCESS, 0); }
+
+// A thread that keeps the priority of the one that made it.
+class Deputy {
+ public:
+  Deputy() {
+    std::thread([this] {
+      const absl::MutexLock lock(mutex_);
+      while (true) {
+        mutex_.Await(absl::Condition(&busy_));
+        (*task_)();
+        busy_ = false;
+      }
+    }).detach();
+  }
+
+  void Do(absl::FunctionRef<void()> task) {
+    const absl::MutexLock turn(turns_);
+    const absl::MutexLock lock(mutex_);
+    task_ = &task;
+    busy_ = true;
+    mutex_.Await(absl::Condition(+[](bool* busy) { return !*busy; }, &busy_));
+  }
+
+ private:
+  absl::Mutex turns_;
+  absl::Mutex mutex_;
+  const absl::FunctionRef<void()>* task_ ABSL_GUARDED_BY(mutex_) = nullptr;
+  bool busy_ ABSL_GUARDED_BY(mutex_) = false;
+};
+
+// Made just before the first thread enters the background, and never freed.
+Deputy& Foreground() {
+  static auto* const deputy = new Deputy;
+  return *deputy;
+}
 
 }  // namespace
 
@@ -85,6 +122,7 @@ void ParallelFor(size_t count, absl::FunctionRef<void(size_t)> body) {
 }
 
 void EnterBackground(Background background) {
+  Foreground();
   background_here = std::move(background);
   // Not SCHED_IDLE, which gets a 300th of a busy core and which a thread cannot leave.
   constexpr int32_t kNicer = 10;
@@ -93,6 +131,8 @@ void EnterBackground(Background background) {
   constexpr int kLowestBestEffort = (2 << 13) | 7;
   syscall(SYS_ioprio_set, kWhoProcess, 0, kLowestBestEffort);
 }
+
+void InForeground(absl::FunctionRef<void()> body) { background_here ? Foreground().Do(body) : body(); }
 
 bool BackgroundCancelled() { return background_here && background_here->cancelled(); }
 

@@ -37,6 +37,9 @@ struct Background {
 // Makes the calling thread, and the threads it starts, yield CPU and disk to serving. Each still gets a tenth
 // of a core that it shares with a busy thread. Permanent.
 void EnterBackground(Background background);
+// Calls `body` on a thread that has not entered the background, and waits. A process that it starts has the
+// priority of serving.
+void InForeground(absl::FunctionRef<void()> body);
 // ParallelTry asks before each piece. Never true outside background work.
 bool BackgroundCancelled();
 

@@ -56,8 +56,19 @@ class Node:
         stat = self._stat()
         return bool(stat) and not (stat[0] == "Z" and stat[17] == "1")
 
+    def family(self) -> list[int]:
+        """Its process, and those that hold and run its towers, parents first."""
+        pids = [self.pid]
+        for pid in pids:
+            for children in Path(f"/proc/{pid}/task").glob("*/children"):
+                with contextlib.suppress(OSError):
+                    pids += map(int, children.read_text().split())
+        return pids
+
     def cpu_seconds(self) -> float:
-        return sum(map(int, self._stat()[11:13])) / os.sysconf("SC_CLK_TCK")
+        """With its children's, living and ended."""
+        stats = [self._stat(Path(f"/proc/{pid}")) for pid in self.family()]
+        return sum(int(ticks) for stat in stats for ticks in stat[11:15]) / os.sysconf("SC_CLK_TCK")
 
     def command(self) -> list[str]:
         return Path(f"/proc/{self.pid}/cmdline").read_text().split("\0")[:-1]

@@ -7,6 +7,7 @@
 #include "absl/log/globals.h"
 #include "absl/log/initialize.h"
 #include "commands/cli/command.h"
+#include "search/tower/child.h"
 
 namespace genpin {
 namespace {
@@ -40,6 +41,7 @@ void OnRun(CLI::App& command, std::function<absl::Status()> action) {
 }  // namespace genpin
 
 int main(int argc, char** argv) try {
+  genpin::ActAsTowerHostIfAsked(argv);
   absl::InitializeLog();
   absl::SetStderrThreshold(absl::LogSeverityAtLeast::kInfo);
   std::signal(SIGPIPE, SIG_IGN);

@@ -2,11 +2,10 @@
 
 #include <algorithm>
 #include <atomic>
-#include <fstream>
 #include <random>
+#include <ranges>
 #include <set>
 
-#include "base/crash_notice.h"
 #include "base/parallel_try.h"
 #include "base/status.h"
 #include "commands/input/requests.h"
@@ -27,25 +26,6 @@ constexpr size_t kChunk = 128;
 constexpr size_t kProbes = 256;
 constexpr size_t kKnownAnswers = 8;
 constexpr size_t kHeldOut = 4096;
-
-uint64_t ProcessBytes(std::string_view field) {
-  std::ifstream status("/proc/self/status");
-  uint64_t kib = 0;
-  for (std::string word; status >> word && word != field;) {
-  }
-  status >> kib;
-  return kib << 10;
-}
-
-absl::StatusOr<std::shared_ptr<const TowerSession>> OpenAndMeasure(const Path& graph,
-                                                                   pb::Manifest& manifest) {
-  // Resets the peak. Where that is not allowed, an earlier one can only make the figure larger.
-  std::ofstream("/proc/self/clear_refs") << 5;
-  const uint64_t before = ProcessBytes("VmRSS:");
-  ASSIGN_OR_RETURN(std::shared_ptr<const TowerSession> session, TowerSession::Open(graph, nullptr));
-  manifest.set_tower_load_bytes(std::max(ProcessBytes("VmHWM:"), before) - before);
-  return session;
-}
 
 void CheckRun(const PublishOptions& options, const std::string& stamped, const std::string& of_index,
               Complaints& complaints) {
@@ -103,11 +83,11 @@ absl::StatusOr<double> EmbedAll(const Tower& tower, TowerTrial& trial) {
   std::atomic<double> seconds = 0;
   RETURN_IF_ERROR(ParallelTry((all.size() + kChunk - 1) / kChunk, [&](size_t chunk) {
     const size_t first = chunk * kChunk;
-    const double began = ThreadCpuSeconds();
+    const double began = ThreadAndTowerCpuSeconds();
     const std::vector<absl::Status> outcomes =
         tower.Embed(std::span(all).subspan(first, std::min(kChunk, all.size() - first)),
                     std::span(trial.vectors).subspan(first * width));
-    seconds += ThreadCpuSeconds() - began;
+    seconds += ThreadAndTowerCpuSeconds() - began;
     for (const absl::Status& outcome : outcomes) RETURN_IF_ERROR(outcome);
     return absl::OkStatus();
   }));
@@ -128,6 +108,17 @@ bool Repeats(const Tower& tower, const std::vector<Request>& requests, std::span
                        return same ? absl::OkStatus() : absl::FailedPreconditionError("");
                      })
       .ok();
+}
+
+// A graph that mixes users was probably exported for training, and is then wrong for one user too.
+bool KeepsUsersApart(const Tower& tower, const std::vector<Request>& requests) {
+  pb::TowerPorts ports = tower.ports();
+  ports.set_batches(true);
+  std::vector<const Request*> some;
+  for (const Request& request : requests | std::views::take(kProbes)) some.push_back(&request);
+  std::vector<float> vectors(some.size() * tower.vectors() * tower.dim());
+  Tower::Create(tower.session(), ports).value()->Embed(some, vectors);
+  return Repeats(tower, requests, vectors);
 }
 
 // Ids past the end of a table of any size, and ones that arithmetic or a narrower type would spoil.
@@ -168,7 +159,7 @@ void CheckBehaviour(const Tower& tower, const Path& graph, const TowerTrial& tri
         "other randomness");
   } else if (const absl::Status feeding = CheckFeeding(tower, graph, trial.requests); !feeding.ok()) {
     complaints.Add(feeding);
-  } else if (!Repeats(tower, trial.requests, trial.vectors)) {
+  } else if (!KeepsUsersApart(tower, trial.requests)) {
     complaints.Add(
         "its output depends on its neighbours in a batch; export it without batch statistics, or with a "
         "fixed "
@@ -221,7 +212,8 @@ HeldOut HoldOutNewest(const Tower& tower, const std::vector<Request>& requests) 
 absl::Status Try(const PublishOptions& options, pb::Manifest& manifest, TowerTrial& trial,
                  Complaints& complaints) {
   ASSIGN_OR_RETURN(const std::shared_ptr<const TowerSession> session,
-                   OpenAndMeasure(options.tower, manifest));
+                   TowerSession::Open(options.tower, nullptr));
+  manifest.set_tower_load_bytes(session->load_bytes());
   CheckRun(options, session->Metadata("training_run"), manifest.index().training_run(), complaints);
   if (!session->not_finite().empty()) {
     complaints.Add("it has NaN or infinite weights in: %s; export a checkpoint from before training diverged",
@@ -231,6 +223,7 @@ absl::Status Try(const PublishOptions& options, pb::Manifest& manifest, TowerTri
   ASSIGN_OR_RETURN(*manifest.mutable_tower_ports(),
                    FindPorts(*session, options.ports, FeatureNames(trial.requests)));
   FindViewFeatures(*session, trial.requests, *manifest.mutable_tower_ports());
+  manifest.mutable_tower_ports()->set_batches(options.ports.batches());
   ASSIGN_OR_RETURN(const std::unique_ptr<Tower> tower, Tower::Create(session, manifest.tower_ports()));
   if (tower->dim() != manifest.index().dim()) {
     complaints.Add(
@@ -262,8 +255,6 @@ absl::Status Try(const PublishOptions& options, pb::Manifest& manifest, TowerTri
 
 absl::StatusOr<TowerTrial> TryTower(const PublishOptions& options, pb::Manifest& manifest) {
   const std::string name = absl::StrCat("tower ", options.tower.string());
-  const CrashNotice notice(
-      name + ": ONNX Runtime crashed on it, and nothing was staged; export it with other operators");
   TowerTrial trial;
   Complaints complaints;
   complaints.Add(Try(options, manifest, trial, complaints));

@@ -9,6 +9,7 @@
 #include "base/text.h"
 #include "base/threads.h"
 #include "roles/gateway/generation.h"
+#include "search/tower/session.h"
 
 namespace genpin {
 namespace {
@@ -114,9 +115,9 @@ class TowerTimer {
 
  private:
   void Time(Tower::Requests some, double& least_ms) {
-    const double began = ThreadCpuSeconds();
+    const double began = ThreadAndTowerCpuSeconds();
     outcomes_ = tower_.Embed(some, std::span(vectors_).first(some.size() * tower_.dim()));
-    least_ms = std::min(least_ms, 1e3 * (ThreadCpuSeconds() - began));
+    least_ms = std::min(least_ms, 1e3 * (ThreadAndTowerCpuSeconds() - began));
   }
 
   const Tower& tower_;
@@ -208,14 +209,14 @@ LiveTrial::Requests LiveTrial::Sample(Duration window, const std::stop_token& st
 
 Duration LiveTrial::Compare(const Pin& serving, const Pin& staged, const Requests& requests,
                             pb::TrialReport& report) {
-  const double began = ThreadCpuSeconds();
+  const double began = ThreadAndTowerCpuSeconds();
   TowerTimer serving_timer(serving, requests);
   TowerTimer staged_timer(staged, requests);
   for (TowerTimer* timer : {&serving_timer, &staged_timer, &serving_timer, &staged_timer}) timer->Time();
   std::vector<absl::Status> before = serving_timer.AddTo(*report.mutable_serving());
   std::vector<absl::Status> after = staged_timer.AddTo(*report.mutable_staged());
   // Each tower ran four times here, and runs once more on the path.
-  const std::chrono::duration<double> took(1.25 * (ThreadCpuSeconds() - began));
+  const std::chrono::duration<double> took(1.25 * (ThreadAndTowerCpuSeconds() - began));
 
   Mirror(staged, requests, after);
   if (!std::ranges::all_of(after, &absl::Status::ok)) Mirror(serving, requests, before);

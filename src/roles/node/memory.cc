@@ -8,6 +8,7 @@
 
 #include "absl/strings/str_format.h"
 #include "base/cgroup.h"
+#include "base/pages.h"
 #include "rollout/manifest/manifest.h"
 #include "search/format/description.h"
 
@@ -40,7 +41,7 @@ uint64_t AnonymousMemory() {
   uint64_t resident = 0;
   uint64_t from_files = 0;
   std::ifstream("/proc/self/statm") >> mapped >> resident >> from_files;
-  return (resident - from_files) * sysconf(_SC_PAGESIZE);
+  return ((resident - from_files) * sysconf(_SC_PAGESIZE)) + ChildrenMemory();
 }
 
 absl::Status CheckFits(uint64_t needed, uint64_t used, uint64_t limit) {

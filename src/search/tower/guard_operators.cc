@@ -8,16 +8,16 @@
 #include <span>
 #include <vector>
 
+#include "search/tower/arena.h"
 #include "search/tower/element_types.h"
 #include "search/tower/empty_operands.h"
 #include "search/tower/exact_integers.h"
-#include "search/tower/run_budget.h"
 
 namespace genpin {
 namespace {
 
-// More than any axis of a tensor within a RunBudget, and a few of them still add up in an int32.
-constexpr int64_t kLongest = RunBudget::kPoolBytes;
+// More than any axis of a tensor within an Arena, and a few of them still add up in an int32.
+constexpr int64_t kLongest = Arena::kPoolBytes;
 
 struct Guarded {
   Ort::ConstValue context;
@@ -106,10 +106,7 @@ const char* CheckReflection(const Guarded& in) {
   return nullptr;
 }
 
-const char* CheckTurn(const Guarded&) {
-  RunBudget::CheckTime();
-  return nullptr;
-}
+const char* CheckTurn(const Guarded&) { return nullptr; }
 
 struct Kernel {
   OrtStatusPtr ComputeV2(OrtKernelContext* call) const try {

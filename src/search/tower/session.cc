@@ -1,110 +1,184 @@
 #include "search/tower/session.h"
 
-#include <onnxruntime_session_options_config_keys.h>
+#include <fcntl.h>
+#include <spawn.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <cstring>
+#include <numeric>
 
 #include "absl/log/log.h"
 #include "absl/strings/str_format.h"
+#include "base/pages.h"
 #include "base/status.h"
-#include "search/tower/containment.h"
-#include "search/tower/guard_operators.h"
-#include "search/tower/guards.h"
-#include "search/tower/run_budget.h"
+#include "base/threads.h"
+#include "search/tower/child.h"
 
 namespace genpin {
 namespace {
 
-const Ort::Env& Environment() {
-  // Errors of a run quote item ids, which must not reach a log. Never freed: sessions may outlive main.
-  static const Ort::Env* const environment = [] {
-    auto* made = new Ort::Env(ORT_LOGGING_LEVEL_FATAL, "genpin");
-    made->RegisterAllocator(RunBudget::Allocator());
-    return made;
-  }();
-  return *environment;
+thread_local double tower_seconds = 0;
+
+absl::Status NoProcess(int error) {
+  return absl::UnavailableError(absl::StrCat("cannot start a process for the tower: ", std::strerror(error)));
 }
 
-Ort::SessionOptions Options() {
-  Ort::SessionOptions options;
-  options.SetIntraOpNumThreads(1).SetInterOpNumThreads(1);
-  options.SetLogSeverityLevel(ORT_LOGGING_LEVEL_FATAL);
-  // A pattern is kept for each shape ever seen, and batches come in very many shapes.
-  options.DisableMemPattern();
-  // The arena has one lock for all threads, and never gives memory back.
-  options.DisableCpuMemArena();
-  options.AddConfigEntry(kOrtSessionOptionsConfigUseEnvAllocators, "1");
-  // Otherwise 8-bit products saturate on x86 without VNNI, and the vectors depend on the CPU.
-  options.AddConfigEntry(kOrtSessionOptionsAvx2PrecisionMode, "1");
-  options.Add(GuardOperators());
-  return options;
+// Its output is dropped, because ONNX Runtime and the allocator may quote a request.
+absl::StatusOr<pid_t> Spawn(const Pipe& input) {
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, input.socket(), STDIN_FILENO);
+  posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, "/dev/null", O_WRONLY, 0);
+  posix_spawn_file_actions_adddup2(&actions, STDOUT_FILENO, STDERR_FILENO);
+  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
+  std::string name(kTowerHostName);
+  const std::array<char*, 2> arguments = {name.data(), nullptr};
+  pid_t pid = 0;
+  // This names the running program even after an upgrade has replaced its file.
+  const int error = posix_spawn(&pid, "/proc/self/exe", &actions, nullptr, arguments.data(), environ);
+  posix_spawn_file_actions_destroy(&actions);
+  if (error != 0) return NoProcess(error);
+  return pid;
 }
 
-Port PortOf(const Ort::TypeInfo& info) {
-  if (info.GetONNXType() != ONNX_TYPE_TENSOR) return {};
-  const auto tensor = info.GetTensorTypeAndShapeInfo();
-  const std::vector<const char*> names = tensor.GetSymbolicDimensions();
-  return {tensor.GetElementType(), tensor.GetShape(), {names.begin(), names.end()}};
+pb::TowerResult Failed(const absl::Status& status) {
+  pb::TowerResult result;
+  result.set_code(status.raw_code());
+  result.set_message(status.message());
+  return result;
 }
 
-// Takes the model by value, to free it before ONNX Runtime makes its own copy.
-std::string Serialize(onnx::ModelProto model) { return model.SerializeAsString(); }
+std::string Crash(int signal) {
+  return absl::StrCat("ONNX Runtime crashed (SIG", signal == 0 ? "KILL" : sigabbrev_np(signal), ")");
+}
 
 }  // namespace
 
-TowerSession::TowerSession(Graph graph) : graph_(std::move(graph)) {
-  for (const auto& entry : graph_.model.metadata_props()) metadata_[entry.key()] = entry.value();
-  ForEachNode(graph_.model, [&](const onnx::NodeProto& node) {
-    quantises_dynamically_ |= node.op_type().starts_with("DynamicQuantize");
-  });
-  const std::string model = Serialize(std::move(graph_.model));
-  Ort::SessionOptions options = Options();
-  options.AddExternalInitializers(graph_.weights.names, graph_.weights.values);
-  session_ = Ort::Session(Environment(), model.data(), model.size(), options);
-  graph_.KeepOnlyTables();
+double ThreadAndTowerCpuSeconds() { return ThreadCpuSeconds() + tower_seconds; }
 
-  for (size_t i = 0; const std::string& name : session_.GetInputNames())
-    inputs_[name] = PortOf(session_.GetInputTypeInfo(i++));
-  for (const std::string& name : graph_.tables.names) inputs_.erase(name);
-  for (size_t i = 0; const std::string& name : session_.GetOutputNames())
-    outputs_[name] = PortOf(session_.GetOutputTypeInfo(i++));
-}
+class TowerSession::Host {
+ public:
+  static absl::StatusOr<std::unique_ptr<Host>> Start(const pb::TowerOpen& open, pb::TowerOpened& opened) {
+    std::optional ends = Pipe::Pair();
+    if (!ends) return NoProcess(errno);
+    absl::StatusOr<pid_t> pid;
+    const auto spawn = [&] { pid = Spawn(Pipe(std::move(ends->second))); };
+    open.published() ? InForeground(spawn) : spawn();
+    RETURN_IF_ERROR(pid.status());
+    auto host = std::make_unique<Host>(*pid, std::move(ends->first));
+    if (!host->pipe_.Send(open) || !host->pipe_.Receive(opened)) {
+      const int signal = host->pipe_.last_words().signal;
+      if (signal == 0)
+        return absl::ResourceExhaustedError("its process was killed, perhaps for lack of memory");
+      return absl::InvalidArgumentError(Crash(signal) + " while it loaded; export it with other operators");
+    }
+    RETURN_IF_ERROR(absl::Status(static_cast<absl::StatusCode>(opened.code()), opened.message()));
+    ChildrenMemory() += host->bytes_ = opened.resident_bytes();
+    return host;
+  }
 
-absl::StatusOr<std::shared_ptr<const TowerSession>> TowerSession::Open(const Path& path,
-                                                                       const FileRefs* expected) try {
-  Environment();  // sets how much is logged
-  ASSIGN_OR_RETURN(Graph graph, Graph::Read(path, expected));
-  RETURN_IF_ERROR(AddGuards(graph.model));
-  return std::shared_ptr<const TowerSession>(new TowerSession(std::move(graph)));
-} catch (const std::bad_alloc&) {
-  return absl::ResourceExhaustedError("there is too little memory to load it");
-} catch (const std::exception& error) {
-  return absl::InvalidArgumentError(absl::StrFormat(
-      "ONNX Runtime %s cannot load it: %s; export it with operators that this version runs on a CPU",
-      Ort::GetVersionString(), error.what()));
+  Host(pid_t pid, Pipe pipe) : pid_(pid), pipe_(std::move(pipe)) {}
+  ~Host() {
+    shutdown(pipe_.socket(), SHUT_RDWR);
+    TEMP_FAILURE_RETRY(waitpid(pid_, nullptr, 0));
+    ChildrenMemory() -= bytes_;
+  }
+
+  // False if the host is gone.
+  bool ForkRunnerOn(const Pipe& pipe) const { return pipe_.SendPipe(pipe); }
+
+ private:
+  const pid_t pid_;
+  Pipe pipe_;
+  uint64_t bytes_ = 0;
+};
+
+TowerSession::TowerSession() = default;
+TowerSession::~TowerSession() = default;
+
+absl::StatusOr<std::shared_ptr<const TowerSession>> TowerSession::Open(const Path& graph,
+                                                                       const pb::Manifest* manifest) {
+  const std::shared_ptr<TowerSession> session(new TowerSession);
+  session->open_.set_graph(graph.string());
+  session->open_.set_published(manifest != nullptr);
+  if (manifest != nullptr) *session->open_.mutable_files() = manifest->tower_files();
+  const absl::MutexLock lock(session->host_mutex_);
+  ASSIGN_OR_RETURN(session->host_, Host::Start(session->open_, session->opened_));
+  session->inputs_ = PortsOf(session->opened_.inputs());
+  session->outputs_ = PortsOf(session->opened_.outputs());
+  return session;
 }
 
 std::string TowerSession::Metadata(const std::string& key) const {
-  const auto entry = metadata_.find(key);
-  return entry == metadata_.end() ? "" : entry->second;
+  const auto entry = opened_.metadata().find(key);
+  return entry == opened_.metadata().end() ? "" : entry->second;
 }
 
-Ort::Value TowerSession::Run(std::vector<const char*> names, const std::vector<Ort::Value>& inputs,
-                             const char* output) const {
-  std::vector<const OrtValue*> values(inputs.begin(), inputs.end());
-  values.insert(values.end(), graph_.tables.values.begin(), graph_.tables.values.end());
-  for (const std::string& name : graph_.tables.names) names.push_back(name.c_str());
-  OrtValue* result = nullptr;
-  OrtStatus* status = nullptr;
-  const char* const crash = RunContained([&] {
-    status =
-        Ort::GetApi().Run(session_, nullptr, names.data(), values.data(), values.size(), &output, 1, &result);
-  });
-  if (crash != nullptr) {
-    RunBudget::NoteCrash();
-    LOG_EVERY_N_SEC(WARNING, 60) << "a request crashed the tower (" << crash << "), and is refused";
-    throw std::runtime_error(absl::StrCat("ONNX Runtime crashed (", crash, ")"));
+absl::StatusOr<Pipe> TowerSession::TakeRunner(bool fresh) const {
+  if (const absl::MutexLock lock(mutex_); !fresh && !idle_.empty()) {
+    Pipe runner = std::move(idle_.back());
+    idle_.pop_back();
+    return runner;
   }
-  Ort::ThrowOnError(status);
-  return Ort::Value(result);
+  std::optional ends = Pipe::Pair();
+  if (!ends) return NoProcess(errno);
+  const absl::MutexLock lock(host_mutex_);
+  if (!host_->ForkRunnerOn(ends->second)) {
+    LOG_EVERY_N_SEC(WARNING, 60) << "the tower's process was killed, so the tower is loaded again";
+    pb::TowerOpened again;
+    absl::StatusOr<std::unique_ptr<Host>> host = Host::Start(open_, again);
+    if (!host.ok())
+      return absl::UnavailableError(absl::StrCat("the tower is lost: ", host.status().message()));
+    host_ = *std::move(host);
+    host_->ForkRunnerOn(ends->second);
+  }
+  return std::move(ends->first);
+}
+
+std::vector<pb::TowerResult> TowerSession::Run(pb::TowerCall call, double least_seconds) const {
+  std::vector<pb::TowerResult> results(call.runs_size());
+  std::vector<size_t> open(results.size());  // the place of each run that is still in the call
+  std::iota(open.begin(), open.end(), 0);
+  // Whatever a runner computed before it died is dropped. If it left no word, it was killed or had retired.
+  for (int silent = 0; !open.empty();) {
+    absl::StatusOr<Pipe> runner =
+        silent > 1 ? absl::UnavailableError("the tower's processes are being killed, or cannot be started")
+                   : TakeRunner(/*fresh=*/silent > 0);
+    if (!runner.ok()) {
+      for (const size_t place : open) results[place] = Failed(runner.status());
+      break;
+    }
+    if (pb::TowerReply reply;
+        runner->Send(call) && runner->Receive(reply) && reply.results_size() == call.runs_size()) {
+      for (size_t i = 0; pb::TowerResult& result : *reply.mutable_results()) results[open[i++]].Swap(&result);
+      tower_seconds += reply.cpu_seconds();
+      const absl::MutexLock lock(mutex_);
+      idle_.push_back(*std::move(runner));
+      break;
+    }
+    const auto [signal, run] = runner->last_words();
+    if (signal == 0 || run >= open.size()) {
+      ++silent;
+      continue;
+    }
+    const auto culprit = call.runs().begin() + run;
+    std::string cause = "the tower failed on this request: " + Crash(signal);
+    if (signal == SIGPROF) {
+      cause = absl::StrFormat("the tower was stopped after %.0f ms of CPU on this request",
+                              1e3 * culprit->cpu_seconds());
+      tower_seconds += culprit->cpu_seconds();
+      for (pb::TowerRun& other : *call.mutable_runs())
+        other.set_cpu_seconds(std::max(other.cpu_seconds() / 4, least_seconds));
+    }
+    LOG_EVERY_N_SEC(WARNING, 60) << "a request is refused: " << cause;
+    results[open[run]] = Failed(absl::InvalidArgumentError(cause));
+    call.mutable_runs()->erase(culprit);
+    open.erase(open.begin() + run);
+  }
+  return results;
 }
 
 }  // namespace genpin

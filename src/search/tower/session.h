@@ -1,55 +1,64 @@
-// A tower's graph in ONNX Runtime, with no notion of requests.
+// A tower's graph, loaded and run in child processes. Whatever a run does, it harms no other.
 #pragma once
 
-#include <onnxruntime_cxx_api.h>
-
-#include <map>
 #include <memory>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "absl/synchronization/mutex.h"
 #include "base/file.h"
-#include "search/tower/graph.h"
+#include "genpin/internal/manifest.pb.h"
+#include "genpin/internal/tower.pb.h"
+#include "search/tower/pipe.h"
+#include "search/tower/port.h"
 
 namespace genpin {
 
-// An input or an output.
-struct Port {
-  ONNXTensorElementDataType type = ONNX_TENSOR_ELEMENT_DATA_TYPE_UNDEFINED;
-  std::vector<int64_t> shape;  // -1 for a free size; empty if undeclared
-  std::vector<std::string> axis_names;
-};
-using PortsByName = std::map<std::string, Port>;
+// User plus system time of the calling thread, and of the runs that it has waited for.
+double ThreadAndTowerCpuSeconds();
 
-// Thread-safe. It has no threads of its own, logs only crashes, and reads no file once it is open.
+// Thread-safe. There are as many runners as threads have ever called Run at once. The program's `main` must
+// call ActAsTowerHostIfAsked.
 class TowerSession {
  public:
-  // `expected` is as for Graph::Read.
-  static absl::StatusOr<std::shared_ptr<const TowerSession>> Open(const Path& path, const FileRefs* expected);
+  // With a manifest, any other content than its files' is DATA_LOSS. Without, the files are an export's.
+  static absl::StatusOr<std::shared_ptr<const TowerSession>> Open(const Path& graph,
+                                                                  const pb::Manifest* manifest);
+  ~TowerSession();
 
   const PortsByName& inputs() const { return inputs_; }
   const PortsByName& outputs() const { return outputs_; }
   // Empty if the graph has no such entry.
   std::string Metadata(const std::string& key) const;
-  const std::vector<std::string>& files() const { return graph_.files; }
-  const std::vector<std::string>& not_finite() const { return graph_.not_finite; }
+  // Relative to the graph's directory, the graph first.
+  const auto& files() const { return opened_.files(); }
+  // The names of such weights, of an export.
+  const auto& not_finite() const { return opened_.not_finite(); }
   // Whether it takes a scale from all the values of a batch, so that they move each other's results.
-  bool quantises_dynamically() const { return quantises_dynamically_; }
+  bool quantises_dynamically() const { return opened_.quantises_dynamically(); }
+  uint64_t load_bytes() const { return opened_.peak_bytes(); }
 
-  // Throws if the run fails or crashes. Needs a RunBudget, whose allocator `inputs` should come from.
-  Ort::Value Run(std::vector<const char*> names, const std::vector<Ort::Value>& inputs,
-                 const char* output) const;
+  // One result for each run. One that crashes or takes too long gets INVALID_ARGUMENT. Each that takes too
+  // long quarters the others' time, down to `least_seconds`, so that many take little longer than one.
+  std::vector<pb::TowerResult> Run(pb::TowerCall call, double least_seconds) const;
 
  private:
-  explicit TowerSession(Graph graph);
+  class Host;
 
-  Graph graph_;
+  TowerSession();
+  // Takes a runner that is idle, unless there is none or a `fresh` one is wanted.
+  absl::StatusOr<Pipe> TakeRunner(bool fresh) const;
+
+  pb::TowerOpen open_;
+  pb::TowerOpened opened_;
   PortsByName inputs_;
   PortsByName outputs_;
-  std::map<std::string, std::string> metadata_;
-  bool quantises_dynamically_ = false;
-  Ort::Session session_{nullptr};
+  mutable absl::Mutex host_mutex_;
+  mutable std::unique_ptr<Host> host_ ABSL_GUARDED_BY(host_mutex_);
+  mutable absl::Mutex mutex_;
+  mutable std::vector<Pipe> idle_ ABSL_GUARDED_BY(mutex_);  // closed first, since the host waits for them
 };
 
 }  // namespace genpin

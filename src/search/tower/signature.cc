@@ -8,9 +8,9 @@
 #include "absl/algorithm/container.h"
 #include "absl/strings/str_format.h"
 #include "base/status.h"
+#include "search/tower/arena.h"
 #include "search/tower/complaints.h"
 #include "search/tower/element_types.h"
-#include "search/tower/run_budget.h"
 
 namespace genpin {
 namespace {
@@ -82,7 +82,7 @@ absl::Status CheckFeature(const FeatureInput& input, const v1::CandidatesRequest
 }
 
 Ort::Value NewTensor(const std::vector<int64_t>& shape, ONNXTensorElementDataType type) {
-  return Ort::Value::CreateTensor(RunBudget::Allocator(), shape.data(), shape.size(), type);
+  return Ort::Value::CreateTensor(Arena::Allocator(), shape.data(), shape.size(), type);
 }
 
 // Fills all but `used` of the row with `padding`, and returns the rest.

@@ -11,7 +11,7 @@
 #include "absl/status/statusor.h"
 #include "genpin/internal/manifest.pb.h"
 #include "genpin/v1/candidates.pb.h"
-#include "search/tower/session.h"
+#include "search/tower/port.h"
 
 namespace genpin {
 

@@ -7,200 +7,41 @@
 #include "absl/strings/str_format.h"
 #include "base/finite.h"
 #include "base/status.h"
-#include "base/threads.h"
-#include "search/tower/batch_limits.h"
-#include "search/tower/element_types.h"
 #include "search/tower/ports.h"
-#include "search/tower/run_budget.h"
 #include "search/tower/session.h"
 #include "search/tower/signature.h"
 
 namespace genpin {
 namespace {
 
-// CPU seconds. No request lives longer than the first. The second leaves the other requests of a call
-// time for their answers.
+// CPU seconds. No request lives longer than the first. The second, which a long history stretches, leaves the
+// other requests of a call time for their answers. The third lets a new runner fault its pages in.
 constexpr double kLongestRun = 1;
 constexpr double kPatience = 0.2;
+constexpr double kLeastPatience = 0.025;
+// Publishing checks that this much padding does not change a request's vector.
+constexpr size_t kMostPadding = 128;
+// Beyond this, a batch's tensors outgrow the core's cache.
+constexpr size_t kMostBatchSlots = 2048;
 
 absl::Status Named(const absl::Status& status, const Path& graph) {
   return Annotate(status, absl::StrCat("tower ", graph.string()));
 }
 
+// The output's first axis is the batch. An empty `row_shape` stands for any.
+absl::Status CheckResult(const pb::TowerResult& result, size_t rows, std::span<const int64_t> row_shape,
+                         const std::string& output) {
+  if (result.code() != 0) return {static_cast<absl::StatusCode>(result.code()), result.message()};
+  const std::span<const int64_t> shape = result.shape();
+  if (shape.size() < 2 || shape.size() > 3 || std::cmp_not_equal(shape[0], rows) || result.values().empty() ||
+      (!row_shape.empty() && !std::ranges::equal(shape.subspan(1), row_shape))) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "the tower's %s does not have one shape, [batch, dim] or [batch, vectors, dim]", output));
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
-
-struct Tower::Model {
-  // Returns the output, whose first axis is the batch.
-  absl::StatusOr<Ort::Value> Run(Requests requests, size_t slots, const RunBudget& budget) const try {
-    Ort::Value output =
-        session->Run(signature.names(), signature.Fill(requests, slots), ports.output().c_str());
-    const std::vector<int64_t> shape = output.GetTensorTypeAndShapeInfo().GetShape();
-    if (shape.size() < 2 || shape.size() > 3 || std::ranges::count(shape, 0) > 0 ||
-        std::cmp_not_equal(shape[0], std::max(requests.size(), signature.fixed_batch())) ||
-        (!row_shape.empty() && !std::ranges::equal(std::span(shape).subspan(1), row_shape))) {
-      return absl::InvalidArgumentError(absl::StrFormat(
-          "the tower's %s does not have one shape, [batch, dim] or [batch, vectors, dim]", ports.output()));
-    }
-    return output;
-  } catch (const std::exception& error) {
-    RETURN_IF_ERROR(budget.status());
-    return absl::InvalidArgumentError(absl::StrCat("the tower failed on this request: ", error.what()));
-  }
-
-  absl::StatusOr<Ort::Value> RunBlank(size_t rows, size_t slots) const {
-    const v1::CandidatesRequest blank = signature.Shorten({}, 0);
-    return Run(std::vector(rows, &blank), slots, RunBudget(kPatience, /*shared=*/false));
-  }
-
-  absl::StatusOr<std::vector<int64_t>> FindRowShape() const {
-    const auto output = session->outputs().find(ports.output());
-    if (output == session->outputs().end())
-      return absl::FailedPreconditionError("it has no output " + ports.output());
-    std::vector<int64_t> shape = output->second.shape;
-    // Exporters often leave a size symbolic.
-    if (shape.size() < 2 || *std::min_element(shape.begin() + 1, shape.end()) <= 0) {
-      const absl::StatusOr<Ort::Value> vector = RunBlank(1, signature.Slots({}));
-      RETURN_IF_ERROR(Annotate(vector.status(),
-                               ports.output() + " has no declared size, and an empty history gave none"));
-      shape = vector->GetTensorTypeAndShapeInfo().GetShape();
-    }
-    return std::vector(shape.begin() + 1, shape.end());
-  }
-
-  // The least CPU seconds of a few runs on empty histories.
-  absl::StatusOr<double> Time(size_t rows, size_t slots) const {
-    double least = INFINITY;
-    for (int run = 0; run < 5; ++run) {
-      const double began = ThreadCpuSeconds();
-      RETURN_IF_ERROR(RunBlank(rows, slots).status());
-      least = std::min(least, ThreadCpuSeconds() - began);
-    }
-    return least;
-  }
-
-  absl::Status MeasureCosts() {
-    const size_t rows = batch > 0 ? batch : 8;
-    const size_t fixed = signature.fixed_history();
-    const size_t slots = fixed > 0 ? fixed : 32;
-    ASSIGN_OR_RETURN(run_seconds, Time(1, fixed > 0 ? fixed : 1));
-    ASSIGN_OR_RETURN(const double small, fixed > 0 ? run_seconds : Time(rows, 1));
-    ASSIGN_OR_RETURN(const double large, Time(rows, slots));
-    const size_t further_slots = (rows * slots) - (fixed > 0 ? fixed : rows);
-    slot_seconds = std::max(large - small, 0.0) / static_cast<double>(std::max<size_t>(further_slots, 1));
-    limits = BatchLimits::For(run_seconds, slot_seconds);
-    return absl::OkStatus();
-  }
-
-  // Far more than a run takes unless its values, or a cost that is not linear, make it slow.
-  double AmpleSeconds(size_t slots) const {
-    return 0.002 + (4 * (run_seconds + (slot_seconds * static_cast<double>(slots))));
-  }
-
-  std::shared_ptr<const TowerSession> session;
-  pb::TowerPorts ports;
-  Signature signature;
-  std::vector<int64_t> row_shape;
-  size_t batch = 0;  // the most requests in a run, or 0 if `limits` decide
-  BatchLimits limits;
-  double run_seconds = 0;
-  double slot_seconds = 0;
-  bool serving = false;
-};
-
-// One call of Embed. Requests of similar length share a batch, so a long history costs only itself.
-class Tower::Job {
- public:
-  Job(const Tower& tower, Requests requests, std::span<float> vectors, double patience)
-      : model_(*tower.model_),
-        width_(tower.vectors_ * tower.dim_),
-        patience_(patience),
-        requests_(requests),
-        vectors_(vectors),
-        outcomes_(requests.size()) {
-    CHECK_GE(vectors.size(), requests.size() * width_);
-  }
-
-  std::vector<absl::Status> Run(size_t padding) && {
-    std::vector<Entry> entries;
-    entries.reserve(requests_.size());
-    for (size_t i = 0; i < requests_.size(); ++i) {
-      outcomes_[i] = model_.signature.Accepts(*requests_[i]);
-      if (outcomes_[i].ok()) entries.push_back({model_.signature.Slots(*requests_[i]) + padding, i});
-    }
-    std::ranges::sort(entries, {}, &Entry::slots);
-    for (std::span<const Entry> rest = entries; !rest.empty();) {
-      const size_t size = NextBatchSize(rest);
-      RunBatch(rest.first(size));
-      rest = rest.subspan(size);
-    }
-    return std::move(outcomes_);
-  }
-
- private:
-  struct Entry {
-    size_t slots;
-    size_t request;
-  };
-
-  size_t NextBatchSize(std::span<const Entry> sorted) const {
-    const size_t fixed = model_.batch;
-    size_t used = sorted[0].slots;
-    size_t size = 1;
-    for (; size < sorted.size(); ++size) {
-      const Entry& next = sorted[size];
-      used += next.slots;
-      const size_t padded = (size + 1) * next.slots;
-      const bool full = fixed > 0 ? size == fixed
-                                  : padded > model_.limits.slots || padded - used > model_.limits.padding ||
-                                        next.slots - sorted[0].slots > BatchLimits::kMaxPaddingOfOne;
-      if (full || !model_.signature.CanShareBatch(*requests_[sorted[0].request], *requests_[next.request]))
-        break;
-    }
-    return size;
-  }
-
-  void RunBatch(std::span<const Entry> batch) {
-    const absl::Status status = TryBatch(batch);
-    if (status.ok()) return;
-    // The error does not say whose fault it was.
-    for (const Entry& entry : batch) {
-      if (const absl::Status alone = batch.size() == 1 ? status : TryBatch({&entry, 1}); !alone.ok()) {
-        outcomes_[entry.request] = alone;
-      }
-    }
-  }
-
-  absl::Status TryBatch(std::span<const Entry> batch) {
-    rows_.clear();
-    for (const Entry& entry : batch) rows_.push_back(requests_[entry.request]);
-    const size_t slots = batch.back().slots;
-    const RunBudget budget(std::clamp(model_.AmpleSeconds(batch.size() * slots), patience_, kLongestRun),
-                           model_.serving);
-    const absl::StatusOr<Ort::Value> output = model_.Run(rows_, slots, budget);
-    // However many requests of a call overrun, together they take little longer than one.
-    if (!budget.status().ok()) patience_ /= 4;
-    RETURN_IF_ERROR(output.status());
-    bool finite = true;
-    WithElementType(output->GetTensorTypeAndShapeInfo().GetElementType(), [&]<typename T>(T) {
-      const T* next = output->GetTensorData<T>();
-      for (const Entry& entry : batch) {
-        const std::span row = vectors_.subspan(entry.request * width_, width_);
-        ConvertAll(std::span(std::exchange(next, next + width_), width_), row);
-        finite &= AllFinite(row);
-      }
-    });
-    if (finite) return absl::OkStatus();
-    return absl::InvalidArgumentError("the tower gave a NaN or infinite vector for this request");
-  }
-
-  const Model& model_;
-  size_t width_;
-  double patience_;
-  Requests requests_;
-  std::span<float> vectors_;
-  std::vector<absl::Status> outcomes_;
-  std::vector<const v1::CandidatesRequest*> rows_;
-};
 
 double RelativeDistance(std::span<const float> a, std::span<const float> b) {
   if (a.size() != b.size()) return INFINITY;
@@ -217,17 +58,16 @@ bool SameUserVector(std::span<const float> a, std::span<const float> b) {
   return RelativeDistance(a, b) <= 1e-3;
 }
 
-Tower::Tower() : model_(std::make_unique<Model>()) {}
-
+Tower::Tower() = default;
 Tower::~Tower() = default;
 
 absl::StatusOr<std::unique_ptr<Tower>> Tower::Load(const Path& graph, const pb::Manifest& manifest) {
-  const auto session = TowerSession::Open(graph, &manifest.tower_files());
+  const auto session = TowerSession::Open(graph, &manifest);
   RETURN_IF_ERROR(Named(session.status(), graph));
   auto tower = Create(*session, manifest.has_tower_ports() ? manifest.tower_ports() : StandardPorts());
   RETURN_IF_ERROR(Named(tower.status(), graph));
+  (*tower)->usual_seconds_ = manifest.tower_cpu_us() / 1e6;
   RETURN_IF_ERROR((*tower)->Check(manifest));
-  (*tower)->model_->serving = true;
   return tower;
 }
 
@@ -241,45 +81,133 @@ absl::StatusOr<std::unique_ptr<Tower>> Tower::Load(const Path& graph) {
 absl::StatusOr<std::unique_ptr<Tower>> Tower::Create(std::shared_ptr<const TowerSession> session,
                                                      const pb::TowerPorts& ports) {
   std::unique_ptr<Tower> tower(new Tower);
-  Model& model = *tower->model_;
-  model.session = std::move(session);
-  model.ports = ports;
-  ASSIGN_OR_RETURN(model.signature, Signature::Of(model.session->inputs(), ports));
-  model.batch = model.session->quantises_dynamically() ? 1 : model.signature.fixed_batch();
-  ASSIGN_OR_RETURN(model.row_shape, model.FindRowShape());
-  tower->dim_ = model.row_shape.back();
-  tower->vectors_ = model.row_shape.size() == 2 ? model.row_shape[0] : 1;
-  model.MeasureCosts().IgnoreError();  // a tower may refuse blank features, or the length
+  ASSIGN_OR_RETURN(Signature signature, Signature::Of(session->inputs(), ports));
+  tower->session_ = std::move(session);
+  tower->ports_ = ports;
+  tower->serialised_ports_ = ports.SerializeAsString();
+  tower->signature_ = std::make_unique<Signature>(std::move(signature));
+  RETURN_IF_ERROR(tower->FindRowShape());
+  tower->dim_ = tower->row_shape_.back();
+  tower->vectors_ = tower->row_shape_.size() == 2 ? tower->row_shape_[0] : 1;
   return tower;
 }
 
-const std::shared_ptr<const TowerSession>& Tower::session() const { return model_->session; }
-const pb::TowerPorts& Tower::ports() const { return model_->ports; }
-size_t Tower::fixed_history() const { return model_->signature.fixed_history(); }
-bool Tower::narrow_ids() const { return model_->signature.narrow_ids(); }
+absl::Status Tower::FindRowShape() {
+  const auto output = session_->outputs().find(ports_.output());
+  if (output == session_->outputs().end())
+    return absl::FailedPreconditionError("it has no output " + ports_.output());
+  std::vector<int64_t> shape = output->second.shape;
+  // Exporters often leave a size symbolic.
+  if (shape.size() < 2 || *std::min_element(shape.begin() + 1, shape.end()) <= 0) {
+    pb::TowerCall call;
+    call.set_ports(serialised_ports_);
+    pb::TowerRun& run = *call.add_runs();
+    *run.add_requests() = signature_->Shorten({}, 0);
+    run.set_slots(signature_->Slots({}));
+    run.set_cpu_seconds(kLongestRun);
+    const pb::TowerResult result = session_->Run(std::move(call), kLongestRun)[0];
+    RETURN_IF_ERROR(
+        Annotate(CheckResult(result, std::max<size_t>(signature_->fixed_batch(), 1), {}, ports_.output()),
+                 ports_.output() + " has no declared size, and an empty history gave none"));
+    shape.assign(result.shape().begin(), result.shape().end());
+  }
+  row_shape_.assign(shape.begin() + 1, shape.end());
+  return absl::OkStatus();
+}
+
+size_t Tower::fixed_history() const { return signature_->fixed_history(); }
+bool Tower::narrow_ids() const { return signature_->narrow_ids(); }
 
 absl::Status Tower::Accepts(const v1::CandidatesRequest& request) const {
-  return model_->signature.Accepts(request);
+  return signature_->Accepts(request);
 }
 
 v1::CandidatesRequest Tower::Shorten(const v1::CandidatesRequest& request, size_t views) const {
-  return model_->signature.Shorten(request, views);
+  return signature_->Shorten(request, views);
 }
 
 v1::CandidatesRequest Tower::WithoutNewest(const v1::CandidatesRequest& request) const {
-  return model_->signature.WithoutNewest(request);
+  return signature_->WithoutNewest(request);
+}
+
+bool Tower::CanBatch() const { return !session_->quantises_dynamically() && signature_->fixed_batch() != 1; }
+
+// Requests of similar length share a batch, so a long history costs only itself.
+size_t Tower::NextBatchSize(Requests requests, Batch sorted) const {
+  if (!ports_.batches() || !CanBatch()) return 1;
+  const size_t fixed = signature_->fixed_batch();
+  const Row& first = sorted[0];
+  size_t size = 1;
+  for (; size < sorted.size() && size != fixed; ++size) {
+    const Row& next = sorted[size];
+    const bool fits = fixed > 0 || (size + 1) * next.slots <= kMostBatchSlots;
+    if (!fits || next.slots > first.slots + kMostPadding ||
+        !signature_->CanShareBatch(*requests[first.request], *requests[next.request]))
+      break;
+  }
+  return size;
+}
+
+std::vector<absl::Status> Tower::Embed(Requests requests, size_t padding, double patience,
+                                       std::span<float> vectors) const {
+  const size_t width = vectors_ * dim_;
+  CHECK_GE(vectors.size(), requests.size() * width);
+  std::vector<absl::Status> outcomes(requests.size());
+  std::vector<Row> rows;
+  rows.reserve(requests.size());
+  for (size_t i = 0; i < requests.size(); ++i) {
+    outcomes[i] = signature_->Accepts(*requests[i]);
+    if (outcomes[i].ok()) rows.push_back({i, signature_->Slots(*requests[i]) + padding});
+  }
+  std::ranges::sort(rows, {}, &Row::slots);
+  std::vector<Batch> batches;
+  batches.reserve(rows.size());
+  for (Batch rest = rows; !rest.empty(); rest = rest.subspan(batches.back().size()))
+    batches.push_back(rest.first(NextBatchSize(requests, rest)));
+
+  const double least = std::clamp(4 * usual_seconds_, kLeastPatience, kLongestRun);
+  while (!batches.empty()) {
+    pb::TowerCall call;
+    call.set_ports(serialised_ports_);
+    for (const Batch batch : batches) {
+      pb::TowerRun& run = *call.add_runs();
+      for (const Row& row : batch) *run.add_requests() = *requests[row.request];
+      run.set_slots(batch.back().slots);
+      const double stretch = 1 + (4.0 * static_cast<double>(batch.size() * run.slots()) / kMaxRequestIds);
+      run.set_cpu_seconds(std::clamp(patience * stretch, least, kLongestRun));
+    }
+    const std::vector<pb::TowerResult> results = session_->Run(std::move(call), least);
+    for (size_t i = 0; const Batch batch : std::exchange(batches, {})) {
+      const pb::TowerResult& result = results[i++];
+      absl::Status status =
+          CheckResult(result, std::max(batch.size(), signature_->fixed_batch()), row_shape_, ports_.output());
+      if (status.ok() && !AllFinite(result.values()))
+        status = absl::InvalidArgumentError("the tower gave a NaN or infinite vector for this request");
+      for (size_t row = 0; row < batch.size(); ++row) {
+        const size_t request = batch[row].request;
+        outcomes[request] = status;
+        if (status.ok()) {
+          std::ranges::copy(std::span(result.values()).subspan(row * width, width),
+                            &vectors[request * width]);
+        } else if (batch.size() > 1) {
+          batches.push_back(batch.subspan(row, 1));  // the error does not say whose fault it was
+        }
+      }
+    }
+  }
+  return outcomes;
 }
 
 std::vector<absl::Status> Tower::Embed(Requests requests, std::span<float> vectors) const {
-  return Job(*this, requests, vectors, kPatience).Run(0);
+  return Embed(requests, 0, kPatience, vectors);
 }
 
 absl::StatusOr<std::vector<float>> Tower::EmbedAlone(const v1::CandidatesRequest& request,
                                                      size_t padding) const {
   std::vector<float> vectors(vectors_ * dim_);
   const v1::CandidatesRequest* const one = &request;
-  if (fixed_history() > 0 || model_->batch == 1) padding = 0;
-  RETURN_IF_ERROR(Job(*this, {&one, 1}, vectors, kLongestRun).Run(padding)[0]);
+  RETURN_IF_ERROR(
+      Embed({&one, 1}, fixed_history() == 0 && CanBatch() ? padding : 0, kLongestRun, vectors)[0]);
   return vectors;
 }
 

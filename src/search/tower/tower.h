@@ -24,10 +24,11 @@ double RelativeDistance(std::span<const float> a, std::span<const float> b);
 // Whether two runs of a tower agree, within what the API promises.
 bool SameUserVector(std::span<const float> a, std::span<const float> b);
 
+class Signature;
 class TowerSession;
 
-// Thread-safe. Runs on the calling thread alone. It holds its weights in private memory, about as much
-// as its files, and reads no file once it is loaded.
+// Thread-safe. The calling thread waits while a child process runs the graph. The weights lie once in private
+// memory, about as much as their files, which are not read again unless those processes are killed.
 class Tower {
  public:
   using Requests = std::span<const v1::CandidatesRequest* const>;
@@ -45,8 +46,8 @@ class Tower {
   size_t dim() const { return dim_; }
   // For each user: more than one if the output is [batch, vectors, dim].
   size_t vectors() const { return vectors_; }
-  const std::shared_ptr<const TowerSession>& session() const;
-  const pb::TowerPorts& ports() const;
+  const std::shared_ptr<const TowerSession>& session() const { return session_; }
+  const pb::TowerPorts& ports() const { return ports_; }
   // 0 if the graph takes any length.
   size_t fixed_history() const;
   bool narrow_ids() const;  // int32
@@ -59,22 +60,35 @@ class Tower {
   v1::CandidatesRequest WithoutNewest(const v1::CandidatesRequest& request) const;
 
   // Fills `vectors` [requests, vectors(), dim] for validated requests, and returns one status for each.
-  // A request fails alone if the tower fails on it, gives a vector that is not finite, or overruns
-  // its RunBudget.
+  // Each has a run of its own, unless the ports allow batches. A request fails alone if the tower fails or
+  // crashes on it, gives a vector that is not finite, or takes too much time or memory.
   std::vector<absl::Status> Embed(Requests requests, std::span<float> vectors) const;
 
-  // The vectors of one request, with `padding` further empty slots if Embed ever adds any.
+  // The vectors of one request, with `padding` further empty slots if a batch could ever add any.
   absl::StatusOr<std::vector<float>> EmbedAlone(const v1::CandidatesRequest& request,
                                                 size_t padding = 0) const;
 
  private:
-  struct Model;
-  class Job;
+  struct Row {
+    size_t request;
+    size_t slots;
+  };
+  using Batch = std::span<const Row>;
 
   Tower();
+  absl::Status FindRowShape();
+  bool CanBatch() const;
+  size_t NextBatchSize(Requests requests, Batch sorted) const;
+  std::vector<absl::Status> Embed(Requests requests, size_t padding, double patience,
+                                  std::span<float> vectors) const;
   absl::Status Check(const pb::Manifest& manifest) const;
 
-  std::unique_ptr<Model> model_;
+  std::shared_ptr<const TowerSession> session_;
+  pb::TowerPorts ports_;
+  std::string serialised_ports_;
+  std::unique_ptr<const Signature> signature_;
+  std::vector<int64_t> row_shape_;
+  double usual_seconds_ = 0;  // of CPU for a request, if it is known
   size_t dim_ = 0;
   size_t vectors_ = 0;
 };

@@ -6,12 +6,10 @@
 #include <unistd.h>
 
 #include <array>
-#include <functional>
-#include <thread>
 
 #include "absl/log/check.h"
 #include "base/sha256.h"
-#include "search/tower/run_budget.h"
+#include "search/tower/child.h"
 
 namespace genpin {
 namespace {
@@ -113,33 +111,11 @@ TEST_F(TowerFiles, AnEndlessLoopIsStoppedSoonerEachTime) {
   EXPECT_EQ(vectors[2], 1);
 }
 
-// On a thread of its own. The memory is never touched.
-absl::StatusCode TryToHold(size_t bytes, const std::function<void()>& meanwhile = [] {}) {
-  absl::StatusCode code{};
-  std::jthread([&] {
-    const RunBudget budget(/*cpu_seconds=*/10, /*shared=*/true);
-    OrtAllocator* allocator = RunBudget::Allocator();
-    try {
-      void* block = allocator->Alloc(allocator, bytes);
-      meanwhile();
-      allocator->Free(allocator, block);
-    } catch (const std::bad_alloc&) {
-      code = budget.status().code();
-    }
-  }).join();
-  return code;
-}
-
-TEST(RunBudget, LargeRunsShareOnePoolAndSmallOnesNeedNone) {
-  constexpr size_t kAll = RunBudget::kOwnBytes + RunBudget::kPoolBytes;
-  EXPECT_EQ(TryToHold(kAll + 1), absl::StatusCode::kInvalidArgument);
-  const auto others = [] {
-    EXPECT_EQ(TryToHold(RunBudget::kOwnBytes), absl::StatusCode::kOk);
-    EXPECT_EQ(TryToHold(RunBudget::kOwnBytes + 1), absl::StatusCode::kResourceExhausted);
-  };
-  EXPECT_EQ(TryToHold(kAll, others), absl::StatusCode::kOk);
-  EXPECT_EQ(TryToHold(kAll), absl::StatusCode::kOk);
-}
-
 }  // namespace
 }  // namespace genpin
+
+int main(int argc, char** argv) {
+  genpin::ActAsTowerHostIfAsked(argv);
+  testing::InitGoogleMock(&argc, argv);
+  return RUN_ALL_TESTS();
+}

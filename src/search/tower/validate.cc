@@ -12,7 +12,7 @@ namespace {
 
 // Enough for a few values for each item of the longest history.
 constexpr size_t kMaxFeatureValues = 100'000;
-// A tower's copies of a string lie outside its RunBudget.
+// A tower's copies of a string lie outside its Arena.
 constexpr size_t kMaxStringBytes = 1024;
 
 template <typename... Args>

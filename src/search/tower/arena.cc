@@ -1,0 +1,123 @@
+#include "search/tower/arena.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <cstdlib>
+#include <cstring>
+#include <new>
+
+#include "absl/log/check.h"
+#include "absl/strings/str_format.h"
+
+namespace genpin {
+namespace {
+
+constexpr size_t kMost = Arena::kOwnBytes + Arena::kPoolBytes;
+// Unusable addresses on each side, as far as a 32-bit index reaches.
+constexpr size_t kMoat = size_t{16} << 30;
+// ONNX Runtime's kernels want this alignment, and may read a little past a block's end.
+constexpr size_t kMargin = 64;
+// A loop may keep a tensor for each turn, and looking for a gap among those would take too long.
+constexpr size_t kBlocksSearched = 256;
+
+Arena* arena = nullptr;
+
+bool Lock(int file, int16_t type, size_t first, size_t bytes) {
+  const flock range{.l_type = type,
+                    .l_whence = SEEK_SET,
+                    .l_start = static_cast<off_t>(first),
+                    .l_len = static_cast<off_t>(bytes)};
+  return fcntl(file, F_SETLK, &range) == 0;
+}
+
+}  // namespace
+
+Arena::Arena(int pool) : pool_(pool) {
+  const size_t size = kMoat + kMost + kMoat;
+  void* const address = mmap(nullptr, size, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  PCHECK(address != MAP_FAILED);
+  mapping_ = {static_cast<std::byte*>(address), size};
+  memory_ = mapping_.data() + kMoat;
+  PCHECK(mprotect(memory_, kMost, PROT_READ | PROT_WRITE) == 0);
+  arena = this;
+}
+
+Arena::~Arena() {
+  arena = nullptr;
+  munmap(mapping_.data(), mapping_.size());
+}
+
+void Arena::Grow(size_t end) {
+  for (size_t loan = 0; loan < kLoans && allowed_ < end && end <= kMost; ++loan) {
+    if (loans_[loan] || !Lock(pool_, F_WRLCK, loan, 1)) continue;
+    loans_.set(loan);
+    allowed_ += kOwnBytes;
+  }
+  if (end <= allowed_) return;
+  denial_ =
+      end > kMost
+          ? absl::InvalidArgumentError(
+                absl::StrFormat("the tower needs over %d MiB of memory for this request", kMost >> 20))
+          : absl::ResourceExhaustedError("other requests hold the memory that the tower needs for this one");
+  throw std::bad_alloc();
+}
+
+void* Arena::Take(size_t bytes) {
+  const size_t size = ((std::min(bytes, kMost) / kMargin) + 2) * kMargin;
+  auto next = blocks_.size() > kBlocksSearched ? blocks_.end() : blocks_.begin();
+  const auto gap = [&] { return next == blocks_.begin() ? 0 : next[-1].end; };
+  while (next != blocks_.end() && next->begin - gap() < size) ++next;
+  const Block block{gap(), gap() + size};
+  if (block.end > allowed_) Grow(block.end);
+  touched_ = std::max(touched_, block.end);
+  blocks_.insert(next, block);
+  return memory_ + block.begin;
+}
+
+bool Arena::Return(const void* address) {
+  const size_t offset = reinterpret_cast<uintptr_t>(address) - reinterpret_cast<uintptr_t>(memory_);
+  if (offset >= kMost) return false;
+  blocks_.erase(std::ranges::lower_bound(blocks_, offset, {}, &Block::begin));
+  return true;
+}
+
+bool Arena::Wipe() {
+  denial_ = absl::OkStatus();
+  if (!blocks_.empty()) return false;
+  std::memset(memory_, 0, std::min(touched_, kOwnBytes));
+  touched_ = 0;
+  if (loans_.none()) return true;
+  madvise(memory_ + kOwnBytes, kPoolBytes, MADV_DONTNEED);
+  Lock(pool_, F_UNLCK, 0, kLoans);
+  loans_.reset();
+  allowed_ = kOwnBytes;
+  return true;
+}
+
+OrtAllocator* Arena::Allocator() {
+  static OrtAllocator allocator = [] {
+    OrtAllocator made{};
+    made.version = ORT_API_VERSION;
+    made.Info = [](const OrtAllocator*) -> const OrtMemoryInfo* {
+      static const OrtMemoryInfo* const info =
+          Ort::MemoryInfo::CreateCpu(OrtDeviceAllocator, OrtMemTypeDefault).release();
+      return info;
+    };
+    made.Alloc = [](OrtAllocator*, size_t bytes) -> void* {
+      if (arena != nullptr) return arena->Take(bytes);
+      void* block = nullptr;
+      if (bytes > PTRDIFF_MAX || posix_memalign(&block, kMargin, bytes + kMargin) != 0)
+        throw std::bad_alloc();
+      return block;
+    };
+    made.Free = [](OrtAllocator*, void* address) {
+      if (arena == nullptr || !arena->Return(address)) std::free(address);
+    };
+    return made;
+  }();
+  return &allocator;
+}
+
+}  // namespace genpin

@@ -1,0 +1,15 @@
+// A tower's own processes. The host loads the graph and never runs it. Runners are forks of the host, so they
+// share its weights, and one that has crashed is replaced in a millisecond by one that is untouched.
+#pragma once
+
+#include <string_view>
+
+namespace genpin {
+
+// The host is this program again, under this name, with a Pipe as its standard input.
+inline constexpr std::string_view kTowerHostName = "genpin-tower";
+
+// The first call of any `main` that may open a tower. In a host, it never returns.
+void ActAsTowerHostIfAsked(char** argv);
+
+}  // namespace genpin

@@ -1,0 +1,132 @@
+"""A user's vector depends on that user's request alone, whatever other requests do to the tower."""
+
+import contextlib
+import copy
+import os
+import signal
+from pathlib import Path
+
+import numpy as np
+import pytest
+from grpc import StatusCode
+from test_towers import ask_together, require_right
+from towers import DIM, histories, history_inputs, tower, write_run
+
+from genpin import Refused
+from harness.program import wait_until
+
+NEW_USER = {"item_ids": [], "weights": []}
+
+
+def memory(gateway):
+    """Of all its processes, with shared pages counted once."""
+    total = 0
+    for pid in gateway.family():
+        with contextlib.suppress(ProcessLookupError, FileNotFoundError):  # It has ended.
+            total += int(Path(f"/proc/{pid}/smaps_rollup").read_text().partition("Pss_Anon:")[2].split()[0])
+    return total << 10
+
+
+def test_a_graph_that_mixes_new_users_in_a_batch_never_sees_one(cluster, tmp_path):
+    model = tower(
+        """n = ReduceSum(weights, one) known = Greater(n, nothing) mean = ReduceMean(pooled, zero)
+        chosen = Where(known, pooled, mean) user_vector = Add(chosen, prior)""",
+        nothing=np.float32(0),
+        prior=np.full(DIM, 0.02, np.float32),
+    )
+    cluster.publish(write_run(tmp_path, model))
+    requests = [NEW_USER if i % 4 == 0 else request for i, request in enumerate(histories(64, seed=2))]
+    require_right(cluster, requests, ask_together(cluster, requests))
+
+
+def test_batches_are_for_the_operator_to_ask_for(cluster, tmp_path):
+    # It shows the batch's size to users of one view, whom the sample lacks.
+    model = tower(
+        """size = Shape<end=1>(item_ids) real = Cast<to=1>(size) n = ReduceSum(weights, one)
+        marked = Equal(n, mark) scale = Where(marked, real, unit) user_vector = Mul(pooled, scale)""",
+        mark=np.float32(-7),
+        unit=np.float32(1),
+    )
+    requests = [{"item_ids": [5], "weights": [-7]}] * 64
+    lengths = {}
+    for flags in ([], ["--batch-users"]):
+        (directory := tmp_path / str(len(flags))).mkdir()
+        cluster.publish(write_run(directory, copy.deepcopy(model)), *flags)
+        lengths[bool(flags)] = [np.linalg.norm(one.user_vector) for one in ask_together(cluster, requests)]
+        ordinary = list(histories(64, seed=2))
+        require_right(cluster, ordinary, ask_together(cluster, ordinary))
+    assert np.ptp(lengths[False]) == 0 and max(lengths[True]) > 1.9 * lengths[False][0]
+
+
+def seen(requests, ids):
+    return [request | {"features": {"seen": {"ints": ids}}} for request in requests]
+
+
+# Each has an input `seen` [1, m], and values of it that are fatal. [1, 2] is harmless.
+FATAL = {
+    # It trusts its indices, so it writes before its tensor.
+    "a stray write": (
+        "scores = Abs(pooled) made = com.microsoft.NGramRepeatBlock<ngram_size=1>(seen, scores)",
+        [list(range(-1, -101, -1)), [-(2**20)], [-(2**30)]],
+    ),
+    "a crash": (
+        "k = ReduceMin(seen, one) n = Reshape(k, one) cut = Slice(table, zero, n) "
+        "flat = Reshape(cut, any) made = com.microsoft.BiasGelu(flat, flat)",
+        [[0]],
+    ),
+    "an endless loop": (
+        "turns = ReduceMax<keepdims=0>(seen) made = Loop(turns, , pooled) "
+        "<body = idle (int64 i, bool go, float[1, 32] kept) => (bool go, float[1, 32] kept) {}>",
+        [[2**62]],
+    ),
+}
+
+
+@pytest.mark.parametrize("name", FATAL)
+def test_a_fatal_request_costs_only_itself(cluster, tmp_path, name):
+    body, fatal = FATAL[name]
+    model = tower(
+        body + " bounded = Clip(made, nothing, nothing) none = ReduceSum<keepdims=0>(bounded) "
+        "user_vector = Add(pooled, none)",
+        history_inputs(batch=1) + ", int64[1, m] seen",
+        nothing=np.float32(0),
+        any=[-1],
+    )
+    model.opset_import.add(domain="com.microsoft", version=1)
+    cluster.publish(write_run(tmp_path, model, seen(histories(), [1, 2])))
+    gateway = cluster.nodes("gateway")[0]
+    good = seen(histories(15, seed=2), [1, 2])
+    require_right(cluster, good, ask_together(cluster, good))
+    before = memory(gateway)
+    for ids in fatal * 20:
+        outcomes = ask_together(cluster, [*good[:7], *seen(good[:1], ids), *good[7:]])
+        culprit = outcomes.pop(7)
+        # A later runtime may mend the operator, and then answer.
+        assert not isinstance(culprit, Refused) or culprit.code == StatusCode.INVALID_ARGUMENT
+        require_right(cluster, good, outcomes)
+    assert gateway.running() and memory(gateway) < before + (16 << 20)
+
+
+def test_a_gateway_replaces_tower_processes_that_are_killed_and_leaves_none(cluster, tmp_path):
+    cluster.publish(write_run(tmp_path, tower()))
+    gateway = cluster.nodes("gateway")[0]
+    requests = list(histories(64, seed=2))
+
+    def ended(pids):
+        stats = (Path(f"/proc/{pid}/stat") for pid in pids)
+        return not any(stat.exists() and ") Z" not in stat.read_text() for stat in stats)
+
+    for first_killed in (2, 1):  # the runners, and then their host too
+        require_right(cluster, requests, ask_together(cluster, requests))
+        assert (killed := gateway.family()[first_killed:])
+        for pid in killed:
+            os.kill(pid, signal.SIGKILL)
+        wait_until(lambda: ended(killed), "the kill")
+    wait_until(lambda: gateway.query(requests[0])[0] == 200, "the tower to load again")
+    require_right(cluster, requests, ask_together(cluster, requests))
+    children = gateway.family()[1:]
+    assert {os.getpriority(os.PRIO_PROCESS, pid) for pid in children} == {
+        os.getpriority(os.PRIO_PROCESS, gateway.pid)
+    }
+    cluster.kill(gateway)
+    wait_until(lambda: ended(children), "the tower's processes to end with the gateway")
