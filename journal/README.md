@@ -23,7 +23,7 @@ in [experiments/](../experiments) or in a commit that the entry names.
 | [one-name](one-name.md) | How do clients follow DNS, and whose fault is a refusal? |
 | [python-client](python-client.md) | How do a blocking and an asyncio client share their rules? |
 | [tower-runtime](tower-runtime.md) | How is a tower loaded, fed and batched? |
-| [tower-crashes](tower-crashes.md) | A tower process, or recovery from the signal? |
+| [tower-processes](tower-processes.md) | Why does each request get a run of its own, in a child process? |
 | [tower-guards](tower-guards.md) | Which values crash ONNX Runtime, and how is a run bounded? |
 | [allocator](allocator.md) | Would another `malloc` make requests cheaper? |
 

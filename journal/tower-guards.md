@@ -27,8 +27,8 @@ A tower with `watched / (duration + 1)` on integers published cleanly. One reque
 | Option | Verdict |
 |---|---|
 | Refuse graphs in which a request's values reach such an input | Leaves stored towers unsafe, and refuses every GRU and `einsum`. |
-| Run the tower in another process | Covers unknown crashes too, but adds a hand-over to a 6 µs step, and a reload after each fatal request. [Measured later](tower-crashes.md). |
-| Catch the signal | Cannot unwind the runtime, and some crashes corrupt the heap first. [Added later](tower-crashes.md), behind the guards. |
+| Run the tower in another process | Covers unknown crashes too, but adds a hand-over to a 6 µs step, and a reload after each fatal request. [Measured later](tower-processes.md). |
+| Catch the signal | Cannot unwind the runtime, and some crashes corrupt the heap first. [Added later](tower-processes.md), behind the guards. |
 | **Insert checking operators when the graph is loaded** | Chosen. It covers stored towers, subgraphs and functions, and the request gets a message. |
 
 ONNX's type inference tells float divisions from integer ones, so that the former keep their fusions. What it cannot
