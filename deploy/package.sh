@@ -13,14 +13,16 @@ mkdir -p "$dist" "$tree"/{bin,lib,licenses}
 # ldd fails on a static program.
 bundle() {
   install -m 755 "$1" "$tree/bin/"
-  { ldd "$1" 2>/dev/null || true; } | awk -v from="$GENPIN_ENV/" 'index($3, from) == 1 { print $3 }' |
+  { ldd "$1" 2>/dev/null || true; } |
+    awk -v env="$GENPIN_ENV/" '$1 ~ /^libonnxruntime/ || index($3, env) == 1 { print $3 }' |
     xargs -r install -m 755 -t "$tree/lib"
 }
 bundle build/bin/genpin
 bundle "$GENPIN_ENV/bin/etcd"
 bundle "$GENPIN_ENV/bin/etcdctl"
 strip=$(echo "$GENPIN_ENV"/bin/*-conda-linux-gnu-strip)
-"$strip" --strip-debug "$tree"/bin/* "$tree"/lib/*
+# ONNX Runtime comes stripped, and strip can break a file that patchelf has changed.
+find "$tree"/{bin,lib} -type f ! -name 'libonnxruntime*' -exec "$strip" --strip-debug {} +
 # conda's libraries and programs already look in $ORIGIN and $ORIGIN/../lib.
 patchelf --force-rpath --set-rpath '$ORIGIN/../lib' "$tree/bin/genpin"
 python deploy/third_party.py "$GENPIN_ENV" "$tree"

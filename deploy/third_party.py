@@ -1,8 +1,9 @@
-"""Lists the conda packages that a package tree took files from, and copies their licence texts."""
+"""Lists the packages that a package tree took files from, and copies their licence texts."""
 
 import json
 import shutil
 import sys
+from importlib.metadata import distribution
 from pathlib import Path
 
 # Compiled into the program, so no file of theirs is in the tree.
@@ -19,6 +20,11 @@ def main(environment: Path, tree: Path) -> None:
             texts = Path(package["link"]["source"]) / "info/licenses"
             if texts.is_dir():
                 shutil.copytree(texts, tree / "licenses" / package["name"])
+    wheel = distribution("onnxruntime")
+    lines.append(f"onnxruntime {wheel.version}: MIT\n")
+    (tree / "licenses/onnxruntime").mkdir()
+    for text in ("LICENSE", "ThirdPartyNotices.txt"):
+        shutil.copy(str(wheel.locate_file(f"onnxruntime/{text}")), tree / "licenses/onnxruntime")
     (tree / "licenses/INDEX.txt").write_text("".join(lines))
 
 

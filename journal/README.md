@@ -24,7 +24,8 @@ in [experiments/](../experiments) or in a commit that the entry names.
 | [python-client](python-client.md) | How do a blocking and an asyncio client share their rules? |
 | [tower-runtime](tower-runtime.md) | How is a tower loaded, fed and batched? |
 | [tower-processes](tower-processes.md) | Why does each request get a run of its own, in a child process? |
-| [tower-guards](tower-guards.md) | Which values crash ONNX Runtime, and how is a run bounded? |
+| [tower-guards](tower-guards.md) | Which version of ONNX Runtime, and which of its faults do we mend? |
+| [float64-features](float64-features.md) | How does a float64 input never get a rounded value? |
 | [allocator](allocator.md) | Would another `malloc` make requests cheaper? |
 
 | Rollouts | The question |

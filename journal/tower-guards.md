@@ -1,11 +1,79 @@
-# Keeping one request from killing a gateway through its tower
+# Mending ONNX Runtime
+
+The guards against crashes, in the second half of this entry, are deleted. Commit 452f2cb is the last with their code.
 
 ## The problem
+
+In ONNX Runtime 1.24.2, an `RNN` that is given a length of 0 reads out of bounds. A tower returned what another request had left
+in memory, with no crash and no error. Our guards came from a sweep that saw only crashes, so they could not have covered it.
+
+## Which runtime
+
+| Option | Verdict |
+|---|---|
+| One more guard | Mends this operator, and leaves every fault that the makers have fixed since |
+| conda-forge's build | Ends at 1.24.2 for CPUs |
+| Build it from source | Adds a large build to every set-up; not tried |
+| **The library in the makers' wheel, 1.32** | Chosen. The checker's Python gets the same version |
+
+The wheel has no headers, so conda-forge's 1.24 package stays for those. Its library has the same soname as the wheel's, and with a
+mere link the order of the search path would decide which one runs. The build therefore gives a copy a soname of its own.
+
+**The makers' build reports to them by default.** Its `Privacy.md` says that it sends events over HTTPS on Linux too, and keeps a device id.
+Only `ORT_DISABLE_TELEMETRY=1`, set before it starts, stops all of that. The program, the export helper and `./dev`'s Python set it.
+
+## What 1.32 still gets wrong
+
+`experiments/tower_operators/sweep.py` ran 220 small graphs on extreme values. Then 177 of them ran under Valgrind: all with empty tensors, and the
+operators that had trusted an index or a length. That finds the `RNN`'s read in 1.24, with the lengths 0, 1 and 2. In 1.32 it found one invalid access, of address 0.
+
+| Input | Operators | End in 1.32 | Now |
+|---|---|---|---|
+| The least integer over -1 | `Div` | SIGFPE | Refused, at the cost of a [process](tower-processes.md) |
+| An empty tensor | `GRU`, `LSTM`, `InstanceNormalization`, `SkipLayerNormalization` | SIGABRT, a null pointer or SIGFPE | The same |
+| An empty kernel, a large count | `Conv`, `Loop` | No end | The same |
+| An empty tensor | `Einsum` | SIGFPE | Mended, since a feature with no values is a good request |
+
+Every other graph that needed a guard now gets an error or an answer from the runtime. So all nine guards went, with the mend of `OneHot` and the
+refusal of `MaxUnpool` and `GroupQueryAttention`.
+
+**Our wrong guess was that the integer mends would only shrink.** The cases of `tests/test_tower_integers.py` ran on the bare runtime, with 100 sets of operands each:
+
+| On 64-bit integers | 1.24 | 1.32 |
+|---|---|---|
+| `Min`, `Max`, `Clip`, `Sign`, `ReduceMin`, `ReduceMax`, `Mod` with `fmod=1` | Wrong | Exact |
+| `Pow`, `Shrink` | Wrong | Wrong |
+| `ReduceSum`, `ReduceMean`, `ReduceL1`, and an `Einsum` that sums within one operand | Exact | Wrong in 60 sets: rounded above 2^53 |
+| `ReduceProd`, `ReduceSumSquare` | Exact, wrapping around | Wrong in all 100: they saturate |
+
+A tower that hashes ids by a sum of products would have changed its rows with the upgrade. Those six are now worked out again, for 32-bit integers too.
+Refusing an integer `Einsum` would be shorter, but would stop stored towers. The code that rewrites graphs went from 958 lines to 463.
+
+## Cost
+
+`experiments/tower_cost` ran 30,000 reference requests (2M items, seed 0) on one thread, 16 at a call. Each figure is the median and range of 12 passes, in four alternated runs,
+in CPU µs a request. The machine had about 25 busy threads, so a difference under 1 µs means nothing.
+
+| | 1.24.2 | 1.32 |
+|---|---|---|
+| In batches, in one process, with the guards | 11.9 (10.9 to 12.8) | 11.7 (8.5 to 12.4) |
+| Each request alone, in a child process, with the mends | 31.0 (28.3 to 32.3) | 31.5 (27.0 to 34.6) |
+
+An earlier set of the first row gave 11.9 and 12.5. The reference tower has no operator that was guarded or is mended, so deleting the guards changes nothing for it.
+
+## What is not covered
+
+A sweep is not a proof. Most of Microsoft's operators were not tried, Valgrind saw only a part of the pads for `Pad`, and it hides AVX-512, so it ran the AVX2 kernels.
+With each new runtime, sweep again and run `tests/test_tower_integers.py`.
+
+## The guards for 1.24 (deleted)
+
+### The problem
 
 A tower with `watched / (duration + 1)` on integers published cleanly. One request then raised SIGFPE inside ONNX Runtime
 1.24, and the client's retries took it to all three gateways. A run also had no bound on its time or memory.
 
-## What else crashes
+### What else crashes
 
 `experiments/tower_operators` feeds extreme values and empty tensors to small graphs, up to 1,500 requests each.
 
@@ -22,7 +90,7 @@ A tower with `watched / (duration + 1)` on integers published cleanly. One reque
 
 `Range`, `Expand`, `Tile`, `ConstantOfShape` and `TopK` check their arguments, but the first four allocate whatever those ask for.
 
-## Options
+### Options
 
 | Option | Verdict |
 |---|---|
@@ -47,7 +115,7 @@ that a batch of fatal requests costs little more than one.
 
 With the guards, none of the first 126 graphs crashed, 2 were refused, and the slowest request took 281 ms of CPU.
 
-## Large integers
+### Large integers
 
 `tests/test_tower_integers.py` compares the operators that compute on int64 and uint64 with ONNX's reference evaluator.
 
@@ -62,16 +130,11 @@ So an operator of ours follows the runtime's, sees the type when it runs, and pa
 shapes. The evaluator is itself wrong for `ReduceMean` (doubles), `OneHot` out of range and `ScatterElements` with `mul`, where it
 overwrites. The runtime's products there are exact.
 
-## Wrong guesses
+### Wrong guesses
 
 - The first sweep ran in the Python package, a separate build, and missed `RotaryEmbedding`. Only the sweep through our own loader found it.
 - The first sweep varied one input of an operator, and so missed inputs that disagree with each other.
 - We blamed negative pads for `Pad`, and guarded those. Pads longer than the axis still crashed.
 - When `publish` first tried unknown ids, it refused our own example, whose `clamp` is right. The runtime's int64 `Min`, `Max`
   and `Clip` compare the low halves as signed: `Min(4294967295, 2000)` gave 4294967295. Rewriting those three as a comparison and
-  a `Where` was not enough: see below.
-
-## What is not covered
-
-The list is what a sweep found, not a proof: a read out of bounds that does not crash goes unseen, and most of Microsoft's operators were not
-tried. One operator is never interrupted, so a product of matrices that fit in memory can overrun the time. Sweep again with each new runtime.
+  a `Where` was not enough.

@@ -76,7 +76,8 @@ so `publish` measures the peak and the manifest records it. Older manifests get 
 for matrices. Taking all of it so would have kept an upgraded gateway from loading a large table that it had been serving.
 
 A request of the reference tower took 4.5 to 8.7 µs before and 5.0 to 8.3 after (one thread, 64 at a call, 18 passes each,
-alternated, on a crowded machine). The least suggests a cost of about 0.5 µs, for this and the [guards](tower-guards.md).
+alternated, on a crowded machine). The least suggests a cost of about 0.5 µs, for this and the guards of that time.
+[tower-guards](tower-guards.md) has the move from ONNX Runtime 1.24, which these figures are for, to 1.32.
 
 ## Which side was padded?
 

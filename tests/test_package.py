@@ -74,9 +74,16 @@ def test_it_serves_over_tls_with_an_empty_environment(package, site, exports, tm
         client = subprocess.check_output([sys.executable, "-c", ask], cwd=tmp_path, env={"PYTHONPATH": site})
         assert int(client) == 200
 
+        towers = []
         for node in json.loads((tmp_path / "c/cluster.json").read_text())["nodes"]:
             mapped = Path(f"/proc/{node['pid']}/maps").read_text()
             assert str(package) in mapped
             assert os.environ["GENPIN_ENV"] not in mapped
+            assert str(ROOT) not in mapped
+            tasks = Path(f"/proc/{node['pid']}/task").glob("*/children")
+            towers += [pid for task in tasks for pid in task.read_text().split()]
+        assert towers
+        for pid in towers:
+            assert b"ORT_DISABLE_TELEMETRY=1" in Path(f"/proc/{pid}/environ").read_bytes()
     finally:
         genpin("cluster", "down", "--dir", "c")

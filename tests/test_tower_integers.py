@@ -62,6 +62,13 @@ CASES = [
     "y = CumSum(a, axis)",
     'y = Einsum<equation="ij,kj->ik">(a, b)',
     'y = Einsum<equation="ij->i">(a)',
+    'y = Einsum<equation="ij,kj->k">(a, b)',
+    'y = Einsum<equation="...j,...j->...">(a, b)',
+    't = MatMul(a, lift) y = Einsum<equation="ii">(t)',
+    "t = Cast<to=6>(a) y = ReduceSum(t, one)",
+    "t = Cast<to=6>(a) y = ReduceProd(t, zero)",
+    "y = ReduceSum<noop_with_empty_axes=1>(a)",
+    "t = Reshape(a, cube) y = ReduceSum<keepdims=0>(t, pair)",
     "t = Less(a, b) y = Where(t, a, b)",
     "t = Unique(a) y = Slice(t, zero, two)",
     "t = NonZero(a) y = Shape(t)",
@@ -110,6 +117,7 @@ CONSTANTS = {
     "deep": [2, 4, 8],
     "pads": [0, 1, 0, 1],
     "some": [True, False, True, True],
+    "lift": np.eye(8, 4, dtype=np.int64),
     "lengths": [8, 3, 1, 5],
     "places": np.arange(32).reshape(4, 8) % 3,
     "cells": [[[(8 * row + column) % 3, column] for column in range(8)] for row in range(4)],  # of `places`
@@ -233,7 +241,8 @@ def test_operators_agree_with_the_reference(shared, tmp_path, kind, place):
 
 def test_attributes_of_an_older_opset_and_of_a_function(shared, tmp_path):
     model = tower(
-        pooling="most = ReduceMax<axes=[1]>(item_ids) rest = local.Rest<sign=1>(most, rows) "
+        pooling="most = ReduceMax<axes=[1]>(item_ids) same = ReduceProd<axes=[1]>(most) "
+        "rest = local.Rest<sign=1>(same, rows) "
         "row = Squeeze(rest, one) pooled = Gather(table, row)",
         inputs=history_inputs(batch=1),
         functions='<domain: "local", opset_import: ["" : 17]> '

@@ -118,7 +118,8 @@ def test_a_gateway_replaces_tower_processes_that_are_killed_and_leaves_none(clus
 
     for first_killed in (2, 1):  # the runners, and then their host too
         require_right(cluster, requests, ask_together(cluster, requests))
-        assert (killed := gateway.family()[first_killed:])
+        killed = gateway.family()[first_killed:]
+        assert killed
         for pid in killed:
             os.kill(pid, signal.SIGKILL)
         wait_until(lambda: ended(killed), "the kill")

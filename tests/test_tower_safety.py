@@ -18,10 +18,11 @@ from genpin import Refused
 from harness.cluster import local_cluster
 
 LEAST = -(2**63)
-# Each makes `made` from the feature `n` [1], and then come the values of n that are fatal. 1 is harmless.
+# Each makes `made` from the feature `n` [1], and then come the values of n that are fatal, each with
+# the words of its refusal, or None where ONNX defines `made` as empty or zero. 1 is harmless.
 HAZARDS = {
-    "Div": ("made = Div(least, n)", {0: "by zero", -1: "overflows"}),
-    "Mod": ("m = Cast<to=6>(n) made = Mod(least32, m)", {0: "by zero", -1: "overflows"}),
+    "Div": ("made = Div(least, n)", {0: "by zero", -1: "crashed (SIGFPE)"}),
+    "Mod": ("m = Cast<to=6>(n) made = Mod(least32, m)", {0: "by zero", -1: None}),
     "in a function": ("made = local.Share(two, n)", {0: "by zero"}),
     "in a branch": (
         """big = Greater(n, two)
@@ -30,35 +31,32 @@ HAZARDS = {
         {0: "by zero"},
     ),
     "Expand": ("made = Expand(two, n)", {2**28: "MiB of memory", 2**40: "MiB of memory"}),
-    "no guard": (
-        "cut = Slice(off_on, zero, n) made = com.microsoft.BiasGelu(cut, cut)",
-        {0: "crashed (SIGFPE)"},
-    ),
+    "GRU": ("cut = Slice(kernel, zero, n, one) made = GRU<hidden_size=2>(cut, gates, gates)", {0: "crashed"}),
     "GatherND": (
         "data = Expand(kernel, deep) size = Sub(three, n) count = Concat<axis=0>(one, size, one) "
         "at = Expand(zero, count) made = GatherND<batch_dims=2>(data, at)",
-        {2: "batch axes"},
+        {2: "batch size"},
     ),
-    "ConvTranspose": ("cut = Slice(kernel, zero, n, two) made = ConvTranspose(cut, kernel)", {0: "empty"}),
+    "ConvTranspose": ("cut = Slice(kernel, zero, n, two) made = ConvTranspose(cut, kernel)", {0: None}),
     "ConvTranspose in a function": (
         "cut = Slice(kernel, zero, n, two) made = local.Spread(cut, kernel)",
-        {0: "empty"},
+        {0: None},
     ),
-    "Conv": ("cut = Slice(kernel, zero, n, two) made = Conv(kernel, cut)", {0: "empty"}),
+    "Conv": ("cut = Slice(kernel, zero, n, two) made = Conv(kernel, cut)", {0: "was stopped"}),
     "LRN": (
         "cut = Slice(kernel, zero, n, one) up = Unsqueeze(cut, two) made = LRN<size=3>(up)",
-        {0: "empty"},
+        {0: None},
     ),
-    "DFT": ("cut = Slice(kernel, zero, n, two) up = Unsqueeze(cut, three) made = DFT(up)", {0: "empty"}),
+    "DFT": ("cut = Slice(kernel, zero, n, two) up = Unsqueeze(cut, three) made = DFT(up)", {0: None}),
     "Attention": (
         "cut = Slice(kernel, zero, n, one) "
         "made = Attention<q_num_heads=1, kv_num_heads=1>(kernel, kernel, cut)",
-        {0: "keys and values"},
+        {0: "Attention node"},
     ),
     "Pad": (
         "cut = Min(n, zero) more = Mul(cut, far) p = Concat<axis=0>(zero, cut, one, more) "
         'made = Pad<mode="reflect">(grid, p)',
-        {-1: "too little to reflect"},
+        {-1: "Pad reflect"},
     ),
 }
 FUNCTIONS = """<domain: "local", opset_import: ["" : 23]> Share (a, b) => (c) { c = Div(a, b) }
@@ -80,16 +78,16 @@ def test_a_fatal_value_fails_alone(shared, tmp_path, name):
     body, fatal = HAZARDS[name]
     model = tower(
         body + " real = Cast<to=1>(made) total = ReduceSum<keepdims=0>(real) "
-        "none = Mul(total, nothing) user_vector = Add(pooled, none)",
+        "usual = Equal(n, one) none = Where(usual, nothing, total) user_vector = Add(pooled, none)",
         history_inputs(batch=1) + ", int64[1] n",
         functions=FUNCTIONS,
         kernel=np.ones((1, 1, 2), np.float32),
+        gates=np.ones((1, 6, 2), np.float32),
         deep=[1, 2, 2],
         three=[3],
         nothing=np.float32(0),
         least=[LEAST],
         least32=np.int32([-(2**31)]),
-        off_on=np.float32([0, 1]),
         grid=np.ones((2, 3), np.float32),
         far=[-100_000],
     )
@@ -99,8 +97,11 @@ def test_a_fatal_value_fails_alone(shared, tmp_path, name):
     good = with_n(histories(20, seed=2))
     for value, cause in fatal.items():
         outcomes = ask_together(shared, [*with_n(good[:1], value), *good])
-        assert isinstance(outcomes[0], Refused) and outcomes[0].code == StatusCode.INVALID_ARGUMENT
-        assert cause in outcomes[0].message
+        if cause is None:
+            assert outcomes[0].user_vector == outcomes[1].user_vector
+        else:
+            assert isinstance(outcomes[0], Refused) and outcomes[0].code == StatusCode.INVALID_ARGUMENT
+            assert cause in outcomes[0].message
         require_right(shared, good, outcomes[1:])
 
 
@@ -140,6 +141,22 @@ def test_a_feature_without_values_gets_what_onnx_defines(shared, tmp_path, name)
         code, answer = shared.nodes("gateway")[0].query(request)
         assert code == 200, answer
         assert answer["scores"][0] == pytest.approx((towers.item_vectors() @ user[0]).max(), rel=1e-3)
+
+
+def test_a_recurrent_tower_gives_no_other_users_state_for_a_length_of_zero(shared, tmp_path):
+    eye = np.eye(DIM, dtype=np.float32)[None]
+    model = tower(
+        f"steps = Transpose<perm=[1, 0, 2]>(views) all, last = RNN<hidden_size={DIM}>(steps, W, R, , n) "
+        "state = Squeeze(last, zero) user_vector = Add(pooled, state)",
+        history_inputs(batch=1) + ", int32[1] n",
+        W=eye,
+        R=eye / 2,
+    )
+    shared.publish(write_run(tmp_path, model, with_n(histories())))
+    (blank,) = with_n([{"item_ids": [3], "weights": [1.0]}], 0)
+    requests = [request for other in with_n(histories(50, seed=2)) for request in (other, blank)]
+    for answer in ask_together(shared, requests)[1::2]:
+        np.testing.assert_array_equal(answer.user_vector, towers.item_vectors()[3])
 
 
 def wide_tower(rows):

@@ -146,7 +146,7 @@ def test_features_fill_inputs_and_a_bad_request_fails_alone(shared, tmp_path):
 def test_a_float64_feature_is_never_rounded(shared, tmp_path):
     model = tower(
         inputs=history_inputs() + ", double[batch,1] now, double[batch,history] seen_at, float[batch,1] gain",
-        pooling="gap = Sub(now, seen_at) age = Cast<to=1>(gap) loud = Mul(weights, gain) both = Mul(loud, age)"
+        pooling="gap = Sub(now, seen_at) age = Cast<to=1>(gap) up = Mul(weights, gain) both = Mul(up, age)"
         + towers.POOLING.replace("weights", "both"),
     )
     now = 1.79e9 + 0.25  # float32 has steps of 128 here

@@ -1,20 +1,23 @@
 """Feeds extreme values to ONNX Runtime's operators, and prints those that crash or hang.
 
-With `--towers DIR` it writes each case as a tower instead, for `main.cc` to run behind genpin's guards.
+Under `valgrind -q --log-file=DIR/%p`, with `--logs DIR`, it also prints those that touch stray memory.
+With `--towers DIR` it writes each case as a tower instead, for `main.cc` to run as a gateway would.
 """
 
 import argparse
 import itertools
 import json
+import mmap
 import os
 import re
 import resource
 import signal
-from collections import Counter
 from collections.abc import Iterator
+from contextlib import suppress
+from functools import partial
 from multiprocessing import Pool
 from pathlib import Path
-from typing import Any
+from typing import Any, NoReturn
 
 import numpy as np
 import onnx
@@ -110,6 +113,10 @@ CASES = [
     ("j3", "y = LSTM<hidden_size=4>(x3, w4, w4, , a)"),
     ("j3", "y = RNN<hidden_size=4>(x3, w1, w1, , a)"),
     ("j3", 'z, y = RNN<hidden_size=4, direction="reverse">(x3, w1, w1, , a)'),
+    ("j3", "z, y = RNN<hidden_size=4>(x3, w1, w1, , a)"),
+    ("j3", "z, y = GRU<hidden_size=4>(x3, w, w, , a)"),
+    ("j3", "z, y = LSTM<hidden_size=4>(x3, w4, w4, , a)"),
+    ("j3", "z, u, y = LSTM<hidden_size=4>(x3, w4, w4, , a)"),
     ("i2", "y = Resize(x, , , a)"),
     ("f2", 'y = Resize<mode="linear">(x, , a)'),
     ("i2", "y = CenterCropPad(x, a)"),
@@ -249,7 +256,7 @@ def model(inputs: str, outputs: str, body: str) -> onnx.ModelProto:
     return parsed
 
 
-def sweep(case: tuple[str, str]) -> str:
+def sweep(case: tuple[str, str], logs: Path | None) -> str:
     inputs, body = case
     onnxruntime.set_default_logger_severity(4)
     declared = ", ".join(f"{KINDS[kind][0]}{shape or ''} {name}" for name, kind, shape in ports(inputs))
@@ -261,28 +268,35 @@ def sweep(case: tuple[str, str]) -> str:
         session = onnxruntime.InferenceSession(graph.SerializeToString(), options)
     except Exception as error:
         return f"does not load: {body}: {error}"
-    ends: Counter[str] = Counter()
-    examples: dict[str, tuple[float, str]] = {}
-    for feed in feeds(inputs):
+    rows, faults = feeds(inputs), []
+    if body.startswith("e = Slice"):  # Each length once.
+        rows = [{"a": np.array([0]), "b": np.array([end])} for end in range(5)]
+    reached = np.frombuffer(mmap.mmap(-1, 8), np.int64)  # shared with the child
+    while reached[0] < len(rows) and len(faults) < 4:
         if (child := os.fork()) == 0:
-            resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
-            size = int(Path("/proc/self/statm").read_text().split()[0]) * 4096
-            resource.setrlimit(resource.RLIMIT_AS, (size + (256 << 20),) * 2)
-            signal.setitimer(signal.ITIMER_VIRTUAL, 1)
-            try:
-                session.run(["y"], feed)
-            finally:
-                os._exit(0)
-        if number := os.waitpid(child, 0)[1] & 127:
-            end = "hang" if number == signal.SIGVTALRM else signal.Signals(number).name
-            ends[end] += 1
-            weight = sum(float(np.abs(value.astype(float)).sum()) for value in feed.values())
-            examples[end] = min(
-                examples.get(end, (np.inf, "")), (weight, str([v.tolist() for v in feed.values()]))
-            )
-            if ends["hang"] >= 5:
-                break
-    return f"{body}: {dict(ends)} {[text for _, text in examples.values()]}" if ends else ""
+            run_until_fault(session, rows, reached, logs)
+        if code := os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]):
+            end = f"see log {child}" if code > 0 else signal.Signals(-code).name.replace("SIGVTALRM", "hang")
+            if code != 1:  # Valgrind gives up where `new` would throw.
+                faults.append(f"{end} {[value.tolist() for value in rows[reached[0]].values()]}")
+            reached += 1
+    return f"{body}: {'; '.join(faults)}" if faults else ""
+
+
+def run_until_fault(session: Any, rows: list[dict[str, Any]], reached: Any, logs: Path | None) -> NoReturn:
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+    size = int(Path("/proc/self/statm").read_text().split()[0]) * 4096
+    resource.setrlimit(resource.RLIMIT_AS, (size + (256 << 20),) * 2)
+    sink = os.open(os.devnull, os.O_WRONLY)
+    for feed in rows[reached[0] :]:
+        signal.setitimer(signal.ITIMER_VIRTUAL, 10 if logs else 1)
+        with suppress(Exception):
+            # Valgrind reports a byte that was never set only when it leaves the process.
+            os.write(sink, session.run(["y"], feed)[0].tobytes())
+        if logs and re.search("Invalid|uninitialised", (logs / str(os.getpid())).read_text()):
+            os._exit(2)
+        reached += 1
+    os._exit(0)
 
 
 def write_tower(directory: Path, inputs: str, body: str) -> None:
@@ -309,10 +323,14 @@ def write_tower(directory: Path, inputs: str, body: str) -> None:
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--towers", type=Path)
-    if towers := parser.parse_args().towers:
-        for number, case in enumerate(CASES):
-            write_tower(towers / f"{number:02}", *case)
+    parser.add_argument("--logs", type=Path)
+    parser.add_argument("--only", default="", help="a pattern for the cases to run")
+    args = parser.parse_args()
+    cases = [case for case in CASES if re.search(args.only, case[1])]
+    if args.towers:
+        for number, case in enumerate(cases):
+            write_tower(args.towers / f"{number:02}", *case)
     else:
         with Pool(5) as pool:
-            for line in filter(None, pool.imap(sweep, CASES)):
+            for line in filter(None, pool.imap_unordered(partial(sweep, logs=args.logs), cases)):
                 print(line, flush=True)

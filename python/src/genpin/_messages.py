@@ -65,7 +65,7 @@ def _encode_feature(feature: Feature) -> pb.Feature:
         return pb.Feature(ints=map(int, values))
     if all(isinstance(value, str) for value in values):
         return pb.Feature(strings=values)
-    # Only the tower knows its precision. A gateway before 0.4 skips `doubles`, and must not see an empty list.
+    # Only the tower knows its precision. A gateway before 0.4 skips `doubles`, and would see no values.
     return pb.Feature(doubles=values, floats=values)
 
 

@@ -1,6 +1,7 @@
 """Writes what training hands to genpin. Needs the `export` extra: numpy and onnx."""
 
 import json
+import os
 import shutil
 import tempfile
 from collections.abc import Callable, Iterable, Iterator, Mapping
@@ -79,6 +80,7 @@ def _unpadded_vectors(tower: Path, histories: Iterable[Request]) -> Iterator[tup
         return
     batch, fixed = (axis.dim_value for axis in types["item_ids"].shape.dim)
 
+    os.environ.setdefault("ORT_DISABLE_TELEMETRY", "1")  # or it reports to its makers
     import onnxruntime
 
     options = onnxruntime.SessionOptions()

@@ -2,15 +2,21 @@
 
 #include <onnxruntime_session_options_config_keys.h>
 
+#include <cstdlib>
+
 #include "absl/strings/str_format.h"
 #include "base/status.h"
 #include "base/text.h"
 #include "search/tower/arena.h"
-#include "search/tower/guard_operators.h"
-#include "search/tower/guards.h"
+#include "search/tower/mend_operators.h"
+#include "search/tower/mends.h"
 
 namespace genpin {
 namespace {
+
+// The makers' build would otherwise send them reports over HTTPS, and keep a device id on the disk. Set
+// before main, as setenv is not safe beside other threads.
+[[maybe_unused]] const int kNoTelemetry = setenv("ORT_DISABLE_TELEMETRY", "1", 1);
 
 const Ort::Env& Environment() {
   // Errors of a run quote item ids, which must not reach a log. Never freed: sessions may outlive main.
@@ -32,7 +38,7 @@ Ort::SessionOptions Options() {
   options.AddConfigEntry(kOrtSessionOptionsConfigUseEnvAllocators, "1");
   // Otherwise 8-bit products saturate on x86 without VNNI, and the vectors depend on the CPU.
   options.AddConfigEntry(kOrtSessionOptionsAvx2PrecisionMode, "1");
-  options.Add(GuardOperators());
+  options.Add(MendOperators());
   return options;
 }
 
@@ -73,7 +79,7 @@ Runtime::Runtime(Graph graph) : graph_(std::move(graph)) {
 absl::StatusOr<std::unique_ptr<Runtime>> Runtime::Open(const Path& path, const FileRefs* expected) try {
   Environment();  // sets how much is logged
   ASSIGN_OR_RETURN(Graph graph, Graph::Read(path, expected));
-  RETURN_IF_ERROR(AddGuards(graph.model));
+  AddMends(graph.model);
   return std::unique_ptr<Runtime>(new Runtime(std::move(graph)));
 } catch (const std::bad_alloc&) {
   return absl::ResourceExhaustedError("there is too little memory to load it");
