@@ -1,5 +1,6 @@
 #include "roles/controller/controller.h"
 
+#include "base/background_log.h"
 #include "base/status.h"
 #include "commands/cli/command.h"
 #include "commands/cli/options.h"
@@ -33,6 +34,7 @@ void Add(CLI::App& app) {
       ->capture_default_str();
   OnRun(command, [=]() -> absl::Status {
     const StopSignal stop;
+    const BackgroundLog log;
     ASSIGN_OR_RETURN(const NodeOptions node, flags());
     options->name = node.name;
     options->etcd = node.etcd;

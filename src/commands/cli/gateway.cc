@@ -1,5 +1,6 @@
 #include "roles/gateway/gateway.h"
 
+#include "base/background_log.h"
 #include "base/status.h"
 #include "commands/cli/command.h"
 #include "commands/cli/options.h"
@@ -12,6 +13,7 @@ void AddGateway(CLI::App& program) {
   const auto flags = AddNodeFlags(command, NodeOptions::Role::kGateway);
   OnRun(command, [=]() -> absl::Status {
     const StopSignal stop;
+    const BackgroundLog log;
     ASSIGN_OR_RETURN(const NodeOptions options, flags());
     ASSIGN_OR_RETURN(const auto gateway, Gateway::Start(options));
     stop.Wait();

@@ -1,5 +1,6 @@
 #include "roles/replica/replica.h"
 
+#include "base/background_log.h"
 #include "base/status.h"
 #include "commands/cli/command.h"
 #include "commands/cli/options.h"
@@ -12,6 +13,7 @@ void AddReplica(CLI::App& program) {
   const auto flags = AddNodeFlags(command, NodeOptions::Role::kReplica);
   OnRun(command, [=]() -> absl::Status {
     const StopSignal stop;
+    const BackgroundLog log;
     ASSIGN_OR_RETURN(const NodeOptions options, flags());
     ASSIGN_OR_RETURN(const auto replica, Replica::Start(options));
     stop.Wait();
