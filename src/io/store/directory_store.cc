@@ -26,6 +26,17 @@ bool IsUpload(const StoredObject& object) {
   return Path(object.key).filename().native().starts_with(kUploadPrefix);
 }
 
+// Nodes may run as another user than a command does. So the mode of the store's own directory says who may
+// read it, and the writer's umask does not.
+absl::Status Allow(const Path& path, mode_t mode) {
+  struct stat status{};
+  const bool allowed = stat(path.c_str(), &status) == 0 &&
+                       ((status.st_mode & mode) == mode || chmod(path.c_str(), status.st_mode | mode) == 0);
+  if (allowed) return absl::OkStatus();
+  const int error = errno;
+  return absl::ErrnoToStatus(error, absl::StrCat("cannot let the nodes read ", path.string()));
+}
+
 class DirectoryStore final : public Store {
  public:
   explicit DirectoryStore(Path root) : root_(std::move(root)) {}
@@ -96,7 +107,14 @@ class DirectoryStore final : public Store {
     Path directory = root_;
     for (const Path& part : Path(key).parent_path()) {
       const Path child = directory / part;
-      if (mkdir(child.c_str(), 0755) != 0 && errno != EEXIST) return Failure("create", child, errno);
+      struct stat parent{};
+      if (stat(directory.c_str(), &parent) != 0) return Failure("create", child, errno);
+      if (mkdir(child.c_str(), 0755) == 0) {
+        // In a store that a group shares, its other members must be able to write here too.
+        RETURN_IF_ERROR(Allow(child, 0755 | (parent.st_mode & S_IWGRP)));
+      } else if (errno != EEXIST) {
+        return Failure("create", child, errno);
+      }
       RETURN_IF_ERROR(SyncDirectory(directory));
       directory = child;
     }
@@ -114,6 +132,7 @@ class DirectoryStore final : public Store {
     const absl::Cleanup remove = [&] { unlink(temporary.c_str()); };
     const absl::Status status = [&] {
       ASSIGN_OR_RETURN(const File file, File::Open(temporary, O_WRONLY | O_CREAT | O_EXCL));
+      RETURN_IF_ERROR(Allow(temporary, 0644));
       RETURN_IF_ERROR(fill(file));
       RETURN_IF_ERROR(file.Sync());
       const int error = expose(temporary.c_str(), path.c_str()) == 0 ? 0 : errno;
