@@ -55,16 +55,20 @@ absl::StatusOr<std::vector<int64_t>> IdsOf(Arguments arguments) {
   return std::move(list.ids);
 }
 
-absl::Status Change(Operator& cluster, const std::vector<int64_t>& add, const std::vector<int64_t>& remove) {
-  ASSIGN_OR_RETURN(const uint64_t version, cluster.ChangeTakedowns(add, remove));
+absl::Status Await(Operator& cluster, const absl::StatusOr<TakedownOutcome>& outcome) {
+  RETURN_IF_ERROR(outcome.status());
+  for (const std::string& gateway : outcome->behind)
+    std::cerr << "This gateway will refuse requests until it can read the change: " << gateway << ".\n";
   std::string shown;
-  RETURN_IF_ERROR(cluster.AwaitTakedowns(version, [&](const pb::ClusterStatus& status) {
-    if (status.waiting_for().empty() || status.waiting_for() == shown) return absl::OkStatus();
+  RETURN_IF_ERROR(cluster.AwaitTakedowns(outcome->key, [&](const pb::ClusterStatus& status) {
+    // What a staged generation waits for does not hold up a takedown.
+    const bool of_rollout = status.staged().has_number_value() && !status.controller().empty();
+    if (of_rollout || status.waiting_for().empty() || status.waiting_for() == shown) return absl::OkStatus();
     shown = status.waiting_for();
     std::cerr << "Waiting for " << shown << ".\n";
     return absl::OkStatus();
   }));
-  std::cerr << "Takedown list " << version << " is in force on every gateway.\n";
+  std::cerr << "Takedown list " << outcome->key.version << " is in force on every gateway.\n";
   return absl::OkStatus();
 }
 
@@ -92,14 +96,22 @@ absl::Status SayHowManyAreServed(Operator& cluster, const std::vector<int64_t>& 
 
 // The count comes last, so that it can neither delay nor fail a takedown.
 absl::Status Add(Operator& cluster, const std::vector<int64_t>& ids) {
-  RETURN_IF_ERROR(Change(cluster, ids, {}));
+  RETURN_IF_ERROR(Await(cluster, cluster.ChangeTakedowns({.added = ids})));
   if (const absl::Status said = SayHowManyAreServed(cluster, ids); !said.ok()) {
     std::cerr << "Cannot tell how many of them the catalog has: " << said.message() << ".\n";
   }
   return absl::OkStatus();
 }
 
-void AddChange(CLI::App& command, bool adds) {
+absl::Status Remove(Operator& cluster, const std::vector<int64_t>& ids) {
+  return Await(cluster, cluster.ChangeTakedowns({.removed = ids}));
+}
+
+absl::Status Replace(Operator& cluster, const std::vector<int64_t>& ids) {
+  return Await(cluster, cluster.ReplaceTakedowns(ids));
+}
+
+void AddChange(CLI::App& command, absl::Status (*change)(Operator&, const std::vector<int64_t>&)) {
   const auto arguments = std::make_shared<Arguments>();
   command.add_option("ids", arguments->ids, "Item ids")->delimiter(',');
   command.add_option("--file", arguments->file, "Item ids, one a line or in CSV; - is standard input");
@@ -107,7 +119,7 @@ void AddChange(CLI::App& command, bool adds) {
   OnCluster(command, [=](Operator& cluster) -> absl::Status {
     const absl::StatusOr<std::vector<int64_t>> ids = IdsOf(*arguments);
     RETURN_IF_ERROR(Annotate(ids.status(), "nothing was changed"));
-    return adds ? Add(cluster, *ids) : Change(cluster, {}, *ids);
+    return change(cluster, *ids);
   });
 }
 
@@ -120,9 +132,10 @@ absl::Status List(Operator& cluster) {
 const Command kTakedown(40, [](CLI::App& app) {
   CLI::App& command =
       *app.add_subcommand("takedown", "Keep items out of every answer")->require_subcommand(1);
-  AddChange(*command.add_subcommand("add", "Take items down, and wait until no gateway can serve them"),
-            true);
-  AddChange(*command.add_subcommand("remove", "Allow items again"), false);
+  AddChange(*command.add_subcommand("add", "Take items down, and wait until no gateway can serve them"), Add);
+  AddChange(*command.add_subcommand("remove", "Allow items again"), Remove);
+  AddChange(*command.add_subcommand("replace", "Make these items the whole list, and allow all others"),
+            Replace);
   OnCluster(*command.add_subcommand("list", "Print the items that are taken down"), List);
 });
 

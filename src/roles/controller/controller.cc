@@ -19,6 +19,7 @@
 #include "roles/controller/rollout_driver.h"
 #include "roles/controller/status_page/page.h"
 #include "roles/controller/sweep.h"
+#include "roles/controller/takedown_keeper.h"
 #include "rollout/record/keys.h"
 #include "rollout/record/rollback_targets.h"
 #include "rollout/record/status_view.h"
@@ -64,8 +65,9 @@ class RunningController final : public Controller {
       return HttpResponse{.content_type = "application/json", .body = StatusJson(BuildStatus(*State()))};
     };
     ASSIGN_OR_RETURN(http_, HttpServer::Start({options_.listen, options_.security}, std::move(routes)));
-    for (const auto job : {&RunningController::Lead, &RunningController::Plan, &RunningController::Roll,
-                           &RunningController::Sweep, &RunningController::FollowAlarms}) {
+    for (const auto job :
+         {&RunningController::Lead, &RunningController::Plan, &RunningController::Roll,
+          &RunningController::Sweep, &RunningController::KeepTakedowns, &RunningController::FollowAlarms}) {
       threads_.emplace_back([this, job](const std::stop_token& stop) { (this->*job)(stop); });
     }
     return absl::OkStatus();
@@ -184,6 +186,30 @@ class RunningController final : public Controller {
       absl::Status status = ListRollbackTargets();
       status.Update(SweepStore(catalog_, RealEnvironment()));
       LOG_IF(WARNING, !status.ok()) << "the store's clean-up will be tried again: " << status.message();
+    }
+  }
+
+  absl::Status TellNewestTakedowns() {
+    const TakedownLog log(catalog_);
+    ASSIGN_OR_RETURN(const uint64_t newest, log.Newest());
+    ASSIGN_OR_RETURN(const TakedownKey key, log.KeyAt(newest));
+    return WriteAsLeader({{keys::kTakedownsRead, TakedownRefOf(key).SerializeAsString()}});
+  }
+
+  // Standbys too, so that they have the list when they are needed.
+  void KeepTakedowns(const std::stop_token& stop) {
+    uint64_t answered = 0;
+    for (TakedownKeeper keeper(catalog_); Pause(stop, kIdleInterval);) {
+      const std::shared_ptr<const ClusterState> state = State();
+      if (!state->record.ok()) continue;
+      absl::Status status = keeper.Keep(*state->record, BootClock::now());
+      if (leading_ && (!state->takedowns_read || answered != state->record->takedowns_call())) {
+        const absl::Status told = TellNewestTakedowns();
+        if (told.ok()) answered = state->record->takedowns_call();
+        status.Update(told);
+      }
+      LOG_IF_EVERY_N_SEC(WARNING, !status.ok(), kSecondsBetweenWarnings)
+          << "cannot check the takedown list: " << status.message();
     }
   }
 

@@ -162,7 +162,7 @@ TEST_F(Sweep, DeletesNoFileWhileAManifestInUseIsUnreadable) {
 TEST_F(Sweep, TheStoreStopsGrowingAndForgetsNeitherTheFenceNorTheLastId) {
   std::vector<size_t> sizes;
   for (uint64_t id = 1; id <= 200; ++id) {
-    Serve(id, *TakedownLog(catalog).Append({.added = {static_cast<int64_t>(id)}}, *this));
+    Serve(id, TakedownLog(catalog).Append({.added = {static_cast<int64_t>(id)}}, *this)->version);
     ASSERT_TRUE(SweepStore(catalog, *this).ok());
     sizes.push_back(store.List("")->size());
   }

@@ -46,6 +46,7 @@ absl::Status ClusterView::HearRecord(const pb::Record& record, Instant began, bo
   const absl::MutexLock lock(mutex_);
   RETURN_IF_ERROR(Join(record.config(), "etcd"));
   record_heard_ = began;
+  LearnTakedowns(record);
   Learn(FenceOf(record));
   if (wrote) Finish({.began = began, .etcd = FenceOf(record)});
 
@@ -69,7 +70,8 @@ absl::Status ClusterView::HearStore(const pb::ClusterConfig& config, const Fence
   RETURN_IF_ERROR(Join(config, "the store"));
   store_heard_ = began;
   Learn(fence);
-  Finish({.began = began, .store = fence});
+  // With all that we know, since this store may be a copy that is behind.
+  Finish({.began = began, .store = fence_});
   Publish();
   return absl::OkStatus();
 }
@@ -117,6 +119,8 @@ ClusterView::Snapshot ClusterView::Read() const {
                     .staged_is_rollback = staged_is_rollback_,
                     .trial_gateways = trial_gateways_};
   snapshot.assignment = assignment_;
+  snapshot.takedowns_wanted =
+      takedowns_bound_.version == fence_.takedowns ? takedowns_bound_ : TakedownKey{fence_.takedowns};
   if (config_) {
     snapshot.cluster_id = config_->cluster_id();
     snapshot.usual_shards = config_->shards();
@@ -199,12 +203,22 @@ void ClusterView::Finish(const Renewal& renewal) {
 
 void ClusterView::Learn(const Fence& fence) {
   if (fence_.Covers(fence)) return;
-  if (fence.takedowns > fence_.takedowns) takedowns_heard_.Notify();
+  if (fence.takedowns > fence_.takedowns) wakeups_.takedown_follower.Notify();
   fence_.Raise(fence);
   ids_.HearFloor(fence_.floor.id);
   ListReplicas();
   wakeups_.heartbeat.Notify();
   wakeups_.keeper.Notify();
+}
+
+void ClusterView::LearnTakedowns(const pb::Record& record) {
+  takedowns_acknowledged_ = std::max(takedowns_acknowledged_, record.acknowledged_takedowns());
+  if (std::exchange(takedowns_call_, record.takedowns_call()) != record.takedowns_call())
+    wakeups_.takedown_scout.Notify();
+  const TakedownKey bound = KeyOf(record.takedowns_bound());
+  if (bound.version < takedowns_bound_.version || bound == takedowns_bound_) return;
+  takedowns_bound_ = bound;
+  wakeups_.takedown_follower.Notify();
 }
 
 void ClusterView::ListReplicas() {
@@ -218,6 +232,8 @@ void ClusterView::Publish() {
     terms.cluster_id = config_->cluster_id();
     terms.request_life = RequestLife(*config_);
   }
+  terms.lacks_takedowns =
+      takedowns_.version < takedowns_acknowledged_ || takedowns_.key().Contradicts(takedowns_bound_);
   if (permit_) terms.permit_expiry = permit_->expiry();
   serving_.Set(std::move(terms));
 }

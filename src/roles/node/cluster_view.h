@@ -32,6 +32,7 @@ class ClusterView {
     bool staged_is_rollback = false;
     std::vector<uint64_t> trial_gateways;  // incarnations
     uint64_t takedowns_applied = 0;
+    TakedownKey takedowns_wanted;
     uint32_t usual_shards = 0;
     std::shared_ptr<const pb::Assignment> assignment;
     Duration renew_interval{};  // zero on a replica, and until the node has joined
@@ -60,8 +61,6 @@ class ClusterView {
   void HearMembers(const std::vector<Etcd::Entry>& changes);
   // Also grants the permits of the renewals that were waiting for this version or an earlier one.
   void ApplyTakedowns(Takedowns list);
-  // Notified when the fence names a newer takedown list.
-  Wakeup& takedowns_heard() { return takedowns_heard_; }
 
   Snapshot Read() const;
   // Whether a gateway has the replicas to be ready.
@@ -77,6 +76,7 @@ class ClusterView {
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void Finish(const Renewal& renewal) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void Learn(const Fence& fence) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void LearnTakedowns(const pb::Record& record) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void ListReplicas() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void Publish() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
@@ -84,7 +84,6 @@ class ClusterView {
   const pb::Identity identity_;
   Serving& serving_;
   Wakeups& wakeups_;
-  Wakeup takedowns_heard_;
 
   mutable absl::Mutex mutex_;
   std::optional<pb::ClusterConfig> config_ ABSL_GUARDED_BY(mutex_);
@@ -102,6 +101,9 @@ class ClusterView {
   Instant record_heard_ ABSL_GUARDED_BY(mutex_) = BootClock::now();
   std::optional<Instant> store_heard_ ABSL_GUARDED_BY(mutex_);
   Takedowns takedowns_ ABSL_GUARDED_BY(mutex_);
+  TakedownKey takedowns_bound_ ABSL_GUARDED_BY(mutex_);  // by the record; a marker has no digest
+  uint64_t takedowns_acknowledged_ ABSL_GUARDED_BY(mutex_) = 0;
+  uint64_t takedowns_call_ ABSL_GUARDED_BY(mutex_) = 0;
   ReplicaDirectory directory_ ABSL_GUARDED_BY(mutex_);
   std::shared_ptr<const std::vector<ReplicaEntry>> replicas_ ABSL_GUARDED_BY(mutex_);
 };

@@ -81,6 +81,28 @@ TEST_F(ClusterViewTest, APinCarriesTheTakedownsThatItsPermitRead) {
   EXPECT_EQ(serving_.PinFloor()->takedown_version, 2);
 }
 
+TEST_F(ClusterViewTest, AStoreThatIsBehindEtcdEarnsNoPermit) {
+  ASSERT_TRUE(FromEtcd(5, BootClock::now(), 2).ok());
+  view_.ApplyTakedowns({1});
+  ASSERT_TRUE(FromStore(5, BootClock::now(), 1).ok());
+  EXPECT_EQ(Pinned(), 0);
+}
+
+TEST_F(ClusterViewTest, APermitDoesNotCoverAListThatTheRecordShowsToBeOldOrAnothers) {
+  ASSERT_TRUE(FromStore(5, BootClock::now(), 1).ok());
+  view_.ApplyTakedowns({.version = 1, .digest = "of a copy"});
+  ASSERT_EQ(Pinned(), 5);
+  pb::Record record = NewRecord(config_);
+  *record.mutable_takedowns_bound() = TakedownRefOf({1, "ours"});
+  ASSERT_TRUE(view_.HearRecord(record, BootClock::now(), /*wrote=*/false).ok());
+  EXPECT_EQ(Pinned(), 0);
+  view_.ApplyTakedowns({.version = 1, .digest = "ours"});
+  EXPECT_EQ(Pinned(), 5);
+  record.set_acknowledged_takedowns(2);
+  ASSERT_TRUE(view_.HearRecord(record, BootClock::now(), /*wrote=*/false).ok());
+  EXPECT_EQ(Pinned(), 0);
+}
+
 TEST_F(ClusterViewTest, AGatewayThatIsAlwaysOneTakedownBehindKeepsAPermit) {
   const Instant first = BootClock::now();
   ASSERT_TRUE(FromStore(5, first, 1).ok());

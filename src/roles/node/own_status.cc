@@ -25,6 +25,7 @@ bool IsPassing(pb::GenerationStatus::State state) {
 OwnStatus::OwnStatus(pb::Member member, const ClusterView& view, Wakeup& heartbeat)
     : view_(view), heartbeat_(heartbeat), incarnation_(member.incarnation()) {
   *status_.mutable_member() = std::move(member);
+  if (status_.member().role() == pb::GATEWAY) status_.mutable_takedowns_read();
   pb::CpuShare& share = *status_.mutable_cpu();
   for (const uint32_t cpu : AllowedCpus()) share.add_cpus(cpu);
   share.set_limit(std::min<double>(CoreLimit().cores, status_.member().cores()));
@@ -90,6 +91,13 @@ void OwnStatus::SetUnreached(const std::vector<uint64_t>& incarnations) {
   const absl::MutexLock lock(mutex_);
   if (std::ranges::equal(incarnations, status_.unreached())) return;
   status_.mutable_unreached()->Assign(incarnations.begin(), incarnations.end());
+  heartbeat_.Notify();
+}
+
+void OwnStatus::SetTakedownsRead(const TakedownKey& key) {
+  const absl::MutexLock lock(mutex_);
+  if (KeyOf(status_.takedowns_read()) == key) return;
+  *status_.mutable_takedowns_read() = TakedownRefOf(key);
   heartbeat_.Notify();
 }
 

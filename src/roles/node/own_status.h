@@ -24,7 +24,7 @@ using CopyId = std::pair<uint64_t, std::optional<uint32_t>>;
 class OwnStatus {
  public:
   // What a problem that is not about one generation concerns.
-  enum class Concern : uint8_t { kEtcd, kStore, kDisk, kCertificate, kName };
+  enum class Concern : uint8_t { kEtcd, kStore, kDisk, kCertificate, kName, kTakedowns, kTakedownLog };
 
   OwnStatus(pb::Member member, const ClusterView& view, Wakeup& heartbeat);
 
@@ -36,6 +36,7 @@ class OwnStatus {
   void SetDraining();
   void SetLoad(const LoadReport& load, uint64_t memory_bytes);
   void SetUnreached(const std::vector<uint64_t>& incarnations);
+  void SetTakedownsRead(const TakedownKey& key);
   void SetTrial(pb::TrialReport report);
   // OK clears the problem. Logs when one begins and when it ends.
   void SetProblem(Concern concern, const absl::Status& problem);
@@ -54,7 +55,7 @@ class OwnStatus {
   mutable absl::Mutex mutex_;
   pb::NodeStatus status_ ABSL_GUARDED_BY(mutex_);
   std::map<CopyId, pb::GenerationStatus> generations_ ABSL_GUARDED_BY(mutex_);
-  std::array<std::string, 5> problems_ ABSL_GUARDED_BY(mutex_);
+  std::array<std::string, 7> problems_ ABSL_GUARDED_BY(mutex_);
   std::string damage_ ABSL_GUARDED_BY(mutex_);
   Instant damage_shown_until_ ABSL_GUARDED_BY(mutex_) = Instant::min();
 };

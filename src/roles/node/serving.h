@@ -24,6 +24,7 @@ class Serving {
     Instant permit_expiry = Instant::min();
     Duration request_life{};
     Takedowns takedowns;
+    bool lacks_takedowns = false;  // whatever the permit says
     std::shared_ptr<const std::vector<ReplicaEntry>> replicas;
   };
 

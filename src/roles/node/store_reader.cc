@@ -20,12 +20,7 @@ constexpr Duration kReplicaRetry = 5s;
 StoreReader::StoreReader(NodeContext& node)
     : node_(node),
       store_(node.catalog.store(), kHedgeDelay),
-      thread_([this](const std::stop_token& stop) { Run(stop); }) {
-  takedowns_.emplace(
-      TakedownLog(catalog_), node.view.takedowns_heard(),
-      [this] { return node_.view.Read().fence.takedowns; },
-      [this](const absl::StatusOr<Takedowns>& list) { Apply(list); });
-}
+      thread_([this](const std::stop_token& stop) { Run(stop); }) {}
 
 void StoreReader::LookAgain() {
   if (!look_again_.exchange(true)) node_.wakeups.store_reader.Notify();
@@ -35,7 +30,7 @@ void StoreReader::Run(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     const bool due = look_again_.exchange(false) || node_.view.StoreDueIn() <= 0s;
     const absl::Status outcome = due ? ReadFence() : absl::OkStatus();
-    Report(&Outcomes::fence, outcome);
+    node_.status.SetProblem(OwnStatus::Concern::kStore, outcome);
 
     if (due) Pause(stop, kLeastInterval);
     const Duration retry = node_.gateway() ? kGatewayRetry : kReplicaRetry;
@@ -52,18 +47,6 @@ absl::Status StoreReader::ReadFence() {
   RETURN_IF_ERROR(Annotate(fence.status(), "cannot read the floor from the store"));
   // If this names a newer takedown list, it earns its permit once that is applied.
   return node_.view.HearStore(*config, *fence, began);
-}
-
-void StoreReader::Apply(const absl::StatusOr<Takedowns>& list) {
-  if (list.ok()) node_.view.ApplyTakedowns(*list);
-  Report(&Outcomes::takedowns, list.status());
-}
-
-void StoreReader::Report(absl::Status Outcomes::* job, const absl::Status& outcome) {
-  const absl::MutexLock lock(mutex_);
-  outcomes_.*job = outcome;
-  node_.status.SetProblem(OwnStatus::Concern::kStore,
-                          outcomes_.fence.ok() ? outcomes_.takedowns : outcomes_.fence);
 }
 
 }  // namespace genpin

@@ -1,25 +1,42 @@
-// Keeps a node's copy of the takedown list current, on a thread of its own. It knows nothing of roles.
+// Keeps a node's copy of the takedown list current.
+//
+// A gateway also scouts: it reads the versions that are stored but not yet in force, and says so in its
+// status. A command waits for that before it binds the gateways. The gateway then applies what it has read,
+// so a store that fails in between does not stop it. Scouting has its own thread, as it may hang on such a
+// store.
 #pragma once
 
-#include <functional>
+#include <memory>
 #include <thread>
+#include <vector>
 
-#include "roles/node/wakeup.h"
+#include "absl/synchronization/mutex.h"
+#include "roles/node/context.h"
 #include "rollout/record/takedown_log.h"
 
 namespace genpin {
 
 class TakedownFollower {
  public:
-  // Gets each newer list, which may skip versions, or why it could not be read. Reading is tried again.
-  using Listener = std::function<void(const absl::StatusOr<Takedowns>&)>;
-
-  // `wanted` gives the version to reach, and is asked whenever `wakeup` is notified. It and `listener` are
-  // called on the follower's thread.
-  TakedownFollower(TakedownLog log, Wakeup& wakeup, std::function<uint64_t()> wanted, Listener listener);
+  TakedownFollower(NodeContext& node, StoreLayout catalog);
 
  private:
-  std::jthread thread_;
+  using Steps = std::vector<TakedownStep>;
+
+  void Follow(const std::stop_token& stop);
+  absl::StatusOr<Takedowns> Reach(const TakedownKey& wanted, const Takedowns& known);
+  void Scout(const std::stop_token& stop);
+  absl::Status ReadAhead();
+  absl::Status CheckStore() const;
+
+  NodeContext& node_;
+  const StoreLayout catalog_;
+  const TakedownLog log_{catalog_};
+  absl::Mutex mutex_;
+  TakedownKey ahead_of_ ABSL_GUARDED_BY(mutex_);  // where those steps begin
+  std::shared_ptr<const Steps> ahead_ ABSL_GUARDED_BY(mutex_) = std::make_shared<Steps>();
+  std::jthread follower_;
+  std::jthread scout_;
 };
 
 }  // namespace genpin

@@ -39,6 +39,8 @@ struct Wakeups {
   Wakeup heartbeat;
   Wakeup store_reader;
   Wakeup keeper;
+  Wakeup takedown_follower;
+  Wakeup takedown_scout;
 };
 
 }  // namespace genpin

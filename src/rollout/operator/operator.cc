@@ -11,7 +11,6 @@
 #include "rollout/record/keys.h"
 #include "rollout/record/rollback_targets.h"
 #include "rollout/record/status_view.h"
-#include "rollout/record/takedown_log.h"
 
 namespace genpin {
 namespace {
@@ -310,45 +309,10 @@ absl::StatusOr<uint64_t> Operator::Accept(const Acceptance& acceptance) {
   return *settled->generation;
 }
 
-absl::Status Operator::PutInForce(uint64_t takedowns) {
-  const absl::StatusOr<pb::Record> updated = Update([&](pb::Record& record) {
-    // In a burst, one write does for all the versions below it.
-    if (record.takedowns() >= takedowns) return absl::AlreadyExistsError("the list is in force");
-    CatchUp(record, {.takedowns = takedowns});
-    return absl::OkStatus();
-  });
-  return absl::IsAlreadyExists(updated.status()) ? absl::OkStatus() : updated.status();
-}
-
-absl::StatusOr<uint64_t> Operator::ChangeTakedowns(const std::vector<int64_t>& add,
-                                                   const std::vector<int64_t>& remove) {
-  RETURN_IF_ERROR(ReadConfig().status());
-  ASSIGN_OR_RETURN(const uint64_t version, TakedownLog(catalog()).Append({add, remove}, *environment_));
-  RETURN_IF_ERROR(
-      Annotate(PutInForce(version), "the list is stored but may not be in force; run this again"));
-  return version;
-}
-
-absl::Status Operator::AwaitTakedowns(uint64_t version, const StatusCallback& on_status) {
-  return Await(
-      [&](const pb::Record& record) -> absl::StatusOr<bool> {
-        if (record.takedowns() < version) RETURN_IF_ERROR(PutInForce(version));
-        return record.acknowledged_takedowns() >= version;
-      },
-      on_status);
-}
-
-absl::StatusOr<std::vector<int64_t>> Operator::ListTakedowns() {
-  RETURN_IF_ERROR(ReadConfig().status());
-  ASSIGN_OR_RETURN(const pb::Record record, ReadRecord());
-  return catalog().ReadTakedowns(record.takedowns());
-}
-
 absl::StatusOr<pb::Record> Operator::Recover() {
   ASSIGN_OR_RETURN(const pb::ClusterConfig config, catalog().ReadConfig());
-  ASSIGN_OR_RETURN(Fence fence, catalog().ReadFence());
-  ASSIGN_OR_RETURN(const std::vector<uint64_t> lists, catalog().ListNumbers(StoreLayout::kTakedowns));
-  if (!lists.empty()) fence.Raise({.takedowns = lists.back()});
+  // A takedown without a marker was never acknowledged, and may be one that gateways cannot read.
+  ASSIGN_OR_RETURN(const Fence fence, catalog().ReadFence());
   ASSIGN_OR_RETURN(const std::vector<pb::HistoryEntry> history, HistoryInStore(catalog()));
   return Swap(*etcd_, [&](const std::optional<std::string>& value) -> absl::StatusOr<pb::Record> {
     absl::StatusOr<pb::Record> record = value ? ParseRecord(*value) : NewRecord(config);

@@ -14,6 +14,7 @@
 #include "absl/functional/function_ref.h"
 #include "absl/status/statusor.h"
 #include "base/environment.h"
+#include "base/id_set.h"
 #include "io/etcd/etcd.h"
 #include "rollout/record/cluster_state.h"
 #include "rollout/record/objections.h"
@@ -25,6 +26,12 @@ struct StageOptions {
   bool accept_cost = false;            // go on even if the cluster may not carry it at the present load
   std::optional<uint64_t> if_serving;  // refuse unless this is the serving generation; 0 is none
   uint64_t rollback_of = 0;
+};
+
+struct TakedownOutcome {
+  TakedownKey key;
+  // Gateways that have not read it, each with its reason. They refuse requests until they have.
+  std::vector<std::string> behind;
 };
 
 // Called a few times a second during a wait. An error ends the wait, and is returned.
@@ -61,11 +68,12 @@ class Operator {
   absl::StatusOr<uint64_t> Abort();
   absl::StatusOr<uint64_t> Accept(const Acceptance& acceptance);
 
-  // Stores a change to the list and puts it in force. Returns its version.
-  absl::StatusOr<uint64_t> ChangeTakedowns(const std::vector<int64_t>& add,
-                                           const std::vector<int64_t>& remove);
+  // Both store a new version of the list, and put it in force once gateways have shown that they can read it.
+  // The second makes `ids` the whole list, and works on a store that has lost the earlier ones.
+  absl::StatusOr<TakedownOutcome> ChangeTakedowns(const IdChanges& changes);
+  absl::StatusOr<TakedownOutcome> ReplaceTakedowns(const std::vector<int64_t>& ids);
   // Returns once no gateway can answer with an older list.
-  absl::Status AwaitTakedowns(uint64_t version, const StatusCallback& on_status = nullptr);
+  absl::Status AwaitTakedowns(const TakedownKey& key, const StatusCallback& on_status = nullptr);
   absl::StatusOr<std::vector<int64_t>> ListTakedowns();
 
   // `names` are of replicas or of their machines. Refuses to leave fewer processes than a shard has copies.
@@ -87,7 +95,10 @@ class Operator {
   absl::StatusOr<bool> HasSucceeded(const pb::Record& record, uint64_t id);
   // Marks a withdrawn id dead. Returns the error that its publisher is owed.
   absl::Status Bury(uint64_t id, std::string_view fate);
-  absl::Status PutInForce(uint64_t takedowns);
+  absl::StatusOr<TakedownOutcome> OfferTakedowns(const TakedownKey& key);
+  // Returns the gateways that could not read it, if they are few enough.
+  absl::StatusOr<std::vector<std::string>> AwaitReaders(const TakedownKey& key);
+  absl::Status PutInForce(const TakedownKey& key);
   absl::StatusOr<pb::Record> ReadRecord();
   absl::StatusOr<ClusterState> ReadState();
 

@@ -25,8 +25,8 @@ absl::Status NoRecordError() {
 }
 
 std::vector<std::string> ClusterState::Keys() {
-  return {keys::kRecord, keys::kLeader,          keys::kWaitingFor, keys::kWaitReason,
-          keys::kPeaks,  keys::kRollbackTargets, keys::kStatuses,   keys::kPlans};
+  return {keys::kRecord,          keys::kLeader,   keys::kWaitingFor, keys::kWaitReason,   keys::kPeaks,
+          keys::kRollbackTargets, keys::kStatuses, keys::kPlans,      keys::kTakedownsRead};
 }
 
 void ClusterState::Apply(const Etcd::Entry& entry) {
@@ -48,6 +48,8 @@ void ClusterState::Apply(const Etcd::Entry& entry) {
     if (!peaks.ParseFromString(entry.value.value_or(""))) peaks.Clear();
   } else if (key == keys::kRollbackTargets) {
     if (!rollback_targets.ParseFromString(entry.value.value_or(""))) rollback_targets.Clear();
+  } else if (key == keys::kTakedownsRead) {
+    if (!entry.value || !takedowns_read.emplace().ParseFromString(*entry.value)) takedowns_read.reset();
   }
 }
 

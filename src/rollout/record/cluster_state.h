@@ -33,7 +33,8 @@ struct ClusterState {
   pb::WaitReason wait_reason = pb::WAIT_NOTHING;
   pb::TrafficPeaks peaks;
   pb::GenerationIds rollback_targets;
-  std::vector<std::string> alarms;  // etcd's own, which are under no key
+  std::optional<pb::TakedownRef> takedowns_read;  // by the leader
+  std::vector<std::string> alarms;                // etcd's own, which are under no key
   LiveNodes nodes;
   Plans plans;
 };

@@ -55,6 +55,20 @@ pb::GenerationRef RefOf(const GenerationKey& generation) {
   return ref;
 }
 
+TakedownKey KeyOf(const pb::TakedownRef& takedowns) { return {takedowns.version(), takedowns.digest()}; }
+
+pb::TakedownRef TakedownRefOf(const TakedownKey& takedowns) {
+  pb::TakedownRef ref;
+  ref.set_version(takedowns.version);
+  ref.set_digest(takedowns.digest);
+  return ref;
+}
+
+TakedownKey TakedownsInForce(const pb::Record& record) {
+  const TakedownKey bound = KeyOf(record.takedowns_bound());
+  return bound.version == record.takedowns() ? bound : TakedownKey{record.takedowns()};
+}
+
 Fence FenceOf(const pb::Record& record) { return {KeyOf(record.floor()), record.takedowns()}; }
 
 Duration PermitLife(const pb::ClusterConfig& config) { return std::chrono::milliseconds(config.permit_ms()); }

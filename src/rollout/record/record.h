@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 #include <string_view>
 
 #include "absl/status/statusor.h"
@@ -25,6 +26,23 @@ struct Fence {
   bool Covers(const Fence& other) const { return floor.id >= other.floor.id && takedowns >= other.takedowns; }
   bool operator==(const Fence&) const = default;
 };
+
+// One version of the takedown list. The digest covers all that led to it, and is empty where it is not known.
+struct TakedownKey {
+  uint64_t version = 0;
+  std::string digest;
+
+  // Whether the two are known to be different lists under one number.
+  bool Contradicts(const TakedownKey& other) const {
+    return version == other.version && !digest.empty() && !other.digest.empty() && digest != other.digest;
+  }
+  bool operator==(const TakedownKey&) const = default;
+};
+
+TakedownKey KeyOf(const pb::TakedownRef& takedowns);
+pb::TakedownRef TakedownRefOf(const TakedownKey& takedowns);
+// The version that gateways must have applied.
+TakedownKey TakedownsInForce(const pb::Record& record);
 
 GenerationKey KeyOf(const pb::GenerationRef& generation);
 pb::GenerationRef RefOf(const GenerationKey& generation);

@@ -196,7 +196,7 @@ absl::Status StoreLayout::Unseal(std::string_view key, google::protobuf::Message
 }
 
 absl::StatusOr<std::vector<int64_t>> StoreLayout::ReadTakedowns(uint64_t version) const {
-  ASSIGN_OR_RETURN(const Takedowns list, TakedownLog(*this).Read(version));
+  ASSIGN_OR_RETURN(const Takedowns list, TakedownLog(*this).Read({version}));
   return list.ids->Sorted();
 }
 

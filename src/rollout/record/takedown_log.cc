@@ -5,8 +5,8 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "base/json.h"
+#include "base/sha256.h"
 #include "base/status.h"
-#include "genpin/internal/takedowns.pb.h"
 
 namespace genpin {
 namespace {
@@ -26,12 +26,30 @@ bool MayBeDeleted(uint64_t version, uint64_t checkpoint) {
   return version + StoreLayout::kNumbersKept <= checkpoint;
 }
 
-std::string Seal(uint32_t format, const IdChanges& changes) {
+pb::TakedownEntry EntryOf(uint32_t format, const IdChanges& changes) {
   pb::TakedownEntry entry;
   entry.set_format(format);
   entry.mutable_added()->Assign(changes.added.begin(), changes.added.end());
   entry.mutable_removed()->Assign(changes.removed.begin(), changes.removed.end());
-  return StoreLayout::Seal(entry);
+  return entry;
+}
+
+std::string DigestOf(const pb::TakedownEntry& entry) { return Sha256Of(entry.SerializeAsString()); }
+
+TakedownStep StepOf(TakedownKey key, const pb::TakedownEntry& entry) {
+  return {std::move(key),
+          entry.format() == kWhole,
+          {{entry.added().begin(), entry.added().end()}, {entry.removed().begin(), entry.removed().end()}}};
+}
+
+absl::Status CheckSame(const TakedownKey& stored, const TakedownKey& expected) {
+  if (!stored.Contradicts(expected)) return absl::OkStatus();
+  return absl::DataLossError(
+      absl::StrCat("version ", stored.version, " of the takedown list in this store is not the cluster's"));
+}
+
+absl::Status LacksError(uint64_t version) {
+  return absl::DataLossError(absl::StrCat("this store lacks version ", version, " of the takedown list"));
 }
 
 absl::StatusOr<pb::TakedownEntry> ReadEntry(const StoreLayout& catalog, std::string_view prefix,
@@ -43,74 +61,161 @@ absl::StatusOr<pb::TakedownEntry> ReadEntry(const StoreLayout& catalog, std::str
   return entry;
 }
 
-Takedowns FromWhole(uint64_t version, const pb::TakedownEntry& entry) {
-  return {version, std::make_shared<IdSet>(std::span(entry.added().data(), entry.added().size()))};
-}
-
 }  // namespace
+
+Takedowns Takedowns::After(std::span<const TakedownStep> steps) const {
+  if (steps.empty()) return *this;
+  std::shared_ptr<const IdSet> base = ids;
+  absl::flat_hash_map<int64_t, bool> taken_down;  // newest first, so an id's first mention is its last word
+  uint64_t grown_since = version - subsets;
+  for (const TakedownStep& step : steps | std::views::reverse) {
+    if (step.whole || !step.changes.removed.empty()) grown_since = std::max(grown_since, step.key.version);
+    if (step.whole) {
+      base = std::make_shared<IdSet>(step.changes.added);
+      break;
+    }
+    for (const int64_t id : step.changes.removed) taken_down.try_emplace(id, false);
+    for (const int64_t id : step.changes.added) taken_down.try_emplace(id, true);
+  }
+  IdChanges changes;
+  for (const auto& [id, added] : std::exchange(taken_down, {}))
+    (added ? changes.added : changes.removed).push_back(id);
+  const TakedownKey& last = steps.back().key;
+  return {last.version, std::make_shared<IdSet>(base->With(changes)),
+          static_cast<uint32_t>(last.version - grown_since), last.digest};
+}
 
 absl::StatusOr<uint64_t> TakedownLog::Highest(std::string_view prefix) const {
   ASSIGN_OR_RETURN(const std::vector<uint64_t> numbers, catalog_.ListNumbers(prefix));
   return numbers.empty() ? 0 : numbers.back();
 }
 
-absl::StatusOr<uint64_t> TakedownLog::Append(const IdChanges& changes, Environment& environment) const {
-  const std::string content = Seal(kChange, changes);
+absl::StatusOr<uint64_t> TakedownLog::Newest() const {
+  ASSIGN_OR_RETURN(const uint64_t entry, Highest(StoreLayout::kTakedowns));
+  ASSIGN_OR_RETURN(const uint64_t checkpoint, Highest(StoreLayout::kTakedownCheckpoints));
+  return std::max(entry, checkpoint);
+}
+
+absl::StatusOr<TakedownKey> TakedownLog::KeyAt(uint64_t version) const {
+  if (version == 0) return TakedownKey();
+  const absl::StatusOr<pb::TakedownEntry> entry = ReadEntry(catalog_, StoreLayout::kTakedowns, version);
+  if (entry.ok()) return TakedownKey{version, DigestOf(*entry)};
+  const absl::StatusOr<pb::TakedownEntry> whole =
+      ReadEntry(catalog_, StoreLayout::kTakedownCheckpoints, version);
+  if (whole.ok()) return TakedownKey{version, whole->checkpoint_of()};
+  return absl::IsNotFound(entry.status()) ? LacksError(version) : entry.status();
+}
+
+absl::Status TakedownLog::CheckHolds(const TakedownKey& key) const {
+  ASSIGN_OR_RETURN(const TakedownKey stored, KeyAt(key.version));
+  return CheckSame(stored, key);
+}
+
+absl::Status TakedownLog::CheckComplete(uint64_t version) const {
+  // In this order, since a version is deleted only after its checkpoint is written.
+  ASSIGN_OR_RETURN(const std::vector<uint64_t> stored, catalog_.ListNumbers(StoreLayout::kTakedowns));
+  ASSIGN_OR_RETURN(const uint64_t checkpoint, Highest(StoreLayout::kTakedownCheckpoints));
+  uint64_t missing = version;
+  while (missing > checkpoint && std::ranges::binary_search(stored, missing)) --missing;
+  if (missing <= checkpoint) return absl::OkStatus();
+  for (uint64_t at = missing + 1; at <= version; ++at) {
+    ASSIGN_OR_RETURN(const pb::TakedownEntry entry, ReadEntry(catalog_, StoreLayout::kTakedowns, at));
+    if (entry.format() == kWhole) return absl::OkStatus();
+  }
+  return LacksError(missing);
+}
+
+absl::StatusOr<TakedownKey> TakedownLog::Append(const IdChanges& changes, Environment& environment) const {
+  return Add(EntryOf(kChange, changes), 0, environment);
+}
+
+absl::StatusOr<TakedownKey> TakedownLog::Replace(const std::vector<int64_t>& ids, uint64_t in_force,
+                                                 Environment& environment) const {
+  return Add(EntryOf(kWhole, {.added = ids}), in_force, environment);
+}
+
+absl::StatusOr<TakedownKey> TakedownLog::Add(pb::TakedownEntry entry, uint64_t above,
+                                             Environment& environment) const {
   for (int attempt = 1; attempt <= kMostAttempts; ++attempt) {
-    ASSIGN_OR_RETURN(const uint64_t last, Highest(StoreLayout::kTakedowns));
-    // A version that gateways cannot read would stop them all, once a later one is in force.
-    if (attempt == 1 && last != 0)
-      RETURN_IF_ERROR(ReadEntry(catalog_, StoreLayout::kTakedowns, last).status());
-    const absl::Status status =
-        catalog_.store().Create(StoreLayout::NumberedKey(StoreLayout::kTakedowns, last + 1), content);
+    ASSIGN_OR_RETURN(const uint64_t newest, Newest());
+    const uint64_t last = std::max(newest, above);
+    if (entry.format() == kChange) {
+      ASSIGN_OR_RETURN(const TakedownKey parent, KeyAt(last));
+      entry.set_parent(parent.digest);
+    }
+    const absl::Status status = catalog_.store().Create(
+        StoreLayout::NumberedKey(StoreLayout::kTakedowns, last + 1), StoreLayout::Seal(entry));
     if (absl::IsAlreadyExists(status)) {
       environment.Sleep(Duration(environment.Random() % (attempt * kBackoffStep).count()));
       continue;
     }
     RETURN_IF_ERROR(status);
     ASSIGN_OR_RETURN(const uint64_t checkpoint, Highest(StoreLayout::kTakedownCheckpoints));
-    if (!MayBeDeleted(last + 1, checkpoint)) return last + 1;
+    if (!MayBeDeleted(last + 1, checkpoint)) return TakedownKey{last + 1, DigestOf(entry)};
   }
   return absl::UnavailableError("too many are changing the takedown list at once; try again");
 }
 
-absl::StatusOr<Takedowns> TakedownLog::Replay(const Takedowns& from, uint64_t version) const {
-  if (version <= from.version) return from;
-  std::shared_ptr<const IdSet> base = from.ids;
-  absl::flat_hash_map<int64_t, bool> taken_down;  // newest first, so an id's first mention is its last word
-  uint64_t grown_since = from.version - from.subsets;
-  for (uint64_t at = version; at > from.version; --at) {
-    ASSIGN_OR_RETURN(const pb::TakedownEntry entry, ReadEntry(catalog_, StoreLayout::kTakedowns, at));
-    if (entry.format() == kWhole || !entry.removed().empty()) grown_since = std::max(grown_since, at);
-    if (entry.format() == kWhole) {
-      base = FromWhole(at, entry).ids;
-      break;
-    }
-    for (const int64_t id : entry.removed()) taken_down.try_emplace(id, false);
-    for (const int64_t id : entry.added()) taken_down.try_emplace(id, true);
+absl::StatusOr<std::vector<TakedownStep>> TakedownLog::Replay(const TakedownKey& from, TakedownKey to) const {
+  std::vector<TakedownStep> steps;
+  while (to.version > from.version && (steps.empty() || !steps.back().whole)) {
+    ASSIGN_OR_RETURN(const pb::TakedownEntry entry, ReadEntry(catalog_, StoreLayout::kTakedowns, to.version));
+    steps.push_back(StepOf({to.version, DigestOf(entry)}, entry));
+    RETURN_IF_ERROR(CheckSame(steps.back().key, to));
+    to = {to.version - 1, entry.parent()};
   }
-  IdChanges changes;
-  for (const auto& [id, added] : std::exchange(taken_down, {}))
-    (added ? changes.added : changes.removed).push_back(id);
-  return Takedowns{version, std::make_shared<IdSet>(base->With(changes)),
-                   static_cast<uint32_t>(version - grown_since)};
+  RETURN_IF_ERROR(CheckSame(from, to));
+  std::ranges::reverse(steps);
+  return steps;
 }
 
-absl::StatusOr<Takedowns> TakedownLog::Read(uint64_t version, const Takedowns& known) const {
-  if (version <= known.version) return known;
+absl::StatusOr<std::vector<TakedownStep>> TakedownLog::ReplayFromCheckpoint(uint64_t checkpoint,
+                                                                            const TakedownKey& to) const {
+  ASSIGN_OR_RETURN(const pb::TakedownEntry whole,
+                   ReadEntry(catalog_, StoreLayout::kTakedownCheckpoints, checkpoint));
+  const TakedownKey key{checkpoint, whole.checkpoint_of()};
+  ASSIGN_OR_RETURN(std::vector<TakedownStep> steps, Replay(key, to));
+  steps.insert(steps.begin(), StepOf(key, whole));
+  return steps;
+}
+
+absl::StatusOr<std::vector<TakedownStep>> TakedownLog::ReadSteps(const TakedownKey& wanted,
+                                                                 const TakedownKey& known) const {
+  if (wanted.version <= known.version) return std::vector<TakedownStep>();
   ASSIGN_OR_RETURN(uint64_t checkpoint, Highest(StoreLayout::kTakedownCheckpoints));
   for (;;) {
-    const bool afresh = MayBeDeleted(known.version + 1, checkpoint);
-    const absl::StatusOr<Takedowns> list = [&]() -> absl::StatusOr<Takedowns> {
-      if (!afresh) return Replay(known, version);
-      ASSIGN_OR_RETURN(const pb::TakedownEntry whole,
-                       ReadEntry(catalog_, StoreLayout::kTakedownCheckpoints, checkpoint));
-      return Replay(FromWhole(checkpoint, whole), version);
-    }();
+    bool afresh = MayBeDeleted(known.version + 1, checkpoint);
+    absl::StatusOr<std::vector<TakedownStep>> steps;
+    if (!afresh) {
+      steps = Replay(known, wanted);
+      afresh = !steps.ok() && checkpoint > known.version;
+    }
+    if (afresh) steps = ReplayFromCheckpoint(checkpoint, wanted);
+    if (afresh && !steps.ok()) {
+      // A whole list since a damaged checkpoint needs nothing of it.
+      absl::StatusOr<std::vector<TakedownStep>> later = Replay({checkpoint}, wanted);
+      if (later.ok() && !later->empty() && later->front().whole) steps = std::move(later);
+    }
     const uint64_t first_read = (afresh ? checkpoint : known.version) + 1;
     ASSIGN_OR_RETURN(checkpoint, Highest(StoreLayout::kTakedownCheckpoints));
-    if (!MayBeDeleted(first_read, checkpoint)) return list;
+    if (!MayBeDeleted(first_read, checkpoint)) return steps;
   }
+}
+
+absl::StatusOr<Takedowns> TakedownLog::Read(const TakedownKey& wanted, const Takedowns& known) const {
+  if (known.key().Contradicts(wanted)) return Read(wanted);
+  ASSIGN_OR_RETURN(const std::vector<TakedownStep> steps, ReadSteps(wanted, known.key()));
+  return known.After(steps);
+}
+
+absl::Status TakedownLog::WriteCheckpoint(const Takedowns& list) const {
+  const std::string key = StoreLayout::NumberedKey(StoreLayout::kTakedownCheckpoints, list.version);
+  if (absl::IsDataLoss(ReadEntry(catalog_, StoreLayout::kTakedownCheckpoints, list.version).status()))
+    RETURN_IF_ERROR(catalog_.store().Delete(key));
+  pb::TakedownEntry whole = EntryOf(kWhole, {.added = list.ids->Sorted()});
+  whole.set_checkpoint_of(list.digest);
+  const absl::Status status = catalog_.store().Create(key, StoreLayout::Seal(whole));
+  return absl::IsAlreadyExists(status) ? absl::OkStatus() : status;
 }
 
 absl::Status TakedownLog::Compact(uint64_t in_force) const {
@@ -118,11 +223,8 @@ absl::Status TakedownLog::Compact(uint64_t in_force) const {
   ASSIGN_OR_RETURN(std::vector<uint64_t> checkpoints,
                    catalog_.ListNumbers(StoreLayout::kTakedownCheckpoints));
   if (in_force >= (checkpoints.empty() ? 0 : checkpoints.back()) + StoreLayout::kNumbersKept) {
-    ASSIGN_OR_RETURN(const Takedowns list, Read(in_force));
-    const absl::Status status =
-        store.Create(StoreLayout::NumberedKey(StoreLayout::kTakedownCheckpoints, list.version),
-                     Seal(kWhole, {.added = list.ids->Sorted()}));
-    if (!absl::IsAlreadyExists(status)) RETURN_IF_ERROR(status);
+    ASSIGN_OR_RETURN(const Takedowns list, Read({in_force}));
+    RETURN_IF_ERROR(WriteCheckpoint(list));
     checkpoints.push_back(list.version);
   }
   if (checkpoints.empty()) return absl::OkStatus();

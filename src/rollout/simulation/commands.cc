@@ -90,9 +90,9 @@ void StartAccept(World& world) {
 void StartTakedown(World& world) {
   Start(world, "takedown", [&world](Operator& cluster, Process& process) -> absl::Status {
     const auto item = static_cast<int64_t>(process.Random());
-    ASSIGN_OR_RETURN(const uint64_t version, cluster.ChangeTakedowns({item}, {}));
-    RETURN_IF_ERROR(cluster.AwaitTakedowns(version));
-    world.checker.ToldTakenDown(item, version);
+    ASSIGN_OR_RETURN(const TakedownOutcome outcome, cluster.ChangeTakedowns({.added = {item}}));
+    RETURN_IF_ERROR(cluster.AwaitTakedowns(outcome.key));
+    world.checker.ToldTakenDown(item, outcome.key.version);
     return absl::OkStatus();
   });
 }
