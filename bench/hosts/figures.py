@@ -71,6 +71,9 @@ def cost(plan: Plan, meters: dict[str, Any], rate: float) -> dict[str, Any]:
             "process_cores": round(used[role], 2),
             "machine_cores": round(used["machine"], 2),
             "stolen_cores": round(used["stolen"], 2),
+            "most_stolen_share": round(
+                max(float(np.mean(one["cpu"]["stolen"])) / one["cores"] for one in own), 3
+            ),
             "process_us": round(used[role] * 1e6 / rate, 1),
             "machine_us": round(used["machine"] * 1e6 / rate, 1),
             "busiest_host": round(
@@ -95,6 +98,14 @@ def _grown(meters: dict[str, Any]) -> Counter[str]:
 def counters(meters: dict[str, Any]) -> dict[str, float]:
     grown = sorted(_grown(meters).items())
     return {name: round(value, 1) for name, value in grown if value and "_seconds_" not in name}
+
+
+def tail(meters: dict[str, Any]) -> dict[str, float]:
+    """The mean ms in each step of the slowest 1% at each gateway."""
+    grown = _grown(meters)
+    groups = max(1, grown["genpin_tail_groups_total"])
+    steps = {name: seconds for name, seconds in grown.items() if name.startswith("genpin_tail_step")}
+    return {name.split('"')[1]: round(1000 * seconds / groups, 2) for name, seconds in steps.items()}
 
 
 def steps(meters: dict[str, Any]) -> dict[str, dict[str, float]]:

@@ -5,7 +5,9 @@ import argparse
 import json
 import signal
 import subprocess
+import sys
 import time
+from pathlib import Path
 
 from meter import measure
 from plan import PORTS, Host, Plan, new_parser, read_plan
@@ -50,7 +52,15 @@ def _start_load(plan: Plan, me: Host, flags: argparse.Namespace) -> subprocess.P
 
 def run(plan: Plan, me: Host, flags: argparse.Namespace) -> None:
     load = _start_load(plan, me, flags) if "load" in me.roles else None
+    thief = None
+    if flags.steal and {"gateway", "replica"} & set(me.roles):
+        lasts = flags.at + flags.seconds - time.time()
+        thief = subprocess.Popen(
+            [sys.executable, Path(__file__).with_name("thief.py"), str(flags.steal), str(lasts)]
+        )
     result = measure(servers_of(me, flags.dir), flags.at, flags.seconds)
+    if thief and thief.wait():
+        raise SystemExit("no time could be stolen; --steal needs root")
     if load:
         result["load"] = json.loads(load.communicate()[0])
         for name in ("record", "record.events"):
@@ -82,6 +92,7 @@ def main() -> None:
     command.add_argument("--sample", type=int, default=10_000, help="responses to keep for the checker")
     command.add_argument("--timeout-ms", type=int, default=1000)
     command.add_argument("--subsets", action="store_true", help="each load host calls gateways of its own")
+    command.add_argument("--steal", type=int, metavar="PERCENT", help="of gateways' and replicas' cores")
     command.add_argument("--unary", action="store_true")
     command.set_defaults(act=run)
     flags = parser.parse_args()

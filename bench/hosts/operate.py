@@ -116,6 +116,7 @@ def report(plan: Plan, _me: Host, flags: argparse.Namespace) -> None:
     result["roles"] = figures.cost(plan, meters, result["rate"])
     result["counters"] = figures.counters(meters)
     result["steps"] = figures.steps(meters)
+    result["slowest_1_percent_ms"] = figures.tail(meters)
     result["generator_max_lag_ms"] = max(
         meters[n]["load"]["generator_max_lag_ms"] for n in plan.names("load")
     )

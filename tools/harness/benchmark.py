@@ -6,6 +6,8 @@ import os
 import secrets
 import shutil
 import signal
+import subprocess
+import sys
 import time
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -43,10 +45,25 @@ def add_flags(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--rollout-timeout", type=float, default=240, help="seconds; a slower one under load is a miss"
     )
+    parser.add_argument("--steal", type=int, metavar="PERCENT", help="of each core during runs; needs root")
     parser.add_argument("--tls", action="store_true")
     parser.add_argument(
         "--out", type=Path, default=ROOT / "out", help="where data is cached and runs are kept"
     )
+
+
+@contextmanager
+def _stealing(percent: int | None) -> Iterator[None]:
+    if not percent:
+        yield
+        return
+    with subprocess.Popen([sys.executable, ROOT / "bench/hosts/thief.py", str(percent), "3600"]) as thief:
+        try:
+            yield
+            if thief.poll() is not None:
+                raise SystemExit("no time could be stolen; --steal needs root")
+        finally:
+            thief.kill()
 
 
 @dataclass
@@ -98,6 +115,7 @@ class Benchmark:
             f"{flags.items:,} items, seed {self.seed}, {flags.shards} x {flags.replicas} "
             f"in {flags.hosts} processes, {flags.gateways} gateway(s), {'unary' if flags.unary else 'stream'}"
             f"{' over TLS' if flags.tls else ''}, {len(os.sched_getaffinity(0))} cores"
+            f"{f', {flags.steal}% stolen' if flags.steal else ''}"
         )
 
     @contextmanager
@@ -135,11 +153,12 @@ class Benchmark:
         time.sleep(WARMUP_S)
         cpu_before, start_ns = cluster.cpu_seconds(), time.time_ns()
         failed_rollout = ""
-        try:
-            during()
-        except RolloutError as error:
-            failed_rollout = str(error).strip().splitlines()[-1]
-        time.sleep(max(0, seconds - (time.time_ns() - start_ns) / 1e9))
+        with _stealing(self._flags.steal):
+            try:
+                during()
+            except RolloutError as error:
+                failed_rollout = str(error).strip().splitlines()[-1]
+            time.sleep(max(0, seconds - (time.time_ns() - start_ns) / 1e9))
         cpu_after, end_ns = cluster.cpu_seconds(), time.time_ns()
         load.stop()
         requests = max(1, len(between(load.events(), start_ns, end_ns)))

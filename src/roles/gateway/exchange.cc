@@ -139,6 +139,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     if (ask.covered) return;
     ask.answer = *reply;
     ask.transit = BootClock::now() - ask.sent - microseconds(reply->header.time_us);
+    last_ = &ask;
     ask.covered = true;
     for (Ask* above = ask.parent; above != nullptr && !above->covered && --above->uncovered == 0;
          above = above->parent) {
@@ -189,6 +190,9 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
       nearest = std::min(nearest, ask->transit);
       result.answers.push_back({std::move(ask->shards), ask->answer->payload, ask->answer->storage});
     }
+    result.departed = began_;
+    result.last_sent = last_->sent;
+    result.last_in_replica = microseconds(last_->answer->header.time_us);
     // What delays the way to every replica is a queue at this end.
     result.queueing = (began_ - round_.planned) + lane_.Congestion(nearest) +
                       lane_.RoutesFor(round_).Queueing(round_.priority, BootClock::now());
@@ -199,7 +203,8 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   const Instant began_ = BootClock::now();
   Timer timer_;
   Ask root_;
-  std::deque<Ask> asks_;  // all others
+  std::deque<Ask> asks_;       // all others
+  const Ask* last_ = nullptr;  // to be answered
   size_t pending_ = 0;
   Instant next_;  // when to advance
   uint64_t cpu_us_ = 0;

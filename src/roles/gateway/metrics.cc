@@ -49,6 +49,7 @@ GatewayMetrics::GatewayMetrics(prometheus::Registry& registry)
           Counter(registry, "genpin_answers_under_floor_total",
                   "Audited answers under the recall floor, or in a window under --mean-recall.")),
       live_recall(registry),
+      tail(registry),
       ordinary(registry, "ordinary"),
       costly(registry, "costly") {
   auto& family = prometheus::BuildHistogram()

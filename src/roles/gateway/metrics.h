@@ -11,6 +11,7 @@
 #include "roles/gateway/admission.h"
 #include "roles/gateway/live_recall.h"
 #include "roles/gateway/outcome_rates.h"
+#include "roles/gateway/tail_shares.h"
 #include "roles/node/latency_metric.h"
 
 namespace genpin {
@@ -64,6 +65,7 @@ class GatewayMetrics {
   prometheus::Counter& audited;
   prometheus::Counter& answers_under_floor;
   LiveRecall live_recall;
+  TailShares tail;
   LoadGauges ordinary;
   LoadGauges costly;
 };

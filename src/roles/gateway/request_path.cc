@@ -48,9 +48,12 @@ class Flight : public std::enable_shared_from_this<Flight> {
           path.workers.io(), kFloorRecheck,
           [&path, floor, tickets = std::move(tickets)]() mutable { Start(path, std::move(tickets), floor); });
     }
-    path.metrics.Time(Step::kGather, now - tickets.front().call->arrived);
+    const Duration gathering = now - tickets.front().call->arrived;
+    path.metrics.Time(Step::kGather, gathering);
     const auto flight = std::make_shared<Flight>(path, *std::move(pin), std::move(tickets));
     flight->queueing_ = waited;
+    flight->gathering_ = gathering;
+    flight->began_ = now;
     flight->Embed();
     flight->Scatter(now, {});
   }
@@ -145,6 +148,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
     path_.metrics.rounds.Increment();
     path_.metrics.live_recall.NoteServing(generation_.key.id);
     path_.metrics.Time(Step::kPlan, round.planned - began);
+    planned_ = round.planned;
     path_.scatter.Submit(std::move(round));
   }
 
@@ -162,6 +166,15 @@ class Flight : public std::enable_shared_from_this<Flight> {
     }
     const Instant merged = BootClock::now();
     path_.metrics.Time(Step::kMerge, merged - replied);
+    if (rounds_ == 1 && path_.priority == Priority::kOrdinary && !result.answers.empty()) {
+      path_.metrics.tail.Note({.gather = gathering_,
+                               .plan = planned_ - began_,
+                               .join = result.departed - planned_,
+                               .hedge = result.last_sent - result.departed,
+                               .network = replied - result.last_sent - result.last_in_replica,
+                               .replica = result.last_in_replica,
+                               .merge = merged - replied});
+    }
     if (search_->finished()) return;
     path_.metrics.later_rounds.Increment(static_cast<double>(search_->open()));
     Scatter(merged, result.missing);
@@ -209,6 +222,9 @@ class Flight : public std::enable_shared_from_this<Flight> {
   std::optional<SearchBatch> search_;
   int rounds_ = 0;
   Duration queueing_{};  // before the first
+  Duration gathering_{};
+  Instant began_;
+  Instant planned_;  // the latest round
 };
 
 }  // namespace

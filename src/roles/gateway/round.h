@@ -39,6 +39,10 @@ struct RoundResult {
   std::vector<uint32_t> missing;  // ascending
   Duration queueing{};            // in the lane, the network and the replicas
   uint64_t cpu_us = 0;
+  Instant departed;
+  // Of the answer that came last.
+  Instant last_sent;
+  Duration last_in_replica{};
 };
 
 // Requests that wait for their replicas as one must have deadlines that lie close together.
