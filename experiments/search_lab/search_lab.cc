@@ -1,7 +1,11 @@
-// Measures the recall and the cost of the search alone, in one process: no tower, no network.
+// Measures the recall and the cost of the search alone, in one process: no tower, no network. As in a
+// replica, all threads scan for one batch, which has come in small frames.
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <atomic>
+#include <barrier>
+#include <iostream>
+#include <thread>
 
 #include "absl/log/check.h"
 #include "absl/strings/str_format.h"
@@ -13,57 +17,147 @@
 namespace genpin {
 namespace {
 
+constexpr size_t kFrameQueries = 8;
+constexpr size_t kSliceRuns = 8;
+
 struct Flags {
   Path index;
   Path queries;
-  size_t count = 8192;
-  size_t batch = 1024;
+  size_t count = 2048;
+  std::vector<size_t> batches{64, 128, 256};
   size_t checked = 0;
   size_t shards = SIZE_MAX;
+  size_t threads = CoreCount();
   float mean_recall = 0;
   bool avx2 = false;
   bool unfitted = false;
+  bool prompted = false;
 };
+
+std::vector<Query> QueriesFrom(MatrixView vectors, size_t first, size_t count) {
+  std::vector<Query> queries(count);
+  for (size_t i = 0; i < count; ++i) queries[i].vector = RowOf(vectors, (first + i) % vectors.rows());
+  return queries;
+}
+
+class Replica {
+ public:
+  Replica(const LocalSearch& search, size_t threads) : search_(search), scanners_(threads) {
+    for (const std::unique_ptr<Shard>& shard : search.shards) {
+      for (size_t run = 0; run < shard->runs(); run += kSliceRuns)
+        slices_.emplace_back(shard.get(), run, std::min(kSliceRuns, shard->runs() - run));
+    }
+  }
+
+  // Scans for so many `frames` in each pass.
+  SearchCost Scan(std::span<const std::string> frames, size_t each) {
+    std::vector<SearchCost> costs(scanners_.size());
+    std::vector<std::unique_ptr<ScanJob>> jobs(each);
+    std::atomic<size_t> next = 0;
+    std::barrier meet(std::ssize(scanners_), [&]() noexcept { next = 0; });
+    const auto work = [&](size_t thread) {
+      // Does the steps that no other thread has taken, and waits for them off the clock.
+      const auto share = [&](size_t steps, absl::FunctionRef<void(size_t)> step) {
+        const double began = ThreadCpuSeconds();
+        for (size_t i = next++; i < steps; i = next++) step(i);
+        costs[thread].replica_seconds += ThreadCpuSeconds() - began;
+        meet.arrive_and_wait();
+      };
+      std::vector<ScanJob*> readers(each);
+      for (size_t first = 0; first + each <= frames.size(); first += each) {
+        share(each, [&](size_t i) {
+          jobs[i] = ScanJob::Parse(frames[first + i], search_.searcher->dim());
+          jobs[i]->Prepare(*search_.shards[0]);
+        });
+        std::ranges::transform(jobs, readers.begin(), &std::unique_ptr<ScanJob>::get);
+        ScanStats stats;
+        share(slices_.size(), [&](size_t i) {
+          stats += scanners_[thread].Scan(*slices_[i].shard, slices_[i].first, slices_[i].runs, readers);
+        });
+        costs[thread].scanned += stats;
+        share(each, [&](size_t i) { jobs[i]->Reply(); });
+      }
+    };
+    {
+      std::vector<std::jthread> threads;
+      while (threads.size() < scanners_.size()) threads.emplace_back(work, threads.size());
+    }
+    SearchCost all{.queries = frames.size() / each * each * kFrameQueries};
+    for (const SearchCost& cost : costs) {
+      all.replica_seconds += cost.replica_seconds;
+      all.scanned += cost.scanned;
+    }
+    return all;
+  }
+
+ private:
+  struct Slice {
+    const Shard* shard;
+    size_t first;
+    size_t runs;
+  };
+
+  const LocalSearch& search_;
+  std::vector<Scanner> scanners_;
+  std::vector<Slice> slices_;
+};
+
+void Time(const LocalSearch& search, MatrixView vectors, const Flags& flags) {
+  std::vector<std::string> frames;
+  const double began = ThreadCpuSeconds();
+  for (size_t first = 0; first < flags.count; first += kFrameQueries)
+    frames.push_back(
+        SearchBatch(*search.searcher, QueriesFrom(vectors, first, kFrameQueries), nullptr).Plan());
+  absl::PrintF("planning takes %.1f us\n",
+               1e6 * (ThreadCpuSeconds() - began) / static_cast<double>(flags.count));
+
+  Replica replica(search, flags.threads);
+  const auto time = [&](size_t batch) {
+    const SearchCost cost = replica.Scan(frames, std::max<size_t>(1, batch / kFrameQueries));
+    const ScanStats& stats = cost.scanned;
+    const auto each = [&](auto total) {
+      return static_cast<double>(total) * search.searcher->shards() /
+             static_cast<double>(cost.queries * search.shards.size());
+    };
+    absl::PrintF("%4d a pass: %.1f us; %.0f sweeps, %.0f looks of %.1f lines, %.0f rows, %.0f exact\n", batch,
+                 1e6 * each(cost.replica_seconds), each(stats.sweeps), each(stats.visits - stats.sweeps),
+                 each(stats.lines) / each(stats.visits - stats.sweeps), each(stats.rows), each(stats.exact));
+    std::fflush(stdout);
+  };
+  if (!flags.prompted) return void(std::ranges::for_each(flags.batches, time));
+  for (size_t batch = 0; std::cin >> batch;) time(batch);
+}
 
 using Ids = std::vector<int64_t>;
 
-// Returns each query's answer. With some shards only, there are none, and one round is timed.
-std::vector<Ids> Search(const LocalSearch& search, MatrixView vectors, size_t count, size_t batch_size,
-                        SearchBatch::Mode mode) {
-  const double share = static_cast<double>(search.shards.size()) / search.searcher->shards();
+std::vector<Ids> Answers(const LocalSearch& search, MatrixView vectors, size_t count,
+                         SearchBatch::Mode mode) {
+  constexpr size_t kBatch = 64;
   std::vector<Ids> answers(count);
-  std::vector<SearchCost> costs((count + batch_size - 1) / batch_size);
-  ParallelFor(costs.size(), [&](size_t number) {
-    const size_t first = number * batch_size;
-    std::vector<Query> queries(std::min(batch_size, count - first));
-    for (size_t i = 0; i < queries.size(); ++i)
-      queries[i].vector = RowOf(vectors, (first + i) % vectors.rows());
-    const double began = ThreadCpuSeconds();
-    SearchBatch batch(*search.searcher, queries, nullptr, mode);
-    costs[number].gateway_seconds = ThreadCpuSeconds() - began;
+  ParallelFor((count + kBatch - 1) / kBatch, [&](size_t number) {
+    const size_t first = number * kBatch;
+    const std::vector<Query> queries = QueriesFrom(vectors, first, std::min(kBatch, count - first));
     const auto keep = [&](size_t i, const Answer& answer) {
       answers[first + i].assign(answer.item_ids.begin(), answer.item_ids.end());
     };
-    do {
-      search.RunRound(batch, keep, costs[number]);
-    } while (share == 1 && !batch.finished());
+    SearchCost cost;
+    for (SearchBatch batch(*search.searcher, queries, nullptr, mode); !batch.finished();)
+      search.RunRound(batch, keep, cost);
   });
-  SearchCost all;
-  for (const SearchCost& cost : costs) {
-    all.gateway_seconds += cost.gateway_seconds;
-    all.replica_seconds += cost.replica_seconds;
-    all.queries += cost.queries;
-    all.scanned += cost.scanned;
-  }
-  const auto each = [&](auto total) { return static_cast<double>(total) / static_cast<double>(count); };
-  absl::PrintF(
-      "gateway %.1f us, replicas %.1f us; %.0f sweeps, %.0f looks of %.1f lines, %.0f rows, %.0f exact; "
-      "%.3f%% again\n",
-      1e6 * each(all.gateway_seconds), 1e6 * each(all.replica_seconds) / share,
-      each(all.scanned.sweeps) / share, each(all.scanned.visits - all.scanned.sweeps) / share,
-      each(all.scanned.lines) / each(all.scanned.visits - all.scanned.sweeps), each(all.scanned.rows) / share,
-      each(all.scanned.exact) / share, 100 * (each(all.queries) - 1));
   return answers;
+}
+
+void Check(const LocalSearch& search, MatrixView vectors, size_t count) {
+  const std::vector<Ids> found = Answers(search, vectors, count, SearchBatch::Mode::kAsPublished);
+  size_t missed = 0;
+  size_t worst = 0;
+  for (size_t i = 0; const Ids& exact : Answers(search, vectors, count, SearchBatch::Mode::kExact)) {
+    const IdSet served(found[i++]);
+    const size_t lost = std::ranges::count_if(exact, [&](int64_t id) { return !served.contains(id); });
+    missed += lost;
+    worst = std::max(worst, lost);
+  }
+  absl::PrintF("against exact search, %d queries missed %d items, and the worst %d\n", count, missed, worst);
 }
 
 void Run(const Flags& flags) {
@@ -78,21 +172,8 @@ void Run(const Flags& flags) {
                fitted.replica_cpu_us());
   const LocalSearch search = LocalSearch::Open(flags.index, fitted.settings(), flags.shards).value();
   const MatrixView vectors = ViewOf(values, search.searcher->dim());
-  const std::vector<Ids> found =
-      Search(search, vectors, flags.count, flags.batch, SearchBatch::Mode::kAsPublished);
-  if (flags.checked == 0) return;
-
-  size_t missed = 0;
-  size_t worst = 0;
-  for (size_t i = 0;
-       const Ids& exact : Search(search, vectors, flags.checked, 64, SearchBatch::Mode::kExact)) {
-    const IdSet served(found[i++]);
-    const size_t lost = std::ranges::count_if(exact, [&](int64_t id) { return !served.contains(id); });
-    missed += lost;
-    worst = std::max(worst, lost);
-  }
-  absl::PrintF("against exact search, %d queries missed %d items, and the worst %d\n", flags.checked, missed,
-               worst);
+  Time(search, vectors, flags);
+  if (flags.checked > 0) Check(search, vectors, flags.checked);
 }
 
 }  // namespace
@@ -104,12 +185,14 @@ int main(int argc, char** argv) {
   app.add_option("index", flags.index)->required();
   app.add_option("queries", flags.queries, "User vectors, as raw float32")->required();
   app.add_option("--count", flags.count, "Queries to time; the file repeats");
-  app.add_option("--batch", flags.batch, "Queries in a scan")->check(CLI::Range(1U, genpin::kMostQueries));
+  app.add_option("--batch", flags.batches, "Queries in a pass")->check(CLI::Range(1U, genpin::kMostQueries));
   app.add_option("--check", flags.checked, "Compare this many with exact search");
   app.add_option("--shards", flags.shards, "Scan only this many, and scale the cost");
+  app.add_option("--threads", flags.threads)->check(CLI::PositiveNumber);
   app.add_option("--mean-recall", flags.mean_recall);
   app.add_flag("--avx2", flags.avx2, "Leave AVX-512 unused");
   app.add_flag("--unfitted", flags.unfitted, "Search as for a generation of index format 2");
+  app.add_flag("--prompted", flags.prompted, "Read the sizes of passes from the input, to take turns");
   CLI11_PARSE(app, argc, argv);
   genpin::Run(flags);
 }
