@@ -36,6 +36,7 @@ in [experiments/](../experiments) or in a commit that the entry names.
 | [pairing-check](pairing-check.md) | How is a wrong pair of tower and index told from a right one? |
 | [answer-quality](answer-quality.md) | How are broken item vectors told from a sound retraining? |
 | [run-names](run-names.md) | How is a run's name held to one vector space, after its files are gone? |
+| [one-run](one-run.md) | How are a late job, an overwritten file and unwritten rows told from a sound export? |
 | [takedown-log](takedown-log.md) | How does a takedown cost only its size, and never a gateway's permit? |
 | [many-shards](many-shards.md) | How are many shards shared among processes, and moved? |
 | [rows](rows.md) | Which machines hold the same shards, and when may one drop a copy? |
@@ -51,6 +52,7 @@ in [experiments/](../experiments) or in a commit that the entry names.
 |---|---|
 | [local-cluster](local-cluster.md) | How do many clusters share a machine, and survive restarts? |
 | [security](security.md) | Who counts as a member of the cluster, and what does TLS cost? |
+| [request-data](request-data.md) | Where did users' requests leak, and what keeps them out? |
 | [guaranteed-speed](guaranteed-speed.md) | Why does the guaranteed search miss its speed targets, and what is next? |
 | [baseline](baseline.md) | What are later versions measured against? |
 | [separate-machines](separate-machines.md) | What did real networks, clocks and power losses show? |

@@ -29,7 +29,7 @@ A generation is held if a hit rate falls by a quarter, or the overlap triples, b
 
 | Option | Verdict |
 |---|---|
-| Count zero or long rows | A rule for each fault, and the hard case `heavy-norms` is sound. |
+| Count zero or long rows | A rule for each fault, and the hard case `heavy-norms` is sound. Zero rows are now [counted too](one-run.md), as a fifth of them passed. |
 | The hit rate among 200 | Depends on the size: 0.28 at 20,000 items and 0.18 at 200,000 (at 156 and 195). Shares of the catalog do so far less. |
 | Hit rates alone | Miss 300 rows that fill every answer from 2M items: 0.328 for 0.333. |
 | The overlap alone | Misses zero rows, and real logs overlap by 0.4 when sound. |

@@ -30,7 +30,7 @@ def publish(cluster, export, *flags):
     """Builds the index anew, and returns what --json printed."""
     index = export.build_index(cluster.shards, export.directory / "index")
     files = ["--tower", export.tower, "--index", index, "--histories", export.histories]
-    result = cluster.run("publish", *files, "--json", *flags, check=False)
+    result = cluster.run("publish", *files, *export.flags, "--json", *flags, check=False)
     report = json.loads(result.stdout)
     assert result.returncode == ("error" in report), result.stderr
     return report

@@ -211,7 +211,7 @@ class Cluster:
 
     def start_publish(self, export: Export, *flags: object) -> Rollout:
         index = self.index(export)
-        files = ["--tower", export.tower, "--index", index, "--histories", export.histories]
+        files = ["--tower", export.tower, "--index", index, "--histories", export.histories, *export.flags]
         return self._start_rollout(str(export.directory), str(index), "publish", *files, *flags)
 
     def start_rollback(self, generation: int, *flags: object) -> Rollout:

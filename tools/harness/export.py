@@ -41,6 +41,12 @@ class Export:
     def training_run(self) -> str:
         return (self.directory / "training_run.txt").read_text().strip()
 
+    @property
+    def flags(self) -> list[str]:
+        """What `publish` must be told about it."""
+        path = self.directory / "publish_flags.txt"
+        return path.read_text().split() if path.exists() else []
+
     def first_requests(self, count: int) -> list[dict[str, Any]]:
         with self.requests.open() as lines:
             return [json.loads(line) for line in islice(lines, count)]

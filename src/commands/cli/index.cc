@@ -7,6 +7,7 @@
 #include "commands/cli/progress_bar.h"
 #include "commands/input/items.h"
 #include "commands/publish/index_directory.h"
+#include "search/format/description.h"
 
 namespace genpin {
 namespace {
@@ -39,6 +40,9 @@ absl::Status Build(const Arguments& arguments) {
   }
   ASSIGN_OR_RETURN(const std::vector<uint16_t> shards,
                    BuildIndex(*items, arguments.build, directory.fresh(), bar.AsProgress()));
+  ASSIGN_OR_RETURN(const pb::IndexDescription index, ReadIndexDescription(directory.fresh()));
+  if (const uint64_t zeros = index.zero_rows().count(); zeros > 0)
+    bar.Print(absl::StrFormat("Note: %d of the vectors are all zeros, and score 0 for every user.", zeros));
   RETURN_IF_ERROR(directory.Finish(shards));
   bar.Print(absl::StrFormat("Built %s: %d items of %d dimensions in %d shards.", arguments.out.string(),
                             shards.size(), items->dim(), arguments.build.shards));

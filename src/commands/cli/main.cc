@@ -25,6 +25,12 @@ void AllowManyConnections() {
   setrlimit(RLIMIT_NOFILE, &descriptors);
 }
 
+// A core file would put the requests in memory on a disk. Child processes inherit the limit.
+void ForbidCoreFiles() {
+  const rlimit none{};
+  setrlimit(RLIMIT_CORE, &none);
+}
+
 }  // namespace
 
 Command::Command(int order, void (*add)(CLI::App&)) noexcept { Commands().emplace(order, add); }
@@ -46,6 +52,7 @@ int main(int argc, char** argv) try {
   absl::SetStderrThreshold(absl::LogSeverityAtLeast::kInfo);
   std::signal(SIGPIPE, SIG_IGN);
   genpin::AllowManyConnections();
+  genpin::ForbidCoreFiles();
 
   CLI::App app("Serves video candidates, each answer from one generation of tower and index.", "genpin");
   app.set_version_flag("--version", GENPIN_VERSION);

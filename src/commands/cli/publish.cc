@@ -148,6 +148,10 @@ const Command kPublish(21, [](CLI::App& app) {
       ->excludes(exact);
   command.add_flag("--allow-weak-pair", options.allow_weak_pair,
                    "Go on even if users' own items score no better than random ones");
+  command.add_flag("--frozen-item-tower", options.frozen_item_tower,
+                   "Training leaves the item vectors as they are, so they may be an earlier run's");
+  command.add_flag("--frozen-user-tower", options.frozen_user_tower,
+                   "Training leaves the user tower as it is, so it may be an earlier run's");
   command.add_flag("--dry-run", arguments->dry_run, "Run every check, and store and stage nothing");
   RolloutCommand::Define(command, [arguments](Operator& cluster, RolloutCommand& rollout) {
     return Publish(cluster, *arguments, rollout);

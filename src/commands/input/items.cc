@@ -1,6 +1,7 @@
 #include "commands/input/items.h"
 
 #include <algorithm>
+#include <array>
 #include <optional>
 
 #include "absl/strings/str_format.h"
@@ -112,15 +113,9 @@ absl::Status CheckDistinct(const Path& path, const std::vector<int64_t>& ids) {
                       path.string(), second - ids.begin(), first - ids.begin(), *twice));
 }
 
-}  // namespace
-
-absl::StatusOr<std::unique_ptr<FileItems>> FileItems::Open(const ItemFiles& files, const Path& spill) {
-  if (files.ids.empty() && !IsParquet(files.vectors)) {
-    return absl::InvalidArgumentError(
-        absl::StrCat(files.vectors.string(), " is not Parquet, so give the items' ids with --ids"));
-  }
-  ASSIGN_OR_RETURN(const Column id_column,
-                   OpenIds(files.ids.empty() ? files.vectors : files.ids, files.id_column));
+absl::StatusOr<std::unique_ptr<FileItems>> ReadItems(const ItemFiles& files, const Path& id_path,
+                                                     const Path& spill) {
+  ASSIGN_OR_RETURN(const Column id_column, OpenIds(id_path, files.id_column));
   ASSIGN_OR_RETURN(Column vectors, OpenVectors(files.vectors, files.vector_column));
   RETURN_IF_ERROR(CheckLimits(vectors));
   RETURN_IF_ERROR(CheckPairing(vectors, id_column));
@@ -130,12 +125,34 @@ absl::StatusOr<std::unique_ptr<FileItems>> FileItems::Open(const ItemFiles& file
   if (vectors.parquet) {
     ASSIGN_OR_RETURN(vectors.npy, SpillParquetVectors(*vectors.parquet, vectors.dim, spill));
   }
-  return std::make_unique<FileItems>(files.vectors, std::move(origin), *std::move(vectors.npy),
+  ASSIGN_OR_RETURN(const FileStamp stamp, StampOf(vectors.npy->file()));
+  return std::make_unique<FileItems>(files.vectors, std::move(origin), *std::move(vectors.npy), stamp,
                                      std::move(ids));
 }
 
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<FileItems>> FileItems::Open(const ItemFiles& files, const Path& spill) {
+  if (files.ids.empty() && !IsParquet(files.vectors)) {
+    return absl::InvalidArgumentError(
+        absl::StrCat(files.vectors.string(), " is not Parquet, so give the items' ids with --ids"));
+  }
+  const std::array paths = {files.ids.empty() ? files.vectors : files.ids, files.vectors};
+  ASSIGN_OR_RETURN(const auto before, StampsOf(paths));
+  auto items = ReadItems(files, paths[0], spill);
+  // A change is the likely cause of any other error.
+  ASSIGN_OR_RETURN(const auto after, StampsOf(paths));
+  const auto [was, is] = std::ranges::mismatch(before, after);
+  if (was != before.end()) return ChangedWhileRead(was->first);
+  if (is != after.end()) return ChangedWhileRead(is->first);
+  return items;
+}
+
 absl::Status FileItems::Read(size_t first, size_t count, float* out) const {
-  RETURN_IF_ERROR(vectors_.Read(first, count, out));
+  const absl::Status read = vectors_.Read(first, count, out);
+  ASSIGN_OR_RETURN(const FileStamp stamp, StampOf(vectors_.file()));
+  if (stamp != stamp_) return Changed();
+  RETURN_IF_ERROR(read);
   for (size_t row = first; row < first + count; ++row, out += dim()) {
     if (AllFinite({out, dim()})) continue;
     return absl::InvalidArgumentError(absl::StrFormat(

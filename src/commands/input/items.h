@@ -6,6 +6,7 @@
 
 #include "absl/status/statusor.h"
 #include "base/file.h"
+#include "commands/input/file_stamp.h"
 #include "commands/input/npy.h"
 #include "commands/input/parquet_items.h"
 #include "search/build/build.h"
@@ -22,18 +23,20 @@ struct ItemFiles {
 
 class FileItems final : public ItemSource {
  public:
-  // Refuses duplicate ids, mismatched lengths, and sizes past the limits before it reads the rows.
-  // May fill the file `spill`, which the caller removes.
+  // Refuses duplicate ids, mismatched lengths, and sizes past the limits before it reads the rows, and files
+  // that change meanwhile. May fill the file `spill`, which the caller removes.
   static absl::StatusOr<std::unique_ptr<FileItems>> Open(const ItemFiles& files, const Path& spill);
-  FileItems(Path name, std::string origin, NpyFile vectors, ItemIds ids)
+  FileItems(Path name, std::string origin, NpyFile vectors, FileStamp stamp, ItemIds ids)
       : name_(std::move(name)),
         origin_(std::move(origin)),
         vectors_(std::move(vectors)),
+        stamp_(stamp),
         ids_(std::move(ids)) {}
 
   size_t dim() const override { return vectors_.header().columns; }
   std::span<const int64_t> ids() const override { return ids_.values; }
   absl::Status Read(size_t first, size_t count, float* out) const override;
+  absl::Status Changed() const override { return ChangedWhileRead(name_); }
 
   // The number of unsigned ids of 2^63 or more, which become the negative ids with the same bits.
   size_t wrapped_ids() const { return ids_.wrapped; }
@@ -44,6 +47,7 @@ class FileItems final : public ItemSource {
   Path name_;
   std::string origin_;
   NpyFile vectors_;
+  FileStamp stamp_;  // of `vectors_`
   ItemIds ids_;
 };
 

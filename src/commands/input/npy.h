@@ -33,6 +33,7 @@ class NpyFile {
   // For values that lie in `file` as `header` says.
   NpyFile(File file, const NpyHeader& header) : file_(std::move(file)), header_(header) {}
 
+  const File& file() const { return file_; }
   const NpyHeader& header() const { return header_; }
 
   // Both fill `out` [count, columns] with the rows from `first` on. The kind must suit the type.

@@ -43,19 +43,30 @@ absl::Status CheckNoRoundedId(std::string_view line) {
   std::string_view ids;
   if (!RE2::PartialMatch(line, *kIds, &ids)) return absl::OkStatus();
   for (const std::string_view id : absl::StrSplit(ids, absl::ByAnyChar(",\" \t"), absl::SkipEmpty())) {
-    if (double value = 0; absl::SimpleAtod(id, &value) && std::abs(value) >= 0x1p53)
-      RETURN_IF_ERROR(ParseId(id).status());
+    if (double value = 0; absl::SimpleAtod(id, &value) && std::abs(value) >= 0x1p53 && !ParseId(id).ok()) {
+      return absl::InvalidArgumentError(
+          "an id was a float and may have lost digits, so keep ids as text or integers");
+    }
   }
   return absl::OkStatus();
+}
+
+// The place and the first words of the parser's error. The rest may quote a user's values, and a pipeline
+// logs it.
+std::string CauseOf(const absl::Status& parsed) {
+  static const LazyRE2 kStart = {R"(^(.*?\(offset \d+\):[-,A-Za-z ]*[A-Za-z]))"};
+  std::string message(parsed.message());
+  absl::RemoveExtraAsciiWhitespace(&message);  // which the parser adds at random
+  std::string cause = "invalid JSON";
+  RE2::PartialMatch(message, *kStart, &cause);
+  return cause;
 }
 
 absl::Status ParseLine(std::string_view line, const RequestCheck& check, v1::CandidatesRequest& request) {
   const absl::Status parsed = ReadJson(line, UnknownFields::kIgnore, request);
   if (!parsed.ok()) {
-    std::string cause(parsed.message());
-    absl::RemoveExtraAsciiWhitespace(&cause);  // which the parser adds at random
     return absl::InvalidArgumentError(absl::StrCat(
-        cause, "; each line or row must be one request, such as ",
+        CauseOf(parsed), "; each line or row must be one request, such as ",
         R"({"item_ids": [12, 34], "weights": [0.5, 1]}, with ids that are signed 64-bit integers)"));
   }
   RETURN_IF_ERROR(CheckNoRoundedId(line));

@@ -116,6 +116,16 @@ TEST(ReadRequests, RefusesIdsThatAreNotExact) {
   }
 }
 
+TEST(ReadRequests, QuotesNoValueOfABadLine) {
+  for (const char* line :
+       {R"({"item_ids": ["7777x"]})", R"({"item_ids": [7777.5]})", R"({"item_ids": [7.777e18]})",
+        R"({"item_ids": [], "features": {"7777": {"floats": ["7777@example.com"]}}})"}) {
+    const std::string message(Read(line).status().message());
+    EXPECT_THAT(message.substr(message.find("line 1:")), testing::Not(HasSubstr("777")));
+  }
+  EXPECT_THAT(Read(R"({"weights": ["x"]})").status().message(), HasSubstr("offset"));
+}
+
 TEST(ReadRequests, RefusesAFileWithNoHistory) {
   EXPECT_THAT(Read("").status().message(), HasSubstr("no requests"));
   EXPECT_THAT(Read("{\"items\": [1, 2]}").status().message(), HasSubstr("no requests"));

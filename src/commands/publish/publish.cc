@@ -4,6 +4,8 @@
 #include "base/sha256.h"
 #include "base/status.h"
 #include "commands/publish/artifacts.h"
+#include "commands/publish/known_answers.h"
+#include "commands/publish/mixed_runs.h"
 #include "commands/publish/run_names.h"
 #include "commands/publish/tower_trial.h"
 #include "rollout/manifest/manifest.h"
@@ -57,7 +59,7 @@ absl::StatusOr<CheckedPair> CheckPair(const PublishOptions& options, const Store
   manifest.set_format(kManifestFormat);
   manifest.set_training_run(manifest.index().training_run());
   progress("Trying the tower", 0);
-  ASSIGN_OR_RETURN(const TowerTrial trial, TryTower(options, manifest));
+  ASSIGN_OR_RETURN(TowerTrial trial, TryTower(options, manifest));
   progress("Trying the tower", 1);
   ASSIGN_OR_RETURN(pair.sources,
                    ChecksumFiles(options.tower.parent_path(), options.index, manifest, progress));
@@ -68,6 +70,9 @@ absl::StatusOr<CheckedPair> CheckPair(const PublishOptions& options, const Store
   pair.run = DescribeRun(manifest, *index);
   manifest.set_pair_digest(Sha256Of(pair.run.SerializeAsString()));
   RETURN_IF_ERROR(CheckRunName(catalog, pair.run, manifest.index(), progress));
+  ASSIGN_OR_RETURN(pair.inherited, CheckOneRun(options, catalog, *trial.tower, pair.run));
+  AddKnownAnswers(*trial.tower, pair.run.sketch(), trial.requests, manifest);
+  trial.tower.reset();  // the fit needs the memory
   // The operator has said that a weak pair is meant to be so.
   if (!IsWeak(pair.affinity))
     *manifest.mutable_quality() = MeasureQuality(*index, pair.run.sketch(), trial.held_out);
@@ -85,6 +90,7 @@ std::string Report(const CheckedPair& pair) {
   absl::StrAppendFormat(&text, "Tower: %s. It takes %d MiB to load.\n", DescribePorts(manifest.tower_ports()),
                         TowerLoadBytes(manifest) >> 20);
   if (pair.affinity.users > 0) absl::StrAppendFormat(&text, "Pairing: %s.\n", Describe(pair.affinity));
+  if (!pair.inherited.empty()) absl::StrAppend(&text, pair.inherited, "\n");
   if (calibration.settings().mean_recall() > 0) {
     absl::StrAppendFormat(
         &text, "For a mean recall of %g, a request scans %.0f%% of the catalog. No answer has a floor.\n",

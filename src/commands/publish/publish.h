@@ -24,6 +24,10 @@ struct PublishOptions {
   pb::TowerPorts ports;   // those that the operator stated
   FitOptions search;
   bool allow_weak_pair = false;
+  // Each lets that half be an earlier run's. They are off because a late job looks the same, and are for
+  // teams that train only the other half (journal/one-run.md).
+  bool frozen_item_tower = false;
+  bool frozen_user_tower = false;
 };
 
 // A tower and an index that belong together.
@@ -32,6 +36,7 @@ struct CheckedPair {
   std::map<std::string, Path> sources;  // where each of its files is, by digest
   Affinity affinity;
   pb::RunRecord run;
+  std::string inherited;  // what it shares with an earlier run, for the operator
 };
 
 // Checks the pair and fits its search. Changes nothing.

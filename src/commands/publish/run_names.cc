@@ -33,21 +33,6 @@ pb::RunRecord WithoutVectors(const pb::Manifest& manifest) {
   return run;
 }
 
-// Publishing again is how such files are repaired, so they must not stand in its way.
-bool IsLost(const absl::Status& status) { return absl::IsNotFound(status) || absl::IsDataLoss(status); }
-
-absl::StatusOr<std::vector<pb::RunRecord>> ReadRecords(const StoreLayout& catalog, std::string_view name) {
-  const std::string prefix = PrefixOf(name);
-  ASSIGN_OR_RETURN(const std::vector<uint64_t> numbers, catalog.ListNumbers(prefix));
-  std::vector<pb::RunRecord> records;
-  for (const uint64_t number : numbers) {
-    const std::string key = StoreLayout::NumberedKey(prefix, number);
-    RETURN_IF_ERROR(catalog.Unseal(key, records.emplace_back()));
-    RETURN_IF_ERROR(CheckFormat(key, records.back().format(), kRunFormat));
-  }
-  return records;
-}
-
 // The runs that a release without these records has published, by name. That release let a name change
 // its meaning, so the newest generation speaks for it.
 absl::StatusOr<std::map<std::string, pb::RunRecord>> UnrecordedRuns(const StoreLayout& catalog) {
@@ -101,7 +86,7 @@ absl::Status CheckSameSpace(const pb::RunRecord& earlier, const pb::RunRecord& r
 
 absl::Status Record(const StoreLayout& catalog, const pb::RunRecord& run) {
   const auto content = [&](uint64_t /*number*/) -> absl::StatusOr<std::string> {
-    ASSIGN_OR_RETURN(const std::vector<pb::RunRecord> records, ReadRecords(catalog, run.training_run()));
+    ASSIGN_OR_RETURN(const std::vector<pb::RunRecord> records, ReadRunRecords(catalog, run.training_run()));
     for (const pb::RunRecord& earlier : records) {
       if (MessageDifferencer::Equals(earlier, run)) return absl::AlreadyExistsError("the run is recorded");
       RETURN_IF_ERROR(CheckSameSpace(earlier, run));
@@ -114,6 +99,20 @@ absl::Status Record(const StoreLayout& catalog, const pb::RunRecord& run) {
 
 }  // namespace
 
+bool IsLost(const absl::Status& status) { return absl::IsNotFound(status) || absl::IsDataLoss(status); }
+
+absl::StatusOr<std::vector<pb::RunRecord>> ReadRunRecords(const StoreLayout& catalog, std::string_view name) {
+  const std::string prefix = PrefixOf(name);
+  ASSIGN_OR_RETURN(const std::vector<uint64_t> numbers, catalog.ListNumbers(prefix));
+  std::vector<pb::RunRecord> records;
+  for (const uint64_t number : numbers) {
+    const std::string key = StoreLayout::NumberedKey(prefix, number);
+    RETURN_IF_ERROR(catalog.Unseal(key, records.emplace_back()));
+    RETURN_IF_ERROR(CheckFormat(key, records.back().format(), kRunFormat));
+  }
+  return records;
+}
+
 pb::RunRecord DescribeRun(const pb::Manifest& manifest, const LocalIndex& index) {
   VectorSketcher sketcher;
   index.ForEachItem([&](int64_t id, std::span<const float> row) { sketcher.Add(id, row); });
@@ -124,7 +123,7 @@ pb::RunRecord DescribeRun(const pb::Manifest& manifest, const LocalIndex& index)
 
 absl::Status CheckRunName(const StoreLayout& catalog, const pb::RunRecord& run,
                           const pb::IndexDescription& index, const Progress& progress) {
-  ASSIGN_OR_RETURN(std::vector<pb::RunRecord> records, ReadRecords(catalog, run.training_run()));
+  ASSIGN_OR_RETURN(std::vector<pb::RunRecord> records, ReadRunRecords(catalog, run.training_run()));
   if (records.empty()) {
     ASSIGN_OR_RETURN(const auto unrecorded, UnrecordedRuns(catalog));
     if (unrecorded.contains(run.training_run())) records.push_back(unrecorded.at(run.training_run()));

@@ -2,7 +2,10 @@
 // record of each pair that was published under a name, long after the pair's files have gone.
 #pragma once
 
-#include "absl/status/status.h"
+#include <string_view>
+#include <vector>
+
+#include "absl/status/statusor.h"
 #include "base/progress.h"
 #include "genpin/internal/manifest.pb.h"
 #include "genpin/internal/publishing.pb.h"
@@ -10,6 +13,12 @@
 #include "search/format/local_index.h"
 
 namespace genpin {
+
+// Whether a stored file is missing or damaged. Publishing again repairs those, so they must not stand in its
+// way.
+bool IsLost(const absl::Status& status);
+
+absl::StatusOr<std::vector<pb::RunRecord>> ReadRunRecords(const StoreLayout& catalog, std::string_view name);
 
 // Reads every vector. The manifest's tower files must have their digests.
 pb::RunRecord DescribeRun(const pb::Manifest& manifest, const LocalIndex& index);

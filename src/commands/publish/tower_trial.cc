@@ -24,7 +24,6 @@ constexpr size_t kMaxRequests = 20'000;
 // About what a busy gateway embeds at once.
 constexpr size_t kChunk = 128;
 constexpr size_t kProbes = 256;
-constexpr size_t kKnownAnswers = 8;
 constexpr size_t kHeldOut = 4096;
 
 void CheckRun(const PublishOptions& options, const std::string& stamped, const std::string& of_index,
@@ -167,29 +166,6 @@ void CheckBehaviour(const Tower& tower, const Path& graph, const TowerTrial& tri
   }
 }
 
-// The manifest is stored and copied widely, so it holds nobody's history: each view is another user's.
-std::vector<pb::TowerAnswer> KnownAnswers(const Tower& tower, const std::vector<Request>& requests) {
-  std::vector<int64_t> views;
-  for (const Request& request : requests) {
-    if (!request.item_ids().empty()) views.push_back(*request.item_ids().rbegin());
-  }
-  std::vector<pb::TowerAnswer> answers;
-  size_t next = 0;
-  for (size_t i = 0; i < std::min(kKnownAnswers, requests.size()); ++i) {
-    Request mixed;
-    *mixed.mutable_weights() = requests[i].weights();
-    *mixed.mutable_features() = requests[i].features();
-    while (mixed.item_ids_size() < requests[i].item_ids_size())
-      mixed.add_item_ids(views[next++ % views.size()]);
-    if (const absl::StatusOr<std::vector<float>> vector = tower.EmbedAlone(mixed); vector.ok()) {
-      pb::TowerAnswer& answer = answers.emplace_back();
-      *answer.mutable_request() = mixed;
-      answer.mutable_user_vector()->Add(vector->begin(), vector->end());
-    }
-  }
-  return answers;
-}
-
 // A view of no or negative weight says nothing for its item.
 HeldOut HoldOutNewest(const Tower& tower, const std::vector<Request>& requests) {
   std::vector<const Request*> users;
@@ -224,7 +200,7 @@ absl::Status Try(const PublishOptions& options, pb::Manifest& manifest, TowerTri
                    FindPorts(*session, options.ports, FeatureNames(trial.requests)));
   FindViewFeatures(*session, trial.requests, *manifest.mutable_tower_ports());
   manifest.mutable_tower_ports()->set_batches(options.ports.batches());
-  ASSIGN_OR_RETURN(const std::unique_ptr<Tower> tower, Tower::Create(session, manifest.tower_ports()));
+  ASSIGN_OR_RETURN(std::unique_ptr<Tower> tower, Tower::Create(session, manifest.tower_ports()));
   if (tower->dim() != manifest.index().dim()) {
     complaints.Add(
         "it gives %d dimensions, but index %s has %d; build the index from this tower's item vectors",
@@ -246,8 +222,7 @@ absl::Status Try(const PublishOptions& options, pb::Manifest& manifest, TowerTri
   trial.held_out = HoldOutNewest(*tower, trial.requests);
   manifest.set_tower_cpu_us(*cpu_us);
   for (const std::string& name : session->files()) manifest.add_tower_files()->set_name(name);
-  for (pb::TowerAnswer& answer : KnownAnswers(*tower, trial.requests))
-    *manifest.add_tower_answers() = std::move(answer);
+  trial.tower = std::move(tower);
   return absl::OkStatus();
 }
 

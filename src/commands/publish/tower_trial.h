@@ -11,6 +11,7 @@
 namespace genpin {
 
 struct TowerTrial {
+  std::unique_ptr<Tower> tower;
   std::vector<v1::CandidatesRequest> requests;
   std::vector<float> vectors;  // [requests, dim]
   HeldOut held_out;
@@ -18,7 +19,7 @@ struct TowerTrial {
 
 // Refuses, with all its faults at once, a tower that does not suit the manifest's index, that fails on
 // a request which it may get, or whose output depends on anything but the request. Otherwise fills in
-// the manifest's tower fields, but for its files' sizes and digests. Uses all cores.
+// the manifest's tower fields, but for its known answers and its files' sizes and digests. Uses all cores.
 absl::StatusOr<TowerTrial> TryTower(const PublishOptions& options, pb::Manifest& manifest);
 
 }  // namespace genpin

@@ -55,4 +55,17 @@ bool Disagree(const pb::VectorSketch& a, const pb::VectorSketch& b) {
   return false;
 }
 
+std::optional<double> UnchangedShare(const pb::VectorSketch& a, const pb::VectorSketch& b) {
+  constexpr int kLeastInCommon = 16;
+  int common = 0;
+  int unchanged = 0;
+  for (int i = 0; i < std::min(BucketsOf(a), BucketsOf(b)); ++i) {
+    if (a.sample_hashes(i) == 0 || b.sample_hashes(i) == 0 || a.sample_ids(i) != b.sample_ids(i)) continue;
+    ++common;
+    unchanged += a.sample_hashes(i) == b.sample_hashes(i);
+  }
+  if (common < kLeastInCommon) return std::nullopt;
+  return static_cast<double>(unchanged) / common;
+}
+
 }  // namespace genpin

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -27,5 +28,9 @@ class VectorSketcher {
 
 // Whether the sketches show an id that has different vectors in the two catalogs.
 bool Disagree(const pb::VectorSketch& a, const pb::VectorSketch& b);
+
+// Estimates the share of the ids in both catalogs that have the same vector in both. Nothing if they have
+// too few in common to tell.
+std::optional<double> UnchangedShare(const pb::VectorSketch& a, const pb::VectorSketch& b);
 
 }  // namespace genpin

@@ -32,6 +32,13 @@ constexpr double kLeastHitRatio = 0.75;
 constexpr double kMostOverlapRatio = 3;
 constexpr double kNegligibleOverlap = 0.02;
 
+// How many more zero vectors than the serving generation's may be meant (journal/one-run.md): scattered, and
+// in stretches of the input.
+constexpr double kZeroShare = 0.03;
+constexpr double kStretchShare = 0.01;
+constexpr double kFewZeros = 64;
+constexpr double kMostInStretches = 1000;
+
 using Times = pb::TrialReport::Tower;
 
 double P99(std::vector<double> values) {
@@ -111,13 +118,30 @@ Profile ProfileOf(const pb::Manifest& manifest) {
           .replica_us = manifest.calibration().replica_cpu_us(),
           .items = manifest.index().items(),
           .replica_work = manifest.calibration().replica_work(),
-          .quality = manifest.quality()};
+          .quality = manifest.quality(),
+          .zero_rows = manifest.index().zero_rows()};
 }
 
 std::string LosesCatalog(const Profiles& profiles) {
   if (2 * profiles.staged.items >= profiles.serving.items) return "";
   return absl::StrFormat("has %d items, under half of the serving one's %d", profiles.staged.items,
                          profiles.serving.items);
+}
+
+std::string LooksUnwritten(const Profiles& profiles) {
+  const pb::ZeroRows& serving = profiles.serving.zero_rows;
+  const pb::ZeroRows& staged = profiles.staged.zero_rows;
+  const auto items = static_cast<double>(profiles.staged.items);
+  const auto grew = [](uint64_t before, uint64_t after, double slack) {
+    return static_cast<double>(after) >
+           (kTolerance * static_cast<double>(before)) + std::max(kFewZeros, slack);
+  };
+  const bool together =
+      grew(serving.in_stretches(), staged.in_stretches(), std::min(kStretchShare * items, kMostInStretches));
+  if (!together && !grew(serving.count(), staged.count(), kZeroShare * items)) return "";
+  return absl::StrFormat("has vectors of zeros for %d of its %d items%s, as when their job did not finish",
+                         staged.count(), profiles.staged.items,
+                         together ? absl::StrCat(", with a stretch from row ", staged.first_stretch()) : "");
 }
 
 std::string AnswersWorse(const Profiles& profiles) {

@@ -24,6 +24,7 @@ struct Profile {
   uint64_t items = 0;
   double replica_work = 0;  // counted, where `replica_us` is timed; 0 if unknown
   pb::AnswerQuality quality;
+  pb::ZeroRows zero_rows;
 };
 
 struct Profiles {
@@ -41,6 +42,7 @@ Profile ProfileOf(const pb::Manifest& manifest);
 // Each is empty if it finds no fault. Otherwise it gives the figures, in words that complete "generation 7
 // ...".
 std::string LosesCatalog(const Profiles& profiles);
+std::string LooksUnwritten(const Profiles& profiles);
 std::string AnswersWorse(const Profiles& profiles);
 std::string WasRolledBack(const pb::Record& record);
 std::string RefusesMore(const pb::TrialReport& trial);

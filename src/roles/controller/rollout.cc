@@ -79,8 +79,8 @@ pb::Traffic PeakToCarry(const pb::Record& record, const pb::Traffic& recent) {
   return peak;
 }
 
-// Those that have not been accepted.
-std::vector<Objection> Objections(const Candidate& it, const pb::TrialReport& trial) {
+// What counts against replacing the serving generation.
+std::vector<Objection> Comparisons(const Candidate& it, const pb::TrialReport& trial) {
   const Profiles& profiles = *it.memory.profiles;
   const bool rollback = StagedIsRollback(it.record);
   // A rollback's trial times nothing.
@@ -94,6 +94,16 @@ std::vector<Objection> Objections(const Candidate& it, const pb::TrialReport& tr
                                {objection::kStoppedGateways, StopsGateways(it.record.trial(), it.nodes)},
                                {objection::kSlow, IsTooSlow(profiles, trial, it.peak, Gateways(it.groups))}});
   }
+  return found;
+}
+
+// Those that have not been accepted.
+std::vector<Objection> Objections(const Candidate& it, const pb::TrialReport& trial) {
+  std::vector<Objection> found;
+  if (it.is_judged()) found = Comparisons(it, trial);
+  // Half an export is held even as a first generation, and whatever its cost.
+  if (!StagedIsRollback(it.record))
+    found.push_back({objection::kQuality, LooksUnwritten(*it.memory.profiles)});
   std::erase_if(found,
                 [&](const Objection& one) { return one.text.empty() || IsAccepted(it.record, one.name); });
   return found;
@@ -121,12 +131,12 @@ std::optional<Step> AwaitCoverage(const Candidate& it) {
 }
 
 std::optional<Step> HoldIfUnfit(const Candidate& it) {
-  if (!it.is_judged()) return std::nullopt;
+  if (!it.is_judged() && StagedIsRollback(it.record)) return std::nullopt;
   if (!it.memory.profiles) return step::ReadProfiles{};
   std::vector<std::string> names;
   std::vector<std::string> texts;
   for (const Objection& one : Objections(it, it.record.trial().result())) {
-    names.emplace_back(one.name);
+    if (std::ranges::count(names, one.name) == 0) names.emplace_back(one.name);
     texts.push_back(one.text);
   }
   if (names.empty()) return std::nullopt;

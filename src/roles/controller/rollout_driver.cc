@@ -77,10 +77,13 @@ absl::Status RolloutDriver::Do(const step::WriteMarker& step) {
 absl::Status RolloutDriver::Do(const step::ReadProfiles& /*step*/) {
   ASSIGN_OR_RETURN(const pb::Manifest staged, catalog_.ReadManifest(record_.staged().manifest()));
   // A damaged floor must not keep out the generation that replaces it.
-  const absl::StatusOr<pb::Manifest> serving = catalog_.ReadManifest(record_.floor().manifest());
+  const absl::StatusOr<pb::Manifest> serving = record_.floor().id() == 0
+                                                   ? absl::NotFoundError("nothing serves")
+                                                   : catalog_.ReadManifest(record_.floor().manifest());
   if (!absl::IsDataLoss(serving.status()) && !absl::IsNotFound(serving.status()))
     RETURN_IF_ERROR(serving.status());
   memory_.staged.profiles = {.serving = ProfileOf(serving.value_or(staged)), .staged = ProfileOf(staged)};
+  if (!serving.ok()) memory_.staged.profiles->serving.zero_rows.Clear();
   return absl::OkStatus();
 }
 

@@ -2,13 +2,21 @@
 
 #include <utility>
 
+#include "absl/strings/str_cat.h"
 #include "base/text.h"
 
 namespace genpin {
 namespace {
 
-// A message may quote its request, and this one goes to etcd with every heartbeat.
+// The example goes to etcd with every heartbeat, and from there to pages and logs.
 constexpr size_t kLongestExample = 200;
+
+// A refusal holds no value of its request. It may name a key that the client chose, in double quotes.
+std::string WithoutQuotation(std::string_view message) {
+  const size_t first = message.find('"');
+  if (first == std::string_view::npos) return std::string(message);
+  return absl::StrCat(message.substr(0, first), "\"...", message.substr(message.rfind('"')));
+}
 
 }  // namespace
 
@@ -29,7 +37,7 @@ void OutcomeRates::Report(double partial, Instant now, LoadReport& report) {
       pb::Refusals& refusals = refusals_.emplace_back();
       refusals.set_code(absl::StatusCodeToString(code));
       refusals.set_per_second(static_cast<double>(tally.count) / seconds);
-      refusals.set_example(ValidUtf8(tally.example.message().substr(0, kLongestExample)));
+      refusals.set_example(ValidUtf8(WithoutQuotation(tally.example.message()).substr(0, kLongestExample)));
     }
   }
   report.partial_per_second = partial_per_second_;

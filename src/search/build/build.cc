@@ -6,9 +6,11 @@
 #include <algorithm>
 #include <atomic>
 #include <limits>
+#include <optional>
 #include <random>
 #include <ranges>
 
+#include "absl/crc/crc32c.h"
 #include "absl/strings/str_format.h"
 #include "base/json.h"
 #include "base/parallel_try.h"
@@ -25,6 +27,22 @@ namespace {
 constexpr size_t kChunkBytes = 16 << 20;
 // Assigning takes time in proportion, and finer lists than this gain a few percent.
 constexpr size_t kMostLists = 4096;
+
+// Zero rows that are meant lie scattered, and those that a job left unwritten lie together.
+constexpr ptrdiff_t kShortestStretch = 32;
+
+pb::ZeroRows CountZeroRows(std::span<const uint8_t> is_zero) {
+  pb::ZeroRows zeros;
+  for (auto end = is_zero.begin(); end != is_zero.end();) {
+    const auto first = std::find(end, is_zero.end(), 1);
+    end = std::find(first, is_zero.end(), 0);
+    zeros.set_count(zeros.count() + (end - first));
+    if (end - first < kShortestStretch) continue;
+    if (zeros.in_stretches() == 0) zeros.set_first_stretch(first - is_zero.begin());
+    zeros.set_in_stretches(zeros.in_stretches() + (end - first));
+  }
+  return zeros;
+}
 
 class Builder {
  public:
@@ -47,33 +65,39 @@ class Builder {
 
  private:
   // Reads the catalog on all cores. `body` gets each chunk's first row number and its rows.
-  absl::Status ForEachChunk(std::string_view step,
-                            absl::FunctionRef<absl::Status(size_t, MatrixView)> body) const {
+  absl::Status ForEachChunk(std::string_view step, absl::FunctionRef<absl::Status(size_t, MatrixView)> body) {
     const size_t chunk_rows = kChunkBytes / sizeof(float) / dim_;
     const size_t chunks = (ids_.size() + chunk_rows - 1) / chunk_rows;
     std::atomic<size_t> done = 0;
+    checksums_.resize(chunks);
     progress_(step, 0);
     return ParallelTry(chunks, [&](size_t chunk) {
       const size_t first = chunk * chunk_rows;
       Matrix rows(std::min(chunk_rows, ids_.size() - first), dim_);
       RETURN_IF_ERROR(source_.Read(first, rows.rows(), rows.data()));
+      // A write through a memory map need not change its file's time.
+      const absl::crc32c_t checksum =
+          absl::ComputeCrc32c({reinterpret_cast<const char*>(rows.data()), rows.size() * sizeof(float)});
+      if (std::exchange(checksums_[chunk], checksum).value_or(checksum) != checksum) return source_.Changed();
       RETURN_IF_ERROR(body(first, ViewOf(Flat(rows), dim_)));
       progress_(step, static_cast<double>(++done) / static_cast<double>(chunks));
       return absl::OkStatus();
     });
   }
 
-  absl::StatusOr<Items> DrawSample() const {
+  absl::StatusOr<Items> DrawSample() {
     std::vector<size_t> chosen(SampleSize(ids_.size()));
     std::ranges::sample(std::views::iota(size_t{0}, ids_.size()), chosen.begin(), std::ssize(chosen),
                         std::mt19937_64(options_.sample_seed));
     std::ranges::sort(chosen);
     std::vector<float> rows(chosen.size() * dim_);
     std::vector<int64_t> ids(chosen.size());
+    std::vector<uint8_t> is_zero(ids_.size());
     RETURN_IF_ERROR(ForEachChunk("Sampling", [&](size_t first, MatrixView chunk) {
       if (!(chunk.rowwise().norm().array() <= static_cast<float>(kMaxLength)).all())
         return absl::InvalidArgumentError(
             "the item vectors are so long that their products overflow float32");
+      for (Eigen::Index row = 0; row < chunk.rows(); ++row) is_zero[first + row] = chunk.row(row).isZero(0);
       for (auto item = std::ranges::lower_bound(chosen, first);
            item < chosen.end() && *item < first + chunk.rows(); ++item) {
         std::ranges::copy(RowOf(chunk, *item - first), &rows[(item - chosen.begin()) * dim_]);
@@ -81,6 +105,7 @@ class Builder {
       }
       return absl::OkStatus();
     }));
+    *description_.mutable_zero_rows() = CountZeroRows(is_zero);
     Items sample{.dim = dim_};
     sample.rows = sample.Keep(std::move(rows));
     sample.ids = sample.Keep(std::move(ids));
@@ -95,7 +120,7 @@ class Builder {
     return writer.Write(0, sample.rows, sample.ids, sample.runs);
   }
 
-  absl::StatusOr<Runs> CutIntoRuns(const Centroids& lists) const {
+  absl::StatusOr<Runs> CutIntoRuns(const Centroids& lists) {
     std::vector<Nearest> nearest(ids_.size());
     RETURN_IF_ERROR(ForEachChunk("Assigning", [&](size_t first, MatrixView rows) {
       lists.Assign(rows, std::span(nearest).subspan(first, rows.rows()));
@@ -178,6 +203,7 @@ class Builder {
   const Progress& progress_;
   const size_t dim_ = source_.dim();
   const std::span<const int64_t> ids_ = source_.ids();
+  std::vector<std::optional<absl::crc32c_t>> checksums_;  // of each chunk, once it has been read
   pb::IndexDescription description_;
 };
 

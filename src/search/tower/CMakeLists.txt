@@ -15,3 +15,5 @@ endif()
 
 genpin_library(tower genpin_base genpin_proto ONNX::onnx ${onnxruntime})
 target_include_directories(genpin_tower SYSTEM PUBLIC ${ONNXRUNTIME_INCLUDE})
+find_package(re2 CONFIG REQUIRED)
+target_link_libraries(genpin_tower PRIVATE re2::re2)

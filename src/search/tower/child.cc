@@ -7,6 +7,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <fstream>
 #include <thread>
@@ -15,6 +16,7 @@
 #include "base/threads.h"
 #include "search/tower/arena.h"
 #include "search/tower/element_types.h"
+#include "search/tower/failure_text.h"
 #include "search/tower/pipe.h"
 #include "search/tower/runtime.h"
 #include "search/tower/signature.h"
@@ -93,6 +95,12 @@ class Runner {
     signature_ = Signature::Of(PortsOf(runtime_.description().inputs()), ports_).value();
   }
 
+  bool TakesStrings() const {
+    return std::ranges::any_of(PortsOf(runtime_.description().inputs()), [](const auto& input) {
+      return input.second.type == ONNX_TENSOR_ELEMENT_DATA_TYPE_STRING;
+    });
+  }
+
   void Run(const pb::TowerRun& run, pb::TowerResult& result) const try {
     const Ort::Value output =
         runtime_.Run(signature_.names(),
@@ -109,7 +117,8 @@ class Runner {
     const absl::Status why =
         !arena_.denial().ok()
             ? arena_.denial()
-            : absl::InvalidArgumentError(absl::StrCat("the tower failed on this request: ", error.what()));
+            : absl::InvalidArgumentError(absl::StrCat("the tower failed on this request: ",
+                                                      WithoutValues(error.what(), TakesStrings())));
     result.set_code(why.raw_code());
     result.set_message(why.message());
   }

@@ -26,17 +26,17 @@ absl::Status ValidateFeatures(const v1::CandidatesRequest& request) {
     const auto& doubles = feature.doubles();
     if (!std::ranges::all_of(doubles, [](double value) { return std::isfinite(value); }) ||
         (doubles.empty() && !AllFinite(feature.floats())))
-      return Refuse("feature %.64s has a NaN or infinite value", name);
+      return Refuse("feature \"%.64s\" has a NaN or infinite value", name);
     const bool repeats_doubles =
         std::ranges::equal(feature.floats(), doubles, {}, {}, Convert<float, double>);
     const bool no_floats = feature.floats().empty() || repeats_doubles;
     if (feature.ints().empty() + no_floats + doubles.empty() + feature.strings().empty() < 3) {
-      return Refuse("feature %.64s has more than one of ints, floats, doubles and strings; give one of them",
-                    name);
+      return Refuse(
+          "feature \"%.64s\" has more than one of ints, floats, doubles and strings; give one of them", name);
     }
     for (const std::string& text : feature.strings()) {
       if (text.size() > kMaxStringBytes)
-        return Refuse("feature %.64s has a string of %d bytes; the limit is %d", name, text.size(),
+        return Refuse("feature \"%.64s\" has a string of %d bytes; the limit is %d", name, text.size(),
                       kMaxStringBytes);
     }
     values += SizeOf(feature);

@@ -1,0 +1,162 @@
+"""A generation is one run's whole export: not half of an earlier run, not overwritten, not left unwritten."""
+
+import os
+import signal
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+import towers
+from test_cutover import hold
+from towers import DIM, ITEMS, histories, history_inputs, item_vectors, tower
+
+from harness import program
+from harness.cluster import local_cluster
+
+FIRST = item_vectors()
+WARM = FIRST + np.float32(0.05) * item_vectors(1)
+
+
+def write(directory, run, table, vectors, model=None, requests=None):
+    export = towers.write_export(directory, model or tower(run=run, table=table), requests, run)
+    np.save(export.vectors, vectors)
+    return export
+
+
+def publish(cluster, export, *flags):
+    index = export.build_index(2, export.directory / "index")
+    files = ["--tower", export.tower, "--index", index, "--histories", export.histories]
+    return cluster.run("publish", *files, *flags, check=False)
+
+
+@pytest.fixture(scope="module")
+def shared(tmp_path_factory):
+    """Serves run-7, whatever the tests do."""
+    with local_cluster(tmp_path_factory.mktemp("cluster"), 2, 1) as cluster:
+        cluster.publish(write(tmp_path_factory.mktemp("first"), "run-7", FIRST, FIRST))
+        yield cluster
+
+
+@pytest.mark.parametrize(
+    "table, vectors, flag", [(WARM, FIRST, "--frozen-item-tower"), (FIRST, WARM, "--frozen-user-tower")]
+)
+def test_half_of_an_earlier_run_is_refused_unless_it_is_frozen(shared, tmp_path, table, vectors, flag):
+    late = write(tmp_path / "late", "run-8", table, vectors)
+    refused = publish(shared, late, "--accept-cost")
+    assert refused.returncode == 1 and '"run-7"' in refused.stderr and flag in refused.stderr
+    assert publish(shared, late, flag, "--dry-run").returncode == 0
+    # The name is still free for the whole run.
+    whole = publish(shared, write(tmp_path / "whole", "run-8", WARM, WARM), "--dry-run")
+    assert whole.returncode == 0 and "run-7" not in whole.stderr
+
+
+def test_vectors_from_two_runs_back_are_known_among_other_items(start_cluster, tmp_path):
+    cluster = start_cluster(2, 1)
+    cluster.publish(write(tmp_path / "7", "run-7", FIRST, FIRST))
+    cluster.publish(write(tmp_path / "8", "run-8", WARM, WARM))
+    late = write(tmp_path / "9", "run-9", 2 * WARM - FIRST, np.concatenate([FIRST[100:], WARM[:300]])[::-1])
+    np.save(late.ids, np.arange(100, ITEMS + 300)[::-1])
+    refused = publish(cluster, late)
+    assert refused.returncode == 1 and 'item vectors of training run "run-7"' in refused.stderr
+
+
+def test_training_that_moves_few_rows_passes_and_says_so(shared, tmp_path):
+    sparse = np.where(np.arange(ITEMS)[:, None] % 20 == 0, WARM, FIRST)
+    result = publish(shared, write(tmp_path, "sparse", sparse, sparse), "--dry-run")
+    assert result.returncode == 0 and '"run-7" had too, 9' in result.stderr
+
+
+def test_the_same_model_with_a_new_feature_passes(shared, tmp_path):
+    inputs = f"{history_inputs()}, float[batch,{DIM}] taste"
+    model = tower("user_vector = Add(pooled, taste)", inputs, run="tasteful")
+    requests = [request | {"features": {"taste": {"floats": [0] * DIM}}} for request in histories()]
+    result = publish(shared, write(tmp_path, "tasteful", FIRST, FIRST, model, requests), "--dry-run")
+    assert result.returncode == 0 and 'those of training run "run-7"' in result.stderr
+
+
+UNWRITTEN = {"end": slice(ITEMS - 100, None), "middle": slice(900, 1000), "one worker": slice(0, None, 12)}
+
+
+@pytest.mark.parametrize("rows", UNWRITTEN)
+def test_rows_that_were_never_written_are_held(shared, tmp_path, rows):
+    table = item_vectors(2 + list(UNWRITTEN).index(rows))
+    vectors = table.astype(np.float16)
+    vectors[UNWRITTEN[rows]] = 0
+    assert publish(shared, write(tmp_path, rows, table, vectors), "--no-wait").returncode == 0
+    assert "vectors of zeros" in hold(shared)
+
+
+def test_zero_rows_are_held_from_the_start_and_accepted_once(start_cluster, tmp_path):
+    cluster = start_cluster(2, 1)
+    cold = np.arange(ITEMS)[:, None] >= 1600
+    cluster.publish(write(tmp_path / "a", "a", FIRST, np.where(cold, 0, FIRST)), "--no-wait", "--accept-cost")
+    assert "400 of its 2000 items, with a stretch from row 1600" in hold(cluster)
+    cluster.run("accept", 1, "--for", "quality")
+    assert cluster.publish(write(tmp_path / "b", "b", WARM, np.where(cold, 0, WARM))) == 2
+
+
+def test_a_few_zero_rows_pass(start_cluster, tmp_path):
+    vectors = FIRST.copy()
+    vectors[::50] = vectors[-10:] = 0
+    assert start_cluster(2, 1).publish(write(tmp_path, "run", FIRST, vectors)) == 1
+
+
+def build_with_pause(directory, inputs, ready, meanwhile):
+    """Stops `index build` once `ready` returns, for as long as `meanwhile` takes."""
+    build = program.start("index", "build", *inputs, "--training-run", "run", "--out", directory / "index")
+    try:
+        ready(build)
+        build.send_signal(signal.SIGSTOP)
+        meanwhile()
+    finally:
+        build.send_signal(signal.SIGCONT)
+    return build.communicate()[1], build.returncode
+
+
+@pytest.mark.parametrize("way", ["saved", "mapped", "renamed"])
+def test_vectors_that_change_during_the_build_are_refused(tmp_path, way):
+    path, ids = tmp_path / "vectors.npy", tmp_path / "ids.npy"
+    vectors = np.random.default_rng(0).standard_normal((200_000, 64), np.float32)
+    np.save(path, vectors)
+    np.save(ids, np.arange(len(vectors)))
+    before = path.stat()
+
+    def overwrite():
+        if way == "mapped":
+            np.load(path, "r+")[-1, -1] += 1
+            os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
+        else:
+            np.save(path if way == "saved" else tmp_path / "next.npy", -vectors)
+        if way == "renamed":
+            (tmp_path / "next.npy").rename(path)
+
+    def sampled(build):
+        assert any(line.startswith("Clustering") for line in build.stderr)
+
+    said, code = build_with_pause(tmp_path, ["--vectors", path, "--ids", ids], sampled, overwrite)
+    # A rename leaves the build with the whole of the file that it opened.
+    sound = way == "renamed"
+    assert (code == 0, (tmp_path / "index").exists(), "changed while" not in said) == (sound,) * 3, said
+
+
+def test_a_parquet_part_that_is_replaced_during_the_build_is_refused(tmp_path):
+    def write_part(number, sign):
+        vectors = sign * np.random.default_rng(number).standard_normal(2000 * 64, np.float32)
+        columns = {
+            "item_id": np.arange(2000) + 2000 * number,
+            "v": pa.FixedSizeListArray.from_arrays(vectors, 64),
+        }
+        pq.write_table(pa.table(columns), tmp_path / "part", row_group_size=20)
+        (tmp_path / "part").rename(tmp_path / f"items/{number:03}.parquet")
+
+    def spilling(build):
+        while not (tmp_path / ".index.unfinished/vectors").exists():
+            assert build.poll() is None
+
+    (tmp_path / "items").mkdir()
+    for number in range(100):
+        write_part(number, 1)
+    inputs = ["--vectors", tmp_path / "items"]
+    said, code = build_with_pause(tmp_path, inputs, spilling, lambda: write_part(99, -1))
+    assert code == 1 and "099.parquet changed while" in said
