@@ -63,7 +63,7 @@ An earlier set of the first row gave 11.9 and 12.5. The reference tower has no o
 
 ## What is not covered
 
-A sweep is not a proof. Most of Microsoft's operators were not tried, Valgrind saw only a part of the pads for `Pad`, and it hides AVX-512, so it ran the AVX2 kernels.
+A sweep is not a proof. Most of Microsoft's operators were not tried, and Valgrind hides AVX-512, so it ran the AVX2 kernels.
 With each new runtime, sweep again and run `tests/test_tower_integers.py`.
 
 ## The guards for 1.24 (deleted)

@@ -4,6 +4,7 @@ import contextlib
 import copy
 import os
 import signal
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -122,7 +123,7 @@ def test_a_gateway_replaces_tower_processes_that_are_killed_and_leaves_none(clus
         assert killed
         for pid in killed:
             os.kill(pid, signal.SIGKILL)
-        wait_until(lambda: ended(killed), "the kill")
+        wait_until(partial(ended, killed), "the kill")
     wait_until(lambda: gateway.query(requests[0])[0] == 200, "the tower to load again")
     require_right(cluster, requests, ask_together(cluster, requests))
     children = gateway.family()[1:]
