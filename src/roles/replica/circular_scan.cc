@@ -6,10 +6,6 @@
 namespace genpin {
 namespace {
 
-// A rest is at most so many times as long as its pass, so that a lone request need not wait.
-constexpr int kRestInPasses = 3;
-// A frame that takes longer than this has queued.
-constexpr Duration kUsualPass = std::chrono::milliseconds(6);
 // Reading a slice costs about as much as scanning it for so many queries, and no lighter load saves that.
 constexpr size_t kReadingInQueries = 32;
 
@@ -45,18 +41,7 @@ void CircularScan::Await(Place place) {
   if (next_.shard == nullptr || distance(place) < distance(next_)) next_ = place;
 }
 
-Instant CircularScan::due() const {
-  if (next_.shard == nullptr) return Instant::max();
-  if (next_ > cursor_) return Instant::min();
-  const Duration pass = pass_work_ / static_cast<int64_t>(cores_);
-  return pass_began_ + pass + (under_way() ? kLongestRest : std::min(kLongestRest, kRestInPasses * pass));
-}
-
-void CircularScan::Take(Instant now, Slice& slice) {
-  if (next_ <= cursor_) {
-    pass_began_ = now;
-    pass_work_ = {};
-  }
+void CircularScan::Take(Slice& slice) {
   slice.place = cursor_ = std::exchange(next_, {});
   slice.runs = std::min(slice_runs_, cursor_.shard->data().runs() - cursor_.run);
   slice.readers.clear();
@@ -77,7 +62,6 @@ void CircularScan::Take(Instant now, Slice& slice) {
 
 void CircularScan::Finish(const Slice& slice, Instant began, Instant now, Members& ended) {
   --slices_under_way_;
-  pass_work_ += now - began;
   for (const Slice::Reader& reader : slice.readers) {
     QueuedScan& scan = reader.member->scan;
     scan.cpu += (now - began) * scan.job->size() / std::max<size_t>(1, slice.queries);

@@ -1,4 +1,4 @@
-// The order and the pace of a shared scan. One cursor goes round the slices of all shards that frames have
+// The order of a shared scan. One cursor goes round the slices of all shards that frames have
 // asked for. A frame joins wherever the cursor is, and is done one pass later, so each slice is read once for
 // all who wait. No threads, no locks and no clock.
 #pragma once
@@ -38,8 +38,8 @@ struct QueuedScan {
 
 class CircularScan {
  public:
-  // A rest between passes lets more queries share the next, and leaves the cores to the network.
-  static constexpr Duration kLongestRest = std::chrono::milliseconds(2);
+  // A frame that takes longer than this has queued.
+  static constexpr Duration kUsualPass = std::chrono::milliseconds(6);
 
   // Where a slice begins. Any order of shards serves, if all members keep the same.
   struct Place {
@@ -69,32 +69,29 @@ class CircularScan {
     size_t queries = 0;
   };
 
-  CircularScan(size_t cores, size_t slice_runs) : cores_(cores), slice_runs_(slice_runs) {}
+  explicit CircularScan(size_t slice_runs) : slice_runs_(slice_runs) {}
 
   // It has at least one run to scan.
   void Join(QueuedScan scan);
-  // From when a slice may be taken. Instant::max() if nobody waits.
-  Instant due() const;
-  // Only once it is due. The slice's shard and jobs stay valid until Finish.
-  void Take(Instant now, Slice& slice);
+  // Whether any frame waits for a slice.
+  bool wanted() const { return next_.shard != nullptr; }
+  // Only if one is. The slice's shard and jobs stay valid until Finish.
+  void Take(Slice& slice);
   // Both move the members whose scan has ended to `ended`.
   void Finish(const Slice& slice, Instant began, Instant now, Members& ended);
   void Expire(Instant now, Members& ended);
 
-  bool under_way() const { return slices_under_way_ > 0; }
+  size_t slices_under_way() const { return slices_under_way_; }
 
  private:
   void MoveOn(Member& member) const;
   void Await(Place place);
 
-  const size_t cores_;
   const size_t slice_runs_;
   Members members_;
   Place cursor_;  // the slice that was taken last
   Place next_;    // the first after it that a member waits for; of no shard if there is none
   size_t slices_under_way_ = 0;
-  Instant pass_began_;
-  Duration pass_work_{};
 };
 
 }  // namespace genpin

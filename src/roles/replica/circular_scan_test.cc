@@ -51,7 +51,7 @@ QueuedScan ScanOf(const Shards& shards, Instant expires = Instant::max()) {
 // Keeps its own account of what each frame is still owed.
 class Audited {
  public:
-  explicit Audited(size_t slice_runs) : circle_(/*cores=*/3, slice_runs) {}
+  explicit Audited(size_t slice_runs) : circle_(slice_runs) {}
 
   void Join(const Shards& shards, Duration life) {
     QueuedScan scan = ScanOf(shards, now_ + life);
@@ -68,11 +68,10 @@ class Audited {
   void Take() {
     const bool owes = std::ranges::any_of(
         frames_, [](const auto& frame) { return !frame.second.expired && !frame.second.owed.empty(); });
-    ASSERT_EQ(circle_.due() != Instant::max(), owes);
+    ASSERT_EQ(circle_.wanted(), owes);
     if (!owes) return;
-    now_ = std::max(now_, circle_.due());
     Slice& slice = under_way_.emplace_back();
-    circle_.Take(now_, slice);
+    circle_.Take(slice);
     ASSERT_FALSE(slice.readers.empty());
     for (const Slice::Reader& reader : slice.readers) {
       Frame& frame = frames_.at(reader.job);
@@ -170,54 +169,31 @@ void GoRound(CircularScan& circle, const Shards& shards) {
   Slice slice;
   CircularScan::Members ended;
   for (circle.Join(ScanOf(shards)); ended.empty(); circle.Finish(slice, early, early, ended))
-    circle.Take(early, slice);
-}
-
-// When the next pass is due after one that took `work`, counted from that one's beginning.
-Duration PeriodAfter(Duration work, size_t cores) {
-  const Shards shards = {ShardOf(1)};
-  CircularScan circle(cores, 1);
-  GoRound(circle, shards);
-  Slice slice;
-  CircularScan::Members ended;
-  circle.Join(ScanOf(shards));
-  EXPECT_LE(circle.due(), kStart);
-  circle.Take(kStart, slice);
-  circle.Join(ScanOf(shards));
-  EXPECT_EQ(circle.due(), kStart + CircularScan::kLongestRest);  // for as long as the pass lasts
-  circle.Finish(slice, kStart, kStart + work, ended);
-  return circle.due() - kStart;
-}
-
-TEST(CircularScan, RestsFollowTheirPassUpToTheLongest) {
-  const Duration little = CircularScan::kLongestRest / 100;
-  EXPECT_GT(PeriodAfter(little, 1), little);
-  EXPECT_EQ(PeriodAfter(2 * little, 1), 2 * PeriodAfter(little, 1));
-  EXPECT_EQ(PeriodAfter(2 * little, 2), PeriodAfter(little, 1));
-  EXPECT_EQ(PeriodAfter(hours(1), 1), hours(1) + CircularScan::kLongestRest);
+    circle.Take(slice);
 }
 
 TEST(CircularScan, AFrameJoinsThePassUnderWayAndWaitsOnlyForWhatItMissed) {
   const Shards shards = {ShardOf(3)};
-  CircularScan circle(1, 1);
+  CircularScan circle(1);
   GoRound(circle, shards);
   CircularScan::Members ended;
   std::vector<std::pair<size_t, size_t>> runs_and_readers;
   const auto scan = [&] {
     Slice slice;
-    circle.Take(kStart, slice);
+    circle.Take(slice);
     circle.Finish(slice, kStart, kStart + milliseconds(1), ended);
     runs_and_readers.emplace_back(slice.place.run, slice.readers.size());
   };
   circle.Join(ScanOf(shards));
   scan();
   circle.Join(ScanOf(shards));
-  while (circle.due() <= kStart) scan();
+  scan();
+  scan();
   EXPECT_EQ(ended.size(), 1);
   scan();
   EXPECT_EQ(ended.size(), 2);
   EXPECT_EQ(runs_and_readers, (decltype(runs_and_readers){{0, 1}, {1, 2}, {2, 2}, {0, 1}}));
-  EXPECT_EQ(circle.due(), Instant::max());
+  EXPECT_FALSE(circle.wanted());
 }
 
 class ScanQueueTest : public testing::Test {
@@ -270,7 +246,23 @@ TEST_F(ScanQueueTest, ExpiredWorkIsFreedThoughNoThreadHasTimeForIt) {
   }
 }
 
-// Nothing but the queue's own signals and alarms wakes a thread here.
+TEST_F(ScanQueueTest, LowerPrioritiesAreServedThoughOrdinaryFramesAlwaysWait) {
+  const Shards shards = {ShardOf(20)};
+  std::function<void(QueuedScan&)> add_another;
+  ScanQueue queue(1, SIZE_MAX, metrics_);
+  add_another = [&](QueuedScan&) {
+    QueuedScan scan = ScanOf(shards);
+    scan.targets[0].hidden = nullptr;
+    scan.done = add_another;
+    queue.Add(std::move(scan));
+  };
+  QueuedScan none;
+  add_another(none);
+  for (const Priority priority : {Priority::kCostly, Priority::kAudit})
+    EXPECT_EQ(Add(queue, shards, priority, hours(1)).wait_for(std::chrono::minutes(1)), std::future_status::ready);
+}
+
+// Nothing but the queue's own signals wakes a thread here.
 TEST_F(ScanQueueTest, NoScanIsLeftWaitingBesideIdleThreads) {
   const Shards shards = {ShardOf(1), ShardOf(9), ShardOf(20)};
   ScanQueue queue(4, SIZE_MAX, metrics_);

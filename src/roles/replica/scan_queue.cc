@@ -14,6 +14,8 @@ namespace {
 // An ordinary slice is long enough to hide its set-up. The others are of one run, since nothing interrupts
 // them.
 constexpr size_t kOrdinarySliceRuns = 8;
+// While it waits, each priority gets one part in so many of the time that the higher ones take.
+constexpr std::array<int, kPriorities> kOnePartIn = {1, 8, 32};
 
 // Frames that hide different items take a scan each, which is only so while a takedown spreads.
 ScanStats ScanSlice(CircularScan::Slice& slice, size_t thread, Scanner& scanner) {
@@ -40,7 +42,7 @@ ScanQueue::ScanQueue(size_t cores, size_t memory, ReplicaMetrics& metrics)
     : cores_(cores),
       memory_(memory),
       metrics_(metrics),
-      scans_{CircularScan(cores, kOrdinarySliceRuns), CircularScan(cores, 1), CircularScan(cores, 1)} {
+      scans_{CircularScan(kOrdinarySliceRuns), CircularScan(1), CircularScan(1)} {
   absl::Cleanup stop = [this] { Stop(); };  // If one cannot start, the others are waited for.
   while (threads_.size() < cores) {
     std::jthread& thread = threads_.emplace_back(&ScanQueue::Work, this, threads_.size());
@@ -65,19 +67,30 @@ void ScanQueue::Add(QueuedScan scan) {
     return scan.done(scan);
   }
   held_bytes_ += scan.job->most_bytes();
-  const Instant due = FirstDue();
   scans_[priority].Join(std::move(scan));
-  if (FirstDue() < std::min(due, alarm_)) idle_.Signal();
+  idle_.Signal();
 }
 
-Instant ScanQueue::DueOf(const CircularScan& scan) const {
-  return &scan == &scans_.back() && scan.under_way() ? Instant::max() : scan.due();
+bool ScanQueue::MayScan(size_t priority) const {
+  const CircularScan& scan = scans_[priority];
+  return scan.wanted() && (&scan != &scans_.back() || scan.slices_under_way() == 0);
 }
 
-Instant ScanQueue::FirstDue() const {
-  Instant first = Instant::max();
-  for (const CircularScan& scan : scans_) first = std::min(first, DueOf(scan));
-  return first;
+std::optional<size_t> ScanQueue::NextPriority() const {
+  std::optional<size_t> next;
+  for (size_t priority = 0; priority < kPriorities; ++priority) {
+    if (MayScan(priority) && (!next || owed_[priority] > Duration())) next = priority;
+  }
+  return next;
+}
+
+// Time that nobody else wanted is free.
+void ScanQueue::Charge(size_t priority, Duration took) {
+  const bool contested = std::ranges::any_of(std::span(scans_).first(priority), &CircularScan::wanted);
+  owed_[priority] = contested ? owed_[priority] - took : Duration();
+  for (size_t lower = priority + 1; lower < kPriorities; ++lower) {
+    if (scans_[lower].wanted()) owed_[lower] += took / kOnePartIn[lower];
+  }
 }
 
 void ScanQueue::Work(size_t thread) {
@@ -87,36 +100,29 @@ void ScanQueue::Work(size_t thread) {
   CircularScan::Members ended;
   const absl::MutexLock lock(mutex_);
   while (!stopping_) {
-    const Instant began = BootClock::now();
-    auto* scan = scans_.begin();
-    while (scan != scans_.end() && DueOf(*scan) > began) ++scan;
-    if (scan == scans_.end()) {
-      Sleep(began);
+    const std::optional<size_t> priority = NextPriority();
+    if (!priority) {
+      idle_.Wait(&mutex_);
       continue;
     }
-    scan->Take(began, slice);
+    CircularScan& scan = scans_[*priority];
+    const Instant began = BootClock::now();
+    scan.Take(slice);
     // Each thread that finds more to do wakes one other.
-    if (FirstDue() < alarm_) idle_.Signal();
+    if (NextPriority()) idle_.Signal();
     mutex_.unlock();
     const ScanStats stats = ScanSlice(slice, thread, scanner);
     const Instant now = BootClock::now();
     mutex_.lock();
-    scan->Finish(slice, began, now, ended);
-    scan->Expire(now, ended);
+    scan.Finish(slice, began, now, ended);
+    scan.Expire(now, ended);
+    Charge(*priority, now - began);
     ++tally_.slices;
     tally_.queries += slice.queries;
     tally_.stats += stats;
-    if (scan != &scans_.back()) tally_.busy += now - began;
+    if (&scan != &scans_.back()) tally_.busy += now - began;
     Conclude(ended);
   }
-}
-
-void ScanQueue::Sleep(Instant now) {
-  const Instant due = FirstDue();
-  if (due >= alarm_) return idle_.Wait(&mutex_);
-  alarm_ = due;
-  idle_.WaitWithTimeout(&mutex_, absl::FromChrono(due - now));
-  if (alarm_ == due) alarm_ = Instant::max();
 }
 
 void ScanQueue::Conclude(CircularScan::Members& ended) {

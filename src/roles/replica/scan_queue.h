@@ -1,8 +1,11 @@
-// A replica's scanning threads. They take slices from one circular scan for each priority, the highest first.
+// A replica's scanning threads. They take slices from one circular scan for each priority, the highest first, but
+// for a small share of their time that keeps the lower ones moving. They never pause while a frame waits, since
+// the tail is made of passes. So more load makes passes fuller and longer, and hardly takes more CPU.
 #pragma once
 
 #include <array>
 #include <atomic>
+#include <optional>
 #include <thread>
 #include <vector>
 
@@ -31,9 +34,10 @@ class ScanQueue {
  private:
   void Work(size_t thread);
   void Stop();
-  Instant DueOf(const CircularScan& scan) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  Instant FirstDue() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void Sleep(Instant now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  bool MayScan(size_t priority) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // The priority to take a slice of, if any.
+  std::optional<size_t> NextPriority() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void Charge(size_t priority, Duration took) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Releases the lock while it calls them.
   void Conclude(CircularScan::Members& ended) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
@@ -44,9 +48,9 @@ class ScanQueue {
 
   absl::Mutex mutex_;
   absl::CondVar idle_;
-  Instant alarm_ ABSL_GUARDED_BY(mutex_) = Instant::max();  // when an idle thread will wake by itself
   bool stopping_ ABSL_GUARDED_BY(mutex_) = false;
   std::array<CircularScan, kPriorities> scans_ ABSL_GUARDED_BY(mutex_);
+  std::array<Duration, kPriorities> owed_ ABSL_GUARDED_BY(mutex_){};  // of its share
   size_t held_bytes_ ABSL_GUARDED_BY(mutex_) = 0;  // the most that their jobs can take
 
   // Since the last Upkeep.
