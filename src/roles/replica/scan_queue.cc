@@ -1,6 +1,7 @@
 #include "roles/replica/scan_queue.h"
 
 #include <pthread.h>
+#include <sched.h>
 
 #include <algorithm>
 #include <utility>
@@ -122,6 +123,10 @@ void ScanQueue::Work(size_t thread) {
     tally_.stats += stats;
     if (&scan != &scans_.back()) tally_.busy += now - began;
     Conclude(ended);
+    // The network and a loader get their turn now, and not while this thread holds a slice that frames wait for.
+    mutex_.unlock();
+    sched_yield();
+    mutex_.lock();
   }
 }
 
