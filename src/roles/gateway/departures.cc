@@ -8,14 +8,11 @@
 namespace genpin {
 namespace {
 
-using std::chrono::microseconds;
-
-// Departures lie this far apart for each frame that they take, so a lane sends about 4,000 frames a second.
-constexpr Duration kGapForEachFrame = microseconds(250);
-constexpr Duration kLongestGap = std::chrono::milliseconds(6);
+// A group that takes much longer than the others has a slow request or has lost its core.
+constexpr Duration kLongestWait = std::chrono::milliseconds(1);
 
 bool Alike(const Round& a, const Round& b) {
-  return a.key == b.key && a.takedown_version == b.takedown_version && a.priority == b.priority &&
+  return a.key == b.key && a.takedown_version == b.takedown_version && a.takedown_subsets == b.takedown_subsets && a.priority == b.priority &&
          a.skipped == b.skipped && DeadlinesAgree(a.deadline, b.deadline, b.planned);
 }
 
@@ -31,10 +28,12 @@ void HandOut(std::vector<Round>& rounds, size_t queries, RoundResult whole) {
 }
 
 Round Join(std::vector<Round> rounds) {
+  if (rounds.size() == 1) return std::move(rounds.front());
   Round whole = rounds.front();
   for (const Round& round : std::span(rounds).subspan(1)) {
     whole.request += round.request;
     whole.queries += round.queries;
+    whole.planned = std::max(whole.planned, round.planned);  // waiting on purpose is no sign of load
     whole.give_up = std::min(whole.give_up, round.give_up);
     whole.deadline = std::max(whole.deadline, round.deadline);
   }
@@ -47,34 +46,41 @@ Round Join(std::vector<Round> rounds) {
 }  // namespace
 
 void Departures::Add(Round round) {
-  const Instant now = BootClock::now();
-  const bool first = waiting_.empty();
-  auto convoy = std::ranges::find_if(waiting_, [&](const Convoy& open) {
-    return open.queries + round.queries <= kMostQueries / 4 && Alike(open.rounds.front(), round);
-  });
-  if (convoy == waiting_.end()) convoy = waiting_.insert(convoy, {.opened = now});
-  convoy->queries += round.queries;
-  convoy->rounds.push_back(std::move(round));
-  if (!first) return;
-  if (now >= next_) return Depart();
-  timer_.expires_at(next_);
-  timer_.async_wait([this](const boost::system::error_code& cancelled) {
-    if (!cancelled) Depart();
+  const std::shared_ptr<const Company> company = std::move(round.company);
+  const auto place = std::ranges::find_if(
+      waiting_, [&](const auto& party) { return company != nullptr && party->company.lock() == company; });
+  const bool last = company.use_count() <= 1;
+  if (place != waiting_.end()) {
+    (*place)->rounds.push_back(std::move(round));
+    if (!last) return;
+    const std::shared_ptr<Party> party = *place;
+    waiting_.erase(place);
+    party->timer.cancel();
+    return Depart(std::move(party->rounds));
+  }
+  Rounds rounds;
+  rounds.push_back(std::move(round));
+  if (last) return Depart(std::move(rounds));
+  const auto party = std::make_shared<Party>(company, std::move(rounds), Timer(lane_.io(), kLongestWait));
+  waiting_.push_back(party);
+  party->timer.async_wait([this, party](const boost::system::error_code&) {
+    if (std::erase(waiting_, party) > 0) Depart(std::move(party->rounds));
   });
 }
 
-void Departures::Depart() {
-  const Instant now = BootClock::now();
+void Departures::Depart(Rounds rounds) {
   lane_.FollowDirectory();
-  size_t frames = 1;
-  for (Convoy& convoy : std::exchange(waiting_, {})) {
-    Round whole = Join(std::move(convoy.rounds));
-    // Waiting on purpose is no sign of load.
-    whole.planned += std::max(Duration(), next_ - convoy.opened);
-    frames = std::max(frames, lane_.RoutesFor(whole).width());
-    StartExchange(lane_, std::move(whole));
+  while (!rounds.empty()) {
+    Rounds alike;
+    size_t queries = 0;
+    for (Round& round : std::exchange(rounds, {})) {
+      const bool joins =
+          alike.empty() || (queries + round.queries <= kMostQueries / 4 && Alike(alike.front(), round));
+      if (joins) queries += round.queries;
+      (joins ? alike : rounds).push_back(std::move(round));
+    }
+    StartExchange(lane_, Join(std::move(alike)));
   }
-  next_ = now + std::min<Duration>(kLongestGap, kGapForEachFrame * frames);
 }
 
 }  // namespace genpin

@@ -1,7 +1,7 @@
-// Rounds are planned in small groups, on many threads. But a frame costs both ends about the same whatever it
-// holds, so rounds that are alike wait a moment, and travel as one.
+// The groups of a batch are planned on several threads. Their rounds meet again here, and travel as one.
 #pragma once
 
+#include <memory>
 #include <vector>
 
 #include "io/net/timer.h"
@@ -12,24 +12,23 @@ namespace genpin {
 // Use only on the lane's thread.
 class Departures {
  public:
-  explicit Departures(Lane& lane) : lane_(lane), timer_(lane.io()) {}
+  explicit Departures(Lane& lane) : lane_(lane) {}
 
-  // After a lull it leaves at once.
+  // It leaves once the rest of its company is here, or has been waited for long enough.
   void Add(Round round);
 
  private:
-  struct Convoy {
-    std::vector<Round> rounds;
-    size_t queries = 0;
-    Instant opened;
+  using Rounds = std::vector<Round>;
+  struct Party {
+    std::weak_ptr<const Company> company;
+    Rounds rounds;
+    Timer timer;
   };
 
-  void Depart();
+  void Depart(Rounds rounds);
 
   Lane& lane_;
-  Timer timer_;
-  std::vector<Convoy> waiting_;
-  Instant next_;
+  std::vector<std::shared_ptr<Party>> waiting_;
 };
 
 }  // namespace genpin

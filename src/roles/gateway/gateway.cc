@@ -28,9 +28,11 @@ struct Entrance {
   template <typename MakePath>
   Entrance(EventLoop& clock, const Scatter& scatter, LoadGauges* gauges, const Entrance* ahead,
            MakePath make_path)
-      : intake(clock.io(), {.start = [this](Intake::Tickets tickets) { Serve(path, std::move(tickets)); },
+      : intake(clock.io(), {.start = [this](std::vector<Intake::Tickets> groups) { Serve(path, std::move(groups)); },
                             .shed = [this](Intake::Tickets tickets) { Shed(path, std::move(tickets)); },
                             .stalled = [&scatter] { return scatter.stalled(); },
+                            .batch_gap = [&scatter] { return scatter.BatchGap(); },
+                            .workers = CoreCount(),
                             .gauges = gauges,
                             .ahead = ahead == nullptr ? nullptr : &ahead->intake}),
         path(make_path(intake)) {}
@@ -99,7 +101,7 @@ class Pipeline final : public CandidateSource {
 
   Node& node_;
   GatewayMetrics& metrics_;
-  EventLoop clock_{"clock"};  // a thread of its own, so that closing groups does not queue behind work
+  EventLoop clock_{"clock"};  // a thread of its own, so that starting a batch does not queue behind work
   Workers workers_{"worker", CoreCount()};
   Workers trial_worker_{"trial", 1};
   prometheus::Registry trial_registry_;

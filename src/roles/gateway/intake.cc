@@ -10,9 +10,11 @@ namespace {
 
 using std::chrono::milliseconds;
 
-// The tower and planning get little cheaper beyond this, and smaller groups spread over more cores.
+// A smaller group costs more in waking its worker than it saves, and a larger one holds that for too long.
+constexpr size_t kUsualGroup = 6;
 constexpr size_t kLargestGroup = 16;
-constexpr Duration kGathering = milliseconds(1);
+
+size_t DivideUp(size_t a, size_t b) { return (a + b - 1) / b; }
 
 size_t WorkOf(const v1::CandidatesRequest& request) {
   size_t values = request.item_ids_size() + request.exclude_item_ids_size();
@@ -54,13 +56,9 @@ void Intake::Update(Change change) {
   {
     const absl::MutexLock lock(mutex_);
     change(actions);
-    for (; !waiting_.empty() && (admission_.HasRoom() || admission_.overloaded()); waiting_.pop_back()) {
-      admission_.Start(waiting_.back().work);
-      for (Ticket& ticket : waiting_.back().tickets) ticket.started = true;
-      actions.start.push_back(std::move(waiting_.back().tickets));
-    }
+    StartBatch(actions);
   }
-  for (Tickets& tickets : actions.start) options_.start(std::move(tickets));
+  if (!actions.start.empty()) options_.start(std::move(actions.start));
   if (!actions.shed.empty()) options_.shed(std::move(actions.shed));
 }
 
@@ -76,7 +74,6 @@ void Intake::Add(Tickets tickets) {
         actions.shed.push_back(std::move(ticket));
       }
     }
-    if (!closing_later_) CloseGroups(now);
   });
 }
 
@@ -85,26 +82,47 @@ void Intake::Gather(Ticket ticket) {
     return DeadlinesAgree(open.tickets.front().deadline, ticket.deadline, ticket.call->arrived);
   });
   if (group == open_.end()) group = open_.emplace(group);
-  group->work += ticket.work;
-  group->earliest_deadline = std::min(group->earliest_deadline, ticket.deadline);
-  group->tickets.push_back(std::move(ticket));
-  if (group->work < kLargestGroup) return;
-  waiting_.push_back(std::move(*group));
-  open_.erase(group);
-  closed_ = BootClock::now();
+  group->Add(std::move(ticket));
 }
 
-// Groups close no more often than the gathering time, so a request that comes after a lull does not wait.
-void Intake::CloseGroups(Instant now) {
-  const Duration left = closed_ + kGathering - now;
-  closing_later_ = !open_.empty() && left > Duration::zero();
-  if (closing_later_) {
-    return RunAfter(clock_, left, [this] {
-      Update([this](Actions&) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) { CloseGroups(BootClock::now()); });
+void Intake::Group::Add(Ticket ticket) {
+  work += ticket.work;
+  earliest_deadline = std::min(earliest_deadline, ticket.deadline);
+  tickets.push_back(std::move(ticket));
+}
+
+// Equal ones, so that they are planned by the same time.
+void Intake::CutIntoGroups(Group whole) {
+  const size_t groups =
+      std::max(std::min(DivideUp(whole.work, kUsualGroup), options_.workers), DivideUp(whole.work, kLargestGroup));
+  const size_t share = DivideUp(whole.work, groups);
+  for (bool full = true; Ticket& ticket : whole.tickets) {
+    if (full) waiting_.emplace_back().tickets.reserve(share);
+    waiting_.back().Add(std::move(ticket));
+    full = waiting_.back().work >= share;
+  }
+}
+
+// A request that comes after a lull does not wait.
+void Intake::StartBatch(Actions& actions) {
+  const auto has_room = [this]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    return !waiting_.empty() && (admission_.HasRoom() || admission_.overloaded());
+  };
+  if (timer_set_ || (open_.empty() && !has_room())) return;
+  const Instant now = BootClock::now();
+  if (now < next_batch_) {
+    timer_set_ = true;
+    return RunAfter(clock_, next_batch_ - now, [this] {
+      Update([this](Actions&) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) { timer_set_ = false; });
     });
   }
-  if (!open_.empty()) closed_ = now;
-  for (Group& group : std::exchange(open_, {})) waiting_.push_back(std::move(group));
+  next_batch_ = now + options_.batch_gap();
+  for (Group& whole : std::exchange(open_, {})) CutIntoGroups(std::move(whole));
+  for (; has_room(); waiting_.pop_back()) {
+    admission_.Start(waiting_.back().work);
+    for (Ticket& ticket : waiting_.back().tickets) ticket.started = true;
+    actions.start.push_back(std::move(waiting_.back().tickets));
+  }
 }
 
 void Intake::Finish(size_t work) {

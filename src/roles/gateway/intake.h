@@ -1,4 +1,6 @@
-// Admits requests of one class, and gathers them into groups that travel the request path together.
+// Admits requests of one class, and is the one place where they wait to be batched. A frame costs both ends about
+// the same whatever it holds, so batches start no more often than their frames are worth. A batch is cut into
+// groups, which the workers plan side by side.
 #pragma once
 
 #include <deque>
@@ -38,9 +40,11 @@ class Intake {
   using Tickets = std::vector<Ticket>;
   struct Options {
     // None of them may block.
-    std::function<void(Tickets)> start;
+    std::function<void(std::vector<Tickets>)> start;  // the groups of a batch
     std::function<void(Tickets)> shed;
     std::function<bool()> stalled;
+    std::function<Duration()> batch_gap;
+    size_t workers = 1;
     LoadGauges* gauges = nullptr;
     // If given, this intake makes way before that one's requests queue.
     const Intake* ahead = nullptr;
@@ -58,6 +62,8 @@ class Intake {
 
  private:
   struct Group {
+    void Add(Ticket ticket);
+
     Tickets tickets;
     size_t work = 0;
     Instant earliest_deadline = Instant::max();
@@ -69,9 +75,10 @@ class Intake {
   };
 
   void Gather(Ticket ticket) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void CloseGroups(Instant now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void CutIntoGroups(Group whole) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void StartBatch(Actions& actions) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void Step();
-  // Runs `change` under the lock, and then starts the groups that there is room for.
+  // Runs `change` under the lock, and then starts a batch if one is due.
   template <typename Change>
   void Update(Change change);
 
@@ -81,11 +88,11 @@ class Intake {
 
   absl::Mutex mutex_;
   Admission admission_ ABSL_GUARDED_BY(mutex_);
-  std::vector<Group> open_ ABSL_GUARDED_BY(mutex_);
+  std::vector<Group> open_ ABSL_GUARDED_BY(mutex_);  // what has come since the last batch, by deadline
   // Closed groups that wait for room. The newest starts first, so a backlog delays only itself.
   std::deque<Group> waiting_ ABSL_GUARDED_BY(mutex_);
-  Instant closed_ ABSL_GUARDED_BY(mutex_);
-  bool closing_later_ ABSL_GUARDED_BY(mutex_) = false;
+  Instant next_batch_ ABSL_GUARDED_BY(mutex_);
+  bool timer_set_ ABSL_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace genpin

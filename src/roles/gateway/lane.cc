@@ -67,6 +67,7 @@ const Routes& Lane::RoutesFor(const Round& round) {
     for (const uint32_t shard : link->ShardsOf(NameOf(round), round.shards)) copies[shard].push_back(link);
   }
   known = routes_.try_emplace(round.key.id, copies).first;
+  width_ = known->second.width();
   unreachable_ = round.key.id * (kMaxFrameShards + 1) + known->second.unreachable_shards();
   return known->second;
 }

@@ -42,6 +42,8 @@ class Lane {
   uint64_t FloorPast(uint64_t generation) const;
   // How many shards had no replica when the generation was last routed. Any thread may call this.
   size_t Unreachable(uint64_t generation) const;
+  // The frames that a round lately took. Any thread may call this.
+  size_t width() const { return width_; }
   // Whether rounds wait for a few shards whose copies are all silent. That is no sign of load, as it would be
   // with most shards. Any thread may call this.
   bool stalled() const { return stalled_; }
@@ -65,6 +67,7 @@ class Lane {
   std::map<uint64_t, Routes> routes_;                          // by generation
   uint64_t routed_changes_ = 0;
   std::atomic<uint64_t> unreachable_ = 0;  // a generation, and a number of its shards
+  std::atomic<size_t> width_ = 1;
   std::atomic<bool> stalled_ = false;
   Duration shortest_transit_ = Duration::max();
 };

@@ -38,7 +38,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
  public:
   // `floor` is the lowest generation that is still worth asking for. They have `waited` for a worker.
   static void Start(const RequestPath& path, std::vector<Ticket> tickets, uint64_t floor,
-                    Duration waited = {}) {
+                    Duration waited = {}, std::shared_ptr<const Company> company = nullptr) {
     const Instant now = BootClock::now();
     absl::StatusOr<Pin> pin = path.pin();
     Refuse(path, tickets, [&](const Ticket& ticket) { return WhyNotServe(ticket, pin, now); });
@@ -55,7 +55,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
     flight->gathering_ = gathering;
     flight->began_ = now;
     flight->Embed();
-    flight->Scatter(now, {});
+    flight->Scatter(now, {}, std::move(company));
   }
 
   Flight(const RequestPath& path, Pin pin, std::vector<Ticket> tickets)
@@ -112,7 +112,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
   }
 
   // Plans a round, and sends it to the replicas that hold the pinned generation.
-  void Scatter(Instant began, std::vector<uint32_t> missing) {
+  void Scatter(Instant began, std::vector<uint32_t> missing, std::shared_ptr<const Company> company = nullptr) {
     const Instant now = BootClock::now();
     Instant earliest = Instant::max();
     Instant latest = Instant::min();
@@ -137,6 +137,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
     round.priority = path_.priority;
     round.give_up = GiveUpTime(now, earliest);
     round.deadline = latest;
+    round.company = std::move(company);
     round.done = [self = shared_from_this(), planned = round.planned](RoundResult result) mutable {
       const RequestPath& path = self->path_;
       const Instant replied = BootClock::now();
@@ -229,11 +230,16 @@ class Flight : public std::enable_shared_from_this<Flight> {
 
 }  // namespace
 
-void Serve(const RequestPath& path, std::vector<Ticket> tickets) {
-  path.workers.Post(path.priority,
-                    [&path, tickets = std::move(tickets), posted = BootClock::now()]() mutable {
-                      Flight::Start(path, std::move(tickets), 0, BootClock::now() - posted);
-                    });
+void Serve(const RequestPath& path, std::vector<Intake::Tickets> groups) {
+  // All are made before any runs, so that none takes itself for the last.
+  std::vector companies(groups.size(), path.scatter.NewCompany());
+  const Instant posted = BootClock::now();
+  for (size_t i = 0; i < groups.size(); ++i) {
+    path.workers.Post(path.priority, [&path, posted, tickets = std::move(groups[i]),
+                                      company = std::move(companies[i])]() mutable {
+      Flight::Start(path, std::move(tickets), 0, BootClock::now() - posted, std::move(company));
+    });
+  }
 }
 
 void Shed(const RequestPath& path, std::vector<Ticket> tickets) {

@@ -25,7 +25,7 @@ struct RequestPath {
 };
 
 // Gives every ticket its outcome, by its deadline unless the workers are behind. Returns at once.
-void Serve(const RequestPath& path, std::vector<Ticket> tickets);
+void Serve(const RequestPath& path, std::vector<Intake::Tickets> groups);
 
 // Refuses tickets that found no room in time.
 void Shed(const RequestPath& path, std::vector<Ticket> tickets);

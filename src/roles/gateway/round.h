@@ -50,6 +50,11 @@ inline bool DeadlinesAgree(Instant theirs, Instant ours, Instant now) {
   return std::chrono::abs(theirs - ours) <= (ours - now) / 4;
 }
 
+// Held by each group of a batch until its first round is on its way, so that the others can wait for it.
+struct Company {
+  size_t lane = 0;
+};
+
 // One SearchBatch's request to all shards of one generation.
 struct Round {
   GenerationKey key;
@@ -65,6 +70,7 @@ struct Round {
   // Runs once, on a network thread, by the deadline.
   std::function<void(RoundResult)> done;
   Instant planned = BootClock::now();
+  std::shared_ptr<const Company> company;  // null if it travels alone
 };
 
 }  // namespace genpin

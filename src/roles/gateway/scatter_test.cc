@@ -108,7 +108,7 @@ class ScatterTest : public testing::Test {
         metrics_);
   }
 
-  std::future<RoundResult> Submit(Duration patience, uint32_t number = 0) {
+  std::future<RoundResult> Submit(Duration patience, uint32_t number = 0, std::shared_ptr<const Company> company = nullptr) {
     auto promise = std::make_shared<std::promise<RoundResult>>();
     const Instant now = BootClock::now();
     scatter_->Submit({.key = kKey,
@@ -118,7 +118,8 @@ class ScatterTest : public testing::Test {
                       .skipped = skipped_,
                       .give_up = now + patience / 2,
                       .deadline = now + patience,
-                      .done = [promise](RoundResult result) { promise->set_value(std::move(result)); }});
+                      .done = [promise](RoundResult result) { promise->set_value(std::move(result)); },
+ .company = std::move(company)});
     return promise->get_future();
   }
 
@@ -323,7 +324,9 @@ TEST_F(ScatterTest, RoundsThatTravelTogetherEachGetTheirOwnReply) {
   Start({&replica});
   std::vector<std::future<RoundResult>> rounds;
   rounds.reserve(500);
-  for (uint32_t i = 0; i < 500; ++i) rounds.push_back(Submit(seconds(30), i));
+  // One of the company never comes.
+  const std::shared_ptr<const Company> company = scatter_->NewCompany();
+  for (uint32_t i = 0; i < 500; ++i) rounds.push_back(Submit(seconds(30), i, company));
   for (uint32_t i = 0; i < rounds.size(); ++i) {
     const RoundResult result = rounds[i].get();
     ASSERT_EQ(result.answers.size(), 1);
