@@ -7,20 +7,20 @@
 namespace genpin {
 namespace {
 
-constexpr Duration kMargin = std::chrono::milliseconds(1);
-constexpr double kHedgeShare = 0.1;
+constexpr Duration kMargin = std::chrono::microseconds(500);
+constexpr double kHedgeShare = 0.3;
 // All gateways spend theirs at once after a hiccup, so more would be a surge of load.
-constexpr double kHedgesSaved = 3;
+constexpr double kHedgesSaved = 6;
 
 }  // namespace
 
 void Patience::Observe(Duration round_trip) {
   // Steps of three up to one down come to rest where one in four is longer.
   upper_quartile_ += upper_quartile_ / 256 * (round_trip > upper_quartile_ ? 3 : -1);
-  upper_quartile_ = std::max(upper_quartile_, kMargin);
+  upper_quartile_ = std::max(upper_quartile_, 2 * kMargin);
 }
 
-Duration Patience::operator*() const { return (upper_quartile_ * 5 / 4) + kMargin; }
+Duration Patience::operator*() const { return (upper_quartile_ * 11 / 10) + kMargin; }
 
 // Gateways begin at random places, or all would send to the same copy at once.
 Account::Account() : turn_(absl::Uniform(absl::InsecureBitGen(), 0., 1.)), hedges_(kHedgesSaved) {}

@@ -45,7 +45,7 @@ class Account {
   // spare, and less often the more they owe.
   static size_t NextInTurn(std::span<Account* const> copies);
 
-  // Hedges add load, so a copy takes at most a tenth as many as it takes other frames.
+  // Hedges add load, so a copy takes at most three for ten other frames.
   void EarnHedge();
   bool CanTakeHedge() const { return hedges_ >= 1; }
   void TakeHedge() { hedges_ = std::max(0., hedges_ - 1); }

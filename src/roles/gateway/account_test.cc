@@ -41,14 +41,14 @@ TEST(Account, ALostReplyIsNotHeldAgainstACopyThatHasGoneOn) {
   EXPECT_EQ(copy.Lag(Instant(milliseconds(10))), Duration());
 }
 
-TEST(Account, HedgesAreATenthOfTheFrames) {
+TEST(Account, HedgesAreThreeTenthsOfTheFrames) {
   Account copy;
   int hedges = 0;
   for (int i = 0; i < 10'000; ++i) {
     copy.EarnHedge();
     for (; copy.CanTakeHedge(); ++hedges) copy.TakeHedge();
   }
-  EXPECT_NEAR(hedges, 1000, 10);
+  EXPECT_NEAR(hedges, 3000, 10);
 }
 
 TEST(Patience, FollowsTheUsualFrameAndNotTheStragglers) {
