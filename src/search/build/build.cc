@@ -10,7 +10,7 @@
 #include <random>
 #include <ranges>
 
-#include "absl/crc/crc32c.h"
+#include "absl/hash/hash.h"
 #include "absl/strings/str_format.h"
 #include "base/json.h"
 #include "base/parallel_try.h"
@@ -76,8 +76,8 @@ class Builder {
       Matrix rows(std::min(chunk_rows, ids_.size() - first), dim_);
       RETURN_IF_ERROR(source_.Read(first, rows.rows(), rows.data()));
       // A write through a memory map need not change its file's time.
-      const absl::crc32c_t checksum =
-          absl::ComputeCrc32c({reinterpret_cast<const char*>(rows.data()), rows.size() * sizeof(float)});
+      const size_t checksum = absl::HashOf(
+          std::string_view(reinterpret_cast<const char*>(rows.data()), rows.size() * sizeof(float)));
       if (std::exchange(checksums_[chunk], checksum).value_or(checksum) != checksum) return source_.Changed();
       RETURN_IF_ERROR(body(first, ViewOf(Flat(rows), dim_)));
       progress_(step, static_cast<double>(++done) / static_cast<double>(chunks));
@@ -203,7 +203,7 @@ class Builder {
   const Progress& progress_;
   const size_t dim_ = source_.dim();
   const std::span<const int64_t> ids_ = source_.ids();
-  std::vector<std::optional<absl::crc32c_t>> checksums_;  // of each chunk, once it has been read
+  std::vector<std::optional<size_t>> checksums_;  // of each chunk, once it has been read
   pb::IndexDescription description_;
 };
 

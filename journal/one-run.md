@@ -1,0 +1,58 @@
+# One run's whole export
+
+## The problem
+
+Three exports passed every check and served wrong answers:
+
+- The item job was late, so a warm-started tower came with the previous run's vectors under the new name. Such a pair passes the [pairing check](pairing-check.md).
+- Training saved its next checkpoint over the vectors while `index build` read them.
+- A job that filled a memory-mapped `.npy` died at 80%. The [quality hold](answer-quality.md) needs a quarter of the hits to go, and a serving generation.
+
+## A late job
+
+The store has each run's [sketch](run-names.md), with hashes of up to 4,096 items. `publish` compares the new one with those of the runs that still have a claim,
+and runs the new tower on the known answers in their manifests.
+
+| Question | Chosen | Turned down |
+|---|---|---|
+| Is the tower new? | It misses over half of that run's known answers by 0.001. | File digests: the run's name is in the file, so every tower is new. So is one with a feature that does nothing yet. |
+| Are the vectors old? | 99.5% of the sampled ids in both catalogs are unchanged, bit for bit. | Equal sketches: one more item hides it. A lower share: training leaves unwatched rows as they were. |
+| Which runs? | Those with claims, which are at least the last 16 generations | All records: they are never deleted, and grow by 360 MB a year. |
+| What happens? | `publish` refuses, and a flag says that the half is frozen. | A hold by the controller. It stores the pair first, which binds the new name to the wrong vectors, so the right ones would be refused when they arrive. Older controllers and `--accept-cost` would also skip it. |
+
+The mirror case is refused too: a tower that has served, with over half of its vectors changed. A run that never served does not count, since
+the next publish may be its repair. Two of our own tests published one tower with scaled vectors, and now give the flag.
+
+An export with only some old rows cannot be told from sparse training. `publish` prints their share, from 5%.
+
+## Files that change
+
+| Option | Verdict |
+|---|---|
+| Copy the input first | Not built. It is 20 GB more at 40M items, and the copy can be torn too. |
+| Inode, size and time | Catches `numpy.save`, and Parquet parts that are replaced, added or removed. A write to a mapped page that is already dirty changes no time. |
+| A hash of each 16 MiB, compared between the build's three passes | Catches that, but not ids or Parquet, which are read once. |
+| **Both** | Chosen. The `.npy` of vectors is stamped through its descriptor, so a rename over it leaves a sound build alone. |
+
+## Unwritten rows
+
+`index build` counts the zero rows, and those in stretches of 32, which only it can see: shards lose the input's order. The controller holds a
+generation whose counts grew past the [limits](../docs/rollout.md#holds). Those are judgements, not measurements: 3% is one dead worker in 32, and a stretch is a job that stopped.
+
+A refusal by the build would need a flag that a team with cold items gives for ever, and which then hides a dead job. Against the serving generation, they accept once.
+Rows of other filler, or the last columns of a file in Fortran order, are left to the quality hold.
+
+## Cost
+
+`perf` sampled one `index build` of the reference export, 2M items of 128 dimensions, on 4 cores of a busy machine. It took 4.2 s, and 6.7 s of CPU.
+The checks run inside passes that it already made, on all cores, and grow in proportion to the items.
+
+| Check | Cost by itself |
+|---|---|
+| Hashing three passes with `absl::HashOf` | 0.22 s of CPU, or 3% |
+| The same with CRC32C, our first choice. The packaged Abseil computes it from tables. | 1.05 s of CPU |
+| Counting zero rows | Under 0.11 s of CPU, which is all of the sampling pass's own work |
+| Stamps | 1 ms |
+| `publish`, comparing with 16 earlier runs in a directory store | 0.16 s under `strace`, for 116 opens and 128 runs of a small tower |
+
+The last was timed at 10,000 items. It reads no vector, since `publish` already made the sketch, so 2M or 40M cost the same.
