@@ -187,12 +187,26 @@ std::string StoreLayout::Seal(const google::protobuf::Message& message) {
   return absl::StrCat(Sha256Of(bytes), "\n", bytes);
 }
 
-absl::Status StoreLayout::Unseal(std::string_view key, google::protobuf::Message& message) const {
+absl::Status StoreLayout::Unseal(std::string_view key, google::protobuf::Message& message,
+                                 std::string* checksum) const {
   ASSIGN_OR_RETURN(const std::string stored, store_->Get(key));
   const auto [digest, bytes] = static_cast<std::pair<std::string_view, std::string_view>>(
       absl::StrSplit(stored, absl::MaxSplits('\n', 1)));
+  if (checksum != nullptr) *checksum = digest;
   if (Sha256Of(bytes) == digest && message.ParseFromString(bytes)) return absl::OkStatus();
   return absl::DataLossError(absl::StrCat(key, " in the store is damaged; restore it from a backup"));
+}
+
+absl::StatusOr<std::string> StoreLayout::ReadChecksum(std::string_view key) const {
+  std::string line;
+  bool ended = false;
+  const absl::Status status = store_->Read(key, 0, [&](std::string_view piece) {
+    line.append(piece.substr(0, piece.find('\n')));
+    ended = piece.find('\n') != std::string_view::npos;
+    return ended ? absl::CancelledError() : absl::OkStatus();
+  });
+  if (!ended) RETURN_IF_ERROR(status);
+  return line;
 }
 
 absl::StatusOr<std::vector<int64_t>> StoreLayout::ReadTakedowns(uint64_t version) const {

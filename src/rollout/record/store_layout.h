@@ -94,7 +94,10 @@ class StoreLayout {
 
   // A sealed object is a checksum line and then a binary message.
   static std::string Seal(const google::protobuf::Message& message);
-  absl::Status Unseal(std::string_view key, google::protobuf::Message& message) const;
+  absl::Status Unseal(std::string_view key, google::protobuf::Message& message,
+                      std::string* checksum = nullptr) const;
+  // The checksum as it stands there, without reading the rest.
+  absl::StatusOr<std::string> ReadChecksum(std::string_view key) const;
 
  private:
   Store* store_;

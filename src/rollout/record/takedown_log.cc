@@ -5,7 +5,6 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "base/json.h"
-#include "base/sha256.h"
 #include "base/status.h"
 
 namespace genpin {
@@ -34,8 +33,6 @@ pb::TakedownEntry EntryOf(uint32_t format, const IdChanges& changes) {
   return entry;
 }
 
-std::string DigestOf(const pb::TakedownEntry& entry) { return Sha256Of(entry.SerializeAsString()); }
-
 TakedownStep StepOf(TakedownKey key, const pb::TakedownEntry& entry) {
   return {std::move(key),
           entry.format() == kWhole,
@@ -53,10 +50,10 @@ absl::Status LacksError(uint64_t version) {
 }
 
 absl::StatusOr<pb::TakedownEntry> ReadEntry(const StoreLayout& catalog, std::string_view prefix,
-                                            uint64_t version) {
+                                            uint64_t version, std::string* digest = nullptr) {
   const std::string key = StoreLayout::NumberedKey(prefix, version);
   pb::TakedownEntry entry;
-  RETURN_IF_ERROR(catalog.Unseal(key, entry));
+  RETURN_IF_ERROR(catalog.Unseal(key, entry, digest));
   if (entry.format() != kWhole) RETURN_IF_ERROR(CheckFormat(key, entry.format(), kChange));
   return entry;
 }
@@ -98,8 +95,10 @@ absl::StatusOr<uint64_t> TakedownLog::Newest() const {
 
 absl::StatusOr<TakedownKey> TakedownLog::KeyAt(uint64_t version) const {
   if (version == 0) return TakedownKey();
-  const absl::StatusOr<pb::TakedownEntry> entry = ReadEntry(catalog_, StoreLayout::kTakedowns, version);
-  if (entry.ok()) return TakedownKey{version, DigestOf(*entry)};
+  TakedownKey key{version};
+  const absl::StatusOr<pb::TakedownEntry> entry =
+      ReadEntry(catalog_, StoreLayout::kTakedowns, version, &key.digest);
+  if (entry.ok()) return key;
   const absl::StatusOr<pb::TakedownEntry> whole =
       ReadEntry(catalog_, StoreLayout::kTakedownCheckpoints, version);
   if (whole.ok()) return TakedownKey{version, whole->checkpoint_of()};
@@ -107,6 +106,10 @@ absl::StatusOr<TakedownKey> TakedownLog::KeyAt(uint64_t version) const {
 }
 
 absl::Status TakedownLog::CheckHolds(const TakedownKey& key) const {
+  // The entry may be megabytes long, and every command of a burst asks.
+  const absl::StatusOr<std::string> digest =
+      catalog_.ReadChecksum(StoreLayout::NumberedKey(StoreLayout::kTakedowns, key.version));
+  if (digest.ok() && !key.Contradicts({key.version, *digest})) return absl::OkStatus();
   ASSIGN_OR_RETURN(const TakedownKey stored, KeyAt(key.version));
   return CheckSame(stored, key);
 }
@@ -143,15 +146,17 @@ absl::StatusOr<TakedownKey> TakedownLog::Add(pb::TakedownEntry entry, uint64_t a
       ASSIGN_OR_RETURN(const TakedownKey parent, KeyAt(last));
       entry.set_parent(parent.digest);
     }
-    const absl::Status status = catalog_.store().Create(
-        StoreLayout::NumberedKey(StoreLayout::kTakedowns, last + 1), StoreLayout::Seal(entry));
+    const std::string sealed = StoreLayout::Seal(entry);
+    const absl::Status status =
+        catalog_.store().Create(StoreLayout::NumberedKey(StoreLayout::kTakedowns, last + 1), sealed);
     if (absl::IsAlreadyExists(status)) {
       environment.Sleep(Duration(environment.Random() % (attempt * kBackoffStep).count()));
       continue;
     }
     RETURN_IF_ERROR(status);
     ASSIGN_OR_RETURN(const uint64_t checkpoint, Highest(StoreLayout::kTakedownCheckpoints));
-    if (!MayBeDeleted(last + 1, checkpoint)) return TakedownKey{last + 1, DigestOf(entry)};
+    if (!MayBeDeleted(last + 1, checkpoint))
+      return TakedownKey{last + 1, sealed.substr(0, sealed.find('\n'))};
   }
   return absl::UnavailableError("too many are changing the takedown list at once; try again");
 }
@@ -159,8 +164,10 @@ absl::StatusOr<TakedownKey> TakedownLog::Add(pb::TakedownEntry entry, uint64_t a
 absl::StatusOr<std::vector<TakedownStep>> TakedownLog::Replay(const TakedownKey& from, TakedownKey to) const {
   std::vector<TakedownStep> steps;
   while (to.version > from.version && (steps.empty() || !steps.back().whole)) {
-    ASSIGN_OR_RETURN(const pb::TakedownEntry entry, ReadEntry(catalog_, StoreLayout::kTakedowns, to.version));
-    steps.push_back(StepOf({to.version, DigestOf(entry)}, entry));
+    TakedownKey key{to.version};
+    ASSIGN_OR_RETURN(const pb::TakedownEntry entry,
+                     ReadEntry(catalog_, StoreLayout::kTakedowns, to.version, &key.digest));
+    steps.push_back(StepOf(std::move(key), entry));
     RETURN_IF_ERROR(CheckSame(steps.back().key, to));
     to = {to.version - 1, entry.parent()};
   }
