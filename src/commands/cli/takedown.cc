@@ -59,6 +59,9 @@ absl::Status Await(Operator& cluster, const absl::StatusOr<TakedownOutcome>& out
   RETURN_IF_ERROR(outcome.status());
   for (const std::string& gateway : outcome->behind)
     std::cerr << "This gateway will refuse requests until it can read the change: " << gateway << ".\n";
+  // No acknowledgement comes sooner, and a stream of commands that all poll would keep etcd busy.
+  if (const absl::StatusOr<pb::ClusterConfig> config = cluster.catalog().ReadConfig(); config.ok())
+    RealEnvironment().Sleep(PermitLife(*config) + RequestLife(*config));
   std::string shown;
   RETURN_IF_ERROR(cluster.AwaitTakedowns(outcome->key, [&](const pb::ClusterStatus& status) {
     // What a staged generation waits for does not hold up a takedown.
