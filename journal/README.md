@@ -38,6 +38,7 @@ in [experiments/](../experiments) or in a commit that the entry names.
 | [run-names](run-names.md) | How is a run's name held to one vector space, after its files are gone? |
 | [one-run](one-run.md) | How are a late job, an overwritten file and unwritten rows told from a sound export? |
 | [takedown-log](takedown-log.md) | How does a takedown cost only its size, and never a gateway's permit? |
+| [binding-a-takedown](binding-a-takedown.md) | How does a takedown neither miss the gateways nor stop them? |
 | [many-shards](many-shards.md) | How are many shards shared among processes, and moved? |
 | [rows](rows.md) | Which machines hold the same shards, and when may one drop a copy? |
 | [node-cache](node-cache.md) | How does a node fetch, resume and clean up its files? |
