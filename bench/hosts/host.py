@@ -14,7 +14,6 @@ from plan import PORTS, Host, Plan, new_parser, read_plan
 from servers import command_of, make_buckets, servers_of
 
 WARMUP_S = 3
-_READING_S = 1  # for a generator to read its requests
 
 
 def start(plan: Plan, me: Host, flags: argparse.Namespace) -> None:
@@ -45,8 +44,7 @@ def _start_load(plan: Plan, me: Host, flags: argparse.Namespace) -> subprocess.P
     command = ["genpin", "load", "--json", f"--gateway={','.join(gateways)}", f"--requests={requests}"]
     command += [f"--rate={rate}", f"--sample={flags.sample // len(generators)}"]
     command += [f"--seconds={flags.seconds}", f"--warmup={WARMUP_S}", f"--record={flags.dir}/record"]
-    command += [f"--timeout-ms={flags.timeout_ms}"]
-    time.sleep(max(0, flags.at - WARMUP_S - _READING_S - time.time()))
+    command += [f"--timeout-ms={flags.timeout_ms}", f"--start-at={flags.at}"]
     return subprocess.Popen(command + ["--unary"] * flags.unary, stdout=subprocess.PIPE)
 
 

@@ -66,6 +66,8 @@ void AddLoad(CLI::App& app) {
   command.add_option("--seconds", options.seconds, "Length of the run; Ctrl-C ends it early")
       ->required()
       ->check(CLI::PositiveNumber);
+  command.add_option("--start-at", options.start_at,
+                     "Begin the run at this Unix time, so that several generators begin together");
   command.add_option("--warmup", options.warmup_seconds, "Seconds of traffic before the run, not counted")
       ->check(CLI::NonNegativeNumber);
   command

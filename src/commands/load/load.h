@@ -24,6 +24,7 @@ struct LoadOptions {
   double rate = 0;
   double seconds = 0;
   double warmup_seconds = 0;
+  double start_at = 0;  // the earliest Unix time for the end of the warm-up
   Path record;  // empty means none
   size_t sample = 10'000;
 };
