@@ -212,7 +212,12 @@ absl::StatusOr<std::vector<float>> Tower::EmbedAlone(const v1::CandidatesRequest
 }
 
 absl::Status Tower::Check(const pb::Manifest& manifest) const {
-  for (const pb::TowerAnswer& known : manifest.tower_answers()) {
+  for (pb::TowerAnswer known : manifest.tower_answers()) {
+    // Manifests of 0.3 and before give a float64 input `floats`, and its answer is for just those values.
+    for (auto& [name, feature] : *known.mutable_request()->mutable_features()) {
+      if (feature.doubles().empty())
+        feature.mutable_doubles()->Add(feature.floats().begin(), feature.floats().end());
+    }
     RETURN_IF_ERROR(ValidateRequest(known.request()));
     // The caller logs our error, so it leaves out the run's own, which may quote ids.
     const absl::StatusOr<std::vector<float>> vector = EmbedAlone(known.request());

@@ -86,6 +86,23 @@ TEST_F(TowerFiles, OtherKnownAnswersAreNotDataLoss) {
   EXPECT_EQ(Load().status().code(), absl::StatusCode::kFailedPrecondition);
 }
 
+TEST_F(TowerFiles, AKnownAnswerOfAnEarlierReleaseMayGiveFloatsToAFloat64Input) {
+  onnx::ModelProto model;
+  CHECK(onnx::OnnxParser::Parse(model, R"(<ir_version: 10, opset_import: ["" : 20]>
+      tower (int64[b, h] item_ids, float[b, h] weights, double[b, 1] age) => (float[b, 1] user_vector) {
+        user_vector = Cast<to=1>(age)
+      })")
+            .IsOK());
+  manifest_.Clear();
+  Add("tower.onnx", model.SerializeAsString());
+  pb::TowerAnswer& known = *manifest_.add_tower_answers();
+  (*known.mutable_request()->mutable_features())["age"].add_floats(0.1F);
+  known.add_user_vector(0.1F);
+  EXPECT_EQ(Load().status(), absl::OkStatus());
+  known.set_user_vector(0, 0.2F);
+  EXPECT_EQ(Load().status().code(), absl::StatusCode::kFailedPrecondition);
+}
+
 TEST_F(TowerFiles, AnEndlessLoopIsStoppedSoonerEachTime) {
   onnx::ModelProto model;
   CHECK(onnx::OnnxParser::Parse(model, R"(<ir_version: 10, opset_import: ["" : 20]>
