@@ -101,12 +101,13 @@ def connect(request):
 
 def test_numpy_values_and_large_ids_arrive_exactly(gateway, connect):
     server, ids = gateway(), np.array([-(2**63), 0, 2**53 + 1])
-    features = {"user": np.int64(2**60 + 1), "hour": 0.5, "tags": np.array([1, 2], np.int32)}
+    now = 1.79e9 + 0.25  # no float32
+    features = {"user": np.int64(2**60 + 1), "now": now, "tags": np.array([1, 2], np.int32)}
     answer = connect(server).get(Request(ids, np.ones(3, np.float32), features=features))
     assert answer.item_ids == ids.tolist()
     assert dict(server.seen[0].features) == {
         "user": pb.Feature(ints=[2**60 + 1]),
-        "hour": pb.Feature(floats=[0.5], doubles=[0.5]),
+        "now": pb.Feature(floats=[now], doubles=[now]),
         "tags": pb.Feature(ints=[1, 2]),
     }
 

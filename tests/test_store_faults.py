@@ -4,6 +4,7 @@ import threading
 import time
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from itertools import pairwise
 from urllib.parse import parse_qs, unquote, urlsplit
 
 import numpy as np
@@ -79,7 +80,10 @@ def test_a_burst_of_takedowns_on_a_long_list_stores_only_the_changes(start_clust
     for command in [cluster.start("takedown add", "--", item) for item in burst]:
         program.finish(command)
     versions = sorted((cluster.directory / "store/default/takedowns").iterdir())
-    assert len(versions) == 41 and sum(path.stat().st_size for path in versions[1:]) < 40 * 100
+    entries = [path.read_bytes() for path in versions]
+    # Each ends in the digest with which the one before begins.
+    changes = [entry.removesuffix(before[:64]) for before, entry in pairwise(entries)]
+    assert len(versions) == 41 and sum(map(len, changes)) < 40 * 100
 
     cluster.publish(exports[1])
     program.wait_until(lambda: not versions[0].exists(), "the clean-up")

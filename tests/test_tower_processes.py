@@ -102,8 +102,10 @@ def test_a_fatal_request_costs_only_itself(cluster, tmp_path, name):
     for ids in fatal * 20:
         outcomes = ask_together(cluster, [*good[:7], *seen(good[:1], ids), *good[7:]])
         culprit = outcomes.pop(7)
-        # A later runtime may mend the operator, and then answer.
-        assert not isinstance(culprit, Refused) or culprit.code == StatusCode.INVALID_ARGUMENT
+        if isinstance(culprit, Refused):
+            assert culprit.code == StatusCode.INVALID_ARGUMENT
+        else:  # A stray write may hit nothing, and a later runtime may mend the operator.
+            assert name != "an endless loop" and culprit.user_vector == outcomes[0].user_vector
         require_right(cluster, good, outcomes)
     assert gateway.running() and memory(gateway) < before + (16 << 20)
 

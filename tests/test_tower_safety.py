@@ -11,6 +11,7 @@ import pytest
 import towers
 from grpc import StatusCode
 from onnx.reference import ReferenceEvaluator
+from test_tower_processes import memory as family_memory
 from test_towers import ask_together, matrix, require_right
 from towers import DIM, histories, history_inputs, tower, write_run
 
@@ -202,7 +203,7 @@ def test_the_manifest_holds_the_peak_of_loading(start_cluster, tmp_path, single_
         ]
         return sum(value[field] - value["RssFile"] for value in values) << 10
 
-    before = memory("VmRSS")
+    before, family_before = memory("VmRSS"), family_memory(gateway)
     cluster.publish(export)
     (manifest,) = (cluster.directory / "store").glob("*/manifests/*")
     recorded = int(json.loads(manifest.read_text())["tower_load_bytes"])
@@ -210,3 +211,5 @@ def test_the_manifest_holds_the_peak_of_loading(start_cluster, tmp_path, single_
     assert memory("VmRSS") - before < 1.5 * size
     requests = list(histories(20, seed=2))
     require_right(cluster, requests, ask_together(cluster, requests))
+    # The weights are counted, and the processes that run the tower have no copy.
+    assert size / 2 < family_memory(gateway) - family_before < 1.5 * size

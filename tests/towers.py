@@ -72,7 +72,7 @@ def write_export(directory, model, requests=None, run="run"):
     np.save(export.vectors, item_vectors())
     np.save(export.ids, np.arange(ITEMS))
     (directory / "training_run.txt").write_text(run)
-    # Tests vary one half, and keep the other.
+    # Tests vary one half, and keep the other. test_one_run.py publishes without these.
     (directory / "publish_flags.txt").write_text("--frozen-item-tower --frozen-user-tower")
     requests = list(requests or histories())
     write_lines(export.histories, requests)
