@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Steals a share of every allowed core in short bursts, as a crowded host does. Needs root, or CAP_SYS_NICE."""
+"""Steals a share of every allowed core in short bursts, as a crowded host does. Needs CAP_SYS_NICE."""
 
 import argparse
 import multiprocessing
