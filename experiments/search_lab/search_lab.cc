@@ -119,9 +119,12 @@ void Time(const LocalSearch& search, MatrixView vectors, const Flags& flags) {
       return static_cast<double>(total) * search.searcher->shards() /
              static_cast<double>(cost.queries * search.shards.size());
     };
-    absl::PrintF("%4d a pass: %.1f us; %.0f sweeps, %.0f looks of %.1f lines, %.0f rows, %.0f exact\n", batch,
-                 1e6 * each(cost.replica_seconds), each(stats.sweeps), each(stats.visits - stats.sweeps),
-                 each(stats.lines) / each(stats.visits - stats.sweeps), each(stats.rows), each(stats.exact));
+    absl::PrintF(
+        "%4d a pass: %.1f us; %.0f sweeps, %.0f looks of %.1f lines, %.0f turns, %.0f sieved, %.0f rows, "
+        "%.0f exact\n",
+        batch, 1e6 * each(cost.replica_seconds), each(stats.sweeps), each(stats.visits - stats.sweeps),
+        each(stats.lines) / each(stats.visits - stats.sweeps), each(stats.turns), each(stats.sieved),
+        each(stats.rows), each(stats.exact));
     std::fflush(stdout);
   };
   if (!flags.prompted) return void(std::ranges::for_each(flags.batches, time));

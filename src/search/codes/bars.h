@@ -19,8 +19,12 @@ inline constexpr double kGuaranteedMissChance = 2e-8;
 // Where the choice of a look may depend on the rotation, each look has this share of it, for so many ids.
 inline constexpr size_t kMostExcluded = 10'000;
 inline constexpr double kMostAnswers = 1 + (double{kMostExcluded} / kLeastAnswer);
-inline constexpr double kAnyLookShare = 0.49 / kMostAnswers / kLooks.size();
-static_assert(20 * kGuaranteedMissChance * (2 + (kMostAnswers * kLooks.size() * kAnyLookShare)) < 1e-6);
+inline constexpr double kAnyLookShare = 0.38 / kMostAnswers / kLooks.size();
+// The sieve may lose an item with this share of a look's chance, besides.
+inline constexpr double kSieveShare = 0.05;
+static_assert(20 * kGuaranteedMissChance * (1 + kSieveShare) *
+                  (2 + (kMostAnswers * kLooks.size() * kAnyLookShare)) <
+              1e-6);
 
 // The free numbers of the bound. Any positive ones keep it true, and good ones make it tight.
 struct Tilt {

@@ -9,6 +9,7 @@
 
 #include "genpin/internal/index.pb.h"
 #include "search/codes/bars.h"
+#include "search/codes/visits.h"
 
 namespace genpin {
 
@@ -39,6 +40,10 @@ class LookPlan {
   // The least level of a tile's longest item at which it gets this look, unless it gets a shorter one.
   int From(size_t look, int usual_class) const { return best_from_[look] - usual_class; }
   size_t For(int level, int usual_class) const;
+  // The least key of a visitor that takes some look at such a tile.
+  Key LeastLooker(Key tile, int usual_class) const {
+    return tile + ((std::ranges::min(best_from_) - usual_class) << kLevelBits);
+  }
   // What a visit is expected to take, with its rows, in reads of a line.
   float Cost(int level) const { return costs_[std::clamp(level, 0, kLevels - 1)]; }
 

@@ -33,21 +33,32 @@ void Code(std::span<const double> coordinates, const LookPlan& plan, double miss
 
 }  // namespace
 
-size_t PreparedQueries::Bytes(size_t dim) { return sizeof(Query) + sizeof(CodedQuery) + ByteWidth(dim); }
+size_t PreparedQueries::Bytes(size_t dim) {
+  return sizeof(Query) + sizeof(CodedQuery) + ByteWidth(dim) + ByteWidth(CodeAxes(dim));
+}
 
 PreparedQueries::PreparedQueries(MatrixView units, const Rotation& rotation, const LookPlan& plan,
                                  absl::FunctionRef<double(size_t)> share_of)
     : queries_(units.rows()),
       coded_(std::make_unique_for_overwrite<CodedQuery[]>(units.rows())),
-      bytes_(units.rows() * ByteWidth(units.cols())) {
+      bytes_(units.rows() * ByteWidth(units.cols())),
+      rotated_bytes_(units.rows() * ByteWidth(rotation.axes())) {
   const Rotation::Rotated rotated = rotation.Rotate(units);
   const int range = RowKernelsHere().query_range;
   for (Eigen::Index i = 0; i < units.rows(); ++i) {
     Code(RowOf(rotated.coordinates, i), plan, share_of(i) * plan.miss_chance(), coded_[i]);
     int8_t* const bytes = &bytes_[i * ByteWidth(units.cols())];
     const float scale = ByteScale(RowOf(units, i), range);
-    queries_[i] = {&coded_[i], bytes, static_cast<float>(1 / rotated.lengths[i]), 1 / scale,
-                   RoundToBytes(RowOf(units, i), scale, bytes)};
+    int8_t* const rotated_bytes = &rotated_bytes_[i * ByteWidth(rotation.axes())];
+    const double margin =
+        SieveMargin(RotatedDim(rotation.dim()), share_of(i) * kSieveShare * kGuaranteedMissChance);
+    queries_[i] = {&coded_[i],
+                   bytes,
+                   static_cast<float>(1 / rotated.lengths[i]),
+                   1 / scale,
+                   RoundToBytes(RowOf(units, i), scale, bytes),
+                   rotated_bytes,
+                   PrepareForSieve(rotation.dim(), RowOf(rotated.coordinates, i), margin, rotated_bytes)};
   }
 }
 

@@ -7,6 +7,7 @@
 
 #include "absl/functional/function_ref.h"
 #include "search/codes/code_kernels.h"
+#include "search/codes/sieve.h"
 
 namespace genpin {
 
@@ -26,6 +27,8 @@ class PreparedQueries {
     float inverse_length;  // after the map
     float inverse_scale;   // of the bytes
     Rounding rounding;
+    const int8_t* rotated_bytes;  // [ByteWidth(axes)]
+    SieveTerms sieve;
   };
   const Query& operator[](size_t i) const { return queries_[i]; }
 
@@ -33,6 +36,7 @@ class PreparedQueries {
   std::vector<Query> queries_;
   std::unique_ptr<CodedQuery[]> coded_;
   hwy::AlignedVector<int8_t> bytes_;
+  hwy::AlignedVector<int8_t> rotated_bytes_;
 };
 
 }  // namespace genpin

@@ -50,21 +50,27 @@ RowMajor<double> Rotation::Map(const RowMajor<double>& residuals) const {
   return Times(residuals, residual_map_).leftCols(residuals.cols());
 }
 
-void Rotation::Encode(const RowMajor<double>& directions, std::span<Codes> codes) const {
+std::vector<CodeSums> Rotation::Encode(const RowMajor<double>& directions, std::span<Codes> codes) const {
   constexpr Eigen::Index kWord = 64;
   constexpr size_t kAtOnce = 32;  // axes, whose coordinates fit the nearest cache
   alignas(64) std::array<double, kAtOnce * kWord> coordinates;
+  std::vector<CodeSums> sums;
   RowMajor<double> some(kWord, directions.cols());
   for (Eigen::Index item = 0; item < directions.rows(); item += kWord) {
     const Eigen::Index count = std::min(kWord, directions.rows() - item);
     some.topRows(count) = directions.middleRows(item, count);
     some.bottomRows(kWord - count).setZero();
     const PackedMatrix<double> items(some.transpose());
+    std::array<double, kWord> products{};
+    std::array<double, kWord> squares{};
     for (size_t axis = 0; axis < codes.size(); axis += kAtOnce) {
       items.Multiply(RowOf(axes_, axis).data(), kAtOnce, coordinates.data());
       StoreCodes(coordinates, item / kWord, &codes[axis]);
+      AddCodeSums(coordinates, products.data(), squares.data());
     }
+    for (Eigen::Index i = 0; i < count; ++i) sums.emplace_back(products[i], squares[i]);
   }
+  return sums;
 }
 
 Rotation::Rotated Rotation::Rotate(MatrixView queries) const {

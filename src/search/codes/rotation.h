@@ -5,6 +5,7 @@
 #include <array>
 #include <cstdint>
 #include <span>
+#include <vector>
 
 #include "absl/status/statusor.h"
 #include "genpin/internal/index.pb.h"
@@ -25,6 +26,12 @@ struct Codes {
   Bits low;
 };
 
+// An item's code vector has -3, -1, 1 or 3 for each code. These are over all axes.
+struct CodeSums {
+  double product = 0;  // with the item's coordinates
+  double squares = 0;
+};
+
 // Immutable and thread-safe. It works in double precision, so that no rounding has to be allowed for.
 class Rotation {
  public:
@@ -38,7 +45,7 @@ class Rotation {
 
   // Fills `codes`, which are zero and one for each axis, for up to kTileItems mapped residuals of length 1 or
   // 0.
-  void Encode(const RowMajor<double>& directions, std::span<Codes> codes) const;
+  std::vector<CodeSums> Encode(const RowMajor<double>& directions, std::span<Codes> codes) const;
 
   // The coordinates of the queries' directions after the map, and the lengths that they have there.
   struct Rotated {

@@ -10,39 +10,12 @@
 #include "hwy/foreach_target.h"
 // After foreach_target.h:
 #include "hwy/highway.h"
+#include "search/codes/pairs-inl.h"
 #include "search/math/lanes-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace genpin::HWY_NAMESPACE {
 namespace {
-
-namespace hn = hwy::HWY_NAMESPACE;
-
-constexpr hn::ScalableTag<int32_t> kInts;
-constexpr hn::ScalableTag<float> kFloats;
-constexpr hn::ScalableTag<uint8_t> kUnsigned;
-constexpr hn::ScalableTag<int8_t> kSigned;
-constexpr size_t kLanes = hn::MaxLanes(kInts);
-using Ints = hn::Vec<decltype(kInts)>;
-
-// Without an instruction for four products, x86 adds two in 16 bits. Those must not saturate.
-constexpr bool kInTwoSteps = HWY_ARCH_X86 && HWY_TARGET > HWY_AVX3_DL;
-
-HWY_INLINE Ints AddProducts(hn::Vec<decltype(kUnsigned)> row, hn::Vec<decltype(kSigned)> query, Ints sum) {
-  if constexpr (kInTwoSteps) {
-    constexpr hn::ScalableTag<int16_t> kShorts;
-    const auto pairs = hn::SatWidenMulPairwiseAdd(kShorts, row, query);
-    return hn::Add(sum, hn::WidenMulPairwiseAdd(kInts, pairs, hn::Set(kShorts, 1)));
-  } else {
-#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3_DL
-    // With the intrinsic, GCC copies every sum twice in each turn of a loop, which doubles a sweep's time.
-    asm("vpdpbusd %2, %1, %0" : "+v"(sum.raw) : "v"(row.raw), "v"(query.raw));
-    return sum;
-#else
-    return hn::SumOfMulQuadAccumulate(kInts, row, query, sum);
-#endif
-  }
-}
 
 RowKernels RowKernelsHere() { return {kInTwoSteps ? 63 : 127, kLanes, kInTwoSteps ? 330.F : 260.F}; }
 
@@ -64,47 +37,16 @@ void FindStarts(const float* needs, size_t count, const QueryRoundings& queries,
   }
 }
 
-// Zero, but for its first lane.
-HWY_INLINE Ints LoadOne(const int32_t& value) {
-#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX2
-  Ints lanes;
-  asm("vmovd %1, %x0" : "=v"(lanes.raw) : "m"(value));  // for which GCC has no intrinsic that takes one step
-  return lanes;
-#else
-  return hn::LoadN(kInts, &value, 1);
-#endif
-}
-
-// The margins of kPairs pairs, in parts that the steps add up: first within each 128 bits, which is cheaper,
-// and then across them. With as many pairs as lanes, each lane is one pair's.
-template <size_t kPairs>
 HWY_INLINE Ints Margins(const RowTest& test, size_t width, const Pair* pairs) {
-  if constexpr (kPairs > 1) {
-    const Ints a = Margins<kPairs / 2>(test, width, pairs);
-    const Ints b = Margins<kPairs / 2>(test, width, pairs + (kPairs / 2));
-    if constexpr (kPairs == 2) {
-      return hn::Add(hn::InterleaveLower(kInts, a, b), hn::InterleaveUpper(kInts, a, b));
-    } else if constexpr (kPairs == 4) {
-      constexpr hn::ScalableTag<int64_t> kLongs;
-      const auto x = hn::BitCast(kLongs, a);
-      const auto y = hn::BitCast(kLongs, b);
-      return hn::Add(hn::BitCast(kInts, hn::InterleaveLower(kLongs, x, y)),
-                     hn::BitCast(kInts, hn::InterleaveUpper(kLongs, x, y)));
-    } else {
-      const Ints lane = hn::Iota(kInts, 0);
-      const Ints even = hn::Add(lane, hn::AndNot(hn::Set(kInts, 3), lane));
-      return hn::Add(
-          hn::TwoTablesLookupLanes(kInts, a, b, hn::IndicesFromVec(kInts, even)),
-          hn::TwoTablesLookupLanes(kInts, a, b, hn::IndicesFromVec(kInts, hn::Add(even, hn::Set(kInts, 4)))));
-    }
-  } else {
-    const uint8_t* row = test.rows + (pairs->item * width);
-    const int8_t* query = test.queries[pairs->query];
-    Ints sum = LoadOne(test.starts[pairs->query]);
+  const auto parts = [&](size_t lane) HWY_ATTR __attribute__((always_inline)) {
+    const uint8_t* row = test.rows + (pairs[lane].item * width);
+    const int8_t* query = test.queries[pairs[lane].query];
+    Ints sum = LoadOne(kInts, test.starts[pairs[lane].query]);
     for (size_t i = 0; i < width; i += hn::MaxLanes(kSigned))
       sum = AddProducts(hn::Load(kUnsigned, row + i), hn::Load(kSigned, query + i), sum);
     return sum;
-  }
+  };
+  return SumEach(parts, [](Ints sums) HWY_ATTR { return sums; });
 }
 
 size_t TestPairs(RowTest test, Pair* pairs, size_t count, Ahead& ahead, int32_t* margins) {
@@ -114,7 +56,7 @@ size_t TestPairs(RowTest test, Pair* pairs, size_t count, Ahead& ahead, int32_t*
     size_t kept = 0;
     for (size_t i = 0; i < count; i += kLanes) {
       ahead.Fetch<4>();
-      const Ints margin = Margins<kLanes>(test, known_width, pairs + i);
+      const Ints margin = Margins(test, known_width, pairs + i);
       const auto reach = hn::And(hn::Ge(margin, hn::Zero(kInts)), hn::FirstN(kInts, count - i));
       if (margins != nullptr) KeepLanes(kInts, margin, reach, margins + kept);
       kept += KeepLanes(kInts, hn::LoadU(kInts, packed + i), reach, packed + kept);

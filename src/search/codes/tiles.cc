@@ -38,10 +38,11 @@ absl::StatusOr<Tiles> Tiles::Build(const Items& items, const Rotation& rotation)
 
   const size_t width = ByteWidth(items.dim);
   tiles.axes_ = rotation.axes();
-  ASSIGN_OR_RETURN(tiles.memory_, Pages::Allocate((count * tiles.axes_ * sizeof(Codes)) +
-                                                  (places * (width + sizeof(uint32_t)))));
+  const size_t codes = (count * tiles.stride()) + kPieceAxes;
+  ASSIGN_OR_RETURN(tiles.memory_,
+                   Pages::Allocate((codes * sizeof(Codes)) + (places * (width + sizeof(uint32_t)))));
   std::span memory = tiles.memory_.bytes();
-  tiles.codes_ = Take<Codes>(memory, count * tiles.axes_);
+  tiles.codes_ = Take<Codes>(memory, codes);
   tiles.rows_ = Take<uint8_t>(memory, places * width);
   tiles.items_ = Take<uint32_t>(memory, places);
   tiles.all_.resize(count);
@@ -79,7 +80,12 @@ void Tiles::Fill(size_t run_number, std::span<const uint32_t> members, const Ite
       items_[(tile * kTileItems) + lane++] = members[i];
     }
     all_[tile].run = run_number;
-    rotation.Encode(directions, codes_.subspan(tile * axes_, axes_));
+    const std::span block = codes_.subspan(tile * stride(), stride());
+    auto* const fits = reinterpret_cast<Fit*>(&block[axes_]);
+    for (size_t lane = 0; const CodeSums& sums : rotation.Encode(directions, block.first(axes_))) {
+      fits[SlotOf(lane)] = FitOf(dim(), sums, radii[own[0]] / radii[own[lane]]);
+      ++lane;
+    }
     FillRows(tile, rows);
     FillClasses(tile, radii(own));
     for (size_t lane = own.size(); lane < kTileItems; ++lane)

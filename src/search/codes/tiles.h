@@ -11,6 +11,7 @@
 #include "base/pages.h"
 #include "search/codes/code_kernels.h"
 #include "search/codes/row_kernels.h"
+#include "search/codes/sieve.h"
 #include "search/format/items.h"
 
 namespace genpin {
@@ -43,8 +44,13 @@ class Tiles {
   std::span<const Tile> all() const { return all_; }
   std::span<const Bits> padding() const { return padding_; }
   CodedTile Coded(size_t tile, const Bits& hidden) const {
-    return {&codes_[tile * axes_], &classes_[tile], &hidden, all_[tile].key, all_[tile].usual_class};
+    return {Block(tile).data(), &classes_[tile], &hidden, all_[tile].key, all_[tile].usual_class};
   }
+  SievedTile Sieved(size_t tile) const {
+    return {Block(tile).first(axes_), reinterpret_cast<const Fit*>(&Block(tile)[axes_]), all_[tile].radius};
+  }
+  // Its codes, and then its fits. The tiles' blocks lie end to end.
+  std::span<const Codes> Block(size_t tile) const { return codes_.subspan(tile * stride(), stride()); }
   // The residuals at 8 bits.
   const uint8_t* Rows(size_t tile) const { return &rows_[tile * kTileItems * ByteWidth(dim())]; }
 
@@ -56,6 +62,7 @@ class Tiles {
 
  private:
   Tiles() = default;
+  size_t stride() const { return axes_ + (kTileItems * sizeof(Fit) / sizeof(Codes)); }
   void Fill(size_t run, std::span<const uint32_t> members, const Items& items, const Rotation& rotation);
   void FillRows(size_t tile, const Matrix& residuals);
   void FillClasses(size_t tile, const Eigen::VectorXd& radii);

@@ -22,6 +22,10 @@ void Party::Add(uint32_t job_number, const ScanJob& job, uint32_t query, float s
   errors[i] = prepared.rounding.error;
   sums[i] = prepared.rounding.sum;
   slacks[i] = exact ? 1 : slack;
+  rotated_bytes[i] = prepared.rotated_bytes;
+  sieve_alongs[i] = prepared.sieve.along;
+  sieve_acrosses[i] = prepared.sieve.across;
+  sieve_starts[i] = prepared.sieve.start;
 }
 
 void Itinerary::Start(const Tiles& tiles, size_t first_run, size_t runs, const Party& party) {
@@ -46,6 +50,7 @@ void Itinerary::Enter(size_t run_number) {
     const float given = needs_[i] + run.score_error;
     first_needs_[i] = party_->first_thresholds[i] - given;
     needs_[i] = party_->thresholds[i] - given;
+    lengths_[i] = first_needs_[i] * party_->inverse_lengths[i];
   }
   count_ = KeysOf(std::span(first_needs_).first(size), party_->inverse_lengths.data(),
                   party_->end_levels.data(), tiles_->all()[next_tile_].key, keys_.data());
@@ -73,6 +78,7 @@ void Itinerary::Next(Stop& stop) {
     stop.count = count_;
   }
   std::copy_n(keys_.begin(), count_, stop.keys.begin());
+  std::copy_n(lengths_.begin(), party_->size, stop.lengths.begin());
   FindStarts(
       std::span(needs_).first(party_->size),
       {party_->inverse_scales.data(), party_->errors.data(), party_->sums.data(), party_->slacks.data()},

@@ -37,6 +37,10 @@ struct Party {
   ByQuery<float> errors;
   ByQuery<int32_t> sums;
   ByQuery<float> slacks;
+  ByQuery<const int8_t*> rotated_bytes;
+  ByQuery<float> sieve_alongs;
+  ByQuery<float> sieve_acrosses;
+  ByQuery<int32_t> sieve_starts;
 };
 
 // One tile, and what its tests need.
@@ -47,6 +51,7 @@ struct Stop {
   size_t count = 0;
   ByQuery<Key> keys;  // ascending
   ByQuery<int32_t> starts;
+  ByQuery<float> lengths;  // as in SieveQueries
 };
 
 class Itinerary {
@@ -73,6 +78,7 @@ class Itinerary {
   // What a residual must add to the centroid's score.
   ByQuery<float> first_needs_;
   ByQuery<float> needs_;
+  ByQuery<float> lengths_;
 };
 
 }  // namespace genpin

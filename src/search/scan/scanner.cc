@@ -15,6 +15,12 @@ constexpr size_t kMostContenders = 1024;
 // Jobs get their hits at the end of a pass. With this many for each query they get them at once, so that
 // thresholds can rise.
 constexpr size_t kMostFoundEach = 32;
+// So few visitors fetch only the codes that they pick. Each picks about a third.
+constexpr size_t kMostApart = 3;
+// Turning a tile's codes for the sieve takes as long as fetching this many rows.
+constexpr size_t kLeastSieved = 48;
+// What a sweep takes to fetch a line of each row, in reads of a line.
+constexpr float kSweptFetchCost = 4 * kTileItems;
 
 }  // namespace
 
@@ -46,7 +52,7 @@ class Scanner::Pipeline {
   struct Stage {
     Stop stop;
     size_t swept = 0;  // of the first visitors
-    Passed passed;
+    size_t pairs = 0;  // that wait for their rows
   };
   struct Contender {
     uint32_t query;
@@ -58,7 +64,7 @@ class Scanner::Pipeline {
   void Pass(size_t first_run, size_t runs) {
     itinerary_.Start(tiles(), first_run, runs, party_);
     sweeper_.Forget();
-    for (Stage& stage : stages_) stage.stop.count = stage.swept = stage.passed.pairs = 0;
+    for (Stage& stage : stages_) stage.stop.count = stage.swept = stage.pairs = 0;
     size_t turn = 0;
     do {
       Stage& next = stages_[(turn + 2) % stages_.size()];
@@ -91,14 +97,16 @@ class Scanner::Pipeline {
     while (swept < stop.count) {
       const auto cost = [&](Key key) { return plan_->Cost(LevelOf(key, tile.key) + tile.usual_class); };
       std::span block = stop.visitors().subspan(swept, std::min(kernels_.block_size, stop.count - swept));
-      if (cost(block.front()) * static_cast<float>(block.size()) < block_cost) break;
+      const float price =
+          block_cost + (swept == 0 ? kSweptFetchCost * static_cast<float>(width_) / kLine : 0);
+      if (cost(block.front()) * static_cast<float>(block.size()) < price) break;
       while (shard_->codebook().lossy() && !block.empty() &&
              plan_->For(LevelOf(block.back(), tile.key), tile.usual_class) != LookPlan::kNoLook) {
         block = block.first(block.size() - 1);
       }
       float look_cost = 0;
       for (const Key key : block) look_cost += cost(key);
-      if (look_cost < block_cost) break;
+      if (look_cost < price) break;
       swept += block.size();
     }
     return swept;
@@ -111,7 +119,8 @@ class Scanner::Pipeline {
     __builtin_prefetch(tile.classes);
     __builtin_prefetch(tile.hidden);
     // A look picks about a third of the axes.
-    if (lookers.size() > 3) return ahead_.Add(tile.codes, tiles().axes() * sizeof(Codes));
+    if (lookers.size() > kMostApart)
+      return ahead_.Add(tile.codes, tiles().Block(stage.stop.tile).size_bytes());
     for (const Key key : lookers) {
       const size_t look = plan_->For(LevelOf(key, tile.key), tile.usual_class);
       if (look == LookPlan::kNoLook) continue;
@@ -121,12 +130,11 @@ class Scanner::Pipeline {
   }
 
   void WantRows(const Stage& stage) {
-    if (stage.passed.pairs == 0 || stage.swept > 0) return;
+    if (stage.pairs == 0 || stage.swept > 0) return;
     const uint8_t* rows = tiles().Rows(stage.stop.tile);
-    for (uint64_t word : stage.passed.items) {
-      for (; word != 0; word &= word - 1) ahead_.Add(rows + (std::countr_zero(word) * width_), width_);
-      rows += 64 * width_;
-    }
+    if (stage.pairs >= kTileItems) return ahead_.Add(rows, kTileItems * width_);
+    for (const Pair pair : std::span(passed_.get(), stage.pairs))
+      ahead_.Add(rows + (pair.item * width_), width_);
   }
 
   void WantVectors() {
@@ -140,11 +148,29 @@ class Scanner::Pipeline {
   void Look(Stage& stage) {
     const std::span lookers = stage.stop.visitors().subspan(stage.swept);
     stats_.visits += stage.stop.count;
-    stage.passed.pairs = 0;
+    stage.pairs = 0;
     if (lookers.empty()) return;
-    stage.passed = LookAtTile(tiles().Coded(stage.stop.tile, hidden_[stage.stop.tile]), *plan_, lookers,
-                              party_.coded.data(), ahead_, passing_.get());
-    stats_.lines += stage.passed.lines;
+    // The sieve would pass nearly all items of those that take no look.
+    const CodedTile tile = tiles().Coded(stage.stop.tile, hidden_[stage.stop.tile]);
+    const Key least = plan_->LeastLooker(tile.key, tile.usual_class);
+    const size_t blind =
+        std::ranges::find_if(lookers, [&](Key key) { return key >= least; }) - lookers.begin();
+    const Passed passed =
+        LookAtTile(tile, *plan_, lookers.subspan(blind), party_.coded.data(), ahead_, passing_.get());
+    stats_.lines += passed.lines;
+    stage.pairs = passed.pairs;
+    if (passed.pairs >= kLeastSieved && lookers.size() > kMostApart) {
+      ++stats_.turns;
+      stats_.sieved += passed.pairs;
+      stage.pairs =
+          sieve_.Keep(tiles().Sieved(stage.stop.tile),
+                      {party_.size, party_.rotated_bytes.data(), party_.sieve_alongs.data(),
+                       party_.sieve_acrosses.data(), party_.sieve_starts.data(), stage.stop.lengths.data()},
+                      {passing_.get(), passed.pairs}, ahead_);
+    }
+    stage.pairs +=
+        LookAtTile(tile, *plan_, lookers.first(blind), party_.coded.data(), ahead_, &passing_[stage.pairs])
+            .pairs;
   }
 
   RowTest RowTestOf(const Stop& stop) const {
@@ -152,9 +178,9 @@ class Scanner::Pipeline {
   }
 
   void TestRows(const Stage& stage) {
-    if (stage.passed.pairs == 0) return;
-    stats_.rows += stage.passed.pairs;
-    const std::span pairs(passed_.get(), stage.passed.pairs);
+    if (stage.pairs == 0) return;
+    stats_.rows += stage.pairs;
+    const std::span pairs(passed_.get(), stage.pairs);
     AddContenders(stage.stop, pairs.first(TestPairs(RowTestOf(stage.stop), pairs, ahead_, nullptr)));
   }
 
@@ -216,6 +242,7 @@ class Scanner::Pipeline {
   Itinerary itinerary_;
   std::array<Stage, 3> stages_;
   Ahead ahead_;
+  Sieve sieve_;
   Sweeper sweeper_;
   std::unique_ptr<Pair[]> passing_ = RoomForPairs();  // of the present tile
   std::unique_ptr<Pair[]> passed_ = RoomForPairs();   // of the last
@@ -228,6 +255,8 @@ ScanStats& ScanStats::operator+=(const ScanStats& other) {
   visits += other.visits;
   lines += other.lines;
   sweeps += other.sweeps;
+  turns += other.turns;
+  sieved += other.sieved;
   rows += other.rows;
   exact += other.exact;
   return *this;

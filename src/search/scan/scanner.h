@@ -18,7 +18,9 @@ struct ScanStats {
   uint64_t visits = 0;  // of a query to a tile
   uint64_t lines = 0;   // of codes, that those read
   uint64_t sweeps = 0;  // visits that scored all rows at 8 bits, in place of a look
-  uint64_t rows = 0;    // scored at 8 bits after a look
+  uint64_t turns = 0;   // of a tile's codes, for the sieve
+  uint64_t sieved = 0;  // pairs
+  uint64_t rows = 0;    // scored at 8 bits after those tests
   uint64_t exact = 0;   // scored in float32
 
   ScanStats& operator+=(const ScanStats& other);

@@ -1,0 +1,225 @@
+#include "search/codes/sieve.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numbers>
+
+#include "search/codes/messages.h"
+#include "search/codes/row_kernels.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "search/codes/sieve.cc"
+#include "hwy/foreach_target.h"
+// After foreach_target.h:
+#include "hwy/highway.h"
+#include "search/codes/pairs-inl.h"
+#include "search/math/lanes-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace genpin::HWY_NAMESPACE {
+namespace {
+
+using Bytes = hn::Vec<decltype(kUnsigned)>;
+constexpr hn::ScalableTag<uint16_t> kShorts;
+constexpr size_t kLine = sizeof(Bits);
+constexpr size_t kVector = hn::MaxLanes(kUnsigned);
+// A piece has 16 bytes for each slot. Byte j has the codes of axes j, j + 16, j + 32 and j + 48, from the
+// top.
+constexpr size_t kSlotBytes = kPieceAxes / 4;
+constexpr size_t kPieceBytes = kTileItems * kSlotBytes;
+
+// Trades the bit kStep of a row's number for that of a bit's place in its byte.
+template <int kStep>
+HWY_INLINE void TradeBits(Bytes* rows) {
+  const Bytes stays = hn::Set(kUnsigned, kStep == 4 ? 0x0f : kStep == 2 ? 0x33 : 0x55);
+#pragma GCC unroll 8
+  for (int i = 0; i < 8; ++i) {
+    if ((i & kStep) != 0) continue;
+    const Bytes up = hn::BitCast(kUnsigned, hn::ShiftLeft<kStep>(hn::BitCast(kShorts, rows[i + kStep])));
+    const Bytes down = hn::BitCast(kUnsigned, hn::ShiftRight<kStep>(hn::BitCast(kShorts, rows[i])));
+    rows[i] = hn::BitwiseIfThenElse(stays, rows[i], up);
+    rows[i + kStep] = hn::BitwiseIfThenElse(stays, down, rows[i + kStep]);
+  }
+}
+
+// Four of these transpose each square of 16 bytes.
+HWY_INLINE void Riffle(const Bytes* from, Bytes* to) {
+#pragma GCC unroll 8
+  for (int i = 0; i < 8; ++i) {
+    to[2 * i] = hn::InterleaveLower(kUnsigned, from[i], from[i + 8]);
+    to[(2 * i) + 1] = hn::InterleaveUpper(kUnsigned, from[i], from[i + 8]);
+  }
+}
+
+// Transposes the bits of kPieceAxes axes: first in squares of 8 bits, and then of 16 bytes.
+HWY_INLINE void Turn(const Codes* codes, uint8_t* piece, Ahead& ahead) {
+  for (size_t byte = 0; byte < kSlotBytes; ++byte) {
+    ahead.Fetch<1>();
+    for (size_t at = 0; at < kLine; at += kVector) {
+      Bytes rows[8];
+#pragma GCC unroll 8
+      for (size_t bit = 0; bit < 8; ++bit) {
+        const Codes& axis = codes[byte + (kSlotBytes * (3 - (bit / 2)))];
+        rows[bit] =
+            hn::Load(kUnsigned, reinterpret_cast<const uint8_t*>(bit % 2 == 0 ? &axis.low : &axis.high) + at);
+      }
+      TradeBits<4>(rows);
+      TradeBits<2>(rows);
+      TradeBits<1>(rows);
+#pragma GCC unroll 8
+      for (size_t bit = 0; bit < 8; ++bit)
+        hn::Store(rows[bit], kUnsigned, piece + (((8 * byte) + bit) * kLine) + at);
+    }
+  }
+  for (size_t at = 0; at < 8 * kLine; at += kVector) {
+    if (at % kLine == 0) ahead.Fetch<1>();
+    Bytes rows[kSlotBytes];
+    Bytes other[kSlotBytes];
+#pragma GCC unroll 16
+    for (size_t i = 0; i < kSlotBytes; ++i) rows[i] = hn::Load(kUnsigned, piece + (8 * i * kLine) + at);
+    Riffle(rows, other);
+    Riffle(other, rows);
+    Riffle(rows, other);
+    Riffle(other, rows);
+#pragma GCC unroll 16
+    for (size_t i = 0; i < kSlotBytes; ++i) hn::Store(rows[i], kUnsigned, piece + (8 * i * kLine) + at);
+  }
+}
+
+// For each query, what multiplies an item's Fit, as two halves of 16 bits.
+HWY_INLINE void FindFactors(const SieveQueries& queries, float radius, int32_t* factors) {
+  constexpr float kNearly = 0.9999F;  // for float32
+  const auto one = hn::Set(kFloats, 1);
+  const auto most = hn::Set(kFloats, INT16_MAX);
+  for (size_t i = 0; i < queries.count; i += kLanes) {
+    const auto cosine =
+        hn::Clamp(hn::Mul(hn::LoadU(kFloats, queries.lengths + i), hn::Set(kFloats, kNearly / radius)),
+                  hn::Zero(kFloats), hn::Set(kFloats, kNearly));
+    const auto sine = hn::Sqrt(hn::NegMulAdd(cosine, cosine, one));
+    const auto along = hn::Min(most, hn::Mul(cosine, hn::LoadU(kFloats, queries.alongs + i)));
+    const auto across = hn::MulAdd(sine, hn::LoadU(kFloats, queries.acrosses + i), one);
+    hn::StoreU(hn::Or(hn::And(hn::Neg(hn::ConvertInRangeTo(kInts, along)), hn::Set(kInts, UINT16_MAX)),
+                      hn::ShiftLeft<16>(hn::ConvertInRangeTo(kInts, across))),
+               kInts, factors + i);
+  }
+}
+
+size_t SievePairs(const SievedTile& tile, SieveQueries queries, Pair* pairs, size_t count, Ahead& ahead,
+                  uint8_t* turned) {
+  const size_t pieces = ByteWidth(tile.codes.size()) / kPieceAxes;
+  for (size_t piece = 0; piece < pieces; ++piece)
+    Turn(&tile.codes[piece * kPieceAxes], turned + (piece * kPieceBytes), ahead);
+  std::array<int32_t, kMostQueries + kPadding> factors;
+  FindFactors(queries, tile.radius, factors.data());
+
+  // Each 128 bits of a vector take one of the four codes of a byte, where it lies. So all but the first count
+  // for too little, until they are shifted.
+  constexpr size_t kBlocks = kVector / kSlotBytes;
+  const Ints shifts = hn::ShiftLeft<1>(hn::ShiftRight<2>(hn::Iota(kInts, 0)));
+  const Bytes fields = hn::BitCast(
+      kUnsigned, hn::Shr(hn::BitCast(hn::RebindToUnsigned<decltype(kInts)>(), hn::Set(kUnsigned, 0xc0)),
+                         hn::BitCast(hn::RebindToUnsigned<decltype(kInts)>(), shifts)));
+  const auto* const fits = reinterpret_cast<const uint8_t*>(tile.fits);
+  std::fill_n(pairs + count, kLanes, pairs[0]);
+  auto* const packed = reinterpret_cast<int32_t*>(pairs);
+  // As `pairs`, with twice each item's slot in its place.
+  const auto slotted = [&](size_t i) HWY_ATTR {
+    const Ints some = hn::LoadU(kInts, packed + i);
+    return hn::Or3(hn::AndNot(hn::Set(kInts, UINT16_MAX), some),
+                   hn::ShiftLeft<3>(hn::And(some, hn::Set(kInts, 127))),
+                   hn::And(hn::ShiftRight<6>(some), hn::Set(kInts, 6)));
+  };
+  const auto keep = [&](auto known_pieces) HWY_ATTR {
+    size_t kept = 0;
+    for (size_t i = 0; i < count; i += kLanes) {
+      ahead.Fetch<3>();
+      alignas(64) std::array<Pair, kLanes> slots;
+      hn::Store(slotted(i), kInts, reinterpret_cast<int32_t*>(slots.data()));
+      asm volatile("" : "+m"(slots));  // or GCC takes each from the vector, at three times the cost
+      const auto parts = [&](size_t lane) HWY_ATTR __attribute__((always_inline)) {
+        constexpr hn::Full128<int16_t> kFewShorts;
+        constexpr hn::Full128<int32_t> kFewInts;
+        const size_t slot = slots[lane].item;
+        const size_t query = slots[lane].query;
+        Ints sum = hn::ZeroExtendResizeBitCast(
+            kInts, kFewInts,
+            hn::SatWidenMulPairwiseAccumulate(
+                kFewInts, hn::PromoteTo(kFewShorts, hn::LoadU(hn::Full64<uint8_t>(), fits + slot)),
+                hn::BitCast(kFewShorts, LoadOne(kFewInts, factors[query])),
+                LoadOne(kFewInts, queries.starts[query])));
+        const int8_t* const bytes = queries.bytes[query];
+        for (size_t piece = 0; piece < known_pieces; ++piece) {
+          Bytes codes = hn::LoadDup128(kUnsigned, turned + (piece * kPieceBytes) + (slot * kSlotBytes / 2));
+          for (size_t at = 0; at < kPieceAxes; at += kVector) {
+            sum = AddProducts(hn::And(codes, fields), hn::Load(kSigned, bytes + (piece * kPieceAxes) + at),
+                              sum);
+            codes = hn::BitCast(kUnsigned, hn::ShiftLeft<2 * kBlocks>(hn::BitCast(kShorts, codes)));
+          }
+        }
+        return sum;
+      };
+      const Ints margin = SumEach(parts, [&](Ints sums) HWY_ATTR { return hn::Shl(sums, shifts); });
+      const auto reach = hn::And(hn::Ge(margin, hn::Zero(kInts)), hn::FirstN(kInts, count - i));
+      kept += KeepLanes(kInts, hn::LoadU(kInts, packed + i), reach, packed + kept);
+    }
+    return kept;
+  };
+  return pieces == 2 ? keep(std::integral_constant<size_t, 2>()) : keep(pieces);
+}
+
+}  // namespace
+}  // namespace genpin::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace genpin {
+namespace {
+
+// A usual item has about 160 of these along its residual. None has over 255 of those across.
+double AlongUnit(size_t dim) {
+  return 0.0113 * static_cast<double>(CodeAxes(dim)) / std::sqrt(RotatedDim(dim));
+}
+double AcrossUnit(size_t dim) { return 3.01 * std::sqrt(CodeAxes(dim)) / 255; }
+
+}  // namespace
+
+HWY_EXPORT(SievePairs);
+
+Fit FitOf(size_t dim, const CodeSums& sums, double longest_over_own) {
+  const double along = sums.product / std::sqrt(RotatedDim(dim));
+  const double across = std::sqrt(std::max(0., sums.squares - (along * along)));
+  return {static_cast<uint8_t>(std::min(255., along * longest_over_own / AlongUnit(dim))),
+          static_cast<uint8_t>(std::ceil(std::min(255., across / AcrossUnit(dim))))};
+}
+
+// The chance of being under -t is at most (1 - t^2)^(n / 2) / (t sqrt(2 pi n)). Any guess below t may stand
+// for it in the divisor.
+double SieveMargin(size_t rotated_dim, double chance) {
+  const auto n = static_cast<double>(rotated_dim - 2);
+  const double guess = std::sqrt(std::max(1., -std::log(chance)) / n);
+  const double power = std::min(1., chance * guess * std::sqrt(2 * std::numbers::pi * n));
+  return std::max(guess, std::sqrt(1 - std::pow(power, 2 / n)));
+}
+
+// The kernel adds up 64 times each code of 0 to 3, which is 32 times the code vector's coordinate, plus 96.
+SieveTerms PrepareForSieve(size_t dim, std::span<const double> coordinates, double margin, int8_t* bytes) {
+  std::array<float, kMostAxes> room;
+  const std::span floats = std::span(room).first(coordinates.size());
+  std::ranges::copy(coordinates, floats.begin());
+  // With this floor, `across` fits 16 bits for any chance over 1e-80.
+  const float scale = std::max(1.F / 127, ByteScale(floats, RowKernelsHere().query_range));
+  const Rounding rounding = RoundToBytes(floats, scale, bytes);
+  const double whole = 32 * std::sqrt(RotatedDim(dim)) / scale;
+  const double error = std::min<double>(1e8, 32 * rounding.error / scale * 255 * AcrossUnit(dim));
+  return {static_cast<float>(whole * AlongUnit(dim)),
+          static_cast<float>(1.0001 * whole * AcrossUnit(dim) * margin),
+          static_cast<int32_t>(std::ceil(error) - (96. * rounding.sum))};
+}
+
+size_t Sieve::Keep(const SievedTile& tile, const SieveQueries& queries, std::span<Pair> pairs, Ahead& ahead) {
+  turned_.resize(std::max(turned_.size(), ByteWidth(tile.codes.size()) * sizeof(Codes)));
+  return HWY_DYNAMIC_DISPATCH(SievePairs)(tile, queries, pairs.data(), pairs.size(), ahead, turned_.data());
+}
+
+}  // namespace genpin
+#endif
