@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cstddef>
+#include <cstdint>
 
 namespace genpin {
 
@@ -12,6 +13,24 @@ class Ahead {
  public:
   static constexpr size_t kSpan = 128;  // bytes at a time
   static constexpr size_t kMostAtOnce = 64;
+
+  // One stretch of memory. A kernel may keep a copy in registers.
+  struct Stream {
+    // Returns false at its end, which it may overshoot.
+    template <size_t kSpans>
+    bool Fetch() {
+      if (next >= end) return false;
+#pragma GCC unroll 64
+      for (size_t i = 0; i < 2 * kSpans; ++i)
+        __builtin_prefetch(reinterpret_cast<const char*>(next + (i * kSpan / 2)), 0, 2);
+      next += kSpans * kSpan;
+      return true;
+    }
+
+    uintptr_t next = 0;
+    uintptr_t end = 0;
+  };
+  Stream stream;
 
   Ahead() { addresses_.fill(idle_.data()); }
   Ahead(const Ahead&) = delete;
@@ -35,11 +54,17 @@ class Ahead {
     }
     next_ += kSpans;
   }
+  template <size_t kSpans>
+  void FetchAny() {
+    if (!stream.Fetch<kSpans>()) Fetch<kSpans>();
+  }
   // Up to where size() once was.
   void FetchUpTo(size_t end) {
     while (next_ < end) Fetch<1>();
   }
   void Finish() {
+    while (stream.Fetch<2>()) {
+    }
     FetchUpTo(size_);
     std::fill_n(addresses_.begin(), size_, idle_.data());
     next_ = size_ = 0;

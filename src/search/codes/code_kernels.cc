@@ -106,7 +106,8 @@ HWY_INLINE Words Spread(hn::Vec<decltype(kBytes)> bytes, int bit) {
 // For each byte of `classes`, the start at that many levels above `level`. Below the first it is 0.
 HWY_INLINE hn::Vec<decltype(kBytes)> StartsOf(const CounterStarts& starts, int level, Words classes) {
   constexpr hn::RebindToSigned<decltype(kBytes)> kSigned;
-  const auto at = hn::Add(hn::BitCast(kSigned, classes), hn::Set(kSigned, static_cast<int8_t>(level)));
+  const auto at =
+      hn::SaturatedAdd(hn::BitCast(kSigned, classes), hn::Set(kSigned, static_cast<int8_t>(level)));
 #if HWY_TARGET <= HWY_AVX3_DL
   return hn::Vec<decltype(kBytes)>{_mm512_maskz_permutexvar_epi8(
       hn::Ge(at, hn::Zero(kSigned)).raw, hn::Min(at, hn::Set(kSigned, kBarLevels - 1)).raw,
@@ -177,130 +178,135 @@ class Counter {
 
 class Visiting {
  public:
-  Visiting(const CodedTile& tile, const LookPlan& plan, std::span<const Key> visitors,
-           const CodedQuery* const* queries, Ahead& ahead, Pair* pairs)
-      : tile_(tile), plan_(plan), visitors_(visitors), queries_(queries), ahead_(ahead), pairs_(pairs) {}
+  Visiting(const CodedTile& tile, const LookPlan& plan, const CodedQuery* const* queries, Ahead& ahead,
+           Pair* pairs)
+      : tile_(tile),
+        plan_(plan),
+        queries_(queries),
+        ahead_(ahead),
+        pairs_(reinterpret_cast<uint32_t*>(pairs)) {}
 
-  // Takes the visitors from the last, whose look is the shortest.
-  Passed All() {
-    while (!visitors_.empty()) {
-      const std::span some = visitors_.last(std::min(visitors_.size(), kMostVisits));
-      visitors_ = visitors_.first(visitors_.size() - some.size());
-      Look<0>(some);
-      ListPairs(some);
+  Passed All(std::span<const Key> visitors) {
+    while (!visitors.empty()) {
+      const std::span some = visitors.first(std::min(visitors.size(), kMostVisits));
+      visitors = visitors.subspan(some.size());
+      Look<LookPlan::kNoLook>(some.data(), some.data() + some.size());
+      ListPairs();
     }
-    passed_.items = items_.words;
     return passed_;
   }
 
  private:
-  static constexpr size_t kMostVisits = 32;
-  static constexpr int kLinesASpan = HWY_TARGET <= HWY_AVX3 ? 12 : 8;  // read while one is fetched
-  static constexpr size_t kParts = sizeof(Bits) / sizeof(uint32_t);
+  static constexpr size_t kMostVisits = 256;
+  static constexpr int kLinesASpan = HWY_TARGET <= HWY_AVX3 ? 16 : 2 * 16;  // read while one is fetched
+  static constexpr hn::ScalableTag<uint32_t> kParts{};
+  static constexpr size_t kPartLanes = hn::MaxLanes(kParts);
+  static constexpr size_t kMostWaiting = kMostVisits * kTileItems / 32;
 
+  // The first visitors take the longest looks.
   template <size_t kNumber>
-  HWY_INLINE void Look(std::span<const Key> visitors) {
-    if constexpr (kNumber == LookPlan::kNoLook) {
-      std::fill_n(failed_, visitors.size(), *tile_.hidden);
-    } else {
-      const Key least = tile_.key + (plan_.From(kNumber, tile_.usual_class) << kLevelBits);
-      if (visitors.back() >= least) visitors = visitors.first(Visit<kNumber>(visitors, least));
-      if (!visitors.empty()) Look<kNumber + 1>(visitors);
+  HWY_INLINE void Look(const Key* first, const Key* end) {
+    const Key until = plan_.Until(kNumber, tile_.key, tile_.usual_class);
+    if (*first < until) first = Visit<kNumber>(first, end, until);
+    if constexpr (kNumber > 0) {
+      if (first != end) Look<kNumber - 1>(first, end);
     }
   }
 
-  // Takes the last visitors, down to `least`, and returns how many are left.
+  // Takes the visitors up to `until`, and returns the next. Each part of 32 items in which some passed then
+  // waits to be listed, with the pair of its first item.
   template <size_t kNumber>
-  HWY_NOINLINE size_t Visit(std::span<const Key> visitors, Key least) {
-    constexpr int kPicks = 2 * kLooks[kNumber].ranks[0];
-    constexpr int kLines = kLooks[kNumber].Lines();
-    const Key first_key = tile_.key + (plan_.first_level(kNumber) << kLevelBits);
+  HWY_NOINLINE const Key* Visit(const Key* const first, const Key* const end, const Key until) {
     const CodedQuery* const* const queries = queries_;
-    const Key* const lowest = visitors_.data();
-    size_t left = visitors.size();
-    do {
-      ahead_.Fetch<(kLines / kLinesASpan) + 1>();
-      const Key key = visitors[--left];
-      const CodedQuery* later =
-          queries[QueryOf(*(&visitors[left] - std::min<ptrdiff_t>(2, &visitors[left] - lowest)))];
-      __builtin_prefetch(&later->starts[kNumber]);
-#pragma GCC unroll 16
-      for (int pick = 0; pick < kPicks; pick += 32) __builtin_prefetch(&later->picks[pick]);
+    uint32_t* const firsts = pairs_ + passed_.pairs;
+    size_t waiting = waiting_;
+    const Key* visitor = nullptr;
 #pragma GCC unroll 1
-      for (size_t word = 0; word < kTileWords; word += kWordLanes) {
+    for (size_t word = 0; word < kTileWords; word += kWordLanes) {
+      const Words hidden = hn::Load(kWords, &tile_.hidden->words[word]);
+      const auto first_items = hn::ShiftLeft<5>(hn::Iota(kParts, 2 * word));
+      const auto keep = [&](Words failed) HWY_ATTR {
+        const auto part = hn::BitCast(kParts, hn::Not(hn::Or(failed, hidden)));
+        const auto some = hn::Ne(part, hn::Zero(kParts));
+        const auto pairs = hn::OrAnd(first_items, hn::ShiftLeft<16>(hn::Set(kParts, *visitor)),
+                                     hn::Set(kParts, QueryOf(-1) << 16U));
+        KeepLanes(kParts, part, some, parts_ + waiting);
+        waiting += KeepLanes(kParts, pairs, some, firsts + waiting);
+      };
+      visitor = first;
+      if constexpr (kNumber == LookPlan::kNoLook) {
+        for (; visitor != end && *visitor < until; ++visitor) keep(hn::Zero(kWords));
+      } else {
+        constexpr genpin::Look kLook = kLooks[kNumber];
+        const Key first_key = tile_.key + (plan_.first_level(kNumber) << kLevelBits);
+        const Words classes = hn::Load(kWords, &tile_.classes->words[word]);
         const uint64_t* codes = &tile_.codes->high.words[word];
-        const CodedQuery* query = queries[QueryOf(key)];
-        // Or GCC works out every address before the loop, and keeps them on the stack.
-        asm volatile("" : "+r"(codes), "+r"(query));
-        const auto starts = StartsOf(query->starts[kNumber], std::min(LevelOf(key, first_key), kBarLevels),
-                                     hn::Load(kWords, &tile_.classes->words[word]));
-        const auto over =
-            hn::BitCast(kBytes, Counter<kNumber>(codes, query->picks.data(), starts).Overflows());
-        const Words failed = hn::BitCast(kWords, hn::IfThenZeroElse(hn::Eq(starts, hn::Zero(kBytes)), over));
-        hn::Store(hn::Or(failed, hn::Load(kWords, &tile_.hidden->words[word])), kWords,
-                  &failed_[left].words[word]);
+        Ahead::Stream stream = ahead_.stream;
+        // Each look waits for its query and its starts, so those are found during the look before it.
+        const CodedQuery* query = queries[QueryOf(*visitor)];
+        auto starts = StartsOf(query->starts[kNumber], LevelOf(*visitor, first_key), classes);
+        do {
+          const Key next = *std::min(visitor + 1, end - 1);
+          const CodedQuery* const next_query = queries[QueryOf(next)];
+#pragma GCC unroll 16
+          for (int pick = 0; pick < 2 * kLook.ranks[0]; pick += 32)
+            __builtin_prefetch(&next_query->picks[pick]);
+          const auto next_starts = StartsOf(next_query->starts[kNumber], LevelOf(next, first_key), classes);
+          if (!stream.Fetch<(kLook.Lines() / kLinesASpan) + 1>())
+            ahead_.Fetch<(kLook.Lines() / kLinesASpan) + 1>();
+          // Or GCC works out addresses before the loop, and keeps them on the stack.
+          asm volatile("" : "+r"(codes), "+r"(query));
+          const auto over =
+              hn::BitCast(kBytes, Counter<kNumber>(codes, query->picks.data(), starts).Overflows());
+          keep(hn::BitCast(kWords, hn::IfThenZeroElse(hn::Eq(starts, hn::Zero(kBytes)), over)));
+          query = next_query;
+          starts = next_starts;
+        } while (++visitor != end && *visitor < until);
+        ahead_.stream = stream;
+        if (word == 0) passed_.lines += (visitor - first) * kLook.Lines();
       }
-    } while (left > 0 && visitors[left - 1] >= least);
-    passed_.lines += (visitors.size() - left) * kLines;
-    return left;
+    }
+    waiting_ = waiting;
+    return visitor;
   }
 
-  // Keeps the parts in which some item passed, and takes the lowest bit of each until none is left. That has
-  // hardly a branch to mispredict.
-  HWY_NOINLINE void ListPairs(std::span<const Key> visitors) {
-    constexpr hn::ScalableTag<uint32_t> kTag;
-    constexpr size_t kLanes = hn::MaxLanes(kTag);
-    alignas(64) uint32_t parts[(kMostVisits + 1) * kParts];
-    alignas(64) uint32_t firsts[(kMostVisits + 1) * kParts];  // the pair of each part's first item
-    size_t count = 0;
-    for (size_t at = 0; at < kParts; at += kLanes) {
-      auto* const all = reinterpret_cast<uint32_t*>(&items_) + at;
-      auto items = hn::Load(kTag, all);
-      const auto first_items = hn::ShiftLeft<5>(hn::Iota(kTag, at));
-      for (size_t i = 0; i < visitors.size(); ++i) {
-        const auto part = hn::Not(hn::Load(kTag, reinterpret_cast<const uint32_t*>(&failed_[i]) + at));
-        const auto some = hn::Ne(part, hn::Zero(kTag));
-        items = hn::Or(items, part);
-        KeepLanes(kTag, part, some, parts + count);
-        count += KeepLanes(kTag, hn::Or(hn::Set(kTag, QueryOf(visitors[i]) << 16U), first_items), some,
-                           firsts + count);
+  // Takes the lowest bit of each part that waits, and queues what is left of it. That has hardly a branch to
+  // mispredict.
+  HWY_NOINLINE void ListPairs() {
+    uint32_t* firsts = pairs_ + passed_.pairs;
+    size_t head = 0;
+    for (size_t tail = std::exchange(waiting_, 0); head < tail;) {
+      if (head >= kMostWaiting) {
+        std::copy(parts_ + head, parts_ + tail, parts_);
+        firsts += head;
+        tail -= std::exchange(head, 0);
       }
-      hn::Store(items, kTag, all);
+      const size_t taken = std::min(kPartLanes, tail - head);
+      const auto part = hn::LoadU(kParts, parts_ + head);
+      const auto first = hn::LoadU(kParts, firsts + head);
+      hn::StoreU(hn::Or(first, hn::TrailingZeroCount(part)), kParts, firsts + head);
+      const auto rest = hn::And(part, hn::Sub(part, hn::Set(kParts, 1)));
+      const auto more = hn::And(hn::Ne(rest, hn::Zero(kParts)), hn::FirstN(kParts, taken));
+      KeepLanes(kParts, rest, more, parts_ + tail);
+      tail += KeepLanes(kParts, first, more, firsts + tail);
+      head += taken;
     }
-    auto* out = reinterpret_cast<uint32_t*>(pairs_ + passed_.pairs);
-    while (count > 0) {
-      size_t kept = 0;
-      for (size_t i = 0; i < count; i += kLanes) {
-        ahead_.Fetch<1>();
-        const auto part = hn::Load(kTag, parts + i);
-        const auto first = hn::Load(kTag, firsts + i);
-        hn::StoreU(hn::Or(first, hn::TrailingZeroCount(part)), kTag, out + i);
-        const auto rest = hn::And(part, hn::Sub(part, hn::Set(kTag, 1)));
-        const auto more = hn::And(hn::Ne(rest, hn::Zero(kTag)), hn::FirstN(kTag, count - i));
-        KeepLanes(kTag, rest, more, parts + kept);
-        kept += KeepLanes(kTag, first, more, firsts + kept);
-      }
-      out += std::exchange(count, kept);
-    }
-    passed_.pairs = reinterpret_cast<Pair*>(out) - pairs_;
+    passed_.pairs = firsts + head - pairs_;
   }
 
   const CodedTile tile_;
   const LookPlan& plan_;
-  std::span<const Key> visitors_;  // that wait
   const CodedQuery* const* const queries_;
   Ahead& ahead_;
-  Pair* const pairs_;
+  uint32_t* const pairs_;
   Passed passed_;
-  Bits items_;
-  union {  // so that it is not cleared first
-    Bits failed_[kMostVisits];
-  };
+  size_t waiting_ = 0;
+  alignas(64) uint32_t parts_[2 * (kMostWaiting + kPadding)];
 };
 
 Passed LookAtTile(const CodedTile& tile, const LookPlan& plan, std::span<const Key> visitors,
                   const CodedQuery* const* queries, Ahead& ahead, Pair* pairs) {
-  return Visiting(tile, plan, visitors, queries, ahead, pairs).All();
+  return Visiting(tile, plan, queries, ahead, pairs).All(visitors);
 }
 
 }  // namespace

@@ -44,8 +44,7 @@ struct CodedTile {
 
 struct Passed {
   size_t pairs = 0;
-  size_t lines = 0;               // that were read
-  decltype(Bits::words) items{};  // that are in some pair
+  size_t lines = 0;  // that were read
 };
 
 // Writes a pair for each item that is not hidden and passes a visitor's look. `visitors` ascend, and are

@@ -79,6 +79,8 @@ LookPlan::LookPlan(size_t dim, double miss_chance, float cosine_spread, float ro
     bars_[look].emplace(rotated_dim, kLooks[look], first,
                         std::span(tilts[look]).subspan(first).first<kBarLevels>());
   }
+  until_[0] = kNever;
+  for (size_t look = 0; look < kNoLook; ++look) until_[look + 1] = std::min(until_[look], best_from_[look]);
 }
 
 size_t LookPlan::For(int level, int usual_class) const {

@@ -40,9 +40,9 @@ class LookPlan {
   // The least level of a tile's longest item at which it gets this look, unless it gets a shorter one.
   int From(size_t look, int usual_class) const { return best_from_[look] - usual_class; }
   size_t For(int level, int usual_class) const;
-  // The least key of a visitor that takes some look at such a tile.
-  Key LeastLooker(Key tile, int usual_class) const {
-    return tile + ((std::ranges::min(best_from_) - usual_class) << kLevelBits);
+  // Visitors of such a tile whose keys are under this take that look, or a longer one.
+  Key Until(size_t look, Key tile, int usual_class) const {
+    return tile + ((until_[look] - usual_class) << kLevelBits);
   }
   // What a visit is expected to take, with its rows, in reads of a line.
   float Cost(int level) const { return costs_[std::clamp(level, 0, kLevels - 1)]; }
@@ -52,6 +52,7 @@ class LookPlan {
   std::array<std::optional<Bars>, kLooks.size()> bars_;
   std::array<int, kLooks.size()> first_levels_;
   std::array<int, kLooks.size()> best_from_;
+  std::array<int, kNoLook + 1> until_;
   std::array<float, kLevels> costs_;
 };
 

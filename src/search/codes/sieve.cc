@@ -52,9 +52,9 @@ HWY_INLINE void Riffle(const Bytes* from, Bytes* to) {
 }
 
 // Transposes the bits of kPieceAxes axes: first in squares of 8 bits, and then of 16 bytes.
-HWY_INLINE void Turn(const Codes* codes, uint8_t* piece, Ahead& ahead) {
+HWY_NOINLINE void Turn(const Codes* codes, uint8_t* piece, Ahead& ahead) {
   for (size_t byte = 0; byte < kSlotBytes; ++byte) {
-    ahead.Fetch<1>();
+    ahead.FetchAny<1>();
     for (size_t at = 0; at < kLine; at += kVector) {
       Bytes rows[8];
 #pragma GCC unroll 8
@@ -72,7 +72,7 @@ HWY_INLINE void Turn(const Codes* codes, uint8_t* piece, Ahead& ahead) {
     }
   }
   for (size_t at = 0; at < 8 * kLine; at += kVector) {
-    if (at % kLine == 0) ahead.Fetch<1>();
+    if (at % kLine == 0) ahead.FetchAny<1>();
     Bytes rows[kSlotBytes];
     Bytes other[kSlotBytes];
 #pragma GCC unroll 16
@@ -104,8 +104,26 @@ HWY_INLINE void FindFactors(const SieveQueries& queries, float radius, int32_t* 
   }
 }
 
+// Adds the products of two bytes and the halves of `factors` to the first lane of `sum`, whose others are
+// zero.
+HWY_INLINE Ints AddFit(const uint8_t* fit, const int32_t& factors, Ints sum) {
+  constexpr hn::Full128<int16_t> kFewShorts;
+  constexpr hn::Full128<int32_t> kFewInts;
+  const auto shorts = hn::PromoteTo(kFewShorts, hn::LoadU(hn::Full64<uint8_t>(), fit));
+  const auto halves = hn::BitCast(kFewShorts, LoadOne(kFewInts, factors));
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3_DL
+  asm("vpdpwssd %2, %1, %x0"
+      : "+v"(sum.raw)
+      : "v"(shorts.raw), "v"(halves.raw));  // or GCC clears the rest again
+  return sum;
+#else
+  return hn::Add(
+      sum, hn::ZeroExtendResizeBitCast(kInts, kFewInts, hn::WidenMulPairwiseAdd(kFewInts, shorts, halves)));
+#endif
+}
+
 size_t SievePairs(const SievedTile& tile, SieveQueries queries, Pair* pairs, size_t count, Ahead& ahead,
-                  uint8_t* turned) {
+                  uint8_t* turned, Pair* slots) {
   const size_t pieces = ByteWidth(tile.codes.size()) / kPieceAxes;
   for (size_t piece = 0; piece < pieces; ++piece)
     Turn(&tile.codes[piece * kPieceAxes], turned + (piece * kPieceBytes), ahead);
@@ -122,31 +140,22 @@ size_t SievePairs(const SievedTile& tile, SieveQueries queries, Pair* pairs, siz
   const auto* const fits = reinterpret_cast<const uint8_t*>(tile.fits);
   std::fill_n(pairs + count, kLanes, pairs[0]);
   auto* const packed = reinterpret_cast<int32_t*>(pairs);
-  // As `pairs`, with twice each item's slot in its place.
-  const auto slotted = [&](size_t i) HWY_ATTR {
+  // Each of `slots` is as its pair, with twice the item's slot in its place.
+  for (size_t i = 0; i < count; i += kLanes) {
     const Ints some = hn::LoadU(kInts, packed + i);
-    return hn::Or3(hn::AndNot(hn::Set(kInts, UINT16_MAX), some),
-                   hn::ShiftLeft<3>(hn::And(some, hn::Set(kInts, 127))),
-                   hn::And(hn::ShiftRight<6>(some), hn::Set(kInts, 6)));
-  };
+    hn::StoreU(hn::Or3(hn::AndNot(hn::Set(kInts, UINT16_MAX), some),
+                       hn::ShiftLeft<3>(hn::And(some, hn::Set(kInts, 127))),
+                       hn::And(hn::ShiftRight<6>(some), hn::Set(kInts, 6))),
+               kInts, reinterpret_cast<int32_t*>(slots + i));
+  }
   const auto keep = [&](auto known_pieces) HWY_ATTR {
     size_t kept = 0;
     for (size_t i = 0; i < count; i += kLanes) {
-      ahead.Fetch<3>();
-      alignas(64) std::array<Pair, kLanes> slots;
-      hn::Store(slotted(i), kInts, reinterpret_cast<int32_t*>(slots.data()));
-      asm volatile("" : "+m"(slots));  // or GCC takes each from the vector, at three times the cost
+      ahead.FetchAny<2>();
       const auto parts = [&](size_t lane) HWY_ATTR __attribute__((always_inline)) {
-        constexpr hn::Full128<int16_t> kFewShorts;
-        constexpr hn::Full128<int32_t> kFewInts;
-        const size_t slot = slots[lane].item;
-        const size_t query = slots[lane].query;
-        Ints sum = hn::ZeroExtendResizeBitCast(
-            kInts, kFewInts,
-            hn::SatWidenMulPairwiseAccumulate(
-                kFewInts, hn::PromoteTo(kFewShorts, hn::LoadU(hn::Full64<uint8_t>(), fits + slot)),
-                hn::BitCast(kFewShorts, LoadOne(kFewInts, factors[query])),
-                LoadOne(kFewInts, queries.starts[query])));
+        const size_t slot = slots[i + lane].item;
+        const size_t query = slots[i + lane].query;
+        Ints sum = AddFit(fits + slot, factors[query], LoadOne(kInts, queries.starts[query]));
         const int8_t* const bytes = queries.bytes[query];
         for (size_t piece = 0; piece < known_pieces; ++piece) {
           Bytes codes = hn::LoadDup128(kUnsigned, turned + (piece * kPieceBytes) + (slot * kSlotBytes / 2));
@@ -218,7 +227,9 @@ SieveTerms PrepareForSieve(size_t dim, std::span<const double> coordinates, doub
 
 size_t Sieve::Keep(const SievedTile& tile, const SieveQueries& queries, std::span<Pair> pairs, Ahead& ahead) {
   turned_.resize(std::max(turned_.size(), ByteWidth(tile.codes.size()) * sizeof(Codes)));
-  return HWY_DYNAMIC_DISPATCH(SievePairs)(tile, queries, pairs.data(), pairs.size(), ahead, turned_.data());
+  slots_.resize(std::max(slots_.size(), pairs.size() + kPadding));
+  return HWY_DYNAMIC_DISPATCH(SievePairs)(tile, queries, pairs.data(), pairs.size(), ahead, turned_.data(),
+                                          slots_.data());
 }
 
 }  // namespace genpin

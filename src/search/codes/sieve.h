@@ -64,6 +64,7 @@ class Sieve {
 
  private:
   hwy::AlignedVector<uint8_t> turned_;
+  std::vector<Pair> slots_;
 };
 
 }  // namespace genpin

@@ -119,8 +119,11 @@ class Scanner::Pipeline {
     __builtin_prefetch(tile.classes);
     __builtin_prefetch(tile.hidden);
     // A look picks about a third of the axes.
-    if (lookers.size() > kMostApart)
-      return ahead_.Add(tile.codes, tiles().Block(stage.stop.tile).size_bytes());
+    if (lookers.size() > kMostApart) {
+      const auto first = reinterpret_cast<uintptr_t>(tile.codes);
+      ahead_.stream = {first, first + tiles().Block(stage.stop.tile).size_bytes()};
+      return;
+    }
     for (const Key key : lookers) {
       const size_t look = plan_->For(LevelOf(key, tile.key), tile.usual_class);
       if (look == LookPlan::kNoLook) continue;
@@ -152,7 +155,7 @@ class Scanner::Pipeline {
     if (lookers.empty()) return;
     // The sieve would pass nearly all items of those that take no look.
     const CodedTile tile = tiles().Coded(stage.stop.tile, hidden_[stage.stop.tile]);
-    const Key least = plan_->LeastLooker(tile.key, tile.usual_class);
+    const Key least = plan_->Until(LookPlan::kNoLook, tile.key, tile.usual_class);
     const size_t blind =
         std::ranges::find_if(lookers, [&](Key key) { return key >= least; }) - lookers.begin();
     const Passed passed =
