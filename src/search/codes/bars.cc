@@ -19,13 +19,16 @@ struct Term {
 // For a query's coordinate of `z`, if the item's random part is normal. A lower z only makes shortfalls
 // greater.
 //
-// At any cosine from this one up, the item's coordinate is at least the lesser of z and its value here. So an
-// edge that z does not exceed counts as not reached.
-Term TermOf(double z, int high_weight, double cosine, const Tilt& tilt) {
-  const double sine = std::sqrt(1 - (cosine * cosine));
+// At any of the cosines, the item's coordinate is at least the lesser of its values at their two ends. At a
+// cosine of 1 that is z itself.
+Term TermOf(double z, int high_weight, const Cosines& cosines, const Tilt& tilt) {
   const auto below = [&](double edge) {
-    if (z <= std::max(0., edge)) return 1.;
-    const double deviations = (((edge - (cosine * z)) / sine) - (tilt.mean * z)) / tilt.deviation;
+    if (z <= 0 || (cosines.most >= 1 && z <= edge)) return 1.;
+    const auto needed = [&](double cosine) {
+      return cosine >= 1 ? -HUGE_VAL : (edge - (cosine * z)) / std::sqrt(1 - (cosine * cosine));
+    };
+    const double deviations =
+        (std::max(needed(cosines.least), needed(cosines.most)) - (tilt.mean * z)) / tilt.deviation;
     return std::erfc(-deviations / std::numbers::sqrt2) / 2;
   };
   const std::array reached = high_weight == 1
@@ -75,7 +78,8 @@ double TypicalCoordinate(size_t rotated_dim, double rank) {
   return -quantile(boost::math::normal(), (rank + 0.6) / static_cast<double>(CodeAxes(rotated_dim)));
 }
 
-Tuning Tune(size_t rotated_dim, const Look& look, double cosine, double miss_chance, const Tilt& near) {
+Tuning Tune(size_t rotated_dim, const Look& look, const Cosines& cosines, double miss_chance,
+            const Tilt& near) {
   // A few ranks of each weight stand for all.
   constexpr int kParts = 3;
   struct Part {
@@ -98,7 +102,7 @@ Tuning Tune(size_t rotated_dim, const Look& look, double cosine, double miss_cha
     double log_bound = LogFactor(dim, look, tilt) - (std::log(unpicked) / 2);
     double blur = 0;
     for (const Part& part : parts) {
-      const Term term = TermOf(part.z, part.high_weight, cosine, tilt);
+      const Term term = TermOf(part.z, part.high_weight, cosines, tilt);
       log_bound += part.picks * term.log_moment;
       blur += part.picks * term.blur;
     }
@@ -132,17 +136,22 @@ Bars::Bars(size_t rotated_dim, const Look& look, int first_level, std::span<cons
       unit_(static_cast<float>(2 * look.MeanShortfall()) / 65'000),
       terms_(std::bit_width(static_cast<unsigned>(look.HighWeight(0))) * kSteps) {
   for (int i = 0; i < kBarLevels; ++i) {
-    const double cosine = CosineAt(std::min(first_level + i, kLevels - 1));
+    const Cosines cosines = CosinesOf(first_level, i);
     inverse_leans_[i] = static_cast<float>(1 / tilts[i].lean);
     squared_peaks_[i] = static_cast<float>(std::exp(2 * LogPeak(tilts[i])) / kBlurUnit);
     log_factors_[i] = static_cast<float>(LogFactor(rotated_dim_, look, tilts[i]));
     for (size_t row = 0; row < terms_.size(); ++row) {
       const double z = static_cast<double>(row % kSteps) / kStepsPerUnit;
-      const Term term = TermOf(z, 1 << (row / kSteps), cosine, tilts[i]);
+      const Term term = TermOf(z, 1 << (row / kSteps), cosines, tilts[i]);
       terms_[row][i] = static_cast<uint16_t>(std::ceil(term.log_moment / tilts[i].lean / unit_));
       terms_[row][kBarLevels + i] = static_cast<uint16_t>(term.blur / kBlurUnit);
     }
   }
+}
+
+Cosines Bars::CosinesOf(int first_level, int i) {
+  const auto cosine = [&](int above) { return CosineAt(std::min(first_level + above, kLevels - 1)); };
+  return {cosine(i), i == kBarLevels - 1 ? 1 : cosine(kBarLevels - 1)};
 }
 
 CounterStarts Bars::For(std::span<const double> picked, double miss_chance) const {
@@ -174,6 +183,8 @@ CounterStarts Bars::For(std::span<const double> picked, double miss_chance) cons
         (unit_ * static_cast<float>(sums[i])) + ((log_factors_[i] + log_rest + log_peak) * inverse_leans_[i]);
     starts[i] = highest - static_cast<int>(std::max(0.F, std::min(static_cast<float>(highest), unlikely)));
   }
+  const uint8_t last = starts.back();
+  for (uint8_t& start : starts) start = std::min(start, last);
   return starts;
 }
 

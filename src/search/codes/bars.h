@@ -35,13 +35,20 @@ struct Tilt {
   double deviation = 1;
 };
 
+// An item's cosine lies between these.
+struct Cosines {
+  double least;
+  double most = 1;
+};
+
 // The best tilt for a typical query, and the shortfall that it then reaches with at most the chance.
 struct Tuning {
   Tilt tilt;
   double shortfall = 0;
 };
 // The search begins at `near`. Vectors are rotated in `rotated_dim` dimensions.
-Tuning Tune(size_t rotated_dim, const Look& look, double cosine, double miss_chance, const Tilt& near = {});
+Tuning Tune(size_t rotated_dim, const Look& look, const Cosines& cosines, double miss_chance,
+            const Tilt& near = {});
 
 // A typical query's coordinate of that rank from either end.
 double TypicalCoordinate(size_t rotated_dim, double rank);
@@ -58,6 +65,10 @@ class Bars {
  public:
   // `tilts` are for the levels from `first_level`.
   Bars(size_t rotated_dim, const Look& look, int first_level, std::span<const Tilt, kBarLevels> tilts);
+
+  // A level's own bound reaches up to the last level, and that one's up to 1. Its bar is the looser of the
+  // two.
+  static Cosines CosinesOf(int first_level, int i);
 
   // An item at a level, or above it, exceeds that level's bar with at most `miss_chance`. `picked` are the
   // query's coordinates at its picks, with the low ones negated.

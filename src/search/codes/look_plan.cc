@@ -3,12 +3,15 @@
 #include <boost/math/distributions/normal.hpp>
 #include <cmath>
 
+#include "search/codes/sieve.h"
 #include "search/format/limits.h"
 
 namespace genpin {
 namespace {
 
 constexpr int kNever = kLevels + kClasses;
+// How far a look's last level usually lies above one that it is taken at.
+constexpr int kUsualReach = 18;
 
 // The standard deviation of ordinary items' shortfalls. Their cosines are taken for normal.
 double ShortfallSpread(size_t rotated_dim, const Look& look, double cosine_spread) {
@@ -28,6 +31,17 @@ double ShortfallSpread(size_t rotated_dim, const Look& look, double cosine_sprea
   return std::sqrt(variance + (slope * slope * ((cosine_spread * cosine_spread) - blur)));
 }
 
+// The share of ordinary items that pass the sieve at `cosine`.
+double SieveShare(size_t dim, double cosine, double cosine_spread) {
+  const auto rotated_dim = static_cast<double>(RotatedDim(dim));
+  // Of a code vector's square, this much lies along its item.
+  const double along = 0.88 * static_cast<double>(CodeAxes(dim)) / rotated_dim;
+  const double margin = SieveMargin(RotatedDim(dim), kSieveShare * kGuaranteedMissChance);
+  return cdf(boost::math::normal(
+                 0, std::sqrt((along * cosine_spread * cosine_spread) + ((1 - along) / rotated_dim))),
+             (margin * std::sqrt((1 - along) * (1 - (cosine * cosine)))) - (std::sqrt(along) * cosine));
+}
+
 }  // namespace
 
 float CosineSpread(const pb::SearchSettings& settings, size_t dim) {
@@ -36,22 +50,27 @@ float CosineSpread(const pb::SearchSettings& settings, size_t dim) {
                                       : std::sqrt(2 / static_cast<float>(dim + 1));
 }
 
-LookPlan::LookPlan(size_t dim, double miss_chance, float cosine_spread, float row_cost)
+LookPlan::LookPlan(size_t dim, double miss_chance, float cosine_spread, const Prices& prices)
     : miss_chance_(miss_chance) {
   const size_t rotated_dim = RotatedDim(dim);
   std::array<std::array<double, kLevels>, kNoLook + 1> costs;
   for (auto& of_look : costs) of_look.fill(HUGE_VAL);
-  costs[kNoLook].fill(row_cost * kTileItems);
+  costs[kNoLook].fill(prices.row * kTileItems);
   std::vector<std::array<Tilt, kLevels + kBarLevels>> tilts(kLooks.size());
-  for (size_t look = 0; look < kLooks.size() && kLooks[look].Fits(CodeAxes(dim)); ++look) {
+  for (size_t look = 0; look < kLooks.size(); ++look) {
+    if (!kLooks[look].Fits(CodeAxes(dim))) continue;
     const boost::math::normal ordinary(kLooks[look].MeanShortfall(),
                                        ShortfallSpread(rotated_dim, kLooks[look], cosine_spread));
     Tuning tuning;
     for (int level = 0; level < kLevels; ++level) {
-      tuning = Tune(rotated_dim, kLooks[look], CosineAt(level), miss_chance, tuning.tilt);
+      tuning = Tune(rotated_dim, kLooks[look], {CosineAt(level), std::min(1., CosineAt(level + kUsualReach))},
+                    miss_chance, tuning.tilt);
       std::fill(tilts[look].begin() + level, tilts[look].end(), tuning.tilt);
       if (tuning.shortfall < kLooks[look].MeanShortfall())
-        costs[look][level] = kLooks[look].Lines() + (cdf(ordinary, tuning.shortfall) * costs[kNoLook][level]);
+        costs[look][level] =
+            kLooks[look].Lines() +
+            (kTileItems * ((cdf(ordinary, tuning.shortfall) * prices.pair) +
+                           (SieveShare(dim, CosineAt(level), cosine_spread) * prices.sieved_row)));
     }
   }
 
@@ -76,6 +95,8 @@ LookPlan::LookPlan(size_t dim, double miss_chance, float cosine_spread, float ro
     for (; top > best_from_[look]; --top) costs_[top - 1] = static_cast<float>(costs[look][top - 1]);
     if (best_from_[look] == kNever) continue;
     const int first = first_levels_[look] = std::max(0, best_from_[look] - kLevelsBelow);
+    Tilt& last = tilts[look][first + kBarLevels - 1];
+    last = Tune(rotated_dim, kLooks[look], Bars::CosinesOf(first, kBarLevels - 1), miss_chance, last).tilt;
     bars_[look].emplace(rotated_dim, kLooks[look], first,
                         std::span(tilts[look]).subspan(first).first<kBarLevels>());
   }

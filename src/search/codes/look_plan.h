@@ -22,15 +22,21 @@ inline constexpr int kClasses = 96;
 // levels.
 inline constexpr int kLevelsBelow = 8;
 
+// The time that an item takes, in reads of a line.
+struct Prices {
+  float pair = 0;        // if it passes a look
+  float sieved_row = 0;  // on top of that, if it passes the sieve too
+  float row = pair;      // if there is no look
+};
+
 // Immutable and thread-safe.
 class LookPlan {
  public:
   // Stands for no look, which every item passes.
   static constexpr size_t kNoLook = kLooks.size();
 
-  // `row_cost` is the time that an item takes after passing, in reads of a line. The bound is some times too
-  // cautious, so a `miss_chance` over 1 makes sense where nothing is promised.
-  LookPlan(size_t dim, double miss_chance, float cosine_spread, float row_cost);
+  // The bound is some times too cautious, so a `miss_chance` over 1 makes sense where nothing is promised.
+  LookPlan(size_t dim, double miss_chance, float cosine_spread, const Prices& prices);
 
   double miss_chance() const { return miss_chance_; }
   // Empty for a look that is never taken.

@@ -20,21 +20,23 @@ inline constexpr double kOuterEdge = 0.95;
 // at least 2^d. The low bit weighs half of that, and is not read if the high bit weighs 1.
 struct Look {
   constexpr int Ranks(int digit) const { return digit < std::ssize(ranks) ? ranks[digit] : 0; }
-  constexpr int HighWeight(int rank) const { return rank < ranks[2] ? 4 : rank < ranks[1] ? 2 : 1; }
+  constexpr int HighWeight(int rank) const {
+    return rank < ranks[3] ? 8 : rank < ranks[2] ? 4 : rank < ranks[1] ? 2 : 1;
+  }
   // How many bits at each end weigh 2^digit.
   constexpr int Bits(int digit) const { return Ranks(digit) - Ranks(digit + 2); }
-  constexpr int Lines() const { return 2 * (Bits(0) + Bits(1) + Bits(2)); }
+  constexpr int Lines() const { return 2 * (Bits(0) + Bits(1) + Bits(2) + Bits(3)); }
   // An item at right angles to the query has half of the greatest shortfall, on average.
-  constexpr int MeanShortfall() const { return Bits(0) + (2 * Bits(1)) + (4 * Bits(2)); }
+  constexpr int MeanShortfall() const { return Bits(0) + (2 * Bits(1)) + (4 * Bits(2)) + (8 * Bits(3)); }
   // Of its counter, which holds any bar that rules out half of such items.
   constexpr int Digits() const { return std::bit_width(static_cast<unsigned>(MeanShortfall() - 1)); }
-  constexpr bool Fits(size_t axes) const { return 3 * static_cast<size_t>(ranks[0]) <= axes; }
+  constexpr bool Fits(size_t axes) const { return 8 * static_cast<size_t>(ranks[0]) <= 3 * axes; }
 
-  std::array<int, 3> ranks;
+  std::array<int, 4> ranks;
 };
 
 // Shortest first.
-inline constexpr std::array<Look, 12> kLooks{{{6, 0, 0},
+inline constexpr std::array<Look, 13> kLooks{{{6, 0, 0},
                                               {8, 2, 0},
                                               {11, 3, 0},
                                               {15, 5, 0},
@@ -42,12 +44,13 @@ inline constexpr std::array<Look, 12> kLooks{{{6, 0, 0},
                                               {24, 10, 2},
                                               {32, 16, 4},
                                               {40, 22, 8},
-                                              {42, 24, 10},
+                                              {44, 32, 16, 3},
                                               {60, 24, 0},
+                                              {48, 40, 22, 6},
                                               {85, 42, 8},
                                               {128, 64, 0}}};
 
-static_assert(kLooks.back().Digits() <= 8);
+static_assert(std::ranges::all_of(kLooks, [](const Look& look) { return look.Digits() <= 8; }));
 
 // Level l stands for the cosines from CosineAt(l) up. No item is at kLevels.
 inline constexpr int kLevelsPerE = 64;

@@ -5,6 +5,7 @@
 #include "absl/base/no_destructor.h"
 #include "absl/synchronization/mutex.h"
 #include "base/status.h"
+#include "search/codes/sieve.h"
 
 namespace genpin {
 namespace {
@@ -15,7 +16,14 @@ double MissChanceFor(float mean_recall) {
   return std::clamp(12. * (1 - mean_recall), kGuaranteedMissChance, 0.7);
 }
 
+Prices PricesFor(size_t dim, bool lossy) {
+  if (lossy) return {RowCost(dim)};
+  return {PairCost(dim), 2 * RowCost(dim), RowCost(dim)};
+}
+
 }  // namespace
+
+float PairCost(size_t dim) { return 3 + (0.8F * static_cast<float>(CodeAxes(dim)) / kPieceAxes); }
 
 float RowCost(size_t dim) { return 3 + (2 * static_cast<float>(ByteWidth(dim)) / 64); }
 
@@ -39,7 +47,7 @@ absl::StatusOr<std::shared_ptr<const Codebook>> Codebook::For(size_t dim, uint64
 Codebook::Codebook(Rotation rotation, const pb::SearchSettings& settings, double miss_chance)
     : rotation_(std::move(rotation)),
       plan_(rotation_.dim(), settings.mean_recall() > 0 ? MissChanceFor(settings.mean_recall()) : miss_chance,
-            CosineSpread(settings, rotation_.dim()), RowCost(rotation_.dim())),
+            CosineSpread(settings, rotation_.dim()), PricesFor(rotation_.dim(), settings.mean_recall() > 0)),
       lossy_(settings.mean_recall() > 0) {}
 
 }  // namespace genpin

@@ -32,5 +32,7 @@ class Codebook {
 
 // The time to list and test an item that has passed a look, in reads of a line.
 float RowCost(size_t dim);
+// Likewise, by the sieve.
+float PairCost(size_t dim);
 
 }  // namespace genpin
