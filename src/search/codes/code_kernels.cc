@@ -1,6 +1,7 @@
 #include "search/codes/code_kernels.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #undef HWY_TARGET_INCLUDE
@@ -122,58 +123,70 @@ HWY_INLINE hn::Vec<decltype(kBytes)> StartsOf(const CounterStarts& starts, int l
 #endif
 }
 
-// One look at some items of a tile, unrolled. Each digit first takes its own bits, those of a low pick and of
-// a high one at a time. Then it takes the carries of the digit below, two at a time.
+// One look at some items of a tile, unrolled. A digit takes the bits of a low pick and of a high one at a
+// time, and the carries of the digit below two at a time.
 template <size_t kNumber>
 class Counter {
  public:
   // `starts` has the first count of each 8 items, in their byte.
-  HWY_INLINE Counter(const uint64_t* codes, const Pick* picks, hn::Vec<decltype(kBytes)> starts)
-      : codes_(codes), picks_(picks) {
+  HWY_INLINE explicit Counter(hn::Vec<decltype(kBytes)> starts) {
 #pragma GCC unroll 8
     for (int digit = 0; digit < kDigits; ++digit) digits_[digit] = Spread(starts, digit);
   }
 
   // The items whose count overflows.
-  template <int kLast = -1>
-  HWY_INLINE Words Overflows() {
-    constexpr int kCarry = kLast < 0 ? Carries(kDigits - 1) - 1 : kLast;
-    if constexpr (kCarry == 0) {
-      return Carry<kDigits - 1, 0>();
-    } else {
-      const Words earlier = Overflows<kCarry - 1>();
-      return hn::Or(earlier, Carry<kDigits - 1, kCarry>());
-    }
+  HWY_INLINE Words Overflows(const uint64_t* codes, const Pick* picks) {
+    AddRanks(codes, picks, std::make_integer_sequence<int, kLook.ranks[0]>());
+    Flush<1>();
+    return over_;
   }
 
  private:
   static constexpr Look kLook = kLooks[kNumber];
   static constexpr int kDigits = kLook.Digits();
-  static constexpr int Carries(int digit) {
-    return digit < 0 ? 0 : kLook.Bits(digit) + ((Carries(digit - 1) + 1) / 2);
+
+  template <int... kRanks>
+  HWY_INLINE void AddRanks(const uint64_t* codes, const Pick* picks, std::integer_sequence<int, kRanks...>) {
+    (AddRank<kRanks>(codes, picks), ...);
   }
 
-  template <int kDigit, int kCarry>
-  HWY_INLINE Words Carry() {
-    if constexpr (kCarry < kLook.Bits(kDigit)) {
-      constexpr int kRank = kLook.Ranks(kDigit + 2) + kCarry;
-      const uint64_t* bits = codes_ + (kRank < kLook.Ranks(kDigit + 1) ? kTileWords : 0);
-      return Add<true>(digits_[kDigit], hn::Load(kWords, bits + picks_[2 * kRank]),
-                       hn::Load(kWords, bits + picks_[(2 * kRank) + 1]));
-    } else {
-      constexpr int kBelow = 2 * (kCarry - kLook.Bits(kDigit));
-      const Words first = Carry<kDigit - 1, kBelow>();
-      if constexpr (kBelow + 1 == Carries(kDigit - 1)) {
-        return hn::And(digits_[kDigit], first);  // the last one, so no sum is needed
-      } else {
-        return Add<false>(digits_[kDigit], first, Carry<kDigit - 1, kBelow + 1>());
-      }
+  template <int kRank>
+  HWY_INLINE void AddRank(const uint64_t* codes, const Pick* picks) {
+    constexpr int kDigit = std::countr_zero(static_cast<unsigned>(kLook.HighWeight(kRank)));
+    const size_t low = picks[2 * kRank];
+    const size_t high = picks[(2 * kRank) + 1];
+    Carry<kDigit + 1>(
+        Add<true>(digits_[kDigit], hn::Load(kWords, codes + low), hn::Load(kWords, codes + high)));
+    if constexpr (kDigit > 0) {
+      Carry<kDigit>(Add<true>(digits_[kDigit - 1], hn::Load(kWords, codes + kTileWords + low),
+                              hn::Load(kWords, codes + kTileWords + high)));
     }
   }
 
-  const uint64_t* codes_;
-  const Pick* picks_;
+  // All that `waits_` decides is known when this is compiled.
+  template <int kDigit>
+  HWY_INLINE void Carry(Words carry) {
+    if constexpr (kDigit == kDigits) {
+      over_ = hn::Or(over_, carry);
+    } else if (std::exchange(waits_[kDigit], !waits_[kDigit])) {
+      Carry<kDigit + 1>(Add<false>(digits_[kDigit], waiting_[kDigit], carry));
+    } else {
+      waiting_[kDigit] = carry;
+    }
+  }
+
+  template <int kDigit>
+  HWY_INLINE void Flush() {
+    if constexpr (kDigit < kDigits) {
+      if (waits_[kDigit]) Carry<kDigit + 1>(hn::And(digits_[kDigit], waiting_[kDigit]));
+      Flush<kDigit + 1>();
+    }
+  }
+
   Words digits_[kDigits];
+  Words waiting_[kDigits] = {};
+  bool waits_[kDigits] = {};
+  Words over_ = hn::Zero(kWords);
 };
 
 class Visiting {
@@ -248,7 +261,6 @@ class Visiting {
         do {
           const Key next = *std::min(visitor + 1, end - 1);
           const CodedQuery* const next_query = queries[QueryOf(next)];
-#pragma GCC unroll 16
           for (int pick = 0; pick < 2 * kLook.ranks[0]; pick += 32)
             __builtin_prefetch(&next_query->picks[pick]);
           const auto next_starts = StartsOf(next_query->starts[kNumber], LevelOf(next, first_key), classes);
@@ -257,7 +269,7 @@ class Visiting {
           // Or GCC works out addresses before the loop, and keeps them on the stack.
           asm volatile("" : "+r"(codes), "+r"(query));
           const auto over =
-              hn::BitCast(kBytes, Counter<kNumber>(codes, query->picks.data(), starts).Overflows());
+              hn::BitCast(kBytes, Counter<kNumber>(starts).Overflows(codes, query->picks.data()));
           keep(hn::BitCast(kWords, hn::IfThenZeroElse(hn::Eq(starts, hn::Zero(kBytes)), over)));
           query = next_query;
           starts = next_starts;
