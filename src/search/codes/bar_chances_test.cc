@@ -67,7 +67,7 @@ double ChanceOver(int bar, double dim, const Look& look, std::span<const double>
 
 // The greatest share of the plan's chance that any bar uses, if all are `lower` by so much.
 double MostUsed(size_t dim, int lower) {
-  const LookPlan plan(dim, kGuaranteedMissChance, CosineSpread({}, dim), 8);
+  const LookPlan plan(dim, kGuaranteedMissChance, CosineSpread({}, dim), {8});
   std::mt19937_64 random(dim);
   double most = 0;
   for (size_t look = 0; look < kLooks.size(); ++look) {
@@ -78,7 +78,7 @@ double MostUsed(size_t dim, int lower) {
       const RotatedQuery query(NormalVector(dim, random));
       const int bar = query.Bar(plan, look, level);
       if (bar == INT_MAX) continue;
-      tilt = Tune(dim, kLooks[look], CosineAt(level), kGuaranteedMissChance, tilt).tilt;
+      tilt = Tune(dim, kLooks[look], {CosineAt(level), CosineAt(level)}, kGuaranteedMissChance, tilt).tilt;
       most = std::max(most, ChanceOver(bar - lower, static_cast<double>(dim), kLooks[look],
                                        query.Picked(kLooks[look]), CosineAt(level), tilt));
     }
@@ -91,6 +91,35 @@ TEST(BarChances, EveryBarKeepsTheGuaranteedChance) {
     const double used = MostUsed(dim, 0);
     EXPECT_LT(used, 1) << dim;
     EXPECT_GT(used, 0.1) << "bars this lenient waste time, or this test is wrong";
+  }
+}
+
+// An item far above its level lies close to the query, so it misses every edge that the query does.
+TEST(BarChances, ABarHoldsAtEveryHigherCosine) {
+  constexpr size_t kDim = 128;
+  const LookPlan plan(kDim, kGuaranteedMissChance, CosineSpread({}, kDim), {8});
+  std::mt19937_64 random(1);
+  for (size_t look = 0; look < kLooks.size(); ++look) {
+    if (!plan.bars(look)) continue;
+    const Eigen::VectorXd ordinary = NormalVector(kDim, random);
+    // All coordinates of the second lie just inside the outer edge, but for one.
+    Eigen::VectorXd flat = ordinary.array().sign() + (0.01 * ordinary.array());
+    flat[0] = 4.5;
+    for (const RotatedQuery& query : {RotatedQuery(ordinary), RotatedQuery(flat)}) {
+      const int first = plan.first_level(look);
+      for (const int level : {first + kLevelsBelow, first + 20, first + 29}) {
+        const int bar = level < kLevels ? query.Bar(plan, look, level) : INT_MAX;
+        Tilt tilt;
+        for (int above = level; bar != INT_MAX && above < kLevels; above += 6) {
+          const double cosine = CosineAt(above);
+          tilt = Tune(kDim, kLooks[look], {cosine, cosine}, kGuaranteedMissChance, tilt).tilt;
+          EXPECT_LT(ChanceOver(bar, kDim, kLooks[look], query.Picked(kLooks[look]), cosine, tilt),
+                    kGuaranteedMissChance)
+              << look << " " << level << " " << above;
+        }
+        EXPECT_LE(query.Shortfall(kLooks[look], query.Item(1, Eigen::VectorXd::Unit(kDim, 1))), bar) << look;
+      }
+    }
   }
 }
 

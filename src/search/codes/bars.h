@@ -1,5 +1,5 @@
-// How great a shortfall a look must forgive, given the query's picked coordinates. docs/search.md derives
-// this.
+// How great a shortfall a look must forgive, given the query's picked coordinates. docs/search-proof.md
+// derives this.
 #pragma once
 
 #include <array>
@@ -19,7 +19,7 @@ inline constexpr double kGuaranteedMissChance = 2e-8;
 // Where the choice of a look may depend on the rotation, each look has this share of it, for so many ids.
 inline constexpr size_t kMostExcluded = 10'000;
 inline constexpr double kMostAnswers = 1 + (double{kMostExcluded} / kLeastAnswer);
-inline constexpr double kAnyLookShare = 0.38 / kMostAnswers / kLooks.size();
+inline constexpr double kAnyLookShare = 1.1e-11 / kGuaranteedMissChance;
 // The sieve may lose an item with this share of a look's chance, besides.
 inline constexpr double kSieveShare = 0.05;
 static_assert(20 * kGuaranteedMissChance * (1 + kSieveShare) *

@@ -24,10 +24,10 @@ std::vector<RotatedQuery> SomeQueries(size_t rotated_dim) {
           RotatedQuery(ordinary.array() + 0.7)};
 }
 
-// The least shortfall whose chance the bound of docs/search.md puts within `chance`. This shares no step with
-// bars.cc: the factor is found by a search, and each mean by a sum over a grid.
-double Unlikely(double dim, const Look& look, std::span<const double> picked, double cosine, const Tilt& tilt,
-                double chance) {
+// The least shortfall whose chance the bound of docs/search-proof.md puts within `chance`. This shares no
+// step with bars.cc: the factor is found by a search, and each mean by a sum over a grid.
+double Unlikely(double dim, const Look& look, std::span<const double> picked, const Cosines& cosines,
+                const Tilt& tilt, double chance) {
   const auto picks = static_cast<double>(picked.size());
   const double variance = tilt.deviation * tilt.deviation;
   const double unpicked = 1 - (std::inner_product(picked.begin(), picked.end(), picked.begin(), 0.) / dim);
@@ -41,17 +41,20 @@ double Unlikely(double dim, const Look& look, std::span<const double> picked, do
   for (int pick = 0; pick < picks; ++pick) {
     constexpr double kStep = 0.002;
     const double z = picked[pick];
-    Eigen::Array<double, 7, 1> masses = Eigen::Array<double, 7, 1>::Zero();  // by shortfall
+    Eigen::Array<double, 13, 1> masses = Eigen::Array<double, 13, 1>::Zero();  // by shortfall
     for (int step = -5000; step < 5000; ++step) {
       const double deviations = (step + 0.5) * kStep;
-      const double item = (cosine * z) + (std::sqrt(1 - (cosine * cosine)) *
-                                          ((tilt.mean * z) + (tilt.deviation * deviations)));
-      const int shortfall = ShortfallAt(look, pick | 1, z > 0 ? CodeOf(std::min(z, item)) : 0);
+      const auto item = [&](double cosine) {
+        return (cosine * z) +
+               (std::sqrt(1 - (cosine * cosine)) * ((tilt.mean * z) + (tilt.deviation * deviations)));
+      };
+      const int shortfall =
+          ShortfallAt(look, pick | 1, z > 0 ? CodeOf(std::min(item(cosines.least), item(cosines.most))) : 0);
       masses[shortfall] += kStep * std::exp((tilt.lean * shortfall) - (deviations * deviations / 2));
     }
     log_bound += std::log(masses.sum() / std::sqrt(2 * std::numbers::pi));
     masses /= masses.sum();
-    blur += (masses.head<6>() * masses.tail<6>()).sum();
+    blur += (masses.head<12>() * masses.tail<12>()).sum();
   }
   const double peak = std::exp(-blur) * std::cyl_bessel_i(0, blur);
   EXPECT_LE(peak, 0.469 / std::sqrt(blur));
@@ -61,21 +64,28 @@ double Unlikely(double dim, const Look& look, std::span<const double> picked, do
 
 TEST(Bars, AreThoseOfTheFormulaButForRoundingUp) {
   int compared = 0;
-  for (const auto& [dim, look, first] :
-       {std::tuple(128, 0, 110), {128, 2, 100}, {128, 5, 85}, {128, 7, 70}, {384, 10, 50}, {2048, 11, 50}}) {
+  for (const auto& [dim, look, first] : {std::tuple(128, 0, 110),
+                                         {128, 2, 100},
+                                         {128, 5, 85},
+                                         {128, 7, 70},
+                                         {128, 10, 50},
+                                         {384, 11, 50},
+                                         {2048, 12, 50}}) {
     std::array<Tilt, kBarLevels> tilts;
     const auto cosine = [&](int i) { return CosineAt(std::min(first + i, kLevels - 1)); };
     for (int i = 0; i < kBarLevels; ++i)
-      tilts[i] = Tune(dim, kLooks[look], cosine(i), kGuaranteedMissChance).tilt;
+      tilts[i] = Tune(dim, kLooks[look], Bars::CosinesOf(first, i), kGuaranteedMissChance).tilt;
     const Bars bars(dim, kLooks[look], first, tilts);
     for (const RotatedQuery& query : SomeQueries(dim)) {
       // On the steps of bars.cc, so that it has nothing to round down.
       std::vector<double> picked = query.Picked(kLooks[look]);
       for (double& z : picked) z = std::floor(std::min(z, 3.99) * 128) / 128;
       const CounterStarts starts = bars.For(picked, kGuaranteedMissChance);
-      for (const int i : {0, 9, 16, 31}) {
-        const double unlikely =
-            Unlikely(dim, kLooks[look], picked, cosine(i), tilts[i], kGuaranteedMissChance);
+      const double highest =
+          Unlikely(dim, kLooks[look], picked, {cosine(31), 1}, tilts[31], kGuaranteedMissChance);
+      for (const int i : {0, 9, 16, 30, 31}) {
+        const double unlikely = std::max(highest, Unlikely(dim, kLooks[look], picked, {cosine(i), cosine(31)},
+                                                           tilts[i], kGuaranteedMissChance));
         const double rounding = kLooks[look].Lines() * kLooks[look].MeanShortfall() / 32'000.;
         const int bar = std::min(BarOf(kLooks[look], starts[i]), (1 << kLooks[look].Digits()) - 1);
         EXPECT_LE(bar, unlikely + rounding + 0.1) << dim << " " << look << " " << i;
@@ -89,7 +99,7 @@ TEST(Bars, AreThoseOfTheFormulaButForRoundingUp) {
 }
 
 TEST(Bars, ThoseOfAPlanAreForTheLevelsThatItNames) {
-  const LookPlan plan(128, kGuaranteedMissChance, 0.1F, 8);
+  const LookPlan plan(128, kGuaranteedMissChance, 0.1F, {8});
   double excess = 0;
   int compared = 0;
   std::mt19937_64 random(1);
@@ -97,8 +107,7 @@ TEST(Bars, ThoseOfAPlanAreForTheLevelsThatItNames) {
     std::array<Tilt, kBarLevels> tilts;
     const int first = plan.first_level(look);
     for (int i = 0; i < kBarLevels; ++i)
-      tilts[i] =
-          Tune(128, kLooks[look], CosineAt(std::min(first + i, kLevels - 1)), kGuaranteedMissChance).tilt;
+      tilts[i] = Tune(128, kLooks[look], Bars::CosinesOf(first, i), kGuaranteedMissChance).tilt;
     const Bars own(128, kLooks[look], first, tilts);
     for (int query = 0; query < 50; ++query, ++compared) {
       const std::vector<double> picked = RotatedQuery(NormalVector(128, random)).Picked(kLooks[look]);
@@ -111,7 +120,7 @@ TEST(Bars, ThoseOfAPlanAreForTheLevelsThatItNames) {
 }
 
 TEST(Bars, RoundingACoordinateNeverTightensOne) {
-  const LookPlan plan(128, kGuaranteedMissChance, 0.1F, 8);
+  const LookPlan plan(128, kGuaranteedMissChance, 0.1F, {8});
   for (size_t look = 0; look < kLooks.size(); ++look) {
     if (!plan.bars(look)) continue;
     std::vector<double> on_step = SomeQueries(128)[0].Picked(kLooks[look]);
@@ -177,7 +186,7 @@ double RareChance(const RotatedQuery& query, const Look& look, double cosine, in
 
 TEST(Bars, EachKeepsTheGuaranteedChanceAndWastesLittleOfIt) {
   for (const size_t dim : {128, 384}) {
-    const LookPlan plan(dim, kGuaranteedMissChance, CosineSpread({}, dim), 8);
+    const LookPlan plan(dim, kGuaranteedMissChance, CosineSpread({}, dim), {8});
     const std::vector<RotatedQuery> queries = SomeQueries(dim);
     double greatest = 0;
     for (size_t look = 0; look < kLooks.size(); ++look) {
@@ -197,7 +206,7 @@ TEST(Bars, EachKeepsTheGuaranteedChanceAndWastesLittleOfIt) {
 }
 
 TEST(Bars, ThatTestCatchesABarThatIsTooLow) {
-  const LookPlan plan(128, kGuaranteedMissChance, 0.1F, 8);
+  const LookPlan plan(128, kGuaranteedMissChance, 0.1F, {8});
   const RotatedQuery query = SomeQueries(128)[0];
   const int level = plan.From(3, 0);
   EXPECT_GT(RareChance(query, kLooks[3], CosineAt(level), query.Bar(plan, 3, level) - 2),
@@ -216,7 +225,7 @@ class Trials {
   };
 
   Trials(size_t dim, const Bug& bug)
-      : dim_(dim), plan_(dim, kMissChance, 0.1F, 8), rates_(kSeeds, kLooks.size()) {
+      : dim_(dim), plan_(dim, kMissChance, 0.1F, {8}), rates_(kSeeds, kLooks.size()) {
     const Matrix query = Gaussians(1, dim, 1).normalized();
     for (Eigen::Index seed = 0; seed < kSeeds; ++seed) {
       const Rotation rotation = Rotation::Make(dim, 100 + seed, {}).value();

@@ -79,12 +79,8 @@ void ExpectScalarLooks(const LookPlan& plan) {
       for (size_t first = 0; first < visitors.size(); first += at_once) {
         const auto some = std::span(visitors).subspan(first, std::min(at_once, visitors.size() - first));
         const Passed passed = LookAtTile(tile, plan, some, pointers.data(), ahead, pairs.data());
-        Bits items;
-        for (const Pair& pair : std::span(pairs).first(passed.pairs)) {
+        for (const Pair& pair : std::span(pairs).first(passed.pairs))
           found.emplace_back(pair.query, pair.item);
-          Set(items, pair.item);
-        }
-        EXPECT_EQ(passed.items, items.words);
       }
       std::ranges::sort(found);
       EXPECT_TRUE(found == expected) << found.size() << " pairs, of " << expected.size();
@@ -93,10 +89,11 @@ void ExpectScalarLooks(const LookPlan& plan) {
 }
 
 TEST(Kernels, ALookPassesExactlyTheItemsWithinTheirBars) {
-  const std::array plans{LookPlan(128, kGuaranteedMissChance, 0.1F, 7),
-                         LookPlan(kMostAxes, kGuaranteedMissChance, 0.05F, 30)};
+  const std::array plans{LookPlan(128, kGuaranteedMissChance, 0.1F, {7}),
+                         LookPlan(192, kGuaranteedMissChance, 0.08F, {5}),
+                         LookPlan(kMostAxes, kGuaranteedMissChance, 0.05F, {30})};
   for (size_t look = 0; look < kLooks.size(); ++look)
-    ASSERT_TRUE(plans[0].bars(look) || plans[1].bars(look)) << look;
+    ASSERT_TRUE(plans[0].bars(look) || plans[1].bars(look) || plans[2].bars(look)) << look;
   for (const LookPlan& plan : plans) ExpectScalarLooks(plan);
 }
 

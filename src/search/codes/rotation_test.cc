@@ -51,7 +51,7 @@ TEST(Rotation, PicksAndBarsAreThoseOfTheMappedQuery) {
         mapped.rowwise().normalized() * AxesOf(Rotation::Make(dim, 3, {}).value());
     const Rotation rotation = Rotation::Make(dim, 3, settings).value();
     EXPECT_TRUE(rotation.Map(RowMajor<double>::Identity(dim, dim)).isApprox(map));
-    const LookPlan plan(dim, kGuaranteedMissChance, 0.1F, 8);
+    const LookPlan plan(dim, kGuaranteedMissChance, 0.1F, {8});
     OnEveryTarget([&] {
       const auto share_of = [](size_t query) { return query % 2 == 0 ? 1 : kAnyLookShare; };
       const PreparedQueries prepared(ViewOf(Flat(queries), dim), rotation, plan, share_of);

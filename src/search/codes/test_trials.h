@@ -15,7 +15,10 @@ namespace genpin {
 inline int ShortfallAt(const Look& look, int pick, int code) {
   const int behind = pick % 2 == 0 ? code : 3 - code;
   const int rank = pick / 2;
-  return rank < look.ranks[2] ? 2 * behind : rank < look.ranks[1] ? behind : behind / 2;
+  return rank < look.ranks[3]   ? 4 * behind
+         : rank < look.ranks[2] ? 2 * behind
+         : rank < look.ranks[1] ? behind
+                                : behind / 2;
 }
 
 inline int CodeOf(double coordinate) {

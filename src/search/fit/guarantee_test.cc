@@ -19,7 +19,7 @@ constexpr size_t kHurtfulDim = 64;
 
 double LookChance() {
   static const double chance = [] {
-    const LookPlan plan(kHurtfulDim, kMissChance, CosineSpread({}, kHurtfulDim), RowCost(kHurtfulDim));
+    const LookPlan plan(kHurtfulDim, kMissChance, CosineSpread({}, kHurtfulDim), {RowCost(kHurtfulDim)});
     double most = 0;
     for (int level = 90; level < kLevels; level += 6)
       most = std::max(most, SimulatedMissRate(kHurtfulDim, plan, plan.For(level, 0), level, CosineAt(level)));

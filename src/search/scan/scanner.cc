@@ -269,7 +269,8 @@ ScanStats& ScanStats::operator+=(const ScanStats& other) {
 double ScanStats::work(size_t dim) const {
   const uint64_t row_lines = ByteWidth(dim) / kLine;
   return static_cast<double>(lines + (16 * visits) + (260 * row_lines * sweeps) + (32 * row_lines * exact)) +
-         (RowCost(dim) * static_cast<double>(rows));
+         (RowCost(dim) * static_cast<double>(rows)) + (PairCost(dim) * static_cast<double>(sieved)) +
+         static_cast<double>(7 * CodeAxes(dim) * turns);
 }
 
 Scanner::Scanner() : pipeline_(std::make_unique<Pipeline>()) {}

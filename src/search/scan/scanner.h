@@ -1,8 +1,9 @@
-// The scan. For each tile of a shard and each query, items pass three tests, each dearer and rarer:
-//   1. a look at their codes, which loses an item above the threshold only by bad luck, unless
+// The scan. For each tile of a shard and each query, items pass four tests, each dearer and rarer:
+//   1. a look at some of their codes, which loses an item above the threshold only by bad luck, unless
 //      so many would pass that it is cheaper to go without;
-//   2. a hard bound, from their residuals at 8 bits;
-//   3. their score in float32.
+//   2. the sieve, which does likewise with all of their codes, unless too few are left for it to pay;
+//   3. a hard bound, from their residuals at 8 bits;
+//   4. their score in float32.
 #pragma once
 
 #include <cstdint>
