@@ -10,6 +10,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 from grpc import StatusCode
+from test_tower_safety import wide_tower
 from test_towers import ask_together, require_right
 from towers import DIM, histories, history_inputs, tower, write_run
 
@@ -108,6 +109,25 @@ def test_a_fatal_request_costs_only_itself(cluster, tmp_path, name):
             assert name != "an endless loop" and culprit.user_vector == outcomes[0].user_vector
         require_right(cluster, good, outcomes)
     assert gateway.running() and memory(gateway) < before + (16 << 20)
+
+
+def test_two_hosts_take_turns_and_an_unloaded_tower_does_not_count(start_cluster, tmp_path):
+    size = 64 << 20
+    cluster = start_cluster(2, 1)
+    gateway = cluster.nodes("gateway")[0]
+    export = write_run(tmp_path, wide_tower(size // (4 * DIM)))
+    requests = list(histories(20, seed=2))
+    hosts = set()
+
+    for flags in ([], ["--exact"]) * 2:
+        cluster.publish(export, *flags)
+        require_right(cluster, requests, ask_together(cluster, requests))
+        for pid in gateway.family()[1:]:
+            with contextlib.suppress(FileNotFoundError):
+                if f"PPid:\t{gateway.pid}\n" in Path(f"/proc/{pid}/status").read_text():
+                    hosts.add(pid)
+        wait_until(lambda: size < gateway.metrics()["genpin_memory_bytes"] < 2 * size, "one tower to count")
+    assert len(hosts) == 2
 
 
 def test_a_gateway_replaces_tower_processes_that_are_killed_and_leaves_none(cluster, tmp_path):

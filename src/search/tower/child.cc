@@ -13,6 +13,7 @@
 #include <thread>
 
 #include "absl/strings/str_cat.h"
+#include "base/pages.h"
 #include "base/threads.h"
 #include "search/tower/arena.h"
 #include "search/tower/element_types.h"
@@ -145,9 +146,24 @@ std::unique_ptr<Runtime> Load(Pipe& parent) {
   opened.set_code(runtime.status().raw_code());
   opened.set_message(runtime.status().message());
   opened.set_peak_bytes(ProcessBytes("VmHWM:") - before);
-  opened.set_resident_bytes(ProcessBytes("RssAnon:"));
+  opened.set_resident_bytes(PrivateMemory());
   parent.Send(opened);
   return std::move(runtime).value_or(nullptr);
+}
+
+// Until the parent sends something other than a pipe, and all runners have ended.
+void ForkRunners(const Pipe& parent, const Runtime& runtime) {
+  const int pool = memfd_create("pool", 0);
+  while (std::optional<Pipe> pipe = parent.ReceivePipe()) {
+    while (waitpid(-1, nullptr, WNOHANG) > 0) continue;
+    if (fork() != 0) continue;
+    close(STDIN_FILENO);
+    ReportDeathTo(*pipe);
+    Runner(runtime, pool).Serve(*pipe);
+    _exit(0);
+  }
+  while (wait(nullptr) > 0) continue;
+  close(pool);
 }
 
 }  // namespace
@@ -160,19 +176,10 @@ void ActAsTowerHostIfAsked(char** argv) {
   for (const int signal : {SIGTERM, SIGINT, SIGHUP}) std::signal(signal, SIG_IGN);
   Pipe parent(STDIN_FILENO);
   ReportDeathTo(parent);
-  const std::unique_ptr<Runtime> runtime = Load(parent);
-  if (runtime == nullptr) _exit(1);
-  const int pool = memfd_create("pool", 0);
-  while (std::optional<Pipe> pipe = parent.ReceivePipe()) {
-    while (waitpid(-1, nullptr, WNOHANG) > 0) {
-    }
-    if (fork() != 0) continue;
-    close(STDIN_FILENO);
-    ReportDeathTo(*pipe);
-    Runner(*runtime, pool).Serve(*pipe);
-    _exit(0);
-  }
-  while (wait(nullptr) > 0) {
+  for (pb::TowerOpened left; std::unique_ptr<Runtime> runtime = Load(parent); parent.Send(left)) {
+    ForkRunners(parent, *runtime);
+    runtime.reset();
+    left.set_resident_bytes(PrivateMemory());
   }
   _exit(0);
 }

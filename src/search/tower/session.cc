@@ -62,42 +62,60 @@ double ThreadAndTowerCpuSeconds() { return ThreadCpuSeconds() + tower_seconds; }
 class TowerSession::Host {
  public:
   static absl::StatusOr<std::unique_ptr<Host>> Start(const pb::TowerOpen& open, pb::TowerOpened& opened) {
-    std::optional ends = Pipe::Pair();
-    if (!ends) return NoProcess(errno);
-    absl::StatusOr<pid_t> pid;
-    const auto spawn = [&] { pid = Spawn(Pipe(std::move(ends->second))); };
-    open.published() ? InForeground(spawn) : spawn();
-    RETURN_IF_ERROR(pid.status());
-    auto host = std::make_unique<Host>(*pid, std::move(ends->first));
-    if (!host->pipe_.Send(open) || !host->pipe_.Receive(opened)) {
+    std::unique_ptr<Host> host(open.published() ? retired.exchange(nullptr) : nullptr);
+    if (host == nullptr || !host->pipe_.Send(open)) {
+      std::optional ends = Pipe::Pair();
+      if (!ends) return NoProcess(errno);
+      absl::StatusOr<pid_t> pid;
+      const auto spawn = [&] { pid = Spawn(Pipe(std::move(ends->second))); };
+      open.published() ? InForeground(spawn) : spawn();
+      RETURN_IF_ERROR(pid.status());
+      host = std::make_unique<Host>(*pid, std::move(ends->first));
+      host->pipe_.Send(open);
+    }
+    if (!host->pipe_.Receive(opened)) {
       const int signal = host->pipe_.last_words().signal;
       if (signal == 0)
         return absl::ResourceExhaustedError("its process was killed, perhaps for lack of memory");
       return absl::InvalidArgumentError(Crash(signal) + " while it loaded; export it with other operators");
     }
     RETURN_IF_ERROR(absl::Status(static_cast<absl::StatusCode>(opened.code()), opened.message()));
-    ChildrenMemory() += host->bytes_ = opened.resident_bytes();
+    host->Count(opened.resident_bytes());
     return host;
+  }
+
+  // It drops its tower, and keeps the pages for the next. To end would free them, which Pages avoids.
+  static void Retire(std::unique_ptr<Host> host) {
+    pb::TowerOpened left;
+    if (send(host->pipe_.socket(), "", 1, MSG_NOSIGNAL) != 1 || !host->pipe_.Receive(left)) return;
+    host->Count(left.resident_bytes());
+    host.reset(retired.exchange(host.release()));
   }
 
   Host(pid_t pid, Pipe pipe) : pid_(pid), pipe_(std::move(pipe)) {}
   ~Host() {
     shutdown(pipe_.socket(), SHUT_RDWR);
     TEMP_FAILURE_RETRY(waitpid(pid_, nullptr, 0));
-    ChildrenMemory() -= bytes_;
+    Count(0);
   }
 
   // False if the host is gone.
   bool ForkRunnerOn(const Pipe& pipe) const { return pipe_.SendPipe(pipe); }
 
  private:
+  void Count(uint64_t bytes) { ChildrenMemory() += bytes - std::exchange(bytes_, bytes); }
+
+  static inline std::atomic<Host*> retired = nullptr;
   const pid_t pid_;
   Pipe pipe_;
   uint64_t bytes_ = 0;
 };
 
 TowerSession::TowerSession() = default;
-TowerSession::~TowerSession() = default;
+TowerSession::~TowerSession() {
+  idle_.clear();  // the host waits for them
+  if (host_ != nullptr && open_.published()) Host::Retire(std::move(host_));
+}
 
 absl::StatusOr<std::shared_ptr<const TowerSession>> TowerSession::Open(const Path& graph,
                                                                        const pb::Manifest* manifest) {

@@ -58,7 +58,7 @@ class TowerSession {
   mutable absl::Mutex host_mutex_;
   mutable std::unique_ptr<Host> host_ ABSL_GUARDED_BY(host_mutex_);
   mutable absl::Mutex mutex_;
-  mutable std::vector<Pipe> idle_ ABSL_GUARDED_BY(mutex_);  // closed first, since the host waits for them
+  mutable std::vector<Pipe> idle_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace genpin
