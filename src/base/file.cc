@@ -13,6 +13,11 @@
 namespace genpin {
 namespace {
 
+// The page cache holds a file in aligned blocks of up to this size, and drops only whole ones.
+constexpr uint64_t kCacheBlock = 2 << 20;
+
+uint64_t BlockStart(uint64_t offset) { return offset / kCacheBlock * kCacheBlock; }
+
 absl::Status Failure(std::string_view action, const Path& path) {
   const int error = errno;
   return absl::ErrnoToStatus(error, absl::StrCat("cannot ", action, " ", path.string()));
@@ -20,18 +25,21 @@ absl::Status Failure(std::string_view action, const Path& path) {
 
 }  // namespace
 
-absl::StatusOr<File> File::Open(const Path& path, int flags) {
+absl::StatusOr<File> File::Open(const Path& path, int flags, Caching caching) {
   const int descriptor = open(path.c_str(), flags | O_CLOEXEC, 0644);
   if (descriptor < 0) return Failure("open", path);
-  return File(path, descriptor);
+  return File(path, descriptor, caching);
 }
 
 File::File(File&& other) noexcept
-    : path_(std::move(other.path_)), descriptor_(std::exchange(other.descriptor_, -1)) {}
+    : path_(std::move(other.path_)),
+      descriptor_(std::exchange(other.descriptor_, -1)),
+      caching_(other.caching_) {}
 
 File& File::operator=(File&& other) noexcept {
   std::swap(path_, other.path_);
   std::swap(descriptor_, other.descriptor_);
+  std::swap(caching_, other.caching_);
   return *this;
 }
 
@@ -54,6 +62,10 @@ absl::Status File::Read(uint64_t offset, void* out, size_t bytes) const {
     if (got == 0) return absl::DataLossError(absl::StrCat(path_.string(), " is truncated"));
     done += got;
   }
+  if (caching_ == Caching::kUsual) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const uint64_t size, Size());
+  const uint64_t end = offset + bytes;
+  Uncache(BlockStart(offset), BlockStart(end < size ? end : end + kCacheBlock));
   return absl::OkStatus();
 }
 
@@ -65,11 +77,29 @@ absl::Status File::Write(uint64_t offset, const void* data, size_t bytes) const 
     if (put < 0) return Failure("write", path_);
     done += put;
   }
+  const uint64_t earlier = BlockStart(offset);
+  const uint64_t filled = BlockStart(offset + bytes);
+  if (caching_ == Caching::kUsual || earlier == filled) return absl::OkStatus();
+  // Only blocks that are on the disk can be dropped. The newest are on their way while the caller goes on.
+  constexpr int kFinish = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
+  if (sync_file_range(descriptor_, 0, static_cast<off_t>(filled), SYNC_FILE_RANGE_WRITE) != 0 ||
+      (earlier > 0 && sync_file_range(descriptor_, 0, static_cast<off_t>(earlier), kFinish) != 0)) {
+    return Failure("write", path_);
+  }
+  Uncache(0, earlier);
   return absl::OkStatus();
 }
 
 absl::Status File::Sync() const {
-  return fsync(descriptor_) == 0 ? absl::OkStatus() : Failure("sync", path_);
+  if (fsync(descriptor_) != 0) return Failure("sync", path_);
+  if (caching_ == Caching::kNone) Uncache(0, INT64_MAX);
+  return absl::OkStatus();
+}
+
+void File::Uncache(uint64_t begin, uint64_t end) const {
+  if (begin < end)
+    posix_fadvise(descriptor_, static_cast<off_t>(begin), static_cast<off_t>(end - begin),
+                  POSIX_FADV_DONTNEED);
 }
 
 absl::StatusOr<std::string> ReadFile(const Path& path) {

@@ -12,11 +12,18 @@ namespace genpin {
 
 using Path = std::filesystem::path;
 
+enum class Caching : uint8_t {
+  kUsual,
+  // For a file that is read or written in order: what has been passed leaves the page cache. So deleting the
+  // file later frees no memory, which can stall a virtual machine (journal/keeping-memory.md).
+  kNone,
+};
+
 // An open file. Reads and writes are positional, so threads may share it.
 class File {
  public:
   // `flags` are those of open(2).
-  static absl::StatusOr<File> Open(const Path& path, int flags);
+  static absl::StatusOr<File> Open(const Path& path, int flags, Caching caching = Caching::kUsual);
   File(File&& other) noexcept;
   File& operator=(File&& other) noexcept;
   ~File();
@@ -31,10 +38,13 @@ class File {
   const Path& path() const { return path_; }
 
  private:
-  File(Path path, int descriptor) : path_(std::move(path)), descriptor_(descriptor) {}
+  File(Path path, int descriptor, Caching caching)
+      : path_(std::move(path)), descriptor_(descriptor), caching_(caching) {}
+  void Uncache(uint64_t begin, uint64_t end) const;
 
   Path path_;
   int descriptor_;
+  Caching caching_;
 };
 
 absl::StatusOr<std::string> ReadFile(const Path& path);

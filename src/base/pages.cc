@@ -6,9 +6,14 @@
 #include <algorithm>
 #include <cerrno>
 #include <cstdint>
-#include <thread>
+#include <cstring>
+#include <fstream>
+#include <string>
 #include <utility>
+#include <vector>
 
+#include "absl/base/no_destructor.h"
+#include "absl/synchronization/mutex.h"
 #include "base/sha256.h"
 #include "base/status.h"
 
@@ -17,20 +22,69 @@ namespace {
 
 constexpr size_t kHugePage = 2 << 20;
 constexpr size_t kPiece = 256 << 10;  // hashed while it is still in the cache
-constexpr size_t kReleasedAtOnce = 4 * kHugePage;
 
-thread_local Duration release_pause{};
+// Huge pages that no Pages holds, and whose content the kernel may drop.
+class SparePages {
+ public:
+  void Put(std::span<std::byte> pages) {
+    madvise(pages.data(), pages.size(), MADV_FREE);
+    const absl::MutexLock lock(mutex_);
+    // They come out in rising order, so the kernel joins their mappings again.
+    for (size_t end = pages.size(); end > 0; end -= kHugePage) pages_.push_back(&pages[end - kHugePage]);
+  }
+
+  // Null if there is none.
+  std::byte* Take() {
+    const absl::MutexLock lock(mutex_);
+    if (pages_.empty()) return nullptr;
+    std::byte* const page = pages_.back();
+    pages_.pop_back();
+    return page;
+  }
+
+ private:
+  absl::Mutex mutex_;
+  std::vector<std::byte*> pages_ ABSL_GUARDED_BY(mutex_);
+};
+
+SparePages& Spare() {
+  static absl::NoDestructor<SparePages> spare;
+  return *spare;
+}
+
+std::span<std::byte> WholeHugePages(std::span<std::byte> aligned) {
+  return aligned.first(aligned.size() / kHugePage * kHugePage);
+}
+
+void Unmap(std::byte* begin, const std::byte* end) {
+  if (begin < end) munmap(begin, end - begin);
+}
+
+absl::Status NoMemory(size_t bytes) {
+  const int error = errno;
+  return absl::ErrnoToStatus(error, absl::StrCat("cannot get ", bytes, " bytes"));
+}
 
 }  // namespace
 
 absl::StatusOr<Pages> Pages::Allocate(size_t bytes) {
   const size_t mapped = bytes + kHugePage;
   void* address = mmap(nullptr, mapped, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (address == MAP_FAILED) return absl::ErrnoToStatus(errno, absl::StrCat("cannot get ", bytes, " bytes"));
+  if (address == MAP_FAILED) return NoMemory(bytes);
   Pages pages;
   pages.mapping_ = {static_cast<std::byte*>(address), mapped};
-  pages.bytes_ = pages.mapping_.subspan(-reinterpret_cast<uintptr_t>(address) % kHugePage, bytes);
-  madvise(pages.bytes_.data(), bytes / kHugePage * kHugePage, MADV_HUGEPAGE);
+  const std::span aligned = pages.mapping_.subspan(-reinterpret_cast<uintptr_t>(address) % kHugePage, bytes);
+  const std::span huge = WholeHugePages(aligned);
+  madvise(huge.data(), huge.size(), MADV_HUGEPAGE);
+  // Each moves by itself, so that blocks of any size make up blocks of any other.
+  for (size_t offset = 0; offset < huge.size(); offset += kHugePage) {
+    std::byte* const spare = Spare().Take();
+    if (spare == nullptr) break;
+    if (mremap(spare, kHugePage, kHugePage, MREMAP_MAYMOVE | MREMAP_FIXED, &huge[offset]) == MAP_FAILED)
+      return NoMemory(bytes);
+    std::memset(&huge[offset], 0, kHugePage);  // a write also takes it back from the kernel
+  }
+  pages.bytes_ = aligned;
   return pages;
 }
 
@@ -44,21 +98,30 @@ Pages& Pages::operator=(Pages&& other) noexcept {
 }
 
 Pages::~Pages() {
-  // Unlike munmap, this does not hold up the page faults of other threads.
-  for (size_t offset = 0; release_pause > Duration() && offset < bytes_.size(); offset += kReleasedAtOnce) {
-    const size_t size = std::min(kReleasedAtOnce, bytes_.size() - offset);
-    madvise(bytes_.data() + offset, size, MADV_DONTNEED);
-    std::this_thread::sleep_for(release_pause * size / kReleasedAtOnce);
+  std::byte* const end = mapping_.data() + mapping_.size();
+  const std::span huge = WholeHugePages(bytes_);
+  if (huge.empty()) {
+    Unmap(mapping_.data(), end);
+    return;
   }
-  if (!mapping_.empty()) munmap(mapping_.data(), mapping_.size());
+  Unmap(mapping_.data(), huge.data());
+  Unmap(huge.data() + huge.size(), end);
+  Spare().Put(huge);
 }
 
-GradualRelease::GradualRelease(Duration pause) : before_(std::exchange(release_pause, pause)) {}
-
-GradualRelease::~GradualRelease() { release_pause = before_; }
+uint64_t PrivateMemory() {
+  std::ifstream sums("/proc/self/smaps_rollup");
+  uint64_t anonymous = 0;
+  uint64_t lazily_free = 0;
+  for (std::string word; sums >> word;) {
+    if (word == "Anonymous:") sums >> anonymous;
+    if (word == "LazyFree:") sums >> lazily_free;
+  }
+  return (anonymous - lazily_free) << 10;
+}
 
 absl::StatusOr<Pages> ReadVerified(const Path& path, std::string_view sha256) {
-  ASSIGN_OR_RETURN(const File file, File::Open(path, O_RDONLY));
+  ASSIGN_OR_RETURN(const File file, File::Open(path, O_RDONLY, Caching::kNone));
   ASSIGN_OR_RETURN(const uint64_t size, file.Size());
   ASSIGN_OR_RETURN(Pages pages, Pages::Allocate(size));
   Sha256 hash;

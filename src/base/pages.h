@@ -8,12 +8,15 @@
 #include <string_view>
 
 #include "absl/status/statusor.h"
-#include "base/clock.h"
 #include "base/file.h"
 
 namespace genpin {
 
 // Zeroed memory that starts on a page boundary. Where it is large, it lies in huge pages.
+//
+// Those are never unmapped, since a virtual machine that frees a gigabyte may stop its network for a tenth of
+// a second (journal/keeping-memory.md). They wait for the next Pages, and the kernel may take them if it
+// must.
 class Pages {
  public:
   Pages() = default;
@@ -29,18 +32,8 @@ class Pages {
   std::span<std::byte> bytes_;
 };
 
-// While it lives, Pages that this thread destroys go back to the kernel in small pieces, with a pause after
-// each. A gigabyte at once can stall a virtual machine's network for a tenth of a second.
-class GradualRelease {
- public:
-  explicit GradualRelease(Duration pause);
-  GradualRelease(const GradualRelease&) = delete;
-  GradualRelease& operator=(const GradualRelease&) = delete;
-  ~GradualRelease();
-
- private:
-  const Duration before_;
-};
+// This process's memory that the kernel cannot take back, as it can cached files and waiting pages.
+uint64_t PrivateMemory();
 
 // What this process's children hold for it, in bytes.
 inline std::atomic<uint64_t>& ChildrenMemory() {

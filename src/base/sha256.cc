@@ -30,8 +30,8 @@ std::string Sha256Of(std::string_view bytes) {
   return hash.Finish();
 }
 
-absl::StatusOr<std::string> Sha256OfFile(const Path& path) {
-  ASSIGN_OR_RETURN(const File file, File::Open(path, O_RDONLY));
+absl::StatusOr<std::string> Sha256OfFile(const Path& path, Caching caching) {
+  ASSIGN_OR_RETURN(const File file, File::Open(path, O_RDONLY, caching));
   Sha256 hash;
   RETURN_IF_ERROR(ReadPieces(file, 0, 1 << 18, [&](std::string_view piece) {
     hash.Update(piece);

@@ -26,6 +26,6 @@ class Sha256 {
 std::string Sha256Of(std::string_view bytes);
 
 // Streams the file in constant memory.
-absl::StatusOr<std::string> Sha256OfFile(const Path& path);
+absl::StatusOr<std::string> Sha256OfFile(const Path& path, Caching caching = Caching::kUsual);
 
 }  // namespace genpin

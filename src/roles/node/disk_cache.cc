@@ -76,7 +76,7 @@ absl::Status Download::Finish() && {
 
 absl::StatusOr<File> DiskCache::OpenFile(std::string_view digest) const {
   if (!IsDigest(digest)) return absl::InvalidArgumentError("a file is named by its SHA-256, in hex");
-  return File::Open(files_ / digest, O_RDONLY);
+  return File::Open(files_ / digest, O_RDONLY, Caching::kNone);
 }
 
 absl::Status DiskCache::Verify(const std::string& digest) const {
@@ -84,7 +84,7 @@ absl::Status DiskCache::Verify(const std::string& digest) const {
   std::error_code unknown;
   if (!IsDigest(digest) || !fs::exists(path, unknown))
     return absl::NotFoundError(absl::StrCat(digest, " is not on this disk"));
-  if (Sha256OfFile(path).value_or("") == digest) return absl::OkStatus();
+  if (Sha256OfFile(path, Caching::kNone).value_or("") == digest) return absl::OkStatus();
   Remove(path);
   return absl::DataLossError(absl::StrCat(path.string(), " does not match its checksum"));
 }
@@ -102,7 +102,7 @@ absl::StatusOr<Download> DiskCache::Resume(uint64_t generation, const pb::FileRe
   std::error_code absent;
   if (fs::file_size(path, absent) > file.bytes() && !absent) Remove(path);
 
-  ASSIGN_OR_RETURN(File part, File::Open(path, O_RDWR | O_CREAT));
+  ASSIGN_OR_RETURN(File part, File::Open(path, O_RDWR | O_CREAT, Caching::kNone));
   RETURN_IF_ERROR(Link(generation, Path(kHeld) / file.sha256(), path.filename()).status());
   Download download(file, std::move(part), files_ / file.sha256());
   RETURN_IF_ERROR(ReadPieces(download.part_, 0, kBlockBytes, [&](std::string_view block) {

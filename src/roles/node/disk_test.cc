@@ -1,6 +1,10 @@
+#include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sys/mman.h>
 
 #include "base/cgroup.h"
+#include "base/pages.h"
+#include "base/pieces.h"
 #include "roles/node/data_directory.h"
 #include "roles/node/disk_cache.h"
 #include "roles/node/memory.h"
@@ -43,6 +47,36 @@ TEST_F(DiskCacheTest, KeepsWhatIsInUseAndTheLastServedGeneration) {
   EXPECT_TRUE(Has("serving"));
   cache_.Clean(5, std::vector<uint64_t>{4}, 0);
   EXPECT_FALSE(Has("previous"));
+}
+
+size_t CachedBytes(const File& file) {
+  const size_t size = file.Size().value();
+  const size_t page = getpagesize();
+  void* const mapped = mmap(nullptr, size, PROT_READ, MAP_SHARED, file.descriptor(), 0);
+  std::vector<unsigned char> states((size + page - 1) / page);
+  EXPECT_EQ(mincore(mapped, size, states.data()), 0);
+  munmap(mapped, size);
+  return page * std::ranges::count_if(states, [](unsigned char state) { return (state & 1) != 0; });
+}
+
+TEST_F(DiskCacheTest, FilesStayOutOfThePageCache) {
+  const std::string content((48 << 20) + 12345, 'x');
+  const size_t little = content.size() / 6;
+  const pb::FileRef ref = RefTo(content);
+  Download download = cache_.Resume(1, ref).value();
+  for (size_t at = 0; at < content.size(); at += 300'000)
+    ASSERT_TRUE(download.Append(std::string_view(content).substr(at, 300'000)).ok());
+  const File file = File::Open(cache_.Link(1, "part", ref.sha256() + ".part").value(), O_RDONLY).value();
+  EXPECT_LT(CachedBytes(file), little);
+  ASSERT_TRUE(std::move(download).Finish().ok());
+  EXPECT_LT(CachedBytes(file), little);
+  ASSERT_TRUE(cache_.Verify(ref.sha256()).ok());
+  EXPECT_LT(CachedBytes(file), little);
+  ASSERT_TRUE(ReadVerified(file.path(), ref.sha256()).ok());
+  EXPECT_LT(CachedBytes(file), little);
+  const auto ignore = [](std::string_view) { return absl::OkStatus(); };
+  ASSERT_TRUE(ReadPieces(cache_.OpenFile(ref.sha256()).value(), 0, 256 << 10, ignore).ok());
+  EXPECT_LT(CachedBytes(file), little);
 }
 
 TEST_F(DiskCacheTest, AFileSharedWithAGenerationInUseOutlivesItsFirstOne) {

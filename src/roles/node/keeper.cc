@@ -6,8 +6,6 @@
 
 #include "absl/algorithm/container.h"
 #include "absl/log/log.h"
-#include "base/pages.h"
-#include "base/random_delay.h"
 #include "roles/node/memory.h"
 
 namespace genpin {
@@ -19,16 +17,11 @@ using namespace std::chrono_literals;
 constexpr Duration kIdle = 3s;
 // While a copy waits for time to pass: for its retry, or for the patience with the controller to end.
 constexpr Duration kWaitingPoll = 500ms;
-// Freeing a generation can stall a node for a moment, so few may do it in the same seconds.
-constexpr Duration kUnloadSpread = 30s;
 constexpr Duration kFreePoll = 20ms;
 // Far longer than a request lives. After it, the next load goes ahead if both fit in memory.
 constexpr Duration kFreePatience = 10s;
 // For gateways to hear that a shard has moved.
 constexpr Duration kLinger = 2s;
-// Between two pieces of memory that are given back, and the same while a load waits for them.
-constexpr Duration kFreePause = 10ms;
-constexpr Duration kHurriedFreePause = 1ms;
 
 }  // namespace
 
@@ -65,7 +58,11 @@ Duration Keeper::Step(const std::stop_token& stop) {
   // Let go first, so that the memory is free for what comes.
   const ResidencyStep step = NextStep(heard);
   if (FreeOne()) return 0s;
-  if (step.action == ResidencyStep::Action::kUnload) return UnloadSoon(step.id);
+  if (step.action == ResidencyStep::Action::kUnload) {
+    Drop([&](const Copies::value_type& entry) { return entry.first.first == step.id; }, 0s);
+    LOG(INFO) << "generation " << step.id << " is unloaded";
+    return 0s;
+  }
   const Instant now = BootClock::now();
   if (absl::c_any_of(leaving_, [&](const Leaving& one) { return now - one.hidden_at < kFreePatience; }))
     return kFreePoll;
@@ -157,17 +154,6 @@ void Keeper::MakeRoom(uint64_t id) {
   }
 }
 
-// Every node hears of an acknowledgement at once. Unless the room is wanted, they spread the work out.
-Duration Keeper::UnloadSoon(uint64_t id) {
-  const Instant now = BootClock::now();
-  if (!unload_at_) unload_at_ = now + RandomDelay(0s, kUnloadSpread);
-  if (!Unfinished() && now < *unload_at_) return *unload_at_ - now;
-  unload_at_.reset();
-  Drop([&](const Copies::value_type& entry) { return entry.first.first == id; }, 0s);
-  LOG(INFO) << "generation " << id << " is unloaded";
-  return 0s;
-}
-
 void Keeper::Drop(absl::FunctionRef<bool(const Copies::value_type&)> unwanted, Duration linger) {
   std::erase_if(copies_, [&](const Copies::value_type& entry) {
     if (!unwanted(entry)) return false;
@@ -186,7 +172,6 @@ bool Keeper::FreeOne() {
       absl::c_find_if(leaving_, [](const Leaving& one) { return one.generation.use_count() == 1; });
   if (unused == leaving_.end()) return false;
   // At normal priority, as it takes locks that request threads need.
-  const GradualRelease gradually(Unfinished() ? kHurriedFreePause : kFreePause);
   leaving_.erase(unused);
   for (LocalCopy& copy : std::views::values(copies_)) copy.RetryNow();  // it may fit now
   return true;

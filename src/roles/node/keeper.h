@@ -5,7 +5,6 @@
 #include <cstdint>
 #include <map>
 #include <memory>
-#include <optional>
 #include <ranges>
 #include <set>
 #include <thread>
@@ -41,7 +40,6 @@ class Keeper {
   std::vector<uint64_t> ResidentGenerations() const;
   ResidencyStep NextStep(const ClusterView::Snapshot& heard);
   void MakeRoom(uint64_t id);
-  Duration UnloadSoon(uint64_t id);
   void Drop(absl::FunctionRef<bool(const Copies::value_type&)> unwanted, Duration linger);
   // Frees one that no request holds any more. Returns whether it did.
   bool FreeOne();
@@ -55,7 +53,6 @@ class Keeper {
 
   Copies copies_;  // wanted or resident
   std::set<uint64_t> room_made_for_;
-  std::optional<Instant> unload_at_;
   std::vector<Leaving> leaving_;
   IdleCpu idle_cpu_;
   std::jthread thread_;

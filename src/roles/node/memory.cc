@@ -36,13 +36,7 @@ uint64_t MemoryToLoad(const pb::Manifest& manifest, std::optional<uint32_t> shar
   return shard ? ShardLoadBytes(index, *shard) : SampleLoadBytes(index) + TowerLoadBytes(manifest);
 }
 
-uint64_t AnonymousMemory() {
-  uint64_t mapped = 0;
-  uint64_t resident = 0;
-  uint64_t from_files = 0;
-  std::ifstream("/proc/self/statm") >> mapped >> resident >> from_files;
-  return ((resident - from_files) * sysconf(_SC_PAGESIZE)) + ChildrenMemory();
-}
+uint64_t AnonymousMemory() { return PrivateMemory() + ChildrenMemory(); }
 
 absl::Status CheckFits(uint64_t needed, uint64_t used, uint64_t limit) {
   if (needed + used + kHeadroom <= limit) return absl::OkStatus();

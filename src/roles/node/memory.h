@@ -19,7 +19,7 @@ inline uint64_t MemoryLimit(uint64_t given) { return given != 0 ? given : System
 // The most that a shard, or else a gateway's part of a generation, takes while it loads.
 uint64_t MemoryToLoad(const pb::Manifest& manifest, std::optional<uint32_t> shard);
 
-// This process's memory that the kernel cannot take back by dropping cached files.
+// The memory of this process and its children that the kernel cannot take back.
 uint64_t AnonymousMemory();
 
 // RESOURCE_EXHAUSTED, with the sizes, unless `needed` fits beside `used` with room for requests.

@@ -1,0 +1,62 @@
+#include "base/pages.h"
+
+#include <gtest/gtest.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <vector>
+
+namespace genpin {
+namespace {
+
+constexpr size_t kMiB = 1 << 20;
+
+Pages Filled(size_t bytes, std::byte value) {
+  Pages pages = Pages::Allocate(bytes).value();
+  EXPECT_EQ(pages.bytes().size(), bytes);
+  EXPECT_EQ(std::ranges::count(pages.bytes(), std::byte{0}), bytes);
+  std::ranges::fill(pages.bytes(), value);
+  return pages;
+}
+
+bool IsInMemory(std::byte* page) {
+  unsigned char state = 0;
+  return mincore(page, 1, &state) == 0 && (state & 1) != 0;
+}
+
+TEST(Pages, FreedOnesMakeUpOthersOfAnySize) {
+  {
+    const Pages first = Filled((20 * kMiB) + 5, std::byte{1});
+    const Pages second = Filled(13 * kMiB, std::byte{2});
+  }
+  const Pages larger = Pages::Allocate(32 * kMiB).value();
+  for (size_t offset = 0; offset < 32 * kMiB; offset += kMiB)
+    EXPECT_TRUE(IsInMemory(&larger.bytes()[offset]));
+  EXPECT_EQ(std::ranges::count(larger.bytes(), std::byte{0}), 32 * kMiB);
+}
+
+TEST(Pages, ReusedOnesAreZeroedAndKeepWhatIsWritten) {
+  std::vector<Pages> held(3);
+  for (size_t round = 0; round < 20; ++round) {
+    const size_t bytes = round * 7'654'321 % (9 * kMiB);
+    held[round % held.size()] = Filled(bytes, std::byte{7});
+    for (const Pages& pages : held) {
+      madvise(pages.bytes().data(), pages.bytes().size(), MADV_PAGEOUT);  // as under pressure
+      EXPECT_EQ(std::ranges::count(pages.bytes(), std::byte{7}), pages.bytes().size());
+    }
+  }
+}
+
+TEST(Pages, OnlyThoseInUseCountAsPrivateMemory) {
+  for (int round = 0; round < 2; ++round) {
+    const uint64_t before = PrivateMemory();
+    Pages pages = Filled(64 * kMiB, std::byte{1});
+    const uint64_t holding = PrivateMemory();
+    EXPECT_GT(holding, before + (60 * kMiB));
+    pages = {};
+    EXPECT_LT(PrivateMemory(), holding - (60 * kMiB));
+  }
+}
+
+}  // namespace
+}  // namespace genpin
