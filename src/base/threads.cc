@@ -18,8 +18,6 @@
 #include <utility>
 #include <vector>
 
-#include "absl/synchronization/mutex.h"
-
 namespace genpin {
 
 namespace {
@@ -105,14 +103,15 @@ size_t CoreCount() {
   return limit > 0 ? std::min(limit, cpus) : cpus;
 }
 
-void ParallelFor(size_t count, absl::FunctionRef<void(size_t)> body) {
+size_t UsableThreads() { return background_here ? background_here->threads() : CoreCount(); }
+
+void ParallelFor(size_t count, absl::FunctionRef<void(size_t)> body, size_t threads) {
   std::atomic<size_t> next = 0;
   auto work = [&] {
     for (size_t i = next++; i < count; i = next++) body(i);
   };
-  const size_t threads = std::min(count, background_here ? background_here->threads : CoreCount());
   std::vector<std::jthread> others;
-  for (size_t i = 1; i < threads; ++i) {
+  for (size_t i = 1; i < std::min(count, threads); ++i) {
     others.emplace_back([&work, inherited = background_here] {
       background_here = inherited;
       work();
@@ -120,6 +119,8 @@ void ParallelFor(size_t count, absl::FunctionRef<void(size_t)> body) {
   }
   work();
 }
+
+size_t BackgroundShare() { return (CoreCount() + 3) / 4; }
 
 void EnterBackground(Background background) {
   Foreground();
@@ -134,9 +135,12 @@ void EnterBackground(Background background) {
 
 void InForeground(absl::FunctionRef<void()> body) { background_here ? Foreground().Do(body) : body(); }
 
+bool InBackground() { return background_here.has_value(); }
+
 bool BackgroundCancelled() { return background_here && background_here->cancelled(); }
 
 double IdleCpu::Share() {
+  const absl::MutexLock lock(mutex_);
   const Instant now = BootClock::now();
   if (now < checked_ + kShortest) return share_;
   const std::vector<uint32_t> cpus = AllowedCpus();
@@ -147,7 +151,7 @@ double IdleCpu::Share() {
     std::array<double, 5> times{};  // user, nice, system, idle, waiting for a disk
     if (line.starts_with("cpu ")) continue;
     std::istringstream(line.substr(3)) >> cpu >> times[0] >> times[1] >> times[2] >> times[3] >> times[4];
-    if (std::ranges::binary_search(cpus, cpu)) ticks += times[3] + times[4];
+    if (std::ranges::binary_search(cpus, cpu)) ticks += times[1] + times[3] + times[4];
   }
   const double before = std::exchange(
       idle_seconds_, ticks / static_cast<double>(sysconf(_SC_CLK_TCK)) / static_cast<double>(cpus.size()));
@@ -156,10 +160,6 @@ double IdleCpu::Share() {
         std::clamp((idle_seconds_ - before) / std::chrono::duration<double>(now - checked_).count(), 0., 1.);
   checked_ = now;
   return share_;
-}
-
-size_t IdleCpu::SpareThreads() {
-  return std::max<size_t>(1, std::lround(Share() * static_cast<double>(CoreCount()) / 3));
 }
 
 void AskForShortTurns() { Schedule(SCHED_OTHER, Niceness(), 200'000); }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "absl/functional/function_ref.h"
+#include "absl/synchronization/mutex.h"
 #include "base/cgroup.h"
 #include "base/clock.h"
 
@@ -22,14 +23,19 @@ void SetCoreLimit(double cores);
 // How many threads this process can keep busy: its limit, rounded up, or else its CPUs.
 size_t CoreCount();
 
-// Calls `body(i)` for each i below `count`, on up to CoreCount() threads or as many as Background allows, and
-// waits.
-void ParallelFor(size_t count, absl::FunctionRef<void(size_t)> body);
+// CoreCount(), or what Background allows.
+size_t UsableThreads();
+
+// Calls `body(i)` for each i below `count`, on up to `threads` threads, and waits.
+void ParallelFor(size_t count, absl::FunctionRef<void(size_t)> body, size_t threads = UsableThreads());
+
+// The threads that background work may have however busy the cores are, as a replica's are under any load.
+size_t BackgroundShare();
 
 struct Background {
-  // For ParallelFor. Low priority alone is not enough: once no core is idle, the kernel stops spreading the
-  // serving threads out, and they queue behind one another.
-  size_t threads = 1;
+  // Asked by each ParallelFor. Low priority alone is not enough: once no core is idle, the kernel stops
+  // spreading the serving threads out, and they queue behind one another.
+  std::function<size_t()> threads = BackgroundShare;
   // Whether the result is no longer wanted. Called from all of those threads.
   std::function<bool()> cancelled = [] { return false; };
 };
@@ -40,10 +46,11 @@ void EnterBackground(Background background);
 // Calls `body` on a thread that has not entered the background, and waits. A process that it starts has the
 // priority of serving.
 void InForeground(absl::FunctionRef<void()> body);
+bool InBackground();
 // ParallelTry asks before each piece. Never true outside background work.
 bool BackgroundCancelled();
 
-// How idle this process's CPUs are. One thread at a time.
+// How idle this process's CPUs are, where work of low priority counts as idle. Thread-safe.
 class IdleCpu {
  public:
   // The least time between two calls that tells anything: the kernel counts in hundredths of a second.
@@ -52,13 +59,12 @@ class IdleCpu {
   IdleCpu() { Share(); }
   // From 0 to 1, between the last two calls that lay far enough apart.
   double Share();
-  // As many as would leave most of that idle, and at least one.
-  size_t SpareThreads();
 
  private:
-  Instant checked_ = Instant::min();
-  double idle_seconds_ = 0;
-  double share_ = 0;
+  absl::Mutex mutex_;
+  Instant checked_ ABSL_GUARDED_BY(mutex_) = Instant::min();
+  double idle_seconds_ ABSL_GUARDED_BY(mutex_) = 0;
+  double share_ ABSL_GUARDED_BY(mutex_) = 0;
 };
 
 // Asks that the calling thread, and the threads it starts, run sooner after waking and for less

@@ -41,7 +41,7 @@ TEST(Background, GetsAShareOfABusyCoreAndLeavesMostOfIt) {
 TEST(Background, KeepsToItsThreadsAndEndsWhenCancelled) {
   std::jthread([] {
     std::atomic<size_t> done = 0;
-    EnterBackground({.threads = 2, .cancelled = [&] { return done >= 1000; }});
+    EnterBackground({.threads = [] { return size_t{2}; }, .cancelled = [&] { return done >= 1000; }});
     absl::Mutex mutex;
     std::set<std::thread::id> threads;
     const absl::Status status = ParallelTry(1'000'000, [&](size_t) {

@@ -17,8 +17,6 @@
 namespace genpin {
 namespace {
 
-constexpr double kUnusedMachine = 0.85;  // the share of its CPU that is idle
-
 struct Arguments {
   PublishOptions publish;
   bool dry_run = false;
@@ -44,14 +42,22 @@ auto Choices(const pb::Manifest& manifest) {
                     manifest.tower_ports().SerializeAsString(), settings.exact(), settings.mean_recall());
 }
 
+// The checks take a core for minutes in all, and this machine may be serving. So each step leaves a core idle
+// for each that others use then.
+void YieldToOthers() {
+  const auto idle = std::make_shared<IdleCpu>();
+  std::this_thread::sleep_for(IdleCpu::kShortest);
+  EnterBackground({.threads = [idle] {
+    const double share = std::max(0.0, (2 * idle->Share()) - 1);
+    return std::max<size_t>(BackgroundShare(), std::lround(share * static_cast<double>(CoreCount())));
+  }});
+}
+
 absl::Status Publish(Operator& cluster, const Arguments& arguments, RolloutCommand& rollout) {
   const CrashNotice notice(
       "publish crashed, as it may if its files change under it; `genpin status` shows whether it staged "
       "them");
-  // The checks take a core for minutes in all, and this machine may be serving.
-  IdleCpu idle;
-  std::this_thread::sleep_for(IdleCpu::kShortest);
-  EnterBackground({.threads = idle.Share() > kUnusedMachine ? CoreCount() : idle.SpareThreads()});
+  YieldToOthers();
   ProgressBar bar;
   RETURN_IF_ERROR(cluster.ReadConfig().status());
   if (absl::Status expected = cluster.CheckServing(rollout.stage_options()); !expected.ok()) {

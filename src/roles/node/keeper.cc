@@ -6,6 +6,7 @@
 
 #include "absl/algorithm/container.h"
 #include "absl/log/log.h"
+#include "base/threads.h"
 #include "roles/node/memory.h"
 
 namespace genpin {
@@ -47,7 +48,6 @@ void Keeper::FollowMemoryLimit() {
 }
 
 Duration Keeper::Step(const std::stop_token& stop) {
-  idle_cpu_.Share();
   FollowMemoryLimit();
   const ClusterView::Snapshot heard = node_.view.Read();
   if (heard.cluster_id.empty()) return kIdle;
@@ -186,7 +186,7 @@ void Keeper::Work(const LocalCopy& copy, bool urgent, const std::stop_token& sto
     return stop.stop_requested() || node_.view.Read().Wanted(copy.key().id) != copy.key();
   };
   const std::jthread yielding([&] {
-    EnterBackground({.threads = idle_cpu_.SpareThreads(), .cancelled = cancelled});
+    EnterBackground({.cancelled = cancelled});
     work();
   });
 }

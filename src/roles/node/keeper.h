@@ -11,7 +11,6 @@
 #include <vector>
 
 #include "absl/functional/function_ref.h"
-#include "base/threads.h"
 #include "roles/node/context.h"
 #include "roles/node/data_directory.h"
 #include "roles/node/local_copy.h"
@@ -54,7 +53,6 @@ class Keeper {
   Copies copies_;  // wanted or resident
   std::set<uint64_t> room_made_for_;
   std::vector<Leaving> leaving_;
-  IdleCpu idle_cpu_;
   std::jthread thread_;
 };
 
