@@ -4,6 +4,8 @@
 
 #include "base/status.h"
 #include "rollout/record/keys.h"
+#include "rollout/record/record.h"
+#include "rollout/record/traffic.h"
 
 namespace genpin {
 namespace {
@@ -45,6 +47,8 @@ absl::Status PlanWriter::Update(const pb::Record& record, const LiveNodes& nodes
   Plans plans = written_;
   placement_.Update(record, nodes, BootClock::now(), plans);
   fetch_planner_.Update(record, nodes, BootClock::now(), plans);
+  const bool unhurried = StagedIsRollback(record) && AnswersWell(Gateways(GroupsOf(nodes, record.config())));
+  for (auto& [name, plan] : plans) plan.set_unhurried_rollback(unhurried ? record.staged().id() : 0);
   if (const absl::Status status = Write(plans); !status.ok()) {
     trusted_until_ = Instant::min();
     return status;

@@ -23,6 +23,10 @@ constexpr Duration kReplicaStoreInterval = 15s;
 
 }  // namespace
 
+bool ClusterView::Snapshot::Urgent(uint64_t id) const {
+  return id == ids.floor || ids.floor == 0 || (staged_is_rollback && id != unhurried_rollback);
+}
+
 GenerationKey ClusterView::Snapshot::Wanted(uint64_t id) const {
   if (id == fence.floor.id) return fence.floor;
   return id == ids.staged ? staged : GenerationKey();
@@ -117,6 +121,7 @@ ClusterView::Snapshot ClusterView::Read() const {
                     .staged = staged_,
                     .epoch = epoch_,
                     .staged_is_rollback = staged_is_rollback_,
+                    .unhurried_rollback = plan_.unhurried_rollback(),
                     .trial_gateways = trial_gateways_};
   snapshot.assignment = assignment_;
   snapshot.takedowns_wanted =

@@ -30,6 +30,7 @@ class ClusterView {
     GenerationKey staged;
     uint64_t epoch = 0;
     bool staged_is_rollback = false;
+    uint64_t unhurried_rollback = 0;
     std::vector<uint64_t> trial_gateways;  // incarnations
     uint64_t takedowns_applied = 0;
     TakedownKey takedowns_wanted;
@@ -39,6 +40,8 @@ class ClusterView {
 
     // The floor's or the staged generation's key, or else one with id 0.
     GenerationKey Wanted(uint64_t id) const;
+    // Whether loading it comes before serving.
+    bool Urgent(uint64_t id) const;
     uint32_t ShardCount(const GenerationKey& key) const {
       return key.shards != 0 ? key.shards : usual_shards;
     }

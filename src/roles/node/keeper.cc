@@ -73,8 +73,7 @@ Duration Keeper::Step(const std::stop_token& stop) {
       continue;
     LocalCopy* copy = NextCopy(id, /*resident=*/false);
     if (copy == nullptr) continue;
-    const bool urgent = id == heard.ids.floor || heard.ids.floor == 0 || heard.staged_is_rollback;
-    Work(*copy, urgent, stop, [&] {
+    Work(*copy, stop, [&] {
       copy->Advance(stop);
       MakeRoom(id);
     });
@@ -85,7 +84,7 @@ Duration Keeper::Step(const std::stop_token& stop) {
   for (const uint64_t id : {heard.ids.floor, heard.ids.staged}) {
     LocalCopy* copy = NextCopy(id, /*resident=*/true);
     if (copy == nullptr) continue;
-    Work(*copy, /*urgent=*/false, stop, [&] { copy->Advance(stop); });
+    Work(*copy, stop, [&] { copy->Advance(stop); });
     return 0s;
   }
   return Unfinished() || !leaving_.empty() ? kWaitingPoll : kIdle;
@@ -177,13 +176,13 @@ bool Keeper::FreeOne() {
   return true;
 }
 
-// Work that is not urgent yields to serving, and ends early if its generation is withdrawn. A thread cannot
-// get its priority back, hence a new one each time.
-void Keeper::Work(const LocalCopy& copy, bool urgent, const std::stop_token& stop,
-                  absl::FunctionRef<void()> work) {
-  if (urgent) return work();
+// Work yields to serving unless it is urgent, and ends early if it becomes so or its generation is withdrawn.
+// A thread cannot get its priority back, hence a new one each time.
+void Keeper::Work(const LocalCopy& copy, const std::stop_token& stop, absl::FunctionRef<void()> work) {
+  const auto urgent = [&] { return !copy.resident() && node_.view.Read().Urgent(copy.key().id); };
+  if (urgent()) return work();
   const auto cancelled = [&] {
-    return stop.stop_requested() || node_.view.Read().Wanted(copy.key().id) != copy.key();
+    return stop.stop_requested() || urgent() || node_.view.Read().Wanted(copy.key().id) != copy.key();
   };
   const std::jthread yielding([&] {
     EnterBackground({.cancelled = cancelled});

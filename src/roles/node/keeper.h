@@ -42,7 +42,7 @@ class Keeper {
   void Drop(absl::FunctionRef<bool(const Copies::value_type&)> unwanted, Duration linger);
   // Frees one that no request holds any more. Returns whether it did.
   bool FreeOne();
-  void Work(const LocalCopy& copy, bool urgent, const std::stop_token& stop, absl::FunctionRef<void()> work);
+  void Work(const LocalCopy& copy, const std::stop_token& stop, absl::FunctionRef<void()> work);
   bool Unfinished() const;
   void CleanDisk(uint64_t before, size_t served_kept) const;
 

@@ -31,6 +31,18 @@ pb::Traffic TrafficOf(const Group& gateways) {
   return traffic;
 }
 
+bool AnswersWell(const Group& gateways) {
+  constexpr double kMostFailing = 0.01;
+  constexpr double kLateMs = 40;
+  double failing = 0;
+  for (const pb::NodeStatus* gateway : gateways) {
+    failing += gateway->partial_per_second();
+    for (const pb::Refusals& refusals : gateway->refusals()) failing += refusals.per_second();
+  }
+  const pb::Traffic answered = TrafficOf(gateways);
+  return failing < kMostFailing * answered.requests_per_second() && answered.p99_ms() <= kLateMs;
+}
+
 pb::Traffic RecentTraffic::Sustained(const pb::Traffic& traffic, Instant now) {
   const int64_t second = now.time_since_epoch() / std::chrono::seconds(1);
   by_second_[second] = traffic;

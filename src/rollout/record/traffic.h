@@ -14,6 +14,9 @@ namespace genpin {
 // Refused requests do not count: the serving generation did not carry them either.
 pb::Traffic TrafficOf(const Group& gateways);
 
+// Whether there is traffic, and nearly all of it is answered whole and in time.
+bool AnswersWell(const Group& gateways);
+
 // Tells lasting traffic from a burst.
 class RecentTraffic {
  public:

@@ -40,6 +40,22 @@ TEST(Traffic, RefusedRequestsDoNotCount) {
   EXPECT_EQ(TrafficOf({&gateway, &gateway}).requests_per_second(), 120);
 }
 
+TEST(Traffic, AClusterAnswersWellUnlessItRefusesOrIsLateOrHasNothingToAnswer) {
+  pb::NodeStatus well;
+  EXPECT_FALSE(AnswersWell({&well}));
+  well.set_requests_per_second(1000);
+  well.set_p99_ms(20);
+  well.add_refusals()->set_per_second(1);
+  EXPECT_TRUE(AnswersWell({&well, &well}));
+  pb::NodeStatus refusing = well;
+  refusing.add_refusals()->set_per_second(50);
+  pb::NodeStatus partial = well;
+  partial.set_partial_per_second(50);
+  pb::NodeStatus late = well;
+  late.set_p99_ms(100);
+  for (const pb::NodeStatus* other : {&refusing, &partial, &late}) EXPECT_FALSE(AnswersWell({&well, other}));
+}
+
 TEST(Traffic, ABurstIsNotSustainedAndAMinuteIs) {
   RecentTraffic recent;
   Instant now;

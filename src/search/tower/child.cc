@@ -139,7 +139,7 @@ std::unique_ptr<Runtime> Load(Pipe& parent) {
   absl::StatusOr<std::unique_ptr<Runtime>> runtime;
   // A thread cannot take its priority back, and the runners inherit the main one's.
   std::jthread([&] {
-    if (open.published()) EnterBackground({});
+    if (open.in_background()) EnterBackground({});
     runtime = Runtime::Open(open.graph(), open.published() ? &open.files() : nullptr);
   }).join();
   pb::TowerOpened opened = runtime.ok() ? (*runtime)->description() : pb::TowerOpened();

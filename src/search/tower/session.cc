@@ -123,8 +123,10 @@ absl::StatusOr<std::shared_ptr<const TowerSession>> TowerSession::Open(const Pat
   session->open_.set_graph(graph.string());
   session->open_.set_published(manifest != nullptr);
   if (manifest != nullptr) *session->open_.mutable_files() = manifest->tower_files();
+  session->open_.set_in_background(manifest != nullptr && InBackground());
   const absl::MutexLock lock(session->host_mutex_);
   ASSIGN_OR_RETURN(session->host_, Host::Start(session->open_, session->opened_));
+  session->open_.clear_in_background();  // requests wait for any later load
   session->inputs_ = PortsOf(session->opened_.inputs());
   session->outputs_ = PortsOf(session->opened_.outputs());
   return session;
