@@ -36,7 +36,7 @@ def stored_bytes(cluster: Cluster) -> int:
 
 @dataclass(frozen=True)
 class Footprint:
-    memory: int  # without cached files
+    memory: int  # without what the kernel can take back
     peak_memory: int  # with mapped files, such as the program's
     threads: int
     descriptors: int
@@ -46,8 +46,9 @@ class Footprint:
         process = Path(f"/proc/{node.pid}")
         lines = (line.split() for line in (process / "status").read_text().splitlines())
         status = {words[0]: words[1] for words in lines if len(words) > 1}
+        lazily_free = (process / "smaps_rollup").read_text().partition("LazyFree:")[2].split()[0]
         return Footprint(
-            memory=int(status["RssAnon:"]) << 10,
+            memory=(int(status["RssAnon:"]) - int(lazily_free)) << 10,
             peak_memory=int(status["VmHWM:"]) << 10,
             threads=int(status["Threads:"]),
             descriptors=len(list((process / "fd").iterdir())),
