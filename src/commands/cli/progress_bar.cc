@@ -31,6 +31,7 @@ void ProgressBar::Show(std::string_view step, double done, std::string_view deta
   const absl::MutexLock lock(mutex_);
   const Instant now = BootClock::now();
   const bool just_finished = done >= 1 && done_ < 1;
+  if (just_finished) step_ended_ = now;
   done_ = done;
   if (step != step_) {
     EndLine();
@@ -67,6 +68,9 @@ std::string ProgressBar::Line(double done, std::string_view detail, Instant now)
     const absl::Duration left = absl::Ceil(spent * ((1 - done) / done), absl::Seconds(1));
     absl::StrAppendFormat(&line, "  %s left", absl::FormatDuration(left));
   }
+  if (done == 1 && step_ended_ > step_began_)
+    absl::StrAppendFormat(&line, "  in %.1f s",
+                          std::chrono::duration<double>(step_ended_ - step_began_).count());
   if (!detail.empty()) absl::StrAppendFormat(&line, "  %s", detail);
   return line;
 }

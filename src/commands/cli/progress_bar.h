@@ -34,6 +34,7 @@ class ProgressBar {
   std::string line_ ABSL_GUARDED_BY(mutex_);
   double done_ ABSL_GUARDED_BY(mutex_) = 0;
   Instant step_began_ ABSL_GUARDED_BY(mutex_);
+  Instant step_ended_ ABSL_GUARDED_BY(mutex_);
   Instant drawn_ ABSL_GUARDED_BY(mutex_);
   bool line_open_ ABSL_GUARDED_BY(mutex_) = false;
 };

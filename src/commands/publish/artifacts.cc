@@ -16,8 +16,10 @@
 namespace genpin {
 namespace {
 
+// An upload mostly waits for the store, so they outnumber the cores.
+constexpr size_t kUploadsForThread = 4;
 // Enough to fill a link, and few enough to leave the store to the gateways' permit rounds.
-constexpr size_t kUploadsAtOnce = 8;
+constexpr size_t kMostUploads = 16;
 
 absl::StatusOr<pb::FileRef> Measure(const Path& directory, const std::string& name) {
   pb::FileRef file;
@@ -53,6 +55,7 @@ absl::StatusOr<std::map<std::string, Path>> ChecksumFiles(const Path& tower_dire
   const size_t of_tower = manifest.tower_files_size();
   std::vector<pb::FileRef> files = AllFiles(manifest);
   std::atomic<size_t> done = 0;
+  progress("Checking files", 0);
   RETURN_IF_ERROR(ParallelTry(files.size(), [&](size_t i) -> absl::Status {
     if (i < of_tower) {
       ASSIGN_OR_RETURN(files[i], Measure(tower_directory, files[i].name()));
@@ -80,21 +83,17 @@ absl::Status UploadFiles(const StoreLayout& catalog, const pb::Manifest& manifes
   double total = 0;
   for (const pb::FileRef& file : files) total += static_cast<double>(file.bytes());
 
-  std::atomic<size_t> next = 0;
   std::atomic<uint64_t> done = 0;
   progress("Uploading", 0);
-  return ParallelTry(kUploadsAtOnce, [&](size_t) {
-    for (size_t i = next++; i < files.size(); i = next++) {
-      const Path& source = sources.at(files[i].sha256());
-      if (const absl::Status status = catalog.PutFile(files[i], source); !status.ok()) {
-        next = files.size();
-        return Annotate(status,
-                        absl::StrCat("nothing was staged, since ", source.string(), " could not be stored"));
-      }
-      progress("Uploading", static_cast<double>(done += files[i].bytes()) / total);
-    }
+  const auto upload = [&](size_t i) {
+    const Path& source = sources.at(files[i].sha256());
+    RETURN_IF_ERROR(
+        Annotate(catalog.PutFile(files[i], source),
+                 absl::StrCat("nothing was staged, since ", source.string(), " could not be stored")));
+    progress("Uploading", static_cast<double>(done += files[i].bytes()) / total);
     return absl::OkStatus();
-  });
+  };
+  return ParallelTry(files.size(), upload, std::min(kMostUploads, kUploadsForThread * UsableThreads()));
 }
 
 absl::Status DownloadIndex(const StoreLayout& catalog, const pb::IndexDescription& index,

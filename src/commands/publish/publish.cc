@@ -64,6 +64,7 @@ absl::StatusOr<CheckedPair> CheckPair(const PublishOptions& options, const Store
   ASSIGN_OR_RETURN(pair.sources,
                    ChecksumFiles(options.tower.parent_path(), options.index, manifest, progress));
 
+  progress("Checking the pair", 0);
   ASSIGN_OR_RETURN(const std::unique_ptr<LocalIndex> index, LocalIndex::Open(options.index));
   pair.affinity = MeasureAffinity(*index, trial.requests, trial.vectors);
   RETURN_IF_ERROR(CheckAffinity(options, pair.affinity));
@@ -73,9 +74,11 @@ absl::StatusOr<CheckedPair> CheckPair(const PublishOptions& options, const Store
   ASSIGN_OR_RETURN(pair.inherited, CheckOneRun(options, catalog, *trial.tower, pair.run));
   AddKnownAnswers(*trial.tower, pair.run.sketch(), trial.requests, manifest);
   trial.tower.reset();  // the fit needs the memory
+  progress("Checking the pair", 0.5);
   // The operator has said that a weak pair is meant to be so.
   if (!IsWeak(pair.affinity))
     *manifest.mutable_quality() = MeasureQuality(*index, pair.run.sketch(), trial.held_out);
+  progress("Checking the pair", 1);
   ASSIGN_OR_RETURN(*manifest.mutable_calibration(),
                    FitSearch(options.index, trial.vectors, options.search, progress));
   return pair;

@@ -10,6 +10,7 @@
 #include "base/json.h"
 #include "base/sha256.h"
 #include "base/status.h"
+#include "base/threads.h"
 #include "commands/publish/artifacts.h"
 #include "commands/publish/vector_sketch.h"
 #include "google/protobuf/util/message_differencer.h"
@@ -115,7 +116,14 @@ absl::StatusOr<std::vector<pb::RunRecord>> ReadRunRecords(const StoreLayout& cat
 
 pb::RunRecord DescribeRun(const pb::Manifest& manifest, const LocalIndex& index) {
   VectorSketcher sketcher;
-  index.ForEachItem([&](int64_t id, std::span<const float> row) { sketcher.Add(id, row); });
+  absl::Mutex mutex;
+  ParallelFor(index.shards().size(), [&](size_t shard) {
+    const Items& items = index.shards()[shard];
+    VectorSketcher own;
+    for (size_t item = 0; item < items.size(); ++item) own.Add(items.ids[item], items.Row(item));
+    const absl::MutexLock lock(mutex);
+    sketcher.Add(own);
+  });
   pb::RunRecord run = WithoutVectors(manifest);
   *run.mutable_sketch() = sketcher.sketch();
   return run;

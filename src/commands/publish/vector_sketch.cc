@@ -45,6 +45,17 @@ void VectorSketcher::Add(int64_t id, std::span<const float> vector) {
   sketch_.set_sample_hashes(bucket, item_hash);
 }
 
+void VectorSketcher::Add(const VectorSketcher& others) {
+  for (int bucket = 0; bucket < kBuckets; ++bucket) {
+    sketch_.set_id_sums(bucket, sketch_.id_sums(bucket) + others.sketch_.id_sums(bucket));
+    sketch_.set_item_sums(bucket, sketch_.item_sums(bucket) + others.sketch_.item_sums(bucket));
+    if (others.lowest_hashes_[bucket] >= lowest_hashes_[bucket]) continue;
+    lowest_hashes_[bucket] = others.lowest_hashes_[bucket];
+    sketch_.set_sample_ids(bucket, others.sketch_.sample_ids(bucket));
+    sketch_.set_sample_hashes(bucket, others.sketch_.sample_hashes(bucket));
+  }
+}
+
 bool Disagree(const pb::VectorSketch& a, const pb::VectorSketch& b) {
   for (int i = 0; i < std::min(BucketsOf(a), BucketsOf(b)); ++i) {
     if (a.sample_hashes(i) == 0 || b.sample_hashes(i) == 0) continue;

@@ -19,6 +19,7 @@ class VectorSketcher {
 
   // In any order.
   void Add(int64_t id, std::span<const float> vector);
+  void Add(const VectorSketcher& others);
   const pb::VectorSketch& sketch() const { return sketch_; }
 
  private:

@@ -37,6 +37,19 @@ TEST(VectorSketch, ATenthOfTheVectorsMovedShowsInATwentiethOfTheCatalog) {
   EXPECT_TRUE(Disagree(Sketch(iota(0, 1'000'000)), Sketch(iota(0, 50'000), tenth)));
 }
 
+TEST(VectorSketch, PartsAddUpToTheWhole) {
+  VectorSketcher whole;
+  std::array<VectorSketcher, 3> parts;
+  for (int64_t id = 0; id < 10'000; ++id) {
+    const std::array vector{static_cast<float>(id)};
+    whole.Add(id, vector);
+    parts[id % parts.size()].Add(id, vector);
+  }
+  VectorSketcher sum;
+  for (const VectorSketcher& part : parts) sum.Add(part);
+  EXPECT_EQ(sum.sketch().SerializeAsString(), whole.sketch().SerializeAsString());
+}
+
 // Stored sketches must go on matching new ones.
 TEST(VectorSketch, ItsHashesNeverChange) {
   const pb::VectorSketch sketch = Sketch(iota(0, 1));

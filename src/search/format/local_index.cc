@@ -4,6 +4,7 @@
 
 #include "absl/container/flat_hash_set.h"
 #include "base/status.h"
+#include "base/threads.h"
 
 namespace genpin {
 
@@ -30,16 +31,17 @@ absl::StatusOr<std::unique_ptr<LocalIndex>> LocalIndex::Open(const Path& directo
 absl::flat_hash_map<int64_t, std::vector<float>> LocalIndex::VectorsOf(std::span<const int64_t> ids) const {
   const absl::flat_hash_set<int64_t> wanted(ids.begin(), ids.end());
   absl::flat_hash_map<int64_t, std::vector<float>> vectors;
-  ForEachItem([&](int64_t id, std::span<const float> row) {
-    if (wanted.contains(id)) vectors[id].assign(row.begin(), row.end());
+  absl::Mutex mutex;
+  ParallelFor(shards_.size(), [&](size_t shard) {
+    const Items& items = shards_[shard];
+    for (size_t item = 0; item < items.size(); ++item) {
+      if (!wanted.contains(items.ids[item])) continue;
+      std::vector<float> row(items.Row(item).begin(), items.Row(item).end());
+      const absl::MutexLock lock(mutex);
+      vectors[items.ids[item]] = std::move(row);
+    }
   });
   return vectors;
-}
-
-void LocalIndex::ForEachItem(absl::FunctionRef<void(int64_t id, std::span<const float> row)> visit) const {
-  for (const Items& shard : shards_) {
-    for (size_t item = 0; item < shard.size(); ++item) visit(shard.ids[item], shard.Row(item));
-  }
 }
 
 std::vector<float> LocalIndex::SampleVectors(size_t count, uint64_t seed) const {

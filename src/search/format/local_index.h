@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
-#include "absl/functional/function_ref.h"
 #include "search/format/description.h"
 #include "search/format/items.h"
 
@@ -22,9 +21,6 @@ class LocalIndex {
 
   // The vectors of those of `ids` that are in the index. Walks all ids, so ask once.
   absl::flat_hash_map<int64_t, std::vector<float>> VectorsOf(std::span<const int64_t> ids) const;
-
-  // Calls `visit` with every item's id and float32 vector, in no particular order, on this thread.
-  void ForEachItem(absl::FunctionRef<void(int64_t id, std::span<const float> row)> visit) const;
 
   // `count` items drawn uniformly, as [count, dim].
   std::vector<float> SampleVectors(size_t count, uint64_t seed) const;
