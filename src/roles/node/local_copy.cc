@@ -78,6 +78,11 @@ absl::Status LocalCopy::Step(const std::stop_token& stop) {
     if (fetch_->complete()) Report(State::FETCHED);  // peers need not wait for the load
     return absl::OkStatus();
   }
+  // A load keeps the priority that it begins with, and the controller may be about to lower a rollback's.
+  if (learnt) {
+    Report(State::FETCHED);
+    return absl::OkStatus();
+  }
   // Load, unless this was only a look at the files or their repair.
   ASSIGN_OR_RETURN(const LocalGeneration files, fetch_->Finish());
   digests_ = fetch_->Digests();
