@@ -34,8 +34,7 @@ volatile sig_atomic_t present_run = 0;
 uint64_t ProcessBytes(std::string_view field) {
   std::ifstream status("/proc/self/status");
   uint64_t kib = 0;
-  for (std::string word; status >> word && word != field;) {
-  }
+  for (std::string word; status >> word && word != field;) continue;
   status >> kib;
   return kib << 10;
 }
@@ -96,12 +95,6 @@ class Runner {
     signature_ = Signature::Of(PortsOf(runtime_.description().inputs()), ports_).value();
   }
 
-  bool TakesStrings() const {
-    return std::ranges::any_of(PortsOf(runtime_.description().inputs()), [](const auto& input) {
-      return input.second.type == ONNX_TENSOR_ELEMENT_DATA_TYPE_STRING;
-    });
-  }
-
   void Run(const pb::TowerRun& run, pb::TowerResult& result) const try {
     const Ort::Value output =
         runtime_.Run(signature_.names(),
@@ -115,11 +108,14 @@ class Runner {
                  std::span(result.mutable_values()->mutable_data(), info.GetElementCount()));
     });
   } catch (const std::exception& error) {
+    const bool takes_strings = std::ranges::any_of(runtime_.description().inputs(), [](const auto& input) {
+      return input.second.type() == ONNX_TENSOR_ELEMENT_DATA_TYPE_STRING;
+    });
     const absl::Status why =
         !arena_.denial().ok()
             ? arena_.denial()
             : absl::InvalidArgumentError(absl::StrCat("the tower failed on this request: ",
-                                                      WithoutValues(error.what(), TakesStrings())));
+                                                      WithoutValues(error.what(), takes_strings)));
     result.set_code(why.raw_code());
     result.set_message(why.message());
   }

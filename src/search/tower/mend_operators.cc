@@ -15,6 +15,7 @@
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_split.h"
 #include "search/tower/element_types.h"
+#include "search/tower/failure_text.h"
 
 namespace genpin {
 namespace {
@@ -150,7 +151,7 @@ struct Kernel {
       Reduce(tensors, out, 0, [](uint64_t sum, uint64_t n) { return sum + (n * n); });
     } else if (op != kFillEmpty && sizeof(T) == 8) {
       throw std::domain_error(
-          absl::StrCat(op, " is not exact for 64-bit integers; cast its input to a float"));
+          absl::StrCat(kQuotesNoValue, op, " is not exact for 64-bit integers; cast its input to a float"));
     }
   }
 
