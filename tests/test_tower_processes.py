@@ -72,8 +72,8 @@ FATAL = {
         [list(range(-1, -101, -1)), [-(2**20)], [-(2**30)]],
     ),
     "a crash": (
-        "k = ReduceMin(seen, one) n = Reshape(k, one) cut = Slice(table, zero, n) "
-        "flat = Reshape(cut, any) made = com.microsoft.BiasGelu(flat, flat)",
+        "k = ReduceMin(seen, one) n = Reshape(k, one) cut = Slice(kernel, zero, n, one) "
+        "made = GRU<hidden_size=2>(cut, gates, gates)",
         [[0]],
     ),
     "an endless loop": (
@@ -92,7 +92,8 @@ def test_a_fatal_request_costs_only_itself(cluster, tmp_path, name):
         "user_vector = Add(pooled, none)",
         history_inputs(batch=1) + ", int64[1, m] seen",
         nothing=np.float32(0),
-        any=[-1],
+        kernel=np.ones((1, 1, 2), np.float32),
+        gates=np.ones((1, 6, 2), np.float32),
     )
     model.opset_import.add(domain="com.microsoft", version=1)
     cluster.publish(write_run(tmp_path, model, seen(histories(), [1, 2])))
@@ -103,9 +104,11 @@ def test_a_fatal_request_costs_only_itself(cluster, tmp_path, name):
     for ids in fatal * 20:
         outcomes = ask_together(cluster, [*good[:7], *seen(good[:1], ids), *good[7:]])
         culprit = outcomes.pop(7)
+        if name == "a crash":
+            assert isinstance(culprit, Refused) and "crashed" in str(culprit)
         if isinstance(culprit, Refused):
             assert culprit.code == StatusCode.INVALID_ARGUMENT
-        else:  # A stray write may hit nothing, and a later runtime may mend the operator.
+        else:  # A stray write may hit nothing.
             assert name != "an endless loop" and culprit.user_vector == outcomes[0].user_vector
         require_right(cluster, good, outcomes)
     assert gateway.running() and memory(gateway) < before + (16 << 20)
