@@ -10,9 +10,8 @@ from pathlib import Path
 import numpy as np
 import pytest
 from grpc import StatusCode
-from test_tower_safety import wide_tower
 from test_towers import ask_together, require_right
-from towers import DIM, histories, history_inputs, tower, write_run
+from towers import DIM, histories, history_inputs, item_vectors, tower, write_run
 
 from genpin import Refused
 from harness.program import wait_until
@@ -118,7 +117,7 @@ def test_two_hosts_take_turns_and_an_unloaded_tower_does_not_count(start_cluster
     size = 64 << 20
     cluster = start_cluster(2, 1)
     gateway = cluster.nodes("gateway")[0]
-    export = write_run(tmp_path, wide_tower(size // (4 * DIM)))
+    export = write_run(tmp_path, tower(table=np.resize(item_vectors(), (size // (4 * DIM), DIM))))
     requests = list(histories(20, seed=2))
     hosts = set()
 
