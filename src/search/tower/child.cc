@@ -135,6 +135,7 @@ std::unique_ptr<Runtime> Load(Pipe& parent) {
   absl::StatusOr<std::unique_ptr<Runtime>> runtime;
   // A thread cannot take its priority back, and the runners inherit the main one's.
   std::jthread([&] {
+    ReportDeathTo(parent);  // the spare stack is for each thread
     if (open.in_background()) EnterBackground({});
     runtime = Runtime::Open(open.graph(), open.published() ? &open.files() : nullptr);
   }).join();
