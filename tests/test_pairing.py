@@ -85,7 +85,7 @@ BAD_TOWERS = {
     ),
     "division by zero": (
         lambda: tower(pooling=towers.POOLING.replace("Mod(item_ids, rows)", "Mod(one, item_ids)")),
-        "integer division by zero",
+        "Integer modulo by zero",
     ),
     "a crash while loading": (
         lambda: tower(
