@@ -4,6 +4,8 @@
 #include <dlfcn.h>
 #include <sanitizer/tsan_interface.h>
 
+#include <csignal>
+
 #include "absl/base/internal/spinlock_wait.h"
 #include "absl/synchronization/mutex.h"
 
@@ -12,6 +14,14 @@ extern "C" const char* __tsan_default_suppressions() { return "thread:aws_thread
 
 extern "C" const char* __tsan_default_options() {
   return "halt_on_error=1:ignore_noninstrumented_modules=1:allow_addr2line=1";
+}
+
+extern "C" decltype(sigaction) __sigaction, __interceptor_sigaction;
+
+// TSan holds a timer's signal back until instrumented code runs, which a tower's endless loop never does. So
+// the kernel delivers that one itself.
+extern "C" int sigaction(int signal, const struct sigaction* action, struct sigaction* before) noexcept {
+  return (signal == SIGPROF ? __sigaction : __interceptor_sigaction)(signal, action, before);
 }
 
 namespace {
