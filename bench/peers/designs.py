@@ -23,6 +23,15 @@ DESIGNS = [
 ]
 
 
+# The sweep's best.
+UNSHARDED_FINALISTS = [
+    Design("faiss", "IVF4096,PQ64x4fsr,RFlat", 1),
+    Design("scann", "4000,ah2,soar,bf16", 1),
+    Design("faiss", "IVF1024,PQ64x4fsr,RFlat", 1),
+    Design("scann", "4000,ah2", 1),
+]
+
+
 def starting_efforts(design: Design, target: str) -> list[Effort]:
     """By rising depth of re-scoring."""
     if design.shards == 1:

@@ -98,13 +98,13 @@ class Index:
         self._pool = ThreadPoolExecutor(threads)
         each = max(1, threads // design.shards)
         self._shards = list(
-            self._pool.map(lambda rows: build(design.recipe, vectors[rows], each), self._rows)
+            self._pool.map(lambda rows: build(design.recipe, vectors if design.shards == 1 else vectors[rows], each), self._rows)
         )
 
-    def search(self, queries: Floats, effort: Effort) -> Rows:
-        """The best rows for each query, found on all threads."""
+    def search(self, queries: Floats, effort: Effort, count: int) -> Rows:
+        """The best `count` rows for each query, found on all threads."""
         batches = np.array_split(queries, max(5, len(queries) // 250))
-        found = self._pool.map(lambda batch: self._merge(self._ask_shards(batch, effort)), batches)
+        found = self._pool.map(lambda batch: self._merge(self._ask_shards(batch, effort), count), batches)
         return np.concatenate(list(found))
 
     def cpu_us(self, queries: Floats, effort: Effort) -> float:
@@ -117,8 +117,8 @@ class Index:
     def _ask_shards(self, queries: Floats, effort: Effort) -> list[tuple[Rows, Floats]]:
         return [search(queries, effort) for search in self._shards]
 
-    def _merge(self, results: list[tuple[Rows, Floats]]) -> Rows:
+    def _merge(self, results: list[tuple[Rows, Floats]], count: int) -> Rows:
         rows = np.hstack([own[found] for own, (found, _) in zip(self._rows, results, strict=True)])
         # An unfilled slot scores NaN in ScaNN and the lowest float in Faiss: both sort last.
         order = np.argsort(-np.hstack([scores for _, scores in results]), axis=1)
-        return np.take_along_axis(rows, order[:, :COUNT], axis=1)
+        return np.take_along_axis(rows, order[:, :count], axis=1)

@@ -1,18 +1,22 @@
 """Measures the CPU that ScaNN and Faiss spend on one top-200 search."""
 
 import argparse
+import itertools
+import re
 import secrets
+import sys
 import time
 from pathlib import Path
 
 from harness.export import reference_directory
 from harness.program import ROOT
 from peers import finalists, main_job, report
-from peers.designs import DESIGNS
+from peers.alone import Contestant
+from peers.designs import DESIGNS, UNSHARDED_FINALISTS
 from peers.main_job import MainJob
 from peers.sweep import sweep
 from peers.tuning import Point
-from peers.workload import load_workload
+from peers.workload import load_slice, load_workload
 
 SWEEP_RESULTS = Path(__file__).with_name("sweep.json")
 PLOT = ROOT / "docs/images/peers.png"
@@ -37,9 +41,12 @@ def compare(args: argparse.Namespace) -> None:
 
 
 def alone(args: argparse.Namespace) -> None:
-    winners = report.winners(report.load(SWEEP_RESULTS))
-    unsharded = {key: point for key, point in winners.items() if point.design.shards == 1}
-    report.print_table(finalists.measure(unsharded, load_workload(args.export), lambda: None))
+    workload = load_slice(args.index, args.queries, args.shards)
+    designs = [design for design in UNSHARDED_FINALISTS if re.search(args.only, str(design))]
+    contestants = [Contestant(design, workload, args.batch) for design in designs]
+    for _ in itertools.chain([""], sys.stdin if args.prompted else []):
+        report.print_table([point for contestant in contestants for point in contestant.time()])
+        sys.stdout.flush()
 
 
 def sweep_designs(args: argparse.Namespace) -> None:
@@ -74,7 +81,12 @@ def main() -> None:
 
     mode = modes.add_parser("alone", help="time the best unsharded designs, to set beside search_lab")
     mode.set_defaults(run=alone)
-    mode.add_argument("export", type=Path, help="written by tools/make_export.py")
+    mode.add_argument("index", type=Path, help="whose items are searched")
+    mode.add_argument("queries", type=Path, help="user vectors, as raw float32")
+    mode.add_argument("--shards", type=int, help="take only the items of this many, and scale the cost")
+    mode.add_argument("--batch", type=int, default=128, help="queries in a call")
+    mode.add_argument("--only", default="", help="designs whose name matches this")
+    mode.add_argument("--prompted", action="store_true", help="time again for each line of input, to take turns")
 
     mode = modes.add_parser("sweep", help="try every design")
     mode.set_defaults(run=sweep_designs)

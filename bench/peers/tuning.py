@@ -47,14 +47,15 @@ class Tuner:
         print(f"{design}: built in {time.monotonic() - started:.0f} s", file=sys.stderr)
 
     def _recall(self, which: Rows, effort: Effort) -> Floats:
-        return self._workload.recall(which, self._index.search(self._workload.queries[which], effort))
+        found = self._index.search(self._workload.queries[which], effort, self._workload.count)
+        return self._workload.recall(which, found)
 
     def judge(self, effort: Effort) -> Point:
         """The point has no time yet."""
         if effort not in self._judged:
             recall = self._recall(self._all, effort)
             self._suspects = np.argsort(recall)[:SUSPECTS]
-            figures = (recall.mean(), recall.min(), (recall < RECALL).mean())
+            figures = (recall.mean(), recall.min(), (recall < self._workload.floor).mean())
             self._judged[effort] = Point(self._design, effort, 0, *(round(float(x), 5) for x in figures))
         return self._judged[effort]
 
@@ -69,7 +70,7 @@ class Tuner:
     def _may_meet(self, target: str, effort: Effort) -> bool:
         """A cheap screen, on the hardest queries so far or on a tenth of all."""
         if target == "floor":
-            return bool(self._recall(self._suspects, effort).min() >= RECALL)
+            return bool(self._recall(self._suspects, effort).min() >= self._workload.floor)
         return bool(self._recall(self._all[::10], effort).mean() >= RECALL - 0.002)
 
     def reach(self, target: str, start: Effort) -> Point | None:

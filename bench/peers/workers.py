@@ -7,8 +7,6 @@ from concurrent.futures import ProcessPoolExecutor
 
 def process_pool(jobs: int) -> tuple[ProcessPoolExecutor, int]:
     """Also returns the threads that each job may use."""
-    # Read by the workers' OpenBLAS at import. A search must stay on the thread that is timed.
-    os.environ["OPENBLAS_NUM_THREADS"] = "1"
     pool = ProcessPoolExecutor(jobs, multiprocessing.get_context("spawn"))
     # More than a fair share, since some designs are done long before the others.
     return pool, max(1, 2 * len(os.sched_getaffinity(0)) // jobs)

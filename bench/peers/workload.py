@@ -2,10 +2,14 @@
 
 import itertools
 import json
+import os
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
+import faiss
 import numpy as np
 import onnxruntime
 from numpy.typing import NDArray
@@ -16,22 +20,30 @@ Rows = NDArray[np.int64]
 COUNT = 200
 QUERIES = 10_000
 TIE_TOLERANCE = 1e-5
-QUERIES_PER_BLOCK = 250
+QUERIES_PER_BLOCK = 1000
+ROWS_EXTENT = 80  # where a shard file's header says where its rows lie
 
 
 @dataclass(frozen=True)
 class Workload:
-    vectors_file: Path
+    vectors: Callable[[], Floats]  # loads them
     queries: Floats  # [queries, dim]
-    best_rows: Rows  # [queries, 2 * COUNT]: each query's exact top, padded with -2 after any ties
+    best_rows: Rows  # [queries, 2 * count]: each query's exact top, padded with -2 after any ties
 
-    def vectors(self) -> Floats:
-        return np.ascontiguousarray(np.load(self.vectors_file), np.float32)
+    @property
+    def count(self) -> int:
+        """Of an answer. A slice of a catalog holds its share of COUNT."""
+        return int(self.best_rows.shape[1]) // 2
+
+    @property
+    def floor(self) -> np.float32:
+        """The least recall of an answer. The worst of many short ones is lower by chance, so they get more room."""
+        return np.float32(1 - 0.05 * (COUNT / self.count) ** 0.5)
 
     def recall(self, which: Rows, found: Rows) -> Floats:
         """The recall of each row of `found`, which answers the queries numbered `which`."""
         hits = [np.isin(self.best_rows[q], rows).sum() for q, rows in zip(which, found, strict=True)]
-        return (np.minimum(hits, COUNT) / COUNT).astype(np.float32)
+        return (np.minimum(hits, self.count) / self.count).astype(np.float32)
 
 
 def _embed(export: Path, count: int) -> Floats:
@@ -47,22 +59,41 @@ def _embed(export: Path, count: int) -> Floats:
     return np.array(vectors, np.float32)
 
 
-def _exact_top(scores: Floats) -> Rows:
-    # A sample's 200th score is a lower bound for the whole, and far cheaper than a full partition.
-    sample = scores[:: max(1, len(scores) // 50_000)]
-    rows = np.flatnonzero(scores >= np.partition(sample, -2 * COUNT)[-2 * COUNT])
-    rows = rows[np.argsort(-scores[rows])[: 2 * COUNT]]
-    last = scores[rows[COUNT - 1]]
-    return np.where(scores[rows] >= last - TIE_TOLERANCE * abs(last), rows, -2)
+def _exact_top(vectors: Floats, count: int, queries: Floats) -> Rows:
+    faiss.omp_set_num_threads(1)
+    scores, rows = faiss.knn(queries, vectors, 2 * count, faiss.METRIC_INNER_PRODUCT)
+    last = scores[:, [count - 1]]
+    return np.where(scores >= last - TIE_TOLERANCE * abs(last), rows, -2)
+
+
+def _answered(vectors: Callable[[], Floats], queries: Floats, count: int) -> Workload:
+    blocks = np.array_split(queries, max(1, len(queries) // QUERIES_PER_BLOCK))
+    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+        best = list(pool.map(partial(_exact_top, vectors(), count), blocks))
+    return Workload(vectors, queries, np.concatenate(best))
+
+
+def _export_vectors(export: Path) -> Floats:
+    return np.ascontiguousarray(np.load(export / "item_vectors.npy"), np.float32)
 
 
 def load_workload(export: Path) -> Workload:
     """Runs the tower on the export's first requests and answers them by brute force."""
-    queries = _embed(export, QUERIES)
-    vectors_file = export / "item_vectors.npy"
-    vectors = np.load(vectors_file).astype(np.float32, copy=False)
-    best: list[Rows] = []
-    with ThreadPoolExecutor() as pool:
-        for first in range(0, len(queries), QUERIES_PER_BLOCK):
-            best += pool.map(_exact_top, queries[first : first + QUERIES_PER_BLOCK] @ vectors.T)
-    return Workload(vectors_file, queries, np.array(best))
+    return _answered(partial(_export_vectors, export), _embed(export, QUERIES), COUNT)
+
+
+def _shard_vectors(files: list[Path], dim: int) -> Floats:
+    def rows(file: Path) -> Floats:
+        offset, size = np.fromfile(file, "<u8", 2, offset=ROWS_EXTENT).tolist()
+        return np.memmap(file, "<f4", "r", offset, (size // 4 // dim, dim))
+
+    return np.concatenate([rows(file) for file in files])
+
+
+def load_slice(index: Path, queries: Path, shards: int | None) -> Workload:
+    """The items in the first `shards` of a genpin index, and user vectors as raw float32."""
+    description = json.loads((index / "index.json").read_text())
+    dim, files = description["dim"], [index / shard["name"] for shard in description["shards"]]
+    count = COUNT * len(files[:shards]) // len(files)
+    users = np.fromfile(queries, np.float32).reshape(-1, dim)[:QUERIES]
+    return _answered(partial(_shard_vectors, files[:shards], dim), users, count)
