@@ -43,7 +43,7 @@ void KeepCatalogsBest(const Searcher& searcher, std::span<const Query> queries,
     if (Normalise(queries[i].vector, unit.data()) == 0) continue;
     const PreparedQueries prepared = searcher.sample().Prepare(ViewOf(unit, unit.size()));
     const float least =
-        searcher.sample().CutAt(rank, 1, unit, prepared[0], [](int64_t) { return true; }).threshold;
+        searcher.sample().CutAt(rank, 1, unit, prepared[0]).threshold;
     std::erase_if(hits[i], [&](const Hit& hit) { return hit.score < least; });
   }
 }

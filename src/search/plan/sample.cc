@@ -36,8 +36,6 @@ int LevelAt(float cosine) {
 // for memory: one's codes are on the way, one is looked at, and one has its rows scored.
 class Sample::Search {
  public:
-  using Eligible = absl::FunctionRef<bool(int64_t)>;
-
   Cut Run(const Sample& sample, size_t rank, float share, std::span<const float> unit,
           const PreparedQueries::Query& query, Eligible eligible) {
     sample_ = &sample;
@@ -53,6 +51,7 @@ class Sample::Search {
       least_cosine_ = 0;
       VisitTiles(0, eligible);
     }
+    for (Hit& hit : best_) hit.id = sample.ids_[hit.id];
     return {Threshold(),
             static_cast<int16_t>(share < 1 && Threshold() != kNoThreshold ? EndLevel(share) : kLevels),
             best_};
@@ -160,12 +159,12 @@ class Sample::Search {
       const int64_t product = int64_t{margins_[i]} - start[0] - (kRowBias * query_->rounding.sum);
       const float score = base + (static_cast<float>(product) / query_->inverse_scale * tile.rounding.scale);
       const size_t place = (passed_.tile * kTileItems) + passed_.all[i].item;
-      if (!(score > Threshold()) || !eligible(sample_->ids_[place])) continue;
+      if (!(score > Threshold()) || (eligible && !(*eligible)(sample_->ids_[place]))) continue;
       if (best_.size() == rank_) {
         std::ranges::pop_heap(best_, std::greater(), kScoreOf);
         best_.pop_back();
       }
-      best_.push_back({sample_->ids_[place], score});
+      best_.push_back({static_cast<int64_t>(place), score});
       std::ranges::push_heap(best_, std::greater(), kScoreOf);
       found = true;
     }
@@ -179,7 +178,7 @@ class Sample::Search {
   float least_cosine_ = 0;
   std::vector<float> centroid_scores_;
   std::vector<hwy::K32V32> order_;
-  std::vector<Hit> best_;  // a heap, with the lowest first
+  std::vector<Hit> best_;  // a heap, with the lowest first. Until the end, it has places for ids.
   Ahead ahead_;            // always empty
   Pairs passing_;
   Pairs passed_;
@@ -207,8 +206,7 @@ Sample::Sample(Rotation rotation, Tiles tiles, const Items& items, float cosine_
 }
 
 Sample::Cut Sample::CutAt(size_t rank, float share, std::span<const float> unit,
-                          const PreparedQueries::Query& prepared,
-                          absl::FunctionRef<bool(int64_t)> eligible) const {
+                          const PreparedQueries::Query& prepared, Eligible eligible) const {
   thread_local Search search;
   return rank > size() ? Cut() : search.Run(*this, rank, share, unit, prepared, eligible);
 }

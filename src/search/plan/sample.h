@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -37,8 +38,10 @@ class Sample {
     // The items that were found to reach it, until this thread's next search.
     std::span<const Hit> best;
   };
+  // By id. Without one, all items are, which spares a trip to memory for each find.
+  using Eligible = std::optional<absl::FunctionRef<bool(int64_t)>>;
   Cut CutAt(size_t rank, float share, std::span<const float> unit, const PreparedQueries::Query& prepared,
-            absl::FunctionRef<bool(int64_t id)> eligible) const;
+            Eligible eligible = {}) const;
 
  private:
   class Search;

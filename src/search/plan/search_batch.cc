@@ -65,11 +65,13 @@ Sample::Cut SearchBatch::CutFor(uint32_t query, double covered) {
   // A further round also looks at more tiles, and in the end at all.
   const float share =
       search.caution == Caution::kExact ? 1 : static_cast<float>(search.surplus) * searcher_.scanned_share();
-  const auto cut_among = [&](absl::FunctionRef<bool(int64_t)> eligible) {
+  const auto cut_among = [&](Sample::Eligible eligible) {
     return searcher_.sample().CutAt(rank, share, RowOf(units_, query), prepared_[query], eligible);
   };
   if (search.caution == Caution::kFirstRound) {
-    const Sample::Cut cut = cut_among([&](int64_t id) { return !TakenDown(id); });
+    const bool any_taken_down = taken_down_ != nullptr && taken_down_->size() > 0;
+    const Sample::Cut cut =
+        any_taken_down ? cut_among([&](int64_t id) { return !TakenDown(id); }) : cut_among({});
     const size_t excluded =
         std::ranges::count_if(cut.best, [&](const Hit& hit) { return search.excluded.contains(hit.id); });
     if (excluded <= rank / kRankForEachExcluded) return cut;
