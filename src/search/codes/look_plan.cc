@@ -110,4 +110,15 @@ size_t LookPlan::For(int level, int usual_class) const {
   return look;
 }
 
+void LookPlan::ShareBars(size_t dim) {
+  Starts& starts = shared_starts_.emplace();
+  for (size_t look = 0; look < kLooks.size(); ++look) {
+    if (!bars_[look]) continue;
+    std::vector<double> picked;
+    for (int rank = 0; rank < kLooks[look].ranks[0]; ++rank)
+      picked.insert(picked.end(), 2, TypicalCoordinate(RotatedDim(dim), rank));
+    starts[look] = bars_[look]->For(picked, miss_chance_);
+  }
+}
+
 }  // namespace genpin

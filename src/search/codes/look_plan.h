@@ -39,6 +39,11 @@ class LookPlan {
   LookPlan(size_t dim, double miss_chance, float cosine_spread, const Prices& prices);
 
   double miss_chance() const { return miss_chance_; }
+  // Where nothing is promised, a typical query's bars serve for all. Working out a query's own takes longer
+  // than a few hundred looks gain by them.
+  void ShareBars(size_t dim);
+  using Starts = std::array<CounterStarts, kLooks.size()>;
+  const std::optional<Starts>& shared_starts() const { return shared_starts_; }
   // Empty for a look that is never taken.
   const std::optional<Bars>& bars(size_t look) const { return bars_[look]; }
   int first_level(size_t look) const { return first_levels_[look]; }  // of those bars
@@ -55,6 +60,7 @@ class LookPlan {
 
  private:
   double miss_chance_;
+  std::optional<Starts> shared_starts_;
   std::array<std::optional<Bars>, kLooks.size()> bars_;
   std::array<int, kLooks.size()> first_levels_;
   std::array<int, kLooks.size()> best_from_;

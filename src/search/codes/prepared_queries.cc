@@ -27,7 +27,8 @@ void Code(std::span<const double> coordinates, const LookPlan& plan, double miss
       picked[2 * rank] = -coordinates[low];
       picked[(2 * rank) + 1] = coordinates[high];
     }
-    coded.starts[look] = plan.bars(look)->For(picked, miss_chance);
+    const bool shared = plan.shared_starts() && miss_chance >= plan.miss_chance();
+    coded.starts[look] = shared ? (*plan.shared_starts())[look] : plan.bars(look)->For(picked, miss_chance);
   }
 }
 

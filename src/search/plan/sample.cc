@@ -203,6 +203,7 @@ Sample::Sample(Rotation rotation, Tiles tiles, const Items& items, float cosine_
                    static_cast<size_t>(kWorthOfAFind * static_cast<float>(catalog_items) / kTileItems))),
       plan_(rotation_.dim(), kMissChance, cosine_spread, {RowCost(tiles_.dim())}) {
   for (const uint32_t item : tiles_.items()) ids_.push_back(items.ids[item]);
+  plan_.ShareBars(rotation_.dim());
 }
 
 Sample::Cut Sample::CutAt(size_t rank, float share, std::span<const float> unit,
