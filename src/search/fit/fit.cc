@@ -108,8 +108,7 @@ absl::StatusOr<pb::Calibration> FitSearch(const Path& directory, std::span<const
     held += static_cast<double>(shard->items().size());
   held /= static_cast<double>(index.items());
   progress(kStep, 0.5);
-  if (options.mean_recall > 0)
-    settings.set_scanned_share(FitScannedShare(search, held, users, options.mean_recall));
+  if (options.mean_recall > 0) FitScannedShare(search, held, users, settings);
   Time(search, held, users, calibration);
   progress(kStep, 1);
   return calibration;

@@ -33,24 +33,38 @@ std::vector<std::vector<Hit>> BestHits(const LocalSearch& search, std::span<cons
   return best;
 }
 
+Sample::Cut CutFor(const Searcher& searcher, const Query& query, size_t rank, float share) {
+  std::vector<float> unit(searcher.dim());
+  if (Normalise(query.vector, unit.data()) == 0) return {};
+  return searcher.sample().CutAt(rank, share, unit, searcher.sample().Prepare(ViewOf(unit, unit.size()))[0]);
+}
+
 // Leaves of each query's `hits` those that are among the best of the whole catalog, as its sample tells. A
 // fixed number of them would often reach down to the threshold, where far more are missed.
 void KeepCatalogsBest(const Searcher& searcher, std::span<const Query> queries,
                       std::span<std::vector<Hit>> hits) {
   const auto rank = static_cast<size_t>(std::ceil(SearchBatch::kLeastCount * searcher.sampled_share()));
-  std::vector<float> unit(searcher.dim());
   for (size_t i = 0; i < queries.size(); ++i) {
-    if (Normalise(queries[i].vector, unit.data()) == 0) continue;
-    const PreparedQueries prepared = searcher.sample().Prepare(ViewOf(unit, unit.size()));
-    const float least =
-        searcher.sample().CutAt(rank, 1, unit, prepared[0]).threshold;
+    const float least = CutFor(searcher, queries[i], rank, 1).threshold;
     std::erase_if(hits[i], [&](const Hit& hit) { return hit.score < least; });
   }
 }
 
+// Where `share` of the tiles ends for the median query.
+float UsualEndLevel(const Searcher& searcher, std::span<const Query> queries, float share) {
+  constexpr size_t kEnough = 256;
+  std::vector<int16_t> levels(std::min(kEnough, queries.size()));
+  for (size_t i = 0; i < levels.size(); ++i) {
+    levels[i] = CutFor(searcher, queries[i * queries.size() / levels.size()],
+                       searcher.RankFor(SearchBatch::kLeastCount), share).end_level;
+  }
+  std::ranges::sort(levels);
+  return levels.empty() ? kLevels : levels[levels.size() / 2];
+}
+
 }  // namespace
 
-float FitScannedShare(LocalSearch& search, double held, MatrixView users, float mean_recall) {
+void FitScannedShare(LocalSearch& search, double held, MatrixView users, pb::SearchSettings& settings) {
   std::vector<Query> queries(std::min<size_t>(users.rows(), kMostUsers));
   for (size_t i = 0; i < queries.size(); ++i)
     queries[i].vector = RowOf(users, i * users.rows() / queries.size());
@@ -61,8 +75,13 @@ float FitScannedShare(LocalSearch& search, double held, MatrixView users, float 
   for (const std::vector<Hit>& hits : exact)
     usual += static_cast<double>(hits.size()) / static_cast<double>(queries.size());
 
+  const auto adopt = [&](float share) {
+    settings.set_scanned_share(share);
+    settings.set_usual_end_level(UsualEndLevel(*search.searcher, queries, share));
+    search.searcher->SetReach(share, settings.usual_end_level());
+  };
   const auto suffices = [&](float share) {
-    search.searcher->set_scanned_share(share);
+    adopt(share);
     const auto found = BestHits(search, queries, count, SearchBatch::Mode::kAsPublished);
     // The mean of so many users may be too high by this many standard errors. With few, that rules out any
     // saving.
@@ -77,7 +96,7 @@ float FitScannedShare(LocalSearch& search, double held, MatrixView users, float 
     }
     const double error =
         std::sqrt((missed - missed.mean()).square().mean() / static_cast<double>(missed.size()));
-    return missed.mean() + (kErrors * error) <= kAllowedShareOfMisses * (1 - mean_recall);
+    return missed.mean() + (kErrors * error) <= kAllowedShareOfMisses * (1 - settings.mean_recall());
   };
   float too_little = kLeastShare;
   float enough = 1;
@@ -85,8 +104,7 @@ float FitScannedShare(LocalSearch& search, double held, MatrixView users, float 
     const float between = std::sqrt(too_little * enough);
     (suffices(between) ? enough : too_little) = between;
   }
-  search.searcher->set_scanned_share(enough);
-  return enough;
+  adopt(enough);
 }
 
 }  // namespace genpin

@@ -6,6 +6,6 @@ namespace genpin {
 
 // Sets `search`, which holds the share `held` of the items, to the least share of tiles at which `users` get
 // `mean_recall` with some to spare, and returns that. Uses all cores.
-float FitScannedShare(LocalSearch& search, double held, MatrixView users, float mean_recall);
+void FitScannedShare(LocalSearch& search, double held, MatrixView users, pb::SearchSettings& settings);
 
 }  // namespace genpin

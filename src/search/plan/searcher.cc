@@ -1,5 +1,6 @@
 #include "search/plan/searcher.h"
 
+#include <algorithm>
 #include <cmath>
 
 #include "base/status.h"
@@ -19,9 +20,20 @@ Searcher::Searcher(const pb::IndexDescription& index, const pb::SearchSettings& 
     : shards_(index.shards_size()),
       exact_(settings.exact()),
       scanned_share_(settings.mean_recall() > 0 ? std::max(0.F, settings.scanned_share()) : 1),
+      usual_end_level_(settings.has_usual_end_level() ? std::optional(settings.usual_end_level()) : std::nullopt),
       sample_(std::move(sample)),
       sampled_share_(static_cast<double>(sample_.size()) /
                      static_cast<double>(std::max<uint64_t>(1, index.items()))) {}
+
+// A query whose best items stand out less has them in more tiles. One share for all would spend too little on
+// it, and one level for all too much. See journal/mean-recall.md.
+int16_t Searcher::EndLevelFor(int16_t own) const {
+  constexpr float kPull = 0.35F;
+  constexpr float kMostPulled = 10;
+  if (!usual_end_level_ || own == kLevels) return own;
+  const float pull = std::max(-kMostPulled, std::min(kMostPulled, kPull * (*usual_end_level_ - own)));
+  return static_cast<int16_t>(std::min<int64_t>(kLevels, own + std::lround(pull)));
+}
 
 // The sample holds a Poisson number of the wanted items, whose root is nearly normal with a deviation of 1/2.
 // A second round doubles a request's latency, so it must be much rarer than one in a hundred.

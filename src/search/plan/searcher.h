@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 
 #include "absl/status/statusor.h"
 #include "base/file.h"
@@ -24,8 +25,13 @@ class Searcher {
   bool exact() const { return exact_; }
   // Of the tiles. It is 1 unless the generation was published with --mean-recall.
   float scanned_share() const { return scanned_share_; }
-  // For fitting it, while no batch is planning.
-  void set_scanned_share(float share) { scanned_share_ = share; }
+  // For a query whose share of the tiles ends at `own`.
+  int16_t EndLevelFor(int16_t own) const;
+  // For fitting, while no batch is planning.
+  void SetReach(float share, float usual_end_level) {
+    scanned_share_ = share;
+    usual_end_level_ = usual_end_level;
+  }
   const Sample& sample() const { return sample_; }
   double sampled_share() const { return sampled_share_; }  // of the items
 
@@ -36,6 +42,7 @@ class Searcher {
   uint32_t shards_;
   bool exact_;
   float scanned_share_;
+  std::optional<float> usual_end_level_;
   Sample sample_;
   double sampled_share_;
 };
