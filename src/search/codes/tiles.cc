@@ -119,10 +119,14 @@ void Tiles::FillClasses(size_t tile, const Eigen::VectorXd& radii) {
   all_[tile].radius = static_cast<float>(radii[0]);
   all_[tile].key = TileKey(radii[0]);
   auto* const classes = reinterpret_cast<uint8_t*>(classes_[tile].words.data());
+  constexpr double kLevelsToFade = 8;  // over which an item's chance of being a hit falls by a factor of e
+  double chance = 0;
   for (Eigen::Index first = 0; first < radii.size(); first += 8) {
     const double levels = kLevelsPerE * std::log(radii[0] / radii[first]);
+    chance += std::exp(-levels / kLevelsToFade) * 8 / kTileItems;
     classes[first / 8] = static_cast<uint8_t>(std::min<double>(kClasses - 1, levels));
   }
+  all_[tile].lag = chance > 0 ? static_cast<int>(-kLevelsToFade * std::log(chance)) : 0;
   // The longer items pass more often, so they count for more in the choice of a look.
   all_[tile].usual_class = std::min<int>(kLevelsBelow, classes[radii.size() * 2 / 5 / 8]);
 }

@@ -30,6 +30,7 @@ class Tiles {
     float radius = 0;  // its longest mapped residual
     Key key = 0;       // likewise
     int usual_class = 0;
+    int lag = 0;  // it is as likely to hold a hit as a full tile of one length, so many levels further
     TileRounding rounding;
   };
 

@@ -98,6 +98,7 @@ absl::StatusOr<pb::Calibration> FitSearch(const Path& directory, std::span<const
   pb::SearchSettings& settings = *calibration.mutable_settings();
   settings.set_exact(options.exact);
   settings.set_mean_recall(options.mean_recall);
+  if (options.mean_recall > 0) settings.set_usual_end_level(kLevels);  // until it is fitted
   // Shards are alike, so a few of them stand for all.
   const size_t items = options.mean_recall > 0 ? kJudgedItems : kTimedItems;
   ASSIGN_OR_RETURN(LocalSearch search,

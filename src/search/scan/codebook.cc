@@ -48,7 +48,8 @@ Codebook::Codebook(Rotation rotation, const pb::SearchSettings& settings, double
     : rotation_(std::move(rotation)),
       plan_(rotation_.dim(), settings.mean_recall() > 0 ? MissChanceFor(settings.mean_recall()) : miss_chance,
             CosineSpread(settings, rotation_.dim()), PricesFor(rotation_.dim(), settings.mean_recall() > 0)),
-      lossy_(settings.mean_recall() > 0) {
+      lossy_(settings.mean_recall() > 0),
+      lagged_(settings.has_usual_end_level()) {
   if (lossy_) plan_.ShareBars(rotation_.dim());
 }
 

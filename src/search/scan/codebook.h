@@ -23,11 +23,14 @@ class Codebook {
   const LookPlan& plan() const { return plan_; }
   // Under --mean-recall, misses show in answers. A query must then take the same looks in any batch.
   bool lossy() const { return lossy_; }
+  // Whether a query's end level counts a tile's lag.
+  bool lagged() const { return lagged_; }
 
  private:
   Rotation rotation_;
   LookPlan plan_;
   bool lossy_;
+  bool lagged_;
 };
 
 // The time to list and test an item that has passed a look, in reads of a line.

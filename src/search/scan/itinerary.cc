@@ -28,8 +28,9 @@ void Party::Add(uint32_t job_number, const ScanJob& job, uint32_t query, float s
   sieve_starts[i] = prepared.sieve.start;
 }
 
-void Itinerary::Start(const Tiles& tiles, size_t first_run, size_t runs, const Party& party) {
-  tiles_ = &tiles;
+void Itinerary::Start(const Shard& shard, size_t first_run, size_t runs, const Party& party) {
+  tiles_ = &shard.tiles();
+  lagged_ = shard.codebook().lagged();
   party_ = &party;
   ends_differ_ = std::ranges::min(std::span(party.end_levels).first(party.size)) < kLevels;
   next_run_ = first_run;
@@ -67,10 +68,12 @@ void Itinerary::Next(Stop& stop) {
     // A run's tiles get narrower, so a query that leaves does not come back.
     const Key tile = tiles_->all()[stop.tile = next_tile_++].key;
     if (ends_differ_) {
+      const int lag = lagged_ ? tiles_->all()[stop.tile].lag : 0;
       size_t kept = 0;
       for (const Key key : std::span(keys_).first(count_)) {
         keys_[kept] = key;
-        kept += LevelOf(key, tile) < party_->end_levels[QueryOf(key)] ? 1 : 0;
+        const int end = party_->end_levels[QueryOf(key)];
+        kept += LevelOf(key, tile) < (end < kLevels ? end - lag : end) ? 1 : 0;
       }
       count_ = kept;
     }

@@ -56,7 +56,7 @@ struct Stop {
 
 class Itinerary {
  public:
-  void Start(const Tiles& tiles, size_t first_run, size_t runs, const Party& party);
+  void Start(const Shard& shard, size_t first_run, size_t runs, const Party& party);
 
   // Sets `stop` to the next tile that has a visitor, or to one without any at the end.
   void Next(Stop& stop);
@@ -67,6 +67,7 @@ class Itinerary {
   const Tiles* tiles_ = nullptr;
   const Party* party_ = nullptr;
   bool ends_differ_ = false;
+  bool lagged_ = false;
   size_t next_run_ = 0;
   size_t end_run_ = 0;
 

@@ -62,7 +62,7 @@ class Scanner::Pipeline {
   const Tiles& tiles() const { return shard_->tiles(); }
 
   void Pass(size_t first_run, size_t runs) {
-    itinerary_.Start(tiles(), first_run, runs, party_);
+    itinerary_.Start(*shard_, first_run, runs, party_);
     sweeper_.Forget();
     for (Stage& stage : stages_) stage.stop.count = stage.swept = stage.pairs = 0;
     size_t turn = 0;
