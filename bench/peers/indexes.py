@@ -98,7 +98,10 @@ class Index:
         self._pool = ThreadPoolExecutor(threads)
         each = max(1, threads // design.shards)
         self._shards = list(
-            self._pool.map(lambda rows: build(design.recipe, vectors if design.shards == 1 else vectors[rows], each), self._rows)
+            self._pool.map(
+                lambda rows: build(design.recipe, vectors if design.shards == 1 else vectors[rows], each),
+                self._rows,
+            )
         )
 
     def search(self, queries: Floats, effort: Effort, count: int) -> Rows:

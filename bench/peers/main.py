@@ -86,7 +86,9 @@ def main() -> None:
     mode.add_argument("--shards", type=int, help="take only the items of this many, and scale the cost")
     mode.add_argument("--batch", type=int, default=128, help="queries in a call")
     mode.add_argument("--only", default="", help="designs whose name matches this")
-    mode.add_argument("--prompted", action="store_true", help="time again for each line of input, to take turns")
+    mode.add_argument(
+        "--prompted", action="store_true", help="time again for each line of input, to take turns"
+    )
 
     mode = modes.add_parser("sweep", help="try every design")
     mode.set_defaults(run=sweep_designs)

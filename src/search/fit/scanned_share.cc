@@ -56,7 +56,8 @@ float UsualEndLevel(const Searcher& searcher, std::span<const Query> queries, fl
   std::vector<int16_t> levels(std::min(kEnough, queries.size()));
   for (size_t i = 0; i < levels.size(); ++i) {
     levels[i] = CutFor(searcher, queries[i * queries.size() / levels.size()],
-                       searcher.RankFor(SearchBatch::kLeastCount), share).end_level;
+                       searcher.RankFor(SearchBatch::kLeastCount), share)
+                    .end_level;
   }
   std::ranges::sort(levels);
   return levels.empty() ? kLevels : levels[levels.size() / 2];

@@ -4,8 +4,8 @@
 
 namespace genpin {
 
-// Sets `search`, which holds the share `held` of the items, to the least share of tiles at which `users` get
-// `mean_recall` with some to spare, and returns that. Uses all cores.
+// Sets `settings` and `search`, which holds the share `held` of the items, to the least share of tiles at
+// which `users` get the settings' mean recall with some to spare. Uses all cores.
 void FitScannedShare(LocalSearch& search, double held, MatrixView users, pb::SearchSettings& settings);
 
 }  // namespace genpin

@@ -90,7 +90,8 @@ std::string SearchBatch::Plan(size_t unreachable_shards) {
     const std::span unit = RowOf(units_, i);
     const Sample::Cut cut = CutFor(i, covered);
     search.threshold = cut.threshold;
-    const QueryHeader header{cut.threshold, search.limit, searcher_.EndLevelFor(cut.end_level), search.caution};
+    const QueryHeader header{cut.threshold, search.limit, searcher_.EndLevelFor(cut.end_level),
+                             search.caution};
     search.caution = std::max(search.caution, Caution::kAnyLook);
     Append(request, &header);
     Append(request, unit.data(), unit.size());

@@ -20,7 +20,8 @@ Searcher::Searcher(const pb::IndexDescription& index, const pb::SearchSettings& 
     : shards_(index.shards_size()),
       exact_(settings.exact()),
       scanned_share_(settings.mean_recall() > 0 ? std::max(0.F, settings.scanned_share()) : 1),
-      usual_end_level_(settings.has_usual_end_level() ? std::optional(settings.usual_end_level()) : std::nullopt),
+      usual_end_level_(settings.has_usual_end_level() ? std::optional(settings.usual_end_level())
+                                                      : std::nullopt),
       sample_(std::move(sample)),
       sampled_share_(static_cast<double>(sample_.size()) /
                      static_cast<double>(std::max<uint64_t>(1, index.items()))) {}
