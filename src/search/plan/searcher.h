@@ -35,7 +35,7 @@ class Searcher {
   const Sample& sample() const { return sample_; }
   double sampled_share() const { return sampled_share_; }  // of the items
 
-  // The least rank in the sample whose score `wanted` items nearly always reach.
+  // The least rank in the sample whose score `wanted` items nearly always reach, and are found to.
   size_t RankFor(double wanted) const;
 
  private:
@@ -43,6 +43,7 @@ class Searcher {
   bool exact_;
   float scanned_share_;
   std::optional<float> usual_end_level_;
+  float surplus_;
   Sample sample_;
   double sampled_share_;
 };
