@@ -22,6 +22,7 @@ constexpr float kLeastLead = 2.2;
 // search ends when it has gone that long without one.
 constexpr float kWorthOfAFind = 1.F / 700;
 constexpr size_t kLeastPatience = 6;
+constexpr size_t kCheaperScan = 4;  // so many times, if it leaves tiles out
 constexpr size_t kGuesses = 2;
 
 constexpr auto kScoreOf = [](const Hit& hit) { return hit.score; };
@@ -43,6 +44,7 @@ class Sample::Search {
     query_ = &query;
     OrderTiles(unit);
     known_ = kNoThreshold;
+    patience_ = std::max(kLeastPatience, sample.patience_ / (share < 1 ? kCheaperScan : 1));
     least_cosine_ = kLeastLead * sample.cosine_spread_;
     const size_t visited = VisitTiles(kGuesses, eligible);
     // In a small sample the items sought lead by less, and most were left out. Their score is at least this.
@@ -73,7 +75,7 @@ class Sample::Search {
     best_.clear();
     passed_.count = 0;
     size_t next = 0;
-    for (size_t fruitless = 0; next < order_.size() && fruitless < sample_->patience_; ++next) {
+    for (size_t fruitless = 0; next < order_.size() && fruitless < patience_; ++next) {
       if (next + 1 < order_.size()) FetchCodes(order_[next + 1].value);
       LookAt(order_[next].value, Threshold() == kNoThreshold && next >= guesses);
       fruitless = ScoreRows(eligible) || Threshold() == kNoThreshold ? 0 : fruitless + 1;
@@ -174,6 +176,7 @@ class Sample::Search {
   const Sample* sample_ = nullptr;
   const PreparedQueries::Query* query_ = nullptr;
   size_t rank_ = 0;
+  size_t patience_ = 0;
   float known_ = kNoThreshold;
   float least_cosine_ = 0;
   std::vector<float> centroid_scores_;
@@ -198,9 +201,7 @@ Sample::Sample(Rotation rotation, Tiles tiles, const Items& items, float cosine_
       tiles_(std::move(tiles)),
       size_(items.size()),
       cosine_spread_(cosine_spread),
-      patience_(
-          std::max(kLeastPatience,
-                   static_cast<size_t>(kWorthOfAFind * static_cast<float>(catalog_items) / kTileItems))),
+      patience_(static_cast<size_t>(kWorthOfAFind * static_cast<float>(catalog_items) / kTileItems)),
       plan_(rotation_.dim(), kMissChance, cosine_spread, {RowCost(tiles_.dim())}) {
   for (const uint32_t item : tiles_.items()) ids_.push_back(items.ids[item]);
   plan_.ShareBars(rotation_.dim());
