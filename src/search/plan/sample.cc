@@ -48,7 +48,7 @@ class Sample::Search {
     least_cosine_ = kLeastLead * sample.cosine_spread_;
     const size_t visited = VisitTiles(kGuesses, eligible);
     // In a small sample the items sought lead by less, and most were left out. Their score is at least this.
-    if (!order_.empty() && NeededCosine(order_[visited / 4].value) <= least_cosine_) {
+    if (!order_.empty() && NeededCosine(TileAt(visited / 4)) <= least_cosine_) {
       known_ = Threshold();
       least_cosine_ = 0;
       VisitTiles(0, eligible);
@@ -76,8 +76,8 @@ class Sample::Search {
     passed_.count = 0;
     size_t next = 0;
     for (size_t fruitless = 0; next < order_.size() && fruitless < patience_; ++next) {
-      if (next + 1 < order_.size()) FetchCodes(order_[next + 1].value);
-      LookAt(order_[next].value, Threshold() == kNoThreshold && next >= guesses);
+      if (next + 1 < order_.size()) FetchCodes(TileAt(next + 1));
+      LookAt(TileAt(next), Threshold() == kNoThreshold && next >= guesses);
       fruitless = ScoreRows(eligible) || Threshold() == kNoThreshold ? 0 : fruitless + 1;
       std::swap(passed_, passing_);
     }
@@ -88,15 +88,26 @@ class Sample::Search {
   void OrderTiles(std::span<const float> unit) {
     const float lead = kUsualLead * sample_->cosine_spread_ / query_->inverse_length;
     centroid_scores_.resize(tiles().runs().size());
-    for (size_t run = 0; run < centroid_scores_.size(); ++run)
-      centroid_scores_[run] = Dot(unit.data(), RowOf(tiles().centroids(), run).data(), unit.size());
+    Dots(sample_->centroids_, unit.data(), unit.size(), centroid_scores_.data());
     order_.resize(tiles().all().size());
     for (uint32_t number = 0; const Tiles::Tile& tile : tiles().all()) {
       order_[number] = {.value = number,
                         .key = OrderedBits(centroid_scores_[tile.run] + (lead * tile.radius))};
       ++number;
     }
-    hwy::VQSort(order_.data(), order_.size(), hwy::SortDescending());
+    ordered_ = 0;
+  }
+
+  // Few are visited, so they are sorted as they are wanted.
+  size_t TileAt(size_t place) {
+    if (place >= ordered_) {
+      const std::span rest = std::span(order_).subspan(ordered_);
+      const size_t more = std::min(rest.size(), (3 * patience_) + place);
+      if (more < rest.size()) hwy::VQSelect(rest.data(), rest.size(), more, hwy::SortDescending());
+      hwy::VQSort(rest.data(), more, hwy::SortDescending());
+      ordered_ += more;
+    }
+    return order_[place].value;
   }
 
   float NeededCosine(size_t number) const {
@@ -181,6 +192,7 @@ class Sample::Search {
   float least_cosine_ = 0;
   std::vector<float> centroid_scores_;
   std::vector<hwy::K32V32> order_;
+  size_t ordered_ = 0;  // of its first
   std::vector<Hit> best_;  // a heap, with the lowest first. Until the end, it has places for ids.
   Ahead ahead_;            // always empty
   Pairs passing_;
@@ -204,6 +216,8 @@ Sample::Sample(Rotation rotation, Tiles tiles, const Items& items, float cosine_
       patience_(static_cast<size_t>(kWorthOfAFind * static_cast<float>(catalog_items) / kTileItems)),
       plan_(rotation_.dim(), kMissChance, cosine_spread, {RowCost(tiles_.dim())}) {
   for (const uint32_t item : tiles_.items()) ids_.push_back(items.ids[item]);
+  for (size_t run = 0; run < tiles_.runs().size(); ++run)
+    centroids_.push_back(RowOf(tiles_.centroids(), run).data());
   plan_.ShareBars(rotation_.dim());
 }
 
