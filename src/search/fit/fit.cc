@@ -21,7 +21,7 @@ constexpr double kLeastVariance = 0.01;
 constexpr size_t kMostRows = 16384;
 constexpr size_t kTimedQueries = 768;
 constexpr size_t kTimedItems = 200'000;
-constexpr size_t kJudgedItems = 1'000'000;
+constexpr size_t kJudgedItems = 2'500'000;
 
 // The sum of the outer products of the rows' directions.
 Square Moments(Matrix rows) {
