@@ -260,6 +260,30 @@ TEST_F(SearchTest, AMeanRecallIsReachedForOtherUsersWithLessWork) {
   EXPECT_LT(index.cost.scanned.visits, guaranteed.cost.scanned.visits);
 }
 
+TEST_F(SearchTest, WithAMeanRecallASecondRoundIsRare) {
+  const Matrix users = UsersOf(items_, 2000);
+  TestIndex index(items_, {.users = users.topRows(1000), .mean_recall = 0.9});
+  const Matrix others = users.bottomRows(1000);
+  index.Search(QueriesOf(others));
+  EXPECT_LT(index.cost.queries, 1010);
+}
+
+TEST(Searcher, PullsEndLevelsToTheUsualOneOnlyIfTheGenerationHasOne) {
+  const Matrix row = Matrix::Ones(1, 8);
+  const std::array<int64_t, 1> ids{1};
+  const Items items = Items{.dim = 8, .rows = Flat(row), .ids = ids}.Regrouped(1);
+  pb::SearchSettings settings;
+  settings.set_mean_recall(0.9);
+  const auto end_for = [&](int16_t own) {
+    return Searcher({}, settings, Sample::Build(items, settings, 1).value()).EndLevelFor(own);
+  };
+  EXPECT_EQ(end_for(60), 60);
+  settings.set_usual_end_level(80);
+  EXPECT_EQ(end_for(60), 67);
+  EXPECT_EQ(end_for(100), 93);
+  EXPECT_EQ(end_for(kLevels), kLevels);
+}
+
 TEST_F(SearchTest, WithAMeanRecallTooAShortAnswerIsTheHeadOfTheUsualOneInAnyBatch) {
   const Matrix users = UsersOf(items_, 300);
   TestIndex index(items_, {.users = users, .mean_recall = 0.9});

@@ -192,7 +192,7 @@ class Sample::Search {
   float least_cosine_ = 0;
   std::vector<float> centroid_scores_;
   std::vector<hwy::K32V32> order_;
-  size_t ordered_ = 0;  // of its first
+  size_t ordered_ = 0;     // of its first
   std::vector<Hit> best_;  // a heap, with the lowest first. Until the end, it has places for ids.
   Ahead ahead_;            // always empty
   Pairs passing_;

@@ -51,7 +51,7 @@ class Sample {
   Rotation rotation_;
   Tiles tiles_;
   size_t size_;
-  std::vector<int64_t> ids_;  // by place
+  std::vector<int64_t> ids_;             // by place
   std::vector<const float*> centroids_;  // in tiles_, by run
   float cosine_spread_;
   size_t patience_;

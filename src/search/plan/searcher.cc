@@ -28,7 +28,9 @@ Searcher::Searcher(const pb::IndexDescription& index, const pb::SearchSettings& 
       scanned_share_(settings.mean_recall() > 0 ? std::max(0.F, settings.scanned_share()) : 1),
       usual_end_level_(settings.has_usual_end_level() ? std::optional(settings.usual_end_level())
                                                       : std::nullopt),
-      surplus_(settings.mean_recall() > 0 ? 1 + (kSurplusForMisses * (1 - std::min(1.F, settings.mean_recall()))) : 1),
+      surplus_(settings.mean_recall() > 0
+                   ? 1 + (kSurplusForMisses * (1 - std::min(1.F, settings.mean_recall())))
+                   : 1),
       sample_(std::move(sample)),
       sampled_share_(static_cast<double>(sample_.size()) /
                      static_cast<double>(std::max<uint64_t>(1, index.items()))) {}
@@ -47,7 +49,8 @@ int16_t Searcher::EndLevelFor(int16_t own) const {
 // A second round doubles a request's latency, so it must be much rarer than one in a hundred.
 size_t Searcher::RankFor(double wanted) const {
   constexpr double kDeviations = 2.5;
-  return static_cast<size_t>(std::ceil(std::pow(std::sqrt(wanted * surplus_ * sampled_share_) + (kDeviations / 2), 2)));
+  return static_cast<size_t>(
+      std::ceil(std::pow(std::sqrt(wanted * surplus_ * sampled_share_) + (kDeviations / 2), 2)));
 }
 
 }  // namespace genpin
