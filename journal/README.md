@@ -44,6 +44,8 @@ in [experiments/](../experiments) or in a commit that the entry names.
 | [node-cache](node-cache.md) | How does a node fetch, resume and clean up its files? |
 | [node-threads](node-threads.md) | How does loading stay out of the way of requests? |
 | [quiet-rollouts](quiet-rollouts.md) | Why did a rollout on one machine still break serving? |
+| [rollouts-without-idle-cores](rollouts-without-idle-cores.md) | What share do loads, rollbacks and `publish` get, and why was an upload slow? |
+| [keeping-memory](keeping-memory.md) | Why does a node never give a generation's memory back? |
 | [store-clean-up](store-clean-up.md) | How are files deleted while others may be publishing them? |
 | [etcd-client](etcd-client.md) | How does a thousand nodes' idle traffic stay cheap? |
 | [s3-store](s3-store.md) | How is a store that is gone told from one that is empty? |

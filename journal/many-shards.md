@@ -73,5 +73,5 @@ All on one 32-core machine that was busy with other work, with a directory store
 
 By the first row, 8 such shards should take a machine about 40 s. That has not been run on separate machines.
 
-Freeing 1 GiB of huge pages at once had stalled machines' networks for up to 120 ms. Memory now goes back 8 MiB at a time,
-10 ms apart (1 ms if a load waits), which by proportion is a stall of 1 ms. That has not been measured on those machines either.
+Freeing 1 GiB of huge pages at once had stalled machines' networks for up to 120 ms. Memory then went back 8 MiB at a time,
+10 ms apart (1 ms if a load waits), which by proportion is a stall of 1 ms. That was wrong, and [keeping the memory](keeping-memory.md) replaced it.

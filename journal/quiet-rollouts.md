@@ -1,6 +1,7 @@
 # Keeping a rollout from disturbing serving
 
-> Ticks, calibration and [idle priority](safe-cutover.md#priority) are gone, and the rest stands.
+> Ticks, calibration and [idle priority](safe-cutover.md#priority) are gone. So are [the share of idle cores](rollouts-without-idle-cores.md)
+> and [the jitter on unloading](keeping-memory.md), which lasted until 14cec1e. The rest stands.
 > The last commit with the code, and with any experiment named here without a commit, is 5724c97.
 
 ## The problem

@@ -22,6 +22,9 @@ cluster runs under it through two rollouts and a rollback.
 Eigen's templates are not instrumented. With them, one file took 7 minutes to compile and another over 10.
 The simulation's 10,000 seeds took 180 s under ASan, so it runs 200 there, and its fibers crash TSan.
 
+TSan holds an asynchronous signal back until instrumented code runs, so a tower's endless loop was never stopped and its test hung. That build now installs
+the handler of `SIGPROF` past TSan. Letting the signal kill the runner would need a further process for each, to say which run it was.
+
 ## Includes
 
 Giving each module its own include path would let the compiler check dependencies, but needs a tree of links or deeper folders, and
