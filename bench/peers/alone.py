@@ -12,7 +12,7 @@ TIMED_BATCHES = 8
 
 
 class Contestant:
-    """One design, tuned for both targets. It keeps its index, so that it can be timed in turns with others."""
+    """One design, tuned for both targets. It keeps its index, to be timed in turns with others."""
 
     def __init__(self, design: Design, workload: Workload, batch: int) -> None:
         self._tuner = Tuner(design, workload, len(os.sched_getaffinity(0)))

@@ -37,7 +37,7 @@ class Workload:
 
     @property
     def floor(self) -> np.float32:
-        """The least recall of an answer. The worst of many short ones is lower by chance, so they get more room."""
+        """The least recall. The worst of many short answers is lower by chance, so they get more room."""
         return np.float32(1 - 0.05 * (COUNT / self.count) ** 0.5)
 
     def recall(self, which: Rows, found: Rows) -> Floats:
