@@ -150,6 +150,7 @@ class Scanner::Pipeline {
 
   void Look(Stage& stage) {
     const std::span lookers = stage.stop.visitors().subspan(stage.swept);
+    stats_.tiles += stage.stop.count > 0 ? 1 : 0;
     stats_.visits += stage.stop.count;
     stage.pairs = 0;
     if (lookers.empty()) return;
@@ -162,7 +163,8 @@ class Scanner::Pipeline {
         LookAtTile(tile, *plan_, lookers.subspan(blind), party_.coded.data(), ahead_, passing_.get());
     stats_.lines += passed.lines;
     stage.pairs = passed.pairs;
-    if (passed.pairs >= kLeastSieved && lookers.size() > kMostApart) {
+    // Looks for a mean recall are stricter than the sieve.
+    if (passed.pairs >= kLeastSieved && lookers.size() > kMostApart && !shard_->codebook().lossy()) {
       ++stats_.turns;
       stats_.sieved += passed.pairs;
       stage.pairs =
@@ -255,6 +257,7 @@ class Scanner::Pipeline {
 };
 
 ScanStats& ScanStats::operator+=(const ScanStats& other) {
+  tiles += other.tiles;
   visits += other.visits;
   lines += other.lines;
   sweeps += other.sweeps;

@@ -16,6 +16,7 @@
 namespace genpin {
 
 struct ScanStats {
+  uint64_t tiles = 0;   // that had a visitor
   uint64_t visits = 0;  // of a query to a tile
   uint64_t lines = 0;   // of codes, that those read
   uint64_t sweeps = 0;  // visits that scored all rows at 8 bits, in place of a look
