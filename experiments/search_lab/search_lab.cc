@@ -90,7 +90,61 @@ class Replica {
     return all;
   }
 
+  // The seconds that a line takes just now, with all threads at it.
+  struct Limits {
+    double look = 0;    // in a long look at a tile in the nearest cache
+    double memory = 0;  // streamed from memory
+  };
+  Limits Measure(const std::string& frame) const {
+    const Shard& first = *search_.shards[0];
+    const std::unique_ptr<ScanJob> job = ScanJob::Parse(frame, first.dim());
+    job->Prepare(first);
+    std::vector<Limits> each(scanners_.size());
+    ParallelFor(each.size(), [&](size_t thread) {
+      each[thread] = {LookTime(first, *job), 0};
+      size_t lines = 0;
+      uint64_t sum = 0;
+      const double began = ThreadCpuSeconds();
+      for (size_t i = thread; i < slices_.size(); i += each.size()) {
+        const Tiles& tiles = slices_[i].shard->tiles();
+        for (const Tiles::Run& run : tiles.runs().subspan(slices_[i].first, slices_[i].runs)) {
+          for (size_t tile = run.first_tile; tile < run.first_tile + run.tiles; ++tile) {
+            for (const Codes& codes : tiles.Block(tile)) sum += codes.high.words[0] + codes.low.words[0];
+            lines += 2 * tiles.Block(tile).size();
+          }
+        }
+      }
+      asm volatile("" : : "r"(sum));
+      each[thread].memory = (ThreadCpuSeconds() - began) / static_cast<double>(std::max<size_t>(1, lines));
+    });
+    Limits mean;
+    for (const Limits& limits : each) {
+      mean.look += limits.look / static_cast<double>(each.size());
+      mean.memory += limits.memory / static_cast<double>(each.size());
+    }
+    return mean;
+  }
+
  private:
+  // Every item is hidden, so there is nothing to list.
+  static double LookTime(const Shard& shard, const ScanJob& job) {
+    constexpr size_t kVisitors = 64;
+    const LookPlan& plan = shard.codebook().plan();
+    size_t look = 6;
+    while (!plan.bars(look)) --look;
+    Bits hidden;
+    hidden.words.fill(UINT64_MAX);
+    const CodedTile tile = shard.tiles().Coded(0, hidden);
+    const std::vector<Key> visitors(kVisitors, tile.key + (plan.From(look, tile.usual_class) << kLevelBits));
+    std::vector<Pair> pairs((kVisitors * kTileItems) + kPadding);
+    Ahead ahead;
+    size_t lines = 0;
+    const double began = ThreadCpuSeconds();
+    for (int i = 0; i < 3000; ++i)
+      lines += LookAtTile(tile, plan, visitors, &job.prepared(0).coded, ahead, pairs.data()).lines;
+    return (ThreadCpuSeconds() - began) / static_cast<double>(lines);
+  }
+
   struct Slice {
     const Shard* shard;
     size_t first;
@@ -121,10 +175,18 @@ void Time(const LocalSearch& search, MatrixView vectors, const Flags& flags) {
     };
     absl::PrintF(
         "%4d a pass: %.1f us; %.0f sweeps, %.0f looks of %.1f lines, %.0f turns, %.0f sieved, %.0f rows, "
-        "%.0f exact\n",
+        "%.0f exact",
         batch, 1e6 * each(cost.replica_seconds), each(stats.sweeps), each(stats.visits - stats.sweeps),
         each(stats.lines) / each(stats.visits - stats.sweeps), each(stats.turns), each(stats.sieved),
         each(stats.rows), each(stats.exact));
+    // The looks at full speed, or the codes and the rows at memory's, whichever takes longer.
+    const Replica::Limits limits = replica.Measure(frames[0]);
+    const size_t dim = search.searcher->dim();
+    const double fetched = each((stats.tiles * 2 * search.shards[0]->tiles().Block(0).size()) +
+                                (stats.rows * ByteWidth(dim) / 64));
+    const double floor = std::max(each(stats.lines) * limits.look, fetched * limits.memory);
+    absl::PrintF("; %.0f%% of the roofline, at %.2f ns a line of a look and %.1f from memory\n",
+                 100 * floor / each(cost.replica_seconds), 1e9 * limits.look, 1e9 * limits.memory);
     std::fflush(stdout);
   };
   if (!flags.prompted) return void(std::ranges::for_each(flags.batches, time));
