@@ -137,7 +137,7 @@ class Counter {
   // The items whose count overflows.
   HWY_INLINE Words Overflows(const uint64_t* codes, const Pick* picks) {
     AddRanks(codes, picks, std::make_integer_sequence<int, kLook.ranks[0]>());
-    Flush<1>();
+    Flush<1, Carried(kLook.ranks[0])>();
     return over_;
   }
 
@@ -155,37 +155,46 @@ class Counter {
     constexpr int kDigit = std::countr_zero(static_cast<unsigned>(kLook.HighWeight(kRank)));
     const size_t low = picks[2 * kRank];
     const size_t high = picks[(2 * kRank) + 1];
-    Carry<kDigit + 1>(
+    Carry<kDigit + 1, Carried(kRank)>(
         Add<true>(digits_[kDigit], hn::Load(kWords, codes + low), hn::Load(kWords, codes + high)));
     if constexpr (kDigit > 0) {
-      Carry<kDigit>(Add<true>(digits_[kDigit - 1], hn::Load(kWords, codes + kTileWords + low),
-                              hn::Load(kWords, codes + kTileWords + high)));
+      Carry<kDigit, Carried(kRank) + (2 << kDigit)>(Add<true>(digits_[kDigit - 1],
+                                                              hn::Load(kWords, codes + kTileWords + low),
+                                                              hn::Load(kWords, codes + kTileWords + high)));
     }
   }
 
-  // All that `waits_` decides is known when this is compiled.
-  template <int kDigit>
+  // The worth of all carries of the first ranks. Its binary digits tell where one waits for a second.
+  static constexpr int Carried(int ranks) {
+    int sum = 0;
+    for (int rank = 0; rank < ranks; ++rank)
+      sum += kLook.HighWeight(rank) == 1 ? 2 : 3 * kLook.HighWeight(rank);
+    return sum;
+  }
+
+  template <int kDigit, int kCarried>
   HWY_INLINE void Carry(Words carry) {
     if constexpr (kDigit == kDigits) {
       over_ = hn::Or(over_, carry);
-    } else if (std::exchange(waits_[kDigit], !waits_[kDigit])) {
-      Carry<kDigit + 1>(Add<false>(digits_[kDigit], waiting_[kDigit], carry));
+    } else if constexpr ((kCarried >> kDigit) % 2 == 1) {
+      Carry<kDigit + 1, kCarried>(Add<false>(digits_[kDigit], waiting_[kDigit], carry));
     } else {
       waiting_[kDigit] = carry;
     }
   }
 
-  template <int kDigit>
+  // Adds the carries that still wait. No sum is needed after those.
+  template <int kDigit, int kCarried>
   HWY_INLINE void Flush() {
     if constexpr (kDigit < kDigits) {
-      if (waits_[kDigit]) Carry<kDigit + 1>(hn::And(digits_[kDigit], waiting_[kDigit]));
-      Flush<kDigit + 1>();
+      constexpr int kWaiting = kCarried & (1 << kDigit);
+      if constexpr (kWaiting != 0) Carry<kDigit + 1, kCarried>(hn::And(digits_[kDigit], waiting_[kDigit]));
+      Flush<kDigit + 1, kCarried + kWaiting>();
     }
   }
 
   Words digits_[kDigits];
-  Words waiting_[kDigits] = {};
-  bool waits_[kDigits] = {};
+  Words waiting_[kDigits];
   Words over_ = hn::Zero(kWords);
 };
 
