@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 #include <cstddef>
-#include <cstdint>
 
 namespace genpin {
 
@@ -21,14 +20,13 @@ class Ahead {
     bool Fetch() {
       if (next >= end) return false;
 #pragma GCC unroll 64
-      for (size_t i = 0; i < 2 * kSpans; ++i)
-        __builtin_prefetch(reinterpret_cast<const char*>(next + (i * kSpan / 2)), 0, 2);
+      for (size_t i = 0; i < 2 * kSpans; ++i) __builtin_prefetch(next + (i * kSpan / 2), 0, 2);
       next += kSpans * kSpan;
       return true;
     }
 
-    uintptr_t next = 0;
-    uintptr_t end = 0;
+    const char* next = nullptr;
+    const char* end = nullptr;
   };
   Stream stream;
 

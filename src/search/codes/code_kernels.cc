@@ -81,7 +81,12 @@ size_t KeysOf(const float* needs, size_t count, const float* inverse_lengths, co
 // Counting is bit-sliced: a vector holds one binary digit of the counts of as many items as it has bits.
 // This adds `a` and `b`, or with kOpposite `a` and the opposite of `b`, to a digit. Returns the carry.
 template <bool kOpposite>
-HWY_INLINE Words Add(Words& digit, Words a, Words b) {
+#if HWY_TARGET == HWY_EMU128
+HWY_NOINLINE  // or its loops over lanes take minutes to compile
+#else
+HWY_INLINE
+#endif
+    Words Add(Words& digit, Words a, Words b) {
 #if HWY_TARGET <= HWY_AVX3
   asm("" : "+v"(b.raw));  // or GCC loads it twice
   // The carry is taken from the sum, so that neither instruction needs a copy of what it overwrites.

@@ -120,7 +120,7 @@ class Scanner::Pipeline {
     __builtin_prefetch(tile.hidden);
     // A look picks about a third of the axes.
     if (lookers.size() > kMostApart) {
-      const auto first = reinterpret_cast<uintptr_t>(tile.codes);
+      const auto* const first = reinterpret_cast<const char*>(tile.codes);
       ahead_.stream = {first, first + tiles().Block(stage.stop.tile).size_bytes()};
       return;
     }
