@@ -12,6 +12,10 @@ constexpr Duration kLongestAvoidance = std::chrono::seconds(8);
 constexpr Duration kFullFor = std::chrono::milliseconds(20);
 // A request that gave a gateway less than this to answer says nothing of the gateway.
 constexpr Duration kShortestSilence = std::chrono::milliseconds(25);
+// A slow gateway still gets a send this often, to show whether it has recovered.
+constexpr Duration kSlowFor = std::chrono::milliseconds(250);
+// The responses to one batch come together, so this is a few batches.
+constexpr int kResponsesRemembered = 128;
 
 }  // namespace
 
@@ -29,12 +33,28 @@ bool Balancer::Remove(size_t index) {
   return gateway.unanswered == 0;
 }
 
+Duration Balancer::SlowAbove() const {
+  Duration sum{};
+  int count = 0;
+  for (const Gateway& gateway : gateways_) {
+    if (gateway.listed() && gateway.latency > Duration()) sum += gateway.latency, ++count;
+  }
+  return (sum / std::max(count, 1) * 21 / 20) + std::chrono::microseconds(500);
+}
+
+void Balancer::Took(size_t index, Duration latency) {
+  Duration& lately = gateways_[index].latency;
+  lately += (latency - lately) / (lately == Duration() ? 1 : kResponsesRemembered);
+}
+
 size_t Balancer::Choose(std::span<const size_t> tried, Instant now) {
+  const Duration slow_above = SlowAbove();
   const auto rank = [&](size_t index) {
     const Gateway& gateway = gateways_[index];
     const bool failed = now < gateway.avoid_until || gateway.avoid_for > Duration::zero();
-    return std::tuple(std::ranges::count(tried, index), failed, gateway.state, now < gateway.full_until,
-                      gateway.unanswered);
+    return std::tuple(std::ranges::count(tried, index), failed, gateway.state,
+                      now<gateway.full_until, gateway.unanswered, gateway.latency> slow_above &&
+                          now < gateway.last_answer + kSlowFor);
   };
   std::optional<size_t> best;
   for (size_t step = 1; step <= gateways_.size(); ++step) {

@@ -11,7 +11,8 @@
 namespace genpin {
 
 // Chooses the gateway with the fewest unanswered requests among those that have not failed, or have answered
-// since. It never gives up on a gateway: when all have failed, it still chooses one. Not thread-safe.
+// since. Ties go by turns, in which a gateway that has lately been slower than the others sits out. It never
+// gives up on a gateway: when all have failed, it still chooses one. Not thread-safe.
 class Balancer {
  public:
   explicit Balancer(size_t gateways = 0) : gateways_(gateways) {}
@@ -34,6 +35,8 @@ class Balancer {
   void Full(size_t gateway, Instant now);
   void Failed(size_t gateway, Instant now);
   void TimedOut(size_t gateway, Instant sent, Instant now);
+  // How long a response took, if one came.
+  void Took(size_t gateway, Duration latency);
 
  private:
   struct Gateway {
@@ -44,11 +47,15 @@ class Balancer {
     State state = State::kInUse;
     size_t unanswered = 0;
     Instant last_answer;
+    Duration latency{};    // lately; zero before its first response
     Instant silent_since;  // the sending of the first request to time out after that answer
     Instant full_until;
     Instant avoid_until;
     Duration avoid_for{};  // zero once it has answered
   };
+
+  // The latency above which a gateway is slow.
+  Duration SlowAbove() const;
 
   std::vector<Gateway> gateways_;
   size_t last_choice_ = 0;  // breaks ties

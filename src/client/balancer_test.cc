@@ -23,6 +23,20 @@ TEST(Balancer, TakesTurnsAmongTheLeastBusy) {
   EXPECT_EQ(Choices(balancer, kStart), (std::set<size_t>{0, 2}));
 }
 
+TEST(Balancer, ASlowGatewaySitsOutWhileOthersAreAsFreeAndIsThenTriedAgain) {
+  Balancer balancer(3);
+  for (size_t gateway = 0; gateway < 3; ++gateway) {
+    balancer.Sent(gateway);
+    balancer.Answered(gateway, kStart);
+    balancer.Took(gateway, gateway == 1 ? 20ms : 12ms);
+  }
+  EXPECT_EQ(Choices(balancer, kStart), (std::set<size_t>{0, 2}));
+  EXPECT_EQ(Choices(balancer, kStart + 1s), (std::set<size_t>{0, 1, 2}));
+  balancer.Sent(0);
+  balancer.Sent(2);
+  EXPECT_EQ(Choices(balancer, kStart), std::set<size_t>{1});
+}
+
 TEST(Balancer, AGatewayThatRefusesForLoadIsNotTheLeastBusy) {
   Balancer balancer(2);
   balancer.Sent(0);
