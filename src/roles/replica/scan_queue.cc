@@ -19,11 +19,9 @@ constexpr size_t kOrdinarySliceRuns = 8;
 constexpr std::array<int, kPriorities> kOnePartIn = {1, 8, 32};
 
 // Frames that hide different items take a scan each, which is only so while a takedown spreads.
-ScanStats ScanSlice(CircularScan::Slice& slice, size_t thread, Scanner& scanner) {
+ScanStats ScanSlice(CircularScan::Slice& slice, Scanner& scanner) {
   thread_local std::vector<ScanJob*> jobs;
   ScanStats stats;
-  // A job is prepared by the first scan that meets it, so threads begin with different ones.
-  std::ranges::rotate(slice.readers, slice.readers.end() - 1 - (thread % slice.readers.size()));
   for (std::span rest = slice.readers; !rest.empty();) {
     const std::vector<Bits>* const hidden = rest.front().hidden;
     const size_t others =
@@ -46,7 +44,7 @@ ScanQueue::ScanQueue(size_t cores, size_t memory, ReplicaMetrics& metrics)
       scans_{CircularScan(kOrdinarySliceRuns), CircularScan(1), CircularScan(1)} {
   absl::Cleanup stop = [this] { Stop(); };  // If one cannot start, the others are waited for.
   while (threads_.size() < cores) {
-    std::jthread& thread = threads_.emplace_back(&ScanQueue::Work, this, threads_.size());
+    std::jthread& thread = threads_.emplace_back(&ScanQueue::Work, this);
     pthread_setname_np(thread.native_handle(), "scan");
   }
   std::move(stop).Cancel();
@@ -68,19 +66,34 @@ void ScanQueue::Add(QueuedScan scan) {
     return scan.done(scan);
   }
   held_bytes_ += scan.job->most_bytes();
-  scans_[priority].Join(std::move(scan));
+  unprepared_[priority].push_back({.scan = std::move(scan)});
   idle_.Signal();
 }
 
-bool ScanQueue::MayScan(size_t priority) const {
+bool ScanQueue::HasWork(size_t priority) const {
   const CircularScan& scan = scans_[priority];
-  return scan.wanted() && (&scan != &scans_.back() || scan.slices_under_way() == 0);
+  return !unprepared_[priority].empty() ||
+         (scan.wanted() && (&scan != &scans_.back() || scan.slices_under_way() == 0));
+}
+
+// If it joined first, every thread would wait for the one that prepares it.
+void ScanQueue::PrepareAndJoin(size_t priority) {
+  QueuedScan scan = std::move(unprepared_[priority].front().scan);
+  unprepared_[priority].pop_front();
+  if (NextPriority()) idle_.Signal();
+  mutex_.unlock();
+  const Instant began = BootClock::now();
+  scan.job->Prepare(scan.targets.front().shard->data());
+  scan.cpu = BootClock::now() - began;
+  mutex_.lock();
+  Charge(priority, scan.cpu);
+  scans_[priority].Join(std::move(scan));
 }
 
 std::optional<size_t> ScanQueue::NextPriority() const {
   std::optional<size_t> next;
   for (size_t priority = 0; priority < kPriorities; ++priority) {
-    if (MayScan(priority) && (!next || owed_[priority] > Duration())) next = priority;
+    if (HasWork(priority) && (!next || owed_[priority] > Duration())) next = priority;
   }
   return next;
 }
@@ -94,7 +107,7 @@ void ScanQueue::Charge(size_t priority, Duration took) {
   }
 }
 
-void ScanQueue::Work(size_t thread) {
+void ScanQueue::Work() {
   AskForOrdinaryTurns();
   Scanner scanner;
   CircularScan::Slice slice;
@@ -106,13 +119,17 @@ void ScanQueue::Work(size_t thread) {
       idle_.Wait(&mutex_);
       continue;
     }
+    if (!unprepared_[*priority].empty()) {
+      PrepareAndJoin(*priority);
+      continue;
+    }
     CircularScan& scan = scans_[*priority];
     const Instant began = BootClock::now();
     scan.Take(slice);
     // Each thread that finds more to do wakes one other.
     if (NextPriority()) idle_.Signal();
     mutex_.unlock();
-    const ScanStats stats = ScanSlice(slice, thread, scanner);
+    const ScanStats stats = ScanSlice(slice, scanner);
     const Instant now = BootClock::now();
     mutex_.lock();
     scan.Finish(slice, began, now, ended);
@@ -123,7 +140,8 @@ void ScanQueue::Work(size_t thread) {
     tally_.stats += stats;
     if (&scan != &scans_.back()) tally_.busy += now - began;
     Conclude(ended);
-    // The network and a loader get their turn now, and not while this thread holds a slice that frames wait for.
+    // The network and a loader get their turn now, and not while this thread holds a slice that frames wait
+    // for.
     mutex_.unlock();
     sched_yield();
     mutex_.lock();
@@ -151,7 +169,12 @@ void ScanQueue::Upkeep(Duration interval) {
   metrics_.busy.Set(busy_);
   // Work of a low priority may never get its turn, and keeps its generation in memory.
   CircularScan::Members ended;
-  for (CircularScan& scan : scans_) scan.Expire(BootClock::now(), ended);
+  for (size_t priority = 0; priority < kPriorities; ++priority) {
+    // The rare frame that is caught here is prepared by its first slice.
+    for (CircularScan::Member& member : std::exchange(unprepared_[priority], {}))
+      scans_[priority].Join(std::move(member.scan));
+    scans_[priority].Expire(BootClock::now(), ended);
+  }
   Conclude(ended);
 }
 

@@ -1,6 +1,6 @@
-// A replica's scanning threads. They take slices from one circular scan for each priority, the highest first, but
-// for a small share of their time that keeps the lower ones moving. They never pause while a frame waits, since
-// the tail is made of passes. So more load makes passes fuller and longer, and hardly takes more CPU.
+// A replica's scanning threads. They take slices from one circular scan for each priority, the highest first,
+// but for a small share of their time that keeps the lower ones moving. They never pause while a frame waits,
+// since the tail is made of passes. So more load makes passes fuller and longer, and hardly takes more CPU.
 #pragma once
 
 #include <array>
@@ -32,11 +32,13 @@ class ScanQueue {
   double busy() const { return busy_; }
 
  private:
-  void Work(size_t thread);
+  void Work();
   void Stop();
-  bool MayScan(size_t priority) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  // The priority to take a slice of, if any.
+  bool HasWork(size_t priority) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // The priority to work for, if any.
   std::optional<size_t> NextPriority() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Releases the lock meanwhile.
+  void PrepareAndJoin(size_t priority) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void Charge(size_t priority, Duration took) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Releases the lock while it calls them.
   void Conclude(CircularScan::Members& ended) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -50,8 +52,9 @@ class ScanQueue {
   absl::CondVar idle_;
   bool stopping_ ABSL_GUARDED_BY(mutex_) = false;
   std::array<CircularScan, kPriorities> scans_ ABSL_GUARDED_BY(mutex_);
+  std::array<CircularScan::Members, kPriorities> unprepared_ ABSL_GUARDED_BY(mutex_);
   std::array<Duration, kPriorities> owed_ ABSL_GUARDED_BY(mutex_){};  // of its share
-  size_t held_bytes_ ABSL_GUARDED_BY(mutex_) = 0;  // the most that their jobs can take
+  size_t held_bytes_ ABSL_GUARDED_BY(mutex_) = 0;                     // the most that their jobs can take
 
   // Since the last Upkeep.
   struct Tally {
