@@ -1,5 +1,6 @@
 #include "roles/gateway/account.h"
 
+#include <cmath>
 #include <numeric>
 
 #include "absl/random/random.h"
@@ -11,6 +12,10 @@ constexpr Duration kMargin = std::chrono::microseconds(500);
 constexpr double kHedgeShare = 0.3;
 // All gateways spend theirs at once after a hiccup, so more would be a surge of load.
 constexpr double kHedgesSaved = 6;
+// Much of a latency is the network and the pass, which no load changes. So a copy that is a fifth slower gets
+// half as many frames.
+constexpr double kSteepness = 4;
+constexpr double kRepliesRemembered = 16;
 
 }  // namespace
 
@@ -29,9 +34,18 @@ void Account::Settle(Instant sent) {
   while (!owed_.empty() && owed_.front() <= sent) owed_.pop_front();
 }
 
+// One reply that was held up on its way says little about the copy.
+void Account::Observe(Duration round_trip, Duration patience) {
+  const double share = std::chrono::duration<double>(round_trip) / patience;
+  slowness_ += (std::log(std::clamp(share, 0.25, 2.)) - slowness_) / kRepliesRemembered;
+}
+
+void Account::Age() {
+  if (slowness_ > 0) slowness_ *= 0.98;
+}
+
 double Account::Weight() const {
-  const double spare = 1.1 - busy_;  // Copies that are all fully busy still share by their cores.
-  return cores_ * spare * spare / static_cast<double>(1 + owed_.size());
+  return cores_ * std::exp(-kSteepness * slowness_) / static_cast<double>(1 + owed_.size());
 }
 
 size_t Account::NextInTurn(std::span<Account* const> copies) {

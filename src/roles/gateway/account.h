@@ -37,12 +37,13 @@ class Account {
   // Whether a further frame would wait in a queue. One old frame alone may be a reply that was lost.
   bool Queues(Instant now, Duration patience) const { return owed_.size() > 1 && Lag(now) > patience; }
 
-  void Report(double cores, double busy) { cores_ = cores, busy_ = busy; }
-  // Call at intervals. A copy that is passed over sends no reports, so its last one must not count for ever.
-  void Age() { busy_ *= 0.9; }
+  void SetCores(double cores) { cores_ = cores; }
+  void Observe(Duration round_trip, Duration patience);
+  // Call at intervals. A copy that is passed over shows no latency, so its last must not count for ever.
+  void Age();
 
-  // Which of these copies takes the next frame. They take turns, in proportion to the cores that they have to
-  // spare, and less often the more they owe.
+  // Which of these copies takes the next frame. They take turns, in proportion to their cores, and less often
+  // the slower they have been and the more they owe.
   static size_t NextInTurn(std::span<Account* const> copies);
 
   // Hedges add load, so a copy takes at most three for ten other frames.
@@ -55,8 +56,8 @@ class Account {
 
   std::deque<Instant> owed_;
   double cores_ = 1;
-  double busy_ = 0;
-  double turn_;  // how many frames it is short of its share
+  double slowness_ = 0;  // the mean logarithm of its recent latencies, as shares of the patience
+  double turn_;          // how many frames it is short of its share
   double hedges_;
 };
 

@@ -17,15 +17,15 @@ std::array<int, 3> Turns(std::array<Account, 3>& copies, int frames) {
 
 TEST(Account, CopiesTakeTurnsByTheirCores) {
   std::array<Account, 3> copies;
-  for (int i = 0; i < 3; ++i) copies[i].Report(i + 1, 0.5);
+  for (int i = 0; i < 3; ++i) copies[i].SetCores(i + 1);
   const std::array taken = Turns(copies, 600);
   for (int i = 0; i < 3; ++i) EXPECT_NEAR(taken[i], 100 * (i + 1), 2);
 }
 
-TEST(Account, ACopyThatOwesMoreOrIsBusierTakesFewer) {
+TEST(Account, ACopyThatOwesMoreOrIsSlowerTakesFewer) {
   std::array<Account, 3> copies;
   for (int i = 0; i < 3; ++i) copies[0].Owe(Instant(milliseconds(i)));
-  copies[1].Report(1, 0.55);
+  for (int i = 0; i < 200; ++i) copies[1].Observe(milliseconds(1414), milliseconds(1000));
   const std::array taken = Turns(copies, 600);
   EXPECT_NEAR(taken[0], 100, 2);
   EXPECT_NEAR(taken[1], 100, 2);

@@ -161,12 +161,16 @@ void ReplicaLink::OnFrame(const Frame& reply) {
   suspected_ = silent_ = false;
   if (!std::exchange(greeted_, true)) ++context_.changes;
   draining_ = reply.header.draining != 0;
-  account_.Report(std::max(1U, entry_.cores), std::min(1., reply.header.busy_percent / 100.));
+  account_.SetCores(std::max(1U, entry_.cores));
   if (answered)
     queued_[static_cast<size_t>(sent.header.priority)] = std::chrono::microseconds(reply.header.queued_us);
   if (IsOrdinaryScan(sent.header)) {
     account_.Settle(sent.at);
-    if (answered) context_.patience.Observe(BootClock::now() - sent.at);
+    if (answered) {
+      const Duration round_trip = BootClock::now() - sent.at;
+      context_.patience.Observe(round_trip);
+      account_.Observe(round_trip, *context_.patience);
+    }
   }
   if (reply.header.kind == FrameKind::kHolds && !sent.shards.empty()) LearnHoldings(sent, reply);
   if (sent.on_reply) sent.on_reply(answered ? &reply : nullptr);

@@ -108,7 +108,8 @@ class ScatterTest : public testing::Test {
         metrics_);
   }
 
-  std::future<RoundResult> Submit(Duration patience, uint32_t number = 0, std::shared_ptr<const Company> company = nullptr) {
+  std::future<RoundResult> Submit(Duration patience, uint32_t number = 0,
+                                  std::shared_ptr<const Company> company = nullptr) {
     auto promise = std::make_shared<std::promise<RoundResult>>();
     const Instant now = BootClock::now();
     scatter_->Submit({.key = kKey,
@@ -119,7 +120,7 @@ class ScatterTest : public testing::Test {
                       .give_up = now + patience / 2,
                       .deadline = now + patience,
                       .done = [promise](RoundResult result) { promise->set_value(std::move(result)); },
- .company = std::move(company)});
+                      .company = std::move(company)});
     return promise->get_future();
   }
 
@@ -303,20 +304,17 @@ TEST_F(ScatterTest, OneSetsQueueIsLoadAndOneCopysIsNot) {
   EXPECT_GE(Ask().queueing, kQueue);
 }
 
-TEST_F(ScatterTest, ABusierReplicaGetsLessWork) {
-  const auto reporting = [](uint8_t percent) {
-    return [percent](Frame& reply, Channel&) {
-      reply.header.busy_percent = percent;
-      return true;
-    };
-  };
-  const FakeReplica busy(reporting(90));
-  const FakeReplica idle(reporting(30));
-  Start({&busy, &idle});
-  AskUntilTried(busy);
-  AskUntilTried(idle);
+TEST_F(ScatterTest, ASlowerReplicaGetsLessWork) {
+  const FakeReplica slow([](Frame&, Channel&) {
+    std::this_thread::sleep_for(milliseconds(20));
+    return true;
+  });
+  const FakeReplica quick;
+  Start({&slow, &quick});
+  AskUntilTried(slow);
+  AskUntilTried(quick);
   for (int i = 0; i < 400; ++i) ASSERT_TRUE(Complete());
-  EXPECT_LT(3 * busy.scans(), idle.scans());
+  EXPECT_LT(3 * slow.scans(), quick.scans());
 }
 
 TEST_F(ScatterTest, RoundsThatTravelTogetherEachGetTheirOwnReply) {
