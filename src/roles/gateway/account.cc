@@ -25,7 +25,7 @@ void Patience::Observe(Duration round_trip) {
   upper_quartile_ = std::max(upper_quartile_, 2 * kMargin);
 }
 
-Duration Patience::operator*() const { return (upper_quartile_ * 11 / 10) + kMargin; }
+Duration Patience::operator*() const { return (upper_quartile_ * 6 / 5) + kMargin; }
 
 // Gateways begin at random places, or all would send to the same copy at once.
 Account::Account() : turn_(absl::Uniform(absl::InsecureBitGen(), 0., 1.)), hedges_(kHedgesSaved) {}

@@ -10,7 +10,7 @@
 
 namespace genpin {
 
-// How long an ordinary frame may take before it is overdue. One estimate serves for all replicas, so a slow
+// How long an ordinary frame may take before it is overdue. An estimate serves for many replicas, so a slow
 // one cannot raise its own bar.
 class Patience {
  public:

@@ -116,7 +116,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     // Work that waits behind other work has no usual latency.
     const Duration least =
         round_.priority == Priority::kOrdinary ? Duration() : (round_.give_up - round_.planned) / 4;
-    ask.overdue = ask.sent + std::max(least, lane_.patience());
+    ask.overdue = ask.sent + std::max(least, *lane_.PatienceOfSet(ask.shards[0]));
     ask.link->Send({.header = {.kind = FrameKind::kScan,
                                .priority = round_.priority,
                                .takedowns_or_floor = round_.takedown_version,
@@ -132,6 +132,8 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   void OnReply(Ask& ask, const Frame* reply) {
     ask.pending = false;
     --pending_;
+    if (reply != nullptr && round_.priority == Priority::kOrdinary)
+      lane_.PatienceOfSet(reply->shards[0]).Observe(BootClock::now() - ask.sent);
     if (!round_.done) return;
     if (reply == nullptr || !WellFormed(reply->payload, round_.queries)) return Advance();
     cpu_us_ += reply->header.cpu_us;

@@ -53,6 +53,11 @@ class Lane {
     return transit - (shortest_transit_ = std::min(shortest_transit_, transit));
   }
   Duration patience() const { return *context_.patience; }
+  // That of the set whose frames begin with this shard. By the patience for all, the set with the most work
+  // would get the most hedges too.
+  Patience& PatienceOfSet(uint32_t shard) {
+    return set_patience_.try_emplace(shard, context_.patience).first->second;
+  }
   boost::asio::io_context& io() const { return context_.io; }
   GatewayMetrics& metrics() const { return metrics_; }
 
@@ -65,6 +70,7 @@ class Lane {
   std::shared_ptr<const std::vector<ReplicaEntry>> directory_;
   std::map<std::string, std::shared_ptr<ReplicaLink>> links_;  // by name
   std::map<uint64_t, Routes> routes_;                          // by generation
+  std::map<uint32_t, Patience> set_patience_;
   uint64_t routed_changes_ = 0;
   std::atomic<uint64_t> unreachable_ = 0;  // a generation, and a number of its shards
   std::atomic<size_t> width_ = 1;
