@@ -56,7 +56,7 @@ struct FrameHeader {
   FrameKind kind = FrameKind::kInquiry;
   Priority priority = Priority::kOrdinary;
   uint8_t draining = 0;      // replies: the replica is about to stop
-  uint8_t busy_percent = 0;  // replies: of its cores, lately
+  uint8_t busy_percent = 0;  // replies: of its cores, lately; gateways up to 0.3 choose by it
   uint32_t body_bytes = 0;
   uint32_t id = 0;  // chosen by the gateway, and echoed; replies come in any order
   uint32_t shards = 0;

@@ -15,6 +15,9 @@ constexpr double kHedgesSaved = 6;
 // Much of a latency is the network and the pass, which no load changes. So a copy that is a fifth slower gets
 // half as many frames.
 constexpr double kSteepness = 4;
+// Copies that answer within this share of the patience count alike, and so does one that has not been heard
+// yet.
+constexpr double kQuick = 0.5;
 constexpr double kRepliesRemembered = 16;
 
 }  // namespace
@@ -36,16 +39,14 @@ void Account::Settle(Instant sent) {
 
 // One reply that was held up on its way says little about the copy.
 void Account::Observe(Duration round_trip, Duration patience) {
-  const double share = std::chrono::duration<double>(round_trip) / patience;
-  slowness_ += (std::log(std::clamp(share, 0.25, 2.)) - slowness_) / kRepliesRemembered;
+  const double share = std::chrono::duration<double>(round_trip) / patience / kQuick;
+  slowness_ += (std::log(std::clamp(share, 0.5, 4.)) - slowness_) / kRepliesRemembered;
 }
 
-void Account::Age() {
-  if (slowness_ > 0) slowness_ *= 0.98;
-}
+void Account::Age() { slowness_ *= 0.98; }
 
 double Account::Weight() const {
-  return cores_ * std::exp(-kSteepness * slowness_) / static_cast<double>(1 + owed_.size());
+  return cores_ * std::exp(-kSteepness * std::max(0., slowness_)) / static_cast<double>(1 + owed_.size());
 }
 
 size_t Account::NextInTurn(std::span<Account* const> copies) {

@@ -56,7 +56,7 @@ class Account {
 
   std::deque<Instant> owed_;
   double cores_ = 1;
-  double slowness_ = 0;  // the mean logarithm of its recent latencies, as shares of the patience
+  double slowness_ = 0;  // the mean logarithm of its recent latencies, against a quick copy's
   double turn_;          // how many frames it is short of its share
   double hedges_;
 };

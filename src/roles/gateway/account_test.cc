@@ -25,7 +25,7 @@ TEST(Account, CopiesTakeTurnsByTheirCores) {
 TEST(Account, ACopyThatOwesMoreOrIsSlowerTakesFewer) {
   std::array<Account, 3> copies;
   for (int i = 0; i < 3; ++i) copies[0].Owe(Instant(milliseconds(i)));
-  for (int i = 0; i < 200; ++i) copies[1].Observe(milliseconds(1414), milliseconds(1000));
+  for (int i = 0; i < 200; ++i) copies[1].Observe(milliseconds(1414), milliseconds(2000));
   const std::array taken = Turns(copies, 600);
   EXPECT_NEAR(taken[0], 100, 2);
   EXPECT_NEAR(taken[1], 100, 2);

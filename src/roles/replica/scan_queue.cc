@@ -100,10 +100,11 @@ std::optional<size_t> ScanQueue::NextPriority() const {
 
 // Time that nobody else wanted is free.
 void ScanQueue::Charge(size_t priority, Duration took) {
-  const bool contested = std::ranges::any_of(std::span(scans_).first(priority), &CircularScan::wanted);
+  bool contested = false;
+  for (size_t higher = 0; higher < priority; ++higher) contested |= HasWork(higher);
   owed_[priority] = contested ? owed_[priority] - took : Duration();
   for (size_t lower = priority + 1; lower < kPriorities; ++lower) {
-    if (scans_[lower].wanted()) owed_[lower] += took / kOnePartIn[lower];
+    if (HasWork(lower)) owed_[lower] += took / kOnePartIn[lower];
   }
 }
 
