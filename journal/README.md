@@ -14,6 +14,7 @@ in [experiments/](../experiments) or in a commit that the entry names.
 
 | The request path | The question |
 |---|---|
+| [request-path](request-path.md) | What makes the tail on crowded machines, and what did each change to it gain? |
 | [circular-scan](circular-scan.md) | Which copy gets a frame, when is it scanned, and when is it hedged? |
 | [two-hundred-thousand](two-hundred-thousand.md) | Which layouts and passes hold the target on separate machines, and what made the tail? |
 | [load-control](load-control.md) | When does a request start, wait, get hedged or get refused? |

@@ -2,6 +2,8 @@
 
 The last commit with split shards, fitted weights and urgent scans is 3368a36.
 
+Rests, gathering in the lane and the choice by spare cores are [gone too](request-path.md). The last commit with them is 9a81d4b.
+
 ## The problem
 
 3368a36 cut each shard between its copies, so that a run was read once for the whole cluster. Every request then went to every machine: 80 kB at 77 machines. A hedge named runs that

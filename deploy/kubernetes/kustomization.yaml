@@ -5,11 +5,11 @@ resources: [account.yaml, etcd.yaml, controller.yaml, gateway.yaml, replica.yaml
 images:
   - name: genpin
     newName: registry.example.com/genpin
-    newTag: 0.3.0
+    newTag: 0.4.0
   # genpin's image has etcd 3.4, which is past its end of life. For production, name a current release's.
   - name: etcd
     newName: registry.example.com/genpin
-    newTag: 0.3.0
+    newTag: 0.4.0
 configMapGenerator:
   - name: genpin
     literals:

@@ -1,0 +1,83 @@
+# Shortening the hedged request
+
+The last commit with rests, the wait to join and the choice by spare cores is 9a81d4b. `experiments/request_path/variants.patch` has the switches, and the variants that lost.
+
+## The problem
+
+At 2M items, 200,000 requests/s had a p99 of 35 to 41 ms and windows of up to 63 ([two-hundred-thousand](two-hundred-thousand.md)). With 1% of replies late and several sets, more than one
+request in a hundred needs a hedge. So p99 is a hedged request: the gateway's own work, one patience, and a second round trip. A millisecond of a frame's round trip costs about 2.5 of p99.
+
+**The floor** on these machines, with a free scan, is about 11 ms: 2 to 3 ms between client and gateway, 1.5 of planning and merging, and two trips of 2 to 3 ms. `genpin_tail_step_seconds_total` now shows
+where the slowest 1% are, and each table below was read with it.
+
+## Method
+
+Shared Zen 5 virtual machines whose network is a tunnel on their own cores, 2M items, 1% of replies 100 ms late. Trials are of 5 or 6 s, single, back to back on one cluster, and switched without a restart.
+Their answers were not checked. "Robbed" adds a thief that takes 15% of each gateway's and replica's cores in bursts of 3 ms, on top of what the hosts stole. Two equal trials differed by up to 3 ms when quiet and 6 when crowded,
+so smaller differences say nothing.
+
+## The first four changes, each taken out of the whole
+
+Half of the cluster: 4 sets of 4 eight-core replicas, and 8 four-core gateways, at 100,000/s. Seed 90429. The hosts stole 1%.
+
+| | p50, ms | p99, ms |
+|---|---|---|
+| All | 13.6, 14.1 | 29.5, 32.8 |
+| Without the yield after each slice | 18.2 | 43.0 |
+| With the old hedges (1.25 quartiles + 1 ms, a tenth) | 13.5 | 33.8 |
+| With groups of 16 in place of a batch cut evenly. Planning takes 1.45 ms in place of 1.05. | 13.8 | 33.5 |
+| Without preparing a frame before it joins (below) | 14.1 | 32.1 |
+
+The yield matters most, and only because the rests are gone: the tunnel's thread otherwise waits out a scanning thread's turn, twice for each frame. Taking the rests out alone was not timed here. An earlier probe gave it 3 to 5 ms of p99.
+Here a frame spent 6.5 ms in a replica of 9a81d4b, and 3.6 now, for 92 cores in place of 68.
+
+The same replicas with 20 gateways:
+
+| | p99, ms | Robbed |
+|---|---|---|
+| 9a81d4b | 38.5, 39.7 | 63.8 |
+| The four changes, and preparing first | 29.3, 33.6 | 47 to 76 |
+| Without preparing first. A frame takes 8.0 ms in its replica, robbed, in place of 6.4 to 7.6. | | 54.0 |
+| Choosing a copy by its latency, in place of its spare cores | 27.5 | 48.9 |
+| That, in 2 sets of 8 | 32.1 | 41.1 |
+
+With 8 gateways, which were 60% busy, the robbed p99 was 69 to 72 and most of the tail waited at the intake. **A gateway needs to be under half busy.**
+
+## What the whole cluster showed
+
+32 replicas and 32 gateways at 200,000/s, seed 583212. The hosts stole 2 to 5% on average, but up to a quarter of single machines, and that moved from minute to minute.
+
+**One set tipped over.** Its frames took 30 ms and the others' 4, and p99 was 77 to 244 when robbed. We blamed the index, since that set also rescored a quarter more rows. That was wrong: counted work differs by 3% between the sets.
+The set had several starved machines, and the rules made it worse. One patience served all sets, so the slowest set's frames were the ones that were overdue, and it got the hedges too.
+
+| Change | Without | With | |
+|---|---|---|---|
+| A patience for each set. Time in the replica, for the slowest 1%, in 4 sets. | 27 ms | 6, 6 | In 2 sets, where nothing tipped, it made no difference. |
+| Overdue after 1.2 quartiles, not 1.1. The same measure. | 33 ms | 6, 6 | Hedges fall from 13% of frames to 9%. Robbed in 2 sets, 1.3 gave a p99 of 50.8 against 53.8. |
+| A slow gateway sits out in the client's turns. p99, in two pairs of trials. | 38.8, 46.2 | 29.5, 53.3 | The hosts' noise hid it. Mean planning and merging fell by a fifth in both pairs, and a starved gateway gets an eighth of its share. |
+| 2 sets of 16, not 4 of 8. Robbed p99. | 77 to 244 | 51 to 57 | Quiet, they are alike: 31 to 37, and 30 to 53. |
+
+So wide sets beat short passes on uneven machines: more copies leave more room to go round a starved one.
+
+## What lost
+
+All on the whole cluster in 2 sets, robbed, against a p99 of 53.8 ms with none of them.
+
+| Variant | Why we tried it | p99, ms |
+|---|---|---|
+| Spinning for 3 ms before a scanning thread sleeps | An idle virtual core is slow to wake | 54.7, for 21 more cores |
+| That, with each thread pinned | Saturated replicas were a tenth idle | 51.5, for 34 more cores |
+| That spinning, and scanning a stuck slice again on another thread | One stolen core holds up every frame | 51.6 |
+| Sleeping locks in place of spinning ones, which the other rows had | A lock's holder may lose its core | 54.4 |
+| Leaving one core to the network unless frames are behind | | 56.6 |
+| Slices of 8 runs, as they are, in place of 4 | Shorter slices would let the network in sooner | 50.7. In 4 sets, slices of 2 and 1 were no better than 8 either. |
+| Weighing latency by its 8th power, not its 4th | | 67.5 against 42.5, on the half cluster |
+| Waiting 3 ms for a batch's last group, not 1 | | 47.2 against 47 to 76, on the half cluster |
+
+None is clear of the noise, so none was kept. The scheduling inside a replica is not the limit. Robbed, a frame's 8 ms there are mostly the pass itself, on five cores' worth of time.
+
+## Mistakes in measuring
+
+- Load generators began seconds apart, as each first read its file. They now take `--start-at`.
+- One two-core load machine had 42% of its time stolen, ran 50 to 80 ms behind its schedule, and set the whole cluster's p99 at 100 to 140 ms, while the gateways saw 28. Load machines now have four cores. Read each one's lag before a figure.
+- Choosing by latency first measured copies against the patience. On a fast network a copy that had never answered then got a 256th of its share. Now all quick copies count alike.
