@@ -34,6 +34,7 @@ struct NodeContext {
   Serving serving;
   ClusterView view;
   OwnStatus status;
+  std::atomic<double> answers_a_second = 0;
   std::atomic<uint64_t> complaints = 0;  // from peers that got a damaged file from this node
 };
 

@@ -77,7 +77,9 @@ void Heartbeat::Run(const std::stop_token& stop) {
 
 void Heartbeat::Measure() {
   const uint64_t memory = AnonymousMemory();
-  node_.status.SetLoad(report_(), memory);
+  const LoadReport load = report_();
+  node_.answers_a_second = load.requests_per_second;
+  node_.status.SetLoad(load, memory);
   if (node_.tls) node_.status.SetProblem(OwnStatus::Concern::kCertificate, CheckExpiry(*node_.tls));
   node_.metrics.memory.Set(static_cast<double>(memory));
   node_.metrics.floor.Set(static_cast<double>(node_.serving.floor()));

@@ -6,6 +6,7 @@
 
 #include "absl/algorithm/container.h"
 #include "absl/log/log.h"
+#include "base/random_delay.h"
 #include "base/threads.h"
 #include "roles/node/memory.h"
 
@@ -23,6 +24,11 @@ constexpr Duration kFreePoll = 20ms;
 constexpr Duration kFreePatience = 10s;
 // For gateways to hear that a shard has moved.
 constexpr Duration kLinger = 2s;
+// A low priority does not cover the network's work, and all copies of a set begin to load together. So a node
+// that answers this much rests after each step, for a few times as long. Few copies are then at it at any
+// moment, and gateways prefer the others.
+constexpr double kPacedFrom = 100;
+constexpr Duration kLongestRest = 8s;
 
 }  // namespace
 
@@ -73,10 +79,14 @@ Duration Keeper::Step(const std::stop_token& stop) {
       continue;
     LocalCopy* copy = NextCopy(id, /*resident=*/false);
     if (copy == nullptr) continue;
+    const bool paced = !heard.Urgent(id) && !heard.staged_is_rollback && node_.answers_a_second >= kPacedFrom;
+    if (paced && now < rest_until_) return std::min(rest_until_ - now, kWaitingPoll);
     Work(*copy, stop, [&] {
       copy->Advance(stop);
       MakeRoom(id);
     });
+    const Instant done = BootClock::now();
+    if (paced) rest_until_ = done + std::min(kLongestRest, RandomDelay(done - now, 4 * (done - now)));
     return 0s;
   }
 

@@ -53,6 +53,7 @@ class Keeper {
   Copies copies_;  // wanted or resident
   std::set<uint64_t> room_made_for_;
   std::vector<Leaving> leaving_;
+  Instant rest_until_;
   std::jthread thread_;
 };
 
