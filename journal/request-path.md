@@ -28,7 +28,7 @@ Half of the cluster: 4 sets of 4 eight-core replicas, and 8 four-core gateways, 
 | With groups of 16 in place of a batch cut evenly. Planning takes 1.45 ms in place of 1.05. | 13.8 | 33.5 |
 | Without preparing a frame before it joins (below) | 14.1 | 32.1 |
 
-The yield matters most, and only because the rests are gone: the tunnel's thread otherwise waits out a scanning thread's turn, twice for each frame. Taking the rests out alone was not timed here. An earlier probe gave it 3 to 5 ms of p99.
+The yield matters most, and only because the rests are gone: the threads that carry a frame in and out otherwise each wait out a scanning thread's turn. Taking the rests out alone was not timed here. An earlier probe gave it 3 to 5 ms of p99.
 Here a frame spent 6.5 ms in a replica of 9a81d4b, and 3.6 now, for 92 cores in place of 68.
 
 The same replicas with 20 gateways:

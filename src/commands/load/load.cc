@@ -62,8 +62,9 @@ class Run {
       ASSIGN_OR_RETURN(client, Connect(options_));
     }
     schedule_.rate = options_.rate / static_cast<double>(clients.size());
-    schedule_.start = std::max(absl::Now() + kConnectTime,
-                               absl::UnixEpoch() + absl::Seconds(options_.start_at - options_.warmup_seconds));
+    schedule_.start =
+        std::max(absl::Now() + kConnectTime,
+                 absl::UnixEpoch() + absl::Seconds(options_.start_at - options_.warmup_seconds));
     schedule_.measure_from = schedule_.start + absl::Seconds(options_.warmup_seconds);
     schedule_.end = schedule_.measure_from + absl::Seconds(options_.seconds);
     for (std::unique_ptr<Client>& client : clients) {

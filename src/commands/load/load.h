@@ -25,7 +25,7 @@ struct LoadOptions {
   double seconds = 0;
   double warmup_seconds = 0;
   double start_at = 0;  // the earliest Unix time for the end of the warm-up
-  Path record;  // empty means none
+  Path record;          // empty means none
   size_t sample = 10'000;
 };
 

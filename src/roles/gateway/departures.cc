@@ -12,8 +12,9 @@ namespace {
 constexpr Duration kLongestWait = std::chrono::milliseconds(1);
 
 bool Alike(const Round& a, const Round& b) {
-  return a.key == b.key && a.takedown_version == b.takedown_version && a.takedown_subsets == b.takedown_subsets && a.priority == b.priority &&
-         a.skipped == b.skipped && DeadlinesAgree(a.deadline, b.deadline, b.planned);
+  return a.key == b.key && a.takedown_version == b.takedown_version &&
+         a.takedown_subsets == b.takedown_subsets && a.priority == b.priority && a.skipped == b.skipped &&
+         DeadlinesAgree(a.deadline, b.deadline, b.planned);
 }
 
 // Gives each round its part of every reply.
@@ -53,7 +54,7 @@ void Departures::Add(Round round) {
   if (place != waiting_.end()) {
     (*place)->rounds.push_back(std::move(round));
     if (!last) return;
-    const std::shared_ptr<Party> party = *place;
+    const std::shared_ptr<Party> party = std::move(*place);
     waiting_.erase(place);
     party->timer.cancel();
     return Depart(std::move(party->rounds));

@@ -28,13 +28,14 @@ struct Entrance {
   template <typename MakePath>
   Entrance(EventLoop& clock, const Scatter& scatter, LoadGauges* gauges, const Entrance* ahead,
            MakePath make_path)
-      : intake(clock.io(), {.start = [this](std::vector<Intake::Tickets> groups) { Serve(path, std::move(groups)); },
-                            .shed = [this](Intake::Tickets tickets) { Shed(path, std::move(tickets)); },
-                            .stalled = [&scatter] { return scatter.stalled(); },
-                            .batch_gap = [&scatter] { return scatter.BatchGap(); },
-                            .workers = CoreCount(),
-                            .gauges = gauges,
-                            .ahead = ahead == nullptr ? nullptr : &ahead->intake}),
+      : intake(clock.io(),
+               {.start = [this](std::vector<Intake::Tickets> groups) { Serve(path, std::move(groups)); },
+                .shed = [this](Intake::Tickets tickets) { Shed(path, std::move(tickets)); },
+                .stalled = [&scatter] { return scatter.stalled(); },
+                .batch_gap = [&scatter] { return scatter.BatchGap(); },
+                .workers = CoreCount(),
+                .gauges = gauges,
+                .ahead = ahead == nullptr ? nullptr : &ahead->intake}),
         path(make_path(intake)) {}
 
   Intake intake;

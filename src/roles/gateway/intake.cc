@@ -93,8 +93,8 @@ void Intake::Group::Add(Ticket ticket) {
 
 // Equal ones, so that they are planned by the same time.
 void Intake::CutIntoGroups(Group whole) {
-  const size_t groups =
-      std::max(std::min(DivideUp(whole.work, kUsualGroup), options_.workers), DivideUp(whole.work, kLargestGroup));
+  const size_t groups = std::max(std::min(DivideUp(whole.work, kUsualGroup), options_.workers),
+                                 DivideUp(whole.work, kLargestGroup));
   const size_t share = DivideUp(whole.work, groups);
   for (bool full = true; Ticket& ticket : whole.tickets) {
     if (full) waiting_.emplace_back().tickets.reserve(share);

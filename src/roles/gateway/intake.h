@@ -1,6 +1,6 @@
-// Admits requests of one class, and is the one place where they wait to be batched. A frame costs both ends about
-// the same whatever it holds, so batches start no more often than their frames are worth. A batch is cut into
-// groups, which the workers plan side by side.
+// Admits requests of one class, and is the one place where they wait to be batched. A frame costs both ends
+// about the same whatever it holds, so batches start no more often than their frames are worth. A batch is
+// cut into groups, which the workers plan side by side.
 #pragma once
 
 #include <deque>

@@ -112,7 +112,8 @@ class Flight : public std::enable_shared_from_this<Flight> {
   }
 
   // Plans a round, and sends it to the replicas that hold the pinned generation.
-  void Scatter(Instant began, std::vector<uint32_t> missing, std::shared_ptr<const Company> company = nullptr) {
+  void Scatter(Instant began, std::vector<uint32_t> missing,
+               std::shared_ptr<const Company> company = nullptr) {
     const Instant now = BootClock::now();
     Instant earliest = Instant::max();
     Instant latest = Instant::min();

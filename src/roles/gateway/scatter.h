@@ -28,7 +28,8 @@ class Scatter {
   Duration BatchGap() const {
     using std::chrono::microseconds;
     constexpr microseconds kForEachFrame(60), kShortest(250), kLongest(6000);
-    return std::clamp<Duration>(kForEachFrame * lanes_.front().lane.width() / lanes_.size(), kShortest, kLongest);
+    return std::clamp<Duration>(kForEachFrame * lanes_.front().lane.width() / lanes_.size(), kShortest,
+                                kLongest);
   }
 
   void Submit(Round round) {

@@ -259,7 +259,8 @@ TEST_F(ScanQueueTest, LowerPrioritiesAreServedThoughOrdinaryFramesAlwaysWait) {
   QueuedScan none;
   add_another(none);
   for (const Priority priority : {Priority::kCostly, Priority::kAudit})
-    EXPECT_EQ(Add(queue, shards, priority, hours(1)).wait_for(std::chrono::minutes(1)), std::future_status::ready);
+    EXPECT_EQ(Add(queue, shards, priority, hours(1)).wait_for(std::chrono::minutes(1)),
+              std::future_status::ready);
 }
 
 // Nothing but the queue's own signals wakes a thread here.
