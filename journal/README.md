@@ -9,6 +9,7 @@ in [experiments/](../experiments) or in a commit that the entry names.
 | [rotated-codes](rotated-codes.md) | How does the guaranteed scan read only 32 bytes an item, and where do its bars come from? |
 | [thresholds](thresholds.md) | How does a gateway know which score is good enough? |
 | [paging](paging.md) | How does the recall bound hold when the exclusions are earlier answers? |
+| [mean-recall](mean-recall.md) | Which tiles does `--mean-recall` visit, and what bounds its cost? |
 | [peers](peers.md) | What do ScaNN and Faiss cost at the same recall? |
 | [testing-the-guarantee](testing-the-guarantee.md) | How was the recall guarantee tested, and what broke? |
 

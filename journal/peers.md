@@ -1,6 +1,6 @@
 # Tuning ScaNN and Faiss as peers
 
-> genpin's figures here are of the calibrated search, which is gone.
+> Except in the last section, genpin's figures here are of the calibrated search, which is gone.
 > The last commit with the code, and with any experiment named here without a commit, is 5724c97.
 
 A speed claim against a badly tuned peer is worth nothing. The question was what each library's search alone
@@ -65,4 +65,27 @@ so the depth of re-scoring is tuned again as well as the probes. At 100,000 item
 eight cores.
 
 At 2M items it took five minutes. On a quieter machine and another seed, the peers' floor settings were 8 to 36% cheaper than in the table above, so the separate runs
-had flattered us. [docs/performance.md](../docs/performance.md) has that run.
+had flattered us.
+
+## In batches of 128, and at 40M
+
+Earlier comparisons gave both sides batches of 1,000, which no cluster has. `alone` now takes `search_lab`'s items and queries, and both can be prompted to time again, so that they take turns.
+[docs/performance.md](../docs/performance.md) has the figures. At 2M, genpin takes 3.6 times less than the best peer for the floor, and 1.7 times less for the mean.
+
+**Faiss had been handicapped.** The OpenBLAS in its wheel does not know Zen 5, and ran SSE kernels. A profile of a slow brute force showed it. `run` now names the kernels.
+
+The peers were not built on all 40M items, which take 20 GB for each copy. They got the 10M of 16 shards, were asked for the best 50 with a floor of 0.9, and their time was multiplied by four.
+We expected that to be fair, since shards hold whole runs. Trying it at 2M, where the whole is known, showed that it is not. Faiss, in µs:
+
+| | 2M, floor | 2M, mean | 40M, floor | 40M, mean |
+|---|---|---|---|---|
+| The whole catalog | 1,730 to 2,030 | 233 to 381 | | |
+| A quarter, asked for its best 50 | 4,000 to 4,800 | 650 to 740 | 23,800 | 3,860 |
+| A quarter, judged by its part of the whole's best 200 | 2,080 | 637 | 11,400 | 3,760 |
+| genpin | 545 | 200 | 5,490 | 1,060 |
+
+The third row is from a script that we did not keep, on 2,048 queries, and lets the worst lose 10 items within the quarter. A quarter's best 50 probably stand out less for a query whose runs lie elsewhere,
+and each quarter pays for the deepest re-scoring that any needs.
+
+So at 40M the floor probably costs Faiss 9,500 to 11,400 µs, **about twice genpin's, short of the three times that we wanted**. The mean probably costs it 1,300 to 2,000, or 1.2 to 1.9 times genpin's.
+Only a run on the whole catalog would settle both. Each peer had one design there, of about 4,000 lists for the quarter.
