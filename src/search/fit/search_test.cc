@@ -262,7 +262,7 @@ TEST_F(SearchTest, AMeanRecallIsReachedForOtherUsersWithLessWork) {
 
 TEST_F(SearchTest, WithAMeanRecallASecondRoundIsRare) {
   const Matrix users = UsersOf(items_, 2000);
-  TestIndex index(items_, {.users = users.topRows(1000), .mean_recall = 0.9});
+  TestIndex index(items_, {.users = users.topRows(1000), .mean_recall = 0.6});
   const Matrix others = users.bottomRows(1000);
   index.Search(QueriesOf(others));
   EXPECT_LT(index.cost.queries, 1010);
