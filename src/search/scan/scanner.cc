@@ -84,6 +84,7 @@ class Scanner::Pipeline {
       ahead_.Finish();
       passing_.swap(passed_);
     } while (std::ranges::any_of(stages_, [](const Stage& stage) { return stage.stop.count > 0; }));
+    while (!placed_.empty() || !contenders_.empty()) ScoreContenders();
     Deliver();
     party_.size = 0;
   }
@@ -199,13 +200,15 @@ class Scanner::Pipeline {
   }
 
   void AddContenders(const Stop& stop, std::span<const Pair> pairs) {
-    const uint32_t* items = &tiles().items()[stop.tile * kTileItems];
     for (const Pair pair : pairs) {
-      contenders_.emplace_back(pair.query, items[pair.item]);
-      if (contenders_.size() == kMostContenders) ScoreContenders();
+      const size_t place = (stop.tile * kTileItems) + pair.item;
+      __builtin_prefetch(&tiles().items()[place]);
+      placed_.emplace_back(pair.query, place);
+      if (placed_.size() == kMostContenders) ScoreContenders();
     }
   }
 
+  // Scores those whose vectors were wanted, and finds the items of the next.
   void ScoreContenders() {
     const Items& items = shard_->items();
     for (const auto [query, item] : contenders_) {
@@ -216,6 +219,8 @@ class Scanner::Pipeline {
     }
     stats_.exact += contenders_.size();
     contenders_.clear();
+    contenders_.swap(placed_);
+    for (Contender& contender : contenders_) contender.item = tiles().items()[contender.item];
     if (found_count_ < kMostFoundEach * party_.size) return;
     Deliver();
     for (size_t i = 0; i < party_.size; ++i)
@@ -251,6 +256,7 @@ class Scanner::Pipeline {
   Sweeper sweeper_;
   std::unique_ptr<Pair[]> passing_ = RoomForPairs();  // of the present tile
   std::unique_ptr<Pair[]> passed_ = RoomForPairs();   // of the last
+  std::vector<Contender> placed_;                     // with places for items
   std::vector<Contender> contenders_;
   std::vector<std::vector<ScanJob::Found>> found_;  // by job
   size_t found_count_ = 0;
