@@ -225,7 +225,7 @@ class Visiting {
 
  private:
   static constexpr size_t kMostVisits = 256;
-  static constexpr int kLinesASpan = HWY_TARGET <= HWY_AVX3 ? 16 : 2 * 16;  // read while one is fetched
+  static constexpr int kLinesASpan = HWY_TARGET <= HWY_AVX3 ? 32 : 48;  // read while one is fetched
   static constexpr hn::ScalableTag<uint32_t> kParts{};
   static constexpr size_t kPartLanes = hn::MaxLanes(kParts);
   static constexpr size_t kMostWaiting = kMostVisits * kTileItems / 32;
@@ -250,10 +250,10 @@ class Visiting {
     const Key* visitor = nullptr;
 #pragma GCC unroll 1
     for (size_t word = 0; word < kTileWords; word += kWordLanes) {
-      const Words hidden = hn::Load(kWords, &tile_.hidden->words[word]);
+      const Words shown = hn::Not(hn::Load(kWords, &tile_.hidden->words[word]));
       const auto first_items = hn::ShiftLeft<5>(hn::Iota(kParts, 2 * word));
       const auto keep = [&](Words failed) HWY_ATTR {
-        const auto part = hn::BitCast(kParts, hn::Not(hn::Or(failed, hidden)));
+        const auto part = hn::BitCast(kParts, hn::AndNot(failed, shown));
         const auto some = hn::Ne(part, hn::Zero(kParts));
         const auto pairs = hn::OrAnd(first_items, hn::ShiftLeft<16>(hn::Set(kParts, *visitor)),
                                      hn::Set(kParts, QueryOf(-1) << 16U));

@@ -28,6 +28,32 @@ constexpr size_t kVector = hn::MaxLanes(kUnsigned);
 constexpr size_t kSlotBytes = kPieceAxes / 4;
 constexpr size_t kPieceBytes = kTileItems * kSlotBytes;
 
+// Interleaves the first half of `from` with the second. As many of these as kCount has bits transpose bytes.
+template <int kCount>
+HWY_INLINE void Riffle(const Bytes* from, Bytes* to) {
+#pragma GCC unroll 8
+  for (int i = 0; i < kCount / 2; ++i) {
+    to[2 * i] = hn::InterleaveLower(kUnsigned, from[i], from[i + (kCount / 2)]);
+    to[(2 * i) + 1] = hn::InterleaveUpper(kUnsigned, from[i], from[i + (kCount / 2)]);
+  }
+}
+
+// Makes a byte of each item's bits in eight rows, the last row's at the bottom. kRowStep says where they go.
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3_DL
+// Of 128 items, row r gets those from 16 r on.
+constexpr size_t kRowStep = 16;
+constexpr size_t kByteStep = 1;
+HWY_INLINE void GatherBits(Bytes* rows) {
+  Bytes other[8];
+  Riffle<8>(rows, other);
+  Riffle<8>(other, rows);
+  Riffle<8>(rows, other);
+#pragma GCC unroll 8
+  for (int i = 0; i < 8; ++i)
+    rows[i].raw = _mm512_gf2p8affine_epi64_epi8(_mm512_set1_epi64(static_cast<int64_t>(0x8040201008040201)),
+                                                other[i].raw, 0);
+}
+#else
 // Trades the bit kStep of a row's number for that of a bit's place in its byte.
 template <int kStep>
 HWY_INLINE void TradeBits(Bytes* rows) {
@@ -42,52 +68,57 @@ HWY_INLINE void TradeBits(Bytes* rows) {
   }
 }
 
-// Four of these transpose each square of 16 bytes.
-HWY_INLINE void Riffle(const Bytes* from, Bytes* to) {
-#pragma GCC unroll 8
-  for (int i = 0; i < 8; ++i) {
-    to[2 * i] = hn::InterleaveLower(kUnsigned, from[i], from[i + 8]);
-    to[(2 * i) + 1] = hn::InterleaveUpper(kUnsigned, from[i], from[i + 8]);
-  }
+// Of 128 items, row r gets every eighth from r on.
+constexpr size_t kRowStep = 1;
+constexpr size_t kByteStep = 8;
+HWY_INLINE void GatherBits(Bytes* rows) {
+#pragma GCC unroll 4
+  for (int i = 0; i < 4; ++i) std::swap(rows[i], rows[7 - i]);
+  TradeBits<4>(rows);
+  TradeBits<2>(rows);
+  TradeBits<1>(rows);
 }
+#endif
 
-// Transposes the bits of kPieceAxes axes: first in squares of 8 bits, and then of 16 bytes.
+// Transposes the bits of kPieceAxes axes: first into bytes of four codes, and then in squares of 16 bytes.
 HWY_NOINLINE void Turn(const Codes* codes, uint8_t* piece, Ahead& ahead) {
+  const auto line = [&](size_t row, size_t byte) {
+    return piece + (((row * kRowStep) + (byte * kByteStep)) * kLine);
+  };
   for (size_t byte = 0; byte < kSlotBytes; ++byte) {
-    ahead.FetchAny<1>();
+    ahead.FetchAny<2>();
     for (size_t at = 0; at < kLine; at += kVector) {
       Bytes rows[8];
 #pragma GCC unroll 8
-      for (size_t bit = 0; bit < 8; ++bit) {
-        const Codes& axis = codes[byte + (kSlotBytes * (3 - (bit / 2)))];
-        rows[bit] =
-            hn::Load(kUnsigned, reinterpret_cast<const uint8_t*>(bit % 2 == 0 ? &axis.low : &axis.high) + at);
+      for (size_t row = 0; row < 8; ++row) {
+        const Codes& axis = codes[byte + (kSlotBytes * (row / 2))];
+        rows[row] =
+            hn::Load(kUnsigned, reinterpret_cast<const uint8_t*>(row % 2 == 0 ? &axis.high : &axis.low) + at);
       }
-      TradeBits<4>(rows);
-      TradeBits<2>(rows);
-      TradeBits<1>(rows);
+      GatherBits(rows);
 #pragma GCC unroll 8
-      for (size_t bit = 0; bit < 8; ++bit)
-        hn::Store(rows[bit], kUnsigned, piece + (((8 * byte) + bit) * kLine) + at);
+      for (size_t row = 0; row < 8; ++row) hn::Store(rows[row], kUnsigned, line(row, byte) + at);
     }
   }
-  for (size_t at = 0; at < 8 * kLine; at += kVector) {
-    if (at % kLine == 0) ahead.FetchAny<1>();
-    Bytes rows[kSlotBytes];
-    Bytes other[kSlotBytes];
+  for (size_t row = 0; row < 8; ++row) {
+    ahead.FetchAny<2>();
+    for (size_t at = 0; at < kLine; at += kVector) {
+      Bytes bytes[kSlotBytes];
+      Bytes other[kSlotBytes];
 #pragma GCC unroll 16
-    for (size_t i = 0; i < kSlotBytes; ++i) rows[i] = hn::Load(kUnsigned, piece + (8 * i * kLine) + at);
-    Riffle(rows, other);
-    Riffle(other, rows);
-    Riffle(rows, other);
-    Riffle(other, rows);
+      for (size_t i = 0; i < kSlotBytes; ++i) bytes[i] = hn::Load(kUnsigned, line(row, i) + at);
+      Riffle<kSlotBytes>(bytes, other);
+      Riffle<kSlotBytes>(other, bytes);
+      Riffle<kSlotBytes>(bytes, other);
+      Riffle<kSlotBytes>(other, bytes);
 #pragma GCC unroll 16
-    for (size_t i = 0; i < kSlotBytes; ++i) hn::Store(rows[i], kUnsigned, piece + (8 * i * kLine) + at);
+      for (size_t i = 0; i < kSlotBytes; ++i) hn::Store(bytes[i], kUnsigned, line(row, i) + at);
+    }
   }
 }
 
-// For each query, what multiplies an item's Fit, as two halves of 16 bits.
-HWY_INLINE void FindFactors(const SieveQueries& queries, float radius, int32_t* factors) {
+// For each query, what multiplies an item's Fit, as two halves of 16 bits, and then its start.
+HWY_INLINE void FindTerms(const SieveQueries& queries, float radius, int32_t* terms) {
   constexpr float kNearly = 0.9999F;  // for float32
   const auto one = hn::Set(kFloats, 1);
   const auto most = hn::Set(kFloats, INT16_MAX);
@@ -98,28 +129,28 @@ HWY_INLINE void FindFactors(const SieveQueries& queries, float radius, int32_t* 
     const auto sine = hn::Sqrt(hn::NegMulAdd(cosine, cosine, one));
     const auto along = hn::Min(most, hn::Mul(cosine, hn::LoadU(kFloats, queries.alongs + i)));
     const auto across = hn::MulAdd(sine, hn::LoadU(kFloats, queries.acrosses + i), one);
-    hn::StoreU(hn::Or(hn::And(hn::Neg(hn::ConvertInRangeTo(kInts, along)), hn::Set(kInts, UINT16_MAX)),
-                      hn::ShiftLeft<16>(hn::ConvertInRangeTo(kInts, across))),
-               kInts, factors + i);
+    hn::StoreInterleaved2(
+        hn::Or(hn::And(hn::Neg(hn::ConvertInRangeTo(kInts, along)), hn::Set(kInts, UINT16_MAX)),
+               hn::ShiftLeft<16>(hn::ConvertInRangeTo(kInts, across))),
+        hn::LoadU(kInts, queries.starts + i), kInts, terms + (2 * i));
   }
 }
 
-// Adds the products of two bytes and the halves of `factors` to the first lane of `sum`, whose others are
-// zero.
-HWY_INLINE Ints AddFit(const uint8_t* fit, const int32_t& factors, Ints sum) {
-  constexpr hn::Full128<int16_t> kFewShorts;
-  constexpr hn::Full128<int32_t> kFewInts;
-  const auto shorts = hn::PromoteTo(kFewShorts, hn::LoadU(hn::Full64<uint8_t>(), fit));
-  const auto halves = hn::BitCast(kFewShorts, LoadOne(kFewInts, factors));
-#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3_DL
-  asm("vpdpwssd %2, %1, %x0"
-      : "+v"(sum.raw)
-      : "v"(shorts.raw), "v"(halves.raw));  // or GCC clears the rest again
-  return sum;
+// The first lane has the products of two bytes and the halves of `terms[0]`, and the second has `terms[1]`.
+HWY_INLINE Ints StartOf(const uint8_t* fit, const int32_t* terms) {
+  constexpr hn::ScalableTag<int16_t> kHalves;
+  const auto bytes = hn::PromoteTo(hn::Full128<int16_t>(), hn::LoadU(hn::Full64<uint8_t>(), fit));
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX2
+  Ints both;
+  asm("vmovq %1, %x0"
+      : "=v"(both.raw)
+      : "m"(*reinterpret_cast<const std::array<int32_t, 2>*>(terms)));  // as in LoadOne
 #else
-  return hn::Add(
-      sum, hn::ZeroExtendResizeBitCast(kInts, kFewInts, hn::WidenMulPairwiseAdd(kFewInts, shorts, halves)));
+  const Ints both = hn::LoadN(kInts, terms, 2);
 #endif
+  return hn::IfThenElse(
+      hn::FirstN(kInts, 1),
+      hn::WidenMulPairwiseAdd(kInts, hn::BitCast(kHalves, both), hn::ResizeBitCast(kHalves, bytes)), both);
 }
 
 size_t SievePairs(const SievedTile& tile, SieveQueries queries, Pair* pairs, size_t count, Ahead& ahead,
@@ -127,8 +158,8 @@ size_t SievePairs(const SievedTile& tile, SieveQueries queries, Pair* pairs, siz
   const size_t pieces = ByteWidth(tile.codes.size()) / kPieceAxes;
   for (size_t piece = 0; piece < pieces; ++piece)
     Turn(&tile.codes[piece * kPieceAxes], turned + (piece * kPieceBytes), ahead);
-  std::array<int32_t, kMostQueries + kPadding> factors;
-  FindFactors(queries, tile.radius, factors.data());
+  std::array<int32_t, 2 * (kMostQueries + kPadding)> terms;
+  FindTerms(queries, tile.radius, terms.data());
 
   // Each 128 bits of a vector take one of the four codes of a byte, where it lies. So all but the first count
   // for too little, until they are shifted.
@@ -155,7 +186,7 @@ size_t SievePairs(const SievedTile& tile, SieveQueries queries, Pair* pairs, siz
       const auto parts = [&](size_t lane) HWY_ATTR __attribute__((always_inline)) {
         const size_t slot = slots[i + lane].item;
         const size_t query = slots[i + lane].query;
-        Ints sum = AddFit(fits + slot, factors[query], LoadOne(kInts, queries.starts[query]));
+        Ints sum = StartOf(fits + slot, &terms[2 * query]);
         const int8_t* const bytes = queries.bytes[query];
         for (size_t piece = 0; piece < known_pieces; ++piece) {
           Bytes codes = hn::LoadDup128(kUnsigned, turned + (piece * kPieceBytes) + (slot * kSlotBytes / 2));
