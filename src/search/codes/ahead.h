@@ -20,7 +20,7 @@ class Ahead {
     bool Fetch() {
       if (next >= end) return false;
 #pragma GCC unroll 64
-      for (size_t i = 0; i < 2 * kSpans; ++i) __builtin_prefetch(next + (i * kSpan / 2), 0, 2);
+      for (size_t i = 0; i < 2 * kSpans; ++i) __builtin_prefetch(next + (i * kSpan / 2));
       next += kSpans * kSpan;
       return true;
     }
