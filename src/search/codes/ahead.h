@@ -53,8 +53,9 @@ class Ahead {
     next_ += kSpans;
   }
   template <size_t kSpans>
-  void FetchAny() {
-    if (!stream.Fetch<kSpans>()) Fetch<kSpans>();
+  void FetchBoth() {
+    stream.Fetch<kSpans>();
+    Fetch<kSpans>();
   }
   // Up to where size() once was.
   void FetchUpTo(size_t end) {

@@ -278,8 +278,8 @@ class Visiting {
           for (int pick = 0; pick < 2 * kLook.ranks[0]; pick += 32)
             __builtin_prefetch(&next_query->picks[pick]);
           const auto next_starts = StartsOf(next_query->starts[kNumber], LevelOf(next, first_key), classes);
-          if (!stream.Fetch<(kLook.Lines() / kLinesASpan) + 1>())
-            ahead_.Fetch<(kLook.Lines() / kLinesASpan) + 1>();
+          stream.Fetch<(kLook.Lines() / kLinesASpan) + 1>();
+          ahead_.Fetch<(kLook.Lines() / kLinesASpan) + 1>();
           // Or GCC works out addresses before the loop, and keeps them on the stack.
           asm volatile("" : "+r"(codes), "+r"(query));
           const auto over =

@@ -55,7 +55,7 @@ size_t TestPairs(RowTest test, Pair* pairs, size_t count, Ahead& ahead, int32_t*
   const auto keep = [&](auto known_width) HWY_ATTR {
     size_t kept = 0;
     for (size_t i = 0; i < count; i += kLanes) {
-      ahead.Fetch<4>();
+      ahead.FetchBoth<4>();
       const Ints margin = Margins(test, known_width, pairs + i);
       const auto reach = hn::And(hn::Ge(margin, hn::Zero(kInts)), hn::FirstN(kInts, count - i));
       if (margins != nullptr) KeepLanes(kInts, margin, reach, margins + kept);
@@ -94,7 +94,7 @@ HWY_NOINLINE Pair* SweepBlocks(const RowTest& test, const Bits& hidden_items, co
       sums[i] = hn::Load(kInts, &starts[i / kSweptRows * kLanes]);
 #pragma GCC unroll 1
     for (size_t at = 0; at == 0 || at < width; at += 4) {
-      __builtin_prefetch(rows + (2 * kSweptRows * width) + (at * kSweptRows));
+      __builtin_prefetch(rows + (64 * width) + (at * kSweptRows));
       Ints queries[kBlocks];
 #pragma GCC unroll 3
       for (size_t block = 0; block < kBlocks; ++block)

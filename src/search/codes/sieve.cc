@@ -86,7 +86,7 @@ HWY_NOINLINE void Turn(const Codes* codes, uint8_t* piece, Ahead& ahead) {
     return piece + (((row * kRowStep) + (byte * kByteStep)) * kLine);
   };
   for (size_t byte = 0; byte < kSlotBytes; ++byte) {
-    ahead.FetchAny<2>();
+    ahead.FetchBoth<2>();
     for (size_t at = 0; at < kLine; at += kVector) {
       Bytes rows[8];
 #pragma GCC unroll 8
@@ -101,7 +101,7 @@ HWY_NOINLINE void Turn(const Codes* codes, uint8_t* piece, Ahead& ahead) {
     }
   }
   for (size_t row = 0; row < 8; ++row) {
-    ahead.FetchAny<2>();
+    ahead.FetchBoth<2>();
     for (size_t at = 0; at < kLine; at += kVector) {
       Bytes bytes[kSlotBytes];
       Bytes other[kSlotBytes];
@@ -182,7 +182,7 @@ size_t SievePairs(const SievedTile& tile, SieveQueries queries, Pair* pairs, siz
   const auto keep = [&](auto known_pieces) HWY_ATTR {
     size_t kept = 0;
     for (size_t i = 0; i < count; i += kLanes) {
-      ahead.FetchAny<2>();
+      ahead.FetchBoth<2>();
       const auto parts = [&](size_t lane) HWY_ATTR __attribute__((always_inline)) {
         const size_t slot = slots[i + lane].item;
         const size_t query = slots[i + lane].query;

@@ -18,7 +18,7 @@ constexpr size_t kMostFoundEach = 32;
 // So few visitors fetch only the codes that they pick. Each picks about a third.
 constexpr size_t kMostApart = 3;
 // Turning a tile's codes for the sieve takes as long as fetching this many rows.
-constexpr size_t kLeastSieved = 48;
+constexpr size_t kLeastSieved = 40;
 // What a sweep takes to fetch a line of each row, in reads of a line.
 constexpr float kSweptFetchCost = 4 * kTileItems;
 
@@ -60,6 +60,9 @@ class Scanner::Pipeline {
   };
 
   const Tiles& tiles() const { return shard_->tiles(); }
+
+  // Looks for a mean recall are stricter than the sieve.
+  bool Sieves() const { return !shard_->codebook().lossy(); }
 
   void Pass(size_t first_run, size_t runs) {
     itinerary_.Start(*shard_, first_run, runs, party_);
@@ -122,7 +125,8 @@ class Scanner::Pipeline {
     // A look picks about a third of the axes.
     if (lookers.size() > kMostApart) {
       const auto* const first = reinterpret_cast<const char*>(tile.codes);
-      ahead_.stream = {first, first + tiles().Block(stage.stop.tile).size_bytes()};
+      const std::span block = tiles().Block(stage.stop.tile);
+      ahead_.stream = {first, first + (Sieves() ? block : block.first(tiles().axes())).size_bytes()};
       return;
     }
     for (const Key key : lookers) {
@@ -164,8 +168,7 @@ class Scanner::Pipeline {
         LookAtTile(tile, *plan_, lookers.subspan(blind), party_.coded.data(), ahead_, passing_.get());
     stats_.lines += passed.lines;
     stage.pairs = passed.pairs;
-    // Looks for a mean recall are stricter than the sieve.
-    if (passed.pairs >= kLeastSieved && lookers.size() > kMostApart && !shard_->codebook().lossy()) {
+    if (passed.pairs >= kLeastSieved && lookers.size() > kMostApart && Sieves()) {
       ++stats_.turns;
       stats_.sieved += passed.pairs;
       stage.pairs =
