@@ -32,7 +32,8 @@ def main() -> None:
         print(f'<polyline points="{path}" fill="none" stroke="{colour}"/>')
 
     print(
-        f'<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 {WIDTH} {HEIGHT}" font-family="sans-serif" font-size="12">'
+        f'<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 {WIDTH} {HEIGHT}" '
+        'font-family="sans-serif" font-size="12">'
     )
     print(f'<rect width="{WIDTH}" height="{HEIGHT}" fill="white"/>')
     for rollout in json.loads((flags.run / "timeline.json").read_text())["publications"]:
