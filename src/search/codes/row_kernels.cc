@@ -17,7 +17,7 @@ HWY_BEFORE_NAMESPACE();
 namespace genpin::HWY_NAMESPACE {
 namespace {
 
-RowKernels RowKernelsHere() { return {kInTwoSteps ? 63 : 127, kLanes, kInTwoSteps ? 330.F : 260.F}; }
+RowKernels RowKernelsHere() { return {kInTwoSteps ? 63 : 127, kLanes, kInTwoSteps ? 330.F : 210.F}; }
 
 // By Cauchy-Schwarz, each side's rounding changes a product by at most its error times the other's length.
 void FindStarts(const float* needs, size_t count, const QueryRoundings& queries, const TileRounding& tile,

@@ -168,7 +168,8 @@ class Scanner::Pipeline {
         LookAtTile(tile, *plan_, lookers.subspan(blind), party_.coded.data(), ahead_, passing_.get());
     stats_.lines += passed.lines;
     stage.pairs = passed.pairs;
-    if (passed.pairs >= kLeastSieved && lookers.size() > kMostApart && Sieves()) {
+    // A sweep brings the rows into the cache anyway.
+    if (passed.pairs >= kLeastSieved && lookers.size() > kMostApart && Sieves() && stage.swept == 0) {
       ++stats_.turns;
       stats_.sieved += passed.pairs;
       stage.pairs =
