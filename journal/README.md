@@ -7,6 +7,7 @@ in [experiments/](../experiments) or in a commit that the entry names.
 | Search | The question |
 |---|---|
 | [rotated-codes](rotated-codes.md) | How does the guaranteed scan read only 32 bytes an item, and where do its bars come from? |
+| [sieve](sieve.md) | How are most rows spared, and why is the scan still bound by its instructions? |
 | [thresholds](thresholds.md) | How does a gateway know which score is good enough? |
 | [paging](paging.md) | How does the recall bound hold when the exclusions are earlier answers? |
 | [mean-recall](mean-recall.md) | Which tiles does `--mean-recall` visit, and what bounds its cost? |

@@ -20,4 +20,7 @@ Whichever m ids are excluded, the best n that are left lie among the catalog's b
 If over an eighth of the sample's best items are excluded, that threshold would often leave too few. The gateway then searches the sample again without them, and asks for the bars for any look.
 That choice may depend on the rotation, since the bound adds both kinds of round.
 
-The first round's chance fell from 4.5e-8 to 2e-8, and that of any look from 3.8e-10 to 1.6e-11. The message is unchanged. While gateways or replicas of 0.3.0 take part, the bound for paging is at worst theirs.
+The first round's chance fell from 4.5e-8 to 2e-8, and that of any look from 3.8e-10 to 1.6e-11, and to 1.1e-11 with the [sieve](sieve.md). The message is unchanged. While gateways or replicas of 0.3.0 take part, the bound for paging is at worst theirs.
+
+A check by someone else found that the bound needs n ≥ 200. A client that pages ten at a time keeps a lost item among its best ten, and the same sum gives 6e-6 for that page's own recall.
+The promise for a short answer is that it is the head of the answer for 200, and the docs now say that the bound is about that answer. Holding it for the short page too would send deep pages to an exact scan.
