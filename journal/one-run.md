@@ -16,14 +16,23 @@ and runs the new tower on the known answers in their manifests.
 | Question | Chosen | Turned down |
 |---|---|---|
 | Is the tower new? | It misses over half of that run's known answers by 0.001. | File digests: the run's name is in the file, so every tower is new. So is one with a feature that does nothing yet. |
-| Are the vectors old? | 99.5% of the sampled ids in both catalogs are unchanged, bit for bit. | Equal sketches: one more item hides it. A lower share: training leaves unwatched rows as they were. |
+| Are the vectors old? | 99.5% of the sampled ids in both catalogs are unchanged, but for rounding. | Equal sketches: one more item hides it. A lower share: training leaves unwatched rows as they were. |
 | Which runs? | Those with claims, which are at least the last 16 generations | All records: they are never deleted, and grow by 360 MB a year. |
 | What happens? | `publish` refuses, and a flag says that the half is frozen. | A hold by the controller. It stores the pair first, which binds the new name to the wrong vectors, so the right ones would be refused when they arrive. Older controllers and `--accept-cost` would also skip it. |
 
 The mirror case is refused too: a tower that has served, with over half of its vectors changed. A run that never served does not count, since
 the next publish may be its repair. Two of our own tests published one tower with scaled vectors, and now give the flag.
 
-An export with only some old rows cannot be told from sparse training. `publish` prints their share, from 5%.
+The first version compared hashes, and a review got old vectors past it in two ways:
+
+- **Recast to float16.** Each sampled item now also has its sum under fixed random signs, and the rounding to allow for: one step of the narrowest type
+  that its bits fit, and at least 2⁻¹⁶ of its length. One tolerance wide enough for bfloat16 would take a float32 step of 0.3% for no training at all.
+  This adds 32 kB to a sketch. A run that 0.3 recorded is still compared by hashes.
+- **1% of the rows rewritten.** No share of the catalog tells that from sparse training, but training moves the rows that people watch. So 90% is enough if 90% of the
+  sample users' newest views are unchanged too, and the tower gives none of that run's known answers. It needs 16 such items in the sketch, and stores none of them.
+  A lower share would refuse sound hourly training whose sample is some days old. Both shares are judgements.
+
+`publish` only prints any other share of old rows, from 5%.
 
 ## Files that change
 
@@ -40,7 +49,11 @@ An export with only some old rows cannot be told from sparse training. `publish`
 generation whose counts grew past the [limits](../docs/rollout.md#holds). Those are judgements, not measurements: 3% is one dead worker in 32, and a stretch is a job that stopped.
 
 A refusal by the build would need a flag that a team with cold items gives for ever, and which then hides a dead job. Against the serving generation, they accept once.
-Rows of other filler, or the last columns of a file in Fortran order, are left to the quality hold.
+
+A review found the same fault in two more places, and both went live: the last fifth of a tower's table, and that of a file in Fortran order, which is
+the last columns of every row. So `publish` counts the tower's rows of zeros, or its pages where a row is under 32 bytes or over 4 KiB. For a file in Fortran order,
+the build counts stretches of 128 zeros down a column. It does not for other files, where a dead unit of a ReLU would be the likelier cause.
+Filler other than zeros is left to the quality hold.
 
 ## Cost
 

@@ -51,6 +51,44 @@ def test_half_of_an_earlier_run_is_refused_unless_it_is_frozen(shared, tmp_path,
     assert whole.returncode == 0 and "run-7" not in whole.stderr
 
 
+def moved(every):
+    return np.where(np.arange(ITEMS)[:, None] % every == 0, WARM, FIRST)
+
+
+LATE = {
+    "as float16": FIRST.astype(np.float16),
+    "as bfloat16": ((FIRST.view(np.uint32) + 0x8000) & 0xFFFF0000).view(np.float32),
+    "computed again": np.nextafter(FIRST, 0),
+    "1% rewritten": np.concatenate([WARM[: ITEMS // 100], FIRST[ITEMS // 100 :]]),
+    "5% rewritten, as float16": moved(20).astype(np.float16),
+}
+
+
+@pytest.mark.parametrize("way", LATE)
+def test_earlier_vectors_are_known_though_their_bits_differ(shared, tmp_path, way):
+    late = write(tmp_path, "run-8", WARM, LATE[way])
+    refused = publish(shared, late, "--dry-run")
+    assert refused.returncode == 1 and 'item vectors of training run "run-7"' in refused.stderr
+    assert publish(shared, late, "--frozen-item-tower", "--dry-run").returncode == 0
+
+
+@pytest.mark.parametrize("dtype", [np.float32, np.float16])
+def test_a_small_step_of_training_passes(shared, tmp_path, dtype):
+    stepped = FIRST + np.float32(0.003) * item_vectors(1)
+    assert (
+        publish(shared, write(tmp_path, "step", stepped, stepped.astype(dtype)), "--dry-run").returncode == 0
+    )
+
+
+def test_training_that_moves_the_tower_and_only_watched_rows_passes(shared, tmp_path):
+    requests = list(histories())
+    for request in requests:
+        request["item_ids"] = [item // 25 * 25 for item in request["item_ids"]]
+    model = tower("user_vector = Tanh(pooled)", run="sparse", table=moved(25))
+    result = publish(shared, write(tmp_path, "sparse", None, moved(25), model, requests), "--dry-run")
+    assert result.returncode == 0 and '"run-7" had too, 9' in result.stderr
+
+
 def test_vectors_from_two_runs_back_are_known_among_other_items(start_cluster, tmp_path):
     cluster = start_cluster(2, 1)
     cluster.publish(write(tmp_path / "7", "run-7", FIRST, FIRST))
@@ -62,8 +100,7 @@ def test_vectors_from_two_runs_back_are_known_among_other_items(start_cluster, t
 
 
 def test_training_that_moves_few_rows_passes_and_says_so(shared, tmp_path):
-    sparse = np.where(np.arange(ITEMS)[:, None] % 20 == 0, WARM, FIRST)
-    result = publish(shared, write(tmp_path, "sparse", sparse, sparse), "--dry-run")
+    result = publish(shared, write(tmp_path, "sparse", moved(20), moved(20)), "--dry-run")
     assert result.returncode == 0 and '"run-7" had too, 9' in result.stderr
 
 
@@ -85,6 +122,38 @@ def test_rows_that_were_never_written_are_held(shared, tmp_path, rows):
     vectors[UNWRITTEN[rows]] = 0
     assert publish(shared, write(tmp_path, rows, table, vectors), "--no-wait").returncode == 0
     assert "vectors of zeros" in hold(shared)
+
+
+@pytest.mark.parametrize("rows", UNWRITTEN)
+def test_a_tower_with_rows_that_were_never_written_is_held(shared, tmp_path, rows):
+    vectors = item_vectors(5 + list(UNWRITTEN).index(rows))
+    table = vectors.copy()
+    table[UNWRITTEN[rows]] = 0
+    export = write(tmp_path, f"tower {rows}", table, vectors)
+    assert publish(shared, export, "--no-wait", "--accept-cost").returncode == 0
+    assert "zeros among its tower's weights" in hold(shared)
+
+
+@pytest.mark.parametrize("share", [0.2, 0.01])
+def test_a_file_in_fortran_order_whose_end_was_never_written_is_held(shared, tmp_path, share):
+    table = item_vectors(int(1000 * share))
+    vectors = np.asfortranarray(table)
+    vectors.T.flat[-int(share * vectors.size) :] = 0
+    export = write(tmp_path, f"columns {share}", table, vectors)
+    assert publish(shared, export, "--no-wait", "--accept-cost").returncode == 0
+    assert "down the columns" in hold(shared)
+
+
+def test_spare_rows_of_a_tower_and_spare_columns_are_accepted_once(start_cluster, tmp_path):
+    def padded(run, vectors):
+        vectors = np.asfortranarray(np.where(np.arange(DIM) < 30, vectors, 0))
+        return write(tmp_path / run, run, np.pad(vectors, [(0, 500), (0, 0)]), vectors)
+
+    cluster = start_cluster(2, 1)
+    cluster.publish(padded("a", FIRST), "--no-wait")
+    assert "weights" in hold(cluster) and "columns" in hold(cluster)
+    cluster.run("accept", 1, "--for", "quality")
+    assert cluster.publish(padded("b", WARM)) == 2
 
 
 def test_zero_rows_are_held_from_the_start_and_accepted_once(start_cluster, tmp_path):

@@ -14,6 +14,7 @@ from test_towers import ask_together, require_right
 from towers import DIM, histories, history_inputs, item_vectors, tower, write_run
 
 from genpin import Refused
+from harness import program
 from harness.program import wait_until
 
 NEW_USER = {"item_ids": [], "weights": []}
@@ -130,6 +131,27 @@ def test_two_hosts_take_turns_and_an_unloaded_tower_does_not_count(start_cluster
                     hosts.add(pid)
         wait_until(lambda: size < gateway.metrics()["genpin_memory_bytes"] < 2 * size, "one tower to count")
     assert len(hosts) == 2
+
+
+def test_tower_processes_that_are_stopped_hold_no_request(cluster, tmp_path):
+    cluster.publish(write_run(tmp_path, tower()))
+    gateway = cluster.nodes("gateway")[0]
+    requests = list(histories(64, seed=2))
+    require_right(cluster, requests, ask_together(cluster, requests))
+    for pid in gateway.family()[1:]:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGSTOP)
+    require_right(cluster, requests, ask_together(cluster, requests))
+
+
+def test_publish_names_a_limit_on_addresses_that_is_too_low(cluster, tmp_path, monkeypatch):
+    export = write_run(tmp_path, tower())
+    limited = tmp_path / "limited"
+    limited.write_text(f'#!/bin/sh\nulimit -v {24 << 20}\nexec "{program.GENPIN}" "$@"\n')
+    limited.chmod(0o755)
+    monkeypatch.setattr(program, "GENPIN", limited)
+    with pytest.raises(program.CommandError, match="ulimit -v"):
+        cluster.publish(export, "--dry-run")
 
 
 def test_a_gateway_replaces_tower_processes_that_are_killed_and_leaves_none(cluster, tmp_path):

@@ -36,6 +36,7 @@ class FileItems final : public ItemSource {
   size_t dim() const override { return vectors_.header().columns; }
   std::span<const int64_t> ids() const override { return ids_.values; }
   absl::Status Read(size_t first, size_t count, float* out) const override;
+  bool by_columns() const override { return vectors_.header().fortran_order; }
   absl::Status Changed() const override { return ChangedWhileRead(name_); }
 
   // The number of unsigned ids of 2^63 or more, which become the negative ids with the same bits.

@@ -20,15 +20,6 @@ struct User {
   std::vector<const float*> items;
 };
 
-// Leaves out views of no or negative weight, which say nothing for the item.
-std::vector<int64_t> NewestLiked(const v1::CandidatesRequest& request) {
-  std::vector<int64_t> ids;
-  for (int i = request.item_ids_size() - 1; i >= 0 && ids.size() < kNewestViews; --i) {
-    if (request.weights().empty() || request.weights(i) > 0) ids.push_back(request.item_ids(i));
-  }
-  return ids;
-}
-
 double WinsOf(const User& user, std::span<const float* const> rivals) {
   const auto score = [&](const float* item) {
     return std::transform_reduce(user.vector.begin(), user.vector.end(), item, 0.0F);
@@ -72,6 +63,14 @@ double OverOthers(std::vector<User> users) {
 }
 
 }  // namespace
+
+std::vector<int64_t> NewestLiked(const v1::CandidatesRequest& request) {
+  std::vector<int64_t> ids;
+  for (int i = request.item_ids_size() - 1; i >= 0 && ids.size() < kNewestViews; --i) {
+    if (request.weights().empty() || request.weights(i) > 0) ids.push_back(request.item_ids(i));
+  }
+  return ids;
+}
 
 Affinity MeasureAffinity(const LocalIndex& index, std::span<const v1::CandidatesRequest> requests,
                          std::span<const float> vectors) {

@@ -3,6 +3,7 @@
 
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "genpin/v1/candidates.pb.h"
 #include "search/format/local_index.h"
@@ -25,5 +26,8 @@ inline constexpr double kLeastAffinity = 0.6;
 // `vectors` [requests, dim] are the tower's.
 Affinity MeasureAffinity(const LocalIndex& index, std::span<const v1::CandidatesRequest> requests,
                          std::span<const float> vectors);
+
+// Leaves out views of no or negative weight, which say nothing for the item.
+std::vector<int64_t> NewestLiked(const v1::CandidatesRequest& request);
 
 }  // namespace genpin

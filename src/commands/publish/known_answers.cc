@@ -52,16 +52,15 @@ void AddKnownAnswers(const Tower& tower, const pb::VectorSketch& catalog, std::s
   }
 }
 
-bool AnswersAs(const Tower& tower, const pb::Manifest& manifest) {
-  const auto same = std::ranges::count_if(manifest.tower_answers(), [&](const pb::TowerAnswer& known) {
+double SameAnswers(const Tower& tower, const pb::Manifest& manifest) {
+  const auto same = std::ranges::count_if(manifest.tower_answers(), [&](pb::TowerAnswer known) {
     // Any two towers may agree on a vector of zeros.
     if (std::ranges::all_of(known.user_vector(), [](float value) { return value == 0; })) return false;
     // Shorten fills in the features that the request lacks.
-    const auto vector = tower.EmbedAlone(tower.Shorten(known.request(), known.request().item_ids_size()));
-    return vector.ok() && SameUserVector(known.user_vector(), *vector);
+    *known.mutable_request() = tower.Shorten(known.request(), known.request().item_ids_size());
+    return tower.Gives(std::move(known));
   });
-  // Half of the requests have features of 0.
-  return same > 0 && 2 * same >= manifest.tower_answers_size();
+  return static_cast<double>(same) / std::max(1, manifest.tower_answers_size());
 }
 
 }  // namespace genpin

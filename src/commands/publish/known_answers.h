@@ -15,8 +15,7 @@ namespace genpin {
 void AddKnownAnswers(const Tower& tower, const pb::VectorSketch& catalog,
                      std::span<const v1::CandidatesRequest> sample, pb::Manifest& manifest);
 
-// Whether `tower` is that manifest's in all but its files: renamed, saved again, or with a feature more or
-// less that does nothing while it is 0.
-bool AnswersAs(const Tower& tower, const pb::Manifest& manifest);
+// The share of that manifest's known answers that `tower` gives. It may have a feature more or less.
+double SameAnswers(const Tower& tower, const pb::Manifest& manifest);
 
 }  // namespace genpin

@@ -3,6 +3,7 @@
 // the store.
 #pragma once
 
+#include <span>
 #include <string>
 
 #include "absl/status/statusor.h"
@@ -15,6 +16,7 @@ namespace genpin {
 // the options say that this half is frozen. Otherwise returns what the pair shares with an earlier run, as a
 // sentence, or nothing. Changes nothing.
 absl::StatusOr<std::string> CheckOneRun(const PublishOptions& options, const StoreLayout& catalog,
-                                        const Tower& tower, const pb::RunRecord& run);
+                                        const Tower& tower, std::span<const v1::CandidatesRequest> sample,
+                                        const pb::RunRecord& run);
 
 }  // namespace genpin

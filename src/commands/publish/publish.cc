@@ -1,7 +1,6 @@
 #include "commands/publish/publish.h"
 
 #include "absl/strings/str_format.h"
-#include "base/sha256.h"
 #include "base/status.h"
 #include "commands/publish/artifacts.h"
 #include "commands/publish/known_answers.h"
@@ -69,9 +68,9 @@ absl::StatusOr<CheckedPair> CheckPair(const PublishOptions& options, const Store
   pair.affinity = MeasureAffinity(*index, trial.requests, trial.vectors);
   RETURN_IF_ERROR(CheckAffinity(options, pair.affinity));
   pair.run = DescribeRun(manifest, *index);
-  manifest.set_pair_digest(Sha256Of(pair.run.SerializeAsString()));
+  manifest.set_pair_digest(PairDigest(pair.run));
   RETURN_IF_ERROR(CheckRunName(catalog, pair.run, manifest.index(), progress));
-  ASSIGN_OR_RETURN(pair.inherited, CheckOneRun(options, catalog, *trial.tower, pair.run));
+  ASSIGN_OR_RETURN(pair.inherited, CheckOneRun(options, catalog, *trial.tower, trial.requests, pair.run));
   AddKnownAnswers(*trial.tower, pair.run.sketch(), trial.requests, manifest);
   trial.tower.reset();  // the fit needs the memory
   progress("Checking the pair", 0.5);

@@ -129,6 +129,13 @@ pb::RunRecord DescribeRun(const pb::Manifest& manifest, const LocalIndex& index)
   return run;
 }
 
+std::string PairDigest(pb::RunRecord run) {
+  // They follow from the rest, and 0.3.0 must give the same digest.
+  run.mutable_sketch()->clear_sample_shadows();
+  run.mutable_sketch()->clear_sample_blurs();
+  return Sha256Of(run.SerializeAsString());
+}
+
 absl::Status CheckRunName(const StoreLayout& catalog, const pb::RunRecord& run,
                           const pb::IndexDescription& index, const Progress& progress) {
   ASSIGN_OR_RETURN(std::vector<pb::RunRecord> records, ReadRunRecords(catalog, run.training_run()));

@@ -22,6 +22,7 @@ absl::StatusOr<std::vector<pb::RunRecord>> ReadRunRecords(const StoreLayout& cat
 
 // Reads every vector. The manifest's tower files must have their digests.
 pb::RunRecord DescribeRun(const pb::Manifest& manifest, const LocalIndex& index);
+std::string PairDigest(pb::RunRecord run);
 
 // Refuses a name that has stood for another vector space. Changes nothing.
 absl::Status CheckRunName(const StoreLayout& catalog, const pb::RunRecord& run,

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <numeric>
 #include <random>
 #include <ranges>
 #include <set>
@@ -13,6 +14,7 @@
 #include "search/tower/complaints.h"
 #include "search/tower/ports.h"
 #include "search/tower/session.h"
+#include "search/tower/signature.h"
 
 namespace genpin {
 namespace {
@@ -57,6 +59,24 @@ std::set<std::string> FeatureNames(const std::vector<Request>& requests) {
     for (const auto& [name, feature] : request.features()) names.insert(name);
   }
   return names;
+}
+
+// Names in `ports` the inputs that have a row for each view in every request of `sample`. Some exporters name
+// all axes apart, so that the graph does not tell.
+void FindViewFeatures(const TowerSession& session, std::span<const Request> sample, pb::TowerPorts& ports) {
+  // Among histories of one length, any feature of that size would seem to follow them.
+  if (std::ranges::adjacent_find(sample, std::not_equal_to(), &Request::item_ids_size) == sample.end())
+    return;
+  for (const auto& [name, port] : session.inputs()) {
+    if (port.shape.size() < 2 || port.shape[1] > 0) continue;
+    const int64_t step = std::reduce(port.shape.begin() + 2, port.shape.end(), int64_t{1}, std::multiplies());
+    const auto follows_views = [&](const Request& request) {
+      const auto feature = request.features().find(name);
+      return feature != request.features().end() &&
+             std::cmp_equal(SizeOf(feature->second), step * request.item_ids_size());
+    };
+    if (std::ranges::all_of(sample, follows_views)) ports.add_view_features(name);
+  }
 }
 
 // Names the first line of `histories` that the tower fails on.
@@ -190,6 +210,7 @@ absl::Status Try(const PublishOptions& options, pb::Manifest& manifest, TowerTri
   ASSIGN_OR_RETURN(const std::shared_ptr<const TowerSession> session,
                    TowerSession::Open(options.tower, nullptr));
   manifest.set_tower_load_bytes(session->load_bytes());
+  manifest.set_tower_blank_bytes(session->blank_bytes());
   CheckRun(options, session->Metadata("training_run"), manifest.index().training_run(), complaints);
   if (!session->not_finite().empty()) {
     complaints.Add("it has NaN or infinite weights in: %s; export a checkpoint from before training diverged",

@@ -1,6 +1,8 @@
 #include "commands/publish/vector_sketch.h"
 
 #include <algorithm>
+#include <bit>
+#include <cmath>
 
 #include "absl/crc/crc32c.h"
 
@@ -22,6 +24,32 @@ int BucketsOf(const pb::VectorSketch& sketch) {
                    sketch.item_sums_size()});
 }
 
+// A vector's sum with fixed random signs. Values that have lost their last bits were rounded to a narrower
+// type, and the sum is then off by about 0.2 of that type's step times the length.
+void SetShadow(std::span<const float> vector, int bucket, pb::VectorSketch& sketch) {
+  constexpr int kBitsOfBfloat16 = 7;
+  constexpr int kMostBits = 16;  // a model gives the later ones otherwise in another batch
+  uint32_t used = 0;
+  double shadow = 0;
+  double squares = 0;
+  for (uint64_t axis = 0; const float value : vector) {
+    used |= std::bit_cast<uint32_t>(value);
+    shadow += Mix(axis++) % 2 == 0 ? value : -value;
+    squares += double{value} * value;
+  }
+  const int bits = std::clamp(23 - std::countr_zero(used), kBitsOfBfloat16, kMostBits);
+  sketch.set_sample_shadows(bucket, static_cast<float>(shadow));
+  sketch.set_sample_blurs(bucket, static_cast<float>(std::ldexp(std::sqrt(squares), -bits)));
+}
+
+bool SameSample(const pb::VectorSketch& a, const pb::VectorSketch& b, int i) {
+  if (a.sample_hashes(i) == b.sample_hashes(i)) return true;
+  return i < std::min({a.sample_shadows_size(), a.sample_blurs_size(), b.sample_shadows_size(),
+                       b.sample_blurs_size()}) &&
+         std::abs(a.sample_shadows(i) - b.sample_shadows(i)) <=
+             std::max(a.sample_blurs(i), b.sample_blurs(i));
+}
+
 }  // namespace
 
 VectorSketcher::VectorSketcher() : lowest_hashes_(kBuckets, UINT64_MAX) {
@@ -29,6 +57,8 @@ VectorSketcher::VectorSketcher() : lowest_hashes_(kBuckets, UINT64_MAX) {
   sketch_.mutable_sample_hashes()->Resize(kBuckets, 0);
   sketch_.mutable_id_sums()->Resize(kBuckets, 0);
   sketch_.mutable_item_sums()->Resize(kBuckets, 0);
+  sketch_.mutable_sample_shadows()->Resize(kBuckets, 0);
+  sketch_.mutable_sample_blurs()->Resize(kBuckets, 0);
 }
 
 void VectorSketcher::Add(int64_t id, std::span<const float> vector) {
@@ -43,6 +73,7 @@ void VectorSketcher::Add(int64_t id, std::span<const float> vector) {
   lowest_hashes_[bucket] = id_hash;
   sketch_.set_sample_ids(bucket, id);
   sketch_.set_sample_hashes(bucket, item_hash);
+  SetShadow(vector, bucket, sketch_);
 }
 
 void VectorSketcher::Add(const VectorSketcher& others) {
@@ -53,6 +84,8 @@ void VectorSketcher::Add(const VectorSketcher& others) {
     lowest_hashes_[bucket] = others.lowest_hashes_[bucket];
     sketch_.set_sample_ids(bucket, others.sketch_.sample_ids(bucket));
     sketch_.set_sample_hashes(bucket, others.sketch_.sample_hashes(bucket));
+    sketch_.set_sample_shadows(bucket, others.sketch_.sample_shadows(bucket));
+    sketch_.set_sample_blurs(bucket, others.sketch_.sample_blurs(bucket));
   }
 }
 
@@ -66,14 +99,16 @@ bool Disagree(const pb::VectorSketch& a, const pb::VectorSketch& b) {
   return false;
 }
 
-std::optional<double> UnchangedShare(const pb::VectorSketch& a, const pb::VectorSketch& b) {
+std::optional<double> UnchangedShare(const pb::VectorSketch& a, const pb::VectorSketch& b,
+                                     const absl::flat_hash_set<int64_t>* among) {
   constexpr int kLeastInCommon = 16;
   int common = 0;
   int unchanged = 0;
   for (int i = 0; i < std::min(BucketsOf(a), BucketsOf(b)); ++i) {
     if (a.sample_hashes(i) == 0 || b.sample_hashes(i) == 0 || a.sample_ids(i) != b.sample_ids(i)) continue;
+    if (among != nullptr && !among->contains(a.sample_ids(i))) continue;
     ++common;
-    unchanged += a.sample_hashes(i) == b.sample_hashes(i);
+    unchanged += SameSample(a, b, i);
   }
   if (common < kLeastInCommon) return std::nullopt;
   return static_cast<double>(unchanged) / common;

@@ -1,4 +1,4 @@
-// Tells whether two catalogs give the same ids the same vectors, from 80 kB about each.
+// Tells whether two catalogs give the same ids the same vectors, from 115 kB about each.
 //
 // With equal ids, or a few hundred more or fewer, one changed vector shows. Otherwise the ids that
 // both catalogs sampled are compared: about 4,096 times the share of all ids that they have in common.
@@ -9,6 +9,7 @@
 #include <span>
 #include <vector>
 
+#include "absl/container/flat_hash_set.h"
 #include "genpin/internal/publishing.pb.h"
 
 namespace genpin {
@@ -30,8 +31,9 @@ class VectorSketcher {
 // Whether the sketches show an id that has different vectors in the two catalogs.
 bool Disagree(const pb::VectorSketch& a, const pb::VectorSketch& b);
 
-// Estimates the share of the ids in both catalogs that have the same vector in both. Nothing if they have
-// too few in common to tell.
-std::optional<double> UnchangedShare(const pb::VectorSketch& a, const pb::VectorSketch& b);
+// Estimates the share of the ids in both catalogs that have the same vector in both, but for rounding.
+// Nothing if they have too few in common to tell.
+std::optional<double> UnchangedShare(const pb::VectorSketch& a, const pb::VectorSketch& b,
+                                     const absl::flat_hash_set<int64_t>* among = nullptr);
 
 }  // namespace genpin

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "absl/strings/str_format.h"
+#include "absl/strings/str_join.h"
 #include "roles/controller/capacity.h"
 #include "rollout/record/objections.h"
 #include "rollout/record/record.h"
@@ -38,6 +39,8 @@ constexpr double kZeroShare = 0.03;
 constexpr double kStretchShare = 0.01;
 constexpr double kFewZeros = 64;
 constexpr double kMostInStretches = 1000;
+// A tower's zeros are counted in bytes, and judged as stretches of rows of this size.
+constexpr double kTowerRowBytes = 128;
 
 using Times = pb::TrialReport::Tower;
 
@@ -113,13 +116,16 @@ double SharedCatalog(const pb::AnswerQuality& one, const pb::AnswerQuality& othe
 }  // namespace
 
 Profile ProfileOf(const pb::Manifest& manifest) {
+  uint64_t tower_bytes = 0;
+  for (const pb::FileRef& file : manifest.tower_files()) tower_bytes += file.bytes();
   return {.tower_us = manifest.tower_cpu_us(),
           .gateway_search_us = manifest.calibration().gateway_cpu_us(),
           .replica_us = manifest.calibration().replica_cpu_us(),
           .items = manifest.index().items(),
           .replica_work = manifest.calibration().replica_work(),
           .quality = manifest.quality(),
-          .zero_rows = manifest.index().zero_rows()};
+          .tower_bytes = tower_bytes,
+          .zeros = {manifest.index().zero_rows(), manifest.tower_blank_bytes()}};
 }
 
 std::string LosesCatalog(const Profiles& profiles) {
@@ -129,19 +135,32 @@ std::string LosesCatalog(const Profiles& profiles) {
 }
 
 std::string LooksUnwritten(const Profiles& profiles) {
-  const pb::ZeroRows& serving = profiles.serving.zero_rows;
-  const pb::ZeroRows& staged = profiles.staged.zero_rows;
+  const pb::ZeroRows& serving = profiles.serving.zeros.of_items;
+  const pb::ZeroRows& staged = profiles.staged.zeros.of_items;
   const auto items = static_cast<double>(profiles.staged.items);
-  const auto grew = [](uint64_t before, uint64_t after, double slack) {
+  const auto grew = [](uint64_t before, uint64_t after, double slack, double unit = 1) {
     return static_cast<double>(after) >
-           (kTolerance * static_cast<double>(before)) + std::max(kFewZeros, slack);
+           (kTolerance * static_cast<double>(before)) + (unit * std::max(kFewZeros, slack));
   };
-  const bool together =
-      grew(serving.in_stretches(), staged.in_stretches(), std::min(kStretchShare * items, kMostInStretches));
-  if (!together && !grew(serving.count(), staged.count(), kZeroShare * items)) return "";
-  return absl::StrFormat("has vectors of zeros for %d of its %d items%s, as when their job did not finish",
-                         staged.count(), profiles.staged.items,
-                         together ? absl::StrCat(", with a stretch from row ", staged.first_stretch()) : "");
+  const auto in_stretches = [](double rows) { return std::min(kStretchShare * rows, kMostInStretches); };
+  std::vector<std::string> found;
+  const bool together = grew(serving.in_stretches(), staged.in_stretches(), in_stretches(items));
+  if (together || grew(serving.count(), staged.count(), kZeroShare * items)) {
+    found.push_back(
+        absl::StrFormat("vectors of zeros for %d of its %d items%s", staged.count(), profiles.staged.items,
+                        together ? absl::StrCat(", with a stretch from row ", staged.first_stretch()) : ""));
+  }
+  if (grew(serving.down_columns(), staged.down_columns(), in_stretches(items))) {
+    found.push_back(absl::StrFormat("%d zeros in stretches down the columns of its file of vectors",
+                                    staged.down_columns()));
+  }
+  if (grew(profiles.serving.zeros.tower_bytes, profiles.staged.zeros.tower_bytes,
+           in_stretches(static_cast<double>(profiles.staged.tower_bytes) / kTowerRowBytes), kTowerRowBytes)) {
+    found.push_back(absl::StrFormat("%d KiB of zeros among its tower's weights",
+                                    profiles.staged.zeros.tower_bytes >> 10));
+  }
+  if (found.empty()) return "";
+  return absl::StrCat("has ", absl::StrJoin(found, ", and "), ", as when an export did not finish");
 }
 
 std::string AnswersWorse(const Profiles& profiles) {

@@ -24,7 +24,11 @@ struct Profile {
   uint64_t items = 0;
   double replica_work = 0;  // counted, where `replica_us` is timed; 0 if unknown
   pb::AnswerQuality quality;
-  pb::ZeroRows zero_rows;
+  uint64_t tower_bytes = 0;
+  struct Zeros {
+    pb::ZeroRows of_items;
+    uint64_t tower_bytes = 0;
+  } zeros;
 };
 
 struct Profiles {

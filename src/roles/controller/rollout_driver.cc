@@ -83,7 +83,7 @@ absl::Status RolloutDriver::Do(const step::ReadProfiles& /*step*/) {
   if (!absl::IsDataLoss(serving.status()) && !absl::IsNotFound(serving.status()))
     RETURN_IF_ERROR(serving.status());
   memory_.staged.profiles = {.serving = ProfileOf(serving.value_or(staged)), .staged = ProfileOf(staged)};
-  if (!serving.ok()) memory_.staged.profiles->serving.zero_rows.Clear();
+  if (!serving.ok()) memory_.staged.profiles->serving.zeros = {};
   return absl::OkStatus();
 }
 

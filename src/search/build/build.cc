@@ -44,6 +44,19 @@ pb::ZeroRows CountZeroRows(std::span<const uint8_t> is_zero) {
   return zeros;
 }
 
+// Longer than for rows, since single values are often zero.
+constexpr Eigen::Index kColumnStretch = 128;
+
+uint64_t CountZerosDownColumns(MatrixView rows) {
+  uint64_t zeros = 0;
+  for (Eigen::Index end = rows.rows(); end >= kColumnStretch; end -= kColumnStretch) {
+    const auto stretch = rows.middleRows(end - kColumnStretch, kColumnStretch);
+    const Eigen::Index blank = (stretch.array() == 0).colwise().all().count();
+    if (blank < rows.cols()) zeros += blank * kColumnStretch;
+  }
+  return zeros;
+}
+
 class Builder {
  public:
   Builder(const ItemSource& source, const BuildOptions& options, const Path& directory,
@@ -93,11 +106,13 @@ class Builder {
     std::vector<float> rows(chosen.size() * dim_);
     std::vector<int64_t> ids(chosen.size());
     std::vector<uint8_t> is_zero(ids_.size());
+    std::atomic<uint64_t> down_columns = 0;
     RETURN_IF_ERROR(ForEachChunk("Sampling", [&](size_t first, MatrixView chunk) {
       if (!(chunk.rowwise().norm().array() <= static_cast<float>(kMaxLength)).all())
         return absl::InvalidArgumentError(
             "the item vectors are so long that their products overflow float32");
       for (Eigen::Index row = 0; row < chunk.rows(); ++row) is_zero[first + row] = chunk.row(row).isZero(0);
+      if (source_.by_columns()) down_columns += CountZerosDownColumns(chunk);
       for (auto item = std::ranges::lower_bound(chosen, first);
            item < chosen.end() && *item < first + chunk.rows(); ++item) {
         std::ranges::copy(RowOf(chunk, *item - first), &rows[(item - chosen.begin()) * dim_]);
@@ -106,6 +121,7 @@ class Builder {
       return absl::OkStatus();
     }));
     *description_.mutable_zero_rows() = CountZeroRows(is_zero);
+    description_.mutable_zero_rows()->set_down_columns(down_columns);
     Items sample{.dim = dim_};
     sample.rows = sample.Keep(std::move(rows));
     sample.ids = sample.Keep(std::move(ids));

@@ -23,6 +23,8 @@ class ItemSource {
   virtual std::span<const int64_t> ids() const = 0;
   // Fills `out` [count, dim] with the rows from `first` on, or fails if one is not finite. Thread-safe.
   virtual absl::Status Read(size_t first, size_t count, float* out) const = 0;
+  // Whether the source holds one column after another.
+  virtual bool by_columns() const { return false; }
   // The error for rows that are not what an earlier Read gave.
   virtual absl::Status Changed() const { return absl::AbortedError("the items changed during the build"); }
 };

@@ -15,8 +15,7 @@ namespace genpin {
 namespace {
 
 constexpr size_t kMost = Arena::kOwnBytes + Arena::kPoolBytes;
-// Unusable addresses on each side, as far as a 32-bit index reaches.
-constexpr size_t kMoat = size_t{16} << 30;
+constexpr size_t kMoat = (Arena::kAddresses - kMost) / 2;
 // ONNX Runtime's kernels want this alignment, and may read a little past a block's end.
 constexpr size_t kMargin = 64;
 // A loop may keep a tensor for each turn, and looking for a gap among those would take too long.
@@ -35,18 +34,17 @@ bool Lock(int file, int16_t type, size_t first, size_t bytes) {
 }  // namespace
 
 Arena::Arena(int pool) : pool_(pool) {
-  const size_t size = kMoat + kMost + kMoat;
-  void* const address = mmap(nullptr, size, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  PCHECK(address != MAP_FAILED);
-  mapping_ = {static_cast<std::byte*>(address), size};
-  memory_ = mapping_.data() + kMoat;
+  void* const first =
+      mmap(nullptr, kAddresses, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  PCHECK(first != MAP_FAILED);
+  memory_ = static_cast<std::byte*>(first) + kMoat;
   PCHECK(mprotect(memory_, kMost, PROT_READ | PROT_WRITE) == 0);
   arena = this;
 }
 
 Arena::~Arena() {
   arena = nullptr;
-  munmap(mapping_.data(), mapping_.size());
+  munmap(memory_ - kMoat, kAddresses);
 }
 
 void Arena::Grow(size_t end) {

@@ -6,7 +6,6 @@
 #include <bitset>
 #include <cstddef>
 #include <cstdint>
-#include <span>
 #include <vector>
 
 #include "absl/status/status.h"
@@ -20,6 +19,8 @@ class Arena {
  public:
   static constexpr size_t kOwnBytes = 16 << 20;
   static constexpr size_t kPoolBytes = 256 << 20;
+  // With unusable ones on each side, as far as a 32-bit index reaches.
+  static constexpr size_t kAddresses = (size_t{32} << 30) + kOwnBytes + kPoolBytes;
 
   // What a run needs beyond kOwnBytes is borrowed from a pool of kPoolBytes. Processes share it by locking
   // bytes of the file `pool`, so the kernel returns the loan of one that dies.
@@ -49,7 +50,6 @@ class Arena {
   void Grow(size_t end);
 
   const int pool_;
-  std::span<std::byte> mapping_;
   std::byte* memory_;
   std::vector<Block> blocks_;  // in use, in order
   size_t touched_ = 0;

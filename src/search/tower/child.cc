@@ -12,7 +12,7 @@
 #include <fstream>
 #include <thread>
 
-#include "absl/strings/str_cat.h"
+#include "absl/strings/str_format.h"
 #include "base/pages.h"
 #include "base/threads.h"
 #include "search/tower/arena.h"
@@ -66,7 +66,8 @@ class Runner {
   Runner(const Runtime& runtime, int pool) : runtime_(runtime), arena_(pool) {}
 
   void Serve(Pipe& pipe) {
-    const rlimit limit{ProcessBytes("VmSize:") + kHeapBytes, RLIM_INFINITY};
+    const rlim_t most = ProcessBytes("VmSize:") + kHeapBytes;
+    const rlimit limit{most, most};
     setrlimit(RLIMIT_AS, &limit);
     std::ofstream("/proc/self/oom_score_adj") << 1000;
     pb::TowerCall call;
@@ -74,11 +75,11 @@ class Runner {
     for (bool clean = true; clean && pipe.Receive(call); reply.Clear()) {
       UsePorts(call.ports());
       const double began = ThreadCpuSeconds();
-      for (int i = 0; i < call.runs_size(); ++i) {
+      for (int i = 0; clean && i < call.runs_size(); ++i) {
         present_run = i;
         StopAfter(call.runs(i).cpu_seconds());
         Run(call.runs(i), *reply.add_results());
-        clean &= arena_.Wipe();
+        clean = arena_.Wipe();
       }
       StopAfter(0);
       reply.set_cpu_seconds(ThreadCpuSeconds() - began);
@@ -139,6 +140,12 @@ std::unique_ptr<Runtime> Load(Pipe& parent) {
     if (open.in_background()) EnterBackground({});
     runtime = Runtime::Open(open.graph(), open.published() ? &open.files() : nullptr);
   }).join();
+  const uint64_t needed = ProcessBytes("VmSize:") + Arena::kAddresses + kHeapBytes;
+  if (rlimit limit; getrlimit(RLIMIT_AS, &limit) == 0 && limit.rlim_cur < needed) {
+    runtime = absl::ResourceExhaustedError(
+        absl::StrFormat("genpin needs %d GiB of addresses, not of memory, to run any tower; raise ulimit -v",
+                        (needed >> 30) + 1));
+  }
   pb::TowerOpened opened = runtime.ok() ? (*runtime)->description() : pb::TowerOpened();
   opened.set_code(runtime.status().raw_code());
   opened.set_message(runtime.status().message());
@@ -150,9 +157,13 @@ std::unique_ptr<Runtime> Load(Pipe& parent) {
 
 // Until the parent sends something other than a pipe, and all runners have ended.
 void ForkRunners(const Pipe& parent, const Runtime& runtime) {
+  // A runner that someone has stopped would hold its caller for ever.
+  std::signal(SIGCHLD, [](int) {
+    for (int status = 0, runner = 0; (runner = waitpid(-1, &status, WNOHANG | WUNTRACED)) > 0;)
+      if (WIFSTOPPED(status)) kill(runner, SIGCONT);
+  });
   const int pool = memfd_create("pool", 0);
   while (std::optional<Pipe> pipe = parent.ReceivePipe()) {
-    while (waitpid(-1, nullptr, WNOHANG) > 0) continue;
     if (fork() != 0) continue;
     close(STDIN_FILENO);
     ReportDeathTo(*pipe);

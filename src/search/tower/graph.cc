@@ -11,6 +11,7 @@
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_format.h"
 #include "base/status.h"
+#include "base/zeros.h"
 #include "search/tower/finite_weights.h"
 
 namespace genpin {
@@ -174,6 +175,8 @@ class Reader {
     const bool external = tensor.data_location() == onnx::TensorProto::EXTERNAL;
     ASSIGN_OR_RETURN(Bytes bytes, external ? ExternalBytes(tensor) : InlineBytes(tensor));
     if (expected_ == nullptr && !HasFiniteWeights(tensor, bytes)) graph_.not_finite.push_back(tensor.name());
+    if (expected_ == nullptr && tensor.dims_size() > 0)
+      graph_.blank_bytes += BlankBytes(bytes, tensor.dims(0));
     if (!in_main_graph || bytes.size() < kLarge || tensor.data_type() == onnx::TensorProto::STRING) {
       if (!external) return absl::OkStatus();
       KeepOnlyDescription(tensor);

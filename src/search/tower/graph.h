@@ -26,7 +26,7 @@ struct NamedTensors {
 
 struct Graph {
   // With `expected`, a manifest's tower files, any other content is DATA_LOSS. Without, the files are
-  // an export's: they must lie in the graph's directory, and `not_finite` is filled in.
+  // an export's: they must lie in the graph's directory, and the last two fields are filled in.
   static absl::StatusOr<Graph> Read(const Path& path, const FileRefs* expected);
 
   // Frees everything but `tables`.
@@ -40,6 +40,7 @@ struct Graph {
   std::vector<Pages> memory;
   std::vector<std::string> files;       // relative to the graph's directory, the graph first
   std::vector<std::string> not_finite;  // names of weights
+  uint64_t blank_bytes = 0;
 };
 
 // Visits every node, also those in subgraphs and functions.

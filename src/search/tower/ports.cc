@@ -1,7 +1,6 @@
 #include "search/tower/ports.h"
 
 #include <array>
-#include <numeric>
 
 #include "absl/strings/match.h"
 #include "absl/strings/numbers.h"
@@ -9,7 +8,6 @@
 #include "base/status.h"
 #include "search/tower/complaints.h"
 #include "search/tower/element_types.h"
-#include "search/tower/signature.h"
 
 namespace genpin {
 namespace {
@@ -181,24 +179,6 @@ TowerPorts StandardPorts() {
 absl::StatusOr<TowerPorts> FindPorts(const TowerSession& session, TowerPorts stated,
                                      const std::set<std::string>& features) {
   return Finder(session, std::move(stated), features).Find();
-}
-
-void FindViewFeatures(const TowerSession& session, std::span<const v1::CandidatesRequest> sample,
-                      TowerPorts& ports) {
-  // Among histories of one length, any feature of that size would seem to follow them.
-  if (std::ranges::adjacent_find(sample, std::not_equal_to(), &v1::CandidatesRequest::item_ids_size) ==
-      sample.end())
-    return;
-  for (const auto& [name, port] : session.inputs()) {
-    if (port.shape.size() < 2 || port.shape[1] > 0) continue;
-    const int64_t step = std::reduce(port.shape.begin() + 2, port.shape.end(), int64_t{1}, std::multiplies());
-    const auto follows_views = [&](const v1::CandidatesRequest& request) {
-      const auto feature = request.features().find(name);
-      return feature != request.features().end() &&
-             std::cmp_equal(SizeOf(feature->second), step * request.item_ids_size());
-    };
-    if (std::ranges::all_of(sample, follows_views)) ports.add_view_features(name);
-  }
 }
 
 std::string DescribePorts(const TowerPorts& ports) {

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <set>
-#include <span>
 #include <string>
 
 #include "absl/status/statusor.h"
@@ -19,11 +18,6 @@ pb::TowerPorts StandardPorts();
 // or has the wrong form.
 absl::StatusOr<pb::TowerPorts> FindPorts(const TowerSession& session, pb::TowerPorts stated,
                                          const std::set<std::string>& features);
-
-// Names in `ports` the inputs that have a row for each view in every request of `sample`. Some exporters name
-// all axes apart, so that the graph does not tell.
-void FindViewFeatures(const TowerSession& session, std::span<const v1::CandidatesRequest> sample,
-                      pb::TowerPorts& ports);
 
 // For the operator to read.
 std::string DescribePorts(const pb::TowerPorts& ports);

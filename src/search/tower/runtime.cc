@@ -60,6 +60,7 @@ Runtime::Runtime(Graph graph) : graph_(std::move(graph)) {
     (*description_.mutable_metadata())[ValidUtf8(entry.key())] = ValidUtf8(entry.value());
   description_.mutable_files()->Assign(graph_.files.begin(), graph_.files.end());
   description_.mutable_not_finite()->Assign(graph_.not_finite.begin(), graph_.not_finite.end());
+  description_.set_blank_bytes(graph_.blank_bytes);
   ForEachNode(graph_.model, [&](const onnx::NodeProto& node) {
     if (node.op_type().starts_with("DynamicQuantize")) description_.set_quantises_dynamically(true);
   });

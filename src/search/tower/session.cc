@@ -1,6 +1,7 @@
 #include "search/tower/session.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <spawn.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
@@ -86,6 +87,7 @@ class TowerSession::Host {
 
   // It drops its tower, and keeps the pages for the next. To end would free them, which Pages avoids.
   static void Retire(std::unique_ptr<Host> host) {
+    host->Resume();
     pb::TowerOpened left;
     if (send(host->pipe_.socket(), "", 1, MSG_NOSIGNAL) != 1 || !host->pipe_.Receive(left)) return;
     host->Count(left.resident_bytes());
@@ -99,6 +101,8 @@ class TowerSession::Host {
     Count(0);
   }
 
+  // In case someone has stopped it. It does the same for its runners.
+  void Resume() const { kill(pid_, SIGCONT); }
   // False if the host is gone.
   bool ForkRunnerOn(const Pipe& pipe) const { return pipe_.SendPipe(pipe); }
 
@@ -158,6 +162,14 @@ absl::StatusOr<Pipe> TowerSession::TakeRunner(bool fresh) const {
   return std::move(ends->first);
 }
 
+bool TowerSession::Await(Pipe& runner, pb::TowerReply& reply) const {
+  for (pollfd ready{.fd = runner.socket(), .events = POLLIN}; poll(&ready, 1, /*timeout=*/100) <= 0;) {
+    const absl::MutexLock lock(host_mutex_);
+    host_->Resume();
+  }
+  return runner.Receive(reply);
+}
+
 std::vector<pb::TowerResult> TowerSession::Run(pb::TowerCall call, double least_seconds) const {
   std::vector<pb::TowerResult> results(call.runs_size());
   std::vector<size_t> open(results.size());  // the place of each run that is still in the call
@@ -171,13 +183,17 @@ std::vector<pb::TowerResult> TowerSession::Run(pb::TowerCall call, double least_
       for (const size_t place : open) results[place] = Failed(runner.status());
       break;
     }
+    // A runner that could not wipe its arena answers only the runs up to there, and ends.
     if (pb::TowerReply reply;
-        runner->Send(call) && runner->Receive(reply) && reply.results_size() == call.runs_size()) {
+        runner->Send(call) && Await(*runner, reply) && reply.results_size() <= call.runs_size()) {
+      const int done = reply.results_size();
       for (size_t i = 0; pb::TowerResult& result : *reply.mutable_results()) results[open[i++]].Swap(&result);
       tower_seconds += reply.cpu_seconds();
-      const absl::MutexLock lock(mutex_);
-      idle_.push_back(*std::move(runner));
-      break;
+      call.mutable_runs()->DeleteSubrange(0, done);
+      open.erase(open.begin(), open.begin() + done);
+      silent = done == 0 ? silent + 1 : 0;
+      if (const absl::MutexLock lock(mutex_); open.empty()) idle_.push_back(*std::move(runner));
+      continue;
     }
     const auto [signal, run] = runner->last_words();
     if (signal == 0 || run >= open.size()) {

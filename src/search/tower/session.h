@@ -34,8 +34,9 @@ class TowerSession {
   std::string Metadata(const std::string& key) const;
   // Relative to the graph's directory, the graph first.
   const auto& files() const { return opened_.files(); }
-  // The names of such weights, of an export.
+  // Of an export's weights: the names of such ones, and how much of them is zeros that lie together.
   const auto& not_finite() const { return opened_.not_finite(); }
+  uint64_t blank_bytes() const { return opened_.blank_bytes(); }
   // Whether it takes a scale from all the values of a batch, so that they move each other's results.
   bool quantises_dynamically() const { return opened_.quantises_dynamically(); }
   uint64_t load_bytes() const { return opened_.peak_bytes(); }
@@ -50,6 +51,7 @@ class TowerSession {
   TowerSession();
   // Takes a runner that is idle, unless there is none or a `fresh` one is wanted.
   absl::StatusOr<Pipe> TakeRunner(bool fresh) const;
+  bool Await(Pipe& runner, pb::TowerReply& reply) const;
 
   pb::TowerOpen open_;
   pb::TowerOpened opened_;

@@ -67,8 +67,12 @@ absl::StatusOr<std::unique_ptr<Tower>> Tower::Load(const Path& graph, const pb::
   auto tower = Create(*session, manifest.has_tower_ports() ? manifest.tower_ports() : StandardPorts());
   RETURN_IF_ERROR(Named(tower.status(), graph));
   (*tower)->usual_seconds_ = manifest.tower_cpu_us() / 1e6;
-  RETURN_IF_ERROR((*tower)->Check(manifest));
-  return tower;
+  if (std::ranges::all_of(manifest.tower_answers(), std::bind_front(&Tower::Gives, tower->get())))
+    return tower;
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "the tower of training run %s gives other vectors here than it did at publish; check that this "
+      "machine runs the same genpin release as the publisher, or publish from one with this kind of CPU",
+      manifest.training_run()));
 }
 
 absl::StatusOr<std::unique_ptr<Tower>> Tower::Load(const Path& graph) {
@@ -211,25 +215,15 @@ absl::StatusOr<std::vector<float>> Tower::EmbedAlone(const v1::CandidatesRequest
   return vectors;
 }
 
-absl::Status Tower::Check(const pb::Manifest& manifest) const {
-  for (pb::TowerAnswer known : manifest.tower_answers()) {
-    // Manifests of 0.3 and before give a float64 input `floats`, and its answer is for just those values.
-    for (auto& [name, feature] : *known.mutable_request()->mutable_features()) {
-      if (feature.doubles().empty())
-        feature.mutable_doubles()->Add(feature.floats().begin(), feature.floats().end());
-    }
-    RETURN_IF_ERROR(ValidateRequest(known.request()));
-    // The caller logs our error, so it leaves out the run's own, which may quote ids.
-    const absl::StatusOr<std::vector<float>> vector = EmbedAlone(known.request());
-    if (!vector.ok() || !SameUserVector(known.user_vector(), *vector)) {
-      return absl::FailedPreconditionError(absl::StrFormat(
-          "the tower of training run %s gives other vectors here than it did at publish; check that this "
-          "machine runs the same genpin release as the publisher, or publish from a machine with this kind "
-          "of CPU",
-          manifest.training_run()));
-    }
+bool Tower::Gives(pb::TowerAnswer known) const {
+  // Manifests of 0.3 and before give a float64 input `floats`, and its answer is for just those values.
+  for (auto& [name, feature] : *known.mutable_request()->mutable_features()) {
+    if (feature.doubles().empty())
+      feature.mutable_doubles()->Add(feature.floats().begin(), feature.floats().end());
   }
-  return absl::OkStatus();
+  if (!ValidateRequest(known.request()).ok()) return false;
+  const absl::StatusOr<std::vector<float>> vector = EmbedAlone(known.request());
+  return vector.ok() && SameUserVector(known.user_vector(), *vector);
 }
 
 }  // namespace genpin

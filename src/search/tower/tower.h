@@ -67,6 +67,7 @@ class Tower {
   // The vectors of one request, with `padding` further empty slots if a batch could ever add any.
   absl::StatusOr<std::vector<float>> EmbedAlone(const v1::CandidatesRequest& request,
                                                 size_t padding = 0) const;
+  bool Gives(pb::TowerAnswer known) const;  // a manifest's known answer
 
  private:
   struct Row {
@@ -81,7 +82,6 @@ class Tower {
   size_t NextBatchSize(Requests requests, Batch sorted) const;
   std::vector<absl::Status> Embed(Requests requests, size_t padding, double patience,
                                   std::span<float> vectors) const;
-  absl::Status Check(const pb::Manifest& manifest) const;
 
   std::shared_ptr<const TowerSession> session_;
   pb::TowerPorts ports_;

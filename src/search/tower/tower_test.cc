@@ -9,12 +9,16 @@
 
 #include "absl/log/check.h"
 #include "base/sha256.h"
+#include "search/tower/arena.h"
 #include "search/tower/child.h"
 
 namespace genpin {
 namespace {
 
 using testing::ElementsAre;
+
+// A host that starts with this in its environment frees no tensor.
+constexpr const char* kKeepTensors = "KEEP_TENSORS";
 
 // Gives [batch, 2, 3]: the sum of the weights, times the six numbers of tower.data.
 class TowerFiles : public testing::Test {
@@ -103,6 +107,33 @@ TEST_F(TowerFiles, AKnownAnswerOfAnEarlierReleaseMayGiveFloatsToAFloat64Input) {
   EXPECT_EQ(Load().status().code(), absl::StatusCode::kFailedPrecondition);
 }
 
+// Each run keeps 4 MB, so an arena has no room for all of them.
+TEST_F(TowerFiles, NoRunFollowsOneThatKeptATensor) {
+  setenv(kKeepTensors, "", 1);
+  onnx::ModelProto model;
+  CHECK(onnx::OnnxParser::Parse(model, R"(<ir_version: 10, opset_import: ["" : 20]>
+      tower (int64[1, 1] item_ids, float[1, 1] weights) => (float[1, 1] user_vector)
+      <int64[2] wide = {1, 1000000}> {
+        copies = Expand(weights, wide)
+        user_vector = ReduceMax(copies)
+      })")
+            .IsOK());
+  Add("keeper.onnx", model.SerializeAsString());
+  const std::unique_ptr<Tower> tower = Tower::Load(directory_ / "keeper.onnx").value();
+  unsetenv(kKeepTensors);
+  std::vector<v1::CandidatesRequest> requests(100);
+  std::vector<const v1::CandidatesRequest*> all;
+  std::vector<float> weights;
+  for (v1::CandidatesRequest& request : requests) {
+    request.add_item_ids(1);
+    request.add_weights(weights.emplace_back(weights.size()));
+    all.push_back(&request);
+  }
+  std::vector<float> vectors(all.size());
+  EXPECT_THAT(tower->Embed(all, vectors), testing::Each(absl::OkStatus()));
+  EXPECT_EQ(vectors, weights);
+}
+
 TEST_F(TowerFiles, AnEndlessLoopIsStoppedSoonerEachTime) {
   onnx::ModelProto model;
   CHECK(onnx::OnnxParser::Parse(model, R"(<ir_version: 10, opset_import: ["" : 20]>
@@ -132,6 +163,7 @@ TEST_F(TowerFiles, AnEndlessLoopIsStoppedSoonerEachTime) {
 }  // namespace genpin
 
 int main(int argc, char** argv) {
+  if (getenv(genpin::kKeepTensors) != nullptr) genpin::Arena::Allocator()->Free = [](OrtAllocator*, void*) {};
   genpin::ActAsTowerHostIfAsked(argv);
   testing::InitGoogleMock(&argc, argv);
   return RUN_ALL_TESTS();
