@@ -106,3 +106,22 @@ though no miss came of it. Markov's step never needed a `count` of 200.
 
 The slack is about one step of a short look's bar. At 128 dimensions the two longest looks could be at least 2 lower. Tilting the whole Gaussian vector, and normalising it
 afterwards, was too noisy to use. The tests had come to measure one level of each look, so `bar_chances_test.cc` now measures them all.
+
+## A model's review of the tighter bar, the sieve and paging
+
+A model that had written none of them followed [the proof](../docs/search-proof.md) against the code of b0b0ec7, with each rounding. Every step held, and the chances add up to 9.93e-7.
+Where gateways or replicas of 0.3.0 take part, the bound is no worse than theirs.
+
+It found one claim wider than its proof. Markov's factor is 20 (1 + m / n) for the n items that are judged, and the sum takes n ≥ 200. A lost item is never excluded, so it
+spoils every later page. For pages of 19 the bound is thus 6.1e-6, so the floor is promised for the answer of 200 whose head a page is. Bars that follow `count` would close the gap, but pages of 10 would need an exact scan from 500 exclusions on.
+
+| Check | Result |
+|---|---|
+| 190 bars of all 13 looks, at 128, 384 and 1,500 dimensions and both chances, for normal, flat, spiky and shifted queries. Multilevel splitting on the whole random vector, with no formula for a density. | None uses over 0.41 of its chance at its own cosine. |
+| The same bars at two higher cosines each, up to 0.999, which is what the tighter bar adds | At most 0.15 |
+| That estimator against 200,000 plain draws, at a chance of 0.01 | Within 16% wherever they had 100 misses |
+| The sieve's margin against the incomplete beta function, at 128 to 8,192 dimensions | 0.73 to 0.81 of its chance |
+| The sieve's kernel on 5 x86 targets, with T lowered until it drops the pair: 32,745 pairs, with spiky items, coordinates at a code's edge, cosines up to 0.999999 and lengths over 40 decades | It never drops one early. The chance of that T is at most 0.21 of the sieve's. |
+| Whole searches of 8 catalogs, each with 96 queries and 3 seeds. 200 items lie 0.0002 or more above 400 ties: independent, in copies of 20, at all higher cosines, short and near cosine 1, or sparse. | At a chance of 0.1 a look, at most 0.025 of items are lost. At the real chance, none in 2,304 answers. |
+
+Copies came nearest: 40 of their 288 answers were under the floor at the wide chance. NEON was not run.
