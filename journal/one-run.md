@@ -53,7 +53,8 @@ A refusal by the build would need a flag that a team with cold items gives for e
 A review found the same fault in two more places, and both went live: the last fifth of a tower's table, and that of a file in Fortran order, which is
 the last columns of every row. So `publish` counts the tower's rows of zeros, or its pages where a row is under 32 bytes or over 4 KiB. For a file in Fortran order,
 the build counts stretches of 128 zeros down a column. It does not for other files, where a dead unit of a ReLU would be the likelier cause.
-Filler other than zeros is left to the quality hold.
+A tower's limit was first that of stretches, 1,000 rows. But the reference tower for 40M items has 20,064 spare rows, or 0.5%, so it is 3% of the whole tower.
+A small table in a large tower, and filler other than zeros, are left to the quality hold.
 
 ## Cost
 

@@ -171,6 +171,11 @@ def test_a_few_zero_rows_pass(start_cluster, tmp_path):
     assert start_cluster(2, 1).publish(write(tmp_path, "run", FIRST, vectors)) == 1
 
 
+def test_a_large_table_with_a_few_spare_rows_passes(start_cluster, tmp_path):
+    table = np.pad(np.tile(FIRST, (50, 1)), [(0, 2000), (0, 0)])
+    assert start_cluster(2, 1).publish(write(tmp_path, "run", table, FIRST)) == 1
+
+
 def build_with_pause(directory, inputs, ready, meanwhile):
     """Stops `index build` once `ready` returns, for as long as `meanwhile` takes."""
     build = program.start("index", "build", *inputs, "--training-run", "run", "--out", directory / "index")

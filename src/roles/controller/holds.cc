@@ -39,7 +39,8 @@ constexpr double kZeroShare = 0.03;
 constexpr double kStretchShare = 0.01;
 constexpr double kFewZeros = 64;
 constexpr double kMostInStretches = 1000;
-// A tower's zeros are counted in bytes, and judged as stretches of rows of this size.
+// A tower's zeros are counted in bytes, and judged as scattered rows of this size, since tables have spare
+// ones.
 constexpr double kTowerRowBytes = 128;
 
 using Times = pb::TrialReport::Tower;
@@ -142,20 +143,20 @@ std::string LooksUnwritten(const Profiles& profiles) {
     return static_cast<double>(after) >
            (kTolerance * static_cast<double>(before)) + (unit * std::max(kFewZeros, slack));
   };
-  const auto in_stretches = [](double rows) { return std::min(kStretchShare * rows, kMostInStretches); };
+  const double in_stretches = std::min(kStretchShare * items, kMostInStretches);
   std::vector<std::string> found;
-  const bool together = grew(serving.in_stretches(), staged.in_stretches(), in_stretches(items));
+  const bool together = grew(serving.in_stretches(), staged.in_stretches(), in_stretches);
   if (together || grew(serving.count(), staged.count(), kZeroShare * items)) {
     found.push_back(
         absl::StrFormat("vectors of zeros for %d of its %d items%s", staged.count(), profiles.staged.items,
                         together ? absl::StrCat(", with a stretch from row ", staged.first_stretch()) : ""));
   }
-  if (grew(serving.down_columns(), staged.down_columns(), in_stretches(items))) {
+  if (grew(serving.down_columns(), staged.down_columns(), in_stretches)) {
     found.push_back(absl::StrFormat("%d zeros in stretches down the columns of its file of vectors",
                                     staged.down_columns()));
   }
   if (grew(profiles.serving.zeros.tower_bytes, profiles.staged.zeros.tower_bytes,
-           in_stretches(static_cast<double>(profiles.staged.tower_bytes) / kTowerRowBytes), kTowerRowBytes)) {
+           kZeroShare * static_cast<double>(profiles.staged.tower_bytes) / kTowerRowBytes, kTowerRowBytes)) {
     found.push_back(absl::StrFormat("%d KiB of zeros among its tower's weights",
                                     profiles.staged.zeros.tower_bytes >> 10));
   }
