@@ -153,11 +153,14 @@ def further_replica(cluster, directory, name, *flags):
         process.communicate()
 
 
-def test_a_joiner_that_gateways_cannot_reach_takes_no_shard_away(start_cluster, exports, tmp_path):
+@pytest.mark.parametrize("proxy", [False, True], ids=["closed-port", "dead-proxy"])
+def test_a_joiner_that_gateways_cannot_reach_takes_no_shard_away(start_cluster, exports, tmp_path, proxy):
     cluster = start_cluster(4, 1, "--hosts", 1)
     cluster.publish(exports[0])
     with socket.socket() as closed, checked_load(cluster, exports[0]) as load:
         closed.bind(("127.0.0.1", 0))
+        if proxy:
+            closed.listen(1000)
         with further_replica(
             cluster, tmp_path, "joiner", "--advertise", f"127.0.0.1:{closed.getsockname()[1]}"
         ):

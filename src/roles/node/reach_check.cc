@@ -1,19 +1,16 @@
 #include "roles/node/reach_check.h"
 
-#include <boost/asio/connect.hpp>
-#include <boost/asio/ip/tcp.hpp>
+#include <utility>
 #include <vector>
 
 #include "base/random_delay.h"
 #include "io/net/timer.h"
-#include "io/tls/address.h"
 #include "rollout/record/reach.h"
 
 namespace genpin {
 namespace {
 
 using namespace std::chrono_literals;
-using boost::asio::ip::tcp;
 
 constexpr Duration kPoll = 250ms;
 // Between looks at a replica that was in reach, at most.
@@ -42,29 +39,24 @@ void ReachCheck::Step() {
 
 void ReachCheck::Try(const std::string& address, const std::shared_ptr<Target>& target) {
   target->due = Instant::max();
-  const auto finish = [target](bool reached) {
+  const DataName ours(node_.serving.Get(&Serving::Terms::cluster_id), {});
+  const auto channel = std::make_shared<std::weak_ptr<Channel>>();
+  const auto finish = [target, channel](bool reached) {
+    const std::shared_ptr<Channel> open = std::exchange(*channel, {}).lock();
+    if (open == nullptr) return;
+    open->Close();
     target->failures = reached ? 0 : std::min(target->failures + 1, kReachAttempts);
     target->due = reached ? BootClock::now() + RandomDelay(kInterval / 2, kInterval) : Instant::min();
   };
-  const absl::StatusOr<HostPort> peer = HostPort::Parse(address);
-  if (!peer.ok()) return finish(false);
-  const auto resolver = std::make_shared<tcp::resolver>(io_);
-  // Names are looked up one after another, so the time limit begins only afterwards.
-  const auto connect = [this, resolver, finish](boost::system::error_code,
-                                                const tcp::resolver::results_type& found) {
-    const auto socket = std::make_shared<tcp::socket>(io_);
-    const auto close = [socket] {
-      boost::system::error_code ignored;
-      std::ignore = socket->close(ignored);
-    };
-    RunAfter(io_, kReachTimeout, close);
-    boost::asio::async_connect(*socket, found,
-                               [close, finish](boost::system::error_code error, const tcp::endpoint&) {
-                                 close();
-                                 finish(!error);
-                               });
-  };
-  resolver->async_resolve(peer->host, std::to_string(peer->port), connect);
+  const std::shared_ptr<Channel> opened = Channel::Connect(
+      io_, address,
+      {.tls = node_.tls.get(),
+       .budget = budget_,
+       .on_frame = [finish, ours](const Frame& reply) { finish(reply.header.name.cluster == ours.cluster); },
+       .on_close = [finish](const absl::Status&) { finish(false); }});
+  *channel = opened;
+  opened->Send({.header = {.name = ours}});
+  RunAfter(io_, kReachTimeout, [finish, opened] { finish(false); });
 }
 
 }  // namespace genpin

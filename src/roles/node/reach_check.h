@@ -1,5 +1,6 @@
-// A gateway tries to connect to every replica, also to those that it has no requests for yet, and reports
-// where it cannot. So no shard is left to a replica that only seems ready.
+// A gateway sends an inquiry to every replica, also to those that it has no requests for yet, and reports
+// where no reply comes. So no shard is left to a replica that only seems ready. A connection alone proves
+// nothing, since a proxy accepts those that it cannot forward.
 #pragma once
 
 #include <boost/asio/io_context.hpp>
@@ -9,6 +10,7 @@
 #include <string>
 #include <thread>
 
+#include "io/frames/channel.h"
 #include "roles/node/context.h"
 
 namespace genpin {
@@ -29,6 +31,7 @@ class ReachCheck {
 
   NodeContext& node_;
   std::map<uint64_t, std::shared_ptr<Target>> targets_;  // by incarnation
+  const std::shared_ptr<ByteBudget> budget_ = std::make_shared<ByteBudget>(kMaxBodyBytes);
   boost::asio::io_context io_{1};
   std::jthread thread_;
 };
