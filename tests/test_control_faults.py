@@ -1,6 +1,7 @@
 """etcd, the store, controllers and publishers fail, each under load."""
 
 import json
+import socket
 import subprocess
 import time
 
@@ -84,6 +85,20 @@ def test_an_etcd_outage_fails_no_request_and_stops_no_node(serving, exports, lon
         serving.publish(exports[1])
     assert_all_complete(load)
     assert all(node.running() for node in others)
+
+
+def test_a_leader_whose_probes_get_no_answer_says_so_and_gives_way(start_cluster, exports):
+    cluster = start_cluster(2, 1, "--gateways", 1)
+    leader = cluster.wait_for_status("a leader", lambda now: now["controller"])["controller"]
+    with socket.create_server(("127.0.0.2", 0), backlog=1000) as silent:
+        port = silent.getsockname()[1]
+        flags = {"--advertise": f"127.0.0.2:{port}", "--peer-listen": f"127.0.0.1:{port}"}
+        gateway = cluster.relaunch(cluster.nodes("gateway")[0], flags)
+        rollout = cluster.start_publish(exports[0])
+        cluster.wait_for_status("the probe", lambda now: "no answer to a probe" in now["waiting_for"])
+        cluster.wait_for_status("another leader", lambda now: now["controller"] not in (leader, "", None))
+    cluster.relaunch(gateway, {"--advertise": gateway.grpc})
+    assert rollout.generation() == 1
 
 
 def test_nodes_follow_etcds_leader(cluster):

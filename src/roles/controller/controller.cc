@@ -158,7 +158,7 @@ class RunningController final : public Controller {
               {{keys::kWaitingFor, wait.text}, {keys::kWaitReason, pb::WaitReason_Name(wait.reason)}})
               .IgnoreError();
         }
-        if (advanced.ok() && wait.reason != pb::WAIT_PROBE) last_well = BootClock::now();
+        if (wait.reason != pb::WAIT_FAULT && wait.reason != pb::WAIT_PROBE) last_well = BootClock::now();
         stuck_ = BootClock::now() - last_well > kStuckTime;
         // A publisher is waiting for the moment that the acknowledgement is due.
         return advanced.ok() && !IsAcknowledged(*state.record, FenceOf(*state.record));

@@ -15,6 +15,7 @@
 namespace genpin {
 namespace {
 
+// From a probe's end, so that one that waits out its timeout is reported too.
 constexpr std::chrono::milliseconds kProbeRetry{1500};
 
 // A node only learns of a fence that was committed, so one that is ahead of etcd shows a restore.
@@ -197,15 +198,15 @@ std::optional<Step> TryOnLiveTraffic(const Candidate& it) {
 // Statuses outlive a dead node by its lease, so only direct answers allow a commit.
 std::optional<Step> ConfirmByProbe(const Candidate& it) {
   const pb::Record& record = it.record;
-  if (const auto& probe = it.memory.probe; probe && it.now - probe->began < kProbeLife) {
+  if (const auto& probe = it.memory.probe; probe) {
     const std::vector<Group> replied = GroupsOf(probe->replies, record.config(), record.staged());
     const Quorum quorum =
         record.fewer_copies_accepted() ? OneOfEach(it.groups) : KeepingSpares(it.nodes, record);
     size_t index = 0;
     while (index < quorum.size() && CountReady(replied[index], record.staged(), index) >= quorum[index])
       ++index;
-    if (index == quorum.size()) return std::nullopt;
-    if (it.now - probe->began < kProbeRetry) {
+    if (index == quorum.size() && it.now - probe->began < kProbeLife) return std::nullopt;
+    if (index < quorum.size() && it.now - probe->ended < kProbeRetry) {
       const std::string who =
           &it.groups[index] == &Gateways(it.groups)
               ? "a gateway"

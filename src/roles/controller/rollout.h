@@ -31,6 +31,7 @@ struct RolloutMemory {
   };
   struct Probe {
     Instant began;
+    Instant ended;
     LiveNodes replies;
   };
   struct Staged {

@@ -89,7 +89,8 @@ absl::Status RolloutDriver::Do(const step::ReadProfiles& /*step*/) {
 
 absl::Status RolloutDriver::Do(const step::Probe& step) {
   const Instant began = environment_.Now();
-  memory_.staged.probe = {began, prober_(step.nodes, record_.staged())};
+  LiveNodes replies = prober_(step.nodes, record_.staged());
+  memory_.staged.probe = {began, environment_.Now(), std::move(replies)};
   return absl::OkStatus();
 }
 

@@ -97,7 +97,8 @@ class Rollout : public testing::Test, protected SampleCluster {
 
   RolloutMemory memory;
   std::set<std::string> silent;  // their leases run, but they answer no probe
-  std::set<std::string> deaf;    // their leases run, but they read no record
+  Duration probe_takes{};
+  std::set<std::string> deaf;  // their leases run, but they read no record
   Verdict verdict = Verdict::kCleared;
   Profiles profiles;
   pb::Traffic peak;
@@ -116,7 +117,8 @@ class Rollout : public testing::Test, protected SampleCluster {
   }
   static std::string Do(const step::ReadProfiles& /*step*/) { return "read profiles again"; }
   std::string Do(const step::Probe& step) {
-    memory.staged.probe = {now};
+    memory.staged.probe = {now, now + probe_takes};
+    now += probe_takes;
     for (const pb::Member& node : step.nodes) {
       if (!silent.contains(node.name())) memory.staged.probe->replies[node.name()] = nodes.at(node.name());
     }
@@ -199,6 +201,14 @@ TEST_F(Rollout, AShardThatDiedAfterItsReportHoldsTheCommit) {
   silent.erase("1c");
   now += 2s;
   EXPECT_EQ(Advance(), kCutover);
+}
+
+TEST_F(Rollout, AProbeThatWaitsOutItsTimeoutIsReportedBeforeTheNext) {
+  StageReady(2);
+  silent = {"ga", "gb"};
+  probe_takes = 2s;
+  EXPECT_EQ(Take(), "probe");
+  EXPECT_THAT(Take(), HasSubstr("no answer to a probe"));
 }
 
 TEST_F(Rollout, AProbeDoesNotOutliveAPauseOrAnotherControllersEpoch) {

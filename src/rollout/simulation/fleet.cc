@@ -223,7 +223,7 @@ class Fleet : SampleCluster {
     return true;
   }
   bool Do(const step::Probe& step) {
-    rollout_.staged.probe = {now};
+    rollout_.staged.probe = {now, now};
     for (const FleetMachine& machine : machines_) {
       const std::string& name = machine.member().name();
       if (machine.running() && std::ranges::count(step.nodes, name, &pb::Member::name) > 0)
