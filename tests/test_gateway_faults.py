@@ -9,6 +9,7 @@ from outcomes import assert_all_complete, publish_held_by, wait_for_missing, win
 from harness import faults
 from harness.cable import Cable
 from harness.checker import checked_load
+from harness.program import wait_until
 
 
 def assert_new_or_refused(gateway, generation, seconds=2):
@@ -82,6 +83,24 @@ def test_a_gateway_cut_off_across_a_cutover_never_answers_from_before(
             wait_for_missing(cluster, [])
             healed = window()
     assert_all_complete(load, healed, generation=new)
+
+
+def test_a_gateway_that_has_not_joined_sends_clients_to_another(start_serving, exports, tmp_path):
+    cluster = start_serving("--gateways", 2)
+    (tmp_path / "empty").mkdir()
+    with Cable() as cable:
+        cable.cut()
+        lost = {"--etcd": cable.lead_to(cluster.nodes("etcd")[0].grpc), "--store": tmp_path / "empty"}
+        gateway = cluster.relaunch(cluster.nodes("gateway")[0], lost)
+
+        def code():
+            with contextlib.suppress(OSError):
+                return gateway.query({})[0]
+
+        assert wait_until(code, "the gateway to listen") == 503
+        with checked_load(cluster, exports[0]) as load:
+            window()
+    assert_all_complete(load)
 
 
 def publish_after_its_rollback(cluster, export, generation):

@@ -12,7 +12,6 @@ constexpr std::chrono::seconds kEtcdTimeout{3};
 constexpr uint32_t kDefaultReplicas = 3;
 // A gateway outlasts an etcd election on one permit, and an acknowledgement still comes within seconds.
 constexpr uint32_t kPermitMs = 5000;
-constexpr uint32_t kRequestMs = 1000;
 
 pb::ClusterConfig NewConfig(Environment& environment, uint32_t shards, uint32_t replicas) {
   pb::ClusterConfig config;
@@ -21,7 +20,7 @@ pb::ClusterConfig NewConfig(Environment& environment, uint32_t shards, uint32_t 
   config.set_shards(shards);
   config.set_replicas(replicas == 0 ? kDefaultReplicas : replicas);
   config.set_permit_ms(kPermitMs);
-  config.set_request_ms(kRequestMs);
+  config.set_request_ms(kRequestLife.count());
   return config;
 }
 

@@ -11,6 +11,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "absl/status/statusor.h"
 #include "roles/node/node.h"
+#include "rollout/record/record.h"
 
 namespace genpin {
 
@@ -22,7 +23,7 @@ class Serving {
     std::string cluster_id;
     GenerationKey floor;
     Instant permit_expiry = Instant::min();
-    Duration request_life{};
+    Duration request_life = kRequestLife;  // also before joining, or refusals would come too late
     Takedowns takedowns;
     bool lacks_takedowns = false;  // whatever the permit says
     std::shared_ptr<const std::vector<ReplicaEntry>> replicas;

@@ -50,6 +50,8 @@ Fence FenceOf(const pb::Record& record);
 
 Duration PermitLife(const pb::ClusterConfig& config);
 Duration RequestLife(const pb::ClusterConfig& config);
+// What a new cluster gets.
+inline constexpr std::chrono::milliseconds kRequestLife{1000};
 
 // Refuses a damaged value and an unknown format.
 absl::StatusOr<pb::Record> ParseRecord(std::string_view value);
