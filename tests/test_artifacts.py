@@ -89,10 +89,9 @@ def test_nodes_catch_up_with_neither_etcd_nor_a_controller(serving):
     serving.restart(*nodes)
     replica, gateway = (serving.node(node.name) for node in nodes)
     wait_until(replica.ready, "the replica to catch up")
-    wait_until(lambda: "knows of no replica" in gateway.fetch("/readyz")[1], "the gateway to catch up")
+    wait_until(gateway.ready, "the gateway to catch up")
     assert fetched_bytes([replica], "store") > 0
-    serving.restart(*serving.nodes("etcd"))
-    wait_until(gateway.ready, "the gateway to find the replicas")
+    wait_until(lambda: gateway.query({"require_complete": True})[0] == 200, "a complete answer")
 
 
 def test_a_paused_peer_is_passed_over_for_the_store(serving):

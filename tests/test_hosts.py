@@ -10,6 +10,7 @@ import pytest
 from outcomes import assert_all_complete, wait_for_missing, window
 
 from harness import faults
+from harness.cable import Cable
 from harness.checker import checked_load
 from harness.footprint import fetched_bytes, holders, stored_bytes
 from harness.program import genpin, start, wait_until
@@ -123,6 +124,41 @@ def test_machines_join_and_are_drained_with_no_partial_answer(start_cluster, exp
         healed = window(3)
     assert_all_complete(load)
     assert_all_complete(load, healed, generation=new)
+
+
+def replace_the_only_replica(cluster):
+    first = cluster.node("replica-0")
+    genpin("cluster", "add", "--dir", cluster.directory, "--replicas", 1)
+    cluster.run("drain", first.name)
+    cluster.kill(first)
+
+
+def test_a_gateway_without_etcd_follows_shards_that_move(start_cluster, exports):
+    cluster = start_cluster(4, 1, "--hosts", 1, "--gateways", 1)
+    cluster.publish(exports[0])
+    with Cable() as cable:
+        faults.put_behind(cable, cluster, cluster.nodes("gateway")[0])
+        cluster.wait_until_ready()
+        with checked_load(cluster, exports[0]) as load:
+            cable.cut()
+            replace_the_only_replica(cluster)
+            window()
+    assert_all_complete(load)
+
+
+def test_a_gateway_that_slept_through_a_move_gives_no_partial_answer(start_cluster, exports):
+    cluster = start_cluster(4, 1, "--hosts", 2, "--gateways", 1)
+    cluster.publish(exports[0])
+    with Cable() as cable:
+        gateway = faults.put_behind(cable, cluster, cluster.nodes("gateway")[0])
+        cluster.wait_until_ready()
+        wait_for_missing(cluster, [])
+        cluster.pause(gateway)
+        cable.cut()
+        replace_the_only_replica(cluster)
+        cluster.resume(gateway)
+        answer = wait_until(lambda: (reply := gateway.query({}))[0] == 200 and reply[1], "an answer")
+    assert not answer["partial"]
 
 
 def test_the_row_width_of_a_running_cluster_changes_with_no_partial_answer(start_cluster, exports):

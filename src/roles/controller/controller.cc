@@ -22,6 +22,7 @@
 #include "roles/controller/takedown_keeper.h"
 #include "rollout/record/keys.h"
 #include "rollout/record/rollback_targets.h"
+#include "rollout/record/roster.h"
 #include "rollout/record/status_view.h"
 #include "rollout/record/traffic.h"
 
@@ -37,6 +38,8 @@ constexpr Duration kIdleInterval = 500ms;
 // A leader that reaches etcd, but not the store or the nodes, must not keep a standby from trying.
 constexpr Duration kStuckTime = 10s;
 constexpr Duration kSweepInterval = 10min;
+// Finds a roster that was lost, or replaced by a leader that had been paused.
+constexpr Duration kRosterCheckInterval = 10s;
 constexpr Duration kAlarmInterval = 5s;
 constexpr Duration kEtcdTimeout = 3s;
 constexpr int kSecondsBetweenWarnings = 10;
@@ -65,9 +68,9 @@ class RunningController final : public Controller {
       return HttpResponse{.content_type = "application/json", .body = StatusJson(BuildStatus(*State()))};
     };
     ASSIGN_OR_RETURN(http_, HttpServer::Start({options_.listen, options_.security}, std::move(routes)));
-    for (const auto job :
-         {&RunningController::Lead, &RunningController::Plan, &RunningController::Roll,
-          &RunningController::Sweep, &RunningController::KeepTakedowns, &RunningController::FollowAlarms}) {
+    for (const auto job : {&RunningController::Lead, &RunningController::Plan, &RunningController::Roll,
+                           &RunningController::Sweep, &RunningController::KeepTakedowns,
+                           &RunningController::ListReplicas, &RunningController::FollowAlarms}) {
       threads_.emplace_back([this, job](const std::stop_token& stop) { (this->*job)(stop); });
     }
     return absl::OkStatus();
@@ -210,6 +213,24 @@ class RunningController final : public Controller {
       }
       LOG_IF_EVERY_N_SEC(WARNING, !status.ok(), kSecondsBetweenWarnings)
           << "cannot check the takedown list: " << status.message();
+    }
+  }
+
+  // A joiner is listed within a second, so a permit from before that has run out by the time that a copy is
+  // dropped in its favour.
+  void ListReplicas(const std::stop_token& stop) {
+    std::string kept;
+    for (Instant due; Pause(stop, kIdleInterval);) {
+      const std::shared_ptr<const ClusterState> state = leading_ ? State() : nullptr;
+      if (state == nullptr || !state->record.ok()) continue;
+      const pb::Roster roster = RosterOf(state->nodes, state->record->config());
+      std::string wanted = roster.SerializeAsString();
+      if (roster.replicas().empty() || (wanted == kept && BootClock::now() < due)) continue;
+      const absl::Status status = KeepRoster(catalog_, roster);
+      LOG_IF_EVERY_N_SEC(WARNING, !status.ok(), kSecondsBetweenWarnings)
+          << "cannot store the replicas' addresses: " << status.message();
+      kept = status.ok() ? std::move(wanted) : "";
+      due = BootClock::now() + kRosterCheckInterval;
     }
   }
 

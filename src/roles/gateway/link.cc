@@ -118,7 +118,7 @@ bool ReplicaLink::Unproven(uint64_t generation, Instant since) const {
   const auto known = holdings_.find(generation);
   if (known == holdings_.end() || silent_) return false;
   const Holdings& holdings = known->second;
-  const bool outdated = holdings.shards.empty() ? holdings.told < since : holdings.told == Instant();
+  const bool outdated = holdings.told < (holdings.shards.empty() ? since : since - kInquiryPeriod);
   return holdings.asked > holdings.told && outdated;
 }
 

@@ -103,6 +103,13 @@ void ClusterView::HearMembers(const std::vector<Etcd::Entry>& changes) {
   Publish();
 }
 
+void ClusterView::HearRoster(const pb::Roster& roster) {
+  const absl::MutexLock lock(mutex_);
+  directory_.Add(roster, fence_.floor.id);
+  ListReplicas();
+  Publish();
+}
+
 void ClusterView::ApplyTakedowns(Takedowns list) {
   const absl::MutexLock lock(mutex_);
   takedowns_ = std::move(list);

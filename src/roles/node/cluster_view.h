@@ -62,6 +62,7 @@ class ClusterView {
   // etcd has just answered, and holds a record and a leader.
   void HearPlanner();
   void HearMembers(const std::vector<Etcd::Entry>& changes);
+  void HearRoster(const pb::Roster& roster);
   // Also grants the permits of the renewals that were waiting for this version or an earlier one.
   void ApplyTakedowns(Takedowns list);
 

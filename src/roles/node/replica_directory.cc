@@ -32,6 +32,18 @@ void ReplicaDirectory::Apply(const std::vector<Etcd::Entry>& changes) {
   ForgetTheDeparted();
 }
 
+void ReplicaDirectory::Add(const pb::Roster& roster, uint64_t floor) {
+  absl::flat_hash_set<std::string> addresses;
+  for (const auto& [key, known] : replicas_) {
+    if (known.member.release().frames() == kFrameVersion) addresses.insert(known.member.address());
+  }
+  for (pb::Member member : roster.replicas()) {
+    if (addresses.contains(member.address())) continue;
+    member.add_ready()->set_generation(std::max(floor, watched_floor_));
+    replicas_["roster/" + member.address()] = {member, /*live=*/false};
+  }
+}
+
 void ReplicaDirectory::ForgetTheDeparted() {
   absl::flat_hash_set<std::string_view> addresses_in_use;
   for (const auto& [key, known] : replicas_) {
@@ -49,6 +61,7 @@ void ReplicaDirectory::ForgetTheDeparted() {
 std::vector<ReplicaEntry> ReplicaDirectory::Entries(const pb::ClusterConfig& config,
                                                     const pb::GenerationRef& floor) const {
   std::vector<ReplicaEntry> entries;
+  absl::flat_hash_set<std::string_view> names;
   for (const auto& [key, known] : replicas_) {
     const pb::Member& member = known.member;
     if (member.cluster_id() != config.cluster_id() || member.release().frames() != kFrameVersion) continue;
@@ -59,8 +72,10 @@ std::vector<ReplicaEntry> ReplicaDirectory::Entries(const pb::ClusterConfig& con
     // wrong guess costs one frame, since a replica answers only for what it holds.
     if (floor.id() > watched_floor_)
       ready[floor.id()] = HeldShards(member.assignment(), ShardCount(floor, config));
-    entries.push_back({member.name(), member.zone(), member.address(), std::move(ready), member.cores(),
-                       member.host(), member.draining(), known.live, member.incarnation()});
+    // Without etcd, we cannot tell which of a replica's addresses is the present one.
+    const std::string name = names.insert(member.name()).second ? member.name() : key;
+    entries.push_back({name, member.zone(), member.address(), std::move(ready), member.cores(), member.host(),
+                       member.draining(), known.live, member.incarnation()});
   }
   return entries;
 }

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "genpin/internal/control.pb.h"
+#include "genpin/internal/roster.pb.h"
 #include "io/etcd/etcd.h"
 #include "roles/node/node.h"
 
@@ -19,9 +20,12 @@ class ReplicaDirectory {
  public:
   // Takes changes to the members and to the record, which must come from one watcher.
   void Apply(const std::vector<Etcd::Entry>& changes);
+  // Adds those at unknown addresses. They count as replicas of `floor` whose key has vanished, so etcd's word
+  // replaces this.
+  void Add(const pb::Roster& roster, uint64_t floor);
 
-  // Those that speak our frames, by name. `floor` is the highest that the gateway has heard of, from
-  // anywhere.
+  // Those that speak our frames, each under a name of its own. `floor` is the highest that the gateway has
+  // heard of, from anywhere.
   std::vector<ReplicaEntry> Entries(const pb::ClusterConfig& config, const pb::GenerationRef& floor) const;
   // A shard of the generation that replicas hold, but none that speaks our frames.
   std::optional<uint32_t> OnlyInOtherReleases(uint64_t generation) const;
@@ -34,7 +38,7 @@ class ReplicaDirectory {
 
   void ForgetTheDeparted();
 
-  std::map<std::string, Known> replicas_;  // by key
+  std::map<std::string, Known> replicas_;  // by key; those from a roster come last
   uint64_t watched_floor_ = 0;
 };
 

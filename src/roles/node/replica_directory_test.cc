@@ -115,5 +115,21 @@ TEST(ReplicaDirectory, NamesAShardThatOnlyAnotherReleaseHolds) {
   EXPECT_EQ(directory.OnlyInOtherReleases(5), std::nullopt);
 }
 
+TEST_F(ReplicaDirectoryTest, ARosterAddsUnknownAddressesUntilEtcdKnowsBetter) {
+  pb::Roster roster;
+  for (const char* address : {"host:1", "host:2"}) {
+    ASSERT_TRUE(roster.add_replicas()->ParseFromString(*Etcd::Entry(Replica{}).value));
+    roster.mutable_replicas()->rbegin()->set_address(address);
+    roster.mutable_replicas()->rbegin()->clear_ready();
+  }
+  directory_.Add(roster, 5);
+  directory_.Apply({Floor(5)});
+  ASSERT_EQ(Entries().size(), 2);
+  EXPECT_EQ(Entries()[1].frame_address, "host:2");
+  EXPECT_NE(Entries()[1].name, Entries()[0].name);
+  directory_.Apply({Floor(6)});
+  EXPECT_EQ(Entries(6).size(), 1);
+}
+
 }  // namespace
 }  // namespace genpin

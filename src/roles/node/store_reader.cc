@@ -1,7 +1,10 @@
 #include "roles/node/store_reader.h"
 
+#include <future>
+
 #include "base/pause.h"
 #include "base/status.h"
+#include "rollout/record/roster.h"
 
 namespace genpin {
 namespace {
@@ -40,13 +43,24 @@ void StoreReader::Run(const std::stop_token& stop) {
 
 absl::Status StoreReader::ReadFence() {
   const Instant began = BootClock::now();
+  std::future<absl::Status> roster = std::async(std::launch::async, [this] { return ReadRoster(); });
   // Read each time, since markers do not say whose they are.
   const absl::StatusOr<pb::ClusterConfig> config = catalog_.ReadConfig();
   RETURN_IF_ERROR(Annotate(config.status(), "cannot read the cluster's settings from the store"));
   const absl::StatusOr<Fence> fence = catalog_.ReadFence();
   RETURN_IF_ERROR(Annotate(fence.status(), "cannot read the floor from the store"));
+  // A gateway that has been away must not answer before it knows who has come meanwhile.
+  if (!node_.serving.permit_held()) roster.wait();
   // If this names a newer takedown list, it earns its permit once that is applied.
-  return node_.view.HearStore(*config, *fence, began);
+  RETURN_IF_ERROR(node_.view.HearStore(*config, *fence, began));
+  return Annotate(roster.get(), "cannot read the replicas' addresses from the store");
+}
+
+absl::Status StoreReader::ReadRoster() {
+  if (!node_.gateway()) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const std::optional<pb::Roster> roster, ReadNewRoster(catalog_, roster_));
+  if (roster) node_.view.HearRoster(*roster);
+  return absl::OkStatus();
 }
 
 }  // namespace genpin

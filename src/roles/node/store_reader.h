@@ -1,4 +1,4 @@
-// Reads the fence from the store when etcd does not supply it, and the takedown list. Each has
+// Reads the fence and the roster from the store when etcd is silent, and the takedown list. Each has
 // threads of its own, so that neither delays the other, and a hanging store never delays etcd's rounds.
 #pragma once
 
@@ -21,11 +21,13 @@ class StoreReader {
  private:
   void Run(const std::stop_token& stop);
   absl::Status ReadFence();
+  absl::Status ReadRoster();
 
   NodeContext& node_;
   HedgedStore store_;
   const StoreLayout catalog_{store_};
   std::atomic<bool> look_again_ = false;
+  uint64_t roster_ = 0;  // the number of the last that was read
   TakedownFollower takedowns_{node_, catalog_};
   std::jthread thread_;
 };

@@ -8,7 +8,7 @@
 //                                       ends in -SHARDS where the count is not the ClusterConfig's
 //   takedowns/, takedown-checkpoints/   a sealed TakedownEntry for each version; see takedown_log.h
 //   runs/SHA256_OF_NAME/NUMBER          a sealed RunRecord
-//   reservations/, sweeps/              see reservation.h
+//   reservations/, sweeps/, rosters/    see reservation.h and roster.h
 #pragma once
 
 #include <cstdint>
