@@ -21,6 +21,8 @@ constexpr double kMemoryForShards = 0.9;
 
 size_t DivideUp(size_t a, size_t b) { return (a + b - 1) / b; }
 
+bool HopedFor(const Machine& machine) { return machine.failed_for < kGivenUpAfter; }
+
 void SetLayout(Layout layout, pb::Assignment& assignment) {
   auto& layouts = *assignment.mutable_layouts();
   const auto place = std::ranges::find(layouts, layout.shard_count(), &Layout::shard_count);
@@ -59,6 +61,7 @@ struct Placement::Round {
   }
   size_t PresentSets() const;
   std::optional<size_t> SetsForMemory() const;
+  size_t SetsForZones(size_t width) const;
   std::vector<uint32_t> Loaded(const Machine& machine) const;
   void Assign(const Cut& cut, const std::vector<std::optional<uint32_t>>& sets) const;
   bool MustKeep(const Machine& machine, uint32_t shard, const std::vector<const Machine*>& owners) const;
@@ -90,13 +93,29 @@ std::optional<size_t> Placement::Round::SetsForMemory() const {
     for (const pb::GenerationStatus& held : machine.node->generations()) {
       if (Has(held.generation())) shard_bytes = std::max(shard_bytes, held.load_bytes());
     }
-    if (!machine.drained && machine.failed_for < kGivenUpAfter && machine.node->memory_limit() != 0)
+    if (!machine.drained && HopedFor(machine) && machine.node->memory_limit() != 0)
       memory = std::min(memory, machine.node->memory_limit());
   }
   if (memory == UINT64_MAX || (!Has(record.floor()) && !Has(record.staged()))) return 1;
   if (shard_bytes == 0) return std::nullopt;
   return DivideUp(shards,
                   std::max<size_t>(1, static_cast<size_t>(kMemoryForShards * memory) / (2 * shard_bytes)));
+}
+
+// The most, up to `width`, that can each have a member outside the largest zone. But a few stray machines
+// must not reshape the fleet, so it gives up no more than half of the sets.
+size_t Placement::Round::SetsForZones(size_t width) const {
+  std::map<std::string_view, size_t> zones = {{"", 0}};
+  for (const Machine& machine : machines) {
+    if (!machine.drained && HopedFor(machine)) ++zones[machine.plan->zone()];
+  }
+  const size_t count = Count(HopedFor);
+  const size_t outside = count - std::ranges::max(std::views::values(zones));
+  const size_t replicas = record.config().replicas();
+  const size_t usual = std::min<size_t>({width, shards, count / replicas});
+  if (replicas == 1 || outside >= usual || 2 * outside < usual) return width;
+  const bool in_doubt = Count(std::mem_fn(&Machine::trusted)) < count;
+  return std::clamp(in_doubt ? PresentSets() : 0, outside, width);
 }
 
 std::vector<uint32_t> Placement::Round::Loaded(const Machine& machine) const {
@@ -133,20 +152,20 @@ void Placement::Update(const pb::Record& record, const LiveNodes& nodes, Instant
 std::optional<Cut> Placement::ChooseCut(const Round& round) const {
   const size_t present = round.PresentSets();
   const std::optional<size_t> for_memory = round.SetsForMemory();
-  const size_t widest = std::min<size_t>(round.shards, std::max<size_t>(row_width_, for_memory.value_or(1)));
+  const size_t widest =
+      std::min<size_t>(round.shards, std::max(round.SetsForZones(row_width_), for_memory.value_or(1)));
   const auto sets_of = [&](size_t machines) {
     return std::clamp<size_t>(machines / round.record.config().replicas(), 1, widest);
   };
   size_t wanted = sets_of(round.Count(std::mem_fn(&Machine::sound)));
   if (present != 0) {
-    const auto hoped_for = [](const Machine& machine) { return machine.failed_for < kGivenUpAfter; };
     // After a loss of etcd, a machine that is still to come has no plan to show for it.
     const bool all_known = roll_call_.watched_for() >= kGivenUpAfter || !round.record.drained().empty() ||
-                           !absl::c_all_of(round.machines, hoped_for);
+                           !absl::c_all_of(round.machines, HopedFor);
     wanted = std::clamp(present, sets_of(round.Count(std::mem_fn(&Machine::trusted))),
-                        all_known ? sets_of(round.Count(hoped_for)) : widest);
+                        all_known ? sets_of(round.Count(HopedFor)) : widest);
     // Fewer sets are of no use if they do not fit, or if no machine works.
-    if (wanted < present && (wanted < for_memory.value_or(present) || round.Count(hoped_for) == 0))
+    if (wanted < present && (wanted < for_memory.value_or(present) || round.Count(HopedFor) == 0))
       wanted = present;
     // Machines that have too much for their memory fail until this happens.
     wanted = std::max(

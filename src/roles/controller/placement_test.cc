@@ -230,6 +230,23 @@ TEST(Placement, SetsGetEqualCoresAndCopiesShareNoMachine) {
   EXPECT_NE(cluster.Owned("0"), cluster.Owned("2"));
 }
 
+TEST(Placement, UnevenZonesMeanFewerSetsThatEachSpanTwo) {
+  Placed cluster(12, 2);
+  for (int node = 0; node < 6; ++node)
+    cluster.AddReplica(absl::StrCat(node), std::nullopt, node < 4 ? "a" : "b");
+  cluster.Await(1min);
+  for (uint32_t shard = 0; shard < 12; ++shard)
+    EXPECT_THAT(cluster.ZonesOf(shard), UnorderedElementsAre("a", "a", "b"));
+}
+
+TEST(Placement, AStrayMachineInAnotherZoneReshapesNothing) {
+  Placed cluster(12, 2);
+  for (int node = 0; node < 13; ++node)
+    cluster.AddReplica(absl::StrCat(node), std::nullopt, node < 12 ? "a" : "b");
+  cluster.Await(1min);
+  EXPECT_THAT(cluster.SetSizes(), SizeIs(6));
+}
+
 TEST(Placement, ARestartMovesNothingAndALongLossIsRepaired) {
   Placed cluster(16, 3);
   cluster.StartAndServe(6);

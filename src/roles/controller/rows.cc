@@ -55,7 +55,7 @@ struct Set {
   Cost cost() const {
     constexpr int64_t kScale = 1 << 24;
     const int64_t shards = end - first;
-    return {Lack(members) * Lack(members), Lack(hosts.places()), Lack(zones.places()),
+    return {Lack(members) * Lack(members), Lack(hosts.places()), Lack(zones.places()) * Lack(zones.places()),
             kScale * shards * shards / std::max<int64_t>(1, cores), zones.squares()};
   }
 
