@@ -19,9 +19,17 @@ using Layout = pb::Assignment::Layout;
 // Of a node's limit. The rest is for requests.
 constexpr double kMemoryForShards = 0.9;
 
+// Doing without more would cost the fleet more than further sets do.
+constexpr size_t kOneLeftOutIn = 8;
+
 size_t DivideUp(size_t a, size_t b) { return (a + b - 1) / b; }
 
 bool HopedFor(const Machine& machine) { return machine.failed_for < kGivenUpAfter; }
+
+bool HasKnownMemory(const Machine& machine) {
+  return machine.node != nullptr && !machine.drained && HopedFor(machine) &&
+         machine.node->memory_limit() != 0;
+}
 
 void SetLayout(Layout layout, pb::Assignment& assignment) {
   auto& layouts = *assignment.mutable_layouts();
@@ -60,7 +68,10 @@ struct Placement::Round {
     return absl::c_count_if(machines, [&](const Machine& one) { return !one.drained && which(one); });
   }
   size_t PresentSets() const;
+  uint64_t ShardBytes() const;
+  size_t SetsToFit(const Machine& machine, uint64_t shard_bytes) const;
   std::optional<size_t> SetsForMemory() const;
+  std::vector<Machine> WithoutTheSmallest(size_t width) const;
   size_t SetsForZones(size_t width) const;
   std::vector<uint32_t> Loaded(const Machine& machine) const;
   void Assign(const Cut& cut, const std::vector<std::optional<uint32_t>>& sets) const;
@@ -84,22 +95,51 @@ size_t Placement::Round::PresentSets() const {
   return std::ranges::max_element(votes, {}, [](const auto& vote) { return vote.second; })->first;
 }
 
-// The fewest with which two generations fit in every machine. None until some node knows a shard's size.
-std::optional<size_t> Placement::Round::SetsForMemory() const {
-  uint64_t shard_bytes = 0;
-  uint64_t memory = UINT64_MAX;
+// 0 until some node knows.
+uint64_t Placement::Round::ShardBytes() const {
+  uint64_t bytes = 0;
   for (const Machine& machine : machines) {
     if (machine.node == nullptr) continue;
     for (const pb::GenerationStatus& held : machine.node->generations()) {
-      if (Has(held.generation())) shard_bytes = std::max(shard_bytes, held.load_bytes());
+      if (Has(held.generation())) bytes = std::max(bytes, held.load_bytes());
     }
-    if (!machine.drained && HopedFor(machine) && machine.node->memory_limit() != 0)
-      memory = std::min(memory, machine.node->memory_limit());
   }
-  if (memory == UINT64_MAX || (!Has(record.floor()) && !Has(record.staged()))) return 1;
+  return bytes;
+}
+
+// The fewest with which two generations fit in the machine.
+size_t Placement::Round::SetsToFit(const Machine& machine, uint64_t shard_bytes) const {
+  if (!HasKnownMemory(machine) || shard_bytes == 0) return 1;
+  const auto room = static_cast<size_t>(kMemoryForShards * machine.node->memory_limit());
+  return DivideUp(shards, std::max<size_t>(1, room / (2 * shard_bytes)));
+}
+
+// The same for every machine. None until some node knows a shard's size.
+std::optional<size_t> Placement::Round::SetsForMemory() const {
+  if (Count(HasKnownMemory) == 0 || (!Has(record.floor()) && !Has(record.staged()))) return 1;
+  const uint64_t shard_bytes = ShardBytes();
   if (shard_bytes == 0) return std::nullopt;
-  return DivideUp(shards,
-                  std::max<size_t>(1, static_cast<size_t>(kMemoryForShards * memory) / (2 * shard_bytes)));
+  size_t sets = 1;
+  for (const Machine& machine : machines) sets = std::max(sets, SetsToFit(machine, shard_bytes));
+  return sets;
+}
+
+// The machines, with a few of the smallest marked as drained if the rest then fit, or fit in fewer sets.
+std::vector<Machine> Placement::Round::WithoutTheSmallest(size_t width) const {
+  const uint64_t shard_bytes = ShardBytes();
+  std::vector<size_t> needs;
+  for (const Machine& machine : machines) {
+    if (!machine.drained && HopedFor(machine)) needs.push_back(SetsToFit(machine, shard_bytes));
+  }
+  std::ranges::sort(needs, std::greater());
+  const size_t spared = std::max<size_t>(1, needs.size() / kOneLeftOutIn);
+  size_t most = SIZE_MAX;  // sets that a machine may need
+  for (size_t out = 0; out <= spared && out < needs.size() && most > width; ++out) {
+    if (needs[out] <= (needs.size() - out) / record.config().replicas()) most = needs[out];
+  }
+  std::vector<Machine> rest = machines;
+  for (Machine& machine : rest) machine.drained |= SetsToFit(machine, shard_bytes) > most;
+  return rest;
 }
 
 // The most, up to `width`, that can each have a member outside the largest zone. But a few stray machines
@@ -137,7 +177,9 @@ void Placement::Update(const pb::Record& record, const LiveNodes& nodes, Instant
     if (IsGateway(node)) gateway_frames.insert(FramesOf(node));
   }
   for (const uint32_t shards : counts) {
-    const Round round{record, machines, shards, gateway_frames};
+    const std::vector<Machine> fitting =
+        Round{record, machines, shards, gateway_frames}.WithoutTheSmallest(row_width_);
+    const Round round{record, fitting, shards, gateway_frames};
     if (const std::optional<Cut> cut = ChooseCut(round)) round.Assign(*cut, ChooseSets(round, *cut));
   }
   for (size_t index = 0; index < machines.size(); ++index) {

@@ -218,6 +218,20 @@ TEST(Placement, SetsOutnumberTheRowWidthIfMemoryDemandsIt) {
   EXPECT_THAT(cluster.SetSizes(), ElementsAre(4, 4, 4, 4));
 }
 
+TEST(Placement, ASmallSpareIsLeftOutUntilItsShareFits) {
+  Placed cluster(16, 2, 2);
+  cluster.StartAndServe(16);
+  cluster.nodes["0"].mutable_generations(0)->set_load_bytes(100);
+  auto expected = cluster.AllOwned();
+  expected["small"] = {};
+  cluster.AddReplica("small", std::nullopt).set_memory_limit(900);
+  cluster.Await(1h);
+  EXPECT_EQ(cluster.AllOwned(), expected);
+  cluster.nodes["small"].set_memory_limit(2400);
+  cluster.Update();
+  EXPECT_THAT(cluster.Loads(), Each(8));
+}
+
 TEST(Placement, SetsGetEqualCoresAndCopiesShareNoMachine) {
   Placed cluster(24, 2);
   for (int node = 0; node < 6; ++node) cluster.AddReplica(absl::StrCat(node), std::nullopt);
