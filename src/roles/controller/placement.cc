@@ -8,6 +8,7 @@
 #include "absl/algorithm/container.h"
 #include "absl/hash/hash.h"
 #include "rollout/record/assignment.h"
+#include "rollout/record/reach.h"
 #include "rollout/record/readiness.h"
 #include "rollout/record/upgrade.h"
 
@@ -81,6 +82,7 @@ struct Placement::Round {
   const std::vector<Machine>& machines;
   const uint32_t shards;
   const std::set<uint32_t>& gateway_frames;
+  const Reach& reach;
 };
 
 // What most machines were last told, since one that returns may have missed a change. 0 if none has shards.
@@ -176,10 +178,11 @@ void Placement::Update(const pb::Record& record, const LiveNodes& nodes, Instant
   for (const pb::NodeStatus& node : std::views::values(nodes)) {
     if (IsGateway(node)) gateway_frames.insert(FramesOf(node));
   }
+  const Reach reach(nodes, record.config());
   for (const uint32_t shards : counts) {
     const std::vector<Machine> fitting =
-        Round{record, machines, shards, gateway_frames}.WithoutTheSmallest(row_width_);
-    const Round round{record, fitting, shards, gateway_frames};
+        Round{record, machines, shards, gateway_frames, reach}.WithoutTheSmallest(row_width_);
+    const Round round{record, fitting, shards, gateway_frames, reach};
     if (const std::optional<Cut> cut = ChooseCut(round)) round.Assign(*cut, ChooseSets(round, *cut));
   }
   for (size_t index = 0; index < machines.size(); ++index) {
@@ -291,7 +294,8 @@ bool Placement::Round::MustKeep(const Machine& machine, uint32_t shard,
     auto usable = std::views::filter(owners, [&](const Machine* owner) {
       // No order to drop it may still be on its way.
       const pb::Assignment& followed = owner->node->member().assignment();
-      return owner->proven && IsReady(*owner->node, generation, shard) &&
+      return owner->proven && reach.Covers(*owner->node, *machine.node) &&
+             IsReady(*owner->node, generation, shard) &&
              followed.version() == owner->plan->assignment().version() &&
              absl::c_binary_search(LayoutOf(followed, shards).shards(), shard);
     });

@@ -352,6 +352,20 @@ TEST(Placement, ADrainedMachineServesUntilOthersAreReady) {
   }
 }
 
+TEST(Placement, ACopyStaysOnlyForGatewaysThatReachIt) {
+  Placed cluster(1, 1);
+  cluster.StartAndServe(2);
+  cluster.AddGateway("sound");
+  pb::NodeStatus& cut_off = cluster.AddGateway("cut off");
+  cut_off.add_unreached(cluster.nodes["1"].member().incarnation());
+  cluster.record.add_drained("0");
+  cluster.Await(1min);
+  EXPECT_THAT(cluster.ShardsOf("0", 1), ElementsAre(0));
+  cut_off.add_unreached(cluster.nodes["0"].member().incarnation());
+  cluster.Update();
+  EXPECT_THAT(cluster.ShardsOf("0", 1), IsEmpty());
+}
+
 TEST(Placement, ACopyStaysWhileItsReleaseHasGatewaysAndNoOtherCopy) {
   Placed cluster(1, 1);
   cluster.Start(0, 2);

@@ -66,7 +66,7 @@ std::vector<Machine> RollCall::Take(const pb::Record& record, const LiveNodes& n
       entry = plans.erase(entry);
       continue;
     }
-    machine.proven = machine.trusted && now - seen.since >= kReachKnownWithin && !reach.AnyFails(*node);
+    machine.proven = machine.trusted && now - seen.since >= kReachKnownWithin;
     if (plan.has_assignment()) machines.push_back(machine);
     ++entry;
   }

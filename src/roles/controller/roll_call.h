@@ -26,7 +26,7 @@ struct Machine {
   bool reachable = false;
   bool sound = false;     // and it serves its shards, or is loading them with no sign of trouble
   bool trusted = false;   // and has no trouble on record
-  bool proven = false;    // and every gateway has had time to find it out of reach, and none has
+  bool proven = false;    // and every gateway has had time to find it out of reach
   Duration failed_for{};  // since it was last trusted; zero while it is sound
 };
 

@@ -1,5 +1,6 @@
 #include "rollout/record/reach.h"
 
+#include <algorithm>
 #include <ranges>
 #include <vector>
 
@@ -11,7 +12,7 @@ Reach::Reach(const LiveNodes& nodes, const pb::ClusterConfig& config) {
   for (const pb::NodeStatus& node : std::views::values(nodes)) {
     if (!BelongsTo(node, config) || node.member().draining()) continue;
     ++(IsGateway(node) ? gateways_ : addresses_[node.member().address()]);
-    for (const uint64_t incarnation : node.unreached()) ++reports_[incarnation];
+    for (const uint64_t incarnation : node.unreached()) reports_[incarnation].insert(&node);
   }
 }
 
@@ -24,7 +25,14 @@ bool Reach::SharesAddress(const pb::NodeStatus& replica) const {
 int Reach::Failing(const pb::NodeStatus& replica) const {
   if (SharesAddress(replica)) return gateways_;
   const auto found = reports_.find(replica.member().incarnation());
-  return found == reports_.end() ? 0 : found->second;
+  return found == reports_.end() ? 0 : static_cast<int>(found->second.size());
+}
+
+bool Reach::Covers(const pb::NodeStatus& successor, const pb::NodeStatus& replaced) const {
+  if (!AnyFails(successor)) return true;
+  const auto lost = reports_.find(replaced.member().incarnation());
+  return !SharesAddress(successor) && lost != reports_.end() &&
+         std::ranges::includes(lost->second, reports_.at(successor.member().incarnation()));
 }
 
 std::string Reach::Problem(const pb::NodeStatus& replica) const {

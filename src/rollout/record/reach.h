@@ -4,6 +4,7 @@
 #include <chrono>
 #include <cstdint>
 #include <map>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -25,6 +26,8 @@ class Reach {
   bool AnyFails(const pb::NodeStatus& replica) const { return Failing(replica) > 0; }
   // Then the fault is more likely the replica's than the gateways'.
   bool MostFail(const pb::NodeStatus& replica) const { return 2 * Failing(replica) > gateways_; }
+  // Whether every gateway that reaches `replaced` reaches `successor`. The others lose nothing by the change.
+  bool Covers(const pb::NodeStatus& successor, const pb::NodeStatus& replaced) const;
   // For an operator. Empty if there is none.
   std::string Problem(const pb::NodeStatus& replica) const;
 
@@ -33,8 +36,8 @@ class Reach {
   int Failing(const pb::NodeStatus& replica) const;
 
   int gateways_ = 0;
-  std::map<uint64_t, int> reports_;            // by incarnation
-  std::map<std::string_view, int> addresses_;  // how many replicas claim each
+  std::map<uint64_t, std::set<const pb::NodeStatus*>> reports_;  // by incarnation: the gateways that fail
+  std::map<std::string_view, int> addresses_;                    // how many replicas claim each
 };
 
 // Without the replicas that most gateways cannot reach.
