@@ -284,6 +284,21 @@ TEST(Placement, ARestartMovesNothingAndALongLossIsRepaired) {
   cluster.ExpectEveryZoneOnce();
 }
 
+TEST(Placement, ThreeQuickRestartsMoveNothing) {
+  Placed cluster(12, 2);
+  cluster.StartAndServe(7);
+  const auto before = cluster.AllOwned();
+  for (auto& [name, node] : cluster.nodes) {
+    cluster.Await(2min);
+    for (int turn = 0; turn < 3; ++turn) {
+      node.mutable_member()->set_incarnation(++cluster.starts);
+      cluster.now += 1s;
+      cluster.Await(21s);
+      ASSERT_EQ(cluster.AllOwned(), before) << name;
+    }
+  }
+}
+
 TEST(Placement, AnEmptyDiskGetsItsOldShardsAtOnce) {
   Placed cluster(16, 3);
   cluster.StartAndServe(6);
