@@ -207,8 +207,10 @@ std::optional<Cut> Placement::ChooseCut(const Round& round) const {
     // After a loss of etcd, a machine that is still to come has no plan to show for it.
     const bool all_known = roll_call_.watched_for() >= kGivenUpAfter || !round.record.drained().empty() ||
                            !absl::c_all_of(round.machines, HopedFor);
+    const Duration patience = round.Count(HopedFor) >= 2 * present ? kGivenUpWithSparesAfter : kGivenUpAfter;
+    const size_t awaited = round.Count([&](const Machine& one) { return one.failed_for < patience; });
     wanted = std::clamp(present, sets_of(round.Count(std::mem_fn(&Machine::trusted))),
-                        all_known ? sets_of(round.Count(HopedFor)) : widest);
+                        all_known ? sets_of(awaited) : widest);
     // Fewer sets are of no use if they do not fit, or if no machine works.
     if (wanted < present && (wanted < for_memory.value_or(present) || round.Count(HopedFor) == 0))
       wanted = present;

@@ -266,7 +266,7 @@ TEST(Placement, ARestartMovesNothingAndALongLossIsRepaired) {
   cluster.StartAndServe(6);
   const auto before = cluster.AllOwned();
   auto away = cluster.nodes.extract("0");
-  cluster.Await(kGivenUpAfter - 1s);
+  cluster.Await(kGivenUpWithSparesAfter - 1s);
   EXPECT_THAT(cluster.Loads(), Each(8));
   away.mapped().mutable_member()->set_incarnation(99);
   cluster.nodes.insert(std::move(away));
@@ -274,7 +274,7 @@ TEST(Placement, ARestartMovesNothingAndALongLossIsRepaired) {
   EXPECT_EQ(cluster.AllOwned(), before);
 
   away = cluster.nodes.extract("0");
-  cluster.Await(kGivenUpAfter);
+  cluster.Await(kGivenUpWithSparesAfter);
   EXPECT_THAT(cluster.Loads(), Each(16));
   cluster.nodes.insert(std::move(away));
   cluster.Update();
@@ -282,6 +282,14 @@ TEST(Placement, ARestartMovesNothingAndALongLossIsRepaired) {
   cluster.Await(RollCall::kShortestLull);
   EXPECT_THAT(cluster.Loads(), Each(8));
   cluster.ExpectEveryZoneOnce();
+}
+
+TEST(Placement, ALossThatLeavesASetOneMemberIsRepairedSooner) {
+  Placed cluster(16, 3);
+  cluster.StartAndServe(6);
+  for (const char* name : {"0", "1", "2"}) cluster.nodes.erase(name);
+  cluster.Await(kGivenUpAfter);
+  EXPECT_THAT(cluster.Loads(), Each(16));
 }
 
 TEST(Placement, ThreeQuickRestartsMoveNothing) {
@@ -316,7 +324,7 @@ TEST(Placement, ARepairLeavesRoomForTheNextGeneration) {
     node.set_memory_limit(2100);
   }
   for (const char* name : {"0", "1"}) cluster.nodes.erase(name);
-  cluster.Await(kGivenUpAfter);
+  cluster.Await(kGivenUpWithSparesAfter);
   EXPECT_THAT(cluster.Loads(), Each(8));
   EXPECT_THAT(cluster.SetSizes(), ElementsAre(2, 2));
 }
@@ -535,7 +543,7 @@ TEST(Placement, AThousandMachinesShareAThousandShards) {
   Placed cluster(1024, 3, 1024);
   cluster.StartAndServe(1000);
   for (int node = 0; node < 50; ++node) cluster.nodes.erase(absl::StrCat(node));
-  cluster.Await(kGivenUpAfter);
+  cluster.Await(kGivenUpWithSparesAfter);
   EXPECT_THAT(cluster.Loads(), Each(AllOf(Ge(3), Le(4))));
 }
 

@@ -108,7 +108,8 @@ Machine RollCall::Judge(const pb::Record& record, const pb::NodeStatus* node, bo
   const bool sound = flaps ? work == Work::kServes && now_ - seen.since >= kPlaceKeptFor : working;
   // One that serves is only being watched, and keeps its place meanwhile.
   if (!sound && work != Work::kServes) {
-    plan.set_failed_seconds(std::min<Duration>((plan.failed_seconds() * 1s) + elapsed, kGivenUpAfter) / 1s);
+    plan.set_failed_seconds(
+        std::min<Duration>((plan.failed_seconds() * 1s) + elapsed, kGivenUpWithSparesAfter) / 1s);
   } else if (work == Work::kServes && !flaps) {
     plan.clear_failed_seconds();
   }

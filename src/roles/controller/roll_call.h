@@ -17,6 +17,9 @@ namespace genpin {
 // So a restart moves nothing.
 inline constexpr std::chrono::seconds kPlaceKeptFor{15};
 inline constexpr std::chrono::seconds kGivenUpAfter{60};
+// In place of that while every set can keep two members. A slow reboot would move a third of all copies
+// twice.
+inline constexpr std::chrono::seconds kGivenUpWithSparesAfter{300};
 
 // A replica that has a plan. It points into what RollCall::Take was given.
 struct Machine {
