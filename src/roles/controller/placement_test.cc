@@ -307,6 +307,16 @@ TEST(Placement, ThreeQuickRestartsMoveNothing) {
   }
 }
 
+TEST(Placement, AReplicaThatAlwaysStopsWhileLoadingIsGivenUp) {
+  Placed cluster(12, 2);
+  cluster.StartAndServe(4);
+  for (int turn = 0; turn < 8; ++turn) {
+    cluster.Start(0, 1);
+    cluster.Await(20s);
+  }
+  EXPECT_THAT(cluster.Owned("1"), SizeIs(12));
+}
+
 TEST(Placement, AnEmptyDiskGetsItsOldShardsAtOnce) {
   Placed cluster(16, 3);
   cluster.StartAndServe(6);

@@ -96,7 +96,12 @@ Machine RollCall::Judge(const pb::Record& record, const pb::NodeStatus* node, bo
   const Work work = reachable ? WorkOf(record, *node, plan.assignment()) : Work::kFails;
   const bool working = work != Work::kFails;
   const bool changed = seen.incarnation != plan.incarnation() || seen.working != working;
+  Duration lost = working ? 0s : elapsed;
+  // One that flaps may never finish loading, but that shows only when it stops again.
+  if (changed && seen.working && !seen.served && plan.returns() >= kFlaps)
+    lost += std::chrono::ceil<std::chrono::seconds>(now_ - seen.since);
   if (changed) seen = {plan.incarnation(), working, now_};
+  seen.served |= work == Work::kServes;
   if (!plan.has_assignment()) return {};
 
   if (changed && working) {
@@ -106,10 +111,9 @@ Machine RollCall::Judge(const pb::Record& record, const pb::NodeStatus* node, bo
   if (work == Work::kServes && now_ - seen.since >= kSteadyRun) plan.clear_returns();
   const bool flaps = plan.returns() >= kFlaps;
   const bool sound = flaps ? work == Work::kServes && now_ - seen.since >= kPlaceKeptFor : working;
-  // One that serves is only being watched, and keeps its place meanwhile.
-  if (!sound && work != Work::kServes) {
-    plan.set_failed_seconds(
-        std::min<Duration>((plan.failed_seconds() * 1s) + elapsed, kGivenUpWithSparesAfter) / 1s);
+  if (!sound) {
+    plan.set_failed_seconds(std::min<Duration>((plan.failed_seconds() * 1s) + lost, kGivenUpWithSparesAfter) /
+                            1s);
   } else if (work == Work::kServes && !flaps) {
     plan.clear_failed_seconds();
   }

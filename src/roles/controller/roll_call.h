@@ -53,7 +53,8 @@ class RollCall {
   struct Seen {
     uint64_t incarnation = 0;
     bool working = false;
-    Instant since;  // either of those changed
+    Instant since;        // either of those changed
+    bool served = false;  // since then
   };
 
   void Enroll(const pb::Record& record, const pb::NodeStatus& node, Plans& plans);
