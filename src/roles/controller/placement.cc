@@ -74,6 +74,7 @@ struct Placement::Round {
   std::optional<size_t> SetsForMemory() const;
   std::vector<Machine> WithoutTheSmallest(size_t width) const;
   size_t SetsForZones(size_t width) const;
+  bool Awaited(const Machine& machine) const { return machine.failed_for < patience; }
   std::vector<uint32_t> Loaded(const Machine& machine) const;
   void Assign(const Cut& cut, const std::vector<std::optional<uint32_t>>& sets) const;
   bool MustKeep(const Machine& machine, uint32_t shard, const std::vector<const Machine*>& owners) const;
@@ -83,6 +84,7 @@ struct Placement::Round {
   const uint32_t shards;
   const std::set<uint32_t>& gateway_frames;
   const Reach& reach;
+  Duration patience = kGivenUpAfter;  // before the sets become fewer for a machine that fails
 };
 
 // What most machines were last told, since one that returns may have missed a change. 0 if none has shards.
@@ -149,9 +151,9 @@ std::vector<Machine> Placement::Round::WithoutTheSmallest(size_t width) const {
 size_t Placement::Round::SetsForZones(size_t width) const {
   std::map<std::string_view, size_t> zones = {{"", 0}};
   for (const Machine& machine : machines) {
-    if (!machine.drained && HopedFor(machine)) ++zones[machine.plan->zone()];
+    if (!machine.drained && Awaited(machine)) ++zones[machine.plan->zone()];
   }
-  const size_t count = Count(HopedFor);
+  const size_t count = Count(std::bind_front(&Round::Awaited, this));
   const size_t outside = count - std::ranges::max(std::views::values(zones));
   const size_t replicas = record.config().replicas();
   const size_t usual = std::min<size_t>({width, shards, count / replicas});
@@ -182,7 +184,8 @@ void Placement::Update(const pb::Record& record, const LiveNodes& nodes, Instant
   for (const uint32_t shards : counts) {
     const std::vector<Machine> fitting =
         Round{record, machines, shards, gateway_frames, reach}.WithoutTheSmallest(row_width_);
-    const Round round{record, fitting, shards, gateway_frames, reach};
+    Round round{record, fitting, shards, gateway_frames, reach};
+    if (round.Count(HopedFor) >= 2 * round.PresentSets()) round.patience = kGivenUpWithSparesAfter;
     if (const std::optional<Cut> cut = ChooseCut(round)) round.Assign(*cut, ChooseSets(round, *cut));
   }
   for (size_t index = 0; index < machines.size(); ++index) {
@@ -207,8 +210,7 @@ std::optional<Cut> Placement::ChooseCut(const Round& round) const {
     // After a loss of etcd, a machine that is still to come has no plan to show for it.
     const bool all_known = roll_call_.watched_for() >= kGivenUpAfter || !round.record.drained().empty() ||
                            !absl::c_all_of(round.machines, HopedFor);
-    const Duration patience = round.Count(HopedFor) >= 2 * present ? kGivenUpWithSparesAfter : kGivenUpAfter;
-    const size_t awaited = round.Count([&](const Machine& one) { return one.failed_for < patience; });
+    const size_t awaited = round.Count(std::bind_front(&Round::Awaited, &round));
     wanted = std::clamp(present, sets_of(round.Count(std::mem_fn(&Machine::trusted))),
                         all_known ? sets_of(awaited) : widest);
     // Fewer sets are of no use if they do not fit, or if no machine works.
