@@ -237,7 +237,11 @@ std::vector<std::optional<uint32_t>> Placement::ChooseSets(const Round& round, c
   const bool busy = round.record.has_staged() || round.Count([&](const Machine& one) {
     return one.sound && !round.Of(one).leaving().empty();
   }) > 0;
-  const Moves moves = !roll_call_.settled() ? Moves::kNever : busy ? Moves::kForCopies : Moves::kForAny;
+  // One that is awaited would undo on its return what was moved to even out the cores.
+  const bool awaits = round.Count([&](const Machine& one) { return !one.sound && round.Awaited(one); }) > 0;
+  Moves moves = awaits ? Moves::kForSpread : Moves::kForAny;
+  if (busy) moves = Moves::kForCopies;
+  if (!roll_call_.settled()) moves = Moves::kNever;
   for (const Machine& machine : round.machines) {
     const auto& owned = round.Of(machine).shards();
     std::optional<uint32_t>& set = sets.emplace_back();

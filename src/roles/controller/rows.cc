@@ -140,8 +140,10 @@ class Seating {
     if (other != nullptr) Move(*other, to);
     Move(seat, from);
     const Cost change = Combine(after, before, std::minus());
-    const bool free = seat.moves == Moves::kForAny && (other == nullptr || other->moves == Moves::kForAny);
-    return free || change[0] != 0 ? change : Cost();
+    const Moves moves = other == nullptr ? seat.moves : std::min(seat.moves, other->moves);
+    const bool spreads = change[1] != 0 || change[2] != 0;
+    return moves == Moves::kForAny || change[0] != 0 || (moves == Moves::kForSpread && spreads) ? change
+                                                                                                : Cost();
   }
 
   bool MoveAlone(Seat& seat) {

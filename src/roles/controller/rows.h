@@ -23,7 +23,7 @@ struct Cut {
 };
 
 // For which aims a machine may change sets.
-enum class Moves : uint8_t { kNever, kForCopies, kForAny };
+enum class Moves : uint8_t { kNever, kForCopies, kForSpread, kForAny };
 
 struct Seat {
   std::string_view host;
