@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <ranges>
+#include <set>
 #include <span>
 
 #include "absl/log/check.h"
@@ -107,6 +108,24 @@ void AddNodes(const ClusterState& state, const pb::Record& record, pb::ClusterSt
           absl::StrCat(node.name(), ", generation ", held.generation(), ": ", held.problem()));
     }
   }
+}
+
+// By the plans, so that a machine's restart raises no warning.
+void WarnOfZones(const Plans& plans, const pb::Record& record, pb::ClusterStatus& status) {
+  std::set<std::string_view> zones;
+  std::map<uint32_t, std::set<std::string_view>> zones_of;  // by shard
+  for (const pb::NodePlan& plan : std::views::values(plans)) {
+    for (const uint32_t shard : LayoutOf(plan.assignment(), ShardCount(record)).shards()) {
+      zones.insert(plan.zone());
+      zones_of[shard].insert(plan.zone());
+    }
+  }
+  const auto exposed =
+      std::ranges::count_if(zones_of, [](const auto& one) { return one.second.size() == 1; });
+  if (record.config().replicas() == 1 || zones.size() == 1 || exposed == 0) return;
+  status.add_problems(
+      absl::StrCat(exposed, " of ", ShardCount(record),
+                   " shards have all their copies in one zone; add replicas in the smaller zones"));
 }
 
 void AddRefusals(const pb::NodeStatus& gateway, pb::ClusterStatus& status) {
@@ -243,6 +262,7 @@ pb::ClusterStatus BuildStatus(const ClusterState& state) {
   *status.mutable_rollout() = RolloutOf(groups, newest);
   status.mutable_problems()->Add(state.alarms.begin(), state.alarms.end());
   AddNodes(state, record, status);
+  WarnOfZones(state.plans, record, status);
   AddTraffic(state, status);
   const pb::GenerationStatus& serving = Described(state.nodes, record.floor());
   status.set_items(static_cast<double>(serving.items()));

@@ -59,5 +59,17 @@ TEST_F(StatusView, AnAnswerUnderTheFloorIsAProblem) {
               ElementsAre(HasSubstr("gb: 2 audited answers were under the promised recall")));
 }
 
+TEST_F(StatusView, NamesShardsThatOneZonesLossWouldTake) {
+  record.mutable_config()->set_replicas(2);
+  ClusterState state{.record = record};
+  for (const std::string name : {"0a", "0b", "1a", "1b"}) {
+    *state.plans[name].mutable_assignment() = AddReplica(name, name[0] - '0').member().assignment();
+    state.plans[name].set_zone(name.substr(1));
+  }
+  EXPECT_TRUE(BuildStatus(state).problems().empty());
+  state.plans["1b"].set_zone("a");
+  EXPECT_THAT(BuildStatus(state).problems(), testing::ElementsAre(testing::StartsWith("1 of 3 shards")));
+}
+
 }  // namespace
 }  // namespace genpin
