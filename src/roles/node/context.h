@@ -36,6 +36,7 @@ struct NodeContext {
   OwnStatus status;
   std::atomic<double> answers_a_second = 0;
   std::atomic<uint64_t> complaints = 0;  // from peers that got a damaged file from this node
+  std::atomic<uint64_t> scan_memory = UINT64_MAX;
 };
 
 }  // namespace genpin

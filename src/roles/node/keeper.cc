@@ -47,6 +47,9 @@ Keeper::Keeper(Fetch::Sources sources, DataDirectory& directory, Loader loader)
 // A container can be resized while it runs.
 void Keeper::FollowMemoryLimit() {
   const uint64_t limit = MemoryLimit(node_.options.memory_limit);
+  uint64_t loaded = 0;
+  for (const LocalCopy& copy : std::views::values(copies_)) loaded += copy.resident_bytes();
+  node_.scan_memory = ScanMemory(loaded, limit);
   if (std::exchange(means_.memory_limit, limit) == limit) return;
   node_.status.SetMemoryLimit(limit);
   node_.metrics.memory_limit.Set(static_cast<double>(limit));

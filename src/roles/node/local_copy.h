@@ -38,6 +38,7 @@ class LocalCopy {
   // Null until it is ready.
   const std::shared_ptr<const Resident>& resident() const { return resident_; }
   bool short_of_memory() const { return short_of_memory_; }
+  uint64_t resident_bytes() const { return resident_ ? memory_ : 0; }
   // Whether it has yet to be loaded, or its files repaired.
   bool unfinished() const { return !resident_ || repairing_; }
 

@@ -38,6 +38,10 @@ uint64_t MemoryToLoad(const pb::Manifest& manifest, std::optional<uint32_t> shar
 
 uint64_t AnonymousMemory() { return PrivateMemory() + ChildrenMemory(); }
 
+uint64_t ScanMemory(uint64_t loaded, uint64_t limit) {
+  return std::min(MostScanMemory(limit), std::max(limit, loaded + kHeadroom) - loaded);
+}
+
 absl::Status CheckFits(uint64_t needed, uint64_t used, uint64_t limit) {
   if (needed + used + kHeadroom <= limit) return absl::OkStatus();
   return absl::ResourceExhaustedError(absl::StrFormat(

@@ -22,6 +22,10 @@ uint64_t MemoryToLoad(const pb::Manifest& manifest, std::optional<uint32_t> shar
 // The memory of this process and its children that the kernel cannot take back.
 uint64_t AnonymousMemory();
 
+// For a replica's waiting scans: at most, and beside shards of `loaded` bytes.
+inline uint64_t MostScanMemory(uint64_t limit) { return limit / 4; }
+uint64_t ScanMemory(uint64_t loaded, uint64_t limit);
+
 // RESOURCE_EXHAUSTED, with the sizes, unless `needed` fits beside `used` with room for requests.
 absl::Status CheckFits(uint64_t needed, uint64_t used, uint64_t limit);
 // The same, beside what this process uses.

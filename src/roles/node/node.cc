@@ -129,6 +129,8 @@ std::shared_ptr<const Resident> Node::Find(uint64_t generation, uint32_t shard) 
 
 Takedowns Node::takedowns() const { return parts_->context->serving.Get(&Serving::Terms::takedowns); }
 
+uint64_t Node::scan_memory() const { return parts_->context->scan_memory; }
+
 uint64_t Node::floor() const { return parts_->context->serving.floor(); }
 
 std::string Node::cluster_id() const { return parts_->context->serving.Get(&Serving::Terms::cluster_id); }

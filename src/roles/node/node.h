@@ -127,6 +127,8 @@ class Node {
   std::shared_ptr<const Resident> Find(uint64_t generation, uint32_t shard) const;
   // The latest list that this node has read. A replica's may be behind a gateway's, or ahead of it.
   Takedowns takedowns() const;
+  // Replicas: the bytes that waiting scans may take. What its shards leave, up to a quarter of its limit.
+  uint64_t scan_memory() const;
   // The highest floor that this node has heard of.
   uint64_t floor() const;
   // Empty until the node has joined.

@@ -218,7 +218,8 @@ TEST_F(ScanQueueTest, ExpiredWorkIsFreedThoughNoThreadHasTimeForIt) {
   for (const Priority priority : {Priority::kCostly, Priority::kAudit}) {
     const Shards serving = {ShardOf(2)};
     // Room for one scan of that priority.
-    ScanQueue queue(1, ScanOf(serving).job->most_bytes() << static_cast<int>(priority), metrics_);
+    const size_t memory = ScanOf(serving).job->most_bytes() << static_cast<int>(priority);
+    ScanQueue queue(1, [memory] { return memory; }, metrics_);
     std::promise<void> taken;
     std::promise<void> release;
     QueuedScan endless = ScanOf(serving);
@@ -249,7 +250,7 @@ TEST_F(ScanQueueTest, ExpiredWorkIsFreedThoughNoThreadHasTimeForIt) {
 TEST_F(ScanQueueTest, LowerPrioritiesAreServedThoughOrdinaryFramesAlwaysWait) {
   const Shards shards = {ShardOf(20)};
   std::function<void(QueuedScan&)> add_another;
-  ScanQueue queue(1, SIZE_MAX, metrics_);
+  ScanQueue queue(1, [] { return SIZE_MAX; }, metrics_);
   add_another = [&](QueuedScan&) {
     QueuedScan scan = ScanOf(shards);
     scan.targets[0].hidden = nullptr;
@@ -266,7 +267,7 @@ TEST_F(ScanQueueTest, LowerPrioritiesAreServedThoughOrdinaryFramesAlwaysWait) {
 // Nothing but the queue's own signals wakes a thread here.
 TEST_F(ScanQueueTest, NoScanIsLeftWaitingBesideIdleThreads) {
   const Shards shards = {ShardOf(1), ShardOf(9), ShardOf(20)};
-  ScanQueue queue(4, SIZE_MAX, metrics_);
+  ScanQueue queue(4, [] { return SIZE_MAX; }, metrics_);
   std::mt19937 random(1);
   for (int burst = 0; burst < 200; ++burst) {
     std::vector<std::future<bool>> scans;

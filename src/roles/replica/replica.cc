@@ -14,8 +14,6 @@
 namespace genpin {
 namespace {
 
-uint64_t ScanMemory(const NodeOptions& options) { return MemoryLimit(options.memory_limit) / 4; }
-
 class RunningReplica final : public Replica {
  public:
   absl::Status Start(const NodeOptions& options) {
@@ -35,7 +33,7 @@ class RunningReplica final : public Replica {
                            .takedowns = [this] { return node_->takedowns(); },
                            .tls = tls_.get(),
                            .cores = CoreCount(),
-                           .scan_memory = ScanMemory(options)},
+                           .scan_memory = [this] { return node_->scan_memory(); }},
         metrics_);
     RETURN_IF_ERROR(service_->Listen(options.listen));
     ASSIGN_OR_RETURN(http_, HttpServer::Start({options.http_listen, options.security},
@@ -63,7 +61,7 @@ class RunningReplica final : public Replica {
 
 absl::StatusOr<std::unique_ptr<Replica>> Replica::Start(const NodeOptions& options) {
   PrepareProcessForFrames();
-  PrepareProcessForScans(ScanMemory(options));
+  PrepareProcessForScans(MostScanMemory(MemoryLimit(options.memory_limit)));
   auto replica = std::make_unique<RunningReplica>();
   RETURN_IF_ERROR(replica->Start(options));
   return replica;

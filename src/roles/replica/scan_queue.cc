@@ -37,9 +37,9 @@ ScanStats ScanSlice(CircularScan::Slice& slice, Scanner& scanner) {
 
 }  // namespace
 
-ScanQueue::ScanQueue(size_t cores, size_t memory, ReplicaMetrics& metrics)
+ScanQueue::ScanQueue(size_t cores, std::function<size_t()> memory, ReplicaMetrics& metrics)
     : cores_(cores),
-      memory_(memory),
+      memory_(std::move(memory)),
       metrics_(metrics),
       scans_{CircularScan(kOrdinarySliceRuns), CircularScan(1), CircularScan(1)} {
   absl::Cleanup stop = [this] { Stop(); };  // If one cannot start, the others are waited for.
@@ -60,7 +60,7 @@ void ScanQueue::Add(QueuedScan scan) {
   const auto priority = static_cast<size_t>(scan.priority);
   const auto is_empty = [](const QueuedScan::Target& target) { return target.shard->data().runs() == 0; };
   absl::ReleasableMutexLock lock(mutex_);
-  scan.dropped = held_bytes_ >= memory_ >> priority || scan.expires <= scan.arrived;
+  scan.dropped = held_bytes_ >= memory_() >> priority || scan.expires <= scan.arrived;
   if (scan.dropped || std::ranges::all_of(scan.targets, is_empty)) {
     lock.Release();
     return scan.done(scan);

@@ -19,9 +19,9 @@ namespace genpin {
 // Thread-safe.
 class ScanQueue {
  public:
-  // A scan is dropped if those that wait may take `memory` bytes already, or half as much for each priority
+  // A scan is dropped if those that wait may take `memory()` bytes already, or half as much for each priority
   // that is above its own.
-  ScanQueue(size_t cores, size_t memory, ReplicaMetrics& metrics);
+  ScanQueue(size_t cores, std::function<size_t()> memory, ReplicaMetrics& metrics);
   ~ScanQueue() { Stop(); }
 
   void Add(QueuedScan scan);
@@ -44,7 +44,7 @@ class ScanQueue {
   void Conclude(CircularScan::Members& ended) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const size_t cores_;
-  const size_t memory_;
+  const std::function<size_t()> memory_;
   ReplicaMetrics& metrics_;
   std::atomic<double> busy_ = 0;
 

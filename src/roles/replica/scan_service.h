@@ -21,7 +21,7 @@ struct ScanServiceOptions {
   std::function<Takedowns()> takedowns;
   boost::asio::ssl::context* tls = nullptr;  // must outlive the service
   size_t cores = 1;
-  size_t scan_memory = SIZE_MAX;  // bytes
+  std::function<size_t()> scan_memory = [] { return SIZE_MAX; };  // bytes
 };
 
 class ScanService {
