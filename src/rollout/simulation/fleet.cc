@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <array>
+#include <climits>
 #include <deque>
 #include <functional>
 #include <ranges>
+#include <set>
 
 #include "absl/algorithm/container.h"
 #include "absl/log/check.h"
@@ -24,6 +26,7 @@ namespace {
 // In seconds.
 constexpr int kStorm = 300;
 constexpr int kTimeToHeal = 600;
+constexpr int kTimeToRest = 150;
 constexpr int kLease = 6;
 constexpr int kReachReport = 3;
 constexpr int kStuckLeader = 10;
@@ -34,8 +37,8 @@ constexpr std::array<uint32_t, 3> kShardCounts = {4, 6, 12};
 
 class Fleet : SampleCluster {
  public:
-  Fleet(uint64_t seed, FleetBug bug, std::string* trace)
-      : SampleCluster(kShardCounts[seed % 3], 1 + (seed / 3 % 3)), random_(seed), bug_(bug), trace_(trace) {}
+  Fleet(uint32_t shards, uint32_t replicas, uint64_t seed, FleetBug bug, std::string* trace)
+      : SampleCluster(shards, replicas), random_(seed), bug_(bug), trace_(trace) {}
 
   FleetOutcome Play() {
     memory_ = kCatalogBytes * (Below(3) == 0 ? 5 : 20) / 4;
@@ -58,24 +61,92 @@ class Fleet : SampleCluster {
     return outcome_;
   }
 
+  FleetOutcome Play(Mishap mishap) {
+    memory_ = 5 * kCatalogBytes;
+    width_ = 4 + Below(9);
+    // At least a quarter of the machines are outside the first zone.
+    const uint32_t count = (replicas() * (4 + Below(9))) + Below(2);
+    const uint32_t outside = ((count + 3) / 4) + Below(count / 2);
+    for (uint32_t index = 0; index < count; ++index) Join(index < outside ? 1 + Below(2) : 0, memory_);
+    NewLeader();
+    Publish(record.config().shards(), /*rollback_of=*/0);
+    Pass(kTimeToRest);
+    if (mishap == Mishap::kNone) Fail(SetInOneZone());
+
+    FleetMachine& victim = machines_[Below(count)];
+    const int share = std::ssize(HeldShards(victim.member().assignment(), record.config().shards()));
+    outcome_.moves = 0;
+    const int most = Strike(mishap, victim, share);
+    Pass(kTimeToRest);
+    if (outcome_.moves > most) Fail(absl::StrCat("it moved ", outcome_.moves, " copies, and not ", most));
+    if (mishap != Mishap::kSmallSpare && !Unhealed().empty()) Fail(Unhealed());
+    return outcome_;
+  }
+
  private:
+  void Pass(int seconds) {
+    for (; seconds > 0; --seconds) Step();
+  }
+
+  // Returns how many copies it may move.
+  int Strike(Mishap mishap, FleetMachine& victim, int share) {
+    switch (mishap) {
+      case Mishap::kNone:
+        return 0;
+      case Mishap::kQuickRestarts:
+        for (int turn = 0; turn < 3; ++turn) {
+          Afflict(victim, Trouble::kNone);
+          Pass(20);
+        }
+        return 0;
+      case Mishap::kSlowReboot:
+        Afflict(victim, Trouble::kDead);
+        Pass(90);
+        Afflict(victim, Trouble::kNone);
+        // A spare stands in and goes back, and each time up to three others move for the zones.
+        return 8 * (share + 1);
+      case Mishap::kBriefPartition:
+        unheard_ = victim.member().name();
+        Pass(kLease + 8);
+        unheard_.clear();
+        return 0;
+      case Mishap::kSmallSpare:
+        Join(/*zone=*/0, 3 * kCatalogBytes / record.config().shards());
+        return 0;
+      case Mishap::kCutOffGateway:
+        gateway_cut_off_ = true;
+        record.add_drained(victim.member().name());
+        return INT_MAX;
+    }
+    return 0;
+  }
+
+  std::string SetInOneZone() const {
+    std::map<std::vector<uint32_t>, std::set<std::string>> zones;
+    for (const FleetMachine& machine : machines_)
+      zones[HeldShards(machine.member().assignment(), ShardCount(record))].insert(machine.member().zone());
+    const bool found = absl::c_any_of(zones, [](const auto& set) { return set.second.size() == 1; });
+    return found ? "a set lies in one zone" : "";
+  }
+
   uint32_t Below(size_t limit) { return random_() % limit; }
   size_t replicas() const { return record.config().replicas(); }
   void Note(std::string_view event) {
     if (trace_ != nullptr) absl::StrAppendFormat(trace_, "%4d %s\n", second_, event);
   }
   void Fail(std::string_view violation) {
-    if (outcome_.violation.empty()) outcome_.violation = absl::StrCat(violation, ", at second ", second_);
+    if (outcome_.violation.empty() && !violation.empty())
+      outcome_.violation = absl::StrCat(violation, ", at second ", second_);
   }
 
-  FleetMachine& Join() {
-    pb::Member member =
-        SampleCluster(1, 1)
-            .AddReplica(absl::StrCat("m", machines_.size()), std::nullopt, absl::StrCat(Below(3)))
-            .member();
+  FleetMachine& Join() { return Join(Below(3), memory_); }
+  FleetMachine& Join(uint32_t zone, uint64_t memory) {
+    pb::Member member = SampleCluster(1, 1)
+                            .AddReplica(absl::StrCat("m", machines_.size()), std::nullopt, absl::StrCat(zone))
+                            .member();
     member.set_cores(1 + Below(2));
     Note(member.name() + " joins");
-    return machines_.emplace_back(member, memory_);
+    return machines_.emplace_back(member, memory);
   }
 
   void Afflict(FleetMachine& machine, Trouble trouble) {
@@ -141,8 +212,14 @@ class Fleet : SampleCluster {
     now = Instant() + std::chrono::seconds(++second_);
     Control();
     std::vector<uint32_t> dropped;
-    for (FleetMachine& machine : machines_)
-      absl::c_copy(machine.Step(record, plans_, second_, random_), std::back_inserter(dropped));
+    for (FleetMachine& machine : machines_) {
+      const auto held = [&] { return HeldShards(machine.member().assignment(), ShardCount(record)); };
+      const std::vector<uint32_t> before = held();
+      const Plans none;
+      const Plans& plans = machine.member().name() == unheard_ ? none : plans_;
+      absl::c_copy(machine.Step(record, plans, second_, random_), std::back_inserter(dropped));
+      for (const uint32_t shard : held()) outcome_.moves += absl::c_binary_search(before, shard) ? 0 : 1;
+    }
     for (const uint32_t shard : dropped) {
       ++outcome_.drops;
       // An order from just before the commit was about a staged copy, which the commit must not have counted.
@@ -161,7 +238,7 @@ class Fleet : SampleCluster {
     }
     for (const FleetMachine& machine : machines_) {
       const std::string& name = machine.member().name();
-      if (machine.running()) {
+      if (machine.running() && name != unheard_) {
         pb::NodeStatus& node = nodes[name] = machine.Status(record);
         leases_[name] = second_ + kLease;
         for (pb::GenerationStatus& held : *node.mutable_generations()) {
@@ -173,6 +250,10 @@ class Fleet : SampleCluster {
           nodes.contains(name))
         gateway.add_unreached(machine.member().incarnation());
     }
+    if (!gateway_cut_off_) return;
+    pb::NodeStatus& cut_off = nodes["cut off"] = gateway;
+    cut_off.mutable_member()->set_name("cut off");
+    for (const FleetMachine& machine : machines_) cut_off.add_unreached(machine.member().incarnation());
   }
 
   void Control() {
@@ -293,6 +374,8 @@ class Fleet : SampleCluster {
   uint32_t width_ = 0;
   std::deque<FleetMachine> machines_;
   std::map<std::string, int> leases_;
+  std::string unheard_;  // the machine that does not reach etcd
+  bool gateway_cut_off_ = false;
   Plans plans_;
   std::optional<Placement> placement_;
   RolloutMemory rollout_;
@@ -306,7 +389,13 @@ class Fleet : SampleCluster {
 }  // namespace
 
 FleetOutcome SimulateFleet(uint64_t seed, FleetBug bug, std::string* trace) {
-  return Fleet(seed, bug, trace).Play();
+  return Fleet(kShardCounts[seed % 3], 1 + (seed / 3 % 3), seed, bug, trace).Play();
+}
+
+FleetOutcome SimulateMishap(uint64_t seed, Mishap mishap, std::string* trace) {
+  // With two copies, a long absence rightly makes the sets fewer.
+  const uint32_t replicas = mishap == Mishap::kSlowReboot ? 3 : 2 + (seed % 2);
+  return Fleet(/*shards=*/48, replicas, seed, FleetBug::kNone, trace).Play(mishap);
 }
 
 }  // namespace genpin::simulation

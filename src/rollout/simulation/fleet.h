@@ -23,8 +23,22 @@ struct FleetOutcome {
   std::string violation;  // empty if every check held
   int drops = 0;          // of copies that were serving
   int commits = 0;
+  int moves = 0;  // copies that were newly assigned after a mishap
   bool could_heal = false;
 };
+
+// Each strikes a fleet at rest, whose zones and cores are uneven.
+enum class Mishap : uint8_t {
+  kNone,
+  kQuickRestarts,  // three, of one machine
+  kSlowReboot,
+  kBriefPartition,  // a machine serves on, but does not reach etcd
+  kSmallSpare,      // joins, with room for one shard
+  kCutOffGateway,   // reaches etcd and no replica, while a machine is drained
+};
+
+// Also checks that the mishap moves few copies, and that no set needlessly lies in one zone.
+FleetOutcome SimulateMishap(uint64_t seed, Mishap mishap, std::string* trace = nullptr);
 
 FleetOutcome SimulateFleet(uint64_t seed, FleetBug bug = FleetBug::kNone, std::string* trace = nullptr);
 

@@ -20,6 +20,7 @@ using testing::HasSubstr;
 
 constexpr uint64_t kSeeds = 10'000;
 constexpr uint64_t kFleetSeeds = 1000;
+constexpr uint64_t kMishapSeeds = 40;
 constexpr uint64_t kMostSeedsForABug = 50'000;
 
 std::optional<uint64_t> Setting(const char* name) {
@@ -95,6 +96,21 @@ TEST(Fleet, NoMoveCostsACopyAndAllHeals) {
   EXPECT_GT(total.drops, 5 * outcomes.size());
   EXPECT_GT(total.commits, 2 * outcomes.size());
   EXPECT_GT(healed, outcomes.size() * 3 / 4);
+}
+
+TEST(Fleet, AMishapMovesFewCopiesAndStopsNoMove) {
+  for (const Mishap mishap : {Mishap::kNone, Mishap::kQuickRestarts, Mishap::kSlowReboot,
+                              Mishap::kBriefPartition, Mishap::kSmallSpare, Mishap::kCutOffGateway}) {
+    const auto outcomes = Play(SimulateMishap, 0, Setting("GENPIN_SEEDS").value_or(kMishapSeeds), mishap);
+    int moves = 0;
+    for (size_t seed = 0; seed < outcomes.size(); ++seed) {
+      EXPECT_EQ(outcomes[seed].violation, "")
+          << "mishap " << static_cast<int>(mishap) << ", GENPIN_SEED=" << seed;
+      moves += outcomes[seed].moves;
+    }
+    std::cout << "mishap " << static_cast<int>(mishap) << " moved " << moves << " copies in "
+              << outcomes.size() << " runs\n";
+  }
 }
 
 TEST(Fleet, PlantedBugsAreFound) {
