@@ -82,6 +82,7 @@ in [experiments/](../experiments) or in a commit that the entry names.
 | [latency](latency.md) | Where do the milliseconds go on separate machines, and which ticks and turns save them? |
 | [tail-and-overload](tail-and-overload.md) | When to hedge, and when to refuse? |
 | [first-release-figures](first-release-figures.md) | How fast was the first release? |
+| [partitions](partitions.md) | How does a gateway without etcd find shards, and how much may one mishap move? |
 | [placement](placement.md) | Which shard does a new replica get? |
 
 | Designs that are gone, last in 3368a36 | The question |

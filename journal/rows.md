@@ -1,5 +1,7 @@
 # Placing copies in rows
 
+[partitions.md](partitions.md) has later changes to these rules.
+
 ## The problem
 
 Placement made any two machines share as few shards as possible, so that many would carry the load of a lost one. A request then went to
