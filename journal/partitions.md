@@ -21,6 +21,9 @@ We only reasoned about the first three. The roster holds no shards, so a rollout
 permit round through the store, and the leader a listing and a read every 10 s. A gateway without a permit waits for the reading, and one with a
 permit does not, so a slow store lapses no more permits than before. A gateway that restarts during an outage of etcd now serves too.
 
+The first version still gave 4 partial answers in 2,036. The gateway had asked the joiner in the middle of its loading, and trusted that word for 250 ms,
+while the drained replica was stopped at once. Now a replica whose shards have just changed is asked again whenever one is missing.
+
 A joiner is listed within a second, and a copy goes 7 s after the join at the earliest, while a permit lasts 5 s. We did not make drops wait for
 the roster, since a full store would then stop every repair. So a gateway can still answer in part, and say so, if it has lost etcd while the leader
 cannot write to the store. The same holds, for up to 40 s, if its calls to etcd work and its watch has gone quiet.
@@ -48,7 +51,7 @@ For the last, we considered ignoring a gateway that fails on most replicas. But 
 | A spare with room for one shard joins | No move | 40 | 3,321 | 0 |
 | A drain, while one gateway reaches no replica | The drain ends | 37 | 1,077 | 1,182 |
 
-No run fails now. The earlier runs of the third row were judged against twelve shares.
+None of these runs fails now. With 400 seeds, one slow reboot moves 46 copies where the bound is 40. The earlier runs of the third row were judged against twelve shares.
 
 - **Zones.** There are no more sets than machines outside the largest zone. Without a limit, one machine with a mistyped zone would turn 16 sets into one,
   so this rule gives up at most half of them, and `status` warns beyond that.
@@ -69,6 +72,9 @@ Our wrong guesses, which the simulation found:
 Placement gave shards 90% of the limit, and waiting scans took another 25%. Lowering the first would have cut running fleets anew, and a fixed tenth for scans
 would have dropped frames on replicas with room to spare. Scans now get what the loaded shards leave, up to the quarter, and at least the 32 MiB that a load keeps free.
 
-## What the simulation still lacks
+## What is still open
 
-It has no frames, probes that take time, or gateways' lists of replicas. Cluster tests cover the roster, the dead proxy and the leader behind a firewall.
+One storm in 10,000 (`GENPIN_SEED=9752`) leaves a rollout waiting, while the old generation serves whole. Its sets become fewer during a rollout, before an earlier move
+has ended, on machines with little room. Staged copies of leaving shards then take the memory that the move needs. A node would have to give those up for a copy of the floor.
+
+The simulation has no frames, probes that take time, or gateways' lists of replicas. Cluster tests cover the roster, the dead proxy and the leader behind a firewall.

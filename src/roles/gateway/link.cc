@@ -101,12 +101,16 @@ std::vector<uint32_t> ReplicaLink::ShardsOf(const DataName& name, uint32_t shard
   return held;
 }
 
+Instant ReplicaLink::Holdings::FreshFrom(Instant since) const {
+  return shards.empty() || changing ? since : since - kInquiryPeriod;
+}
+
 void ReplicaLink::Inquire(uint64_t generation, Instant since) {
   upkeeps_until_retry_ = 0;
   const auto known = holdings_.find(generation);
   if (known == holdings_.end()) return;
   Holdings& holdings = known->second;
-  if (holdings.asked >= (holdings.shards.empty() ? since : since - kInquiryPeriod)) return;
+  if (holdings.asked >= holdings.FreshFrom(since)) return;
   holdings.asked = BootClock::now();
   Frame inquiry{.header = {.name = holdings.name}, .shards = std::vector<uint32_t>(holdings.shard_count)};
   std::iota(inquiry.shards.begin(), inquiry.shards.end(), 0);
@@ -118,8 +122,7 @@ bool ReplicaLink::Unproven(uint64_t generation, Instant since) const {
   const auto known = holdings_.find(generation);
   if (known == holdings_.end() || silent_) return false;
   const Holdings& holdings = known->second;
-  const bool outdated = holdings.told < (holdings.shards.empty() ? since : since - kInquiryPeriod);
-  return holdings.asked > holdings.told && outdated;
+  return holdings.asked > holdings.told && holdings.told < holdings.FreshFrom(since);
 }
 
 uint64_t ReplicaLink::FloorPast(uint64_t generation) const {
@@ -187,7 +190,8 @@ void ReplicaLink::LearnHoldings(const Sent& sent, const Frame& reply) {
   std::ranges::sort(shards);
   // One that turns a scan down and is past its generation has retired it, whichever shards it was asked for.
   if (sent.header.kind == FrameKind::kScan && reply.header.takedowns_or_floor > known->first) shards.clear();
-  if (std::exchange(holdings.shards, shards) != shards) ++context_.changes;
+  holdings.changing = std::exchange(holdings.shards, shards) != shards;
+  if (holdings.changing) ++context_.changes;
   if (sent.header.kind == FrameKind::kInquiry) holdings.told = std::max(holdings.told, sent.at);
   holdings.floor = reply.header.takedowns_or_floor;
 }

@@ -51,8 +51,8 @@ class ReplicaLink {
   // What it can scan of a generation of so many shards. The directory lags, and stands still while etcd is
   // out of reach, so the replica itself is asked in the background, and has the last word.
   std::vector<uint32_t> ShardsOf(const DataName& name, uint32_t shards);
-  // Asks what it holds, unless it was asked lately. One that held nothing may be about to finish loading, so
-  // for it only an inquiry from `since` on counts.
+  // Asks what it holds, unless it was asked lately. One that held nothing, or whose shards have just changed,
+  // may be loading, so for it only an inquiry from `since` on counts.
   void Inquire(uint64_t generation, Instant since);
   // Whether we shall know that in a moment.
   bool Unproven(uint64_t generation, Instant since) const;
@@ -84,7 +84,11 @@ class ReplicaLink {
     std::vector<uint32_t> shards;
     uint64_t floor = 0;  // that it named last
     Instant asked;
-    Instant told;  // when the last inquiry that it has answered was sent
+    Instant told;           // when the last inquiry that it has answered was sent
+    bool changing = false;  // its last word differed from the one before
+
+    // From when on its word counts for a round that began at `since`.
+    Instant FreshFrom(Instant since) const;
   };
 
   void Connect();

@@ -401,6 +401,17 @@ TEST_F(ScatterTest, AShardIsBackAsSoonAsItsReplicaHasLoadedIt) {
   EXPECT_TRUE(Complete());
 }
 
+TEST_F(ScatterTest, AReplicaThatWasSeenHalfLoadedIsAskedAgainAtOnce) {
+  std::atomic<bool> loaded = false;
+  const FakeReplica replica(
+      [&](Frame& reply, Channel& channel) { return loaded || Hold({0})(reply, channel); });
+  Start({&replica}, /*ready=*/0);
+  shards_ = 2;
+  EXPECT_FALSE(Complete());
+  loaded = true;
+  EXPECT_TRUE(Complete());
+}
+
 TEST_F(ScatterTest, ReportsTheFloorThoughAReplicaWasAskedForOnlySomeOfItsShards) {
   std::atomic<bool> retired = false;
   const FakeReplica both([&](Frame& reply, Channel& channel) {
