@@ -5,7 +5,7 @@
 At 40M items a query of [rotated codes](rotated-codes.md) took 62,000 looks of 53 lines, and read 290,000 rows of 128 bytes besides 700 sweeps of 512. With all cores busy, the time that memory needs for those was
 within a quarter of the time measured. So we took memory for the limit, and wanted 1.3 times less CPU, or 2 if we could.
 
-**We got 1.2.** Five in six of the rows are gone, and it turned out that instructions had been the limit nearly as much.
+**We got 1.2.** Five in six of the rows outside sweeps are gone, and it turned out that instructions had been the limit nearly as much.
 
 ## Method
 

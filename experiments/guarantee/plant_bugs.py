@@ -22,7 +22,7 @@ BUGS = [
     ("no factor for the sphere", "codes/bars.cc", "std::sqrt(1 - (squares / rotated_dim_))", "1"),
     ("bars for one cosine only", "codes/bars.cc", "cosines.most >= 1 && z <= edge", "false"),
     ("no bar for the highest cosines", "codes/bars.cc", "std::min(start, last)", "start"),
-    ("half of the sieve's margin", "codes/sieve.cc", "AcrossUnit(dim) * margin", "AcrossUnit(dim) * margin / 2"),
+    ("half of the sieve's margin", "codes/sieve.cc", "(dim) * margin", "(dim) * margin / 2"),
     ("a sieve for the tile's longest only", "codes/sieve.cc", "along * longest_over_own", "along * 1.5"),
     ("coordinates rounded up", "codes/bars.cc", "min(z * kStepsPerUnit,", "min(z * kStepsPerUnit + 0.5,"),
     ("the bar of the next level", "codes/bars.cc", "first_level + above,", "first_level + above + 1,"),

@@ -287,7 +287,8 @@ class Visiting {
           keep(hn::BitCast(kWords, hn::IfThenZeroElse(hn::Eq(starts, hn::Zero(kBytes)), over)));
           query = next_query;
           starts = next_starts;
-        } while (++visitor != end && *visitor < until);
+          ++visitor;
+        } while (visitor != end && *visitor < until);
         ahead_.stream = stream;
         if (word == 0) passed_.lines += (visitor - first) * kLook.Lines();
       }
