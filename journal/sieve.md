@@ -53,6 +53,19 @@ now takes longer. That was measured on 17 hard cases and dimensions, and eight o
 **The tighter bar.** The released bound covered all cosines from a level's up to 1, where an item equals the query and misses every edge that the query does. That wasted the low bits of the weaker picks. Now a level's bound reaches only to its look's last level, which
 keeps the old rule, and the bar is the looser of the two. That costs a query nothing, since both were worked out already. By a model it gains only below a cosine of 0.48, and 3% of the whole. The same model found no better table of looks among about 150.
 
+## How it was tested
+
+| Link | How | Result |
+|---|---|---|
+| The sieve's kernel | Against its formula in float64, in 3 to 1,500 dimensions, on every x86 target | It passes all that the formula does |
+| Its chance | The margin against the exact tail, and 60 real rotations at a chance of 0.1 | Under the chance and over half of it; within 4 standard errors |
+| The tighter bar | Importance sampling at every sixth level above a bar's own, also for a query whose coordinates lie just inside the outer edge | All under the chance |
+| The proof | Followed line by line by someone who had not written it | Right, but for [short pages](paging.md) |
+| Whole searches | `outcomes.py`: 11,089,000 answers, 1,008,000 of them at 2M items | No item missed |
+
+Those whole searches ran in passes of 1,024, where many tiles are swept and so not sieved. In passes of 64, 8,192 queries at 2M items missed nothing against the exact search. `plant_bugs.py` has three new bugs, but was not run again.
+No Arm machine or emulator has run these kernels.
+
 ## What failed
 
 | Tried | Result |
