@@ -76,6 +76,35 @@ All on the whole cluster in 2 sets, robbed, against a p99 of 53.8 ms with none o
 
 None is clear of the noise, so none was kept. The scheduling inside a replica is not the limit. Robbed, a frame's 8 ms there are mostly the pass itself, on five cores' worth of time.
 
+## One machine
+
+The changes were tuned on separate machines below their peak. On one machine we wanted a lower p99 than 9a81d4b's at the same rate, and no lower peak. **The peak held, and p99 missed by far.**
+
+9a81d4b and 50bb079 took turns on an otherwise idle virtual machine with 32 Zen 3 cores (AMD EPYC, family 25, model 1; AVX2, no AVX-512 VNNI). Each turn was
+`bench/run --hosts 4 --rate 20000 --seed 882285870 --rollout-timeout 90`, and then 80,000/s for 8 s on a new cluster. The first lasts 60 s, or until the rollout ends, which made it 73 to 82 s for 50bb079.
+The checker passed all six, with a recall of 1 in every sampled answer. None was sustained. The peak's answers were not checked.
+
+| In the order of the runs | 9a81d4b | 50bb079 |
+|---|---|---|
+| At 20,000/s: p50, ms | 28.5, 28.7, 27.4 | 34.6, 34.6, 34.8 |
+| p99, ms | 43.0, 42.2, 39.9 | 278.5, 99.3, 501.8 |
+| The worst window's p99, ms | 49.2, 46.3, 44.8 | 647.2, 200.7, 737.3 |
+| Refused, % of those sent | 24.3, 22.5, 15.8 | 11.3, 18.4, 4.9 |
+| Late, % of those sent | 1.6, 1.4, 0.8 | 32.5, 26.7, 40.3 |
+| Complete within 40 ms, a second | 14,809, 15,203, 16,684 | 11,241, 10,977, 10,969 |
+| Replicas' µs for each request sent | 1,134, 1,111, 1,120 | 1,203, 1,176, 1,216 |
+| The gateway's | 126, 123, 127 | 199, 191, 194 |
+| The rollout, s | 47, 41, 38 | 74, 77, 68 |
+| At 80,000/s: complete, a second | 15,713, 15,612, 17,280 | 19,669, 17,571, 19,260 |
+| Complete within 40 ms, a second | 4,826, 4,767, 8,223 | 4,528, 4,289, 4,683 |
+| p99, ms | 65.3, 71.7, 63.7 | 116.2, 109.1, 116.7 |
+
+The rate was a poor choice for this processor: it is above both peaks, so this compares two ways of being overloaded. 9a81d4b refuses more and answers the rest in time. 50bb079 admits more and answers a third of all requests late,
+and the less it refused, the higher its p99. Its median peak is 23% higher, but at 20,000/s an answer costs the same CPU in both, 1,500 to 1,690 µs. It gets its extra answers from more cores: 28 of the 32, against 25.
+
+**The cause of the tail was not measured.** One guess is that replicas without rests crowd out the gateway and the loading of the next generation, which share their cores here. Another is that admission lets a longer queue stand.
+`genpin_tail_step_seconds_total` in such a run would tell them apart. Nor was a rate below the peak compared, or a processor with AVX-512. On Zen 4, without faults and before these changes, a p99 of 30 ms was seen at 30,000/s, and 79 at 40,000.
+
 ## Mistakes in measuring
 
 - Load generators began seconds apart, as each first read its file. They now take `--start-at`.
