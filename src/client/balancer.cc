@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
 
 namespace genpin {
 namespace {
@@ -14,8 +15,10 @@ constexpr Duration kFullFor = std::chrono::milliseconds(20);
 constexpr Duration kShortestSilence = std::chrono::milliseconds(25);
 // A slow gateway still gets a send this often, to show whether it has recovered.
 constexpr Duration kSlowFor = std::chrono::milliseconds(250);
-// The responses to one batch come together, so this is a few batches.
-constexpr int kResponsesRemembered = 128;
+// A latency is remembered for so many responses, which is a few batches, or for this long. No gateway is
+// judged on less time than that, since first responses include the connecting.
+constexpr double kResponsesRemembered = 128;
+constexpr std::chrono::duration<double> kRememberedFor(1);
 
 }  // namespace
 
@@ -42,9 +45,13 @@ Duration Balancer::SlowAbove() const {
   return (sum / std::max(count, 1) * 21 / 20) + std::chrono::microseconds(500);
 }
 
-void Balancer::Took(size_t index, Duration latency) {
-  Duration& lately = gateways_[index].latency;
-  lately += (latency - lately) / (lately == Duration() ? 1 : kResponsesRemembered);
+void Balancer::Took(size_t index, Instant sent, Instant now) {
+  Gateway& gateway = gateways_[index];
+  const bool first = gateway.latency == Duration();
+  if (first) gateway.first_response = now;
+  const double elapsed = (now - std::exchange(gateway.last_response, now)) / kRememberedFor;
+  const double weight = first ? 1 : std::clamp(elapsed, 1 / kResponsesRemembered, 1.);
+  gateway.latency += std::chrono::duration_cast<Duration>((now - sent - gateway.latency) * weight);
 }
 
 size_t Balancer::Choose(std::span<const size_t> tried, Instant now) {
@@ -52,9 +59,11 @@ size_t Balancer::Choose(std::span<const size_t> tried, Instant now) {
   const auto rank = [&](size_t index) {
     const Gateway& gateway = gateways_[index];
     const bool failed = now < gateway.avoid_until || gateway.avoid_for > Duration::zero();
-    return std::tuple(std::ranges::count(tried, index), failed, gateway.state,
-                      now<gateway.full_until, gateway.unanswered, gateway.latency> slow_above &&
-                          now < gateway.last_answer + kSlowFor);
+    const bool full = now < gateway.full_until;
+    const bool judged = gateway.last_response - gateway.first_response >= kRememberedFor;
+    const bool slow = judged && gateway.latency > slow_above && now < gateway.last_response + kSlowFor;
+    return std::tuple(std::ranges::count(tried, index), failed, gateway.state, full, gateway.unanswered,
+                      slow);
   };
   std::optional<size_t> best;
   for (size_t step = 1; step <= gateways_.size(); ++step) {

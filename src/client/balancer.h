@@ -36,7 +36,7 @@ class Balancer {
   void Failed(size_t gateway, Instant now);
   void TimedOut(size_t gateway, Instant sent, Instant now);
   // How long a response took, if one came.
-  void Took(size_t gateway, Duration latency);
+  void Took(size_t gateway, Instant sent, Instant now);
 
  private:
   struct Gateway {
@@ -47,7 +47,9 @@ class Balancer {
     State state = State::kInUse;
     size_t unanswered = 0;
     Instant last_answer;
-    Duration latency{};    // lately; zero before its first response
+    Duration latency{};  // lately; zero before its first response
+    Instant first_response;
+    Instant last_response;
     Instant silent_since;  // the sending of the first request to time out after that answer
     Instant full_until;
     Instant avoid_until;

@@ -25,10 +25,10 @@ TEST(Balancer, TakesTurnsAmongTheLeastBusy) {
 
 TEST(Balancer, ASlowGatewaySitsOutWhileOthersAreAsFreeAndIsThenTriedAgain) {
   Balancer balancer(3);
-  for (size_t gateway = 0; gateway < 3; ++gateway) {
-    balancer.Sent(gateway);
-    balancer.Answered(gateway, kStart);
-    balancer.Took(gateway, gateway == 1 ? 20ms : 12ms);
+  for (const Instant now : {kStart - 1s, kStart}) {
+    EXPECT_EQ(Choices(balancer, now - 900ms).size(), 3);  // a first response is no evidence
+    for (size_t gateway = 0; gateway < 3; ++gateway)
+      balancer.Took(gateway, now - (gateway == 1 ? 20ms : 12ms), now);
   }
   EXPECT_EQ(Choices(balancer, kStart), (std::set<size_t>{0, 2}));
   EXPECT_EQ(Choices(balancer, kStart + 1s), (std::set<size_t>{0, 1, 2}));

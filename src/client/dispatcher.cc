@@ -215,7 +215,7 @@ void Dispatcher::OnAnswer(uint64_t tag, v1::CandidatesResponse& response) {
   const std::optional<Flight> flight = Take(tag);
   if (!flight) return;
   balancer_.Answered(flight->tried.back(), now);
-  balancer_.Took(flight->tried.back(), now - flight->sent);
+  balancer_.Took(flight->tried.back(), flight->sent, now);
   lock.Release();
 
   if (now > flight->attempt.deadline) {

@@ -31,6 +31,14 @@ TEST(Account, ACopyThatOwesMoreOrIsSlowerTakesFewer) {
   EXPECT_NEAR(taken[1], 100, 2);
 }
 
+TEST(Account, SlownessIsForgotten) {
+  std::array<Account, 3> copies;
+  for (int i = 0; i < 200; ++i) copies[0].Observe(milliseconds(100), milliseconds(10));
+  EXPECT_LE(Turns(copies, 600)[0], 3);
+  for (int i = 0; i < 500; ++i) copies[0].Age();
+  EXPECT_NEAR(Turns(copies, 600)[0], 200, 3);
+}
+
 TEST(Account, ALostReplyIsNotHeldAgainstACopyThatHasGoneOn) {
   Account copy;
   for (int i = 1; i <= 3; ++i) copy.Owe(Instant(milliseconds(i)));

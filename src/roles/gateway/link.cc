@@ -173,6 +173,9 @@ void ReplicaLink::OnFrame(const Frame& reply) {
       const Duration round_trip = BootClock::now() - sent.at;
       context_.patience.Observe(round_trip);
       account_.Observe(round_trip, *context_.patience);
+    } else if (reply.header.kind == FrameKind::kDropped) {
+      account_.Observe(Duration::max(),
+                       *context_.patience);  // or a copy without room would seem the quickest
     }
   }
   if (reply.header.kind == FrameKind::kHolds && !sent.shards.empty()) LearnHoldings(sent, reply);

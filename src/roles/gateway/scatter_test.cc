@@ -317,6 +317,19 @@ TEST_F(ScatterTest, ASlowerReplicaGetsLessWork) {
   EXPECT_LT(3 * slow.scans(), quick.scans());
 }
 
+// It is never behind, so only what the gateway remembers of its replies can set it apart.
+TEST_F(ScatterTest, AReplicaThatDropsFramesGetsLessWork) {
+  const FakeReplica full([](Frame& reply, Channel&) {
+    if (IsScan(reply)) reply.header.kind = FrameKind::kDropped;
+    return true;
+  });
+  const FakeReplica roomy;
+  Start({&full, &roomy});
+  AskUntilTried(full);
+  for (int i = 0; i < 400; ++i) ASSERT_TRUE(Complete());
+  EXPECT_LT(3 * full.scans(), roomy.scans());
+}
+
 TEST_F(ScatterTest, RoundsThatTravelTogetherEachGetTheirOwnReply) {
   const FakeReplica replica;
   Start({&replica});

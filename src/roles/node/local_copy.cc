@@ -51,7 +51,8 @@ bool LocalCopy::ManifestHasArrived() const {
 }
 
 void LocalCopy::Advance(const std::stop_token& stop) {
-  if (const absl::Status outcome = Step(stop); !outcome.ok() && !BackgroundCancelled()) Fail(outcome);
+  const absl::Status outcome = Step(stop);
+  if (!outcome.ok() && !(absl::IsCancelled(outcome) && BackgroundCancelled())) Fail(outcome);
 }
 
 absl::Status LocalCopy::Step(const std::stop_token& stop) {
