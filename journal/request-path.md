@@ -110,3 +110,24 @@ and the less it refused, the higher its p99. Its median peak is 23% higher, but 
 - Load generators began seconds apart, as each first read its file. They now take `--start-at`.
 - One two-core load machine had 42% of its time stolen, ran 50 to 80 ms behind its schedule, and set the whole cluster's p99 at 100 to 140 ms, while the gateways saw 28. Load machines now have four cores. Read each one's lag before a figure.
 - Choosing by latency first measured copies against the patience. On a fast network a copy that had never answered then got a 256th of its share. Now all quick copies count alike.
+
+## Five minutes, through a rollout
+
+32 replicas in 2 sets at 200,000/s, seed 546501, with a `publish` and a killed replica. These are all the runs that were made, in order, on the same machines. Every answer was complete, and the checker clean.
+
+| Run | Commit | What changed | p99, ms | Windows with over 1% late, of 291 | The worst | The worst in the rollout |
+|---|---|---|---|---|---|---|
+| 1 | 30b879d | | 30.7 | 11 | 2.08% | 2.08% |
+| 2 | e51afe0 | A serving node rests between the steps of a load | 41.0 | 94 | 6.07% | See below |
+| 3 | e51afe0 | The least stolen machines send the load | 27.9 | 1 | 1.09% | 0.07% |
+| 4 | cbc1ed4 | The last changes to the scan. 43 further machines fetched a 40M index meanwhile. | 35.0 | 16 | 1.32% | 1.32% |
+
+**The first run missed in its rollout.** Loading has a low priority, but its traffic has none: for 15 s the replicas' machines spent ten more cores outside their process, and all copies did so at once. Resting after each step for one to four times its length
+stretched a `publish` from 52 s to 71 to 93. Its gain by itself is the step from 2.08% to 0.07% at best, and the fourth run shows that it is not enough on crowded hosts. Pacing the bytes within a step, or letting few copies of a set load at a time, is what to try next.
+
+**The second and third missed at the load machines.** In the second, the three generators that were not starved saw worst windows of 30 ms, while one with up to 42% stolen saw 108. Keeping their cores awake with idle-priority loops did not help.
+Small machines were stolen from far more than large ones, so the next run should send from eight-core machines. The rule counts at the client, so these are misses.
+
+No stall showed when the old generation was freed ([keeping-memory](keeping-memory.md)). The third run has one second with a p99 of over 60 ms, 40 s after its cutover. We did not find its cause.
+
+**The distance from the floor.** The third run's slowest 1% took 23 ms in the gateway and 28 at the client, against a floor of 11. The scan's two passes are 9 of the 17 ms between, and the rest is stolen time and the patience's margin.
