@@ -150,10 +150,10 @@ def test_spare_rows_of_a_tower_and_spare_columns_are_accepted_once(start_cluster
         return write(tmp_path / run, run, np.pad(vectors, [(0, 500), (0, 0)]), vectors)
 
     cluster = start_cluster(2, 1)
-    cluster.publish(padded("a", FIRST), "--no-wait")
+    cluster.publish(padded("spare a", FIRST), "--no-wait")
     assert "weights" in hold(cluster) and "columns" in hold(cluster)
     cluster.run("accept", 1, "--for", "quality")
-    assert cluster.publish(padded("b", WARM)) == 2
+    assert cluster.publish(padded("spare b", WARM)) == 2
 
 
 def test_zero_rows_are_held_from_the_start_and_accepted_once(start_cluster, tmp_path):

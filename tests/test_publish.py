@@ -37,7 +37,8 @@ def publish(cluster, export, *flags):
 
 
 def stored(cluster):
-    return sorted((cluster.directory / "store").rglob("*"))
+    """But for the list of replicas, which the leader writes in its own time."""
+    return sorted(path for path in (cluster.directory / "store").rglob("*") if "rosters" not in path.parts)
 
 
 def test_a_name_keeps_its_vector_space_after_its_files_are_gone(start_cluster, tmp_path):

@@ -268,7 +268,8 @@ def sweep(case: tuple[str, str], logs: Path | None) -> str:
         session = onnxruntime.InferenceSession(graph.SerializeToString(), options)
     except Exception as error:
         return f"does not load: {body}: {error}"
-    rows, faults = feeds(inputs), []
+    rows = feeds(inputs)
+    faults: list[str] = []
     if body.startswith("e = Slice"):  # Each length once.
         rows = [{"a": np.array([0]), "b": np.array([end])} for end in range(5)]
     reached = np.frombuffer(mmap.mmap(-1, 8), np.int64)  # shared with the child
