@@ -131,3 +131,13 @@ Small machines were stolen from far more than large ones, so the next run should
 No stall showed when the old generation was freed ([keeping-memory](keeping-memory.md)). The third run has one second with a p99 of over 60 ms, 40 s after its cutover. We did not find its cause.
 
 **The distance from the floor.** The third run's slowest 1% took 23 ms in the gateway and 28 at the client, against a floor of 11. The scan's two passes are 9 of the 17 ms between, and the rest is stolen time and the patience's margin.
+
+## 40M items with `--mean-recall 0.95`
+
+One run, on 64 replicas in 8 sets; `docs/performance-hosts.md` has its figures. A frame took 3.2 ms in its replica, less than at 2M, and yet p50 was 6 ms higher. The gateway is what grew: 4.2 ms of gathering, planning and merging in place of 1.6,
+and eight sets to wait for in place of two. Its slowest 1% spent 9.6 ms in the gateway's own steps, 8.7 until the hedge, 7.3 in the network and 9.0 in the replica. Eight-core gateways would plan a batch in half the time, and four sets would halve the frames. Neither was tried.
+
+**The upload** ran at 92 to 145 MB/s. The store's machine takes each byte in and sends two thirds of them on to other volumes, and its tunnel's two threads were each over half busy, while SeaweedFS used 1.4 cores. The earlier 70 MB/s fits an upload
+on one thread ([rollouts-without-idle-cores](rollouts-without-idle-cores.md)). From export to acknowledgement took 104 + 367 s.
+
+The guarantee was not run at 40M. Its scan costs 4.1 ms a query and 170 core-ms a pass on crowded hosts ([sieve](sieve.md)), where 16 sets can bear about 1.5 and 150.
