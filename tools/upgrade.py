@@ -55,6 +55,9 @@ def main() -> None:
             print(cluster.run("status").stdout)
             while take_a_step(cluster):
                 pass
+            versions = {node["version"] for node in cluster.status()["nodes"]}
+            if versions != {program.genpin("--version").stdout.strip()}:
+                raise SystemExit(f"status lists no further node, but they run {', '.join(versions)}")
             cluster.rollback(generation)
         sent, complete = (load.summary()[key] for key in ("sent", "complete"))
     print(f"{complete} of {sent} requests got a complete answer, and the checker passed")

@@ -1,6 +1,7 @@
 #include "rollout/record/upgrade.h"
 
 #include <algorithm>
+#include <cstring>
 #include <map>
 #include <ranges>
 
@@ -15,7 +16,10 @@ namespace {
 // One in so many gateways, or copies of a shard, restarts at a time.
 constexpr size_t kSteps = 3;
 
-bool IsOld(const pb::NodeStatus* node) { return FramesOf(*node) < kFrameVersion; }
+bool IsOld(const pb::NodeStatus* node) {
+  return FramesOf(*node) < kFrameVersion ||
+         strverscmp(node->member().release().version().c_str(), GENPIN_VERSION) < 0;
+}
 
 bool Covers(uint32_t frames, const std::vector<Group>& groups, const pb::GenerationRef& generation) {
   return std::ranges::all_of(std::views::iota(size_t{0}, ShardGroups(groups).size()), [&](uint32_t shard) {

@@ -15,7 +15,7 @@ inline uint32_t FramesOf(const pb::NodeStatus& node) { return node.member().rele
 // "waiting for ...". Empty if there are none.
 std::string Stranded(const LiveNodes& nodes, const pb::Record& record);
 
-// Nodes with older frames than this build's that may all be restarted now, with every answer complete.
+// Nodes of an earlier release than this build that may all be restarted now, with every answer complete.
 // Gateways follow the replicas, so that each release's replicas carry about their share of the traffic.
 std::vector<std::string> UpgradeNext(const LiveNodes& nodes, const pb::Record& record);
 

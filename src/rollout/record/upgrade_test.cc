@@ -20,8 +20,9 @@ struct Outdated : SampleCluster {
     Serve(1);
     for (const auto& [name, node] : nodes) Speak(name, 0);
   }
-  void Speak(const std::string& name, uint32_t frames) {
+  void Speak(const std::string& name, uint32_t frames, const char* version = "99.0.0") {
     nodes.at(name).mutable_member()->mutable_release()->set_frames(frames);
+    nodes.at(name).mutable_member()->mutable_release()->set_version(version);
   }
   std::vector<std::string> Steps() {
     std::vector<std::string> steps;
@@ -39,6 +40,12 @@ TEST(Upgrade, GoesARowAtATimeAndKeepsTheLastForTheOldGateways) {
   ample.record.mutable_config()->set_replicas(3);
   EXPECT_THAT(ample.Steps(), ElementsAre("0a 0b", "ga", "0c 0d", "gb", "0e", "gc", "0f"));
   EXPECT_THAT(Outdated(2, 1).Steps(), IsEmpty());
+}
+
+TEST(Upgrade, ListsAnEarlierReleaseThatHasTheSameFrames) {
+  Outdated cluster(2, 3);
+  for (const auto& [name, node] : cluster.nodes) cluster.Speak(name, kFrameVersion, "0.3.0");
+  EXPECT_THAT(cluster.Steps(), ElementsAre("0a 1a", "ga", "0b 1b", "gb", "gc", "0c 1c"));
 }
 
 TEST(Upgrade, TakesNoSecondCopyWhileOneIsAwayOrLoading) {
