@@ -72,8 +72,8 @@ Sample::Cut SearchBatch::CutFor(uint32_t query, double covered) {
     const bool any_taken_down = taken_down_ != nullptr && taken_down_->size() > 0;
     const Sample::Cut cut =
         any_taken_down ? cut_among([&](int64_t id) { return !TakenDown(id); }) : cut_among({});
-    const size_t excluded =
-        std::ranges::count_if(cut.best, [&](const Hit& hit) { return search.excluded.contains(hit.id); });
+    const size_t excluded = std::ranges::count_if(
+        cut.best, [&](const Hit& hit) { return search.excluded.contains(int64_t{hit.id}); });
     if (excluded <= rank / kRankForEachExcluded) return cut;
     search.caution = Caution::kAnyLook;
   }

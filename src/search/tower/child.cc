@@ -44,7 +44,7 @@ void ReportDeathTo(const Pipe& pipe) {
   to_parent = &pipe;
   static std::array<char, 64 << 10> spare;  // the crash may be a stack overflow
   const stack_t stack{.ss_sp = spare.data(), .ss_flags = 0, .ss_size = spare.size()};
-  sigaltstack(&stack, nullptr);
+  if (stack_t own; sigaltstack(nullptr, &own) == 0 && own.ss_sp == nullptr) sigaltstack(&stack, nullptr);
   struct sigaction action{};
   action.sa_flags = SA_ONSTACK;
   action.sa_handler = [](int signal) {
