@@ -102,8 +102,17 @@ The checker passed all six, with a recall of 1 in every sampled answer. None was
 The rate was a poor choice for this processor: it is above both peaks, so this compares two ways of being overloaded. 9a81d4b refuses more and answers the rest in time. 50bb079 admits more and answers a third of all requests late,
 and the less it refused, the higher its p99. Its median peak is 23% higher, but at 20,000/s an answer costs the same CPU in both, 1,500 to 1,690 µs. It gets its extra answers from more cores: 28 of the 32, against 25.
 
-**The cause of the tail was not measured.** One guess is that replicas without rests crowd out the gateway and the loading of the next generation, which share their cores here. Another is that admission lets a longer queue stand.
-`genpin_tail_step_seconds_total` in such a run would tell them apart. Nor was a rate below the peak compared, or a processor with AVX-512. On Zen 4, without faults and before these changes, a p99 of 30 ms was seen at 30,000/s, and 79 at 40,000.
+A Zen 5 machine, without faults, agreed. These are three alternated runs of 8 s each, on seed 418826, whose answers were not checked:
+
+| | 9a81d4b | f21af6e |
+|---|---|---|
+| At 20,000/s: p99, ms | 34, 31, 28 | 38, 60, 64 |
+| At 80,000/s: complete, a second | 31,300, 30,400, 31,200 | 20,700, 22,500, 25,500 |
+
+So here the peak fell too, by a quarter. A fourth run at 20,000/s, minutes later, had a p99 of 21 ms, so the host's crowding matters much. In that one, two thirds of the slowest 1%'s time was in the replicas.
+
+**The cause was not measured.** One guess is that replicas without rests crowd out the gateway and the loading, which share their cores here. Another is that their shorter passes spend the machine's memory bandwidth
+on fewer queries each, which separate machines have more of. The next step is to take the four changes out one at a time on one machine. Tuning only on separate machines, and timing one machine last, was a mistake.
 
 ## Mistakes in measuring
 
