@@ -154,6 +154,9 @@ const Command kPublish(21, [](CLI::App& app) {
       ->excludes(exact);
   command.add_flag("--allow-weak-pair", options.allow_weak_pair,
                    "Go on even if users' own items score no better than random ones");
+  // These two let one half of an earlier run go out with a new other half. They are off because that is also
+  // what a late export job leaves, and its answers are wrong. Turn one on only if training leaves that half
+  // as it is. See journal/one-run.md.
   command.add_flag("--frozen-item-tower", options.frozen_item_tower,
                    "Training leaves the item vectors as they are, so they may be an earlier run's");
   command.add_flag("--frozen-user-tower", options.frozen_user_tower,
