@@ -12,6 +12,7 @@
 #include "absl/strings/match.h"
 #include "base/pieces.h"
 #include "base/status.h"
+#include "io/store/deadline.h"
 
 namespace genpin {
 namespace {
@@ -43,15 +44,21 @@ class DirectoryStore final : public Store {
 
   absl::Status Read(std::string_view key, uint64_t offset, Sink sink) override {
     RETURN_IF_ERROR(CheckKey(key));
+    RETURN_IF_ERROR(StoreDeadline::Check());
     const absl::StatusOr<File> file = File::Open(root_ / key, O_RDONLY);
-    if (file.ok()) return ReadPieces(*file, offset, kChunkBytes, sink);
+    if (file.ok()) {
+      return ReadPieces(*file, offset, kChunkBytes, [&](std::string_view chunk) {
+        RETURN_IF_ERROR(StoreDeadline::Check());
+        return sink(chunk);
+      });
+    }
     RETURN_IF_ERROR(CheckPresent());
     return file.status();
   }
 
   absl::StatusOr<std::vector<StoredObject>> List(std::string_view prefix) override {
     ASSIGN_OR_RETURN(std::vector<StoredObject> objects, ListFiles(prefix));
-    std::erase_if(objects, IsUpload);
+    std::erase_if(objects, [](const StoredObject& object) { return !CheckKey(object.key).ok(); });
     std::ranges::sort(objects, {}, &StoredObject::key);
     return objects;
   }
@@ -66,6 +73,7 @@ class DirectoryStore final : public Store {
     return Write(key, rename, [&](const File& file) {
       uint64_t written = 0;
       return ReadVerified(source, sha256, kChunkBytes, [&](std::string_view chunk) {
+        RETURN_IF_ERROR(StoreDeadline::Check());
         return file.Write(std::exchange(written, written + chunk.size()), chunk.data(), chunk.size());
       });
     });
@@ -73,6 +81,7 @@ class DirectoryStore final : public Store {
 
   absl::Status Delete(std::string_view key) override {
     RETURN_IF_ERROR(CheckKey(key));
+    RETURN_IF_ERROR(StoreDeadline::Check());
     return Remove(root_ / key);
   }
 
@@ -125,6 +134,7 @@ class DirectoryStore final : public Store {
   absl::Status Write(std::string_view key, int (*expose)(const char*, const char*),
                      absl::FunctionRef<absl::Status(const File&)> fill) const {
     RETURN_IF_ERROR(CheckKey(key));
+    RETURN_IF_ERROR(StoreDeadline::Check());
     RETURN_IF_ERROR(MakeParents(key));
     const Path path = root_ / key;
     const Path temporary =
@@ -146,6 +156,7 @@ class DirectoryStore final : public Store {
 
   // Objects and unfinished uploads, in no order.
   absl::StatusOr<std::vector<StoredObject>> ListFiles(std::string_view prefix) const {
+    RETURN_IF_ERROR(StoreDeadline::Check());
     const std::string_view directory = prefix.substr(0, prefix.rfind('/') + 1);
     std::vector<StoredObject> files;
     std::error_code error;

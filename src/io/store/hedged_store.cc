@@ -1,6 +1,8 @@
 #include "io/store/hedged_store.h"
 
-#include <mutex>
+#include <system_error>
+
+#include "io/store/deadline.h"
 
 namespace genpin {
 namespace {
@@ -12,22 +14,30 @@ constexpr int kMostRequests = 3;
 template <typename Request>
 std::invoke_result_t<Request> HedgedStore::Hedge(Request request) {
   struct Race {
-    std::once_flag won;
+    std::stop_source won;
     std::promise<std::invoke_result_t<Request>> answer;
   };
   const auto race = std::make_shared<Race>();
   auto answer = race->answer.get_future();
+  bool running = false;
   for (int sent = 0; sent < kMostRequests; ++sent) {
     if (answer.wait_for(sent * delay_) == std::future_status::ready) break;
     const absl::MutexLock lock(mutex_);
     requests_.remove_if(
         [](const auto& other) { return other.wait_for(Duration()) == std::future_status::ready; });
-    requests_.push_back(std::async(std::launch::async, [race, request] {
-      auto result = request();
-      std::call_once(race->won, [&] { race->answer.set_value(std::move(result)); });
-    }));
+    try {
+      requests_.push_back(std::async(std::launch::async, [race, request, terms = StoreDeadline::Current()] {
+        const StoreDeadline callers(terms);
+        const StoreDeadline until_won(race->won.get_token());
+        auto result = request();
+        if (race->won.request_stop()) race->answer.set_value(std::move(result));
+      }));
+      running = true;
+    } catch (const std::system_error&) {
+      break;  // no thread is to be had
+    }
   }
-  return answer.get();
+  return running ? answer.get() : request();
 }
 
 absl::StatusOr<std::string> HedgedStore::Get(std::string_view key) {

@@ -14,7 +14,7 @@ namespace genpin {
 // a timeout this also works on a store that is always slow. Every request begins within the call.
 class HedgedStore final : public Store {
  public:
-  // The destructor waits for requests that lost.
+  // Requests that lost are cancelled, and the destructor waits for them to end.
   HedgedStore(Store& store, Duration delay) : store_(store), delay_(delay) {}
 
   absl::StatusOr<std::string> Get(std::string_view key) override;

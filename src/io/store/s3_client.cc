@@ -8,12 +8,14 @@
 #include <cstdlib>
 #include <filesystem>
 #include <mutex>
+#include <thread>
 #include <utility>
 
 #include "absl/strings/match.h"
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_split.h"
 #include "absl/strings/strip.h"
+#include "io/store/s3_transport.h"
 
 namespace genpin {
 namespace {
@@ -22,10 +24,9 @@ namespace {
 constexpr int kRetries = 3;
 // S3 asks for patience while it scales a prefix. These wait for about 25 s in all.
 constexpr int kSlowDownRetries = 30;
-constexpr int64_t kLongestDelayMs = 1000;
+constexpr std::chrono::milliseconds kFirstDelay{25};
+constexpr std::chrono::milliseconds kLongestDelay{1000};
 constexpr int kConnectMs = 2000;
-constexpr int kStallMs = 10000;
-constexpr int kRequestMs = 120000;
 
 // Never shut down: a store may be in use until the process ends.
 void StartSdk() {
@@ -37,6 +38,7 @@ void StartSdk() {
     Aws::Crt::Io::DefaultHostResolver resolver(loop, /*maxHosts=*/8, /*maxTTL=*/30);
     return std::make_shared<Aws::Crt::Io::ClientBootstrap>(loop, resolver);
   };
+  options.httpOptions.httpClientFactory_create_fn = MakeS3Transport;
   Aws::InitAPI(options);
 }
 
@@ -47,24 +49,6 @@ class ConfiguredKeys final : public Aws::Auth::AWSCredentialsProviderChain {
   ConfiguredKeys() {
     AddProvider(std::make_shared<Aws::Auth::EnvironmentAWSCredentialsProvider>());
     AddProvider(std::make_shared<Aws::Auth::ProfileConfigFileAWSCredentialsProvider>());
-  }
-};
-
-// S3 answers 409 to a conditional write that meets another, and asks for a retry. The SDK makes none.
-class Retries final : public Aws::Client::DefaultRetryStrategy {
- public:
-  Retries() : DefaultRetryStrategy(kRetries) {}
-
-  bool ShouldRetry(const Aws::Client::AWSError<Aws::Client::CoreErrors>& error,
-                   int64_t retries) const override {
-    if (error.GetExceptionName() == "ConditionalRequestConflict") return retries < kRetries;
-    if (error.GetExceptionName() == "SlowDown") return retries < kSlowDownRetries;
-    return DefaultRetryStrategy::ShouldRetry(error, retries);
-  }
-
-  int64_t CalculateDelayBeforeNextRetry(const Aws::Client::AWSError<Aws::Client::CoreErrors>& error,
-                                        int64_t retries) const override {
-    return std::min(DefaultRetryStrategy::CalculateDelayBeforeNextRetry(error, retries), kLongestDelayMs);
   }
 };
 
@@ -131,9 +115,8 @@ std::unique_ptr<Aws::S3::S3Client> MakeS3Client(const S3Location& location) {
   config.caFile = TrustedAuthorities();
   config.disableExpectHeader = true;  // saves a round trip on each write
   config.connectTimeoutMs = kConnectMs;
-  config.requestTimeoutMs = kStallMs;
-  config.httpRequestTimeoutMs = kRequestMs;
-  config.retryStrategy = std::make_shared<Retries>();
+  config.lowSpeedLimit = 0;                                                       // see s3_transport.h
+  config.retryStrategy = std::make_shared<Aws::Client::DefaultRetryStrategy>(0);  // see S3Retries
   // Readers verify each file's SHA-256, and not every S3 server accepts the SDK's trailing checksums.
   config.checksumConfig.requestChecksumCalculation = Aws::Client::RequestChecksumCalculation::WHEN_REQUIRED;
   config.checksumConfig.responseChecksumValidation = Aws::Client::ResponseChecksumValidation::WHEN_REQUIRED;
@@ -144,10 +127,33 @@ std::unique_ptr<Aws::S3::S3Client> MakeS3Client(const S3Location& location) {
   return std::make_unique<Aws::S3::S3Client>(std::make_shared<ConfiguredKeys>(), nullptr, config);
 }
 
+bool S3Retries::Await(const Aws::S3::S3Error& error) {
+  const int code = static_cast<int>(error.GetResponseCode());
+  const std::string& name = error.GetExceptionName();
+  // By status as well, since every server has names of its own. With 409, a conditional write met another.
+  const bool throttled = name.starts_with("SlowDown") || code == 429;
+  const bool passing =
+      error.ShouldRetry() || (code >= 500 && code != 501) || name == "ConditionalRequestConflict";
+  if (throttled ? ++throttled_ > kSlowDownRetries : !passing || ++others_ > kRetries) return false;
+  const Duration delay = std::min(kFirstDelay * (1 << std::min(throttled_ + others_ - 1, 10)), kLongestDelay);
+  if (!StoreDeadline::Check().ok() || BootClock::now() + delay >= StoreDeadline::Current().end) return false;
+  std::this_thread::sleep_for(delay);
+  return true;
+}
+
+Aws::S3::S3Error OwnError(std::string_view message) {
+  return Aws::Client::AWSError<Aws::S3::S3Errors>(Aws::S3::S3Errors::UNKNOWN, "", std::string(message), true);
+}
+
 absl::Status S3Failure(std::string_view action, const Aws::S3::S3Error& error) {
   const std::string& name = error.GetExceptionName();
-  return {CodeOf(error),
-          absl::StrCat("cannot ", action, ": ", name, name.empty() ? "" : ": ", error.GetMessage())};
+  std::string text = absl::StrCat("cannot ", action);
+  if (const int code = static_cast<int>(error.GetResponseCode()); name.empty() && code >= 300)
+    absl::StrAppend(&text, ": HTTP status ", code);
+  for (const std::string& part : {name, error.GetMessage()}) {
+    if (!part.empty()) absl::StrAppend(&text, ": ", part);
+  }
+  return {CodeOf(error), text};
 }
 
 }  // namespace genpin

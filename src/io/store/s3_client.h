@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "absl/status/statusor.h"
+#include "io/store/deadline.h"
 
 namespace genpin {
 
@@ -21,8 +22,34 @@ struct S3Location {
   std::string region;
 };
 
-// The client retries each request a few times, and gives up on one that stalls.
+// The client makes each request once, and gives up on one that stalls.
 std::unique_ptr<Aws::S3::S3Client> MakeS3Client(const S3Location& location);
+
+// A failure that the SDK did not see. It is worth another try.
+Aws::S3::S3Error OwnError(std::string_view message);
+
+// One request's retries. Throttling has a count of its own.
+class S3Retries {
+ public:
+  // Whether to try again after `error`. Pauses first.
+  bool Await(const Aws::S3::S3Error& error);
+
+ private:
+  int throttled_ = 0;
+  int others_ = 0;
+};
+
+// Calls `attempt` until its outcome is a success, or not worth another try.
+template <typename Attempt>
+auto Retry(Attempt attempt) {
+  using Outcome = decltype(attempt());
+  for (S3Retries retries;;) {
+    const absl::Status allowed = StoreDeadline::Check();
+    if (!allowed.ok()) return Outcome(OwnError(allowed.message()));
+    Outcome outcome = attempt();
+    if (outcome.IsSuccess() || !retries.Await(outcome.GetError())) return outcome;
+  }
+}
 
 // NOT_FOUND only for a missing key. `action` is such as "read s3://bucket/key".
 absl::Status S3Failure(std::string_view action, const Aws::S3::S3Error& error);

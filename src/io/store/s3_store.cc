@@ -15,11 +15,13 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <atomic>
 #include <sstream>
 
+#include "absl/strings/match.h"
 #include "absl/strings/numbers.h"
 #include "absl/strings/strip.h"
-#include "absl/synchronization/mutex.h"
+#include "base/sha256.h"
 #include "base/status.h"
 #include "io/store/s3_client.h"
 
@@ -46,6 +48,28 @@ void SetContent(Request& request, std::string bytes) {
   request.SetBody(std::make_shared<std::stringstream>(std::move(bytes)));
 }
 
+Aws::S3::S3Error UnconfirmedWrite() {
+  return OwnError("the reply does not confirm the write, and may be a proxy's");
+}
+
+template <typename Request>
+Request& Rewound(Request& request) {
+  request.GetBody()->clear();
+  request.GetBody()->seekg(0);
+  return request;
+}
+
+template <typename Outcome>
+Outcome WithETag(Outcome outcome) {
+  if (outcome.IsSuccess() && outcome.GetResult().GetETag().empty()) return UnconfirmedWrite();
+  return outcome;
+}
+
+template <typename Outcome>
+bool IsGone(const Outcome& outcome) {
+  return !outcome.IsSuccess() && outcome.GetError().GetErrorType() == Aws::S3::S3Errors::NO_SUCH_UPLOAD;
+}
+
 class S3Store final : public Store {
  public:
   explicit S3Store(S3Location location) : location_(std::move(location)), client_(MakeS3Client(location_)) {}
@@ -56,7 +80,7 @@ class S3Store final : public Store {
     for (uint64_t size = offset + 1; offset < size;) {
       auto request = RequestFor<model::GetObjectRequest>(key);
       request.SetRange(absl::StrCat("bytes=", offset, "-", offset + kPieceBytes - 1));
-      const auto outcome = client_->GetObject(request);
+      const auto outcome = Retry([&] { return client_->GetObject(request); });
       const absl::Status status = StatusOf(outcome, "read", key);
       if (absl::IsOutOfRange(status)) return CheckEndsAt(key, offset);
       RETURN_IF_ERROR(status);
@@ -84,7 +108,7 @@ class S3Store final : public Store {
     request.WithBucket(location_.bucket).WithPrefix(FullKey(prefix));
     std::vector<StoredObject> objects;
     for (;;) {
-      const auto outcome = client_->ListObjectsV2(request);
+      const auto outcome = Retry([&] { return client_->ListObjectsV2(request); });
       RETURN_IF_ERROR(StatusOf(outcome, "list", prefix));
       const model::ListObjectsV2Result& page = outcome.GetResult();
       // The SDK reads any other well-formed reply, such as a proxy's, as an empty page.
@@ -122,11 +146,13 @@ class S3Store final : public Store {
         content.append(piece);
         return absl::OkStatus();
       }));
-      auto request = RequestFor<model::PutObjectRequest>(key);
-      SetContent(request, std::move(content));
-      return StatusOf(client_->PutObject(request), "write", key);
+      return StatusOf(Put(key, RequestFor<model::PutObjectRequest>(key), std::move(content)), "write", key);
     }
-    const auto begun = client_->CreateMultipartUpload(RequestFor<model::CreateMultipartUploadRequest>(key));
+    const auto begun = Retry([&]() -> model::CreateMultipartUploadOutcome {
+      auto outcome = client_->CreateMultipartUpload(RequestFor<model::CreateMultipartUploadRequest>(key));
+      if (outcome.IsSuccess() && outcome.GetResult().GetUploadId().empty()) return UnconfirmedWrite();
+      return outcome;
+    });
     RETURN_IF_ERROR(StatusOf(begun, "write", key));
     const std::string& upload = begun.GetResult().GetUploadId();
     const absl::Status status = UploadParts(key, upload, file, size, sha256);
@@ -136,14 +162,15 @@ class S3Store final : public Store {
 
   absl::Status Delete(std::string_view key) override {
     RETURN_IF_ERROR(CheckKey(key));
-    return StatusOf(client_->DeleteObject(RequestFor<model::DeleteObjectRequest>(key)), "delete", key);
+    const auto request = RequestFor<model::DeleteObjectRequest>(key);
+    return StatusOf(Retry([&] { return client_->DeleteObject(request); }), "delete", key);
   }
 
   absl::Status DropAbandonedUploads(std::string_view prefix, absl::Time cutoff) override {
     model::ListMultipartUploadsRequest request;
     request.WithBucket(location_.bucket).WithPrefix(FullKey(prefix));
     for (;;) {
-      const auto outcome = client_->ListMultipartUploads(request);
+      const auto outcome = Retry([&] { return client_->ListMultipartUploads(request); });
       RETURN_IF_ERROR(StatusOf(outcome, "list the uploads under", prefix));
       const model::ListMultipartUploadsResult& page = outcome.GetResult();
       for (const model::MultipartUpload& upload : page.GetUploads()) {
@@ -158,7 +185,8 @@ class S3Store final : public Store {
   }
 
   absl::Status Prepare() {
-    const auto outcome = client_->CreateBucket(model::CreateBucketRequest().WithBucket(location_.bucket));
+    const auto outcome = Retry(
+        [&] { return client_->CreateBucket(model::CreateBucketRequest().WithBucket(location_.bucket)); });
     if (outcome.IsSuccess() ||
         outcome.GetError().GetResponseCode() == Aws::Http::HttpResponseCode::CONFLICT) {
       return CheckCreateOnly();
@@ -192,8 +220,10 @@ class S3Store final : public Store {
 
   // S3 refuses a range that starts at the very end, just as one that starts beyond it.
   absl::Status CheckEndsAt(std::string_view key, uint64_t offset) const {
-    const auto outcome = client_->HeadObject(RequestFor<model::HeadObjectRequest>(key));
+    const auto outcome =
+        Retry([&] { return client_->HeadObject(RequestFor<model::HeadObjectRequest>(key)); });
     RETURN_IF_ERROR(StatusOf(outcome, "measure", key));
+    if (outcome.GetResult().GetETag().empty()) return Unusable(key, "was not answered with an object");
     const auto size = static_cast<uint64_t>(outcome.GetResult().GetContentLength());
     if (size > offset) return Unusable(key, "arrived without its content");
     if (size < offset) return absl::OutOfRangeError(absl::StrCat(Url(key), " ends before ", offset));
@@ -203,13 +233,33 @@ class S3Store final : public Store {
   absl::Status PutIfAbsent(std::string_view key, std::string_view content) const {
     auto request = RequestFor<model::PutObjectRequest>(key);
     request.SetIfNoneMatch("*");
-    SetContent(request, std::string(content));
-    return StatusOf(client_->PutObject(request), "create", key);
+    return StatusOf(Put(key, std::move(request), std::string(content)), "create", key);
+  }
+
+  // A proxy's page may come with status 200, and with an ETag too. An object's is the MD5 of its content,
+  // unless the bucket encrypts it.
+  model::PutObjectOutcome Put(std::string_view key, model::PutObjectRequest request,
+                              std::string content) const {
+    using Hashing = Aws::Utils::HashingUtils;
+    const int64_t size = std::ssize(content);
+    SetContent(request, std::move(content));
+    const std::string md5 = Hashing::HexEncode(Hashing::Base64Decode(request.GetContentMD5()));
+    const auto confirms = [&](const std::string& tag) {
+      if (tag.empty()) return false;
+      if (absl::StrContainsIgnoreCase(tag, md5)) return true;
+      const auto stored = client_->HeadObject(RequestFor<model::HeadObjectRequest>(key));
+      return stored.IsSuccess() && stored.GetResult().GetETag() == tag &&
+             stored.GetResult().GetContentLength() == size;
+    };
+    return Retry([&]() -> model::PutObjectOutcome {
+      auto outcome = client_->PutObject(Rewound(request));
+      if (outcome.IsSuccess() && !confirms(outcome.GetResult().GetETag())) return UnconfirmedWrite();
+      return outcome;
+    });
   }
 
   // Some S3 servers ignore If-None-Match, and would give one generation id to two publishers.
   absl::Status CheckCreateOnly() {
-    const absl::MutexLock lock(create_only_mutex_);
     for (int attempt = 0; attempt < 2 && !create_only_; ++attempt) {
       const absl::Status status = PutIfAbsent(kCreateOnlyProbe, "genpin\n");
       if (!absl::IsAlreadyExists(status)) RETURN_IF_ERROR(status);
@@ -222,35 +272,43 @@ class S3Store final : public Store {
   }
 
   absl::Status UploadParts(std::string_view key, const std::string& upload, const File& file, uint64_t size,
-                           std::string_view sha256) const {
+                           std::string_view sha256) {
     const uint64_t part_bytes = std::max(kPieceBytes, (size / kMostParts) + 1);
     model::CompletedMultipartUpload parts;
     RETURN_IF_ERROR(ReadVerified(file, sha256, part_bytes, [&](std::string_view part) {
       const int number = static_cast<int>(parts.GetParts().size()) + 1;
       auto request = RequestFor<model::UploadPartRequest>(key).WithUploadId(upload).WithPartNumber(number);
       SetContent(request, std::string(part));
-      const auto outcome = client_->UploadPart(request);
+      const auto outcome = Retry([&] { return WithETag(client_->UploadPart(Rewound(request))); });
       RETURN_IF_ERROR(StatusOf(outcome, "write", key));
       parts.AddParts(model::CompletedPart().WithPartNumber(number).WithETag(outcome.GetResult().GetETag()));
       return absl::OkStatus();
     }));
     auto request = RequestFor<model::CompleteMultipartUploadRequest>(key);
     request.WithUploadId(upload).WithMultipartUpload(parts);
-    return StatusOf(client_->CompleteMultipartUpload(request), "write", key);
+    const auto outcome = Retry([&] { return WithETag(client_->CompleteMultipartUpload(request)); });
+    // The upload is gone if an earlier try, whose reply was lost, completed it.
+    return IsGone(outcome) && Holds(key, sha256) ? absl::OkStatus() : StatusOf(outcome, "write", key);
+  }
+
+  bool Holds(std::string_view key, std::string_view sha256) {
+    Sha256 hash;
+    const absl::Status read = Read(key, 0, [&](std::string_view piece) {
+      hash.Update(piece);
+      return absl::OkStatus();
+    });
+    return read.ok() && hash.Finish() == sha256;
   }
 
   absl::Status AbortUpload(std::string_view key, const std::string& upload) const {
-    const auto outcome = client_->AbortMultipartUpload(
-        RequestFor<model::AbortMultipartUploadRequest>(key).WithUploadId(upload));
-    const bool gone =
-        !outcome.IsSuccess() && outcome.GetError().GetErrorType() == Aws::S3::S3Errors::NO_SUCH_UPLOAD;
-    return gone ? absl::OkStatus() : StatusOf(outcome, "drop an upload of", key);
+    const auto request = RequestFor<model::AbortMultipartUploadRequest>(key).WithUploadId(upload);
+    const auto outcome = Retry([&] { return client_->AbortMultipartUpload(request); });
+    return IsGone(outcome) ? absl::OkStatus() : StatusOf(outcome, "drop an upload of", key);
   }
 
   const S3Location location_;
   const std::unique_ptr<Aws::S3::S3Client> client_;
-  absl::Mutex create_only_mutex_;
-  bool create_only_ ABSL_GUARDED_BY(create_only_mutex_) = false;  // once proven
+  std::atomic<bool> create_only_ = false;  // once proven. Under a lock, a call could outwait its deadline.
 };
 
 }  // namespace

@@ -9,8 +9,13 @@
 #include <map>
 #include <thread>
 
+#include "absl/cleanup/cleanup.h"
+#include "absl/strings/escaping.h"
 #include "absl/strings/str_cat.h"
 #include "base/sha256.h"
+#include "base/status.h"
+#include "io/store/deadline.h"
+#include "io/store/hedged_store.h"
 #include "io/store/store.h"
 
 namespace genpin {
@@ -20,8 +25,17 @@ namespace http = boost::beast::http;
 using boost::asio::ip::tcp;
 using Request = http::request<http::string_body>;
 using Response = http::response<http::string_body>;
+using namespace std::chrono_literals;
 using absl::StatusCode;
 using testing::HasSubstr;
+
+constexpr char kUploadResult[] = "<Result><UploadId>u</UploadId><ETag>whole</ETag></Result>";
+constexpr size_t kTwoParts = (8 << 20) + 1;
+
+void Refuse(Response& response, int status, std::string_view code) {
+  response.result(status);
+  response.body() = absl::StrCat("<Error><Code>", code, "</Code></Error>");
+}
 
 class ScriptedS3 {
  public:
@@ -36,6 +50,13 @@ class ScriptedS3 {
 
   Store* operator->() const { return store_.get(); }
 
+  absl::Status Upload(std::string_view key, const std::string& content) const {
+    const Path file = Path(testing::TempDir()) / absl::StrCat("genpin-s3-upload-", getpid());
+    const absl::Cleanup remove = [&] { std::filesystem::remove(file); };
+    RETURN_IF_ERROR(WriteFileAtomically(file, content));
+    return store_->Upload(key, file, Sha256Of(content));
+  }
+
  private:
   void Accept() {
     acceptor_.async_accept([this](boost::system::error_code error, tcp::socket socket) {
@@ -45,6 +66,9 @@ class ScriptedS3 {
       http::read(socket, buffer, parser, error);
       const Request& request = parser.get();
       Response response(http::status::ok, request.version());
+      std::string md5;
+      if (absl::Base64Unescape(request["Content-MD5"], &md5) && !md5.empty())
+        response.set(http::field::etag, absl::StrCat("\"", absl::BytesToHexString(md5), "\""));
       script_(request, response);
       response.keep_alive(false);
       if (!response.has_content_length()) response.prepare_payload();
@@ -91,7 +115,7 @@ TEST(S3Store, EveryWriteHasTheChecksumThatObjectLockDemands) {
   const ScriptedS3 s3([&](const Request& request, Response& response) {
     if (request.target() == "/bucket/.create-only-check") response.result(http::status::precondition_failed);
     if (request.method() == http::verb::put) checksums[request.target()] = request["Content-MD5"];
-    if (request.method() == http::verb::post) response.body() = "<Result><UploadId>u</UploadId></Result>";
+    if (request.method() == http::verb::post) response.body() = kUploadResult;
   });
   const Path file = Path(testing::TempDir()) / absl::StrCat("genpin-s3-test-", getpid());
   for (const auto& [key, content] :
@@ -142,6 +166,109 @@ TEST(S3Store, AProxysPagesAreNotAnswers) {
   });
   EXPECT_EQ(s3->List("floors/").status().code(), StatusCode::kUnavailable);
   EXPECT_EQ(s3->Get("key").status().code(), StatusCode::kUnavailable);
+}
+
+TEST(S3Store, AProxysPageIsNotAStoredWrite) {
+  for (const bool tagged : {false, true}) {
+    const ScriptedS3 s3([&](const Request& request, Response& response) {
+      if (request.target() == "/bucket/.create-only-check")
+        return Refuse(response, 412, "PreconditionFailed");
+      response.erase(http::field::etag);
+      if (tagged) response.set(http::field::etag, "\"page\"");
+      response.body() = "<html><body>Back soon</body></html>";
+    });
+    EXPECT_EQ(s3->Create("claim", "7").code(), StatusCode::kUnavailable);
+    EXPECT_EQ(s3.Upload("small", "7").code(), StatusCode::kUnavailable);
+    EXPECT_EQ(s3.Upload("large", std::string(kTwoParts, 'a')).code(), StatusCode::kUnavailable);
+  }
+}
+
+TEST(S3Store, AnEncryptedBucketConfirmsAWriteWithAnotherETag) {
+  const ScriptedS3 s3([&](const Request& request, Response& response) {
+    response.set(http::field::etag, "\"opaque\"");
+    if (request.method() == http::verb::head) response.content_length(5);
+  });
+  EXPECT_EQ(s3.Upload("key", "whole"), absl::OkStatus());
+}
+
+TEST(S3Store, AnEmptyCompletionIsNotAStoredUpload) {
+  const ScriptedS3 s3([&](const Request& request, Response& response) {
+    if (request.target().ends_with("?uploads")) response.body() = kUploadResult;
+  });
+  EXPECT_EQ(s3.Upload("key", std::string(kTwoParts, 'a')).code(), StatusCode::kUnavailable);
+}
+
+TEST(S3Store, AnUploadWhoseCompletionLostItsReplyIsReadBack) {
+  const std::string content(kTwoParts, 'a');
+  const ScriptedS3 s3([&](const Request& request, Response& response) {
+    if (request.target().ends_with("?uploads")) {
+      response.body() = kUploadResult;
+    } else if (request.method() == http::verb::post) {
+      Refuse(response, 404, "NoSuchUpload");
+    } else if (request.method() == http::verb::get) {
+      response.set(http::field::content_range, absl::StrCat("bytes 0-", kTwoParts - 1, "/", kTwoParts));
+      response.body() = request.target() == "/bucket/ours" ? content : std::string(kTwoParts, 'b');
+    }
+  });
+  EXPECT_EQ(s3.Upload("ours", content), absl::OkStatus());
+  EXPECT_EQ(s3.Upload("damaged", content).code(), StatusCode::kUnavailable);
+}
+
+TEST(S3Store, WaitsLongerForACompletionThanForOtherReplies) {
+  std::atomic<int> completions = 0;
+  const ScriptedS3 s3([&](const Request& request, Response& response) {
+    if (request.method() == http::verb::post) response.body() = kUploadResult;
+    if (request.method() == http::verb::post && request.target().ends_with("?uploadId=u") &&
+        ++completions == 1)
+      std::this_thread::sleep_for(18s);
+  });
+  EXPECT_EQ(s3.Upload("key", std::string(kTwoParts, 'a')), absl::OkStatus());
+  EXPECT_EQ(completions, 1);
+}
+
+TEST(S3Store, RetriesByStatusWhateverTheErrorIsCalled) {
+  for (const auto& [status, code] : {std::pair{503, "SlowDownWrite"}, {500, "Oops"}, {429, "Busy"}}) {
+    std::atomic<int> calls = 0;
+    const ScriptedS3 s3([&](const Request& request, Response& response) {
+      EXPECT_EQ(request.body(), "whole");
+      if (++calls <= 3) Refuse(response, status, code);
+    });
+    EXPECT_EQ(s3.Upload("key", "whole"), absl::OkStatus()) << code;
+  }
+}
+
+TEST(S3Store, ThrottlingLeavesOtherErrorsTheirFourTries) {
+  std::atomic<int> calls = 0;
+  const ScriptedS3 s3([&](const Request&, Response& response) {
+    if (++calls <= 3) return Refuse(response, 503, "SlowDown");
+    response.result(http::status::bad_gateway);
+    response.body() = "<html><body>Bad gateway</body></html>";
+  });
+  EXPECT_THAT(s3->Delete("key").message(), HasSubstr("HTTP status 502"));
+  EXPECT_EQ(calls, 3 + 4);
+}
+
+TEST(S3Store, ACallToASilentServerEndsAtItsDeadlineOrWhenItIsStopped) {
+  boost::asio::io_context io;
+  const tcp::acceptor silent(io, {boost::asio::ip::address_v4::loopback(), 0});
+  setenv("AWS_EC2_METADATA_DISABLED", "true", 1);
+  const std::unique_ptr<Store> store =
+      *OpenStore(absl::StrCat("s3://bucket?endpoint=http://127.0.0.1:", silent.local_endpoint().port()));
+  const Instant began = BootClock::now();
+  {
+    const StoreDeadline outer(200ms);
+    const StoreDeadline inner(1h);
+    EXPECT_EQ(store->Create("key", "").code(), StatusCode::kUnavailable);
+  }
+  EXPECT_EQ(StoreDeadline::Check(), absl::OkStatus());
+  {
+    const std::jthread stopped([&](const std::stop_token& stop) {
+      const StoreDeadline deadline(stop);
+      EXPECT_THAT(HedgedStore(*store, 10ms).List("").status().message(), HasSubstr("cancelled"));
+    });
+    std::this_thread::sleep_for(200ms);
+  }
+  EXPECT_LT(BootClock::now() - began, 20s);  // left alone, each takes 40 s
 }
 
 TEST(S3Store, DropsOnlyUploadsKnownToBeOld) {

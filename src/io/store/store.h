@@ -22,6 +22,7 @@ struct StoredObject {
 
 // Thread-safe, and every call ends in bounded time. A write is durable and whole when it returns
 // OK, and may still have happened when it returns UNAVAILABLE. A missing key is NOT_FOUND.
+// StoreDeadline gives calls less time.
 class Store {
  public:
   using Sink = absl::FunctionRef<absl::Status(std::string_view)>;
@@ -35,7 +36,7 @@ class Store {
   // Every page, in key order.
   virtual absl::StatusOr<std::vector<StoredObject>> List(std::string_view prefix) = 0;
 
-  // Create-only: ALREADY_EXISTS if the key is taken.
+  // Create-only: ALREADY_EXISTS if the key is taken, perhaps by this call's own first try.
   virtual absl::Status Create(std::string_view key, std::string_view content) = 0;
   // Streams a local file in, replacing any object under `key`. DATA_LOSS, with the store unchanged, unless
   // the bytes that were read have this SHA-256.
