@@ -1,6 +1,7 @@
 """Every operator that takes 64-bit integers gives a tower what ONNX's reference evaluator gives."""
 
 import re
+from fractions import Fraction
 
 import numpy as np
 import onnx
@@ -96,9 +97,8 @@ UNSIGNED = [
     *BOTH_SIGNS,
     *(f't = CastLike(three, a) y = BitShift<direction="{way}">(a, t)' for way in ("LEFT", "RIGHT")),
 ]
-# The evaluator takes a mean through doubles, and its ScatterElements overwrites where it should multiply.
+# The evaluator's ScatterElements overwrites where it should multiply.
 EXACT = {
-    "y = ReduceMean(a, one)": "t = ReduceSum(a, one) s = Shape<start=1>(a) y = Div(t, s)",
     'y = ScatterElements<reduction="mul">(a, places, b)': 'y = ScatterND<reduction="mul">(a, cells, b)',
 }
 CONSTANTS = {
@@ -155,6 +155,8 @@ PLACES = {
 
 
 def reference(case, kind, values):
+    if case == "y = ReduceMean(a, one)":  # The evaluator takes a mean through doubles.
+        return np.array([[int(Fraction(sum(row), len(row))) for row in one["a"].tolist()] for one in values])
     model = onnx.parser.parse_model(
         f"<ir_version: 10, opset_import: [{OPSETS}]> g ({kind}[4,8] a, {kind}[4,8] b) => (int64 y) "
         f"{{ {EXACT.get(case, case)} }}"

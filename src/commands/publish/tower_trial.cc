@@ -64,11 +64,15 @@ std::set<std::string> FeatureNames(const std::vector<Request>& requests) {
 // Names in `ports` the inputs that have a row for each view in every request of `sample`. Some exporters name
 // all axes apart, so that the graph does not tell.
 void FindViewFeatures(const TowerSession& session, std::span<const Request> sample, pb::TowerPorts& ports) {
-  // Among histories of one length, any feature of that size would seem to follow them.
-  if (std::ranges::adjacent_find(sample, std::not_equal_to(), &Request::item_ids_size) == sample.end())
-    return;
+  // Among histories of one length, any feature of that size would seem to follow them. That does no harm
+  // under a fixed length, where such a feature may also be given whole.
+  const bool varied =
+      std::ranges::adjacent_find(sample, std::not_equal_to(), &Request::item_ids_size) != sample.end();
+  const std::vector<int64_t>& ids = session.inputs().at(ports.ids_input()).shape;
+  const int64_t slots = ids.size() == 2 ? ids[1] : 0;
   for (const auto& [name, port] : session.inputs()) {
-    if (port.shape.size() < 2 || port.shape[1] > 0) continue;
+    if (port.shape.size() < 2 || !(slots > 0 ? port.shape[1] == slots : port.shape[1] <= 0 && varied))
+      continue;
     const int64_t step = std::reduce(port.shape.begin() + 2, port.shape.end(), int64_t{1}, std::multiplies());
     const auto follows_views = [&](const Request& request) {
       const auto feature = request.features().find(name);

@@ -18,8 +18,10 @@ size_t DivideUp(size_t a, size_t b) { return (a + b - 1) / b; }
 
 size_t WorkOf(const v1::CandidatesRequest& request) {
   size_t values = request.item_ids_size() + request.exclude_item_ids_size();
-  for (const auto& [name, feature] : request.features())
-    values += feature.ints_size() + std::max(feature.floats_size(), feature.doubles_size());
+  for (const auto& [name, feature] : request.features()) {
+    values += 1 + feature.ints_size() + std::max(feature.floats_size(), feature.doubles_size());
+    for (const std::string& text : feature.strings()) values += 1 + (text.size() / sizeof(int64_t));
+  }
   constexpr size_t kTypical = 256;
   return 1 + values / kTypical + std::min<size_t>(request.count(), 2048) / kTypical;
 }

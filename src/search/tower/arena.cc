@@ -18,8 +18,6 @@ constexpr size_t kMost = Arena::kOwnBytes + Arena::kPoolBytes;
 constexpr size_t kMoat = (Arena::kAddresses - kMost) / 2;
 // ONNX Runtime's kernels want this alignment, and may read a little past a block's end.
 constexpr size_t kMargin = 64;
-// A loop may keep a tensor for each turn, and looking for a gap among those would take too long.
-constexpr size_t kBlocksSearched = 256;
 
 Arena* arena = nullptr;
 
@@ -64,20 +62,31 @@ void Arena::Grow(size_t end) {
 
 void* Arena::Take(size_t bytes) {
   const size_t size = ((std::min(bytes, kMost) / kMargin) + 2) * kMargin;
-  auto next = blocks_.size() > kBlocksSearched ? blocks_.end() : blocks_.begin();
-  const auto gap = [&] { return next == blocks_.begin() ? 0 : next[-1].end; };
-  while (next != blocks_.end() && next->begin - gap() < size) ++next;
-  const Block block{gap(), gap() + size};
-  if (block.end > allowed_) Grow(block.end);
-  touched_ = std::max(touched_, block.end);
-  blocks_.insert(next, block);
-  return memory_ + block.begin;
+  size_t begin = blocks_.empty() ? 0 : blocks_.rbegin()->second;
+  if (const auto gap = gaps_.lower_bound({size, 0}); gap != gaps_.end()) {
+    const size_t rest = gap->first - size;
+    begin = gap->second;
+    gaps_.erase(gap);
+    if (rest > 0) gaps_.emplace(rest, begin + size);
+  }
+  if (begin + size > allowed_) Grow(begin + size);
+  touched_ = std::max(touched_, begin + size);
+  blocks_.emplace(begin, begin + size);
+  return memory_ + begin;
 }
 
 bool Arena::Return(const void* address) {
   const size_t offset = reinterpret_cast<uintptr_t>(address) - reinterpret_cast<uintptr_t>(memory_);
   if (offset >= kMost) return false;
-  blocks_.erase(std::ranges::lower_bound(blocks_, offset, {}, &Block::begin));
+  const auto block = blocks_.find(offset);
+  CHECK(block != blocks_.end());
+  const size_t end = block->second;
+  const size_t below = block == blocks_.begin() ? 0 : std::prev(block)->second;
+  gaps_.erase({offset - below, below});
+  if (const auto next = blocks_.erase(block); next != blocks_.end()) {
+    gaps_.erase({next->first - end, end});
+    gaps_.emplace(next->first - below, below);
+  }
   return true;
 }
 

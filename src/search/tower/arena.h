@@ -6,8 +6,10 @@
 #include <bitset>
 #include <cstddef>
 #include <cstdint>
-#include <vector>
+#include <utility>
 
+#include "absl/container/btree_map.h"
+#include "absl/container/btree_set.h"
 #include "absl/status/status.h"
 
 namespace genpin {
@@ -40,18 +42,15 @@ class Arena {
  private:
   static constexpr size_t kLoans = kPoolBytes / kOwnBytes;
 
-  struct Block {
-    size_t begin;
-    size_t end;
-  };
-
   void* Take(size_t bytes);
   bool Return(const void* address);
   void Grow(size_t end);
 
   const int pool_;
   std::byte* memory_;
-  std::vector<Block> blocks_;  // in use, in order
+  // A loop may keep a tensor for each turn, so neither is searched from end to end.
+  absl::btree_map<size_t, size_t> blocks_;           // in use: from its beginning to its end
+  absl::btree_set<std::pair<size_t, size_t>> gaps_;  // below the last block: the size and the beginning
   size_t touched_ = 0;
   size_t allowed_ = kOwnBytes;
   std::bitset<kLoans> loans_;

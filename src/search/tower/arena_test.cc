@@ -46,6 +46,17 @@ TEST(Arena, ReusesAGapThatFitsAndNoOther) {
   EXPECT_EQ(Take(100).data(), small.data());
 }
 
+// As a loop does that keeps a value of each turn.
+TEST(Arena, ReusesGapsAmongManyBlocks) {
+  const Arena arena(memfd_create("pool", 0));
+  const char* const first = Take(100).data();
+  for (int turn = 0; turn < 10'000; ++turn) {
+    const std::span passing = Take(200'000 + (64 * (turn % 7)));
+    ASSERT_LT(Take(100).data() - first, 4 << 20) << turn;
+    Free(passing);
+  }
+}
+
 TEST(Arena, LargeRunsShareOnePoolAndSmallOnesNeedNone) {
   constexpr size_t kAll = Arena::kOwnBytes + Arena::kPoolBytes;
   const int pool = memfd_create("pool", 0);

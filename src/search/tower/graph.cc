@@ -1,6 +1,7 @@
 #include "search/tower/graph.h"
 
 #include <fcntl.h>
+#include <onnx/defs/attr_proto_util.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -102,6 +103,7 @@ class Reader {
     };
     initializers.erase(std::remove_if(initializers.begin(), initializers.end(), is_table),
                        initializers.end());
+    KeepLookUpsNarrow();
     return std::move(graph_);
   }
 
@@ -193,12 +195,36 @@ class Reader {
     NamedTensors& kind = table ? graph_.tables : graph_.weights;
     kind.values.push_back(ViewOf(tensor, bytes));
     kind.names.push_back(tensor.name());
+    if (table && tensor.data_type() == onnx::TensorProto::FLOAT16) float16_tables_.insert(tensor.name());
     table ? DeclareInput(tensor) : DeclareExternal(tensor);
     return absl::OkStatus();
   } catch (const Ort::Exception& error) {
     return absl::InvalidArgumentError(
         absl::StrFormat("tensor %s does not fit its shape (%s); export or copy the tower again",
                         tensor.name(), error.what()));
+  }
+
+  // ONNX Runtime computes float16 in float32, and would convert a whole table in every run for a look-up that
+  // stands among such operators. It leaves one alone that a Cast follows.
+  void KeepLookUpsNarrow() {
+    std::vector<onnx::GraphProto*> graphs;
+    Collect(*graph_.model.mutable_graph(), graphs);
+    for (int added = 0; onnx::GraphProto* graph : graphs) {
+      auto& nodes = *graph->mutable_node();
+      for (int i = 0; i < nodes.size(); ++i) {
+        if (!nodes[i].op_type().starts_with("Gather") || nodes[i].input().empty() ||
+            !float16_tables_.contains(nodes[i].input(0)) || nodes[i].output_size() != 1)
+          continue;
+        for (const int64_t type : {onnx::TensorProto::FLOAT16, onnx::TensorProto::FLOAT}) {
+          onnx::NodeProto& cast = *nodes.Add();
+          cast.set_op_type("Cast");
+          *cast.add_attribute() = onnx::MakeAttribute("to", type);
+          cast.add_input(absl::StrCat("genpin/look-up/", ++added));
+          cast.add_output(std::exchange(*nodes[i].mutable_output(0), cast.input(0)));
+          std::rotate(nodes.pointer_begin() + i + 1, nodes.pointer_end() - 1, nodes.pointer_end());
+        }
+      }
+    }
   }
 
   void DeclareInput(const onnx::TensorProto& tensor) {
@@ -223,6 +249,7 @@ class Reader {
   Graph graph_;
   std::map<std::string, Bytes> external_;
   absl::flat_hash_set<std::string> computed_with_;  // names with a use other than a look-up
+  absl::flat_hash_set<std::string> float16_tables_;
 };
 
 // Gives the whole pages between the two addresses back to the kernel.

@@ -11,6 +11,7 @@
 #include <utility>
 #include <vector>
 
+#include "absl/numeric/int128.h"
 #include "absl/strings/ascii.h"
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_split.h"
@@ -140,9 +141,10 @@ struct Kernel {
       Raise(tensors, out);
     } else if (op == "Einsum") {
       Equation(equation, tensors).Evaluate(tensors, out);
-    } else if (op == "ReduceSum" || op == "ReduceMean") {
-      const auto count = static_cast<T>(Reduce(tensors, out, 0, std::plus<uint64_t>()));
-      if (op == "ReduceMean" && count > 0) std::ranges::for_each(out, [&](T& sum) { sum /= count; });
+    } else if (op == "ReduceSum") {
+      Reduce(tensors, out, 0, std::plus<uint64_t>());
+    } else if (op == "ReduceMean") {
+      Average(tensors, out);
     } else if (op == "ReduceProd") {
       Reduce(tensors, out, 1, std::multiplies<uint64_t>());
     } else if (op == "ReduceL1") {
@@ -171,23 +173,38 @@ struct Kernel {
     });
   }
 
-  // Returns the number of values that went into each result.
+  // A mean fits its type even where the sum does not. It is rounded toward zero.
   template <typename T>
-  size_t Reduce(const Ort::KernelContext& tensors, std::span<T> out, int start, auto combine) const {
+  void Average(const Ort::KernelContext& tensors, std::span<T> out) const {
+    std::vector<absl::int128> sums(out.size());
+    const size_t count =
+        ForEachReduced<T>(tensors, out.size(), [&](size_t place, T value) { sums[place] += value; });
+    for (size_t i = 0; i < out.size(); ++i) out[i] = static_cast<T>(sums[i] / std::max<size_t>(count, 1));
+  }
+
+  template <typename T>
+  void Reduce(const Ort::KernelContext& tensors, std::span<T> out, int start, auto combine) const {
+    std::ranges::fill(out, start);
+    ForEachReduced<T>(tensors, out.size(), [&](size_t place, T value) {
+      out[place] = static_cast<T>(combine(out[place], value));
+    });
+  }
+
+  // Visits each value with the place of its result. Returns the number of values that go into each result.
+  template <typename T>
+  size_t ForEachReduced(const Ort::KernelContext& tensors, size_t results, auto visit) const {
     const Ort::ConstValue input = tensors.GetInput(kFirstOperand);
     const std::span values = ValuesOf<T>(input);
     Shape reduced = axes;
     const std::span given = ValuesOf<double>(tensors.GetInput(kParameter));
     for (const double axis : given) reduced.push_back(static_cast<int64_t>(axis));
     // No axes mean all of them, or none.
-    Shape kept = out.size() == 1 ? Shape() : ShapeOf(input);
-    if (out.size() > 1) {
+    Shape kept = results == 1 ? Shape() : ShapeOf(input);
+    if (results > 1) {
       for (const int64_t axis : reduced) kept.at(axis < 0 ? axis + kept.size() : axis) = 1;
     }
-    std::ranges::fill(out, start);
-    Broadcast(ShapeOf(input), kept,
-              [&](size_t i, size_t j) { out[j] = static_cast<T>(combine(out[j], values[i])); });
-    return values.size() / out.size();
+    Broadcast(ShapeOf(input), kept, [&](size_t i, size_t j) { visit(j, values[i]); });
+    return values.size() / results;
   }
 
   OrtStatusPtr ComputeV2(OrtKernelContext* call) const try {

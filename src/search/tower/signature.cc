@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cfloat>
 #include <cmath>
+#include <ranges>
 #include <utility>
 
 #include "absl/algorithm/container.h"
@@ -47,6 +48,11 @@ bool IsExactAsDouble(int64_t value) {
   return rounded < 0x1p63 && static_cast<int64_t>(rounded) == value;
 }
 
+// Under a fixed history length, a caller may also have padded or cut a feature for each view itself.
+bool IsFitted(const FeatureInput& input, const v1::Feature& feature) {
+  return input.per_item && !input.free && SizeOf(feature) == input.step * input.row_shape[0];
+}
+
 absl::Status CheckFeature(const FeatureInput& input, const v1::CandidatesRequest& request) {
   const auto refuse = [&](std::string_view why) {
     return absl::InvalidArgumentError(absl::StrFormat("the tower needs the feature %s%s", input.name, why));
@@ -58,7 +64,7 @@ absl::Status CheckFeature(const FeatureInput& input, const v1::CandidatesRequest
   if (input.free && !input.per_item) {
     if (size % input.step != 0) return refuse(absl::StrFormat(" with a multiple of %d values", input.step));
   } else if (const size_t needed = input.step * (input.per_item ? request.item_ids_size() : 1);
-             size != needed) {
+             size != needed && !IsFitted(input, feature)) {
     return refuse(absl::StrFormat(" with %d values, not %d", needed, size));
   }
   if (input.type == kString)
@@ -142,8 +148,14 @@ absl::StatusOr<Signature> Signature::Of(const PortsByName& inputs, const pb::Tow
     absl::StatusOr<FeatureInput> feature = FeatureOf(name, port, ids);
     complaints.Add(feature.status());
     if (!feature.ok()) continue;
-    feature->per_item |= feature->free && absl::c_linear_search(ports.view_features(), name);
-    feature->per_item &= signature.fixed_history_ == 0;
+    const bool listed = absl::c_linear_search(ports.view_features(), name);
+    if (signature.fixed_history_ == 0) {
+      feature->per_item |= feature->free && listed;
+    } else {
+      feature->per_item = listed && !feature->free && port.shape.size() > 1 &&
+                          std::cmp_equal(port.shape[1], signature.fixed_history_);
+      if (feature->per_item) feature->step /= signature.fixed_history_;
+    }
     signature.features_.push_back(*std::move(feature));
   }
   RETURN_IF_ERROR(complaints.status());
@@ -204,6 +216,19 @@ v1::CandidatesRequest Signature::WithoutNewest(const v1::CandidatesRequest& requ
   return earlier;
 }
 
+void Signature::CopyInputs(const v1::CandidatesRequest& request, v1::CandidatesRequest& copy) const {
+  *copy.mutable_item_ids() = request.item_ids();
+  *copy.mutable_weights() = request.weights();
+  for (const FeatureInput& input : features_) {
+    const v1::Feature& given = request.features().at(input.name);
+    v1::Feature& feature = (*copy.mutable_features())[input.name];
+    *feature.mutable_ints() = given.ints();
+    *feature.mutable_floats() = given.floats();
+    *feature.mutable_doubles() = given.doubles();
+    *feature.mutable_strings() = given.strings();
+  }
+}
+
 Ort::Value Signature::FillHistory(const HistoryInput& input, Requests rows, size_t slots) const {
   const size_t width = input.kind == HistoryInput::kLength ? 1 : slots;
   std::vector<int64_t> shape = {std::ssize(rows), static_cast<int64_t>(width)};
@@ -239,13 +264,14 @@ Ort::Value Signature::FillFeature(const FeatureInput& input, Requests rows, size
   Ort::Value tensor = NewTensor(shape, input.type);
   for (size_t row = 0; row < rows.size(); ++row) {
     const v1::Feature& feature = rows[row]->features().at(input.name);
+    const size_t used = std::min(SizeOf(feature), width);
     // A new tensor of strings holds empty ones.
-    for (size_t i = (row * width) + (pad_left_ ? width - SizeOf(feature) : 0);
-         const std::string& text : feature.strings())
+    for (size_t i = (row * width) + (pad_left_ ? width - used : 0);
+         const std::string& text : feature.strings() | std::views::drop(SizeOf(feature) - used))
       std::ranges::copy(text, tensor.GetResizedStringTensorElementBuffer(i++, text.size()));
     WithElementType(input.type, [&]<typename T>(T zero) {
-      const std::span out = Pad(std::span(tensor.GetTensorMutableData<T>() + (row * width), width),
-                                SizeOf(feature), pad_left_, zero);
+      const std::span out =
+          Pad(std::span(tensor.GetTensorMutableData<T>() + (row * width), width), used, pad_left_, zero);
       if (!feature.doubles().empty()) {
         CopyNewest(feature.doubles(), out);
       } else {

@@ -20,9 +20,9 @@ struct FeatureInput {
   std::string name;
   ONNXTensorElementDataType type;
   std::vector<int64_t> row_shape;  // without the batch axis; at most one size is free (-1)
-  size_t step = 1;                 // the product of the fixed sizes
+  size_t step = 1;                 // the product of the fixed sizes, but for the history's
   bool free = false;
-  bool per_item = false;  // the free axis is the history's, so rows are padded as the history is
+  bool per_item = false;  // its first axis is the history's, so rows are padded and cut as the history is
 };
 
 size_t SizeOf(const v1::Feature& feature);
@@ -48,6 +48,9 @@ class Signature {
   // The newest `views` of an accepted request. Of a blank request, one with features that are all zero.
   v1::CandidatesRequest Shorten(const v1::CandidatesRequest& request, size_t views) const;
   v1::CandidatesRequest WithoutNewest(const v1::CandidatesRequest& request) const;
+
+  // Copies what the tower reads of an accepted request, and nothing else that its sender has put in.
+  void CopyInputs(const v1::CandidatesRequest& request, v1::CandidatesRequest& copy) const;
 
   // The tensors for accepted requests, in the order of names(). Throws Ort::Exception.
   std::vector<Ort::Value> Fill(Requests requests, size_t slots) const;

@@ -175,7 +175,7 @@ std::vector<absl::Status> Tower::Embed(Requests requests, size_t padding, double
     call.set_ports(serialised_ports_);
     for (const Batch batch : batches) {
       pb::TowerRun& run = *call.add_runs();
-      for (const Row& row : batch) *run.add_requests() = *requests[row.request];
+      for (const Row& row : batch) signature_->CopyInputs(*requests[row.request], *run.add_requests());
       run.set_slots(batch.back().slots);
       const double stretch = 1 + (4.0 * static_cast<double>(batch.size() * run.slots()) / kMaxRequestIds);
       run.set_cpu_seconds(std::clamp(patience * stretch, least, kLongestRun));

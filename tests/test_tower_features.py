@@ -1,0 +1,30 @@
+"""A feature for each view follows a history of fixed length."""
+
+import numpy as np
+import pytest
+from test_towers import ask_together
+from towers import POOLING, histories, history_inputs, item_vectors, tower, write_run
+
+SLOTS = 16
+
+
+def watched(request):
+    return request | {"features": {"watched": {"floats": request["weights"][::-1]}}}
+
+
+@pytest.mark.parametrize("sample", ["any", "full"])
+def test_a_feature_for_each_view_is_fitted_to_a_fixed_length(start_cluster, tmp_path, sample):
+    model = tower(
+        pooling="share = Mul(weights, watched)" + POOLING.replace("weights", "share"),
+        inputs=f"{history_inputs(history=SLOTS)}, float[batch,{SLOTS}] watched",
+    )
+    given = list(histories(600))
+    if sample == "full":
+        given = [{key: one[key][:SLOTS] for key in one} for one in given if len(one["item_ids"]) >= SLOTS]
+    cluster = start_cluster(2, 1)
+    cluster.publish(write_run(tmp_path, model, map(watched, given)))
+    requests = [watched(one) for one in histories(40, seed=2)]
+    for request, answer in zip(requests, ask_together(cluster, requests), strict=True):
+        shares = np.multiply(request["weights"], request["features"]["watched"]["floats"])[-SLOTS:]
+        right = shares @ item_vectors()[request["item_ids"][-SLOTS:]]
+        np.testing.assert_allclose(answer.user_vector, right, atol=1e-4)
