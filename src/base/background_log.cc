@@ -1,9 +1,7 @@
 #include "base/background_log.h"
 
-#include <poll.h>
 #include <unistd.h>
 
-#include <cerrno>
 #include <chrono>
 #include <condition_variable>
 #include <csignal>
@@ -16,6 +14,7 @@
 #include "absl/log/globals.h"
 #include "absl/log/log_sink_registry.h"
 #include "absl/strings/str_cat.h"
+#include "base/file.h"
 
 namespace genpin {
 namespace {
@@ -23,15 +22,7 @@ namespace {
 constexpr size_t kMostBytes = 1 << 20;
 constexpr std::chrono::seconds kLongestFlush{1};
 
-void Write(std::string_view text) {
-  while (!text.empty()) {
-    const ssize_t written = write(STDERR_FILENO, text.data(), text.size());
-    if (written < 0 && errno != EAGAIN && errno != EINTR) return;
-    pollfd room{.fd = STDERR_FILENO, .events = POLLOUT, .revents = 0};
-    if (written < 0) poll(&room, 1, -1);
-    if (written > 0) text.remove_prefix(written);
-  }
-}
+void Write(std::string_view text) { WriteAll(STDERR_FILENO, text); }
 
 }  // namespace
 

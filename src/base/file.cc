@@ -1,6 +1,7 @@
 #include "base/file.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -21,6 +22,13 @@ uint64_t BlockStart(uint64_t offset) { return offset / kCacheBlock * kCacheBlock
 absl::Status Failure(std::string_view action, const Path& path) {
   const int error = errno;
   return absl::ErrnoToStatus(error, absl::StrCat("cannot ", action, " ", path.string()));
+}
+
+// After a call that failed: whether to make it again, now that the descriptor is ready.
+bool AwaitRetry(int descriptor, int16_t event) {
+  if (errno != EAGAIN) return errno == EINTR;
+  pollfd ready{.fd = descriptor, .events = event, .revents = 0};
+  return poll(&ready, 1, -1) >= 0 || errno == EINTR;
 }
 
 }  // namespace
@@ -104,15 +112,28 @@ void File::Uncache(uint64_t begin, uint64_t end) const {
 
 absl::StatusOr<std::string> ReadFile(const Path& path) {
   ASSIGN_OR_RETURN(const File file, File::Open(path, O_RDONLY));
-  // Reads to the end, since files under /proc and /sys do not know their size.
+  // Files under /proc and /sys do not know their size.
+  return ReadToEnd(file.descriptor(), path);
+}
+
+absl::StatusOr<std::string> ReadToEnd(int descriptor, const Path& name) {
   std::string content;
   for (char buffer[1 << 16];;) {
-    const ssize_t got = read(file.descriptor(), buffer, sizeof buffer);
-    if (got < 0 && errno == EINTR) continue;
-    if (got < 0) return Failure("read", path);
+    const ssize_t got = read(descriptor, buffer, sizeof buffer);
+    if (got < 0 && AwaitRetry(descriptor, POLLIN)) continue;
+    if (got < 0) return Failure("read", name);
     if (got == 0) return content;
     content.append(buffer, got);
   }
+}
+
+int WriteAll(int descriptor, std::string_view bytes) {
+  while (!bytes.empty()) {
+    const ssize_t put = write(descriptor, bytes.data(), bytes.size());
+    if (put < 0 && !AwaitRetry(descriptor, POLLOUT)) return errno;
+    if (put > 0) bytes.remove_prefix(put);
+  }
+  return 0;
 }
 
 absl::Status SyncDirectory(const Path& directory) {

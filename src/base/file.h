@@ -48,6 +48,10 @@ class File {
 };
 
 absl::StatusOr<std::string> ReadFile(const Path& path);
+// These two also take a pipe or a socket, and wait for one that does not block. `name` is for errors.
+absl::StatusOr<std::string> ReadToEnd(int descriptor, const Path& name);
+// Returns 0, or an errno.
+int WriteAll(int descriptor, std::string_view bytes);
 
 // Makes the creations and renames in `directory` durable.
 absl::Status SyncDirectory(const Path& directory);

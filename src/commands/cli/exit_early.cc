@@ -3,15 +3,15 @@
 // that, even from a static initialiser.
 #include <cstdio>
 #include <cstdlib>
-#include <iostream>
+
+#include "commands/cli/standard_streams.h"
 
 namespace genpin {
 namespace {
 
 void FlushAndExit(int code, void* /*unused*/) {
-  std::cout.flush();
   std::fflush(nullptr);
-  std::_Exit(code);
+  std::_Exit(CloseStandardOutput() || code != 0 ? code : 1);
 }
 
 [[maybe_unused]] const int kRegistered = on_exit(FlushAndExit, nullptr);

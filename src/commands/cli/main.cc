@@ -7,6 +7,7 @@
 #include "absl/log/globals.h"
 #include "absl/log/initialize.h"
 #include "commands/cli/command.h"
+#include "commands/cli/standard_streams.h"
 #include "search/tower/child.h"
 
 namespace genpin {
@@ -48,6 +49,7 @@ void OnRun(CLI::App& command, std::function<absl::Status()> action) {
 
 int main(int argc, char** argv) try {
   genpin::ActAsTowerHostIfAsked(argv);
+  genpin::GuardStandardStreams();
   absl::InitializeLog();
   absl::SetStderrThreshold(absl::LogSeverityAtLeast::kInfo);
   std::signal(SIGPIPE, SIG_IGN);

@@ -7,7 +7,6 @@
 #include "commands/cli/catalog_lookup.h"
 #include "commands/cli/operate.h"
 #include "commands/input/id_list.h"
-#include "commands/input/ids.h"
 #include "commands/input/text_file.h"
 
 namespace genpin {
@@ -39,8 +38,8 @@ absl::StatusOr<std::vector<int64_t>> IdsOf(Arguments arguments) {
     ASSIGN_OR_RETURN(list, ReadIdList(arguments.file, arguments.column));
   }
   for (const std::string& text : arguments.ids) {
-    ASSIGN_OR_RETURN(const Id id, ParseId(text));
-    list.ids.push_back(id.value);
+    ASSIGN_OR_RETURN(const std::vector<int64_t> ids, ParseIdArgument(text));
+    list.ids.insert(list.ids.end(), ids.begin(), ids.end());
   }
   if (list.ids.empty()) {
     return absl::InvalidArgumentError("give item ids as arguments, in a --file or on standard input");
@@ -51,6 +50,8 @@ absl::StatusOr<std::vector<int64_t>> IdsOf(Arguments arguments) {
   std::cerr << "Read " << read << (read == 1 ? " id" : " ids");
   if (!list.column.empty()) std::cerr << " from column " << list.column;
   if (list.ids.size() < read) std::cerr << ", " << list.ids.size() << " of them distinct";
+  if (list.title_lines > 0)
+    std::cerr << ", below a title of " << list.title_lines << (list.title_lines == 1 ? " line" : " lines");
   std::cerr << ".\n";
   return std::move(list.ids);
 }
@@ -116,7 +117,7 @@ absl::Status Replace(Operator& cluster, const std::vector<int64_t>& ids) {
 
 void AddChange(CLI::App& command, absl::Status (*change)(Operator&, const std::vector<int64_t>&)) {
   const auto arguments = std::make_shared<Arguments>();
-  command.add_option("ids", arguments->ids, "Item ids")->delimiter(',');
+  command.add_option("ids", arguments->ids, "Item ids");
   command.add_option("--file", arguments->file, "Item ids, one a line or in CSV; - is standard input");
   command.add_option("--id-column", arguments->column, "In CSV, if several could be it");
   OnCluster(command, [=](Operator& cluster) -> absl::Status {
@@ -128,7 +129,7 @@ void AddChange(CLI::App& command, absl::Status (*change)(Operator&, const std::v
 
 absl::Status List(Operator& cluster) {
   ASSIGN_OR_RETURN(const std::vector<int64_t> ids, cluster.ListTakedowns());
-  for (const int64_t id : ids) std::cout << id << '\n';
+  if (!ids.empty()) std::cout << absl::StrJoin(ids, "\n") + "\n";
   return absl::OkStatus();
 }
 

@@ -1,7 +1,5 @@
 #include "commands/input/id_list.h"
 
-#include <arrow/csv/options.h>
-#include <arrow/csv/parser.h>
 #include <re2/re2.h>
 
 #include <algorithm>
@@ -9,68 +7,26 @@
 #include <set>
 
 #include "absl/strings/ascii.h"
+#include "absl/strings/match.h"
 #include "absl/strings/str_format.h"
 #include "absl/strings/str_join.h"
+#include "absl/strings/str_split.h"
+#include "absl/strings/strip.h"
 #include "base/status.h"
+#include "commands/input/csv_rows.h"
 #include "commands/input/ids.h"
 
 namespace genpin {
 namespace {
 
-using Row = std::vector<std::string>;
+using Row = CsvRows::Row;
+
+// Any more are taken for another list.
+constexpr size_t kMostTitleLines = 8;
 
 absl::Status BadLine(size_t line, std::string_view problem) {
   return absl::InvalidArgumentError(absl::StrFormat("line %d: %s", line, problem));
 }
-
-// The one that `line` has most of.
-char DelimiterOf(std::string_view line) {
-  return std::ranges::max({',', ';', '\t', '|'}, {}, [&](char c) { return std::ranges::count(line, c); });
-}
-
-// Takes CSV apart a row at a time, since the lines above a header need not have its width.
-class Rows {
- public:
-  // `text` ends with a newline.
-  explicit Rows(std::string_view text) : rest_(text) {}
-
-  bool done() const { return rest_.empty(); }
-  size_t line() const { return line_; }  // on which the last row began
-  std::string_view NextLine() const { return rest_.substr(0, rest_.find('\n')); }
-
-  // Its cells have no white space around them.
-  absl::StatusOr<Row> Next(char delimiter) {
-    line_ = next_line_;
-    arrow::csv::ParseOptions options;
-    options.delimiter = delimiter;
-    options.newlines_in_values = true;
-    options.ignore_empty_lines = false;
-    // The parser takes memory for all that it is given, so give it more lines only while a quote is open.
-    for (std::string_view lines; lines.size() < rest_.size();) {
-      lines = rest_.substr(0, rest_.find('\n', std::min(2 * lines.size(), rest_.size() - 1)) + 1);
-      arrow::csv::BlockParser parser(options, /*num_cols=*/-1, /*first_row=*/-1, /*max_num_rows=*/1);
-      uint32_t used = 0;
-      if (parser.Parse(lines, &used).ok() && parser.num_rows() == 1) return Take(parser, used);
-    }
-    return BadLine(line_, "a quote is never closed");
-  }
-
- private:
-  Row Take(const arrow::csv::BlockParser& parser, size_t used) {
-    next_line_ += std::ranges::count(rest_.substr(0, used), '\n');
-    rest_.remove_prefix(used);
-    Row row;
-    (void)parser.VisitLastRow([&](const uint8_t* data, uint32_t size, bool) {
-      row.emplace_back(absl::StripAsciiWhitespace({reinterpret_cast<const char*>(data), size}));
-      return arrow::Status::OK();
-    });
-    return row;
-  }
-
-  std::string_view rest_;
-  size_t line_ = 0;
-  size_t next_line_ = 1;
-};
 
 bool IsBlank(const Row& row) { return std::ranges::all_of(row, &std::string::empty); }
 size_t FilledCells(const Row& row) { return row.size() - std::ranges::count(row, ""); }
@@ -79,6 +35,7 @@ struct Header {
   Row names;  // empty if the list has none
   size_t column = 0;
   char delimiter = ',';
+  size_t title_lines = 0;
 };
 
 absl::Status CannotTell(size_t line, const Row& columns) {
@@ -92,30 +49,118 @@ Row Pick(const Row& row, const auto& columns) {
   return picked;
 }
 
+bool IsMissingNumber(std::string_view cell) {
+  static const LazyRE2 kMissingNumber = {"(?i)nan|#?n/?a|null|none|inf|infinity"};
+  return RE2::FullMatch(cell, *kMissingNumber);
+}
+
+std::string WithoutDates(std::string_view cell) {
+  static const LazyRE2 kDateOrTime = {
+      R"((\b(19|20)\d\d[-/.]\d\d?([-/.]\d\d?)?(T|\b))|\b\d\d?[-/.](\d\d?|[[:alpha:]]{3})[-/.]\d\d(\d\d)?\b)"
+      R"(|\d\d?:\d\d(:\d\d([.,]\d+)?)?(Z|[-+]\d\d(:?\d\d)?)?)"};
+  std::string text(cell);
+  RE2::GlobalReplace(&text, *kDateOrTime, "");
+  return text;
+}
+
+// Whether all of `cell` could stand for an item, in a form that is no id: a link, a code, a number that was
+// formatted or lost, or several numbers.
+bool CouldNameItem(std::string_view cell) {
+  static const LazyRE2 kForms = {R"(\S*(\d|\xEF\xBC[\x90-\x99]|://|www\.)\S*|[^[:alpha:]]*\d[^[:alpha:]]*)",
+                                 RE2::Latin1};
+  return IsMissingNumber(cell) || RE2::FullMatch(absl::StripAsciiWhitespace(WithoutDates(cell)), *kForms);
+}
+
+// The same, or there is such a thing among its words. A year is none.
+bool CouldMentionItem(std::string_view cell) {
+  static const LazyRE2 kYear = {R"(\b(19|20)\d\d\b)"};
+  static const LazyRE2 kMention = {R"(\d{4}|\d[,.' ]\d{3}|://)"};
+  std::string text = WithoutDates(cell);
+  RE2::GlobalReplace(&text, *kYear, "");
+  return RE2::PartialMatch(text, *kMention);
+}
+
+// What stands above a header is passed over, so it must not be a list of its own.
+class Title {
+ public:
+  void Add(const CsvRows& rows, char delimiter) {
+    size_t number = rows.line();
+    for (const std::string_view line : absl::StrSplit(rows.text(), '\n')) {
+      const Row cells = CsvRows::SplitPlainly(line, delimiter);
+      if (!IsBlank(cells) && doubt_.ok() && !IsPlausible(cells)) {
+        doubt_ = BadLine(number, "it is above the header, but could be a row; move it below, or delete it");
+      }
+      ++number;
+    }
+  }
+
+  absl::StatusOr<size_t> Lines() const {
+    RETURN_IF_ERROR(doubt_);
+    return lines_;
+  }
+
+ private:
+  bool IsPlausible(const Row& cells) {
+    // One line may give a ticket's number.
+    if (std::ranges::any_of(cells, CouldMentionItem)) ++mentions_;
+    return ++lines_ <= kMostTitleLines && mentions_ <= 1 && std::ranges::none_of(cells, CouldNameItem);
+  }
+
+  size_t lines_ = 0;
+  size_t mentions_ = 0;
+  absl::Status doubt_;
+};
+
+// A quote that someone opened and did not close ends at the next, and makes one cell of the rows in between.
+// `id` is the id of the row that was read last.
+absl::Status CheckNoRowInside(const CsvRows& rows, const Header& header, std::string_view id) {
+  if (!absl::StrContains(rows.text(), '\n')) return absl::OkStatus();
+  const auto refuse = [&](size_t line, std::string_view what) {
+    return BadLine(rows.line(),
+                   absl::StrFormat("a quote opens here, and runs on to line %d, %s; close the quote, "
+                                   "or keep the cell on one line",
+                                   line, what));
+  };
+  size_t number = rows.line();
+  for (const std::string_view line : absl::StrSplit(rows.text(), '\n')) {
+    const Row cells = CsvRows::SplitPlainly(line, header.delimiter);
+    if (cells.size() >= header.names.size() && cells[header.column] != id &&
+        LooksLikeId(cells[header.column]))
+      return refuse(std::max(number, rows.line() + 1), "which could be a row");
+    ++number;
+  }
+  return rows.IsWellQuoted(header.delimiter) ? absl::OkStatus()
+                                             : refuse(number - 1, "where it ends inside a cell");
+}
+
 // Moves `rows` past the header. That is the first row to name the ids, unless a row above it holds one.
 // Failing that, it is a first row of one cell of letters, which cannot be a mistyped id.
-absl::StatusOr<Header> ReadHeader(Rows& rows, const std::string& wanted) {
-  std::optional<Rows> after_first;
+absl::StatusOr<Header> ReadHeader(CsvRows& rows, const std::string& wanted) {
+  std::optional<CsvRows> after_first;
   Header first;
-  for (Rows ahead = rows; !ahead.done();) {
-    const char delimiter = DelimiterOf(ahead.NextLine());
+  Title title;
+  for (CsvRows ahead = rows; !ahead.done();) {
+    const char delimiter = ahead.GuessDelimiter();
     ASSIGN_OR_RETURN(Row row, ahead.Next(delimiter));
     if (const std::vector<size_t> found = FindIdColumns(row, wanted); !found.empty()) {
       if (found.size() > 1) return CannotTell(ahead.line(), Pick(row, found));
       rows = ahead;
-      return Header{std::move(row), found[0], delimiter};
+      Header header{std::move(row), found[0], delimiter};
+      ASSIGN_OR_RETURN(header.title_lines, title.Lines());
+      RETURN_IF_ERROR(CheckNoRowInside(rows, header, ""));
+      return header;
     }
     if (!after_first && !IsBlank(row)) {
       after_first = ahead;
       first = {row, 0, delimiter};
     }
     if (std::ranges::any_of(row, [](const std::string& cell) { return ParseId(cell).ok(); })) break;
+    title.Add(ahead, delimiter);
   }
   if (!after_first) return Header{};
   const auto is_words = [](const std::string& cell) {
     static const LazyRE2 kWords = {"[[:alpha:]_ ]*"};
-    static const LazyRE2 kMissingNumber = {"(?i)nan|na|null|none|inf|infinity"};
-    return RE2::FullMatch(cell, *kWords) && !RE2::FullMatch(cell, *kMissingNumber);
+    return RE2::FullMatch(cell, *kWords) && !IsMissingNumber(cell);
   };
   if (wanted.empty() && !std::ranges::all_of(first.names, is_words))
     return Header{.delimiter = first.delimiter};
@@ -125,20 +170,30 @@ absl::StatusOr<Header> ReadHeader(Rows& rows, const std::string& wanted) {
   return first;
 }
 
-// Refuses a header that does not say what its ids are of, if another column holds some too. pandas and R put
-// row labels first, without a name, and a column called id outranks those.
-absl::Status CheckNoRival(Rows rows, const Header& header) {
+// Refuses a header that does not say what its ids are of, if another column could hold the items. pandas and
+// R put row labels first, without a name, and a column called id outranks those.
+absl::Status CheckNoRival(CsvRows rows, const Header& header) {
+  static const LazyRE2 kOfItems = {
+      "(.*(video|item|clip|movie|film|content|asset|media|post|url|link)s?|vid)(no|nr|number|code|key|ref)?"};
   const size_t line = rows.line();
   const Row& names = header.names;
   const size_t first = names[0].empty() && !FindIdColumns(names, "").empty() ? 1 : 0;
   std::set<size_t> rivals = {header.column};
+  int64_t count = 0;
+  bool numbers_rows = true;
   while (!rows.done()) {
     ASSIGN_OR_RETURN(const Row row, rows.Next(header.delimiter));
+    if (IsBlank(row) || row == names || row.size() <= header.column) continue;
+    numbers_rows = row[header.column] == absl::StrCat(++count) && numbers_rows;
     for (size_t i = first; i < std::min(row.size(), names.size()); ++i) {
-      if (i != header.column && LooksLikeId(row[i])) rivals.insert(i);
+      if (row[i].empty() || rivals.contains(i)) continue;
+      const bool names_item = CouldNameItem(row[i]) && !IsMissingNumber(row[i]);
+      if (names_item || CouldMentionItem(row[i]) || RE2::FullMatch(PlainName(names[i]), *kOfItems))
+        rivals.insert(i);
     }
   }
-  return rivals.size() > 1 ? CannotTell(line, Pick(names, rivals)) : absl::OkStatus();
+  if (rivals.size() > 1) return CannotTell(line, Pick(names, rivals));
+  return numbers_rows && count > 1 && FilledCells(names) > 1 ? CannotTell(line, names) : absl::OkStatus();
 }
 
 // "1,234,567", or an id beside a count, would take down other items.
@@ -158,9 +213,10 @@ absl::StatusOr<Id> IdIn(const Row& row, const Header& header) {
 
 absl::StatusOr<IdList> ParseIdList(std::string_view text, const std::string& column) {
   const std::string ended = absl::StrCat(text, "\n");
-  Rows rows(ended);
+  CsvRows rows(ended);
   ASSIGN_OR_RETURN(const Header header, ReadHeader(rows, column));
-  IdList list{.column = header.names.empty() ? "" : header.names[header.column]};
+  IdList list{.column = header.names.empty() ? "" : header.names[header.column],
+              .title_lines = header.title_lines};
   if (column.empty() && header.names.size() > 1 && !NamesItems(list.column)) {
     RETURN_IF_ERROR(CheckNoRival(rows, header));
   }
@@ -169,10 +225,26 @@ absl::StatusOr<IdList> ParseIdList(std::string_view text, const std::string& col
     // Lists that were joined repeat their header.
     if (IsBlank(row) || row == header.names) continue;
     const absl::StatusOr<Id> id = IdIn(row, header);
+    RETURN_IF_ERROR(CheckNoRowInside(rows, header, header.column < row.size() ? row[header.column] : ""));
     if (!id.ok()) return BadLine(rows.line(), id.status().message());
     list.ids.push_back(id->value);
   }
   return list;
+}
+
+absl::StatusOr<std::vector<int64_t>> ParseIdArgument(std::string_view text) {
+  static const LazyRE2 kGrouped = {R"([-+]?[1-9]\d{0,2}(,\d\d)*(,\d{3})+)"};
+  if (RE2::FullMatch(absl::StripAsciiWhitespace(text), *kGrouped)) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "\"%s\" could be one id or several; leave the commas out of one, or put spaces between several",
+        text));
+  }
+  std::vector<int64_t> ids;
+  for (const std::string_view part : absl::StrSplit(absl::StripSuffix(text, ","), ',')) {
+    ASSIGN_OR_RETURN(const Id id, ParseId(part));
+    ids.push_back(id.value);
+  }
+  return ids;
 }
 
 }  // namespace genpin

@@ -14,7 +14,7 @@ TEST(ParseIdList, ReadsListsAsSpreadsheetsSaveThem) {
            "12\n\n -3 \n9007199254740993",
            "12.0,,\n\"-3\",,\n,,\n9007199254740993,,\n",
            "clip\n12\n18446744073709551613\n9007199254740993\n",
-           "views,Item ID,why\n5,12,\"spam, and\n44,55,more\"\n,,\n6,-3,5\" nails\n7,9007199254740993,\n",
+           "views,Item ID,why\n5,12,\"spam, and\n44,more\"\n,,\n6,-3,5\" nails\n7,9007199254740993,\n",
            "sep=;\nRemoved on 5 May\n\nwhy;video_id\n1,5;12\na;-3\nwhy;video_id\nb;9007199254740993",
            "id\titem_id\n1\t12\n2\t-3\n3\t9007199254740993\n",
        }) {
@@ -71,6 +71,69 @@ TEST(ParseIdList, NeitherSkipsNorAltersAnId) {
        }) {
     EXPECT_THAT(ParseIdList(text, "").status().message(), HasSubstr(cause)) << text;
   }
+}
+
+TEST(ParseIdList, AStrayQuoteSwallowsNoRow) {
+  for (const auto& [text, cause] : std::vector<std::pair<std::string, std::string>>{
+           {"video_id\ttitle\n1\t\"I never\n2\tb\n3\tHe said \"no\" twice\n", "line 2: a quote opens here"},
+           {"video_id,note\n1,a\n2,\"second notice\n3,\"hate speech\"\n", "line 3: a quote opens here"},
+           {"video_id,note\n1,spam\n2,\"\n3,\"\n", "line 4, which could be a row"},
+           {"title\tvideo_id\n\"cut\t1\nnails of 5\"\t2\n", "line 2: a quote opens here"},
+           {"title,video_id\n\"cut,1\n\"a, b\",2\n", "line 2: a quote opens here"},
+           {"video_id,note\n1,\"a\n1.23457E+18,b\"\n", "line 3, which could be a row"},
+           {"video_id,note\n1,\"a\nsee mail,\"b\"\n", "line 3, where it ends inside a cell"},
+           {"views,Item ID,why\n5,12,\"spam, and\n44,55,more\"\n", "line 3, which could be a row"},
+           {"video_id,\"note\n1,a\"\n2,b\n", "line 1: a quote opens here"},
+           {"\"Urgent\n1\n2\"\nvideo_id\n3\n", "line 2: it is above the header"},
+       }) {
+    EXPECT_THAT(ParseIdList(text, "").status().message(), HasSubstr(cause)) << text;
+  }
+  for (const char* text : {
+           "why,video_id\n\"two\nlines, \"\"quoted\"\"\",12\nb,34\n",
+           "video_id,why,who\n12,\"case\n2024\n\n1. spam, 2. fraud\",x\n34,,\n",
+           "video_id\ttitle\n12\t\"Best\" of all\n34\t5\" nails\n",
+           "\"video_id\",\"why it\ngoes\"\n\"12\",\"a\nb\"\n\"34\",\"\"\n",
+       }) {
+    EXPECT_THAT(ParseIdList(text, "").value_or(IdList{}).ids, ElementsAre(12, 34)) << text;
+  }
+}
+
+TEST(ParseIdList, AColumnCalledIdMayNumberTheRows) {
+  for (const std::string video : {"https://tube.example/v/1000", "tube.example/watch?v=dQw4w9", "\"2,000\"",
+                                  "'3000", "\"=\"\"3000\"\"\"", "7 8", "see 51234 and its copy", "tt5077"}) {
+    const std::string text = "ID,What,Reason\n10," + video + ",copyright\n";
+    EXPECT_THAT(ParseIdList(text, "").status().message(), HasSubstr("--id-column")) << text;
+    EXPECT_THAT(ParseIdList(text, "ID")->ids, ElementsAre(10));
+  }
+  EXPECT_THAT(ParseIdList("ID,Video\n10,Cats\n", "").status().message(), HasSubstr("--id-column"));
+  EXPECT_THAT(ParseIdList("ID,Title\n1,Cats\n2,Dogs\n", "").status().message(), HasSubstr("--id-column"));
+  for (const std::string other :
+       {"Top 10 cats of 2024", "05.01.2027", "1/5/27 9:30 PM", "2027-01-05T09:30:00.5Z", "5 January 2027",
+        "05-Jan-2027", "NULL", "legal@tube.example"}) {
+    EXPECT_THAT(ParseIdList("id,note\n5077," + other, "").value_or(IdList{}).ids, ElementsAre(5077)) << other;
+  }
+}
+
+TEST(ParseIdList, RowsAboveAHeaderAreNoTitle) {
+  for (const std::string above :
+       {"clip\n7.23457E+18\n", "link\nhttps://tube.example/v/abc\n", "clip\nNaN\n", "clip,why\n'3000,spam\n",
+        "clip\n1 234 567\n", "clip\n１２\n", "video 51234\nvideo 51235\n"}) {
+    EXPECT_THAT(ParseIdList(above + "video_id\n7\n", "").status().message(),
+                HasSubstr("line 2: it is above the header"))
+        << above;
+  }
+  const absl::StatusOr<IdList> list =
+      ParseIdList("Takedowns for ticket 123456\n\nExported:,2027-01-05 10:00\nvideo_id,why\n7,spam\n", "");
+  ASSERT_EQ(list.status(), absl::OkStatus());
+  EXPECT_EQ(list->title_lines, 2);
+}
+
+TEST(ParseIdArgument, CommasPartIdsUnlessTheyCouldGroupDigits) {
+  EXPECT_THAT(*ParseIdArgument("12,34"), ElementsAre(12, 34));
+  EXPECT_THAT(*ParseIdArgument("1234,567,"), ElementsAre(1234, 567));
+  for (const char* text : {"1,234,567", "-1,000", "12,34,567"})
+    EXPECT_THAT(ParseIdArgument(text).status().message(), HasSubstr("one id or several")) << text;
+  EXPECT_FALSE(ParseIdArgument("").ok());
 }
 
 }  // namespace

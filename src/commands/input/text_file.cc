@@ -4,9 +4,7 @@
 #include <arrow/io/compressed.h>
 #include <arrow/io/memory.h>
 #include <arrow/util/compression.h>
-
-#include <iostream>
-#include <iterator>
+#include <unistd.h>
 
 #include "absl/strings/match.h"
 #include "absl/strings/str_replace.h"
@@ -30,9 +28,8 @@ arrow::Result<std::string> Gunzip(std::string bytes) {
 }  // namespace
 
 absl::StatusOr<std::string> ReadText(const Path& path) {
-  ASSIGN_OR_RETURN(std::string text, path == kStandardInput
-                                         ? std::string(std::istreambuf_iterator<char>(std::cin), {})
-                                         : ReadFile(path));
+  ASSIGN_OR_RETURN(std::string text,
+                   path == kStandardInput ? ReadToEnd(STDIN_FILENO, NameOfText(path)) : ReadFile(path));
   if (text.starts_with("\x1f\x8b")) {
     arrow::Result<std::string> plain = Gunzip(std::move(text));
     if (!plain.ok()) {
