@@ -4,60 +4,15 @@ import asyncio
 import subprocess
 import sys
 import threading
-from concurrent.futures import ThreadPoolExecutor
 
-import grpc
 import numpy as np
 import pytest
 from grpc import StatusCode
+from scripted_gateway import ScriptedGateway
 
 from genpin import AsyncClient, Client, Refused, Request, _exchange
 from genpin.v1 import candidates_pb2 as pb
 from harness.program import ROOT, wait_until
-
-
-class ScriptedGateway:
-    """Echoes each history as its candidates, unless `refuse(request)` gives a status code."""
-
-    def __init__(self, refuse):
-        self.refuse, self.seen, self.deadlines = refuse, [], []
-        methods = {
-            "GetCandidates": grpc.unary_unary_rpc_method_handler(
-                self.unary, pb.CandidatesRequest.FromString, pb.CandidatesResponse.SerializeToString
-            ),
-            "StreamCandidates": grpc.stream_stream_rpc_method_handler(
-                self.stream, pb.RequestBatch.FromString, pb.ResponseBatch.SerializeToString
-            ),
-        }
-        handler = grpc.method_handlers_generic_handler("genpin.v1.Candidates", methods)
-        self.server = grpc.server(ThreadPoolExecutor(4), [handler])
-        self.address = f"127.0.0.1:{self.server.add_insecure_port('127.0.0.1:0')}"
-        self.server.start()
-
-    def answer(self, requests, context):
-        self.deadlines.append(context.time_remaining())
-        batch = pb.ResponseBatch()
-        for request in reversed(requests):
-            self.seen.append(request)
-            if request.min_generation > 7:
-                batch.refusals.add(tag=request.tag, code=14, reason="MIN_GENERATION")
-            elif code := self.refuse(request):
-                batch.refusals.add(tag=request.tag, code=code.value[0], message="scripted")
-            else:
-                batch.responses.add(tag=request.tag, generation=7, item_ids=request.item_ids)
-        return batch
-
-    def unary(self, request, context):
-        batch = self.answer([request], context)
-        if request.min_generation > 7:
-            context.set_trailing_metadata([("genpin-reason", "MIN_GENERATION")])
-            context.abort(StatusCode.UNAVAILABLE, "scripted")
-        if batch.refusals:
-            context.abort(self.refuse(request), "scripted")
-        return batch.responses[0]
-
-    def stream(self, batches, context):
-        return (self.answer(batch.requests, context) for batch in batches)
 
 
 @pytest.fixture
@@ -199,6 +154,118 @@ def test_an_answer_read_after_a_pause_is_dropped(gateway, connect, monkeypatch):
     assert client.get_many([Request([1])])[0].code == StatusCode.DEADLINE_EXCEEDED
     assert len(server.deadlines) == 2
     assert max(server.deadlines) < 1.1  # gRPC rounds a timeout up on the wire
+
+
+@pytest.fixture
+def pause(monkeypatch):
+    """Each call moves the client's clock on by a minute."""
+    pauses, clock = [], _exchange.now
+    monkeypatch.setattr(_exchange, "now", lambda: clock() + 60 * len(pauses))
+    return lambda: pauses.append(1)
+
+
+def long_list(midway):
+    for n in range(600):
+        if n == 300:
+            midway()
+        yield Request([n])
+
+
+@pytest.mark.parametrize("change", [None, "generation", "takedown_version"])
+def test_a_long_list_is_current_when_it_is_handed_over(gateway, connect, pause, change):
+    server = gateway()
+
+    def midway():
+        pause()
+        if change:
+            setattr(server, change, 8)
+
+    outcomes = connect(server).get_many(long_list(midway))
+    assert [each.item_ids for each in outcomes] == [[n] for n in range(600)]
+    assert {each.generation for each in outcomes} == {server.generation}
+    assert len(server.seen) == 600 + (256 if change else 0)
+
+
+def test_old_answers_for_which_no_gateway_vouches_are_not_handed_over(gateway, connect, pause):
+    server = gateway()
+
+    def midway():
+        pause()
+        server.refuse = lambda request: StatusCode.UNAVAILABLE
+
+    assert all(isinstance(each, Refused) for each in connect(server).get_many(long_list(midway)))
+
+
+def test_answers_that_were_read_before_a_pause_are_asked_for_again(gateway, connect, pause, monkeypatch):
+    server, receive = gateway(), _exchange.Exchange.receive_batch
+
+    def receive_and_sleep_through_a_cutover(exchange, batch):
+        receive(exchange, batch)
+        if server.generation == 7:
+            server.generation = 8
+            pause()
+
+    monkeypatch.setattr(_exchange.Exchange, "receive_batch", receive_and_sleep_through_a_cutover)
+    assert [each.generation for each in connect(server).get_many([Request([1])] * 10)] == [8] * 10
+
+
+def test_unsigned_ids_arrive_as_the_index_has_them(gateway, connect):
+    server, ids = gateway(), np.array([1, 2**63, 2**64 - 1, 2], np.uint64)
+    connect(server).get(Request(ids, exclude_item_ids=ids, features={"user": ids}))
+    (seen,) = server.seen
+    assert seen.item_ids == seen.exclude_item_ids == seen.features["user"].ints == [1, -(2**63), -1, 2]
+
+
+def test_numpy_booleans_are_integers(gateway, connect):
+    server, flags = gateway(), np.array([True, False])
+    features = {"array": flags, "list": list(flags), "one": flags[0]}
+    connect(server).get(Request([1], features=features, require_complete=flags[0]))
+    sent = {name: list(feature.ints) for name, feature in server.seen[0].features.items()}
+    assert sent == {"array": [1, 0], "list": [1, 0], "one": [1]}
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"item_ids": np.array([424242.0])},
+        {"item_ids": np.array([[424242]])},
+        {"exclude_item_ids": np.array([424242, None])},
+        {"exclude_item_ids": [424242 * 10**20]},
+        {"weights": np.array([1, "424242"], object)},
+        {"features": {"user": np.array([0.5, "424242"], object)}},
+        {"features": {"user": b"424242"}},
+    ],
+)
+def test_a_value_that_cannot_be_sent_as_it_is_refuses_its_request_alone(gateway, connect, fields):
+    client, bad = connect(gateway()), Request(**{"item_ids": [1, 2]} | fields)
+    with pytest.raises(Refused, match=f"INVALID_ARGUMENT: {next(iter(fields))} must be") as refused:
+        client.get(bad)
+    assert "424242" not in str(refused.value)
+    first, second = client.get_many([bad, Request([3])])
+    assert (first.code, second.item_ids) == (StatusCode.INVALID_ARGUMENT, [3])
+
+
+def test_large_requests_are_spread_over_messages_and_an_oversized_one_is_refused_alone(gateway, connect):
+    large, oversized = (Request([1], features={"words": ["x" * 1000] * count}) for count in (1500, 4500))
+    outcomes = connect(gateway()).get_many([*[large] * 3, oversized, Request([1])])
+    assert outcomes.pop(3).code == StatusCode.INVALID_ARGUMENT
+    assert [each.item_ids for each in outcomes] == [[1]] * 4
+
+
+def test_closing_an_asyncio_client_cancels_no_task(gateway):
+    async def main():
+        closing = threading.Event()
+        server = gateway(lambda request: closing.wait() and None)
+        client = AsyncClient(server.address)
+        call = asyncio.create_task(client.get(Request([1])))
+        while not server.seen:
+            await asyncio.sleep(0.001)
+        asyncio.get_running_loop().call_soon(closing.set)
+        await client.close()
+        await asyncio.wait([call])
+        return call.cancelled()
+
+    assert not asyncio.run(main())
 
 
 def test_a_timeout_that_would_void_the_cutover_promise_is_refused():

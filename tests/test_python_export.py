@@ -85,3 +85,20 @@ def test_vectors_are_recorded_for_publish_to_check(training, start_cluster, tmp_
     metadata = onnx.load(tmp_path / "other/tower.onnx").metadata_props
     assert {entry.key: entry.value for entry in metadata}["padding"] == "left"
     assert "differ from the trainer's" in cluster.start_publish(Export(tmp_path / "other")).result().stderr
+
+
+def test_an_export_is_on_the_disk_before_it_takes_its_name(training, tmp_path, monkeypatch):
+    target, synced = tmp_path / "new/export", {}
+    monkeypatch.setattr(os, "fsync", lambda file: synced.update({os.fstat(file).st_ino: target.exists()}))
+    write_export(target, **training)
+    assert {synced.get(path.stat().st_ino) for path in [target, *target.iterdir()]} == {False}
+    assert {synced.get(path.stat().st_ino) for path in [target.parent, tmp_path]} == {True}
+
+
+def test_a_tower_data_in_the_working_directory_is_no_obstacle(training, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "tower.data").write_text("of another tower")
+    write_export("export", **training)
+    written, given = (onnx.load(path).graph.initializer for path in ("export/tower.onnx", training["tower"]))
+    assert [each.raw_data for each in written] == [each.raw_data for each in given]
+    assert (tmp_path / "export/tower.data").stat().st_size > (tmp_path / "export/tower.onnx").stat().st_size

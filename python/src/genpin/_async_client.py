@@ -1,11 +1,13 @@
 """The asyncio client."""
 
+import asyncio
 from collections.abc import Iterable
 
 import grpc
 
+from genpin._answer_list import AnswerList
 from genpin._client_base import ClientBase
-from genpin._exchange import Exchange, groups
+from genpin._exchange import Exchange
 from genpin._messages import Candidates, Refused, Request
 
 
@@ -25,21 +27,23 @@ class AsyncClient(ClientBase):
         return exchange.only_answer()
 
     async def get_many(self, requests: Iterable[Request]) -> list[Candidates | Refused]:
-        """Answers in order, over the stream. Each 256 requests have a timeout of their own."""
-        outcomes = []
-        for group in groups(requests):
-            exchange = Exchange(self._gateways, group, self._timeout)
+        """Answers in order, over the stream. Every answer is current when the list is returned."""
+        answers = AnswerList(self._gateways, self._timeout)
+        for exchange in answers.exchanges(requests):
             for gateway, seconds in exchange.attempts():
                 try:
                     async for batch in gateway.stream(iter(exchange.batches()), timeout=seconds):
                         exchange.receive_batch(batch)
                 except grpc.RpcError as error:
                     exchange.fail(error)
-            outcomes += exchange.outcomes
-        return outcomes
+        return answers.outcomes()
 
     async def close(self) -> None:
-        for channel in self._gateways.close():
+        """Lets the calls that are open end first, since gRPC would cancel the tasks that made them."""
+        channels = self._gateways.close()
+        while self._gateways.has_calls():
+            await asyncio.sleep(0.01)
+        for channel in channels:
             await channel.close()
 
     async def __aenter__(self) -> "AsyncClient":

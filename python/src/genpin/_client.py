@@ -4,13 +4,14 @@ from collections.abc import Iterable
 
 import grpc
 
+from genpin._answer_list import AnswerList
 from genpin._client_base import ClientBase
-from genpin._exchange import Exchange, groups
+from genpin._exchange import Exchange
 from genpin._messages import Candidates, Refused, Request
 
 
 class Client(ClientBase):
-    """Balances and retries across gateways. Thread-safe; make one for each process, after forking."""
+    """Balances and retries across gateways. Thread-safe. Use none before the process forks."""
 
     _api = grpc
 
@@ -25,18 +26,16 @@ class Client(ClientBase):
         return exchange.only_answer()
 
     def get_many(self, requests: Iterable[Request]) -> list[Candidates | Refused]:
-        """Answers in order, over the stream. Each 256 requests have a timeout of their own."""
-        outcomes = []
-        for group in groups(requests):
-            exchange = Exchange(self._gateways, group, self._timeout)
+        """Answers in order, over the stream. Every answer is current when the list is returned."""
+        answers = AnswerList(self._gateways, self._timeout)
+        for exchange in answers.exchanges(requests):
             for gateway, seconds in exchange.attempts():
                 try:
                     for batch in gateway.stream(iter(exchange.batches()), timeout=seconds):
                         exchange.receive_batch(batch)
                 except grpc.RpcError as error:
                     exchange.fail(error)
-            outcomes += exchange.outcomes
-        return outcomes
+        return answers.outcomes()
 
     def close(self) -> None:
         for channel in self._gateways.close():

@@ -1,8 +1,8 @@
 """Deadlines and retries for a group of requests. No I/O, so both clients share it."""
 
-import itertools
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
+from typing import NamedTuple
 
 import grpc
 
@@ -24,8 +24,8 @@ from genpin.v1 import candidates_pb2 as pb
 MAX_TIMEOUT = 1.0
 MAX_ATTEMPTS = 3
 PATIENCE = 0.5  # seconds after which a silent gateway is given up for another
-REQUESTS_PER_EXCHANGE = 256
-REQUESTS_PER_MESSAGE = 16  # keeps the largest requests under gRPC's usual 4 MiB
+REQUESTS_PER_MESSAGE = 16
+MESSAGE_BYTES = 4_000_000  # One over gRPC's 4 MiB would end the stream for the other requests too.
 
 # Linux's monotonic clock stops while a machine is suspended. macOS has only that one, and it runs on.
 CLOCK = getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC)
@@ -35,10 +35,12 @@ def now() -> float:
     return time.clock_gettime(CLOCK)
 
 
-def groups(requests: Iterable[Request]) -> Iterator[list[Request]]:
-    remaining = iter(requests)
-    while group := list(itertools.islice(remaining, REQUESTS_PER_EXCHANGE)):
-        yield group
+class Currency(NamedTuple):
+    """How current an answer is."""
+
+    generation: int
+    takedown_version: int
+    sent: float  # no later than its request left
 
 
 class Exchange:
@@ -46,25 +48,44 @@ class Exchange:
 
     def __init__(self, gateways: Gateways, requests: list[Request], timeout: float) -> None:
         self._gateways = gateways
-        self._pending = dict(enumerate(map(encode, requests)))
-        for tag, message in self._pending.items():
-            message.tag = tag
         self._tried: list[Gateway] = []
-        self._deadline = now() + timeout
+        self._pending: dict[int, pb.CandidatesRequest] = {}
         unanswered = Refused(grpc.StatusCode.DEADLINE_EXCEEDED, f"no answer within {timeout} s")
         self.outcomes: list[Outcome] = [unanswered] * len(requests)
+        self.currencies: dict[int, Currency] = {}  # of the answers among them
+        for tag, request in enumerate(requests):
+            try:
+                self._add(tag, encode(request))
+            except ValueError as error:
+                self.outcomes[tag] = Refused(grpc.StatusCode.INVALID_ARGUMENT, str(error))
+        self._began = now()
+        self._deadline = self._began + timeout
+
+    def _add(self, tag: int, message: pb.CandidatesRequest) -> None:
+        message.tag, message.return_takedown_version = tag, True
+        if message.ByteSize() > MESSAGE_BYTES:
+            raise ValueError("the request is over 4 MB")
+        self._pending[tag] = message
 
     def attempts(self) -> Iterator[tuple[Gateway, float]]:
         """Yields where to send, and the seconds to allow."""
         while self._pending and len(self._tried) < MAX_ATTEMPTS and (left := self._deadline - now()) > 0:
-            self._tried.append(self._gateways.choose(self._tried))
-            has_fallback = len(self._tried) < MAX_ATTEMPTS and self._gateways.has_several()
-            yield self._tried[-1], min(left, PATIENCE) if has_fallback else left
+            with self._gateways.borrow(self._tried) as gateway:
+                self._tried.append(gateway)
+                has_fallback = len(self._tried) < MAX_ATTEMPTS and self._gateways.has_several()
+                yield gateway, min(left, PATIENCE) if has_fallback else left
 
     def batches(self) -> list[pb.RequestBatch]:
-        pending = list(self._pending.values())
-        firsts = range(0, len(pending), REQUESTS_PER_MESSAGE)
-        return [pb.RequestBatch(requests=pending[first : first + REQUESTS_PER_MESSAGE]) for first in firsts]
+        batches: list[pb.RequestBatch] = []
+        room = 0
+        for message in self._pending.values():
+            size = message.ByteSize()
+            if size > room or len(batches[-1].requests) == REQUESTS_PER_MESSAGE:
+                batches.append(pb.RequestBatch())
+                room = MESSAGE_BYTES
+            batches[-1].requests.append(message)
+            room -= size
+        return batches
 
     def only_request(self) -> pb.CandidatesRequest:
         return self._pending[0]
@@ -79,6 +100,9 @@ class Exchange:
         # gRPC checked the deadline too, but this process may have been paused since.
         if now() <= self._deadline and self._pending.pop(response.tag, None) is not None:
             self.outcomes[response.tag] = answer
+            self.currencies[response.tag] = Currency(
+                response.generation, response.takedown_version, self._began
+            )
             self._tried[-1].rest_until = 0
 
     def receive_batch(self, batch: pb.ResponseBatch) -> None:
@@ -93,7 +117,7 @@ class Exchange:
 
     def _refuse(self, tags: list[int], refusal: Refused) -> None:
         if refusal.code in GATEWAY_FAULTS and not refusal.reason:
-            self._tried[-1].rest()
+            self._gateways.failed(self._tried[-1])
         for tag in tags & self._pending.keys():
             self.outcomes[tag] = refusal
             if refusal.code not in GATEWAY_FAULTS:

@@ -2,23 +2,24 @@
 
 import asyncio
 import contextlib
-import itertools
 import random
-import ssl
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from os import PathLike
 from pathlib import Path
 from typing import Any
 
 import grpc
 
+from genpin import _forks
+from genpin._messages import Refused
 from genpin._names import Names
+from genpin._tls_files import TlsFiles
 from genpin.v1 import candidates_pb2 as pb
 
 REST_SECONDS = 2.0  # between tests of a gateway that failed
-REFRESH_SECONDS = 1.0  # also the longest that a call takes
+REFRESH_SECONDS = 1.0
 
 # The last two are what gRPC makes of a proxy's reset or error page.
 # RESOURCE_EXHAUSTED is absent: a retry would feed the overload.
@@ -36,24 +37,16 @@ CHANNEL_OPTIONS = {
     "grpc.max_receive_message_length": 64 << 20,
     "grpc.initial_reconnect_backoff_ms": 100,
     "grpc.max_reconnect_backoff_ms": 1000,
+    # A firewall or a balancer may drop an open connection in silence. Releases differ in the timeout's name.
+    "grpc.keepalive_time_ms": 5000,
+    "grpc.keepalive_timeout_ms": 3000,
+    "grpc.http2.ping_timeout_ms": 3000,
+    "grpc.keepalive_permit_without_calls": 1,
+    "grpc.http2.max_pings_without_data": 0,
 }
 
 
-def _read_pems(tls_dir: Path) -> list[bytes]:
-    identity = ["key.pem", "cert.pem"] if (tls_dir / "cert.pem").exists() else []
-    return [(tls_dir / name).read_bytes() for name in ["ca.pem", *identity]]
-
-
-def _are_usable(tls_dir: Path, pems: list[bytes]) -> bool:
-    """Whether `pems`, which were read from `tls_dir`, are whole and their key is the certificate's."""
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-    try:
-        context.load_verify_locations(tls_dir / "ca.pem")
-        if len(pems) > 1:
-            context.load_cert_chain(tls_dir / "cert.pem", tls_dir / "key.pem", password="")
-    except ssl.SSLError:
-        return False
-    return _read_pems(tls_dir) == pems
+_closing: set["asyncio.Future[None]"] = set()  # An event loop does not keep its tasks alive.
 
 
 class Gateway:
@@ -85,10 +78,16 @@ class Gateway:
             pb.RequestBatch.SerializeToString,
             pb.ResponseBatch.FromString,
         )
-        self.reserve = reserve
+        _forks.channels.add(self.channel)
+        self.reserve, self.has_reserve = reserve, address is not None
         self.rest_until = 0.0  # 0 while it is answering
         self._blocking = api is grpc
         self._background: Any = None  # kept, or it would be cancelled
+
+    def rank(self, tried: Sequence["Gateway"]) -> tuple[bool, int, bool, bool]:
+        """The lowest is chosen. A reserve may lead elsewhere, so it always beats a failed address."""
+        resting = self.rest_until > 0
+        return resting and self.has_reserve, tried.count(self), resting, self.reserve
 
     def rest(self) -> None:
         self.rest_until = time.monotonic() + REST_SECONDS
@@ -109,74 +108,88 @@ class Gateway:
 
     def close_soon(self) -> None:
         closing = self.channel.close()
-        self._background = None if self._blocking else asyncio.ensure_future(closing)
+        if not self._blocking:
+            _closing.add(task := asyncio.ensure_future(closing))
+            task.add_done_callback(_closing.discard)
 
 
 class Gateways:
-    """Takes the gateways in turn. Threads choose unlocked: a race only skews the turn."""
+    """Takes the gateways in turn. Thread-safe. Before the first call it starts nothing, and may fork."""
 
     def __init__(self, api: Any, addresses: str | Sequence[str], tls_dir: str | PathLike[str] | None) -> None:
         listed = addresses.split(",") if isinstance(addresses, str) else addresses
         self._targets = [target.strip() for target in listed if target.strip()]
         if not self._targets:
             raise ValueError("no gateway given: pass at least one host:port")
-        self._api, self._tls_dir = api, None if tls_dir is None else Path(tls_dir)
-        self._pems = _read_pems(self._tls_dir) if self._tls_dir else []
+        self._api, self._tls = api, None if tls_dir is None else TlsFiles(Path(tls_dir))
         self._names = Names(self._targets)
+        self._named: dict[str, frozenset[str]] | None = None  # as of the last refresh
         self._current: dict[tuple[str, str | None], Gateway] = {}
         self._leaving: list[Gateway] = []
-        self._refreshing, self._refreshed, self._closed = threading.Lock(), 0.0, False
-        self._turns = itertools.count(random.randrange(1 << 16))
-        self._refresh()
+        self._calls: list[Gateway] = []  # once for each open call
+        self._lock, self._refreshed, self._closed = threading.Lock(), 0.0, False
+        self._turn = random.randrange(1 << 16)
 
     def has_several(self) -> bool:
         return len(self._targets) > 1 or len(self._current) > 2
 
-    def choose(self, tried: Sequence[Gateway]) -> Gateway:
-        if time.monotonic() > self._refreshed + REFRESH_SECONDS:
-            self._refresh()
-        gateways = list(self._current.values())
-        ranks = [(tried.count(each), each.rest_until > 0, each.reserve) for each in gateways]
-        lowest = min(ranks)
-        best = [each for each, rank in zip(gateways, ranks, strict=True) if rank == lowest]
-        return best[next(self._turns) % len(best)]
+    def has_calls(self) -> bool:
+        return bool(self._calls)
+
+    @contextlib.contextmanager
+    def borrow(self, tried: Sequence[Gateway]) -> Iterator[Gateway]:
+        """Chooses the gateway for a call, and keeps its channel open meanwhile."""
+        _forks.check()
+        with self._lock:
+            if self._closed:
+                raise Refused(grpc.StatusCode.CANCELLED, "the client was closed")
+            if (
+                self._names.addresses is not self._named
+                or time.monotonic() > self._refreshed + REFRESH_SECONDS
+            ):
+                self._refresh()
+            ranks = {each: each.rank(tried) for each in self._current.values()}
+            lowest = min(ranks.values())
+            best = [each for each, rank in ranks.items() if rank == lowest]
+            self._turn += 1
+            self._calls.append(chosen := best[self._turn % len(best)])
+        try:
+            yield chosen
+        finally:
+            self._calls.remove(chosen)
+
+    def failed(self, gateway: Gateway) -> None:
+        gateway.rest()
+        self._names.hurry()
 
     def close(self) -> list[Any]:
         """Returns the channels, for the caller to close in its own way."""
+        if _forks.broken:
+            return []
         self._names.close()
-        with self._refreshing:
-            self._closed = True
-            return [gateway.channel for gateway in [*self._current.values(), *self._leaving]]
+        with self._lock:
+            gateways = [*self._current.values(), *self._leaving]
+            self._closed, self._current, self._leaving = True, {}, []
+        return [gateway.channel for gateway in gateways]
 
     def _refresh(self) -> None:
         """Follows the names and the TLS files, and tests the gateways that have rested."""
-        with self._refreshing:
-            now = time.monotonic()
-            if self._closed or (self._current and now <= self._refreshed + REFRESH_SECONDS):
-                return
-            self._refreshed = now
-            kept = {} if self._reread_pems() else dict(self._current)
-            named = self._names.addresses
-            current = {
-                (target, address): kept.get((target, address))
-                or Gateway(self._api, target, address, self._pems, reserve=target in named and not address)
-                for target in self._targets
-                for address in (None, *named.get(target, ()))
-            }
-            for gateway in self._leaving:
-                gateway.close_soon()
-            self._leaving = [old for key, old in self._current.items() if current.get(key) is not old]
-            self._current = current
-            for gateway in current.values():
-                if 0 < gateway.rest_until < now:
-                    gateway.probe()
-
-    def _reread_pems(self) -> bool:
-        """Whether they have changed. Half a renewal, or the loss of the certificate, is no change."""
-        before = self._pems
-        if self._tls_dir:
-            with contextlib.suppress(OSError):  # They are being replaced.
-                pems = _read_pems(self._tls_dir)
-                if pems != before and len(pems) >= len(before) and _are_usable(self._tls_dir, pems):
-                    self._pems = pems
-        return self._pems != before
+        self._refreshed = now = time.monotonic()
+        self._names.start()
+        kept = {} if self._tls and self._tls.reread() else self._current
+        pems = self._tls.pems if self._tls else []
+        self._named = named = self._names.addresses
+        current = {
+            (target, address): kept.get((target, address))
+            or Gateway(self._api, target, address, pems, reserve=target in named and not address)
+            for target in self._targets
+            for address in (None, *named.get(target, ()))
+        }
+        self._leaving += [old for key, old in self._current.items() if current.get(key) is not old]
+        self._current = current
+        for gateway in [each for each in self._leaving if each not in self._calls]:
+            self._leaving.remove(gateway)
+            gateway.close_soon()
+        for gateway in current.values():
+            if 0 < gateway.rest_until < now:
+                gateway.probe()

@@ -1,6 +1,7 @@
 """Requests and answers as plain Python values."""
 
-from collections.abc import Collection, Iterable, Mapping
+import operator
+from collections.abc import Callable, Collection, Iterable, Mapping
 from dataclasses import dataclass, field
 from numbers import Integral
 from typing import Any
@@ -57,30 +58,57 @@ class Refused(Exception):
 Outcome = Candidates | Refused
 
 
-def _encode_feature(feature: Feature) -> pb.Feature:
-    values: list[Any] = (
-        list(feature) if isinstance(feature, Iterable) and not isinstance(feature, str) else [feature]
-    )
+def _plain(value: Any) -> Any:
+    """NumPy's arrays and scalars as Python's own. Protobuf 4 and 5 cut an array at a value they dislike."""
+    return value.tolist() if hasattr(value, "tolist") else value
+
+
+def _int64s(values: Iterable[Any]) -> list[int]:
+    """One from 2^63 becomes the negative one with the same bits, as it does in the index."""
+    exact = map(operator.index, _plain(values))
+    return [value - 2**64 if 2**63 <= value < 2**64 else value for value in exact]
+
+
+def _encode_feature(feature: Any) -> pb.Feature:
+    feature = _plain(feature)
+    is_list = isinstance(feature, Iterable) and not isinstance(feature, str | bytes)
+    values = list(map(_plain, feature if is_list else [feature]))
     if all(isinstance(value, Integral) for value in values):
-        return pb.Feature(ints=map(int, values))
+        return pb.Feature(ints=_int64s(values))
     if all(isinstance(value, str) for value in values):
         return pb.Feature(strings=values)
     # Only the tower knows its precision. A gateway before 0.4 skips `doubles`, and would see no values.
     return pb.Feature(doubles=values, floats=values)
 
 
+def _encode_features(features: Mapping[str, Feature]) -> dict[str, pb.Feature]:
+    return {name: _encode_feature(feature) for name, feature in features.items()}
+
+
+_IDS = "integers of 64 bits; floats lose ids above 2^53"
+# For each field, its conversion and what it takes.
+_FIELDS: dict[str, tuple[Callable[[Any], Any], str]] = {
+    "item_ids": (_int64s, _IDS),
+    "weights": (lambda weights: list(_plain(weights)), "numbers"),
+    "count": (_plain, "a whole number"),
+    "exclude_item_ids": (_int64s, _IDS),
+    "features": (_encode_features, "a number, a string or a flat list of one of these for each name"),
+    "min_generation": (_plain, "a whole number"),
+    "require_complete": (_plain, "True or False"),
+    "return_user_vector": (_plain, "True or False"),
+    "model": (_plain, "a string"),
+}
+
+
 def encode(request: Request) -> pb.CandidatesRequest:
-    return pb.CandidatesRequest(
-        item_ids=request.item_ids,
-        weights=request.weights,
-        count=request.count,
-        exclude_item_ids=request.exclude_item_ids,
-        features={name: _encode_feature(feature) for name, feature in request.features.items()},
-        min_generation=request.min_generation,
-        require_complete=request.require_complete,
-        return_user_vector=request.return_user_vector,
-        model=request.model,
-    )
+    """Raises ValueError unless every value can be sent as it is."""
+    message = pb.CandidatesRequest()
+    for name, (convert, wanted) in _FIELDS.items():
+        try:
+            message.MergeFrom(pb.CandidatesRequest(**{name: convert(getattr(request, name))}))
+        except (TypeError, ValueError, OverflowError):
+            raise ValueError(f"{name} must be {wanted}") from None  # The cause would quote the value.
+    return message
 
 
 def decode(response: pb.CandidatesResponse) -> Candidates:

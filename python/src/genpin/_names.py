@@ -4,10 +4,12 @@ import contextlib
 import ipaddress
 import socket
 import threading
+import time
 import weakref
 from urllib.parse import urlsplit
 
 LOOK_UP_SECONDS = 5.0
+SHORTEST_SECONDS = 0.25  # between look-ups, while gateways fail
 
 
 def _host_and_port(target: str) -> tuple[str, int] | None:
@@ -22,35 +24,54 @@ def _host_and_port(target: str) -> tuple[str, int] | None:
     return None
 
 
+def _look_up(host: str, port: int) -> frozenset[str]:
+    found = {str(entry[4][0]) for entry in socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)}
+    return frozenset(f"[{ip}]:{port}" if ":" in ip else f"{ip}:{port}" for ip in found)
+
+
 class Names:
-    """`addresses` maps each target that is a name to its ip:port addresses. A thread replaces it."""
+    """`addresses` maps each target that is a name to its ip:port addresses, and is replaced when they change.
+
+    Each name has a thread, so that one which is not answered delays no other.
+    """
 
     def __init__(self, targets: list[str]) -> None:
         self._names = {target: name for target in targets if (name := _host_and_port(target))}
         self.addresses: dict[str, frozenset[str]] = dict.fromkeys(self._names, frozenset())
-        self._closed = threading.Event()
-        if self._names:
-            follow = threading.Thread(
-                target=Names._follow, args=(weakref.ref(self), self._closed), daemon=True
-            )
-            follow.start()
+        self._due: dict[str, threading.Event] = {}  # of the names that have their thread
+        self._lock, self._closed = threading.Lock(), False
+
+    def start(self) -> None:
+        """Starts the threads that are missing. gRPC's own look-up serves while there is none to be had."""
+        with contextlib.suppress(RuntimeError):
+            for target in self._names.keys() - self._due.keys():
+                due = threading.Event()
+                threading.Thread(
+                    target=Names._follow, args=(weakref.ref(self), target, due), daemon=True
+                ).start()
+                self._due = self._due | {target: due}
+
+    def hurry(self) -> None:
+        for due in self._due.values():
+            due.set()
 
     def close(self) -> None:
-        self._closed.set()
+        self._closed = True
+        self.hurry()
 
     @staticmethod
-    def _follow(reference: "weakref.ref[Names]", closed: threading.Event) -> None:
+    def _follow(reference: "weakref.ref[Names]", target: str, due: threading.Event) -> None:
         """Ends with its client, even one that is never closed."""
-        while not closed.is_set() and (names := reference()):
-            names._look_up()
+        while (names := reference()) and not names._closed:
+            due.clear()
+            names._update(target)
             del names
-            closed.wait(LOOK_UP_SECONDS)
+            time.sleep(SHORTEST_SECONDS)
+            due.wait(LOOK_UP_SECONDS - SHORTEST_SECONDS)
 
-    def _look_up(self) -> None:
-        for target, (host, port) in self._names.items():
-            with contextlib.suppress(OSError):  # The gateways may well outlast the name server.
-                found = {
-                    str(entry[4][0]) for entry in socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)
-                }
-                addresses = frozenset(f"[{ip}]:{port}" if ":" in ip else f"{ip}:{port}" for ip in found)
-                self.addresses = self.addresses | {target: addresses}
+    def _update(self, target: str) -> None:
+        with contextlib.suppress(OSError):  # The gateways may well outlast the name server.
+            found = _look_up(*self._names[target])
+            with self._lock:
+                if found != self.addresses[target]:
+                    self.addresses = self.addresses | {target: found}

@@ -15,10 +15,12 @@ import numpy as np
 import onnx
 from google.protobuf.json_format import MessageToDict
 from numpy.typing import ArrayLike
+from onnx.external_data_helper import set_external_data
 
 from genpin._messages import Request, encode
 
 _KNOWN_VECTORS = 64
+_LEAST_EXTERNAL_BYTES = 1024
 _PORTS = {
     "ids_input",
     "weights_input",
@@ -41,6 +43,14 @@ def _write_items(directory: Path, item_ids: ArrayLike, item_vectors: ArrayLike) 
     np.save(directory / "item_vectors.npy", vectors)
 
 
+def _initializers(graph: onnx.GraphProto) -> Iterator[onnx.TensorProto]:
+    yield from graph.initializer
+    for node in graph.node:
+        for attribute in node.attribute:
+            for inner in (attribute.g, *attribute.graphs):
+                yield from _initializers(inner)
+
+
 def _write_tower(
     directory: Path, tower: str | PathLike[str], training_run: str, ports: Mapping[str, object]
 ) -> None:
@@ -52,7 +62,11 @@ def _write_tower(
             "export the tower and the item vectors from the same run"
         )
     onnx.helper.set_model_props(model, metadata | {key: str(value) for key, value in ports.items()})
-    onnx.save(model, directory / "tower.onnx", save_as_external_data=True, location="tower.data")
+    # Not by onnx.save's own options, which fail if the working directory has a file of that name.
+    for weights in _initializers(model.graph):
+        if len(weights.raw_data) >= _LEAST_EXTERNAL_BYTES:
+            set_external_data(weights, "tower.data")
+    onnx.save(model, directory / "tower.onnx")
     for data in directory.glob("tower.data"):  # onnx makes it private, whatever the umask.
         shutil.copymode(directory / "tower.onnx", data)
 
@@ -88,10 +102,10 @@ def _unpadded_vectors(tower: Path, histories: Iterable[Request]) -> Iterator[tup
     session = onnxruntime.InferenceSession(tower, options, ["CPUExecutionProvider"])
     for request in histories:
         if (length := len(request.item_ids)) >= max(fixed, 1):
-            weights = list(request.weights) or [1] * length
+            sent = encode(request)
             rows: dict[str, np.ndarray] = {
-                "item_ids": np.array(list(request.item_ids), np.int64),
-                "weights": np.array(weights, np.float32),
+                "item_ids": np.array(sent.item_ids, np.int64),
+                "weights": np.array(sent.weights or [1] * length, np.float32),
             }
             feed = {name: np.tile(row[-fixed:], (max(batch, 1), 1)) for name, row in rows.items()}
             yield request, session.run(["user_vector"], feed)[0][0]
@@ -106,6 +120,15 @@ def _write_vectors(directory: Path, known: Iterable[tuple[Request, ArrayLike]]) 
         raise ValueError("a user vector is NaN or infinite: export a tower that takes every history")
     if answers:
         (directory / "tower.vectors.json").write_text(json.dumps({"answers": answers}))
+
+
+def _sync(paths: Iterable[Path]) -> None:
+    for path in paths:
+        descriptor = os.open(path, os.O_RDONLY)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)
 
 
 def write_export(
@@ -136,6 +159,7 @@ def write_export(
         raise ValueError("training_run is empty: give a name that no other run has")
     if target.exists():
         raise FileExistsError(f"{target} exists: write each training run to a new directory")
+    new_entries = [path for path in (target, *target.absolute().parents) if not path.exists()]
     target.parent.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory(dir=target.parent, prefix=f".{target.name}.") as scratch:
         unfinished = Path(scratch) / "export"
@@ -151,4 +175,6 @@ def write_export(
         else:
             _write_vectors(unfinished, _unpadded_vectors(unfinished / "tower.onnx", mixed))
         (unfinished / "training_run.txt").write_text(training_run + "\n")
+        _sync([*unfinished.iterdir(), unfinished])
         unfinished.rename(target)
+    _sync(path.parent for path in new_entries)

@@ -56,6 +56,9 @@ std::string ResponseJson(const v1::CandidatesResponse& response) {
   absl::StrAppend(&json, R"(,"partial":)", response.partial() ? "true" : "false");
   AppendList("missingShards", response.missing_shards(), json);
   AppendList("userVector", response.user_vector(), json);
+  // Only on request, since strict parsers refuse a field that their schema lacks.
+  if (response.takedown_version() != 0)
+    absl::StrAppend(&json, R"(,"takedownVersion":")", response.takedown_version(), "\"");
   absl::StrAppend(&json, R"(,"tag":")", response.tag(), "\"}\n");
   return json;
 }

@@ -27,11 +27,12 @@ Outcomes::~Outcomes() {
   metrics_.latency.Add(latencies_);
 }
 
-void Outcomes::Respond(Ticket& ticket, uint64_t generation, const Answer& answer,
+void Outcomes::Respond(Ticket& ticket, const Pin& pin, const Answer& answer,
                        std::span<const float> user_vector) {
   v1::CandidatesResponse& response = *BatchFor(ticket).add_responses();
   response.set_tag(ticket.request->tag());
-  response.set_generation(generation);
+  response.set_generation(pin.generation->key.id);
+  if (ticket.request->return_takedown_version()) response.set_takedown_version(pin.takedown_version);
   response.mutable_item_ids()->Add(answer.item_ids.begin(), answer.item_ids.end());
   response.mutable_scores()->Add(answer.scores.begin(), answer.scores.end());
   response.set_partial(!answer.missing_shards.empty());

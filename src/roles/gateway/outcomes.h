@@ -9,6 +9,7 @@
 #include "io/grpc/wakeups.h"
 #include "roles/gateway/intake.h"
 #include "roles/gateway/metrics.h"
+#include "roles/node/node.h"
 #include "search/plan/search_batch.h"
 
 namespace genpin {
@@ -22,7 +23,7 @@ class Outcomes {
   Outcomes& operator=(const Outcomes&) = delete;
   ~Outcomes();
 
-  void Respond(Ticket& ticket, uint64_t generation, const Answer& answer, std::span<const float> user_vector);
+  void Respond(Ticket& ticket, const Pin& pin, const Answer& answer, std::span<const float> user_vector);
   void Refuse(Ticket& ticket, const absl::Status& why);
 
  private:

@@ -204,7 +204,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
                                                 v1::Refusal::REQUIRE_COMPLETE));
     }
     if (path_.audit != nullptr) path_.audit->Offer(pin_, queries_[query], answer);
-    outcomes.Respond(ticket, generation_.key.id, answer, queries_[query].vector);
+    outcomes.Respond(ticket, pin_, answer, queries_[query].vector);
   }
 
   // A retired generation is never a reason for a partial answer.

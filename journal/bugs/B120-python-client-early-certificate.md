@@ -1,0 +1,16 @@
+# B120: the Python client took a certificate that was not yet valid
+
+**Found by** a model testing the clients.
+
+**How it showed.** It dropped its working connections for a renewed certificate that began in an hour, and every call
+failed.
+
+**Cause.** The files were parsed, but no date was checked.
+
+**Fix.** The client shakes hands with itself in memory, so OpenSSL judges the key and the dates. Files that fail are
+tried again every second.
+
+**Test.** `test_a_renewed_certificate_is_taken_only_while_it_is_valid` in `tests/test_python_connections.py`. It uses an
+interface that came with the fix; the tester's script showed the fault before, and not after.
+
+**Cost.** None.
