@@ -22,11 +22,11 @@ constexpr std::chrono::duration<double> kRememberedFor(1);
 
 }  // namespace
 
-size_t Balancer::Add(bool reserve) {
+size_t Balancer::Add(Kind kind) {
   const size_t index =
       std::ranges::find(gateways_, Gateway::State::kFree, &Gateway::state) - gateways_.begin();
   if (index == gateways_.size()) gateways_.emplace_back();
-  gateways_[index] = {.state = reserve ? Gateway::State::kReserve : Gateway::State::kInUse};
+  gateways_[index] = {.kind = kind};
   return index;
 }
 
@@ -62,8 +62,8 @@ size_t Balancer::Choose(std::span<const size_t> tried, Instant now) {
     const bool full = now < gateway.full_until;
     const bool judged = gateway.last_response - gateway.first_response >= kRememberedFor;
     const bool slow = judged && gateway.latency > slow_above && now < gateway.last_response + kSlowFor;
-    return std::tuple(std::ranges::count(tried, index), failed, gateway.state, full, gateway.unanswered,
-                      slow);
+    return std::tuple(failed && gateway.kind == Kind::kBehindName, std::ranges::count(tried, index), failed,
+                      gateway.kind == Kind::kReserve, full, gateway.unanswered, slow);
   };
   std::optional<size_t> best;
   for (size_t step = 1; step <= gateways_.size(); ++step) {

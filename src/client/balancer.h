@@ -17,9 +17,14 @@ class Balancer {
  public:
   explicit Balancer(size_t gateways = 0) : gateways_(gateways) {}
 
-  // Returns its number, which may be that of one that was removed. A `reserve` is chosen only when no other
-  // is both untried and sound.
-  size_t Add(bool reserve);
+  enum class Kind : uint8_t {
+    kAddress,     // as the user gave it
+    kBehindName,  // Once it has failed, even a reserve that was tried is the better hope.
+    kReserve,     // the name itself, which is chosen only when no other is both untried and sound
+  };
+
+  // Returns its number, which may be that of one that was removed.
+  size_t Add(Kind kind);
   // It is not chosen again. Once this has returned true, it has no requests left and its number is free.
   bool Remove(size_t gateway);
 
@@ -40,10 +45,11 @@ class Balancer {
 
  private:
   struct Gateway {
-    enum class State : uint8_t { kInUse, kReserve, kLeaving, kFree };
+    enum class State : uint8_t { kInUse, kLeaving, kFree };
 
-    bool listed() const { return state == State::kInUse || state == State::kReserve; }
+    bool listed() const { return state == State::kInUse; }
 
+    Kind kind = Kind::kAddress;
     State state = State::kInUse;
     size_t unanswered = 0;
     Instant last_answer;

@@ -95,17 +95,28 @@ TEST(Balancer, OneHopelessDeadlineBenchesNoGatewayButARunOfThemDoes) {
 
 TEST(Balancer, KeepsAReserveForRetriesAndANumberUntilItsRequestsEnd) {
   Balancer balancer(1);
-  const size_t reserve = balancer.Add(true);
+  const size_t reserve = balancer.Add(Balancer::Kind::kReserve);
   EXPECT_EQ(Choices(balancer, kStart), std::set<size_t>{0});
   const size_t tried[] = {0};
   EXPECT_EQ(balancer.Choose(tried, kStart), reserve);
   balancer.Sent(0);
   EXPECT_FALSE(balancer.Remove(0));
   EXPECT_EQ(Choices(balancer, kStart), std::set<size_t>{reserve});
-  EXPECT_EQ(balancer.Add(false), 2);
+  EXPECT_EQ(balancer.Add(Balancer::Kind::kBehindName), 2);
   balancer.Answered(0, kStart);
   EXPECT_TRUE(balancer.Remove(0));
-  EXPECT_EQ(balancer.Add(false), 0);
+  EXPECT_EQ(balancer.Add(Balancer::Kind::kBehindName), 0);
+}
+
+TEST(Balancer, RetriesOnTheNameAndNotOnItsAddressesThatHaveFailed) {
+  Balancer balancer;
+  const size_t reserve = balancer.Add(Balancer::Kind::kReserve);
+  for (const size_t gateway : {balancer.Add(Balancer::Kind::kBehindName), reserve}) {
+    balancer.Sent(gateway);
+    balancer.Failed(gateway, kStart);
+  }
+  const size_t tried[] = {reserve};
+  EXPECT_EQ(balancer.Choose(tried, kStart), reserve);
 }
 
 TEST(Balancer, AvoidsASilentGatewayButNotASlowOne) {

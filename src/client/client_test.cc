@@ -131,6 +131,27 @@ TEST_P(ClientTest, RefusesAHugeRequestWithoutSendingIt) {
   EXPECT_EQ(Connect({first.grpc})->Get(request).status().code(), StatusCode::kInvalidArgument);
 }
 
+TEST_P(ClientTest, RefusesARequestWithBrokenTextAlone) {
+  const auto client = Connect({first.grpc});
+  std::vector<v1::CandidatesRequest> requests(4);
+  requests[0].set_model("caf\xc3");
+  (*requests[1].mutable_features())["caf\xc3"].add_ints(1);
+  (*requests[2].mutable_features())["place"].add_strings("caf\xc3");
+  (*requests[3].mutable_features())["place"].add_strings("café");
+  std::vector<StatusCode> codes(requests.size());
+  std::atomic<size_t> ended = 0;
+  std::vector<ClientQuery> queries;
+  queries.reserve(requests.size());
+  for (size_t i = 0; i < requests.size(); ++i) {
+    queries.push_back(
+        {requests[i], [&, i](const Outcome& outcome) { codes[i] = outcome.status.code(), ++ended; }});
+  }
+  client->Send(std::move(queries));
+  ASSERT_TRUE(Eventually([&] { return ended == codes.size(); }));
+  constexpr StatusCode kInvalid = StatusCode::kInvalidArgument;
+  EXPECT_THAT(codes, ElementsAre(kInvalid, kInvalid, kInvalid, StatusCode::kOk));
+}
+
 TEST_P(ClientTest, TrustsOnlyItsAuthorityAndTheNamedHost) {
   const Path certs = Path(testing::TempDir()) / absl::StrCat("client-certs-", getpid());
   for (const char* name : {"ours", "theirs"}) ASSERT_TRUE(MakeCertificates(certs / name, {}).ok());
@@ -172,6 +193,22 @@ TEST_P(ClientTest, WorksWithAServerOfGrpcItself) {
                           .BuildAndStart();
   const auto client = Connect({absl::StrCat("127.0.0.1:", port)});
   for (int i = 0; i < 3; ++i) EXPECT_EQ(client->Get({}).value_or(v1::CandidatesResponse()).generation(), 3);
+}
+
+TEST(Dispatcher, SurvivesALinkThatCannotBeMadeAndMakesItLater) {
+  struct IdleLink final : Link {
+    void Send(std::vector<Attempt>) override {}
+    void Close() override {}
+  };
+  std::atomic<int> tries = 0;
+  const auto make_link = [&](const Endpoint& endpoint, const LinkReports&) {
+    if (endpoint.address == "127.0.0.1" && ++tries < 3) throw std::runtime_error("too many open files");
+    return std::make_unique<IdleLink>();
+  };
+  EXPECT_THAT(Dispatcher::Make({"127.0.0.1:1"}, make_link).status().message(),
+              testing::HasSubstr("open files"));
+  const auto client = Dispatcher::Make({"localhost:1"}, make_link).value();
+  EXPECT_TRUE(Eventually([&] { return tries == 3; }));
 }
 
 // As when the client's process is paused, with the answer already in its socket and its timer not yet run.

@@ -1,15 +1,13 @@
 #include "client/dispatcher.h"
 
 #include <algorithm>
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/ip/tcp.hpp>
-#include <map>
-#include <set>
+#include <exception>
 
 #include "absl/strings/str_cat.h"
 #include "absl/time/clock.h"
 #include "base/pause.h"
 #include "base/status.h"
+#include "base/text.h"
 
 namespace genpin {
 namespace {
@@ -20,6 +18,8 @@ using std::chrono::milliseconds;
 constexpr milliseconds kLongestTimeout(1000);
 constexpr size_t kMaxAttempts = 3;
 constexpr std::chrono::seconds kLookUpInterval(5);
+constexpr milliseconds kLookUpIntervalAfterFailure(250);
+constexpr milliseconds kNamesTick(50);
 constexpr size_t kMaxFlights = 250'000;
 // A message over gRPC's 4 MiB would end the stream for the other requests too.
 constexpr size_t kMaxRequestBytes = 4'000'000;
@@ -35,15 +35,12 @@ bool MayRetry(const absl::Status& status) {
          absl::IsInternal(status);
 }
 
-// Empty if the look-up fails.
-std::set<std::string> AddressesOf(const HostPort& name) {
-  boost::asio::io_context io;
-  boost::system::error_code error;
-  std::set<std::string> addresses;
-  for (const auto& found : boost::asio::ip::tcp::resolver(io).resolve(name.host, "", error)) {
-    addresses.insert(found.endpoint().address().to_string());
-  }
-  return addresses;
+// A gateway cannot read a message with such a string, and would end the stream for the other requests too.
+bool HasBrokenText(const v1::CandidatesRequest& request) {
+  const auto broken = [](const std::string& text) { return ValidUtf8(text) != text; };
+  return broken(request.model()) || std::ranges::any_of(request.features(), [&](const auto& feature) {
+           return broken(feature.first) || std::ranges::any_of(feature.second.strings(), broken);
+         });
 }
 
 absl::Status Closed() { return absl::CancelledError("the client was closed"); }
@@ -57,16 +54,25 @@ absl::StatusOr<std::unique_ptr<Client>> Dispatcher::Make(const std::vector<std::
   for (const std::string& address : addresses) {
     ASSIGN_OR_RETURN(gateways.emplace_back(), HostPort::Parse(address));
   }
-  return std::unique_ptr<Client>(new Dispatcher(std::move(gateways), std::move(make_link)));
+  std::unique_ptr<Dispatcher> dispatcher(new Dispatcher(std::move(gateways), std::move(make_link)));
+  try {
+    dispatcher->Start();
+  } catch (const std::exception& error) {
+    return absl::UnavailableError(absl::StrCat("cannot start the client: ", error.what()));
+  }
+  return dispatcher;
 }
 
 Dispatcher::Dispatcher(std::vector<HostPort> names, LinkMaker make_link)
-    : names_(std::move(names)), make_link_(std::move(make_link)) {
+    : names_(std::move(names)), make_link_(std::move(make_link)) {}
+
+void Dispatcher::Start() {
   // A name's reserve serves until the first look-up, and finds a new gateway when all that are known have
   // gone.
   for (size_t name = 0; name < names_.size(); ++name) {
     const bool is_address = names_[name].IsAddress();
-    AddGateway(name, is_address ? names_[name].host : "", /*reserve=*/!is_address);
+    AddGateway(name, is_address ? names_[name].host : "",
+               is_address ? Balancer::Kind::kAddress : Balancer::Kind::kReserve);
   }
   timer_ = std::thread(&Dispatcher::ExpireFlights, this);
   if (!std::ranges::all_of(names_, &HostPort::IsAddress)) {
@@ -74,36 +80,52 @@ Dispatcher::Dispatcher(std::vector<HostPort> names, LinkMaker make_link)
   }
 }
 
-size_t Dispatcher::AddGateway(size_t name, const std::string& address, bool reserve) {
+size_t Dispatcher::AddGateway(size_t name, const std::string& address, Balancer::Kind kind) {
   std::shared_ptr<Link> link =
       make_link_({names_[name], address}, {.answered = std::bind_front(&Dispatcher::OnAnswer, this),
                                            .failed = std::bind_front(&Dispatcher::OnFailure, this)});
   const absl::MutexLock lock(mutex_);
-  const size_t gateway = balancer_.Add(reserve);
+  const size_t gateway = balancer_.Add(kind);
   gateways_.resize(std::max(gateways_.size(), gateway + 1));
   gateways_[gateway] = {name, std::move(link)};
   return gateway;
 }
 
 void Dispatcher::FollowNames(const std::stop_token& stop) {
-  std::vector<std::map<std::string, size_t>> known(names_.size());  // gateways, by address
+  std::vector<ByAddress> known(names_.size());
+  std::vector<std::optional<net::LookUp>> look_ups(names_.size());
   std::vector<size_t> leaving;
+  Instant asked = Instant::min();
   do {
-    for (size_t name = 0; name < names_.size() && !stop.stop_requested(); ++name) {
-      if (names_[name].IsAddress()) continue;
-      const std::set<std::string> addresses = AddressesOf(names_[name]);
-      if (addresses.empty()) continue;  // The gateways may well outlast the name server.
-      for (const std::string& address : addresses) {
-        if (!known[name].contains(address))
-          known[name][address] = AddGateway(name, address, /*reserve=*/false);
+    const bool due = BootClock::now() >= asked + (failed_ ? kLookUpIntervalAfterFailure : kLookUpInterval);
+    if (due) asked = BootClock::now(), failed_ = false;
+    for (size_t name = 0; name < names_.size(); ++name) {
+      std::optional<net::LookUp>& look_up = look_ups[name];
+      if (due && !look_up && !names_[name].IsAddress()) look_up.emplace(names_[name].host);
+      if (const auto found = look_up ? look_up->Result() : std::nullopt) {
+        if (found->ok()) Follow(name, **found, known[name], leaving);
+        look_up.reset();
       }
-      std::erase_if(known[name], [&](const auto& entry) {
-        if (!addresses.contains(entry.first)) leaving.push_back(entry.second);
-        return !addresses.contains(entry.first);
-      });
     }
     RemoveGateways(leaving);
-  } while (Pause(stop, kLookUpInterval));
+  } while (Pause(stop, kNamesTick));
+}
+
+void Dispatcher::Follow(size_t name, const net::Addresses& addresses, ByAddress& known,
+                        std::vector<size_t>& leaving) {
+  std::erase_if(known, [&](const auto& entry) {
+    const bool gone = std::ranges::count(addresses, entry.first) == 0;
+    if (gone) leaving.push_back(entry.second);
+    return gone;
+  });
+  for (const auto& address : addresses) {
+    try {
+      if (!known.contains(address))
+        known.emplace(address, AddGateway(name, address.to_string(), Balancer::Kind::kBehindName));
+    } catch (const std::exception&) {
+      failed_ = true;  // There is no thread or descriptor to spare, so the next look-up tries again.
+    }
+  }
 }
 
 void Dispatcher::RemoveGateways(std::vector<size_t>& leaving) {
@@ -127,7 +149,7 @@ Dispatcher::~Dispatcher() {
     deadlines_.clear();
     timer_wake_.Signal();
   }
-  timer_.join();
+  if (timer_.joinable()) timer_.join();
   resolver_ = {};
   for (const Gateway& gateway : gateways_) {
     if (gateway.link) gateway.link->Close();
@@ -142,7 +164,9 @@ void Dispatcher::Send(std::vector<ClientQuery> queries) {
   std::vector<Attempt> attempts;
   attempts.reserve(queries.size());
   for (const ClientQuery& query : queries) {
-    attempts.push_back({.request = std::make_shared<std::string>(query.request.SerializeAsString()),
+    attempts.push_back({.request = HasBrokenText(query.request)
+                                       ? nullptr
+                                       : std::make_shared<std::string>(query.request.SerializeAsString()),
                         .deadline = DeadlineOf(query.request, now)});
   }
   std::vector<std::pair<const ClientQuery*, absl::Status>> refused;
@@ -176,6 +200,8 @@ void Dispatcher::Send(std::vector<ClientQuery> queries) {
 
 absl::Status Dispatcher::CheckRoomFor(const Attempt& attempt) const {
   if (closing_) return Closed();
+  if (attempt.request == nullptr)
+    return absl::InvalidArgumentError("the model, a feature's name or one of its strings is not UTF-8");
   if (attempt.request->size() > kMaxRequestBytes)
     return absl::InvalidArgumentError("the request is over 4 MB");
   if (flights_.size() >= kMaxFlights) return absl::ResourceExhaustedError("too many requests in flight");
@@ -233,6 +259,7 @@ void Dispatcher::OnFailure(uint64_t tag, const absl::Status& status) {
   const size_t gateway = flight->tried.back();
   if (MayRetry(status) && !HasReason(status)) {
     balancer_.Failed(gateway, now);
+    failed_ = true;
   } else if (absl::IsDeadlineExceeded(status)) {
     balancer_.TimedOut(gateway, flight->sent, now);
   } else if (absl::IsResourceExhausted(status)) {

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
+#include <map>
 #include <optional>
 #include <thread>
 
@@ -11,12 +13,14 @@
 #include "client/balancer.h"
 #include "client/client.h"
 #include "client/link.h"
+#include "io/net/look_up.h"
 
 namespace genpin {
 
 // The client over any kind of link: it keeps the requests in flight, their deadlines and retries.
 class Dispatcher final : public Client {
  public:
+  // May throw, for lack of a thread or a descriptor.
   using LinkMaker = std::function<std::unique_ptr<Link>(const Endpoint&, LinkReports)>;
 
   static absl::StatusOr<std::unique_ptr<Client>> Make(const std::vector<std::string>& addresses,
@@ -40,11 +44,16 @@ class Dispatcher final : public Client {
     std::shared_ptr<Link> link;
   };
 
+  using ByAddress = std::map<boost::asio::ip::address, size_t>;  // gateways
+
   Dispatcher(std::vector<HostPort> names, LinkMaker make_link);
 
-  size_t AddGateway(size_t name, const std::string& address, bool reserve);
+  // These two throw as a LinkMaker does.
+  void Start();
+  size_t AddGateway(size_t name, const std::string& address, Balancer::Kind kind);
   // Keeps a gateway for each address of the names, until `stop`.
   void FollowNames(const std::stop_token& stop);
+  void Follow(size_t name, const net::Addresses& addresses, ByAddress& known, std::vector<size_t>& leaving);
   // Closes those that have no requests left.
   void RemoveGateways(std::vector<size_t>& leaving);
 
@@ -61,6 +70,7 @@ class Dispatcher final : public Client {
 
   const std::vector<HostPort> names_;
   const LinkMaker make_link_;
+  std::atomic<bool> failed_ = false;  // a gateway has, since the last look-up
 
   absl::Mutex mutex_;  // guards all below; never held while calling a link or a callback
   Balancer balancer_;

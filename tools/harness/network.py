@@ -47,11 +47,15 @@ def _run(*command: object) -> None:
 
 
 class Network:
-    """Make one in an `isolated` test. `names` maps full names to addresses, and may be changed."""
+    """Make one in an `isolated` test. `names` maps full names to addresses, and may be changed.
+
+    Questions about the names in `silent` get no reply.
+    """
 
     def __init__(self, directory: Path, prefix: str = "10.7.0.0/24", search: str = "test") -> None:
         assert _INSIDE in os.environ
         self.names: dict[str, list[str]] = {}
+        self.silent: set[str] = set()
         self._prefix = ipaddress.ip_network(prefix)
         self._addresses = map(str, self._prefix.hosts())
         _run("ip", "link", "set", "lo", "up")
@@ -88,6 +92,8 @@ class Network:
             while size := query[at]:
                 labels.append(query[at + 1 : at + 1 + size].decode().lower())
                 at += 1 + size
+            if ".".join(labels) in self.silent:
+                continue
             kind = int.from_bytes(query[at + 1 : at + 3])
             known = [ipaddress.ip_address(each).packed for each in self.names.get(".".join(labels), [])]
             found = [each for each in known if len(each) == {1: 4, 28: 16}.get(kind)]

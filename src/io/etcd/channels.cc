@@ -7,6 +7,7 @@
 #include "absl/cleanup/cleanup.h"
 #include "absl/synchronization/mutex.h"
 #include "base/status.h"
+#include "io/net/look_up.h"
 
 namespace genpin {
 namespace {
@@ -74,7 +75,10 @@ Channels::Channels(std::vector<HostPort> servers, TlsContext tls)
     : servers_(std::move(servers)),
       tls_(std::move(tls)),
       connections_(servers_.size()),
-      dials_(servers_.size()) {}
+      dials_(servers_.size()) {
+  // A failover then finds the others' addresses known.
+  for (const HostPort& server : servers_) std::ignore = net::LookUp(server.host);
+}
 
 Channels::~Channels() { loop_.Stop(); }
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "io/frames/bulk_tls.h"
+#include "io/net/look_up.h"
 #include "io/tls/address.h"
 
 namespace genpin {
@@ -64,13 +65,13 @@ class TcpChannel final : public Channel, public std::enable_shared_from_this<Tcp
   void Dial(const std::string& address) {
     const absl::StatusOr<HostPort> peer = HostPort::Parse(address);
     if (!peer.ok()) return FailSoon(peer.status());
-    auto resolver = std::make_shared<tcp::resolver>(socket_.get_executor());
-    resolver->async_resolve(peer->host, std::to_string(peer->port),
-                            Then([this, resolver](const tcp::resolver::results_type& found) {
-                              asio::async_connect(socket_, found, Then([this](const tcp::endpoint&) {
-                                                    Open(asio::ssl::stream_base::client);
-                                                  }));
-                            }));
+    net::Resolve(
+        socket_.get_executor(), *peer, [this] { return !closed_; },
+        [this, self = shared_from_this()](const absl::StatusOr<net::Endpoints>& found) {
+          if (!found.ok()) return Fail(found.status());
+          asio::async_connect(socket_, *found,
+                              Then([this](const tcp::endpoint&) { Open(asio::ssl::stream_base::client); }));
+        });
   }
 
   void Open(asio::ssl::stream_base::handshake_type side) {

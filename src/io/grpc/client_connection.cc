@@ -6,6 +6,7 @@
 
 #include "absl/strings/numbers.h"
 #include "base/status.h"
+#include "io/net/look_up.h"
 
 namespace genpin::rpc {
 namespace {
@@ -57,17 +58,13 @@ void ClientConnection::Dial(const std::string& host, size_t first_address) {
     unanswered_ = true;
     Start();
   };
-  const auto resolver = std::make_shared<tcp::resolver>(socket().get_executor());
-  resolver->async_resolve(host, std::to_string(server_.port), tcp::resolver::numeric_service,
-                          [this, resolver, on_connected, first_address](
-                              error_code error, const tcp::resolver::results_type& found) {
-                            if (error || closed()) return Fail(error);
-                            std::vector<tcp::endpoint> addresses(found.begin(), found.end());
-                            std::ranges::rotate(
-                                addresses,
-                                addresses.begin() + static_cast<ptrdiff_t>(first_address % addresses.size()));
-                            asio::async_connect(socket(), addresses, on_connected);
-                          });
+  net::Resolve(
+      socket().get_executor(), {host, server_.port}, [this] { return !closed(); },
+      [this, on_connected, first_address](absl::StatusOr<net::Endpoints> found) {
+        if (!found.ok()) return Close(found.status());
+        std::ranges::rotate(*found, found->begin() + static_cast<ptrdiff_t>(first_address % found->size()));
+        asio::async_connect(socket(), *found, on_connected);
+      });
 }
 
 bool ClientConnection::TakesCalls() const {

@@ -4,6 +4,7 @@
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
 #include <cstddef>
 #include <stdexcept>
 #include <system_error>
@@ -16,9 +17,11 @@ namespace genpin {
 // An io_context with threads that run it.
 class EventLoop {
  public:
-  // `name` (at most 15 characters) shows in profiles. Throws, as std::thread does, if they cannot start.
+  // `name` (at most 15 characters) shows in profiles. Throws, as std::thread does, if they cannot start or
+  // there are no descriptors for the loop. Sockets and timers can then be made without an exception.
   explicit EventLoop(const char* name, size_t threads = 1)
       : name_(name), io_(threads == 1 ? BOOST_ASIO_CONCURRENCY_HINT_1 : BOOST_ASIO_CONCURRENCY_HINT_DEFAULT) {
+    std::ignore = boost::asio::steady_timer(io_);  // Asio opens its descriptors for the first one.
     if (GrowTo(threads) == threads) return;
     Stop();
     throw std::runtime_error("cannot start threads; raise the limit on processes");

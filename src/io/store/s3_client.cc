@@ -5,8 +5,6 @@
 #include <aws/core/client/DefaultRetryStrategy.h>
 
 #include <algorithm>
-#include <cstdlib>
-#include <filesystem>
 #include <mutex>
 #include <thread>
 #include <utility>
@@ -51,13 +49,6 @@ class ConfiguredKeys final : public Aws::Auth::AWSCredentialsProviderChain {
     AddProvider(std::make_shared<Aws::Auth::ProfileConfigFileAWSCredentialsProvider>());
   }
 };
-
-// libcurl's own default is a path on the machine that built it.
-std::string TrustedAuthorities() {
-  if (const char* const bundle = std::getenv("AWS_CA_BUNDLE")) return bundle;
-  const char* const red_hat = "/etc/pki/tls/certs/ca-bundle.crt";
-  return std::filesystem::exists(red_hat) ? red_hat : "/etc/ssl/certs/ca-certificates.crt";
-}
 
 absl::StatusCode CodeOf(const Aws::S3::S3Error& error) {
   using Http = Aws::Http::HttpResponseCode;
@@ -112,7 +103,6 @@ std::unique_ptr<Aws::S3::S3Client> MakeS3Client(const S3Location& location) {
   Aws::S3::S3ClientConfiguration config(
       Aws::Client::ClientConfigurationInitValues{.shouldDisableIMDS = !amazon});
   if (!location.region.empty()) config.region = location.region;
-  config.caFile = TrustedAuthorities();
   config.disableExpectHeader = true;  // saves a round trip on each write
   config.connectTimeoutMs = kConnectMs;
   config.lowSpeedLimit = 0;                                                       // see s3_transport.h

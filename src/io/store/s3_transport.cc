@@ -7,8 +7,12 @@
 #include <netinet/tcp.h>
 
 #include <algorithm>
+#include <cstdlib>
+#include <filesystem>
 #include <string>
 
+#include "absl/strings/str_cat.h"
+#include "io/net/look_up.h"
 #include "io/store/deadline.h"
 
 namespace genpin {
@@ -29,9 +33,29 @@ constexpr Duration kTimeForAByte = 500us;
 // What waits in the kernel would count as sent, and its way over a slow link as silence.
 constexpr int kMostUnsentBytes = 64 << 10;
 
+using CurlList = std::unique_ptr<curl_slist, void (*)(curl_slist*)>;
+
+// For CURLOPT_RESOLVE. libcurl's own look-up would count against the time to connect, and be thrown away.
+CurlList AddressesOf(const http::URI& uri) {
+  std::string entry;
+  for (const auto& address : net::LookUp::Known(uri.GetHost()).value_or(net::Addresses())) {
+    entry += entry.empty() ? absl::StrCat(uri.GetHost(), ":", uri.GetPort(), ":") : ",";
+    entry += address.is_v6() ? "[" + address.to_string() + "]" : address.to_string();
+  }
+  return {entry.empty() ? nullptr : curl_slist_append(nullptr, entry.c_str()), curl_slist_free_all};
+}
+
+// libcurl's own default is a path on the machine that built it.
+std::string TrustedAuthorities() {
+  if (const char* const bundle = std::getenv("AWS_CA_BUNDLE")) return bundle;
+  const char* const red_hat = "/etc/pki/tls/certs/ca-bundle.crt";
+  return std::filesystem::exists(red_hat) ? red_hat : "/etc/ssl/certs/ca-certificates.crt";
+}
+
 // The request that this thread is making.
 struct Transfer {
   Patience patience = kUsual;
+  CurlList addresses{nullptr, curl_slist_free_all};
   Instant began = BootClock::now();
   Instant moved = began;
   curl_off_t bytes = 0;
@@ -68,7 +92,7 @@ class Client final : public http::CurlHttpClient {
       Aws::Utils::RateLimits::RateLimiterInterface* writes) const override {
     const bool completes = request->GetMethod() == http::HttpMethod::HTTP_POST &&
                            request->GetQueryStringParameters().contains("uploadId");
-    transfer = {.patience = completes ? kCompletion : kUsual};
+    transfer = {.patience = completes ? kCompletion : kUsual, .addresses = AddressesOf(request->GetUri())};
     std::shared_ptr<http::HttpResponse> response = CurlHttpClient::MakeRequest(request, reads, writes);
     if (!transfer.failure.empty()) response->SetClientErrorMessage(transfer.failure);
     return response;
@@ -79,6 +103,7 @@ class Client final : public http::CurlHttpClient {
     curl_easy_setopt(handle, CURLOPT_NOPROGRESS, 0L);
     curl_easy_setopt(handle, CURLOPT_XFERINFOFUNCTION, OnProgress);
     curl_easy_setopt(handle, CURLOPT_SOCKOPTFUNCTION, OnSocket);
+    curl_easy_setopt(handle, CURLOPT_RESOLVE, transfer.addresses.get());
     // Exact, where the callback may come a second late.
     if (const Instant end = StoreDeadline::Current().end; end != Instant::max())
       curl_easy_setopt(handle, CURLOPT_TIMEOUT_MS, std::max<int64_t>(0, (end - BootClock::now()) / 1ms) + 1);
@@ -88,7 +113,9 @@ class Client final : public http::CurlHttpClient {
 class Factory final : public http::HttpClientFactory {
  public:
   std::shared_ptr<http::HttpClient> CreateHttpClient(
-      const Aws::Client::ClientConfiguration& config) const override {
+      const Aws::Client::ClientConfiguration& given) const override {
+    Aws::Client::ClientConfiguration config = given;
+    config.caFile = TrustedAuthorities();
     // The SDK's own clients, which fetch credentials, keep the short limits that it gives them.
     if (config.lowSpeedLimit != 0) return std::make_shared<http::CurlHttpClient>(config);
     return std::make_shared<Client>(config);
