@@ -33,8 +33,9 @@ std::vector<absl::Time> Expiries(const std::string& pem) {
 
 absl::Time FirstExpiry(const TlsFiles& files) {
   std::vector<absl::Time> expiries = Expiries(files.cert);
-  // While an authority is being replaced, ca.pem holds both.
+  // While an authority is being replaced, its file holds both.
   expiries.push_back(std::ranges::max(Expiries(files.authority)));
+  if (!files.client_authority.empty()) expiries.push_back(std::ranges::max(Expiries(files.client_authority)));
   return std::ranges::min(expiries);
 }
 
@@ -66,6 +67,10 @@ class Context final : public ssl::context {
     set_verify_mode(ssl::verify_peer | ssl::verify_fail_if_no_peer_cert);
     SSL_CTX_set_cert_verify_callback(native, Verify, this);
     if (side == tls_server) {
+      // A session would be resumed without a check of its certificate, even once that has expired.
+      SSL_CTX_set_session_cache_mode(native, SSL_SESS_CACHE_OFF);
+      SSL_CTX_set_options(native, SSL_OP_NO_TICKET);
+      SSL_CTX_set_num_tickets(native, 0);
       SSL_CTX_set_client_hello_cb(native, Greet, this);
     } else {
       SSL_CTX_set_cert_cb(
@@ -111,10 +116,6 @@ class Context final : public ssl::context {
   static int Greet(SSL* connection, int* /*alert*/, void* self) {
     const std::shared_ptr<const Credentials> now = Of(self);
     if (now->files.trusted.empty()) SSL_set_verify(connection, SSL_VERIFY_NONE, nullptr);
-    // A session is resumed without a check of its certificate, so only under the same authorities.
-    const size_t authorities = std::hash<std::string>()(now->files.trusted);
-    SSL_set_session_id_context(connection, reinterpret_cast<const unsigned char*>(&authorities),
-                               sizeof authorities);
     return Present(connection, *now);
   }
 

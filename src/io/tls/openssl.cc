@@ -17,6 +17,7 @@ OpenSslPtr<STACK_OF(X509)> ParseCertificates(const std::string& pem) {
   const OpenSslPtr<BIO> reader = Reader(pem);
   while (X509* cert = PEM_read_bio_X509(reader.get(), nullptr, nullptr, nullptr))
     sk_X509_push(certs.get(), cert);
+  if (ERR_GET_REASON(ERR_peek_last_error()) != PEM_R_NO_START_LINE) certs.reset(sk_X509_new_null());
   ERR_clear_error();  // or the end of the text would fail a handshake on this thread
   return certs;
 }

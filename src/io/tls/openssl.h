@@ -19,7 +19,7 @@ struct OpenSslFree {
 template <typename T>
 using OpenSslPtr = std::unique_ptr<T, OpenSslFree>;
 
-// All that the PEM text holds, in order.
+// All that the PEM text holds, in order. None if one is damaged or cut short.
 OpenSslPtr<STACK_OF(X509)> ParseCertificates(const std::string& pem);
 // Null unless the PEM text holds an unencrypted key.
 OpenSslPtr<EVP_PKEY> ParseKey(const std::string& pem);

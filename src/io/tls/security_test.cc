@@ -63,7 +63,9 @@ class TlsTest : public testing::Test {
     return Connects(*TlsClientContext(caller), *TlsServerContext(listener, audience));
   }
 
-  static bool Connects(const TlsContext& client_context, const TlsContext& server_context) {
+  // `then` gets the client's end of a connection that was made, after the server's first bytes.
+  static bool Connects(const TlsContext& client_context, const TlsContext& server_context,
+                       const std::function<void(SSL*)>& then = nullptr) {
     using Stream = boost::asio::ssl::stream<boost::asio::local::stream_protocol::socket>;
     boost::asio::io_context io;
     Stream client(io, *client_context);
@@ -74,7 +76,22 @@ class TlsTest : public testing::Test {
     client.async_handshake(Stream::client, count);
     server.async_handshake(Stream::server, count);
     io.run();
+    if (succeeded == 2 && then) {
+      char byte = 0;
+      server.write_some(boost::asio::buffer(&byte, 1));
+      client.read_some(boost::asio::buffer(&byte, 1));
+      then(client.native_handle());
+    }
     return succeeded == 2;
+  }
+
+  // Signs the file's first certificate again, after `change`.
+  static void Reissue(const Path& file, const std::string& signer, void (*change)(X509*)) {
+    const auto certs = ParseCertificates(*ReadFile(file));
+    X509* const cert = sk_X509_value(certs.get(), 0);
+    change(cert);
+    CHECK_GT(X509_sign(cert, ParseKey(*ReadFile(Root() / signer / "key.pem")).get(), EVP_sha256()), 0);
+    CHECK_EQ(PEM_write_bio_X509(OpenSslPtr<BIO>(BIO_new_file(file.c_str(), "w")).get(), cert), 1);
   }
 };
 
@@ -158,22 +175,50 @@ TEST_F(TlsTest, AFileThatVanishesDropsNeitherACheckNorAnIdentity) {
 }
 
 TEST_F(TlsTest, CertificatesThatAreNotValidYetAreNotAdopted) {
-  const auto key = ParseKey(*ReadFile(Root() / "open/authority/cluster/key.pem"));
   for (const std::string name : {"cert.pem", "ca.pem"}) {
     const std::string early = "early-" + name;
     fs::copy(Root() / "open/node", Root() / early);
     const TlsContext listener = *TlsServerContext(As(early), Audience::kMembers);
-    const auto certs = ParseCertificates(*ReadFile(Root() / early / name));
-    X509* const cert = sk_X509_value(certs.get(), 0);
-    X509_gmtime_adj(X509_getm_notBefore(cert), 600);
-    ASSERT_GT(X509_sign(cert, key.get(), EVP_sha256()), 0);
-    ASSERT_EQ(
-        PEM_write_bio_X509(OpenSslPtr<BIO>(BIO_new_file((Root() / early / name).c_str(), "w")).get(), cert),
-        1);
+    Reissue(Root() / early / name, "open/authority/cluster",
+            [](X509* cert) { X509_gmtime_adj(X509_getm_notBefore(cert), 600); });
     absl::SleepFor(absl::Milliseconds(1100));
     EXPECT_TRUE(Connects(*TlsClientContext(As("open/node")), listener)) << name;
     EXPECT_THAT(CheckExpiry(*listener).message(), HasSubstr(name + " is not valid yet"));
   }
+}
+
+TEST_F(TlsTest, NoSessionCanBeResumedWithoutItsCertificate) {
+  for (const int version : {TLS1_2_VERSION, TLS1_3_VERSION}) {
+    const TlsContext caller = *TlsClientContext(As("closed/client"));
+    SSL_CTX_set_max_proto_version(caller->native_handle(), version);
+    EXPECT_TRUE(Connects(caller, *TlsServerContext(As("closed/node"), Audience::kClients), [](SSL* client) {
+      EXPECT_FALSE(SSL_SESSION_is_resumable(SSL_get0_session(client)));
+    }));
+  }
+}
+
+TEST_F(TlsTest, AFileThatBreaksOffInItsSecondCertificateIsRefused) {
+  fs::copy(Root() / "closed/node", Root() / "cut");
+  const std::string both = *ReadFile(Root() / "other/node/ca.pem") + *ReadFile(Root() / "cut/client-ca.pem");
+  CHECK_OK(WriteFileAtomically(Root() / "cut/client-ca.pem", both + "a remark\n"));
+  EXPECT_TRUE(Connects(As("closed/client"), As("cut"), Audience::kClients));
+  CHECK_OK(WriteFileAtomically(Root() / "cut/client-ca.pem", both.substr(0, both.size() - 100)));
+  EXPECT_THAT(TlsServerContext(As("cut"), Audience::kClients).status().message(), HasSubstr("cut short"));
+}
+
+TEST_F(TlsTest, AMalformedDateIsNotValid) {
+  fs::copy(Root() / "open/node", Root() / "undated");
+  Reissue(Root() / "undated/cert.pem", "open/authority/cluster",
+          [](X509* cert) { ASN1_STRING_set(X509_getm_notAfter(cert), "301399000000Z", -1); });
+  EXPECT_THAT(TlsClientContext(As("undated")).status().message(), HasSubstr("malformed date"));
+}
+
+TEST_F(TlsTest, TheClientsAuthorityCountsTowardsTheExpiry) {
+  fs::copy(Root() / "closed/node", Root() / "ending");
+  Reissue(Root() / "ending/client-ca.pem", "closed/authority/client",
+          [](X509* cert) { X509_gmtime_adj(X509_getm_notAfter(cert), 86400); });
+  EXPECT_THAT(CheckExpiry(**TlsServerContext(As("ending"), Audience::kClients)).message(),
+              HasSubstr("expires"));
 }
 
 TEST_F(TlsTest, BadFilesAreNamed) {

@@ -17,11 +17,13 @@ enum class Needs : uint8_t { kAll, kAny };
 absl::StatusOr<std::string> ReadCertificates(const Path& path, Needs needs) {
   ASSIGN_OR_RETURN(std::string pem, ReadFile(path));
   const OpenSslPtr<STACK_OF(X509)> certs = ParseCertificates(pem);
-  std::string_view problem = " holds no certificate in PEM form";
+  std::string_view problem = " holds no certificate in PEM form, or one that is damaged or cut short";
   int valid = 0;
   for (int i = 0; i < sk_X509_num(certs.get()); ++i) {
     const X509* const cert = sk_X509_value(certs.get(), i);
-    if (X509_cmp_current_time(X509_get0_notAfter(cert)) < 0) {
+    if (ASN1_TIME_check(X509_get0_notBefore(cert)) != 1 || ASN1_TIME_check(X509_get0_notAfter(cert)) != 1) {
+      problem = " has a malformed date; issue a new one";
+    } else if (X509_cmp_current_time(X509_get0_notAfter(cert)) < 0) {
       problem = " has expired; issue a new one";
     } else if (X509_cmp_current_time(X509_get0_notBefore(cert)) > 0) {
       problem = " is not valid yet; wait for its start, or check this machine's clock";
@@ -73,8 +75,8 @@ absl::StatusOr<TlsFiles> TlsFiles::ForListener(const Security& security, Audienc
   if (audience == Audience::kMembers) {
     files.trusted = files.authority;
   } else if (!in_use.trusted.empty() || IsThere(directory / "client-ca.pem")) {
-    ASSIGN_OR_RETURN(const std::string clients, ReadCertificates(directory / "client-ca.pem", Needs::kAny));
-    files.trusted = absl::StrCat(files.authority, "\n", clients);
+    ASSIGN_OR_RETURN(files.client_authority, ReadCertificates(directory / "client-ca.pem", Needs::kAny));
+    files.trusted = absl::StrCat(files.authority, "\n", files.client_authority);
   }
   return files;
 }

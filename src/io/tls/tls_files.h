@@ -15,7 +15,8 @@ struct TlsFiles {
   static absl::StatusOr<TlsFiles> ForListener(const Security& security, Audience audience,
                                               const TlsFiles& in_use);
 
-  std::string authority;  // ca.pem
+  std::string authority;         // ca.pem
+  std::string client_authority;  // client-ca.pem, if it counts here
   // The authorities that the other side's certificate must come from. Empty if it needs none.
   std::string trusted;
   std::string cert;

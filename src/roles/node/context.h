@@ -27,7 +27,9 @@ struct NodeContext {
   bool gateway() const { return options.role == NodeOptions::Role::kGateway; }
 
   const NodeOptions options;
-  const TlsContext tls = TlsClientContext(options.security).value_or(nullptr);  // to watch its expiry
+  const TlsContext tls = TlsClientContext(options.security).value_or(nullptr);
+  // To watch the files' expiry. This one reads them all.
+  const TlsContext watched_tls = TlsServerContext(options.security, Audience::kClients).value_or(tls);
   const StoreLayout catalog;
   NodeMetrics metrics;
   Wakeups wakeups;

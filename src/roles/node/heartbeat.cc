@@ -80,7 +80,7 @@ void Heartbeat::Measure() {
   const LoadReport load = report_();
   node_.answers_a_second = load.requests_per_second;
   node_.status.SetLoad(load, memory);
-  if (node_.tls) node_.status.SetProblem(OwnStatus::Concern::kCertificate, CheckExpiry(*node_.tls));
+  if (node_.tls) node_.status.SetProblem(OwnStatus::Concern::kCertificate, CheckExpiry(*node_.watched_tls));
   node_.metrics.memory.Set(static_cast<double>(memory));
   node_.metrics.floor.Set(static_cast<double>(node_.serving.floor()));
   node_.metrics.resident.Set(static_cast<double>(node_.serving.resident_count()));
