@@ -127,3 +127,14 @@ def test_the_documented_cpp_program_builds_against_the_installed_client(served, 
     gateways = [node.grpc for node in served.nodes("gateway")]
     output = subprocess.check_output([tmp_path / "build/feed", *gateways], text=True)
     assert output == "200 items from generation 1\n"
+
+
+def test_a_body_over_the_limit_gets_a_refusal(served):
+    code, body = served.nodes("gateway")[0].fetch("/v1/candidates", b" " * (4 << 20) + b"{}")
+    assert (code, json.loads(body)["code"]) == (400, grpc.StatusCode.INVALID_ARGUMENT.value[0])
+
+
+def test_an_answer_tells_its_takedown_version_only_if_asked(served):
+    served.takedown("add", [424242])
+    assert served.query({"return_takedown_version": True})[1]["takedownVersion"] == "1"
+    assert "takedownVersion" not in served.query({})[1]

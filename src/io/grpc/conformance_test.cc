@@ -82,8 +82,15 @@ const std::string& CancelCode() {
 
 class Server : public testing::Test {
  protected:
+  // A message keeps its thread busy for a while.
   struct Silent final : ServerCall {
-    void OnMessage(std::string_view /*message*/) override {}
+    explicit Silent(Server& owner) : test(owner) {}
+    void OnMessage(std::string_view /*message*/) override {
+      test.busy.set_value();
+      std::this_thread::sleep_for(std::chrono::milliseconds(400));
+      test.free_since = BootClock::now();
+    }
+    Server& test;
     std::optional<absl::Status> Pull(std::string& /*out*/) override { return std::nullopt; }
   };
 
@@ -105,15 +112,36 @@ class Server : public testing::Test {
     return client.ReceiveFirstHeaders();
   }
 
+  net::Listener& server() { return *server_; }
+
+  std::promise<void> busy;
+  std::atomic<Instant> free_since;
+
  private:
   asio::io_context io_;
   std::unique_ptr<net::Listener> server_ =
-      Serve("127.0.0.1:0", {}, 1, {{"/s/Silent", [] { return std::make_shared<Silent>(); }}}).value();
+      Serve("127.0.0.1:0", {}, 2, {{"/s/Silent", [this] { return std::make_shared<Silent>(*this); }}})
+          .value();
 };
 
 TEST_F(Server, GivesOtherContentAnHttpError) {
-  EXPECT_THAT(Call({{"content-type", "application/json"}}).ReceiveFirstHeaders(),
-              Contains(Pair(":status", "415")));
+  for (const char* type : {"json", "grpc-web", "grpc-web-text", "grpc+json", "grpcx"}) {
+    RawPeer client = Call({{"content-type", "application/"s + type}, {"grpc-encoding", "snappy"}});
+    client.Send(NGHTTP2_DATA, 0, "\1\0\0\0\2xy"s);
+    EXPECT_THAT(client.ReceiveFirstHeaders(), Contains(Pair(":status", "415"))) << type;
+  }
+}
+
+TEST_F(Server, GivesItsWholeNoticeOfStoppingEvenIfItWasBusy) {
+  const RawPeer on_the_first_thread = Call({{"content-type", "application/grpc"}});
+  RawPeer client = Call({{"content-type", "application/grpc"}});
+  client.Send(NGHTTP2_DATA, 0, "\0\0\0\0\0"s);
+  busy.get_future().wait();
+  const Instant began = BootClock::now();
+  const std::jthread stopping([&] { server().Drain(); });
+  client.Receive(NGHTTP2_GOAWAY);
+  client.Receive(NGHTTP2_GOAWAY);
+  EXPECT_GT(BootClock::now() - std::max(began, free_since.load()), std::chrono::milliseconds(250));
 }
 
 TEST_F(Server, TellsAnUnsupportedEncodingFromABadMessage) {

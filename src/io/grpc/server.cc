@@ -9,9 +9,6 @@
 namespace genpin::rpc {
 namespace {
 
-// Long enough for the calls that a client started before it heard of the drain to arrive.
-constexpr std::chrono::milliseconds kDrainNotice(250);
-
 class ServerWorker final : public net::Worker {
  public:
   explicit ServerWorker(std::shared_ptr<Site> site)
@@ -32,11 +29,8 @@ class ServerWorker final : public net::Worker {
     connection->Serve();
   }
 
-  void Drain(std::chrono::milliseconds elapsed) override {
-    for (const auto& [id, connection] : connections_) {
-      connection->AnnounceDrain();
-      if (elapsed >= kDrainNotice) connection->Drain();
-    }
+  void Drain() override {
+    for (const auto& [id, connection] : connections_) connection->Drain();
   }
 
  private:

@@ -1,6 +1,6 @@
 #include "io/grpc/server_connection.h"
 
-#include "absl/strings/match.h"
+#include "absl/strings/ascii.h"
 #include "base/status.h"
 #include "base/text.h"
 #include "io/grpc/wakeups.h"
@@ -72,7 +72,8 @@ void ServerConnection::OnHeader(int32_t id, std::string_view name, std::string_v
   Stream* stream = Find(id);
   if (stream == nullptr) return;
   if (name == "content-type") {
-    stream->is_grpc = absl::StartsWith(value, "application/grpc");
+    const std::string_view type = absl::StripAsciiWhitespace(value.substr(0, value.find(';')));
+    stream->is_grpc = type == "application/grpc" || type == "application/grpc+proto";
   } else if (name == "grpc-encoding") {
     stream->reader.SetEncoding(value);
   } else if (name == "grpc-timeout") {
@@ -272,14 +273,15 @@ void ServerConnection::OnClosed(const absl::Status& /*why*/) {
   on_closed_();
 }
 
-void ServerConnection::AnnounceDrain() {
-  if (std::exchange(drain_announced_, true)) return;
-  nghttp2_submit_shutdown_notice(session());
-  Flush();
-}
-
 void ServerConnection::Drain() {
-  if (std::exchange(draining_, true)) return;
+  // Long enough for the calls that a client started before it heard of the drain to arrive.
+  constexpr std::chrono::milliseconds kNotice(250);
+  if (!drain_announced_) {
+    drain_announced_ = BootClock::now();
+    nghttp2_submit_shutdown_notice(session());
+    return Flush();
+  }
+  if (BootClock::now() < *drain_announced_ + kNotice || std::exchange(draining_, true)) return;
   nghttp2_submit_goaway(session(), NGHTTP2_FLAG_NONE, nghttp2_session_get_last_proc_stream_id(session()),
                         NGHTTP2_NO_ERROR, nullptr, 0);
   for (auto& [id, stream] : streams_) {

@@ -25,9 +25,8 @@ class ServerConnection final : public Connection {
   void Serve();
   void Wake(int32_t stream);
 
-  // Asks the client to start no more calls. Those already on their way are still served.
-  void AnnounceDrain();
-  // Takes no more calls, and asks the open ones to end. The connection closes after the last.
+  // Call again and again. The first call warns the client. After a moment, the connection takes no more
+  // calls and asks the open ones to end. It closes after the last.
   void Drain();
 
  private:
@@ -84,7 +83,7 @@ class ServerConnection final : public Connection {
   absl::Status last_status_;
   std::string last_message_;    // of that, encoded
   bool heard_message_ = false;  // since the last transfer
-  bool drain_announced_ = false;
+  std::optional<Instant> drain_announced_;
   bool draining_ = false;
 };
 

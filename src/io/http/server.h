@@ -38,6 +38,8 @@ struct HttpRequest {
 struct HttpRoutes {
   absl::flat_hash_map<std::string, HttpRender> get;
   absl::flat_hash_map<std::string, std::function<void(const HttpRequest&, HttpReply)>> post;
+  // Words the reply to a request that could not be read. Without it, that is plain text.
+  std::function<HttpResponse(const absl::Status&)> refuse;
 };
 
 struct HttpOptions {

@@ -12,6 +12,7 @@
 
 #include "absl/cleanup/cleanup.h"
 #include "absl/log/log.h"
+#include "absl/strings/ascii.h"
 #include "absl/strings/str_cat.h"
 #include "io/http/request_parser.h"
 #include "io/net/stamped_socket.h"
@@ -218,7 +219,8 @@ class HttpWorker::Connection {
     response.set(http::field::content_type, content.content_type);
     response.set(http::field::cache_control, "no-store");
     response.set("X-Content-Type-Options", "nosniff");
-    response.keep_alive(keep_alive);
+    // In words, since a client of HTTP/1.0 would otherwise wait for the connection to close.
+    response.set(http::field::connection, keep_alive ? "keep-alive" : "close");
     response.content_length(content.body.size());
     if (!header_only) response.body() = std::move(content.body);
     const net::Charge charge(*account_, response.body().capacity());
@@ -231,8 +233,11 @@ class HttpWorker::Connection {
   // discards input for a moment first.
   Task<bool> Reject(std::optional<HttpResponse> response) {
     if (!response) co_return false;
-    account_->budget().options().on_refusal(response->status == 400 ? absl::StatusCode::kInvalidArgument
-                                                                    : absl::StatusCode::kResourceExhausted);
+    const absl::Status why(
+        response->status == 429 ? absl::StatusCode::kResourceExhausted : absl::StatusCode::kInvalidArgument,
+        absl::StripTrailingAsciiWhitespace(response->body));
+    account_->budget().options().on_refusal(why.code());
+    if (site_.routes.refuse) response = site_.routes.refuse(why);
     if (!co_await Write(*std::move(response), false, false)) co_return false;
     beast::error_code error;
     std::ignore = socket().shutdown(Socket::shutdown_send, error);
@@ -256,7 +261,7 @@ void HttpWorker::Serve(Socket socket, net::OpenAccount account) {
   spawn(*this, std::move(socket), std::move(account));
 }
 
-void HttpWorker::Drain(std::chrono::milliseconds /*elapsed*/) {
+void HttpWorker::Drain() {
   site_->draining = true;
   beast::error_code ignored;
   for (Socket* socket : idle_) {

@@ -25,7 +25,7 @@ class HttpWorker final : public net::Worker, public std::enable_shared_from_this
 
   boost::asio::io_context& loop() override { return loop_; }
   void Serve(net::Socket socket, net::OpenAccount account) override;
-  void Drain(std::chrono::milliseconds elapsed) override;
+  void Drain() override;
   size_t connections() const override { return connections_; }
 
  private:

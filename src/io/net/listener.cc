@@ -78,19 +78,17 @@ void Listener::Deal(tcp::socket accepted) {
 
 void Listener::Drain() {
   asio::post(workers_.front()->loop(), asio::use_future([this] { acceptor_.Close(); })).get();
-  const Instant began = BootClock::now();
-  for (auto elapsed = 0ms; elapsed < kDrainTime;) {
+  for (const Instant deadline = BootClock::now() + kDrainTime; BootClock::now() < deadline;) {
     size_t connections = 0;
     for (const auto& worker : workers_) {
       const auto drain = [&] {
-        worker->Drain(elapsed);
+        worker->Drain();
         return worker->connections();
       };
       connections += asio::post(worker->loop(), asio::use_future(drain)).get();
     }
     if (connections == 0) return;
     std::this_thread::sleep_for(10ms);
-    elapsed = std::chrono::floor<std::chrono::milliseconds>(BootClock::now() - began);
   }
 }
 

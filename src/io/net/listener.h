@@ -21,8 +21,8 @@ class Worker {
 
   virtual boost::asio::io_context& loop() = 0;
   virtual void Serve(Socket socket, OpenAccount account) = 0;
-  // Called again and again, with the time since the drain began, until no worker has connections.
-  virtual void Drain(std::chrono::milliseconds elapsed) = 0;
+  // Called again and again, until no worker has connections.
+  virtual void Drain() = 0;
   virtual size_t connections() const = 0;
 };
 

@@ -70,6 +70,7 @@ class Servers final : public Frontend {
     routes.post["/v1/candidates"] = [this](const HttpRequest& request, HttpReply reply) {
       ServeJsonCall(source_, metrics_, request, std::move(reply));
     };
+    routes.refuse = JsonRefusal;
     return routes;
   }
 

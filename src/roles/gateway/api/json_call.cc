@@ -76,10 +76,9 @@ class JsonCall final : public Call {
 
   void Refuse(const absl::Status& parse_error) {
     metrics_.CountRefusal(absl::StatusCode::kInvalidArgument);
-    v1::Refusal refusal;
-    refusal.set_code(static_cast<int>(absl::StatusCode::kInvalidArgument));
-    refusal.set_message("the body is not a CandidatesRequest in JSON: " + Readable(parse_error.message()));
-    reply_([refusal = std::move(refusal)] { return Render(refusal); });
+    reply_([why = "the body is not a CandidatesRequest in JSON: " + Readable(parse_error.message())] {
+      return JsonRefusal(absl::InvalidArgumentError(why));
+    });
   }
 
   std::span<const v1::CandidatesRequest* const> requests() const override { return {&only_request_, 1}; }
@@ -100,6 +99,13 @@ class JsonCall final : public Call {
 };
 
 }  // namespace
+
+HttpResponse JsonRefusal(const absl::Status& why) {
+  v1::Refusal refusal;
+  refusal.set_code(why.raw_code());
+  refusal.set_message(why.message());
+  return Render(refusal);
+}
 
 void ServeJsonCall(CandidateSource& source, PortMetrics metrics, const HttpRequest& request,
                    HttpReply reply) {

@@ -9,4 +9,6 @@ namespace genpin {
 
 void ServeJsonCall(CandidateSource& source, PortMetrics metrics, const HttpRequest& request, HttpReply reply);
 
+HttpResponse JsonRefusal(const absl::Status& why);
+
 }  // namespace genpin
