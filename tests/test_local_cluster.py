@@ -1,12 +1,18 @@
 """`genpin cluster`: starting, restarting, growing and stopping local clusters."""
 
 import json
+import os
 import shutil
+import signal
 import socket
+import ssl
+import subprocess
+import urllib.request
 from collections import Counter
 
 import pytest
 
+from harness import program
 from harness.checker import check_answers
 from harness.program import genpin, wait_until
 
@@ -107,3 +113,67 @@ def test_a_cluster_on_s3_rolls_out_across_a_restart_of_the_store(start_cluster, 
     cluster.restart()
     assert_serves(cluster, exports[1], cluster.publish(exports[1]))
     assert_serves(cluster, exports[0], cluster.rollback(first))
+
+
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGKILL])
+def test_down_finds_what_an_interrupted_up_had_started(tmp_path, number):
+    def running():
+        lines = subprocess.check_output(["ps", "-e", "-ww", "-o", "pid,args"], text=True).splitlines()
+        return [int(line.split()[0]) for line in lines if f"--data-dir {tmp_path}/" in line]
+
+    # A node's log is opened as it starts, and a pipe's opening waits for a reader.
+    (tmp_path / "logs").mkdir()
+    os.mkfifo(gate := tmp_path / "logs/replica-1.log")
+    up = program.start("cluster", "up", "--dir", tmp_path, "--shards", 2, "--replicas", 1)
+    try:
+        wait_until((tmp_path / "data/replica-1").exists, "the other nodes")
+        up.send_signal(number)
+        reader = os.open(gate, os.O_RDONLY | os.O_NONBLOCK)
+        up.communicate()
+        genpin("cluster", "down", "--dir", tmp_path)
+        os.close(reader)
+        assert running() == []
+    finally:
+        for pid in running():
+            os.kill(pid, signal.SIGKILL)
+
+
+def test_a_refused_up_leaves_the_directory_usable(start_cluster, tmp_path):
+    shutil.copytree(start_cluster(1, 1).directory / "store", tmp_path / "store")
+    assert "leave out" in genpin("cluster", "up", "--dir", tmp_path, "--replicas", 2, check=False).stderr
+    assert not (tmp_path / "cluster.json").exists()
+
+
+def test_up_starts_a_replica_that_is_too_small_for_shards(start_cluster, exports):
+    cluster = start_cluster(4, 2, "--hosts", 5)
+    cluster.publish(exports[0])
+    small, described = cluster.nodes("replica")[-1], cluster.description()
+    described["nodes"][-1]["args"] += ["--memory-limit", "1MiB"]
+    (cluster.directory / "cluster.json").write_text(json.dumps(described))
+    cluster.restart(small)
+    wait_until(
+        lambda: any(
+            n["name"] == small.name and n["live"] and not n["shards"] for n in cluster.status()["nodes"]
+        ),
+        "its shards to move",
+    )
+    cluster.kill(cluster.nodes("replica")[-1])
+    genpin("cluster", "up", "--dir", cluster.directory)
+    assert all(node.running() for node in cluster.nodes())
+
+
+def test_only_etcds_own_certificate_opens_its_peer_port(start_cluster):
+    cluster = start_cluster(1, 1, "--tls")
+    member = next(node for node in cluster.description()["nodes"] if node["role"] == "etcd")
+
+    def members(identity):
+        context = ssl._create_unverified_context()
+        context.load_cert_chain(
+            *(cluster.directory / "certs" / identity / name for name in ("cert.pem", "key.pem"))
+        )
+        return urllib.request.urlopen(f"https://{member['peer']}/members", context=context).status
+
+    with pytest.raises(OSError):
+        members("node")
+    assert members("etcd-peer") == 200
+    cluster.restart(cluster.nodes("etcd")[0])

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <iterator>
-#include <map>
+#include <set>
 
 #include "absl/strings/ascii.h"
 #include "absl/time/clock.h"
@@ -19,6 +19,8 @@ namespace {
 
 // For one step of one node, on a machine that may be busy starting a thousand others.
 constexpr absl::Duration kPatience = absl::Minutes(2);
+// A replica that has no shards after this gets none, as when it is too small for a share.
+constexpr absl::Duration kPlacingTime = absl::Seconds(15);
 
 LocalNodes Select(const LocalNodes& nodes, absl::FunctionRef<bool(const pb::LocalNode&)> wanted) {
   LocalNodes selected;
@@ -55,19 +57,30 @@ absl::Status Retry(const LocalNodes& watched, absl::Duration timeout,
   }
 }
 
-// Says which node has not joined, or has no shards yet.
-absl::Status CheckJoined(const pb::ClusterStatus& status, const LocalNodes& awaited) {
-  std::map<std::string_view, const pb::ClusterStatus::Node*> live;
+// Says which node has not joined.
+absl::Status CheckLive(const pb::ClusterStatus& status, const LocalNodes& awaited) {
+  std::set<std::string_view> live;
   for (const pb::ClusterStatus::Node& node : status.nodes()) {
-    if (node.live()) live[node.name()] = &node;
+    if (node.live()) live.insert(node.name());
   }
   for (const pb::LocalNode* node : awaited) {
-    if (!Joins(node)) continue;
-    const auto found = live.find(node->name());
-    if (found == live.end() ||
-        (node->role() == kReplicaRole && node->shards().empty() && !found->second->drained())) {
+    if (Joins(node) && !live.contains(node->name()))
       return absl::UnavailableError(absl::StrCat(node->name(), " has not joined; see ", node->log()));
-    }
+  }
+  return absl::OkStatus();
+}
+
+// Unless `each` must have its share, it is enough that every shard has a place.
+absl::Status CheckPlaced(const pb::ClusterStatus& status, const LocalNodes& awaited, bool each) {
+  std::set<uint32_t> placed;
+  std::set<std::string_view> settled;
+  for (const pb::ClusterStatus::Node& node : status.nodes()) {
+    placed.insert(node.shards().begin(), node.shards().end());
+    if (node.drained() || !node.shards().empty()) settled.insert(node.name());
+  }
+  for (const pb::LocalNode* node : WithRole(awaited, kReplicaRole)) {
+    if (!settled.contains(node->name()) && (each || placed.size() < status.shards()))
+      return absl::UnavailableError(absl::StrCat(node->name(), " has no shards; see the controllers' logs"));
   }
   return absl::OkStatus();
 }
@@ -109,10 +122,13 @@ absl::Status Launcher::RecoverLostRecord() {
 absl::Status Launcher::AwaitJoined(const LocalNodes& nodes, absl::Duration timeout) {
   if (!nodes.empty() && std::ranges::none_of(nodes, Joins)) return absl::OkStatus();
   ASSIGN_OR_RETURN(Operator cluster, OpenOperator(cluster_));
+  absl::Time all_live = absl::InfiniteFuture();  // under a leader
   const absl::Status joined = Retry(nodes, timeout, [&] {
     ASSIGN_OR_RETURN(const pb::ClusterStatus status, cluster.ReadStatus());
     NoteShards(status, cluster_);
-    return CheckJoined(status, nodes);
+    RETURN_IF_ERROR(CheckLive(status, nodes));
+    if (!status.controller().empty()) all_live = std::min(all_live, absl::Now());
+    return CheckPlaced(status, nodes, /*each=*/absl::Now() - all_live < kPlacingTime);
   });
   RETURN_IF_ERROR(WriteClusterFile(directory_, cluster_));
   return joined;
@@ -120,6 +136,9 @@ absl::Status Launcher::AwaitJoined(const LocalNodes& nodes, absl::Duration timeo
 
 absl::Status Launcher::SpawnAll(const LocalNodes& nodes, const std::vector<std::string>& more_args) {
   if (nodes.empty()) return absl::OkStatus();
+  // So that the next command finds the processes, however this one ends.
+  for (pb::LocalNode* node : nodes) NoteStarting(*node);
+  RETURN_IF_ERROR(WriteClusterFile(directory_, cluster_));
   absl::Status status;
   for (pb::LocalNode* node : nodes) {
     std::filesystem::create_directories(Path(node->log()).parent_path());
@@ -129,7 +148,6 @@ absl::Status Launcher::SpawnAll(const LocalNodes& nodes, const std::vector<std::
     status = Spawn(*node, ports_.claims(), more_args);
     if (!status.ok()) break;
   }
-  // Before any wait, so that `cluster down` finds the processes even if this command is interrupted.
   status.Update(WriteClusterFile(directory_, cluster_));
   return status;
 }
@@ -152,8 +170,12 @@ absl::Status Launcher::StartEtcd(const LocalNodes& members) {
 }
 
 absl::Status Launcher::AwaitHttp(const LocalNodes& nodes, Port port, std::string_view path) {
-  const Security security = SecurityOf(cluster_, "operator");
   for (pb::LocalNode* node : nodes) {
+    // A peer port admits the identity that it has itself.
+    const auto flag = std::ranges::find(node->args(), "--peer-cert-file");
+    const Security security = port == &pb::LocalNode::peer && node->args().end() - flag > 1
+                                  ? Security{.tls_dir = Path(flag[1]).parent_path()}
+                                  : SecurityOf(cluster_, "operator");
     RETURN_IF_ERROR(Retry({node}, kPatience, [&] {
       return Annotate(CallLocalHttp(security, (node->*port)(), path).status(),
                       absl::StrCat(node->name(), " does not answer; see ", node->log()));

@@ -23,11 +23,9 @@ void AddArgs(pb::LocalNode& node, std::initializer_list<std::string> args) {
   node.mutable_args()->Add(args.begin(), args.end());
 }
 
-void AddEtcdTls(const Path& tls, pb::LocalNode& member) {
-  for (const std::string side : {"--", "--peer-"}) {
-    AddArgs(member, {side + "cert-file", tls / "cert.pem", side + "key-file", tls / "key.pem",
-                     side + "trusted-ca-file", tls / "ca.pem", side + "client-cert-auth"});
-  }
+void AddEtcdTls(const std::string& side, const Path& tls, pb::LocalNode& member) {
+  AddArgs(member, {side + "cert-file", tls / "cert.pem", side + "key-file", tls / "key.pem",
+                   side + "trusted-ca-file", tls / "ca.pem", side + "client-cert-auth"});
 }
 
 // The first replicas divide the machine's cores. Later ones get as many, so that all stay alike.
@@ -102,7 +100,9 @@ absl::Status Layout::AddEtcd() {
     AddArgs(*member, {"--initial-cluster", absl::StrJoin(peers, ","), "--logger=zap", "--pre-vote"});
     // Heartbeats would otherwise fill the database, and the log that is kept in memory.
     AddArgs(*member, {"--auto-compaction-retention=1m", "--snapshot-count=10000"});
-    if (security.tls()) AddEtcdTls(security.tls_dir, *member);
+    if (!security.tls()) continue;
+    AddEtcdTls("--", security.tls_dir, *member);
+    AddEtcdTls("--peer-", SecurityOf(cluster_, "etcd-peer").tls_dir, *member);
   }
   return absl::OkStatus();
 }

@@ -48,6 +48,7 @@ struct Held {
         if (const auto parsed = HostPort::Parse(address); parsed.ok()) ports.Keep(parsed->port);
       }
     }
+    FindStarted(AllNodes(cluster));
     return absl::OkStatus();
   }
 
@@ -114,9 +115,11 @@ absl::Status Create(Held& held, const ClusterShape& shape) {
     RETURN_IF_ERROR(store->List("").status());
     const absl::StatusOr<pb::ClusterConfig> stored = StoreLayout(*store).ReadConfig();
     size = stored.value_or(size);
-    if (stored.ok() && shape.shards.value_or(size.shards()) != size.shards()) {
-      return absl::InvalidArgumentError(absl::StrCat("the store holds a cluster of ", size.shards(),
-                                                     " shards; leave out --shards, or use a new store"));
+    if (stored.ok() && (shape.shards.value_or(size.shards()) != size.shards() ||
+                        shape.replicas.value_or(size.replicas()) != size.replicas())) {
+      return absl::InvalidArgumentError(
+          absl::StrCat("the store holds a cluster of ", size.shards(), " shards with ", size.replicas(),
+                       " replicas; leave out --shards and --replicas, or use a new store"));
     }
   }
   cluster.set_shards(shape.shards.value_or(size.shards()));

@@ -6,9 +6,12 @@
 
 #include <algorithm>
 #include <csignal>
+#include <map>
 
 #include "absl/cleanup/cleanup.h"
 #include "absl/strings/ascii.h"
+#include "absl/strings/numbers.h"
+#include "absl/strings/str_join.h"
 #include "absl/strings/str_split.h"
 #include "absl/time/clock.h"
 #include "base/file.h"
@@ -17,6 +20,9 @@
 
 namespace genpin {
 namespace {
+
+constexpr std::string_view kStarting = "starting";
+constexpr std::string_view kBetweenArguments("\0", 1);
 
 // A package has its servers beside genpin, and a build has them in its toolchain. A bare name is
 // left for PATH.
@@ -108,6 +114,26 @@ absl::Status Spawn(pb::LocalNode& node, const std::vector<int>& inherited_descri
   node.set_pid(pid);
   node.set_started(StartOf(pid));
   return absl::OkStatus();
+}
+
+void NoteStarting(pb::LocalNode& node) { node.set_started(kStarting); }
+
+void FindStarted(const std::vector<pb::LocalNode*>& nodes) {
+  std::map<std::string, pb::LocalNode*> by_arguments;
+  for (pb::LocalNode* node : nodes) {
+    if (node->started() == kStarting) by_arguments[absl::StrJoin(node->args(), kBetweenArguments)] = node;
+  }
+  if (by_arguments.empty()) return;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
+    int pid = 0;
+    if (!absl::SimpleAtoi(entry.path().filename().string(), &pid) || getpgid(pid) != pid) continue;
+    const std::string line = ReadFile(entry.path() / "cmdline").value_or("");
+    for (const auto& [arguments, node] : by_arguments) {
+      if (line.compare(line.find(kBetweenArguments) + 1, arguments.size(), arguments) != 0) continue;
+      node->set_pid(pid);
+      node->set_started(StartOf(pid));
+    }
+  }
 }
 
 bool IsRunning(const pb::LocalNode& node) {

@@ -15,6 +15,11 @@ namespace genpin {
 absl::Status Spawn(pb::LocalNode& node, const std::vector<int>& inherited_descriptors,
                    const std::vector<std::string>& more_args = {});
 
+// Call before Spawn, and store the node. If this process ends before it has stored the outcome, FindStarted
+// notes the node's process, which it knows by its arguments.
+void NoteStarting(pb::LocalNode& node);
+void FindStarted(const std::vector<pb::LocalNode*>& nodes);
+
 // True also while it is paused. Never true of another process that has the same pid.
 bool IsRunning(const pb::LocalNode& node);
 
