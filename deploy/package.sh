@@ -25,6 +25,15 @@ strip=$(echo "$GENPIN_ENV"/bin/*-conda-linux-gnu-strip)
 find "$tree"/{bin,lib} -type f ! -name 'libonnxruntime*' -exec "$strip" --strip-debug {} +
 # conda's libraries and programs already look in $ORIGIN and $ORIGIN/../lib.
 patchelf --force-rpath --set-rpath '$ORIGIN/../lib' "$tree/bin/genpin"
+# Libraries look for configuration, modules and authorities under the toolchain, where anyone might put some on
+# another machine. A path of the same length that cannot exist takes its place.
+python - "$GENPIN_ENV" "$tree"/{bin,lib}/* <<'END'
+import os, pathlib, sys
+toolchain = os.fsencode(sys.argv[1])
+nowhere = b"/dev/null".ljust(len(toolchain), b"/")[: len(toolchain)]
+for file in map(pathlib.Path, sys.argv[2:]):
+    file.write_bytes(file.read_bytes().replace(toolchain, nowhere))
+END
 python deploy/third_party.py "$GENPIN_ENV" "$tree"
 
 # setuptools leaves its work beside the sources, so it gets a copy.

@@ -73,3 +73,14 @@ def test_the_systemd_unit_verifies(tmp_path):
     unit = (ROOT / "deploy/systemd/genpin@.service").read_text()
     (tmp_path / "genpin@replica.service").write_text(unit.replace("/opt/genpin/bin/genpin", str(GENPIN)))
     assert "genpin" not in run_tool("systemd-analyze", "verify", tmp_path / "genpin@replica.service").stderr
+
+
+def test_the_systemd_unit_may_write_the_directory_store_that_the_guide_names():
+    unit = (ROOT / "deploy/systemd/genpin@.service").read_text()
+    (writable,) = re.findall(r"^ReadWritePaths=-?(\S+)", unit, re.MULTILINE)
+    assert f"STORE={writable}" in (ROOT / "docs/deployment.md").read_text()
+
+
+def test_the_manifests_name_a_supported_etcd():
+    images = (ROOT / "deploy/kubernetes/kustomization.yaml").read_text()
+    assert re.search(r"name: etcd\n.*/etcd\n *newTag: v3\.[6-9]\.", images)

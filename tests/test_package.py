@@ -50,6 +50,11 @@ def test_its_readme_works_and_its_links_lead_somewhere(package, site):
         assert [link for link in links if not (page.parent / link).exists()] == [], page
 
 
+def test_it_looks_for_nothing_under_the_toolchain(package):
+    toolchain = os.fsencode(os.environ["GENPIN_ENV"])
+    assert [file.name for file in package.glob("[bl]i[nb]/*") if toolchain in file.read_bytes()] == []
+
+
 def test_the_wheel_leaves_the_choice_of_protobuf_to_its_neighbours(site):
     assert "protobuf>=4.25\n" in next(site.glob("*.dist-info/METADATA")).read_text()
     assert "runtime_version" not in (site / "genpin/v1/candidates_pb2.py").read_text()

@@ -111,6 +111,7 @@ class Kubelet:
             mount["mountPath"]: given.get(mount["name"], self.directory / pod_name / mount["name"])
             for mount in container["volumeMounts"]
         }
+        paths = dict(sorted(paths.items(), reverse=True))  # A mount inside another comes first.
         for path in paths.values():
             path.mkdir(parents=True, exist_ok=True)
         return paths
@@ -133,9 +134,10 @@ def test_the_manifests_serve_and_publish_each_export_once(exports, tmp_path, pre
     store.mkdir()
     shutil.copytree(exports[0].directory, claim / "run-1")
     (claim / "latest").symlink_to("run-1")
-    kubelet = Kubelet(
-        network, tmp_path, {"STORE": str(store), "SHARDS": "2", "REPLICAS": "1"}, {"genpin-exports": claim}
-    )
+    claims = {"genpin-exports": claim, "genpin-publish-marks": tmp_path / "marks"}
+    kubelet = Kubelet(network, tmp_path, {"STORE": str(store), "SHARDS": "2", "REPLICAS": "1"}, claims)
+    subprocess.run(["mount", "--bind", "-o", "ro", claim, claim], check=True)
+    assert kubelet.start("CronJob", "genpin-publish", 9).wait() != 0  # as etcd is not there yet
     for kind, name, count in [
         ("StatefulSet", "etcd", 3),
         ("Deployment", "controller", 1),

@@ -40,6 +40,7 @@ spec:
             - --pre-vote
             # Heartbeats would otherwise fill the database within hours.
             - --auto-compaction-retention=1m
+            - --snapshot-count=10000
             - --initial-cluster=genpin-etcd-0=https://genpin-etcd-0.genpin-etcd:2380,genpin-etcd-1=https://genpin-etcd-1.genpin-etcd:2380,genpin-etcd-2=https://genpin-etcd-2.genpin-etcd:2380
             - --listen-client-urls=https://[::]:2379
             - --advertise-client-urls=https://$(POD_NAME).genpin-etcd:2379

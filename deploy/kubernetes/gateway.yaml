@@ -4,6 +4,8 @@ metadata:
   name: genpin-gateway
 spec:
   replicas: 6
+  # Cluster DNS may cache for 30 s, and clients must learn of each new gateway before the next one stops.
+  minReadySeconds: 40
   strategy:
     rollingUpdate: {maxSurge: 1, maxUnavailable: 0}
   selector:

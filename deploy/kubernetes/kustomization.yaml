@@ -6,10 +6,10 @@ images:
   - name: genpin
     newName: registry.example.com/genpin
     newTag: 0.4.0
-  # genpin's image has etcd 3.4, which is past its end of life. For production, name a current release's.
+  # The etcd project's own image, where your cluster can pull it.
   - name: etcd
-    newName: registry.example.com/genpin
-    newTag: 0.4.0
+    newName: registry.example.com/etcd
+    newTag: v3.6.16
 configMapGenerator:
   - name: genpin
     literals:

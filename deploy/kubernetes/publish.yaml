@@ -26,13 +26,20 @@ spec:
               args:
                 - |
                   cd -P /mnt/exports/latest
-                  # Publishing it again would undo a rollback or an abort. Delete this file to retry.
-                  [ ! -e publish-attempted ] || exit 0
+                  # Publishing an export again would undo an abort. Delete its mark to do so.
+                  mkdir -p /mnt/scratch/marks
+                  mark=/mnt/scratch/marks/$(pwd | cat - training_run.txt | sha256sum | cut -c 1-16)
+                  [ ! -e "$mark" ] || exit 0
+                  cluster() { genpin "$@" --etcd "$ETCD" --store "$STORE" --tls-dir /etc/genpin/tls; }
                   genpin index build --vectors item_vectors.npy --ids item_ids.npy --shards "$SHARDS" \
                       --training-run "$(cat training_run.txt)" --out /mnt/scratch/index
-                  touch publish-attempted
-                  genpin publish --etcd "$ETCD" --store "$STORE" --tls-dir /etc/genpin/tls --timeout 3600 \
-                      --tower tower.onnx --index /mnt/scratch/index --histories histories.jsonl
+                  # The next job tries again after any failure before the export is staged.
+                  id=$(cluster publish --no-wait --tower tower.onnx --index /mnt/scratch/index --histories histories.jsonl)
+                  pwd >"$mark"
+                  # Reports its outcome, unless a newer export comes first.
+                  is() { echo "$status" | grep -Eq "\"$1\": *$id\b"; }
+                  while status=$(cluster status --json); is staged && [ . -ef /mnt/exports/latest ]; do sleep 2; done
+                  is serving || { cluster status; exit 1; }
               envFrom:
                 - configMapRef: {name: genpin}
               env:
@@ -47,12 +54,25 @@ spec:
                 capabilities: {drop: [ALL]}
               volumeMounts:
                 - {name: tls, mountPath: /etc/genpin/tls, readOnly: true}
-                - {name: exports, mountPath: /mnt/exports}
+                - {name: exports, mountPath: /mnt/exports, readOnly: true}
                 - {name: scratch, mountPath: /mnt/scratch}
+                - {name: marks, mountPath: /mnt/scratch/marks}
           volumes:
             - name: tls
               secret: {secretName: genpin-operator, defaultMode: 0440}
             - name: exports
-              persistentVolumeClaim: {claimName: genpin-exports}
+              persistentVolumeClaim: {claimName: genpin-exports, readOnly: true}
             - name: scratch
               emptyDir: {}
+            - name: marks
+              persistentVolumeClaim: {claimName: genpin-publish-marks}
+---
+# The exports that have been staged. It is the job's own, since the job may not be allowed to write beside the exports.
+apiVersion: v1
+kind: PersistentVolumeClaim
+metadata:
+  name: genpin-publish-marks
+spec:
+  accessModes: [ReadWriteOnce]
+  resources:
+    requests: {storage: 1Gi}
