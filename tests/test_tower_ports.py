@@ -235,8 +235,10 @@ def test_a_padding_id_that_matters_is_not_guessed(shared, tmp_path):
     require_vectors(shared, plain_sum)
 
 
-def test_a_tower_that_passes_over_id_0_is_not_asked_for_one(shared, tmp_path):
-    shared.publish(write_run(tmp_path, masking(0)))
+def test_a_tower_that_passes_over_id_0_is_asked_too(shared, tmp_path):
+    export = write_run(tmp_path, masking(0))
+    assert "give --padding-id" in refusal(shared, export)
+    shared.publish(export, "--padding-id=0")
     require_vectors(shared, plain_sum, [request for request in REQUESTS if 0 not in request["item_ids"]])
 
 

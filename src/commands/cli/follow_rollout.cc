@@ -62,8 +62,7 @@ absl::Status FollowRollout(Operator& cluster, uint64_t id, bool wait) {
 void RolloutCommand::Define(CLI::App& command,
                             std::function<absl::Status(Operator&, RolloutCommand&)> action) {
   const auto flags = std::make_shared<RolloutFlags>();
-  command.add_flag("--accept-cost", flags->stage.accept_cost,
-                   "Skip the trial on live traffic, and the holds for cost, latency and size");
+  command.add_flag("--accept-cost", flags->stage.accept_cost, "Skip the holds for cost, latency and size");
   command.add_flag("--no-wait", flags->no_wait, "Return once the generation is staged");
   command.add_flag("--leave-held", flags->leave_held,
                    "Fail as soon as the generation is held, and leave it staged for `genpin accept`");

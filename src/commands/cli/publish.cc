@@ -118,7 +118,7 @@ void AddPortFlags(CLI::App& command, pb::TowerPorts& ports) {
       ->check(CLI::IsMember({"left", "right"}));
   group.add_option_function<int64_t>(
       "--padding-id", [&ports](int64_t id) { ports.set_padding_id(id); },
-      "The id that training padded with; 0 if not given");
+      "The id that training padded with; asked for if it matters");
   // Batches read the weights once for many users, which saves most of the CPU of a tower with large dense
   // layers. It is off because a graph may mix the rows of a batch in ways that no sample shows. Turn it on if
   // the tower is a large part of a request's cost, and you know that no operator of it reads across the

@@ -50,22 +50,18 @@ absl::Status Verify(const Path& directory, const pb::FileRef& expected) {
 }  // namespace
 
 absl::StatusOr<std::map<std::string, Path>> ChecksumFiles(const Path& tower_directory,
-                                                          const Path& index_directory, pb::Manifest& manifest,
+                                                          const Path& index_directory,
+                                                          const pb::Manifest& manifest,
                                                           const Progress& progress) {
   const size_t of_tower = manifest.tower_files_size();
-  std::vector<pb::FileRef> files = AllFiles(manifest);
+  const std::vector<pb::FileRef> files = AllFiles(manifest);
   std::atomic<size_t> done = 0;
   progress("Checking files", 0);
   RETURN_IF_ERROR(ParallelTry(files.size(), [&](size_t i) -> absl::Status {
-    if (i < of_tower) {
-      ASSIGN_OR_RETURN(files[i], Measure(tower_directory, files[i].name()));
-    } else {
-      RETURN_IF_ERROR(Verify(index_directory, files[i]));
-    }
+    if (i >= of_tower) RETURN_IF_ERROR(Verify(index_directory, files[i]));
     progress("Checking files", static_cast<double>(++done) / static_cast<double>(files.size()));
     return absl::OkStatus();
   }));
-  std::copy_n(files.begin(), of_tower, manifest.mutable_tower_files()->begin());
   std::map<std::string, Path> sources;
   for (size_t i = 0; i < files.size(); ++i) {
     sources[files[i].sha256()] = (i < of_tower ? tower_directory : index_directory) / files[i].name();

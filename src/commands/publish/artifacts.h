@@ -12,10 +12,11 @@
 
 namespace genpin {
 
-// Fills in the size and digest of the tower's files, and verifies those of the index's.
+// Verifies the index's files. The tower's have the digests of what its trial read.
 // Returns each file's path, by digest.
 absl::StatusOr<std::map<std::string, Path>> ChecksumFiles(const Path& tower_directory,
-                                                          const Path& index_directory, pb::Manifest& manifest,
+                                                          const Path& index_directory,
+                                                          const pb::Manifest& manifest,
                                                           const Progress& progress);
 
 absl::Status UploadFiles(const StoreLayout& catalog, const pb::Manifest& manifest,

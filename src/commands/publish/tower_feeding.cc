@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <atomic>
 #include <cmath>
-#include <ranges>
 #include <set>
 
 #include "absl/strings/str_format.h"
@@ -173,10 +172,14 @@ bool IsStandard(const pb::TowerPorts& ports) {
 }
 
 // Whether a history gets another vector from `repadded`, which is padded otherwise. Histories are also
-// tried short, since those of the sample may all fill the tower's length.
+// tried short, since those of the sample may all fill the tower's length. One of free length is padded only
+// if it is empty.
 bool Differ(const Tower& tower, const Tower& repadded, Sample sample) {
+  const size_t slots = tower.fixed_history();
+  const std::set<size_t> lengths =
+      slots == 0 ? std::set<size_t>{0} : std::set<size_t>{0, 1, slots / 2, slots - 1};
   return !ParallelTry(std::min(kProbes, sample.size()), [&](size_t i) {
-            for (const size_t views : {size_t{1}, tower.fixed_history() / 2, tower.fixed_history() - 1}) {
+            for (const size_t views : lengths) {
               const Request request = tower.Shorten(sample[i], views);
               const absl::StatusOr<std::vector<float>> own = tower.EmbedAlone(request);
               const absl::StatusOr<std::vector<float>> other = repadded.EmbedAlone(request);
@@ -187,22 +190,23 @@ bool Differ(const Tower& tower, const Tower& repadded, Sample sample) {
           }).ok();
 }
 
-// Whether the tower's padding id is clearly better than each of some items' ids, or else gives the same. The
-// trainer's vectors may show that, or a lone view that counts for more among that id than among the item's.
-absl::StatusOr<bool> PaddingIdIsSound(const Tower& tower, const pb::TrainerVectors& trainer, Sample sample) {
+// Whether each other id that is tried as padding gives the same, or is clearly further from the trainer's
+// vectors. No probe can tell: a row of zeros for unknown ids looks just like padding that is passed over.
+absl::StatusOr<bool> PaddingIdIsKnown(const Tower& tower, const pb::TrainerVectors& trainer, Sample sample) {
   constexpr size_t kRivals = 8;
-  std::set<int64_t> rivals;
+  std::set<int64_t> rivals = {-1};
+  int64_t largest = 0;
   for (const Request& request : sample) {
-    for (const int64_t id : request.item_ids() | std::views::take(1)) {
-      if (rivals.size() < kRivals && id != tower.ports().padding_id()) rivals.insert(id);
+    for (const int64_t id : request.item_ids()) {
+      largest = std::max(largest, id);
+      if (rivals.size() < kRivals && id != 0) rivals.insert(id);
     }
   }
+  if (largest < INT32_MAX) rivals.insert(largest + 1);
   const double distance = DistanceFrom(trainer, tower);
-  const double heed = SensitivityOf(tower, sample, 1).to_newest_view;
   for (const int64_t id : rivals) {
     ASSIGN_OR_RETURN(const std::unique_ptr<Tower> rival, PaddedWith(tower, id));
     if (DistanceFrom(trainer, *rival) > kClearly * (distance + kNoise)) continue;
-    if (heed > kClearly * (SensitivityOf(*rival, sample, 1).to_newest_view + kNoise)) continue;
     if (Differ(tower, *rival, sample)) return false;
   }
   return true;
@@ -249,11 +253,12 @@ absl::Status CheckFeeding(const Tower& tower, const Path& graph, Sample sample) 
     return Refuse(differs,
                   "export both from one checkpoint, and check --padding-id and which input takes what");
   }
-  // A tower of free length has just been seen to give what it gives with no padding at all.
-  if (tower.fixed_history() == 0 || IsStandard(tower.ports())) return absl::OkStatus();
+  if (IsStandard(tower.ports())) return absl::OkStatus();
+  // Such a tower has just been seen to give what it gives with no padding at all.
+  if (tower.fixed_history() == 0 && tower.CanBatch()) return absl::OkStatus();
   if (!tower.ports().has_padding_id()) {
-    ASSIGN_OR_RETURN(const bool sound, PaddingIdIsSound(tower, trainer, sample));
-    if (!sound) {
+    ASSIGN_OR_RETURN(const bool known, PaddingIdIsKnown(tower, trainer, sample));
+    if (!known) {
       return Refuse(
           "its output depends on the id that pads a history, and nothing shows that training used 0",
           "give --padding-id, or export the trainer's own vectors for some short histories");
@@ -263,7 +268,9 @@ absl::Status CheckFeeding(const Tower& tower, const Path& graph, Sample sample) 
   const Tower& mirrored = *alternatives.front().tower;
   const bool trainer_agrees = DistanceFrom(trainer, mirrored) > kClearly * (distance + kNoise);
   if (trainer_agrees || !Differ(tower, mirrored, sample)) return absl::OkStatus();
-  if (own.to_newest_view > kNoise && OnlyFirstReadsPadding(SensitivityOf(mirrored, sample), own))
+  // No tower was trained in a way in which it sees no view, as one is that reads the first `length` slots.
+  if (own.to_newest_view > kNoise && SensitivityOf(mirrored, sample).to_newest_view == 0 &&
+      SensitivityOf(mirrored, sample, 1).to_newest_view == 0)
     return absl::OkStatus();
   return Refuse("its output depends on which side is padded, and nothing shows which side training padded",
                 "give --padding left or --padding right, or export the trainer's own vectors for some short "

@@ -12,7 +12,7 @@ namespace genpin {
 
 // Holds the tower to the trainer's own vectors, if they lie beside `graph`, and to what the ways of
 // feeding it give for `sample`. Refuses a tower that padding changes, unless it always gets the same,
-// and one whose side of padding matters and is not known.
+// and one whose side or id of padding matters and is not known.
 absl::Status CheckFeeding(const Tower& tower, const Path& graph,
                           std::span<const v1::CandidatesRequest> sample);
 

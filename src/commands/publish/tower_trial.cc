@@ -214,7 +214,9 @@ absl::Status Try(const PublishOptions& options, pb::Manifest& manifest, TowerTri
   ASSIGN_OR_RETURN(const std::shared_ptr<const TowerSession> session,
                    TowerSession::Open(options.tower, nullptr));
   manifest.set_tower_load_bytes(session->load_bytes());
-  manifest.set_tower_blank_bytes(session->blank_bytes());
+  *manifest.mutable_tower_files() = session->files();
+  for (const pb::TowerWeights& weights : session->weights())
+    manifest.set_tower_blank_bytes(manifest.tower_blank_bytes() + weights.blank_bytes());
   CheckRun(options, session->Metadata("training_run"), manifest.index().training_run(), complaints);
   if (!session->not_finite().empty()) {
     complaints.Add("it has NaN or infinite weights in: %s; export a checkpoint from before training diverged",
@@ -246,7 +248,6 @@ absl::Status Try(const PublishOptions& options, pb::Manifest& manifest, TowerTri
 
   trial.held_out = HoldOutNewest(*tower, trial.requests);
   manifest.set_tower_cpu_us(*cpu_us);
-  for (const std::string& name : session->files()) manifest.add_tower_files()->set_name(name);
   trial.tower = std::move(tower);
   return absl::OkStatus();
 }

@@ -19,7 +19,7 @@ struct TowerTrial {
 
 // Refuses, with all its faults at once, a tower that does not suit the manifest's index, that fails on
 // a request which it may get, or whose output depends on anything but the request. Otherwise fills in
-// the manifest's tower fields, but for its known answers and its files' sizes and digests. Uses all cores.
+// the manifest's tower fields, but for its known answers. Uses all cores.
 absl::StatusOr<TowerTrial> TryTower(const PublishOptions& options, pb::Manifest& manifest);
 
 }  // namespace genpin

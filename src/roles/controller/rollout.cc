@@ -64,7 +64,7 @@ struct Candidate {
   const RolloutMemory::Staged& memory;
   const Instant now;
 
-  bool is_judged() const { return !record.cost_accepted() && record.floor().id() != 0; }
+  bool is_judged() const { return record.floor().id() != 0; }
   // Whether the commit has waited long enough for the last nodes.
   bool is_overdue() const {
     return now - memory.covered_since.value_or(now) >=
@@ -80,20 +80,29 @@ pb::Traffic PeakToCarry(const pb::Record& record, const pb::Traffic& recent) {
   return peak;
 }
 
-// What counts against replacing the serving generation.
-std::vector<Objection> Comparisons(const Candidate& it, const pb::TrialReport& trial) {
+// What --accept-cost names: cost, latency and size.
+std::vector<Objection> Costs(const Candidate& it, const pb::TrialReport& trial) {
   const Profiles& profiles = *it.memory.profiles;
   const bool rollback = StagedIsRollback(it.record);
   // A rollback's trial times nothing.
   std::vector<Objection> found = DoesNotFit(profiles, rollback ? pb::TrialReport() : trial, it.peak,
                                             it.groups, rollback ? kRollbackTolerance : kTolerance);
-  found.push_back({objection::kRefusals, RefusesMore(trial)});
   if (!rollback) {
     found.insert(found.end(), {{objection::kSmall, LosesCatalog(profiles)},
-                               {objection::kRolledBack, WasRolledBack(it.record)},
-                               {objection::kQuality, AnswersWorse(profiles)},
-                               {objection::kStoppedGateways, StopsGateways(it.record.trial(), it.nodes)},
                                {objection::kSlow, IsTooSlow(profiles, trial, it.peak, Gateways(it.groups))}});
+  }
+  return found;
+}
+
+// What counts against replacing the serving generation.
+std::vector<Objection> Comparisons(const Candidate& it, const pb::TrialReport& trial) {
+  std::vector<Objection> found;
+  if (!it.record.cost_accepted()) found = Costs(it, trial);
+  found.push_back({objection::kRefusals, RefusesMore(trial)});
+  if (!StagedIsRollback(it.record)) {
+    found.insert(found.end(), {{objection::kRolledBack, WasRolledBack(it.record)},
+                               {objection::kQuality, AnswersWorse(*it.memory.profiles)},
+                               {objection::kStoppedGateways, StopsGateways(it.record.trial(), it.nodes)}});
   }
   return found;
 }
@@ -102,7 +111,7 @@ std::vector<Objection> Comparisons(const Candidate& it, const pb::TrialReport& t
 std::vector<Objection> Objections(const Candidate& it, const pb::TrialReport& trial) {
   std::vector<Objection> found;
   if (it.is_judged()) found = Comparisons(it, trial);
-  // Half an export is held even as a first generation, and whatever its cost.
+  // Half an export is held even as a first generation.
   if (!StagedIsRollback(it.record))
     found.push_back({objection::kQuality, LooksUnwritten(*it.memory.profiles)});
   std::erase_if(found,

@@ -411,6 +411,17 @@ TEST_F(Rollout, AcceptingOneObjectionLeavesTheTrialAndItsVerdict) {
   EXPECT_EQ(Advance(), kCutover);
 }
 
+TEST_F(Rollout, AcceptingTheCostAcceptsOnlyCostLatencyAndSize) {
+  SetRate(7000);
+  profiles = ScanCosts(100, 2000);
+  profiles.serving.items = 1000;
+  StageReady(2);
+  record.set_cost_accepted(true);
+  EXPECT_THAT(Advance(), EndsWith("wait: ga to try generation 2 on live requests"));
+  Tried("ga", 200, 50).set_refused(1);
+  EXPECT_THAT(Advance(), HasSubstr(Held("refusals")));
+}
+
 TEST_F(Rollout, AcceptNeverReleasesTheSuccessorOfWhatWasReviewed) {
   profiles = {.serving = {.items = 1000}, .staged = {.items = 400}};
   StageReady(2);

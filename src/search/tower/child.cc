@@ -138,7 +138,7 @@ std::unique_ptr<Runtime> Load(Pipe& parent) {
   std::jthread([&] {
     ReportDeathTo(parent);  // the spare stack is for each thread
     if (open.in_background()) EnterBackground({});
-    runtime = Runtime::Open(open.graph(), open.published() ? &open.files() : nullptr);
+    runtime = Runtime::Open(open.graph(), open.files().empty() ? nullptr : &open.files());
   }).join();
   const uint64_t needed = ProcessBytes("VmSize:") + Arena::kAddresses + kHeapBytes;
   if (rlimit limit; getrlimit(RLIMIT_AS, &limit) == 0 && limit.rlim_cur < needed) {

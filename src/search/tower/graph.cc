@@ -11,9 +11,10 @@
 #include "absl/container/flat_hash_set.h"
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_format.h"
+#include "base/sha256.h"
 #include "base/status.h"
-#include "base/zeros.h"
 #include "search/tower/finite_weights.h"
+#include "search/tower/trained_weights.h"
 
 namespace genpin {
 namespace {
@@ -82,9 +83,7 @@ void KeepOnlyDescription(onnx::TensorProto& tensor) {
 class Reader {
  public:
   Reader(const Path& path, const FileRefs* expected)
-      : directory_(fs::absolute(path).parent_path()), expected_(expected) {
-    graph_.files = {path.filename()};
-  }
+      : directory_(fs::absolute(path).parent_path()), name_(path.filename()), expected_(expected) {}
 
   absl::StatusOr<Graph> Read() && {
     RETURN_IF_ERROR(Parse());
@@ -92,6 +91,7 @@ class Reader {
       const bool looks_up = node.op_type().starts_with("Gather") || node.op_type() == "Shape";
       computed_with_.insert(node.input().begin() + (looks_up && node.input_size() > 0), node.input().end());
     });
+    if (expected_ == nullptr) bounds_ = FindBounds(graph_.model);
     auto& initializers = *graph_.model.mutable_graph()->mutable_initializer();
     absl::flat_hash_set<const onnx::TensorProto*> in_main_graph;
     for (const onnx::TensorProto& tensor : initializers) in_main_graph.insert(&tensor);
@@ -108,8 +108,17 @@ class Reader {
   }
 
  private:
-  absl::StatusOr<Pages> ReadFile(const std::string& name) const {
-    if (expected_ == nullptr) return ReadUnverified(directory_ / name);
+  absl::StatusOr<Pages> ReadExported(const std::string& name) {
+    ASSIGN_OR_RETURN(Pages pages, ReadUnverified(directory_ / name));
+    pb::FileRef& file = *graph_.files.Add();
+    file.set_name(name);
+    file.set_bytes(pages.bytes().size());
+    file.set_sha256(Sha256Of({reinterpret_cast<const char*>(pages.bytes().data()), pages.bytes().size()}));
+    return pages;
+  }
+
+  absl::StatusOr<Pages> ReadFile(const std::string& name) {
+    if (expected_ == nullptr) return ReadExported(name);
     const auto file = std::ranges::find(*expected_, name, &pb::FileRef::name);
     if (file == expected_->end()) return absl::FailedPreconditionError("its manifest lacks " + name);
     absl::StatusOr<Pages> pages = ReadVerified(directory_ / name, file->sha256());
@@ -118,7 +127,7 @@ class Reader {
   }
 
   absl::Status Parse() {
-    ASSIGN_OR_RETURN(const Pages pages, ReadFile(graph_.files[0]));
+    ASSIGN_OR_RETURN(const Pages pages, ReadFile(name_));
     const std::string_view bytes(reinterpret_cast<const char*>(pages.bytes().data()), pages.bytes().size());
     if (bytes.size() <= INT_MAX && graph_.model.ParseFromString(bytes) && graph_.model.has_graph())
       return absl::OkStatus();
@@ -143,7 +152,6 @@ class Reader {
     if (const auto known = external_.find(name); known != external_.end()) return known->second;
     if (expected_ == nullptr) RETURN_IF_ERROR(CheckExported(name));
     ASSIGN_OR_RETURN(graph_.memory.emplace_back(), ReadFile(name));
-    graph_.files.push_back(name);
     return external_[name] = graph_.memory.back().bytes();
   }
 
@@ -169,6 +177,14 @@ class Reader {
     return rest.first(length > 0 ? length : ViewOf(tensor, rest).GetTensorSizeInBytes());
   }
 
+  void Inspect(const onnx::TensorProto& tensor, Bytes bytes) {
+    if (!HasFiniteWeights(tensor, bytes, bounds_.contains(&tensor)))
+      graph_.not_finite.push_back(tensor.name());
+    if (!IsTrained(tensor)) return;
+    graph_.trained.push_back(DescribeWeights(tensor, bytes));
+    graph_.trained.back().set_table(!tensor.name().empty() && !computed_with_.contains(tensor.name()));
+  }
+
   absl::Status Place(onnx::TensorProto& tensor, bool in_main_graph) try {
     if (!onnx::TensorProto::DataType_IsValid(tensor.data_type())) {
       return absl::InvalidArgumentError(
@@ -176,9 +192,7 @@ class Reader {
     }
     const bool external = tensor.data_location() == onnx::TensorProto::EXTERNAL;
     ASSIGN_OR_RETURN(Bytes bytes, external ? ExternalBytes(tensor) : InlineBytes(tensor));
-    if (expected_ == nullptr && !HasFiniteWeights(tensor, bytes)) graph_.not_finite.push_back(tensor.name());
-    if (expected_ == nullptr && tensor.dims_size() > 0)
-      graph_.blank_bytes += BlankBytes(bytes, tensor.dims(0));
+    if (expected_ == nullptr) Inspect(tensor, bytes);
     if (!in_main_graph || bytes.size() < kLarge || tensor.data_type() == onnx::TensorProto::STRING) {
       if (!external) return absl::OkStatus();
       KeepOnlyDescription(tensor);
@@ -245,11 +259,13 @@ class Reader {
   }
 
   const Path directory_;
+  const std::string name_;
   const FileRefs* const expected_;
   Graph graph_;
   std::map<std::string, Bytes> external_;
   absl::flat_hash_set<std::string> computed_with_;  // names with a use other than a look-up
   absl::flat_hash_set<std::string> float16_tables_;
+  absl::flat_hash_set<const onnx::TensorProto*> bounds_;
 };
 
 // Gives the whole pages between the two addresses back to the kernel.

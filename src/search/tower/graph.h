@@ -26,7 +26,7 @@ struct NamedTensors {
 
 struct Graph {
   // With `expected`, a manifest's tower files, any other content is DATA_LOSS. Without, the files are
-  // an export's: they must lie in the graph's directory, and the last two fields are filled in.
+  // an export's: they must lie in the graph's directory, and the last three fields are filled in.
   static absl::StatusOr<Graph> Read(const Path& path, const FileRefs* expected);
 
   // Frees everything but `tables`.
@@ -38,9 +38,9 @@ struct Graph {
   NamedTensors tables;
   NamedTensors weights;  // the other large ones, which are external in `model`
   std::vector<Pages> memory;
-  std::vector<std::string> files;       // relative to the graph's directory, the graph first
+  FileRefs files;                       // as they were read, the graph first
   std::vector<std::string> not_finite;  // names of weights
-  uint64_t blank_bytes = 0;
+  std::vector<pb::TowerWeights> trained;
 };
 
 // Visits every node, also those in subgraphs and functions.

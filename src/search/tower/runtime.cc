@@ -58,9 +58,9 @@ std::string Serialize(onnx::ModelProto model) { return model.SerializeAsString()
 Runtime::Runtime(Graph graph) : graph_(std::move(graph)) {
   for (const auto& entry : graph_.model.metadata_props())
     (*description_.mutable_metadata())[ValidUtf8(entry.key())] = ValidUtf8(entry.value());
-  description_.mutable_files()->Assign(graph_.files.begin(), graph_.files.end());
+  *description_.mutable_files() = graph_.files;
   description_.mutable_not_finite()->Assign(graph_.not_finite.begin(), graph_.not_finite.end());
-  description_.set_blank_bytes(graph_.blank_bytes);
+  description_.mutable_weights()->Assign(graph_.trained.begin(), graph_.trained.end());
   ForEachNode(graph_.model, [&](const onnx::NodeProto& node) {
     if (node.op_type().starts_with("DynamicQuantize")) description_.set_quantises_dynamically(true);
   });

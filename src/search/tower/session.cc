@@ -131,6 +131,7 @@ absl::StatusOr<std::shared_ptr<const TowerSession>> TowerSession::Open(const Pat
   const absl::MutexLock lock(session->host_mutex_);
   ASSIGN_OR_RETURN(session->host_, Host::Start(session->open_, session->opened_));
   session->open_.clear_in_background();  // requests wait for any later load
+  if (manifest == nullptr) *session->open_.mutable_files() = session->files();  // which must find the same
   session->inputs_ = PortsOf(session->opened_.inputs());
   session->outputs_ = PortsOf(session->opened_.outputs());
   return session;

@@ -32,11 +32,11 @@ class TowerSession {
   const PortsByName& outputs() const { return outputs_; }
   // Empty if the graph has no such entry.
   std::string Metadata(const std::string& key) const;
-  // Relative to the graph's directory, the graph first.
+  // An export's, as they were read: relative to the graph's directory, the graph first.
   const auto& files() const { return opened_.files(); }
-  // Of an export's weights: the names of such ones, and how much of them is zeros that lie together.
+  // Of an export's weights: the names of such ones, and all that training may have changed.
   const auto& not_finite() const { return opened_.not_finite(); }
-  uint64_t blank_bytes() const { return opened_.blank_bytes(); }
+  const auto& weights() const { return opened_.weights(); }
   // Whether it takes a scale from all the values of a batch, so that they move each other's results.
   bool quantises_dynamically() const { return opened_.quantises_dynamically(); }
   uint64_t load_bytes() const { return opened_.peak_bytes(); }

@@ -51,6 +51,7 @@ class Tower {
   // 0 if the graph takes any length.
   size_t fixed_history() const;
   bool narrow_ids() const;  // int32
+  bool CanBatch() const;
 
   // Whether the request has the features that this tower needs. Embed checks this too.
   absl::Status Accepts(const v1::CandidatesRequest& request) const;
@@ -78,7 +79,6 @@ class Tower {
 
   Tower();
   absl::Status FindRowShape();
-  bool CanBatch() const;
   size_t NextBatchSize(Requests requests, Batch sorted) const;
   std::vector<absl::Status> Embed(Requests requests, size_t padding, double patience,
                                   std::span<float> vectors) const;

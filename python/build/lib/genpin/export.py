@@ -1,0 +1,154 @@
+"""Writes what training hands to genpin. Needs the `export` extra: numpy and onnx."""
+
+import json
+import os
+import shutil
+import tempfile
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from importlib.util import find_spec
+from itertools import islice
+from os import PathLike
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import onnx
+from google.protobuf.json_format import MessageToDict
+from numpy.typing import ArrayLike
+
+from genpin._messages import Request, encode
+
+_KNOWN_VECTORS = 64
+_PORTS = {
+    "ids_input",
+    "weights_input",
+    "mask_input",
+    "padding_mask_input",
+    "length_input",
+    "output",
+    "padding",
+    "padding_id",
+}
+
+
+def _write_items(directory: Path, item_ids: ArrayLike, item_vectors: ArrayLike) -> None:
+    ids, vectors = np.asarray(item_ids), np.asarray(item_vectors)
+    if ids.dtype.kind not in "iu":
+        raise ValueError(f"item_ids are {ids.dtype}: pass integers, as floats lose ids above 2^53")
+    if ids.ndim != 1 or vectors.ndim != 2 or len(ids) != len(vectors):
+        raise ValueError(f"item_ids are {ids.shape} and item_vectors {vectors.shape}: pass one id a row")
+    np.save(directory / "item_ids.npy", ids)
+    np.save(directory / "item_vectors.npy", vectors)
+
+
+def _write_tower(
+    directory: Path, tower: str | PathLike[str], training_run: str, ports: Mapping[str, object]
+) -> None:
+    model = onnx.load(Path(tower))
+    metadata = {entry.key: entry.value for entry in model.metadata_props}
+    if metadata.setdefault("training_run", training_run) != training_run:
+        raise ValueError(
+            f"{tower} is from training run {metadata['training_run']!r}, not {training_run!r}: "
+            "export the tower and the item vectors from the same run"
+        )
+    onnx.helper.set_model_props(model, metadata | {key: str(value) for key, value in ports.items()})
+    onnx.save(model, directory / "tower.onnx", save_as_external_data=True, location="tower.data")
+    for data in directory.glob("tower.data"):  # onnx makes it private, whatever the umask.
+        shutil.copymode(directory / "tower.onnx", data)
+
+
+def _as_json(request: Request) -> dict[str, Any]:
+    return {"item_ids": [], **MessageToDict(encode(request), preserving_proto_field_name=True)}
+
+
+def _write_histories(directory: Path, histories: Iterable[Request]) -> None:
+    with (directory / "histories.jsonl").open("w") as out:
+        for request in histories:
+            out.write(json.dumps(_as_json(request), separators=(",", ":")) + "\n")
+
+
+def _unpadded_vectors(tower: Path, histories: Iterable[Request]) -> Iterator[tuple[Request, ArrayLike]]:
+    """Runs a tower with the standard ports on histories that need no padding, so that no side is assumed."""
+    if not find_spec("onnxruntime"):
+        return
+    graph = onnx.load(tower, load_external_data=False).graph
+    types = {port.name: port.type.tensor_type for port in graph.input}
+    standard = {"item_ids": onnx.TensorProto.INT64, "weights": onnx.TensorProto.FLOAT}
+    if {name: kind.elem_type for name, kind in types.items()} != standard:
+        return
+    if "user_vector" not in (port.name for port in graph.output) or len(types["item_ids"].shape.dim) != 2:
+        return
+    batch, fixed = (axis.dim_value for axis in types["item_ids"].shape.dim)
+
+    os.environ.setdefault("ORT_DISABLE_TELEMETRY", "1")  # or it reports to its makers
+    import onnxruntime
+
+    options = onnxruntime.SessionOptions()
+    options.add_session_config_entry("session.x64quantprecision", "1")  # as genpin does
+    session = onnxruntime.InferenceSession(tower, options, ["CPUExecutionProvider"])
+    for request in histories:
+        if (length := len(request.item_ids)) >= max(fixed, 1):
+            weights = list(request.weights) or [1] * length
+            rows: dict[str, np.ndarray] = {
+                "item_ids": np.array(list(request.item_ids), np.int64),
+                "weights": np.array(weights, np.float32),
+            }
+            feed = {name: np.tile(row[-fixed:], (max(batch, 1), 1)) for name, row in rows.items()}
+            yield request, session.run(["user_vector"], feed)[0][0]
+
+
+def _write_vectors(directory: Path, known: Iterable[tuple[Request, ArrayLike]]) -> None:
+    answers: list[dict[str, Any]] = [
+        {"request": _as_json(request), "user_vector": np.asarray(vector, np.float32).ravel().tolist()}
+        for request, vector in islice(known, _KNOWN_VECTORS)
+    ]
+    if not all(np.isfinite(answer["user_vector"]).all() for answer in answers):
+        raise ValueError("a user vector is NaN or infinite: export a tower that takes every history")
+    if answers:
+        (directory / "tower.vectors.json").write_text(json.dumps({"answers": answers}))
+
+
+def write_export(
+    directory: str | PathLike[str],
+    *,
+    training_run: str,
+    tower: str | PathLike[str],
+    item_ids: ArrayLike,
+    item_vectors: ArrayLike,
+    histories: Iterable[Request],
+    embed: Callable[[Request], ArrayLike] | None = None,
+    ports: Mapping[str, str | int] | None = None,
+) -> None:
+    """Writes a new directory, whole or not at all, with a copy of the ONNX `tower` stamped with the run.
+
+    `histories` are about 10,000 real requests, on which `genpin publish` tunes and checks the search.
+
+    `embed` gives a request's vector by the trainer's own model and padding. `publish` then refuses a tower
+    that it would feed in another way. Without it, the vectors of histories that need no padding are
+    recorded, if onnxruntime is installed and the tower has just the standard inputs.
+
+    `ports` states what `publish` has flags for, such as `{"ids_input": "sequence", "padding": "left"}`.
+    """
+    if unknown := set(ports or ()) - _PORTS:
+        raise ValueError(f"ports has {sorted(unknown)}: use only {sorted(_PORTS)}")
+    target = Path(directory)
+    if not training_run.strip():
+        raise ValueError("training_run is empty: give a name that no other run has")
+    if target.exists():
+        raise FileExistsError(f"{target} exists: write each training run to a new directory")
+    target.parent.mkdir(parents=True, exist_ok=True)
+    with tempfile.TemporaryDirectory(dir=target.parent, prefix=f".{target.name}.") as scratch:
+        unfinished = Path(scratch) / "export"
+        unfinished.mkdir()
+        _write_items(unfinished, item_ids, item_vectors)
+        _write_tower(unfinished, tower, training_run, ports or {})
+        requests = list(histories)
+        _write_histories(unfinished, requests)
+        # Histories of many lengths, in case they come sorted.
+        mixed = [requests[i] for i in np.random.default_rng(0).permutation(len(requests))]
+        if embed:
+            _write_vectors(unfinished, ((request, embed(request)) for request in mixed))
+        else:
+            _write_vectors(unfinished, _unpadded_vectors(unfinished / "tower.onnx", mixed))
+        (unfinished / "training_run.txt").write_text(training_run + "\n")
+        unfinished.rename(target)

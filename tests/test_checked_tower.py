@@ -1,0 +1,125 @@
+"""`publish` stores the tower that it checked, guesses nothing about it, and refuses no sound one."""
+
+import fcntl
+import shutil
+import signal
+
+import numpy as np
+import pytest
+import towers
+from test_tower_ports import SLOTS, TABLE, fed_by, plain_sum, refusal, require_vectors
+from towers import DIM, ITEMS, histories, history_inputs, tower, write_export, write_run
+
+from harness.cluster import local_cluster
+from harness.program import wait_until
+
+
+@pytest.fixture(scope="module")
+def idle(tmp_path_factory):
+    """Serves nothing, whatever the tests do."""
+    with local_cluster(tmp_path_factory.mktemp("cluster"), 2, 1) as cluster:
+        yield cluster
+
+
+def dry_run(cluster, export, *flags):
+    files = ["--tower", export.tower, "--index", cluster.index(export), "--histories", export.histories]
+    cluster.run("publish", *files, "--dry-run", *flags)
+
+
+def test_a_tower_that_is_replaced_during_its_trial_is_not_stored(start_cluster, tmp_path):
+    cluster = start_cluster(2, 1)
+    export = write_export(tmp_path / "run", tower())
+    kept = shutil.copytree(export.directory, tmp_path / "kept")
+    following = write_export(tmp_path / "next", tower(table=1.01 * TABLE))
+    # The sample is opened once the tower is loaded, and a lease makes that wait.
+    with export.histories.open() as sample:
+        fcntl.fcntl(sample, fcntl.F_SETSIG, signal.SIGURG)
+        fcntl.fcntl(sample, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        rollout = cluster.start_publish(export, "--no-wait")
+        wait_until(lambda: fcntl.fcntl(sample, fcntl.F_GETLEASE) != fcntl.F_WRLCK, "the tower to load")
+        (following.directory / "tower.data").rename(export.directory / "tower.data")
+    result = rollout.result()
+    assert result.returncode == 1 and "tower.data" in result.stderr and "has changed" in result.stderr
+    shutil.copy(kept / "tower.data", export.directory)
+    assert cluster.publish(export) == 1
+
+
+def test_a_causal_tower_is_asked_for_its_side(idle, tmp_path):
+    """Padding on the right never reaches its output, whichever side it was trained with."""
+    pooling = """row = Mod(seq, rows) alone = Gather(table, row) views = MatMul(mixing, alone)
+        share = Cast<to=1>(mask) each = Unsqueeze(share, two) kept = Mul(views, each)
+        pooled = ReduceSum<keepdims=0>(kept, one)"""
+    mixing = (np.eye(SLOTS) + np.tri(SLOTS, k=-1) / 100).astype(np.float32)
+    model = tower(inputs=f"int64[b,{SLOTS}] seq, bool[b,{SLOTS}] mask", pooling=pooling, mixing=mixing)
+    export = write_run(tmp_path, model)
+    assert "which side" in refusal(idle, export)
+    dry_run(idle, export, "--padding=left", "--padding-id=0")
+
+
+@pytest.mark.parametrize("padding_id", [-1, 10**6])
+def test_a_short_row_0_proves_no_padding_id(idle, tmp_path, padding_id):
+    table = TABLE.copy()
+    table[0] /= 100
+    mask = "idle = Equal(seq, pad) real = Not(idle) weights = Cast<to=1>(real)"
+    body = "user_vector = LpNormalization(pooled)"
+    model = fed_by(f"int64[b,{SLOTS}] seq", mask, "seq", body=body, pad=np.int64(padding_id), table=table)
+    export = write_run(tmp_path, model)
+    assert "give --padding-id" in refusal(idle, export)
+    dry_run(idle, export, f"--padding-id={padding_id}")
+
+
+def test_a_new_user_of_a_tower_without_batches_has_not_watched_item_0(start_cluster, tmp_path):
+    cluster = start_cluster(2, 1)
+    model = fed_by("int64[1,h] seq", "real = GreaterOrEqual(seq, zero) weights = Cast<to=1>(real)", "seq")
+    export = write_run(tmp_path, model)
+    assert "give --padding-id" in refusal(cluster, export)
+    cluster.publish(export, "--padding-id=-1")
+    require_vectors(cluster, plain_sum)
+
+
+EDGES = np.float32(
+    [[-np.inf, 6, 12, 18, np.inf], [-np.inf, 1, 10, 100, np.inf], [-np.inf, 0.5, 2, 9, np.inf]]
+)
+MOST = np.float32([24, np.inf, 3600])
+
+
+def with_context(directory, body, **weights):
+    model = tower(
+        body + " nudge = MatMul(x, mix) user_vector = Add(pooled, nudge)",
+        history_inputs() + ", float[batch,3] context",
+        mix=np.full((3, DIM), 1e-3, np.float32),
+        **weights,
+    )
+    return write_run(
+        directory, model, [r | {"features": {"context": {"floats": [21, 7, 3]}}} for r in histories()]
+    )
+
+
+BOUNDS = {
+    "clipped to": "x = Min(context, most)",
+    "reshaped first": "row_of_most = Unsqueeze(most, zero) x = Min(context, row_of_most)",
+    "compared with": """each = Unsqueeze(context, two) above = Greater(each, edges) ones = Cast<to=1>(above)
+        x = ReduceSum<keepdims=0>(ones, two)""",
+}
+
+
+@pytest.mark.parametrize("name", BOUNDS)
+def test_infinite_bounds_pass(idle, tmp_path, name):
+    dry_run(idle, with_context(tmp_path, BOUNDS[name], most=MOST, edges=EDGES))
+
+
+def test_a_bound_may_not_be_computed_with_or_be_nan(idle, tmp_path):
+    body = "same = Identity(most) less = Div(context, same) x = Min(less, most)"
+    assert "weights in: most" in refusal(idle, with_context(tmp_path, body, most=MOST))
+    export = with_context(tmp_path, BOUNDS["compared with"], edges=np.where(EDGES == 6, np.nan, EDGES))
+    assert "weights in: edges" in refusal(idle, export)
+
+
+def test_zeros_in_a_table_from_ids_to_rows_hold_nothing(start_cluster, tmp_path):
+    row_of_id = np.zeros(100 * ITEMS, np.int32)
+    row_of_id[:ITEMS] = np.arange(ITEMS)
+    pooling = towers.POOLING.replace(
+        "row = Mod(item_ids, rows)", "slot = Mod(item_ids, rows) row = Gather(row_of_id, slot)"
+    )
+    model = tower(pooling=pooling, row_of_id=row_of_id, rows=np.int64(len(row_of_id)))
+    assert start_cluster(2, 1).publish(write_run(tmp_path, model), "--leave-held") == 1
