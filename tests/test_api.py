@@ -58,6 +58,11 @@ def test_query_passes_on_its_flags_and_explains_failures(served):
     rest = json.loads(served.run("query", *history, "--exclude", answer["item_ids"][0], "--count", 3).stdout)
     assert rest["item_ids"] == answer["item_ids"][1:4]
     assert "not a signed 64-bit id" in served.run("query", "--history", "1,x", check=False).stderr
+    for feature in ({"floats": [None]}, {"flaots": [1]}):
+        assert (
+            "--features"
+            in served.run("query", "--features", json.dumps({"hour": feature}), check=False).stderr
+        )
     assert "min_generation" in served.run("query", "--min-generation", 99, check=False).stderr
 
 

@@ -17,9 +17,11 @@ DEADLINE_EXCEEDED, RESOURCE_EXHAUSTED = 4, 8
 @pytest.mark.parametrize("timeout_ms", [1000, 200])
 def test_overload_is_refused_never_partial_and_passes(start_cluster, exports, timeout_ms):
     cluster = start_cluster(4, 2, "--hosts", 2)
+    cores = sorted(os.sched_getaffinity(0))
+    cores = cores[:-1] or cores  # test_cutover.py fills the last one with busy loops.
     # Exact scans on one core each, so that any machine's generator can outrun them.
     for replica in cluster.nodes("replica"):
-        cluster.relaunch(replica, {}, ["taskset", "-c", random.choice(list(os.sched_getaffinity(0)))])
+        cluster.relaunch(replica, {}, ["taskset", "-c", random.choice(cores)])
     cluster.publish(exports[0], "--exact")
     cluster.wait_until_ready()
     gateway = cluster.nodes("gateway")[0]
@@ -38,7 +40,8 @@ def test_overload_is_refused_never_partial_and_passes(start_cluster, exports, ti
 
     assert_all_complete(after)
     check_load(cluster, flood).require_pass()
-    assert counted == len(events)
+    # The client does not send a request whose time has run out while it waited.
+    assert 0 <= len(events) - counted <= np.sum(events["code"] == DEADLINE_EXCEEDED)
     assert not events["partial"].any()
     assert set(events["code"].tolist()) <= {0, DEADLINE_EXCEEDED, RESOURCE_EXHAUSTED}
     # Once it has settled, a request is answered or refused for load, and does not run out of time.

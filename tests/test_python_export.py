@@ -102,3 +102,14 @@ def test_a_tower_data_in_the_working_directory_is_no_obstacle(training, tmp_path
     written, given = (onnx.load(path).graph.initializer for path in ("export/tower.onnx", training["tower"]))
     assert [each.raw_data for each in written] == [each.raw_data for each in given]
     assert (tmp_path / "export/tower.data").stat().st_size > (tmp_path / "export/tower.onnx").stat().st_size
+
+
+def test_no_vectors_are_recorded_where_the_runtime_alone_would_round_a_hash(training, tmp_path):
+    tower = onnx.parser.parse_model("""<ir_version: 10, opset_import: ["" : 20]>
+        tower (int64[batch,history] item_ids, float[batch,history] weights) => (float[batch,1] user_vector)
+        <int64 key = {2685821657736338717}, int64[1] axis = {1}, int64 buckets = {1000}> {
+            products = Mul(item_ids, key)  hash = ReduceSum(products, axis)
+            bucket = Mod(hash, buckets)  user_vector = Cast<to=1>(bucket) }""")
+    onnx.save(tower, tmp_path / "hashing.onnx")
+    write_export(tmp_path / "export", **training | {"tower": tmp_path / "hashing.onnx"})
+    assert not (tmp_path / "export/tower.vectors.json").exists()

@@ -6,6 +6,7 @@ from genpin.v1 import candidates_pb2 as pb
 from harness.export import reference_export
 from harness.footprint import Footprint
 from harness.network import Network, isolated
+from harness.program import wait_until
 
 MEMORY_LIMIT_MB = 200
 LARGEST_BATCH = pb.RequestBatch(requests=[pb.CandidatesRequest(count=2000)] * 16_384).SerializeToString()
@@ -19,9 +20,15 @@ def test_the_largest_batches_keep_a_replica_within_its_limit(start_cluster, tmp_
     cluster.wait_until_ready()
 
     with grpc.insecure_channel(cluster.nodes("gateway")[0].grpc, [("grpc.enable_http_proxy", 0)]) as channel:
-        stream = channel.stream_stream("/genpin.v1.Candidates/StreamCandidates")
+        stream = channel.stream_stream(
+            "/genpin.v1.Candidates/StreamCandidates", response_deserializer=pb.ResponseBatch.FromString
+        )
+
+        def answers():
+            return sum(len(batch.responses) for batch in stream(iter([LARGEST_BATCH]), timeout=60))
+
         for _ in range(3):
-            assert list(stream(iter([LARGEST_BATCH]), timeout=60))
+            wait_until(answers, "a batch that the replicas scan in part")
 
     peaks_mb = [Footprint.of(node).peak_memory >> 20 for node in replicas]
     assert max(peaks_mb) < MEMORY_LIMIT_MB

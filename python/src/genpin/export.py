@@ -17,6 +17,7 @@ from google.protobuf.json_format import MessageToDict
 from numpy.typing import ArrayLike
 from onnx.external_data_helper import set_external_data
 
+from genpin._graphs import does_sums_on_ids, initializers
 from genpin._messages import Request, encode
 
 _KNOWN_VECTORS = 64
@@ -43,14 +44,6 @@ def _write_items(directory: Path, item_ids: ArrayLike, item_vectors: ArrayLike) 
     np.save(directory / "item_vectors.npy", vectors)
 
 
-def _initializers(graph: onnx.GraphProto) -> Iterator[onnx.TensorProto]:
-    yield from graph.initializer
-    for node in graph.node:
-        for attribute in node.attribute:
-            for inner in (attribute.g, *attribute.graphs):
-                yield from _initializers(inner)
-
-
 def _write_tower(
     directory: Path, tower: str | PathLike[str], training_run: str, ports: Mapping[str, object]
 ) -> None:
@@ -63,7 +56,7 @@ def _write_tower(
         )
     onnx.helper.set_model_props(model, metadata | {key: str(value) for key, value in ports.items()})
     # Not by onnx.save's own options, which fail if the working directory has a file of that name.
-    for weights in _initializers(model.graph):
+    for weights in initializers(model.graph):
         if len(weights.raw_data) >= _LEAST_EXTERNAL_BYTES:
             set_external_data(weights, "tower.data")
     onnx.save(model, directory / "tower.onnx")
@@ -85,7 +78,10 @@ def _unpadded_vectors(tower: Path, histories: Iterable[Request]) -> Iterator[tup
     """Runs a tower with the standard ports on histories that need no padding, so that no side is assumed."""
     if not find_spec("onnxruntime"):
         return
-    graph = onnx.load(tower, load_external_data=False).graph
+    model = onnx.load(tower, load_external_data=False)
+    if does_sums_on_ids(model):
+        return
+    graph = model.graph
     types = {port.name: port.type.tensor_type for port in graph.input}
     standard = {"item_ids": onnx.TensorProto.INT64, "weights": onnx.TensorProto.FLOAT}
     if {name: kind.elem_type for name, kind in types.items()} != standard:

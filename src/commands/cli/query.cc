@@ -9,6 +9,7 @@
 #include "client/client.h"
 #include "commands/cli/command.h"
 #include "commands/cli/options.h"
+#include "io/json/read.h"
 
 namespace genpin {
 namespace {
@@ -39,8 +40,8 @@ absl::Status ParseIds(std::string_view flag, std::string_view list,
 absl::StatusOr<v1::CandidatesRequest> RequestOf(const QueryFlags& flags) {
   v1::CandidatesRequest request;
   if (!flags.features.empty()) {
-    RETURN_IF_ERROR(
-        Annotate(FromJson(absl::StrCat(R"({"features":)", flags.features, "}"), request), "--features"));
+    const std::string json = absl::StrCat(R"({"features":)", flags.features, "}");
+    RETURN_IF_ERROR(Annotate(ReadJson(json, UnknownFields::kRefuse, request), "--features"));
   }
   RETURN_IF_ERROR(ParseIds("--history", flags.history, *request.mutable_item_ids()));
   RETURN_IF_ERROR(ParseIds("--exclude", flags.exclude, *request.mutable_exclude_item_ids()));
