@@ -28,26 +28,36 @@ std::vector<int64_t> IdSet::Sorted() const {
   return ids;
 }
 
-IdSet IdSet::With(const IdChanges& changes) const {
+IdSet IdSet::WithEach(std::span<const IdChanges* const> changes) const {
+  size_t added = 0;
+  size_t removed = 0;
+  for (const IdChanges* change : changes) {
+    added += change->added.size();
+    removed += change->removed.size();
+  }
+  if (flipped_.size() + added + removed > base_->size() / kIdsForEachFlipped) {
+    auto ids = std::make_shared<Ids>();
+    ids->reserve(size_ + (added > removed ? added - removed : 0));
+    ForEach([&](int64_t id) { ids->insert(id); });
+    for (const IdChanges* change : changes) {
+      ids->insert(change->added.begin(), change->added.end());
+      for (const int64_t id : change->removed) ids->erase(id);
+    }
+    IdSet next;
+    next.size_ = ids->size();
+    next.base_ = std::move(ids);
+    return next;
+  }
   IdSet next = *this;
-  const auto flip = [&](int64_t id) {
+  const auto set = [&](int64_t id, bool member) {
+    if (next.contains(id) == member) return;
     if (next.flipped_.erase(id) == 0) next.flipped_.insert(id);
+    member ? ++next.size_ : --next.size_;
   };
-  for (const int64_t id : changes.added) {
-    if (next.contains(id)) continue;
-    flip(id);
-    ++next.size_;
+  for (const IdChanges* change : changes) {
+    for (const int64_t id : change->added) set(id, true);
+    for (const int64_t id : change->removed) set(id, false);
   }
-  for (const int64_t id : changes.removed) {
-    if (!next.contains(id)) continue;
-    flip(id);
-    --next.size_;
-  }
-  if (next.flipped_.size() <= base_->size() / kIdsForEachFlipped) return next;
-  auto base = std::make_shared<Ids>(next.size_);
-  next.ForEach([&](int64_t id) { base->insert(id); });
-  next.base_ = std::move(base);
-  next.flipped_ = Ids();
   return next;
 }
 

@@ -29,7 +29,9 @@ class IdSet {
   std::vector<int64_t> Sorted() const;
 
   // Copies the ids that have changed lately. Once they are a 64th of the set, it copies the set.
-  IdSet With(const IdChanges& changes) const;
+  IdSet With(const IdChanges& changes) const { return WithEach({{&changes}}); }
+  // The same for several changes, in this order.
+  IdSet WithEach(std::span<const IdChanges* const> changes) const;
   // Exactly the ids that differ, in no order. Walks both sets only if they share no memory.
   IdChanges Since(const IdSet& earlier) const;
 

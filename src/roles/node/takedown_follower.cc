@@ -1,10 +1,11 @@
 #include "roles/node/takedown_follower.h"
 
-#include <algorithm>
+#include <utility>
 
 #include "absl/log/log.h"
 #include "base/pause.h"
 #include "base/status.h"
+#include "io/store/deadline.h"
 
 namespace genpin {
 namespace {
@@ -25,10 +26,18 @@ TakedownFollower::TakedownFollower(NodeContext& node, StoreLayout catalog)
   if (node.gateway()) scout_ = std::jthread([this](const std::stop_token& stop) { Scout(stop); });
 }
 
+TakedownLog TakedownFollower::Log() const { return TakedownLog(catalog_, node_.view.Read().cluster_id); }
+
+TakedownLookahead TakedownFollower::Ahead() {
+  const absl::MutexLock lock(mutex_);
+  return ahead_;
+}
+
 void TakedownFollower::Follow(const std::stop_token& stop) {
+  const StoreDeadline deadline(stop);
   for (Takedowns known; !stop.stop_requested();) {
     const TakedownKey wanted = node_.view.Read().takedowns_wanted;
-    if (wanted.version <= known.version && !known.key().Contradicts(wanted)) {
+    if (!known.Lacks(wanted)) {
       node_.wakeups.takedown_follower.Wait(stop, 1h);
       continue;
     }
@@ -45,21 +54,15 @@ void TakedownFollower::Follow(const std::stop_token& stop) {
 }
 
 absl::StatusOr<Takedowns> TakedownFollower::Reach(const TakedownKey& wanted, const Takedowns& known) {
-  absl::ReleasableMutexLock lock(mutex_);
-  const TakedownKey start = ahead_of_;
-  const std::shared_ptr<const Steps> steps = ahead_;
-  lock.Release();
-  // By digest, since a version that was not in force may have been deleted and written anew.
-  const auto last = std::ranges::find(*steps, wanted, &TakedownStep::key);
-  if (last != steps->end()) {
-    if (start == known.key()) return known.After({steps->begin(), last + 1});
-    const auto applied = std::ranges::find(steps->begin(), last, known.key(), &TakedownStep::key);
-    if (applied != last) return known.After({applied + 1, last + 1});
-  }
-  return log_.Read(wanted, known);
+  const TakedownLog log = Log();
+  // A marker names only a number.
+  ASSIGN_OR_RETURN(const TakedownKey key, log.Identify(wanted));
+  if (std::optional<Takedowns> list = Ahead().Find(key)) return *std::move(list);
+  return log.Read(key, known);
 }
 
 void TakedownFollower::Scout(const std::stop_token& stop) {
+  const StoreDeadline deadline(stop);
   absl::Status store;
   for (Instant due; !stop.stop_requested();) {
     absl::Status outcome = ReadAhead();
@@ -76,23 +79,21 @@ void TakedownFollower::Scout(const std::stop_token& stop) {
 }
 
 absl::Status TakedownFollower::ReadAhead() {
-  const TakedownKey applied = node_.serving.Get(&Serving::Terms::takedowns).key();
-  ASSIGN_OR_RETURN(const uint64_t newest, log_.Newest());
-  ASSIGN_OR_RETURN(Steps steps, log_.ReadSteps({newest}, applied));
-  const TakedownKey read = steps.empty() ? applied : steps.back().key;
+  TakedownLookahead ahead = Ahead();
+  const absl::Status status = ahead.ReadNewest(Log(), node_.serving.Get(&Serving::Terms::takedowns));
+  const TakedownKey read = ahead.newest();
   {
     const absl::MutexLock lock(mutex_);
-    ahead_of_ = applied;
-    ahead_ = std::make_shared<Steps>(std::move(steps));
+    std::swap(ahead_, ahead);
   }
   node_.status.SetTakedownsRead(read);
-  return absl::OkStatus();
+  return status;
 }
 
 absl::Status TakedownFollower::CheckStore() const {
   RETURN_IF_ERROR(catalog_.ReadConfig().status());
   RETURN_IF_ERROR(catalog_.ReadFence().status());
-  return log_.CheckComplete(node_.view.Read().fence.takedowns);
+  return Log().CheckComplete(node_.view.Read().fence.takedowns);
 }
 
 }  // namespace genpin

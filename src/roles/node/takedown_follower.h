@@ -6,13 +6,11 @@
 // store.
 #pragma once
 
-#include <memory>
 #include <thread>
-#include <vector>
 
 #include "absl/synchronization/mutex.h"
 #include "roles/node/context.h"
-#include "rollout/record/takedown_log.h"
+#include "rollout/record/takedown_lookahead.h"
 
 namespace genpin {
 
@@ -21,8 +19,8 @@ class TakedownFollower {
   TakedownFollower(NodeContext& node, StoreLayout catalog);
 
  private:
-  using Steps = std::vector<TakedownStep>;
-
+  TakedownLog Log() const;
+  TakedownLookahead Ahead();
   void Follow(const std::stop_token& stop);
   absl::StatusOr<Takedowns> Reach(const TakedownKey& wanted, const Takedowns& known);
   void Scout(const std::stop_token& stop);
@@ -31,10 +29,8 @@ class TakedownFollower {
 
   NodeContext& node_;
   const StoreLayout catalog_;
-  const TakedownLog log_{catalog_};
   absl::Mutex mutex_;
-  TakedownKey ahead_of_ ABSL_GUARDED_BY(mutex_);  // where those steps begin
-  std::shared_ptr<const Steps> ahead_ ABSL_GUARDED_BY(mutex_) = std::make_shared<Steps>();
+  TakedownLookahead ahead_ ABSL_GUARDED_BY(mutex_);
   std::jthread follower_;
   std::jthread scout_;
 };

@@ -56,7 +56,8 @@ void ScanService::OnFrame(const std::shared_ptr<Channel>& channel, const Frame& 
     // The reply's names come from the data, and are never copied from the request.
     reply.header.name = {cluster_id_, shard->key};
     reply.shards.push_back(shard->data().number());
-    if (shard->ClaimHiding(takedowns.version)) hider_.Post([shard, takedowns] { shard->Hide(takedowns); });
+    if (shard->ClaimHiding(takedowns.version, takedowns.digest))
+      hider_.Post([shard, takedowns] { shard->Hide(takedowns); });
     scan.targets.push_back(
         {shard, shard->MaskFor(request.header.takedowns_or_floor, request.header.takedown_subsets)});
   }

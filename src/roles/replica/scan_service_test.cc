@@ -207,6 +207,20 @@ TEST_F(ScanServiceTest, HidesWhatAnEarlierListTookDownIfTheFramesListHoldsAllOfI
   EXPECT_EQ(found(9, 9), all);
 }
 
+TEST_F(ScanServiceTest, HidesAnewWhenAVersionTurnsOutToBeAnotherList) {
+  const std::multiset<int64_t> all = ScanAlone(RequestFor(0));
+  const std::vector<int64_t> ids(all.begin(), all.end());
+  for (const int taken : {20, 10}) {
+    takedowns_ = {5, std::make_shared<IdSet>(std::span(ids).first(taken)), 0, absl::StrCat("digest ", taken)};
+    for (const auto& shard : held_) {
+      ASSERT_TRUE(shard->ClaimHiding(takedowns_.version, takedowns_.digest));
+      shard->Hide(takedowns_);
+    }
+    EXPECT_EQ(IdsIn(Await(Scan(RequestFor(0), {.takedowns_or_floor = 5})).payload),
+              std::multiset<int64_t>(ids.begin() + taken, ids.end()));
+  }
+}
+
 TEST_F(ScanServiceTest, SaysThatItDrainsAndStillAnswers) {
   service_.Drain();
   const Frame& reply = Await(Scan(RequestFor(0)));

@@ -18,7 +18,7 @@ absl::StatusOr<std::unique_ptr<Resident>> ServedShard::Load(const LocalGeneratio
   ASSIGN_OR_RETURN(auto data, Shard::Open(files.manifest.index(), files.manifest.calibration().settings(),
                                           files.shard, files.shard_file));
   auto loaded = std::make_unique<ServedShard>(std::move(data));
-  if (loaded->ClaimHiding(takedowns.version)) loaded->Hide(takedowns);
+  if (loaded->ClaimHiding(takedowns.version, takedowns.digest)) loaded->Hide(takedowns);
   return loaded;
 }
 
@@ -31,10 +31,11 @@ ServedShard::Mask ServedShard::MaskFor(uint64_t takedown_version, uint32_t subse
 }
 
 void ServedShard::Hide(const Takedowns& takedowns) const {
-  if (claimed_ != takedowns.version || takedowns.ids == nullptr) return;
+  if (claimed_ != Claim(takedowns.version, takedowns.digest) || takedowns.ids == nullptr) return;
   auto mask = std::make_shared<const std::vector<Bits>>(
       data_->Hide([&](int64_t id) { return takedowns.ids->contains(id); }));
   const absl::MutexLock lock(mutex_);
+  std::erase_if(masks_, [&](const auto& kept) { return kept.first >= takedowns.version; });
   // Frames share a scan only if they share a mask, and a small takedown leaves most shards as they were.
   if (!masks_.empty() &&
       std::ranges::equal(std::as_bytes(std::span(*masks_.front().second)), std::as_bytes(std::span(*mask))))

@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "absl/hash/hash.h"
 #include "absl/status/statusor.h"
 #include "absl/synchronization/mutex.h"
 #include "roles/node/node.h"
@@ -30,15 +31,19 @@ class ServedShard : public Resident {
   // has no such mask.
   Mask MaskFor(uint64_t takedown_version, uint32_t subsets = 0) const;
   // Whether the caller is the first to learn of this version, and so is to call Hide.
-  bool ClaimHiding(uint64_t takedown_version) const {
-    return claimed_.exchange(takedown_version) != takedown_version;
+  bool ClaimHiding(uint64_t takedown_version, std::string_view digest = "") const {
+    const size_t claim = Claim(takedown_version, digest);
+    return claimed_.exchange(claim) != claim;
   }
   // Walks all items, unless a later version has been claimed.
   void Hide(const Takedowns& takedowns) const;
 
  private:
+  // A number may come to stand for another list, if this node's store was a copy.
+  static size_t Claim(uint64_t version, std::string_view digest) { return absl::HashOf(version, digest); }
+
   const std::unique_ptr<const Shard> data_;
-  mutable std::atomic<uint64_t> claimed_ = 0;
+  mutable std::atomic<size_t> claimed_ = Claim(0, "");
   mutable absl::Mutex mutex_;
   // The newest first. Gateways learn of a version at different moments, so a few earlier ones are kept too.
   mutable std::deque<std::pair<uint64_t, Mask>> masks_ ABSL_GUARDED_BY(mutex_);

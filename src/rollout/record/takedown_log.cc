@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
-#include "absl/container/flat_hash_map.h"
+#include "absl/container/flat_hash_set.h"
 #include "base/json.h"
 #include "base/status.h"
 
@@ -20,6 +20,9 @@ constexpr int kMostAttempts = 100;
 constexpr Duration kBackoffStep = 50ms;
 // A listing is not atomic. With two, it cannot miss one that is deleted and also its successor.
 constexpr size_t kCheckpointsKept = 2;
+constexpr size_t kChecksumLineBytes = 65;
+// Each holds a sealed TakedownRef.
+constexpr char kHeads[] = "default/takedown-heads/";
 
 bool MayBeDeleted(uint64_t version, uint64_t checkpoint) {
   return version + StoreLayout::kNumbersKept <= checkpoint;
@@ -36,7 +39,8 @@ pb::TakedownEntry EntryOf(uint32_t format, const IdChanges& changes) {
 TakedownStep StepOf(TakedownKey key, const pb::TakedownEntry& entry) {
   return {std::move(key),
           entry.format() == kWhole,
-          {{entry.added().begin(), entry.added().end()}, {entry.removed().begin(), entry.removed().end()}}};
+          {{entry.added().begin(), entry.added().end()}, {entry.removed().begin(), entry.removed().end()}},
+          entry.withdraws()};
 }
 
 absl::Status CheckSame(const TakedownKey& stored, const TakedownKey& expected) {
@@ -49,127 +53,268 @@ absl::Status LacksError(uint64_t version) {
   return absl::DataLossError(absl::StrCat("this store lacks version ", version, " of the takedown list"));
 }
 
-absl::StatusOr<pb::TakedownEntry> ReadEntry(const StoreLayout& catalog, std::string_view prefix,
-                                            uint64_t version, std::string* digest = nullptr) {
-  const std::string key = StoreLayout::NumberedKey(prefix, version);
-  pb::TakedownEntry entry;
-  RETURN_IF_ERROR(catalog.Unseal(key, entry, digest));
-  if (entry.format() != kWhole) RETURN_IF_ERROR(CheckFormat(key, entry.format(), kChange));
-  return entry;
+absl::Status TooLongError(std::string_view what, size_t ids) {
+  return absl::InvalidArgumentError(absl::StrCat(what, " ", ids, " ids, and the most is ", kMostTakedowns,
+                                                 "; leave so many items out of the next export instead"));
+}
+
+std::string EntryKey(uint64_t version) { return StoreLayout::NumberedKey(StoreLayout::kTakedowns, version); }
+
+absl::Status IgnoreExisting(const absl::Status& status) {
+  return absl::IsAlreadyExists(status) ? absl::OkStatus() : status;
 }
 
 }  // namespace
 
 Takedowns Takedowns::After(std::span<const TakedownStep> steps) const {
+  std::vector<const TakedownStep*> each;
+  for (const TakedownStep& step : steps) each.push_back(&step);
+  return AfterEach(each);
+}
+
+Takedowns Takedowns::AfterEach(std::span<const TakedownStep* const> steps) const {
   if (steps.empty()) return *this;
-  std::shared_ptr<const IdSet> base = ids;
-  absl::flat_hash_map<int64_t, bool> taken_down;  // newest first, so an id's first mention is its last word
+  const IdSet empty;
+  const IdSet* base = ids.get();
+  std::vector<const IdChanges*> changes;
   uint64_t grown_since = version - subsets;
-  for (const TakedownStep& step : steps | std::views::reverse) {
-    if (step.whole || !step.changes.removed.empty()) grown_since = std::max(grown_since, step.key.version);
-    if (step.whole) {
-      base = std::make_shared<IdSet>(step.changes.added);
-      break;
+  for (const TakedownStep* step : steps) {
+    if (step->whole || !step->changes.removed.empty()) grown_since = step->key.version;
+    if (step->whole) {
+      base = &empty;
+      changes.clear();
     }
-    for (const int64_t id : step.changes.removed) taken_down.try_emplace(id, false);
-    for (const int64_t id : step.changes.added) taken_down.try_emplace(id, true);
+    changes.push_back(&step->changes);
   }
-  IdChanges changes;
-  for (const auto& [id, added] : std::exchange(taken_down, {}))
-    (added ? changes.added : changes.removed).push_back(id);
-  const TakedownKey& last = steps.back().key;
-  return {last.version, std::make_shared<IdSet>(base->With(changes)),
+  const TakedownKey& last = steps.back()->key;
+  return {last.version, std::make_shared<IdSet>(base->WithEach(changes)),
           static_cast<uint32_t>(last.version - grown_since), last.digest};
 }
 
-absl::StatusOr<uint64_t> TakedownLog::Highest(std::string_view prefix) const {
-  ASSIGN_OR_RETURN(const std::vector<uint64_t> numbers, catalog_.ListNumbers(prefix));
+struct TakedownLog::Listing {
+  std::vector<uint64_t> entries;  // ascending, without place holders
+  uint64_t highest_entry = 0;     // with them
+  uint64_t checkpoint = 0;
+  size_t most_ids = 0;  // in the newest version, by the objects' sizes
+
+  uint64_t newest() const { return std::max(highest_entry, checkpoint); }
+};
+
+absl::StatusOr<TakedownLog::Listing> TakedownLog::List() const {
+  // In this order, since a version is deleted only after its checkpoint is written.
+  ASSIGN_OR_RETURN(const std::vector<StoredObject> entries, catalog_.store().List(StoreLayout::kTakedowns));
+  ASSIGN_OR_RETURN(const std::vector<StoredObject> checkpoints,
+                   catalog_.store().List(StoreLayout::kTakedownCheckpoints));
+  Listing listing;
+  for (const StoredObject& object : checkpoints) {
+    if (const uint64_t version = StoreLayout::NumberOf(object.key); version > listing.checkpoint)
+      listing = {.checkpoint = version, .most_ids = object.bytes / sizeof(int64_t)};
+  }
+  for (const StoredObject& object : entries) {
+    const uint64_t version = StoreLayout::NumberOf(object.key);
+    if (version == 0) continue;
+    listing.highest_entry = std::max(listing.highest_entry, version);
+    if (object.bytes > kChecksumLineBytes) listing.entries.push_back(version);
+    if (version > listing.checkpoint) listing.most_ids += object.bytes / sizeof(int64_t);
+  }
+  return listing;
+}
+
+absl::StatusOr<uint64_t> TakedownLog::NewestCheckpoint() const {
+  ASSIGN_OR_RETURN(const std::vector<uint64_t> numbers,
+                   catalog_.ListNumbers(StoreLayout::kTakedownCheckpoints));
   return numbers.empty() ? 0 : numbers.back();
 }
 
+absl::StatusOr<pb::TakedownEntry> TakedownLog::ReadEntry(std::string_view prefix, uint64_t version,
+                                                         std::string* digest) const {
+  const std::string key = StoreLayout::NumberedKey(prefix, version);
+  pb::TakedownEntry entry;
+  RETURN_IF_ERROR(catalog_.Unseal(key, entry, digest));
+  if (entry.format() != kWhole) RETURN_IF_ERROR(CheckFormat(key, entry.format(), kChange));
+  if (cluster_id_.empty() || entry.cluster().empty() || entry.cluster() == cluster_id_) return entry;
+  return absl::DataLossError(absl::StrCat(key, " in the store belongs to cluster ", entry.cluster()));
+}
+
 absl::StatusOr<uint64_t> TakedownLog::Newest() const {
-  ASSIGN_OR_RETURN(const uint64_t entry, Highest(StoreLayout::kTakedowns));
-  ASSIGN_OR_RETURN(const uint64_t checkpoint, Highest(StoreLayout::kTakedownCheckpoints));
-  return std::max(entry, checkpoint);
+  ASSIGN_OR_RETURN(const Listing listing, List());
+  return listing.newest();
+}
+
+absl::StatusOr<TakedownKey> TakedownLog::Identify(const TakedownKey& key) const {
+  if (key.version == 0 || !key.digest.empty()) return key;
+  pb::TakedownRef head;
+  const absl::Status read = catalog_.Unseal(StoreLayout::NumberedKey(kHeads, key.version), head);
+  // Earlier releases wrote none.
+  if (absl::IsNotFound(read) || absl::IsDataLoss(read)) return key;
+  RETURN_IF_ERROR(read);
+  return TakedownKey{key.version, head.digest()};
 }
 
 absl::StatusOr<TakedownKey> TakedownLog::KeyAt(uint64_t version) const {
   if (version == 0) return TakedownKey();
   TakedownKey key{version};
-  const absl::StatusOr<pb::TakedownEntry> entry =
-      ReadEntry(catalog_, StoreLayout::kTakedowns, version, &key.digest);
+  const absl::StatusOr<pb::TakedownEntry> entry = ReadEntry(StoreLayout::kTakedowns, version, &key.digest);
   if (entry.ok()) return key;
-  const absl::StatusOr<pb::TakedownEntry> whole =
-      ReadEntry(catalog_, StoreLayout::kTakedownCheckpoints, version);
+  const absl::StatusOr<pb::TakedownEntry> whole = ReadEntry(StoreLayout::kTakedownCheckpoints, version);
   if (whole.ok()) return TakedownKey{version, whole->checkpoint_of()};
   return absl::IsNotFound(entry.status()) ? LacksError(version) : entry.status();
 }
 
 absl::Status TakedownLog::CheckHolds(const TakedownKey& key) const {
   // The entry may be megabytes long, and every command of a burst asks.
-  const absl::StatusOr<std::string> digest =
-      catalog_.ReadChecksum(StoreLayout::NumberedKey(StoreLayout::kTakedowns, key.version));
+  const absl::StatusOr<std::string> digest = catalog_.ReadChecksum(EntryKey(key.version));
   if (digest.ok() && !key.Contradicts({key.version, *digest})) return absl::OkStatus();
   ASSIGN_OR_RETURN(const TakedownKey stored, KeyAt(key.version));
   return CheckSame(stored, key);
 }
 
+absl::StatusOr<bool> TakedownLog::Descends(const TakedownKey& later, const TakedownKey& earlier) const {
+  TakedownKey at = later;
+  while (at.version > earlier.version) {
+    TakedownKey stored{at.version};
+    const absl::StatusOr<pb::TakedownEntry> entry =
+        ReadEntry(StoreLayout::kTakedowns, at.version, &stored.digest);
+    if (absl::IsNotFound(entry.status())) return LacksError(at.version);
+    RETURN_IF_ERROR(entry.status());
+    RETURN_IF_ERROR(CheckSame(stored, at));
+    if (entry->format() == kWhole) return true;
+    at = {at.version - 1, entry->parent()};
+  }
+  if (at.version < earlier.version || at.Contradicts(earlier)) return false;
+  // An earlier release named no digest, and built on whatever the store had.
+  if (at.digest.empty() && !earlier.digest.empty()) RETURN_IF_ERROR(CheckHolds(earlier));
+  return true;
+}
+
 absl::Status TakedownLog::CheckComplete(uint64_t version) const {
-  // In this order, since a version is deleted only after its checkpoint is written.
-  ASSIGN_OR_RETURN(const std::vector<uint64_t> stored, catalog_.ListNumbers(StoreLayout::kTakedowns));
-  ASSIGN_OR_RETURN(const uint64_t checkpoint, Highest(StoreLayout::kTakedownCheckpoints));
+  ASSIGN_OR_RETURN(const Listing listing, List());
   uint64_t missing = version;
-  while (missing > checkpoint && std::ranges::binary_search(stored, missing)) --missing;
-  if (missing <= checkpoint) return absl::OkStatus();
+  while (missing > listing.checkpoint && std::ranges::binary_search(listing.entries, missing)) --missing;
+  if (missing <= listing.checkpoint) return absl::OkStatus();
   for (uint64_t at = missing + 1; at <= version; ++at) {
-    ASSIGN_OR_RETURN(const pb::TakedownEntry entry, ReadEntry(catalog_, StoreLayout::kTakedowns, at));
+    ASSIGN_OR_RETURN(const pb::TakedownEntry entry, ReadEntry(StoreLayout::kTakedowns, at));
     if (entry.format() == kWhole) return absl::OkStatus();
   }
   return LacksError(missing);
 }
 
-absl::StatusOr<TakedownKey> TakedownLog::Append(const IdChanges& changes, Environment& environment) const {
-  return Add(EntryOf(kChange, changes), 0, environment);
+absl::Status TakedownLog::CheckStored(const TakedownKey& key) const {
+  ASSIGN_OR_RETURN(const Listing listing, List());
+  if (listing.checkpoint > key.version) return absl::OkStatus();
+  if (listing.highest_entry < key.version) return LacksError(key.version);
+  RETURN_IF_ERROR(CheckComplete(key.version));
+  return CheckHolds(key);
+}
+
+absl::StatusOr<TakedownKey> TakedownLog::Append(const IdChanges& changes, Environment& environment,
+                                                uint64_t in_force) const {
+  if (const size_t ids = changes.added.size() + changes.removed.size(); ids > kMostTakedowns)
+    return TooLongError("the change names", ids);
+  Takedowns list;
+  const auto compose = [&](uint64_t last, const Listing& listing) -> absl::StatusOr<pb::TakedownEntry> {
+    ASSIGN_OR_RETURN(const TakedownKey parent, KeyAt(last));
+    if (!changes.added.empty() && listing.most_ids + changes.added.size() > kMostTakedowns) {
+      ASSIGN_OR_RETURN(list, Read(parent, list));
+      const size_t ids = list.ids->size() + std::ranges::count_if(changes.added, [&](int64_t id) {
+                           return !list.ids->contains(id);
+                         });
+      // A longer list is an earlier release's, and must not keep the next item from being taken down.
+      if (ids > kMostTakedowns && list.ids->size() <= kMostTakedowns)
+        return TooLongError("the list would have", ids);
+    }
+    pb::TakedownEntry entry = EntryOf(kChange, changes);
+    entry.set_parent(parent.digest);
+    return entry;
+  };
+  return Add(compose, in_force, environment);
 }
 
 absl::StatusOr<TakedownKey> TakedownLog::Replace(const std::vector<int64_t>& ids, uint64_t in_force,
                                                  Environment& environment) const {
-  return Add(EntryOf(kWhole, {.added = ids}), in_force, environment);
+  if (ids.size() > kMostTakedowns) return TooLongError("the list would have", ids.size());
+  return Add([&](uint64_t, const Listing&) { return EntryOf(kWhole, {.added = ids}); }, in_force,
+             environment);
 }
 
-absl::StatusOr<TakedownKey> TakedownLog::Add(pb::TakedownEntry entry, uint64_t above,
+absl::StatusOr<TakedownKey> TakedownLog::Withdraw(const TakedownKey& ours, const TakedownKey& in_force,
+                                                  Environment& environment) const {
+  ASSIGN_OR_RETURN(const Takedowns before, Read(in_force));
+  const auto compose = [&](uint64_t last, const Listing&) -> absl::StatusOr<pb::TakedownEntry> {
+    ASSIGN_OR_RETURN(std::vector<TakedownStep> steps, Replay(before.key(), {last}, /*past_whole=*/true));
+    if (std::ranges::find(steps, ours, &TakedownStep::key) == steps.end()) return LacksError(ours.version);
+    const Takedowns stored = before.After(steps);
+    // The list as if no command that has failed since had run.
+    absl::flat_hash_set<uint64_t> withdrawn = {ours.version};
+    for (const TakedownStep& step : steps) {
+      if (step.withdraws > before.version) withdrawn.insert({step.withdraws, step.key.version});
+    }
+    std::erase_if(steps, [&](const TakedownStep& step) { return withdrawn.contains(step.key.version); });
+    pb::TakedownEntry entry = EntryOf(kChange, before.After(steps).ids->Since(*stored.ids));
+    entry.set_parent(stored.digest);
+    entry.set_withdraws(ours.version);
+    return entry;
+  };
+  return Add(compose, ours.version, environment);
+}
+
+absl::StatusOr<TakedownKey> TakedownLog::Add(Compose compose, uint64_t above,
                                              Environment& environment) const {
+  const uint64_t token = environment.Random();
   for (int attempt = 1; attempt <= kMostAttempts; ++attempt) {
-    ASSIGN_OR_RETURN(const uint64_t newest, Newest());
-    const uint64_t last = std::max(newest, above);
-    if (entry.format() == kChange) {
-      ASSIGN_OR_RETURN(const TakedownKey parent, KeyAt(last));
-      entry.set_parent(parent.digest);
-    }
+    ASSIGN_OR_RETURN(const Listing listing, List());
+    const uint64_t last = std::max(listing.newest(), above);
+    ASSIGN_OR_RETURN(pb::TakedownEntry entry, compose(last, listing));
+    entry.set_token(token);
+    entry.set_cluster(cluster_id_);
     const std::string sealed = StoreLayout::Seal(entry);
-    const absl::Status status =
-        catalog_.store().Create(StoreLayout::NumberedKey(StoreLayout::kTakedowns, last + 1), sealed);
-    if (absl::IsAlreadyExists(status)) {
-      environment.Sleep(Duration(environment.Random() % (attempt * kBackoffStep).count()));
-      continue;
-    }
-    RETURN_IF_ERROR(status);
-    ASSIGN_OR_RETURN(const uint64_t checkpoint, Highest(StoreLayout::kTakedownCheckpoints));
-    if (!MayBeDeleted(last + 1, checkpoint))
-      return TakedownKey{last + 1, sealed.substr(0, sealed.find('\n'))};
+    const TakedownKey key{last + 1, sealed.substr(0, sealed.find('\n'))};
+    const absl::StatusOr<bool> stored =
+        CreateEntry(key, sealed, entry.format() == kChange && entry.removed().empty());
+    if (!stored.ok()) return absl::UnknownError(stored.status().message());
+    if (*stored) return key;
+    environment.Sleep(Duration(environment.Random() % (attempt * kBackoffStep).count()));
   }
   return absl::UnavailableError("too many are changing the takedown list at once; try again");
 }
 
-absl::StatusOr<std::vector<TakedownStep>> TakedownLog::Replay(const TakedownKey& from, TakedownKey to) const {
+// Returns whether the entry has become part of the log. Where the clean-up has removed the proof either way,
+// one that is `repeatable` counts as not stored: taking an item down a second time lets none be served.
+absl::StatusOr<bool> TakedownLog::CreateEntry(const TakedownKey& key, std::string_view sealed,
+                                              bool repeatable) const {
+  absl::Status created = catalog_.store().Create(EntryKey(key.version), sealed);
+  if (!created.ok()) {
+    // Whatever the reply says, an earlier try may have arrived.
+    const absl::StatusOr<std::string> digest = catalog_.ReadChecksum(EntryKey(key.version));
+    if (digest.ok() && *digest != key.digest) return false;
+    if (!digest.ok() && !absl::IsAlreadyExists(created)) return created;
+    if (!absl::IsNotFound(digest.status())) RETURN_IF_ERROR(digest.status());
+    created = digest.status();
+  }
+  ASSIGN_OR_RETURN(const uint64_t checkpoint, NewestCheckpoint());
+  if (!MayBeDeleted(key.version, checkpoint)) {
+    if (!created.ok()) return LacksError(key.version);
+    return true;
+  }
+  const absl::StatusOr<pb::TakedownEntry> next = ReadEntry(StoreLayout::kTakedowns, key.version + 1);
+  if (next.ok() && !next->parent().empty()) return next->parent() == key.digest;
+  if (!next.ok() && !absl::IsNotFound(next.status())) return next.status();
+  if (repeatable) return false;
+  return absl::UnknownError("this command was held up, and the list has been cleaned up meanwhile");
+}
+
+absl::StatusOr<std::vector<TakedownStep>> TakedownLog::Replay(const TakedownKey& from, TakedownKey to,
+                                                              bool past_whole) const {
   std::vector<TakedownStep> steps;
-  while (to.version > from.version && (steps.empty() || !steps.back().whole)) {
+  while (to.version > from.version && (steps.empty() || !steps.back().whole || past_whole)) {
     TakedownKey key{to.version};
-    ASSIGN_OR_RETURN(const pb::TakedownEntry entry,
-                     ReadEntry(catalog_, StoreLayout::kTakedowns, to.version, &key.digest));
-    steps.push_back(StepOf(std::move(key), entry));
+    const absl::StatusOr<pb::TakedownEntry> entry =
+        ReadEntry(StoreLayout::kTakedowns, to.version, &key.digest);
+    if (absl::IsNotFound(entry.status())) return LacksError(to.version);
+    RETURN_IF_ERROR(entry.status());
+    steps.push_back(StepOf(std::move(key), *entry));
     RETURN_IF_ERROR(CheckSame(steps.back().key, to));
-    to = {to.version - 1, entry.parent()};
+    to = {to.version - 1, entry->parent()};
   }
   RETURN_IF_ERROR(CheckSame(from, to));
   std::ranges::reverse(steps);
@@ -178,8 +323,7 @@ absl::StatusOr<std::vector<TakedownStep>> TakedownLog::Replay(const TakedownKey&
 
 absl::StatusOr<std::vector<TakedownStep>> TakedownLog::ReplayFromCheckpoint(uint64_t checkpoint,
                                                                             const TakedownKey& to) const {
-  ASSIGN_OR_RETURN(const pb::TakedownEntry whole,
-                   ReadEntry(catalog_, StoreLayout::kTakedownCheckpoints, checkpoint));
+  ASSIGN_OR_RETURN(const pb::TakedownEntry whole, ReadEntry(StoreLayout::kTakedownCheckpoints, checkpoint));
   const TakedownKey key{checkpoint, whole.checkpoint_of()};
   ASSIGN_OR_RETURN(std::vector<TakedownStep> steps, Replay(key, to));
   steps.insert(steps.begin(), StepOf(key, whole));
@@ -189,7 +333,7 @@ absl::StatusOr<std::vector<TakedownStep>> TakedownLog::ReplayFromCheckpoint(uint
 absl::StatusOr<std::vector<TakedownStep>> TakedownLog::ReadSteps(const TakedownKey& wanted,
                                                                  const TakedownKey& known) const {
   if (wanted.version <= known.version) return std::vector<TakedownStep>();
-  ASSIGN_OR_RETURN(uint64_t checkpoint, Highest(StoreLayout::kTakedownCheckpoints));
+  ASSIGN_OR_RETURN(uint64_t checkpoint, NewestCheckpoint());
   for (;;) {
     bool afresh = MayBeDeleted(known.version + 1, checkpoint);
     absl::StatusOr<std::vector<TakedownStep>> steps;
@@ -204,44 +348,95 @@ absl::StatusOr<std::vector<TakedownStep>> TakedownLog::ReadSteps(const TakedownK
       if (later.ok() && !later->empty() && later->front().whole) steps = std::move(later);
     }
     const uint64_t first_read = (afresh ? checkpoint : known.version) + 1;
-    ASSIGN_OR_RETURN(checkpoint, Highest(StoreLayout::kTakedownCheckpoints));
+    ASSIGN_OR_RETURN(checkpoint, NewestCheckpoint());
     if (!MayBeDeleted(first_read, checkpoint)) return steps;
   }
 }
 
 absl::StatusOr<Takedowns> TakedownLog::Read(const TakedownKey& wanted, const Takedowns& known) const {
   if (known.key().Contradicts(wanted)) return Read(wanted);
-  ASSIGN_OR_RETURN(const std::vector<TakedownStep> steps, ReadSteps(wanted, known.key()));
-  return known.After(steps);
+  const absl::StatusOr<std::vector<TakedownStep>> steps = ReadSteps(wanted, known.key());
+  if (steps.ok()) return known.After(*steps);
+  // `known` may be of a branch that the store has lost. Only a digest shows which branch is the cluster's.
+  if (known.version == 0 || wanted.digest.empty() || Descends(wanted, known.key()).value_or(true))
+    return steps.status();
+  return Read(wanted);
+}
+
+absl::Status TakedownLog::WriteHead(const TakedownKey& key) const {
+  ASSIGN_OR_RETURN(const TakedownKey head, Identify({key.version}));
+  RETURN_IF_ERROR(CheckHolds(key.digest.empty() ? head : key));
+  if (key.digest.empty() || head == key) return absl::OkStatus();
+  const std::string name = StoreLayout::NumberedKey(kHeads, key.version);
+  if (!head.digest.empty()) RETURN_IF_ERROR(catalog_.store().Delete(name));
+  return IgnoreExisting(catalog_.store().Create(name, StoreLayout::Seal(TakedownRefOf(key))));
 }
 
 absl::Status TakedownLog::WriteCheckpoint(const Takedowns& list) const {
   const std::string key = StoreLayout::NumberedKey(StoreLayout::kTakedownCheckpoints, list.version);
-  if (absl::IsDataLoss(ReadEntry(catalog_, StoreLayout::kTakedownCheckpoints, list.version).status()))
+  if (const absl::StatusOr<pb::TakedownEntry> stored =
+          ReadEntry(StoreLayout::kTakedownCheckpoints, list.version);
+      !absl::IsNotFound(stored.status())) {
+    if (stored.ok() && !list.key().Contradicts({list.version, stored->checkpoint_of()}))
+      return absl::OkStatus();
+    if (!absl::IsDataLoss(stored.status())) RETURN_IF_ERROR(stored.status());
     RETURN_IF_ERROR(catalog_.store().Delete(key));
-  pb::TakedownEntry whole = EntryOf(kWhole, {.added = list.ids->Sorted()});
-  whole.set_checkpoint_of(list.digest);
-  const absl::Status status = catalog_.store().Create(key, StoreLayout::Seal(whole));
-  return absl::IsAlreadyExists(status) ? absl::OkStatus() : status;
+  }
+  // In a scope of its own, since each copy of a long list is large.
+  const std::string sealed = [&] {
+    pb::TakedownEntry whole = EntryOf(kWhole, {.added = list.ids->Sorted()});
+    whole.set_checkpoint_of(list.digest);
+    whole.set_cluster(cluster_id_);
+    return StoreLayout::Seal(whole);
+  }();
+  return IgnoreExisting(catalog_.store().Create(key, sealed));
+}
+
+absl::Status TakedownLog::Restore(const Takedowns& list) const {
+  // Commands before 0.4 number a change by the entries alone. A checksum line without a message holds the
+  // place, and sends readers to the checkpoint.
+  const absl::StatusOr<std::string> digest = catalog_.ReadChecksum(EntryKey(list.version));
+  if (!absl::IsNotFound(digest.status())) RETURN_IF_ERROR(digest.status());
+  if (!digest.ok() || list.key().Contradicts({list.version, *digest})) {
+    if (digest.ok()) RETURN_IF_ERROR(catalog_.store().Delete(EntryKey(list.version)));
+    RETURN_IF_ERROR(IgnoreExisting(catalog_.store().Create(EntryKey(list.version), list.digest + "\n")));
+  }
+  return WriteCheckpoint(list);
+}
+
+absl::Status TakedownLog::Shorten(const Takedowns& list, uint64_t distance) const {
+  ASSIGN_OR_RETURN(const uint64_t checkpoint, NewestCheckpoint());
+  if (list.version < checkpoint + distance) return absl::OkStatus();
+  RETURN_IF_ERROR(WriteCheckpoint(list));
+  return DropOldCheckpoints();
+}
+
+absl::Status TakedownLog::DropOldCheckpoints() const {
+  ASSIGN_OR_RETURN(const std::vector<uint64_t> checkpoints,
+                   catalog_.ListNumbers(StoreLayout::kTakedownCheckpoints));
+  for (const uint64_t old : checkpoints | std::views::reverse | std::views::drop(kCheckpointsKept)) {
+    RETURN_IF_ERROR(
+        catalog_.store().Delete(StoreLayout::NumberedKey(StoreLayout::kTakedownCheckpoints, old)));
+  }
+  return absl::OkStatus();
 }
 
 absl::Status TakedownLog::Compact(uint64_t in_force) const {
-  Store& store = catalog_.store();
-  ASSIGN_OR_RETURN(std::vector<uint64_t> checkpoints,
-                   catalog_.ListNumbers(StoreLayout::kTakedownCheckpoints));
-  if (in_force >= (checkpoints.empty() ? 0 : checkpoints.back()) + StoreLayout::kNumbersKept) {
-    ASSIGN_OR_RETURN(const Takedowns list, Read({in_force}));
+  ASSIGN_OR_RETURN(uint64_t checkpoint, NewestCheckpoint());
+  if (in_force >= checkpoint + StoreLayout::kNumbersKept) {
+    ASSIGN_OR_RETURN(const TakedownKey key, Identify({in_force}));
+    ASSIGN_OR_RETURN(const Takedowns list, Read(key));
     RETURN_IF_ERROR(WriteCheckpoint(list));
-    checkpoints.push_back(list.version);
+    checkpoint = list.version;
   }
-  if (checkpoints.empty()) return absl::OkStatus();
-  for (const uint64_t old : checkpoints | std::views::reverse | std::views::drop(kCheckpointsKept)) {
-    RETURN_IF_ERROR(store.Delete(StoreLayout::NumberedKey(StoreLayout::kTakedownCheckpoints, old)));
-  }
-  ASSIGN_OR_RETURN(const std::vector<uint64_t> versions, catalog_.ListNumbers(StoreLayout::kTakedowns));
-  for (const uint64_t version : versions) {
-    if (!MayBeDeleted(version, checkpoints.back())) break;
-    RETURN_IF_ERROR(store.Delete(StoreLayout::NumberedKey(StoreLayout::kTakedowns, version)));
+  if (checkpoint == 0) return absl::OkStatus();
+  RETURN_IF_ERROR(DropOldCheckpoints());
+  for (const char* prefix : {StoreLayout::kTakedowns, kHeads}) {
+    ASSIGN_OR_RETURN(const std::vector<uint64_t> versions, catalog_.ListNumbers(prefix));
+    for (const uint64_t version : versions) {
+      if (!MayBeDeleted(version, checkpoint)) break;
+      RETURN_IF_ERROR(catalog_.store().Delete(StoreLayout::NumberedKey(prefix, version)));
+    }
   }
   return absl::OkStatus();
 }

@@ -3,7 +3,8 @@
 // versions well below it.
 //
 // Each change names the digest of the one before, and the record names that of the version in force. So
-// writers and readers alike can tell the cluster's log from a copy that has gone its own way.
+// writers and readers alike can tell the cluster's log from a copy that has gone its own way. A marker names
+// only a version's number, so its digest is stored beside it, as a head.
 //
 // A writer that was paused may create a deleted version anew, with other content. So writers and readers
 // alike trust a version only if, afterwards, no checkpoint is far enough ahead to have deleted it.
@@ -15,6 +16,7 @@
 #include <string>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "absl/status/statusor.h"
 #include "base/environment.h"
 #include "base/id_set.h"
@@ -23,11 +25,15 @@
 
 namespace genpin {
 
+// The most ids that the list may come to hold, and that one change may name.
+inline constexpr size_t kMostTakedowns = 5'000'000;
+
 // One version, as a step from the one before.
 struct TakedownStep {
   TakedownKey key;
   bool whole = false;  // `changes` apply to the empty list
   IdChanges changes;
+  uint64_t withdraws = 0;  // the version that this one undoes
 };
 
 // One version of the list. Cheap to copy. `ids->Since(*earlier.ids)` is what changed between two.
@@ -39,47 +45,82 @@ struct Takedowns {
   std::string digest;
 
   TakedownKey key() const { return {version, digest}; }
+  bool Lacks(const TakedownKey& wanted) const {
+    return wanted.version > version || wanted.Contradicts(key());
+  }
   Takedowns After(std::span<const TakedownStep> steps) const;
+  Takedowns AfterEach(std::span<const TakedownStep* const> steps) const;
 };
 
 // Thread-safe, and cheap to copy.
 class TakedownLog {
  public:
-  explicit TakedownLog(StoreLayout catalog) : catalog_(catalog) {}
+  // Given a `cluster_id`, it signs what it writes, and refuses what another cluster has signed.
+  explicit TakedownLog(StoreLayout catalog, std::string cluster_id = "")
+      : catalog_(catalog), cluster_id_(std::move(cluster_id)) {}
 
-  // Both store a new version. It binds nobody until the record names it.
-  absl::StatusOr<TakedownKey> Append(const IdChanges& changes, Environment& environment) const;
-  // Needs nothing of the earlier ones, which may be lost. Its number is above `in_force`.
+  // These three store a new version, above `in_force`. It binds nobody until the record names it. After
+  // UNKNOWN it may have been stored, and after any other error it was not.
+  absl::StatusOr<TakedownKey> Append(const IdChanges& changes, Environment& environment,
+                                     uint64_t in_force = 0) const;
+  // Needs nothing of the earlier ones, which may be lost.
   absl::StatusOr<TakedownKey> Replace(const std::vector<int64_t>& ids, uint64_t in_force,
                                       Environment& environment) const;
+  // Undoes the version `ours`, which was stored while `in_force` was, and keeps what others changed since.
+  absl::StatusOr<TakedownKey> Withdraw(const TakedownKey& ours, const TakedownKey& in_force,
+                                       Environment& environment) const;
 
   // The highest version that is stored, in force or not.
   absl::StatusOr<uint64_t> Newest() const;
   absl::StatusOr<TakedownKey> KeyAt(uint64_t version) const;
+  // `key` is of a version that has been in force. Adds the digest of its head, if it has none.
+  absl::StatusOr<TakedownKey> Identify(const TakedownKey& key) const;
   // The steps from `known` to `wanted`, or to a later version that has been in force.
   absl::StatusOr<std::vector<TakedownStep>> ReadSteps(const TakedownKey& wanted,
                                                       const TakedownKey& known) const;
   // The list that those steps lead to.
   absl::StatusOr<Takedowns> Read(const TakedownKey& wanted, const Takedowns& known = {}) const;
 
+  // Whether `later` is `earlier`, was built on it, or on a whole list that has replaced it. DATA_LOSS if the
+  // store no longer shows that.
+  absl::StatusOr<bool> Descends(const TakedownKey& later, const TakedownKey& earlier) const;
   // DATA_LOSS unless the store has this very version.
   absl::Status CheckHolds(const TakedownKey& key) const;
   // DATA_LOSS if the store lacks something that a new node needs to read `version`. Goes by listings.
   absl::Status CheckComplete(uint64_t version) const;
+  // DATA_LOSS if there is something for Restore to do, as far as listings and the version's own entry show.
+  absl::Status CheckStored(const TakedownKey& key) const;
 
-  // Lets new nodes read `list`, whatever has become of the versions up to it. Its version must have a marker.
+  // For the writer of a marker. DATA_LOSS unless the store has this very version.
+  absl::Status WriteHead(const TakedownKey& key) const;
+  // Lets new nodes read `list`, whatever has become of the versions up to it. It must have been in force.
   absl::Status WriteCheckpoint(const Takedowns& list) const;
+  // Also keeps the number from being used again.
+  absl::Status Restore(const Takedowns& list) const;
+  // Writes a checkpoint of `list`, which has a marker, if the newest is at least `distance` below it.
+  absl::Status Shorten(const Takedowns& list, uint64_t distance) const;
   // The clean-up's part. Version `in_force` must have a marker.
   absl::Status Compact(uint64_t in_force) const;
 
  private:
-  absl::StatusOr<uint64_t> Highest(std::string_view prefix) const;
-  absl::StatusOr<TakedownKey> Add(pb::TakedownEntry entry, uint64_t above, Environment& environment) const;
-  absl::StatusOr<std::vector<TakedownStep>> Replay(const TakedownKey& from, TakedownKey to) const;
+  struct Listing;
+  // Makes the entry that is to follow version `last`.
+  using Compose = absl::FunctionRef<absl::StatusOr<pb::TakedownEntry>(uint64_t last, const Listing&)>;
+
+  absl::StatusOr<Listing> List() const;
+  absl::StatusOr<uint64_t> NewestCheckpoint() const;
+  absl::StatusOr<pb::TakedownEntry> ReadEntry(std::string_view prefix, uint64_t version,
+                                              std::string* digest = nullptr) const;
+  absl::StatusOr<TakedownKey> Add(Compose compose, uint64_t above, Environment& environment) const;
+  absl::StatusOr<bool> CreateEntry(const TakedownKey& key, std::string_view sealed, bool repeatable) const;
+  absl::Status DropOldCheckpoints() const;
+  absl::StatusOr<std::vector<TakedownStep>> Replay(const TakedownKey& from, TakedownKey to,
+                                                   bool past_whole = false) const;
   absl::StatusOr<std::vector<TakedownStep>> ReplayFromCheckpoint(uint64_t checkpoint,
                                                                  const TakedownKey& to) const;
 
   StoreLayout catalog_;
+  std::string cluster_id_;
 };
 
 }  // namespace genpin

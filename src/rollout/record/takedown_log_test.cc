@@ -5,6 +5,7 @@
 
 #include <numeric>
 
+#include "rollout/record/takedown_lookahead.h"
 #include "testing/memory_store.h"
 
 namespace genpin {
@@ -147,6 +148,145 @@ TEST_F(TakedownLogTest, AReaderThatSleptThroughACleanUpIgnoresWhatSuchAWriterLef
   const Takedowns list = *log.Read({2}, known);
   EXPECT_EQ(list.version, 40);
   EXPECT_EQ(list.ids->Sorted(), UpTo(40));
+}
+
+// Every creation arrives twice, as after a lost reply, and `between` runs in between.
+class RepeatingStore final : public MemoryStore {
+ public:
+  RepeatingStore() : MemoryStore(absl::UnixEpoch) {}
+
+  absl::Status Create(std::string_view key, std::string_view content) override {
+    absl::Status first = MemoryStore::Create(key, content);
+    if (!between) return first;
+    std::exchange(between, nullptr)();
+    return second_is_lost ? absl::UnavailableError("no reply") : MemoryStore::Create(key, content);
+  }
+
+  std::function<void()> between;
+  bool second_is_lost = false;
+};
+
+TEST(TakedownLog, AChangeWhoseReplyIsLostIsStoredOnce) {
+  for (const bool second_is_lost : {false, true}) {
+    RepeatingStore store;
+    const TakedownLog log{StoreLayout(store)};
+    store.second_is_lost = second_is_lost;
+    store.between = [&] { ASSERT_TRUE(log.Append({.added = {7}}, RealEnvironment()).ok()); };
+    EXPECT_EQ(log.Replace({100}, 0, RealEnvironment()).value_or(TakedownKey()).version, 1);
+    EXPECT_THAT(log.Read({*log.Newest()})->ids->Sorted(), ElementsAre(7, 100));
+  }
+}
+
+TEST(TakedownLog, NorIsItStoredAgainAfterACleanUp) {
+  for (const uint64_t last : {17, 40}) {
+    RepeatingStore store;
+    const TakedownLog log{StoreLayout(store)};
+    store.between = [&] {
+      while (log.Append({.added = {7}}, RealEnvironment())->version < last) continue;
+      ASSERT_EQ(log.Compact(last), absl::OkStatus());
+    };
+    // The next entry shows that it was stored, unless that is gone too.
+    EXPECT_EQ(log.Append({.removed = {7}}, RealEnvironment()).status().code(),
+              last == 17 ? absl::StatusCode::kOk : absl::StatusCode::kUnknown);
+    EXPECT_THAT(log.Read({*log.Newest()})->ids->Sorted(), ElementsAre(7));
+  }
+}
+
+TEST_F(TakedownLogTest, TwoCommandsWithTheSameChangeGetAVersionEach) {
+  store.before_create = [&, raced = false](std::string_view) mutable {
+    if (!std::exchange(raced, true)) Change({.added = {7}});
+  };
+  EXPECT_EQ(Change({.added = {7}}), 2);
+}
+
+TEST_F(TakedownLogTest, AVersionDescendsOnlyFromThoseThatItWasBuiltOn) {
+  const TakedownKey first = *log.Append({.added = {1}}, RealEnvironment());
+  const TakedownKey lost = *log.Append({.added = {2}}, RealEnvironment());
+  ASSERT_TRUE(store.Delete(Key(2)).ok());
+  const TakedownKey other = *log.Append({.added = {-2}}, RealEnvironment());
+  const TakedownKey last = *log.Append({.added = {3}}, RealEnvironment());
+  EXPECT_TRUE(*log.Descends(last, first));
+  EXPECT_FALSE(*log.Descends(other, lost));
+  EXPECT_FALSE(*log.Descends(last, lost));
+  EXPECT_FALSE(*log.Descends(first, last));
+  ASSERT_TRUE(store.Delete(Key(2)).ok());
+  EXPECT_TRUE(absl::IsDataLoss(log.Descends(last, first).status()));
+}
+
+TEST_F(TakedownLogTest, AnotherClustersEntryIsRefused) {
+  const TakedownKey key =
+      *TakedownLog(StoreLayout(store), "theirs").Append({.added = {1}}, RealEnvironment());
+  EXPECT_TRUE(TakedownLog(StoreLayout(store), "theirs").Read(key).ok());
+  EXPECT_TRUE(absl::IsDataLoss(TakedownLog(StoreLayout(store), "ours").Read(key).status()));
+}
+
+TEST_F(TakedownLogTest, AHeadTellsWhichListAMarkerMeans) {
+  for (; version < 20; ++version) Change({.added = {version + 1}});
+  const TakedownKey marked = *log.KeyAt(20);
+  ASSERT_EQ(log.WriteHead(marked), absl::OkStatus());
+  ASSERT_TRUE(store.Delete(Key(20)).ok());
+  ASSERT_EQ(Change({.added = {-20}}), 20);
+  EXPECT_EQ(*log.Identify({20}), marked);
+  EXPECT_TRUE(absl::IsDataLoss(log.WriteHead({20})));
+  // A checkpoint of the other list would be the end of the true one.
+  EXPECT_TRUE(absl::IsDataLoss(log.Compact(20)));
+}
+
+TEST_F(TakedownLogTest, ARestoredListKeepsItsNumberTaken) {
+  GrowTo(2);
+  const Takedowns held = *log.Read({2});
+  for (const uint64_t lost : {1, 2}) ASSERT_TRUE(store.Delete(Key(lost)).ok());
+  ASSERT_EQ(log.WriteCheckpoint(held), absl::OkStatus());
+  EXPECT_TRUE(absl::IsDataLoss(log.CheckStored(held.key())));
+  ASSERT_EQ(log.Restore(held), absl::OkStatus());
+  EXPECT_EQ(log.CheckStored(held.key()), absl::OkStatus());
+  // As a command of 0.3.0 finds its number.
+  EXPECT_THAT(*StoreLayout(store).ListNumbers(StoreLayout::kTakedowns), ElementsAre(2));
+  EXPECT_EQ(log.Read(*log.Append({.added = {3}}, RealEnvironment()))->ids->Sorted(), UpTo(3));
+}
+
+TEST_F(TakedownLogTest, AWithdrawalUndoesOneChangeAndKeepsTheOthers) {
+  const TakedownKey in_force = *log.Append({.added = {1, 2, 3}}, RealEnvironment());
+  const auto withdraw = [&](const TakedownKey& key) {
+    return log.Read(log.Withdraw(key, in_force, RealEnvironment()).value())->ids->Sorted();
+  };
+  const TakedownKey replaced = *log.Replace({3, 4}, in_force.version, RealEnvironment());
+  const TakedownKey added = *log.Append({.added = {1, 4, 5, 6}}, RealEnvironment());
+  Change({.added = {6}, .removed = {3}});
+  EXPECT_THAT(withdraw(replaced), ElementsAre(1, 2, 4, 5, 6));
+  EXPECT_THAT(withdraw(added), ElementsAre(1, 2, 6));
+}
+
+TEST_F(TakedownLogTest, TheListHasALimit) {
+  const auto code = [&](const IdChanges& changes) {
+    return log.Append(changes, RealEnvironment()).status().code();
+  };
+  EXPECT_EQ(code({.added = UpTo(kMostTakedowns + 1)}), absl::StatusCode::kInvalidArgument);
+  EXPECT_TRUE(absl::IsInvalidArgument(log.Replace(UpTo(kMostTakedowns + 1), 0, RealEnvironment()).status()));
+  EXPECT_EQ(Change({.added = UpTo(kMostTakedowns)}), 1);
+  EXPECT_EQ(code({.added = {1, -1}}), absl::StatusCode::kInvalidArgument);
+  EXPECT_EQ(Change({.removed = {2}}), 2);
+  EXPECT_EQ(code({.added = {1, -1}}), absl::StatusCode::kOk);
+}
+
+TEST_F(TakedownLogTest, WhatWasReadAheadIsAtHandWhateverBecomesOfTheStore) {
+  const Takedowns applied = *log.Read({Change({.added = {-1}})});
+  const TakedownKey large = *log.Append({.added = UpTo(200'000)}, RealEnvironment());
+  TakedownLookahead ahead;
+  ASSERT_EQ(ahead.ReadNewest(log, applied), absl::OkStatus());
+  const TakedownKey small = *log.Append({.removed = {-1}}, RealEnvironment());
+  store.before_read = [&](std::string_view key) { EXPECT_EQ(key, Key(small.version)); };
+  ASSERT_EQ(ahead.ReadNewest(log, applied), absl::OkStatus());
+  store.before_read = [](std::string_view) {};
+  EXPECT_EQ(ahead.newest(), small);
+  EXPECT_EQ(ahead.Find(large)->ids, ahead.Find(large)->ids);  // built before it is asked for
+
+  for (const uint64_t lost : {2, 3}) ASSERT_TRUE(store.Delete(Key(lost)).ok());
+  const TakedownKey other = *log.Append({.added = {5}}, RealEnvironment());
+  ASSERT_EQ(ahead.ReadNewest(log, applied), absl::OkStatus());
+  EXPECT_EQ(ahead.newest(), other);
+  EXPECT_THAT(ahead.Find(other)->ids->Sorted(), ElementsAre(-1, 5));
+  EXPECT_EQ(ahead.Find(small)->ids->Sorted(), UpTo(200'000));
 }
 
 }  // namespace

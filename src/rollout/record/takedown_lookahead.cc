@@ -1,0 +1,74 @@
+#include "rollout/record/takedown_lookahead.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/status.h"
+
+namespace genpin {
+namespace {
+
+// So many ids take a few milliseconds to apply.
+constexpr size_t kMostIdsUnapplied = 100'000;
+
+size_t IdsOf(const TakedownStep& step) { return step.changes.added.size() + step.changes.removed.size(); }
+
+}  // namespace
+
+absl::Status TakedownLookahead::ReadNewest(const TakedownLog& log, const Takedowns& applied) {
+  const Version start{.key = applied.key(), .list = applied};
+  if (const auto at = std::ranges::find(versions_, start.key, &Version::key); at != versions_.end()) {
+    *versions_.erase(versions_.begin(), at) = start;
+  } else if (applied.version >= versions_.front().key.version) {
+    versions_ = {start};
+  }
+  if (!lost_.empty() && lost_.back().key.version <= applied.version) lost_.clear();
+
+  ASSIGN_OR_RETURN(const uint64_t stored, log.Newest());
+  if (stored <= applied.version) {
+    newest_ = start.key;
+    return absl::OkStatus();
+  }
+  const TakedownKey last = versions_.back().key;
+  const absl::Status status = stored > last.version ? Extend(log, stored, versions_) : log.CheckHolds(last);
+  if (status.ok()) newest_ = versions_.back().key;
+  if (!absl::IsDataLoss(status) || last == start.key) return status;
+  Versions afresh = {start};
+  RETURN_IF_ERROR(Extend(log, stored, afresh));
+  newest_ = afresh.back().key;
+  if (std::ranges::find(versions_, newest_, &Version::key) == versions_.end())
+    lost_ = std::exchange(versions_, std::move(afresh));
+  return absl::OkStatus();
+}
+
+absl::Status TakedownLookahead::Extend(const TakedownLog& log, uint64_t newest, Versions& versions) {
+  ASSIGN_OR_RETURN(std::vector<TakedownStep> steps, log.ReadSteps({newest}, versions.back().key));
+  size_t unapplied = 0;
+  for (auto at = versions.rbegin(); !at->list; ++at) unapplied += IdsOf(*at->step);
+  for (TakedownStep& read : steps) {
+    const auto step = std::make_shared<const TakedownStep>(std::move(read));
+    versions.push_back({.key = step->key, .step = step});
+    unapplied += IdsOf(*step);
+    if (unapplied <= kMostIdsUnapplied) continue;
+    versions.back() = {.key = step->key, .list = FindIn(versions, step->key)};
+    unapplied = 0;
+  }
+  return absl::OkStatus();
+}
+
+std::optional<Takedowns> TakedownLookahead::Find(const TakedownKey& wanted) const {
+  std::optional<Takedowns> list = FindIn(versions_, wanted);
+  return list ? list : FindIn(lost_, wanted);
+}
+
+std::optional<Takedowns> TakedownLookahead::FindIn(const Versions& versions, const TakedownKey& wanted) {
+  const auto last = std::ranges::find(versions, wanted, &Version::key);
+  if (last == versions.end()) return std::nullopt;
+  std::vector<const TakedownStep*> steps;
+  auto at = last;
+  for (; !at->list; --at) steps.push_back(at->step.get());
+  std::ranges::reverse(steps);
+  return at->list->AfterEach(steps);
+}
+
+}  // namespace genpin
