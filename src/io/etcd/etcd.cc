@@ -4,7 +4,9 @@
 #include <atomic>
 #include <set>
 #include <thread>
+#include <utility>
 
+#include "absl/strings/match.h"
 #include "absl/strings/str_join.h"
 #include "base/environment.h"
 #include "base/status.h"
@@ -24,7 +26,7 @@ constexpr Duration kLongestPause = 1s;
 // Finding the leader only saves work, so it gets little time, and few tries if the leader is out of reach.
 constexpr Duration kLeaderQuestion = 200ms;
 constexpr Duration kLeaderSearchInterval = 10s;
-// A reply may have 4 MiB, and a transaction reads a page of each of a few prefixes.
+// A reply may have 4 MiB. Pages of large values get fewer.
 constexpr int64_t kKeysInPage = 200;
 
 template <typename Request>
@@ -74,6 +76,11 @@ std::vector<Etcd::Entry> ChangesIn(const etcd_api::WatchResponse& response) {
   return changes;
 }
 
+// etcd has the same code for a member that lags behind the others, and only its words tell the two apart.
+bool IsTooMuch(const absl::Status& status) {
+  return absl::IsResourceExhausted(status) && !absl::StrContains(status.message(), "too many requests");
+}
+
 // Another member would answer these just the same.
 bool IsFinal(const absl::Status& status) {
   return absl::IsNotFound(status) || absl::IsInvalidArgument(status) || absl::IsPermissionDenied(status) ||
@@ -90,15 +97,35 @@ std::string Explain(const etcd_api::Alarm& alarm) {
   return "etcd has raised an alarm and refuses writes; see `etcdctl alarm list`";
 }
 
+absl::Status Attempt(Channels& channels, size_t server, const Channels::Request& request,
+                     google::protobuf::MessageLite& response, Duration timeout) {
+  bool answered = false;
+  RETURN_IF_ERROR(channels.Call(server, request, timeout, [&](std::string_view message) {
+    answered = response.ParseFromString(message);
+    return absl::OkStatus();
+  }));
+  return answered ? absl::OkStatus() : absl::UnavailableError("no reply");
+}
+
+// Empty if the member does not answer.
+etcd_api::StatusResponse StatusOf(Channels& channels, size_t server, Duration timeout) {
+  Channels::Request request{.method = "/etcdserverpb.Maintenance/Status"};
+  rpc::AppendMessage(etcd_api::StatusRequest(), request.messages);
+  etcd_api::StatusResponse status;
+  return Attempt(channels, server, request, status, timeout).ok() ? status : etcd_api::StatusResponse();
+}
+
 class RemoteEtcd final : public Etcd {
  public:
   RemoteEtcd(const std::vector<HostPort>& members, std::string name, TlsContext tls)
       : name_(std::move(name)),
         size_(members.size()),
-        channels_(members, std::move(tls)),
+        tls_(std::move(tls)),
+        channels_(members, tls_),
         current_(RealEnvironment().Random() % size_) {}
 
   absl::StatusOr<Result> Run(const Transaction& transaction, Duration timeout) override {
+    if (transaction.expect.empty() && transaction.writes.empty()) return Read(transaction.reads, timeout);
     etcd_api::TxnResponse response;
     RETURN_IF_ERROR(Call("KV/Txn", ToWire(transaction), response, timeout));
     Result result{.applied = response.succeeded(), .revision = response.header().revision()};
@@ -106,7 +133,9 @@ class RemoteEtcd final : public Etcd {
     int at = response.responses_size() - static_cast<int>(transaction.reads.size());
     if (at < 0) return absl::UnavailableError(absl::StrCat("etcd at ", name_, " left a read unanswered"));
     for (const std::string& key : transaction.reads) {
-      RETURN_IF_ERROR(ReadPages(key, response.responses(at++).range(), timeout, result));
+      etcd_api::RangeRequest rest = FirstPage(key);
+      if (AddPage(response.responses(at++).range(), rest, result))
+        RETURN_IF_ERROR(ReadPages(rest, timeout, result));
     }
     return result;
   }
@@ -144,6 +173,35 @@ class RemoteEtcd final : public Etcd {
     return std::vector(alarms.begin(), alarms.end());
   }
 
+  absl::StatusOr<std::vector<std::string>> AbsentMembers(Duration timeout) override {
+    etcd_api::MemberListResponse list;
+    RETURN_IF_ERROR(Call("Cluster/MemberList", etcd_api::MemberListRequest(), list, timeout));
+    std::set<uint64_t> present;
+    const auto ask = [&](Channels& channels, size_t server) {
+      const etcd_api::StatusResponse status = StatusOf(channels, server, timeout);
+      if (status.leader() != 0) present.insert(status.header().member_id());
+      return status.has_header();
+    };
+    for (int64_t server = 0; server < size_; ++server) {
+      if (!ask(channels_, server) && std::cmp_not_equal(server, current_.load())) channels_.Close(server);
+    }
+    std::vector<std::string> absent;
+    for (const etcd_api::Member& member : list.members()) {
+      // We may have been given one name for all of them.
+      for (const std::string_view url : member.client_urls()) {
+        const absl::StatusOr<HostPort> address = HostPort::Parse(url.substr(url.rfind('/') + 1));
+        if (present.contains(member.id()) || !address.ok()) continue;
+        Channels own({*address}, tls_);
+        ask(own, 0);
+      }
+      if (present.contains(member.id())) continue;
+      absent.push_back(member.name().empty() ? absl::StrJoin(member.peer_urls(), ",") : member.name());
+    }
+    // Then there would be no leader, so the fault lies in our ways to them.
+    if (2 * std::ssize(absent) >= list.members_size()) absent.clear();
+    return absent;
+  }
+
   void Watch(const std::vector<std::string>& keys, int64_t revision, Duration duration, std::stop_token stop,
              absl::FunctionRef<void(std::vector<Entry>)> changed) override {
     Channels::Request request{.method = "/etcdserverpb.Watch/Watch", .stays_open = true};
@@ -165,19 +223,38 @@ class RemoteEtcd final : public Etcd {
  private:
   using Message = google::protobuf::MessageLite;
 
-  // Adds `page` and all that follow it. Each has the whole `timeout`.
-  absl::Status ReadPages(const std::string& key, etcd_api::RangeResponse page, Duration timeout,
-                         Result& result) {
-    etcd_api::RangeRequest next = FirstPage(key);
-    next.set_revision(result.revision);
+  // With no transaction, since a full etcd refuses even those that only read.
+  absl::StatusOr<Result> Read(const std::vector<std::string>& keys, Duration timeout) {
+    Result result{.applied = true};
+    for (const std::string& key : keys) RETURN_IF_ERROR(ReadPages(FirstPage(key), timeout, result));
+    return result;
+  }
+
+  // Says whether there is more, and moves `next` on to that.
+  static bool AddPage(const etcd_api::RangeResponse& page, etcd_api::RangeRequest& next, Result& result) {
+    for (const etcd_api::KeyValue& entry : page.kvs()) {
+      result.values[entry.key()] = entry.value();
+      result.last_write = std::max(result.last_write, entry.mod_revision());
+      next.set_key(entry.key() + '\0');
+    }
+    return page.more() && !page.kvs().empty();
+  }
+
+  // Reads at the result's revision, or else gives it the present one. Each page has the whole `timeout`.
+  absl::Status ReadPages(etcd_api::RangeRequest next, Duration timeout, Result& result) {
     for (;;) {
-      for (const etcd_api::KeyValue& entry : page.kvs()) result.values[entry.key()] = entry.value();
-      if (!page.more() || page.kvs().empty()) return absl::OkStatus();
-      next.set_key(page.kvs().rbegin()->key() + '\0');
+      next.set_revision(result.revision);
+      etcd_api::RangeResponse page;
       const absl::Status status = Call("KV/Range", next, page, timeout);
+      if (absl::IsResourceExhausted(status) && next.limit() > 1) {
+        next.set_limit(next.limit() / 2);
+        continue;
+      }
       // The revision has just been compacted, so the next reading will do.
       if (absl::IsOutOfRange(status)) return absl::UnavailableError(status.message());
       RETURN_IF_ERROR(status);
+      if (result.revision == 0) result.revision = page.header().revision();
+      if (!AddPage(page, next, result)) return absl::OkStatus();
     }
   }
 
@@ -189,9 +266,8 @@ class RemoteEtcd final : public Etcd {
     for (int64_t attempt = 1;; ++attempt) {
       const size_t member = current_;
       absl::Status status =
-          Attempt(member, request, response, std::min(attempt_time, deadline - BootClock::now()));
-      if (absl::IsResourceExhausted(status))
-        return Annotate(status, absl::StrCat("etcd at ", name_, " refuses"));
+          Attempt(channels_, member, request, response, std::min(attempt_time, deadline - BootClock::now()));
+      if (IsTooMuch(status)) return Annotate(status, absl::StrCat("etcd at ", name_, " refuses"));
       if (status.ok() || IsFinal(status)) return status;
       Move(member, (member + 1) % size_);
       const Duration pause =
@@ -203,27 +279,15 @@ class RemoteEtcd final : public Etcd {
     }
   }
 
-  absl::Status Attempt(size_t member, const Channels::Request& request, Message& response, Duration timeout) {
-    bool answered = false;
-    RETURN_IF_ERROR(channels_.Call(member, request, timeout, [&](std::string_view message) {
-      answered = response.ParseFromString(message);
-      return absl::OkStatus();
-    }));
-    return answered ? absl::OkStatus() : absl::UnavailableError("no reply");
-  }
-
   // A follower passes each renewal on to the leader, which doubles its cost.
   void MoveToLeader(uint64_t term) {
     if (term == term_on_leader_ || BootClock::now() < next_search_.load()) return;
     next_search_ = BootClock::now() + kLeaderSearchInterval;
-    Channels::Request request{.method = "/etcdserverpb.Maintenance/Status"};
-    rpc::AppendMessage(etcd_api::StatusRequest(), request.messages);
     const size_t from = current_;
     for (int64_t offset = 0; offset < size_; ++offset) {
       const size_t member = (from + offset) % size_;
-      etcd_api::StatusResponse status;
-      if (Attempt(member, request, status, kLeaderQuestion).ok() &&
-          status.leader() == status.header().member_id()) {
+      const etcd_api::StatusResponse status = StatusOf(channels_, member, kLeaderQuestion);
+      if (status.leader() != 0 && status.leader() == status.header().member_id()) {
         if (member != from) Move(from, member);
         term_on_leader_ = term;
         return;
@@ -241,6 +305,7 @@ class RemoteEtcd final : public Etcd {
 
   const std::string name_;
   const int64_t size_;
+  const TlsContext tls_;
   Channels channels_;
   std::atomic<size_t> current_;
   std::atomic<uint64_t> term_on_leader_ = 0;  // in which `current_` was found to lead

@@ -32,7 +32,7 @@ class Etcd {
   };
 
   // Atomic. If all of `expect` holds, `writes` happen. Then `reads` happen either way. However
-  // many keys they cover, all are read at one revision.
+  // many keys they cover, all are read at one revision. One that only reads works while etcd is full.
   struct Transaction {
     std::vector<Entry> expect;
     std::vector<Entry> writes;
@@ -44,6 +44,7 @@ class Etcd {
     bool applied = false;
     int64_t revision = 0;
     KeyValues values;
+    int64_t last_write = 0;  // the revision of the newest of `values`
 
     std::optional<std::string> Find(std::string_view key) const {
       const auto found = values.find(key);
@@ -55,8 +56,7 @@ class Etcd {
 
   // Calls are thread-safe, and try one member after another until `timeout`. A write that fails may
   // have happened, and one that is not `applied` may have lost to its own first attempt.
-  // NOT_FOUND means that a lease has ended, and RESOURCE_EXHAUSTED that etcd is there but refuses the
-  // call, as it does all writes once it is full.
+  // NOT_FOUND means that a lease has ended, and RESOURCE_EXHAUSTED that etcd is full, or a reply too large.
   virtual absl::StatusOr<Result> Run(const Transaction& transaction, Duration timeout) = 0;
   virtual absl::StatusOr<int64_t> GrantLease(std::chrono::seconds life, Duration timeout) = 0;
   virtual absl::Status KeepAlive(int64_t lease, Duration timeout) = 0;
@@ -65,9 +65,14 @@ class Etcd {
   virtual absl::StatusOr<std::vector<std::string>> Alarms(Duration /*timeout*/) {
     return std::vector<std::string>();
   }
+  // The names of the members that take no part now, while most do.
+  virtual absl::StatusOr<std::vector<std::string>> AbsentMembers(Duration /*timeout*/) {
+    return std::vector<std::string>();
+  }
 
   // Reports changes to `keys` after `revision`. Returns after `duration`, on `stop`, or as soon as
-  // the member fails: then read afresh. EtcdMirror does all this.
+  // the member fails: then read afresh. EtcdMirror does all this. Only the changes under one of `keys` come
+  // in the order of their revisions.
   virtual void Watch(const std::vector<std::string>& keys, int64_t revision, Duration duration,
                      std::stop_token stop, absl::FunctionRef<void(std::vector<Entry>)> changed) = 0;
 };

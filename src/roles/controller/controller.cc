@@ -1,7 +1,7 @@
 #include "roles/controller/controller.h"
 
 #include <algorithm>
-#include <atomic>
+#include <map>
 #include <thread>
 
 #include "absl/log/log.h"
@@ -9,8 +9,10 @@
 #include "absl/time/clock.h"
 #include "base/pause.h"
 #include "base/status.h"
-#include "io/etcd/etcd_mirror.h"
 #include "io/http/node_routes.h"
+#include "io/store/deadline.h"
+#include "roles/controller/etcd_view.h"
+#include "roles/controller/fitness.h"
 #include "roles/controller/founding.h"
 #include "roles/controller/leadership.h"
 #include "roles/controller/metrics.h"
@@ -35,12 +37,19 @@ constexpr Duration kTick = 50ms;
 constexpr Duration kLeadInterval = 500ms;
 // While nothing changes in etcd, only timers can make work.
 constexpr Duration kIdleInterval = 500ms;
-// A leader that reaches etcd, but not the store or the nodes, must not keep a standby from trying.
-constexpr Duration kStuckTime = 10s;
+constexpr Duration kReportInterval = 900ms;
+// A leader acts on no older view of etcd, and no controller shows an older one than the second.
+constexpr Duration kOldestToActOn = 4s;
+constexpr Duration kOldestToShow = 10s;
+// A restored etcd has old statuses, until their nodes write again or their leases end.
+constexpr Duration kDoubtAfterRestore = keys::kNodeLease + 2s;
 constexpr Duration kSweepInterval = 10min;
-// Finds a roster that was lost, or replaced by a leader that had been paused.
-constexpr Duration kRosterCheckInterval = 10s;
-constexpr Duration kAlarmInterval = 5s;
+constexpr Duration kStoreCheckInterval = 2s;
+constexpr Duration kStoreTimeout = 5s;
+constexpr Duration kEtcdCheckInterval = 2500ms;
+constexpr Duration kMemberTimeout = 1s;
+// A member that restarts is no problem.
+constexpr Duration kMemberPatience = 10s;
 constexpr Duration kEtcdTimeout = 3s;
 constexpr int kSecondsBetweenWarnings = 10;
 
@@ -55,39 +64,38 @@ class RunningController final : public Controller {
         catalog_(*store_),
         leadership_(*etcd_, options.name),
         driver_(*etcd_, catalog_, RealEnvironment(), std::move(prober)),
-        metrics_([this] { return State(); }, [this] { return leading_.load(); }),
-        mirror_(*etcd_, ClusterState::Keys(), [this](const auto& changes) { Apply(changes); }) {}
+        metrics_([this] { return Shown(); }, [this] { return leadership_.term() != nullptr; }),
+        view_(*etcd_) {}
 
   absl::Status Begin() {
     if (const absl::Status status = Join(); absl::IsInvalidArgument(status)) return status;
-    HttpRoutes routes = NodeRoutes(metrics_, [this] { return State()->record.status(); });
+    HttpRoutes routes = NodeRoutes(metrics_, [this] { return Shown()->record.status(); });
     routes.get["/"] = [] {
       return HttpResponse{.content_type = "text/html; charset=utf-8", .body = std::string(StatusPage())};
     };
     routes.get["/status.json"] = [this] {
-      return HttpResponse{.content_type = "application/json", .body = StatusJson(BuildStatus(*State()))};
+      return HttpResponse{.content_type = "application/json", .body = StatusJson(BuildStatus(*Shown()))};
     };
     ASSIGN_OR_RETURN(http_, HttpServer::Start({options_.listen, options_.security}, std::move(routes)));
-    for (const auto job : {&RunningController::Lead, &RunningController::Plan, &RunningController::Roll,
-                           &RunningController::Sweep, &RunningController::KeepTakedowns,
-                           &RunningController::ListReplicas, &RunningController::FollowAlarms}) {
+    for (const auto job :
+         {&RunningController::Lead, &RunningController::Plan, &RunningController::Roll,
+          &RunningController::Sweep, &RunningController::KeepTakedowns, &RunningController::ListReplicas,
+          &RunningController::CheckStore, &RunningController::CheckEtcd}) {
       threads_.emplace_back([this, job](const std::stop_token& stop) { (this->*job)(stop); });
     }
     return absl::OkStatus();
   }
 
  private:
-  void Apply(const std::vector<Etcd::Entry>& changes) {
-    const absl::MutexLock lock(mutex_);
-    for (const Etcd::Entry& change : changes) state_.Apply(change);
-    snapshot_ = nullptr;
-  }
+  std::shared_ptr<const ClusterState> State() { return view_.Last(); }
 
-  // A new pointer means that something has changed.
-  std::shared_ptr<const ClusterState> State() {
-    const absl::MutexLock lock(mutex_);
-    if (snapshot_ == nullptr) snapshot_ = std::make_shared<ClusterState>(state_);
-    return snapshot_;
+  // For people and for metrics, which must not take the past for the present.
+  std::shared_ptr<const ClusterState> Shown() {
+    if (auto state = view_.Since(BootClock::now() - kOldestToShow)) return state;
+    const auto unknown = std::make_shared<ClusterState>();
+    unknown->record = absl::UnavailableError("etcd, which this controller cannot read; ask another");
+    unknown->alarms = {"this controller cannot read etcd, and so knows nothing of the cluster"};
+    return unknown;
   }
 
   absl::Status Join() {
@@ -98,35 +106,89 @@ class RunningController final : public Controller {
     return status;
   }
 
+  // Whether giving way could help. We cannot tell without a view.
+  bool AnotherIsFit() {
+    const std::shared_ptr<const ClusterState> state = view_.Since(BootClock::now() - kOldestToShow);
+    return state == nullptr || std::ranges::any_of(state->controllers, [&](const auto& other) {
+             return keys::kControllers + other.first != leadership_.report_key() &&
+                    other.second.unfit().empty();
+           });
+  }
+
+  void Report(std::string unfit) {
+    pb::ControllerReport report;
+    report.set_name(options_.name);
+    report.set_unfit(std::move(unfit));
+    {
+      const absl::MutexLock lock(mutex_);
+      report.mutable_problems()->Add(absent_members_.begin(), absent_members_.end());
+    }
+    leadership_.Report(report).IgnoreError();
+    view_.Check(leadership_.report_key());
+  }
+
   void Lead(const std::stop_token& stop) {
+    Instant reported = Instant::min();
     do {
-      const absl::Status status = joined_ && State()->record.ok() ? absl::OkStatus() : Join();
+      const bool has_record = State()->record.ok();
+      const absl::Status status = joined_ && has_record ? absl::OkStatus() : Join();
       LOG_IF_EVERY_N_SEC(WARNING, !status.ok(), kSecondsBetweenWarnings) << status.message();
-      const bool stuck = stuck_.exchange(false);
-      if (stuck) leadership_.Resign();
-      const bool leads = joined_ && !stuck && leadership_.Renew();
-      LOG_IF(INFO, leading_.exchange(leads) != leads) << (leads ? "leading" : "standing by");
-      if (stuck) Pause(stop, 2 * kLeadInterval);
+      const bool led = leadership_.term() != nullptr;
+      if (!led || !has_record) {
+        for (const Fitness::Duty duty : {Fitness::Duty::kRoster, Fitness::Duty::kRollout})
+          fitness_.Note(duty, absl::OkStatus(), BootClock::now());
+      }
+      const std::string unfit = fitness_.Unfit(BootClock::now());
+      const bool willing = unfit.empty() || !AnotherIsFit();
+      if (led && !willing) {
+        LOG(WARNING) << "giving way, as this controller " << unfit;
+        leadership_.Resign();
+        Pause(stop, 2 * kLeadInterval);
+        continue;
+      }
+      if (joined_) leadership_.Renew(willing);
+      const bool took_over = !led && leadership_.term() != nullptr;
+      if (!took_over && BootClock::now() < reported + kReportInterval) continue;
+      reported = BootClock::now();
+      Report(unfit);
     } while (Pause(stop, kLeadInterval));
   }
 
-  // Calls `job` while we lead: soon after each change, and now and then without one. `job` returns
+  // What a leader may act on: a recent view that is from within its term, and has a record. Or else null.
+  std::shared_ptr<const ClusterState> StateFor(const Leadership::Term* term) {
+    if (term == nullptr) return nullptr;
+    std::shared_ptr<const ClusterState> state =
+        view_.Since(std::max(term->began, BootClock::now() - kOldestToActOn));
+    return state != nullptr && state->record.ok() ? state : nullptr;
+  }
+
+  // Calls `job` until the term ends: soon after each change, and now and then without one. `job` returns
   // whether it wants to be called on every tick.
-  void WhileLeading(const std::stop_token& stop, absl::FunctionRef<bool(const ClusterState&)> job) {
+  void During(const Leadership::Term& term, const std::stop_token& stop, Duration tick,
+              absl::FunctionRef<bool(const ClusterState&)> job) {
     std::shared_ptr<const ClusterState> seen;
-    for (Instant due; leading_ && !stop.stop_requested(); Pause(stop, kTick)) {
-      std::shared_ptr<const ClusterState> state = State();
-      if (!state->record.ok() || (state == seen && BootClock::now() < due)) continue;
+    for (Instant due; leadership_.term().get() == &term && !stop.stop_requested(); Pause(stop, tick)) {
+      std::shared_ptr<const ClusterState> state = StateFor(&term);
+      if (state == nullptr || (state == seen && BootClock::now() < due)) continue;
       seen = std::move(state);
       due = job(*seen) ? Instant() : BootClock::now() + kIdleInterval;
     }
   }
 
-  void Plan(const std::stop_token& stop) {
+  // Null on `stop`.
+  std::shared_ptr<const Leadership::Term> NextTerm(const std::stop_token& stop) {
     while (Pause(stop, kTick)) {
-      PlanWriter writer(*etcd_, leadership_.Guard(), options_.store_cap, options_.row_width);
-      WhileLeading(stop, [&](const ClusterState& state) {
-        const absl::Status status = writer.Update(*state.record, state.nodes);
+      if (auto term = leadership_.term()) return term;
+    }
+    return nullptr;
+  }
+
+  void Plan(const std::stop_token& stop) {
+    while (const auto term = NextTerm(stop)) {
+      PlanWriter writer(*etcd_, term->guard, options_.store_cap, options_.row_width);
+      During(*term, stop, kTick, [&](const ClusterState& state) {
+        if (BootClock::now() < view_.went_back() + kDoubtAfterRestore) return false;
+        const absl::Status status = writer.Update(state, BootClock::now());
         LOG_IF_EVERY_N_SEC(WARNING, !status.ok(), kSecondsBetweenWarnings)
             << "cannot plan: " << status.message();
         return false;
@@ -149,9 +211,9 @@ class RunningController final : public Controller {
   }
 
   void Roll(const std::stop_token& stop) {
-    while (Pause(stop, kTick)) {
-      Instant last_well = BootClock::now();
-      WhileLeading(stop, [&](const ClusterState& state) {
+    while (const auto term = NextTerm(stop)) {
+      During(*term, stop, kTick, [&](const ClusterState& state) {
+        const StoreDeadline deadline(Fitness::kPatience, stop);
         const absl::StatusOr<step::Wait> advanced = driver_.Advance(state.nodes, FollowTraffic(state));
         const step::Wait wait = advanced.value_or(
             step::Wait{pb::WAIT_FAULT, absl::StrCat("a fault to clear: ", advanced.status().message())});
@@ -161,8 +223,10 @@ class RunningController final : public Controller {
               {{keys::kWaitingFor, wait.text}, {keys::kWaitReason, pb::WaitReason_Name(wait.reason)}})
               .IgnoreError();
         }
-        if (wait.reason != pb::WAIT_FAULT && wait.reason != pb::WAIT_PROBE) last_well = BootClock::now();
-        stuck_ = BootClock::now() - last_well > kStuckTime;
+        const bool stuck = wait.reason == pb::WAIT_FAULT || wait.reason == pb::WAIT_PROBE;
+        fitness_.Note(Fitness::Duty::kRollout,
+                      stuck ? absl::UnavailableError("waiting for " + wait.text) : absl::OkStatus(),
+                      BootClock::now());
         // A publisher is waiting for the moment that the acknowledgement is due.
         return advanced.ok() && !IsAcknowledged(*state.record, FenceOf(*state.record));
       });
@@ -181,8 +245,8 @@ class RunningController final : public Controller {
   void Sweep(const std::stop_token& stop) {
     uint64_t swept_after = 0;
     for (Instant due; Pause(stop, kIdleInterval);) {
-      const std::shared_ptr<const ClusterState> state = leading_ ? State() : nullptr;
-      if (state == nullptr || !state->record.ok()) continue;
+      const std::shared_ptr<const ClusterState> state = StateFor(leadership_.term().get());
+      if (state == nullptr) continue;
       if (state->record->acknowledged() == swept_after && BootClock::now() < due) continue;
       swept_after = state->record->acknowledged();
       due = BootClock::now() + kSweepInterval;
@@ -206,7 +270,8 @@ class RunningController final : public Controller {
       const std::shared_ptr<const ClusterState> state = State();
       if (!state->record.ok()) continue;
       absl::Status status = keeper.Keep(*state->record, BootClock::now());
-      if (leading_ && (!state->takedowns_read || answered != state->record->takedowns_call())) {
+      if (leadership_.term() != nullptr &&
+          (!state->takedowns_read || answered != state->record->takedowns_call())) {
         const absl::Status told = TellNewestTakedowns();
         if (told.ok()) answered = state->record->takedowns_call();
         status.Update(told);
@@ -219,28 +284,45 @@ class RunningController final : public Controller {
   // A joiner is listed within a second, so a permit from before that has run out by the time that a copy is
   // dropped in its favour.
   void ListReplicas(const std::stop_token& stop) {
-    std::string kept;
-    for (Instant due; Pause(stop, kIdleInterval);) {
-      const std::shared_ptr<const ClusterState> state = leading_ ? State() : nullptr;
-      if (state == nullptr || !state->record.ok()) continue;
-      const pb::Roster roster = RosterOf(state->nodes, state->record->config());
-      std::string wanted = roster.SerializeAsString();
-      if (roster.replicas().empty() || (wanted == kept && BootClock::now() < due)) continue;
-      const absl::Status status = KeepRoster(catalog_, roster);
-      LOG_IF_EVERY_N_SEC(WARNING, !status.ok(), kSecondsBetweenWarnings)
-          << "cannot store the replicas' addresses: " << status.message();
-      kept = status.ok() ? std::move(wanted) : "";
-      due = BootClock::now() + kRosterCheckInterval;
+    while (const auto term = NextTerm(stop)) {
+      RosterKeeper keeper(catalog_);
+      During(*term, stop, kIdleInterval, [&](const ClusterState& state) {
+        const StoreDeadline deadline(Fitness::kPatience, stop);
+        const absl::Status status = keeper.Keep(state.nodes, *state.record, BootClock::now());
+        fitness_.Note(Fitness::Duty::kRoster, status, BootClock::now());
+        LOG_IF_EVERY_N_SEC(WARNING, !status.ok(), kSecondsBetweenWarnings)
+            << "cannot store the replicas' addresses: " << status.message();
+        return true;
+      });
     }
   }
 
-  void FollowAlarms(const std::stop_token& stop) {
-    while (Pause(stop, kAlarmInterval)) {
+  // Standbys too, so that the lead goes to one that can use it.
+  void CheckStore(const std::stop_token& stop) {
+    do {
+      const StoreDeadline deadline(kStoreTimeout, stop);
+      const absl::Status status = catalog_.ReadConfig().status();
+      fitness_.Note(Fitness::Duty::kStore, status, BootClock::now());
+    } while (Pause(stop, kStoreCheckInterval));
+  }
+
+  void CheckEtcd(const std::stop_token& stop) {
+    for (std::map<std::string, Instant> absent_since; Pause(stop, kEtcdCheckInterval);) {
       absl::StatusOr<std::vector<std::string>> alarms = etcd_->Alarms(kEtcdTimeout);
+      if (alarms.ok()) view_.SetAlarms(*std::move(alarms));
+      std::map<std::string, Instant> before = std::exchange(absent_since, {});
+      std::vector<std::string> problems;
+      for (const std::string& name :
+           etcd_->AbsentMembers(kMemberTimeout).value_or(std::vector<std::string>())) {
+        absent_since[name] = before.try_emplace(name, BootClock::now()).first->second;
+        if (BootClock::now() - absent_since[name] < kMemberPatience) continue;
+        problems.push_back(
+            absl::StrCat("etcd's member ", name,
+                         " does not answer; start it, or if it has lost its data, replace it as "
+                         "the runbook says"));
+      }
       const absl::MutexLock lock(mutex_);
-      if (!alarms.ok() || *alarms == state_.alarms) continue;
-      state_.alarms = *std::move(alarms);
-      snapshot_ = nullptr;
+      absent_members_ = std::move(problems);
     }
   }
 
@@ -248,20 +330,18 @@ class RunningController final : public Controller {
   const std::unique_ptr<Etcd> etcd_;
   const std::unique_ptr<Store> store_;
   const StoreLayout catalog_;
-  Leadership leadership_;         // Lead's
+  Leadership leadership_;
   bool joined_ = false;           // Lead's
   RolloutDriver driver_;          // Roll's
   RecentTraffic recent_traffic_;  // Roll's
-  std::atomic<bool> leading_ = false;
-  std::atomic<bool> stuck_ = false;
+  Fitness fitness_{BootClock::now()};
   const ControllerMetrics metrics_;
 
   absl::Mutex mutex_;
-  ClusterState state_ ABSL_GUARDED_BY(mutex_);
-  std::shared_ptr<const ClusterState> snapshot_ ABSL_GUARDED_BY(mutex_);
+  std::vector<std::string> absent_members_ ABSL_GUARDED_BY(mutex_);  // as problems
 
   // These run threads, so they go first.
-  EtcdMirror mirror_;
+  EtcdView view_;
   std::unique_ptr<HttpServer> http_;
   std::vector<std::jthread> threads_;
 };

@@ -45,16 +45,45 @@ void SetLayout(Layout layout, pb::Assignment& assignment) {
   }
 }
 
-// A rollback finds the predecessor's layout on the disks. And the node may be ahead of a restored etcd.
+// A plan may lack a copy because it was made from an old status. So each copy that the node has stays in the
+// plan, as one that is leaving, until it is let go in the light of this status.
+void AddReadyCopies(const pb::Record& record, const pb::NodeStatus& node, pb::Assignment& assignment) {
+  for (const pb::GenerationStatus& held : node.generations()) {
+    const uint32_t count = ShardCount(held.generation(), record.config());
+    if (held.state() != pb::GenerationStatus::READY || Holds(assignment, count, held.shard()) ||
+        !Holds(node.member().assignment(), count, held.shard())) {
+      continue;
+    }
+    Layout layout = LayoutOf(assignment, count);
+    layout.set_shard_count(count);
+    layout.add_leaving(held.shard());
+    absl::c_sort(*layout.mutable_leaving());
+    SetLayout(std::move(layout), assignment);
+  }
+}
+
+// This lets no copy go that is of use: a node unloads a generation by itself, and its layout goes afterwards.
+// A rollback finds the predecessor's on the disks.
 void DropUnusedLayouts(const pb::Record& record, const pb::NodeStatus& node, pb::Assignment& assignment) {
   std::set<uint32_t> used = {ShardCount(record)};
-  for (const pb::GenerationRef& generation : {record.staged(), record.predecessor(), node.floor()}) {
+  for (const pb::GenerationRef& generation : {record.staged(), record.predecessor()}) {
     if (generation.id() != 0) used.insert(ShardCount(generation, record.config()));
+  }
+  for (const pb::GenerationStatus& held : node.generations()) {
+    if (held.generation().id() >= record.predecessor().id())
+      used.insert(ShardCount(held.generation(), record.config()));
   }
   auto& layouts = *assignment.mutable_layouts();
   layouts.erase(std::remove_if(layouts.begin(), layouts.end(),
                                [&](const Layout& layout) { return !used.contains(layout.shard_count()); }),
                 layouts.end());
+}
+
+// A node only learns of a floor that was committed, so etcd has gone back, and the record will be raised.
+bool IsBehindANode(const pb::Record& record, const LiveNodes& nodes) {
+  return std::ranges::any_of(std::views::values(nodes), [&](const pb::NodeStatus& node) {
+    return BelongsTo(node, record.config()) && node.floor().id() > record.floor().id();
+  });
 }
 
 }  // namespace
@@ -171,9 +200,13 @@ std::vector<uint32_t> Placement::Round::Loaded(const Machine& machine) const {
 
 void Placement::Update(const pb::Record& record, const LiveNodes& nodes, Instant now, Plans& plans) {
   const std::vector<Machine> machines = roll_call_.Take(record, nodes, now, plans);
+  if (IsBehindANode(record, nodes)) return;
   std::vector<std::string> before;
   before.reserve(machines.size());
-  for (const Machine& machine : machines) before.push_back(machine.plan->assignment().SerializeAsString());
+  for (const Machine& machine : machines) {
+    before.push_back(machine.plan->assignment().SerializeAsString());
+    if (machine.node != nullptr) AddReadyCopies(record, *machine.node, *machine.plan->mutable_assignment());
+  }
   std::set<uint32_t> counts = {ShardCount(record)};
   if (record.has_staged()) counts.insert(ShardCount(record.staged(), record.config()));
   std::set<uint32_t> gateway_frames;
@@ -190,9 +223,15 @@ void Placement::Update(const pb::Record& record, const LiveNodes& nodes, Instant
   }
   for (size_t index = 0; index < machines.size(); ++index) {
     if (machines[index].node == nullptr) continue;
-    pb::Assignment& assignment = *machines[index].plan->mutable_assignment();
-    DropUnusedLayouts(record, *machines[index].node, assignment);
+    const pb::NodeStatus& node = *machines[index].node;
+    pb::NodePlan& plan = *machines[index].plan;
+    pb::Assignment& assignment = *plan.mutable_assignment();
+    DropUnusedLayouts(record, node, assignment);
     if (assignment.SerializeAsString() != before[index]) assignment.set_version(assignment.version() + 1);
+    if (assignment.version() != node.member().assignment().version() ||
+        assignment.version() != plan.let_go().version() || !plan.has_let_go()) {
+      *plan.mutable_let_go() = LossOf(node, assignment, record);
+    }
   }
 }
 
@@ -291,7 +330,7 @@ void Placement::Round::Assign(const Cut& cut, const std::vector<std::optional<ui
   }
 }
 
-// The only place where a copy is let go.
+// The one rule by which a copy is let go.
 bool Placement::Round::MustKeep(const Machine& machine, uint32_t shard,
                                 const std::vector<const Machine*>& owners) const {
   const auto holds = [&](const pb::GenerationRef& generation) {

@@ -31,8 +31,12 @@ struct Placed : SampleCluster {
   // The nodes take their shards, and load none.
   void Update() {
     placement.Update(record, nodes, now, plans);
+    Follow();
+  }
+
+  void Follow() {
     for (auto& [name, node] : nodes) {
-      if (plans[name].has_assignment())
+      if (MayFollow(node, plans[name], record.config().shards()))
         *node.mutable_member()->mutable_assignment() = plans[name].assignment();
     }
   }
@@ -441,6 +445,50 @@ TEST(Placement, ARestoredEtcdsPlansGiveWayToWhatNodesHave) {
   cluster.plans = snapshot;
   cluster.Update();
   EXPECT_EQ(cluster.AllOwned(), before);
+}
+
+TEST(Placement, ARecordFromBeforeAnotherShardCountTakesNothingFromTheServingOne) {
+  for (const bool old_statuses : {false, true}) {
+    Placed cluster(4, 2);
+    cluster.StartAndServe(4);
+    const pb::Record old_record = cluster.record;
+    const LiveNodes old_nodes = cluster.nodes;
+    cluster.shard_counts = {{2, 6}};
+    *cluster.record.mutable_staged() = cluster.Generation(2);
+    cluster.Update();
+    CommitStaged(cluster.record);
+    cluster.Serve(2);
+    for (auto& [name, node] : cluster.nodes) *node.mutable_floor() = cluster.Generation(2);
+
+    Placement().Update(old_record, old_statuses ? old_nodes : cluster.nodes, cluster.now, cluster.plans);
+    cluster.Follow();
+    for (const auto& [name, node] : cluster.nodes) EXPECT_THAT(cluster.ShardsOf(name, 2), SizeIs(3));
+    cluster.Update();
+    EXPECT_THAT(cluster.Loads(6), Each(3));
+  }
+}
+
+TEST(Placement, OldStatusesTakeNoShardThatAReplicaHasGotSince) {
+  Placed cluster(8, 2);
+  cluster.StartAndServe(8);
+  const pb::Record old_record = cluster.record;
+  const LiveNodes old_nodes = cluster.nodes;
+  for (int node = 2; node < 8; ++node) cluster.record.add_drained(absl::StrCat(node));
+  cluster.Await(1min);
+  cluster.Serve(1);
+  cluster.Update();
+  for (int node = 2; node < 8; ++node) cluster.nodes.erase(absl::StrCat(node));
+  cluster.Update();
+  ASSERT_EQ(cluster.FewestReady(), 2);
+
+  cluster.placement = Placement();
+  for (int second = 0; second < 10; ++second) {
+    cluster.placement.Update(old_record, old_nodes, cluster.now += 1s, cluster.plans);
+    cluster.Follow();
+    ASSERT_EQ(cluster.FewestReady(), 2);
+  }
+  cluster.Update();
+  EXPECT_EQ(cluster.FewestReady(), 2);
 }
 
 TEST(Placement, InOneZoneAShardsReplicasGetDifferentHosts) {

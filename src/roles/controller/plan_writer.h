@@ -1,6 +1,6 @@
 #pragma once
 
-#include <optional>
+#include <string>
 
 #include "absl/status/status.h"
 #include "io/etcd/etcd.h"
@@ -16,19 +16,20 @@ class PlanWriter {
   // Writes only while `guard` holds.
   PlanWriter(Etcd& etcd, Etcd::Entry guard, StoreCap cap, uint32_t row_width);
 
-  absl::Status Update(const pb::Record& record, const LiveNodes& nodes);
+  // `state` must be of one revision, and have a record. Nothing is written if etcd has other plans by now, or
+  // a record that calls for others.
+  absl::Status Update(const ClusterState& state, Instant now);
 
  private:
-  absl::Status Reread();
-  absl::Status Write(const Plans& plans);
+  absl::Status Write(const ClusterState& state, const Plans& plans);
 
   Etcd& etcd_;
   const Etcd::Entry guard_;
   Placement placement_;
   FetchPlanner fetch_planner_;
-  // What etcd holds. A mirror would lag behind our own writes, and a slot could then be given twice.
-  Plans written_;
-  Instant trusted_until_ = Instant::min();
+  // Our last write's, and for how long it is worth waiting for a state that has it.
+  std::string stamp_;
+  Instant awaited_until_ = Instant::min();
 };
 
 }  // namespace genpin

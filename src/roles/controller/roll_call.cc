@@ -87,8 +87,12 @@ void RollCall::Enroll(const pb::Record& record, const pb::NodeStatus& node, Plan
   if (IsGateway(node) || !member.has_release()) plan.clear_assignment();
   if (!TakesPart(member)) return;
   if (!plan.has_assignment() && !IsDrained(record, member)) NoteJoin();
-  if (!plan.has_assignment() || plan.assignment().version() < member.assignment().version())
-    *plan.mutable_assignment() = member.assignment();
+  // After etcd has gone back, one version may have been given twice.
+  const pb::Assignment& followed = member.assignment();
+  if (!plan.has_assignment() || plan.assignment().version() < followed.version() ||
+      (plan.assignment().version() == followed.version() && followed.version() != 0)) {
+    *plan.mutable_assignment() = followed;
+  }
 }
 
 Machine RollCall::Judge(const pb::Record& record, const pb::NodeStatus* node, bool reachable,

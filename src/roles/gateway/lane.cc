@@ -1,6 +1,7 @@
 #include "roles/gateway/lane.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "io/net/timer.h"
@@ -9,6 +10,8 @@ namespace genpin {
 namespace {
 
 constexpr int64_t kLaneBytes = int64_t{4} << 30;
+// For a link that is in no list to answer again.
+constexpr std::chrono::minutes kUnlistedPatience{1};
 
 }  // namespace
 
@@ -20,7 +23,7 @@ Lane::Lane(boost::asio::io_context& io, LaneOptions options, GatewayMetrics& met
 }
 
 Lane::~Lane() {
-  for (const auto& [name, link] : links_) {
+  for (const auto& [place, link] : links_) {
     link->Abandon();
     link->Disconnect();
   }
@@ -32,24 +35,53 @@ void Lane::FollowDirectory() {
   if (context_.cluster_id.empty() || latest == directory_) return;
   directory_ = std::move(latest);
   auto old = std::exchange(links_, {});
+  auto unlisted = std::exchange(unlisted_, {});
+  std::set<std::string_view> addresses;
   for (const ReplicaEntry& entry : *directory_) {
-    const auto known = old.find(entry.name);
-    if (known == old.end() || known->second->entry().frame_address != entry.frame_address) {
-      links_[entry.name] = std::make_shared<ReplicaLink>(context_, entry);
+    addresses.insert(entry.frame_address);
+    const Place place(entry.frame_address, entry.name);
+    if (auto known = old.extract(place)) {
+      links_.insert(std::move(known)).position->second->Update(entry);
     } else {
-      links_.insert(old.extract(known)).position->second->Update(entry);
+      links_[place] = std::make_shared<ReplicaLink>(context_, entry);
     }
   }
+  // Any list may be old, so a link that answers outranks it.
+  std::vector<std::shared_ptr<ReplicaLink>> gone;
+  for (const auto& [place, link] : old) {
+    if (addresses.contains(place.first) || (!link->greeted() && !unlisted.contains(place))) {
+      gone.push_back(link);
+      continue;
+    }
+    links_[place] = link;
+    unlisted_[place] = unlisted.try_emplace(place, BootClock::now()).first->second;
+  }
   ++context_.changes;
-  for (const auto& [name, gone] : old) gone->Disconnect();
+  for (const std::shared_ptr<ReplicaLink>& link : gone) link->Disconnect();
+}
+
+void Lane::DropUnlisted(Instant now) {
+  std::vector<std::shared_ptr<ReplicaLink>> gone;
+  for (auto entry = unlisted_.begin(); entry != unlisted_.end();) {
+    auto& [place, answered] = *entry;
+    if (links_.at(place)->greeted()) answered = now;
+    if (now - answered < kUnlistedPatience) {
+      ++entry;
+      continue;
+    }
+    gone.push_back(links_.extract(place).mapped());
+    entry = unlisted_.erase(entry);
+  }
+  for (const std::shared_ptr<ReplicaLink>& link : gone) link->Disconnect();
 }
 
 void Lane::Upkeep() {
   FollowDirectory();
   const Instant now = BootClock::now();
+  DropUnlisted(now);
   double late = 0;
   double silent = 0;
-  for (const auto& [name, link] : links_) {
+  for (const auto& [place, link] : links_) {
     link->Upkeep();
     if (link->Arrears(now) > Duration()) ++(link->silent() ? silent : late);
   }
@@ -63,7 +95,7 @@ const Routes& Lane::RoutesFor(const Round& round) {
   if (known != routes_.end()) return known->second;
 
   std::vector<Routes::Copies> copies(round.shards);
-  for (const auto& [name, link] : links_) {
+  for (const auto& [place, link] : links_) {
     for (const uint32_t shard : link->ShardsOf(NameOf(round), round.shards)) copies[shard].push_back(link);
   }
   known = routes_.try_emplace(round.key.id, copies).first;
@@ -73,7 +105,7 @@ const Routes& Lane::RoutesFor(const Round& round) {
 }
 
 void Lane::Inquire(const Round& round) {
-  for (const auto& [name, link] : links_) link->Inquire(round.key.id, round.planned);
+  for (const auto& [place, link] : links_) link->Inquire(round.key.id, round.planned);
 }
 
 bool Lane::Unproven(const Round& round) const {
@@ -83,7 +115,7 @@ bool Lane::Unproven(const Round& round) const {
 
 uint64_t Lane::FloorPast(uint64_t generation) const {
   uint64_t floor = 0;
-  for (const auto& [name, link] : links_) floor = std::max(floor, link->FloorPast(generation));
+  for (const auto& [place, link] : links_) floor = std::max(floor, link->FloorPast(generation));
   return floor;
 }
 

@@ -7,6 +7,8 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <string>
+#include <utility>
 #include <vector>
 
 #include "roles/gateway/metrics.h"
@@ -62,14 +64,18 @@ class Lane {
   GatewayMetrics& metrics() const { return metrics_; }
 
  private:
+  using Place = std::pair<std::string, std::string>;  // a replica's address, and its name
+
   void Upkeep();
+  void DropUnlisted(Instant now);
 
   const LaneOptions options_;
   GatewayMetrics& metrics_;
   LinkContext context_;
   std::shared_ptr<const std::vector<ReplicaEntry>> directory_;
-  std::map<std::string, std::shared_ptr<ReplicaLink>> links_;  // by name
-  std::map<uint64_t, Routes> routes_;                          // by generation
+  std::map<Place, std::shared_ptr<ReplicaLink>> links_;
+  std::map<Place, Instant> unlisted_;  // the links that the directory lacks, and when they last answered
+  std::map<uint64_t, Routes> routes_;  // by generation
   std::map<uint32_t, Patience> set_patience_;
   uint64_t routed_changes_ = 0;
   std::atomic<uint64_t> unreachable_ = 0;  // a generation, and a number of its shards

@@ -59,6 +59,8 @@ class ReplicaLink {
   // If it has retired `generation`, the floor that it named. Otherwise 0.
   uint64_t FloorPast(uint64_t generation) const;
 
+  // Whether it has answered on the present connection.
+  bool greeted() const { return greeted_; }
   // Whether it has left an inquiry unanswered from one upkeep to the next. A busy replica answers those at
   // once.
   bool silent() const { return silent_; }

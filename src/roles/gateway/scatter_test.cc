@@ -97,15 +97,23 @@ class ScatterTest : public testing::Test {
  protected:
   // The directory lists shard 0 for each. They tell of others when they are asked.
   void Start(const std::vector<const FakeReplica*>& replicas, uint64_t ready = kKey.id) {
+    List(replicas, ready);
+    const auto listed = [this] {
+      const absl::MutexLock lock(mutex_);
+      return directory_;
+    };
+    scatter_.emplace(LaneOptions{.replicas = listed, .cluster_id = [] { return "ours"; }}, 1, metrics_);
+  }
+
+  void List(const std::vector<const FakeReplica*>& replicas, uint64_t ready = kKey.id) {
     auto directory = std::make_shared<std::vector<ReplicaEntry>>();
     for (const FakeReplica* replica : replicas) {
       directory->push_back({.name = absl::StrCat(directory->size()),
                             .frame_address = replica->address(),
                             .ready = {{ready, {0}}}});
     }
-    scatter_.emplace(
-        LaneOptions{.replicas = [directory] { return directory; }, .cluster_id = [] { return "ours"; }}, 1,
-        metrics_);
+    const absl::MutexLock lock(mutex_);
+    directory_ = std::move(directory);
   }
 
   std::future<RoundResult> Submit(Duration patience, uint32_t number = 0,
@@ -151,8 +159,21 @@ class ScatterTest : public testing::Test {
   std::vector<uint32_t> skipped_;
   prometheus::Registry registry_;
   GatewayMetrics metrics_{registry_};
+  absl::Mutex mutex_;
+  std::shared_ptr<const std::vector<ReplicaEntry>> directory_ ABSL_GUARDED_BY(mutex_);
   std::optional<Scatter> scatter_;
 };
+
+TEST_F(ScatterTest, ALinkThatAnswersOutranksTheDirectory) {
+  const FakeReplica replica;
+  const FakeReplica successor(Hold({}));
+  Start({&replica});
+  ASSERT_TRUE(Complete());
+  List({&successor}, /*ready=*/0);
+  EXPECT_TRUE(Complete());
+  List({});
+  EXPECT_TRUE(Complete());
+}
 
 TEST_F(ScatterTest, AShardWithNoReplicaIsMissing) {
   const FakeReplica replica(Hold({0, 2}));

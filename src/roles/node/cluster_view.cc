@@ -98,14 +98,14 @@ void ClusterView::HearPlanner() {
 
 void ClusterView::HearMembers(const std::vector<Etcd::Entry>& changes) {
   const absl::MutexLock lock(mutex_);
-  directory_.Apply(changes);
+  if (!directory_.Apply(changes, BootClock::now())) return;
   ListReplicas();
   Publish();
 }
 
 void ClusterView::HearRoster(const pb::Roster& roster) {
   const absl::MutexLock lock(mutex_);
-  directory_.Add(roster, fence_.floor.id);
+  if (!directory_.Add(roster, BootClock::now())) return;
   ListReplicas();
   Publish();
 }

@@ -51,8 +51,8 @@ Heartbeat::Heartbeat(NodeContext& node, Etcd& etcd, std::function<LoadReport()> 
       etcd_(etcd),
       report_(std::move(report)),
       claim_(node.status.Read().member()),
-      thread_([this](const std::stop_token& stop) { Run(stop); }),
-      mirror_(etcd, WatchedKeys(), [this](const auto& changes) { OnWatched(changes); }) {}
+      mirror_(etcd, WatchedKeys(), [this](const EtcdMirror::News& news) { OnWatched(news); }),
+      thread_([this](const std::stop_token& stop) { Run(stop); }) {}
 
 void Heartbeat::LookAgain() {
   if (!look_again_.exchange(true)) node_.wakeups.heartbeat.Notify();
@@ -90,6 +90,7 @@ void Heartbeat::Measure() {
 absl::Status Heartbeat::Beat() {
   if (may_write_) RETURN_IF_ERROR(Annotate(KeepLease(), "cannot reach etcd"));
   if (BootClock::now() >= watched_due_.load()) HearWatchedRecord();
+  FollowPlan();
   const pb::NodeStatus status = node_.status.Read();
   if (ExchangeIsDue(status)) RETURN_IF_ERROR(Exchange(status));
   if (has_planner_) node_.view.HearPlanner();
@@ -165,6 +166,7 @@ absl::Status Heartbeat::Exchange(const pb::NodeStatus& status) {
     return Annotate(result.status(), "cannot reach etcd");
   }
 
+  if (node_.gateway()) mirror_.Check(*result, began);
   const bool wrote = may_write_ && result->applied;
   if (wrote) status_written_ = named ? NewsIn(status) : "";  // so that it asks for the name at every beat
   claim_.Hear(*result);
@@ -209,19 +211,37 @@ Duration Heartbeat::Interval() const {
 
 std::vector<std::string> Heartbeat::WatchedKeys() const {
   std::vector<std::string> watched = {keys::kRecord, keys::kLeader, keys::Plan(node_.options.name)};
-  if (node_.gateway()) watched.emplace_back(keys::kMembers);
+  if (node_.gateway()) watched.insert(watched.end(), {keys::kMembers, keys::Name(node_.options.name)});
   return watched;
 }
 
-void Heartbeat::OnWatched(const std::vector<Etcd::Entry>& changes) {
-  if (node_.gateway() && !changes.empty()) node_.view.HearMembers(changes);
-  for (const Etcd::Entry& change : changes) {
-    if (change.key.starts_with(keys::kMembers)) continue;
+void Heartbeat::FollowPlan() {
+  const absl::MutexLock lock(mutex_);
+  if (!plan_) return;
+  const pb::NodeStatus status = node_.status.Read();
+  pb::NodePlan plan = plan_->incarnation() == status.member().incarnation() ? *plan_ : pb::NodePlan();
+  // The leader thinks again when it sees our status, unless we lose the copies in question before.
+  if (plan.has_assignment() && !MayFollow(status, plan, node_.view.Read().usual_shards)) {
+    plan.clear_assignment();
+  } else {
+    plan_.reset();
+  }
+  node_.view.HearPlan(std::move(plan));
+}
+
+void Heartbeat::OnWatched(const EtcdMirror::News& news) {
+  if (node_.gateway()) node_.view.HearMembers(news.changes);
+  if (news.went_back) LookAgain();  // it may have an old status of ours, under the lease that we still hold
+  for (const Etcd::Entry& change : news.changes) {
+    if (change.key.starts_with(keys::kMembers) || change.key.starts_with(keys::kNames)) continue;
     if (change.key.starts_with(keys::kPlans)) {
       pb::NodePlan plan;
-      const bool ours = plan.ParseFromString(change.value.value_or("")) &&
-                        plan.incarnation() == node_.status.Read().member().incarnation();
-      node_.view.HearPlan(ours ? std::move(plan) : pb::NodePlan());
+      if (!plan.ParseFromString(change.value.value_or(""))) continue;
+      {
+        const absl::MutexLock lock(mutex_);
+        plan_ = std::move(plan);
+      }
+      FollowPlan();
     } else if (node_.gateway() || change.key != keys::kRecord) {
       LookAgain();
     } else {

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string>
 #include <thread>
 #include <vector>
@@ -37,7 +38,8 @@ class Heartbeat {
   Duration Interval() const;
 
   std::vector<std::string> WatchedKeys() const;
-  void OnWatched(const std::vector<Etcd::Entry>& changes);
+  void OnWatched(const EtcdMirror::News& news);
+  void FollowPlan();
 
   NodeContext& node_;
   Etcd& etcd_;
@@ -49,6 +51,8 @@ class Heartbeat {
   absl::Mutex mutex_;
   Etcd::Entry watched_record_ ABSL_GUARDED_BY(mutex_);
   std::atomic<Instant> watched_due_ = Instant::max();
+  // The last that the watch gave, while its assignment may yet be taken.
+  std::optional<pb::NodePlan> plan_ ABSL_GUARDED_BY(mutex_);
 
   // The thread's own.
   bool may_write_ = false;  // the node has joined, and etcd is not known to be another cluster's
@@ -61,8 +65,8 @@ class Heartbeat {
   std::string member_in_etcd_;
   NameClaim claim_;
 
-  std::jthread thread_;
   EtcdMirror mirror_;
+  std::jthread thread_;
 };
 
 }  // namespace genpin

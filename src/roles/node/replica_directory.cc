@@ -1,9 +1,8 @@
 #include "roles/node/replica_directory.h"
 
-#include <algorithm>
+#include <utility>
 
 #include "absl/algorithm/container.h"
-#include "absl/container/flat_hash_set.h"
 #include "io/frames/frame.h"
 #include "rollout/record/assignment.h"
 #include "rollout/record/keys.h"
@@ -11,58 +10,36 @@
 
 namespace genpin {
 
-void ReplicaDirectory::Apply(const std::vector<Etcd::Entry>& changes) {
-  const uint64_t floor_before = watched_floor_;
+bool ReplicaDirectory::Apply(const std::vector<Etcd::Entry>& changes, Instant now) {
+  bool changed = false;
   for (const Etcd::Entry& change : changes) {
-    if (change.key != keys::kRecord || !change.value) continue;
-    const absl::StatusOr<pb::Record> record = ParseRecord(*change.value);
-    if (record.ok()) watched_floor_ = record->floor().id();
-  }
-  // A restored etcd's members are older than ours. Each replica soon writes its own again.
-  const bool restored = watched_floor_ < floor_before;
-  for (const Etcd::Entry& change : changes) {
-    if (!change.key.starts_with(keys::kMembers)) continue;
-    pb::Member member;
-    if (!restored && change.value && member.ParseFromString(*change.value)) {
-      replicas_[change.key] = {std::move(member)};
-    } else if (const auto found = replicas_.find(change.key); found != replicas_.end()) {
-      found->second.live = false;
+    if (change.key.starts_with(keys::kMembers)) {
+      if (!change.value || !members_[change.key].ParseFromString(*change.value)) members_.erase(change.key);
+      changed = true;
+    } else if (change.key == keys::kRecord && change.value) {
+      const absl::StatusOr<pb::Record> record = ParseRecord(*change.value);
+      if (record.ok()) changed |= std::exchange(watched_floor_, record->floor().id()) != record->floor().id();
     }
   }
-  ForgetTheDeparted();
+  if (changed) {
+    std::vector<const pb::Member*> members;
+    members.reserve(members_.size());
+    for (const auto& [key, member] : members_) members.push_back(&member);
+    book_.List(members, now);
+  }
+  return book_.Forget(now) || changed;
 }
 
-void ReplicaDirectory::Add(const pb::Roster& roster, uint64_t floor) {
-  absl::flat_hash_set<std::string> addresses;
-  for (const auto& [key, known] : replicas_) {
-    if (known.member.release().frames() == kFrameVersion) addresses.insert(known.member.address());
-  }
-  for (pb::Member member : roster.replicas()) {
-    if (addresses.contains(member.address())) continue;
-    member.add_ready()->set_generation(std::max(floor, watched_floor_));
-    replicas_["roster/" + member.address()] = {member, /*live=*/false};
-  }
-}
-
-void ReplicaDirectory::ForgetTheDeparted() {
-  absl::flat_hash_set<std::string_view> addresses_in_use;
-  for (const auto& [key, known] : replicas_) {
-    if (known.live) addresses_in_use.insert(known.member.address());
-  }
-  std::erase_if(replicas_, [&](const auto& entry) {
-    const auto& [member, live] = entry.second;
-    if (live) return false;
-    const bool outdated = absl::c_all_of(
-        member.ready(), [&](const pb::Member::Ready& ready) { return ready.generation() < watched_floor_; });
-    return outdated || member.draining() || addresses_in_use.contains(member.address());
-  });
+bool ReplicaDirectory::Add(const pb::Roster& roster, Instant now) {
+  bool changed = false;
+  for (const pb::Member& member : roster.replicas()) changed |= book_.Recall(member, now);
+  return changed;
 }
 
 std::vector<ReplicaEntry> ReplicaDirectory::Entries(const pb::ClusterConfig& config,
                                                     const pb::GenerationRef& floor) const {
   std::vector<ReplicaEntry> entries;
-  absl::flat_hash_set<std::string_view> names;
-  for (const auto& [key, known] : replicas_) {
+  for (const auto& [place, known] : book_.entries()) {
     const pb::Member& member = known.member;
     if (member.cluster_id() != config.cluster_id() || member.release().frames() != kFrameVersion) continue;
     std::map<uint64_t, std::vector<uint32_t>> ready;
@@ -72,17 +49,15 @@ std::vector<ReplicaEntry> ReplicaDirectory::Entries(const pb::ClusterConfig& con
     // wrong guess costs one frame, since a replica answers only for what it holds.
     if (floor.id() > watched_floor_)
       ready[floor.id()] = HeldShards(member.assignment(), ShardCount(floor, config));
-    // Without etcd, we cannot tell which of a replica's addresses is the present one.
-    const std::string name = names.insert(member.name()).second ? member.name() : key;
-    entries.push_back({name, member.zone(), member.address(), std::move(ready), member.cores(), member.host(),
-                       member.draining(), known.live, member.incarnation()});
+    entries.push_back({member.name(), member.zone(), member.address(), std::move(ready), member.cores(),
+                       member.host(), member.draining(), known.live, member.incarnation()});
   }
   return entries;
 }
 
 std::optional<uint32_t> ReplicaDirectory::OnlyInOtherReleases(uint64_t generation) const {
   std::map<uint32_t, bool> usable;  // by shard
-  for (const auto& [key, known] : replicas_) {
+  for (const auto& [place, known] : book_.entries()) {
     for (const pb::Member::Ready& ready : known.member.ready()) {
       if (!known.live || ready.generation() != generation) continue;
       for (const uint32_t shard : ready.shards())

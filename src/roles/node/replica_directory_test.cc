@@ -9,6 +9,7 @@
 namespace genpin {
 namespace {
 
+using namespace std::chrono_literals;
 using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::Key;
@@ -33,13 +34,14 @@ struct Replica {
   bool draining = false;
   std::string cluster = "ours";
   uint32_t frames = kFrameVersion;
+  std::string address = "host:1";
 
   operator Etcd::Entry() const {
     pb::Member member;
     member.set_cluster_id(cluster);
     member.set_name(name);
     member.mutable_release()->set_frames(frames);
-    member.set_address("host:1");
+    member.set_address(address);
     pb::Assignment::Layout& layout = *member.mutable_assignment()->add_layouts();
     layout.set_shard_count(4);
     layout.add_shards(1);
@@ -55,63 +57,76 @@ struct Replica {
 
 class ReplicaDirectoryTest : public testing::Test {
  protected:
-  ReplicaDirectoryTest() { directory_.Apply({Floor(5), Replica{}}); }
+  ReplicaDirectoryTest() { Apply({Floor(5), Replica{}}); }
+  void Apply(const std::vector<Etcd::Entry>& changes) { directory_.Apply(changes, now_); }
   std::vector<ReplicaEntry> Entries(uint64_t floor = 5) {
     return directory_.Entries(Config(), RefOf({floor}));
   }
 
   const Etcd::Entry lapsed_{keys::Member("a")};
+  Instant now_;
   ReplicaDirectory directory_;
 };
 
 TEST_F(ReplicaDirectoryTest, OutlastsAWipedEtcd) {
-  directory_.Apply({{keys::kRecord}, lapsed_});
+  Apply({{keys::kRecord}, lapsed_});
   ASSERT_EQ(Entries().size(), 1);
   EXPECT_FALSE(Entries()[0].live);
   EXPECT_THAT(Entries()[0].ready, ElementsAre(Pair(5, ElementsAre(1))));
 }
 
-TEST_F(ReplicaDirectoryTest, IgnoresTheOldMembersOfARestoredEtcd) {
-  directory_.Apply({Replica{.ready = {3}}, Floor(3)});
-  directory_.Apply({Floor(5)});
-  EXPECT_THAT(Entries().at(0).ready, ElementsAre(Pair(5, ElementsAre(1))));
+TEST_F(ReplicaDirectoryTest, KeepsThePresentAddressBesideARestoredEtcds) {
+  Apply({Replica{.address = "old:1"}});
+  ASSERT_EQ(Entries().size(), 2);
+  EXPECT_EQ(Entries()[0].frame_address, "host:1");
+  EXPECT_THAT(Entries()[0].ready, ElementsAre(Pair(5, ElementsAre(1))));
+  Apply({Replica{}});
+  now_ += AddressBook::kKeptBrieflyFor;
+  Apply({});
+  ASSERT_EQ(Entries().size(), 1);
+  EXPECT_EQ(Entries()[0].frame_address, "host:1");
 }
 
 TEST_F(ReplicaDirectoryTest, GuessesReadinessOnlyWhileTheWatchIsBehind) {
   EXPECT_THAT(Entries(6).at(0).ready, ElementsAre(Key(5), Pair(6, ElementsAre(1, 3))));
-  directory_.Apply({Floor(6)});
+  Apply({Floor(6)});
   EXPECT_THAT(Entries(6).at(0).ready, ElementsAre(Pair(5, ElementsAre(1))));
 }
 
-TEST_F(ReplicaDirectoryTest, ForgetsALapsedReplicaOnceItHoldsNothingCurrent) {
-  directory_.Apply({lapsed_});
-  directory_.Apply({Floor(6)});
+TEST_F(ReplicaDirectoryTest, KeepsALapsedReplicaThroughCutoversForAnHour) {
+  Apply({lapsed_});
+  now_ += 59min;
+  Apply({Floor(6)});
+  EXPECT_EQ(Entries(6).size(), 1);
+  now_ += 1min;
+  Apply({});
   EXPECT_THAT(Entries(6), IsEmpty());
 }
 
-TEST_F(ReplicaDirectoryTest, ForgetsAReplicaThatDrainedAndLeft) {
-  directory_.Apply({Replica{.draining = true}});
-  directory_.Apply({lapsed_});
-  EXPECT_THAT(Entries(), IsEmpty());
+TEST_F(ReplicaDirectoryTest, KeepsAReplicaThatStoppedInGoodOrder) {
+  Apply({Replica{.draining = true}});
+  Apply({lapsed_});
+  ASSERT_EQ(Entries().size(), 1);
+  EXPECT_FALSE(Entries()[0].draining);
 }
 
 TEST_F(ReplicaDirectoryTest, ForgetsAReplicaWhoseAddressAnotherHasTaken) {
-  directory_.Apply({lapsed_, Replica{.name = "b"}});
+  Apply({lapsed_, Replica{.name = "b"}});
   ASSERT_EQ(Entries().size(), 1);
   EXPECT_EQ(Entries()[0].name, "b");
 }
 
 TEST_F(ReplicaDirectoryTest, ListsNoReplicaOfAnotherCluster) {
-  directory_.Apply({Replica{.name = "b", .cluster = "theirs"}});
+  Apply({Replica{.name = "b", .cluster = "theirs"}});
   EXPECT_EQ(Entries().size(), 1);
 }
 
 TEST(ReplicaDirectory, NamesAShardThatOnlyAnotherReleaseHolds) {
   ReplicaDirectory directory;
-  directory.Apply({Floor(5), Replica{.name = "old", .frames = 0}, Replica{.ready = {}}});
+  directory.Apply({Floor(5), Replica{.name = "old", .frames = 0}, Replica{.ready = {}}}, {});
   EXPECT_EQ(directory.Entries(Config(), {}).size(), 1);
   EXPECT_EQ(directory.OnlyInOtherReleases(5), 1);
-  directory.Apply({Replica{}});
+  directory.Apply({Replica{}}, {});
   EXPECT_EQ(directory.OnlyInOtherReleases(5), std::nullopt);
 }
 
@@ -122,13 +137,16 @@ TEST_F(ReplicaDirectoryTest, ARosterAddsUnknownAddressesUntilEtcdKnowsBetter) {
     roster.mutable_replicas()->rbegin()->set_address(address);
     roster.mutable_replicas()->rbegin()->clear_ready();
   }
-  directory_.Add(roster, 5);
-  directory_.Apply({Floor(5)});
-  ASSERT_EQ(Entries().size(), 2);
-  EXPECT_EQ(Entries()[1].frame_address, "host:2");
-  EXPECT_NE(Entries()[1].name, Entries()[0].name);
-  directory_.Apply({Floor(6)});
+  EXPECT_TRUE(directory_.Add(roster, now_));
+  Apply({Floor(6)});
+  ASSERT_EQ(Entries(6).size(), 2);
+  EXPECT_TRUE(Entries(6)[0].live);
+  EXPECT_EQ(Entries(6)[1].frame_address, "host:2");
+  now_ += AddressBook::kKeptBrieflyFor;
+  Apply({});
   EXPECT_EQ(Entries(6).size(), 1);
+  EXPECT_TRUE(directory_.Add(roster, now_));
+  EXPECT_FALSE(directory_.Add(roster, now_));
 }
 
 }  // namespace

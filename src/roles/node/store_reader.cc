@@ -1,10 +1,7 @@
 #include "roles/node/store_reader.h"
 
-#include <future>
-
 #include "base/pause.h"
 #include "base/status.h"
-#include "rollout/record/roster.h"
 
 namespace genpin {
 namespace {
@@ -43,23 +40,26 @@ void StoreReader::Run(const std::stop_token& stop) {
 
 absl::Status StoreReader::ReadFence() {
   const Instant began = BootClock::now();
-  std::future<absl::Status> roster = std::async(std::launch::async, [this] { return ReadRoster(); });
+  // A slow reading of the roster runs on beside later rounds, and delays none of their permits.
+  if (roster_reading_.valid() && roster_reading_.wait_for(0s) == std::future_status::ready)
+    roster_outcome_ = roster_reading_.get();
+  if (node_.gateway() && !roster_reading_.valid())
+    roster_reading_ = std::async(std::launch::async, [this] { return ReadRoster(); });
   // Read each time, since markers do not say whose they are.
   const absl::StatusOr<pb::ClusterConfig> config = catalog_.ReadConfig();
   RETURN_IF_ERROR(Annotate(config.status(), "cannot read the cluster's settings from the store"));
   const absl::StatusOr<Fence> fence = catalog_.ReadFence();
   RETURN_IF_ERROR(Annotate(fence.status(), "cannot read the floor from the store"));
   // A gateway that has been away must not answer before it knows who has come meanwhile.
-  if (!node_.serving.permit_held()) roster.wait();
+  if (node_.gateway() && !node_.serving.permit_held()) roster_outcome_ = roster_reading_.get();
   // If this names a newer takedown list, it earns its permit once that is applied.
   RETURN_IF_ERROR(node_.view.HearStore(*config, *fence, began));
-  return Annotate(roster.get(), "cannot read the replicas' addresses from the store");
+  return Annotate(roster_outcome_, "cannot read the replicas' addresses from the store");
 }
 
 absl::Status StoreReader::ReadRoster() {
-  if (!node_.gateway()) return absl::OkStatus();
-  ASSIGN_OR_RETURN(const std::optional<pb::Roster> roster, ReadNewRoster(catalog_, roster_));
-  if (roster) node_.view.HearRoster(*roster);
+  ASSIGN_OR_RETURN(const pb::Roster roster, rosters_.Read());
+  node_.view.HearRoster(roster);
   return absl::OkStatus();
 }
 

@@ -3,11 +3,13 @@
 #pragma once
 
 #include <atomic>
+#include <future>
 #include <thread>
 
 #include "io/store/hedged_store.h"
 #include "roles/node/context.h"
 #include "roles/node/takedown_follower.h"
+#include "rollout/record/roster.h"
 
 namespace genpin {
 
@@ -27,7 +29,9 @@ class StoreReader {
   HedgedStore store_;
   const StoreLayout catalog_{store_};
   std::atomic<bool> look_again_ = false;
-  uint64_t roster_ = 0;  // the number of the last that was read
+  RosterReader rosters_{catalog_};
+  std::future<absl::Status> roster_reading_;
+  absl::Status roster_outcome_;
   TakedownFollower takedowns_{node_, catalog_};
   std::jthread thread_;
 };

@@ -16,6 +16,12 @@ uint32_t ShardCount(const pb::Record& record);
 const pb::Assignment::Layout& LayoutOf(const pb::Assignment& assignment, uint32_t shard_count);
 // Its own and those that it is handing over, ascending.
 std::vector<uint32_t> HeldShards(const pb::Assignment& assignment, uint32_t shard_count);
+bool Holds(const pb::Assignment& assignment, uint32_t shard_count, uint32_t shard);
+
+// The node's ready copies that are not in the assignment.
+pb::LetGo LossOf(const pb::NodeStatus& node, const pb::Assignment& assignment, const pb::Record& record);
+// Whether a replica with this status is to take the plan's assignment.
+bool MayFollow(const pb::NodeStatus& node, const pb::NodePlan& plan, uint32_t usual_shards);
 
 // Whether an operator has asked for the replica's shards to move elsewhere.
 bool IsDrained(const pb::Record& record, const pb::Member& member);

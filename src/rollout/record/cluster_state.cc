@@ -25,8 +25,9 @@ absl::Status NoRecordError() {
 }
 
 std::vector<std::string> ClusterState::Keys() {
-  return {keys::kRecord,          keys::kLeader,   keys::kWaitingFor, keys::kWaitReason,   keys::kPeaks,
-          keys::kRollbackTargets, keys::kStatuses, keys::kPlans,      keys::kTakedownsRead};
+  return {keys::kRecord,        keys::kLeader,          keys::kWaitingFor, keys::kWaitReason,
+          keys::kPeaks,         keys::kRollbackTargets, keys::kStatuses,   keys::kPlans,
+          keys::kTakedownsRead, keys::kControllers};
 }
 
 void ClusterState::Apply(const Etcd::Entry& entry) {
@@ -35,7 +36,12 @@ void ClusterState::Apply(const Etcd::Entry& entry) {
     Put(nodes, key, entry.value);
   } else if (absl::ConsumePrefix(&key, keys::kPlans)) {
     Put(plans, key, entry.value);
+  } else if (absl::ConsumePrefix(&key, keys::kControllers)) {
+    Put(controllers, key, entry.value);
+  } else if (key == keys::kPlansStamp) {
+    plans_stamp.value = entry.value;
   } else if (key == keys::kRecord) {
+    record_entry.value = entry.value;
     record = entry.value ? ParseRecord(*entry.value) : NoRecordError();
   } else if (key == keys::kLeader) {
     leader = entry.value.value_or("");

@@ -11,6 +11,7 @@
 #include "absl/status/statusor.h"
 #include "genpin/internal/control.pb.h"
 #include "io/etcd/etcd.h"
+#include "rollout/record/keys.h"
 
 namespace genpin {
 
@@ -22,7 +23,7 @@ using Plans = std::map<std::string, pb::NodePlan, std::less<>>;
 absl::Status NoRecordError();
 
 struct ClusterState {
-  // The keys to read or follow.
+  // The keys that `status` needs.
   static std::vector<std::string> Keys();
 
   void Apply(const Etcd::Entry& entry);
@@ -37,6 +38,10 @@ struct ClusterState {
   std::vector<std::string> alarms;                // etcd's own, which are under no key
   LiveNodes nodes;
   Plans plans;
+  std::map<std::string, pb::ControllerReport, std::less<>> controllers;
+  // As etcd holds them, for a write to expect.
+  Etcd::Entry record_entry{keys::kRecord};
+  Etcd::Entry plans_stamp{keys::kPlansStamp};
 };
 
 // False for a node whose disk belongs to another cluster, or that has not joined yet.

@@ -9,6 +9,8 @@
 
 namespace genpin::keys {
 
+// Holds all of the following. Controllers watch it whole, so that what they see is of one revision.
+inline constexpr char kAll[] = "/genpin/default/";
 // The Record. It changes a few times in a rollout, and everyone may watch it.
 inline constexpr char kRecord[] = "/genpin/default/record";
 // The leading controller, as the text NAME#NONCE, under its lease. Everyone may watch it.
@@ -27,10 +29,15 @@ inline constexpr char kTakedownsRead[] = "/genpin/default/takedowns_read";
 inline constexpr char kStatuses[] = "/genpin/default/status/";
 // Each replica's Member, under its lease, written with its status when it differs. Gateways watch.
 inline constexpr char kMembers[] = "/genpin/default/members/";
-// Which process has each node name, as text, under its lease. Nobody watches.
+// Which process has each node name, as text, under its lease. A gateway watches its own, which it writes
+// with each heartbeat, to see that its watch works.
 inline constexpr char kNames[] = "/genpin/default/names/";
 // Each node's NodePlan, written by the leader. A node watches its own.
 inline constexpr char kPlans[] = "/genpin/default/plans/";
+// A random text that each write of plans expects and replaces, so that none is made from older plans.
+inline constexpr char kPlansStamp[] = "/genpin/default/plans_stamp";
+// Each controller's ControllerReport, under its lease.
+inline constexpr char kControllers[] = "/genpin/default/controllers/";
 
 inline std::string Status(std::string_view node) { return absl::StrCat(kStatuses, node); }
 inline std::string Member(std::string_view node) { return absl::StrCat(kMembers, node); }

@@ -4,20 +4,46 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 
 #include "absl/status/statusor.h"
 #include "genpin/internal/roster.pb.h"
+#include "rollout/record/address_book.h"
 #include "rollout/record/cluster_state.h"
 #include "rollout/record/store_layout.h"
 
 namespace genpin {
 
-pb::Roster RosterOf(const LiveNodes& nodes, const pb::ClusterConfig& config);
+// Not thread-safe.
+class RosterReader {
+ public:
+  explicit RosterReader(StoreLayout catalog) : catalog_(catalog) {}
 
-// Makes it the newest in the store, unless it is, and deletes all but the one before.
-absl::Status KeepRoster(const StoreLayout& catalog, const pb::Roster& roster);
+  // The newest, which is empty if there is none. It costs one listing unless it has changed.
+  absl::StatusOr<pb::Roster> Read();
 
-// The newest, if there is one and its number is not `known`. Updates `known`.
-absl::StatusOr<std::optional<pb::Roster>> ReadNewRoster(const StoreLayout& catalog, uint64_t& known);
+ private:
+  const StoreLayout catalog_;
+  StoredObject object_;  // numbers begin again if the rosters are lost
+  pb::Roster roster_;
+};
+
+// One for each term of a leader. Not thread-safe.
+class RosterKeeper {
+ public:
+  explicit RosterKeeper(StoreLayout catalog) : catalog_(catalog) {}
+
+  // Stores the live replicas' addresses, and those of the last roster that may still be of use. Deletes all
+  // rosters but that and the one before.
+  absl::Status Keep(const LiveNodes& nodes, const pb::Record& record, Instant now);
+
+ private:
+  absl::Status Store(const pb::Roster& roster) const;
+
+  const StoreLayout catalog_;
+  std::optional<AddressBook> book_;
+  std::string stored_;
+  Instant check_due_;
+};
 
 }  // namespace genpin

@@ -9,37 +9,81 @@
 namespace genpin {
 namespace {
 
+using namespace std::chrono_literals;
+
 class Roster : public testing::Test, protected SampleCluster {
  protected:
-  Roster() : SampleCluster(2, 1) { Fill(); }
+  Roster() : SampleCluster(2, 1) {
+    Start("a", 0);
+    Start("b", 1);
+    Serve(1);
+  }
 
-  // How many replicas a reader newly learns of after the controller's turn, or -1 if it learns nothing.
-  int KeepAndRead() {
-    EXPECT_TRUE(KeepRoster(catalog, RosterOf(nodes, record.config())).ok());
-    const std::optional<pb::Roster> roster = ReadNewRoster(catalog, known).value();
-    return roster ? roster->replicas_size() : -1;
+  void Start(const std::string& name, uint32_t shard, const std::string& address = "") {
+    AddReplica(name, shard).mutable_member()->set_address(address.empty() ? name : address);
+    Set(name, 1, pb::GenerationStatus::READY);
+  }
+
+  // The addresses that a reader finds after the leader's turn.
+  std::string KeepAndRead() {
+    EXPECT_TRUE(keeper->Keep(nodes, record, now).ok());
+    const pb::Roster roster = reader.Read().value();
+    std::string addresses;
+    for (const pb::Member& member : roster.replicas()) addresses += member.address();
+    return addresses;
   }
 
   MemoryStore store{absl::Now};
   StoreLayout catalog{store};
-  uint64_t known = 0;
+  std::optional<RosterKeeper> keeper{catalog};
+  RosterReader reader{catalog};
 };
 
 TEST_F(Roster, ChangesWithTheReplicasAndNotWithWhatTheyHold) {
-  EXPECT_EQ(KeepAndRead(), 2);
-  nodes["0a"].mutable_member()->add_ready()->set_generation(1);
-  EXPECT_EQ(KeepAndRead(), -1);
-  for (int count = 3; count < 7; ++count) {
-    AddReplica(absl::StrCat(count), std::nullopt);
-    EXPECT_EQ(KeepAndRead(), count);
+  std::string expected = "ab";
+  EXPECT_EQ(KeepAndRead(), expected);
+  nodes["a"].mutable_member()->add_ready()->set_generation(1);
+  EXPECT_EQ(KeepAndRead(), expected);
+  EXPECT_EQ(store.List("")->size(), 1);
+  for (const char* name : {"c", "d", "e", "f"}) {
+    Start(name, 0);
+    EXPECT_EQ(KeepAndRead(), expected += name);
   }
   EXPECT_EQ(store.List("")->size(), 2);
 }
 
 TEST_F(Roster, ADamagedOneIsReplaced) {
   ASSERT_TRUE(store.Create("default/rosters/0000000001", "damaged").ok());
-  EXPECT_TRUE(absl::IsDataLoss(ReadNewRoster(catalog, known).status()));
-  EXPECT_EQ(KeepAndRead(), 2);
+  EXPECT_TRUE(absl::IsDataLoss(reader.Read().status()));
+  EXPECT_EQ(KeepAndRead(), "ab");
+}
+
+TEST_F(Roster, KeepsAStoppedReplicaUntilAnotherHasLongTakenItsPlace) {
+  ASSERT_EQ(KeepAndRead(), "ab");
+  nodes["a"].mutable_member()->set_draining(true);
+  EXPECT_EQ(KeepAndRead(), "ab");
+  nodes.erase("a");
+  keeper.emplace(catalog);
+  EXPECT_EQ(KeepAndRead(), "ab");
+  now += 24h;
+  EXPECT_EQ(KeepAndRead(), "ab");
+  Start("c", 0);
+  EXPECT_EQ(KeepAndRead(), "bc");
+}
+
+TEST_F(Roster, KeepsAnAddressForLongerThanARestoredEtcdShowsAnother) {
+  ASSERT_EQ(KeepAndRead(), "ab");
+  Start("a", 0, "z");
+  EXPECT_EQ(KeepAndRead(), "abz");
+  now += AddressBook::kKeptBrieflyFor;
+  EXPECT_EQ(KeepAndRead(), "bz");
+}
+
+TEST_F(Roster, OneThatTakesTheNumberOfALostOneIsRead) {
+  ASSERT_EQ(KeepAndRead(), "ab");
+  ASSERT_TRUE(store.Delete("default/rosters/0000000001").ok());
+  Start("c", 0);
+  EXPECT_EQ(KeepAndRead(), "abc");
 }
 
 }  // namespace

@@ -110,6 +110,15 @@ void AddNodes(const ClusterState& state, const pb::Record& record, pb::ClusterSt
   }
 }
 
+void AddControllers(const ClusterState& state, pb::ClusterStatus& status) {
+  std::set<std::string> problems;  // several may have found the same
+  for (const pb::ControllerReport& report : std::views::values(state.controllers)) {
+    if (!report.unfit().empty()) problems.insert(absl::StrCat(report.name(), ": ", report.unfit()));
+    problems.insert(report.problems().begin(), report.problems().end());
+  }
+  status.mutable_problems()->Add(problems.begin(), problems.end());
+}
+
 // By the plans, so that a machine's restart raises no warning.
 void WarnOfZones(const Plans& plans, const pb::Record& record, pb::ClusterStatus& status) {
   std::set<std::string_view> zones;
@@ -261,6 +270,7 @@ pb::ClusterStatus BuildStatus(const ClusterState& state) {
   status.set_takedowns_version(record.takedowns());
   *status.mutable_rollout() = RolloutOf(groups, newest);
   status.mutable_problems()->Add(state.alarms.begin(), state.alarms.end());
+  AddControllers(state, status);
   AddNodes(state, record, status);
   WarnOfZones(state.plans, record, status);
   AddTraffic(state, status);

@@ -32,8 +32,8 @@ std::vector<uint32_t> FleetMachine::Step(const pb::Record& record, const Plans& 
   if (reachable()) last_reachable_ = now;
 
   const auto plan = plans.find(member_.name());
-  if (plan != plans.end() && plan->second.incarnation() == member_.incarnation() &&
-      plan->second.assignment().version() >= member_.assignment().version()) {
+  if (plan != plans.end() && plan->second.assignment().version() != member_.assignment().version() &&
+      MayFollow(Status(record), plan->second, record.config().shards())) {
     *member_.mutable_assignment() = plan->second.assignment();
   }
   std::map<Key, Copy> before = std::exchange(copies_, {});

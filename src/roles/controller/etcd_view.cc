@@ -1,0 +1,53 @@
+#include "roles/controller/etcd_view.h"
+
+#include <utility>
+
+#include "rollout/record/keys.h"
+
+namespace genpin {
+namespace {
+
+constexpr std::chrono::seconds kTimeout{2};
+
+}  // namespace
+
+EtcdView::EtcdView(Etcd& etcd)
+    : etcd_(etcd), mirror_(etcd, {keys::kAll}, [this](const EtcdMirror::News& news) { Apply(news); }) {}
+
+void EtcdView::Check(const std::string& key) {
+  const Instant began = BootClock::now();
+  // The leader's key too, so that no view from before a takeover passes, even if that write has failed.
+  const absl::StatusOr<Etcd::Result> reading = etcd_.Run({.reads = {key, keys::kLeader}}, kTimeout);
+  if (reading.ok()) mirror_.Check(*reading, began);
+}
+
+void EtcdView::SetAlarms(std::vector<std::string> alarms) {
+  const absl::MutexLock lock(mutex_);
+  if (alarms == state_.alarms) return;
+  state_.alarms = std::move(alarms);
+  snapshot_ = nullptr;
+}
+
+std::shared_ptr<const ClusterState> EtcdView::Last() {
+  const absl::MutexLock lock(mutex_);
+  if (snapshot_ == nullptr) snapshot_ = std::make_shared<ClusterState>(state_);
+  return snapshot_;
+}
+
+std::shared_ptr<const ClusterState> EtcdView::Since(Instant since) {
+  return mirror_.as_of() >= since ? Last() : nullptr;
+}
+
+Instant EtcdView::went_back() const {
+  const absl::MutexLock lock(mutex_);
+  return went_back_;
+}
+
+void EtcdView::Apply(const EtcdMirror::News& news) {
+  const absl::MutexLock lock(mutex_);
+  for (const Etcd::Entry& change : news.changes) state_.Apply(change);
+  if (news.went_back) went_back_ = BootClock::now();
+  snapshot_ = nullptr;
+}
+
+}  // namespace genpin

@@ -1,0 +1,43 @@
+// A controller's picture of etcd, which is always of one revision, and how old that is.
+#pragma once
+
+#include <chrono>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "absl/synchronization/mutex.h"
+#include "base/clock.h"
+#include "io/etcd/etcd_mirror.h"
+#include "rollout/record/cluster_state.h"
+
+namespace genpin {
+
+// Thread-safe. `etcd` must outlive it.
+class EtcdView {
+ public:
+  explicit EtcdView(Etcd& etcd);
+
+  // Dates the view by a key that we have just written. Call about once a second.
+  void Check(const std::string& key);
+  void SetAlarms(std::vector<std::string> alarms);
+
+  // However old. A new pointer means that something has changed.
+  std::shared_ptr<const ClusterState> Last();
+  // Null unless it has all that etcd had at `since`.
+  std::shared_ptr<const ClusterState> Since(Instant since);
+  // When etcd was last found to have been wiped or restored.
+  Instant went_back() const;
+
+ private:
+  void Apply(const EtcdMirror::News& news);
+
+  Etcd& etcd_;
+  mutable absl::Mutex mutex_;
+  ClusterState state_ ABSL_GUARDED_BY(mutex_);
+  std::shared_ptr<const ClusterState> snapshot_ ABSL_GUARDED_BY(mutex_);
+  Instant went_back_ ABSL_GUARDED_BY(mutex_) = Instant::min();
+  EtcdMirror mirror_;  // last, as it runs a thread
+};
+
+}  // namespace genpin

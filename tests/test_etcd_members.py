@@ -1,0 +1,85 @@
+"""An etcd that has really reached its quota, a member that lags, and one that has lost its data."""
+
+import base64
+import json
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+import grpc
+from test_control_faults import etcdctl
+from test_etcd import call, field
+
+from harness import faults, program
+
+
+def put(cluster, key, value):
+    pair = {"key": key.encode(), "value": value}
+    call(cluster, "kv/put", {part: base64.b64encode(content).decode() for part, content in pair.items()})
+
+
+def test_status_works_while_etcd_is_over_its_quota(start_cluster):
+    cluster = start_cluster(1, 1)
+    for number in range(16):
+        put(cluster, f"/another-program/{number}", bytes(500_000))
+    for member in cluster.nodes("etcd"):
+        cluster.relaunch(member, {"--quota-backend-bytes": 4_000_000})
+    status = cluster.wait_for_status("the alarm", lambda now: "etcd is full" in str(now["problems"]))
+    assert status["replicas"] == 1
+
+
+def test_a_page_of_statuses_may_be_larger_than_a_reply(start_cluster):
+    cluster = start_cluster(1, 1)
+    names = {f"far-{number}" for number in range(200)}
+    for name in names:
+        put(
+            cluster,
+            f"/genpin/default/status/{name}",
+            field(1, field(2, name.encode())) + 2 * field(5, bytes(15_000)),
+        )
+    assert {node["name"] for node in cluster.status()["nodes"]} >= names
+
+
+class TooManyRequests(grpc.GenericRpcHandler):
+    def service(self, _details):
+        return grpc.unary_unary_rpc_method_handler(
+            lambda _, context: context.abort(
+                grpc.StatusCode.RESOURCE_EXHAUSTED, "etcdserver: too many requests"
+            )
+        )
+
+
+def test_a_member_that_lags_is_passed_over(start_cluster):
+    cluster = start_cluster(1, 1)
+    lagging = grpc.server(ThreadPoolExecutor(1), [TooManyRequests()])
+    address = f"127.0.0.1:{lagging.add_insecure_port('127.0.0.1:0')}"
+    lagging.start()
+    try:
+        members = ",".join([address] * 3 + [cluster.nodes("etcd")[0].grpc])
+        for _ in range(8):  # Each begins with any member.
+            program.genpin("status", "--etcd", members, "--store", cluster.directory / "store")
+    finally:
+        lagging.stop(None)
+
+
+def test_a_member_that_has_lost_its_data_is_named_and_the_runbook_brings_it_back(start_cluster):
+    cluster = start_cluster(1, 1)
+    member = cluster.nodes("etcd")[0]
+    command = member.command()
+    cluster.kill(member)
+    faults.wipe_disk(member)
+    cluster.wait_for_status("the problem", lambda now: f"member {member.name} " in str(now["problems"]))
+
+    listed = next(
+        one for one in json.loads(etcdctl(cluster, "member", "list"))["members"] if one["name"] == member.name
+    )
+    etcdctl(cluster, "member", "remove", f"{listed['ID']:x}")
+    etcdctl(cluster, "member", "add", member.name, "--peer-urls", listed["peerURLs"][0])
+    with subprocess.Popen([*command, "--initial-cluster-state=existing"], stderr=subprocess.DEVNULL) as again:
+        try:
+            health = ["etcdctl", f"--endpoints={member.grpc}", "endpoint", "health"]
+            program.wait_until(
+                lambda: subprocess.run(health, capture_output=True).returncode == 0, "the member"
+            )
+            cluster.wait_for_status("no problem", lambda now: not now["problems"])
+        finally:
+            again.kill()
