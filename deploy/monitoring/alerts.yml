@@ -58,7 +58,8 @@ groups:
         annotations:
           summary: "{{ $value }} shards have no ready replica"
       - alert: GenpinGatewayFenced
-        expr: genpin_permit_held == 0 and genpin_floor_generation > 0
+        # One that has just started has heard of no floor.
+        expr: genpin_permit_held == 0 and (genpin_floor_generation > 0 or genpin_etcd_reachable == 0)
         for: 1m
         labels: {severity: page}
         annotations:

@@ -14,6 +14,19 @@ tests:
     promql_expr_test:
       - {expr: ALERTS, eval_time: 20m, exp_samples: []}
 
+  - name: a gateway that starts without etcd and the store pages
+    interval: 1m
+    input_series:
+      - {series: 'genpin_permit_held{instance="new"}', values: 0x5}
+      - {series: 'genpin_floor_generation{instance="new"}', values: 0x5}
+      - {series: 'genpin_etcd_reachable{instance="new"}', values: 0x5}
+    alert_rule_test:
+      - alertname: GenpinGatewayFenced
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: page, instance: new}
+            exp_annotations: {summary: "new cannot confirm the serving generation, and refuses requests"}
+
   - name: a lost shard pages, and callers' mistakes are not counted as the cluster's refusals
     interval: 30s
     input_series:

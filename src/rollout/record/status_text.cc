@@ -142,6 +142,7 @@ std::string StatusText(const pb::ClusterStatus& status) {
   if (const std::string rows = RowsText(status); !rows.empty()) line("replicas", rows);
   if (const std::string versions = VersionsText(status); !versions.empty()) line("versions", versions);
   if (!status.upgrade_next().empty()) line("upgrade next", absl::StrJoin(status.upgrade_next(), " "));
+  if (!status.upgrade_waits_for().empty()) line("upgrade", "waits for " + status.upgrade_waits_for());
   if (!status.drained().empty()) {
     const bool busy = std::ranges::any_of(
         status.nodes(), [](const auto& node) { return node.drained() && !node.generations().empty(); });

@@ -281,8 +281,9 @@ pb::ClusterStatus BuildStatus(const ClusterState& state) {
   // The reason may still be that of a generation which this one has superseded.
   status.set_held(record.has_staged() && !record.objections().empty() &&
                   (state.wait_reason == pb::WAIT_OPERATOR || state.wait_reason == pb::WAIT_COPIES));
-  for (const std::string& name : UpgradeNext(InReach(state.nodes, record.config()), record))
-    status.add_upgrade_next(name);
+  const UpgradeStep upgrade = NextUpgradeStep(state.nodes, state.plans, record);
+  status.mutable_upgrade_next()->Add(upgrade.next.begin(), upgrade.next.end());
+  status.set_upgrade_waits_for(upgrade.waits_for);
   AddHistory(record, status);
   for (const uint64_t id : state.rollback_targets.ids()) {
     if (id < record.floor().id()) status.add_rollback_targets(id);

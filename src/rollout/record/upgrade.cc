@@ -9,6 +9,7 @@
 #include "absl/strings/str_cat.h"
 #include "io/frames/frame.h"
 #include "rollout/record/assignment.h"
+#include "rollout/record/reach.h"
 
 namespace genpin {
 namespace {
@@ -35,7 +36,10 @@ Group OldReplicasToSpare(const Group& replicas, const std::vector<Group>& groups
   const auto can_spare = [&](uint32_t shard) {
     Group left = groups[shard];
     std::erase_if(left, [&](const pb::NodeStatus* node) {
-      return !IsReady(*node, record.floor(), shard) || absl::c_linear_search(chosen, node);
+      const auto is_it = [&](const pb::NodeStatus* one) {
+        return one->member().name() == node->member().name();
+      };
+      return !IsReady(*node, record.floor(), shard) || absl::c_any_of(chosen, is_it);
     });
     const size_t copies = groups[shard].size();
     const size_t away = std::max<size_t>(1, copies / kSteps);
@@ -49,6 +53,36 @@ Group OldReplicasToSpare(const Group& replicas, const std::vector<Group>& groups
     if (!absl::c_all_of(serves, can_spare)) chosen.pop_back();
   }
   return chosen;
+}
+
+// One that has its tower may still be reading the takedown list.
+bool Answers(const pb::NodeStatus* gateway, const pb::Record& record) {
+  return !gateway->member().draining() && IsReady(*gateway, record.floor()) &&
+         gateway->takedowns() >= record.acknowledged_takedowns();
+}
+
+// `gateways` includes those that are stopping. Restarting one that does not answer costs nothing.
+Group OldGatewaysToSpare(const Group& gateways, const Plans& plans, const pb::Record& record) {
+  const auto answers = [&](const pb::NodeStatus* gateway) { return Answers(gateway, record); };
+  const bool had_others = absl::c_any_of(plans, [&](const Plans::value_type& plan) {
+    return plan.second.role() == pb::GATEWAY && plan.first != gateways.front()->member().name();
+  });
+  const size_t away = std::max<size_t>(1, gateways.size() / kSteps);
+  const size_t least = std::max<size_t>(had_others ? 1 : 0, gateways.size() - away);
+  size_t answering = absl::c_count_if(gateways, answers);
+  Group chosen;
+  for (const pb::NodeStatus* gateway : gateways | std::views::filter(IsOld)) {
+    if (gateway->member().draining() || (answers(gateway) && answering <= least)) continue;
+    answering -= answers(gateway) ? 1 : 0;
+    chosen.push_back(gateway);
+  }
+  return chosen;
+}
+
+UpgradeStep Restart(const Group& nodes, std::string or_wait_for) {
+  UpgradeStep step{.waits_for = nodes.empty() ? std::move(or_wait_for) : ""};
+  for (const pb::NodeStatus* node : nodes) step.next.push_back(node->member().name());
+  return step;
 }
 
 }  // namespace
@@ -67,25 +101,40 @@ std::string Stranded(const LiveNodes& nodes, const pb::Record& record) {
   return "";
 }
 
-std::vector<std::string> UpgradeNext(const LiveNodes& nodes, const pb::Record& record) {
-  const std::vector<Group> groups = GroupsOf(nodes, record.config(), record.floor());
-  const Group& gateways = Gateways(groups);
+UpgradeStep NextUpgradeStep(const LiveNodes& nodes, const Plans& plans, const pb::Record& record) {
   Group replicas;
+  Group gateways;
+  Group old;
   for (const pb::NodeStatus& node : std::views::values(nodes)) {
-    if (BelongsTo(node, record.config()) && !IsGateway(node) && !node.member().draining())
-      replicas.push_back(&node);
+    if (!BelongsTo(node, record.config())) continue;
+    if (IsGateway(node)) gateways.push_back(&node);
+    if (node.member().draining()) continue;
+    if (!IsGateway(node)) replicas.push_back(&node);
+    if (IsOld(&node)) old.push_back(&node);
   }
+  if (old.empty()) return {};
+  // Those do not tell which shards they hold.
+  if (absl::c_any_of(old, [](const pb::NodeStatus* node) { return !node->member().has_release(); }))
+    return {.waits_for = "the steps for 0.1.0 in the changelog, which go by zone"};
+  if (record.floor().id() == 0) return Restart(old, "");
+
+  const LiveNodes in_reach = InReach(nodes, record.config());
+  const std::vector<Group> groups = GroupsOf(in_reach, record.config(), record.floor());
   Group next = OldReplicasToSpare(replicas, groups, record);
-  const bool gateways_lag = absl::c_count_if(gateways, IsOld) * replicas.size() >
-                            absl::c_count_if(replicas, IsOld) * gateways.size();
-  if ((gateways_lag || next.empty()) && Covers(kFrameVersion, groups, record.floor())) {
-    next.clear();
-    absl::c_copy_if(gateways, std::back_inserter(next), IsOld);
-    next.resize(std::min(next.size(), std::max<size_t>(1, gateways.size() / kSteps)));
+  const size_t old_gateways = absl::c_count_if(Gateways(groups), IsOld);
+  const bool gateways_lag =
+      old_gateways * replicas.size() > absl::c_count_if(replicas, IsOld) * Gateways(groups).size();
+  if (old_gateways > 0 && (gateways_lag || next.empty()) && Covers(kFrameVersion, groups, record.floor()))
+    return Restart(OldGatewaysToSpare(gateways, plans, record), "the other gateways to run and be ready");
+  // No wait would bring a second copy.
+  const auto first = absl::c_find_if(replicas, IsOld);
+  if (next.empty() && record.config().replicas() == 1 && first != replicas.end() &&
+      CountCovered(groups, record.floor()) == ShardGroups(groups).size()) {
+    next = {*first};
   }
-  std::vector<std::string> names;
-  for (const pb::NodeStatus* node : next) names.push_back(node->member().name());
-  return names;
+  return Restart(
+      next, absl::StrCat("every shard to have ", record.config().replicas(),
+                         " ready copies; start or replace the replicas that are lost or have a problem"));
 }
 
 }  // namespace genpin

@@ -15,8 +15,15 @@ inline uint32_t FramesOf(const pb::NodeStatus& node) { return node.member().rele
 // "waiting for ...". Empty if there are none.
 std::string Stranded(const LiveNodes& nodes, const pb::Record& record);
 
-// Nodes of an earlier release than this build that may all be restarted now, with every answer complete.
+struct UpgradeStep {
+  // Nodes of an earlier release than this build that may all be restarted now. Every answer stays complete,
+  // unless the cluster has only one copy of each shard or one gateway.
+  std::vector<std::string> next;
+  // If there are none while such nodes run: why, in words that complete "waits for ...".
+  std::string waits_for;
+};
+
 // Gateways follow the replicas, so that each release's replicas carry about their share of the traffic.
-std::vector<std::string> UpgradeNext(const LiveNodes& nodes, const pb::Record& record);
+UpgradeStep NextUpgradeStep(const LiveNodes& nodes, const Plans& plans, const pb::Record& record);
 
 }  // namespace genpin

@@ -24,14 +24,17 @@ struct Outdated : SampleCluster {
     nodes.at(name).mutable_member()->mutable_release()->set_frames(frames);
     nodes.at(name).mutable_member()->mutable_release()->set_version(version);
   }
+  UpgradeStep Step() const { return NextUpgradeStep(nodes, plans, record); }
   std::vector<std::string> Steps() {
     std::vector<std::string> steps;
-    for (auto next = UpgradeNext(nodes, record); !next.empty(); next = UpgradeNext(nodes, record)) {
+    for (auto next = Step().next; !next.empty(); next = Step().next) {
       steps.push_back(absl::StrJoin(next, " "));
       for (const std::string& name : next) Speak(name, kFrameVersion);
     }
     return steps;
   }
+
+  Plans plans;
 };
 
 TEST(Upgrade, GoesARowAtATimeAndKeepsTheLastForTheOldGateways) {
@@ -39,7 +42,51 @@ TEST(Upgrade, GoesARowAtATimeAndKeepsTheLastForTheOldGateways) {
   Outdated ample(1, 6);
   ample.record.mutable_config()->set_replicas(3);
   EXPECT_THAT(ample.Steps(), ElementsAre("0a 0b", "ga", "0c 0d", "gb", "0e", "gc", "0f"));
-  EXPECT_THAT(Outdated(2, 1).Steps(), IsEmpty());
+}
+
+TEST(Upgrade, WithOneCopyGoesAReplicaAtATime) {
+  EXPECT_THAT(Outdated(2, 1).Steps(), ElementsAre("0a", "1a", "ga", "gb", "gc"));
+  Outdated cluster(2, 1);
+  cluster.Speak("0a", kFrameVersion);
+  cluster.Set("0a", 1, pb::GenerationStatus::LOADING);
+  EXPECT_THAT(cluster.Step().next, IsEmpty());
+}
+
+TEST(Upgrade, SaysWhatItWaitsFor) {
+  Outdated cluster(1, 3);
+  EXPECT_EQ(cluster.Step().waits_for, "");
+  cluster.nodes.erase("0a");
+  EXPECT_THAT(cluster.Step().next, IsEmpty());
+  EXPECT_THAT(cluster.Step().waits_for, HasSubstr("3 ready copies"));
+  for (const auto& [name, node] : cluster.nodes) cluster.Speak(name, kFrameVersion);
+  EXPECT_EQ(cluster.Step().waits_for, "");
+}
+
+TEST(Upgrade, TakesNoGatewayWhileTheOtherIsStoppingAwayOrLoading) {
+  Outdated cluster(1, 2);
+  cluster.nodes.erase("gc");
+  for (const std::string name : {"0a", "0b", "ga"}) cluster.Speak(name, kFrameVersion);
+  for (const std::string name : {"ga", "gb"}) cluster.plans[name].set_role(pb::GATEWAY);
+  EXPECT_THAT(cluster.Step().next, ElementsAre("gb"));
+  cluster.Set("ga", 1, pb::GenerationStatus::LOADING);
+  EXPECT_THAT(cluster.Step().next, IsEmpty());
+  cluster.Set("ga", 1, pb::GenerationStatus::READY);
+  cluster.nodes["ga"].mutable_member()->set_draining(true);
+  EXPECT_THAT(cluster.Step().next, IsEmpty());
+  cluster.nodes.erase("ga");
+  EXPECT_THAT(cluster.Step().waits_for, HasSubstr("gateways"));
+  cluster.plans.erase("ga");
+  EXPECT_THAT(cluster.Step().next, ElementsAre("gb"));
+}
+
+TEST(Upgrade, ListsNoReplicaThatDoesNotTellItsShards) {
+  Outdated cluster(2, 3);
+  for (auto& [name, node] : cluster.nodes) {
+    node.mutable_member()->clear_release();
+    node.mutable_member()->clear_assignment();
+  }
+  EXPECT_THAT(cluster.Step().next, IsEmpty());
+  EXPECT_THAT(cluster.Step().waits_for, HasSubstr("0.1.0"));
 }
 
 TEST(Upgrade, ListsAnEarlierReleaseThatHasTheSameFrames) {
@@ -53,7 +100,7 @@ TEST(Upgrade, TakesNoSecondCopyWhileOneIsAwayOrLoading) {
   cluster.nodes.erase("0a");
   cluster.Speak("1a", kFrameVersion);
   cluster.Set("1a", 1, pb::GenerationStatus::LOADING);
-  EXPECT_THAT(UpgradeNext(cluster.nodes, cluster.record), ElementsAre("2a"));
+  EXPECT_THAT(cluster.Step().next, ElementsAre("2a"));
 }
 
 TEST(Upgrade, ACommitWaitsForEveryReleaseThatHasAllShardsNow) {
