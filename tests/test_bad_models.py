@@ -77,6 +77,7 @@ def test_a_model_that_was_rolled_back_returns_only_when_accepted(start_cluster, 
 def test_the_peak_outlasts_its_traffic_and_the_controllers(start_cluster, exports):
     cluster = start_cluster(1, 1)
     cluster.publish(exports[0])
+    cluster.rollback(1)
     make_costly(cluster)
     load = start_traffic(cluster, exports[0], 100)
     cluster.wait_for_status("the peak", lambda status: status["peak_requests_per_second"] > 50)

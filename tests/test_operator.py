@@ -73,26 +73,27 @@ def test_a_generation_that_was_cleared_but_never_committed_is_no_rollback_target
 
 
 def make_costly(cluster):
-    """Gives the claim of generation 1 a manifest whose tower is said to take 10 s."""
+    """Gives the marker of generation 1 a manifest whose tower is said to take 10 s."""
     store = cluster.directory / "store/default"
-    claim = json.loads((store / "claims/0000000001").read_text())
-    manifest = json.loads((store / "manifests" / claim["generation"]["manifest"]).read_text())
-    text = json.dumps(manifest | {"tower_cpu_us": 1e7})
-    claim["generation"]["manifest"] = hashlib.sha256(text.encode()).hexdigest()
+    (marker,) = store.glob("floors/0000000001-*")
+    prefix, _, digest = marker.name.rpartition("-")
+    text = json.dumps(json.loads((store / "manifests" / digest).read_text()) | {"tower_cpu_us": 1e7})
+    digest = hashlib.sha256(text.encode()).hexdigest()
     (store / "reservations/costly").write_text(text)  # or else a clean-up may drop it
-    (store / "claims/0000000001").write_text(json.dumps(claim))
-    (store / "manifests" / claim["generation"]["manifest"]).write_text(text)
+    (store / "manifests" / digest).write_text(text)
+    marker.rename(marker.with_name(f"{prefix}-{digest}"))
 
 
 def test_a_generation_that_costs_too_much_is_held_until_it_is_accepted(serving, exports):
+    serving.rollback(1)
     make_costly(serving)
     serving.wait_for_traffic(serving.start_load(exports[0], 200, 600))
     serving.wait_for_status("the rate", lambda status: status["requests_per_second"] > 50)
     serving.run("rollback", "--to", 1, "--no-wait")
     held = serving.wait_for_status("the hold", lambda status: "genpin accept" in status["waiting_for"])
-    assert (held["serving"], held["staged"]) == (1, 2) and "costs the gateways" in held["waiting_for"]
-    assert serving.run("accept").stdout.split() == ["2"]
-    assert serving.status()["acknowledged"] == 2
+    assert (held["serving"], held["staged"]) == (2, 3) and "costs the gateways" in held["waiting_for"]
+    assert serving.run("accept").stdout.split() == ["3"]
+    assert serving.status()["acknowledged"] == 3
 
 
 def test_takedowns_hold_across_generations_restarts_and_recover(start_serving, exports):

@@ -8,8 +8,8 @@ namespace {
 const Command kAbort(32, [](CLI::App& app) {
   OnCluster(*app.add_subcommand("abort", "Withdraw the staged generation"),
             [](Operator& cluster) -> absl::Status {
-              ASSIGN_OR_RETURN(const uint64_t id, cluster.Abort());
-              std::cout << "Generation " << id << " is aborted, and will never serve.\n";
+              ASSIGN_OR_RETURN(const pb::Claim claim, cluster.Abort());
+              std::cout << "Generation " << claim.generation().id() << " is aborted, and will never serve.\n";
               return absl::OkStatus();
             });
 });

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <csignal>
 #include <iostream>
+#include <limits>
 
 #include "absl/strings/str_format.h"
 #include "base/json.h"
@@ -11,12 +12,15 @@
 #include "commands/cli/last_words.h"
 #include "commands/cli/operate.h"
 #include "commands/cli/progress_bar.h"
+#include "io/store/deadline.h"
 
 namespace genpin {
 namespace {
 
 // Over twice the time from a commit to its acknowledgement, with the default permit.
 constexpr std::chrono::seconds kCommitGrace{15};
+// What a store gets beyond --timeout, to finish a call or to take the verdict.
+constexpr std::chrono::seconds kStoreGrace{5};
 constexpr std::string_view kGoesOn =
     "The rollout goes on without this command: `genpin status` shows it, and `genpin abort` withdraws it.\n";
 
@@ -52,9 +56,9 @@ std::string Failure(pb::RolloutReport report, std::string_view outcome, std::str
 
 }  // namespace
 
-absl::Status FollowRollout(Operator& cluster, uint64_t id, bool wait) {
+absl::Status FollowRollout(Operator& cluster, const pb::Claim& claim, bool wait) {
   RolloutCommand rollout({.no_wait = !wait});
-  const absl::Status status = rollout.StageAndFollow(cluster, [id] { return id; }, nullptr);
+  const absl::Status status = rollout.StageAndFollow(cluster, [&] { return claim; }, nullptr);
   rollout.Finish(status);
   return status;
 }
@@ -70,6 +74,10 @@ void RolloutCommand::Define(CLI::App& command,
       .add_option("--if-serving", flags->stage.if_serving,
                   "Refuse unless this generation is the serving one (0: unless none is)")
       ->check(CLI::NonNegativeNumber);
+  command
+      .add_option("--above", flags->stage.above,
+                  "Take a higher id than this, which clients may have seen before the store was lost")
+      ->check(CLI::Range(0, std::numeric_limits<int32_t>::max()));
   command
       .add_option("--timeout", flags->timeout_seconds,
                   "Fail, and withdraw the generation, unless it is committed within this many seconds")
@@ -104,7 +112,7 @@ void RolloutCommand::IfStopped(std::string_view outcome, std::string_view words)
   SetLastWords(flags_.json ? Failure(report_, outcome, "stopped by a signal") : "", std::string(words));
 }
 
-std::optional<uint64_t> RolloutCommand::EarlierRun(Operator& cluster, const IsOurs& is_ours) const {
+std::optional<pb::Claim> RolloutCommand::EarlierRun(Operator& cluster, const IsOurs& is_ours) const {
   if (!flags_.stage.if_serving) return std::nullopt;
   const absl::StatusOr<pb::ClusterStatus> status = cluster.ReadStatus();
   if (!status.ok()) return std::nullopt;
@@ -112,35 +120,48 @@ std::optional<uint64_t> RolloutCommand::EarlierRun(Operator& cluster, const IsOu
   const auto entry = std::ranges::find(status->history(), id, &pb::ClusterStatus::Generation::id);
   if (id <= *flags_.stage.if_serving || entry == status->history().end()) return std::nullopt;
   const absl::StatusOr<pb::Manifest> manifest = cluster.catalog().ReadManifest(entry->manifest());
-  return manifest.ok() && is_ours(*entry, *manifest) ? std::optional(id) : std::nullopt;
+  const absl::StatusOr<pb::Record> record = cluster.ReadRecord();
+  if (!manifest.ok() || !is_ours(*entry, *manifest) || !record.ok()) return std::nullopt;
+  const pb::HistoryEntry* own = FindInHistory(*record, id);
+  return own == nullptr ? std::nullopt : std::optional(own->claim());
 }
 
 absl::Status RolloutCommand::StageAndFollow(Operator& cluster,
-                                            absl::FunctionRef<absl::StatusOr<uint64_t>()> stage,
+                                            absl::FunctionRef<absl::StatusOr<pb::Claim>()> stage,
                                             const IsOurs& is_ours) {
   watchdog_ = {};
   IfStopped("unknown", "Stopped while staging: `genpin status` shows whether that happened.\n");
-  const absl::StatusOr<uint64_t> staged = stage();
-  const std::optional<uint64_t> earlier = staged.ok() ? std::nullopt : EarlierRun(cluster, is_ours);
-  ASSIGN_OR_RETURN(const uint64_t id, earlier ? *earlier : staged);
+  std::optional<StoreDeadline> bound;
+  if (flags_.timeout_seconds) bound.emplace(StoreDeadline::Terms{.end = deadline_ + kStoreGrace});
+  const absl::StatusOr<pb::Claim> staged = stage();
+  const std::optional<pb::Claim> earlier = staged.ok() ? std::nullopt : EarlierRun(cluster, is_ours);
+  bound.reset();
+  ASSIGN_OR_RETURN(const pb::Claim claim, earlier ? *earlier : staged);
+  const uint64_t id = claim.generation().id();
   report_.set_generation(id);
   report_.set_outcome(flags_.no_wait ? "staged" : "acknowledged");
   IfStopped("staged", kGoesOn);
+  if (claim.rollback_of() != 0) {
+    std::cerr << "Going back to generation " << claim.rollback_of() << ", of training run \""
+              << claim.training_run() << "\".\n";
+  }
   std::cerr << "Generation " << id << (earlier ? " is this one, and serves already.\n" : " is staged.\n");
   if (flags_.no_wait) {
     if (!earlier) std::cerr << kGoesOn;
     return absl::OkStatus();
   }
-  RETURN_IF_ERROR(Await(cluster, id));
+  RETURN_IF_ERROR(Await(cluster, claim));
   std::cerr << "Generation " << id << " is acknowledged: no response comes from an older one.\n";
   return absl::OkStatus();
 }
 
-absl::Status RolloutCommand::Await(Operator& cluster, uint64_t id) {
+absl::Status RolloutCommand::Await(Operator& cluster, const pb::Claim& claim) {
+  const uint64_t id = claim.generation().id();
   ProgressBar bar;
   std::string waiting_for;
   const auto await = [&](Instant deadline) {
-    return cluster.AwaitAcknowledgement(id, [&](const pb::ClusterStatus& status) {
+    const StoreDeadline bound(StoreDeadline::Terms{.end = deadline});
+    return cluster.AwaitAcknowledgement(claim, [&](const pb::ClusterStatus& status) {
       ShowRollout(status, id, bar);
       if (!status.waiting_for().empty()) waiting_for = absl::StrCat(", waiting for ", status.waiting_for());
       held_ = flags_.leave_held && status.held() && status.rollout().generation() == id;
@@ -151,8 +172,11 @@ absl::Status RolloutCommand::Await(Operator& cluster, uint64_t id) {
   };
   absl::Status status = await(deadline_);
   if (!absl::IsCancelled(status)) return status;
-  status = cluster.Withdraw(id, absl::StrCat("was withdrawn, since --timeout ran out", waiting_for));
-  if (absl::IsAborted(status)) return status;
+  {
+ const StoreDeadline bound(kStoreGrace);
+  status = cluster.Withdraw(claim, absl::StrCat("was withdrawn, since --timeout ran out", waiting_for));
+  }
+  RETURN_IF_ERROR(status);
   // It cannot be taken back, and a pipeline should not be told of a failure that is about to serve.
   status = await(BootClock::now() + kCommitGrace);
   if (!absl::IsCancelled(status)) return status;

@@ -22,9 +22,9 @@ struct RolloutFlags {
   std::optional<double> timeout_seconds;
 };
 
-// Ends a command that has staged generation `id`. If `wait`, shows the rollout's progress until the
+// Ends a command that has staged `claim`. If `wait`, shows the rollout's progress until the
 // acknowledgement. On success, prints the id to standard output.
-absl::Status FollowRollout(Operator& cluster, uint64_t id, bool wait);
+absl::Status FollowRollout(Operator& cluster, const pb::Claim& claim, bool wait);
 
 // One run of `publish` or `rollback`.
 class RolloutCommand {
@@ -39,20 +39,20 @@ class RolloutCommand {
   // Whether a generation is the one that this command would stage.
   using IsOurs = std::function<bool(const pb::ClusterStatus::Generation&, const pb::Manifest&)>;
   // The serving generation, if it is ours and has replaced that of --if-serving: this run is a retry.
-  std::optional<uint64_t> EarlierRun(Operator& cluster, const IsOurs& is_ours) const;
+  std::optional<pb::Claim> EarlierRun(Operator& cluster, const IsOurs& is_ours) const;
 
-  // Calls `stage`, and follows the generation whose id it returns. Until this call, the timeout
+  // Calls `stage`, and follows the generation that it returns. Until this call, the timeout
   // ends the process wherever it is. From this call on, it withdraws the generation.
-  absl::Status StageAndFollow(Operator& cluster, absl::FunctionRef<absl::StatusOr<uint64_t>()> stage,
+  absl::Status StageAndFollow(Operator& cluster, absl::FunctionRef<absl::StatusOr<pb::Claim>()> stage,
                               const IsOurs& is_ours);
 
  private:
-  friend absl::Status FollowRollout(Operator& cluster, uint64_t id, bool wait);
+  friend absl::Status FollowRollout(Operator& cluster, const pb::Claim& claim, bool wait);
 
   explicit RolloutCommand(const RolloutFlags& flags);
 
   void IfStopped(std::string_view outcome, std::string_view words) const;
-  absl::Status Await(Operator& cluster, uint64_t id);
+  absl::Status Await(Operator& cluster, const pb::Claim& claim);
   void Finish(const absl::Status& status);
 
   const RolloutFlags flags_;

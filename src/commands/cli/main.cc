@@ -8,6 +8,7 @@
 #include "absl/log/initialize.h"
 #include "commands/cli/command.h"
 #include "commands/cli/standard_streams.h"
+#include "commands/cli/options.h"
 #include "search/tower/child.h"
 
 namespace genpin {
@@ -60,6 +61,7 @@ int main(int argc, char** argv) try {
   app.set_version_flag("--version", GENPIN_VERSION);
   app.require_subcommand(1);
   for (const auto& [order, add] : genpin::Commands()) add(app);
+  genpin::ReadIntegersAsDecimal(app);
   CLI11_PARSE(app, argc, argv);
   return 0;
 } catch (const std::exception& error) {

@@ -3,6 +3,8 @@
 #include <boost/asio/ip/host_name.hpp>
 #include <memory>
 
+#include "absl/numeric/int128.h"
+#include "absl/strings/numbers.h"
 #include "absl/strings/str_replace.h"
 #include "base/status.h"
 #include "base/threads.h"
@@ -18,6 +20,14 @@ constexpr int kPeerPortOffset = 2;
 
 std::string CheckAddress(const std::string& address) {
   return std::string(HostPort::Parse(address).status().message());
+}
+
+// Rewrites `text` without leading zeros. Returns what is wrong with it, if anything.
+std::string ToDecimal(std::string& text) {
+  absl::int128 number = 0;
+  if (!absl::SimpleAtoi(text, &number)) return absl::StrCat('"' + text, "\" is not a whole decimal number");
+  text = absl::StrCat(number);
+  return "";
 }
 
 CLI::Option* AddAddresses(CLI::App& command, const std::string& flag, std::vector<std::string>& addresses,
@@ -182,6 +192,14 @@ Flags<NodeOptions> AddControllerFlags(CLI::App& command) {
     given->http_listen = given->listen;
     return WithRoleDefaults(*given, kControllerRole);
   };
+}
+
+void ReadIntegersAsDecimal(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    const std::string type = option->get_type_name();
+    if (type.starts_with("INT") || type.starts_with("UINT")) option->transform(CLI::Validator(ToDecimal, ""));
+  }
+  for (CLI::App* below : command.get_subcommands(nullptr)) ReadIntegersAsDecimal(*below);
 }
 
 StopSignal::StopSignal() {

@@ -45,6 +45,9 @@ Flags<NodeOptions> AddNodeFlags(CLI::App& command, NodeOptions::Role role);
 // `peer_listen` is empty, and `role` means nothing.
 Flags<NodeOptions> AddControllerFlags(CLI::App& command);
 
+// For every flag of `command` and of those below it. Else 010, as the store writes ids, would be read as 8.
+void ReadIntegersAsDecimal(CLI::App& command);
+
 // Holds back SIGTERM and SIGINT for Wait. Construct it before any thread starts, so that all inherit that.
 class StopSignal {
  public:

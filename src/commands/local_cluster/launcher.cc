@@ -1,6 +1,7 @@
 #include "commands/local_cluster/launcher.h"
 
 #include <algorithm>
+#include <iostream>
 #include <iterator>
 #include <set>
 
@@ -111,7 +112,11 @@ absl::Status Launcher::RecoverLostRecord() {
   if (!has_past || !absl::IsNotFound(cluster.ReadConfig().status())) return absl::OkStatus();
   const bool own_store =
       Path(cluster_.store()) == directory_ / "store" || !HttpAddresses(cluster_, kStoreRole).empty();
-  if (own_store) return cluster.Recover().status();
+  if (own_store) {
+    ASSIGN_OR_RETURN(const Recovery recovery, cluster.Recover());
+    for (const std::string& problem : recovery.problems) std::cerr << problem << '\n';
+    return absl::OkStatus();
+  }
   // Two etcds on one store would each acknowledge cutovers that the other's gateways never hear of.
   return absl::FailedPreconditionError(absl::StrCat(
       cluster_.store(), " holds a cluster that this etcd does not know, and that may be running elsewhere. ",

@@ -100,8 +100,6 @@ absl::Status Record(const StoreLayout& catalog, const pb::RunRecord& run) {
 
 }  // namespace
 
-bool IsLost(const absl::Status& status) { return absl::IsNotFound(status) || absl::IsDataLoss(status); }
-
 absl::StatusOr<std::vector<pb::RunRecord>> ReadRunRecords(const StoreLayout& catalog, std::string_view name) {
   const std::string prefix = PrefixOf(name);
   ASSIGN_OR_RETURN(const std::vector<uint64_t> numbers, catalog.ListNumbers(prefix));

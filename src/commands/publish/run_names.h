@@ -14,10 +14,6 @@
 
 namespace genpin {
 
-// Whether a stored file is missing or damaged. Publishing again repairs those, so they must not stand in its
-// way.
-bool IsLost(const absl::Status& status);
-
 absl::StatusOr<std::vector<pb::RunRecord>> ReadRunRecords(const StoreLayout& catalog, std::string_view name);
 
 // Reads every vector. The manifest's tower files must have their digests.

@@ -3,6 +3,8 @@
 #include "absl/log/log.h"
 #include "base/status.h"
 #include "rollout/record/keys.h"
+#include "rollout/record/own_store.h"
+#include "rollout/record/stored_history.h"
 
 namespace genpin {
 namespace {
@@ -10,6 +12,10 @@ namespace {
 constexpr std::chrono::seconds kEtcdTimeout{3};
 // Nodes usually show a restored etcd at once. The store shows it when they have all restarted too.
 constexpr std::chrono::seconds kStoreLookInterval{10};
+constexpr std::chrono::seconds kWrongStoreLookInterval{1};
+// Either the command or this controller was given a copy of the store. By then this one has given way, and
+// another has had its turn.
+constexpr std::chrono::seconds kUnclaimedPatience{25};
 // More than any run of steps needs. It ends a contest with another controller.
 constexpr int kMostSteps = 12;
 
@@ -19,27 +25,75 @@ RolloutDriver::RolloutDriver(Etcd& etcd, StoreLayout catalog, Environment& envir
     : etcd_(etcd), catalog_(catalog), environment_(environment), prober_(std::move(prober)) {}
 
 absl::StatusOr<step::Wait> RolloutDriver::Advance(const LiveNodes& nodes, const pb::Traffic& peak) {
-  RETURN_IF_ERROR(LookAtStore());
+  if (config_.cluster_id().empty()) {
+    ASSIGN_OR_RETURN(config_, catalog_.ReadConfig());
+  }
   for (int steps = 0; steps < kMostSteps; ++steps) {
     RETURN_IF_ERROR(ReadRecord());
+    if (steps == 0) RETURN_IF_ERROR(LookAtStore());
     const Instant now = environment_.Now();
     memory_.Observe(record_, nodes, now);
     const Step step = NextStep(record_, nodes, peak, memory_, now);
-    if (const auto* wait = std::get_if<step::Wait>(&step)) return *wait;
+    // This holds up neither a marker nor an acknowledgement.
+    if (!std::holds_alternative<step::Rewrite>(step) && !std::holds_alternative<step::WriteMarker>(step) &&
+        record_.acknowledged() >= record_.floor().id()) {
+      RETURN_IF_ERROR(CheckStagedClaim());
+    }
+    if (const auto* wait = std::get_if<step::Wait>(&step)) {
+      // It takes many calls, so it waits for a time when nothing is about to happen.
+      if (wait->reason == pb::WAIT_NOTHING ||
+          (record_.has_staged() && now - memory_.staged.epoch_since >= kStoreLookInterval))
+        MendHistory();
+      return *wait;
+    }
     RETURN_IF_ERROR(std::visit([this](const auto& chosen) { return Do(chosen); }, step));
   }
   return step::Wait{pb::WAIT_FAULT, "the record to settle"};
 }
 
 absl::Status RolloutDriver::LookAtStore() {
-  if (config_.cluster_id().empty()) {
-    ASSIGN_OR_RETURN(config_, catalog_.ReadConfig());
+  if (environment_.Now() < next_look_) return wrong_store_;
+  // Markers do not say whose they are, so the store is checked afterwards.
+  const absl::StatusOr<Fence> fence = catalog_.ReadFence();
+  const absl::Status checked = CheckCurrentStore(catalog_, record_);
+  if (checked.ok()) memory_.in_store.Raise(fence.value_or(Fence()));
+  // An outage is no reason to hold up an acknowledgement whose marker is written.
+  wrong_store_ = IsWrongStore(checked) ? checked : absl::OkStatus();
+  next_look_ = environment_.Now() + (wrong_store_.ok() ? kStoreLookInterval : kWrongStoreLookInterval);
+  return wrong_store_;
+}
+
+absl::Status RolloutDriver::CheckStagedClaim() {
+  if (!record_.has_staged() || staged_.stored) return absl::OkStatus();
+  ASSIGN_OR_RETURN(staged_.stored, catalog_.HasClaim(staged_.claim));
+  if (staged_.stored) return absl::OkStatus();
+  const uint64_t id = record_.staged().id();
+  const std::string why = absl::StrCat("generation ", id, " was staged through another --store than this ",
+                                       "controller's, which lacks its claim");
+  if (!staged_.missed_since) staged_.missed_since = environment_.Now();
+  if (environment_.Now() - *staged_.missed_since >= kUnclaimedPatience) {
+    RETURN_IF_ERROR(CheckCurrentStore(catalog_, record_));
+    // So that the id is not used again, whatever etcd forgets.
+    RETURN_IF_ERROR(catalog_.GiveVerdict(id, Verdict::kDead).status());
+    pb::Record record = record_;
+    WithdrawStaged(record, pb::HistoryEntry::ABORTED);
+    for (pb::HistoryEntry& entry : *record.mutable_history()) {
+      if (entry.claim().generation().id() == id) entry.set_unclaimed(true);
+    }
+    RETURN_IF_ERROR(Do(step::Rewrite{record, why + "; withdrew it"}));
   }
-  if (environment_.Now() < next_look_) return absl::OkStatus();
-  // A failure is no reason to hold up an acknowledgement whose marker is written.
-  memory_.in_store.Raise(catalog_.ReadFence().value_or(Fence()));
-  next_look_ = environment_.Now() + kStoreLookInterval;
-  return absl::OkStatus();
+  return absl::FailedPreconditionError(why);
+}
+
+void RolloutDriver::MendHistory() {
+  if (!LacksHistory(record_) || environment_.Now() < next_mending_) return;
+  next_mending_ = environment_.Now() + kStoreLookInterval;
+  // It is only shown to people, so a failure just waits for the next time.
+  const absl::StatusOr<std::vector<pb::HistoryEntry>> stored = ReadStoredHistory(catalog_);
+  if (!stored.ok() || !CheckCurrentStore(catalog_, record_).ok()) return;
+  pb::Record record = record_;
+  MergeHistory(*stored, record);
+  if (record.SerializeAsString() != record_.SerializeAsString()) Do(step::Rewrite{record}).IgnoreError();
 }
 
 absl::Status RolloutDriver::ReadRecord() {
@@ -49,6 +103,11 @@ absl::Status RolloutDriver::ReadRecord() {
   if (value_.empty() || *value != value_) {
     ASSIGN_OR_RETURN(record_, ParseRecord(*value));
     value_ = *value;
+    // After a restore of etcd, another generation may be staged under the same id.
+    if (pb::Claim claim = ClaimInHistory(record_, record_.staged()); !IsSameClaim(claim, staged_.claim)) {
+      staged_ = {.claim = std::move(claim)};
+      memory_.staged = {};
+    }
   }
   return CheckSameCluster(record_, config_);
 }
@@ -69,6 +128,7 @@ absl::Status RolloutDriver::Do(const step::Rewrite& step) {
 }
 
 absl::Status RolloutDriver::Do(const step::WriteMarker& step) {
+  RETURN_IF_ERROR(CheckCurrentStore(catalog_, record_));
   RETURN_IF_ERROR(catalog_.WriteMarker(step.fence));
   memory_.marks.push_back({step.fence, environment_.Now()});
   return absl::OkStatus();
@@ -95,7 +155,7 @@ absl::Status RolloutDriver::Do(const step::Probe& step) {
 }
 
 absl::Status RolloutDriver::Do(const step::Clear& /*step*/) {
-  ASSIGN_OR_RETURN(memory_.staged.verdict, catalog_.GiveVerdict(memory_.staged.id, Verdict::kCleared));
+  ASSIGN_OR_RETURN(memory_.staged.verdict, catalog_.GiveVerdictOn(staged_.claim, Verdict::kCleared));
   return absl::OkStatus();
 }
 

@@ -28,6 +28,10 @@ class RolloutDriver {
  private:
   absl::Status ReadRecord();
   absl::Status LookAtStore();
+  // Fails while the store lacks the staged generation's claim, and in the end withdraws it.
+  absl::Status CheckStagedClaim();
+  // After etcd was restored.
+  void MendHistory();
   absl::Status Do(const step::Rewrite& step);
   absl::Status Do(const step::WriteMarker& step);
   absl::Status Do(const step::ReadProfiles& step);
@@ -44,6 +48,13 @@ class RolloutDriver {
   pb::Record record_;
   pb::ClusterConfig config_;  // the store's
   Instant next_look_ = Instant::min();
+  absl::Status wrong_store_;  // what the last look found
+  Instant next_mending_ = Instant::min();
+  struct StagedClaim {
+    pb::Claim claim;
+    bool stored = false;
+    std::optional<Instant> missed_since;
+  } staged_;
 };
 
 }  // namespace genpin

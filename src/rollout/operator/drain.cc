@@ -60,6 +60,7 @@ bool LacksSuccessor(const pb::NodeStatus& node, const ClusterState& state) {
 }  // namespace
 
 absl::Status Operator::Drain(const std::vector<std::string>& names) {
+  RETURN_IF_ERROR(CheckNoOtherCluster());
   ASSIGN_OR_RETURN(const ClusterState state, ReadState());
   RETURN_IF_ERROR(state.record.status());
   for (const std::string& name : names) {
@@ -78,6 +79,7 @@ absl::Status Operator::Drain(const std::vector<std::string>& names) {
 }
 
 absl::Status Operator::Undrain(const std::vector<std::string>& names) {
+  RETURN_IF_ERROR(CheckNoOtherCluster());
   ASSIGN_OR_RETURN(const pb::Record before, ReadRecord());
   for (const std::string& name : names) {
     if (!absl::c_linear_search(before.drained(), name))

@@ -1,14 +1,14 @@
 #include "rollout/operator/operator.h"
 
 #include <algorithm>
-#include <ranges>
 
-#include "absl/container/flat_hash_set.h"
 #include "base/status.h"
+#include "io/store/deadline.h"
 #include "rollout/manifest/manifest.h"
 #include "rollout/operator/reservation.h"
 #include "rollout/record/cluster_state.h"
 #include "rollout/record/keys.h"
+#include "rollout/record/own_store.h"
 #include "rollout/record/rollback_targets.h"
 #include "rollout/record/status_view.h"
 
@@ -19,72 +19,45 @@ using namespace std::chrono_literals;
 
 // Long enough for etcd to elect a leader.
 constexpr Duration kEtcdTimeout = 10s;
+constexpr Duration kStoreCheckTimeout = 3s;
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kStatusInterval = 400ms;
-// Each attempt that fails has lost to another writer's success.
-constexpr int kMostSwapAttempts = 100;
+// Each swap that fails has lost to another writer's success, and pauses for up to twice as long as the last.
+constexpr Duration kFirstSwapPause = 2ms;
+constexpr Duration kLongestSwapPause = 250ms;
+constexpr Duration kSwapPatience = 60s;
+constexpr int kMostRollbackClaims = 5;
 
-// Swaps the record for what `change` makes of its value, again if another writer came first.
-absl::StatusOr<pb::Record> Swap(
-    Etcd& etcd, absl::FunctionRef<absl::StatusOr<pb::Record>(const std::optional<std::string>&)> change) {
-  ASSIGN_OR_RETURN(Etcd::Result result, etcd.Run({.reads = {keys::kRecord}}, kEtcdTimeout));
-  for (int attempt = 0; attempt < kMostSwapAttempts; ++attempt) {
-    const std::optional<std::string> value = result.Find(keys::kRecord);
-    ASSIGN_OR_RETURN(pb::Record record, change(value));
-    ASSIGN_OR_RETURN(result, etcd.Run({.expect = {{keys::kRecord, value}},
-                                       .writes = {{keys::kRecord, record.SerializeAsString()}},
-                                       .reads = {keys::kRecord}},
-                                      kEtcdTimeout));
-    if (result.applied) return record;
-  }
-  return absl::UnavailableError("too many are changing the cluster at once; try again");
-}
-
-absl::Status CheckFilesStored(const StoreLayout& catalog, const pb::Manifest& manifest) {
-  ASSIGN_OR_RETURN(const std::vector<StoredObject> objects, catalog.store().List(StoreLayout::kFiles));
-  absl::flat_hash_set<std::string_view> stored;
-  for (const StoredObject& object : objects) stored.insert(object.key);
-  for (const pb::FileRef& file : AllFiles(manifest)) {
-    if (stored.contains(StoreLayout::FileKey(file.sha256()))) continue;
-    return absl::NotFoundError(absl::StrCat(file.name(), " is not in the store"));
-  }
-  return absl::OkStatus();
-}
-
-absl::StatusOr<bool> WasMarked(const StoreLayout& catalog, uint64_t id) {
+// What generation `id` was, if it has been the floor. A controller clears a generation before it commits it,
+// and may never get that far, so a verdict does not tell.
+absl::StatusOr<std::optional<GenerationKey>> FindCommitted(const StoreLayout& catalog,
+                                                           const pb::Record& record, uint64_t id) {
+  if (record.floor().id() == id) return KeyOf(record.floor());
   ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog.ListMarkers());
-  return std::ranges::any_of(markers, [&](const Fence& marker) { return marker.floor.id == id; });
+  const auto marker = std::ranges::find(markers, id, [](const Fence& one) { return one.floor.id; });
+  return marker == markers.end() ? std::nullopt : std::optional(marker->floor);
 }
 
-// The generations whose fate the store knows.
-absl::StatusOr<std::vector<pb::HistoryEntry>> HistoryInStore(const StoreLayout& catalog) {
-  ASSIGN_OR_RETURN(const std::vector<uint64_t> ids, catalog.ListNumbers(StoreLayout::kClaims));
-  std::vector<pb::HistoryEntry> history;
-  for (const uint64_t id :
-       ids | std::views::drop(ids.size() - std::min<size_t>(ids.size(), kHistoryLength))) {
-    ASSIGN_OR_RETURN(const bool marked, WasMarked(catalog, id));
-    ASSIGN_OR_RETURN(const std::optional<Verdict> verdict, catalog.ReadVerdict(id));
-    if (!marked && verdict != Verdict::kDead) continue;
-    pb::HistoryEntry& entry = history.emplace_back();
-    ASSIGN_OR_RETURN(*entry.mutable_claim(), catalog.ReadClaim(id));
-    entry.set_outcome(marked ? pb::HistoryEntry::COMMITTED : pb::HistoryEntry::ABORTED);
+// Null if the history lacks the generation, or has another under its id.
+const pb::HistoryEntry* FindOwn(const pb::Record& record, const pb::Claim& claim) {
+  const pb::HistoryEntry* entry = FindInHistory(record, claim.generation().id());
+  const bool own = entry != nullptr && KeyOf(entry->claim().generation()) == KeyOf(claim.generation());
+  return own ? entry : nullptr;
+}
+
+std::string_view FateOf(const pb::HistoryEntry& entry) {
+  if (entry.unclaimed()) {
+    return "was withdrawn, since the controllers' store lacks its claim; give this command and the "
+           "controllers the same --store";
   }
-  return history;
+  return entry.outcome() == pb::HistoryEntry::ABORTED ? "was aborted" : "was superseded by a later one";
 }
 
-void MergeHistory(const std::vector<pb::HistoryEntry>& entries, pb::Record& record) {
-  for (const pb::HistoryEntry& entry : entries) {
-    if (FindInHistory(record, entry.claim().generation().id()) == nullptr) *record.add_history() = entry;
-  }
-  std::ranges::sort(*record.mutable_history(), {},
-                    [](const pb::HistoryEntry& entry) { return entry.claim().generation().id(); });
-  record.mutable_history()->DeleteSubrange(0, std::max(0, record.history_size() - kHistoryLength));
-}
-
-// A controller clears a generation before it commits it, and may never get that far. Only a commit counts.
-absl::StatusOr<bool> WasCommitted(const StoreLayout& catalog, const pb::Record& record, uint64_t id) {
-  if (record.floor().id() == id) return true;
-  return WasMarked(catalog, id);
+absl::Status CheckNoRollbackIsStaged(const pb::Record& record, const StageOptions& options) {
+  if (options.rollback_of != 0 || !StagedIsRollback(record)) return absl::OkStatus();
+  return absl::FailedPreconditionError(absl::StrCat("generation ", record.staged().id(),
+                                                    ", a rollback, is under way; publish again once it ",
+                                                    "serves, or withdraw it with `genpin abort`"));
 }
 
 absl::Status CheckIfServing(const StageOptions& options, uint64_t serving) {
@@ -115,10 +88,19 @@ absl::StatusOr<pb::Record> Operator::ReadRecord() {
 }
 
 absl::StatusOr<pb::ClusterConfig> Operator::ReadConfig() {
-  ASSIGN_OR_RETURN(pb::ClusterConfig config, catalog().ReadConfig());
+  const absl::StatusOr<pb::Record> record = ReadRecord();
+  // A store that holds no cluster says more than an etcd that holds none.
+  if (absl::IsNotFound(record.status())) RETURN_IF_ERROR(catalog().ReadConfig().status());
+  RETURN_IF_ERROR(record.status());
+  RETURN_IF_ERROR(CheckCurrentStore(catalog(), *record));
+  return record->config();
+}
+
+absl::Status Operator::CheckNoOtherCluster() {
   ASSIGN_OR_RETURN(const pb::Record record, ReadRecord());
-  RETURN_IF_ERROR(CheckSameCluster(record, config));
-  return config;
+  const StoreDeadline deadline(kStoreCheckTimeout);
+  const absl::Status status = CheckOwnStore(catalog(), record);
+  return IsWrongStore(status) ? status : absl::OkStatus();
 }
 
 absl::StatusOr<ClusterState> Operator::ReadState() {
@@ -136,8 +118,29 @@ absl::StatusOr<pb::ClusterStatus> Operator::ReadStatus() {
   return BuildStatus(state);
 }
 
+absl::StatusOr<pb::Record> Operator::Swap(
+    absl::FunctionRef<absl::StatusOr<pb::Record>(const std::optional<std::string>&)> change) {
+  const Instant end = environment_->Now() + kSwapPatience;
+  for (Duration pause = kFirstSwapPause;; pause = std::min(2 * pause, kLongestSwapPause)) {
+    ASSIGN_OR_RETURN(Etcd::Result result, etcd_->Run({.reads = {keys::kRecord}}, kEtcdTimeout));
+    // What a failed swap has read is the freshest that there is, so the next one follows at once.
+    for (int attempt = 0; attempt < 2; ++attempt) {
+      const std::optional<std::string> value = result.Find(keys::kRecord);
+      ASSIGN_OR_RETURN(pb::Record record, change(value));
+      ASSIGN_OR_RETURN(result, etcd_->Run({.expect = {{keys::kRecord, value}},
+                                           .writes = {{keys::kRecord, record.SerializeAsString()}},
+                                           .reads = {keys::kRecord}},
+                                          kEtcdTimeout));
+      if (result.applied) return record;
+    }
+    if (environment_->Now() >= end)
+      return absl::UnavailableError("too many are changing the cluster at once; try again");
+    environment_->Sleep(Duration(environment_->Random() % pause.count()));
+  }
+}
+
 absl::StatusOr<pb::Record> Operator::Update(absl::FunctionRef<absl::Status(pb::Record&)> change) {
-  return Swap(*etcd_, [&](const std::optional<std::string>& value) -> absl::StatusOr<pb::Record> {
+  return Swap([&](const std::optional<std::string>& value) -> absl::StatusOr<pb::Record> {
     if (!value) return NoRecordError();
     ASSIGN_OR_RETURN(pb::Record record, ParseRecord(*value));
     RETURN_IF_ERROR(change(record));
@@ -153,10 +156,10 @@ absl::Status Operator::CheckServing(const StageOptions& options) {
   return CheckIfServing(options, std::max(record.floor().id(), marked.floor.id));
 }
 
-absl::StatusOr<uint64_t> Operator::Stage(const std::string& manifest_digest, const StageOptions& options) {
+absl::StatusOr<pb::Claim> Operator::Stage(const std::string& manifest_digest, const StageOptions& options) {
   ASSIGN_OR_RETURN(const pb::ClusterConfig config, ReadConfig());
   ASSIGN_OR_RETURN(const pb::Manifest manifest, catalog().ReadManifest(manifest_digest));
-  RETURN_IF_ERROR(CheckFilesStored(catalog(), manifest));
+  RETURN_IF_ERROR(catalog().CheckFilesStored(manifest));
   RETURN_IF_ERROR(CheckServing(options));
   pb::Claim claim;
   claim.mutable_generation()->set_manifest(manifest_digest);
@@ -171,52 +174,70 @@ absl::StatusOr<uint64_t> Operator::Stage(const std::string& manifest_digest, con
     claim.set_undone_by(undone_by);
   }
   claim.mutable_time()->set_seconds(absl::ToUnixSeconds(absl::Now()));
-  ASSIGN_OR_RETURN(claim, catalog().ClaimId(claim));
-  const uint64_t id = claim.generation().id();
-
-  uint64_t superseded = 0;
-  const absl::Status status = Update([&](pb::Record& record) {
-                                // It is there already if a first attempt's reply was lost.
-                                if (FindInHistory(record, id) != nullptr) return absl::OkStatus();
-                                RETURN_IF_ERROR(CheckIfServing(options, record.floor().id()));
-                                superseded = record.staged().id();
-                                return StageIn(record, claim, options.accept_cost);
-                              }).status();
-  // The write may have happened, or may yet. Only the verdict makes this failure true.
-  if (!status.ok()) {
-    const absl::Status fate = Bury(id, absl::StrCat("could not be staged: ", status.message()));
-    return absl::IsAborted(fate) ? fate : absl::UnknownError(fate.message());
+  for (int claims = 1;; ++claims) {
+    ASSIGN_OR_RETURN(const pb::Record record, ReadRecord());
+    RETURN_IF_ERROR(CheckNoRollbackIsStaged(record, options));
+    claim.set_token(environment_->Random());
+    ASSIGN_OR_RETURN(claim, catalog().ClaimId(claim, std::max(options.above, HighestId(record))));
+    bool overtaken = false;
+    const absl::Status status = StageClaim(claim, options, overtaken);
+    if (status.ok()) return claim;
+    // The write may have happened, or may yet. Only the verdict makes this failure true.
+    const absl::Status fate = Bury(claim, absl::StrCat("could not be staged: ", status.message()));
+    if (!absl::IsAborted(fate)) return absl::UnknownError(fate.message());
+    // An operator's rollback does not lose to a publish that happened to come at the same moment.
+    if (!overtaken || options.rollback_of == 0 || claims == kMostRollbackClaims) return fate;
   }
-  // Its own publisher may not be waiting, and a restored etcd would stage it again.
-  if (superseded != 0) catalog().GiveVerdict(superseded, Verdict::kDead).IgnoreError();
-  return id;
 }
 
-absl::StatusOr<uint64_t> Operator::StageRollback(uint64_t to, StageOptions options) {
+absl::Status Operator::StageClaim(const pb::Claim& claim, const StageOptions& options, bool& overtaken) {
+  std::optional<pb::Claim> superseded;
+  const auto stage = [&](pb::Record& record) -> absl::Status {
+    // It is there already if a first attempt's reply was lost.
+    const pb::HistoryEntry* entry = FindInHistory(record, claim.generation().id());
+    if (entry != nullptr && IsSameClaim(entry->claim(), claim)) return absl::OkStatus();
+    RETURN_IF_ERROR(CheckIfServing(options, record.floor().id()));
+    RETURN_IF_ERROR(CheckNoRollbackIsStaged(record, options));
+    superseded = record.has_staged() ? std::optional(ClaimInHistory(record, record.staged())) : std::nullopt;
+    absl::Status status = StageIn(record, claim, options.accept_cost);
+    overtaken = !status.ok();
+    return status;
+  };
+  RETURN_IF_ERROR(Update(stage).status());
+  // Its own publisher may not be waiting, and a restored etcd would stage it again.
+  if (superseded) catalog().GiveVerdictOn(*superseded, Verdict::kDead).IgnoreError();
+  return absl::OkStatus();
+}
+
+absl::StatusOr<pb::Claim> Operator::StageRollback(uint64_t to, StageOptions options) {
   options.rollback_of = to;
-  const auto attempt = [&]() -> absl::StatusOr<uint64_t> {
-    ASSIGN_OR_RETURN(const pb::Claim claim, catalog().ReadClaim(to));
+  const auto attempt = [&]() -> absl::StatusOr<pb::Claim> {
     ASSIGN_OR_RETURN(const pb::Record record, ReadRecord());
-    ASSIGN_OR_RETURN(const bool served, WasCommitted(catalog(), record, to));
+    ASSIGN_OR_RETURN(const std::optional<GenerationKey> served, FindCommitted(catalog(), record, to));
     if (!served) {
+      RETURN_IF_ERROR(catalog().ReadClaim(to).status());
       return absl::FailedPreconditionError(
           absl::StrCat("generation ", to, " has never served; `genpin status` lists those that have"));
     }
-    const std::string& digest = claim.generation().manifest();
-    ASSIGN_OR_RETURN(const pb::Manifest manifest, catalog().ReadManifest(digest));
+    ASSIGN_OR_RETURN(const pb::Manifest manifest, catalog().ReadManifest(served->manifest));
     ASSIGN_OR_RETURN(const Reservation reservation, Reservation::Make(catalog(), manifest, *environment_));
-    return Stage(digest, options);
+    return Stage(served->manifest, options);
   };
   RETURN_IF_ERROR(ReadConfig().status());
-  absl::StatusOr<uint64_t> id = attempt();
-  if (!absl::IsNotFound(id.status())) return id;
+  absl::StatusOr<pb::Claim> claim = attempt();
+  if (!absl::IsNotFound(claim.status())) return claim;
   return absl::NotFoundError(absl::StrCat("generation ", to, " does not exist or has been cleaned up (",
-                                          id.status().message(), "); publish its export again"));
+                                          claim.status().message(), "); publish its export again"));
 }
 
-absl::Status Operator::Bury(uint64_t id, std::string_view fate) {
-  const std::string what = absl::StrCat("generation ", id, " ", fate);
-  const absl::StatusOr<Verdict> verdict = catalog().GiveVerdict(id, Verdict::kDead);
+absl::Status Operator::Bury(const pb::Claim& claim, std::string_view fate) {
+  const std::string what = absl::StrCat("generation ", claim.generation().id(), " ", fate);
+  const absl::StatusOr<Verdict> verdict = catalog().GiveVerdictOn(claim, Verdict::kDead);
+  if (absl::IsFailedPrecondition(verdict.status())) {
+    return absl::UnknownError(absl::StrCat(
+        what, ", and this store cannot tell whether it has served: its claim was cleaned up, or ",
+        "--store is not the one that it was staged through. See `genpin status`"));
+  }
   if (!verdict.ok()) {
     return absl::UnavailableError(
         absl::StrCat(what, ", but that could not be marked in the store, so it may ",
@@ -247,53 +268,59 @@ absl::Status Operator::Await(absl::FunctionRef<absl::StatusOr<bool>(const pb::Re
   }
 }
 
-absl::StatusOr<bool> Operator::HasSucceeded(const pb::Record& record, uint64_t id) {
-  if (record.staged().id() == id) return false;
-  if (record.floor().id() == id) return record.acknowledged() >= id;
-  const pb::HistoryEntry* entry = FindInHistory(record, id);
+absl::StatusOr<bool> Operator::HasSucceeded(const pb::Record& record, const pb::Claim& claim) {
+  const GenerationKey ours = KeyOf(claim.generation());
+  if (KeyOf(record.staged()) == ours) return false;
+  const pb::HistoryEntry* entry = FindOwn(record, claim);
   if (entry != nullptr && entry->outcome() == pb::HistoryEntry::ACKNOWLEDGED) return true;
-  ASSIGN_OR_RETURN(const bool marked, WasMarked(catalog(), id));
-  if (marked) return record.acknowledged() >= id;
-  if (entry != nullptr && entry->outcome() == pb::HistoryEntry::ABORTED) return Bury(id, "was aborted");
-  if (entry != nullptr) return Bury(id, "was superseded by a later one");
+  ASSIGN_OR_RETURN(const std::optional<GenerationKey> committed, FindCommitted(catalog(), record, ours.id));
+  if (committed == ours) return record.acknowledged() >= ours.id;
+  if (entry != nullptr) return Bury(claim, FateOf(*entry));
   // A plain read can be stale, so only a write shows that etcd has really forgotten it.
   ASSIGN_OR_RETURN(const pb::Record current, Update([](pb::Record&) { return absl::OkStatus(); }));
-  if (FindInHistory(current, id) != nullptr || current.floor().id() == id) return false;
-  return Bury(id, "was lost when etcd was wiped or restored");
+  if (FindOwn(current, claim) != nullptr || KeyOf(current.floor()) == ours) return false;
+  return Bury(claim, "is not in etcd's record, which was wiped or restored, or has moved far on");
 }
 
-absl::Status Operator::AwaitAcknowledgement(uint64_t id, const StatusCallback& on_status) {
-  return Await([&](const pb::Record& record) { return HasSucceeded(record, id); }, on_status);
+absl::Status Operator::AwaitAcknowledgement(const pb::Claim& claim, const StatusCallback& on_status) {
+  return Await([&](const pb::Record& record) { return HasSucceeded(record, claim); }, on_status);
 }
 
-absl::Status Operator::Withdraw(uint64_t id, std::string_view fate) {
-  absl::Status status = Bury(id, fate);
-  if (!absl::IsAborted(status)) return status;
-  // The verdict is enough. This only lets the nodes drop the generation sooner.
-  Update([&](pb::Record& record) {
-    if (record.staged().id() == id) WithdrawStaged(record, pb::HistoryEntry::ABORTED);
+absl::Status Operator::Withdraw(const pb::Claim& claim, std::string_view fate) {
+  absl::Status status = Bury(claim, fate);
+  if (absl::IsUnknown(status)) return absl::OkStatus();
+  // A verdict is enough, and this only lets the nodes drop the generation sooner. Without one, it does all
+  // that can be done.
+  const GenerationKey ours = KeyOf(claim.generation());
+  const absl::StatusOr<pb::Record> now = Update([&](pb::Record& record) {
+    if (KeyOf(record.staged()) == ours) WithdrawStaged(record, pb::HistoryEntry::ABORTED);
     return absl::OkStatus();
-  }).IgnoreError();
-  return status;
+  });
+  const pb::HistoryEntry* entry = now.ok() ? FindOwn(*now, claim) : nullptr;
+  return entry != nullptr && HasServed(*entry) ? absl::OkStatus() : status;
 }
 
-absl::StatusOr<uint64_t> Operator::Abort() {
+absl::StatusOr<pb::Claim> Operator::Abort() {
   RETURN_IF_ERROR(ReadConfig().status());
-  uint64_t id = 0;
+  std::optional<pb::Claim> claim;
   RETURN_IF_ERROR(Update([&](pb::Record& record) {
-                    if (id == 0) id = record.staged().id();
-                    if (id == 0) return NothingStagedError();
-                    if (record.staged().id() == id) WithdrawStaged(record, pb::HistoryEntry::ABORTED);
-                    if (record.floor().id() < id) return absl::OkStatus();
+                    if (!claim && !record.has_staged()) return NothingStagedError();
+                    if (!claim) claim = ClaimInHistory(record, record.staged());
+                    const GenerationKey key = KeyOf(claim->generation());
+                    if (KeyOf(record.staged()) == key) WithdrawStaged(record, pb::HistoryEntry::ABORTED);
+                    if (record.floor().id() < key.id) return absl::OkStatus();
                     return absl::FailedPreconditionError(
-                        absl::StrCat("generation ", id, " has just been committed; use `genpin rollback`"));
+                        absl::StrCat("generation ", record.floor().id(),
+                                     " has just been committed; use `genpin rollback`"));
                   }).status());
-  absl::Status status = Bury(id, "was aborted");
+  absl::Status status = Bury(*claim, "was aborted");
   if (!absl::IsAborted(status)) return status;
-  return id;
+  return *claim;
 }
 
-absl::StatusOr<uint64_t> Operator::Accept(const Acceptance& acceptance) {
+absl::StatusOr<pb::Claim> Operator::Accept(const Acceptance& acceptance) {
+  RETURN_IF_ERROR(CheckNoOtherCluster());
+  pb::Claim claim;
   // Settled on the first reading. A later one may show other objections, or this very write with its reply
   // lost.
   std::optional<Acceptance> settled;
@@ -301,29 +328,13 @@ absl::StatusOr<uint64_t> Operator::Accept(const Acceptance& acceptance) {
                     if (settled && record.floor().id() == settled->generation) return absl::OkStatus();
                     if (!record.has_staged()) return NothingStagedError();
                     if (settled) return AcceptStaged(record, *settled);
+                    claim = ClaimInHistory(record, record.staged());
                     settled = {record.staged().id(), acceptance.objections};
                     if (acceptance.objections.empty())
                       settled->objections.assign(record.objections().begin(), record.objections().end());
                     return AcceptStaged(record, acceptance);
                   }).status());
-  return *settled->generation;
-}
-
-absl::StatusOr<pb::Record> Operator::Recover() {
-  ASSIGN_OR_RETURN(const pb::ClusterConfig config, catalog().ReadConfig());
-  // A takedown without a marker was never acknowledged, and may be one that gateways cannot read.
-  ASSIGN_OR_RETURN(const Fence fence, catalog().ReadFence());
-  ASSIGN_OR_RETURN(const std::vector<pb::HistoryEntry> history, HistoryInStore(catalog()));
-  return Swap(*etcd_, [&](const std::optional<std::string>& value) -> absl::StatusOr<pb::Record> {
-    absl::StatusOr<pb::Record> record = value ? ParseRecord(*value) : NewRecord(config);
-    if (absl::IsDataLoss(record.status())) record = NewRecord(config);
-    RETURN_IF_ERROR(record.status());
-    RETURN_IF_ERROR(CheckSameCluster(*record, config));
-    MergeHistory(history, *record);
-    CatchUp(*record, fence);
-    record->set_epoch(environment_->Random());
-    return record;
-  });
+  return claim;
 }
 
 }  // namespace genpin

@@ -25,7 +25,14 @@ namespace genpin {
 struct StageOptions {
   bool accept_cost = false;            // go on even if the cluster may not carry it at the present load
   std::optional<uint64_t> if_serving;  // refuse unless this is the serving generation; 0 is none
+  uint64_t above = 0;                  // take a higher id than this
   uint64_t rollback_of = 0;
+};
+
+struct Recovery {
+  pb::Record record;
+  // What the store lacks of it, each with its remedy.
+  std::vector<std::string> problems;
 };
 
 struct TakedownOutcome {
@@ -45,7 +52,7 @@ class Operator {
   Operator(std::shared_ptr<Etcd> etcd, std::shared_ptr<Store> store, Environment& environment);
 
   StoreLayout catalog() const { return StoreLayout(*store_); }
-  // Also checks that etcd and the store belong to the same cluster.
+  // Also checks that the store is the cluster's own, and not behind its record.
   absl::StatusOr<pb::ClusterConfig> ReadConfig();
   // Needs etcd alone.
   absl::StatusOr<pb::ClusterStatus> ReadStatus();
@@ -53,20 +60,21 @@ class Operator {
   // An early look at `if_serving`. Stage checks it again, in the write that stages.
   absl::Status CheckServing(const StageOptions& options);
   // Claims an id for a stored manifest and stages it. From then on it goes on without the caller.
-  // After any error but UNKNOWN, the generation never serves.
-  absl::StatusOr<uint64_t> Stage(const std::string& manifest_digest, const StageOptions& options = {});
+  // After any error but UNKNOWN, the generation never serves. Only a rollback supersedes a rollback.
+  absl::StatusOr<pb::Claim> Stage(const std::string& manifest_digest, const StageOptions& options = {});
   // Stages the manifest of an earlier generation under a new id.
-  absl::StatusOr<uint64_t> StageRollback(uint64_t to, StageOptions options = {});
+  absl::StatusOr<pb::Claim> StageRollback(uint64_t to, StageOptions options = {});
   // Waits through outages for as long as `on_status` allows. ABORTED means that the generation was
   // aborted or superseded, and that it has never been served and never will be.
-  absl::Status AwaitAcknowledgement(uint64_t id, const StatusCallback& on_status = nullptr);
+  absl::Status AwaitAcknowledgement(const pb::Claim& claim, const StatusCallback& on_status = nullptr);
 
-  // Gives up on a generation, unless it is cleared to commit. ABORTED, saying its `fate`, if it did.
-  absl::Status Withdraw(uint64_t id, std::string_view fate);
+  // Gives up on a generation. ABORTED, saying its `fate`, if it never serves. OK if that is too late, as it
+  // is cleared to commit. After any other error it may serve.
+  absl::Status Withdraw(const pb::Claim& claim, std::string_view fate);
 
-  // Both act on the staged generation, and return its id.
-  absl::StatusOr<uint64_t> Abort();
-  absl::StatusOr<uint64_t> Accept(const Acceptance& acceptance);
+  // Both act on the staged generation, and return it.
+  absl::StatusOr<pb::Claim> Abort();
+  absl::StatusOr<pb::Claim> Accept(const Acceptance& acceptance);
 
   // Both store a new version of the list, and put it in force once gateways have shown that they can read it.
   // The second makes `ids` the whole list, and works on a store that has lost the earlier ones.
@@ -84,22 +92,33 @@ class Operator {
                             absl::FunctionRef<void(size_t, std::string_view)> on_progress);
 
   // Rebuilds the record from the store, after etcd was wiped or restored. Harmless at other times.
-  absl::StatusOr<pb::Record> Recover();
+  // `adopt_store` first brings a store that is behind the record up to it, which else is refused.
+  absl::StatusOr<Recovery> Recover(bool adopt_store = false);
+
+  absl::StatusOr<pb::Record> ReadRecord();
 
  private:
-  // Applies `change` to the record, again if another writer came first. Returns the new record.
+  // Swaps the record for what `change` makes of its value, again if another writer came first.
+  absl::StatusOr<pb::Record> Swap(
+      absl::FunctionRef<absl::StatusOr<pb::Record>(const std::optional<std::string>&)> change);
+  // The same for a record that must be there. Returns the new record.
   absl::StatusOr<pb::Record> Update(absl::FunctionRef<absl::Status(pb::Record&)> change);
   // Polls the record until `done` says true or fails.
   absl::Status Await(absl::FunctionRef<absl::StatusOr<bool>(const pb::Record&)> done,
                      const StatusCallback& on_status);
-  absl::StatusOr<bool> HasSucceeded(const pb::Record& record, uint64_t id);
-  // Marks a withdrawn id dead. Returns the error that its publisher is owed.
-  absl::Status Bury(uint64_t id, std::string_view fate);
+  // For commands that need only etcd: refuses another cluster's store, and goes on without one that is away.
+  absl::Status CheckNoOtherCluster();
+  // `overtaken` is set if it failed only because a higher id was staged first.
+  absl::Status StageClaim(const pb::Claim& claim, const StageOptions& options, bool& overtaken);
+  absl::StatusOr<bool> HasSucceeded(const pb::Record& record, const pb::Claim& claim);
+  // Marks a withdrawn generation dead. Returns the error that its publisher is owed.
+  absl::Status Bury(const pb::Claim& claim, std::string_view fate);
+  // A controller raises a record that is behind its own store. So if none does, `stored` is of another.
+  absl::Status AwaitCatchUp(const Fence& stored);
   absl::StatusOr<TakedownOutcome> OfferTakedowns(const TakedownKey& key);
   // Returns the gateways that could not read it, if they are few enough.
   absl::StatusOr<std::vector<std::string>> AwaitReaders(const TakedownKey& key);
   absl::Status PutInForce(const TakedownKey& key);
-  absl::StatusOr<pb::Record> ReadRecord();
   absl::StatusOr<ClusterState> ReadState();
 
   std::shared_ptr<Etcd> etcd_;

@@ -15,11 +15,6 @@ void SetOutcome(pb::Record& record, uint64_t id, pb::HistoryEntry::Outcome outco
   }
 }
 
-uint64_t HighestId(const pb::Record& record) {
-  const uint64_t last = record.history().empty() ? 0 : record.history().rbegin()->claim().generation().id();
-  return std::max({record.floor().id(), record.staged().id(), last});
-}
-
 void ClearStaged(pb::Record& record) {
   record.clear_staged();
   record.clear_cost_accepted();
@@ -33,6 +28,12 @@ void ClearStaged(pb::Record& record) {
 void RaiseFloor(pb::Record& record, const GenerationKey& floor) {
   *record.mutable_predecessor() = record.floor();
   *record.mutable_floor() = RefOf(floor);
+  // An entry with its id and other content came through a copy of the store.
+  const pb::HistoryEntry* entry = FindInHistory(record, floor.id);
+  if (entry != nullptr && KeyOf(entry->claim().generation()) != floor) {
+    record.mutable_history()->erase(
+        std::ranges::find(record.history(), entry, [](auto& one) { return &one; }));
+  }
   SetOutcome(record, floor.id, pb::HistoryEntry::COMMITTED);
 }
 
@@ -83,6 +84,13 @@ absl::StatusOr<pb::Record> ParseRecord(std::string_view value) {
     return absl::DataLossError("the record in etcd is damaged; run `genpin recover`");
   }
   RETURN_IF_ERROR(CheckFormat("the record in etcd", record.format(), kControlFormat));
+  // A command from before 0.3.0 does not know these two, and leaves them to the next generation that it
+  // stages.
+  if (const pb::HistoryEntry* staged = FindInHistory(record, record.staged().id());
+      staged != nullptr && staged->questions() == 0) {
+    record.clear_objections();
+    record.clear_accepted();
+  }
   return record;
 }
 
@@ -111,6 +119,38 @@ const pb::HistoryEntry* FindInHistory(const pb::Record& record, uint64_t id) {
   return nullptr;
 }
 
+bool HasServed(const pb::HistoryEntry& entry) {
+  return entry.outcome() == pb::HistoryEntry::COMMITTED || entry.outcome() == pb::HistoryEntry::ACKNOWLEDGED;
+}
+
+void TrimHistory(pb::Record& record) {
+  auto& history = *record.mutable_history();
+  while (history.size() > kHistoryLength) {
+    history.erase(std::ranges::find_if(history, [&](const pb::HistoryEntry& entry) {
+      const uint64_t id = entry.claim().generation().id();
+      return id == 0 || (id != record.floor().id() && id != record.staged().id());
+    }));
+  }
+}
+
+pb::Claim ClaimInHistory(const pb::Record& record, const pb::GenerationRef& generation) {
+  const pb::HistoryEntry* entry = FindInHistory(record, generation.id());
+  pb::Claim claim = entry == nullptr ? pb::Claim() : entry->claim();
+  *claim.mutable_generation() = generation;
+  return claim;
+}
+
+bool IsSameClaim(const pb::Claim& a, const pb::Claim& b) {
+  // The time stands in for the token of an earlier release's command.
+  return KeyOf(a.generation()) == KeyOf(b.generation()) && a.token() == b.token() &&
+         a.time().seconds() == b.time().seconds();
+}
+
+uint64_t HighestId(const pb::Record& record) {
+  const uint64_t last = record.history().empty() ? 0 : record.history().rbegin()->claim().generation().id();
+  return std::max({record.floor().id(), record.staged().id(), last});
+}
+
 bool StagedIsRollback(const pb::Record& record) {
   const pb::HistoryEntry* entry = FindInHistory(record, record.staged().id());
   return entry != nullptr && entry->claim().rollback_of() != 0;
@@ -124,7 +164,7 @@ absl::Status StageIn(pb::Record& record, const pb::Claim& claim, bool cost_accep
   *record.mutable_staged() = claim.generation();
   record.set_cost_accepted(cost_accepted);
   *record.add_history()->mutable_claim() = claim;
-  if (record.history_size() > kHistoryLength) record.mutable_history()->DeleteSubrange(0, 1);
+  TrimHistory(record);
   return absl::OkStatus();
 }
 
@@ -151,9 +191,10 @@ void CatchUp(pb::Record& record, const Fence& committed) {
   record.set_takedowns(std::max(record.takedowns(), committed.takedowns));
   if (committed.floor.id <= record.floor().id()) return;
   if (record.has_staged() && record.staged().id() <= committed.floor.id) {
-    WithdrawStaged(record, pb::HistoryEntry::SUPERSEDED);
+    WithdrawStaged(record, pb::HistoryEntry::UNKNOWN);
   }
   RaiseFloor(record, committed.floor);
+  record.set_history_stale(true);
 }
 
 }  // namespace genpin

@@ -63,7 +63,17 @@ bool IsAcknowledged(const pb::Record& record, const Fence& fence);
 
 // Null once the generation has dropped out of the history.
 const pb::HistoryEntry* FindInHistory(const pb::Record& record, uint64_t id);
+bool HasServed(const pb::HistoryEntry& entry);
+// Drops the oldest entries beyond kHistoryLength, but never the floor's or the staged generation's.
+void TrimHistory(pb::Record& record);
+// The claim that the generation was staged with. If the history has lost it, one that names only
+// `generation`.
+pb::Claim ClaimInHistory(const pb::Record& record, const pb::GenerationRef& generation);
+// Whether they are one command's claim, and do not merely have one id.
+bool IsSameClaim(const pb::Claim& a, const pb::Claim& b);
 bool StagedIsRollback(const pb::Record& record);
+// The highest id that the record knows to have been used.
+uint64_t HighestId(const pb::Record& record);
 
 // Supersedes a staged generation. ABORTED unless the id is above the floor and all that were staged.
 absl::Status StageIn(pb::Record& record, const pb::Claim& claim, bool cost_accepted);

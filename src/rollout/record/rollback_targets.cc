@@ -17,8 +17,6 @@ struct Served {
   uint64_t undone_by = 0;  // a later rollback to an earlier generation
 };
 
-bool IsLost(const absl::Status& status) { return absl::IsNotFound(status) || absl::IsDataLoss(status); }
-
 // The newest first.
 absl::StatusOr<std::vector<Served>> ReadServed(const StoreLayout& catalog,
                                                const std::vector<Fence>& markers) {

@@ -2,9 +2,12 @@
 
 #include <algorithm>
 
+#include "absl/container/flat_hash_set.h"
+#include "absl/strings/ascii.h"
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_format.h"
 #include "absl/strings/str_split.h"
+#include "absl/strings/strip.h"
 #include "base/json.h"
 #include "base/sha256.h"
 #include "base/status.h"
@@ -30,12 +33,30 @@ template <typename Message>
 absl::StatusOr<Message> ReadJson(Store& store, std::string_view key) {
   ASSIGN_OR_RETURN(const std::string json, store.Get(key));
   Message message;
-  RETURN_IF_ERROR(Annotate(FromJson(json, message), key));
+  if (!FromJson(json, message).ok() || message.format() == 0)
+    return absl::DataLossError(absl::StrCat(key, " in the store is damaged"));
   RETURN_IF_ERROR(CheckFormat(key, message.format(), kControlFormat));
   return message;
 }
 
+// Creates the object, and returns whether the store then has these bytes under its key. No reply to the
+// creation is taken for that: a refusal may be of a second attempt, and a success may be a proxy's.
+absl::StatusOr<bool> CreateOurs(Store& store, std::string_view key, std::string_view bytes) {
+  const absl::Status created = store.Create(key, bytes);
+  RETURN_IF_ERROR(IgnoreExisting(created));
+  bool same = true;
+  const absl::Status read = store.Read(key, 0, [&](std::string_view piece) {
+    same = absl::ConsumePrefix(&bytes, piece);
+    return same ? absl::OkStatus() : absl::CancelledError();
+  });
+  if (!same || absl::IsNotFound(read)) return false;
+  RETURN_IF_ERROR(read);
+  return bytes.empty();
+}
+
 }  // namespace
+
+bool IsLost(const absl::Status& status) { return absl::IsNotFound(status) || absl::IsDataLoss(status); }
 
 std::string StoreLayout::FileKey(std::string_view sha256) { return absl::StrCat(kFiles, sha256); }
 
@@ -51,6 +72,9 @@ uint64_t StoreLayout::NumberOf(std::string_view key) {
 }
 
 absl::StatusOr<Fence> StoreLayout::ParseMarker(std::string_view key) {
+  const std::string_view name = absl::StripPrefix(key, kFloors);
+  if (name.empty() || !absl::ascii_isdigit(name.front()))
+    return absl::NotFoundError("it is another program's");
   const std::vector<std::string_view> parts = absl::StrSplit(NameOf(key), '-');
   Fence fence;
   if (parts.size() < 3 || parts.size() > 4 || !absl::SimpleAtoi(parts[0], &fence.floor.id) ||
@@ -75,11 +99,12 @@ absl::StatusOr<pb::ClusterConfig> StoreLayout::CreateConfig(const pb::ClusterCon
 }
 
 absl::StatusOr<bool> StoreLayout::HasPast() const {
-  for (const char* prefix : {kClaims, kTakedowns}) {
+  for (const char* prefix : {kClaims, kTakedowns, kTakedownCheckpoints}) {
     ASSIGN_OR_RETURN(const std::vector<uint64_t> numbers, ListNumbers(prefix));
     if (!numbers.empty()) return true;
   }
-  return false;
+  ASSIGN_OR_RETURN(const std::vector<Fence> markers, ListMarkers());
+  return std::ranges::any_of(markers, [](const Fence& marker) { return marker != Fence(); });
 }
 
 absl::Status StoreLayout::PutFile(const pb::FileRef& file, const Path& source) const {
@@ -99,33 +124,71 @@ absl::StatusOr<pb::Manifest> StoreLayout::ReadManifest(std::string_view digest) 
   return ParseManifest(json, digest);
 }
 
-absl::StatusOr<uint64_t> StoreLayout::Append(
-    std::string_view prefix, absl::FunctionRef<absl::StatusOr<std::string>(uint64_t)> content) const {
+absl::Status StoreLayout::CheckFilesStored(const pb::Manifest& manifest) const {
+  ASSIGN_OR_RETURN(const std::vector<StoredObject> objects, store_->List(kFiles));
+  absl::flat_hash_set<std::string_view> stored;
+  for (const StoredObject& object : objects) stored.insert(object.key);
+  for (const pb::FileRef& file : AllFiles(manifest)) {
+    if (stored.contains(FileKey(file.sha256()))) continue;
+    return absl::NotFoundError(absl::StrCat(file.name(), " is not in the store"));
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<uint64_t> StoreLayout::Append(std::string_view prefix,
+                                             absl::FunctionRef<absl::StatusOr<std::string>(uint64_t)> content,
+                                             uint64_t above) const {
   uint64_t created = 0;
   for (int attempt = 0; attempt < kMostAppendAttempts; ++attempt) {
     ASSIGN_OR_RETURN(const std::vector<uint64_t> numbers, ListNumbers(prefix));
-    const uint64_t highest = numbers.empty() ? 0 : numbers.back();
+    const uint64_t highest = std::max(above, numbers.empty() ? 0 : numbers.back());
     // A writer that paused for long may have created a number that was used and cleaned up meanwhile.
     if (created != 0 && highest < created + kNumbersKept) return created;
     ASSIGN_OR_RETURN(const std::string bytes, content(highest + 1));
-    const absl::Status status = store_->Create(NumberedKey(prefix, highest + 1), bytes);
-    RETURN_IF_ERROR(IgnoreExisting(status));
-    created = status.ok() ? highest + 1 : 0;
+    ASSIGN_OR_RETURN(const bool ours, CreateOurs(*store_, NumberedKey(prefix, highest + 1), bytes));
+    created = ours ? highest + 1 : 0;
   }
-  return absl::UnavailableError(absl::StrCat("too many are writing ", prefix, " at once; try again"));
+  return absl::UnavailableError(absl::StrCat("too many are writing ", prefix,
+                                             " at once, or the store drops what is written; try again"));
 }
 
-absl::StatusOr<pb::Claim> StoreLayout::ClaimId(pb::Claim claim) const {
+absl::StatusOr<pb::Claim> StoreLayout::ClaimId(pb::Claim claim, uint64_t above) const {
   claim.set_format(kControlFormat);
-  RETURN_IF_ERROR(Append(kClaims, [&](uint64_t id) {
-                    claim.mutable_generation()->set_id(id);
-                    return ToJson(claim);
-                  }).status());
+  const auto content = [&](uint64_t id) {
+    claim.mutable_generation()->set_id(id);
+    return ToJson(claim);
+  };
+  // A copy of a running store may have an id's marker or verdict, and lack its claim.
+  ASSIGN_OR_RETURN(const std::vector<Fence> markers, ListMarkers());
+  if (!markers.empty()) above = std::max(above, markers.back().floor.id);
+  ASSIGN_OR_RETURN(const std::vector<uint64_t> judged, ListNumbers(kVerdicts));
+  if (!judged.empty()) above = std::max(above, judged.back());
+  RETURN_IF_ERROR(Append(kClaims, content, above).status());
   return claim;
 }
 
 absl::StatusOr<pb::Claim> StoreLayout::ReadClaim(uint64_t id) const {
   return ReadJson<pb::Claim>(*store_, NumberedKey(kClaims, id));
+}
+
+absl::StatusOr<bool> StoreLayout::HasClaim(const pb::Claim& claim) const {
+  const absl::StatusOr<pb::Claim> stored = ReadClaim(claim.generation().id());
+  if (!IsLost(stored.status())) RETURN_IF_ERROR(stored.status());
+  return stored.ok() && IsSameClaim(*stored, claim);
+}
+
+absl::Status StoreLayout::RestoreServed(const pb::Claim& claim) const {
+  const uint64_t id = claim.generation().id();
+  const auto restore = [&](const char* prefix, const absl::Status& found, std::string_view content) {
+    if (!IsLost(found)) return found;
+    if (absl::IsDataLoss(found)) RETURN_IF_ERROR(store_->Delete(NumberedKey(prefix, id)));
+    return IgnoreExisting(store_->Create(NumberedKey(prefix, id), content));
+  };
+  const absl::StatusOr<std::optional<Verdict>> verdict = ReadVerdict(id);
+  // The verdict first, since a claim without one may be marked dead.
+  RETURN_IF_ERROR(
+      restore(kVerdicts, verdict.ok() && !*verdict ? absl::NotFoundError("") : verdict.status(), kCleared));
+  return restore(kClaims, ReadClaim(id).status(), ToJson(claim));
 }
 
 absl::StatusOr<std::vector<uint64_t>> StoreLayout::ListNumbers(std::string_view prefix) const {
@@ -146,6 +209,20 @@ absl::StatusOr<Verdict> StoreLayout::GiveVerdict(uint64_t id, Verdict wanted) co
   if (!given)
     return absl::UnavailableError(absl::StrCat("the verdict on generation ", id, " was cleaned up"));
   return *given;
+}
+
+absl::StatusOr<Verdict> StoreLayout::GiveVerdictOn(const pb::Claim& claim, Verdict wanted) const {
+  const uint64_t id = claim.generation().id();
+  const auto check = [&]() -> absl::Status {
+    ASSIGN_OR_RETURN(const bool held, HasClaim(claim));
+    if (held) return absl::OkStatus();
+    return absl::FailedPreconditionError(absl::StrCat("this store lacks the claim of generation ", id));
+  };
+  RETURN_IF_ERROR(check());
+  ASSIGN_OR_RETURN(const Verdict given, GiveVerdict(id, wanted));
+  // The clean-up deletes a claim before its verdict.
+  if (given == Verdict::kDead) RETURN_IF_ERROR(check());
+  return given;
 }
 
 absl::StatusOr<std::optional<Verdict>> StoreLayout::ReadVerdict(uint64_t id) const {
@@ -169,7 +246,9 @@ absl::StatusOr<std::vector<Fence>> StoreLayout::ListMarkers() const {
   ASSIGN_OR_RETURN(const std::vector<StoredObject> objects, store_->List(kFloors));
   std::vector<Fence> markers;
   for (const StoredObject& object : objects) {
-    ASSIGN_OR_RETURN(markers.emplace_back(), ParseMarker(object.key));
+    absl::StatusOr<Fence> marker = ParseMarker(object.key);
+    if (absl::IsNotFound(marker.status())) continue;
+    ASSIGN_OR_RETURN(markers.emplace_back(), std::move(marker));
   }
   return markers;
 }

@@ -3,7 +3,7 @@
 //   cluster.json                        the ClusterConfig
 //   files/SHA256, manifests/SHA256      artifacts, never changed
 //   claims/ID                           a Claim: ids are never reused
-//   verdicts/ID                         "cleared" to commit, or "dead": whichever came first
+//   verdicts/ID                         on that claim: "cleared" to commit, or "dead", whichever came first
 //   floors/ID-TAKEDOWNS-MANIFEST        markers; the name says all, so a listing is a reading. It
 //                                       ends in -SHARDS where the count is not the ClusterConfig's
 //   takedowns/, takedown-checkpoints/   a sealed TakedownEntry for each version; see takedown_log.h
@@ -28,6 +28,9 @@ namespace genpin {
 
 enum class Verdict : uint8_t { kCleared, kDead };
 
+// Whether a stored object is missing or damaged, where the store itself answers.
+bool IsLost(const absl::Status& status);
+
 // Thread-safe, and cheap to copy. `store` must outlive it.
 class StoreLayout {
  public:
@@ -51,7 +54,8 @@ class StoreLayout {
   // The key under `prefix` of an id or a version, and back.
   static std::string NumberedKey(std::string_view prefix, uint64_t number);
   static uint64_t NumberOf(std::string_view key);
-  // The fence that a marker's key names.
+  // The fence that a marker's key names. NOT_FOUND for a name that begins with no number, as other
+  // programs leave them. Listings pass over those.
   static absl::StatusOr<Fence> ParseMarker(std::string_view key);
 
   // NOT_FOUND before the cluster is created.
@@ -67,15 +71,24 @@ class StoreLayout {
   // Call once all its files are stored. Returns the digest.
   absl::StatusOr<std::string> PutManifest(const pb::Manifest& manifest) const;
   absl::StatusOr<pb::Manifest> ReadManifest(std::string_view digest) const;
+  // NOT_FOUND, naming a file of the manifest that the store lacks.
+  absl::Status CheckFilesStored(const pb::Manifest& manifest) const;
 
-  // Gives `claim` an id above every one claimed before.
-  absl::StatusOr<pb::Claim> ClaimId(pb::Claim claim) const;
+  // Gives `claim` an id above `above`, and above every one of which the store has any trace.
+  absl::StatusOr<pb::Claim> ClaimId(pb::Claim claim, uint64_t above = 0) const;
   absl::StatusOr<pb::Claim> ReadClaim(uint64_t id) const;
+  // Whether the store has this very claim.
+  absl::StatusOr<bool> HasClaim(const pb::Claim& claim) const;
+  // Stores the claim and the verdict of a generation that is known to have served, if they are lost.
+  absl::Status RestoreServed(const pb::Claim& claim) const;
   // The numbers in use under `prefix`, ascending.
   absl::StatusOr<std::vector<uint64_t>> ListNumbers(std::string_view prefix) const;
 
   // Returns the verdict in force, which is `wanted` only if the other was not given first.
   absl::StatusOr<Verdict> GiveVerdict(uint64_t id, Verdict wanted) const;
+  // The same for a claim. FAILED_PRECONDITION unless the store has it, before and after: the verdict might
+  // else be about another's claim, or stand in the place of one that was cleaned up.
+  absl::StatusOr<Verdict> GiveVerdictOn(const pb::Claim& claim, Verdict wanted) const;
   absl::StatusOr<std::optional<Verdict>> ReadVerdict(uint64_t id) const;
 
   // OK if the marker exists already.
@@ -88,9 +101,11 @@ class StoreLayout {
   // TakedownLog::Read from nothing, as ascending ids.
   absl::StatusOr<std::vector<int64_t>> ReadTakedowns(uint64_t version) const;
 
-  // Creates `content(number)` under the next number of `prefix`, and returns that number.
+  // Creates `content(number)` under the next number of `prefix`, or after `above`, and returns that number.
+  // An object with the very same bytes counts as the caller's own, as it is after a reply that was lost.
   absl::StatusOr<uint64_t> Append(std::string_view prefix,
-                                  absl::FunctionRef<absl::StatusOr<std::string>(uint64_t)> content) const;
+                                  absl::FunctionRef<absl::StatusOr<std::string>(uint64_t)> content,
+                                  uint64_t above = 0) const;
 
   // A sealed object is a checksum line and then a binary message.
   static std::string Seal(const google::protobuf::Message& message);

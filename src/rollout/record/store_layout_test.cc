@@ -43,6 +43,35 @@ TEST_F(CatalogTest, TheFirstVerdictStands) {
   EXPECT_EQ(*catalog.GiveVerdict(2, Verdict::kDead), Verdict::kCleared);
 }
 
+// Answers the next creation wrongly.
+class LyingStore final : public MemoryStore {
+ public:
+  LyingStore() : MemoryStore(absl::UnixEpoch) {}
+
+  absl::Status Create(std::string_view key, std::string_view content) override {
+    const std::optional<absl::Status> answer = std::exchange(next_answer, std::nullopt);
+    if (answer && answer->ok()) return *answer;
+    return answer.value_or(MemoryStore::Create(key, content));
+  }
+
+  std::optional<absl::Status> next_answer;  // OK stores nothing, and an error follows a write
+};
+
+TEST(Catalog, AClaimCountsOnlyIfItIsThere) {
+  LyingStore store;
+  const StoreLayout catalog(store);
+  store.next_answer = absl::OkStatus();
+  EXPECT_TRUE(*catalog.HasClaim(*catalog.ClaimId({})));
+}
+
+TEST(Catalog, AWriterKnowsItsOwnObjectAfterALostReply) {
+  LyingStore store;
+  const StoreLayout catalog(store);
+  store.next_answer = absl::AlreadyExistsError("its own first attempt");
+  EXPECT_EQ(catalog.ClaimId({})->generation().id(), 1);
+  EXPECT_EQ(catalog.ListNumbers(StoreLayout::kClaims)->size(), 1);
+}
+
 TEST_F(CatalogTest, PublishingAgainRepairsADamagedManifest) {
   const pb::Manifest manifest = SampleManifest(1, 1, 2);
   const std::string digest = *catalog.PutManifest(manifest);

@@ -18,9 +18,11 @@ void Checker::Offer(const Process& gateway, const Fence& fence, Instant pins_unt
   if (pins_until <= now) return;
   windows_.push_back({&gateway, fence, pins_until, request_life});
   Named(fence.floor);
-  served_.insert(fence.floor.id);
   Require(committed_.contains(fence.floor.id), "a generation served before its commit");
-  Require(!dead_.contains(fence.floor.id), "a generation served after it was reported dead");
+  if (failed()) return;
+  const uint64_t token = committed_.at(fence.floor.id);
+  served_.insert(token);
+  Require(!dead_.contains(token), "a generation served after it was reported dead");
   CheckWindows();
 }
 
@@ -41,9 +43,11 @@ void Checker::CheckWindows() {
   }
 }
 
-bool Checker::Committed(const GenerationKey& generation) {
-  if (generation.id == 0 || !committed_.insert(generation.id).second) return false;
+bool Checker::Committed(const pb::Claim& claim) {
+  const GenerationKey generation = KeyOf(claim.generation());
+  if (generation.id == 0) return false;
   Named(generation);
+  if (!committed_.emplace(generation.id, claim.token()).second) return false;
   ++outcome.commits;
   return true;
 }
@@ -55,17 +59,19 @@ void Checker::Named(const GenerationKey& generation) {
 
 GenerationKey Checker::highest_committed() const {
   if (committed_.empty()) return {};
-  return keys_.at(*committed_.rbegin());
+  return keys_.at(committed_.rbegin()->first);
 }
 
-void Checker::ToldAcknowledged(uint64_t id) {
+void Checker::ToldAcknowledged(const pb::Claim& claim) {
+  const uint64_t id = claim.generation().id();
   Require(committed_.contains(id) && acknowledged_.floor.id >= id,
           "publish returned before the acknowledgement");
+  Require(failed() || keys_.at(id) == KeyOf(claim.generation()), "publish took another's acknowledgement");
 }
 
-void Checker::ToldDead(uint64_t id) {
-  outcome.withdrawals += dead_.insert(id).second ? 1 : 0;
-  Require(!served_.contains(id), "a generation was reported dead after it had served");
+void Checker::ToldDead(const pb::Claim& claim) {
+  outcome.withdrawals += dead_.insert(claim.token()).second ? 1 : 0;
+  Require(!served_.contains(claim.token()), "a generation was reported dead after it had served");
 }
 
 void Checker::ToldTakenDown(int64_t item, uint64_t version) {

@@ -23,12 +23,12 @@ class Checker {
   // From now on, an operator may be told that `fence` is acknowledged.
   void Acknowledged(const Fence& fence);
   // Returns whether the generation is new as a floor.
-  bool Committed(const GenerationKey& generation);
+  bool Committed(const pb::Claim& claim);
   void Named(const GenerationKey& generation);
 
   // What operators were told.
-  void ToldAcknowledged(uint64_t id);
-  void ToldDead(uint64_t id);
+  void ToldAcknowledged(const pb::Claim& claim);
+  void ToldDead(const pb::Claim& claim);
   void ToldTakenDown(int64_t item, uint64_t version);
   // A gateway has read this list.
   void ReadTakedowns(uint64_t version, const std::vector<int64_t>& items);
@@ -53,8 +53,8 @@ class Checker {
   std::vector<Window> windows_;
   Fence acknowledged_;
   std::map<uint64_t, GenerationKey> keys_;
-  std::set<uint64_t> committed_;
-  std::set<uint64_t> served_;
+  std::map<uint64_t, uint64_t> committed_;  // id to token
+  std::set<uint64_t> served_;               // tokens, as are the dead
   std::set<uint64_t> dead_;
   std::map<int64_t, uint64_t> taken_down_;  // item to version
 };

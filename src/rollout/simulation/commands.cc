@@ -1,5 +1,6 @@
 #include "rollout/simulation/commands.h"
 
+#include "absl/strings/match.h"
 #include "rollout/operator/operator.h"
 #include "rollout/operator/reservation.h"
 #include "testing/sample_manifest.h"
@@ -24,27 +25,28 @@ class Patient final : public Environment {
   Process& process_;
 };
 
-void Start(World& world, std::string_view name, Command command) {
+void Start(World& world, std::string_view name, Command command, MemoryStore* copy = nullptr) {
   const std::shared_ptr<Process> process =
       world.NewProcess(absl::StrCat(name, "-", world.scheduler.Below(1000)));
-  world.scheduler.Spawn(process, [&world, &process = *process, command = std::move(command)] {
+  world.scheduler.Spawn(process, [&world, &process = *process, command = std::move(command), copy] {
     Patient environment(process);
-    Operator cluster(ConnectEtcd(world, process), ConnectStore(world, process), environment);
+    Operator cluster(ConnectEtcd(world, process), ConnectStore(world, process, copy), environment);
     const absl::Status status = command(cluster, process);
     if (process.alive()) world.scheduler.Trace("%s ends: %s", process.name(), status.ToString());
   });
 }
 
-absl::Status Follow(World& world, Operator& cluster, uint64_t id) {
+absl::Status Follow(World& world, Operator& cluster, const pb::Claim& claim) {
+  world.checker.outcome.through_copies += *StoreLayout(world.store).HasClaim(claim) ? 0 : 1;
   world.CheckStore();
-  const absl::Status status = cluster.AwaitAcknowledgement(id);
-  if (status.ok()) world.checker.ToldAcknowledged(id);
-  if (absl::IsAborted(status)) world.checker.ToldDead(id);
+  const absl::Status status = cluster.AwaitAcknowledgement(claim);
+  if (status.ok()) world.checker.ToldAcknowledged(claim);
+  if (absl::IsAborted(status)) world.checker.ToldDead(claim);
   return status;
 }
 
-absl::StatusOr<uint64_t> Stage(World& world, Operator& cluster, Process& process, pb::Manifest manifest,
-                               Flaw flaw = Flaw::kNone) {
+absl::StatusOr<pb::Claim> Stage(World& world, Operator& cluster, Process& process, pb::Manifest manifest,
+                                Flaw flaw = Flaw::kNone) {
   manifest.set_training_run(absl::StrCat("flaw ", static_cast<int>(flaw), " of ", process.name()));
   manifest.set_tower_cpu_us(1e3 * (flaw == Flaw::kDear ? kDearTowerMs : kUsualTowerMs));
   if (world.bug != Bug::kNoItemCount) manifest.mutable_index()->set_items(flaw == Flaw::kSmall ? 100 : 1000);
@@ -56,29 +58,35 @@ absl::StatusOr<uint64_t> Stage(World& world, Operator& cluster, Process& process
 
 }  // namespace
 
-void StartPublish(World& world, uint32_t shards) {
+void StartPublish(World& world, uint32_t shards, MemoryStore* copy) {
   const uint64_t tower = world.scheduler.Below(kModels);
   const pb::Manifest manifest = SampleManifest(tower, world.scheduler.Below(kModels), shards);
   const Flaw flaw =
       world.scheduler.Chance(world.flaw_chance) ? Flaw(1 + world.scheduler.Below(kFlaws)) : Flaw::kNone;
-  Start(world, "publish", [&world, manifest, flaw](Operator& cluster, Process& process) -> absl::Status {
-    ASSIGN_OR_RETURN(const uint64_t id, Stage(world, cluster, process, manifest, flaw));
-    return Follow(world, cluster, id);
-  });
+  Start(
+      world, "publish",
+      [&world, manifest, flaw](Operator& cluster, Process& process) -> absl::Status {
+        ASSIGN_OR_RETURN(const pb::Claim claim, Stage(world, cluster, process, manifest, flaw));
+        return Follow(world, cluster, claim);
+      },
+      copy);
 }
 
-void StartRollback(World& world) {
+void StartRollback(World& world, MemoryStore* copy) {
   const uint64_t to = 1 + world.scheduler.Below(world.checker.highest_committed().id + 1);
-  Start(world, "rollback", [&world, to](Operator& cluster, Process&) -> absl::Status {
-    ASSIGN_OR_RETURN(const uint64_t id, cluster.StageRollback(to));
-    return Follow(world, cluster, id);
-  });
+  Start(
+      world, "rollback",
+      [&world, to](Operator& cluster, Process&) -> absl::Status {
+        ASSIGN_OR_RETURN(const pb::Claim claim, cluster.StageRollback(to));
+        return Follow(world, cluster, claim);
+      },
+      copy);
 }
 
 void StartAbort(World& world) {
   Start(world, "abort", [&world](Operator& cluster, Process&) -> absl::Status {
-    ASSIGN_OR_RETURN(const uint64_t id, cluster.Abort());
-    world.checker.ToldDead(id);
+    ASSIGN_OR_RETURN(const pb::Claim claim, cluster.Abort());
+    world.checker.ToldDead(claim);
     return absl::OkStatus();
   });
 }
@@ -106,14 +114,19 @@ void StartLastPublish(World& world, uint32_t shards, const std::function<void(ui
     RETURN_IF_ERROR(cluster.Recover().status());
     // An earlier command that was held up may still supersede it.
     for (;;) {
-      const absl::StatusOr<uint64_t> id =
+      const absl::StatusOr<pb::Claim> claim =
           Stage(world, cluster, process, SampleManifest(kModels, kModels, shards));
-      const absl::Status status = id.ok() ? Follow(world, cluster, *id) : id.status();
+      const absl::Status status = claim.ok() ? Follow(world, cluster, *claim) : claim.status();
+      // No publish supersedes a rollback, and one that is held would stay.
+      if (absl::StrContains(status.message(), "a rollback, is under way")) {
+        cluster.Abort().IgnoreError();
+        continue;
+      }
       if (absl::IsAborted(status) || absl::IsUnknown(status)) continue;
       RETURN_IF_ERROR(status);
       ASSIGN_OR_RETURN(const std::vector<int64_t> items, cluster.ListTakedowns());
       world.checker.ReadTakedowns(UINT64_MAX, items);
-      done(*id);
+      done(claim->generation().id());
       return absl::OkStatus();
     }
   });

@@ -9,8 +9,9 @@
 namespace genpin::simulation {
 
 // Each returns at once. What the command reports goes to the checker.
-void StartPublish(World& world, uint32_t shards);
-void StartRollback(World& world);
+// These two use `copy` in place of the cluster's store, if it is given.
+void StartPublish(World& world, uint32_t shards, MemoryStore* copy = nullptr);
+void StartRollback(World& world, MemoryStore* copy = nullptr);
 void StartAbort(World& world);
 void StartAccept(World& world);
 void StartTakedown(World& world);

@@ -1,5 +1,6 @@
 // Etcd and Store as a simulated process sees them.
 #include "absl/log/check.h"
+#include "base/json.h"
 #include "rollout/operator/reservation.h"
 #include "rollout/record/keys.h"
 #include "rollout/record/store_layout.h"
@@ -61,16 +62,23 @@ class EtcdConnection final : public Etcd {
 
 class StoreConnection final : public Store {
  public:
-  StoreConnection(World& world, Process& process) : world_(world), process_(process) {}
+  StoreConnection(World& world, Process& process, MemoryStore& store)
+      : world_(world), process_(process), store_(store) {}
 
   absl::Status Read(std::string_view key, uint64_t offset, Sink sink) override {
+    if (world_.bug == Bug::kAnyClaimWillDo && key.starts_with(StoreLayout::kClaims) && world_.record() &&
+        process_.name().starts_with("controller")) {
+      const pb::Record record = *ParseRecord(*world_.record());
+      if (StoreLayout::NumberOf(key) == record.staged().id())
+        return sink(ToJson(ClaimInHistory(record, record.staged())));
+    }
     ASSIGN_OR_RETURN(const std::string content,
-                     Call([&store = world_.store, key = std::string(key)] { return store.Get(key); }));
+                     Call([&store = store_, key = std::string(key)] { return store.Get(key); }));
     return sink(std::string_view(content).substr(offset));
   }
 
   absl::StatusOr<std::vector<StoredObject>> List(std::string_view prefix) override {
-    return Call([&store = world_.store, prefix = std::string(prefix)] { return store.List(prefix); });
+    return Call([&store = store_, prefix = std::string(prefix)] { return store.List(prefix); });
   }
 
   absl::Status Create(std::string_view key, std::string_view content) override {
@@ -79,24 +87,24 @@ class StoreConnection final : public Store {
       const absl::Status mark = Get(key).status();
       return absl::IsNotFound(mark) ? absl::OkStatus() : mark.ok() ? absl::AlreadyExistsError(key) : mark;
     }
-    return Call(
-        [&world = world_, &process = process_, key = std::string(key), content = std::string(content)] {
-          const absl::Status status = world.store.Create(key, content);
-          if (status.ok()) world.scheduler.Trace("%s creates %.40s", process.name(), key);
-          return status;
-        });
+    return Call([&world = world_, &store = store_, &process = process_, key = std::string(key),
+                 content = std::string(content)] {
+      const absl::Status status = store.Create(key, content);
+      if (status.ok()) world.scheduler.Trace("%s creates %.40s", process.name(), key);
+      return status;
+    });
   }
 
   absl::Status Upload(std::string_view key, const Path& file, std::string_view sha256) override {
-    return Call([&store = world_.store, key = std::string(key), file, sha256 = std::string(sha256)] {
+    return Call([&store = store_, key = std::string(key), file, sha256 = std::string(sha256)] {
       return store.Upload(key, file, sha256);
     });
   }
 
   absl::Status Delete(std::string_view key) override {
-    return Call([&world = world_, &process = process_, key = std::string(key)] {
+    return Call([&world = world_, &store = store_, &process = process_, key = std::string(key)] {
       world.scheduler.Trace("%s deletes %.40s", process.name(), key);
-      const absl::Status status = world.store.Delete(key);
+      const absl::Status status = store.Delete(key);
       if (key.starts_with(StoreLayout::kFiles) || key.starts_with(StoreLayout::kManifests))
         world.CheckStore();
       return status;
@@ -104,7 +112,7 @@ class StoreConnection final : public Store {
   }
 
   absl::Status DropAbandonedUploads(std::string_view prefix, absl::Time cutoff) override {
-    return world_.store.DropAbandonedUploads(prefix, cutoff);
+    return store_.DropAbandonedUploads(prefix, cutoff);
   }
 
  private:
@@ -116,6 +124,7 @@ class StoreConnection final : public Store {
 
   World& world_;
   Process& process_;
+  MemoryStore& store_;
 };
 
 }  // namespace
@@ -124,8 +133,8 @@ std::shared_ptr<Etcd> ConnectEtcd(World& world, Process& process) {
   return std::make_shared<EtcdConnection>(world, process);
 }
 
-std::shared_ptr<Store> ConnectStore(World& world, Process& process) {
-  return std::make_shared<StoreConnection>(world, process);
+std::shared_ptr<Store> ConnectStore(World& world, Process& process, MemoryStore* copy) {
+  return std::make_shared<StoreConnection>(world, process, copy == nullptr ? world.store : *copy);
 }
 
 }  // namespace genpin::simulation

@@ -166,6 +166,11 @@ void SimulatedNode::Finish(Renewal renewal) {
 
 void SimulatedNode::Keep() {
   for (;; process_->Sleep(kPoll)) {
+    // As the Keeper does. A copy of the store and a wiped etcd together can stage one id twice.
+    for (const uint64_t id : {ids_.floor, ids_.staged}) {
+      const GenerationKey& wanted = id == ids_.floor ? permit_.highest().floor : staged_;
+      if (resident_.contains(id) && resident_.at(id) != wanted) Unload(id);
+    }
     if (resident_.contains(ids_.floor)) served_ = ids_.floor;
     const auto ids = std::views::keys(resident_);
     std::vector<uint64_t> postponed;

@@ -45,11 +45,15 @@ class Run {
   // Threads unwind while the nodes and controllers that they belong to are still there.
   ~Run() { scheduler_.Shutdown(); }
 
-  Outcome Play() {
+  Outcome Play(bool copies) {
     Found();
     const Instant calm = scheduler_.now() + kStormLength;
     if (scheduler_.Chance(0.4)) BeginTraffic();
     scheduler_.Chance(0.1) ? BeginStraggler() : BeginStorm(calm);
+    if (copies) {
+      Every(24s, calm, [this] { world_.copies.push_back(world_.store); });
+      Every(20s, calm, [this] { UseACopy(); });
+    }
     scheduler_.Run(calm, [&] { return world_.checker.failed(); });
 
     scheduler_.Trace("no more faults");
@@ -89,6 +93,13 @@ class Run {
   }
 
   void Publish() { StartPublish(world_, reshards_ && scheduler_.Chance(0.5) ? kOtherShards : kShards); }
+
+  // A job still names the place that the store was moved from. The copy may be level, or behind.
+  void UseACopy() {
+    if (world_.copies.empty()) return;
+    MemoryStore* copy = &world_.copies[scheduler_.Below(world_.copies.size())];
+    scheduler_.Chance(0.5) ? StartPublish(world_, kShards, copy) : StartRollback(world_, copy);
+  }
 
   void StartController(size_t index) {
     controllers_[index] = &controller_lives_.emplace_back(
@@ -246,6 +257,12 @@ class Run {
 
 }  // namespace
 
-Outcome Simulate(uint64_t seed, Bug bug, std::string* trace) { return Run(seed, bug, trace).Play(); }
+Outcome Simulate(uint64_t seed, Bug bug, std::string* trace) {
+  return Run(seed, bug, trace).Play(/*copies=*/false);
+}
+
+Outcome SimulateWithCopies(uint64_t seed, Bug bug, std::string* trace) {
+  return Run(seed, bug, trace).Play(/*copies=*/true);
+}
 
 }  // namespace genpin::simulation

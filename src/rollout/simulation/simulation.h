@@ -19,6 +19,7 @@ enum class Bug : uint8_t {
   kRoundWithoutWrite,     // a gateway's etcd round is a plain read
   kEpochOnlyAtTakeover,   // a controller keeps one epoch for all its writes
   kNoClearance,           // a commit looks for a dead mark, but leaves no verdict of its own
+  kAnyClaimWillDo,        // a controller commits what was staged through a copy of the store
   kNoReservation,         // a publisher does not reserve its files
   kNoTrial,               // gateways seem idle to the controller
   kTrialEverywhere,       // every gateway takes part as soon as one is asked
@@ -37,10 +38,13 @@ struct Outcome {
   int holds = 0;
   int trials = 0;  // that reached a result
   int takedowns = 0;
-  int restores = 0;  // wipes included
+  int through_copies = 0;  // generations staged through a copy of the store
+  int restores = 0;        // wipes included
 };
 
 // The same arguments give the same run. If `trace` is given, it receives a line for each event.
 Outcome Simulate(uint64_t seed, Bug bug = Bug::kNone, std::string* trace = nullptr);
+// The same, and some commands are given old copies of the store.
+Outcome SimulateWithCopies(uint64_t seed, Bug bug = Bug::kNone, std::string* trace = nullptr);
 
 }  // namespace genpin::simulation

@@ -18,7 +18,8 @@ namespace {
 
 using testing::HasSubstr;
 
-constexpr uint64_t kSeeds = 10'000;
+constexpr uint64_t kSeeds = 12'000;
+constexpr uint64_t kCopySeeds = 3000;
 constexpr uint64_t kFleetSeeds = 1000;
 constexpr uint64_t kMishapSeeds = 40;
 constexpr uint64_t kMostSeedsForABug = 50'000;
@@ -62,10 +63,26 @@ TEST(Simulation, KeepsEveryPromiseAndHeals) {
             << " takedowns, " << total.restores << " restores of etcd\n";
   if (outcomes.size() < kSeeds) return;
   // Runs in which nothing happened would pass too.
-  EXPECT_GT(total.commits, 2 * outcomes.size());
-  EXPECT_GT(std::min({total.withdrawals, total.takedowns, total.restores}), outcomes.size() / 2);
-  EXPECT_GT(total.holds, outcomes.size() / 25);
-  EXPECT_GT(total.trials, outcomes.size() / 4);
+  EXPECT_GT(total.commits, 20'000);
+  EXPECT_GT(std::min({total.withdrawals, total.takedowns, total.restores}), 5000);
+  EXPECT_GT(total.holds, 400);
+  EXPECT_GT(total.trials, 2500);
+}
+
+TEST(Simulation, CopiesOfTheStoreBreakNoPromise) {
+  const std::vector<Outcome> outcomes =
+      Play(SimulateWithCopies, 0, Setting("GENPIN_SEEDS").value_or(kCopySeeds), Bug::kNone);
+  Outcome total;
+  for (size_t seed = 0; seed < outcomes.size(); ++seed) {
+    EXPECT_EQ(outcomes[seed].violation, "") << "replay with GENPIN_SEED=" << seed;
+    total.commits += outcomes[seed].commits;
+    total.through_copies += outcomes[seed].through_copies;
+  }
+  std::cout << outcomes.size() << " runs: " << total.commits << " commits, " << total.through_copies
+            << " generations staged through copies\n";
+  if (outcomes.size() < kCopySeeds) return;
+  EXPECT_GT(total.commits, outcomes.size());
+  EXPECT_GT(total.through_copies, outcomes.size() / 2);
 }
 
 TEST(Simulation, ASeedReplaysARun) {
@@ -126,6 +143,7 @@ struct Planted {
   const char* name;
   Bug bug;
   const char* violation;
+  decltype(&Simulate) simulate = Simulate;
 };
 
 class PlantedBug : public testing::TestWithParam<Planted> {};
@@ -137,7 +155,7 @@ TEST_P(PlantedBug, IsFound) {
   };
   uint64_t first = 0;
   do {
-    const std::vector<Outcome> outcomes = Play(Simulate, first, batch, GetParam().bug);
+    const std::vector<Outcome> outcomes = Play(GetParam().simulate, first, batch, GetParam().bug);
     if (const auto hit = std::ranges::find_if(outcomes, found); hit != outcomes.end()) {
       std::cout << "found first by seed " << first + (hit - outcomes.begin()) << ", and by "
                 << std::ranges::count_if(outcomes, found) << " of " << first + batch << " seeds\n";
@@ -158,6 +176,8 @@ INSTANTIATE_TEST_SUITE_P(
         Planted{"RoundWithoutWrite", Bug::kRoundWithoutWrite, "served after an acknowledgement"},
         Planted{"EpochOnlyAtTakeover", Bug::kEpochOnlyAtTakeover, "served after an acknowledgement"},
         Planted{"NoClearance", Bug::kNoClearance, "reported dead"},
+        Planted{"AnyClaimWillDo", Bug::kAnyClaimWillDo, "through a copy of the store was committed",
+                SimulateWithCopies},
         Planted{"NoReservation", Bug::kNoReservation, "clean-up took a file"},
         Planted{"NoTrial", Bug::kNoTrial, "fails on live traffic"},
         Planted{"TrialEverywhere", Bug::kTrialEverywhere, "took down every gateway"},

@@ -69,10 +69,17 @@ void World::WriteRecord(const std::string& value, const Process& writer) {
   scheduler.Trace("%s writes floor %d, staged %d, acknowledged %d, takedowns %d (%d acknowledged)",
                   writer.name(), record.floor().id(), record.staged().id(), record.acknowledged(),
                   record.takedowns(), record.acknowledged_takedowns());
-  checker.Named(KeyOf(record.staged()));
-  if (checker.Committed(KeyOf(record.floor()))) on_commit(before, writer);
+  if (StoreHasStaged(record)) checker.Named(KeyOf(record.staged()));
+  if (checker.Committed(ClaimInHistory(record, record.floor()))) {
+    checker.Require(StoreHasStaged(before), "a generation staged through a copy of the store was committed");
+    on_commit(before, writer);
+  }
   checker.Acknowledged(
       {.floor = {.id = record.acknowledged()}, .takedowns = record.acknowledged_takedowns()});
+}
+
+bool World::StoreHasStaged(const pb::Record& record) {
+  return record.has_staged() && *StoreLayout(store).HasClaim(ClaimInHistory(record, record.staged()));
 }
 
 void World::WriteStatus(const pb::NodeStatus& status) {
@@ -110,7 +117,8 @@ void World::WipeEtcd() {
 void World::CheckStore() {
   const StoreLayout catalog(store);
   std::vector<GenerationKey> needed = {checker.highest_committed()};
-  const GenerationKey staged = record() ? KeyOf(ParseRecord(*record())->staged()) : GenerationKey();
+  const pb::Record now = record() ? *ParseRecord(*record()) : pb::Record();
+  const GenerationKey staged = StoreHasStaged(now) ? KeyOf(now.staged()) : GenerationKey();
   if (staged.id > needed[0].id && *catalog.ReadVerdict(staged.id) != Verdict::kDead) needed.push_back(staged);
   for (const GenerationKey& generation : needed) {
     if (generation.id == 0) continue;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -72,6 +73,7 @@ class World {
   Scheduler scheduler;
   Checker checker{scheduler};
   MemoryStore store{[this] { return absl::UnixEpoch() + absl::FromChrono(scheduler.now() - Instant()); }};
+  std::deque<MemoryStore> copies;  // of the store at earlier times, which some commands are given
   Weather weather;
   double flaw_chance = 0;             // of a publish
   std::map<std::string, Flaw> flaws;  // by manifest
@@ -90,6 +92,8 @@ class World {
   std::function<void()> on_fence = [] {};
 
  private:
+  // False for a generation that was staged through a copy of the store.
+  bool StoreHasStaged(const pb::Record& record);
   // Returns whether a reply came.
   bool Send(Process& caller, Service service, Duration timeout, const std::function<void()>& effect);
   bool Reaches(const Process& caller, Service service) const;
@@ -103,6 +107,7 @@ class World {
 
 // A process's own connections.
 std::shared_ptr<Etcd> ConnectEtcd(World& world, Process& process);
-std::shared_ptr<Store> ConnectStore(World& world, Process& process);
+// To `copy` in place of the cluster's store, if it is given.
+std::shared_ptr<Store> ConnectStore(World& world, Process& process, MemoryStore* copy = nullptr);
 
 }  // namespace genpin::simulation

@@ -1,0 +1,153 @@
+// Commands and controllers that are given a copy of the store, or another cluster's.
+#include <gmock/gmock.h>
+
+#include "roles/controller/test_cluster.h"
+
+namespace genpin {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+class StoreCopies : public TestCluster {
+ protected:
+  StoreCopies() {
+    EXPECT_EQ(Publish(1), absl::OkStatus());
+    behind = CopyOfStore();
+    EXPECT_EQ(Publish(2), absl::OkStatus());
+    level = CopyOfStore();
+  }
+
+  static void Drop(Store& from, std::string_view prefix) {
+    const std::vector<StoredObject> objects = *from.List(prefix);
+    for (const StoredObject& object : objects) ASSERT_TRUE(from.Delete(object.key).ok());
+  }
+
+  // The store is lost, and a new cluster is made in its place.
+  void GiveStoreToAnotherCluster() {
+    Drop(*store, "");
+    TestEtcd other;
+    ASSERT_EQ(EnsureCluster(other, catalog, *this, 1, 1), absl::OkStatus());
+  }
+
+  std::shared_ptr<MemoryStore> behind;
+  std::shared_ptr<MemoryStore> level;
+};
+
+TEST_F(StoreCopies, EveryCommandRefusesACopyThatIsBehind) {
+  Operator copy = Through(behind);
+  const std::string before = Record().SerializeAsString();
+  for (const absl::Status& status : {Stage(copy, Model(3)).status(), copy.StageRollback(1).status(),
+                                     copy.Abort().status(), copy.Recover().status()}) {
+    EXPECT_THAT(status.message(), HasSubstr("this store lacks generation 2"));
+  }
+  EXPECT_EQ(Record().SerializeAsString(), before);
+}
+
+TEST_F(StoreCopies, WhatIsStagedThroughALevelCopyNeverServesAndCostsNoLaterPublish) {
+  Operator copy = Through(level);
+  const absl::Status status = Follow(copy, copy.StageRollback(1));
+  EXPECT_TRUE(absl::IsAborted(status)) << status;
+  EXPECT_THAT(status.message(), HasSubstr("the same --store"));
+  EXPECT_EQ(Record().floor().id(), 2);
+
+  etcd->values.clear();
+  ASSERT_TRUE(cluster.Recover().ok());
+  EXPECT_EQ(Publish(3), absl::OkStatus());
+  EXPECT_EQ(Record().floor().id(), 4);
+  EXPECT_EQ(ServingRun(), "run-3");
+}
+
+TEST_F(StoreCopies, ACommandThatGivesUpThroughACopyTellsTheTruth) {
+  Operator copy = Through(level);
+  const pb::Claim claim = *copy.StageRollback(1);
+  Pass(3s);
+  EXPECT_TRUE(absl::IsAborted(copy.Withdraw(claim, "timed out")));
+  Pass(30s);
+  EXPECT_EQ(Record().floor().id(), 2);
+}
+
+TEST_F(StoreCopies, TwoClaimsOfOneIdAreNotTakenForEachOther) {
+  Operator copy = Through(level);
+  etcd->before_next_write = [&] { ASSERT_EQ(Publish(3), absl::OkStatus()); };
+  EXPECT_THAT(Stage(copy, Model(4)).status().message(), HasSubstr("generation 3 was staged first"));
+  EXPECT_EQ(ServingRun(), "run-3");
+}
+
+TEST_F(StoreCopies, AnIdThatARestoredEtcdGaveToAnotherIsNotAcknowledged) {
+  Operator copy = Through(level);
+  const KeyValues snapshot = etcd->values;
+  const pb::Claim claim = *copy.StageRollback(1);
+  etcd->values = snapshot;
+  ASSERT_EQ(Publish(3), absl::OkStatus());
+  ASSERT_EQ(Record().acknowledged(), claim.generation().id());
+  EXPECT_TRUE(absl::IsAborted(Follow(copy, claim)));
+}
+
+TEST_F(StoreCopies, AControllerOnACopyLeavesAPublishToTheNextOne) {
+  RestartController(*level);
+  const pb::Claim claim = *Stage(cluster, Model(3));
+  Pass(12s);
+  EXPECT_THAT(waiting.status().message(), HasSubstr("staged through another --store"));
+  RestartController(*store);
+  EXPECT_EQ(Follow(cluster, claim), absl::OkStatus());
+}
+
+TEST_F(StoreCopies, AControllerOnACopyThatIsBehindSaysSoAndMarksNothing) {
+  const size_t objects = behind->List("")->size();
+  ASSERT_TRUE(cluster.ChangeTakedowns({.added = {7}}).ok());
+  RestartController(*behind);
+  Pass(30s);
+  EXPECT_THAT(waiting.status().message(), HasSubstr("this store lacks generation 2"));
+  EXPECT_EQ(Record().acknowledged_takedowns(), 0);
+  EXPECT_EQ(behind->List("")->size(), objects);
+}
+
+TEST_F(StoreCopies, NothingIsWrittenToOrLearntFromANewClustersStore) {
+  driver.reset();
+  const pb::Claim claim = *Stage(cluster, Model(3));
+  RestartController(*store);
+  Pass(1s);
+  GiveStoreToAnotherCluster();
+  ASSERT_TRUE(catalog.WriteMarker({.takedowns = 5}).ok());
+  const size_t objects = store->List("")->size();
+  Pass(30s);
+  EXPECT_THAT(waiting.status().message(), HasSubstr("etcd belongs to cluster"));
+  EXPECT_FALSE(absl::IsAborted(cluster.Withdraw(claim, "timed out")));
+  EXPECT_EQ(Record().takedowns(), 0);
+  EXPECT_EQ(store->List("")->size(), objects);
+}
+
+TEST_F(StoreCopies, AcceptAndDrainRefuseAnotherClustersStore) {
+  GiveStoreToAnotherCluster();
+  for (const absl::Status& status :
+       {cluster.Accept({}).status(), cluster.Drain({"0a"}), cluster.Undrain({"0a"})})
+    EXPECT_THAT(status.message(), HasSubstr("etcd belongs to cluster"));
+}
+
+TEST_F(StoreCopies, RecoverRefusesACopyThatIsAheadOfTheControllersStore) {
+  ASSERT_TRUE(StoreLayout(*level).WriteMarker({{9, Record().floor().manifest()}, 0}).ok());
+  etcd->values[keys::kLeader] = "controller#1";
+  EXPECT_THAT(Through(level).Recover().status().message(), HasSubstr("have not found them in theirs"));
+  EXPECT_EQ(Record().floor().id(), 2);
+}
+
+TEST_F(StoreCopies, TheOwnStoreMayLoseItsClaimsOrItsMarkers) {
+  for (uint64_t model = 3; const char* lost : {StoreLayout::kClaims, StoreLayout::kFloors}) {
+    Drop(*store, lost);
+    EXPECT_EQ(Publish(model), absl::OkStatus()) << lost;
+    EXPECT_EQ(Record().floor().id(), model++);
+  }
+}
+
+TEST_F(StoreCopies, AStoreThatWasSetBackIsAdoptedOnRequest) {
+  RestartController(*behind);
+  Operator set_back = Through(behind);
+  EXPECT_THAT(set_back.Recover(/*adopt_store=*/true)->problems,
+              testing::ElementsAre(HasSubstr("genpin rollback --to 1")));
+  EXPECT_EQ(Follow(set_back, Stage(set_back, Model(3))), absl::OkStatus());
+  EXPECT_EQ(Record().floor().id(), 3);
+}
+
+}  // namespace
+}  // namespace genpin

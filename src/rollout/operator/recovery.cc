@@ -1,0 +1,113 @@
+// The Operator's part in rebuilding the record from the store.
+#include <ranges>
+
+#include "base/status.h"
+#include "rollout/operator/operator.h"
+#include "rollout/record/own_store.h"
+#include "rollout/record/stored_history.h"
+#include "rollout/record/takedown_log.h"
+
+namespace genpin {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kPollInterval = 200ms;
+// A controller looks at its store every 10 s, and one that cannot gives way after as long.
+constexpr Duration kPatienceWithControllers = 30s;
+
+absl::StatusOr<bool> IsWhole(const StoreLayout& catalog, const GenerationKey& generation) {
+  const absl::StatusOr<pb::Manifest> manifest = catalog.ReadManifest(generation.manifest);
+  const absl::Status status = manifest.ok() ? catalog.CheckFilesStored(*manifest) : manifest.status();
+  if (!IsLost(status)) RETURN_IF_ERROR(status);
+  return status.ok();
+}
+
+// Going back is left to the operator: nodes that run may well hold the floor's files.
+absl::StatusOr<std::string> WhatTheFloorLacks(const StoreLayout& catalog, const GenerationKey& floor) {
+  if (floor.id == 0) return "";
+  ASSIGN_OR_RETURN(const bool whole, IsWhole(catalog, floor));
+  if (whole) return "";
+  const std::string lack = absl::StrCat("The store lacks files of generation ", floor.id,
+                                        ", so a node that does not have them cannot serve. ");
+  ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog.ListMarkers());
+  for (const Fence& marker : markers | std::views::reverse) {
+    if (marker.floor.id == 0) continue;
+    ASSIGN_OR_RETURN(const bool usable, IsWhole(catalog, marker.floor));
+    if (!usable) continue;
+    return absl::StrCat(lack, "The newest whole one is ", marker.floor.id, ": run `genpin rollback --to ",
+                        marker.floor.id, "`, or publish.");
+  }
+  return lack + "No generation in it is whole: publish one.";
+}
+
+absl::StatusOr<std::string> WhatTheListLacks(const StoreLayout& catalog, uint64_t version) {
+  const absl::Status status = TakedownLog(catalog).CheckComplete(version);
+  if (status.ok()) return "";
+  if (!IsLost(status)) return status;
+  return absl::StrCat("The store lacks part of takedown list ", version,
+                      ", so a gateway that does not have it refuses requests. Give the whole list to "
+                      "`genpin takedown replace`.");
+}
+
+// A copy of a running store may have a generation's marker and nothing else of it.
+absl::Status RestoreClaims(const StoreLayout& catalog, const std::vector<pb::HistoryEntry>& history) {
+  for (const pb::HistoryEntry& entry : history) {
+    if (HasServed(entry)) RETURN_IF_ERROR(catalog.RestoreServed(entry.claim()));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status Operator::AwaitCatchUp(const Fence& stored) {
+  for (const Instant began = environment_->Now();; environment_->Sleep(kPollInterval)) {
+    ASSIGN_OR_RETURN(const ClusterState state, ReadState());
+    if (!state.record.ok() || state.leader.empty() || FenceOf(*state.record).Covers(stored))
+      return absl::OkStatus();
+    RETURN_IF_ERROR(CheckOwnStore(catalog(), *state.record));
+    if (environment_->Now() - began < kPatienceWithControllers) continue;
+    return absl::FailedPreconditionError(absl::StrCat(
+        "this store has generation ", stored.floor.id, " and takedown list ", stored.takedowns,
+        ", and the controllers have not found them in theirs, so nothing was changed; check --store"));
+  }
+}
+
+absl::StatusOr<Recovery> Operator::Recover(bool adopt_store) {
+  ASSIGN_OR_RETURN(const pb::ClusterConfig config, catalog().ReadConfig());
+  if (adopt_store) {
+    ASSIGN_OR_RETURN(const pb::Record record, ReadRecord());
+    RETURN_IF_ERROR(CheckSameCluster(record, config));
+    RETURN_IF_ERROR(RestoreClaims(catalog(), {record.history().begin(), record.history().end()}));
+    RETURN_IF_ERROR(catalog().WriteMarker(FenceOf(record)));
+  }
+  // A takedown without a marker was never acknowledged, and may be one that gateways cannot read.
+  ASSIGN_OR_RETURN(const Fence fence, catalog().ReadFence());
+  RETURN_IF_ERROR(AwaitCatchUp(fence));
+  ASSIGN_OR_RETURN(const std::vector<pb::HistoryEntry> history, ReadStoredHistory(catalog()));
+  Recovery recovery;
+  const auto rebuild = [&](const std::optional<std::string>& value) -> absl::StatusOr<pb::Record> {
+    absl::StatusOr<pb::Record> record = value ? ParseRecord(*value) : NewRecord(config);
+    if (absl::IsDataLoss(record.status())) record = NewRecord(config);
+    RETURN_IF_ERROR(record.status());
+    RETURN_IF_ERROR(CheckCurrentStore(catalog(), *record));
+    CatchUp(*record, fence);
+    MergeHistory(history, *record);
+    record->set_epoch(environment_->Random());
+    return record;
+  };
+  ASSIGN_OR_RETURN(recovery.record, Swap(rebuild));
+
+  // The record is rebuilt, whatever becomes of these.
+  const auto note = [&](const absl::StatusOr<std::string>& lack) {
+    const std::string text =
+        lack.value_or(absl::StrCat("The store could not be checked: ", lack.status().message()));
+    if (!text.empty()) recovery.problems.push_back(text);
+  };
+  if (const absl::Status status = RestoreClaims(catalog(), history); !status.ok()) note(status);
+  note(WhatTheFloorLacks(catalog(), KeyOf(recovery.record.floor())));
+  note(WhatTheListLacks(catalog(), recovery.record.takedowns()));
+  return recovery;
+}
+
+}  // namespace genpin
