@@ -173,8 +173,8 @@ absl::Status RolloutCommand::Await(Operator& cluster, const pb::Claim& claim) {
   absl::Status status = await(deadline_);
   if (!absl::IsCancelled(status)) return status;
   {
- const StoreDeadline bound(kStoreGrace);
-  status = cluster.Withdraw(claim, absl::StrCat("was withdrawn, since --timeout ran out", waiting_for));
+    const StoreDeadline bound(kStoreGrace);
+    status = cluster.Withdraw(claim, absl::StrCat("was withdrawn, since --timeout ran out", waiting_for));
   }
   RETURN_IF_ERROR(status);
   // It cannot be taken back, and a pipeline should not be told of a failure that is about to serve.

@@ -7,8 +7,8 @@
 #include "absl/log/globals.h"
 #include "absl/log/initialize.h"
 #include "commands/cli/command.h"
-#include "commands/cli/standard_streams.h"
 #include "commands/cli/options.h"
+#include "commands/cli/standard_streams.h"
 #include "search/tower/child.h"
 
 namespace genpin {
