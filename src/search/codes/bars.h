@@ -11,19 +11,19 @@
 
 namespace genpin {
 
-// An answer of n items is under the floor only if over n / 20 of the best n + m are lost, whichever m ids it
-// excludes. By Markov's inequality, that has 20 (1 + m / n) times the chance that a given item is lost.
+// No fewer items are searched for. A shorter answer is the head of one this long.
 inline constexpr size_t kLeastAnswer = 200;
-// This is that chance in a first round, which excludes fewer than n.
-inline constexpr double kGuaranteedMissChance = 2e-8;
-// Where the choice of a look may depend on the rotation, each look has this share of it, for so many ids.
 inline constexpr size_t kMostExcluded = 10'000;
-inline constexpr double kMostAnswers = 1 + (double{kMostExcluded} / kLeastAnswer);
-inline constexpr double kAnyLookShare = 1.1e-11 / kGuaranteedMissChance;
+// An answer of n items is under the floor only if over n / 20 of the best n + m are lost, whichever m ids it
+// excludes. By Markov's inequality, that has at most m + 19 times the chance that a given item is lost.
+// This is that chance in a first round, which excludes fewer than kLeastAnswer.
+inline constexpr double kGuaranteedMissChance = 3.6e-9;
+// Where the choice of a look may depend on the rotation, each look has this share of it.
+inline constexpr double kAnyLookShare = 1.1e-12 / kGuaranteedMissChance;
 // The sieve may lose an item with this share of a look's chance, besides.
 inline constexpr double kSieveShare = 0.05;
-static_assert(20 * kGuaranteedMissChance * (1 + kSieveShare) *
-                  (2 + (kMostAnswers * kLooks.size() * kAnyLookShare)) <
+static_assert(kGuaranteedMissChance * (1 + kSieveShare) *
+                  ((kLeastAnswer - 1 + 19) + ((kMostExcluded + 19) * kLooks.size() * kAnyLookShare)) <
               1e-6);
 
 // The free numbers of the bound. Any positive ones keep it true, and good ones make it tight.

@@ -27,9 +27,9 @@ void FindStarts(const float* needs, size_t count, const QueryRoundings& queries,
     const auto load = [&](const float* values) HWY_ATTR { return hn::LoadN(kFloats, values + i, count - i); };
     const auto slack =
         hn::MulAdd(load(queries.errors), hn::Set(kFloats, tile.longest), hn::Set(kFloats, tile.error));
-    const auto least = hn::Mul(
-        hn::Mul(hn::NegMulAdd(slack, load(queries.slacks), load(needs)), load(queries.inverse_scales)),
-        hn::Set(kFloats, 1 / tile.scale));
+    const auto least = hn::Mul(hn::Mul(hn::NegMulAdd(slack, hn::Set(kFloats, queries.slack), load(needs)),
+                                       load(queries.inverse_scales)),
+                               hn::Set(kFloats, 1 / tile.scale));
     const Ints product =
         hn::FloorInt(hn::Clamp(least, hn::Set(kFloats, -kBeyond), hn::Set(kFloats, kBeyond)));
     const Ints bias = hn::Mul(hn::LoadN(kInts, queries.sums + i, count - i), hn::Set(kInts, kRowBias));

@@ -32,12 +32,12 @@ struct TileRounding {
   float longest = 0;  // as rounded
 };
 
-// Each is by query.
+// Each array is by query.
 struct QueryRoundings {
   const float* inverse_scales;
   const float* errors;  // the length of the difference
   const int32_t* sums;  // of the bytes
-  const float* slacks;  // the share of the worst rounding that is allowed for
+  float slack;          // the share of the worst rounding that is allowed for
 };
 
 // The share that is three standard deviations, where rounding errors do not line up.

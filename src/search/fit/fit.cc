@@ -86,6 +86,8 @@ void Time(const LocalSearch& search, double held, MatrixView users, pb::Calibrat
 
 absl::StatusOr<pb::Calibration> FitSearch(const Path& directory, std::span<const float> user_vectors,
                                           const FitOptions& options, const Progress& progress) {
+  if (!(options.mean_recall >= 0 && options.mean_recall < 1))
+    return absl::InvalidArgumentError("--mean-recall must be a number under 1");
   constexpr std::string_view kStep = "Fitting the search";
   progress(kStep, 0);
   ASSIGN_OR_RETURN(const pb::IndexDescription index, ReadIndexDescription(directory));
@@ -109,7 +111,10 @@ absl::StatusOr<pb::Calibration> FitSearch(const Path& directory, std::span<const
     held += static_cast<double>(shard->items().size());
   held /= static_cast<double>(index.items());
   progress(kStep, 0.5);
-  if (options.mean_recall > 0) FitScannedShare(search, held, users, settings);
+  if (options.mean_recall > 0 && !FitScannedShare(search, held, users, settings)) {
+    search = {};
+    return FitSearch(directory, user_vectors, {}, progress);
+  }
   Time(search, held, users, calibration);
   progress(kStep, 1);
   return calibration;

@@ -12,7 +12,7 @@ namespace genpin {
 
 struct FitOptions {
   bool exact = false;
-  float mean_recall = 0;  // in place of the guarantee; under 1
+  float mean_recall = 0;  // in place of the guarantee, if the users are shown to get it
 };
 
 // Fits the search of the index in `directory` to `user_vectors` [users, dim], and times it on them.

@@ -65,7 +65,7 @@ float UsualEndLevel(const Searcher& searcher, std::span<const Query> queries, fl
 
 }  // namespace
 
-void FitScannedShare(LocalSearch& search, double held, MatrixView users, pb::SearchSettings& settings) {
+bool FitScannedShare(LocalSearch& search, double held, MatrixView users, pb::SearchSettings& settings) {
   std::vector<Query> queries(std::min<size_t>(users.rows(), kMostUsers));
   for (size_t i = 0; i < queries.size(); ++i)
     queries[i].vector = RowOf(users, i * users.rows() / queries.size());
@@ -99,6 +99,7 @@ void FitScannedShare(LocalSearch& search, double held, MatrixView users, pb::Sea
         std::sqrt((missed - missed.mean()).square().mean() / static_cast<double>(missed.size()));
     return missed.mean() + (kErrors * error) <= kAllowedShareOfMisses * (1 - settings.mean_recall());
   };
+  if (!suffices(1)) return false;
   float too_little = kLeastShare;
   float enough = 1;
   for (int i = 0; i < kHalvings; ++i) {
@@ -106,6 +107,7 @@ void FitScannedShare(LocalSearch& search, double held, MatrixView users, pb::Sea
     (suffices(between) ? enough : too_little) = between;
   }
   adopt(enough);
+  return true;
 }
 
 }  // namespace genpin

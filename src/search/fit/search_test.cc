@@ -129,7 +129,8 @@ TEST_F(SearchTest, TheBarsKeepOneInAMillionForAnyExclusions) {
     return ids;
   }();
   for (const auto& [excluded, looks] : {std::pair<size_t, size_t>(199, 1), {10'000, kLooks.size()}}) {
-    const double chance = 1e-6 * 10 / static_cast<double>((200 + excluded) * looks);
+    // One lost item puts a page of 19 under the floor.
+    const double chance = 1e-6 / static_cast<double>((19 + excluded) * looks);
     std::vector<Query> queries = QueriesOf(users_);
     for (Query& query : queries) query.excluded = std::span(unknown).first(excluded);
     const auto job =
@@ -303,6 +304,67 @@ TEST_F(SearchTest, EveryInstructionSetServesWhatAnyOtherLoaded) {
     hwy::SetSupportedTargetsForTest(0);
     ExpectNoMiss(own, QueriesOf(users_));
   }
+}
+
+// Embeddings with a raw attribute before them, which users ignore.
+std::pair<Matrix, Matrix> WithAttribute(float scale, Eigen::Index user_count) {
+  Matrix items = Gaussians(60'000, 8, 21) * Gaussians(8, 128, 22) / 32;
+  items.col(0).setZero();
+  Matrix users = UsersOf(items, user_count);
+  items.col(0) = scale * Gaussians(items.rows(), 1, 23) / 11;
+  return {std::move(items), std::move(users)};
+}
+
+TEST_F(SearchTest, AMeanRecallThatTheSampleCannotShowIsKeptByTheGuarantee) {
+  EXPECT_EQ(TestIndex(items_, {.users = users_, .mean_recall = 0.99}).settings.mean_recall(), 0);
+}
+
+TEST(Search, AMeanRecallHoldsWhereOneCoordinateDwarfsTheRest) {
+  const auto [items, users] = WithAttribute(10'000, 300);
+  TestIndex index(items, {.users = users, .mean_recall = 0.97});
+  const auto exact = index.Search(QueriesOf(users), nullptr, SearchBatch::Mode::kExact);
+  size_t missed = 0;
+  for (size_t i = 0; const TestIndex::Result& result : index.Search(QueriesOf(users))) {
+    const float least = exact[i++].scores.back();
+    missed += std::ranges::count_if(result.scores, [&](float score) { return score < least; });
+  }
+  EXPECT_LT(missed, 0.03 * 200 * 300);
+}
+
+TEST(Search, WhatAMeanRecallLosesDoesNotDependOnTheBatch) {
+  const auto [items, users] = WithAttribute(3000, 300);
+  TestIndex index(items, {.shards = 1, .users = users, .mean_recall = 0.8});
+  ASSERT_GT(index.settings.mean_recall(), 0);
+  const auto together = index.Search(QueriesOf(users));
+  size_t differing = 0;
+  for (size_t i = 0; const TestIndex::Result& alone : index.SearchSingly(QueriesOf(users)))
+    differing += alone.ids != together[i++].ids ? 1 : 0;
+  EXPECT_EQ(differing, 0);
+}
+
+TEST(Search, AMeanRecallMustBeANumberInItsRange) {
+  for (const float mean_recall : {NAN, -1.F, 1.F})
+    EXPECT_TRUE(absl::IsInvalidArgument(
+        FitSearch("nowhere", {}, {.mean_recall = mean_recall}, [](auto...) {}).status()));
+}
+
+TEST_F(SearchTest, AZeroVectorIsCheapWhicheverCoordinateIsConstant) {
+  for (const float constant : {0.F, 50.F}) {
+    Matrix items = items_;
+    items.col(0).setConstant(constant);
+    TestIndex index(items, {});
+    const Matrix zero = Matrix::Zero(1, items.cols());
+    ExpectNoMiss(index, QueriesOf(zero));
+    EXPECT_LT(index.cost.scanned.exact, items.rows() / 10) << constant;
+  }
+}
+
+TEST_F(SearchTest, AZeroVectorGetsTheItemsThatSuitTheMostUsers) {
+  Matrix items = items_;
+  items.topRows(300).col(7).array() += 30;
+  TestIndex index(items, {});
+  const Matrix zero = Matrix::Zero(1, items.cols());
+  EXPECT_THAT(index.Search(QueriesOf(zero))[0].ids, testing::Each(testing::Lt(TestIndex::IdOf(300))));
 }
 
 TEST(Search, AnyDimensionAndAnySize) {

@@ -5,6 +5,7 @@
 
 #include "base/status.h"
 #include "hwy/contrib/sort/vqsort.h"
+#include "search/plan/tie_breaker.h"
 
 namespace genpin {
 namespace {
@@ -162,7 +163,7 @@ class Sample::Search {
     const float need = Threshold() - base;
     const float no_error = 0;
     std::array<int32_t, kPadding> start;
-    FindStarts({&need, 1}, {&query_->inverse_scale, &no_error, &query_->rounding.sum, &no_error},
+    FindStarts({&need, 1}, {&query_->inverse_scale, &no_error, &query_->rounding.sum, 0},
                {tile.rounding.scale}, start.data());
     const size_t kept =
         TestPairs({tiles().Rows(passed_.tile), ByteWidth(tiles().dim()), &query_->bytes, start.data()},
@@ -212,6 +213,7 @@ Sample::Sample(Rotation rotation, Tiles tiles, const Items& items, float cosine_
     : rotation_(std::move(rotation)),
       tiles_(std::move(tiles)),
       size_(items.size()),
+      tie_breaker_(TieBreaker(items)),
       cosine_spread_(cosine_spread),
       patience_(static_cast<size_t>(kWorthOfAFind * static_cast<float>(catalog_items) / kTileItems)),
       plan_(rotation_.dim(), kMissChance, cosine_spread, {RowCost(tiles_.dim())}) {

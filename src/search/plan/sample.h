@@ -24,6 +24,9 @@ class Sample {
   size_t size() const { return size_; }
   size_t dim() const { return rotation_.dim(); }
 
+  // Of length 1. Items differ along it, and those that suit the most users tend to lie furthest.
+  std::span<const float> tie_breaker() const { return tie_breaker_; }
+
   // For the sample's own rotation, since a threshold must know nothing of the replicas'.
   PreparedQueries Prepare(MatrixView units) const {
     return {units, rotation_, plan_, [](size_t) { return 1; }};
@@ -53,6 +56,7 @@ class Sample {
   size_t size_;
   std::vector<int64_t> ids_;             // by place
   std::vector<const float*> centroids_;  // in tiles_, by run
+  std::vector<float> tie_breaker_;
   float cosine_spread_;
   size_t patience_;
   LookPlan plan_;

@@ -46,7 +46,7 @@ SearchBatch::SearchBatch(const Searcher& searcher, std::span<const Query> querie
       search.caution = Caution::kExact;
     search.length = Normalise(queries[i].vector, units_.row(i).data());
     // A query of length 0 scores every item 0, so the best along any direction are a right answer.
-    if (search.length == 0) units_(i, 0) = 1;
+    if (search.length == 0) std::ranges::copy(searcher.sample().tie_breaker(), units_.row(i).data());
     // Room for what is dropped here. Replicas may not yet know of the latest takedowns.
     const size_t hidden =
         taken_down_ == nullptr ? 0 : std::min<size_t>(taken_down_->size(), kGrowth * search.wanted());

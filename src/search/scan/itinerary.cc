@@ -6,7 +6,7 @@
 
 namespace genpin {
 
-void Party::Add(uint32_t job_number, const ScanJob& job, uint32_t query, float slack) {
+void Party::Add(uint32_t job_number, const ScanJob& job, uint32_t query) {
   const bool exact = job.header(query).caution == Caution::kExact;
   const PreparedQueries::Query& prepared = job.prepared(query);
   const size_t i = size++;
@@ -21,7 +21,6 @@ void Party::Add(uint32_t job_number, const ScanJob& job, uint32_t query, float s
   inverse_scales[i] = prepared.inverse_scale;
   errors[i] = prepared.rounding.error;
   sums[i] = prepared.rounding.sum;
-  slacks[i] = exact ? 1 : slack;
   rotated_bytes[i] = prepared.rotated_bytes;
   sieve_alongs[i] = prepared.sieve.along;
   sieve_acrosses[i] = prepared.sieve.across;
@@ -30,6 +29,7 @@ void Party::Add(uint32_t job_number, const ScanJob& job, uint32_t query, float s
 
 void Itinerary::Start(const Shard& shard, size_t first_run, size_t runs, const Party& party) {
   tiles_ = &shard.tiles();
+  lossy_ = shard.codebook().lossy();
   lagged_ = shard.codebook().lagged();
   party_ = &party;
   ends_differ_ = std::ranges::min(std::span(party.end_levels).first(party.size)) < kLevels;
@@ -82,10 +82,17 @@ void Itinerary::Next(Stop& stop) {
   }
   std::copy_n(keys_.begin(), count_, stop.keys.begin());
   std::copy_n(lengths_.begin(), party_->size, stop.lengths.begin());
-  FindStarts(
-      std::span(needs_).first(party_->size),
-      {party_->inverse_scales.data(), party_->errors.data(), party_->sums.data(), party_->slacks.data()},
-      tiles_->all()[stop.tile].rounding, stop.starts.data());
+  const auto find_starts = [&](const ByQuery<float>& needs, float slack, ByQuery<int32_t>& starts) {
+    FindStarts(std::span(needs).first(party_->size),
+               {party_->inverse_scales.data(), party_->errors.data(), party_->sums.data(), slack},
+               tiles_->all()[stop.tile].rounding, starts.data());
+  };
+  find_starts(needs_, 1, stop.starts);
+  if (!lossy_) return;
+  // A test that may lose an item must not follow the risen threshold, which depends on the batch and on
+  // timing.
+  find_starts(first_needs_, LikelySlack(tiles_->dim()), likely_starts_);
+  for (size_t i = 0; i < party_->size; ++i) stop.starts[i] = std::min(stop.starts[i], likely_starts_[i]);
 }
 
 }  // namespace genpin

@@ -16,8 +16,7 @@ using ByQuery = std::array<T, kMostQueries + kPadding>;
 // The queries of one pass over the runs, from any jobs, laid out for the kernels. What else may differ
 // between queries, such as a mask of items, belongs here.
 struct Party {
-  // `slack` is as in QueryRoundings. An exact query takes all.
-  void Add(uint32_t job_number, const ScanJob& job, uint32_t query, float slack);
+  void Add(uint32_t job_number, const ScanJob& job, uint32_t query);
 
   struct Source {
     uint32_t job;
@@ -36,7 +35,6 @@ struct Party {
   ByQuery<float> inverse_scales;
   ByQuery<float> errors;
   ByQuery<int32_t> sums;
-  ByQuery<float> slacks;
   ByQuery<const int8_t*> rotated_bytes;
   ByQuery<float> sieve_alongs;
   ByQuery<float> sieve_acrosses;
@@ -67,6 +65,7 @@ class Itinerary {
   const Tiles* tiles_ = nullptr;
   const Party* party_ = nullptr;
   bool ends_differ_ = false;
+  bool lossy_ = false;
   bool lagged_ = false;
   size_t next_run_ = 0;
   size_t end_run_ = 0;
@@ -80,6 +79,7 @@ class Itinerary {
   ByQuery<float> first_needs_;
   ByQuery<float> needs_;
   ByQuery<float> lengths_;
+  ByQuery<int32_t> likely_starts_;
 };
 
 }  // namespace genpin

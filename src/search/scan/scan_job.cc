@@ -16,7 +16,8 @@ ScanJob::ScanJob(size_t queries, size_t dim)
       headers_(queries),
       vectors_(queries * dim),
       thresholds_(queries),
-      hits_(queries) {}
+      hits_(queries),
+      last_kept_(queries, INT64_MAX) {}
 
 std::unique_ptr<ScanJob> ScanJob::Parse(std::string_view request, size_t dim) {
   const size_t each = sizeof(QueryHeader) + (dim * sizeof(float));
@@ -51,6 +52,8 @@ void ScanJob::Add(std::span<const Found> found) {
   for (const auto& [query, hit] : found) {
     if (hit.score < threshold(query)) continue;
     std::vector<Hit>& all = hits_[query];
+    // Of equal scores the lowest ids are kept, so this would only be sorted away again.
+    if (hit.score == threshold(query) && hit.id > last_kept_[query]) continue;
     if (all.empty()) all.reserve(kUsualHits);
     all.push_back(hit);
     if (all.size() > MostHits(headers_[query].limit)) Trim(query);
@@ -63,6 +66,7 @@ void ScanJob::Trim(size_t query) {
   if (all.size() <= limit) return;
   KeepBest(all, limit);
   thresholds_[query].store(all.back().score, std::memory_order_relaxed);
+  last_kept_[query] = all.back().id;
 }
 
 std::string ScanJob::Reply() {

@@ -59,6 +59,7 @@ class ScanJob {
   std::vector<std::atomic<float>> thresholds_;
   absl::Mutex mutex_;
   std::vector<std::vector<Hit>> hits_ ABSL_GUARDED_BY(mutex_);
+  std::vector<int64_t> last_kept_ ABSL_GUARDED_BY(mutex_);  // the id of the hit that set the threshold
 };
 
 }  // namespace genpin

@@ -37,12 +37,11 @@ class Scanner::Pipeline {
     kernels_ = RowKernelsHere();
     stats_ = {};
     found_.resize(std::max(found_.size(), jobs.size()));
-    const float slack = shard.codebook().lossy() ? LikelySlack(shard.dim()) : 1;
     plan_ = &shard.codebook().plan();
     for (uint32_t job = 0; job < jobs.size(); ++job) {
       jobs[job]->Prepare(shard);
       if (party_.size + jobs[job]->size() > kMostQueries) Pass(first_run, runs);
-      for (uint32_t query = 0; query < jobs[job]->size(); ++query) party_.Add(job, *jobs[job], query, slack);
+      for (uint32_t query = 0; query < jobs[job]->size(); ++query) party_.Add(job, *jobs[job], query);
     }
     if (party_.size > 0) Pass(first_run, runs);
     return stats_;
