@@ -20,22 +20,29 @@ namespace {
 namespace ssl = boost::asio::ssl;
 using ReadFiles = std::function<absl::StatusOr<TlsFiles>(const TlsFiles& in_use)>;
 
-std::vector<absl::Time> Expiries(const std::string& pem) {
+// Of those that signed `signed_one`, if it is given.
+std::vector<absl::Time> Expiries(const std::string& pem, X509* signed_one = nullptr) {
   const OpenSslPtr<STACK_OF(X509)> certs = ParseCertificates(pem);
   std::vector<absl::Time> expiries;
   for (int i = 0; i < sk_X509_num(certs.get()); ++i) {
+    const X509* const cert = sk_X509_value(certs.get(), i);
+    if (signed_one != nullptr && X509_verify(signed_one, X509_get0_pubkey(cert)) != 1) continue;
     tm time{};
-    ASN1_TIME_to_tm(X509_get0_notAfter(sk_X509_value(certs.get(), i)), &time);
+    ASN1_TIME_to_tm(X509_get0_notAfter(cert), &time);
     expiries.push_back(absl::FromTM(time, absl::UTCTimeZone()));
   }
+  ERR_clear_error();
   return expiries;
 }
 
+// While an authority is being replaced, its file holds both. The one in use counts where that is known.
 absl::Time FirstExpiry(const TlsFiles& files) {
   std::vector<absl::Time> expiries = Expiries(files.cert);
-  // While an authority is being replaced, its file holds both.
-  expiries.push_back(std::ranges::max(Expiries(files.authority)));
-  if (!files.client_authority.empty()) expiries.push_back(std::ranges::max(Expiries(files.client_authority)));
+  const OpenSslPtr<X509> top(sk_X509_pop(ParseCertificates(files.cert).get()));
+  for (const auto& roots :
+       {Expiries(files.authority, top.get()), Expiries(files.authority), Expiries(files.client_authority)}) {
+    if (!roots.empty()) expiries.push_back(std::ranges::max(roots));
+  }
   return std::ranges::min(expiries);
 }
 

@@ -221,6 +221,15 @@ TEST_F(TlsTest, TheClientsAuthorityCountsTowardsTheExpiry) {
               HasSubstr("expires"));
 }
 
+TEST_F(TlsTest, ANewRootBesideTheOneInUseEndsNoWarning) {
+  fs::copy(Root() / "closed/node", Root() / "changing");
+  const Path roots = Root() / "changing/ca.pem";
+  Reissue(roots, "closed/authority/cluster",
+          [](X509* cert) { X509_gmtime_adj(X509_getm_notAfter(cert), 86400); });
+  CHECK_OK(WriteFileAtomically(roots, *ReadFile(roots) + *ReadFile(Root() / "other/node/ca.pem")));
+  EXPECT_THAT(CheckExpiry(**TlsClientContext(As("changing"))).message(), HasSubstr("expires"));
+}
+
 TEST_F(TlsTest, BadFilesAreNamed) {
   const Path broken = Root() / "broken";
   const auto problem = [&] { return TlsServerContext(As("broken"), Audience::kMembers).status().ToString(); };
