@@ -39,7 +39,8 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     std::vector<Ask*> replacements;  // share its shards out among them
     size_t uncovered = 0;            // of those
     bool pending = false;
-    bool covered = false;  // by its answer, or by all its replacements
+    bool covered = false;     // by its answer, or by all its replacements
+    uint64_t connection = 0;  // of the link
     Instant sent;
     Instant overdue;
     std::optional<Frame> answer;
@@ -72,12 +73,21 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
 
   void Replace(Ask& ask, Instant now) {
     std::vector<const ReplicaLink*> tried;
+    std::vector<const ReplicaLink*> reconnected;  // These get a second try, in case the fault lay on the way.
     for (const Ask* earlier = &ask; earlier != nullptr; earlier = earlier->parent) {
       // One that refused because some of the shards have moved may be the only copy of the others.
       const bool moved = earlier->link && !earlier->pending &&
                          !std::ranges::includes(earlier->link->ShardsOf(lane_.NameOf(round_), round_.shards),
                                                 earlier->shards);
-      if (earlier->link && !moved) tried.push_back(earlier->link.get());
+      if (!earlier->link || moved) continue;
+      const ReplicaLink* const link = earlier->link.get();
+      const bool again =
+          link->connection() != earlier->connection && std::ranges::count(reconnected, link) == 0;
+      (again ? reconnected : tried).push_back(link);
+    }
+    // Such work waits so long for each copy that they would be found silent one by one.
+    if (ask.pending && round_.priority != Priority::kOrdinary) {
+      for (const auto& copy : lane_.RoutesFor(round_).CopiesOf(ask.shards[0])) copy->Probe();
     }
     std::vector<Routes::Share> shares = lane_.RoutesFor(round_).Divide(ask.shards, tried, now);
     const auto frames =
@@ -111,6 +121,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
 
   void Send(Ask& ask, Instant now) {
     ask.pending = true;
+    ask.connection = ask.link->connection();
     ++pending_;
     ask.sent = BootClock::now();
     // Work that waits behind other work has no usual latency.

@@ -41,6 +41,7 @@ void ReplicaLink::Update(const ReplicaEntry& entry) {
 }
 
 void ReplicaLink::Connect() {
+  ++connection_;
   channel_ = Channel::Connect(context_.io, entry_.frame_address,
                               {.tls = context_.tls,
                                .budget = context_.budget,
@@ -55,24 +56,36 @@ void ReplicaLink::OnClose(const absl::Status& status) {
   LOG_IF_EVERY_N_SEC(WARNING, (greeted_ || failures_ == 0) && !draining_, 0.05)
       << "no connection to replica " << entry_.name << " at " << entry_.frame_address << " ("
       << status.message() << "); using the other copies of its shards";
-  Disconnect();
+  // A firewall may have reset it, and then the replica is as ready as before.
+  Disconnect(/*redial=*/absl::IsUnavailable(status) && greeted_ && !draining_ &&
+             !std::exchange(redialled_, true));
 }
 
-void ReplicaLink::Disconnect() {
+void ReplicaLink::Probe() {
+  if (greeted_ && sent_.empty()) Ping();
+}
+
+void ReplicaLink::Disconnect(bool redial) {
   if (channel_) std::exchange(channel_, nullptr)->Close();
   greeted_ = draining_ = suspected_ = silent_ = false;
   quiet_upkeeps_ = 0;
   account_.Forgive();
   holdings_.clear();
-  upkeeps_until_retry_ = failures_ = std::min(failures_ + 1, kQuietLimit);
   ++context_.changes;
-  for (const auto& [id, sent] : std::exchange(sent_, {})) {
+  const std::map<uint32_t, Sent> failed = std::exchange(sent_, {});
+  if (redial) {
+    Connect();
+  } else {
+    upkeeps_until_retry_ = failures_ = std::min(failures_ + 1, kQuietLimit);
+  }
+  for (const auto& [id, sent] : failed) {
     if (sent.on_reply) sent.on_reply(nullptr);
   }
 }
 
 void ReplicaLink::Upkeep() {
   account_.Age();
+  redialled_ = false;
   if (!channel_) {
     if (--upkeeps_until_retry_ <= 0) Connect();
     return;

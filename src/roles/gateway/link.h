@@ -41,8 +41,10 @@ class ReplicaLink {
   const ReplicaEntry& entry() const { return entry_; }
   // Takes a newer entry with the same address.
   void Update(const ReplicaEntry& entry);
-  // Fails what is under way.
-  void Disconnect();
+  // Fails what is under way. With `redial`, its callbacks find a new connection on its way.
+  void Disconnect(bool redial = false);
+  // Tells its present connection from the earlier ones.
+  uint64_t connection() const { return connection_; }
   // Drops its callbacks uncalled, since they may be all that keeps their exchange, and so this link, alive.
   void Abandon() { sent_.clear(); }
   // Call every kUpkeepPeriod.
@@ -64,6 +66,8 @@ class ReplicaLink {
   // Whether it has left an inquiry unanswered from one upkeep to the next. A busy replica answers those at
   // once.
   bool silent() const { return silent_; }
+  // Gives an idle link something to answer, so that its silence would show.
+  void Probe();
   Account& account() { return account_; }
   // How far it is behind, or zero. One that is about to stop counts as just behind, and a silent one as last.
   Duration Arrears(Instant now) const;
@@ -103,11 +107,13 @@ class ReplicaLink {
   ReplicaEntry entry_;
 
   std::shared_ptr<Channel> channel_;
+  uint64_t connection_ = 0;
+  bool redialled_ = false;  // since the last upkeep
   bool greeted_ = false;
   bool draining_ = false;
   bool suspected_ = false;
   bool silent_ = false;
-  int failures_ = 0;  // connections in a row that never got a greeting, or have ended
+  int failures_ = 0;  // connections in a row that have ended, but for one that is redialled at once
   // Counted in upkeeps and not in time, so that our own pause is not taken for the replica's.
   int quiet_upkeeps_ = 0;  // while it owes a reply
   int upkeeps_until_retry_ = 0;

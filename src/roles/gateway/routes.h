@@ -29,6 +29,7 @@ class Routes {
 
   // Whether it has a copy that is not silent.
   bool Heard(uint32_t shard) const;
+  const Copies& CopiesOf(uint32_t shard) const { return sets_[set_of_shard_[shard]]; }
   size_t unreachable_shards() const { return unreachable_; }
   // Whether rounds wait for a few shards whose copies are all silent.
   bool Stalled() const;

@@ -122,6 +122,7 @@ class ScatterTest : public testing::Test {
     const Instant now = BootClock::now();
     scatter_->Submit({.key = kKey,
                       .shards = shards_,
+                      .priority = priority_,
                       .request = Request(number),
                       .queries = 1,
                       .skipped = skipped_,
@@ -156,6 +157,7 @@ class ScatterTest : public testing::Test {
   }
 
   uint32_t shards_ = 1;
+  Priority priority_ = Priority::kOrdinary;
   std::vector<uint32_t> skipped_;
   prometheus::Registry registry_;
   GatewayMetrics metrics_{registry_};
@@ -221,6 +223,40 @@ TEST_F(ScatterTest, FailsOverWhenAReplicaDiesOrRepliesBadly) {
   shards_ = 4;
   AskUntilTried(dying);
   AskUntilTried(garbling);
+}
+
+TEST_F(ScatterTest, ACopyWhoseConnectionIsResetIsDialledAndAskedAgain) {
+  std::atomic<bool> resets = false;
+  const FakeReplica replica([&](Frame& reply, Channel& channel) {
+    if (IsScan(reply) && resets.exchange(false)) channel.Close();
+    return true;
+  });
+  Start({&replica});
+  ASSERT_TRUE(Complete());
+  resets = true;
+  EXPECT_TRUE(Complete());
+}
+
+TEST_F(ScatterTest, ACopyThatEveryScanBreaksIsAskedOnlyTwice) {
+  const FakeReplica replica([](Frame& reply, Channel& channel) {
+    if (IsScan(reply)) channel.Close();
+    return true;
+  });
+  Start({&replica});
+  EXPECT_FALSE(Complete());
+  EXPECT_LE(replica.scans(), 2);
+}
+
+TEST_F(ScatterTest, CopiesThatFallSilentTogetherAreFoundWithoutAScanForEach) {
+  std::atomic<bool> silent = false;
+  std::deque<FakeReplica> replicas;
+  std::vector<const FakeReplica*> all(12);
+  for (const FakeReplica*& one : all) one = &replicas.emplace_back([&](Frame&, Channel&) { return !silent; });
+  Start(all);
+  for (const FakeReplica* one : all) AskUntilTried(*one);
+  silent = true;
+  priority_ = Priority::kCostly;
+  EXPECT_EQ(Ask(seconds(3)).missing, std::vector<uint32_t>{0});
 }
 
 TEST_F(ScatterTest, GetsPastTwoReplicasThatDoNotAnswer) {
