@@ -47,3 +47,5 @@ The table of pings is from a probe. The product's own pings were not measured.
 
 What comes from `malloc` is still freed: ONNX Runtime's copy of a tower's dense weights, the parsed copy of a tower in a single file, and a
 few bytes an item while a shard is coded. So is the last part of each block, under 2 MiB. A large table in external data, as in the reference tower, lies in `Pages`.
+
+Since [B105](bugs/B105-live-shards-as-cache.md) the next `Pages` no longer moves the spare pages in. It frees each one just before it takes a new one.

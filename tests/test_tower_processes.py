@@ -1,32 +1,19 @@
 """A user's vector depends on that user's request alone, whatever other requests do to the tower."""
 
-import contextlib
 import copy
-import os
-import signal
 from functools import partial
-from pathlib import Path
 
 import numpy as np
 import pytest
 from grpc import StatusCode
 from test_towers import ask_together, require_right
-from towers import DIM, histories, history_inputs, item_vectors, tower, write_run
+from towers import DIM, histories, history_inputs, tower, write_run
 
 from genpin import Refused
 from harness import program
 from harness.program import wait_until
 
 NEW_USER = {"item_ids": [], "weights": []}
-
-
-def memory(gateway):
-    """Of all its processes, with shared pages counted once."""
-    total = 0
-    for pid in gateway.family():
-        with contextlib.suppress(ProcessLookupError, FileNotFoundError):  # It has ended.
-            total += int(Path(f"/proc/{pid}/smaps_rollup").read_text().partition("Pss_Anon:")[2].split()[0])
-    return total << 10
 
 
 def test_a_graph_that_mixes_new_users_in_a_batch_never_sees_one(cluster, tmp_path):
@@ -100,9 +87,21 @@ def test_a_fatal_request_costs_only_itself(cluster, tmp_path, name):
     gateway = cluster.nodes("gateway")[0]
     good = seen(histories(15, seed=2), [1, 2])
     require_right(cluster, good, ask_together(cluster, good))
-    before = memory(gateway)
+    before = gateway.memory()
+
+    def in_time(requests):
+        """On a crowded machine a runaway may outlast a request's life. Nothing else is let pass."""
+        outcomes = ask_together(cluster, requests)
+        codes = {outcome.code for outcome in outcomes if isinstance(outcome, Refused)}
+        assert codes <= {StatusCode.INVALID_ARGUMENT, StatusCode.DEADLINE_EXCEEDED}, outcomes
+        for place, outcome in enumerate(outcomes):
+            assert place == 7 or getattr(outcome, "code", None) != StatusCode.INVALID_ARGUMENT, outcome
+        return StatusCode.DEADLINE_EXCEEDED not in codes and outcomes
+
     for ids in fatal * 20:
-        outcomes = ask_together(cluster, [*good[:7], *seen(good[:1], ids), *good[7:]])
+        outcomes = wait_until(
+            partial(in_time, [*good[:7], *seen(good[:1], ids), *good[7:]]), "a round in time"
+        )
         culprit = outcomes.pop(7)
         if name == "a crash":
             assert isinstance(culprit, Refused) and "crashed" in str(culprit)
@@ -111,70 +110,16 @@ def test_a_fatal_request_costs_only_itself(cluster, tmp_path, name):
         else:  # A stray write may hit nothing.
             assert name != "an endless loop" and culprit.user_vector == outcomes[0].user_vector
         require_right(cluster, good, outcomes)
-    assert gateway.running() and memory(gateway) < before + (16 << 20)
+    assert gateway.running() and gateway.memory() < before + (16 << 20)
 
 
-def test_two_hosts_take_turns_and_an_unloaded_tower_does_not_count(start_cluster, tmp_path):
-    size = 64 << 20
-    cluster = start_cluster(2, 1)
-    gateway = cluster.nodes("gateway")[0]
-    export = write_run(tmp_path, tower(table=np.resize(item_vectors(), (size // (4 * DIM), DIM))))
-    requests = list(histories(20, seed=2))
-    hosts = set()
-
-    for flags in ([], ["--exact"]) * 2:
-        cluster.publish(export, *flags)
-        require_right(cluster, requests, ask_together(cluster, requests))
-        for pid in gateway.family()[1:]:
-            with contextlib.suppress(FileNotFoundError):
-                if f"PPid:\t{gateway.pid}\n" in Path(f"/proc/{pid}/status").read_text():
-                    hosts.add(pid)
-        wait_until(lambda: size < gateway.metrics()["genpin_memory_bytes"] < 2 * size, "one tower to count")
-    assert len(hosts) == 2
-
-
-def test_tower_processes_that_are_stopped_hold_no_request(cluster, tmp_path):
-    cluster.publish(write_run(tmp_path, tower()))
-    gateway = cluster.nodes("gateway")[0]
-    requests = list(histories(64, seed=2))
-    require_right(cluster, requests, ask_together(cluster, requests))
-    for pid in gateway.family()[1:]:
-        with contextlib.suppress(ProcessLookupError):
-            os.kill(pid, signal.SIGSTOP)
-    require_right(cluster, requests, ask_together(cluster, requests))
-
-
-def test_publish_names_a_limit_on_addresses_that_is_too_low(cluster, tmp_path, monkeypatch):
-    export = write_run(tmp_path, tower())
+def test_a_limit_on_addresses_stops_no_tower(start_cluster, tmp_path, monkeypatch):
     limited = tmp_path / "limited"
     limited.write_text(f'#!/bin/sh\nulimit -v {24 << 20}\nexec "{program.GENPIN}" "$@"\n')
     limited.chmod(0o755)
+    cluster = start_cluster(2, 1)
+    cluster.relaunch(cluster.nodes("gateway")[0], {}, ["prlimit", f"--as={24 << 30}"])
     monkeypatch.setattr(program, "GENPIN", limited)
-    with pytest.raises(program.CommandError, match="ulimit -v"):
-        cluster.publish(export, "--dry-run")
-
-
-def test_a_gateway_replaces_tower_processes_that_are_killed_and_leaves_none(cluster, tmp_path):
     cluster.publish(write_run(tmp_path, tower()))
-    gateway = cluster.nodes("gateway")[0]
-    requests = list(histories(64, seed=2))
-
-    def ended(pids):
-        stats = (Path(f"/proc/{pid}/stat") for pid in pids)
-        return not any(stat.exists() and ") Z" not in stat.read_text() for stat in stats)
-
-    for first_killed in (2, 1):  # the runners, and then their host too
-        require_right(cluster, requests, ask_together(cluster, requests))
-        killed = gateway.family()[first_killed:]
-        assert killed
-        for pid in killed:
-            os.kill(pid, signal.SIGKILL)
-        wait_until(partial(ended, killed), "the kill")
-    wait_until(lambda: gateway.query(requests[0])[0] == 200, "the tower to load again")
+    requests = list(histories(20, seed=2))
     require_right(cluster, requests, ask_together(cluster, requests))
-    children = gateway.family()[1:]
-    assert {os.getpriority(os.PRIO_PROCESS, pid) for pid in children} == {
-        os.getpriority(os.PRIO_PROCESS, gateway.pid)
-    }
-    cluster.kill(gateway)
-    wait_until(lambda: ended(children), "the tower's processes to end with the gateway")

@@ -11,7 +11,6 @@ import pytest
 import towers
 from grpc import StatusCode
 from onnx.reference import ReferenceEvaluator
-from test_tower_processes import memory as family_memory
 from test_towers import ask_together, matrix, require_right
 from towers import DIM, histories, history_inputs, tower, write_run
 
@@ -203,7 +202,7 @@ def test_the_manifest_holds_the_peak_of_loading(start_cluster, tmp_path, single_
         ]
         return sum(value[field] - value["RssFile"] for value in values) << 10
 
-    before, family_before = memory("VmRSS"), family_memory(gateway)
+    before, family_before = memory("VmRSS"), gateway.memory()
     cluster.publish(export)
     (manifest,) = (cluster.directory / "store").glob("*/manifests/*")
     recorded = int(json.loads(manifest.read_text())["tower_load_bytes"])
@@ -212,4 +211,4 @@ def test_the_manifest_holds_the_peak_of_loading(start_cluster, tmp_path, single_
     requests = list(histories(20, seed=2))
     require_right(cluster, requests, ask_together(cluster, requests))
     # The weights are counted, and the processes that run the tower have no copy.
-    assert size / 2 < family_memory(gateway) - family_before < 1.5 * size
+    assert size / 2 < gateway.memory() - family_before < 1.5 * size

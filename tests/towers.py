@@ -93,3 +93,15 @@ def rename(export, run):
     onnx.helper.set_model_props(model, {"training_run": run})
     onnx.save(model, export.tower)
     (export.directory / "training_run.txt").write_text(run)
+
+
+def dense_tower(megabytes, seed=0):
+    """With so many weights that every run computes with, in matrices of 512 KiB."""
+    rng, width = np.random.default_rng(seed), (512 << 10) // (4 * DIM)
+    body, weights = "h0 = Identity(pooled)", {}
+    for i in range(megabytes):
+        weights[f"a{i}"] = (rng.standard_normal((DIM, width)) / 100).astype(np.float32)
+        weights[f"b{i}"] = (rng.standard_normal((width, DIM)) / 3000).astype(np.float32)
+        body += f" x{i} = MatMul(h{i}, a{i}) y{i} = Tanh(x{i}) z{i} = MatMul(y{i}, b{i})"
+        body += f" h{i + 1} = Add(h{i}, z{i})"
+    return tower(f"{body} user_vector = Identity(h{megabytes})", **weights)

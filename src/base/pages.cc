@@ -20,6 +20,7 @@
 namespace genpin {
 namespace {
 
+constexpr size_t kLeastPage = 4 << 10;
 constexpr size_t kHugePage = 2 << 20;
 constexpr size_t kPiece = 256 << 10;  // hashed while it is still in the cache
 
@@ -29,7 +30,7 @@ class SparePages {
   void Put(std::span<std::byte> pages) {
     madvise(pages.data(), pages.size(), MADV_FREE);
     const absl::MutexLock lock(mutex_);
-    // They come out in rising order, so the kernel joins their mappings again.
+    // They come out in rising order, so that unmapping them splits no mapping.
     for (size_t end = pages.size(); end > 0; end -= kHugePage) pages_.push_back(&pages[end - kHugePage]);
   }
 
@@ -76,13 +77,13 @@ absl::StatusOr<Pages> Pages::Allocate(size_t bytes) {
   const std::span aligned = pages.mapping_.subspan(-reinterpret_cast<uintptr_t>(address) % kHugePage, bytes);
   const std::span huge = WholeHugePages(aligned);
   madvise(huge.data(), huge.size(), MADV_HUGEPAGE);
-  // Each moves by itself, so that blocks of any size make up blocks of any other.
+  // The kernel hands out first what it got back last. A spare page is not simply written to again, because it
+  // would stay on the kernel's list of cached files, and so pass for free memory.
   for (size_t offset = 0; offset < huge.size(); offset += kHugePage) {
     std::byte* const spare = Spare().Take();
     if (spare == nullptr) break;
-    if (mremap(spare, kHugePage, kHugePage, MREMAP_MAYMOVE | MREMAP_FIXED, &huge[offset]) == MAP_FAILED)
-      return NoMemory(bytes);
-    std::memset(&huge[offset], 0, kHugePage);  // a write also takes it back from the kernel
+    munmap(spare, kHugePage);
+    for (size_t page = 0; page < kHugePage; page += kLeastPage) huge[offset + page] = {};
   }
   pages.bytes_ = aligned;
   return pages;
@@ -109,8 +110,11 @@ Pages::~Pages() {
   Spare().Put(huge);
 }
 
-uint64_t PrivateMemory() {
+absl::StatusOr<uint64_t> PrivateMemory() {
   std::ifstream sums("/proc/self/smaps_rollup");
+  if (!sums)
+    return absl::UnavailableError(
+        absl::StrCat("cannot tell how much memory is in use: ", std::strerror(errno)));
   uint64_t anonymous = 0;
   uint64_t lazily_free = 0;
   for (std::string word; sums >> word;) {

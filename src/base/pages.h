@@ -14,9 +14,9 @@ namespace genpin {
 
 // Zeroed memory that starts on a page boundary. Where it is large, it lies in huge pages.
 //
-// Those are never unmapped, since a virtual machine that frees a gigabyte may stop its network for a tenth of
-// a second (journal/keeping-memory.md). They wait for the next Pages, and the kernel may take them if it
-// must.
+// Those are freed only as the next Pages takes as many, since a virtual machine that frees a gigabyte and
+// leaves it unused may stop its network for a tenth of a second (journal/keeping-memory.md). Until then the
+// kernel may take them if it must.
 class Pages {
  public:
   Pages() = default;
@@ -33,13 +33,22 @@ class Pages {
 };
 
 // This process's memory that the kernel cannot take back, as it can cached files and waiting pages.
-uint64_t PrivateMemory();
+absl::StatusOr<uint64_t> PrivateMemory();
 
-// What this process's children hold for it, in bytes.
-inline std::atomic<uint64_t>& ChildrenMemory() {
-  static std::atomic<uint64_t> bytes = 0;
-  return bytes;
-}
+// What one child holds for this process, in bytes, for as long as this lives. Thread-safe.
+class ChildMemory {
+ public:
+  static uint64_t OfAll() { return all; }
+
+  ~ChildMemory() { Set(0); }
+  void Set(uint64_t bytes) {
+    if (bytes_ != bytes) all += bytes - bytes_.exchange(bytes);
+  }
+
+ private:
+  static inline std::atomic<uint64_t> all = 0;
+  std::atomic<uint64_t> bytes_ = 0;
+};
 
 // A private copy of a whole file, which nothing that happens to the disk can change. DATA_LOSS if the
 // SHA-256 of the bytes that were copied is not `sha256`.

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <vector>
@@ -35,6 +36,19 @@ TEST(Pages, FreedOnesMakeUpOthersOfAnySize) {
   EXPECT_EQ(std::ranges::count(larger.bytes(), std::byte{0}), 32 * kMiB);
 }
 
+// Only a new page leaves the kernel's list of cached files, where it has put the freed ones.
+TEST(Pages, FreedOnesAreExchangedForNewOnes) {
+  const auto faults = [] {
+    rusage usage{};
+    getrusage(RUSAGE_THREAD, &usage);
+    return usage.ru_minflt;
+  };
+  Filled(128 * kMiB, std::byte{1});
+  const int64_t before = faults();
+  const Pages again = Pages::Allocate(128 * kMiB).value();
+  EXPECT_GE(faults() - before, 64);
+}
+
 TEST(Pages, ReusedOnesAreZeroedAndKeepWhatIsWritten) {
   std::vector<Pages> held(3);
   for (size_t round = 0; round < 20; ++round) {
@@ -49,12 +63,12 @@ TEST(Pages, ReusedOnesAreZeroedAndKeepWhatIsWritten) {
 
 TEST(Pages, OnlyThoseInUseCountAsPrivateMemory) {
   for (int round = 0; round < 2; ++round) {
-    const uint64_t before = PrivateMemory();
+    const uint64_t before = PrivateMemory().value();
     Pages pages = Filled(64 * kMiB, std::byte{1});
-    const uint64_t holding = PrivateMemory();
+    const uint64_t holding = PrivateMemory().value();
     EXPECT_GT(holding, before + (60 * kMiB));
     pages = {};
-    EXPECT_LT(PrivateMemory(), holding - (60 * kMiB));
+    EXPECT_LT(PrivateMemory().value(), holding - (60 * kMiB));
   }
 }
 

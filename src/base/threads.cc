@@ -24,6 +24,7 @@ namespace {
 
 double given_cores = 0;
 thread_local std::optional<Background> background_here;
+thread_local bool yielding = false;
 
 // A turn of 0 is the kernel's default.
 void Schedule(uint32_t policy, int32_t nice, uint64_t turn_ns) {
@@ -112,8 +113,9 @@ void ParallelFor(size_t count, absl::FunctionRef<void(size_t)> body, size_t thre
   };
   std::vector<std::jthread> others;
   for (size_t i = 1; i < std::min(count, threads); ++i) {
-    others.emplace_back([&work, inherited = background_here] {
+    others.emplace_back([&work, inherited = background_here, low = yielding] {
       background_here = inherited;
+      yielding = low;
       work();
     });
   }
@@ -125,6 +127,7 @@ size_t BackgroundShare() { return (CoreCount() + 3) / 4; }
 void EnterBackground(Background background) {
   Foreground();
   background_here = std::move(background);
+  yielding = true;
   // Not SCHED_IDLE, which gets a 300th of a busy core and which a thread cannot leave.
   constexpr int32_t kNicer = 10;
   Schedule(SCHED_BATCH, Niceness() + kNicer, 0);
@@ -133,9 +136,15 @@ void EnterBackground(Background background) {
   syscall(SYS_ioprio_set, kWhoProcess, 0, kLowestBestEffort);
 }
 
-void InForeground(absl::FunctionRef<void()> body) { background_here ? Foreground().Do(body) : body(); }
+void AtOwnPriority(Background work, absl::FunctionRef<void()> body) {
+  std::optional<Background> before = std::exchange(background_here, std::move(work));
+  body();
+  background_here = std::move(before);
+}
 
-bool InBackground() { return background_here.has_value(); }
+void InForeground(absl::FunctionRef<void()> body) { yielding ? Foreground().Do(body) : body(); }
+
+bool InBackground() { return yielding; }
 
 bool BackgroundCancelled() { return background_here && background_here->cancelled(); }
 

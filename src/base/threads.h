@@ -43,11 +43,13 @@ struct Background {
 // Makes the calling thread, and the threads it starts, yield CPU and disk to serving. Each still gets a tenth
 // of a core that it shares with a busy thread. Permanent.
 void EnterBackground(Background background);
+// Calls `body`, which keeps its priority, but has the threads of such work and can be cancelled as that.
+void AtOwnPriority(Background work, absl::FunctionRef<void()> body);
 // Calls `body` on a thread that has not entered the background, and waits. A process that it starts has the
 // priority of serving.
 void InForeground(absl::FunctionRef<void()> body);
 bool InBackground();
-// ParallelTry asks before each piece. Never true outside background work.
+// ParallelTry asks before each piece. Never true outside those two kinds of work.
 bool BackgroundCancelled();
 
 // How idle this process's CPUs are, where work of low priority counts as idle. Thread-safe.

@@ -70,6 +70,16 @@ class Node:
         stats = [self._stat(Path(f"/proc/{pid}")) for pid in self.family()]
         return sum(int(ticks) for stat in stats for ticks in stat[11:15]) / os.sysconf("SC_CLK_TCK")
 
+    def memory(self) -> int:
+        """The bytes of its family that the kernel cannot take back, with shared pages counted once."""
+        total = 0
+        for pid in self.family():
+            with contextlib.suppress(ProcessLookupError, FileNotFoundError):  # It has ended.
+                lines = Path(f"/proc/{pid}/smaps_rollup").read_text().splitlines()[1:]
+                kib = {name: int(size) for name, size, _ in map(str.split, lines)}
+                total += kib.get("Pss_Anon:", 0) - kib.get("LazyFree:", 0)
+        return total << 10
+
     def command(self) -> list[str]:
         return Path(f"/proc/{self.pid}/cmdline").read_text().split("\0")[:-1]
 

@@ -58,7 +58,7 @@ double SameAnswers(const Tower& tower, const pb::Manifest& manifest) {
     if (std::ranges::all_of(known.user_vector(), [](float value) { return value == 0; })) return false;
     // Shorten fills in the features that the request lacks.
     *known.mutable_request() = tower.Shorten(known.request(), known.request().item_ids_size());
-    return tower.Gives(std::move(known));
+    return tower.Gives(std::move(known)).value_or(false);
   });
   return static_cast<double>(same) / std::max(1, manifest.tower_answers_size());
 }

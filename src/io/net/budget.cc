@@ -19,7 +19,7 @@ uint64_t NowMs() { return BootClock::now().time_since_epoch() / std::chrono::mil
 }  // namespace
 
 bool Account::HasRoom() const {
-  return (4 * bytes_.load(std::memory_order_relaxed)) + budget_->bytes() < budget_->options().bytes;
+  return (4 * bytes_.load(std::memory_order_relaxed)) + budget_->bytes() < budget_->allowed();
 }
 
 void Account::Add(uint64_t bytes, uint64_t byte_times) {
@@ -73,10 +73,10 @@ OpenAccount Budget::Open(Account::Post post) {
 }
 
 void Budget::Add(int64_t bytes) {
-  const bool pressed = (bytes_ += bytes) > static_cast<int64_t>(options_.bytes / 2);
+  const bool pressed = (bytes_ += bytes) > static_cast<int64_t>(allowed() / 2);
   if (bytes < 0 || !pressed) return;
   growth_ += bytes;
-  if (growth_ < options_.bytes / kRankings) return;
+  if (growth_ < allowed() / kRankings) return;
   growth_ = 0;
   const Accounts costliest = TakeCostliest();
   Evict(costliest, Eviction::kMemory);
@@ -102,7 +102,7 @@ Budget::Accounts Budget::TakeCostliest() {
   }
   std::ranges::sort(holdings, {}, &Holding::byte_ms);
   Accounts taken;
-  for (; total > options_.bytes / 2; holdings.pop_back()) {
+  for (; total > allowed() / 2; holdings.pop_back()) {
     total -= holdings.back().bytes;
     evicted_.insert(open_.extract(taken.emplace_back(holdings.back().account)));
   }

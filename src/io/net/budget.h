@@ -114,6 +114,9 @@ class Budget : public std::enable_shared_from_this<Budget> {
   size_t bytes() const { return std::max<int64_t>(bytes_.load(std::memory_order_relaxed), 0); }
   size_t connections() const { return sockets_; }
   const Options& options() const { return options_; }
+  // Of `options().bytes`, for now.
+  void AllowOnly(size_t bytes) { allowed_ = std::min(bytes, options_.bytes); }
+  size_t allowed() const { return allowed_.load(std::memory_order_relaxed); }
 
  private:
   friend class Account;
@@ -127,6 +130,7 @@ class Budget : public std::enable_shared_from_this<Budget> {
   void Evict(const Accounts& accounts, Eviction why) const;
 
   Options options_;
+  std::atomic<size_t> allowed_ = options_.bytes;
   std::atomic<int64_t> bytes_ = 0;
   std::atomic<size_t> growth_ = 0;  // since the accounts were last ranked
   std::atomic<size_t> sockets_ = 0;

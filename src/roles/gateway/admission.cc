@@ -58,6 +58,7 @@ void Admission::Step(const Signs& signs) {
   queueing_ = inside_ + (youngest == Duration::max() ? Duration() : youngest);
   steps_without_news_ = news ? 0 : steps_without_news_ + 1;
   Steer(std::max(signs.least, queueing_));
+  window_ = std::min(window_, std::max(kLeastWindow, static_cast<double>(signs.most_in_flight)));
   Judge(signs.waiting);
 }
 

@@ -36,9 +36,10 @@ class Admission {
   // Notes how long work that has started spent in queues.
   void Observe(Duration queueing);
   struct Signs {
-    bool waiting = false;  // some work waits for room
-    bool stalled = false;  // the work in flight waits for a silent shard
-    Duration least{};      // that the queueing delay counts as
+    bool waiting = false;               // some work waits for room
+    bool stalled = false;               // the work in flight waits for a silent shard
+    Duration least{};                   // that the queueing delay counts as
+    size_t most_in_flight = kMostWork;  // that there is memory for
   };
   // Call every kStep.
   void Step(const Signs& signs);

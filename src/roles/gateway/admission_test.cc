@@ -218,5 +218,15 @@ TEST(Admission, WorkIsBoundedBehindASilentShard) {
   EXPECT_GE(cluster.Run(1000, 300, 0).refused, 300'000 - static_cast<int>(Admission::kMostWork));
 }
 
+TEST(Admission, ASilentShardWidensTheWindowOnlyAsFarAsThereIsMemory) {
+  Admission admission;
+  size_t in_flight = 0;
+  for (int step = 0; step < 100; ++step) {
+    admission.Step({.waiting = true, .stalled = true, .most_in_flight = 3000});
+    for (; admission.HasRoom() && admission.Admit(1, {}); ++in_flight) admission.Start(1);
+  }
+  EXPECT_EQ(in_flight, 3000);
+}
+
 }  // namespace
 }  // namespace genpin

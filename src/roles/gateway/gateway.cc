@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <optional>
+#include <thread>
 #include <utility>
 
+#include "base/pause.h"
 #include "base/status.h"
 #include "base/threads.h"
 #include "io/tls/asio.h"
@@ -11,14 +13,18 @@
 #include "roles/gateway/generation.h"
 #include "roles/gateway/live_trial.h"
 #include "roles/gateway/request_path.h"
-#include "roles/node/allocator.h"
 #include "roles/node/memory.h"
+#include "search/tower/session.h"
+#include "search/tower/spawn.h"
 
 namespace genpin {
 namespace {
 
 // A larger call would fill the ordinary window by itself, and every other client would wait behind it.
 constexpr size_t kLargestOrdinaryCall = 256;
+
+// How soon requests follow a change in the memory that they may take.
+constexpr Duration kRoomInterval = std::chrono::milliseconds(100);
 
 // Each lane sends frames of its own to every replica, so there are no more than it takes to copy the bytes.
 size_t LaneCount() { return std::min<size_t>((CoreCount() + 7) / 8, 4); }
@@ -73,6 +79,16 @@ class Pipeline final : public CandidateSource {
     Enter(call, ordinary_, costly_);
   }
 
+  // For the requests in flight. Thread-safe.
+  void LimitMemory(uint64_t bytes) {
+    const std::shared_ptr<const Resident> serving = node_.Find(node_.floor(), 0);
+    if (serving == nullptr) return;
+    // A typical request's hits and answer, and a few copies of its vector.
+    const uint64_t each = (4 << 10) + (16 * static_cast<const GatewayGeneration&>(*serving).searcher->dim());
+    ordinary_.intake.LimitWindow(bytes / 3 * 2 / each);
+    costly_.intake.LimitWindow(bytes / 3 / each);
+  }
+
  private:
   RequestPath LivePath(Priority priority, Intake& intake) {
     return {node_,   [this] { return node_.PinFloor(); }, intake, priority, scatter_, &audit_, metrics_,
@@ -117,7 +133,9 @@ class Pipeline final : public CandidateSource {
 
 class RunningGateway final : public Gateway {
  public:
-  absl::Status Start(const NodeOptions& options) {
+  absl::Status Start(NodeOptions options) {
+    RETURN_IF_ERROR(PrepareForTowerHosts());
+    options.free_idle_memory = EndIdleTowerProcesses;
     ASSIGN_OR_RETURN(tls_, TlsClientContext(options.security));
     ASSIGN_OR_RETURN(
         node_,
@@ -129,6 +147,10 @@ class RunningGateway final : public Gateway {
                                                  .ready = [this] { return node_->Ready(); },
                                                  .memory_limit = MemoryLimit(options.memory_limit)},
                                                 *pipeline_, registry_));
+    sharing_ = std::jthread([this](const std::stop_token& stop) {
+      do ShareRoom(node_->room());
+      while (Pause(stop, kRoomInterval));
+    });
     return absl::OkStatus();
   }
 
@@ -137,18 +159,29 @@ class RunningGateway final : public Gateway {
   }
 
  private:
+  // What the generations leave goes in equal parts to the towers' runs, the requests in flight and the
+  // clients.
+  void ShareRoom(MemoryRoom room) {
+    const uint64_t part = room.for_requests / 3;
+    // Each worker, and the trial, may have a runner of each of two towers.
+    LimitTowerRuns(part, 2 * (CoreCount() + 1));
+    pipeline_->LimitMemory(part);
+    // Connections are closed once they hold half of their budget.
+    frontend_->LimitClientMemory(std::min(2 * part, room.limit / 4));
+  }
+
   prometheus::Registry registry_;
   GatewayMetrics metrics_{registry_};
   TlsContext tls_;
   std::unique_ptr<Node> node_;
   std::optional<Pipeline> pipeline_;
-  std::unique_ptr<Frontend> frontend_;  // goes first, and drains while the pipeline still runs
+  std::unique_ptr<Frontend> frontend_;  // drains while the pipeline still runs
+  std::jthread sharing_;
 };
 
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<Gateway>> Gateway::Start(const NodeOptions& options) {
-  PrepareProcessForFrames();
   AskForShortTurns();
   auto gateway = std::make_unique<RunningGateway>();
   RETURN_IF_ERROR(gateway->Start(options));

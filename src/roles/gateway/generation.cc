@@ -1,6 +1,8 @@
 #include "roles/gateway/generation.h"
 
 #include "base/status.h"
+#include "search/format/description.h"
+#include "search/tower/session.h"
 
 namespace genpin {
 
@@ -18,8 +20,11 @@ absl::StatusOr<std::unique_ptr<Resident>> GatewayGeneration::Load(const LocalGen
                                                       loaded->searcher->dim(), "; publish a matching pair"));
   }
   loaded->mean_recall = files.manifest.calibration().settings().mean_recall();
+  loaded->bytes = loaded->tower->session()->resident_bytes() + SampleLoadBytes(files.manifest.index());
   return loaded;
 }
+
+absl::Status GatewayGeneration::Health() const { return tower->session()->Health(); }
 
 Round GatewayGeneration::PlanRound(const Pin& pin, SearchBatch& search, std::vector<uint32_t> skipped,
                                    size_t unreachable) {

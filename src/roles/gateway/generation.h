@@ -19,6 +19,8 @@ struct GatewayGeneration : Resident {
     return static_cast<const GatewayGeneration&>(*pin.generation);
   }
 
+  absl::Status Health() const override;
+
   // The next round of `search`, without its priority, times and callback.
   static Round PlanRound(const Pin& pin, SearchBatch& search, std::vector<uint32_t> skipped,
                          size_t unreachable);

@@ -142,7 +142,8 @@ void Intake::Step() {
     admission_.Step(
         {.waiting = !waiting_.empty(),
          .stalled = options_.stalled(),
-         .least = options_.ahead == nullptr ? Duration() : options_.ahead->queueing_.load() * 3 / 2});
+         .least = options_.ahead == nullptr ? Duration() : options_.ahead->queueing_.load() * 3 / 2,
+         .most_in_flight = most_in_flight_});
     queueing_ = admission_.queueing();
     const Instant now = BootClock::now();
     for (Group& group : waiting_) {

@@ -59,6 +59,8 @@ class Intake {
   void Finish(size_t work);
   // Notes how long a round spent in queues.
   void Observe(Duration queueing);
+  // To the work that there is memory for.
+  void LimitWindow(size_t work) { most_in_flight_ = work; }
 
  private:
   struct Group {
@@ -85,6 +87,7 @@ class Intake {
   boost::asio::io_context& clock_;
   const Options options_;
   std::atomic<Duration> queueing_{};
+  std::atomic<size_t> most_in_flight_ = Admission::kMostWork;
 
   absl::Mutex mutex_;
   Admission admission_ ABSL_GUARDED_BY(mutex_);

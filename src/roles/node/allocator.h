@@ -3,17 +3,27 @@
 #include <malloc.h>
 
 #include <algorithm>
+#include <atomic>
+#include <bit>
 #include <climits>
 #include <cstdint>
 
+#include "base/threads.h"
+
 namespace genpin {
 
-// Call once, at the start of a gateway or a replica.
-inline void PrepareProcessForFrames() {
-  // Frames of up to megabytes come and go all the time. By default the allocator would give that memory
-  // back to the kernel each time, and fault it in again page by page.
+// Frames of up to megabytes come and go all the time. By default the allocator would give that memory back to
+// the kernel each time, and fault it in again page by page. But each thread's heap keeps its own, which no
+// other thread can free. So together they keep no more than an eighth of `spare`.
+inline void KeepFreedMemory(uint64_t spare) {
+  constexpr uint64_t kLeast = 128 << 10;
+  constexpr uint64_t kMost = 32 << 20;
+  static std::atomic<uint64_t> kept = 0;
+  const uint64_t threads = (2 * CoreCount()) + 8;
+  const uint64_t each = std::bit_floor(std::clamp(spare / 8 / threads, kLeast, kMost));
+  if (kept.exchange(each) == each) return;
   mallopt(M_MMAP_THRESHOLD, 8 << 20);
-  mallopt(M_TRIM_THRESHOLD, 32 << 20);
+  mallopt(M_TRIM_THRESHOLD, static_cast<int>(each));
 }
 
 // Call once, at the start of a replica. Hits are allocated by whichever thread finds them, and an arena keeps

@@ -8,6 +8,7 @@
 #include "absl/strings/str_format.h"
 #include "base/pause.h"
 #include "base/status.h"
+#include "base/threads.h"
 #include "rollout/manifest/manifest.h"
 
 namespace genpin {
@@ -148,7 +149,8 @@ absl::Status Fetch::Stream(const pb::FetchOrder& order, const std::string& diges
     (from_store ? node.metrics.bytes_from_store : node.metrics.bytes_from_peers)
         .Increment(static_cast<double>(bytes.size()));
     RETURN_IF_ERROR(sink(bytes));
-    interrupted_ = !Wanted() || !AwaitTurn(from_store, bytes.size(), stop) || stop.stop_requested();
+    interrupted_ = !Wanted() || !AwaitTurn(from_store, bytes.size(), stop) || stop.stop_requested() ||
+                   BackgroundCancelled();
     return interrupted_ ? absl::CancelledError() : absl::OkStatus();
   };
   if (from_store) return node.catalog.store().Read(StoreKey(digest), offset, take);

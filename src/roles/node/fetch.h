@@ -35,6 +35,7 @@ class Fetch {
   bool complete() const { return manifest_ && missing_.empty(); }
   // From then on, the generation holds all of its files that are on the disk.
   bool has_manifest() const { return manifest_.has_value(); }
+  const pb::Manifest& manifest() const { return *manifest_; }
   uint64_t items() const { return manifest_ ? manifest_->index().items() : 0; }
   float mean_recall() const { return manifest_ ? manifest_->calibration().settings().mean_recall() : 0; }
   // Of the manifest and of this node's files.

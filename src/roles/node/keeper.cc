@@ -8,6 +8,7 @@
 #include "absl/log/log.h"
 #include "base/random_delay.h"
 #include "base/threads.h"
+#include "roles/node/allocator.h"
 #include "roles/node/memory.h"
 
 namespace genpin {
@@ -17,7 +18,8 @@ using namespace std::chrono_literals;
 
 // How often the files of a resident generation are looked at.
 constexpr Duration kIdle = 3s;
-// While a copy waits for time to pass: for its retry, or for the patience with the controller to end.
+// While a copy waits for time to pass: for its retry, or for the patience with the controller to end. And on
+// a gateway, whose tower may be lost.
 constexpr Duration kWaitingPoll = 500ms;
 constexpr Duration kFreePoll = 20ms;
 // Far longer than a request lives. After it, the next load goes ahead if both fit in memory.
@@ -38,6 +40,7 @@ Keeper::Keeper(Fetch::Sources sources, DataDirectory& directory, Loader loader)
       means_{.sources = std::move(sources),
              .loader = std::move(loader),
              .clean_disk = std::bind_front(&Keeper::CleanDisk, this)},
+      first_memory_(AnonymousMemory()),
       thread_([this](const std::stop_token& stop) {
         while (!stop.stop_requested()) {
           if (const Duration pause = Step(stop); pause > 0s) node_.wakeups.keeper.Wait(stop, pause);
@@ -47,9 +50,24 @@ Keeper::Keeper(Fetch::Sources sources, DataDirectory& directory, Loader loader)
 // A container can be resized while it runs.
 void Keeper::FollowMemoryLimit() {
   const uint64_t limit = MemoryLimit(node_.options.memory_limit);
-  uint64_t loaded = 0;
-  for (const LocalCopy& copy : std::views::values(copies_)) loaded += copy.resident_bytes();
-  node_.scan_memory = ScanMemory(loaded, limit);
+  uint64_t held = first_memory_;
+  for (const Leaving& leaving : leaving_) held += leaving.generation->bytes;
+  for (const LocalCopy& copy : std::views::values(copies_))
+    held += copy.resident() ? copy.resident()->bytes : 0;
+  // Requests make way for a load, unless it would not fit even so.
+  for (const LocalCopy& copy : std::views::values(copies_)) {
+    if (!copy.resident() && CheckFits(copy.load_bytes(), held, limit).ok()) held += copy.load_bytes();
+  }
+  limit_ = limit;
+  request_memory_ = RequestMemory(held, limit);
+  node_.scan_memory = ScanMemory(held, limit);
+  // The next generation is likely to be like the serving one.
+  uint64_t in_rollout = first_memory_;
+  for (const LocalCopy& copy : std::views::values(CopiesOf(node_.serving.floor())))
+    in_rollout += copy.load_bytes() + (copy.resident() ? copy.resident()->bytes : copy.load_bytes());
+  KeepFreedMemory(RequestMemory(std::max(held, in_rollout), limit) - RequestMemory(limit, limit));
+
+  if (limit < means_.memory_limit) node_.options.free_idle_memory();
   if (std::exchange(means_.memory_limit, limit) == limit) return;
   node_.status.SetMemoryLimit(limit);
   node_.metrics.memory_limit.Set(static_cast<double>(limit));
@@ -57,6 +75,7 @@ void Keeper::FollowMemoryLimit() {
 }
 
 Duration Keeper::Step(const std::stop_token& stop) {
+  DropLost();
   FollowMemoryLimit();
   const ClusterView::Snapshot heard = node_.view.Read();
   if (heard.cluster_id.empty()) return kIdle;
@@ -100,7 +119,15 @@ Duration Keeper::Step(const std::stop_token& stop) {
     Work(*copy, stop, [&] { copy->Advance(stop); });
     return 0s;
   }
-  return Unfinished() || !leaving_.empty() ? kWaitingPoll : kIdle;
+  return node_.gateway() || Unfinished() || !leaving_.empty() ? kWaitingPoll : kIdle;
+}
+
+void Keeper::DropLost() {
+  for (LocalCopy& copy : std::views::values(copies_)) {
+    // Little is left of it to wait for.
+    if (auto lost = copy.TakeIfLost())
+      leaving_.push_back({std::move(lost), BootClock::now() - kFreePatience});
+  }
 }
 
 void Keeper::Follow(const ClusterView::Snapshot& heard) {
@@ -189,16 +216,24 @@ bool Keeper::FreeOne() {
   return true;
 }
 
-// Work yields to serving unless it is urgent, and ends early if it becomes so or its generation is withdrawn.
-// A thread cannot get its priority back, hence a new one each time.
+// Work ends early if its generation is withdrawn. Unless it is urgent it yields to serving, and also ends if
+// it becomes urgent or the serving generation is lost. A thread cannot get its priority back, hence a new one
+// each time.
 void Keeper::Work(const LocalCopy& copy, const std::stop_token& stop, absl::FunctionRef<void()> work) {
-  const auto urgent = [&] { return !copy.resident() && node_.view.Read().Urgent(copy.key().id); };
-  if (urgent()) return work();
-  const auto cancelled = [&] {
-    return stop.stop_requested() || urgent() || node_.view.Read().Wanted(copy.key().id) != copy.key();
+  const auto urgent = [&, loading = !copy.resident()] {
+    return loading && node_.view.Read().Urgent(copy.key().id);
   };
+  const auto withdrawn = [&] {
+    return stop.stop_requested() || node_.view.Read().Wanted(copy.key().id) != copy.key();
+  };
+  const auto threads = [&](size_t wanted) {
+    return [&copy, wanted] { return std::min(wanted, copy.most_threads()); };
+  };
+  if (urgent()) return AtOwnPriority({.threads = threads(CoreCount()), .cancelled = withdrawn}, work);
+  const std::shared_ptr<const Resident> serving = node_.serving.Find(node_.serving.floor(), 0);
+  const auto cancelled = [&] { return withdrawn() || urgent() || (serving && !serving->Health().ok()); };
   const std::jthread yielding([&] {
-    EnterBackground({.cancelled = cancelled});
+    EnterBackground({.threads = threads(BackgroundShare()), .cancelled = cancelled});
     work();
   });
 }

@@ -2,6 +2,7 @@
 // shard in (local_copy.h) or lets it go.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -21,6 +22,9 @@ class Keeper {
  public:
   Keeper(Fetch::Sources sources, DataDirectory& directory, Loader loader);
 
+  // Any thread may ask.
+  MemoryRoom room() const { return {limit_, request_memory_}; }
+
  private:
   // No longer listed, but requests may still hold it, and until `hidden_at` find it.
   struct Leaving {
@@ -32,6 +36,7 @@ class Keeper {
   // Does one thing, and returns how long there is nothing more to do.
   Duration Step(const std::stop_token& stop);
   void FollowMemoryLimit();
+  void DropLost();
   void Follow(const ClusterView::Snapshot& heard);
   std::ranges::subrange<Copies::iterator> CopiesOf(uint64_t id);
   // The generation's most pressing copy, of those that are resident or of those that are not. May be null.
@@ -54,6 +59,9 @@ class Keeper {
   std::set<uint64_t> room_made_for_;
   std::vector<Leaving> leaving_;
   Instant rest_until_;
+  const uint64_t first_memory_;  // of the process, with nothing loaded
+  std::atomic<uint64_t> limit_ = UINT64_MAX;
+  std::atomic<uint64_t> request_memory_ = UINT64_MAX;
   std::jthread thread_;
 };
 

@@ -69,6 +69,8 @@ absl::Status LocalCopy::Step(const std::stop_token& stop) {
   if (learnt) {
     items_ = fetch_->items();
     mean_recall_ = fetch_->mean_recall();
+    load_bytes_ = MemoryToLoad(fetch_->manifest(), shard_);
+    scratch_ = ScratchToLoad(fetch_->manifest().index(), shard_);
   }
   // Fetch the rest, from where the controller says.
   if (!fetch_->complete()) {
@@ -100,13 +102,14 @@ absl::Status LocalCopy::Step(const std::stop_token& stop) {
 }
 
 absl::Status LocalCopy::Load(const LocalGeneration& files) {
-  memory_ = MemoryToLoad(files.manifest, shard_);
+  sized_ = true;
   state_ = State::FETCHED;
   RETURN_IF_ERROR(CheckMemory());
   Report(State::LOADING);
   ASSIGN_OR_RETURN(std::unique_ptr<Resident> generation, means_.loader(files));
   generation->key = key_;
   generation->shard = files.shard;
+  if (generation->bytes == 0) generation->bytes = load_bytes_;
   resident_ = std::move(generation);
   node_.serving.Add(resident_);
   node_.metrics.loads.Increment();
@@ -115,9 +118,25 @@ absl::Status LocalCopy::Load(const LocalGeneration& files) {
 }
 
 absl::Status LocalCopy::CheckMemory() {
-  absl::Status fits = CheckFitsNow(memory_, means_.memory_limit);
-  short_of_memory_ = !fits.ok();
-  return fits;
+  const absl::StatusOr<uint64_t> left = CheckFitsNow(load_bytes_ + scratch_.once + scratch_.each_thread,
+                                                     means_.memory_limit, node_.options.free_idle_memory);
+  short_of_memory_ = absl::IsResourceExhausted(left.status());
+  // Requests keep the other half.
+  most_threads_ = 1 + (left.value_or(0) / 2 / std::max<uint64_t>(scratch_.each_thread, 1));
+  return left.status();
+}
+
+std::shared_ptr<const Resident> LocalCopy::TakeIfLost() {
+  const absl::Status health = resident_ ? resident_->Health() : absl::OkStatus();
+  if (health.ok()) return nullptr;
+  std::shared_ptr<const Resident> lost = std::move(resident_);
+  LOG(WARNING) << Name() << " is loaded again: " << health.message();
+  fetch_.reset();
+  repairing_ = false;
+  problem_ = health.message();
+  RetryNow();
+  Report(State::PENDING);
+  return lost;
 }
 
 void LocalCopy::Fail(const absl::Status& failure) {
@@ -148,7 +167,7 @@ void LocalCopy::Report(State::State state) {
   if (shard_) status.set_shard(*shard_);
   status.set_items(items_);
   status.set_mean_recall(mean_recall_);
-  status.set_load_bytes(memory_);
+  status.set_load_bytes(sized_ ? load_bytes_ : 0);
   status.set_problem(problem_);
   if (fetch_) {
     for (const std::string& peer : fetch_->failed_peers()) status.add_failed_peers(peer);

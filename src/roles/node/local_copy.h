@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "roles/node/fetch.h"
+#include "search/format/description.h"
 
 namespace genpin {
 
@@ -38,7 +39,10 @@ class LocalCopy {
   // Null until it is ready.
   const std::shared_ptr<const Resident>& resident() const { return resident_; }
   bool short_of_memory() const { return short_of_memory_; }
-  uint64_t resident_bytes() const { return resident_ ? memory_ : 0; }
+  // The most that it takes while it loads, once it knows its files.
+  uint64_t load_bytes() const { return load_bytes_; }
+  // That there was memory for when its load began.
+  size_t most_threads() const { return most_threads_; }
   // Whether it has yet to be loaded, or its files repaired.
   bool unfinished() const { return !resident_ || repairing_; }
 
@@ -50,6 +54,8 @@ class LocalCopy {
   // Takes one step. A failure is reported, and tried again later.
   void Advance(const std::stop_token& stop);
   void RetryNow() { retry_at_ = {}; }
+  // If what it has loaded is lost, it returns that, and starts again.
+  std::shared_ptr<const Resident> TakeIfLost();
 
  private:
   bool ManifestHasArrived() const;
@@ -73,7 +79,10 @@ class LocalCopy {
   bool knows_files_ = false;
   uint64_t items_ = 0;
   float mean_recall_ = 0;
-  uint64_t memory_ = 0;  // known once it has been fetched
+  uint64_t load_bytes_ = 0;
+  LoadScratch scratch_;
+  size_t most_threads_ = 1;
+  bool sized_ = false;  // its status gives `load_bytes_`, since it has been fetched
   bool short_of_memory_ = false;
   std::string problem_;
   Duration backoff_{};

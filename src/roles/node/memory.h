@@ -4,23 +4,27 @@
 #include <cstdint>
 #include <optional>
 
-#include "absl/status/status.h"
+#include "absl/functional/function_ref.h"
+#include "absl/status/statusor.h"
 #include "base/file.h"
 #include "genpin/internal/manifest.pb.h"
 
 namespace genpin {
 
 // The least of the machine's memory and the limits of this process's cgroup and its ancestors.
-// `root` stands for "/".
-uint64_t SystemMemoryLimit(const Path& root = "/");
-// `given`, or the system's if that is 0.
-inline uint64_t MemoryLimit(uint64_t given) { return given != 0 ? given : SystemMemoryLimit(); }
+// `root` stands for "/". None if this process is short of what it takes to read them.
+std::optional<uint64_t> SystemMemoryLimit(const Path& root = "/");
+// `given`, or if that is 0, the system's as it was last read.
+uint64_t MemoryLimit(uint64_t given);
 
 // The most that a shard, or else a gateway's part of a generation, takes while it loads.
 uint64_t MemoryToLoad(const pb::Manifest& manifest, std::optional<uint32_t> shard);
 
-// The memory of this process and its children that the kernel cannot take back.
+// The memory of this process and its children that the kernel cannot take back, as it was last read.
 uint64_t AnonymousMemory();
+
+// What `held` bytes leave, but never less than a load keeps free.
+uint64_t RequestMemory(uint64_t held, uint64_t limit);
 
 // For a replica's waiting scans: at most, and beside shards of `loaded` bytes.
 inline uint64_t MostScanMemory(uint64_t limit) { return limit / 4; }
@@ -28,7 +32,8 @@ uint64_t ScanMemory(uint64_t loaded, uint64_t limit);
 
 // RESOURCE_EXHAUSTED, with the sizes, unless `needed` fits beside `used` with room for requests.
 absl::Status CheckFits(uint64_t needed, uint64_t used, uint64_t limit);
-// The same, beside what this process uses.
-absl::Status CheckFitsNow(uint64_t needed, uint64_t limit);
+// The same, beside what this process and its children use, if need be after `free_idle`. Returns how much
+// is then left over.
+absl::StatusOr<uint64_t> CheckFitsNow(uint64_t needed, uint64_t limit, absl::FunctionRef<void()> free_idle);
 
 }  // namespace genpin

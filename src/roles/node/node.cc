@@ -112,7 +112,7 @@ std::optional<Pin> Node::PinTrial() const {
   absl::StatusOr<Pin> pin = PinFloor();
   if (!pin.ok()) return std::nullopt;
   pin->generation = Find(heard.ids.staged, 0);
-  return pin->generation ? std::optional(*std::move(pin)) : std::nullopt;
+  return pin->generation && pin->generation->Health().ok() ? std::optional(*std::move(pin)) : std::nullopt;
 }
 
 bool Node::staged_is_rollback() const { return parts_->context->view.Read().staged_is_rollback; }
@@ -131,6 +131,8 @@ Takedowns Node::takedowns() const { return parts_->context->serving.Get(&Serving
 
 uint64_t Node::scan_memory() const { return parts_->context->scan_memory; }
 
+MemoryRoom Node::room() const { return parts_->keeper->room(); }
+
 uint64_t Node::floor() const { return parts_->context->serving.floor(); }
 
 std::string Node::cluster_id() const { return parts_->context->serving.Get(&Serving::Terms::cluster_id); }
@@ -143,7 +145,8 @@ absl::Status Node::Ready() const {
     return absl::UnavailableError(absl::StrCat("this node has not joined a cluster yet. ", status.problem()));
   }
   if (parts_->context->gateway()) {
-    RETURN_IF_ERROR(PinFloor().status());
+    ASSIGN_OR_RETURN(const Pin pin, PinFloor());
+    RETURN_IF_ERROR(pin.generation->Health());
     return parts_->context->view.CheckReplicas();
   }
   const ClusterView::Snapshot heard = parts_->context->view.Read();

@@ -29,9 +29,12 @@ namespace genpin {
 // while it is in use. The node frees it, off the request threads. Each role derives its own.
 struct Resident {
   virtual ~Resident() = default;
+  // Once it is not OK it never is again, and the node loads another. Does not block.
+  virtual absl::Status Health() const { return absl::OkStatus(); }
 
   GenerationKey key;   // set by the node
   uint32_t shard = 0;  // set by the node; replicas only
+  uint64_t bytes = 0;  // that it keeps; set by the node to what the load took, unless the loader has set it
 };
 
 // A generation's files on this node's disk, with their checksums verified.
@@ -46,6 +49,7 @@ struct LocalGeneration {
 
 // Loads and warms a generation, and checks its known answers. Called off the request threads, and on
 // a replica once for each shard.
+// It ends early, with CANCELLED, once BackgroundCancelled().
 // After DATA_LOSS the node verifies its files again, and fetches those that are damaged.
 using Loader = std::function<absl::StatusOr<std::unique_ptr<Resident>>(const LocalGeneration&)>;
 
@@ -81,6 +85,11 @@ struct LoadReport {
   uint64_t answers_under_floor = 0;  // audited answers under the recall floor, since the node started
 };
 
+struct MemoryRoom {
+  uint64_t limit = UINT64_MAX;
+  uint64_t for_requests = UINT64_MAX;  // what the generations leave, with those that are on their way
+};
+
 struct NodeOptions {
   enum class Role : uint8_t { kGateway, kReplica };
 
@@ -97,6 +106,8 @@ struct NodeOptions {
   std::string http_listen;
   uint64_t memory_limit = 0;  // bytes; 0 means the cgroup's or the machine's
   Security security;
+  // Frees what the role keeps only for speed. Called when a load does not fit, or the limit is lowered.
+  std::function<void()> free_idle_memory = [] {};
 };
 
 // Thread-safe. Start returns at once, and the node joins and catches up in the background, so
@@ -129,6 +140,7 @@ class Node {
   Takedowns takedowns() const;
   // Replicas: the bytes that waiting scans may take. What its shards leave, up to a quarter of its limit.
   uint64_t scan_memory() const;
+  MemoryRoom room() const;
   // The highest floor that this node has heard of.
   uint64_t floor() const;
   // Empty until the node has joined.

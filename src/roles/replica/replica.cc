@@ -60,7 +60,6 @@ class RunningReplica final : public Replica {
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<Replica>> Replica::Start(const NodeOptions& options) {
-  PrepareProcessForFrames();
   PrepareProcessForScans(MostScanMemory(MemoryLimit(options.memory_limit)));
   auto replica = std::make_unique<RunningReplica>();
   RETURN_IF_ERROR(replica->Start(options));

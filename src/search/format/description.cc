@@ -71,4 +71,15 @@ uint64_t SampleLoadBytes(const pb::IndexDescription& index) {
   return index.routing().bytes() + imitation + TileBytes(index, items, kSampleListItems);
 }
 
+// Making the rotation takes four matrices of its size. A thread holds a run three times as doubles, and a
+// tile twice more.
+LoadScratch ScratchToLoad(const pb::IndexDescription& index, std::optional<uint32_t> shard) {
+  const uint64_t items =
+      shard ? index.shards(static_cast<int>(*shard)).bytes() / RowBytes(index) : SampleSize(index.items());
+  const uint64_t rows =
+      (3 * std::min<uint64_t>(items, kRunItems)) + (2 * std::min<uint64_t>(items, kTileItems));
+  return {.once = 4 * RotatedDim(index.dim()) * CodeAxes(index.dim()) * sizeof(double),
+          .each_thread = rows * index.dim() * sizeof(double)};
+}
+
 }  // namespace genpin

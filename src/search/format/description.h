@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "absl/status/statusor.h"
 #include "base/file.h"
@@ -24,5 +25,12 @@ absl::StatusOr<Items> LoadSampleItems(const pb::IndexDescription& index, const P
 // Upper estimates of the memory that loading takes at its peak.
 uint64_t ShardLoadBytes(const pb::IndexDescription& index, uint32_t shard);
 uint64_t SampleLoadBytes(const pb::IndexDescription& index);
+
+// What either of those loads works in besides, and frees again.
+struct LoadScratch {
+  uint64_t once = 0;
+  uint64_t each_thread = 0;
+};
+LoadScratch ScratchToLoad(const pb::IndexDescription& index, std::optional<uint32_t> shard);
 
 }  // namespace genpin

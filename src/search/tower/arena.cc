@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cstdlib>
@@ -15,7 +16,10 @@ namespace genpin {
 namespace {
 
 constexpr size_t kMost = Arena::kOwnBytes + Arena::kPoolBytes;
-constexpr size_t kMoat = (Arena::kAddresses - kMost) / 2;
+// Four times as far as a 32-bit index reaches.
+constexpr size_t kMoat = size_t{64} << 30;
+// Whole pages, on any machine.
+constexpr size_t kGrain = 64 << 10;
 // ONNX Runtime's kernels want this alignment, and may read a little past a block's end.
 constexpr size_t kMargin = 64;
 
@@ -31,33 +35,67 @@ bool Lock(int file, int16_t type, size_t first, size_t bytes) {
 
 }  // namespace
 
+// Terabytes lie unused between the heap and where the kernel puts mappings. So the addresses on each side
+// need no reserving, which would count against a limit on addresses.
 Arena::Arena(int pool) : pool_(pool) {
-  void* const first =
-      mmap(nullptr, kAddresses, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  PCHECK(first != MAP_FAILED);
-  memory_ = static_cast<std::byte*>(first) + kMoat;
-  PCHECK(mprotect(memory_, kMost, PROT_READ | PROT_WRITE) == 0);
+  auto* place = static_cast<std::byte*>(sbrk(0));
+  place -= reinterpret_cast<uintptr_t>(place) % kLoanBytes;
+  do {
+    place += kMoat;
+    memory_ = static_cast<std::byte*>(mmap(place, kMost, PROT_READ | PROT_WRITE,
+                                           MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED_NOREPLACE,
+                                           -1, 0));
+  } while (memory_ == MAP_FAILED && errno == EEXIST);
+  PCHECK(memory_ == place);
   arena = this;
 }
 
 Arena::~Arena() {
   arena = nullptr;
-  munmap(memory_ - kMoat, kAddresses);
+  munmap(memory_, kMost);
 }
 
-void Arena::Grow(size_t end) {
-  for (size_t loan = 0; loan < kLoans && allowed_ < end && end <= kMost; ++loan) {
-    if (loans_[loan] || !Lock(pool_, F_WRLCK, loan, 1)) continue;
-    loans_.set(loan);
-    allowed_ += kOwnBytes;
+void Arena::Allow(size_t own_bytes, size_t pool_bytes) {
+  own_ = std::min(own_bytes, kOwnBytes) / kGrain * kGrain;
+  pool_loans_ = std::min(pool_bytes / kLoanBytes, kLoans);
+  if (kept_ <= own_) return;
+  madvise(memory_ + own_, kOwnBytes - own_, MADV_DONTNEED);
+  kept_ = own_;
+}
+
+bool Arena::Borrow(size_t loans) {
+  const size_t wanted = loans_.count() + loans;
+  for (size_t loan = 0; loan < pool_loans_ && loans_.count() < wanted && wanted <= pool_loans_; ++loan) {
+    if (!loans_[loan] && Lock(pool_, F_WRLCK, loan, 1)) loans_.set(loan);
   }
-  if (end <= allowed_) return;
-  denial_ =
-      end > kMost
-          ? absl::InvalidArgumentError(
-                absl::StrFormat("the tower needs over %d MiB of memory for this request", kMost >> 20))
-          : absl::ResourceExhaustedError("other requests hold the memory that the tower needs for this one");
-  throw std::bad_alloc();
+  if (loans_.count() == wanted) return true;
+  denial_ = wanted <= pool_loans_                   ? Denial::kTaken
+            : own_ + (wanted * kLoanBytes) <= kMost ? Denial::kNoRoom
+                                                    : Denial::kTooLarge;
+  return false;
+}
+
+bool Arena::BorrowForHeap() {
+  if (!Borrow(1)) return false;
+  ++heap_loans_;
+  return true;
+}
+
+absl::Status Arena::denial() const {
+  switch (denial_) {
+    case Denial::kNone:
+      return absl::OkStatus();
+    case Denial::kTooLarge:
+      return absl::InvalidArgumentError(
+          absl::StrFormat("the tower needs over %d MiB of memory for this request", kMost >> 20));
+    case Denial::kNoRoom:
+      return absl::ResourceExhaustedError(absl::StrFormat(
+          "the tower needs more memory for this request than the %d MiB that this gateway's limit leaves it",
+          (own_ + (pool_loans_ * kLoanBytes)) >> 20));
+    case Denial::kTaken:
+      break;
+  }
+  return absl::ResourceExhaustedError("other requests hold the memory that the tower needs for this one");
 }
 
 void* Arena::Take(size_t bytes) {
@@ -69,7 +107,9 @@ void* Arena::Take(size_t bytes) {
     gaps_.erase(gap);
     if (rest > 0) gaps_.emplace(rest, begin + size);
   }
-  if (begin + size > allowed_) Grow(begin + size);
+  if (const size_t allowed = own_ + ((loans_.count() - heap_loans_) * kLoanBytes);
+      begin + size > allowed && !Borrow((begin + size - allowed + kLoanBytes - 1) / kLoanBytes))
+    throw std::bad_alloc();
   touched_ = std::max(touched_, begin + size);
   blocks_.emplace(begin, begin + size);
   return memory_ + begin;
@@ -91,15 +131,15 @@ bool Arena::Return(const void* address) {
 }
 
 bool Arena::Wipe() {
-  denial_ = absl::OkStatus();
-  if (!blocks_.empty()) return false;
-  std::memset(memory_, 0, std::min(touched_, kOwnBytes));
-  touched_ = 0;
+  denial_ = Denial::kNone;
+  if (!blocks_.empty() || heap_loans_ > 0) return false;
+  const size_t own = std::min(std::exchange(touched_, 0), own_);
+  std::memset(memory_, 0, own);
+  kept_ = std::max(kept_, own);
   if (loans_.none()) return true;
-  madvise(memory_ + kOwnBytes, kPoolBytes, MADV_DONTNEED);
+  madvise(memory_ + own_, kMost - own_, MADV_DONTNEED);
   Lock(pool_, F_UNLCK, 0, kLoans);
   loans_.reset();
-  allowed_ = kOwnBytes;
   return true;
 }
 

@@ -19,13 +19,13 @@ namespace genpin {
 // with one thread.
 class Arena {
  public:
+  // The most, and what it allows at first.
   static constexpr size_t kOwnBytes = 16 << 20;
   static constexpr size_t kPoolBytes = 256 << 20;
-  // With unusable ones on each side, as far as a 32-bit index reaches.
-  static constexpr size_t kAddresses = (size_t{32} << 30) + kOwnBytes + kPoolBytes;
+  static constexpr size_t kLoanBytes = 4 << 20;
 
-  // What a run needs beyond kOwnBytes is borrowed from a pool of kPoolBytes. Processes share it by locking
-  // bytes of the file `pool`, so the kernel returns the loan of one that dies.
+  // What a run needs beyond its own bytes is borrowed from a pool. Processes share it by locking bytes of
+  // the file `pool`, so the kernel returns the loan of one that dies.
   explicit Arena(int pool);
   Arena(const Arena&) = delete;
   Arena& operator=(const Arena&) = delete;
@@ -34,27 +34,40 @@ class Arena {
   // Takes from the process's Arena, or from the heap if there is none. It throws if it may not give.
   static OrtAllocator* Allocator();
 
+  // Between runs.
+  void Allow(size_t own_bytes, size_t pool_bytes);
+  // Takes kLoanBytes of the pool for the heap, until this process ends.
+  bool BorrowForHeap();
+
   // Why the present run was denied memory, if it was.
-  const absl::Status& denial() const { return denial_; }
-  // Ends a run. False if that kept some tensor, which could then reach the next one.
+  absl::Status denial() const;
+  // Ends a run. False if the process must end too: the run has kept some tensor, which could then reach the
+  // next one, or has borrowed for the heap.
   bool Wipe();
+  // What stays in memory between runs.
+  size_t kept_bytes() const { return kept_; }
 
  private:
-  static constexpr size_t kLoans = kPoolBytes / kOwnBytes;
+  static constexpr size_t kLoans = kPoolBytes / kLoanBytes;
+  // No text, since the heap may be what is short.
+  enum class Denial : uint8_t { kNone, kTooLarge, kNoRoom, kTaken };
 
+  bool Borrow(size_t loans);
   void* Take(size_t bytes);
   bool Return(const void* address);
-  void Grow(size_t end);
 
   const int pool_;
-  std::byte* memory_;
+  std::byte* memory_ = nullptr;
   // A loop may keep a tensor for each turn, so neither is searched from end to end.
   absl::btree_map<size_t, size_t> blocks_;           // in use: from its beginning to its end
   absl::btree_set<std::pair<size_t, size_t>> gaps_;  // below the last block: the size and the beginning
   size_t touched_ = 0;
-  size_t allowed_ = kOwnBytes;
+  size_t kept_ = 0;
+  size_t own_ = kOwnBytes;
+  size_t pool_loans_ = kLoans;
   std::bitset<kLoans> loans_;
-  absl::Status denial_;
+  size_t heap_loans_ = 0;
+  Denial denial_ = Denial::kNone;
 };
 
 }  // namespace genpin

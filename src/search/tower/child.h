@@ -6,7 +6,8 @@
 
 namespace genpin {
 
-// The host is this program again, under this name, with a Pipe as its standard input.
+// The host is this program again, under this name, with a Pipe as its standard input. Its one argument is
+// the descriptor of the runners' pool.
 inline constexpr std::string_view kTowerHostName = "genpin-tower";
 
 // The first call of any `main` that may open a tower. In a host, it never returns.

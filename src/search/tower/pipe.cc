@@ -1,5 +1,6 @@
 #include "search/tower/pipe.h"
 
+#include <poll.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -17,6 +18,8 @@ struct Header {
 
 // Most messages come in one read of this size.
 constexpr size_t kUsualBytes = 64 << 10;
+// A larger buffer is freed after its message.
+constexpr size_t kMostKept = 256 << 10;
 
 // A message of one byte that carries a descriptor.
 struct Envelope {
@@ -39,26 +42,52 @@ std::optional<std::pair<Pipe, Pipe>> Pipe::Pair() {
   return std::pair(Pipe(ends[0]), Pipe(ends[1]));
 }
 
-bool Pipe::Send(const google::protobuf::MessageLite& message) {
+bool Pipe::Await(int16_t events, Patience patience) const {
+  if (!patience) return true;  // the call itself blocks
+  for (pollfd ready{.fd = socket_, .events = events}; poll(&ready, 1, kTick.count()) <= 0;) {
+    if ((*patience)()) continue;
+    errno = ETIMEDOUT;
+    return false;
+  }
+  return true;
+}
+
+ssize_t Pipe::Offer(absl::FunctionRef<ssize_t(int)> send, Patience patience) const {
+  ssize_t sent = 0;
+  do {
+    sent = TEMP_FAILURE_RETRY(send(MSG_NOSIGNAL | (patience ? MSG_DONTWAIT : 0)));
+  } while (sent < 0 && errno == EAGAIN && Await(POLLOUT, patience));
+  return sent;
+}
+
+bool Pipe::HungUp() const {
+  pollfd state{.fd = socket_, .events = POLLRDHUP};
+  return poll(&state, 1, 0) > 0;
+}
+
+bool Pipe::Send(const google::protobuf::MessageLite& message, Patience patience) {
   const Header header{.bytes = message.ByteSizeLong()};
   const size_t size = sizeof header + header.bytes;
   buffer_.resize(std::max(size, kUsualBytes));
   std::memcpy(buffer_.data(), &header, sizeof header);
   message.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(buffer_.data() + sizeof header));
   for (size_t sent = 0; sent < size;) {
-    const ssize_t more = TEMP_FAILURE_RETRY(send(socket_, buffer_.data() + sent, size - sent, MSG_NOSIGNAL));
+    const ssize_t more =
+        Offer([&](int flags) { return send(socket_, buffer_.data() + sent, size - sent, flags); }, patience);
     if (more < 0) return false;
     sent += more;
   }
+  if (buffer_.capacity() > kMostKept) std::string().swap(buffer_);
   return true;
 }
 
 // The two ends take turns, so no read reaches into a further message.
-bool Pipe::Receive(google::protobuf::MessageLite& message) {
+bool Pipe::Receive(google::protobuf::MessageLite& message, Patience patience) {
   size_t have = 0;
   const auto read = [&](size_t size) {
     buffer_.resize(std::max(size, kUsualBytes));
     while (have < size) {
+      if (!Await(POLLIN, patience)) return false;
       const ssize_t more = TEMP_FAILURE_RETRY(recv(socket_, buffer_.data() + have, buffer_.size() - have, 0));
       if (more <= 0) return false;
       have += more;
@@ -78,22 +107,30 @@ void Pipe::Send(LastWords words) const {
   send(socket_, &header, sizeof header, MSG_NOSIGNAL);
 }
 
-bool Pipe::SendPipe(const Pipe& other) const {
+bool Pipe::SendPipe(const Pipe* other, Patience patience) const {
   Envelope envelope;
-  cmsghdr* const rights = CMSG_FIRSTHDR(&envelope.message);
-  *rights = {.cmsg_len = CMSG_LEN(sizeof(int)), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS};
-  std::memcpy(CMSG_DATA(rights), &other.socket_, sizeof(int));
-  return TEMP_FAILURE_RETRY(sendmsg(socket_, &envelope.message, MSG_NOSIGNAL)) == 1;
+  if (other == nullptr) {
+    envelope.message.msg_controllen = 0;
+  } else {
+    cmsghdr* const rights = CMSG_FIRSTHDR(&envelope.message);
+    *rights = {.cmsg_len = CMSG_LEN(sizeof(int)), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS};
+    std::memcpy(CMSG_DATA(rights), &other->socket_, sizeof(int));
+  }
+  return Offer([&](int flags) { return sendmsg(socket_, &envelope.message, flags); }, patience) == 1;
 }
 
 std::optional<Pipe> Pipe::ReceivePipe() const {
-  Envelope envelope;
-  if (TEMP_FAILURE_RETRY(recvmsg(socket_, &envelope.message, 0)) != 1) return std::nullopt;
-  const cmsghdr* const rights = CMSG_FIRSTHDR(&envelope.message);
-  if (rights == nullptr) return std::nullopt;
-  int socket = -1;
-  std::memcpy(&socket, CMSG_DATA(rights), sizeof socket);
-  return Pipe(socket);
+  while (true) {
+    Envelope envelope;
+    if (TEMP_FAILURE_RETRY(recvmsg(socket_, &envelope.message, 0)) != 1) return std::nullopt;
+    // There was no descriptor for it, and its sender finds it closed.
+    if ((envelope.message.msg_flags & MSG_CTRUNC) != 0) continue;
+    const cmsghdr* const rights = CMSG_FIRSTHDR(&envelope.message);
+    if (rights == nullptr) return std::nullopt;
+    int socket = -1;
+    std::memcpy(&socket, CMSG_DATA(rights), sizeof socket);
+    return Pipe(socket);
+  }
 }
 
 }  // namespace genpin

@@ -1,48 +1,45 @@
 #include "search/tower/session.h"
 
-#include <fcntl.h>
-#include <poll.h>
-#include <spawn.h>
-#include <sys/socket.h>
-#include <sys/wait.h>
-#include <unistd.h>
-
+#include <algorithm>
+#include <atomic>
 #include <csignal>
-#include <cstring>
-#include <numeric>
 
+#include "absl/base/no_destructor.h"
+#include "absl/container/flat_hash_set.h"
 #include "absl/log/log.h"
 #include "absl/strings/str_format.h"
-#include "base/pages.h"
 #include "base/status.h"
 #include "base/threads.h"
-#include "search/tower/child.h"
+#include "search/tower/arena.h"
+#include "search/tower/runner.h"
 
 namespace genpin {
 namespace {
 
+using namespace std::chrono_literals;
+
+// For a reply, which takes a second of CPU at most. An export's tower runs at low priority.
+constexpr auto kLongestSilence = 20s;
+constexpr auto kLongestSilenceOfExport = 300s;
+// CPU seconds of one call, within which a run that was cut short may have its whole time.
+constexpr double kSecondChances = 0.6;
+// What a new runner has of its own after a run: the host's pages that it has written to.
+constexpr uint64_t kRunnerBytes = 1 << 20;
+
 thread_local double tower_seconds = 0;
 
-absl::Status NoProcess(int error) {
-  return absl::UnavailableError(absl::StrCat("cannot start a process for the tower: ", std::strerror(error)));
-}
+std::atomic<uint64_t> tensor_bytes = Arena::kOwnBytes;
+std::atomic<uint64_t> heap_bytes = kRunnerHeapBytes;
+std::atomic<uint64_t> pool_bytes = Arena::kPoolBytes;
 
-// Its output is dropped, because ONNX Runtime and the allocator may quote a request.
-absl::StatusOr<pid_t> Spawn(const Pipe& input) {
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_adddup2(&actions, input.socket(), STDIN_FILENO);
-  posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, "/dev/null", O_WRONLY, 0);
-  posix_spawn_file_actions_adddup2(&actions, STDOUT_FILENO, STDERR_FILENO);
-  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
-  std::string name(kTowerHostName);
-  const std::array<char*, 2> arguments = {name.data(), nullptr};
-  pid_t pid = 0;
-  // This names the running program even after an upgrade has replaced its file.
-  const int error = posix_spawn(&pid, "/proc/self/exe", &actions, nullptr, arguments.data(), environ);
-  posix_spawn_file_actions_destroy(&actions);
-  if (error != 0) return NoProcess(error);
-  return pid;
+struct Sessions {
+  absl::Mutex mutex;
+  absl::flat_hash_set<const TowerSession*> open ABSL_GUARDED_BY(mutex);
+};
+
+Sessions& AllSessions() {
+  static absl::NoDestructor<Sessions> sessions;
+  return *sessions;
 }
 
 pb::TowerResult Failed(const absl::Status& status) {
@@ -52,88 +49,52 @@ pb::TowerResult Failed(const absl::Status& status) {
   return result;
 }
 
-std::string Crash(int signal) {
-  return absl::StrCat("ONNX Runtime crashed (SIG", signal == 0 ? "KILL" : sigabbrev_np(signal), ")");
-}
-
 }  // namespace
 
 double ThreadAndTowerCpuSeconds() { return ThreadCpuSeconds() + tower_seconds; }
 
-class TowerSession::Host {
- public:
-  static absl::StatusOr<std::unique_ptr<Host>> Start(const pb::TowerOpen& open, pb::TowerOpened& opened) {
-    std::unique_ptr<Host> host(open.published() ? retired.exchange(nullptr) : nullptr);
-    if (host == nullptr || !host->pipe_.Send(open)) {
-      std::optional ends = Pipe::Pair();
-      if (!ends) return NoProcess(errno);
-      absl::StatusOr<pid_t> pid;
-      const auto spawn = [&] { pid = Spawn(Pipe(std::move(ends->second))); };
-      open.published() ? InForeground(spawn) : spawn();
-      RETURN_IF_ERROR(pid.status());
-      host = std::make_unique<Host>(*pid, std::move(ends->first));
-      host->pipe_.Send(open);
-    }
-    if (!host->pipe_.Receive(opened)) {
-      const int signal = host->pipe_.last_words().signal;
-      if (signal == 0)
-        return absl::ResourceExhaustedError("its process was killed, perhaps for lack of memory");
-      return absl::InvalidArgumentError(Crash(signal) + " while it loaded; export it with other operators");
-    }
-    RETURN_IF_ERROR(absl::Status(static_cast<absl::StatusCode>(opened.code()), opened.message()));
-    host->Count(opened.resident_bytes());
-    return host;
-  }
+void LimitTowerRuns(uint64_t bytes, size_t runners) {
+  const uint64_t pool = std::min<uint64_t>(bytes / 4 * 3, Arena::kPoolBytes);
+  const uint64_t each = (bytes - pool) / runners;
+  // The least of each is what an ordinary run takes, so that only a large one has to borrow.
+  const uint64_t tensors = std::clamp<uint64_t>(each / 2, 1 << 20, Arena::kOwnBytes);
+  pool_bytes = pool;
+  tensor_bytes = tensors;
+  heap_bytes = std::clamp<uint64_t>(each - std::min(each, tensors), 2 << 20, kRunnerHeapBytes);
+}
 
-  // It drops its tower, and keeps the pages for the next. To end would free them, which Pages avoids.
-  static void Retire(std::unique_ptr<Host> host) {
-    host->Resume();
-    pb::TowerOpened left;
-    if (send(host->pipe_.socket(), "", 1, MSG_NOSIGNAL) != 1 || !host->pipe_.Receive(left)) return;
-    host->Count(left.resident_bytes());
-    host.reset(retired.exchange(host.release()));
-  }
+void EndIdleTowerProcesses() {
+  TowerHost::EndSpare();
+  Sessions& sessions = AllSessions();
+  const absl::MutexLock lock(sessions.mutex);
+  for (const TowerSession* session : sessions.open) session->EndIdleRunners();
+}
 
-  Host(pid_t pid, Pipe pipe) : pid_(pid), pipe_(std::move(pipe)) {}
-  ~Host() {
-    shutdown(pipe_.socket(), SHUT_RDWR);
-    TEMP_FAILURE_RETRY(waitpid(pid_, nullptr, 0));
-    Count(0);
-  }
-
-  // In case someone has stopped it. It does the same for its runners.
-  void Resume() const { kill(pid_, SIGCONT); }
-  // False if the host is gone.
-  bool ForkRunnerOn(const Pipe& pipe) const { return pipe_.SendPipe(pipe); }
-
- private:
-  void Count(uint64_t bytes) { ChildrenMemory() += bytes - std::exchange(bytes_, bytes); }
-
-  static inline std::atomic<Host*> retired = nullptr;
-  const pid_t pid_;
-  Pipe pipe_;
-  uint64_t bytes_ = 0;
-};
-
-TowerSession::TowerSession() = default;
 TowerSession::~TowerSession() {
-  idle_.clear();  // the host waits for them
-  if (host_ != nullptr && open_.published()) Host::Retire(std::move(host_));
+  {
+    Sessions& sessions = AllSessions();
+    const absl::MutexLock lock(sessions.mutex);
+    sessions.open.erase(this);
+  }
+  EndIdleRunners();
+  if (host_ != nullptr && published_) TowerHost::MakeSpare(std::move(host_));
 }
 
 absl::StatusOr<std::shared_ptr<const TowerSession>> TowerSession::Open(const Path& graph,
                                                                        const pb::Manifest* manifest) {
   const std::shared_ptr<TowerSession> session(new TowerSession);
-  session->open_.set_graph(graph.string());
-  session->open_.set_published(manifest != nullptr);
-  if (manifest != nullptr) *session->open_.mutable_files() = manifest->tower_files();
-  session->open_.set_in_background(manifest != nullptr && InBackground());
-  const absl::MutexLock lock(session->host_mutex_);
-  ASSIGN_OR_RETURN(session->host_, Host::Start(session->open_, session->opened_));
-  session->open_.clear_in_background();  // requests wait for any later load
-  if (manifest == nullptr) *session->open_.mutable_files() = session->files();  // which must find the same
+  session->published_ = manifest != nullptr;
+  pb::TowerOpen open;
+  open.set_graph(graph.string());
+  open.set_published(manifest != nullptr);
+  if (manifest != nullptr) *open.mutable_files() = manifest->tower_files();
+  open.set_in_background(manifest != nullptr && InBackground());
+  ASSIGN_OR_RETURN(session->host_, TowerHost::Load(open, session->opened_));
   session->inputs_ = PortsOf(session->opened_.inputs());
   session->outputs_ = PortsOf(session->opened_.outputs());
+  Sessions& sessions = AllSessions();
+  const absl::MutexLock lock(sessions.mutex);
+  sessions.open.insert(session.get());
   return session;
 }
 
@@ -142,80 +103,147 @@ std::string TowerSession::Metadata(const std::string& key) const {
   return entry == opened_.metadata().end() ? "" : entry->second;
 }
 
-absl::StatusOr<Pipe> TowerSession::TakeRunner(bool fresh) const {
+absl::Status TowerSession::Health() const {
+  if (!host_->lost()) return absl::OkStatus();
+  EndIdleRunners();
+  return absl::UnavailableError("the tower is lost: its process was killed, or stopped answering");
+}
+
+void TowerSession::EndIdleRunners() const {
+  const absl::MutexLock lock(mutex_);
+  idle_.clear();
+}
+
+absl::StatusOr<std::unique_ptr<TowerSession::Runner>> TowerSession::TakeRunner(
+    bool fresh, Pipe::Patience patience) const {
   if (const absl::MutexLock lock(mutex_); !fresh && !idle_.empty()) {
-    Pipe runner = std::move(idle_.back());
+    std::unique_ptr<Runner> runner = std::move(idle_.back());
     idle_.pop_back();
     return runner;
   }
-  std::optional ends = Pipe::Pair();
-  if (!ends) return NoProcess(errno);
-  const absl::MutexLock lock(host_mutex_);
-  if (!host_->ForkRunnerOn(ends->second)) {
-    LOG_EVERY_N_SEC(WARNING, 60) << "the tower's process was killed, so the tower is loaded again";
-    pb::TowerOpened again;
-    absl::StatusOr<std::unique_ptr<Host>> host = Host::Start(open_, again);
-    if (!host.ok())
-      return absl::UnavailableError(absl::StrCat("the tower is lost: ", host.status().message()));
-    host_ = *std::move(host);
-    host_->ForkRunnerOn(ends->second);
-  }
-  return std::move(ends->first);
+  absl::StatusOr<Pipe> pipe = host_->ForkRunner(patience);
+  RETURN_IF_ERROR(Health());
+  RETURN_IF_ERROR(pipe.status());
+  return std::make_unique<Runner>(*std::move(pipe));
 }
 
-bool TowerSession::Await(Pipe& runner, pb::TowerReply& reply) const {
-  for (pollfd ready{.fd = runner.socket(), .events = POLLIN}; poll(&ready, 1, /*timeout=*/100) <= 0;) {
-    const absl::MutexLock lock(host_mutex_);
-    host_->Resume();
+// The runs of one call, on their way to their results.
+class TowerSession::Runs {
+ public:
+  Runs(const TowerSession& session, pb::TowerCall call, double least_seconds)
+      : session_(session),
+        call_(std::move(call)),
+        least_seconds_(least_seconds),
+        results_(call_.runs_size()) {
+    open_.reserve(results_.size());
+    for (const pb::TowerRun& run : call_.runs()) open_.push_back({open_.size(), run.cpu_seconds()});
+    call_.mutable_memory()->set_tensors(tensor_bytes);
+    call_.mutable_memory()->set_heap(heap_bytes);
+    call_.mutable_memory()->set_pool(pool_bytes);
   }
-  return runner.Receive(reply);
-}
 
-std::vector<pb::TowerResult> TowerSession::Run(pb::TowerCall call, double least_seconds) const {
-  std::vector<pb::TowerResult> results(call.runs_size());
-  std::vector<size_t> open(results.size());  // the place of each run that is still in the call
-  std::iota(open.begin(), open.end(), 0);
-  // Whatever a runner computed before it died is dropped. If it left no word, it was killed or had retired.
-  for (int silent = 0; !open.empty();) {
-    absl::StatusOr<Pipe> runner =
-        silent > 1 ? absl::UnavailableError("the tower's processes are being killed, or cannot be started")
-                   : TakeRunner(/*fresh=*/silent > 0);
-    if (!runner.ok()) {
-      for (const size_t place : open) results[place] = Failed(runner.status());
-      break;
+  std::vector<pb::TowerResult> Finish() && {
+    const double began = tower_seconds;
+    // A runner that left no word may have been killed while it was idle, so a new one gets another try.
+    for (int silent = 0; !open_.empty();) {
+      silent = Attempt(/*fresh=*/silent > 0) ? 0 : silent + 1;
+      if (silent < 2) continue;
+      if (open_.size() == 1)
+        Fail(0, absl::UnavailableError("the tower's processes are being killed, or cannot be started"));
+      // Nothing says which run ends them, if any does.
+      while (!open_.empty()) RunAlone(Remove(0));
     }
-    // A runner that could not wipe its arena answers only the runs up to there, and ends.
-    if (pb::TowerReply reply;
-        runner->Send(call) && Await(*runner, reply) && reply.results_size() <= call.runs_size()) {
-      const int done = reply.results_size();
-      for (size_t i = 0; pb::TowerResult& result : *reply.mutable_results()) results[open[i++]].Swap(&result);
-      tower_seconds += reply.cpu_seconds();
-      call.mutable_runs()->DeleteSubrange(0, done);
-      open.erase(open.begin(), open.begin() + done);
-      silent = done == 0 ? silent + 1 : 0;
-      if (const absl::MutexLock lock(mutex_); open.empty()) idle_.push_back(*std::move(runner));
-      continue;
+    for (Removed& run : cut_short_) {
+      if (tower_seconds - began + run.first.cpu_seconds <= kSecondChances) {
+        RunAlone(std::move(run));
+      } else {
+        results_[run.first.place] = Failed(
+            absl::ResourceExhaustedError("other requests took the time that the tower needs for this one"));
+      }
     }
-    const auto [signal, run] = runner->last_words();
-    if (signal == 0 || run >= open.size()) {
-      ++silent;
-      continue;
+    return std::move(results_);
+  }
+
+ private:
+  struct Due {
+    size_t place;
+    double cpu_seconds;
+  };
+  using Removed = std::pair<Due, pb::TowerRun>;
+
+  // False if the runner ended without a word. Whatever one computed before it died is dropped.
+  bool Attempt(bool fresh) {
+    auto patience = session_.host_->PatientFor(
+        static_cast<int>((session_.published_ ? kLongestSilence : kLongestSilenceOfExport) / Pipe::kTick));
+    absl::StatusOr<std::unique_ptr<Runner>> taken = session_.TakeRunner(fresh, patience);
+    if (!taken.ok()) {
+      while (!open_.empty()) Fail(0, taken.status());
+      return true;
     }
-    const auto culprit = call.runs().begin() + run;
-    std::string cause = "the tower failed on this request: " + Crash(signal);
-    if (signal == SIGPROF) {
-      cause = absl::StrFormat("the tower was stopped after %.0f ms of CPU on this request",
-                              1e3 * culprit->cpu_seconds());
-      tower_seconds += culprit->cpu_seconds();
-      for (pb::TowerRun& other : *call.mutable_runs())
-        other.set_cpu_seconds(std::max(other.cpu_seconds() / 4, least_seconds));
+    Runner& runner = **taken;
+    pb::TowerReply reply;
+    if (!runner.pipe.Send(call_, patience) || !runner.pipe.Receive(reply, patience))
+      return Blame(runner.pipe.last_words());
+    const int done = reply.results_size();
+    if (done == 0 || done > call_.runs_size()) return false;
+    for (size_t i = 0; pb::TowerResult& result : *reply.mutable_results())
+      results_[open_[i++].place].Swap(&result);
+    tower_seconds += reply.cpu_seconds();
+    call_.mutable_runs()->DeleteSubrange(0, done);
+    open_.erase(open_.begin(), open_.begin() + done);
+    runner.memory.Set(kRunnerBytes + reply.kept_bytes());
+    if (const absl::MutexLock lock(session_.mutex_); !reply.ends())
+      session_.idle_.push_back(*std::move(taken));
+    return true;
+  }
+
+  bool Blame(Pipe::LastWords words) {
+    if (words.signal == 0 || words.run >= open_.size()) return false;
+    const double given = call_.runs(static_cast<int>(words.run)).cpu_seconds();
+    std::string cause = "the tower failed on this request: " + DescribeCrash(words.signal);
+    if (words.signal == SIGPROF) {
+      cause = absl::StrFormat("the tower was stopped after %.0f ms of CPU on this request", 1e3 * given);
+      tower_seconds += given;
+      for (pb::TowerRun& run : *call_.mutable_runs())
+        run.set_cpu_seconds(std::max(run.cpu_seconds() / 4, least_seconds_));
+      if (given < open_[words.run].cpu_seconds) {
+        cut_short_.push_back(Remove(words.run));
+        return true;
+      }
     }
     LOG_EVERY_N_SEC(WARNING, 60) << "a request is refused: " << cause;
-    results[open[run]] = Failed(absl::InvalidArgumentError(cause));
-    call.mutable_runs()->erase(culprit);
-    open.erase(open.begin() + run);
+    Fail(words.run, absl::InvalidArgumentError(cause));
+    return true;
   }
-  return results;
+
+  Removed Remove(ptrdiff_t i) {
+    const auto run = call_.mutable_runs()->begin() + i;
+    Removed removed(open_[i], std::move(*run));
+    call_.mutable_runs()->erase(run);
+    open_.erase(open_.begin() + i);
+    return removed;
+  }
+
+  void Fail(ptrdiff_t i, const absl::Status& why) { results_[Remove(i).first.place] = Failed(why); }
+
+  void RunAlone(Removed run) {
+    pb::TowerCall call;
+    call.set_ports(call_.ports());
+    run.second.set_cpu_seconds(run.first.cpu_seconds);
+    *call.add_runs() = std::move(run.second);
+    results_[run.first.place] = std::move(session_.Run(std::move(call), least_seconds_)[0]);
+  }
+
+  const TowerSession& session_;
+  pb::TowerCall call_;
+  const double least_seconds_;
+  std::vector<pb::TowerResult> results_;
+  std::vector<Due> open_;  // for each run that is still in the call
+  std::vector<Removed> cut_short_;
+};
+
+std::vector<pb::TowerResult> TowerSession::Run(pb::TowerCall call, double least_seconds) const {
+  return Runs(*this, std::move(call), least_seconds).Finish();
 }
 
 }  // namespace genpin

@@ -11,13 +11,19 @@
 #include "base/file.h"
 #include "genpin/internal/manifest.pb.h"
 #include "genpin/internal/tower.pb.h"
-#include "search/tower/pipe.h"
+#include "search/tower/host.h"
 #include "search/tower/port.h"
 
 namespace genpin {
 
 // User plus system time of the calling thread, and of the runs that it has waited for.
 double ThreadAndTowerCpuSeconds();
+
+// Keeps the runs of all towers within `bytes`, if up to `runners` processes run them. A run that finds no
+// room is RESOURCE_EXHAUSTED. Until it is called, each may take the most that a run ever may.
+void LimitTowerRuns(uint64_t bytes, size_t runners);
+// Frees what towers' processes keep only to be quick the next time.
+void EndIdleTowerProcesses();
 
 // Thread-safe. There are as many runners as threads have ever called Run at once. The program's `main` must
 // call ActAsTowerHostIfAsked.
@@ -40,27 +46,36 @@ class TowerSession {
   // Whether it takes a scale from all the values of a batch, so that they move each other's results.
   bool quantises_dynamically() const { return opened_.quantises_dynamically(); }
   uint64_t load_bytes() const { return opened_.peak_bytes(); }
+  uint64_t resident_bytes() const { return opened_.resident_bytes(); }
+
+  // UNAVAILABLE for good once its processes are lost. So is every run then.
+  absl::Status Health() const;
 
   // One result for each run. One that crashes or takes too long gets INVALID_ARGUMENT. Each that takes too
-  // long quarters the others' time, down to `least_seconds`, so that many take little longer than one.
+  // long quarters the others' time, down to `least_seconds`, so that many take little longer than one. A run
+  // that was cut short so has its whole time afterwards, or if too much has passed, gets RESOURCE_EXHAUSTED.
   std::vector<pb::TowerResult> Run(pb::TowerCall call, double least_seconds) const;
 
  private:
-  class Host;
+  friend void EndIdleTowerProcesses();
+  struct Runner {
+    Pipe pipe;
+    ChildMemory memory;
+  };
+  class Runs;
 
-  TowerSession();
+  TowerSession() = default;
   // Takes a runner that is idle, unless there is none or a `fresh` one is wanted.
-  absl::StatusOr<Pipe> TakeRunner(bool fresh) const;
-  bool Await(Pipe& runner, pb::TowerReply& reply) const;
+  absl::StatusOr<std::unique_ptr<Runner>> TakeRunner(bool fresh, Pipe::Patience patience) const;
+  void EndIdleRunners() const;
 
-  pb::TowerOpen open_;
+  bool published_ = false;
   pb::TowerOpened opened_;
   PortsByName inputs_;
   PortsByName outputs_;
-  mutable absl::Mutex host_mutex_;
-  mutable std::unique_ptr<Host> host_ ABSL_GUARDED_BY(host_mutex_);
+  std::unique_ptr<TowerHost> host_;
   mutable absl::Mutex mutex_;
-  mutable std::vector<Pipe> idle_ ABSL_GUARDED_BY(mutex_);
+  mutable std::vector<std::unique_ptr<Runner>> idle_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace genpin

@@ -67,12 +67,16 @@ absl::StatusOr<std::unique_ptr<Tower>> Tower::Load(const Path& graph, const pb::
   auto tower = Create(*session, manifest.has_tower_ports() ? manifest.tower_ports() : StandardPorts());
   RETURN_IF_ERROR(Named(tower.status(), graph));
   (*tower)->usual_seconds_ = manifest.tower_cpu_us() / 1e6;
-  if (std::ranges::all_of(manifest.tower_answers(), std::bind_front(&Tower::Gives, tower->get())))
-    return tower;
-  return absl::FailedPreconditionError(absl::StrFormat(
-      "the tower of training run %s gives other vectors here than it did at publish; check that this "
-      "machine runs the same genpin release as the publisher, or publish from one with this kind of CPU",
-      manifest.training_run()));
+  for (const pb::TowerAnswer& known : manifest.tower_answers()) {
+    const absl::StatusOr<bool> same = (*tower)->Gives(known);
+    RETURN_IF_ERROR(Named(same.status(), graph));
+    if (*same) continue;
+    return absl::FailedPreconditionError(absl::StrFormat(
+        "the tower of training run %s gives other vectors here than it did at publish; check that this "
+        "machine runs the same genpin release as the publisher, or publish from one with this kind of CPU",
+        manifest.training_run()));
+  }
+  return tower;
 }
 
 absl::StatusOr<std::unique_ptr<Tower>> Tower::Load(const Path& graph) {
@@ -215,7 +219,7 @@ absl::StatusOr<std::vector<float>> Tower::EmbedAlone(const v1::CandidatesRequest
   return vectors;
 }
 
-bool Tower::Gives(pb::TowerAnswer known) const {
+absl::StatusOr<bool> Tower::Gives(pb::TowerAnswer known) const {
   // Manifests of 0.3 and before give a float64 input `floats`, and its answer is for just those values.
   for (auto& [name, feature] : *known.mutable_request()->mutable_features()) {
     if (feature.doubles().empty())
@@ -223,6 +227,7 @@ bool Tower::Gives(pb::TowerAnswer known) const {
   }
   if (!ValidateRequest(known.request()).ok()) return false;
   const absl::StatusOr<std::vector<float>> vector = EmbedAlone(known.request());
+  if (!vector.ok() && !absl::IsInvalidArgument(vector.status())) return vector.status();
   return vector.ok() && SameUserVector(known.user_vector(), *vector);
 }
 

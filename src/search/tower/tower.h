@@ -28,7 +28,7 @@ class Signature;
 class TowerSession;
 
 // Thread-safe. The calling thread waits while a child process runs the graph. The weights lie once in private
-// memory, about as much as their files, which are not read again unless those processes are killed.
+// memory, about as much as their files, which are never read again.
 class Tower {
  public:
   using Requests = std::span<const v1::CandidatesRequest* const>;
@@ -68,7 +68,8 @@ class Tower {
   // The vectors of one request, with `padding` further empty slots if a batch could ever add any.
   absl::StatusOr<std::vector<float>> EmbedAlone(const v1::CandidatesRequest& request,
                                                 size_t padding = 0) const;
-  bool Gives(pb::TowerAnswer known) const;  // a manifest's known answer
+  // Whether it gives a manifest's known answer. It fails if the run could not tell.
+  absl::StatusOr<bool> Gives(pb::TowerAnswer known) const;
 
  private:
   struct Row {

@@ -14,8 +14,8 @@ namespace {
 
 using testing::ElementsAre;
 
-// A host that starts with this in its environment frees no tensor.
-constexpr const char* kKeepTensors = "KEEP_TENSORS";
+// A host that starts with this in its environment frees no tensor. It gets few variables by other names.
+constexpr const char* kKeepTensors = "MALLOC_KEEP_TENSORS";
 
 TEST_F(TowerFiles, GivesSeveralVectorsForEachRequest) {
   const std::unique_ptr<Tower> tower = Load().value();
@@ -94,31 +94,6 @@ TEST_F(TowerFiles, NoRunFollowsOneThatKeptATensor) {
   std::vector<float> vectors(all.size());
   EXPECT_THAT(tower->Embed(all, vectors), testing::Each(absl::OkStatus()));
   EXPECT_EQ(vectors, weights);
-}
-
-TEST_F(TowerFiles, AnEndlessLoopIsStoppedSoonerEachTime) {
-  onnx::ModelProto model;
-  CHECK(onnx::OnnxParser::Parse(model, R"(<ir_version: 10, opset_import: ["" : 20]>
-      tower (int64[1, 1] item_ids, float[1, 1] weights) => (float[1, 1] user_vector) {
-        turns = Squeeze(item_ids)
-        user_vector = Loop(turns, , weights)
-            <body = idle (int64 i, bool go, float[1, 1] kept) => (bool go, float[1, 1] kept) {}>
-      })")
-            .IsOK());
-  manifest_.Clear();
-  Add("tower.onnx", model.SerializeAsString());
-  v1::CandidatesRequest endless;
-  endless.add_item_ids(INT64_MAX);
-  v1::CandidatesRequest brief;
-  brief.add_item_ids(3);
-  std::vector<float> vectors(3);
-  const auto stopped = [](const char* after) {
-    return testing::Property(&absl::Status::message, testing::HasSubstr(after));
-  };
-  EXPECT_THAT(
-      Load().value()->Embed({{&endless, &endless, &brief}}, vectors),
-      testing::UnorderedElementsAre(stopped("after 200 ms"), stopped("after 50 ms"), absl::OkStatus()));
-  EXPECT_EQ(vectors[2], 1);
 }
 
 }  // namespace

@@ -15,16 +15,19 @@
 namespace genpin {
 namespace {
 
+constexpr uint64_t kLeastForClients = 32 << 20;
+
 // One for both ports, since they share the process's memory and descriptors.
 std::shared_ptr<net::Budget> MakeBudget(const FrontendOptions& frontend, PortMetrics metrics) {
   net::Budget::Options options{.on_refusal = std::bind_front(&PortMetrics::CountRefusal, metrics),
                                .on_eviction = std::bind_front(&PortMetrics::CountEviction, metrics)};
   // The most that a connection takes besides its charges.
   const size_t connection_bytes = frontend.security.tls() ? 160 << 10 : 64 << 10;
-  const uint64_t quarter = std::max<uint64_t>(frontend.memory_limit / 4, 32 << 20);
-  options.bytes = std::min<uint64_t>(options.bytes, quarter);
+  const uint64_t quarter = std::max<uint64_t>(frontend.memory_limit / 4, kLeastForClients);
   options.connections = std::min<uint64_t>(options.connections, quarter / connection_bytes);
-  return net::Budget::Make(std::move(options));
+  const std::shared_ptr<net::Budget> budget = net::Budget::Make(std::move(options));
+  budget->AllowOnly(quarter);
+  return budget;
 }
 
 class Servers final : public Frontend {
@@ -48,6 +51,7 @@ class Servers final : public Frontend {
     if (http_) http_->Drain();
   }
 
+  void LimitClientMemory(uint64_t bytes) override { budget_->AllowOnly(std::max(bytes, kLeastForClients)); }
   int grpc_port() const override { return grpc_->port(); }
   int http_port() const override { return http_->port(); }
 

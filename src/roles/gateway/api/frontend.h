@@ -19,8 +19,7 @@ struct FrontendOptions {
   Security security;
   // OK, or why the gateway cannot serve. Drives /readyz and gRPC health. Thread-safe.
   std::function<absl::Status()> ready;
-  // What the process may use, if that is known. Clients get a quarter at most, and as much again for
-  // connections.
+  // What the process may use, if that is known. Connections get a quarter at most.
   uint64_t memory_limit = UINT64_MAX;
 };
 
@@ -34,6 +33,9 @@ class Frontend {
   // Drains: reports not ready, sends clients elsewhere, and waits a few seconds at most for the
   // answers in flight. So destroy it while the source still works. A call may outlive it.
   virtual ~Frontend() = default;
+
+  // What clients may make it hold from now on, between 32 MiB and a Budget's default. Thread-safe.
+  virtual void LimitClientMemory(uint64_t bytes) = 0;
 
   virtual int grpc_port() const = 0;
   virtual int http_port() const = 0;

@@ -1,0 +1,14 @@
+# B86: a tower's process inherited the S3 keys
+
+**Found by** a model reading the project's records.
+
+**How it showed.** The keys were in `/proc/PID/environ` of every process that runs requests through ONNX Runtime.
+
+**Cause.** The host was started with the gateway's whole environment.
+
+**Fix.** It gets only the variables that tune the C library and the sanitizers.
+
+**Test.** `test_a_tower_gets_no_secret_and_needs_no_package` in `tests/test_tower_life_cycle.py`. The earlier program fails it already at
+the removed package.
+
+**Cost.** None. The processes still have the gateway's user, so this is no sandbox.
