@@ -1,5 +1,9 @@
 #include "roles/controller/controller.h"
 
+#include <unistd.h>
+
+#include <csignal>
+
 #include "base/background_log.h"
 #include "base/status.h"
 #include "commands/cli/command.h"
@@ -42,9 +46,15 @@ void Add(CLI::App& app) {
     options->listen = node.http_listen;
     options->security = node.security;
     options->store_cap.bytes_per_second = *megabytes * kMegabyte;
-    ASSIGN_OR_RETURN(const std::unique_ptr<Controller> controller, Controller::Start(*options));
+    absl::Status failure;
+    options->give_up = [&](const absl::Status& why) {
+      failure = why;
+      kill(getpid(), SIGTERM);
+    };
+    ASSIGN_OR_RETURN(std::unique_ptr<Controller> controller, Controller::Start(*options));
     stop.Wait();
-    return absl::OkStatus();
+    controller.reset();
+    return failure;
   });
 }
 

@@ -1,10 +1,13 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
+#include <csignal>
 #include <iostream>
 
 #include "absl/strings/str_join.h"
 #include "commands/cli/catalog_lookup.h"
+#include "commands/cli/last_words.h"
 #include "commands/cli/operate.h"
 #include "commands/input/id_list.h"
 #include "commands/input/text_file.h"
@@ -56,7 +59,27 @@ absl::StatusOr<std::vector<int64_t>> IdsOf(Arguments arguments) {
   return std::move(list.ids);
 }
 
-absl::Status Await(Operator& cluster, const absl::StatusOr<TakedownOutcome>& outcome) {
+std::atomic<int> stop_signal = 0;
+
+extern "C" void NoteStopSignal(int number) { stop_signal = number; }
+
+// A first SIGINT or SIGTERM lets `change` withdraw what it has stored.
+absl::StatusOr<TakedownOutcome> Interruptibly(
+    absl::FunctionRef<absl::StatusOr<TakedownOutcome>(Interrupted)> change) {
+  struct sigaction action{};
+  action.sa_handler = NoteStopSignal;
+  action.sa_flags = SA_RESETHAND | SA_RESTART;
+  for (const int number : {SIGINT, SIGTERM}) sigaction(number, &action, nullptr);
+  absl::StatusOr<TakedownOutcome> outcome = change([] { return stop_signal != 0; });
+  if (!outcome.ok()) return outcome;
+  SetLastWords("", "\nStopped. The change stands, but some gateway may not have it yet.\n");
+  if (stop_signal != 0) std::raise(stop_signal);
+  return outcome;
+}
+
+absl::Status Await(Operator& cluster,
+                   absl::FunctionRef<absl::StatusOr<TakedownOutcome>(Interrupted)> change) {
+  const absl::StatusOr<TakedownOutcome> outcome = Interruptibly(change);
   RETURN_IF_ERROR(outcome.status());
   for (const std::string& gateway : outcome->behind)
     std::cerr << "This gateway will refuse requests until it can read the change: " << gateway << ".\n";
@@ -100,7 +123,8 @@ absl::Status SayHowManyAreServed(Operator& cluster, const std::vector<int64_t>& 
 
 // The count comes last, so that it can neither delay nor fail a takedown.
 absl::Status Add(Operator& cluster, const std::vector<int64_t>& ids) {
-  RETURN_IF_ERROR(Await(cluster, cluster.ChangeTakedowns({.added = ids})));
+  RETURN_IF_ERROR(Await(
+      cluster, [&](Interrupted stop) { return cluster.ChangeTakedowns({.added = ids}, std::move(stop)); }));
   if (const absl::Status said = SayHowManyAreServed(cluster, ids); !said.ok()) {
     std::cerr << "Cannot tell how many of them the catalog has: " << said.message() << ".\n";
   }
@@ -108,11 +132,12 @@ absl::Status Add(Operator& cluster, const std::vector<int64_t>& ids) {
 }
 
 absl::Status Remove(Operator& cluster, const std::vector<int64_t>& ids) {
-  return Await(cluster, cluster.ChangeTakedowns({.removed = ids}));
+  return Await(cluster,
+               [&](Interrupted stop) { return cluster.ChangeTakedowns({.removed = ids}, std::move(stop)); });
 }
 
 absl::Status Replace(Operator& cluster, const std::vector<int64_t>& ids) {
-  return Await(cluster, cluster.ReplaceTakedowns(ids));
+  return Await(cluster, [&](Interrupted stop) { return cluster.ReplaceTakedowns(ids, std::move(stop)); });
 }
 
 void AddChange(CLI::App& command, absl::Status (*change)(Operator&, const std::vector<int64_t>&)) {

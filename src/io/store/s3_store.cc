@@ -136,6 +136,19 @@ class S3Store final : public Store {
     return PutIfAbsent(key, content);
   }
 
+  // Some S3 servers ignore If-None-Match, and would give one generation id to two publishers.
+  absl::Status CheckCreateOnly() override {
+    for (int attempt = 0; attempt < 2 && !create_only_; ++attempt) {
+      const absl::Status status = PutIfAbsent(kCreateOnlyProbe, "genpin\n");
+      if (!absl::IsAlreadyExists(status)) RETURN_IF_ERROR(status);
+      if (!status.ok()) create_only_ = true;
+    }
+    if (create_only_) return absl::OkStatus();
+    return absl::FailedPreconditionError(
+        absl::StrCat(Url(""), " overwrote an object despite If-None-Match, so generation ids could be used ",
+                     "twice; use a server that honours conditional writes"));
+  }
+
   absl::Status Upload(std::string_view key, const Path& path, std::string_view sha256) override {
     RETURN_IF_ERROR(CheckKey(key));
     ASSIGN_OR_RETURN(const File file, File::Open(path, O_RDONLY));
@@ -256,19 +269,6 @@ class S3Store final : public Store {
       if (outcome.IsSuccess() && !confirms(outcome.GetResult().GetETag())) return UnconfirmedWrite();
       return outcome;
     });
-  }
-
-  // Some S3 servers ignore If-None-Match, and would give one generation id to two publishers.
-  absl::Status CheckCreateOnly() {
-    for (int attempt = 0; attempt < 2 && !create_only_; ++attempt) {
-      const absl::Status status = PutIfAbsent(kCreateOnlyProbe, "genpin\n");
-      if (!absl::IsAlreadyExists(status)) RETURN_IF_ERROR(status);
-      if (!status.ok()) create_only_ = true;
-    }
-    if (create_only_) return absl::OkStatus();
-    return absl::FailedPreconditionError(
-        absl::StrCat(Url(""), " overwrote an object despite If-None-Match, so generation ids could be used ",
-                     "twice; use a server that honours conditional writes"));
   }
 
   absl::Status UploadParts(std::string_view key, const std::string& upload, const File& file, uint64_t size,

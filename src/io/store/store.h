@@ -38,6 +38,8 @@ class Store {
 
   // Create-only: ALREADY_EXISTS if the key is taken, perhaps by this call's own first try.
   virtual absl::Status Create(std::string_view key, std::string_view content) = 0;
+  // FAILED_PRECONDITION if the server would overwrite. Create asks this first.
+  virtual absl::Status CheckCreateOnly() { return absl::OkStatus(); }
   // Streams a local file in, replacing any object under `key`. DATA_LOSS, with the store unchanged, unless
   // the bytes that were read have this SHA-256.
   virtual absl::Status Upload(std::string_view key, const Path& file, std::string_view sha256) = 0;

@@ -122,6 +122,7 @@ class RunningController final : public Controller {
     {
       const absl::MutexLock lock(mutex_);
       report.mutable_problems()->Add(absent_members_.begin(), absent_members_.end());
+      if (!takedown_problem_.empty()) report.add_problems(takedown_problem_);
     }
     leadership_.Report(report).IgnoreError();
     view_.Check(leadership_.report_key());
@@ -256,28 +257,22 @@ class RunningController final : public Controller {
     }
   }
 
-  absl::Status TellNewestTakedowns() {
-    const TakedownLog log(catalog_);
-    ASSIGN_OR_RETURN(const uint64_t newest, log.Newest());
-    ASSIGN_OR_RETURN(const TakedownKey key, log.KeyAt(newest));
-    return WriteAsLeader({{keys::kTakedownsRead, TakedownRefOf(key).SerializeAsString()}});
-  }
-
   // Standbys too, so that they have the list when they are needed.
   void KeepTakedowns(const std::stop_token& stop) {
-    uint64_t answered = 0;
-    for (TakedownKeeper keeper(catalog_); Pause(stop, kIdleInterval);) {
+    const StoreDeadline deadline(stop);
+    for (TakedownKeeper keeper(catalog_); Pause(stop, kTick);) {
       const std::shared_ptr<const ClusterState> state = State();
       if (!state->record.ok()) continue;
-      absl::Status status = keeper.Keep(*state->record, BootClock::now());
+      const absl::Status status =
+          Annotate(keeper.Keep(*state->record, BootClock::now()), "cannot check the stored takedown list");
+      LOG_IF_EVERY_N_SEC(WARNING, !status.ok(), kSecondsBetweenWarnings) << status.message();
       if (leadership_.term() != nullptr &&
-          (!state->takedowns_read || answered != state->record->takedowns_call())) {
-        const absl::Status told = TellNewestTakedowns();
-        if (told.ok()) answered = state->record->takedowns_call();
-        status.Update(told);
-      }
-      LOG_IF_EVERY_N_SEC(WARNING, !status.ok(), kSecondsBetweenWarnings)
-          << "cannot check the takedown list: " << status.message();
+          (!state->takedowns_read || KeyOf(*state->takedowns_read) != keeper.newest()))
+        WriteAsLeader({{keys::kTakedownsRead, TakedownRefOf(keeper.newest()).SerializeAsString()}})
+            .IgnoreError();
+      const absl::MutexLock lock(mutex_);
+      // An outage of the store shows by itself.
+      takedown_problem_ = absl::IsDataLoss(status) ? absl::StrCat(options_.name, ": ", status.message()) : "";
     }
   }
 
@@ -303,6 +298,8 @@ class RunningController final : public Controller {
       const StoreDeadline deadline(kStoreTimeout, stop);
       const absl::Status status = catalog_.ReadConfig().status();
       fitness_.Note(Fitness::Duty::kStore, status, BootClock::now());
+      if (const absl::Status sound = store_->CheckCreateOnly(); absl::IsFailedPrecondition(sound))
+        return options_.give_up(sound);
     } while (Pause(stop, kStoreCheckInterval));
   }
 
@@ -339,6 +336,7 @@ class RunningController final : public Controller {
 
   absl::Mutex mutex_;
   std::vector<std::string> absent_members_ ABSL_GUARDED_BY(mutex_);  // as problems
+  std::string takedown_problem_ ABSL_GUARDED_BY(mutex_);
 
   // These run threads, so they go first.
   EtcdView view_;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -23,6 +24,8 @@ struct ControllerOptions {
   uint32_t replicas = 0;
   uint32_t row_width = kDefaultRowWidth;
   StoreCap store_cap;
+  // Called once, on a thread of the controller's, if it must not go on.
+  std::function<void(const absl::Status&)> give_up = [](const absl::Status&) {};
 };
 
 class Controller {

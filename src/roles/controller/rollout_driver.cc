@@ -5,6 +5,7 @@
 #include "rollout/record/keys.h"
 #include "rollout/record/own_store.h"
 #include "rollout/record/stored_history.h"
+#include "rollout/record/takedown_log.h"
 
 namespace genpin {
 namespace {
@@ -129,6 +130,9 @@ absl::Status RolloutDriver::Do(const step::Rewrite& step) {
 
 absl::Status RolloutDriver::Do(const step::WriteMarker& step) {
   RETURN_IF_ERROR(CheckCurrentStore(catalog_, record_));
+  // A marker in a copy of the store would not reach the gateways that go by the store alone.
+  if (step.fence.takedowns > record_.acknowledged_takedowns())
+    RETURN_IF_ERROR(TakedownLog(catalog_).WriteHead(TakedownsInForce(record_)));
   RETURN_IF_ERROR(catalog_.WriteMarker(step.fence));
   memory_.marks.push_back({step.fence, environment_.Now()});
   return absl::OkStatus();

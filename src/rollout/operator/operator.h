@@ -44,6 +44,9 @@ struct TakedownOutcome {
 // Called a few times a second during a wait. An error ends the wait, and is returned.
 using StatusCallback = std::function<absl::Status(const pb::ClusterStatus&)>;
 
+// Whether to give up on a change that is not yet in force.
+using Interrupted = std::function<bool()>;
+
 // Not thread-safe, though its catalog is.
 class Operator {
  public:
@@ -77,9 +80,12 @@ class Operator {
   absl::StatusOr<pb::Claim> Accept(const Acceptance& acceptance);
 
   // Both store a new version of the list, and put it in force once gateways have shown that they can read it.
-  // The second makes `ids` the whole list, and works on a store that has lost the earlier ones.
-  absl::StatusOr<TakedownOutcome> ChangeTakedowns(const IdChanges& changes);
-  absl::StatusOr<TakedownOutcome> ReplaceTakedowns(const std::vector<int64_t>& ids);
+  // The second makes `ids` the whole list, and works on a store that has lost the earlier ones. A change
+  // that fails is withdrawn, or else the error says that it may take effect.
+  absl::StatusOr<TakedownOutcome> ChangeTakedowns(const IdChanges& changes,
+                                                  Interrupted interrupted = nullptr);
+  absl::StatusOr<TakedownOutcome> ReplaceTakedowns(const std::vector<int64_t>& ids,
+                                                   Interrupted interrupted = nullptr);
   // Returns once no gateway can answer with an older list.
   absl::Status AwaitTakedowns(const TakedownKey& key, const StatusCallback& on_status = nullptr);
   absl::StatusOr<std::vector<int64_t>> ListTakedowns();
@@ -98,6 +104,8 @@ class Operator {
   absl::StatusOr<pb::Record> ReadRecord();
 
  private:
+  class TakedownChange;
+
   // Swaps the record for what `change` makes of its value, again if another writer came first.
   absl::StatusOr<pb::Record> Swap(
       absl::FunctionRef<absl::StatusOr<pb::Record>(const std::optional<std::string>&)> change);
@@ -115,10 +123,6 @@ class Operator {
   absl::Status Bury(const pb::Claim& claim, std::string_view fate);
   // A controller raises a record that is behind its own store. So if none does, `stored` is of another.
   absl::Status AwaitCatchUp(const Fence& stored);
-  absl::StatusOr<TakedownOutcome> OfferTakedowns(const TakedownKey& key);
-  // Returns the gateways that could not read it, if they are few enough.
-  absl::StatusOr<std::vector<std::string>> AwaitReaders(const TakedownKey& key);
-  absl::Status PutInForce(const TakedownKey& key);
   absl::StatusOr<ClusterState> ReadState();
 
   std::shared_ptr<Etcd> etcd_;

@@ -1,10 +1,10 @@
 // The Operator's part in takedowns: store a version, hear that gateways can read it, and only then bind them.
 #include <algorithm>
-#include <map>
 
 #include "absl/strings/str_join.h"
 #include "base/status.h"
 #include "rollout/operator/operator.h"
+#include "rollout/operator/takedown_readers.h"
 #include "rollout/record/takedown_log.h"
 
 namespace genpin {
@@ -13,11 +13,14 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kPollInterval = 200ms;
-// How long a few gateways may hold up a takedown. By then, one that has died is no longer listed.
+// How long a few gateways, or the leader, may hold up a takedown. By then, one that has died is no longer
+// listed.
 constexpr Duration kPatienceWithFew = 8s;
 constexpr Duration kPatienceWithMost = 20s;
+constexpr Duration kPatienceWithOlderLeader = 2s;
 // By then, a controller has stored a lost list again.
 constexpr Duration kPatienceWithLoss = 8s;
+constexpr Duration kCallInterval = 2s;
 constexpr size_t kMostNamed = 3;
 
 absl::Status WithAdvice(const absl::Status& status) {
@@ -28,133 +31,254 @@ absl::Status WithAdvice(const absl::Status& status) {
                                           "to `genpin takedown replace`"));
 }
 
-// Tells whether a version that someone else has read comes from ours.
-class Lineage {
- public:
-  Lineage(TakedownLog log, const TakedownKey& ours) : log_(log), ours_(ours), held_{{ours.version, ours}} {}
+absl::Status NothingChanged(const absl::Status& status) {
+  return Annotate(WithAdvice(status), "nothing was changed");
+}
 
-  bool Includes(const TakedownKey& theirs) {
-    if (theirs.version < ours_.version) return false;
-    if (!held_.contains(theirs.version) && log_.CheckHolds(theirs).ok()) held_[theirs.version] = theirs;
-    return held_.contains(theirs.version) && !held_[theirs.version].Contradicts(theirs);
-  }
+absl::Status Followed(const absl::Status& status, std::string_view words) {
+  return {status.code(), absl::StrCat(status.message(), ". ", words)};
+}
 
- private:
-  TakedownLog log_;
-  TakedownKey ours_;
-  std::map<uint64_t, TakedownKey> held_;
-};
+absl::Status MayTakeEffect(const absl::Status& status) {
+  return Followed(status,
+                  "The change may be stored, and take effect with a later one. Mend the cause and run this "
+                  "again, or run the opposite command");
+}
 
-struct Readers {
-  size_t count = 0;
-  std::vector<std::string> others;  // each with its reason
-};
+absl::Status LostError() {
+  return absl::DataLossError(
+      "the change is NOT in force, since the store has lost it, or is not the one that the nodes use. Check "
+      "--store, and run this again");
+}
 
-Readers CountReaders(const ClusterState& state, Lineage& lineage) {
-  Readers readers;
-  const auto ask = [&](std::string_view name, const pb::TakedownRef& read, std::string_view problem) {
-    if (lineage.Includes(KeyOf(read))) {
-      ++readers.count;
-    } else {
-      readers.others.push_back(absl::StrCat(
-          name, ": ", problem.empty() ? "has not found it in its store; check --store" : problem));
-    }
-  };
-  const std::vector<Group> groups = GroupsOf(state.nodes, state.record->config());
-  for (const pb::NodeStatus* gateway : Gateways(groups)) {
-    if (gateway->has_takedowns_read())
-      ask(gateway->member().name(), gateway->takedowns_read(), gateway->problem());
-  }
-  if (readers.count == 0 && readers.others.empty() && state.takedowns_read)
-    ask("the controller", *state.takedowns_read, state.leader.empty() ? "none is running" : "");
-  return readers;
+absl::Status UnreadError(const TakedownReaders::Count& count) {
+  const std::span<const std::string> behind = count.behind;
+  return absl::FailedPreconditionError(
+      absl::StrCat("the change is NOT in force, since ", behind.size(), " of ", behind.size() + count.readers,
+                   " nodes that were asked cannot read it, and it would stop the gateways (",
+                   absl::StrJoin(behind.first(std::min(behind.size(), kMostNamed)), "; "), ")"));
+}
+
+bool AreEnough(const TakedownReaders::Count& count, Duration waited) {
+  if (waited >= kPatienceWithFew) return count.behind.size() <= count.readers;
+  if (count.leader_lags && !(count.leader_is_older && waited >= kPatienceWithOlderLeader)) return false;
+  return count.behind.empty();
 }
 
 }  // namespace
 
-absl::StatusOr<TakedownOutcome> Operator::ChangeTakedowns(const IdChanges& changes) {
-  RETURN_IF_ERROR(ReadConfig().status());
-  const TakedownLog log(catalog());
-  for (const Instant began = environment_->Now();; environment_->Sleep(kPollInterval)) {
-    ASSIGN_OR_RETURN(const pb::Record record, ReadRecord());
-    absl::Status sound = log.CheckComplete(record.takedowns());
-    if (sound.ok()) sound = log.CheckHolds(TakedownsInForce(record));
-    if (sound.ok()) break;
-    if (!absl::IsDataLoss(sound) || environment_->Now() - began >= kPatienceWithLoss)
-      return Annotate(WithAdvice(sound), "nothing was changed");
+// One command's change, from its storing until it is in force.
+class Operator::TakedownChange {
+ public:
+  using Store = absl::FunctionRef<absl::StatusOr<TakedownKey>(uint64_t in_force)>;
+  // Whether a list is as the change would leave it.
+  using Shows = absl::FunctionRef<bool(const IdSet&)>;
+
+  TakedownChange(Operator& cluster, const std::string& cluster_id, Interrupted interrupted = nullptr)
+      : cluster_(cluster),
+        environment_(*cluster.environment_),
+        log_(cluster.catalog(), cluster_id),
+        interrupted_(std::move(interrupted)) {}
+
+  const TakedownLog& log() const { return log_; }
+
+  // The store's markers are ahead of an etcd that was restored.
+  absl::StatusOr<TakedownKey> InForce() const {
+    const absl::StatusOr<Fence> marked = cluster_.catalog().ReadFence();  // they may be lost with the list
+    ASSIGN_OR_RETURN(const pb::Record record, cluster_.ReadRecord());
+    const uint64_t version = marked.value_or(Fence()).takedowns;
+    return log_.Identify(version > record.takedowns() ? TakedownKey{version} : TakedownsInForce(record));
   }
-  const absl::StatusOr<TakedownKey> key = log.Append(changes, *environment_);
-  return key.ok() ? OfferTakedowns(*key) : WithAdvice(key.status());
-}
 
-absl::StatusOr<TakedownOutcome> Operator::ReplaceTakedowns(const std::vector<int64_t>& ids) {
-  RETURN_IF_ERROR(ReadConfig().status());
-  ASSIGN_OR_RETURN(const pb::Record record, ReadRecord());
-  ASSIGN_OR_RETURN(const TakedownKey key,
-                   TakedownLog(catalog()).Replace(ids, record.takedowns(), *environment_));
-  return OfferTakedowns(key);
-}
-
-absl::StatusOr<TakedownOutcome> Operator::OfferTakedowns(const TakedownKey& key) {
-  const absl::StatusOr<std::vector<std::string>> behind = AwaitReaders(key);
-  const absl::Status status = behind.ok() ? PutInForce(key) : behind.status();
-  if (status.ok()) return TakedownOutcome{key, *behind};
-  return absl::Status(status.code(),
-                      absl::StrCat(status.message(),
-                                   ". The change is stored, and may take effect with a later "
-                                   "one. Mend the cause and run this again, or run the opposite command"));
-}
-
-absl::StatusOr<std::vector<std::string>> Operator::AwaitReaders(const TakedownKey& key) {
-  RETURN_IF_ERROR(Update([&](pb::Record& record) {
-                    record.set_takedowns_call(environment_->Random());
-                    return absl::OkStatus();
-                  }).status());
-  Lineage lineage(TakedownLog(catalog()), key);
-  for (const Instant began = environment_->Now();; environment_->Sleep(kPollInterval)) {
-    const Duration waited = environment_->Now() - began;
-    ASSIGN_OR_RETURN(const ClusterState state, ReadState());
-    RETURN_IF_ERROR(state.record.status());
-    if (state.record->takedowns() >= key.version) return std::vector<std::string>();
-    const auto [readers, behind] = CountReaders(state, lineage);
-    if (behind.empty() || (waited >= kPatienceWithFew && behind.size() <= readers)) return behind;
-    if (waited < kPatienceWithMost) continue;
-    return absl::FailedPreconditionError(
-        absl::StrCat("the change is NOT in force, since ", behind.size(), " of ", behind.size() + readers,
-                     " nodes that were asked cannot read it, and it would stop the gateways (",
-                     absl::StrJoin(std::span(behind).first(std::min(behind.size(), kMostNamed)), "; "), ")"));
+  // Waits for a controller to mend a log that cannot be built on.
+  absl::StatusOr<TakedownKey> AwaitSoundLog() const {
+    TakedownKey in_force;
+    RETURN_IF_ERROR(OutlastLoss([&]() -> absl::Status {
+      ASSIGN_OR_RETURN(in_force, InForce());
+      RETURN_IF_ERROR(log_.CheckComplete(in_force.version));
+      return log_.CheckHolds(in_force);
+    }));
+    return in_force;
   }
+
+  absl::StatusOr<TakedownOutcome> Make(const absl::StatusOr<TakedownKey>& before, Store store, Shows shows) {
+    if (!before.ok()) return NothingChanged(before.status());
+    if (IsInterrupted()) return NothingChanged(absl::CancelledError("stopped"));
+    const absl::StatusOr<TakedownKey> stored = store(before->version);
+    if (absl::IsUnknown(stored.status())) return MayTakeEffect(stored.status());
+    if (!stored.ok()) return NothingChanged(stored.status());
+    ours_ = *stored;
+    const absl::StatusOr<TakedownKey> bound = Bind();
+    if (!bound.ok()) return Withdraw(bound.status(), *before);
+    ASSIGN_OR_RETURN(TakedownKey confirmed, Confirm(*bound, shows));
+    return TakedownOutcome{std::move(confirmed), std::move(behind_)};
+  }
+
+  // ABORTED if the record no longer names what `seen` does. A version that was not built on the one in force
+  // would drop changes that have been confirmed.
+  absl::Status PutInForce(const pb::Record& seen, const TakedownKey& key) {
+    ASSIGN_OR_RETURN(const TakedownKey in_force, log_.Identify(TakedownsInForce(seen)));
+    ASSIGN_OR_RETURN(const bool descends, log_.Descends(key, in_force));
+    if (!descends) return absl::FailedPreconditionError(LostError().message());
+    return cluster_
+        .Update([&](pb::Record& record) {
+          if (TakedownsInForce(record) != TakedownsInForce(seen))
+            return absl::AbortedError("another came first");
+          offered_ = true;
+          record.set_takedowns(key.version);
+          *record.mutable_takedowns_bound() = TakedownRefOf(key);
+          return absl::OkStatus();
+        })
+        .status();
+  }
+
+ private:
+  bool IsInterrupted() const { return interrupted_ && interrupted_(); }
+
+  absl::Status OutlastLoss(absl::FunctionRef<absl::Status()> attempt) const {
+    for (const Instant began = environment_.Now();; environment_.Sleep(kPollInterval)) {
+      absl::Status status = attempt();
+      if (!absl::IsDataLoss(status) || environment_.Now() - began >= kPatienceWithLoss || IsInterrupted())
+        return status;
+    }
+  }
+
+  // Returns a version in force whose number is at least ours. In a burst, one command's write does for all
+  // that gateways have read, so the record changes only a few times a second.
+  absl::StatusOr<TakedownKey> Bind() {
+    TakedownReaders readers(log_, ours_);
+    absl::Status held;
+    for (const Instant began = environment_.Now();; environment_.Sleep(kPollInterval)) {
+      const Duration waited = environment_.Now() - began;
+      ASSIGN_OR_RETURN(const ClusterState state, cluster_.ReadState());
+      RETURN_IF_ERROR(state.record.status());
+      if (state.record->takedowns() >= ours_.version) return TakedownsInForce(*state.record);
+      if (absl::IsDataLoss(held)) return LostError();
+      if (IsInterrupted()) return absl::CancelledError("stopped, and the change is NOT in force");
+      TakedownReaders::Count count = readers.CountIn(state);
+      if (AreEnough(count, waited)) {
+        behind_ = std::move(count.behind);
+        const absl::Status put = PutInForce(*state.record, count.common);
+        if (put.ok()) return count.common;
+        if (!absl::IsAborted(put) && (!absl::IsDataLoss(put) || waited >= kPatienceWithMost))
+          return WithAdvice(put);
+      } else if (waited >= kPatienceWithMost) {
+        return UnreadError(count);
+      } else {
+        RETURN_IF_ERROR(Call(*state.record));
+      }
+      if (waited >= kCallInterval) held = log_.CheckHolds(ours_);
+    }
+  }
+
+  // Asks the nodes to read to the end of the log. Anyone's call since our version was stored will do, so with
+  // other changes waiting it first gives them a turn.
+  absl::Status Call(const pb::Record& record) {
+    const std::optional<uint64_t> earlier = std::exchange(call_, record.takedowns_call());
+    if (environment_.Now() < next_call_ || (!earlier && ours_.version > record.takedowns() + 1))
+      return absl::OkStatus();
+    next_call_ = environment_.Now() + kCallInterval;
+    if (earlier && earlier != call_) return absl::OkStatus();
+    const absl::Status called = cluster_
+                                    .Update([&](pb::Record& current) {
+                                      if (current.takedowns_call() != call_)
+                                        return absl::AbortedError("another has called");
+                                      current.set_takedowns_call(environment_.Random());
+                                      return absl::OkStatus();
+                                    })
+                                    .status();
+    return absl::IsAborted(called) ? absl::OkStatus() : called;
+  }
+
+  // Returns a version in force that has our change. A number does not show that, since the store may have
+  // lost our version and given its number to another.
+  absl::StatusOr<TakedownKey> Confirm(const TakedownKey& bound, Shows shows) const {
+    TakedownKey confirmed = ours_;
+    const absl::Status status = OutlastLoss([&]() -> absl::Status {
+      ASSIGN_OR_RETURN(const TakedownKey in_force, log_.Identify(bound));
+      const absl::StatusOr<bool> descends = log_.Descends(in_force, ours_);
+      if (descends.ok()) return *descends ? absl::OkStatus() : absl::AbortedError(LostError().message());
+      if (!absl::IsDataLoss(descends.status())) return descends.status();
+      // The versions in between are lost or cleaned up, so only the list itself can tell.
+      ASSIGN_OR_RETURN(const Takedowns list, log_.Read(in_force));
+      confirmed = list.key();
+      if (shows(*list.ids)) return absl::OkStatus();
+      return absl::AbortedError(
+          "the list in force lacks this change, which the store has lost or a later one has undone; see "
+          "`genpin takedown list`, and run this again if need be");
+    });
+    if (status.ok()) return confirmed;
+    return absl::IsAborted(status)
+               ? status
+               : Annotate(WithAdvice(status), "cannot tell whether the change is in force");
+  }
+
+  // Keeps a change that failed from taking effect with the next one that succeeds.
+  absl::Status Withdraw(const absl::Status& failure, const TakedownKey& before) const {
+    if (failure == LostError()) return failure;
+    if (offered_) return MayTakeEffect(failure);
+    const absl::StatusOr<TakedownKey> undone = log_.Withdraw(ours_, before, environment_);
+    if (!undone.ok()) return MayTakeEffect(failure);
+    const absl::StatusOr<pb::Record> record = cluster_.ReadRecord();
+    if (record.ok() && (record->takedowns() < ours_.version || record->takedowns() >= undone->version))
+      return Followed(failure, "The change has been withdrawn");
+    return Followed(
+        failure,
+        "The change has been withdrawn. If another has put it in force meanwhile, that lasts only "
+        "until the next one, so run this again");
+  }
+
+  Operator& cluster_;
+  Environment& environment_;
+  const TakedownLog log_;
+  const Interrupted interrupted_;
+  TakedownKey ours_;
+  std::vector<std::string> behind_;
+  bool offered_ = false;  // a write that names our version may have reached etcd
+  std::optional<uint64_t> call_;
+  Instant next_call_ = Instant::min();
+};
+
+absl::StatusOr<TakedownOutcome> Operator::ChangeTakedowns(const IdChanges& changes, Interrupted interrupted) {
+  ASSIGN_OR_RETURN(const pb::ClusterConfig config, ReadConfig());
+  TakedownChange change(*this, config.cluster_id(), std::move(interrupted));
+  return change.Make(
+      change.AwaitSoundLog(),
+      [&](uint64_t in_force) { return change.log().Append(changes, *environment_, in_force); },
+      [&](const IdSet& list) {
+        const auto listed = [&](int64_t id) { return list.contains(id); };
+        return std::ranges::all_of(changes.added, listed) && std::ranges::none_of(changes.removed, listed);
+      });
 }
 
-absl::Status Operator::PutInForce(const TakedownKey& key) {
-  std::optional<TakedownKey> later;
-  const absl::Status updated = Update([&](pb::Record& record) {
-                                 // In a burst, one write does for all the versions below it.
-                                 if (record.takedowns() >= key.version) {
-                                   later = TakedownsInForce(record);
-                                   return absl::AlreadyExistsError("a later list is in force");
-                                 }
-                                 record.set_takedowns(key.version);
-                                 *record.mutable_takedowns_bound() = TakedownRefOf(key);
-                                 return absl::OkStatus();
-                               }).status();
-  // It has our change only if it is of the log that we wrote to.
-  return later ? WithAdvice(TakedownLog(catalog()).CheckHolds(*later)) : updated;
+absl::StatusOr<TakedownOutcome> Operator::ReplaceTakedowns(const std::vector<int64_t>& ids,
+                                                           Interrupted interrupted) {
+  ASSIGN_OR_RETURN(const pb::ClusterConfig config, ReadConfig());
+  TakedownChange change(*this, config.cluster_id(), std::move(interrupted));
+  return change.Make(
+      change.InForce(), [&](uint64_t in_force) { return change.log().Replace(ids, in_force, *environment_); },
+      [&](const IdSet& list) { return list.Sorted() == IdSet(ids).Sorted(); });
 }
 
 absl::Status Operator::AwaitTakedowns(const TakedownKey& key, const StatusCallback& on_status) {
   return Await(
       [&](const pb::Record& record) -> absl::StatusOr<bool> {
-        if (record.takedowns() < key.version) RETURN_IF_ERROR(PutInForce(key));
-        return record.acknowledged_takedowns() >= key.version;
+        if (TakedownsInForce(record).Contradicts(key)) return LostError();
+        if (record.takedowns() >= key.version) return record.acknowledged_takedowns() >= key.version;
+        // etcd has been restored. A controller raises it to what the store still shows.
+        const absl::Status put = TakedownChange(*this, record.config().cluster_id()).PutInForce(record, key);
+        if (absl::IsDataLoss(put)) return absl::UnavailableError(put.message());
+        if (!absl::IsAborted(put)) RETURN_IF_ERROR(put);
+        return false;
       },
       on_status);
 }
 
 absl::StatusOr<std::vector<int64_t>> Operator::ListTakedowns() {
-  RETURN_IF_ERROR(ReadConfig().status());
-  ASSIGN_OR_RETURN(const pb::Record record, ReadRecord());
-  const absl::StatusOr<Takedowns> list = TakedownLog(catalog()).Read(TakedownsInForce(record));
+  ASSIGN_OR_RETURN(const pb::ClusterConfig config, ReadConfig());
+  const TakedownChange reader(*this, config.cluster_id());
+  ASSIGN_OR_RETURN(const TakedownKey in_force, reader.InForce());
+  const absl::StatusOr<Takedowns> list = reader.log().Read(in_force);
   RETURN_IF_ERROR(WithAdvice(list.status()));
   return list->ids->Sorted();
 }

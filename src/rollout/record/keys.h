@@ -23,7 +23,7 @@ inline constexpr char kWaitReason[] = "/genpin/default/wait_reason";
 inline constexpr char kPeaks[] = "/genpin/default/peaks";
 // The GenerationIds of RollbackTargets, written by the leader before each clean-up of the store.
 inline constexpr char kRollbackTargets[] = "/genpin/default/rollback_targets";
-// The TakedownRef of the newest version in the leader's store, which stands in when no gateway can tell.
+// The TakedownRef of the newest version that the leader has read. It outlasts the leader that wrote it.
 inline constexpr char kTakedownsRead[] = "/genpin/default/takedowns_read";
 // Each node's NodeStatus, under its lease. A gateway's heartbeat writes it. Only controllers watch.
 inline constexpr char kStatuses[] = "/genpin/default/status/";

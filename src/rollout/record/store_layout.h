@@ -7,6 +7,7 @@
 //   floors/ID-TAKEDOWNS-MANIFEST        markers; the name says all, so a listing is a reading. It
 //                                       ends in -SHARDS where the count is not the ClusterConfig's
 //   takedowns/, takedown-checkpoints/   a sealed TakedownEntry for each version; see takedown_log.h
+//   takedown-heads/                     the digest of each version that has a marker
 //   runs/SHA256_OF_NAME/NUMBER          a sealed RunRecord
 //   reservations/, sweeps/, rosters/    see reservation.h and roster.h
 #pragma once

@@ -1,6 +1,8 @@
 #include "rollout/simulation/commands.h"
 
+#include "absl/algorithm/container.h"
 #include "absl/strings/match.h"
+#include "genpin/internal/takedowns.pb.h"
 #include "rollout/operator/operator.h"
 #include "rollout/operator/reservation.h"
 #include "testing/sample_manifest.h"
@@ -56,6 +58,15 @@ absl::StatusOr<pb::Claim> Stage(World& world, Operator& cluster, Process& proces
   return cluster.Stage(digest);
 }
 
+int EntriesThatAdd(World& world, int64_t item) {
+  const StoreLayout catalog(world.store);
+  const std::vector<StoredObject> objects = *world.store.List(StoreLayout::kTakedowns);
+  return static_cast<int>(std::ranges::count_if(objects, [&](const StoredObject& object) {
+    pb::TakedownEntry entry;
+    return catalog.Unseal(object.key, entry).ok() && absl::c_linear_search(entry.added(), item);
+  }));
+}
+
 }  // namespace
 
 void StartPublish(World& world, uint32_t shards, MemoryStore* copy) {
@@ -99,6 +110,8 @@ void StartTakedown(World& world) {
   Start(world, "takedown", [&world](Operator& cluster, Process& process) -> absl::Status {
     const auto item = static_cast<int64_t>(process.Random());
     ASSIGN_OR_RETURN(const TakedownOutcome outcome, cluster.ChangeTakedowns({.added = {item}}));
+    // The second would undo whatever came between the two.
+    world.checker.Require(EntriesThatAdd(world, item) <= 1, "a takedown was stored twice");
     RETURN_IF_ERROR(cluster.AwaitTakedowns(outcome.key));
     world.checker.ToldTakenDown(item, outcome.key.version);
     return absl::OkStatus();

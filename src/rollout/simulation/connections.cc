@@ -72,16 +72,19 @@ class StoreConnection final : public Store {
       if (StoreLayout::NumberOf(key) == record.staged().id())
         return sink(ToJson(ClaimInHistory(record, record.staged())));
     }
+    if (world_.bug == Bug::kNoReadBack && std::exchange(created_, "") == key) return sink("another's\n");
     ASSIGN_OR_RETURN(const std::string content,
                      Call([&store = store_, key = std::string(key)] { return store.Get(key); }));
     return sink(std::string_view(content).substr(offset));
   }
 
   absl::StatusOr<std::vector<StoredObject>> List(std::string_view prefix) override {
+    created_.clear();
     return Call([&store = store_, prefix = std::string(prefix)] { return store.List(prefix); });
   }
 
   absl::Status Create(std::string_view key, std::string_view content) override {
+    if (key.starts_with(StoreLayout::kTakedowns)) created_ = key;
     if (world_.bug == Bug::kNoReservation && key.starts_with(kReservations)) return absl::OkStatus();
     if (world_.bug == Bug::kNoClearance && content == "cleared") {
       const absl::Status mark = Get(key).status();
@@ -125,6 +128,7 @@ class StoreConnection final : public Store {
   World& world_;
   Process& process_;
   MemoryStore& store_;
+  std::string created_;  // the takedown entry that the last call was to create
 };
 
 }  // namespace

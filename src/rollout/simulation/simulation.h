@@ -19,6 +19,7 @@ enum class Bug : uint8_t {
   kRoundWithoutWrite,     // a gateway's etcd round is a plain read
   kEpochOnlyAtTakeover,   // a controller keeps one epoch for all its writes
   kNoClearance,           // a commit looks for a dead mark, but leaves no verdict of its own
+  kNoReadBack,            // a takedown takes its own entry, met again after a lost reply, for another's
   kAnyClaimWillDo,        // a controller commits what was staged through a copy of the store
   kNoReservation,         // a publisher does not reserve its files
   kNoTrial,               // gateways seem idle to the controller

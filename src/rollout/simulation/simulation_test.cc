@@ -179,6 +179,7 @@ INSTANTIATE_TEST_SUITE_P(
         Planted{"AnyClaimWillDo", Bug::kAnyClaimWillDo, "through a copy of the store was committed",
                 SimulateWithCopies},
         Planted{"NoReservation", Bug::kNoReservation, "clean-up took a file"},
+        Planted{"NoReadBack", Bug::kNoReadBack, "a takedown was stored twice"},
         Planted{"NoTrial", Bug::kNoTrial, "fails on live traffic"},
         Planted{"TrialEverywhere", Bug::kTrialEverywhere, "took down every gateway"},
         Planted{"NoPeak", Bug::kNoPeak, "does not fit the peak"},

@@ -1,0 +1,141 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "rollout/operator/operator.h"
+#include "rollout/record/keys.h"
+#include "rollout/record/takedown_log.h"
+#include "testing/memory_etcd.h"
+#include "testing/memory_store.h"
+#include "testing/sample_cluster.h"
+
+namespace genpin {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+// One gateway and a leader, which act whenever a command sleeps.
+class TakedownTest : public testing::Test, public Environment {
+ protected:
+  TakedownTest() {
+    pb::ClusterConfig config = sample.record.config();
+    config.set_format(kControlFormat);
+    EXPECT_TRUE(StoreLayout(*store).CreateConfig(config).ok());
+    Put(keys::kRecord, NewRecord(config));
+    EXPECT_TRUE(etcd->Run({.writes = {{keys::kLeader, "leader#1"}}}).ok());
+    pb::ControllerReport report;
+    report.set_name("leader");
+    Put(std::string(keys::kControllers) + "leader#1", report);
+    Report();
+    EXPECT_TRUE(cluster.ChangeTakedowns({.added = {1}}).ok());
+  }
+
+  Instant Now() override { return now; }
+  uint64_t Random() override { return RealEnvironment().Random(); }
+  void Sleep(Duration duration) override {
+    now += duration;
+    if (meanwhile) std::exchange(meanwhile, nullptr)();
+    Report();
+  }
+
+  void Put(const std::string& key, const google::protobuf::Message& value) const {
+    EXPECT_TRUE(etcd->Run({.writes = {{key, value.SerializeAsString()}}}).ok());
+  }
+  void Report() {
+    const absl::StatusOr<TakedownKey> newest = log.KeyAt(*log.Newest());
+    if (!newest.ok()) return;
+    pb::NodeStatus& gateway = sample.AddGateway("gateway");
+    *gateway.mutable_takedowns_read() = TakedownRefOf(*newest);
+    if (gateway_reads) Put(keys::Status("gateway"), gateway);
+    if (now >= leader_reads_from) Put(keys::kTakedownsRead, TakedownRefOf(*newest));
+  }
+  void Lose(uint64_t version) const {
+    ASSERT_TRUE(store->Delete(StoreLayout::NumberedKey(StoreLayout::kTakedowns, version)).ok());
+  }
+
+  SampleCluster sample{1, 1};
+  std::shared_ptr<MemoryEtcd> etcd = std::make_shared<MemoryEtcd>();
+  std::shared_ptr<MemoryStore> store = std::make_shared<MemoryStore>(absl::UnixEpoch);
+  TakedownLog log{StoreLayout(*store)};
+  Instant now;
+  std::function<void()> meanwhile;
+  bool gateway_reads = true;
+  Instant leader_reads_from;
+  Operator cluster{etcd, store, *this};
+};
+
+TEST_F(TakedownTest, AChangeWhoseNumberAnotherHasTakenFails) {
+  for (const int later_changes : {1, 2}) {
+    meanwhile = [&] {
+      Lose(*log.Newest());
+      for (int i = 0; i < later_changes; ++i) ASSERT_TRUE(cluster.ChangeTakedowns({.added = {5}}).ok());
+    };
+    EXPECT_THAT(cluster.ChangeTakedowns({.added = {203}}).status().message(), HasSubstr("NOT in force"));
+    EXPECT_THAT(*cluster.ListTakedowns(), ElementsAre(1, 5));
+  }
+}
+
+TEST_F(TakedownTest, AChangeIsKnownByTheListOnceItsVersionIsCleanedUp) {
+  for (const bool undone : {false, true}) {
+    meanwhile = [&] {
+      uint64_t version = 0;
+      for (int i = 0; i < 20; ++i)
+        version = cluster.ChangeTakedowns({.removed = {undone ? 203 : 5}})->key.version;
+      ASSERT_EQ(log.Compact(version), absl::OkStatus());
+    };
+    EXPECT_EQ(cluster.ChangeTakedowns({.added = {203}}).ok(), !undone);
+  }
+}
+
+TEST_F(TakedownTest, AChangeThatFailsDoesNotComeWithTheNext) {
+  const std::vector<std::function<absl::Status()>> failures = {
+      [&] { return cluster.ChangeTakedowns({.removed = {1}}).status(); },
+      [&] { return cluster.ChangeTakedowns({.added = {1, 7}}).status(); },
+      [&] { return cluster.ReplaceTakedowns({7}).status(); },
+      [&] {
+        return cluster.ChangeTakedowns({.removed = {1}}, [&, began = now] { return now > began; }).status();
+      },
+  };
+  for (const auto& fail : failures) {
+    gateway_reads = false;
+    EXPECT_THAT(fail().message(), HasSubstr("NOT in force"));
+    gateway_reads = true;
+    ASSERT_TRUE(cluster.ChangeTakedowns({.added = {2}}).ok());
+    EXPECT_THAT(*cluster.ListTakedowns(), ElementsAre(1, 2));
+  }
+}
+
+TEST_F(TakedownTest, AChangeWaitsUntilTheLeaderCouldStoreItAgain) {
+  leader_reads_from = now + 5s;
+  ASSERT_TRUE(cluster.ChangeTakedowns({.added = {2}}).ok());
+  EXPECT_GE(now, leader_reads_from);
+  leader_reads_from = Instant::max();
+  EXPECT_TRUE(cluster.ChangeTakedowns({.added = {3}}).ok());
+}
+
+TEST_F(TakedownTest, ALeaderOfAnEarlierReleaseIsNotHeldToAnothersWord) {
+  gateway_reads = false;
+  leader_reads_from = Instant::max();
+  ASSERT_TRUE(etcd->Run({.writes = {{keys::Status("gateway")}}}).ok());
+  EXPECT_THAT(cluster.ChangeTakedowns({.added = {2}}).status().message(), HasSubstr("the controller"));
+  ASSERT_TRUE(etcd->Run({.writes = {{std::string(keys::kControllers) + "leader#1"}}}).ok());
+  EXPECT_TRUE(cluster.ChangeTakedowns({.added = {2}}).ok());
+}
+
+TEST_F(TakedownTest, OneWriteOfTheRecordDoesForABurst) {
+  meanwhile = [&] {
+    for (const int64_t id : {3, 4}) ASSERT_TRUE(log.Append({.added = {id}}, *this).ok());
+  };
+  ASSERT_TRUE(cluster.ChangeTakedowns({.added = {2}}).ok());
+  EXPECT_THAT(*cluster.ListTakedowns(), ElementsAre(1, 2, 3, 4));
+
+  // With another's change waiting, a command leaves the call to that one.
+  const uint64_t call = cluster.ReadRecord()->takedowns_call();
+  ASSERT_TRUE(log.Append({.added = {5}}, *this).ok());
+  ASSERT_TRUE(cluster.ChangeTakedowns({.added = {6}}).ok());
+  EXPECT_EQ(cluster.ReadRecord()->takedowns_call(), call);
+}
+
+}  // namespace
+}  // namespace genpin
