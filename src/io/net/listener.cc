@@ -1,6 +1,7 @@
 #include "io/net/listener.h"
 
 #include <netinet/tcp.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 
 #include <boost/asio/executor_work_guard.hpp>
@@ -29,6 +30,15 @@ void SetOptions(int listening) {
   setsockopt(listening, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &unsent_bytes, sizeof unsent_bytes);
 }
 
+// A process has up to two such ports, and they must leave it descriptors for its real work.
+std::shared_ptr<Budget> SideBudget() {
+  rlimit descriptors{};
+  getrlimit(RLIMIT_NOFILE, &descriptors);
+  Budget::Options options;
+  options.connections = std::min<size_t>(options.connections, descriptors.rlim_cur / 8);
+  return Budget::Make(options);
+}
+
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<Listener>> Listener::Start(const std::string& address,
@@ -37,7 +47,7 @@ absl::StatusOr<std::unique_ptr<Listener>> Listener::Start(const std::string& add
                                                           std::shared_ptr<Budget> budget) {
   RETURN_IF_ERROR(CheckListen(security, address));
   std::unique_ptr<Listener> listener(
-      new Listener(std::move(workers), budget ? std::move(budget) : Budget::Make({})));
+      new Listener(std::move(workers), budget ? std::move(budget) : SideBudget()));
   RETURN_IF_ERROR(listener->acceptor_.Listen(address));
   SetOptions(listener->acceptor_.native_handle());
   for (const auto& worker : listener->workers_) {

@@ -29,7 +29,7 @@ class Worker {
 // Accepts connections, and deals them in turn to workers, for each of which it runs a thread.
 class Listener {
  public:
-  // Refuses plain text beyond loopback, unless `security` allows it. Without a `budget`, it has its own.
+  // Refuses plain text beyond loopback, unless `security` allows it. Without a `budget`, it has a small one.
   static absl::StatusOr<std::unique_ptr<Listener>> Start(const std::string& address, const Security& security,
                                                          std::vector<std::shared_ptr<Worker>> workers,
                                                          std::shared_ptr<Budget> budget);

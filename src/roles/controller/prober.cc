@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "absl/log/log.h"
 #include "absl/random/random.h"
 #include "base/status.h"
 #include "io/grpc/client_connection.h"
@@ -95,9 +96,14 @@ absl::StatusOr<Prober> MakeProber(const Security& security) {
   ASSIGN_OR_RETURN(const TlsContext tls, TlsClientContext(security));
   return [tls](std::vector<pb::Member> members, const pb::GenerationRef& generation) {
     std::ranges::shuffle(members, absl::BitGen());
-    ProbeRound round(generation);
-    for (const pb::Member& member : members) round.Ask(member, tls);
-    return std::move(round).Collect();
+    try {
+      ProbeRound round(generation);
+      for (const pb::Member& member : members) round.Ask(member, tls);
+      return std::move(round).Collect();
+    } catch (const boost::system::system_error& error) {  // There are no descriptors for the loop.
+      LOG(WARNING) << "cannot probe: " << error.what();
+      return LiveNodes();
+    }
   };
 }
 

@@ -129,7 +129,7 @@ absl::StatusOr<std::unique_ptr<net::Listener>> ServePeers(const std::string& lis
 }
 
 absl::Status CopyFromPeer(const std::string& address, const TlsContext& tls, pb::CopyFileRequest request,
-                          const std::stop_token& stop, Store::Sink sink) {
+                          const std::stop_token& stop, Store::Sink sink) try {
   ASSIGN_OR_RETURN(HostPort server, HostPort::Parse(address));
   boost::asio::io_context loop(1);
   const std::stop_callback cancel(stop, [&] { loop.stop(); });
@@ -144,6 +144,8 @@ absl::Status CopyFromPeer(const std::string& address, const TlsContext& tls, pb:
     if (!call->outcome()->ok() || call->bytes() == 0) return *call->outcome();
     request.set_offset(request.offset() + call->bytes());
   }
+} catch (const boost::system::system_error& error) {  // There are no descriptors for the loop.
+  return absl::UnavailableError(error.what());
 }
 
 void ReportDamageToPeer(const std::string& address, const TlsContext& tls, pb::CopyFileRequest request) {

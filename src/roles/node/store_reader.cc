@@ -40,11 +40,12 @@ void StoreReader::Run(const std::stop_token& stop) {
 
 absl::Status StoreReader::ReadFence() {
   const Instant began = BootClock::now();
-  // A slow reading of the roster runs on beside later rounds, and delays none of their permits.
-  if (roster_reading_.valid() && roster_reading_.wait_for(0s) == std::future_status::ready)
+  // A slow reading of the roster runs on beside later rounds, and delays none of their permits. Only if no
+  // thread is to be had does it wait for the next round.
+  if (roster_reading_.valid() && roster_reading_.wait_for(0s) != std::future_status::timeout)
     roster_outcome_ = roster_reading_.get();
   if (node_.gateway() && !roster_reading_.valid())
-    roster_reading_ = std::async(std::launch::async, [this] { return ReadRoster(); });
+    roster_reading_ = std::async(std::launch::async | std::launch::deferred, [this] { return ReadRoster(); });
   // Read each time, since markers do not say whose they are.
   const absl::StatusOr<pb::ClusterConfig> config = catalog_.ReadConfig();
   RETURN_IF_ERROR(Annotate(config.status(), "cannot read the cluster's settings from the store"));

@@ -3,6 +3,7 @@
 
 #include "absl/strings/str_format.h"
 #include "base/finite.h"
+#include "base/request_limits.h"
 #include "search/tower/element_types.h"
 #include "search/tower/signature.h"
 #include "search/tower/tower.h"
@@ -21,6 +22,8 @@ absl::Status Refuse(const absl::FormatSpec<Args...>& format, const Args&... args
 }
 
 absl::Status ValidateFeatures(const v1::CandidatesRequest& request) {
+  if (request.features().size() > kMaxRequestFeatures)
+    return Refuse("there are %d features; the limit is %d", request.features().size(), kMaxRequestFeatures);
   size_t values = 0;
   for (const auto& [name, feature] : request.features()) {
     const auto& doubles = feature.doubles();

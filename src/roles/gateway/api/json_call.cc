@@ -4,6 +4,8 @@
 
 #include "absl/log/check.h"
 #include "absl/strings/ascii.h"
+#include "absl/strings/str_cat.h"
+#include "base/request_limits.h"
 #include "base/status.h"
 #include "google/protobuf/json/json.h"
 #include "io/json/read.h"
@@ -14,7 +16,33 @@ namespace genpin {
 namespace {
 
 // Twice what the longest legal request has. Parsed, a value may take over 100 bytes.
-constexpr ptrdiff_t kMaxValues = 262'144;
+constexpr size_t kMaxValues = 262'144;
+// Each feature is an object, which takes 500 bytes to parse even if it is empty.
+constexpr size_t kMaxObjects = kMaxRequestFeatures + 2;
+
+// What parsing would take must be known before it has been taken.
+absl::Status CheckSize(std::string_view body) {
+  if (body.size() <= 2 * kMaxObjects) return absl::OkStatus();
+  size_t values = 0;
+  size_t objects = 0;
+  char quote = 0;  // that began the present string
+  for (size_t at = 0; at < body.size(); ++at) {
+    const char next = body[at];
+    if (quote == 0) {
+      values += next == ',' ? 1 : 0;
+      objects += next == '{' ? 1 : 0;
+      if (next == '"' || next == '\'') quote = next;
+    } else if (next == '\\') {
+      ++at;
+    } else if (next == quote) {
+      quote = 0;
+    }
+  }
+  if (objects > kMaxObjects)
+    return absl::InvalidArgumentError(absl::StrCat("it has over ", kMaxRequestFeatures, " features"));
+  if (values > kMaxValues) return absl::InvalidArgumentError("it has more values than any request may");
+  return absl::OkStatus();
+}
 
 // The mapping that google.rpc.Code documents.
 unsigned HttpStatusFor(int code) {
@@ -65,9 +93,7 @@ class JsonCall final : public Call {
   JsonCall(PortMetrics metrics, HttpReply reply) : metrics_(metrics), reply_(std::move(reply)) {}
 
   absl::Status Parse(const HttpRequest& request) {
-    if (std::ssize(request.body) > kMaxValues && std::ranges::count(request.body, ',') > kMaxValues) {
-      return absl::InvalidArgumentError("it has more values than any request may");
-    }
+    RETURN_IF_ERROR(CheckSize(request.body));
     // Unknown fields are an error: a misspelt exclusion list must not be dropped in silence.
     RETURN_IF_ERROR(ReadJson(request.body, UnknownFields::kRefuse, request_));
     charge_ = net::Charge(request.account, request_.SpaceUsedLong());

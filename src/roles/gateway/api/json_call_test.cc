@@ -43,6 +43,15 @@ TEST(JsonCall, RefusesBadBodiesBeforeTheSource) {
   EXPECT_EQ(gateway.received, 0);
 }
 
+TEST(JsonCall, CountsFeaturesAndValuesBeforeParsingAndNotWithinStrings) {
+  TestGateway gateway;
+  std::string features = R"("a": {"strings": ["\"{)" + std::string(300'000, ',') + R"("]})";
+  for (int i = 1; i < 4096; ++i) absl::StrAppend(&features, ",\"", i, "\": {}");
+  EXPECT_EQ(Post(gateway, R"({"features": {)" + features + "}}").status, 200);
+  EXPECT_THAT(Post(gateway, R"({"features": {"b": {}, )" + features + "}}").body,
+              HasSubstr("over 4096 features"));
+}
+
 TEST(JsonCall, RefusalsAndLateAnswersGetTheirHttpStatus) {
   TestGateway gateway;
   gateway.too_late = true;
