@@ -1,7 +1,0 @@
-"""Client for genpin: a viewing history in, candidates from one generation out."""
-
-from genpin._async_client import AsyncClient
-from genpin._client import Client
-from genpin._messages import Candidates, Refused, Request
-
-__all__ = ["AsyncClient", "Candidates", "Client", "Refused", "Request"]
