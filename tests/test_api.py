@@ -139,7 +139,8 @@ def test_a_body_over_the_limit_gets_a_refusal(served):
     assert (code, json.loads(body)["code"]) == (400, grpc.StatusCode.INVALID_ARGUMENT.value[0])
 
 
-def test_an_answer_tells_its_takedown_version_only_if_asked(served):
+def test_an_answer_tells_its_currency_only_if_asked(served):
     served.takedown("add", [424242])
-    assert served.query({"return_takedown_version": True})[1]["takedownVersion"] == "1"
-    assert "takedownVersion" not in served.query({})[1]
+    currency = served.query({"return_currency": True})[1]["currency"]
+    assert currency["takedownVersion"] == "1" and 0 < currency["currentMs"] < 6600
+    assert "currency" not in served.query({})[1]

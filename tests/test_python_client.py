@@ -158,17 +158,19 @@ def test_an_answer_read_after_a_pause_is_dropped(gateway, connect, monkeypatch):
 
 @pytest.fixture
 def pause(monkeypatch):
-    """Each call moves the client's clock on by a minute."""
+    """Each call moves the client's clock on."""
     pauses, clock = [], _exchange.now
-    monkeypatch.setattr(_exchange, "now", lambda: clock() + 60 * len(pauses))
-    return lambda: pauses.append(1)
+    monkeypatch.setattr(_exchange, "now", lambda: clock() + sum(pauses))
+    return lambda seconds=60: pauses.append(seconds)
 
 
 def long_list(midway):
+    buffer = np.zeros(1, np.int64)
     for n in range(600):
         if n == 300:
             midway()
-        yield Request([n])
+        buffer[0] = n
+        yield Request(buffer)
 
 
 @pytest.mark.parametrize("change", [None, "generation", "takedown_version"])
@@ -184,6 +186,33 @@ def test_a_long_list_is_current_when_it_is_handed_over(gateway, connect, pause, 
     assert [each.item_ids for each in outcomes] == [[n] for n in range(600)]
     assert {each.generation for each in outcomes} == {server.generation}
     assert len(server.seen) == 600 + (256 if change else 0)
+
+
+def test_a_takedown_outdates_no_answer_whose_permit_lasts(gateway, connect, pause):
+    server = gateway()
+    server.current_ms = 100_000
+
+    def midway():
+        pause(30)
+        server.takedown_version += 1
+
+    assert [each.item_ids for each in connect(server).get_many(long_list(midway))] == [
+        [n] for n in range(600)
+    ]
+    assert len(server.seen) == 600
+
+
+def test_a_gateway_that_tells_no_currency_is_judged_by_its_generation(gateway, connect, pause):
+    old, new = gateway(), gateway()
+    old.current_ms, new.takedown_version = None, 5
+    for _ in range(2):  # They take turns.
+        outcomes = connect(old, new).get_many(long_list(pause))
+        assert [each.item_ids for each in outcomes] == [[n] for n in range(600)]
+    assert len(old.seen) + len(new.seen) <= 2 * 601
+
+
+def test_absent_lists_may_be_none(gateway, connect):
+    assert connect(gateway()).get(Request([1], weights=None, exclude_item_ids=None)).item_ids == [1]
 
 
 def test_old_answers_for_which_no_gateway_vouches_are_not_handed_over(gateway, connect, pause):
@@ -211,9 +240,9 @@ def test_answers_that_were_read_before_a_pause_are_asked_for_again(gateway, conn
 
 def test_unsigned_ids_arrive_as_the_index_has_them(gateway, connect):
     server, ids = gateway(), np.array([1, 2**63, 2**64 - 1, 2], np.uint64)
-    connect(server).get(Request(ids, exclude_item_ids=ids, features={"user": ids}))
+    connect(server).get(Request(ids, exclude_item_ids=ids))
     (seen,) = server.seen
-    assert seen.item_ids == seen.exclude_item_ids == seen.features["user"].ints == [1, -(2**63), -1, 2]
+    assert seen.item_ids == seen.exclude_item_ids == [1, -(2**63), -1, 2]
 
 
 def test_numpy_booleans_are_integers(gateway, connect):
@@ -234,6 +263,7 @@ def test_numpy_booleans_are_integers(gateway, connect):
         {"weights": np.array([1, "424242"], object)},
         {"features": {"user": np.array([0.5, "424242"], object)}},
         {"features": {"user": b"424242"}},
+        {"features": {"user": 2**63}},
     ],
 )
 def test_a_value_that_cannot_be_sent_as_it_is_refuses_its_request_alone(gateway, connect, fields):

@@ -53,7 +53,7 @@ def server():
     [
         ("made", "inherited", "[2]"),
         ("made", "own", "[2]"),
-        ("freed", "own", "[2]"),
+        ("freed", "own", "was forked"),
         ("used", "inherited", "was forked"),
         ("used", "own", "was forked"),
     ],
@@ -92,6 +92,18 @@ def test_a_renewed_certificate_is_taken_only_while_it_is_valid(certs, monkeypatc
     assert (chosen(gateways) is not before) == taken
 
 
+def test_an_authority_that_is_not_valid_yet_is_not_taken(certs, monkeypatch):
+    monkeypatch.setattr(_gateways, "REFRESH_SECONDS", 0)
+    gateways = _gateways.Gateways(grpc, "127.0.0.1:1", certs.parent / "mine")
+    before = chosen(gateways)
+    files = ["-in", certs / "client/ca.pem", "-out", certs.parent / "mine/ca.pem"]
+    dates = ["-not_before", "20900101000000Z", "-not_after", "20910101000000Z"]
+    subprocess.run(
+        ["openssl", "x509", *files, "-key", certs / "authority/cluster/key.pem", *dates], check=True
+    )
+    assert chosen(gateways) is before
+
+
 def test_a_renewal_closes_no_channel_under_an_open_call(certs, monkeypatch):
     monkeypatch.setattr(_gateways, "REFRESH_SECONDS", 0)
     closed = []
@@ -120,6 +132,8 @@ def test_retries_go_to_the_name_and_not_to_addresses_that_have_failed(monkeypatc
         gateways.failed(chosen(gateways))
     reserve = chosen(gateways)
     assert reserve.reserve and chosen(gateways, [reserve]) is reserve
+    gateways.failed(reserve, silent=True)
+    assert not chosen(gateways).reserve
     addresses.add("127.0.0.4:1")
     gateways.failed(reserve)
     wait_until(lambda: not chosen(gateways).reserve, "a failure to bring the look-up forward")

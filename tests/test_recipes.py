@@ -138,6 +138,7 @@ def test_the_manifests_serve_and_publish_each_export_once(exports, tmp_path, pre
     kubelet = Kubelet(network, tmp_path, {"STORE": str(store), "SHARDS": "2", "REPLICAS": "1"}, claims)
     subprocess.run(["mount", "--bind", "-o", "ro", claim, claim], check=True)
     assert kubelet.start("CronJob", "genpin-publish", 9).wait() != 0  # as etcd is not there yet
+    assert (tmp_path / "genpin-publish-9/scratch/index").exists() and not any((tmp_path / "marks").iterdir())
     for kind, name, count in [
         ("StatefulSet", "etcd", 3),
         ("Deployment", "controller", 1),
@@ -150,6 +151,12 @@ def test_the_manifests_serve_and_publish_each_export_once(exports, tmp_path, pre
     wait_until(lambda: genpin("status", *operator, check=False).returncode == 0, "the cluster")
     for number in range(2):
         assert kubelet.start("CronJob", "genpin-publish", number).wait() == 0
+
+    # An export that an earlier release's job has marked is left alone too.
+    subprocess.run(["umount", claim], check=True)
+    (claim / "run-1/publish-attempted").touch()
+    next((tmp_path / "marks").iterdir()).unlink()
+    assert kubelet.start("CronJob", "genpin-publish", 2).wait() == 0
 
     status = json.loads(genpin("status", *operator, "--json").stdout)
     assert status["serving"] == 1

@@ -8,6 +8,7 @@ from harness.footprint import Footprint
 from harness.network import Network, isolated
 from harness.program import wait_until
 
+DEADLINE_EXCEEDED, RESOURCE_EXHAUSTED = 4, 8
 MEMORY_LIMIT_MB = 200
 LARGEST_BATCH = pb.RequestBatch(requests=[pb.CandidatesRequest(count=2000)] * 16_384).SerializeToString()
 
@@ -25,7 +26,14 @@ def test_the_largest_batches_keep_a_replica_within_its_limit(start_cluster, tmp_
         )
 
         def answers():
-            return sum(len(batch.responses) for batch in stream(iter([LARGEST_BATCH]), timeout=60))
+            batches = list(stream(iter([LARGEST_BATCH]), timeout=60))
+            responses = [each for batch in batches for each in batch.responses]
+            codes = [each.code for batch in batches for each in batch.refusals]
+            assert len(responses) + len(codes) == 16_384 and set(codes) <= {
+                DEADLINE_EXCEEDED,
+                RESOURCE_EXHAUSTED,
+            }
+            return any(not each.partial for each in responses)
 
         for _ in range(3):
             wait_until(answers, "a batch that the replicas scan in part")

@@ -29,7 +29,8 @@ spec:
                   # Publishing an export again would undo an abort. Delete its mark to do so.
                   mkdir -p /mnt/scratch/marks
                   mark=/mnt/scratch/marks/$(pwd | cat - training_run.txt | sha256sum | cut -c 1-16)
-                  [ ! -e "$mark" ] || exit 0
+                  # Releases before 0.5 left theirs in the export.
+                  [ ! -e "$mark" ] && [ ! -e publish-attempted ] || exit 0
                   cluster() { genpin "$@" --etcd "$ETCD" --store "$STORE" --tls-dir /etc/genpin/tls; }
                   genpin index build --vectors item_vectors.npy --ids item_ids.npy --shards "$SHARDS" \
                       --training-run "$(cat training_run.txt)" --out /mnt/scratch/index
@@ -38,7 +39,7 @@ spec:
                   pwd >"$mark"
                   # Reports its outcome, unless a newer export comes first.
                   is() { echo "$status" | grep -Eq "\"$1\": *$id\b"; }
-                  while status=$(cluster status --json); is staged && [ . -ef /mnt/exports/latest ]; do sleep 2; done
+                  until status=$(cluster status --json) && ! is staged; do [ . -ef /mnt/exports/latest ]; sleep 2; done
                   is serving || { cluster status; exit 1; }
               envFrom:
                 - configMapRef: {name: genpin}

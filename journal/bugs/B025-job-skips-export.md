@@ -14,3 +14,6 @@ generation goes on without its publisher, so the job has no timeout that could w
 is there, with read-only exports. It failed before.
 
 **Cost.** An export that `publish` refuses is built and refused again every five minutes, until the next one comes.
+
+**What a tester broke.** After an upgrade the job ignored the marks that earlier releases left, and published an aborted
+export again. It now heeds both. One failed `status` also ended its wait.

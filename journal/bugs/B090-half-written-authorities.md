@@ -15,3 +15,5 @@ before it expires.
 `TlsTest.TheClientsAuthorityCountsTowardsTheExpiry`, which failed before.
 
 **Cost.** None. A file that ends exactly between two certificates cannot be told from a whole one.
+
+**What a tester broke.** A file that ended inside a `-----BEGIN` line passed. The test now tries every cut.

@@ -8,7 +8,7 @@ its own.
 **Cause.** gRPC's threads do not survive a fork, and they started when the client was made.
 
 **Fix.** The client starts nothing before its first call, so one that a server makes before it forks now works in the
-workers. If a channel was alive at the fork, the child's calls raise an error that names the cause.
+workers. If a call was made before the fork, the child's calls raise an error that names the cause.
 
 **Test.** `test_a_forked_worker_gets_an_answer_or_the_reason` in `tests/test_python_connections.py`. Before, four of its
 five cases hung.
@@ -17,3 +17,6 @@ five cases hung.
 
 **What failed.** With `GRPC_ENABLE_FORK_SUPPORT=1`, the child exited with status 64. Closing the client is not enough:
 gRPC shuts down only when its last channel has been freed.
+
+**What a tester broke.** A fork just after a client was closed still hung, as gRPC had not finished shutting down. Any
+call before the fork now counts.

@@ -14,3 +14,6 @@ tried again every second.
 interface that came with the fix; the tester's script showed the fault before, and not after.
 
 **Cost.** None.
+
+**What a tester broke.** A `ca.pem` that was not valid yet was still taken. Its dates are now checked too
+(`test_an_authority_that_is_not_valid_yet_is_not_taken`).

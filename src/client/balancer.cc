@@ -59,10 +59,11 @@ size_t Balancer::Choose(std::span<const size_t> tried, Instant now) {
   const auto rank = [&](size_t index) {
     const Gateway& gateway = gateways_[index];
     const bool failed = now < gateway.avoid_until || gateway.avoid_for > Duration::zero();
+    const bool hopeless = gateway.kind == Kind::kReserve ? gateway.silent : gateway.kind == Kind::kBehindName;
     const bool full = now < gateway.full_until;
     const bool judged = gateway.last_response - gateway.first_response >= kRememberedFor;
     const bool slow = judged && gateway.latency > slow_above && now < gateway.last_response + kSlowFor;
-    return std::tuple(failed && gateway.kind == Kind::kBehindName, std::ranges::count(tried, index), failed,
+    return std::tuple(failed && hopeless, std::ranges::count(tried, index), failed,
                       gateway.kind == Kind::kReserve, full, gateway.unanswered, slow);
   };
   std::optional<size_t> best;
@@ -99,6 +100,7 @@ void Balancer::Full(size_t index, Instant now) {
 void Balancer::Failed(size_t index, Instant now) {
   Gateway& gateway = gateways_[index];
   --gateway.unanswered;
+  gateway.silent = false;
   // One fault fails many requests, and counts once.
   if (now < gateway.avoid_until) return;
   gateway.avoid_for = std::clamp(2 * gateway.avoid_for, kShortestAvoidance, kLongestAvoidance);
@@ -110,7 +112,11 @@ void Balancer::TimedOut(size_t index, Instant sent, Instant now) {
   Gateway& gateway = gateways_[index];
   if (gateway.last_answer < sent) {
     if (gateway.silent_since <= gateway.last_answer) gateway.silent_since = sent;
-    if (now - gateway.silent_since >= kShortestSilence) return Failed(index, now);
+    if (now - gateway.silent_since >= kShortestSilence) {
+      Failed(index, now);
+      gateway.silent = true;
+      return;
+    }
   }
   --gateway.unanswered;
 }

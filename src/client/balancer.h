@@ -19,7 +19,7 @@ class Balancer {
 
   enum class Kind : uint8_t {
     kAddress,     // as the user gave it
-    kBehindName,  // Once it has failed, even a reserve that was tried is the better hope.
+    kBehindName,  // Once it has failed, a reserve that will dial anew is the better hope.
     kReserve,     // the name itself, which is chosen only when no other is both untried and sound
   };
 
@@ -51,6 +51,7 @@ class Balancer {
 
     Kind kind = Kind::kAddress;
     State state = State::kInUse;
+    bool silent = false;  // when it last failed, and so its connection still stands
     size_t unanswered = 0;
     Instant last_answer;
     Duration latency{};  // lately; zero before its first response

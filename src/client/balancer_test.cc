@@ -117,6 +117,9 @@ TEST(Balancer, RetriesOnTheNameAndNotOnItsAddressesThatHaveFailed) {
   }
   const size_t tried[] = {reserve};
   EXPECT_EQ(balancer.Choose(tried, kStart), reserve);
+  balancer.Sent(reserve);
+  balancer.TimedOut(reserve, kStart, kStart + 1s);
+  EXPECT_NE(balancer.Choose({}, kStart + 1s), reserve) << "it leads to a silent gateway";
 }
 
 TEST(Balancer, AvoidsASilentGatewayButNotASlowOne) {

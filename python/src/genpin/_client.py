@@ -6,7 +6,7 @@ import grpc
 
 from genpin._answer_list import AnswerList
 from genpin._client_base import ClientBase
-from genpin._exchange import Exchange
+from genpin._exchange import Exchange, prepare
 from genpin._messages import Candidates, Refused, Request
 
 
@@ -17,7 +17,7 @@ class Client(ClientBase):
 
     def get(self, request: Request) -> Candidates:
         """Answers one request, or raises Refused."""
-        exchange = Exchange(self._gateways, [request], self._timeout)
+        exchange = Exchange(self._gateways, [prepare(request)], self._timeout)
         for gateway, seconds in exchange.attempts():
             try:
                 exchange.receive(gateway.unary(exchange.only_request(), timeout=seconds))

@@ -39,33 +39,41 @@ class Currency(NamedTuple):
     """How current an answer is."""
 
     generation: int
-    takedown_version: int
-    sent: float  # no later than its request left
+    takedown_version: int | None  # A gateway before 0.5 does not tell.
+    until: float  # No later cutover or takedown is acknowledged before this.
+
+
+# A request as it is sent, or why it cannot be.
+Prepared = pb.CandidatesRequest | Refused
+
+
+def prepare(request: Request) -> Prepared:
+    try:
+        message = encode(request)
+    except ValueError as error:
+        return Refused(grpc.StatusCode.INVALID_ARGUMENT, str(error))
+    if message.ByteSize() > MESSAGE_BYTES:
+        return Refused(grpc.StatusCode.INVALID_ARGUMENT, "the request is over 4 MB")
+    message.return_currency = True
+    return message
 
 
 class Exchange:
     """For each of `attempts()`, send the pending requests and report what comes back."""
 
-    def __init__(self, gateways: Gateways, requests: list[Request], timeout: float) -> None:
+    def __init__(self, gateways: Gateways, requests: list[Prepared], timeout: float) -> None:
         self._gateways = gateways
         self._tried: list[Gateway] = []
-        self._pending: dict[int, pb.CandidatesRequest] = {}
+        self._pending = {tag: each for tag, each in enumerate(requests) if not isinstance(each, Refused)}
+        for tag, message in self._pending.items():
+            message.tag = tag
         unanswered = Refused(grpc.StatusCode.DEADLINE_EXCEEDED, f"no answer within {timeout} s")
-        self.outcomes: list[Outcome] = [unanswered] * len(requests)
+        self.outcomes: list[Outcome] = [
+            each if isinstance(each, Refused) else unanswered for each in requests
+        ]
         self.currencies: dict[int, Currency] = {}  # of the answers among them
-        for tag, request in enumerate(requests):
-            try:
-                self._add(tag, encode(request))
-            except ValueError as error:
-                self.outcomes[tag] = Refused(grpc.StatusCode.INVALID_ARGUMENT, str(error))
         self._began = now()
         self._deadline = self._began + timeout
-
-    def _add(self, tag: int, message: pb.CandidatesRequest) -> None:
-        message.tag, message.return_takedown_version = tag, True
-        if message.ByteSize() > MESSAGE_BYTES:
-            raise ValueError("the request is over 4 MB")
-        self._pending[tag] = message
 
     def attempts(self) -> Iterator[tuple[Gateway, float]]:
         """Yields where to send, and the seconds to allow."""
@@ -101,7 +109,9 @@ class Exchange:
         if now() <= self._deadline and self._pending.pop(response.tag, None) is not None:
             self.outcomes[response.tag] = answer
             self.currencies[response.tag] = Currency(
-                response.generation, response.takedown_version, self._began
+                response.generation,
+                response.currency.takedown_version if response.HasField("currency") else None,
+                self._began + max(MAX_TIMEOUT, response.currency.current_ms / 1000),
             )
             self._tried[-1].rest_until = 0
 
@@ -117,7 +127,7 @@ class Exchange:
 
     def _refuse(self, tags: list[int], refusal: Refused) -> None:
         if refusal.code in GATEWAY_FAULTS and not refusal.reason:
-            self._gateways.failed(self._tried[-1])
+            self._gateways.failed(self._tried[-1], silent=refusal.code == grpc.StatusCode.DEADLINE_EXCEEDED)
         for tag in tags & self._pending.keys():
             self.outcomes[tag] = refusal
             if refusal.code not in GATEWAY_FAULTS:

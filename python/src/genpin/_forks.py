@@ -1,23 +1,22 @@
-"""Turns a hang into an error: gRPC's threads do not survive a fork, and it would wait for them for ever."""
+"""Turns a hang into an error: gRPC's threads do not survive a fork, and it would wait for them for ever.
+
+Closing a client does not help, since gRPC shuts down only some time after its last channel has been freed.
+"""
 
 import os
-import weakref
 
-channels: "weakref.WeakSet[object]" = weakref.WeakSet()  # gRPC shuts down when the last one is freed.
-broken = False
+_owner: int | None = None  # the process that first used gRPC
 
 
-def _after_fork() -> None:
-    global broken
-    broken = broken or bool(channels)
+def was_forked() -> bool:
+    return _owner not in (None, os.getpid())
 
 
-def check() -> None:
-    if broken:
+def claim_grpc() -> None:
+    global _owner
+    if was_forked():
         raise RuntimeError(
-            "this process was forked while a genpin client was in use, which gRPC does not survive: "
+            "this process was forked after a genpin client had made a call, which gRPC does not survive: "
             "make no call before the fork, or start processes with 'spawn'"
         )
-
-
-os.register_at_fork(after_in_child=_after_fork)
+    _owner = os.getpid()

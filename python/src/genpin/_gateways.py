@@ -78,16 +78,21 @@ class Gateway:
             pb.RequestBatch.SerializeToString,
             pb.ResponseBatch.FromString,
         )
-        _forks.channels.add(self.channel)
         self.reserve, self.has_reserve = reserve, address is not None
         self.rest_until = 0.0  # 0 while it is answering
+        self.silent = False  # when it last failed
         self._blocking = api is grpc
         self._background: Any = None  # kept, or it would be cancelled
 
     def rank(self, tried: Sequence["Gateway"]) -> tuple[bool, int, bool, bool]:
-        """The lowest is chosen. A reserve may lead elsewhere, so it always beats a failed address."""
+        """The lowest is chosen. A reserve that failed aloud will lead elsewhere, so it beats a failed address."""
         resting = self.rest_until > 0
-        return resting and self.has_reserve, tried.count(self), resting, self.reserve
+        return (
+            resting and (self.silent if self.reserve else self.has_reserve),
+            tried.count(self),
+            resting,
+            self.reserve,
+        )
 
     def rest(self) -> None:
         self.rest_until = time.monotonic() + REST_SECONDS
@@ -139,7 +144,7 @@ class Gateways:
     @contextlib.contextmanager
     def borrow(self, tried: Sequence[Gateway]) -> Iterator[Gateway]:
         """Chooses the gateway for a call, and keeps its channel open meanwhile."""
-        _forks.check()
+        _forks.claim_grpc()
         with self._lock:
             if self._closed:
                 raise Refused(grpc.StatusCode.CANCELLED, "the client was closed")
@@ -158,13 +163,14 @@ class Gateways:
         finally:
             self._calls.remove(chosen)
 
-    def failed(self, gateway: Gateway) -> None:
+    def failed(self, gateway: Gateway, silent: bool = False) -> None:
         gateway.rest()
+        gateway.silent = silent
         self._names.hurry()
 
     def close(self) -> list[Any]:
         """Returns the channels, for the caller to close in its own way."""
-        if _forks.broken:
+        if _forks.was_forked():
             return []
         self._names.close()
         with self._lock:

@@ -63,9 +63,13 @@ def _plain(value: Any) -> Any:
     return value.tolist() if hasattr(value, "tolist") else value
 
 
+def _list(values: Iterable[Any] | None) -> list[Any]:
+    return [] if values is None else list(_plain(values))
+
+
 def _int64s(values: Iterable[Any]) -> list[int]:
     """One from 2^63 becomes the negative one with the same bits, as it does in the index."""
-    exact = map(operator.index, _plain(values))
+    exact = map(operator.index, _list(values))
     return [value - 2**64 if 2**63 <= value < 2**64 else value for value in exact]
 
 
@@ -74,7 +78,7 @@ def _encode_feature(feature: Any) -> pb.Feature:
     is_list = isinstance(feature, Iterable) and not isinstance(feature, str | bytes)
     values = list(map(_plain, feature if is_list else [feature]))
     if all(isinstance(value, Integral) for value in values):
-        return pb.Feature(ints=_int64s(values))
+        return pb.Feature(ints=list(map(int, values)))
     if all(isinstance(value, str) for value in values):
         return pb.Feature(strings=values)
     # Only the tower knows its precision. A gateway before 0.4 skips `doubles`, and would see no values.
@@ -89,10 +93,13 @@ _IDS = "integers of 64 bits; floats lose ids above 2^53"
 # For each field, its conversion and what it takes.
 _FIELDS: dict[str, tuple[Callable[[Any], Any], str]] = {
     "item_ids": (_int64s, _IDS),
-    "weights": (lambda weights: list(_plain(weights)), "numbers"),
+    "weights": (_list, "numbers"),
     "count": (_plain, "a whole number"),
     "exclude_item_ids": (_int64s, _IDS),
-    "features": (_encode_features, "a number, a string or a flat list of one of these for each name"),
+    "features": (
+        _encode_features,
+        "a float, a signed 64-bit integer, a string or a flat list of such for each name",
+    ),
     "min_generation": (_plain, "a whole number"),
     "require_complete": (_plain, "True or False"),
     "return_user_vector": (_plain, "True or False"),

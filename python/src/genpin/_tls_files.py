@@ -2,6 +2,7 @@
 
 import contextlib
 import ssl
+import time
 from pathlib import Path
 
 
@@ -19,6 +20,17 @@ def _shake_hands(certificate: Path, key: Path) -> None:
             side.do_handshake()
 
 
+def _check_authorities(file: Path) -> None:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.load_verify_locations(file)
+    dates = [
+        [ssl.cert_time_to_seconds(str(root[key])) for key in ("notBefore", "notAfter")]
+        for root in context.get_ca_certs()
+    ]
+    if dates and not any(start <= time.time() <= end for start, end in dates):
+        raise ssl.SSLError("no authority is valid now")
+
+
 class TlsFiles:
     """`pems` has the authorities, and then the key and the certificate if there is one."""
 
@@ -31,7 +43,7 @@ class TlsFiles:
         with contextlib.suppress(OSError):  # which includes SSLError
             pems = self._read()
             if pems != self.pems and len(pems) >= len(self.pems):
-                ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT).load_verify_locations(self._directory / "ca.pem")
+                _check_authorities(self._directory / "ca.pem")
                 if len(pems) > 1:
                     _shake_hands(self._directory / "cert.pem", self._directory / "key.pem")
                 if self._read() == pems:

@@ -139,8 +139,8 @@ TEST_F(Server, GivesItsWholeNoticeOfStoppingEvenIfItWasBusy) {
   busy.get_future().wait();
   const Instant began = BootClock::now();
   const std::jthread stopping([&] { server().Drain(); });
-  client.Receive(NGHTTP2_GOAWAY);
-  client.Receive(NGHTTP2_GOAWAY);
+  EXPECT_EQ(client.Receive(NGHTTP2_GOAWAY).substr(0, 4), "\x7f\xff\xff\xff");  // any call may still come
+  EXPECT_EQ(client.Receive(NGHTTP2_GOAWAY).substr(0, 4), "\0\0\0\1"s);
   EXPECT_GT(BootClock::now() - std::max(began, free_since.load()), std::chrono::milliseconds(250));
 }
 

@@ -57,8 +57,10 @@ std::string ResponseJson(const v1::CandidatesResponse& response) {
   AppendList("missingShards", response.missing_shards(), json);
   AppendList("userVector", response.user_vector(), json);
   // Only on request, since strict parsers refuse a field that their schema lacks.
-  if (response.takedown_version() != 0)
-    absl::StrAppend(&json, R"(,"takedownVersion":")", response.takedown_version(), "\"");
+  if (response.has_currency()) {
+    absl::StrAppend(&json, R"(,"currency":{"currentMs":)", response.currency().current_ms(),
+                    R"(,"takedownVersion":")", response.currency().takedown_version(), "\"}");
+  }
   absl::StrAppend(&json, R"(,"tag":")", response.tag(), "\"}\n");
   return json;
 }

@@ -15,7 +15,8 @@ TEST(ResponseJson, ProtobufReadsBackEveryFieldExactly) {
   v1::CandidatesResponse response;
   response.set_generation(UINT64_MAX);
   response.set_tag(1);
-  response.set_takedown_version(2);
+  response.mutable_currency()->set_current_ms(3);
+  response.mutable_currency()->set_takedown_version(2);
   response.set_partial(true);
   response.add_missing_shards(63);
   response.add_item_ids(INT64_MIN);

@@ -166,9 +166,12 @@ absl::Time ExpiryOf(ssl::context& context) { return static_cast<Context&>(contex
 
 absl::Status CheckExpiry(ssl::context& context) {
   const absl::Time expiry = ExpiryOf(context);
-  if (expiry > absl::Now() + absl::Hours(30 * 24)) return static_cast<Context&>(context).refusal();
-  return absl::FailedPreconditionError(absl::FormatTime(
-      "its certificate expires on %Y-%m-%d at %H:%M UTC; renew it", expiry, absl::UTCTimeZone()));
+  const absl::Status refusal = static_cast<Context&>(context).refusal();
+  if (expiry > absl::Now() + absl::Hours(30 * 24)) return refusal;
+  return absl::FailedPreconditionError(absl::StrCat(
+      absl::FormatTime("its certificate expires on %Y-%m-%d at %H:%M UTC, or an authority does; renew it",
+                       expiry, absl::UTCTimeZone()),
+      refusal.ok() ? "" : "; ", refusal.message()));
 }
 
 }  // namespace genpin

@@ -8,6 +8,7 @@
 #include <boost/asio/local/connect_pair.hpp>
 #include <boost/asio/local/stream_protocol.hpp>
 #include <boost/asio/ssl/stream.hpp>
+#include <fstream>
 
 #include "absl/log/check.h"
 #include "absl/time/clock.h"
@@ -202,8 +203,11 @@ TEST_F(TlsTest, AFileThatBreaksOffInItsSecondCertificateIsRefused) {
   const std::string both = *ReadFile(Root() / "other/node/ca.pem") + *ReadFile(Root() / "cut/client-ca.pem");
   CHECK_OK(WriteFileAtomically(Root() / "cut/client-ca.pem", both + "a remark\n"));
   EXPECT_TRUE(Connects(As("closed/client"), As("cut"), Audience::kClients));
-  CHECK_OK(WriteFileAtomically(Root() / "cut/client-ca.pem", both.substr(0, both.size() - 100)));
-  EXPECT_THAT(TlsServerContext(As("cut"), Audience::kClients).status().message(), HasSubstr("cut short"));
+  for (size_t size = both.rfind("-----BEGIN") + 1; size + 1 < both.size(); ++size) {
+    std::ofstream(Root() / "cut/client-ca.pem") << both.substr(0, size);
+    EXPECT_THAT(TlsServerContext(As("cut"), Audience::kClients).status().message(), HasSubstr("cut short"))
+        << size;
+  }
 }
 
 TEST_F(TlsTest, AMalformedDateIsNotValid) {

@@ -32,7 +32,11 @@ void Outcomes::Respond(Ticket& ticket, const Pin& pin, const Answer& answer,
   v1::CandidatesResponse& response = *BatchFor(ticket).add_responses();
   response.set_tag(ticket.request->tag());
   response.set_generation(pin.generation->key.id);
-  if (ticket.request->return_takedown_version()) response.set_takedown_version(pin.takedown_version);
+  if (ticket.request->return_currency()) {
+    const Duration left = std::max(Duration(), pin.permit_expiry - call_->arrived);
+    response.mutable_currency()->set_current_ms(left / std::chrono::milliseconds(1));
+    response.mutable_currency()->set_takedown_version(pin.takedown_version);
+  }
   response.mutable_item_ids()->Add(answer.item_ids.begin(), answer.item_ids.end());
   response.mutable_scores()->Add(answer.scores.begin(), answer.scores.end());
   response.set_partial(!answer.missing_shards.empty());

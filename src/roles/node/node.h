@@ -59,6 +59,7 @@ struct Pin {
   std::shared_ptr<const IdSet> taken_down;  // null if nothing is
   uint64_t takedown_version = 0;            // of that list
   uint32_t takedown_subsets = 0;            // as in Takedowns
+  Instant permit_expiry;                    // No later floor or takedown is acknowledged before this.
 };
 
 struct ReplicaEntry {

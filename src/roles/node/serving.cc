@@ -28,16 +28,16 @@ void Serving::Remove(const Resident& generation) {
 absl::StatusOr<Pin> Serving::PinFloor() const {
   std::unique_lock lock(mutex_);
   const auto& [version, ids, subsets, digest] = terms_.takedowns;
-  Pin pin{FindLocked(terms_.floor.id, 0), ids->size() == 0 ? nullptr : ids, version, subsets};
+  Pin pin{FindLocked(terms_.floor.id, 0), ids->size() == 0 ? nullptr : ids, version, subsets,
+          terms_.permit_expiry};
   const bool loaded = pin.generation && pin.generation->key == terms_.floor;
-  const Instant expiry = terms_.permit_expiry;
   const uint64_t floor = terms_.floor.id;
   const bool lacks_takedowns = terms_.lacks_takedowns;
   lock.unlock();
 
   if (lacks_takedowns)
     return absl::UnavailableError("this gateway lacks the takedown list that is in force; see genpin status");
-  if (BootClock::now() >= expiry) {
+  if (BootClock::now() >= pin.permit_expiry) {
     return absl::UnavailableError(
         "this gateway cannot confirm which generation is current; check that it reaches etcd and the store");
   }

@@ -8,7 +8,7 @@ from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class CandidatesRequest(_message.Message):
-    __slots__ = ("item_ids", "weights", "count", "exclude_item_ids", "min_generation", "require_complete", "return_user_vector", "tag", "timeout_ms", "features", "model", "return_takedown_version")
+    __slots__ = ("item_ids", "weights", "count", "exclude_item_ids", "min_generation", "require_complete", "return_user_vector", "tag", "timeout_ms", "features", "model", "return_currency")
     class FeaturesEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -27,7 +27,7 @@ class CandidatesRequest(_message.Message):
     TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
     FEATURES_FIELD_NUMBER: _ClassVar[int]
     MODEL_FIELD_NUMBER: _ClassVar[int]
-    RETURN_TAKEDOWN_VERSION_FIELD_NUMBER: _ClassVar[int]
+    RETURN_CURRENCY_FIELD_NUMBER: _ClassVar[int]
     item_ids: _containers.RepeatedScalarFieldContainer[int]
     weights: _containers.RepeatedScalarFieldContainer[float]
     count: int
@@ -39,8 +39,8 @@ class CandidatesRequest(_message.Message):
     timeout_ms: int
     features: _containers.MessageMap[str, Feature]
     model: str
-    return_takedown_version: bool
-    def __init__(self, item_ids: _Optional[_Iterable[int]] = ..., weights: _Optional[_Iterable[float]] = ..., count: _Optional[int] = ..., exclude_item_ids: _Optional[_Iterable[int]] = ..., min_generation: _Optional[int] = ..., require_complete: _Optional[bool] = ..., return_user_vector: _Optional[bool] = ..., tag: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., features: _Optional[_Mapping[str, Feature]] = ..., model: _Optional[str] = ..., return_takedown_version: _Optional[bool] = ...) -> None: ...
+    return_currency: bool
+    def __init__(self, item_ids: _Optional[_Iterable[int]] = ..., weights: _Optional[_Iterable[float]] = ..., count: _Optional[int] = ..., exclude_item_ids: _Optional[_Iterable[int]] = ..., min_generation: _Optional[int] = ..., require_complete: _Optional[bool] = ..., return_user_vector: _Optional[bool] = ..., tag: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., features: _Optional[_Mapping[str, Feature]] = ..., model: _Optional[str] = ..., return_currency: _Optional[bool] = ...) -> None: ...
 
 class Feature(_message.Message):
     __slots__ = ("ints", "floats", "strings", "doubles")
@@ -55,7 +55,7 @@ class Feature(_message.Message):
     def __init__(self, ints: _Optional[_Iterable[int]] = ..., floats: _Optional[_Iterable[float]] = ..., strings: _Optional[_Iterable[str]] = ..., doubles: _Optional[_Iterable[float]] = ...) -> None: ...
 
 class CandidatesResponse(_message.Message):
-    __slots__ = ("generation", "item_ids", "scores", "partial", "missing_shards", "user_vector", "tag", "takedown_version")
+    __slots__ = ("generation", "item_ids", "scores", "partial", "missing_shards", "user_vector", "tag", "currency")
     GENERATION_FIELD_NUMBER: _ClassVar[int]
     ITEM_IDS_FIELD_NUMBER: _ClassVar[int]
     SCORES_FIELD_NUMBER: _ClassVar[int]
@@ -63,7 +63,7 @@ class CandidatesResponse(_message.Message):
     MISSING_SHARDS_FIELD_NUMBER: _ClassVar[int]
     USER_VECTOR_FIELD_NUMBER: _ClassVar[int]
     TAG_FIELD_NUMBER: _ClassVar[int]
-    TAKEDOWN_VERSION_FIELD_NUMBER: _ClassVar[int]
+    CURRENCY_FIELD_NUMBER: _ClassVar[int]
     generation: int
     item_ids: _containers.RepeatedScalarFieldContainer[int]
     scores: _containers.RepeatedScalarFieldContainer[float]
@@ -71,8 +71,16 @@ class CandidatesResponse(_message.Message):
     missing_shards: _containers.RepeatedScalarFieldContainer[int]
     user_vector: _containers.RepeatedScalarFieldContainer[float]
     tag: int
+    currency: Currency
+    def __init__(self, generation: _Optional[int] = ..., item_ids: _Optional[_Iterable[int]] = ..., scores: _Optional[_Iterable[float]] = ..., partial: _Optional[bool] = ..., missing_shards: _Optional[_Iterable[int]] = ..., user_vector: _Optional[_Iterable[float]] = ..., tag: _Optional[int] = ..., currency: _Optional[_Union[Currency, _Mapping]] = ...) -> None: ...
+
+class Currency(_message.Message):
+    __slots__ = ("current_ms", "takedown_version")
+    CURRENT_MS_FIELD_NUMBER: _ClassVar[int]
+    TAKEDOWN_VERSION_FIELD_NUMBER: _ClassVar[int]
+    current_ms: int
     takedown_version: int
-    def __init__(self, generation: _Optional[int] = ..., item_ids: _Optional[_Iterable[int]] = ..., scores: _Optional[_Iterable[float]] = ..., partial: _Optional[bool] = ..., missing_shards: _Optional[_Iterable[int]] = ..., user_vector: _Optional[_Iterable[float]] = ..., tag: _Optional[int] = ..., takedown_version: _Optional[int] = ...) -> None: ...
+    def __init__(self, current_ms: _Optional[int] = ..., takedown_version: _Optional[int] = ...) -> None: ...
 
 class Refusal(_message.Message):
     __slots__ = ("tag", "code", "message", "reason")
