@@ -28,11 +28,11 @@ patchelf --force-rpath --set-rpath '$ORIGIN/../lib' "$tree/bin/genpin"
 # Libraries look for configuration, modules and authorities under the toolchain, where anyone might put some on
 # another machine. A path of the same length that cannot exist takes its place.
 python - "$GENPIN_ENV" "$tree"/{bin,lib}/* <<'END'
-import os, pathlib, re, sys
+import os, pathlib, sys
 toolchain = os.fsencode(sys.argv[1])
 nowhere = b"/dev/null".ljust(len(toolchain), b"/")[: len(toolchain)]
 for file in map(pathlib.Path, sys.argv[2:]):
-    file.write_bytes(re.sub(rb"(?<![\w.])" + re.escape(toolchain) + rb"(?![\w.-])", nowhere, file.read_bytes()))
+    file.write_bytes(file.read_bytes().replace(toolchain + b"/", nowhere + b"/"))
 END
 python deploy/third_party.py "$GENPIN_ENV" "$tree"
 

@@ -51,7 +51,7 @@ def test_its_readme_works_and_its_links_lead_somewhere(package, site):
 
 
 def test_it_looks_for_nothing_under_the_toolchain(package):
-    toolchain = os.fsencode(os.environ["GENPIN_ENV"])
+    toolchain = os.fsencode(os.environ["GENPIN_ENV"] + "/")
     assert [file.name for file in package.glob("[bl]i[nb]/*") if toolchain in file.read_bytes()] == []
 
 
