@@ -14,6 +14,7 @@
 #include <optional>
 #include <sstream>
 #include <string>
+#include <system_error>
 #include <thread>
 #include <utility>
 #include <vector>
@@ -112,12 +113,15 @@ void ParallelFor(size_t count, absl::FunctionRef<void(size_t)> body, size_t thre
     for (size_t i = next++; i < count; i = next++) body(i);
   };
   std::vector<std::jthread> others;
-  for (size_t i = 1; i < std::min(count, threads); ++i) {
-    others.emplace_back([&work, inherited = background_here, low = yielding] {
-      background_here = inherited;
-      yielding = low;
-      work();
-    });
+  try {
+    while (others.size() + 1 < std::min(count, threads)) {
+      others.emplace_back([&work, inherited = background_here, low = yielding] {
+        background_here = inherited;
+        yielding = low;
+        work();
+      });
+    }
+  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): fewer threads do the same work
   }
   work();
 }
@@ -134,6 +138,19 @@ void EnterBackground(Background background) {
   constexpr int kWhoProcess = 1;
   constexpr int kLowestBestEffort = (2 << 13) | 7;
   syscall(SYS_ioprio_set, kWhoProcess, 0, kLowestBestEffort);
+}
+
+void InTheBackground(Background background, absl::FunctionRef<void()> body) {
+  std::jthread yielding_thread;
+  try {
+    Foreground();
+    yielding_thread = std::jthread([&] {
+      EnterBackground(background);
+      body();
+    });
+  } catch (const std::system_error&) {
+    AtOwnPriority(std::move(background), body);
+  }
 }
 
 void AtOwnPriority(Background work, absl::FunctionRef<void()> body) {

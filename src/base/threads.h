@@ -43,6 +43,8 @@ struct Background {
 // Makes the calling thread, and the threads it starts, yield CPU and disk to serving. Each still gets a tenth
 // of a core that it shares with a busy thread. Permanent.
 void EnterBackground(Background background);
+// Calls `body` on a new thread that has done so, and waits. If none is to be had, it runs on this one.
+void InTheBackground(Background background, absl::FunctionRef<void()> body);
 // Calls `body`, which keeps its priority, but has the threads of such work and can be cancelled as that.
 void AtOwnPriority(Background work, absl::FunctionRef<void()> body);
 // Calls `body` on a thread that has not entered the background, and waits. A process that it starts has the

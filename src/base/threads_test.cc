@@ -38,6 +38,21 @@ TEST(Background, GetsAShareOfABusyCoreAndLeavesMostOfIt) {
   EXPECT_LT(background_seconds, 0.5);
 }
 
+TEST(Threads, WorkIsDoneEvenIfNoThreadCanStart) {
+  pthread_attr_t usual;
+  pthread_attr_t impossible;
+  pthread_getattr_default_np(&usual);
+  pthread_attr_init(&impossible);
+  pthread_attr_setstacksize(&impossible, size_t{1} << 60);
+  pthread_setattr_default_np(&impossible);
+  size_t done = 0;
+  InTheBackground({}, [&] { ParallelFor(10, [&](size_t) { ++done; }, 4); });
+  pthread_setattr_default_np(&usual);
+  pthread_attr_destroy(&usual);
+  pthread_attr_destroy(&impossible);
+  EXPECT_EQ(done, 10);
+}
+
 TEST(Background, KeepsToItsThreadsAndEndsWhenCancelled) {
   std::jthread([] {
     std::atomic<size_t> done = 0;

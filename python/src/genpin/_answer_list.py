@@ -79,7 +79,7 @@ class AnswerList:
         return last
 
     def _outdated(self, witness: Currency | None, margin: float) -> list[int]:
-        """Lets `witness` vouch for all that it can, and lists the answers that will not last `margin` more."""
+        """Lets `witness` vouch for all that it can, and lists those that will not last `margin` more."""
         if witness:
             for place, each in self._currencies.items():
                 if each.until < witness.until and _vouches(witness, each):

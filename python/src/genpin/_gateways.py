@@ -85,7 +85,7 @@ class Gateway:
         self._background: Any = None  # kept, or it would be cancelled
 
     def rank(self, tried: Sequence["Gateway"]) -> tuple[bool, int, bool, bool]:
-        """The lowest is chosen. A reserve that failed aloud will lead elsewhere, so it beats a failed address."""
+        """The lowest is chosen. A reserve that failed aloud dials anew, so it beats a failed address."""
         resting = self.rest_until > 0
         return (
             resting and (self.silent if self.reserve else self.has_reserve),

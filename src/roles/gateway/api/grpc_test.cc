@@ -171,6 +171,23 @@ TEST_F(Grpc, AStreamWithManyUnansweredRequestsIsNotRead) {
   EXPECT_EQ(ReadAll(*stream).responses_size(), 40'000);
 }
 
+TEST_F(Grpc, ASmallGatewayHoldsAStreamOfLargeRequestsBackAndDoesNotEndIt) {
+  gateway.LimitClientMemory(128 << 20);
+  gateway.Hold();
+  const auto stream = stub->StreamCandidates(&context);
+  const std::jthread writer([&] {
+    v1::RequestBatch batch = Batch(0, 10);
+    for (v1::CandidatesRequest& one : *batch.mutable_requests())
+      one.mutable_exclude_item_ids()->Resize(10'000, 1);
+    for (int i = 0; i < 40; ++i) stream->Write(batch);
+    stream->WritesDone();
+  });
+  ASSERT_TRUE(Eventually([&] { return gateway.received >= 50; }));
+  std::this_thread::sleep_for(300ms);  // in which it would read on
+  gateway.Release();
+  EXPECT_EQ(ReadAll(*stream).responses_size(), 400);
+}
+
 TEST_F(Grpc, AClientThatDoesNotReadIsHeldBackAloneAndLosesNothing) {
   const auto stream = stub->StreamCandidates(&context);
   for (size_t i = 0; i < 100; ++i) stream->Write(Batch(i * 100, 100, 2000));  // 160 MB of answers

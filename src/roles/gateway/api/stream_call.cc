@@ -13,17 +13,19 @@ namespace {
 // A stream that exceeds one of these is not read, so flow control holds its client back. They are
 // wide enough that overload reaches the source, which refuses early, instead of queueing unseen.
 constexpr size_t kMaxUnanswered = 16'384;
-constexpr size_t kMaxUnansweredBytes = size_t{16} << 20;
-constexpr size_t kMaxUnwrittenBytes = size_t{16} << 20;
+// Of the clients' memory, for requests and for answers each. A parsed request takes three times its size, and
+// a connection is refused at a fifth.
+constexpr size_t kSharesOfMemory = 32;
 
 class StreamCall final : public rpc::ServerCall, public std::enable_shared_from_this<StreamCall> {
  public:
   StreamCall(CandidateSource& source, PortMetrics metrics) : source_(source), metrics_(metrics) {}
 
   bool WantsInput() override {
+    const size_t most_bytes = account().budget().allowed() / kSharesOfMemory;
     const absl::MutexLock lock(mutex_);
-    return !ending_ && unanswered_ < kMaxUnanswered && unanswered_bytes_ < kMaxUnansweredBytes &&
-           outbox_.bytes() < kMaxUnwrittenBytes;
+    return !ending_ && unanswered_ < kMaxUnanswered && unanswered_bytes_ < most_bytes &&
+           outbox_.bytes() < most_bytes;
   }
 
   void OnMessage(std::string_view message) override;

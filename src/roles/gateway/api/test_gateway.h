@@ -50,6 +50,7 @@ class TestGateway final : public CandidateSource {
     for (const std::shared_ptr<Call>& call : std::exchange(held_, {})) Answer(*call);
   }
 
+  void LimitClientMemory(uint64_t bytes) { frontend_->LimitClientMemory(bytes); }
   void Stop() { frontend_.reset(); }
 
   std::string grpc;
