@@ -1,6 +1,7 @@
 #include "roles/gateway/api/json_call.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "roles/gateway/api/test_gateway.h"
@@ -10,11 +11,11 @@ namespace {
 
 using testing::HasSubstr;
 
-HttpResponse Post(TestGateway& gateway, const std::string& body) {
+HttpResponse Post(TestGateway& gateway, const std::string& body, Duration age = {}) {
   HttpResponse response{.status = 0};
   prometheus::Registry metrics;
   const net::OpenAccount account = net::Budget::Make({})->Open(nullptr);
-  ServeJsonCall(gateway, PortMetrics(metrics), {body, BootClock::now(), *account},
+  ServeJsonCall(gateway, PortMetrics(metrics), {body, BootClock::now() - age, *account},
                 [&](const HttpRender& render) { response = render(); });
   return response;
 }
@@ -50,6 +51,13 @@ TEST(JsonCall, CountsFeaturesAndValuesBeforeParsingAndNotWithinStrings) {
   EXPECT_EQ(Post(gateway, R"({"features": {)" + features + "}}").status, 200);
   EXPECT_THAT(Post(gateway, R"({"features": {"b": {}, )" + features + "}}").body,
               HasSubstr("over 4096 features"));
+}
+
+// A known issue: under overload all time goes to parsing bodies that can no longer be answered.
+TEST(JsonCall, ABodyThatHasWaitedTooLongIsRefusedUnparsed) {
+  TestGateway gateway;
+  Post(gateway, "{}", std::chrono::seconds(2));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(gateway.received, 0), "received");
 }
 
 TEST(JsonCall, RefusalsAndLateAnswersGetTheirHttpStatus) {
