@@ -11,6 +11,9 @@ completion of an upload that ended with 200 and no result counted too.
 `ETag` must match a `HEAD` of the object, with its length. The start of an upload needs an id, and a part and a completion an `ETag`. An unconfirmed
 write is tried again. A completion that finds its upload gone, as after a lost reply, reads the object back.
 
+A claim is also read back, whatever its write was answered, and counts only if it has the writer's own bytes and token. Staging no longer takes
+another's entry of the history for its own (`Catalog.AClaimCountsOnlyIfItIsThere`, `AWriterKnowsItsOwnObjectAfterALostReply`).
+
 **Test**. `S3Store.AProxysPageIsNotAStoredWrite`, `AnEmptyCompletionIsNotAStoredUpload` and `AnUploadWhoseCompletionLostItsReplyIsReadBack` failed
 before. The scripted server now gives an `ETag`, as every S3 server does.
 

@@ -23,6 +23,7 @@
 #include "roles/controller/sweep.h"
 #include "roles/controller/takedown_keeper.h"
 #include "rollout/record/keys.h"
+#include "rollout/record/own_store.h"
 #include "rollout/record/rollback_targets.h"
 #include "rollout/record/roster.h"
 #include "rollout/record/status_view.h"
@@ -44,6 +45,7 @@ constexpr Duration kOldestToShow = 10s;
 // A restored etcd has old statuses, until their nodes write again or their leases end.
 constexpr Duration kDoubtAfterRestore = keys::kNodeLease + 2s;
 constexpr Duration kSweepInterval = 10min;
+constexpr Duration kSweepRetry = 1min;
 constexpr Duration kStoreCheckInterval = 2s;
 constexpr Duration kStoreTimeout = 5s;
 constexpr Duration kEtcdCheckInterval = 2500ms;
@@ -123,6 +125,7 @@ class RunningController final : public Controller {
       const absl::MutexLock lock(mutex_);
       report.mutable_problems()->Add(absent_members_.begin(), absent_members_.end());
       if (!takedown_problem_.empty()) report.add_problems(takedown_problem_);
+      if (!sweep_problem_.empty()) report.add_problems(sweep_problem_);
     }
     leadership_.Report(report).IgnoreError();
     view_.Check(leadership_.report_key());
@@ -243,17 +246,34 @@ class RunningController final : public Controller {
     return WriteAsLeader({{keys::kRollbackTargets, ids.SerializeAsString()}});
   }
 
+  void SetSweepProblem(std::string problem) {
+    const absl::MutexLock lock(mutex_);
+    sweep_problem_ = std::move(problem);
+  }
+
   void Sweep(const std::stop_token& stop) {
     uint64_t swept_after = 0;
+    SweepMemory memory;
     for (Instant due; Pause(stop, kIdleInterval);) {
       const std::shared_ptr<const ClusterState> state = StateFor(leadership_.term().get());
-      if (state == nullptr) continue;
+      if (state == nullptr) {
+        SetSweepProblem("");
+        due = {};
+        continue;
+      }
       if (state->record->acknowledged() == swept_after && BootClock::now() < due) continue;
       swept_after = state->record->acknowledged();
-      due = BootClock::now() + kSweepInterval;
-      absl::Status status = ListRollbackTargets();
-      status.Update(SweepStore(catalog_, RealEnvironment()));
+      const StoreDeadline cancellation(stop);
+      absl::Status status = CheckCurrentStore(catalog_, *state->record);
+      if (status.ok()) {
+        status = ListRollbackTargets();
+        status.Update(SweepStore(catalog_, RealEnvironment(), memory));
+      }
+      due = BootClock::now() + (status.ok() ? kSweepInterval : kSweepRetry);
       LOG_IF(WARNING, !status.ok()) << "the store's clean-up will be tried again: " << status.message();
+      // An outage shows in other ways, and may be over long before the next attempt.
+      const bool lasting = !status.ok() && !absl::IsUnavailable(status);
+      SetSweepProblem(lasting ? absl::StrCat("the store's clean-up: ", status.message()) : "");
     }
   }
 
@@ -336,6 +356,7 @@ class RunningController final : public Controller {
 
   absl::Mutex mutex_;
   std::vector<std::string> absent_members_ ABSL_GUARDED_BY(mutex_);  // as problems
+  std::string sweep_problem_ ABSL_GUARDED_BY(mutex_);
   std::string takedown_problem_ ABSL_GUARDED_BY(mutex_);
 
   // These run threads, so they go first.

@@ -127,6 +127,16 @@ TEST_F(Recovering, OneThatWasSupersededIsShownSoAfterARestore) {
   EXPECT_THAT(States(), ElementsAre(Pair(1, "retired"), Pair(2, "superseded"), Pair(3, "serving")));
 }
 
+TEST_F(Recovering, ADeadGenerationThatASnapshotStagesIsWithdrawnThoughNoNodeCanLoadIt) {
+  ASSERT_TRUE(Publish(1).ok() && Stage(cluster, Model(2)).ok());
+  const KeyValues snapshot = etcd->values;
+  ASSERT_TRUE(cluster.Abort().ok());
+  etcd->values = snapshot;
+  nodes_load = false;
+  Pass(30s);
+  EXPECT_THAT(States(), ElementsAre(Pair(1, "serving"), Pair(2, "aborted")));
+}
+
 TEST_F(Recovering, TheHistoryAlwaysHasTheServingGeneration) {
   const KeyValues snapshot = etcd->values;
   ASSERT_TRUE(Publish(1).ok());

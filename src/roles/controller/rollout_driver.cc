@@ -25,13 +25,15 @@ constexpr int kMostSteps = 12;
 RolloutDriver::RolloutDriver(Etcd& etcd, StoreLayout catalog, Environment& environment, Prober prober)
     : etcd_(etcd), catalog_(catalog), environment_(environment), prober_(std::move(prober)) {}
 
-absl::StatusOr<step::Wait> RolloutDriver::Advance(const LiveNodes& nodes, const pb::Traffic& peak) {
+absl::StatusOr<step::Wait> RolloutDriver::Advance(const LiveNodes& live, const pb::Traffic& peak) {
   if (config_.cluster_id().empty()) {
     ASSIGN_OR_RETURN(config_, catalog_.ReadConfig());
   }
   for (int steps = 0; steps < kMostSteps; ++steps) {
     RETURN_IF_ERROR(ReadRecord());
     if (steps == 0) RETURN_IF_ERROR(LookAtStore());
+    ASSIGN_OR_RETURN(const std::optional<LiveNodes> sound, WithoutStrayFences(live));
+    const LiveNodes& nodes = sound ? *sound : live;
     const Instant now = environment_.Now();
     memory_.Observe(record_, nodes, now);
     const Step step = NextStep(record_, nodes, peak, memory_, now);
@@ -43,7 +45,7 @@ absl::StatusOr<step::Wait> RolloutDriver::Advance(const LiveNodes& nodes, const 
     if (const auto* wait = std::get_if<step::Wait>(&step)) {
       // It takes many calls, so it waits for a time when nothing is about to happen.
       if (wait->reason == pb::WAIT_NOTHING ||
-          (record_.has_staged() && now - memory_.staged.epoch_since >= kStoreLookInterval))
+          (record_.has_staged() && now - staged_.since >= kStoreLookInterval))
         MendHistory();
       return *wait;
     }
@@ -64,11 +66,70 @@ absl::Status RolloutDriver::LookAtStore() {
   return wrong_store_;
 }
 
+absl::Status RolloutDriver::LookUp(const Fence& heard) {
+  Fence found;
+  if (heard.floor.id > record_.floor().id()) {
+    const absl::StatusOr<pb::Claim> claim = catalog_.ReadClaim(heard.floor.id);
+    const absl::StatusOr<std::optional<Verdict>> verdict = catalog_.ReadVerdict(heard.floor.id);
+    for (const absl::Status& status : {claim.status(), verdict.status()}) {
+      if (!IsLost(status)) RETURN_IF_ERROR(status);
+    }
+    if (claim.ok() && KeyOf(claim->generation()) == heard.floor &&
+        verdict.value_or(std::nullopt) == Verdict::kCleared) {
+      found.floor = heard.floor;
+    }
+  }
+  if (heard.takedowns > record_.takedowns()) {
+    ASSIGN_OR_RETURN(const uint64_t newest, TakedownLog(catalog_).Newest());
+    if (newest >= heard.takedowns) found.takedowns = heard.takedowns;
+  }
+  RETURN_IF_ERROR(CheckCurrentStore(catalog_, record_));
+  memory_.in_store.Raise(found);
+  return absl::OkStatus();
+}
+
+absl::StatusOr<std::optional<LiveNodes>> RolloutDriver::WithoutStrayFences(const LiveNodes& nodes) {
+  const auto is_known = [this](const Fence& heard) {
+    Fence known = FenceOf(record_);
+    known.Raise(memory_.in_store);
+    known.Raise(memory_.stamped);
+    return known.Covers(heard);
+  };
+  std::map<uint64_t, Fence> stray;
+  std::optional<LiveNodes> sound;
+  for (const auto& [name, node] : nodes) {
+    const Fence heard{KeyOf(node.floor()), node.takedowns()};
+    if (!BelongsTo(node, record_.config()) || is_known(heard)) continue;
+    const uint64_t incarnation = node.member().incarnation();
+    if (!stray_.contains(incarnation) || stray_[incarnation] != heard) {
+      RETURN_IF_ERROR(LookUp(heard));
+      if (is_known(heard)) continue;
+      LOG(WARNING) << name << " has generation " << heard.floor.id << " and takedown list " << heard.takedowns
+                   << ", which this cluster has not reached; check its --store, and restart it";
+    }
+    stray[incarnation] = heard;
+    if (!sound) sound = nodes;
+    *sound->at(name).mutable_floor() = record_.floor();
+    sound->at(name).set_takedowns(record_.takedowns());
+  }
+  stray_ = std::move(stray);
+  return sound;
+}
+
 absl::Status RolloutDriver::CheckStagedClaim() {
-  if (!record_.has_staged() || staged_.stored) return absl::OkStatus();
-  ASSIGN_OR_RETURN(staged_.stored, catalog_.HasClaim(staged_.claim));
-  if (staged_.stored) return absl::OkStatus();
+  if (!record_.has_staged()) return absl::OkStatus();
   const uint64_t id = record_.staged().id();
+  if (!staged_.stored) {
+    ASSIGN_OR_RETURN(staged_.stored, catalog_.HasClaim(staged_.claim));
+    staged_.next_verdict = environment_.Now() + kStoreLookInterval;
+  }
+  if (staged_.stored) {
+    if (environment_.Now() < staged_.next_verdict) return absl::OkStatus();
+    staged_.next_verdict = environment_.Now() + kStoreLookInterval;
+    if (catalog_.ReadVerdict(id).value_or(std::nullopt) == Verdict::kDead)
+      memory_.staged.verdict = Verdict::kDead;
+    return absl::OkStatus();
+  }
   const std::string why = absl::StrCat("generation ", id, " was staged through another --store than this ",
                                        "controller's, which lacks its claim");
   if (!staged_.missed_since) staged_.missed_since = environment_.Now();
@@ -106,7 +167,7 @@ absl::Status RolloutDriver::ReadRecord() {
     value_ = *value;
     // After a restore of etcd, another generation may be staged under the same id.
     if (pb::Claim claim = ClaimInHistory(record_, record_.staged()); !IsSameClaim(claim, staged_.claim)) {
-      staged_ = {.claim = std::move(claim)};
+      staged_ = {.claim = std::move(claim), .since = environment_.Now()};
       memory_.staged = {};
     }
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -28,7 +29,13 @@ class RolloutDriver {
  private:
   absl::Status ReadRecord();
   absl::Status LookAtStore();
-  // Fails while the store lacks the staged generation's claim, and in the end withdraws it.
+  // A node that is ahead of the record shows that etcd was restored, if the store bears it out. If not, the
+  // node was given a copy of the store. Returns `nodes` without what those say, or nothing if there are none.
+  absl::StatusOr<std::optional<LiveNodes>> WithoutStrayFences(const LiveNodes& nodes);
+  // Raises `memory_.in_store` by the parts of `heard` that the store knows.
+  absl::Status LookUp(const Fence& heard);
+  // Fails while the store lacks the staged generation's claim, and in the end withdraws it. Also
+  // notices that it is marked dead, which a restored etcd may not show.
   absl::Status CheckStagedClaim();
   // After etcd was restored.
   void MendHistory();
@@ -48,11 +55,14 @@ class RolloutDriver {
   pb::Record record_;
   pb::ClusterConfig config_;  // the store's
   Instant next_look_ = Instant::min();
-  absl::Status wrong_store_;  // what the last look found
+  absl::Status wrong_store_;         // what the last look found
+  std::map<uint64_t, Fence> stray_;  // what nodes have said that the store does not bear out, by incarnation
   Instant next_mending_ = Instant::min();
   struct StagedClaim {
     pb::Claim claim;
+    Instant since;
     bool stored = false;
+    Instant next_verdict = Instant::min();
     std::optional<Instant> missed_since;
   } staged_;
 };

@@ -127,9 +127,30 @@ TEST_F(StoreCopies, AcceptAndDrainRefuseAnotherClustersStore) {
 
 TEST_F(StoreCopies, RecoverRefusesACopyThatIsAheadOfTheControllersStore) {
   ASSERT_TRUE(StoreLayout(*level).WriteMarker({{9, Record().floor().manifest()}, 0}).ok());
-  etcd->values[keys::kLeader] = "controller#1";
-  EXPECT_THAT(Through(level).Recover().status().message(), HasSubstr("have not found them in theirs"));
+  EXPECT_THAT(Through(level).Recover().status().message(), HasSubstr("no controller has found them"));
   EXPECT_EQ(Record().floor().id(), 2);
+}
+
+TEST_F(StoreCopies, ANodeOnACopyThatIsAheadRaisesNothing) {
+  heard_by_a_gateway = {{9, Record().floor().manifest()}, 4};
+  Pass(30s);
+  EXPECT_EQ(Record().floor().id(), 2);
+  EXPECT_EQ(Record().takedowns(), 0);
+  EXPECT_EQ(Publish(3), absl::OkStatus());
+}
+
+TEST_F(StoreCopies, ANodeStillShowsACommitThatEtcdHasLost) {
+  ASSERT_TRUE(Stage(cluster, Model(3)).ok());
+  const KeyValues snapshot = etcd->values;
+  Pass(1s);
+  heard_by_a_gateway = FenceOf(Record());
+  ASSERT_EQ(heard_by_a_gateway.floor.id, 3);
+  Drop(*store, StoreLayout::kFloors);
+  etcd->values = snapshot;
+  RestartController(*store);
+  Pass(1s);
+  EXPECT_TRUE(Record().history_stale());
+  EXPECT_EQ(Record().floor().id(), 3);
 }
 
 TEST_F(StoreCopies, TheOwnStoreMayLoseItsClaimsOrItsMarkers) {

@@ -4,11 +4,14 @@
 #include <set>
 
 #include "absl/strings/str_join.h"
+#include "absl/time/clock.h"
 #include "base/json.h"
 #include "base/sha256.h"
 #include "base/status.h"
+#include "io/store/deadline.h"
 #include "rollout/manifest/manifest.h"
 #include "rollout/operator/reservation.h"
+#include "rollout/record/past.h"
 #include "rollout/record/takedown_log.h"
 
 namespace genpin {
@@ -17,7 +20,10 @@ namespace {
 using Keys = std::set<std::string>;
 
 // A listing is not atomic. One that misses a deleted marker must be sure to meet its successor.
-constexpr absl::Duration kLongestListing = absl::Minutes(1);
+constexpr std::chrono::minutes kLongestListing{1};
+// A sweep must write before it deletes. In a full store, it deletes this first.
+constexpr char kBallast[] = "default/ballast";
+constexpr size_t kBallastBytes = 128 << 10;
 
 void Keep(const pb::Manifest& manifest, std::string_view digest, Keys& kept) {
   kept.insert(StoreLayout::ManifestKey(digest));
@@ -42,12 +48,14 @@ absl::StatusOr<Keys> ManifestsInUse(const StoreLayout& catalog) {
   ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog.ListMarkers());
   ASSIGN_OR_RETURN(const std::vector<GenerationKey> targets, RollbackTargets(catalog, markers));
   Keys digests;
+  if (!markers.empty() && markers.back().floor.id != 0) digests.insert(markers.back().floor.manifest);
   for (const GenerationKey& target : targets) digests.insert(target.manifest);
   ASSIGN_OR_RETURN(const std::vector<uint64_t> ids, catalog.ListNumbers(StoreLayout::kClaims));
   for (const uint64_t id : ids) {
     if (!markers.empty() && id <= markers.back().floor.id) continue;
-    ASSIGN_OR_RETURN(const std::optional<Verdict> verdict, catalog.ReadVerdict(id));
-    if (verdict == Verdict::kDead) continue;
+    const absl::StatusOr<std::optional<Verdict>> verdict = catalog.ReadVerdict(id);
+    if (!absl::IsDataLoss(verdict.status())) RETURN_IF_ERROR(verdict.status());
+    if (verdict.ok() && *verdict == Verdict::kDead) continue;
     ASSIGN_OR_RETURN(const pb::Claim claim, catalog.ReadClaim(id));
     digests.insert(claim.generation().manifest());
   }
@@ -68,6 +76,23 @@ absl::Status DropInUse(const StoreLayout& catalog, std::vector<std::string>& key
   return absl::OkStatus();
 }
 
+// Returns the notice's key.
+absl::StatusOr<std::string> Announce(Store& store, Environment& environment,
+                                     const std::vector<std::string>& doomed) {
+  const std::string notice = absl::StrCat(kSweeps, absl::Hex(environment.Random()));
+  // The name is ours alone, so if it is taken, it was by an attempt whose reply was lost.
+  const auto create = [&](std::string_view content) {
+    const absl::Status status = store.Create(notice, content);
+    return absl::IsAlreadyExists(status) ? absl::OkStatus() : status;
+  };
+  const std::string keys = absl::StrJoin(doomed, "\n");
+  absl::Status status = create(keys);
+  if (!status.ok() && store.Delete(kBallast).ok()) status = create(keys);
+  if (absl::IsResourceExhausted(status)) status = create("");
+  RETURN_IF_ERROR(status);
+  return notice;
+}
+
 absl::Status SweepArtifacts(const StoreLayout& catalog, Environment& environment,
                             const std::vector<StoredObject>& all) {
   // Manifests go first, so that none is left without its files.
@@ -82,44 +107,63 @@ absl::Status SweepArtifacts(const StoreLayout& catalog, Environment& environment
 
   Store& store = catalog.store();
   const Instant end = environment.Now() + kSweepLife / 4;
-  const std::string notice = absl::StrCat(kSweeps, absl::Hex(environment.Random()));
-  RETURN_IF_ERROR(store.Create(notice, absl::StrJoin(doomed, "\n")));
+  ASSIGN_OR_RETURN(const std::string notice, Announce(store, environment, doomed));
   if (const absl::Status status = DropInUse(catalog, doomed); !status.ok()) {
     store.Delete(notice).IgnoreError();
     return status;
   }
   for (const std::string& key : doomed) {
+    // No retry may outlast the notice.
+    const StoreDeadline deadline(kSweepLife / 4);
     // A deletion that failed may still happen, so the notice then stays until it expires.
     if (environment.Now() < end) RETURN_IF_ERROR(store.Delete(key));
   }
   return store.Delete(notice);
 }
 
-// Tells which of the store's small objects have outlived their use.
+// How long this process has known the objects that expire.
+class Ages {
+ public:
+  // `all` was listed between `began` and `ended`.
+  Ages(const std::vector<StoredObject>& all, Instant began, Instant ended, SweepMemory& memory)
+      : now_(began), first_seen_(memory) {
+    SweepMemory present;
+    for (const StoredObject& object : all) {
+      const std::string& key = object.key;
+      if (key.starts_with(kReservations) || key.starts_with(kSweeps) || key.starts_with(StoreLayout::kFloors))
+        present[key] = memory.contains(key) ? memory[key] : ended;
+    }
+    memory = std::move(present);
+  }
+
+  bool IsOlder(const std::string& key, Duration age) const { return now_ - first_seen_.at(key) > age; }
+  bool HasExpired(const std::string& key) const {
+    return (key.starts_with(kReservations) && IsOlder(key, kAbandonedAge)) ||
+           (key.starts_with(kSweeps) && IsOlder(key, kSweepLife));
+  }
+
+ private:
+  const Instant now_;
+  const SweepMemory& first_seen_;
+};
+
+// Tells which claims, verdicts and markers have outlived their use.
 class Bookkeeping {
  public:
-  Bookkeeping(const std::vector<StoredObject>& all, const std::vector<GenerationKey>& targets) {
-    for (const StoredObject& object : all) now_ = std::max(now_, object.modified);
+  Bookkeeping(const std::vector<StoredObject>& all, const Ages& ages,
+              const std::vector<GenerationKey>& targets) {
     for (const StoredObject& object : all) {
-      if (!object.key.starts_with(StoreLayout::kFloors)) continue;
-      const Fence marker = StoreLayout::ParseMarker(object.key).value_or(Fence());
-      marked_.Raise(marker);
-      floors_.insert(marker.floor.id);
-      if (now_ - object.modified > kLongestListing) settled_.push_back(marker);
+      const absl::StatusOr<Fence> marker = StoreLayout::ParseMarker(object.key);
+      if (!marker.ok()) continue;
+      floors_.insert(marker->floor.id);
+      if (ages.IsOlder(object.key, kLongestListing)) settled_.push_back(*marker);
     }
     while (floors_.size() > StoreLayout::kNumbersKept) floors_.erase(floors_.begin());
     if (floors_.size() == StoreLayout::kNumbersKept) oldest_recent_ = *floors_.begin();
     for (const GenerationKey& target : targets) floors_.insert(target.id);
   }
 
-  // The time of the store's last write, which is never ahead of its clock.
-  absl::Time now() const { return now_; }
-  const Fence& marked() const { return marked_; }
-
-  bool IsSpent(const StoredObject& object) const {
-    const std::string& key = object.key;
-    if (key.starts_with(kReservations)) return now_ - object.modified > absl::FromChrono(kAbandonedAge);
-    if (key.starts_with(kSweeps)) return now_ - object.modified > absl::FromChrono(kSweepLife);
+  bool IsSpent(const std::string& key) const {
     if (key.starts_with(StoreLayout::kFloors)) return IsSpentMarker(key);
     const uint64_t number = StoreLayout::NumberOf(key);
     const bool about_an_id = key.starts_with(StoreLayout::kClaims) || key.starts_with(StoreLayout::kVerdicts);
@@ -135,28 +179,83 @@ class Bookkeeping {
            });
   }
 
-  absl::Time now_ = absl::InfinitePast();
-  Fence marked_;
   std::set<uint64_t> floors_;   // the last few, and those that can be rolled back to
   uint64_t oldest_recent_ = 0;  // the first of the last few
   std::vector<Fence> settled_;
 };
 
+// In the order of their keys, and no further than the first failure: a claim must go before its verdict.
+absl::Status DeleteIf(Store& store, const std::vector<StoredObject>& all,
+                      absl::FunctionRef<bool(const std::string&)> spent) {
+  for (const StoredObject& object : all) {
+    if (spent(object.key)) RETURN_IF_ERROR(store.Delete(object.key));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status SweepBookkeeping(const StoreLayout& catalog, const std::vector<StoredObject>& all,
+                              const Ages& ages) {
+  ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog.ListMarkers());
+  ASSIGN_OR_RETURN(const std::vector<PastGeneration> past, ReadPast(catalog, markers));
+  RETURN_IF_ERROR(LogPast(catalog, past));
+  ASSIGN_OR_RETURN(const std::vector<GenerationKey> targets, RollbackTargets(catalog, markers));
+  const Bookkeeping bookkeeping(all, ages, targets);
+  return DeleteIf(catalog.store(), all, [&](const std::string& key) { return bookkeeping.IsSpent(key); });
+}
+
+// Only dates tell an upload's age, and any of them may be wrong. But every large one is under a reservation.
+absl::Status SweepUploads(Store& store, const std::vector<StoredObject>& all, const Ages& ages) {
+  absl::Time newest = absl::InfinitePast();
+  for (const StoredObject& object : all) {
+    if (object.key.starts_with(kReservations) && !ages.HasExpired(object.key)) return absl::OkStatus();
+    newest = std::max(newest, object.modified);
+  }
+  return store.DropAbandonedUploads(StoreLayout::kRoot,
+                                    std::min(newest, absl::Now()) - absl::FromChrono(kAbandonedAge));
+}
+
+absl::Status CompactTakedowns(const StoreLayout& catalog, const std::vector<StoredObject>& all) {
+  Fence marked;
+  for (const StoredObject& object : all) marked.Raise(StoreLayout::ParseMarker(object.key).value_or(Fence()));
+  return TakedownLog(catalog).Compact(marked.takedowns);
+}
+
+// Nodes that run have them, so nothing else shows this before one of those loses its disk.
+absl::Status CheckFloorIsWhole(const StoreLayout& catalog) {
+  ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog.ListMarkers());
+  if (markers.empty() || markers.back().floor.id == 0) return absl::OkStatus();
+  const GenerationKey& floor = markers.back().floor;
+  const absl::StatusOr<pb::Manifest> manifest = catalog.ReadManifest(floor.manifest);
+  const absl::Status status = manifest.ok() ? catalog.CheckFilesStored(*manifest) : manifest.status();
+  if (!IsLost(status)) return status;
+  return absl::DataLossError(absl::StrCat("generation ", floor.id, " is not whole in the store (",
+                                          status.message(), "); publish it again, or roll back"));
+}
+
+absl::Status KeepBallast(Store& store) {
+  ASSIGN_OR_RETURN(const std::vector<StoredObject> found, store.List(kBallast));
+  if (!found.empty()) return absl::OkStatus();
+  const absl::Status status = store.Create(kBallast, std::string(kBallastBytes, 'x'));
+  return absl::IsAlreadyExists(status) ? absl::OkStatus() : Annotate(status, "the store may be full");
+}
+
 }  // namespace
 
-absl::Status SweepStore(const StoreLayout& catalog, Environment& environment) {
+absl::Status SweepStore(const StoreLayout& catalog, Environment& environment, SweepMemory& memory) {
   Store& store = catalog.store();
+  const Instant began = environment.Now();
   ASSIGN_OR_RETURN(const std::vector<StoredObject> all, store.List(StoreLayout::kRoot));
-  ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog.ListMarkers());
-  ASSIGN_OR_RETURN(const std::vector<GenerationKey> targets, RollbackTargets(catalog, markers));
-  const Bookkeeping bookkeeping(all, targets);
-  for (const StoredObject& object : all) {
-    if (bookkeeping.IsSpent(object)) RETURN_IF_ERROR(store.Delete(object.key));
-  }
-  RETURN_IF_ERROR(SweepArtifacts(catalog, environment, all));
-  RETURN_IF_ERROR(
-      store.DropAbandonedUploads(StoreLayout::kRoot, bookkeeping.now() - absl::FromChrono(kAbandonedAge)));
-  return TakedownLog(catalog).Compact(bookkeeping.marked().takedowns);
+  const Ages ages(all, began, environment.Now(), memory);
+  absl::Status status = DeleteIf(store, all, [&](const std::string& key) { return ages.HasExpired(key); });
+  status.Update(CheckFloorIsWhole(catalog));
+  // Before the artifacts, as it reads manifests that are about to go.
+  status.Update(SweepBookkeeping(catalog, all, ages));
+  status.Update(SweepArtifacts(catalog, environment, all));
+  status.Update(SweepUploads(store, all, ages));
+  status.Update(CompactTakedowns(catalog, all));
+  const auto is_file = [](const StoredObject& object) { return object.key.starts_with(StoreLayout::kFiles); };
+  if (std::ranges::any_of(all, is_file)) status.Update(KeepBallast(store));
+  return status;
 }
 
 }  // namespace genpin

@@ -103,6 +103,8 @@ class TestCluster : public testing::Test, protected Environment {
   Operator cluster{etcd, store, *this};
   std::optional<RolloutDriver> driver;  // none while no controller runs
   absl::StatusOr<step::Wait> waiting;
+  Fence heard_by_a_gateway;
+  bool nodes_load = true;
 
  private:
   LiveNodes Nodes() const {
@@ -113,10 +115,12 @@ class TestCluster : public testing::Test, protected Environment {
       node.mutable_member()->set_cluster_id(record.config().cluster_id());
       node.set_epoch(record.epoch());
       for (const pb::GenerationRef& generation : {record.floor(), record.staged()}) {
-        if (generation.id() == 0) continue;
+        if (generation.id() == 0 || (!nodes_load && generation.id() == record.staged().id())) continue;
         *sample.Set(name, generation.id(), pb::GenerationStatus::READY).mutable_generation() = generation;
       }
     }
+    *sample.nodes.at("gb").mutable_floor() = RefOf(heard_by_a_gateway.floor);
+    sample.nodes.at("gb").set_takedowns(heard_by_a_gateway.takedowns);
     return sample.nodes;
   }
 };

@@ -9,7 +9,7 @@
 #include "rollout/record/cluster_state.h"
 #include "rollout/record/keys.h"
 #include "rollout/record/own_store.h"
-#include "rollout/record/rollback_targets.h"
+#include "rollout/record/past.h"
 #include "rollout/record/status_view.h"
 
 namespace genpin {
@@ -168,10 +168,11 @@ absl::StatusOr<pb::Claim> Operator::Stage(const std::string& manifest_digest, co
   claim.set_index_format(manifest.index().format());
   claim.set_training_run(manifest.training_run());
   claim.set_rollback_of(options.rollback_of);
+  claim.set_older_allowed(options.allow_older);
   if (options.rollback_of == 0) {
-    ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog().ListMarkers());
-    ASSIGN_OR_RETURN(const uint64_t undone_by, UndoneBy(catalog(), markers, manifest));
-    claim.set_undone_by(undone_by);
+    // Controllers find this out for themselves, but for those before 0.5.0.
+    ASSIGN_OR_RETURN(const Precedent precedent, FindPrecedent(catalog(), manifest));
+    claim.set_undone_by(precedent.undone_by);
   }
   claim.mutable_time()->set_seconds(absl::ToUnixSeconds(absl::Now()));
   for (int claims = 1;; ++claims) {

@@ -25,6 +25,7 @@ namespace genpin {
 struct StageOptions {
   bool accept_cost = false;            // go on even if the cluster may not carry it at the present load
   std::optional<uint64_t> if_serving;  // refuse unless this is the serving generation; 0 is none
+  bool allow_older = false;            // go on even if the serving model came after this one
   uint64_t above = 0;                  // take a higher id than this
   uint64_t rollback_of = 0;
 };

@@ -63,13 +63,13 @@ absl::Status RestoreClaims(const StoreLayout& catalog, const std::vector<pb::His
 absl::Status Operator::AwaitCatchUp(const Fence& stored) {
   for (const Instant began = environment_->Now();; environment_->Sleep(kPollInterval)) {
     ASSIGN_OR_RETURN(const ClusterState state, ReadState());
-    if (!state.record.ok() || state.leader.empty() || FenceOf(*state.record).Covers(stored))
-      return absl::OkStatus();
+    if (!state.record.ok() || FenceOf(*state.record).Covers(stored)) return absl::OkStatus();
     RETURN_IF_ERROR(CheckOwnStore(catalog(), *state.record));
     if (environment_->Now() - began < kPatienceWithControllers) continue;
-    return absl::FailedPreconditionError(absl::StrCat(
-        "this store has generation ", stored.floor.id, " and takedown list ", stored.takedowns,
-        ", and the controllers have not found them in theirs, so nothing was changed; check --store"));
+    return absl::FailedPreconditionError(
+        absl::StrCat("this store has generation ", stored.floor.id, " and takedown list ", stored.takedowns,
+                     ", and no controller has found them in its own, so nothing was changed; check --store, "
+                     "and that a controller runs"));
   }
 }
 
@@ -87,11 +87,13 @@ absl::StatusOr<Recovery> Operator::Recover(bool adopt_store) {
   ASSIGN_OR_RETURN(const std::vector<pb::HistoryEntry> history, ReadStoredHistory(catalog()));
   Recovery recovery;
   const auto rebuild = [&](const std::optional<std::string>& value) -> absl::StatusOr<pb::Record> {
-    absl::StatusOr<pb::Record> record = value ? ParseRecord(*value) : NewRecord(config);
-    if (absl::IsDataLoss(record.status())) record = NewRecord(config);
+    absl::StatusOr<pb::Record> record = value ? ParseRecord(*value) : NoRecordError();
+    if (IsLost(record.status())) {
+      record = NewRecord(config);
+      CatchUp(*record, fence);
+    }
     RETURN_IF_ERROR(record.status());
     RETURN_IF_ERROR(CheckCurrentStore(catalog(), *record));
-    CatchUp(*record, fence);
     MergeHistory(history, *record);
     record->set_epoch(environment_->Random());
     return record;

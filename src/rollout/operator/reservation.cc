@@ -21,6 +21,7 @@ absl::StatusOr<bool> IsSweeping(Store& store, const absl::flat_hash_set<std::str
     const absl::StatusOr<std::string> doomed = store.Get(sweep.key);
     if (absl::IsNotFound(doomed.status())) continue;
     RETURN_IF_ERROR(doomed.status());
+    if (doomed->empty()) return true;
     for (const std::string_view key : absl::StrSplit(*doomed, '\n')) {
       if (keys.contains(key)) return true;
     }

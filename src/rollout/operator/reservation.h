@@ -15,7 +15,7 @@ namespace genpin {
 
 // Each holds a manifest.
 inline constexpr char kReservations[] = "default/reservations/";
-// Each holds the keys that it may delete, one a line.
+// Each holds the keys that it may delete, one a line. One that is empty, for lack of room, may delete any.
 inline constexpr char kSweeps[] = "default/sweeps/";
 // A sweep starts no deletion after a quarter of this, and after all of it counts as dead.
 inline constexpr std::chrono::seconds kSweepLife{120};

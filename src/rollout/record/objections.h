@@ -17,6 +17,7 @@ namespace objection {
 inline constexpr std::string_view kSmall = "small";
 inline constexpr std::string_view kQuality = "quality";
 inline constexpr std::string_view kRolledBack = "rolled-back";
+inline constexpr std::string_view kOlder = "older";
 inline constexpr std::string_view kReplicaCost = "replica-cost";
 inline constexpr std::string_view kGatewayCost = "gateway-cost";
 inline constexpr std::string_view kMachineCost = "machine-cost";

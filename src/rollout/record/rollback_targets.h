@@ -1,7 +1,6 @@
 // Which generations can be rolled back to. The store's clean-up keeps exactly these.
 #pragma once
 
-#include <chrono>
 #include <cstddef>
 #include <vector>
 
@@ -14,20 +13,12 @@ namespace genpin {
 // The files of this many served models stay for rollback, the serving one among them. Generations with
 // the same files are one model, whatever else their manifests say.
 inline constexpr size_t kModelsKept = 4;
-// A model that served this long, or that was rolled back to, is taken for a good one.
-inline constexpr std::chrono::hours kProvenAge{6};
 
 // The serving generation comes first, and then older ones. Of each model there is the generation that
 // served last, and any other among the last StoreLayout::kNumbersKept. `markers` are in the store's order.
 // So that bad models cannot push out every good one, there are up to two more that no rollback has undone:
-// the last good one among those generations, and the last of another training run.
+// the last good one, however long ago, and the last of another training run.
 absl::StatusOr<std::vector<GenerationKey>> RollbackTargets(const StoreLayout& catalog,
                                                            const std::vector<Fence>& markers);
-
-// The rollback that took the model of `manifest` out of service, or 0 if none did or it has served since.
-// A model is a training run, because a job that is retried builds other index files. Among generations of one
-// run, those with the same catalog speak for it.
-absl::StatusOr<uint64_t> UndoneBy(const StoreLayout& catalog, const std::vector<Fence>& markers,
-                                  const pb::Manifest& manifest);
 
 }  // namespace genpin

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "rollout/record/own_store.h"
 
 namespace genpin {
 namespace {
@@ -58,6 +59,7 @@ absl::Status RosterKeeper::Keep(const LiveNodes& nodes, const pb::Record& record
   std::string wanted = roster.SerializeAsString();
   if (roster.replicas().empty() || (wanted == stored_ && now < check_due_)) return absl::OkStatus();
   stored_.clear();
+  RETURN_IF_ERROR(CheckOwnStore(catalog_, record));
   RETURN_IF_ERROR(Store(roster));
   stored_ = std::move(wanted);
   check_due_ = now + kCheckInterval;

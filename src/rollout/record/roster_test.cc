@@ -17,6 +17,8 @@ class Roster : public testing::Test, protected SampleCluster {
     Start("a", 0);
     Start("b", 1);
     Serve(1);
+    record.mutable_config()->set_format(kControlFormat);
+    EXPECT_TRUE(catalog.CreateConfig(record.config()).ok());
   }
 
   void Start(const std::string& name, uint32_t shard, const std::string& address = "") {
@@ -44,12 +46,20 @@ TEST_F(Roster, ChangesWithTheReplicasAndNotWithWhatTheyHold) {
   EXPECT_EQ(KeepAndRead(), expected);
   nodes["a"].mutable_member()->add_ready()->set_generation(1);
   EXPECT_EQ(KeepAndRead(), expected);
-  EXPECT_EQ(store.List("")->size(), 1);
+  EXPECT_EQ(store.List("default/rosters/")->size(), 1);
   for (const char* name : {"c", "d", "e", "f"}) {
     Start(name, 0);
     EXPECT_EQ(KeepAndRead(), expected += name);
   }
-  EXPECT_EQ(store.List("")->size(), 2);
+  EXPECT_EQ(store.List("default/rosters/")->size(), 2);
+}
+
+TEST_F(Roster, IsNotWrittenToAnotherClustersStore) {
+  pb::ClusterConfig other = record.config();
+  other.set_cluster_id("other");
+  ASSERT_TRUE(store.Delete("default/cluster.json").ok() && catalog.CreateConfig(other).ok());
+  EXPECT_FALSE(keeper->Keep(nodes, record, now).ok());
+  EXPECT_EQ(store.List("")->size(), 1);
 }
 
 TEST_F(Roster, ADamagedOneIsReplaced) {

@@ -158,11 +158,14 @@ absl::StatusOr<pb::Claim> StoreLayout::ClaimId(pb::Claim claim, uint64_t above) 
     claim.mutable_generation()->set_id(id);
     return ToJson(claim);
   };
-  // A copy of a running store may have an id's marker or verdict, and lack its claim.
+  // A copy of a running store may have an id's marker, verdict or log entry, and lack its claim.
   ASSIGN_OR_RETURN(const std::vector<Fence> markers, ListMarkers());
   if (!markers.empty()) above = std::max(above, markers.back().floor.id);
   ASSIGN_OR_RETURN(const std::vector<uint64_t> judged, ListNumbers(kVerdicts));
   if (!judged.empty()) above = std::max(above, judged.back());
+  ASSIGN_OR_RETURN(const std::vector<StoredObject> logged, store_->List(kPast));
+  for (const StoredObject& entry : logged)
+    above = std::max(above, NumberOf(entry.key.substr(0, entry.key.find('-'))));
   RETURN_IF_ERROR(Append(kClaims, content, above).status());
   return claim;
 }

@@ -8,8 +8,10 @@
 //                                       ends in -SHARDS where the count is not the ClusterConfig's
 //   takedowns/, takedown-checkpoints/   a sealed TakedownEntry for each version; see takedown_log.h
 //   takedown-heads/                     the digest of each version that has a marker
+//   past/ID-...                         what became of each generation; see past.h
 //   runs/SHA256_OF_NAME/NUMBER          a sealed RunRecord
 //   reservations/, sweeps/, rosters/    see reservation.h and roster.h
+//   ballast                             room for the clean-up in a store that is full
 #pragma once
 
 #include <cstdint>
@@ -43,6 +45,7 @@ class StoreLayout {
   static constexpr char kFloors[] = "default/floors/";
   static constexpr char kTakedowns[] = "default/takedowns/";
   static constexpr char kTakedownCheckpoints[] = "default/takedown-checkpoints/";
+  static constexpr char kPast[] = "default/past/";
   static constexpr char kRuns[] = "default/runs/";
   // Clean-up leaves at least this many of the highest claims and takedown lists.
   static constexpr uint64_t kNumbersKept = 16;

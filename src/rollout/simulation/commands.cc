@@ -55,7 +55,7 @@ absl::StatusOr<pb::Claim> Stage(World& world, Operator& cluster, Process& proces
   ASSIGN_OR_RETURN(const Reservation reservation, Reservation::Make(cluster.catalog(), manifest, process));
   ASSIGN_OR_RETURN(const std::string digest, PutSample(cluster.catalog(), manifest));
   world.flaws[digest] = flaw;
-  return cluster.Stage(digest);
+  return cluster.Stage(digest, {.allow_older = true});  // the last publish may have to try again
 }
 
 int EntriesThatAdd(World& world, int64_t item) {

@@ -65,9 +65,9 @@ void SimulatedController::Roll() {
 }
 
 void SimulatedController::Sweep() {
-  for (;;) {
+  for (SweepMemory memory;;) {
     process_->Sleep(world_.scheduler.UpTo(30s));
-    if (leads_()) SweepStore(StoreLayout(*store_), *process_).IgnoreError();
+    if (leads_()) SweepStore(StoreLayout(*store_), *process_, memory).IgnoreError();
   }
 }
 

@@ -1,0 +1,85 @@
+"""The runbook's steps for a backup work as written, and a command that is given a copy does no harm."""
+
+import json
+import os
+import re
+import shutil
+import subprocess
+from contextlib import ExitStack
+
+import pytest
+
+from harness.cluster import Cluster, local_cluster
+from harness.program import GENPIN, ROOT, genpin
+
+
+def steps():
+    """The commands under the runbook's heading: one list to take a backup, and one to restore it."""
+    section = (ROOT / "docs/runbook.md").read_text().split("\n## Backups\n")[1].split("\n## ")[0]
+    return [block.splitlines() for block in re.findall(r"```sh\n(.*?)```", section, re.DOTALL)]
+
+
+def follow(step, directory):
+    env = os.environ | {"PATH": f"{GENPIN.parent}{os.pathsep}{os.environ['PATH']}"}
+    subprocess.run(["bash", "-euc", step], cwd=directory, env=env, check=True, timeout=900)
+
+
+def answer(cluster, **request):
+    cluster.wait_until_ready()
+    code, reply = cluster.query({"item_ids": [], "return_user_vector": True, **request})
+    assert code == 200, reply
+    return reply
+
+
+def test_a_backup_that_is_taken_during_a_publish_is_restored_by_the_runbook(tmp_path, exports, indexes):
+    (markers, the_rest), restore = steps()
+    with local_cluster(tmp_path / "out/cluster", 1, 1, indexes=indexes) as lost:
+        lost.publish(exports[0])
+        item = answer(lost)["itemIds"][0]
+        lost.run("takedown add", "--", item)
+        before = answer(lost)
+        follow(markers, tmp_path)
+        lost.publish(exports[1])
+        follow(the_rest, tmp_path)
+        seen = lost.rollback(2)
+    with ExitStack() as stack:
+        restored = Cluster(tmp_path / "out/restored", 1)
+        stack.callback(restored.down)
+        for step in restore:
+            follow(step, tmp_path)
+        after = answer(restored, min_generation=seen)
+    assert int(after["generation"]) > seen
+    assert (after["itemIds"], after["userVector"]) == (before["itemIds"], before["userVector"])
+    assert item not in after["itemIds"]
+
+
+def test_a_copy_with_a_marker_and_nothing_else_of_it_names_its_newest_whole_generation(
+    tmp_path, exports, indexes
+):
+    copy = tmp_path / "restored/store"
+    with local_cluster(tmp_path / "lost", 1, 1, indexes=indexes) as lost:
+        lost.publish(exports[0])
+        before = answer(lost)
+        shutil.copytree(lost.directory / "store", copy, ignore=shutil.ignore_patterns(".*", "rosters"))
+        lost.publish(exports[1])
+    shutil.copytree(lost.directory / "store/default/floors", copy / "default/floors", dirs_exist_ok=True)
+    with ExitStack() as stack:
+        restored = Cluster(copy.parent, 1)
+        stack.callback(restored.down)
+        assert "genpin rollback --to 1" in genpin("cluster", "up", "--dir", copy.parent).stderr
+        assert restored.run("rollback", "--to", 1).stdout.split() == ["3"]
+        assert answer(restored)["userVector"] == before["userVector"]
+
+
+@pytest.mark.parametrize("level", [False, True], ids=["behind", "level"])
+def test_a_rollback_through_a_copy_is_refused_and_never_serves(start_cluster, exports, tmp_path, level):
+    cluster = start_cluster(1, 1)
+    for export in exports:
+        cluster.publish(export)
+        if export is exports[level]:
+            ignored = shutil.ignore_patterns(".*", "rosters", "sweeps")
+            shutil.copytree(cluster.directory / "store", tmp_path / "copy", ignore=ignored)
+    slip = cluster.run("rollback", "--store", tmp_path / "copy", "--to", 1, "--json", check=False)
+    assert json.loads(slip.stdout)["outcome"] == "refused" and "--store" in slip.stderr
+    assert cluster.status()["serving"] == 2
+    assert cluster.rollback(1) == (4 if level else 3)
