@@ -7,6 +7,8 @@ random ones, and the hit rate halved. Recall cannot show this: the answers were 
 
 ## What is measured
 
+Since [B35](bugs/B035-quality-hold-compared-two-samples.md), this is only the fallback for a generation that was not compared on one sample.
+
 `publish` hides the newest view of up to 4,096 sample histories, and records in the manifest how often it ranks in the best half,
 quarter and so on of the catalog, and how much two users' answers overlap. The controller compares two manifests.
 

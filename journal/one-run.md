@@ -10,6 +10,8 @@ Three exports passed every check and served wrong answers:
 
 ## A late job
 
+[B28](bugs/B028-sparse-training-hides-new-tower.md) and [B30](bugs/B030-item-job-stops-part-way.md) have since changed how towers and vectors are compared.
+
 The store has each run's [sketch](run-names.md), with hashes of up to 4,096 items. `publish` compares the new one with those of the runs that still have a claim,
 and runs the new tower on the known answers in their manifests.
 

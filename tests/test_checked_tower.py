@@ -1,6 +1,7 @@
 """`publish` stores the tower that it checked, guesses nothing about it, and refuses no sound one."""
 
 import fcntl
+import json
 import shutil
 import signal
 
@@ -23,7 +24,7 @@ def idle(tmp_path_factory):
 
 def dry_run(cluster, export, *flags):
     files = ["--tower", export.tower, "--index", cluster.index(export), "--histories", export.histories]
-    cluster.run("publish", *files, "--dry-run", *flags)
+    return cluster.run("publish", *files, "--dry-run", *flags).stderr
 
 
 def test_a_tower_that_is_replaced_during_its_trial_is_not_stored(start_cluster, tmp_path):
@@ -123,3 +124,95 @@ def test_zeros_in_a_table_from_ids_to_rows_hold_nothing(start_cluster, tmp_path)
     )
     model = tower(pooling=pooling, row_of_id=row_of_id, rows=np.int64(len(row_of_id)))
     assert start_cluster(2, 1).publish(write_run(tmp_path, model), "--leave-held") == 1
+
+
+def test_batches_are_refused_if_padding_pushes_a_long_history_out(idle, tmp_path):
+    """No history of the sample comes near the window."""
+    window = "ids = Slice(item_ids, start, end, one) kept = Slice(weights, start, end, one)"
+    pooling = window + towers.POOLING.replace("item_ids", "ids").replace("weights", "kept")
+    export = write_run(tmp_path, tower(pooling=pooling, start=[-600], end=[2**62]))
+    assert "padding" in refusal(idle, export, "--batch-users")
+    dry_run(idle, export)
+
+
+def test_batches_are_refused_if_any_one_sample_user_shows_that_they_mix(idle, tmp_path):
+    model = tower(
+        """size = Shape<end=1>(item_ids) real = Cast<to=1>(size) n = ReduceSum(weights, one)
+        marked = Equal(n, mark) scale = Where(marked, real, unit) user_vector = Mul(pooled, scale)""",
+        mark=np.float32(-7),
+        unit=np.float32(1),
+    )
+    export = write_run(tmp_path, model, [*histories(5000), {"item_ids": [5], "weights": [-7]}])
+    assert "neighbours" in refusal(idle, export, "--batch-users")
+    dry_run(idle, export)
+
+
+def test_an_inverted_mask_is_seen_at_a_batch_of_1(idle, tmp_path):
+    pooling = """row = Mod(item_ids, rows) views = Gather(table, row) column = MatMul(views, query)
+        logits = Squeeze(column, two) masked = Where(mask, low, logits) shares = Softmax(masked)
+        share_row = Unsqueeze(shares, one) pooled_row = MatMul(share_row, views)
+        pooled = Squeeze(pooled_row, one)"""
+    model = tower(
+        inputs="int64[1,h] item_ids, bool[1,h] mask",
+        pooling=pooling,
+        query=9 * TABLE[:1].T,
+        low=np.float32(-1e9),
+    )
+    export = write_run(tmp_path, model)
+    assert "--padding-mask-input mask" in refusal(idle, export)
+    dry_run(idle, export, "--padding-mask-input=mask", "--padding-id=0")
+
+
+LACKING = {
+    "int64[batch] calendar_day": "day = Cast<to=1>(calendar_day) factor = Unsqueeze(day, one)",
+    "bool[batch,history] liked": "likes = Cast<to=1>(liked) factor = ReduceSum(likes, one)",
+}
+
+
+@pytest.mark.parametrize("port", LACKING)
+def test_a_feature_that_the_sample_lacks_is_not_taken_for_the_history(idle, tmp_path, port):
+    model = tower(LACKING[port] + " user_vector = Mul(pooled, factor)", f"{history_inputs()}, {port}")
+    assert f"needs the feature {port.split()[-1]}" in refusal(idle, write_run(tmp_path, model))
+
+
+def test_an_input_is_not_taken_for_weights_that_the_sample_lacks(idle, tmp_path):
+    model = fed_by("int64[b,h] item_ids, float[b,h] seconds", "weights = Identity(seconds)")
+    export = write_run(tmp_path, model, [{"item_ids": request["item_ids"]} for request in histories()])
+    assert "--weights-input seconds" in refusal(idle, export)
+    dry_run(idle, export, "--weights-input=seconds")
+
+
+def test_a_feature_may_be_named_weights(start_cluster, tmp_path):
+    def as_feature(request):
+        return {"item_ids": request["item_ids"], "features": {"weights": {"floats": request["weights"]}}}
+
+    cluster = start_cluster(2, 1)
+    both = write_run(tmp_path, tower(), [request | as_feature(request) for request in histories()])
+    assert "both weights and a feature" in refusal(cluster, both)
+    requests = list(map(as_feature, histories()))
+    cluster.publish(write_export(tmp_path / "feature", tower(), requests))
+    require_vectors(
+        cluster,
+        lambda r: np.float32(r["features"]["weights"]["floats"]) @ TABLE[r["item_ids"]],
+        requests[:20],
+    )
+
+
+def test_a_tower_that_is_one_step_behind_the_trainers_vectors_is_refused(idle, tmp_path):
+    export = write_run(tmp_path, tower())
+    trained = TABLE + np.float32(0.05) * towers.item_vectors(1)
+    answers = [{"request": {"item_ids": [item]}, "user_vector": trained[item].tolist()} for item in range(20)]
+    (export.directory / "tower.vectors.json").write_text(json.dumps({"answers": answers}))
+    assert "one checkpoint" in refusal(idle, export)
+
+
+def test_publish_says_what_new_users_get_from_a_zero_vector(idle, tmp_path):
+    assert "A new user gets the zero vector" in dry_run(idle, write_run(tmp_path, tower()))
+    biased = tower("user_vector = Add(pooled, bias)", bias=TABLE[0])
+    assert "new user" not in dry_run(idle, write_run(tmp_path, biased))
+
+
+def test_an_absent_export_is_reported_as_json(idle, tmp_path):
+    files = ["--tower", tmp_path / "tower.onnx", "--index", tmp_path, "--histories", tmp_path]
+    report = json.loads(idle.run("publish", *files, "--json", check=False).stdout)
+    assert report["outcome"] == "refused" and "tower.onnx" in report["error"]

@@ -53,10 +53,21 @@ void YieldToOthers() {
   }});
 }
 
+// Not left to the parser, whose errors --json does not print.
+absl::Status CheckExists(const PublishOptions& options) {
+  for (const auto& [flag, why] : {std::pair("--tower", CLI::ExistingFile(options.tower.string())),
+                                  std::pair("--index", CLI::ExistingDirectory(options.index.string())),
+                                  std::pair("--histories", CLI::ExistingPath(options.histories.string()))}) {
+    if (!why.empty()) return absl::NotFoundError(absl::StrCat(flag, ": ", why));
+  }
+  return absl::OkStatus();
+}
+
 absl::Status Publish(Operator& cluster, const Arguments& arguments, RolloutCommand& rollout) {
   const CrashNotice notice(
       "publish crashed, as it may if its files change under it; `genpin status` shows whether it staged "
       "them");
+  RETURN_IF_ERROR(CheckExists(arguments.publish));
   YieldToOthers();
   ProgressBar bar;
   RETURN_IF_ERROR(cluster.ReadConfig().status());
@@ -133,16 +144,11 @@ const Command kPublish(21, [](CLI::App& app) {
       *app.add_subcommand("publish", "Check a tower and its index, and roll them out as a new generation");
   const auto arguments = std::make_shared<Arguments>();
   PublishOptions& options = arguments->publish;
-  command.add_option("--tower", options.tower, "The user tower, as ONNX")
-      ->required()
-      ->check(CLI::ExistingFile);
-  command.add_option("--index", options.index, "What `genpin index build` wrote")
-      ->required()
-      ->check(CLI::ExistingDirectory);
+  command.add_option("--tower", options.tower, "The user tower, as ONNX")->required();
+  command.add_option("--index", options.index, "What `genpin index build` wrote")->required();
   command
       .add_option("--histories", options.histories, "About 10,000 sample requests, as JSON Lines or Parquet")
-      ->required()
-      ->check(CLI::ExistingPath);
+      ->required();
   command.add_option("--tower-run", options.tower_run, "The training run of a tower that has no metadata");
   AddPortFlags(command, options.ports);
   CLI::Option* exact =
@@ -158,7 +164,7 @@ const Command kPublish(21, [](CLI::App& app) {
   // what a late export job leaves, and its answers are wrong. Turn one on only if training leaves that half
   // as it is. See journal/one-run.md.
   command.add_flag("--frozen-item-tower", options.frozen_item_tower,
-                   "Training leaves the item vectors as they are, so they may be an earlier run's");
+                   "Training leaves item vectors as they are, so some or all may be an earlier run's");
   command.add_flag("--frozen-user-tower", options.frozen_user_tower,
                    "Training leaves the user tower as it is, so it may be an earlier run's");
   command.add_flag("--dry-run", arguments->dry_run, "Run every check, and store and stage nothing");

@@ -7,6 +7,7 @@
 #include "absl/strings/str_format.h"
 #include "base/finite.h"
 #include "base/status.h"
+#include "commands/input/ids.h"
 #include "commands/input/parquet_parts.h"
 #include "search/format/limits.h"
 
@@ -78,11 +79,12 @@ absl::Status CheckPairing(const Column& vectors, const Column& ids) {
         vectors.path.string(), vectors.rows(), ids.path.string(), ids.rows(),
         std::min(vectors.rows(), ids.rows()), vectors.rows() > ids.rows() ? "id" : "vector"));
   }
-  if (vectors.parquet && ids.parquet && vectors.parquet->part_rows() == ids.parquet->part_rows()) {
+  if (vectors.parquet && ids.parquet && vectors.parquet->part_rows() == ids.parquet->part_rows() &&
+      vectors.parquet->PartsByNumber() == ids.parquet->PartsByNumber()) {
     return absl::OkStatus();
   }
   for (const Column* column : {&vectors, &ids}) {
-    if (!column->parquet || column->parquet->HasOneOrder()) continue;
+    if (!column->parquet || std::ranges::is_sorted(column->parquet->PartsByNumber())) continue;
     return absl::InvalidArgumentError(absl::StrCat(
         column->path.string(),
         " has parts that readers put in different orders, such as 10 before or after 2, so its rows cannot "
@@ -113,6 +115,27 @@ absl::Status CheckDistinct(const Path& path, const std::vector<int64_t>& ids) {
                       path.string(), second - ids.begin(), first - ids.begin(), *twice));
 }
 
+// The vectors' table may say which item each row is. A column that is not named for the items says so only if
+// it has the same ids.
+absl::Status CheckOwnIds(const Column& vectors, const Column& given, const std::vector<int64_t>& ids) {
+  if (!vectors.parquet || vectors.path == given.path) return absl::OkStatus();
+  const absl::StatusOr<Column> column = OpenIds(vectors.path, "");
+  if (!column.ok()) return absl::OkStatus();
+  absl::StatusOr<ItemIds> own = ReadIds(*column);
+  if (!own.ok() || own->values.size() != ids.size()) return absl::OkStatus();
+  const auto [mine, other] = std::ranges::mismatch(own->values, ids);
+  if (other == ids.end()) return absl::OkStatus();
+  const absl::Status differs = absl::InvalidArgumentError(
+      absl::StrFormat("row %d has the id %d in %s, but %d in %s; leave out --ids, or drop that column if it "
+                      "is not the items' id",
+                      other - ids.begin(), *mine, column->Name(), *other, given.Name()));
+  if (NamesItems(column->parquet->columns()[0])) return differs;
+  std::vector<int64_t> sorted = ids;
+  std::ranges::sort(sorted);
+  std::ranges::sort(own->values);
+  return sorted == own->values ? differs : absl::OkStatus();
+}
+
 absl::StatusOr<std::unique_ptr<FileItems>> ReadItems(const ItemFiles& files, const Path& id_path,
                                                      const Path& spill) {
   ASSIGN_OR_RETURN(const Column id_column, OpenIds(id_path, files.id_column));
@@ -121,6 +144,7 @@ absl::StatusOr<std::unique_ptr<FileItems>> ReadItems(const ItemFiles& files, con
   RETURN_IF_ERROR(CheckPairing(vectors, id_column));
   ASSIGN_OR_RETURN(ItemIds ids, ReadIds(id_column));
   RETURN_IF_ERROR(CheckDistinct(id_column.path, ids.values));
+  RETURN_IF_ERROR(CheckOwnIds(vectors, id_column, ids.values));
   std::string origin = absl::StrCat("ids from ", id_column.Name(), ", and vectors from ", vectors.Name());
   if (vectors.parquet) {
     ASSIGN_OR_RETURN(vectors.npy, SpillParquetVectors(*vectors.parquet, vectors.dim, spill));

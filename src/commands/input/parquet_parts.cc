@@ -4,8 +4,11 @@
 #include <re2/re2.h>
 
 #include <algorithm>
+#include <chrono>
+#include <map>
 #include <set>
 
+#include "absl/strings/match.h"
 #include "absl/strings/str_format.h"
 #include "base/status.h"
 
@@ -13,6 +16,8 @@ namespace genpin {
 namespace {
 
 namespace fs = std::filesystem;
+
+const LazyRE2 kSparkPart = {R"(part-\d+-[[:xdigit:]]{8}-[-[:xdigit:]]{27}[-._].*)"};
 
 bool StartsAsParquet(const Path& path) {
   std::error_code ignored;
@@ -28,28 +33,40 @@ absl::Status Unfinished(const Path& path, std::string_view sign, std::string_vie
                       path.string(), sign, or_else));
 }
 
-// Spark marks the top of its output, which lies above any partition folders (day=3).
-bool IsMarkedWhole(const Path& directory) {
-  return fs::exists(directory / "_SUCCESS") ||
-         (directory.filename().string().find('=') != std::string::npos &&
-          IsMarkedWhole(directory.parent_path()));
+bool IsPartition(const Path& directory) {
+  return directory.filename().string().find('=') != std::string::npos;
+}
+
+// Spark marks the top of its output, which lies above any partition folders (day=3). An earlier job's mark
+// does not count. A copy may take a while, and write the mark first.
+bool IsMarkedWhole(const Path& directory, fs::file_time_type written) {
+  constexpr std::chrono::minutes kLongestCopy{30};
+  const Path mark = directory / "_SUCCESS";
+  return (fs::exists(mark) && fs::last_write_time(mark) + kLongestCopy >= written) ||
+         (IsPartition(directory) && IsMarkedWhole(directory.parent_path(), written));
+}
+
+absl::Status CheckIsNoTableLog(const Path& path) {
+  static const LazyRE2 kTableLog = {R"(_delta_log|\.hoodie|_spark_metadata)"};
+  if (!RE2::FullMatch(path.filename().string(), *kTableLog)) return absl::OkStatus();
+  return absl::InvalidArgumentError(absl::StrCat(
+      path.string(),
+      " is a table's log, which alone says which rows count; export the table as plain Parquet"));
+}
+
+bool IsStaging(const Path& path) {
+  static const LazyRE2 kStaging = {R"(_temporary|__magic.*|\.(?:spark|hive)-staging.*)"};
+  return RE2::FullMatch(path.filename().string(), *kStaging);
 }
 
 // What the name of a directory's entry says of the job that wrote there.
 absl::Status CheckName(const Path& path) {
-  static const LazyRE2 kTableLog = {R"(_delta_log|\.hoodie|_spark_metadata)"};
-  static const LazyRE2 kStaging = {R"(_temporary|__magic.*|\.(?:spark|hive)-staging.*)"};
-  static const LazyRE2 kSparkPart = {R"(part-\d+-[[:xdigit:]]{8}-[-[:xdigit:]]{27}[-._].*)"};
   static const LazyRE2 kStarted = {R"(_started_(\d+))"};
   static const LazyRE2 kChecksum = {R"(\.(part-.*)\.crc)"};
   const std::string name = path.filename();
   const Path directory = path.parent_path();
   std::string match;
-  if (RE2::FullMatch(name, *kTableLog)) {
-    return absl::InvalidArgumentError(absl::StrCat(
-        path.string(),
-        " is a table's log, which alone says which rows count; export the table as plain Parquet"));
-  }
+  RETURN_IF_ERROR(CheckIsNoTableLog(path));
   if (name.ends_with("._COPYING_")) return Unfinished(path, "is still being copied");
   if (RE2::FullMatch(name, *kStarted, &match) && !fs::exists(directory / ("_committed_" + match))) {
     return Unfinished(path, "is the mark of a job that has not committed");
@@ -58,10 +75,73 @@ absl::Status CheckName(const Path& path) {
     return Unfinished(path, "is the checksum of a part that is missing");
   }
   // A job that failed cleans up, but may leave the parts of the tasks that did not.
-  if ((RE2::FullMatch(name, *kStaging) || RE2::FullMatch(name, *kSparkPart)) && !IsMarkedWhole(directory) &&
-      !IsMarkedWhole(fs::canonical(directory))) {
-    return Unfinished(path, "is from a job that has written no _SUCCESS",
-                      ", or if it is whole, create an empty _SUCCESS at its top");
+  if ((!IsStaging(path) && !RE2::FullMatch(name, *kSparkPart)) || !fs::exists(path)) return absl::OkStatus();
+  const fs::file_time_type written = fs::last_write_time(path);
+  if (IsMarkedWhole(directory, written) || IsMarkedWhole(fs::canonical(directory), written))
+    return absl::OkStatus();
+  return Unfinished(path, "is from a job that has written no _SUCCESS",
+                    ", or if it is whole, create or touch an empty _SUCCESS at its top");
+}
+
+// What the table above a partition says of it.
+absl::Status CheckAbove(const Path& partition) {
+  for (Path below = partition; IsPartition(below); below = below.parent_path()) {
+    const std::string own =
+        absl::StrCat("/", partition.lexically_relative(below.parent_path()).string(), "/");
+    for (const Path& entry : fs::directory_iterator(below.parent_path())) {
+      RETURN_IF_ERROR(CheckIsNoTableLog(entry));
+      if (!IsStaging(entry) || !fs::is_directory(entry)) continue;
+      for (const Path& staged : fs::recursive_directory_iterator(entry)) {
+        if (absl::StrContains("/" + staged.lexically_relative(entry).string(), own))
+          return Unfinished(staged, "has not been moved into the partition");
+      }
+    }
+  }
+  return absl::OkStatus();
+}
+
+// Of the numbered parts of one directory.
+struct Series {
+  std::set<uint64_t> numbers;
+  uint64_t stated = 0;  // by names such as part-3-of-8
+  uintmax_t smallest = UINTMAX_MAX;
+  uintmax_t largest = 0;
+  bool from_zero = false;  // Spark's first task always writes a part
+};
+
+// A task with no rows writes no part. But one among tasks that all wrote about as much has had rows.
+absl::Status CheckNumbers(const std::vector<Path>& parts) {
+  static const LazyRE2 kNumbered = {R"((\D*(?:part|data|shard)[-_.a-z]{0,3})(\d{1,6})(?:\D.*)?)"};
+  static const LazyRE2 kOfSoMany = {R"((.*?)(\d{1,6})-of-(\d{1,6})(?:\D.*)?)"};
+  std::map<Path, Series> all;
+  for (const Path& part : parts) {
+    const std::string name = part.filename();
+    std::string start;
+    uint64_t number = 0;
+    uint64_t stated = 0;
+    // A partition has parts only from the tasks that had rows for it.
+    if (!RE2::FullMatch(name, *kOfSoMany, &start, &number, &stated) &&
+        (IsPartition(fs::canonical(part.parent_path() / ".")) ||
+         !RE2::FullMatch(name, *kNumbered, &start, &number)))
+      continue;
+    Series& series = all[part.parent_path() / (start + "*")];
+    series.numbers.insert(number);
+    series.stated = stated;
+    series.smallest = std::min(series.smallest, fs::file_size(part));
+    series.largest = std::max(series.largest, fs::file_size(part));
+    series.from_zero = RE2::FullMatch(name, *kSparkPart);
+  }
+  for (const auto& [pattern, series] : all) {
+    const uint64_t found = series.numbers.size();
+    const uint64_t spanned = *series.numbers.rbegin() + 1 - (series.from_zero ? 0 : *series.numbers.begin());
+    const bool alike = found > 1 && 2 * series.smallest >= series.largest && spanned <= 2 * found;
+    const uint64_t expected = std::max(series.stated, alike ? spanned : 0);
+    if (found >= expected || fs::exists(pattern.parent_path() / "_ALL_PARTS")) continue;
+    return absl::FailedPreconditionError(
+        absl::StrFormat("%s are %d parts, but their numbers count %d, so rows may be missing; copy the "
+                        "export again, or if the "
+                        "others had no rows, create an empty _ALL_PARTS beside them",
+                        pattern.string(), found, expected));
   }
   return absl::OkStatus();
 }
@@ -72,6 +152,9 @@ class Listing {
   absl::StatusOr<std::vector<Path>> Parts(const Path& directory) && {
     RETURN_IF_ERROR(AddData(directory));
     for (const Path& path : hidden_) RETURN_IF_ERROR(CheckHidden(path));
+    if (!fs::is_directory(directory)) return std::move(parts_);
+    RETURN_IF_ERROR(CheckAbove(fs::canonical(directory)));
+    RETURN_IF_ERROR(CheckNumbers(parts_));
     return std::move(parts_);
   }
 

@@ -10,6 +10,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <numeric>
 
 #include "absl/algorithm/container.h"
 #include "absl/strings/match.h"
@@ -145,9 +146,16 @@ absl::Status ParquetTable::CheckSummary(const Path& file) const try {
   return Unreadable(error);
 }
 
-bool ParquetTable::HasOneOrder() const {
-  return std::ranges::is_sorted(
-      groups_, [](const Group& a, const Group& b) { return strverscmp(a.file.c_str(), b.file.c_str()) < 0; });
+std::vector<size_t> ParquetTable::PartsByNumber() const {
+  std::vector<Path> files;
+  for (const Group& group : groups_) {
+    if (files.empty() || files.back() != group.file) files.push_back(group.file);
+  }
+  std::vector<size_t> places(files.size());
+  std::iota(places.begin(), places.end(), 0);
+  std::ranges::sort(places,
+                    [&](size_t a, size_t b) { return strverscmp(files[a].c_str(), files[b].c_str()) < 0; });
+  return places;
 }
 
 absl::Status ParquetTable::VisitGroup(const Group& group, size_t rows, Visit visit) const try {

@@ -29,8 +29,8 @@ class ParquetTable {
   const std::vector<std::string>& columns() const { return columns_; }
   // The rows of each part that has any.
   const std::vector<size_t>& part_rows() const { return part_rows_; }
-  // False if sorting the parts by the numbers in their names, as Dask does, gives another order.
-  bool HasOneOrder() const;
+  // Those parts' places, sorted by the numbers in their names, as Dask does.
+  std::vector<size_t> PartsByNumber() const;
 
   absl::Status VisitFirstRow(Visit visit) const;
   // On all cores, in bounded memory.

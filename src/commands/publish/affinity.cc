@@ -5,6 +5,7 @@
 #include <random>
 #include <vector>
 
+#include "absl/container/flat_hash_set.h"
 #include "base/threads.h"
 
 namespace genpin {
@@ -14,6 +15,13 @@ constexpr size_t kRivals = 512;
 // A tower may forget older views.
 constexpr size_t kNewestViews = 20;
 constexpr size_t kFewestUsersToCompare = 100;
+// Tables begin with up to a few rows for padding, unknown ids and the like.
+constexpr int kMostShift = 4;
+constexpr size_t kUsersForShift = 1024;
+// A shift costs a sound pair 0.14 or more. Where neighbours are so alike that it costs less, mending it must
+// halve the losses.
+constexpr double kClearGain = 0.05;
+constexpr double kLeastGain = 0.005;
 
 struct User {
   std::vector<float> vector;
@@ -62,6 +70,40 @@ double OverOthers(std::vector<User> users) {
   return MeanWins(users, rivals);
 }
 
+using Vectors = absl::flat_hash_map<int64_t, std::vector<float>>;
+
+struct Viewer {
+  std::span<const float> vector;
+  std::vector<int64_t> ids;
+};
+
+std::vector<Viewer> ViewersOf(std::span<const v1::CandidatesRequest> requests, std::span<const float> vectors,
+                              size_t dim) {
+  std::vector<Viewer> viewers;
+  viewers.reserve(requests.size());
+  for (size_t i = 0; i < requests.size(); ++i)
+    viewers.push_back({vectors.subspan(i * dim, dim), NewestLiked(requests[i])});
+  return viewers;
+}
+
+// Leaves out those who watched nothing for which `find` has a vector.
+std::vector<User> UsersOf(std::span<const Viewer> viewers, absl::FunctionRef<const float*(int64_t)> find) {
+  std::vector<User> users;
+  for (const Viewer& viewer : viewers) {
+    User user{.vector = {viewer.vector.begin(), viewer.vector.end()}};
+    for (const int64_t id : viewer.ids) {
+      if (const float* item = find(id)) user.items.push_back(item);
+    }
+    if (!user.items.empty()) users.push_back(std::move(user));
+  }
+  return users;
+}
+
+const float* Find(const Vectors& items, int64_t id) {
+  const auto item = items.find(id);
+  return item == items.end() ? nullptr : item->second.data();
+}
+
 }  // namespace
 
 std::vector<int64_t> NewestLiked(const v1::CandidatesRequest& request) {
@@ -74,26 +116,59 @@ std::vector<int64_t> NewestLiked(const v1::CandidatesRequest& request) {
 
 Affinity MeasureAffinity(const LocalIndex& index, std::span<const v1::CandidatesRequest> requests,
                          std::span<const float> vectors) {
+  const std::vector<Viewer> viewers = ViewersOf(requests, vectors, index.description().dim());
   std::vector<int64_t> all_liked;
-  for (const v1::CandidatesRequest& request : requests) {
-    std::ranges::copy(NewestLiked(request), std::back_inserter(all_liked));
-  }
-  const auto items = index.VectorsOf(all_liked);
-  const size_t dim = index.description().dim();
-  std::vector<User> users;
-  for (size_t i = 0; i < requests.size(); ++i) {
-    const std::span<const float> vector = vectors.subspan(i * dim, dim);
-    User user{.vector = {vector.begin(), vector.end()}};
-    for (const int64_t id : NewestLiked(requests[i])) {
-      if (const auto item = items.find(id); item != items.end()) user.items.push_back(item->second.data());
-    }
-    if (!user.items.empty()) users.push_back(std::move(user));
-  }
+  for (const Viewer& viewer : viewers) std::ranges::copy(viewer.ids, std::back_inserter(all_liked));
+  const Vectors items = index.VectorsOf(all_liked);
+  std::vector<User> users = UsersOf(viewers, [&](int64_t id) { return Find(items, id); });
 
   Affinity affinity{.users = users.size()};
   if (!users.empty()) affinity.over_random = OverRandom(users, index);
   if (users.size() >= kFewestUsersToCompare) affinity.over_others = OverOthers(std::move(users));
   return affinity;
+}
+
+int FindShift(const LocalIndex& index, std::span<const int64_t> order,
+              std::span<const v1::CandidatesRequest> requests, std::span<const float> vectors,
+              const HeldOut& held_out) {
+  const std::vector<Viewer> own = ViewersOf(requests.first(std::min(requests.size(), kUsersForShift)),
+                                            vectors, index.description().dim());
+  std::vector<Viewer> next;
+  for (size_t i = 0; i < std::min(held_out.views.size(), kUsersForShift); ++i) {
+    if (!held_out.users[i].empty()) next.push_back({held_out.users[i], {held_out.views[i]}});
+  }
+  absl::flat_hash_set<int64_t> watched(held_out.views.begin(), held_out.views.end());
+  for (const Viewer& viewer : own) watched.insert(viewer.ids.begin(), viewer.ids.end());
+  absl::flat_hash_map<int64_t, ptrdiff_t> places;
+  std::vector<int64_t> wanted;
+  const auto id_at = [&](ptrdiff_t place) {
+    return order[std::clamp<ptrdiff_t>(place, 0, std::ssize(order) - 1)];
+  };
+  for (ptrdiff_t place = 0; place < std::ssize(order); ++place) {
+    if (!watched.contains(order[place])) continue;
+    places[order[place]] = place;
+    for (int shift = -kMostShift; shift <= kMostShift; ++shift) wanted.push_back(id_at(place + shift));
+  }
+  const Vectors items = index.VectorsOf(wanted);
+  const auto wins = [&](std::span<const Viewer> viewers, int shift) -> std::optional<double> {
+    std::vector<User> users = UsersOf(viewers, [&](int64_t id) {
+      const auto place = places.find(id);
+      return place == places.end() ? nullptr : Find(items, id_at(place->second + shift));
+    });
+    if (users.size() < kFewestUsersToCompare) return std::nullopt;
+    return OverOthers(std::move(users));
+  };
+
+  const std::optional<double> as_given = wins(own, 0);
+  if (!as_given) return 0;
+  int best = 0;
+  double bar = std::max(*as_given + std::clamp((1 - *as_given) / 2, kLeastGain, kClearGain), kLeastAffinity);
+  for (int shift = -kMostShift; shift <= kMostShift; ++shift) {
+    const double shifted = shift == 0 ? 0 : wins(own, shift).value_or(0);
+    if (shifted > bar) std::tie(best, bar) = std::pair(shift, shifted);
+  }
+  // A model may rightly favour the item after the one that was watched, such as the next episode.
+  return best != 0 && wins(next, best) >= wins(next, 0) ? best : 0;
 }
 
 }  // namespace genpin

@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "commands/publish/quality.h"
 #include "genpin/v1/candidates.pb.h"
 #include "search/format/local_index.h"
 
@@ -26,6 +27,13 @@ inline constexpr double kLeastAffinity = 0.6;
 // `vectors` [requests, dim] are the tower's.
 Affinity MeasureAffinity(const LocalIndex& index, std::span<const v1::CandidatesRequest> requests,
                          std::span<const float> vectors);
+
+// By how many rows the vectors lie after their ids, as when a table's row for padding was exported too: 0
+// unless users' own items and their next views both score clearly higher so. `order` has the ids as the input
+// had them.
+int FindShift(const LocalIndex& index, std::span<const int64_t> order,
+              std::span<const v1::CandidatesRequest> requests, std::span<const float> vectors,
+              const HeldOut& held_out);
 
 // Leaves out views of no or negative weight, which say nothing for the item.
 std::vector<int64_t> NewestLiked(const v1::CandidatesRequest& request);

@@ -1,13 +1,10 @@
 #include "commands/publish/artifacts.h"
 
-#include <fcntl.h>
-
 #include <algorithm>
 #include <atomic>
 #include <vector>
 
 #include "absl/strings/str_format.h"
-#include "base/json.h"
 #include "base/parallel_try.h"
 #include "base/sha256.h"
 #include "base/status.h"
@@ -90,23 +87,6 @@ absl::Status UploadFiles(const StoreLayout& catalog, const pb::Manifest& manifes
     return absl::OkStatus();
   };
   return ParallelTry(files.size(), upload, std::min(kMostUploads, kUploadsForThread * UsableThreads()));
-}
-
-absl::Status DownloadIndex(const StoreLayout& catalog, const pb::IndexDescription& index,
-                           const Path& directory, const Progress& progress) {
-  std::vector<pb::FileRef> files(index.shards().begin(), index.shards().end());
-  files.push_back(index.routing());
-  for (size_t i = 0; i < files.size(); ++i) {
-    progress("Reading an earlier index", static_cast<double>(i) / static_cast<double>(files.size()));
-    ASSIGN_OR_RETURN(const File file, File::Open(directory / files[i].name(), O_WRONLY | O_CREAT | O_TRUNC));
-    uint64_t offset = 0;
-    RETURN_IF_ERROR(
-        catalog.store().Read(StoreLayout::FileKey(files[i].sha256()), 0, [&](std::string_view piece) {
-          return file.Write(std::exchange(offset, offset + piece.size()), piece.data(), piece.size());
-        }));
-    RETURN_IF_ERROR(Verify(directory, files[i]));
-  }
-  return WriteFileAtomically(directory / "index.json", ToJson(index));
 }
 
 }  // namespace genpin

@@ -22,8 +22,4 @@ absl::StatusOr<std::map<std::string, Path>> ChecksumFiles(const Path& tower_dire
 absl::Status UploadFiles(const StoreLayout& catalog, const pb::Manifest& manifest,
                          const std::map<std::string, Path>& sources, const Progress& progress);
 
-// Fills an empty directory as `index build` did. DATA_LOSS if a stored file is damaged.
-absl::Status DownloadIndex(const StoreLayout& catalog, const pb::IndexDescription& index,
-                           const Path& directory, const Progress& progress);
-
 }  // namespace genpin

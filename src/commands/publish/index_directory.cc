@@ -2,7 +2,9 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
+#include <algorithm>
 #include <set>
 
 #include "absl/strings/str_format.h"
@@ -26,6 +28,13 @@ absl::Status CheckReplaceable(const Path& out) {
   if (!fs::exists(out)) return absl::OkStatus();
   if (!fs::is_directory(out)) {
     return absl::FailedPreconditionError(absl::StrCat(out.string(), " is a file; give --out a directory"));
+  }
+  // It could not be renamed, and its parent lies on another disk.
+  if (struct statx about; statx(AT_FDCWD, out.c_str(), 0, 0, &about) == 0 &&
+                          (about.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0) {
+    return absl::FailedPreconditionError(absl::StrFormat(
+        "%s is a mount point, which an index cannot replace; give --out a directory in it, such as %s",
+        out.string(), (out / "index").string()));
   }
   std::set<Path> ours;
   if (const absl::StatusOr<pb::IndexDescription> earlier = ReadIndexDescription(out); earlier.ok()) {
@@ -89,6 +98,26 @@ void IndexDirectory::Abandon(const Path& workplace) {
   do {
     fs::remove_all(workplace, error);
   } while (error == std::errc::directory_not_empty);
+}
+
+std::vector<int64_t> IdsInInputOrder(const Path& directory, const LocalIndex& index) {
+  const std::vector<Items>& shards = index.shards();
+  std::vector<int64_t> order(index.description().items());
+  const absl::StatusOr<NpyFile> file = NpyFile::Open(directory / kItemShards);
+  bool told = file.ok() && file->header().kind == 'u' && file->header().rows == order.size() &&
+              file->header().columns == 1 && file->Read(0, order.size(), order.data()).ok();
+  // Items keep their order within a shard.
+  std::vector<size_t> next(shards.size());
+  for (size_t row = 0; told && row < order.size(); ++row) {
+    const auto shard = static_cast<size_t>(order[row]);
+    told = shard < shards.size() && next[shard] < shards[shard].size();
+    if (told) order[row] = shards[shard].ids[next[shard]++];
+  }
+  if (told) return order;
+  order.clear();
+  for (const Items& shard : shards) order.insert(order.end(), shard.ids.begin(), shard.ids.end());
+  std::ranges::sort(order);
+  return order;
 }
 
 }  // namespace genpin

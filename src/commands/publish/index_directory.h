@@ -3,9 +3,11 @@
 
 #include <cstdint>
 #include <span>
+#include <vector>
 
 #include "absl/status/statusor.h"
 #include "base/file.h"
+#include "search/format/local_index.h"
 
 namespace genpin {
 
@@ -35,5 +37,8 @@ class IndexDirectory {
   Path out_;
   File lock_;
 };
+
+// The ids of the index in `directory` as its input had them, or ascending if item_shards.npy does not tell.
+std::vector<int64_t> IdsInInputOrder(const Path& directory, const LocalIndex& index);
 
 }  // namespace genpin

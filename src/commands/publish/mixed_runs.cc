@@ -1,121 +1,201 @@
 #include "commands/publish/mixed_runs.h"
 
 #include <algorithm>
-#include <map>
 #include <optional>
 #include <ranges>
 #include <vector>
 
 #include "absl/strings/str_format.h"
 #include "base/status.h"
-#include "commands/publish/affinity.h"
+#include "commands/publish/inheritance.h"
 #include "commands/publish/known_answers.h"
 #include "commands/publish/run_names.h"
+#include "commands/publish/stored_model.h"
+#include "commands/publish/tower_identity.h"
 #include "commands/publish/vector_sketch.h"
 
 namespace genpin {
 namespace {
 
-// Shares of the items that two runs have in common. Training leaves the rows of unwatched items as they
-// were, so only a catalog with next to no change is taken for an earlier run's (journal/one-run.md).
+// Shares of the items that two runs have in common, and of the views of those. Training leaves the rows of
+// unwatched items as they were, but it moves the watched ones (journal/one-run.md).
 constexpr double kSameVectors = 0.995;
-// Training does move the rows of watched items. If those stayed too, a few others were merely rewritten.
 constexpr double kMostlySame = 0.9;
-constexpr double kOtherVectors = 0.5;
 constexpr double kWorthNoting = 0.05;
 
 struct EarlierRun {
   std::string name;
+  pb::Manifest manifest;  // of its newest generation
   bool served = false;
-  double same_answers = 0;          // the share of its tower's known answers that the new one gives
-  std::optional<double> unchanged;  // the share of the vectors, if the catalogs have enough in common
-  std::optional<double> unchanged_watched;
+  std::vector<pb::TowerWeights> weights;  // empty if they are not known
+  // From its record. That of a release before 0.4.0 does not know its vectors once they are recast.
+  std::vector<RowChange> sketched;
+  bool sketch_is_blunt = true;
+  double same_answers = 0;  // the share of its tower's known answers that the new one gives
+  bool same_tower = false;
+  Inheritance vectors;
 
-  // Half of the known answers are for features of 0.
-  bool same_tower() const { return same_answers >= 0.5; }
-  // A tower that gives some of them has itself moved in only a few rows.
-  bool same_vectors() const {
-    return unchanged >= kSameVectors ||
-           (unchanged >= kMostlySame && unchanged_watched >= kMostlySame && same_answers == 0);
+  bool has_all_vectors() const {
+    return vectors.unchanged >= kSameVectors && vectors.unchanged_watched.value_or(1) >= kSameVectors;
+  }
+  // A few rows may have been rewritten. A tower that gives some known answers has itself moved in only a few.
+  bool has_nearly_all_vectors() const {
+    return has_all_vectors() ||
+           (vectors.unchanged >= kMostlySame &&
+            vectors.unchanged_watched >= (same_answers == 0 ? kMostlySame : kSameVectors));
   }
 };
 
-// Those that still have a claim, newest first.
-absl::StatusOr<std::vector<EarlierRun>> CompareWithEarlier(const StoreLayout& catalog, const Tower& tower,
-                                                           std::span<const v1::CandidatesRequest> sample,
-                                                           const pb::RunRecord& run) {
-  absl::flat_hash_set<int64_t> watched;
-  for (const v1::CandidatesRequest& request : sample) {
-    for (const int64_t id : NewestLiked(request)) watched.insert(id);
-  }
+double ShareSame(std::span<const RowChange> rows) {
+  return static_cast<double>(std::ranges::count(rows, true, &RowChange::same)) /
+         static_cast<double>(std::max<size_t>(rows.size(), 1));
+}
+
+// The other runs that still have a claim, newest first.
+absl::StatusOr<std::vector<EarlierRun>> ReadEarlierRuns(const StoreLayout& catalog,
+                                                        const pb::RunRecord& run) {
   ASSIGN_OR_RETURN(const std::vector<uint64_t> ids, catalog.ListNumbers(StoreLayout::kClaims));
   std::vector<EarlierRun> runs;
   for (const uint64_t id : ids | std::views::reverse) {
     const absl::Status status = [&]() -> absl::Status {
       ASSIGN_OR_RETURN(const pb::Claim claim, catalog.ReadClaim(id));
+      if (claim.training_run() == run.training_run()) return absl::OkStatus();
       auto earlier = std::ranges::find(runs, claim.training_run(), &EarlierRun::name);
       if (earlier == runs.end()) {
         earlier = runs.insert(earlier, {claim.training_run()});
         ASSIGN_OR_RETURN(const auto records, ReadRunRecords(catalog, earlier->name));
         for (const pb::RunRecord& record : records) {
-          earlier->unchanged = std::max(earlier->unchanged, UnchangedShare(record.sketch(), run.sketch()));
-          earlier->unchanged_watched =
-              std::max(earlier->unchanged_watched, UnchangedShare(record.sketch(), run.sketch(), &watched));
+          std::vector<RowChange> rows = CompareSamples(record.sketch(), run.sketch());
+          if (rows.size() >= earlier->sketched.size()) earlier->sketched = std::move(rows);
+          earlier->sketch_is_blunt = record.sketch().sample_shadows().empty();
         }
       }
       ASSIGN_OR_RETURN(const std::optional<Verdict> verdict, catalog.ReadVerdict(id));
       earlier->served |= verdict == Verdict::kCleared;
-      if (!earlier->unchanged || earlier->same_tower()) return absl::OkStatus();
-      ASSIGN_OR_RETURN(const pb::Manifest manifest, catalog.ReadManifest(claim.generation().manifest()));
-      earlier->same_answers = std::max(earlier->same_answers, SameAnswers(tower, manifest));
+      if (earlier->manifest.has_index()) return absl::OkStatus();
+      ASSIGN_OR_RETURN(earlier->manifest, catalog.ReadManifest(claim.generation().manifest()));
       return absl::OkStatus();
     }();
     if (!IsLost(status)) RETURN_IF_ERROR(status);
   }
-  std::erase_if(runs, [](const EarlierRun& earlier) { return !earlier.unchanged; });
   return runs;
+}
+
+absl::Status CompareTowers(const StoreLayout& catalog, const Evidence& evidence, EarlierRun& earlier) {
+  const pb::Manifest& manifest = earlier.manifest;
+  earlier.weights.assign(manifest.tower_weights().begin(), manifest.tower_weights().end());
+  earlier.same_answers = SameAnswers(evidence.tower, manifest);
+  if (evidence.serving != nullptr && earlier.name == evidence.serving_run) {
+    earlier.weights = evidence.serving->weights;
+  } else if (earlier.weights.empty() && earlier.same_answers > 0) {
+    const absl::StatusOr<std::unique_ptr<Tower>> tower = LoadStoredTower(catalog, manifest);
+    if (!IsLost(tower.status())) RETURN_IF_ERROR(tower.status());
+    if (tower.ok()) earlier.weights = WeightsOf(**tower);
+  }
+  // Half of the known answers are for features of 0.
+  const bool answers_alike = manifest.tower_answers().empty()
+                                 ? WeightsDigest(earlier.weights) == WeightsDigest(evidence.fresh.weights)
+                                 : earlier.same_answers >= 0.5;
+  earlier.same_tower = answers_alike && !IsRetrained(earlier.weights, evidence.fresh.weights);
+  return absl::OkStatus();
+}
+
+// Nothing if its index is no longer in the store.
+absl::StatusOr<std::optional<std::vector<RowChange>>> CompareStoredRows(const StoreLayout& catalog,
+                                                                        const Evidence& evidence,
+                                                                        const EarlierRun& earlier,
+                                                                        const Progress& progress) {
+  if (earlier.manifest.index().dim() != evidence.tower.dim()) return std::nullopt;
+  Excerpter excerpter(evidence.plan, {});
+  const absl::Status read = ForEachStoredShard(catalog, earlier.manifest.index(), progress,
+                                               [&](const Items& shard) { excerpter.Add(shard); });
+  if (IsLost(read)) return std::nullopt;
+  RETURN_IF_ERROR(read);
+  return CompareRows(std::move(excerpter).Finish(), evidence.fresh.catalog, evidence.plan);
+}
+
+// A sketch misses most watched rows of a large catalog, so it only picks the run whose index is read.
+absl::Status CompareVectors(const StoreLayout& catalog, const Evidence& evidence,
+                            std::vector<EarlierRun>& runs, const Progress& progress) {
+  const auto serves = [&](const EarlierRun& it) {
+    return evidence.serving != nullptr && it.name == evidence.serving_run;
+  };
+  const auto nearest = std::ranges::max_element(
+      runs, {}, [&](const EarlierRun& it) { return std::pair(ShareSame(it.sketched), serves(it)); });
+  for (EarlierRun& earlier : runs) {
+    const bool suspect = &earlier == &*nearest && ShareSame(earlier.sketched) > 0;
+    std::optional<std::vector<RowChange>> rows;
+    if (serves(earlier)) {
+      rows = CompareRows(evidence.serving->catalog, evidence.fresh.catalog, evidence.plan);
+    } else if (suspect || earlier.sketch_is_blunt) {
+      ASSIGN_OR_RETURN(rows, CompareStoredRows(catalog, evidence, earlier, progress));
+    }
+    if (rows || suspect || earlier.same_tower)
+      earlier.vectors = Inherited(rows.value_or(earlier.sketched), evidence.plan, evidence.order);
+  }
+  std::erase_if(runs, [](const EarlierRun& earlier) { return !earlier.vectors.unchanged; });
+  return absl::OkStatus();
+}
+
+// Whether the run may have been stopped for the very tower that is mended now.
+bool WasBroken(const EarlierRun& earlier, const Evidence& evidence) {
+  return !earlier.served && (!earlier.manifest.judgement().doubts().empty() ||
+                             earlier.manifest.tower_blank_bytes() > 2 * BlankBytesOf(evidence.fresh.weights));
+}
+
+absl::Status CheckHalves(const PublishOptions& options, const Evidence& evidence,
+                         std::span<const EarlierRun> runs) {
+  for (const EarlierRun& it : runs) {
+    if (it.same_tower || options.frozen_item_tower || WasBroken(it, evidence)) continue;
+    const std::string where =
+        it.has_nearly_all_vectors()
+            ? absl::StrFormat("for %.1f%% of their common items", 100 * *it.vectors.unchanged)
+            : it.vectors.left_over;
+    if (where.empty()) continue;
+    return absl::FailedPreconditionError(
+        absl::StrFormat("index %s holds the item vectors of training run \"%s\" %s, but the tower is not "
+                        "that run's; build it "
+                        "again once all vectors of \"%s\" are exported, or give --frozen-item-tower if "
+                        "training leaves those as "
+                        "they are",
+                        options.index.string(), it.name, where, evidence.run.training_run()));
+  }
+  // A run that never served may have been stopped for the very vectors that are mended now.
+  const auto old_tower = std::ranges::find_if(
+      runs, [](const EarlierRun& it) { return it.same_tower && it.served && !it.weights.empty(); });
+  if (old_tower == runs.end() || options.frozen_user_tower) return absl::OkStatus();
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "tower %s is that of training run \"%s\", but the item vectors are not that run's; publish again once "
+      "the tower of \"%s\" is exported, or give --frozen-user-tower if training leaves it as it is",
+      options.tower.string(), old_tower->name, evidence.run.training_run()));
 }
 
 }  // namespace
 
-absl::StatusOr<std::string> CheckOneRun(const PublishOptions& options, const StoreLayout& catalog,
-                                        const Tower& tower, std::span<const v1::CandidatesRequest> sample,
-                                        const pb::RunRecord& run) {
+absl::StatusOr<Lineage> CheckOneRun(const PublishOptions& options, const StoreLayout& catalog,
+                                    const Evidence& evidence, const Progress& progress) {
+  ASSIGN_OR_RETURN(std::vector<EarlierRun> runs, ReadEarlierRuns(catalog, evidence.run));
+  for (EarlierRun& earlier : runs) RETURN_IF_ERROR(CompareTowers(catalog, evidence, earlier));
   // A name that is recorded has passed before, and CheckRunName holds it to that pair.
-  ASSIGN_OR_RETURN(const auto own_records, ReadRunRecords(catalog, run.training_run()));
-  if (!own_records.empty()) return "";
-  ASSIGN_OR_RETURN(const std::vector<EarlierRun> runs, CompareWithEarlier(catalog, tower, sample, run));
-  const auto newest = [&](auto test) {
-    const auto found = std::ranges::find_if(runs, test);
-    return found == runs.end() ? nullptr : &*found;
-  };
-  if (const EarlierRun* whole =
-          newest([](const EarlierRun& it) { return it.same_tower() && *it.unchanged >= kSameVectors; })) {
-    return absl::StrFormat("The tower and the item vectors are those of training run \"%s\".", whole->name);
+  ASSIGN_OR_RETURN(const auto own_records, ReadRunRecords(catalog, evidence.run.training_run()));
+  if (!own_records.empty()) std::erase_if(runs, [](const EarlierRun& it) { return !it.same_tower; });
+  RETURN_IF_ERROR(CompareVectors(catalog, evidence, runs, progress));
+
+  const auto whole =
+      std::ranges::find_if(runs, [](const EarlierRun& it) { return it.same_tower && it.has_all_vectors(); });
+  if (whole != runs.end()) {
+    return Lineage{
+        whole->name,
+        absl::StrFormat("The tower and the item vectors are those of training run \"%s\".", whole->name)};
   }
-  const EarlierRun* vectors = newest(&EarlierRun::same_vectors);
-  if (vectors != nullptr && !options.frozen_item_tower) {
-    return absl::FailedPreconditionError(absl::StrFormat(
-        "index %s holds the item vectors of training run \"%s\" for %.1f%% of their common items, but the "
-        "tower is not that run's; build it "
-        "again once the vectors of \"%s\" are exported, or give --frozen-item-tower if training leaves them "
-        "as they are",
-        options.index.string(), vectors->name, 100 * *vectors->unchanged, run.training_run()));
-  }
-  // A run that never served may have been stopped for the very vectors that are mended now.
-  const EarlierRun* old_tower = newest(
-      [](const EarlierRun& it) { return it.same_tower() && it.served && *it.unchanged < kOtherVectors; });
-  if (old_tower != nullptr && !options.frozen_user_tower) {
-    return absl::FailedPreconditionError(absl::StrFormat(
-        "tower %s answers as that of training run \"%s\" does, but the item vectors are not that run's; "
-        "publish again once the tower of \"%s\" is exported, or give --frozen-user-tower if training leaves "
-        "it as it is",
-        options.tower.string(), old_tower->name, run.training_run()));
-  }
-  const auto nearest = std::ranges::max_element(runs, {}, &EarlierRun::unchanged);
-  if (nearest == runs.end() || *nearest->unchanged < kWorthNoting) return "";
-  return absl::StrFormat("Of the items that training run \"%s\" had too, %.1f%% have that run's vectors.",
-                         nearest->name, 100 * *nearest->unchanged);
+  if (!own_records.empty()) return Lineage{};
+  RETURN_IF_ERROR(CheckHalves(options, evidence, runs));
+  const auto nearest =
+      std::ranges::max_element(runs, {}, [](const EarlierRun& it) { return it.vectors.unchanged; });
+  if (nearest == runs.end() || *nearest->vectors.unchanged < kWorthNoting) return Lineage{};
+  return Lineage{.note = absl::StrFormat(
+                     "Of the items that training run \"%s\" had too, %.1f%% have that run's vectors.",
+                     nearest->name, 100 * *nearest->vectors.unchanged)};
 }
 
 }  // namespace genpin

@@ -1,6 +1,6 @@
-// A job that is late leaves the previous run's half of the export under the new run's name. After
-// warm-started training such a pair passes every statistical check, so each half is compared with the runs in
-// the store.
+// A job that is late, or that stops, leaves the previous run's half of the export under the new run's name.
+// After warm-started training such a pair passes every statistical check, so each half is compared with the
+// runs in the store.
 #pragma once
 
 #include <span>
@@ -8,15 +8,30 @@
 
 #include "absl/status/statusor.h"
 #include "commands/publish/publish.h"
+#include "commands/publish/quality.h"
 #include "search/tower/tower.h"
 
 namespace genpin {
 
-// Refuses a new tower with an earlier run's vectors, and a tower that has served with other vectors, unless
-// the options say that this half is frozen. Otherwise returns what the pair shares with an earlier run, as a
-// sentence, or nothing. Changes nothing.
-absl::StatusOr<std::string> CheckOneRun(const PublishOptions& options, const StoreLayout& catalog,
-                                        const Tower& tower, std::span<const v1::CandidatesRequest> sample,
-                                        const pb::RunRecord& run);
+struct Lineage {
+  std::string same_as;  // the earlier run that had this tower and these vectors
+  std::string note;     // what it shares with an earlier run, as a sentence
+};
+
+// What has been read of the new pair, and of the serving one.
+struct Evidence {
+  const Tower& tower;
+  const pb::RunRecord& run;
+  std::span<const int64_t> order;  // the ids, as the index's input had them
+  const ExcerptPlan& plan;
+  const Appraisal& fresh;
+  const Appraisal* serving;  // may be null
+  std::string serving_run;
+};
+
+// Refuses a new tower with an earlier run's vectors, or with part of them, and a tower that has served with
+// other vectors, unless the options say that this half is frozen. Changes nothing.
+absl::StatusOr<Lineage> CheckOneRun(const PublishOptions& options, const StoreLayout& catalog,
+                                    const Evidence& evidence, const Progress& progress);
 
 }  // namespace genpin

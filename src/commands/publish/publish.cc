@@ -1,13 +1,19 @@
 #include "commands/publish/publish.h"
 
+#include "absl/container/flat_hash_set.h"
 #include "absl/strings/str_format.h"
 #include "base/status.h"
+#include "base/threads.h"
 #include "commands/publish/artifacts.h"
+#include "commands/publish/index_directory.h"
+#include "commands/publish/judgement.h"
 #include "commands/publish/known_answers.h"
 #include "commands/publish/mixed_runs.h"
 #include "commands/publish/run_names.h"
+#include "commands/publish/stored_model.h"
 #include "commands/publish/tower_trial.h"
 #include "rollout/manifest/manifest.h"
+#include "search/build/build.h"
 #include "search/fit/fit.h"
 #include "search/format/local_index.h"
 #include "search/tower/ports.h"
@@ -48,6 +54,91 @@ absl::Status CheckAffinity(const PublishOptions& options, const Affinity& affini
   return absl::OkStatus();
 }
 
+absl::Status CheckInStep(const PublishOptions& options, int shift) {
+  if (shift == 0) return absl::OkStatus();
+  return Refuse(
+      "tower %s and index %s do not belong together: users' own items score clearly higher with the vectors "
+      "%d row%s %s, so the ids are out of step with them; export only the rows that have an id, not those "
+      "for "
+      "padding or unknown ids, or give --allow-weak-pair if the model is meant to be so",
+      options.tower.string(), options.index.string(), std::abs(shift), std::abs(shift) == 1 ? "" : "s",
+      shift > 0 ? "further on" : "earlier");
+}
+
+bool IsZero(std::span<const float> vector) {
+  return std::ranges::all_of(vector, [](float value) { return value == 0; });
+}
+
+// For an index from before 0.4.0, whose build did not count them.
+pb::ZeroRows ZeroRowsOf(const LocalIndex& index, std::span<const int64_t> order) {
+  absl::flat_hash_set<int64_t> zeros;
+  for (const Items& shard : index.shards()) {
+    for (size_t item = 0; item < shard.size(); ++item) {
+      if (IsZero(shard.Row(item))) zeros.insert(shard.ids[item]);
+    }
+  }
+  std::vector<uint8_t> is_zero(order.size());
+  std::ranges::transform(order, is_zero.begin(), [&](int64_t id) { return zeros.contains(id); });
+  return CountZeroRows(is_zero);
+}
+
+bool GivesNewUsersZeros(const Tower& tower, const v1::CandidatesRequest& any) {
+  const absl::StatusOr<std::vector<float>> vector = tower.EmbedAlone(tower.Shorten(any, 0));
+  return vector.ok() && IsZero(*vector);
+}
+
+// Empty if nothing serves, or if it is lost.
+absl::StatusOr<pb::Manifest> ReadServing(const StoreLayout& catalog) {
+  ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog.ListMarkers());
+  Fence fence;
+  for (const Fence& marker : markers) fence.Raise(marker);
+  if (fence.floor.id == 0) return pb::Manifest();
+  absl::StatusOr<pb::Manifest> manifest = catalog.ReadManifest(fence.floor.manifest);
+  return IsLost(manifest.status()) ? pb::Manifest() : std::move(manifest);
+}
+
+absl::StatusOr<Appraisal> AppraiseStored(const StoreLayout& catalog, const pb::Manifest& manifest,
+                                         std::span<const v1::CandidatesRequest> sample,
+                                         const ExcerptPlan& plan, const Progress& progress) {
+  if (!manifest.has_index()) return absl::NotFoundError("nothing serves");
+  ASSIGN_OR_RETURN(const std::unique_ptr<Tower> tower, LoadStoredTower(catalog, manifest));
+  HeldOut held_out = HoldOutNewest(*tower, sample);
+  Excerpter excerpter(plan, held_out.users);
+  RETURN_IF_ERROR(ForEachStoredShard(catalog, manifest.index(), progress,
+                                     [&](const Items& shard) { excerpter.Add(shard); }));
+  return Appraise(*tower, std::move(held_out), std::move(excerpter).Finish(), plan);
+}
+
+// Compares the pair with the serving generation and with earlier runs, and notes the outcome in its manifest.
+absl::Status CompareWithEarlier(const PublishOptions& options, const StoreLayout& catalog,
+                                const TowerTrial& trial, const LocalIndex& index,
+                                std::span<const int64_t> order, CheckedPair& pair, const Progress& progress) {
+  ASSIGN_OR_RETURN(const pb::Manifest before, ReadServing(catalog));
+  ExcerptPlan plan(std::max(index.description().items(), before.index().items()));
+  for (const v1::CandidatesRequest& request : trial.requests) {
+    if (const std::vector<int64_t> liked = NewestLiked(request); !liked.empty()) ++plan.watched[liked[0]];
+  }
+  Excerpter excerpter(plan, trial.held_out.users);
+  ParallelFor(index.shards().size(), [&](size_t shard) { excerpter.Add(index.shards()[shard]); });
+  const Appraisal fresh = Appraise(*trial.tower, trial.held_out, std::move(excerpter).Finish(), plan);
+  const absl::StatusOr<Appraisal> stored = AppraiseStored(catalog, before, trial.requests, plan, progress);
+  // A damaged generation must not keep out the one that replaces it.
+  if (!IsLost(stored.status()))
+    RETURN_IF_ERROR(Annotate(stored.status(), "cannot compare this export with the serving generation"));
+  const Appraisal* serving = stored.ok() ? &*stored : nullptr;
+
+  const Evidence evidence{*trial.tower, pair.run, order, plan, fresh, serving, before.training_run()};
+  ASSIGN_OR_RETURN(const Lineage lineage, CheckOneRun(options, catalog, evidence, progress));
+  if (!lineage.note.empty()) pair.notes.push_back(lineage.note);
+  pb::Manifest& manifest = pair.manifest;
+  manifest.set_same_as(lineage.same_as);
+  manifest.set_model_digest(ModelDigest(pair.run, fresh.weights));
+  *manifest.mutable_judgement() = Judge(fresh, serving, before.judgement(), plan);
+  // The operator has said that a weak pair is meant to be so.
+  if (!IsWeak(pair.affinity)) *manifest.mutable_quality() = Summarise(fresh, pair.run.sketch());
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::StatusOr<CheckedPair> CheckPair(const PublishOptions& options, const StoreLayout& catalog,
@@ -66,20 +157,31 @@ absl::StatusOr<CheckedPair> CheckPair(const PublishOptions& options, const Store
   progress("Checking the pair", 0);
   ASSIGN_OR_RETURN(const std::unique_ptr<LocalIndex> index, LocalIndex::Open(options.index));
   pair.affinity = MeasureAffinity(*index, trial.requests, trial.vectors);
+  const std::vector<int64_t> order = IdsInInputOrder(options.index, *index);
+  if (!options.allow_weak_pair)
+    RETURN_IF_ERROR(
+        CheckInStep(options, FindShift(*index, order, trial.requests, trial.vectors, trial.held_out)));
   RETURN_IF_ERROR(CheckAffinity(options, pair.affinity));
   pair.run = DescribeRun(manifest, *index);
   manifest.set_pair_digest(PairDigest(pair.run));
   RETURN_IF_ERROR(CheckRunName(catalog, pair.run, manifest.index(), progress));
-  ASSIGN_OR_RETURN(pair.inherited, CheckOneRun(options, catalog, *trial.tower, trial.requests, pair.run));
+  if (!manifest.index().has_zero_rows())
+    *manifest.mutable_index()->mutable_zero_rows() = ZeroRowsOf(*index, order);
+  RETURN_IF_ERROR(CompareWithEarlier(options, catalog, trial, *index, order, pair, progress));
   AddKnownAnswers(*trial.tower, pair.run.sketch(), trial.requests, manifest);
+  if (GivesNewUsersZeros(*trial.tower, trial.requests[0])) {
+    pair.notes.emplace_back(
+        "A new user gets the zero vector, so every item scores 0. They all get the same items, those "
+        "furthest "
+        "along the catalog's mean.");
+  }
   trial.tower.reset();  // the fit needs the memory
-  progress("Checking the pair", 0.5);
-  // The operator has said that a weak pair is meant to be so.
-  if (!IsWeak(pair.affinity))
-    *manifest.mutable_quality() = MeasureQuality(*index, pair.run.sketch(), trial.held_out);
   progress("Checking the pair", 1);
   ASSIGN_OR_RETURN(*manifest.mutable_calibration(),
                    FitSearch(options.index, trial.vectors, options.search, progress));
+  if (options.search.mean_recall > 0 && manifest.calibration().settings().mean_recall() == 0)
+    pair.notes.emplace_back(
+        "The sample cannot show that --mean-recall is met, so every answer keeps the guarantee.");
   return pair;
 }
 
@@ -92,7 +194,17 @@ std::string Report(const CheckedPair& pair) {
   absl::StrAppendFormat(&text, "Tower: %s. It takes %d MiB to load.\n", DescribePorts(manifest.tower_ports()),
                         TowerLoadBytes(manifest) >> 20);
   if (pair.affinity.users > 0) absl::StrAppendFormat(&text, "Pairing: %s.\n", Describe(pair.affinity));
-  if (!pair.inherited.empty()) absl::StrAppend(&text, pair.inherited, "\n");
+  for (const std::string& note : pair.notes) absl::StrAppend(&text, note, "\n");
+  const pb::Judgement& judgement = manifest.judgement();
+  if (judgement.compared()) {
+    absl::StrAppendFormat(
+        &text,
+        "Quality: the next view of %.1f%% of sample users is among the best 200, and of %.1f%% "
+        "with the serving generation.\n",
+        100 * judgement.hit_rate(), 100 * judgement.serving_hit_rate());
+  }
+  for (const std::string& doubt : judgement.doubts())
+    absl::StrAppend(&text, "It will be held: it ", doubt, ".\n");
   if (calibration.settings().mean_recall() > 0) {
     absl::StrAppendFormat(
         &text, "For a mean recall of %g, a request scans %.0f%% of the catalog. No answer has a floor.\n",

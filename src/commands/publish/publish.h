@@ -36,7 +36,7 @@ struct CheckedPair {
   std::map<std::string, Path> sources;  // where each of its files is, by digest
   Affinity affinity;
   pb::RunRecord run;
-  std::string inherited;  // what it shares with an earlier run, for the operator
+  std::vector<std::string> notes;  // sentences for the operator
 };
 
 // Checks the pair and fits its search. Changes nothing.

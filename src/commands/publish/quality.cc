@@ -3,86 +3,52 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
-#include <random>
 
-#include "absl/container/flat_hash_set.h"
 #include "base/threads.h"
+#include "commands/publish/tower_identity.h"
 #include "search/math/matrix.h"
 
 namespace genpin {
 namespace {
 
-constexpr size_t kProminent = 4096;
-constexpr size_t kDrawn = 16384;
-constexpr double kAnswerLength = 200;
+constexpr size_t kHeldOut = 4096;
 // The best 1/1024 of a catalog holds 16 of the draw. Fewer would make its luck count for too much.
 constexpr int kMostHalvings = 10;
 constexpr int kSketchedIds = 128;
 constexpr size_t kUsersAtOnce = 64;
 
-struct Rival {
-  const float* vector;
-  float prominence;
-};
+using Answer = std::vector<std::pair<size_t, double>>;
 
-void KeepMostProminent(std::vector<Rival>& rivals) {
-  if (rivals.size() <= kProminent) return;
-  std::ranges::nth_element(rivals, rivals.begin() + kProminent, std::greater(), &Rival::prominence);
-  rivals.resize(kProminent);
-}
-
-// The catalog in small. A few hundred rows can fill every answer, and a draw alone would miss them.
+// The items that views are ranked among.
 struct Field {
-  // `users` are of length 1.
-  Field(const LocalIndex& index, const Matrix& users) {
-    const size_t dim = users.cols();
-    const Eigen::RowVectorXf mean = users.colwise().mean();
-    const float spread = std::sqrt((users.rowwise() - mean).squaredNorm() / static_cast<float>(users.size()));
-    const size_t stride = ((index.description().items() - 1) / kDrawn) + 1;
-    std::vector<std::vector<Rival>> best(index.shards().size());
-    std::vector<std::vector<const float*>> drawn(best.size());
-    ParallelFor(best.size(), [&](size_t shard) {
-      std::mt19937_64 random(shard);
-      const Items& items = index.shards()[shard];
-      for (size_t item = 0; item < items.size(); ++item) {
-        const float* row = items.Row(item).data();
-        // About what the item scores with the users who like it most. Zero times an overflow is no number.
-        const float high = Dot(row, mean.data(), dim) + (3 * spread * std::sqrt(Dot(row, row, dim)));
-        best[shard].push_back({row, std::isnan(high) ? INFINITY : high});
-        if (best[shard].size() == 2 * kProminent) KeepMostProminent(best[shard]);
-        if (random() % stride == 0) drawn[shard].push_back(row);
-      }
-    });
-    std::vector<Rival> all;
-    for (const std::vector<Rival>& some : best) all.insert(all.end(), some.begin(), some.end());
-    KeepMostProminent(all);
-    absl::flat_hash_set<const float*> taken;
-    const auto add = [&](const float* row, size_t weight) {
-      if (!taken.insert(row).second) return;
-      vectors.insert(vectors.end(), row, row + dim);
+  Field(const Excerpt& catalog, const ExcerptPlan& plan) {
+    const auto add = [&](int64_t id, const std::vector<float>& row, uint64_t weight) {
+      ids.push_back(id);
+      vectors.insert(vectors.end(), row.begin(), row.end());
       weights.push_back(static_cast<double>(weight));
     };
-    for (const Rival& rival : all) add(rival.vector, 1);
-    for (const std::vector<const float*>& some : drawn) {
-      for (const float* row : some) add(row, stride);
+    for (const auto& [id, row] : catalog.prominent) add(id, row, 1);
+    for (const auto& [id, row] : catalog.rows) {
+      if (plan.Draws(id) && !catalog.prominent.contains(id)) add(id, row, plan.stride);
     }
   }
 
-  // How many items score higher. Equal ones count half.
-  double RankOf(float score, std::span<const float> scores) const {
+  // How many other items score higher. Equal ones count half.
+  double RankOf(int64_t id, float score, std::span<const float> scores) const {
     double rank = 0;
-    for (size_t i = 0; i < weights.size(); ++i)
-      rank += weights[i] * (scores[i] == score ? 0.5 : scores[i] > score);
+    for (size_t i = 0; i < weights.size(); ++i) {
+      if (ids[i] != id) rank += weights[i] * (scores[i] == score ? 0.5 : scores[i] > score);
+    }
     return rank;
   }
 
   // Each rival in the answer, and the share of the items that it stands for which is.
-  std::vector<std::pair<size_t, double>> AnswerOf(std::span<const float> scores, double length) const {
+  Answer AnswerOf(std::span<const float> scores, double length) const {
     std::vector<size_t> order(weights.size());
     std::iota(order.begin(), order.end(), 0);
     const auto top = order.begin() + std::min(std::ssize(order), static_cast<ptrdiff_t>(length));
     std::ranges::partial_sort(order, top, std::greater(), [&](size_t i) { return OrderedBits(scores[i]); });
-    std::vector<std::pair<size_t, double>> answer;
+    Answer answer;
     for (auto next = order.begin(); next != top && length > 0; ++next) {
       answer.emplace_back(*next, std::min(1.0, length / weights[*next]));
       length -= weights[*next];
@@ -90,65 +56,94 @@ struct Field {
     return answer;
   }
 
+  std::vector<int64_t> ids;
   std::vector<float> vectors;   // [rivals, dim]
   std::vector<double> weights;  // how many items each stands for
 };
 
 // The mean number of items that two of the answers share.
-double SharedItems(const Field& field, std::span<const std::vector<std::pair<size_t, double>>> answers) {
+double SharedItems(const Field& field, std::span<const Answer> answers) {
   std::vector<double> earlier(field.weights.size());
   double shared = 0;
-  for (const auto& answer : answers) {
+  for (const Answer& answer : answers) {
     for (const auto& [rival, share] : answer) {
       shared += field.weights[rival] * share * earlier[rival];
       earlier[rival] += share;
     }
   }
-  return 2 * shared / static_cast<double>(answers.size() * (answers.size() - 1));
+  return answers.size() < 2 ? 0 : 2 * shared / static_cast<double>(answers.size() * (answers.size() - 1));
 }
 
 }  // namespace
 
-pb::AnswerQuality MeasureQuality(const LocalIndex& index, const pb::VectorSketch& sketch,
-                                 const HeldOut& users) {
-  const size_t dim = index.description().dim();
-  const auto viewed = index.VectorsOf(users.views);
-  Matrix units(users.views.size(), dim);
-  std::vector<float> own_scores;
-  for (size_t i = 0; i < users.views.size(); ++i) {
-    const auto item = viewed.find(users.views[i]);
-    if (item == viewed.end()) continue;
-    float* unit = units.data() + (own_scores.size() * dim);
-    Normalise(std::span(users.vectors).subspan(i * dim, dim), unit);
-    own_scores.push_back(Dot(unit, item->second.data(), dim));
+HeldOut HoldOutNewest(const Tower& tower, std::span<const v1::CandidatesRequest> sample) {
+  HeldOut held_out;
+  std::vector<const v1::CandidatesRequest*> chosen;
+  for (const v1::CandidatesRequest& request : sample) {
+    // A view of no or negative weight says nothing for its item.
+    const bool liked = request.weights().empty() || *request.weights().rbegin() > 0;
+    if (request.item_ids_size() < 2 || !liked || chosen.size() == kHeldOut) continue;
+    chosen.push_back(&request);
+    held_out.views.push_back(*request.item_ids().rbegin());
   }
-  const size_t count = own_scores.size();
-  if (count < 2) return {};
-  units.conservativeResize(static_cast<Eigen::Index>(count), Eigen::NoChange);
+  held_out.users.resize(chosen.size());
+  ParallelFor(chosen.size(), [&](size_t i) {
+    const v1::CandidatesRequest filled = tower.Shorten(*chosen[i], chosen[i]->item_ids_size());
+    if (!tower.Accepts(filled).ok()) return;
+    const absl::StatusOr<std::vector<float>> vector = tower.EmbedAlone(tower.WithoutNewest(filled));
+    if (!vector.ok()) return;
+    held_out.users[i].resize(vector->size());
+    Normalise(*vector, held_out.users[i].data());
+  });
+  return held_out;
+}
 
-  const Field field(index, units);
+Appraisal Appraise(const Tower& tower, HeldOut held_out, Excerpt catalog, const ExcerptPlan& plan) {
+  Appraisal it{std::move(held_out), std::move(catalog), WeightsOf(tower)};
+  it.ranks.assign(it.held_out.views.size(), INFINITY);
+  const size_t dim = tower.dim();
+  std::vector<size_t> ranked;
+  std::vector<float> users;
+  for (size_t i = 0; i < it.ranks.size(); ++i) {
+    const std::vector<float>& user = it.held_out.users[i];
+    const auto viewed = it.catalog.rows.find(it.held_out.views[i]);
+    if (viewed == it.catalog.rows.end() || user.size() != dim || viewed->second.size() != dim) continue;
+    ranked.push_back(i);
+    users.insert(users.end(), user.begin(), user.end());
+  }
+  if (ranked.empty()) return it;
+
+  const Field field(it.catalog, plan);
   const PackedMatrix<float> rivals(ViewOf(field.vectors, dim).transpose());
-  const auto items = static_cast<double>(index.description().items());
-  const double length = std::min(kAnswerLength, items);
-  std::vector<double> ranks(count);
-  std::vector<std::vector<std::pair<size_t, double>>> answers(count);
-  ParallelFor((count + kUsersAtOnce - 1) / kUsersAtOnce, [&](size_t chunk) {
+  const double length = std::min(kAnswerLength, static_cast<double>(it.catalog.items));
+  std::vector<Answer> answers(ranked.size());
+  ParallelFor((ranked.size() + kUsersAtOnce - 1) / kUsersAtOnce, [&](size_t chunk) {
     const size_t first = chunk * kUsersAtOnce;
-    const size_t size = std::min(kUsersAtOnce, count - first);
-    const Matrix scores = Times(ViewOf(Flat(units).subspan(first * dim, size * dim), dim), rivals);
-    for (size_t i = 0; i < size; ++i) {
-      ranks[first + i] = field.RankOf(own_scores[first + i], RowOf(scores, i));
-      answers[first + i] = field.AnswerOf(RowOf(scores, i), length);
+    const size_t size = std::min(kUsersAtOnce, ranked.size() - first);
+    const Matrix scores = Times(ViewOf(std::span(users).subspan(first * dim, size * dim), dim), rivals);
+    for (size_t i = first; i < first + size; ++i) {
+      const int64_t view = it.held_out.views[ranked[i]];
+      const float score = Dot(&users[i * dim], it.catalog.rows.at(view).data(), dim);
+      it.ranks[ranked[i]] = field.RankOf(view, score, RowOf(scores, i - first));
+      answers[i] = field.AnswerOf(RowOf(scores, i - first), length);
     }
   });
+  it.overlap = SharedItems(field, answers) / length;
+  return it;
+}
 
+pb::AnswerQuality Summarise(const Appraisal& appraisal, const pb::VectorSketch& sketch) {
+  const auto under = [&](double top) {
+    return std::ranges::count_if(appraisal.ranks, [&](double rank) { return rank < top; });
+  };
+  if (under(INFINITY) < 2) return {};
   pb::AnswerQuality quality;
-  quality.set_users(count);
-  quality.set_overlap(static_cast<float>(SharedItems(field, answers) / length));
+  quality.set_users(under(INFINITY));
+  quality.set_overlap(static_cast<float>(appraisal.overlap));
   for (int halvings = 1; halvings <= kMostHalvings; ++halvings) {
-    const double top = std::ldexp(items, -halvings);
+    const double top = std::ldexp(appraisal.catalog.items, -halvings);
     if (top <= kAnswerLength / 2) break;
-    quality.add_hits(std::ranges::count_if(ranks, [&](double rank) { return rank < top; }));
+    quality.add_hits(under(top));
   }
   quality.mutable_catalog_sketch()->Add(sketch.sample_ids().begin(),
                                         sketch.sample_ids().begin() + kSketchedIds);

@@ -1,25 +1,43 @@
-// How good a generation's answers to the sample are. The controller compares it with the serving one's.
+// How good a generation's answers to the sample are.
 #pragma once
 
 #include <cstdint>
 #include <span>
 #include <vector>
 
+#include "commands/publish/excerpt.h"
 #include "genpin/internal/manifest.pb.h"
 #include "genpin/internal/publishing.pb.h"
-#include "search/format/local_index.h"
+#include "search/tower/tower.h"
 
 namespace genpin {
 
-// Users whose newest view was kept from the tower.
+inline constexpr double kAnswerLength = 200;
+
+// Sample users whose newest view is kept from the tower.
 struct HeldOut {
   std::vector<int64_t> views;
-  std::vector<float> vectors;  // [views, dim]
+  std::vector<std::vector<float>> users;  // of length 1; empty where the tower fails
 };
 
-// Estimates from some thousands of items: those that are likeliest to top answers, and a draw of the rest.
-// Views that are not in the index are left out. Reads every item once, on all cores.
-pb::AnswerQuality MeasureQuality(const LocalIndex& index, const pb::VectorSketch& sketch,
-                                 const HeldOut& users);
+// Takes the same users whatever the tower. Features that it needs and that they lack are 0.
+HeldOut HoldOutNewest(const Tower& tower, std::span<const v1::CandidatesRequest> sample);
+
+// What one generation makes of the sample.
+struct Appraisal {
+  HeldOut held_out;
+  Excerpt catalog;
+  std::vector<pb::TowerWeights> weights;
+  // For each held-out view, about how many items score higher. Infinite if the catalog lacks it, or the tower
+  // fails.
+  std::vector<double> ranks;
+  double overlap = 0;  // the share of its answer that one user has in common with another
+};
+
+// `catalog` was taken by `plan`, for these users. Uses all cores.
+Appraisal Appraise(const Tower& tower, HeldOut held_out, Excerpt catalog, const ExcerptPlan& plan);
+
+// For a controller to go by, if a later generation cannot be compared on its own sample.
+pb::AnswerQuality Summarise(const Appraisal& appraisal, const pb::VectorSketch& sketch);
 
 }  // namespace genpin

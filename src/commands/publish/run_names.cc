@@ -1,17 +1,16 @@
 #include "commands/publish/run_names.h"
 
 #include <algorithm>
-#include <cstdlib>
 #include <map>
 #include <ranges>
 
-#include "absl/cleanup/cleanup.h"
 #include "absl/strings/str_format.h"
 #include "base/json.h"
 #include "base/sha256.h"
 #include "base/status.h"
 #include "base/threads.h"
-#include "commands/publish/artifacts.h"
+#include "commands/publish/stored_model.h"
+#include "commands/publish/tower_identity.h"
 #include "commands/publish/vector_sketch.h"
 #include "google/protobuf/util/message_differencer.h"
 
@@ -56,24 +55,34 @@ absl::StatusOr<std::map<std::string, pb::RunRecord>> UnrecordedRuns(const StoreL
   return runs;
 }
 
+// Takes shards from several threads.
+class Sketch {
+ public:
+  void Add(const Items& shard) {
+    VectorSketcher own;
+    for (size_t item = 0; item < shard.size(); ++item) own.Add(shard.ids[item], shard.Row(item));
+    const absl::MutexLock lock(mutex_);
+    all_.Add(own);
+  }
+  pb::VectorSketch Get() {
+    const absl::MutexLock lock(mutex_);
+    return all_.sketch();
+  }
+
+ private:
+  absl::Mutex mutex_;
+  VectorSketcher all_ ABSL_GUARDED_BY(mutex_);
+};
+
 // Empty if the index is no longer whole in the store, or is of a format that this release cannot read.
 absl::StatusOr<pb::VectorSketch> SketchStoredIndex(const StoreLayout& catalog, const pb::Manifest& manifest,
                                                    const Progress& progress) {
-  std::string directory = std::filesystem::temp_directory_path() / "genpin-earlier-index-XXXXXX";
-  if (mkdtemp(directory.data()) == nullptr) {
-    return absl::ErrnoToStatus(errno, absl::StrCat("cannot create ", directory));
-  }
-  const absl::Cleanup remove = [&] {
-    std::error_code ignored;
-    std::filesystem::remove_all(directory, ignored);
-  };
-  const absl::Status fetched = DownloadIndex(catalog, manifest.index(), directory, progress);
-  if (IsLost(fetched)) return pb::VectorSketch();
-  RETURN_IF_ERROR(Annotate(fetched, "cannot compare this run's vectors with those published before"));
-  const absl::StatusOr<std::unique_ptr<LocalIndex>> index = LocalIndex::Open(directory);
-  if (absl::IsFailedPrecondition(index.status())) return pb::VectorSketch();
-  RETURN_IF_ERROR(index.status());
-  return DescribeRun(manifest, **index).sketch();
+  Sketch sketch;
+  const absl::Status read =
+      ForEachStoredShard(catalog, manifest.index(), progress, [&](const Items& shard) { sketch.Add(shard); });
+  if (IsLost(read)) return pb::VectorSketch();
+  RETURN_IF_ERROR(Annotate(read, "cannot compare this run's vectors with those published before"));
+  return sketch.Get();
 }
 
 absl::Status CheckSameSpace(const pb::RunRecord& earlier, const pb::RunRecord& run) {
@@ -113,17 +122,10 @@ absl::StatusOr<std::vector<pb::RunRecord>> ReadRunRecords(const StoreLayout& cat
 }
 
 pb::RunRecord DescribeRun(const pb::Manifest& manifest, const LocalIndex& index) {
-  VectorSketcher sketcher;
-  absl::Mutex mutex;
-  ParallelFor(index.shards().size(), [&](size_t shard) {
-    const Items& items = index.shards()[shard];
-    VectorSketcher own;
-    for (size_t item = 0; item < items.size(); ++item) own.Add(items.ids[item], items.Row(item));
-    const absl::MutexLock lock(mutex);
-    sketcher.Add(own);
-  });
+  Sketch sketch;
+  ParallelFor(index.shards().size(), [&](size_t shard) { sketch.Add(index.shards()[shard]); });
   pb::RunRecord run = WithoutVectors(manifest);
-  *run.mutable_sketch() = sketcher.sketch();
+  *run.mutable_sketch() = sketch.Get();
   return run;
 }
 
@@ -132,6 +134,13 @@ std::string PairDigest(pb::RunRecord run) {
   run.mutable_sketch()->clear_sample_shadows();
   run.mutable_sketch()->clear_sample_blurs();
   return Sha256Of(run.SerializeAsString());
+}
+
+std::string ModelDigest(pb::RunRecord run, std::span<const pb::TowerWeights> weights) {
+  run.clear_training_run();
+  run.clear_tower_files();
+  run.add_tower_files(WeightsDigest(weights));
+  return PairDigest(std::move(run));
 }
 
 absl::Status CheckRunName(const StoreLayout& catalog, const pb::RunRecord& run,

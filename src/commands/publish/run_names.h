@@ -2,6 +2,7 @@
 // record of each pair that was published under a name, long after the pair's files have gone.
 #pragma once
 
+#include <span>
 #include <string_view>
 #include <vector>
 
@@ -19,6 +20,8 @@ absl::StatusOr<std::vector<pb::RunRecord>> ReadRunRecords(const StoreLayout& cat
 // Reads every vector. The manifest's tower files must have their digests.
 pb::RunRecord DescribeRun(const pb::Manifest& manifest, const LocalIndex& index);
 std::string PairDigest(pb::RunRecord run);
+// The same for the same weights and vectors under any name.
+std::string ModelDigest(pb::RunRecord run, std::span<const pb::TowerWeights> weights);
 
 // Refuses a name that has stood for another vector space. Changes nothing.
 absl::Status CheckRunName(const StoreLayout& catalog, const pb::RunRecord& run,

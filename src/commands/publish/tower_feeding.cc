@@ -10,6 +10,8 @@
 #include "base/status.h"
 #include "io/json/read.h"
 #include "search/tower/ports.h"
+#include "search/tower/session.h"
+#include "search/tower/signature.h"
 
 namespace genpin {
 namespace {
@@ -18,9 +20,7 @@ using Request = v1::CandidatesRequest;
 using Sample = std::span<const Request>;
 
 constexpr size_t kProbes = 256;
-// Shares of a vector's length. A trainer's half precision, or quantising afterwards, moves it by a few
-// percent.
-constexpr double kTrainerTolerance = 0.1;
+// A share of a vector's length.
 constexpr double kNoise = 1e-3;
 // How much better another way must do before it counts as the intended one.
 constexpr double kClearly = 3;
@@ -63,26 +63,51 @@ absl::StatusOr<std::vector<Alternative>> Alternatives(const Tower& tower) {
   return alternatives;
 }
 
-bool IgnoresPadding(const Tower& tower, Sample sample) {
+// The views of `requests` in a row, up to so many, with the first one's other features.
+Request Joined(const Tower& tower, Sample requests, int views) {
+  Request joined = tower.Shorten(requests[0], 0);
+  const Request blank = joined;
+  for (size_t i = 0; joined.item_ids_size() < views && i < requests.size() * views; ++i) {
+    const Request& next = requests[i % requests.size()];
+    joined.mutable_item_ids()->MergeFrom(next.item_ids());
+    joined.mutable_weights()->MergeFrom(next.weights());
+    joined.mutable_weights()->Resize(joined.item_ids_size(), 1);
+    for (const auto& [name, feature] : next.features()) {
+      const auto own = blank.features().find(name);
+      if (own != blank.features().end() && SizeOf(own->second) == 0)
+        joined.mutable_features()->at(name).MergeFrom(feature);
+    }
+  }
+  return tower.Shorten(joined, views);
+}
+
+// The furthest that padding moves a vector, as a share of its length. Infinite if the tower fails on it.
+double EffectOfPadding(const Tower& tower, Sample sample) {
   // A length that the tower is known to take.
   const size_t longest = std::ranges::max_element(sample, {}, &Request::item_ids_size)->item_ids_size();
-  const Request newcomer = tower.Shorten(sample[0], 0);
-  return ParallelTry(std::min(kProbes, sample.size()) + 1,
-                     [&](size_t i) {
-                       const Request& request = i == 0 ? newcomer : sample[i - 1];
-                       const absl::StatusOr<std::vector<float>> plain = tower.EmbedAlone(request);
-                       if (!plain.ok())
-                         return i == 0 ? absl::OkStatus()
-                                       : plain.status();  // a new user has a check of its own
-                       for (const size_t padding : {1, 16, 128}) {
-                         const absl::StatusOr<std::vector<float>> padded = tower.EmbedAlone(request, padding);
-                         if (padded.ok() ? !SameUserVector(*plain, *padded)
-                                         : request.item_ids_size() + padding <= longest)
-                           return absl::FailedPreconditionError("");
-                       }
-                       return absl::OkStatus();
-                     })
-      .ok();
+  // The tower need not take these. A new user has a check of its own.
+  std::vector<Request> made_up = {tower.Shorten(sample[0], 0)};
+  // A tower may read only its last slots, or treat long histories otherwise, and the sample has few of those.
+  for (int views = 64; tower.ports().batches() && views <= kMaxRequestIds; views += views / 2)
+    made_up.push_back(Joined(tower, sample.first(std::min(kProbes, sample.size())), views));
+  std::vector<double> effects(std::min(kProbes, sample.size()) + made_up.size());
+  ParallelFor(effects.size(), [&](size_t i) {
+    const Request& request = i < made_up.size() ? made_up[i] : sample[i - made_up.size()];
+    const absl::StatusOr<std::vector<float>> plain = tower.EmbedAlone(request);
+    if (!plain.ok()) {
+      if (i >= made_up.size()) effects[i] = INFINITY;
+      return;
+    }
+    for (const size_t padding : {1, 16, 128}) {
+      const absl::StatusOr<std::vector<float>> padded = tower.EmbedAlone(request, padding);
+      if (padded.ok()) {
+        effects[i] = std::max(effects[i], RelativeDistance(*plain, *padded));
+      } else if (request.item_ids_size() + padding <= longest) {
+        effects[i] = INFINITY;
+      }
+    }
+  });
+  return std::ranges::max(effects);
 }
 
 // How far, on average, the vector of a history that leaves room for padding moves.
@@ -151,6 +176,16 @@ absl::StatusOr<pb::TrainerVectors> ReadTrainerVectors(const Path& path) {
   for (const pb::TowerAnswer& answer : trainer.answers())
     RETURN_IF_ERROR(Annotate(ValidateRequest(answer.request()), path.string()));
   return trainer;
+}
+
+// Narrow weights move a vector by several percent, and a trainer's mixed precision by one or two. One step of
+// training has moved it by 3.5% or more.
+double TrainerTolerance(const Tower& tower) {
+  const bool wide = std::ranges::all_of(tower.session()->weights(), [](const pb::TowerWeights& weights) {
+    return weights.type() == ONNX_TENSOR_ELEMENT_DATA_TYPE_FLOAT ||
+           weights.type() == ONNX_TENSOR_ELEMENT_DATA_TYPE_DOUBLE;
+  });
+  return wide ? 0.03 : 0.1;
 }
 
 // The greatest, and infinite if the tower fails.
@@ -226,18 +261,25 @@ absl::Status CheckFeeding(const Tower& tower, const Path& graph, Sample sample) 
   const std::string differs =
       absl::StrFormat("its vectors differ from the trainer's in %s, by up to %.0f%% of their length",
                       trainer_file.string(), 100 * distance);
-  const bool ignores_padding = IgnoresPadding(tower, sample);
+  const double effect = EffectOfPadding(tower, sample);
+  // Gateways pad no other tower, but for an empty history. Padding it still shows what its mask means.
+  const bool ignores_padding = effect <= kNoise || !tower.CanBatch();
+  const double tolerance = TrainerTolerance(tower);
   constexpr std::string_view kSeesPadding =
       "its output depends on padding, which gateways add to fill a batch";
   const Sensitivity own = SensitivityOf(tower, sample);
 
   for (const Alternative& other : alternatives) {
     const double other_distance = DistanceFrom(trainer, *other.tower);
-    if (other_distance > kTrainerTolerance || other_distance > kClearly * (distance + kNoise)) continue;
-    if (!IgnoresPadding(*other.tower, sample)) continue;
+    if (other_distance > tolerance || other_distance > kClearly * (distance + kNoise)) continue;
+    const double other_effect = EffectOfPadding(*other.tower, sample);
+    if (other_effect > kNoise && tower.CanBatch()) continue;
     if (distance > kClearly * (other_distance + kNoise)) return Refuse(differs, other.advice);
     const Sensitivity sensitivity = SensitivityOf(*other.tower, sample);
     if (!ignores_padding && sensitivity.to_newest_view > kNoise) return Refuse(kSeesPadding, other.advice);
+    const bool other_mask = other.tower->ports().mask_input() != tower.ports().mask_input();
+    if (other_mask && effect > kClearly * (other_effect + kNoise) && sensitivity.to_newest_view > kNoise)
+      return Refuse("it reads what its mask marks as padding", other.advice);
     if (const std::string why = WhyBetter(own, sensitivity, other.denied); !why.empty()) {
       return Refuse(why, absl::StrCat(other.advice,
                                       ". If it was trained as it is fed now, export the trainer's own "
@@ -249,13 +291,13 @@ absl::Status CheckFeeding(const Tower& tower, const Path& graph, Sample sample) 
                   "ignore padding slots in every mean, attention and last-item look-up, or export it with a "
                   "fixed history length");
   }
-  if (distance > kTrainerTolerance) {
+  if (distance > tolerance) {
     return Refuse(differs,
                   "export both from one checkpoint, and check --padding-id and which input takes what");
   }
   if (IsStandard(tower.ports())) return absl::OkStatus();
   // Such a tower has just been seen to give what it gives with no padding at all.
-  if (tower.fixed_history() == 0 && tower.CanBatch()) return absl::OkStatus();
+  if (tower.fixed_history() == 0 && effect <= kNoise) return absl::OkStatus();
   if (!tower.ports().has_padding_id()) {
     ASSIGN_OR_RETURN(const bool known, PaddingIdIsKnown(tower, trainer, sample));
     if (!known) {

@@ -7,10 +7,12 @@
 #include <ranges>
 #include <set>
 
+#include "absl/strings/match.h"
 #include "base/parallel_try.h"
 #include "base/status.h"
 #include "commands/input/requests.h"
 #include "commands/publish/tower_feeding.h"
+#include "commands/publish/tower_identity.h"
 #include "search/tower/complaints.h"
 #include "search/tower/ports.h"
 #include "search/tower/session.h"
@@ -26,7 +28,6 @@ constexpr size_t kMaxRequests = 20'000;
 // About what a busy gateway embeds at once.
 constexpr size_t kChunk = 128;
 constexpr size_t kProbes = 256;
-constexpr size_t kHeldOut = 4096;
 
 void CheckRun(const PublishOptions& options, const std::string& stamped, const std::string& of_index,
               Complaints& complaints) {
@@ -83,6 +84,28 @@ void FindViewFeatures(const TowerSession& session, std::span<const Request> samp
   }
 }
 
+// The sample must bear out what only an input's form suggests.
+void CheckWeightsInput(const PublishOptions& options, const TowerSession& session,
+                       const pb::TowerPorts& ports, std::span<const Request> sample, Complaints& complaints) {
+  if (!options.ports.weights_input().empty() || !session.Metadata("weights_input").empty()) return;
+  const bool weighted =
+      std::ranges::any_of(sample, [](const Request& one) { return !one.weights().empty(); });
+  const std::string& name = ports.weights_input();
+  if (!weighted && !name.empty() && !absl::StrContainsIgnoreCase(name, "weight")) {
+    complaints.Add(
+        "the histories have no weights, and no feature %1$s; add that feature, or if the input takes the "
+        "weights, "
+        "give --weights-input %1$s",
+        name);
+  } else if (weighted && name.empty() && session.inputs().contains("weights") &&
+             sample[0].features().contains("weights")) {
+    complaints.Add(
+        "the histories have both weights and a feature of that name; leave one out, or if the input weights "
+        "takes "
+        "the former, give --weights-input weights");
+  }
+}
+
 // Names the first line of `histories` that the tower fails on.
 absl::Status FindFailure(const Tower& tower, const Path& histories) {
   const auto check = [&](const Request& request) {
@@ -117,9 +140,11 @@ absl::StatusOr<double> EmbedAll(const Tower& tower, TowerTrial& trial) {
   return 1e6 * seconds / static_cast<double>(all.size());
 }
 
-// Whether the first requests get the same vectors alone as in `vectors`, or if that is empty, twice alone.
+// Whether the requests that have `vectors` get the same alone, or if none has, the first ones twice alone.
 bool Repeats(const Tower& tower, const std::vector<Request>& requests, std::span<const float> vectors) {
-  return ParallelTry(std::min(kProbes, requests.size()),
+  const size_t count =
+      vectors.empty() ? std::min(kProbes, requests.size()) : vectors.size() / tower.vectors() / tower.dim();
+  return ParallelTry(count,
                      [&](size_t i) {
                        ASSIGN_OR_RETURN(const std::vector<float> alone, tower.EmbedAlone(requests[i]));
                        std::vector<float> again;
@@ -182,30 +207,13 @@ void CheckBehaviour(const Tower& tower, const Path& graph, const TowerTrial& tri
         "other randomness");
   } else if (const absl::Status feeding = CheckFeeding(tower, graph, trial.requests); !feeding.ok()) {
     complaints.Add(feeding);
-  } else if (!KeepsUsersApart(tower, trial.requests)) {
+  } else if (!KeepsUsersApart(tower, trial.requests) ||
+             (tower.ports().batches() && !Repeats(tower, trial.requests, trial.vectors))) {
     complaints.Add(
         "its output depends on its neighbours in a batch; export it without batch statistics, or with a "
         "fixed "
         "batch size of 1");
   }
-}
-
-// A view of no or negative weight says nothing for its item.
-HeldOut HoldOutNewest(const Tower& tower, const std::vector<Request>& requests) {
-  std::vector<const Request*> users;
-  for (const Request& request : requests) {
-    const bool liked = request.weights().empty() || *request.weights().rbegin() > 0;
-    if (request.item_ids_size() > 1 && liked && users.size() < kHeldOut) users.push_back(&request);
-  }
-  std::vector<absl::StatusOr<std::vector<float>>> vectors(users.size());
-  ParallelFor(users.size(), [&](size_t i) { vectors[i] = tower.EmbedAlone(tower.WithoutNewest(*users[i])); });
-  HeldOut held_out;
-  for (size_t i = 0; i < users.size(); ++i) {
-    if (!vectors[i].ok()) continue;
-    held_out.views.push_back(*users[i]->item_ids().rbegin());
-    held_out.vectors.insert(held_out.vectors.end(), vectors[i]->begin(), vectors[i]->end());
-  }
-  return held_out;
 }
 
 // Returns the fault that keeps it from looking for further ones.
@@ -215,8 +223,7 @@ absl::Status Try(const PublishOptions& options, pb::Manifest& manifest, TowerTri
                    TowerSession::Open(options.tower, nullptr));
   manifest.set_tower_load_bytes(session->load_bytes());
   *manifest.mutable_tower_files() = session->files();
-  for (const pb::TowerWeights& weights : session->weights())
-    manifest.set_tower_blank_bytes(manifest.tower_blank_bytes() + weights.blank_bytes());
+  *manifest.mutable_tower_weights() = session->weights();
   CheckRun(options, session->Metadata("training_run"), manifest.index().training_run(), complaints);
   if (!session->not_finite().empty()) {
     complaints.Add("it has NaN or infinite weights in: %s; export a checkpoint from before training diverged",
@@ -225,6 +232,7 @@ absl::Status Try(const PublishOptions& options, pb::Manifest& manifest, TowerTri
   ASSIGN_OR_RETURN(trial.requests, ReadSample(options.histories));
   ASSIGN_OR_RETURN(*manifest.mutable_tower_ports(),
                    FindPorts(*session, options.ports, FeatureNames(trial.requests)));
+  CheckWeightsInput(options, *session, manifest.tower_ports(), trial.requests, complaints);
   FindViewFeatures(*session, trial.requests, *manifest.mutable_tower_ports());
   manifest.mutable_tower_ports()->set_batches(options.ports.batches());
   ASSIGN_OR_RETURN(std::unique_ptr<Tower> tower, Tower::Create(session, manifest.tower_ports()));
@@ -247,6 +255,7 @@ absl::Status Try(const PublishOptions& options, pb::Manifest& manifest, TowerTri
   CheckBehaviour(*tower, options.tower, trial, complaints);
 
   trial.held_out = HoldOutNewest(*tower, trial.requests);
+  manifest.set_tower_blank_bytes(BlankBytesOf(WeightsOf(*tower)));
   manifest.set_tower_cpu_us(*cpu_us);
   trial.tower = std::move(tower);
   return absl::OkStatus();

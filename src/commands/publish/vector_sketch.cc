@@ -11,35 +11,31 @@ namespace {
 
 constexpr int kBuckets = 4096;
 
-// SplitMix64. Sketches are stored, and absl::Hash differs from one process to the next.
-uint64_t Mix(uint64_t value) {
-  value += 0x9e3779b97f4a7c15;
-  value = (value ^ (value >> 30)) * 0xbf58476d1ce4e5b9;
-  value = (value ^ (value >> 27)) * 0x94d049bb133111eb;
-  return value ^ (value >> 31);
-}
-
 int BucketsOf(const pb::VectorSketch& sketch) {
   return std::min({sketch.sample_ids_size(), sketch.sample_hashes_size(), sketch.id_sums_size(),
                    sketch.item_sums_size()});
 }
 
-// A vector's sum with fixed random signs. Values that have lost their last bits were rounded to a narrower
-// type, and the sum is then off by about 0.2 of that type's step times the length.
-void SetShadow(std::span<const float> vector, int bucket, pb::VectorSketch& sketch) {
+// How far rounding may have moved a vector. Values that have lost their last bits were rounded to a narrower
+// type, and it is then off by about 0.2 of that type's step times the length.
+double BlurOf(std::span<const float> vector) {
   constexpr int kBitsOfBfloat16 = 7;
   constexpr int kMostBits = 16;  // a model gives the later ones otherwise in another batch
   uint32_t used = 0;
-  double shadow = 0;
   double squares = 0;
-  for (uint64_t axis = 0; const float value : vector) {
+  for (const float value : vector) {
     used |= std::bit_cast<uint32_t>(value);
-    shadow += Mix(axis++) % 2 == 0 ? value : -value;
     squares += double{value} * value;
   }
-  const int bits = std::clamp(23 - std::countr_zero(used), kBitsOfBfloat16, kMostBits);
+  return std::ldexp(std::sqrt(squares), -std::clamp(23 - std::countr_zero(used), kBitsOfBfloat16, kMostBits));
+}
+
+// A vector's sum with fixed random signs.
+void SetShadow(std::span<const float> vector, int bucket, pb::VectorSketch& sketch) {
+  double shadow = 0;
+  for (uint64_t axis = 0; const float value : vector) shadow += Mix(axis++) % 2 == 0 ? value : -value;
   sketch.set_sample_shadows(bucket, static_cast<float>(shadow));
-  sketch.set_sample_blurs(bucket, static_cast<float>(std::ldexp(std::sqrt(squares), -bits)));
+  sketch.set_sample_blurs(bucket, static_cast<float>(BlurOf(vector)));
 }
 
 bool SameSample(const pb::VectorSketch& a, const pb::VectorSketch& b, int i) {
@@ -99,19 +95,29 @@ bool Disagree(const pb::VectorSketch& a, const pb::VectorSketch& b) {
   return false;
 }
 
-std::optional<double> UnchangedShare(const pb::VectorSketch& a, const pb::VectorSketch& b,
-                                     const absl::flat_hash_set<int64_t>* among) {
-  constexpr int kLeastInCommon = 16;
-  int common = 0;
-  int unchanged = 0;
+std::vector<RowChange> CompareSamples(const pb::VectorSketch& a, const pb::VectorSketch& b) {
+  std::vector<RowChange> rows;
   for (int i = 0; i < std::min(BucketsOf(a), BucketsOf(b)); ++i) {
     if (a.sample_hashes(i) == 0 || b.sample_hashes(i) == 0 || a.sample_ids(i) != b.sample_ids(i)) continue;
-    if (among != nullptr && !among->contains(a.sample_ids(i))) continue;
-    ++common;
-    unchanged += SameSample(a, b, i);
+    const bool identical = a.sample_hashes(i) == b.sample_hashes(i);
+    if (identical && i < b.sample_blurs_size() && b.sample_blurs(i) == 0) continue;
+    rows.push_back({a.sample_ids(i), true, identical, SameSample(a, b, i)});
   }
-  if (common < kLeastInCommon) return std::nullopt;
-  return static_cast<double>(unchanged) / common;
+  return rows;
+}
+
+bool SameButForRounding(std::span<const float> a, std::span<const float> b) {
+  if (a.size() != b.size()) return false;
+  double squares = 0;
+  for (size_t i = 0; i < a.size(); ++i) squares += std::pow(double{a[i]} - b[i], 2);
+  return std::sqrt(squares) <= std::max(BlurOf(a), BlurOf(b));
+}
+
+uint64_t Mix(uint64_t value) {
+  value += 0x9e3779b97f4a7c15;
+  value = (value ^ (value >> 30)) * 0xbf58476d1ce4e5b9;
+  value = (value ^ (value >> 27)) * 0x94d049bb133111eb;
+  return value ^ (value >> 31);
 }
 
 }  // namespace genpin

@@ -5,11 +5,9 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <span>
 #include <vector>
 
-#include "absl/container/flat_hash_set.h"
 #include "genpin/internal/publishing.pb.h"
 
 namespace genpin {
@@ -31,9 +29,21 @@ class VectorSketcher {
 // Whether the sketches show an id that has different vectors in the two catalogs.
 bool Disagree(const pb::VectorSketch& a, const pb::VectorSketch& b);
 
-// Estimates the share of the ids in both catalogs that have the same vector in both, but for rounding.
-// Nothing if they have too few in common to tell.
-std::optional<double> UnchangedShare(const pb::VectorSketch& a, const pb::VectorSketch& b,
-                                     const absl::flat_hash_set<int64_t>* among = nullptr);
+// An item that two catalogs have.
+struct RowChange {
+  int64_t id;
+  bool drawn;      // by chance, and not for being watched
+  bool identical;  // its vector, in the two
+  bool same;       // but for rounding
+};
+
+// The ids that both have sampled, but for those that are zeros in both.
+std::vector<RowChange> CompareSamples(const pb::VectorSketch& a, const pb::VectorSketch& b);
+
+// Whether the one may be the other in a narrower type.
+bool SameButForRounding(std::span<const float> a, std::span<const float> b);
+
+// SplitMix64. Sketches are stored, and absl::Hash differs from one process to the next.
+uint64_t Mix(uint64_t value);
 
 }  // namespace genpin

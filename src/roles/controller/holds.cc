@@ -125,6 +125,7 @@ Profile ProfileOf(const pb::Manifest& manifest) {
           .items = manifest.index().items(),
           .replica_work = manifest.calibration().replica_work(),
           .quality = manifest.quality(),
+          .judgement = manifest.judgement(),
           .tower_bytes = tower_bytes,
           .zeros = {manifest.index().zero_rows(), manifest.tower_blank_bytes()}};
 }
@@ -164,7 +165,12 @@ std::string LooksUnwritten(const Profiles& profiles) {
   return absl::StrCat("has ", absl::StrJoin(found, ", and "), ", as when an export did not finish");
 }
 
+std::string IsDoubted(const Profiles& profiles) {
+  return absl::StrJoin(profiles.staged.judgement.doubts(), ", and ");
+}
+
 std::string AnswersWorse(const Profiles& profiles) {
+  if (profiles.staged.judgement.compared()) return "";
   const pb::AnswerQuality& serving = profiles.serving.quality;
   const pb::AnswerQuality& staged = profiles.staged.quality;
   if (SharedCatalog(serving, staged) < kLeastSharedCatalog) return "";

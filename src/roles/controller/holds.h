@@ -24,6 +24,7 @@ struct Profile {
   uint64_t items = 0;
   double replica_work = 0;  // counted, where `replica_us` is timed; 0 if unknown
   pb::AnswerQuality quality;
+  pb::Judgement judgement;
   uint64_t tower_bytes = 0;
   struct Zeros {
     pb::ZeroRows of_items;
@@ -47,6 +48,8 @@ Profile ProfileOf(const pb::Manifest& manifest);
 // ...".
 std::string LosesCatalog(const Profiles& profiles);
 std::string LooksUnwritten(const Profiles& profiles);
+std::string IsDoubted(const Profiles& profiles);
+// Only for a generation that its publisher could not compare with the serving one. Each has its own sample.
 std::string AnswersWorse(const Profiles& profiles);
 std::string WasRolledBack(const pb::Record& record);
 std::string RefusesMore(const pb::TrialReport& trial);

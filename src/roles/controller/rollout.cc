@@ -112,8 +112,10 @@ std::vector<Objection> Objections(const Candidate& it, const pb::TrialReport& tr
   std::vector<Objection> found;
   if (it.is_judged()) found = Comparisons(it, trial);
   // Half an export is held even as a first generation.
-  if (!StagedIsRollback(it.record))
+  if (!StagedIsRollback(it.record)) {
     found.push_back({objection::kQuality, LooksUnwritten(*it.memory.profiles)});
+    found.push_back({objection::kQuality, IsDoubted(*it.memory.profiles)});
+  }
   std::erase_if(found,
                 [&](const Objection& one) { return one.text.empty() || IsAccepted(it.record, one.name); });
   return found;

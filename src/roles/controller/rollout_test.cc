@@ -522,6 +522,15 @@ TEST_F(Rollout, HoldsAGenerationThatAnswersFarWorseUnlessItIsARollback) {
   EXPECT_THAT(Advance(), HasSubstr("committed generation 4"));
 }
 
+TEST_F(Rollout, GoesByThePublishersComparisonWhereThereIsOne) {
+  profiles = {Answering(4000, {3600, 2000}, 0.05), Answering(4000, {3500, 1000}, 0.05)};
+  profiles.staged.judgement.set_compared(true);
+  profiles.staged.judgement.add_doubts("is odd");
+  StageReady(2);
+  record.set_cost_accepted(true);
+  EXPECT_THAT(Advance(), EndsWith(Held("quality", "is odd")));
+}
+
 TEST(Quality, OnlyAClearLossOnALikeCatalogCounts) {
   const Profile sound = Answering(4000, {3600, 2000}, 0.05);
   const Profile unmeasured = {.items = 1000};

@@ -31,19 +31,6 @@ constexpr size_t kMostLists = 4096;
 // Zero rows that are meant lie scattered, and those that a job left unwritten lie together.
 constexpr ptrdiff_t kShortestStretch = 32;
 
-pb::ZeroRows CountZeroRows(std::span<const uint8_t> is_zero) {
-  pb::ZeroRows zeros;
-  for (auto end = is_zero.begin(); end != is_zero.end();) {
-    const auto first = std::find(end, is_zero.end(), 1);
-    end = std::find(first, is_zero.end(), 0);
-    zeros.set_count(zeros.count() + (end - first));
-    if (end - first < kShortestStretch) continue;
-    if (zeros.in_stretches() == 0) zeros.set_first_stretch(first - is_zero.begin());
-    zeros.set_in_stretches(zeros.in_stretches() + (end - first));
-  }
-  return zeros;
-}
-
 // Longer than for rows, since single values are often zero.
 constexpr Eigen::Index kColumnStretch = 128;
 
@@ -224,6 +211,19 @@ class Builder {
 };
 
 }  // namespace
+
+pb::ZeroRows CountZeroRows(std::span<const uint8_t> is_zero) {
+  pb::ZeroRows zeros;
+  for (auto end = is_zero.begin(); end != is_zero.end();) {
+    const auto first = std::find(end, is_zero.end(), 1);
+    end = std::find(first, is_zero.end(), 0);
+    zeros.set_count(zeros.count() + (end - first));
+    if (end - first < kShortestStretch) continue;
+    if (zeros.in_stretches() == 0) zeros.set_first_stretch(first - is_zero.begin());
+    zeros.set_in_stretches(zeros.in_stretches() + (end - first));
+  }
+  return zeros;
+}
 
 absl::StatusOr<std::vector<uint16_t>> BuildIndex(const ItemSource& items, const BuildOptions& options,
                                                  const Path& directory, const Progress& progress) {

@@ -10,6 +10,7 @@
 #include "base/environment.h"
 #include "base/file.h"
 #include "base/progress.h"
+#include "genpin/internal/index.pb.h"
 
 namespace genpin {
 
@@ -37,6 +38,9 @@ struct BuildOptions {
   // Lists, the map and thresholds follow from the sample, and must know nothing of that seed.
   uint64_t sample_seed = RealEnvironment().Random();
 };
+
+// Of the input's rows, in its order.
+pb::ZeroRows CountZeroRows(std::span<const uint8_t> is_zero);
 
 // Writes into `directory`, which exists and is empty. Returns each row's shard.
 absl::StatusOr<std::vector<uint16_t>> BuildIndex(const ItemSource& items, const BuildOptions& options,

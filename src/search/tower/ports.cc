@@ -1,5 +1,7 @@
 #include "search/tower/ports.h"
 
+#include <re2/re2.h>
+
 #include <array>
 
 #include "absl/strings/match.h"
@@ -20,8 +22,15 @@ bool IsIndex(const Port& port) {
   return port.type == ONNX_TENSOR_ELEMENT_DATA_TYPE_INT64 || port.type == ONNX_TENSOR_ELEMENT_DATA_TYPE_INT32;
 }
 bool Says(std::string_view name, std::string_view word) { return absl::StrContainsIgnoreCase(name, word); }
+// Any other input may be a feature that the sample lacks.
 bool LooksLikeMask(std::string_view name, const Port& port) {
-  return IsWide(port) && (port.type == ONNX_TENSOR_ELEMENT_DATA_TYPE_BOOL || Says(name, "mask"));
+  const bool boolean = port.type == ONNX_TENSOR_ELEMENT_DATA_TYPE_BOOL;
+  return IsWide(port) && (Says(name, "mask") || (boolean && (Says(name, "valid") || Says(name, "pad"))));
+}
+bool LooksLikeLength(std::string_view name, const Port& /*port*/) {
+  static const LazyRE2 kUsual = {
+      "(?i)((.*_)?(seq|sequence|hist|history|input|src|valid|ids|x)_?)?len(gth)?s?"};
+  return RE2::FullMatch(name, *kUsual);
 }
 bool FitsMask(const Port& port) { return IsNumeric(port.type) && HasRank(port, 2); }
 
@@ -64,7 +73,7 @@ constexpr std::array kRoles = {
          }},
     Role{"length_input", "", false, "int64 or int32 [batch] or [batch, 1]",
          [](const Port& port) { return IsIndex(port) && port.shape.size() <= 2 && !IsWide(port); },
-         [](std::string_view name, const Port&) { return Says(name, "len"); }},
+         LooksLikeLength},
     Role{"output", "user_vector", true, "floats [batch, dim]",
          [](const Port& port) { return IsFloat(port.type) && (HasRank(port, 2) || HasRank(port, 3)); },
          [](std::string_view, const Port&) { return true; }},
@@ -133,6 +142,7 @@ class Finder {
     PortsByName choices;
     for (const auto& [name, port] : PortsFor(role)) {
       if (!role.is_output() && InputRoles(name) > 0) continue;
+      if (!role.required && features_.contains(name)) continue;
       if (name == role.standard_name && port.type != ONNX_TENSOR_ELEMENT_DATA_TYPE_BOOL)
         return role.Set(ports_, name);
       const bool free = role.is_output() || (!features_.contains(name) && AlongHistory(port));

@@ -214,8 +214,7 @@ absl::StatusOr<std::vector<float>> Tower::EmbedAlone(const v1::CandidatesRequest
                                                      size_t padding) const {
   std::vector<float> vectors(vectors_ * dim_);
   const v1::CandidatesRequest* const one = &request;
-  RETURN_IF_ERROR(
-      Embed({&one, 1}, fixed_history() == 0 && CanBatch() ? padding : 0, kLongestRun, vectors)[0]);
+  RETURN_IF_ERROR(Embed({&one, 1}, fixed_history() == 0 ? padding : 0, kLongestRun, vectors)[0]);
   return vectors;
 }
 

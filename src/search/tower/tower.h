@@ -65,7 +65,7 @@ class Tower {
   // crashes on it, gives a vector that is not finite, or takes too much time or memory.
   std::vector<absl::Status> Embed(Requests requests, std::span<float> vectors) const;
 
-  // The vectors of one request, with `padding` further empty slots if a batch could ever add any.
+  // The vectors of one request, with `padding` further empty slots unless its length is fixed.
   absl::StatusOr<std::vector<float>> EmbedAlone(const v1::CandidatesRequest& request,
                                                 size_t padding = 0) const;
   // Whether it gives a manifest's known answer. It fails if the run could not tell.

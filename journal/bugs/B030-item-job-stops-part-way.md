@@ -1,0 +1,22 @@
+# B30: an item job that stopped part of the way served a catalog of two runs
+
+**Found by** a model reading the project's records.
+
+**How it showed**. A job overwrote the last run's vectors in place, and died at 60%. `publish` printed the share, and the
+generation served.
+
+**Cause**. Only the share of unchanged rows was judged, and sound sparse training leaves up to 99.4% unchanged.
+
+**Fix**. `publish` looks at where the unchanged rows lie, and who watches them. `item_shards.npy` gives the input's order, as
+items keep theirs within a shard. It refuses an unchanged stretch with over 15% of the sample's newest views. In 70 sound steps of
+ten real models, which a tester measured, the longest had at most 5.6% of the watched rows from 1,000 events on, and a job that
+stopped by 80% left at least 20.6%. If most rows moved, it also refuses a single stretch of any size with 16 watched items, and
+scattered rows that are watched about as much as any, as a dead worker leaves them.
+
+**Test**. `test_an_export_of_two_runs_is_refused`, which failed before.
+
+**Cost**. A team that really freezes part of its watched catalog needs `--frozen-item-tower`.
+
+**What failed**. The share of unchanged rows does not separate (sound 0 to 0.994, broken 0.2 to 1), nor does the hit rate (0.97 to
+1.03 for both). What still passes: old rows that fewer than 16 of the sample's newest views touch, and, after sparse training, a
+gap with under 15% of them or scattered rows. Nothing in the export tells those from rows that training left alone.

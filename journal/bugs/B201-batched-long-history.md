@@ -1,0 +1,18 @@
+# B201: with `--batch-users`, a long history's vector depended on its neighbour's length
+
+**Found by** a model testing the clients and connectors.
+
+**How it showed**. A tower read its last 256 slots. Padding pushed views out of them, and 60 of 100 heavy users got wrong vectors.
+
+**Cause**. `publish` padded only 256 random requests, and long histories are rare.
+
+**Fix**. With that flag it also pads made-up histories of 64 to 8,000 views, and compares every sample user's batched vector with
+the lone one.
+
+**Test**. `test_batches_are_refused_if_padding_pushes_a_long_history_out` and
+`test_batches_are_refused_if_any_one_sample_user_shows_that_they_mix`, which failed before.
+
+**Cost**. With the flag, the sample is run twice.
+
+**What failed**. A graph that mixes users only for a value that no sample has still passes. The flag stays the operator's word for
+that.

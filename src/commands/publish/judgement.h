@@ -1,0 +1,14 @@
+// Whether an export is fit to replace the serving generation, by what both make of the same requests. No I/O.
+#pragma once
+
+#include "commands/publish/quality.h"
+#include "genpin/internal/manifest.pb.h"
+
+namespace genpin {
+
+// Both were appraised by `plan`. `serving` is null if nothing serves, or if its files are lost, and `before`
+// is its own judgement.
+pb::Judgement Judge(const Appraisal& fresh, const Appraisal* serving, const pb::Judgement& before,
+                    const ExcerptPlan& plan);
+
+}  // namespace genpin

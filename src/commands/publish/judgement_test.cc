@@ -1,0 +1,72 @@
+#include "commands/publish/judgement.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+namespace genpin {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr int kItems = 1000;
+
+// Of so many users, the first `hits` get their next view. Each has the vector `user`.
+Appraisal Hitting(int users, int hits, const std::vector<float>& user = {1, 0}) {
+  Appraisal it;
+  it.catalog.items = kItems;
+  for (int i = 0; i < users; ++i) {
+    it.held_out.views.push_back(i % kItems);
+    it.held_out.users.push_back(user);
+    it.ranks.push_back(i < hits ? 100 : 900);
+  }
+  return it;
+}
+
+pb::Judgement Against(const Appraisal& serving, const Appraisal& fresh, const pb::Judgement& before = {}) {
+  return Judge(fresh, &serving, before, ExcerptPlan(kItems));
+}
+
+TEST(Judgement, AWarmStartMayLoseFewerHitsThanTrainingAnew) {
+  const Appraisal serving = Hitting(4000, 2000);
+  EXPECT_THAT(Against(serving, Hitting(4000, 1900)).doubts(), IsEmpty());
+  EXPECT_THAT(Against(serving, Hitting(4000, 1800)).doubts(),
+              ElementsAre(HasSubstr("45.0% of sample users")));
+  EXPECT_THAT(Against(serving, Hitting(4000, 1800, {0, 1})).doubts(), IsEmpty());
+  EXPECT_THAT(Against(serving, Hitting(4000, 1500, {0, 1})).doubts(), ElementsAre(HasSubstr("best 200")));
+}
+
+TEST(Judgement, ASmallSampleShowsALargeLossAndNoSmallOne) {
+  EXPECT_THAT(Against(Hitting(100, 50), Hitting(100, 43)).doubts(), IsEmpty());
+  EXPECT_THAT(Against(Hitting(100, 50), Hitting(100, 35)).doubts(), ElementsAre(HasSubstr("best 200")));
+}
+
+TEST(Judgement, ASlowDeclineIsHeldOnce) {
+  pb::Judgement last;
+  int hits = 4000;
+  int steps = 0;
+  for (; last.doubts().empty() && steps < 20; ++steps) {
+    const Appraisal serving = Hitting(4000, hits);
+    hits = hits * 95 / 100;
+    last = Against(serving, Hitting(4000, hits), last);
+  }
+  EXPECT_THAT(last.doubts(), ElementsAre(HasSubstr("in all")));
+  EXPECT_EQ(steps, 7);
+  EXPECT_THAT(Against(Hitting(4000, hits), Hitting(4000, hits), last).doubts(), IsEmpty());
+}
+
+TEST(Judgement, RowsMayTurnIfTheirViewersGainByIt) {
+  Appraisal untrained = Hitting(4000, 4000);
+  Appraisal trained = untrained;
+  for (int id = 0; id < kItems; ++id) {
+    trained.catalog.rows[id] = {1, 0};
+    untrained.catalog.rows[id] = id < 30 ? std::vector<float>{0, 1} : std::vector<float>{1, 0};
+  }
+  for (int i = 0; i < 4000; ++i) untrained.ranks[i] = i % kItems < 30 ? 500 : 100;
+  EXPECT_THAT(Against(untrained, trained).doubts(), IsEmpty());
+  EXPECT_THAT(Against(trained, untrained).doubts(), ElementsAre(HasSubstr("3.0% of their common items")));
+}
+
+}  // namespace
+}  // namespace genpin

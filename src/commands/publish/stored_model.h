@@ -1,0 +1,24 @@
+// The tower and the items of a generation that was published earlier, read back from the store.
+#pragma once
+
+#include <memory>
+
+#include "absl/functional/function_ref.h"
+#include "absl/status/statusor.h"
+#include "base/progress.h"
+#include "genpin/internal/manifest.pb.h"
+#include "rollout/record/store_layout.h"
+#include "search/format/items.h"
+#include "search/tower/tower.h"
+
+namespace genpin {
+
+// Both fail as IsLost also on what this release cannot read.
+absl::StatusOr<std::unique_ptr<Tower>> LoadStoredTower(const StoreLayout& catalog,
+                                                       const pb::Manifest& manifest);
+
+// Calls `visit` from a few threads. Only the shards that they are at lie in the temporary directory.
+absl::Status ForEachStoredShard(const StoreLayout& catalog, const pb::IndexDescription& index,
+                                const Progress& progress, absl::FunctionRef<void(const Items&)> visit);
+
+}  // namespace genpin

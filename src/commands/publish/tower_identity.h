@@ -1,0 +1,28 @@
+// Tells one checkpoint's tower from another's. Its files cannot, since the run's name is in them, and a few
+// answers cannot, since training may move only the rows of watched items.
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "genpin/internal/manifest.pb.h"
+#include "search/tower/tower.h"
+
+namespace genpin {
+
+// Of a tower that was opened as an export.
+std::vector<pb::TowerWeights> WeightsOf(const Tower& tower);
+uint64_t BlankBytesOf(std::span<const pb::TowerWeights> weights);
+
+// Whether the two may be one tensor at two times. A table grows with the catalog.
+bool HaveLikeRows(const pb::TowerWeights& a, const pb::TowerWeights& b);
+
+// Whether a tensor of the one has other values in the other. One that was only added, dropped or recast
+// does not count.
+bool IsRetrained(std::span<const pb::TowerWeights> before, std::span<const pb::TowerWeights> after);
+
+// The same for the same tensors, in any order and under any names.
+std::string WeightsDigest(std::span<const pb::TowerWeights> weights);
+
+}  // namespace genpin

@@ -1,0 +1,202 @@
+"""An export is compared with earlier runs, and with the serving generation on the same requests."""
+
+import json
+import shutil
+import uuid
+
+import numpy as np
+import pytest
+import towers
+from test_cutover import hold
+from test_one_run import publish
+from test_stored_formats import ARCHIVES, unpack
+from towers import DIM, TOPIC, history_inputs, tower
+
+from harness.cluster import local_cluster
+from harness.export import Export
+
+# More than a sketch or an excerpt holds, and in topics of 50. Nearly all views go to the newest 500.
+ITEMS, HOT = 40_000, 500
+
+
+def noise(seed, rows=ITEMS):
+    return (np.random.default_rng(seed).standard_normal((rows, DIM)) / 8).astype(np.float32)
+
+
+FIRST = noise(0, ITEMS // TOPIC).repeat(TOPIC, 0) + noise(1)
+DENSE = FIRST + noise(2) / 10
+PLACES = np.arange(ITEMS)[:, None]
+SPARSE = np.where((PLACES >= ITEMS - HOT) & (PLACES % 5 == 0), DENSE, FIRST)
+HOURS = noise(3, 24)
+
+
+def sample(first=0, surprises=0.0):
+    """Users of one topic each, among the items from `first` on."""
+    rng = np.random.default_rng(1)
+    for user in range(2000):
+        topic = rng.integers(first // TOPIC, ITEMS // TOPIC)
+        views = topic * TOPIC + rng.choice(TOPIC, 8, replace=False)
+        if rng.random() < surprises:
+            views[-1] = rng.integers(ITEMS)
+        yield {"item_ids": views.tolist(), "features": {"hour": {"ints": [user % 24]}}}
+
+
+ALL = list(sample())
+RECENT = [
+    request | {"item_ids": [item // 5 * 5 for item in request["item_ids"]]} for request in sample(ITEMS - HOT)
+]
+
+
+def write(directory, table, vectors, requests=ALL, hours=HOURS, run=None):
+    run = run or uuid.uuid4().hex
+    body = "mood = Gather(hours, hour) user_vector = Add(pooled, mood)"
+    inputs = history_inputs() + ", int64[batch] hour"
+    model = tower(body, inputs, run=run, table=table, rows=np.int64(ITEMS), hours=hours)
+    export = towers.write_export(directory, model, requests, run)
+    np.save(export.vectors, vectors)
+    np.save(export.ids, np.arange(len(vectors)))
+    return export
+
+
+def changed(rows, where, values):
+    rows = rows.copy()
+    rows[where] = values[where] if np.shape(values) == rows.shape else values
+    return rows
+
+
+@pytest.fixture(scope="module")
+def shared(tmp_path_factory):
+    """Serves the run "first", whatever the tests do."""
+    with local_cluster(tmp_path_factory.mktemp("cluster"), 2, 1) as cluster:
+        cluster.publish(write(tmp_path_factory.mktemp("first"), FIRST, FIRST, run="first"))
+        yield cluster
+
+
+TURN = np.linalg.qr(noise(4, DIM))[0]
+SOUND = {
+    "warm": lambda path: write(path, DENSE, DENSE),
+    "cold": lambda path: write(path, DENSE @ TURN, DENSE @ TURN, hours=HOURS @ TURN),
+    "a harder sample": lambda path: write(path, DENSE, DENSE, list(sample(surprises=0.45))),
+    "sparse": lambda path: write(path, SPARSE, SPARSE, RECENT),
+    "sparse items, dense tower": lambda path: write(path, DENSE, SPARSE, RECENT),
+    "sparse tower, dense items": lambda path: write(path, SPARSE, DENSE, RECENT),
+}
+
+
+@pytest.mark.parametrize("name", SOUND)
+def test_sound_retraining_passes_without_a_flag(shared, tmp_path, name):
+    done = publish(shared, SOUND[name](tmp_path), "--dry-run")
+    assert done.returncode == 0 and "with the serving generation" in done.stderr, done.stderr
+    assert "held" not in done.stderr and "are those of" not in done.stderr
+
+
+def test_a_harder_sample_holds_nothing(start_cluster, tmp_path):
+    cluster = start_cluster(2, 1)
+    cluster.publish(write(tmp_path / "easy", FIRST, FIRST))
+    assert publish(cluster, SOUND["a harder sample"](tmp_path), "--leave-held").returncode == 0
+
+
+MIXED = {
+    "late items, sparse tower": (SPARSE, FIRST, RECENT),
+    "late tower, sparse items": (FIRST, SPARSE, RECENT),
+    "stopped at 60%": (DENSE, changed(DENSE, slice(24_000, None), FIRST), ALL),
+    "stopped at 97%": (DENSE, changed(DENSE, slice(38_800, None), FIRST), ALL),
+    "one worker of 8 died": (DENSE, changed(DENSE, slice(0, None, 8), FIRST), ALL),
+    "sparse, and stopped": (SPARSE, changed(SPARSE, slice(ITEMS - HOT // 2, None), FIRST), RECENT),
+}
+
+
+@pytest.mark.parametrize("name", MIXED)
+def test_an_export_of_two_runs_is_refused(shared, tmp_path, name):
+    export = write(tmp_path, *MIXED[name])
+    flag = "--frozen-user-tower" if name.startswith("late tower") else "--frozen-item-tower"
+    refused = publish(shared, export, "--dry-run")
+    assert refused.returncode == 1 and '"first"' in refused.stderr and flag in refused.stderr
+    assert publish(shared, export, "--dry-run", flag).returncode == 0
+
+
+def test_a_stretch_is_one_of_the_file_and_not_of_the_ids(shared, tmp_path):
+    ids = np.random.default_rng(3).permutation(ITEMS)
+    export = write(tmp_path, SPARSE, changed(SPARSE[ids], slice(ITEMS // 2, None), FIRST[ids]), RECENT)
+    np.save(export.ids, ids)
+    assert "of the sample's newest views" in publish(shared, export, "--dry-run").stderr
+
+
+END = slice(ITEMS - 1500, None)
+BROKEN = {
+    "lacks the next view": lambda path: write(path, DENSE, DENSE[: ITEMS - HOT // 4], RECENT),
+    "unrelated to the serving ones": lambda path: write(path, DENSE, changed(DENSE, END, noise(8))),
+    "not written to its end": lambda path: write(path, changed(DENSE, END, noise(8)), DENSE),
+    "times as long": lambda path: write(path, DENSE, changed(DENSE, slice(-5, None), 100 * DENSE)),
+    "a tensor of 24 rows": lambda path: write(path, DENSE, DENSE, hours=changed(HOURS, slice(12, None), 0)),
+    "among its best": lambda path: write(path, DENSE @ TURN, (DENSE + 2 * noise(8)) @ TURN),
+}
+
+
+@pytest.mark.parametrize("reason", BROKEN)
+def test_a_broken_export_is_held(shared, tmp_path, reason):
+    assert publish(shared, BROKEN[reason](tmp_path), "--no-wait", "--accept-cost").returncode == 0
+    assert reason in hold(shared) and "--for quality`" in hold(shared)
+
+
+def test_garbage_rows_hold_a_first_generation(start_cluster, tmp_path):
+    cluster = start_cluster(2, 1)
+    cluster.publish(write(tmp_path, FIRST, changed(FIRST, slice(-5, None), 1e4 * FIRST)), "--no-wait")
+    assert "times as long" in hold(cluster)
+
+
+def test_a_mended_tower_may_come_with_the_same_vectors(start_cluster, tmp_path):
+    cluster = start_cluster(2, 1)
+    cluster.publish(write(tmp_path / "half", changed(FIRST, END, 0), FIRST), "--no-wait")
+    assert "zeros" in hold(cluster)
+    cluster.run("abort")
+    assert publish(cluster, write(tmp_path / "mended", FIRST, FIRST), "--leave-held").returncode == 0
+
+
+@pytest.mark.parametrize("rows", [1, -1, 2])
+def test_ids_that_are_out_of_step_are_refused_though_neighbours_are_alike(shared, tmp_path, rows):
+    """Topics are dealt out in turn, and items of one day have something in common."""
+    rng = np.random.default_rng(2)
+    topics, days = np.arange(ITEMS) % 20, np.arange(ITEMS) // 200
+    vectors = noise(5, 20)[topics] + noise(6, 200)[days] + noise(8) / 2
+    requests = [
+        request
+        | {
+            "item_ids": (
+                request["item_ids"][0] // 200 * 200 + rng.integers(20) + 20 * rng.permutation(6)
+            ).tolist()
+        }
+        for request in ALL
+    ]
+    refused = publish(
+        shared, write(tmp_path / "shifted", vectors, np.roll(vectors, rows, 0), requests), "--dry-run"
+    )
+    assert refused.returncode == 1 and f"with the vectors {abs(rows)} row" in refused.stderr
+    assert publish(shared, write(tmp_path / "sound", vectors, vectors, requests), "--dry-run").returncode == 0
+
+
+@pytest.mark.parametrize("archive", ARCHIVES, ids=lambda path: path.name)
+def test_the_vectors_of_a_run_that_an_earlier_release_published_are_known(tmp_path, archive):
+    earlier = Export(unpack(archive, tmp_path) / "export")
+    shutil.copytree(tmp_path / "store", tmp_path / "cluster/store")
+    vectors = np.load(earlier.vectors)
+    late = towers.write_export(
+        tmp_path / "late", tower(run="late", table=vectors + noise(7, len(vectors)) / 10), run="late"
+    )
+    np.save(late.vectors, vectors.astype(np.float16))
+    with local_cluster(tmp_path / "cluster", 2, 1) as cluster:
+        assert (
+            f'item vectors of training run "{earlier.training_run}"'
+            in publish(cluster, late, "--dry-run").stderr
+        )
+
+
+def test_zeros_are_counted_in_an_index_whose_build_did_not(start_cluster, tmp_path):
+    cluster = start_cluster(2, 1)
+    export = write(tmp_path, FIRST, changed(FIRST, slice(-500, None), 0))
+    path = cluster.index(export) / "index.json"
+    description = json.loads(path.read_text())
+    del description["zero_rows"]
+    path.write_text(json.dumps(description))
+    cluster.publish(export, "--no-wait")
+    assert f"500 of its {ITEMS} items, with a stretch from row {ITEMS - 500}" in hold(cluster)

@@ -1,0 +1,99 @@
+"""`index build` pairs each vector with its own id, and misses no part."""
+
+import os
+import subprocess
+import time
+
+import numpy as np
+import pytest
+from test_input import IDS, ROWS, SPARK_PART, TABLE, VECTORS, build, digest, refusal, tree
+
+from harness import program
+
+WHOLE = digest(IDS, VECTORS)
+
+
+def parts(name, count, table=TABLE):
+    rows = ROWS // count
+    return {name.format(number): table.slice(number * rows, rows) for number in range(count)}
+
+
+def spark(number):
+    return SPARK_PART.replace("00000", number)
+
+
+def test_equal_parts_are_paired_only_if_their_names_sort_alike(tmp_path):
+    ids = tree(tmp_path / "ids", parts("part.{}.parquet", 20, TABLE.select(["id"])))
+    padded = tree(tmp_path / "padded", parts("part-{:05}.parquet", 20, TABLE.select(["v"])))
+    alike = tree(tmp_path / "alike", parts("vectors.{}.parquet", 20, TABLE.select(["v"])))
+    assert "different orders" in refusal(tmp_path, "--vectors", padded, "--ids", ids)
+    assert build(tmp_path, "--vectors", alike, "--ids", ids) == WHOLE
+
+
+@pytest.mark.parametrize("column", ["item_id", "id"])
+def test_ids_may_not_contradict_those_beside_the_vectors(tmp_path, column):
+    inputs = ["--vectors", tree(tmp_path / "items", {"a": TABLE.rename_columns([column, "v"])})]
+    inputs += ["--ids", tmp_path / "ids.npy"]
+    np.save(inputs[-1], np.concatenate([IDS[:100], IDS[:99:-1]]))
+    assert "row 100 has the id" in refusal(tmp_path, *inputs)
+    np.save(inputs[-1], IDS)
+    assert build(tmp_path, *inputs) == WHOLE
+
+
+def test_row_numbers_beside_the_vectors_contradict_no_ids(tmp_path):
+    items = tree(tmp_path / "items", {"a": TABLE.set_column(0, "id", [np.arange(ROWS)])})
+    np.save(tmp_path / "ids.npy", IDS)
+    assert build(tmp_path, "--vectors", items, "--ids", tmp_path / "ids.npy") == WHOLE
+
+
+@pytest.mark.parametrize(
+    "name, lost",
+    [(spark("{:05}"), 0), (spark("{:05}"), 3), ("part.{}.parquet", 5), ("items-{:05}-of-00008.parquet", 7)],
+)
+def test_a_part_that_is_lost_without_a_trace_but_its_number(tmp_path, name, lost):
+    items = tree(tmp_path / "items", parts(name, 8) | {"_SUCCESS": None})
+    (items / name.format(lost)).unlink()
+    assert "7 parts, but their numbers count 8" in refusal(tmp_path, "--vectors", items)
+    (items / "_ALL_PARTS").touch()
+    build(tmp_path, "--vectors", items)
+
+
+def test_tasks_of_uneven_size_may_have_written_nothing(tmp_path):
+    uneven = {spark("00000"): TABLE.slice(0, 100), spark("00002"): TABLE.slice(100), "_SUCCESS": None}
+    assert build(tmp_path, "--vectors", tree(tmp_path / "items", uneven)) == WHOLE
+
+
+@pytest.mark.parametrize(
+    "above, cause",
+    [
+        ("_temporary/0/task/day=2/b", "unfinished"),
+        ("_delta_log/0.json", "table's log"),
+        ("_temporary/0/task/day=3/b", None),
+    ],
+)
+def test_the_table_above_a_partition_is_heeded(tmp_path, above, cause):
+    table = tree(tmp_path / "table", {f"day=2/{SPARK_PART}": TABLE, "_SUCCESS": None, above: None})
+    if cause:
+        assert cause in refusal(tmp_path, "--vectors", table / "day=2")
+    else:
+        assert build(tmp_path, "--vectors", table / "day=2") == WHOLE
+
+
+def test_an_earlier_jobs_mark_finishes_no_partition(tmp_path):
+    table = tree(tmp_path / "table", {f"day=2/{SPARK_PART}": TABLE, "_SUCCESS": None})
+    os.utime(table / "_SUCCESS", (time.time() - 7200,) * 2)
+    assert "no _SUCCESS" in refusal(tmp_path, "--vectors", table / "day=2")
+
+
+def test_a_mount_point_is_refused_before_any_work(tmp_path):
+    volume = tmp_path / "volume"
+    volume.mkdir()
+    items = tree(tmp_path / "items", {"a": TABLE})
+    script = 'mount -t tmpfs none "$0" && exec "$@" --out "$0"'
+    command = [program.GENPIN, "index", "build", "--vectors", items, "--training-run", "run", "--shards", "2"]
+    if subprocess.run(["unshare", "-rm", "true"], check=False).returncode != 0:
+        pytest.skip("needs user namespaces")
+    done = subprocess.run(
+        ["unshare", "-rm", "sh", "-c", script, volume, *command], capture_output=True, text=True, check=False
+    )
+    assert done.returncode == 1 and "is a mount point" in done.stderr and "Read " not in done.stderr
