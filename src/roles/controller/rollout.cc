@@ -7,7 +7,6 @@
 
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
-#include "roles/controller/trial.h"
 #include "rollout/record/objections.h"
 #include "rollout/record/readiness.h"
 #include "rollout/record/upgrade.h"
@@ -181,28 +180,27 @@ std::optional<Step> AwaitEveryRelease(const Candidate& it) {
 std::optional<Step> FollowTrial(const Candidate& it, const std::optional<TrialStep>& next) {
   if (!next) return std::nullopt;
   if (const auto* text = std::get_if<std::string>(&*next)) return step::Wait{pb::WAIT_TRIAL, *text};
-  if (const auto* last = std::get_if<LastGateway>(&*next)) {
-    return WaitOrGoWithout(it, pb::WAIT_TRIAL, objection::kStoppedGateways,
-                           absl::StrCat("a second gateway, as ", last->stopped, " stopped during the trial"));
-  }
+  if (const auto* obstacle = std::get_if<Obstacle>(&*next))
+    return WaitOrGoWithout(it, pb::WAIT_COPIES, obstacle->objection, obstacle->what);
   pb::Record record = it.record;
   *record.mutable_trial() = std::get<pb::Trial>(*next);
   if (!record.trial().has_result()) return step::Rewrite{record};
-  return step::Rewrite{record, absl::StrCat("tried generation ", it.memory.id, " on ",
-                                            record.trial().result().requests(), " live requests")};
+  return step::Rewrite{record,
+                       absl::StrCat("tried generation ", it.memory.id, " on ",
+                                    record.trial().result().requests() - record.trial().result().unanswered(),
+                                    " live requests")};
 }
 
 // While the last replicas load, so that it seldom costs a slow rollback any time.
 std::optional<Step> TryRollback(const Candidate& it) {
   if (!it.is_judged() || !StagedIsRollback(it.record)) return std::nullopt;
-  return FollowTrial(it, NextRollbackTrialStep(it.record, it.nodes, it.is_overdue(),
-                                               it.now - it.memory.tried_since.value_or(it.now)));
+  return FollowTrial(it, NextRollbackTrialStep(it.record, it.nodes, it.is_overdue(), it.memory.trial.age()));
 }
 
 std::optional<Step> TryOnLiveTraffic(const Candidate& it) {
   if (!it.is_judged() || StagedIsRollback(it.record)) return std::nullopt;
   return FollowTrial(
-      it, NextTrialStep(it.record, it.nodes, it.now - it.memory.epoch_since,
+      it, NextTrialStep(it.record, it.nodes, it.memory.trial,
                         [&](const pb::TrialReport& trial) { return !Objections(it, trial).empty(); }));
 }
 
@@ -264,7 +262,7 @@ void RolloutMemory::Observe(const pb::Record& record, const LiveNodes& nodes, In
   if (staged.id != record.staged().id()) staged = {.id = record.staged().id()};
   if (staged.id == 0) return;
   if (std::exchange(staged.epoch, record.epoch()) != record.epoch()) staged.epoch_since = now;
-  if (record.has_trial() && !staged.tried_since) staged.tried_since = now;
+  staged.trial.Observe(record, now);
   const LiveNodes usable = Dependable(nodes, record);
   const std::vector<Group> groups = GroupsOf(usable, record.config(), record.staged());
   if (!Lacking(groups, record.staged(), OneOfEach(groups)).empty()) {

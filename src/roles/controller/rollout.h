@@ -10,6 +10,7 @@
 
 #include "base/clock.h"
 #include "roles/controller/holds.h"
+#include "roles/controller/trial.h"
 #include "rollout/record/cluster_state.h"
 #include "rollout/record/record.h"
 #include "rollout/record/store_layout.h"
@@ -39,7 +40,7 @@ struct RolloutMemory {
     uint64_t epoch = 0;
     Instant epoch_since;
     std::optional<Instant> covered_since;
-    std::optional<Instant> tried_since;
+    TrialWatch trial;
     std::optional<Profiles> profiles;
     std::optional<Probe> probe;
     std::optional<Verdict> verdict;

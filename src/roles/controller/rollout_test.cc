@@ -408,7 +408,8 @@ TEST_F(Rollout, AcceptingOneObjectionLeavesTheTrialAndItsVerdict) {
   EXPECT_TRUE(AcceptStaged(record, {2, {"small"}}).ok());
   EXPECT_THAT(Advance(), HasSubstr(Held("refusals")));
   EXPECT_TRUE(AcceptStaged(record, {2, {"refusals"}}).ok());
-  EXPECT_EQ(Advance(), kCutover);
+  Tried("gb");
+  EXPECT_THAT(Advance(), EndsWith(kCutover));
 }
 
 TEST_F(Rollout, AcceptingTheCostAcceptsOnlyCostLatencyAndSize) {
@@ -553,6 +554,57 @@ TEST_F(Rollout, TriesOneGatewayAndThenAll) {
   EXPECT_FALSE(record.has_trial());
 }
 
+TEST_F(Rollout, AGatewayThatIsAnEpochBehindIsStillAsked) {
+  SetRate(1000);
+  StageReady(2);
+  Advance();
+  deaf = {"ga", "gb"};
+  record.set_epoch(1000);  // as for a takedown
+  memory.epoch = 1000;
+  Tried("ga");
+  EXPECT_THAT(Advance(), EndsWith("wait: gb to try generation 2 on live requests"));
+}
+
+TEST_F(Rollout, TheTrialGoesOnToAllOnceTheFirstOnesHoldIsAccepted) {
+  SetRate(2000);
+  StageReady(2);
+  Tried("ga", 1, 100);
+  EXPECT_THAT(Advance(), HasSubstr(Held("slow")));
+  EXPECT_TRUE(AcceptStaged(record, {}).ok());
+  EXPECT_THAT(Advance(), EndsWith("wait: gb to try generation 2 on live requests"));
+  Tried("gb").set_refused(200);
+  EXPECT_THAT(Advance(), HasSubstr(Held("refusals")));
+}
+
+TEST_F(Rollout, AGatewayThatHasJustBegunToServeIsNotKnownToBeIdle) {
+  nodes["ga"].set_just_ready(true);
+  StageReady(2);
+  EXPECT_EQ(Advance(), "wait: ga, which has just begun to serve, to show its traffic");
+  nodes["ga"].set_just_ready(false);
+  EXPECT_EQ(Advance(), kCutover);
+}
+
+TEST_F(Rollout, TheTrialGoesWithoutAGatewayThatCannotServe) {
+  SetRate(1000);
+  nodes["ga"].set_refusing(true);
+  StageReady(2);
+  Tried("gb");
+  EXPECT_THAT(Advance(), EndsWith(kCutover));
+}
+
+TEST_F(Rollout, AnOperatorCanEndTheWaitForAGatewaysReport) {
+  SetRate(1000);
+  StageReady(2);
+  Tried("ga");
+  EXPECT_THAT(Advance(), EndsWith("wait: gb to try generation 2 on live requests"));
+  now += 60s;
+  EXPECT_THAT(Advance(), EndsWith("wait: gb to try generation 2 on live requests, or `genpin accept 2 --for "
+                                  "silent-gateways` to go on without"));
+  EXPECT_EQ(std::get<step::Wait>(Next()).reason, pb::WAIT_COPIES);  // which counts as held
+  EXPECT_TRUE(AcceptStaged(record, {}).ok());
+  EXPECT_THAT(Advance(), EndsWith(kCutover));
+}
+
 TEST_F(Rollout, ARollbackUnderOverloadSoonLeavesASilentTrialAndAStraggler) {
   SetRate(1e6);
   profiles = ScanCosts(100, 150);
@@ -614,7 +666,9 @@ TEST_F(Rollout, HoldsATowerThatFitsButWhoseFewLongRunsDelayTheRest) {
   EXPECT_THAT(Advance(), HasSubstr("and the target is 40"));
   nodes["ga"].mutable_member()->set_cores(8);
   nodes["gb"].mutable_member()->set_cores(8);
-  EXPECT_EQ(Advance(), kCutover);
+  EXPECT_THAT(Advance(), EndsWith("wait: gb to try generation 2 on live requests"));
+  Tried("gb", 1, 100);
+  EXPECT_THAT(Advance(), EndsWith(kCutover));
 }
 
 TEST_F(Rollout, AGenerationThatStopsGatewaysNeverGetsTheLastOneAndIsHeld) {

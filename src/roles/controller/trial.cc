@@ -17,6 +17,10 @@ constexpr double kIdleRate = 1;
 constexpr int kMostTimesKept = 1024;
 // Longer than a lease, so that a gateway that has died is first seen as stopped.
 constexpr Duration kLongestEcho = 2 * keys::kNodeLease;
+// For the busiest gateway to show that it is in touch, which takes it a second or two.
+constexpr Duration kUsualEcho = std::chrono::seconds(3);
+// Three times what a gateway takes at most, unless a tower is very slow.
+constexpr Duration kLongestReport = std::chrono::seconds(60);
 // Gateways take a second. A rollback goes on without those that take much longer.
 constexpr Duration kLongestRollbackTrial = std::chrono::seconds(3);
 // One gateway may die of anything.
@@ -41,6 +45,9 @@ Group ServingGateways(const pb::Record& record, const LiveNodes& nodes) {
   std::erase_if(gateways, [&](const pb::NodeStatus* gateway) {
     return !IsReady(*gateway, record.floor()) || !gateway->member().has_release();
   });
+  // If all refuse, the trial waits for one that can answer.
+  if (!std::ranges::all_of(gateways, &pb::NodeStatus::refusing))
+    std::erase_if(gateways, [](const pb::NodeStatus* gateway) { return gateway->refusing(); });
   return gateways;
 }
 
@@ -61,6 +68,7 @@ std::vector<std::string> StillStopped(const pb::Trial& trial, const LiveNodes& n
 
 pb::Trial Asking(pb::Trial trial, const Group& gateways) {
   trial.clear_gateways();
+  trial.clear_asks_all();
   for (const pb::NodeStatus* node : gateways) {
     pb::Trial::Gateway& gateway = *trial.add_gateways();
     gateway.set_name(node->member().name());
@@ -82,6 +90,7 @@ pb::TrialReport Merge(const Group& gateways) {
     const pb::TrialReport& report = gateway->trial();
     all.set_generation(report.generation());
     all.set_requests(all.requests() + report.requests());
+    all.set_unanswered(all.unanswered() + report.unanswered());
     all.set_refused(all.refused() + report.refused());
     if (report.refused() > 0) all.set_refusal(report.refusal());
     AddTimes(report.serving(), most, *all.mutable_serving());
@@ -98,46 +107,91 @@ std::string ToTry(std::string_view who, const pb::Record& record) {
   return absl::StrCat(who, " to try generation ", record.staged().id(), " on live requests");
 }
 
-// A status outlives its gateway by a lease, and a cut may be one way. Neither echoes a new epoch.
-Group InTouch(Group gateways, const pb::Record& record) {
-  std::erase_if(gateways, [&](const pb::NodeStatus* gateway) { return gateway->epoch() != record.epoch(); });
+// Nothing if an operator has said not to wait any longer.
+std::optional<TrialStep> WaitFor(std::string_view who, const pb::Record& record, const TrialWatch& watch) {
+  if (watch.waited() < kLongestReport) return ToTry(who, record);
+  if (IsAccepted(record, objection::kSilentGateways)) return std::nullopt;
+  return Obstacle{objection::kSilentGateways, ToTry(who, record)};
+}
+
+Group InTouch(Group gateways, const TrialWatch& watch) {
+  std::erase_if(gateways, [&](const pb::NodeStatus* gateway) { return !watch.InTouch(*gateway); });
   return gateways;
 }
 
-std::optional<TrialStep> ChooseFirst(const pb::Record& record, const Group& ready, const LiveNodes& nodes) {
+const pb::NodeStatus* Busiest(const Group& gateways) {
+  return std::ranges::max(gateways, {}, [](auto* gateway) { return RequestRate(*gateway); });
+}
+
+std::optional<TrialStep> ChooseFirst(const pb::Record& record, const Group& ready, const LiveNodes& nodes,
+                                     const TrialWatch& watch) {
   const pb::Trial& trial = record.trial();
   const bool idle = IsIdle(ready);
+  const auto unknown = std::ranges::find_if(ready, &pb::NodeStatus::just_ready);
+  if (idle && unknown != ready.end() && trial.stopped().empty())
+    return absl::StrCat((*unknown)->member().name(), ", which has just begun to serve, to show its traffic");
   if (ready.empty() || (idle && trial.stopped().empty())) return std::nullopt;
   if (!record.has_trial()) return trial;  // for the new epoch
-  Group candidates = InTouch(ready, record);
+  Group candidates = watch.age() < kUsualEcho ? InTouch({Busiest(ready)}, watch) : InTouch(ready, watch);
   std::erase_if(candidates,
                 [&](const pb::NodeStatus* gateway) { return !idle && RequestRate(*gateway) == 0; });
-  if (candidates.empty()) return ToTry("a gateway", record);
-  const pb::NodeStatus* busiest =
-      std::ranges::max(candidates, {}, [](auto* gateway) { return RequestRate(*gateway); });
+  if (candidates.empty()) return WaitFor("a gateway", record, watch);
+  const pb::NodeStatus* busiest = Busiest(candidates);
 
   // A generation that may have stopped one gateway is not risked on the only other.
   const std::vector<std::string> stopped = StillStopped(trial, nodes);
   if (ready.size() == 1 && !stopped.empty() && stopped.front() != busiest->member().name() &&
       !HasReported(*busiest, record) && !IsAccepted(record, objection::kStoppedGateways)) {
-    return LastGateway{stopped.front()};
+    return Obstacle{objection::kStoppedGateways,
+                    absl::StrCat("a second gateway, as ", stopped.front(), " stopped during the trial")};
   }
   return Asking(trial, {busiest});
 }
 
+// Each gateway may have callers of its own, so none is left out that could still answer.
+TrialStep AskAll(const pb::Record& record, const Group& ready, const TrialWatch& watch) {
+  for (const pb::NodeStatus* gateway : ready) {
+    if (!watch.InTouch(*gateway) && watch.age() < kLongestEcho)
+      return ToTry(gateway->member().name(), record);
+  }
+  pb::Trial trial = Asking(record.trial(), InTouch(ready, watch));
+  trial.set_asks_all(!trial.gateways().empty());
+  trial.clear_result();
+  trial.clear_first_only();
+  return trial;
+}
+
 }  // namespace
 
-std::optional<TrialStep> NextTrialStep(const pb::Record& record, const LiveNodes& nodes, Duration epoch_age,
+void TrialWatch::Observe(const pb::Record& record, Instant now) {
+  now_ = now;
+  if (!record.has_trial()) return;
+  std::vector<uint64_t> asked;
+  for (const pb::Trial::Gateway& gateway : record.trial().gateways()) asked.push_back(gateway.incarnation());
+  if (!began_ || asked != asked_) asked_at_ = now;
+  asked_ = std::move(asked);
+  if (!began_) began_ = now;
+  // Every write draws an epoch, so under a stream of takedowns a gateway seldom has the newest.
+  if (epochs_.empty() || epochs_.back().value != record.epoch()) epochs_.push_back({record.epoch(), now});
+  while (epochs_.size() > 1 && now - epochs_[1].seen >= kLongestEcho) epochs_.pop_front();
+}
+
+bool TrialWatch::InTouch(const pb::NodeStatus& gateway) const {
+  return std::ranges::count(epochs_, gateway.epoch(), &Epoch::value) > 0;
+}
+
+std::optional<TrialStep> NextTrialStep(const pb::Record& record, const LiveNodes& nodes,
+                                       const TrialWatch& watch,
                                        absl::FunctionRef<bool(const pb::TrialReport&)> fails) {
   pb::Trial trial = record.trial();
-  if (trial.has_result()) return std::nullopt;
+  if (trial.has_result() && (!trial.first_only() || fails(trial.result()))) return std::nullopt;
   Group ready = ServingGateways(record, nodes);
   std::erase_if(ready, [&](const pb::NodeStatus* gateway) { return !IsReady(*gateway, record.staged()); });
-  if (trial.gateways().empty()) return ChooseFirst(record, ready, nodes);
+  if (trial.has_result()) return AskAll(record, ready, watch);
+  if (trial.gateways().empty()) return ChooseFirst(record, ready, nodes, watch);
 
   // Start again if one of those that were asked cannot go on.
-  const Group in_touch = InTouch(ready, record);
-  const Group& able = epoch_age < kLongestEcho ? ready : in_touch;
+  const Group able = watch.age() < kLongestEcho ? ready : InTouch(ready, watch);
   Group asked;
   for (const pb::Trial::Gateway& gateway : record.trial().gateways()) {
     const pb::NodeStatus* node = Find(gateway, nodes);
@@ -147,12 +201,19 @@ std::optional<TrialStep> NextTrialStep(const pb::Record& record, const LiveNodes
     if (std::ranges::find(able, node) == able.end()) return Asking(trial, {});
     asked.push_back(node);
   }
+  Group reported;
   for (const pb::NodeStatus* gateway : asked) {
-    if (!HasReported(*gateway, record)) return ToTry(gateway->member().name(), record);
+    if (HasReported(*gateway, record)) {
+      reported.push_back(gateway);
+    } else if (std::optional<TrialStep> wait = WaitFor(gateway->member().name(), record, watch)) {
+      return wait;
+    }
   }
-  pb::TrialReport result = Merge(asked);
-  if (asked.size() == 1 && in_touch.size() > 1 && !fails(result)) return Asking(trial, in_touch);
-  trial.clear_gateways();
+  pb::TrialReport result = Merge(reported);
+  const bool first = !trial.asks_all() && asked.size() == 1;
+  if (first && able.size() > 1 && !fails(result)) return AskAll(record, ready, watch);
+  trial = Asking(trial, {});
+  trial.set_first_only(first && fails(result));
   *trial.mutable_result() = std::move(result);
   return trial;
 }

@@ -1,9 +1,11 @@
 // The course of the trial on live traffic: one gateway first, then all. No I/O and no clock.
 #pragma once
 
+#include <deque>
 #include <optional>
 #include <string>
 #include <variant>
+#include <vector>
 
 #include "absl/functional/function_ref.h"
 #include "base/clock.h"
@@ -11,17 +13,44 @@
 
 namespace genpin {
 
-// The trial would risk the only gateway that is left.
-struct LastGateway {
-  std::string stopped;  // the other one
+// What a controller has seen of one generation's trial.
+class TrialWatch {
+ public:
+  // Call with each record that is read.
+  void Observe(const pb::Record& record, Instant now);
+
+  // Whether the gateway has read a record of the trial, and has not fallen behind since. A status outlives
+  // its gateway by a lease, and a cut may be one way. Neither echoes a new epoch.
+  bool InTouch(const pb::NodeStatus& gateway) const;
+  Duration age() const { return now_ - began_.value_or(now_); }
+  // Since the gateways that are asked last changed.
+  Duration waited() const { return now_ - asked_at_; }
+
+ private:
+  struct Epoch {
+    uint64_t value;
+    Instant seen;
+  };
+
+  Instant now_;
+  std::optional<Instant> began_;
+  std::deque<Epoch> epochs_;  // the newest last
+  std::vector<uint64_t> asked_;
+  Instant asked_at_;
+};
+
+// A wait that an operator may end.
+struct Obstacle {
+  std::string_view objection;
+  std::string what;
 };
 
 // The trial as it should now be recorded, or else what it waits for.
-using TrialStep = std::variant<pb::Trial, std::string, LastGateway>;
+using TrialStep = std::variant<pb::Trial, std::string, Obstacle>;
 
-// Nothing once the trial is over, or if there is no traffic to try. The record has had its epoch for
-// `epoch_age`. `fails` judges the figures so far.
-std::optional<TrialStep> NextTrialStep(const pb::Record& record, const LiveNodes& nodes, Duration epoch_age,
+// Nothing once the trial is over, or if there is no traffic to try. `fails` judges the figures so far.
+std::optional<TrialStep> NextTrialStep(const pb::Record& record, const LiveNodes& nodes,
+                                       const TrialWatch& watch,
                                        absl::FunctionRef<bool(const pb::TrialReport&)> fails);
 
 // A rollback's model has served, so all gateways try it at once, and briefly. Unless `overdue`, it begins

@@ -6,7 +6,6 @@
 
 #include "absl/log/log.h"
 #include "base/pause.h"
-#include "base/text.h"
 #include "base/threads.h"
 #include "roles/gateway/generation.h"
 #include "search/tower/session.h"
@@ -62,32 +61,16 @@ class MirroredCall final : public Call {
   size_t open_;  // under the mutex too
 };
 
-// These tell of the cluster at the moment, and not of the generation.
-bool IsPassing(const absl::Status& refusal) {
-  return absl::IsUnavailable(refusal) || absl::IsDeadlineExceeded(refusal) ||
-         absl::IsResourceExhausted(refusal);
-}
-
-void CountRefusals(std::span<const absl::Status> serving, std::span<const absl::Status> staged,
-                   pb::TrialReport& report) {
-  report.set_requests(report.requests() + staged.size());
-  for (size_t i = 0; i < staged.size(); ++i) {
-    if (staged[i].ok() || IsPassing(staged[i]) || !serving[i].ok()) continue;
-    report.set_refused(report.refused() + 1);
-    report.set_refusal(ValidUtf8(staged[i].message()));
-  }
-}
-
 // All that a rollback asks. The serving tower may be very slow, and the replicas saturated.
 void CompareRefusals(const Pin& serving, const Pin& staged,
-                     const std::vector<v1::CandidatesRequest>& requests, pb::TrialReport& report) {
-  std::vector<absl::Status> before(requests.size());
-  std::vector<absl::Status> after(requests.size());
-  for (size_t i = 0; i < requests.size(); ++i) {
-    after[i] = GatewayGeneration::Of(staged).tower->EmbedAlone(requests[i]).status();
-    if (!after[i].ok()) before[i] = GatewayGeneration::Of(serving).tower->EmbedAlone(requests[i]).status();
+                     const std::vector<v1::CandidatesRequest>& requests, TrialTally& tally) {
+  for (const v1::CandidatesRequest& request : requests) {
+    const auto embed = [&](const Pin& pin) {
+      return GatewayGeneration::Of(pin).tower->EmbedAlone(request).status();
+    };
+    const absl::Status after = embed(staged);
+    tally.Add({.tower = after.ok() ? after : embed(serving)}, {.tower = after});
   }
-  CountRefusals(before, after, report);
 }
 
 // The least CPU time that a tower has taken for some requests, each alone and all in a batch. The least,
@@ -168,24 +151,29 @@ void LiveTrial::Run(const std::stop_token& stop) {
 std::optional<pb::TrialReport> LiveTrial::Try(uint64_t generation, const std::stop_token& stop) {
   pb::TrialReport report;
   report.set_generation(generation);
+  TrialTally tally;
   const Instant began = BootClock::now();
   const bool rollback = node_.staged_is_rollback();
   Instant end = began + (rollback ? kRollbackTrial : kLongestInLull);
-  for (Duration window = kWindow; report.requests() < kEnough && BootClock::now() + window < end;) {
+  for (Duration window = kWindow; tally.told() < kEnough && BootClock::now() + window < end;) {
     const Requests requests = Sample(window, stop);
     const std::optional<Pin> staged = node_.PinTrial();
     const absl::StatusOr<Pin> serving = node_.PinFloor();
     if (stop.stop_requested() || !serving.ok() || !staged || staged->generation->key.id != generation)
       return std::nullopt;
     if (rollback) {
-      CompareRefusals(*serving, *staged, requests, report);
-      continue;
+      CompareRefusals(*serving, *staged, requests, tally);
+    } else if (!requests.empty()) {
+      const Duration took = Compare(*serving, *staged, requests, tally, report);
+      window = std::max(kWindow, std::chrono::duration_cast<Duration>(took / (kCpuShare * CoreCount())));
     }
-    end = began + (2 * requests.size() > kBatch ? kLongestTrial : kLongestInLull);
-    if (requests.empty()) continue;
-    const Duration took = Compare(*serving, *staged, requests, report);
-    window = std::max(kWindow, std::chrono::duration_cast<Duration>(took / (kCpuShare * CoreCount())));
+    // What was learnt of a tower that is lost says nothing of the one that replaces it.
+    if (!staged->generation->Health().ok() || !serving->generation->Health().ok()) return std::nullopt;
+    // A hiccup is given time to pass.
+    if (!rollback)
+      end = began + (2 * requests.size() > kBatch || tally.fails_silently() ? kLongestTrial : kLongestInLull);
   }
+  tally.Report(report);
   return report;
 }
 
@@ -208,35 +196,38 @@ LiveTrial::Requests LiveTrial::Sample(Duration window, const std::stop_token& st
 }
 
 Duration LiveTrial::Compare(const Pin& serving, const Pin& staged, const Requests& requests,
-                            pb::TrialReport& report) {
+                            TrialTally& tally, pb::TrialReport& report) {
   const double began = ThreadAndTowerCpuSeconds();
   TowerTimer serving_timer(serving, requests);
   TowerTimer staged_timer(staged, requests);
   for (TowerTimer* timer : {&serving_timer, &staged_timer, &serving_timer, &staged_timer}) timer->Time();
-  std::vector<absl::Status> before = serving_timer.AddTo(*report.mutable_serving());
-  std::vector<absl::Status> after = staged_timer.AddTo(*report.mutable_staged());
+  const std::vector<absl::Status> before = serving_timer.AddTo(*report.mutable_serving());
+  const std::vector<absl::Status> after = staged_timer.AddTo(*report.mutable_staged());
   // Each tower ran four times here, and runs once more on the path.
   const std::chrono::duration<double> took(1.25 * (ThreadAndTowerCpuSeconds() - began));
 
-  Mirror(staged, requests, after);
-  if (!std::ranges::all_of(after, &absl::Status::ok)) Mirror(serving, requests, before);
-  CountRefusals(before, after, report);
+  const auto all_ok = [](const auto& outcomes) { return std::ranges::all_of(outcomes, &absl::Status::ok); };
+  std::vector<absl::Status> staged_path = Mirror(staged, requests);
+  // One worker may be too few for a slow tower to answer any of a batch in time.
+  if (std::ranges::none_of(staged_path, &absl::Status::ok)) staged_path[0] = Mirror(staged, {requests[0]})[0];
+  const std::vector<absl::Status> serving_path =
+      all_ok(after) && all_ok(staged_path) ? staged_path : Mirror(serving, requests);
+  for (size_t i = 0; i < requests.size(); ++i)
+    tally.Add({before[i], serving_path[i]}, {after[i], staged_path[i]});
   return std::chrono::duration_cast<Duration>(took);
 }
 
-void LiveTrial::Mirror(const Pin& pin, const Requests& requests, std::vector<absl::Status>& outcomes) {
+std::vector<absl::Status> LiveTrial::Mirror(const Pin& pin, Requests requests) {
   const auto set_pin = [this](std::optional<Pin> next) {
     const absl::MutexLock lock(mutex_);
     pinned_ = std::move(next);
   };
   set_pin(pin);
-  const auto call = std::make_shared<MirroredCall>(requests);
+  const auto call = std::make_shared<MirroredCall>(std::move(requests));
   submit_(call);
-  const std::vector<absl::Status> refusals = call->Await();
+  std::vector<absl::Status> outcomes = call->Await();
   set_pin(std::nullopt);
-  for (size_t i = 0; i < outcomes.size(); ++i) {
-    if (!IsPassing(refusals[i])) outcomes[i].Update(refusals[i]);
-  }
+  return outcomes;
 }
 
 }  // namespace genpin

@@ -14,6 +14,7 @@
 #include "absl/random/random.h"
 #include "absl/synchronization/mutex.h"
 #include "roles/gateway/api/candidate_source.h"
+#include "roles/gateway/trial_tally.h"
 #include "roles/node/node.h"
 
 namespace genpin {
@@ -40,9 +41,10 @@ class LiveTrial {
   // A uniform sample of the valid requests that arrive in the next `window`.
   Requests Sample(Duration window, const std::stop_token& stop);
   // Returns the CPU time that it took.
-  Duration Compare(const Pin& serving, const Pin& staged, const Requests& requests, pb::TrialReport& report);
-  // Adds the refusals of the whole path to `outcomes`.
-  void Mirror(const Pin& pin, const Requests& requests, std::vector<absl::Status>& outcomes);
+  Duration Compare(const Pin& serving, const Pin& staged, const Requests& requests, TrialTally& tally,
+                   pb::TrialReport& report);
+  // Each request's outcome on the whole path.
+  std::vector<absl::Status> Mirror(const Pin& pin, Requests requests);
 
   Node& node_;
   const std::function<void(const std::shared_ptr<Call>&)> submit_;

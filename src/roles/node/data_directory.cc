@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include <system_error>
 
@@ -29,9 +30,7 @@ absl::StatusOr<pb::Identity> ReadIdentity(const Path& path) {
   return identity;
 }
 
-}  // namespace
-
-absl::StatusOr<DataDirectory> DataDirectory::Open(const Path& path) {
+absl::StatusOr<File> MakeAndLock(const Path& path) {
   std::error_code error;
   std::filesystem::create_directories(path, error);
   if (error) return absl::ErrnoToStatus(error.value(), absl::StrCat("cannot create ", path.string()));
@@ -40,6 +39,18 @@ absl::StatusOr<DataDirectory> DataDirectory::Open(const Path& path) {
     return absl::FailedPreconditionError(
         absl::StrCat(path.string(), " is in use by another node; give each node its own --data-dir"));
   }
+  return lock;
+}
+
+bool WasRemoved(const File& directory) {
+  struct stat facts{};
+  return fstat(directory.descriptor(), &facts) == 0 && facts.st_nlink == 0;
+}
+
+}  // namespace
+
+absl::StatusOr<DataDirectory> DataDirectory::Open(const Path& path) {
+  ASSIGN_OR_RETURN(File lock, MakeAndLock(path));
   ASSIGN_OR_RETURN(pb::Identity identity, ReadIdentity(path / kIdentityFile));
   return DataDirectory(std::move(lock), std::move(identity));
 }
@@ -49,7 +60,13 @@ absl::Status DataDirectory::Remember(const std::string& cluster_id, const pb::As
   identity.set_format(kIdentityFormat);
   identity.set_cluster_id(cluster_id);
   if (assignment.ByteSizeLong() > 0) *identity.mutable_assignment() = assignment;
-  if (identity.SerializeAsString() == identity_.SerializeAsString()) return absl::OkStatus();
+  std::error_code unknown;
+  if (identity.SerializeAsString() == identity_.SerializeAsString() &&
+      std::filesystem::exists(lock_.path() / kIdentityFile, unknown))
+    return absl::OkStatus();
+  if (WasRemoved(lock_)) {
+    ASSIGN_OR_RETURN(lock_, MakeAndLock(lock_.path()));
+  }
   RETURN_IF_ERROR(WriteFileAtomically(lock_.path() / kIdentityFile, ToJson(identity)));
   identity_ = std::move(identity);
   return absl::OkStatus();

@@ -17,7 +17,7 @@ class DataDirectory {
   // Empty if the node has never joined.
   const pb::Identity& identity() const { return identity_; }
 
-  // Writes only on a change. If the disk refuses, the next call tries again.
+  // Writes only on a change, or if the file is gone. If the disk refuses, the next call tries again.
   absl::Status Remember(const std::string& cluster_id, const pb::Assignment& assignment);
 
  private:

@@ -53,6 +53,13 @@ std::vector<Path> Entries(const Path& directory) {
 
 }  // namespace
 
+bool Download::Overtaken() const {
+  struct stat ours{};
+  struct stat named{};
+  return fstat(part_.descriptor(), &ours) != 0 || stat(part_.path().c_str(), &named) != 0 ||
+         named.st_ino != ours.st_ino || std::cmp_not_equal(named.st_size, offset_);
+}
+
 absl::Status Download::Append(std::string_view bytes) {
   overran_ = bytes.size() > expected_.bytes() - offset_;
   if (overran_) return absl::DataLossError("it is longer than its manifest says");
@@ -84,7 +91,10 @@ absl::Status DiskCache::Verify(const std::string& digest) const {
   std::error_code unknown;
   if (!IsDigest(digest) || !fs::exists(path, unknown))
     return absl::NotFoundError(absl::StrCat(digest, " is not on this disk"));
-  if (Sha256OfFile(path, Caching::kNone).value_or("") == digest) return absl::OkStatus();
+  if (fs::is_regular_file(path, unknown)) {
+    ASSIGN_OR_RETURN(const std::string found, Sha256OfFile(path, Caching::kNone));
+    if (found == digest) return absl::OkStatus();
+  }
   Remove(path);
   return absl::DataLossError(absl::StrCat(path.string(), " does not match its checksum"));
 }

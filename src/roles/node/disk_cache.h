@@ -25,6 +25,8 @@ class Download {
  public:
   uint64_t offset() const { return offset_; }
   bool complete() const { return offset_ == expected_.bytes(); }
+  // Whether another download of the same file has gone on, or has finished it, since this one last wrote.
+  bool Overtaken() const;
   // DATA_LOSS if the file would grow longer than it should be.
   absl::Status Append(std::string_view bytes);
   // Moves the file into the cache, or discards it with DATA_LOSS if it does not match its digest.
@@ -55,6 +57,7 @@ class DiskCache {
   // Does not verify. `digest` may come from the network.
   absl::StatusOr<File> OpenFile(std::string_view digest) const;
   // Reads the whole file. NOT_FOUND if there is none. DATA_LOSS if it was damaged, and is now removed.
+  // One that cannot be read stays.
   absl::Status Verify(const std::string& digest) const;
   // Changes when the file is written, cut short, replaced or removed, and costs no reading.
   std::string Stamp(const std::string& digest) const;

@@ -1,6 +1,7 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 
 #include "base/cgroup.h"
 #include "base/pages.h"
@@ -99,7 +100,31 @@ TEST_F(DiskCacheTest, OpensNothingOutsideItself) {
   EXPECT_TRUE(absl::IsInvalidArgument(cache_.OpenFile("../secret").status()));
 }
 
+TEST_F(DiskCacheTest, KeepsAFileThatItCannotOpenJustNow) {
+  Hold(1, "sound", false);
+  rlimit usual{};
+  getrlimit(RLIMIT_NOFILE, &usual);
+  const rlimit none{0, usual.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &none);
+  const absl::Status verified = cache_.Verify(Sha256Of("sound"));
+  setrlimit(RLIMIT_NOFILE, &usual);
+  EXPECT_TRUE(absl::IsResourceExhausted(verified)) << verified;
+  EXPECT_TRUE(Has("sound"));
+}
+
 using DataDirectoryTest = ScratchTest;
+
+TEST_F(DataDirectoryTest, IsMadeAgainAfterAWipe) {
+  const Path path = scratch_ / "node";
+  absl::StatusOr<DataDirectory> directory = DataDirectory::Open(path);
+  ASSERT_TRUE(directory->Remember("abc", {}).ok());
+  for (const Path& lost : {path / "identity.json", path}) {
+    std::filesystem::remove_all(lost);
+    ASSERT_TRUE(directory->Remember("abc", {}).ok());
+    EXPECT_THAT(ReadFile(path / "identity.json").value_or(""), HasSubstr("abc"));
+    EXPECT_FALSE(DataDirectory::Open(path).ok());
+  }
+}
 
 TEST_F(DataDirectoryTest, RemembersItsClusterAndShards) {
   pb::Assignment assignment;

@@ -31,7 +31,7 @@ uint64_t TotalBytes(const std::vector<pb::FileRef>& files) {
 absl::Status Fetch::Begin(bool was_there) {
   was_there_ = was_there;
   const absl::StatusOr<std::string> json = sources_.cache.ReadIntact(key_.manifest);
-  NoteIfDamaged("the manifest", json.status());
+  RETURN_IF_ERROR(NoteIfDamaged("the manifest", json.status()));
   return json.ok() ? ReadManifest(*json) : absl::OkStatus();
 }
 
@@ -64,11 +64,14 @@ absl::StatusOr<LocalGeneration> Fetch::Finish() const {
   return local;
 }
 
-void Fetch::NoteIfDamaged(std::string_view name, const absl::Status& verified) const {
-  if (verified.ok() || (absl::IsNotFound(verified) && !was_there_)) return;
+absl::Status Fetch::NoteIfDamaged(std::string_view name, const absl::Status& verified) const {
+  // A lack of descriptors or memory says nothing of the file.
+  if (absl::IsResourceExhausted(verified)) return verified;
+  if (verified.ok() || (absl::IsNotFound(verified) && !was_there_)) return absl::OkStatus();
   sources_.node.metrics.damaged_files.Increment();
   sources_.node.status.NoteDamage(absl::StrFormat("%s of generation %d was %s on this node's disk", name,
                                                   key_.id, absl::IsNotFound(verified) ? "lost" : "damaged"));
+  return absl::OkStatus();
 }
 
 absl::Status Fetch::ReadManifest(std::string_view json) {
@@ -80,7 +83,7 @@ absl::Status Fetch::ReadManifest(std::string_view json) {
   files_ = shard_ ? std::vector{manifest.index().shards(static_cast<int>(*shard_))} : GatewayFiles(manifest);
   for (const pb::FileRef& file : files_) {
     const absl::Status verified = sources_.cache.Verify(file.sha256());
-    NoteIfDamaged(file.name(), verified);
+    RETURN_IF_ERROR(NoteIfDamaged(file.name(), verified));
     if (verified.ok()) {
       RETURN_IF_ERROR(sources_.cache.Hold(key_.id, file.sha256()));
     } else {
@@ -107,6 +110,13 @@ absl::Status Fetch::FetchManifest(const pb::FetchOrder& order, const std::stop_t
 
 absl::Status Fetch::FetchFile(const pb::FetchOrder& order, const std::stop_token& stop) {
   const pb::FileRef file = missing_.back();
+  if (download_->Overtaken()) {  // for another generation that has this file
+    if (sources_.cache.Verify(file.sha256()).ok()) {
+      RETURN_IF_ERROR(sources_.cache.Hold(key_.id, file.sha256()));
+      std::erase_if(missing_, [&](const pb::FileRef& other) { return other.sha256() == file.sha256(); });
+    }
+    return OpenNextDownload();
+  }
   const bool resumed = download_->offset() > 0;
   absl::Status written;
   const auto write = [&](std::string_view bytes) {

@@ -50,7 +50,8 @@ class Fetch {
   absl::StatusOr<LocalGeneration> Finish() const;
 
  private:
-  void NoteIfDamaged(std::string_view name, const absl::Status& verified) const;
+  // Fails if that cannot be told.
+  absl::Status NoteIfDamaged(std::string_view name, const absl::Status& verified) const;
   absl::Status ReadManifest(std::string_view json);
   absl::Status FetchManifest(const pb::FetchOrder& order, const std::stop_token& stop);
   absl::Status FetchFile(const pb::FetchOrder& order, const std::stop_token& stop);

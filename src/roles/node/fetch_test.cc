@@ -131,6 +131,22 @@ TEST_F(FetchTest, StopsWhenItsOrderIsWithdrawnAndResumesLater) {
   EXPECT_EQ(FromStore(), manifest_.size() + shard_.size());
 }
 
+// As two generations do that share a file.
+TEST_F(FetchTest, TwoFetchesOfOneFileReadItOnce) {
+  const pb::FetchOrder order = Order();
+  ASSERT_EQ(Begin(), absl::OkStatus());
+  ASSERT_EQ(fetch_->Continue(order, {}), absl::OkStatus());
+  Fetch other(*sources_, key_, 0);
+  ASSERT_EQ(other.Begin(), absl::OkStatus());
+  ASSERT_EQ(Follow(order), absl::OkStatus());
+
+  Put(StoredShard(), Flipped());
+  EXPECT_EQ(other.Continue(order, {}), absl::OkStatus());
+  EXPECT_TRUE(other.complete());
+  EXPECT_TRUE(Arrived());
+  EXPECT_EQ(FromStore(), manifest_.size() + shard_.size());
+}
+
 TEST_F(FetchTest, KeepsToItsRate) {
   const Instant start = BootClock::now();
   ASSERT_EQ(Follow(Order("", 30 << 20)), absl::OkStatus());

@@ -31,6 +31,13 @@ constexpr Duration kLinger = 2s;
 // moment, and gateways prefer the others.
 constexpr double kPacedFrom = 100;
 constexpr Duration kLongestRest = 8s;
+constexpr std::chrono::seconds kLongestStandstill = 20s;
+
+absl::Status Stalled() {
+  return absl::DeadlineExceededError(
+      absl::StrCat("it can load nothing, as its data directory or the store has not answered for over ",
+                   kLongestStandstill.count(), " s; check the disk"));
+}
 
 }  // namespace
 
@@ -41,8 +48,14 @@ Keeper::Keeper(Fetch::Sources sources, DataDirectory& directory, Loader loader)
              .loader = std::move(loader),
              .clean_disk = std::bind_front(&Keeper::CleanDisk, this)},
       first_memory_(AnonymousMemory()),
+      stall_watch_(kLongestStandstill,
+                   [this](bool stalled) {
+                     node_.status.SetProblem(OwnStatus::Concern::kStall,
+                                             stalled ? Stalled() : absl::OkStatus());
+                   }),
       thread_([this](const std::stop_token& stop) {
         while (!stop.stop_requested()) {
+          stall_watch_.WatchThisThread();
           if (const Duration pause = Step(stop); pause > 0s) node_.wakeups.keeper.Wait(stop, pause);
         }
       }) {}
@@ -135,7 +148,9 @@ void Keeper::Follow(const ClusterView::Snapshot& heard) {
       [&](const Copies::value_type& entry) {
         const auto& [id, shard] = entry.first;
         const LocalCopy& copy = entry.second;
-        if (!copy.resident() && heard.Wanted(id) != copy.key()) return true;
+        // After a wipe of etcd, one id can be staged again with another manifest.
+        const GenerationKey wanted = heard.Wanted(id);
+        if (wanted != copy.key() && (!copy.resident() || wanted.id == id)) return true;
         return shard && !absl::c_binary_search(heard.ShardsOf(copy.key()), *shard);
       },
       kLinger);
@@ -181,7 +196,8 @@ ResidencyStep Keeper::NextStep(const ClusterView::Snapshot& heard) {
   // A replica that has no part in the floor needs no older generation to fall back on.
   const bool let_go = CopiesOf(heard.ids.floor).empty() ||
                       std::ranges::any_of(std::views::values(copies_), &LocalCopy::short_of_memory);
-  return NextResidencyStep(heard.ids, ResidentGenerations(), postponed, let_go);
+  return NextResidencyStep(let_go && node_.gateway() ? heard.ids.ForAGatewayShortOfMemory() : heard.ids,
+                           ResidentGenerations(), postponed, let_go);
 }
 
 // Once it is known which old files the generation shares. Later generations stay: a node that has just
@@ -233,6 +249,7 @@ void Keeper::Work(const LocalCopy& copy, const std::stop_token& stop, absl::Func
   const std::shared_ptr<const Resident> serving = node_.serving.Find(node_.serving.floor(), 0);
   const auto cancelled = [&] { return withdrawn() || urgent() || (serving && !serving->Health().ok()); };
   const std::jthread yielding([&] {
+    stall_watch_.WatchThisThread();
     EnterBackground({.threads = threads(BackgroundShare()), .cancelled = cancelled});
     work();
   });

@@ -1,9 +1,11 @@
 #include "roles/node/local_copy.h"
 
 #include <algorithm>
+#include <cstring>
 #include <utility>
 
 #include "absl/log/log.h"
+#include "absl/strings/match.h"
 #include "base/random_delay.h"
 #include "base/status.h"
 #include "base/threads.h"
@@ -21,6 +23,13 @@ constexpr Duration kLongestBackoffInOutage = 4s;
 constexpr Duration kLongestBackoff = 30s;
 // Finds the damage that a file's size and time do not show.
 constexpr Duration kVerifyInterval = 1h;
+
+// A lack of descriptors or of memory has the same code.
+bool IsFullDisk(const absl::Status& failure) {
+  return std::ranges::any_of(std::array{ENOSPC, EDQUOT}, [&](int error) {
+    return absl::StrContains(failure.message(), std::strerror(error));
+  });
+}
 
 }  // namespace
 
@@ -147,7 +156,7 @@ void LocalCopy::Fail(const absl::Status& failure) {
   // drops the file and fetches it, and until then no peer should copy from here.
   const bool fetched = (state_ == State::FETCHED || state_ == State::LOADING) && !absl::IsDataLoss(failure);
   // On a full disk, the generation that is wanted now comes before a quick rollback.
-  if (!fetched && absl::IsResourceExhausted(failure)) means_.clean_disk(UINT64_MAX, 0);
+  if (!fetched && IsFullDisk(failure)) means_.clean_disk(UINT64_MAX, 0);
 
   fetch_.reset();
   repairing_ = resident_ != nullptr;

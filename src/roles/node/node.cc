@@ -44,6 +44,26 @@ pb::Member NewMember(const NodeOptions& options) {
   return member;
 }
 
+// For one thread to call.
+std::function<LoadReport()> NotingService(const NodeContext& node, std::function<LoadReport()> report) {
+  // A shorter lapse is no reason to leave a gateway out of a trial. And clients take as long to find a new
+  // one.
+  static constexpr Duration kWhile = std::chrono::seconds(6);
+  if (!node.gateway()) return report;
+  return [&node, report = std::move(report), served = BootClock::now(),
+          first = std::optional<Instant>()]() mutable {
+    LoadReport load = report();
+    const Instant now = BootClock::now();
+    if (node.serving.PinFloor().ok()) {
+      served = now;
+      if (!first) first = now;
+    }
+    load.refusing = now - served >= kWhile;
+    load.just_ready = !load.refusing && now - first.value_or(now) < kWhile;
+    return load;
+  };
+}
+
 }  // namespace
 
 // Each part uses only those above it, and is destroyed before them.
@@ -86,7 +106,7 @@ absl::StatusOr<std::unique_ptr<Node>> Node::Start(const NodeOptions& options, Lo
   parts->keeper = std::make_unique<Keeper>(Fetch::Sources{node, parts->cache, std::move(peer_tls)},
                                            parts->directory, std::move(loader));
   parts->store_reader = std::make_unique<StoreReader>(node);
-  parts->heartbeat = std::make_unique<Heartbeat>(node, *parts->etcd, std::move(report));
+  parts->heartbeat = std::make_unique<Heartbeat>(node, *parts->etcd, NotingService(node, std::move(report)));
   if (node.gateway()) parts->reach_check = std::make_unique<ReachCheck>(node);
   return std::unique_ptr<Node>(new Node(std::move(parts)));
 }

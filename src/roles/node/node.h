@@ -84,6 +84,8 @@ struct LoadReport {
   double partial_per_second = 0;
   std::vector<pb::Refusals> refusals;
   uint64_t answers_under_floor = 0;  // audited answers under the recall floor, since the node started
+  bool refusing = false;             // these two are set by the node, as in its status
+  bool just_ready = false;
 };
 
 struct MemoryRoom {

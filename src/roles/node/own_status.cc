@@ -20,6 +20,26 @@ bool IsPassing(pb::GenerationStatus::State state) {
   return state == State::PENDING || state == State::FETCHING || state == State::LOADING;
 }
 
+// A keeper that stands still reports nothing, not even the generations that it has yet to hear of.
+std::map<CopyId, pb::GenerationStatus> AsFailed(std::map<CopyId, pb::GenerationStatus> copies,
+                                                const ClusterView::Snapshot& heard, pb::Role role,
+                                                const std::string& problem) {
+  const auto fail = [&](const GenerationKey& key, std::optional<uint32_t> shard) {
+    pb::GenerationStatus& copy = copies[{key.id, shard}];
+    if (copy.state() == pb::GenerationStatus::READY) return;
+    *copy.mutable_generation() = RefOf(key);
+    if (shard) copy.set_shard(*shard);
+    copy.set_state(pb::GenerationStatus::PENDING);
+    copy.set_problem(problem);
+  };
+  for (const uint64_t id : {heard.ids.floor, heard.ids.staged}) {
+    if (id == 0) continue;
+    if (role == pb::GATEWAY) fail(heard.Wanted(id), std::nullopt);
+    for (const uint32_t shard : heard.ShardsOf(heard.Wanted(id))) fail(heard.Wanted(id), shard);
+  }
+  return copies;
+}
+
 }  // namespace
 
 OwnStatus::OwnStatus(pb::Member member, const ClusterView& view, Wakeup& heartbeat)
@@ -43,7 +63,10 @@ pb::NodeStatus OwnStatus::Read() const {
   status.set_takedowns(heard.takedowns_applied);
   if (member.role() == pb::GATEWAY) status.set_epoch(heard.epoch);
   if (status.trial().generation() != heard.ids.staged) status.clear_trial();
-  for (const auto& [copy, generation] : generations_) {
+  const std::string& stall = problems_[static_cast<size_t>(Concern::kStall)];
+  const auto stalled =
+      stall.empty() ? std::nullopt : std::optional(AsFailed(generations_, heard, member.role(), stall));
+  for (const auto& [copy, generation] : stalled ? *stalled : generations_) {
     *status.add_generations() = generation;
     if (generation.state() != pb::GenerationStatus::READY) continue;
     const auto& [id, shard] = copy;
@@ -85,6 +108,8 @@ void OwnStatus::SetLoad(const LoadReport& load, uint64_t memory_bytes) {
   status_.set_partial_per_second(load.partial_per_second);
   status_.mutable_refusals()->Assign(load.refusals.begin(), load.refusals.end());
   status_.set_answers_under_floor(load.answers_under_floor);
+  status_.set_refusing(load.refusing);
+  status_.set_just_ready(load.just_ready);
 }
 
 void OwnStatus::SetUnreached(const std::vector<uint64_t>& incarnations) {

@@ -19,6 +19,9 @@ struct RolloutIds {
   void HearRecord(uint64_t record_floor, uint64_t record_staged, uint64_t record_acknowledged,
                   uint64_t record_predecessor = 0);
 
+  // It answers from the floor alone, and without etcd it never hears of the acknowledgement.
+  RolloutIds ForAGatewayShortOfMemory() const { return {floor, predecessor, staged, /*acknowledged=*/floor}; }
+
   bool operator==(const RolloutIds&) const = default;
 };
 

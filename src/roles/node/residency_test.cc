@@ -57,5 +57,11 @@ TEST(Residency, ARestoredRecordLowersNothing) {
   EXPECT_EQ(ids, (RolloutIds{.floor = 6, .predecessor = 5, .staged = 0, .acknowledged = 6}));
 }
 
+TEST(Residency, AGatewayMakesRoomForTheFloorWithoutAnAcknowledgement) {
+  const RolloutIds ids{.floor = 2, .predecessor = 1, .acknowledged = 1};
+  EXPECT_EQ(NextResidencyStep(ids.ForAGatewayShortOfMemory(), std::vector<uint64_t>{1}, {}, true),
+            (ResidencyStep{ResidencyStep::Action::kUnload, 1}));
+}
+
 }  // namespace
 }  // namespace genpin

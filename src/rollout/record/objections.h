@@ -24,6 +24,7 @@ inline constexpr std::string_view kMachineCost = "machine-cost";
 inline constexpr std::string_view kSlow = "slow";
 inline constexpr std::string_view kRefusals = "refusals";
 inline constexpr std::string_view kStoppedGateways = "stopped-gateways";
+inline constexpr std::string_view kSilentGateways = "silent-gateways";
 inline constexpr std::string_view kCopies = "copies";
 inline constexpr std::string_view kOldNodes = "old-nodes";
 }  // namespace objection
