@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "rollout/operator/operator.h"
@@ -135,6 +136,23 @@ TEST_F(TakedownTest, OneWriteOfTheRecordDoesForABurst) {
   ASSERT_TRUE(log.Append({.added = {5}}, *this).ok());
   ASSERT_TRUE(cluster.ChangeTakedowns({.added = {6}}).ok());
   EXPECT_EQ(cluster.ReadRecord()->takedowns_call(), call);
+}
+
+// These two are open faults.
+TEST_F(TakedownTest, AGatewayWithoutTheStoreIsStillStoppedByAChange) {
+  pb::NodeStatus& cut_off = sample.AddGateway("cut-off");
+  *cut_off.mutable_takedowns_read() = TakedownRefOf(*log.KeyAt(1));
+  Put(keys::Status("cut-off"), cut_off);
+  const TakedownOutcome outcome = cluster.ChangeTakedowns({.added = {2}}).value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(outcome.behind, testing::IsEmpty()), "cut-off");
+}
+
+TEST_F(TakedownTest, TheChangeOfACommandThatWasKilledStillComesWithTheNext) {
+  ASSERT_TRUE(log.Append({.removed = {1}}, *this).ok());
+  now += 24h;
+  ASSERT_TRUE(cluster.ChangeTakedowns({.added = {2}}).ok());
+  const std::vector<int64_t> list = *cluster.ListTakedowns();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list, ElementsAre(1, 2)), "Actual: { 2 }");
 }
 
 }  // namespace

@@ -151,10 +151,12 @@ absl::StatusOr<TakedownKey> TakedownLog::Identify(const TakedownKey& key) const 
   return TakedownKey{key.version, head.digest()};
 }
 
-absl::StatusOr<TakedownKey> TakedownLog::KeyAt(uint64_t version) const {
+absl::StatusOr<TakedownKey> TakedownLog::KeyAt(uint64_t version, size_t* most_ids) const {
   if (version == 0) return TakedownKey();
   TakedownKey key{version};
   const absl::StatusOr<pb::TakedownEntry> entry = ReadEntry(StoreLayout::kTakedowns, version, &key.digest);
+  if (entry.ok() && most_ids != nullptr && (entry->has_most_ids() || entry->format() == kWhole))
+    *most_ids = std::min<size_t>(*most_ids, entry->has_most_ids() ? entry->most_ids() : entry->added_size());
   if (entry.ok()) return key;
   const absl::StatusOr<pb::TakedownEntry> whole = ReadEntry(StoreLayout::kTakedownCheckpoints, version);
   if (whole.ok()) return TakedownKey{version, whole->checkpoint_of()};
@@ -213,17 +215,19 @@ absl::StatusOr<TakedownKey> TakedownLog::Append(const IdChanges& changes, Enviro
     return TooLongError("the change names", ids);
   Takedowns list;
   const auto compose = [&](uint64_t last, const Listing& listing) -> absl::StatusOr<pb::TakedownEntry> {
-    ASSIGN_OR_RETURN(const TakedownKey parent, KeyAt(last));
-    if (!changes.added.empty() && listing.most_ids + changes.added.size() > kMostTakedowns) {
+    size_t ids = listing.most_ids;
+    ASSIGN_OR_RETURN(const TakedownKey parent, KeyAt(last, &ids));
+    ids += changes.added.size();
+    if (!changes.added.empty() && ids > kMostTakedowns) {
       ASSIGN_OR_RETURN(list, Read(parent, list));
-      const size_t ids = list.ids->size() + std::ranges::count_if(changes.added, [&](int64_t id) {
-                           return !list.ids->contains(id);
-                         });
+      ids = list.ids->size() +
+            std::ranges::count_if(changes.added, [&](int64_t id) { return !list.ids->contains(id); });
       // A longer list is an earlier release's, and must not keep the next item from being taken down.
       if (ids > kMostTakedowns && list.ids->size() <= kMostTakedowns)
         return TooLongError("the list would have", ids);
     }
     pb::TakedownEntry entry = EntryOf(kChange, changes);
+    entry.set_most_ids(ids);
     entry.set_parent(parent.digest);
     return entry;
   };

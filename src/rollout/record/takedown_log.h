@@ -72,7 +72,7 @@ class TakedownLog {
 
   // The highest version that is stored, in force or not.
   absl::StatusOr<uint64_t> Newest() const;
-  absl::StatusOr<TakedownKey> KeyAt(uint64_t version) const;
+  absl::StatusOr<TakedownKey> KeyAt(uint64_t version) const { return KeyAt(version, nullptr); }
   // `key` is of a version that has been in force. Adds the digest of its head, if it has none.
   absl::StatusOr<TakedownKey> Identify(const TakedownKey& key) const;
   // The steps from `known` to `wanted`, or to a later version that has been in force.
@@ -108,6 +108,8 @@ class TakedownLog {
   using Compose = absl::FunctionRef<absl::StatusOr<pb::TakedownEntry>(uint64_t last, const Listing&)>;
 
   absl::StatusOr<Listing> List() const;
+  // Lowers `most_ids` to what the entry says of its list.
+  absl::StatusOr<TakedownKey> KeyAt(uint64_t version, size_t* most_ids) const;
   absl::StatusOr<uint64_t> NewestCheckpoint() const;
   absl::StatusOr<pb::TakedownEntry> ReadEntry(std::string_view prefix, uint64_t version,
                                               std::string* digest = nullptr) const;

@@ -267,6 +267,12 @@ TEST_F(TakedownLogTest, TheListHasALimit) {
   EXPECT_EQ(code({.added = {1, -1}}), absl::StatusCode::kInvalidArgument);
   EXPECT_EQ(Change({.removed = {2}}), 2);
   EXPECT_EQ(code({.added = {1, -1}}), absl::StatusCode::kOk);
+
+  // Only a change that may pass the limit reads the list.
+  Change({.removed = {3, 4}});
+  Change({.added = {-2}});
+  store.before_read = [&](std::string_view key) { EXPECT_NE(key, Key(1)); };
+  Change({.added = {-3}});
 }
 
 TEST_F(TakedownLogTest, WhatWasReadAheadIsAtHandWhateverBecomesOfTheStore) {

@@ -53,6 +53,31 @@ TEST_F(SearchTest, FindsTheBestAndLooksLeaveMostItemsOut) {
             items_.rows() * users_.rows() / 2);
 }
 
+TEST_F(SearchTest, TheSamplePassesOverMostOfACatalogThatIsTakenDown) {
+  TestIndex index(items_, {});
+  std::vector<int64_t> ids;
+  for (int64_t row = 0; row < items_.rows(); ++row) {
+    if (row % 10 != 0) ids.push_back(TestIndex::IdOf(row));
+  }
+  const auto taken_down = std::make_shared<const IdSet>(ids);
+  const Searcher& searcher = *index.search.searcher;
+  const SampleMask::Mask mask = searcher.MaskFor(taken_down);
+  ASSERT_NE(mask, nullptr);
+  const Eigen::VectorXf unit = users_.row(0).normalized();
+  const std::span<const float> query(unit.data(), unit.size());
+  const auto eligible = [&](int64_t id) {
+    EXPECT_FALSE(taken_down->contains(id));
+    return true;
+  };
+  const PreparedQueries prepared = searcher.sample().Prepare(ViewOf(query, query.size()));
+  EXPECT_EQ(searcher.sample().CutAt(10, 1, query, prepared[0], eligible, *mask).best.size(), 10);
+  ExpectNoMiss(index, QueriesOf(users_), *taken_down);
+
+  // Another list of that length finds the mask of this one still in use.
+  for (int64_t& id : ids) id = TestIndex::IdOf(TestIndex::RowOfId(id) - 1);
+  ExpectNoMiss(index, QueriesOf(users_), IdSet(ids));
+}
+
 TEST_F(SearchTest, AnyCountWorksAndAShortAnswerIsTheHeadOfTheUsualOne) {
   TestIndex index(items_, {});
   for (const uint32_t count : {1, 201, 2000}) ExpectNoMiss(index, QueriesOf(users_, count));

@@ -39,8 +39,9 @@ int LevelAt(float cosine) {
 class Sample::Search {
  public:
   Cut Run(const Sample& sample, size_t rank, float share, std::span<const float> unit,
-          const PreparedQueries::Query& query, Eligible eligible) {
+          const PreparedQueries::Query& query, Eligible eligible, std::span<const Bits> hidden) {
     sample_ = &sample;
+    hidden_ = hidden.empty() ? tiles().padding() : hidden;
     rank_ = rank;
     query_ = &query;
     OrderTiles(unit);
@@ -126,7 +127,7 @@ class Sample::Search {
   }
 
   void FetchCodes(size_t number) const {
-    const CodedTile tile = tiles().Coded(number, tiles().padding()[number]);
+    const CodedTile tile = tiles().Coded(number, hidden_[number]);
     __builtin_prefetch(tile.classes);
     __builtin_prefetch(tile.hidden);
     const size_t look = sample_->plan_.For(NeededLevel(number), tile.usual_class);
@@ -139,7 +140,7 @@ class Sample::Search {
   }
 
   void LookAt(size_t number, bool whole) {
-    const CodedTile tile = tiles().Coded(number, tiles().padding()[number]);
+    const CodedTile tile = tiles().Coded(number, hidden_[number]);
     const Key visitor = tile.key + ((whole ? -kClasses : NeededLevel(number)) << kLevelBits);
     passing_.tile = number;
     passing_.count =
@@ -187,6 +188,7 @@ class Sample::Search {
 
   const Sample* sample_ = nullptr;
   const PreparedQueries::Query* query_ = nullptr;
+  std::span<const Bits> hidden_;
   size_t rank_ = 0;
   size_t patience_ = 0;
   float known_ = kNoThreshold;
@@ -224,9 +226,16 @@ Sample::Sample(Rotation rotation, Tiles tiles, const Items& items, float cosine_
 }
 
 Sample::Cut Sample::CutAt(size_t rank, float share, std::span<const float> unit,
-                          const PreparedQueries::Query& prepared, Eligible eligible) const {
+                          const PreparedQueries::Query& prepared, Eligible eligible,
+                          std::span<const Bits> hidden) const {
   thread_local Search search;
-  return rank > size() ? Cut() : search.Run(*this, rank, share, unit, prepared, eligible);
+  return rank > size() ? Cut() : search.Run(*this, rank, share, unit, prepared, eligible, hidden);
+}
+
+std::vector<Bits> Sample::Hide(absl::FunctionRef<bool(int64_t)> hide) const {
+  std::vector<int64_t> ids(size_);
+  for (size_t place = 0; place < ids_.size(); ++place) ids[tiles_.items()[place]] = ids_[place];
+  return tiles_.Hide([&](uint32_t item) { return hide(ids[item]); });
 }
 
 }  // namespace genpin

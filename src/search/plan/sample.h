@@ -44,7 +44,10 @@ class Sample {
   // By id. Without one, all items are, which spares a trip to memory for each find.
   using Eligible = std::optional<absl::FunctionRef<bool(int64_t)>>;
   Cut CutAt(size_t rank, float share, std::span<const float> unit, const PreparedQueries::Query& prepared,
-            Eligible eligible = {}) const;
+            Eligible eligible = {}, std::span<const Bits> hidden = {}) const;
+  // For CutAt, which passes over these items at no cost. Any set will do, since what it misses only lowers
+  // the threshold. Walks all items.
+  std::vector<Bits> Hide(absl::FunctionRef<bool(int64_t id)> hide) const;
 
  private:
   class Search;

@@ -9,6 +9,7 @@
 #include "base/file.h"
 #include "genpin/internal/index.pb.h"
 #include "search/plan/sample.h"
+#include "search/plan/sample_mask.h"
 
 namespace genpin {
 
@@ -33,6 +34,10 @@ class Searcher {
     usual_end_level_ = usual_end_level;
   }
   const Sample& sample() const { return sample_; }
+  // Null unless much of the catalog is taken down.
+  SampleMask::Mask MaskFor(const std::shared_ptr<const IdSet>& taken_down) const {
+    return mask_.For(sample_, sampled_share_, taken_down);
+  }
   double sampled_share() const { return sampled_share_; }  // of the items
 
   // The least rank in the sample whose score `wanted` items nearly always reach, and are found to.
@@ -46,6 +51,7 @@ class Searcher {
   float surplus_;
   Sample sample_;
   double sampled_share_;
+  mutable SampleMask mask_;
 };
 
 }  // namespace genpin
