@@ -30,3 +30,14 @@ def test_a_timeout_ends_the_command_and_the_rollout_while_the_store_is_silent(st
     # What the documents allow for a cleared generation and an absent etcd together.
     assert time.monotonic() - began < 15 + 15 + 20
     assert report["outcome"] == "unknown" and not cluster.status()["staged"]
+
+
+def test_a_retried_old_task_is_held_unless_it_is_allowed(start_cluster, exports):
+    cluster = start_cluster(1, 1)
+    for export in exports:
+        cluster.publish(export)
+    old = exports[0]
+    files = ["--tower", old.tower, "--index", cluster.index(old), "--histories", old.histories, *old.flags]
+    report = json.loads(cluster.run("publish", *files, "--leave-held", "--json", check=False).stdout)
+    assert report["outcome"] == "held" and "accept 3 --for older" in report["error"]
+    assert cluster.run("publish", *files, "--allow-older").stdout.split() == ["4"]

@@ -210,8 +210,11 @@ class Cluster:
         return out if out.exists() else export.build_index(self.shards, out)
 
     def start_publish(self, export: Export, *flags: object) -> Rollout:
+        """Tests take turns with a few exports, so going back to an earlier one is allowed."""
         index = self.index(export)
         files = ["--tower", export.tower, "--index", index, "--histories", export.histories, *export.flags]
+        if len({publication.export for publication in self.timeline.publications}) > 1:
+            files.append("--allow-older")
         return self._start_rollout(str(export.directory), str(index), "publish", *files, *flags)
 
     def start_rollback(self, generation: int, *flags: object) -> Rollout:

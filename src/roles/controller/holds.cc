@@ -199,11 +199,19 @@ std::string AnswersWorse(const Profiles& profiles) {
       100 * staged.overlap(), 100 * serving.overlap());
 }
 
-std::string WasRolledBack(const pb::Record& record) {
-  const pb::HistoryEntry* entry = FindInHistory(record, record.staged().id());
-  if (entry == nullptr || entry->claim().undone_by() == 0) return "";
-  return absl::StrFormat("is of training run \"%s\", from which generation %d rolled back",
-                         entry->claim().training_run(), entry->claim().undone_by());
+std::string WasRolledBack(const Profiles& profiles) {
+  const Precedent& precedent = profiles.staged.precedent;
+  if (precedent.undone_by == 0) return "";
+  return absl::StrFormat("is the model of training run \"%s\", from which generation %d rolled back",
+                         precedent.training_run, precedent.undone_by);
+}
+
+std::string IsOlder(const Profiles& profiles, const pb::Record& record) {
+  const Precedent& precedent = profiles.staged.precedent;
+  if (precedent.older_than == 0 || ClaimInHistory(record, record.staged()).older_allowed()) return "";
+  return absl::StrFormat(
+      "is the model of training run \"%s\", which generation %d had, and that of generation %d came after it",
+      precedent.training_run, precedent.generation, precedent.older_than);
 }
 
 std::string RefusesMore(const pb::TrialReport& trial) {

@@ -8,6 +8,7 @@
 
 #include "genpin/internal/manifest.pb.h"
 #include "rollout/record/cluster_state.h"
+#include "rollout/record/past.h"
 
 namespace genpin {
 
@@ -30,6 +31,7 @@ struct Profile {
     pb::ZeroRows of_items;
     uint64_t tower_bytes = 0;
   } zeros;
+  Precedent precedent;  // from the store; only of a staged one that is no rollback
 };
 
 struct Profiles {
@@ -51,7 +53,8 @@ std::string LooksUnwritten(const Profiles& profiles);
 std::string IsDoubted(const Profiles& profiles);
 // Only for a generation that its publisher could not compare with the serving one. Each has its own sample.
 std::string AnswersWorse(const Profiles& profiles);
-std::string WasRolledBack(const pb::Record& record);
+std::string WasRolledBack(const Profiles& profiles);
+std::string IsOlder(const Profiles& profiles, const pb::Record& record);
 std::string RefusesMore(const pb::TrialReport& trial);
 // These two pass a generation that costs about what the serving one does, however busy the cluster is.
 // `trial` is empty if there has been none.

@@ -99,7 +99,8 @@ std::vector<Objection> Comparisons(const Candidate& it, const pb::TrialReport& t
   if (!it.record.cost_accepted()) found = Costs(it, trial);
   found.push_back({objection::kRefusals, RefusesMore(trial)});
   if (!StagedIsRollback(it.record)) {
-    found.insert(found.end(), {{objection::kRolledBack, WasRolledBack(it.record)},
+    found.insert(found.end(), {{objection::kRolledBack, WasRolledBack(*it.memory.profiles)},
+                               {objection::kOlder, IsOlder(*it.memory.profiles, it.record)},
                                {objection::kQuality, AnswersWorse(*it.memory.profiles)},
                                {objection::kStoppedGateways, StopsGateways(it.record.trial(), it.nodes)}});
   }

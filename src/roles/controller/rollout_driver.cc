@@ -207,7 +207,11 @@ absl::Status RolloutDriver::Do(const step::ReadProfiles& /*step*/) {
                                                    : catalog_.ReadManifest(record_.floor().manifest());
   if (!absl::IsDataLoss(serving.status()) && !absl::IsNotFound(serving.status()))
     RETURN_IF_ERROR(serving.status());
+  // The floor is acknowledged by now, so the store has every rollback that came before.
+  ASSIGN_OR_RETURN(Precedent precedent,
+                   StagedIsRollback(record_) ? Precedent() : FindPrecedent(catalog_, staged));
   memory_.staged.profiles = {.serving = ProfileOf(serving.value_or(staged)), .staged = ProfileOf(staged)};
+  memory_.staged.profiles->staged.precedent = std::move(precedent);
   if (!serving.ok()) memory_.staged.profiles->serving.zeros = {};
   return absl::OkStatus();
 }

@@ -74,6 +74,7 @@ class TestCluster : public testing::Test, protected Environment {
     pb::Manifest manifest = SampleManifest(model, model, 1);
     manifest.set_training_run(absl::StrCat("run-", model));
     manifest.set_pair_digest(Sha256Of(manifest.training_run()));
+    manifest.set_model_digest(Sha256Of(absl::StrCat("weights", model)));
     return manifest;
   }
   static absl::StatusOr<pb::Claim> Stage(Operator& through, const pb::Manifest& manifest,

@@ -76,7 +76,7 @@ absl::StatusOr<PastGeneration> Describe(const StoreLayout& catalog, uint64_t id,
     ASSIGN_OR_RETURN(const pb::Manifest manifest, UnlessLost(catalog.ReadManifest(marked->manifest)));
     if (one.unlogged->empty()) one.unlogged = manifest.training_run();
     one.pair = Tag(manifest.pair_digest());
-    one.model = Tag(std::string());
+    one.model = Tag(manifest.model_digest());
   }
   one.run = Tag(*one.unlogged);
   return one;
@@ -190,10 +190,10 @@ absl::StatusOr<Precedent> FindPrecedent(const StoreLayout& catalog, const pb::Ma
   const auto is = [](const std::string& tag, const std::string& wanted) {
     return !tag.empty() && tag == wanted;
   };
-  const auto same_run = [&, run = Tag(manifest.training_run()), other = Tag(std::string())](
+  const auto same_run = [&, run = Tag(manifest.training_run()), other = Tag(manifest.same_as())](
                             const PastGeneration& one) { return is(one.run, run) || is(one.run, other); };
   const auto same_catalog = [&, pair = Tag(manifest.pair_digest()),
-                             model = Tag(std::string())](const PastGeneration& one) {
+                             model = Tag(manifest.model_digest())](const PastGeneration& one) {
     return is(one.pair, pair) || is(one.model, model);
   };
   const auto last = [&](auto test) {
@@ -211,7 +211,7 @@ absl::StatusOr<Precedent> FindPrecedent(const StoreLayout& catalog, const pb::Ma
     // It has never served, but may have been tried before the serving run first was.
     uint64_t serving_since = serving.id;
     for (const PastGeneration& one : past) {
-      if (is(one.run, serving.run)) serving_since = one.id;
+      if (is(one.run, serving.run) || is(one.model, serving.model)) serving_since = one.id;
     }
     speaker = last([&](const PastGeneration& one) { return one.id < serving_since && same_run(one); });
   }
