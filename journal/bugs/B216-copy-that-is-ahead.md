@@ -10,6 +10,8 @@ a generation that it never had, and refused every request.
 **Fix**. Only a controller raises a record that exists, and `recover` waits for that. It does so on a node's word only if its own store has that
 generation's claim, cleared, or that version of the takedown list.
 
+`status` names a node that is ahead of the record.
+
 **Test**. `StoreCopies.RecoverRefusesACopyThatIsAheadOfTheControllersStore` and `ANodeOnACopyThatIsAheadRaisesNothing` fail without it.
 
 **Cost**. After a restored snapshot, `recover` needs a controller, and catching up needs the store.

@@ -16,6 +16,7 @@
 #include "rollout/record/assignment.h"
 #include "rollout/record/reach.h"
 #include "rollout/record/readiness.h"
+#include "rollout/record/record.h"
 #include "rollout/record/traffic.h"
 #include "rollout/record/upgrade.h"
 
@@ -93,6 +94,12 @@ void AddNodes(const ClusterState& state, const pb::Record& record, pb::ClusterSt
   const Reach reach(state.nodes, record.config());
   for (const auto& [name, node] : state.nodes) {
     pb::ClusterStatus::Node& view = *status.add_nodes() = ViewOf(node, record, state.plans);
+    if (BelongsTo(node, record.config()) &&
+        !FenceOf(record).Covers({KeyOf(node.floor()), node.takedowns()})) {
+      view.set_problem(absl::StrCat(
+          "it has heard of generation ", node.floor().id(), " and takedown list ", node.takedowns(),
+          ", and the record has not. Unless etcd was just restored, ", "correct its --store and restart it"));
+    }
     if (view.problem().empty()) view.set_problem(reach.Problem(node));
   }
   for (const auto& [name, plan] : state.plans) {

@@ -30,6 +30,13 @@ class StatusView : public testing::Test, protected SampleCluster {
   }
 };
 
+TEST_F(StatusView, NamesANodeThatIsAheadOfTheRecord) {
+  Serve(1);
+  *nodes["ga"].mutable_floor() = SampleGeneration(1);
+  *nodes["gb"].mutable_floor() = SampleGeneration(3);
+  EXPECT_THAT(Shown().problems(), ElementsAre(HasSubstr("gb: it has heard of generation 3")));
+}
+
 TEST_F(StatusView, NamesOnlyShardsThatTheCountsLack) {
   *record.mutable_staged() = SampleGeneration(1);
   SetAll(1, pb::GenerationStatus::READY);
