@@ -81,8 +81,9 @@ def test_a_burst_of_takedowns_on_a_long_list_stores_only_the_changes(start_clust
         program.finish(command)
     versions = sorted((cluster.directory / "store/default/takedowns").iterdir())
     entries = [path.read_bytes() for path in versions]
-    # Each ends in the digest with which the one before begins.
-    changes = [entry.removesuffix(before[:64]) for before, entry in pairwise(entries)]
+    # Each ends in the digest with which the one before begins, and then in 31 bytes: its token, the cluster's
+    # id and the list's length.
+    changes = [entry[:-31].removesuffix(before[:64]) for before, entry in pairwise(entries)]
     assert len(versions) == 41 and sum(map(len, changes)) < 40 * 100
 
     cluster.publish(exports[1])
