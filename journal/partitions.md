@@ -1,5 +1,8 @@
 # Partitions, and placement that keeps still
 
+[B55](bugs/B055-roster-forgets-stopped-replicas.md), [B57](bugs/B057-quiet-watch.md), [B69](bugs/B069-rollout-never-ends-when-sets-shrink.md) and
+[B272](bugs/B272-shard-a-copy-short-for-five-minutes.md) have since closed what this leaves open.
+
 ## The problem
 
 At 9a81d4b no move lost a copy, but tests with real partitions and uneven fleets showed two other kinds of fault. Some nodes acted on evidence

@@ -1,4 +1,4 @@
-"""With every replica and gateway sound, no old picture of the cluster costs an answer or passes for the present."""
+"""No old picture of the cluster costs an answer, or passes for the present."""
 
 import json
 import os
@@ -9,6 +9,7 @@ from contextlib import ExitStack
 
 import pytest
 from outcomes import assert_all_complete, wait_for_missing, window
+from test_control_faults import etcdctl
 
 from harness import faults, program
 from harness.cable import Cable
@@ -148,3 +149,14 @@ def test_an_idle_leader_whose_store_hangs_gives_way_and_says_why(start_cluster, 
     assert status["controller"] == "cut-off", "there is nobody to give way to"
     cluster.restart(second)
     cluster.wait_for_status("another leader", lambda now: now["controller"] == second.name)
+
+
+def test_a_replica_that_waits_for_its_old_name_serves_meanwhile(start_small):
+    cluster = start_small(1, 1)
+    replica = cluster.nodes("replica")[0]
+    cluster.pause(replica)
+    # As if its last process still held the name, however long this takes.
+    etcdctl(cluster, "put", f"/genpin/default/names/{replica.name}", "elsewhere")
+    listen = f"127.0.0.2:{free_ports('127.0.0.2', 1)[0]}"
+    cluster.relaunch(replica, {"--listen": listen, "--advertise": listen})
+    wait_for_missing(cluster, [])

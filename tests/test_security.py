@@ -116,6 +116,9 @@ def test_status_warns_of_a_certificate_that_expires_soon(secured):
     secured.wait_for_status(
         "a warning", lambda status: "gateway-0: its certificate expires on" in str(status["problems"])
     )
+    secured.wait_for_status(
+        "a controller's", lambda now: "controller-0: its certificate" in str(now["problems"])
+    )
     genpin("certs", "--out", certs, "--renew")
     secured.wait_for_status("no warning", lambda status: not status["problems"])
 

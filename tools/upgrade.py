@@ -51,10 +51,13 @@ def main() -> None:
                 restart(cluster, [controller.name])
             take_a_step(cluster)
             take_a_step(cluster)
-            cluster.publish(second)
+            rollout = cluster.start_publish(second)
+            # It waits for the gateways of a release before 0.4.0 to be upgraded.
+            program.wait_until(lambda: rollout.done() or "old-nodes" in cluster.waiting_for(), "the publish")
             print(cluster.run("status").stdout)
             while take_a_step(cluster):
                 pass
+            rollout.generation()
             versions = {node["version"] for node in cluster.status()["nodes"]}
             if versions != {program.genpin("--version").stdout.strip()}:
                 raise SystemExit(f"status lists no further node, but they run {', '.join(versions)}")

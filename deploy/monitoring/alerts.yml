@@ -4,10 +4,14 @@ groups:
     rules:
       - alert: GenpinNothingAnswered
         # Whatever the cause: no gateway, a model that finds every request invalid, or traffic that has vanished.
+        # The controllers may be lost too, and their figures with them.
         expr: |
           (sum(rate(genpin_requests_total{outcome!="refused"}[1m])) or vector(0)) == 0
-            and max(genpin_generation{state="serving"}) > 0
-            and (max(genpin_peak_requests_per_second) >= 1 or max(genpin_gateways_ready) == 0)
+            and max(max_over_time(genpin_generation{state="serving"}[1d])) > 0
+            and (
+              (max(genpin_peak_requests_per_second) or max(last_over_time(genpin_peak_requests_per_second[1d]))) >= 1
+                or (max(genpin_gateways_ready) or max(genpin_permit_held) or vector(0)) == 0
+            )
         for: 1m
         labels: {severity: page}
         annotations:
@@ -80,6 +84,8 @@ groups:
           summary: "The catalog has {{ $value | humanize }} items, under half of what it had within a day"
       - alert: GenpinRolloutStuck
         expr: max(genpin_rollout_age_seconds) > 1800
+        # After `recover`, a generation of any age is acknowledged again.
+        for: 2m
         labels: {severity: ticket}
         annotations:
           summary: "A rollout has been under way for {{ $value | humanizeDuration }}"
@@ -90,7 +96,8 @@ groups:
         annotations:
           summary: "The serving generation is {{ $value | humanizeDuration }} old"
       - alert: GenpinNoController
-        expr: absent(genpin_controller_leader == 1)
+        # One that finds no record in etcd exports none of the cluster's figures.
+        expr: absent(genpin_controller_leader == 1) or absent(genpin_shards)
         for: 5m
         labels: {severity: ticket}
         annotations:
@@ -122,7 +129,8 @@ groups:
         annotations:
           summary: "A node's certificate expires in {{ $value | humanizeDuration }}"
       - alert: GenpinDamagedFile
-        expr: increase(genpin_damaged_files_total[1h]) > 0
+        # A node that finds one at each start has the same count as before.
+        expr: increase(genpin_damaged_files_total[1h]) > 0 or changes(genpin_last_damage_timestamp_seconds[1h]) > 0
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} found a damaged file on its disk"

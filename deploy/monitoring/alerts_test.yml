@@ -27,6 +27,41 @@ tests:
           - exp_labels: {severity: page, instance: new}
             exp_annotations: {summary: "new cannot confirm the serving generation, and refuses requests"}
 
+  - name: the loss of every process pages
+    interval: 1m
+    input_series:
+      - {series: 'genpin_generation{state="serving"}', values: 7 7 7 stale}
+      - {series: genpin_gateways_ready, values: 2 2 2 stale}
+      - {series: genpin_peak_requests_per_second, values: 0 0 0 stale}
+      - {series: genpin_permit_held, values: 1x10 stale}
+    alert_rule_test:
+      - {alertname: GenpinNothingAnswered, eval_time: 9m, exp_alerts: []}
+      - alertname: GenpinNothingAnswered
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: No request is being answered}
+
+  - name: a leader that finds no record counts as none
+    interval: 1m
+    input_series:
+      - {series: genpin_controller_leader, values: 1x10}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="GenpinNoController", alertstate="firing"})
+        eval_time: 9m
+        exp_samples: [{labels: "{}", value: 1}]
+
+  - name: damage at a second start is noticed, and the acknowledgement after a recovery is no stuck rollout
+    interval: 1m
+    input_series:
+      - {series: genpin_damaged_files_total, values: 1x100}
+      - {series: genpin_last_damage_timestamp_seconds, values: 5x80 4800x19}
+      - {series: genpin_rollout_age_seconds, values: 0x89 7200 0x9}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertname!="GenpinNoController", alertstate="firing"})
+        eval_time: 90m
+        exp_samples: [{labels: '{alertname="GenpinDamagedFile"}', value: 1}]
+
   - name: a lost shard pages, and callers' mistakes are not counted as the cluster's refusals
     interval: 30s
     input_series:

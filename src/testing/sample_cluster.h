@@ -10,6 +10,7 @@
 #include "rollout/record/assignment.h"
 #include "rollout/record/cluster_state.h"
 #include "rollout/record/record.h"
+#include "rollout/record/short_status.h"
 
 namespace genpin {
 
@@ -74,10 +75,12 @@ struct SampleCluster {
     auto held = std::ranges::find_if(generations, [&](const pb::GenerationStatus& one) {
       return one.generation().id() == id && one.shard() == shard.value_or(0);
     });
-    pb::GenerationStatus& status = held == generations.end() ? *generations.Add() : *held;
+    const bool is_new = held == generations.end();
+    pb::GenerationStatus& status = is_new ? *generations.Add() : *held;
     *status.mutable_generation() = Generation(id);
     if (shard) status.set_shard(*shard);
     status.set_state(state);
+    if (is_new) SortCopies(node);
     return status;
   }
 

@@ -14,6 +14,7 @@
 #include "io/store/store.h"
 #include "io/tls/address.h"
 #include "io/tls/certificates.h"
+#include "rollout/record/roster.h"
 #include "rollout/record/store_layout.h"
 
 namespace genpin {
@@ -121,6 +122,8 @@ absl::Status Create(Held& held, const ClusterShape& shape) {
           absl::StrCat("the store holds a cluster of ", size.shards(), " shards with ", size.replicas(),
                        " replicas; leave out --shards and --replicas, or use a new store"));
     }
+    // Gateways start before the record is recovered, and none of those addresses is ours.
+    if (!shape.store) RETURN_IF_ERROR(DeleteRosters(StoreLayout(*store)));
   }
   cluster.set_shards(shape.shards.value_or(size.shards()));
   cluster.set_replicas(shape.replicas.value_or(size.replicas()));

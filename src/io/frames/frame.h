@@ -65,9 +65,9 @@ struct FrameHeader {
   uint64_t takedowns_or_floor = 0;
   // Scans: after this long nobody waits for the reply. Replies: how long the frame was in the replica.
   uint32_t time_us = 0;
-  // These two are for replies.
-  uint32_t cpu_us = 0;     // this frame's share of the scans
-  uint32_t queued_us = 0;  // of its time, what a lighter load would have saved
+  // Scans: the takedown list's Check(), or 0 before 0.5. Replies: this frame's share of the scans.
+  uint32_t check_or_cpu_us = 0;
+  uint32_t queued_us = 0;  // replies: of its time, what a lighter load would have saved
   // Scans: so many versions before the one above took down nothing that it does not.
   uint32_t takedown_subsets = 0;
   DataName name;

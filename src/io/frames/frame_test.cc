@@ -28,7 +28,7 @@ TEST(Frame, Version3IsTheseBytes) {
                                .id = 0x0102,
                                .takedowns_or_floor = 7,
                                .time_us = 900,
-                               .cpu_us = 300,
+                               .check_or_cpu_us = 300,
                                .queued_us = 50,
                                .name = DataName("cluster", {9, "digest"})},
                     .shards = {3, 63},

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <thread>
 
 #include "absl/log/log.h"
@@ -11,6 +12,7 @@
 #include "base/status.h"
 #include "io/http/node_routes.h"
 #include "io/store/deadline.h"
+#include "io/tls/asio.h"
 #include "roles/controller/etcd_view.h"
 #include "roles/controller/fitness.h"
 #include "roles/controller/founding.h"
@@ -121,6 +123,9 @@ class RunningController final : public Controller {
     pb::ControllerReport report;
     report.set_name(options_.name);
     report.set_unfit(std::move(unfit));
+    if (const absl::Status usable = watched_tls_ ? CheckExpiry(*watched_tls_) : absl::OkStatus();
+        !usable.ok())
+      report.add_problems(absl::StrCat(options_.name, ": ", usable.message()));
     {
       const absl::MutexLock lock(mutex_);
       report.mutable_problems()->Add(absent_members_.begin(), absent_members_.end());
@@ -187,12 +192,25 @@ class RunningController final : public Controller {
     return nullptr;
   }
 
+  // A gateway that etcd has lost may be serving on, and knows only the replicas of the stored roster.
+  std::set<std::string> Doubted(const ClusterState& state) {
+    std::set<std::string> doubted = view_.Unconfirmed();
+    const bool gateway_lost = std::ranges::any_of(state.plans, [&](const Plans::value_type& plan) {
+      return plan.second.role() == pb::GATEWAY && !state.nodes.contains(plan.first);
+    });
+    const absl::MutexLock lock(mutex_);
+    for (const auto& [name, node] : state.nodes) {
+      if (gateway_lost && !in_roster_.contains(node.member().address())) doubted.insert(name);
+    }
+    return doubted;
+  }
+
   void Plan(const std::stop_token& stop) {
     while (const auto term = NextTerm(stop)) {
       PlanWriter writer(*etcd_, term->guard, options_.store_cap, options_.row_width);
       During(*term, stop, kTick, [&](const ClusterState& state) {
         if (BootClock::now() < view_.went_back() + kDoubtAfterRestore) return false;
-        const absl::Status status = writer.Update(state, BootClock::now());
+        const absl::Status status = writer.Update(state, BootClock::now(), Doubted(state));
         LOG_IF_EVERY_N_SEC(WARNING, !status.ok(), kSecondsBetweenWarnings)
             << "cannot plan: " << status.message();
         return false;
@@ -307,6 +325,10 @@ class RunningController final : public Controller {
         fitness_.Note(Fitness::Duty::kRoster, status, BootClock::now());
         LOG_IF_EVERY_N_SEC(WARNING, !status.ok(), kSecondsBetweenWarnings)
             << "cannot store the replicas' addresses: " << status.message();
+        if (!status.ok()) return true;
+        const absl::MutexLock lock(mutex_);
+        in_roster_.clear();
+        for (const auto& [name, node] : state.nodes) in_roster_.insert(node.member().address());
         return true;
       });
     }
@@ -316,7 +338,9 @@ class RunningController final : public Controller {
   void CheckStore(const std::stop_token& stop) {
     do {
       const StoreDeadline deadline(kStoreTimeout, stop);
-      const absl::Status status = catalog_.ReadConfig().status();
+      const std::shared_ptr<const ClusterState> state = State();
+      const absl::Status status =
+          state->record.ok() ? CheckCurrentStore(catalog_, *state->record) : catalog_.ReadConfig().status();
       fitness_.Note(Fitness::Duty::kStore, status, BootClock::now());
       if (const absl::Status sound = store_->CheckCreateOnly(); absl::IsFailedPrecondition(sound))
         return options_.give_up(sound);
@@ -347,6 +371,7 @@ class RunningController final : public Controller {
   const std::unique_ptr<Etcd> etcd_;
   const std::unique_ptr<Store> store_;
   const StoreLayout catalog_;
+  const TlsContext watched_tls_ = TlsServerContext(options_.security, Audience::kClients).value_or(nullptr);
   Leadership leadership_;
   bool joined_ = false;           // Lead's
   RolloutDriver driver_;          // Roll's
@@ -356,6 +381,7 @@ class RunningController final : public Controller {
 
   absl::Mutex mutex_;
   std::vector<std::string> absent_members_ ABSL_GUARDED_BY(mutex_);  // as problems
+  std::set<std::string> in_roster_ ABSL_GUARDED_BY(mutex_);          // addresses
   std::string sweep_problem_ ABSL_GUARDED_BY(mutex_);
   std::string takedown_problem_ ABSL_GUARDED_BY(mutex_);
 

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "absl/strings/strip.h"
 #include "rollout/record/keys.h"
 
 namespace genpin {
@@ -43,10 +44,22 @@ Instant EtcdView::went_back() const {
   return went_back_;
 }
 
+std::set<std::string> EtcdView::Unconfirmed() const {
+  const absl::MutexLock lock(mutex_);
+  return unconfirmed_;
+}
+
 void EtcdView::Apply(const EtcdMirror::News& news) {
   const absl::MutexLock lock(mutex_);
-  for (const Etcd::Entry& change : news.changes) state_.Apply(change);
-  if (news.went_back) went_back_ = BootClock::now();
+  for (const Etcd::Entry& change : news.changes) {
+    state_.Apply(change);
+    if (std::string_view key = change.key; absl::ConsumePrefix(&key, keys::kStatuses))
+      unconfirmed_.erase(std::string(key));
+  }
+  if (news.went_back) {
+    went_back_ = BootClock::now();
+    for (const auto& [name, node] : state_.nodes) unconfirmed_.insert(name);
+  }
   snapshot_ = nullptr;
 }
 

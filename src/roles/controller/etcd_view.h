@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -28,6 +29,9 @@ class EtcdView {
   std::shared_ptr<const ClusterState> Since(Instant since);
   // When etcd was last found to have been wiped or restored.
   Instant went_back() const;
+  // The nodes that have not written their status since. A dead one's lasts for as long as etcd's elections
+  // renew its lease.
+  std::set<std::string> Unconfirmed() const;
 
  private:
   void Apply(const EtcdMirror::News& news);
@@ -37,6 +41,7 @@ class EtcdView {
   ClusterState state_ ABSL_GUARDED_BY(mutex_);
   std::shared_ptr<const ClusterState> snapshot_ ABSL_GUARDED_BY(mutex_);
   Instant went_back_ ABSL_GUARDED_BY(mutex_) = Instant::min();
+  std::set<std::string> unconfirmed_ ABSL_GUARDED_BY(mutex_);
   EtcdMirror mirror_;  // last, as it runs a thread
 };
 

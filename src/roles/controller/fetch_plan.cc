@@ -33,13 +33,17 @@ namespace {
 // behind them.
 constexpr uint64_t kCopyRate = 160'000'000;
 // A node gets further orders up to both of these, so that it does not wait for each small shard.
+// With thousands of shards it gets more, since each round of orders costs a write of its whole status.
 constexpr size_t kMostOrders = 8;
+constexpr size_t kMostRounds = 16;
 constexpr uint64_t kMostOrderedBytes = 64 << 20;
 
 // What the orders given so far take up. Sets hold nodes' names.
 struct Usage {
   struct Queue {
-    bool full() const { return orders >= kMostOrders || bytes >= kMostOrderedBytes; }
+    bool full(size_t shards) const {
+      return orders >= std::max(kMostOrders, shards / kMostRounds) || bytes >= kMostOrderedBytes;
+    }
 
     size_t orders = 0;
     uint64_t bytes = 0;
@@ -174,7 +178,7 @@ void FetchPlanner::Update(const pb::Record& record, const LiveNodes& nodes, Inst
   // In each generation the store's readers come first, as the others wait for them.
   for (const uint64_t id : {record.floor().id(), record.staged().id()}) {
     const auto open = [&](const Need& need) {
-      return need.id() == id && !need.order && !usage.queues[need.name()].full();
+      return need.id() == id && !need.order && !usage.queues[need.name()].full(groups);
     };
     for (Need& need : needs) {
       if (!open(need) || !need.sources.empty()) continue;

@@ -15,7 +15,7 @@ void Fitness::Note(Duty duty, const absl::Status& outcome, Instant now) {
 }
 
 std::string Fitness::Unfit(Instant now) const {
-  constexpr std::array kFailures = {"cannot read the store", "cannot store the replicas' addresses",
+  constexpr std::array kFailures = {"cannot use the store", "cannot store the replicas' addresses",
                                     "cannot advance the rollout"};
   const absl::MutexLock lock(mutex_);
   for (size_t duty = 0; duty < duties_.size(); ++duty) {

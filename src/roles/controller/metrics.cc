@@ -27,8 +27,8 @@ std::vector<prometheus::MetricFamily> ControllerMetrics::Collect() const {
   prometheus::Registry registry;
 
   Gauge(registry, "genpin_controller_leader", "1 if this controller leads.").Set(leading_() ? 1 : 0);
-  // Figures that we cannot know would hide those of the other controllers.
-  if (absl::IsUnavailable(state->record.status())) return registry.Collect();
+  // Figures that we cannot know would hide those of the other controllers, and silence the alerts.
+  if (!state->record.ok()) return registry.Collect();
   auto& generation = GaugeFamily(registry, "genpin_generation", "Generation ids; 0 means none.");
   generation.Add({{"state", "serving"}}).Set(record.floor().id());
   generation.Add({{"state", "staged"}}).Set(record.staged().id());

@@ -4,6 +4,7 @@
 #include <functional>
 #include <ranges>
 #include <set>
+#include <tuple>
 
 #include "absl/algorithm/container.h"
 #include "absl/hash/hash.h"
@@ -45,20 +46,23 @@ void SetLayout(Layout layout, pb::Assignment& assignment) {
   }
 }
 
+void AddLeaving(uint32_t shard_count, uint32_t shard, pb::Assignment& assignment) {
+  Layout layout = LayoutOf(assignment, shard_count);
+  layout.set_shard_count(shard_count);
+  layout.add_leaving(shard);
+  absl::c_sort(*layout.mutable_leaving());
+  SetLayout(std::move(layout), assignment);
+}
+
 // A plan may lack a copy because it was made from an old status. So each copy that the node has stays in the
 // plan, as one that is leaving, until it is let go in the light of this status.
 void AddReadyCopies(const pb::Record& record, const pb::NodeStatus& node, pb::Assignment& assignment) {
   for (const pb::GenerationStatus& held : node.generations()) {
     const uint32_t count = ShardCount(held.generation(), record.config());
-    if (held.state() != pb::GenerationStatus::READY || Holds(assignment, count, held.shard()) ||
-        !Holds(node.member().assignment(), count, held.shard())) {
-      continue;
+    if (held.state() == pb::GenerationStatus::READY && !Holds(assignment, count, held.shard()) &&
+        Holds(node.member().assignment(), count, held.shard())) {
+      AddLeaving(count, held.shard(), assignment);
     }
-    Layout layout = LayoutOf(assignment, count);
-    layout.set_shard_count(count);
-    layout.add_leaving(held.shard());
-    absl::c_sort(*layout.mutable_leaving());
-    SetLayout(std::move(layout), assignment);
   }
 }
 
@@ -77,6 +81,16 @@ void DropUnusedLayouts(const pb::Record& record, const pb::NodeStatus& node, pb:
   layouts.erase(std::remove_if(layouts.begin(), layouts.end(),
                                [&](const Layout& layout) { return !used.contains(layout.shard_count()); }),
                 layouts.end());
+}
+
+// A shard that must stay for the floor's sake would take memory twice, which the move that frees it may need.
+// Once that has happened it holds for the rollout, or the copies would be loaded and dropped in turn.
+uint64_t CrampedFor(const pb::Record& record, const pb::NodeStatus& node, const pb::NodePlan& plan) {
+  const uint64_t staged = record.staged().id();
+  if (staged == 0 ||
+      LayoutOf(plan.assignment(), ShardCount(record.staged(), record.config())).leaving().empty())
+    return 0;
+  return plan.cramped_for() == staged || IsCramped(node, record) ? staged : 0;
 }
 
 // A node only learns of a floor that was committed, so etcd has gone back, and the record will be raised.
@@ -99,6 +113,7 @@ struct Placement::Round {
   }
   size_t PresentSets() const;
   uint64_t ShardBytes() const;
+  size_t ShardsThatFit(const Machine& machine, uint64_t shard_bytes) const;
   size_t SetsToFit(const Machine& machine, uint64_t shard_bytes) const;
   std::optional<size_t> SetsForMemory() const;
   std::vector<Machine> WithoutTheSmallest(size_t width) const;
@@ -106,6 +121,7 @@ struct Placement::Round {
   bool Awaited(const Machine& machine) const { return machine.failed_for < patience; }
   std::vector<uint32_t> Loaded(const Machine& machine) const;
   void Assign(const Cut& cut, const std::vector<std::optional<uint32_t>>& sets) const;
+  void StandIn() const;
   bool MustKeep(const Machine& machine, uint32_t shard, const std::vector<const Machine*>& owners) const;
 
   const pb::Record& record;
@@ -140,11 +156,18 @@ uint64_t Placement::Round::ShardBytes() const {
   return bytes;
 }
 
-// The fewest with which two generations fit in the machine.
+// With two generations of each.
+size_t Placement::Round::ShardsThatFit(const Machine& machine, uint64_t shard_bytes) const {
+  if (!HasKnownMemory(machine) || shard_bytes == 0) return shards;
+  const uint64_t limit = machine.node->memory_limit();
+  const uint64_t room = std::min(static_cast<uint64_t>(kMemoryForShards * limit),
+                                 limit - std::min(limit, machine.node->reserved_memory()));
+  return room / (2 * shard_bytes);
+}
+
+// The fewest with which the machine's share fits.
 size_t Placement::Round::SetsToFit(const Machine& machine, uint64_t shard_bytes) const {
-  if (!HasKnownMemory(machine) || shard_bytes == 0) return 1;
-  const auto room = static_cast<size_t>(kMemoryForShards * machine.node->memory_limit());
-  return DivideUp(shards, std::max<size_t>(1, room / (2 * shard_bytes)));
+  return DivideUp(shards, std::max<size_t>(1, ShardsThatFit(machine, shard_bytes)));
 }
 
 // The same for every machine. None until some node knows a shard's size.
@@ -198,8 +221,11 @@ std::vector<uint32_t> Placement::Round::Loaded(const Machine& machine) const {
   return loaded;
 }
 
-void Placement::Update(const pb::Record& record, const LiveNodes& nodes, Instant now, Plans& plans) {
-  const std::vector<Machine> machines = roll_call_.Take(record, nodes, now, plans);
+void Placement::Update(const pb::Record& record, const LiveNodes& nodes, Instant now, Plans& plans,
+                       const std::set<std::string>& doubted) {
+  std::vector<Machine> machines = roll_call_.Take(record, nodes, now, plans);
+  for (Machine& machine : machines)
+    machine.proven = machine.proven && !doubted.contains(machine.node->member().name());
   if (IsBehindANode(record, nodes)) return;
   std::vector<std::string> before;
   before.reserve(machines.size());
@@ -219,7 +245,10 @@ void Placement::Update(const pb::Record& record, const LiveNodes& nodes, Instant
         Round{record, machines, shards, gateway_frames, reach}.WithoutTheSmallest(row_width_);
     Round round{record, fitting, shards, gateway_frames, reach};
     if (round.Count(HopedFor) >= 2 * round.PresentSets()) round.patience = kGivenUpWithSparesAfter;
-    if (const std::optional<Cut> cut = ChooseCut(round)) round.Assign(*cut, ChooseSets(round, *cut));
+    const std::optional<Cut> cut = ChooseCut(round);
+    if (!cut) continue;
+    round.Assign(*cut, ChooseSets(round, *cut));
+    if (round.Has(record.floor())) round.StandIn();
   }
   for (size_t index = 0; index < machines.size(); ++index) {
     if (machines[index].node == nullptr) continue;
@@ -227,6 +256,7 @@ void Placement::Update(const pb::Record& record, const LiveNodes& nodes, Instant
     pb::NodePlan& plan = *machines[index].plan;
     pb::Assignment& assignment = *plan.mutable_assignment();
     DropUnusedLayouts(record, node, assignment);
+    plan.set_cramped_for(CrampedFor(record, node, plan));
     if (assignment.SerializeAsString() != before[index]) assignment.set_version(assignment.version() + 1);
     if (assignment.version() != node.member().assignment().version() ||
         assignment.version() != plan.let_go().version() || !plan.has_let_go()) {
@@ -327,6 +357,46 @@ void Placement::Round::Assign(const Cut& cut, const std::vector<std::optional<ui
       if (set != sets[index] && MustKeep(machine, shard, members[set])) layout.add_leaving(shard);
     }
     SetLayout(std::move(layout), *machine.plan->mutable_assignment());
+  }
+}
+
+// Fewer sets move most machines' shards, so that waits in case a lost machine returns. Meanwhile others hold
+// its shards beside their own, as ones that they are handing over to its set.
+void Placement::Round::StandIn() const {
+  std::set<uint32_t> bereft;
+  for (const Machine& machine : machines) {
+    if (!machine.drained && !HopedFor(machine))
+      bereft.insert(Of(machine).shards().begin(), Of(machine).shards().end());
+  }
+  if (bereft.empty()) return;
+  std::vector<size_t> copies(shards);
+  std::vector<const Machine*> able;
+  for (const Machine& machine : machines) {
+    if (!HopedFor(machine)) continue;
+    for (const uint32_t shard : HeldShards(machine.plan->assignment(), shards)) ++copies[shard];
+    if (machine.trusted && !machine.drained) able.push_back(&machine);
+  }
+  const uint64_t shard_bytes = ShardBytes();
+  for (const uint32_t shard : bereft) {
+    if (shard >= shards || copies[shard] >= record.config().replicas()) continue;
+    std::set<std::string_view> places;  // the hosts and zones that have a copy
+    std::vector<const Machine*> free;
+    for (const Machine* machine : able) {
+      const Layout& layout = Of(*machine);
+      if (Holds(machine->plan->assignment(), shards, shard)) {
+        places.insert({machine->plan->host(), machine->plan->zone()});
+      } else if (std::cmp_less(layout.shards_size() + layout.leaving_size(),
+                               ShardsThatFit(*machine, shard_bytes))) {
+        free.push_back(machine);
+      }
+    }
+    if (free.empty()) continue;
+    // Each further machine that stands in costs every request a frame.
+    const Machine& chosen = *std::ranges::min(free, {}, [&](const Machine* one) {
+      return std::tuple(places.count(one->plan->host()), places.count(one->plan->zone()),
+                        Of(*one).leaving().empty(), -int64_t{one->plan->cores()});
+    });
+    AddLeaving(shards, shard, *chosen.plan->mutable_assignment());
   }
 }
 

@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
+#include <string>
 #include <vector>
 
 #include "base/clock.h"
@@ -23,8 +25,10 @@ class Placement {
   // There are more than `row_width` sets only if the machines' memory demands it.
   explicit Placement(uint32_t row_width = kDefaultRowWidth) : row_width_(row_width) {}
 
-  // Gives each live node a plan for its incarnation, and each replica its shards.
-  void Update(const pb::Record& record, const LiveNodes& nodes, Instant now, Plans& plans);
+  // Gives each live node a plan for its incarnation, and each replica its shards. No copy is let go in favour
+  // of a replica that is `doubted`.
+  void Update(const pb::Record& record, const LiveNodes& nodes, Instant now, Plans& plans,
+              const std::set<std::string>& doubted = {});
 
  private:
   struct Round;

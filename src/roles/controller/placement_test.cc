@@ -288,6 +288,41 @@ TEST(Placement, ARestartMovesNothingAndALongLossIsRepaired) {
   cluster.ExpectEveryZoneOnce();
 }
 
+TEST(Placement, WhileTheSetsWaitForALostMachineAnotherHoldsItsShards) {
+  Placed cluster(16, 3);
+  cluster.StartAndServe(12);
+  const auto before = cluster.AllOwned();
+  auto away = cluster.nodes.extract("0");
+  cluster.Await(kGivenUpAfter);
+  cluster.Serve(1);
+  EXPECT_EQ(cluster.FewestReady(), 3);
+  std::vector<size_t> held;
+  for (const auto& [name, node] : cluster.nodes) held.push_back(cluster.ShardsOf(name, 1).size());
+  EXPECT_EQ(std::ranges::count(held, 4), 10);
+  cluster.nodes.insert(std::move(away));
+  cluster.Await(1min);
+  for (const auto& [name, shards] : before) EXPECT_EQ(cluster.ShardsOf(name, 1), shards);
+}
+
+TEST(Placement, AReplicaThatCannotLoadItsOwnShardsStagesNoneThatItIsHandingOver) {
+  Placed cluster(2, 1);
+  cluster.StartAndServe(2);
+  pb::NodeStatus& node = cluster.nodes["0"];
+  const uint32_t own = cluster.Owned("0").at(0);
+  cluster.Set("1", 1, pb::GenerationStatus::LOADING);
+  cluster.plans["0"].mutable_assignment()->mutable_layouts(0)->add_leaving(1 - own);
+  *node.mutable_member()->mutable_assignment() = cluster.plans["0"].assignment();
+  *cluster.record.mutable_staged() = cluster.Generation(2);
+  cluster.Update();
+  EXPECT_EQ(cluster.plans["0"].cramped_for(), 0);
+  cluster.Set("0", 1, pb::GenerationStatus::FETCHED, own).set_problem("out of memory");
+  cluster.Update();
+  EXPECT_EQ(cluster.plans["0"].cramped_for(), 2);
+  cluster.Set("0", 1, pb::GenerationStatus::READY, own).clear_problem();
+  cluster.Update();
+  EXPECT_EQ(cluster.plans["0"].cramped_for(), 2);
+}
+
 TEST(Placement, ALossThatLeavesASetOneMemberIsRepairedSooner) {
   Placed cluster(16, 3);
   cluster.StartAndServe(6);
@@ -343,6 +378,20 @@ TEST(Placement, ARepairLeavesRoomForTheNextGeneration) {
   EXPECT_THAT(cluster.SetSizes(), ElementsAre(2, 2));
 }
 
+TEST(Placement, ADrainSpendsNoMemoryThatAReplicaKeepsForItself) {
+  Placed cluster(6, 1);
+  cluster.StartAndServe(3);
+  for (auto& [name, node] : cluster.nodes) {
+    node.mutable_generations(0)->set_load_bytes(10);
+    node.set_memory_limit(90);
+    node.set_reserved_memory(40);
+  }
+  cluster.record.add_drained("0");
+  cluster.Await(1h);
+  EXPECT_THAT(cluster.Loads(), ElementsAre(0, 2, 2));
+  EXPECT_THAT(cluster.ShardsOf("0", 1), SizeIs(2));
+}
+
 TEST(Placement, TightMemoryKeepsNeitherAReplacementNorAJoinerFromItsShare) {
   Placed cluster(16, 3);
   cluster.StartAndServe(3);
@@ -387,6 +436,18 @@ TEST(Placement, ADrainedMachineServesUntilOthersAreReady) {
     EXPECT_THAT(cluster.ShardsOf("0", 1), IsEmpty());
     EXPECT_EQ(cluster.FewestReady(), 3);
   }
+}
+
+TEST(Placement, NoCopyGoesInFavourOfADoubtedReplica) {
+  Placed cluster(1, 1);
+  cluster.StartAndServe(2);
+  cluster.Await(1min);
+  cluster.record.add_drained("0");
+  cluster.placement.Update(cluster.record, cluster.nodes, cluster.now, cluster.plans, {"1"});
+  cluster.Follow();
+  EXPECT_THAT(cluster.ShardsOf("0", 1), ElementsAre(0));
+  cluster.Update();
+  EXPECT_THAT(cluster.ShardsOf("0", 1), IsEmpty());
 }
 
 TEST(Placement, ACopyStaysOnlyForGatewaysThatReachIt) {

@@ -57,11 +57,12 @@ std::vector<Etcd::Entry> Changes(const Plans& before, const Plans& after) {
 PlanWriter::PlanWriter(Etcd& etcd, Etcd::Entry guard, StoreCap cap, uint32_t row_width)
     : etcd_(etcd), guard_(std::move(guard)), placement_(row_width), fetch_planner_(cap) {}
 
-absl::Status PlanWriter::Update(const ClusterState& state, Instant now) {
+absl::Status PlanWriter::Update(const ClusterState& state, Instant now,
+                                const std::set<std::string>& doubted) {
   if (state.plans_stamp.value != stamp_ && now < awaited_until_) return absl::OkStatus();
   const pb::Record& record = *state.record;
   Plans plans = state.plans;
-  placement_.Update(record, state.nodes, now, plans);
+  placement_.Update(record, state.nodes, now, plans, doubted);
   fetch_planner_.Update(record, state.nodes, now, plans);
   const bool unhurried =
       StagedIsRollback(record) && AnswersWell(Gateways(GroupsOf(state.nodes, record.config())));

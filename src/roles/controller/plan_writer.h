@@ -17,8 +17,8 @@ class PlanWriter {
   PlanWriter(Etcd& etcd, Etcd::Entry guard, StoreCap cap, uint32_t row_width);
 
   // `state` must be of one revision, and have a record. Nothing is written if etcd has other plans by now, or
-  // a record that calls for others.
-  absl::Status Update(const ClusterState& state, Instant now);
+  // a record that calls for others. `doubted` is as for Placement.
+  absl::Status Update(const ClusterState& state, Instant now, const std::set<std::string>& doubted = {});
 
  private:
   absl::Status Write(const ClusterState& state, const Plans& plans);

@@ -66,7 +66,9 @@ std::vector<Machine> RollCall::Take(const pb::Record& record, const LiveNodes& n
       entry = plans.erase(entry);
       continue;
     }
-    machine.proven = machine.trusted && now - seen.since >= kReachKnownWithin;
+    const uint64_t version = node != nullptr ? node->member().assignment().version() : 0;
+    seen.version = std::max(seen.version, version);
+    machine.proven = machine.trusted && now - seen.since >= kReachKnownWithin && version == seen.version;
     if (plan.has_assignment()) machines.push_back(machine);
     ++entry;
   }

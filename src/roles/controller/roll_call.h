@@ -29,7 +29,7 @@ struct Machine {
   bool reachable = false;
   bool sound = false;     // and it serves its shards, or is loading them with no sign of trouble
   bool trusted = false;   // and has no trouble on record
-  bool proven = false;    // and every gateway has had time to find it out of reach
+  bool proven = false;    // and its status is no old one, and gateways have had time to find it out of reach
   Duration failed_for{};  // since it was last trusted; zero while it is sound
 };
 
@@ -53,8 +53,9 @@ class RollCall {
   struct Seen {
     uint64_t incarnation = 0;
     bool working = false;
-    Instant since;        // either of those changed
-    bool served = false;  // since then
+    Instant since;         // either of those changed
+    bool served = false;   // since then
+    uint64_t version = 0;  // the highest that it has reported following
   };
 
   void Enroll(const pb::Record& record, const pb::NodeStatus& node, Plans& plans);

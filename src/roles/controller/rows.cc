@@ -88,7 +88,7 @@ class Seating {
     std::ranges::stable_sort(movable, {}, [&](const Seat* seat) { return sets_[*seat->set].Loaded(*seat); });
     for (bool changed = true; changed;) {
       changed = false;
-      for (Seat* seat : movable) changed = MoveAlone(*seat) || changed;
+      for (Seat* seat : movable) changed = MoveAlone(*seat, movable) || changed;
       if (changed) continue;
       for (Seat* seat : movable) changed = Swap(*seat, movable) || changed;
     }
@@ -146,14 +146,20 @@ class Seating {
                                                                                                 : Cost();
   }
 
-  bool MoveAlone(Seat& seat) {
+  bool MoveAlone(Seat& seat, const std::vector<Seat*>& movable) {
     const uint32_t from = *seat.set;
     const uint32_t to =
         std::ranges::min(std::views::iota(0U, static_cast<uint32_t>(sets_.size())), {}, [&](uint32_t set) {
           return std::tuple(Change(seat, set, nullptr), set != from, -sets_[set].Loaded(seat));
         });
-    Move(seat, to);
-    return to != from;
+    if (to == from) return false;
+    // Another of its set may suit better, and spare the swaps that would make up for this one.
+    auto fellows = std::views::filter(movable, [&](const Seat* one) { return one->set == from; });
+    Move(*std::ranges::min(
+             fellows, {},
+             [&](Seat* one) { return std::tuple(Change(*one, to, nullptr), -sets_[to].Loaded(*one)); }),
+         to);
+    return true;
   }
 
   bool Swap(Seat& seat, const std::vector<Seat*>& movable) {

@@ -13,7 +13,8 @@ constexpr Duration kLongestWait = std::chrono::milliseconds(1);
 
 bool Alike(const Round& a, const Round& b) {
   return a.key == b.key && a.takedown_version == b.takedown_version &&
-         a.takedown_subsets == b.takedown_subsets && a.priority == b.priority && a.skipped == b.skipped &&
+         a.takedown_subsets == b.takedown_subsets && a.takedown_check == b.takedown_check &&
+         a.priority == b.priority && a.skipped == b.skipped &&
          DeadlinesAgree(a.deadline, b.deadline, b.planned);
 }
 

@@ -128,11 +128,14 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     const Duration least =
         round_.priority == Priority::kOrdinary ? Duration() : (round_.give_up - round_.planned) / 4;
     ask.overdue = ask.sent + std::max(least, *lane_.PatienceOfSet(ask.shards[0]));
+    // One that our etcd does not list may live on a copy of the store, whose earlier lists are not ours.
+    const uint32_t subsets = ask.link->entry().live ? round_.takedown_subsets : 0;
     ask.link->Send({.header = {.kind = FrameKind::kScan,
                                .priority = round_.priority,
                                .takedowns_or_floor = round_.takedown_version,
                                .time_us = static_cast<uint32_t>((round_.deadline - now) / microseconds(1)),
-                               .takedown_subsets = round_.takedown_subsets,
+                               .check_or_cpu_us = round_.takedown_check,
+                               .takedown_subsets = subsets,
                                .name = lane_.NameOf(round_)},
                     .shards = ask.shards,
                     .payload = round_.request,
@@ -147,7 +150,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
       lane_.PatienceOfSet(reply->shards[0]).Observe(BootClock::now() - ask.sent);
     if (!round_.done) return;
     if (reply == nullptr || !WellFormed(reply->payload, round_.queries)) return Advance();
-    cpu_us_ += reply->header.cpu_us;
+    cpu_us_ += reply->header.check_or_cpu_us;
     // An answer that comes second tells nothing of what the round waited for.
     if (ask.covered) return;
     ask.answer = *reply;

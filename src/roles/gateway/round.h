@@ -61,6 +61,7 @@ struct Round {
   uint32_t shards = 1;
   uint64_t takedown_version = 0;
   uint32_t takedown_subsets = 0;
+  uint32_t takedown_check = 0;
   Priority priority = Priority::kOrdinary;
   std::string request;
   size_t queries = 0;

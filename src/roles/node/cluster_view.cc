@@ -33,7 +33,12 @@ GenerationKey ClusterView::Snapshot::Wanted(uint64_t id) const {
 }
 
 std::vector<uint32_t> ClusterView::Snapshot::ShardsOf(const GenerationKey& key) const {
-  return HeldShards(*assignment, ShardCount(key));
+  return HeldShards(*assignment, ShardCount(key), Cramped(key));
+}
+
+bool ClusterView::Snapshot::Holds(const GenerationKey& key, uint32_t shard) const {
+  return Cramped(key) ? absl::c_binary_search(LayoutOf(*assignment, ShardCount(key)).shards(), shard)
+                      : genpin::Holds(*assignment, ShardCount(key), shard);
 }
 
 ClusterView::ClusterView(bool gateway, pb::Identity identity, Serving& serving, Wakeups& wakeups)
@@ -129,6 +134,7 @@ ClusterView::Snapshot ClusterView::Read() const {
                     .epoch = epoch_,
                     .staged_is_rollback = staged_is_rollback_,
                     .unhurried_rollback = plan_.unhurried_rollback(),
+                    .cramped_for = plan_.cramped_for(),
                     .trial_gateways = trial_gateways_};
   snapshot.assignment = assignment_;
   snapshot.takedowns_wanted =

@@ -31,6 +31,7 @@ class ClusterView {
     uint64_t epoch = 0;
     bool staged_is_rollback = false;
     uint64_t unhurried_rollback = 0;
+    uint64_t cramped_for = 0;
     std::vector<uint64_t> trial_gateways;  // incarnations
     uint64_t takedowns_applied = 0;
     TakedownKey takedowns_wanted;
@@ -47,6 +48,8 @@ class ClusterView {
     }
     // This replica's, ascending.
     std::vector<uint32_t> ShardsOf(const GenerationKey& key) const;
+    bool Holds(const GenerationKey& key, uint32_t shard) const;
+    bool Cramped(const GenerationKey& key) const { return key.id == cramped_for && key.id > ids.floor; }
   };
 
   // If `identity` names a cluster, the node may join no other.

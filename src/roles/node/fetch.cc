@@ -19,6 +19,7 @@ using namespace std::chrono_literals;
 constexpr size_t kLargestManifest = 64 << 20;
 // How much unused time a reader may make up for, so that a late wake-up does not lower its rate.
 constexpr Duration kLargestBurst = 20ms;
+constexpr Duration kManifestShared = 5s;
 
 uint64_t TotalBytes(const std::vector<pb::FileRef>& files) {
   uint64_t total = 0;
@@ -30,6 +31,11 @@ uint64_t TotalBytes(const std::vector<pb::FileRef>& files) {
 
 absl::Status Fetch::Begin(bool was_there) {
   was_there_ = was_there;
+  std::erase_if(sources_.manifests,
+                [](const auto& one) { return BootClock::now() - one.second.read > kManifestShared; });
+  const auto recent = sources_.manifests.find(key_.id);
+  if (recent != sources_.manifests.end() && recent->second.file == ManifestFile())
+    return FindFiles(recent->second.content);
   const absl::StatusOr<std::string> json = sources_.cache.ReadIntact(key_.manifest);
   RETURN_IF_ERROR(NoteIfDamaged("the manifest", json.status()));
   return json.ok() ? ReadManifest(*json) : absl::OkStatus();
@@ -69,13 +75,26 @@ absl::Status Fetch::NoteIfDamaged(std::string_view name, const absl::Status& ver
   if (absl::IsResourceExhausted(verified)) return verified;
   if (verified.ok() || (absl::IsNotFound(verified) && !was_there_)) return absl::OkStatus();
   sources_.node.metrics.damaged_files.Increment();
+  sources_.node.metrics.last_damage.SetToCurrentTime();
   sources_.node.status.NoteDamage(absl::StrFormat("%s of generation %d was %s on this node's disk", name,
                                                   key_.id, absl::IsNotFound(verified) ? "lost" : "damaged"));
   return absl::OkStatus();
 }
 
+std::string Fetch::ManifestFile() const {
+  return absl::StrCat(key_.manifest, " ", sources_.cache.Stamp(key_.manifest), " ",
+                      sources_.node.complaints.load());
+}
+
 absl::Status Fetch::ReadManifest(std::string_view json) {
   ASSIGN_OR_RETURN(pb::Manifest manifest, ParseManifest(json, key_.manifest));
+  const auto shared = std::make_shared<const pb::Manifest>(std::move(manifest));
+  if (shard_) sources_.manifests[key_.id] = {ManifestFile(), BootClock::now(), shared};
+  return FindFiles(shared);
+}
+
+absl::Status Fetch::FindFiles(std::shared_ptr<const pb::Manifest> shared) {
+  const pb::Manifest& manifest = *shared;
   if (shard_ && std::cmp_greater_equal(*shard_, manifest.index().shards_size())) {
     return absl::FailedPreconditionError(absl::StrCat("its index has no shard ", *shard_));
   }
@@ -90,7 +109,7 @@ absl::Status Fetch::ReadManifest(std::string_view json) {
       missing_.push_back(file);
     }
   }
-  manifest_ = std::move(manifest);
+  manifest_ = std::move(shared);
   return OpenNextDownload();
 }
 
@@ -212,7 +231,7 @@ std::string Fetch::StoreKey(const std::string& digest) const {
 
 bool Fetch::Wanted() const {
   const ClusterView::Snapshot heard = sources_.node.view.Read();
-  return heard.Wanted(key_.id) == key_ && (!shard_ || absl::c_binary_search(heard.ShardsOf(key_), *shard_));
+  return heard.Wanted(key_.id) == key_ && (!shard_ || heard.Holds(key_, *shard_));
 }
 
 void Fetch::ReportProgress() const {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <stop_token>
@@ -19,10 +20,18 @@ namespace genpin {
 // Not thread-safe.
 class Fetch {
  public:
+  // A manifest lists every shard, so the shards that come one after another share one reading of it.
+  struct RecentManifest {
+    std::string file;  // its digest, the stamp of its file, and the node's count of complaints
+    Instant read;
+    std::shared_ptr<const pb::Manifest> content;
+  };
+  // For one thread at a time.
   struct Sources {
     NodeContext& node;
     const DiskCache& cache;
     TlsContext peer_tls;
+    mutable std::map<uint64_t, RecentManifest> manifests;  // by generation
   };
 
   // `shard` is none on a gateway. `sources` must outlive the fetch.
@@ -34,7 +43,7 @@ class Fetch {
   absl::Status Begin(bool was_there = false);
   bool complete() const { return manifest_ && missing_.empty(); }
   // From then on, the generation holds all of its files that are on the disk.
-  bool has_manifest() const { return manifest_.has_value(); }
+  bool has_manifest() const { return manifest_ != nullptr; }
   const pb::Manifest& manifest() const { return *manifest_; }
   uint64_t items() const { return manifest_ ? manifest_->index().items() : 0; }
   float mean_recall() const { return manifest_ ? manifest_->calibration().settings().mean_recall() : 0; }
@@ -52,7 +61,9 @@ class Fetch {
  private:
   // Fails if that cannot be told.
   absl::Status NoteIfDamaged(std::string_view name, const absl::Status& verified) const;
+  std::string ManifestFile() const;
   absl::Status ReadManifest(std::string_view json);
+  absl::Status FindFiles(std::shared_ptr<const pb::Manifest> shared);
   absl::Status FetchManifest(const pb::FetchOrder& order, const std::stop_token& stop);
   absl::Status FetchFile(const pb::FetchOrder& order, const std::stop_token& stop);
   absl::Status OpenNextDownload();
@@ -70,7 +81,7 @@ class Fetch {
   const Sources& sources_;
   const GenerationKey key_;
   const std::optional<uint32_t> shard_;
-  std::optional<pb::Manifest> manifest_;
+  std::shared_ptr<const pb::Manifest> manifest_;
   std::vector<pb::FileRef> files_;
   std::vector<pb::FileRef> missing_;
   // Of the last missing file. Resuming hashes all that has arrived, so it is opened before an order is

@@ -11,6 +11,7 @@
 #include "rollout/record/assignment.h"
 #include "rollout/record/cluster_state.h"
 #include "rollout/record/keys.h"
+#include "rollout/record/short_status.h"
 
 namespace genpin {
 namespace {
@@ -91,7 +92,7 @@ absl::Status Heartbeat::Beat() {
   if (may_write_) RETURN_IF_ERROR(Annotate(KeepLease(), "cannot reach etcd"));
   if (BootClock::now() >= watched_due_.load()) HearWatchedRecord();
   FollowPlan();
-  const pb::NodeStatus status = node_.status.Read();
+  const pb::NodeStatus status = Shortened(node_.status.Read());
   if (ExchangeIsDue(status)) RETURN_IF_ERROR(Exchange(status));
   if (has_planner_) node_.view.HearPlanner();
   return absl::OkStatus();
@@ -151,7 +152,12 @@ absl::Status Heartbeat::Exchange(const pb::NodeStatus& status) {
     const std::string aside_key = keys::Status(aside.member().name());
     transaction.writes.push_back(named ? Etcd::Entry{keys::Status(name), status.SerializeAsString(), lease_}
                                        : Etcd::Entry{aside_key, aside.SerializeAsString(), lease_});
-    if (named && status_written_.empty()) transaction.writes.push_back({.key = aside_key});
+    // The name may be held by its own last process, which died elsewhere. So gateways are to know of it.
+    const std::string aside_member = keys::Member(aside.member().name());
+    if (!named && !node_.gateway())
+      transaction.writes.push_back({aside_member, aside.member().SerializeAsString(), lease_});
+    if (named && status_written_.empty())
+      transaction.writes.insert(transaction.writes.end(), {{.key = aside_key}, {.key = aside_member}});
     if (listed && member != member_in_etcd_)
       transaction.writes.push_back({keys::Member(name), member, lease_});
   }

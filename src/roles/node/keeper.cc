@@ -31,6 +31,8 @@ constexpr Duration kLinger = 2s;
 // moment, and gateways prefer the others.
 constexpr double kPacedFrom = 100;
 constexpr Duration kLongestRest = 8s;
+// Of one generation. Each has a file open, and is looked at in every step.
+constexpr size_t kMostUnderWay = 128;
 constexpr std::chrono::seconds kLongestStandstill = 20s;
 
 absl::Status Stalled() {
@@ -82,7 +84,7 @@ void Keeper::FollowMemoryLimit() {
 
   if (limit < means_.memory_limit) node_.options.free_idle_memory();
   if (std::exchange(means_.memory_limit, limit) == limit) return;
-  node_.status.SetMemoryLimit(limit);
+  node_.status.SetMemoryLimit(limit, first_memory_ + RequestMemory(limit, limit));
   node_.metrics.memory_limit.Set(static_cast<double>(limit));
   for (LocalCopy& copy : std::views::values(copies_)) copy.RetryNow();
 }
@@ -151,14 +153,18 @@ void Keeper::Follow(const ClusterView::Snapshot& heard) {
         // After a wipe of etcd, one id can be staged again with another manifest.
         const GenerationKey wanted = heard.Wanted(id);
         if (wanted != copy.key() && (!copy.resident() || wanted.id == id)) return true;
-        return shard && !absl::c_binary_search(heard.ShardsOf(copy.key()), *shard);
+        return shard && !heard.Holds(copy.key(), *shard);
       },
       kLinger);
   for (const uint64_t id : {heard.ids.floor, heard.ids.staged}) {
     if (id == 0) continue;
     const GenerationKey key = heard.Wanted(id);
     if (node_.gateway()) copies_.try_emplace({id, std::nullopt}, means_, key, std::nullopt);
-    for (const uint32_t shard : heard.ShardsOf(key)) copies_.try_emplace({id, shard}, means_, key, shard);
+    size_t begun = std::ranges::count_if(std::views::values(CopiesOf(id)), &LocalCopy::under_way);
+    for (const uint32_t shard : heard.ShardsOf(key)) {
+      if (begun >= kMostUnderWay) break;
+      begun += copies_.try_emplace({id, shard}, means_, key, shard).second ? 1 : 0;
+    }
   }
   std::erase_if(room_made_for_, [&](uint64_t id) { return CopiesOf(id).empty(); });
   means_.sources.cache.MarkServed(heard.ids.floor);

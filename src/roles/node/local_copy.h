@@ -38,6 +38,8 @@ class LocalCopy {
   const GenerationKey& key() const { return key_; }
   // Null until it is ready.
   const std::shared_ptr<const Resident>& resident() const { return resident_; }
+  // Neither ready, nor has it failed.
+  bool under_way() const { return !resident_ && problem_.empty(); }
   bool short_of_memory() const { return short_of_memory_; }
   // The most that it takes while it loads, once it knows its files.
   uint64_t load_bytes() const { return load_bytes_; }

@@ -32,6 +32,8 @@ NodeMetrics::NodeMetrics(prometheus::Registry& registry, bool gateway)
       loads(Loads(registry, "ready")),
       load_failures(Loads(registry, "failed")),
       damaged_files(Counter(registry, "genpin_damaged_files_total",
-                            "Files on this node's disk that were found damaged or lost")) {}
+                            "Files on this node's disk that were found damaged or lost")),
+      last_damage(Gauge(registry, "genpin_last_damage_timestamp_seconds",
+                        "When the last was found; 0 if none was")) {}
 
 }  // namespace genpin

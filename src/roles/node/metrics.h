@@ -21,6 +21,7 @@ struct NodeMetrics {
   prometheus::Counter& loads;
   prometheus::Counter& load_failures;
   prometheus::Counter& damaged_files;
+  prometheus::Gauge& last_damage;
 };
 
 }  // namespace genpin

@@ -61,6 +61,7 @@ struct Pin {
   uint32_t takedown_subsets = 0;            // so many earlier versions' items may be left out too
   Instant permit_expiry;                    // No later floor or takedown is acknowledged before this.
   uint64_t permitted_takedowns = 0;         // the version that "later" counts from
+  uint32_t takedown_check = 0;              // the list's Check()
 };
 
 struct ReplicaEntry {

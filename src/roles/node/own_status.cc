@@ -87,9 +87,10 @@ void OwnStatus::SetPeerAddress(std::string address) {
   status_.mutable_member()->set_peer_address(std::move(address));
 }
 
-void OwnStatus::SetMemoryLimit(uint64_t bytes) {
+void OwnStatus::SetMemoryLimit(uint64_t bytes, uint64_t reserved) {
   const absl::MutexLock lock(mutex_);
   status_.set_memory_limit(bytes);
+  status_.set_reserved_memory(reserved);
 }
 
 void OwnStatus::SetDraining() {

@@ -45,7 +45,8 @@ absl::StatusOr<Pin> Serving::PinFloor() const {
           version,
           subsets,
           terms_.permit_expiry,
-          version};
+          version,
+          terms_.takedowns.Check()};
   const Instant now = BootClock::now();
   const auto oldest =
       std::ranges::find_if(outgoing_, [&](const Outgoing& list) { return now + kLeastLife < list.until; });

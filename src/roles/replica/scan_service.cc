@@ -59,7 +59,8 @@ void ScanService::OnFrame(const std::shared_ptr<Channel>& channel, const Frame& 
     if (shard->ClaimHiding(takedowns.version, takedowns.digest))
       hider_.Post([shard, takedowns] { shard->Hide(takedowns); });
     scan.targets.push_back(
-        {shard, shard->MaskFor(request.header.takedowns_or_floor, request.header.takedown_subsets)});
+        {shard, shard->MaskFor(request.header.takedowns_or_floor, request.header.takedown_subsets,
+                               request.header.check_or_cpu_us)});
   }
   if (is_scan && reply.shards == request.shards) {
     last_scan_ = now;
@@ -86,7 +87,7 @@ void ScanService::Answer(std::shared_ptr<Channel> channel, Frame reply, QueuedSc
     reply.payload = *hits;
     reply.storage = hits;
   }
-  reply.header.cpu_us = scan.cpu / microseconds(1);
+  reply.header.check_or_cpu_us = scan.cpu / microseconds(1);
   reply.header.queued_us = scan.queued / microseconds(1);
   const bool timed = scan.priority != Priority::kAudit;
   loop_.Post([this, channel = std::move(channel), reply = std::move(reply), arrived = scan.arrived,

@@ -207,6 +207,19 @@ TEST_F(ScanServiceTest, HidesWhatAnEarlierListTookDownIfTheFramesListHoldsAllOfI
   EXPECT_EQ(found(9, 9), all);
 }
 
+TEST_F(ScanServiceTest, HidesNothingForAnotherListOfTheSameVersion) {
+  const std::multiset<int64_t> all = ScanAlone(RequestFor(0));
+  const std::vector<int64_t> ids(all.begin(), all.end());
+  takedowns_ = {5, std::make_shared<IdSet>(std::span(ids).first(10)), 0, "ours"};
+  while (held_[0]->MaskFor(5) == nullptr || held_[1]->MaskFor(5) == nullptr) Ask();
+  const auto found = [&](const Takedowns& list) {
+    return IdsIn(
+        Await(Scan(RequestFor(0), {.takedowns_or_floor = 5, .check_or_cpu_us = list.Check()})).payload);
+  };
+  EXPECT_EQ(found(takedowns_), std::multiset<int64_t>(ids.begin() + 10, ids.end()));
+  EXPECT_EQ(found({.digest = "a copy's"}), all);
+}
+
 TEST_F(ScanServiceTest, HidesAnewWhenAVersionTurnsOutToBeAnotherList) {
   const std::multiset<int64_t> all = ScanAlone(RequestFor(0));
   const std::vector<int64_t> ids(all.begin(), all.end());

@@ -22,9 +22,10 @@ absl::StatusOr<std::unique_ptr<Resident>> ServedShard::Load(const LocalGeneratio
   return loaded;
 }
 
-ServedShard::Mask ServedShard::MaskFor(uint64_t takedown_version, uint32_t subsets) const {
+ServedShard::Mask ServedShard::MaskFor(uint64_t takedown_version, uint32_t subsets, uint32_t check) const {
   const absl::MutexLock lock(mutex_);
-  for (const auto& [version, mask] : masks_) {
+  for (const auto& [version, own_check, mask] : masks_) {
+    if (version == takedown_version && check != 0 && own_check != 0 && check != own_check) break;
     if (version <= takedown_version && takedown_version - version <= subsets) return mask;
   }
   return nullptr;
@@ -35,12 +36,12 @@ void ServedShard::Hide(const Takedowns& takedowns) const {
   auto mask = std::make_shared<const std::vector<Bits>>(
       data_->Hide([&](int64_t id) { return takedowns.ids->contains(id); }));
   const absl::MutexLock lock(mutex_);
-  std::erase_if(masks_, [&](const auto& kept) { return kept.first >= takedowns.version; });
+  std::erase_if(masks_, [&](const auto& kept) { return kept.version >= takedowns.version; });
   // Frames share a scan only if they share a mask, and a small takedown leaves most shards as they were.
   if (!masks_.empty() &&
-      std::ranges::equal(std::as_bytes(std::span(*masks_.front().second)), std::as_bytes(std::span(*mask))))
-    mask = masks_.front().second;
-  masks_.emplace_front(takedowns.version, std::move(mask));
+      std::ranges::equal(std::as_bytes(std::span(*masks_.front().mask)), std::as_bytes(std::span(*mask))))
+    mask = masks_.front().mask;
+  masks_.emplace_front(takedowns.version, takedowns.Check(), std::move(mask));
   if (masks_.size() > kMasksKept) masks_.pop_back();
 }
 

@@ -28,8 +28,8 @@ class ServedShard : public Resident {
   const Shard& data() const { return *data_; }
 
   // The newest mask of that version of the takedown list, or of one of the `subsets` before it. Null if it
-  // has no such mask.
-  Mask MaskFor(uint64_t takedown_version, uint32_t subsets = 0) const;
+  // has no such mask, or `check` shows that the version is another list here.
+  Mask MaskFor(uint64_t takedown_version, uint32_t subsets = 0, uint32_t check = 0) const;
   // Whether the caller is the first to learn of this version, and so is to call Hide.
   bool ClaimHiding(uint64_t takedown_version, std::string_view digest = "") const {
     const size_t claim = Claim(takedown_version, digest);
@@ -39,6 +39,12 @@ class ServedShard : public Resident {
   void Hide(const Takedowns& takedowns) const;
 
  private:
+  struct Kept {
+    uint64_t version = 0;
+    uint32_t check = 0;
+    Mask mask;
+  };
+
   // A number may come to stand for another list, if this node's store was a copy.
   static size_t Claim(uint64_t version, std::string_view digest) { return absl::HashOf(version, digest); }
 
@@ -46,7 +52,7 @@ class ServedShard : public Resident {
   mutable std::atomic<size_t> claimed_ = Claim(0, "");
   mutable absl::Mutex mutex_;
   // The newest first. Gateways learn of a version at different moments, so a few earlier ones are kept too.
-  mutable std::deque<std::pair<uint64_t, Mask>> masks_ ABSL_GUARDED_BY(mutex_);
+  mutable std::deque<Kept> masks_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace genpin

@@ -4,6 +4,7 @@
 #include "base/status.h"
 #include "rollout/operator/operator.h"
 #include "rollout/record/own_store.h"
+#include "rollout/record/roster.h"
 #include "rollout/record/stored_history.h"
 #include "rollout/record/takedown_log.h"
 
@@ -94,6 +95,8 @@ absl::StatusOr<Recovery> Operator::Recover(bool adopt_store) {
     }
     RETURN_IF_ERROR(record.status());
     RETURN_IF_ERROR(CheckCurrentStore(catalog(), *record));
+    // Before a leader can take them over. If they stay, they cost no answer.
+    if (!value) DeleteRosters(catalog()).IgnoreError();
     MergeHistory(history, *record);
     record->set_epoch(environment_->Random());
     return record;

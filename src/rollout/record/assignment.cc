@@ -39,10 +39,11 @@ const pb::Assignment::Layout& LayoutOf(const pb::Assignment& assignment, uint32_
   return found == assignment.layouts().end() ? pb::Assignment::Layout::default_instance() : *found;
 }
 
-std::vector<uint32_t> HeldShards(const pb::Assignment& assignment, uint32_t shard_count) {
+std::vector<uint32_t> HeldShards(const pb::Assignment& assignment, uint32_t shard_count, bool cramped) {
   const pb::Assignment::Layout& layout = LayoutOf(assignment, shard_count);
   std::vector<uint32_t> shards;
-  std::ranges::set_union(layout.shards(), layout.leaving(), std::back_inserter(shards));
+  std::ranges::set_union(layout.shards(), cramped ? layout.shards() : layout.leaving(),
+                         std::back_inserter(shards));
   std::erase_if(shards, [&](uint32_t shard) { return shard >= shard_count; });
   return shards;
 }

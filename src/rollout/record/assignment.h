@@ -14,8 +14,9 @@ uint32_t ShardCount(const pb::Record& record);
 
 // Empty if the replica has no part in that layout.
 const pb::Assignment::Layout& LayoutOf(const pb::Assignment& assignment, uint32_t shard_count);
-// Its own and those that it is handing over, ascending.
-std::vector<uint32_t> HeldShards(const pb::Assignment& assignment, uint32_t shard_count);
+// Its own and, unless it is `cramped`, those that it is handing over. Ascending.
+std::vector<uint32_t> HeldShards(const pb::Assignment& assignment, uint32_t shard_count,
+                                 bool cramped = false);
 bool Holds(const pb::Assignment& assignment, uint32_t shard_count, uint32_t shard);
 
 // The node's ready copies that are not in the assignment.

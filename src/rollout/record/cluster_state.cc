@@ -6,6 +6,7 @@
 #include "rollout/record/assignment.h"
 #include "rollout/record/keys.h"
 #include "rollout/record/record.h"
+#include "rollout/record/short_status.h"
 
 namespace genpin {
 namespace {
@@ -34,6 +35,7 @@ void ClusterState::Apply(const Etcd::Entry& entry) {
   std::string_view key = entry.key;
   if (absl::ConsumePrefix(&key, keys::kStatuses)) {
     Put(nodes, key, entry.value);
+    if (const auto node = nodes.find(key); node != nodes.end()) Lengthen(node->second);
   } else if (absl::ConsumePrefix(&key, keys::kPlans)) {
     Put(plans, key, entry.value);
   } else if (absl::ConsumePrefix(&key, keys::kControllers)) {
@@ -67,13 +69,16 @@ bool IsGateway(const pb::NodeStatus& node) { return node.member().role() == pb::
 
 const pb::GenerationStatus* FindCopy(const pb::NodeStatus& node, const pb::GenerationRef& generation,
                                      std::optional<uint32_t> shard) {
-  for (const pb::GenerationStatus& held : node.generations()) {
-    if (held.generation().id() == generation.id() && (!held.has_shard() || held.shard() == shard) &&
-        held.generation().manifest() == generation.manifest()) {
-      return &held;
-    }
-  }
-  return nullptr;
+  const auto place = [](const pb::GenerationStatus& held) {
+    return std::pair(held.generation().id(), held.shard());
+  };
+  const auto& copies = node.generations();
+  const bool whole = copies.empty() || !copies[0].has_shard();
+  const std::pair wanted(generation.id(), whole ? 0 : shard.value_or(UINT32_MAX));
+  const auto held = std::ranges::lower_bound(copies, wanted, {}, place);
+  const bool found = held != copies.end() && place(*held) == wanted &&
+                     held->generation().manifest() == generation.manifest();
+  return found ? &*held : nullptr;
 }
 
 bool IsReady(const pb::NodeStatus& node, const pb::GenerationRef& generation, std::optional<uint32_t> shard) {

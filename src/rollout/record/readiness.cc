@@ -1,6 +1,8 @@
 #include "rollout/record/readiness.h"
 
 #include <algorithm>
+#include <cstring>
+#include <set>
 
 #include "absl/algorithm/container.h"
 #include "absl/strings/str_cat.h"
@@ -14,12 +16,18 @@ namespace {
 
 constexpr size_t kMostNamed = 8;
 
-// It has heard of the generation, and is not between a failed attempt and the next.
+// Unless it is between a failed attempt and the next.
+bool IsAtWork(const pb::GenerationStatus& held) {
+  return held.problem().empty() ||
+         (held.state() != pb::GenerationStatus::PENDING && held.state() != pb::GenerationStatus::FETCHED);
+}
+
+// A node takes up a generation only once it has left off loading the one that this supersedes.
 bool IsOnItsWay(const pb::NodeStatus& node, const pb::GenerationRef& generation) {
-  const pb::GenerationStatus* held = FindCopy(node, generation);
-  if (held == nullptr) return false;
-  return held->problem().empty() ||
-         (held->state() != pb::GenerationStatus::PENDING && held->state() != pb::GenerationStatus::FETCHED);
+  if (const pb::GenerationStatus* held = FindCopy(node, generation)) return IsAtWork(*held);
+  return absl::c_any_of(node.generations(), [](const pb::GenerationStatus& held) {
+    return held.state() != pb::GenerationStatus::READY && IsAtWork(held);
+  });
 }
 
 template <typename Item>
@@ -85,22 +93,34 @@ Quorum WithoutStragglers(const LiveNodes& nodes, const pb::Record& record) {
            (IsReady(*gateway, record.floor()) && IsOnItsWay(*gateway, record.staged()));
   });
   quorum.back() = std::max(quorum.back(), gateways);
+  // A replica that cannot load the serving generation either has no load that others would inherit.
+  std::set<const pb::NodeStatus*> unable;
+  const pb::GenerationRef& own = record.floor().id() != 0 ? record.floor() : record.staged();
+  for (const auto& [name, node] : nodes) {
+    if (absl::c_any_of(HeldShards(node.member().assignment(), ShardCount(record)),
+                       [&](uint32_t shard) { return HasFailed(node, own, shard); })) {
+      unable.insert(&node);
+    }
+  }
   for (size_t index = 0; index < groups.size(); ++index) {
-    // A replica that cannot load the serving generation either has no load that others would inherit.
-    const size_t able = std::ranges::count_if(groups[index], [&](const pb::NodeStatus* node) {
-      const pb::GenerationRef& own = record.floor().id() != 0 ? record.floor() : record.staged();
-      return std::ranges::none_of(HeldShards(node->member().assignment(), ShardCount(record)),
-                                  [&](uint32_t shard) { return HasFailed(*node, own, shard); });
-    });
+    const size_t able =
+        absl::c_count_if(groups[index], [&](const pb::NodeStatus* node) { return !unable.contains(node); });
     quorum[index] = std::max(quorum[index], (able + 1) / 2);
   }
   return quorum;
 }
 
+bool IsCramped(const pb::NodeStatus& node, const pb::Record& record) {
+  const auto lacks_own = [&](const pb::GenerationRef& generation) {
+    const auto& layout = LayoutOf(node.member().assignment(), ShardCount(generation, record.config()));
+    return absl::c_any_of(layout.shards(), [&](uint32_t own) { return HasFailed(node, generation, own); });
+  };
+  return lacks_own(record.staged()) || lacks_own(record.floor());
+}
+
 bool IsInTheWay(const pb::NodeStatus& node, const pb::Record& record, uint32_t shard) {
   const auto& layout = LayoutOf(node.member().assignment(), ShardCount(record.staged(), record.config()));
-  return absl::c_binary_search(layout.leaving(), shard) &&
-         absl::c_any_of(layout.shards(), [&](uint32_t own) { return HasFailed(node, record.staged(), own); });
+  return absl::c_binary_search(layout.leaving(), shard) && IsCramped(node, record);
 }
 
 LiveNodes Dependable(const LiveNodes& nodes, const pb::Record& record) {
@@ -117,6 +137,11 @@ LiveNodes Dependable(const LiveNodes& nodes, const pb::Record& record) {
 std::string CannotRead(const LiveNodes& nodes, const pb::Record& record) {
   const pb::HistoryEntry* entry = FindInHistory(record, record.staged().id());
   const uint32_t format = entry != nullptr ? entry->claim().index_format() : 0;
+  const bool mean_recall = absl::c_any_of(nodes, [&](const LiveNodes::value_type& node) {
+    return absl::c_any_of(node.second.generations(), [&](const pb::GenerationStatus& held) {
+      return held.generation().id() == record.staged().id() && held.mean_recall() > 0;
+    });
+  });
   std::vector<std::string_view> names;
   for (const auto& [name, node] : nodes) {
     const pb::Member& member = node.member();
@@ -124,8 +149,12 @@ std::string CannotRead(const LiveNodes& nodes, const pb::Record& record) {
     const pb::Release& release = member.release();
     const bool reads =
         format == 0 || (release.oldest_index_format() <= format && format <= release.newest_index_format());
+    // Those ignore settings of the manifest that the publisher's checks counted on: that a tower takes one
+    // user at a time, and where a search for a mean recall ends. A rollback returns to what they have served.
+    const bool ignores = !release.version().empty() && strverscmp(release.version().c_str(), "0.4.0") < 0 &&
+                         (IsGateway(node) || mean_recall) && !StagedIsRollback(record);
     // The first release takes no part in placement, so nothing would keep its shards covered.
-    if (!reads || !member.has_release()) names.emplace_back(name);
+    if (!reads || ignores || !member.has_release()) names.emplace_back(name);
   }
   if (names.empty()) return "";
   return absl::StrCat(Some(names), " to run a release that can serve generation ", record.staged().id(),

@@ -22,8 +22,10 @@ Quorum EveryoneAndSpares(const LiveNodes& nodes, const pb::Record& record);
 // gateway that serves now and is still on its way to the staged generation.
 Quorum WithoutStragglers(const LiveNodes& nodes, const pb::Record& record);
 
-// Whether the node is handing this shard over, and cannot load a staged one of its own. The staged copy may
-// then be dropped at any moment, to make room.
+// Whether the node cannot load a shard of its own, of the floor or of the staged generation.
+bool IsCramped(const pb::NodeStatus& node, const pb::Record& record);
+// Whether such a node is handing this shard over. The staged copy may then be dropped at any moment, to make
+// room.
 bool IsInTheWay(const pb::NodeStatus& node, const pb::Record& record, uint32_t shard);
 // What a commit may count on: the nodes in reach, without such copies.
 LiveNodes Dependable(const LiveNodes& nodes, const pb::Record& record);

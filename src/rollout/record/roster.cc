@@ -17,6 +17,13 @@ constexpr std::chrono::seconds kCheckInterval{10};
 
 }  // namespace
 
+absl::Status DeleteRosters(const StoreLayout& catalog) {
+  ASSIGN_OR_RETURN(const std::vector<uint64_t> numbers, catalog.ListNumbers(kRosters));
+  for (const uint64_t number : numbers)
+    RETURN_IF_ERROR(catalog.store().Delete(StoreLayout::NumberedKey(kRosters, number)));
+  return absl::OkStatus();
+}
+
 absl::StatusOr<pb::Roster> RosterReader::Read() {
   ASSIGN_OR_RETURN(std::vector<StoredObject> objects, catalog_.store().List(kRosters));
   std::erase_if(objects, [](const StoredObject& object) { return StoreLayout::NumberOf(object.key) == 0; });

@@ -14,6 +14,10 @@
 
 namespace genpin {
 
+// For a cluster that begins anew with an empty etcd. The store may be a copy, whose roster names the replicas
+// of a cluster that runs on.
+absl::Status DeleteRosters(const StoreLayout& catalog);
+
 // Not thread-safe.
 class RosterReader {
  public:

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "absl/container/flat_hash_set.h"
+#include "absl/crc/crc32c.h"
 #include "base/json.h"
 #include "base/status.h"
 
@@ -65,6 +66,8 @@ absl::Status IgnoreExisting(const absl::Status& status) {
 }
 
 }  // namespace
+
+uint32_t Takedowns::Check() const { return static_cast<uint32_t>(absl::ComputeCrc32c(digest)); }
 
 Takedowns Takedowns::After(std::span<const TakedownStep> steps) const {
   std::vector<const TakedownStep*> each;

@@ -45,6 +45,8 @@ struct Takedowns {
   std::string digest;
 
   TakedownKey key() const { return {version, digest}; }
+  // Stands for the digest in frames. 0 if there is none.
+  uint32_t Check() const;
   bool Lacks(const TakedownKey& wanted) const {
     return wanted.version > version || wanted.Contradicts(key());
   }

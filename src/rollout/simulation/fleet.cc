@@ -30,6 +30,8 @@ constexpr int kTimeToRest = 150;
 constexpr int kLease = 6;
 constexpr int kReachReport = 3;
 constexpr int kStuckLeader = 10;
+constexpr int kLongestOldView = 4;
+constexpr int kBetweenOldViews = 20;
 // Nobody can be blamed for counting on a copy that failed so recently.
 constexpr int kUnnoticed = kLease + 2;
 
@@ -40,7 +42,7 @@ class Fleet : SampleCluster {
   Fleet(uint32_t shards, uint32_t replicas, uint64_t seed, FleetBug bug, std::string* trace)
       : SampleCluster(shards, replicas), random_(seed), bug_(bug), trace_(trace) {}
 
-  FleetOutcome Play() {
+  FleetOutcome Play(bool old_views) {
     memory_ = kCatalogBytes * (Below(3) == 0 ? 5 : 20) / 4;
     width_ = 1 + Below(6);
     for (uint32_t count = (replicas() * (2 + Below(2))) + Below(4); count > 0; --count) Join();
@@ -49,6 +51,7 @@ class Fleet : SampleCluster {
     const uint32_t gap = 5 + Below(40);
     while (second_ < kStorm && outcome_.violation.empty()) {
       if (Below(gap) == 0) Disturb();
+      if (old_views) PerhapsGoBack();
       Step();
     }
     Note("no more faults");
@@ -84,6 +87,13 @@ class Fleet : SampleCluster {
   }
 
  private:
+  struct View {
+    int second = 0;
+    pb::Record record;
+    LiveNodes nodes;
+    Plans plans;
+  };
+
   void Pass(int seconds) {
     for (; seconds > 0; --seconds) Step();
   }
@@ -207,6 +217,17 @@ class Fleet : SampleCluster {
     }
   }
 
+  void PerhapsGoBack() {
+    if (second_ % 5 == 0) past_.push_back({second_, record, nodes, plans_});
+    if (second_ < old_view_until_ + kBetweenOldViews || Below(kBetweenOldViews) != 0) return;
+    old_view_ = &past_[Below(past_.size())];
+    old_view_until_ = second_ + 1 + static_cast<int>(Below(kLongestOldView));
+    const bool restored = Below(2) == 0;
+    Note(absl::StrCat("the leader sees second ", old_view_->second, restored ? ", with its plans" : ""));
+    if (restored) plans_ = old_view_->plans;
+    if (Below(2) == 0) NewLeader();
+  }
+
   // The controller acts on what was reported a second ago.
   void Step() {
     now = Instant() + std::chrono::seconds(++second_);
@@ -264,7 +285,15 @@ class Fleet : SampleCluster {
       }
     }
     const Plans before = trace_ != nullptr ? plans_ : Plans();
-    placement_->Update(record, nodes, now, plans_);
+    if (second_ <= old_view_until_) {
+      placement_->Update(old_view_->record, old_view_->nodes, now, plans_);
+    } else {
+      placement_->Update(record, nodes, now, plans_);
+    }
+    for (pb::NodePlan& plan : std::views::values(plans_)) {
+      if (bug_ == FleetBug::kDropsUnnamed) plan.clear_let_go();
+      if (bug_ == FleetBug::kNeverCramped) plan.clear_cramped_for();
+    }
     for (const auto& [name, plan] : before) {
       const auto after = plans_.find(name);
       if (after == plans_.end() || after->second.assignment().version() == plan.assignment().version())
@@ -377,6 +406,9 @@ class Fleet : SampleCluster {
   std::string unheard_;  // the machine that does not reach etcd
   bool gateway_cut_off_ = false;
   Plans plans_;
+  std::deque<View> past_;
+  const View* old_view_ = nullptr;
+  int old_view_until_ = 0;
   std::optional<Placement> placement_;
   RolloutMemory rollout_;
   std::string waiting_for_;
@@ -389,7 +421,11 @@ class Fleet : SampleCluster {
 }  // namespace
 
 FleetOutcome SimulateFleet(uint64_t seed, FleetBug bug, std::string* trace) {
-  return Fleet(kShardCounts[seed % 3], 1 + (seed / 3 % 3), seed, bug, trace).Play();
+  return Fleet(kShardCounts[seed % 3], 1 + (seed / 3 % 3), seed, bug, trace).Play(/*old_views=*/false);
+}
+
+FleetOutcome SimulateOldViews(uint64_t seed, FleetBug bug, std::string* trace) {
+  return Fleet(kShardCounts[seed % 3], 1 + (seed / 3 % 3), seed, bug, trace).Play(/*old_views=*/true);
 }
 
 FleetOutcome SimulateMishap(uint64_t seed, Mishap mishap, std::string* trace) {

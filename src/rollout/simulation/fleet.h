@@ -17,6 +17,8 @@ enum class FleetBug : uint8_t {
   kReachUnseen,     // gateways do not report whom they cannot reach
   kProblemsUnseen,  // a replica that cannot load seems to be loading
   kNoMemory,        // what is held against a replica is soon forgotten, as if it went with the leader
+  kDropsUnnamed,    // plans do not say which copies they take, so replicas obey them all
+  kNeverCramped,    // a replica stages every shard that it holds
 };
 
 struct FleetOutcome {
@@ -41,5 +43,8 @@ enum class Mishap : uint8_t {
 FleetOutcome SimulateMishap(uint64_t seed, Mishap mishap, std::string* trace = nullptr);
 
 FleetOutcome SimulateFleet(uint64_t seed, FleetBug bug = FleetBug::kNone, std::string* trace = nullptr);
+// Also, now and then the leader plans for some seconds from a record and statuses of any age, with the
+// present plans or those of that time. The controller is built to prevent that, and no copy may depend on it.
+FleetOutcome SimulateOldViews(uint64_t seed, FleetBug bug = FleetBug::kNone, std::string* trace = nullptr);
 
 }  // namespace genpin::simulation

@@ -36,13 +36,16 @@ std::vector<uint32_t> FleetMachine::Step(const pb::Record& record, const Plans& 
       MayFollow(Status(record), plan->second, record.config().shards())) {
     *member_.mutable_assignment() = plan->second.assignment();
   }
+  if (plan != plans.end() && plan->second.incarnation() == member_.incarnation())
+    cramped_for_ = plan->second.cramped_for();
   std::map<Key, Copy> before = std::exchange(copies_, {});
   const bool keeps_old = record.acknowledged() < record.floor().id();
   for (const pb::GenerationRef& generation :
        {record.floor(), keeps_old ? record.predecessor() : record.staged()}) {
     if (generation.id() == 0) continue;
     const uint32_t count = ShardCount(generation, record.config());
-    for (const uint32_t shard : HeldShards(member_.assignment(), count)) {
+    const bool cramped = generation.id() == cramped_for_ && generation.id() > record.floor().id();
+    for (const uint32_t shard : HeldShards(member_.assignment(), count, cramped)) {
       if (auto kept = before.extract({generation.id(), shard})) {
         copies_.insert(std::move(kept));
       } else if (generation.id() >= record.floor().id()) {

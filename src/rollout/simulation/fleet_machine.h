@@ -57,6 +57,7 @@ class FleetMachine {
   bool running_ = false;
   int switch_at_ = 0;  // between running and not, if it flaps
   int last_reachable_ = 0;
+  uint64_t cramped_for_ = 0;
   std::map<Key, Copy> copies_;
   std::map<Key, int> last_usable_;
 };

@@ -6,6 +6,7 @@
 
 #include "rollout/record/assignment.h"
 #include "rollout/record/objections.h"
+#include "rollout/record/short_status.h"
 
 namespace genpin::simulation {
 namespace {
@@ -67,6 +68,7 @@ pb::NodeStatus SimulatedNode::Status() const {
   } else if (world_.broken_disks.contains(process_->name()) && !resident_.contains(staged_.id)) {
     add(staged_, pb::GenerationStatus::PENDING, "its disk is broken");
   }
+  SortCopies(status);
   return status;
 }
 

@@ -115,6 +115,26 @@ TEST(Fleet, NoMoveCostsACopyAndAllHeals) {
   EXPECT_GT(healed, outcomes.size() * 3 / 4);
 }
 
+// Its sets become fewer during a rollout and a move, on machines with little memory.
+TEST(Fleet, StagedCopiesMakeRoomForAMove) {
+  EXPECT_EQ(SimulateFleet(9752).violation, "");
+  EXPECT_THAT(SimulateFleet(9752, FleetBug::kNeverCramped).violation, HasSubstr("a rollout never ended"));
+}
+
+// The first machine whose move was a gain went, and six more had to make up for it.
+TEST(Fleet, AReturnUndoesTheMoveThatTheAbsenceCaused) {
+  EXPECT_EQ(SimulateMishap(396, Mishap::kSlowReboot).violation, "");
+}
+
+TEST(Fleet, ALeaderWithAnOldViewCostsNoCopy) {
+  const auto outcomes =
+      Play(SimulateOldViews, 0, Setting("GENPIN_SEEDS").value_or(kFleetSeeds), FleetBug::kNone);
+  for (size_t seed = 0; seed < outcomes.size(); ++seed)
+    EXPECT_EQ(outcomes[seed].violation, "") << "replay with GENPIN_SEED=" << seed;
+  // Its old view shows a successor with a copy that it has dropped since.
+  EXPECT_EQ(SimulateOldViews(4213).violation, "");
+}
+
 TEST(Fleet, AMishapMovesFewCopiesAndStopsNoMove) {
   for (const Mishap mishap : {Mishap::kNone, Mishap::kQuickRestarts, Mishap::kSlowReboot,
                               Mishap::kBriefPartition, Mishap::kSmallSpare, Mishap::kCutOffGateway}) {
@@ -137,6 +157,8 @@ TEST(Fleet, PlantedBugsAreFound) {
     EXPECT_THAT(Play(SimulateFleet, 0, 100, bug),
                 testing::Contains(testing::Field(&FleetOutcome::violation, HasSubstr(violation))));
   }
+  EXPECT_THAT(Play(SimulateOldViews, 0, 100, FleetBug::kDropsUnnamed),
+              testing::Contains(testing::Field(&FleetOutcome::violation, HasSubstr("a move lowered"))));
 }
 
 struct Planted {

@@ -55,17 +55,18 @@ absl::StatusOr<ItemsWriter> ItemsWriter::Create(const Path& path, uint32_t shard
   const std::array<uint64_t, 5> bytes{sizeof shard, Flat(centroids).size_bytes(), items * sizeof(int64_t),
                                       items * sizeof(uint32_t), items * centroids.cols() * sizeof(float)};
   ASSIGN_OR_RETURN(const SectionHeader header, WriteSectionHeader(file, kMagic, centroids.cols(), bytes));
-  ItemsWriter writer(std::move(file), header);
-  RETURN_IF_ERROR(writer.Put<uint32_t>(kShard, 0, {&shard, 1}));
-  RETURN_IF_ERROR(writer.Put<float>(kCentroids, 0, Flat(centroids)));
+  ItemsWriter writer(path, header);
+  RETURN_IF_ERROR(writer.Put<uint32_t>(file, kShard, 0, {&shard, 1}));
+  RETURN_IF_ERROR(writer.Put<float>(file, kCentroids, 0, Flat(centroids)));
   return writer;
 }
 
 absl::Status ItemsWriter::Write(size_t first, std::span<const float> rows, std::span<const int64_t> ids,
                                 std::span<const uint32_t> runs) const {
-  RETURN_IF_ERROR(Put(kIds, first, ids));
-  RETURN_IF_ERROR(Put(kRuns, first, runs));
-  return Put(kRows, first * header_.dim, rows);
+  ASSIGN_OR_RETURN(const File file, File::Open(path_, O_WRONLY));
+  RETURN_IF_ERROR(Put(file, kIds, first, ids));
+  RETURN_IF_ERROR(Put(file, kRuns, first, runs));
+  return Put(file, kRows, first * header_.dim, rows);
 }
 
 }  // namespace genpin

@@ -46,6 +46,7 @@ struct Items {
 };
 
 // Writes one such file. The items may come in any order, and from several threads.
+// It keeps no file open, since an index may have more shards than a process has descriptors.
 class ItemsWriter {
  public:
   static absl::StatusOr<ItemsWriter> Create(const Path& path, uint32_t shard, size_t items,
@@ -56,15 +57,15 @@ class ItemsWriter {
                      std::span<const uint32_t> runs) const;
 
  private:
-  ItemsWriter(File file, const SectionHeader& header) : file_(std::move(file)), header_(header) {}
+  ItemsWriter(Path path, const SectionHeader& header) : path_(std::move(path)), header_(header) {}
 
   template <class T>
-  absl::Status Put(size_t section, size_t first, std::span<const T> values) const {
-    return file_.Write(header_.sections[section].offset + (first * sizeof(T)), values.data(),
-                       values.size_bytes());
+  absl::Status Put(const File& file, size_t section, size_t first, std::span<const T> values) const {
+    return file.Write(header_.sections[section].offset + (first * sizeof(T)), values.data(),
+                      values.size_bytes());
   }
 
-  File file_;
+  Path path_;
   SectionHeader header_;
 };
 

@@ -1,0 +1,20 @@
+# B106: memory and etcd's traffic grew with the square of the shards
+
+**Found by** three models, testing limits, reports from the field, and the dependencies.
+
+**How it showed.** With 2,048 shards of a 2.5 MB catalog, a replica with a limit of 400 MiB passed 600 and loaded none. With 4,096, etcd's database grew to 400 MB. A
+page of large statuses was more than a reply can carry, so `status` failed. `index build` ran out of descriptors.
+
+**Cause.** Each shard read, hashed and kept the manifest, which lists every shard, and opened its download at once. The status had 100 bytes for each copy, and was
+written whole at each change. The controller searched it from the start for each shard, and gave eight orders at a time.
+
+**Fix.** Shards share one reading of the manifest, and a replica works on 128 at a time. Beyond 256 copies, those in the same state go to etcd as one entry, at about a byte
+each. Copies are found by binary search, and a node gets orders for a sixteenth of the shards at a time. A page that is too large is halved. `index build` opens a shard's file only to write to it.
+
+**Test.** `tests/test_many_shards.py` and `test_a_page_of_statuses_may_be_larger_than_a_reply`, which fail on 0.4.0, and `ShortStatus`.
+
+**Cost.** Commands and controllers of earlier releases see only one copy of each such entry, so a cluster with over 256 copies on a replica cannot go back to them while
+its replicas are upgraded. One replica with 2,048 shards took 89 MiB and 46 s on a crowded machine, and eight times the shards cost etcd nine times the bytes.
+
+**What remains.** A replica still walks its list of copies at each step, and copies the manifest for each load, so its time grows with the square of its own shards.
+Tens of thousands on one replica have not been run.

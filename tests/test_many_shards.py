@@ -1,0 +1,31 @@
+"""What a replica and etcd spend on a generation grows with its shards, and not with their square."""
+
+import subprocess
+
+from harness import program
+
+SHARDS = 1024
+
+
+def test_a_thousand_shards_on_one_replica_cost_little_memory_and_few_bytes_of_etcd(start_cluster, exports):
+    cluster = start_cluster(SHARDS, 1, "--hosts", 1)
+    few_files = ["prlimit", "--nofile=512"]
+    replica = cluster.relaunch(cluster.nodes("replica")[0], {"--memory-limit": "200MiB"}, few_files)
+    cluster.publish(exports[0], "--timeout", 300)
+    assert replica.total("genpin_loads_total") == SHARDS, "no attempt failed"
+    assert cluster.total("etcd", "etcd_network_client_grpc_received_bytes_total") < 40e6
+    assert not cluster.query({})[1].get("partial")
+
+
+def test_an_index_may_have_more_shards_than_its_builder_has_descriptors(exports, tmp_path):
+    export = exports[0].directory
+    files = [
+        "--vectors",
+        export / "item_vectors.npy",
+        "--ids",
+        export / "item_ids.npy",
+        "--out",
+        tmp_path / "index",
+    ]
+    build = [program.GENPIN, "index", "build", *files, "--training-run", "run", "--shards", "200"]
+    subprocess.run(["prlimit", "--nofile=100", *build], check=True)
