@@ -254,9 +254,8 @@ void Keeper::Work(const LocalCopy& copy, const std::stop_token& stop, absl::Func
   if (urgent()) return AtOwnPriority({.threads = threads(CoreCount()), .cancelled = withdrawn}, work);
   const std::shared_ptr<const Resident> serving = node_.serving.Find(node_.serving.floor(), 0);
   const auto cancelled = [&] { return withdrawn() || urgent() || (serving && !serving->Health().ok()); };
-  const std::jthread yielding([&] {
+  InTheBackground({.threads = threads(BackgroundShare()), .cancelled = cancelled}, [&] {
     stall_watch_.WatchThisThread();
-    EnterBackground({.threads = threads(BackgroundShare()), .cancelled = cancelled});
     work();
   });
 }

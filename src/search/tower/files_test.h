@@ -42,7 +42,8 @@ class TowerFiles : public testing::Test {
   // Makes this the only file. `graph` is ONNX text.
   void Replace(const std::string& graph, const std::vector<onnx::TensorProto>& weights = {}) {
     onnx::ModelProto model;
-    const std::string text = R"(<ir_version: 10, opset_import: ["" : 20]>)" + graph;
+    const std::string text =
+        graph.starts_with('<') ? graph : R"(<ir_version: 10, opset_import: ["" : 20]>)" + graph;
     CHECK(onnx::OnnxParser::Parse(model, text.c_str()).IsOK());
     model.mutable_graph()->mutable_initializer()->Add(weights.begin(), weights.end());
     manifest_.Clear();

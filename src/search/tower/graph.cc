@@ -1,7 +1,6 @@
 #include "search/tower/graph.h"
 
 #include <fcntl.h>
-#include <onnx/defs/attr_proto_util.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -14,6 +13,7 @@
 #include "base/sha256.h"
 #include "base/status.h"
 #include "search/tower/finite_weights.h"
+#include "search/tower/look_ups.h"
 #include "search/tower/trained_weights.h"
 
 namespace genpin {
@@ -87,6 +87,7 @@ class Reader {
 
   absl::StatusOr<Graph> Read() && {
     RETURN_IF_ERROR(Parse());
+    LookUpBeforeDequantising(graph_.model);
     ForEachNode(graph_.model, [&](const onnx::NodeProto& node) {
       const bool looks_up = node.op_type().starts_with("Gather") || node.op_type() == "Shape";
       computed_with_.insert(node.input().begin() + (looks_up && node.input_size() > 0), node.input().end());
@@ -103,7 +104,7 @@ class Reader {
     };
     initializers.erase(std::remove_if(initializers.begin(), initializers.end(), is_table),
                        initializers.end());
-    KeepLookUpsNarrow();
+    CastAfterLookUps(graph_.model, float16_tables_);
     return std::move(graph_);
   }
 
@@ -218,29 +219,6 @@ class Reader {
                         tensor.name(), error.what()));
   }
 
-  // ONNX Runtime computes float16 in float32, and would convert a whole table in every run for a look-up that
-  // stands among such operators. It leaves one alone that a Cast follows.
-  void KeepLookUpsNarrow() {
-    std::vector<onnx::GraphProto*> graphs;
-    Collect(*graph_.model.mutable_graph(), graphs);
-    for (int added = 0; onnx::GraphProto* graph : graphs) {
-      auto& nodes = *graph->mutable_node();
-      for (int i = 0; i < nodes.size(); ++i) {
-        if (!nodes[i].op_type().starts_with("Gather") || nodes[i].input().empty() ||
-            !float16_tables_.contains(nodes[i].input(0)) || nodes[i].output_size() != 1)
-          continue;
-        for (const int64_t type : {onnx::TensorProto::FLOAT16, onnx::TensorProto::FLOAT}) {
-          onnx::NodeProto& cast = *nodes.Add();
-          cast.set_op_type("Cast");
-          *cast.add_attribute() = onnx::MakeAttribute("to", type);
-          cast.add_input(absl::StrCat("genpin/look-up/", ++added));
-          cast.add_output(std::exchange(*nodes[i].mutable_output(0), cast.input(0)));
-          std::rotate(nodes.pointer_begin() + i + 1, nodes.pointer_end() - 1, nodes.pointer_end());
-        }
-      }
-    }
-  }
-
   void DeclareInput(const onnx::TensorProto& tensor) {
     auto& inputs = *graph_.model.mutable_graph()->mutable_input();
     if (std::ranges::count(inputs, tensor.name(), &onnx::ValueInfoProto::name) > 0) return;
@@ -298,6 +276,12 @@ void Graph::KeepOnlyTables() {
     }
     Release(from, end);
   }
+}
+
+void ForEachGraph(onnx::ModelProto& model, absl::FunctionRef<void(onnx::GraphProto&)> visit) {
+  std::vector<onnx::GraphProto*> graphs;
+  Collect(*model.mutable_graph(), graphs);
+  for (onnx::GraphProto* graph : graphs) visit(*graph);
 }
 
 void ForEachNode(onnx::ModelProto& model, absl::FunctionRef<void(onnx::NodeProto&)> visit) {

@@ -43,6 +43,8 @@ struct Graph {
   std::vector<pb::TowerWeights> trained;
 };
 
+// Visits the main graph and then its subgraphs, but none in a function.
+void ForEachGraph(onnx::ModelProto& model, absl::FunctionRef<void(onnx::GraphProto&)> visit);
 // Visits every node, also those in subgraphs and functions.
 void ForEachNode(onnx::ModelProto& model, absl::FunctionRef<void(onnx::NodeProto&)> visit);
 

@@ -1,11 +1,16 @@
 #include "search/tower/mends.h"
 
 #include <onnx/defs/attr_proto_util.h>
+#include <onnx/defs/schema.h>
+#include <onnx/inliner/inliner.h>
 #include <onnx/shape_inference/implementation.h>
 
 #include <algorithm>
+#include <map>
+#include <optional>
 #include <utility>
 
+#include "absl/container/flat_hash_map.h"
 #include "absl/container/flat_hash_set.h"
 #include "absl/strings/str_cat.h"
 #include "search/tower/element_types.h"
@@ -23,13 +28,61 @@ using Nodes = google::protobuf::RepeatedPtrField<NodeProto>;
 struct Scope {
   // A subgraph's name hides an outer one.
   void Declare(const std::string& name, int32_t type) {
-    floats.erase(name);
     constants.erase(name);
-    if (IsFloat(static_cast<ONNXTensorElementDataType>(type))) floats.insert(name);
+    types[name] = type;
   }
 
-  absl::flat_hash_set<std::string> floats;
+  // UNDEFINED if it is not known.
+  int32_t TypeOf(const NodeProto& node, int input) const {
+    const auto found = input < node.input_size() ? types.find(node.input(input)) : types.end();
+    return found == types.end() ? onnx::TensorProto::UNDEFINED : found->second;
+  }
+
+  absl::flat_hash_map<std::string, int32_t> types;
   absl::flat_hash_set<std::string> constants;
+};
+
+// The inputs of an operator that takes 8-bit weights.
+struct QuantisedInputs {
+  std::string_view op;
+  int weights;
+  int zero_point;
+  int their_factors_zero_point = 0;  // or the factor itself
+};
+constexpr std::array<QuantisedInputs, 11> kQuantised = {{{"DequantizeLinear", 0, 2},
+                                                         {"MatMulInteger", 1, 3},
+                                                         {"ConvInteger", 1, 3},
+                                                         {"QLinearMatMul", 3, 5, 2},
+                                                         {"QLinearConv", 3, 5, 2},
+                                                         {"QGemm", 3, 5, 2},
+                                                         {"QAttention", 1, 7},
+                                                         {"MatMulIntegerToFloat", 1, 5},
+                                                         {"DynamicQuantizeMatMul", 1, 3},
+                                                         {"DynamicQuantizeLSTM", 1, 9},
+                                                         {"DynamicQuantizeLSTM", 2, 11}}};
+
+// ONNX's own operators, which infer nothing where the type of a required input is not known, as it is not
+// after an operator that only the runtime knows. Several would crash.
+class GuardedSchemas : public onnx::ISchemaRegistry {
+ public:
+  const onnx::OpSchema* GetSchema(const std::string& key, int version,
+                                  const std::string& domain) const override {
+    const onnx::OpSchema* const schema = onnx::OpSchemaRegistry::Schema(key, version, domain);
+    if (schema == nullptr || !schema->has_type_and_shape_inference_function()) return schema;
+    const auto [guarded, added] = guarded_.try_emplace(schema, *schema);
+    if (!added) return &guarded->second;
+    return &guarded->second.TypeAndShapeInferenceFunction([schema](onnx::InferenceContext& node) {
+      for (size_t i = 0; i < node.getNumInputs() && !schema->inputs().empty(); ++i) {
+        const bool optional = schema->inputs()[std::min(i, schema->inputs().size() - 1)].GetOption() ==
+                              onnx::OpSchema::Optional;
+        if (!optional && node.getInputType(i) == nullptr) return;
+      }
+      schema->GetTypeAndShapeInferenceFunction()(node);
+    });
+  }
+
+ private:
+  mutable std::map<const onnx::OpSchema*, onnx::OpSchema> guarded_;
 };
 
 void ImportMends(google::protobuf::RepeatedPtrField<onnx::OperatorSetIdProto>& imports) {
@@ -41,6 +94,8 @@ void ImportMends(google::protobuf::RepeatedPtrField<onnx::OperatorSetIdProto>& i
 // Walks a model beside `typed`, its copy that has been through type inference.
 class Mender {
  public:
+  explicit Mender(int64_t opset) : opset_(opset) {}
+
   void Mend(onnx::ModelProto& model, const onnx::ModelProto& typed) && {
     Mend(*model.mutable_graph(), typed.graph(), {});
     ImportMends(*model.mutable_opset_import());
@@ -64,6 +119,9 @@ class Mender {
       scope.Declare(tensor.name(), tensor.data_type());
       scope.constants.insert(tensor.name());
     }
+    for (const NodeProto& node : typed.node()) {
+      if (node.op_type() == "Constant" && node.output_size() == 1) scope.constants.insert(node.output(0));
+    }
     Mend(*graph.mutable_node(), typed.node(), scope);
   }
 
@@ -79,13 +137,71 @@ class Mender {
         Mend(*node.mutable_attribute(j), twin.attribute(j), scope);
       const bool faulty = (node.domain().empty() || node.domain() == "ai.onnx") && !node.input().empty() &&
                           node.output_size() == 1 && std::ranges::count(kMendedOperators, node.op_type()) > 0;
-      if (faulty && (node.op_type() == "Einsum" || !scope.floats.contains(node.input(0)))) {
+      const auto type = static_cast<ONNXTensorElementDataType>(scope.TypeOf(node, 0));
+      UnsignWeights(node, scope, mended);
+      if (faulty && node.op_type() == "Einsum" && type == ONNX_TENSOR_ELEMENT_DATA_TYPE_FLOAT16) {
+        AddInFloat32(std::move(node), scope, mended);
+      } else if (faulty && (node.op_type() == "Einsum" || !IsFloat(type))) {
         AddMended(std::move(node), scope, mended);
       } else {
         *mended.Add() = std::move(node);
       }
     }
     nodes.Swap(&mended);
+  }
+
+  // The weights and their zero point both grow by 128, which the runtime works out when it loads the graph.
+  void UnsignWeights(NodeProto& node, const Scope& scope, Nodes& nodes) {
+    for (const QuantisedInputs& inputs : kQuantised) {
+      if (node.op_type() != inputs.op || scope.TypeOf(node, inputs.weights) != onnx::TensorProto::INT8 ||
+          !scope.constants.contains(node.input(inputs.weights)))
+        continue;
+      // Two signed factors do not saturate.
+      if (inputs.weights > 0 &&
+          scope.TypeOf(node, inputs.their_factors_zero_point) == onnx::TensorProto::INT8)
+        continue;
+      while (node.input_size() <= inputs.zero_point) node.add_input();
+      onnx::TensorProto half;
+      // Bytes wrap around to the same result, in a quarter of the memory. Older opsets cannot add them.
+      const int32_t sums = opset_ >= 14 ? onnx::TensorProto::UINT8 : onnx::TensorProto::INT32;
+      half.set_data_type(sums);
+      half.add_int32_data(128);
+      const std::string shift = Apply("Constant", {}, nodes, onnx::MakeAttribute("value", half));
+      const auto as_bytes = [&](const std::string& name) {
+        return sums == onnx::TensorProto::UINT8 ? name : Cast(name, onnx::TensorProto::UINT8, nodes);
+      };
+      const auto shifted = [&](const std::string& name) {
+        return as_bytes(Apply("Add", {Cast(name, sums, nodes), shift}, nodes));
+      };
+      node.set_input(inputs.weights, shifted(node.input(inputs.weights)));
+      std::string& zero = *node.mutable_input(inputs.zero_point);
+      if (!zero.empty()) {
+        zero = shifted(zero);
+        continue;
+      }
+      zero = as_bytes(shift);
+      if (inputs.weights == 0) zero = Apply("Expand", {zero, Apply("Shape", {node.input(1)}, nodes)}, nodes);
+    }
+  }
+
+  // The runtime computes float16 in float32, and rounds only for an operator that takes float16, as ours do.
+  void AddInFloat32(NodeProto node, Scope scope, Nodes& nodes) {
+    // By this name it takes a cast for one of its own, which it cancels against others.
+    const auto cast = [&](const std::string& input, int64_t type) {
+      std::string output = Cast(input, type, nodes);
+      nodes.rbegin()->set_name("InsertedPrecisionFreeCast_" + output);
+      return output;
+    };
+    for (std::string& input : *node.mutable_input()) {
+      const bool constant = scope.constants.contains(input);
+      input = cast(input, onnx::TensorProto::FLOAT);
+      if (constant) scope.constants.insert(input);
+    }
+    const std::string wide = NewName();
+    const std::string output = std::exchange(*node.mutable_output(0), wide);
+    AddMended(std::move(node), scope, nodes);
+    cast(wide, onnx::TensorProto::FLOAT16);
+    nodes.rbegin()->set_output(0, output);
   }
 
   void AddMended(NodeProto node, const Scope& scope, Nodes& nodes) {
@@ -129,6 +245,19 @@ class Mender {
     return typed;
   }
 
+  // Both return the name of the result.
+  std::string Apply(const std::string& op, const std::vector<std::string>& inputs, Nodes& nodes,
+                    const std::optional<onnx::AttributeProto>& attribute = std::nullopt) {
+    NodeProto& node = NewNode(op, nodes);
+    node.mutable_input()->Add(inputs.begin(), inputs.end());
+    if (attribute) *node.add_attribute() = *attribute;
+    return node.output(0);
+  }
+
+  std::string Cast(const std::string& input, int64_t type, Nodes& nodes) {
+    return Apply("Cast", {input}, nodes, onnx::MakeAttribute("to", type));
+  }
+
   NodeProto& NewNode(const std::string& op, Nodes& nodes) {
     NodeProto& node = *nodes.Add();
     node.set_op_type(op);
@@ -138,6 +267,7 @@ class Mender {
 
   std::string NewName() { return absl::StrCat("genpin/", ++added_); }
 
+  const int64_t opset_;
   bool in_function_ = false;
   int added_ = 0;
 };
@@ -145,17 +275,20 @@ class Mender {
 }  // namespace
 
 void AddMends(onnx::ModelProto& model) {
+  int64_t opset = 0;
+  for (const onnx::OperatorSetIdProto& import : model.opset_import()) {
+    if (import.domain().empty() || import.domain() == "ai.onnx") opset = import.version();
+  }
+  // A mend in a function needs CastLike.
+  if (opset < 15 && !model.functions().empty()) onnx::inliner::InlineLocalFunctions(model);
   onnx::ModelProto typed = model;
-  // ONNX's inference crashes on a LabelEncoder whose input has no known type, so it is not shown any.
-  ForEachNode(typed, [](NodeProto& node) {
-    if (node.op_type() == "LabelEncoder") node.set_op_type("Unknown");
-  });
   try {
-    onnx::shape_inference::InferShapes(typed);
+    const GuardedSchemas schemas;
+    onnx::shape_inference::InferShapes(typed, &schemas);
   } catch (const std::exception&) {
     typed = model;  // What has no known type is mended. ONNX Runtime judges whether the model is sound.
   }
-  Mender().Mend(model, typed);
+  Mender(opset).Mend(model, typed);
 }
 
 }  // namespace genpin

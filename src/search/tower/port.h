@@ -16,6 +16,8 @@ struct Port {
   ONNXTensorElementDataType type = ONNX_TENSOR_ELEMENT_DATA_TYPE_UNDEFINED;
   std::vector<int64_t> shape;  // -1 for a free size; empty if undeclared
   std::vector<std::string> axis_names;
+  // An input with an initializer of its name. Some exporters make one of every weight.
+  bool has_default = false;
 };
 using PortsByName = std::map<std::string, Port>;
 
@@ -24,7 +26,8 @@ inline PortsByName PortsOf(const google::protobuf::Map<std::string, pb::TowerOpe
   for (const auto& [name, port] : described) {
     ports[name] = {static_cast<ONNXTensorElementDataType>(port.type()),
                    {port.shape().begin(), port.shape().end()},
-                   {port.axis_names().begin(), port.axis_names().end()}};
+                   {port.axis_names().begin(), port.axis_names().end()},
+                   port.has_default()};
   }
   return ports;
 }

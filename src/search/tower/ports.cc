@@ -142,6 +142,7 @@ class Finder {
     PortsByName choices;
     for (const auto& [name, port] : PortsFor(role)) {
       if (!role.is_output() && InputRoles(name) > 0) continue;
+      if (port.has_default && std::ranges::count(port.shape, -1) == 0) continue;  // it may be a weight
       if (!role.required && features_.contains(name)) continue;
       if (name == role.standard_name && port.type != ONNX_TENSOR_ELEMENT_DATA_TYPE_BOOL)
         return role.Set(ports_, name);

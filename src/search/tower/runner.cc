@@ -99,7 +99,7 @@ class Runner {
 
   void Run(const pb::TowerRun& run, pb::TowerResult& result) const try {
     const Ort::Value output =
-        runtime_.Run(signature_.names(),
+        runtime_.Run(signature_.NamesFor(run.requests(0)),
                      signature_.Fill(std::span(run.requests().data(), run.requests().size()), run.slots()),
                      ports_.output().c_str());
     const auto info = output.GetTensorTypeAndShapeInfo();

@@ -36,8 +36,6 @@ Ort::SessionOptions Options() {
   options.DisableMemPattern();
   options.DisableCpuMemArena();
   options.AddConfigEntry(kOrtSessionOptionsConfigUseEnvAllocators, "1");
-  // Otherwise 8-bit products saturate on x86 without VNNI, and the vectors depend on the CPU.
-  options.AddConfigEntry(kOrtSessionOptionsAvx2PrecisionMode, "1");
   options.Add(MendOperators());
   return options;
 }
@@ -63,6 +61,7 @@ Runtime::Runtime(Graph graph) : graph_(std::move(graph)) {
   description_.mutable_weights()->Assign(graph_.trained.begin(), graph_.trained.end());
   ForEachNode(graph_.model, [&](const onnx::NodeProto& node) {
     if (node.op_type().starts_with("DynamicQuantize")) description_.set_quantises_dynamically(true);
+    if (node.op_type() == "Einsum") description_.set_has_einsum(true);
   });
   const std::string model = Serialize(std::move(graph_.model));
   Ort::SessionOptions options = Options();
@@ -72,6 +71,11 @@ Runtime::Runtime(Graph graph) : graph_(std::move(graph)) {
 
   for (size_t i = 0; const std::string& name : session_.GetInputNames())
     Describe(session_.GetInputTypeInfo(i++), (*description_.mutable_inputs())[name]);
+  for (size_t i = 0; const std::string& name : session_.GetOverridableInitializerNames()) {
+    pb::TowerOpened::Port& port = (*description_.mutable_inputs())[name];
+    Describe(session_.GetOverridableInitializerTypeInfo(i++), port);
+    port.set_has_default(true);
+  }
   for (const std::string& name : graph_.tables.names) description_.mutable_inputs()->erase(name);
   for (size_t i = 0; const std::string& name : session_.GetOutputNames())
     Describe(session_.GetOutputTypeInfo(i++), (*description_.mutable_outputs())[name]);

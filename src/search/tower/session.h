@@ -45,6 +45,7 @@ class TowerSession {
   const auto& weights() const { return opened_.weights(); }
   // Whether it takes a scale from all the values of a batch, so that they move each other's results.
   bool quantises_dynamically() const { return opened_.quantises_dynamically(); }
+  bool has_einsum() const { return opened_.has_einsum(); }
   uint64_t load_bytes() const { return opened_.peak_bytes(); }
   uint64_t resident_bytes() const { return opened_.resident_bytes(); }
 

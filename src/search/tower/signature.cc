@@ -146,8 +146,13 @@ absl::StatusOr<Signature> Signature::Of(const PortsByName& inputs, const pb::Tow
     complaints.Add("the padding id %d does not fit its int32 ids", ports.padding_id());
   for (const auto& [name, port] : others) {
     absl::StatusOr<FeatureInput> feature = FeatureOf(name, port, ids);
+    // One that cannot hold a row for each request is a weight.
+    if (port.has_default &&
+        (!feature.ok() || (port.shape[0] > 0 && std::cmp_not_equal(port.shape[0], signature.fixed_batch_))))
+      continue;
     complaints.Add(feature.status());
     if (!feature.ok()) continue;
+    feature->optional = port.has_default;
     const bool listed = absl::c_linear_search(ports.view_features(), name);
     if (signature.fixed_history_ == 0) {
       feature->per_item |= feature->free && listed;
@@ -166,7 +171,7 @@ absl::Status Signature::Accepts(const v1::CandidatesRequest& request) const {
   if (narrow_ids_ && !AllFit<int32_t>(request.item_ids()))
     return absl::InvalidArgumentError("the tower takes int32 ids, and item_ids has one outside that range");
   Complaints complaints;
-  for (const FeatureInput& input : features_) complaints.Add(CheckFeature(input, request));
+  for (const FeatureInput& input : FeaturesOf(request)) complaints.Add(CheckFeature(input, request));
   const absl::Status status = complaints.status();
   return status.ok() ? status : absl::InvalidArgumentError(status.message());
 }
@@ -177,6 +182,8 @@ size_t Signature::Slots(const v1::CandidatesRequest& request) const {
 
 bool Signature::CanShareBatch(const v1::CandidatesRequest& a, const v1::CandidatesRequest& b) const {
   return std::ranges::all_of(features_, [&](const FeatureInput& input) {
+    if (input.optional && !(a.features().contains(input.name) && b.features().contains(input.name)))
+      return a.features().contains(input.name) == b.features().contains(input.name);
     return !input.free || input.per_item ||
            SizeOf(a.features().at(input.name)) == SizeOf(b.features().at(input.name));
   });
@@ -186,7 +193,7 @@ v1::CandidatesRequest Signature::Shorten(const v1::CandidatesRequest& request, s
   v1::CandidatesRequest shorter = request;
   KeepNewest(*shorter.mutable_item_ids(), views);
   KeepNewest(*shorter.mutable_weights(), views);
-  for (const FeatureInput& input : features_) {
+  for (const FeatureInput& input : FeaturesOf(request)) {
     v1::Feature& feature = (*shorter.mutable_features())[input.name];
     if (input.per_item) {
       KeepNewest(*feature.mutable_ints(), views * input.step);
@@ -205,7 +212,7 @@ v1::CandidatesRequest Signature::WithoutNewest(const v1::CandidatesRequest& requ
   v1::CandidatesRequest earlier = request;
   DropNewest(*earlier.mutable_item_ids(), 1);
   DropNewest(*earlier.mutable_weights(), 1);
-  for (const FeatureInput& input : features_) {
+  for (const FeatureInput& input : FeaturesOf(request)) {
     if (!input.per_item) continue;
     v1::Feature& feature = earlier.mutable_features()->at(input.name);
     DropNewest(*feature.mutable_ints(), input.step);
@@ -219,7 +226,7 @@ v1::CandidatesRequest Signature::WithoutNewest(const v1::CandidatesRequest& requ
 void Signature::CopyInputs(const v1::CandidatesRequest& request, v1::CandidatesRequest& copy) const {
   *copy.mutable_item_ids() = request.item_ids();
   *copy.mutable_weights() = request.weights();
-  for (const FeatureInput& input : features_) {
+  for (const FeatureInput& input : FeaturesOf(request)) {
     const v1::Feature& given = request.features().at(input.name);
     v1::Feature& feature = (*copy.mutable_features())[input.name];
     *feature.mutable_ints() = given.ints();
@@ -289,15 +296,16 @@ std::vector<Ort::Value> Signature::Fill(Requests requests, size_t slots) const {
   std::vector<Ort::Value> tensors;
   tensors.reserve(history_.size() + features_.size());
   for (const HistoryInput& input : history_) tensors.push_back(FillHistory(input, rows, slots));
-  for (const FeatureInput& input : features_) tensors.push_back(FillFeature(input, rows, slots));
+  for (const FeatureInput& input : FeaturesOf(*requests[0]))
+    tensors.push_back(FillFeature(input, rows, slots));
   return tensors;
 }
 
-std::vector<const char*> Signature::names() const {
+std::vector<const char*> Signature::NamesFor(const v1::CandidatesRequest& request) const {
   std::vector<const char*> names;
   names.reserve(history_.size() + features_.size());
   for (const HistoryInput& input : history_) names.push_back(input.name.c_str());
-  for (const FeatureInput& input : features_) names.push_back(input.name.c_str());
+  for (const FeatureInput& input : FeaturesOf(request)) names.push_back(input.name.c_str());
   return names;
 }
 

@@ -4,6 +4,7 @@
 #include <onnxruntime_cxx_api.h>
 
 #include <cstdint>
+#include <ranges>
 #include <span>
 #include <string>
 #include <vector>
@@ -22,6 +23,7 @@ struct FeatureInput {
   std::vector<int64_t> row_shape;  // without the batch axis; at most one size is free (-1)
   size_t step = 1;                 // the product of the fixed sizes, but for the history's
   bool free = false;
+  bool optional = false;  // the graph has a default for a request that lacks it
   bool per_item = false;  // its first axis is the history's, so rows are padded and cut as the history is
 };
 
@@ -52,9 +54,9 @@ class Signature {
   // Copies what the tower reads of an accepted request, and nothing else that its sender has put in.
   void CopyInputs(const v1::CandidatesRequest& request, v1::CandidatesRequest& copy) const;
 
-  // The tensors for accepted requests, in the order of names(). Throws Ort::Exception.
+  // The tensors for accepted requests, in the order of NamesFor any of them. Throws Ort::Exception.
   std::vector<Ort::Value> Fill(Requests requests, size_t slots) const;
-  std::vector<const char*> names() const;
+  std::vector<const char*> NamesFor(const v1::CandidatesRequest& request) const;
 
  private:
   struct HistoryInput {
@@ -63,6 +65,12 @@ class Signature {
     Port port;
   };
 
+  // Those that the request is to fill.
+  auto FeaturesOf(const v1::CandidatesRequest& request) const {
+    return std::views::filter(features_, [&request](const FeatureInput& input) {
+      return !input.optional || request.features().contains(input.name);
+    });
+  }
   Ort::Value FillHistory(const HistoryInput& input, Requests rows, size_t slots) const;
   Ort::Value FillFeature(const FeatureInput& input, Requests rows, size_t slots) const;
 

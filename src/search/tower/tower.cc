@@ -55,7 +55,7 @@ double RelativeDistance(std::span<const float> a, std::span<const float> b) {
 }
 
 bool SameUserVector(std::span<const float> a, std::span<const float> b) {
-  return RelativeDistance(a, b) <= 1e-3;
+  return RelativeDistance(a, b) <= kVectorTolerance;
 }
 
 Tower::Tower() = default;
@@ -67,8 +67,11 @@ absl::StatusOr<std::unique_ptr<Tower>> Tower::Load(const Path& graph, const pb::
   auto tower = Create(*session, manifest.has_tower_ports() ? manifest.tower_ports() : StandardPorts());
   RETURN_IF_ERROR(Named(tower.status(), graph));
   (*tower)->usual_seconds_ = manifest.tower_cpu_us() / 1e6;
+  // Releases up to 0.4, which list no weights, rounded around an Einsum of float16.
+  const bool rounded = (*session)->has_einsum() && manifest.tower_weights().empty();
   for (const pb::TowerAnswer& known : manifest.tower_answers()) {
-    const absl::StatusOr<bool> same = (*tower)->Gives(known);
+    const absl::StatusOr<bool> same =
+        (*tower)->Gives(known, rounded ? 20 * kVectorTolerance : kVectorTolerance);
     RETURN_IF_ERROR(Named(same.status(), graph));
     if (*same) continue;
     return absl::FailedPreconditionError(absl::StrFormat(
@@ -218,7 +221,7 @@ absl::StatusOr<std::vector<float>> Tower::EmbedAlone(const v1::CandidatesRequest
   return vectors;
 }
 
-absl::StatusOr<bool> Tower::Gives(pb::TowerAnswer known) const {
+absl::StatusOr<bool> Tower::Gives(pb::TowerAnswer known, double tolerance) const {
   // Manifests of 0.3 and before give a float64 input `floats`, and its answer is for just those values.
   for (auto& [name, feature] : *known.mutable_request()->mutable_features()) {
     if (feature.doubles().empty())
@@ -227,7 +230,7 @@ absl::StatusOr<bool> Tower::Gives(pb::TowerAnswer known) const {
   if (!ValidateRequest(known.request()).ok()) return false;
   const absl::StatusOr<std::vector<float>> vector = EmbedAlone(known.request());
   if (!vector.ok() && !absl::IsInvalidArgument(vector.status())) return vector.status();
-  return vector.ok() && SameUserVector(known.user_vector(), *vector);
+  return vector.ok() && RelativeDistance(known.user_vector(), *vector) <= tolerance;
 }
 
 }  // namespace genpin

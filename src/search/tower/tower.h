@@ -21,7 +21,9 @@ absl::Status ValidateRequest(const v1::CandidatesRequest& request);
 
 // The distance from `a` to `b`, as a share of a's length.
 double RelativeDistance(std::span<const float> a, std::span<const float> b);
-// Whether two runs of a tower agree, within what the API promises.
+// What the API promises.
+inline constexpr double kVectorTolerance = 1e-3;
+// Whether two runs of a tower agree within that.
 bool SameUserVector(std::span<const float> a, std::span<const float> b);
 
 class Signature;
@@ -69,7 +71,7 @@ class Tower {
   absl::StatusOr<std::vector<float>> EmbedAlone(const v1::CandidatesRequest& request,
                                                 size_t padding = 0) const;
   // Whether it gives a manifest's known answer. It fails if the run could not tell.
-  absl::StatusOr<bool> Gives(pb::TowerAnswer known) const;
+  absl::StatusOr<bool> Gives(pb::TowerAnswer known, double tolerance = kVectorTolerance) const;
 
  private:
   struct Row {

@@ -69,6 +69,17 @@ TEST_F(TowerFiles, AKnownAnswerOfAnEarlierReleaseMayGiveFloatsToAFloat64Input) {
   EXPECT_EQ(Load().status().code(), absl::StatusCode::kFailedPrecondition);
 }
 
+TEST_F(TowerFiles, AKnownAnswerOfAnEarlierReleaseMayBeRoundedAroundAnEinsum) {
+  Replace(R"(tower (int64[1, 1] item_ids, float[1, 1] weights) => (float16[1, 1] user_vector) {
+      half = Cast<to=10>(weights)  user_vector = Einsum<equation="ij,jk->ik">(half, half) })");
+  pb::TowerAnswer& known = *manifest_.add_tower_answers();
+  known.mutable_request()->add_item_ids(1);
+  known.add_user_vector(1.003F);
+  EXPECT_EQ(Load().status(), absl::OkStatus());
+  manifest_.add_tower_weights();
+  EXPECT_EQ(Load().status().code(), absl::StatusCode::kFailedPrecondition);
+}
+
 // Each run keeps 4 MB, so an arena has no room for all of them.
 TEST_F(TowerFiles, NoRunFollowsOneThatKeptATensor) {
   setenv(kKeepTensors, "", 1);

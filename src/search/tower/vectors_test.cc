@@ -2,6 +2,9 @@
 #include <gmock/gmock.h>
 #include <google/protobuf/unknown_field_set.h>
 
+#include <cmath>
+
+#include "absl/strings/substitute.h"
 #include "search/tower/files_test.h"
 #include "search/tower/ports.h"
 
@@ -75,6 +78,107 @@ TEST_F(TowerFiles, AFloat16TableIsOnlyLookedUp) {
   const auto vector = Load().value()->EmbedAlone(Viewing({kRows - 1, 0, kRows - 1}));
   ASSERT_EQ(vector.status(), absl::OkStatus());
   EXPECT_THAT(*vector, ElementsAre(4));
+}
+
+TEST_F(TowerFiles, AnInt8TableIsOnlyLookedUp) {
+  constexpr int64_t kRows = 40 << 20;
+  onnx::TensorProto table;
+  table.set_name("table");
+  table.set_data_type(onnx::TensorProto::INT8);
+  table.add_dims(kRows);
+  table.add_dims(2);
+  table.mutable_raw_data()->resize(2 * kRows);
+  table.mutable_raw_data()->back() = -100;
+  for (const char* scale :
+       {"float scale = {0.5}, int8 nought = {0}", "float[2] scale = {9, 0.5}, int8[2] nought = {0, 0}"}) {
+    Replace(absl::StrCat(R"(tower (int64[1, h] item_ids, float[1, h] weights) => (float[1, 2] user_vector)
+        <int64[1] one = {1}, )",
+                         scale, R"(> {
+          whole = DequantizeLinear(table, scale, nought)
+          views = Gather(whole, item_ids)
+          again = Gather(whole, item_ids)
+          both = Add(views, again)
+          user_vector = ReduceSum<keepdims=0>(both, one)
+        })"),
+            {table});
+    EXPECT_THAT(Load().value()->EmbedAlone(Viewing({kRows - 1, 0})).value_or(std::vector<float>()),
+                ElementsAre(0, -100));
+  }
+}
+
+// Two products of these sizes overflow 16 bits, as a CPU without VNNI adds them.
+TEST_F(TowerFiles, Int8WeightsMayBeSharedOrMeetInt8Activations) {
+  for (const char* body : {
+           R"(a = QuantizeLinear(weights, unit, plain)
+              b = MatMulInteger(a, w, plain, nought)  c = MatMulInteger(a, w)  d = Add(b, c)
+              user_vector = Cast<to=1>(d))",
+           R"(a = QuantizeLinear(weights, unit, plain)  b = DequantizeLinear(a, unit, plain)
+              m = DequantizeLinear(w, unit, nought)  c = MatMul(b, m)  e = Relu(b)  d = MatMul(e, m)
+              user_vector = Add(c, d))",
+           R"(a = QuantizeLinear(weights, two, nought)
+              b = QLinearMatMul(a, two, nought, w, unit, nought, coarse, nought)
+              c = DequantizeLinear(b, coarse, nought)  user_vector = Add(c, c))"}) {
+    Replace(absl::StrCat(R"(tower (int64[1, 2] item_ids, float[1, 2] weights) => (float[1, 1] user_vector)
+        <int8[2, 1] w = {127, 127}, int8 nought = {0}, uint8 plain = {0}, float unit = {1}, float two = {2},
+         float coarse = {635}> {)",
+                         body, "}"));
+    v1::CandidatesRequest request = Viewing({1, 2});
+    request.mutable_weights()->Resize(2, 250);
+    const auto tower = Load();
+    EXPECT_EQ(tower.status(), absl::OkStatus());
+    if (tower.ok()) EXPECT_THAT((*tower)->EmbedAlone(request).value(), ElementsAre(2 * 2 * 250 * 127));
+  }
+}
+
+TEST_F(TowerFiles, AnOperatorMayReadAValueWhoseTypeOnlyTheRuntimeKnows) {
+  for (const char* body : {
+           R"(name = ai.onnx.ml.LabelEncoder<keys_int64s=[1], values_strings=["en-GB"]>(item_ids)
+              same = Identity(name)  english = RegexFullMatch<pattern="en-.*">(same)
+              user_vector = Cast<to=1>(english))",
+           R"(bent = com.microsoft.Gelu(weights)  same = Identity(bent)  user_vector = EyeLike(same))"}) {
+    Replace(absl::StrCat(R"(<ir_version: 10, opset_import: ["" : 20, "ai.onnx.ml" : 4, "com.microsoft" : 1]>
+        tower (int64[1, 1] item_ids, float[1, 1] weights) => (float[1, 1] user_vector) {)",
+                         body, "}"));
+    const auto tower = Load();
+    EXPECT_EQ(tower.status(), absl::OkStatus());
+    if (tower.ok()) EXPECT_THAT((*tower)->EmbedAlone(Viewing({1})).value(), ElementsAre(1));
+  }
+}
+
+// The runtime computes float16 in float32 from end to end.
+TEST_F(TowerFiles, AnEinsumRoundsNothingToFloat16) {
+  Replace(R"(tower (int64[1, 1] item_ids, float[1, 1] weights) => (float[1, 1] user_vector) {
+      half = Cast<to=10>(weights)  a = Exp(half)  b = Einsum<equation="ij,jk->ik">(a, half)  c = Sin(b)
+      user_vector = Cast<to=1>(c) })");
+  v1::CandidatesRequest request = Viewing({1});
+  request.add_weights(6.001);
+  EXPECT_NEAR(Load().value()->EmbedAlone(request).value()[0], std::sin(std::exp(6.001) * 6.001), 0.01);
+}
+
+TEST_F(TowerFiles, AFunctionOfAnOlderOpsetIsMendedToo) {
+  Replace(R"(<ir_version: 8, opset_import: ["" : 13, "local" : 1]>
+      tower (int64[1, h] item_ids, float[1, h] weights) => (float[1, 1] user_vector) <int64 ten = {10}> {
+        sum = local.Sum(item_ids)  last = Mod(sum, ten)  user_vector = Cast<to=1>(last)
+      }
+      <domain: "local", opset_import: ["" : 13]> Sum (a) => (b) { b = ReduceSum(a) })");
+  const auto tower = Load();
+  ASSERT_EQ(tower.status(), absl::OkStatus());
+  EXPECT_THAT((*tower)->EmbedAlone(Viewing({1'000'000'000'000'000'001, 2})).value(), ElementsAre(3));
+}
+
+TEST_F(TowerFiles, AnInputWithADefaultIsFedWhereARequestHasIt) {
+  for (const char* batch : {"b", "1"}) {
+    Replace(absl::Substitute(R"(tower (int64[$0, 1] item_ids, float[$0, 1] weights, float[$0, 1] age)
+        => (float[$0, 1] user_vector) <float[1, 1] age = {30}> { user_vector = Mul(age, weights) })",
+                             batch));
+    (*manifest_.mutable_tower_ports() = StandardPorts()).set_batches(true);
+    std::array requests = {Viewing({1}), Viewing({1}), Viewing({1})};
+    (*requests[1].mutable_features())["age"].add_floats(7);
+    std::vector<float> vectors(3);
+    EXPECT_THAT(Load().value()->Embed({{requests.data(), &requests[1], &requests[2]}}, vectors),
+                testing::Each(absl::OkStatus()));
+    EXPECT_THAT(vectors, ElementsAre(30, 7, 30));
+  }
 }
 
 TEST_F(TowerFiles, AFeatureForEachViewIsPaddedAndCutToAFixedLength) {
