@@ -21,3 +21,7 @@ walks the sample.
 
 **What failed**. The sample's mask leaves about 1.7 times the usual cost, where the aim was 1.5. A search must go ten times as deep to find its
 threshold among a tenth of the items.
+
+Ten additions a second, on a cluster that has two crowded cores, still make 28 to 32% of requests slower than 100 ms. Two of three runs had no
+refusal and one 23%, against 40% in one run of 0.4.0. The largest added cost is etcd's, at half a core. Commands now sleep through the whole wait for the
+acknowledgement before they poll, which took a fifth off that. A burst of 100 commands on 1M ids lost no id, but 8 of 9,452 requests timed out.

@@ -11,6 +11,7 @@
 #include "commands/cli/operate.h"
 #include "commands/input/id_list.h"
 #include "commands/input/text_file.h"
+#include "roles/controller/rollout.h"
 
 namespace genpin {
 namespace {
@@ -85,7 +86,7 @@ absl::Status Await(Operator& cluster,
     std::cerr << "This gateway will refuse requests until it can read the change: " << gateway << ".\n";
   // No acknowledgement comes sooner, and a stream of commands that all poll would keep etcd busy.
   if (const absl::StatusOr<pb::ClusterConfig> config = cluster.catalog().ReadConfig(); config.ok())
-    RealEnvironment().Sleep(PermitLife(*config) + RequestLife(*config));
+    RealEnvironment().Sleep(AcknowledgementWait(*config));
   std::string shown;
   RETURN_IF_ERROR(cluster.AwaitTakedowns(outcome->key, [&](const pb::ClusterStatus& status) {
     // What a staged generation waits for does not hold up a takedown.
