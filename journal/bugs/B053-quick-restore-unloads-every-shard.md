@@ -7,7 +7,7 @@
 **Cause.** The reverse of [B51](B051-old-view-unloads-every-shard.md): the leader's cached plans were newer than the restored record and statuses.
 
 **Fix.** That of B51, which leaves no cache of plans. A restored etcd agrees with itself, but is behind the nodes. So no assignment changes while a node
-knows a higher floor than the record, or for 8 s after etcd's revision has fallen, by when most old statuses are replaced or have expired. Nodes write their
+knows a higher floor than the record (for up to 15 s, as its store may be a copy), or for 8 s after etcd's revision has fallen, by when most old statuses are replaced or have expired. Nodes write their
 status again when they see the revision fall. If one version of an assignment was given twice, the replica's counts.
 
 **Test.** `Placement.ARecordFromBeforeAnotherShardCountTakesNothingFromTheServingOne`, which failed before with old statuses and with present ones.

@@ -12,4 +12,4 @@ zones than the remaining copies if there are any.
 
 **Test.** `Placement.WhileTheSetsWaitForALostMachineAnotherHoldsItsShards`, which fails without it.
 
-**Cost.** A reboot of over 60 s moves the machine's share once: 436 copies in the simulation's 40 runs, up from 394. A machine that stands in works for two sets meanwhile.
+**Cost.** A reboot of over 60 s moves the machine's share once. By itself that gave 436 copies in the simulation's 40 runs, up from 394. A machine that stands in works for two sets meanwhile.

@@ -24,6 +24,8 @@ constexpr double kMemoryForShards = 0.9;
 // Doing without more would cost the fleet more than further sets do.
 constexpr size_t kOneLeftOutIn = 8;
 
+constexpr std::chrono::seconds kRecordRaisedWithin{15};
+
 size_t DivideUp(size_t a, size_t b) { return (a + b - 1) / b; }
 
 bool HopedFor(const Machine& machine) { return machine.failed_for < kGivenUpAfter; }
@@ -93,7 +95,7 @@ uint64_t CrampedFor(const pb::Record& record, const pb::NodeStatus& node, const 
   return plan.cramped_for() == staged || IsCramped(node, record) ? staged : 0;
 }
 
-// A node only learns of a floor that was committed, so etcd has gone back, and the record will be raised.
+// Then etcd has gone back, and the record will be raised. If it is not, that node has another store.
 bool IsBehindANode(const pb::Record& record, const LiveNodes& nodes) {
   return std::ranges::any_of(std::views::values(nodes), [&](const pb::NodeStatus& node) {
     return BelongsTo(node, record.config()) && node.floor().id() > record.floor().id();
@@ -226,7 +228,8 @@ void Placement::Update(const pb::Record& record, const LiveNodes& nodes, Instant
   std::vector<Machine> machines = roll_call_.Take(record, nodes, now, plans);
   for (Machine& machine : machines)
     machine.proven = machine.proven && !doubted.contains(machine.node->member().name());
-  if (IsBehindANode(record, nodes)) return;
+  behind_since_ = IsBehindANode(record, nodes) ? std::min(behind_since_, now) : Instant::max();
+  if (behind_since_ <= now && now - behind_since_ < kRecordRaisedWithin) return;
   std::vector<std::string> before;
   before.reserve(machines.size());
   for (const Machine& machine : machines) {

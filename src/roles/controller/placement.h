@@ -40,7 +40,8 @@ class Placement {
 
   uint32_t row_width_;
   RollCall roll_call_;
-  std::map<uint32_t, size_t> at_rest_;  // by shard count: a hash of seats that FillSets left alone
+  Instant behind_since_ = Instant::max();  // the record, behind a node's floor
+  std::map<uint32_t, size_t> at_rest_;     // by shard count: a hash of seats that FillSets left alone
 };
 
 }  // namespace genpin

@@ -529,6 +529,15 @@ TEST(Placement, ARecordFromBeforeAnotherShardCountTakesNothingFromTheServingOne)
   }
 }
 
+TEST(Placement, ANodeThatStaysAheadOfTheRecordStopsNothingForLong) {
+  Placed cluster(2, 1);
+  cluster.StartAndServe(2);
+  *cluster.AddGateway("astray").mutable_floor() = cluster.Generation(9);
+  cluster.record.add_drained("0");
+  cluster.Await(1min);
+  EXPECT_THAT(cluster.Owned("1"), SizeIs(2));
+}
+
 TEST(Placement, OldStatusesTakeNoShardThatAReplicaHasGotSince) {
   Placed cluster(8, 2);
   cluster.StartAndServe(8);
