@@ -200,3 +200,17 @@ def test_zeros_are_counted_in_an_index_whose_build_did_not(start_cluster, tmp_pa
     path.write_text(json.dumps(description))
     cluster.publish(export, "--no-wait")
     assert f"500 of its {ITEMS} items, with a stretch from row {ITEMS - 500}" in hold(cluster)
+
+
+def test_rows_that_served_unwritten_may_be_mended_under_the_same_tower(start_cluster, tmp_path):
+    cluster = start_cluster(2, 1)
+    cluster.publish(write(tmp_path / "half", FIRST, changed(FIRST, END, 0)), "--no-wait")
+    hold(cluster)
+    cluster.run("accept", 1, "--for", "quality")
+    assert publish(cluster, write(tmp_path / "mended", FIRST, FIRST), "--dry-run").returncode == 0
+
+
+@pytest.mark.xfail(strict=True, reason="a first generation has nothing to be compared with")
+def test_random_rows_hold_a_first_generation(start_cluster, tmp_path):
+    export = write(tmp_path, FIRST, changed(FIRST, END, noise(8)))
+    assert "It will be held" in publish(start_cluster(2, 1), export, "--dry-run").stderr

@@ -58,6 +58,13 @@ def test_a_part_that_is_lost_without_a_trace_but_its_number(tmp_path, name, lost
     build(tmp_path, "--vectors", items)
 
 
+@pytest.mark.xfail(strict=True, reason="nothing says how many parts there were")
+def test_a_last_part_that_is_lost_without_a_trace(tmp_path):
+    items = tree(tmp_path / "items", parts(spark("{:05}"), 8) | {"_SUCCESS": None})
+    (items / spark("00007")).unlink()
+    refusal(tmp_path, "--vectors", items)
+
+
 def test_tasks_of_uneven_size_may_have_written_nothing(tmp_path):
     uneven = {spark("00000"): TABLE.slice(0, 100), spark("00002"): TABLE.slice(100), "_SUCCESS": None}
     assert build(tmp_path, "--vectors", tree(tmp_path / "items", uneven)) == WHOLE

@@ -18,3 +18,6 @@ worse. Zeros are also judged for each tensor, against its like in the serving to
 
 **What failed**. Random rows of the usual length still pass in a first generation, and among items that the serving one lacks.
 After training anew they pass unless they cost a fifth of the hits. There is nothing to compare them with.
+
+At first any gain in rank excused turned rows. On MovieTweetings a random vector ranks a rare film higher than its trained one, so 2% of
+filler passed. Viewers must now also score the row higher than the mean user does.

@@ -24,16 +24,22 @@ ExcerptPlan::ExcerptPlan(uint64_t items) : stride((items / kDrawn) + 1) {}
 
 bool ExcerptPlan::Draws(int64_t id) const { return Mix(id) % stride == 0; }
 
-Excerpter::Excerpter(const ExcerptPlan& plan, std::span<const std::vector<float>> users) : plan_(plan) {
+std::vector<float> MeanUser(std::span<const std::vector<float>> users) {
+  std::vector<float> mean;
   float count = 0;
   for (const std::vector<float>& user : users) {
     if (user.empty()) continue;
-    mean_user_.resize(user.size());
-    std::ranges::transform(user, mean_user_, mean_user_.begin(), std::plus());
+    mean.resize(user.size());
+    std::ranges::transform(user, mean, mean.begin(), std::plus());
     ++count;
   }
-  if (count == 0) return;
-  for (float& value : mean_user_) value /= count;
+  for (float& value : mean) value /= count;
+  return mean;
+}
+
+Excerpter::Excerpter(const ExcerptPlan& plan, std::span<const std::vector<float>> users)
+    : plan_(plan), mean_user_(MeanUser(users)) {
+  if (mean_user_.empty()) return;
   const size_t dim = mean_user_.size();
   spread_ =
       std::sqrt(std::max(0.0F, 1 - Dot(mean_user_.data(), mean_user_.data(), dim)) / static_cast<float>(dim));

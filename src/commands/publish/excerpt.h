@@ -31,6 +31,9 @@ struct Excerpt {
   Rows prominent;
 };
 
+// Of those that are not empty. Empty if all are.
+std::vector<float> MeanUser(std::span<const std::vector<float>> users);
+
 class Excerpter {
  public:
   // `users` are of length 1, or empty. Without any, no item is prominent. `plan` must outlive this.

@@ -156,10 +156,13 @@ class Comparison {
     const double between = under(kNearlyTurnedRow) - turned;
     if (near < all / 3 || turned < kFew || turned <= kMostTurnedRows * all || turned <= 3 * between)
       return "";
-    // New items turn as they are first trained, and so do rows that are mended. Their viewers gain by it.
-    const Duel viewers =
-        Among([&](size_t i) { return RowCosine(fresh_.held_out.views[i]).value_or(1) < kTurnedRow; });
-    if (viewers.gained > viewers.lost + viewers.error()) return "";
+    // New items turn as they are first trained, and so do rows that are mended.
+    const auto views_turned = [&](size_t i) {
+      return RowCosine(fresh_.held_out.views[i]).value_or(1) < kTurnedRow;
+    };
+    const Duel ranks = Among(views_turned);
+    const Duel liking = OverMeanUser(views_turned);
+    if (ranks.gained > ranks.lost && liking.gained > liking.lost + (2 * liking.error())) return "";
     return absl::StrFormat(
         "has vectors that are unrelated to the serving ones for %.1f%% of their common items, where the rest "
         "hardly moved, as when an export did not finish",
@@ -199,6 +202,22 @@ class Comparison {
       const double before = serving_.ranks[i] * std::max(1.0, growth());
       duel.lost += fresh_.ranks[i] > before;
       duel.gained += fresh_.ranks[i] < before;
+    }
+    return duel;
+  }
+
+  // By whether they score their next view higher than the mean user does. A random row may lift a rare item's
+  // rank, but not for its viewers alone.
+  Duel OverMeanUser(absl::FunctionRef<bool(size_t)> chosen) const {
+    const std::vector<float> mean = MeanUser(fresh_.held_out.users);
+    Duel duel;
+    for (size_t i = 0; i < fresh_.ranks.size(); ++i) {
+      if (!chosen(i) || std::isinf(fresh_.ranks[i])) continue;
+      const std::vector<float>& item = fresh_.catalog.rows.at(fresh_.held_out.views[i]);
+      const auto score = [&](const std::vector<float>& user) {
+        return std::transform_reduce(item.begin(), item.end(), user.begin(), 0.0);
+      };
+      ++(score(fresh_.held_out.users[i]) > score(mean) ? duel.gained : duel.lost);
     }
     return duel;
   }

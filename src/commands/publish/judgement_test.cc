@@ -56,16 +56,26 @@ TEST(Judgement, ASlowDeclineIsHeldOnce) {
   EXPECT_THAT(Against(Hitting(4000, hits), Hitting(4000, hits), last).doubts(), IsEmpty());
 }
 
-TEST(Judgement, RowsMayTurnIfTheirViewersGainByIt) {
-  Appraisal untrained = Hitting(4000, 4000);
-  Appraisal trained = untrained;
-  for (int id = 0; id < kItems; ++id) {
-    trained.catalog.rows[id] = {1, 0};
-    untrained.catalog.rows[id] = id < 30 ? std::vector<float>{0, 1} : std::vector<float>{1, 0};
+// The first 30 items have the vector `row`, and their viewers the vector (0, 1) and this rank for them.
+Appraisal WithRareItems(const std::vector<float>& row, double rank) {
+  Appraisal it = Hitting(4000, 4000);
+  for (int id = 0; id < kItems; ++id) it.catalog.rows[id] = id < 30 ? row : std::vector<float>{1, 0};
+  for (int i = 0; i < 4000; ++i) {
+    if (i % kItems >= 30) continue;
+    it.held_out.users[i] = {0, 1};
+    it.ranks[i] = rank;
   }
-  for (int i = 0; i < 4000; ++i) untrained.ranks[i] = i % kItems < 30 ? 500 : 100;
-  EXPECT_THAT(Against(untrained, trained).doubts(), IsEmpty());
-  EXPECT_THAT(Against(trained, untrained).doubts(), ElementsAre(HasSubstr("3.0% of their common items")));
+  return it;
+}
+
+TEST(Judgement, RowsMayTurnIfTheirViewersGainByIt) {
+  const Appraisal before = WithRareItems({-1, 0}, 900);
+  const Appraisal trained = WithRareItems({0, 1}, 100);
+  const auto doubt = ElementsAre(HasSubstr("3.0% of their common items"));
+  EXPECT_THAT(Against(before, trained).doubts(), IsEmpty());
+  EXPECT_THAT(Against(trained, before).doubts(), doubt);
+  // It is lifted for everybody.
+  EXPECT_THAT(Against(before, WithRareItems({1, 0}, 500)).doubts(), doubt);
 }
 
 }  // namespace

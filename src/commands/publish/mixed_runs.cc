@@ -143,6 +143,12 @@ bool WasBroken(const EarlierRun& earlier, const Evidence& evidence) {
                              earlier.manifest.tower_blank_bytes() > 2 * BlankBytesOf(evidence.fresh.weights));
 }
 
+// Whether the run served with rows that seemed unwritten, and most others have stayed.
+bool MayBeMendedInPart(const EarlierRun& earlier) {
+  return earlier.vectors.unchanged >= 0.5 && (!earlier.manifest.judgement().doubts().empty() ||
+                                              earlier.manifest.index().zero_rows().in_stretches() > 0);
+}
+
 absl::Status CheckHalves(const PublishOptions& options, const Evidence& evidence,
                          std::span<const EarlierRun> runs) {
   for (const EarlierRun& it : runs) {
@@ -161,8 +167,9 @@ absl::Status CheckHalves(const PublishOptions& options, const Evidence& evidence
                         options.index.string(), it.name, where, evidence.run.training_run()));
   }
   // A run that never served may have been stopped for the very vectors that are mended now.
-  const auto old_tower = std::ranges::find_if(
-      runs, [](const EarlierRun& it) { return it.same_tower && it.served && !it.weights.empty(); });
+  const auto old_tower = std::ranges::find_if(runs, [](const EarlierRun& it) {
+    return it.same_tower && it.served && !it.weights.empty() && !MayBeMendedInPart(it);
+  });
   if (old_tower == runs.end() || options.frozen_user_tower) return absl::OkStatus();
   return absl::FailedPreconditionError(absl::StrFormat(
       "tower %s is that of training run \"%s\", but the item vectors are not that run's; publish again once "
