@@ -90,6 +90,14 @@ def test_sound_retraining_passes_without_a_flag(shared, tmp_path, name):
     assert "held" not in done.stderr and "are those of" not in done.stderr
 
 
+def test_a_further_term_that_moves_short_histories_most_holds_nothing(start_cluster, tmp_path):
+    cluster = start_cluster(2, 1)
+    cluster.publish(towers.write_run(tmp_path, tower()))
+    biased = tower("user_vector = Add(pooled, bias)", bias=np.full(DIM, 0.05, np.float32))
+    done = publish(cluster, towers.write_run(tmp_path, biased), "--dry-run", "--frozen-item-tower")
+    assert done.returncode == 0 and "held" not in done.stderr
+
+
 def test_a_harder_sample_holds_nothing(start_cluster, tmp_path):
     cluster = start_cluster(2, 1)
     cluster.publish(write(tmp_path / "easy", FIRST, FIRST))

@@ -21,3 +21,5 @@ After training anew they pass unless they cost a fifth of the hits. There is not
 
 At first any gain in rank excused turned rows. On MovieTweetings a random vector ranks a rare film higher than its trained one, so 2% of
 filler passed. Viewers must now also score the row higher than the mean user does.
+
+The rule for users first held towers that had gained a feature, which moves short histories most. It now needs two towers of one form.

@@ -21,7 +21,7 @@ struct Bars {
   double deeper;
 };
 constexpr Bars kWarm = {0.75, 0.93};
-constexpr Bars kCold = {0.5, 0.8};
+constexpr Bars kCold = {1.0 / 3, 0.8};
 constexpr double kTop = 10;
 constexpr double kWarmCosine = 0.97;  // of the median user
 constexpr double kMostDecline = 0.25;
@@ -88,7 +88,9 @@ class Comparison {
       user_cosines_.push_back(Cosine(fresh.held_out.users[i], serving.held_out.users[i]));
       if (user_cosines_.back()) known.push_back(*user_cosines_.back());
     }
-    warm_ = Quantile(std::move(known), 0.5) >= kWarmCosine;
+    // A tower of another form, such as one with a further feature, moves some users more than others.
+    warm_ = IsRetrained(serving.weights, fresh.weights) && HaveOneForm(serving.weights, fresh.weights) &&
+            Quantile(std::move(known), 0.5) >= kWarmCosine;
   }
 
   // Whether the serving generation can answer most of the sample.

@@ -16,6 +16,7 @@ constexpr int kItems = 1000;
 Appraisal Hitting(int users, int hits, const std::vector<float>& user = {1, 0}) {
   Appraisal it;
   it.catalog.items = kItems;
+  it.weights.emplace_back().set_digest(std::to_string(hits));
   for (int i = 0; i < users; ++i) {
     it.held_out.views.push_back(i % kItems);
     it.held_out.users.push_back(user);

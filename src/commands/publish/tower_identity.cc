@@ -44,6 +44,8 @@ bool HaveLikeRows(const pb::TowerWeights& a, const pb::TowerWeights& b) {
          std::ranges::equal(a.shape() | std::views::drop(1), b.shape() | std::views::drop(1));
 }
 
+bool HaveOneForm(Weights a, Weights b) { return std::ranges::is_permutation(a, b, HaveLikeRows); }
+
 bool IsRetrained(Weights before, Weights after) {
   const std::vector<pb::TowerWeights> gone = OnlyIn(before, after);
   return std::ranges::find_first_of(gone, OnlyIn(after, before), HaveLikeRows) != gone.end();

@@ -18,6 +18,9 @@ uint64_t BlankBytesOf(std::span<const pb::TowerWeights> weights);
 // Whether the two may be one tensor at two times. A table grows with the catalog.
 bool HaveLikeRows(const pb::TowerWeights& a, const pb::TowerWeights& b);
 
+// Whether each tensor of either has one with like rows in the other.
+bool HaveOneForm(std::span<const pb::TowerWeights> a, std::span<const pb::TowerWeights> b);
+
 // Whether a tensor of the one has other values in the other. One that was only added, dropped or recast
 // does not count.
 bool IsRetrained(std::span<const pb::TowerWeights> before, std::span<const pb::TowerWeights> after);
