@@ -10,7 +10,7 @@ from contextlib import ExitStack
 import pytest
 
 from harness.cluster import Cluster, local_cluster
-from harness.program import GENPIN, ROOT, genpin
+from harness.program import GENPIN, ROOT, finish, genpin, wait_until
 
 
 def steps():
@@ -32,15 +32,21 @@ def answer(cluster, **request):
 
 
 def test_a_backup_that_is_taken_during_a_publish_is_restored_by_the_runbook(tmp_path, exports, indexes):
-    (markers, the_rest), restore = steps()
+    (*early, last), restore = steps()
     with local_cluster(tmp_path / "out/cluster", 1, 1, indexes=indexes) as lost:
         lost.publish(exports[0])
         item = answer(lost)["itemIds"][0]
         lost.run("takedown add", "--", item)
+        for job in [lost.start("takedown add", "--", -number) for number in range(1, 25)]:
+            finish(job)
         before = answer(lost)
-        follow(markers, tmp_path)
+        for step in early:
+            follow(step, tmp_path)
         lost.publish(exports[1])
-        follow(the_rest, tmp_path)
+        store = lost.directory / "store/default"
+        wait_until(lambda: not (store / "takedowns/0000000001").exists(), "the list's compaction")
+        # As if this pass had gone by the checkpoints just before that.
+        follow(last.replace(" --exclude", " --exclude=takedown-checkpoints --exclude", 1), tmp_path)
         seen = lost.rollback(2)
     with ExitStack() as stack:
         restored = Cluster(tmp_path / "out/restored", 1)

@@ -8,14 +8,14 @@ from harness.program import genpin
 
 def test_numbers_are_decimal_even_with_leading_zeros(start_cluster, exports):
     cluster = start_cluster(1, 1)
+    for command in (["accept", "0x10"], ["cluster", "up", "--dir", cluster.directory, "--shards", "0b1"]):
+        assert "not a whole decimal number" in genpin(*command, check=False).stderr
     assert cluster.publish(exports[0], "--above", "09") == 10
     flags = ["--to", "0000000010", "--if-serving", "010", "--no-wait"]
     assert (
         f'generation 10, of training run "{exports[0].training_run}"'
         in cluster.run("rollback", *flags).stderr
     )
-    for command in (["accept", "0x10"], ["cluster", "up", "--dir", cluster.directory, "--shards", "0b1"]):
-        assert "not a whole decimal number" in genpin(*command, check=False).stderr
 
 
 def test_a_timeout_ends_the_command_and_the_rollout_while_the_store_is_silent(start_cluster, exports):

@@ -13,10 +13,12 @@
 #include "io/http/node_routes.h"
 #include "io/store/deadline.h"
 #include "io/tls/asio.h"
+#include "roles/controller/duty_store.h"
 #include "roles/controller/etcd_view.h"
 #include "roles/controller/fitness.h"
 #include "roles/controller/founding.h"
 #include "roles/controller/leadership.h"
+#include "roles/controller/mend_history.h"
 #include "roles/controller/metrics.h"
 #include "roles/controller/plan_writer.h"
 #include "roles/controller/prober.h"
@@ -29,6 +31,7 @@
 #include "rollout/record/rollback_targets.h"
 #include "rollout/record/roster.h"
 #include "rollout/record/status_view.h"
+#include "rollout/record/stored_history.h"
 #include "rollout/record/traffic.h"
 
 namespace genpin {
@@ -48,6 +51,7 @@ constexpr Duration kOldestToShow = 10s;
 constexpr Duration kDoubtAfterRestore = keys::kNodeLease + 2s;
 constexpr Duration kSweepInterval = 10min;
 constexpr Duration kSweepRetry = 1min;
+constexpr Duration kMendingInterval = 5s;
 constexpr Duration kStoreCheckInterval = 2s;
 constexpr Duration kStoreTimeout = 5s;
 constexpr Duration kEtcdCheckInterval = 2500ms;
@@ -67,7 +71,7 @@ class RunningController final : public Controller {
         store_(std::move(store)),
         catalog_(*store_),
         leadership_(*etcd_, options.name),
-        driver_(*etcd_, catalog_, RealEnvironment(), std::move(prober)),
+        driver_(*etcd_, StoreLayout(rollout_store_), RealEnvironment(), std::move(prober)),
         metrics_([this] { return Shown(); }, [this] { return leadership_.term() != nullptr; }),
         view_(*etcd_) {}
 
@@ -235,7 +239,7 @@ class RunningController final : public Controller {
   void Roll(const std::stop_token& stop) {
     while (const auto term = NextTerm(stop)) {
       During(*term, stop, kTick, [&](const ClusterState& state) {
-        const StoreDeadline deadline(Fitness::kPatience, stop);
+        const StoreDeadline cancellation(stop);
         const absl::StatusOr<step::Wait> advanced = driver_.Advance(state.nodes, FollowTraffic(state));
         const step::Wait wait = advanced.value_or(
             step::Wait{pb::WAIT_FAULT, absl::StrCat("a fault to clear: ", advanced.status().message())});
@@ -272,6 +276,7 @@ class RunningController final : public Controller {
   void Sweep(const std::stop_token& stop) {
     uint64_t swept_after = 0;
     SweepMemory memory;
+    Instant next_mending;
     for (Instant due; Pause(stop, kIdleInterval);) {
       const std::shared_ptr<const ClusterState> state = StateFor(leadership_.term().get());
       if (state == nullptr) {
@@ -279,9 +284,14 @@ class RunningController final : public Controller {
         due = {};
         continue;
       }
+      const StoreDeadline cancellation(stop);
+      if (LacksHistory(*state->record) && BootClock::now() >= next_mending) {
+        // It is only shown to people, so a failure just waits for the next time.
+        MendHistory(*etcd_, catalog_, *state->record).IgnoreError();
+        next_mending = BootClock::now() + kMendingInterval;
+      }
       if (state->record->acknowledged() == swept_after && BootClock::now() < due) continue;
       swept_after = state->record->acknowledged();
-      const StoreDeadline cancellation(stop);
       absl::Status status = CheckCurrentStore(catalog_, *state->record);
       if (status.ok()) {
         status = ListRollbackTargets();
@@ -318,9 +328,10 @@ class RunningController final : public Controller {
   // dropped in its favour.
   void ListReplicas(const std::stop_token& stop) {
     while (const auto term = NextTerm(stop)) {
-      RosterKeeper keeper(catalog_);
+      DutyStore store(*store_, fitness_, Fitness::Duty::kRoster);
+      RosterKeeper keeper{StoreLayout(store)};
       During(*term, stop, kIdleInterval, [&](const ClusterState& state) {
-        const StoreDeadline deadline(Fitness::kPatience, stop);
+        const StoreDeadline cancellation(stop);
         const absl::Status status = keeper.Keep(state.nodes, *state.record, BootClock::now());
         fitness_.Note(Fitness::Duty::kRoster, status, BootClock::now());
         LOG_IF_EVERY_N_SEC(WARNING, !status.ok(), kSecondsBetweenWarnings)
@@ -371,12 +382,13 @@ class RunningController final : public Controller {
   const std::unique_ptr<Etcd> etcd_;
   const std::unique_ptr<Store> store_;
   const StoreLayout catalog_;
+  Fitness fitness_{BootClock::now()};
+  DutyStore rollout_store_{*store_, fitness_, Fitness::Duty::kRollout};
   const TlsContext watched_tls_ = TlsServerContext(options_.security, Audience::kClients).value_or(nullptr);
   Leadership leadership_;
   bool joined_ = false;           // Lead's
   RolloutDriver driver_;          // Roll's
   RecentTraffic recent_traffic_;  // Roll's
-  Fitness fitness_{BootClock::now()};
   const ControllerMetrics metrics_;
 
   absl::Mutex mutex_;

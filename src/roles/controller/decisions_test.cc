@@ -112,6 +112,15 @@ TEST_F(Decisions, TheServingModelAndARetryOfTheNewestAreNot) {
   EXPECT_EQ(HoldOf(Model(2)), "");
 }
 
+TEST_F(Decisions, ARollbackThatOnlyRenumbersARestoredStoreUndoesNothing) {
+  const pb::Claim later = *Stage(cluster, Model(3));
+  ASSERT_TRUE(catalog.GiveVerdictOn(later, Verdict::kCleared).ok());
+  etcd->values.clear();
+  ASSERT_TRUE(cluster.Recover().ok());
+  ASSERT_TRUE(Follow(cluster, cluster.StageRollback(2, {.above = 1000})).ok());
+  EXPECT_EQ(HoldOf(Model(3)), "");
+}
+
 TEST_F(Decisions, AnAcceptanceEndsWithItsGenerationWhoeverStagesTheNext) {
   ASSERT_TRUE(Stage(cluster, Model(3)).ok());
   pb::Record record = Record();

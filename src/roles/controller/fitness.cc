@@ -14,6 +14,12 @@ void Fitness::Note(Duty duty, const absl::Status& outcome, Instant now) {
   last.failure = ValidUtf8(outcome.message());
 }
 
+void Fitness::NoteProgress(Duty duty, Instant now) {
+  const absl::MutexLock lock(mutex_);
+  Last& last = duties_.at(static_cast<size_t>(duty));
+  if (last.failure.empty()) last.success = now;
+}
+
 std::string Fitness::Unfit(Instant now) const {
   constexpr std::array kFailures = {"cannot use the store", "cannot store the replicas' addresses",
                                     "cannot advance the rollout"};

@@ -22,6 +22,8 @@ class Fitness {
   explicit Fitness(Instant now);
 
   void Note(Duty duty, const absl::Status& outcome, Instant now);
+  // The duty is still at work. That counts as a success, unless its last outcome was a failure.
+  void NoteProgress(Duty duty, Instant now);
   // Why another controller had better lead. Empty if every duty has succeeded within kPatience.
   std::string Unfit(Instant now) const;
 

@@ -137,6 +137,22 @@ TEST_F(Recovering, ADeadGenerationThatASnapshotStagesIsWithdrawnThoughNoNodeCanL
   EXPECT_THAT(States(), ElementsAre(Pair(1, "serving"), Pair(2, "aborted")));
 }
 
+TEST_F(Recovering, TheRolloutsOwnStepsDoNotWaitForTheHistory) {
+  const KeyValues snapshot = etcd->values;
+  for (uint64_t model = 1; model <= kHistoryLength; ++model) ASSERT_TRUE(Publish(model).ok());
+  etcd->values = snapshot;
+  int reads = 0;
+  store->before_read = [&](std::string_view) { ++reads; };
+  for (int second = 0; second < 30; ++second) {
+    time += absl::Seconds(1);
+    reads = 0;
+    ASSERT_TRUE(driver->Advance({}, {}).ok());
+    ASSERT_LT(reads, kHistoryLength / 2);
+  }
+  ASSERT_EQ(MendHistory(*etcd, catalog, Record()), absl::OkStatus());
+  EXPECT_EQ(Record().history_size(), kHistoryLength);
+}
+
 TEST_F(Recovering, TheHistoryAlwaysHasTheServingGeneration) {
   const KeyValues snapshot = etcd->values;
   ASSERT_TRUE(Publish(1).ok());

@@ -4,7 +4,6 @@
 #include "base/status.h"
 #include "rollout/record/keys.h"
 #include "rollout/record/own_store.h"
-#include "rollout/record/stored_history.h"
 #include "rollout/record/takedown_log.h"
 
 namespace genpin {
@@ -42,13 +41,7 @@ absl::StatusOr<step::Wait> RolloutDriver::Advance(const LiveNodes& live, const p
         record_.acknowledged() >= record_.floor().id()) {
       RETURN_IF_ERROR(CheckStagedClaim());
     }
-    if (const auto* wait = std::get_if<step::Wait>(&step)) {
-      // It takes many calls, so it waits for a time when nothing is about to happen.
-      if (wait->reason == pb::WAIT_NOTHING ||
-          (record_.has_staged() && now - staged_.since >= kStoreLookInterval))
-        MendHistory();
-      return *wait;
-    }
+    if (const auto* wait = std::get_if<step::Wait>(&step)) return *wait;
     RETURN_IF_ERROR(std::visit([this](const auto& chosen) { return Do(chosen); }, step));
   }
   return step::Wait{pb::WAIT_FAULT, "the record to settle"};
@@ -147,17 +140,6 @@ absl::Status RolloutDriver::CheckStagedClaim() {
   return absl::FailedPreconditionError(why);
 }
 
-void RolloutDriver::MendHistory() {
-  if (!LacksHistory(record_) || environment_.Now() < next_mending_) return;
-  next_mending_ = environment_.Now() + kStoreLookInterval;
-  // It is only shown to people, so a failure just waits for the next time.
-  const absl::StatusOr<std::vector<pb::HistoryEntry>> stored = ReadStoredHistory(catalog_);
-  if (!stored.ok() || !CheckCurrentStore(catalog_, record_).ok()) return;
-  pb::Record record = record_;
-  MergeHistory(*stored, record);
-  if (record.SerializeAsString() != record_.SerializeAsString()) Do(step::Rewrite{record}).IgnoreError();
-}
-
 absl::Status RolloutDriver::ReadRecord() {
   ASSIGN_OR_RETURN(const Etcd::Result result, etcd_.Run({.reads = {keys::kRecord}}, kEtcdTimeout));
   const std::optional<std::string> value = result.Find(keys::kRecord);
@@ -167,7 +149,7 @@ absl::Status RolloutDriver::ReadRecord() {
     value_ = *value;
     // After a restore of etcd, another generation may be staged under the same id.
     if (pb::Claim claim = ClaimInHistory(record_, record_.staged()); !IsSameClaim(claim, staged_.claim)) {
-      staged_ = {.claim = std::move(claim), .since = environment_.Now()};
+      staged_ = {.claim = std::move(claim)};
       memory_.staged = {};
     }
   }

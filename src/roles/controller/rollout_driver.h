@@ -37,8 +37,6 @@ class RolloutDriver {
   // Fails while the store lacks the staged generation's claim, and in the end withdraws it. Also
   // notices that it is marked dead, which a restored etcd may not show.
   absl::Status CheckStagedClaim();
-  // After etcd was restored.
-  void MendHistory();
   absl::Status Do(const step::Rewrite& step);
   absl::Status Do(const step::WriteMarker& step);
   absl::Status Do(const step::ReadProfiles& step);
@@ -57,10 +55,8 @@ class RolloutDriver {
   Instant next_look_ = Instant::min();
   absl::Status wrong_store_;         // what the last look found
   std::map<uint64_t, Fence> stray_;  // what nodes have said that the store does not bear out, by incarnation
-  Instant next_mending_ = Instant::min();
   struct StagedClaim {
     pb::Claim claim;
-    Instant since;
     bool stored = false;
     Instant next_verdict = Instant::min();
     std::optional<Instant> missed_since;

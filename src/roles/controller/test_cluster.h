@@ -9,9 +9,11 @@
 #include <string>
 
 #include "roles/controller/founding.h"
+#include "roles/controller/mend_history.h"
 #include "roles/controller/rollout_driver.h"
 #include "rollout/operator/operator.h"
 #include "rollout/record/keys.h"
+#include "rollout/record/stored_history.h"
 #include "testing/memory_store.h"
 #include "testing/sample_cluster.h"
 #include "testing/sample_manifest.h"
@@ -54,7 +56,9 @@ class TestCluster : public testing::Test, protected Environment {
   uint64_t Random() override { return ++draws; }
   void Sleep(Duration duration) override {
     time += absl::FromChrono(duration);
-    if (driver && etcd->values.contains(keys::kRecord)) waiting = driver->Advance(Nodes(), {});
+    if (!driver || !etcd->values.contains(keys::kRecord)) return;
+    if (LacksHistory(Record())) MendHistory(*etcd, catalog, Record()).IgnoreError();
+    waiting = driver->Advance(Nodes(), {});
   }
   void Pass(std::chrono::seconds duration) {
     for (int second = 0; second < duration.count(); ++second) Sleep(std::chrono::seconds(1));

@@ -69,9 +69,6 @@ absl::StatusOr<PastGeneration> Describe(const StoreLayout& catalog, uint64_t id,
   ASSIGN_OR_RETURN(pb::Claim claim, UnlessLost(catalog.ReadClaim(id)));
   if (marked && KeyOf(claim.generation()) != *marked) claim.Clear();
   PastGeneration one{.id = id, .rollback_of = claim.rollback_of(), .unlogged = claim.training_run()};
-  ASSIGN_OR_RETURN(const std::optional<Verdict> verdict,
-                   marked ? std::optional(Verdict::kCleared) : UnlessLost(catalog.ReadVerdict(id)));
-  if (verdict == Verdict::kCleared) one.service = Service::kBrief;
   if (marked) {
     ASSIGN_OR_RETURN(const pb::Manifest manifest, UnlessLost(catalog.ReadManifest(marked->manifest)));
     if (one.unlogged->empty()) one.unlogged = manifest.training_run();
