@@ -180,3 +180,21 @@ def test_nodes_work_on_while_nobody_reads_their_logs(small, exports, tmp_path):
         for _ in range(2):
             small.run("takedown add", "--", item := best(small))
             assert_down(small, item)
+
+
+def test_a_gateway_on_a_copy_that_is_ahead_does_not_serve_a_takedown(small, tmp_path):
+    item, drill = best(small), tmp_path / "drill"
+    shutil.copytree(
+        small.directory / "store", drill / "store", ignore=shutil.ignore_patterns(".*", "rosters")
+    )
+    program.genpin("cluster", "up", "--dir", drill)
+    try:
+        for other in (-2, -3):
+            program.genpin("takedown", "add", "--cluster", drill, "--", other)
+    finally:
+        program.genpin("cluster", "down", "--dir", drill)
+    stray = small.relaunch(small.nodes("gateway")[1], {"--store": drill / "store"})
+    program.wait_until(stray.ready, "the gateway")
+    small.run("takedown add", "--", item)
+    assert stray.query(EVERYTHING)[0] == 503
+    small.wait_for_status("its problem", lambda status: stray.name in str(status["problems"]))

@@ -35,7 +35,7 @@ void Outcomes::Respond(Ticket& ticket, const Pin& pin, const Answer& answer,
   if (ticket.request->return_currency()) {
     const Duration left = std::max(Duration(), pin.permit_expiry - call_->arrived);
     response.mutable_currency()->set_current_ms(left / std::chrono::milliseconds(1));
-    response.mutable_currency()->set_takedown_version(pin.permitted_takedowns);
+    response.mutable_currency()->set_takedown_version(pin.takedown_version);
   }
   response.mutable_item_ids()->Add(answer.item_ids.begin(), answer.item_ids.end());
   response.mutable_scores()->Add(answer.scores.begin(), answer.scores.end());

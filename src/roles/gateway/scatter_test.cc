@@ -1,6 +1,7 @@
 // The scatter against scripted replicas on real sockets.
 #include "roles/gateway/scatter.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <future>
@@ -385,6 +386,19 @@ TEST_F(ScatterTest, AReplicaThatDropsFramesGetsLessWork) {
   AskUntilTried(full);
   for (int i = 0; i < 400; ++i) ASSERT_TRUE(Complete());
   EXPECT_LT(3 * full.scans(), roomy.scans());
+}
+
+// A known issue: it makes a burst of work, such as takedowns bring, worse.
+TEST_F(ScatterTest, FramesThatAreDroppedDoNotMultiplyTheLoad) {
+  const auto dropping = [](Frame& reply, Channel&) {
+    if (IsScan(reply)) reply.header.kind = FrameKind::kDropped;
+    return true;
+  };
+  const std::array full{FakeReplica(dropping), FakeReplica(dropping), FakeReplica(dropping)};
+  Start({full.data(), &full[1], &full[2]});
+  for (int i = 0; i < 100; ++i) Ask();
+  const int scans = full[0].scans() + full[1].scans() + full[2].scans();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(scans, 200), "scans");
 }
 
 TEST_F(ScatterTest, RoundsThatTravelTogetherEachGetTheirOwnReply) {

@@ -126,6 +126,11 @@ void ClusterView::ApplyTakedowns(Takedowns list) {
   wakeups_.heartbeat.Notify();
 }
 
+void ClusterView::JudgeTakedowns(bool stray) {
+  const absl::MutexLock lock(mutex_);
+  if (std::exchange(takedowns_stray_, stray) != stray) Publish();
+}
+
 ClusterView::Snapshot ClusterView::Read() const {
   const absl::MutexLock lock(mutex_);
   Snapshot snapshot{.ids = ids_,
@@ -137,6 +142,7 @@ ClusterView::Snapshot ClusterView::Read() const {
                     .cramped_for = plan_.cramped_for(),
                     .trial_gateways = trial_gateways_};
   snapshot.assignment = assignment_;
+  snapshot.takedowns_bound = takedowns_bound_;
   snapshot.takedowns_wanted =
       takedowns_bound_.version == fence_.takedowns ? takedowns_bound_ : TakedownKey{fence_.takedowns};
   if (config_) {
@@ -250,8 +256,8 @@ void ClusterView::Publish() {
     terms.cluster_id = config_->cluster_id();
     terms.request_life = RequestLife(*config_);
   }
-  terms.lacks_takedowns =
-      takedowns_.version < takedowns_acknowledged_ || takedowns_.key().Contradicts(takedowns_bound_);
+  terms.lacks_takedowns = takedowns_stray_ || takedowns_.version < takedowns_acknowledged_ ||
+                          takedowns_.key().Contradicts(takedowns_bound_);
   if (permit_) terms.permit_expiry = permit_->expiry();
   serving_.Set(std::move(terms));
 }

@@ -35,6 +35,7 @@ class ClusterView {
     std::vector<uint64_t> trial_gateways;  // incarnations
     uint64_t takedowns_applied = 0;
     TakedownKey takedowns_wanted;
+    TakedownKey takedowns_bound;  // by the record, which may be behind the store
     uint32_t usual_shards = 0;
     std::shared_ptr<const pb::Assignment> assignment;
     Duration renew_interval{};  // zero on a replica, and until the node has joined
@@ -68,6 +69,8 @@ class ClusterView {
   void HearRoster(const pb::Roster& roster);
   // Also grants the permits of the renewals that were waiting for this version or an earlier one.
   void ApplyTakedowns(Takedowns list);
+  // Whether the applied list is ahead of the record's, and on another branch. It then earns no pin.
+  void JudgeTakedowns(bool stray);
 
   Snapshot Read() const;
   // Whether a gateway has the replicas to be ready.
@@ -109,6 +112,7 @@ class ClusterView {
   std::optional<Instant> store_heard_ ABSL_GUARDED_BY(mutex_);
   Takedowns takedowns_ ABSL_GUARDED_BY(mutex_);
   TakedownKey takedowns_bound_ ABSL_GUARDED_BY(mutex_);  // by the record; a marker has no digest
+  bool takedowns_stray_ ABSL_GUARDED_BY(mutex_) = false;
   uint64_t takedowns_acknowledged_ ABSL_GUARDED_BY(mutex_) = 0;
   uint64_t takedowns_call_ ABSL_GUARDED_BY(mutex_) = 0;
   ReplicaDirectory directory_ ABSL_GUARDED_BY(mutex_);

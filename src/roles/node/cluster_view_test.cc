@@ -81,20 +81,12 @@ TEST_F(ClusterViewTest, APinCarriesTheTakedownsThatItsPermitRead) {
   EXPECT_EQ(serving_.PinFloor()->takedown_version, 2);
 }
 
-TEST_F(ClusterViewTest, ReplicasMayHideAnEarlierListForAsLongAsItsPermitLasts) {
+// Shards that hid a restored item beside shards that returned it would give an answer of neither list.
+TEST_F(ClusterViewTest, NoReplicaMayHideWhatTheGatewayHasRestored) {
   view_.ApplyTakedowns({1});
-  ASSERT_TRUE(FromStore(5, BootClock::now() - 2h, 1).ok());
-  view_.ApplyTakedowns({2});
-  ASSERT_TRUE(FromStore(5, BootClock::now(), 2).ok());
+  ASSERT_TRUE(FromStore(5, BootClock::now(), 1).ok());
+  view_.ApplyTakedowns({.version = 2, .subsets = 0});
   EXPECT_EQ(serving_.PinFloor()->takedown_subsets, 0);
-  for (const uint64_t version : {3, 4}) {
-    view_.ApplyTakedowns({version});
-    EXPECT_EQ(serving_.PinFloor()->takedown_subsets, version - 2);
-  }
-  const Instant covered_until = serving_.PinFloor()->permit_expiry;
-  ASSERT_TRUE(FromStore(5, BootClock::now(), 4).ok());
-  EXPECT_EQ(serving_.PinFloor()->permit_expiry, covered_until);
-  EXPECT_EQ(serving_.PinFloor()->permitted_takedowns, 2);
 }
 
 TEST_F(ClusterViewTest, AStoreThatIsBehindEtcdEarnsNoPermit) {

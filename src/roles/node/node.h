@@ -58,9 +58,8 @@ struct Pin {
   std::shared_ptr<const Resident> generation;
   std::shared_ptr<const IdSet> taken_down;  // null if nothing is
   uint64_t takedown_version = 0;            // of that list
-  uint32_t takedown_subsets = 0;            // so many earlier versions' items may be left out too
+  uint32_t takedown_subsets = 0;            // as in Takedowns
   Instant permit_expiry;                    // No later floor or takedown is acknowledged before this.
-  uint64_t permitted_takedowns = 0;         // the version that "later" counts from
   uint32_t takedown_check = 0;              // the list's Check()
 };
 

@@ -1,26 +1,14 @@
 #include "roles/node/serving.h"
 
-#include <algorithm>
 #include <set>
 #include <utility>
 
 #include "absl/strings/str_cat.h"
 
 namespace genpin {
-namespace {
-
-// An answer that leaves out an outgoing list's items is current only for as long as that list is.
-constexpr std::chrono::milliseconds kLeastLife{2500};
-
-}  // namespace
 
 void Serving::Set(Terms terms) {
   const std::scoped_lock lock(mutex_);
-  std::erase_if(outgoing_, [now = BootClock::now()](const Outgoing& list) { return list.until <= now; });
-  if (terms.takedowns.version > terms_.takedowns.version && !terms_.lacks_takedowns &&
-      (outgoing_.empty() || outgoing_.back().until < terms_.permit_expiry)) {
-    outgoing_.push_back({terms_.takedowns.version, terms_.permit_expiry});
-  }
   std::swap(terms_, terms);  // the old ones are freed after the lock is released
   floor_ = terms_.floor.id;
 }
@@ -40,21 +28,8 @@ void Serving::Remove(const Resident& generation) {
 absl::StatusOr<Pin> Serving::PinFloor() const {
   std::unique_lock lock(mutex_);
   const auto& [version, ids, subsets, digest] = terms_.takedowns;
-  Pin pin{FindLocked(terms_.floor.id, 0),
-          ids->size() == 0 ? nullptr : ids,
-          version,
-          subsets,
-          terms_.permit_expiry,
-          version,
-          terms_.takedowns.Check()};
-  const Instant now = BootClock::now();
-  const auto oldest =
-      std::ranges::find_if(outgoing_, [&](const Outgoing& list) { return now + kLeastLife < list.until; });
-  if (oldest != outgoing_.end() && oldest->version + subsets < version) {
-    pin.takedown_subsets = static_cast<uint32_t>(version - oldest->version);
-    pin.permit_expiry = oldest->until;
-    pin.permitted_takedowns = oldest->version;
-  }
+  Pin pin{FindLocked(terms_.floor.id, 0), ids->size() == 0 ? nullptr : ids, version, subsets,
+          terms_.permit_expiry,           terms_.takedowns.Check()};
   const bool loaded = pin.generation && pin.generation->key == terms_.floor;
   const uint64_t floor = terms_.floor.id;
   const bool lacks_takedowns = terms_.lacks_takedowns;
@@ -62,7 +37,7 @@ absl::StatusOr<Pin> Serving::PinFloor() const {
 
   if (lacks_takedowns)
     return absl::UnavailableError("this gateway lacks the takedown list that is in force; see genpin status");
-  if (now >= pin.permit_expiry) {
+  if (BootClock::now() >= pin.permit_expiry) {
     return absl::UnavailableError(
         "this gateway cannot confirm which generation is current; check that it reaches etcd and the store");
   }

@@ -46,19 +46,11 @@ class Serving {
   uint64_t floor() const { return floor_.load(); }
 
  private:
-  // A takedown list that an earlier permit still covers, so that no later one has been acknowledged. Until
-  // then a replica may hide its items, and need not scan without a mask while it learns of a removal.
-  struct Outgoing {
-    uint64_t version = 0;
-    Instant until;
-  };
-
   std::shared_ptr<const Resident> FindLocked(uint64_t id, uint32_t shard) const;
 
   // Not a spin lock, as in std::atomic<shared_ptr>: a low-priority thread takes it too, and on one
   // core a request would spin through its whole time slice.
   mutable std::mutex mutex_;
-  std::vector<Outgoing> outgoing_;  // ascending
   Terms terms_;
   absl::flat_hash_map<std::pair<uint64_t, uint32_t>, std::shared_ptr<const Resident>> resident_;
   std::atomic<uint64_t> floor_ = 0;

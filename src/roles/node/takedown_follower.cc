@@ -36,9 +36,11 @@ TakedownLookahead TakedownFollower::Ahead() {
 void TakedownFollower::Follow(const std::stop_token& stop) {
   const StoreDeadline deadline(stop);
   for (Takedowns known; !stop.stop_requested();) {
-    const TakedownKey wanted = node_.view.Read().takedowns_wanted;
+    const ClusterView::Snapshot heard = node_.view.Read();
+    const TakedownKey& wanted = heard.takedowns_wanted;
     if (!known.Lacks(wanted)) {
-      node_.wakeups.takedown_follower.Wait(stop, 1h);
+      node_.wakeups.takedown_follower.Wait(stop,
+                                           JudgeBranch(known, heard.takedowns_bound) ? 1h : kRecheckInterval);
       continue;
     }
     const absl::StatusOr<Takedowns> list = Reach(wanted, known);
@@ -51,6 +53,21 @@ void TakedownFollower::Follow(const std::stop_token& stop) {
         Annotate(list.status(), absl::StrCat("cannot read takedown list ", wanted.version)));
     Pause(stop, list.ok() ? kLeastInterval : kRetryInterval);
   }
+}
+
+// A list that is ahead of the record's may come from a copy of the store that has gone its own way. Returns
+// whether that is settled.
+bool TakedownFollower::JudgeBranch(const Takedowns& known, const TakedownKey& bound) {
+  const absl::StatusOr<TakedownKey> ours = known.version > bound.version ? Log().KeyAt(bound.version) : bound;
+  if (!ours.ok()) return absl::IsDataLoss(ours.status());  // It has been cleaned up.
+  const bool stray = ours->Contradicts(bound);
+  node_.view.JudgeTakedowns(stray);
+  node_.status.SetProblem(OwnStatus::Concern::kTakedowns,
+                          stray
+                              ? absl::FailedPreconditionError(
+                                    "its store has another takedown list than the cluster; check its --store")
+                              : absl::OkStatus());
+  return true;
 }
 
 absl::StatusOr<Takedowns> TakedownFollower::Reach(const TakedownKey& wanted, const Takedowns& known) {

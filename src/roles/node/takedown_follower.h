@@ -23,6 +23,7 @@ class TakedownFollower {
   TakedownLookahead Ahead();
   void Follow(const std::stop_token& stop);
   absl::StatusOr<Takedowns> Reach(const TakedownKey& wanted, const Takedowns& known);
+  bool JudgeBranch(const Takedowns& known, const TakedownKey& bound);
   void Scout(const std::stop_token& stop);
   absl::Status ReadAhead();
   absl::Status CheckStore() const;

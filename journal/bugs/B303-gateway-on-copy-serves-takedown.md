@@ -1,0 +1,17 @@
+# B303: a gateway on a copy of the store that was ahead served a takedown
+
+**Found by** a model testing the fixes to the store.
+
+**How it showed.** It was started with the store of a restore drill, where the list had had more changes. `takedown add`
+exited 0, and the gateway served the item on.
+
+**Cause.** Any higher version passed for the record's, whatever it was built on.
+
+**Fix.** A node whose list is ahead looks up the record's version in its own store. If that is another list, a gateway
+refuses, and `status` names it.
+
+**Test.** `test_a_gateway_on_a_copy_that_is_ahead_does_not_serve_a_takedown` in `tests/test_takedowns.py`. The tester's
+script failed before the fix.
+
+**Cost.** One read of the store while a node is ahead of the record. A copy that has cleaned that version up, or a
+gateway that also lacks etcd, is not found out.
