@@ -2,6 +2,7 @@
 
 import base64
 import json
+import resource
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
@@ -83,3 +84,16 @@ def test_a_member_that_has_lost_its_data_is_named_and_the_runbook_brings_it_back
             cluster.wait_for_status("no problem", lambda now: not now["problems"])
         finally:
             again.kill()
+
+
+def test_a_controller_without_descriptors_outlives_its_look_at_an_absent_member(start_cluster):
+    cluster = start_cluster(1, 1)
+    member, controllers = cluster.nodes("etcd")[0], cluster.nodes("controller")
+    cluster.kill(member)
+    cluster.wait_for_status("the problem", lambda now: f"member {member.name} " in str(now["problems"]))
+    for node in controllers:
+        resource.prlimit(node.pid, resource.RLIMIT_NOFILE, (3, 3))
+    cluster.wait_for_status(
+        "their next look", lambda now: f"member {member.name} " not in str(now["problems"])
+    )
+    assert all(node.running() for node in controllers)

@@ -160,3 +160,15 @@ def test_a_replica_that_waits_for_its_old_name_serves_meanwhile(start_small):
     listen = f"127.0.0.2:{free_ports('127.0.0.2', 1)[0]}"
     cluster.relaunch(replica, {"--listen": listen, "--advertise": listen})
     wait_for_missing(cluster, [])
+
+
+def test_the_lead_comes_to_rest_if_no_controller_can_store_the_roster(start_cluster):
+    cluster = start_cluster(1, 1)
+    rosters = cluster.directory / "store/default/rosters"
+    wait_until(lambda: list(rosters.glob("0*")), "the first roster")
+    with faults.away(rosters):
+        rosters.write_text("no directory")
+        moved(cluster, cluster.nodes("replica")[0])
+        cluster.wait_for_status("both to say so", lambda now: str(now["problems"]).count("cannot store") == 2)
+        rosters.unlink()
+    cluster.wait_for_status("both to be fit", lambda now: "cannot store" not in str(now["problems"]))

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 #include <set>
+#include <stdexcept>
 #include <thread>
 #include <utility>
 
@@ -191,8 +192,12 @@ class RemoteEtcd final : public Etcd {
       for (const std::string_view url : member.client_urls()) {
         const absl::StatusOr<HostPort> address = HostPort::Parse(url.substr(url.rfind('/') + 1));
         if (present.contains(member.id()) || !address.ok()) continue;
-        Channels own({*address}, tls_);
-        ask(own, 0);
+        try {
+          Channels own({*address}, tls_);
+          ask(own, 0);
+        } catch (const std::runtime_error& shortage) {  // of descriptors or threads
+          return absl::UnavailableError(shortage.what());
+        }
       }
       if (present.contains(member.id())) continue;
       absent.push_back(member.name().empty() ? absl::StrJoin(member.peer_urls(), ",") : member.name());

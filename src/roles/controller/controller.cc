@@ -1,6 +1,7 @@
 #include "roles/controller/controller.h"
 
 #include <algorithm>
+#include <atomic>
 #include <map>
 #include <set>
 #include <thread>
@@ -148,14 +149,15 @@ class RunningController final : public Controller {
       LOG_IF_EVERY_N_SEC(WARNING, !status.ok(), kSecondsBetweenWarnings) << status.message();
       const bool led = leadership_.term() != nullptr;
       if (!led || !has_record) {
-        for (const Fitness::Duty duty : {Fitness::Duty::kRoster, Fitness::Duty::kRollout})
-          fitness_.Note(duty, absl::OkStatus(), BootClock::now());
+        fitness_.Note(Fitness::Duty::kRollout, absl::OkStatus(), BootClock::now());
+        if (!on_probation_) fitness_.Note(Fitness::Duty::kRoster, absl::OkStatus(), BootClock::now());
       }
       const std::string unfit = fitness_.Unfit(BootClock::now());
       const bool willing = unfit.empty() || !AnotherIsFit();
       if (led && !willing) {
         LOG(WARNING) << "giving way, as this controller " << unfit;
         leadership_.Resign();
+        on_probation_ = true;
         Pause(stop, 2 * kLeadInterval);
         continue;
       }
@@ -345,6 +347,16 @@ class RunningController final : public Controller {
     }
   }
 
+  // A standby that forgot why it gave way would get the lead back from a successor with the same trouble.
+  void TryToStoreRoster() {
+    if (leadership_.term() != nullptr) on_probation_ = false;
+    const std::shared_ptr<const ClusterState> state = view_.Since(BootClock::now() - kOldestToActOn);
+    if (!on_probation_ || state == nullptr || !state->record.ok()) return;
+    const absl::Status status = RosterKeeper(catalog_).Keep(state->nodes, *state->record, BootClock::now());
+    fitness_.Note(Fitness::Duty::kRoster, status, BootClock::now());
+    on_probation_ = !status.ok();
+  }
+
   // Standbys too, so that the lead goes to one that can use it.
   void CheckStore(const std::stop_token& stop) {
     do {
@@ -353,6 +365,7 @@ class RunningController final : public Controller {
       const absl::Status status =
           state->record.ok() ? CheckCurrentStore(catalog_, *state->record) : catalog_.ReadConfig().status();
       fitness_.Note(Fitness::Duty::kStore, status, BootClock::now());
+      TryToStoreRoster();
       if (const absl::Status sound = store_->CheckCreateOnly(); absl::IsFailedPrecondition(sound))
         return options_.give_up(sound);
     } while (Pause(stop, kStoreCheckInterval));
@@ -386,9 +399,10 @@ class RunningController final : public Controller {
   DutyStore rollout_store_{*store_, fitness_, Fitness::Duty::kRollout};
   const TlsContext watched_tls_ = TlsServerContext(options_.security, Audience::kClients).value_or(nullptr);
   Leadership leadership_;
-  bool joined_ = false;           // Lead's
-  RolloutDriver driver_;          // Roll's
-  RecentTraffic recent_traffic_;  // Roll's
+  std::atomic<bool> on_probation_ = false;  // it has given way, and has not found the roster in order since
+  bool joined_ = false;                     // Lead's
+  RolloutDriver driver_;                    // Roll's
+  RecentTraffic recent_traffic_;            // Roll's
   const ControllerMetrics metrics_;
 
   absl::Mutex mutex_;

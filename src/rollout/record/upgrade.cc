@@ -55,15 +55,21 @@ Group OldReplicasToSpare(const Group& replicas, const std::vector<Group>& groups
   return chosen;
 }
 
-// One that has its tower may still be reading the takedown list.
-bool Answers(const pb::NodeStatus* gateway, const pb::Record& record) {
-  return !gateway->member().draining() && IsReady(*gateway, record.floor()) &&
-         gateway->takedowns() >= record.acknowledged_takedowns();
+// One that has its tower may still lack a permit, the takedown list, or a way to the replicas.
+bool Answers(const pb::NodeStatus* gateway, const std::vector<Group>& groups, const pb::Record& record) {
+  const auto reached = [&](const pb::NodeStatus* replica) {
+    return !absl::c_linear_search(gateway->unreached(), replica->member().incarnation());
+  };
+  return !gateway->member().draining() && IsReady(*gateway, record.floor()) && !gateway->refusing() &&
+         !gateway->just_ready() && gateway->takedowns() >= record.acknowledged_takedowns() &&
+         absl::c_all_of(ShardGroups(groups),
+                        [&](const Group& copies) { return absl::c_any_of(copies, reached); });
 }
 
 // `gateways` includes those that are stopping. Restarting one that does not answer costs nothing.
-Group OldGatewaysToSpare(const Group& gateways, const Plans& plans, const pb::Record& record) {
-  const auto answers = [&](const pb::NodeStatus* gateway) { return Answers(gateway, record); };
+Group OldGatewaysToSpare(const Group& gateways, const std::vector<Group>& groups, const Plans& plans,
+                         const pb::Record& record) {
+  const auto answers = [&](const pb::NodeStatus* gateway) { return Answers(gateway, groups, record); };
   const bool had_others = absl::c_any_of(plans, [&](const Plans::value_type& plan) {
     return plan.second.role() == pb::GATEWAY && plan.first != gateways.front()->member().name();
   });
@@ -125,7 +131,8 @@ UpgradeStep NextUpgradeStep(const LiveNodes& nodes, const Plans& plans, const pb
   const bool gateways_lag =
       old_gateways * replicas.size() > absl::c_count_if(replicas, IsOld) * Gateways(groups).size();
   if (old_gateways > 0 && (gateways_lag || next.empty()) && Covers(kFrameVersion, groups, record.floor()))
-    return Restart(OldGatewaysToSpare(gateways, plans, record), "the other gateways to run and be ready");
+    return Restart(OldGatewaysToSpare(gateways, groups, plans, record),
+                   "the other gateways to run and be ready");
   // No wait would bring a second copy.
   const auto first = absl::c_find_if(replicas, IsOld);
   if (next.empty() && record.config().replicas() == 1 && first != replicas.end() &&

@@ -79,6 +79,20 @@ TEST(Upgrade, TakesNoGatewayWhileTheOtherIsStoppingAwayOrLoading) {
   EXPECT_THAT(cluster.Step().next, ElementsAre("gb"));
 }
 
+TEST(Upgrade, TakesNoGatewayWhileTheOtherRefusesOrReachesNoReplica) {
+  Outdated cluster(1, 2);
+  cluster.nodes.erase("gc");
+  for (const std::string name : {"0a", "0b", "ga"}) cluster.Speak(name, kFrameVersion);
+  pb::NodeStatus& upgraded = cluster.nodes["ga"];
+  upgraded.set_refusing(true);
+  EXPECT_THAT(cluster.Step().next, IsEmpty());
+  upgraded.clear_refusing();
+  upgraded.add_unreached(cluster.nodes["0a"].member().incarnation());
+  EXPECT_THAT(cluster.Step().next, ElementsAre("gb"));
+  upgraded.add_unreached(cluster.nodes["0b"].member().incarnation());
+  EXPECT_THAT(cluster.Step().next, IsEmpty());
+}
+
 TEST(Upgrade, ListsNoReplicaThatDoesNotTellItsShards) {
   Outdated cluster(2, 3);
   for (auto& [name, node] : cluster.nodes) {
