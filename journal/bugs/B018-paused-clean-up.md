@@ -1,6 +1,6 @@
-# B18: a clean-up that is paused for 90 s may delete a file that was published again
+# B18: a clean-up that is paused for 90 s may delete a file that was published again (open)
 
-**Found by** a model reading the project's records. **It is still open.**
+**Found by** a model reading the project's records.
 
 **How it showed**. In a test only. The sweep must stop between its last look at the clock and one deletion, and that very file must be published again
 before it wakes.

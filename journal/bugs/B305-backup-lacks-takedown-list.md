@@ -11,6 +11,9 @@ changes after.
 made a model that was published during the backup count as rolled back. Only a generation with a marker now counts as having served.
 
 **Test**. `test_a_backup_that_is_taken_during_a_publish_is_restored_by_the_runbook` now has a compaction at that moment, and
-`Decisions.ARollbackThatOnlyRenumbersARestoredStoreUndoesNothing` the other case.
+`Decisions.ARollbackThatOnlyRenumbersARestoredStoreUndoesNothing` the other case. Both fail without their fix.
 
 **Cost**. The small objects are copied twice.
+
+**What failed**. A copy in the order of names can still lack the list. `recover` and `cluster up` then say so, and gateways refuse. Keeping the changes
+for some hours after their checkpoint would cover that too, and was not built.

@@ -9,6 +9,6 @@
 **Fix**. Each call has the deadline (`DutyStore`), and an answer counts as progress unless the duty's last outcome was a failure. The roster's duty
 had the same fault.
 
-**Test**. `DutyStore.AnAnswerKeepsALongStepFitUnlessTheLastOneFailed`.
+**Test**. `DutyStore.AnAnswerKeepsALongStepFitUnlessTheLastOneFailed` fails if an answer does not count.
 
 **Cost**. None.

@@ -8,6 +8,6 @@
 
 **Fix**. It runs on the clean-up's thread, with no deadline over all.
 
-**Test**. `Recovering.TheRolloutsOwnStepsDoNotWaitForTheHistory`.
+**Test**. `Recovering.TheRolloutsOwnStepsDoNotWaitForTheHistory` fails with the mending on that thread.
 
 **Cost**. None.

@@ -1,5 +1,6 @@
 // Commands and controllers that are given a copy of the store, or another cluster's.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "roles/controller/test_cluster.h"
 
@@ -65,6 +66,16 @@ TEST_F(StoreCopies, ACommandThatGivesUpThroughACopyTellsTheTruth) {
   EXPECT_TRUE(absl::IsAborted(copy.Withdraw(claim, "timed out")));
   Pass(30s);
   EXPECT_EQ(Record().floor().id(), 2);
+}
+
+// A known issue: the verdict is only in the copy.
+TEST_F(StoreCopies, AnAbortThroughACopyOutlastsARestoreOfEtcd) {
+  ASSERT_TRUE(Stage(cluster, Model(3)).ok());
+  const KeyValues snapshot = etcd->values;
+  ASSERT_TRUE(Through(CopyOfStore()).Abort().ok());
+  etcd->values = snapshot;
+  Pass(30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ServingRun(), "run-2"), "run-3");
 }
 
 TEST_F(StoreCopies, TwoClaimsOfOneIdAreNotTakenForEachOther) {

@@ -111,6 +111,15 @@ TEST_F(Sweep, KeepsTheModelThatWasRolledBackToHoweverManyFollow) {
   }
 }
 
+// A known issue: nothing tells it from them.
+TEST_F(Sweep, FourBadRunsLeaveAGoodModelThatServedBriefly) {
+  for (uint64_t model = 0; model < 5; ++model) {
+    run = absl::StrCat("run-", model);
+    Serve(model);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(WholeAfterSweep(), testing::Contains(0)), "WholeAfterSweep");
+}
+
 TEST_F(Sweep, TheHoursOfAHoldCountForTheModelThatServedThem) {
   Serve(0);
   const GenerationKey held = Claim(1);
