@@ -22,6 +22,10 @@ constexpr Duration kPatienceWithOlderLeader = 2s;
 constexpr Duration kPatienceWithLoss = 8s;
 constexpr Duration kCallInterval = 2s;
 constexpr size_t kMostNamed = 3;
+// The part of the record's `takedowns_call` that a withdrawal changes, and a plain call leaves.
+constexpr uint64_t kWithdrawalBits = 0xFFFF'FFFF'0000'0000;
+
+uint64_t WithdrawalMark(const pb::Record& record) { return record.takedowns_call() & kWithdrawalBits; }
 
 absl::Status WithAdvice(const absl::Status& status) {
   if (!absl::IsDataLoss(status) && !absl::IsNotFound(status)) return status;
@@ -114,15 +118,16 @@ class Operator::TakedownChange {
     return TakedownOutcome{std::move(confirmed), std::move(behind_)};
   }
 
-  // ABORTED if the record no longer names what `seen` does. A version that was not built on the one in force
-  // would drop changes that have been confirmed.
+  // ABORTED if the record no longer names what `seen` does, or a change has been withdrawn since. A version
+  // that was not built on the one in force would drop changes that have been confirmed.
   absl::Status PutInForce(const pb::Record& seen, const TakedownKey& key) {
     ASSIGN_OR_RETURN(const TakedownKey in_force, log_.Identify(TakedownsInForce(seen)));
     ASSIGN_OR_RETURN(const bool descends, log_.Descends(key, in_force));
     if (!descends) return absl::FailedPreconditionError(LostError().message());
     return cluster_
         .Update([&](pb::Record& record) {
-          if (TakedownsInForce(record) != TakedownsInForce(seen))
+          if (TakedownsInForce(record) != TakedownsInForce(seen) ||
+              WithdrawalMark(record) != WithdrawalMark(seen))
             return absl::AbortedError("another came first");
           offered_ = true;
           record.set_takedowns(key.version);
@@ -148,7 +153,7 @@ class Operator::TakedownChange {
   absl::StatusOr<TakedownKey> Bind() {
     TakedownReaders readers(log_, ours_);
     absl::Status held;
-    for (const Instant began = environment_.Now();; environment_.Sleep(kPollInterval)) {
+    for (Instant began = environment_.Now();; environment_.Sleep(kPollInterval)) {
       const Duration waited = environment_.Now() - began;
       ASSIGN_OR_RETURN(const ClusterState state, cluster_.ReadState());
       RETURN_IF_ERROR(state.record.status());
@@ -157,6 +162,14 @@ class Operator::TakedownChange {
       if (IsInterrupted()) return absl::CancelledError("stopped, and the change is NOT in force");
       TakedownReaders::Count count = readers.CountIn(state);
       if (AreEnough(count, waited)) {
+        // A withdrawal that this misses changes the record later than we have read it.
+        ASSIGN_OR_RETURN(const std::optional<TakedownKey> withdrawal,
+                         log_.FindWithdrawal(count.common.version));
+        if (withdrawal) {
+          readers = TakedownReaders(log_, *withdrawal);
+          began = environment_.Now();
+          continue;
+        }
         behind_ = std::move(count.behind);
         const absl::Status put = PutInForce(*state.record, count.common);
         if (put.ok()) return count.common;
@@ -183,7 +196,8 @@ class Operator::TakedownChange {
                                     .Update([&](pb::Record& current) {
                                       if (current.takedowns_call() != call_)
                                         return absl::AbortedError("another has called");
-                                      current.set_takedowns_call(environment_.Random());
+                                      current.set_takedowns_call(WithdrawalMark(current) |
+                                                                 (environment_.Random() & ~kWithdrawalBits));
                                       return absl::OkStatus();
                                     })
                                     .status();
@@ -214,24 +228,39 @@ class Operator::TakedownChange {
   }
 
   // Keeps a change that failed from taking effect with the next one that succeeds.
-  absl::Status Withdraw(const absl::Status& failure, const TakedownKey& before) const {
+  absl::Status Withdraw(const absl::Status& failure, const TakedownKey& before) {
     if (failure == LostError()) return failure;
     if (offered_) return MayTakeEffect(failure);
     const absl::StatusOr<TakedownKey> undone = log_.Withdraw(ours_, before, environment_);
     if (!undone.ok()) return MayTakeEffect(failure);
-    const absl::StatusOr<pb::Record> record = cluster_.ReadRecord();
-    if (record.ok() && (record->takedowns() < ours_.version || record->takedowns() >= undone->version))
+    // From here on, nobody puts our version in force without the one that undoes it.
+    const absl::StatusOr<pb::Record> record = cluster_.Update([&](pb::Record& current) {
+      current.set_takedowns_call(environment_.Random());
+      return absl::OkStatus();
+    });
+    if (!record.ok()) {
+      return Followed(
+          failure,
+          "The change has been withdrawn. If another has put it in force meanwhile, that lasts only "
+          "until the next one, so run this again");
+    }
+    if (record->takedowns() < ours_.version || record->takedowns() >= undone->version)
       return Followed(failure, "The change has been withdrawn");
-    return Followed(
-        failure,
-        "The change has been withdrawn. If another has put it in force meanwhile, that lasts only "
-        "until the next one, so run this again");
+    ours_ = *undone;
+    interrupted_ = nullptr;
+    if (const absl::Status bound = Bind().status(); !bound.ok()) {
+      return {failure.code(),
+              absl::StrCat("this command failed, but another has put its change in force. Its withdrawal is "
+                           "stored, and takes effect with the next change. Of the withdrawal: ",
+                           bound.message())};
+    }
+    return Followed(failure, "Another command had put it in force for a moment, and it has been withdrawn");
   }
 
   Operator& cluster_;
   Environment& environment_;
   const TakedownLog log_;
-  const Interrupted interrupted_;
+  Interrupted interrupted_;
   TakedownKey ours_;
   std::vector<std::string> behind_;
   bool offered_ = false;  // a write that names our version may have reached etcd

@@ -2,6 +2,9 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include <thread>
+
+#include "absl/synchronization/notification.h"
 #include "rollout/operator/operator.h"
 #include "rollout/record/keys.h"
 #include "rollout/record/takedown_log.h"
@@ -55,9 +58,19 @@ class TakedownTest : public testing::Test, public Environment {
     ASSERT_TRUE(store->Delete(StoreLayout::NumberedKey(StoreLayout::kTakedowns, version)).ok());
   }
 
+  // A `replace` that is stopped once the gateway has read it. `then` comes just before it withdraws.
+  absl::Status StopAReplacement(const std::function<void()>& then = [] {}) {
+    const auto stopped = [&, began = now] {
+      if (now == began) return false;
+      then();
+      return true;
+    };
+    return cluster.ReplaceTakedowns({99}, stopped).status();
+  }
+
   SampleCluster sample{1, 1};
   std::shared_ptr<MemoryEtcd> etcd = std::make_shared<MemoryEtcd>();
-  std::shared_ptr<MemoryStore> store = std::make_shared<MemoryStore>(absl::UnixEpoch);
+  std::shared_ptr<HookedStore> store = std::make_shared<HookedStore>(absl::UnixEpoch);
   TakedownLog log{StoreLayout(*store)};
   Instant now;
   std::function<void()> meanwhile;
@@ -105,6 +118,52 @@ TEST_F(TakedownTest, AChangeThatFailsDoesNotComeWithTheNext) {
     ASSERT_TRUE(cluster.ChangeTakedowns({.added = {2}}).ok());
     EXPECT_THAT(*cluster.ListTakedowns(), ElementsAre(1, 2));
   }
+}
+
+TEST_F(TakedownTest, AWithdrawnChangeIsNotPutInForceWithoutItsWithdrawal) {
+  meanwhile = [&] {
+    EXPECT_THAT(StopAReplacement().message(), testing::EndsWith("has been withdrawn"));
+    gateway_reads = false;
+    meanwhile = [&] { gateway_reads = true; };
+  };
+  ASSERT_TRUE(cluster.ChangeTakedowns({.added = {8}}).ok());
+  EXPECT_THAT(*cluster.ListTakedowns(), ElementsAre(1, 8));
+}
+
+TEST_F(TakedownTest, NorIfItIsWithdrawnJustBeforeAnothersWriteOfTheRecord) {
+  // The replacement is version 2. The addition is 3, and pauses between its look at the log and its write.
+  absl::Notification paused, withdrawn;
+  std::jthread adding;
+  const absl::Status stopped = StopAReplacement([&] {
+    meanwhile = [&] {
+      store->before_read = [&](std::string_view key) {
+        if (key != StoreLayout::NumberedKey(StoreLayout::kTakedowns, 3) || paused.HasBeenNotified()) return;
+        paused.Notify();
+        withdrawn.WaitForNotification();
+      };
+    };
+    adding = std::jthread([&] { EXPECT_TRUE(cluster.ChangeTakedowns({.added = {8}}).ok()); });
+    paused.WaitForNotification();
+  });
+  withdrawn.Notify();
+  adding.join();
+  EXPECT_THAT(stopped.message(), testing::EndsWith("has been withdrawn"));
+  EXPECT_THAT(*cluster.ListTakedowns(), ElementsAre(1, 8));
+}
+
+TEST_F(TakedownTest, AChangeThatGoesIntoForceAsItIsWithdrawnIsUndoneAtOnce) {
+  const absl::Status stopped =
+      StopAReplacement([&] { ASSERT_TRUE(cluster.ChangeTakedowns({.added = {8}}).ok()); });
+  EXPECT_THAT(stopped.message(), HasSubstr("Another command had put it in force"));
+  EXPECT_THAT(*cluster.ListTakedowns(), ElementsAre(1, 8));
+}
+
+TEST_F(TakedownTest, AListAfterARestoreOfEtcdHasWhatWasAcknowledgedSince) {
+  const pb::Record snapshot = *cluster.ReadRecord();
+  ASSERT_TRUE(cluster.ChangeTakedowns({.added = {203}}).ok());
+  ASSERT_EQ(StoreLayout(*store).WriteMarker(FenceOf(*cluster.ReadRecord())), absl::OkStatus());
+  Put(keys::kRecord, snapshot);
+  EXPECT_THAT(*cluster.ListTakedowns(), ElementsAre(1, 203));
 }
 
 TEST_F(TakedownTest, AChangeWaitsUntilTheLeaderCouldStoreItAgain) {

@@ -192,6 +192,20 @@ absl::StatusOr<bool> TakedownLog::Descends(const TakedownKey& later, const Taked
   return true;
 }
 
+absl::StatusOr<std::optional<TakedownKey>> TakedownLog::FindWithdrawal(uint64_t version) const {
+  ASSIGN_OR_RETURN(const std::vector<uint64_t> stored, catalog_.ListNumbers(StoreLayout::kTakedowns));
+  for (const uint64_t later : stored | std::views::reverse) {
+    if (later <= version) break;
+    TakedownKey key{later};
+    const absl::StatusOr<pb::TakedownEntry> entry = ReadEntry(StoreLayout::kTakedowns, later, &key.digest);
+    // What nobody can read undoes nothing.
+    if (absl::IsNotFound(entry.status()) || absl::IsDataLoss(entry.status())) continue;
+    RETURN_IF_ERROR(entry.status());
+    if (entry->withdraws() != 0 && entry->withdraws() <= version) return key;
+  }
+  return std::nullopt;
+}
+
 absl::Status TakedownLog::CheckComplete(uint64_t version) const {
   ASSIGN_OR_RETURN(const Listing listing, List());
   uint64_t missing = version;

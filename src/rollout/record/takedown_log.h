@@ -12,6 +12,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -86,6 +87,8 @@ class TakedownLog {
   // Whether `later` is `earlier`, was built on it, or on a whole list that has replaced it. DATA_LOSS if the
   // store no longer shows that.
   absl::StatusOr<bool> Descends(const TakedownKey& later, const TakedownKey& earlier) const;
+  // The last version above `version` that undoes a change at or below it, if there is one.
+  absl::StatusOr<std::optional<TakedownKey>> FindWithdrawal(uint64_t version) const;
   // DATA_LOSS unless the store has this very version.
   absl::Status CheckHolds(const TakedownKey& key) const;
   // DATA_LOSS if the store lacks something that a new node needs to read `version`. Goes by listings.
