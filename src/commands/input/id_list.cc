@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <optional>
 #include <set>
+#include <span>
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/match.h"
@@ -57,7 +58,7 @@ bool IsMissingNumber(std::string_view cell) {
 std::string WithoutDates(std::string_view cell) {
   static const LazyRE2 kDateOrTime = {
       R"((\b(19|20)\d\d[-/.]\d\d?([-/.]\d\d?)?(T|\b))|\b\d\d?[-/.](\d\d?|[[:alpha:]]{3})[-/.]\d\d(\d\d)?\b)"
-      R"(|\d\d?:\d\d(:\d\d([.,]\d+)?)?(Z|[-+]\d\d(:?\d\d)?)?)"};
+      R"(|\d\d?:\d\d(:\d\d([.,]\d+)?)?(Z|[-+]\d\d(:?\d\d)?| [-+]\d\d:?\d\d\b)?)"};
   std::string text(cell);
   RE2::GlobalReplace(&text, *kDateOrTime, "");
   return text;
@@ -68,6 +69,8 @@ std::string WithoutDates(std::string_view cell) {
 bool CouldNameItem(std::string_view cell) {
   static const LazyRE2 kForms = {R"(\S*(\d|\xEF\xBC[\x90-\x99]|://|www\.)\S*|[^[:alpha:]]*\d[^[:alpha:]]*)",
                                  RE2::Latin1};
+  static const LazyRE2 kMailAddress = {R"([\w.+-]+@[\w.-]+\.[[:alpha:]]+)"};
+  if (RE2::FullMatch(cell, *kMailAddress)) return false;
   return IsMissingNumber(cell) || RE2::FullMatch(absl::StripAsciiWhitespace(WithoutDates(cell)), *kForms);
 }
 
@@ -78,6 +81,31 @@ bool CouldMentionItem(std::string_view cell) {
   std::string text = WithoutDates(cell);
   RE2::GlobalReplace(&text, *kYear, "");
   return RE2::PartialMatch(text, *kMention);
+}
+
+bool SpeaksOfItems(const std::string& name) {
+  static const LazyRE2 kOfItems = {
+      "(.*(video|item|clip|movie|film|content|asset|media|post|url|link)s?|vid)(no|nr|number|code|key|ref)?"};
+  return RE2::FullMatch(PlainName(name), *kOfItems);
+}
+
+// Such as "Sheet1".
+bool IsSheetName(const Row& cells) {
+  static const LazyRE2 kNumberedWord = {R"(([[:alpha:]]{3,})[-_]?\d\d?)"};
+  std::string word;
+  return FilledCells(cells) == 1 && RE2::FullMatch(cells[0], *kNumberedWord, &word) && !SpeaksOfItems(word);
+}
+
+// Such as "Week:,W01": the label says that the values are no items, and none is a bare number.
+bool IsLabelled(const Row& cells) {
+  static const LazyRE2 kNumber = {R"([^[:alpha:]]*\d[^[:alpha:]]*)"};
+  const std::string label(absl::StripSuffix(cells[0], ":"));
+  if (label == cells[0] || CouldNameItem(label) || SpeaksOfItems(label) ||
+      !FindIdColumns({label}, "").empty())
+    return false;
+  return std::ranges::none_of(cells, [](const std::string& cell) {
+    return LooksLikeId(cell) || RE2::FullMatch(WithoutDates(cell), *kNumber);
+  });
 }
 
 // What stands above a header is passed over, so it must not be a list of its own.
@@ -103,13 +131,24 @@ class Title {
   bool IsPlausible(const Row& cells) {
     // One line may give a ticket's number.
     if (std::ranges::any_of(cells, CouldMentionItem)) ++mentions_;
-    return ++lines_ <= kMostTitleLines && mentions_ <= 1 && std::ranges::none_of(cells, CouldNameItem);
+    if (++lines_ > kMostTitleLines || mentions_ > 1) return false;
+    return std::ranges::none_of(cells, CouldNameItem) || IsLabelled(cells) ||
+           (lines_ == 1 && IsSheetName(cells));
   }
 
   size_t lines_ = 0;
   size_t mentions_ = 0;
   absl::Status doubt_;
 };
+
+// Whether `cells` could be a row with another id than `id`. Delimiters in the cells before the id move it
+// right.
+bool CouldBeAnotherRow(const Row& cells, const Header& header, std::string_view id) {
+  if (cells.size() < header.names.size()) return false;
+  const size_t spare = header.column == 0 ? 0 : cells.size() - header.names.size();
+  const auto places = std::span(cells).subspan(header.column, spare + 1);
+  return std::ranges::find(places, id) == places.end() && std::ranges::any_of(places, LooksLikeId);
+}
 
 // A quote that someone opened and did not close ends at the next, and makes one cell of the rows in between.
 // `id` is the id of the row that was read last.
@@ -123,9 +162,7 @@ absl::Status CheckNoRowInside(const CsvRows& rows, const Header& header, std::st
   };
   size_t number = rows.line();
   for (const std::string_view line : absl::StrSplit(rows.text(), '\n')) {
-    const Row cells = CsvRows::SplitPlainly(line, header.delimiter);
-    if (cells.size() >= header.names.size() && cells[header.column] != id &&
-        LooksLikeId(cells[header.column]))
+    if (CouldBeAnotherRow(CsvRows::SplitPlainly(line, header.delimiter), header, id))
       return refuse(std::max(number, rows.line() + 1), "which could be a row");
     ++number;
   }
@@ -173,8 +210,6 @@ absl::StatusOr<Header> ReadHeader(CsvRows& rows, const std::string& wanted) {
 // Refuses a header that does not say what its ids are of, if another column could hold the items. pandas and
 // R put row labels first, without a name, and a column called id outranks those.
 absl::Status CheckNoRival(CsvRows rows, const Header& header) {
-  static const LazyRE2 kOfItems = {
-      "(.*(video|item|clip|movie|film|content|asset|media|post|url|link)s?|vid)(no|nr|number|code|key|ref)?"};
   const size_t line = rows.line();
   const Row& names = header.names;
   const size_t first = names[0].empty() && !FindIdColumns(names, "").empty() ? 1 : 0;
@@ -188,8 +223,7 @@ absl::Status CheckNoRival(CsvRows rows, const Header& header) {
     for (size_t i = first; i < std::min(row.size(), names.size()); ++i) {
       if (row[i].empty() || rivals.contains(i)) continue;
       const bool names_item = CouldNameItem(row[i]) && !IsMissingNumber(row[i]);
-      if (names_item || CouldMentionItem(row[i]) || RE2::FullMatch(PlainName(names[i]), *kOfItems))
-        rivals.insert(i);
+      if (names_item || CouldMentionItem(row[i]) || SpeaksOfItems(names[i])) rivals.insert(i);
     }
   }
   if (rivals.size() > 1) return CannotTell(line, Pick(names, rivals));

@@ -128,10 +128,33 @@ TEST(ParseIdList, RowsAboveAHeaderAreNoTitle) {
   EXPECT_EQ(list->title_lines, 2);
 }
 
+TEST(ParseIdList, ASheetsNameAndLabelledValuesAreATitle) {
+  for (const std::string above : {"Sheet1", "Week:,W01", "Approved by:,N/A", "From:,legal2@tube.example",
+                                  "Tabelle2,\nTicket:,LEG-12345\nlegal2@tube.example"}) {
+    EXPECT_THAT(ParseIdList(above + "\nvideo_id,why\n7,spam\n", "").value_or(IdList{}).ids, ElementsAre(7))
+        << above;
+  }
+  for (const std::string above : {"video12", "tt5077", "abc1\nabc2", "Video:,tt50", "Video ID:,N/A",
+                                  "Also:,7.23457E+18", "Also:,'3000", "A:,tt5077\nB:,tt5078"}) {
+    EXPECT_THAT(ParseIdList(above + "\nvideo_id\n7\n", "").status().message(), HasSubstr("above the header"))
+        << above;
+  }
+  EXPECT_TRUE(ParseIdList("id,when\n5077,2027-01-05 10:00:00 +0000\n", "").ok());
+}
+
+TEST(ParseIdList, AStrayQuoteSwallowsNoRowWhoseTitleHasCommas) {
+  for (const std::string title : {"Hello, world", "a, b, c"}) {
+    const std::string text = "title,video_id,why\n\"" + title + ",5003,spam\nnails of 5\",5004,spam\n";
+    EXPECT_THAT(ParseIdList(text, "").status().message(), HasSubstr("line 2: a quote opens here")) << text;
+  }
+  EXPECT_THAT(ParseIdList("title,video_id,views,why\n\"a\nb\",12,300,\"c, d\"\n", "").value_or(IdList{}).ids,
+              ElementsAre(12));
+}
+
 TEST(ParseIdArgument, CommasPartIdsUnlessTheyCouldGroupDigits) {
   EXPECT_THAT(*ParseIdArgument("12,34"), ElementsAre(12, 34));
   EXPECT_THAT(*ParseIdArgument("1234,567,"), ElementsAre(1234, 567));
-  for (const char* text : {"1,234,567", "-1,000", "12,34,567"})
+  for (const char* text : {"1,234,567", "1,034", "-1,000", "12,34,567"})
     EXPECT_THAT(ParseIdArgument(text).status().message(), HasSubstr("one id or several")) << text;
   EXPECT_FALSE(ParseIdArgument("").ok());
 }
