@@ -120,6 +120,16 @@ TEST_F(Sweep, FourBadRunsLeaveAGoodModelThatServedBriefly) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(WholeAfterSweep(), testing::Contains(0)), "WholeAfterSweep");
 }
 
+// A known issue, which the runbook's order avoids.
+TEST_F(Sweep, ACopyThatReadsTheCheckpointsBeforeACleanUpAndTheChangesAfterItHasTheList) {
+  for (int64_t id = 0; id < 20; ++id) ASSERT_TRUE(TakedownLog(catalog).Append({.added = {id}}, *this).ok());
+  Serve(0, /*takedowns=*/20);
+  ASSERT_TRUE(SweepStore(catalog, *this, memory).ok());
+  const std::vector<StoredObject> missed = *store.List(StoreLayout::kTakedownCheckpoints);
+  for (const StoredObject& checkpoint : missed) ASSERT_TRUE(store.Delete(checkpoint.key).ok());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(catalog.ReadTakedowns(20).ok()), "ReadTakedowns");
+}
+
 TEST_F(Sweep, TheHoursOfAHoldCountForTheModelThatServedThem) {
   Serve(0);
   const GenerationKey held = Claim(1);
