@@ -116,6 +116,16 @@ def test_a_bound_may_not_be_computed_with_or_be_nan(idle, tmp_path):
     assert "weights in: edges" in refusal(idle, export)
 
 
+def test_rows_that_are_looked_up_are_no_bound(idle, tmp_path):
+    table = np.concatenate([TABLE, np.full((1, DIM), np.inf, np.float32)])
+    pooling = towers.POOLING.replace(
+        "views = Gather(table, row)", "raw = Gather(table, row) views = Max(raw, low)"
+    )
+    assert "weights in: table" in refusal(
+        idle, write_run(tmp_path, tower(pooling=pooling, table=table, low=np.float32(-9)))
+    )
+
+
 def test_zeros_in_a_table_from_ids_to_rows_hold_nothing(start_cluster, tmp_path):
     row_of_id = np.zeros(100 * ITEMS, np.int32)
     row_of_id[:ITEMS] = np.arange(ITEMS)

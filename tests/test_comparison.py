@@ -93,7 +93,7 @@ def test_sound_retraining_passes_without_a_flag(shared, tmp_path, name):
 def test_a_further_term_that_moves_short_histories_most_holds_nothing(start_cluster, tmp_path):
     cluster = start_cluster(2, 1)
     cluster.publish(towers.write_run(tmp_path, tower()))
-    biased = tower("user_vector = Add(pooled, bias)", bias=np.full(DIM, 0.05, np.float32))
+    biased = tower("user_vector = Add(pooled, bias)", bias=np.full(DIM, 0.2, np.float32))
     done = publish(cluster, towers.write_run(tmp_path, biased), "--dry-run", "--frozen-item-tower")
     assert done.returncode == 0 and "held" not in done.stderr
 
@@ -109,6 +109,8 @@ MIXED = {
     "late tower, sparse items": (FIRST, SPARSE, RECENT),
     "stopped at 60%": (DENSE, changed(DENSE, slice(24_000, None), FIRST), ALL),
     "stopped at 97%": (DENSE, changed(DENSE, slice(38_800, None), FIRST), ALL),
+    "late tower, exported again": (np.nextafter(FIRST, 0), DENSE, ALL),
+    "stopped early": (DENSE, changed(DENSE, slice(0, 24_000), FIRST), [*RECENT, *ALL[:200]]),
     "one worker of 8 died": (DENSE, changed(DENSE, slice(0, None, 8), FIRST), ALL),
     "sparse, and stopped": (SPARSE, changed(SPARSE, slice(ITEMS - HOT // 2, None), FIRST), RECENT),
 }
@@ -132,18 +134,22 @@ def test_a_stretch_is_one_of_the_file_and_not_of_the_ids(shared, tmp_path):
 
 END = slice(ITEMS - 1500, None)
 BROKEN = {
-    "lacks the next view": lambda path: write(path, DENSE, DENSE[: ITEMS - HOT // 4], RECENT),
-    "unrelated to the serving ones": lambda path: write(path, DENSE, changed(DENSE, END, noise(8))),
-    "not written to its end": lambda path: write(path, changed(DENSE, END, noise(8)), DENSE),
-    "times as long": lambda path: write(path, DENSE, changed(DENSE, slice(-5, None), 100 * DENSE)),
-    "a tensor of 24 rows": lambda path: write(path, DENSE, DENSE, hours=changed(HOURS, slice(12, None), 0)),
-    "among its best": lambda path: write(path, DENSE @ TURN, (DENSE + 2 * noise(8)) @ TURN),
+    "lacks the next view": lambda path, rows: write(path, rows, rows[: ITEMS - HOT // 4], RECENT),
+    "unrelated to the serving ones": lambda path, rows: write(path, rows, changed(rows, END, noise(8))),
+    "not written to its end": lambda path, rows: write(path, changed(rows, END, noise(8)), rows),
+    "times as long": lambda path, rows: write(path, rows, changed(rows, slice(-5, None), 100 * rows)),
+    "a tensor of 24 rows": lambda path, rows: write(
+        path, rows, rows, hours=changed(HOURS, slice(12, None), 0)
+    ),
+    "among its best": lambda path, rows: write(path, rows @ TURN, (rows + 2 * noise(8)) @ TURN),
 }
 
 
 @pytest.mark.parametrize("reason", BROKEN)
 def test_a_broken_export_is_held(shared, tmp_path, reason):
-    assert publish(shared, BROKEN[reason](tmp_path), "--no-wait", "--accept-cost").returncode == 0
+    # Each is a step of its own, since a held run keeps its vectors.
+    rows = FIRST + noise(10 + list(BROKEN).index(reason)) / 10
+    assert publish(shared, BROKEN[reason](tmp_path, rows), "--no-wait", "--accept-cost").returncode == 0
     assert reason in hold(shared) and "--for quality`" in hold(shared)
 
 
@@ -222,3 +228,12 @@ def test_rows_that_served_unwritten_may_be_mended_under_the_same_tower(start_clu
 def test_random_rows_hold_a_first_generation(start_cluster, tmp_path):
     export = write(tmp_path, FIRST, changed(FIRST, END, noise(8)))
     assert "It will be held" in publish(start_cluster(2, 1), export, "--dry-run").stderr
+
+
+def test_a_run_that_was_held_for_its_catalog_keeps_its_vectors(start_cluster, tmp_path):
+    cluster = start_cluster(2, 1)
+    cluster.publish(write(tmp_path / "first", FIRST, FIRST))
+    cluster.publish(write(tmp_path / "held", DENSE, DENSE[:-125], RECENT, run="held"), "--no-wait")
+    assert "lacks the next view" in hold(cluster)
+    late = write(tmp_path / "late", DENSE + noise(9) / 10, DENSE[:-125])
+    assert 'item vectors of training run "held"' in publish(cluster, late, "--dry-run").stderr

@@ -30,9 +30,15 @@ def test_equal_parts_are_paired_only_if_their_names_sort_alike(tmp_path):
     assert build(tmp_path, "--vectors", alike, "--ids", ids) == WHOLE
 
 
-@pytest.mark.parametrize("column", ["item_id", "id"])
+@pytest.mark.parametrize("column", ["item_id", "id", "video_id"])
 def test_ids_may_not_contradict_those_beside_the_vectors(tmp_path, column):
-    inputs = ["--vectors", tree(tmp_path / "items", {"a": TABLE.rename_columns([column, "v"])})]
+    inputs = [
+        "--vectors",
+        tree(
+            tmp_path / "items",
+            {"a": TABLE.rename_columns([column, "v"]).append_column("creator_id", [IDS % 7])},
+        ),
+    ]
     inputs += ["--ids", tmp_path / "ids.npy"]
     np.save(inputs[-1], np.concatenate([IDS[:100], IDS[:99:-1]]))
     assert "row 100 has the id" in refusal(tmp_path, *inputs)
@@ -48,7 +54,14 @@ def test_row_numbers_beside_the_vectors_contradict_no_ids(tmp_path):
 
 @pytest.mark.parametrize(
     "name, lost",
-    [(spark("{:05}"), 0), (spark("{:05}"), 3), ("part.{}.parquet", 5), ("items-{:05}-of-00008.parquet", 7)],
+    [
+        (spark("{:05}"), 0),
+        (spark("{:05}"), 3),
+        ("part.{}.parquet", 5),
+        ("items-{:012}", 2),
+        ("{:06}_0", 2),
+        ("items-{:05}-of-00008.parquet", 7),
+    ],
 )
 def test_a_part_that_is_lost_without_a_trace_but_its_number(tmp_path, name, lost):
     items = tree(tmp_path / "items", parts(name, 8) | {"_SUCCESS": None})

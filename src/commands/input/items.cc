@@ -8,6 +8,7 @@
 #include "base/finite.h"
 #include "base/status.h"
 #include "commands/input/ids.h"
+#include "commands/input/item_columns.h"
 #include "commands/input/parquet_parts.h"
 #include "search/format/limits.h"
 
@@ -115,11 +116,21 @@ absl::Status CheckDistinct(const Path& path, const std::vector<int64_t>& ids) {
                       path.string(), second - ids.begin(), first - ids.begin(), *twice));
 }
 
+std::vector<std::string> ColumnsThatMayBeIds(const Column& vectors) {
+  std::vector<std::string> names;
+  const auto note = [&](const arrow::Schema& schema) {
+    names = PossibleIdColumns(schema);
+    return vectors.parquet->columns();
+  };
+  ParquetTable::Open(vectors.path, note).IgnoreError();  // it has been opened so before
+  return names;
+}
+
 // The vectors' table may say which item each row is. A column that is not named for the items says so only if
 // it has the same ids.
-absl::Status CheckOwnIds(const Column& vectors, const Column& given, const std::vector<int64_t>& ids) {
-  if (!vectors.parquet || vectors.path == given.path) return absl::OkStatus();
-  const absl::StatusOr<Column> column = OpenIds(vectors.path, "");
+absl::Status CheckOwnIds(const Column& vectors, const std::string& name, const Column& given,
+                         const std::vector<int64_t>& ids) {
+  const absl::StatusOr<Column> column = OpenIds(vectors.path, name);
   if (!column.ok()) return absl::OkStatus();
   absl::StatusOr<ItemIds> own = ReadIds(*column);
   if (!own.ok() || own->values.size() != ids.size()) return absl::OkStatus();
@@ -144,7 +155,10 @@ absl::StatusOr<std::unique_ptr<FileItems>> ReadItems(const ItemFiles& files, con
   RETURN_IF_ERROR(CheckPairing(vectors, id_column));
   ASSIGN_OR_RETURN(ItemIds ids, ReadIds(id_column));
   RETURN_IF_ERROR(CheckDistinct(id_column.path, ids.values));
-  RETURN_IF_ERROR(CheckOwnIds(vectors, id_column, ids.values));
+  if (vectors.parquet && vectors.path != id_column.path) {
+    for (const std::string& name : ColumnsThatMayBeIds(vectors))
+      RETURN_IF_ERROR(CheckOwnIds(vectors, name, id_column, ids.values));
+  }
   std::string origin = absl::StrCat("ids from ", id_column.Name(), ", and vectors from ", vectors.Name());
   if (vectors.parquet) {
     ASSIGN_OR_RETURN(vectors.npy, SpillParquetVectors(*vectors.parquet, vectors.dim, spill));

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <chrono>
 #include <map>
+#include <ranges>
 #include <set>
 
 #include "absl/strings/match.h"
@@ -102,16 +103,14 @@ absl::Status CheckAbove(const Path& partition) {
 
 // Of the numbered parts of one directory.
 struct Series {
-  std::set<uint64_t> numbers;
-  uint64_t stated = 0;  // by names such as part-3-of-8
-  uintmax_t smallest = UINTMAX_MAX;
-  uintmax_t largest = 0;
-  bool from_zero = false;  // Spark's first task always writes a part
+  std::map<uint64_t, uintmax_t> sizes;  // by number
+  uint64_t stated = 0;                  // by names such as part-3-of-8
+  bool from_zero = false;               // Spark's first task always writes a part
 };
 
 // A task with no rows writes no part. But one among tasks that all wrote about as much has had rows.
 absl::Status CheckNumbers(const std::vector<Path>& parts) {
-  static const LazyRE2 kNumbered = {R"((\D*(?:part|data|shard)[-_.a-z]{0,3})(\d{1,6})(?:\D.*)?)"};
+  static const LazyRE2 kNumbered = {R"((\D*|.*(?:part|shard)[-_.])(\d{1,18})(?:\D.*)?)"};
   static const LazyRE2 kOfSoMany = {R"((.*?)(\d{1,6})-of-(\d{1,6})(?:\D.*)?)"};
   std::map<Path, Series> all;
   for (const Path& part : parts) {
@@ -125,16 +124,18 @@ absl::Status CheckNumbers(const std::vector<Path>& parts) {
          !RE2::FullMatch(name, *kNumbered, &start, &number)))
       continue;
     Series& series = all[part.parent_path() / (start + "*")];
-    series.numbers.insert(number);
+    series.sizes[number] = fs::file_size(part);
     series.stated = stated;
-    series.smallest = std::min(series.smallest, fs::file_size(part));
-    series.largest = std::max(series.largest, fs::file_size(part));
     series.from_zero = RE2::FullMatch(name, *kSparkPart);
   }
   for (const auto& [pattern, series] : all) {
-    const uint64_t found = series.numbers.size();
-    const uint64_t spanned = *series.numbers.rbegin() + 1 - (series.from_zero ? 0 : *series.numbers.begin());
-    const bool alike = found > 1 && 2 * series.smallest >= series.largest && spanned <= 2 * found;
+    const uint64_t found = series.sizes.size();
+    const uint64_t first = series.from_zero ? 0 : series.sizes.begin()->first;
+    const uint64_t spanned = series.sizes.rbegin()->first + 1 - first;
+    // The last part may be a remainder. Numbers that start high are dates.
+    const auto [smallest, largest] = std::ranges::minmax(series.sizes | std::views::values |
+                                                         std::views::take(std::max<uint64_t>(found - 1, 2)));
+    const bool alike = found > 1 && first <= 1 && 2 * smallest >= largest && spanned <= 2 * found;
     const uint64_t expected = std::max(series.stated, alike ? spanned : 0);
     if (found >= expected || fs::exists(pattern.parent_path() / "_ALL_PARTS")) continue;
     return absl::FailedPreconditionError(

@@ -87,8 +87,11 @@ Inheritance Inherited(std::span<const RowChange> rows, const ExcerptPlan& plan,
   // Training that moves most rows, watched or not, would have moved the watched ones first.
   const bool dense = *found.unchanged <= 0.5;
   const Stretch stretch = MostWatchedStretch(rows, plan, order);
+  const double others = all.drawn - stretch.tally.drawn;
+  const bool all_others_moved =
+      others >= 0.1 * all.drawn && same.drawn - stretch.tally.drawn <= 0.05 * others;
   if (stretch.tally.views > kMostViewsInStretch * all.views ||
-      (dense && stretch.tally.views > 0 && stretch.tally.drawn >= 0.9 * same.drawn)) {
+      (stretch.tally.views > 0 && all_others_moved)) {
     found.left_over =
         absl::StrFormat("from about row %d to row %d, which have %.1f%% of the sample's newest views",
                         stretch.first, stretch.last, 100 * stretch.tally.views / all.views);

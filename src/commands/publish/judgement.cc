@@ -6,6 +6,7 @@
 #include <optional>
 #include <ranges>
 
+#include "absl/strings/match.h"
 #include "absl/strings/str_format.h"
 #include "commands/publish/tower_identity.h"
 
@@ -24,6 +25,10 @@ constexpr Bars kWarm = {0.75, 0.93};
 constexpr Bars kCold = {1.0 / 3, 0.8};
 constexpr double kTop = 10;
 constexpr double kWarmCosine = 0.97;  // of the median user
+// Users watch what the serving generation offers. If it hits so much more than on its own sample, this one
+// may be its traffic, and another generation gets so many times the places.
+constexpr double kSignOfOwnTraffic = 0.03;
+constexpr double kPlacesForOwnTraffic = 3;
 constexpr double kMostDecline = 0.25;
 constexpr double kStandardErrors = 3;
 
@@ -81,8 +86,12 @@ struct Hits {
 
 class Comparison {
  public:
-  Comparison(const Appraisal& fresh, const Appraisal& serving, const ExcerptPlan& plan)
+  Comparison(const Appraisal& fresh, const Appraisal& serving, const ExcerptPlan& plan,
+             double earlier_hit_rate)
       : fresh_(fresh), serving_(serving), plan_(plan) {
+    for (const std::vector<float>& user : serving.held_out.users) users_ += !user.empty();
+    if (HitsAmong(kAnswerLength, 1).before > (earlier_hit_rate + kSignOfOwnTraffic) * users_)
+      places_ = kPlacesForOwnTraffic;
     std::vector<double> known;
     for (size_t i = 0; i < fresh.ranks.size(); ++i) {
       user_cosines_.push_back(Cosine(fresh.held_out.users[i], serving.held_out.users[i]));
@@ -93,15 +102,27 @@ class Comparison {
             Quantile(std::move(known), 0.5) >= kWarmCosine;
   }
 
-  // Whether the serving generation can answer most of the sample.
-  bool like_catalogs() const { return 2 * HitsAmong(INFINITY).before > users(); }
+  // Those whom the serving tower takes. It may need a feature that the sample no longer has.
+  double users() const { return users_; }
+  bool is_fair() const { return 2 * users_ >= static_cast<double>(fresh_.ranks.size()); }
 
-  // A catalog that has grown gets as many more places.
-  Hits HitsAmong(double best) const {
+  bool like_catalogs() const {
+    int drawn = 0;
+    int shared = 0;
+    for (const int64_t id : fresh_.catalog.rows | std::views::keys) {
+      drawn += plan_.Draws(id);
+      shared += plan_.Draws(id) && serving_.catalog.rows.contains(id);
+    }
+    return 2 * shared > drawn || 2 * HitsAmong(INFINITY).before > users();
+  }
+
+  Hits HitsAmong(double best) const { return HitsAmong(best, places_); }
+  Hits HitsAmong(double best, double places) const {
     Hits hits;
     for (size_t i = 0; i < fresh_.ranks.size(); ++i) {
+      if (serving_.held_out.users[i].empty()) continue;
       const bool before = serving_.ranks[i] < best;
-      const bool after = fresh_.ranks[i] < best * std::max(1.0, growth());
+      const bool after = fresh_.ranks[i] < best * places;
       hits.before += before;
       hits.after += after;
       hits.duel.lost += before && !after;
@@ -127,7 +148,7 @@ class Comparison {
       return absl::StrFormat(
           "has the next view of %.1f%% of sample users among its best %.0f items, where the serving one has "
           "that of %.1f%%",
-          Percent(hits.after), best, Percent(hits.before));
+          Percent(HitsAmong(best, 1).after), best, Percent(hits.before));
     }
     return "";
   }
@@ -136,7 +157,9 @@ class Comparison {
     // Answers from a smaller catalog have more in common.
     const double most = kMostOverlapRatio * std::max(1.0, 1 / growth()) * serving_.overlap;
     const double chance = kStandardErrors * std::sqrt(fresh_.overlap / std::max(1.0, users()));
-    if (!like_catalogs() || fresh_.overlap <= most + kNegligibleOverlap + chance) return "";
+    if (!is_fair() || serving_.overlap == 0 || !like_catalogs() ||
+        fresh_.overlap <= most + kNegligibleOverlap + chance)
+      return "";
     return absl::StrFormat(
         "fills its answers with few items: two sample users have %.0f%% of theirs in common instead of "
         "%.0f%%",
@@ -172,7 +195,10 @@ class Comparison {
   }
 
   std::string TurnedUsers() const {
-    const Duel turned = Among([&](size_t i) { return user_cosines_[i].value_or(1) < kTurnedUser; });
+    // Viewers of items that have left the catalog turn too, and that is no fault of the tower.
+    const Duel turned = Among([&](size_t i) {
+      return user_cosines_[i].value_or(1) < kTurnedUser && std::isfinite(fresh_.ranks[i]);
+    });
     const double share = (turned.lost + turned.gained) / std::max(1.0, users());
     if (!warm_ || share <= kMostTurnedUsers || !turned.clearly_lost()) return "";
     return absl::StrFormat(
@@ -183,7 +209,6 @@ class Comparison {
   }
 
  private:
-  double users() const { return static_cast<double>(fresh_.ranks.size()); }
   double Percent(double count) const { return 100 * count / users(); }
   double growth() const {
     return static_cast<double>(fresh_.catalog.items) / static_cast<double>(serving_.catalog.items);
@@ -228,6 +253,8 @@ class Comparison {
   const Appraisal& serving_;
   const ExcerptPlan& plan_;
   std::vector<std::optional<double>> user_cosines_;
+  double users_ = 0;
+  double places_ = 1;
   bool warm_ = false;
 };
 
@@ -285,13 +312,16 @@ pb::Judgement Judge(const Appraisal& fresh, const Appraisal* serving, const pb::
   const auto add = [&](std::string doubt) {
     if (!doubt.empty()) judgement.add_doubts(std::move(doubt));
   };
+  const auto own_hits = std::ranges::count_if(fresh.ranks, [](double rank) { return rank < kAnswerLength; });
+  judgement.set_hit_rate(static_cast<float>(own_hits) /
+                         static_cast<float>(std::max<size_t>(fresh.ranks.size(), 1)));
   if (serving == nullptr) {
     add(LongRows(fresh, nullptr, false, plan));
     add(BlankTensor(fresh.weights, {}));
     return judgement;
   }
-  const Comparison comparison(fresh, *serving, plan);
-  judgement.set_compared(true);
+  const Comparison comparison(fresh, *serving, plan, before.hit_rate());
+  judgement.set_compared(comparison.is_fair());
   add(comparison.FewerHits());
   add(comparison.FewItemsFillAnswers());
   add(comparison.TurnedRows());
@@ -300,9 +330,7 @@ pb::Judgement Judge(const Appraisal& fresh, const Appraisal* serving, const pb::
   add(BlankTensor(fresh.weights, serving->weights));
 
   const Hits hits = comparison.HitsAmong(kAnswerLength);
-  const auto users = static_cast<double>(std::max<size_t>(fresh.ranks.size(), 1));
-  judgement.set_hit_rate(static_cast<float>(hits.after / users));
-  judgement.set_serving_hit_rate(static_cast<float>(hits.before / users));
+  judgement.set_serving_hit_rate(static_cast<float>(hits.before / std::max(1.0, comparison.users())));
   // Each step is given its error, or chance alone would add up to a decline. What is accepted starts anew.
   const double step = hits.before > 0 ? (hits.after + hits.duel.error()) / hits.before : 1;
   const double decline = std::max(0.0, 1 - ((1 - before.decline()) * step));
@@ -314,6 +342,11 @@ pb::Judgement Judge(const Appraisal& fresh, const Appraisal* serving, const pb::
     judgement.set_decline(static_cast<float>(decline));
   }
   return judgement;
+}
+
+bool DoubtsTower(const pb::Judgement& judgement) {
+  return std::ranges::any_of(judgement.doubts(),
+                             [](const std::string& doubt) { return absl::StrContains(doubt, "tower"); });
 }
 
 }  // namespace genpin

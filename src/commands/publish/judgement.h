@@ -11,4 +11,7 @@ namespace genpin {
 pb::Judgement Judge(const Appraisal& fresh, const Appraisal* serving, const pb::Judgement& before,
                     const ExcerptPlan& plan);
 
+// Whether a doubt names the tower, as only those do that take it for unwritten.
+bool DoubtsTower(const pb::Judgement& judgement);
+
 }  // namespace genpin

@@ -25,7 +25,9 @@ Appraisal Hitting(int users, int hits, const std::vector<float>& user = {1, 0}) 
   return it;
 }
 
-pb::Judgement Against(const Appraisal& serving, const Appraisal& fresh, const pb::Judgement& before = {}) {
+// The serving generation did as well on its own sample, unless `before` has another rate.
+pb::Judgement Against(const Appraisal& serving, const Appraisal& fresh, pb::Judgement before = {}) {
+  if (before.hit_rate() == 0) before.set_hit_rate(1);
   return Judge(fresh, &serving, before, ExcerptPlan(kItems));
 }
 
@@ -41,6 +43,26 @@ TEST(Judgement, AWarmStartMayLoseFewerHitsThanTrainingAnew) {
 TEST(Judgement, ASmallSampleShowsALargeLossAndNoSmallOne) {
   EXPECT_THAT(Against(Hitting(100, 50), Hitting(100, 43)).doubts(), IsEmpty());
   EXPECT_THAT(Against(Hitting(100, 50), Hitting(100, 35)).doubts(), ElementsAre(HasSubstr("best 200")));
+}
+
+TEST(Judgement, ViewsThatTheServingOneOfferedMaySlipALittle) {
+  pb::Judgement before;
+  before.set_hit_rate(0.6);
+  Appraisal slipped = Hitting(4000, 3000);
+  std::ranges::replace(slipped.ranks, 900, 300);
+  EXPECT_THAT(Against(Hitting(4000, 4000), slipped, before).doubts(), IsEmpty());
+  EXPECT_THAT(Against(Hitting(4000, 4000), Hitting(4000, 3000), before).doubts(),
+              ElementsAre(HasSubstr("best 200")));
+}
+
+TEST(Judgement, AServingTowerThatTakesNoRequestIsNoYardstick) {
+  EXPECT_FALSE(Against(Hitting(4000, 0, {}), Hitting(4000, 2000)).compared());
+}
+
+TEST(Judgement, ALargerCatalogGetsNoLongerAnswers) {
+  Appraisal grown = Hitting(4000, 2000);
+  grown.catalog.items *= 8;
+  EXPECT_THAT(Against(Hitting(4000, 4000), grown).doubts(), ElementsAre(HasSubstr("best 200")));
 }
 
 TEST(Judgement, ASlowDeclineIsHeldOnce) {

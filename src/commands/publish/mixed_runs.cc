@@ -8,6 +8,7 @@
 #include "absl/strings/str_format.h"
 #include "base/status.h"
 #include "commands/publish/inheritance.h"
+#include "commands/publish/judgement.h"
 #include "commands/publish/known_answers.h"
 #include "commands/publish/run_names.h"
 #include "commands/publish/stored_model.h"
@@ -81,11 +82,24 @@ absl::StatusOr<std::vector<EarlierRun>> ReadEarlierRuns(const StoreLayout& catal
   return runs;
 }
 
+// Whether all but a few sample users get the same vector, to its last digits. A checkpoint that is exported
+// again may have more rows, or other roundings.
+bool TreatUsersAlike(const HeldOut& a, const HeldOut& b) {
+  constexpr double kRounding = 1e-5;
+  constexpr size_t kFewestUsers = 100;
+  size_t same = 0;
+  for (size_t i = 0; i < a.users.size(); ++i)
+    same += !a.users[i].empty() && RelativeDistance(a.users[i], b.users[i]) <= kRounding;
+  return same >= kFewestUsers &&
+         static_cast<double>(same) >= kSameVectors * static_cast<double>(a.users.size());
+}
+
 absl::Status CompareTowers(const StoreLayout& catalog, const Evidence& evidence, EarlierRun& earlier) {
   const pb::Manifest& manifest = earlier.manifest;
   earlier.weights.assign(manifest.tower_weights().begin(), manifest.tower_weights().end());
   earlier.same_answers = SameAnswers(evidence.tower, manifest);
-  if (evidence.serving != nullptr && earlier.name == evidence.serving_run) {
+  const bool serves = evidence.serving != nullptr && earlier.name == evidence.serving_run;
+  if (serves) {
     earlier.weights = evidence.serving->weights;
   } else if (earlier.weights.empty() && earlier.same_answers > 0) {
     const absl::StatusOr<std::unique_ptr<Tower>> tower = LoadStoredTower(catalog, manifest);
@@ -96,7 +110,9 @@ absl::Status CompareTowers(const StoreLayout& catalog, const Evidence& evidence,
   const bool answers_alike = manifest.tower_answers().empty()
                                  ? WeightsDigest(earlier.weights) == WeightsDigest(evidence.fresh.weights)
                                  : earlier.same_answers >= 0.5;
-  earlier.same_tower = answers_alike && !IsRetrained(earlier.weights, evidence.fresh.weights);
+  earlier.same_tower =
+      answers_alike && (!IsRetrained(earlier.weights, evidence.fresh.weights) ||
+                        (serves && TreatUsersAlike(evidence.serving->held_out, evidence.fresh.held_out)));
   return absl::OkStatus();
 }
 
@@ -139,7 +155,7 @@ absl::Status CompareVectors(const StoreLayout& catalog, const Evidence& evidence
 
 // Whether the run may have been stopped for the very tower that is mended now.
 bool WasBroken(const EarlierRun& earlier, const Evidence& evidence) {
-  return !earlier.served && (!earlier.manifest.judgement().doubts().empty() ||
+  return !earlier.served && (DoubtsTower(earlier.manifest.judgement()) ||
                              earlier.manifest.tower_blank_bytes() > 2 * BlankBytesOf(evidence.fresh.weights));
 }
 

@@ -61,6 +61,7 @@ absl::flat_hash_set<const onnx::TensorProto*> FindBounds(onnx::ModelProto& model
   absl::flat_hash_map<const onnx::TensorProto*, std::string> names;
   absl::flat_hash_map<std::string, const onnx::NodeProto*> movers;  // by their outputs
   std::vector<std::string> computed;
+  std::vector<std::string> limited;  // inputs of Min and Max, which may be the value as well as the bound
   const auto add_graph = [&](const onnx::GraphProto& graph) {
     for (const onnx::TensorProto& tensor : graph.initializer()) names[&tensor] = tensor.name();
     for (const onnx::ValueInfoProto& output : graph.output()) computed.push_back(output.name());
@@ -78,10 +79,19 @@ absl::flat_hash_set<const onnx::TensorProto*> FindBounds(onnx::ModelProto& model
       return;
     }
     for (int i = 0; i < node.input_size(); ++i) {
+      if (IsOneOf(node, {"Min", "Max"})) limited.push_back(node.input(i));
       if (!TakesBound(node, i)) computed.push_back(node.input(i));
     }
   });
+  // Rows that are looked up are the value.
   absl::flat_hash_set<std::string> seen;
+  for (size_t next = 0; next < limited.size(); ++next) {
+    const auto mover = movers.find(limited[next]);
+    if (!seen.insert(limited[next]).second || mover == movers.end()) continue;
+    std::vector<std::string>& names_of_kind = mover->second->op_type() == "Gather" ? computed : limited;
+    names_of_kind.insert(names_of_kind.end(), mover->second->input().begin(), mover->second->input().end());
+  }
+  seen.clear();
   for (size_t next = 0; next < computed.size(); ++next) {
     const auto mover = movers.find(computed[next]);
     if (seen.insert(computed[next]).second && mover != movers.end())
