@@ -237,3 +237,9 @@ def test_a_run_that_was_held_for_its_catalog_keeps_its_vectors(start_cluster, tm
     assert "lacks the next view" in hold(cluster)
     late = write(tmp_path / "late", DENSE + noise(9) / 10, DENSE[:-125])
     assert 'item vectors of training run "held"' in publish(cluster, late, "--dry-run").stderr
+
+
+@pytest.mark.xfail(strict=True, reason="they look like rows that training left alone")
+def test_old_rows_that_no_sample_user_has_just_watched_are_refused(shared, tmp_path):
+    export = write(tmp_path, DENSE, changed(DENSE, slice(0, 10_000), FIRST), RECENT)
+    assert publish(shared, export, "--dry-run").returncode == 1

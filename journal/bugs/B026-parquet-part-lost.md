@@ -1,4 +1,4 @@
-# B26: a Parquet part that was lost with its checksum was not noticed
+# B26: a Parquet part that was lost with its checksum was not noticed, fixed in part (open)
 
 **Found by** a model reading the project's records.
 
@@ -16,3 +16,5 @@ only from some tasks.
 
 **What failed**. A lost last part leaves no gap, and one among uneven parts proves nothing. Those are held only if the rows had 7%
 of the sample's next views.
+
+`test_a_last_part_that_is_lost_without_a_trace` shows what is left, as an expected failure.

@@ -1,4 +1,4 @@
-# B30: an item job that stopped part of the way served a catalog of two runs
+# B30: an item job that stopped part of the way served a catalog of two runs, fixed in part (open)
 
 **Found by** a model reading the project's records.
 
@@ -20,3 +20,5 @@ scattered rows that are watched about as much as any, as a dead worker leaves th
 **What failed**. The share of unchanged rows does not separate (sound 0 to 0.994, broken 0.2 to 1), nor does the hit rate (0.97 to
 1.03 for both). What still passes: old rows that fewer than 16 of the sample's newest views touch, and, after sparse training, a
 gap with under 15% of them or scattered rows. Nothing in the export tells those from rows that training left alone.
+
+`test_old_rows_that_no_sample_user_has_just_watched_are_refused` shows what is left, as an expected failure.

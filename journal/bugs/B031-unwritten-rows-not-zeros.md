@@ -1,4 +1,4 @@
-# B31: unwritten rows went live if they were not zeros
+# B31: unwritten rows went live if they were not zeros, fixed in part (open)
 
 **Found by** a model reading the project's records.
 
@@ -23,3 +23,5 @@ At first any gain in rank excused turned rows. On MovieTweetings a random vector
 filler passed. Viewers must now also score the row higher than the mean user does.
 
 The rule for users first held towers that had gained a feature, which moves short histories most. It now needs two towers of one form.
+
+`test_random_rows_hold_a_first_generation` shows what is left, as an expected failure.

@@ -13,3 +13,5 @@ three times the places. Broken rows fall much further than that.
 **Test**. `Judgement.ViewsThatTheServingOneOfferedMaySlipALittle`.
 
 **Cost**. On such a sample a mild loss passes.
+
+That test was not run on the earlier code, where the tester's script failed.

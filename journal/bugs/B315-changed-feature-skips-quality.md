@@ -12,3 +12,5 @@ decide.
 **Test**. `Judgement.AServingTowerThatTakesNoRequestIsNoYardstick`.
 
 **Cost**. For that one publish, a harder sample can hold a sound model.
+
+That test was not run on the earlier code, where the tester's script failed.
