@@ -93,7 +93,8 @@ def test_a_fatal_request_costs_only_itself(cluster, tmp_path, name):
         """On a crowded machine a runaway may outlast a request's life. Nothing else is let pass."""
         outcomes = ask_together(cluster, requests)
         codes = {outcome.code for outcome in outcomes if isinstance(outcome, Refused)}
-        assert codes <= {StatusCode.INVALID_ARGUMENT, StatusCode.DEADLINE_EXCEEDED}, outcomes
+        late = {StatusCode.DEADLINE_EXCEEDED} if name == "an endless loop" else set()
+        assert codes <= {StatusCode.INVALID_ARGUMENT, *late}, outcomes
         for place, outcome in enumerate(outcomes):
             assert place == 7 or getattr(outcome, "code", None) != StatusCode.INVALID_ARGUMENT, outcome
         return StatusCode.DEADLINE_EXCEEDED not in codes and outcomes

@@ -191,7 +191,8 @@ std::optional<TrialStep> NextTrialStep(const pb::Record& record, const LiveNodes
   if (trial.gateways().empty()) return ChooseFirst(record, ready, nodes, watch);
 
   // Start again if one of those that were asked cannot go on.
-  const Group able = watch.age() < kLongestEcho ? ready : InTouch(ready, watch);
+  // One that has died of it must be seen as stopped first, however far behind it was when it was asked.
+  const Group able = watch.epoch_age() < kLongestEcho ? ready : InTouch(ready, watch);
   Group asked;
   for (const pb::Trial::Gateway& gateway : record.trial().gateways()) {
     const pb::NodeStatus* node = Find(gateway, nodes);

@@ -23,6 +23,7 @@ class TrialWatch {
   // its gateway by a lease, and a cut may be one way. Neither echoes a new epoch.
   bool InTouch(const pb::NodeStatus& gateway) const;
   Duration age() const { return now_ - began_.value_or(now_); }
+  Duration epoch_age() const { return epochs_.empty() ? Duration() : now_ - epochs_.back().seen; }
   // Since the gateways that are asked last changed.
   Duration waited() const { return now_ - asked_at_; }
 

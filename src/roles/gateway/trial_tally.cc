@@ -1,5 +1,6 @@
 #include "roles/gateway/trial_tally.h"
 
+#include "absl/strings/match.h"
 #include "base/text.h"
 
 namespace genpin {
@@ -7,6 +8,8 @@ namespace {
 
 // One of these tells of the cluster at the moment, and not of the generation.
 bool IsPassing(const absl::Status& refusal) {
+  // A run that the memory limit has no room for finds none on an idle gateway either.
+  if (absl::StrContains(refusal.message(), "this gateway's limit leaves")) return false;
   return absl::IsUnavailable(refusal) || absl::IsDeadlineExceeded(refusal) ||
          absl::IsResourceExhausted(refusal);
 }

@@ -34,6 +34,12 @@ TEST(TrialTally, APassingRefusalNeitherCountsNorHolds) {
   }
 }
 
+TEST(TrialTally, ARunThatTheMemoryLimitHasNoRoomForIsRefused) {
+  const absl::Status no_room = absl::ResourceExhaustedError(
+      "the tower needs more memory for this request than the 57 MiB that this gateway's limit leaves it");
+  EXPECT_EQ(Tally({{{}, {}}, {{}, {no_room, no_room}}}).refused(), 1);
+}
+
 TEST(TrialTally, ARefusalCountsUnlessTheServingOneRefusesToo) {
   const Outcome invalid{.tower = absl::InvalidArgumentError("no such feature")};
   const pb::TrialReport report = Tally({{{}, {}}, {invalid, invalid}, {{}, invalid}, {kShed, invalid}});

@@ -71,7 +71,7 @@ void Keeper::FollowMemoryLimit() {
     held += copy.resident() ? copy.resident()->bytes : 0;
   // Requests make way for a load, unless it would not fit even so.
   for (const LocalCopy& copy : std::views::values(copies_)) {
-    if (!copy.resident() && CheckFits(copy.load_bytes(), held, limit).ok()) held += copy.load_bytes();
+    if (copy.coming() && CheckFits(copy.load_bytes(), held, limit).ok()) held += copy.load_bytes();
   }
   limit_ = limit;
   request_memory_ = RequestMemory(held, limit);
@@ -99,6 +99,7 @@ Duration Keeper::Step(const std::stop_token& stop) {
   Follow(heard);
 
   // Let go first, so that the memory is free for what comes.
+  GiveWayToFloor(heard.ids);
   const ResidencyStep step = NextStep(heard);
   if (FreeOne()) return 0s;
   if (step.action == ResidencyStep::Action::kUnload) {
@@ -135,6 +136,18 @@ Duration Keeper::Step(const std::stop_token& stop) {
     return 0s;
   }
   return node_.gateway() || Unfinished() || !leaving_.empty() ? kWaitingPoll : kIdle;
+}
+
+// Only once, since a floor that does not fit even so must not hold up the staged generation.
+void Keeper::GiveWayToFloor(const RolloutIds& ids) {
+  const auto floor = copies_.find({ids.floor, std::nullopt});
+  const auto staged = copies_.find({ids.staged, std::nullopt});
+  if (floor == copies_.end()) return;
+  if (floor->second.resident()) gave_way_to_ = 0;
+  if (!floor->second.short_of_memory() || staged == copies_.end() || !staged->second.resident() ||
+      std::exchange(gave_way_to_, ids.floor) == ids.floor)
+    return;
+  Drop([&](const Copies::value_type& entry) { return entry.first.first == ids.staged; }, 0s);
 }
 
 void Keeper::DropLost() {

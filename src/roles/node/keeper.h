@@ -38,6 +38,8 @@ class Keeper {
   Duration Step(const std::stop_token& stop);
   void FollowMemoryLimit();
   void DropLost();
+  // A gateway that lacks memory for its floor unloads the staged generation.
+  void GiveWayToFloor(const RolloutIds& ids);
   void Follow(const ClusterView::Snapshot& heard);
   std::ranges::subrange<Copies::iterator> CopiesOf(uint64_t id);
   // The generation's most pressing copy, of those that are resident or of those that are not. May be null.
@@ -60,6 +62,7 @@ class Keeper {
   std::set<uint64_t> room_made_for_;
   std::vector<Leaving> leaving_;
   Instant rest_until_;
+  uint64_t gave_way_to_ = 0;
   const uint64_t first_memory_;  // of the process, with nothing loaded
   std::atomic<uint64_t> limit_ = UINT64_MAX;
   std::atomic<uint64_t> request_memory_ = UINT64_MAX;

@@ -67,7 +67,7 @@ void LocalCopy::Advance(const std::stop_token& stop) {
 absl::Status LocalCopy::Step(const std::stop_token& stop) {
   // Verify what the disk has.
   if (!fetch_ || ManifestHasArrived()) {
-    if (short_of_memory_) RETURN_IF_ERROR(CheckMemory());  // spares a retry the hashing
+    if (short_of_memory_) return CheckMemory();  // spares a retry the hashing
     complaints_ = node_.complaints;
     RETURN_IF_ERROR(fetch_.emplace(means_.sources, key_, shard_).Begin(/*was_there=*/!unfinished()));
     manifest_stamp_ = means_.sources.cache.Stamp(key_.manifest);

@@ -43,6 +43,8 @@ class LocalCopy {
   bool short_of_memory() const { return short_of_memory_; }
   // The most that it takes while it loads, once it knows its files.
   uint64_t load_bytes() const { return load_bytes_; }
+  // Whether it is on its way in, and not held up by a failure.
+  bool coming() const { return !resident_ && !short_of_memory_ && BootClock::now() >= retry_at_; }
   // That there was memory for when its load began.
   size_t most_threads() const { return most_threads_; }
   // Whether it has yet to be loaded, or its files repaired.

@@ -2,6 +2,7 @@
 
 #include <poll.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -102,9 +103,9 @@ bool Pipe::Receive(google::protobuf::MessageLite& message, Patience patience) {
          message.ParseFromString(std::string_view(buffer_).substr(sizeof header, header.bytes));
 }
 
-void Pipe::Send(LastWords words) const {
+[[gnu::no_sanitize_thread]] void Pipe::Send(LastWords words) const {
   const Header header{.last_words = words};
-  send(socket_, &header, sizeof header, MSG_NOSIGNAL);
+  syscall(SYS_sendto, socket_, &header, sizeof header, MSG_NOSIGNAL, nullptr, 0);
 }
 
 bool Pipe::SendPipe(const Pipe* other, Patience patience) const {

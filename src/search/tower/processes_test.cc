@@ -72,6 +72,15 @@ TEST_F(TowerFiles, ARunawayTakesNoTimeFromASoundNeighbour) {
   EXPECT_NE(Together(*tower, crowd).back(), StatusCode::kInvalidArgument);
 }
 
+TEST_F(TowerFiles, ARunawayIsStoppedAfter200Ms) {
+  Replace(kLoop);
+  v1::CandidatesRequest endless;
+  endless.add_item_ids(kEndless);
+  std::vector<float> vectors(2);
+  EXPECT_THAT(Load().value()->Embed({{&endless, &endless}}, vectors),
+              testing::Each(testing::Property(&absl::Status::message, testing::HasSubstr("after 200 ms"))));
+}
+
 TEST_F(TowerFiles, ManyRunawaysLeaveTimeForAnAnswer) {
   Replace(kLoop);
   const std::unique_ptr<Tower> tower = Load().value();

@@ -2,6 +2,7 @@
 
 #include <malloc.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 #include <sys/time.h>
 #include <unistd.h>
 
@@ -29,6 +30,12 @@ constexpr sig_atomic_t kNoRun = -1;
 
 const Pipe* to_parent = nullptr;
 volatile sig_atomic_t present_run = kNoRun;
+
+// It may interrupt a sanitizer's own code, so it calls none of that.
+[[gnu::no_sanitize_thread]] void Die(int signal) {
+  to_parent->Send({.signal = signal, .run = static_cast<uint32_t>(present_run)});
+  syscall(SYS_exit_group, 1);
+}
 
 // It counts CPU and not the time of day, so that a busy or paused machine stops no run. 0 is never.
 void StopAfter(double cpu_seconds) {
@@ -156,10 +163,7 @@ void ReportDeathTo(const Pipe& pipe) {
   if (stack_t own; sigaltstack(nullptr, &own) == 0 && own.ss_sp == nullptr) sigaltstack(&stack, nullptr);
   struct sigaction action{};
   action.sa_flags = SA_ONSTACK;
-  action.sa_handler = [](int signal) {
-    to_parent->Send({.signal = signal, .run = static_cast<uint32_t>(present_run)});
-    _exit(1);
-  };
+  action.sa_handler = Die;
   for (const int signal : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP, SIGABRT, SIGPROF})
     sigaction(signal, &action, nullptr);
 }
