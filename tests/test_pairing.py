@@ -243,6 +243,7 @@ def test_an_export_that_is_overwritten_during_a_publish_damages_no_stored_file(s
 def test_a_gateway_that_does_not_reproduce_the_known_answers_is_not_ready(start_cluster, tmp_path):
     cluster = start_cluster(SHARDS, 1)
     first = cluster.publish(write_export(tmp_path / "export", tower()))
+    serving = cluster.rollback(first)  # so that the first one's marker is no longer the floor's
 
     # Other recorded answers stand for a machine that computes otherwise. A rollback stages them.
     cluster.pause(*cluster.nodes("controller"))  # whose clean-up would drop a manifest that nobody reserved
@@ -251,8 +252,8 @@ def test_a_gateway_that_does_not_reproduce_the_known_answers_is_not_ready(start_
     manifest["tower_answers"][-1]["user_vector"][0] += 1
     digest = hashlib.sha256(json.dumps(manifest).encode()).hexdigest()
     path.with_name(digest).write_text(json.dumps(manifest))
-    (claim,) = (cluster.directory / "store").glob("*/claims/*")
-    claim.write_text(claim.read_text().replace(path.name, digest))
+    (marker,) = (cluster.directory / "store").glob(f"*/floors/{first:010}-*")
+    marker.rename(marker.with_name(marker.name.replace(path.name, digest)))
     second = int(cluster.run("rollback", "--to", first, "--no-wait").stdout)
     cluster.resume(*cluster.nodes("controller"))
 
@@ -264,7 +265,7 @@ def test_a_gateway_that_does_not_reproduce_the_known_answers_is_not_ready(start_
         return list(filter(None, found))
 
     assert any("other vectors" in problem for problem in wait_until(problems, "the gateway to object"))
-    assert int(cluster.query({"item_ids": [1]})[1]["generation"]) == first
+    assert int(cluster.query({"item_ids": [1]})[1]["generation"]) == serving
 
 
 def test_exact_loses_nothing_and_an_interrupted_wait_goes_on(start_cluster, exports):

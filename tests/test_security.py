@@ -101,7 +101,7 @@ def test_the_python_client_keeps_its_last_usable_files(secured, tmp_path):
         assert answers()
         shutil.copy(issued / "ca.pem", mine)
         assert answers()
-        assert (issued / "cert.pem").read_bytes() in client._gateways._pems
+        assert (issued / "cert.pem").read_bytes() in client._gateways._tls.pems
 
 
 def test_status_warns_of_a_certificate_that_expires_soon(secured):

@@ -19,10 +19,10 @@
 namespace genpin {
 namespace {
 
-// How the names of the variables begin that a host gets. They tune the C library and the sanitizers.
-constexpr std::array<std::string_view, 7> kPassedOn = {
-    "GLIBC_TUNABLES=", "MALLOC_",       "LOCPATH=",      "ASAN_OPTIONS=",
-    "LSAN_OPTIONS=",   "TSAN_OPTIONS=", "UBSAN_OPTIONS="};
+// How the names of the variables begin that a host gets. They stop reports, and tune libc and the sanitizers.
+constexpr std::array<std::string_view, 8> kPassedOn = {
+    "ORT_DISABLE_TELEMETRY=", "GLIBC_TUNABLES=", "MALLOC_",       "LOCPATH=",
+    "ASAN_OPTIONS=",          "LSAN_OPTIONS=",   "TSAN_OPTIONS=", "UBSAN_OPTIONS="};
 
 struct Inheritance {
   std::vector<File> libraries;
