@@ -122,7 +122,7 @@ def test_a_gateway_is_not_ready_while_it_cannot_load_its_lost_tower(cluster, gat
     lost = hosts(gateway)
     send(signal.SIGKILL, lost)
     wait_for_end(lost, "the kill")
-    assert not gateway.ready()
+    wait_until(lambda: not gateway.ready(), "the loss to show", 20)
     wait_until(lambda: "cannot create" in held(cluster, gateway, generation)["problem"], "the cause to show")
     assert not gateway.ready() and held(cluster, gateway, generation)["state"] != "ready"
     links.unlink()

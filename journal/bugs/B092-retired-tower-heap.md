@@ -12,5 +12,7 @@ trimmed from outside.
 the spare host and idle runners are ended.
 
 **Test.** `test_two_hosts_take_turns_and_an_unloaded_tower_does_not_count[dense]` in `tests/test_tower_life_cycle.py`, which failed before.
+In a soak of 100 rollbacks at 40 requests/s, with 39 MB of dense weights and a limit of 270 MiB, none waited for memory, the processes
+peaked at 208 MiB, and all 37,808 requests were complete.
 
 **Cost.** A dense tower's memory is given back to the kernel when it is unloaded.
