@@ -2,7 +2,7 @@
 
 One file for each design decision: the problem, the options with their numbers, and the wrong guesses. Figures are
 those of the commit and the machine of the time. [docs/](../docs) has the current ones, and designs that lost are
-in [experiments/](../experiments) or in a commit that the entry names.
+in [experiments/](../experiments) or in a commit that the entry names. [bugs/](bugs/README.md) has a file for each bug since 0.4.0.
 
 | Search | The question |
 |---|---|

@@ -1,4 +1,4 @@
-# B106: memory and etcd's traffic grew with the square of the shards
+# B106: memory and etcd's traffic grew with the square of the shards, fixed in part (open)
 
 **Found by** three models, testing limits, reports from the field, and the dependencies.
 

@@ -1,4 +1,4 @@
-# B250: a takedown change that failed took effect with anyone's next change
+# B250: a takedown change that failed took effect with anyone's next change, fixed in part (open)
 
 **Found by** a model reading the project's records, which allowed it.
 

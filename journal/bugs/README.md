@@ -1,0 +1,252 @@
+# Bugs
+
+One file for each: who found it, how it showed, its cause, the fix, its test and its cost. Numbers up to 139 were known at
+0.4.0 (0a48b83). Those from 201 were found while these were being fixed, and many from 290 on were caused by a fix.
+
+## Costs
+
+`bench/run --hosts 4 --rate 10000 --seed 730115 --seconds 40 --sample 3000`, three runs of each commit in turn, on one virtual
+machine with 32 AMD EPYC cores. That is 2M items, through a `publish` with a replica killed. The checker passed all six, and no
+request was refused or answered in part.
+
+| | 0.4.0 (0a48b83) | With most fixes (7059142) |
+|---|---|---|
+| CPU µs a request | 2,538 to 2,553 | 2,509 to 2,555 |
+| Of that, the gateway | 248 to 250 | 246 to 255 |
+| Of that, etcd | 27 to 28 | 34 |
+| p99, ms | 30.5 to 33.0 | 30.2 to 36.1 |
+| Runs that sustained the rate | 2 | 2 |
+| The rollout, s | 67 to 77 | 66 to 74 |
+
+At this rate replicas spend their spare time on shorter passes, so the table cannot show what the looser bars of
+[B50](B050-bound-for-short-pages.md) cost at the peak. That has not been measured. Nor have the fixes after 7059142, among them
+`publish`'s comparison with the serving generation.
+
+## Open
+
+| Bug | What went wrong |
+|---|---|
+| [B18](B018-paused-clean-up.md) | A clean-up that is paused for 90 s may delete a file that was published again (open) |
+| [B26](B026-parquet-part-lost.md) | A Parquet part that was lost with its checksum was not noticed, fixed in part (open) |
+| [B30](B030-item-job-stops-part-way.md) | An item job that stopped part of the way served a catalog of two runs, fixed in part (open) |
+| [B31](B031-unwritten-rows-not-zeros.md) | Unwritten rows went live if they were not zeros, fixed in part (open) |
+| [B80](B080-costly-requests-crowd-out.md) | A few costly requests can take a gateway from the rest (open) |
+| [B82](B082-json-collapses.md) | JSON collapses under overload (open) |
+| [B84](B084-large-count-starves.md) | Requests with a large `count` starve at half load (open) |
+| [B85](B085-takedowns-under-load.md) | A stream of takedowns, or a takedown of most of the catalog, overloads a busy cluster (open) |
+| [B87](B087-old-manifests-hold-features.md) | Manifests of releases before 0.4.0 keep sample users' features (open) |
+| [B106](B106-many-shards-grow-with-their-square.md) | Memory and etcd's traffic grew with the square of the shards, fixed in part (open) |
+| [B139](B139-documents-disagree.md) | Documents contradicted the code, or each other (open) |
+| [B229](B229-old-request-newer-arrival.md) | A request on a stream takes a later one's time of arrival (open) |
+| [B240](B240-abort-through-a-copy.md) | An abort through a copy of the store is undone by a restore of etcd (open) |
+| [B241](B241-bad-runs-push-out-a-good-model.md) | Four bad runs push out a good model that served briefly (open) |
+| [B242](B242-copy-in-name-order-lacks-the-list.md) | A copy of a running store in the order of names can lack the takedown list (open) |
+| [B250](B250-failed-takedown-comes-with-the-next.md) | A takedown change that failed took effect with anyone's next change, fixed in part (open) |
+| [B252](B252-takedown-stops-gateways-without-the-store.md) | A takedown that exits 0 stops the gateways that cannot read the store (open) |
+| [B260](B260-batches-may-mix-users.md) | With `--batch-users`, a tower may mix users whom the sample lacks (open) |
+| [B261](B261-no-known-answers.md) | A tower that fails on features of 0 and 1 gets no known answers (open) |
+| [B322](B322-restore-holds-newest-model.md) | After a restore, the newest model is held as rolled back (open) |
+
+## Fixed
+
+| Bug | What went wrong |
+|---|---|
+| [B1](B001-rollback-through-a-copy.md) | A publish or rollback through a copy of the store was acknowledged, and never served |
+| [B2](B002-refused-rollback-serves.md) | A rollback through a copy of the store said `refused`, and served |
+| [B3](B003-lost-reply-stores-a-change-twice.md) | A lost S3 reply stored a takedown change twice |
+| [B4](B004-takedown-number-taken-by-another.md) | `takedown add` exited 0 although another command had taken its version's number |
+| [B5](B005-controller-on-a-copy-acknowledges.md) | A controller on an old copy of the store acknowledged a takedown |
+| [B6](B006-old-controller-marks-new-store.md) | An old cluster's controller wrote into a new cluster's store |
+| [B7](B007-backup-reuses-an-id.md) | After a restore an id was claimed twice, and a rollback served the wrong model |
+| [B8](B008-backup-serves-nothing.md) | A copy that was taken during a publish served nothing, and its rollback failed |
+| [B9](B009-proxy-page-taken-for-a-write.md) | A proxy's page with status 200 counted as a stored write |
+| [B10](B010-served-generation-reported-refused.md) | A suspended `publish` reported a generation that had served as `refused` |
+| [B11](B011-served-generation-shown-superseded.md) | After a restore of etcd, `status` called a generation that had served `superseded` |
+| [B12](B012-list-lost-under-a-stream.md) | A list that was lost during a stream of takedowns was never stored again |
+| [B13](B013-damaged-entry-under-a-stream.md) | A damaged entry was never mended under a stream of takedowns |
+| [B14](B014-old-command-after-a-restored-list.md) | After a lost list was stored again, the command of 0.3.0 took nothing down |
+| [B15](B015-future-dated-file.md) | One file dated in the future made the clean-up delete a running publish's files |
+| [B16](B016-copy-drops-proven-model.md) | In a copy without file times, the clean-up deleted the proven model |
+| [B17](B017-rolled-back-to-model-deleted.md) | The model that was last rolled back to was deleted after 16 more generations |
+| [B19](B019-stray-quote-swallows-rows.md) | One stray quote dropped the rows after it from a takedown |
+| [B20](B020-row-numbers-taken-down.md) | A sheet's ID column of row numbers was taken down in place of its videos |
+| [B21](B021-rows-above-a-header.md) | Rows with unreadable ids above a later header were dropped as a title |
+| [B22](B022-input-cut-short.md) | A failed read of standard input passed for the end of the list |
+| [B23](B023-output-cut-short.md) | `takedown list > FILE` exited 0 on a full disk |
+| [B24](B024-export-not-synced.md) | `write_export` never synced |
+| [B25](B025-job-skips-export.md) | The Kubernetes job skipped an export for good |
+| [B27](B027-stored-tower-not-the-checked-one.md) | The tower that `publish` stored was not the one that it checked |
+| [B28](B028-sparse-training-hides-new-tower.md) | After sparse training a new tower was taken for the old one |
+| [B29](B029-stale-vectors-after-upgrade.md) | After an upgrade, the previous run's vectors passed with a new tower |
+| [B32](B032-padding-side-guessed.md) | `publish` guessed the wrong side of padding for a causal tower |
+| [B33](B033-padding-id-guessed.md) | `publish` guessed the wrong padding id |
+| [B34](B034-ids-one-row-out-of-step.md) | Ids that were one row out of step passed the pairing check |
+| [B35](B035-quality-hold-compared-two-samples.md) | The quality hold passed broken exports, and held a sound one for its sample |
+| [B36](B036-new-user-gets-noise.md) | A new user got 200 arbitrary items, and `publish` was silent |
+| [B37](B037-publish-cancels-rollback.md) | A scheduled publish cancelled an emergency rollback |
+| [B38](B038-old-task-replaces-newer-model.md) | A retried old task replaced a newer model |
+| [B39](B039-accept-cost-skips-other-holds.md) | `--accept-cost` also skipped the holds for quality, refusals and a rolled-back run |
+| [B40](B040-rollback-forgotten.md) | The `rolled-back` hold was forgotten after 17 generations, and missed a new name |
+| [B41](B041-acceptance-outlives-generation.md) | An acceptance carried over to a generation that the command of 0.2.0 staged |
+| [B42](B042-octal-generation.md) | `rollback --to 0000000010` served generation 8 |
+| [B43](B043-integer-mean.md) | The mean of integers wrapped around in a tower |
+| [B44](B044-python-client-cuts-ids.md) | The Python client cut a NumPy array of ids in silence |
+| [B45](B045-get-many-retired-answers.md) | `get_many` handed over retired answers |
+| [B46](B046-mean-recall-not-measured.md) | `--mean-recall` was promised where it was not met |
+| [B47](B047-mean-recall-depends-on-batch.md) | Under `--mean-recall` one request got different answers |
+| [B48](B048-mean-recall-missed-in-upgrade.md) | `--mean-recall` was missed half-way through an upgrade |
+| [B49](B049-runaway-neighbour.md) | A runaway request got a sound neighbour refused as invalid |
+| [B50](B050-bound-for-short-pages.md) | The recall bound did not hold for pages under 200 |
+| [B51](B051-old-view-unloads-every-shard.md) | A controller that took over with an old view made every replica drop the serving generation |
+| [B52](B052-old-view-moves-shards-to-departed-replicas.md) | A late takeover moved shards to replicas that had left |
+| [B53](B053-quick-restore-unloads-every-shard.md) | A quick restore of etcd unloaded every shard |
+| [B54](B054-restored-etcd-brings-back-old-addresses.md) | A restored snapshot brought back old addresses, and serving stopped |
+| [B55](B055-roster-forgets-stopped-replicas.md) | The roster forgot a replica as it stopped |
+| [B56](B056-replica-without-etcd-forgotten.md) | A replica that lacked only etcd was forgotten at the next cutover |
+| [B57](B057-quiet-watch.md) | A gateway whose watch went quiet answered in part for up to 40 s |
+| [B58](B058-reset-gives-partial.md) | A reset connection gave a partial answer at once |
+| [B59](B059-silent-copies-one-by-one.md) | With many silent copies, a costly request timed out |
+| [B60](B060-slow-names-cut-off-replicas.md) | With a slow name server, a gateway never reconnected |
+| [B61](B061-one-name-blocks-others.md) | One unanswered name blocked the dials to all others |
+| [B62](B062-slow-names-cut-off-etcd.md) | Slow names cut nodes off from etcd and S3 |
+| [B63](B063-trial-without-answers.md) | The trial passed a generation that answered nothing |
+| [B64](B064-trial-waits-for-ever.md) | One gateway that refused for lack of the store stopped every publish |
+| [B65](B065-leader-keeps-lead-without-store.md) | A leader without the store led on |
+| [B66](B066-timeout-overrun.md) | `--timeout` was overrun by 72 s while the store hung, and the generation stayed staged |
+| [B67](B067-burst-of-takedowns.md) | A burst of takedowns failed, and kept a rollback out |
+| [B68](B068-very-large-takedown.md) | A takedown of 20 million ids stopped the gateways for 9 s |
+| [B69](B069-rollout-never-ends-when-sets-shrink.md) | A rollout never ended if the sets became fewer during it, and a slow reboot moved too much |
+| [B70](B070-hung-disk.md) | A replica with a hung disk showed no problem, and was never replaced |
+| [B71](B071-full-store-never-cleaned.md) | A full store was never cleaned |
+| [B72](B072-damaged-claim.md) | One damaged old claim stopped every `publish`, and `recover` |
+| [B73](B073-hidden-file-among-markers.md) | A hidden file among the markers stopped publishes and restarted gateways |
+| [B74](B074-status-fails-while-etcd-is-full.md) | `status` failed while etcd was full, and one lagging member failed every call |
+| [B75](B075-new-cluster-refuses-users.md) | After the runbook's recovery from a lost store, users with `min_generation` were refused |
+| [B76](B076-etcd-member-with-new-volume.md) | An etcd member that lost its volume never returned, and `status` was silent |
+| [B77](B077-nested-field.md) | One small request got its whole group refused |
+| [B78](B078-json-features-memory.md) | Four legal JSON bodies took a gateway past its memory limit |
+| [B79](B079-tls-resumption.md) | An expired certificate was served through TLS resumption |
+| [B81](B081-ties-stall-the-scan.md) | New users stalled the cluster if every item had the same first coordinate |
+| [B83](B083-small-gateway-ends-stream.md) | A gateway with 512 MiB ended a sound stream under overload |
+| [B86](B086-malformed-date.md) | A certificate with a malformed date counted as valid |
+| [B86](B086-tower-environment.md) | A tower's process inherited the S3 keys |
+| [B88](B088-package-reads-build-paths.md) | The package read files under the paths of the machine that built it |
+| [B89](B089-etcd-peer-port.md) | A node's certificate opened etcd's peer port in a local cluster |
+| [B90](B090-half-written-authorities.md) | A half-written file of authorities was taken into use |
+| [B91](B091-old-etcd.md) | The manifests and the package shipped etcd 3.4 |
+| [B92](B092-retired-tower-heap.md) | A retired tower's heap stayed counted, so no third generation loaded |
+| [B93](B093-lost-tower.md) | A gateway that could not reload its tower stayed ready |
+| [B94](B094-stopped-tower-process.md) | A stopped spare tower process blocked every rollout, and SIGTERM |
+| [B95](B095-withdrawn-tower-load.md) | A rollback waited for the whole load of the tower that it withdrew |
+| [B96](B096-removed-package.md) | A gateway loaded no tower once its package was removed |
+| [B97](B097-failed-sendmsg.md) | One failed sendmsg could deadlock a gateway's workers |
+| [B98](B098-no-thread-aborts.md) | A node aborted when it could not start a thread |
+| [B99](B099-no-descriptor-aborts.md) | A replica that was out of descriptors aborted at the next rollout |
+| [B100](B100-killed-host-memory.md) | A killed tower host left an uncounted copy of the weights |
+| [B101](B101-runs-outside-limit.md) | A tower's runs lay outside the memory limit |
+| [B102](B102-load-scratch.md) | A load that passed the memory check went past the limit |
+| [B103](B103-past-overload.md) | An overload that was over blocked later rollouts |
+| [B104](B104-requests-pass-limit.md) | A silent shard under load took a gateway past its limit |
+| [B105](B105-live-shards-as-cache.md) | From the third generation on, the kernel counted live shards as cache |
+| [B107](B107-python-client-after-fork.md) | The Python client hung after a fork |
+| [B108](B108-python-client-dead-connection.md) | The Python client kept a dead connection |
+| [B109](B109-cpp-client-aborts.md) | The C++ client aborted the program that used it |
+| [B110](B110-retries-on-dead-addresses.md) | Both clients spent their retries on dead addresses |
+| [B111](B111-cpp-client-broken-utf8.md) | One user's broken UTF-8 failed other users' requests |
+| [B112](B112-id-table-held-as-unwritten.md) | The PyTorch example was held on MovieTweetings |
+| [B113](B113-fixed-length-view-feature.md) | A tower of fixed history length could not take a feature for each view |
+| [B114](B114-float16-table.md) | A float16 tower converted its whole table for every request |
+| [B115](B115-sparse-retraining-refused.md) | Sound sparse retraining was refused as a late item job |
+| [B116](B116-infinite-bounds-refused.md) | Infinite bounds were refused as a diverged model |
+| [B117](B117-mended-tower-refused.md) | The repair of a half-written tower was refused under both names |
+| [B118](B118-loop-arena.md) | A tower with a Loop was refused for memory that it did not use |
+| [B119](B119-get-many-message-size.md) | `get_many` built messages over 4 MiB |
+| [B120](B120-python-client-early-certificate.md) | The Python client took a certificate that was not yet valid |
+| [B121](B121-async-client-cancelled.md) | `AsyncClient` raised `CancelledError` in tasks that nobody had cancelled |
+| [B122](B122-numpy-booleans.md) | NumPy booleans were refused |
+| [B123](B123-export-beside-tower-data.md) | `write_export` failed beside a `tower.data` |
+| [B124](B124-s3-retries.md) | S3 errors of unknown names were tried once, and SlowDown used up the retries of others |
+| [B125](B125-slow-uploads.md) | A slow completion, or a slow link, failed an upload |
+| [B126](B126-overwriting-store-stops-no-controller.md) | A store that overwrites stopped no controller |
+| [B127](B127-protocol-details.md) | Three details of the protocols were not as documented |
+| [B128](B128-upgrade-takes-last-gateway.md) | `upgrade next` listed the last working gateway |
+| [B129](B129-upgrade-lists-every-replica.md) | From 0.1.0, `upgrade next` listed every replica at once |
+| [B130](B130-upgrade-ends-half-done.md) | `upgrade next` listed nothing while old replicas remained |
+| [B131](B131-takedown-fails-after-going-back.md) | After going back to the controllers of 0.3.0, every takedown failed |
+| [B132](B132-controller-without-etcd-shows-the-past.md) | A controller without etcd stayed ready and showed the past |
+| [B133](B133-generation-age-drops.md) | The serving generation's age dropped to 0, which ended its alert |
+| [B134](B134-fenced-alert-misses-new-gateway.md) | `GenpinGatewayFenced` was silent for a gateway that had just started |
+| [B135](B135-interrupted-up.md) | An interrupted `cluster up` left processes that `down` missed |
+| [B136](B136-up-with-small-replica.md) | `cluster up` failed for a replica that is too small for shards |
+| [B137](B137-refused-up.md) | A refused `cluster up` spoiled its directory |
+| [B138](B138-unit-cannot-write-store.md) | The systemd unit could not write a directory store |
+| [B201](B201-batched-long-history.md) | With `--batch-users`, a long history's vector depended on its neighbour's length |
+| [B202](B202-parquet-parts-out-of-order.md) | Parquet parts of ids and of vectors were paired out of order |
+| [B203](B203-ids-override-parquet-ids.md) | `--ids` overrode a Parquet file's own ids in silence |
+| [B204](B204-unfinished-partition.md) | An unfinished Spark partition passed on yesterday's `_SUCCESS` |
+| [B205](B205-feature-taken-for-length.md) | A feature that the sample lacked was fed the history's length |
+| [B206](B206-feature-named-weights.md) | A feature named `weights` was ignored |
+| [B207](B207-int8-not-loaded.md) | Ordinary int8 towers did not load |
+| [B208](B208-int8-table.md) | An int8 tower dequantised its whole table for every request |
+| [B209](B209-export-records-rounded-hash.md) | `write_export` recorded wrong vectors for a tower that hashes ids |
+| [B210](B210-type-inference-crash.md) | Our type inference crashed on sound towers |
+| [B211](B211-float16-einsum.md) | The mend around Einsum rounded a float16 tower |
+| [B212](B212-get-many-raises.md) | `get_many` raised for one request that could not be encoded |
+| [B213](B213-index-on-mount-point.md) | `index build --out` on a mount point failed after all the work |
+| [B214](B214-query-misreads-flags.md) | `query` read a null feature as 0, and `--count 010` as 8 |
+| [B215](B215-copy-uses-the-originals-replicas.md) | A cluster started from a copy of a store used the original's replicas |
+| [B216](B216-copy-that-is-ahead.md) | `recover`, or one gateway, with a copy of the store that was ahead stopped the cluster |
+| [B217](B217-hold-credits-wrong-model.md) | A long hold credited the wrong model as proven |
+| [B218](B218-total-outage-pages-nobody.md) | A total outage paged nobody |
+| [B219](B219-list-after-restore.md) | After a restore of etcd, `takedown list` left out acknowledged takedowns |
+| [B220](B220-grouped-digits.md) | `takedown add 1,034` took down 1 and 34 |
+| [B221](B221-controller-certificate-not-in-status.md) | `status` was silent about a controller's certificate |
+| [B222](B222-takedowns-cut-trial.md) | Under takedowns the trial skipped all gateways but the first |
+| [B223](B223-accept-skips-trial.md) | Accepting one hold set aside the rest of the trial |
+| [B224](B224-stalled-takedown-applies-twice.md) | A stalled takedown command applied its change twice |
+| [B225](B225-inverted-mask-at-batch-one.md) | An inverted mask went live if the tower's batch was fixed at 1 |
+| [B226](B226-input-with-default.md) | A tower's input that has a default was never fed |
+| [B227](B227-old-opset-function.md) | The mends broke local functions of opset 13 and 14 |
+| [B228](B228-rollback-leaves-out-loading-gateway.md) | A rollback committed without a gateway that was still loading |
+| [B230](B230-old-gateway-mixes-users.md) | Half-way through an upgrade, a gateway of 0.3.0 mixed users |
+| [B231](B231-old-index-skips-zero-hold.md) | An index that 0.3.0 built skipped the hold for zeros |
+| [B232](B232-drain-leaves-no-room.md) | `drain` left no memory for a rollback |
+| [B233](B233-authority-warning-ends-early.md) | A change of authority ended the old root's warning |
+| [B234](B234-json-silent-on-absent-export.md) | `publish --json` printed nothing if the export was absent |
+| [B235](B235-damaged-file-alert-misses-repeat.md) | `GenpinDamagedFile` missed damage that was found at two starts in a row |
+| [B251](B251-restart-replays-every-takedown.md) | A gateway that started replayed up to ten minutes of takedowns, one by one |
+| [B270](B270-replica-waiting-for-its-name-is-unknown.md) | A replica that waited for its old name was ready, and unknown to the gateways |
+| [B271](B271-stuck-alert-after-recover.md) | `GenpinRolloutStuck` could fire just after `recover` |
+| [B272](B272-shard-a-copy-short-for-five-minutes.md) | A lost machine left its shards a copy short for 5 minutes |
+| [B280](B280-address-limit.md) | No tower ran under ulimit -v |
+| [B281](B281-unreadable-file-deleted.md) | A node deleted a sound file that it could not open |
+| [B282](B282-shared-download.md) | Two generations that share a file wrote into one download |
+| [B283](B283-identity-not-rewritten.md) | Identity.json was not written again after a wipe |
+| [B284](B284-predecessor-without-etcd.md) | A gateway without etcd never dropped the previous generation to make room |
+| [B290](B290-get-many-other-users.md) | The fix of B45 gave one user another's answer |
+| [B291](B291-get-many-starves.md) | The fix of B45 refused most of a list while takedowns came |
+| [B292](B292-get-many-during-upgrade.md) | The fix of B45 refused sound answers during an upgrade |
+| [B293](B293-client-sticks-to-silent-gateway.md) | The fix of B110 kept the C++ client on a frozen gateway |
+| [B294](B294-large-feature-turns-negative.md) | The fix of B44 made an integer feature from 2^63 negative |
+| [B295](B295-build-output-committed.md) | A source archive installed the old Python client |
+| [B301](B301-removal-mixes-two-lists.md) | A fix for B85 let an answer mix two takedown lists |
+| [B302](B302-withdrawn-change-goes-into-force.md) | A withdrawn takedown change went into force without its withdrawal |
+| [B303](B303-gateway-on-copy-serves-takedown.md) | A gateway on a copy of the store that was ahead served a takedown |
+| [B304](B304-ordinary-titles-refused.md) | Ordinary titles were refused, and a stray quote with a comma dropped a row |
+| [B305](B305-backup-lacks-takedown-list.md) | A backup by the runbook could lack the takedown list |
+| [B306](B306-slow-store-never-acknowledges.md) | On a slow store no takedown was ever acknowledged |
+| [B307](B307-history-never-mended.md) | On a distant store the history was never mended, and the lead kept changing |
+| [B308](B308-trial-blind-to-memory.md) | The trial passed a tower that the gateway had no memory to run |
+| [B309](B309-held-generation-takes-memory.md) | A generation that did not fit took the serving one's memory |
+| [B310](B310-lost-tower-behind-staged.md) | A lost serving tower was not loaded again behind a staged one |
+| [B311](B311-upgrade-trusts-refusing-gateway.md) | `upgrade next` still listed the last gateway that answered |
+| [B312](B312-member-check-aborts-controller.md) | The check of etcd's members aborted a controller that was short of descriptors |
+| [B313](B313-lead-flaps-on-unwritable-store.md) | With a store that took no writes, the lead changed every 11 s |
+| [B314](B314-own-traffic-holds-sound-model.md) | A better model was held when the sample was the cluster's own traffic |
+| [B315](B315-changed-feature-skips-quality.md) | A dropped or widened feature turned off the holds for hits and overlap |
+| [B316](B316-tower-exported-again.md) | A tower that was exported again was taken for a new one |
+| [B317](B317-item-job-stops-early.md) | With rows by popularity, an item job that died at 40% went live |
+| [B318](B318-held-run-frees-its-vectors.md) | Any doubt about a run freed its vectors for the next tower |
+| [B319](B319-ids-beside-two-id-columns.md) | `--ids` overrode a table's own ids if it also had `creator_id` |
+| [B320](B320-new-videos-hide-faults.md) | Garbage rows and lost hits passed when the catalog had many new videos |
+| [B321](B321-looked-up-infinities-and-part-names.md) | Infinite rows passed through `Max`, and a lost part under other names |
