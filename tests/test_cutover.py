@@ -145,10 +145,10 @@ def test_accept_releases_only_the_generation_and_the_reason_that_were_shown(star
 
     for generation in (2, 3):
         cluster.publish(part, "--no-wait")
-        wait_for(f"genpin accept {generation} --for small")
+        wait_for(f"genpin accept {generation} --for small,quality")
     assert "generation 2 was held too" in cluster.run("accept", "--no-wait", check=False).stderr
     assert "generation 2 is not staged" in cluster.run("accept", 2, "--no-wait", check=False).stderr
-    cluster.run("accept", "--for", "small", 3, "--no-wait")
+    cluster.run("accept", "--for", "small,quality", 3, "--no-wait")
     wait_for("genpin accept 3 --for refusals")
     assert "have changed" in cluster.run("accept", 3, "--no-wait", check=False).stderr
     assert cluster.status()["serving"] == 1

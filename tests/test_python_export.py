@@ -113,3 +113,17 @@ def test_no_vectors_are_recorded_where_the_runtime_alone_would_round_a_hash(trai
     onnx.save(tower, tmp_path / "hashing.onnx")
     write_export(tmp_path / "export", **training | {"tower": tmp_path / "hashing.onnx"})
     assert not (tmp_path / "export/tower.vectors.json").exists()
+
+
+@pytest.mark.xfail(strict=True, reason="the runtime's option for exact 8-bit products rejects the graph")
+def test_an_int8_tower_that_uses_a_weight_twice_is_exported(training, tmp_path):
+    model = onnx.parser.parse_model("""<ir_version: 8, opset_import: ["": 17]>
+        tower (int64[1, 2] item_ids, float[1, 2] weights) => (float[1, 1] user_vector)
+        <int8[2, 1] w = {127, 127}, int8 nought = {0}, uint8 plain = {0}, float unit = {1}> {
+          a = QuantizeLinear(weights, unit, plain)
+          b = MatMulInteger(a, w, plain, nought)  c = MatMulInteger(a, w)
+          d = Add(b, c)  user_vector = Cast<to=1>(d)
+        }""")
+    onnx.save(model, training["tower"])
+    write_export(tmp_path / "export", **training)
+    assert (tmp_path / "export/tower.onnx").exists()

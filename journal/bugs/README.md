@@ -45,7 +45,8 @@ At this rate replicas spend their spare time on shorter passes, so the table can
 | [B252](B252-takedown-stops-gateways-without-the-store.md) | A takedown that exits 0 stops the gateways that cannot read the store (open) |
 | [B260](B260-batches-may-mix-users.md) | With `--batch-users`, a tower may mix users whom the sample lacks (open) |
 | [B261](B261-no-known-answers.md) | A tower that fails on features of 0 and 1 gets no known answers (open) |
-| [B322](B322-restore-holds-newest-model.md) | After a restore, the newest model is held as rolled back (open) |
+| [B323](B323-woken-controller-skips-trial.md) | A controller that wakes from a pause can skip the trial (open) |
+| [B324](B324-export-refuses-int8.md) | `write_export` fails on ordinary int8 towers (open) |
 
 ## Fixed
 

@@ -94,7 +94,7 @@ def _unpadded_vectors(tower: Path, histories: Iterable[Request]) -> Iterator[tup
     import onnxruntime
 
     options = onnxruntime.SessionOptions()
-    options.add_session_config_entry("session.x64quantprecision", "1")  # as genpin does
+    options.add_session_config_entry("session.x64quantprecision", "1")  # or 8-bit products may saturate
     session = onnxruntime.InferenceSession(tower, options, ["CPUExecutionProvider"])
     for request in histories:
         if (length := len(request.item_ids)) >= max(fixed, 1):

@@ -2,6 +2,7 @@
 #include "rollout/simulation/simulation.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -67,6 +68,12 @@ TEST(Simulation, KeepsEveryPromiseAndHeals) {
   EXPECT_GT(std::min({total.withdrawals, total.takedowns, total.restores}), 5000);
   EXPECT_GT(total.holds, 400);
   EXPECT_GT(total.trials, 2500);
+}
+
+// An open fault. A change to the simulation can move it to another seed.
+TEST(Simulation, AControllerThatWakesWithAnOldViewStillSkipsTheTrial) {
+  const Outcome outcome = Simulate(41309, Bug::kNone, nullptr);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome.violation, ""), "fails on live traffic");
 }
 
 TEST(Simulation, CopiesOfTheStoreBreakNoPromise) {
