@@ -2,9 +2,9 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include <latch>
 #include <thread>
 
-#include "absl/synchronization/notification.h"
 #include "rollout/operator/operator.h"
 #include "rollout/record/keys.h"
 #include "rollout/record/takedown_log.h"
@@ -132,20 +132,21 @@ TEST_F(TakedownTest, AWithdrawnChangeIsNotPutInForceWithoutItsWithdrawal) {
 
 TEST_F(TakedownTest, NorIfItIsWithdrawnJustBeforeAnothersWriteOfTheRecord) {
   // The replacement is version 2. The addition is 3, and pauses between its look at the log and its write.
-  absl::Notification paused, withdrawn;
+  std::latch paused(1);
+  std::latch withdrawn(1);
   std::jthread adding;
   const absl::Status stopped = StopAReplacement([&] {
     meanwhile = [&] {
       store->before_read = [&](std::string_view key) {
-        if (key != StoreLayout::NumberedKey(StoreLayout::kTakedowns, 3) || paused.HasBeenNotified()) return;
-        paused.Notify();
-        withdrawn.WaitForNotification();
+        if (key != StoreLayout::NumberedKey(StoreLayout::kTakedowns, 3) || paused.try_wait()) return;
+        paused.count_down();
+        withdrawn.wait();
       };
     };
     adding = std::jthread([&] { EXPECT_TRUE(cluster.ChangeTakedowns({.added = {8}}).ok()); });
-    paused.WaitForNotification();
+    paused.wait();
   });
-  withdrawn.Notify();
+  withdrawn.count_down();
   adding.join();
   EXPECT_THAT(stopped.message(), testing::EndsWith("has been withdrawn"));
   EXPECT_THAT(*cluster.ListTakedowns(), ElementsAre(1, 8));
