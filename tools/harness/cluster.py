@@ -213,7 +213,7 @@ class Cluster:
         """Tests take turns with a few exports, so going back to an earlier one is allowed."""
         index = self.index(export)
         files = ["--tower", export.tower, "--index", index, "--histories", export.histories, *export.flags]
-        if len({publication.export for publication in self.timeline.publications}) > 1:
+        if len(self.timeline.publications) > 1:
             files.append("--allow-older")
         return self._start_rollout(str(export.directory), str(index), "publish", *files, *flags)
 
