@@ -1,3 +1,6 @@
+add_library(test_exit OBJECT ${PROJECT_SOURCE_DIR}/src/testing/exit_early.cc)
+target_link_libraries(test_exit PRIVATE OpenSSL::Crypto)
+
 # genpin_library(NAME DEPENDENCY...) makes the library genpin_NAME from the current directory's
 # sources, and the test program NAME_test from its *_test.cc files. Headers named test_*.h or
 # *_test.h are for tests alone.
@@ -13,7 +16,7 @@ function(genpin_library name)
   set_property(GLOBAL APPEND PROPERTY GENPIN_MODULES ${module}=genpin_${name})
   if(tests)
     add_executable(${name}_test ${tests})
-    target_link_libraries(${name}_test PRIVATE genpin_${name} GTest::gmock GTest::gtest_main)
+    target_link_libraries(${name}_test PRIVATE genpin_${name} test_exit GTest::gmock GTest::gtest_main)
     add_test(NAME ${name} COMMAND ${name}_test)
     set_tests_properties(${name} PROPERTIES FAIL_REGULAR_EXPRESSION "\\[  SKIPPED \\];YOU HAVE [0-9]+ DISABLED")
   endif()
