@@ -7,7 +7,7 @@ import numpy as np
 import onnx
 import pytest
 
-from genpin import Client, Request
+from genpin import Client, Request, _runtime
 from genpin.export import write_export
 from harness.export import Export
 
@@ -115,15 +115,29 @@ def test_no_vectors_are_recorded_where_the_runtime_alone_would_round_a_hash(trai
     assert not (tmp_path / "export/tower.vectors.json").exists()
 
 
-@pytest.mark.xfail(strict=True, reason="the runtime's option for exact 8-bit products rejects the graph")
-def test_an_int8_tower_that_uses_a_weight_twice_is_exported(training, tmp_path):
-    model = onnx.parser.parse_model("""<ir_version: 8, opset_import: ["": 17]>
+INT8_PRODUCTS = {
+    "a weight that is used twice": """a = QuantizeLinear(weights, unit, plain)
+        b = MatMulInteger(a, w, plain, nought)  c = MatMulInteger(a, w)  d = Max(b, c)""",
+    "signed activations": """a = QuantizeLinear(weights, two, nought)
+        b = QLinearMatMul(a, two, nought, w, unit, nought, step, nought)
+        d = DequantizeLinear(b, step, nought)""",
+}
+
+
+@pytest.mark.parametrize("without_vnni", [False, True])
+@pytest.mark.parametrize("form", INT8_PRODUCTS)
+def test_an_int8_tower_is_exported_with_exact_vectors_or_none(
+    training, tmp_path, monkeypatch, form, without_vnni
+):
+    if without_vnni:
+        monkeypatch.setattr(_runtime, "_saturates", lambda: True)
+    model = onnx.parser.parse_model(f"""<ir_version: 8, opset_import: ["": 17]>
         tower (int64[1, 2] item_ids, float[1, 2] weights) => (float[1, 1] user_vector)
-        <int8[2, 1] w = {127, 127}, int8 nought = {0}, uint8 plain = {0}, float unit = {1}> {
-          a = QuantizeLinear(weights, unit, plain)
-          b = MatMulInteger(a, w, plain, nought)  c = MatMulInteger(a, w)
-          d = Add(b, c)  user_vector = Cast<to=1>(d)
-        }""")
+        <int8[2, 1] w = {{127, 127}}, int8 nought = {{0}}, uint8 plain = {{0}}, float unit = {{1}},
+         float two = {{2}}, float step = {{508}}> {{ {INT8_PRODUCTS[form]} user_vector = Cast<to=1>(d) }}""")
     onnx.save(model, training["tower"])
-    write_export(tmp_path / "export", **training)
+    write_export(tmp_path / "export", **training | {"histories": [Request([1, 2], [254, 254])]})
+    path = tmp_path / "export/tower.vectors.json"
+    if path.exists() or not _runtime._saturates():
+        assert json.loads(path.read_text())["answers"][0]["user_vector"] == [2 * 254 * 127]
     assert (tmp_path / "export/tower.onnx").exists()

@@ -1,13 +1,18 @@
-# B324: `write_export` fails on ordinary int8 towers (open)
+# B324: `write_export` failed on ordinary int8 towers
 
 **Found by** the model that fixed [B207](B207-int8-not-loaded.md), as its twin.
 
-**How it showed.** Without `embed`, `write_export` raises the runtime's error for a tower that uses an int8 weight twice.
+**How it showed.** Without `embed`, `write_export` raised the runtime's error for a tower that uses an int8 weight twice, or has `QLinearMatMul`.
 
-**Cause.** It still sets `session.x64quantprecision` to record the tower's vectors.
+**Cause.** It always set `session.x64quantprecision` to record the tower's vectors.
 
-**Fix.** None yet. Just to drop the option would record saturated vectors on a CPU without VNNI, and `publish` could then refuse a sound tower.
+**Fix.** It asks the runtime for one product that saturates without VNNI, and sets the option only if it does. If the runtime then rejects a
+graph that it otherwise loads, no vectors are recorded.
 
-**Test.** `test_an_int8_tower_that_uses_a_weight_twice_is_exported` in `tests/test_python_export.py`, which is expected to fail.
+**Test.** `test_an_int8_tower_is_exported_with_exact_vectors_or_none`, which failed before. Under Valgrind, whose CPU has AVX2 and no VNNI, the
+probe saturated, a weight that is used once gave the exact sum, and one that is used twice gave no vectors.
 
-**Cost.** None yet.
+**Cost.** On such a CPU, those towers have no `tower.vectors.json` unless `embed` is given.
+
+**What failed.** Just to drop the option would record saturated vectors, and `publish` could then refuse a sound tower. B207's mend in Python
+would be a second copy of it.

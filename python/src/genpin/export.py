@@ -19,6 +19,7 @@ from onnx.external_data_helper import set_external_data
 
 from genpin._graphs import does_sums_on_ids, initializers
 from genpin._messages import Request, encode
+from genpin._runtime import exact_session
 
 _KNOWN_VECTORS = 64
 _LEAST_EXTERNAL_BYTES = 1024
@@ -90,12 +91,8 @@ def _unpadded_vectors(tower: Path, histories: Iterable[Request]) -> Iterator[tup
         return
     batch, fixed = (axis.dim_value for axis in types["item_ids"].shape.dim)
 
-    os.environ.setdefault("ORT_DISABLE_TELEMETRY", "1")  # or it reports to its makers
-    import onnxruntime
-
-    options = onnxruntime.SessionOptions()
-    options.add_session_config_entry("session.x64quantprecision", "1")  # or 8-bit products may saturate
-    session = onnxruntime.InferenceSession(tower, options, ["CPUExecutionProvider"])
+    if (session := exact_session(tower)) is None:
+        return
     for request in histories:
         if (length := len(request.item_ids)) >= max(fixed, 1):
             sent = encode(request)
