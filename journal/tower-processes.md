@@ -21,7 +21,7 @@ they share the heap, its locks, and reference counts. The first compared the wro
 | For mixing | |
 |---|---|
 | More samples, in more batch sizes | Rejected. The faults hide behind a value or a size, and no sample closes that. |
-| Prove from the graph that rows stay apart | Not built. It needs a rule for each operator's axes, and exporters' `Reshape` and `Shape` chains would defeat it for the large towers that gain most. |
+| Prove from the graph that rows stay apart | Not built. It needs a rule for each operator's axes, and exporters' `Reshape` and `Shape` chains would defeat it for the large towers that gain most. It was built later, and they did not: [B260](bugs/B260-batches-may-mix-users.md). |
 | **One request a run**, and `publish --batch-users` for those who vouch for their graph | Built. The check that batches agree with lone runs stays, because a graph that fails it was probably exported for training. |
 
 | For crashes | |

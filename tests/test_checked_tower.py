@@ -12,7 +12,7 @@ from test_tower_ports import SLOTS, TABLE, fed_by, plain_sum, refusal, require_v
 from towers import DIM, ITEMS, histories, history_inputs, tower, write_export, write_run
 
 from harness.cluster import local_cluster
-from harness.program import CommandError, wait_until
+from harness.program import wait_until
 
 
 @pytest.fixture(scope="module")
@@ -145,18 +145,6 @@ def test_batches_are_refused_if_padding_pushes_a_long_history_out(idle, tmp_path
     dry_run(idle, export)
 
 
-def test_batches_are_refused_if_any_one_sample_user_shows_that_they_mix(idle, tmp_path):
-    model = tower(
-        """size = Shape<end=1>(item_ids) real = Cast<to=1>(size) n = ReduceSum(weights, one)
-        marked = Equal(n, mark) scale = Where(marked, real, unit) user_vector = Mul(pooled, scale)""",
-        mark=np.float32(-7),
-        unit=np.float32(1),
-    )
-    export = write_run(tmp_path, model, [*histories(5000), {"item_ids": [5], "weights": [-7]}])
-    assert "neighbours" in refusal(idle, export, "--batch-users")
-    dry_run(idle, export)
-
-
 def test_an_inverted_mask_is_seen_at_a_batch_of_1(idle, tmp_path):
     pooling = """row = Mod(item_ids, rows) views = Gather(table, row) column = MatMul(views, query)
         logits = Squeeze(column, two) masked = Where(mask, low, logits) shares = Softmax(masked)
@@ -228,24 +216,13 @@ def test_an_absent_export_is_reported_as_json(idle, tmp_path):
     assert report["outcome"] == "refused" and "tower.onnx" in report["error"]
 
 
-@pytest.mark.xfail(strict=True, reason="only a sample can show that a graph mixes users")
-def test_batches_are_refused_if_they_mix_users_whom_the_sample_lacks(idle, tmp_path):
-    model = tower(
-        """size = Shape<end=1>(item_ids) real = Cast<to=1>(size) n = ReduceSum(weights, one)
-        marked = Equal(n, mark) scale = Where(marked, real, unit) user_vector = Mul(pooled, scale)""",
-        mark=np.float32(-7),
-        unit=np.float32(1),
-    )
-    with pytest.raises(CommandError, match="neighbours"):
-        dry_run(idle, write_run(tmp_path, model), "--batch-users")
-
-
-@pytest.mark.xfail(strict=True, reason="known answers are made up with features of 0 and 1")
 def test_a_tower_that_takes_neither_0_nor_1_has_known_answers(start_cluster, tmp_path):
     body = "past = Sub(year, start) scale = Sqrt(past) user_vector = Mul(pooled, scale)"
     model = tower(body, history_inputs() + ", float[batch,1] year", start=np.float32(2000))
     cluster = start_cluster(2, 1)
-    dated = [request | {"features": {"year": {"floats": [2001]}}} for request in histories()]
-    cluster.publish(write_run(tmp_path, model, dated), "--no-wait")
+    dated = [request | {"features": {"year": {"floats": [2017]}}} for request in histories()]
+    cluster.publish(write_run(tmp_path, model, dated))
     (manifest,) = (cluster.directory / "store").glob("*/manifests/*")
-    assert json.loads(manifest.read_text()).get("tower_answers")
+    known = json.loads(manifest.read_text())["tower_answers"]
+    assert known and all(any(answer["user_vector"]) for answer in known)
+    assert "2017" not in json.dumps([answer["request"]["features"] for answer in known])

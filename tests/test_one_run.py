@@ -112,6 +112,24 @@ def test_the_same_model_with_a_new_feature_passes(shared, tmp_path):
     assert result.returncode == 0 and 'those of training run "run-7"' in result.stderr
 
 
+def test_a_repair_of_the_graph_is_a_new_model_and_another_export_of_it_is_not(start_cluster, tmp_path):
+    def outcome(run, body, inputs=None, requests=None):
+        export = write(tmp_path / run, run, None, FIRST, tower(body, inputs, run=run), requests)
+        return publish(cluster, export, "--leave-held", "--accept-cost", "--frozen-item-tower")
+
+    cluster = start_cluster(2, 1)
+    cluster.publish(write(tmp_path / "good", "good", WARM, WARM))
+    assert outcome("bad", "user_vector = Identity(pooled)").returncode == 0
+    cluster.rollback(1)
+    assert "rolled-back" in outcome("renamed", "user_vector = Identity(pooled)").stderr
+    assert "rolled-back" in outcome("again", "other = Neg(pooled) user_vector = Neg(other)").stderr
+    # Its weights are the same, and so are its answers for a feature of 0.
+    requests = [request | {"features": {"boost": {"floats": [0.5]}}} for request in histories()]
+    inputs = f"{history_inputs()}, float[batch,1] boost"
+    mended = outcome("mended", "more = Mul(pooled, boost) user_vector = Add(pooled, more)", inputs, requests)
+    assert mended.returncode == 0, mended.stderr
+
+
 UNWRITTEN = {"end": slice(ITEMS - 100, None), "middle": slice(900, 1000), "one worker": slice(0, None, 12)}
 
 

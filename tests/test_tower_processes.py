@@ -1,6 +1,6 @@
 """A user's vector depends on that user's request alone, whatever other requests do to the tower."""
 
-import copy
+import json
 from functools import partial
 
 import numpy as np
@@ -28,7 +28,7 @@ def test_a_graph_that_mixes_new_users_in_a_batch_never_sees_one(cluster, tmp_pat
     require_right(cluster, requests, ask_together(cluster, requests))
 
 
-def test_batches_are_for_the_operator_to_ask_for(cluster, tmp_path):
+def test_a_tower_that_may_mix_users_gets_no_batches(cluster, tmp_path):
     # It shows the batch's size to users of one view, whom the sample lacks.
     model = tower(
         """size = Shape<end=1>(item_ids) real = Cast<to=1>(size) n = ReduceSum(weights, one)
@@ -36,15 +36,21 @@ def test_batches_are_for_the_operator_to_ask_for(cluster, tmp_path):
         mark=np.float32(-7),
         unit=np.float32(1),
     )
+    done = cluster.start_publish(write_run(tmp_path, model), "--batch-users").result()
     requests = [{"item_ids": [5], "weights": [-7]}] * 64
-    lengths = {}
-    for flags in ([], ["--batch-users"]):
-        (directory := tmp_path / str(len(flags))).mkdir()
-        cluster.publish(write_run(directory, copy.deepcopy(model)), *flags)
-        lengths[bool(flags)] = [np.linalg.norm(one.user_vector) for one in ask_together(cluster, requests)]
-        ordinary = list(histories(64, seed=2))
-        require_right(cluster, ordinary, ask_together(cluster, ordinary))
-    assert np.ptp(lengths[False]) == 0 and max(lengths[True]) > 1.9 * lengths[False][0]
+    require_right(cluster, requests, ask_together(cluster, requests))
+    assert done.returncode == 0 and 'the Cast that gives "real"' in done.stderr
+
+
+@pytest.mark.parametrize("flags", [[], ["--batch-users"]])
+def test_batches_are_for_the_operator_to_ask_for(cluster, tmp_path, flags):
+    export = write_run(tmp_path, tower())
+    cluster.publish(export, *flags)
+    stored = [json.loads(path.read_text()) for path in (cluster.directory / "store").glob("*/manifests/*")]
+    (manifest,) = (one for one in stored if one["training_run"] == export.training_run)
+    assert manifest["tower_ports"].get("batches", False) == bool(flags)
+    requests = [*histories(32, seed=2)] * 2
+    require_right(cluster, requests, ask_together(cluster, requests))
 
 
 def seen(requests, ids):

@@ -131,12 +131,11 @@ void AddPortFlags(CLI::App& command, pb::TowerPorts& ports) {
       "--padding-id", [&ports](int64_t id) { ports.set_padding_id(id); },
       "The id that training padded with; asked for if it matters");
   // Batches read the weights once for many users, which saves most of the CPU of a tower with large dense
-  // layers. It is off because a graph may mix the rows of a batch in ways that no sample shows. Turn it on if
-  // the tower is a large part of a request's cost, and you know that no operator of it reads across the
-  // batch. See journal/tower-processes.md.
+  // layers. It is off because the proof that a graph keeps users apart takes the runtime's operators on
+  // trust. Turn it on if the tower is a large part of a request's cost. See journal/tower-processes.md.
   group.add_flag_callback(
       "--batch-users", [&ports] { ports.set_batches(true); },
-      "Run several users at once; cheaper, and right only if the graph keeps the rows of a batch apart");
+      "Run several users at once, which is cheaper, if the graph is proved to keep them apart");
 }
 
 const Command kPublish(21, [](CLI::App& app) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "absl/strings/str_format.h"
+#include "base/parallel_try.h"
 #include "base/status.h"
 #include "commands/publish/inheritance.h"
 #include "commands/publish/judgement.h"
@@ -14,6 +15,7 @@
 #include "commands/publish/stored_model.h"
 #include "commands/publish/tower_identity.h"
 #include "commands/publish/vector_sketch.h"
+#include "search/tower/session.h"
 
 namespace genpin {
 namespace {
@@ -97,7 +99,7 @@ bool TreatUsersAlike(const HeldOut& a, const HeldOut& b) {
 absl::Status CompareTowers(const StoreLayout& catalog, const Evidence& evidence, EarlierRun& earlier) {
   const pb::Manifest& manifest = earlier.manifest;
   earlier.weights.assign(manifest.tower_weights().begin(), manifest.tower_weights().end());
-  earlier.same_answers = SameAnswers(evidence.tower, manifest);
+  earlier.same_answers = SameAnswers(*evidence.trial.tower, manifest);
   const bool serves = evidence.serving != nullptr && earlier.name == evidence.serving_run;
   if (serves) {
     earlier.weights = evidence.serving->weights;
@@ -116,12 +118,33 @@ absl::Status CompareTowers(const StoreLayout& catalog, const Evidence& evidence,
   return absl::OkStatus();
 }
 
+// Whether the new tower is the earlier one in all that can be seen. The same weights do not make it so: it
+// may have gained a layer or a feature, or be the repair of a faulty export.
+absl::StatusOr<bool> AnswersAsBefore(const StoreLayout& catalog, const Evidence& evidence,
+                                     const EarlierRun& earlier) {
+  if (earlier.manifest.model_digest() == evidence.model_digest) return true;
+  const absl::StatusOr<std::unique_ptr<Tower>> stored = LoadStoredTower(catalog, earlier.manifest);
+  if (IsLost(stored.status())) return earlier.same_answers == 1;
+  RETURN_IF_ERROR(stored.status());
+  const Tower& tower = *evidence.trial.tower;
+  if (tower.session()->inputs().size() != (*stored)->session()->inputs().size()) return false;
+  const std::vector<v1::CandidatesRequest>& sample = evidence.trial.requests;
+  const absl::Status same = ParallelTry(sample.size() + 1, [&](size_t i) {
+    const v1::CandidatesRequest& request = i < sample.size() ? sample[i] : tower.Shorten(sample[0], 0);
+    ASSIGN_OR_RETURN(const std::vector<float> before, (*stored)->EmbedAlone(request));
+    ASSIGN_OR_RETURN(const std::vector<float> after, tower.EmbedAlone(request));
+    return SameUserVector(before, after) ? absl::OkStatus() : absl::InvalidArgumentError("");
+  });
+  if (!absl::IsInvalidArgument(same)) RETURN_IF_ERROR(same);
+  return same.ok();
+}
+
 // Nothing if its index is no longer in the store.
 absl::StatusOr<std::optional<std::vector<RowChange>>> CompareStoredRows(const StoreLayout& catalog,
                                                                         const Evidence& evidence,
                                                                         const EarlierRun& earlier,
                                                                         const Progress& progress) {
-  if (earlier.manifest.index().dim() != evidence.tower.dim()) return std::nullopt;
+  if (earlier.manifest.index().dim() != evidence.trial.tower->dim()) return std::nullopt;
   Excerpter excerpter(evidence.plan, {});
   const absl::Status read = ForEachStoredShard(catalog, earlier.manifest.index(), progress,
                                                [&](const Items& shard) { excerpter.Add(shard); });
@@ -204,12 +227,21 @@ absl::StatusOr<Lineage> CheckOneRun(const PublishOptions& options, const StoreLa
   if (!own_records.empty()) std::erase_if(runs, [](const EarlierRun& it) { return !it.same_tower; });
   RETURN_IF_ERROR(CompareVectors(catalog, evidence, runs, progress));
 
-  const auto whole =
-      std::ranges::find_if(runs, [](const EarlierRun& it) { return it.same_tower && it.has_all_vectors(); });
-  if (whole != runs.end()) {
+  // The holds ask what became of a run that served, and not of a copy of it that was held.
+  std::ranges::stable_partition(runs, &EarlierRun::served);
+  auto whole =
+      runs | std::views::filter([](const EarlierRun& it) { return it.same_tower && it.has_all_vectors(); });
+  for (const EarlierRun& it : whole) {
+    ASSIGN_OR_RETURN(const bool same, AnswersAsBefore(catalog, evidence, it));
+    if (!same) continue;
+    return Lineage{it.name, absl::StrFormat(
+                                "The tower and the item vectors are those of training run \"%s\".", it.name)};
+  }
+  if (!whole.empty()) {
     return Lineage{
-        whole->name,
-        absl::StrFormat("The tower and the item vectors are those of training run \"%s\".", whole->name)};
+        .note = absl::StrFormat(
+            "The item vectors are those of training run \"%s\", and the tower is a variant of that run's.",
+            whole.front().name)};
   }
   if (!own_records.empty()) return Lineage{};
   RETURN_IF_ERROR(CheckHalves(options, evidence, runs));

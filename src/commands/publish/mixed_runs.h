@@ -9,19 +9,20 @@
 #include "absl/status/statusor.h"
 #include "commands/publish/publish.h"
 #include "commands/publish/quality.h"
-#include "search/tower/tower.h"
+#include "commands/publish/tower_trial.h"
 
 namespace genpin {
 
 struct Lineage {
-  std::string same_as;  // the earlier run that had this tower and these vectors
+  std::string same_as;  // the earlier run that had these vectors, and a tower with the same answers
   std::string note;     // what it shares with an earlier run, as a sentence
 };
 
 // What has been read of the new pair, and of the serving one.
 struct Evidence {
-  const Tower& tower;
+  const TowerTrial& trial;
   const pb::RunRecord& run;
+  std::string model_digest;
   std::span<const int64_t> order;  // the ids, as the index's input had them
   const ExcerptPlan& plan;
   const Appraisal& fresh;

@@ -127,12 +127,13 @@ absl::Status CompareWithEarlier(const PublishOptions& options, const StoreLayout
     RETURN_IF_ERROR(Annotate(stored.status(), "cannot compare this export with the serving generation"));
   const Appraisal* serving = stored.ok() ? &*stored : nullptr;
 
-  const Evidence evidence{*trial.tower, pair.run, order, plan, fresh, serving, before.training_run()};
+  pb::Manifest& manifest = pair.manifest;
+  manifest.set_model_digest(ModelDigest(pair.run, fresh.weights, trial.graph_digest));
+  const Evidence evidence{trial, pair.run, manifest.model_digest(), order, plan,
+                          fresh, serving,  before.training_run()};
   ASSIGN_OR_RETURN(const Lineage lineage, CheckOneRun(options, catalog, evidence, progress));
   if (!lineage.note.empty()) pair.notes.push_back(lineage.note);
-  pb::Manifest& manifest = pair.manifest;
   manifest.set_same_as(lineage.same_as);
-  manifest.set_model_digest(ModelDigest(pair.run, fresh.weights));
   *manifest.mutable_judgement() = Judge(fresh, serving, before.judgement(), plan);
   // The operator has said that a weak pair is meant to be so.
   if (!IsWeak(pair.affinity)) *manifest.mutable_quality() = Summarise(fresh, pair.run.sketch());
@@ -168,7 +169,13 @@ absl::StatusOr<CheckedPair> CheckPair(const PublishOptions& options, const Store
   if (!manifest.index().has_zero_rows())
     *manifest.mutable_index()->mutable_zero_rows() = ZeroRowsOf(*index, order);
   RETURN_IF_ERROR(CompareWithEarlier(options, catalog, trial, *index, order, pair, progress));
-  AddKnownAnswers(*trial.tower, pair.run.sketch(), trial.requests, manifest);
+  RETURN_IF_ERROR(
+      Annotate(AddKnownAnswers(*trial.tower, trial.stand_ins, pair.run.sketch(), trial.requests, manifest),
+               absl::StrCat("tower ", options.tower.string())));
+  if (!trial.batches.ok()) {
+    pair.notes.push_back(absl::StrFormat("Each request gets a run of its own in spite of --batch-users: %s.",
+                                         trial.batches.message()));
+  }
   if (GivesNewUsersZeros(*trial.tower, trial.requests[0])) {
     pair.notes.emplace_back(
         "A new user gets the zero vector, so every item scores 0. They all get the same items, those "

@@ -136,10 +136,12 @@ std::string PairDigest(pb::RunRecord run) {
   return Sha256Of(run.SerializeAsString());
 }
 
-std::string ModelDigest(pb::RunRecord run, std::span<const pb::TowerWeights> weights) {
+std::string ModelDigest(pb::RunRecord run, std::span<const pb::TowerWeights> weights,
+                        const std::string& graph_digest) {
   run.clear_training_run();
   run.clear_tower_files();
   run.add_tower_files(WeightsDigest(weights));
+  run.add_tower_files(graph_digest);
   return PairDigest(std::move(run));
 }
 

@@ -20,8 +20,9 @@ absl::StatusOr<std::vector<pb::RunRecord>> ReadRunRecords(const StoreLayout& cat
 // Reads every vector. The manifest's tower files must have their digests.
 pb::RunRecord DescribeRun(const pb::Manifest& manifest, const LocalIndex& index);
 std::string PairDigest(pb::RunRecord run);
-// The same for the same weights and vectors under any name.
-std::string ModelDigest(pb::RunRecord run, std::span<const pb::TowerWeights> weights);
+// The same for the same tower and vectors under any name.
+std::string ModelDigest(pb::RunRecord run, std::span<const pb::TowerWeights> weights,
+                        const std::string& graph_digest);
 
 // Refuses a name that has stood for another vector space. Changes nothing.
 absl::Status CheckRunName(const StoreLayout& catalog, const pb::RunRecord& run,

@@ -1,5 +1,7 @@
 #include "commands/publish/tower_trial.h"
 
+#include <onnx/inliner/inliner.h>
+
 #include <algorithm>
 #include <atomic>
 #include <numeric>
@@ -11,6 +13,8 @@
 #include "base/parallel_try.h"
 #include "base/status.h"
 #include "commands/input/requests.h"
+#include "commands/publish/batch_proof.h"
+#include "commands/publish/graph_digest.h"
 #include "commands/publish/tower_feeding.h"
 #include "commands/publish/tower_identity.h"
 #include "search/tower/complaints.h"
@@ -216,6 +220,15 @@ void CheckBehaviour(const Tower& tower, const Path& graph, const TowerTrial& tri
   }
 }
 
+// Of a tower that its own process has loaded without a crash.
+absl::StatusOr<Graph> ReadInlined(const Path& path, const FileRefs& files) try {
+  ASSIGN_OR_RETURN(Graph graph, Graph::Read(path, &files));
+  if (!graph.model.functions().empty()) onnx::inliner::InlineLocalFunctions(graph.model);
+  return graph;
+} catch (const std::exception&) {
+  return Graph::Read(path, &files);
+}
+
 // Returns the fault that keeps it from looking for further ones.
 absl::Status Try(const PublishOptions& options, pb::Manifest& manifest, TowerTrial& trial,
                  Complaints& complaints) {
@@ -229,12 +242,17 @@ absl::Status Try(const PublishOptions& options, pb::Manifest& manifest, TowerTri
     complaints.Add("it has NaN or infinite weights in: %s; export a checkpoint from before training diverged",
                    absl::StrJoin(session->not_finite(), ", "));
   }
+  ASSIGN_OR_RETURN(std::optional<Graph> graph, ReadInlined(options.tower, session->files()));
   ASSIGN_OR_RETURN(trial.requests, ReadSample(options.histories));
   ASSIGN_OR_RETURN(*manifest.mutable_tower_ports(),
                    FindPorts(*session, options.ports, FeatureNames(trial.requests)));
   CheckWeightsInput(options, *session, manifest.tower_ports(), trial.requests, complaints);
   FindViewFeatures(*session, trial.requests, *manifest.mutable_tower_ports());
-  manifest.mutable_tower_ports()->set_batches(options.ports.batches());
+  trial.graph_digest = GraphDigest(*graph, manifest.tower_ports());
+  trial.stand_ins = StandInsFor(graph->model);
+  if (options.ports.batches()) trial.batches = ProveUsersApart(*graph, manifest.tower_ports());
+  graph.reset();
+  manifest.mutable_tower_ports()->set_batches(options.ports.batches() && trial.batches.ok());
   ASSIGN_OR_RETURN(std::unique_ptr<Tower> tower, Tower::Create(session, manifest.tower_ports()));
   if (tower->dim() != manifest.index().dim()) {
     complaints.Add(

@@ -1,9 +1,11 @@
 // Loads an export's tower and runs it on sample requests, to see that gateways can serve it.
 #pragma once
 
+#include <string>
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "commands/publish/known_answers.h"
 #include "commands/publish/publish.h"
 #include "commands/publish/quality.h"
 #include "search/tower/tower.h"
@@ -15,6 +17,9 @@ struct TowerTrial {
   std::vector<v1::CandidatesRequest> requests;
   std::vector<float> vectors;  // [requests, dim]
   HeldOut held_out;
+  std::string graph_digest;
+  StandIns stand_ins;
+  absl::Status batches;  // why it gets none, if they were asked for
 };
 
 // Refuses, with all its faults at once, a tower that does not suit the manifest's index, that fails on

@@ -19,8 +19,6 @@ namespace {
 constexpr double kLongestRun = 1;
 constexpr double kPatience = 0.2;
 constexpr double kLeastPatience = 0.025;
-// Publishing checks that this much padding does not change a request's vector.
-constexpr size_t kMostPadding = 128;
 // Beyond this, a batch's tensors outgrow the core's cache.
 constexpr size_t kMostBatchSlots = 2048;
 
@@ -143,7 +141,7 @@ v1::CandidatesRequest Tower::WithoutNewest(const v1::CandidatesRequest& request)
 
 bool Tower::CanBatch() const { return !session_->quantises_dynamically() && signature_->fixed_batch() != 1; }
 
-// Requests of similar length share a batch, so a long history costs only itself.
+// Only requests of one length share a batch. No check shows that padding never moves a vector.
 size_t Tower::NextBatchSize(Requests requests, Batch sorted) const {
   if (!ports_.batches() || !CanBatch()) return 1;
   const size_t fixed = signature_->fixed_batch();
@@ -152,7 +150,7 @@ size_t Tower::NextBatchSize(Requests requests, Batch sorted) const {
   for (; size < sorted.size() && size != fixed; ++size) {
     const Row& next = sorted[size];
     const bool fits = fixed > 0 || (size + 1) * next.slots <= kMostBatchSlots;
-    if (!fits || next.slots > first.slots + kMostPadding ||
+    if (!fits || next.slots != first.slots ||
         !signature_->CanShareBatch(*requests[first.request], *requests[next.request]))
       break;
   }

@@ -181,6 +181,23 @@ TEST_F(TowerFiles, AnInputWithADefaultIsFedWhereARequestHasIt) {
   }
 }
 
+TEST_F(TowerFiles, OnlyHistoriesOfOneLengthShareABatchAndOnlyIfAsked) {
+  Replace(R"(tower (int64[b, h] item_ids, float[b, h] weights) => (float[b, 2] user_vector)
+      <int64[1] one = {1}> {
+        sizes = Shape(item_ids)  real = Cast<to=1>(sizes)  total = ReduceMax(weights, one)
+        user_vector = Mul(total, real)
+      })");
+  const std::array requests = {Viewing({1}), Viewing({1, 2}), Viewing({3})};
+  const auto shapes = [&] {
+    std::vector<float> vectors(6);
+    Load().value()->Embed({{requests.data(), &requests[1], &requests[2]}}, vectors);
+    return vectors;
+  };
+  EXPECT_THAT(shapes(), ElementsAre(1, 1, 1, 2, 1, 1));
+  (*manifest_.mutable_tower_ports() = StandardPorts()).set_batches(true);
+  EXPECT_THAT(shapes(), ElementsAre(2, 1, 1, 2, 2, 1));
+}
+
 TEST_F(TowerFiles, AFeatureForEachViewIsPaddedAndCutToAFixedLength) {
   Replace(R"(tower (int64[b, 3] item_ids, float[b, 3] weights, float[b, 3] dwell, string[b, 3] topic)
       => (float[b, 6] user_vector) {
