@@ -39,7 +39,7 @@ MovieTweetings, too near any bar: a false refusal stops a team's publishing. Sub
 what is personal, and gave the widest gap: right pairs from 0.786 up, wrong ones up to 0.625.
 
 `publish` requires 0.6 both against random items and in that last form. With under 100 users it skips the second. The
-bar leans towards accepting, since a wrong pair must first get past the run names: up to 5 of the 200 would pass.
+bar leans towards accepting, since a wrong pair must first get past the run names: up to 5 of the 200 would pass, but for the test of [B361](bugs/B361-unrelated-pair-passes.md).
 The tower of a second KuaiRec run against the first run's items scored 0.45 and 0.51, and was refused.
 
 It does not see a warm-started neighbour, whose space has hardly turned, and it refuses a model that ranks by

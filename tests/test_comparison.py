@@ -27,6 +27,7 @@ FIRST = noise(0, ITEMS // TOPIC).repeat(TOPIC, 0) + noise(1)
 DENSE = FIRST + noise(2) / 10
 PLACES = np.arange(ITEMS)[:, None]
 SPARSE = np.where((PLACES >= ITEMS - HOT) & (PLACES % 5 == 0), DENSE, FIRST)
+SORTED = np.where(PLACES >= 10_000, DENSE, FIRST)
 HOURS = noise(3, 24)
 
 
@@ -78,6 +79,7 @@ SOUND = {
     "cold": lambda path: write(path, DENSE @ TURN, DENSE @ TURN, hours=HOURS @ TURN),
     "a harder sample": lambda path: write(path, DENSE, DENSE, list(sample(surprises=0.45))),
     "sparse": lambda path: write(path, SPARSE, SPARSE, RECENT),
+    "sparse, with rows in the order of their use": lambda path: write(path, SORTED, SORTED, RECENT),
     "sparse items, dense tower": lambda path: write(path, DENSE, SPARSE, RECENT),
     "sparse tower, dense items": lambda path: write(path, SPARSE, DENSE, RECENT),
 }
@@ -224,10 +226,78 @@ def test_rows_that_served_unwritten_may_be_mended_under_the_same_tower(start_clu
     assert publish(cluster, write(tmp_path / "mended", FIRST, FIRST), "--dry-run").returncode == 0
 
 
-@pytest.mark.xfail(strict=True, reason="a first generation has nothing to be compared with")
-def test_random_rows_hold_a_first_generation(start_cluster, tmp_path):
+@pytest.fixture(scope="module")
+def idle(tmp_path_factory):
+    with local_cluster(tmp_path_factory.mktemp("cluster"), 2, 1) as cluster:
+        yield cluster
+
+
+def test_random_rows_hold_a_first_generation(idle, tmp_path):
     export = write(tmp_path, FIRST, changed(FIRST, END, noise(8)))
-    assert "It will be held" in publish(start_cluster(2, 1), export, "--dry-run").stderr
+    assert (
+        "held: it has vectors like random ones from about row 38" in publish(idle, export, "--dry-run").stderr
+    )
+
+
+def test_random_rows_are_held_among_new_items(shared, tmp_path):
+    vectors = np.concatenate([DENSE, noise(8, 4000)])
+    # The tower takes the new ids for the first ones.
+    newer = [request | {"item_ids": [item + ITEMS for item in request["item_ids"]]} for request in ALL]
+    requests = ALL + [request for request in newer if request["item_ids"][0] < len(vectors)]
+    assert (
+        "like random ones" in publish(shared, write(tmp_path, DENSE, vectors, requests), "--dry-run").stderr
+    )
+
+
+def test_rows_of_items_that_training_never_saw_hold_nothing(idle, tmp_path):
+    export = write(tmp_path, changed(FIRST, END, noise(7)), changed(FIRST, END, noise(8)))
+    done = publish(idle, export, "--dry-run")
+    assert done.returncode == 0 and "held" not in done.stderr
+
+
+@pytest.mark.xfail(strict=True, reason="they look like the rows of items that training never saw")
+def test_random_rows_that_no_sample_user_has_just_watched_are_held(idle, tmp_path):
+    export = write(tmp_path, FIRST, changed(FIRST, slice(0, 10_000), noise(8)), RECENT)
+    assert "It will be held" in publish(idle, export, "--dry-run").stderr
+
+
+def lucky_pair(directory, dim):
+    """Items spread mostly along six axes, and the tower is the luckiest of 200 that are turned at random."""
+    spread = np.pad(np.float32([1] * 6), (0, DIM - 6), constant_values=0.1)
+    vectors = (noise(0, ITEMS // TOPIC).repeat(TOPIC, 0) + noise(1) / 2) * spread
+    factors = (np.linalg.qr(noise(seed, dim)[:, :dim]) for seed in range(200))
+    turn = max((q * np.sign(r.diagonal()) for q, r in factors), key=lambda turn: turn[:6, :6].trace())
+    unrelated = vectors[:, :dim] @ turn
+    model = tower(output=f"float[batch,{dim}] user_vector", table=unrelated, rows=np.int64(ITEMS))
+    export = towers.write_export(directory, model, ALL)
+    np.save(export.vectors, vectors[:, :dim])
+    np.save(export.ids, np.arange(ITEMS))
+    return export
+
+
+@pytest.mark.parametrize(
+    "dim", [32, pytest.param(16, marks=pytest.mark.xfail(strict=True, reason="too few axes to tell luck"))]
+)
+def test_an_unrelated_pair_that_scores_well_by_luck_is_refused(idle, tmp_path, dim):
+    assert "do not belong together" in publish(idle, lucky_pair(tmp_path, dim), "--dry-run").stderr
+
+
+def test_a_few_zero_rows_do_not_free_the_tower_for_the_next_runs_vectors(start_cluster, tmp_path):
+    cluster = start_cluster(2, 1)
+    first = changed(FIRST, slice(0, 64), 0)
+    cluster.publish(write(tmp_path / "first", FIRST, first))
+    late = write(tmp_path / "late", FIRST, changed(first, slice(64, None, 3), DENSE))
+    assert "--frozen-user-tower" in publish(cluster, late, "--dry-run").stderr
+
+
+def test_a_serving_tower_is_not_judged_without_its_feature(shared, tmp_path):
+    model = tower(run="hourless", table=DENSE, rows=np.int64(ITEMS))
+    requests = [{"item_ids": request["item_ids"]} for request in ALL]
+    export = towers.write_export(tmp_path, model, requests, "hourless")
+    np.save(export.vectors, DENSE)
+    np.save(export.ids, np.arange(ITEMS))
+    done = publish(shared, export, "--dry-run")
+    assert done.returncode == 0 and "with the serving generation" not in done.stderr
 
 
 def test_a_run_that_was_held_for_its_catalog_keeps_its_vectors(start_cluster, tmp_path):
@@ -239,7 +309,14 @@ def test_a_run_that_was_held_for_its_catalog_keeps_its_vectors(start_cluster, tm
     assert 'item vectors of training run "held"' in publish(cluster, late, "--dry-run").stderr
 
 
-@pytest.mark.xfail(strict=True, reason="they look like rows that training left alone")
 def test_old_rows_that_no_sample_user_has_just_watched_are_refused(shared, tmp_path):
     export = write(tmp_path, DENSE, changed(DENSE, slice(0, 10_000), FIRST), RECENT)
+    refused = publish(shared, export, "--dry-run")
+    assert refused.returncode == 1 and "though all others have moved" in refused.stderr
+
+
+@pytest.mark.xfail(strict=True, reason="they look like rows that sparse training left alone")
+def test_old_rows_that_no_sample_user_has_just_watched_are_refused_after_sparse_training(shared, tmp_path):
+    trained = changed(SPARSE, slice(0, None, 10), DENSE)
+    export = write(tmp_path, trained, changed(trained, slice(0, 10_000), FIRST), RECENT)
     assert publish(shared, export, "--dry-run").returncode == 1

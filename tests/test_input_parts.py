@@ -1,5 +1,6 @@
 """`index build` pairs each vector with its own id, and misses no part."""
 
+import json
 import os
 import subprocess
 import time
@@ -60,6 +61,11 @@ def test_row_numbers_beside_the_vectors_contradict_no_ids(tmp_path):
         ("part.{}.parquet", 5),
         ("items-{:012}", 2),
         ("{:06}_0", 2),
+        ("items-20270107-{:012}", 3),
+        ("items_v2_{:05}.parquet", 3),
+        ("4_9b2f6c1e_{:06}_000000.parquet", 3),
+        ("9b2f6c1e77aa4c1d8e550d3c2b1a9f10-{}.parquet", 0),
+        ("part-00000-9b2f6c1e-77aa-4c1d-8e55-0d3c2b1a9f10-c{:03}.snappy.parquet", 3),
         ("items-{:05}-of-00008.parquet", 7),
     ],
 )
@@ -69,6 +75,27 @@ def test_a_part_that_is_lost_without_a_trace_but_its_number(tmp_path, name, lost
     assert "7 parts, but their numbers count 8" in refusal(tmp_path, "--vectors", items)
     (items / "_ALL_PARTS").touch()
     build(tmp_path, "--vectors", items)
+
+
+@pytest.mark.parametrize("name", ["d{}f3b1c0e77aa4c1d8e550d3c2b1a9f1-0.parquet", "items-2027-01-0{}.parquet"])
+def test_digits_in_random_ids_and_dates_count_no_parts(tmp_path, name):
+    files = {name.format(digit): part for digit, part in zip("1245", parts("{}", 4).values())}
+    assert build(tmp_path, "--vectors", tree(tmp_path / "items", files)) == WHOLE
+
+
+@pytest.mark.parametrize(
+    "mark, key, folder", [("_SUCCESS", "filenames", "/job/out/"), ("_committed_7", "added", "")]
+)
+def test_a_last_part_that_its_job_has_listed_is_missed(tmp_path, mark, key, folder):
+    files = parts("part-{}.parquet", 8)
+    items = tree(tmp_path / "items", files)
+    (items / mark).write_text(
+        json.dumps({key: [folder + name for name in files], "removed": ["old.parquet"]})
+    )
+    (items / "_committed_6").write_text(json.dumps({"added": ["old.parquet"]}))
+    assert build(tmp_path, "--vectors", items) == WHOLE
+    (items / "part-7.parquet").unlink()
+    assert "part-7.parquet, which is missing" in refusal(tmp_path, "--vectors", items)
 
 
 @pytest.mark.xfail(strict=True, reason="nothing says how many parts there were")

@@ -51,6 +51,18 @@ def test_half_of_an_earlier_run_is_refused_unless_it_is_frozen(shared, tmp_path,
     assert whole.returncode == 0 and "run-7" not in whole.stderr
 
 
+def test_a_late_tower_is_known_though_it_was_calibrated_again(start_cluster, tmp_path):
+    def quantised(run, step, vectors):
+        body = "q = QuantizeLinear(pooled, step, nought) user_vector = DequantizeLinear(q, step, nought)"
+        model = tower(body, run=run, step=np.float32(step), nought=np.int8(0))
+        return write(tmp_path / run, run, None, vectors, model)
+
+    cluster = start_cluster(2, 1)
+    cluster.publish(quantised("first", 0.1, FIRST))
+    assert "--frozen-user-tower" in publish(cluster, quantised("late", 0.11, WARM), "--dry-run").stderr
+    assert publish(cluster, quantised("whole", 0.11, FIRST), "--dry-run").returncode == 0
+
+
 def moved(every):
     return np.where(np.arange(ITEMS)[:, None] % every == 0, WARM, FIRST)
 

@@ -12,16 +12,28 @@ between those and the rest. A tester's sound steps had at most 0.3%. New items t
 mended rows, so it passes if their viewers gain. Over 3% of users with a cosine under 0.9 hold it if their ranks are clearly
 worse. Zeros are also judged for each tensor, against its like in the serving tower.
 
-**Test**. `test_a_broken_export_is_held`, which failed before, and `Judgement.RowsMayTurnIfTheirViewersGainByIt`.
+Rows with nothing to compare them with are judged alone: in a first generation, among new items, and after training anew. A stretch of the input
+with 30 watched items is held if three things are so. Its rows point anywhere (a mean squared cosine under 1.2 times that of random rows). The
+tower knows the items, as its vector for one of them alone is nearer to that item's viewers than to the stretch's others, by 4.5 standard errors.
+And the rows show under a third of that.
 
-**Cost**. That of B35.
+| Six kinds of PyTorch model on KuaiRec and MovieTweetings, with a sample from training and a later one | Held |
+|---|---|
+| Sound, with rows by id and by use | 0 of 48 |
+| Sound, with 15% of the items newer than training, and watched | 0 of 16 |
+| The last 15% at their initial values | 18 of 24 |
 
-**What failed**. Random rows of the usual length still pass in a first generation, and among items that the serving one lacks.
-After training anew they pass unless they cost a fifth of the hits. There is nothing to compare them with.
+**Test**. `test_a_broken_export_is_held`, `test_random_rows_hold_a_first_generation` and `test_random_rows_are_held_among_new_items`, which failed before, and `Judgement.RowsMayTurnIfTheirViewersGainByIt`.
+
+**Cost**. That of B35, and up to 4,096 short runs of the tower.
+
+**What failed**. Rows that look like an initialiser's prove nothing alone: the unwatched end of a sparsely trained catalog is just that. Nor did
+the tower's knowledge alone separate (sound up to 7.0 standard errors, broken from 1.1). What still passes: random rows that are scattered, that
+few sample users have just watched, or whose items the tower hardly knows.
 
 At first any gain in rank excused turned rows. On MovieTweetings a random vector ranks a rare film higher than its trained one, so 2% of
 filler passed. Viewers must now also score the row higher than the mean user does.
 
 The rule for users first held towers that had gained a feature, which moves short histories most. It now needs two towers of one form.
 
-`test_random_rows_hold_a_first_generation` shows what is left, as an expected failure.
+`test_random_rows_that_no_sample_user_has_just_watched_are_held` shows what is left, as an expected failure.

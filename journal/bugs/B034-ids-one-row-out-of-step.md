@@ -15,5 +15,5 @@ gain too, as a model may rightly favour the next episode.
 
 **Cost**. Nine more measurements on 1,024 users.
 
-**What failed**. An unrelated pair that is stamped alike still passes as a first generation, up to 5 times in 200. Over a serving
+**What failed**. An unrelated pair that is stamped alike still passed as a first generation: see [B361](B361-unrelated-pair-passes.md). Over a serving
 one, its hit rate holds it.

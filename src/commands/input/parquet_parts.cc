@@ -1,6 +1,7 @@
 #include "commands/input/parquet_parts.h"
 
 #include <fcntl.h>
+#include <google/protobuf/struct.pb.h>
 #include <re2/re2.h>
 
 #include <algorithm>
@@ -10,7 +11,9 @@
 #include <set>
 
 #include "absl/strings/match.h"
+#include "absl/strings/numbers.h"
 #include "absl/strings/str_format.h"
+#include "base/json.h"
 #include "base/status.h"
 
 namespace genpin {
@@ -105,28 +108,46 @@ absl::Status CheckAbove(const Path& partition) {
 struct Series {
   std::map<uint64_t, uintmax_t> sizes;  // by number
   uint64_t stated = 0;                  // by names such as part-3-of-8
-  bool from_zero = false;               // Spark's first task always writes a part
+  bool from_zero = false;               // Spark's first task always writes a part, and Arrow counts from 0
 };
+
+// Each number in a name, with what stands before it. Those in dates and in random ids count nothing.
+std::map<std::string, uint64_t> NumbersIn(const std::string& name) {
+  static const LazyRE2 kToken = {
+      R"(20\d\d[-_]\d\d[-_]\d\d(?:T[-:_\d]+)?|)"
+      R"([[:xdigit:]]{8}(?:-[[:xdigit:]]{4}){3}-[[:xdigit:]]{12}|([[:xdigit:]]+))"};
+  static const LazyRE2 kCounter = {R"([[:alpha:]]*(\d{1,18})[[:alpha:]]?)"};
+  std::map<std::string, uint64_t> numbers;
+  std::string_view rest = name;
+  for (std::string_view token, digits; RE2::FindAndConsume(&rest, *kToken, &token);) {
+    uint64_t number = 0;
+    if (RE2::FullMatch(token, *kCounter, &digits) && absl::SimpleAtoi(digits, &number))
+      numbers[name.substr(0, digits.data() - name.data())] = number;
+  }
+  return numbers;
+}
 
 // A task with no rows writes no part. But one among tasks that all wrote about as much has had rows.
 absl::Status CheckNumbers(const std::vector<Path>& parts) {
-  static const LazyRE2 kNumbered = {R"((\D*|.*(?:part|shard)[-_.])(\d{1,18})(?:\D.*)?)"};
   static const LazyRE2 kOfSoMany = {R"((.*?)(\d{1,6})-of-(\d{1,6})(?:\D.*)?)"};
+  static const LazyRE2 kArrowPart = {R"([[:xdigit:]]{32}-\d+\.parquet)"};
   std::map<Path, Series> all;
   for (const Path& part : parts) {
     const std::string name = part.filename();
+    std::map<std::string, uint64_t> numbers;
     std::string start;
-    uint64_t number = 0;
     uint64_t stated = 0;
-    // A partition has parts only from the tasks that had rows for it.
-    if (!RE2::FullMatch(name, *kOfSoMany, &start, &number, &stated) &&
-        (IsPartition(fs::canonical(part.parent_path() / ".")) ||
-         !RE2::FullMatch(name, *kNumbered, &start, &number)))
-      continue;
-    Series& series = all[part.parent_path() / (start + "*")];
-    series.sizes[number] = fs::file_size(part);
-    series.stated = stated;
-    series.from_zero = RE2::FullMatch(name, *kSparkPart);
+    if (uint64_t number = 0; RE2::FullMatch(name, *kOfSoMany, &start, &number, &stated)) {
+      numbers[start] = number;
+    } else if (!IsPartition(fs::canonical(part.parent_path() / "."))) {
+      numbers = NumbersIn(name);  // a partition has parts only from the tasks that had rows for it
+    }
+    for (const auto& [before, number] : numbers) {
+      Series& series = all[part.parent_path() / (before + "*")];
+      series.sizes[number] += fs::file_size(part);
+      series.stated = stated;
+      series.from_zero = RE2::FullMatch(name, *kSparkPart) || RE2::FullMatch(name, *kArrowPart);
+    }
   }
   for (const auto& [pattern, series] : all) {
     const uint64_t found = series.sizes.size();
@@ -147,6 +168,30 @@ absl::Status CheckNumbers(const std::vector<Path>& parts) {
   return absl::OkStatus();
 }
 
+// Hadoop's committers for object stores list the parts in _SUCCESS, and Databricks' in _committed_N. A list
+// of which no part is left is an earlier job's.
+absl::Status CheckListed(const Path& mark, const std::set<std::string>& names) {
+  const bool success = mark.filename() == "_SUCCESS";
+  if ((!success && !mark.filename().string().starts_with("_committed_")) || !fs::is_regular_file(mark))
+    return absl::OkStatus();
+  ASSIGN_OR_RETURN(const std::string text, ReadFile(mark));
+  google::protobuf::Struct json;
+  if (!FromJson(text, json).ok() || fs::exists(mark.parent_path() / "_ALL_PARTS")) return absl::OkStatus();
+  const auto& listed = (*json.mutable_fields())[success ? "filenames" : "added"].list_value().values();
+  const auto is_here = [&](const google::protobuf::Value& path) {
+    return names.contains(Path(path.string_value()).filename());
+  };
+  const auto lost = std::ranges::find_if(listed, [&](const google::protobuf::Value& path) {
+    return path.string_value().ends_with(".parquet") && !is_here(path);
+  });
+  if (lost == listed.end() || std::ranges::none_of(listed, is_here)) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      absl::StrFormat("%s lists the part %s, which is missing; copy the export again, or if it was removed "
+                      "on purpose, create an "
+                      "empty _ALL_PARTS beside that list",
+                      mark.string(), lost->string_value()));
+}
+
 class Listing {
  public:
   // Hidden entries come last, so that a file which also has a plain name counts as data.
@@ -156,6 +201,9 @@ class Listing {
     if (!fs::is_directory(directory)) return std::move(parts_);
     RETURN_IF_ERROR(CheckAbove(fs::canonical(directory)));
     RETURN_IF_ERROR(CheckNumbers(parts_));
+    std::set<std::string> names;
+    for (const Path& part : parts_) names.insert(part.filename());
+    for (const Path& path : hidden_) RETURN_IF_ERROR(CheckListed(path, names));
     return std::move(parts_);
   }
 

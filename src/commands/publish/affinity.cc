@@ -7,6 +7,7 @@
 
 #include "absl/container/flat_hash_set.h"
 #include "base/threads.h"
+#include "search/math/matrix.h"
 
 namespace genpin {
 namespace {
@@ -70,6 +71,41 @@ double OverOthers(std::vector<User> users) {
   return MeanWins(users, rivals);
 }
 
+// A wrong pair is like a right one whose users are turned at random. The trace of the covariance between
+// users and their items is then about normal, with a variance of its squared norm over the dimension. The
+// limits rest on journal/bugs/B361-unrelated-pair-passes.md.
+bool MayBeLuck(std::span<const User> users, double over_others) {
+  constexpr double kBeyondLuck = 0.75;
+  constexpr double kStandardErrors = 4;
+  // With fewer, a right pair may not stand out. With more, luck does not reach the bar.
+  constexpr Eigen::Index kFewestDims = 32;
+  constexpr Eigen::Index kMostDims = 256;
+  constexpr double kRidge = 0.01;
+  const Eigen::Index dim = std::ssize(users[0].vector);
+  if (over_others >= kBeyondLuck || dim < kFewestDims || dim > kMostDims) return false;
+  RowMajor<double> vectors(users.size(), dim);
+  RowMajor<double> items = RowMajor<double>::Zero(std::ssize(users), dim);
+  for (Eigen::Index row = 0; const User& user : users) {
+    vectors.row(row) = MatrixView(user.vector.data(), 1, dim).cast<double>();
+    for (const float* item : user.items) items.row(row) += MatrixView(item, 1, dim).cast<double>();
+    items.row(row++) /= static_cast<double>(user.items.size());
+  }
+  const auto centre_and_whitener = [&](RowMajor<double>& rows) {
+    rows.rowwise() -= rows.colwise().mean().eval();
+    RowMajor<double> spread = rows.transpose() * rows;
+    spread.diagonal().array() += kRidge * spread.diagonal().mean();
+    return Power(spread, -0.5);
+  };
+  const RowMajor<double> of_users = centre_and_whitener(vectors);
+  const RowMajor<double> of_items = centre_and_whitener(items);
+  const RowMajor<double> covariance = vectors.transpose() * items;
+  const auto stands_out = [&](const RowMajor<double>& it) {
+    return std::sqrt(dim) * it.trace() >= kStandardErrors * it.norm();
+  };
+  // One long axis, such as an item's bias, would hide all others.
+  return !stands_out(covariance) && !stands_out(of_users * covariance * of_items);
+}
+
 using Vectors = absl::flat_hash_map<int64_t, std::vector<float>>;
 
 struct Viewer {
@@ -124,7 +160,9 @@ Affinity MeasureAffinity(const LocalIndex& index, std::span<const v1::Candidates
 
   Affinity affinity{.users = users.size()};
   if (!users.empty()) affinity.over_random = OverRandom(users, index);
-  if (users.size() >= kFewestUsersToCompare) affinity.over_others = OverOthers(std::move(users));
+  if (users.size() < kFewestUsersToCompare) return affinity;
+  affinity.over_others = OverOthers(users);
+  affinity.by_luck = MayBeLuck(users, *affinity.over_others);
   return affinity;
 }
 

@@ -19,6 +19,8 @@ struct Affinity {
   // pair beats random items whenever its mean user happens to point towards the popular ones; it
   // does not beat these. Absent if there are too few users to tell.
   std::optional<double> over_others;
+  // Whether `over_others` is no more than the luck of a tower whose space is turned at random.
+  bool by_luck = false;
 };
 
 // Users share their topics, so a wrong pair does not average out to 0.5 however many there are.

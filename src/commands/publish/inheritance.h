@@ -20,12 +20,15 @@ struct Inheritance {
   // users' newest views.
   std::optional<double> unchanged;
   std::optional<double> unchanged_watched;
+  // The share that has moved as training moves rows, and was not replaced outright.
+  double trained = 0;
   // Empty, or the sign that a job rewrote only part of the rows. Completes "the earlier vectors ...".
   std::string left_over;
 };
 
-// `order` has the new catalog's ids as its input had them.
+// `order` has the new catalog's ids as its input had them. `dense_tower` says that training has moved every
+// row of the tower's own tables of items.
 Inheritance Inherited(std::span<const RowChange> rows, const ExcerptPlan& plan,
-                      std::span<const int64_t> order);
+                      std::span<const int64_t> order, bool dense_tower);
 
 }  // namespace genpin

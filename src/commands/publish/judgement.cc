@@ -90,7 +90,10 @@ class Comparison {
              double earlier_hit_rate)
       : fresh_(fresh), serving_(serving), plan_(plan) {
     for (const std::vector<float>& user : serving.held_out.users) users_ += !user.empty();
-    if (HitsAmong(kAnswerLength, 1).before > (earlier_hit_rate + kSignOfOwnTraffic) * users_)
+    // Its own traffic explains that it does better than before, and not that another does worse than that.
+    if (const Hits hits = HitsAmong(kAnswerLength, 1);
+        hits.before > (earlier_hit_rate + kSignOfOwnTraffic) * users_ &&
+        hits.after >= kCold.deeper * earlier_hit_rate * users_)
       places_ = kPlacesForOwnTraffic;
     std::vector<double> known;
     for (size_t i = 0; i < fresh.ranks.size(); ++i) {
@@ -304,9 +307,21 @@ std::string BlankTensor(std::span<const pb::TowerWeights> fresh, std::span<const
   return "";
 }
 
+// On its own sample, or more if that is not known. Releases up to 0.4.0 counted hits at other depths.
+double OwnHitRate(const pb::Manifest& manifest) {
+  if (manifest.judgement().hit_rate() > 0) return manifest.judgement().hit_rate();
+  double rate = 1;
+  for (auto depth = static_cast<double>(manifest.index().items());
+       const uint32_t hits : manifest.quality().hits()) {
+    depth /= 2;
+    if (depth >= kAnswerLength) rate = static_cast<double>(hits) / manifest.quality().users();
+  }
+  return rate;
+}
+
 }  // namespace
 
-pb::Judgement Judge(const Appraisal& fresh, const Appraisal* serving, const pb::Judgement& before,
+pb::Judgement Judge(const Appraisal& fresh, const Appraisal* serving, const pb::Manifest& before,
                     const ExcerptPlan& plan) {
   pb::Judgement judgement;
   const auto add = [&](std::string doubt) {
@@ -320,7 +335,7 @@ pb::Judgement Judge(const Appraisal& fresh, const Appraisal* serving, const pb::
     add(BlankTensor(fresh.weights, {}));
     return judgement;
   }
-  const Comparison comparison(fresh, *serving, plan, before.hit_rate());
+  const Comparison comparison(fresh, *serving, plan, OwnHitRate(before));
   judgement.set_compared(comparison.is_fair());
   add(comparison.FewerHits());
   add(comparison.FewItemsFillAnswers());
@@ -333,7 +348,7 @@ pb::Judgement Judge(const Appraisal& fresh, const Appraisal* serving, const pb::
   judgement.set_serving_hit_rate(static_cast<float>(hits.before / std::max(1.0, comparison.users())));
   // Each step is given its error, or chance alone would add up to a decline. What is accepted starts anew.
   const double step = hits.before > 0 ? (hits.after + hits.duel.error()) / hits.before : 1;
-  const double decline = std::max(0.0, 1 - ((1 - before.decline()) * step));
+  const double decline = std::max(0.0, 1 - ((1 - before.judgement().decline()) * step));
   if (!judgement.doubts().empty()) return judgement;
   if (decline > kMostDecline) {
     add(absl::StrFormat("ends a row of generations that have lost %.0f%% of their hits in all",

@@ -7,8 +7,8 @@
 namespace genpin {
 
 // Both were appraised by `plan`. `serving` is null if nothing serves, or if its files are lost, and `before`
-// is its own judgement.
-pb::Judgement Judge(const Appraisal& fresh, const Appraisal* serving, const pb::Judgement& before,
+// is its manifest.
+pb::Judgement Judge(const Appraisal& fresh, const Appraisal* serving, const pb::Manifest& before,
                     const ExcerptPlan& plan);
 
 // Whether a doubt names the tower, as only those do that take it for unwritten.

@@ -28,7 +28,9 @@ Appraisal Hitting(int users, int hits, const std::vector<float>& user = {1, 0}) 
 // The serving generation did as well on its own sample, unless `before` has another rate.
 pb::Judgement Against(const Appraisal& serving, const Appraisal& fresh, pb::Judgement before = {}) {
   if (before.hit_rate() == 0) before.set_hit_rate(1);
-  return Judge(fresh, &serving, before, ExcerptPlan(kItems));
+  pb::Manifest manifest;
+  *manifest.mutable_judgement() = before;
+  return Judge(fresh, &serving, manifest, ExcerptPlan(kItems));
 }
 
 TEST(Judgement, AWarmStartMayLoseFewerHitsThanTrainingAnew) {
@@ -53,6 +55,30 @@ TEST(Judgement, ViewsThatTheServingOneOfferedMaySlipALittle) {
   EXPECT_THAT(Against(Hitting(4000, 4000), slipped, before).doubts(), IsEmpty());
   EXPECT_THAT(Against(Hitting(4000, 4000), Hitting(4000, 3000), before).doubts(),
               ElementsAre(HasSubstr("best 200")));
+}
+
+TEST(Judgement, AnEasierSampleExcusesNoModelThatIsWorseThanTheServingOneEverWas) {
+  Appraisal worse = Hitting(4000, 900);
+  std::ranges::replace(worse.ranks, 900, 300);
+  pb::Judgement before;
+  before.set_hit_rate(0.3);
+  EXPECT_THAT(Against(Hitting(4000, 1400), worse, before).doubts(), ElementsAre(HasSubstr("best 200")));
+}
+
+TEST(Judgement, AnEarlierReleasesManifestTellsOwnTrafficByItsOwnFigures) {
+  const Appraisal serving = Hitting(4000, 3600);
+  Appraisal slipped = Hitting(4000, 2600);
+  std::ranges::replace(slipped.ranks, 900, 300);
+  const auto doubts = [&](const std::vector<uint32_t>& hits) {
+    pb::Manifest before;
+    before.mutable_index()->set_items(kItems);
+    before.mutable_quality()->set_users(100);
+    before.mutable_quality()->mutable_hits()->Add(hits.begin(), hits.end());
+    return Judge(slipped, &serving, before, ExcerptPlan(kItems)).doubts_size();
+  };
+  EXPECT_EQ(doubts({}), 1);
+  EXPECT_EQ(doubts({99, 92, 50}), 1);
+  EXPECT_EQ(doubts({99, 60, 50}), 0);
 }
 
 TEST(Judgement, AServingTowerThatTakesNoRequestIsNoYardstick) {

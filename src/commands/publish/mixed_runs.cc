@@ -113,8 +113,9 @@ absl::Status CompareTowers(const StoreLayout& catalog, const Evidence& evidence,
                                  ? WeightsDigest(earlier.weights) == WeightsDigest(evidence.fresh.weights)
                                  : earlier.same_answers >= 0.5;
   earlier.same_tower =
-      answers_alike && (!IsRetrained(earlier.weights, evidence.fresh.weights) ||
-                        (serves && TreatUsersAlike(evidence.serving->held_out, evidence.fresh.held_out)));
+      IsCalibratedAgain(earlier.weights, evidence.fresh.weights) ||
+      (answers_alike && (!IsRetrained(earlier.weights, evidence.fresh.weights) ||
+                         (serves && TreatUsersAlike(evidence.serving->held_out, evidence.fresh.held_out))));
   return absl::OkStatus();
 }
 
@@ -169,8 +170,10 @@ absl::Status CompareVectors(const StoreLayout& catalog, const Evidence& evidence
     } else if (suspect || earlier.sketch_is_blunt) {
       ASSIGN_OR_RETURN(rows, CompareStoredRows(catalog, evidence, earlier, progress));
     }
-    if (rows || suspect || earlier.same_tower)
-      earlier.vectors = Inherited(rows.value_or(earlier.sketched), evidence.plan, evidence.order);
+    if (!rows && !suspect && !earlier.same_tower) continue;
+    earlier.vectors =
+        Inherited(rows.value_or(earlier.sketched), evidence.plan, evidence.order,
+                  MovedEveryRow(earlier.weights, evidence.fresh.weights, evidence.order.size()));
   }
   std::erase_if(runs, [](const EarlierRun& earlier) { return !earlier.vectors.unchanged; });
   return absl::OkStatus();
@@ -182,10 +185,11 @@ bool WasBroken(const EarlierRun& earlier, const Evidence& evidence) {
                              earlier.manifest.tower_blank_bytes() > 2 * BlankBytesOf(evidence.fresh.weights));
 }
 
-// Whether the run served with rows that seemed unwritten, and most others have stayed.
+// Whether the run served with rows that seemed unwritten, and no others have changed.
 bool MayBeMendedInPart(const EarlierRun& earlier) {
-  return earlier.vectors.unchanged >= 0.5 && (!earlier.manifest.judgement().doubts().empty() ||
-                                              earlier.manifest.index().zero_rows().in_stretches() > 0);
+  return earlier.vectors.unchanged >= 0.5 && earlier.vectors.trained <= 1 - kSameVectors &&
+         (!earlier.manifest.judgement().doubts().empty() ||
+          earlier.manifest.index().zero_rows().in_stretches() > 0);
 }
 
 absl::Status CheckHalves(const PublishOptions& options, const Evidence& evidence,

@@ -12,6 +12,7 @@
 #include "commands/publish/run_names.h"
 #include "commands/publish/stored_model.h"
 #include "commands/publish/tower_trial.h"
+#include "commands/publish/untrained_rows.h"
 #include "rollout/manifest/manifest.h"
 #include "search/build/build.h"
 #include "search/fit/fit.h"
@@ -50,6 +51,13 @@ absl::Status CheckAffinity(const PublishOptions& options, const Affinity& affini
         "tower %s and index %s do not belong together: %s, where chance is 50%% and a pair needs %.0f%%; "
         "export both from one checkpoint, with the ids in the vectors' order, %s",
         options.tower.string(), options.index.string(), Describe(affinity), 100 * kLeastAffinity, kOverride);
+  }
+  if (affinity.by_luck) {
+    return Refuse(
+        "tower %s and index %s do not belong together: %s, which an unrelated tower may reach by luck, and "
+        "their "
+        "axes do not agree; export both from one checkpoint, %s",
+        options.tower.string(), options.index.string(), Describe(affinity), kOverride);
   }
   return absl::OkStatus();
 }
@@ -134,7 +142,11 @@ absl::Status CompareWithEarlier(const PublishOptions& options, const StoreLayout
   ASSIGN_OR_RETURN(const Lineage lineage, CheckOneRun(options, catalog, evidence, progress));
   if (!lineage.note.empty()) pair.notes.push_back(lineage.note);
   manifest.set_same_as(lineage.same_as);
-  *manifest.mutable_judgement() = Judge(fresh, serving, before.judgement(), plan);
+  *manifest.mutable_judgement() = Judge(fresh, serving, before, plan);
+  if (manifest.judgement().doubts().empty() && !options.allow_weak_pair) {
+    std::string doubt = UntrainedStretch(*trial.tower, trial.requests, fresh, serving, order);
+    if (!doubt.empty()) manifest.mutable_judgement()->add_doubts(std::move(doubt));
+  }
   // The operator has said that a weak pair is meant to be so.
   if (!IsWeak(pair.affinity)) *manifest.mutable_quality() = Summarise(fresh, pair.run.sketch());
   return absl::OkStatus();

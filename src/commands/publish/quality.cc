@@ -85,12 +85,12 @@ HeldOut HoldOutNewest(const Tower& tower, std::span<const v1::CandidatesRequest>
     if (request.item_ids_size() < 2 || !liked || chosen.size() == kHeldOut) continue;
     chosen.push_back(&request);
     held_out.views.push_back(*request.item_ids().rbegin());
+    held_out.again.push_back(std::ranges::count(request.item_ids(), held_out.views.back()) > 1);
   }
   held_out.users.resize(chosen.size());
   ParallelFor(chosen.size(), [&](size_t i) {
-    const v1::CandidatesRequest filled = tower.Shorten(*chosen[i], chosen[i]->item_ids_size());
-    if (!tower.Accepts(filled).ok()) return;
-    const absl::StatusOr<std::vector<float>> vector = tower.EmbedAlone(tower.WithoutNewest(filled));
+    if (!tower.Accepts(*chosen[i]).ok()) return;
+    const absl::StatusOr<std::vector<float>> vector = tower.EmbedAlone(tower.WithoutNewest(*chosen[i]));
     if (!vector.ok()) return;
     held_out.users[i].resize(vector->size());
     Normalise(*vector, held_out.users[i].data());

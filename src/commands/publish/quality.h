@@ -17,10 +17,11 @@ inline constexpr double kAnswerLength = 200;
 // Sample users whose newest view is kept from the tower.
 struct HeldOut {
   std::vector<int64_t> views;
+  std::vector<bool> again;                // whether the user had watched that item before
   std::vector<std::vector<float>> users;  // of length 1; empty where the tower fails
 };
 
-// Takes the same users whatever the tower. Features that it needs and that they lack are 0.
+// Takes the same users whatever the tower. It fails on those who lack a feature that it needs.
 HeldOut HoldOutNewest(const Tower& tower, std::span<const v1::CandidatesRequest> sample);
 
 // What one generation makes of the sample.

@@ -51,6 +51,38 @@ bool IsRetrained(Weights before, Weights after) {
   return std::ranges::find_first_of(gone, OnlyIn(after, before), HaveLikeRows) != gone.end();
 }
 
+bool IsCalibratedAgain(Weights before, Weights after) {
+  const auto is_matrix = [](const pb::TowerWeights& it) { return it.shape_size() > 1; };
+  const bool quantised = std::ranges::any_of(after, [&](const pb::TowerWeights& it) {
+    return it.type() == ONNX_TENSOR_ELEMENT_DATA_TYPE_INT8 ||
+           it.type() == ONNX_TENSOR_ELEMENT_DATA_TYPE_UINT8;
+  });
+  // A quantised bias has a scale for each channel.
+  const auto is_scale = [&](const pb::TowerWeights& it) {
+    return quantised ? !is_matrix(it) : it.bytes() <= sizeof(double);
+  };
+  return IsRetrained(before, after) && std::ranges::any_of(after, is_matrix) &&
+         std::ranges::all_of(OnlyIn(before, after), is_scale) &&
+         std::ranges::all_of(OnlyIn(after, before), is_scale);
+}
+
+bool MovedEveryRow(Weights before, Weights after, uint64_t items) {
+  constexpr size_t kSpareRows = 2;
+  bool found = false;
+  for (const pb::TowerWeights& table : after) {
+    if (table.row_sketch().empty() || static_cast<double>(table.shape(0)) < 0.9 * static_cast<double>(items))
+      continue;
+    for (const pb::TowerWeights& earlier : before) {
+      if (earlier.row_sketch().empty() || !HaveLikeRows(table, earlier)) continue;
+      std::vector<uint32_t> kept;
+      std::ranges::set_intersection(table.row_sketch(), earlier.row_sketch(), std::back_inserter(kept));
+      if (kept.size() > kSpareRows) return false;
+      found = true;
+    }
+  }
+  return found;
+}
+
 std::string WeightsDigest(Weights weights) { return Sha256Of(absl::StrJoin(Digests(weights), " ")); }
 
 }  // namespace genpin

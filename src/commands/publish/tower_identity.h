@@ -25,6 +25,13 @@ bool HaveOneForm(std::span<const pb::TowerWeights> a, std::span<const pb::TowerW
 // does not count.
 bool IsRetrained(std::span<const pb::TowerWeights> before, std::span<const pb::TowerWeights> after);
 
+// Whether they differ only as two quantisations of one checkpoint do: in no matrix, but in scales.
+bool IsCalibratedAgain(std::span<const pb::TowerWeights> before, std::span<const pb::TowerWeights> after);
+
+// Whether `after` has tables with a row for about each of so many items, and they have no row of `before`.
+bool MovedEveryRow(std::span<const pb::TowerWeights> before, std::span<const pb::TowerWeights> after,
+                   uint64_t items);
+
 // The same for the same tensors, in any order and under any names.
 std::string WeightsDigest(std::span<const pb::TowerWeights> weights);
 

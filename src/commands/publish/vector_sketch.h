@@ -32,9 +32,10 @@ bool Disagree(const pb::VectorSketch& a, const pb::VectorSketch& b);
 // An item that two catalogs have.
 struct RowChange {
   int64_t id;
-  bool drawn;      // by chance, and not for being watched
-  bool identical;  // its vector, in the two
-  bool same;       // but for rounding
+  bool drawn;             // by chance, and not for being watched
+  bool identical;         // its vector, in the two
+  bool same;              // but for rounding
+  bool replaced = false;  // it was zeros, or has moved further than training moves a row
 };
 
 // The ids that both have sampled, but for those that are zeros in both.

@@ -182,8 +182,8 @@ class Reader {
     if (!HasFiniteWeights(tensor, bytes, bounds_.contains(&tensor)))
       graph_.not_finite.push_back(tensor.name());
     if (!IsTrained(tensor)) return;
-    graph_.trained.push_back(DescribeWeights(tensor, bytes));
-    graph_.trained.back().set_table(!tensor.name().empty() && !computed_with_.contains(tensor.name()));
+    const bool table = !tensor.name().empty() && !computed_with_.contains(tensor.name());
+    graph_.trained.push_back(DescribeWeights(tensor, bytes, table));
   }
 
   absl::Status Place(onnx::TensorProto& tensor, bool in_main_graph) try {

@@ -13,7 +13,8 @@ namespace genpin {
 // Floats, and quantised matrices. Other tensors hold sizes, masks and maps from ids, in which 0 is a value.
 bool IsTrained(const onnx::TensorProto& tensor);
 
-// The tensor's content is `bytes`, unless that is empty. Leaves `table` unset.
-pb::TowerWeights DescribeWeights(const onnx::TensorProto& tensor, std::span<const std::byte> bytes);
+// The tensor's content is `bytes`, unless that is empty.
+pb::TowerWeights DescribeWeights(const onnx::TensorProto& tensor, std::span<const std::byte> bytes,
+                                 bool table);
 
 }  // namespace genpin
