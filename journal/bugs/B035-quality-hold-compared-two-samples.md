@@ -19,7 +19,13 @@ manifest that has no new one, as an older `publish` writes it. Otherwise that co
 **Test**. `test_a_broken_export_is_held`, `test_garbage_rows_hold_a_first_generation` and `test_a_harder_sample_holds_nothing`,
 which failed before, and `Judgement.*`.
 
-**Cost**. Each publish reads one generation from the store, and loads a second tower.
+**Cost**. Each publish reads one generation from the store, and loads a second tower. With all checks of 0.5.0, a dry run of the
+reference workload (2M items, 16 shards) against a serving generation, on three cores of a busy Zen 5, in three alternating runs:
+
+| Release | Seconds | CPU seconds | Peak private memory, with the towers' processes | Peak resident, with the mapped index |
+|---|---|---|---|---|
+| 0.4.0 | 4.4, 5.2, 6.3 | 5.8, 6.2, 7.9 | 357 MiB | 1,330 MiB |
+| 0.5.0 | 12.0, 13.8, 10.4 | 11.3, 11.9, 11.8 | 907 MiB | 1,480 MiB |
 
 **What failed**. Storing the sample, so that a controller could compare, would store requests. Rows were first taken for unwritten
 only if few had cosines from 0.5 to 0.8, but a sound step on MovieTweetings leaves 1.6% there, and 2% of filler passed. The band
@@ -40,3 +46,6 @@ The PyTorch example's model, with no flag. Figures are the share of next views a
 | The same, with a late item job, or one that stopped at 80% | | | refused |
 | Dense, without the last 30% of the rows | 0.515, 0.594 | 0.233, 0.507 | held |
 | Dense, one row out of step | | | refused |
+
+The first two rows were run again with all checks of 0.5.0. On both logs the example and both retrainings went live in turn with no flag, and the
+cluster's hits were PyTorch's for every user.
