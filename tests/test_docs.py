@@ -68,7 +68,6 @@ def test_the_readme_lists_every_page():
     assert [page.name for page in PAGES[1:] if f"(docs/{page.name})" not in PAGES[0].read_text()] == []
 
 
-@pytest.mark.xfail(strict=True, reason="one client can still take a gateway's capacity")
 def test_the_pages_agree_on_whether_a_client_can_crowd_out_others():
     promised = "no client can crowd out the others" in (ROOT / "docs/api.md").read_text()
     assert promised != ("can take a gateway's capacity" in (ROOT / "docs/limits.md").read_text())

@@ -225,6 +225,19 @@ def test_old_answers_for_which_no_gateway_vouches_are_not_handed_over(gateway, c
     assert all(isinstance(each, Refused) for each in connect(server).get_many(long_list(midway)))
 
 
+def test_a_request_that_is_refused_on_renewal_costs_no_other(gateway, connect, pause):
+    server = gateway()
+
+    def midway():
+        pause()
+        server.takedown_version += 1
+        server.refuse = lambda request: StatusCode.INVALID_ARGUMENT if request.item_ids == [0] else None
+
+    first, *others = connect(server).get_many(long_list(midway))
+    assert isinstance(first, Refused)
+    assert [getattr(each, "item_ids", each) for each in others] == [[n] for n in range(1, 600)]
+
+
 def test_answers_that_were_read_before_a_pause_are_asked_for_again(gateway, connect, pause, monkeypatch):
     server, receive = gateway(), _exchange.Exchange.receive_batch
 

@@ -1,6 +1,7 @@
 """A user's vector depends on that user's request alone, whatever other requests do to the tower."""
 
 import json
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import numpy as np
@@ -9,7 +10,7 @@ from grpc import StatusCode
 from test_towers import ask_together, require_right
 from towers import DIM, histories, history_inputs, tower, write_run
 
-from genpin import Refused
+from genpin import Client, Refused, Request
 from harness import program
 from harness.program import wait_until
 
@@ -77,9 +78,7 @@ FATAL = {
 }
 
 
-@pytest.mark.parametrize("name", FATAL)
-def test_a_fatal_request_costs_only_itself(cluster, tmp_path, name):
-    body, fatal = FATAL[name]
+def publish_fatal(cluster, tmp_path, body):
     model = tower(
         body + " bounded = Clip(made, nothing, nothing) none = ReduceSum<keepdims=0>(bounded) "
         "user_vector = Add(pooled, none)",
@@ -90,6 +89,28 @@ def test_a_fatal_request_costs_only_itself(cluster, tmp_path, name):
     )
     model.opset_import.add(domain="com.microsoft", version=1)
     cluster.publish(write_run(tmp_path, model, seen(histories(), [1, 2])))
+
+
+def test_a_client_that_crashes_the_tower_waits_behind_the_others(start_cluster, tmp_path):
+    cluster = start_cluster(1, 1, "--gateways", 1)
+    publish_fatal(cluster, tmp_path, FATAL["a crash"][0])
+    (gateway,) = cluster.nodes("gateway")
+    with Client(gateway.grpc) as client, ThreadPoolExecutor(1) as sender:
+        crashes = None
+
+        def waits():
+            nonlocal crashes
+            if not crashes or crashes.done():
+                crashes = sender.submit(client.get_many, [Request([1], features={"seen": [0]})] * 256)
+            return gateway.metrics()['genpin_admission_waiting{class="costly"}']
+
+        wait_until(waits, "its requests to wait as costly")
+
+
+@pytest.mark.parametrize("name", FATAL)
+def test_a_fatal_request_costs_only_itself(cluster, tmp_path, name):
+    body, fatal = FATAL[name]
+    publish_fatal(cluster, tmp_path, body)
     gateway = cluster.nodes("gateway")[0]
     good = seen(histories(15, seed=2), [1, 2])
     require_right(cluster, good, ask_together(cluster, good))

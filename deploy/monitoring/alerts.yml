@@ -17,9 +17,9 @@ groups:
         annotations:
           summary: No request is being answered
       - alert: GenpinRefusing
-        # Invalid requests are the caller's fault, and do not count.
+        # Invalid and cancelled requests are the caller's doing, and do not count.
         expr: |
-          sum by (code) (rate(genpin_refusals_total{code!~"INVALID_ARGUMENT|NOT_FOUND"}[2m]))
+          sum by (code) (rate(genpin_refusals_total{code!~"INVALID_ARGUMENT|NOT_FOUND|CANCELLED"}[2m]))
             / scalar(sum(rate(genpin_requests_total[2m]))) > 0.01
         for: 2m
         labels: {severity: page}

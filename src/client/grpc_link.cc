@@ -11,6 +11,14 @@ namespace {
 
 constexpr size_t kMessageBytes = size_t{1} << 20;
 constexpr size_t kMessageRequests = 256;  // a gateway serves a larger batch behind other requests
+// HTTP/2 sends all waiting headers before any data, so of many more calls none would arrive whole in time.
+constexpr size_t kMostUnwrittenCalls = 256;
+
+// This bounds a queue when the gateway has stopped reading.
+void DropExpired(std::deque<Attempt>& unsent) {
+  const Instant now = BootClock::now();
+  while (!unsent.empty() && unsent.front().deadline < now) unsent.pop_front();
+}
 
 absl::Status Unreadable() { return absl::UnknownError("the gateway's reply is not a message of the API"); }
 
@@ -22,11 +30,12 @@ absl::Status Unanswered(const absl::Status& call_status) {
 
 class UnaryCall final : public rpc::ClientCall {
  public:
-  UnaryCall(Attempt attempt, const LinkReports& reports) : attempt_(std::move(attempt)), reports_(reports) {}
+  // `on_left` is called once it no longer waits for the transport.
+  UnaryCall(Attempt attempt, const LinkReports& reports, std::function<void()> on_left)
+      : attempt_(std::move(attempt)), reports_(reports), on_left_(std::move(on_left)) {}
 
   bool Pull(std::string& out, bool /*going_away*/) override {
-    // A call without a request is refused at no cost to the gateway.
-    if (BootClock::now() > attempt_.deadline) return true;
+    Leave();
     rpc::AppendPrefix(attempt_.RequestBytes(), out);
     attempt_.AppendRequest(out);
     return true;
@@ -37,13 +46,19 @@ class UnaryCall final : public rpc::ClientCall {
   }
 
   void OnDone(const absl::Status& status) override {
+    Leave();
     if (status.ok() && response_) return reports_.answered(attempt_.tag, *response_);
     if (BootClock::now() <= attempt_.deadline) reports_.failed(attempt_.tag, Unanswered(status));
   }
 
  private:
+  void Leave() {
+    if (on_left_) std::exchange(on_left_, nullptr)();
+  }
+
   const Attempt attempt_;
   const LinkReports& reports_;
+  std::function<void()> on_left_;
   std::optional<v1::CandidatesResponse> response_;
 };
 
@@ -53,14 +68,14 @@ class StreamCall final : public rpc::ClientCall {
   explicit StreamCall(const LinkReports& reports) : reports_(reports) {}
 
   void Add(std::vector<Attempt> attempts) {
-    DropExpired();
+    DropExpired(unsent_);
     std::ranges::move(attempts, std::back_inserter(unsent_));
   }
 
   bool ended() const { return ended_; }
 
   bool Pull(std::string& out, bool going_away) override {
-    DropExpired();
+    DropExpired(unsent_);
     outgoing_.clear();
     for (size_t count = 0; !unsent_.empty() && count < kMessageRequests; ++count, unsent_.pop_front()) {
       const Attempt& attempt = unsent_.front();
@@ -94,12 +109,6 @@ class StreamCall final : public rpc::ClientCall {
   }
 
  private:
-  // This bounds the queue when the gateway has stopped reading.
-  void DropExpired() {
-    const Instant now = BootClock::now();
-    while (!unsent_.empty() && unsent_.front().deadline < now) unsent_.pop_front();
-  }
-
   const LinkReports& reports_;
   std::deque<Attempt> unsent_;
   absl::flat_hash_set<uint64_t> unanswered_;
@@ -122,7 +131,8 @@ class GrpcLink final : public Link {
   void Send(std::vector<Attempt> attempts) override {
     loop_.Post([this, attempts = std::move(attempts)]() mutable {
       if (transport_ == ClientOptions::Transport::kStream) return SendOnStream(std::move(attempts));
-      for (Attempt& attempt : attempts) SendAsCall(std::move(attempt));
+      std::ranges::move(attempts, std::back_inserter(unsent_));
+      BeginCalls();
     });
   }
 
@@ -146,11 +156,18 @@ class GrpcLink final : public Link {
     stream_ = connection_->Begin("/genpin.v1.Candidates/StreamCandidates", 0, stream_call_);
   }
 
-  void SendAsCall(Attempt attempt) {
-    Connect();
-    const uint32_t timeout_ms = attempt.timeout_ms;
-    connection_->Begin("/genpin.v1.Candidates/GetCandidates", timeout_ms,
-                       std::make_shared<UnaryCall>(std::move(attempt), reports_));
+  // The newest first, so that a backlog delays only itself.
+  void BeginCalls() {
+    const auto on_left = [this] {
+      if (unwritten_-- == kMostUnwrittenCalls) loop_.Post([this] { BeginCalls(); });
+    };
+    for (DropExpired(unsent_); !unsent_.empty() && unwritten_ < kMostUnwrittenCalls; unsent_.pop_back()) {
+      Connect();
+      ++unwritten_;
+      const uint32_t timeout_ms = unsent_.back().timeout_ms;
+      connection_->Begin("/genpin.v1.Candidates/GetCandidates", timeout_ms,
+                         std::make_shared<UnaryCall>(std::move(unsent_.back()), reports_, on_left));
+    }
   }
 
   const Endpoint gateway_;
@@ -161,6 +178,8 @@ class GrpcLink final : public Link {
   // Used on the loop's thread only.
   std::shared_ptr<rpc::ClientConnection> connection_;
   std::shared_ptr<StreamCall> stream_call_;
+  std::deque<Attempt> unsent_;  // of unary calls
+  size_t unwritten_ = 0;
   int32_t stream_ = 0;
   size_t dials_ = 0;
 };

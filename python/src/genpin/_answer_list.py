@@ -39,8 +39,9 @@ class AnswerList:
         for _ in range(MAX_RENEWALS):
             if outdated := self._outdated(witness, MARGIN):
                 witness = yield from self._ask(outdated[:1])
-            if witness and (outdated := self._outdated(witness, MARGIN)):
-                witness = yield from self._ask(outdated)
+                # That one's refusal may be for a demand of its own, and says nothing of the others.
+                outdated = self._outdated(witness, MARGIN) if witness else outdated
+                witness = (yield from self._ask(outdated if witness else outdated[1:])) or witness
             if not outdated:
                 return
         self._outdated(witness, MARGIN)

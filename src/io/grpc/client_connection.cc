@@ -55,6 +55,7 @@ void ClientConnection::Dial(const std::string& host, size_t first_address) {
     if (closed()) return;
     if (error) return Fail(error);
     std::ignore = socket().set_option(tcp::no_delay(true), error);
+    net::LimitUnsentBytes(socket().native_handle());
     unanswered_ = true;
     Start();
   };

@@ -68,6 +68,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   net::Socket& socket() { return socket_.socket(); }
   // On a server, when the input that is being handled reached the machine.
   Instant arrived() const { return socket_.arrived(); }
+  Instant backlog_since() const { return socket_.backlog_since(); }
   // The memory that frames take on their way to the socket.
   size_t OutputBytes() const;
   boost::asio::ssl::stream<net::StampedSocket&>* tls() { return tls_ ? &*tls_ : nullptr; }

@@ -41,6 +41,8 @@ class ServerCall {
   Instant deadline() const { return deadline_; }
   // When the message that OnMessage is given reached the machine.
   Instant arrived() const { return arrived_; }
+  // As the connection's StampedSocket said then.
+  Instant backlog_since() const { return backlog_since_; }
   // The call must charge it with whatever it keeps, beyond a kilobyte or so.
   net::Account& account() const { return *account_; }
 
@@ -53,6 +55,7 @@ class ServerCall {
   int32_t stream_ = 0;
   Instant deadline_ = Instant::max();
   Instant arrived_;
+  Instant backlog_since_;
 };
 
 // What a call ends with, or a request gets, when its connection's account has no room.

@@ -166,6 +166,7 @@ absl::Status ServerConnection::DeliverMessages(int32_t id, Stream& stream, bool 
       heard_message_ = true;
       stream.buffers.Set(0);  // What is buffered is young again.
       stream.call->arrived_ = stream.reader.arrived();
+      stream.call->backlog_since_ = backlog_since();
       stream.call->OnMessage(*message);
       continue;
     }

@@ -25,6 +25,7 @@ absl::Status Acceptor::Listen(const std::string& address) try {
   acceptor_.set_option(tcp::acceptor::reuse_address(true));
   acceptor_.bind(endpoint);
   acceptor_.listen();
+  acceptor_.non_blocking(true);
   port_ = acceptor_.local_endpoint().port();
   Accept();
   return absl::OkStatus();
@@ -39,13 +40,19 @@ void Acceptor::AcceptAfter(std::chrono::milliseconds pause) {
 }
 
 void Acceptor::Accept() {
-  if (has_room_ && !has_room_()) return AcceptAfter(std::chrono::milliseconds(1));
+  if (!HasRoom()) return AcceptAfter(std::chrono::milliseconds(1));
   acceptor_.async_accept([this](boost::system::error_code error, tcp::socket socket) {
     if (!acceptor_.is_open()) return;
     // The usual cause is a lack of descriptors, on which accepting again at once would spin.
     if (error) return AcceptAfter(std::chrono::milliseconds(50));
-    std::ignore = socket.set_option(tcp::no_delay(true), error);
-    on_socket_(std::move(socket));
+    // A busy loop has few turns, and at one connection for each, the rest would grow old in the kernel.
+    constexpr int kMostAtOnce = 64;
+    for (int taken = 1; !error; ++taken) {
+      std::ignore = socket.set_option(tcp::no_delay(true), error);
+      on_socket_(std::move(socket));
+      if (taken == kMostAtOnce || !HasRoom()) break;
+      socket = acceptor_.accept(error);
+    }
     Accept();
   });
 }

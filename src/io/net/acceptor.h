@@ -31,6 +31,7 @@ class Acceptor {
 
  private:
   void Accept();
+  bool HasRoom() const { return !has_room_ || has_room_(); }
   void AcceptAfter(std::chrono::milliseconds pause);
 
   const OnSocket on_socket_;

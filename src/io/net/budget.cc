@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "absl/container/flat_hash_map.h"
+
 namespace genpin::net {
 namespace {
 
@@ -48,6 +50,14 @@ Charge& Charge::operator=(Charge&& other) noexcept {
   return *this;
 }
 
+bool Charge::SetIfFree(size_t bytes) {
+  Budget& budget = account_->budget();
+  const absl::MutexLock lock(budget.asking_);
+  if (budget.bytes() + bytes > bytes_ + (budget.allowed() / 2)) return false;
+  Set(bytes);
+  return true;
+}
+
 void Charge::Change(size_t bytes, bool renew) {
   const uint64_t start_ms = renew ? NowMs() : start_ms_;
   account_->Add(bytes - bytes_, (bytes * start_ms) - (bytes_ * start_ms_));
@@ -61,8 +71,9 @@ Budget::Budget(Options options) : options_(std::move(options)) {
   options_.connections = std::min<size_t>(options_.connections, descriptors.rlim_cur / 2);
 }
 
-OpenAccount Budget::Open(Account::Post post) {
-  const auto account = std::make_shared<Account>(shared_from_this(), std::move(post));
+OpenAccount Budget::Open(Account::Post post, uint64_t machine) {
+  const auto account =
+      std::make_shared<Account>(shared_from_this(), std::move(post), Peer{machine, ++last_connection_});
   absl::ReleasableMutexLock lock(mutex_);
   const Accounts idlest = open_.size() < options_.connections ? Accounts() : TakeIdlest();
   open_.insert(account);
@@ -112,7 +123,12 @@ Budget::Accounts Budget::TakeCostliest() {
 Budget::Accounts Budget::TakeIdlest() {
   std::vector<std::pair<Instant, Account*>> used;
   std::vector<std::pair<Instant, Account*>> unused;
+  absl::flat_hash_map<uint64_t, size_t> counts;
+  for (const std::shared_ptr<Account>& account : open_) ++counts[account->peer_.machine];
+  size_t most = 0;
+  for (const auto& [machine, count] : counts) most = std::max(most, count);
   for (const std::shared_ptr<Account>& account : open_) {
+    if (2 * counts[account->peer_.machine] <= most) continue;
     const Instant last = account->last_request_;
     last == Instant() ? unused.emplace_back(account->opened_, account.get())
                       : used.emplace_back(last, account.get());

@@ -4,8 +4,9 @@
 // 1. An account that holds over a quarter of the free memory has no room, and its server refuses it more.
 // 2. When over half of the memory is taken, the connections with the most byte-seconds are closed. A busy
 //    client's bytes are milliseconds old, so it outlasts any number of stalled ones.
-// 3. Beyond the limit on connections, the longest idle are closed: of those that have carried a request or of
-//    those that have not, whichever are more. So neither kind can crowd out the other.
+// 3. Beyond the limit on connections, the longest idle of the machines that have most are closed: of those
+//    that have carried a request or of those that have not, whichever are more. So none can crowd out
+//    another.
 #pragma once
 
 #include <atomic>
@@ -17,6 +18,7 @@
 #include "absl/status/status.h"
 #include "absl/synchronization/mutex.h"
 #include "base/clock.h"
+#include "io/net/peer.h"
 
 namespace genpin::net {
 
@@ -31,11 +33,18 @@ class Account : public std::enable_shared_from_this<Account> {
   // Runs a task on the connection's thread.
   using Post = std::function<void(std::function<void()>)>;
 
-  Account(std::shared_ptr<Budget> budget, Post post) : budget_(std::move(budget)), post_(std::move(post)) {}
+  Account(std::shared_ptr<Budget> budget, Post post, Peer peer)
+      : budget_(std::move(budget)), post_(std::move(post)), peer_(peer) {}
 
   Budget& budget() const { return *budget_; }
   bool HasRoom() const;
-  void NoteRequest(Instant arrived) { last_request_.store(arrived, std::memory_order_relaxed); }
+
+  // Both on the connection's thread.
+  void NoteRequest(Instant arrived) {
+    peer_.first = last_request_.load(std::memory_order_relaxed) == Instant();
+    last_request_.store(arrived, std::memory_order_relaxed);
+  }
+  const Peer& peer() const { return peer_; }
 
   // On the connection's thread: `close` is called there if the connection is evicted while it is open.
   void OnEviction(std::function<void()> close) { close_ = std::move(close); }
@@ -50,6 +59,7 @@ class Account : public std::enable_shared_from_this<Account> {
 
   const std::shared_ptr<Budget> budget_;
   const Post post_;
+  Peer peer_;
   std::function<void()> close_;
   const Instant opened_ = BootClock::now();
   std::atomic<Instant> last_request_;  // zero before the first
@@ -78,6 +88,8 @@ class Charge {
   void Set(size_t bytes) {
     if (bytes != bytes_) Change(bytes, bytes_ == 0);
   }
+  // Unless that would take the budget to where connections are closed.
+  bool SetIfFree(size_t bytes);
   // For memory that has been put to use again.
   void Renew(size_t bytes) { Change(bytes, true); }
   size_t bytes() const { return bytes_; }
@@ -106,7 +118,7 @@ class Budget : public std::enable_shared_from_this<Budget> {
     return std::shared_ptr<Budget>(new Budget(std::move(options)));
   }
 
-  OpenAccount Open(Account::Post post);
+  OpenAccount Open(Account::Post post, uint64_t machine = 0);
   // False while many evicted connections still wait for their threads to close them.
   bool TakesConnections() const { return sockets_ < options_.connections + (options_.connections / 2); }
 
@@ -120,6 +132,7 @@ class Budget : public std::enable_shared_from_this<Budget> {
 
  private:
   friend class Account;
+  friend class Charge;
   friend struct CloseAccount;
   using Accounts = std::vector<std::shared_ptr<Account>>;
 
@@ -134,7 +147,9 @@ class Budget : public std::enable_shared_from_this<Budget> {
   std::atomic<int64_t> bytes_ = 0;
   std::atomic<size_t> growth_ = 0;  // since the accounts were last ranked
   std::atomic<size_t> sockets_ = 0;
+  std::atomic<uint64_t> last_connection_ = 0;
 
+  absl::Mutex asking_ ABSL_ACQUIRED_BEFORE(mutex_);  // so that two do not take the same free bytes
   absl::Mutex mutex_;
   absl::flat_hash_set<std::shared_ptr<Account>> open_ ABSL_GUARDED_BY(mutex_);
   absl::flat_hash_set<std::shared_ptr<Account>> evicted_ ABSL_GUARDED_BY(mutex_);  // and not yet closed

@@ -15,9 +15,9 @@ constexpr size_t kMiB = 1 << 20;
 
 class Budgets : public testing::Test {
  protected:
-  Account& Open() {
+  Account& Open(uint64_t machine = 0) {
     Account& account =
-        *accounts.emplace_back(budget->Open([](const std::function<void()>& task) { task(); }));
+        *accounts.emplace_back(budget->Open([](const std::function<void()>& task) { task(); }, machine));
     account.OnEviction([this, number = accounts.size() - 1] { evicted.push_back(number); });
     return account;
   }
@@ -63,6 +63,12 @@ TEST_F(Budgets, TheLongestIdleOfTheCommonerKindMakesRoom) {
   EXPECT_FALSE(budget->TakesConnections());
   accounts[1].reset();
   EXPECT_TRUE(budget->TakesConnections());
+}
+
+TEST_F(Budgets, AMachinesFloodOfConnectionsClosesItsOwn) {
+  Open(1).NoteRequest(BootClock::now());
+  for (int i = 0; i < 17; ++i) Open(2).NoteRequest(BootClock::now());
+  EXPECT_THAT(evicted, ElementsAre(1, 2));
 }
 
 }  // namespace

@@ -1,6 +1,5 @@
 #include "io/net/listener.h"
 
-#include <netinet/tcp.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
 
@@ -26,8 +25,7 @@ void SetOptions(int listening) {
   const int on = 1;
   setsockopt(listening, SOL_SOCKET, SO_TIMESTAMPNS, &on, sizeof on);
   // Or the kernel would queue megabytes, outside the budget, for each client that does not read.
-  const int unsent_bytes = 128 << 10;
-  setsockopt(listening, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &unsent_bytes, sizeof unsent_bytes);
+  LimitUnsentBytes(listening);
 }
 
 // A process has up to two such ports, and they must leave it descriptors for its real work.
@@ -73,13 +71,14 @@ Listener::~Listener() {
 void Listener::Deal(tcp::socket accepted) {
   const std::shared_ptr<Worker>& worker = workers_[turn_++ % workers_.size()];
   boost::system::error_code error;
-  const tcp protocol = accepted.local_endpoint(error).protocol();
+  const tcp::endpoint remote = accepted.remote_endpoint(error);
   if (error) return;
   // The socket joins its loop only now: a pending accept must not refer to a loop that may die first.
-  Socket socket(worker->loop(), protocol, accepted.release());
-  OpenAccount account = budget_->Open([owner = std::weak_ptr(worker)](std::function<void()> task) {
+  Socket socket(worker->loop(), remote.protocol(), accepted.release());
+  const auto post = [owner = std::weak_ptr(worker)](std::function<void()> task) {
     if (const std::shared_ptr<Worker> running = owner.lock()) asio::post(running->loop(), std::move(task));
-  });
+  };
+  OpenAccount account = budget_->Open(post, std::hash<asio::ip::address>()(remote.address()));
   asio::post(worker->loop(),
              [&worker = *worker, socket = std::move(socket), account = std::move(account)]() mutable {
                worker.Serve(std::move(socket), std::move(account));

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 namespace genpin::net {
 namespace {
@@ -28,11 +29,13 @@ size_t StampedSocket::Receive(boost::asio::mutable_buffer buffer, boost::system:
   const ssize_t count = recvmsg(socket_.native_handle(), &message, MSG_DONTWAIT);
   if (count < 0) error.assign(errno, boost::system::system_category());
   if (count == 0) error = boost::asio::error::eof;
+  if (std::cmp_less(count, buffer.size())) backlog_since_ = Instant::max();
   if (count <= 0) return 0;
   const Duration age = AgeOf(message);
   const Instant now = BootClock::now();
   // The wall clock may have been set meanwhile.
   arrived_ = std::clamp(now - age, arrived_, now);
+  if (std::cmp_equal(count, buffer.size())) backlog_since_ = std::min(backlog_since_, now);
   return count;
 }
 

@@ -22,6 +22,9 @@ class StampedSocket {
 
   // Of the last byte read. The kernel merges small packets, and keeps the later time.
   Instant arrived() const { return arrived_; }
+  // Since when every read has left more to read, if the last one did. Such a backlog may reach into the
+  // sender, where nothing stamps it.
+  Instant backlog_since() const { return backlog_since_; }
 
   Socket& socket() { return socket_; }
   lowest_layer_type& lowest_layer() { return socket_.lowest_layer(); }
@@ -54,6 +57,7 @@ class StampedSocket {
   Socket socket_;
   const bool stamped_;
   Instant arrived_;
+  Instant backlog_since_ = Instant::max();
 };
 // NOLINTEND(readability-identifier-naming)
 

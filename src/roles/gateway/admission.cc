@@ -28,10 +28,15 @@ constexpr double kLeastExcess = 512;
 
 }  // namespace
 
-bool Admission::Admit(size_t work, Duration age) {
+bool Admission::WouldAdmit(bool within_share) const {
+  const double most_held = within_share ? kMostWork + wide_window_ : kMostWork;
+  return static_cast<double>(in_flight_ + held_) < (overloaded_ ? Limit(within_share) : most_held);
+}
+
+bool Admission::Admit(size_t work, Duration age, bool within_share) {
   youngest_ = std::min(youngest_, age);
   if (age < kStepsInPeriod * kStep || overloaded_) period_.came += work;
-  if (static_cast<double>(in_flight_ + held_) >= (overloaded_ ? window_ : kMostWork)) {
+  if (!WouldAdmit(within_share)) {
     period_.refused += work;
     return false;
   }
@@ -58,7 +63,9 @@ void Admission::Step(const Signs& signs) {
   queueing_ = inside_ + (youngest == Duration::max() ? Duration() : youngest);
   steps_without_news_ = news ? 0 : steps_without_news_ + 1;
   Steer(std::max(signs.least, queueing_));
-  window_ = std::min(window_, std::max(kLeastWindow, static_cast<double>(signs.most_in_flight)));
+  const double most = std::max(kLeastWindow, static_cast<double>(signs.most_in_flight));
+  window_ = std::min(window_, most);
+  wide_window_ = std::min(2 * window_, most + kLeastWindow);
   Judge(signs.waiting);
 }
 

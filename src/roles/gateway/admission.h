@@ -27,8 +27,12 @@ class Admission {
   explicit Admission(double idle_window = kIdleWindow) : idle_window_(idle_window) {}
 
   // Whether to take work that reached the machine `age` ago. If so, it is held until it starts or is dropped.
-  bool Admit(size_t work, Duration age);
-  bool HasRoom() const { return static_cast<double>(in_flight_) < window_; }
+  // Work that is within its sender's share may exceed the window, which then shrinks for the others.
+  bool Admit(size_t work, Duration age, bool within_share = false);
+  bool WouldAdmit(bool within_share) const;
+  bool HasRoom(bool within_share = false) const {
+    return static_cast<double>(in_flight_) < Limit(within_share);
+  }
   void Start(size_t work);
   void Drop(size_t work) { held_ -= work; }
   void Finish(size_t work) { in_flight_ -= work; }
@@ -50,11 +54,13 @@ class Admission {
   Duration queueing() const { return queueing_; }
 
  private:
+  double Limit(bool within_share) const { return within_share ? wide_window_ : window_; }
   void Steer(Duration queueing);
   void Judge(bool waiting);
 
   double idle_window_;
   double window_ = idle_window_;
+  double wide_window_ = 2 * window_;
   size_t in_flight_ = 0;
   size_t held_ = 0;
   bool overloaded_ = false;

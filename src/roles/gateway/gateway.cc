@@ -10,6 +10,7 @@
 #include "base/threads.h"
 #include "io/tls/asio.h"
 #include "roles/gateway/api/frontend.h"
+#include "roles/gateway/door.h"
 #include "roles/gateway/generation.h"
 #include "roles/gateway/live_trial.h"
 #include "roles/gateway/request_path.h"
@@ -28,6 +29,12 @@ constexpr Duration kRoomInterval = std::chrono::milliseconds(100);
 
 // Each lane sends frames of its own to every replica, so there are no more than it takes to copy the bytes.
 size_t LaneCount() { return std::min<size_t>((CoreCount() + 7) / 8, 4); }
+
+// Of the calling thread, which is one of a port's.
+Door& ThreadDoor() {
+  thread_local Door door;
+  return door;
+}
 
 // An intake, and the path that its requests take.
 struct Entrance {
@@ -74,6 +81,17 @@ class Pipeline final : public CandidateSource {
     scatter_.Stop();
   }
 
+  absl::Status Screen(const Unparsed& message) override {
+    const Instant now = BootClock::now();
+    const bool admitted = ThreadDoor().Admit(message, now);
+    if (!message.single) return absl::OkStatus();
+    absl::Status why = WhyTooLate(std::min(message.deadline, message.arrived + node_.request_life()), now);
+    if (why.ok() && (!admitted || ordinary_.intake.Refuses(message.sender, now - message.arrived)))
+      why = Overload();
+    if (!why.ok()) metrics_.CountRefusals(why, 1);
+    return why;
+  }
+
   void Submit(std::shared_ptr<Call> call) override {
     trial_.Offer(*call);
     Enter(call, ordinary_, costly_);
@@ -91,26 +109,31 @@ class Pipeline final : public CandidateSource {
 
  private:
   RequestPath LivePath(Priority priority, Intake& intake) {
-    return {node_,   [this] { return node_.PinFloor(); }, intake, priority, scatter_, &audit_, metrics_,
-            workers_};
+    return {
+        node_,   [this] { return node_.PinFloor(); }, intake, priority, scatter_, &audit_, &debts_, metrics_,
+        workers_};
   }
 
   // Mirrored requests share only the way to the replicas, and wait behind live ones there. They take no
   // worker from them, and show in none of their figures.
   RequestPath TrialPath(Intake& intake) {
-    return {node_,          [this] { return trial_.Pinned(); },
-            intake,         Priority::kCostly,
-            scatter_,       nullptr,
-            trial_metrics_, trial_worker_};
+    return {node_,        [this] { return trial_.Pinned(); },
+            intake,       Priority::kCostly,
+            scatter_,     nullptr,
+            nullptr,      trial_metrics_,
+            trial_worker_};
   }
 
   void Enter(const std::shared_ptr<Call>& call, Entrance& ordinary, Entrance& costly) {
     const Duration life = node_.request_life();
-    const bool bulk = call->requests().size() > kLargestOrdinaryCall;
+    const size_t price = debts_.Price(call->sender, call->arrived);
+    const bool all_costly = price > 0 || call->requests().size() > kLargestOrdinaryCall;
     std::array<Intake::Tickets, 2> tickets;
     for (const v1::CandidatesRequest* request : call->requests()) {
       Ticket ticket(call, request, life);
-      tickets[bulk || ticket.costly() ? 1 : 0].push_back(std::move(ticket));
+      ticket.work = std::max(ticket.work, price);
+      ThreadDoor().NoteLife(ticket.deadline - call->arrived);
+      tickets[all_costly || ticket.costly ? 1 : 0].push_back(std::move(ticket));
     }
     ordinary.intake.Add(std::move(tickets[0]));
     costly.intake.Add(std::move(tickets[1]));
@@ -125,6 +148,7 @@ class Pipeline final : public CandidateSource {
   GatewayMetrics trial_metrics_{trial_registry_};
   Scatter scatter_;
   Audit audit_;
+  Debts debts_;
   Entrance ordinary_;
   Entrance costly_;
   Entrance mirrored_;
@@ -164,7 +188,7 @@ class RunningGateway final : public Gateway {
   void ShareRoom(MemoryRoom room) {
     const uint64_t part = room.for_requests / 3;
     // Each worker, and the trial, may have a runner of each of two towers.
-    LimitTowerRuns(part, 2 * (CoreCount() + 1));
+    LimitTowerRuns(part, 2 * (CoreCount() + Workers::kSpareThreads + 1));
     pipeline_->LimitMemory(part);
     // Connections are closed once they hold half of their budget.
     frontend_->LimitClientMemory(std::min(2 * part, room.limit / 4));

@@ -13,6 +13,7 @@ using std::chrono::milliseconds;
 // A smaller group costs more in waking its worker than it saves, and a larger one holds that for too long.
 constexpr size_t kUsualGroup = 6;
 constexpr size_t kLargestGroup = 16;
+constexpr size_t kStepsInShare = 5;
 
 size_t DivideUp(size_t a, size_t b) { return (a + b - 1) / b; }
 
@@ -69,9 +70,15 @@ void Intake::Add(Tickets tickets) {
   Update([&](Actions& actions) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     const Instant now = BootClock::now();
     const Duration age = now - tickets.front().call->arrived;
+    double work = 0;
+    for (const Ticket& ticket : tickets) work += static_cast<double>(ticket.work);
+    double share_left = shares_.Ask(tickets.front().call->sender, work);
+    const bool crowded = !admission_.overloaded() && !admission_.HasRoom();
     for (Ticket& ticket : tickets) {
-      if (now < ticket.deadline && admission_.Admit(ticket.work, age)) {
-        Gather(std::move(ticket));
+      const bool within_share = ticket.within_share = share_left >= 1;
+      share_left -= static_cast<double>(ticket.work);
+      if (now < ticket.deadline && admission_.Admit(ticket.work, age, within_share)) {
+        Gather(std::move(ticket), within_share && (crowded || !waiting_.empty()));
       } else {
         actions.shed.push_back(std::move(ticket));
       }
@@ -79,11 +86,21 @@ void Intake::Add(Tickets tickets) {
   });
 }
 
-void Intake::Gather(Ticket ticket) {
+bool Intake::Refuses(const net::Peer& sender, Duration age) {
+  if (!overloaded_.load(std::memory_order_relaxed)) return false;
+  const absl::MutexLock lock(mutex_);
+  const bool within_share = shares_.Ask(sender, 0) >= 1;
+  if (admission_.WouldAdmit(within_share)) return false;
+  shares_.Ask(sender, 1);
+  return !admission_.Admit(1, age, within_share);
+}
+
+void Intake::Gather(Ticket ticket, bool goes_first) {
   auto group = std::ranges::find_if(open_, [&](const Group& open) {
-    return DeadlinesAgree(open.tickets.front().deadline, ticket.deadline, ticket.call->arrived);
+    return open.goes_first == goes_first &&
+           DeadlinesAgree(open.tickets.front().deadline, ticket.deadline, ticket.call->arrived);
   });
-  if (group == open_.end()) group = open_.emplace(group);
+  if (group == open_.end()) group = open_.insert(group, {.goes_first = goes_first});
   group->Add(std::move(ticket));
 }
 
@@ -98,19 +115,23 @@ void Intake::CutIntoGroups(Group whole) {
   const size_t groups = std::max(std::min(DivideUp(whole.work, kUsualGroup), options_.workers),
                                  DivideUp(whole.work, kLargestGroup));
   const size_t share = DivideUp(whole.work, groups);
+  std::deque<Group>& waiting = whole.goes_first ? waiting_first_ : waiting_;
   for (bool full = true; Ticket& ticket : whole.tickets) {
-    if (full) waiting_.emplace_back().tickets.reserve(share);
-    waiting_.back().Add(std::move(ticket));
-    full = waiting_.back().work >= share;
+    if (full) waiting.emplace_back().tickets.reserve(share);
+    waiting.back().Add(std::move(ticket));
+    full = waiting.back().work >= share;
   }
+}
+
+std::deque<Intake::Group>* Intake::NextToStart() {
+  const bool first = !waiting_first_.empty();
+  std::deque<Group>& waiting = first ? waiting_first_ : waiting_;
+  return !waiting.empty() && (admission_.HasRoom(first) || admission_.overloaded()) ? &waiting : nullptr;
 }
 
 // A request that comes after a lull does not wait.
 void Intake::StartBatch(Actions& actions) {
-  const auto has_room = [this]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
-    return !waiting_.empty() && (admission_.HasRoom() || admission_.overloaded());
-  };
-  if (timer_set_ || (open_.empty() && !has_room())) return;
+  if (timer_set_ || (open_.empty() && NextToStart() == nullptr)) return;
   const Instant now = BootClock::now();
   if (now < next_batch_) {
     timer_set_ = true;
@@ -120,10 +141,13 @@ void Intake::StartBatch(Actions& actions) {
   }
   next_batch_ = now + options_.batch_gap();
   for (Group& whole : std::exchange(open_, {})) CutIntoGroups(std::move(whole));
-  for (; has_room(); waiting_.pop_back()) {
-    admission_.Start(waiting_.back().work);
-    for (Ticket& ticket : waiting_.back().tickets) ticket.started = true;
-    actions.start.push_back(std::move(waiting_.back().tickets));
+  while (std::deque<Group>* waiting = NextToStart()) {
+    Group& group = waiting->back();
+    admission_.Start(group.work);
+    started_ += group.work;
+    for (Ticket& ticket : group.tickets) ticket.started = true;
+    actions.start.push_back(std::move(group.tickets));
+    waiting->pop_back();
   }
 }
 
@@ -140,26 +164,34 @@ void Intake::Observe(Duration queueing) {
 void Intake::Step() {
   Update([&](Actions& actions) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     admission_.Step(
-        {.waiting = !waiting_.empty(),
+        {.waiting = !waiting_.empty() || !waiting_first_.empty(),
          .stalled = options_.stalled(),
          .least = options_.ahead == nullptr ? Duration() : options_.ahead->queueing_.load() * 3 / 2,
          .most_in_flight = most_in_flight_});
     queueing_ = admission_.queueing();
-    const Instant now = BootClock::now();
-    for (Group& group : waiting_) {
-      if (!admission_.overloaded() && now < group.earliest_deadline) continue;
-      for (Ticket& ticket : std::exchange(group.tickets, {})) {
-        const bool stays = !admission_.overloaded() && now < ticket.deadline;
-        if (!stays) {
-          admission_.Drop(ticket.work);
-          group.work -= ticket.work;
-        }
-        (stays ? group.tickets : actions.shed).push_back(std::move(ticket));
-      }
-    }
-    std::erase_if(waiting_, [](const Group& group) { return group.tickets.empty(); });
+    overloaded_ = admission_.overloaded();
+    if (++steps_ % kStepsInShare == 0) shares_.Divide(static_cast<double>(std::exchange(started_, 0)));
+    ShedWaiting(waiting_first_, actions.shed);
+    ShedWaiting(waiting_, actions.shed);
     if (options_.gauges != nullptr) options_.gauges->Show(admission_);
   });
+}
+
+void Intake::ShedWaiting(std::deque<Group>& waiting, Tickets& shed) {
+  const Instant now = BootClock::now();
+  const bool overloaded = admission_.overloaded();
+  for (Group& group : waiting) {
+    if (!overloaded && now < group.earliest_deadline) continue;
+    for (Ticket& ticket : std::exchange(group.tickets, {})) {
+      const bool stays = now < ticket.deadline && (!overloaded || ticket.within_share);
+      if (!stays) {
+        admission_.Drop(ticket.work);
+        group.work -= ticket.work;
+      }
+      (stays ? group.tickets : shed).push_back(std::move(ticket));
+    }
+  }
+  std::erase_if(waiting, [](const Group& group) { return group.tickets.empty(); });
 }
 
 }  // namespace genpin

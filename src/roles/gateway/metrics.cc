@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/metrics.h"
+#include "roles/gateway/api/port_metrics.h"
 
 namespace genpin {
 
@@ -25,16 +26,14 @@ void LoadGauges::Show(const Admission& admission) {
 }
 
 GatewayMetrics::GatewayMetrics(prometheus::Registry& registry)
-    : requests_(CounterFamily(registry, "genpin_requests_total", "Requests, by outcome.")),
-      refusals_(CounterFamily(registry, "genpin_refusals_total", "Refused requests, by gRPC status code.")),
+    : refusals_(CounterFamily(registry, "genpin_refusals_total", "Refused requests, by gRPC status code.")),
       frames_(CounterFamily(registry, "genpin_frames_total", "Search frames sent to replicas, by reason.")),
       replica_latency_(Gauge(registry, "genpin_replica_latency_seconds",
                              "How long a frame may take before it is hedged.")),
       replicas_(
           GaugeFamily(registry, "genpin_avoided_replicas", "Replicas that are behind or silent, by reason.")),
-      complete(requests_.Add({{"outcome", "complete"}})),
-      partial(requests_.Add({{"outcome", "partial"}})),
-      refused(requests_.Add({{"outcome", "refused"}})),
+      partial(RequestCounter(registry, "partial")),
+      refused(RequestCounter(registry, "refused")),
       latency(registry, "genpin_request_seconds", "Time from a request's arrival to its answer."),
       rounds(Counter(registry, "genpin_rounds_total", "Rounds of search, each for a group of requests.")),
       later_rounds(Counter(registry, "genpin_later_round_requests_total",

@@ -35,7 +35,6 @@ class LoadGauges {
 // Thread-safe. The registry must outlive it.
 class GatewayMetrics {
   // First, as the counters below are made from them.
-  prometheus::Family<prometheus::Counter>& requests_;
   prometheus::Family<prometheus::Counter>& refusals_;
   prometheus::Family<prometheus::Counter>& frames_;
   std::array<prometheus::Histogram*, 4> steps_{};
@@ -52,8 +51,7 @@ class GatewayMetrics {
   void NoteReplicas(Duration latency, double late, double silent);
   LoadReport Report();
 
-  prometheus::Counter& complete;
-  prometheus::Counter& partial;
+  const prometheus::Counter& partial;  // the ports count answers, as they send them
   prometheus::Counter& refused;
   LatencyMetric latency;
   prometheus::Counter& rounds;

@@ -21,10 +21,7 @@ Outcomes::~Outcomes() {
   Deliver();
   CountRefusals();
   if (finished_work_ > 0) intake_.Finish(finished_work_);
-  if (complete_ + partial_ == 0) return;
-  metrics_.complete.Increment(static_cast<double>(complete_));
-  metrics_.partial.Increment(static_cast<double>(partial_));
-  metrics_.latency.Add(latencies_);
+  if (answered_) metrics_.latency.Add(latencies_);
 }
 
 void Outcomes::Respond(Ticket& ticket, const Pin& pin, const Answer& answer,
@@ -46,7 +43,7 @@ void Outcomes::Respond(Ticket& ticket, const Pin& pin, const Answer& answer,
   write_by_ = std::min(write_by_, ticket.deadline);
 
   latencies_.Add(now_ - call_->arrived);
-  ++(response.partial() ? partial_ : complete_);
+  answered_ = true;
 }
 
 void Outcomes::Refuse(Ticket& ticket, const absl::Status& why) {

@@ -41,8 +41,7 @@ class Outcomes {
 
   size_t finished_work_ = 0;
   LatencyTally latencies_;
-  size_t complete_ = 0;
-  size_t partial_ = 0;
+  bool answered_ = false;
   absl::Status refusal_;
   size_t refusals_ = 0;  // in a row, with its code
 };

@@ -26,11 +26,6 @@ constexpr Duration kFloorRecheck = milliseconds(2);
 // them, and for the answer's way to the client.
 Instant GiveUpTime(Instant now, Instant deadline) { return now + (deadline - now) * 3 / 5; }
 
-absl::Status WhyTooLate(const Ticket& ticket, Instant now) {
-  if (now < ticket.deadline) return absl::OkStatus();
-  return absl::DeadlineExceededError("the deadline passed before the answer was ready");
-}
-
 // Requests on their way through one generation. It is pinned once, when the flight is made, and the
 // tower, the sample, every frame and the responses all take the generation from that pin. To
 // change generation, the tickets move to a new flight. One worker at a time has it.
@@ -41,7 +36,13 @@ class Flight : public std::enable_shared_from_this<Flight> {
                     Duration waited = {}, std::shared_ptr<const Company> company = nullptr) {
     const Instant now = BootClock::now();
     absl::StatusOr<Pin> pin = path.pin();
-    Refuse(path, tickets, [&](const Ticket& ticket) { return WhyNotServe(ticket, pin, now); });
+    Refuse(path, tickets, [&](const Ticket& ticket) {
+      const absl::Status why = WhyNotServe(ticket, pin, now);
+      // One that has waited so long for the runs before it would not outlast its own. Nobody waits for a
+      // trial's.
+      const bool hopeless = ticket.costly && waited > ticket.deadline - now && path.audit != nullptr;
+      return why.ok() && hopeless ? Overload() : why;
+    });
     if (tickets.empty()) return;
     if (pin->generation->key.id < floor) {
       return RunAfter(
@@ -78,7 +79,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
                                               ", which is below min_generation ", request.min_generation())),
           v1::Refusal::MIN_GENERATION);
     }
-    return WhyTooLate(ticket, now);
+    return WhyTooLate(ticket.deadline, now);
   }
 
   // Refuses and removes the tickets that `why` finds fault with.
@@ -98,7 +99,13 @@ class Flight : public std::enable_shared_from_this<Flight> {
     for (const Ticket& ticket : tickets_) requests.push_back(ticket.request);
     const size_t dim = generation_.tower->dim();
     vectors_.resize(requests.size() * dim);
-    const std::vector<absl::Status> embedded = generation_.tower->Embed(requests, vectors_);
+    std::vector<double> seconds(requests.size());
+    const std::vector<absl::Status> embedded =
+        generation_.tower->Embed(requests, vectors_, seconds, path_.workers.RestFor(path_.priority));
+    for (size_t i = 0; path_.debts != nullptr && i < requests.size(); ++i) {
+      if (tickets_[i].costly) continue;  // It has paid in advance.
+      path_.debts->Charge(tickets_[i].call->sender, seconds[i], generation_.tower->usual_seconds(), began_);
+    }
 
     queries_.reserve(requests.size());
     for (size_t i = 0; i < requests.size(); ++i) {
@@ -123,7 +130,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
       for (size_t i = 0; i < tickets_.size(); ++i) {
         Ticket& ticket = tickets_[i];
         if (ticket.call == nullptr) continue;
-        if (const absl::Status late = WhyTooLate(ticket, now); !late.ok()) {
+        if (const absl::Status late = WhyTooLate(ticket.deadline, now); !late.ok()) {
           search_->Drop(i);
           outcomes.Refuse(ticket, late);
           continue;
@@ -143,7 +150,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
       const RequestPath& path = self->path_;
       const Instant replied = BootClock::now();
       path.metrics.Time(Step::kShards, replied - planned);
-      path.workers.Post(path.priority, [self = std::move(self), result = std::move(result), replied] {
+      path.workers.PostShort(path.priority, [self = std::move(self), result = std::move(result), replied] {
         self->Merge(result, replied);
       });
     };
@@ -191,7 +198,8 @@ class Flight : public std::enable_shared_from_this<Flight> {
   // a response that keeps its deadline is also inside the fence.
   void Verify(size_t query, const Answer& answer, Instant now, Outcomes& outcomes) {
     Ticket& ticket = tickets_[query];
-    if (const absl::Status late = WhyTooLate(ticket, now); !late.ok()) return outcomes.Refuse(ticket, late);
+    if (const absl::Status late = WhyTooLate(ticket.deadline, now); !late.ok())
+      return outcomes.Refuse(ticket, late);
     if (answer.missing_shards.size() == generation_.searcher->shards()) {
       return outcomes.Refuse(
           ticket, absl::UnavailableError(
@@ -231,6 +239,12 @@ class Flight : public std::enable_shared_from_this<Flight> {
 
 }  // namespace
 
+absl::Status WhyTooLate(Instant deadline, Instant now) {
+  static const absl::Status kTooLate =
+      absl::DeadlineExceededError("the deadline passed before the answer was ready");
+  return now < deadline ? absl::OkStatus() : kTooLate;
+}
+
 void Serve(const RequestPath& path, std::vector<Intake::Tickets> groups) {
   // All are made before any runs, so that none takes itself for the last.
   std::vector companies(groups.size(), path.scatter.NewCompany());
@@ -247,7 +261,7 @@ void Shed(const RequestPath& path, std::vector<Ticket> tickets) {
   const Instant now = BootClock::now();
   Outcomes outcomes(path.intake, path.metrics);
   for (Ticket& ticket : tickets) {
-    const absl::Status late = WhyTooLate(ticket, now);
+    const absl::Status late = WhyTooLate(ticket.deadline, now);
     outcomes.Refuse(ticket, late.ok() ? Overload() : late);
   }
 }

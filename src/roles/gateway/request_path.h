@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "roles/gateway/audit.h"
+#include "roles/gateway/debts.h"
 #include "roles/gateway/intake.h"
 #include "roles/gateway/metrics.h"
 #include "roles/gateway/scatter.h"
@@ -20,12 +21,16 @@ struct RequestPath {
   Priority priority;
   Scatter& scatter;
   Audit* audit;  // null in a trial
+  Debts* debts;  // likewise
   GatewayMetrics& metrics;
   Workers& workers;
 };
 
 // Gives every ticket its outcome, by its deadline unless the workers are behind. Returns at once.
 void Serve(const RequestPath& path, std::vector<Intake::Tickets> groups);
+
+// Why a request that lives until `deadline` may not go on, if it is too late.
+absl::Status WhyTooLate(Instant deadline, Instant now);
 
 // Refuses tickets that found no room in time.
 void Shed(const RequestPath& path, std::vector<Ticket> tickets);

@@ -1,43 +1,59 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <deque>
 
 #include "absl/functional/any_invocable.h"
 #include "absl/synchronization/mutex.h"
+#include "base/clock.h"
 #include "io/frames/frame.h"
 #include "io/net/event_loop.h"
 
 namespace genpin {
 
-// Threads that take tasks by priority, and then in order. Thread-safe.
+// Threads that take tasks by priority, and then in order. A task is never interrupted, so those that are not
+// ordinary leave the cores that ordinary ones have lately needed, and a spare thread in any case.
+// Thread-safe.
 class Workers {
  public:
-  Workers(const char* name, size_t threads) : loop_(name, threads) {}
+  static constexpr size_t kSpareThreads = 1;
 
-  void Post(Priority priority, absl::AnyInvocable<void()> task) {
-    {
-      const absl::MutexLock lock(mutex_);
-      tasks_[static_cast<size_t>(priority)].push_back(std::move(task));
-    }
-    loop_.Post([this] { Take()(); });
-  }
+  Workers(const char* name, size_t cores) : cores_(cores), loop_(name, cores + kSpareThreads) {}
+
+  void Post(Priority priority, absl::AnyInvocable<void()> task);
+  // For a task that runs no tower and finishes what another began. It waits only for ordinary ones.
+  void PostShort(Priority priority, absl::AnyInvocable<void()> task);
+
+  // How long such a task should sleep for each second that it computes, so as to leave those cores.
+  double RestFor(Priority priority) const { return priority == Priority::kOrdinary ? 0 : rest_.load(); }
 
   boost::asio::io_context& io() { return loop_.io(); }
   // Waits for the running tasks. The others never run.
   void Stop() { loop_.Stop(); }
 
  private:
-  absl::AnyInvocable<void()> Take() {
-    const absl::MutexLock lock(mutex_);
-    auto& queue = *std::ranges::find_if(tasks_, [](const auto& tasks) { return !tasks.empty(); });
-    absl::AnyInvocable<void()> task = std::move(queue.front());
-    queue.pop_front();
-    return task;
-  }
+  using Tasks = std::deque<absl::AnyInvocable<void()>>;
 
+  enum Queue : uint8_t { kOrdinary, kShort, kCostly, kAudit, kNone };
+
+  void Add(Queue queue, absl::AnyInvocable<void()> task);
+  size_t MostAwake() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void DivideCores(Instant now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Whose first task may start.
+  Queue Next(Instant now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void Work();
+
+  const size_t cores_;
+  std::atomic<double> rest_ = 0;
   absl::Mutex mutex_;
-  std::array<std::deque<absl::AnyInvocable<void()>>, kPriorities> tasks_ ABSL_GUARDED_BY(mutex_);
+  std::array<Tasks, kNone> tasks_ ABSL_GUARDED_BY(mutex_);
+  size_t awake_ ABSL_GUARDED_BY(mutex_) = 0;
+  size_t running_others_ ABSL_GUARDED_BY(mutex_) = 0;  // costly tasks and audits
+  size_t most_others_ ABSL_GUARDED_BY(mutex_) = cores_;
+  double needed_ ABSL_GUARDED_BY(mutex_) = 0;  // cores, by ordinary tasks
+  Duration ordinary_time_ ABSL_GUARDED_BY(mutex_){};
+  Instant counted_from_ ABSL_GUARDED_BY(mutex_) = BootClock::now();
   EventLoop loop_;
 };
 

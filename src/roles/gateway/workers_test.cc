@@ -1,28 +1,39 @@
 #include "roles/gateway/workers.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include <thread>
+
 #include "absl/synchronization/notification.h"
-#include "absl/time/clock.h"
+#include "roles/gateway/api/test_gateway.h"
 
 namespace genpin {
 namespace {
 
-// A known issue: a run of the tower is never interrupted, and costly ones may hold every worker.
-TEST(Workers, CostlyTasksLeaveAThreadForOrdinaryOnes) {
+TEST(Workers, CostlyTasksTakeEveryIdleCoreAndLeaveAThreadForTheOthers) {
   absl::Notification released;
-  absl::Notification served;
-  std::atomic<int> running = 0;
+  std::atomic<int> costly = 0;
+  std::atomic<int> served = 0;
   Workers workers("test", 2);
-  for (int i = 0; i < 2; ++i)
-    workers.Post(Priority::kCostly, [&] { ++running, released.WaitForNotification(); });
-  for (const absl::Time limit = absl::Now() + absl::Seconds(30); running < 2 && absl::Now() < limit;)
-    std::this_thread::yield();
-  workers.Post(Priority::kOrdinary, [&] { served.Notify(); });
-  const bool in_time = served.WaitForNotificationWithTimeout(absl::Seconds(1));
+  for (int i = 0; i < 3; ++i)
+    workers.Post(Priority::kCostly, [&] { ++costly, released.WaitForNotification(); });
+  EXPECT_TRUE(Eventually([&] { return costly == 2; }));
+  EXPECT_EQ(workers.RestFor(Priority::kCostly), 0);
+  workers.Post(Priority::kOrdinary, [&] { ++served; });
+  workers.PostShort(Priority::kCostly, [&] { ++served; });
+  EXPECT_TRUE(Eventually([&] { return served == 2; }));
+  EXPECT_EQ(costly, 2);
   released.Notify();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(in_time), "in_time");
+  EXPECT_TRUE(Eventually([&] { return costly == 3; }));
+}
+
+TEST(Workers, CostlyTasksRestWhileOrdinaryOnesNeedTheCores) {
+  Workers workers("test", 1);
+  EXPECT_TRUE(Eventually([&] {
+    workers.Post(Priority::kOrdinary, [] { std::this_thread::sleep_for(std::chrono::milliseconds(20)); });
+    return workers.RestFor(Priority::kCostly) > 1;
+  }));
+  EXPECT_EQ(workers.RestFor(Priority::kOrdinary), 0);
 }
 
 }  // namespace

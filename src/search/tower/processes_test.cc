@@ -7,6 +7,7 @@
 
 #include <thread>
 
+#include "absl/time/clock.h"
 #include "search/tower/files_test.h"
 #include "search/tower/session.h"
 
@@ -53,6 +54,22 @@ void RefuseSystemCall(uint32_t number, uint32_t error) {
   const sock_fprog program{steps.size(), steps.data()};
   PCHECK(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0);
   PCHECK(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program) == 0);
+}
+
+TEST_F(TowerFiles, ARunRestsAsAskedAndItsCpuIsItsRequests) {
+  Replace(kLoop);
+  const std::unique_ptr<Tower> tower = Load().value();
+  std::array<v1::CandidatesRequest, 2> requests;
+  requests[0].add_item_ids(1);
+  requests[1].add_item_ids(kEndless);
+  std::vector<float> vectors(2);
+  std::array<double, 2> seconds{};
+  const absl::Time began = absl::Now();
+  tower->Embed(std::array<const v1::CandidatesRequest*, 2>{requests.data(), &requests[1]}, vectors, seconds,
+               3);
+  EXPECT_GT(absl::Now() - began, absl::Milliseconds(500));
+  EXPECT_LT(seconds[0], 0.1);
+  EXPECT_GT(seconds[1], 0.15);
 }
 
 TEST_F(TowerFiles, ARunawayTakesNoTimeFromASoundNeighbour) {

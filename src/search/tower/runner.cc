@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <csignal>
 #include <fstream>
 #include <new>
@@ -43,12 +44,38 @@ void StopAfter(double cpu_seconds) {
   setitimer(ITIMER_PROF, &timer, nullptr);
 }
 
+std::atomic<double> rest = 0;
+// Both by the CPU's clock.
+std::atomic<double> rested_at = 0;
+std::atomic<double> stop_at = 0;
+
+void Rest(int /*signal*/) {
+  const int error = errno;
+  const double now = ThreadCpuSeconds();
+  // The timer counts whole ticks, and a run that wakes between two is charged for all of one.
+  if (const double left = stop_at - now; left > 1e-3) StopAfter(left);
+  const timespec pause = absl::ToTimespec(absl::Seconds(rest * (now - rested_at.exchange(now))));
+  nanosleep(&pause, nullptr);
+  errno = error;
+}
+
+// A low priority would not do: it cannot be taken back, and the kernel keeps other threads off a core that is
+// never idle.
+void RestForEachSecond(double seconds, double cpu_clock) {
+  rested_at = cpu_clock;
+  if (rest.exchange(seconds) == seconds) return;
+  const timeval interval{.tv_sec = 0, .tv_usec = seconds > 0 ? 2000 : 0};
+  const itimerval timer{interval, interval};
+  setitimer(ITIMER_VIRTUAL, &timer, nullptr);
+}
+
 class Runner {
  public:
   Runner(const Runtime& runtime, int pool) : runtime_(runtime), arena_(pool) {
     // Blocks that every run takes are not to be faulted in each time.
     mallopt(M_MMAP_THRESHOLD, 1 << 20);
     mallopt(M_TRIM_THRESHOLD, 1 << 20);
+    std::signal(SIGVTALRM, Rest);
     static Runner* only = nullptr;
     only = this;
     std::set_new_handler([] {
@@ -65,16 +92,24 @@ class Runner {
       UsePorts(call.ports());
       Allow(call.memory());
       const double began = ThreadCpuSeconds();
+      double clock = began;
+      RestForEachSecond(call.rest(), began);
       const Instant due = BootClock::now() + kLongestSilence;
       for (int i = 0; i < call.runs_size() && !reply.ends() && (i == 0 || BootClock::now() < due); ++i) {
         present_run = i;
+        stop_at = clock + call.runs(i).cpu_seconds();
         StopAfter(call.runs(i).cpu_seconds());
-        Run(call.runs(i), *reply.add_results());
+        pb::TowerResult& result = *reply.add_results();
+        Run(call.runs(i), result);
         reply.set_ends(!arena_.Wipe());
+        const double before = std::exchange(clock, ThreadCpuSeconds());
+        // The first run also faults the runner's pages in.
+        if (std::exchange(warm_, true) || reply.ends()) result.set_cpu_seconds(clock - before);
       }
+      stop_at = 0;
       StopAfter(0);
       present_run = kNoRun;
-      reply.set_cpu_seconds(ThreadCpuSeconds() - began);
+      reply.set_cpu_seconds(clock - began);
       const ptrdiff_t heap = static_cast<const char*>(sbrk(0)) - first_break_;
       reply.set_kept_bytes(arena_.kept_bytes() + std::max<ptrdiff_t>(heap, 0));
       pipe.Send(reply, {});
@@ -139,6 +174,7 @@ class Runner {
   Arena arena_;
   const uint64_t first_data_ = ProcessBytes("VmData:");  // with the arena
   const char* const first_break_ = static_cast<const char*>(sbrk(0));
+  bool warm_ = false;
   uint64_t allowed_heap_ = 0;
   uint64_t heap_bytes_ = 0;  // with loans
   std::string serialised_ports_;

@@ -8,6 +8,7 @@
 #include "absl/container/flat_hash_set.h"
 #include "absl/log/log.h"
 #include "absl/strings/str_format.h"
+#include "base/clock.h"
 #include "base/status.h"
 #include "base/threads.h"
 #include "search/tower/arena.h"
@@ -23,6 +24,8 @@ constexpr auto kLongestSilence = 20s;
 constexpr auto kLongestSilenceOfExport = 300s;
 // CPU seconds of one call, within which a run that was cut short may have its whole time.
 constexpr double kSecondChances = 0.6;
+// What it takes to replace a runner, and to warm the new one.
+constexpr double kNewRunnerSeconds = 0.005;
 // What a new runner has of its own after a run: the host's pages that it has written to.
 constexpr uint64_t kRunnerBytes = 1 << 20;
 
@@ -182,8 +185,9 @@ class TowerSession::Runs {
     }
     Runner& runner = **taken;
     pb::TowerReply reply;
+    const Instant sent = BootClock::now();
     if (!runner.pipe.Send(call_, patience) || !runner.pipe.Receive(reply, patience))
-      return Blame(runner.pipe.last_words());
+      return Blame(runner.pipe.last_words(), BootClock::now() - sent);
     const int done = reply.results_size();
     if (done == 0 || done > call_.runs_size()) return false;
     for (size_t i = 0; pb::TowerResult& result : *reply.mutable_results())
@@ -197,7 +201,7 @@ class TowerSession::Runs {
     return true;
   }
 
-  bool Blame(Pipe::LastWords words) {
+  bool Blame(Pipe::LastWords words, std::chrono::duration<double> took) {
     if (words.signal == 0 || words.run >= open_.size()) return false;
     const double given = call_.runs(static_cast<int>(words.run)).cpu_seconds();
     std::string cause = "the tower failed on this request: " + DescribeCrash(words.signal);
@@ -212,7 +216,9 @@ class TowerSession::Runs {
       }
     }
     LOG_EVERY_N_SEC(WARNING, 60) << "a request is refused: " << cause;
+    pb::TowerResult& result = results_[open_[words.run].place];
     Fail(words.run, absl::InvalidArgumentError(cause));
+    result.set_cpu_seconds(std::min(took.count(), given) + kNewRunnerSeconds);
     return true;
   }
 
@@ -229,6 +235,7 @@ class TowerSession::Runs {
   void RunAlone(Removed run) {
     pb::TowerCall call;
     call.set_ports(call_.ports());
+    call.set_rest(call_.rest());
     run.second.set_cpu_seconds(run.first.cpu_seconds);
     *call.add_runs() = std::move(run.second);
     results_[run.first.place] = std::move(session_.Run(std::move(call), least_seconds_)[0]);

@@ -158,7 +158,8 @@ size_t Tower::NextBatchSize(Requests requests, Batch sorted) const {
 }
 
 std::vector<absl::Status> Tower::Embed(Requests requests, size_t padding, double patience,
-                                       std::span<float> vectors) const {
+                                       std::span<float> vectors, std::span<double> seconds,
+                                       double rest) const {
   const size_t width = vectors_ * dim_;
   CHECK_GE(vectors.size(), requests.size() * width);
   std::vector<absl::Status> outcomes(requests.size());
@@ -171,13 +172,14 @@ std::vector<absl::Status> Tower::Embed(Requests requests, size_t padding, double
   std::ranges::sort(rows, {}, &Row::slots);
   std::vector<Batch> batches;
   batches.reserve(rows.size());
-  for (Batch rest = rows; !rest.empty(); rest = rest.subspan(batches.back().size()))
-    batches.push_back(rest.first(NextBatchSize(requests, rest)));
+  for (Batch left = rows; !left.empty(); left = left.subspan(batches.back().size()))
+    batches.push_back(left.first(NextBatchSize(requests, left)));
 
   const double least = std::clamp(4 * usual_seconds_, kLeastPatience, kLongestRun);
   while (!batches.empty()) {
     pb::TowerCall call;
     call.set_ports(serialised_ports_);
+    call.set_rest(rest);
     for (const Batch batch : batches) {
       pb::TowerRun& run = *call.add_runs();
       for (const Row& row : batch) signature_->CopyInputs(*requests[row.request], *run.add_requests());
@@ -195,6 +197,8 @@ std::vector<absl::Status> Tower::Embed(Requests requests, size_t padding, double
       for (size_t row = 0; row < batch.size(); ++row) {
         const size_t request = batch[row].request;
         outcomes[request] = status;
+        if (!seconds.empty() && (status.ok() || batch.size() == 1))
+          seconds[request] += result.cpu_seconds() / static_cast<double>(batch.size());
         if (status.ok()) {
           std::ranges::copy(std::span(result.values()).subspan(row * width, width),
                             &vectors[request * width]);
@@ -207,8 +211,9 @@ std::vector<absl::Status> Tower::Embed(Requests requests, size_t padding, double
   return outcomes;
 }
 
-std::vector<absl::Status> Tower::Embed(Requests requests, std::span<float> vectors) const {
-  return Embed(requests, 0, kPatience, vectors);
+std::vector<absl::Status> Tower::Embed(Requests requests, std::span<float> vectors, std::span<double> seconds,
+                                       double rest) const {
+  return Embed(requests, 0, kPatience, vectors, seconds, rest);
 }
 
 absl::StatusOr<std::vector<float>> Tower::EmbedAlone(const v1::CandidatesRequest& request,

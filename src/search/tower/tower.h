@@ -54,6 +54,8 @@ class Tower {
   size_t fixed_history() const;
   bool narrow_ids() const;  // int32
   bool CanBatch() const;
+  // Of CPU for a request, if it is known.
+  double usual_seconds() const { return usual_seconds_; }
 
   // Whether the request has the features that this tower needs. Embed checks this too.
   absl::Status Accepts(const v1::CandidatesRequest& request) const;
@@ -65,7 +67,10 @@ class Tower {
   // Fills `vectors` [requests, vectors(), dim] for validated requests, and returns one status for each.
   // Each has a run of its own, unless the ports allow batches. A request fails alone if the tower fails or
   // crashes on it, gives a vector that is not finite, or takes too much time or memory.
-  std::vector<absl::Status> Embed(Requests requests, std::span<float> vectors) const;
+  // If given, `seconds` grow by the CPU that each request took. The runs sleep for `rest` times as long as
+  // they compute, in slices of a few milliseconds.
+  std::vector<absl::Status> Embed(Requests requests, std::span<float> vectors, std::span<double> seconds = {},
+                                  double rest = 0) const;
 
   // The vectors of one request, with `padding` further empty slots unless its length is fixed.
   absl::StatusOr<std::vector<float>> EmbedAlone(const v1::CandidatesRequest& request,
@@ -84,14 +89,15 @@ class Tower {
   absl::Status FindRowShape();
   size_t NextBatchSize(Requests requests, Batch sorted) const;
   std::vector<absl::Status> Embed(Requests requests, size_t padding, double patience,
-                                  std::span<float> vectors) const;
+                                  std::span<float> vectors, std::span<double> seconds = {},
+                                  double rest = 0) const;
 
   std::shared_ptr<const TowerSession> session_;
   pb::TowerPorts ports_;
   std::string serialised_ports_;
   std::unique_ptr<const Signature> signature_;
   std::vector<int64_t> row_shape_;
-  double usual_seconds_ = 0;  // of CPU for a request, if it is known
+  double usual_seconds_ = 0;
   size_t dim_ = 0;
   size_t vectors_ = 0;
 };

@@ -4,8 +4,10 @@
 #include <memory>
 #include <span>
 
+#include "absl/status/status.h"
 #include "base/clock.h"
 #include "genpin/v1/candidates.pb.h"
+#include "io/net/peer.h"
 
 namespace genpin {
 
@@ -26,12 +28,26 @@ class Call {
   // and a later call may have an earlier time.
   Instant arrived;
   Instant deadline = Instant::max();  // of the call itself, besides each request's timeout_ms
+  net::Peer sender;
+};
+
+// What is known of a message before it is parsed.
+struct Unparsed {
+  net::Peer sender;
+  Instant arrived;
+  Instant deadline = Instant::max();
+  Instant backlog_since = Instant::max();  // of its connection
+  size_t bytes = 0;
+  bool single = true;  // a stream's is never refused unparsed, since each of its requests is owed its tag
 };
 
 class CandidateSource {
  public:
   virtual ~CandidateSource() = default;
 
+  // Asked before each message is parsed, by the thread that then submits it. An error is its refusal, which
+  // the source has counted. Thread-safe, and never blocks.
+  virtual absl::Status Screen(const Unparsed& message) = 0;
   // Validates and answers the call's requests. Thread-safe, and never blocks.
   virtual void Submit(std::shared_ptr<Call> call) = 0;
 };

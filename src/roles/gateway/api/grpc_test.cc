@@ -97,6 +97,26 @@ TEST_F(Grpc, ALateAnswerIsNeverSent) {
   ASSERT_EQ(outcomes.refusals_size(), 1);
   EXPECT_EQ(outcomes.refusals(0).tag(), 5);
   EXPECT_EQ(outcomes.refusals(0).code(), grpc::DEADLINE_EXCEEDED);
+  EXPECT_EQ(gateway.Counted("complete"), 0);
+  EXPECT_EQ(gateway.Counted("refused"), 2);
+}
+
+TEST_F(Grpc, AnAnswerCountsOnlyIfItsClientIsStillThere) {
+  ASSERT_TRUE(Get().ok());
+  gateway.Hold();
+  const auto stream = stub->StreamCandidates(&context);
+  stream->Write(Batch(0, 3));
+  ASSERT_TRUE(Eventually([&] { return gateway.received == 4; }));
+  gateway.Stop();
+  gateway.Release();
+  EXPECT_EQ(gateway.Counted("complete"), 1);
+  EXPECT_EQ(gateway.Counted("refused"), 3);
+}
+
+TEST_F(Grpc, AUnaryCallIsScreenedBeforeItIsParsed) {
+  gateway.shut = true;
+  EXPECT_EQ(Get().error_code(), grpc::RESOURCE_EXHAUSTED);
+  EXPECT_EQ(gateway.received, 0);
 }
 
 TEST_F(Grpc, TakesCompressedRequestsButNotHugeOnes) {

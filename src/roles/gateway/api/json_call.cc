@@ -15,14 +15,19 @@
 namespace genpin {
 namespace {
 
-// Twice what the longest legal request has. Parsed, a value may take over 100 bytes.
+// Twice what the longest legal request has.
 constexpr size_t kMaxValues = 262'144;
-// Each feature is an object, which takes 500 bytes to parse even if it is empty.
+// Each feature is an object.
 constexpr size_t kMaxObjects = kMaxRequestFeatures + 2;
 
-// What parsing would take must be known before it has been taken.
-absl::Status CheckSize(std::string_view body) {
-  if (body.size() <= 2 * kMaxObjects) return absl::OkStatus();
+constexpr size_t kValueBytes = 100;
+constexpr size_t kObjectBytes = 500;
+// Up to this much is not worth asking the budget for.
+constexpr size_t kSmallBytes = 512 << 10;
+
+// What parsing would take at most must be known before it has been taken.
+absl::StatusOr<size_t> BytesToParse(std::string_view body) {
+  if (body.size() <= 2 * kMaxObjects) return 0;
   size_t values = 0;
   size_t objects = 0;
   char quote = 0;  // that began the present string
@@ -41,7 +46,7 @@ absl::Status CheckSize(std::string_view body) {
   if (objects > kMaxObjects)
     return absl::InvalidArgumentError(absl::StrCat("it has over ", kMaxRequestFeatures, " features"));
   if (values > kMaxValues) return absl::InvalidArgumentError("it has more values than any request may");
-  return absl::OkStatus();
+  return (values * kValueBytes) + (objects * kObjectBytes);
 }
 
 // The mapping that google.rpc.Code documents.
@@ -73,10 +78,14 @@ HttpResponse Render(const v1::Refusal& refusal) {
   return response;
 }
 
-HttpResponse Render(v1::ResponseBatch& outcome, Instant write_by, PortMetrics metrics) {
+HttpResponse Render(v1::ResponseBatch& outcome, Instant write_by, Unsent& answer) {
   HttpResponse response{.content_type = "application/json"};
   if (!outcome.responses().empty()) response.body = ResponseJson(outcome.responses(0));
-  if (BootClock::now() > write_by) Withhold(outcome, TooLateToSend(), metrics);
+  if (BootClock::now() > write_by) {
+    Withhold(outcome, TooLateToSend());
+    answer.Refused(absl::StatusCode::kDeadlineExceeded);
+  }
+  answer.Sent();
   return outcome.refusals().empty() ? std::move(response) : Render(outcome.refusals(0));
 }
 
@@ -93,26 +102,31 @@ class JsonCall final : public Call {
   JsonCall(PortMetrics metrics, HttpReply reply) : metrics_(metrics), reply_(std::move(reply)) {}
 
   absl::Status Parse(const HttpRequest& request) {
-    RETURN_IF_ERROR(CheckSize(request.body));
+    ASSIGN_OR_RETURN(const size_t bytes, BytesToParse(request.body));
+    charge_ = net::Charge(request.account);
+    if (bytes > kSmallBytes && !charge_.SetIfFree(bytes))
+      return absl::ResourceExhaustedError(
+          "the gateway is short of memory for a body of so many values; try again");
     // Unknown fields are an error: a misspelt exclusion list must not be dropped in silence.
     RETURN_IF_ERROR(ReadJson(request.body, UnknownFields::kRefuse, request_));
-    charge_ = net::Charge(request.account, request_.SpaceUsedLong());
+    charge_.Set(request_.SpaceUsedLong());
     return absl::OkStatus();
   }
 
-  void Refuse(const absl::Status& parse_error) {
-    metrics_.CountRefusal(absl::StatusCode::kInvalidArgument);
-    reply_([why = "the body is not a CandidatesRequest in JSON: " + Readable(parse_error.message())] {
-      return JsonRefusal(absl::InvalidArgumentError(why));
-    });
+  void Refuse(absl::Status why) {
+    if (!absl::IsResourceExhausted(why))
+      why = absl::InvalidArgumentError("the body is not a CandidatesRequest in JSON: " +
+                                       Readable(why.message()));
+    metrics_.CountRefusal(why.code());
+    reply_([why] { return JsonRefusal(why); });
   }
 
   std::span<const v1::CandidatesRequest* const> requests() const override { return {&only_request_, 1}; }
 
   // JSON is slow to write, so the HTTP thread does it and not the source's.
   void Deliver(v1::ResponseBatch& outcomes, Instant write_by) override {
-    reply_([outcome = outcomes, write_by, metrics = metrics_]() mutable {
-      return Render(outcome, write_by, metrics);
+    reply_([outcome = outcomes, write_by, answer = std::make_shared<Unsent>(outcomes, metrics_)]() mutable {
+      return Render(outcome, write_by, *answer);
     });
   }
 
@@ -135,7 +149,11 @@ HttpResponse JsonRefusal(const absl::Status& why) {
 
 void ServeJsonCall(CandidateSource& source, PortMetrics metrics, const HttpRequest& request,
                    HttpReply reply) {
+  const absl::Status screened = source.Screen(
+      {.sender = request.account.peer(), .arrived = request.arrived, .bytes = request.body.size()});
+  if (!screened.ok()) return reply([screened] { return JsonRefusal(screened); });
   auto call = std::make_shared<JsonCall>(metrics, std::move(reply));
+  call->sender = request.account.peer();
   call->arrived = request.arrived;
   if (const absl::Status parsed = call->Parse(request); !parsed.ok()) return call->Refuse(parsed);
   source.Submit(std::move(call));

@@ -1,7 +1,6 @@
 #include "roles/gateway/api/json_call.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "roles/gateway/api/test_gateway.h"
@@ -11,11 +10,11 @@ namespace {
 
 using testing::HasSubstr;
 
-HttpResponse Post(TestGateway& gateway, const std::string& body, Duration age = {}) {
+HttpResponse Post(TestGateway& gateway, const std::string& body, size_t budget = 512 << 20) {
   HttpResponse response{.status = 0};
   prometheus::Registry metrics;
-  const net::OpenAccount account = net::Budget::Make({})->Open(nullptr);
-  ServeJsonCall(gateway, PortMetrics(metrics), {body, BootClock::now() - age, *account},
+  const net::OpenAccount account = net::Budget::Make({.bytes = budget})->Open(nullptr);
+  ServeJsonCall(gateway, PortMetrics(metrics), {body, BootClock::now(), *account},
                 [&](const HttpRender& render) { response = render(); });
   return response;
 }
@@ -53,11 +52,19 @@ TEST(JsonCall, CountsFeaturesAndValuesBeforeParsingAndNotWithinStrings) {
               HasSubstr("over 4096 features"));
 }
 
-// A known issue: under overload all time goes to parsing bodies that can no longer be answered.
-TEST(JsonCall, ABodyThatHasWaitedTooLongIsRefusedUnparsed) {
+TEST(JsonCall, ABodyThatTheSourceScreensOutIsRefusedUnparsed) {
   TestGateway gateway;
-  Post(gateway, "{}", std::chrono::seconds(2));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(gateway.received, 0), "received");
+  gateway.shut = true;
+  EXPECT_EQ(Post(gateway, "not JSON").status, 429);
+}
+
+TEST(JsonCall, ABodyIsParsedOnlyIfThereIsMemoryForItsValues) {
+  TestGateway gateway;
+  std::string body = R"({"features": {"a": {"strings": ["x")";
+  for (int i = 1; i < 100'000; ++i) body += R"(,"x")";
+  body += "]}}}";
+  EXPECT_EQ(Post(gateway, body, 16 << 20).status, 429);
+  EXPECT_EQ(Post(gateway, body, 32 << 20).status, 200);
 }
 
 TEST(JsonCall, RefusalsAndLateAnswersGetTheirHttpStatus) {

@@ -2,7 +2,6 @@
 
 #include "absl/log/check.h"
 #include "io/grpc/protocol.h"
-#include "roles/gateway/api/unsent.h"
 
 namespace genpin {
 namespace {
@@ -14,10 +13,11 @@ constexpr size_t kMaxParcelBytes = size_t{1} << 20;
 
 }  // namespace
 
-std::vector<Parcel> Pack(const v1::ResponseBatch& outcomes, Instant write_by, net::Account& account) {
+std::vector<Parcel> Pack(const v1::ResponseBatch& outcomes, Instant write_by, net::Account& account,
+                         PortMetrics metrics) {
   std::vector<Parcel> parcels;
   const auto pack = [&](const v1::ResponseBatch& batch) {
-    Parcel& parcel = parcels.emplace_back(batch.SerializeAsString(), write_by);
+    Parcel& parcel = parcels.emplace_back(batch.SerializeAsString(), write_by, Unsent(batch, metrics));
     parcel.charge = net::Charge(account, sizeof parcel + parcel.bytes.capacity());
   };
   if (outcomes.ByteSizeLong() <= kMaxParcelBytes) {
@@ -40,15 +40,17 @@ std::vector<Parcel> Pack(const v1::ResponseBatch& outcomes, Instant write_by, ne
   return parcels;
 }
 
-void AppendJoined(std::vector<Parcel> parcels, PortMetrics metrics, std::string& out) {
+void AppendJoined(std::vector<Parcel> parcels, std::string& out) {
   size_t bytes = 0;
   for (Parcel& parcel : parcels) {
     if (BootClock::now() > parcel.write_by) {
       v1::ResponseBatch late;
       CHECK(late.ParseFromString(parcel.bytes));
-      Withhold(late, TooLateToSend(), metrics);
+      Withhold(late, TooLateToSend());
+      parcel.answers.Refused(absl::StatusCode::kDeadlineExceeded);
       parcel.bytes = late.SerializeAsString();
     }
+    parcel.answers.Sent();
     bytes += parcel.bytes.size();
   }
   rpc::AppendPrefix(bytes, out);

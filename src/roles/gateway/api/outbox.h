@@ -8,7 +8,7 @@
 #include "base/clock.h"
 #include "genpin/v1/candidates.pb.h"
 #include "io/net/budget.h"
-#include "roles/gateway/api/port_metrics.h"
+#include "roles/gateway/api/unsent.h"
 
 namespace genpin {
 
@@ -16,14 +16,16 @@ namespace genpin {
 struct Parcel {
   std::string bytes;
   Instant write_by;
+  Unsent answers;
   net::Charge charge;
 };
 
 // Serialises `outcomes`, in several parcels if one would be too large a message.
-std::vector<Parcel> Pack(const v1::ResponseBatch& outcomes, Instant write_by, net::Account& account);
+std::vector<Parcel> Pack(const v1::ResponseBatch& outcomes, Instant write_by, net::Account& account,
+                         PortMetrics metrics);
 
 // Appends parcels to `out` as one gRPC message, with refusals for the responses whose time has passed.
-void AppendJoined(std::vector<Parcel> parcels, PortMetrics metrics, std::string& out);
+void AppendJoined(std::vector<Parcel> parcels, std::string& out);
 
 // A queue of parcels. Not thread-safe.
 class Outbox {

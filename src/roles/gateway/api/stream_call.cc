@@ -39,14 +39,14 @@ class StreamCall final : public rpc::ServerCall, public std::enable_shared_from_
     std::vector<Parcel> parcels = outbox_.TakeMessage();
     std::optional<absl::Status> status = outbox_.empty() && unanswered_ == 0 ? ending_ : std::nullopt;
     lock.Release();
-    if (!parcels.empty()) AppendJoined(std::move(parcels), metrics_, out);
+    if (!parcels.empty()) AppendJoined(std::move(parcels), out);
     return status;
   }
 
   // Queues outcomes. They and `request_bytes` make room for more input.
   void Send(v1::ResponseBatch& outcomes, Instant write_by, size_t request_bytes) {
     if (!account().HasRoom()) Withhold(outcomes, rpc::NoRoom(), metrics_);
-    std::vector<Parcel> parcels = Pack(outcomes, write_by, account());
+    std::vector<Parcel> parcels = Pack(outcomes, write_by, account(), metrics_);
     {
       const absl::MutexLock lock(mutex_);
       unanswered_ -= outcomes.responses_size() + outcomes.refusals_size();
@@ -76,8 +76,8 @@ class StreamCall final : public rpc::ServerCall, public std::enable_shared_from_
 // One message of a stream. It does not keep the stream, so answers to one that has ended take no memory.
 class Batch final : public Call {
  public:
-  Batch(std::weak_ptr<StreamCall> stream, size_t bytes)
-      : stream_(std::move(stream)), bytes_(bytes), memory_(bytes) {}
+  Batch(std::weak_ptr<StreamCall> stream, size_t bytes, PortMetrics metrics)
+      : stream_(std::move(stream)), metrics_(metrics), bytes_(bytes), memory_(bytes) {}
 
   absl::Status Parse(std::string_view message, net::Account& account) {
     RETURN_IF_ERROR(memory_.Parse(message, batch_, account));
@@ -98,11 +98,13 @@ class Batch final : public Call {
     if (count == 0) return;
     const bool last = (unanswered_ -= count) == 0;
     if (const std::shared_ptr<StreamCall> stream = stream_.lock())
-      stream->Send(outcomes, write_by, last ? bytes_ : 0);
+      return stream->Send(outcomes, write_by, last ? bytes_ : 0);
+    Unsent(outcomes, metrics_).Refused(absl::StatusCode::kCancelled);
   }
 
  private:
   std::weak_ptr<StreamCall> stream_;
+  const PortMetrics metrics_;
   size_t bytes_;
   ParsedMessage memory_;
   v1::RequestBatch& batch_ = memory_.Make<v1::RequestBatch>();
@@ -110,7 +112,10 @@ class Batch final : public Call {
 };
 
 void StreamCall::OnMessage(std::string_view message) {
-  const auto batch = std::make_shared<Batch>(weak_from_this(), message.size());
+  std::ignore = source_.Screen(
+      {.sender = account().peer(), .arrived = arrived(), .bytes = message.size(), .single = false});
+  const auto batch = std::make_shared<Batch>(weak_from_this(), message.size(), metrics_);
+  batch->sender = account().peer();
   batch->arrived = arrived();
   batch->deadline = deadline();
   if (const absl::Status parsed = batch->Parse(message, account()); !parsed.ok()) {

@@ -9,6 +9,7 @@
 #include "absl/strings/str_cat.h"
 #include "absl/synchronization/mutex.h"
 #include "roles/gateway/api/frontend.h"
+#include "roles/gateway/api/port_metrics.h"
 
 namespace genpin {
 
@@ -28,6 +29,10 @@ class TestGateway final : public CandidateSource {
     frontend_ = Frontend::Start({grpc_listen, "127.0.0.1:0", security, check}, *this, metrics_).value();
     grpc = absl::StrCat("127.0.0.1:", frontend_->grpc_port());
     http = absl::StrCat("127.0.0.1:", frontend_->http_port());
+  }
+
+  absl::Status Screen(const Unparsed& message) override {
+    return message.single && shut ? absl::ResourceExhaustedError("shut") : absl::OkStatus();
   }
 
   void Submit(std::shared_ptr<Call> call) override {
@@ -51,11 +56,13 @@ class TestGateway final : public CandidateSource {
   }
 
   void LimitClientMemory(uint64_t bytes) { frontend_->LimitClientMemory(bytes); }
+  double Counted(const char* outcome) { return RequestCounter(metrics_, outcome).Value(); }
   void Stop() { frontend_.reset(); }
 
   std::string grpc;
   std::string http;
   std::atomic<bool> ready = true;
+  std::atomic<bool> shut = false;
   std::atomic<bool> too_late = false;  // delivers answers whose time has passed
   std::atomic<absl::StatusCode> refuse_with = absl::StatusCode::kOk;
   std::atomic<size_t> received = 0;

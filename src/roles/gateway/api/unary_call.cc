@@ -15,7 +15,11 @@ class UnaryCall final : public rpc::ServerCall, public std::enable_shared_from_t
 
   void OnMessage(std::string_view message) override {
     if (++messages_ > 1) return;
-    request_ = std::make_shared<Request>(weak_from_this(), message.size());
+    absl::Status screened =
+        source_.Screen({account().peer(), arrived(), deadline(), backlog_since(), message.size()});
+    if (!screened.ok()) return EndUnanswered(std::move(screened));
+    request_ = std::make_shared<Request>(weak_from_this(), message.size(), metrics_);
+    request_->sender = account().peer();
     request_->arrived = arrived();
     request_->deadline = deadline();
     if (absl::Status parsed = request_->Parse(message, account()); !parsed.ok()) Refuse(std::move(parsed));
@@ -35,9 +39,12 @@ class UnaryCall final : public rpc::ServerCall, public std::enable_shared_from_t
     if (response_.empty()) return status_;
     charge_.Set(0);
     out = std::move(response_);
-    if (BootClock::now() <= write_by_) return absl::OkStatus();
+    if (BootClock::now() <= write_by_) {
+      answer_.Sent();
+      return absl::OkStatus();
+    }
     out.clear();
-    metrics_.CountUnsent(absl::StatusCode::kDeadlineExceeded, 1);
+    answer_.Refused(absl::StatusCode::kDeadlineExceeded);
     return TooLateToSend();
   }
 
@@ -47,7 +54,8 @@ class UnaryCall final : public rpc::ServerCall, public std::enable_shared_from_t
   // Apart from the call, so that an answer that waits for a slow client does not keep its request.
   class Request final : public Call {
    public:
-    Request(std::weak_ptr<UnaryCall> call, size_t bytes) : call_(std::move(call)), memory_(bytes) {}
+    Request(std::weak_ptr<UnaryCall> call, size_t bytes, PortMetrics metrics)
+        : call_(std::move(call)), metrics_(metrics), memory_(bytes) {}
 
     absl::Status Parse(std::string_view message, net::Account& account) {
       return memory_.Parse(message, *request_, account);
@@ -55,17 +63,23 @@ class UnaryCall final : public rpc::ServerCall, public std::enable_shared_from_t
     std::span<const v1::CandidatesRequest* const> requests() const override { return {&request_, 1}; }
 
     void Deliver(v1::ResponseBatch& outcomes, Instant write_by) override {
-      if (const std::shared_ptr<UnaryCall> call = call_.lock()) call->End(outcomes, write_by);
+      if (const std::shared_ptr<UnaryCall> call = call_.lock()) return call->End(outcomes, write_by);
+      Unsent(outcomes, metrics_).Refused(absl::StatusCode::kCancelled);
     }
 
    private:
     std::weak_ptr<UnaryCall> call_;
+    const PortMetrics metrics_;
     ParsedMessage memory_;
     v1::CandidatesRequest* const request_ = &memory_.Make<v1::CandidatesRequest>();
   };
 
   void Refuse(absl::Status why) {
     metrics_.CountRefusal(why.code());
+    EndUnanswered(std::move(why));
+  }
+
+  void EndUnanswered(absl::Status why) {
     request_ = nullptr;
     status_ = std::move(why);
     state_ = State::kEnded;
@@ -79,6 +93,7 @@ class UnaryCall final : public rpc::ServerCall, public std::enable_shared_from_t
     } else {
       rpc::AppendMessage(outcome.responses(0), response_);
       charge_ = net::Charge(account(), response_.capacity());
+      answer_ = Unsent(outcome, metrics_);
       write_by_ = write_by;
     }
     if (state_.exchange(State::kEnded) == State::kWaiting) Wake();
@@ -91,6 +106,7 @@ class UnaryCall final : public rpc::ServerCall, public std::enable_shared_from_t
   // Written by whoever ends the call, and read only after that.
   std::string response_;
   net::Charge charge_;
+  Unsent answer_;
   Instant write_by_ = Instant::max();
   absl::Status status_;
   std::atomic<State> state_ = State::kReading;
