@@ -44,7 +44,9 @@ def test_a_backup_that_is_taken_during_a_publish_is_restored_by_the_runbook(tmp_
             follow(step, tmp_path)
         lost.publish(exports[1])
         store = lost.directory / "store/default"
-        wait_until(lambda: not (store / "takedowns/0000000001").exists(), "the list's compaction")
+        wait_until(lambda: any(store.glob("takedown-checkpoints/0*")), "the list's checkpoint")
+        # The clean-up would wait hours with this.
+        (store / "takedowns/0000000001").unlink()
         # As if this pass had gone by the checkpoints just before that.
         follow(last.replace(" --exclude", " --exclude=takedown-checkpoints --exclude", 1), tmp_path)
         seen = lost.rollback(2)

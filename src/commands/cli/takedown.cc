@@ -153,8 +153,8 @@ void AddChange(CLI::App& command, absl::Status (*change)(Operator&, const std::v
   });
 }
 
-absl::Status List(Operator& cluster) {
-  ASSIGN_OR_RETURN(const std::vector<int64_t> ids, cluster.ListTakedowns());
+absl::Status List(Operator& cluster, bool newest_whole) {
+  ASSIGN_OR_RETURN(const std::vector<int64_t> ids, cluster.ListTakedowns(newest_whole));
   if (!ids.empty()) std::cout << absl::StrJoin(ids, "\n") + "\n";
   return absl::OkStatus();
 }
@@ -166,7 +166,10 @@ const Command kTakedown(40, [](CLI::App& app) {
   AddChange(*command.add_subcommand("remove", "Allow items again"), Remove);
   AddChange(*command.add_subcommand("replace", "Make these items the whole list, and allow all others"),
             Replace);
-  OnCluster(*command.add_subcommand("list", "Print the items that are taken down"), List);
+  CLI::App& list = *command.add_subcommand("list", "Print the items that are taken down");
+  const CLI::Option* whole = list.add_flag(
+      "--newest-whole", "If the store lacks part of the list in force, print the last one that it has whole");
+  OnCluster(list, [whole](Operator& cluster) { return List(cluster, !whole->empty()); });
 });
 
 }  // namespace

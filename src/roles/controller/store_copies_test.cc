@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "roles/controller/test_cluster.h"
+#include "rollout/record/takedown_log.h"
 
 namespace genpin {
 namespace {
@@ -170,6 +171,26 @@ TEST_F(StoreCopies, TheOwnStoreMayLoseItsClaimsOrItsMarkers) {
     EXPECT_EQ(Publish(model), absl::OkStatus()) << lost;
     EXPECT_EQ(Record().floor().id(), model++);
   }
+}
+
+TEST_F(StoreCopies, RecoverFindsTheTakedownsWhoseMarkersACopyHasMissed) {
+  ASSERT_TRUE(cluster.ChangeTakedowns({.added = {7}}).ok());
+  Pass(10s);
+  ASSERT_TRUE(TakedownLog(catalog).Append({.removed = {7}}, *this).ok());
+  ASSERT_TRUE(store->Delete(store->List(StoreLayout::kFloors)->back().key).ok());
+  etcd->values.clear();
+  EXPECT_THAT(cluster.Recover()->problems, testing::IsEmpty());
+  EXPECT_THAT(*cluster.ListTakedowns(), testing::ElementsAre(7));
+}
+
+TEST_F(StoreCopies, ACopyWhoseMarkersWereReadLastNamesItsNewestWholeList) {
+  ASSERT_TRUE(cluster.ChangeTakedowns({.added = {7}}).ok());
+  Pass(10s);
+  ASSERT_TRUE(catalog.WriteMarker({KeyOf(Record().floor()), 2}).ok());
+  etcd->values.clear();
+  EXPECT_THAT(cluster.Recover()->problems, testing::ElementsAre(HasSubstr("--newest-whole` prints list 1")));
+  EXPECT_FALSE(cluster.ListTakedowns().ok());
+  EXPECT_THAT(*cluster.ListTakedowns(/*newest_whole=*/true), testing::ElementsAre(7));
 }
 
 TEST_F(StoreCopies, AStoreThatWasSetBackIsAdoptedOnRequest) {

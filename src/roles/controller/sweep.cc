@@ -130,8 +130,10 @@ class Ages {
     SweepMemory present;
     for (const StoredObject& object : all) {
       const std::string& key = object.key;
-      if (key.starts_with(kReservations) || key.starts_with(kSweeps) || key.starts_with(StoreLayout::kFloors))
-        present[key] = memory.contains(key) ? memory[key] : ended;
+      for (const char* prefix :
+           {kReservations, kSweeps, StoreLayout::kFloors, StoreLayout::kTakedownCheckpoints}) {
+        if (key.starts_with(prefix)) present[key] = memory.contains(key) ? memory[key] : ended;
+      }
     }
     memory = std::move(present);
   }
@@ -155,7 +157,7 @@ class Bookkeeping {
     for (const StoredObject& object : all) {
       const absl::StatusOr<Fence> marker = StoreLayout::ParseMarker(object.key);
       if (!marker.ok()) continue;
-      floors_.insert(marker->floor.id);
+      if (floors_.insert(marker->floor.id).second) firsts_.insert(object.key);
       if (ages.IsOlder(object.key, kLongestListing)) settled_.push_back(*marker);
     }
     while (floors_.size() > StoreLayout::kNumbersKept) floors_.erase(floors_.begin());
@@ -173,15 +175,19 @@ class Bookkeeping {
  private:
   bool IsSpentMarker(const std::string& key) const {
     const absl::StatusOr<Fence> marker = StoreLayout::ParseMarker(key);
-    return marker.ok() && std::ranges::any_of(settled_, [&](const Fence& later) {
-             const bool tells_nothing = later.floor == marker->floor || !floors_.contains(marker->floor.id);
-             return later != *marker && later.Covers(*marker) && tells_nothing;
-           });
+    if (!marker.ok()) return false;
+    const bool kept = floors_.contains(marker->floor.id);
+    // A copy of the store may list a floor's markers long before it reads them, so the first one stays.
+    if (kept && firsts_.contains(key)) return false;
+    return std::ranges::any_of(settled_, [&](const Fence& later) {
+      return later != *marker && later.Covers(*marker) && (later.floor == marker->floor || !kept);
+    });
   }
 
   std::set<uint64_t> floors_;   // the last few, and those that can be rolled back to
   uint64_t oldest_recent_ = 0;  // the first of the last few
   std::vector<Fence> settled_;
+  Keys firsts_;  // the first marker of each floor
 };
 
 // In the order of their keys, and no further than the first failure: a claim must go before its verdict.
@@ -214,10 +220,16 @@ absl::Status SweepUploads(Store& store, const std::vector<StoredObject>& all, co
                                     std::min(newest, absl::Now()) - absl::FromChrono(kAbandonedAge));
 }
 
-absl::Status CompactTakedowns(const StoreLayout& catalog, const std::vector<StoredObject>& all) {
+absl::Status CompactTakedowns(const StoreLayout& catalog, const std::vector<StoredObject>& all,
+                              const Ages& ages) {
   Fence marked;
-  for (const StoredObject& object : all) marked.Raise(StoreLayout::ParseMarker(object.key).value_or(Fence()));
-  return TakedownLog(catalog).Compact(marked.takedowns);
+  uint64_t aged = 0;
+  for (const StoredObject& object : all) {
+    marked.Raise(StoreLayout::ParseMarker(object.key).value_or(Fence()));
+    if (object.key.starts_with(StoreLayout::kTakedownCheckpoints) && ages.IsOlder(object.key, kLongestCopy))
+      aged = std::max(aged, StoreLayout::NumberOf(object.key));
+  }
+  return TakedownLog(catalog).Compact(marked.takedowns, aged);
 }
 
 // Nodes that run have them, so nothing else shows this before one of those loses its disk.
@@ -252,7 +264,7 @@ absl::Status SweepStore(const StoreLayout& catalog, Environment& environment, Sw
   status.Update(SweepBookkeeping(catalog, all, ages));
   status.Update(SweepArtifacts(catalog, environment, all));
   status.Update(SweepUploads(store, all, ages));
-  status.Update(CompactTakedowns(catalog, all));
+  status.Update(CompactTakedowns(catalog, all, ages));
   const auto is_file = [](const StoredObject& object) { return object.key.starts_with(StoreLayout::kFiles); };
   if (std::ranges::any_of(all, is_file)) status.Update(KeepBallast(store));
   return status;

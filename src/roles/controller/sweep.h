@@ -14,6 +14,8 @@ namespace genpin {
 
 // A reservation or an unfinished upload of this age has lost its publisher.
 inline constexpr std::chrono::hours kAbandonedAge{6};
+// A copy of the store that takes no longer has the takedown list, in whatever order it reads.
+inline constexpr std::chrono::hours kLongestCopy{6};
 
 // When this process first saw each object that expires. Losing it only puts that off.
 using SweepMemory = std::map<std::string, Instant>;

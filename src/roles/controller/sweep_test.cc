@@ -120,14 +120,46 @@ TEST_F(Sweep, FourBadRunsLeaveAGoodModelThatServedBriefly) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(WholeAfterSweep(), testing::Contains(0)), "WholeAfterSweep");
 }
 
-// A known issue, which the runbook's order avoids.
-TEST_F(Sweep, ACopyThatReadsTheCheckpointsBeforeACleanUpAndTheChangesAfterItHasTheList) {
-  for (int64_t id = 0; id < 20; ++id) ASSERT_TRUE(TakedownLog(catalog).Append({.added = {id}}, *this).ok());
-  Serve(0, /*takedowns=*/20);
-  ASSERT_TRUE(SweepStore(catalog, *this, memory).ok());
-  const std::vector<StoredObject> missed = *store.List(StoreLayout::kTakedownCheckpoints);
-  for (const StoredObject& checkpoint : missed) ASSERT_TRUE(store.Delete(checkpoint.key).ok());
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(catalog.ReadTakedowns(20).ok()), "ReadTakedowns");
+// The worst that any order can do: the copy has only what was there both when it began and when it ended.
+TEST_F(Sweep, ACopyInAnyOrderHasTheGenerationAndTheListOfItsStart) {
+  Serve(0);
+  Serve(1);
+  const TakedownLog log(catalog);
+  Fence fence = *catalog.ReadFence();
+  const auto take_down_and_sweep = [&] {
+    for (int change = 0; change < 20; ++change) {
+      const TakedownKey key = *log.Append({.added = {static_cast<int64_t>(++fence.takedowns)}}, *this);
+      ASSERT_TRUE(log.WriteHead(key).ok() && catalog.WriteMarker(fence).ok());
+      time += absl::Minutes(2);
+      ASSERT_EQ(SweepStore(catalog, *this, memory), absl::OkStatus());
+    }
+  };
+  for (int copies = 0; copies < 3; ++copies) {
+    take_down_and_sweep();
+    MemoryStore copy = store;
+    const Fence began = fence;
+    for (const absl::Time end = time + absl::FromChrono(kLongestCopy) - absl::Hours(1); time < end;)
+      take_down_and_sweep();
+    const std::vector<StoredObject> listed = *copy.List("");
+    for (const StoredObject& object : listed) {
+      if (!store.Get(object.key).ok()) copy.Delete(object.key).IgnoreError();
+    }
+    const StoreLayout copied(copy);
+    EXPECT_EQ(copied.ReadFence()->floor, began.floor);
+    EXPECT_EQ(*TakedownLog(copied).NewestWhole(), began.takedowns);
+    EXPECT_EQ(copied.ReadTakedowns(began.takedowns).value_or(std::vector<int64_t>()).size(), began.takedowns);
+  }
+  EXPECT_LT(store.List(StoreLayout::kTakedowns)->size(), fence.takedowns / 2);
+}
+
+TEST_F(Sweep, AStreamOfTakedownsLeavesOnlySoManyVersionsForCopies) {
+  for (int64_t id = 1; std::cmp_less_equal(id, kMostVersionsForCopies + 500); ++id) {
+    ASSERT_TRUE(TakedownLog(catalog).Append({.added = {id}}, *this).ok());
+    if (id % 100 != 0) continue;
+    Serve(0, /*takedowns=*/id);
+    ASSERT_EQ(SweepStore(catalog, *this, memory), absl::OkStatus());
+  }
+  EXPECT_EQ(store.List(StoreLayout::kTakedowns)->size(), kMostVersionsForCopies + StoreLayout::kNumbersKept);
 }
 
 TEST_F(Sweep, TheHoursOfAHoldCountForTheModelThatServedThem) {
@@ -325,6 +357,7 @@ TEST_F(Sweep, DeletesNoFileWhileAManifestInUseIsUnreadable) {
 TEST_F(Sweep, TheStoreStopsGrowingAndForgetsNeitherTheFenceNorTheLastId) {
   std::vector<size_t> sizes;
   for (uint64_t id = 1; id <= 200; ++id) {
+    time += absl::FromChrono(kLongestCopy);
     Serve(id, TakedownLog(catalog).Append({.added = {static_cast<int64_t>(id)}}, *this)->version);
     ASSERT_TRUE(SweepStore(catalog, *this, memory).ok());
     sizes.push_back(store.List("")->size() - store.List(StoreLayout::kPast)->size());

@@ -89,7 +89,8 @@ class Operator {
                                                    Interrupted interrupted = nullptr);
   // Returns once no gateway can answer with an older list.
   absl::Status AwaitTakedowns(const TakedownKey& key, const StatusCallback& on_status = nullptr);
-  absl::StatusOr<std::vector<int64_t>> ListTakedowns();
+  // The list in force or, for a store that lacks part of that, the `newest_whole` one.
+  absl::StatusOr<std::vector<int64_t>> ListTakedowns(bool newest_whole = false);
 
   // `names` are of replicas or of their machines. Refuses to leave fewer processes than a shard has copies.
   absl::Status Drain(const std::vector<std::string>& names);

@@ -42,13 +42,14 @@ absl::StatusOr<std::string> WhatTheFloorLacks(const StoreLayout& catalog, const 
   return lack + "No generation in it is whole: publish one.";
 }
 
-absl::StatusOr<std::string> WhatTheListLacks(const StoreLayout& catalog, uint64_t version) {
+absl::StatusOr<std::string> WhatTheListLacks(const StoreLayout& catalog, uint64_t version, uint64_t whole) {
   const absl::Status status = TakedownLog(catalog).CheckComplete(version);
   if (status.ok()) return "";
   if (!IsLost(status)) return status;
   return absl::StrCat("The store lacks part of takedown list ", version,
                       ", so a gateway that does not have it refuses requests. Give the whole list to "
-                      "`genpin takedown replace`.");
+                      "`genpin takedown replace`. `genpin takedown list --newest-whole` prints list ",
+                      whole, ", which lacks the later changes.");
 }
 
 // A copy of a running store may have a generation's marker and nothing else of it.
@@ -85,13 +86,15 @@ absl::StatusOr<Recovery> Operator::Recover(bool adopt_store) {
   // A takedown without a marker was never acknowledged, and may be one that gateways cannot read.
   ASSIGN_OR_RETURN(const Fence fence, catalog().ReadFence());
   RETURN_IF_ERROR(AwaitCatchUp(fence));
+  // A copy may have missed the newest markers, which come and go.
+  ASSIGN_OR_RETURN(const uint64_t whole_list, TakedownLog(catalog()).NewestWhole());
   ASSIGN_OR_RETURN(const std::vector<pb::HistoryEntry> history, ReadStoredHistory(catalog()));
   Recovery recovery;
   const auto rebuild = [&](const std::optional<std::string>& value) -> absl::StatusOr<pb::Record> {
     absl::StatusOr<pb::Record> record = value ? ParseRecord(*value) : NoRecordError();
     if (IsLost(record.status())) {
       record = NewRecord(config);
-      CatchUp(*record, fence);
+      CatchUp(*record, {fence.floor, std::max(fence.takedowns, whole_list)});
     }
     RETURN_IF_ERROR(record.status());
     RETURN_IF_ERROR(CheckCurrentStore(catalog(), *record));
@@ -111,7 +114,7 @@ absl::StatusOr<Recovery> Operator::Recover(bool adopt_store) {
   };
   if (const absl::Status status = RestoreClaims(catalog(), history); !status.ok()) note(status);
   note(WhatTheFloorLacks(catalog(), KeyOf(recovery.record.floor())));
-  note(WhatTheListLacks(catalog(), recovery.record.takedowns()));
+  note(WhatTheListLacks(catalog(), recovery.record.takedowns(), whole_list));
   return recovery;
 }
 

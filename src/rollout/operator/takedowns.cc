@@ -303,11 +303,15 @@ absl::Status Operator::AwaitTakedowns(const TakedownKey& key, const StatusCallba
       on_status);
 }
 
-absl::StatusOr<std::vector<int64_t>> Operator::ListTakedowns() {
+absl::StatusOr<std::vector<int64_t>> Operator::ListTakedowns(bool newest_whole) {
   ASSIGN_OR_RETURN(const pb::ClusterConfig config, ReadConfig());
   const TakedownChange reader(*this, config.cluster_id());
-  ASSIGN_OR_RETURN(const TakedownKey in_force, reader.InForce());
-  const absl::StatusOr<Takedowns> list = reader.log().Read(in_force);
+  ASSIGN_OR_RETURN(TakedownKey key, reader.InForce());
+  if (newest_whole) {
+    ASSIGN_OR_RETURN(const uint64_t version, reader.log().NewestWhole());
+    ASSIGN_OR_RETURN(key, reader.log().Identify({version}));
+  }
+  const absl::StatusOr<Takedowns> list = reader.log().Read(key);
   RETURN_IF_ERROR(WithAdvice(list.status()));
   return list->ids->Sorted();
 }

@@ -144,6 +144,25 @@ absl::StatusOr<uint64_t> TakedownLog::Newest() const {
   return listing.newest();
 }
 
+absl::StatusOr<uint64_t> TakedownLog::NewestWhole() const {
+  ASSIGN_OR_RETURN(std::vector<uint64_t> marked, catalog_.ListNumbers(kHeads));
+  ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog_.ListMarkers());
+  for (const Fence& marker : markers) marked.push_back(marker.takedowns);
+  ASSIGN_OR_RETURN(const Listing listing, List());
+  uint64_t reach = listing.checkpoint;
+  while (std::ranges::binary_search(listing.entries, reach + 1)) ++reach;
+  uint64_t newest = listing.checkpoint;
+  std::ranges::sort(marked);
+  for (const uint64_t version : marked) {
+    if (version <= reach) newest = std::max(newest, version);
+  }
+  if (marked.empty() || marked.back() <= newest) return newest;
+  // A whole list may have come after what is missing.
+  const absl::Status complete = CheckComplete(marked.back());
+  if (!IsLost(complete)) RETURN_IF_ERROR(complete);
+  return complete.ok() ? marked.back() : newest;
+}
+
 absl::StatusOr<TakedownKey> TakedownLog::Identify(const TakedownKey& key) const {
   if (key.version == 0 || !key.digest.empty()) return key;
   pb::TakedownRef head;
@@ -429,29 +448,34 @@ absl::Status TakedownLog::Shorten(const Takedowns& list, uint64_t distance) cons
   ASSIGN_OR_RETURN(const uint64_t checkpoint, NewestCheckpoint());
   if (list.version < checkpoint + distance) return absl::OkStatus();
   RETURN_IF_ERROR(WriteCheckpoint(list));
-  return DropOldCheckpoints();
+  return DropOldCheckpoints(/*aged=*/0).status();
 }
 
-absl::Status TakedownLog::DropOldCheckpoints() const {
+absl::StatusOr<uint64_t> TakedownLog::DropOldCheckpoints(uint64_t aged) const {
   ASSIGN_OR_RETURN(const std::vector<uint64_t> checkpoints,
                    catalog_.ListNumbers(StoreLayout::kTakedownCheckpoints));
+  uint64_t copied = 0;
+  for (const uint64_t version : checkpoints) {
+    if (version <= aged || version + kMostVersionsForCopies <= checkpoints.back()) copied = version;
+  }
   for (const uint64_t old : checkpoints | std::views::reverse | std::views::drop(kCheckpointsKept)) {
+    if (old >= copied) continue;
     RETURN_IF_ERROR(
         catalog_.store().Delete(StoreLayout::NumberedKey(StoreLayout::kTakedownCheckpoints, old)));
   }
-  return absl::OkStatus();
+  return copied;
 }
 
-absl::Status TakedownLog::Compact(uint64_t in_force) const {
-  ASSIGN_OR_RETURN(uint64_t checkpoint, NewestCheckpoint());
-  if (in_force >= checkpoint + StoreLayout::kNumbersKept) {
+absl::Status TakedownLog::Compact(uint64_t in_force, uint64_t aged) const {
+  ASSIGN_OR_RETURN(const uint64_t newest, NewestCheckpoint());
+  if (in_force >= newest + StoreLayout::kNumbersKept) {
     ASSIGN_OR_RETURN(const TakedownKey key, Identify({in_force}));
     ASSIGN_OR_RETURN(const Takedowns list, Read(key));
     RETURN_IF_ERROR(WriteCheckpoint(list));
-    checkpoint = list.version;
+  } else if (newest == 0) {
+    return absl::OkStatus();
   }
-  if (checkpoint == 0) return absl::OkStatus();
-  RETURN_IF_ERROR(DropOldCheckpoints());
+  ASSIGN_OR_RETURN(const uint64_t checkpoint, DropOldCheckpoints(aged));
   for (const char* prefix : {StoreLayout::kTakedowns, kHeads}) {
     ASSIGN_OR_RETURN(const std::vector<uint64_t> versions, catalog_.ListNumbers(prefix));
     for (const uint64_t version : versions) {

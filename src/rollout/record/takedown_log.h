@@ -1,6 +1,6 @@
 // The takedown list in the store. Each version is a change to the one before, so it costs what it holds.
-// Now and then the clean-up writes a checkpoint, which is the whole list at one version, and deletes the
-// versions well below it.
+// Now and then the clean-up writes a checkpoint, which is the whole list at one version. It deletes the
+// versions well below it only hours later, since a copy of the store that is under way may have missed it.
 //
 // Each change names the digest of the one before, and the record names that of the version in force. So
 // writers and readers alike can tell the cluster's log from a copy that has gone its own way. A marker names
@@ -28,6 +28,8 @@ namespace genpin {
 
 // The most ids that the list may come to hold, and that one change may name.
 inline constexpr size_t kMostTakedowns = 5'000'000;
+// No more versions than about these are kept for copies of the store, since every change lists them all.
+inline constexpr uint64_t kMostVersionsForCopies = 2000;
 
 // One version, as a step from the one before.
 struct TakedownStep {
@@ -75,6 +77,9 @@ class TakedownLog {
 
   // The highest version that is stored, in force or not.
   absl::StatusOr<uint64_t> Newest() const;
+  // The highest version that is known to have been in force, and of which nothing is missing. In a copy of a
+  // running store, that may be above or below the newest marker's.
+  absl::StatusOr<uint64_t> NewestWhole() const;
   absl::StatusOr<TakedownKey> KeyAt(uint64_t version) const { return KeyAt(version, nullptr); }
   // `key` is of a version that has been in force. Adds the digest of its head, if it has none.
   absl::StatusOr<TakedownKey> Identify(const TakedownKey& key) const;
@@ -104,8 +109,9 @@ class TakedownLog {
   absl::Status Restore(const Takedowns& list) const;
   // Writes a checkpoint of `list`, which has a marker, if the newest is at least `distance` below it.
   absl::Status Shorten(const Takedowns& list, uint64_t distance) const;
-  // The clean-up's part. Version `in_force` must have a marker.
-  absl::Status Compact(uint64_t in_force) const;
+  // The clean-up's part. Version `in_force` must have a marker. Checkpoints up to version `aged` are older
+  // than any copy of the store that is under way.
+  absl::Status Compact(uint64_t in_force, uint64_t aged = UINT64_MAX) const;
 
  private:
   struct Listing;
@@ -120,7 +126,8 @@ class TakedownLog {
                                               std::string* digest = nullptr) const;
   absl::StatusOr<TakedownKey> Add(Compose compose, uint64_t above, Environment& environment) const;
   absl::StatusOr<bool> CreateEntry(const TakedownKey& key, std::string_view sealed, bool repeatable) const;
-  absl::Status DropOldCheckpoints() const;
+  // Returns the newest checkpoint that every copy has, or 0.
+  absl::StatusOr<uint64_t> DropOldCheckpoints(uint64_t aged) const;
   absl::StatusOr<std::vector<TakedownStep>> Replay(const TakedownKey& from, TakedownKey to,
                                                    bool past_whole = false) const;
   absl::StatusOr<std::vector<TakedownStep>> ReplayFromCheckpoint(uint64_t checkpoint,
