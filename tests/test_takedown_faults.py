@@ -7,6 +7,7 @@ allowed 3 and 103, cleaned up, took down two more, and allowed 4. Add a store fo
 import http.server
 import shutil
 import signal
+import subprocess
 import tarfile
 import threading
 from pathlib import Path
@@ -36,7 +37,7 @@ def test_the_takedown_log_of_each_release_opens_whole(tmp_path, release):
         assert listed(cluster) == stored | {77}
 
 
-def test_a_removal_that_is_interrupted_does_not_come_with_the_next_change(start_cluster):
+def test_a_removal_that_is_interrupted_or_killed_does_not_come_with_the_next_change(start_cluster):
     cluster = start_cluster(1, 1)
     cluster.run("takedown add", 1)
     unable = cluster.nodes("gateway") + cluster.nodes("controller")
@@ -45,8 +46,15 @@ def test_a_removal_that_is_interrupted_does_not_come_with_the_next_change(start_
     program.wait_until((cluster.directory / "store/default/takedowns/0000000002").exists, "its entry")
     removal.send_signal(signal.SIGINT)
     stopped = program.finish(removal, check=False)
+    removal = cluster.start("takedown remove", 1)
+    program.wait_until((cluster.directory / "store/default/takedowns/0000000004").exists, "its entry")
+    removal.kill()
+    program.finish(removal, check=False)
+    etcd = cluster.nodes("etcd")[0].grpc
+    writers = ["etcdctl", "--endpoints", etcd, "get", "--prefix", "/genpin/default/takedown_writers/"]
+    program.wait_until(lambda: not subprocess.check_output(writers), "the end of its lease")
     cluster.resume(*unable)
-    cluster.run("takedown add", 2)
+    assert "Withdrew 1 change" in cluster.run("takedown add", 2).stderr
     assert listed(cluster) == {1, 2}
     assert stopped.returncode == 1 and "has been withdrawn" in stopped.stderr
 

@@ -82,13 +82,17 @@ absl::Status Await(Operator& cluster,
                    absl::FunctionRef<absl::StatusOr<TakedownOutcome>(Interrupted)> change) {
   const absl::StatusOr<TakedownOutcome> outcome = Interruptibly(change);
   RETURN_IF_ERROR(outcome.status());
+  if (outcome->abandoned > 0) {
+    std::cerr << "Withdrew " << outcome->abandoned << (outcome->abandoned == 1 ? " change" : " changes")
+              << " that a command had stored and not put in force.\n";
+  }
   for (const std::string& gateway : outcome->behind)
     std::cerr << "This gateway will refuse requests until it can read the change: " << gateway << ".\n";
   // No acknowledgement comes sooner, and a stream of commands that all poll would keep etcd busy.
   if (const absl::StatusOr<pb::ClusterConfig> config = cluster.catalog().ReadConfig(); config.ok())
     RealEnvironment().Sleep(AcknowledgementWait(*config));
   std::string shown;
-  RETURN_IF_ERROR(cluster.AwaitTakedowns(outcome->key, [&](const pb::ClusterStatus& status) {
+  RETURN_IF_ERROR(cluster.AwaitTakedowns(*outcome, [&](const pb::ClusterStatus& status) {
     // What a staged generation waits for does not hold up a takedown.
     const bool of_rollout = status.staged().has_number_value() && !status.controller().empty();
     if (of_rollout || status.waiting_for().empty() || status.waiting_for() == shown) return absl::OkStatus();

@@ -37,7 +37,9 @@ struct Recovery {
 };
 
 struct TakedownOutcome {
-  TakedownKey key;
+  TakedownKey key;     // a version in force that has the change
+  TakedownKey stored;  // the change's own
+  size_t abandoned = 0;  // changes of commands that had died, which this one has withdrawn
   // Gateways that have not read it, each with its reason. They refuse requests until they have.
   std::vector<std::string> behind;
 };
@@ -82,13 +84,13 @@ class Operator {
 
   // Both store a new version of the list, and put it in force once gateways have shown that they can read it.
   // The second makes `ids` the whole list, and works on a store that has lost the earlier ones. A change
-  // that fails is withdrawn, or else the error says that it may take effect.
+  // that fails is withdrawn, or else the error says so, and the next one withdraws it.
   absl::StatusOr<TakedownOutcome> ChangeTakedowns(const IdChanges& changes,
                                                   Interrupted interrupted = nullptr);
   absl::StatusOr<TakedownOutcome> ReplaceTakedowns(const std::vector<int64_t>& ids,
                                                    Interrupted interrupted = nullptr);
-  // Returns once no gateway can answer with an older list.
-  absl::Status AwaitTakedowns(const TakedownKey& key, const StatusCallback& on_status = nullptr);
+  // Returns once no gateway can answer with an older list, and nobody can withdraw the change.
+  absl::Status AwaitTakedowns(const TakedownOutcome& change, const StatusCallback& on_status = nullptr);
   // The list in force or, for a store that lacks part of that, the `newest_whole` one.
   absl::StatusOr<std::vector<int64_t>> ListTakedowns(bool newest_whole = false);
 

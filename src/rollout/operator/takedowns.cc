@@ -5,6 +5,7 @@
 #include "base/status.h"
 #include "rollout/operator/operator.h"
 #include "rollout/operator/takedown_readers.h"
+#include "rollout/operator/takedown_writers.h"
 #include "rollout/record/takedown_log.h"
 
 namespace genpin {
@@ -45,8 +46,14 @@ absl::Status Followed(const absl::Status& status, std::string_view words) {
 
 absl::Status MayTakeEffect(const absl::Status& status) {
   return Followed(status,
-                  "The change may be stored, and take effect with a later one. Mend the cause and run this "
-                  "again, or run the opposite command");
+                  "The change may be stored, and be put in force within the next seconds. After those, "
+                  "`genpin takedown list` tells. Mend the cause and run this again, or run the opposite command");
+}
+
+absl::Status TakenForDeadError() {
+  return absl::AbortedError(
+      "this command was held up, so another may have withdrawn its change; see `genpin takedown list`, and "
+      "run this again");
 }
 
 absl::Status LostError() {
@@ -82,16 +89,14 @@ class Operator::TakedownChange {
       : cluster_(cluster),
         environment_(*cluster.environment_),
         log_(cluster.catalog(), cluster_id),
+        writers_(*cluster.etcd_, environment_),
         interrupted_(std::move(interrupted)) {}
 
   const TakedownLog& log() const { return log_; }
 
   // The store's markers are ahead of an etcd that was restored.
   absl::StatusOr<TakedownKey> InForce() const {
-    const absl::StatusOr<Fence> marked = cluster_.catalog().ReadFence();  // they may be lost with the list
-    ASSIGN_OR_RETURN(const pb::Record record, cluster_.ReadRecord());
-    const uint64_t version = marked.value_or(Fence()).takedowns;
-    return log_.Identify(version > record.takedowns() ? TakedownKey{version} : TakedownsInForce(record));
+    return InForce(cluster_.catalog().ReadFence().value_or(Fence()));  // they may be lost with the list
   }
 
   // Waits for a controller to mend a log that cannot be built on.
@@ -114,8 +119,9 @@ class Operator::TakedownChange {
     ours_ = *stored;
     const absl::StatusOr<TakedownKey> bound = Bind();
     if (!bound.ok()) return Withdraw(bound.status(), *before);
+    if (log_.HasNotice(ours_).value_or(false)) return TakenForDeadError();
     ASSIGN_OR_RETURN(TakedownKey confirmed, Confirm(*bound, shows));
-    return TakedownOutcome{std::move(confirmed), std::move(behind_)};
+    return TakedownOutcome{std::move(confirmed), ours_, abandoned_, std::move(behind_)};
   }
 
   // ABORTED if the record no longer names what `seen` does, or a change has been withdrawn since. A version
@@ -140,6 +146,12 @@ class Operator::TakedownChange {
  private:
   bool IsInterrupted() const { return interrupted_ && interrupted_(); }
 
+  absl::StatusOr<TakedownKey> InForce(const Fence& marked) const {
+    ASSIGN_OR_RETURN(const pb::Record record, cluster_.ReadRecord());
+    return log_.Identify(marked.takedowns > record.takedowns() ? TakedownKey{marked.takedowns}
+                                                               : TakedownsInForce(record));
+  }
+
   absl::Status OutlastLoss(absl::FunctionRef<absl::Status()> attempt) const {
     for (const Instant began = environment_.Now();; environment_.Sleep(kPollInterval)) {
       absl::Status status = attempt();
@@ -151,25 +163,36 @@ class Operator::TakedownChange {
   // Returns a version in force whose number is at least ours. In a burst, one command's write does for all
   // that gateways have read, so the record changes only a few times a second.
   absl::StatusOr<TakedownKey> Bind() {
-    TakedownReaders readers(log_, ours_);
+    TakedownKey least = ours_;
+    TakedownReaders readers(log_, least);
     absl::Status held;
     for (Instant began = environment_.Now();; environment_.Sleep(kPollInterval)) {
+      writers_.ShowAlive(ours_.version);
       const Duration waited = environment_.Now() - began;
       ASSIGN_OR_RETURN(const ClusterState state, cluster_.ReadState());
       RETURN_IF_ERROR(state.record.status());
-      if (state.record->takedowns() >= ours_.version) return TakedownsInForce(*state.record);
+      if (state.record->takedowns() >= std::max(ours_.version, own_withdrawal_))
+        return TakedownsInForce(*state.record);
       if (absl::IsDataLoss(held)) return LostError();
       if (IsInterrupted()) return absl::CancelledError("stopped, and the change is NOT in force");
       TakedownReaders::Count count = readers.CountIn(state);
       if (AreEnough(count, waited)) {
+        ASSIGN_OR_RETURN(std::vector<uint64_t> silent,
+                         writers_.FindSilent(state.record->takedowns(), count.common.version));
+        // What came after ours is put in force only while its command waits.
+        if (std::erase_if(silent, [&](uint64_t version) { return version > least.version; }) > 0)
+          count.common = least;
         // A withdrawal that this misses changes the record later than we have read it.
         ASSIGN_OR_RETURN(const std::optional<TakedownKey> withdrawal,
                          log_.FindWithdrawal(count.common.version));
         if (withdrawal) {
-          readers = TakedownReaders(log_, *withdrawal);
+          readers = TakedownReaders(log_, least = *withdrawal);
           began = environment_.Now();
           continue;
         }
+        const absl::StatusOr<bool> settled = Settle(std::move(silent), count.common.version);
+        RETURN_IF_ERROR(WithAdvice(settled.status()));
+        if (!*settled) continue;
         behind_ = std::move(count.behind);
         const absl::Status put = PutInForce(*state.record, count.common);
         if (put.ok()) return count.common;
@@ -182,6 +205,50 @@ class Operator::TakedownChange {
       }
       if (waited >= kCallInterval) held = log_.CheckHolds(ours_);
     }
+  }
+
+  // Returns whether version `last` brings no change of a command that has died. Withdraws those whose
+  // versions stay `silent`.
+  absl::StatusOr<bool> Settle(std::vector<uint64_t> silent, uint64_t last) {
+    if (silent.empty()) return true;
+    if (environment_.Now() < next_settling_) return false;
+    ASSIGN_OR_RETURN(const TakedownKey in_force, InForce());
+    std::erase_if(silent, [&](uint64_t version) { return version <= in_force.version; });
+    ASSIGN_OR_RETURN(std::vector<TakedownKey> dead, log_.FindUnsettled(silent, last));
+    if (dead.empty()) return true;
+    const std::vector<TakedownKey> earlier = std::exchange(suspects_, dead);
+    std::erase_if(dead, [&](const TakedownKey& key) { return std::ranges::count(earlier, key) == 0; });
+    if (dead.empty()) {
+      next_settling_ = environment_.Now() + TakedownWriters::kGrace;
+    } else {
+      RETURN_IF_ERROR(WithdrawOthers(std::move(dead)));
+    }
+    return false;
+  }
+
+  absl::Status WithdrawOthers(std::vector<TakedownKey> dead) {
+    for (const TakedownKey& key : dead) {
+      writers_.ShowAlive(ours_.version);
+      RETURN_IF_ERROR(log_.PostNotice(key));
+    }
+    ASSIGN_OR_RETURN(const std::vector<Fence> markers, cluster_.catalog().ListMarkers());
+    Fence marked;
+    for (const Fence& marker : markers) marked.Raise(marker);
+    ASSIGN_OR_RETURN(const TakedownKey in_force, InForce(marked));
+    std::erase_if(dead, [&](const TakedownKey& key) { return key.version <= in_force.version; });
+    if (dead.empty()) return absl::OkStatus();
+    ASSIGN_OR_RETURN(const TakedownKey undone, log_.Withdraw(dead, in_force, environment_));
+    own_withdrawal_ = undone.version;
+    abandoned_ += dead.size();
+    return AnnounceWithdrawal().status();
+  }
+
+  // From here on, nobody puts a version in force without the one that undoes it.
+  absl::StatusOr<pb::Record> AnnounceWithdrawal() {
+    return cluster_.Update([&](pb::Record& current) {
+      current.set_takedowns_call(environment_.Random());
+      return absl::OkStatus();
+    });
   }
 
   // Asks the nodes to read to the end of the log. Anyone's call since our version was stored will do, so with
@@ -207,9 +274,10 @@ class Operator::TakedownChange {
   // Returns a version in force that has our change. A number does not show that, since the store may have
   // lost our version and given its number to another.
   absl::StatusOr<TakedownKey> Confirm(const TakedownKey& bound, Shows shows) const {
-    TakedownKey confirmed = ours_;
+    TakedownKey confirmed;
     const absl::Status status = OutlastLoss([&]() -> absl::Status {
       ASSIGN_OR_RETURN(const TakedownKey in_force, log_.Identify(bound));
+      confirmed = in_force;
       const absl::StatusOr<bool> descends = log_.Descends(in_force, ours_);
       if (descends.ok()) return *descends ? absl::OkStatus() : absl::AbortedError(LostError().message());
       if (!absl::IsDataLoss(descends.status())) return descends.status();
@@ -231,13 +299,9 @@ class Operator::TakedownChange {
   absl::Status Withdraw(const absl::Status& failure, const TakedownKey& before) {
     if (failure == LostError()) return failure;
     if (offered_) return MayTakeEffect(failure);
-    const absl::StatusOr<TakedownKey> undone = log_.Withdraw(ours_, before, environment_);
+    const absl::StatusOr<TakedownKey> undone = log_.Withdraw({ours_}, before, environment_);
     if (!undone.ok()) return MayTakeEffect(failure);
-    // From here on, nobody puts our version in force without the one that undoes it.
-    const absl::StatusOr<pb::Record> record = cluster_.Update([&](pb::Record& current) {
-      current.set_takedowns_call(environment_.Random());
-      return absl::OkStatus();
-    });
+    const absl::StatusOr<pb::Record> record = AnnounceWithdrawal();
     if (!record.ok()) {
       return Followed(
           failure,
@@ -260,12 +324,17 @@ class Operator::TakedownChange {
   Operator& cluster_;
   Environment& environment_;
   const TakedownLog log_;
+  TakedownWriters writers_;
   Interrupted interrupted_;
   TakedownKey ours_;
   std::vector<std::string> behind_;
   bool offered_ = false;  // a write that names our version may have reached etcd
   std::optional<uint64_t> call_;
   Instant next_call_ = Instant::min();
+  std::vector<TakedownKey> suspects_;  // whose commands were silent at the last look
+  Instant next_settling_ = Instant::min();
+  uint64_t own_withdrawal_ = 0;  // the last version in which we undid others' changes
+  size_t abandoned_ = 0;
 };
 
 absl::StatusOr<TakedownOutcome> Operator::ChangeTakedowns(const IdChanges& changes, Interrupted interrupted) {
@@ -289,11 +358,17 @@ absl::StatusOr<TakedownOutcome> Operator::ReplaceTakedowns(const std::vector<int
       [&](const IdSet& list) { return list.Sorted() == IdSet(ids).Sorted(); });
 }
 
-absl::Status Operator::AwaitTakedowns(const TakedownKey& key, const StatusCallback& on_status) {
+absl::Status Operator::AwaitTakedowns(const TakedownOutcome& change, const StatusCallback& on_status) {
+  const TakedownKey& key = change.key;
   return Await(
       [&](const pb::Record& record) -> absl::StatusOr<bool> {
         if (TakedownsInForce(record).Contradicts(key)) return LostError();
-        if (record.takedowns() >= key.version) return record.acknowledged_takedowns() >= key.version;
+        if (record.takedowns() >= key.version) {
+          if (record.acknowledged_takedowns() < key.version) return false;
+          ASSIGN_OR_RETURN(const bool noticed, TakedownLog(catalog()).HasNotice(change.stored));
+          if (noticed) return TakenForDeadError();
+          return true;
+        }
         // etcd has been restored. A controller raises it to what the store still shows.
         const absl::Status put = TakedownChange(*this, record.config().cluster_id()).PutInForce(record, key);
         if (absl::IsDataLoss(put)) return absl::UnavailableError(put.message());

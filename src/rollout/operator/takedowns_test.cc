@@ -58,6 +58,22 @@ class TakedownTest : public testing::Test, public Environment {
     ASSERT_TRUE(store->Delete(StoreLayout::NumberedKey(StoreLayout::kTakedowns, version)).ok());
   }
 
+  // The change of a command that waits, or that has died and whose lease has run out.
+  void Leave(const IdChanges& changes, bool alive) {
+    const uint64_t version = log.Append(changes, *this)->version;
+    if (alive) SetAlive(version, true);
+  }
+  void SetAlive(uint64_t version, bool alive) const {
+    const auto value = alive ? std::optional<std::string>("waiting") : std::nullopt;
+    ASSERT_TRUE(etcd->Run({.writes = {{keys::TakedownWriter(version), value}}}).ok());
+  }
+  void Acknowledge() {
+    pb::Record record = *cluster.ReadRecord();
+    ASSERT_EQ(StoreLayout(*store).WriteMarker(FenceOf(record)), absl::OkStatus());
+    record.set_acknowledged_takedowns(record.takedowns());
+    Put(keys::kRecord, record);
+  }
+
   // A `replace` that is stopped once the gateway has read it. `then` comes just before it withdraws.
   absl::Status StopAReplacement(const std::function<void()>& then = [] {}) {
     const auto stopped = [&, began = now] {
@@ -186,19 +202,19 @@ TEST_F(TakedownTest, ALeaderOfAnEarlierReleaseIsNotHeldToAnothersWord) {
 
 TEST_F(TakedownTest, OneWriteOfTheRecordDoesForABurst) {
   meanwhile = [&] {
-    for (const int64_t id : {3, 4}) ASSERT_TRUE(log.Append({.added = {id}}, *this).ok());
+    for (const int64_t id : {3, 4}) Leave({.added = {id}}, /*alive=*/true);
   };
   ASSERT_TRUE(cluster.ChangeTakedowns({.added = {2}}).ok());
   EXPECT_THAT(*cluster.ListTakedowns(), ElementsAre(1, 2, 3, 4));
 
   // With another's change waiting, a command leaves the call to that one.
   const uint64_t call = cluster.ReadRecord()->takedowns_call();
-  ASSERT_TRUE(log.Append({.added = {5}}, *this).ok());
+  Leave({.added = {5}}, /*alive=*/true);
   ASSERT_TRUE(cluster.ChangeTakedowns({.added = {6}}).ok());
   EXPECT_EQ(cluster.ReadRecord()->takedowns_call(), call);
 }
 
-// These two are open faults.
+// An open fault.
 TEST_F(TakedownTest, AGatewayWithoutTheStoreIsStillStoppedByAChange) {
   pb::NodeStatus& cut_off = sample.AddGateway("cut-off");
   *cut_off.mutable_takedowns_read() = TakedownRefOf(*log.KeyAt(1));
@@ -207,12 +223,61 @@ TEST_F(TakedownTest, AGatewayWithoutTheStoreIsStillStoppedByAChange) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(outcome.behind, testing::IsEmpty()), "cut-off");
 }
 
-TEST_F(TakedownTest, TheChangeOfACommandThatWasKilledStillComesWithTheNext) {
-  ASSERT_TRUE(log.Append({.removed = {1}}, *this).ok());
-  now += 24h;
+TEST_F(TakedownTest, TheChangesOfCommandsThatWereKilledDoNotComeWithTheNext) {
+  Leave({.removed = {1}}, /*alive=*/false);
+  Leave({.added = {3}}, /*alive=*/true);
+  ASSERT_TRUE(log.Replace({4}, 0, *this).ok());
+  Leave({.added = {2, 5}}, /*alive=*/false);
+  EXPECT_EQ(cluster.ChangeTakedowns({.added = {2}})->abandoned, 3);
+  EXPECT_THAT(*cluster.ListTakedowns(), ElementsAre(1, 2, 3));
+}
+
+TEST_F(TakedownTest, NorWithOneThatWasStoredBefore) {
+  meanwhile = [&] { Leave({.removed = {1}}, /*alive=*/false); };
   ASSERT_TRUE(cluster.ChangeTakedowns({.added = {2}}).ok());
-  const std::vector<int64_t> list = *cluster.ListTakedowns();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list, ElementsAre(1, 2)), "Actual: { 2 }");
+  EXPECT_THAT(*cluster.ListTakedowns(), ElementsAre(1, 2));
+}
+
+TEST_F(TakedownTest, TheChangeOfAnEarlierReleasesCommandIsNotWithdrawn) {
+  pb::TakedownEntry entry;
+  entry.set_format(2);
+  entry.add_added(3);
+  ASSERT_TRUE(
+      store->Create(StoreLayout::NumberedKey(StoreLayout::kTakedowns, 2), StoreLayout::Seal(entry)).ok());
+  ASSERT_TRUE(cluster.ChangeTakedowns({.added = {2}}).ok());
+  EXPECT_THAT(*cluster.ListTakedowns(), ElementsAre(1, 2, 3));
+}
+
+TEST_F(TakedownTest, ACommandThatWasTakenForDeadFails) {
+  meanwhile = [&] {
+    SetAlive(2, false);
+    ASSERT_TRUE(cluster.ChangeTakedowns({.added = {8}}).ok());
+  };
+  EXPECT_THAT(cluster.ChangeTakedowns({.added = {7}}).status().message(), HasSubstr("was held up"));
+  EXPECT_THAT(*cluster.ListTakedowns(), ElementsAre(1, 8));
+}
+
+TEST_F(TakedownTest, AlsoIfEtcdHasLostThatItsChangeWasInForce) {
+  const pb::Record snapshot = *cluster.ReadRecord();
+  const TakedownOutcome outcome = *cluster.ChangeTakedowns({.added = {7}});
+  Put(keys::kRecord, snapshot);
+  SetAlive(outcome.stored.version, false);
+  ASSERT_TRUE(cluster.ChangeTakedowns({.added = {8}}).ok());
+  Acknowledge();
+  EXPECT_THAT(cluster.AwaitTakedowns(outcome).message(), HasSubstr("was held up"));
+}
+
+TEST_F(TakedownTest, AChangeThatIsAcknowledgedAsItsCommandIsTakenForDeadStands) {
+  const pb::Record snapshot = *cluster.ReadRecord();
+  const TakedownOutcome outcome = *cluster.ChangeTakedowns({.added = {7}});
+  Put(keys::kRecord, snapshot);
+  SetAlive(outcome.stored.version, false);
+  store->before_create = [&](std::string_view key) {
+    if (!key.starts_with("default/takedown-notices/")) return;
+    ASSERT_EQ(StoreLayout(*store).WriteMarker({.takedowns = outcome.key.version}), absl::OkStatus());
+  };
+  ASSERT_TRUE(cluster.ChangeTakedowns({.added = {8}}).ok());
+  EXPECT_THAT(*cluster.ListTakedowns(), ElementsAre(1, 7, 8));
 }
 
 }  // namespace

@@ -25,6 +25,8 @@ inline constexpr char kPeaks[] = "/genpin/default/peaks";
 inline constexpr char kRollbackTargets[] = "/genpin/default/rollback_targets";
 // The TakedownRef of the newest version that the leader has read. It outlasts the leader that wrote it.
 inline constexpr char kTakedownsRead[] = "/genpin/default/takedowns_read";
+// A key for each version of the takedown list whose command waits to put it in force, under its lease.
+inline constexpr char kTakedownWriters[] = "/genpin/default/takedown_writers/";
 // Each node's NodeStatus, under its lease. A gateway's heartbeat writes it. Only controllers watch.
 inline constexpr char kStatuses[] = "/genpin/default/status/";
 // Each replica's Member, under its lease, written with its status when it differs. Gateways watch.
@@ -43,6 +45,7 @@ inline std::string Status(std::string_view node) { return absl::StrCat(kStatuses
 inline std::string Member(std::string_view node) { return absl::StrCat(kMembers, node); }
 inline std::string Name(std::string_view node) { return absl::StrCat(kNames, node); }
 inline std::string Plan(std::string_view node) { return absl::StrCat(kPlans, node); }
+inline std::string TakedownWriter(uint64_t version) { return absl::StrCat(kTakedownWriters, version); }
 
 // The life of a node's lease, which it renews three times as often. A rollout waits this long for a
 // node that has just died.

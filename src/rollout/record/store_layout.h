@@ -8,6 +8,7 @@
 //                                       ends in -SHARDS where the count is not the ClusterConfig's
 //   takedowns/, takedown-checkpoints/   a sealed TakedownEntry for each version; see takedown_log.h
 //   takedown-heads/                     the digest of each version that has a marker
+//   takedown-notices/VERSION-DIGEST     that version's command was taken for dead
 //   past/ID-...                         what became of each generation; see past.h
 //   runs/SHA256_OF_NAME/NUMBER          a sealed RunRecord
 //   reservations/, sweeps/, rosters/    see reservation.h and roster.h

@@ -24,6 +24,8 @@ constexpr size_t kCheckpointsKept = 2;
 constexpr size_t kChecksumLineBytes = 65;
 // Each holds a sealed TakedownRef.
 constexpr char kHeads[] = "default/takedown-heads/";
+// They are empty, and never deleted: a command may be paused for any time.
+constexpr char kNotices[] = "default/takedown-notices/";
 
 bool MayBeDeleted(uint64_t version, uint64_t checkpoint) {
   return version + StoreLayout::kNumbersKept <= checkpoint;
@@ -41,7 +43,7 @@ TakedownStep StepOf(TakedownKey key, const pb::TakedownEntry& entry) {
   return {std::move(key),
           entry.format() == kWhole,
           {{entry.added().begin(), entry.added().end()}, {entry.removed().begin(), entry.removed().end()}},
-          entry.withdraws()};
+          {entry.withdraws().begin(), entry.withdraws().end()}};
 }
 
 absl::Status CheckSame(const TakedownKey& stored, const TakedownKey& expected) {
@@ -60,6 +62,10 @@ absl::Status TooLongError(std::string_view what, size_t ids) {
 }
 
 std::string EntryKey(uint64_t version) { return StoreLayout::NumberedKey(StoreLayout::kTakedowns, version); }
+
+std::string NoticeKey(const TakedownKey& key) {
+  return absl::StrCat(StoreLayout::NumberedKey(kNotices, key.version), "-", key.digest);
+}
 
 absl::Status IgnoreExisting(const absl::Status& status) {
   return absl::IsAlreadyExists(status) ? absl::OkStatus() : status;
@@ -220,9 +226,39 @@ absl::StatusOr<std::optional<TakedownKey>> TakedownLog::FindWithdrawal(uint64_t 
     // What nobody can read undoes nothing.
     if (absl::IsNotFound(entry.status()) || absl::IsDataLoss(entry.status())) continue;
     RETURN_IF_ERROR(entry.status());
-    if (entry->withdraws() != 0 && entry->withdraws() <= version) return key;
+    if (!entry->withdraws().empty() && std::ranges::min(entry->withdraws()) <= version) return key;
   }
   return std::nullopt;
+}
+
+absl::StatusOr<std::vector<TakedownKey>> TakedownLog::FindUnsettled(std::span<const uint64_t> versions,
+                                                                    uint64_t last) const {
+  std::vector<TakedownKey> unsettled;
+  if (versions.empty()) return unsettled;
+  ASSIGN_OR_RETURN(const uint64_t checkpoint, NewestCheckpoint());
+  absl::flat_hash_set<uint64_t> withdrawn;
+  for (uint64_t at = last; at >= versions.front() && at > checkpoint; --at) {
+    if (withdrawn.contains(at)) continue;
+    TakedownKey key{at};
+    const absl::StatusOr<pb::TakedownEntry> entry = ReadEntry(StoreLayout::kTakedowns, at, &key.digest);
+    if (IsLost(entry.status())) break;
+    RETURN_IF_ERROR(entry.status());
+    withdrawn.insert(entry->withdraws().begin(), entry->withdraws().end());
+    // A command before 0.5 writes no token. It would overlook a notice, and report success.
+    if (entry->withdraws().empty() && entry->token() != 0 && std::ranges::binary_search(versions, at))
+      unsettled.push_back(std::move(key));
+    if (entry->format() == kWhole) break;
+  }
+  return unsettled;
+}
+
+absl::Status TakedownLog::PostNotice(const TakedownKey& key) const {
+  return IgnoreExisting(catalog_.store().Create(NoticeKey(key), ""));
+}
+
+absl::StatusOr<bool> TakedownLog::HasNotice(const TakedownKey& key) const {
+  ASSIGN_OR_RETURN(const std::vector<StoredObject> found, catalog_.store().List(NoticeKey(key)));
+  return !found.empty();
 }
 
 absl::Status TakedownLog::CheckComplete(uint64_t version) const {
@@ -277,25 +313,47 @@ absl::StatusOr<TakedownKey> TakedownLog::Replace(const std::vector<int64_t>& ids
              environment);
 }
 
-absl::StatusOr<TakedownKey> TakedownLog::Withdraw(const TakedownKey& ours, const TakedownKey& in_force,
+absl::StatusOr<std::vector<TakedownStep>> TakedownLog::ReplayWithWithdrawn(Takedowns& base,
+                                                                           uint64_t last) const {
+  for (;;) {
+    ASSIGN_OR_RETURN(std::vector<TakedownStep> steps, Replay(base.key(), {last}, /*past_whole=*/true));
+    uint64_t lowest = UINT64_MAX;
+    for (const TakedownStep& step : steps) {
+      for (const uint64_t version : step.withdraws) lowest = std::min(lowest, version);
+    }
+    if (lowest > base.version) return steps;
+    const absl::StatusOr<Takedowns> earlier = Read({lowest - 1});
+    if (!IsLost(earlier.status())) RETURN_IF_ERROR(earlier.status());
+    if (!earlier.ok() || earlier->version >= lowest) return steps;
+    base = *earlier;
+  }
+}
+
+absl::StatusOr<TakedownKey> TakedownLog::Withdraw(const std::vector<TakedownKey>& failed,
+                                                  const TakedownKey& in_force,
                                                   Environment& environment) const {
-  ASSIGN_OR_RETURN(const Takedowns before, Read(in_force));
+  ASSIGN_OR_RETURN(Takedowns before, Read(in_force));
   const auto compose = [&](uint64_t last, const Listing&) -> absl::StatusOr<pb::TakedownEntry> {
-    ASSIGN_OR_RETURN(std::vector<TakedownStep> steps, Replay(before.key(), {last}, /*past_whole=*/true));
-    if (std::ranges::find(steps, ours, &TakedownStep::key) == steps.end()) return LacksError(ours.version);
+    ASSIGN_OR_RETURN(std::vector<TakedownStep> steps, ReplayWithWithdrawn(before, last));
     const Takedowns stored = before.After(steps);
     // The list as if no command that has failed since had run.
-    absl::flat_hash_set<uint64_t> withdrawn = {ours.version};
+    absl::flat_hash_set<uint64_t> withdrawn;
+    for (const TakedownKey& key : failed) {
+      if (std::ranges::find(steps, key, &TakedownStep::key) == steps.end()) return LacksError(key.version);
+      withdrawn.insert(key.version);
+    }
     for (const TakedownStep& step : steps) {
-      if (step.withdraws > before.version) withdrawn.insert({step.withdraws, step.key.version});
+      withdrawn.insert(step.withdraws.begin(), step.withdraws.end());
+      if (!step.withdraws.empty() && std::ranges::min(step.withdraws) > before.version)
+        withdrawn.insert(step.key.version);
     }
     std::erase_if(steps, [&](const TakedownStep& step) { return withdrawn.contains(step.key.version); });
     pb::TakedownEntry entry = EntryOf(kChange, before.After(steps).ids->Since(*stored.ids));
     entry.set_parent(stored.digest);
-    entry.set_withdraws(ours.version);
+    for (const TakedownKey& key : failed) entry.add_withdraws(key.version);
     return entry;
   };
-  return Add(compose, ours.version, environment);
+  return Add(compose, std::ranges::max(failed, {}, &TakedownKey::version).version, environment);
 }
 
 absl::StatusOr<TakedownKey> TakedownLog::Add(Compose compose, uint64_t above,

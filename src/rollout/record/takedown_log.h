@@ -36,7 +36,7 @@ struct TakedownStep {
   TakedownKey key;
   bool whole = false;  // `changes` apply to the empty list
   IdChanges changes;
-  uint64_t withdraws = 0;  // the version that this one undoes
+  std::vector<uint64_t> withdraws;  // the versions that this one undoes
 };
 
 // One version of the list. Cheap to copy. `ids->Since(*earlier.ids)` is what changed between two.
@@ -71,9 +71,18 @@ class TakedownLog {
   // Needs nothing of the earlier ones, which may be lost.
   absl::StatusOr<TakedownKey> Replace(const std::vector<int64_t>& ids, uint64_t in_force,
                                       Environment& environment) const;
-  // Undoes the version `ours`, which was stored while `in_force` was, and keeps what others changed since.
-  absl::StatusOr<TakedownKey> Withdraw(const TakedownKey& ours, const TakedownKey& in_force,
+  // Undoes the `failed` versions, which are above `in_force`, and keeps what others changed since.
+  absl::StatusOr<TakedownKey> Withdraw(const std::vector<TakedownKey>& failed, const TakedownKey& in_force,
                                        Environment& environment) const;
+
+  // Those of the ascending `versions` that would change the list if `last` were put in force, and that
+  // another than their own command may withdraw.
+  absl::StatusOr<std::vector<TakedownKey>> FindUnsettled(std::span<const uint64_t> versions,
+                                                         uint64_t last) const;
+  // Before withdrawing another's version, post a notice and then see that no marker covers it. Before
+  // reporting success, wait for the marker and then look for a notice. So one of the two sees the other.
+  absl::Status PostNotice(const TakedownKey& key) const;
+  absl::StatusOr<bool> HasNotice(const TakedownKey& key) const;
 
   // The highest version that is stored, in force or not.
   absl::StatusOr<uint64_t> Newest() const;
@@ -130,6 +139,8 @@ class TakedownLog {
   absl::StatusOr<uint64_t> DropOldCheckpoints(uint64_t aged) const;
   absl::StatusOr<std::vector<TakedownStep>> Replay(const TakedownKey& from, TakedownKey to,
                                                    bool past_whole = false) const;
+  // The steps from `base` to `last`. First lowers `base` below all that they withdraw, if the store allows.
+  absl::StatusOr<std::vector<TakedownStep>> ReplayWithWithdrawn(Takedowns& base, uint64_t last) const;
   absl::StatusOr<std::vector<TakedownStep>> ReplayFromCheckpoint(uint64_t checkpoint,
                                                                  const TakedownKey& to) const;
 

@@ -248,13 +248,22 @@ TEST_F(TakedownLogTest, ARestoredListKeepsItsNumberTaken) {
 TEST_F(TakedownLogTest, AWithdrawalUndoesOneChangeAndKeepsTheOthers) {
   const TakedownKey in_force = *log.Append({.added = {1, 2, 3}}, RealEnvironment());
   const auto withdraw = [&](const TakedownKey& key) {
-    return log.Read(log.Withdraw(key, in_force, RealEnvironment()).value())->ids->Sorted();
+    return log.Read(log.Withdraw({key}, in_force, RealEnvironment()).value())->ids->Sorted();
   };
   const TakedownKey replaced = *log.Replace({3, 4}, in_force.version, RealEnvironment());
   const TakedownKey added = *log.Append({.added = {1, 4, 5, 6}}, RealEnvironment());
   Change({.added = {6}, .removed = {3}});
   EXPECT_THAT(withdraw(replaced), ElementsAre(1, 2, 4, 5, 6));
   EXPECT_THAT(withdraw(added), ElementsAre(1, 2, 6));
+}
+
+TEST_F(TakedownLogTest, TwoFailedChangesToOneIdAreBothUndoneThoughTheFirstWasInForce) {
+  const TakedownKey before = *log.Append({.added = {1}}, RealEnvironment());
+  const TakedownKey first = *log.Append({.removed = {1}}, RealEnvironment());
+  const TakedownKey second = *log.Append({.removed = {1}}, RealEnvironment());
+  ASSERT_TRUE(log.Withdraw({first}, before, RealEnvironment()).ok());
+  const TakedownKey last = *log.Withdraw({second}, /*in_force=*/first, RealEnvironment());
+  EXPECT_THAT(log.Read(last)->ids->Sorted(), ElementsAre(1));
 }
 
 TEST_F(TakedownLogTest, TheListHasALimit) {

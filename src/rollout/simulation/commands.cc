@@ -112,7 +112,7 @@ void StartTakedown(World& world) {
     ASSIGN_OR_RETURN(const TakedownOutcome outcome, cluster.ChangeTakedowns({.added = {item}}));
     // The second would undo whatever came between the two.
     world.checker.Require(EntriesThatAdd(world, item) <= 1, "a takedown was stored twice");
-    RETURN_IF_ERROR(cluster.AwaitTakedowns(outcome.key));
+    RETURN_IF_ERROR(cluster.AwaitTakedowns(outcome));
     world.checker.ToldTakenDown(item, outcome.key.version);
     return absl::OkStatus();
   });

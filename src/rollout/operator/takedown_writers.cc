@@ -1,0 +1,38 @@
+#include "rollout/operator/takedown_writers.h"
+
+#include "base/status.h"
+#include "rollout/record/keys.h"
+
+namespace genpin {
+namespace {
+
+constexpr std::chrono::seconds kLease{6};
+constexpr std::chrono::seconds kSignInterval{2};
+constexpr std::chrono::seconds kSignTimeout{2};
+constexpr std::chrono::seconds kReadTimeout{10};
+
+}  // namespace
+
+void TakedownWriters::ShowAlive(uint64_t version) {
+  own_ = version;
+  if (environment_.Now() < next_sign_) return;
+  next_sign_ = environment_.Now() + kSignInterval;
+  // A new lease each time, since the last may have run out or been lost with etcd.
+  const absl::StatusOr<int64_t> lease = etcd_.GrantLease(kLease, kSignTimeout);
+  if (!lease.ok()) return;
+  etcd_.Run({.writes = {{keys::TakedownWriter(version), "waiting", *lease}}}, kSignTimeout).IgnoreError();
+}
+
+absl::StatusOr<std::vector<uint64_t>> TakedownWriters::FindSilent(uint64_t after, uint64_t last) const {
+  std::vector<uint64_t> silent;
+  for (uint64_t version = after + 1; version <= last; ++version) {
+    if (version != own_) silent.push_back(version);
+  }
+  if (silent.empty()) return silent;
+  ASSIGN_OR_RETURN(const Etcd::Result alive, etcd_.Run({.reads = {keys::kTakedownWriters}}, kReadTimeout));
+  std::erase_if(silent,
+                [&](uint64_t version) { return alive.values.contains(keys::TakedownWriter(version)); });
+  return silent;
+}
+
+}  // namespace genpin
