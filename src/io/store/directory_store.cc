@@ -79,6 +79,15 @@ class DirectoryStore final : public Store {
     });
   }
 
+  absl::Status Copy(const StoredObject& from, std::string_view to) override {
+    return Write(to, rename, [&](const File& file) {
+      uint64_t written = 0;
+      return Read(from.key, 0, [&](std::string_view chunk) {
+        return file.Write(std::exchange(written, written + chunk.size()), chunk.data(), chunk.size());
+      });
+    });
+  }
+
   absl::Status Delete(std::string_view key) override {
     RETURN_IF_ERROR(CheckKey(key));
     RETURN_IF_ERROR(StoreDeadline::Check());

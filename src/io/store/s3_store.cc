@@ -161,16 +161,14 @@ class S3Store final : public Store {
       }));
       return StatusOf(Put(key, RequestFor<model::PutObjectRequest>(key), std::move(content)), "write", key);
     }
-    const auto begun = Retry([&]() -> model::CreateMultipartUploadOutcome {
-      auto outcome = client_->CreateMultipartUpload(RequestFor<model::CreateMultipartUploadRequest>(key));
-      if (outcome.IsSuccess() && outcome.GetResult().GetUploadId().empty()) return UnconfirmedWrite();
-      return outcome;
-    });
-    RETURN_IF_ERROR(StatusOf(begun, "write", key));
-    const std::string& upload = begun.GetResult().GetUploadId();
-    const absl::Status status = UploadParts(key, upload, file, size, sha256);
-    if (!status.ok()) AbortUpload(key, upload).IgnoreError();  // clean-up drops it otherwise
-    return status;
+    const uint64_t part_bytes = std::max(kPieceBytes, (size / kMostParts) + 1);
+    return UploadInParts(key, sha256, [&](Sink sink) { return ReadVerified(file, sha256, part_bytes, sink); });
+  }
+
+  absl::Status Copy(const StoredObject& from, std::string_view to) override {
+    if (from.bytes <= kPieceBytes) return Store::Copy(from, to);
+    RETURN_IF_ERROR(CheckKey(to));
+    return UploadInParts(to, /*sha256=*/"", [&](Sink sink) { return Read(from.key, 0, sink); });
   }
 
   absl::Status Delete(std::string_view key) override {
@@ -271,11 +269,27 @@ class S3Store final : public Store {
     });
   }
 
-  absl::Status UploadParts(std::string_view key, const std::string& upload, const File& file, uint64_t size,
-                           std::string_view sha256) {
-    const uint64_t part_bytes = std::max(kPieceBytes, (size / kMostParts) + 1);
+  // Passes each part in turn to its argument.
+  using Parts = absl::FunctionRef<absl::Status(Sink)>;
+
+  // Without a `sha256`, an upload whose last reply is lost counts as failed.
+  absl::Status UploadInParts(std::string_view key, std::string_view sha256, Parts source) {
+    const auto begun = Retry([&]() -> model::CreateMultipartUploadOutcome {
+      auto outcome = client_->CreateMultipartUpload(RequestFor<model::CreateMultipartUploadRequest>(key));
+      if (outcome.IsSuccess() && outcome.GetResult().GetUploadId().empty()) return UnconfirmedWrite();
+      return outcome;
+    });
+    RETURN_IF_ERROR(StatusOf(begun, "write", key));
+    const std::string& upload = begun.GetResult().GetUploadId();
+    const absl::Status status = UploadParts(key, upload, sha256, source);
+    if (!status.ok()) AbortUpload(key, upload).IgnoreError();  // clean-up drops it otherwise
+    return status;
+  }
+
+  absl::Status UploadParts(std::string_view key, const std::string& upload, std::string_view sha256,
+                           Parts source) {
     model::CompletedMultipartUpload parts;
-    RETURN_IF_ERROR(ReadVerified(file, sha256, part_bytes, [&](std::string_view part) {
+    RETURN_IF_ERROR(source([&](std::string_view part) {
       const int number = static_cast<int>(parts.GetParts().size()) + 1;
       auto request = RequestFor<model::UploadPartRequest>(key).WithUploadId(upload).WithPartNumber(number);
       SetContent(request, std::string(part));

@@ -20,6 +20,12 @@ absl::StatusOr<std::string> Store::Get(std::string_view key) {
   return content;
 }
 
+absl::Status Store::Copy(const StoredObject& from, std::string_view to) {
+  ASSIGN_OR_RETURN(const std::string content, Get(from.key));
+  const absl::Status status = Create(to, content);
+  return absl::IsAlreadyExists(status) ? absl::OkStatus() : status;
+}
+
 absl::Status CheckKey(std::string_view key) {
   for (const std::string_view part : absl::StrSplit(key, '/')) {
     if (part.empty() || part.starts_with('.') || absl::StrContains(part, '\0')) {

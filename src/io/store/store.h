@@ -43,6 +43,8 @@ class Store {
   // Streams a local file in, replacing any object under `key`. DATA_LOSS, with the store unchanged, unless
   // the bytes that were read have this SHA-256.
   virtual absl::Status Upload(std::string_view key, const Path& file, std::string_view sha256) = 0;
+  // Gives the key `to` the bytes of a listed object. It may replace what is there, which must be the same.
+  virtual absl::Status Copy(const StoredObject& from, std::string_view to);
   // OK if the key is already gone.
   virtual absl::Status Delete(std::string_view key) = 0;
   // Frees what uploads that began before `cutoff` and never finished have left under `prefix`.

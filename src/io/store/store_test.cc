@@ -107,6 +107,19 @@ TEST_P(StoreTest, CreateNeverOverwrites) {
   EXPECT_EQ(store_->Get("a/b").value(), "first");
 }
 
+TEST_P(StoreTest, ACopyOutlastsItsOriginal) {
+  for (const size_t bytes : {0, 100, 17 << 20}) {
+    const std::string content = Noise(bytes);
+    const std::string copy = absl::StrCat("copies/", bytes);
+    ASSERT_EQ(Upload("a/b", content), absl::OkStatus());
+    const StoredObject original = store_->List("a/b")->at(0);
+    for (int time = 0; time < 2; ++time) EXPECT_EQ(store_->Copy(original, copy), absl::OkStatus());
+    ASSERT_EQ(store_->Delete("a/b"), absl::OkStatus());
+    EXPECT_EQ(store_->Copy(original, copy).code(), StatusCode::kNotFound);
+    EXPECT_TRUE(store_->Get(copy).value() == content);
+  }
+}
+
 TEST_P(StoreTest, OneOfManyRacingCreatorsWins) {
   // SeaweedFS makes each loser wait a second for the key's lock.
   const int kCreators = IsS3() ? 4 : 12;

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "absl/strings/str_join.h"
+#include "absl/strings/strip.h"
 #include "absl/time/clock.h"
 #include "base/json.h"
 #include "base/sha256.h"
@@ -11,6 +12,7 @@
 #include "io/store/deadline.h"
 #include "rollout/manifest/manifest.h"
 #include "rollout/operator/reservation.h"
+#include "rollout/operator/spares.h"
 #include "rollout/record/past.h"
 #include "rollout/record/takedown_log.h"
 
@@ -21,14 +23,11 @@ using Keys = std::set<std::string>;
 
 // A listing is not atomic. One that misses a deleted marker must be sure to meet its successor.
 constexpr std::chrono::minutes kLongestListing{1};
+// No sweep wakes after this.
+constexpr std::chrono::days kLongestPause{30};
 // A sweep must write before it deletes. In a full store, it deletes this first.
 constexpr char kBallast[] = "default/ballast";
 constexpr size_t kBallastBytes = 128 << 10;
-
-void Keep(const pb::Manifest& manifest, std::string_view digest, Keys& kept) {
-  kept.insert(StoreLayout::ManifestKey(digest));
-  for (const pb::FileRef& file : AllFiles(manifest)) kept.insert(StoreLayout::FileKey(file.sha256()));
-}
 
 absl::Status KeepReserved(Store& store, Keys& kept) {
   ASSIGN_OR_RETURN(const std::vector<StoredObject> reservations, store.List(kReservations));
@@ -38,7 +37,7 @@ absl::Status KeepReserved(Store& store, Keys& kept) {
     RETURN_IF_ERROR(json.status());
     pb::Manifest manifest;
     RETURN_IF_ERROR(Annotate(FromJson(*json, manifest), reservation.key));
-    Keep(manifest, Sha256Of(*json), kept);
+    kept.merge(KeysOf(manifest, Sha256Of(*json)));
   }
   return absl::OkStatus();
 }
@@ -70,9 +69,9 @@ absl::Status DropInUse(const StoreLayout& catalog, std::vector<std::string>& key
   ASSIGN_OR_RETURN(const Keys digests, ManifestsInUse(catalog));
   for (const std::string& digest : digests) {
     ASSIGN_OR_RETURN(const pb::Manifest manifest, catalog.ReadManifest(digest));
-    Keep(manifest, digest, kept);
+    kept.merge(KeysOf(manifest, digest));
   }
-  std::erase_if(keys, [&](const std::string& key) { return kept.contains(key); });
+  std::erase_if(keys, [&](const std::string& key) { return kept.contains(OriginalOf(key)); });
   return absl::OkStatus();
 }
 
@@ -95,9 +94,9 @@ absl::StatusOr<std::string> Announce(Store& store, Environment& environment,
 
 absl::Status SweepArtifacts(const StoreLayout& catalog, Environment& environment,
                             const std::vector<StoredObject>& all) {
-  // Manifests go first, so that none is left without its files.
+  // Spares go first, so that nothing is restored. Then manifests, so that none is left without its files.
   std::vector<std::string> doomed;
-  for (const char* prefix : {StoreLayout::kManifests, StoreLayout::kFiles}) {
+  for (const char* prefix : {kSpares, StoreLayout::kManifests, StoreLayout::kFiles}) {
     for (const StoredObject& object : all) {
       if (object.key.starts_with(prefix)) doomed.push_back(object.key);
     }
@@ -131,7 +130,7 @@ class Ages {
     for (const StoredObject& object : all) {
       const std::string& key = object.key;
       for (const char* prefix :
-           {kReservations, kSweeps, StoreLayout::kFloors, StoreLayout::kTakedownCheckpoints}) {
+           {kReservations, kSweeps, kLapsedSweeps, StoreLayout::kFloors, StoreLayout::kTakedownCheckpoints}) {
         if (key.starts_with(prefix)) present[key] = memory.contains(key) ? memory[key] : ended;
       }
     }
@@ -141,7 +140,7 @@ class Ages {
   bool IsOlder(const std::string& key, Duration age) const { return now_ - first_seen_.at(key) > age; }
   bool HasExpired(const std::string& key) const {
     return (key.starts_with(kReservations) && IsOlder(key, kAbandonedAge)) ||
-           (key.starts_with(kSweeps) && IsOlder(key, kSweepLife));
+           (key.starts_with(kLapsedSweeps) && IsOlder(key, kLongestPause));
   }
 
  private:
@@ -195,6 +194,17 @@ absl::Status DeleteIf(Store& store, const std::vector<StoredObject>& all,
                       absl::FunctionRef<bool(const std::string&)> spent) {
   for (const StoredObject& object : all) {
     if (spent(object.key)) RETURN_IF_ERROR(store.Delete(object.key));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status LapseNotices(Store& store, const std::vector<StoredObject>& all, const Ages& ages) {
+  for (const StoredObject& notice : all) {
+    if (!notice.key.starts_with(kSweeps) || !ages.IsOlder(notice.key, kSweepLife)) continue;
+    const absl::Status copied =
+        store.Copy(notice, absl::StrCat(kLapsedSweeps, absl::StripPrefix(notice.key, kSweeps)));
+    if (!absl::IsNotFound(copied)) RETURN_IF_ERROR(copied);
+    RETURN_IF_ERROR(store.Delete(notice.key));
   }
   return absl::OkStatus();
 }
@@ -259,10 +269,18 @@ absl::Status SweepStore(const StoreLayout& catalog, Environment& environment, Sw
   ASSIGN_OR_RETURN(const std::vector<StoredObject> all, store.List(StoreLayout::kRoot));
   const Ages ages(all, began, environment.Now(), memory);
   absl::Status status = DeleteIf(store, all, [&](const std::string& key) { return ages.HasExpired(key); });
+  status.Update(LapseNotices(store, all, ages));
+  const absl::Status restored = RestoreFromSpares(store);
+  status.Update(restored);
   status.Update(CheckFloorIsWhole(catalog));
-  // Before the artifacts, as it reads manifests that are about to go.
-  status.Update(SweepBookkeeping(catalog, all, ages));
-  status.Update(SweepArtifacts(catalog, environment, all));
+  // A generation that lacks its manifest would count as gone. But a full store must be cleaned.
+  if (restored.ok() || absl::IsResourceExhausted(restored)) {
+    // Before the artifacts, as it reads manifests that are about to go.
+    status.Update(SweepBookkeeping(catalog, all, ages));
+    status.Update(SweepArtifacts(catalog, environment, all));
+  }
+  // This one may have been taken for dead.
+  if (environment.Now() - began > kSweepLife / 2) status.Update(RestoreFromSpares(store));
   status.Update(SweepUploads(store, all, ages));
   status.Update(CompactTakedowns(catalog, all, ages));
   const auto is_file = [](const StoredObject& object) { return object.key.starts_with(StoreLayout::kFiles); };

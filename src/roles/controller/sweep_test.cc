@@ -4,9 +4,13 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "roles/controller/founding.h"
+#include "rollout/operator/operator.h"
 #include "rollout/operator/reservation.h"
+#include "rollout/operator/spares.h"
 #include "rollout/record/past.h"
 #include "rollout/record/takedown_log.h"
+#include "testing/memory_etcd.h"
 #include "testing/memory_store.h"
 #include "testing/sample_manifest.h"
 
@@ -246,19 +250,39 @@ class SlowToDelete final : public MemoryStore {
   std::function<void()> meanwhile = [] {};
 };
 
-// A known issue: the file is lost. The next sweep says so.
 TEST_F(Sweep, ADeletionThatOutlastsItsNoticeSparesAFileThatWasPublishedAgain) {
-  SlowToDelete slow([this] { return time; });
-  const StoreLayout layout(slow);
-  ASSERT_TRUE(PutSample(layout, Model(1)).ok());
-  slow.meanwhile = [&] {
-    const absl::StatusOr<Reservation> reservation = Reservation::Make(layout, Model(1), *this);
-    ASSERT_TRUE(layout.WriteMarker({{1, *PutSample(layout, Model(1))}, 0}).ok());
-  };
-  ASSERT_TRUE(SweepStore(layout, *this, memory).ok());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(layout.CheckFilesStored(Model(1)), absl::OkStatus()),
-                          "is not in the store");
-  EXPECT_THAT(SweepStore(layout, *this, memory).message(), testing::HasSubstr("generation 1 is not whole"));
+  for (const bool another_leads : {false, true}) {
+    const auto slow = std::make_shared<SlowToDelete>([this] { return time; });
+    const StoreLayout layout(*slow);
+    const auto etcd = std::make_shared<MemoryEtcd>();
+    ASSERT_EQ(EnsureCluster(*etcd, layout, *this, 2, 1), absl::OkStatus());
+    ASSERT_TRUE(PutSample(layout, Model(1)).ok());
+    slow->meanwhile = [&] {
+      for (SweepMemory anothers; another_leads && !slow->List(kSweeps)->empty(); time += absl::Minutes(10))
+        ASSERT_EQ(SweepStore(layout, *this, anothers), absl::OkStatus());
+      const absl::StatusOr<Reservation> reservation = Reservation::Make(layout, Model(1), *this);
+      const pb::Claim claim = *Operator(etcd, slow, *this).Stage(*PutSample(layout, Model(1)));
+      ASSERT_TRUE(layout.WriteMarker({KeyOf(claim.generation()), 0}).ok());
+    };
+    ASSERT_TRUE(SweepStore(layout, *this, memory).ok());
+    EXPECT_EQ(layout.CheckFilesStored(Model(1)), absl::OkStatus());
+
+    // The deletion may also arrive when its sender is long gone.
+    ASSERT_TRUE(slow->Delete(slow->List(StoreLayout::kFiles)->front().key).ok());
+    EXPECT_EQ(SweepStore(layout, *this, memory), absl::OkStatus());
+    EXPECT_EQ(layout.CheckFilesStored(Model(1)), absl::OkStatus());
+
+    for (uint64_t id = 2; id <= 6; ++id)
+      ASSERT_TRUE(layout.WriteMarker({{id, *PutSample(layout, Model(id))}, 0}).ok());
+    ASSERT_EQ(SweepStore(layout, *this, memory), absl::OkStatus());
+    EXPECT_THAT(*slow->List(kSpares), testing::SizeIs(1));  // of the tower, which all share
+  }
+}
+
+TEST_F(Sweep, NamesAFileThatTheServingGenerationLacks) {
+  Serve(1);
+  ASSERT_TRUE(store.Delete(store.List(StoreLayout::kFiles)->front().key).ok());
+  EXPECT_THAT(SweepStore(catalog, *this, memory).message(), testing::HasSubstr("generation 1 is not whole"));
 }
 
 TEST_F(Sweep, ANoticeThatNamesNothingHoldsUpEveryPublisher) {

@@ -6,6 +6,7 @@
 #include "io/store/deadline.h"
 #include "rollout/manifest/manifest.h"
 #include "rollout/operator/reservation.h"
+#include "rollout/operator/spares.h"
 #include "rollout/record/cluster_state.h"
 #include "rollout/record/keys.h"
 #include "rollout/record/own_store.h"
@@ -159,6 +160,8 @@ absl::Status Operator::CheckServing(const StageOptions& options) {
 absl::StatusOr<pb::Claim> Operator::Stage(const std::string& manifest_digest, const StageOptions& options) {
   ASSIGN_OR_RETURN(const pb::ClusterConfig config, ReadConfig());
   ASSIGN_OR_RETURN(const pb::Manifest manifest, catalog().ReadManifest(manifest_digest));
+  // Before the files are counted, since a sweep that leaves no notice has ended by then.
+  RETURN_IF_ERROR(StoreSpares(catalog(), manifest, manifest_digest, *environment_));
   RETURN_IF_ERROR(catalog().CheckFilesStored(manifest));
   RETURN_IF_ERROR(CheckServing(options));
   pb::Claim claim;

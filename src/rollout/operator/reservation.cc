@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "absl/container/flat_hash_set.h"
 #include "absl/strings/str_split.h"
 #include "base/json.h"
 #include "base/sha256.h"
@@ -15,21 +14,28 @@ namespace {
 
 constexpr std::chrono::milliseconds kPollInterval{250};
 
-absl::StatusOr<bool> IsSweeping(Store& store, const absl::flat_hash_set<std::string>& keys) {
-  ASSIGN_OR_RETURN(const std::vector<StoredObject> sweeps, store.List(kSweeps));
+}  // namespace
+
+ArtifactKeys KeysOf(const pb::Manifest& manifest, std::string_view digest) {
+  ArtifactKeys keys = {StoreLayout::ManifestKey(digest)};
+  for (const pb::FileRef& file : AllFiles(manifest)) keys.insert(StoreLayout::FileKey(file.sha256()));
+  return keys;
+}
+
+absl::StatusOr<ArtifactKeys> NamedBySweeps(Store& store, std::string_view prefix, const ArtifactKeys& keys) {
+  ASSIGN_OR_RETURN(const std::vector<StoredObject> sweeps, store.List(prefix));
+  ArtifactKeys named;
   for (const StoredObject& sweep : sweeps) {
     const absl::StatusOr<std::string> doomed = store.Get(sweep.key);
     if (absl::IsNotFound(doomed.status())) continue;
     RETURN_IF_ERROR(doomed.status());
-    if (doomed->empty()) return true;
+    if (doomed->empty()) return keys;
     for (const std::string_view key : absl::StrSplit(*doomed, '\n')) {
-      if (keys.contains(key)) return true;
+      if (keys.contains(std::string(key))) named.emplace(key);
     }
   }
-  return false;
+  return named;
 }
-
-}  // namespace
 
 absl::StatusOr<Reservation> Reservation::Make(StoreLayout catalog, const pb::Manifest& manifest,
                                               Environment& environment) {
@@ -40,12 +46,11 @@ absl::StatusOr<Reservation> Reservation::Make(StoreLayout catalog, const pb::Man
       !absl::IsAlreadyExists(status)) {
     RETURN_IF_ERROR(status);
   }
-  absl::flat_hash_set<std::string> keys = {StoreLayout::ManifestKey(Sha256Of(json))};
-  for (const pb::FileRef& file : AllFiles(manifest)) keys.insert(StoreLayout::FileKey(file.sha256()));
+  const ArtifactKeys keys = KeysOf(manifest, Sha256Of(json));
   // A sweep that began before the reservation is dead by then, and a later one has seen it.
   for (const Instant end = environment.Now() + kSweepLife; environment.Now() < end;) {
-    ASSIGN_OR_RETURN(const bool sweeping, IsSweeping(catalog.store(), keys));
-    if (!sweeping) break;
+    ASSIGN_OR_RETURN(const ArtifactKeys named, NamedBySweeps(catalog.store(), kSweeps, keys));
+    if (named.empty()) break;
     environment.Sleep(kPollInterval);
   }
   return reservation;

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <chrono>
+#include <set>
 #include <string>
 
 #include "absl/status/statusor.h"
@@ -19,6 +20,15 @@ inline constexpr char kReservations[] = "default/reservations/";
 inline constexpr char kSweeps[] = "default/sweeps/";
 // A sweep starts no deletion after a quarter of this, and after all of it counts as dead.
 inline constexpr std::chrono::seconds kSweepLife{120};
+// The notices of sweeps that count as dead, and may only be paused. See spares.h.
+inline constexpr char kLapsedSweeps[] = "default/lapsed-sweeps/";
+
+using ArtifactKeys = std::set<std::string>;
+
+// Of the manifest and its files.
+ArtifactKeys KeysOf(const pb::Manifest& manifest, std::string_view digest);
+// Those of `keys` that a notice under `prefix` names.
+absl::StatusOr<ArtifactKeys> NamedBySweeps(Store& store, std::string_view prefix, const ArtifactKeys& keys);
 
 // Hold from before the first upload until the generation is staged, when its claim takes over.
 class Reservation {

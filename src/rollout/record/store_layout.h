@@ -12,6 +12,7 @@
 //   past/ID-...                         what became of each generation; see past.h
 //   runs/SHA256_OF_NAME/NUMBER          a sealed RunRecord
 //   reservations/, sweeps/, rosters/    see reservation.h and roster.h
+//   lapsed-sweeps/, spares/             see spares.h
 //   ballast                             room for the clean-up in a store that is full
 #pragma once
 
