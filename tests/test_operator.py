@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import shutil
 
 import numpy as np
 from outcomes import assert_all_complete, replicas_of, window
@@ -24,7 +25,7 @@ def answer(cluster):
     return {int(item) for ids in program.wait_until(ask, "complete answers") for item in ids}
 
 
-def test_aborted_and_superseded_generations_fail_their_publish_and_never_serve(serving, exports):
+def test_aborted_and_superseded_generations_fail_their_publish_and_never_serve(serving, exports, tmp_path):
     assert "no generation is staged" in serving.run("abort", check=False).stderr
     lost = replicas_of(serving, [0])
     serving.kill(*lost)
@@ -33,6 +34,9 @@ def test_aborted_and_superseded_generations_fail_their_publish_and_never_serve(s
         serving.wait_for_status("staging", lambda status: status["staged"] == 2)
         aborted = serving.start_rollback(1)
         assert "generation 2 was superseded" in superseded.result().stderr
+        ignored = shutil.ignore_patterns(".*", "rosters", "sweeps")
+        copy = shutil.copytree(serving.directory / "store", tmp_path / "copy", ignore=ignored)
+        assert "is a copy" in serving.run("abort", "--store", copy, check=False).stderr
         serving.run("abort")
         assert "generation 3 was aborted" in aborted.result().stderr
         serving.restart(*lost)

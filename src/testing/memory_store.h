@@ -25,7 +25,7 @@ class MemoryStore : public Store {
     std::vector<StoredObject> listed;
     for (auto at = objects_.lower_bound(prefix); at != objects_.end() && at->first.starts_with(prefix);
          ++at) {
-      listed.push_back({at->first, at->second.content.size(), at->second.modified});
+      listed.push_back({at->first, at->second.content.size(), at->second.modified, at->second.modified});
     }
     return listed;
   }

@@ -174,7 +174,10 @@ class DirectoryStore final : public Store {
     for (; !error && entry != fs::end(entry); entry.increment(error)) {
       std::string key = entry->path().lexically_relative(root_);
       struct stat status{};
-      if (!key.starts_with(prefix)) continue;
+      if (!key.starts_with(prefix)) {
+        entry.disable_recursion_pending();
+        continue;
+      }
       if (stat(entry->path().c_str(), &status) != 0) {
         if (errno == ENOENT) continue;  // deleted since it was listed
         return Failure("list", entry->path(), errno);
@@ -182,7 +185,8 @@ class DirectoryStore final : public Store {
       if (!S_ISREG(status.st_mode)) continue;
       files.push_back({.key = std::move(key),
                        .bytes = static_cast<uint64_t>(status.st_size),
-                       .modified = absl::TimeFromTimespec(status.st_mtim)});
+                       .modified = absl::TimeFromTimespec(status.st_mtim),
+                       .arrived = absl::TimeFromTimespec(status.st_ctim)});
     }
     if (error) return Failure("list", root_ / directory, error.value());
     RETURN_IF_ERROR(CheckPresent());

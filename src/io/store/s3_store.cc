@@ -118,7 +118,8 @@ class S3Store final : public Store {
         if (!CheckKey(key).ok()) continue;
         objects.push_back({.key = std::move(key),
                            .bytes = static_cast<uint64_t>(object.GetSize()),
-                           .modified = TimeOf(object.GetLastModified())});
+                           .modified = TimeOf(object.GetLastModified()),
+                           .arrived = TimeOf(object.GetLastModified())});
       }
       if (!page.GetIsTruncated()) break;
       if (page.GetNextContinuationToken() == request.GetContinuationToken()) {

@@ -18,6 +18,7 @@ struct StoredObject {
   std::string key;
   uint64_t bytes = 0;
   absl::Time modified;  // by the store's clock
+  absl::Time arrived;   // in this store. A copy can keep `modified`, but not this. A change of mode moves it.
 };
 
 // Thread-safe, and every call ends in bounded time. A write is durable and whole when it returns

@@ -357,6 +357,14 @@ class RunningController final : public Controller {
     on_probation_ = !status.ok();
   }
 
+  // For commands, which cannot else tell a copy of the store that is level.
+  absl::Status ShowStoreStamp() {
+    ASSIGN_OR_RETURN(const std::string stamp, catalog_.ReadStamp());
+    ASSIGN_OR_RETURN(const Etcd::Result shown, etcd_->Run({.reads = {keys::kStoreStamp}}, kEtcdTimeout));
+    if (shown.Find(keys::kStoreStamp) == stamp) return absl::OkStatus();
+    return WriteAsLeader({{keys::kStoreStamp, stamp}});
+  }
+
   // Standbys too, so that the lead goes to one that can use it.
   void CheckStore(const std::stop_token& stop) {
     do {
@@ -368,6 +376,7 @@ class RunningController final : public Controller {
       TryToStoreRoster();
       if (const absl::Status sound = store_->CheckCreateOnly(); absl::IsFailedPrecondition(sound))
         return options_.give_up(sound);
+      if (status.ok() && leadership_.term() != nullptr) ShowStoreStamp().IgnoreError();
     } while (Pause(stop, kStoreCheckInterval));
   }
 

@@ -1,6 +1,5 @@
 // Commands and controllers that are given a copy of the store, or another cluster's.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "roles/controller/test_cluster.h"
 #include "rollout/record/takedown_log.h"
@@ -69,14 +68,22 @@ TEST_F(StoreCopies, ACommandThatGivesUpThroughACopyTellsTheTruth) {
   EXPECT_EQ(Record().floor().id(), 2);
 }
 
-// A known issue: the verdict is only in the copy.
-TEST_F(StoreCopies, AnAbortThroughACopyOutlastsARestoreOfEtcd) {
+TEST_F(StoreCopies, NothingIsWithdrawnThroughACopySinceARestoreOfEtcdWouldUndoThat) {
+  etcd->values[keys::kStoreStamp] = *catalog.ReadStamp();
   ASSERT_TRUE(Stage(cluster, Model(3)).ok());
   const KeyValues snapshot = etcd->values;
-  ASSERT_TRUE(Through(CopyOfStore()).Abort().ok());
+  const auto copied = std::make_shared<MemoryStore>([this] { return time; });
+  const std::vector<StoredObject> objects = *store->List("");
+  for (const StoredObject& object : objects) ASSERT_TRUE(copied->Create(object.key, *store->Get(object.key)).ok());
+  Operator copy = Through(copied);
+  for (const absl::Status& status : {copy.Abort().status(), Stage(copy, Model(4)).status()})
+    EXPECT_THAT(status.message(), HasSubstr("one of the two is a copy"));
+  EXPECT_EQ(etcd->values, snapshot);
+
+  ASSERT_TRUE(cluster.Abort().ok());
   etcd->values = snapshot;
   Pass(30s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ServingRun(), "run-2"), "run-3");
+  EXPECT_EQ(ServingRun(), "run-2");
 }
 
 TEST_F(StoreCopies, TwoClaimsOfOneIdAreNotTakenForEachOther) {

@@ -104,6 +104,18 @@ absl::Status Operator::CheckNoOtherCluster() {
   return IsWrongStore(status) ? status : absl::OkStatus();
 }
 
+absl::Status Operator::CheckNoCopy() {
+  ASSIGN_OR_RETURN(const Etcd::Result result, etcd_->Run({.reads = {keys::kStoreStamp}}, kEtcdTimeout));
+  const std::optional<std::string> leaders = result.Find(keys::kStoreStamp);
+  if (!leaders) return absl::OkStatus();  // controllers before 0.5.0 write none
+  ASSIGN_OR_RETURN(const std::string ours, catalog().ReadStamp());
+  if (ours == *leaders) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      "this store is not the one that the leading controller last used, so one of the two is a copy, and "
+      "nothing was changed. Give this command and the controllers the same --store. If they have it, let a "
+      "controller run for a few seconds");
+}
+
 absl::StatusOr<ClusterState> Operator::ReadState() {
   ASSIGN_OR_RETURN(const Etcd::Result result, etcd_->Run({.reads = ClusterState::Keys()}, kEtcdTimeout));
   ClusterState state;
@@ -181,6 +193,7 @@ absl::StatusOr<pb::Claim> Operator::Stage(const std::string& manifest_digest, co
   for (int claims = 1;; ++claims) {
     ASSIGN_OR_RETURN(const pb::Record record, ReadRecord());
     RETURN_IF_ERROR(CheckNoRollbackIsStaged(record, options));
+    if (record.has_staged()) RETURN_IF_ERROR(CheckNoCopy());
     claim.set_token(environment_->Random());
     ASSIGN_OR_RETURN(claim, catalog().ClaimId(claim, std::max(options.above, HighestId(record))));
     bool overtaken = false;
@@ -306,6 +319,7 @@ absl::Status Operator::Withdraw(const pb::Claim& claim, std::string_view fate) {
 
 absl::StatusOr<pb::Claim> Operator::Abort() {
   RETURN_IF_ERROR(ReadConfig().status());
+  RETURN_IF_ERROR(CheckNoCopy());
   std::optional<pb::Claim> claim;
   RETURN_IF_ERROR(Update([&](pb::Record& record) {
                     if (!claim && !record.has_staged()) return NothingStagedError();

@@ -120,6 +120,8 @@ class Operator {
                      const StatusCallback& on_status);
   // For commands that need only etcd: refuses another cluster's store, and goes on without one that is away.
   absl::Status CheckNoOtherCluster();
+  // Before a staged generation is withdrawn. A verdict in a copy would not outlast a restore of etcd.
+  absl::Status CheckNoCopy();
   // `overtaken` is set if it failed only because a higher id was staged first.
   absl::Status StageClaim(const pb::Claim& claim, const StageOptions& options, bool& overtaken);
   absl::StatusOr<bool> HasSucceeded(const pb::Record& record, const pb::Claim& claim);

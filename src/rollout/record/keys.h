@@ -25,6 +25,8 @@ inline constexpr char kPeaks[] = "/genpin/default/peaks";
 inline constexpr char kRollbackTargets[] = "/genpin/default/rollback_targets";
 // The TakedownRef of the newest version that the leader has read. It outlasts the leader that wrote it.
 inline constexpr char kTakedownsRead[] = "/genpin/default/takedowns_read";
+// StoreLayout::ReadStamp of the leader's store. It outlasts the leader that wrote it.
+inline constexpr char kStoreStamp[] = "/genpin/default/store_stamp";
 // A key for each version of the takedown list whose command waits to put it in force, under its lease.
 inline constexpr char kTakedownWriters[] = "/genpin/default/takedown_writers/";
 // Each node's NodeStatus, under its lease. A gateway's heartbeat writes it. Only controllers watch.

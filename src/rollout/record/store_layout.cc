@@ -98,6 +98,12 @@ absl::StatusOr<pb::ClusterConfig> StoreLayout::CreateConfig(const pb::ClusterCon
   return ReadConfig();
 }
 
+absl::StatusOr<std::string> StoreLayout::ReadStamp() const {
+  ASSIGN_OR_RETURN(const std::vector<StoredObject> found, store_->List(kConfig));
+  if (found.empty() || found.front().key != kConfig) return absl::NotFoundError("the store holds no cluster");
+  return absl::StrCat(absl::ToUnixNanos(found.front().arrived));
+}
+
 absl::StatusOr<bool> StoreLayout::HasPast() const {
   for (const char* prefix : {kClaims, kTakedowns, kTakedownCheckpoints}) {
     ASSIGN_OR_RETURN(const std::vector<uint64_t> numbers, ListNumbers(prefix));

@@ -68,6 +68,8 @@ class StoreLayout {
   absl::StatusOr<pb::ClusterConfig> ReadConfig() const;
   // Returns the config that is in force, which is `wanted` only if there was none.
   absl::StatusOr<pb::ClusterConfig> CreateConfig(const pb::ClusterConfig& wanted) const;
+  // A text that is the same however the store is reached, and another in a copy of it.
+  absl::StatusOr<std::string> ReadStamp() const;
   // Whether anything was ever published or taken down. If so, only `Operator::Recover` may give an
   // empty etcd its record: the cluster might still have another.
   absl::StatusOr<bool> HasPast() const;
