@@ -6,7 +6,9 @@
 
 **Cause**. The store keeps a bounded number of models, and nothing tells it which were good.
 
-**Fix**. None: any bound has such a case. The export can be published again, with `--allow-older`.
+**Fix**. None is possible. Take N runs in a row that pass every check and serve equally long. The store is the same whichever of them the operator
+later calls the last good one, so a rule that is right each time keeps all N, for every N. Keeping models by age only moves the bound, and lets a job that publishes in a loop
+fill the store, which also stops takedowns. The export can be published again, with `--allow-older`.
 
 **Test**. `Sweep.FourBadRunsLeaveAGoodModelThatServedBriefly` shows it, as an expected failure.
 

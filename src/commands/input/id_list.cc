@@ -108,6 +108,16 @@ bool IsLabelled(const Row& cells) {
   });
 }
 
+// Such as "5001 (urgent)". A date is none, nor is the short number or the year of "12 videos to remove".
+bool BeginsWithId(std::string_view line) {
+  static const LazyRE2 kNumberFirst = {R"(^[\s"]*-?(\d+)\b( [[:alpha:]])?)", RE2::Latin1};
+  std::string number;
+  std::string word;
+  return RE2::PartialMatch(line, *kNumberFirst) &&
+         RE2::PartialMatch(WithoutDates(line), *kNumberFirst, &number, &word) &&
+         (word.empty() || CouldMentionItem(number));
+}
+
 // What stands above a header is passed over, so it must not be a list of its own.
 class Title {
  public:
@@ -115,30 +125,38 @@ class Title {
     size_t number = rows.line();
     for (const std::string_view line : absl::StrSplit(rows.text(), '\n')) {
       const Row cells = CsvRows::SplitPlainly(line, delimiter);
-      if (!IsBlank(cells) && doubt_.ok() && !IsPlausible(cells)) {
-        doubt_ = BadLine(number, "it is above the header, but could be a row; move it below, or delete it");
-      }
+      if (!IsBlank(cells)) lines_.emplace_back(number, line, !BeginsWithId(line) && IsPlausible(cells));
       ++number;
     }
   }
 
-  absl::StatusOr<size_t> Lines() const {
-    RETURN_IF_ERROR(doubt_);
-    return lines_;
+  // `delimiter` is the header's.
+  absl::StatusOr<size_t> Lines(char delimiter) const {
+    for (const Line& line : lines_) {
+      if (line.plausible && std::ranges::none_of(CsvRows::SplitPlainly(line.text, delimiter), LooksLikeId))
+        continue;
+      return BadLine(line.number, "it is above the header, but could be a row; move it below, or delete it");
+    }
+    return lines_.size();
   }
 
  private:
+  struct Line {
+    size_t number = 0;
+    std::string_view text;
+    bool plausible = false;
+  };
+
   bool IsPlausible(const Row& cells) {
     // One line may give a ticket's number.
     if (std::ranges::any_of(cells, CouldMentionItem)) ++mentions_;
-    if (++lines_ > kMostTitleLines || mentions_ > 1) return false;
+    if (lines_.size() >= kMostTitleLines || mentions_ > 1) return false;
     return std::ranges::none_of(cells, CouldNameItem) || IsLabelled(cells) ||
-           (lines_ == 1 && IsSheetName(cells));
+           (lines_.empty() && IsSheetName(cells));
   }
 
-  size_t lines_ = 0;
+  std::vector<Line> lines_;
   size_t mentions_ = 0;
-  absl::Status doubt_;
 };
 
 // Whether `cells` could be a row with another id than `id`. Delimiters in the cells before the id move it
@@ -183,7 +201,7 @@ absl::StatusOr<Header> ReadHeader(CsvRows& rows, const std::string& wanted) {
       if (found.size() > 1) return CannotTell(ahead.line(), Pick(row, found));
       rows = ahead;
       Header header{std::move(row), found[0], delimiter};
-      ASSIGN_OR_RETURN(header.title_lines, title.Lines());
+      ASSIGN_OR_RETURN(header.title_lines, title.Lines(delimiter));
       RETURN_IF_ERROR(CheckNoRowInside(rows, header, ""));
       return header;
     }
@@ -251,7 +269,9 @@ absl::StatusOr<IdList> ParseIdList(std::string_view text, const std::string& col
   ASSIGN_OR_RETURN(const Header header, ReadHeader(rows, column));
   IdList list{.column = header.names.empty() ? "" : header.names[header.column],
               .title_lines = header.title_lines};
-  if (column.empty() && header.names.size() > 1 && !NamesItems(list.column)) {
+  // A name that stands alone may be the sheet's title.
+  if (column.empty() && header.names.size() > 1 &&
+      (!NamesItems(list.column) || FilledCells(header.names) == 1)) {
     RETURN_IF_ERROR(CheckNoRival(rows, header));
   }
   while (!rows.done()) {

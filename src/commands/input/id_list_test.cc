@@ -2,6 +2,11 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <unistd.h>
+
+#include "absl/strings/str_cat.h"
+#include "absl/strings/str_replace.h"
+#include "commands/input/text_file.h"
 
 namespace genpin {
 namespace {
@@ -126,6 +131,37 @@ TEST(ParseIdList, RowsAboveAHeaderAreNoTitle) {
       ParseIdList("Takedowns for ticket 123456\n\nExported:,2027-01-05 10:00\nvideo_id,why\n7,spam\n", "");
   ASSERT_EQ(list.status(), absl::OkStatus());
   EXPECT_EQ(list->title_lines, 2);
+}
+
+TEST(ParseIdList, NorIsALineThatBeginsWithAnIdOrHasOneInTheHeadersForm) {
+  for (const char* text : {"5001;hate speech, spam\nvideo_id;why\n7;a\n", "5001 (urgent)\nvideo_id\n7\n",
+                           "12 - urgent\nvideo_id\n7\n", "5001 is urgent\nvideo_id\n7\n",
+                           "hate speech, spam;12\nwhy;video_id\na;7\n"}) {
+    EXPECT_THAT(ParseIdList(text, "").status().message(), HasSubstr("line 1: it is above the header"))
+        << text;
+  }
+  for (const std::string title : {"12 videos to remove", "2027 takedowns", "2027-01-05 from legal"})
+    EXPECT_THAT(ParseIdList(title + "\nvideo_id\n7\n", "").value_or(IdList{}).ids, ElementsAre(7)) << title;
+}
+
+TEST(ParseIdList, ATitleIsNotTakenForTheNameOfTheRowNumbers) {
+  EXPECT_THAT(ParseIdList("Video IDs,,\n1,5001,spam\n2,5002,spam\n", "").status().message(),
+              HasSubstr("cannot tell"));
+  for (const char* text : {"Video IDs,\n5001,spam\n", ",video_id\n0,5001\n"})
+    EXPECT_THAT(ParseIdList(text, "").value_or(IdList{}).ids, ElementsAre(5001)) << text;
+}
+
+TEST(ReadText, NeverJoinsTwoRowsAtAByteOrderMark) {
+  const Path path = Path(testing::TempDir()) / absl::StrCat("genpin-joined-", getpid());
+  const auto read = [&](std::string_view text) {
+    EXPECT_EQ(WriteFileAtomically(path, absl::StrReplaceAll(text, {{"^", "\xEF\xBB\xBF"}})),
+              absl::OkStatus());
+    return ReadText(path);
+  };
+  for (const char* text : {"^1\r\n2^3\r\n4", "^video_id,why\r2,spam^3"})
+    EXPECT_THAT(read(text).status().message(), HasSubstr("line 2: a byte-order mark")) << text;
+  EXPECT_EQ(read("^1\r\n^^2,nice^\n\"^3\"").value_or(""), "1\n2,nice\n\"3\"");
+  std::filesystem::remove(path);
 }
 
 TEST(ParseIdList, ASheetsNameAndLabelledValuesAreATitle) {

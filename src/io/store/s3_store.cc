@@ -163,7 +163,8 @@ class S3Store final : public Store {
       return StatusOf(Put(key, RequestFor<model::PutObjectRequest>(key), std::move(content)), "write", key);
     }
     const uint64_t part_bytes = std::max(kPieceBytes, (size / kMostParts) + 1);
-    return UploadInParts(key, sha256, [&](Sink sink) { return ReadVerified(file, sha256, part_bytes, sink); });
+    return UploadInParts(key, sha256,
+                         [&](Sink sink) { return ReadVerified(file, sha256, part_bytes, sink); });
   }
 
   absl::Status Copy(const StoredObject& from, std::string_view to) override {

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "roles/controller/test_cluster.h"
+#include "rollout/record/past.h"
 #include "rollout/record/takedown_log.h"
 
 namespace genpin {
@@ -74,7 +75,8 @@ TEST_F(StoreCopies, NothingIsWithdrawnThroughACopySinceARestoreOfEtcdWouldUndoTh
   const KeyValues snapshot = etcd->values;
   const auto copied = std::make_shared<MemoryStore>([this] { return time; });
   const std::vector<StoredObject> objects = *store->List("");
-  for (const StoredObject& object : objects) ASSERT_TRUE(copied->Create(object.key, *store->Get(object.key)).ok());
+  for (const StoredObject& object : objects)
+    ASSERT_TRUE(copied->Create(object.key, *store->Get(object.key)).ok());
   Operator copy = Through(copied);
   for (const absl::Status& status : {copy.Abort().status(), Stage(copy, Model(4)).status()})
     EXPECT_THAT(status.message(), HasSubstr("one of the two is a copy"));
@@ -198,6 +200,23 @@ TEST_F(StoreCopies, ACopyWhoseMarkersWereReadLastNamesItsNewestWholeList) {
   EXPECT_THAT(cluster.Recover()->problems, testing::ElementsAre(HasSubstr("--newest-whole` prints list 1")));
   EXPECT_FALSE(cluster.ListTakedowns().ok());
   EXPECT_THAT(*cluster.ListTakedowns(/*newest_whole=*/true), testing::ElementsAre(7));
+}
+
+TEST_F(StoreCopies, RecoverNamesAGapThatWouldFailTheNextTakedown) {
+  for (const int64_t id : {7, 8}) ASSERT_TRUE(TakedownLog(catalog).Append({.added = {id}}, *this).ok());
+  ASSERT_TRUE(store->Delete(StoreLayout::NumberedKey(StoreLayout::kTakedowns, 1)).ok());
+  EXPECT_THAT(cluster.Recover()->problems, testing::ElementsAre(HasSubstr("none can be added")));
+  ASSERT_TRUE(cluster.ReplaceTakedowns({9}).ok());
+  EXPECT_THAT(cluster.Recover()->problems, testing::IsEmpty());
+}
+
+TEST_F(StoreCopies, AnAdoptedStoreKnowsWhatWasRolledBack) {
+  ASSERT_EQ(RollBack(1), absl::OkStatus());
+  RestartController(*behind);
+  Operator set_back = Through(behind);
+  ASSERT_TRUE(set_back.Recover(/*adopt_store=*/true).ok());
+  EXPECT_EQ(FindPrecedent(set_back.catalog(), Model(2))->undone_by, 3);
+  EXPECT_THAT(set_back.StageRollback(2).status().message(), HasSubstr("publish its export again"));
 }
 
 TEST_F(StoreCopies, AStoreThatWasSetBackIsAdoptedOnRequest) {

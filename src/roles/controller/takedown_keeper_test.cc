@@ -1,6 +1,7 @@
 #include "roles/controller/takedown_keeper.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "roles/controller/rollout_driver.h"
@@ -63,6 +64,21 @@ TEST_F(TakedownKeeperTest, StoresAgainAVersionThatWasLostAsItCameIntoForce) {
   EXPECT_EQ(StoredItems(), items);
   // Commands of 0.3.0 go on from the highest entry.
   EXPECT_THAT(*catalog.ListNumbers(StoreLayout::kTakedowns), testing::ElementsAre(key.version));
+}
+
+// A known issue. Such a command numbers its change by the entries, and succeeds once that is acknowledged.
+TEST_F(TakedownKeeperTest, ACommandOfRelease3JustAfterALossTakesItsItemDown) {
+  Keep(5s);
+  const std::vector<StoredObject> entries = *store.List(StoreLayout::kTakedowns);
+  for (const StoredObject& entry : entries) ASSERT_TRUE(store.Delete(entry.key).ok());
+  pb::TakedownEntry change;
+  change.set_format(2);
+  change.add_added(77);
+  const uint64_t version =
+      *catalog.Append(StoreLayout::kTakedowns, [&](uint64_t) { return StoreLayout::Seal(change); });
+  ASSERT_GE(record.acknowledged_takedowns(), version);
+  Keep(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(log.Read(TakedownsInForce(record))->ids->contains(77)), "contains(77)");
 }
 
 TEST_F(TakedownKeeperTest, MendsADamagedEntryWithinAMinute) {

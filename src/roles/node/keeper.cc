@@ -65,7 +65,9 @@ Keeper::Keeper(Fetch::Sources sources, DataDirectory& directory, Loader loader)
 // A container can be resized while it runs.
 void Keeper::FollowMemoryLimit() {
   const uint64_t limit = MemoryLimit(node_.options.memory_limit);
-  uint64_t held = first_memory_;
+  const uint64_t own =
+      first_memory_ + TakedownMemory(node_.serving.Get(&Serving::Terms::takedowns).ids->size());
+  uint64_t held = own;
   for (const Leaving& leaving : leaving_) held += leaving.generation->bytes;
   for (const LocalCopy& copy : std::views::values(copies_))
     held += copy.resident() ? copy.resident()->bytes : 0;
@@ -77,7 +79,7 @@ void Keeper::FollowMemoryLimit() {
   request_memory_ = RequestMemory(held, limit);
   node_.scan_memory = ScanMemory(held, limit);
   // The next generation is likely to be like the serving one.
-  uint64_t in_rollout = first_memory_;
+  uint64_t in_rollout = own;
   for (const LocalCopy& copy : std::views::values(CopiesOf(node_.serving.floor())))
     in_rollout += copy.load_bytes() + (copy.resident() ? copy.resident()->bytes : copy.load_bytes());
   KeepFreedMemory(RequestMemory(std::max(held, in_rollout), limit) - RequestMemory(limit, limit));

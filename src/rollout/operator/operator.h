@@ -37,8 +37,8 @@ struct Recovery {
 };
 
 struct TakedownOutcome {
-  TakedownKey key;     // a version in force that has the change
-  TakedownKey stored;  // the change's own
+  TakedownKey key;       // a version in force that has the change
+  TakedownKey stored;    // the change's own
   size_t abandoned = 0;  // changes of commands that had died, which this one has withdrawn
   // Gateways that have not read it, each with its reason. They refuse requests until they have.
   std::vector<std::string> behind;

@@ -16,6 +16,8 @@ using namespace std::chrono_literals;
 constexpr Duration kPollInterval = 200ms;
 // A controller looks at its store every 10 s, and one that cannot gives way after as long.
 constexpr Duration kPatienceWithControllers = 30s;
+// By then, a controller that holds a lost takedown list has stored it again.
+constexpr Duration kPatienceWithLoss = 8s;
 
 absl::StatusOr<bool> IsWhole(const StoreLayout& catalog, const GenerationKey& generation) {
   const absl::StatusOr<pb::Manifest> manifest = catalog.ReadManifest(generation.manifest);
@@ -42,14 +44,44 @@ absl::StatusOr<std::string> WhatTheFloorLacks(const StoreLayout& catalog, const 
   return lack + "No generation in it is whole: publish one.";
 }
 
-absl::StatusOr<std::string> WhatTheListLacks(const StoreLayout& catalog, uint64_t version, uint64_t whole) {
-  const absl::Status status = TakedownLog(catalog).CheckComplete(version);
+absl::StatusOr<std::string> WhatTheListLacks(const TakedownLog& log, uint64_t version,
+                                             Environment& environment) {
+  absl::Status status = log.CheckComplete(version);
+  for (const Instant end = environment.Now() + kPatienceWithLoss;
+       IsLost(status) && environment.Now() < end;) {
+    environment.Sleep(kPollInterval);
+    status = log.CheckComplete(version);
+  }
+  if (IsLost(status)) {
+    ASSIGN_OR_RETURN(const uint64_t whole, log.NewestWhole());
+    return absl::StrCat("The store lacks part of takedown list ", version,
+                        ", and no controller has stored it again, so a gateway that does not have it refuses "
+                        "requests. Give the whole list to `genpin takedown replace`. `genpin takedown list "
+                        "--newest-whole` prints list ",
+                        whole, ", which lacks the later changes.");
+  }
+  RETURN_IF_ERROR(status);
+  // The next change builds on the newest.
+  ASSIGN_OR_RETURN(const uint64_t newest, log.Newest());
+  status = log.CheckComplete(newest);
   if (status.ok()) return "";
   if (!IsLost(status)) return status;
-  return absl::StrCat("The store lacks part of takedown list ", version,
-                      ", so a gateway that does not have it refuses requests. Give the whole list to "
-                      "`genpin takedown replace`. `genpin takedown list --newest-whole` prints list ",
-                      whole, ", which lacks the later changes.");
+  return absl::StrCat(
+      "The store has only some of the changes after takedown list ", version,
+      ", so none can be added. Add the later takedowns to what `genpin takedown list` prints, "
+      "and give that to `genpin takedown replace`.");
+}
+
+// Only a marker shows that a generation has served, and so what a rollback has undone.
+absl::Status RestoreMarkers(const StoreLayout& catalog, const pb::Record& record) {
+  ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog.ListMarkers());
+  for (const pb::HistoryEntry& entry : record.history()) {
+    const GenerationKey served = KeyOf(entry.claim().generation());
+    if (!HasServed(entry) || served.id >= record.floor().id()) continue;
+    if (std::ranges::count(markers, served, &Fence::floor) == 0)
+      RETURN_IF_ERROR(catalog.WriteMarker({served}));
+  }
+  return absl::OkStatus();
 }
 
 // A copy of a running store may have a generation's marker and nothing else of it.
@@ -80,6 +112,8 @@ absl::StatusOr<Recovery> Operator::Recover(bool adopt_store) {
   if (adopt_store) {
     ASSIGN_OR_RETURN(const pb::Record record, ReadRecord());
     RETURN_IF_ERROR(CheckSameCluster(record, config));
+    // The floor comes last, as the controllers then begin to clean this store up.
+    RETURN_IF_ERROR(RestoreMarkers(catalog(), record));
     RETURN_IF_ERROR(RestoreClaims(catalog(), {record.history().begin(), record.history().end()}));
     RETURN_IF_ERROR(catalog().WriteMarker(FenceOf(record)));
   }
@@ -114,7 +148,7 @@ absl::StatusOr<Recovery> Operator::Recover(bool adopt_store) {
   };
   if (const absl::Status status = RestoreClaims(catalog(), history); !status.ok()) note(status);
   note(WhatTheFloorLacks(catalog(), KeyOf(recovery.record.floor())));
-  note(WhatTheListLacks(catalog(), recovery.record.takedowns(), whole_list));
+  note(WhatTheListLacks(TakedownLog(catalog()), recovery.record.takedowns(), *environment_));
   return recovery;
 }
 

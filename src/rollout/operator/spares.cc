@@ -24,8 +24,9 @@ absl::Status StoreSpares(const StoreLayout& catalog, const pb::Manifest& manifes
   for (const std::string& key : doubted) {
     ASSIGN_OR_RETURN(const std::vector<StoredObject> found, store.List(key));
     if (found.empty()) return absl::NotFoundError(absl::StrCat(key, " is not in the store"));
-    RETURN_IF_ERROR(store.Copy(found.front(), absl::StrCat(kSpares, absl::StripPrefix(key, StoreLayout::kRoot),
-                                                           ".", absl::Hex(environment.Random()))));
+    RETURN_IF_ERROR(
+        store.Copy(found.front(), absl::StrCat(kSpares, absl::StripPrefix(key, StoreLayout::kRoot), ".",
+                                               absl::Hex(environment.Random()))));
   }
   return absl::OkStatus();
 }

@@ -1,6 +1,7 @@
 // The Operator's part in takedowns: store a version, hear that gateways can read it, and only then bind them.
 #include <algorithm>
 
+#include "absl/strings/str_format.h"
 #include "absl/strings/str_join.h"
 #include "base/status.h"
 #include "rollout/operator/operator.h"
@@ -23,6 +24,8 @@ constexpr Duration kPatienceWithOlderLeader = 2s;
 constexpr Duration kPatienceWithLoss = 8s;
 constexpr Duration kCallInterval = 2s;
 constexpr size_t kMostNamed = 3;
+// A change with no more ids is never refused for lack of memory, since it may be urgent.
+constexpr size_t kMostIdsUnchecked = 10'000;
 // The part of the record's `takedowns_call` that a withdrawal changes, and a plain call leaves.
 constexpr uint64_t kWithdrawalBits = 0xFFFF'FFFF'0000'0000;
 
@@ -45,9 +48,10 @@ absl::Status Followed(const absl::Status& status, std::string_view words) {
 }
 
 absl::Status MayTakeEffect(const absl::Status& status) {
-  return Followed(status,
-                  "The change may be stored, and be put in force within the next seconds. After those, "
-                  "`genpin takedown list` tells. Mend the cause and run this again, or run the opposite command");
+  return Followed(
+      status,
+      "The change may be stored, and be put in force within the next seconds. After those, "
+      "`genpin takedown list` tells. Mend the cause and run this again, or run the opposite command");
 }
 
 absl::Status TakenForDeadError() {
@@ -68,6 +72,24 @@ absl::Status UnreadError(const TakedownReaders::Count& count) {
       absl::StrCat("the change is NOT in force, since ", behind.size(), " of ", behind.size() + count.readers,
                    " nodes that were asked cannot read it, and it would stop the gateways (",
                    absl::StrJoin(behind.first(std::min(behind.size(), kMostNamed)), "; "), ")"));
+}
+
+// Every node holds the list, and one that runs out of memory does so again at each start.
+absl::Status CheckFits(const LiveNodes& nodes, size_t list_ids, size_t change_ids) {
+  const uint64_t needed = TakedownMemory(list_ids) + (change_ids * sizeof(int64_t));
+  for (const auto& [name, node] : nodes) {
+    uint64_t used = node.reserved_memory();
+    for (const pb::GenerationStatus& held : node.generations()) {
+      if (held.state() == pb::GenerationStatus::READY || held.state() == pb::GenerationStatus::LOADING)
+        used += held.load_bytes();
+    }
+    if (node.memory_limit() == 0 || used + needed <= node.memory_limit()) continue;
+    return absl::ResourceExhaustedError(absl::StrFormat(
+        "a list of %d ids needs %d MiB on each node, and %s has %d MiB for other uses under its limit of %d "
+        "MiB; give the nodes more memory, or leave so many items out of the next export instead",
+        list_ids, needed >> 20, name, used >> 20, node.memory_limit() >> 20));
+  }
+  return absl::OkStatus();
 }
 
 bool AreEnough(const TakedownReaders::Count& count, Duration waited) {
@@ -108,6 +130,15 @@ class Operator::TakedownChange {
       return log_.CheckHolds(in_force);
     }));
     return in_force;
+  }
+
+  // Whether the nodes have the memory for `ids`, beside those of version `base`.
+  absl::Status CheckRoom(const std::vector<int64_t>& ids, uint64_t base) const {
+    if (ids.size() <= kMostIdsUnchecked) return absl::OkStatus();
+    ASSIGN_OR_RETURN(const Takedowns list, log_.Read({base}));
+    const size_t added = std::ranges::count_if(ids, [&](int64_t id) { return !list.ids->contains(id); });
+    ASSIGN_OR_RETURN(const ClusterState state, cluster_.ReadState());
+    return CheckFits(state.nodes, list.ids->size() + added, ids.size());
   }
 
   absl::StatusOr<TakedownOutcome> Make(const absl::StatusOr<TakedownKey>& before, Store store, Shows shows) {
@@ -342,7 +373,10 @@ absl::StatusOr<TakedownOutcome> Operator::ChangeTakedowns(const IdChanges& chang
   TakedownChange change(*this, config.cluster_id(), std::move(interrupted));
   return change.Make(
       change.AwaitSoundLog(),
-      [&](uint64_t in_force) { return change.log().Append(changes, *environment_, in_force); },
+      [&](uint64_t in_force) -> absl::StatusOr<TakedownKey> {
+        RETURN_IF_ERROR(change.CheckRoom(changes.added, in_force));
+        return change.log().Append(changes, *environment_, in_force);
+      },
       [&](const IdSet& list) {
         const auto listed = [&](int64_t id) { return list.contains(id); };
         return std::ranges::all_of(changes.added, listed) && std::ranges::none_of(changes.removed, listed);
@@ -354,7 +388,11 @@ absl::StatusOr<TakedownOutcome> Operator::ReplaceTakedowns(const std::vector<int
   ASSIGN_OR_RETURN(const pb::ClusterConfig config, ReadConfig());
   TakedownChange change(*this, config.cluster_id(), std::move(interrupted));
   return change.Make(
-      change.InForce(), [&](uint64_t in_force) { return change.log().Replace(ids, in_force, *environment_); },
+      change.InForce(),
+      [&](uint64_t in_force) -> absl::StatusOr<TakedownKey> {
+        RETURN_IF_ERROR(change.CheckRoom(ids, /*base=*/0));
+        return change.log().Replace(ids, in_force, *environment_);
+      },
       [&](const IdSet& list) { return list.Sorted() == IdSet(ids).Sorted(); });
 }
 

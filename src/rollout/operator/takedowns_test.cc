@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <latch>
+#include <numeric>
 #include <thread>
 
 #include "rollout/operator/operator.h"
@@ -212,6 +213,28 @@ TEST_F(TakedownTest, OneWriteOfTheRecordDoesForABurst) {
   Leave({.added = {5}}, /*alive=*/true);
   ASSERT_TRUE(cluster.ChangeTakedowns({.added = {6}}).ok());
   EXPECT_EQ(cluster.ReadRecord()->takedowns_call(), call);
+}
+
+TEST_F(TakedownTest, ALongChangeIsRefusedIfANodeLacksTheMemoryAndAShortOneNever) {
+  pb::NodeStatus replica;
+  replica.set_memory_limit(100 << 20);
+  replica.set_reserved_memory(40 << 20);
+  pb::GenerationStatus& shard = *replica.add_generations();
+  shard.set_state(pb::GenerationStatus::READY);
+  shard.set_load_bytes(50 << 20);
+  Put(keys::Status("tight"), replica);
+  const auto ids = [](int64_t first, size_t count) {
+    std::vector<int64_t> all(count);
+    std::iota(all.begin(), all.end(), first);
+    return all;
+  };
+  ASSERT_TRUE(cluster.ChangeTakedowns({.added = ids(0, 200'000)}).ok());
+  for (const absl::Status& status : {cluster.ChangeTakedowns({.added = ids(200'000, 300'000)}).status(),
+                                     cluster.ReplaceTakedowns(ids(0, 500'000)).status()})
+    EXPECT_THAT(status.message(), HasSubstr("nothing was changed: a list of 500000 ids needs"));
+  replica.set_memory_limit(90 << 20);
+  Put(keys::Status("tight"), replica);
+  EXPECT_TRUE(cluster.ChangeTakedowns({.added = {-1}}).ok());
 }
 
 // An open fault.

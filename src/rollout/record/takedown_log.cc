@@ -1,6 +1,7 @@
 #include "rollout/record/takedown_log.h"
 
 #include <algorithm>
+#include <bit>
 #include <ranges>
 
 #include "absl/container/flat_hash_set.h"
@@ -72,6 +73,11 @@ absl::Status IgnoreExisting(const absl::Status& status) {
 }
 
 }  // namespace
+
+uint64_t TakedownMemory(size_t ids) {
+  // A table is at most 7/8 full, and has a byte beside each id.
+  return 2 * std::bit_ceil(ids + (ids / 7)) * (sizeof(int64_t) + 1);
+}
 
 uint32_t Takedowns::Check() const { return static_cast<uint32_t>(absl::ComputeCrc32c(digest)); }
 

@@ -31,6 +31,9 @@ inline constexpr size_t kMostTakedowns = 5'000'000;
 // No more versions than about these are kept for copies of the store, since every change lists them all.
 inline constexpr uint64_t kMostVersionsForCopies = 2000;
 
+// What a list of so many ids takes on a node. That is two tables, since a change may copy one.
+uint64_t TakedownMemory(size_t ids);
+
 // One version, as a step from the one before.
 struct TakedownStep {
   TakedownKey key;
