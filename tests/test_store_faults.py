@@ -87,7 +87,10 @@ def test_a_burst_of_takedowns_on_a_long_list_stores_only_the_changes(start_clust
     assert len(versions) == 41 and sum(map(len, changes)) < 40 * 100
 
     cluster.publish(exports[1])
-    program.wait_until(lambda: not versions[0].exists(), "the clean-up")
+    checkpoint = cluster.directory / "store/default/takedown-checkpoints" / versions[-1].name
+    program.wait_until(checkpoint.exists, "the clean-up")
+    for spent in versions[:-16]:  # as the clean-up does hours later
+        spent.unlink()
     cluster.kill(*cluster.nodes("gateway"))
     cluster.restart(*cluster.nodes("gateway"))
     cluster.wait_until_ready()
