@@ -141,7 +141,7 @@ TEST_F(Sweep, ACopyInAnyOrderHasTheGenerationAndTheListOfItsStart) {
   for (int copies = 0; copies < 3; ++copies) {
     take_down_and_sweep();
     MemoryStore copy = store;
-    const Fence began = fence;
+    const uint64_t began = fence.takedowns;
     for (const absl::Time end = time + absl::FromChrono(kLongestCopy) - absl::Hours(1); time < end;)
       take_down_and_sweep();
     const std::vector<StoredObject> listed = *copy.List("");
@@ -149,9 +149,9 @@ TEST_F(Sweep, ACopyInAnyOrderHasTheGenerationAndTheListOfItsStart) {
       if (!store.Get(object.key).ok()) copy.Delete(object.key).IgnoreError();
     }
     const StoreLayout copied(copy);
-    EXPECT_EQ(copied.ReadFence()->floor, began.floor);
-    EXPECT_EQ(*TakedownLog(copied).NewestWhole(), began.takedowns);
-    EXPECT_EQ(copied.ReadTakedowns(began.takedowns).value_or(std::vector<int64_t>()).size(), began.takedowns);
+    EXPECT_EQ(copied.ReadFence()->floor, fence.floor);
+    EXPECT_EQ(*TakedownLog(copied).NewestWhole(), began);
+    EXPECT_EQ(copied.ReadTakedowns(began).value_or(std::vector<int64_t>()).size(), began);
   }
   EXPECT_LT(store.List(StoreLayout::kTakedowns)->size(), fence.takedowns / 2);
 }
