@@ -1,5 +1,8 @@
 // The frames between gateways and replicas. A frame is a header, a list of shards, and a payload, which is
 // one SearchBatch's request or a ScanJob's reply.
+//
+// An inquiry may have item ids as its payload, and then names a takedown list as a scan does. Its earlier
+// versions are subsets of that list but for these ids. Replicas before 0.5 take no notice.
 #pragma once
 
 #include <array>

@@ -19,6 +19,7 @@ constexpr double kSteepness = 4;
 // yet.
 constexpr double kQuick = 0.5;
 constexpr double kRepliesRemembered = 16;
+constexpr Duration kDropRemembered = std::chrono::milliseconds(250);
 
 }  // namespace
 
@@ -57,6 +58,8 @@ size_t Account::NextInTurn(std::span<Account* const> copies) {
   (*next)->turn_ -= 1;
   return next - copies.begin();
 }
+
+bool Account::Full(Instant now) const { return now - kDropRemembered < dropped_; }
 
 void Account::EarnHedge() { hedges_ = std::min(kHedgesSaved, hedges_ + kHedgeShare); }
 

@@ -51,6 +51,10 @@ class Account {
   bool CanTakeHedge() const { return hedges_ >= 1; }
   void TakeHedge() { hedges_ = std::max(0., hedges_ - 1); }
 
+  // A frame that one copy has dropped counts as a hedge for another that has lately dropped one too.
+  void NoteDrop(Instant now) { dropped_ = now; }
+  bool Full(Instant now) const;
+
  private:
   double Weight() const;
 
@@ -59,6 +63,7 @@ class Account {
   double slowness_ = 0;  // the mean logarithm of its recent latencies, against a quick copy's
   double turn_;          // how many frames it is short of its share
   double hedges_;
+  Instant dropped_ = Instant::min();
 };
 
 }  // namespace genpin

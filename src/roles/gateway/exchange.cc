@@ -39,6 +39,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     std::vector<Ask*> replacements;  // share its shards out among them
     size_t uncovered = 0;            // of those
     bool pending = false;
+    bool dropped = false;     // by its replica, or by that of one that it replaces
     bool covered = false;     // by its answer, or by all its replacements
     uint64_t connection = 0;  // of the link
     Instant sent;
@@ -85,6 +86,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
           link->connection() != earlier->connection && std::ranges::count(reconnected, link) == 0;
       (again ? reconnected : tried).push_back(link);
     }
+    if (ask.dropped) AddFullCopies(ask, now, tried);
     // Such work waits so long for each copy that they would be found silent one by one.
     if (ask.pending && round_.priority != Priority::kOrdinary) {
       for (const auto& copy : lane_.RoutesFor(round_).CopiesOf(ask.shards[0])) copy->Probe();
@@ -101,13 +103,26 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     for (Routes::Share& share : shares) {
       Ask& replacement = asks_.emplace_back(Ask{std::move(share.shards), std::move(share.link), &ask});
       ask.replacements.push_back(&replacement);
+      replacement.dropped = ask.dropped;
       if (!replacement.link) continue;
-      hedge ? replacement.link->account().TakeHedge() : replacement.link->account().EarnHedge();
+      Account& account = replacement.link->account();
+      hedge || (ask.dropped && account.Full(now)) ? account.TakeHedge() : account.EarnHedge();
       Send(replacement, now);
     }
     GatewayMetrics& metrics = lane_.metrics();
     prometheus::Counter& later = hedge ? metrics.hedge_frames : metrics.failover_frames;
     (ask.parent == nullptr ? metrics.first_frames : later).Increment(static_cast<double>(frames));
+  }
+
+  // When all are short of room, each frame would else go to every one of them.
+  void AddFullCopies(const Ask& ask, Instant now, std::vector<const ReplicaLink*>& spared) {
+    for (const uint32_t shard : ask.shards) {
+      for (const auto& copy : lane_.RoutesFor(round_).CopiesOf(shard)) {
+        const Account& account = copy->account();
+        if (account.Full(now) && !account.CanTakeHedge() && std::ranges::count(spared, copy.get()) == 0)
+          spared.push_back(copy.get());
+      }
+    }
   }
 
   // A hedge to a copy that is behind too would only lengthen the queue that it waits in.
@@ -130,6 +145,8 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     ask.overdue = ask.sent + std::max(least, *lane_.PatienceOfSet(ask.shards[0]));
     // One that our etcd does not list may live on a copy of the store, whose earlier lists are not ours.
     const uint32_t subsets = ask.link->entry().live ? round_.takedown_subsets : 0;
+    if (ask.link->entry().live && round_.restored != nullptr)
+      ask.link->TellRestored(round_.takedown_version, round_.takedown_check, round_.restored);
     ask.link->Send({.header = {.kind = FrameKind::kScan,
                                .priority = round_.priority,
                                .takedowns_or_floor = round_.takedown_version,
@@ -146,6 +163,10 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   void OnReply(Ask& ask, const Frame* reply) {
     ask.pending = false;
     --pending_;
+    if (reply != nullptr && reply->header.kind == FrameKind::kDropped) {
+      ask.dropped = true;
+      return Advance();
+    }
     if (reply != nullptr && round_.priority == Priority::kOrdinary)
       lane_.PatienceOfSet(reply->shards[0]).Observe(BootClock::now() - ask.sent);
     if (!round_.done) return;

@@ -33,6 +33,7 @@ Round GatewayGeneration::PlanRound(const Pin& pin, SearchBatch& search, std::vec
           .takedown_version = pin.takedown_version,
           .takedown_subsets = pin.takedown_subsets,
           .takedown_check = pin.takedown_check,
+          .restored = pin.restored,
           .request = search.Plan(std::max(unreachable, skipped.size())),
           .queries = search.open(),
           .skipped = std::move(skipped)};

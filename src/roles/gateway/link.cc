@@ -71,6 +71,7 @@ void ReplicaLink::Disconnect(bool redial) {
   quiet_upkeeps_ = 0;
   account_.Forgive();
   holdings_.clear();
+  told_ = nullptr;
   ++context_.changes;
   const std::map<uint32_t, Sent> failed = std::exchange(sent_, {});
   if (redial) {
@@ -154,6 +155,20 @@ Duration ReplicaLink::Queueing(Priority priority, Instant now) const {
   return std::max(queued_[static_cast<size_t>(priority)], account_.Lag(now) - *context_.patience);
 }
 
+void ReplicaLink::TellRestored(uint64_t version, uint32_t check,
+                               const std::shared_ptr<const Restored>& restored) {
+  if (told_ == restored) return;
+  told_ = restored;
+  Send({.header = {.takedowns_or_floor = version,
+                   .check_or_cpu_us = check,
+                   .takedown_subsets = static_cast<uint32_t>(version - restored->since),
+                   .name = {context_.cluster_id, {}}},
+        .payload = {reinterpret_cast<const char*>(restored->ids.data()),
+                    restored->ids.size() * sizeof(int64_t)},
+        .storage = restored},
+       nullptr);
+}
+
 void ReplicaLink::Send(Frame frame, OnReply on_reply) {
   const Instant now = BootClock::now();
   frame.header.id = ++last_id_;
@@ -180,19 +195,21 @@ void ReplicaLink::OnFrame(const Frame& reply) {
   account_.SetCores(std::max(1U, entry_.cores));
   if (answered)
     queued_[static_cast<size_t>(sent.header.priority)] = std::chrono::microseconds(reply.header.queued_us);
+  const bool dropped = reply.header.kind == FrameKind::kDropped;
+  if (dropped) account_.NoteDrop(BootClock::now());
   if (IsOrdinaryScan(sent.header)) {
     account_.Settle(sent.at);
     if (answered) {
       const Duration round_trip = BootClock::now() - sent.at;
       context_.patience.Observe(round_trip);
       account_.Observe(round_trip, *context_.patience);
-    } else if (reply.header.kind == FrameKind::kDropped) {
+    } else if (dropped) {
       account_.Observe(Duration::max(),
                        *context_.patience);  // or a copy without room would seem the quickest
     }
   }
   if (reply.header.kind == FrameKind::kHolds && !sent.shards.empty()) LearnHoldings(sent, reply);
-  if (sent.on_reply) sent.on_reply(answered ? &reply : nullptr);
+  if (sent.on_reply) sent.on_reply(answered || dropped ? &reply : nullptr);
 }
 
 // Its word replaces ours for the shards that it was asked about.

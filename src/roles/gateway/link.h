@@ -30,7 +30,7 @@ class ReplicaLink {
  public:
   static constexpr Duration kUpkeepPeriod = std::chrono::milliseconds(100);
 
-  // Gets a kAnswer that matches its request, or else null. Never called from within Send.
+  // Gets a kAnswer that matches its request, a kDropped, or else null. Never called from within Send.
   using OnReply = std::function<void(const Frame*)>;
 
   ReplicaLink(LinkContext& context, ReplicaEntry entry);
@@ -74,6 +74,8 @@ class ReplicaLink {
   // How long its last frame of that priority queued, or its arrears if those are more.
   Duration Queueing(Priority priority, Instant now) const;
 
+  // Before a scan under that takedown list. Sends nothing if it has just been told.
+  void TellRestored(uint64_t version, uint32_t check, const std::shared_ptr<const Restored>& restored);
   // Only to a link that ShardsOf gave shards for, within the same task.
   void Send(Frame frame, OnReply on_reply);
 
@@ -118,6 +120,7 @@ class ReplicaLink {
   int quiet_upkeeps_ = 0;  // while it owes a reply
   int upkeeps_until_retry_ = 0;
 
+  std::shared_ptr<const Restored> told_;  // on the present connection
   uint32_t last_id_ = 0;
   std::map<uint32_t, Sent> sent_;
   std::map<uint64_t, Holdings> holdings_;  // by generation

@@ -8,6 +8,7 @@
 
 #include "base/clock.h"
 #include "io/frames/frame.h"
+#include "rollout/record/takedown_log.h"
 #include "search/plan/search_batch.h"
 
 namespace genpin {
@@ -62,6 +63,7 @@ struct Round {
   uint64_t takedown_version = 0;
   uint32_t takedown_subsets = 0;
   uint32_t takedown_check = 0;
+  std::shared_ptr<const Restored> restored;  // from that list; may be null
   Priority priority = Priority::kOrdinary;
   std::string request;
   size_t queries = 0;

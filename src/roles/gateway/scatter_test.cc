@@ -1,7 +1,6 @@
 // The scatter against scripted replicas on real sockets.
 #include "roles/gateway/scatter.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <future>
@@ -123,6 +122,8 @@ class ScatterTest : public testing::Test {
     const Instant now = BootClock::now();
     scatter_->Submit({.key = kKey,
                       .shards = shards_,
+                      .takedown_version = restored_ ? static_cast<uint64_t>(restored_->ids[0]) : 0,
+                      .restored = restored_,
                       .priority = priority_,
                       .request = Request(number),
                       .queries = 1,
@@ -160,6 +161,7 @@ class ScatterTest : public testing::Test {
   uint32_t shards_ = 1;
   Priority priority_ = Priority::kOrdinary;
   std::vector<uint32_t> skipped_;
+  std::shared_ptr<const Restored> restored_;  // Its first id is also the version.
   prometheus::Registry registry_;
   GatewayMetrics metrics_{registry_};
   absl::Mutex mutex_;
@@ -388,7 +390,6 @@ TEST_F(ScatterTest, AReplicaThatDropsFramesGetsLessWork) {
   EXPECT_LT(3 * full.scans(), roomy.scans());
 }
 
-// A known issue: it makes a burst of work, such as takedowns bring, worse.
 TEST_F(ScatterTest, FramesThatAreDroppedDoNotMultiplyTheLoad) {
   const auto dropping = [](Frame& reply, Channel&) {
     if (IsScan(reply)) reply.header.kind = FrameKind::kDropped;
@@ -396,9 +397,39 @@ TEST_F(ScatterTest, FramesThatAreDroppedDoNotMultiplyTheLoad) {
   };
   const std::array full{FakeReplica(dropping), FakeReplica(dropping), FakeReplica(dropping)};
   Start({full.data(), &full[1], &full[2]});
-  for (int i = 0; i < 100; ++i) Ask();
-  const int scans = full[0].scans() + full[1].scans() + full[2].scans();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(scans, 200), "scans");
+  for (int i = 0; i < 100; ++i) EXPECT_EQ(Ask().end, End::kOverdue);
+  EXPECT_LT(full[0].scans() + full[1].scans() + full[2].scans(), 200);
+}
+
+// Costly frames leave no mark on the choice of a copy, so most go to a full one first.
+TEST_F(ScatterTest, ACopyWithRoomTakesAllThatTheOthersDrop) {
+  const auto dropping = [](Frame& reply, Channel&) {
+    if (IsScan(reply)) reply.header.kind = FrameKind::kDropped;
+    return true;
+  };
+  const std::array full{FakeReplica(dropping), FakeReplica(dropping)};
+  const FakeReplica roomy;
+  Start({full.data(), &full[1], &roomy});
+  priority_ = Priority::kCostly;
+  for (int i = 0; i < 200; ++i) ASSERT_TRUE(Complete());
+}
+
+TEST_F(ScatterTest, AReplicaHearsOnceWhatAListHasRestoredAndBeforeItsFirstScan) {
+  std::vector<std::string> heard;
+  const FakeReplica replica([&](Frame& reply, Channel&) {
+    const absl::MutexLock lock(mutex_);
+    if (!reply.payload.empty()) heard.emplace_back(IsScan(reply) ? "scan" : reply.payload);
+    return true;
+  });
+  Start({&replica});
+  for (const int64_t id : {5, 6}) {
+    restored_ = std::make_shared<Restored>(Restored{.ids = {id}});
+    ASSERT_TRUE(Complete());
+    ASSERT_TRUE(Complete());
+  }
+  const auto bytes = [](int64_t id) { return std::string(reinterpret_cast<const char*>(&id), sizeof id); };
+  const absl::MutexLock lock(mutex_);
+  EXPECT_EQ(heard, (std::vector<std::string>{bytes(5), "scan", "scan", bytes(6), "scan", "scan"}));
 }
 
 TEST_F(ScatterTest, RoundsThatTravelTogetherEachGetTheirOwnReply) {

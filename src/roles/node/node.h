@@ -56,11 +56,12 @@ using Loader = std::function<absl::StatusOr<std::unique_ptr<Resident>>(const Loc
 // What a gateway may answer from: the floor, taken under a permit.
 struct Pin {
   std::shared_ptr<const Resident> generation;
-  std::shared_ptr<const IdSet> taken_down;  // null if nothing is
-  uint64_t takedown_version = 0;            // of that list
-  uint32_t takedown_subsets = 0;            // as in Takedowns
-  Instant permit_expiry;                    // No later floor or takedown is acknowledged before this.
-  uint32_t takedown_check = 0;              // the list's Check()
+  std::shared_ptr<const IdSet> taken_down;   // null if nothing is
+  uint64_t takedown_version = 0;             // of that list
+  uint32_t takedown_subsets = 0;             // as in Takedowns
+  Instant permit_expiry;                     // No later floor or takedown is acknowledged before this.
+  uint32_t takedown_check = 0;               // the list's Check()
+  std::shared_ptr<const Restored> restored;  // as in Takedowns
 };
 
 struct ReplicaEntry {

@@ -16,6 +16,11 @@ using std::chrono::milliseconds;
 constexpr Duration kUpkeepPeriod = milliseconds(100);
 constexpr Duration kDrainQuiet = milliseconds(200);
 constexpr Duration kDrainLimit = milliseconds(2000);
+constexpr size_t kRestorationsKept = 32;
+
+bool Names(const FrameHeader& header, const Restoration& list) {
+  return header.takedowns_or_floor == list.version && header.check_or_cpu_us == list.check;
+}
 
 }  // namespace
 
@@ -44,6 +49,7 @@ void ScanService::OnFrame(const std::shared_ptr<Channel>& channel, const Frame& 
   const Instant now = BootClock::now();
   if (cluster_id_.empty()) cluster_id_ = options_.cluster_id();
   const bool is_scan = request.header.kind == FrameKind::kScan && !request.shards.empty();
+  if (request.header.kind == FrameKind::kInquiry) NoteRestoration(request);
   const Takedowns takedowns = options_.takedowns();
   Frame reply{.header = {.kind = FrameKind::kHolds, .id = request.header.id, .name = {cluster_id_, {}}}};
   QueuedScan scan{.priority = request.header.priority,
@@ -56,11 +62,9 @@ void ScanService::OnFrame(const std::shared_ptr<Channel>& channel, const Frame& 
     // The reply's names come from the data, and are never copied from the request.
     reply.header.name = {cluster_id_, shard->key};
     reply.shards.push_back(shard->data().number());
-    if (shard->ClaimHiding(takedowns.version, takedowns.digest))
-      hider_.Post([shard, takedowns] { shard->Hide(takedowns); });
-    scan.targets.push_back(
-        {shard, shard->MaskFor(request.header.takedowns_or_floor, request.header.takedown_subsets,
-                               request.header.check_or_cpu_us)});
+    // By the list of that moment, so that every shard has its turn however fast the list changes.
+    if (shard->ClaimHiding(takedowns, now)) hider_.Post([this, shard] { shard->Hide(options_.takedowns()); });
+    scan.targets.push_back({shard, MaskFor(*shard, request.header)});
   }
   if (is_scan && reply.shards == request.shards) {
     last_scan_ = now;
@@ -75,6 +79,30 @@ void ScanService::OnFrame(const std::shared_ptr<Channel>& channel, const Frame& 
     Answer(channel, std::move(reply), done);
   };
   queue_.Add(std::move(scan));
+}
+
+void ScanService::NoteRestoration(const Frame& inquiry) {
+  const FrameHeader& header = inquiry.header;
+  std::string_view payload = inquiry.payload;
+  if (payload.empty() || payload.size() % sizeof(int64_t) != 0 ||
+      payload.size() > Restored::kMost * sizeof(int64_t) || header.name != DataName(cluster_id_, {}))
+    return;
+  const auto known = [&](const Restoration& list) {
+    return Names(header, list) && list.subsets >= header.takedown_subsets;
+  };
+  if (std::ranges::any_of(restorations_, known)) return;
+  std::vector<int64_t> ids(payload.size() / sizeof(int64_t));
+  Consume(payload, ids.data(), ids.size());
+  restorations_.emplace_front(header.takedowns_or_floor, header.check_or_cpu_us, header.takedown_subsets,
+                              IdSet(ids));
+  if (restorations_.size() > kRestorationsKept) restorations_.pop_back();
+}
+
+ServedShard::Mask ScanService::MaskFor(const ServedShard& shard, const FrameHeader& scan) const {
+  if (auto mask = shard.MaskFor(scan.takedowns_or_floor, scan.takedown_subsets, scan.check_or_cpu_us))
+    return mask;
+  const auto list = std::ranges::find_if(restorations_, std::bind_front(Names, std::cref(scan)));
+  return list == restorations_.end() ? nullptr : shard.MaskFor(*list);
 }
 
 // On a scanning thread.

@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <memory>
 #include <string>
@@ -38,6 +39,8 @@ class ScanService {
 
  private:
   void OnFrame(const std::shared_ptr<Channel>& channel, const Frame& request);
+  void NoteRestoration(const Frame& inquiry);
+  ServedShard::Mask MaskFor(const ServedShard& shard, const FrameHeader& scan) const;
   void Answer(std::shared_ptr<Channel> channel, Frame reply, QueuedScan& scan);
   void Send(Channel& channel, Frame reply);
 
@@ -49,7 +52,8 @@ class ScanService {
   EventLoop loop_{"frames"};
   EventLoop hider_{"takedowns"};
   FrameListener listener_;
-  std::string cluster_id_;  // the loop's
+  std::string cluster_id_;                // the loop's
+  std::deque<Restoration> restorations_;  // likewise; the newest first
   ScanQueue queue_;
 };
 

@@ -191,7 +191,7 @@ TEST_F(ScanServiceTest, HidesWhatAnEarlierListTookDownIfTheFramesListHoldsAllOfI
   for (const size_t version : {10, 20, 30, 40}) {
     takedowns_ = {version, std::make_shared<IdSet>(std::span(ids).first(version))};
     for (const auto& shard : held_) {
-      ASSERT_TRUE(shard->ClaimHiding(version));
+      ASSERT_TRUE(shard->ClaimHiding(takedowns_, BootClock::now()));
       shard->Hide(takedowns_);
     }
   }
@@ -226,11 +226,62 @@ TEST_F(ScanServiceTest, HidesAnewWhenAVersionTurnsOutToBeAnotherList) {
   for (const int taken : {20, 10}) {
     takedowns_ = {5, std::make_shared<IdSet>(std::span(ids).first(taken)), 0, absl::StrCat("digest ", taken)};
     for (const auto& shard : held_) {
-      ASSERT_TRUE(shard->ClaimHiding(takedowns_.version, takedowns_.digest));
+      ASSERT_TRUE(shard->ClaimHiding(takedowns_, BootClock::now()));
       shard->Hide(takedowns_);
     }
     EXPECT_EQ(IdsIn(Await(Scan(RequestFor(0), {.takedowns_or_floor = 5})).payload),
               std::multiset<int64_t>(ids.begin() + taken, ids.end()));
+  }
+}
+
+TEST_F(ScanServiceTest, HidesWhatAnEarlierListTookDownButForWhatTheGatewayHasRestored) {
+  const std::multiset<int64_t> all = ScanAlone(RequestFor(0));
+  const std::vector<int64_t> ids(all.begin(), all.end());
+  takedowns_ = {5, std::make_shared<IdSet>(std::span(ids).first(100))};
+  for (const auto& shard : held_) shard->Hide(takedowns_);
+  const auto tell = [&](uint64_t version, uint32_t subsets, size_t restored) {
+    Send({.header = {.takedowns_or_floor = version,
+                     .check_or_cpu_us = 77,
+                     .takedown_subsets = subsets,
+                     .name = {"ours", {}}},
+          .payload = {reinterpret_cast<const char*>(&ids[100 - restored]), restored * sizeof(int64_t)}});
+  };
+  const auto found = [&](uint64_t version, uint32_t check = 77, uint32_t subsets = 0) {
+    const FrameHeader header{
+        .takedowns_or_floor = version, .check_or_cpu_us = check, .takedown_subsets = subsets};
+    return IdsIn(Await(Scan(RequestFor(0), header)).payload);
+  };
+  const auto without = [&](int first) { return std::multiset<int64_t>(ids.begin() + first, ids.end()); };
+  tell(7, 2, 10);
+  tell(8, 3, 30);
+  tell(9, 3, 1);
+  tell(4, 4, 1);
+  EXPECT_EQ(found(8), without(70));
+  EXPECT_EQ(found(7), without(90));
+  EXPECT_EQ(found(5), without(100));
+  EXPECT_EQ(found(7, 78), all) << "another list";
+  EXPECT_EQ(found(9), all) << "version 6 may have restored anything";
+  EXPECT_EQ(found(4), all) << "version 5 may have added anything";
+  EXPECT_EQ(found(10, 77, 3), all) << "a gateway's word holds only for its own list";
+}
+
+TEST_F(ScanServiceTest, AStreamOfSmallChangesIsNotWalkedOneByOne) {
+  const ServedShard& shard = *held_[0];
+  const auto after = [](const Takedowns& list, IdChanges changes) {
+    return list.After({{{.key = {list.version + 1}, .changes = std::move(changes)}}});
+  };
+  const std::vector<int64_t> many(items_.ids().begin() + 100, items_.ids().end());
+  const Takedowns first = after({}, {.added = {1, 2}});
+  const Instant now = BootClock::now();
+  shard.Hide(first);
+  const Takedowns small = after(first, {.added = {3}, .removed = {1}});
+  EXPECT_FALSE(shard.ClaimHiding(small, now));
+  for (const auto& [list, when] :
+       {std::pair(small, now + std::chrono::hours(1)), std::pair(after(small, {.added = many}), now),
+        std::pair(after(small, {.removed = many}), now)}) {
+    EXPECT_TRUE(shard.ClaimHiding(list, when));
+    EXPECT_FALSE(shard.ClaimHiding(list, when));
+    shard.Hide(first);
   }
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <span>
 
+#include "absl/cleanup/cleanup.h"
 #include "base/status.h"
 
 namespace genpin {
@@ -10,6 +11,13 @@ namespace {
 
 // Nodes apply at most ten versions a second, so this serves a gateway that is most of a second behind.
 constexpr size_t kMasksKept = 8;
+// A walk for each of a stream of small changes would take a core. The gateway drops what the last mask lacks.
+constexpr Duration kRest = std::chrono::seconds(2);
+constexpr size_t kFewIds = 64;
+
+bool Same(const std::vector<Bits>& a, const std::vector<Bits>& b) {
+  return std::ranges::equal(std::as_bytes(std::span(a)), std::as_bytes(std::span(b)));
+}
 
 }  // namespace
 
@@ -18,7 +26,7 @@ absl::StatusOr<std::unique_ptr<Resident>> ServedShard::Load(const LocalGeneratio
   ASSIGN_OR_RETURN(auto data, Shard::Open(files.manifest.index(), files.manifest.calibration().settings(),
                                           files.shard, files.shard_file));
   auto loaded = std::make_unique<ServedShard>(std::move(data));
-  if (loaded->ClaimHiding(takedowns.version, takedowns.digest)) loaded->Hide(takedowns);
+  loaded->Hide(takedowns);
   return loaded;
 }
 
@@ -31,18 +39,52 @@ ServedShard::Mask ServedShard::MaskFor(uint64_t takedown_version, uint32_t subse
   return nullptr;
 }
 
+ServedShard::Mask ServedShard::MaskFor(const Restoration& list) const {
+  {
+    const absl::MutexLock lock(mutex_);
+    for (const auto& [version, check, mask] : derived_) {
+      if (version == list.version && check == list.check) return mask;
+    }
+  }
+  Mask mask = MaskFor(list.version, list.subsets, list.check);
+  if (mask == nullptr) return nullptr;
+  std::vector<Bits> less = data_->Show(*mask, [&](int64_t id) { return list.ids.contains(id); });
+  const absl::MutexLock lock(mutex_);
+  if (!derived_.empty() && Same(*derived_.front().mask, less)) {
+    mask = derived_.front().mask;
+  } else if (!Same(*mask, less)) {
+    mask = std::make_shared<const std::vector<Bits>>(std::move(less));
+  }
+  derived_.emplace_front(list.version, list.check, mask);
+  if (derived_.size() > kMasksKept) derived_.pop_back();
+  return mask;
+}
+
+bool ServedShard::ClaimHiding(const Takedowns& takedowns, Instant now) const {
+  if (claimed_ || hidden_ == Claim(takedowns.version, takedowns.digest)) return false;
+  const uint64_t since =
+      takedowns.restored ? takedowns.restored->since : takedowns.version - takedowns.subsets;
+  const absl::MutexLock lock(mutex_);
+  const bool serves = !masks_.empty() && since <= masks_.front().version &&
+                      masks_.front().version < takedowns.version &&
+                      takedowns.ids->size() <= walked_ids_ + kFewIds;
+  return (!serves || now >= walked_ + kRest) && !claimed_.exchange(true);
+}
+
 void ServedShard::Hide(const Takedowns& takedowns) const {
-  if (claimed_ != Claim(takedowns.version, takedowns.digest) || takedowns.ids == nullptr) return;
+  const absl::Cleanup release = [this] { claimed_ = false; };
+  const size_t claim = Claim(takedowns.version, takedowns.digest);
+  if (hidden_.exchange(claim) == claim || takedowns.ids == nullptr) return;
   auto mask = std::make_shared<const std::vector<Bits>>(
       data_->Hide([&](int64_t id) { return takedowns.ids->contains(id); }));
   const absl::MutexLock lock(mutex_);
   std::erase_if(masks_, [&](const auto& kept) { return kept.version >= takedowns.version; });
   // Frames share a scan only if they share a mask, and a small takedown leaves most shards as they were.
-  if (!masks_.empty() &&
-      std::ranges::equal(std::as_bytes(std::span(*masks_.front().mask)), std::as_bytes(std::span(*mask))))
-    mask = masks_.front().mask;
+  if (!masks_.empty() && Same(*masks_.front().mask, *mask)) mask = masks_.front().mask;
   masks_.emplace_front(takedowns.version, takedowns.Check(), std::move(mask));
   if (masks_.size() > kMasksKept) masks_.pop_back();
+  walked_ = BootClock::now();
+  walked_ids_ = takedowns.ids->size();
 }
 
 }  // namespace genpin

@@ -14,6 +14,14 @@
 
 namespace genpin {
 
+// A gateway's word that the `subsets` versions before a takedown list are subsets of it, but for `ids`.
+struct Restoration {
+  uint64_t version = 0;
+  uint32_t check = 0;
+  uint32_t subsets = 0;
+  IdSet ids;
+};
+
 // One shard of one generation, and what a replica keeps beside it. Thread-safe.
 class ServedShard : public Resident {
  public:
@@ -30,12 +38,11 @@ class ServedShard : public Resident {
   // The newest mask of that version of the takedown list, or of one of the `subsets` before it. Null if it
   // has no such mask, or `check` shows that the version is another list here.
   Mask MaskFor(uint64_t takedown_version, uint32_t subsets = 0, uint32_t check = 0) const;
-  // Whether the caller is the first to learn of this version, and so is to call Hide.
-  bool ClaimHiding(uint64_t takedown_version, std::string_view digest = "") const {
-    const size_t claim = Claim(takedown_version, digest);
-    return claimed_.exchange(claim) != claim;
-  }
-  // Walks all items, unless a later version has been claimed.
+  // The same, less the restored ids. The first call for a list walks the hidden items.
+  Mask MaskFor(const Restoration& list) const;
+  // Whether the caller is to call Hide. Not while another is, nor if a recent mask lacks little of the list.
+  bool ClaimHiding(const Takedowns& takedowns, Instant now) const;
+  // Walks all items.
   void Hide(const Takedowns& takedowns) const;
 
  private:
@@ -49,10 +56,15 @@ class ServedShard : public Resident {
   static size_t Claim(uint64_t version, std::string_view digest) { return absl::HashOf(version, digest); }
 
   const std::unique_ptr<const Shard> data_;
-  mutable std::atomic<size_t> claimed_ = Claim(0, "");
+  mutable std::atomic<size_t> hidden_ = Claim(0, "");  // by the last walk
+  mutable std::atomic<bool> claimed_ = false;
   mutable absl::Mutex mutex_;
   // The newest first. Gateways learn of a version at different moments, so a few earlier ones are kept too.
   mutable std::deque<Kept> masks_ ABSL_GUARDED_BY(mutex_);
+  // Those made by a Restoration. Each serves only its own list.
+  mutable std::deque<Kept> derived_ ABSL_GUARDED_BY(mutex_);
+  mutable Instant walked_ ABSL_GUARDED_BY(mutex_);
+  mutable size_t walked_ids_ ABSL_GUARDED_BY(mutex_) = 0;  // in the list
 };
 
 }  // namespace genpin

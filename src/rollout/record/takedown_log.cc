@@ -72,6 +72,27 @@ absl::Status IgnoreExisting(const absl::Status& status) {
   return absl::IsAlreadyExists(status) ? absl::OkStatus() : status;
 }
 
+std::shared_ptr<const Restored> RestoredAfter(const Takedowns& list,
+                                              std::span<const TakedownStep* const> steps) {
+  Restored restored = list.restored ? *list.restored : Restored{.since = list.version - list.subsets};
+  for (const TakedownStep* step : steps) {
+    const std::vector<int64_t>& removed = step->changes.removed;
+    if (step->whole || removed.size() > Restored::kMost) {
+      restored = {.since = step->key.version};
+      continue;
+    }
+    restored.ids.insert(restored.ids.end(), removed.begin(), removed.end());
+    restored.versions.resize(restored.ids.size(), step->key.version);
+    if (restored.ids.size() <= Restored::kMost) continue;
+    restored.since = restored.versions[restored.ids.size() - Restored::kMost - 1];
+    const auto forgotten =
+        std::ranges::upper_bound(restored.versions, restored.since) - restored.versions.begin();
+    restored.ids.erase(restored.ids.begin(), restored.ids.begin() + forgotten);
+    restored.versions.erase(restored.versions.begin(), restored.versions.begin() + forgotten);
+  }
+  return restored.ids.empty() ? nullptr : std::make_shared<const Restored>(std::move(restored));
+}
+
 }  // namespace
 
 uint64_t TakedownMemory(size_t ids) {
@@ -103,7 +124,7 @@ Takedowns Takedowns::AfterEach(std::span<const TakedownStep* const> steps) const
   }
   const TakedownKey& last = steps.back()->key;
   return {last.version, std::make_shared<IdSet>(base->WithEach(changes)),
-          static_cast<uint32_t>(last.version - grown_since), last.digest};
+          static_cast<uint32_t>(last.version - grown_since), last.digest, RestoredAfter(*this, steps)};
 }
 
 struct TakedownLog::Listing {

@@ -42,6 +42,15 @@ struct TakedownStep {
   std::vector<uint64_t> withdraws;  // the versions that this one undoes
 };
 
+// The ids that were lately taken off a list. With these, an earlier version's mask serves for the list.
+struct Restored {
+  static constexpr size_t kMost = 1024;
+
+  uint64_t since = 0;  // The versions from this one on took down nothing that the list lacks, but for `ids`.
+  std::vector<int64_t> ids;
+  std::vector<uint64_t> versions;  // that restored each; ascending
+};
+
 // One version of the list. Cheap to copy. `ids->Since(*earlier.ids)` is what changed between two.
 struct Takedowns {
   uint64_t version = 0;
@@ -49,6 +58,7 @@ struct Takedowns {
   // So many versions before this one are known to be subsets of it, as no id has been removed since.
   uint32_t subsets = 0;
   std::string digest;
+  std::shared_ptr<const Restored> restored;  // null if it would reach no further back than `subsets`
 
   TakedownKey key() const { return {version, digest}; }
   // Stands for the digest in frames. 0 if there is none.

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <numeric>
+#include <random>
 
 #include "rollout/record/takedown_lookahead.h"
 #include "testing/memory_store.h"
@@ -58,6 +59,33 @@ TEST_F(TakedownLogTest, CountsTheVersionsSinceTheLastRemoval) {
       EXPECT_EQ(log.Read({wanted}, *log.Read({known}))->subsets, subsets[wanted])
           << known << " to " << wanted;
   }
+}
+
+TEST(Takedowns, TheVersionsThatRestoredIdsReachAreSubsetsButForThose) {
+  std::mt19937 random(1);
+  const auto some = [&](size_t most) {
+    std::vector<int64_t> ids(random() % (most + 1));
+    for (int64_t& id : ids) id = static_cast<int64_t>(random() % 3000);
+    return ids;
+  };
+  std::vector<Takedowns> lists(1);
+  std::vector<TakedownStep> steps;
+  Takedowns skipping;
+  size_t beyond_subsets = 0;
+  for (uint64_t version = 1; version <= 300; ++version) {
+    steps.push_back({{version}, random() % 40 == 0, {some(500), some(random() % 10 == 0 ? 1500 : 300)}});
+    lists.push_back(lists.back().After({&steps.back(), 1}));
+    if (random() % 3 != 0) continue;
+    skipping = skipping.After(std::exchange(steps, {}));
+    if (skipping.restored == nullptr) continue;
+    EXPECT_LE(skipping.restored->ids.size(), Restored::kMost);
+    const IdSet allowed = skipping.ids->With({.added = skipping.restored->ids});
+    for (uint64_t earlier = skipping.restored->since; earlier < version - skipping.subsets; ++earlier) {
+      EXPECT_THAT(allowed.Since(*lists[earlier].ids).removed, testing::IsEmpty());
+      ++beyond_subsets;
+    }
+  }
+  EXPECT_GT(beyond_subsets, 200);
 }
 
 TEST_F(TakedownLogTest, AChangeToALongListIsWrittenAndReadAlone) {

@@ -1,6 +1,7 @@
 #include "search/codes/tiles.h"
 
 #include <algorithm>
+#include <bit>
 #include <limits>
 #include <numeric>
 
@@ -137,6 +138,19 @@ std::vector<Bits> Tiles::Hide(absl::FunctionRef<bool(uint32_t)> hide) const {
     uint64_t& word = hidden[place / kTileItems].words[place % kTileItems / 64];
     const uint64_t bit = uint64_t{1} << (place % 64);
     if ((word & bit) == 0 && hide(items_[place])) word |= bit;
+  }
+  return hidden;
+}
+
+std::vector<Bits> Tiles::Show(std::vector<Bits> hidden, absl::FunctionRef<bool(uint32_t)> show) const {
+  for (size_t first = 0; first < items_.size(); first += 64) {
+    const size_t tile = first / kTileItems;
+    const size_t index = first % kTileItems / 64;
+    uint64_t& word = hidden[tile].words[index];
+    for (uint64_t rest = word & ~padding_[tile].words[index]; rest != 0; rest &= rest - 1) {
+      const int lane = std::countr_zero(rest);
+      if (show(items_[first + lane])) word &= ~(uint64_t{1} << lane);
+    }
   }
   return hidden;
 }

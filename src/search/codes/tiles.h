@@ -60,6 +60,8 @@ class Tiles {
 
   // For each tile, its padding and the items for which `hide` holds.
   std::vector<Bits> Hide(absl::FunctionRef<bool(uint32_t item)> hide) const;
+  // A result of that, less the items for which `show` holds.
+  std::vector<Bits> Show(std::vector<Bits> hidden, absl::FunctionRef<bool(uint32_t item)> show) const;
 
  private:
   Tiles() = default;

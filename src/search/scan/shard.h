@@ -35,6 +35,10 @@ class Shard {
   std::vector<Bits> Hide(absl::FunctionRef<bool(int64_t id)> hide) const {
     return tiles_.Hide([&](uint32_t item) { return hide(items_.ids[item]); });
   }
+  // A result of Hide, less these ids. Walks the hidden items.
+  std::vector<Bits> Show(std::vector<Bits> hidden, absl::FunctionRef<bool(int64_t id)> show) const {
+    return tiles_.Show(std::move(hidden), [&](uint32_t item) { return show(items_.ids[item]); });
+  }
 
  private:
   Items items_;
