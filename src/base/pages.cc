@@ -69,12 +69,14 @@ absl::Status NoMemory(size_t bytes) {
 }  // namespace
 
 absl::StatusOr<Pages> Pages::Allocate(size_t bytes) {
-  const size_t mapped = bytes + kHugePage;
+  // A small block that lay apart from the others would take a page table of its own.
+  const size_t alignment = bytes < kHugePage ? kLeastPage : kHugePage;
+  const size_t mapped = bytes + alignment;
   void* address = mmap(nullptr, mapped, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (address == MAP_FAILED) return NoMemory(bytes);
   Pages pages;
   pages.mapping_ = {static_cast<std::byte*>(address), mapped};
-  const std::span aligned = pages.mapping_.subspan(-reinterpret_cast<uintptr_t>(address) % kHugePage, bytes);
+  const std::span aligned = pages.mapping_.subspan(-reinterpret_cast<uintptr_t>(address) % alignment, bytes);
   const std::span huge = WholeHugePages(aligned);
   madvise(huge.data(), huge.size(), MADV_HUGEPAGE);
   // The kernel hands out first what it got back last. A spare page is not simply written to again, because it

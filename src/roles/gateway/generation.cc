@@ -8,19 +8,19 @@ namespace genpin {
 
 absl::StatusOr<std::unique_ptr<Resident>> GatewayGeneration::Load(const LocalGeneration& files) {
   auto loaded = std::make_unique<GatewayGeneration>();
-  ASSIGN_OR_RETURN(loaded->tower, Tower::Load(files.tower, files.manifest));
+  ASSIGN_OR_RETURN(loaded->tower, Tower::Load(files.tower, *files.manifest));
   if (loaded->tower->vectors() != 1)
     return absl::FailedPreconditionError(
         "the tower gives several vectors for a user, and this release searches with one");
-  ASSIGN_OR_RETURN(loaded->searcher, Searcher::Open(files.manifest.index(),
-                                                    files.manifest.calibration().settings(), files.routing));
+  ASSIGN_OR_RETURN(loaded->searcher, Searcher::Open(files.manifest->index(),
+                                                    files.manifest->calibration().settings(), files.routing));
   if (loaded->tower->dim() != loaded->searcher->dim()) {
     return absl::FailedPreconditionError(absl::StrCat("the tower gives ", loaded->tower->dim(),
                                                       " dimensions and the index has ",
                                                       loaded->searcher->dim(), "; publish a matching pair"));
   }
-  loaded->mean_recall = files.manifest.calibration().settings().mean_recall();
-  loaded->bytes = loaded->tower->session()->resident_bytes() + SampleLoadBytes(files.manifest.index());
+  loaded->mean_recall = files.manifest->calibration().settings().mean_recall();
+  loaded->bytes = loaded->tower->session()->resident_bytes() + SampleLoadBytes(files.manifest->index());
   return loaded;
 }
 

@@ -53,7 +53,7 @@ absl::Status Fetch::Continue(const pb::FetchOrder& order, const std::stop_token&
 }
 
 absl::StatusOr<LocalGeneration> Fetch::Finish() const {
-  LocalGeneration local{.key = key_, .manifest = *manifest_, .shard = shard_.value_or(0)};
+  LocalGeneration local{.key = key_, .manifest = manifest_, .shard = shard_.value_or(0)};
   // Apart, so that no name of the tower's can collide with the index's.
   const auto link = [&](const char* directory, const pb::FileRef& file) {
     return sources_.cache.Link(key_.id, Path(directory) / file.name(), file.sha256());

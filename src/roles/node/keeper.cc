@@ -31,8 +31,11 @@ constexpr Duration kLinger = 2s;
 // moment, and gateways prefer the others.
 constexpr double kPacedFrom = 100;
 constexpr Duration kLongestRest = 8s;
-// Of one generation. Each has a file open, and is looked at in every step.
+// Of one generation. Each has a file open.
 constexpr size_t kMostUnderWay = 128;
+// Each step walks all copies and all memory. So it then works for this long for each, which is several times
+// what the walk takes, or else a load would grow with the square of the shards.
+constexpr Duration kWorkForEachCopy = 20us;
 constexpr std::chrono::seconds kLongestStandstill = 20s;
 
 absl::Status Stalled() {
@@ -92,6 +95,7 @@ void Keeper::FollowMemoryLimit() {
 }
 
 Duration Keeper::Step(const std::stop_token& stop) {
+  means_.memory = {};
   DropLost();
   FollowMemoryLimit();
   const ClusterView::Snapshot heard = node_.view.Read();
@@ -103,7 +107,7 @@ Duration Keeper::Step(const std::stop_token& stop) {
   // Let go first, so that the memory is free for what comes.
   GiveWayToFloor(heard.ids);
   const ResidencyStep step = NextStep(heard);
-  if (FreeOne()) return 0s;
+  if (FreeUnused()) return 0s;
   if (step.action == ResidencyStep::Action::kUnload) {
     Drop([&](const Copies::value_type& entry) { return entry.first.first == step.id; }, 0s);
     LOG(INFO) << "generation " << step.id << " is unloaded";
@@ -117,14 +121,11 @@ Duration Keeper::Step(const std::stop_token& stop) {
   for (const uint64_t id : {heard.ids.floor, heard.ids.staged}) {
     if (step != ResidencyStep{ResidencyStep::Action::kLoad, id} && !absl::c_linear_search(resident, id))
       continue;
-    LocalCopy* copy = NextCopy(id, /*resident=*/false);
-    if (copy == nullptr) continue;
+    const std::vector<LocalCopy*> due = NextCopies(id, /*resident=*/false);
+    if (due.empty()) continue;
     const bool paced = !heard.Urgent(id) && !heard.staged_is_rollback && node_.answers_a_second >= kPacedFrom;
     if (paced && now < rest_until_) return std::min(rest_until_ - now, kWaitingPoll);
-    Work(*copy, stop, [&] {
-      copy->Advance(stop);
-      MakeRoom(id);
-    });
+    Advance(due, stop);
     const Instant done = BootClock::now();
     if (paced) rest_until_ = done + std::min(kLongestRest, RandomDelay(done - now, 4 * (done - now)));
     return 0s;
@@ -132,23 +133,29 @@ Duration Keeper::Step(const std::stop_token& stop) {
 
   // With nothing to load, keep the disk as sound as the memory.
   for (const uint64_t id : {heard.ids.floor, heard.ids.staged}) {
-    LocalCopy* copy = NextCopy(id, /*resident=*/true);
-    if (copy == nullptr) continue;
-    Work(*copy, stop, [&] { copy->Advance(stop); });
+    const std::vector<LocalCopy*> due = NextCopies(id, /*resident=*/true);
+    if (due.empty()) continue;
+    Advance(due, stop);
     return 0s;
   }
   return node_.gateway() || Unfinished() || !leaving_.empty() ? kWaitingPoll : kIdle;
 }
 
-// Only once, since a floor that does not fit even so must not hold up the staged generation.
+// Not if the floor would not fit even so, nor twice in vain, since it must not hold up the staged generation.
 void Keeper::GiveWayToFloor(const RolloutIds& ids) {
-  const auto floor = copies_.find({ids.floor, std::nullopt});
-  const auto staged = copies_.find({ids.staged, std::nullopt});
-  if (floor == copies_.end()) return;
-  if (floor->second.resident()) gave_way_to_ = 0;
-  if (!floor->second.short_of_memory() || staged == copies_.end() || !staged->second.resident() ||
-      std::exchange(gave_way_to_, ids.floor) == ids.floor)
+  const auto floor = std::views::values(CopiesOf(ids.floor));
+  const auto resident = [](const LocalCopy& copy) { return copy.resident() != nullptr; };
+  const size_t lacking = std::ranges::count_if(floor, std::not_fn(resident));
+  if (lacking == 0) gave_way_to_ = {};
+  uint64_t bytes = 0;
+  for (const LocalCopy& copy : floor) bytes += copy.load_bytes();
+  const std::pair shortage(ids.floor, lacking);
+  if (std::ranges::none_of(floor, &LocalCopy::short_of_memory) ||
+      std::ranges::none_of(std::views::values(CopiesOf(ids.staged)), resident) ||
+      !CheckFits(bytes, first_memory_, means_.memory_limit).ok() ||
+      std::exchange(gave_way_to_, shortage) == shortage)
     return;
+  LOG(INFO) << "generation " << ids.staged << " is unloaded, to make room for generation " << ids.floor;
   Drop([&](const Copies::value_type& entry) { return entry.first.first == ids.staged; }, 0s);
 }
 
@@ -189,15 +196,28 @@ std::ranges::subrange<Keeper::Copies::iterator> Keeper::CopiesOf(uint64_t id) {
   return {copies_.lower_bound({id, std::nullopt}), copies_.lower_bound({id + 1, std::nullopt})};
 }
 
-LocalCopy* Keeper::NextCopy(uint64_t id, bool resident) {
-  LocalCopy* best = nullptr;
+std::vector<LocalCopy*> Keeper::NextCopies(uint64_t id, bool resident) {
+  std::vector<LocalCopy*> best;
   LocalCopy::Next least = LocalCopy::Next::kNothing;
   for (LocalCopy& copy : std::views::values(CopiesOf(id))) {
     if ((copy.resident() != nullptr) != resident) continue;
-    if (const LocalCopy::Next next = copy.next(); next < least)
-      std::tie(best, least) = std::pair(&copy, next);
+    const LocalCopy::Next next = copy.next();
+    if (next > least || next == LocalCopy::Next::kNothing) continue;
+    if (std::exchange(least, next) != next) best.clear();
+    best.push_back(&copy);
   }
   return best;
+}
+
+void Keeper::Advance(const std::vector<LocalCopy*>& due, const std::stop_token& stop) {
+  const Instant until = BootClock::now() + (kWorkForEachCopy * copies_.size());
+  for (LocalCopy* copy : due) {
+    Work(*copy, stop, [&, loading = !copy->resident()] {
+      copy->Advance(stop);
+      if (loading) MakeRoom(copy->key().id);
+    });
+    if (stop.stop_requested() || BootClock::now() >= until) return;
+  }
 }
 
 // Those of which any part is.
@@ -212,7 +232,7 @@ std::vector<uint64_t> Keeper::ResidentGenerations() const {
 ResidencyStep Keeper::NextStep(const ClusterView::Snapshot& heard) {
   std::vector<uint64_t> postponed;
   for (const uint64_t id : {heard.ids.floor, heard.ids.staged}) {
-    if (NextCopy(id, /*resident=*/false) == nullptr) postponed.push_back(id);
+    if (NextCopies(id, /*resident=*/false).empty()) postponed.push_back(id);
   }
   // A replica that has no part in the floor needs no older generation to fall back on.
   const bool let_go = CopiesOf(heard.ids.floor).empty() ||
@@ -224,10 +244,11 @@ ResidencyStep Keeper::NextStep(const ClusterView::Snapshot& heard) {
 // Once it is known which old files the generation shares. Later generations stay: a node that has just
 // started may not have heard what is staged.
 void Keeper::MakeRoom(uint64_t id) {
-  if (std::ranges::all_of(std::views::values(CopiesOf(id)), &LocalCopy::knows_files) &&
-      room_made_for_.insert(id).second) {
-    CleanDisk(id, DiskCache::kKeptForRollback);
-  }
+  if (room_made_for_.contains(id) ||
+      !std::ranges::all_of(std::views::values(CopiesOf(id)), &LocalCopy::knows_files))
+    return;
+  room_made_for_.insert(id);
+  CleanDisk(id, DiskCache::kKeptForRollback);
 }
 
 void Keeper::Drop(absl::FunctionRef<bool(const Copies::value_type&)> unwanted, Duration linger) {
@@ -238,24 +259,22 @@ void Keeper::Drop(absl::FunctionRef<bool(const Copies::value_type&)> unwanted, D
   });
 }
 
-bool Keeper::FreeOne() {
+bool Keeper::FreeUnused() {
   const Instant now = BootClock::now();
   for (const Leaving& leaving : leaving_) {
     if (now >= leaving.hidden_at) node_.serving.Remove(*leaving.generation);
   }
-  // Nothing can find it any more, so a count of one stays one.
-  const auto unused =
-      absl::c_find_if(leaving_, [](const Leaving& one) { return one.generation.use_count() == 1; });
-  if (unused == leaving_.end()) return false;
-  // At normal priority, as it takes locks that request threads need.
-  leaving_.erase(unused);
+  // Nothing can find it any more, so a count of one stays one. At normal priority, as it takes locks that
+  // request threads need.
+  if (std::erase_if(leaving_, [](const Leaving& one) { return one.generation.use_count() == 1; }) == 0)
+    return false;
   for (LocalCopy& copy : std::views::values(copies_)) copy.RetryNow();  // it may fit now
   return true;
 }
 
-// Work ends early if its generation is withdrawn. Unless it is urgent it yields to serving, and also ends if
-// it becomes urgent or the serving generation is lost. A thread cannot get its priority back, hence a new one
-// each time.
+// Work ends early if its generation is withdrawn or the serving one is lost. Unless it is urgent it yields to
+// serving, and also ends if it becomes urgent. A thread cannot get its priority back, hence a new one each
+// time.
 void Keeper::Work(const LocalCopy& copy, const std::stop_token& stop, absl::FunctionRef<void()> work) {
   const auto urgent = [&, loading = !copy.resident()] {
     return loading && node_.view.Read().Urgent(copy.key().id);
@@ -266,9 +285,20 @@ void Keeper::Work(const LocalCopy& copy, const std::stop_token& stop, absl::Func
   const auto threads = [&](size_t wanted) {
     return [&copy, wanted] { return std::min(wanted, copy.most_threads()); };
   };
-  if (urgent()) return AtOwnPriority({.threads = threads(CoreCount()), .cancelled = withdrawn}, work);
   const std::shared_ptr<const Resident> serving = node_.serving.Find(node_.serving.floor(), 0);
-  const auto cancelled = [&] { return withdrawn() || urgent() || (serving && !serving->Health().ok()); };
+  const auto lost = [&] {
+    return serving && serving->key.id == node_.serving.floor() && !serving->Health().ok();
+  };
+  if (urgent()) {
+    // Only once, since a rollback may be what ends a series of such losses.
+    const bool yields = interrupted_ != copy.key().id;
+    AtOwnPriority(
+        {.threads = threads(CoreCount()), .cancelled = [&] { return withdrawn() || (yields && lost()); }},
+        work);
+    if (lost()) interrupted_ = copy.key().id;
+    return;
+  }
+  const auto cancelled = [&] { return withdrawn() || urgent() || lost(); };
   InTheBackground({.threads = threads(BackgroundShare()), .cancelled = cancelled}, [&] {
     stall_watch_.WatchThisThread();
     work();
@@ -280,8 +310,9 @@ bool Keeper::Unfinished() const {
 }
 
 void Keeper::CleanDisk(uint64_t before, size_t served_kept) const {
-  const auto ids = std::views::keys(std::views::keys(copies_));
-  means_.sources.cache.Clean(before, std::vector(ids.begin(), ids.end()), served_kept);
+  std::vector<uint64_t> ids;
+  std::ranges::unique_copy(std::views::keys(std::views::keys(copies_)), std::back_inserter(ids));
+  means_.sources.cache.Clean(before, ids, served_kept);
 }
 
 }  // namespace genpin

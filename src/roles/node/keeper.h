@@ -9,6 +9,7 @@
 #include <ranges>
 #include <set>
 #include <thread>
+#include <utility>
 #include <vector>
 
 #include "absl/functional/function_ref.h"
@@ -38,18 +39,20 @@ class Keeper {
   Duration Step(const std::stop_token& stop);
   void FollowMemoryLimit();
   void DropLost();
-  // A gateway that lacks memory for its floor unloads the staged generation.
+  // A node that lacks memory for its floor unloads the staged generation.
   void GiveWayToFloor(const RolloutIds& ids);
   void Follow(const ClusterView::Snapshot& heard);
   std::ranges::subrange<Copies::iterator> CopiesOf(uint64_t id);
-  // The generation's most pressing copy, of those that are resident or of those that are not. May be null.
-  LocalCopy* NextCopy(uint64_t id, bool resident);
+  // The generation's most pressing copies, of those that are resident or of those that are not.
+  std::vector<LocalCopy*> NextCopies(uint64_t id, bool resident);
+  // Takes a step with the first, and with as many more as make up for the walk that found them.
+  void Advance(const std::vector<LocalCopy*>& due, const std::stop_token& stop);
   std::vector<uint64_t> ResidentGenerations() const;
   ResidencyStep NextStep(const ClusterView::Snapshot& heard);
   void MakeRoom(uint64_t id);
   void Drop(absl::FunctionRef<bool(const Copies::value_type&)> unwanted, Duration linger);
-  // Frees one that no request holds any more. Returns whether it did.
-  bool FreeOne();
+  // Frees those that no request holds any more. Returns whether there were any.
+  bool FreeUnused();
   void Work(const LocalCopy& copy, const std::stop_token& stop, absl::FunctionRef<void()> work);
   bool Unfinished() const;
   void CleanDisk(uint64_t before, size_t served_kept) const;
@@ -62,8 +65,9 @@ class Keeper {
   std::set<uint64_t> room_made_for_;
   std::vector<Leaving> leaving_;
   Instant rest_until_;
-  uint64_t gave_way_to_ = 0;
-  const uint64_t first_memory_;  // of the process, with nothing loaded
+  std::pair<uint64_t, size_t> gave_way_to_;  // a floor, and how many of its copies were lacking
+  uint64_t interrupted_ = 0;                 // the urgent generation whose load has made way for a lost floor
+  const uint64_t first_memory_;              // of the process, with nothing loaded
   std::atomic<uint64_t> limit_ = UINT64_MAX;
   std::atomic<uint64_t> request_memory_ = UINT64_MAX;
   StallWatch stall_watch_;

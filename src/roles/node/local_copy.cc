@@ -9,7 +9,6 @@
 #include "base/random_delay.h"
 #include "base/status.h"
 #include "base/threads.h"
-#include "roles/node/memory.h"
 
 namespace genpin {
 namespace {
@@ -127,8 +126,9 @@ absl::Status LocalCopy::Load(const LocalGeneration& files) {
 }
 
 absl::Status LocalCopy::CheckMemory() {
-  const absl::StatusOr<uint64_t> left = CheckFitsNow(load_bytes_ + scratch_.once + scratch_.each_thread,
-                                                     means_.memory_limit, node_.options.free_idle_memory);
+  const absl::StatusOr<uint64_t> left =
+      means_.memory.Take(load_bytes_ + scratch_.once + scratch_.each_thread, means_.memory_limit,
+                         node_.options.free_idle_memory);
   short_of_memory_ = absl::IsResourceExhausted(left.status());
   // Requests keep the other half.
   most_threads_ = 1 + (left.value_or(0) / 2 / std::max<uint64_t>(scratch_.each_thread, 1));

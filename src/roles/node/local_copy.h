@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "roles/node/fetch.h"
+#include "roles/node/memory.h"
 #include "search/format/description.h"
 
 namespace genpin {
@@ -23,6 +24,7 @@ class LocalCopy {
     Fetch::Sources sources;
     Loader loader;
     uint64_t memory_limit = 0;
+    mutable MemoryGauge memory;  // a new one for each of the keeper's steps
     // Removes unused generations below `before` from the disk, but for `served_kept` that have served.
     std::function<void(uint64_t before, size_t served_kept)> clean_disk;
   };

@@ -30,12 +30,6 @@ absl::StatusOr<uint64_t> MemoryInUse() {
   return own + ChildMemory::OfAll();
 }
 
-absl::StatusOr<uint64_t> LeftOver(uint64_t needed, uint64_t limit) {
-  ASSIGN_OR_RETURN(const uint64_t used, MemoryInUse());
-  RETURN_IF_ERROR(CheckFits(needed, used, limit));
-  return limit - needed - used - kHeadroom;
-}
-
 }  // namespace
 
 std::optional<uint64_t> SystemMemoryLimit(const Path& root) {
@@ -82,12 +76,22 @@ absl::Status CheckFits(uint64_t needed, uint64_t used, uint64_t limit) {
       needed >> 20, used >> 20, kHeadroom >> 20, limit >> 20));
 }
 
-absl::StatusOr<uint64_t> CheckFitsNow(uint64_t needed, uint64_t limit, absl::FunctionRef<void()> free_idle) {
-  if (absl::StatusOr<uint64_t> left = LeftOver(needed, limit); left.ok()) return left;
-  // Only now, because it locks the request threads' heaps, perhaps from a thread of low priority.
-  free_idle();
-  malloc_trim(0);
-  return LeftOver(needed, limit);
+absl::StatusOr<uint64_t> MemoryGauge::Take(uint64_t needed, uint64_t limit,
+                                           absl::FunctionRef<void()> free_idle) {
+  if (!used_) {
+    ASSIGN_OR_RETURN(used_, MemoryInUse());
+  }
+  if (!tight_ && !CheckFits(needed, *used_, limit).ok()) {
+    // Only now, because it locks the request threads' heaps, perhaps from a thread of low priority.
+    free_idle();
+    malloc_trim(0);
+    ASSIGN_OR_RETURN(used_, MemoryInUse());
+    tight_ = true;
+  }
+  RETURN_IF_ERROR(CheckFits(needed, *used_, limit));
+  tight_ = false;
+  *used_ += needed;
+  return limit - *used_ - kHeadroom;
 }
 
 }  // namespace genpin

@@ -32,8 +32,17 @@ uint64_t ScanMemory(uint64_t loaded, uint64_t limit);
 
 // RESOURCE_EXHAUSTED, with the sizes, unless `needed` fits beside `used` with room for requests.
 absl::Status CheckFits(uint64_t needed, uint64_t used, uint64_t limit);
-// The same, beside what this process and its children use, if need be after `free_idle`. Returns how much
-// is then left over.
-absl::StatusOr<uint64_t> CheckFitsNow(uint64_t needed, uint64_t limit, absl::FunctionRef<void()> free_idle);
+
+// Checks loads that follow one another closely against what this process and its children use. Reading that
+// walks all their memory, so the loads share a reading, and each that passes is added to it.
+class MemoryGauge {
+ public:
+  // As CheckFits, if need be after `free_idle`. Returns how much is then left over.
+  absl::StatusOr<uint64_t> Take(uint64_t needed, uint64_t limit, absl::FunctionRef<void()> free_idle);
+
+ private:
+  std::optional<uint64_t> used_;
+  bool tight_ = false;  // `used_` was read with all freed that can be, and nothing has been added
+};
 
 }  // namespace genpin

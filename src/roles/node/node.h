@@ -40,7 +40,7 @@ struct Resident {
 // A generation's files on this node's disk, with their checksums verified.
 struct LocalGeneration {
   GenerationKey key;
-  pb::Manifest manifest;
+  std::shared_ptr<const pb::Manifest> manifest;
   Path tower;    // gateways: the graph, with its external data beside it
   Path routing;  // gateways
   uint32_t shard = 0;

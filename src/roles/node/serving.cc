@@ -22,7 +22,8 @@ void Serving::Add(std::shared_ptr<const Resident> generation) {
 void Serving::Remove(const Resident& generation) {
   const std::scoped_lock lock(mutex_);
   // It may have been loaded again.
-  absl::erase_if(resident_, [&](const auto& entry) { return entry.second.get() == &generation; });
+  if (FindLocked(generation.key.id, generation.shard).get() == &generation)
+    resident_.erase(std::pair(generation.key.id, generation.shard));
 }
 
 absl::StatusOr<Pin> Serving::PinFloor() const {

@@ -23,7 +23,7 @@ bool Same(const std::vector<Bits>& a, const std::vector<Bits>& b) {
 
 absl::StatusOr<std::unique_ptr<Resident>> ServedShard::Load(const LocalGeneration& files,
                                                             const Takedowns& takedowns) {
-  ASSIGN_OR_RETURN(auto data, Shard::Open(files.manifest.index(), files.manifest.calibration().settings(),
+  ASSIGN_OR_RETURN(auto data, Shard::Open(files.manifest->index(), files.manifest->calibration().settings(),
                                           files.shard, files.shard_file));
   auto loaded = std::make_unique<ServedShard>(std::move(data));
   loaded->Hide(takedowns);
