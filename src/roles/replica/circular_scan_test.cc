@@ -264,6 +264,26 @@ TEST_F(ScanQueueTest, LowerPrioritiesAreServedThoughOrdinaryFramesAlwaysWait) {
               std::future_status::ready);
 }
 
+TEST_F(ScanQueueTest, WorkingMemoryIsLimitedAndCanBeFreed) {
+  constexpr int kThreads = 32;
+  const Shards shards = {ShardOf(1)};
+  std::atomic<int> ended = 0;
+  ScanQueue queue(kThreads, [] { return size_t{16} << 20; }, metrics_);
+  for (int i = 0; i < kThreads; ++i) {
+    QueuedScan scan = ScanOf(shards);
+    scan.targets[0].hidden = nullptr;
+    // It keeps its thread, so that the next scan would take another.
+    scan.done = [&ended](QueuedScan&) { std::this_thread::sleep_for(milliseconds(50)), ++ended; };
+    queue.Add(std::move(scan));
+    std::this_thread::sleep_for(milliseconds(1));
+  }
+  while (ended < kThreads) std::this_thread::sleep_for(milliseconds(1));
+  EXPECT_LE(queue.scanners(), 6);
+  queue.FreeScanners();
+  while (queue.scanners() > 0) std::this_thread::sleep_for(milliseconds(1));
+  EXPECT_FALSE(Add(queue, shards, Priority::kOrdinary, hours(1)).get());
+}
+
 // Nothing but the queue's own signals wakes a thread here.
 TEST_F(ScanQueueTest, NoScanIsLeftWaitingBesideIdleThreads) {
   const Shards shards = {ShardOf(1), ShardOf(9), ShardOf(20)};

@@ -16,7 +16,11 @@ namespace {
 
 class RunningReplica final : public Replica {
  public:
-  absl::Status Start(const NodeOptions& options) {
+  absl::Status Start(NodeOptions options) {
+    options.free_idle_memory = [this] {
+      const absl::MutexLock lock(mutex_);
+      if (service_) service_->FreeIdleMemory();
+    };
     ASSIGN_OR_RETURN(tls_, TlsServerContext(options.security, Audience::kMembers));
     ASSIGN_OR_RETURN(node_, Node::Start(
                                 options,
@@ -26,6 +30,7 @@ class RunningReplica final : public Replica {
                                 },
                                 [this] { return metrics_.latency.Recent(); }, registry_));
     started_ = true;
+    absl::ReleasableMutexLock lock(mutex_);
     service_.emplace(
         ScanServiceOptions{.find = [this](uint64_t id, uint32_t shard) { return node_->Find(id, shard); },
                            .floor = [this] { return node_->floor(); },
@@ -35,6 +40,7 @@ class RunningReplica final : public Replica {
                            .cores = CoreCount(),
                            .scan_memory = [this] { return node_->scan_memory(); }},
         metrics_);
+    lock.Release();
     RETURN_IF_ERROR(service_->Listen(options.listen));
     ASSIGN_OR_RETURN(http_, HttpServer::Start({options.http_listen, options.security},
                                               NodeRoutes(registry_, [this] { return node_->Ready(); })));
@@ -45,6 +51,8 @@ class RunningReplica final : public Replica {
     if (!service_) return;
     node_->Drain();
     service_->Drain();
+    const absl::MutexLock lock(mutex_);
+    service_.reset();
   }
 
  private:
@@ -52,8 +60,9 @@ class RunningReplica final : public Replica {
   ReplicaMetrics metrics_{registry_};
   TlsContext tls_;
   std::atomic<bool> started_ = false;  // the loader may be called before `node_` is set
-  std::unique_ptr<Node> node_;
+  absl::Mutex mutex_;                  // for the node's use of the service, which it outlives
   std::optional<ScanService> service_;
+  std::unique_ptr<Node> node_;
   std::unique_ptr<HttpServer> http_;
 };
 

@@ -17,6 +17,9 @@ namespace {
 constexpr size_t kOrdinarySliceRuns = 8;
 // While it waits, each priority gets one part in so many of the time that the higher ones take.
 constexpr std::array<int, kPriorities> kOnePartIn = {1, 8, 32};
+// About what one has touched after an overload.
+constexpr size_t kScannerBytes = 5 << 18;
+constexpr size_t kLeastScanners = 4;
 
 // Frames that hide different items take a scan each, which is only so while a takedown spreads.
 ScanStats ScanSlice(CircularScan::Slice& slice, Scanner& scanner) {
@@ -108,15 +111,52 @@ void ScanQueue::Charge(size_t priority, Duration took) {
   }
 }
 
+size_t ScanQueue::MostScanners() const { return std::max(kLeastScanners, memory_() / 2 / kScannerBytes); }
+
+std::unique_ptr<Scanner> ScanQueue::TakeScanner() {
+  if (idle_scanners_.empty()) {
+    if (scanners_ >= MostScanners()) return nullptr;
+    ++scanners_;
+    return std::make_unique<Scanner>();
+  }
+  std::unique_ptr<Scanner> scanner = std::move(idle_scanners_.back());
+  idle_scanners_.pop_back();
+  return scanner;
+}
+
+void ScanQueue::FreeScanners() {
+  std::vector<std::unique_ptr<Scanner>> idle;  // freed after the lock is released
+  const absl::MutexLock lock(mutex_);
+  idle.swap(idle_scanners_);
+  scanners_ -= idle.size();
+  ++freeings_;
+}
+
+size_t ScanQueue::scanners() {
+  const absl::MutexLock lock(mutex_);
+  return scanners_;
+}
+
 void ScanQueue::Work() {
   AskForOrdinaryTurns();
-  Scanner scanner;
+  std::unique_ptr<Scanner> scanner;
+  uint64_t taken_at = 0;  // of the freeings
   CircularScan::Slice slice;
   CircularScan::Members ended;
   const absl::MutexLock lock(mutex_);
   while (!stopping_) {
+    if (scanner != nullptr && (taken_at != freeings_ || scanners_ > MostScanners())) {
+      scanner.reset();
+      --scanners_;
+    }
     const std::optional<size_t> priority = NextPriority();
-    if (!priority) {
+    if (priority && scanner == nullptr) {
+      scanner = TakeScanner();
+      taken_at = freeings_;
+    }
+    // Those that have the scanners go on until nothing is left to do.
+    if (!priority || scanner == nullptr) {
+      if (scanner != nullptr) idle_scanners_.push_back(std::exchange(scanner, nullptr));
       idle_.Wait(&mutex_);
       continue;
     }
@@ -130,7 +170,7 @@ void ScanQueue::Work() {
     // Each thread that finds more to do wakes one other.
     if (NextPriority()) idle_.Signal();
     mutex_.unlock();
-    const ScanStats stats = ScanSlice(slice, scanner);
+    const ScanStats stats = ScanSlice(slice, *scanner);
     const Instant now = BootClock::now();
     mutex_.lock();
     scan.Finish(slice, began, now, ended);

@@ -20,13 +20,17 @@ namespace genpin {
 class ScanQueue {
  public:
   // A scan is dropped if those that wait may take `memory()` bytes already, or half as much for each priority
-  // that is above its own.
+  // that is above its own. No more threads scan at once than half of it has working memory for.
   ScanQueue(size_t cores, std::function<size_t()> memory, ReplicaMetrics& metrics);
   ~ScanQueue() { Stop(); }
 
   void Add(QueuedScan scan);
   // Call at regular intervals.
   void Upkeep(Duration interval);
+  // Frees the threads' working memory, which has grown to what the heaviest load needed. A thread that is
+  // scanning does so after its slice.
+  void FreeScanners();
+  size_t scanners() ABSL_LOCKS_EXCLUDED(mutex_);
   // The share of its cores that have lately scanned for requests. It is of wall time, so a core that is
   // shared or throttled counts as busier.
   double busy() const { return busy_; }
@@ -34,6 +38,9 @@ class ScanQueue {
  private:
   void Work();
   void Stop();
+  size_t MostScanners() const;
+  // Null if there is no memory for another.
+  std::unique_ptr<Scanner> TakeScanner() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool HasWork(size_t priority) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // The priority to work for, if any.
   std::optional<size_t> NextPriority() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -55,6 +62,9 @@ class ScanQueue {
   std::array<CircularScan::Members, kPriorities> unprepared_ ABSL_GUARDED_BY(mutex_);
   std::array<Duration, kPriorities> owed_ ABSL_GUARDED_BY(mutex_){};  // of its share
   size_t held_bytes_ ABSL_GUARDED_BY(mutex_) = 0;                     // the most that their jobs can take
+  std::vector<std::unique_ptr<Scanner>> idle_scanners_ ABSL_GUARDED_BY(mutex_);
+  size_t scanners_ ABSL_GUARDED_BY(mutex_) = 0;  // with those in use
+  uint64_t freeings_ ABSL_GUARDED_BY(mutex_) = 0;
 
   // Since the last Upkeep.
   struct Tally {

@@ -36,6 +36,8 @@ class ScanService {
 
   // Tells gateways to go elsewhere, and goes on answering until they have, or for a few seconds.
   void Drain();
+  // Frees what it keeps only for speed.
+  void FreeIdleMemory() { queue_.FreeScanners(); }
 
  private:
   void OnFrame(const std::shared_ptr<Channel>& channel, const Frame& request);

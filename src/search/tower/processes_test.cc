@@ -8,7 +8,9 @@
 #include <thread>
 
 #include "absl/time/clock.h"
+#include "absl/cleanup/cleanup.h"
 #include "base/clock.h"
+#include "base/threads.h"
 #include "search/tower/files_test.h"
 #include "search/tower/session.h"
 
@@ -115,6 +117,20 @@ TEST_F(TowerFiles, ManyRunawaysLeaveTimeForAnAnswer) {
     if (codes.back() == StatusCode::kOk && seconds < 0.7) return;
   }
   FAIL() << "the sound request was never answered within 0.7 s of CPU";
+}
+
+TEST_F(TowerFiles, ThreadsShareTheRunnersThatThereIsMemoryFor) {
+  Replace(kLoop);
+  const std::array towers = {Load().value(), Load().value()};
+  const uint64_t hosts = ChildMemory::OfAll();
+  const auto unlimit = absl::Cleanup([] { LimitTowerRuns(uint64_t{1} << 40, 1); });
+  constexpr uint64_t kBytes = 96 << 20;  // A quarter is for what runners keep.
+  LimitTowerRuns(kBytes, 128);
+  for (const std::unique_ptr<Tower>& tower : towers) {
+    ParallelFor(
+        256, [&](size_t) { EXPECT_THAT(Together(*tower, {3000}), ElementsAre(StatusCode::kOk)); }, 64);
+    EXPECT_LE(ChildMemory::OfAll() - hosts, kBytes / 4);
+  }
 }
 
 TEST_F(TowerFiles, ACallThatAProcessCannotReadCostsOneRequest) {

@@ -28,12 +28,20 @@ constexpr double kSecondChances = 0.6;
 constexpr double kNewRunnerSeconds = 0.005;
 // What a new runner has of its own after a run: the host's pages that it has written to.
 constexpr uint64_t kRunnerBytes = 1 << 20;
+// What an ordinary run takes, so that only a large one has to borrow.
+constexpr uint64_t kLeastTensorBytes = 1 << 20;
+constexpr uint64_t kLeastHeapBytes = 2 << 20;
+// Of each tower, so that neither a runaway nor the other tower holds it up.
+constexpr size_t kLeastRunners = 4;
+constexpr absl::Duration kSeatRecheck = absl::Milliseconds(5);
 
 thread_local double tower_seconds = 0;
 
 std::atomic<uint64_t> tensor_bytes = Arena::kOwnBytes;
 std::atomic<uint64_t> heap_bytes = kRunnerHeapBytes;
 std::atomic<uint64_t> pool_bytes = Arena::kPoolBytes;
+std::atomic<size_t> most_seats = SIZE_MAX;
+std::atomic<size_t> all_seats = 0;
 
 struct Sessions {
   absl::Mutex mutex;
@@ -59,11 +67,11 @@ double ThreadAndTowerCpuSeconds() { return ThreadCpuSeconds() + tower_seconds; }
 void LimitTowerRuns(uint64_t bytes, size_t runners) {
   const uint64_t pool = std::min<uint64_t>(bytes / 4 * 3, Arena::kPoolBytes);
   const uint64_t each = (bytes - pool) / runners;
-  // The least of each is what an ordinary run takes, so that only a large one has to borrow.
-  const uint64_t tensors = std::clamp<uint64_t>(each / 2, 1 << 20, Arena::kOwnBytes);
+  most_seats = (bytes - pool) / (kRunnerBytes + kLeastTensorBytes + kLeastHeapBytes);
+  const uint64_t tensors = std::clamp<uint64_t>(each / 2, kLeastTensorBytes, Arena::kOwnBytes);
   pool_bytes = pool;
   tensor_bytes = tensors;
-  heap_bytes = std::clamp<uint64_t>(each - std::min(each, tensors), 2 << 20, kRunnerHeapBytes);
+  heap_bytes = std::clamp<uint64_t>(each - std::min(each, tensors), kLeastHeapBytes, kRunnerHeapBytes);
 }
 
 void EndIdleTowerProcesses() {
@@ -117,17 +125,57 @@ void TowerSession::EndIdleRunners() const {
   idle_.clear();
 }
 
+TowerSession::Seat::Seat(const TowerSession& session) : session_(session) {
+  ++session_.seats_;
+  ++all_seats;
+}
+
+TowerSession::Seat::~Seat() {
+  --session_.seats_;
+  --all_seats;
+}
+
+bool TowerSession::Crowded(size_t more) const {
+  return seats_ + more > kLeastRunners && all_seats + more > most_seats;
+}
+
+// After a cutover, the old tower's are of no more use.
+bool TowerSession::EndAnotherTowersRunner() const {
+  if (all_seats == seats_) return false;
+  Sessions& sessions = AllSessions();
+  const absl::MutexLock lock(sessions.mutex);
+  return std::ranges::any_of(sessions.open, [this](const TowerSession* other) {
+    const absl::MutexLock theirs(other->mutex_);
+    if (other == this || other->idle_.empty() || other->seats_ <= kLeastRunners) return false;
+    other->idle_.pop_back();
+    return true;
+  });
+}
+
 absl::StatusOr<std::unique_ptr<TowerSession::Runner>> TowerSession::TakeRunner(
     bool fresh, Pipe::Patience patience) const {
-  if (const absl::MutexLock lock(mutex_); !fresh && !idle_.empty()) {
-    std::unique_ptr<Runner> runner = std::move(idle_.back());
-    idle_.pop_back();
-    return runner;
+  std::unique_ptr<Runner> runner;
+  for (absl::Duration wait; runner == nullptr;) {
+    const auto any_idle = [this]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) { return !idle_.empty(); };
+    absl::ReleasableMutexLock lock(mutex_);
+    if (wait > absl::ZeroDuration()) mutex_.AwaitWithTimeout(absl::Condition(&any_idle), wait);
+    if (any_idle() && (!fresh || Crowded(1))) {
+      runner = std::move(idle_.back());
+      idle_.pop_back();
+      if (!fresh) return runner;
+      runner = std::make_unique<Runner>(*this);
+    } else if (!Crowded(1)) {
+      runner = std::make_unique<Runner>(*this);
+    } else {
+      lock.Release();
+      wait = EndAnotherTowersRunner() ? absl::ZeroDuration() : kSeatRecheck;
+    }
   }
   absl::StatusOr<Pipe> pipe = host_->ForkRunner(patience);
   RETURN_IF_ERROR(Health());
   RETURN_IF_ERROR(pipe.status());
-  return std::make_unique<Runner>(*std::move(pipe));
+  runner->pipe.emplace(*std::move(pipe));
+  return runner;
 }
 
 // The runs of one call, on their way to their results.
@@ -186,8 +234,8 @@ class TowerSession::Runs {
     Runner& runner = **taken;
     pb::TowerReply reply;
     const Instant sent = BootClock::now();
-    if (!runner.pipe.Send(call_, patience) || !runner.pipe.Receive(reply, patience))
-      return Blame(runner.pipe.last_words(), BootClock::now() - sent);
+    if (!runner.pipe->Send(call_, patience) || !runner.pipe->Receive(reply, patience))
+      return Blame(runner.pipe->last_words(), BootClock::now() - sent);
     const int done = reply.results_size();
     if (done == 0 || done > call_.runs_size()) return false;
     for (size_t i = 0; pb::TowerResult& result : *reply.mutable_results())
@@ -196,7 +244,7 @@ class TowerSession::Runs {
     call_.mutable_runs()->DeleteSubrange(0, done);
     open_.erase(open_.begin(), open_.begin() + done);
     runner.memory.Set(kRunnerBytes + reply.kept_bytes());
-    if (const absl::MutexLock lock(session_.mutex_); !reply.ends())
+    if (const absl::MutexLock lock(session_.mutex_); !reply.ends() && !session_.Crowded(0))
       session_.idle_.push_back(*std::move(taken));
     return true;
   }

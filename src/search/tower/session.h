@@ -1,7 +1,9 @@
 // A tower's graph, loaded and run in child processes. Whatever a run does, it harms no other.
 #pragma once
 
+#include <atomic>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -19,14 +21,15 @@ namespace genpin {
 // User plus system time of the calling thread, and of the runs that it has waited for.
 double ThreadAndTowerCpuSeconds();
 
-// Keeps the runs of all towers within `bytes`, if up to `runners` processes run them. A run that finds no
-// room is RESOURCE_EXHAUSTED. Until it is called, each may take the most that a run ever may.
+// Keeps the runs of all towers within `bytes`, in up to `runners` processes, or in fewer if so many do not
+// fit. A run that finds no room is RESOURCE_EXHAUSTED. Until it is called, each may take the most that a run
+// ever may.
 void LimitTowerRuns(uint64_t bytes, size_t runners);
 // Frees what towers' processes keep only to be quick the next time.
 void EndIdleTowerProcesses();
 
-// Thread-safe. There are as many runners as threads have ever called Run at once. The program's `main` must
-// call ActAsTowerHostIfAsked.
+// Thread-safe. There are as many runners as threads have ever called Run at once, if they fit. The program's
+// `main` must call ActAsTowerHostIfAsked.
 class TowerSession {
  public:
   // With a manifest, any other content than its files' is DATA_LOSS. Without, the files are an export's.
@@ -59,15 +62,32 @@ class TowerSession {
 
  private:
   friend void EndIdleTowerProcesses();
+  // A runner's place among those that there is memory for.
+  class Seat {
+   public:
+    explicit Seat(const TowerSession& session);
+    Seat(const Seat&) = delete;
+    ~Seat();
+
+   private:
+    const TowerSession& session_;
+  };
   struct Runner {
-    Pipe pipe;
+    explicit Runner(const TowerSession& session) : seat(session) {}
+
+    Seat seat;
+    std::optional<Pipe> pipe;
     ChildMemory memory;
   };
   class Runs;
 
   TowerSession() = default;
-  // Takes a runner that is idle, unless there is none or a `fresh` one is wanted.
+  // Takes a runner that is idle, unless there is none or a `fresh` one is wanted. Waits if no further one
+  // fits.
   absl::StatusOr<std::unique_ptr<Runner>> TakeRunner(bool fresh, Pipe::Patience patience) const;
+  // Whether it would have too many with so many `more`.
+  bool Crowded(size_t more) const;
+  bool EndAnotherTowersRunner() const;
   void EndIdleRunners() const;
 
   bool published_ = false;
@@ -75,6 +95,7 @@ class TowerSession {
   PortsByName inputs_;
   PortsByName outputs_;
   std::unique_ptr<TowerHost> host_;
+  mutable std::atomic<size_t> seats_ = 0;
   mutable absl::Mutex mutex_;
   mutable std::vector<std::unique_ptr<Runner>> idle_ ABSL_GUARDED_BY(mutex_);
 };
