@@ -20,8 +20,7 @@ constexpr uint64_t kUnit = uint64_t{100} << 30;
 constexpr uint64_t kLimit = 10 * kUnit;
 
 bool Eventually(absl::FunctionRef<bool()> condition) {
-  for (const Instant end = BootClock::now() + 60s; BootClock::now() < end;
-       std::this_thread::sleep_for(1ms)) {
+  for (const Instant end = BootClock::now() + 60s; BootClock::now() < end; std::this_thread::sleep_for(1ms)) {
     if (condition()) return true;
   }
   return false;
