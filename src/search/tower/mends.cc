@@ -6,6 +6,7 @@
 #include <onnx/shape_inference/implementation.h>
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <optional>
 #include <utility>
@@ -29,6 +30,7 @@ struct Scope {
   // A subgraph's name hides an outer one.
   void Declare(const std::string& name, int32_t type) {
     constants.erase(name);
+    folded.erase(name);
     types[name] = type;
   }
 
@@ -38,8 +40,14 @@ struct Scope {
     return found == types.end() ? onnx::TensorProto::UNDEFINED : found->second;
   }
 
+  // Whether the runtime may know its value when it loads the graph.
+  bool Fixed(const std::string& name) const {
+    return name.empty() || constants.contains(name) || folded.contains(name);
+  }
+
   absl::flat_hash_map<std::string, int32_t> types;
   absl::flat_hash_set<std::string> constants;
+  absl::flat_hash_set<std::string> folded;  // computed from those alone
 };
 
 // The inputs of an operator that takes 8-bit weights.
@@ -121,6 +129,8 @@ class Mender {
     }
     for (const NodeProto& node : typed.node()) {
       if (node.op_type() == "Constant" && node.output_size() == 1) scope.constants.insert(node.output(0));
+      if (std::ranges::all_of(node.input(), std::bind_front(&Scope::Fixed, &scope)))
+        scope.folded.insert(node.output().begin(), node.output().end());
     }
     Mend(*graph.mutable_node(), typed.node(), scope);
   }
@@ -153,9 +163,13 @@ class Mender {
   // The weights and their zero point both grow by 128, which the runtime works out when it loads the graph.
   void UnsignWeights(NodeProto& node, const Scope& scope, Nodes& nodes) {
     for (const QuantisedInputs& inputs : kQuantised) {
-      if (node.op_type() != inputs.op || scope.TypeOf(node, inputs.weights) != onnx::TensorProto::INT8 ||
-          !scope.constants.contains(node.input(inputs.weights)))
+      // Both have the same type, and either may be unknown.
+      if (node.op_type() != inputs.op || node.input_size() <= inputs.weights ||
+          (scope.TypeOf(node, inputs.weights) != onnx::TensorProto::INT8 &&
+           scope.TypeOf(node, inputs.zero_point) != onnx::TensorProto::INT8))
         continue;
+      // The runtime makes activations unsigned by itself.
+      if (inputs.weights == 0 && !scope.Fixed(node.input(0))) continue;
       // Two signed factors do not saturate.
       if (inputs.weights > 0 &&
           scope.TypeOf(node, inputs.their_factors_zero_point) == onnx::TensorProto::INT8)
@@ -279,8 +293,12 @@ void AddMends(onnx::ModelProto& model) {
   for (const onnx::OperatorSetIdProto& import : model.opset_import()) {
     if (import.domain().empty() || import.domain() == "ai.onnx") opset = import.version();
   }
-  // A mend in a function needs CastLike.
-  if (opset < 15 && !model.functions().empty()) onnx::inliner::InlineLocalFunctions(model);
+  bool quantised = false;
+  ForEachNode(model, [&](const NodeProto& node) {
+    quantised |= std::ranges::count(kQuantised, node.op_type(), &QuantisedInputs::op) > 0;
+  });
+  // A mend in a function needs CastLike, and nothing there tells which values are weights.
+  if ((opset < 15 || quantised) && !model.functions().empty()) onnx::inliner::InlineLocalFunctions(model);
   onnx::ModelProto typed = model;
   try {
     const GuardedSchemas schemas;

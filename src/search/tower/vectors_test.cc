@@ -6,6 +6,7 @@
 
 #include "absl/strings/substitute.h"
 #include "search/tower/files_test.h"
+#include "search/tower/mends.h"
 #include "search/tower/ports.h"
 
 namespace genpin {
@@ -127,6 +128,41 @@ TEST_F(TowerFiles, Int8WeightsMayBeSharedOrMeetInt8Activations) {
     const auto tower = Load();
     EXPECT_EQ(tower.status(), absl::OkStatus());
     if (tower.ok()) EXPECT_THAT((*tower)->EmbedAlone(request).value(), ElementsAre(2 * 2 * 250 * 127));
+  }
+}
+
+// On a CPU with VNNI only the graph shows whether a product would saturate.
+TEST_F(TowerFiles, Int8WeightsAreUnsignedHoweverTheyComeAbout) {
+  for (const char* body :
+       {"q = QuantizeLinear(real, unit, nought)  m = DequantizeLinear(q, unit, nought)  y = MatMul(x, m)",
+        "q = com.microsoft.QuantizeLinear(real, unit, nought)  m = DequantizeLinear(q, unit, nought)"
+        "  y = MatMul(x, m)",
+        "t = Transpose(w)  q = Transpose(t)  m = DequantizeLinear(q, unit, nought)  y = MatMul(x, m)",
+        "y = local.Dense(x, w, unit, nought)",
+        "i = Squeeze(item_ids, axis)  q = Gather(w, i)  p = MatMulInteger(a, q)  y = Cast<to=1>(p)"}) {
+    Replace(absl::StrCat(R"(<ir_version: 10, opset_import: ["" : 20, "com.microsoft" : 1, "local" : 1]>
+        tower (int64[1, 2] item_ids, float[1, 2] weights) => (float[1, 1] user_vector)
+        <int8[2, 1] w = {127, 127}, float[2, 1] real = {127, 127}, int8 nought = {0}, uint8 plain = {0},
+         float unit = {1}, float coarse = {635}, int64[1] axis = {0}> {
+          a = QuantizeLinear(weights, unit, plain)  x = DequantizeLinear(a, unit, plain) )",
+                         body, R"(
+          z = QuantizeLinear(y, coarse, plain)  user_vector = DequantizeLinear(z, coarse, plain) }
+        <domain: "local", opset_import: ["" : 20]>
+        Dense (x, w, scale, zero) => (y) { m = DequantizeLinear(w, scale, zero)  y = MatMul(x, m) })"));
+    v1::CandidatesRequest request = Viewing({0, 1});
+    request.mutable_weights()->Resize(2, 250);
+    EXPECT_THAT(Load().value()->EmbedAlone(request).value(), ElementsAre(2 * 250 * 127)) << body;
+
+    onnx::ModelProto model;
+    ASSERT_TRUE(model.ParseFromString(ReadFile(directory_ / "tower.onnx").value()));
+    AddMends(model);
+    int unsigned_weights = 0;
+    for (const onnx::NodeProto& node : model.graph().node()) {
+      const bool product = node.op_type() == "MatMulInteger";
+      if (product || node.op_type() == "DequantizeLinear")
+        unsigned_weights += node.input(product ? 1 : 0).starts_with("genpin/") ? 1 : 0;
+    }
+    EXPECT_EQ(unsigned_weights, 1) << body;
   }
 }
 
