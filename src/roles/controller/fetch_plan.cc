@@ -119,14 +119,14 @@ std::vector<FetchPlanner::Need> FetchPlanner::NeedsOf(const pb::Record& record, 
   return needs;
 }
 
-bool FetchPlanner::StillGood(const Need& need, const pb::FetchOrder& order, Instant now) {
-  if (order.generation() != need.id() || order.shard() != need.held->shard()) return false;
+bool FetchPlanner::StillGood(const Need& need, const pb::FetchOrder& order, uint64_t bytes_done,
+                             Instant now) {
   if (!order.peer_address().empty()) {
     return absl::c_any_of(need.sources, [&](const pb::NodeStatus* peer) {
       return peer->member().peer_address() == order.peer_address();
     });
   }
-  const Reader current{BytesDone(*need.node), now};
+  const Reader current{bytes_done, now};
   Reader& reader = readers_.try_emplace(need.name(), current).first->second;
   if (reader.bytes_done != current.bytes_done) reader = current;
   return now - reader.progressed < kStallTime;
@@ -170,10 +170,18 @@ void FetchPlanner::Update(const pb::Record& record, const LiveNodes& nodes, Inst
     return true;
   };
 
+  std::map<std::string_view, uint64_t> bytes_done;
+  std::map<std::tuple<std::string_view, uint64_t, uint32_t>, const pb::FetchOrder*> given;
+  for (const auto& [name, plan] : plans) {
+    if (plan.orders().empty() || !nodes.contains(name)) continue;
+    bytes_done[name] = BytesDone(nodes.at(name));
+    for (const pb::FetchOrder& order : plan.orders())
+      given[{name, order.generation(), order.shard()}] = &order;
+  }
   for (Need& need : needs) {
-    for (const pb::FetchOrder& order : plans.at(need.name()).orders()) {
-      if (StillGood(need, order, now)) give(need, order.peer_address());
-    }
+    const auto order = given.find({need.name(), need.id(), need.held->shard()});
+    if (order != given.end() && StillGood(need, *order->second, bytes_done.at(need.name()), now))
+      give(need, order->second->peer_address());
   }
   // In each generation the store's readers come first, as the others wait for them.
   for (const uint64_t id : {record.floor().id(), record.staged().id()}) {

@@ -41,7 +41,7 @@ class FetchPlanner {
 
   // Most urgent first.
   std::vector<Need> NeedsOf(const pb::Record& record, const LiveNodes& nodes);
-  bool StillGood(const Need& need, const pb::FetchOrder& order, Instant now);
+  bool StillGood(const Need& need, const pb::FetchOrder& order, uint64_t bytes_done, Instant now);
 
   StoreCap cap_;
   std::map<std::string, Reader> readers_;

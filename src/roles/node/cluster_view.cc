@@ -21,6 +21,10 @@ constexpr uint64_t kUnplannedBytesPerSecond = 32 << 20;
 // A replica that etcd tells nothing looks for a new floor this often.
 constexpr Duration kReplicaStoreInterval = 15s;
 
+std::pair<uint64_t, uint32_t> CopyOf(const pb::FetchOrder& order) {
+  return {order.generation(), order.shard()};
+}
+
 }  // namespace
 
 bool ClusterView::Snapshot::Urgent(uint64_t id) const {
@@ -86,6 +90,7 @@ absl::Status ClusterView::HearStore(const pb::ClusterConfig& config, const Fence
 }
 
 void ClusterView::HearPlan(pb::NodePlan plan) {
+  std::ranges::stable_sort(*plan.mutable_orders(), {}, CopyOf);
   const absl::MutexLock lock(mutex_);
   if (plan.SerializeAsString() == plan_.SerializeAsString()) return;
   plan_ = std::move(plan);
@@ -169,10 +174,9 @@ absl::Status ClusterView::CheckReplicas() const {
 std::optional<pb::FetchOrder> ClusterView::OrderFor(uint64_t id, std::optional<uint32_t> shard,
                                                     const std::vector<std::string>& failed) const {
   const absl::MutexLock lock(mutex_);
-  for (const pb::FetchOrder& order : plan_.orders()) {
-    if (order.generation() == id && order.shard() == shard.value_or(0) &&
-        !absl::c_linear_search(failed, order.peer_address()))
-      return order;
+  for (const pb::FetchOrder& order :
+       std::ranges::equal_range(plan_.orders(), std::pair(id, shard.value_or(0)), {}, CopyOf)) {
+    if (!absl::c_linear_search(failed, order.peer_address())) return order;
   }
   if (BootClock::now() - planner_heard_ < kPlannerPatience) return std::nullopt;
   pb::FetchOrder unplanned;

@@ -105,7 +105,7 @@ class ClusterView {
   uint64_t epoch_ ABSL_GUARDED_BY(mutex_) = 0;
   bool staged_is_rollback_ ABSL_GUARDED_BY(mutex_) = false;
   std::vector<uint64_t> trial_gateways_ ABSL_GUARDED_BY(mutex_);
-  pb::NodePlan plan_ ABSL_GUARDED_BY(mutex_);
+  pb::NodePlan plan_ ABSL_GUARDED_BY(mutex_);                                 // with its orders sorted
   std::shared_ptr<const pb::Assignment> assignment_ ABSL_GUARDED_BY(mutex_);  // outlasts the plan
   Instant planner_heard_ ABSL_GUARDED_BY(mutex_) = BootClock::now();
   Instant record_heard_ ABSL_GUARDED_BY(mutex_) = BootClock::now();

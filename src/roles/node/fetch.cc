@@ -129,12 +129,14 @@ absl::Status Fetch::FetchManifest(const pb::FetchOrder& order, const std::stop_t
 
 absl::Status Fetch::FetchFile(const pb::FetchOrder& order, const std::stop_token& stop) {
   const pb::FileRef file = missing_.back();
-  if (download_->Overtaken()) {  // for another generation that has this file
+  if (!download_ || download_->Overtaken()) {  // perhaps for another generation that has this file
     if (sources_.cache.Verify(file.sha256()).ok()) {
       RETURN_IF_ERROR(sources_.cache.Hold(key_.id, file.sha256()));
       std::erase_if(missing_, [&](const pb::FileRef& other) { return other.sha256() == file.sha256(); });
+      return OpenNextDownload();
     }
-    return OpenNextDownload();
+    if (download_) return OpenNextDownload();
+    ASSIGN_OR_RETURN(download_, sources_.cache.Resume(key_.id, file));
   }
   const bool resumed = download_->offset() > 0;
   absl::Status written;
@@ -165,6 +167,7 @@ absl::Status Fetch::OpenNextDownload() {
   download_.reset();
   if (!missing_.empty()) {
     ASSIGN_OR_RETURN(download_, sources_.cache.Resume(key_.id, missing_.back()));
+    if (download_->offset() == 0) download_.reset();
   }
   ReportProgress();
   return absl::OkStatus();

@@ -85,7 +85,8 @@ class Fetch {
   std::vector<pb::FileRef> files_;
   std::vector<pb::FileRef> missing_;
   // Of the last missing file. Resuming hashes all that has arrived, so it is opened before an order is
-  // asked for and kept between orders: the controller withdraws one from a reader that stands still.
+  // asked for and kept between orders: the controller withdraws one from a reader that stands still. One that
+  // has nothing yet is not kept, as thousands may wait.
   std::optional<Download> download_;
   std::vector<std::string> failed_peers_;
   Instant turn_;  // when the bytes read from the store so far are paid for

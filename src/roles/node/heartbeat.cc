@@ -7,6 +7,7 @@
 #include "base/pause.h"
 #include "base/random_delay.h"
 #include "base/status.h"
+#include "base/threads.h"
 #include "roles/node/memory.h"
 #include "rollout/record/assignment.h"
 #include "rollout/record/cluster_state.h"
@@ -31,6 +32,9 @@ constexpr Duration kProgressInterval = 1s;
 constexpr Duration kRetryInterval = 500ms;
 // Bounds the rate of exchanges, and lets changes that come close together share one.
 constexpr Duration kLeastInterval = 20ms;
+// A beat walks all of a replica's copies, while its loader waits. So beats take only a part of the time.
+constexpr double kRestForEachBusy = 8;
+constexpr Duration kLongestRest = 1s;
 
 // Without what can wait for the next write. The floor is of use only after etcd has gone back, and that
 // changes the record or ends the lease.
@@ -62,6 +66,7 @@ void Heartbeat::LookAgain() {
 void Heartbeat::Run(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     const Instant began = BootClock::now();
+    const double cpu = ThreadCpuSeconds();
     Measure();
     const absl::Status outcome = Beat();
     node_.metrics.etcd_reachable.Set(outcome.ok() ? 1 : 0);
@@ -69,8 +74,11 @@ void Heartbeat::Run(const std::stop_token& stop) {
     if (!outcome.ok()) look_again_ = true;
     const Instant next = outcome.ok() ? std::min({began + Interval(), quiet_until_, watched_due_.load()})
                                       : began + kRetryInterval;
+    const std::chrono::duration<double> busy(node_.gateway() ? 0 : ThreadCpuSeconds() - cpu);
+    const Duration least = std::clamp(std::chrono::duration_cast<Duration>(kRestForEachBusy * busy),
+                                      kLeastInterval, kLongestRest);
     node_.wakeups.heartbeat.Wait(stop, next - BootClock::now());
-    if (const Duration early = began + kLeastInterval - BootClock::now(); early > 0s) Pause(stop, early);
+    if (const Duration early = began + least - BootClock::now(); early > 0s) Pause(stop, early);
   }
   // If this fails, the lease runs out by itself.
   if (lease_ != 0) etcd_.RevokeLease(lease_, kRetryInterval).IgnoreError();

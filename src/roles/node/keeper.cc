@@ -31,8 +31,9 @@ constexpr Duration kLinger = 2s;
 // moment, and gateways prefer the others.
 constexpr double kPacedFrom = 100;
 constexpr Duration kLongestRest = 8s;
-// Of one generation. Each has a file open.
+// Of one generation, or one part in so many if that is more. Each round of orders costs a whole status.
 constexpr size_t kMostUnderWay = 128;
+constexpr size_t kMostRounds = 16;
 // Each step walks all copies and all memory. So it then works for this long for each, which is several times
 // what the walk takes, or else a load would grow with the square of the shards.
 constexpr Duration kWorkForEachCopy = 20us;
@@ -183,8 +184,9 @@ void Keeper::Follow(const ClusterView::Snapshot& heard) {
     const GenerationKey key = heard.Wanted(id);
     if (node_.gateway()) copies_.try_emplace({id, std::nullopt}, means_, key, std::nullopt);
     size_t begun = std::ranges::count_if(std::views::values(CopiesOf(id)), &LocalCopy::under_way);
-    for (const uint32_t shard : heard.ShardsOf(key)) {
-      if (begun >= kMostUnderWay) break;
+    const std::vector<uint32_t> shards = heard.ShardsOf(key);
+    for (const uint32_t shard : shards) {
+      if (begun >= std::max(kMostUnderWay, shards.size() / kMostRounds)) break;
       begun += copies_.try_emplace({id, shard}, means_, key, shard).second ? 1 : 0;
     }
   }
