@@ -238,8 +238,8 @@ TEST(Guarantee, TheBoundAt8BitsHoldsWhenAllRoundingErrorsLineUp) {
   }
 }
 
-// The guarantee is about float32 scores, so no bound may rule out an item that rounding has lifted.
-void ExpectBestByFloat32Scores(float common_length) {
+// The bounds work in float32, and may not rule out an item however large their rounding is.
+void ExpectBestByScore(float common_length) {
   constexpr Eigen::Index kDim = 64;
   const Matrix common = Gaussians(1, kDim, 1).normalized();
   Matrix users = Gaussians(8, kDim, 2);
@@ -249,7 +249,7 @@ void ExpectBestByFloat32Scores(float common_length) {
     std::array<float, kDim> unit;
     Normalise(RowOf(users, user++), unit.data());
     const auto score = [&](int64_t id) {
-      return Dot(unit.data(), RowOf(index.items(), TestIndex::RowOfId(id)).data(), kDim);
+      return Score(unit.data(), RowOf(index.items(), TestIndex::RowOfId(id)).data(), kDim);
     };
     const float last = score(result.ids.back());
     const auto better = [&](int64_t id) { return score(id) > last; };
@@ -257,8 +257,8 @@ void ExpectBestByFloat32Scores(float common_length) {
   }
 }
 
-TEST(Guarantee, AnAnswerIsTheBestByFloat32ScoresEvenWhereTheyAreMostlyRounding) {
-  for (const float common_length : {1e7F, 4e7F, 2e8F}) ExpectBestByFloat32Scores(common_length);
+TEST(Guarantee, AnAnswerIsTheBestEvenWhereFloat32SumsAreMostlyRounding) {
+  for (const float common_length : {1e7F, 4e7F, 2e8F}) ExpectBestByScore(common_length);
 }
 
 }  // namespace

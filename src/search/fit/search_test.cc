@@ -392,6 +392,18 @@ TEST_F(SearchTest, AZeroVectorGetsTheItemsThatSuitTheMostUsers) {
   EXPECT_THAT(index.Search(QueriesOf(zero))[0].ids, testing::Each(testing::Lt(TestIndex::IdOf(300))));
 }
 
+// The users are orthogonal to what all items share. Summed in float32, its rounding would decide their order.
+TEST(Search, ItemsThatDifferByAMillionthOfTheirLengthAreRankedRightly) {
+  const Eigen::RowVectorXf common = Gaussians(1, 128, 21).row(0).normalized();
+  Matrix users = Gaussians(20, 128, 22);
+  users -= (users * common.transpose()) * common;
+  for (const float length : {1.F, 1e6F}) {
+    Matrix items = (1e-7F * Gaussians(3000, 128, 23)).rowwise() + common;
+    TestIndex index(length * items, {});
+    ExpectNoMiss(index, QueriesOf(users));
+  }
+}
+
 TEST(Search, AnyDimensionAndAnySize) {
   for (const auto& [count, dim] :
        {std::pair(1, 8), {150, 128}, {9000, 1}, {9000, 2}, {9000, 100}, {9000, 300}, {3000, 2048}}) {

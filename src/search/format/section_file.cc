@@ -3,7 +3,9 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 
+#include <atomic>
 #include <cerrno>
+#include <vector>
 
 #include "base/json.h"
 #include "base/pages.h"
@@ -14,6 +16,14 @@ namespace genpin {
 namespace {
 
 constexpr uint64_t kAlignment = 64;
+// The kernel allows a process 65,530 mappings, which is fewer than an index may have shards.
+constexpr size_t kMostMapped = 56 << 10;
+
+std::atomic<size_t> mapped_files = 0;
+
+struct alignas(kAlignment) Line {
+  std::array<std::byte, kAlignment> bytes;
+};
 
 // Whether the sections follow one another, aligned, within the file.
 bool WellFormed(const SectionHeader& header, uint64_t size) {
@@ -59,10 +69,21 @@ absl::StatusOr<SectionFile> SectionFile::Map(const Path& path) {
   SectionFile file;
   file.path_ = path;
   if (size == 0) return file.Damaged();
+  if (mapped_files >= kMostMapped) {
+    const auto lines = std::make_shared<std::vector<Line>>((size + sizeof(Line) - 1) / sizeof(Line));
+    RETURN_IF_ERROR(source.Read(0, lines->data(), size));
+    file.bytes_ = std::as_bytes(std::span(*lines)).first(size);
+    file.storage_ = lines;
+    return std::move(file).Checked();
+  }
   void* address = mmap(nullptr, size, PROT_READ, MAP_SHARED, source.descriptor(), 0);
   if (address == MAP_FAILED) return absl::ErrnoToStatus(errno, "cannot map " + path.string());
   file.bytes_ = {static_cast<const std::byte*>(address), size};
-  file.storage_ = std::shared_ptr<void>(address, [size](void* mapped) { munmap(mapped, size); });
+  ++mapped_files;
+  file.storage_ = std::shared_ptr<void>(address, [size](void* mapped) {
+    munmap(mapped, size);
+    --mapped_files;
+  });
   return std::move(file).Checked();
 }
 

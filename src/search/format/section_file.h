@@ -39,7 +39,7 @@ class SectionFile {
  public:
   // A verified copy in memory, for serving.
   static absl::StatusOr<SectionFile> Load(const Path& path, std::string_view sha256);
-  // The file itself, unverified and read on demand, for commands.
+  // The file itself, unverified and read on demand, for commands. Past tens of thousands, a copy.
   static absl::StatusOr<SectionFile> Map(const Path& path);
 
   const SectionHeader& header() const { return *reinterpret_cast<const SectionHeader*>(bytes_.data()); }

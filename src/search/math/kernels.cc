@@ -76,6 +76,17 @@ float Dot(const float* a, const float* b, size_t size) {
   return hn::ReduceSum(kFloats, sum);
 }
 
+float Score(const float* a, const float* b, size_t size) {
+  constexpr hn::Repartition<double, decltype(kFloats)> kDoubles;
+  auto low = hn::Zero(kDoubles);
+  auto high = hn::Zero(kDoubles);
+  ForEachVector(size, [&](auto load, size_t) HWY_ATTR {
+    low = hn::MulAdd(hn::PromoteLowerTo(kDoubles, load(a)), hn::PromoteLowerTo(kDoubles, load(b)), low);
+    high = hn::MulAdd(hn::PromoteUpperTo(kDoubles, load(a)), hn::PromoteUpperTo(kDoubles, load(b)), high);
+  });
+  return static_cast<float>(hn::ReduceSum(kDoubles, hn::Add(low, high)));
+}
+
 // The products of kCount vectors, each spread over as many neighbouring lanes as that leaves it.
 template <size_t kCount>
 HWY_INLINE hn::Vec<decltype(kFloats)> SomeDots(const float* const* vectors, const float* other, size_t size) {
@@ -180,6 +191,7 @@ HWY_AFTER_NAMESPACE();
 namespace genpin {
 
 HWY_EXPORT(Dot);
+HWY_EXPORT(Score);
 HWY_EXPORT(Dots);
 HWY_EXPORT(AddRows);
 HWY_EXPORT(Normalise);
@@ -195,6 +207,8 @@ template class PackedMatrix<float>;
 template class PackedMatrix<double>;
 
 float Dot(const float* a, const float* b, size_t size) { return HWY_DYNAMIC_DISPATCH(Dot)(a, b, size); }
+
+float Score(const float* a, const float* b, size_t size) { return HWY_DYNAMIC_DISPATCH(Score)(a, b, size); }
 
 void Dots(std::span<const float* const> vectors, const float* other, size_t size, float* out) {
   HWY_DYNAMIC_DISPATCH(Dots)(vectors.data(), vectors.size(), other, size, out);

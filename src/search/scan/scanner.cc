@@ -215,7 +215,7 @@ class Scanner::Pipeline {
   void ScoreContenders() {
     const Items& items = shard_->items();
     for (const auto [query, item] : contenders_) {
-      const float score = Dot(party_.vectors[query], items.Row(item).data(), items.dim);
+      const float score = Score(party_.vectors[query], items.Row(item).data(), items.dim);
       if (!(score >= party_.thresholds[query])) continue;
       found_[party_.sources[query].job].push_back({party_.sources[query].query, {items.ids[item], score}});
       ++found_count_;

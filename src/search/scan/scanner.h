@@ -3,7 +3,7 @@
 //      so many would pass that it is cheaper to go without;
 //   2. the sieve, which does likewise with all of their codes, unless too few are left for it to pay;
 //   3. a hard bound, from their residuals at 8 bits;
-//   4. their score in float32.
+//   4. their score, from their float32 vectors.
 #pragma once
 
 #include <cstdint>
@@ -23,7 +23,7 @@ struct ScanStats {
   uint64_t turns = 0;   // of a tile's codes, for the sieve
   uint64_t sieved = 0;  // pairs
   uint64_t rows = 0;    // scored at 8 bits after those tests
-  uint64_t exact = 0;   // scored in float32
+  uint64_t exact = 0;   // scored from their vectors
 
   ScanStats& operator+=(const ScanStats& other);
   // In proportion to the time that this takes on an undisturbed core. Rollouts compare generations by it.
