@@ -108,7 +108,7 @@ def test_killed_processes_are_replaced_and_none_is_left(cluster, gateway, tmp_pa
     wait_for_end(family, "the runners, which hold the weights too, to end with their host")
     wait_until(lambda: gateway.query(REQUESTS[0])[0] == 200, "the tower to load again")
     require_serving(cluster)
-    family = gateway.family()
+    family = [pid for pid in gateway.family() if stat(pid)]  # The lost host may be reaped at any moment.
     assert len({os.getpriority(os.PRIO_PROCESS, pid) for pid in family}) == 1
     cluster.kill(gateway)
     wait_for_end(family, "the tower's processes to end with the gateway")

@@ -161,6 +161,16 @@ TEST_F(KeeperTest, AFloorThatCannotFitDoesNotUnloadTheStagedGeneration) {
   EXPECT_EQ(loads_[2], 1);
 }
 
+TEST_F(KeeperTest, AGatewayWithRoomForOneGenerationNeedsNoAcknowledgement) {
+  Start(NodeOptions::Role::kGateway);
+  *record_.mutable_floor() = Make(1, {.peak = 6});
+  const pb::GenerationRef next = Make(2, {.peak = 6});
+  Tell();
+  ASSERT_TRUE(Eventually([&] { return Has(1); }));
+  ASSERT_EQ(node_->view.HearStore(record_.config(), {KeyOf(next)}, BootClock::now()), absl::OkStatus());
+  EXPECT_TRUE(Eventually([&] { return Has(2); }));
+}
+
 TEST_F(KeeperTest, ARollbackMakesWayForALostTowerButOnlyOnce) {
   before_load_ = [this](const LocalGeneration& files) {
     if (files.key.id == 1) return absl::OkStatus();
