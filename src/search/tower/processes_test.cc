@@ -129,7 +129,7 @@ TEST_F(TowerFiles, ThreadsShareTheRunnersThatThereIsMemoryFor) {
   for (const std::unique_ptr<Tower>& tower : towers) {
     ParallelFor(
         256, [&](size_t) { EXPECT_THAT(Together(*tower, {3000}), ElementsAre(StatusCode::kOk)); }, 64);
-    EXPECT_LE(ChildMemory::OfAll() - hosts, kBytes / 4);
+    EXPECT_LE(ChildMemory::OfAll(), hosts + (kBytes / 4));
   }
 }
 
