@@ -63,7 +63,7 @@ picks, wrong counters, missing allowances and a lax merge. The tests catch all 1
 | The same, of length 1e5 | 0 | 3 | 8 |
 | Items of length 1e-42 | 14 | 15 | 11 |
 
-So the guarantee is about float32 scores. Nothing was missed with lengths over 40 decades, dimensions scaled inversely by 1e16, one-hot, binary, equal
+Scores have since been summed in float64 ([B371](bugs/B371-scores-summed-in-float32.md)). Nothing was missed with lengths over 40 decades, dimensions scaled inversely by 1e16, one-hot, binary, equal
 or zero items, rank 2, or 1 to 2,048 dimensions.
 
 ## Stored generations of format 2

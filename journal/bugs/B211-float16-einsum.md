@@ -8,7 +8,7 @@
 
 **Fix.** A float16 `Einsum` is mended in float32, between casts that the runtime cancels against its own. It does so only by their names.
 
-**Test.** `TowerFiles.AnEinsumRoundsNothingToFloat16`, which was not run against the old code.
+**Test.** `TowerFiles.AnEinsumRoundsNothingToFloat16`, which fails without the fix.
 
 **Cost.** Known answers from earlier releases have the rounding. So for such a manifest with an `Einsum` they need only agree within 0.02.
 

@@ -10,6 +10,6 @@ first report was taken for the result.
 **Fix.** A gateway is in touch if it has echoed any epoch of the trial's last 12 s. The record says which step the trial is in. The second
 step waits up to 12 s for every ready gateway to echo, and the first up to 3 s for the busiest.
 
-**Test.** `Rollout.AGatewayThatIsAnEpochBehindIsStillAsked`, which was not run against the old code.
+**Test.** `Rollout.AGatewayThatIsAnEpochBehindIsStillAsked`, which fails without the fix.
 
 **Cost.** A gateway that has just died delays a trial until its lease ends.

@@ -8,7 +8,7 @@
 
 **Fix.** Such a result is marked as the first gateway's. Once nothing holds it, by `accept` or more cores, all gateways are asked.
 
-**Test.** `Rollout.TheTrialGoesOnToAllOnceTheFirstOnesHoldIsAccepted`, which was not run against the old code. Two tests that expected a cutover at once now
+**Test.** `Rollout.TheTrialGoesOnToAllOnceTheFirstOnesHoldIsAccepted`, which fails without the fix. Two tests that expected a cutover at once now
 let the second gateway report first.
 
 **Cost.** None.

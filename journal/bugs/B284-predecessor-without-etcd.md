@@ -8,6 +8,7 @@
 
 **Fix.** A gateway that is short of memory does not wait for the acknowledgement.
 
-**Test.** `Residency.AGatewayMakesRoomForTheFloorWithoutAnAcknowledgement` has the rule. It was not run on a cluster.
+**Test.** `KeeperTest.AGatewayWithRoomForOneGenerationNeedsNoAcknowledgement`, which fails without the fix.
+`Residency.AGatewayMakesRoomForTheFloorWithoutAnAcknowledgement` has only the rule, and not its use. It was not run on a cluster.
 
 **Cost.** None.

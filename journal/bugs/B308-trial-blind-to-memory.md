@@ -8,6 +8,6 @@
 
 **Fix.** The trial counts that refusal, which it knows by its text.
 
-**Test.** `TrialTally.ARunThatTheMemoryLimitHasNoRoomForIsRefused`. The tester's script is what showed the fault.
+**Test.** `TrialTally.ARunThatTheMemoryLimitHasNoRoomForIsRefused`, which fails without the fix. The tester's script is what showed the fault.
 
 **Cost.** A tower is held even if its runs would fit once the old one has gone.

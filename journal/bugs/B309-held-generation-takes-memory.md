@@ -9,6 +9,6 @@ still refuse it.
 
 **Fix.** Nothing is set aside for a copy that is short of memory or waits for a retry.
 
-**Test.** Only the tester's script. The repository has none yet.
+**Test.** `KeeperTest.NothingIsSetAsideForAGenerationThatFitsOnlyByTheEstimate`, which fails without the fix.
 
 **Cost.** None.

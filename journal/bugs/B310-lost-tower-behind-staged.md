@@ -8,6 +8,6 @@
 
 **Fix.** A gateway that lacks memory for its floor unloads the staged generation, once for each loss.
 
-**Test.** Only the tester's script. The repository has none yet.
+**Test.** `KeeperTest.AStagedTowerMakesWayEachTimeThatTheServingOneIsLost`, which fails without the fix.
 
 **Cost.** None.
