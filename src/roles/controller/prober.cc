@@ -8,6 +8,7 @@
 #include "base/status.h"
 #include "io/grpc/client_connection.h"
 #include "rollout/record/peer_methods.h"
+#include "rollout/record/short_status.h"
 
 namespace genpin {
 namespace {
@@ -60,7 +61,7 @@ class ProbeRound {
       return true;
     }
     absl::Status OnMessage(std::string_view message) override {
-      if (pb::NodeStatus reply; reply.ParseFromString(message)) round_.Hear(reply);
+      if (pb::NodeStatus reply; reply.ParseFromString(message)) round_.Hear(std::move(reply));
       return absl::OkStatus();
     }
     void OnDone(const absl::Status& /*status*/) override {
@@ -72,7 +73,8 @@ class ProbeRound {
   };
 
   // Another node may have taken the address. Its reply then counts for its own shards and cluster.
-  void Hear(const pb::NodeStatus& reply) {
+  void Hear(pb::NodeStatus reply) {
+    Lengthen(reply);
     replies_[reply.member().name()] = reply;
     if (reply.member().draining()) return;
     for (const int64_t ready : ReadyGroups(reply.member(), generation_)) {

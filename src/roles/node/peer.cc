@@ -10,6 +10,7 @@
 #include "io/grpc/protocol.h"
 #include "io/grpc/server.h"
 #include "rollout/record/peer_methods.h"
+#include "rollout/record/short_status.h"
 
 namespace genpin {
 namespace {
@@ -28,7 +29,7 @@ class ProbeCall final : public rpc::ServerCall {
 
   std::optional<absl::Status> Pull(std::string& out) override {
     if (!asked_) return std::nullopt;
-    rpc::AppendMessage(status_(), out);
+    rpc::AppendMessage(Shortened(status_()), out);
     return absl::OkStatus();
   }
 
