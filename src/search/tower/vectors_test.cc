@@ -135,8 +135,8 @@ TEST_F(TowerFiles, Int8WeightsMayBeSharedOrMeetInt8Activations) {
 TEST_F(TowerFiles, Int8WeightsAreUnsignedHoweverTheyComeAbout) {
   for (const char* body :
        {"q = QuantizeLinear(real, unit, nought)  m = DequantizeLinear(q, unit, nought)  y = MatMul(x, m)",
-        "q = com.microsoft.QuantizeLinear(real, unit, nought)  m = DequantizeLinear(q, unit, nought)"
-        "  y = MatMul(x, m)",
+        R"(q = com.microsoft.QuantizeLinear(real, unit, nought)  m = DequantizeLinear(q, unit, nought)
+           y = MatMul(x, m))",
         "t = Transpose(w)  q = Transpose(t)  m = DequantizeLinear(q, unit, nought)  y = MatMul(x, m)",
         "y = local.Dense(x, w, unit, nought)",
         "i = Squeeze(item_ids, axis)  q = Gather(w, i)  p = MatMulInteger(a, q)  y = Cast<to=1>(p)"}) {
