@@ -15,8 +15,6 @@ namespace {
 // An ordinary slice is long enough to hide its set-up. The others are of one run, since nothing interrupts
 // them.
 constexpr size_t kOrdinarySliceRuns = 8;
-// While it waits, each priority gets one part in so many of the time that the higher ones take.
-constexpr std::array<int, kPriorities> kOnePartIn = {1, 8, 32};
 // About what one has touched after an overload.
 constexpr size_t kScannerBytes = 5 << 18;
 constexpr size_t kLeastScanners = 4;
@@ -73,10 +71,14 @@ void ScanQueue::Add(QueuedScan scan) {
   idle_.Signal();
 }
 
-bool ScanQueue::HasWork(size_t priority) const {
-  const CircularScan& scan = scans_[priority];
-  return !unprepared_[priority].empty() ||
-         (scan.wanted() && (&scan != &scans_.back() || scan.slices_under_way() == 0));
+ScanTurns::Waiting ScanQueue::Waiting() const {
+  ScanTurns::Waiting waiting{};
+  for (size_t priority = 0; priority < kPriorities; ++priority) {
+    const CircularScan& scan = scans_[priority];
+    waiting[priority] = !unprepared_[priority].empty() ||
+                        (scan.wanted() && (&scan != &scans_.back() || scan.slices_under_way() == 0));
+  }
+  return waiting;
 }
 
 // If it joined first, every thread would wait for the one that prepares it.
@@ -89,27 +91,11 @@ void ScanQueue::PrepareAndJoin(size_t priority) {
   scan.job->Prepare(scan.targets.front().shard->data());
   scan.cpu = BootClock::now() - began;
   mutex_.lock();
-  Charge(priority, scan.cpu);
+  turns_.Charge(priority, scan.cpu, Waiting());
   scans_[priority].Join(std::move(scan));
 }
 
-std::optional<size_t> ScanQueue::NextPriority() const {
-  std::optional<size_t> next;
-  for (size_t priority = 0; priority < kPriorities; ++priority) {
-    if (HasWork(priority) && (!next || owed_[priority] > Duration())) next = priority;
-  }
-  return next;
-}
-
-// Time that nobody else wanted is free.
-void ScanQueue::Charge(size_t priority, Duration took) {
-  bool contested = false;
-  for (size_t higher = 0; higher < priority; ++higher) contested |= HasWork(higher);
-  owed_[priority] = contested ? owed_[priority] - took : Duration();
-  for (size_t lower = priority + 1; lower < kPriorities; ++lower) {
-    if (HasWork(lower)) owed_[lower] += took / kOnePartIn[lower];
-  }
-}
+std::optional<size_t> ScanQueue::NextPriority() const { return turns_.Next(Waiting()); }
 
 size_t ScanQueue::MostScanners() const { return std::max(kLeastScanners, memory_() / 2 / kScannerBytes); }
 
@@ -174,8 +160,9 @@ void ScanQueue::Work() {
     const Instant now = BootClock::now();
     mutex_.lock();
     scan.Finish(slice, began, now, ended);
+    if (&scan == &scans_.front() && !ended.empty()) turns_.NoteQueueing(ended.back().scan.queued);
     scan.Expire(now, ended);
-    Charge(*priority, now - began);
+    turns_.Charge(*priority, now - began, Waiting());
     ++tally_.slices;
     tally_.queries += slice.queries;
     tally_.stats += stats;

@@ -1,5 +1,5 @@
-// A replica's scanning threads. They take slices from one circular scan for each priority, the highest first,
-// but for a small share of their time that keeps the lower ones moving. They never pause while a frame waits,
+// A replica's scanning threads. They take slices from one circular scan for each priority, in the order of
+// scan_turns.h. They never pause while a frame waits,
 // since the tail is made of passes. So more load makes passes fuller and longer, and hardly takes more CPU.
 #pragma once
 
@@ -12,6 +12,7 @@
 #include "absl/synchronization/mutex.h"
 #include "roles/replica/circular_scan.h"
 #include "roles/replica/metrics.h"
+#include "roles/replica/scan_turns.h"
 #include "search/scan/scanner.h"
 
 namespace genpin {
@@ -41,12 +42,11 @@ class ScanQueue {
   size_t MostScanners() const;
   // Null if there is no memory for another.
   std::unique_ptr<Scanner> TakeScanner() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  bool HasWork(size_t priority) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  ScanTurns::Waiting Waiting() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // The priority to work for, if any.
   std::optional<size_t> NextPriority() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Releases the lock meanwhile.
   void PrepareAndJoin(size_t priority) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void Charge(size_t priority, Duration took) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Releases the lock while it calls them.
   void Conclude(CircularScan::Members& ended) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
@@ -60,8 +60,8 @@ class ScanQueue {
   bool stopping_ ABSL_GUARDED_BY(mutex_) = false;
   std::array<CircularScan, kPriorities> scans_ ABSL_GUARDED_BY(mutex_);
   std::array<CircularScan::Members, kPriorities> unprepared_ ABSL_GUARDED_BY(mutex_);
-  std::array<Duration, kPriorities> owed_ ABSL_GUARDED_BY(mutex_){};  // of its share
-  size_t held_bytes_ ABSL_GUARDED_BY(mutex_) = 0;                     // the most that their jobs can take
+  ScanTurns turns_ ABSL_GUARDED_BY(mutex_);
+  size_t held_bytes_ ABSL_GUARDED_BY(mutex_) = 0;  // the most that their jobs can take
   std::vector<std::unique_ptr<Scanner>> idle_scanners_ ABSL_GUARDED_BY(mutex_);
   size_t scanners_ ABSL_GUARDED_BY(mutex_) = 0;  // with those in use
   uint64_t freeings_ ABSL_GUARDED_BY(mutex_) = 0;

@@ -153,22 +153,25 @@ bool TowerSession::EndAnotherTowersRunner() const {
 }
 
 absl::StatusOr<std::unique_ptr<TowerSession::Runner>> TowerSession::TakeRunner(
-    bool fresh, Pipe::Patience patience) const {
+    bool fresh, bool yields, Pipe::Patience patience) const {
   std::unique_ptr<Runner> runner;
   for (absl::Duration wait; runner == nullptr;) {
-    const auto any_idle = [this]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) { return !idle_.empty(); };
+    const auto available = [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
+      const size_t wanted = yields ? 2 : 1;
+      return idle_.size() >= wanted || !Crowded(wanted - idle_.size());
+    };
     absl::ReleasableMutexLock lock(mutex_);
-    if (wait > absl::ZeroDuration()) mutex_.AwaitWithTimeout(absl::Condition(&any_idle), wait);
-    if (any_idle() && (!fresh || Crowded(1))) {
+    if (wait > absl::ZeroDuration()) mutex_.AwaitWithTimeout(absl::Condition(&available), wait);
+    if (!available()) {
+      lock.Release();
+      wait = EndAnotherTowersRunner() ? absl::ZeroDuration() : kSeatRecheck;
+    } else if (!idle_.empty() && (!fresh || Crowded(1))) {
       runner = std::move(idle_.back());
       idle_.pop_back();
       if (!fresh) return runner;
       runner = std::make_unique<Runner>(*this);
-    } else if (!Crowded(1)) {
-      runner = std::make_unique<Runner>(*this);
     } else {
-      lock.Release();
-      wait = EndAnotherTowersRunner() ? absl::ZeroDuration() : kSeatRecheck;
+      runner = std::make_unique<Runner>(*this);
     }
   }
   absl::StatusOr<Pipe> pipe = host_->ForkRunner(patience);
@@ -226,7 +229,7 @@ class TowerSession::Runs {
   bool Attempt(bool fresh) {
     auto patience = session_.host_->PatientFor(
         static_cast<int>((session_.published_ ? kLongestSilence : kLongestSilenceOfExport) / Pipe::kTick));
-    absl::StatusOr<std::unique_ptr<Runner>> taken = session_.TakeRunner(fresh, patience);
+    absl::StatusOr<std::unique_ptr<Runner>> taken = session_.TakeRunner(fresh, call_.rest() > 0, patience);
     if (!taken.ok()) {
       while (!open_.empty()) Fail(0, taken.status());
       return true;

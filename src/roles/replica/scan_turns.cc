@@ -1,0 +1,33 @@
+#include "roles/replica/scan_turns.h"
+
+namespace genpin {
+namespace {
+
+// While it waits, each priority gets one part in so many of the time that the higher ones take.
+constexpr std::array<int, kPriorities> kOnePartIn = {1, 8, 32};
+// Ordinary passes follow one another without a pause at any real load, so that is no sign that they need the
+// time. Until they queue for this long, costly frames get as much as they do.
+constexpr Duration kHarmless = std::chrono::milliseconds(3);
+
+}  // namespace
+
+std::optional<size_t> ScanTurns::Next(const Waiting& waiting) const {
+  std::optional<size_t> next;
+  for (size_t priority = 0; priority < kPriorities; ++priority) {
+    if (waiting[priority] && (!next || owed_[priority] > Duration())) next = priority;
+  }
+  return next;
+}
+
+// Time that nobody else wanted is free.
+void ScanTurns::Charge(size_t priority, Duration took, const Waiting& waiting) {
+  bool contested = false;
+  for (size_t higher = 0; higher < priority; ++higher) contested |= waiting[higher];
+  owed_[priority] = contested ? owed_[priority] - took : Duration();
+  for (size_t lower = priority + 1; lower < kPriorities; ++lower) {
+    const bool equal = static_cast<Priority>(lower) == Priority::kCostly && queued_ < kHarmless;
+    if (waiting[lower]) owed_[lower] += equal ? took : took / kOnePartIn[lower];
+  }
+}
+
+}  // namespace genpin

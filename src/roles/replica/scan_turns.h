@@ -1,0 +1,27 @@
+// Which priority a replica scans for next: the highest, but for the share of the time that keeps the lower
+// ones moving. No locks and no clock.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "base/clock.h"
+#include "io/frames/frame.h"
+
+namespace genpin {
+
+class ScanTurns {
+ public:
+  using Waiting = std::array<bool, kPriorities>;  // whether each has work
+
+  std::optional<size_t> Next(const Waiting& waiting) const;
+  void Charge(size_t priority, Duration took, const Waiting& waiting);
+  // What a lighter load would have saved the ordinary frame that ended last.
+  void NoteQueueing(Duration queued) { queued_ = queued; }
+
+ private:
+  std::array<Duration, kPriorities> owed_{};  // of its share
+  Duration queued_{};
+};
+
+}  // namespace genpin

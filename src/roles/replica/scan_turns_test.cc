@@ -1,0 +1,33 @@
+#include "roles/replica/scan_turns.h"
+
+#include <gtest/gtest.h>
+
+namespace genpin {
+namespace {
+
+using std::chrono::milliseconds;
+
+// Of 1,000 slices, while all have work.
+std::array<int, kPriorities> Slices(ScanTurns& turns) {
+  const ScanTurns::Waiting all = {true, true, true};
+  std::array<int, kPriorities> slices{};
+  for (int i = 0; i < 1000; ++i) {
+    const size_t next = turns.Next(all).value_or(0);
+    turns.Charge(next, milliseconds(1), all);
+    ++slices[next];
+  }
+  return slices;
+}
+
+TEST(ScanTurns, CostlyFramesGetHalfOfTheTimeUnlessOrdinaryOnesQueue) {
+  ScanTurns turns;
+  for (const auto& [queued, costly] : {std::pair(1, 485), {10, 108}, {0, 485}}) {
+    turns.NoteQueueing(milliseconds(queued));
+    const auto slices = Slices(turns);
+    EXPECT_NEAR(slices[1], costly, 2);
+    EXPECT_NEAR(slices[2], 30, 2);
+  }
+}
+
+}  // namespace
+}  // namespace genpin
