@@ -7,8 +7,8 @@
 
 #include <thread>
 
-#include "absl/time/clock.h"
 #include "absl/cleanup/cleanup.h"
+#include "absl/time/clock.h"
 #include "base/clock.h"
 #include "base/threads.h"
 #include "search/tower/files_test.h"
