@@ -4,6 +4,8 @@
 set -euo pipefail
 name=genpin-$(build/bin/genpin --version | grep -oE '[0-9]+\.[0-9]+\.[0-9]+')-linux-$(uname -m)
 dist=${1:-dist}
+# ldd and the libraries themselves may know the toolchain by its real path.
+toolchain=$(realpath "$GENPIN_ENV")
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
 tree=$scratch/$name
@@ -14,7 +16,8 @@ mkdir -p "$dist" "$tree"/{bin,lib,licenses}
 bundle() {
   install -m 755 "$1" "$tree/bin/"
   { ldd "$1" 2>/dev/null || true; } |
-    awk -v env="$GENPIN_ENV/" '$1 ~ /^libonnxruntime/ || index($3, env) == 1 { print $3 }' |
+    awk -v given="$GENPIN_ENV/" -v real="$toolchain/" \
+      '$1 ~ /^libonnxruntime/ || index($3, given) == 1 || index($3, real) == 1 { print $3 }' |
     xargs -r install -m 755 -t "$tree/lib"
 }
 bundle build/bin/genpin
@@ -27,13 +30,14 @@ find "$tree"/{bin,lib} -type f ! -name 'libonnxruntime*' -exec "$strip" --strip-
 patchelf --force-rpath --set-rpath '$ORIGIN/../lib' "$tree/bin/genpin"
 # Libraries look for configuration, modules and authorities under the toolchain, where anyone might put some on
 # another machine. A path of the same length that cannot exist takes its place.
-python - "$GENPIN_ENV" "$tree"/{bin,lib}/* <<'END'
+python - "$GENPIN_ENV" "$toolchain" "$tree"/{bin,lib}/* <<'END'
 import os, pathlib, sys
-toolchain = os.fsencode(sys.argv[1])
-nowhere = b"/dev/null".ljust(len(toolchain), b"/")[: len(toolchain)]
-for file in map(pathlib.Path, sys.argv[2:]):
-    file.write_bytes(file.read_bytes().replace(toolchain + b"/", nowhere + b"/"))
+for toolchain in set(map(os.fsencode, sys.argv[1:3])):
+    nowhere = b"/dev/null".ljust(len(toolchain), b"/")[: len(toolchain)]
+    for file in map(pathlib.Path, sys.argv[3:]):
+        file.write_bytes(file.read_bytes().replace(toolchain + b"/", nowhere + b"/"))
 END
+"$tree/bin/genpin" --version >/dev/null
 python deploy/third_party.py "$GENPIN_ENV" "$tree"
 
 # setuptools leaves its work beside the sources, so it gets a copy.

@@ -15,7 +15,9 @@ from harness.program import ROOT
 @pytest.fixture(scope="module")
 def package(tmp_path_factory):
     directory = tmp_path_factory.mktemp("package")
-    subprocess.run(["deploy/package.sh", directory / "dist"], cwd=ROOT, check=True)
+    (link := directory / "toolchain").symlink_to(os.environ["GENPIN_ENV"])
+    env = os.environ | {"GENPIN_ENV": str(link)}
+    subprocess.run(["deploy/package.sh", directory / "dist"], cwd=ROOT, env=env, check=True)
     subprocess.run(["tar", "-xf", *directory.glob("dist/*.tar.gz")], cwd=directory, check=True)
     return next(directory.glob("genpin-*")).rename(directory / "moved here")
 

@@ -92,7 +92,7 @@ std::string Explain(const etcd_api::Alarm& alarm) {
   if (alarm.type() == etcd_api::Alarm::NOSPACE) {
     return "etcd is full and refuses writes, so nothing can be rolled out or taken down, and nodes' statuses "
            "are stale; "
-           "run `etcdctl compact`, `defrag` and `alarm disarm`, and start etcd with "
+           "run `etcdctl compact`, `defrag --cluster` and `alarm disarm`, and start etcd with "
            "--auto-compaction-retention";
   }
   return "etcd has raised an alarm and refuses writes; see `etcdctl alarm list`";
