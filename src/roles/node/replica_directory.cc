@@ -11,15 +11,23 @@
 namespace genpin {
 
 bool ReplicaDirectory::Apply(const std::vector<Etcd::Entry>& changes, Instant now) {
-  bool changed = false;
+  const uint64_t floor_before = watched_floor_;
   for (const Etcd::Entry& change : changes) {
-    if (change.key.starts_with(keys::kMembers)) {
-      if (!change.value || !members_[change.key].ParseFromString(*change.value)) members_.erase(change.key);
-      changed = true;
-    } else if (change.key == keys::kRecord && change.value) {
-      const absl::StatusOr<pb::Record> record = ParseRecord(*change.value);
-      if (record.ok()) changed |= std::exchange(watched_floor_, record->floor().id()) != record->floor().id();
+    if (change.key != keys::kRecord || !change.value) continue;
+    if (const auto record = ParseRecord(*change.value); record.ok()) watched_floor_ = record->floor().id();
+  }
+  bool changed = watched_floor_ != floor_before;
+  for (const Etcd::Entry& change : changes) {
+    if (!change.key.starts_with(keys::kMembers)) continue;
+    changed = true;
+    pb::Member member;
+    if (!change.value || !member.ParseFromString(*change.value)) {
+      members_.erase(change.key);
+      continue;
     }
+    // What a restored etcd says of an address is older than what we know. The replica soon writes it again.
+    pb::Member& known = members_[change.key];
+    if (watched_floor_ >= floor_before || known.address() != member.address()) known = std::move(member);
   }
   if (changed) {
     std::vector<const pb::Member*> members;

@@ -75,6 +75,12 @@ TEST_F(ReplicaDirectoryTest, OutlastsAWipedEtcd) {
   EXPECT_THAT(Entries()[0].ready, ElementsAre(Pair(5, ElementsAre(1))));
 }
 
+TEST_F(ReplicaDirectoryTest, IgnoresTheOldMembersOfARestoredEtcd) {
+  Apply({Replica{.ready = {3}}, Floor(3)});
+  Apply({Floor(5)});
+  EXPECT_THAT(Entries().at(0).ready, ElementsAre(Pair(5, ElementsAre(1))));
+}
+
 TEST_F(ReplicaDirectoryTest, KeepsThePresentAddressBesideARestoredEtcds) {
   Apply({Replica{.address = "old:1"}});
   ASSERT_EQ(Entries().size(), 2);
