@@ -81,6 +81,11 @@ def test_the_systemd_unit_may_write_the_directory_store_that_the_guide_names():
     assert f"STORE={writable}" in (ROOT / "docs/deployment.md").read_text()
 
 
+@pytest.mark.xfail(strict=True, reason="conda-forge has no later build than 3.4.16")
+def test_the_package_has_a_supported_etcd():
+    assert re.search(r"- etcd=3\.[6-9]\.", (ROOT / "environment.yml").read_text())
+
+
 def test_the_manifests_name_a_supported_etcd():
     images = (ROOT / "deploy/kubernetes/kustomization.yaml").read_text()
     assert re.search(r"name: etcd\n.*/etcd\n *newTag: v3\.[6-9]\.", images)

@@ -172,3 +172,21 @@ def test_the_lead_comes_to_rest_if_no_controller_can_store_the_roster(start_clus
         cluster.wait_for_status("both to say so", lambda now: str(now["problems"]).count("cannot store") == 2)
         rosters.unlink()
     cluster.wait_for_status("both to be fit", lambda now: "cannot store" not in str(now["problems"]))
+
+
+def test_a_leader_keeps_the_lead_while_etcd_answers_slowly(start_cluster):
+    cluster = start_cluster(1, 1)
+    first, second = cluster.nodes("controller")
+    cluster.kill(second, number=signal.SIGTERM)
+
+    def lead():
+        return etcdctl(cluster, "get", "--write-out=simple", "/genpin/default/leader")
+
+    cluster.wait_for_status("its lead", lambda now: now["controller"] == first.name)
+    of_last_process = lead()
+    with Cable() as cable:
+        faults.put_behind(cable, cluster, first)
+        before = wait_until(lambda: (key := lead()) != of_last_process and key, "its new lead")
+        cable.reply_delay_s = 0.75
+        window(10)
+        assert lead() == before

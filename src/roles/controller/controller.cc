@@ -45,8 +45,7 @@ constexpr Duration kLeadInterval = 500ms;
 // While nothing changes in etcd, only timers can make work.
 constexpr Duration kIdleInterval = 500ms;
 constexpr Duration kReportInterval = 900ms;
-// A leader acts on no older view of etcd, and no controller shows an older one than the second.
-constexpr Duration kOldestToActOn = 4s;
+// No controller shows an older view of etcd.
 constexpr Duration kOldestToShow = 10s;
 // A restored etcd has old statuses, until their nodes write again or their leases end.
 constexpr Duration kDoubtAfterRestore = keys::kNodeLease + 2s;
@@ -87,9 +86,9 @@ class RunningController final : public Controller {
     };
     ASSIGN_OR_RETURN(http_, HttpServer::Start({options_.listen, options_.security}, std::move(routes)));
     for (const auto job :
-         {&RunningController::Lead, &RunningController::Plan, &RunningController::Roll,
-          &RunningController::Sweep, &RunningController::KeepTakedowns, &RunningController::ListReplicas,
-          &RunningController::CheckStore, &RunningController::CheckEtcd}) {
+         {&RunningController::Lead, &RunningController::KeepReporting, &RunningController::Plan,
+          &RunningController::Roll, &RunningController::Sweep, &RunningController::KeepTakedowns,
+          &RunningController::ListReplicas, &RunningController::CheckStore, &RunningController::CheckEtcd}) {
       threads_.emplace_back([this, job](const std::stop_token& stop) { (this->*job)(stop); });
     }
     return absl::OkStatus();
@@ -124,10 +123,10 @@ class RunningController final : public Controller {
            });
   }
 
-  void Report(std::string unfit) {
+  void Report() {
     pb::ControllerReport report;
     report.set_name(options_.name);
-    report.set_unfit(std::move(unfit));
+    report.set_unfit(fitness_.Unfit(BootClock::now()));
     if (const absl::Status usable = watched_tls_ ? CheckExpiry(*watched_tls_) : absl::OkStatus();
         !usable.ok())
       report.add_problems(absl::StrCat(options_.name, ": ", usable.message()));
@@ -141,8 +140,19 @@ class RunningController final : public Controller {
     view_.Check(leadership_.report_key());
   }
 
+  // At once for a new term, which needs a view of its own.
+  void KeepReporting(const std::stop_token& stop) {
+    std::shared_ptr<const Leadership::Term> term;
+    for (Instant due; Pause(stop, kTick);) {
+      const auto before = std::exchange(term, leadership_.term());
+      if (term == before && BootClock::now() < due) continue;
+      due = BootClock::now() + kReportInterval;
+      Report();
+    }
+  }
+
+  // Each further call to etcd here would put off the lease's renewal.
   void Lead(const std::stop_token& stop) {
-    Instant reported = Instant::min();
     do {
       const bool has_record = State()->record.ok();
       const absl::Status status = joined_ && has_record ? absl::OkStatus() : Join();
@@ -162,10 +172,6 @@ class RunningController final : public Controller {
         continue;
       }
       if (joined_) leadership_.Renew(willing);
-      const bool took_over = !led && leadership_.term() != nullptr;
-      if (!took_over && BootClock::now() < reported + kReportInterval) continue;
-      reported = BootClock::now();
-      Report(unfit);
     } while (Pause(stop, kLeadInterval));
   }
 
@@ -177,16 +183,17 @@ class RunningController final : public Controller {
     return state != nullptr && state->record.ok() ? state : nullptr;
   }
 
-  // Calls `job` until the term ends: soon after each change, and now and then without one. `job` returns
-  // whether it wants to be called on every tick.
+  // Calls `job` until the term ends: soon after each change, and now and then without one. `job` also gets
+  // the time that the state is of, and returns whether it wants to be called on every tick.
   void During(const Leadership::Term& term, const std::stop_token& stop, Duration tick,
-              absl::FunctionRef<bool(const ClusterState&)> job) {
+              absl::FunctionRef<bool(const ClusterState&, Instant)> job) {
     std::shared_ptr<const ClusterState> seen;
     for (Instant due; leadership_.term().get() == &term && !stop.stop_requested(); Pause(stop, tick)) {
+      const Instant as_of = view_.as_of();
       std::shared_ptr<const ClusterState> state = StateFor(&term);
       if (state == nullptr || (state == seen && BootClock::now() < due)) continue;
       seen = std::move(state);
-      due = job(*seen) ? Instant() : BootClock::now() + kIdleInterval;
+      due = job(*seen, as_of) ? Instant() : BootClock::now() + kIdleInterval;
     }
   }
 
@@ -214,7 +221,7 @@ class RunningController final : public Controller {
   void Plan(const std::stop_token& stop) {
     while (const auto term = NextTerm(stop)) {
       PlanWriter writer(*etcd_, term->guard, options_.store_cap, options_.row_width);
-      During(*term, stop, kTick, [&](const ClusterState& state) {
+      During(*term, stop, kTick, [&](const ClusterState& state, Instant /*as_of*/) {
         if (BootClock::now() < view_.went_back() + kDoubtAfterRestore) return false;
         const absl::Status status = writer.Update(state, BootClock::now(), Doubted(state));
         LOG_IF_EVERY_N_SEC(WARNING, !status.ok(), kSecondsBetweenWarnings)
@@ -240,9 +247,13 @@ class RunningController final : public Controller {
 
   void Roll(const std::stop_token& stop) {
     while (const auto term = NextTerm(stop)) {
-      During(*term, stop, kTick, [&](const ClusterState& state) {
+      During(*term, stop, kTick, [&](const ClusterState& state, Instant as_of) {
         const StoreDeadline cancellation(stop);
-        const absl::StatusOr<step::Wait> advanced = driver_.Advance(state.nodes, FollowTraffic(state));
+        const bool in_doubt =
+            as_of < view_.went_back() + kDoubtAfterRestore || NodesMayBeReturning(state, as_of - term->began);
+        const absl::StatusOr<step::Wait> advanced =
+            driver_.Advance(state.nodes, FollowTraffic(state), {as_of, state.record->epoch(), in_doubt});
+        if (advanced.ok() && advanced->for_view) return true;
         const step::Wait wait = advanced.value_or(
             step::Wait{pb::WAIT_FAULT, absl::StrCat("a fault to clear: ", advanced.status().message())});
         LOG_IF_EVERY_N_SEC(INFO, !wait.text.empty(), kSecondsBetweenWarnings) << "waiting for " << wait.text;
@@ -332,7 +343,7 @@ class RunningController final : public Controller {
     while (const auto term = NextTerm(stop)) {
       DutyStore store(*store_, fitness_, Fitness::Duty::kRoster);
       RosterKeeper keeper{StoreLayout(store)};
-      During(*term, stop, kIdleInterval, [&](const ClusterState& state) {
+      During(*term, stop, kIdleInterval, [&](const ClusterState& state, Instant /*as_of*/) {
         const StoreDeadline cancellation(stop);
         const absl::Status status = keeper.Keep(state.nodes, *state.record, BootClock::now());
         fitness_.Note(Fitness::Duty::kRoster, status, BootClock::now());

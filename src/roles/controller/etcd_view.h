@@ -27,6 +27,8 @@ class EtcdView {
   std::shared_ptr<const ClusterState> Last();
   // Null unless it has all that etcd had at `since`.
   std::shared_ptr<const ClusterState> Since(Instant since);
+  // Any view that is taken after this call has all that etcd had then.
+  Instant as_of() const { return mirror_.as_of(); }
   // When etcd was last found to have been wiped or restored.
   Instant went_back() const;
   // The nodes that have not written their status since. A dead one's lasts for as long as etcd's elections

@@ -229,18 +229,22 @@ std::vector<Objection> DoesNotFit(const Profiles& profiles, const pb::TrialRepor
                          double (*us)(const Profile&)) {
     const double needed = peak.requests_per_second() * us(costs.staged) * 1e-6 / kUsableShare;
     const double cores = Cores(pool);
-    if (us(costs.staged) <= us(costs.serving) * tolerance || needed <= cores) return;
+    if (us(costs.staged) <= us(costs.serving) * tolerance || needed <= cores) return false;
     found.push_back(
         {name, absl::StrFormat("costs the %s %.0f us a request instead of %.0f, so the peak of %.0f "
                                "requests/s would need %.1f cores, and they have %.1f",
                                who, us(costs.staged), us(costs.serving), peak.requests_per_second(), needed,
                                cores)});
+    return true;
   };
-  check(objection::kReplicaCost, "replicas", ShardGroups(groups),
-        [](const Profile& one) { return one.replica_us; });
-  check(objection::kGatewayCost, "gateways", {&Gateways(groups), 1},
-        [](const Profile& one) { return one.tower_us + one.gateway_search_us; });
-  if (found.empty()) {
+  const auto in_replicas = [](const Profile& one) { return one.replica_us; };
+  const auto in_gateway = [](const Profile& one) { return one.tower_us + one.gateway_search_us; };
+  const bool replicas = check(objection::kReplicaCost, "replicas", ShardGroups(groups), in_replicas);
+  const bool gateways = check(objection::kGatewayCost, "gateways", {&Gateways(groups), 1}, in_gateway);
+  // Machines that are too small for a reason already named are no further objection. But whoever accepts one
+  // role's cost has not accepted the other's.
+  const auto grew = [&](auto us) { return us(costs.staged) > us(costs.serving) * tolerance; };
+  if (found.empty() || (!replicas && grew(in_replicas)) || (!gateways && grew(in_gateway))) {
     check(objection::kMachineCost, "machines", groups,
           [](const Profile& one) { return one.tower_us + one.gateway_search_us + one.replica_us; });
   }

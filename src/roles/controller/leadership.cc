@@ -24,7 +24,7 @@ Leadership::Leadership(Etcd& etcd, std::string name)
 
 void Leadership::Resign() {
   SetLeading(false);
-  if (lease_ != 0) etcd_.RevokeLease(std::exchange(lease_, 0), kTimeout).IgnoreError();
+  if (lease_ != 0) etcd_.RevokeLease(lease_.exchange(0), kTimeout).IgnoreError();
 }
 
 void Leadership::Renew(bool willing) { SetLeading(Campaign(willing)); }
@@ -44,8 +44,9 @@ bool Leadership::Campaign(bool willing) {
 }
 
 absl::Status Leadership::Report(const pb::ControllerReport& report) {
-  if (lease_ == 0) return absl::UnavailableError("no lease");
-  return etcd_.Run({.writes = {{report_key_, report.SerializeAsString(), lease_}}}, kTimeout).status();
+  const int64_t lease = lease_;
+  if (lease == 0) return absl::UnavailableError("no lease");
+  return etcd_.Run({.writes = {{report_key_, report.SerializeAsString(), lease}}}, kTimeout).status();
 }
 
 void Leadership::SetLeading(bool leading) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <string>
@@ -12,7 +13,7 @@
 namespace genpin {
 
 // Picks one controller to do the work. The fence does not rest on it: it keeps controllers from undoing each
-// other's progress. Only `term` and `Guard` are thread-safe.
+// other's progress. `Renew` and `Resign` are for one thread; the rest is thread-safe.
 class Leadership {
  public:
   // A time of leading without a break.
@@ -45,7 +46,7 @@ class Leadership {
   const std::string name_;
   const std::string report_key_;
   std::string identity_;  // new with each lease, so that a write from before a pause finds no lead
-  int64_t lease_ = 0;
+  std::atomic<int64_t> lease_ = 0;
 
   mutable absl::Mutex mutex_;
   std::shared_ptr<const Term> term_ ABSL_GUARDED_BY(mutex_);

@@ -114,7 +114,7 @@ struct Placement::Round {
     return absl::c_count_if(machines, [&](const Machine& one) { return !one.drained && which(one); });
   }
   size_t PresentSets() const;
-  uint64_t ShardBytes() const;
+  uint64_t ShardBytes(uint64_t newest = UINT64_MAX) const;
   size_t ShardsThatFit(const Machine& machine, uint64_t shard_bytes) const;
   size_t SetsToFit(const Machine& machine, uint64_t shard_bytes) const;
   std::optional<size_t> SetsForMemory() const;
@@ -146,13 +146,14 @@ size_t Placement::Round::PresentSets() const {
   return std::ranges::max_element(votes, {}, [](const auto& vote) { return vote.second; })->first;
 }
 
-// 0 until some node knows.
-uint64_t Placement::Round::ShardBytes() const {
+// The largest of the generations up to `newest`. 0 until some node knows.
+uint64_t Placement::Round::ShardBytes(uint64_t newest) const {
   uint64_t bytes = 0;
   for (const Machine& machine : machines) {
     if (machine.node == nullptr) continue;
     for (const pb::GenerationStatus& held : machine.node->generations()) {
-      if (Has(held.generation())) bytes = std::max(bytes, held.load_bytes());
+      if (Has(held.generation()) && held.generation().id() <= newest)
+        bytes = std::max(bytes, held.load_bytes());
     }
   }
   return bytes;
@@ -379,7 +380,8 @@ void Placement::Round::StandIn() const {
     for (const uint32_t shard : HeldShards(machine.plan->assignment(), shards)) ++copies[shard];
     if (machine.trusted && !machine.drained) able.push_back(&machine);
   }
-  const uint64_t shard_bytes = ShardBytes();
+  // What serves goes before a staged generation, which may be too large for any machine.
+  const uint64_t shard_bytes = ShardBytes(record.floor().id());
   for (const uint32_t shard : bereft) {
     if (shard >= shards || copies[shard] >= record.config().replicas()) continue;
     std::set<std::string_view> places;  // the hosts and zones that have a copy

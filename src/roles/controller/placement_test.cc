@@ -1,6 +1,7 @@
 #include "roles/controller/placement.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <numeric>
@@ -257,6 +258,18 @@ TEST(Placement, UnevenZonesMeanFewerSetsThatEachSpanTwo) {
     EXPECT_THAT(cluster.ZonesOf(shard), UnorderedElementsAre("a", "a", "b"));
 }
 
+// An open fault.
+TEST(Placement, VeryUnevenZonesStillLeaveShardsInOne) {
+  Placed cluster(12, 2);
+  for (int node = 0; node < 12; ++node)
+    cluster.AddReplica(absl::StrCat(node), std::nullopt, node < 10 ? "a" : "b");
+  cluster.Await(1min);
+  int exposed = 0;
+  for (uint32_t shard = 0; shard < 12; ++shard)
+    exposed += std::ranges::count(cluster.ZonesOf(shard), "b") == 0;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(exposed, 0), "Which is: 8");
+}
+
 TEST(Placement, AStrayMachineInAnotherZoneReshapesNothing) {
   Placed cluster(12, 2);
   for (int node = 0; node < 13; ++node)
@@ -302,6 +315,20 @@ TEST(Placement, WhileTheSetsWaitForALostMachineAnotherHoldsItsShards) {
   cluster.nodes.insert(std::move(away));
   cluster.Await(1min);
   for (const auto& [name, shards] : before) EXPECT_EQ(cluster.ShardsOf(name, 1), shards);
+}
+
+TEST(Placement, AStagedGenerationThatIsTooLargeKeepsNoLostShardFromBeingPlaced) {
+  Placed cluster(3, 1);
+  cluster.StartAndServe(3);
+  *cluster.record.mutable_staged() = cluster.Generation(2);
+  for (auto& [name, node] : cluster.nodes) {
+    node.set_memory_limit(100);
+    cluster.Set(name, 1, pb::GenerationStatus::READY).set_load_bytes(10);
+    cluster.Set(name, 2, pb::GenerationStatus::FETCHED).set_load_bytes(200);
+  }
+  cluster.nodes.erase("0");
+  cluster.Await(kGivenUpAfter);
+  EXPECT_EQ(cluster.ShardsOf("1", 1).size() + cluster.ShardsOf("2", 1).size(), 3);
 }
 
 TEST(Placement, AReplicaThatCannotLoadItsOwnShardsStagesNoneThatItIsHandingOver) {

@@ -201,7 +201,7 @@ std::optional<Step> TryRollback(const Candidate& it) {
 std::optional<Step> TryOnLiveTraffic(const Candidate& it) {
   if (!it.is_judged() || StagedIsRollback(it.record)) return std::nullopt;
   return FollowTrial(
-      it, NextTrialStep(it.record, it.nodes, it.memory.trial,
+      it, NextTrialStep(it.record, it.nodes, it.peak, it.memory.trial,
                         [&](const pb::TrialReport& trial) { return !Objections(it, trial).empty(); }));
 }
 
@@ -260,9 +260,9 @@ Duration AcknowledgementWait(const pb::ClusterConfig& config) {
 }
 
 void RolloutMemory::Observe(const pb::Record& record, const LiveNodes& nodes, Instant now) {
-  if (staged.id != record.staged().id()) staged = {.id = record.staged().id()};
+  if (staged.id != record.staged().id() || staged.floor != record.floor().id())
+    staged = {.id = record.staged().id(), .floor = record.floor().id()};
   if (staged.id == 0) return;
-  if (std::exchange(staged.epoch, record.epoch()) != record.epoch()) staged.epoch_since = now;
   staged.trial.Observe(record, now);
   const LiveNodes usable = Dependable(nodes, record);
   const std::vector<Group> groups = GroupsOf(usable, record.config(), record.staged());
@@ -277,6 +277,9 @@ void RolloutMemory::Wrote(const pb::Record& before, const pb::Record& after) {
   if (epoch != before.epoch()) {
     marks.clear();
     staged.probe.reset();
+    // Time in which another led is no time that we have waited for anyone.
+    staged.covered_since.reset();
+    staged.trial = {};
   }
   epoch = after.epoch();
   stamped = FenceOf(after);
@@ -284,7 +287,7 @@ void RolloutMemory::Wrote(const pb::Record& before, const pb::Record& after) {
 }
 
 Step NextStep(const pb::Record& record, const LiveNodes& nodes, const pb::Traffic& peak,
-              const RolloutMemory& memory, Instant now) {
+              const RolloutMemory& memory, Instant now, bool in_doubt) {
   if (std::optional<Step> step = ClaimRecord(record, nodes, memory)) return *std::move(step);
   if (std::optional<Step> step = AdvanceFence(record, memory, now)) return *std::move(step);
   // Nodes hold two generations, and keep the floor's predecessor until the acknowledgement.
@@ -293,6 +296,7 @@ Step NextStep(const pb::Record& record, const LiveNodes& nodes, const pb::Traffi
                       absl::StrCat("permits from before generation ", record.floor().id(), " to run out")};
   }
   if (record.has_staged()) {
+    if (in_doubt) return step::Wait{pb::WAIT_NODES, "the nodes to report to etcd again"};
     const LiveNodes usable = Dependable(nodes, record);
     return AdvanceStaged({record, usable, GroupsOf(usable, record.config(), record.staged()),
                           PeakToCarry(record, peak), memory.staged, now});

@@ -37,8 +37,7 @@ struct RolloutMemory {
   };
   struct Staged {
     uint64_t id = 0;
-    uint64_t epoch = 0;
-    Instant epoch_since;
+    uint64_t floor = 0;  // that it is compared with
     std::optional<Instant> covered_since;
     TrialWatch trial;
     std::optional<Profiles> profiles;
@@ -64,7 +63,8 @@ namespace step {
 
 struct Wait {
   pb::WaitReason reason = pb::WAIT_NOTHING;
-  std::string text;  // completes "waiting for ..."; empty if nothing is under way
+  std::string text;       // completes "waiting for ..."; empty if nothing is under way
+  bool for_view = false;  // nothing was decided, as the view of the nodes was too old
 };
 // Swap the record for this one, under a new epoch.
 struct Rewrite {
@@ -86,9 +86,10 @@ struct Clear {};
 using Step =
     std::variant<step::Wait, step::Rewrite, step::WriteMarker, step::ReadProfiles, step::Probe, step::Clear>;
 
-// `peak` is the busiest that the cluster has been of late.
+// `peak` is the busiest that the cluster has been of late. If `in_doubt`, `nodes` may lack some that run, or
+// have old statuses, and the staged generation waits.
 Step NextStep(const pb::Record& record, const LiveNodes& nodes, const pb::Traffic& peak,
-              const RolloutMemory& memory, Instant now);
+              const RolloutMemory& memory, Instant now, bool in_doubt = false);
 
 // How long after its marker no gateway can still answer from below a fence.
 Duration AcknowledgementWait(const pb::ClusterConfig& config);

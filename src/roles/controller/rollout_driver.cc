@@ -1,5 +1,7 @@
 #include "roles/controller/rollout_driver.h"
 
+#include <algorithm>
+
 #include "absl/log/log.h"
 #include "base/status.h"
 #include "rollout/record/keys.h"
@@ -21,10 +23,16 @@ constexpr int kMostSteps = 12;
 
 }  // namespace
 
+bool NodesMayBeReturning(const ClusterState& state, Duration led_for) {
+  const auto is_listed = [&](const Plans::value_type& plan) { return state.nodes.contains(plan.first); };
+  return led_for < keys::kNodeLease && !std::ranges::all_of(state.plans, is_listed);
+}
+
 RolloutDriver::RolloutDriver(Etcd& etcd, StoreLayout catalog, Environment& environment, Prober prober)
     : etcd_(etcd), catalog_(catalog), environment_(environment), prober_(std::move(prober)) {}
 
-absl::StatusOr<step::Wait> RolloutDriver::Advance(const LiveNodes& live, const pb::Traffic& peak) {
+absl::StatusOr<step::Wait> RolloutDriver::Advance(const LiveNodes& live, const pb::Traffic& peak,
+                                                  const ViewDate& date) {
   if (config_.cluster_id().empty()) {
     ASSIGN_OR_RETURN(config_, catalog_.ReadConfig());
   }
@@ -34,8 +42,9 @@ absl::StatusOr<step::Wait> RolloutDriver::Advance(const LiveNodes& live, const p
     ASSIGN_OR_RETURN(const std::optional<LiveNodes> sound, WithoutStrayFences(live));
     const LiveNodes& nodes = sound ? *sound : live;
     const Instant now = environment_.Now();
+    if (!MayActOn(date, now)) return step::Wait{pb::WAIT_FAULT, "a newer view of etcd", /*for_view=*/true};
     memory_.Observe(record_, nodes, now);
-    const Step step = NextStep(record_, nodes, peak, memory_, now);
+    const Step step = NextStep(record_, nodes, peak, memory_, now, date.in_doubt);
     // This holds up neither a marker nor an acknowledgement.
     if (!std::holds_alternative<step::Rewrite>(step) && !std::holds_alternative<step::WriteMarker>(step) &&
         record_.acknowledged() >= record_.floor().id()) {
@@ -45,6 +54,14 @@ absl::StatusOr<step::Wait> RolloutDriver::Advance(const LiveNodes& live, const p
     RETURN_IF_ERROR(std::visit([this](const auto& chosen) { return Do(chosen); }, step));
   }
   return step::Wait{pb::WAIT_FAULT, "the record to settle"};
+}
+
+// The record is read for each step, but the view only ages, and any call may hide a pause. One from before
+// another controller's last write may lack what that write rested on.
+bool RolloutDriver::MayActOn(const ViewDate& date, Instant now) const {
+  const uint64_t epoch = record_.epoch();
+  return date.as_of >= now - kOldestToActOn &&
+         (memory_.epoch == epoch || date.epoch.value_or(epoch) == epoch);
 }
 
 absl::Status RolloutDriver::LookAtStore() {

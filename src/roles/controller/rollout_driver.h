@@ -17,6 +17,20 @@ namespace genpin {
 // Asks nodes directly for their status, and returns the answers. It may stop at two for each group.
 using Prober = std::function<LiveNodes(const std::vector<pb::Member>&, const pb::GenerationRef&)>;
 
+// A leader acts on no older view of etcd.
+inline constexpr std::chrono::seconds kOldestToActOn{4};
+
+// How old a view of the nodes is. By default it is of the present, and stays so.
+struct ViewDate {
+  Instant as_of = Instant::max();
+  std::optional<uint64_t> epoch;  // of the record at the same revision
+  bool in_doubt = false;          // as for NextStep
+};
+
+// When etcd has been out of reach, the nodes return one by one, and the leader's term is new too. Only the
+// plans show who is still to come.
+bool NodesMayBeReturning(const ClusterState& state, Duration led_for);
+
 // Carries out NextStep's decisions. Any number may run at once without harm, though only a single
 // one is sure to get anywhere. Not thread-safe. What it is given must outlive it.
 class RolloutDriver {
@@ -24,9 +38,11 @@ class RolloutDriver {
   RolloutDriver(Etcd& etcd, StoreLayout catalog, Environment& environment, Prober prober);
 
   // Takes steps until there is something to wait for, and returns what. Call it again soon.
-  absl::StatusOr<step::Wait> Advance(const LiveNodes& nodes, const pb::Traffic& peak);
+  absl::StatusOr<step::Wait> Advance(const LiveNodes& nodes, const pb::Traffic& peak,
+                                     const ViewDate& date = {});
 
  private:
+  bool MayActOn(const ViewDate& date, Instant now) const;
   absl::Status ReadRecord();
   absl::Status LookAtStore();
   // A node that is ahead of the record shows that etcd was restored, if the store bears it out. If not, the

@@ -2,6 +2,7 @@
 #include "roles/controller/rollout.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <set>
@@ -471,7 +472,11 @@ TEST_F(Rollout, AHoldOutlastsTheTroughThePeakAndTheControllerButNotMoreCores) {
   memory = {};
   EXPECT_THAT(Advance(), HasSubstr(Held("replica-cost")));
   nodes["0a"].mutable_member()->set_cores(16);
-  EXPECT_EQ(Advance(), kCutover);
+  EXPECT_THAT(Advance(), HasSubstr("wait: live requests, which have ceased"));
+  now += 30s;
+  Tried("ga").set_requests(0);
+  Tried("gb").set_requests(0);
+  EXPECT_THAT(Advance(), EndsWith(kCutover));
 }
 
 TEST_F(Rollout, NodesOnOneHostShareItsCores) {
@@ -480,6 +485,18 @@ TEST_F(Rollout, NodesOnOneHostShareItsCores) {
   profiles = {.serving = {50, 50, 100, 1, 100}, .staged = {450, 50, 500, 1, 500}};
   StageReady(2);
   EXPECT_THAT(Advance(), HasSubstr("costs the machines 1000 us a request instead of 200"));
+}
+
+TEST_F(Rollout, AcceptingOneRolesCostDoesNotHideWhatTheOtherAddsToTheMachines) {
+  for (auto& [name, node] : nodes) node.mutable_member()->set_host("one");
+  SetRate(1000);
+  profiles = ScanCosts(100, 750);
+  StageReady(2);
+  EXPECT_THAT(Advance(), HasSubstr(Held("replica-cost")));
+  EXPECT_TRUE(AcceptStaged(record, {}).ok());
+  EXPECT_THAT(Advance(), EndsWith("wait: ga to try generation 2 on live requests"));
+  Tried("ga", 200, 0.6F);
+  EXPECT_THAT(Advance(), HasSubstr(Held("machine-cost", "costs the machines 1350 us")));
 }
 
 TEST_F(Rollout, AnOverloadedClusterMayStillMoveToALikeGeneration) {
@@ -582,6 +599,94 @@ TEST_F(Rollout, AGatewayThatHasJustBegunToServeIsNotKnownToBeIdle) {
   EXPECT_EQ(Advance(), "wait: ga, which has just begun to serve, to show its traffic");
   nodes["ga"].set_just_ready(false);
   EXPECT_EQ(Advance(), kCutover);
+}
+
+TEST_F(Rollout, AClusterThatWasBusyIsGivenTimeForItsTrafficToReturn) {
+  SetRate(1000);
+  SetRate(0);
+  StageReady(2);
+  EXPECT_EQ(Advance(), "new epoch; wait: live requests, which have ceased, to try generation 2 on");
+  now += 29s;
+  SetRate(1000);
+  EXPECT_THAT(Advance(), EndsWith("wait: ga to try generation 2 on live requests"));
+}
+
+TEST_F(Rollout, GatewaysThatAllRefuseAreNotKnownToBeIdle) {
+  for (const char* name : {"ga", "gb"}) nodes[name].set_refusing(true);
+  StageReady(2);
+  EXPECT_THAT(Advance(), EndsWith("wait: ga to try generation 2 on live requests"));
+}
+
+// An open fault.
+TEST_F(Rollout, AClusterThatHasBeenIdleStillHasNoTrial) {
+  StageReady(2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(Advance(), kCutover), "committed generation 2");
+}
+
+TEST_F(Rollout, TheTrialWaitsForAServingTowerThatIsLoadedAgain) {
+  nodes["ga"].set_requests_per_second(50);
+  StageReady(2);
+  Set("ga", 1, State::FETCHED).set_problem("its process was lost");
+  EXPECT_THAT(Advance(), EndsWith("wait: ga to try generation 2 on live requests"));
+  nodes.erase("gb");
+  nodes["ga"].set_refusing(true);
+  Set("ga", 1, State::LOADING).clear_problem();
+  EXPECT_THAT(Advance(), EndsWith("wait: ga to try generation 2 on live requests"));
+}
+
+TEST_F(Rollout, AServingGenerationThatNoGatewayCanLoadIsReplacedUntried) {
+  SetRate(1000);
+  StageReady(2);
+  for (const char* name : {"ga", "gb"}) {
+    Set(name, 1, State::PENDING).set_problem("it is damaged");
+    nodes[name].set_refusing(true);
+  }
+  EXPECT_EQ(Advance(), kCutover);
+}
+
+TEST_F(Rollout, ATrialThatHasBegunDoesNotEndWithItsBusyGatewaysTower) {
+  nodes["ga"].set_requests_per_second(50);
+  StageReady(2);
+  Advance();
+  now += kPatience;
+  Set("ga", 2, State::FETCHED).set_problem("its process was lost");
+  EXPECT_THAT(Advance(), EndsWith("wait: gb to try generation 2 on live requests"));
+  Set("ga", 2, State::READY).clear_problem();
+  Tried("gb").set_requests(0);
+  EXPECT_THAT(Advance(), EndsWith("wait: ga to try generation 2 on live requests"));
+}
+
+TEST_F(Rollout, ALeaderThatReturnsLeavesNoGatewayOutOfTheTrial) {
+  SetRate(1000);
+  StageReady(2);
+  Advance();
+  now += 1min;
+  record.set_epoch(1000);  // another has led
+  Tried("ga");
+  deaf = {"gb"};  // for a moment
+  nodes["gb"].set_epoch(999);
+  EXPECT_EQ(Advance(), "took over the rollout; wait: gb to try generation 2 on live requests");
+}
+
+TEST_F(Rollout, ALeaderThatReturnsBeginsItsPatienceAgain) {
+  StageReady(2);
+  Set("0b", 2, State::LOADING);
+  Advance();
+  now += kPatience;
+  record.set_epoch(1000);
+  EXPECT_EQ(Advance(), "took over the rollout; wait: 0b to be ready on generation 2");
+}
+
+TEST_F(Rollout, AFloorThatIsRaisedIsTheOneToCompareWith) {
+  profiles = {.serving = {.items = 1000}, .staged = {.items = 600}};
+  StageReady(3);
+  Set("0b", 3, State::LOADING);
+  Advance();
+  profiles.serving.items = 2000;
+  *nodes["ga"].mutable_floor() = SampleGeneration(2);
+  Advance();
+  now += 7s;
+  EXPECT_THAT(Advance(), HasSubstr("under half of the serving one's 2000"));
 }
 
 TEST_F(Rollout, TheTrialGoesWithoutAGatewayThatCannotServe) {

@@ -111,7 +111,6 @@ class TestCluster : public testing::Test, protected Environment {
   Fence heard_by_a_gateway;
   bool nodes_load = true;
 
- private:
   LiveNodes Nodes() const {
     const pb::Record record = Record();
     SampleCluster sample(1, 1);

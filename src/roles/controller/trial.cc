@@ -21,6 +21,8 @@ constexpr Duration kLongestEcho = 2 * keys::kNodeLease;
 constexpr Duration kUsualEcho = std::chrono::seconds(3);
 // Three times what a gateway takes at most, unless a tower is very slow.
 constexpr Duration kLongestReport = std::chrono::seconds(60);
+// For the traffic of a cluster that has been busy today to return.
+constexpr Duration kLongestLull = std::chrono::seconds(30);
 // Gateways take a second. A rollback goes on without those that take much longer.
 constexpr Duration kLongestRollbackTrial = std::chrono::seconds(3);
 // One gateway may die of anything.
@@ -39,11 +41,16 @@ bool IsIdle(const Group& gateways) {
   return rate < kIdleRate;
 }
 
+// One that lacks the serving generation is usually about to load it, as after the loss of a tower's process.
+bool CannotLoadFloor(const pb::NodeStatus& gateway, const pb::Record& record) {
+  return gateway.refusing() && HasFailed(gateway, record.floor(), /*shard=*/0);
+}
+
 // The first release has no trials.
 Group ServingGateways(const pb::Record& record, const LiveNodes& nodes) {
   Group gateways = Gateways(GroupsOf(nodes, record.config()));
   std::erase_if(gateways, [&](const pb::NodeStatus* gateway) {
-    return !IsReady(*gateway, record.floor()) || !gateway->member().has_release();
+    return CannotLoadFloor(*gateway, record) || !gateway->member().has_release();
   });
   // If all refuse, the trial waits for one that can answer.
   if (!std::ranges::all_of(gateways, &pb::NodeStatus::refusing))
@@ -124,14 +131,22 @@ const pb::NodeStatus* Busiest(const Group& gateways) {
 }
 
 std::optional<TrialStep> ChooseFirst(const pb::Record& record, const Group& ready, const LiveNodes& nodes,
-                                     const TrialWatch& watch) {
+                                     const pb::Traffic& peak, const TrialWatch& watch) {
   const pb::Trial& trial = record.trial();
   const bool idle = IsIdle(ready);
+  if (ready.empty()) return std::nullopt;
   const auto unknown = std::ranges::find_if(ready, &pb::NodeStatus::just_ready);
-  if (idle && unknown != ready.end() && trial.stopped().empty())
+  if (idle && unknown != ready.end())
     return absl::StrCat((*unknown)->member().name(), ", which has just begun to serve, to show its traffic");
-  if (ready.empty() || (idle && trial.stopped().empty())) return std::nullopt;
-  if (!record.has_trial()) return trial;  // for the new epoch
+  // One moment proves little: a balancer sends nothing to a gateway that refuses, and returns in its own
+  // time. For the same reason no lull ends a trial that has begun.
+  const bool was_busy = peak.requests_per_second() >= kIdleRate;
+  if (!record.has_trial()) {
+    if (idle && !was_busy && !ready.front()->refusing()) return std::nullopt;
+    return trial;  // for the new epoch
+  }
+  if (idle && was_busy && watch.age() < kLongestLull)
+    return absl::StrCat("live requests, which have ceased, to try generation ", record.staged().id(), " on");
   Group candidates = watch.age() < kUsualEcho ? InTouch({Busiest(ready)}, watch) : InTouch(ready, watch);
   std::erase_if(candidates,
                 [&](const pb::NodeStatus* gateway) { return !idle && RequestRate(*gateway) == 0; });
@@ -181,14 +196,14 @@ bool TrialWatch::InTouch(const pb::NodeStatus& gateway) const {
 }
 
 std::optional<TrialStep> NextTrialStep(const pb::Record& record, const LiveNodes& nodes,
-                                       const TrialWatch& watch,
+                                       const pb::Traffic& peak, const TrialWatch& watch,
                                        absl::FunctionRef<bool(const pb::TrialReport&)> fails) {
   pb::Trial trial = record.trial();
   if (trial.has_result() && (!trial.first_only() || fails(trial.result()))) return std::nullopt;
   Group ready = ServingGateways(record, nodes);
   std::erase_if(ready, [&](const pb::NodeStatus* gateway) { return !IsReady(*gateway, record.staged()); });
   if (trial.has_result()) return AskAll(record, ready, watch);
-  if (trial.gateways().empty()) return ChooseFirst(record, ready, nodes, watch);
+  if (trial.gateways().empty()) return ChooseFirst(record, ready, nodes, peak, watch);
 
   // Start again if one of those that were asked cannot go on.
   // One that has died of it must be seen as stopped first, however far behind it was when it was asked.
@@ -224,6 +239,8 @@ std::optional<TrialStep> NextRollbackTrialStep(const pb::Record& record, const L
   if (record.trial().has_result()) return std::nullopt;
   if (record.trial().gateways().empty()) {
     Group ready = ServingGateways(record, nodes);
+    // The serving tower's crashes may be the reason for the rollback.
+    std::erase_if(ready, [&](const pb::NodeStatus* gateway) { return !IsReady(*gateway, record.floor()); });
     const size_t late = std::erase_if(
         ready, [&](const pb::NodeStatus* gateway) { return !IsReady(*gateway, record.staged()); });
     if ((late > 0 && !overdue) || IsIdle(ready)) return std::nullopt;

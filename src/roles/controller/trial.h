@@ -51,7 +51,7 @@ using TrialStep = std::variant<pb::Trial, std::string, Obstacle>;
 
 // Nothing once the trial is over, or if there is no traffic to try. `fails` judges the figures so far.
 std::optional<TrialStep> NextTrialStep(const pb::Record& record, const LiveNodes& nodes,
-                                       const TrialWatch& watch,
+                                       const pb::Traffic& peak, const TrialWatch& watch,
                                        absl::FunctionRef<bool(const pb::TrialReport&)> fails);
 
 // A rollback's model has served, so all gateways try it at once, and briefly. Unless `overdue`, it begins

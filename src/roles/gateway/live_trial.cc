@@ -15,8 +15,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// One batch a window, because a scan of its own for each request would cost the replicas far more.
-constexpr size_t kBatch = 32;
 constexpr Duration kWindow = 250ms;
 // Nine times in ten, this many hold a kind of request that is 1% of the traffic.
 constexpr size_t kEnough = 256;
@@ -61,16 +59,15 @@ class MirroredCall final : public Call {
   size_t open_;  // under the mutex too
 };
 
-// All that a rollback asks. The serving tower may be very slow, and the replicas saturated.
-void CompareRefusals(const Pin& serving, const Pin& staged,
-                     const std::vector<v1::CandidatesRequest>& requests, TrialTally& tally) {
-  for (const v1::CandidatesRequest& request : requests) {
-    const auto embed = [&](const Pin& pin) {
-      return GatewayGeneration::Of(pin).tower->EmbedAlone(request).status();
-    };
-    const absl::Status after = embed(staged);
-    tally.Add({.tower = after.ok() ? after : embed(serving)}, {.tower = after});
-  }
+// The serving tower's outcome and the staged one's. It is all that a rollback asks, since the serving tower
+// may be very slow, and the replicas saturated.
+std::pair<TrialTally::Outcome, TrialTally::Outcome> InTowers(const Pin& serving, const Pin& staged,
+                                                             const v1::CandidatesRequest& request) {
+  const auto embed = [&](const Pin& pin) {
+    return GatewayGeneration::Of(pin).tower->EmbedAlone(request).status();
+  };
+  const absl::Status after = embed(staged);
+  return {{.tower = after.ok() ? after : embed(serving)}, {.tower = after}};
 }
 
 // The least CPU time that a tower has taken for some requests, each alone and all in a batch. The least,
@@ -119,14 +116,7 @@ LiveTrial::LiveTrial(Node& node, std::function<void(const std::shared_ptr<Call>&
 void LiveTrial::Offer(const Call& call) {
   if (!sampling_.load(std::memory_order_relaxed)) return;
   const absl::MutexLock lock(mutex_);
-  for (const v1::CandidatesRequest* request : call.requests()) {
-    const size_t place = absl::Uniform(random_, size_t{0}, ++offered_);
-    if (sample_.size() < kBatch) {
-      sample_.push_back(*request);
-    } else if (place < kBatch) {
-      sample_[place] = *request;
-    }
-  }
+  for (const v1::CandidatesRequest* request : call.requests()) sample_.Offer(*request);
 }
 
 absl::StatusOr<Pin> LiveTrial::Pinned() const {
@@ -137,6 +127,7 @@ absl::StatusOr<Pin> LiveTrial::Pinned() const {
 
 void LiveTrial::Run(const std::stop_token& stop) {
   for (uint64_t tried = 0; Pause(stop, kWindow);) {
+    if (!node_.PinFloor().ok()) lapsed_at_ = BootClock::now();
     uint64_t asked = 0;
     if (const std::optional<Pin> staged = node_.PinTrial()) asked = staged->generation->key.id;
     if (asked == 0 || asked == tried) continue;
@@ -145,6 +136,8 @@ void LiveTrial::Run(const std::stop_token& stop) {
       tried = asked;
       node_.ReportTrial(*std::move(report));
     }
+    const absl::MutexLock lock(mutex_);
+    sample_ = {};
   }
 }
 
@@ -156,43 +149,51 @@ std::optional<pb::TrialReport> LiveTrial::Try(uint64_t generation, const std::st
   const bool rollback = node_.staged_is_rollback();
   Instant end = began + (rollback ? kRollbackTrial : kLongestInLull);
   for (Duration window = kWindow; tally.told() < kEnough && BootClock::now() + window < end;) {
-    const Requests requests = Sample(window, stop);
+    const auto [requests, novel] = Sample(window, stop);
     const std::optional<Pin> staged = node_.PinTrial();
     const absl::StatusOr<Pin> serving = node_.PinFloor();
+    if (!serving.ok()) lapsed_at_ = BootClock::now();
     if (stop.stop_requested() || !serving.ok() || !staged || staged->generation->key.id != generation)
       return std::nullopt;
+    // A rollback's model has served under this limit.
+    if (!rollback) tally.SetSizes(serving->generation->bytes, staged->generation->bytes);
     if (rollback) {
-      CompareRefusals(*serving, *staged, requests, tally);
+      for (const v1::CandidatesRequest& request : requests) {
+        const auto [before, after] = InTowers(*serving, *staged, request);
+        tally.Add(before, after);
+      }
     } else if (!requests.empty()) {
       const Duration took = Compare(*serving, *staged, requests, tally, report);
       window = std::max(kWindow, std::chrono::duration_cast<Duration>(took / (kCpuShare * CoreCount())));
     }
+    for (const v1::CandidatesRequest& request : novel) {
+      // A rollback is too urgent to be held for a rarity.
+      if (rollback || BootClock::now() >= began + kLongestTrial) break;
+      const auto [before, after] = InTowers(*serving, *staged, request);
+      tally.AddChosen(before, after);
+    }
     // What was learnt of a tower that is lost says nothing of the one that replaces it.
     if (!staged->generation->Health().ok() || !serving->generation->Health().ok()) return std::nullopt;
-    // A hiccup is given time to pass.
-    if (!rollback)
-      end = began + (2 * requests.size() > kBatch || tally.fails_silently() ? kLongestTrial : kLongestInLull);
+    if (rollback) continue;
+    // A hiccup is given time to pass, and clients that a lapse has sent away time to return.
+    const bool lull = 2 * requests.size() <= TrialSample::kBatch && !tally.fails_silently();
+    end = lull ? std::max(began, lapsed_at_ + kClientsReturnWithin) + kLongestInLull : began + kLongestTrial;
   }
   tally.Report(report);
   return report;
 }
 
-LiveTrial::Requests LiveTrial::Sample(Duration window, const std::stop_token& stop) {
+TrialSample::Window LiveTrial::Sample(Duration window, const std::stop_token& stop) {
   sampling_ = true;
   Pause(stop, window);
   sampling_ = false;
-  Requests requests;
-  {
-    const absl::MutexLock lock(mutex_);
-    requests.swap(sample_);
-    offered_ = 0;
-  }
-  std::erase_if(requests, [](const auto& request) { return !ValidateRequest(request).ok(); });
-  for (v1::CandidatesRequest& request : requests) {
+  const absl::MutexLock lock(mutex_);
+  TrialSample::Window taken = sample_.Take();
+  for (v1::CandidatesRequest& request : taken.uniform) {
     request.clear_timeout_ms();
     request.clear_min_generation();
   }
-  return requests;
+  return taken;
 }
 
 Duration LiveTrial::Compare(const Pin& serving, const Pin& staged, const Requests& requests,

@@ -11,9 +11,9 @@
 #include <vector>
 
 #include "absl/base/thread_annotations.h"
-#include "absl/random/random.h"
 #include "absl/synchronization/mutex.h"
 #include "roles/gateway/api/candidate_source.h"
+#include "roles/gateway/trial_sample.h"
 #include "roles/gateway/trial_tally.h"
 #include "roles/node/node.h"
 
@@ -33,13 +33,13 @@ class LiveTrial {
   absl::StatusOr<Pin> Pinned() const;
 
  private:
-  using Requests = std::vector<v1::CandidatesRequest>;
+  using Requests = TrialSample::Requests;
 
   void Run(const std::stop_token& stop);
   // Nothing if the controller withdraws its request first.
   std::optional<pb::TrialReport> Try(uint64_t generation, const std::stop_token& stop);
-  // A uniform sample of the valid requests that arrive in the next `window`.
-  Requests Sample(Duration window, const std::stop_token& stop);
+  // Of the requests that arrive in the next `window`.
+  TrialSample::Window Sample(Duration window, const std::stop_token& stop);
   // Returns the CPU time that it took.
   Duration Compare(const Pin& serving, const Pin& staged, const Requests& requests, TrialTally& tally,
                    pb::TrialReport& report);
@@ -49,11 +49,10 @@ class LiveTrial {
   Node& node_;
   const std::function<void(const std::shared_ptr<Call>&)> submit_;
   std::atomic<bool> sampling_ = false;
+  Instant lapsed_at_;  // when the thread last found that the gateway could not serve
 
   mutable absl::Mutex mutex_;
-  Requests sample_ ABSL_GUARDED_BY(mutex_);
-  size_t offered_ ABSL_GUARDED_BY(mutex_) = 0;
-  absl::BitGen random_ ABSL_GUARDED_BY(mutex_);
+  TrialSample sample_ ABSL_GUARDED_BY(mutex_);
   std::optional<Pin> pinned_ ABSL_GUARDED_BY(mutex_);
 
   std::jthread thread_;

@@ -40,11 +40,39 @@ TEST(TrialTally, ARunThatTheMemoryLimitHasNoRoomForIsRefused) {
   EXPECT_EQ(Tally({{{}, {}}, {{}, {no_room, no_room}}}).refused(), 1);
 }
 
+TEST(TrialTally, WhereNeitherHasRoomALargerGenerationIsBlamed) {
+  const absl::Status no_room = absl::ResourceExhaustedError("more than this gateway's limit leaves it");
+  for (const uint64_t mebibytes : {101, 300}) {
+    TrialTally tally;
+    tally.SetSizes(100 << 20, mebibytes << 20);
+    tally.Add({no_room, no_room}, {no_room, no_room});
+    pb::TrialReport report;
+    tally.Report(report);
+    EXPECT_EQ(report.refused(), mebibytes == 300 ? 1 : 0);
+  }
+}
+
 TEST(TrialTally, ARefusalCountsUnlessTheServingOneRefusesToo) {
   const Outcome invalid{.tower = absl::InvalidArgumentError("no such feature")};
   const pb::TrialReport report = Tally({{{}, {}}, {invalid, invalid}, {{}, invalid}, {kShed, invalid}});
   EXPECT_EQ(report.refused(), 2);
   EXPECT_EQ(report.unanswered(), 0);
+}
+
+TEST(TrialTally, AChosenRequestCountsOnlyAsARefusal) {
+  const Outcome invalid{.tower = absl::InvalidArgumentError("no such feature")};
+  TrialTally tally;
+  pb::TrialReport report;
+  tally.Add({}, {});
+  tally.AddChosen(invalid, invalid);
+  tally.AddChosen({}, kShed);
+  tally.Report(report);
+  EXPECT_EQ(report.refused(), 0);
+  tally.AddChosen({}, invalid);
+  tally.Report(report);
+  EXPECT_EQ(report.refused(), 1);
+  EXPECT_EQ(report.refusal(), "no such feature");
+  EXPECT_EQ(report.requests(), 1);
 }
 
 }  // namespace

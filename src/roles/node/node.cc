@@ -46,8 +46,7 @@ pb::Member NewMember(const NodeOptions& options) {
 
 // For one thread to call.
 std::function<LoadReport()> NotingService(const NodeContext& node, std::function<LoadReport()> report) {
-  // A shorter lapse is no reason to leave a gateway out of a trial. And clients take as long to find a new
-  // one.
+  // A shorter lapse is no reason to leave a gateway out of a trial.
   static constexpr Duration kWhile = std::chrono::seconds(6);
   if (!node.gateway()) return report;
   return [&node, report = std::move(report), served = BootClock::now(),
@@ -57,9 +56,11 @@ std::function<LoadReport()> NotingService(const NodeContext& node, std::function
     if (node.serving.PinFloor().ok()) {
       served = now;
       if (!first) first = now;
+    } else {
+      first.reset();
     }
     load.refusing = now - served >= kWhile;
-    load.just_ready = !load.refusing && now - first.value_or(now) < kWhile;
+    load.just_ready = !load.refusing && now - first.value_or(now) < kClientsReturnWithin;
     return load;
   };
 }

@@ -78,6 +78,9 @@ struct ReplicaEntry {
   uint64_t incarnation = 0;
 };
 
+// How long clients take to find a gateway that has begun to serve, or serves again.
+inline constexpr std::chrono::seconds kClientsReturnWithin{6};
+
 // Recent figures from a role, for heartbeats, status and the capacity check at publish.
 struct LoadReport {
   double requests_per_second = 0;  // answered

@@ -60,7 +60,9 @@ void SimulatedController::Roll() {
     seen_ = world_.Statuses();  // a copy, which grows stale as a mirror's does
     pb::Traffic peak = world_.Peak();
     if (world_.bug == Bug::kNoPeak) peak.set_requests_per_second(world_.rate);
-    driver_.Advance(Misread(seen_), peak).IgnoreError();
+    if (world_.bug == Bug::kNoTrial) peak.Clear();
+    const ViewDate date{Now(), world_.record() ? ParseRecord(*world_.record())->epoch() : 0};
+    driver_.Advance(Misread(seen_), peak, date).IgnoreError();
   }
 }
 

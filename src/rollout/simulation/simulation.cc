@@ -19,7 +19,7 @@ using namespace std::chrono_literals;
 constexpr uint32_t kShards = 2;
 constexpr uint32_t kOtherShards = 4;
 constexpr size_t kControllers = 2;
-constexpr Duration kStormLength = 45s;
+constexpr Duration kStormLength = 55s;
 constexpr Duration kLongestFault = 15s;
 constexpr Duration kTimeToHeal = 60s;
 // A probe's life, and the longest that the commit's write can take to arrive.
@@ -58,6 +58,7 @@ class Run {
 
     scheduler_.Trace("no more faults");
     world_.weather = {};
+    world_.calm = true;
     scheduler_.After(kLongestFault, [&] {
       world_.broken_disks.clear();
       world_.slow_links.clear();

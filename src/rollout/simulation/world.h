@@ -75,6 +75,7 @@ class World {
   MemoryStore store{[this] { return absl::UnixEpoch() + absl::FromChrono(scheduler.now() - Instant()); }};
   std::deque<MemoryStore> copies;  // of the store at earlier times, which some commands are given
   Weather weather;
+  bool calm = false;                  // no more faults begin
   double flaw_chance = 0;             // of a publish
   std::map<std::string, Flaw> flaws;  // by manifest
   double rate = 0;                    // at each gateway

@@ -1,0 +1,38 @@
+// Which live requests a trial gets. No I/O and no clock.
+#pragma once
+
+#include <cstddef>
+#include <vector>
+
+#include "absl/container/flat_hash_set.h"
+#include "absl/random/random.h"
+#include "genpin/v1/candidates.pb.h"
+
+namespace genpin {
+
+// One trial's. Not thread-safe.
+class TrialSample {
+ public:
+  using Requests = std::vector<v1::CandidatesRequest>;
+  struct Window {
+    Requests uniform;
+    // The first of each form that the trial has met, however rare. They would distort its times.
+    Requests novel;
+  };
+
+  // The most of either kind in a window. One batch, because a scan of its own for each request would cost the
+  // replicas far more.
+  static constexpr size_t kBatch = 32;
+
+  void Offer(const v1::CandidatesRequest& request);
+  // The valid ones among those that were chosen since the last call.
+  Window Take();
+
+ private:
+  Window window_;
+  size_t offered_ = 0;  // in this window
+  absl::flat_hash_set<size_t> forms_;
+  absl::BitGen random_;
+};
+
+}  // namespace genpin

@@ -1,0 +1,67 @@
+#include "roles/gateway/trial_sample.h"
+
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+namespace genpin {
+namespace {
+
+v1::CandidatesRequest Usual(int views = 20) {
+  v1::CandidatesRequest request;
+  for (int view = 0; view < views; ++view) request.add_item_ids(view);
+  (*request.mutable_features())["country"].add_ints(1);
+  (*request.mutable_features())["age"].add_floats(30);
+  return request;
+}
+
+// Whether one such request among 10,000 is certain to be tried.
+bool IsCaught(v1::CandidatesRequest rare) {
+  rare.set_tag(1);
+  const v1::CandidatesRequest usual = Usual();
+  TrialSample sample;
+  for (int i = 0; i < 10'000; ++i) sample.Offer(i == 5000 ? rare : usual);
+  const TrialSample::Window window = sample.Take();
+  EXPECT_EQ(window.uniform.size(), TrialSample::kBatch);
+  return std::ranges::count(window.novel, 1, &v1::CandidatesRequest::tag) == 1;
+}
+
+v1::CandidatesRequest WithCountry(auto fill) {
+  v1::CandidatesRequest request = Usual();
+  fill((*request.mutable_features())["country"] = {});
+  return request;
+}
+
+TEST(TrialSample, HasARequestOfEachFormHoweverRare) {
+  v1::CandidatesRequest lacking = Usual();
+  lacking.mutable_features()->erase("country");
+  EXPECT_TRUE(IsCaught(lacking));
+  EXPECT_TRUE(IsCaught(Usual(0)));
+  EXPECT_TRUE(IsCaught(Usual(2000)));
+  EXPECT_TRUE(IsCaught(WithCountry([](v1::Feature& country) { country.add_strings("de"); })));
+  EXPECT_TRUE(IsCaught(WithCountry([](v1::Feature& country) { country.mutable_ints()->Resize(2, 1); })));
+}
+
+TEST(TrialSample, EndlessFormsCostFewRuns) {
+  TrialSample sample;
+  size_t novel = 0;
+  for (int window = 0; window < 20; ++window) {
+    for (int i = 0; i < 100; ++i) {
+      v1::CandidatesRequest request;
+      (*request.mutable_features())[std::to_string((100 * window) + i)].add_ints(1);
+      sample.Offer(request);
+    }
+    novel += sample.Take().novel.size();
+  }
+  EXPECT_EQ(novel, 128);
+}
+
+// An open fault.
+TEST(TrialSample, ARareValueStillEscapes) {
+  const bool caught = IsCaught(WithCountry([](v1::Feature& country) { country.add_ints(999); }));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(caught), "caught");
+}
+
+}  // namespace
+}  // namespace genpin
