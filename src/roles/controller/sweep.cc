@@ -28,6 +28,7 @@ constexpr std::chrono::days kLongestPause{30};
 // A sweep must write before it deletes. In a full store, it deletes this first.
 constexpr char kBallast[] = "default/ballast";
 constexpr size_t kBallastBytes = 128 << 10;
+constexpr char kRoomCheck[] = "default/room-check";
 
 absl::Status KeepReserved(Store& store, Keys& kept) {
   ASSIGN_OR_RETURN(const std::vector<StoredObject> reservations, store.List(kReservations));
@@ -256,9 +257,11 @@ absl::Status CheckFloorIsWhole(const StoreLayout& catalog) {
 
 absl::Status KeepBallast(Store& store) {
   ASSIGN_OR_RETURN(const std::vector<StoredObject> found, store.List(kBallast));
-  if (!found.empty()) return absl::OkStatus();
-  const absl::Status status = store.Create(kBallast, std::string(kBallastBytes, 'x'));
-  return absl::IsAlreadyExists(status) ? absl::OkStatus() : Annotate(status, "the store may be full");
+  // Only a write shows that the store is full, and a sweep may have had nothing to announce.
+  const absl::Status status =
+      found.empty() ? store.Create(kBallast, std::string(kBallastBytes, 'x')) : store.Create(kRoomCheck, "x");
+  if (!status.ok() && !absl::IsAlreadyExists(status)) return Annotate(status, "the store may be full");
+  return store.Delete(kRoomCheck);
 }
 
 }  // namespace

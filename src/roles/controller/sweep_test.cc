@@ -237,6 +237,15 @@ TEST_F(Sweep, CleansAStoreThatIsFull) {
   }
 }
 
+TEST_F(Sweep, SaysThatTheStoreIsFullThoughItHasNothingToDelete) {
+  SmallStore small([this] { return time; });
+  const StoreLayout layout(small);
+  ASSERT_TRUE(layout.WriteMarker({{1, *PutSample(layout, Model(1))}, 0}).ok());
+  for (int sweeps = 0; sweeps < 2; ++sweeps) ASSERT_EQ(SweepStore(layout, *this, memory), absl::OkStatus());
+  small.limit = small.Used();
+  EXPECT_THAT(SweepStore(layout, *this, memory).message(), testing::HasSubstr("the store may be full"));
+}
+
 // Lets something happen between the decision to delete a file and its deletion.
 class SlowToDelete final : public MemoryStore {
  public:

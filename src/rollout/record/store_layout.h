@@ -13,7 +13,7 @@
 //   runs/SHA256_OF_NAME/NUMBER          a sealed RunRecord
 //   reservations/, sweeps/, rosters/    see reservation.h and roster.h
 //   lapsed-sweeps/, spares/             see spares.h
-//   ballast                             room for the clean-up in a store that is full
+//   ballast, room-check                 room for the clean-up in a store that is full, and its test for that
 #pragma once
 
 #include <cstdint>
