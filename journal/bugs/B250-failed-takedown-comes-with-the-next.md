@@ -21,6 +21,7 @@ then withdraws only what no marker covers. A command reports success only after 
 A command that stands still for 7 s while another runs fails. For 6 s after a kill, another command may still put the change in force, as the killed one might have.
 Commands before 0.5.0 neither withdraw nor are withdrawn, since they would overlook a notice and report success.
 
-**What failed**. Three designs, all on paper. With etcd as the judge, a restore lets a paused command succeed after the verdict, and the withdrawal then
+**What failed**. At first a command renewed its lease only between calls, so one lost reply from S3 had it taken for dead. A thread now does that, from before the
+entry is stored. Three other designs failed on paper. With etcd as the judge, a restore lets a paused command succeed after the verdict, and the withdrawal then
 undoes a confirmed takedown. Controllers that put every stored version in force would be safe, but would carry out a `replace` that its operator had killed.
 The entries' dates cannot tell a dead command from one that waits for a gateway in under half a minute.

@@ -134,6 +134,7 @@ class Operator {
   std::shared_ptr<Etcd> etcd_;
   std::shared_ptr<Store> store_;
   Environment* environment_;
+  bool may_start_threads_ = false;  // not on a simulated clock
 };
 
 }  // namespace genpin

@@ -1,5 +1,8 @@
 #include "rollout/operator/takedown_writers.h"
 
+#include <utility>
+
+#include "base/pause.h"
 #include "base/status.h"
 #include "rollout/record/keys.h"
 
@@ -8,6 +11,7 @@ namespace {
 
 constexpr std::chrono::seconds kLease{6};
 constexpr std::chrono::seconds kSignInterval{2};
+constexpr std::chrono::seconds kLookInterval{1};
 constexpr std::chrono::seconds kSignTimeout{2};
 constexpr std::chrono::seconds kReadTimeout{10};
 
@@ -15,7 +19,21 @@ constexpr std::chrono::seconds kReadTimeout{10};
 
 void TakedownWriters::ShowAlive(uint64_t version) {
   own_ = version;
-  if (environment_.Now() < next_sign_) return;
+  SignIfDue();
+}
+
+void TakedownWriters::KeepShowingAlive(uint64_t version) {
+  own_ = version;
+  if (thread_.joinable()) return;
+  thread_ = std::jthread([this](const std::stop_token& stop) {
+    while (Pause(stop, kLookInterval)) SignIfDue();
+  });
+}
+
+void TakedownWriters::SignIfDue() {
+  const absl::MutexLock lock(mutex_);
+  const uint64_t version = own_;
+  if (std::exchange(signed_, version) == version && environment_.Now() < next_sign_) return;
   next_sign_ = environment_.Now() + kSignInterval;
   // A new lease each time, since the last may have run out or been lost with etcd.
   const absl::StatusOr<int64_t> lease = etcd_.GrantLease(kLease, kSignTimeout);

@@ -2,10 +2,13 @@
 // in etcd under a lease. It is only a hint: a command that is wrongly taken for dead fails, and says so.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
+#include <thread>
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "absl/synchronization/mutex.h"
 #include "base/environment.h"
 #include "io/etcd/etcd.h"
 
@@ -20,14 +23,22 @@ class TakedownWriters {
 
   // Call often, for as long as this command waits.
   void ShowAlive(uint64_t version);
+  // Does that from a thread, from now on, since one call to the store may outlast the lease. `version` may be
+  // one that is only about to be stored.
+  void KeepShowingAlive(uint64_t version);
   // The versions above `after`, up to `last`, that have none. Ascending.
   absl::StatusOr<std::vector<uint64_t>> FindSilent(uint64_t after, uint64_t last) const;
 
  private:
+  void SignIfDue();
+
   Etcd& etcd_;
   Environment& environment_;
-  uint64_t own_ = 0;
-  Instant next_sign_ = Instant::min();
+  std::atomic<uint64_t> own_ = 0;
+  absl::Mutex mutex_;
+  uint64_t signed_ ABSL_GUARDED_BY(mutex_) = 0;
+  Instant next_sign_ ABSL_GUARDED_BY(mutex_);
+  std::jthread thread_;
 };
 
 }  // namespace genpin

@@ -110,7 +110,10 @@ class Operator::TakedownChange {
   TakedownChange(Operator& cluster, const std::string& cluster_id, Interrupted interrupted = nullptr)
       : cluster_(cluster),
         environment_(*cluster.environment_),
-        log_(cluster.catalog(), cluster_id),
+        log_(cluster.catalog(), cluster_id,
+             [this](uint64_t version) {
+               if (cluster_.may_start_threads_ && ours_.version == 0) writers_.KeepShowingAlive(version);
+             }),
         writers_(*cluster.etcd_, environment_),
         interrupted_(std::move(interrupted)) {}
 
@@ -259,7 +262,6 @@ class Operator::TakedownChange {
 
   absl::Status WithdrawOthers(std::vector<TakedownKey> dead) {
     for (const TakedownKey& key : dead) {
-      writers_.ShowAlive(ours_.version);
       RETURN_IF_ERROR(log_.PostNotice(key));
     }
     ASSIGN_OR_RETURN(const std::vector<Fence> markers, cluster_.catalog().ListMarkers());

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "rollout/operator/operator.h"
+#include "rollout/operator/takedown_writers.h"
 #include "rollout/record/keys.h"
 #include "rollout/record/takedown_log.h"
 #include "testing/memory_etcd.h"
@@ -235,6 +236,16 @@ TEST_F(TakedownTest, ALongChangeIsRefusedIfANodeLacksTheMemoryAndAShortOneNever)
   replica.set_memory_limit(90 << 20);
   Put(keys::Status("tight"), replica);
   EXPECT_TRUE(cluster.ChangeTakedowns({.added = {-1}}).ok());
+}
+
+TEST(TakedownWriters, ACommandThatHangsInACallStillShowsItself) {
+  MemoryEtcd etcd;
+  TakedownWriters hanging(etcd, RealEnvironment());
+  const TakedownWriters other(etcd, RealEnvironment());
+  hanging.KeepShowingAlive(2);
+  for (int tries = 0; tries < 600 && other.FindSilent(0, 2)->size() == 2; ++tries)
+    RealEnvironment().Sleep(100ms);
+  EXPECT_THAT(*other.FindSilent(0, 2), ElementsAre(1));
 }
 
 // An open fault.

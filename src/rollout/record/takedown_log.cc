@@ -394,6 +394,7 @@ absl::StatusOr<TakedownKey> TakedownLog::Add(Compose compose, uint64_t above,
     entry.set_cluster(cluster_id_);
     const std::string sealed = StoreLayout::Seal(entry);
     const TakedownKey key{last + 1, sealed.substr(0, sealed.find('\n'))};
+    if (before_storing_) before_storing_(key.version);
     const absl::StatusOr<bool> stored =
         CreateEntry(key, sealed, entry.format() == kChange && entry.removed().empty());
     if (!stored.ok()) return absl::UnknownError(stored.status().message());

@@ -11,6 +11,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -74,8 +75,10 @@ struct Takedowns {
 class TakedownLog {
  public:
   // Given a `cluster_id`, it signs what it writes, and refuses what another cluster has signed.
-  explicit TakedownLog(StoreLayout catalog, std::string cluster_id = "")
-      : catalog_(catalog), cluster_id_(std::move(cluster_id)) {}
+  // `before_storing` hears of each version that it tries to add.
+  explicit TakedownLog(StoreLayout catalog, std::string cluster_id = "",
+                       std::function<void(uint64_t)> before_storing = nullptr)
+      : catalog_(catalog), cluster_id_(std::move(cluster_id)), before_storing_(std::move(before_storing)) {}
 
   // These three store a new version, above `in_force`. It binds nobody until the record names it. After
   // UNKNOWN it may have been stored, and after any other error it was not.
@@ -159,6 +162,7 @@ class TakedownLog {
 
   StoreLayout catalog_;
   std::string cluster_id_;
+  std::function<void(uint64_t)> before_storing_;
 };
 
 }  // namespace genpin
