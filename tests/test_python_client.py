@@ -215,6 +215,11 @@ def test_absent_lists_may_be_none(gateway, connect):
     assert connect(gateway()).get(Request([1], weights=None, exclude_item_ids=None)).item_ids == [1]
 
 
+def test_features_that_are_null_cost_at_most_their_request(gateway, connect):
+    absent, unfit = connect(gateway()).get_many(Request([1], features=each) for each in (None, float("nan")))
+    assert absent.item_ids == [1] and unfit.code == StatusCode.INVALID_ARGUMENT
+
+
 def test_old_answers_for_which_no_gateway_vouches_are_not_handed_over(gateway, connect, pause):
     server = gateway()
 

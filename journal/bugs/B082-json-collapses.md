@@ -1,14 +1,24 @@
-# B82: JSON collapses under overload (open)
+# B82: JSON collapsed under overload
 
 **Found by** a model reading the project's records.
 
-**How it showed.** At 1.5 times its peak, JSON answers next to nothing in time. Unary calls keep a quarter at ten times
-theirs, and the gateway counts answers that nobody gets.
+**How it showed.** At 1.5 times its peak, JSON kept 21% of that peak. Unary calls kept 14% at ten times theirs, with a
+median refusal of 51 ms. The gateways counted twice the answers that clients got.
 
-**Cause.** Every request is parsed, in order of arrival, before anything can refuse it.
+**Cause.** Every request was parsed, in order of arrival, before anything could refuse it. The queue stayed in the
+sockets, where nothing took it for overload. One connection was accepted for each turn of a busy loop. The C++ client
+began every unary call at once, and HTTP/2 sends all headers before any data.
 
-**Fix.** None yet.
+**Fix.** `CandidateSource::Screen` is asked before parsing. It refuses what is too late, what the window would refuse,
+and what has waited 5 ms while the port's thread is behind (`Door`). Up to 64 connections are accepted at once. The
+client keeps its backlog itself, newest first. An answer is counted by the port that sends it, or else as refused.
 
-**Test.** `JsonCall.ABodyThatHasWaitedTooLongIsRefusedUnparsed`, which is expected to fail.
+**Test.** `Door.*`, `Intakes.OverloadCostsItsSenderAndIsKnownBeforeParsing`,
+`JsonCall.ABodyThatTheSourceScreensOutIsRefusedUnparsed`, `Grpc.AUnaryCallIsScreenedBeforeItIsParsed` and
+`Grpc.AnAnswerCountsOnlyIfItsClientIsStillThere`.
 
-**Cost.** None yet.
+**Cost.** COST A JSON refusal that comes before parsing has no `tag`.
+
+**What failed.** Giving senders shares of all that the thread parsed: every new connection was then within its share.
+Judging only by the kernel's stamps, which miss a backlog in the sender. With 0.4.0's client, ten times the peak still
+keeps only a quarter to a half, since that client collapses by itself.

@@ -1,4 +1,4 @@
-# B139: documents contradicted the code, or each other (open)
+# B139: documents contradicted the code, or each other
 
 **Found by** models that listed the promises and reviewed the design.
 
@@ -7,10 +7,9 @@ from 0.3.0.
 
 **Cause.** Pages were not read again when their subject changed.
 
-**Fix.** In part: those places are rewritten, but for the promise that no client can crowd out the others, which stands
-until B80 is mended. Nobody else has read every page against the program yet.
+**Fix.** Those places are rewritten. The promise that no client can crowd out the others holds since B80 was mended, and
+the page says how a client is known. Nobody else has read every page against the program yet.
 
-**Test.** `test_the_pages_agree_on_whether_a_client_can_crowd_out_others` in `tests/test_docs.py`, which is expected to
-fail.
+**Test.** `test_the_pages_agree_on_whether_a_client_can_crowd_out_others` in `tests/test_docs.py`.
 
 **Cost.** None.

@@ -246,10 +246,13 @@ class Cluster:
 
     # Traffic
 
-    def start_load(self, export: Export, rate: int, seconds: int, *flags: object) -> Load:
+    def start_load(self, export: Export, rate: int, seconds: int, *flags: object, gateway: str = "") -> Load:
+        """To all of the cluster's gateways, unless the address of one is given."""
         record = self.directory / f"record-{len(self._children)}.jsonl"
         traffic = ["--requests", export.requests, "--rate", rate, "--seconds", seconds]
-        return Load(self.start("load", *traffic, "--record", record, "--json", *flags), record)
+        target = ["--gateway", gateway] if gateway else ["--cluster", self.directory]
+        self._children.append(program.start("load", *target, *traffic, "--record", record, "--json", *flags))
+        return Load(self._children[-1], record)
 
     def total(self, role: str, metric: str) -> float:
         return sum(node.total(metric) for node in self.nodes(role) if node.running())

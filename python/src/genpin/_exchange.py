@@ -64,6 +64,7 @@ class Exchange:
     def __init__(self, gateways: Gateways, requests: list[Prepared], timeout: float) -> None:
         self._gateways = gateways
         self._tried: list[Gateway] = []
+        self._has_answered = False  # the last of them
         self._pending = {tag: each for tag, each in enumerate(requests) if not isinstance(each, Refused)}
         for tag, message in self._pending.items():
             message.tag = tag
@@ -80,6 +81,7 @@ class Exchange:
         while self._pending and len(self._tried) < MAX_ATTEMPTS and (left := self._deadline - now()) > 0:
             with self._gateways.borrow(self._tried) as gateway:
                 self._tried.append(gateway)
+                self._has_answered = False
                 has_fallback = len(self._tried) < MAX_ATTEMPTS and self._gateways.has_several()
                 yield gateway, min(left, PATIENCE) if has_fallback else left
 
@@ -114,6 +116,7 @@ class Exchange:
                 self._began + max(MAX_TIMEOUT, response.currency.current_ms / 1000),
             )
             self._tried[-1].rest_until = 0
+            self._has_answered = True
 
     def receive_batch(self, batch: pb.ResponseBatch) -> None:
         for response in batch.responses:
@@ -126,8 +129,10 @@ class Exchange:
         self._refuse(list(self._pending), decode_error(error))
 
     def _refuse(self, tags: list[int], refusal: Refused) -> None:
-        if refusal.code in GATEWAY_FAULTS and not refusal.reason:
-            self._gateways.failed(self._tried[-1], silent=refusal.code == grpc.StatusCode.DEADLINE_EXCEEDED)
+        late = refusal.code == grpc.StatusCode.DEADLINE_EXCEEDED
+        # One that has answered some of the requests was busy, and not silent.
+        if refusal.code in GATEWAY_FAULTS and not refusal.reason and not (late and self._has_answered):
+            self._gateways.failed(self._tried[-1], silent=late)
         for tag in tags & self._pending.keys():
             self.outcomes[tag] = refusal
             if refusal.code not in GATEWAY_FAULTS:

@@ -85,8 +85,8 @@ def _encode_feature(feature: Any) -> pb.Feature:
     return pb.Feature(doubles=values, floats=values)
 
 
-def _encode_features(features: Mapping[str, Feature]) -> dict[str, pb.Feature]:
-    return {name: _encode_feature(feature) for name, feature in features.items()}
+def _encode_features(features: Mapping[str, Feature] | None) -> dict[str, pb.Feature]:
+    return {} if features is None else {name: _encode_feature(feature) for name, feature in features.items()}
 
 
 _IDS = "integers of 64 bits; floats lose ids above 2^53"
@@ -113,7 +113,7 @@ def encode(request: Request) -> pb.CandidatesRequest:
     for name, (convert, wanted) in _FIELDS.items():
         try:
             message.MergeFrom(pb.CandidatesRequest(**{name: convert(getattr(request, name))}))
-        except (TypeError, ValueError, OverflowError):
+        except (AttributeError, TypeError, ValueError, OverflowError):
             raise ValueError(f"{name} must be {wanted}") from None  # The cause would quote the value.
     return message
 

@@ -15,13 +15,21 @@ namespace {
 constexpr uint64_t kUnit = 16 << 10;
 // Ranking looks at every account, so it is done once for this part of a limit.
 constexpr size_t kRankings = 32;
+// What a connection may hold for one message of the largest size: parsed, answered, and with the next in
+// line.
+constexpr uint64_t kOneMessageBytes = 48 << 20;
 
 uint64_t NowMs() { return BootClock::now().time_since_epoch() / std::chrono::milliseconds(1); }
 
 }  // namespace
 
-bool Account::HasRoom() const {
+bool Account::WithinShare() const {
   return (4 * bytes_.load(std::memory_order_relaxed)) + budget_->bytes() < budget_->allowed();
+}
+
+bool Account::HasRoom() const {
+  return WithinShare() || (bytes_.load(std::memory_order_relaxed) < kOneMessageBytes &&
+                           budget_->bytes() < budget_->allowed() / 2);
 }
 
 void Account::Add(uint64_t bytes, uint64_t byte_times) {

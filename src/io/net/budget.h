@@ -1,7 +1,8 @@
 // What a server's clients may make it hold: memory, and connections.
 //
 // Whatever is held for a connection is charged to its account, for as long as it is held. Three rules follow.
-// 1. An account that holds over a quarter of the free memory has no room, and its server refuses it more.
+// 1. An account that holds over a quarter of the free memory is beyond its share. Its server refuses it more,
+//    unless it holds no more than one large message takes and half of the memory is free.
 // 2. When over half of the memory is taken, the connections with the most byte-seconds are closed. A busy
 //    client's bytes are milliseconds old, so it outlasts any number of stalled ones.
 // 3. Beyond the limit on connections, the longest idle of the machines that have most are closed: of those
@@ -37,6 +38,7 @@ class Account : public std::enable_shared_from_this<Account> {
       : budget_(std::move(budget)), post_(std::move(post)), peer_(peer) {}
 
   Budget& budget() const { return *budget_; }
+  bool WithinShare() const;
   bool HasRoom() const;
 
   // Both on the connection's thread.

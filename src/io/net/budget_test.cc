@@ -31,14 +31,24 @@ TEST_F(Budgets, AShareIsAQuarterOfWhatIsFreeUntilTheLastChargeEnds) {
   Account& first = Open();
   Account& second = Open();
   Charge large(first, 19 * kMiB);
-  EXPECT_TRUE(first.HasRoom());
+  EXPECT_TRUE(first.WithinShare());
   const Charge other(second, 6 * kMiB);
-  EXPECT_FALSE(first.HasRoom());
-  EXPECT_TRUE(second.HasRoom());
+  EXPECT_FALSE(first.WithinShare());
+  EXPECT_TRUE(second.WithinShare());
   accounts.clear();
   EXPECT_EQ(budget->bytes(), 25 * kMiB);
   large = {};
   EXPECT_EQ(budget->bytes(), 6 * kMiB);
+}
+
+TEST_F(Budgets, BeyondAShareThereIsRoomForOneMessageWhileHalfIsFree) {
+  Account& account = Open();
+  Charge charge(account, 49 * kMiB);
+  EXPECT_FALSE(account.HasRoom());
+  charge.Set(30 * kMiB);
+  EXPECT_TRUE(account.HasRoom());
+  const Charge other(Open(), 20 * kMiB);
+  EXPECT_FALSE(account.HasRoom());
 }
 
 TEST_F(Budgets, SmallStalledHoldersGoBeforeALargeBusyOne) {

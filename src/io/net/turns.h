@@ -6,12 +6,13 @@
 #include <functional>
 
 #include "base/clock.h"
+#include "io/net/timer.h"
 
 namespace genpin::net {
 
 // A queue for work that may hold an event loop for milliseconds, such as parsing a large message. The loop
-// serves its sockets between such tasks, so however many wait, ordinary requests wait for one at most.
-// Used on the loop's thread only.
+// serves its sockets between such tasks. A request takes several rounds of the loop, so a long task is
+// followed by a pause, or each round would wait for another. Used on the loop's thread only.
 class Turns {
  public:
   // Input of this size, or compressed input, waits for a turn.
@@ -25,16 +26,24 @@ class Turns {
 
  private:
   void RunSoon(boost::asio::io_context& loop) {
-    boost::asio::post(loop, [this, &loop] {
-      const Instant end = BootClock::now() + std::chrono::milliseconds(1);
-      while (!tasks_.empty() && BootClock::now() < end) {
-        tasks_.front()();
-        tasks_.pop_front();
-      }
-      if (!tasks_.empty()) RunSoon(loop);
-    });
+    const auto run = [this, &loop] { Run(loop); };
+    const Instant now = BootClock::now();
+    now < pause_end_ ? RunAfter(loop, pause_end_ - now, run) : boost::asio::post(loop, run);
   }
 
+  void Run(boost::asio::io_context& loop) {
+    constexpr std::chrono::milliseconds kSlice(1), kLong(5);
+    const Instant began = BootClock::now();
+    Instant now = began;
+    for (; !tasks_.empty() && now < began + kSlice; now = BootClock::now()) {
+      tasks_.front()();
+      tasks_.pop_front();
+    }
+    if (now - began > kLong) pause_end_ = now + (now - began);
+    if (!tasks_.empty()) RunSoon(loop);
+  }
+
+  Instant pause_end_;
   std::deque<std::function<void()>> tasks_;
 };
 

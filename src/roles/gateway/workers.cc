@@ -24,7 +24,7 @@ void Workers::Post(Priority priority, absl::AnyInvocable<void()> task) {
 }
 
 void Workers::PostShort(Priority priority, absl::AnyInvocable<void()> task) {
-  Add(priority == Priority::kOrdinary ? kOrdinary : kShort, std::move(task));
+  Add(priority == Priority::kOrdinary ? kOrdinaryShort : kShort, std::move(task));
 }
 
 void Workers::Add(Queue queue, absl::AnyInvocable<void()> task) {
@@ -70,7 +70,7 @@ void Workers::Work() {
     std::exchange(task, nullptr)();
     const Instant began = std::exchange(now, BootClock::now());
     mutex_.lock();
-    if (queue == kOrdinary) ordinary_time_ += now - began;
+    if (queue <= kOrdinary) ordinary_time_ += now - began;
     if (queue >= kCostly) --running_others_;
   }
   --awake_;

@@ -22,7 +22,8 @@ class Workers {
   Workers(const char* name, size_t cores) : cores_(cores), loop_(name, cores + kSpareThreads) {}
 
   void Post(Priority priority, absl::AnyInvocable<void()> task);
-  // For a task that runs no tower and finishes what another began. It waits only for ordinary ones.
+  // For a task that runs no tower and finishes what another began. It goes before the others of its priority,
+  // so a burst is answered as it is worked through.
   void PostShort(Priority priority, absl::AnyInvocable<void()> task);
 
   // How long such a task should sleep for each second that it computes, so as to leave those cores.
@@ -35,7 +36,7 @@ class Workers {
  private:
   using Tasks = std::deque<absl::AnyInvocable<void()>>;
 
-  enum Queue : uint8_t { kOrdinary, kShort, kCostly, kAudit, kNone };
+  enum Queue : uint8_t { kOrdinaryShort, kOrdinary, kShort, kCostly, kAudit, kNone };
 
   void Add(Queue queue, absl::AnyInvocable<void()> task);
   size_t MostAwake() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);

@@ -27,6 +27,18 @@ TEST(Workers, CostlyTasksTakeEveryIdleCoreAndLeaveAThreadForTheOthers) {
   EXPECT_TRUE(Eventually([&] { return costly == 3; }));
 }
 
+TEST(Workers, WhatHasBegunIsFinishedBeforeMoreBegins) {
+  std::string order;
+  absl::Notification done;
+  Workers workers("test", 1);
+  workers.Post(Priority::kOrdinary, [&] {
+    workers.Post(Priority::kOrdinary, [&] { order += "begin", done.Notify(); });
+    workers.PostShort(Priority::kOrdinary, [&] { order += "finish,"; });
+  });
+  done.WaitForNotification();
+  EXPECT_EQ(order, "finish,begin");
+}
+
 TEST(Workers, CostlyTasksRestWhileOrdinaryOnesNeedTheCores) {
   Workers workers("test", 1);
   EXPECT_TRUE(Eventually([&] {

@@ -208,6 +208,19 @@ TEST_F(Grpc, ASmallGatewayHoldsAStreamOfLargeRequestsBackAndDoesNotEndIt) {
   EXPECT_EQ(ReadAll(*stream).responses_size(), 400);
 }
 
+TEST_F(Grpc, ASmallGatewayTakesTheLargestBatchesOneAtATime) {
+  gateway.LimitClientMemory(64 << 20);
+  const auto stream = stub->StreamCandidates(&context);
+  const std::jthread writer([&] {
+    v1::RequestBatch batch = Batch(0, 500);
+    for (v1::CandidatesRequest& one : *batch.mutable_requests())
+      one.mutable_exclude_item_ids()->Resize(1000, 1);
+    for (int i = 0; i < 4; ++i) stream->Write(batch);
+    stream->WritesDone();
+  });
+  EXPECT_EQ(ReadAll(*stream).responses_size(), 2000);
+}
+
 TEST_F(Grpc, AClientThatDoesNotReadIsHeldBackAloneAndLosesNothing) {
   const auto stream = stub->StreamCandidates(&context);
   for (size_t i = 0; i < 100; ++i) stream->Write(Batch(i * 100, 100, 2000));  // 160 MB of answers

@@ -24,6 +24,8 @@ class StreamCall final : public rpc::ServerCall, public std::enable_shared_from_
   bool WantsInput() override {
     const size_t most_bytes = account().budget().allowed() / kSharesOfMemory;
     const absl::MutexLock lock(mutex_);
+    // The next message may be of any size, so it waits for those that hold the connection's share.
+    if (unanswered_ > 0 && !account().WithinShare()) return false;
     return !ending_ && unanswered_ < kMaxUnanswered && unanswered_bytes_ < most_bytes &&
            outbox_.bytes() < most_bytes;
   }
