@@ -21,7 +21,7 @@ DATA, WINDOW_UPDATE = 0, 8
 
 
 class Tap:
-    """Carries one stream to a gateway, and counts its requests. A client sends none whose time has run out."""
+    """Carries one stream to a gateway, and counts its requests. A client sends none that has expired."""
 
     def __init__(self, gateway):
         self.listener = socket.create_server(("127.0.0.1", 0))

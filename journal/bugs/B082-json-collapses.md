@@ -17,8 +17,8 @@ client keeps its backlog itself, newest first. An answer is counted by the port 
 `JsonCall.ABodyThatTheSourceScreensOutIsRefusedUnparsed`, `Grpc.AUnaryCallIsScreenedBeforeItIsParsed` and
 `Grpc.AnAnswerCountsOnlyIfItsClientIsStillThere`.
 
-**Cost.** COST A JSON refusal that comes before parsing has no `tag`.
+**Cost.** A JSON refusal that comes before parsing has no `tag`.
 
 **What failed.** Giving senders shares of all that the thread parsed: every new connection was then within its share.
-Judging only by the kernel's stamps, which miss a backlog in the sender. With 0.4.0's client, ten times the peak still
+Refusing small messages beside huge ones, which saves nothing. Judging only by the kernel's stamps, which miss a backlog in the sender. With 0.4.0's client, ten times the peak still
 keeps only a quarter to a half, since that client collapses by itself.

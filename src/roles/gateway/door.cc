@@ -26,6 +26,8 @@ constexpr Duration kLull = milliseconds(200);
 // The thread has been doing more than it can, so only this part of that is anyone's share.
 constexpr double kShared = 0.5;
 constexpr double kBestKept = 0.9;
+// Of the mean message. Refusing a smaller one would save nothing.
+constexpr double kTrifle = 1. / 8;
 // A backlog is on its way out if the wait falls by this part of the time that passes.
 constexpr double kSlowestDrain = 0.05;
 constexpr double kNegligible = 0.01;
@@ -38,7 +40,8 @@ bool Door::Admit(const Unparsed& message, Instant now) {
   const Duration age = now - message.arrived;
   const bool within_share = shares_.Ask(message.sender, work) >= work;
   const bool waited = std::min(message.arrived, message.backlog_since) < now - kTarget;
-  const bool refused = shedding_ && message.single && waited && !within_share;
+  const bool refused = shedding_ && message.single && waited && !within_share && work > kTrifle * mean_work_;
+  ++period_.messages;
   period_.came += work;
   period_.waited += work * age;
   if (refused) period_.refused += work;
@@ -55,6 +58,7 @@ void Door::Judge(Instant now) {
   // Next to nothing is parsed while a backlog is cleared.
   most_parsed_ = std::max(kBestKept * most_parsed_, period.came - period.refused);
   shares_.Divide(kShared * most_parsed_);
+  mean_work_ = std::max(kBestKept * mean_work_, period.came / std::max(period.messages, 1.));
   const Seconds length = now - period.began;
   const Seconds wait = period.waited / std::max(period.came, 1.);
   const Seconds life = period.requests > 0 ? period.lives / period.requests : Seconds::max();

@@ -34,10 +34,12 @@ class Door {
   const std::function<double()> cpu_seconds_;
   Shares shares_;
   double most_parsed_ = 0;  // in a period, lately
+  double mean_work_ = 0;    // of a message, likewise
   struct Period {
     Instant began;
     double cpu_seconds = 0;  // by then
-    double came = 0;
+    double messages = 0;
+    double came = 0;  // their work
     double refused = 0;
     Seconds waited{};  // times the work
     Seconds lives{};

@@ -78,6 +78,20 @@ TEST(Door, ABacklogThatIsPastSavingMakesWay) {
   EXPECT_GT(port.Run(1000, 4).prompt, 0.8 * 4 * 1000);
 }
 
+TEST(Door, SmallMessagesPassHoweverLongLargeOnesAreRefused) {
+  double cpu_seconds = 0;
+  Door door([&] { return cpu_seconds; });
+  Instant now = BootClock::now();
+  int large_refused = 0;
+  for (uint64_t turn = 0; turn < 200; ++turn, now += 20ms, cpu_seconds += 0.01) {
+    const Unparsed large{.sender = {1, 1 + (turn % 20)}, .arrived = now - 500ms, .bytes = 4 << 20};
+    large_refused += door.Admit(large, now) ? 0 : 1;
+    for (int i = 0; i < 3; ++i)
+      ASSERT_TRUE(door.Admit({.sender = {1, 0}, .arrived = now - 10ms}, now)) << turn;
+  }
+  EXPECT_GT(large_refused, 150);
+}
+
 TEST(Door, AThreadThatWaitsForACoreRefusesNothing) {
   Port port(1s);
   port.cost = 2e-6;
