@@ -1,14 +1,14 @@
-# B84: requests with a large `count` starve at half load (open)
+# B84: requests with a large `count` starved at half load
 
 **Found by** a model reading the project's records.
 
-**How it showed.** At half of the peak, few requests for 768 items or more were answered in 50 ms.
+**How it showed.** At half of the peak, with 5% of requests for 768 items, 11% of those were answered in 50 ms, and 4% of those for 2,000. For 767, all were.
 
-**Cause.** Costly scans ran only while no ordinary one was due. 0.4.0 gave them a small share of the scan, which may
-have mended it.
+**Cause.** Ordinary passes follow one another without a pause at any real load, so costly scans never had more than their ninth of the time.
 
-**Fix.** None yet. The case needs quiet cores, and has not been run again.
+**Fix.** They get half, while the last ordinary frame has queued for under 3 ms. Beyond that they have their ninth, as before.
 
-**Test.** None of its own yet. B80's shows the gateway's side of costly work.
+**Test.** `ScanTurns.CostlyFramesGetHalfOfTheTimeUnlessOrdinaryOnesQueue`. The finder's script, on six crowded cores in place of eight, then had 96% answered in 50 ms, and 78% of
+those for 2,000. Of the other requests, 99.8% or more still took under 40 ms.
 
-**Cost.** None yet.
+**Cost.** While costly or trial frames wait, an ordinary pass takes up to twice as long. Requests for 2,000 items still miss a deadline of 50 ms at times.

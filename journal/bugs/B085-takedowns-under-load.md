@@ -1,23 +1,28 @@
-# B85: a stream of takedowns, or a takedown of most of the catalog, overloads a busy cluster (open)
+# B85: takedowns overloaded a busy cluster, fixed in part (open)
 
 **Found by** models measuring takedowns under load.
 
-**How it showed.** With 45,000 popular items down, ten removals a second left scans without masks, and 999 requests in
-10 s needed a further round. With 90% of 500,000 items down, an answer cost a gateway 310 µs, against 143.
+**How it showed.** With 45,000 popular items down, ten changes a second had up to 6% of requests refused, and removals left scans without masks. With 90% of 500,000
+items down, an answer cost a gateway 310 µs, against 143.
 
-**Cause.** A replica can use an older mask only if no id has been removed since, and it learns of each version a little
-after the gateways. The gateway's sample scored every item that was taken down, and then looked it up. A frame that is
-dropped goes to every other copy, with no budget.
+**Cause.** A replica walked all its items for each version, and gave a walk up for the next, so its later shards could go without. It could use an older mask only if no id
+had been removed since, and it learns of each version after the gateways. The gateway's sample scored every item that was taken down. A frame that was dropped went to every
+other copy, with no budget.
 
-**Fix.** In part. Once a quarter of the catalog is down, the sample has a mask too. It may be a few seconds old, since
-hiding too much only lowers the threshold. With 90% down an answer then cost 203 to 232 µs, against 116 to 138. These
-are single runs on a machine with three times as much work as cores, where the streams and bursts still had refusals.
+**Fix.** A list knows its last 1,024 restored ids, and a gateway sends them to each replica in an inquiry, which earlier releases ignore. The replica takes them out of an
+older mask. The result is a subset of the frame's list, and serves that list alone. A shard is walked with the list of that moment, and for small changes only every 2 s. A dropped
+frame counts as a hedge at a copy that has lately dropped one. Once a quarter of the catalog is down, the sample has a mask too.
 
-**Test.** `SearchTest.TheSamplePassesOverMostOfACatalogThatIsTakenDown`.
-`ScatterTest.FramesThatAreDroppedDoNotMultiplyTheLoad` is expected to fail.
+**Test.** `ScatterTest.FramesThatAreDroppedDoNotMultiplyTheLoad`, `ScanServiceTest.HidesWhatAnEarlierListTookDownButForWhatTheGatewayHasRestored` and
+`AStreamOfSmallChangesIsNotWalkedOneByOne` fail without their fixes. `Takedowns.TheVersionsThatRestoredIdsReachAreSubsetsButForThose` checks random histories.
+`SearchTest.TheSamplePassesOverMostOfACatalogThatIsTakenDown`. In single runs on a crowded machine, streams of additions and of removals had no refusal and no further round.
+With 90% down, on six cores in place of eight, an answer cost the gateway 1.1 times as much.
 
-**Cost.** While a long list changes, one request in 5 s walks the sample.
+**Cost.** For each version that restores an id, the frames' thread walks the hidden items once. At 300 requests/s, with B371's sums and the round's other changes, an answer took a replica
+2,162 to 2,206 µs of CPU against 2,116 to 2,156, and a gateway 761 to 781 against 675 to 791 (three runs each, in turn).
 
-**What failed.** Letting replicas use the mask of any list that a permit still covered spared the further rounds, but
-gave wrong answers (B301), and was undone. The sample's mask leaves about 1.7 times the usual cost, where the aim was
-1.5.
+**What remains.** Under the stream, 2 to 10% of answers took over 100 ms. And 100 commands that start at once on the cluster's own two cores take those for about 6 s, partly in
+the dynamic linker, and 13 to 20% of requests fail. With the commands on other cores, none does. That has no test of its own, since it would be one of speed.
+
+**What failed.** Letting replicas use the mask of any list that a permit still covered gave wrong answers (B301), and was undone. A low priority for the command was not tried: one
+that stands still for 7 s fails, and a takedown is urgent.

@@ -13,4 +13,4 @@ heard of the removal returned what the others hid.
 **Test.** `ClusterViewTest.NoReplicaMayHideWhatTheGatewayHasRestored`, which asserts the opposite of that change's own
 test.
 
-**Cost.** A stream of removals leaves scans without masks again (B85).
+**Cost.** A stream of removals leaves scans without masks again, which B85 has since mended another way.

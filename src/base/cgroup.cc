@@ -46,4 +46,14 @@ CpuLimit CpuQuota(const Path& root) {
   return least;
 }
 
+uint64_t TimesThrottled(const Path& root) {
+  uint64_t all = 0;
+  for (const Path& directory : CgroupDirectories("cpu", root)) {
+    std::ifstream counts(directory / "cpu.stat");
+    uint64_t count = 0;
+    for (std::string name; counts >> name >> count;) all += name == "nr_throttled" ? count : 0;
+  }
+  return all;
+}
+
 }  // namespace genpin

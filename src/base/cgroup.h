@@ -20,5 +20,7 @@ struct CpuLimit {
 
 // The tightest quota on this process.
 CpuLimit CpuQuota(const Path& root = "/");
+// How often any quota has stopped this process so far.
+uint64_t TimesThrottled(const Path& root = "/");
 
 }  // namespace genpin

@@ -110,7 +110,14 @@ size_t UsableThreads() { return background_here ? background_here->threads() : C
 void ParallelFor(size_t count, absl::FunctionRef<void(size_t)> body, size_t threads) {
   std::atomic<size_t> next = 0;
   auto work = [&] {
-    for (size_t i = next++; i < count; i = next++) body(i);
+    for (size_t i = next++; i < count; i = next++) {
+      const bool rests = background_here && background_here->rest;
+      const double began = rests ? ThreadCpuSeconds() : 0;
+      body(i);
+      if (!rests) continue;
+      const std::chrono::duration<double> took(ThreadCpuSeconds() - began);
+      std::this_thread::sleep_for(background_here->rest(std::chrono::duration_cast<Duration>(took)));
+    }
   };
   std::vector<std::jthread> others;
   try {

@@ -38,6 +38,8 @@ struct Background {
   std::function<size_t()> threads = BackgroundShare;
   // Whether the result is no longer wanted. Called from all of those threads.
   std::function<bool()> cancelled = [] { return false; };
+  // How long a thread sleeps after a piece of a ParallelFor that took so much CPU. May be null.
+  std::function<Duration(Duration)> rest;
 };
 
 // Makes the calling thread, and the threads it starts, yield CPU and disk to serving. Each still gets a tenth

@@ -38,6 +38,13 @@ TEST(Background, GetsAShareOfABusyCoreAndLeavesMostOfIt) {
   EXPECT_LT(background_seconds, 0.5);
 }
 
+TEST(Background, RestsAfterEachPieceAsItIsTold) {
+  static constexpr Duration kRest = std::chrono::milliseconds(10);
+  const Instant began = BootClock::now();
+  InTheBackground({.rest = [](Duration) { return kRest; }}, [] { ParallelFor(5, [](size_t) {}, 1); });
+  EXPECT_GE(BootClock::now() - began, 5 * kRest);
+}
+
 TEST(Threads, WorkIsDoneEvenIfNoThreadCanStart) {
   pthread_attr_t usual;
   pthread_attr_t impossible;

@@ -9,6 +9,7 @@
 #include "roles/node/data_directory.h"
 #include "roles/node/disk_cache.h"
 #include "roles/node/memory.h"
+#include "roles/node/quota_brake.h"
 #include "roles/node/scratch_test.h"
 #include "search/format/description.h"
 
@@ -180,6 +181,21 @@ TEST_F(CpuQuotaTest, TheTightestOnTheWayUpCounts) {
   Put("sys/fs/cgroup/pod/cpu.max", "150000 100000\n");
   Put("sys/fs/cgroup/cpu.max", "800000 100000\n");
   EXPECT_EQ(CpuQuota(scratch_).cores, 1.5);
+}
+
+TEST_F(CpuQuotaTest, ALoadRestsForAWhileOnceTheQuotaHasStoppedTheProcess) {
+  using std::chrono::milliseconds;
+  Put("proc/self/cgroup", "0::/pod/node\n");
+  Put("sys/fs/cgroup/pod/cpu.stat", "nr_periods 50\nnr_throttled 7\n");
+  QuotaBrake brake(scratch_);
+  const auto rest = [&](int second) {
+    return brake.RestAfter(milliseconds(10), Instant(std::chrono::seconds(second)));
+  };
+  EXPECT_EQ(rest(1), Duration());
+  Put("sys/fs/cgroup/pod/cpu.stat", "nr_periods 60\nnr_throttled 8\n");
+  EXPECT_EQ(rest(2), milliseconds(30));
+  EXPECT_EQ(rest(20), milliseconds(30));
+  EXPECT_EQ(rest(40), Duration());
 }
 
 TEST_F(CpuQuotaTest, ReadsTheOlderHierarchyAsAContainerSeesIt) {

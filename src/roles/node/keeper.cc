@@ -301,7 +301,10 @@ void Keeper::Work(const LocalCopy& copy, const std::stop_token& stop, absl::Func
     return;
   }
   const auto cancelled = [&] { return withdrawn() || urgent() || lost(); };
-  InTheBackground({.threads = threads(BackgroundShare()), .cancelled = cancelled}, [&] {
+  const auto rest = [this](Duration cpu) {
+    return node_.answers_a_second > 0 ? brake_.RestAfter(cpu, BootClock::now()) : Duration();
+  };
+  InTheBackground({.threads = threads(BackgroundShare()), .cancelled = cancelled, .rest = rest}, [&] {
     stall_watch_.WatchThisThread();
     work();
   });

@@ -16,6 +16,7 @@
 #include "roles/node/context.h"
 #include "roles/node/data_directory.h"
 #include "roles/node/local_copy.h"
+#include "roles/node/quota_brake.h"
 #include "roles/node/stall_watch.h"
 
 namespace genpin {
@@ -70,6 +71,7 @@ class Keeper {
   const uint64_t first_memory_;              // of the process, with nothing loaded
   std::atomic<uint64_t> limit_ = UINT64_MAX;
   std::atomic<uint64_t> request_memory_ = UINT64_MAX;
+  QuotaBrake brake_;
   StallWatch stall_watch_;
   std::jthread thread_;
 };
