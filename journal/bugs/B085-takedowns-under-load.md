@@ -16,7 +16,8 @@ frame counts as a hedge at a copy that has lately dropped one. Once a quarter of
 **Test.** `ScatterTest.FramesThatAreDroppedDoNotMultiplyTheLoad`, `ScanServiceTest.HidesWhatAnEarlierListTookDownButForWhatTheGatewayHasRestored` and
 `AStreamOfSmallChangesIsNotWalkedOneByOne` fail without their fixes. `Takedowns.TheVersionsThatRestoredIdsReachAreSubsetsButForThose` checks random histories.
 `SearchTest.TheSamplePassesOverMostOfACatalogThatIsTakenDown`. In single runs on a crowded machine, streams of additions and of removals had no refusal and no further round.
-With 90% down, on six cores in place of eight, an answer cost the gateway 1.1 times as much.
+With 90% down, on six cores in place of eight, an answer cost the gateway 1.1 times as much. While a user's best 100 items were restored one by one, 8,800 answers each fitted one
+list, also with a replica of 0.4.0 among the four.
 
 **Cost.** For each version that restores an id, the frames' thread walks the hidden items once. At 300 requests/s, with B371's sums and the round's other changes, an answer took a replica
 2,162 to 2,206 µs of CPU against 2,116 to 2,156, and a gateway 761 to 781 against 675 to 791 (three runs each, in turn).
