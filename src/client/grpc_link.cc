@@ -14,7 +14,7 @@ constexpr size_t kMessageRequests = 256;  // a gateway serves a larger batch beh
 // HTTP/2 sends all waiting headers before any data, so of many more calls none would arrive whole in time.
 constexpr size_t kMostUnwrittenCalls = 256;
 
-// This bounds a queue when the gateway has stopped reading.
+// The newest attempts leave first, so that a backlog delays only itself. This bounds it.
 void DropExpired(std::deque<Attempt>& unsent) {
   const Instant now = BootClock::now();
   while (!unsent.empty() && unsent.front().deadline < now) unsent.pop_front();
@@ -77,8 +77,8 @@ class StreamCall final : public rpc::ClientCall {
   bool Pull(std::string& out, bool going_away) override {
     DropExpired(unsent_);
     outgoing_.clear();
-    for (size_t count = 0; !unsent_.empty() && count < kMessageRequests; ++count, unsent_.pop_front()) {
-      const Attempt& attempt = unsent_.front();
+    for (size_t count = 0; !unsent_.empty() && count < kMessageRequests; ++count, unsent_.pop_back()) {
+      const Attempt& attempt = unsent_.back();
       if (count > 0 && outgoing_.size() + attempt.RequestBytes() > kMessageBytes) break;
       attempt.AppendToBatch(outgoing_);
       unanswered_.insert(attempt.tag);
@@ -156,7 +156,6 @@ class GrpcLink final : public Link {
     stream_ = connection_->Begin("/genpin.v1.Candidates/StreamCandidates", 0, stream_call_);
   }
 
-  // The newest first, so that a backlog delays only itself.
   void BeginCalls() {
     const auto on_left = [this] {
       if (unwritten_-- == kMostUnwrittenCalls) loop_.Post([this] { BeginCalls(); });

@@ -16,7 +16,12 @@ constexpr double kMostDebt = 0.25;
 // At this price a request has a group to itself.
 constexpr double kHighestPrice = 16;
 constexpr double kWeightOfLatest = 0.1;
-constexpr uint64_t kNewConnections = UINT64_MAX;
+constexpr uint64_t kWholeMachine = UINT64_MAX;
+
+// Of a connection whose machine is in debt. Less than a crash costs, and time alone takes long to clear it.
+constexpr double kSuspect = 0.005;
+constexpr Duration kRemembered = std::chrono::seconds(30);
+constexpr size_t kMostSuspects = 32'768;
 
 }  // namespace
 
@@ -25,43 +30,47 @@ double Debts::Debt::SecondsAt(Instant now) const {
   return std::max(0., seconds - (kPaidEachSecond * passed.count()));
 }
 
-absl::InlinedVector<Debts::Key, 2> Debts::KeysOf(const net::Peer& sender) {
-  absl::InlinedVector<Key, 2> keys{{sender.machine, sender.connection}};
-  if (sender.first) keys.emplace_back(sender.machine, kNewConnections);
-  return keys;
+void Debts::Debt::Add(double more, double its_price, Instant now) {
+  seconds = std::min(SecondsAt(now) + more, kMostDebt);
+  price += kWeightOfLatest * (its_price - price);
+  charged = std::max(charged, now);
 }
 
 void Debts::Charge(const net::Peer& sender, double seconds, double usual_seconds, Instant now) {
   const double allowance = std::max(kTimesUsual * usual_seconds, kLeastAllowance);
   if (seconds <= allowance && !any_.load(std::memory_order_relaxed)) return;
   const absl::MutexLock lock(mutex_);
-  for (const Key& key : KeysOf(sender)) {
-    if (seconds <= allowance && !debts_.contains(key)) continue;
-    Debt& debt = debts_[key];
-    debt.seconds = std::min(debt.SecondsAt(now) + seconds - allowance, kMostDebt);
-    debt.price += kWeightOfLatest * (std::clamp(seconds / allowance, 1., kHighestPrice) - debt.price);
-    debt.charged = std::max(debt.charged, now);
-    if (debt.seconds <= 0) debts_.erase(key);
-  }
   ForgetPaid(now);
+  // A connection that owes nothing does not pay for its neighbours.
+  if (seconds > allowance || debts_.contains(Key(sender.machine, sender.connection))) {
+    for (const uint64_t connection : {sender.connection, kWholeMachine}) {
+      const auto debt = debts_.try_emplace(Key(sender.machine, connection)).first;
+      debt->second.Add(seconds - allowance, std::clamp(seconds / allowance, 1., kHighestPrice), now);
+      if (debt->second.seconds <= 0) debts_.erase(debt);
+    }
+  }
   any_ = !debts_.empty();
 }
 
 void Debts::ForgetPaid(Instant now) {
   if (now < next_sweep_) return;
   next_sweep_ = now + std::chrono::seconds(1);
-  absl::erase_if(debts_, [&](const auto& debt) { return debt.second.SecondsAt(now) == 0; });
+  absl::erase_if(debts_, [&](const auto& debt) { return now > debt.second.charged + kRemembered; });
 }
 
 size_t Debts::Price(const net::Peer& sender, Instant now) {
   if (!any_.load(std::memory_order_relaxed)) return 0;
   const absl::MutexLock lock(mutex_);
-  double price = 0;
-  for (const Key& key : KeysOf(sender)) {
-    const auto debt = debts_.find(key);
-    if (debt != debts_.end() && debt->second.SecondsAt(now) > kTolerated)
-      price = std::max(price, debt->second.price);
-  }
+  ForgetPaid(now);
+  const Key key(sender.machine, sender.connection);
+  const auto own = debts_.find(key);
+  if (own != debts_.end() && own->second.SecondsAt(now) > kTolerated)
+    return static_cast<size_t>(own->second.price);
+  const bool suspect = own == debts_.end() ? sender.first : own->second.seconds >= kSuspect;
+  const auto machine = debts_.find(Key(sender.machine, kWholeMachine));
+  if (!suspect || machine == debts_.end() || machine->second.SecondsAt(now) <= kTolerated) return 0;
+  const double price = machine->second.price;
+  if (debts_.size() < kMostSuspects) debts_.try_emplace(key, Debt{kSuspect, price, now});
   return static_cast<size_t>(price);
 }
 

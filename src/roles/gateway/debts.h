@@ -2,15 +2,14 @@
 // it will crash the tower or keep it running, so the sender's next ones bear that: while it is in debt they
 // are costly, and priced at what its last ones took.
 //
-// A debt is a connection's. The first requests of a machine's connections also have one together, so that
-// connecting again clears nothing.
+// A debt is a connection's, and also its machine's. While a machine is in debt, so are its connections that
+// owe anything, and its new ones until a request has shown otherwise. So more connections buy nothing.
 #pragma once
 
 #include <atomic>
 #include <utility>
 
 #include "absl/container/flat_hash_map.h"
-#include "absl/container/inlined_vector.h"
 #include "absl/synchronization/mutex.h"
 #include "base/clock.h"
 #include "io/net/peer.h"
@@ -29,13 +28,13 @@ class Debts {
   using Key = std::pair<uint64_t, uint64_t>;
   struct Debt {
     double SecondsAt(Instant now) const;
+    void Add(double more, double its_price, Instant now);
 
     double seconds = 0;
     double price = 1;
     Instant charged;
   };
 
-  static absl::InlinedVector<Key, 2> KeysOf(const net::Peer& sender);
   void ForgetPaid(Instant now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   std::atomic<bool> any_ = false;

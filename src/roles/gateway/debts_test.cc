@@ -38,11 +38,15 @@ TEST_F(Debt, DoesNotComeOfAHeavyTailOrASlowTower) {
   }
 }
 
-TEST_F(Debt, IsNotClearedByConnectingAgain) {
+TEST_F(Debt, IsNotEscapedByMoreConnections) {
   for (uint64_t connection = 1; connection < 20; ++connection) Charge({1, connection, true}, 1, 0.01);
+  EXPECT_GT(debts.Price({1, 1, false}, now + 1s), 0);
   EXPECT_GT(debts.Price({1, 20, true}, now), 0);
+  EXPECT_GT(debts.Price({1, 20, false}, now), 0);
+  Charge({1, 20}, 1, kUsual);
   EXPECT_EQ(debts.Price({1, 20, false}, now), 0);
-  EXPECT_EQ(debts.Price({2, 21, true}, now), 0);
+  EXPECT_EQ(debts.Price({1, 21, false}, now), 0);
+  EXPECT_EQ(debts.Price({2, 22, true}, now), 0);
 }
 
 }  // namespace

@@ -87,7 +87,7 @@ void Intake::Add(Tickets tickets) {
 }
 
 bool Intake::Refuses(const net::Peer& sender, Duration age) {
-  if (!overloaded_.load(std::memory_order_relaxed)) return false;
+  if (!overloaded()) return false;
   const absl::MutexLock lock(mutex_);
   const bool within_share = shares_.Ask(sender, 0) >= 1;
   if (admission_.WouldAdmit(within_share)) return false;

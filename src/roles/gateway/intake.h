@@ -59,6 +59,7 @@ class Intake {
   void Add(Tickets tickets);
   // Whether one typical request would be refused. If so, it counts as one that was.
   bool Refuses(const net::Peer& sender, Duration age);
+  bool overloaded() const { return overloaded_.load(std::memory_order_relaxed); }
   // Gives back the room that requests took.
   void Finish(size_t work);
   // Notes how long a round spent in queues.

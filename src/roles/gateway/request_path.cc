@@ -26,6 +26,16 @@ constexpr Duration kFloorRecheck = milliseconds(2);
 // them, and for the answer's way to the client.
 Instant GiveUpTime(Instant now, Instant deadline) { return now + (deadline - now) * 3 / 5; }
 
+// Whether to refuse a request that was admitted, and has `waited` for a worker.
+bool MakesWay(const RequestPath& path, const Ticket& ticket, Duration waited, Instant now) {
+  if (path.debts == nullptr) return false;  // Nobody waits for a trial's.
+  // One that has waited so long for the runs before it would not outlast its own.
+  if (ticket.costly) return waited > ticket.deadline - now;
+  // Its sender has run into debt since.
+  return path.priority == Priority::kOrdinary && path.intake.overloaded() &&
+         path.debts->Price(ticket.call->sender, now) > 0;
+}
+
 // Requests on their way through one generation. It is pinned once, when the flight is made, and the
 // tower, the sample, every frame and the responses all take the generation from that pin. To
 // change generation, the tickets move to a new flight. One worker at a time has it.
@@ -38,10 +48,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
     absl::StatusOr<Pin> pin = path.pin();
     Refuse(path, tickets, [&](const Ticket& ticket) {
       const absl::Status why = WhyNotServe(ticket, pin, now);
-      // One that has waited so long for the runs before it would not outlast its own. Nobody waits for a
-      // trial's.
-      const bool hopeless = ticket.costly && waited > ticket.deadline - now && path.audit != nullptr;
-      return why.ok() && hopeless ? Overload() : why;
+      return why.ok() && MakesWay(path, ticket, waited, now) ? Overload() : why;
     });
     if (tickets.empty()) return;
     if (pin->generation->key.id < floor) {

@@ -11,7 +11,7 @@ constexpr Duration kPeriod = std::chrono::milliseconds(100);
 // Ordinary work also takes the ports and the lanes, and comes in bursts.
 constexpr double kHeadroom = 1.25;
 // A run that begins in a lull may outlast it, so the cores are given away slowly.
-constexpr Duration kHalfLife = std::chrono::seconds(1);
+constexpr Duration kHalfLife = std::chrono::seconds(4);
 constexpr double kLeastCores = 1. / 3;  // for the other tasks
 
 }  // namespace
