@@ -19,6 +19,15 @@ def steps():
     return [block.splitlines() for block in re.findall(r"```sh\n(.*?)```", section, re.DOTALL)]
 
 
+def test_the_steps_of_a_backup_mean_the_same_in_any_shell():
+    for step in steps()[0]:
+        words = [
+            subprocess.check_output([shell, "-c", f"tar() {{ echo $@; }}; {step}"])
+            for shell in ("sh", "bash")
+        ]
+        assert words[0] == words[1]
+
+
 def follow(step, directory):
     env = os.environ | {"PATH": f"{GENPIN.parent}{os.pathsep}{os.environ['PATH']}"}
     subprocess.run(["bash", "-euc", step], cwd=directory, env=env, check=True, timeout=900)

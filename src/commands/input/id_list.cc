@@ -287,7 +287,7 @@ absl::StatusOr<IdList> ParseIdList(std::string_view text, const std::string& col
 }
 
 absl::StatusOr<std::vector<int64_t>> ParseIdArgument(std::string_view text) {
-  static const LazyRE2 kGrouped = {R"([-+]?[1-9]\d{0,2}(,\d\d)*(,\d{3})+)"};
+  static const LazyRE2 kGrouped = {R"([-+]?[1-9]\d{0,2}(,\d\d)*(,\d{3})+,?)"};
   if (RE2::FullMatch(absl::StripAsciiWhitespace(text), *kGrouped)) {
     return absl::InvalidArgumentError(absl::StrFormat(
         "\"%s\" could be one id or several; leave the commas out of one, or put spaces between several",

@@ -86,6 +86,8 @@ TEST(ParseIdList, AStrayQuoteSwallowsNoRow) {
            {"title\tvideo_id\n\"cut\t1\nnails of 5\"\t2\n", "line 2: a quote opens here"},
            {"title,video_id\n\"cut,1\n\"a, b\",2\n", "line 2: a quote opens here"},
            {"video_id,note\n1,\"a\n1.23457E+18,b\"\n", "line 3, which could be a row"},
+           {"video_id,note\n1,\"a\n'5002,12 inch\"\n", "line 3, which could be a row"},
+           {"video_id,note\n1,\"a\n#5002,12 inch\"\n", "line 3, which could be a row"},
            {"video_id,note\n1,\"a\nsee mail,\"b\"\n", "line 3, where it ends inside a cell"},
            {"views,Item ID,why\n5,12,\"spam, and\n44,55,more\"\n", "line 3, which could be a row"},
            {"video_id,\"note\n1,a\"\n2,b\n", "line 1: a quote opens here"},
@@ -190,7 +192,7 @@ TEST(ParseIdList, AStrayQuoteSwallowsNoRowWhoseTitleHasCommas) {
 TEST(ParseIdArgument, CommasPartIdsUnlessTheyCouldGroupDigits) {
   EXPECT_THAT(*ParseIdArgument("12,34"), ElementsAre(12, 34));
   EXPECT_THAT(*ParseIdArgument("1234,567,"), ElementsAre(1234, 567));
-  for (const char* text : {"1,234,567", "1,034", "-1,000", "12,34,567"})
+  for (const char* text : {"1,234,567", "1,034", "-1,000", "12,34,567", "1,234,"})
     EXPECT_THAT(ParseIdArgument(text).status().message(), HasSubstr("one id or several")) << text;
   EXPECT_FALSE(ParseIdArgument("").ok());
 }
