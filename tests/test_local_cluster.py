@@ -162,6 +162,18 @@ def test_up_starts_a_replica_that_is_too_small_for_shards(start_cluster, exports
     assert all(node.running() for node in cluster.nodes())
 
 
+def test_a_cluster_starts_on_certificates_that_have_none_for_etcds_peer_port(tmp_path):
+    genpin("certs", "--out", tmp_path / "certs")
+    shutil.rmtree(tmp_path / "certs/etcd-peer")
+    try:
+        genpin("cluster", "up", "--dir", tmp_path, "--shards", 1, "--replicas", 1, "--tls")
+        genpin("status", "--cluster", tmp_path)
+    finally:
+        genpin("cluster", "down", "--dir", tmp_path, check=False)
+    authorities = {(tmp_path / "certs" / part / "ca.pem").read_text() for part in ("node", "etcd-peer")}
+    assert len(authorities) == 2
+
+
 def test_only_etcds_own_certificate_opens_its_peer_port(start_cluster):
     cluster = start_cluster(1, 1, "--tls")
     member = next(node for node in cluster.description()["nodes"] if node["role"] == "etcd")

@@ -101,6 +101,16 @@ LocalNodes SetRowWidth(pb::LocalCluster& cluster, uint32_t width) {
   return changed;
 }
 
+// A user's own certificates need none for etcd's peer port, which only etcd dials. That then gets a set
+// apart.
+absl::Status CompleteCertificates(const Path& certs) {
+  if (!fs::exists(certs)) return MakeCertificates(certs, {});
+  if (fs::exists(certs / "etcd-peer")) return absl::OkStatus();
+  if (!fs::exists(certs / "for-etcd")) RETURN_IF_ERROR(MakeCertificates(certs / "for-etcd", {}));
+  fs::create_directory_symlink("for-etcd/etcd-peer", certs / "etcd-peer");
+  return absl::OkStatus();
+}
+
 absl::Status Create(Held& held, const ClusterShape& shape) {
   pb::LocalCluster& cluster = held.cluster;
   Layout layout(held.directory, held.ports, cluster);
@@ -135,7 +145,7 @@ absl::Status Create(Held& held, const ClusterShape& shape) {
   }
   if (shape.tls) {
     cluster.set_certs((held.directory / "certs").string());
-    if (!fs::exists(cluster.certs())) RETURN_IF_ERROR(MakeCertificates(cluster.certs(), {}));
+    RETURN_IF_ERROR(CompleteCertificates(cluster.certs()));
   }
   RETURN_IF_ERROR(layout.AddEtcd());
   RETURN_IF_ERROR(layout.AddNodes(kControllerRole, kControllers));
