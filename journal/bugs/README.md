@@ -26,27 +26,18 @@ At this rate replicas spend their spare time on shorter passes, so the table can
 
 | Bug | What went wrong |
 |---|---|
-| [B18](B018-paused-clean-up.md) | A clean-up that is paused for 90 s may delete a file that was published again (open) |
+| [B14](B014-old-command-after-a-restored-list.md) | After a lost list was stored again, the command of 0.3.0 took nothing down, fixed in part (open) |
 | [B26](B026-parquet-part-lost.md) | A Parquet part that was lost with its checksum was not noticed, fixed in part (open) |
 | [B30](B030-item-job-stops-part-way.md) | An item job that stopped part of the way served a catalog of two runs, fixed in part (open) |
 | [B31](B031-unwritten-rows-not-zeros.md) | Unwritten rows went live if they were not zeros, fixed in part (open) |
-| [B80](B080-costly-requests-crowd-out.md) | A few costly requests can take a gateway from the rest (open) |
-| [B82](B082-json-collapses.md) | JSON collapses under overload (open) |
-| [B84](B084-large-count-starves.md) | Requests with a large `count` starve at half load (open) |
-| [B85](B085-takedowns-under-load.md) | A stream of takedowns, or a takedown of most of the catalog, overloads a busy cluster (open) |
+| [B85](B085-takedowns-under-load.md) | Takedowns overloaded a busy cluster, fixed in part (open) |
 | [B87](B087-old-manifests-hold-features.md) | Manifests of releases before 0.4.0 keep sample users' features (open) |
-| [B106](B106-many-shards-grow-with-their-square.md) | Memory and etcd's traffic grew with the square of the shards, fixed in part (open) |
-| [B139](B139-documents-disagree.md) | Documents contradicted the code, or each other (open) |
 | [B229](B229-old-request-newer-arrival.md) | A request on a stream takes a later one's time of arrival (open) |
-| [B240](B240-abort-through-a-copy.md) | An abort through a copy of the store is undone by a restore of etcd (open) |
 | [B241](B241-bad-runs-push-out-a-good-model.md) | Four bad runs push out a good model that served briefly (open) |
-| [B242](B242-copy-in-name-order-lacks-the-list.md) | A copy of a running store in the order of names can lack the takedown list (open) |
-| [B250](B250-failed-takedown-comes-with-the-next.md) | A takedown change that failed took effect with anyone's next change, fixed in part (open) |
 | [B252](B252-takedown-stops-gateways-without-the-store.md) | A takedown that exits 0 stops the gateways that cannot read the store (open) |
-| [B260](B260-batches-may-mix-users.md) | With `--batch-users`, a tower may mix users whom the sample lacks (open) |
-| [B261](B261-no-known-answers.md) | A tower that fails on features of 0 and 1 gets no known answers (open) |
-| [B323](B323-woken-controller-skips-trial.md) | A controller that wakes from a pause can skip the trial (open) |
-| [B324](B324-export-refuses-int8.md) | `write_export` fails on ordinary int8 towers (open) |
+| [B342](B342-trial-misses-requests.md) | Requests that a trial does not meet escape it (open) |
+| [B343](B343-very-uneven-zones.md) | Very uneven zones leave shards in one zone (open) |
+| [B361](B361-unrelated-pair-passes.md) | An unrelated pair passed by luck as a first generation, fixed in part (open) |
 
 ## Fixed
 
@@ -65,10 +56,10 @@ At this rate replicas spend their spare time on shorter passes, so the table can
 | [B11](B011-served-generation-shown-superseded.md) | After a restore of etcd, `status` called a generation that had served `superseded` |
 | [B12](B012-list-lost-under-a-stream.md) | A list that was lost during a stream of takedowns was never stored again |
 | [B13](B013-damaged-entry-under-a-stream.md) | A damaged entry was never mended under a stream of takedowns |
-| [B14](B014-old-command-after-a-restored-list.md) | After a lost list was stored again, the command of 0.3.0 took nothing down |
 | [B15](B015-future-dated-file.md) | One file dated in the future made the clean-up delete a running publish's files |
 | [B16](B016-copy-drops-proven-model.md) | In a copy without file times, the clean-up deleted the proven model |
 | [B17](B017-rolled-back-to-model-deleted.md) | The model that was last rolled back to was deleted after 16 more generations |
+| [B18](B018-paused-clean-up.md) | A clean-up that was paused for 90 s could delete a file that was published again |
 | [B19](B019-stray-quote-swallows-rows.md) | One stray quote dropped the rows after it from a takedown |
 | [B20](B020-row-numbers-taken-down.md) | A sheet's ID column of row numbers was taken down in place of its videos |
 | [B21](B021-rows-above-a-header.md) | Rows with unreadable ids above a later header were dropped as a title |
@@ -127,8 +118,11 @@ At this rate replicas spend their spare time on shorter passes, so the table can
 | [B77](B077-nested-field.md) | One small request got its whole group refused |
 | [B78](B078-json-features-memory.md) | Four legal JSON bodies took a gateway past its memory limit |
 | [B79](B079-tls-resumption.md) | An expired certificate was served through TLS resumption |
+| [B80](B080-costly-requests-crowd-out.md) | A few costly requests could take a gateway from the rest |
 | [B81](B081-ties-stall-the-scan.md) | New users stalled the cluster if every item had the same first coordinate |
+| [B82](B082-json-collapses.md) | JSON collapsed under overload |
 | [B83](B083-small-gateway-ends-stream.md) | A gateway with 512 MiB ended a sound stream under overload |
+| [B84](B084-large-count-starves.md) | Requests with a large `count` starved at half load |
 | [B86](B086-malformed-date.md) | A certificate with a malformed date counted as valid |
 | [B86](B086-tower-environment.md) | A tower's process inherited the S3 keys |
 | [B88](B088-package-reads-build-paths.md) | The package read files under the paths of the machine that built it |
@@ -149,6 +143,7 @@ At this rate replicas spend their spare time on shorter passes, so the table can
 | [B103](B103-past-overload.md) | An overload that was over blocked later rollouts |
 | [B104](B104-requests-pass-limit.md) | A silent shard under load took a gateway past its limit |
 | [B105](B105-live-shards-as-cache.md) | From the third generation on, the kernel counted live shards as cache |
+| [B106](B106-many-shards-grow-with-their-square.md) | Memory and etcd's traffic grew with the square of the shards |
 | [B107](B107-python-client-after-fork.md) | The Python client hung after a fork |
 | [B108](B108-python-client-dead-connection.md) | The Python client kept a dead connection |
 | [B109](B109-cpp-client-aborts.md) | The C++ client aborted the program that used it |
@@ -181,6 +176,7 @@ At this rate replicas spend their spare time on shorter passes, so the table can
 | [B136](B136-up-with-small-replica.md) | `cluster up` failed for a replica that is too small for shards |
 | [B137](B137-refused-up.md) | A refused `cluster up` spoiled its directory |
 | [B138](B138-unit-cannot-write-store.md) | The systemd unit could not write a directory store |
+| [B139](B139-documents-disagree.md) | Documents contradicted the code, or each other |
 | [B201](B201-batched-long-history.md) | With `--batch-users`, a long history's vector depended on its neighbour's length |
 | [B202](B202-parquet-parts-out-of-order.md) | Parquet parts of ids and of vectors were paired out of order |
 | [B203](B203-ids-override-parquet-ids.md) | `--ids` overrode a Parquet file's own ids in silence |
@@ -215,7 +211,12 @@ At this rate replicas spend their spare time on shorter passes, so the table can
 | [B233](B233-authority-warning-ends-early.md) | A change of authority ended the old root's warning |
 | [B234](B234-json-silent-on-absent-export.md) | `publish --json` printed nothing if the export was absent |
 | [B235](B235-damaged-file-alert-misses-repeat.md) | `GenpinDamagedFile` missed damage that was found at two starts in a row |
+| [B240](B240-abort-through-a-copy.md) | An abort through a copy of the store was undone by a restore of etcd |
+| [B242](B242-copy-in-name-order-lacks-the-list.md) | A copy of a running store in the order of names could lack the takedown list |
+| [B250](B250-failed-takedown-comes-with-the-next.md) | A takedown change that failed took effect with anyone's next change |
 | [B251](B251-restart-replays-every-takedown.md) | A gateway that started replayed up to ten minutes of takedowns, one by one |
+| [B260](B260-batches-may-mix-users.md) | With `--batch-users`, a tower could mix users whom the sample lacked |
+| [B261](B261-no-known-answers.md) | A tower that failed on features of 0 and 1 got no known answers |
 | [B270](B270-replica-waiting-for-its-name-is-unknown.md) | A replica that waited for its old name was ready, and unknown to the gateways |
 | [B271](B271-stuck-alert-after-recover.md) | `GenpinRolloutStuck` could fire just after `recover` |
 | [B272](B272-shard-a-copy-short-for-five-minutes.md) | A lost machine left its shards a copy short for 5 minutes |
@@ -251,3 +252,45 @@ At this rate replicas spend their spare time on shorter passes, so the table can
 | [B319](B319-ids-beside-two-id-columns.md) | `--ids` overrode a table's own ids if it also had `creator_id` |
 | [B320](B320-new-videos-hide-faults.md) | Garbage rows and lost hits passed when the catalog had many new videos |
 | [B321](B321-looked-up-infinities-and-part-names.md) | Infinite rows passed through `Max`, and a lost part under other names |
+| [B323](B323-woken-controller-skips-trial.md) | A controller that woke from a pause skipped the trial |
+| [B324](B324-export-refuses-int8.md) | `write_export` failed on ordinary int8 towers |
+| [B325](B325-tests-crash-at-exit.md) | A test program could crash after its last test |
+| [B330](B330-long-turns-starve-a-port.md) | Large messages held up every round of a port's loop |
+| [B340](B340-accepted-cost-hides-machine-cost.md) | Accepting one role's cost hid what the other added to the machines |
+| [B341](B341-slow-etcd-costs-the-lead.md) | A slow etcd cost the leader its lease |
+| [B344](B344-two-tests-less-strict.md) | Two tests had become less strict |
+| [B350](B350-overlapping-withdrawals.md) | Two failed changes to one id could leave it changed |
+| [B351](B351-full-store-does-not-show.md) | `status` did not show a full store |
+| [B360](B360-new-model-taken-for-an-old-one.md) | A new model was held as an earlier one |
+| [B370](B370-lost-tower-behind-rollback.md) | A lost tower's reload waited behind a rollback's load |
+| [B371](B371-scores-summed-in-float32.md) | Among near copies, rounding chose the answer |
+| [B372](B372-load-spends-the-quota.md) | A load spent a node's CPU quota, and the kernel stopped its serving threads |
+| [B400](B400-staged-shards-squeeze-out-the-floor.md) | A replica that loaded a staged generation first never loaded a serving shard |
+| [B401](B401-takedown-list-passes-memory-limit.md) | A legal takedown list took every node past its memory limit |
+| [B402](B402-runners-pass-the-limit.md) | With many cores, towers' processes took a gateway past its limit |
+| [B403](B403-json-values-pass-memory-limit.md) | JSON bodies of under 1 MB took a gateway past its memory limit |
+| [B404](B404-lost-serving-tower-skips-trial.md) | One kill of the serving tower's process skipped the trial |
+| [B405](B405-trial-blind-when-both-lack-room.md) | The trial passed a tower whose weights took the room for its runs |
+| [B406](B406-scan-threads-keep-memory.md) | After an overload, a replica with many cores had no room for a rollout |
+| [B407](B407-staged-size-keeps-shard-missing.md) | A staged generation that was too large kept a lost shard from being placed |
+| [B408](B408-outage-skips-trial.md) | After a short outage a busy cluster counted as idle |
+| [B409](B409-commit-on-half-returned-view.md) | When etcd came back, the leader committed on the first statuses to return |
+| [B410](B410-small-gateway-ends-stream.md) | A gateway of 256 MiB still ended a sound stream |
+| [B420](B420-qat-weights-saturate.md) | A tower from quantisation-aware training gave wrong vectors without VNNI |
+| [B421](B421-first-publish-after-upgrade.md) | While a generation of 0.4.0 served, a far worse model was not held |
+| [B422](B422-dropped-feature-lowers-the-bar.md) | A dropped or renamed feature still turned off the hold for hits |
+| [B423](B423-zero-rows-free-the-tower.md) | A few zero rows let the serving tower go live with the next run's vectors |
+| [B424](B424-part-numbers-after-other-digits.md) | A lost middle part passed if its name had an earlier digit |
+| [B425](B425-random-part-names-refused.md) | Whole exports with random part names were refused now and then |
+| [B426](B426-late-tower-calibrated-again.md) | A late tower went live with the next run's vectors if it was calibrated again |
+| [B427](B427-one-refusal-stops-renewal.md) | One refusal in `get_many` got all outdated answers refused unasked |
+| [B428](B428-package-without-libraries.md) | The package had no libraries if the toolchain's path had a link |
+| [B429](B429-null-features-raise.md) | `get_many` raised for one request with `features=None` |
+| [B430](B430-busy-gateway-taken-for-silent.md) | With a slow tower, a second gateway made `get_many` fail every request |
+| [B440](B440-backup-has-a-gap-in-the-list.md) | A backup by the runbook could restore a cluster in which every `takedown add` failed |
+| [B441](B441-joined-files-fuse-two-ids.md) | Joined takedown files fused two ids at a byte-order mark |
+| [B442](B442-row-taken-for-title.md) | A row above the header was dropped as a title, and a title was taken for the header |
+| [B443](B443-adopted-store-forgets-a-rollback.md) | After `recover --adopt-store`, a model that was rolled back went live without a hold |
+| [B445](B445-marked-id-swallowed.md) | A stray quote swallowed a row whose id was marked, and `1,234,` was two ids |
+| [B446](B446-backup-needs-bash.md) | The runbook's backup copied in the wrong order under `sh` |
+| [B447](B447-own-certificates-refused.md) | `cluster up --tls` failed on a user's own certificates |
