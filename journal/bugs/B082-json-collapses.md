@@ -17,7 +17,11 @@ client keeps its backlog itself, newest first. An answer is counted by the port 
 `JsonCall.ABodyThatTheSourceScreensOutIsRefusedUnparsed`, `Grpc.AUnaryCallIsScreenedBeforeItIsParsed` and
 `Grpc.AnAnswerCountsOnlyIfItsClientIsStillThere`.
 
-**Cost.** A JSON refusal that comes before parsing has no `tag`.
+**Result.** JSON keeps 102% of its peak at 1.5 times that, and unary calls 114% at ten times theirs, with a median refusal
+of 1.6 ms. The gateways count 1% more answers than clients get in time.
+
+**Cost.** None that three alternating runs on a crowded machine could show. A gateway's microseconds for a request, before
+and after, were 43-59 and 49-51 on streams, 46-83 and 50-65 for unary calls, and 231-290 and 262-298 for JSON. A JSON refusal that comes before parsing has no `tag`.
 
 **What failed.** Giving senders shares of all that the thread parsed: every new connection was then within its share.
 Refusing small messages beside huge ones, which saves nothing. Judging only by the kernel's stamps, which miss a backlog in the sender. With 0.4.0's client, ten times the peak still
