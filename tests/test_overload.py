@@ -60,7 +60,7 @@ class Tap:
 
     def requests(self):
         """Waits for the client to go."""
-        stream, at, count = self.carried.result(), 0, 0
+        stream, at, count = self.carried.result(120), 0, 0
         while (end := at + 5 + int.from_bytes(stream[at + 1 : at + 5])) <= len(stream):
             count += len(pb.RequestBatch.FromString(stream[at + 5 : end]).requests)
             at = end

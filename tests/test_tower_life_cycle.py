@@ -67,7 +67,7 @@ def test_two_hosts_take_turns_and_an_unloaded_tower_does_not_count(cluster, gate
     table = np.resize(item_vectors(), (size // (4 * DIM), DIM))
     export = write_run(tmp_path, tower(table=table) if weights == "table" else dense_tower(64), REQUESTS * 2)
     seen = set()
-    for flags in [*AGAIN, []]:
+    for flags in AGAIN * 2:
         cluster.publish(export, *flags)
         require_right(cluster, REQUESTS[:4], ask_together(cluster, REQUESTS[:4]))
         seen |= hosts(gateway)

@@ -13,7 +13,7 @@ a call ends two runners without a word, its runs go one by one.
 
 **Test.** `TowerFiles.ARunawayTakesNoTimeFromASoundNeighbour` and `ACallThatAProcessCannotReadCostsOneRequest`, which failed before.
 `ManyRunawaysLeaveTimeForAnAnswer` replaces a test that demanded the refusal after 50 ms. Under the thread sanitizer on a crowded machine it failed,
-presumably as a new runner spent the sound request's 25 ms on its start. It now tries until one call meets all of its conditions, and no call may blame that request.
+presumably as a new runner spent the sound request's 25 ms on its start. That did not repeat. Trying until one call passed was judged less strict, and undone.
 
 **Cost.** Two runaways in one group hold it for 0.45 s, not 0.25 s. Of many, the later ones are now retried elsewhere. A call that takes
 over 25 ms costs a further round trip to its runner.

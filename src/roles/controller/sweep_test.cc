@@ -402,6 +402,17 @@ TEST_F(Sweep, TheStoreStopsGrowingAndForgetsNeitherTheFenceNorTheLastId) {
   EXPECT_EQ(Claim(0).id, 201);
 }
 
+TEST_F(Sweep, OnlyTheTakedownListWaitsHoursToBeCleanedUp) {
+  std::vector<size_t> sizes;
+  for (uint64_t id = 1; id <= 200; ++id) {
+    Serve(id, TakedownLog(catalog).Append({.added = {static_cast<int64_t>(id)}}, *this)->version);
+    ASSERT_TRUE(SweepStore(catalog, *this, memory).ok());
+    sizes.push_back(store.List("")->size() - store.List(StoreLayout::kPast)->size() -
+                    store.List("default/takedown")->size());
+  }
+  EXPECT_EQ(sizes[199], sizes[199 - 10 * StoreLayout::kNumbersKept]);
+}
+
 TEST_F(Sweep, AClaimThatSleptThroughACleanUpDoesNotReuseAnId) {
   bool slept = false;
   store.before_create = [&](std::string_view key) {

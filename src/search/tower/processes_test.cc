@@ -9,7 +9,6 @@
 
 #include "absl/cleanup/cleanup.h"
 #include "absl/time/clock.h"
-#include "base/clock.h"
 #include "base/threads.h"
 #include "search/tower/files_test.h"
 #include "search/tower/session.h"
@@ -106,17 +105,11 @@ TEST_F(TowerFiles, ManyRunawaysLeaveTimeForAnAnswer) {
   const std::unique_ptr<Tower> tower = Load().value();
   std::vector<int64_t> crowd(15, kEndless);
   crowd.push_back(3);
-  // On a crowded machine a new runner may spend the last one's time on faulting its pages in.
-  for (const Instant end = BootClock::now() + std::chrono::minutes(3); BootClock::now() < end;) {
-    const double began = ThreadAndTowerCpuSeconds();
-    const std::vector<StatusCode> codes = Together(*tower, crowd);
-    const double seconds = ThreadAndTowerCpuSeconds() - began;
-    ASSERT_EQ(codes.front(), StatusCode::kInvalidArgument);
-    ASSERT_EQ(std::count(codes.begin(), codes.end() - 1, StatusCode::kOk), 0);
-    ASSERT_THAT(codes.back(), testing::AnyOf(StatusCode::kOk, StatusCode::kResourceExhausted));
-    if (codes.back() == StatusCode::kOk && seconds < 0.7) return;
-  }
-  FAIL() << "the sound request was never answered within 0.7 s of CPU";
+  const std::vector<StatusCode> codes = Together(*tower, crowd);
+  EXPECT_EQ(codes.front(), StatusCode::kInvalidArgument);
+  EXPECT_EQ(std::ranges::count(codes, StatusCode::kOk), 1);
+  EXPECT_EQ(codes.back(), StatusCode::kOk);
+  EXPECT_LT(SecondsFor(*tower, crowd), 0.7);
 }
 
 TEST_F(TowerFiles, ThreadsShareTheRunnersThatThereIsMemoryFor) {
