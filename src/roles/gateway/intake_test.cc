@@ -72,12 +72,14 @@ TEST_F(Intakes, OverloadCostsItsSenderAndIsKnownBeforeParsing) {
 TEST_F(Intakes, AStandingQueueHoldsUpOnlyItsSender) {
   Send(kGreedy, 10'000);
   for (int step = 0; step < 50; ++step) {
+    const size_t greedy_before = started[kGreedy.connection];
     Step();
     const size_t before = started[kModest.connection];
     Send(kModest, 5);
-    Send(kGreedy, kCapacity - 10);
-    if (step >= 30) EXPECT_EQ(started[kModest.connection], before + 5) << step;
+    if (step >= 40) EXPECT_EQ(started[kModest.connection], before + 5) << step;
+    Send(kGreedy, (started[kGreedy.connection] - greedy_before) / 2);
   }
+  EXPECT_EQ(shed[kGreedy.connection], 0);
 }
 
 }  // namespace

@@ -210,6 +210,7 @@ TEST_F(Grpc, ASmallGatewayHoldsAStreamOfLargeRequestsBackAndDoesNotEndIt) {
 
 TEST_F(Grpc, ASmallGatewayTakesTheLargestBatchesOneAtATime) {
   gateway.LimitClientMemory(64 << 20);
+  gateway.Hold();
   const auto stream = stub->StreamCandidates(&context);
   const std::jthread writer([&] {
     v1::RequestBatch batch = Batch(0, 500);
@@ -218,6 +219,9 @@ TEST_F(Grpc, ASmallGatewayTakesTheLargestBatchesOneAtATime) {
     for (int i = 0; i < 4; ++i) stream->Write(batch);
     stream->WritesDone();
   });
+  ASSERT_TRUE(Eventually([&] { return gateway.received >= 500; }));
+  std::this_thread::sleep_for(300ms);  // in which the next would end the stream
+  gateway.Release();
   EXPECT_EQ(ReadAll(*stream).responses_size(), 2000);
 }
 
