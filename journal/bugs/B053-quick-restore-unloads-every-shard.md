@@ -17,4 +17,7 @@ list of drained replicas lost a last copy, and we did not see it again in six. T
 written its status since the restore. The simulation, which gives its leaders old views, found the same with a successor that had dropped the copy (seed 4213 of 20,000).
 So a replica also counts for nothing while its status shows an earlier assignment than it has reported before.
 
+A later try restored a list that drained the last holder of a shard, whose successor had died. It took the snapshot before and after the move, and with the controllers
+running or restarted. No answer was partial in those four runs.
+
 **Cost.** After etcd is wiped or restored, new replicas and downloads wait up to 8 s for their plans.

@@ -8,7 +8,7 @@
 the restored leases on their names had ended.
 
 **Fix.** A link belongs to an address and a name. One that answers is kept whatever any list says, and goes only after a minute without an answer. The
-gateway's directory and the store's roster also keep a replica's earlier address for 30 s. The special case for a restore with a lower floor is gone.
+gateway's directory and the store's roster also keep a replica's earlier address for 30 s. A gateway of 0.4.0 that starts from such a roster, without etcd, answered completely in two runs.
 
 **Test.** `test_a_restored_etcds_addresses_displace_no_link_that_answers`, which fails on 0.4.0, and `ScatterTest.ALinkThatAnswersOutranksTheDirectory`.
 
