@@ -242,7 +242,8 @@ class RunningController final : public Controller {
     const pb::Traffic traffic = TrafficOf(Gateways(GroupsOf(state.nodes, state.record->config())));
     if (NoteTraffic(recent_traffic_.Sustained(traffic, BootClock::now()), absl::Now(), peaks))
       WriteAsLeader({{keys::kPeaks, peaks.SerializeAsString()}}).IgnoreError();
-    return std::ranges::max(PeakOf(peaks, absl::Now()), traffic, {}, &pb::Traffic::requests_per_second);
+    return std::ranges::max(PeakOf(peaks, absl::Now()), recent_traffic_.AtBestLatency(traffic), {},
+                            &pb::Traffic::requests_per_second);
   }
 
   void Roll(const std::stop_token& stop) {

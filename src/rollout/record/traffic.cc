@@ -56,6 +56,15 @@ pb::Traffic RecentTraffic::Sustained(const pb::Traffic& traffic, Instant now) {
   return *median;
 }
 
+pb::Traffic RecentTraffic::AtBestLatency(pb::Traffic traffic) const {
+  constexpr double kLikeRate = 1.25;  // a slow second's backlog raises the next one's
+  for (const auto& [at, one] : by_second_) {
+    if (kLikeRate * one.requests_per_second() >= traffic.requests_per_second())
+      traffic.set_p99_ms(std::min(traffic.p99_ms(), one.p99_ms()));
+  }
+  return traffic;
+}
+
 bool NoteTraffic(pb::Traffic traffic, absl::Time now, pb::TrafficPeaks& peaks) {
   if (traffic.requests_per_second() == 0) return false;
   traffic.set_hour(HourOf(now));

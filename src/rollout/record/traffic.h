@@ -22,6 +22,9 @@ class RecentTraffic {
  public:
   // Call at least once a second. Returns the traffic that was reached in half of the last minute.
   pb::Traffic Sustained(const pb::Traffic& traffic, Instant now);
+  // The same rate, with the best latency that the last minute had at about that rate or more. A hold keeps
+  // the figure for good, and begins just when a trial has slowed the gateway.
+  pb::Traffic AtBestLatency(pb::Traffic traffic) const;
 
  private:
   std::map<int64_t, pb::Traffic> by_second_;

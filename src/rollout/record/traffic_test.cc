@@ -72,5 +72,18 @@ TEST(Traffic, ABurstIsNotSustainedAndAMinuteIs) {
   EXPECT_EQ(highest(500, 60), 500);
 }
 
+TEST(RecentTraffic, OneSlowSecondDoesNotStandForItsRate) {
+  RecentTraffic recent;
+  pb::Traffic traffic;
+  Instant now;
+  for (const auto& [rate, ms] : {std::pair(10, 1), {1000, 7}, {1073, 51}}) {
+    traffic.set_requests_per_second(rate);
+    traffic.set_p99_ms(ms);
+    recent.Sustained(traffic, now += std::chrono::seconds(1));
+  }
+  EXPECT_EQ(recent.AtBestLatency(traffic).requests_per_second(), 1073);
+  EXPECT_EQ(recent.AtBestLatency(traffic).p99_ms(), 7);
+}
+
 }  // namespace
 }  // namespace genpin
