@@ -259,6 +259,7 @@ At this rate replicas spend their spare time on shorter passes, so the table can
 | [B340](B340-accepted-cost-hides-machine-cost.md) | Accepting one role's cost hid what the other added to the machines |
 | [B341](B341-slow-etcd-costs-the-lead.md) | A slow etcd cost the leader its lease |
 | [B344](B344-two-tests-less-strict.md) | Two tests had become less strict |
+| [B345](B345-hold-keeps-one-slow-second.md) | A hold kept the latency of one slow second |
 | [B350](B350-overlapping-withdrawals.md) | Two failed changes to one id could leave it changed |
 | [B351](B351-full-store-does-not-show.md) | `status` did not show a full store |
 | [B360](B360-new-model-taken-for-an-old-one.md) | A new model was held as an earlier one |
