@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <ranges>
 #include <set>
 #include <span>
 
@@ -225,6 +226,18 @@ absl::StatusOr<Header> ReadHeader(CsvRows& rows, const std::string& wanted) {
   return first;
 }
 
+// A name that stands alone may be the sheet's title. So may one beside a blank or a date, if it is above 1.
+bool CouldBeTitle(CsvRows rows, const Header& header) {
+  if (FilledCells(header.names) == 1) return true;
+  const auto is_no_name = [](const std::string& name) { return WithoutDates(name).empty(); };
+  if (std::ranges::none_of(header.names | std::views::drop(1), is_no_name)) return false;
+  while (!rows.done()) {
+    const Row row = rows.Next(header.delimiter).value_or(Row{"?"});
+    if (!IsBlank(row)) return header.column < row.size() && row[header.column] == "1";
+  }
+  return false;
+}
+
 // Refuses a header that does not say what its ids are of, if another column could hold the items. pandas and
 // R put row labels first, without a name, and a column called id outranks those.
 absl::Status CheckNoRival(CsvRows rows, const Header& header) {
@@ -269,9 +282,7 @@ absl::StatusOr<IdList> ParseIdList(std::string_view text, const std::string& col
   ASSIGN_OR_RETURN(const Header header, ReadHeader(rows, column));
   IdList list{.column = header.names.empty() ? "" : header.names[header.column],
               .title_lines = header.title_lines};
-  // A name that stands alone may be the sheet's title.
-  if (column.empty() && header.names.size() > 1 &&
-      (!NamesItems(list.column) || FilledCells(header.names) == 1)) {
+  if (column.empty() && header.names.size() > 1 && (!NamesItems(list.column) || CouldBeTitle(rows, header))) {
     RETURN_IF_ERROR(CheckNoRival(rows, header));
   }
   while (!rows.done()) {

@@ -147,9 +147,14 @@ TEST(ParseIdList, NorIsALineThatBeginsWithAnIdOrHasOneInTheHeadersForm) {
 }
 
 TEST(ParseIdList, ATitleIsNotTakenForTheNameOfTheRowNumbers) {
-  EXPECT_THAT(ParseIdList("Video IDs,,\n1,5001,spam\n2,5002,spam\n", "").status().message(),
-              HasSubstr("cannot tell"));
-  for (const char* text : {"Video IDs,\n5001,spam\n", ",video_id\n0,5001\n"})
+  for (const std::string title : {"Video IDs,,", "Video IDs,2027-01-07,", "Video IDs,March,",
+                                  "Video IDs,,March", "Video IDs,2027-01-07,Trust"}) {
+    EXPECT_THAT(ParseIdList(title + "\n1,5001,spam\n2,5002,spam\n", "").status().message(),
+                HasSubstr("cannot tell"))
+        << title;
+  }
+  for (const char* text : {"video_id,views,\n5001,7000,\n", "video_id,views_7d\n5001,7000\n",
+                           "Video IDs,\n5001,spam\n", ",video_id\n0,5001\n"})
     EXPECT_THAT(ParseIdList(text, "").value_or(IdList{}).ids, ElementsAre(5001)) << text;
 }
 

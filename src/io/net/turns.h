@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
 #include <deque>
@@ -32,14 +33,15 @@ class Turns {
   }
 
   void Run(boost::asio::io_context& loop) {
-    constexpr std::chrono::milliseconds kSlice(1), kLong(5);
+    constexpr std::chrono::milliseconds kSlice(1), kLong(5), kLongestPause(100);
     const Instant began = BootClock::now();
     Instant now = began;
     for (; !tasks_.empty() && now < began + kSlice; now = BootClock::now()) {
       tasks_.front()();
       tasks_.pop_front();
     }
-    if (now - began > kLong) pause_end_ = now + (now - began);
+    // Bounded, since the process may have stood still.
+    if (now - began > kLong) pause_end_ = now + std::min<Duration>(now - began, kLongestPause);
     if (!tasks_.empty()) RunSoon(loop);
   }
 

@@ -23,5 +23,16 @@ TEST(Turns, SeveralRoundsOfTheLoopPassBetweenLongTasks) {
   EXPECT_EQ(order, "1rrrrr2");
 }
 
+TEST(Turns, AProcessThatStoodStillInATaskDoesNotPauseAsLongAgain) {
+  constexpr std::chrono::seconds kStill(3);
+  boost::asio::io_context loop;
+  Turns turns;
+  Instant woke;
+  turns.Add(loop, [&] { std::this_thread::sleep_for(kStill), woke = BootClock::now(); });
+  turns.Add(loop, [] {});
+  loop.run();
+  EXPECT_LT(BootClock::now() - woke, kStill);
+}
+
 }  // namespace
 }  // namespace genpin::net

@@ -263,7 +263,7 @@ void RolloutMemory::Observe(const pb::Record& record, const LiveNodes& nodes, In
   if (staged.id != record.staged().id() || staged.floor != record.floor().id())
     staged = {.id = record.staged().id(), .floor = record.floor().id()};
   if (staged.id == 0) return;
-  staged.trial.Observe(record, now);
+  staged.trial.Observe(record, nodes, now);
   const LiveNodes usable = Dependable(nodes, record);
   const std::vector<Group> groups = GroupsOf(usable, record.config(), record.staged());
   if (!Lacking(groups, record.staged(), OneOfEach(groups)).empty()) {

@@ -601,6 +601,16 @@ TEST_F(Rollout, AGatewayThatHasJustBegunToServeIsNotKnownToBeIdle) {
   EXPECT_EQ(Advance(), kCutover);
 }
 
+TEST_F(Rollout, AGatewayThatKeepsBeginningToServeEndsInAHold) {
+  nodes["ga"].set_just_ready(true);
+  StageReady(2);
+  Advance();
+  now += 60s;
+  EXPECT_THAT(Advance(), HasSubstr("`genpin accept 2 --for silent-gateways`"));
+  EXPECT_TRUE(AcceptStaged(record, {}).ok());
+  EXPECT_EQ(Advance(), kCutover);
+}
+
 TEST_F(Rollout, AClusterThatWasBusyIsGivenTimeForItsTrafficToReturn) {
   SetRate(1000);
   SetRate(0);

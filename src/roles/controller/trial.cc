@@ -115,10 +115,10 @@ std::string ToTry(std::string_view who, const pb::Record& record) {
 }
 
 // Nothing if an operator has said not to wait any longer.
-std::optional<TrialStep> WaitFor(std::string_view who, const pb::Record& record, const TrialWatch& watch) {
-  if (watch.waited() < kLongestReport) return ToTry(who, record);
+std::optional<TrialStep> WaitFor(std::string what, const pb::Record& record, Duration waited) {
+  if (waited < kLongestReport) return what;
   if (IsAccepted(record, objection::kSilentGateways)) return std::nullopt;
-  return Obstacle{objection::kSilentGateways, ToTry(who, record)};
+  return Obstacle{objection::kSilentGateways, std::move(what)};
 }
 
 Group InTouch(Group gateways, const TrialWatch& watch) {
@@ -136,8 +136,11 @@ std::optional<TrialStep> ChooseFirst(const pb::Record& record, const Group& read
   const bool idle = IsIdle(ready);
   if (ready.empty()) return std::nullopt;
   const auto unknown = std::ranges::find_if(ready, &pb::NodeStatus::just_ready);
-  if (idle && unknown != ready.end())
-    return absl::StrCat((*unknown)->member().name(), ", which has just begun to serve, to show its traffic");
+  if (idle && unknown != ready.end()) {
+    const std::string what =
+        (*unknown)->member().name() + ", which has just begun to serve, to show its traffic";
+    if (std::optional<TrialStep> wait = WaitFor(what, record, watch.unsure_for())) return wait;
+  }
   // One moment proves little: a balancer sends nothing to a gateway that refuses, and returns in its own
   // time. For the same reason no lull ends a trial that has begun.
   const bool was_busy = peak.requests_per_second() >= kIdleRate;
@@ -150,7 +153,7 @@ std::optional<TrialStep> ChooseFirst(const pb::Record& record, const Group& read
   Group candidates = watch.age() < kUsualEcho ? InTouch({Busiest(ready)}, watch) : InTouch(ready, watch);
   std::erase_if(candidates,
                 [&](const pb::NodeStatus* gateway) { return !idle && RequestRate(*gateway) == 0; });
-  if (candidates.empty()) return WaitFor("a gateway", record, watch);
+  if (candidates.empty()) return WaitFor(ToTry("a gateway", record), record, watch.waited());
   const pb::NodeStatus* busiest = Busiest(candidates);
 
   // A generation that may have stopped one gateway is not risked on the only other.
@@ -178,8 +181,13 @@ TrialStep AskAll(const pb::Record& record, const Group& ready, const TrialWatch&
 
 }  // namespace
 
-void TrialWatch::Observe(const pb::Record& record, Instant now) {
+void TrialWatch::Observe(const pb::Record& record, const LiveNodes& nodes, Instant now) {
   now_ = now;
+  if (std::ranges::none_of(nodes, [](const auto& node) { return node.second.just_ready(); })) {
+    unsure_since_.reset();
+  } else if (!unsure_since_) {
+    unsure_since_ = now;
+  }
   if (!record.has_trial()) return;
   std::vector<uint64_t> asked;
   for (const pb::Trial::Gateway& gateway : record.trial().gateways()) asked.push_back(gateway.incarnation());
@@ -221,7 +229,8 @@ std::optional<TrialStep> NextTrialStep(const pb::Record& record, const LiveNodes
   for (const pb::NodeStatus* gateway : asked) {
     if (HasReported(*gateway, record)) {
       reported.push_back(gateway);
-    } else if (std::optional<TrialStep> wait = WaitFor(gateway->member().name(), record, watch)) {
+    } else if (std::optional<TrialStep> wait =
+                   WaitFor(ToTry(gateway->member().name(), record), record, watch.waited())) {
       return wait;
     }
   }

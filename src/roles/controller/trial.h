@@ -17,7 +17,7 @@ namespace genpin {
 class TrialWatch {
  public:
   // Call with each record that is read.
-  void Observe(const pb::Record& record, Instant now);
+  void Observe(const pb::Record& record, const LiveNodes& nodes, Instant now);
 
   // Whether the gateway has read a record of the trial, and has not fallen behind since. A status outlives
   // its gateway by a lease, and a cut may be one way. Neither echoes a new epoch.
@@ -26,6 +26,8 @@ class TrialWatch {
   Duration epoch_age() const { return epochs_.empty() ? Duration() : now_ - epochs_.back().seen; }
   // Since the gateways that are asked last changed.
   Duration waited() const { return now_ - asked_at_; }
+  // For how long on end some gateway has had too little time to show its traffic.
+  Duration unsure_for() const { return now_ - unsure_since_.value_or(now_); }
 
  private:
   struct Epoch {
@@ -38,6 +40,7 @@ class TrialWatch {
   std::deque<Epoch> epochs_;  // the newest last
   std::vector<uint64_t> asked_;
   Instant asked_at_;
+  std::optional<Instant> unsure_since_;
 };
 
 // A wait that an operator may end.
