@@ -38,6 +38,12 @@ At this rate replicas spend their spare time on shorter passes, so the table can
 | [B342](B342-trial-misses-requests.md) | Requests that a trial does not meet escape it (open) |
 | [B343](B343-very-uneven-zones.md) | Very uneven zones leave shards in one zone (open) |
 | [B361](B361-unrelated-pair-passes.md) | An unrelated pair passed by luck as a first generation, fixed in part (open) |
+| [B460](B460-outage-of-etcd-revives-a-killed-change.md) | After an outage of etcd, a killed takedown change takes effect with the next one (open) |
+| [B461](B461-long-changes-at-once-pass-the-memory-limit.md) | Long takedown changes that run at once take nodes past their memory limit (open) |
+| [B471](B471-repaired-history-length-held.md) | The repair of a history's length is held as the model that was rolled back (open) |
+| [B472](B472-two-workers-parts-refused.md) | A whole export is refused if two workers take turns at the parts' numbers (open) |
+| [B473](B473-listed-part-in-partition.md) | A lost part that _SUCCESS lists passes if another partition has its name (open) |
+| [B474](B474-views-at-different-times.md) | A tower that needs its views at different times is refused (open) |
 
 ## Fixed
 
@@ -295,3 +301,7 @@ At this rate replicas spend their spare time on shorter passes, so the table can
 | [B445](B445-marked-id-swallowed.md) | A stray quote swallowed a row whose id was marked, and `1,234,` was two ids |
 | [B446](B446-backup-needs-bash.md) | The runbook's backup copied in the wrong order under `sh` |
 | [B447](B447-own-certificates-refused.md) | `cluster up --tls` failed on a user's own certificates |
+| [B462](B462-title-with-a-date-taken-for-the-header.md) | A title with a date beside it is taken for the header |
+| [B470](B470-rolled-back-model-calibrated-again.md) | A rolled-back model goes live again if its int8 export is calibrated again |
+| [B480](B480-pause-in-a-parse-counts-twice.md) | After a pause, a gateway takes no large request for as long again |
+| [B481](B481-lapses-stall-an-idle-rollout.md) | One gateway's short lapses stall an idle cluster's publish, with no hold |
