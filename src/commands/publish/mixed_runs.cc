@@ -125,8 +125,7 @@ absl::StatusOr<bool> AnswersAsBefore(const StoreLayout& catalog, const Evidence&
                                      const EarlierRun& earlier) {
   if (earlier.manifest.model_digest() == evidence.model_digest) return true;
   // Two calibrations of one checkpoint round differently.
-  const std::vector<pb::TowerWeights>& weights = evidence.fresh.weights;
-  if (IsQuantised(weights) && IsCalibratedAgain(earlier.weights, weights)) return true;
+  if (IsCalibratedAgain(earlier.weights, evidence.fresh.weights)) return true;
   const absl::StatusOr<std::unique_ptr<Tower>> stored = LoadStoredTower(catalog, earlier.manifest);
   if (IsLost(stored.status())) return earlier.same_answers == 1;
   RETURN_IF_ERROR(stored.status());

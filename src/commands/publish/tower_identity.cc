@@ -51,16 +51,12 @@ bool IsRetrained(Weights before, Weights after) {
   return std::ranges::find_first_of(gone, OnlyIn(after, before), HaveLikeRows) != gone.end();
 }
 
-bool IsQuantised(Weights weights) {
-  return std::ranges::any_of(weights, [](const pb::TowerWeights& it) {
+bool IsCalibratedAgain(Weights before, Weights after) {
+  const auto is_matrix = [](const pb::TowerWeights& it) { return it.shape_size() > 1; };
+  const bool quantised = std::ranges::any_of(after, [&](const pb::TowerWeights& it) {
     return it.type() == ONNX_TENSOR_ELEMENT_DATA_TYPE_INT8 ||
            it.type() == ONNX_TENSOR_ELEMENT_DATA_TYPE_UINT8;
   });
-}
-
-bool IsCalibratedAgain(Weights before, Weights after) {
-  const auto is_matrix = [](const pb::TowerWeights& it) { return it.shape_size() > 1; };
-  const bool quantised = IsQuantised(after);
   // A quantised bias has a scale for each channel.
   const auto is_scale = [&](const pb::TowerWeights& it) {
     return quantised ? !is_matrix(it) : it.bytes() <= sizeof(double);

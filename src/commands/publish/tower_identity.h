@@ -25,8 +25,6 @@ bool HaveOneForm(std::span<const pb::TowerWeights> a, std::span<const pb::TowerW
 // does not count.
 bool IsRetrained(std::span<const pb::TowerWeights> before, std::span<const pb::TowerWeights> after);
 
-bool IsQuantised(std::span<const pb::TowerWeights> weights);
-
 // Whether they differ only as two quantisations of one checkpoint do: in no matrix, but in scales.
 bool IsCalibratedAgain(std::span<const pb::TowerWeights> before, std::span<const pb::TowerWeights> after);
 

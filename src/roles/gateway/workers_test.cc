@@ -29,13 +29,13 @@ TEST(Workers, CostlyTasksTakeEveryIdleCoreAndLeaveAThreadForTheOthers) {
 
 TEST(Workers, WhatHasBegunIsFinishedBeforeMoreBegins) {
   std::string order;
-  absl::Notification done;
+  std::atomic<bool> done = false;
   Workers workers("test", 1);
   workers.Post(Priority::kOrdinary, [&] {
-    workers.Post(Priority::kOrdinary, [&] { order += "begin", done.Notify(); });
+    workers.Post(Priority::kOrdinary, [&] { order += "begin", done = true; });
     workers.PostShort(Priority::kOrdinary, [&] { order += "finish,"; });
   });
-  done.WaitForNotification();
+  ASSERT_TRUE(Eventually([&] { return done.load(); }));
   EXPECT_EQ(order, "finish,begin");
 }
 
