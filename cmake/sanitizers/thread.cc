@@ -8,6 +8,7 @@
 
 #include "absl/base/internal/spinlock_wait.h"
 #include "absl/synchronization/mutex.h"
+#include "absl/synchronization/notification.h"
 
 // The AWS SDK does not join its threads.
 extern "C" const char* __tsan_default_suppressions() { return "thread:aws_thread_launch"; }
@@ -43,7 +44,9 @@ struct SeenCondition {
   Mutex* mutex;
   const Condition& condition;
 
-  bool operator()() const {
+  // Unchecked, since one waiter may test another's condition, and has to read `mutex` to be ordered after it.
+  [[clang::no_sanitize("thread")]] static bool Holds(void* self) {
+    const auto& [mutex, condition] = *static_cast<SeenCondition*>(self);
     __tsan_acquire(mutex);
     const bool holds = condition.Eval();
     __tsan_release(mutex);
@@ -94,22 +97,35 @@ void Mutex::unlock_shared() ABSL_NO_THREAD_SAFETY_ANALYSIS {
 
 bool Mutex::LockWhenCommon(const Condition& cond, KernelTimeout t, bool write) {
   static auto* const real = Hidden<bool(Mutex*, const Condition&, KernelTimeout, bool)>();
-  const SeenCondition seen{this, cond};
+  SeenCondition seen{this, cond};
   __tsan_release(this);  // so that other threads may read `seen`
-  return Acquired(this, real(this, Condition(&seen), t, write));
+  return Acquired(this, real(this, Condition(&SeenCondition::Holds, static_cast<void*>(&seen)), t, write));
 }
 
 bool Mutex::AwaitCommon(const Condition& cond, KernelTimeout t) {
   static auto* const real = Hidden<bool(Mutex*, const Condition&, KernelTimeout)>();
-  const SeenCondition seen{this, cond};
+  SeenCondition seen{this, cond};
   __tsan_release(this);
-  return Acquired(this, real(this, Condition(&seen), t));
+  return Acquired(this, real(this, Condition(&SeenCondition::Holds, static_cast<void*>(&seen)), t));
 }
 
 bool absl::CondVar::WaitCommon(Mutex* mutex, KernelTimeout t) {
   static auto* const real = Hidden<bool(CondVar*, Mutex*, KernelTimeout)>();
   __tsan_release(mutex);
   return Acquired(mutex, real(this, mutex, t));
+}
+
+// A wait for what has been notified takes no lock.
+void absl::Notification::Notify() {
+  static auto* const real = Hidden<void(Notification*)>();
+  __tsan_release(&notified_yet_);
+  real(this);
+}
+
+void absl::Notification::WaitForNotification() const {
+  static auto* const real = Hidden<void(const Notification*)>();
+  real(this);
+  (void)HasBeenNotified();  // an acquiring load, which TSan sees
 }
 
 // Where absl::call_once waits for the thread that came first.

@@ -12,7 +12,7 @@ trimmed from outside.
 the spare host and idle runners are ended.
 
 **Test.** `test_two_hosts_take_turns_and_an_unloaded_tower_does_not_count[dense]` in `tests/test_tower_life_cycle.py`, which failed before.
-In a soak of 100 rollbacks at 40 requests/s, with 39 MB of dense weights and a limit of 270 MiB, none waited for memory, the processes
-peaked at 208 MiB, and all 37,808 requests were complete.
+In a soak of 10 publishes and 90 rollbacks at 40 requests/s (1026311), with 79 MB of dense weights and a gateway's limit of 449 MiB, none waited for
+memory, its processes peaked at 376 MiB, and all 55,650 requests were complete.
 
 **Cost.** A dense tower's memory is given back to the kernel when it is unloaded.

@@ -5,22 +5,25 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 
 ## Costs
 
-`bench/run --hosts 4 --rate 10000 --seed 730115 --seconds 40 --sample 3000`, three runs of each commit in turn, on one virtual
+`bench/run --hosts 4 --rate 10000 --seed 918273 --seconds 40 --sample 3000`, three runs of each commit in turn, on one virtual
 machine with 32 AMD EPYC cores. That is 2M items, through a `publish` with a replica killed. The checker passed all six, and no
 request was refused or answered in part.
 
-| | 0.4.0 (0a48b83) | With most fixes (7059142) |
+| | 0.4.0 (0a48b83) | With most fixes (a369006) |
 |---|---|---|
-| CPU µs a request | 2,538 to 2,553 | 2,509 to 2,555 |
-| Of that, the gateway | 248 to 250 | 246 to 255 |
-| Of that, etcd | 27 to 28 | 34 |
-| p99, ms | 30.5 to 33.0 | 30.2 to 36.1 |
-| Runs that sustained the rate | 2 | 2 |
-| The rollout, s | 67 to 77 | 66 to 74 |
+| CPU µs a request | 2,435 to 2,488 | 2,520 to 2,562 |
+| Of that, the replicas | 2,160 to 2,210 | 2,231 to 2,268 |
+| Of that, the gateway | 246 to 247 | 251 to 257 |
+| Of that, etcd | 26 to 28 | 30 to 33 |
+| p99, ms | 35.8 to 48.9 | 35.6 to 42.5 |
+| Runs that sustained the rate | 0 | 0 |
+| The rollout, s | 65 to 76 | 66 to 79 |
+
+So a request costs about 3% more CPU. The runs of 0.4.0 waited longer for the host's processors, so the latencies say little. An earlier
+pair on a quieter host (7059142, seed 730115) showed no difference in CPU, and each commit sustained two runs of three.
 
 At this rate replicas spend their spare time on shorter passes, so the table cannot show what the looser bars of
-[B50](B050-bound-for-short-pages.md) cost at the peak. That has not been measured. Nor have the fixes after 7059142, among them
-`publish`'s comparison with the serving generation.
+[B50](B050-bound-for-short-pages.md) cost at the peak. That has not been measured. Nor have the few fixes after a369006.
 
 ## Open
 
@@ -298,9 +301,11 @@ At this rate replicas spend their spare time on shorter passes, so the table can
 | [B441](B441-joined-files-fuse-two-ids.md) | Joined takedown files fused two ids at a byte-order mark |
 | [B442](B442-row-taken-for-title.md) | A row above the header was dropped as a title, and a title was taken for the header |
 | [B443](B443-adopted-store-forgets-a-rollback.md) | After `recover --adopt-store`, a model that was rolled back went live without a hold |
+| [B444](B444-two-documented-steps.md) | Two documented steps did not work as written |
 | [B445](B445-marked-id-swallowed.md) | A stray quote swallowed a row whose id was marked, and `1,234,` was two ids |
 | [B446](B446-backup-needs-bash.md) | The runbook's backup copied in the wrong order under `sh` |
 | [B447](B447-own-certificates-refused.md) | `cluster up --tls` failed on a user's own certificates |
+| [B448](B448-false-races-on-notifications.md) | The thread sanitizer reported false races around `absl::Notification` |
 | [B462](B462-title-with-a-date-taken-for-the-header.md) | A title with a date beside it is taken for the header |
 | [B470](B470-rolled-back-model-calibrated-again.md) | A rolled-back model goes live again if its int8 export is calibrated again |
 | [B480](B480-pause-in-a-parse-counts-twice.md) | After a pause, a gateway takes no large request for as long again |
