@@ -3,16 +3,13 @@
 #include <re2/re2.h>
 
 #include <algorithm>
-#include <cmath>
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/match.h"
-#include "absl/strings/numbers.h"
 #include "absl/strings/str_format.h"
 #include "absl/strings/str_split.h"
 #include "base/parallel_try.h"
 #include "base/status.h"
-#include "commands/input/ids.h"
 #include "commands/input/parquet_parts.h"
 #include "commands/input/parquet_requests.h"
 #include "commands/input/text_file.h"
@@ -37,20 +34,6 @@ std::vector<Line> FilledLines(std::string_view text) {
   return lines;
 }
 
-// Protobuf reads a number with a point or an exponent through a double.
-absl::Status CheckNoRoundedId(std::string_view line) {
-  static const LazyRE2 kIds = {R"re("(?:item_ids|itemIds)"\s*:\s*\[([^\]]*[.eE][^\]]*))re"};
-  std::string_view ids;
-  if (!RE2::PartialMatch(line, *kIds, &ids)) return absl::OkStatus();
-  for (const std::string_view id : absl::StrSplit(ids, absl::ByAnyChar(",\" \t"), absl::SkipEmpty())) {
-    if (double value = 0; absl::SimpleAtod(id, &value) && std::abs(value) >= 0x1p53 && !ParseId(id).ok()) {
-      return absl::InvalidArgumentError(
-          "an id was a float and may have lost digits, so keep ids as text or integers");
-    }
-  }
-  return absl::OkStatus();
-}
-
 // The place and the first words of the parser's error. The rest may quote a user's values, and a pipeline
 // logs it.
 std::string CauseOf(const absl::Status& parsed) {
@@ -69,7 +52,6 @@ absl::Status ParseLine(std::string_view line, const RequestCheck& check, v1::Can
         CauseOf(parsed), "; each line or row must be one request, such as ",
         R"({"item_ids": [12, 34], "weights": [0.5, 1]}, with ids that are signed 64-bit integers)"));
   }
-  RETURN_IF_ERROR(CheckNoRoundedId(line));
   return check ? check(request) : absl::OkStatus();
 }
 

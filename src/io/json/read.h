@@ -11,7 +11,8 @@ namespace genpin {
 
 enum class UnknownFields : uint8_t { kRefuse, kIgnore };
 
-// Protobuf's parser, set so that a null in a list is an error.
+// Protobuf's parser, set so that a null in a list is an error. So is an integer that is written as a float,
+// and is so large that it may have been rounded.
 absl::Status ReadJson(std::string_view json, UnknownFields unknown, google::protobuf::Message& message);
 
 }  // namespace genpin

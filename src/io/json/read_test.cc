@@ -21,5 +21,26 @@ TEST(ReadJson, IgnoresUnknownFieldsOnlyIfAsked) {
   EXPECT_THAT(request.item_ids(), testing::ElementsAre(9007199254740993, 2));
 }
 
+TEST(ReadJson, RefusesAnIntegerThatADoubleMayHaveRounded) {
+  for (const char* json :
+       {R"({"item_ids": [1, 9007199254740993.0]})", R"({"itemIds": ["9007199254740993.0"]})",
+        R"({"exclude_item_ids": [-9.007199254740993E+15]})", R"({"item_ids": [1.2345678901234568e18]})",
+        R"({"item_ids": [9007199254740992, 9007199254740993e0]})", R"({"tag": 9007199254740995.0})",
+        R"({"min_generation": 9007199254740993.0})",
+        R"({"features": {"a": {"ints": [9007199254740993.0]}}})"}) {
+    v1::CandidatesRequest request;
+    EXPECT_TRUE(absl::IsInvalidArgument(ReadJson(json, UnknownFields::kRefuse, request))) << json;
+  }
+}
+
+TEST(ReadJson, TakesExactIntegersBesideLargeFloats) {
+  constexpr std::string_view kJson = R"({"item_ids": [1e3, 9007199254740991.0, 9007199254740992],
+      "weights": [1e17], "features": {"a": {"doubles": [9007199254740996.0]}}, "tag": 9007199254740993})";
+  v1::CandidatesRequest request;
+  ASSERT_EQ(ReadJson(kJson, UnknownFields::kRefuse, request), absl::OkStatus());
+  EXPECT_THAT(request.item_ids(), testing::ElementsAre(1000, 9007199254740991, 9007199254740992));
+  EXPECT_EQ(request.tag(), 9007199254740993);
+}
+
 }  // namespace
 }  // namespace genpin
