@@ -126,6 +126,29 @@ TEST_F(TowerFiles, ThreadsShareTheRunnersThatThereIsMemoryFor) {
   }
 }
 
+TEST_F(TowerFiles, ACostlyRunDoesNotWaitWithoutEndForRunnersThatOthersKeepBusy) {
+  Replace(kLoop);
+  const std::unique_ptr<Tower> tower = Load().value();
+  const auto unlimit = absl::Cleanup([] { LimitTowerRuns(uint64_t{1} << 40, 1); });
+  LimitTowerRuns(16 << 20, 128);
+  const absl::Time limit = absl::Now() + absl::Seconds(30);
+  std::atomic<int> runs = 0;
+  std::vector<std::jthread> others(16);
+  for (std::jthread& other : others) {
+    other = std::jthread([&](const std::stop_token& stop) {
+      for (; !stop.stop_requested() && absl::Now() < limit; ++runs) Together(*tower, {20'000});
+    });
+  }
+  while (runs < 16) absl::SleepFor(absl::Milliseconds(1));
+  v1::CandidatesRequest request;
+  request.add_item_ids(3);
+  std::vector<float> vectors(1);
+  EXPECT_THAT(tower->Embed({{&request}}, vectors, {}, /*rest=*/1)[0].code(),
+              testing::AnyOf(StatusCode::kOk, StatusCode::kResourceExhausted));
+  EXPECT_LT(absl::Now(), limit) << "it ended only because the others did";
+  for (std::jthread& other : others) other.request_stop();
+}
+
 TEST_F(TowerFiles, ACallThatAProcessCannotReadCostsOneRequest) {
   Replace(
       R"(tower (int64[1, h] item_ids, float[1, 1] weights, string[1, 1] topic) => (float[1, 1] user_vector) {

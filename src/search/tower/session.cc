@@ -34,6 +34,8 @@ constexpr uint64_t kLeastHeapBytes = 2 << 20;
 // Of each tower, so that neither a runaway nor the other tower holds it up.
 constexpr size_t kLeastRunners = 4;
 constexpr absl::Duration kSeatRecheck = absl::Milliseconds(5);
+// For a caller that yields, since the others may never leave it a runner. No request lives longer.
+constexpr absl::Duration kLongestYield = absl::Seconds(1);
 
 thread_local double tower_seconds = 0;
 
@@ -155,7 +157,10 @@ bool TowerSession::EndAnotherTowersRunner() const {
 absl::StatusOr<std::unique_ptr<TowerSession::Runner>> TowerSession::TakeRunner(
     bool fresh, bool yields, Pipe::Patience patience) const {
   std::unique_ptr<Runner> runner;
-  for (absl::Duration wait; runner == nullptr;) {
+  for (absl::Duration wait, waited; runner == nullptr; waited += wait) {
+    if (yields && waited > kLongestYield)
+      return absl::ResourceExhaustedError(
+          "other requests keep all the tower's processes that there is memory for");
     const auto available = [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) {
       const size_t wanted = yields ? 2 : 1;
       return idle_.size() >= wanted || !Crowded(wanted - idle_.size());

@@ -83,7 +83,7 @@ class TowerSession {
 
   TowerSession() = default;
   // Takes a runner that is idle, unless there is none or a `fresh` one is wanted. Waits if no further one
-  // fits. A caller that `yields` leaves one for the others.
+  // fits. A caller that `yields` leaves one for the others, and may get RESOURCE_EXHAUSTED.
   absl::StatusOr<std::unique_ptr<Runner>> TakeRunner(bool fresh, bool yields, Pipe::Patience patience) const;
   // Whether it would have too many with so many `more`.
   bool Crowded(size_t more) const;
