@@ -1,5 +1,7 @@
 #include "roles/replica/scan_turns.h"
 
+#include <algorithm>
+
 namespace genpin {
 namespace {
 
@@ -8,6 +10,8 @@ constexpr std::array<int, kPriorities> kOnePartIn = {1, 8, 32};
 // Ordinary passes follow one another without a pause at any real load, so that is no sign that they need the
 // time. Until they queue for this long, costly frames get as much as they do.
 constexpr Duration kHarmless = std::chrono::milliseconds(3);
+// A slice that seems to have taken longer has stood still, which is the fault of no priority.
+constexpr Duration kLongestSlice = std::chrono::milliseconds(50);
 
 }  // namespace
 
@@ -21,6 +25,7 @@ std::optional<size_t> ScanTurns::Next(const Waiting& waiting) const {
 
 // Time that nobody else wanted is free.
 void ScanTurns::Charge(size_t priority, Duration took, const Waiting& waiting) {
+  took = std::min(took, kLongestSlice);
   bool contested = false;
   for (size_t higher = 0; higher < priority; ++higher) contested |= waiting[higher];
   owed_[priority] = contested ? owed_[priority] - took : Duration();

@@ -29,5 +29,15 @@ TEST(ScanTurns, CostlyFramesGetHalfOfTheTimeUnlessOrdinaryOnesQueue) {
   }
 }
 
+TEST(ScanTurns, AThreadThatStoodStillInASliceCostsNoPriorityItsShare) {
+  for (size_t priority = 0; priority < kPriorities; ++priority) {
+    ScanTurns turns;
+    turns.Charge(priority, std::chrono::seconds(8), {true, true, true});
+    const auto slices = Slices(turns);
+    EXPECT_NEAR(slices[0], 485, 30) << priority;
+    EXPECT_NEAR(slices[1], 485, 30) << priority;
+  }
+}
+
 }  // namespace
 }  // namespace genpin
