@@ -171,6 +171,35 @@ TEST_F(KeeperTest, AGatewayWithRoomForOneGenerationNeedsNoAcknowledgement) {
   EXPECT_TRUE(Eventually([&] { return Has(2); }));
 }
 
+TEST_F(KeeperTest, ALostTowerThatServedIsTriedEveryFewSecondsHoweverOftenItsLoadIsKilled) {
+  before_load_ = [this](const LocalGeneration&) {
+    return flag_ ? absl::ResourceExhaustedError("killed") : absl::OkStatus();
+  };
+  Start(NodeOptions::Role::kGateway);
+  keeper_.reset();
+  *record_.mutable_floor() = Make(1, {.peak = 1});
+  *record_.mutable_staged() = Make(2, {.peak = 1});
+  Tell();
+  const LocalCopy::Means means{.sources = {*node_, cache_, nullptr},
+                               .loader = [this](const LocalGeneration& files) { return Load(files); },
+                               .memory_limit = kLimit};
+  const auto wait_after_kills = [&](const pb::GenerationRef& generation) {
+    flag_ = false;
+    LocalCopy copy(means, KeyOf(generation), std::nullopt);
+    const auto load = [&](int times) {
+      EXPECT_TRUE(Eventually([&] { return copy.Advance({}), loads_.at(generation.id()) >= times; }));
+    };
+    load(1);
+    Lose(generation.id());
+    EXPECT_NE(copy.TakeIfLost(), nullptr);
+    flag_ = true;
+    load(8);
+    return copy.retry_at() - BootClock::now();
+  };
+  EXPECT_LE(wait_after_kills(record_.floor()), 4s);
+  EXPECT_GT(wait_after_kills(record_.staged()), 4s) << "nobody waits for it, and its load may harm serving";
+}
+
 TEST_F(KeeperTest, ARollbackMakesWayForALostTowerButOnlyOnce) {
   before_load_ = [this](const LocalGeneration& files) {
     if (files.key.id == 1) return absl::OkStatus();

@@ -59,6 +59,7 @@ class LocalCopy {
   Next next() const;
   // Takes one step. A failure is reported, and tried again later.
   void Advance(const std::stop_token& stop);
+  Instant retry_at() const { return retry_at_; }
   void RetryNow() { retry_at_ = {}; }
   // If what it has loaded is lost, it returns that, and starts again.
   std::shared_ptr<const Resident> TakeIfLost();
@@ -90,6 +91,7 @@ class LocalCopy {
   size_t most_threads_ = 1;
   bool sized_ = false;  // its status gives `load_bytes_`, since it has been fetched
   bool short_of_memory_ = false;
+  bool was_lost_ = false;
   std::string problem_;
   Duration backoff_{};
   Instant retry_at_;
