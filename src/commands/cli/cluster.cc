@@ -56,8 +56,11 @@ void AddCluster(CLI::App& app) {
   const CLI::Validator count = CLI::Range(1, kMostNodes).description("");
 
   CLI::App& up = AddVerb(cluster, "up", "Create a cluster, or start a stopped one with its data", *settings);
-  up.add_option("--shards", settings->shape.shards, "Shards of the index (default: 4)")->check(count);
-  up.add_option("--replicas", settings->shape.replicas, "Replicas of each shard (default: 2)")->check(count);
+  up.add_option("--shards", settings->shape.shards, "Shards of the index (default: the store's, or 4)")
+      ->check(count);
+  up.add_option("--replicas", settings->shape.replicas,
+                "The least copies of each shard (default: the store's, or 2)")
+      ->check(count);
   up.add_option("--hosts", settings->shape.hosts,
                 "Replica processes, which share all copies (default: one for each copy)")
       ->check(count);

@@ -68,7 +68,8 @@ const Command kIndex(20, [](CLI::App& app) {
                   "The run that made the vectors and the tower")
       ->required()
       ->check(filled);
-  build.add_option("--shards", arguments->build.shards, "As many as the cluster has")
+  build
+      .add_option("--shards", arguments->build.shards, "Shards; another count than the cluster's reshards it")
       ->capture_default_str()
       ->check(CLI::Range(1, UINT16_MAX));
   build.add_option("--out", arguments->out, "The index's directory; an earlier index there is replaced")

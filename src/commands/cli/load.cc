@@ -60,7 +60,7 @@ void AddLoad(CLI::App& app) {
   const auto flags = std::make_shared<LoadFlags>();
   LoadOptions& options = flags->options;
   flags->target = AddClientFlags(command);
-  command.add_option("--requests", flags->requests, "JSON Lines of requests, sent in random order")
+  command.add_option("--requests", flags->requests, "Requests as JSON Lines or Parquet, drawn at random")
       ->required();
   command.add_option("--rate", options.rate, "Requests a second")->required()->check(CLI::PositiveNumber);
   command.add_option("--seconds", options.seconds, "Length of the run; Ctrl-C ends it early")

@@ -67,7 +67,8 @@ std::shared_ptr<NodeOptions> AddRoleFlags(CLI::App& command, const std::string& 
   options->listen = listen;
   AddEtcd(command, options->etcd)->required();
   AddStore(command, options->store)->required();
-  command.add_option("--data-dir", options->data_dir, "This node's own directory")->type_name("DIR");
+  command.add_option("--data-dir", options->data_dir, "This node's own directory; a controller keeps none")
+      ->type_name("DIR");
   AddAddress(command, "--listen", options->listen, "Where to serve")->capture_default_str();
   AddAddress(command, "--advertise", options->advertise,
              "How others reach --listen (default: the same, with this machine's name for 0.0.0.0)");
