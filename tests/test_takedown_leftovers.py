@@ -14,7 +14,6 @@ def listed(cluster):
     return set(map(int, cluster.run("takedown list").stdout.split()))
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="B460, a race with the renewed lease")
 def test_a_killed_removal_does_not_come_with_the_first_change_after_an_outage_of_etcd(start_cluster):
     cluster = start_cluster(1, 1)
     cluster.run("takedown add", 1)

@@ -1,4 +1,4 @@
-# B460: after an outage of etcd, a killed takedown change takes effect with the next one (open)
+# B460: after an outage of etcd, a killed takedown change takes effect with the next one
 
 **Found by** a model testing the fixes to takedowns.
 
@@ -8,6 +8,16 @@ by the runbook means that the removal never takes effect. The next `takedown add
 **Cause**. etcd gives every lease its full time again when it starts or elects a leader. `TakedownWriters::FindSilent` takes the dead command's key
 for a sign of life for 6 s more, however old it is.
 
-**Fix**. None yet. A key could count only once it has been seen to be written again.
+**Fix**. A command writes a new value each time, and another counts it alive only if it has seen the key appear or change, between two looks of the last 6 s.
+While a key neither changes nor ends, the other waits. Each command takes a first look before it stores its change, so it knows later commands at first sight.
 
-**Test**. `test_a_killed_removal_does_not_come_with_the_first_change_after_an_outage_of_etcd`, an expected failure.
+The other leased keys were read for the same mistake. A dead node's status, a name's claim and the lead also last one lease more after a restart, which only
+makes others wait: commits and permits go by direct answers and by clocks.
+
+**Test**. `TakedownTest.NorIfEtcdHasRenewedTheirLeases` and `test_a_killed_removal_does_not_come_with_the_first_change_after_an_outage_of_etcd` failed before.
+`TakedownTest.ACommandIsNotTakenForDeadWhileItsLeaseLasts` guards the other side.
+
+**Cost**. One more read of etcd for each command. A change that comes within 6 s of a killed one, or of etcd's return after that, waits up to 12 s to withdraw it.
+Before, it put that one in force at once.
+
+**What failed**. Writing etcd's term into the key was thought of, and needs no wait. But a restored snapshot brings back the keys and begins the terms again.

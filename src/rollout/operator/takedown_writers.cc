@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "absl/strings/str_cat.h"
 #include "base/pause.h"
 #include "base/status.h"
 #include "rollout/record/keys.h"
@@ -38,19 +39,36 @@ void TakedownWriters::SignIfDue() {
   // A new lease each time, since the last may have run out or been lost with etcd.
   const absl::StatusOr<int64_t> lease = etcd_.GrantLease(kLease, kSignTimeout);
   if (!lease.ok()) return;
-  etcd_.Run({.writes = {{keys::TakedownWriter(version), "waiting", *lease}}}, kSignTimeout).IgnoreError();
+  const std::string sign = absl::StrCat("waiting ", environment_.Random());
+  etcd_.Run({.writes = {{keys::TakedownWriter(version), sign, *lease}}}, kSignTimeout).IgnoreError();
 }
 
-absl::StatusOr<std::vector<uint64_t>> TakedownWriters::FindSilent(uint64_t after, uint64_t last) const {
+absl::Status TakedownWriters::Look() {
+  const Instant began = environment_.Now();
+  ASSIGN_OR_RETURN(const Etcd::Result found, etcd_.Run({.reads = {keys::kTakedownWriters}}, kReadTimeout));
+  std::erase_if(signs_, [&](const auto& sign) { return found.Find(sign.first) != sign.second.value; });
+  for (const auto& [key, value] : found.values) signs_.try_emplace(key, value, looked_);
+  looked_ = began;
+  return absl::OkStatus();
+}
+
+absl::StatusOr<std::vector<uint64_t>> TakedownWriters::FindSilent(uint64_t after, uint64_t last) {
   std::vector<uint64_t> silent;
   for (uint64_t version = after + 1; version <= last; ++version) {
     if (version != own_) silent.push_back(version);
   }
   if (silent.empty()) return silent;
-  ASSIGN_OR_RETURN(const Etcd::Result alive, etcd_.Run({.reads = {keys::kTakedownWriters}}, kReadTimeout));
-  std::erase_if(silent,
-                [&](uint64_t version) { return alive.values.contains(keys::TakedownWriter(version)); });
+  RETURN_IF_ERROR(Look());
+  const Instant now = environment_.Now();
+  std::erase_if(silent, [&](uint64_t version) {
+    const auto sign = signs_.find(keys::TakedownWriter(version));
+    return sign != signs_.end() && now < sign->second.written_after + kLease;
+  });
   return silent;
+}
+
+bool TakedownWriters::HasKey(uint64_t version) const {
+  return signs_.contains(keys::TakedownWriter(version));
 }
 
 }  // namespace genpin

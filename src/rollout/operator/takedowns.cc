@@ -147,6 +147,8 @@ class Operator::TakedownChange {
   absl::StatusOr<TakedownOutcome> Make(const absl::StatusOr<TakedownKey>& before, Store store, Shows shows) {
     if (!before.ok()) return NothingChanged(before.status());
     if (IsInterrupted()) return NothingChanged(absl::CancelledError("stopped"));
+    // So that commands which come after ours are known to be alive at first sight.
+    if (const absl::Status looked = writers_.Look(); !looked.ok()) return NothingChanged(looked);
     const absl::StatusOr<TakedownKey> stored = store(before->version);
     if (absl::IsUnknown(stored.status())) return MayTakeEffect(stored.status());
     if (!stored.ok()) return NothingChanged(stored.status());
@@ -216,6 +218,7 @@ class Operator::TakedownChange {
         // What came after ours is put in force only while its command waits.
         if (std::erase_if(silent, [&](uint64_t version) { return version > least.version; }) > 0)
           count.common = least;
+        if (!silent.empty() && environment_.Now() < next_settling_) continue;
         // A withdrawal that this misses changes the record later than we have read it.
         ASSIGN_OR_RETURN(const std::optional<TakedownKey> withdrawal,
                          log_.FindWithdrawal(count.common.version));
@@ -245,11 +248,12 @@ class Operator::TakedownChange {
   // versions stay `silent`.
   absl::StatusOr<bool> Settle(std::vector<uint64_t> silent, uint64_t last) {
     if (silent.empty()) return true;
-    if (environment_.Now() < next_settling_) return false;
     ASSIGN_OR_RETURN(const TakedownKey in_force, InForce());
     std::erase_if(silent, [&](uint64_t version) { return version <= in_force.version; });
     ASSIGN_OR_RETURN(std::vector<TakedownKey> dead, log_.FindUnsettled(silent, last));
     if (dead.empty()) return true;
+    // Such a key soon changes or ends.
+    std::erase_if(dead, [&](const TakedownKey& key) { return writers_.HasKey(key.version); });
     const std::vector<TakedownKey> earlier = std::exchange(suspects_, dead);
     std::erase_if(dead, [&](const TakedownKey& key) { return std::ranges::count(earlier, key) == 0; });
     if (dead.empty()) {

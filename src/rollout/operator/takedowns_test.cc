@@ -21,6 +21,8 @@ using namespace std::chrono_literals;
 using testing::ElementsAre;
 using testing::HasSubstr;
 
+constexpr char kLastSign[] = "killed";
+
 // One gateway and a leader, which act whenever a command sleeps.
 class TakedownTest : public testing::Test, public Environment {
  protected:
@@ -41,6 +43,7 @@ class TakedownTest : public testing::Test, public Environment {
   uint64_t Random() override { return RealEnvironment().Random(); }
   void Sleep(Duration duration) override {
     now += duration;
+    RenewSigns();
     if (meanwhile) std::exchange(meanwhile, nullptr)();
     Report();
   }
@@ -55,6 +58,22 @@ class TakedownTest : public testing::Test, public Environment {
     *gateway.mutable_takedowns_read() = TakedownRefOf(*newest);
     if (gateway_reads) Put(keys::Status("gateway"), gateway);
     if (now >= leader_reads_from) Put(keys::kTakedownsRead, TakedownRefOf(*newest));
+  }
+  // Of the commands that wait, but for one that was killed.
+  void RenewSigns() {
+    const Etcd::Result signs = *etcd->Run({.reads = {keys::kTakedownWriters}});
+    for (const auto& [key, sign] : signs.values) {
+      if (sign == kLastSign ? now < end_of_lease : now < next_signs) continue;
+      const auto next = sign == kLastSign ? std::nullopt : std::optional(std::to_string(Random()));
+      ASSERT_TRUE(etcd->Run({.writes = {{key, next}}}).ok());
+    }
+    if (now >= next_signs) next_signs = now + 2s;
+  }
+  // A command that was killed, and whose lease etcd has just renewed as it started.
+  void LeaveWithKey(const IdChanges& changes) {
+    ASSERT_TRUE(
+        etcd->Run({.writes = {{keys::TakedownWriter(log.Append(changes, *this)->version), kLastSign}}}).ok());
+    end_of_lease = now + 6s;
   }
   void Lose(uint64_t version) const {
     ASSERT_TRUE(store->Delete(StoreLayout::NumberedKey(StoreLayout::kTakedowns, version)).ok());
@@ -94,6 +113,8 @@ class TakedownTest : public testing::Test, public Environment {
   std::function<void()> meanwhile;
   bool gateway_reads = true;
   Instant leader_reads_from;
+  Instant next_signs;
+  Instant end_of_lease;
   Operator cluster{etcd, store, *this};
 };
 
@@ -241,7 +262,7 @@ TEST_F(TakedownTest, ALongChangeIsRefusedIfANodeLacksTheMemoryAndAShortOneNever)
 TEST(TakedownWriters, ACommandThatHangsInACallStillShowsItself) {
   MemoryEtcd etcd;
   TakedownWriters hanging(etcd, RealEnvironment());
-  const TakedownWriters other(etcd, RealEnvironment());
+  TakedownWriters other(etcd, RealEnvironment());
   hanging.KeepShowingAlive(2);
   for (int tries = 0; tries < 600 && other.FindSilent(0, 2)->size() == 2; ++tries)
     RealEnvironment().Sleep(100ms);
@@ -266,6 +287,21 @@ TEST_F(TakedownTest, TheChangesOfCommandsThatWereKilledDoNotComeWithTheNext) {
   EXPECT_THAT(*cluster.ListTakedowns(), ElementsAre(1, 2, 3));
 }
 
+TEST_F(TakedownTest, NorIfEtcdHasRenewedTheirLeases) {
+  LeaveWithKey({.removed = {1}});
+  Leave({.added = {3}}, /*alive=*/true);
+  EXPECT_EQ(cluster.ChangeTakedowns({.added = {2}})->abandoned, 1);
+  EXPECT_THAT(*cluster.ListTakedowns(), ElementsAre(1, 2, 3));
+
+  // Here the last sign is new to the command, but may be as old as the outage.
+  meanwhile = [&] {
+    now += 20s;
+    LeaveWithKey({.removed = {1}});
+  };
+  ASSERT_TRUE(cluster.ChangeTakedowns({.added = {4}}).ok());
+  EXPECT_THAT(*cluster.ListTakedowns(), ElementsAre(1, 2, 3, 4));
+}
+
 TEST_F(TakedownTest, NorWithOneThatWasStoredBefore) {
   meanwhile = [&] { Leave({.removed = {1}}, /*alive=*/false); };
   ASSERT_TRUE(cluster.ChangeTakedowns({.added = {2}}).ok());
@@ -278,6 +314,13 @@ TEST_F(TakedownTest, TheChangeOfAnEarlierReleasesCommandIsNotWithdrawn) {
   entry.add_added(3);
   ASSERT_TRUE(
       store->Create(StoreLayout::NumberedKey(StoreLayout::kTakedowns, 2), StoreLayout::Seal(entry)).ok());
+  ASSERT_TRUE(cluster.ChangeTakedowns({.added = {2}}).ok());
+  EXPECT_THAT(*cluster.ListTakedowns(), ElementsAre(1, 2, 3));
+}
+
+TEST_F(TakedownTest, ACommandIsNotTakenForDeadWhileItsLeaseLasts) {
+  Leave({.added = {3}}, /*alive=*/true);
+  next_signs = now + 5s;
   ASSERT_TRUE(cluster.ChangeTakedowns({.added = {2}}).ok());
   EXPECT_THAT(*cluster.ListTakedowns(), ElementsAre(1, 2, 3));
 }
