@@ -1,9 +1,7 @@
-"""Takedown changes that still get past a check."""
+"""Takedown changes that meet what other commands have left in the store."""
 
 import subprocess
 import time
-
-import pytest
 
 from harness import program
 
@@ -34,7 +32,6 @@ def test_a_killed_removal_does_not_come_with_the_first_change_after_an_outage_of
     assert listed(cluster) == told | {2}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="B461")
 def test_long_changes_at_once_do_not_make_a_list_that_is_too_long_for_a_node(start_cluster, tmp_path):
     each = 1_200_000
     cluster = start_cluster(1, 1)

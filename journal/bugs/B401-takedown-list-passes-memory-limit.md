@@ -9,8 +9,8 @@
 **Fix**. A command refuses a change of over 10,000 ids unless every live node has room for two tables of the new list beside its generations. Nodes leave that
 much out of what they give to requests.
 
-**Test**. `TakedownTest.ALongChangeIsRefusedIfANodeLacksTheMemoryAndAShortOneNever`.
+**Test**. `TakedownTest.ALongChangeIsRefusedIfANodeLacksTheMemoryAndAShortOneNotYet`.
 
-**Cost**. Such a change reads the list once more. Short changes are never refused, since they may be urgent, so very many of them can still outgrow a node.
+**Cost**. Such a change reads the list once more. Short changes were not checked until [B461](B461-long-changes-at-once-pass-the-memory-limit.md).
 
 **What failed**. A node that refused to read the list would have to stop serving, and all would do so at once.

@@ -24,8 +24,10 @@ constexpr Duration kPatienceWithOlderLeader = 2s;
 constexpr Duration kPatienceWithLoss = 8s;
 constexpr Duration kCallInterval = 2s;
 constexpr size_t kMostNamed = 3;
-// A change with no more ids is never refused for lack of memory, since it may be urgent.
-constexpr size_t kMostIdsUnchecked = 10'000;
+// A change with no more ids may be urgent. It is refused for lack of memory only at the very id that doubles
+// the nodes' tables, and never while those are small.
+constexpr size_t kMostIdsUrgent = 10'000;
+constexpr size_t kMostIdsUnchecked = 200'000;
 // The part of the record's `takedowns_call` that a withdrawal changes, and a plain call leaves.
 constexpr uint64_t kWithdrawalBits = 0xFFFF'FFFF'0000'0000;
 
@@ -75,8 +77,8 @@ absl::Status UnreadError(const TakedownReaders::Count& count) {
 }
 
 // Every node holds the list, and one that runs out of memory does so again at each start.
-absl::Status CheckFits(const LiveNodes& nodes, size_t list_ids, size_t change_ids) {
-  const uint64_t needed = TakedownMemory(list_ids) + (change_ids * sizeof(int64_t));
+absl::Status CheckFits(const LiveNodes& nodes, const TakedownGrowth& growth, size_t change_ids) {
+  const uint64_t needed = TakedownMemory(growth.to) + growth.beside + (change_ids * sizeof(int64_t));
   for (const auto& [name, node] : nodes) {
     uint64_t used = node.reserved_memory();
     for (const pb::GenerationStatus& held : node.generations()) {
@@ -86,8 +88,12 @@ absl::Status CheckFits(const LiveNodes& nodes, size_t list_ids, size_t change_id
     if (node.memory_limit() == 0 || used + needed <= node.memory_limit()) continue;
     return absl::ResourceExhaustedError(absl::StrFormat(
         "a list of %d ids needs %d MiB on each node, and %s has %d MiB for other uses under its limit of %d "
-        "MiB; give the nodes more memory, or leave so many items out of the next export instead",
-        list_ids, needed >> 20, name, used >> 20, node.memory_limit() >> 20));
+        "MiB; %s",
+        growth.to, needed >> 20, name, used >> 20, node.memory_limit() >> 20,
+        growth.beside > 0
+            ? "other long changes are waiting, so run this again once another change has succeeded"
+            : "give the nodes more memory, remove ids that no export holds any more, or leave so many items "
+              "out of the next export instead"));
   }
   return absl::OkStatus();
 }
@@ -135,13 +141,19 @@ class Operator::TakedownChange {
     return in_force;
   }
 
-  // Whether the nodes have the memory for `ids`, beside those of version `base`.
-  absl::Status CheckRoom(const std::vector<int64_t>& ids, uint64_t base) const {
-    if (ids.size() <= kMostIdsUnchecked) return absl::OkStatus();
-    ASSIGN_OR_RETURN(const Takedowns list, log_.Read({base}));
-    const size_t added = std::ranges::count_if(ids, [&](int64_t id) { return !list.ids->contains(id); });
-    ASSIGN_OR_RETURN(const ClusterState state, cluster_.ReadState());
-    return CheckFits(state.nodes, list.ids->size() + added, ids.size());
+  // Whether the nodes have the memory for a change of so many `ids`.
+  RoomCheck RoomFor(size_t ids) const {
+    return [this, ids, state = std::optional<ClusterState>()](TakedownGrowth growth) mutable -> absl::Status {
+      if (ids <= kMostIdsUrgent) {
+        if (growth.to <= kMostIdsUnchecked || TakedownMemory(growth.to) <= TakedownMemory(growth.from))
+          return absl::OkStatus();
+        growth.beside = 0;
+      }
+      if (!state) {
+        ASSIGN_OR_RETURN(state, cluster_.ReadState());
+      }
+      return CheckFits(state->nodes, growth, ids);
+    };
   }
 
   absl::StatusOr<TakedownOutcome> Make(const absl::StatusOr<TakedownKey>& before, Store store, Shows shows) {
@@ -379,9 +391,8 @@ absl::StatusOr<TakedownOutcome> Operator::ChangeTakedowns(const IdChanges& chang
   TakedownChange change(*this, config.cluster_id(), std::move(interrupted));
   return change.Make(
       change.AwaitSoundLog(),
-      [&](uint64_t in_force) -> absl::StatusOr<TakedownKey> {
-        RETURN_IF_ERROR(change.CheckRoom(changes.added, in_force));
-        return change.log().Append(changes, *environment_, in_force);
+      [&](uint64_t in_force) {
+        return change.log().Append(changes, *environment_, in_force, change.RoomFor(changes.added.size()));
       },
       [&](const IdSet& list) {
         const auto listed = [&](int64_t id) { return list.contains(id); };
@@ -395,9 +406,8 @@ absl::StatusOr<TakedownOutcome> Operator::ReplaceTakedowns(const std::vector<int
   TakedownChange change(*this, config.cluster_id(), std::move(interrupted));
   return change.Make(
       change.InForce(),
-      [&](uint64_t in_force) -> absl::StatusOr<TakedownKey> {
-        RETURN_IF_ERROR(change.CheckRoom(ids, /*base=*/0));
-        return change.log().Replace(ids, in_force, *environment_);
+      [&](uint64_t in_force) {
+        return change.log().Replace(ids, in_force, *environment_, change.RoomFor(ids.size()));
       },
       [&](const IdSet& list) { return list.Sorted() == IdSet(ids).Sorted(); });
 }

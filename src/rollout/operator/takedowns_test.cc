@@ -23,6 +23,12 @@ using testing::HasSubstr;
 
 constexpr char kLastSign[] = "killed";
 
+std::vector<int64_t> Ids(int64_t first, size_t count) {
+  std::vector<int64_t> all(count);
+  std::iota(all.begin(), all.end(), first);
+  return all;
+}
+
 // One gateway and a leader, which act whenever a command sleeps.
 class TakedownTest : public testing::Test, public Environment {
  protected:
@@ -87,6 +93,11 @@ class TakedownTest : public testing::Test, public Environment {
   void SetAlive(uint64_t version, bool alive) const {
     const auto value = alive ? std::optional<std::string>("waiting") : std::nullopt;
     ASSERT_TRUE(etcd->Run({.writes = {{keys::TakedownWriter(version), value}}}).ok());
+  }
+  void AddNodeWithRoom(uint64_t mebibytes) const {
+    pb::NodeStatus replica;
+    replica.set_memory_limit(mebibytes << 20);
+    Put(keys::Status("tight"), replica);
   }
   void Acknowledge() {
     pb::Record record = *cluster.ReadRecord();
@@ -237,7 +248,7 @@ TEST_F(TakedownTest, OneWriteOfTheRecordDoesForABurst) {
   EXPECT_EQ(cluster.ReadRecord()->takedowns_call(), call);
 }
 
-TEST_F(TakedownTest, ALongChangeIsRefusedIfANodeLacksTheMemoryAndAShortOneNever) {
+TEST_F(TakedownTest, ALongChangeIsRefusedIfANodeLacksTheMemoryAndAShortOneNotYet) {
   pb::NodeStatus replica;
   replica.set_memory_limit(100 << 20);
   replica.set_reserved_memory(40 << 20);
@@ -245,18 +256,51 @@ TEST_F(TakedownTest, ALongChangeIsRefusedIfANodeLacksTheMemoryAndAShortOneNever)
   shard.set_state(pb::GenerationStatus::READY);
   shard.set_load_bytes(50 << 20);
   Put(keys::Status("tight"), replica);
-  const auto ids = [](int64_t first, size_t count) {
-    std::vector<int64_t> all(count);
-    std::iota(all.begin(), all.end(), first);
-    return all;
-  };
-  ASSERT_TRUE(cluster.ChangeTakedowns({.added = ids(0, 200'000)}).ok());
-  for (const absl::Status& status : {cluster.ChangeTakedowns({.added = ids(200'000, 300'000)}).status(),
-                                     cluster.ReplaceTakedowns(ids(0, 500'000)).status()})
+  ASSERT_TRUE(cluster.ChangeTakedowns({.added = Ids(0, 200'000)}).ok());
+  for (const absl::Status& status : {cluster.ChangeTakedowns({.added = Ids(200'000, 300'000)}).status(),
+                                     cluster.ReplaceTakedowns(Ids(0, 500'000)).status()})
     EXPECT_THAT(status.message(), HasSubstr("nothing was changed: a list of 500000 ids needs"));
   replica.set_memory_limit(90 << 20);
   Put(keys::Status("tight"), replica);
   EXPECT_TRUE(cluster.ChangeTakedowns({.added = {-1}}).ok());
+}
+
+// A table has room for 229,376 ids in 2.25 MiB, and then for 458,752 in 4.5.
+TEST_F(TakedownTest, AShortChangeIsRefusedOnlyIfItDoublesTablesThatThenDoNotFit) {
+  AddNodeWithRoom(8);
+  ASSERT_TRUE(cluster.ChangeTakedowns({.added = Ids(0, 229'000)}).ok());
+  ASSERT_TRUE(cluster.ChangeTakedowns({.added = Ids(0, 1000)}).ok());  // again
+  EXPECT_THAT(cluster.ChangeTakedowns({.added = Ids(229'000, 1000)}).status().message(),
+              HasSubstr("nothing was changed: a list of 230000 ids needs"));
+  AddNodeWithRoom(1);
+  EXPECT_TRUE(cluster.ChangeTakedowns({.added = {-1}}).ok());
+  EXPECT_TRUE(cluster.ChangeTakedowns({.removed = {0}}).ok());
+  AddNodeWithRoom(10);
+  EXPECT_TRUE(cluster.ChangeTakedowns({.added = Ids(229'000, 1000)}).ok());
+}
+
+TEST_F(TakedownTest, TheRoomForAChangeIsCountedWithOneThatComesFirst) {
+  AddNodeWithRoom(8);
+  ASSERT_TRUE(cluster.ChangeTakedowns({.added = Ids(0, 150'000)}).ok());
+  bool first = true;
+  store->before_create = [&](std::string_view) {
+    if (std::exchange(first, false)) Leave({.added = Ids(150'000, 50'000)}, /*alive=*/true);
+  };
+  EXPECT_THAT(cluster.ChangeTakedowns({.added = Ids(200'000, 50'000)}).status().message(),
+              HasSubstr("nothing was changed: a list of 250000 ids needs"));
+}
+
+TEST_F(TakedownTest, AlsoWithTheListsThatNodesHoldForChangesThatWait) {
+  AddNodeWithRoom(8);
+  Leave({.added = Ids(0, 200'000)}, /*alive=*/false);
+  // One that was killed does not keep its repetition out.
+  ASSERT_TRUE(cluster.ChangeTakedowns({.added = Ids(0, 200'000)}).ok());
+  for (int i = 0; i < 2; ++i) Leave({.added = Ids(0, 200'000)}, /*alive=*/true);
+  for (const absl::Status& status : {cluster.ChangeTakedowns({.added = Ids(0, 200'000)}).status(),
+                                     cluster.ReplaceTakedowns(Ids(0, 200'000)).status()})
+    EXPECT_THAT(status.message(), HasSubstr("other long changes are waiting"));
+  ASSERT_TRUE(cluster.ChangeTakedowns({.added = {-1}}).ok());
+  EXPECT_TRUE(cluster.ChangeTakedowns({.added = Ids(0, 200'000)}).ok());
 }
 
 TEST(TakedownWriters, ACommandThatHangsInACallStillShowsItself) {

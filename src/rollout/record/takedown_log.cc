@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <map>
 #include <ranges>
 
 #include "absl/container/flat_hash_set.h"
@@ -131,7 +132,8 @@ struct TakedownLog::Listing {
   std::vector<uint64_t> entries;  // ascending, without place holders
   uint64_t highest_entry = 0;     // with them
   uint64_t checkpoint = 0;
-  size_t most_ids = 0;  // in the newest version, by the objects' sizes
+  size_t most_ids = 0;                 // in the newest version, by the objects' sizes
+  std::map<uint64_t, size_t> changes;  // how many ids each entry above the checkpoint names, likewise
 
   uint64_t newest() const { return std::max(highest_entry, checkpoint); }
 };
@@ -151,7 +153,9 @@ absl::StatusOr<TakedownLog::Listing> TakedownLog::List() const {
     if (version == 0) continue;
     listing.highest_entry = std::max(listing.highest_entry, version);
     if (object.bytes > kChecksumLineBytes) listing.entries.push_back(version);
-    if (version > listing.checkpoint) listing.most_ids += object.bytes / sizeof(int64_t);
+    if (version <= listing.checkpoint) continue;
+    listing.changes[version] = object.bytes / sizeof(int64_t);
+    listing.most_ids += listing.changes[version];
   }
   return listing;
 }
@@ -308,8 +312,23 @@ absl::Status TakedownLog::CheckStored(const TakedownKey& key) const {
   return CheckHolds(key);
 }
 
+uint64_t TakedownLog::MemoryForWaiting(size_t from, size_t to, uint64_t in_force,
+                                       const Listing& listing) const {
+  size_t waiting = 0;
+  for (const auto& [version, ids] : listing.changes) {
+    if (version > in_force) waiting += std::min(ids, kMostIdsUnapplied);
+  }
+  const size_t lists = waiting / kMostIdsUnapplied;
+  if (lists == 0) return 0;
+  size_t serving = in_force == 0 ? 0 : listing.most_ids;
+  KeyAt(in_force, &serving).IgnoreError();  // a whole list needs none before it
+  // A node holds one table of each.
+  const uint64_t held = (TakedownMemory(serving) + (lists * TakedownMemory(from)) + TakedownMemory(to)) / 2;
+  return held - std::min(held, TakedownMemory(to));
+}
+
 absl::StatusOr<TakedownKey> TakedownLog::Append(const IdChanges& changes, Environment& environment,
-                                                uint64_t in_force) const {
+                                                uint64_t in_force, const RoomCheck& check) const {
   if (const size_t ids = changes.added.size() + changes.removed.size(); ids > kMostTakedowns)
     return TooLongError("the change names", ids);
   Takedowns list;
@@ -317,13 +336,18 @@ absl::StatusOr<TakedownKey> TakedownLog::Append(const IdChanges& changes, Enviro
     size_t ids = listing.most_ids;
     ASSIGN_OR_RETURN(const TakedownKey parent, KeyAt(last, &ids));
     ids += changes.added.size();
-    if (!changes.added.empty() && ids > kMostTakedowns) {
+    const auto check_room = [&](size_t least, size_t most) {
+      return check ? check({least, ids, MemoryForWaiting(most, ids, in_force, listing)}) : absl::OkStatus();
+    };
+    // The list is read only if the bounds leave a doubt.
+    if (!changes.added.empty() && (ids > kMostTakedowns || !check_room(0, ids).ok())) {
       ASSIGN_OR_RETURN(list, Read(parent, list));
       ids = list.ids->size() +
             std::ranges::count_if(changes.added, [&](int64_t id) { return !list.ids->contains(id); });
       // A longer list is an earlier release's, and must not keep the next item from being taken down.
       if (ids > kMostTakedowns && list.ids->size() <= kMostTakedowns)
         return TooLongError("the list would have", ids);
+      RETURN_IF_ERROR(check_room(list.ids->size(), list.ids->size()));
     }
     pb::TakedownEntry entry = EntryOf(kChange, changes);
     entry.set_most_ids(ids);
@@ -334,10 +358,14 @@ absl::StatusOr<TakedownKey> TakedownLog::Append(const IdChanges& changes, Enviro
 }
 
 absl::StatusOr<TakedownKey> TakedownLog::Replace(const std::vector<int64_t>& ids, uint64_t in_force,
-                                                 Environment& environment) const {
+                                                 Environment& environment, const RoomCheck& check) const {
   if (ids.size() > kMostTakedowns) return TooLongError("the list would have", ids.size());
-  return Add([&](uint64_t, const Listing&) { return EntryOf(kWhole, {.added = ids}); }, in_force,
-             environment);
+  const auto compose = [&](uint64_t, const Listing& listing) -> absl::StatusOr<pb::TakedownEntry> {
+    const size_t size = ids.size();
+    if (check) RETURN_IF_ERROR(check({size, size, MemoryForWaiting(size, size, in_force, listing)}));
+    return EntryOf(kWhole, {.added = ids});
+  };
+  return Add(compose, in_force, environment);
 }
 
 absl::StatusOr<std::vector<TakedownStep>> TakedownLog::ReplayWithWithdrawn(Takedowns& base,

@@ -32,8 +32,22 @@ inline constexpr size_t kMostTakedowns = 5'000'000;
 // No more versions than about these are kept for copies of the store, since every change lists them all.
 inline constexpr uint64_t kMostVersionsForCopies = 2000;
 
+// So many ids take a few milliseconds to apply. Whoever reads more that are not yet in force builds their
+// list.
+inline constexpr size_t kMostIdsUnapplied = 100'000;
+
 // What a list of so many ids takes on a node. That is two tables, since a change may copy one.
 uint64_t TakedownMemory(size_t ids);
+
+// What a new version would do to the length of the list.
+struct TakedownGrowth {
+  size_t from = 0;
+  size_t to = 0;
+  uint64_t beside =
+      0;  // bytes beyond TakedownMemory(to), for the lists of versions that are not yet in force
+};
+// Whether there is room for it. What passes must also pass with a lower `to`, and with any higher `from`.
+using RoomCheck = std::function<absl::Status(const TakedownGrowth&)>;
 
 // One version, as a step from the one before.
 struct TakedownStep {
@@ -81,12 +95,13 @@ class TakedownLog {
       : catalog_(catalog), cluster_id_(std::move(cluster_id)), before_storing_(std::move(before_storing)) {}
 
   // These three store a new version, above `in_force`. It binds nobody until the record names it. After
-  // UNKNOWN it may have been stored, and after any other error it was not.
+  // UNKNOWN it may have been stored, and after any other error it was not. `check` is asked anew for each
+  // version that the new one is to follow.
   absl::StatusOr<TakedownKey> Append(const IdChanges& changes, Environment& environment,
-                                     uint64_t in_force = 0) const;
+                                     uint64_t in_force = 0, const RoomCheck& check = nullptr) const;
   // Needs nothing of the earlier ones, which may be lost.
   absl::StatusOr<TakedownKey> Replace(const std::vector<int64_t>& ids, uint64_t in_force,
-                                      Environment& environment) const;
+                                      Environment& environment, const RoomCheck& check = nullptr) const;
   // Undoes the `failed` versions, which are above `in_force`, and keeps what others changed since.
   absl::StatusOr<TakedownKey> Withdraw(const std::vector<TakedownKey>& failed, const TakedownKey& in_force,
                                        Environment& environment) const;
@@ -146,6 +161,8 @@ class TakedownLog {
   absl::StatusOr<Listing> List() const;
   // Lowers `most_ids` to what the entry says of its list.
   absl::StatusOr<TakedownKey> KeyAt(uint64_t version, size_t* most_ids) const;
+  // See TakedownGrowth::beside.
+  uint64_t MemoryForWaiting(size_t from, size_t to, uint64_t in_force, const Listing& listing) const;
   absl::StatusOr<uint64_t> NewestCheckpoint() const;
   absl::StatusOr<pb::TakedownEntry> ReadEntry(std::string_view prefix, uint64_t version,
                                               std::string* digest = nullptr) const;

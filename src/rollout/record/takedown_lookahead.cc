@@ -8,9 +8,6 @@
 namespace genpin {
 namespace {
 
-// So many ids take a few milliseconds to apply.
-constexpr size_t kMostIdsUnapplied = 100'000;
-
 size_t IdsOf(const TakedownStep& step) { return step.changes.added.size() + step.changes.removed.size(); }
 
 }  // namespace
