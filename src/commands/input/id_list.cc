@@ -109,8 +109,11 @@ bool IsLabelled(const Row& cells) {
   });
 }
 
-// Such as "5001 (urgent)". A date is none, nor is the short number or the year of "12 videos to remove".
+// Such as "5001 (urgent)". A date is none, nor is the short number of "12 videos to remove", nor a year that
+// words follow in the same cell.
 bool BeginsWithId(std::string_view line) {
+  static const LazyRE2 kYearFirst = {R"(^[\s"]*20\d\d\b[^,;|\t"]*\pL)"};
+  if (RE2::PartialMatch(line, *kYearFirst)) return false;
   static const LazyRE2 kNumberFirst = {R"(^[\s"]*-?(\d+)\b( [[:alpha:]])?)", RE2::Latin1};
   std::string number;
   std::string word;

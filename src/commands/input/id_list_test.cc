@@ -136,13 +136,17 @@ TEST(ParseIdList, RowsAboveAHeaderAreNoTitle) {
 }
 
 TEST(ParseIdList, NorIsALineThatBeginsWithAnIdOrHasOneInTheHeadersForm) {
-  for (const char* text : {"5001;hate speech, spam\nvideo_id;why\n7;a\n", "5001 (urgent)\nvideo_id\n7\n",
-                           "12 - urgent\nvideo_id\n7\n", "5001 is urgent\nvideo_id\n7\n",
-                           "hate speech, spam;12\nwhy;video_id\na;7\n"}) {
+  for (const char* text :
+       {"5001;hate speech, spam\nvideo_id;why\n7;a\n", "5001 (urgent)\nvideo_id\n7\n",
+        "12 - urgent\nvideo_id\n7\n", "5001 is urgent\nvideo_id\n7\n",
+        "hate speech, spam;12\nwhy;video_id\na;7\n", "2027;hate speech, spam\nvideo_id;why\n7;a\n",
+        "2027\tspam, a, b\nvideo_id\n7\n", "20271: urgent\nvideo_id\n7\n", "2027: 2028\nvideo_id\n7\n"}) {
     EXPECT_THAT(ParseIdList(text, "").status().message(), HasSubstr("line 1: it is above the header"))
         << text;
   }
-  for (const std::string title : {"12 videos to remove", "2027 takedowns", "2027-01-05 from legal"})
+  for (const std::string title :
+       {"12 videos to remove", "2027 takedowns", "2027-01-05 from legal", "2027: removals,,",
+        "2027 - Q1 takedowns", "2027 – Löschungen", "2026/27 removals", "\"2027 (January, legal)\""})
     EXPECT_THAT(ParseIdList(title + "\nvideo_id\n7\n", "").value_or(IdList{}).ids, ElementsAre(7)) << title;
 }
 
