@@ -86,6 +86,11 @@ def test_the_package_has_a_supported_etcd():
     assert re.search(r"- etcd=3\.[6-9]\.", (ROOT / "environment.yml").read_text())
 
 
+def test_applying_the_manifests_takes_no_etcd_member_away():
+    manifest = (ROOT / "deploy/kubernetes/etcd.yaml").read_text()
+    assert re.search(r"^  updateStrategy: \{type: OnDelete\}$", manifest, re.MULTILINE)
+
+
 def test_the_manifests_name_a_supported_etcd():
     images = (ROOT / "deploy/kubernetes/kustomization.yaml").read_text()
     assert re.search(r"name: etcd\n.*/etcd\n *newTag: v3\.[6-9]\.", images)

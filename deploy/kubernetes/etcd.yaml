@@ -7,6 +7,8 @@ spec:
   serviceName: genpin-etcd
   # No member is ready without a second.
   podManagementPolicy: Parallel
+  # A rolling update would take a healthy member away while another is down.
+  updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {app: genpin-etcd}
   template:

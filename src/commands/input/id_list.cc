@@ -25,6 +25,7 @@ using Row = CsvRows::Row;
 
 // Any more are taken for another list.
 constexpr size_t kMostTitleLines = 8;
+const LazyRE2 kYear = {R"(\b(19|20)\d\d\b)"};
 
 absl::Status BadLine(size_t line, std::string_view problem) {
   return absl::InvalidArgumentError(absl::StrFormat("line %d: %s", line, problem));
@@ -77,7 +78,6 @@ bool CouldNameItem(std::string_view cell) {
 
 // The same, or there is such a thing among its words. A year is none.
 bool CouldMentionItem(std::string_view cell) {
-  static const LazyRE2 kYear = {R"(\b(19|20)\d\d\b)"};
   static const LazyRE2 kMention = {R"(\d{4}|\d[,.' ]\d{3}|://)"};
   std::string text = WithoutDates(cell);
   RE2::GlobalReplace(&text, *kYear, "");
@@ -166,7 +166,13 @@ class Title {
 // Whether `cells` could be a row with another id than `id`. Delimiters in the cells before the id move it
 // right.
 bool CouldBeAnotherRow(const Row& cells, const Header& header, std::string_view id) {
-  if (cells.size() < header.names.size()) return false;
+  if (cells.size() < header.names.size()) {
+    // A row may lack its last cells. But a note may have a number for a line, and be followed by one.
+    const auto has_quote = [](const std::string& cell) { return absl::StrContains(cell, '"'); };
+    return cells.size() > std::max<size_t>(header.column, 1) && cells[header.column] != id &&
+           LooksLikeId(cells[header.column]) &&
+           std::ranges::none_of(cells | std::views::take(header.column), has_quote);
+  }
   const size_t spare = header.column == 0 ? 0 : cells.size() - header.names.size();
   const auto places = std::span(cells).subspan(header.column, spare + 1);
   return std::ranges::find(places, id) == places.end() && std::ranges::any_of(places, LooksLikeId);
@@ -229,14 +235,20 @@ absl::StatusOr<Header> ReadHeader(CsvRows& rows, const std::string& wanted) {
   return first;
 }
 
-// A name that stands alone may be the sheet's title. So may one beside a blank or a date, if it is above 1.
+// A name that stands alone may be the sheet's title. So may one that shows two of three signs: it is a
+// plural, it stands beside a blank or a date, and its column holds a number with which rows begin.
 bool CouldBeTitle(CsvRows rows, const Header& header) {
   if (FilledCells(header.names) == 1) return true;
-  const auto is_no_name = [](const std::string& name) { return WithoutDates(name).empty(); };
-  if (std::ranges::none_of(header.names | std::views::drop(1), is_no_name)) return false;
+  const auto is_no_name = [](const std::string& name) {
+    return name.empty() || WithoutDates(name) != name || RE2::PartialMatch(name, *kYear);
+  };
+  const bool plural = PlainName(header.names[header.column]).ends_with('s');
+  if (plural == std::ranges::any_of(header.names | std::views::drop(1), is_no_name)) return plural;
   while (!rows.done()) {
-    const Row row = rows.Next(header.delimiter).value_or(Row{"?"});
-    if (!IsBlank(row)) return header.column < row.size() && row[header.column] == "1";
+    const absl::StatusOr<Row> row = rows.Next(header.delimiter);
+    if (!row.ok()) break;
+    if (header.column < row->size() && ((*row)[header.column] == "0" || (*row)[header.column] == "1"))
+      return true;
   }
   return false;
 }

@@ -90,6 +90,9 @@ TEST(ParseIdList, AStrayQuoteSwallowsNoRow) {
            {"video_id,note\n1,\"a\n#5002,12 inch\"\n", "line 3, which could be a row"},
            {"video_id,note\n1,\"a\nsee mail,\"b\"\n", "line 3, where it ends inside a cell"},
            {"views,Item ID,why\n5,12,\"spam, and\n44,55,more\"\n", "line 3, which could be a row"},
+           {"video_id,title,note\n1,Cats,\"see mail\n2,Vinyl 12\"\n", "line 3, which could be a row"},
+           {"day,video_id,title,note\nMon,1,Cats,\"see mail\nTue,2,Vinyl 12\"\n",
+            "line 3, which could be a row"},
            {"video_id,\"note\n1,a\"\n2,b\n", "line 1: a quote opens here"},
            {"\"Urgent\n1\n2\"\nvideo_id\n3\n", "line 2: it is above the header"},
        }) {
@@ -98,6 +101,7 @@ TEST(ParseIdList, AStrayQuoteSwallowsNoRow) {
   for (const char* text : {
            "why,video_id\n\"two\nlines, \"\"quoted\"\"\",12\nb,34\n",
            "video_id,why,who\n12,\"case\n2024\n\n1. spam, 2. fraud\",x\n34,,\n",
+           "day,video_id,note,views\nMon,12,\"see\nmail\",300\nTue,34,,\n",
            "video_id\ttitle\n12\t\"Best\" of all\n34\t5\" nails\n",
            "\"video_id\",\"why it\ngoes\"\n\"12\",\"a\nb\"\n\"34\",\"\"\n",
        }) {
@@ -157,7 +161,12 @@ TEST(ParseIdList, ATitleIsNotTakenForTheNameOfTheRowNumbers) {
                 HasSubstr("cannot tell"))
         << title;
   }
-  for (const char* text : {"video_id,views,\n5001,7000,\n", "video_id,views_7d\n5001,7000\n",
+  for (const char* text : {"Video IDs,2027-01-07 10:30\n1,501\n", "Video ID,7 January 2027\n1,501\n",
+                           "Video ID,2027-01-07,\n2,502,a\n1,501,a\n", "Video ID,March,\n0,501,a\n",
+                           "Video IDs,2027-01-07,\n14,501,a\n15,502,a\n", "Video IDs,March\n1,501\n2,502\n"})
+    EXPECT_THAT(ParseIdList(text, "").status().message(), HasSubstr("cannot tell")) << text;
+  for (const char* text : {"Video IDs,views\n5001,7000\n", "video_id,2027-01-06,2027-01-07\n5001,70,80\n",
+                           "video_id,views,\n5001,7000,\n", "video_id,views_7d\n5001,7000\n",
                            "Video IDs,\n5001,spam\n", ",video_id\n0,5001\n"})
     EXPECT_THAT(ParseIdList(text, "").value_or(IdList{}).ids, ElementsAre(5001)) << text;
 }

@@ -117,14 +117,18 @@ std::unique_ptr<Aws::S3::S3Client> MakeS3Client(const S3Location& location) {
   return std::make_unique<Aws::S3::S3Client>(std::make_shared<ConfiguredKeys>(), nullptr, config);
 }
 
+bool IsThrottling(const Aws::S3::S3Error& error) {
+  return error.GetExceptionName().starts_with("SlowDown") ||
+         error.GetResponseCode() == Aws::Http::HttpResponseCode::TOO_MANY_REQUESTS;
+}
+
 bool S3Retries::Await(const Aws::S3::S3Error& error) {
   const int code = static_cast<int>(error.GetResponseCode());
   const std::string& name = error.GetExceptionName();
   // By status as well, since every server has names of its own. With 409, a conditional write met another.
-  const bool throttled = name.starts_with("SlowDown") || code == 429;
   const bool passing =
       error.ShouldRetry() || (code >= 500 && code != 501) || name == "ConditionalRequestConflict";
-  if (throttled ? ++throttled_ > kSlowDownRetries : !passing || ++others_ > kRetries) return false;
+  if (IsThrottling(error) ? ++throttled_ > kSlowDownRetries : !passing || ++others_ > kRetries) return false;
   const Duration delay = std::min(kFirstDelay * (1 << std::min(throttled_ + others_ - 1, 10)), kLongestDelay);
   if (!StoreDeadline::Check().ok() || BootClock::now() + delay >= StoreDeadline::Current().end) return false;
   std::this_thread::sleep_for(delay);

@@ -28,6 +28,9 @@ std::unique_ptr<Aws::S3::S3Client> MakeS3Client(const S3Location& location);
 // A failure that the SDK did not see. It is worth another try.
 Aws::S3::S3Error OwnError(std::string_view message);
 
+// Whether the server has turned the request away, and asks for patience.
+bool IsThrottling(const Aws::S3::S3Error& error);
+
 // One request's retries. Throttling has a count of its own.
 class S3Retries {
  public:

@@ -173,10 +173,20 @@ class S3Store final : public Store {
     return UploadInParts(to, /*sha256=*/"", [&](Sink sink) { return Read(from.key, 0, sink); });
   }
 
-  absl::Status Delete(std::string_view key) override {
+  absl::Status Delete(std::string_view key) override { return DeleteAndSettle(key).status(); }
+
+  absl::StatusOr<bool> DeleteAndSettle(std::string_view key) override {
     RETURN_IF_ERROR(CheckKey(key));
     const auto request = RequestFor<model::DeleteObjectRequest>(key);
-    return StatusOf(Retry([&] { return client_->DeleteObject(request); }), "delete", key);
+    bool settled = true;
+    const auto attempt = [&] {
+      auto outcome = client_->DeleteObject(request);
+      // Any other error may be a proxy's, which has given up waiting.
+      if (!outcome.IsSuccess() && !IsThrottling(outcome.GetError())) settled = false;
+      return outcome;
+    };
+    RETURN_IF_ERROR(StatusOf(Retry(attempt), "delete", key));
+    return settled;
   }
 
   absl::Status DropAbandonedUploads(std::string_view prefix, absl::Time cutoff) override {

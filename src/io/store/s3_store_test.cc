@@ -153,6 +153,20 @@ TEST(S3Store, OutlastsASlowDown) {
   EXPECT_EQ(s3->Delete("key"), absl::OkStatus());
 }
 
+TEST(S3Store, ADeletionIsNotSettledWhileAnEarlierTryMayArrive) {
+  enum class First : uint8_t { kAnswered, kThrottled, kGivenUp, kCut };
+  for (const First first : {First::kAnswered, First::kThrottled, First::kGivenUp, First::kCut}) {
+    std::atomic<int> calls = 0;
+    const ScriptedS3 s3([&](const Request&, Response& response) {
+      if (++calls > 1) return;
+      if (first == First::kThrottled) Refuse(response, 503, "SlowDown");
+      if (first == First::kGivenUp) response.result(http::status::gateway_timeout);
+      if (first == First::kCut) response.content_length(5);
+    });
+    EXPECT_EQ(s3->DeleteAndSettle("key").value(), first <= First::kThrottled);
+  }
+}
+
 TEST(S3Store, RefusesAReplyThatIgnoresTheRange) {
   const ScriptedS3 s3([](const Request&, Response& response) { response.body() = "whole"; });
   const auto sink = [](std::string_view) { return absl::InternalError("bytes from the wrong offset"); };

@@ -26,6 +26,11 @@ absl::Status Store::Copy(const StoredObject& from, std::string_view to) {
   return absl::IsAlreadyExists(status) ? absl::OkStatus() : status;
 }
 
+absl::StatusOr<bool> Store::DeleteAndSettle(std::string_view key) {
+  RETURN_IF_ERROR(Delete(key));
+  return true;
+}
+
 absl::Status CheckKey(std::string_view key) {
   for (const std::string_view part : absl::StrSplit(key, '/')) {
     if (part.empty() || part.starts_with('.') || absl::StrContains(part, '\0')) {

@@ -48,6 +48,8 @@ class Store {
   virtual absl::Status Copy(const StoredObject& from, std::string_view to);
   // OK if the key is already gone.
   virtual absl::Status Delete(std::string_view key) = 0;
+  // The same, for a key that may be written again. False if a try had no answer, and so may yet arrive.
+  virtual absl::StatusOr<bool> DeleteAndSettle(std::string_view key);
   // Frees what uploads that began before `cutoff` and never finished have left under `prefix`.
   virtual absl::Status DropAbandonedUploads(std::string_view prefix, absl::Time cutoff) = 0;
 };

@@ -50,7 +50,10 @@ absl::StatusOr<step::Wait> RolloutDriver::Advance(const LiveNodes& live, const p
         record_.acknowledged() >= record_.floor().id()) {
       RETURN_IF_ERROR(CheckStagedClaim());
     }
-    if (const auto* wait = std::get_if<step::Wait>(&step)) return *wait;
+    if (const auto* wait = std::get_if<step::Wait>(&step)) {
+      BuryWithdrawn();
+      return *wait;
+    }
     RETURN_IF_ERROR(std::visit([this](const auto& chosen) { return Do(chosen); }, step));
   }
   return step::Wait{pb::WAIT_FAULT, "the record to settle"};
@@ -155,6 +158,25 @@ absl::Status RolloutDriver::CheckStagedClaim() {
     RETURN_IF_ERROR(Do(step::Rewrite{record, why + "; withdrew it"}));
   }
   return absl::FailedPreconditionError(why);
+}
+
+// The command may have given its verdict in a copy of the store, and a restored etcd forgets the withdrawal.
+void RolloutDriver::BuryWithdrawn() {
+  for (const pb::HistoryEntry& entry : record_.history()) {
+    const uint64_t id = entry.claim().generation().id();
+    const bool withdrawn =
+        entry.outcome() == pb::HistoryEntry::ABORTED || entry.outcome() == pb::HistoryEntry::SUPERSEDED;
+    if (!withdrawn || id <= record_.floor().id() || buried_.contains(id) || environment_.Now() < next_burial_)
+      continue;
+    const absl::Status given = catalog_.GiveVerdictOn(entry.claim(), Verdict::kDead).status();
+    // What this store has no claim for is never committed.
+    if (given.ok() || absl::IsFailedPrecondition(given)) {
+      buried_.insert(id);
+    } else {
+      next_burial_ = environment_.Now() + kStoreLookInterval;
+    }
+  }
+  buried_.erase(buried_.begin(), buried_.upper_bound(record_.floor().id()));
 }
 
 absl::Status RolloutDriver::ReadRecord() {

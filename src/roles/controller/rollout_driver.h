@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -43,6 +44,7 @@ class RolloutDriver {
 
  private:
   bool MayActOn(const ViewDate& date, Instant now) const;
+  void BuryWithdrawn();
   absl::Status ReadRecord();
   absl::Status LookAtStore();
   // A node that is ahead of the record shows that etcd was restored, if the store bears it out. If not, the
@@ -67,7 +69,9 @@ class RolloutDriver {
   RolloutMemory memory_;
   std::string value_;  // record_, as etcd holds it
   pb::Record record_;
-  pb::ClusterConfig config_;  // the store's
+  pb::ClusterConfig config_;   // the store's
+  std::set<uint64_t> buried_;  // withdrawn generations above the floor that need no verdict from us
+  Instant next_burial_;
   Instant next_look_ = Instant::min();
   absl::Status wrong_store_;         // what the last look found
   std::map<uint64_t, Fence> stray_;  // what nodes have said that the store does not bear out, by incarnation

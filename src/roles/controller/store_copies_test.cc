@@ -1,5 +1,6 @@
 // Commands and controllers that are given a copy of the store, or another cluster's.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "roles/controller/test_cluster.h"
 #include "rollout/record/past.h"
@@ -86,6 +87,45 @@ TEST_F(StoreCopies, NothingIsWithdrawnThroughACopySinceARestoreOfEtcdWouldUndoTh
   etcd->values = snapshot;
   Pass(30s);
   EXPECT_EQ(ServingRun(), "run-2");
+}
+
+TEST_F(StoreCopies, TheStampOfALeaderThatHasGoneDoesNotOutliveAnEarlierReleasesLead) {
+  ASSERT_TRUE(Stage(cluster, Model(3)).ok());
+  etcd->values[keys::kStoreStamp] = "long ago";
+  etcd->values[keys::kLeader] = "leader#1";
+  pb::ControllerReport report;
+  report.set_name("leader");
+  const std::string report_key = absl::StrCat(keys::kControllers, "leader#1");
+  etcd->values[report_key] = report.SerializeAsString();
+  EXPECT_THAT(cluster.Abort().status().message(), HasSubstr("one of the two is a copy"));
+  etcd->values.erase(report_key);
+  EXPECT_EQ(cluster.Abort().status(), absl::OkStatus());
+}
+
+// As a copy of hard links, or a volume's snapshot, does.
+class CopiesThatKeepTheirTimes : public StoreCopies {
+ protected:
+  std::string ServingAfterAnAbortAndARestore(std::chrono::seconds between) {
+    etcd->values[keys::kStoreStamp] = *catalog.ReadStamp();
+    EXPECT_TRUE(Stage(cluster, Model(3)).ok());
+    const KeyValues snapshot = etcd->values;
+    EXPECT_EQ(Through(CopyOfStore()).Abort().status(), absl::OkStatus());
+    Pass(between);
+    etcd->values = snapshot;
+    RestartController(*store);
+    Pass(30s);
+    return ServingRun();
+  }
+};
+
+TEST_F(CopiesThatKeepTheirTimes, TheLeaderMarksAnAbortInItsOwnStore) {
+  EXPECT_EQ(ServingAfterAnAbortAndARestore(1s), "run-2");
+}
+
+// An open fault.
+TEST_F(CopiesThatKeepTheirTimes, AnAbortThatNoLeaderHasSeenIsStillUndoneByARestore) {
+  const std::string serving = ServingAfterAnAbortAndARestore(0s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(serving, "run-2"), "run-3");
 }
 
 TEST_F(StoreCopies, TwoClaimsOfOneIdAreNotTakenForEachOther) {

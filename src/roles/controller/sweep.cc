@@ -112,13 +112,16 @@ absl::Status SweepArtifacts(const StoreLayout& catalog, Environment& environment
     store.Delete(notice).IgnoreError();
     return status;
   }
+  bool all_settled = true;
   for (const std::string& key : doomed) {
+    if (environment.Now() >= end) break;
     // No retry may outlast the notice.
     const StoreDeadline deadline(kSweepLife / 4);
-    // A deletion that failed may still happen, so the notice then stays until it expires.
-    if (environment.Now() < end) RETURN_IF_ERROR(store.Delete(key));
+    // A try that failed may still arrive, so the notice then stays until it expires.
+    ASSIGN_OR_RETURN(const bool settled, store.DeleteAndSettle(key));
+    all_settled = all_settled && settled;
   }
-  return store.Delete(notice);
+  return all_settled ? store.Delete(notice) : absl::OkStatus();
 }
 
 // How long this process has known the objects that expire.

@@ -288,6 +288,32 @@ TEST_F(Sweep, ADeletionThatOutlastsItsNoticeSparesAFileThatWasPublishedAgain) {
   }
 }
 
+TEST_F(Sweep, SoDoesADeletionWhoseFirstTryArrivesAfterItsSecond) {
+  struct Retrying final : MemoryStore {
+    using MemoryStore::MemoryStore;
+    absl::StatusOr<bool> DeleteAndSettle(std::string_view key) override {
+      under_way.emplace_back(key);
+      RETURN_IF_ERROR(Delete(key));
+      return false;
+    }
+    std::vector<std::string> under_way;
+  };
+  const auto retrying = std::make_shared<Retrying>([this] { return time; });
+  const StoreLayout layout(*retrying);
+  const auto etcd = std::make_shared<MemoryEtcd>();
+  ASSERT_EQ(EnsureCluster(*etcd, layout, *this, 2, 1), absl::OkStatus());
+  ASSERT_TRUE(PutSample(layout, Model(1)).ok());
+  ASSERT_EQ(SweepStore(layout, *this, memory), absl::OkStatus());
+  ASSERT_THAT(*retrying->List(StoreLayout::kFiles), testing::IsEmpty());
+
+  const pb::Claim claim = *Operator(etcd, retrying, *this).Stage(*PutSample(layout, Model(1)));
+  ASSERT_TRUE(layout.WriteMarker({KeyOf(claim.generation()), 0}).ok());
+  ASSERT_THAT(retrying->under_way, testing::Not(testing::IsEmpty()));
+  for (const std::string& key : retrying->under_way) ASSERT_TRUE(retrying->Delete(key).ok());
+  EXPECT_EQ(SweepStore(layout, *this, memory), absl::OkStatus());
+  EXPECT_EQ(layout.CheckFilesStored(Model(1)), absl::OkStatus());
+}
+
 TEST_F(Sweep, NamesAFileThatTheServingGenerationLacks) {
   Serve(1);
   ASSERT_TRUE(store.Delete(store.List(StoreLayout::kFiles)->front().key).ok());

@@ -112,6 +112,8 @@ absl::Status Operator::CheckNoCopy() {
   if (!leaders) return absl::OkStatus();  // controllers before 0.5.0 write none
   ASSIGN_OR_RETURN(const std::string ours, catalog().ReadStamp());
   if (ours == *leaders) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const ClusterState state, ReadState());
+  if (HasOlderLeader(state)) return absl::OkStatus();  // nor do they renew one
   return absl::FailedPreconditionError(
       "this store is not the one that the leading controller last used, so one of the two is a copy, and "
       "nothing was changed. Give this command and the controllers the same --store. If they have it, let a "

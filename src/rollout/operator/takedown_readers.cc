@@ -1,7 +1,5 @@
 #include "rollout/operator/takedown_readers.h"
 
-#include <algorithm>
-
 #include "absl/strings/str_cat.h"
 
 namespace genpin {
@@ -37,9 +35,7 @@ TakedownReaders::Count TakedownReaders::CountIn(const ClusterState& state) {
     const bool read = has_read(*state.takedowns_read);
     const bool leads = !state.leader.empty();
     count.leader_lags = leads && !read;
-    count.leader_is_older = leads && std::ranges::none_of(state.controllers, [&](const auto& controller) {
-                              return controller.second.name() == state.leader;
-                            });
+    count.leader_is_older = HasOlderLeader(state);
     if (count.readers == 0 && count.behind.empty() && !count.leader_is_older)
       note("the controller", read, leads ? "" : "none is running");
   }

@@ -61,6 +61,12 @@ void ClusterState::Apply(const Etcd::Entry& entry) {
   }
 }
 
+bool HasOlderLeader(const ClusterState& state) {
+  return !state.leader.empty() && std::ranges::none_of(state.controllers, [&](const auto& controller) {
+    return controller.second.name() == state.leader;
+  });
+}
+
 bool BelongsTo(const pb::NodeStatus& node, const pb::ClusterConfig& config) {
   return node.member().cluster_id() == config.cluster_id();
 }

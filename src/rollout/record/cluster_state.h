@@ -44,6 +44,10 @@ struct ClusterState {
   Etcd::Entry plans_stamp{keys::kPlansStamp};
 };
 
+// Whether a controller before 0.5.0 leads. What only later leaders write is then the word of one that has
+// gone.
+bool HasOlderLeader(const ClusterState& state);
+
 // False for a node whose disk belongs to another cluster, or that has not joined yet.
 bool BelongsTo(const pb::NodeStatus& node, const pb::ClusterConfig& config);
 bool IsGateway(const pb::NodeStatus& node);

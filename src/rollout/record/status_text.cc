@@ -34,7 +34,7 @@ std::string RolloutText(const pb::ClusterStatus& status) {
                            rollout.gateways_live());
   }
   const uint32_t wanted = std::max(rollout.replicas_live(), rollout.shards() * status.replicas());
-  return absl::StrFormat("%d/%d shards, %d/%d replicas and %d/%d gateways ready", rollout.shards_ready(),
+  return absl::StrFormat("%d/%d shards, %d/%d copies and %d/%d gateways ready", rollout.shards_ready(),
                          rollout.shards(), rollout.replicas_ready(), wanted, rollout.gateways_ready(),
                          rollout.gateways_live());
 }

@@ -37,6 +37,12 @@ TEST_F(StatusView, NamesANodeThatIsAheadOfTheRecord) {
   EXPECT_THAT(Shown().problems(), ElementsAre(HasSubstr("gb: it has heard of generation 3")));
 }
 
+TEST_F(StatusView, CountsCopiesOfShardsAsSuch) {
+  Serve(1);
+  SetAll(1, pb::GenerationStatus::READY);
+  EXPECT_THAT(StatusText(Shown()), HasSubstr("3/3 shards, 3/3 copies and"));
+}
+
 TEST_F(StatusView, NamesOnlyShardsThatTheCountsLack) {
   *record.mutable_staged() = SampleGeneration(1);
   SetAll(1, pb::GenerationStatus::READY);
