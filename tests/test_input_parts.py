@@ -4,6 +4,7 @@ import json
 import os
 import subprocess
 import time
+from urllib.parse import quote
 
 import numpy as np
 import pytest
@@ -83,6 +84,41 @@ def test_digits_in_random_ids_and_dates_count_no_parts(tmp_path, name):
     assert build(tmp_path, "--vectors", tree(tmp_path / "items", files)) == WHOLE
 
 
+BUCKET = "part-{:05}-9b2f6c1e-77aa-4c1d-8e55-0d3c2b1a9f10_{:05}.c000.snappy.parquet"
+ARROW = "9b2f6c1e77aa4c1d8e550d3c2b1a9f1{}-{}.parquet"
+
+
+def written_by(tmp_path, name, workers):
+    """`workers` has the numbers of each one's parts."""
+    names = [name.format(worker, number) for worker, own in enumerate(workers) for number in own]
+    return tree(tmp_path / "items", dict(zip(names, parts("{}", len(names)).values())) | {"_SUCCESS": None})
+
+
+@pytest.mark.parametrize(
+    "name, workers, lost",
+    [
+        ("batches-rank{}-{}.parquet", [[0, 2, 4, 6], [1, 3, 5, 7]], 3),
+        ("rank{}-batch{}.parquet", [[0, 4], [1, 5], [2, 6], [3, 7]], 5),
+        ("rank{}-{:05}-of-00008.parquet", [[0, 1, 4, 6], [2, 3, 5, 7]], 7),
+        (BUCKET, [[0, 2, 4, 6], [1, 3, 5, 7], [0, 2, 4, 6], [1, 3, 5, 7]], 3),
+    ],
+)
+def test_two_workers_may_take_turns_at_the_numbers(tmp_path, name, workers, lost):
+    items = written_by(tmp_path, name, workers)
+    build(tmp_path, "--vectors", items)
+    for worker in range(len(workers)):
+        (items / name.format(worker, lost)).unlink(missing_ok=True)
+    assert "7 parts, but their numbers count 8" in refusal(tmp_path, "--vectors", items)
+
+
+@pytest.mark.parametrize(
+    "name, workers", [("rank{}-batch{}.parquet", [[0, 1, 2, 3, 4], [0, 1, 3]]), (ARROW, [[0], [1, 2, 3]])]
+)
+def test_a_worker_that_counts_its_own_parts_is_not_helped_out_by_another(tmp_path, name, workers):
+    items = written_by(tmp_path, name, workers)
+    assert "3 parts, but their numbers count 4" in refusal(tmp_path, "--vectors", items)
+
+
 @pytest.mark.parametrize(
     "mark, key, folder", [("_SUCCESS", "filenames", "/job/out/"), ("_committed_7", "added", "")]
 )
@@ -96,6 +132,54 @@ def test_a_last_part_that_its_job_has_listed_is_missed(tmp_path, mark, key, fold
     assert build(tmp_path, "--vectors", items) == WHOLE
     (items / "part-7.parquet").unlink()
     assert "part-7.parquet, which is missing" in refusal(tmp_path, "--vectors", items)
+
+
+@pytest.mark.parametrize("folder, written", [("kind={}", str), ("day=7 Jan {}%3A00", quote)])
+def test_a_listed_part_is_missed_though_another_partition_has_its_name(tmp_path, folder, written):
+    files = parts(f"{folder}/{SPARK_PART}", 4)
+    items = tree(tmp_path / "items", files)
+    (items / "_SUCCESS").write_text(
+        json.dumps({"filenames": ["/job/out/" + written(name) for name in files]})
+    )
+    assert build(tmp_path, "--vectors", items) == WHOLE
+    lost = f"{folder.format(2)}/{SPARK_PART}"
+    (items / lost).unlink()
+    assert f"{written(lost)}, which is missing" in refusal(tmp_path, "--vectors", items)
+    # A long list is cut short, and may name no other partition.
+    (items / "_SUCCESS").write_text(json.dumps({"filenames": ["/job/out/" + written(lost)]}))
+    assert "which is missing" in refusal(tmp_path, "--vectors", items)
+
+
+def commit(folder, number, added, removed=()):
+    (folder / f"_committed_{number}").write_text(json.dumps({"added": list(added), "removed": list(removed)}))
+
+
+def test_the_list_of_an_overwritten_partition_is_not_held_against_it(tmp_path):
+    items = tree(
+        tmp_path / "items", dict(zip(["day=1/old.parquet", "day=2/new.parquet"], parts("{}", 2).values()))
+    )
+    commit(items / "day=1", 6, ["old.parquet"])
+    commit(items / "day=2", 6, ["old.parquet", "other.parquet"])
+    commit(items / "day=2", 7, ["new.parquet"])
+    assert build(tmp_path, "--vectors", items) == WHOLE
+
+
+def test_a_job_may_overwrite_another_with_fewer_parts(tmp_path):
+    earlier, files = list(parts("part-{}.parquet", 8)), parts("part-{}.parquet", 4)
+    items = tree(tmp_path / "items", files)
+    commit(items, 6, earlier)
+    commit(items, 7, files, earlier)
+    assert build(tmp_path, "--vectors", items) == WHOLE
+
+
+def test_a_part_that_its_job_has_replaced_is_not_read(tmp_path):
+    retired = TABLE.slice(0, 10).set_column(0, "id", [np.arange(1, 11)])
+    items = tree(tmp_path / "items", {"new.parquet": TABLE, "old.parquet": retired})
+    commit(items, 6, ["old.parquet"])
+    commit(items, 7, ["new.parquet"], ["old.parquet"])
+    assert "replaced the part old.parquet" in refusal(tmp_path, "--vectors", items)
+    (items / "old.parquet").unlink()
+    assert build(tmp_path, "--vectors", items) == WHOLE
 
 
 @pytest.mark.xfail(strict=True, reason="nothing says how many parts there were")

@@ -15,6 +15,7 @@
 #include "absl/strings/str_format.h"
 #include "base/json.h"
 #include "base/status.h"
+#include "io/grpc/protocol.h"
 
 namespace genpin {
 namespace {
@@ -109,6 +110,7 @@ struct Series {
   std::map<uint64_t, uintmax_t> sizes;  // by number
   uint64_t stated = 0;                  // by names such as part-3-of-8
   bool from_zero = false;               // Spark's first task always writes a part, and Arrow counts from 0
+  bool buckets = false;                 // Spark's, of which each task writes those that it has rows for
 };
 
 // Each number in a name, with what stands before it. Those in dates and in random ids count nothing.
@@ -127,11 +129,13 @@ std::map<std::string, uint64_t> NumbersIn(const std::string& name) {
   return numbers;
 }
 
-// A task with no rows writes no part. But one among tasks that all wrote about as much has had rows.
-absl::Status CheckNumbers(const std::vector<Path>& parts) {
+// By what stands before the number.
+using AllSeries = std::map<Path, Series>;
+
+AllSeries SeriesOf(const std::vector<Path>& parts) {
   static const LazyRE2 kOfSoMany = {R"((.*?)(\d{1,6})-of-(\d{1,6})(?:\D.*)?)"};
   static const LazyRE2 kArrowPart = {R"([[:xdigit:]]{32}-\d+\.parquet)"};
-  std::map<Path, Series> all;
+  AllSeries all;
   for (const Path& part : parts) {
     const std::string name = part.filename();
     std::map<std::string, uint64_t> numbers;
@@ -142,14 +146,47 @@ absl::Status CheckNumbers(const std::vector<Path>& parts) {
     } else if (!IsPartition(fs::canonical(part.parent_path() / "."))) {
       numbers = NumbersIn(name);  // a partition has parts only from the tasks that had rows for it
     }
+    const bool spark = RE2::FullMatch(name, *kSparkPart);
     for (const auto& [before, number] : numbers) {
       Series& series = all[part.parent_path() / (before + "*")];
       series.sizes[number] += fs::file_size(part);
       series.stated = stated;
-      series.from_zero = RE2::FullMatch(name, *kSparkPart) || RE2::FullMatch(name, *kArrowPart);
+      series.buckets = spark && before.ends_with('_');
+      series.from_zero = (spark && !series.buckets) || RE2::FullMatch(name, *kArrowPart);
     }
   }
+  return all;
+}
+
+// Workers each count their own parts, or deal out the numbers of one series. Then no two have the same.
+AllSeries JoinShared(const AllSeries& all) {
+  static const LazyRE2 kWorker = {
+      R"([[:xdigit:]]{8}(?:-[[:xdigit:]]{4}){3}-[[:xdigit:]]{12}|[[:xdigit:]]*\d[[:xdigit:]]*)"};
+  std::map<Path, AllSeries> by_form;
   for (const auto& [pattern, series] : all) {
+    std::string form = pattern.filename();
+    RE2::GlobalReplace(&form, *kWorker, "*");
+    by_form[pattern.parent_path() / form][pattern] = series;
+  }
+  AllSeries joined;
+  for (auto& [form, workers] : by_form) {
+    Series one = {.stated = workers.begin()->second.stated};
+    bool shared = workers.size() > 1;
+    for (const Series& own : workers | std::views::values) {
+      shared &= !own.from_zero && own.stated == one.stated;
+      for (const auto& [number, size] : own.sizes) {
+        shared &= own.buckets || !one.sizes.contains(number);
+        one.sizes[number] += size;
+      }
+    }
+    joined.merge(shared ? AllSeries{{form, one}} : std::move(workers));
+  }
+  return joined;
+}
+
+// A task with no rows writes no part. But one among tasks that all wrote about as much has had rows.
+absl::Status CheckNumbers(const std::vector<Path>& parts) {
+  for (const auto& [pattern, series] : JoinShared(SeriesOf(parts))) {
     const uint64_t found = series.sizes.size();
     const uint64_t first = series.from_zero ? 0 : series.sizes.begin()->first;
     const uint64_t spanned = series.sizes.rbegin()->first + 1 - first;
@@ -168,28 +205,87 @@ absl::Status CheckNumbers(const std::vector<Path>& parts) {
   return absl::OkStatus();
 }
 
-// Hadoop's committers for object stores list the parts in _SUCCESS, and Databricks' in _committed_N. A list
-// of which no part is left is an earlier job's.
-absl::Status CheckListed(const Path& mark, const std::set<std::string>& names) {
+// Hadoop's committers for object stores list a job's parts in _SUCCESS. Databricks' list them in
+// _committed_N, with those of earlier jobs that they replace.
+struct JobList {
+  Path mark;
+  std::set<Path> added;
+  std::set<Path> removed;
+};
+
+absl::StatusOr<JobList> ReadJobList(const Path& mark) {
+  JobList list = {.mark = mark};
   const bool success = mark.filename() == "_SUCCESS";
   if ((!success && !mark.filename().string().starts_with("_committed_")) || !fs::is_regular_file(mark))
-    return absl::OkStatus();
+    return list;
   ASSIGN_OR_RETURN(const std::string text, ReadFile(mark));
   google::protobuf::Struct json;
-  if (!FromJson(text, json).ok() || fs::exists(mark.parent_path() / "_ALL_PARTS")) return absl::OkStatus();
-  const auto& listed = (*json.mutable_fields())[success ? "filenames" : "added"].list_value().values();
-  const auto is_here = [&](const google::protobuf::Value& path) {
-    return names.contains(Path(path.string_value()).filename());
-  };
-  const auto lost = std::ranges::find_if(listed, [&](const google::protobuf::Value& path) {
-    return path.string_value().ends_with(".parquet") && !is_here(path);
-  });
-  if (lost == listed.end() || std::ranges::none_of(listed, is_here)) return absl::OkStatus();
-  return absl::FailedPreconditionError(
-      absl::StrFormat("%s lists the part %s, which is missing; copy the export again, or if it was removed "
-                      "on purpose, create an "
-                      "empty _ALL_PARTS beside that list",
-                      mark.string(), lost->string_value()));
+  if (!FromJson(text, json).ok()) return list;
+  const auto paths = [&](const char* key) { return (*json.mutable_fields())[key].list_value().values(); };
+  for (const auto& path : paths(success ? "filenames" : "added")) list.added.insert(path.string_value());
+  for (const auto& path : paths("removed")) {
+    if (!list.added.contains(path.string_value())) list.removed.insert(path.string_value());
+  }
+  return list;
+}
+
+// A job lists a path or a URL at the place where it wrote, of which `directory` may be a copy.
+bool Holds(const Path& directory, const Path& listed) {
+  Path tail;
+  for (auto step = listed.end(); step != listed.begin();) {
+    --step;
+    tail = tail.empty() ? *step : *step / tail;
+    std::error_code ignored;
+    if (fs::exists(directory / tail.relative_path(), ignored)) return true;
+    if (fs::exists(directory / rpc::PercentDecode(tail.relative_path().string()), ignored)) return true;
+  }
+  return false;
+}
+
+// `lists` are those in `directory`, and `names` those of the parts at any depth below it. A list of which no
+// name is left is an earlier job's.
+absl::Status CheckListed(const Path& directory, const std::vector<JobList>& lists,
+                         const std::set<Path>& names) {
+  std::set<Path> replaced;
+  for (const JobList& list : lists) {
+    for (const Path& path : list.removed) {
+      replaced.insert(path);
+      if (!names.contains(path.filename()) || !Holds(directory, path)) continue;
+      return absl::FailedPreconditionError(absl::StrFormat(
+          "%s says that its job replaced the part %s, whose old rows would be read; remove it",
+          list.mark.string(), path.string()));
+    }
+  }
+  if (fs::exists(directory / "_ALL_PARTS")) return absl::OkStatus();
+  for (const JobList& list : lists) {
+    if (std::ranges::none_of(list.added, [&](const Path& path) { return names.contains(path.filename()); }))
+      continue;
+    for (const Path& path : list.added) {
+      if (path.extension() != ".parquet" || replaced.contains(path) || Holds(directory, path)) continue;
+      return absl::FailedPreconditionError(
+          absl::StrFormat("%s lists the part %s, which is missing; copy the export again, or if it was "
+                          "removed on purpose, create an empty _ALL_PARTS beside that list",
+                          list.mark.string(), path.string()));
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status CheckLists(const std::vector<Path>& hidden, const std::vector<Path>& parts) {
+  std::map<Path, std::vector<JobList>> lists;
+  for (const Path& mark : hidden) {
+    ASSIGN_OR_RETURN(JobList list, ReadJobList(mark));
+    if (!list.added.empty() || !list.removed.empty()) lists[mark.parent_path()].push_back(std::move(list));
+  }
+  std::map<Path, std::set<Path>> names;
+  for (const Path& part : parts) {
+    for (Path above = part; above.has_relative_path();) {
+      above = above.parent_path();
+      if (lists.contains(above)) names[above].insert(part.filename());
+    }
+  }
+  for (const auto& [directory, own] : lists) RETURN_IF_ERROR(CheckListed(directory, own, names[directory]));
+  return absl::OkStatus();
 }
 
 class Listing {
@@ -201,9 +297,7 @@ class Listing {
     if (!fs::is_directory(directory)) return std::move(parts_);
     RETURN_IF_ERROR(CheckAbove(fs::canonical(directory)));
     RETURN_IF_ERROR(CheckNumbers(parts_));
-    std::set<std::string> names;
-    for (const Path& part : parts_) names.insert(part.filename());
-    for (const Path& path : hidden_) RETURN_IF_ERROR(CheckListed(path, names));
+    RETURN_IF_ERROR(CheckLists(hidden_, parts_));
     return std::move(parts_);
   }
 
