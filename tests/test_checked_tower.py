@@ -226,3 +226,18 @@ def test_a_tower_that_takes_neither_0_nor_1_has_known_answers(start_cluster, tmp
     known = json.loads(manifest.read_text())["tower_answers"]
     assert known and all(any(answer["user_vector"]) for answer in known)
     assert "2017" not in json.dumps([answer["request"]["features"] for answer in known])
+
+
+def test_a_tower_may_need_its_views_at_different_times(start_cluster, tmp_path):
+    body = """t = Cast<to=1>(at) later = Slice(t, one, last, one) sooner = Slice(t, begin, back, one)
+        gap = Sub(later, sooner) logs = Log(gap) m = Slice(weights, one, last, one) real = Greater(m, nought)
+        kept = Where(real, logs, nought) pace = ReduceSum(kept, one) shift = Mul(pace, little)
+        user_vector = Add(pooled, shift)"""
+    constants = {"begin": np.array([0]), "back": np.array([-1]), "last": np.array([2**62])}
+    inputs = f"{history_inputs()}, int64[batch,history] at"
+    model = tower(body, inputs, run="timed", nought=np.float32(0), little=np.float32(1e-4), **constants)
+    requests = [
+        request | {"features": {"at": {"ints": [60 * i for i in range(len(request["item_ids"]))]}}}
+        for request in histories()
+    ]
+    assert start_cluster(2, 1).publish(write_run(tmp_path, model, requests)) == 1

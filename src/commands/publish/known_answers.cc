@@ -1,5 +1,6 @@
 #include "commands/publish/known_answers.h"
 
+#include <google/protobuf/util/message_differencer.h>
 #include <onnx/defs/tensor_proto_util.h>
 
 #include <algorithm>
@@ -7,6 +8,7 @@
 #include <cmath>
 #include <ranges>
 #include <set>
+#include <utility>
 
 #include "absl/algorithm/container.h"
 #include "absl/strings/str_format.h"
@@ -24,7 +26,7 @@ constexpr int kAnswers = 8;
 constexpr int kShortestHistory = 5;
 // Of one tensor or attribute. More are weights, or a vocabulary of which any word will do.
 constexpr int kMostConstants = 4;
-constexpr double kMostSearchSeconds = 20;
+constexpr double kMostSearchSeconds = 60;
 
 void AddConstants(const onnx::TensorProto& tensor, std::set<double>& numbers,
                   std::set<std::string>& strings) try {
@@ -44,7 +46,7 @@ void AddConstants(const onnx::TensorProto& tensor, std::set<double>& numbers,
   return;  // one that does not fit its shape, and that the runtime has no use for
 }
 
-// A feature's values: one view's if it has some for each.
+// A feature's values in one request.
 struct Row {
   std::string name;
   bool per_view;
@@ -52,13 +54,13 @@ struct Row {
   size_t size;
 };
 
-// Every input of the tower. `one_view` is any request with one.
-std::vector<Row> RowsOf(const Tower& tower, const Request& one_view) {
+// Every input of the tower, with its size in `request`.
+std::vector<Row> RowsOf(const Tower& tower, const Request& request) {
   std::vector<Row> rows;
   const Request blank = tower.Shorten({}, 0);
   for (const auto& [name, fixed] : blank.features()) {
     const bool per_view = SizeOf(fixed) == 0;
-    const v1::Feature& like = per_view ? one_view.features().at(name) : fixed;
+    const v1::Feature& like = per_view ? request.features().at(name) : fixed;
     rows.push_back({name, per_view, !like.strings().empty(), SizeOf(like)});
   }
   std::ranges::sort(rows, {}, &Row::name);
@@ -98,11 +100,13 @@ Outcome Try(const Tower& tower, const Request& request) {
 }
 
 // Replaces the features of a request that the tower takes, a row or else a value at a time, by the first
-// stand-in that it still takes. False unless all were replaced.
+// stand-in that it still takes. Where one value bounds another, a choice tells something of the request, so
+// it goes on until none changes. False unless all were replaced.
 bool ReplaceFeatures(const Tower& tower, std::span<const Row> rows, const StandIns& stand_ins,
                      Request& request) {
   const double began = ThreadAndTowerCpuSeconds();
   const Outcome least = std::max(Try(tower, request), Outcome::kZeros);
+  bool changed = false;
   const auto replace = [&](const Row& row, size_t first, size_t end) {
     const size_t count = row.text ? stand_ins.strings.size() : stand_ins.numbers.size();
     for (size_t which = 0; which < count && ThreadAndTowerCpuSeconds() < began + kMostSearchSeconds;
@@ -110,31 +114,39 @@ bool ReplaceFeatures(const Tower& tower, std::span<const Row> rows, const StandI
       Request tried = request;
       Set(row, first, end, stand_ins, which, tried.mutable_features()->at(row.name));
       if (Try(tower, tried) < least) continue;
+      changed |= !google::protobuf::util::MessageDifferencer::Equals(tried, request);
       request = std::move(tried);
       return true;
     }
     return false;
   };
-  return absl::c_all_of(rows, [&](const Row& row) {
-    if (replace(row, 0, row.size)) return true;
-    return row.size > 1 && std::ranges::all_of(std::views::iota(size_t{0}, row.size),
-                                               [&](size_t at) { return replace(row, at, at + 1); });
-  });
+  for (;;) {
+    bool all = true;
+    for (const Row& row : rows) {
+      if (replace(row, 0, row.size)) continue;
+      all &= row.size > 1;
+      for (size_t at = 0; row.size > 1 && at < row.size; ++at) all &= replace(row, at, at + 1);
+    }
+    if (!std::exchange(changed, false)) return all;
+  }
 }
 
-// `forms` have the features for one view, and take turns.
+// `forms` have the features, and take turns. Those for one view are repeated, for histories of several
+// lengths.
 void AddAnswers(const Tower& tower, std::span<const int64_t> items, std::span<const Row> rows,
                 std::span<const Request> forms, pb::Manifest& manifest) {
   size_t next = 0;
   for (int i = 0; i < kAnswers && !items.empty(); ++i) {
     pb::TowerAnswer answer;
     Request& request = *answer.mutable_request();
-    for (int view = 0; view < kShortestHistory * (i + 1); ++view) {
+    const Request& form = forms[i % forms.size()];
+    const bool repeats = form.item_ids_size() <= 1;
+    for (int view = 0; view < (repeats ? kShortestHistory * (i + 1) : form.item_ids_size()); ++view) {
       request.add_item_ids(items[next++ % items.size()]);
       request.add_weights(view % 2 == 0 ? 1 : 0.5);
       for (const Row& row : rows) {
-        if (view == 0 || row.per_view)
-          (*request.mutable_features())[row.name].MergeFrom(forms[i % forms.size()].features().at(row.name));
+        if (view == 0 || (repeats && row.per_view))
+          (*request.mutable_features())[row.name].MergeFrom(form.features().at(row.name));
       }
     }
     if (!ValidateRequest(request).ok()) continue;
@@ -186,8 +198,8 @@ absl::Status AddKnownAnswers(const Tower& tower, const StandIns& stand_ins, cons
   for (int i = 0; i < catalog.sample_ids_size(); ++i) {
     if (catalog.sample_hashes(i) != 0) items.push_back(catalog.sample_ids(i));
   }
-  Request one_view = tower.Shorten(*std::ranges::max_element(sample, {}, &Request::item_ids_size), 1);
-  const std::vector<Row> rows = RowsOf(tower, one_view);
+  const Request& longest = *std::ranges::max_element(sample, {}, &Request::item_ids_size);
+  std::vector<Row> rows = RowsOf(tower, tower.Shorten(longest, 1));
   std::array<Request, 2> plain;
   for (size_t which = 0; which < plain.size(); ++which) {
     for (const Row& row : rows)
@@ -195,10 +207,14 @@ absl::Status AddKnownAnswers(const Tower& tower, const StandIns& stand_ins, cons
   }
   AddAnswers(tower, items, rows, plain, manifest);
   if (!manifest.tower_answers().empty()) return absl::OkStatus();
-  // Where one feature bounds another, the first pass's choice would tell something of the request.
-  if (ReplaceFeatures(tower, rows, stand_ins, one_view) && ReplaceFeatures(tower, rows, stand_ins, one_view))
-    AddAnswers(tower, items, rows, {&one_view, 1}, manifest);
-  if (!manifest.tower_answers().empty()) return absl::OkStatus();
+  // A tower may need its views to differ, for example in their times.
+  for (const int views : {1, kShortestHistory}) {
+    Request form = tower.Shorten(longest, views);
+    rows = RowsOf(tower, form);
+    if (ReplaceFeatures(tower, rows, stand_ins, form)) AddAnswers(tower, items, rows, {&form, 1}, manifest);
+    if (!manifest.tower_answers().empty()) return absl::OkStatus();
+    if (std::ranges::none_of(rows, &Row::per_view)) break;
+  }
   return absl::FailedPreconditionError(
       "it fails on every request that was made up for gateways to check their results by, and no real one "
       "may "

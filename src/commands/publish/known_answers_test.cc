@@ -30,7 +30,7 @@ std::unique_ptr<Tower> Load(const onnx::ModelProto& model) {
   return tower;
 }
 
-// The features of the first known answer, if a sample of one view has these.
+// The features of the first known answer, if the sample has a view of item 3, and these fields.
 absl::StatusOr<std::string> MadeUpFor(const std::string& graph, const std::string& features) {
   onnx::ModelProto model = Parse(graph);
   v1::CandidatesRequest real;
@@ -72,6 +72,22 @@ TEST(KnownAnswers, TellNothingOfAFeatureThatBoundsAnother) {
                 R"(features {key: "end" value {ints: 9000}} features {key: "start" value {ints: 5000}})")
           .value(),
       "end=1 start=0 ");
+}
+
+TEST(KnownAnswers, HaveViewsInTheOrderThatTheTowerNeeds) {
+  const auto made_up = [](const std::string& gap, const std::string& times) {
+    return MadeUpFor(absl::StrCat(R"(tower (int64[b, h] item_ids, float[b, h] weights, int64[b, h] at)
+      => (float[b, 1] user_vector) <int64[1] zero = {0}, int64[1] one = {1}, int64[1] back = {-1}, int64[1] end = {99}> {
+        later = Slice(at, one, end, one)  sooner = Slice(at, zero, back, one)  gap = )",
+                                  gap, R"(
+        real = Cast<to=1>(gap)  logs = Log(real)  user_vector = ReduceSum(logs, one) })"),
+                     absl::StrCat(R"(item_ids: [4, 5, 6, 7] features {key: "at" value {ints: )", times, "}}"))
+        .value();
+  };
+  EXPECT_EQ(made_up("Sub(later, sooner)", "[1700000000, 1700000007, 1700000008, 1700000060, 1700000900]"),
+            made_up("Sub(later, sooner)", "[100, 200, 300, 400, 500]"));
+  EXPECT_EQ(made_up("Sub(sooner, later)", "[9004, 9003, 9002, 9001, 8000]"),
+            made_up("Sub(sooner, later)", "[500, 400, 300, 200, 100]"));
 }
 
 TEST(KnownAnswers, AreNeverLeftOut) {
