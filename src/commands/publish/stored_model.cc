@@ -3,12 +3,11 @@
 #include <fcntl.h>
 
 #include <atomic>
-#include <cstdlib>
 
-#include "absl/cleanup/cleanup.h"
 #include "base/parallel_try.h"
 #include "base/sha256.h"
 #include "base/status.h"
+#include "commands/publish/scratch_directory.h"
 #include "search/tower/ports.h"
 #include "search/tower/session.h"
 
@@ -36,16 +35,12 @@ absl::Status Download(const StoreLayout& catalog, const pb::FileRef& stored, con
 // `use` gets a directory with these files.
 absl::Status WithFiles(const StoreLayout& catalog, std::span<const pb::FileRef> files,
                        absl::FunctionRef<absl::Status(const Path&)> use) {
-  std::error_code error;
-  std::string directory = fs::temp_directory_path(error) / "genpin-earlier-XXXXXX";
-  if (error || mkdtemp(directory.data()) == nullptr)
-    return absl::UnavailableError("cannot create a temporary directory; set TMPDIR to one that has room");
-  const absl::Cleanup remove = [&] { fs::remove_all(directory, error); };
-  for (const pb::FileRef& file : files)
-    RETURN_IF_ERROR(Download(catalog, file, Path(directory) / file.name()));
-  const absl::Status used = use(directory);
-  const bool unreadable = absl::IsFailedPrecondition(used) || absl::IsInvalidArgument(used);
-  return unreadable ? absl::DataLossError(used.message()) : used;
+  return WithScratchDirectory([&](const Path& directory) -> absl::Status {
+    for (const pb::FileRef& file : files) RETURN_IF_ERROR(Download(catalog, file, directory / file.name()));
+    const absl::Status used = use(directory);
+    const bool unreadable = absl::IsFailedPrecondition(used) || absl::IsInvalidArgument(used);
+    return unreadable ? absl::DataLossError(used.message()) : used;
+  });
 }
 
 }  // namespace
