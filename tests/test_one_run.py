@@ -1,5 +1,7 @@
 """A generation is one run's whole export: not half of an earlier run, not overwritten, not left unwritten."""
 
+import fcntl
+import hashlib
 import os
 import signal
 
@@ -13,6 +15,7 @@ from towers import DIM, ITEMS, histories, history_inputs, item_vectors, tower
 
 from harness import program
 from harness.cluster import local_cluster
+from harness.program import wait_until
 
 FIRST = item_vectors()
 WARM = FIRST + np.float32(0.05) * item_vectors(1)
@@ -51,11 +54,14 @@ def test_half_of_an_earlier_run_is_refused_unless_it_is_frozen(shared, tmp_path,
     assert whole.returncode == 0 and "run-7" not in whole.stderr
 
 
+def calibrated(run, step, inputs=None):
+    body = "q = QuantizeLinear(pooled, step, nought) user_vector = DequantizeLinear(q, step, nought)"
+    return tower(body, inputs, run=run, step=np.float32(step), nought=np.int8(0))
+
+
 def test_a_late_tower_is_known_though_it_was_calibrated_again(start_cluster, tmp_path):
     def quantised(run, step, vectors):
-        body = "q = QuantizeLinear(pooled, step, nought) user_vector = DequantizeLinear(q, step, nought)"
-        model = tower(body, run=run, step=np.float32(step), nought=np.int8(0))
-        return write(tmp_path / run, run, None, vectors, model)
+        return write(tmp_path / run, run, None, vectors, calibrated(run, step))
 
     cluster = start_cluster(2, 1)
     cluster.publish(quantised("first", 0.1, FIRST))
@@ -140,6 +146,64 @@ def test_a_repair_of_the_graph_is_a_new_model_and_another_export_of_it_is_not(st
     inputs = f"{history_inputs()}, float[batch,1] boost"
     mended = outcome("mended", "more = Mul(pooled, boost) user_vector = Add(pooled, more)", inputs, requests)
     assert mended.returncode == 0, mended.stderr
+
+
+LEAVE_HELD = ["--leave-held", "--accept-cost", "--frozen-item-tower"]
+
+
+def rolled_back(start_cluster, tmp_path, model):
+    cluster = start_cluster(2, 1)
+    cluster.publish(write(tmp_path / "good", "good", WARM, WARM))
+    publish(cluster, write(tmp_path / "bad", "bad", None, FIRST, model), *LEAVE_HELD).check_returncode()
+    cluster.rollback(1)
+    return cluster
+
+
+def test_a_rolled_back_model_is_held_though_it_was_calibrated_again(start_cluster, tmp_path):
+    cluster = rolled_back(start_cluster, tmp_path, calibrated("bad", 0.1))
+    again = write(tmp_path / "again", "again", None, FIRST, calibrated("again", 0.101))
+    assert "rolled-back" in publish(cluster, again, *LEAVE_HELD).stderr
+
+
+def test_an_older_model_is_held_though_it_was_calibrated_again(start_cluster, tmp_path):
+    cluster = start_cluster(2, 1)
+    cluster.publish(write(tmp_path / "old", "old", None, FIRST, calibrated("old", 0.1)))
+    cluster.publish(write(tmp_path / "new", "new", WARM, WARM))
+    again = write(tmp_path / "again", "again", None, FIRST, calibrated("again", 0.101))
+    assert "--for older" in publish(cluster, again, *LEAVE_HELD).stderr
+
+
+@pytest.mark.parametrize("step", [0.1, 0.101], ids=["alone", "calibrated again"])
+def test_a_repair_of_the_historys_length_is_a_new_model(start_cluster, tmp_path, step):
+    cluster = rolled_back(start_cluster, tmp_path, calibrated("bad", 0.1, history_inputs(history=8)))
+    export = write(tmp_path / "mended", "mended", None, FIRST, calibrated("mended", step))
+    mended = publish(cluster, export, *LEAVE_HELD)
+    assert mended.returncode == 0, mended.stderr
+
+
+def test_what_a_killed_publish_has_read_back_is_removed_by_the_next(shared, tmp_path, monkeypatch):
+    (scratch := tmp_path / "scratch").mkdir()
+    monkeypatch.setitem(program.ENVIRONMENT, "TMPDIR", str(scratch))
+    export = write(tmp_path / "next", "run-8", WARM, WARM)
+    serving = write(tmp_path / "serving", "run-7", FIRST, FIRST)
+    (stored,) = (shared.directory / "store").rglob(hashlib.sha256(serving.tower.read_bytes()).hexdigest())
+    files = ["--tower", export.tower, "--index", shared.index(export), "--histories", export.histories]
+    # A lease makes it wait as it opens the stored tower.
+    with stored.open() as leased:
+        fcntl.fcntl(leased, fcntl.F_SETSIG, signal.SIGURG)
+        fcntl.fcntl(leased, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        first = shared.start("publish", *files, "--dry-run")
+        wait_until(lambda: fcntl.fcntl(leased, fcntl.F_GETLEASE) != fcntl.F_WRLCK, "the tower to be read")
+        first.send_signal(signal.SIGSTOP)
+    try:
+        (its_own,) = scratch.iterdir()
+        shared.run("publish", *files, "--dry-run")
+        assert list(scratch.iterdir()) == [its_own]
+    finally:
+        first.kill()
+        first.communicate()
+    shared.run("publish", *files, "--dry-run")
+    assert not list(scratch.iterdir())
 
 
 UNWRITTEN = {"end": slice(ITEMS - 100, None), "middle": slice(900, 1000), "one worker": slice(0, None, 12)}

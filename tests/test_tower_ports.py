@@ -211,6 +211,22 @@ def test_a_side_that_matters_is_not_guessed(shared, tmp_path):
     require_vectors(shared, right_padded)
 
 
+def test_the_serving_generations_padding_settles_nothing_for_the_next(cluster, tmp_path):
+    """The last slot counts twice, and padding is summed up with the views."""
+    table = TABLE.copy()
+    table[0] = 0
+    pooling = """row = Mod(item_ids, rows) views = Gather(table, row) last = Gather<axis=1>(views, end)
+        total = ReduceSum<keepdims=0>(views, one) pooled = Add(total, last)"""
+    for name in ("first", "second"):
+        model = tower(inputs=f"int64[b,{SLOTS}] item_ids", pooling=pooling, table=table, end=np.int64(-1))
+        (tmp_path / name).mkdir()
+        export = write_run(tmp_path / name, model, [{"item_ids": it["item_ids"]} for it in histories()])
+        assert "--padding-id" in refusal(cluster, export)
+        assert "--padding-id" in refusal(cluster, export, "--padding=left")
+        assert "--padding left" in refusal(cluster, export, "--padding-id=0")
+        cluster.publish(export, "--padding=left", "--padding-id=0")
+
+
 def test_the_side_is_asked_for_though_no_sample_needs_padding(shared, tmp_path):
     full = [request for request in histories() if len(request["item_ids"]) >= 4]
     assert "which side" in refusal(shared, write_run(tmp_path, by_position("dwell", 4)[0], full))

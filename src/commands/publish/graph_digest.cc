@@ -1,8 +1,11 @@
 #include "commands/publish/graph_digest.h"
 
+#include <algorithm>
 #include <map>
+#include <ranges>
 #include <set>
 
+#include "absl/algorithm/container.h"
 #include "absl/crc/crc32c.h"
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
@@ -55,6 +58,15 @@ std::string DigestOf(const onnx::GraphProto& graph, Scope scope) {
   return Sha256Of(text);
 }
 
+// A request is cut and rounded to fit an input. The size of a batch changes no vector.
+std::string DigestOf(const onnx::ValueInfoProto& input) {
+  const onnx::TypeProto::Tensor& type = input.type().tensor_type();
+  std::string text = absl::StrCat(input.name(), ":", type.elem_type());
+  for (const auto& axis : type.shape().dim() | std::views::drop(1))
+    absl::StrAppend(&text, "x", std::max<int64_t>(axis.dim_value(), 0));
+  return text;
+}
+
 }  // namespace
 
 std::string GraphDigest(const Graph& graph, const pb::TowerPorts& ports) {
@@ -65,6 +77,11 @@ std::string GraphDigest(const Graph& graph, const pb::TowerPorts& ports) {
                                    tensor.GetTensorSizeInBytes());
       scope[large->names[i++]] = absl::StrCat(bytes.size(), "/", absl::ComputeCrc32c(bytes));
     }
+  }
+  for (const onnx::ValueInfoProto& input : graph.model.graph().input()) {
+    if (!absl::c_any_of(graph.model.graph().initializer(),
+                        [&](const auto& it) { return it.name() == input.name(); }))
+      scope.try_emplace(input.name(), DigestOf(input));
   }
   std::string digest = DigestOf(graph.model.graph(), std::move(scope));
   for (const onnx::FunctionProto& function : graph.model.functions()) digest += function.SerializeAsString();

@@ -8,8 +8,9 @@
 
 namespace genpin {
 
-// Of the operators, their wiring, all constants and the way in which the tower is fed. Metadata, the order of
-// nodes, and names other than the inputs' do not count.
+// Of the operators, their wiring, all constants, the inputs' types and fixed sizes, and the way in which the
+// tower is fed. Metadata, the order of nodes, the size of a batch, and names other than the inputs' do not
+// count.
 std::string GraphDigest(const Graph& graph, const pb::TowerPorts& ports);
 
 }  // namespace genpin

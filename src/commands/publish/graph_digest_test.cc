@@ -30,9 +30,16 @@ TEST(GraphDigest, IgnoresNamesAndMetadata) {
   EXPECT_EQ(DigestWith({}), DigestWith({{"views", "x"}, {"table", "y"}, {"first", "z"}, {"\"a\"", "\"b\""}}));
 }
 
+TEST(GraphDigest, IgnoresHowInputsAreDeclaredIfTheyTakeTheSame) {
+  EXPECT_EQ(DigestWith({}), DigestWith({{"[b, h]", "[1, views]"}}));
+  EXPECT_EQ(DigestWith({}), DigestWith({{" weights) =>", " weights, float[2] table) =>"}}));
+}
+
 TEST(GraphDigest, ChangesWithAllThatChangesAVector) {
   for (const auto& change : Changes{{"{1, 0}", "{0, 1}"},
                                     {"axis=1", "axis=0"},
+                                    {"[b, h]", "[b, 8]"},
+                                    {"int64[b, h]", "int32[b, h]"},
                                     {"Softmax", "LogSoftmax"},
                                     {"(views, shares)", "(shares, views)"}}) {
     EXPECT_NE(DigestWith({}), DigestWith({change})) << change.second;

@@ -119,19 +119,26 @@ absl::Status CompareTowers(const StoreLayout& catalog, const Evidence& evidence,
   return absl::OkStatus();
 }
 
+size_t MostViewsRead(const Tower& tower, std::span<const v1::CandidatesRequest> sample) {
+  const size_t longest =
+      std::ranges::max_element(sample, {}, &v1::CandidatesRequest::item_ids_size)->item_ids_size();
+  return tower.fixed_history() == 0 ? longest : std::min(longest, tower.fixed_history());
+}
+
 // Whether the new tower is the earlier one in all that can be seen. The same weights do not make it so: it
 // may have gained a layer or a feature, or be the repair of a faulty export.
 absl::StatusOr<bool> AnswersAsBefore(const StoreLayout& catalog, const Evidence& evidence,
                                      const EarlierRun& earlier) {
   if (earlier.manifest.model_digest() == evidence.model_digest) return true;
-  // Two calibrations of one checkpoint round differently.
-  if (IsCalibratedAgain(earlier.weights, evidence.fresh.weights)) return true;
+  const bool calibrated_again = IsCalibratedAgain(earlier.weights, evidence.fresh.weights);
   const absl::StatusOr<std::unique_ptr<Tower>> stored = LoadStoredTower(catalog, earlier.manifest);
-  if (IsLost(stored.status())) return earlier.same_answers == 1;
+  if (IsLost(stored.status())) return calibrated_again || earlier.same_answers == 1;
   RETURN_IF_ERROR(stored.status());
   const Tower& tower = *evidence.trial.tower;
   if (tower.session()->inputs().size() != (*stored)->session()->inputs().size()) return false;
   const std::vector<v1::CandidatesRequest>& sample = evidence.trial.requests;
+  // Two calibrations of one checkpoint round differently, so only what they are given can tell them apart.
+  if (calibrated_again) return MostViewsRead(tower, sample) == MostViewsRead(**stored, sample);
   const absl::Status same = ParallelTry(sample.size() + 1, [&](size_t i) {
     const v1::CandidatesRequest& request = i < sample.size() ? sample[i] : tower.Shorten(sample[0], 0);
     ASSIGN_OR_RETURN(const std::vector<float> before, (*stored)->EmbedAlone(request));
