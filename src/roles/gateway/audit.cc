@@ -67,8 +67,7 @@ void Audit::Earn(uint64_t cpu_us) {
 }
 
 void Audit::Offer(const Pin& pin, const Query& query, const Answer& answer) {
-  // For a shorter answer the floor holds only on average.
-  if (credit_us_ < 0 || searching_ || query.count < SearchBatch::kLeastCount) return;
+  if (credit_us_ < 0 || searching_) return;
   const Instant now = BootClock::now();
   if (now < next_sample_.load()) return;
   const absl::MutexLock lock(mutex_);
