@@ -6,7 +6,8 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import numpy as np
-from towers import DIM, ITEMS, item_vectors, tower, write_lines, write_run
+from test_cutover import hold, start_traffic
+from towers import DIM, ITEMS, histories, item_vectors, tower, write_lines, write_run
 
 from harness.export import reference_export
 from harness.program import wait_until
@@ -56,6 +57,30 @@ def test_a_run_takes_only_what_the_limit_leaves(start_cluster, tmp_path):
         )
         wait_until(lambda: gateway.query(needing[8])[0] == 200, "an answer that fits")
     assert max(readings) < 100 * MIB
+
+
+def test_a_hungrier_tower_is_held_though_neither_has_room_for_the_long_histories(start_cluster, tmp_path):
+    def export(name, heads):
+        (tmp_path / name).mkdir()
+        model = tower(
+            "row4 = Unsqueeze(weight_row, one) column = Transpose<perm=[0,1,3,2]>(row4) "
+            "each = Mul(column, heads) pairs = Add(each, row4) top = ReduceMax<keepdims=0>(pairs) "
+            "none = Mul(top, nought) user_vector = Add(pooled, none)",
+            nought=np.float32(0),
+            heads=np.ones((heads, 1, 1), np.float32),
+        )
+        return write_run(tmp_path / name, model)
+
+    cluster = start_cluster(1, 1)
+    first = export("first", heads=1)
+    cluster.publish(first)
+    gateway = limit_gateway(cluster, 100 * MIB, 2)
+    long = {"item_ids": [1] * 4000}
+    wait_until(lambda: "limit leaves" in gateway.query(long)[1].get("message", ""), "a refusal")
+    start_traffic(cluster, first, 100, [*histories(9), long])
+    cluster.publish(export("alike", heads=1), "--accept-cost")
+    cluster.publish(export("hungrier", heads=3), "--accept-cost", "--no-wait")
+    assert "limit leaves" in hold(cluster)
 
 
 def test_a_load_takes_no_more_threads_than_there_is_memory_for(start_cluster, tmp_path):

@@ -70,6 +70,22 @@ std::pair<TrialTally::Outcome, TrialTally::Outcome> InTowers(const Pin& serving,
   return {{.tower = after.ok() ? after : embed(serving)}, {.tower = after}};
 }
 
+// Each takes from the memory that the other's runs are left, so the serving one may have had room for a
+// request before the staged one came. If neither has room now, its history is shortened until one has.
+void AddWhereOneHasRoom(const Pin& serving, const Pin& staged, const v1::CandidatesRequest& request,
+                        Instant end, TrialTally& tally) {
+  for (size_t views = request.item_ids_size(); views > 0 && BootClock::now() < end;) {
+    views = views * 3 / 4;
+    const auto embed = [&](const Pin& pin) {
+      const Tower& tower = *GatewayGeneration::Of(pin).tower;
+      return tower.EmbedAlone(tower.Shorten(request, views)).status();
+    };
+    const absl::Status after = embed(staged);
+    if (!absl::IsResourceExhausted(after)) return;
+    if (embed(serving).ok()) return tally.AddChosen({}, {.tower = after});
+  }
+}
+
 // The least CPU time that a tower has taken for some requests, each alone and all in a batch. The least,
 // because a cold cache, an interrupt or a stalled virtual machine only adds time.
 class TowerTimer {
@@ -149,7 +165,7 @@ std::optional<pb::TrialReport> LiveTrial::Try(uint64_t generation, const std::st
   const bool rollback = node_.staged_is_rollback();
   Instant end = began + (rollback ? kRollbackTrial : kLongestInLull);
   for (Duration window = kWindow; tally.told() < kEnough && BootClock::now() + window < end;) {
-    const auto [requests, novel] = Sample(window, stop);
+    const auto [requests, novel, places] = Sample(window, stop);
     const std::optional<Pin> staged = node_.PinTrial();
     const absl::StatusOr<Pin> serving = node_.PinFloor();
     if (!serving.ok()) lapsed_at_ = BootClock::now();
@@ -171,12 +187,14 @@ std::optional<pb::TrialReport> LiveTrial::Try(uint64_t generation, const std::st
       if (rollback || BootClock::now() >= began + kLongestTrial) break;
       const auto [before, after] = InTowers(*serving, *staged, request);
       tally.AddChosen(before, after);
+      if (absl::IsResourceExhausted(before.tower) && absl::IsResourceExhausted(after.tower))
+        AddWhereOneHasRoom(*serving, *staged, request, began + kLongestTrial, tally);
     }
     // What was learnt of a tower that is lost says nothing of the one that replaces it.
     if (!staged->generation->Health().ok() || !serving->generation->Health().ok()) return std::nullopt;
     if (rollback) continue;
     // A hiccup is given time to pass, and clients that a lapse has sent away time to return.
-    const bool lull = 2 * requests.size() <= TrialSample::kBatch && !tally.fails_silently();
+    const bool lull = 2 * requests.size() <= places && !tally.fails_silently();
     end = lull ? std::max(began, lapsed_at_ + kClientsReturnWithin) + kLongestInLull : began + kLongestTrial;
   }
   tally.Report(report);

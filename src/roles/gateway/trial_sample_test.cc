@@ -63,5 +63,32 @@ TEST(TrialSample, ARareValueStillEscapes) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(caught), "caught");
 }
 
+v1::CandidatesRequest Large(int feature) {
+  v1::CandidatesRequest request;
+  v1::Feature& texts = (*request.mutable_features())[std::to_string(feature)];
+  for (int i = 0; i < 3000; ++i) texts.add_strings(std::string(1000, 'x'));
+  return request;
+}
+
+TEST(TrialSample, KeepsOneLargeRequestOfEachKindAtATimeAndComesToTheOtherFormsLater) {
+  TrialSample sample;
+  for (int window = 0; window < 3; ++window) {
+    for (int i = 0; i < 40; ++i) sample.Offer(Large(i));
+    const TrialSample::Window taken = sample.Take();
+    EXPECT_EQ(taken.uniform.size(), 1);
+    ASSERT_EQ(taken.novel.size(), 1);
+    EXPECT_TRUE(taken.novel[0].features().contains(std::to_string(window)));
+  }
+}
+
+TEST(TrialSample, OneLargeRequestCrowdsOutNoOthers) {
+  TrialSample sample;
+  sample.Offer(Large(0));
+  for (size_t i = 1; i < TrialSample::kBatch; ++i) sample.Offer({});
+  const TrialSample::Window taken = sample.Take();
+  EXPECT_EQ(taken.uniform.size(), TrialSample::kBatch);
+  EXPECT_EQ(taken.novel.size(), 2);
+}
+
 }  // namespace
 }  // namespace genpin
