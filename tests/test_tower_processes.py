@@ -1,8 +1,10 @@
 """A user's vector depends on that user's request alone, whatever other requests do to the tower."""
 
 import json
+import re
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -52,6 +54,31 @@ def test_batches_are_for_the_operator_to_ask_for(cluster, tmp_path, flags):
     assert manifest["tower_ports"].get("batches", False) == bool(flags)
     requests = [*histories(32, seed=2)] * 2
     require_right(cluster, requests, ask_together(cluster, requests))
+
+
+@pytest.mark.parametrize("flags", [[], ["--batch-users"]])
+def test_a_gateway_runs_users_together_only_if_asked(start_cluster, tmp_path, flags):
+    # No answer of a proved tower shows a batch, but its memory does: 8 MiB for each user.
+    model = tower(
+        "copies = Mul(pooled_row, many) user_vector = ReduceMax<keepdims=0>(copies, one)",
+        many=np.ones(((8 << 20) // (4 * DIM), 1), np.float32),
+    )
+    cluster = start_cluster(1, 1)
+    cluster.publish(write_run(tmp_path, model), *flags)
+    requests = [{"item_ids": [item, item + 1], "weights": [1, 1]} for item in range(12)]
+
+    def ran_together():
+        require_right(cluster, requests, ask_together(cluster, requests))
+        statuses = [
+            Path(f"/proc/{pid}/status").read_text() for pid in cluster.nodes("gateway")[0].family()[2:]
+        ]
+        kib = [dict(re.findall(r"(VmHWM|VmRSS):\s+(\d+)", status)) for status in statuses]
+        return max(int(each["VmHWM"]) - int(each["VmRSS"]) for each in kib) > 16 << 10
+
+    if flags:
+        wait_until(ran_together, "a run for several users", 30)
+    else:
+        assert not ran_together()
 
 
 def seen(requests, ids):

@@ -4,7 +4,9 @@
 #include <grpcpp/server_builder.h>
 #include <gtest/gtest.h>
 
+#include "absl/synchronization/notification.h"
 #include "client/dispatcher.h"
+#include "client/grpc_link.h"
 #include "genpin/v1/candidates.grpc.pb.h"
 #include "io/tls/certificates.h"
 #include "roles/gateway/api/test_gateway.h"
@@ -123,6 +125,35 @@ TEST_P(ClientTest, EndsAQueryOnceAtItsDeadlineOrWhenClosed) {
   client.reset();
   EXPECT_THAT(codes, ElementsAre(StatusCode::kCancelled));
   first.Release();
+}
+
+TEST_P(ClientTest, TheNewestLeaveFirstAndALaterOneOvertakesTheBacklog) {
+  constexpr uint64_t kBacklog = 6000;  // three times what the connection's window holds
+  v1::CandidatesRequest request;
+  request.mutable_exclude_item_ids()->Resize(2000, 1);
+  const auto bytes = std::make_shared<std::string>(request.SerializeAsString());
+  const auto attempt = [&](uint64_t tag) {
+    return Attempt{.request = bytes, .tag = tag, .deadline = BootClock::now() + 1h};
+  };
+  std::unique_ptr<Link> link;
+  std::vector<uint64_t> order;
+  absl::Notification all_ended;
+  const auto ended = [&](uint64_t tag, const auto&) {
+    if (order.empty()) link->Send({attempt(kBacklog + 1)});
+    order.push_back(tag);
+    if (order.size() == kBacklog + 1) all_ended.Notify();
+  };
+  link = MakeGrpcLink({.name = HostPort::Parse(first.grpc).value()}, nullptr, GetParam(), {ended, ended});
+  std::vector<Attempt> backlog;
+  for (uint64_t tag = 1; tag <= kBacklog; ++tag) backlog.push_back(attempt(tag));
+  link->Send(std::move(backlog));
+  const bool finished = all_ended.WaitForNotificationWithTimeout(absl::Minutes(2));
+  link->Close();
+  ASSERT_TRUE(finished);
+  const auto place = [&](uint64_t tag) { return std::ranges::find(order, tag) - order.begin(); };
+  EXPECT_LT(place(kBacklog), place(kBacklog / 2));
+  EXPECT_LT(place(kBacklog / 2), place(1));
+  EXPECT_LT(place(kBacklog + 1), place(kBacklog / 6));
 }
 
 TEST_P(ClientTest, RefusesAHugeRequestWithoutSendingIt) {

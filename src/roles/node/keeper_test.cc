@@ -27,8 +27,12 @@ bool Eventually(absl::FunctionRef<bool()> condition) {
 }
 
 struct Loaded : Resident {
-  absl::Status Health() const override { return lost ? absl::UnavailableError("lost") : absl::OkStatus(); }
+  absl::Status Health() const override {
+    ++looks;
+    return lost ? absl::UnavailableError("lost") : absl::OkStatus();
+  }
 
+  static inline std::atomic<int64_t> looks = 0;  // at any of them
   mutable ChildMemory memory;
   mutable std::atomic<bool> lost = false;
 };
@@ -150,6 +154,28 @@ TEST_F(KeeperTest, StagedShardsMakeWayForAServingOneThatComesLate) {
   ASSERT_TRUE(Eventually([&] { return Has(2, 0) && Has(2, 1); }));
   flag_ = true;
   EXPECT_TRUE(Eventually([&] { return Has(1, 0) && Has(1, 1) && ShortOfMemory(2); }));
+}
+
+// Each step looks at all copies. A step for each shard would be a million looks.
+TEST_F(KeeperTest, ItWalksItsCopiesOnceForMuchWorkAndNotOnceForEachShard) {
+  constexpr int kShards = 1024;
+  Start(NodeOptions::Role::kReplica, kShards);
+  *record_.mutable_floor() = Make(1, {});
+  Loaded::looks = 0;
+  const Instant began = BootClock::now();
+  Tell();
+  ASSERT_TRUE(Eventually([&] { return loads_[1] == kShards; }));
+  // A slower machine has more steps, as each is given a time.
+  EXPECT_LT(Loaded::looks, (100 * kShards) + ((BootClock::now() - began) / 20us));
+}
+
+// Each round costs etcd a whole status.
+TEST_F(KeeperTest, ItAsksForManyShardsInSixteenRounds) {
+  constexpr int kShards = 8192;
+  Start(NodeOptions::Role::kReplica, kShards);
+  *record_.mutable_floor() = RefOf({1, Sha256Of("not on the disk")});
+  Tell();
+  EXPECT_TRUE(Eventually([&] { return node_->status.Read().generations_size() == kShards / 16; }));
 }
 
 TEST_F(KeeperTest, AFloorThatCannotFitDoesNotUnloadTheStagedGeneration) {
