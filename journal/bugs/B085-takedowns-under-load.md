@@ -25,5 +25,9 @@ list, also with a replica of 0.4.0 among the four.
 **What remains.** Under the stream, 2 to 10% of answers took over 100 ms. And 100 commands that start at once on the cluster's own two cores take those for about 6 s, partly in
 the dynamic linker, and 13 to 20% of requests fail. With the commands on other cores, none does. That has no test of its own, since it would be one of speed.
 
-**What failed.** Letting replicas use the mask of any list that a permit still covered gave wrong answers (B301), and was undone. A low priority for the command was not tried: one
-that stands still for 7 s fails, and a takedown is urgent.
+**What failed.** Letting replicas use the mask of any list that a permit still covered gave wrong answers (B301), and was undone.
+
+A lower priority helps only if it is set from outside. On two cores of a crowded machine, at 500 requests/s, 18% of requests failed in the burst, and none when each command was
+started with `nice -n 10`; the last command then ended after 20 s, against 19. Lowering it in the program for all but the first one or eight commands, as early as `.preinit_array`,
+left 12 to 15% failing: 44 to 65 ms of a start's 50 to 73 are spent before that, in loading 150 libraries. That was undone. What is left to try is a small program of its own for
+the operator's commands. A test without a clock could only demand some such design, so there is none.
