@@ -14,6 +14,7 @@ and their connections get equal shares (`Shares`). A flood of connections closes
 
 **Test.** `Workers.*`, `Debt.*`, `Shares.*`, `Intakes.*`, `Budgets.AMachinesFloodOfConnectionsClosesItsOwn`,
 `TowerFiles.ARunRestsAsAskedAndItsCpuIsItsRequests` and `test_a_client_that_crashes_the_tower_waits_behind_the_others`.
+Each was seen to fail with its part of the fix undone, but for `Debt.DoesNotComeOfAHeavyTailOrASlowTower`, which guards against too much debt.
 
 **Result.** On a gateway of two cores, one long history in 200 leaves all of the others on time. One in 20 left 96.5 to
 98.8%, while the cores were given back with a half-life of 1 s. It is 4 s now, which has not been run on quiet cores. Beside

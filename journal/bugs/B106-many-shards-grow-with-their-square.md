@@ -22,4 +22,7 @@ heartbeat rests in proportion to its cost. With the first two alone, 16,384 shar
 
 **At the limit**, `publish` could not map 65,535 files, and a probe's reply was larger than a message. Files past 57,344 are now read, and the reply is shortened as in etcd.
 `SectionFile.AsManyMayBeMappedAsAnIndexMayHaveShards` and `tests/test_many_shards.py` fail without those. One replica then loaded 65,535 tiny shards in 309 s on a crowded machine,
-with 3.3 GB, and a complete answer took 0.3 s. `index build` refuses 65,536 at once. The growth itself has no test, and so many shards of over 2 MiB have not been run.
+with 3.3 GB, and a complete answer took 0.3 s. `index build` refuses 65,536 at once. So many shards of over 2 MiB have not been run.
+
+**The growth** is counted by `KeeperTest.ItWalksItsCopiesOnceForMuchWorkAndNotOnceForEachShard`, which saw 929,000 looks at 1,024 copies with that fix undone, and by
+`KeeperTest.ItAsksForManyShardsInSixteenRounds`, which failed too.

@@ -8,7 +8,7 @@
 
 **Fix.** Once a quota has stopped a node that answers requests, a background load rests after each piece for three times as long, until 30 s have passed without.
 
-**Test.** `CpuQuotaTest.ALoadRestsForAWhileOnceTheQuotaHasStoppedTheProcess` and `Background.RestsAfterEachPieceAsItIsTold` test the two new parts. In the case above, 9 of 151 periods were
+**Test.** `CpuQuotaTest.ALoadRestsForAWhileOnceTheQuotaHasStoppedTheProcess` and `Background.RestsAfterEachPieceAsItIsTold` test the two new parts, and each fails with its part undone. Neither covers the keeper's call that joins them. In the case above, 9 of 151 periods were
 then throttled, and the p99 was 10 ms against 38. These are single runs on a crowded machine.
 
 **Cost.** That load took 15 s in place of 12. It may take up to four times as long on a node that is always throttled. Hashing and a tower's own load are not slowed.
