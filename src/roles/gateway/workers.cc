@@ -16,6 +16,12 @@ constexpr double kLeastCores = 1. / 3;  // for the other tasks
 
 }  // namespace
 
+// A task rests even if it is the only one, so a small part of a core is not worth a further one.
+Workers::Pace Workers::Pace::Within(double cores) {
+  const double tasks = std::max(std::round(cores), 1.);
+  return {.tasks = static_cast<size_t>(tasks), .rest = std::max((tasks / cores) - 1, 0.)};
+}
+
 void Workers::Post(Priority priority, absl::AnyInvocable<void()> task) {
   Add(priority == Priority::kOrdinary ? kOrdinary
       : priority == Priority::kCostly ? kCostly
@@ -43,9 +49,9 @@ void Workers::DivideCores(Instant now) {
   const auto cores = static_cast<double>(cores_);
   needed_ = std::max(needed_ * std::exp2(-period / kHalfLife),
                      std::min(kHeadroom * (std::exchange(ordinary_time_, {}) / period), cores));
-  const double left = std::max(cores - needed_, kLeastCores);
-  most_others_ = static_cast<size_t>(std::ceil(left));
-  rest_ = (std::ceil(left) / left) - 1;
+  const Pace pace = Pace::Within(std::max(cores - needed_, kLeastCores));
+  most_others_ = pace.tasks;
+  rest_ = pace.rest;
 }
 
 Workers::Queue Workers::Next(Instant now) {

@@ -19,6 +19,14 @@ class Workers {
  public:
   static constexpr size_t kSpareThreads = 1;
 
+  // How many tasks that are not ordinary run at once, and how each rests, so as to keep within some cores.
+  struct Pace {
+    static Pace Within(double cores);
+
+    size_t tasks;
+    double rest;
+  };
+
   Workers(const char* name, size_t cores) : cores_(cores), loop_(name, cores + kSpareThreads) {}
 
   void Post(Priority priority, absl::AnyInvocable<void()> task);

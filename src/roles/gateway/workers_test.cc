@@ -48,5 +48,17 @@ TEST(Workers, CostlyTasksRestWhileOrdinaryOnesNeedTheCores) {
   EXPECT_EQ(workers.RestFor(Priority::kOrdinary), 0);
 }
 
+TEST(Workers, ACostlyTaskHardlyRestsWhileAWholeCoreIsLeft) {
+  for (int hundredths = 34; hundredths < 400; ++hundredths) {
+    const double cores = hundredths / 100.;
+    const Workers::Pace pace = Workers::Pace::Within(cores);
+    const double speed = 1 / (1 + pace.rest);
+    EXPECT_GT(speed, std::min(cores, 0.75) - 1e-9) << cores;
+    const double taken = static_cast<double>(pace.tasks) * speed;
+    EXPECT_LT(taken, cores + 1e-9);
+    EXPECT_GT(taken, cores - 0.5);
+  }
+}
+
 }  // namespace
 }  // namespace genpin
