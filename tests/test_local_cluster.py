@@ -174,6 +174,16 @@ def test_a_cluster_starts_on_certificates_that_have_none_for_etcds_peer_port(tmp
     assert len(authorities) == 2
 
 
+def test_a_cluster_starts_after_its_certificates_were_left_unmade(tmp_path):
+    (tmp_path / "certs").mkdir()
+    (tmp_path / "certs.partial/node").mkdir(parents=True)
+    try:
+        genpin("cluster", "up", "--dir", tmp_path, "--shards", 1, "--replicas", 1, "--tls")
+    finally:
+        genpin("cluster", "down", "--dir", tmp_path, check=False)
+    assert not (tmp_path / "certs.partial").exists()
+
+
 def test_only_etcds_own_certificate_opens_its_peer_port(start_cluster):
     cluster = start_cluster(1, 1, "--tls")
     member = next(node for node in cluster.description()["nodes"] if node["role"] == "etcd")

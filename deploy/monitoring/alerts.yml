@@ -62,8 +62,10 @@ groups:
         annotations:
           summary: "{{ $value }} shards have no ready replica"
       - alert: GenpinGatewayFenced
-        # One that has just started has heard of no floor.
-        expr: genpin_permit_held == 0 and (genpin_floor_generation > 0 or genpin_etcd_reachable == 0)
+        # One that has just started has heard of no floor. Only a leader's record shows that there is none.
+        expr: |
+          genpin_permit_held == 0 and (genpin_floor_generation > 0 or genpin_etcd_reachable == 0)
+            or genpin_permit_held == 0 and on () absent(genpin_shards)
         for: 1m
         labels: {severity: page}
         annotations:

@@ -27,6 +27,19 @@ tests:
           - exp_labels: {severity: page, instance: new}
             exp_annotations: {summary: "new cannot confirm the serving generation, and refuses requests"}
 
+  - name: so does one that starts without the store while etcd has no record
+    interval: 1m
+    input_series:
+      - {series: 'genpin_permit_held{instance="new"}', values: 0x5}
+      - {series: 'genpin_floor_generation{instance="new"}', values: 0x5}
+      - {series: 'genpin_etcd_reachable{instance="new"}', values: 1x5}
+    alert_rule_test:
+      - alertname: GenpinGatewayFenced
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: page, instance: new}
+            exp_annotations: {summary: "new cannot confirm the serving generation, and refuses requests"}
+
   - name: the loss of every process pages
     interval: 1m
     input_series:

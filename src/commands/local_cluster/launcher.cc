@@ -121,7 +121,7 @@ absl::Status Launcher::RecoverLostRecord() {
   return absl::FailedPreconditionError(absl::StrCat(
       cluster_.store(), " holds a cluster that this etcd does not know, and that may be running elsewhere. ",
       "If it is not, run `genpin cluster restart --dir ", directory_.string(),
-      "` and `genpin recover --cluster ", directory_.string(), "`"));
+      "` and `genpin recover --cluster ", directory_.string(), "`. For another store, use another --dir"));
 }
 
 absl::Status Launcher::AwaitJoined(const LocalNodes& nodes, absl::Duration timeout) {

@@ -101,12 +101,22 @@ LocalNodes SetRowWidth(pb::LocalCluster& cluster, uint32_t width) {
   return changed;
 }
 
+// Whole or not at all, since half a set would be taken for the user's own.
+absl::Status MakeCertificatesAtOnce(const Path& out) {
+  const Path target = fs::weakly_canonical(out);
+  const Path partial = target.string() + ".partial";
+  fs::remove_all(partial);
+  RETURN_IF_ERROR(MakeCertificates(partial, {}));
+  fs::rename(partial, target);
+  return absl::OkStatus();
+}
+
 // A user's own certificates need none for etcd's peer port, which only etcd dials. That then gets a set
 // apart.
 absl::Status CompleteCertificates(const Path& certs) {
-  if (!fs::exists(certs)) return MakeCertificates(certs, {});
+  if (!fs::exists(certs) || fs::is_empty(certs)) return MakeCertificatesAtOnce(certs);
   if (fs::exists(certs / "etcd-peer")) return absl::OkStatus();
-  if (!fs::exists(certs / "for-etcd")) RETURN_IF_ERROR(MakeCertificates(certs / "for-etcd", {}));
+  if (!fs::exists(certs / "for-etcd")) RETURN_IF_ERROR(MakeCertificatesAtOnce(certs / "for-etcd"));
   fs::create_directory_symlink("for-etcd/etcd-peer", certs / "etcd-peer");
   return absl::OkStatus();
 }

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <tuple>
 
 #include "absl/cleanup/cleanup.h"
 #include "absl/random/random.h"
@@ -36,6 +37,14 @@ absl::Status Allow(const Path& path, mode_t mode) {
   if (allowed) return absl::OkStatus();
   const int error = errno;
   return absl::ErrnoToStatus(error, absl::StrCat("cannot let the nodes read ", path.string()));
+}
+
+// Nodes must be able to write where a command under sudo has made a directory. A file system that knows no
+// owners, or does not trust root, leaves it as any other user's would be.
+void HandOver(const Path& directory, const struct stat& parent) {
+  if (geteuid() != 0) return;
+  const absl::StatusOr<File> made = File::Open(directory, O_RDONLY | O_DIRECTORY | O_NOFOLLOW);
+  if (made.ok()) std::ignore = fchown(made->descriptor(), parent.st_uid, parent.st_gid);
 }
 
 class DirectoryStore final : public Store {
@@ -128,6 +137,7 @@ class DirectoryStore final : public Store {
       struct stat parent{};
       if (stat(directory.c_str(), &parent) != 0) return Failure("create", child, errno);
       if (mkdir(child.c_str(), 0755) == 0) {
+        HandOver(child, parent);
         // In a store that a group shares, its other members must be able to write here too.
         RETURN_IF_ERROR(Allow(child, 0755 | (parent.st_mode & S_IWGRP)));
       } else if (errno != EEXIST) {

@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -10,6 +11,7 @@
 #include <random>
 #include <thread>
 
+#include "absl/cleanup/cleanup.h"
 #include "absl/log/check.h"
 #include "absl/strings/str_format.h"
 #include "absl/time/clock.h"
@@ -259,6 +261,17 @@ TEST(DirectoryStore, DropsOnlyUploadsOlderThanTheCutoff) {
   ASSERT_EQ(store->DropAbandonedUploads("files/", absl::Now() + absl::Hours(1)), absl::OkStatus());
   EXPECT_FALSE(exists(leftover));
   fs::remove_all(Scratch());
+}
+
+TEST(DirectoryStore, WhatRootMakesBelongsToTheStoresOwner) {
+  constexpr uid_t kOwner = 10001;
+  fs::create_directories(Scratch());
+  const absl::Cleanup remove = [] { fs::remove_all(Scratch()); };
+  if (chown(Scratch().c_str(), kOwner, kOwner) != 0) GTEST_SKIP() << "needs root";
+  ASSERT_EQ((*OpenStore(Scratch().string()))->Create("default/verdicts/1", "dead"), absl::OkStatus());
+  struct stat status{};
+  ASSERT_EQ(stat((Scratch() / "default/verdicts").c_str(), &status), 0);
+  EXPECT_EQ(status.st_uid, kOwner);
 }
 
 TEST(OpenStore, RefusesUnknownUrlsWithoutRepeatingSecrets) {
