@@ -300,6 +300,69 @@ def test_a_serving_tower_is_not_judged_without_its_feature(shared, tmp_path):
     assert done.returncode == 0 and "with the serving generation" not in done.stderr
 
 
+def test_a_sample_that_ends_in_views_of_no_weight_is_compared_by_those_before(shared, tmp_path):
+    begun = [it | {"item_ids": [*it["item_ids"], 0, 0], "weights": [1] * 8 + [0, 0]} for it in ALL]
+    noisy = write(tmp_path / "noisy", DENSE @ TURN, (DENSE + 2 * noise(8)) @ TURN, begun)
+    assert "among its best" in publish(shared, noisy, "--dry-run").stderr
+    done = publish(shared, write(tmp_path / "sound", DENSE, DENSE, begun), "--dry-run")
+    assert "with the serving generation" in done.stderr and "held" not in done.stderr
+
+
+def test_a_sample_with_no_view_to_hold_out_is_not_said_to_compare_anything(shared, tmp_path):
+    single = [it | {"item_ids": it["item_ids"][:1]} for it in ALL]
+    done = publish(shared, write(tmp_path, DENSE, DENSE, single), "--dry-run")
+    assert done.returncode == 0 and "with the serving generation" not in done.stderr
+
+
+def test_a_serving_tower_is_not_judged_only_on_the_default_of_a_dropped_feature(start_cluster, tmp_path):
+    def export(run, model, vectors, requests):
+        written = towers.write_export(tmp_path / run, model, requests, run)
+        np.save(written.vectors, vectors)
+        np.save(written.ids, np.arange(ITEMS))
+        return written
+
+    def with_taste(run, table):
+        inputs, default = f"{history_inputs()}, float[batch,{DIM}] taste", np.zeros((1, DIM), np.float32)
+        body = "user_vector = Add(pooled, taste)"
+        return tower(body, inputs, run=run, table=table, rows=np.int64(ITEMS), taste=default)
+
+    # Without the feature, the serving tower does as badly as the export.
+    bare = [{"item_ids": it["item_ids"]} for it in ALL]
+    tastes = [(30 * FIRST[it["item_ids"][:-1]].mean(0)).tolist() for it in ALL]
+    told = [it | {"features": {"taste": {"floats": taste}}} for it, taste in zip(bare, tastes)]
+    cluster = start_cluster(2, 1)
+    cluster.publish(export("told", with_taste("told", FIRST + 8 * noise(8)), FIRST, told))
+    kept = export("kept", with_taste("kept", DENSE), DENSE, bare)
+    assert "with the serving generation" in publish(cluster, kept, "--dry-run").stderr
+    poor = tower(run="dropped", table=DENSE + 8 * noise(9), rows=np.int64(ITEMS))
+    publish(cluster, export("dropped", poor, DENSE, bare), "--no-wait", "--accept-cost").check_returncode()
+    assert "--for quality`" in hold(cluster)
+
+
+def test_a_name_that_has_passed_may_not_fill_its_catalog_up_from_an_earlier_run(start_cluster, tmp_path):
+    cluster = start_cluster(2, 1)
+    cluster.publish(write(tmp_path / "first", FIRST, FIRST))
+    cluster.publish(write(tmp_path / "early", DENSE, DENSE[:24_000], run="next"), "--no-wait")
+    assert "lacks the next view" in hold(cluster)
+    cluster.run("abort")
+    filled = write(tmp_path / "filled", DENSE, changed(DENSE, slice(24_000, None), FIRST), run="next")
+    refused = publish(cluster, filled, "--dry-run")
+    assert refused.returncode == 1 and "--frozen-item-tower" in refused.stderr
+    assert publish(cluster, write(tmp_path / "whole", DENSE, DENSE, run="next"), "--dry-run").returncode == 0
+
+
+def test_a_sparse_run_may_refresh_its_catalog_with_a_sample_of_other_traffic(start_cluster, tmp_path):
+    cluster = start_cluster(2, 1)
+    cluster.publish(write(tmp_path / "first", FIRST, FIRST))
+    publish(cluster, write(tmp_path / "sparse", SPARSE, SPARSE, RECENT, run="next")).check_returncode()
+    refreshed = write(
+        tmp_path / "refreshed", SPARSE, np.concatenate([SPARSE[2000:], noise(9, 2000)]), run="next"
+    )
+    np.save(refreshed.ids, np.arange(2000, ITEMS + 2000))
+    done = publish(cluster, refreshed, "--dry-run")
+    assert done.returncode == 0, done.stderr
+
+
 def test_a_run_that_was_held_for_its_catalog_keeps_its_vectors(start_cluster, tmp_path):
     cluster = start_cluster(2, 1)
     cluster.publish(write(tmp_path / "first", FIRST, FIRST))

@@ -107,7 +107,7 @@ class Comparison {
 
   // Those whom the serving tower takes. It may need a feature that the sample no longer has.
   double users() const { return users_; }
-  bool is_fair() const { return 2 * users_ >= static_cast<double>(fresh_.ranks.size()); }
+  bool is_fair() const { return users_ > 0 && 2 * users_ >= static_cast<double>(fresh_.ranks.size()); }
 
   bool like_catalogs() const {
     int drawn = 0;
@@ -336,7 +336,7 @@ pb::Judgement Judge(const Appraisal& fresh, const Appraisal* serving, const pb::
     return judgement;
   }
   const Comparison comparison(fresh, *serving, plan, OwnHitRate(before));
-  judgement.set_compared(comparison.is_fair());
+  judgement.set_compared(comparison.is_fair() && !serving->lacks_feature);
   add(comparison.FewerHits());
   add(comparison.FewItemsFillAnswers());
   add(comparison.TurnedRows());

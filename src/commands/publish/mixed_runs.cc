@@ -201,8 +201,18 @@ bool MayBeMendedInPart(const EarlierRun& earlier) {
           earlier.manifest.index().zero_rows().in_stretches() > 0);
 }
 
-absl::Status CheckHalves(const PublishOptions& options, const Evidence& evidence,
-                         std::span<const EarlierRun> runs) {
+// Whether the catalog has that run's vectors for items that none of the `own` records had.
+bool AddsRowsOf(const EarlierRun& earlier, std::span<const pb::RunRecord> own) {
+  const auto added = std::ranges::count_if(earlier.sketched, [&](const RowChange& row) {
+    return row.same && std::ranges::all_of(own, [&](const pb::RunRecord& record) {
+             return ShowsAbsent(record.sketch(), row.id);
+           });
+  });
+  return static_cast<double>(added) > (1 - kSameVectors) * static_cast<double>(earlier.sketched.size());
+}
+
+absl::Status CheckVectors(const PublishOptions& options, const Evidence& evidence,
+                          std::span<const EarlierRun> runs) {
   for (const EarlierRun& it : runs) {
     if (it.same_tower || options.frozen_item_tower || WasBroken(it, evidence)) continue;
     const std::string where =
@@ -218,6 +228,11 @@ absl::Status CheckHalves(const PublishOptions& options, const Evidence& evidence
                         "they are",
                         options.index.string(), it.name, where, evidence.run.training_run()));
   }
+  return absl::OkStatus();
+}
+
+absl::Status CheckTower(const PublishOptions& options, const Evidence& evidence,
+                        std::span<const EarlierRun> runs) {
   // A run that never served may have been stopped for the very vectors that are mended now.
   const auto old_tower = std::ranges::find_if(runs, [](const EarlierRun& it) {
     return it.same_tower && it.served && !it.weights.empty() && !MayBeMendedInPart(it);
@@ -235,9 +250,11 @@ absl::StatusOr<Lineage> CheckOneRun(const PublishOptions& options, const StoreLa
                                     const Evidence& evidence, const Progress& progress) {
   ASSIGN_OR_RETURN(std::vector<EarlierRun> runs, ReadEarlierRuns(catalog, evidence.run));
   for (EarlierRun& earlier : runs) RETURN_IF_ERROR(CompareTowers(catalog, evidence, earlier));
-  // A name that is recorded has passed before, and CheckRunName holds it to that pair.
+  // A name that is recorded has passed before, and CheckRunName holds it to that pair. It does not bind the
+  // vectors of further items.
   ASSIGN_OR_RETURN(const auto own_records, ReadRunRecords(catalog, evidence.run.training_run()));
-  if (!own_records.empty()) std::erase_if(runs, [](const EarlierRun& it) { return !it.same_tower; });
+  if (!own_records.empty())
+    std::erase_if(runs, [&](const EarlierRun& it) { return !it.same_tower && !AddsRowsOf(it, own_records); });
   RETURN_IF_ERROR(CompareVectors(catalog, evidence, runs, progress));
 
   // The holds ask what became of a run that served, and not of a copy of it that was held.
@@ -256,8 +273,9 @@ absl::StatusOr<Lineage> CheckOneRun(const PublishOptions& options, const StoreLa
             "The item vectors are those of training run \"%s\", and the tower is a variant of that run's.",
             whole.front().name)};
   }
+  RETURN_IF_ERROR(CheckVectors(options, evidence, runs));
   if (!own_records.empty()) return Lineage{};
-  RETURN_IF_ERROR(CheckHalves(options, evidence, runs));
+  RETURN_IF_ERROR(CheckTower(options, evidence, runs));
   const auto nearest =
       std::ranges::max_element(runs, {}, [](const EarlierRun& it) { return it.vectors.unchanged; });
   if (nearest == runs.end() || *nearest->vectors.unchanged < kWorthNoting) return Lineage{};

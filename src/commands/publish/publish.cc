@@ -18,6 +18,7 @@
 #include "search/fit/fit.h"
 #include "search/format/local_index.h"
 #include "search/tower/ports.h"
+#include "search/tower/session.h"
 
 namespace genpin {
 namespace {
@@ -105,16 +106,29 @@ absl::StatusOr<pb::Manifest> ReadServing(const StoreLayout& catalog) {
   return IsLost(manifest.status()) ? pb::Manifest() : std::move(manifest);
 }
 
+// Whether `serving` has a default for a feature that has left the new tower, and most of the sample.
+bool LacksFeature(const Tower& serving, const TowerTrial& trial) {
+  return std::ranges::any_of(serving.OptionalFeatures(), [&](const std::string& name) {
+    const auto has_it = [&](const v1::CandidatesRequest& request) {
+      return request.features().contains(name);
+    };
+    return !trial.tower->session()->inputs().contains(name) &&
+           2 * std::ranges::count_if(trial.requests, has_it) < std::ssize(trial.requests);
+  });
+}
+
 absl::StatusOr<Appraisal> AppraiseStored(const StoreLayout& catalog, const pb::Manifest& manifest,
-                                         std::span<const v1::CandidatesRequest> sample,
-                                         const ExcerptPlan& plan, const Progress& progress) {
+                                         const TowerTrial& trial, const ExcerptPlan& plan,
+                                         const Progress& progress) {
   if (!manifest.has_index()) return absl::NotFoundError("nothing serves");
   ASSIGN_OR_RETURN(const std::unique_ptr<Tower> tower, LoadStoredTower(catalog, manifest));
-  HeldOut held_out = HoldOutNewest(*tower, sample);
+  HeldOut held_out = HoldOutNewest(*tower, trial.requests);
   Excerpter excerpter(plan, held_out.users);
   RETURN_IF_ERROR(ForEachStoredShard(catalog, manifest.index(), progress,
                                      [&](const Items& shard) { excerpter.Add(shard); }));
-  return Appraise(*tower, std::move(held_out), std::move(excerpter).Finish(), plan);
+  Appraisal appraisal = Appraise(*tower, std::move(held_out), std::move(excerpter).Finish(), plan);
+  appraisal.lacks_feature = LacksFeature(*tower, trial);
+  return appraisal;
 }
 
 // Compares the pair with the serving generation and with earlier runs, and notes the outcome in its manifest.
@@ -129,7 +143,7 @@ absl::Status CompareWithEarlier(const PublishOptions& options, const StoreLayout
   Excerpter excerpter(plan, trial.held_out.users);
   ParallelFor(index.shards().size(), [&](size_t shard) { excerpter.Add(index.shards()[shard]); });
   const Appraisal fresh = Appraise(*trial.tower, trial.held_out, std::move(excerpter).Finish(), plan);
-  const absl::StatusOr<Appraisal> stored = AppraiseStored(catalog, before, trial.requests, plan, progress);
+  const absl::StatusOr<Appraisal> stored = AppraiseStored(catalog, before, trial, plan, progress);
   // A damaged generation must not keep out the one that replaces it.
   if (!IsLost(stored.status()))
     RETURN_IF_ERROR(Annotate(stored.status(), "cannot compare this export with the serving generation"));

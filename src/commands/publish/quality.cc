@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <ranges>
 
 #include "base/threads.h"
 #include "commands/publish/tower_identity.h"
@@ -78,19 +79,22 @@ double SharedItems(const Field& field, std::span<const Answer> answers) {
 
 HeldOut HoldOutNewest(const Tower& tower, std::span<const v1::CandidatesRequest> sample) {
   HeldOut held_out;
-  std::vector<const v1::CandidatesRequest*> chosen;
+  std::vector<std::pair<const v1::CandidatesRequest*, int>> chosen;
   for (const v1::CandidatesRequest& request : sample) {
     // A view of no or negative weight says nothing for its item.
-    const bool liked = request.weights().empty() || *request.weights().rbegin() > 0;
-    if (request.item_ids_size() < 2 || !liked || chosen.size() == kHeldOut) continue;
-    chosen.push_back(&request);
-    held_out.views.push_back(*request.item_ids().rbegin());
-    held_out.again.push_back(std::ranges::count(request.item_ids(), held_out.views.back()) > 1);
+    int at = request.item_ids_size() - 1;
+    while (at > 0 && !request.weights().empty() && request.weights(at) <= 0) --at;
+    if (at < 1 || chosen.size() == kHeldOut) continue;
+    chosen.emplace_back(&request, request.item_ids_size() - at);
+    held_out.views.push_back(request.item_ids(at));
+    held_out.again.push_back(
+        std::ranges::count(request.item_ids() | std::views::take(at), request.item_ids(at)) > 0);
   }
   held_out.users.resize(chosen.size());
   ParallelFor(chosen.size(), [&](size_t i) {
-    if (!tower.Accepts(*chosen[i]).ok()) return;
-    const absl::StatusOr<std::vector<float>> vector = tower.EmbedAlone(tower.WithoutNewest(*chosen[i]));
+    const auto [request, views] = chosen[i];
+    if (!tower.Accepts(*request).ok()) return;
+    const absl::StatusOr<std::vector<float>> vector = tower.EmbedAlone(tower.WithoutNewest(*request, views));
     if (!vector.ok()) return;
     held_out.users[i].resize(vector->size());
     Normalise(*vector, held_out.users[i].data());

@@ -14,7 +14,7 @@ namespace genpin {
 
 inline constexpr double kAnswerLength = 200;
 
-// Sample users whose newest view is kept from the tower.
+// Sample users whose newest view of positive weight is kept from the tower, with all later ones.
 struct HeldOut {
   std::vector<int64_t> views;
   std::vector<bool> again;                // whether the user had watched that item before
@@ -33,6 +33,8 @@ struct Appraisal {
   // fails.
   std::vector<double> ranks;
   double overlap = 0;  // the share of its answer that one user has in common with another
+  // It ran on the default of a feature that has been dropped, so it may do better than this shows.
+  bool lacks_feature = false;
 };
 
 // `catalog` was taken by `plan`, for these users. Uses all cores.

@@ -106,6 +106,12 @@ std::vector<RowChange> CompareSamples(const pb::VectorSketch& a, const pb::Vecto
   return rows;
 }
 
+bool ShowsAbsent(const pb::VectorSketch& sketch, int64_t id) {
+  const int bucket = static_cast<int>(Mix(id) % kBuckets);
+  return bucket < BucketsOf(sketch) &&
+         (sketch.sample_hashes(bucket) == 0 || Mix(id) < Mix(sketch.sample_ids(bucket)));
+}
+
 bool SameButForRounding(std::span<const float> a, std::span<const float> b) {
   if (a.size() != b.size()) return false;
   double squares = 0;

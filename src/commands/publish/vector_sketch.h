@@ -41,6 +41,9 @@ struct RowChange {
 // The ids that both have sampled, but for those that are zeros in both.
 std::vector<RowChange> CompareSamples(const pb::VectorSketch& a, const pb::VectorSketch& b);
 
+// Whether `sketch` shows that its catalog lacks the id. It can show that only of some ids.
+bool ShowsAbsent(const pb::VectorSketch& sketch, int64_t id);
+
 // Whether the one may be the other in a narrower type.
 bool SameButForRounding(std::span<const float> a, std::span<const float> b);
 

@@ -208,19 +208,27 @@ v1::CandidatesRequest Signature::Shorten(const v1::CandidatesRequest& request, s
   return shorter;
 }
 
-v1::CandidatesRequest Signature::WithoutNewest(const v1::CandidatesRequest& request) const {
+v1::CandidatesRequest Signature::WithoutNewest(const v1::CandidatesRequest& request, size_t views) const {
   v1::CandidatesRequest earlier = request;
-  DropNewest(*earlier.mutable_item_ids(), 1);
-  DropNewest(*earlier.mutable_weights(), 1);
+  DropNewest(*earlier.mutable_item_ids(), views);
+  DropNewest(*earlier.mutable_weights(), views);
   for (const FeatureInput& input : FeaturesOf(request)) {
     if (!input.per_item) continue;
     v1::Feature& feature = earlier.mutable_features()->at(input.name);
-    DropNewest(*feature.mutable_ints(), input.step);
-    DropNewest(*feature.mutable_floats(), input.step);
-    DropNewest(*feature.mutable_doubles(), input.step);
-    DropNewest(*feature.mutable_strings(), input.step);
+    DropNewest(*feature.mutable_ints(), views * input.step);
+    DropNewest(*feature.mutable_floats(), views * input.step);
+    DropNewest(*feature.mutable_doubles(), views * input.step);
+    DropNewest(*feature.mutable_strings(), views * input.step);
   }
   return earlier;
+}
+
+std::vector<std::string> Signature::OptionalFeatures() const {
+  std::vector<std::string> names;
+  for (const FeatureInput& input : features_) {
+    if (input.optional) names.push_back(input.name);
+  }
+  return names;
 }
 
 void Signature::CopyInputs(const v1::CandidatesRequest& request, v1::CandidatesRequest& copy) const {

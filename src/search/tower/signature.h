@@ -49,7 +49,8 @@ class Signature {
   bool CanShareBatch(const v1::CandidatesRequest& a, const v1::CandidatesRequest& b) const;
   // The newest `views` of an accepted request. Of a blank request, one with features that are all zero.
   v1::CandidatesRequest Shorten(const v1::CandidatesRequest& request, size_t views) const;
-  v1::CandidatesRequest WithoutNewest(const v1::CandidatesRequest& request) const;
+  v1::CandidatesRequest WithoutNewest(const v1::CandidatesRequest& request, size_t views) const;
+  std::vector<std::string> OptionalFeatures() const;
 
   // Copies what the tower reads of an accepted request, and nothing else that its sender has put in.
   void CopyInputs(const v1::CandidatesRequest& request, v1::CandidatesRequest& copy) const;

@@ -135,9 +135,11 @@ v1::CandidatesRequest Tower::Shorten(const v1::CandidatesRequest& request, size_
   return signature_->Shorten(request, views);
 }
 
-v1::CandidatesRequest Tower::WithoutNewest(const v1::CandidatesRequest& request) const {
-  return signature_->WithoutNewest(request);
+v1::CandidatesRequest Tower::WithoutNewest(const v1::CandidatesRequest& request, size_t views) const {
+  return signature_->WithoutNewest(request, views);
 }
+
+std::vector<std::string> Tower::OptionalFeatures() const { return signature_->OptionalFeatures(); }
 
 bool Tower::CanBatch() const { return !session_->quantises_dynamically() && signature_->fixed_batch() != 1; }
 

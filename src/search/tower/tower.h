@@ -61,8 +61,10 @@ class Tower {
   absl::Status Accepts(const v1::CandidatesRequest& request) const;
   // An accepted request with only its newest `views`.
   v1::CandidatesRequest Shorten(const v1::CandidatesRequest& request, size_t views) const;
-  // An accepted request as it was one view earlier. It must have one.
-  v1::CandidatesRequest WithoutNewest(const v1::CandidatesRequest& request) const;
+  // An accepted request as it was so many `views` earlier.
+  v1::CandidatesRequest WithoutNewest(const v1::CandidatesRequest& request, size_t views) const;
+  // Those for which the graph has a default.
+  std::vector<std::string> OptionalFeatures() const;
 
   // Fills `vectors` [requests, vectors(), dim] for validated requests, and returns one status for each.
   // Each has a run of its own, unless the ports allow batches. A request fails alone if the tower fails or
