@@ -98,6 +98,7 @@ def with_context(directory, body, **weights):
 
 BOUNDS = {
     "clipped to": "x = Min(context, most)",
+    "chosen where it is passed": "over = Greater(context, most) x = Where(over, most, context)",
     "reshaped first": "row_of_most = Unsqueeze(most, zero) x = Min(context, row_of_most)",
     "compared with": """each = Unsqueeze(context, two) above = Greater(each, edges) ones = Cast<to=1>(above)
         x = ReduceSum<keepdims=0>(ones, two)""",
@@ -107,6 +108,25 @@ BOUNDS = {
 @pytest.mark.parametrize("name", BOUNDS)
 def test_infinite_bounds_pass(idle, tmp_path, name):
     dry_run(idle, with_context(tmp_path, BOUNDS[name], most=MOST, edges=EDGES))
+
+
+@pytest.mark.xfail(strict=True, reason="B525: they look like the rows of a table that has diverged")
+def test_infinite_bounds_may_be_looked_up(idle, tmp_path):
+    body = "caps = Gather(most, zero) x = Min(context, caps)"
+    dry_run(idle, with_context(tmp_path, body, most=np.stack([MOST, MOST[::-1]])))
+
+
+def test_a_batch_may_round_a_rare_user_otherwise_if_none_is_served_in_one(idle, tmp_path):
+    """As if a quantised value tipped over: in a batch, users who began with one of a few items move by 1%."""
+    body = """size = Shape<end=1>(item_ids) many = Greater(size, one) first = Gather<axis=1>(item_ids, zero)
+        class = Mod(first, classes) rare = Equal(class, zero) tips = And(many, rare)
+        tipped = Mul(pooled, step) user_vector = Where(tips, tipped, pooled)"""
+
+    def export(classes):
+        return write_run(tmp_path, tower(body, classes=np.int64(classes), step=np.float32(1.01)))
+
+    dry_run(idle, export(100))
+    assert "neighbours" in refusal(idle, export(4))
 
 
 def test_a_bound_may_not_be_computed_with_or_be_nan(idle, tmp_path):
@@ -124,6 +144,17 @@ def test_rows_that_are_looked_up_are_no_bound(idle, tmp_path):
     assert "weights in: table" in refusal(
         idle, write_run(tmp_path, tower(pooling=pooling, table=table, low=np.float32(-9)))
     )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="B525: it is taken for quantised weights")
+def test_zeros_in_a_narrow_table_from_ids_to_tags_hold_nothing(idle, tmp_path):
+    tags = np.zeros((100 * ITEMS, 4), np.uint8)
+    tags[:ITEMS] = 1
+    body = """own = Gather(tags, row) wide = Cast<to=7>(own) nudges = Gather(by_tag, wide)
+        nudge = ReduceSum<keepdims=0>(nudges, both) user_vector = Add(pooled, nudge)"""
+    by_tag = np.full((2, DIM), 1e-6, np.float32)
+    model = tower(body, inputs=history_inputs(1), tags=tags, by_tag=by_tag, both=[1, 2])
+    assert "held" not in dry_run(idle, write_run(tmp_path, model))
 
 
 def test_zeros_in_a_table_from_ids_to_rows_hold_nothing(start_cluster, tmp_path):

@@ -239,6 +239,23 @@ def test_random_rows_hold_a_first_generation(idle, tmp_path):
     )
 
 
+@pytest.mark.parametrize(
+    "filler",
+    [
+        pytest.param(0.1, id="a constant"),
+        pytest.param(FIRST[END.start - 1], id="the last row"),
+        pytest.param(
+            abs(noise(8)),
+            id="positive noise",
+            marks=pytest.mark.xfail(strict=True, reason="B523: trained rows may share a direction too"),
+        ),
+    ],
+)
+def test_other_filler_holds_a_first_generation(idle, tmp_path, filler):
+    export = write(tmp_path, FIRST, changed(FIRST, END, filler))
+    assert "as when an export did not finish" in publish(idle, export, "--dry-run").stderr
+
+
 def test_random_rows_are_held_among_new_items(shared, tmp_path):
     vectors = np.concatenate([DENSE, noise(8, 4000)])
     # The tower takes the new ids for the first ones.
@@ -288,6 +305,8 @@ def test_a_few_zero_rows_do_not_free_the_tower_for_the_next_runs_vectors(start_c
     cluster.publish(write(tmp_path / "first", FIRST, first))
     late = write(tmp_path / "late", FIRST, changed(first, slice(64, None, 3), DENSE))
     assert "--frozen-user-tower" in publish(cluster, late, "--dry-run").stderr
+    sparse = write(tmp_path / "sparse", FIRST, changed(first, slice(ITEMS - HOT, None, 5), DENSE), RECENT)
+    assert "--frozen-user-tower" in publish(cluster, sparse, "--dry-run").stderr
 
 
 def test_a_serving_tower_is_not_judged_without_its_feature(shared, tmp_path):

@@ -2,6 +2,7 @@
 
 import fcntl
 import hashlib
+import json
 import os
 import signal
 
@@ -163,6 +164,34 @@ def test_a_rolled_back_model_is_held_though_it_was_calibrated_again(start_cluste
     cluster = rolled_back(start_cluster, tmp_path, calibrated("bad", 0.1))
     again = write(tmp_path / "again", "again", None, FIRST, calibrated("again", 0.101))
     assert "rolled-back" in publish(cluster, again, *LEAVE_HELD).stderr
+
+
+def with_one_more_item(export):
+    np.save(export.vectors, np.concatenate([FIRST, WARM[:1]]))
+    np.save(export.ids, np.arange(ITEMS + 1))
+    return export
+
+
+def test_a_bad_calibration_is_held_though_the_good_one_serves_again(start_cluster, tmp_path):
+    def export(run, step):
+        return write(tmp_path / run, run, None, FIRST, calibrated(run, step))
+
+    cluster = start_cluster(2, 1)
+    cluster.publish(export("good", 0.1))
+    cluster.publish(export("bad", 0.11))
+    cluster.rollback(1)
+    assert "rolled-back" in publish(cluster, with_one_more_item(export("renamed", 0.11)), *LEAVE_HELD).stderr
+
+
+def test_a_rolled_back_model_is_known_among_other_items_once_its_files_are_gone(start_cluster, tmp_path):
+    cluster = rolled_back(start_cluster, tmp_path, tower(run="bad"))
+    store = cluster.directory / "store"
+    wait_until(lambda: list(store.glob("*/past/*2-brief-*")), "the rollback to be logged")
+    manifests = store.glob("*/manifests/*")
+    (manifest,) = (it for it in manifests if json.loads(it.read_text())["training_run"] == "bad")
+    manifest.unlink()
+    renamed = with_one_more_item(write(tmp_path / "renamed", "renamed", FIRST, FIRST))
+    assert "rolled-back" in publish(cluster, renamed, *LEAVE_HELD).stderr
 
 
 def test_an_older_model_is_held_though_it_was_calibrated_again(start_cluster, tmp_path):

@@ -93,7 +93,9 @@ Inheritance Inherited(std::span<const RowChange> rows, const ExcerptPlan& plan,
   Inheritance found;
   if (all.drawn < kFew) return found;
   found.unchanged = same.drawn / all.drawn;
-  found.trained = trained.drawn / all.drawn;
+  // In a large catalog, sparse training may move hardly any row but the watched ones.
+  found.trained =
+      std::max(trained.drawn / all.drawn, trained.watched < kFew ? 0 : trained.watched / all.watched);
   const auto all_others_moved = [&](const Stretch& stretch) {
     const double others = all.drawn - stretch.tally.drawn;
     return others >= 0.1 * all.drawn && same.drawn - stretch.tally.drawn <= 0.05 * others;

@@ -20,7 +20,8 @@ struct Inheritance {
   // users' newest views.
   std::optional<double> unchanged;
   std::optional<double> unchanged_watched;
-  // The share that has moved as training moves rows, and was not replaced outright.
+  // The share that has moved as training moves rows, and was not replaced outright: of all rows, or of the
+  // watched ones if that is more.
   double trained = 0;
   // Empty, or the sign that a job rewrote only part of the rows. Completes "the earlier vectors ...".
   std::string left_over;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 #include <ranges>
+#include <set>
 #include <vector>
 
 #include "absl/strings/str_format.h"
@@ -15,6 +16,7 @@
 #include "commands/publish/stored_model.h"
 #include "commands/publish/tower_identity.h"
 #include "commands/publish/vector_sketch.h"
+#include "rollout/record/past.h"
 #include "search/tower/session.h"
 
 namespace genpin {
@@ -41,6 +43,7 @@ struct EarlierRun {
   bool has_all_vectors() const {
     return vectors.unchanged >= kSameVectors && vectors.unchanged_watched.value_or(1) >= kSameVectors;
   }
+  bool has_both_halves() const { return same_tower && has_all_vectors(); }
   // A few rows may have been rewritten. A tower that gives some known answers has itself moved in only a few.
   bool has_nearly_all_vectors() const {
     return has_all_vectors() ||
@@ -125,28 +128,78 @@ size_t MostViewsRead(const Tower& tower, std::span<const v1::CandidatesRequest> 
   return tower.fixed_history() == 0 ? longest : std::min(longest, tower.fixed_history());
 }
 
+enum class Likeness : uint8_t { kVariant, kCalibratedAgain, kSame };
+
 // Whether the new tower is the earlier one in all that can be seen. The same weights do not make it so: it
 // may have gained a layer or a feature, or be the repair of a faulty export.
-absl::StatusOr<bool> AnswersAsBefore(const StoreLayout& catalog, const Evidence& evidence,
-                                     const EarlierRun& earlier) {
-  if (earlier.manifest.model_digest() == evidence.model_digest) return true;
-  const bool calibrated_again = IsCalibratedAgain(earlier.weights, evidence.fresh.weights);
+absl::StatusOr<Likeness> LikenessTo(const StoreLayout& catalog, const Evidence& evidence,
+                                    const EarlierRun& earlier) {
+  if (earlier.manifest.model_digest() == evidence.model_digest) return Likeness::kSame;
+  // Two calibrations of one checkpoint round differently.
+  const Likeness otherwise = IsCalibratedAgain(earlier.weights, evidence.fresh.weights)
+                                 ? Likeness::kCalibratedAgain
+                                 : Likeness::kVariant;
   const absl::StatusOr<std::unique_ptr<Tower>> stored = LoadStoredTower(catalog, earlier.manifest);
-  if (IsLost(stored.status())) return calibrated_again || earlier.same_answers == 1;
+  if (IsLost(stored.status())) return earlier.same_answers == 1 ? Likeness::kSame : otherwise;
   RETURN_IF_ERROR(stored.status());
   const Tower& tower = *evidence.trial.tower;
-  if (tower.session()->inputs().size() != (*stored)->session()->inputs().size()) return false;
+  if (tower.session()->inputs().size() != (*stored)->session()->inputs().size()) return Likeness::kVariant;
   const std::vector<v1::CandidatesRequest>& sample = evidence.trial.requests;
-  // Two calibrations of one checkpoint round differently, so only what they are given can tell them apart.
-  if (calibrated_again) return MostViewsRead(tower, sample) == MostViewsRead(**stored, sample);
   const absl::Status same = ParallelTry(sample.size() + 1, [&](size_t i) {
     const v1::CandidatesRequest& request = i < sample.size() ? sample[i] : tower.Shorten(sample[0], 0);
     ASSIGN_OR_RETURN(const std::vector<float> before, (*stored)->EmbedAlone(request));
     ASSIGN_OR_RETURN(const std::vector<float> after, tower.EmbedAlone(request));
     return SameUserVector(before, after) ? absl::OkStatus() : absl::InvalidArgumentError("");
   });
-  if (!absl::IsInvalidArgument(same)) RETURN_IF_ERROR(same);
-  return same.ok();
+  if (same.ok()) return Likeness::kSame;
+  if (!absl::IsInvalidArgument(same)) return same;
+  return MostViewsRead(tower, sample) == MostViewsRead(**stored, sample) ? otherwise : Likeness::kVariant;
+}
+
+// A run that was rolled back and had this tower and these vectors, if for other items. Its record and the log
+// outlast its files. One of `runs` whose tower is known has been compared more closely.
+absl::StatusOr<std::string> FindRolledBack(const StoreLayout& catalog, const Evidence& evidence,
+                                           std::span<const EarlierRun> runs) {
+  ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog.ListMarkers());
+  ASSIGN_OR_RETURN(const std::vector<PastGeneration> past, ReadPast(catalog, markers));
+  std::set<std::string> seen;
+  for (const PastGeneration& one : past) {
+    if (one.undone_by == 0 || !seen.insert(one.run).second) continue;
+    ASSIGN_OR_RETURN(const std::string name, RunOf(catalog, one));
+    const auto compared = [&](const EarlierRun& it) { return it.name == name && it.same_tower; };
+    if (name == evidence.run.training_run() || std::ranges::any_of(runs, compared)) continue;
+    const absl::StatusOr<std::vector<pb::RunRecord>> records = ReadRunRecords(catalog, name);
+    if (IsLost(records.status())) continue;
+    RETURN_IF_ERROR(records.status());
+    for (const pb::RunRecord& record : *records) {
+      if (HadModel(one, ModelDigest(record, evidence.fresh.weights, evidence.trial.graph_digest)) &&
+          ShareSame(CompareSamples(record.sketch(), evidence.run.sketch())) == 1 &&
+          !Disagree(record.sketch(), evidence.run.sketch()))
+        return name;
+    }
+  }
+  return "";
+}
+
+// The run whose model this is, or nothing.
+absl::StatusOr<std::string> FindSameModel(const StoreLayout& catalog, const Evidence& evidence,
+                                          std::span<const EarlierRun> runs) {
+  // The holds ask what became of a run that served, and not of a copy of it that was held.
+  for (const bool served : {true, false}) {
+    std::string name;
+    for (const EarlierRun& it : runs) {
+      if (it.served != served || !it.has_both_halves()) continue;
+      ASSIGN_OR_RETURN(const Likeness likeness, LikenessTo(catalog, evidence, it));
+      if (likeness == Likeness::kSame) return it.name;
+      if (likeness == Likeness::kCalibratedAgain && name.empty()) name = it.name;
+    }
+    if (served) {
+      ASSIGN_OR_RETURN(const std::string undone, FindRolledBack(catalog, evidence, runs));
+      if (!undone.empty()) return undone;
+    }
+    if (!name.empty()) return name;
+  }
+  return "";
 }
 
 // Nothing if its index is no longer in the store.
@@ -257,21 +310,16 @@ absl::StatusOr<Lineage> CheckOneRun(const PublishOptions& options, const StoreLa
     std::erase_if(runs, [&](const EarlierRun& it) { return !it.same_tower && !AddsRowsOf(it, own_records); });
   RETURN_IF_ERROR(CompareVectors(catalog, evidence, runs, progress));
 
-  // The holds ask what became of a run that served, and not of a copy of it that was held.
   std::ranges::stable_partition(runs, &EarlierRun::served);
-  auto whole =
-      runs | std::views::filter([](const EarlierRun& it) { return it.same_tower && it.has_all_vectors(); });
-  for (const EarlierRun& it : whole) {
-    ASSIGN_OR_RETURN(const bool same, AnswersAsBefore(catalog, evidence, it));
-    if (!same) continue;
-    return Lineage{it.name, absl::StrFormat(
-                                "The tower and the item vectors are those of training run \"%s\".", it.name)};
-  }
-  if (!whole.empty()) {
+  ASSIGN_OR_RETURN(const std::string same, FindSameModel(catalog, evidence, runs));
+  if (!same.empty())
+    return Lineage{same,
+                   absl::StrFormat("The tower and the item vectors are those of training run \"%s\".", same)};
+  if (const auto whole = std::ranges::find_if(runs, &EarlierRun::has_both_halves); whole != runs.end()) {
     return Lineage{
         .note = absl::StrFormat(
             "The item vectors are those of training run \"%s\", and the tower is a variant of that run's.",
-            whole.front().name)};
+            whole->name)};
   }
   RETURN_IF_ERROR(CheckVectors(options, evidence, runs));
   if (!own_records.empty()) return Lineage{};

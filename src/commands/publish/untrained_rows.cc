@@ -85,7 +85,8 @@ std::vector<double> Leads(Stretch items, Vector Watched::* which) {
   return leads;
 }
 
-// For each item, its row's mean squared cosine with the others, as a multiple of that of random rows.
+// For each item, its row's mean squared cosine with the others, as a multiple of that of random rows. Copies
+// of one row show as little of training as those do.
 std::vector<double> Kinship(Stretch items) {
   const size_t dim = items[0].row.size();
   std::vector<double> kinship(items.size());
@@ -93,7 +94,8 @@ std::vector<double> Kinship(Stretch items) {
   ParallelFor(items.size(), [&](size_t i) {
     for (size_t turn = 0; turn < others; ++turn) {
       const Watched& other = items[(i + 1 + (turn * (items.size() - 1) / others)) % items.size()];
-      kinship[i] += std::pow(Dot(items[i].row.data(), other.row.data(), dim), 2);
+      kinship[i] += items[i].row == other.row ? 1 / static_cast<double>(dim)
+                                              : std::pow(Dot(items[i].row.data(), other.row.data(), dim), 2);
     }
     kinship[i] *= static_cast<double>(dim) / static_cast<double>(others);
   });
@@ -145,8 +147,10 @@ std::string UntrainedStretch(const Tower& tower, std::span<const v1::CandidatesR
       Mean(Leads(suspect, &Watched::row)) > kMostShareOfLead * lead)
     return "";
   return absl::StrFormat(
-      "has vectors like random ones from about row %d to row %d, for items that the model was trained on, as "
+      "has vectors %s from about row %d to row %d, for items that the model was trained on, as "
       "when an export did not finish",
+      suspect[suspect.size() / 2].row == suspect[(suspect.size() / 2) + 1].row ? "that are all alike"
+                                                                               : "like random ones",
       suspect.front().place, suspect.back().place);
 }
 

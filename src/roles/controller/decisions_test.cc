@@ -75,6 +75,15 @@ TEST_F(Decisions, AndUnderAnotherName) {
   EXPECT_THAT(HoldOf(Renamed(2)), HasSubstr("\"run-2\", from which generation 3 rolled back"));
 }
 
+TEST_F(Decisions, AndThoughItResemblesTheOneThatServesAgain) {
+  ASSERT_TRUE(RollBack(1).ok());
+  pb::Manifest refreshed = Model(2);
+  refreshed.set_pair_digest("another catalog");
+  refreshed.set_model_digest("another catalog");
+  refreshed.set_same_as("run-1");
+  EXPECT_THAT(HoldOf(refreshed), HasSubstr("--for rolled-back`"));
+}
+
 TEST_F(Decisions, AndIfItWasStagedJustAsTheRollbackWasCommitted) {
   absl::StatusOr<pb::Claim> retried;
   store->before_create = [&, first = true](std::string_view key) mutable {

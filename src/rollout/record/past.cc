@@ -180,6 +180,14 @@ absl::Status LogPast(const StoreLayout& catalog, const std::vector<PastGeneratio
   return absl::OkStatus();
 }
 
+bool HadModel(const PastGeneration& one, std::string_view model_digest) {
+  return one.model == Tag(model_digest);
+}
+
+absl::StatusOr<std::string> RunOf(const StoreLayout& catalog, const PastGeneration& one) {
+  return one.unlogged ? *one.unlogged : UnlessLost(catalog.store().Get(LogKey(one)));
+}
+
 absl::StatusOr<Precedent> FindPrecedent(const StoreLayout& catalog, const pb::Manifest& manifest) {
   ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog.ListMarkers());
   ASSIGN_OR_RETURN(const std::vector<PastGeneration> past, ReadPast(catalog, markers));
@@ -202,8 +210,14 @@ absl::StatusOr<Precedent> FindPrecedent(const StoreLayout& catalog, const pb::Ma
   // Its manifest may be lost, which publishing it again is to mend.
   if (serving.pair.empty() && same_run(serving)) return Precedent();
   const PastGeneration* speaker = last(same_catalog);
-  if (speaker == nullptr)
+  if (speaker == nullptr) {
     speaker = last([&](const PastGeneration& one) { return one.service != Service::kNone && same_run(one); });
+    // The run that it resembles does not excuse its own: they may differ in just what was wrong with it.
+    const PastGeneration* own = last([run = Tag(manifest.training_run())](const PastGeneration& one) {
+      return one.service != Service::kNone && one.run == run;
+    });
+    if (own != nullptr && (own->undone_by != 0 || speaker == &serving)) speaker = own;
+  }
   if (speaker == nullptr) {
     // It has never served, but may have been tried before the serving run first was.
     uint64_t serving_since = serving.id;
@@ -216,9 +230,7 @@ absl::StatusOr<Precedent> FindPrecedent(const StoreLayout& catalog, const pb::Ma
   Precedent precedent{.undone_by = speaker->undone_by,
                       .older_than = speaker->undone_by == 0 ? serving.id : 0,
                       .generation = speaker->id};
-  ASSIGN_OR_RETURN(precedent.training_run, speaker->unlogged
-                                               ? *speaker->unlogged
-                                               : UnlessLost(catalog.store().Get(LogKey(*speaker))));
+  ASSIGN_OR_RETURN(precedent.training_run, RunOf(catalog, *speaker));
   return precedent;
 }
 

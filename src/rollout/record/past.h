@@ -43,6 +43,10 @@ absl::StatusOr<std::vector<PastGeneration>> ReadPast(const StoreLayout& catalog,
 // Logs those that are not logged, but for the floor.
 absl::Status LogPast(const StoreLayout& catalog, const std::vector<PastGeneration>& past);
 
+bool HadModel(const PastGeneration& one, std::string_view model_digest);
+// The name of its training run. Empty if that is lost.
+absl::StatusOr<std::string> RunOf(const StoreLayout& catalog, const PastGeneration& one);
+
 // Why a model should not serve unless an operator says so. At most one id is set.
 struct Precedent {
   uint64_t undone_by = 0;    // the rollback that took it out of service

@@ -45,9 +45,12 @@ bool IsOneOf(const onnx::NodeProto& node, std::initializer_list<std::string_view
   return std::ranges::count(operators, node.op_type()) > 0;
 }
 
+bool IsComparison(const onnx::NodeProto& node) {
+  return IsOneOf(node, {"Less", "LessOrEqual", "Greater", "GreaterOrEqual"});
+}
+
 bool TakesBound(const onnx::NodeProto& node, int input) {
-  return IsOneOf(node, {"Min", "Max", "Less", "LessOrEqual", "Greater", "GreaterOrEqual", "Equal"}) ||
-         (node.op_type() == "Clip" && input > 0) || node.op_type() == "Shape";
+  return IsComparison(node) || IsOneOf(node, {"Equal", "Shape"}) || (node.op_type() == "Clip" && input > 0);
 }
 
 bool OnlyMovesValues(const onnx::NodeProto& node) {
@@ -62,6 +65,14 @@ absl::flat_hash_set<const onnx::TensorProto*> FindBounds(onnx::ModelProto& model
   absl::flat_hash_map<std::string, const onnx::NodeProto*> movers;  // by their outputs
   std::vector<std::string> computed;
   std::vector<std::string> limited;  // inputs of Min and Max, which may be the value as well as the bound
+  absl::flat_hash_map<std::string, const onnx::NodeProto*> comparisons;  // by their outputs
+  // Where(Greater(a, b), b, a) is a Min.
+  const auto chooses_extreme = [&](const onnx::NodeProto& node) {
+    const auto test = node.op_type() == "Where" && node.input_size() == 3 ? comparisons.find(node.input(0))
+                                                                          : comparisons.end();
+    return test != comparisons.end() &&
+           std::ranges::is_permutation(test->second->input(), node.input() | std::views::drop(1));
+  };
   const auto add_graph = [&](const onnx::GraphProto& graph) {
     for (const onnx::TensorProto& tensor : graph.initializer()) names[&tensor] = tensor.name();
     for (const onnx::ValueInfoProto& output : graph.output()) computed.push_back(output.name());
@@ -78,8 +89,12 @@ absl::flat_hash_set<const onnx::TensorProto*> FindBounds(onnx::ModelProto& model
       for (const std::string& output : node.output()) movers[output] = &node;
       return;
     }
+    if (IsComparison(node) && node.output_size() > 0) comparisons[node.output(0)] = &node;
+    if (IsOneOf(node, {"Min", "Max"}) || chooses_extreme(node)) {
+      limited.insert(limited.end(), node.input().begin(), node.input().end());
+      return;
+    }
     for (int i = 0; i < node.input_size(); ++i) {
-      if (IsOneOf(node, {"Min", "Max"})) limited.push_back(node.input(i));
       if (!TakesBound(node, i)) computed.push_back(node.input(i));
     }
   });
