@@ -24,6 +24,7 @@ constexpr Duration kWaitingPoll = 500ms;
 constexpr Duration kFreePoll = 20ms;
 // Far longer than a request lives. After it, the next load goes ahead if both fit in memory.
 constexpr Duration kFreePatience = 10s;
+constexpr Duration kFirstGiveWayPatience = 4s;
 // For gateways to hear that a shard has moved.
 constexpr Duration kLinger = 2s;
 // A low priority does not cover the network's work, and all copies of a set begin to load together. So a node
@@ -142,20 +143,30 @@ Duration Keeper::Step(const std::stop_token& stop) {
   return node_.gateway() || Unfinished() || !leaving_.empty() ? kWaitingPoll : kIdle;
 }
 
-// Not if the floor would not fit even so, nor twice in vain, since it must not hold up the staged generation.
+// It must not hold up the staged generation, which may be the cure. So not if the floor would not fit even
+// so, nor twice in vain. If the floor had its memory and failed otherwise, it waits twice as long each time.
 void Keeper::GiveWayToFloor(const RolloutIds& ids) {
   const auto floor = std::views::values(CopiesOf(ids.floor));
   const auto resident = [](const LocalCopy& copy) { return copy.resident() != nullptr; };
   const size_t lacking = std::ranges::count_if(floor, std::not_fn(resident));
-  if (lacking == 0) gave_way_to_ = {};
+  if (lacking == 0) gave_way_ = {};
+  if (std::ranges::none_of(floor, &LocalCopy::short_of_memory)) {
+    gave_way_.helped = true;
+    return;
+  }
   uint64_t bytes = 0;
   for (const LocalCopy& copy : floor) bytes += copy.load_bytes();
-  const std::pair shortage(ids.floor, lacking);
-  if (std::ranges::none_of(floor, &LocalCopy::short_of_memory) ||
-      std::ranges::none_of(std::views::values(CopiesOf(ids.staged)), resident) ||
-      !CheckFits(bytes, first_memory_, means_.memory_limit).ok() ||
-      std::exchange(gave_way_to_, shortage) == shortage)
+  if (std::ranges::none_of(std::views::values(CopiesOf(ids.staged)), resident) ||
+      !CheckFits(bytes, first_memory_, means_.memory_limit).ok())
     return;
+  const std::pair shortage(ids.floor, lacking);
+  const bool again = gave_way_.to == shortage;
+  if (again) {
+    const Instant now = BootClock::now();
+    gave_way_.again_at = std::min(gave_way_.again_at, now + gave_way_.patience);
+    if (!gave_way_.helped || now < gave_way_.again_at) return;
+  }
+  gave_way_ = {.to = shortage, .patience = again ? 2 * gave_way_.patience : kFirstGiveWayPatience};
   LOG(INFO) << "generation " << ids.staged << " is unloaded, to make room for generation " << ids.floor;
   Drop([&](const Copies::value_type& entry) { return entry.first.first == ids.staged; }, 0s);
 }

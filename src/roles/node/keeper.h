@@ -66,9 +66,14 @@ class Keeper {
   std::set<uint64_t> room_made_for_;
   std::vector<Leaving> leaving_;
   Instant rest_until_;
-  std::pair<uint64_t, size_t> gave_way_to_;  // a floor, and how many of its copies were lacking
-  uint64_t interrupted_ = 0;                 // the urgent generation whose load has made way for a lost floor
-  const uint64_t first_memory_;              // of the process, with nothing loaded
+  struct GaveWay {
+    std::pair<uint64_t, size_t> to;  // a floor, and how many of its copies were lacking
+    Duration patience{};             // before it does so again
+    bool helped = false;             // the floor had its memory then
+    Instant again_at = Instant::max();
+  } gave_way_;
+  uint64_t interrupted_ = 0;     // the urgent generation whose load has made way for a lost floor
+  const uint64_t first_memory_;  // of the process, with nothing loaded
   std::atomic<uint64_t> limit_ = UINT64_MAX;
   std::atomic<uint64_t> request_memory_ = UINT64_MAX;
   QuotaBrake brake_;

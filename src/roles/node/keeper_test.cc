@@ -142,6 +142,21 @@ TEST_F(KeeperTest, AStagedTowerMakesWayEachTimeThatTheServingOneIsLost) {
   EXPECT_TRUE(Eventually([&] { return Has(1) && Has(2); }));
 }
 
+TEST_F(KeeperTest, AStagedTowerMakesWayAgainIfTheLoadThatItMadeWayForWasKilled) {
+  before_load_ = [this](const LocalGeneration& files) {
+    const bool killed = files.key.id == 1 && loads_[1] > 1 && loads_[2] < 2;
+    return killed ? absl::ResourceExhaustedError("killed") : absl::OkStatus();
+  };
+  Start(NodeOptions::Role::kGateway);
+  *record_.mutable_floor() = Make(1, {.peak = 7, .claimed = 3});
+  *record_.mutable_staged() = Make(2, {.peak = 4});
+  Tell();
+  ASSERT_TRUE(Eventually([&] { return Has(1) && Has(2); }));
+  Lose(1);
+  EXPECT_TRUE(Eventually([&] { return Has(1); }));
+  EXPECT_GE(loads_[2], 2);
+}
+
 TEST_F(KeeperTest, StagedShardsMakeWayForAServingOneThatComesLate) {
   before_load_ = [this](const LocalGeneration& files) {
     return files.key.id == 1 && files.shard == 1 && !flag_ ? absl::UnavailableError("not yet")
