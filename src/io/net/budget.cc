@@ -21,6 +21,13 @@ constexpr uint64_t kOneMessageBytes = 48 << 20;
 
 uint64_t NowMs() { return BootClock::now().time_since_epoch() / std::chrono::milliseconds(1); }
 
+// Whether connections are closed while all hold `total`, of which one holds `own`. On a small server one
+// message takes over half of the budget, so a connection that is nearly alone may go further.
+bool IsPressed(uint64_t allowed, uint64_t total, uint64_t own) {
+  const bool alone = total < own + (allowed / 8);
+  return total >= std::max(allowed / 2, alone ? std::min(kOneMessageBytes, allowed / 4 * 3) : 0);
+}
+
 }  // namespace
 
 bool Account::WithinShare() const {
@@ -28,8 +35,8 @@ bool Account::WithinShare() const {
 }
 
 bool Account::HasRoom() const {
-  return WithinShare() || (bytes_.load(std::memory_order_relaxed) < kOneMessageBytes &&
-                           budget_->bytes() < budget_->allowed() / 2);
+  const uint64_t own = bytes_.load(std::memory_order_relaxed);
+  return WithinShare() || (own < kOneMessageBytes && !IsPressed(budget_->allowed(), budget_->bytes(), own));
 }
 
 void Account::Add(uint64_t bytes, uint64_t byte_times) {
@@ -110,6 +117,7 @@ Budget::Accounts Budget::TakeCostliest() {
     std::shared_ptr<Account> account;
   };
   std::vector<Holding> holdings;
+  uint64_t largest = 0;
   uint64_t total = 0;  // without what closed connections are about to give back
   const absl::MutexLock lock(mutex_);
   for (const std::shared_ptr<Account>& account : open_) {
@@ -118,7 +126,9 @@ Budget::Accounts Budget::TakeCostliest() {
     const uint64_t bytes = account->bytes_;
     holdings.push_back({(bytes * (NowMs() + 1)) - account->byte_times_, bytes, account});
     total += bytes;
+    largest = std::max(largest, bytes);
   }
+  if (!IsPressed(allowed(), total, largest)) return {};
   std::ranges::sort(holdings, {}, &Holding::byte_ms);
   Accounts taken;
   for (; total > allowed() / 2; holdings.pop_back()) {

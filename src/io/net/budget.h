@@ -4,7 +4,8 @@
 // 1. An account that holds over a quarter of the free memory is beyond its share. Its server refuses it more,
 //    unless it holds no more than one large message takes and half of the memory is free.
 // 2. When over half of the memory is taken, the connections with the most byte-seconds are closed. A busy
-//    client's bytes are milliseconds old, so it outlasts any number of stalled ones.
+//    client's bytes are milliseconds old, so it outlasts any number of stalled ones. For both rules, one that
+//    is nearly alone may take three quarters, if one large message needs them.
 // 3. Beyond the limit on connections, the longest idle of the machines that have most are closed: of those
 //    that have carried a request or of those that have not, whichever are more. So none can crowd out
 //    another.

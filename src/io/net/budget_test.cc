@@ -51,6 +51,17 @@ TEST_F(Budgets, BeyondAShareThereIsRoomForOneMessageWhileHalfIsFree) {
   EXPECT_FALSE(account.HasRoom());
 }
 
+TEST_F(Budgets, OnlyAConnectionThatIsNearlyAloneMayPassHalfOfASmallBudget) {
+  budget->AllowOnly(64 * kMiB);
+  Account& account = Open();
+  const Charge charge(account, 40 * kMiB);
+  Charge other(Open(), 4 * kMiB);
+  EXPECT_TRUE(account.HasRoom());
+  EXPECT_THAT(evicted, ElementsAre());
+  other.Set(9 * kMiB);
+  EXPECT_THAT(evicted, ElementsAre(0));
+}
+
 TEST_F(Budgets, SmallStalledHoldersGoBeforeALargeBusyOne) {
   Charge busy(Open(), 8 * kMiB);
   std::vector<Charge> stalled(10);

@@ -225,6 +225,25 @@ TEST_F(Grpc, ASmallGatewayTakesTheLargestBatchesOneAtATime) {
   EXPECT_EQ(ReadAll(*stream).responses_size(), 2000);
 }
 
+TEST_F(Grpc, ASmallGatewayTakesALoneStreamOfBatchesThatGrowMuchWhenParsed) {
+  gateway.LimitClientMemory(64 << 20);
+  gateway.Hold();
+  const auto stream = stub->StreamCandidates(&context);
+  const std::jthread writer([&] {
+    v1::RequestBatch batch = Batch(0, 6);
+    for (v1::CandidatesRequest& one : *batch.mutable_requests()) {
+      v1::Feature& tags = (*one.mutable_features())["tags"];
+      for (int i = 0; i < 99'000; ++i) tags.add_strings("abcd");
+    }
+    for (int i = 0; i < 3; ++i) stream->Write(batch);
+    stream->WritesDone();
+  });
+  ASSERT_TRUE(Eventually([&] { return gateway.received >= 6; }));
+  std::this_thread::sleep_for(300ms);  // in which the next arrives
+  gateway.Release();
+  EXPECT_EQ(ReadAll(*stream).responses_size(), 18);
+}
+
 TEST_F(Grpc, AClientThatDoesNotReadIsHeldBackAloneAndLosesNothing) {
   const auto stream = stub->StreamCandidates(&context);
   for (size_t i = 0; i < 100; ++i) stream->Write(Batch(i * 100, 100, 2000));  // 160 MB of answers
