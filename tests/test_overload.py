@@ -27,12 +27,13 @@ class Tap:
         self.listener = socket.create_server(("127.0.0.1", 0))
         self.address = f"127.0.0.1:{self.listener.getsockname()[1]}"
         host, port = gateway.split(":")
-        self.far = socket.create_connection((host, int(port)))
+        self.gateway, self.far = (host, int(port)), socket.socket()
         self.threads = ThreadPoolExecutor(2)
         self.carried = self.threads.submit(self.carry_requests)
 
     def carry_requests(self):
         near, _ = self.listener.accept()
+        self.far.connect(self.gateway)  # Not sooner, since a gateway closes a connection that stays silent.
         for end in near, self.far:
             end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.threads.submit(self.carry_replies, near)
@@ -93,8 +94,9 @@ def test_overload_is_refused_never_partial_and_passes(start_cluster, exports, re
 
     tap = Tap(gateway.grpc)
     request.addfinalizer(tap.close)
+    # The sample is of requests, of which under one in 200 may be answered.
     flood = cluster.start_load(
-        exports[0], 60_000, 4, "--timeout-ms", timeout_ms, "--sample", 200, gateway=tap.address
+        exports[0], 60_000, 4, "--timeout-ms", timeout_ms, "--sample", 5000, gateway=tap.address
     )
     wait_until(overloaded, "the gateway to shed", timeout=20)
     events = flood.events()

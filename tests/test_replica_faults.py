@@ -1,13 +1,14 @@
 """Replicas die, pause, are cut off, and return with bad disks, each under load."""
 
 import contextlib
+import hashlib
 import signal
 import subprocess
 import time
 
 import numpy as np
 import pytest
-from outcomes import assert_all_complete, events_in, replicas_of, wait_for_missing, window
+from outcomes import assert_all_complete, events_in, publish_until, replicas_of, wait_for_missing, window
 
 from harness import faults
 from harness.cable import Cable
@@ -96,23 +97,38 @@ def test_a_silent_shard_gives_partial_answers_before_the_deadline(serving, expor
             assert not np.isin(exchange.response.item_ids, of_shard).any()
 
 
+@contextlib.contextmanager
+def not_in_the_store(cluster, exports, shard):
+    """So that no other replica can take the shard over, however long it is lost."""
+    hidden = {}
+    for export in exports:
+        content = sorted(cluster.index(export).glob("shard*"))[shard].read_bytes()
+        stored = cluster.directory / "store/default/files" / hashlib.sha256(content).hexdigest()
+        hidden[stored] = stored.rename(cluster.directory / stored.name)
+    yield
+    for stored, aside in hidden.items():
+        aside.rename(stored)
+
+
 def test_a_cutover_waits_for_a_shard_lost_in_mid_rollout(serving, exports, long):
     old, lost = serving.status()["serving"], replicas_of(serving, [2])
     with checked_load(serving, exports[0]) as load:
+        rollout = publish_until(serving, exports[1], "files")
         serving.pause(*lost)  # So that they cannot load the generation before they die.
-        rollout = serving.start_publish(exports[1])
         serving.wait_for_status("staging", lambda status: status["staged"])
-        serving.kill(*lost)
-        serving.wait_for_status("shard 2 to be named", lambda status: "shard 2" in status["waiting_for"])
-        waiting = window(120 if long else 10)
-        assert serving.status()["serving"] == old
-        assert not rollout.done()
+        with not_in_the_store(serving, exports, 2):
+            serving.kill(*lost)
+            serving.wait_for_status("shard 2 to be named", lambda status: "shard 2" in status["waiting_for"])
+            waiting = window(120 if long else 10)
+            assert serving.status()["serving"] == old
+            assert not rollout.done()
         serving.restart(*lost)
         new = rollout.generation()
         wait_for_missing(serving, [])
         healed = window()
     events = events_in(load, waiting)
     assert np.all((events["generation"] == old) & (events["missing"] == 1))
+    assert not load.events()["partial"][load.events()["generation"] == new].any()
     assert_all_complete(load, healed, generation=new)
 
 
