@@ -2,6 +2,7 @@
 
 import base64
 import json
+import re
 import resource
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -18,7 +19,7 @@ def put(cluster, key, value):
     call(cluster, "kv/put", {part: base64.b64encode(content).decode() for part, content in pair.items()})
 
 
-def test_status_works_while_etcd_is_over_its_quota(start_cluster):
+def test_status_works_while_etcd_is_over_its_quota_and_the_runbook_mends_it(start_cluster):
     cluster = start_cluster(1, 1)
     for number in range(16):
         put(cluster, f"/another-program/{number}", bytes(500_000))
@@ -26,6 +27,19 @@ def test_status_works_while_etcd_is_over_its_quota(start_cluster):
         cluster.relaunch(member, {"--quota-backend-bytes": 4_000_000})
     status = cluster.wait_for_status("the alarm", lambda now: "etcd is full" in str(now["problems"]))
     assert status["replicas"] == 1
+
+    def through_one_member(*words):
+        member = f"--endpoints={cluster.nodes('etcd')[0].grpc}"
+        command = ["etcdctl", member, "--command-timeout=60s", "--write-out=json", *words]
+        return subprocess.check_output(command, text=True)
+
+    revision = json.loads(through_one_member("del", "--prefix", "/another-program/"))["header"]["revision"]
+    remedy = (program.ROOT / "docs/runbook.md").read_text().partition("## etcd is full")[2].partition("##")[0]
+    for command in re.findall(r"`etcdctl (.*?)`", remedy):
+        through_one_member(*command.replace("REVISION", str(revision)).split())
+    sizes = [member["Status"]["dbSize"] for member in json.loads(etcdctl(cluster, "endpoint", "status"))]
+    assert len(sizes) == 3 and max(sizes) < 4_000_000
+    cluster.run("takedown add", 1)
 
 
 def test_a_page_of_statuses_may_be_larger_than_a_reply(start_cluster):

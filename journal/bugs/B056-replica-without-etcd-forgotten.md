@@ -9,6 +9,6 @@
 **Fix.** A cutover erases nobody ([B55](B055-roster-forgets-stopped-replicas.md)), and a link that answers is never closed
 ([B54](B054-restored-etcd-brings-back-old-addresses.md)). The gateway asks the replica what it holds.
 
-**Test.** `ReplicaDirectoryTest.KeepsALapsedReplicaThroughCutoversForAnHour`. It replaces a test that demanded the fault.
+**Test.** `ReplicaDirectoryTest.KeepsALapsedReplicaThroughCutoversForAnHour`. It replaces a test that demanded the fault, and fails when a cutover erases lapsed replicas again.
 
 **Cost.** As for B55.

@@ -10,6 +10,6 @@ etcd gives both refusals the same code, which we took to mean that no member wou
 
 **Fix.** Reads are plain ranges, all at the revision of the first. "Too many requests" moves on to the next member.
 
-**Test.** `test_status_works_while_etcd_is_over_its_quota` and `test_a_member_that_lags_is_passed_over`, which fail on 0.4.0.
+**Test.** `test_status_works_while_etcd_is_over_its_quota_and_the_runbook_mends_it` and `test_a_member_that_lags_is_passed_over`, which fail on 0.4.0.
 
 **Cost.** A reading takes one call for each key or prefix: ten for `status`, and three for a replica's mirror, every 30 s.

@@ -17,7 +17,7 @@ client keeps its backlog itself, newest first. An answer is counted by the port 
 `JsonCall.ABodyThatTheSourceScreensOutIsRefusedUnparsed`, `Grpc.AUnaryCallIsScreenedBeforeItIsParsed` and
 `Grpc.AnAnswerCountsOnlyIfItsClientIsStillThere`, and `ClientTest.TheNewestLeaveFirstAndALaterOneOvertakesTheBacklog`.
 Each was seen to fail with its part of the fix undone, but for the two of `Door` that guard against refusing too much. They test the parts, and not the lines of
-`Pipeline::Screen` that join them.
+`Pipeline::Screen` that join them. `test_a_body_that_has_waited_too_long_is_refused_unparsed` asks a real gateway for 504, and fails without the screening.
 
 **Result.** JSON keeps 102% of its peak at 1.5 times that, and unary calls 114% at ten times theirs, with a median refusal
 of 1.6 ms. The gateways count 1% more answers than clients get in time.

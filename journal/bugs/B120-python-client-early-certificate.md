@@ -10,8 +10,8 @@ failed.
 **Fix.** The client shakes hands with itself in memory, so OpenSSL judges the key and the dates. Files that fail are
 tried again every second.
 
-**Test.** `test_a_renewed_certificate_is_taken_only_while_it_is_valid` in `tests/test_python_connections.py`. It uses an
-interface that came with the fix; the tester's script showed the fault before, and not after.
+**Test.** `test_a_renewed_certificate_is_taken_only_while_it_is_valid` in `tests/test_python_connections.py`. Its two
+cases of a certificate that is not valid fail without the handshake. The tester's script showed the fault before, and not after.
 
 **Cost.** None.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A gateway that answers is listed only while two thirds would go on answering, and at least one if the cluster has had another within the hour.
 
-**Test.** `Upgrade.TakesNoGatewayWhileTheOtherIsStoppingAwayOrLoading`. The earlier rule lists the gateway at each of its steps.
+**Test.** `Upgrade.TakesNoGatewayWhileTheOtherIsStoppingAwayOrLoading`. It fails with the earlier rule, which lists the gateway at each of its steps.
 
 **Cost.** If one of two gateways is lost for good, the upgrade waits for a new one, or for an hour.

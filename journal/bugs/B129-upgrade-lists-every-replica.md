@@ -8,6 +8,6 @@
 
 **Fix.** While a node of 0.1.0 runs, `status` lists nothing and points to the changelog, whose steps go by zone.
 
-**Test.** `Upgrade.ListsNoReplicaThatDoesNotTellItsShards`. The earlier rule lists all six.
+**Test.** `Upgrade.ListsNoReplicaThatDoesNotTellItsShards`. It fails with the earlier rule, which lists all six.
 
 **Cost.** None.

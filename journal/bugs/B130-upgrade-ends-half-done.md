@@ -9,6 +9,6 @@
 **Fix.** With one copy, replicas are listed one at a time, each once every shard is ready again. In every other case `status` says what the upgrade waits for
 (`upgrade_waits_for` in JSON). Before the first publish, all old nodes are listed.
 
-**Test.** `Upgrade.WithOneCopyGoesAReplicaAtATime` and `Upgrade.SaysWhatItWaitsFor`. The earlier rule lists nothing in the first.
+**Test.** `Upgrade.WithOneCopyGoesAReplicaAtATime` and `Upgrade.SaysWhatItWaitsFor`. Both fail with the fix undone. The earlier rule lists nothing in the first.
 
 **Cost.** None.

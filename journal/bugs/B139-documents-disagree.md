@@ -30,6 +30,6 @@ details, such as the conditions of five alerts and a reference to a step of the 
 | Limits | The exceptions for operators and int32 ids are listed. A `timeout_ms` over 1,000 counts as 1,000. |
 | Upgrades | The notes of 0.5.0 cover 0.4.0 and 0.3.0, whose frames are the same. |
 
-**Test.** `test_the_pages_agree_on_whether_a_client_can_crowd_out_others` in `tests/test_docs.py`.
+**Test.** `test_the_pages_agree_on_whether_a_client_can_crowd_out_others` in `tests/test_docs.py`, which fails on the earlier pages. The other places have no test.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** The present rate goes with the best p99 that the last minute had at about that rate, as the day's peak does.
 
-**Test.** `RecentTraffic.OneSlowSecondDoesNotStandForItsRate`. It tests the new function, so it cannot run on the old code.
+**Test.** `RecentTraffic.OneSlowSecondDoesNotStandForItsRate`. It fails when the function returns the present second unchanged. No test checks that the controller calls it.
 
 **Cost.** Latency that has risen within the last minute is not counted against a generation.

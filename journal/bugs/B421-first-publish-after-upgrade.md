@@ -10,7 +10,7 @@ and the new model got three times the places. Any easier sample did the same.
 **Fix**. Such a manifest's own figures give the rate, rounded up, and one without any gives no allowance. Nor does a model get it that has under 80% of the
 serving one's earlier rate.
 
-**Test**. `Judgement.AnEarlierReleasesManifestTellsOwnTrafficByItsOwnFigures` and `AnEasierSampleExcusesNoModel…`. They were not run on the earlier code,
-where the tester's script failed.
+**Test**. `Judgement.AnEarlierReleasesManifestTellsOwnTrafficByItsOwnFigures` and `AnEasierSampleExcusesNoModel…`. Both fail with the fix undone,
+as the tester's script did on the earlier code.
 
 **Cost**. After an upgrade from 0.2.0 or earlier, a sample of own traffic may hold a sound model once.

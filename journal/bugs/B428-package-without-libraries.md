@@ -8,6 +8,6 @@
 
 **Fix.** Both paths count, also where they are blanked in the files. The script then runs the packaged program.
 
-**Test.** `tests/test_package.py`, whose package is now built through a link.
+**Test.** `tests/test_package.py`, whose package is now built through a link. With the earlier script, `test_its_readme_works_and_its_links_lead_somewhere` fails.
 
 **Cost.** None.

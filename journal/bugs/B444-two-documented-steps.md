@@ -8,6 +8,7 @@
 
 **Fix.** The runbook says `defrag --cluster`, and the changelog names this release's command.
 
-**Test.** None in the repository. The finder saw both forms work on real clusters.
+**Test.** `test_status_works_while_etcd_is_over_its_quota_and_the_runbook_mends_it` runs the runbook's commands through one member of a full etcd, and fails without `--cluster`.
+The changelog's step has no test, since that needs an earlier release's program. The finder saw it work on a real cluster.
 
 **Cost.** None.
