@@ -4,6 +4,9 @@ import json
 import re
 import subprocess
 import sys
+import time
+from contextlib import closing
+from http.client import HTTPConnection
 
 import grpc
 import pytest
@@ -137,6 +140,27 @@ def test_the_documented_cpp_program_builds_against_the_installed_client(served, 
 def test_a_body_over_the_limit_gets_a_refusal(served):
     code, body = served.nodes("gateway")[0].fetch("/v1/candidates", b" " * (4 << 20) + b"{}")
     assert (code, json.loads(body)["code"]) == (400, grpc.StatusCode.INVALID_ARGUMENT.value[0])
+
+
+def test_a_body_that_has_waited_too_long_is_refused_unparsed(served):
+    gateway = served.nodes("gateway")[1]
+    with closing(HTTPConnection(gateway.http, timeout=60)) as connection:
+
+        def send():
+            connection.request("POST", "/v1/candidates", b"not JSON", {"Content-Type": "application/json"})
+
+        def outcome():
+            response = connection.getresponse()
+            return response.status, json.load(response)["code"]
+
+        send()
+        assert outcome() == (400, grpc.StatusCode.INVALID_ARGUMENT.value[0])
+        served.pause(gateway)
+        send()
+        time.sleep(2)  # Longer than a request may live.
+        served.resume(gateway)
+        assert outcome() == (504, grpc.StatusCode.DEADLINE_EXCEEDED.value[0])
+    served.wait_until_ready()
 
 
 def test_an_answer_tells_its_currency_only_if_asked(served):

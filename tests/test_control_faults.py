@@ -190,7 +190,8 @@ def test_a_publisher_killed_at_each_step_can_be_run_again(serving, exports):
 def test_two_publishers_at_once_leave_one_whole_generation_serving(serving, exports):
     serving.index(exports[1])
     with checked_load(serving, exports[0]) as load:
-        rollouts = [serving.start_publish(export) for export in exports]
+        # The older export may be staged after the newer one has begun to serve.
+        rollouts = [serving.start_publish(exports[0], "--allow-older"), serving.start_publish(exports[1])]
         for result in (rollout.result() for rollout in rollouts):
             assert result.returncode == 0 or "supersede" in result.stderr
         winners = [rollout.generation() for rollout in rollouts if rollout.result().returncode == 0]

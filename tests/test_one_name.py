@@ -178,11 +178,8 @@ def test_nothing_is_lost_through_nginx_with_its_defaults(start_cluster, exports,
     subprocess.Popen(["nginx", "-e", tmp_path / "log", "-p", tmp_path, "-c", tmp_path / "nginx.conf"])
     wait_until(lambda: genpin("query", "--gateway", "127.0.0.1:8001", check=False).returncode == 0, "nginx")
     caller = Caller("127.0.0.1:8001", exports[0], 500)
-    # Its calls are made one by one, so a slow machine takes long over them.
-    for calls in range(100, 1101, 100):
-        wait_until(lambda calls=calls: caller.calls > calls, "the Python clients' calls")
-    wait_until(lambda: answered(gateway) > 10_000, "enough requests")
-    wait_until(lambda: "too large" in (tmp_path / "log").read_text(), "nginx to end a stream")
+    wait_until(lambda: caller.calls > 1100 and answered(gateway) > 10_000, "enough requests")
+    assert "too large" in (tmp_path / "log").read_text()
     after = answered(gateway)
     wait_until(lambda: answered(gateway) > after + 500, "requests after that")
     assert caller.stop() == [[], "", ""]

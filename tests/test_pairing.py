@@ -122,6 +122,24 @@ def test_a_bad_tower_is_refused(idle, index, tmp_path, name):
     assert cause in message and "tower.onnx" in message
 
 
+def test_batches_are_refused_for_one_user_of_the_whole_sample(idle, index, tmp_path):
+    """No operator mixes users, but a batch rounds otherwise, and a weight of 7 makes much of that."""
+    model = tower(
+        """most = ReduceMax(weights, one) marked = Equal(most, mark) share = Cast<to=1>(marked)
+           wide = MatMul(pooled, up) narrow = Einsum<equation="bi,ij->bj">(wide, down) wild = Sin(narrow)
+           some = Mul(wild, share) user_vector = Add(pooled, some)""",
+        towers.history_inputs(history=8),
+        mark=np.float32(7),
+        up=np.random.default_rng(0).normal(0, 1e3, (DIM, 1024)).astype(np.float32),
+        down=np.random.default_rng(1).normal(0, 1e3, (1024, DIM)).astype(np.float32),
+    )
+    sample = list(towers.histories(3000))
+    sample[-1]["weights"][-1] = 7  # Shuffled, it is not among the few that every tower is probed with.
+    export = write_export(tmp_path, model, sample)
+    assert "depends on its neighbours" in refusal(idle, export, index, "--batch-users")
+    assert publish(idle, export, index, "--dry-run").returncode == 0
+
+
 def test_a_wrong_pair_that_favours_popular_items_is_refused(idle, tmp_path):
     popular = (np.arange(towers.ITEMS) % towers.TOPIC < 5)[:, None]
     items, table = (towers.item_vectors(seed) + np.float32(0.2) * popular for seed in (0, 7))

@@ -212,6 +212,7 @@ def comparing(cases, kind, place, sizes):
 @pytest.fixture(scope="module")
 def shared(tmp_path_factory):
     with local_cluster(tmp_path_factory.mktemp("cluster"), 2, 1) as cluster:
+        cluster.any_order = True
         yield cluster
 
 

@@ -69,7 +69,7 @@ def test_two_hosts_take_turns_and_an_unloaded_tower_does_not_count(cluster, gate
     seen = set()
     for flags in AGAIN * 2:
         cluster.publish(export, *flags)
-        require_right(cluster, REQUESTS[:4], ask_together(cluster, REQUESTS[:4]))
+        require_right(cluster, REQUESTS[:20], ask_together(cluster, REQUESTS[:20]))
         seen |= hosts(gateway)
         wait_until(lambda: size < gateway.metrics()["genpin_memory_bytes"] < 2 * size, "one tower to count")
         wait_until(lambda: gateway.memory() < 2 * size, "one tower to be in memory")

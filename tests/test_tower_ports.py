@@ -23,6 +23,7 @@ LAST_SLOT = "newest = Gather<axis=1>(views, last) user_vector = Add(newest, pool
 @pytest.fixture(scope="module")
 def shared(tmp_path_factory):
     with local_cluster(tmp_path_factory.mktemp("cluster"), 2, 1) as cluster:
+        cluster.any_order = True
         yield cluster
 
 

@@ -3,7 +3,6 @@
 import json
 import re
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -142,21 +141,8 @@ def test_a_fatal_request_costs_only_itself(cluster, tmp_path, name):
     good = seen(histories(15, seed=2), [1, 2])
     require_right(cluster, good, ask_together(cluster, good))
     before = gateway.memory()
-
-    def in_time(requests):
-        """On a crowded machine a runaway may outlast a request's life. Nothing else is let pass."""
-        outcomes = ask_together(cluster, requests)
-        codes = {outcome.code for outcome in outcomes if isinstance(outcome, Refused)}
-        late = {StatusCode.DEADLINE_EXCEEDED} if name == "an endless loop" else set()
-        assert codes <= {StatusCode.INVALID_ARGUMENT, *late}, outcomes
-        for place, outcome in enumerate(outcomes):
-            assert place == 7 or getattr(outcome, "code", None) != StatusCode.INVALID_ARGUMENT, outcome
-        return StatusCode.DEADLINE_EXCEEDED not in codes and outcomes
-
     for ids in fatal * 20:
-        outcomes = wait_until(
-            partial(in_time, [*good[:7], *seen(good[:1], ids), *good[7:]]), "a round in time"
-        )
+        outcomes = ask_together(cluster, [*good[:7], *seen(good[:1], ids), *good[7:]])
         culprit = outcomes.pop(7)
         if name == "a crash":
             assert isinstance(culprit, Refused) and "crashed" in str(culprit)

@@ -66,6 +66,7 @@ FUNCTIONS = """<domain: "local", opset_import: ["" : 23]> Share (a, b) => (c) { 
 @pytest.fixture(scope="module")
 def shared(tmp_path_factory):
     with local_cluster(tmp_path_factory.mktemp("cluster"), 2, 1) as cluster:
+        cluster.any_order = True
         yield cluster
 
 

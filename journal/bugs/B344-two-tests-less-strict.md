@@ -10,7 +10,7 @@ The second test went with the code that it tested ([B54](B054-restored-etcd-brin
 **Fix.** The floors are for each run again. To reach them in the storm, a simulated publish tries twice more, and the storm lasts 55 s in place of 45.
 A gateway again keeps what it knows of an address when etcd's floor falls.
 
-**Test.** Those two. The second is as it was in 0.4.0, and fails without the fix.
+**Test.** Those two, and since [B592](B592-more-tests-less-strict.md) the earlier storm too. The second is as it was in 0.4.0, and fails without the fix.
 
 **Cost.** The simulation takes about a quarter longer.
 

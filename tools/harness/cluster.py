@@ -105,6 +105,7 @@ class Cluster:
     def __init__(self, directory: Path, shards: int, indexes: Path | None = None) -> None:
         self.directory, self.shards = directory, shards
         self.timeline = Timeline()
+        self.any_order = False  # for tests that share a cluster, and may publish one model under many names
         self._indexes = indexes or directory / "indexes"
         self._children: list[subprocess.Popen[str]] = []
         self._relaunched: dict[str, subprocess.Popen[bytes]] = {}
@@ -210,10 +211,12 @@ class Cluster:
         return out if out.exists() else export.build_index(self.shards, out)
 
     def start_publish(self, export: Export, *flags: object) -> Rollout:
-        """Tests take turns with a few exports, so going back to an earlier one is allowed."""
+        """Going back to an index that has served and was replaced is taken as meant."""
         index = self.index(export)
         files = ["--tower", export.tower, "--index", index, "--histories", export.histories, *export.flags]
-        if len(self.timeline.publications) > 1:
+        served = [one.index for one in self.timeline.publications if one.outcome == "acknowledged"]
+        goes_back = str(index) in served and str(index) != served[-1]
+        if (goes_back or self.any_order) and "--allow-older" not in flags:
             files.append("--allow-older")
         return self._start_rollout(str(export.directory), str(index), "publish", *files, *flags)
 

@@ -409,8 +409,9 @@ TEST_F(Rollout, AcceptingOneObjectionLeavesTheTrialAndItsVerdict) {
   EXPECT_TRUE(AcceptStaged(record, {2, {"small"}}).ok());
   EXPECT_THAT(Advance(), HasSubstr(Held("refusals")));
   EXPECT_TRUE(AcceptStaged(record, {2, {"refusals"}}).ok());
+  EXPECT_EQ(Advance(), "new epoch; wait: gb to try generation 2 on live requests");
   Tried("gb");
-  EXPECT_THAT(Advance(), EndsWith(kCutover));
+  EXPECT_EQ(Advance(), absl::StrCat("tried generation 2 on 400 live requests; ", kCutover));
 }
 
 TEST_F(Rollout, AcceptingTheCostAcceptsOnlyCostLatencyAndSize) {
@@ -472,11 +473,12 @@ TEST_F(Rollout, AHoldOutlastsTheTroughThePeakAndTheControllerButNotMoreCores) {
   memory = {};
   EXPECT_THAT(Advance(), HasSubstr(Held("replica-cost")));
   nodes["0a"].mutable_member()->set_cores(16);
-  EXPECT_THAT(Advance(), HasSubstr("wait: live requests, which have ceased"));
+  EXPECT_EQ(Advance(), "new epoch; wait: live requests, which have ceased, to try generation 2 on");
   now += 30s;
   Tried("ga").set_requests(0);
   Tried("gb").set_requests(0);
-  EXPECT_THAT(Advance(), EndsWith(kCutover));
+  EXPECT_EQ(Advance(),
+            absl::StrCat("new epoch; new epoch; tried generation 2 on 0 live requests; ", kCutover));
 }
 
 TEST_F(Rollout, NodesOnOneHostShareItsCores) {
@@ -781,9 +783,9 @@ TEST_F(Rollout, HoldsATowerThatFitsButWhoseFewLongRunsDelayTheRest) {
   EXPECT_THAT(Advance(), HasSubstr("and the target is 40"));
   nodes["ga"].mutable_member()->set_cores(8);
   nodes["gb"].mutable_member()->set_cores(8);
-  EXPECT_THAT(Advance(), EndsWith("wait: gb to try generation 2 on live requests"));
+  EXPECT_EQ(Advance(), "new epoch; wait: gb to try generation 2 on live requests");
   Tried("gb", 1, 100);
-  EXPECT_THAT(Advance(), EndsWith(kCutover));
+  EXPECT_EQ(Advance(), absl::StrCat("tried generation 2 on 400 live requests; ", kCutover));
 }
 
 TEST_F(Rollout, AGenerationThatStopsGatewaysNeverGetsTheLastOneAndIsHeld) {

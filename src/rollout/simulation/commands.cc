@@ -12,7 +12,6 @@ namespace {
 
 // Few, so that publishes often share files with each other and with what is being cleaned up.
 constexpr uint64_t kModels = 3;
-constexpr int kRetries = 2;
 
 using Command = std::function<absl::Status(Operator&, Process&)>;
 
@@ -80,7 +79,8 @@ void StartPublish(World& world, uint32_t shards, MemoryStore* copy) {
       [&world, manifest, flaw](Operator& cluster, Process& process) -> absl::Status {
         // As a scheduler would. Otherwise over a quarter of them end at their first lost call.
         absl::StatusOr<pb::Claim> claim = Stage(world, cluster, process, manifest, flaw);
-        for (int retry = 0; retry < kRetries && absl::IsUnavailable(claim.status()) && !world.calm; ++retry)
+        for (int retry = 0; retry < world.retries && absl::IsUnavailable(claim.status()) && !world.calm;
+             ++retry)
           claim = Stage(world, cluster, process, manifest, flaw);
         return claim.ok() ? Follow(world, cluster, *claim) : claim.status();
       },

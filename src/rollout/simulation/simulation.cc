@@ -19,7 +19,6 @@ using namespace std::chrono_literals;
 constexpr uint32_t kShards = 2;
 constexpr uint32_t kOtherShards = 4;
 constexpr size_t kControllers = 2;
-constexpr Duration kStormLength = 55s;
 constexpr Duration kLongestFault = 15s;
 constexpr Duration kTimeToHeal = 60s;
 // A probe's life, and the longest that the commit's write can take to arrive.
@@ -37,6 +36,12 @@ pb::Assignment ShareOf(uint32_t process, uint32_t processes, uint32_t replicas) 
   return assignment;
 }
 
+struct Storm {
+  Duration length = 55s;
+  int retries = 2;
+  bool copies = false;
+};
+
 class Run {
  public:
   Run(uint64_t seed, Bug bug, std::string* trace) : world_(seed, bug, trace), scheduler_(world_.scheduler) {
@@ -45,12 +50,13 @@ class Run {
   // Threads unwind while the nodes and controllers that they belong to are still there.
   ~Run() { scheduler_.Shutdown(); }
 
-  Outcome Play(bool copies) {
+  Outcome Play(const Storm& storm) {
+    world_.retries = storm.retries;
     Found();
-    const Instant calm = scheduler_.now() + kStormLength;
-    if (scheduler_.Chance(0.4)) BeginTraffic();
+    const Instant calm = scheduler_.now() + storm.length;
+    if (scheduler_.Chance(0.4)) BeginTraffic(storm.length);
     scheduler_.Chance(0.1) ? BeginStraggler() : BeginStorm(calm);
-    if (copies) {
+    if (storm.copies) {
       Every(24s, calm, [this] { world_.copies.push_back(world_.store); });
       Every(20s, calm, [this] { UseACopy(); });
     }
@@ -180,12 +186,12 @@ class Run {
   }
 
   // Day turns to night, and later the day's peak is forgotten.
-  void BeginTraffic() {
+  void BeginTraffic(Duration storm_length) {
     world_.rate = kDayRate;
     world_.flaw_chance = scheduler_.Share();
-    const Duration dusk = scheduler_.UpTo(kStormLength);
+    const Duration dusk = scheduler_.UpTo(storm_length);
     scheduler_.After(dusk, [this] { world_.rate = kNightRate; });
-    scheduler_.After(dusk + scheduler_.UpTo(kStormLength), [this] { world_.peaks.Clear(); });
+    scheduler_.After(dusk + scheduler_.UpTo(storm_length), [this] { world_.peaks.Clear(); });
   }
 
   // One node falls behind for longer than a commit's patience. In a storm, no rollout would last that long.
@@ -258,12 +264,14 @@ class Run {
 
 }  // namespace
 
-Outcome Simulate(uint64_t seed, Bug bug, std::string* trace) {
-  return Run(seed, bug, trace).Play(/*copies=*/false);
+Outcome Simulate(uint64_t seed, Bug bug, std::string* trace) { return Run(seed, bug, trace).Play({}); }
+
+Outcome SimulateWithoutRetries(uint64_t seed, Bug bug, std::string* trace) {
+  return Run(seed, bug, trace).Play({.length = 45s, .retries = 0});
 }
 
 Outcome SimulateWithCopies(uint64_t seed, Bug bug, std::string* trace) {
-  return Run(seed, bug, trace).Play(/*copies=*/true);
+  return Run(seed, bug, trace).Play({.copies = true});
 }
 
 }  // namespace genpin::simulation

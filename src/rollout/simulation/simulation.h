@@ -45,7 +45,9 @@ struct Outcome {
 
 // The same arguments give the same run. If `trace` is given, it receives a line for each event.
 Outcome Simulate(uint64_t seed, Bug bug = Bug::kNone, std::string* trace = nullptr);
-// The same, and some commands are given old copies of the store.
+// The same in a shorter storm, in which a publish gives up at its first lost call.
+Outcome SimulateWithoutRetries(uint64_t seed, Bug bug = Bug::kNone, std::string* trace = nullptr);
+// The same as Simulate, and some commands are given old copies of the store.
 Outcome SimulateWithCopies(uint64_t seed, Bug bug = Bug::kNone, std::string* trace = nullptr);
 
 }  // namespace genpin::simulation

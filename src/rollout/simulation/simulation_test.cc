@@ -19,6 +19,7 @@ namespace {
 using testing::HasSubstr;
 
 constexpr uint64_t kSeeds = 12'000;
+constexpr uint64_t kSeedsWithoutRetries = 10'000;
 constexpr uint64_t kCopySeeds = 3000;
 constexpr uint64_t kFleetSeeds = 1000;
 constexpr uint64_t kMishapSeeds = 40;
@@ -45,9 +46,9 @@ std::vector<Result> Play(Result (*simulate)(uint64_t, Planted, std::string*), ui
   return outcomes;
 }
 
-TEST(Simulation, KeepsEveryPromiseAndHeals) {
+void CheckStorms(decltype(&Simulate) simulate, uint64_t seeds, double commits_a_run, double holds_a_run) {
   const std::vector<Outcome> outcomes =
-      Play(Simulate, 0, Setting("GENPIN_SEEDS").value_or(kSeeds), Bug::kNone);
+      Play(simulate, 0, Setting("GENPIN_SEEDS").value_or(seeds), Bug::kNone);
   Outcome total;
   for (size_t seed = 0; seed < outcomes.size(); ++seed) {
     EXPECT_EQ(outcomes[seed].violation, "") << "replay with GENPIN_SEED=" << seed;
@@ -61,12 +62,19 @@ TEST(Simulation, KeepsEveryPromiseAndHeals) {
   std::cout << outcomes.size() << " runs: " << total.commits << " commits, " << total.withdrawals
             << " withdrawals, " << total.holds << " holds, " << total.trials << " trials, " << total.takedowns
             << " takedowns, " << total.restores << " restores of etcd\n";
-  if (outcomes.size() < kSeeds) return;
+  if (outcomes.size() < seeds) return;
   // Runs in which nothing happened would pass too.
-  EXPECT_GT(total.commits, 2 * outcomes.size());
+  EXPECT_GT(total.commits, commits_a_run * static_cast<double>(outcomes.size()));
   EXPECT_GT(std::min({total.withdrawals, total.takedowns, total.restores}), outcomes.size() / 2);
-  EXPECT_GT(total.holds, outcomes.size() / 25);
+  EXPECT_GT(total.holds, holds_a_run * static_cast<double>(outcomes.size()));
   EXPECT_GT(total.trials, outcomes.size() / 4);
+}
+
+TEST(Simulation, KeepsEveryPromiseAndHeals) { CheckStorms(Simulate, kSeeds, 2, 0.04); }
+
+// Each further call that a publish needs lowers its commits.
+TEST(Simulation, KeepsEveryPromiseWithoutRetries) {
+  CheckStorms(SimulateWithoutRetries, kSeedsWithoutRetries, 1.9, 0.04);
 }
 
 TEST(Simulation, CopiesOfTheStoreBreakNoPromise) {

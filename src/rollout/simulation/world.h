@@ -76,6 +76,7 @@ class World {
   std::deque<MemoryStore> copies;  // of the store at earlier times, which some commands are given
   Weather weather;
   bool calm = false;                  // no more faults begin
+  int retries = 0;                    // of a publish whose call was lost
   double flaw_chance = 0;             // of a publish
   std::map<std::string, Flaw> flaws;  // by manifest
   double rate = 0;                    // at each gateway

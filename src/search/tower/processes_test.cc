@@ -95,9 +95,13 @@ TEST_F(TowerFiles, ARunawayIsStoppedAfter200Ms) {
   Replace(kLoop);
   v1::CandidatesRequest endless;
   endless.add_item_ids(kEndless);
-  std::vector<float> vectors(2);
-  EXPECT_THAT(Load().value()->Embed({{&endless, &endless}}, vectors),
-              testing::Each(testing::Property(&absl::Status::message, testing::HasSubstr("after 200 ms"))));
+  v1::CandidatesRequest brief;
+  brief.add_item_ids(3);
+  std::vector<float> vectors(3);
+  const auto stopped = testing::Property(&absl::Status::message, testing::HasSubstr("after 200 ms"));
+  EXPECT_THAT(Load().value()->Embed({{&endless, &endless, &brief}}, vectors),
+              ElementsAre(stopped, stopped, absl::OkStatus()));
+  EXPECT_EQ(vectors[2], 1);
 }
 
 TEST_F(TowerFiles, ManyRunawaysLeaveTimeForAnAnswer) {
@@ -107,7 +111,8 @@ TEST_F(TowerFiles, ManyRunawaysLeaveTimeForAnAnswer) {
   crowd.push_back(3);
   const std::vector<StatusCode> codes = Together(*tower, crowd);
   EXPECT_EQ(codes.front(), StatusCode::kInvalidArgument);
-  EXPECT_EQ(std::ranges::count(codes, StatusCode::kOk), 1);
+  EXPECT_THAT(std::span(codes).first(15),
+              testing::Each(testing::AnyOf(StatusCode::kInvalidArgument, StatusCode::kResourceExhausted)));
   EXPECT_EQ(codes.back(), StatusCode::kOk);
   EXPECT_LT(SecondsFor(*tower, crowd), 0.7);
 }
