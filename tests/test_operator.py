@@ -194,6 +194,6 @@ def test_the_terminal_and_the_page_tell_the_same_story(serving):
     assert [node["name"] for node in status["nodes"] if not node["live"]] == [lost.name]
     text, copies = serving.run("status").stdout, status["shards"] * 3
     assert "x" in text.partition("    1 ")[2][:3]
-    assert f"lost          {lost.name}\n" in text and f"{copies - 1}/{copies} replicas" in text
+    assert f"lost          {lost.name}\n" in text and f"{copies - 1}/{copies} copies" in text
     page = json.loads(serving.nodes("controller")[0].fetch("/status.json")[1])
     assert (page["serving"], page["staged"], page["history"]) == (1, None, status["history"])
