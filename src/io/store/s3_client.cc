@@ -125,9 +125,10 @@ bool IsThrottling(const Aws::S3::S3Error& error) {
 bool S3Retries::Await(const Aws::S3::S3Error& error) {
   const int code = static_cast<int>(error.GetResponseCode());
   const std::string& name = error.GetExceptionName();
-  // By status as well, since every server has names of its own. With 409, a conditional write met another.
-  const bool passing =
-      error.ShouldRetry() || (code >= 500 && code != 501) || name == "ConditionalRequestConflict";
+  // By status as well, since every server has names of its own. A slow reply has sent 200 before it fails.
+  // The SDK then gives no status. With 409, a write met another.
+  const bool passing = error.ShouldRetry() || (code >= 500 && code != 501) || code < 300 ||
+                       name == "ConditionalRequestConflict" || name == "OperationAborted";
   if (IsThrottling(error) ? ++throttled_ > kSlowDownRetries : !passing || ++others_ > kRetries) return false;
   const Duration delay = std::min(kFirstDelay * (1 << std::min(throttled_ + others_ - 1, 10)), kLongestDelay);
   if (!StoreDeadline::Check().ok() || BootClock::now() + delay >= StoreDeadline::Current().end) return false;

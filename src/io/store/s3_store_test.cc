@@ -251,6 +251,19 @@ TEST(S3Store, RetriesByStatusWhateverTheErrorIsCalled) {
   }
 }
 
+TEST(S3Store, RetriesACompletionThatFailsAfterItsStatusOrMeetsItsOwnFirstTry) {
+  for (const auto& [status, code] : {std::pair{200, "NotInitialized"}, {409, "OperationAborted"}}) {
+    std::atomic<int> completions = 0;
+    const ScriptedS3 s3([&](const Request& request, Response& response) {
+      if (request.method() != http::verb::post) return;
+      response.body() = kUploadResult;
+      if (request.target().ends_with("?uploadId=u") && ++completions == 1) Refuse(response, status, code);
+    });
+    EXPECT_EQ(s3.Upload("key", std::string(kTwoParts, 'a')), absl::OkStatus()) << code;
+    EXPECT_EQ(completions, 2);
+  }
+}
+
 TEST(S3Store, ThrottlingLeavesOtherErrorsTheirFourTries) {
   std::atomic<int> calls = 0;
   const ScriptedS3 s3([&](const Request&, Response& response) {
