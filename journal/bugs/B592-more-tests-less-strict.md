@@ -18,9 +18,9 @@
 
 **Cause.** Tests were given retries and wider matchers along with the fixes that they cover.
 
-**Fix.** As in the table. None of them needed a change to the system.
+**Fix.** As in the table. None of those needed a change to the system.
 
-`Simulation.KeepsEveryPromiseWithoutRetries` runs the storm of 0.4.0 again: 10,000 seeds of 45 s, in which a publish gives up at its first lost call. Every promise holds, and
+`Simulation.KeepsEveryPromiseWithoutRetries` runs the storm of 0.4.0 again: 10,000 seeds of 45 s, in which a publish gives up at its first lost call. It found [B593](B593-trial-passes-over-a-returned-gateway.md). Every promise now holds, and
 so do the floors of 0.4.0, except one. It has 1.92 commits a run, where the floor was 2. So its floor is 1.9, and the longer storm of [B344](B344-two-tests-less-strict.md) keeps that of 2.
 
 **Test.** The two new cluster tests fail when the gateway's screening, or the comparison, is taken out.

@@ -7,6 +7,7 @@
 
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
+#include "rollout/record/keys.h"
 #include "rollout/record/objections.h"
 #include "rollout/record/readiness.h"
 #include "rollout/record/upgrade.h"
@@ -14,6 +15,7 @@
 namespace genpin {
 namespace {
 
+constexpr char kNodesToReport[] = "the nodes to report to etcd again";
 // From a probe's end, so that one that waits out its timeout is reported too.
 constexpr std::chrono::milliseconds kProbeRetry{1500};
 
@@ -62,6 +64,7 @@ struct Candidate {
   const pb::Traffic peak;
   const RolloutMemory::Staged& memory;
   const Instant now;
+  const std::optional<Instant> replicas_changed;
 
   bool is_judged() const { return record.floor().id() != 0; }
   // Whether the commit has waited long enough for the last nodes.
@@ -205,6 +208,18 @@ std::optional<Step> TryOnLiveTraffic(const Candidate& it) {
                         [&](const pb::TrialReport& trial) { return !Objections(it, trial).empty(); }));
 }
 
+// Replicas that lose etcd together leave it, and return, one by one. So one that is missing may be serving.
+std::optional<Step> AwaitSettledLeases(const Candidate& it) {
+  if (!it.replicas_changed || it.now - *it.replicas_changed >= keys::kNodeLease || !it.is_judged() ||
+      it.record.fewer_copies_accepted() || it.record.config().replicas() < 2) {
+    return std::nullopt;
+  }
+  Quorum two_copies(it.groups.size(), 2);
+  two_copies.back() = 1;
+  if (Lacking(it.groups, it.record.staged(), two_copies).empty()) return std::nullopt;
+  return step::Wait{pb::WAIT_NODES, kNodesToReport};
+}
+
 // Statuses outlive a dead node by its lease, so only direct answers allow a commit.
 std::optional<Step> ConfirmByProbe(const Candidate& it) {
   const pb::Record& record = it.record;
@@ -244,7 +259,7 @@ Step AdvanceStaged(const Candidate& it) {
                          absl::StrCat("withdrew generation ", it.memory.id, ", which is marked dead")};
   }
   for (const auto rule : {AwaitUpgrades, AwaitCoverage, HoldIfUnfit, TryRollback, AwaitCopies,
-                          AwaitEveryRelease, TryOnLiveTraffic, ConfirmByProbe}) {
+                          AwaitEveryRelease, TryOnLiveTraffic, AwaitSettledLeases, ConfirmByProbe}) {
     if (std::optional<Step> step = rule(it)) return *std::move(step);
   }
   if (!it.memory.verdict) return step::Clear{};
@@ -260,6 +275,12 @@ Duration AcknowledgementWait(const pb::ClusterConfig& config) {
 }
 
 void RolloutMemory::Observe(const pb::Record& record, const LiveNodes& nodes, Instant now) {
+  std::vector<std::string> listed;
+  for (const auto& [name, node] : nodes) {
+    if (!IsGateway(node)) listed.push_back(name);
+  }
+  if (replicas && *replicas != listed) replicas_changed = now;
+  replicas = std::move(listed);
   if (staged.id != record.staged().id() || staged.floor != record.floor().id())
     staged = {.id = record.staged().id(), .floor = record.floor().id()};
   if (staged.id == 0) return;
@@ -296,10 +317,10 @@ Step NextStep(const pb::Record& record, const LiveNodes& nodes, const pb::Traffi
                       absl::StrCat("permits from before generation ", record.floor().id(), " to run out")};
   }
   if (record.has_staged()) {
-    if (in_doubt) return step::Wait{pb::WAIT_NODES, "the nodes to report to etcd again"};
+    if (in_doubt) return step::Wait{pb::WAIT_NODES, kNodesToReport};
     const LiveNodes usable = Dependable(nodes, record);
     return AdvanceStaged({record, usable, GroupsOf(usable, record.config(), record.staged()),
-                          PeakToCarry(record, peak), memory.staged, now});
+                          PeakToCarry(record, peak), memory.staged, now, memory.replicas_changed});
   }
   if (!IsAcknowledged(record, FenceOf(record))) {
     return step::Wait{pb::WAIT_PERMITS,

@@ -54,8 +54,10 @@ struct RolloutMemory {
   // ever since: a restored snapshot would have an older epoch.
   std::optional<uint64_t> epoch;
   Fence stamped;
-  std::vector<Mark> marks;  // not yet acknowledged, oldest first
-  Fence in_store;           // the highest marker at the last look
+  std::vector<Mark> marks;                           // not yet acknowledged, oldest first
+  Fence in_store;                                    // the highest marker at the last look
+  std::optional<std::vector<std::string>> replicas;  // that etcd lists
+  std::optional<Instant> replicas_changed;
   Staged staged;
 };
 

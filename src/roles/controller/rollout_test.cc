@@ -709,6 +709,77 @@ TEST_F(Rollout, TheTrialGoesWithoutAGatewayThatCannotServe) {
   EXPECT_THAT(Advance(), EndsWith(kCutover));
 }
 
+TEST_F(Rollout, AnOutageOfTheGatewaysDoesNotUseUpTheWaitForTraffic) {
+  SetRate(1000);
+  StageReady(2);
+  EXPECT_THAT(Advance(), EndsWith("wait: ga to try generation 2 on live requests"));
+  SetRate(0);
+  const LiveNodes all = nodes;
+  nodes.erase("ga");
+  nodes.erase("gb");
+  now += 35s;
+  EXPECT_EQ(Advance(), "wait: a gateway to be ready on generation 2");
+  nodes = all;
+  nodes["ga"].mutable_member()->set_incarnation(77);
+  const std::string waits = "wait: live requests, which have ceased, to try generation 2 on";
+  EXPECT_THAT(Advance(), EndsWith(waits));
+  now += 29s;
+  EXPECT_EQ(Advance(), waits);
+  now += 1s;
+  EXPECT_THAT(Advance(), EndsWith("to try generation 2 on live requests"));
+}
+
+TEST_F(Rollout, AGatewayThatStopsInGoodOrderWhileTheTrialWaitsIsNotCountedAsLost) {
+  SetRate(1000);
+  StageReady(2);
+  EXPECT_THAT(Advance(), EndsWith("wait: ga to try generation 2 on live requests"));
+  Set("0a", 2, State::FETCHED);
+  nodes["ga"].mutable_member()->set_draining(true);
+  EXPECT_THAT(Advance(), StartsWith("wait: 0a to be ready"));
+  nodes.erase("ga");
+  Set("0a", 2, State::READY);
+  EXPECT_THAT(Advance(), EndsWith("wait: gb to try generation 2 on live requests"));
+  EXPECT_EQ(record.trial().stopped_size(), 0);
+}
+
+TEST_F(Rollout, AGatewayThatReturnsToEtcdAndDiesOfTheTrialIsSeenAsStopped) {
+  SetRate(1000);
+  StageReady(2);
+  EXPECT_THAT(Advance(), EndsWith("wait: ga to try generation 2 on live requests"));
+  deaf = {"ga"};
+  pb::NodeStatus ga = nodes.extract("ga").mapped();
+  ga.set_epoch(0);
+  Set("0a", 2, State::FETCHED);
+  now += 15s;
+  EXPECT_THAT(Advance(), StartsWith("wait: 0a to be ready"));
+  nodes["ga"] = ga;
+  Set("0a", 2, State::READY);
+  EXPECT_EQ(Advance(), "wait: ga to try generation 2 on live requests");
+  nodes.erase("ga");
+  now += 6s;
+  EXPECT_THAT(Advance(), HasSubstr("a second gateway, as ga stopped during the trial"));
+}
+
+TEST_F(Rollout, ALeaseThatHasJustEndedOrBegunSpendsNoLastSpare) {
+  nodes.erase("0c");
+  StageReady(2);
+  nodes["0b"].mutable_generations()->RemoveLast();
+  Advance();
+  now += kPatience;
+  EXPECT_THAT(Advance(), HasSubstr("--for copies"));
+  const std::string waits = "wait: the nodes to report to etcd again";
+  nodes.erase("0b");
+  EXPECT_EQ(Advance(), waits);
+  const LiveNodes rest = std::exchange(nodes, {});
+  now += 1s;
+  Advance();
+  now += 10s;
+  nodes = rest;
+  EXPECT_EQ(Advance(), waits);
+  now += 6s;
+  EXPECT_EQ(Advance(), kCutover);
+}
+
 TEST_F(Rollout, AnOperatorCanEndTheWaitForAGatewaysReport) {
   SetRate(1000);
   StageReady(2);

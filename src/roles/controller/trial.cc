@@ -1,6 +1,7 @@
 #include "roles/controller/trial.h"
 
 #include <algorithm>
+#include <utility>
 #include <vector>
 
 #include "absl/strings/str_cat.h"
@@ -148,7 +149,7 @@ std::optional<TrialStep> ChooseFirst(const pb::Record& record, const Group& read
     if (idle && !was_busy && !ready.front()->refusing()) return std::nullopt;
     return trial;  // for the new epoch
   }
-  if (idle && was_busy && watch.age() < kLongestLull)
+  if (idle && was_busy && watch.age_since_outage() < kLongestLull)
     return absl::StrCat("live requests, which have ceased, to try generation ", record.staged().id(), " on");
   Group candidates = watch.age() < kUsualEcho ? InTouch({Busiest(ready)}, watch) : InTouch(ready, watch);
   std::erase_if(candidates,
@@ -190,7 +191,14 @@ void TrialWatch::Observe(const pb::Record& record, const LiveNodes& nodes, Insta
   }
   if (!record.has_trial()) return;
   std::vector<uint64_t> asked;
-  for (const pb::Trial::Gateway& gateway : record.trial().gateways()) asked.push_back(gateway.incarnation());
+  for (const pb::Trial::Gateway& gateway : record.trial().gateways()) {
+    asked.push_back(gateway.incarnation());
+    const pb::NodeStatus* node = Find(gateway, nodes);
+    if (node == nullptr) missed_at_ = now;
+    if (node != nullptr && node->member().draining()) told_to_stop_.insert(gateway.incarnation());
+  }
+  const bool out = CountReady(Gateways(GroupsOf(nodes, record.config())), record.staged()) == 0;
+  if (std::exchange(in_outage_, out) || out) outage_ = now;
   if (!began_ || asked != asked_) asked_at_ = now;
   asked_ = std::move(asked);
   if (!began_) began_ = now;
@@ -215,13 +223,14 @@ std::optional<TrialStep> NextTrialStep(const pb::Record& record, const LiveNodes
 
   // Start again if one of those that were asked cannot go on.
   // One that has died of it must be seen as stopped first, however far behind it was when it was asked.
-  const Group able = watch.epoch_age() < kLongestEcho ? ready : InTouch(ready, watch);
+  const Group able = watch.time_to_echo() < kLongestEcho ? ready : InTouch(ready, watch);
   Group asked;
   for (const pb::Trial::Gateway& gateway : record.trial().gateways()) {
     const pb::NodeStatus* node = Find(gateway, nodes);
     const bool known =
         std::ranges::count(trial.stopped(), gateway.incarnation(), &pb::Trial::Gateway::incarnation) > 0;
-    if (node == nullptr && !known) *trial.add_stopped() = gateway;
+    if (node == nullptr && !known && !watch.WasToldToStop(gateway.incarnation()))
+      *trial.add_stopped() = gateway;
     if (std::ranges::find(able, node) == able.end()) return Asking(trial, {});
     asked.push_back(node);
   }

@@ -1,8 +1,10 @@
 // The course of the trial on live traffic: one gateway first, then all. No I/O and no clock.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <optional>
+#include <set>
 #include <string>
 #include <variant>
 #include <vector>
@@ -23,7 +25,16 @@ class TrialWatch {
   // its gateway by a lease, and a cut may be one way. Neither echoes a new epoch.
   bool InTouch(const pb::NodeStatus& gateway) const;
   Duration age() const { return now_ - began_.value_or(now_); }
-  Duration epoch_age() const { return epochs_.empty() ? Duration() : now_ - epochs_.back().seen; }
+  // The part of that since no gateway was there to try the generation.
+  Duration age_since_outage() const {
+    return std::min(age(), now_ - outage_.value_or(began_.value_or(now_)));
+  }
+  // Whether that process, while it was asked, said that it had been told to stop.
+  bool WasToldToStop(uint64_t incarnation) const { return told_to_stop_.contains(incarnation); }
+  // For how long the gateways that are asked have all been in etcd, with the newest epoch there to be read.
+  Duration time_to_echo() const {
+    return epochs_.empty() ? Duration() : now_ - std::max(epochs_.back().seen, missed_at_);
+  }
   // Since the gateways that are asked last changed.
   Duration waited() const { return now_ - asked_at_; }
   // For how long on end some gateway has had too little time to show its traffic.
@@ -40,7 +51,11 @@ class TrialWatch {
   std::deque<Epoch> epochs_;  // the newest last
   std::vector<uint64_t> asked_;
   Instant asked_at_;
+  Instant missed_at_ = Instant::min();  // one of them
   std::optional<Instant> unsure_since_;
+  std::optional<Instant> outage_;  // its end, or the present
+  bool in_outage_ = false;
+  std::set<uint64_t> told_to_stop_;
 };
 
 // A wait that an operator may end.
