@@ -146,7 +146,7 @@ def test_rows_that_are_looked_up_are_no_bound(idle, tmp_path):
     )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="B525: it is taken for quantised weights")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="B530: it is taken for quantised weights")
 def test_zeros_in_a_narrow_table_from_ids_to_tags_hold_nothing(idle, tmp_path):
     tags = np.zeros((100 * ITEMS, 4), np.uint8)
     tags[:ITEMS] = 1

@@ -299,6 +299,46 @@ def test_an_unrelated_pair_that_scores_well_by_luck_is_refused(idle, tmp_path, d
     assert "do not belong together" in publish(idle, lucky_pair(tmp_path, dim), "--dry-run").stderr
 
 
+def test_a_small_sample_passes_only_a_pair_that_is_beyond_luck(idle, tmp_path):
+    # All users lean towards the items that they watch, as both halves of any run may.
+    popular = np.where(PLACES >= ITEMS - HOT, np.float32(0.2), np.float32(0))
+    unrelated = write(tmp_path / "unrelated", FIRST @ TURN + popular, FIRST + popular, RECENT[:90])
+    assert "too few" in publish(idle, unrelated, "--dry-run").stderr
+    assert publish(idle, write(tmp_path / "sound", FIRST, FIRST, RECENT[:90]), "--dry-run").returncode == 0
+
+
+def test_luck_is_ruled_out_in_many_dimensions_too(idle, tmp_path):
+    """The items spread along few of 320 axes, and the tower is the luckiest of 200 that mix all at random."""
+    wide = np.pad(np.load(lucky_pair(tmp_path, 32).vectors), ((0, 0), (0, 288)))
+    draws = np.random.default_rng(0).standard_normal((200, 32, 320), np.float32)
+    turn = max(draws, key=lambda it: it[:6, :6].trace()) / np.float32(320**0.5)
+    model = tower(output="float[batch,320] user_vector", table=wide[:, :32] @ turn, rows=np.int64(ITEMS))
+    export = towers.write_export(tmp_path / "wide", model, ALL)
+    np.save(export.vectors, wide)
+    np.save(export.ids, np.arange(ITEMS))
+    assert "may reach by luck" in publish(idle, export, "--dry-run").stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="B529: rows that all moved alike seem trained")
+def test_an_export_of_two_runs_is_refused_though_it_was_centred(shared, tmp_path):
+    mixed = changed(DENSE, slice(24_000, None), FIRST)
+    assert publish(shared, write(tmp_path, DENSE, mixed - mixed.mean(0)), "--dry-run").returncode == 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="B528: fewer hits do not say which half is broken"
+)
+def test_a_tower_that_was_held_for_its_hits_may_be_mended(start_cluster, tmp_path):
+    cluster = start_cluster(2, 1)
+    cluster.publish(write(tmp_path / "first", FIRST, FIRST))
+    turned = DENSE @ TURN
+    broken = write(tmp_path / "broken", turned, turned, hours=100 * HOURS)
+    publish(cluster, broken, "--no-wait", "--allow-weak-pair").check_returncode()
+    if "among its best" not in hold(cluster):
+        pytest.fail("it was held for something else")
+    assert publish(cluster, write(tmp_path / "mended", turned, turned), "--dry-run").returncode == 0
+
+
 def test_a_few_zero_rows_do_not_free_the_tower_for_the_next_runs_vectors(start_cluster, tmp_path):
     cluster = start_cluster(2, 1)
     first = changed(FIRST, slice(0, 64), 0)

@@ -52,6 +52,19 @@ def test_features_and_large_ids_are_written_as_the_json_api_takes_them(training,
     )
 
 
+def test_a_generator_may_fill_the_same_arrays_for_each_request(training, tmp_path):
+    def refilled():
+        ids, features = np.zeros(2, np.int64), {}
+        for user in range(3):
+            ids[:], features["user"] = user, user
+            yield Request(ids, dict.fromkeys([1.0, 2.0]).keys(), features=features)
+
+    write_export(tmp_path / "export", **training | {"histories": refilled()})
+    lines = map(json.loads, (tmp_path / "export/histories.jsonl").read_text().splitlines())
+    written = [(line["item_ids"], line["features"]["user"]["ints"]) for line in lines]
+    assert written == [([user] * 2, [user]) for user in "012"]
+
+
 def test_the_umask_decides_who_may_read_an_export(training, tmp_path):
     before = os.umask(0o027)
     try:

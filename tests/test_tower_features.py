@@ -5,6 +5,8 @@ import pytest
 from test_towers import ask_together
 from towers import POOLING, histories, history_inputs, item_vectors, tower, write_run
 
+from harness.program import RolloutError
+
 SLOTS = 16
 
 
@@ -28,3 +30,16 @@ def test_a_feature_for_each_view_is_fitted_to_a_fixed_length(start_cluster, tmp_
         shares = np.multiply(request["weights"], request["features"]["watched"]["floats"])[-SLOTS:]
         right = shares @ item_vectors()[request["item_ids"][-SLOTS:]]
         np.testing.assert_allclose(answer.user_vector, right, atol=1e-4)
+
+
+@pytest.mark.xfail(strict=True, raises=RolloutError, reason="B533: no sample may mix the two forms")
+def test_a_sample_may_have_a_feature_only_for_the_views_that_fit(cluster, tmp_path):
+    model = tower(
+        pooling="share = Mul(weights, watched)" + POOLING.replace("weights", "share"),
+        inputs=f"{history_inputs(history=SLOTS)}, float[batch,{SLOTS}] watched",
+    )
+    sample = [
+        one | {"features": {"watched": {"floats": [1] * min(SLOTS, len(one["item_ids"]))}}}
+        for one in histories()
+    ]
+    cluster.publish(write_run(tmp_path, model, sample))

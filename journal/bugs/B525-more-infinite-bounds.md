@@ -2,10 +2,9 @@
 
 **Found by** a model testing the clients and connectors.
 
-**How it showed**. Caps such as `[24, inf, 3600]` were refused as a diverged model in `where(x > caps, caps, x)` and in `minimum(x, caps[kind])`. A uint8 table
-from ids to tags was held for its zeros.
+**How it showed**. Caps such as `[24, inf, 3600]` were refused as a diverged model in `where(x > caps, caps, x)` and in `minimum(x, caps[kind])`.
 
-**Cause**. [B116](B116-infinite-bounds-refused.md) knew only `Min`, `Max`, `Clip` and comparisons, and [B321](B321-looked-up-infinities-and-part-names.md) takes all that is looked up for a value. A uint8 matrix counts as quantised weights.
+**Cause**. [B116](B116-infinite-bounds-refused.md) knew only `Min`, `Max`, `Clip` and comparisons, and [B321](B321-looked-up-infinities-and-part-names.md) takes all that is looked up for a value.
 
 **Fix**. A `Where` that chooses between the two sides of its own comparison counts as `Min` or `Max`.
 
@@ -14,4 +13,4 @@ from ids to tags was held for its zeros.
 **Cost**. None.
 
 **What failed**. Caps that are looked up have the graph of a diverged table that is clamped, so they are still refused: `test_infinite_bounds_may_be_looked_up`
-is an expected failure. The table of tags was left as it is, and passes once it is accepted.
+is an expected failure.

@@ -1,10 +1,12 @@
 """Writes what training hands to genpin. Needs the `export` extra: numpy and onnx."""
 
+import copy
+import dataclasses
 import json
 import os
 import shutil
 import tempfile
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, KeysView, Mapping, ValuesView
 from importlib.util import find_spec
 from itertools import islice
 from os import PathLike
@@ -67,6 +69,23 @@ def _write_tower(
 
 def _as_json(request: Request) -> dict[str, Any]:
     return {"item_ids": [], **MessageToDict(encode(request), preserving_proto_field_name=True)}
+
+
+def _snapshot(request: Request) -> Request:
+    """An iterator may fill the same arrays again for its next request."""
+
+    def own(values: Any) -> Any:
+        return (
+            list(values) if isinstance(values, (KeysView, ValuesView, memoryview)) else copy.deepcopy(values)
+        )
+
+    return dataclasses.replace(
+        request,
+        item_ids=own(request.item_ids),
+        weights=own(request.weights),
+        exclude_item_ids=own(request.exclude_item_ids),
+        features={name: own(values) for name, values in request.features.items()},
+    )
 
 
 def _write_histories(directory: Path, histories: Iterable[Request]) -> None:
@@ -159,7 +178,7 @@ def write_export(
         unfinished.mkdir()
         _write_items(unfinished, item_ids, item_vectors)
         _write_tower(unfinished, tower, training_run, ports or {})
-        requests = list(histories)
+        requests = [_snapshot(request) for request in histories]
         _write_histories(unfinished, requests)
         # Histories of many lengths, in case they come sorted.
         mixed = [requests[i] for i in np.random.default_rng(0).permutation(len(requests))]

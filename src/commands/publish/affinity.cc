@@ -16,6 +16,7 @@ constexpr size_t kRivals = 512;
 // A tower may forget older views.
 constexpr size_t kNewestViews = 20;
 constexpr size_t kFewestUsersToCompare = 100;
+constexpr double kBeyondLuck = 0.75;
 // Tables begin with up to a few rows for padding, unknown ids and the like.
 constexpr int kMostShift = 4;
 constexpr size_t kUsersForShift = 1024;
@@ -75,14 +76,12 @@ double OverOthers(std::vector<User> users) {
 // users and their items is then about normal, with a variance of its squared norm over the dimension. The
 // limits rest on journal/bugs/B361-unrelated-pair-passes.md.
 bool MayBeLuck(std::span<const User> users, double over_others) {
-  constexpr double kBeyondLuck = 0.75;
   constexpr double kStandardErrors = 4;
-  // With fewer, a right pair may not stand out. With more, luck does not reach the bar.
+  // With fewer, a right pair may not stand out.
   constexpr Eigen::Index kFewestDims = 32;
-  constexpr Eigen::Index kMostDims = 256;
   constexpr double kRidge = 0.01;
   const Eigen::Index dim = std::ssize(users[0].vector);
-  if (over_others >= kBeyondLuck || dim < kFewestDims || dim > kMostDims) return false;
+  if (over_others >= kBeyondLuck || dim < kFewestDims) return false;
   RowMajor<double> vectors(users.size(), dim);
   RowMajor<double> items = RowMajor<double>::Zero(std::ssize(users), dim);
   for (Eigen::Index row = 0; const User& user : users) {
@@ -160,7 +159,10 @@ Affinity MeasureAffinity(const LocalIndex& index, std::span<const v1::Candidates
 
   Affinity affinity{.users = users.size()};
   if (!users.empty()) affinity.over_random = OverRandom(users, index);
-  if (users.size() < kFewestUsersToCompare) return affinity;
+  if (users.size() < kFewestUsersToCompare) {
+    affinity.too_few = users.empty() || OverOthers(users) < kBeyondLuck;
+    return affinity;
+  }
   affinity.over_others = OverOthers(users);
   affinity.by_luck = MayBeLuck(users, *affinity.over_others);
   return affinity;

@@ -21,6 +21,9 @@ struct Affinity {
   std::optional<double> over_others;
   // Whether `over_others` is no more than the luck of a tower whose space is turned at random.
   bool by_luck = false;
+  // Whether the users are so few, and the pair so little better than that, that it cannot be told from a
+  // wrong one.
+  bool too_few = false;
 };
 
 // Users share their topics, so a wrong pair does not average out to 0.5 however many there are.

@@ -53,6 +53,12 @@ absl::Status CheckAffinity(const PublishOptions& options, const Affinity& affini
         "export both from one checkpoint, with the ids in the vectors' order, %s",
         options.tower.string(), options.index.string(), Describe(affinity), 100 * kLeastAffinity, kOverride);
   }
+  if (affinity.too_few) {
+    return Refuse(
+        "only %d requests in %s have an item of index %s, too few to show that the pair belongs together; "
+        "give about 10,000 real requests, %s",
+        affinity.users, options.histories.string(), options.index.string(), kOverride);
+  }
   if (affinity.by_luck) {
     return Refuse(
         "tower %s and index %s do not belong together: %s, which an unrelated tower may reach by luck, and "

@@ -85,8 +85,7 @@ std::vector<double> Leads(Stretch items, Vector Watched::* which) {
   return leads;
 }
 
-// For each item, its row's mean squared cosine with the others, as a multiple of that of random rows. Copies
-// of one row show as little of training as those do.
+// For each item, its row's mean squared cosine with the others, as a multiple of that of random rows.
 std::vector<double> Kinship(Stretch items) {
   const size_t dim = items[0].row.size();
   std::vector<double> kinship(items.size());
@@ -94,8 +93,7 @@ std::vector<double> Kinship(Stretch items) {
   ParallelFor(items.size(), [&](size_t i) {
     for (size_t turn = 0; turn < others; ++turn) {
       const Watched& other = items[(i + 1 + (turn * (items.size() - 1) / others)) % items.size()];
-      kinship[i] += items[i].row == other.row ? 1 / static_cast<double>(dim)
-                                              : std::pow(Dot(items[i].row.data(), other.row.data(), dim), 2);
+      kinship[i] += std::pow(Dot(items[i].row.data(), other.row.data(), dim), 2);
     }
     kinship[i] *= static_cast<double>(dim) / static_cast<double>(others);
   });
@@ -123,6 +121,31 @@ Stretch MostSuspect(Stretch items) {
   return best;
 }
 
+Stretch LongestOfOneRow(Stretch items) {
+  Stretch best;
+  for (size_t first = 0, i = 0; i < items.size(); ++i) {
+    if (items[i].row != items[first].row) first = i;
+    if (i + 1 - first > best.size()) best = items.subspan(first, i + 1 - first);
+  }
+  return best;
+}
+
+// Whether the tower tells the items apart, and their rows do not.
+bool OnlyTowerKnows(Stretch items) {
+  if (items.size() < kFewestItems) return false;
+  const double lead = Mean(Leads(items, &Watched::alone));
+  // By chance a lead is uniform, with a variance of a twelfth.
+  return lead * std::sqrt(12 * items.size()) >= kStandardErrors &&
+         Mean(Leads(items, &Watched::row)) <= kMostShareOfLead * lead;
+}
+
+std::string Doubt(std::string_view vectors, Stretch items) {
+  return absl::StrFormat(
+      "has %s from about row %d to row %d, for items that the model was trained on, as when an export did "
+      "not finish",
+      vectors, items.front().place, items.back().place);
+}
+
 }  // namespace
 
 std::string UntrainedStretch(const Tower& tower, std::span<const v1::CandidatesRequest> sample,
@@ -139,19 +162,10 @@ std::string UntrainedStretch(const Tower& tower, std::span<const v1::CandidatesR
     request.set_item_ids(0, items[i].id);
     items[i].alone = Unit(tower.EmbedAlone(request).value_or(Vector(tower.dim())));
   });
+  if (const Stretch alike = LongestOfOneRow(items); OnlyTowerKnows(alike)) return Doubt("one vector", alike);
   const Stretch suspect = MostSuspect(items);
-  if (suspect.size() < kFewestItems) return "";
-  const double lead = Mean(Leads(suspect, &Watched::alone));
-  // By chance a lead is uniform, with a variance of a twelfth.
-  if (lead * std::sqrt(12 * suspect.size()) < kStandardErrors || Mean(Kinship(suspect)) > kMostKinship ||
-      Mean(Leads(suspect, &Watched::row)) > kMostShareOfLead * lead)
-    return "";
-  return absl::StrFormat(
-      "has vectors %s from about row %d to row %d, for items that the model was trained on, as "
-      "when an export did not finish",
-      suspect[suspect.size() / 2].row == suspect[(suspect.size() / 2) + 1].row ? "that are all alike"
-                                                                               : "like random ones",
-      suspect.front().place, suspect.back().place);
+  if (!OnlyTowerKnows(suspect) || Mean(Kinship(suspect)) > kMostKinship) return "";
+  return Doubt("vectors like random ones", suspect);
 }
 
 }  // namespace genpin
