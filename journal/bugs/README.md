@@ -41,12 +41,13 @@ At this rate replicas spend their spare time on shorter passes, so the table can
 | [B342](B342-trial-misses-requests.md) | Requests that a trial does not meet escape it (open) |
 | [B343](B343-very-uneven-zones.md) | Very uneven zones leave shards in one zone (open) |
 | [B361](B361-unrelated-pair-passes.md) | An unrelated pair passed by luck as a first generation, fixed in part (open) |
-| [B460](B460-outage-of-etcd-revives-a-killed-change.md) | After an outage of etcd, a killed takedown change takes effect with the next one (open) |
-| [B461](B461-long-changes-at-once-pass-the-memory-limit.md) | Long takedown changes that run at once take nodes past their memory limit (open) |
-| [B471](B471-repaired-history-length-held.md) | The repair of a history's length is held as the model that was rolled back (open) |
-| [B472](B472-two-workers-parts-refused.md) | A whole export is refused if two workers take turns at the parts' numbers (open) |
-| [B473](B473-listed-part-in-partition.md) | A lost part that _SUCCESS lists passes if another partition has its name (open) |
-| [B474](B474-views-at-different-times.md) | A tower that needs its views at different times is refused (open) |
+| [B523](B523-filler-that-is-not-normal-noise.md) | Unwritten rows passed if their filler was not normal noise, fixed in part (open) |
+| [B525](B525-more-infinite-bounds.md) | More sound towers with infinite bounds were refused, fixed in part (open) |
+| [B528](B528-repair-of-tower-held-for-hits.md) | The repair of a tower that was held for its hits is refused (open) |
+| [B529](B529-centred-export-of-two-runs.md) | An export of two runs passes if all its vectors were then centred or scaled (open) |
+| [B530](B530-narrow-table-of-tags-held.md) | A table from ids to tags is held for its zeros if it has 8 or 16 bits (open) |
+| [B533](B533-sample-with-cut-feature.md) | A sample is refused if a feature for each view is cut to a fixed length (open) |
+| [B544](B544-abort-through-hard-links.md) | An abort through a copy that kept its times was undone by a restore of etcd, fixed in part (open) |
 
 ## Fixed
 
@@ -306,7 +307,54 @@ At this rate replicas spend their spare time on shorter passes, so the table can
 | [B446](B446-backup-needs-bash.md) | The runbook's backup copied in the wrong order under `sh` |
 | [B447](B447-own-certificates-refused.md) | `cluster up --tls` failed on a user's own certificates |
 | [B448](B448-false-races-on-notifications.md) | The thread sanitizer reported false races around `absl::Notification` |
+| [B460](B460-outage-of-etcd-revives-a-killed-change.md) | After an outage of etcd, a killed takedown change takes effect with the next one |
+| [B461](B461-long-changes-at-once-pass-the-memory-limit.md) | Long takedown changes that run at once take nodes past their memory limit |
 | [B462](B462-title-with-a-date-taken-for-the-header.md) | A title with a date beside it is taken for the header |
 | [B470](B470-rolled-back-model-calibrated-again.md) | A rolled-back model goes live again if its int8 export is calibrated again |
+| [B471](B471-repaired-history-length-held.md) | The repair of a history's length is held as the model that was rolled back |
+| [B472](B472-two-workers-parts-refused.md) | A whole export is refused if two workers take turns at the parts' numbers |
+| [B473](B473-listed-part-in-partition.md) | A lost part that _SUCCESS lists passes if another partition has its name |
+| [B474](B474-views-at-different-times.md) | A tower that needs its views at different times is refused |
 | [B480](B480-pause-in-a-parse-counts-twice.md) | After a pause, a gateway takes no large request for as long again |
 | [B481](B481-lapses-stall-an-idle-rollout.md) | One gateway's short lapses stall an idle cluster's publish, with no hold |
+| [B500](B500-trial-passes-a-hungrier-tower.md) | The trial passed a tower that needs more memory for its runs |
+| [B501](B501-trial-copies-pass-the-limit.md) | The trial's copies of large requests took a gateway past its limit |
+| [B502](B502-leases-that-end-one-by-one.md) | A commit spent the last spare copy while leases ended one by one |
+| [B503](B503-one-stream-still-ended.md) | An idle gateway of 256 MiB ended a lone stream of legal batches |
+| [B504](B504-gives-way-only-once.md) | A staged generation made way for a lost tower only once |
+| [B505](B505-outage-spends-the-wait-for-traffic.md) | An outage used up the trial's wait for traffic |
+| [B520](B520-newest-view-without-weight.md) | A sample whose requests end in a view of weight 0 turned the quality checks off |
+| [B521](B521-dropped-feature-with-default.md) | A dropped feature with a default lowered the bar for hits |
+| [B522](B522-recorded-name-adds-old-vectors.md) | A run's second catalog could be filled up with an earlier run's vectors |
+| [B524](B524-int8-tower-refused-by-rounding.md) | A sound int8 tower was refused now and then for depending on its neighbours |
+| [B526](B526-rolled-back-run-named-after-its-twin.md) | A bad calibration that was rolled back went live again, as the good one |
+| [B527](B527-zero-rows-free-tower-in-large-catalog.md) | In a large catalog, a few zero rows still let a late tower go live |
+| [B531](B531-export-of-refilled-histories.md) | `write_export` wrote the last request for all, if a generator refilled one array |
+| [B532](B532-error-under-status-200-tried-once.md) | An S3 error that came under status 200 was tried once |
+| [B535](B535-unrelated-pair-small-sample.md) | An unrelated pair passed as a first generation if the sample was small |
+| [B536](B536-luck-in-many-dimensions.md) | An unrelated pair passed by luck over 256 dimensions |
+| [B540](B540-first-try-of-a-deletion-arrives-late.md) | The first try of a retried deletion took a file that was published again |
+| [B541](B541-more-titles-taken-for-the-header.md) | A title was still taken for the header |
+| [B542](B542-stray-quote-swallows-a-short-row.md) | Two stray quotes swallowed a row that lacked its last cell |
+| [B543](B543-stale-stamp-blocks-abort.md) | After going back to the controllers of 0.4.0, `abort` could refuse the right store for good |
+| [B545](B545-mending-etcd-restarts-healthy-members.md) | The runbook's repair of an etcd member took the healthy ones away on Kubernetes |
+| [B546](B546-sudo-locks-nodes-out-of-the-store.md) | Commands under sudo made folders in the store that the controllers could not write |
+| [B547](B547-interrupted-certificates-spoil-a-directory.md) | An interrupted `cluster up --tls` spoiled its directory |
+| [B548](B548-renamed-rolled-back-model-with-other-items.md) | A rolled-back model passed under a new name with one more item, once its files were gone |
+| [B549](B549-fenced-alert-silent-without-a-record.md) | `GenpinGatewayFenced` was silent while etcd had no record |
+| [B550](B550-restarted-gateways-count-as-lost.md) | Gateways that were restarted in good order counted as lost to the trial |
+| [B560](B560-title-that-begins-with-a-year.md) | A takedown file titled `2027: removals` was refused |
+| [B570](B570-replaced-part-is-read.md) | A part that its job had replaced was read |
+| [B571](B571-killed-publish-leaves-files.md) | An interrupted or killed `publish` left the serving tower or shards in `TMPDIR` |
+| [B580](B580-json-rounds-an-integer.md) | JSON rounded an integer that was written as a float |
+| [B581](B581-costly-run-waits-without-end.md) | A costly run could wait for a runner without end |
+| [B582](B582-pause-charged-to-a-priority.md) | A replica charged a pause to the priority that it was scanning for |
+| [B583](B583-lost-tower-backs-off.md) | A gateway waited up to 30 s to load its serving tower again |
+| [B584](B584-costly-run-rests-beside-an-idle-core.md) | A costly run rested for half of its time beside an idle core |
+| [B590](B590-lost-shard-test-races-placement.md) | The test of a shard lost in mid-rollout raced with placement |
+| [B591](B591-overload-test-samples-no-answer.md) | The overload test could sample no answer |
+| [B592](B592-more-tests-less-strict.md) | More tests had become less strict than in 0.4.0 |
+| [B593](B593-trial-passes-over-a-returned-gateway.md) | A trial that had just stopped one gateway was risked on the only other |
+| [B594](B594-tests-that-need-cpu.md) | Three tests failed now and then on a crowded machine, and no fault was found |
+| [B600](B600-short-answers-unaudited.md) | Answers for a `count` under 200 were never audited |
+| [B601](B601-status-calls-copies-replicas.md) | `status` called copies of shards replicas |
