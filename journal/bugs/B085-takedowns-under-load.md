@@ -22,7 +22,8 @@ list, also with a replica of 0.4.0 among the four.
 **Cost.** For each version that restores an id, the frames' thread walks the hidden items once. At 300 requests/s, with B371's sums and the round's other changes, an answer took a replica
 2,162 to 2,206 µs of CPU against 2,116 to 2,156, and a gateway 761 to 781 against 675 to 791 (three runs each, in turn).
 
-**What remains.** Under the stream, 2 to 10% of answers took over 100 ms. And 100 commands that start at once on the cluster's own two cores take those for about 6 s, partly in
+**What remains.** Under the stream, 2 to 10% of answers took over 100 ms. In a later run on a crowded machine, where the median was 31 ms without the stream, 56% were refused with it.
+With 90% down, at 70% of the peak on eight cores of that machine, an answer cost the gateways 1.7 times as much, and 2.7% missed their 50 ms. And 100 commands that start at once on the cluster's own two cores take those for about 6 s, partly in
 the dynamic linker, and 13 to 20% of requests fail. With the commands on other cores, none does. That has no test of its own, since it would be one of speed.
 
 **What failed.** Letting replicas use the mask of any list that a permit still covered gave wrong answers (B301), and was undone.

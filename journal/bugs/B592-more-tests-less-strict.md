@@ -10,7 +10,7 @@
 | `test_nothing_is_lost_through_nginx_with_its_defaults` | Clients that were eleven times as slow | One wait of 120 s again, and then the further requests |
 | `Cluster.start_publish` | A false hold `older`, from any third publish on | It passes `--allow-older` only for an index that has served and was replaced. Other callers ask for it, as do the four clusters that tests of towers share |
 | Three `Rollout` tests | Any steps before the cutover | They name every step |
-| `test_two_hosts_take_turns_and_an_unloaded_tower_does_not_count` | Wrong answers to 16 of its 20 requests | All 20 are checked |
+| `test_two_hosts_take_turns_and_an_unloaded_tower_does_not_count` | Wrong answers to 16 of its 20 requests | All 20 are checked. The dense tower's case, which 0.4.0 lacked, keeps its 4: with 20 it failed, as their three further processes count too |
 | `TowerFiles.ARunawayIsStoppedAfter200Ms` | A wrong vector beside two runaways | It is checked again |
 | `TowerFiles.ManyRunawaysLeaveTimeForAnAnswer` | Any code for the later runaways | One of two |
 | None, for a stale JSON body | That a real gateway parses it | `test_a_body_that_has_waited_too_long_is_refused_unparsed` |

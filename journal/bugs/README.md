@@ -48,6 +48,8 @@ At this rate replicas spend their spare time on shorter passes, so the table can
 | [B530](B530-narrow-table-of-tags-held.md) | A table from ids to tags is held for its zeros if it has 8 or 16 bits (open) |
 | [B533](B533-sample-with-cut-feature.md) | A sample is refused if a feature for each view is cut to a fixed length (open) |
 | [B544](B544-abort-through-hard-links.md) | An abort through a copy that kept its times was undone by a restore of etcd, fixed in part (open) |
+| [B551](B551-row-numbers-under-an-items-name.md) | Row numbers are taken down if their column is named for items (open) |
+| [B552](B552-stray-quote-swallows-an-annotated-id.md) | Stray quotes swallow a row that has words beside its id (open) |
 
 ## Fixed
 

@@ -1,6 +1,7 @@
 #include "commands/input/id_list.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <unistd.h>
 
@@ -34,6 +35,19 @@ TEST(ParseIdList, TakesAnUnusualColumnOnlyByName) {
   EXPECT_THAT(ParseIdList("id,video_id\n1,3\n", "").status().message(), HasSubstr("--id-column"));
   EXPECT_THAT(ParseIdList("id,clip\n1,3\n", "clip")->ids, ElementsAre(3));
   EXPECT_FALSE(ParseIdList("id\n1\n", "clip").ok());
+}
+
+TEST(ParseIdList, RowNumbersUnderAnItemsNameAreStillTakenDown) {
+  for (const char* text : {"Item ID,Video\n1,501\n2,502\n3,503\n", "Video ID,2027-01-07\n14,501\n15,502\n"}) {
+    const bool refused = !ParseIdList(text, "").ok();
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(refused), "refused");
+  }
+}
+
+TEST(ParseIdList, AStrayQuoteStillSwallowsARowWithWordsBesideItsId) {
+  const bool refused =
+      !ParseIdList("video_id,note\n501,\"see mail\n502 (urgent),Vinyl 12\"\n503,spam\n", "").ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(refused), "refused");
 }
 
 TEST(ParseIdList, NeverChoosesBetweenColumnsThatCouldBeTheIds) {
