@@ -7,6 +7,7 @@
 #include <ranges>
 #include <set>
 #include <span>
+#include <utility>
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/match.h"
@@ -25,6 +26,8 @@ using Row = CsvRows::Row;
 
 // Any more are taken for another list.
 constexpr size_t kMostTitleLines = 8;
+// Spreadsheets have no more.
+constexpr uint64_t kMostRows = 1 << 20;
 const LazyRE2 kYear = {R"(\b(19|20)\d\d\b)"};
 
 absl::Status BadLine(size_t line, std::string_view problem) {
@@ -84,10 +87,29 @@ bool CouldMentionItem(std::string_view cell) {
   return RE2::PartialMatch(text, *kMention);
 }
 
+bool CouldHoldItem(std::string_view cell) {
+  return (CouldNameItem(cell) && !IsMissingNumber(cell)) || CouldMentionItem(cell);
+}
+
+// Whether `id` is one of the numbers in `cell`, as in a link to that item.
+bool Repeats(std::string_view cell, std::string_view id) {
+  static const LazyRE2 kNumber = {R"((\d+))", RE2::Latin1};
+  for (std::string_view number; RE2::FindAndConsume(&cell, *kNumber, &number);) {
+    if (number == id) return true;
+  }
+  return false;
+}
+
 bool SpeaksOfItems(const std::string& name) {
   static const LazyRE2 kOfItems = {
-      "(.*(video|item|clip|movie|film|content|asset|media|post|url|link)s?|vid)(no|nr|number|code|key|ref)?"};
+      "(.*(video|item|clip|movie|film|content|asset|media|post|url|link)s?|vid)"
+      "(ids?|no|nr|number|code|key|ref)?"};
   return RE2::FullMatch(PlainName(name), *kOfItems);
+}
+
+// Such as a title has beside it.
+bool IsNoName(const std::string& name) {
+  return name.empty() || WithoutDates(name) != name || RE2::PartialMatch(name, *kYear);
 }
 
 // Such as "Sheet1".
@@ -163,19 +185,35 @@ class Title {
   size_t mentions_ = 0;
 };
 
+// Such as "502 (urgent)", "video 5002" or a link. A note's "1. spam", "50% copied" or "ticket 1234" is none.
+bool CouldBeMiswrittenId(std::string_view cell) {
+  // Other scripts write whole sentences without a space.
+  if (std::ranges::all_of(cell, absl::ascii_isascii) && CouldNameItem(cell)) return !IsMissingNumber(cell);
+  static const LazyRE2 kLabelled = {R"(([[:alpha:]_ ]+)[:# ]+\d+)"};
+  if (std::string label; RE2::FullMatch(cell, *kLabelled, &label))
+    return SpeaksOfItems(label) || !FindIdColumns({label}, "").empty();
+  static const LazyRE2 kCountInProse = {R"(^\d\d?([.)%]|[-/:]\S|\pZ?\pL))"};
+  return BeginsWithId(cell) && !RE2::PartialMatch(cell, *kCountInProse);
+}
+
 // Whether `cells` could be a row with another id than `id`. Delimiters in the cells before the id move it
 // right.
 bool CouldBeAnotherRow(const Row& cells, const Header& header, std::string_view id) {
-  if (cells.size() < header.names.size()) {
-    // A row may lack its last cells. But a note may have a number for a line, and be followed by one.
-    const auto has_quote = [](const std::string& cell) { return absl::StrContains(cell, '"'); };
-    return cells.size() > std::max<size_t>(header.column, 1) && cells[header.column] != id &&
-           LooksLikeId(cells[header.column]) &&
-           std::ranges::none_of(cells | std::views::take(header.column), has_quote);
-  }
-  const size_t spare = header.column == 0 ? 0 : cells.size() - header.names.size();
+  // A row may lack its last cells. But a note may have a number for a line, and be followed by one.
+  const bool is_short = cells.size() < header.names.size();
+  if (is_short && cells.size() <= std::max<size_t>(header.column, 1)) return false;
+  const size_t spare = is_short || header.column == 0 ? 0 : cells.size() - header.names.size();
   const auto places = std::span(cells).subspan(header.column, spare + 1);
-  return std::ranges::find(places, id) == places.end() && std::ranges::any_of(places, LooksLikeId);
+  if (std::ranges::find(places, id) != places.end()) return false;
+  const auto has_quote = [](const std::string& cell) { return absl::StrContains(cell, '"'); };
+  if (is_short && std::ranges::any_of(cells | std::views::take(header.column), has_quote)) return false;
+  if (std::ranges::any_of(places, LooksLikeId)) return true;
+  // Past a closing quote come the row's own cells, which may well hold links and codes.
+  const auto is_inside = [](const std::string& cell) { return !cell.ends_with('"'); };
+  return std::ranges::any_of(
+      cells | std::views::take_while(is_inside) | std::views::drop(header.column) |
+          std::views::take(spare + 1),
+      [&](const std::string& cell) { return CouldBeMiswrittenId(cell) && !Repeats(cell, id); });
 }
 
 // A quote that someone opened and did not close ends at the next, and makes one cell of the rows in between.
@@ -239,11 +277,8 @@ absl::StatusOr<Header> ReadHeader(CsvRows& rows, const std::string& wanted) {
 // plural, it stands beside a blank or a date, and its column holds a number with which rows begin.
 bool CouldBeTitle(CsvRows rows, const Header& header) {
   if (FilledCells(header.names) == 1) return true;
-  const auto is_no_name = [](const std::string& name) {
-    return name.empty() || WithoutDates(name) != name || RE2::PartialMatch(name, *kYear);
-  };
   const bool plural = PlainName(header.names[header.column]).ends_with('s');
-  if (plural == std::ranges::any_of(header.names | std::views::drop(1), is_no_name)) return plural;
+  if (plural == std::ranges::any_of(header.names | std::views::drop(1), IsNoName)) return plural;
   while (!rows.done()) {
     const absl::StatusOr<Row> row = rows.Next(header.delimiter);
     if (!row.ok()) break;
@@ -253,12 +288,14 @@ bool CouldBeTitle(CsvRows rows, const Header& header) {
   return false;
 }
 
-// Refuses a header that does not say what its ids are of, if another column could hold the items. pandas and
-// R put row labels first, without a name, and a column called id outranks those.
+// pandas and R put row labels first, without a name, and a column called id outranks those.
+size_t FirstRival(const Row& names) { return names[0].empty() && !FindIdColumns(names, "").empty() ? 1 : 0; }
+
+// Refuses a header that does not say what its ids are of, if another column could hold the items.
 absl::Status CheckNoRival(CsvRows rows, const Header& header) {
   const size_t line = rows.line();
   const Row& names = header.names;
-  const size_t first = names[0].empty() && !FindIdColumns(names, "").empty() ? 1 : 0;
+  const size_t first = FirstRival(names);
   std::set<size_t> rivals = {header.column};
   int64_t count = 0;
   bool numbers_rows = true;
@@ -268,12 +305,49 @@ absl::Status CheckNoRival(CsvRows rows, const Header& header) {
     numbers_rows = row[header.column] == absl::StrCat(++count) && numbers_rows;
     for (size_t i = first; i < std::min(row.size(), names.size()); ++i) {
       if (row[i].empty() || rivals.contains(i)) continue;
-      const bool names_item = CouldNameItem(row[i]) && !IsMissingNumber(row[i]);
-      if (names_item || CouldMentionItem(row[i]) || SpeaksOfItems(names[i])) rivals.insert(i);
+      if (CouldHoldItem(row[i]) || SpeaksOfItems(names[i])) rivals.insert(i);
     }
   }
   if (rivals.size() > 1) return CannotTell(line, Pick(names, rivals));
   return numbers_rows && count > 1 && FilledCells(names) > 1 ? CannotTell(line, names) : absl::OkStatus();
+}
+
+// Whether the ids could number a sheet's rows, though those were sorted and up to half were deleted.
+bool CouldNumberRows(const std::vector<int64_t>& ids) {
+  if (ids.empty()) return false;
+  const auto [least, most] = std::ranges::minmax(ids);
+  if (least < 0 || std::cmp_greater(most, kMostRows)) return false;
+  return least == most ? most <= 1 : std::cmp_less(most - least, 2 * ids.size());
+}
+
+// A column named for items may number the rows all the same. Refuses it if another column could hold other
+// items than `ids`. Ids may follow one another too, so unless they begin where rows do, that column's name
+// must not say that it holds something else.
+absl::Status CheckNoRowNumbers(CsvRows rows, const Header& header, const std::vector<int64_t>& ids) {
+  if (!CouldNumberRows(ids)) return absl::OkStatus();
+  const size_t line = rows.line();
+  const Row& names = header.names;
+  const bool from_the_top = std::ranges::min(ids) <= 1;
+  std::vector<size_t> suspects;
+  for (size_t i = FirstRival(names); i < names.size(); ++i) {
+    if (i != header.column && (from_the_top || SpeaksOfItems(names[i]) || IsNoName(names[i])))
+      suspects.push_back(i);
+  }
+  for (auto id = ids.begin(); !rows.done();) {
+    ASSIGN_OR_RETURN(const Row row, rows.Next(header.delimiter));
+    if (IsBlank(row) || row == names) continue;
+    for (const size_t i : suspects) {
+      if (row[i].empty()) continue;
+      // Of two numbers, the smaller would be the row's.
+      const absl::StatusOr<Id> other = ParseId(row[i]);
+      if (other.ok() ? other->value < 0 || other->value > *id
+                     : CouldHoldItem(row[i]) && !Repeats(row[i], absl::StrCat(*id))) {
+        return CannotTell(line, Pick(names, std::set{header.column, i}));
+      }
+    }
+    ++id;
+  }
+  return absl::OkStatus();
 }
 
 // "1,234,567", or an id beside a count, would take down other items.
@@ -297,8 +371,10 @@ absl::StatusOr<IdList> ParseIdList(std::string_view text, const std::string& col
   ASSIGN_OR_RETURN(const Header header, ReadHeader(rows, column));
   IdList list{.column = header.names.empty() ? "" : header.names[header.column],
               .title_lines = header.title_lines};
-  if (column.empty() && header.names.size() > 1 && (!NamesItems(list.column) || CouldBeTitle(rows, header))) {
-    RETURN_IF_ERROR(CheckNoRival(rows, header));
+  const bool chosen = column.empty() && header.names.size() > 1;
+  const CsvRows body = rows;
+  if (chosen && (!NamesItems(list.column) || CouldBeTitle(body, header))) {
+    RETURN_IF_ERROR(CheckNoRival(body, header));
   }
   while (!rows.done()) {
     ASSIGN_OR_RETURN(const Row row, rows.Next(header.delimiter));
@@ -309,6 +385,7 @@ absl::StatusOr<IdList> ParseIdList(std::string_view text, const std::string& col
     if (!id.ok()) return BadLine(rows.line(), id.status().message());
     list.ids.push_back(id->value);
   }
+  if (chosen) RETURN_IF_ERROR(CheckNoRowNumbers(body, header, list.ids));
   return list;
 }
 

@@ -1,7 +1,6 @@
 #include "commands/input/id_list.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <unistd.h>
 
@@ -37,17 +36,65 @@ TEST(ParseIdList, TakesAnUnusualColumnOnlyByName) {
   EXPECT_FALSE(ParseIdList("id\n1\n", "clip").ok());
 }
 
-TEST(ParseIdList, RowNumbersUnderAnItemsNameAreStillTakenDown) {
-  for (const char* text : {"Item ID,Video\n1,501\n2,502\n3,503\n", "Video ID,2027-01-07\n14,501\n15,502\n"}) {
-    const bool refused = !ParseIdList(text, "").ok();
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(refused), "refused");
+TEST(ParseIdList, AColumnNamedForItemsMayNumberTheRows) {
+  for (const char* text : {
+           "Item ID,Video\n1,501\n2,502\n3,503\n",
+           "Video ID,2027-01-07\n14,501\n15,502\n",
+           "Item ID,Video\n1,501\n",
+           "item_id,video_id\n0,501\n1,-502\n",
+           "Item ID,What\n3,501\n001,502\n2,503\n",
+           "Item ID,Movie ID\n1041,5077\n1042,8012\n1045,9013\n",
+           "Link,Item ID\nhttps://tube.example/v/514,14\nhttps://tube.example/v/515,15\n",
+       }) {
+    EXPECT_THAT(ParseIdList(text, "").status().message(), HasSubstr("--id-column")) << text;
+  }
+  EXPECT_THAT(ParseIdList("Item ID,Video\n1,501\n2,502\n", "Item ID")->ids, ElementsAre(1, 2));
+  EXPECT_THAT(ParseIdList("Item ID,Video\n1,501\n2,502\n", "Video")->ids, ElementsAre(501, 502));
+}
+
+TEST(ParseIdList, ButIdsMayFollowOneAnother) {
+  for (const auto& [text, first] : std::vector<std::pair<std::string, int64_t>>{
+           {"item_id,reason,day\n1,spam,2027-01-07\n2,N/A,2027-01-07\n", 1},
+           {"Item ID,Video\n1,Top 10 cats\n2,Dogs\n", 1},
+           {",video_id\n7,1\n9,2\n", 1},
+           {"item_id,views,author_id\n501,7000,88123\n502,9000,88123\n", 501},
+           {"video_id,url\n501,https://tube.example/v2/501\n502,https://tube.example/v2/502\n", 501},
+           {"Item,Video ID\n1,501\n2,502\n", 501},
+           {"video_id,2027-01-06,2027-01-07\n501,70,80\n502,7,8\n", 501},
+           {"video_id,url\n73000001,https://tube.example/dQw4\n73000002,https://tube.example/w9Wg\n",
+            73000001},
+       }) {
+    EXPECT_THAT(ParseIdList(text, "").value_or(IdList{}).ids, ElementsAre(first, first + 1)) << text;
+  }
+  for (const char* text : {"item_id,video_id\n12,7301\n34,7302\n", "video_id,url\n12,tube.example/dQw4\n"})
+    EXPECT_EQ(ParseIdList(text, "").status(), absl::OkStatus()) << text;
+}
+
+TEST(ParseIdList, AStrayQuoteSwallowsNoRowWhoseIdIsMiswritten) {
+  for (const std::string id : {"502 (urgent)", "5002 urgent", "12 - urgent", "*502", "502?", "5 002", "tt502",
+                               "https://tube.example/v/502", "ID 5002", "Video: 502"}) {
+    for (const std::string& text : {"video_id,note\n501,\"see mail\n" + id + ",Vinyl 12\"\n503,spam\n",
+                                    "video_id,title,note\n501,Cats,\"see mail\n" + id + ",Vinyl 12\"\n",
+                                    "title,video_id\n\"Best," + id + "\nVinyl 12\",503\n"}) {
+      EXPECT_THAT(ParseIdList(text, "").status().message(), HasSubstr("line 3, which could be a row"))
+          << text;
+    }
   }
 }
 
-TEST(ParseIdList, AStrayQuoteStillSwallowsARowWithWordsBesideItsId) {
-  const bool refused =
-      !ParseIdList("video_id,note\n501,\"see mail\n502 (urgent),Vinyl 12\"\n503,spam\n", "").ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(refused), "refused");
+TEST(ParseIdList, ButANoteMayHaveNumbersAndLinks) {
+  for (const std::string line :
+       {"1. spam, 2. fraud", "2) fraud, again", "3 reports, all upheld", "2027-01-05: reported, upheld",
+        "10:30 called, no answer", "2nd notice, final", "50% copied, or more", "1.5 million views, rising",
+        "ticket 123456, closed", "3次举报, 已确认", "https://tube.example/v/502", "5001 (this one), again",
+        "None, so far"}) {
+    for (const std::string& text :
+         {"video_id,note\n5001,\"see mail\n" + line + "\"\n",
+          "video_id,note,ticket\n5001,\"see mail\n" + line + "\nthanks\",LEG-1234\n",
+          "day,video_id,note,ticket,url\nMon,5001,\"see mail\n" + line + "\",LEG-1234,tube.example/dQw4\n"}) {
+      EXPECT_THAT(ParseIdList(text, "").value_or(IdList{}).ids, ElementsAre(5001)) << text;
+    }
+  }
 }
 
 TEST(ParseIdList, NeverChoosesBetweenColumnsThatCouldBeTheIds) {
