@@ -144,10 +144,11 @@ def test_recall_is_measured_exactly_and_held_for_each_response(model, monkeypatc
     assert verdict.broken == {"recall": 3}
 
 
-def test_short_answers_are_held_to_the_floor_as_a_mean(model):
-    right, wrong = model.answer(count=1), model.answer(count=1, skip=[0])
-    assert model.judge(wrong, *[right] * 20).passed
-    assert model.broken(wrong, *[right] * 10) == {"recall"}
+@pytest.mark.parametrize(("count", "may_lose"), [(1, 0), (19, 0), (20, 1), (199, 9)])
+def test_each_short_answer_is_held_to_the_floor_too(model, count, may_lose):
+    right = [model.answer(count=count)] * 20
+    assert model.judge(model.answer(count=count, skip=range(may_lose)), *right).passed
+    assert model.broken(model.answer(count=count, skip=range(may_lose + 1)), *right) == {"recall"}
 
 
 def test_malformed_answers_fail(model):

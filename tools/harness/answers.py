@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from harness.record import DEFAULT_COUNT, Exchange
+from harness.record import Exchange
 from harness.reference import Query, Reference
 from harness.verdict import Promise, Verdict
 
@@ -65,9 +65,6 @@ def judge(reference: Reference, exchanges: list[Exchange], down: TakenDown, verd
 
 
 def _note_recall(exchange: Exchange, recall: float, verdict: Verdict) -> None:
-    if exchange.request.count < DEFAULT_COUNT:
-        verdict.short_recalls.append(recall)
-        return
     verdict.recalls.append(recall)
     if recall < RECALL_FLOOR:
         verdict.fail("recall", f"line {exchange.line}: recall is {recall:.3f}")

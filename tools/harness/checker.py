@@ -79,8 +79,6 @@ def check(exchanges: list[Exchange], events: np.ndarray, timeline: Timeline, sha
             verdict.fail("cutover", f"generation {generation} was served before its publish began", early)
         elif sample:
             _judge(references(source.export, source.index), sample, timeline.takedowns, verdict)
-    if verdict.short_recalls and (mean := np.mean(verdict.short_recalls)) < answers.RECALL_FLOOR:
-        verdict.fail("recall", f"mean recall is {mean:.3f} for counts under 200")
     return verdict
 
 

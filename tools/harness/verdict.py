@@ -18,9 +18,7 @@ class Verdict:
     generations: list[int] = field(default_factory=list)
     broken: Counter[Promise] = field(default_factory=Counter)
     examples: dict[Promise, list[str]] = field(default_factory=dict)
-    # Of responses with a count of 200 or more, each held to the floor, and of the rest, held to it as a mean.
     recalls: list[float] = field(default_factory=list)
-    short_recalls: list[float] = field(default_factory=list)
 
     def fail(self, promise: Promise, example: str, times: int = 1) -> None:
         self.broken[promise] += times
@@ -39,11 +37,10 @@ class Verdict:
         return self
 
     def recall(self) -> dict[str, float]:
-        recalls = self.recalls or self.short_recalls
-        if not recalls:
+        if not self.recalls:
             return {}
-        worst, p01, p1, median = np.percentile(recalls, [0, 0.1, 1, 50]).tolist()
-        return {"mean": float(np.mean(recalls)), "median": median, "p1": p1, "p0.1": p01, "worst": worst}
+        worst, p01, p1, median = np.percentile(self.recalls, [0, 0.1, 1, 50]).tolist()
+        return {"mean": float(np.mean(self.recalls)), "median": median, "p1": p1, "p0.1": p01, "worst": worst}
 
     def to_json(self) -> dict[str, Any]:
         counts = {"events": self.events, "responses": self.responses, "generations": self.generations}
