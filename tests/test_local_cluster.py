@@ -162,7 +162,7 @@ def test_up_starts_a_replica_that_is_too_small_for_shards(start_cluster, exports
     assert all(node.running() for node in cluster.nodes())
 
 
-def test_a_cluster_starts_on_certificates_that_have_none_for_etcds_peer_port(tmp_path):
+def test_up_takes_certificates_that_have_none_for_etcds_peer_port(tmp_path):
     genpin("certs", "--out", tmp_path / "certs")
     shutil.rmtree(tmp_path / "certs/etcd-peer")
     try:
@@ -174,7 +174,7 @@ def test_a_cluster_starts_on_certificates_that_have_none_for_etcds_peer_port(tmp
     assert len(authorities) == 2
 
 
-def test_a_cluster_starts_after_its_certificates_were_left_unmade(tmp_path):
+def test_up_makes_certificates_that_were_left_unmade(tmp_path):
     (tmp_path / "certs").mkdir()
     (tmp_path / "certs.partial/node").mkdir(parents=True)
     try:

@@ -66,12 +66,13 @@ def test_two_hosts_take_turns_and_an_unloaded_tower_does_not_count(cluster, gate
     size = 64 << 20
     table = np.resize(item_vectors(), (size // (4 * DIM), DIM))
     export = write_run(tmp_path, tower(table=table) if weights == "table" else dense_tower(64), REQUESTS * 2)
-    # A dense tower's requests are slow, so many at once would add processes, which count too.
-    requests = REQUESTS[: 20 if weights == "table" else 4]
+    if weights == "dense":  # Its requests are slow, so each core would add a process, which counts too.
+        gateway = cluster.relaunch(gateway, {"--cores": 2})
+        wait_until(lambda: answers(gateway), "its start")
     seen = set()
     for flags in AGAIN * 2:
         cluster.publish(export, *flags)
-        require_right(cluster, requests, ask_together(cluster, requests))
+        require_right(cluster, REQUESTS[:20], ask_together(cluster, REQUESTS[:20]))
         seen |= hosts(gateway)
         wait_until(lambda: size < gateway.metrics()["genpin_memory_bytes"] < 2 * size, "one tower to count")
         wait_until(lambda: gateway.memory() < 2 * size, "one tower to be in memory")

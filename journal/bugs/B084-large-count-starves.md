@@ -8,7 +8,7 @@
 
 **Fix.** They get half, while the last ordinary frame has queued for under 3 ms. Beyond that they have their ninth, as before.
 
-**Test.** `ScanTurns.CostlyFramesGetHalfOfTheTimeUnlessOrdinaryOnesQueue`, which fails with the fix undone. The finder's script, on six crowded cores in place of eight, then had 96% answered in 50 ms, and 78% of
+**Test.** `ScanTurns.CostlyFramesGetHalfOfTheTimeUnlessOrdinaryOnesQueue`, which fails with the fix undone: costly frames get 108 slices, not 485. The finder's script, on six crowded cores in place of eight, then had 96% answered in 50 ms, and 78% of
 those for 2,000. Of the other requests, 99.8% or more still took under 40 ms.
 
 **Cost.** While costly or trial frames wait, an ordinary pass takes up to twice as long. Requests for 2,000 items still miss a deadline of 50 ms at times.

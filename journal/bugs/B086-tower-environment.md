@@ -8,7 +8,7 @@
 
 **Fix.** It gets only the variables that tune the C library and the sanitizers.
 
-**Test.** `test_a_tower_gets_no_secret_and_needs_no_package` in `tests/test_tower_life_cycle.py`. The earlier program fails it already at
-the removed package.
+**Test.** `test_a_tower_gets_no_secret_and_needs_no_package` in `tests/test_tower_life_cycle.py`. With the whole environment passed on again, it fails
+on the key in all three of the tower's processes.
 
 **Cost.** None. The processes still have the gateway's user, so this is no sandbox.

@@ -9,7 +9,7 @@
 **Fix.** The manifests name the etcd project's own 3.6.16. The package keeps 3.4.16 for local clusters, which listen on
 loopback only.
 
-**Test.** `test_the_manifests_name_a_supported_etcd` in `tests/test_deploy.py`. 3.6 itself was not run. `test_the_package_has_a_supported_etcd` is expected to fail.
+**Test.** `test_the_manifests_name_a_supported_etcd` in `tests/test_deploy.py`, which fails on the manifests of 0.4.0. 3.6 itself was not run. `test_the_package_has_a_supported_etcd` is expected to fail.
 
 **Cost.** A running etcd must pass through 3.5.
 

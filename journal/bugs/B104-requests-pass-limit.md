@@ -12,6 +12,6 @@ clients' budget was fixed at the start.
 the runs, the windows and the clients' budget. A replica's waiting scans now also make way for a load. A limit or a use that cannot be read
 is no longer taken for none.
 
-**Test.** `Admission.ASilentShardWidensTheWindowOnlyAsFarAsThereIsMemory`, which fails without the window's limit, and the test of [B103](B103-past-overload.md).
+**Test.** `Admission.ASilentShardWidensTheWindowOnlyAsFarAsThereIsMemory`, which fails without the window's limit (100,000 in flight, not 3,000), and the test of [B103](B103-past-overload.md).
 
 **Cost.** With little memory to spare, a gateway refuses requests that it would have answered in part after the wait for a silent shard.

@@ -10,7 +10,7 @@
 the lone one.
 
 **Test**. `test_batches_are_refused_if_padding_pushes_a_long_history_out` and
-`test_batches_are_refused_if_any_one_sample_user_shows_that_they_mix`, which failed before.
+a test of one sample user, which failed before. `test_batches_are_refused_for_one_user_of_the_whole_sample` has since replaced the second.
 
 **Cost**. With the flag, the sample is run twice.
 

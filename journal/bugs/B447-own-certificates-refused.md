@@ -8,6 +8,6 @@
 
 **Fix.** If it is missing, it comes from an authority of its own.
 
-**Test.** `test_a_cluster_starts_on_certificates_that_have_none_for_etcds_peer_port` in `tests/test_local_cluster.py`, which failed before.
+**Test.** `test_up_takes_certificates_that_have_none_for_etcds_peer_port` in `tests/test_local_cluster.py`, which failed before.
 
 **Cost.** None.

@@ -8,7 +8,7 @@
 
 **Fix**. The set is made beside its place and renamed, and an empty folder counts as none.
 
-**Test**. `test_a_cluster_starts_after_its_certificates_were_left_unmade` failed before.
+**Test**. `test_up_makes_certificates_that_were_left_unmade` failed before.
 
 **Cost**. None.
 

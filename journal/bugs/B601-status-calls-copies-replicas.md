@@ -8,6 +8,6 @@
 
 **Fix**. It says `copies`.
 
-**Test**. `StatusView.CountsCopiesOfShardsAsSuch`.
+**Test**. `StatusView.CountsCopiesOfShardsAsSuch`, which fails with the earlier word.
 
 **Cost**. None.

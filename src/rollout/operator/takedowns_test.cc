@@ -303,6 +303,19 @@ TEST_F(TakedownTest, AlsoWithTheListsThatNodesHoldForChangesThatWait) {
   EXPECT_TRUE(cluster.ChangeTakedowns({.added = Ids(0, 200'000)}).ok());
 }
 
+// Without Sleep, which would renew the key in the command's place.
+TEST_F(TakedownTest, ACommandShowsItselfForAsLongAsItWaits) {
+  TakedownWriters waiting(*etcd, *this);
+  TakedownWriters other(*etcd, *this);
+  ASSERT_TRUE(other.Look().ok());
+  for (int second = 0; second < 20; ++second, now += 1s) {
+    waiting.ShowAlive(2);
+    EXPECT_THAT(*other.FindSilent(0, 2), ElementsAre(1)) << second;
+  }
+  now += 6s;
+  EXPECT_THAT(*other.FindSilent(0, 2), ElementsAre(1, 2));
+}
+
 TEST(TakedownWriters, ACommandThatHangsInACallStillShowsItself) {
   MemoryEtcd etcd;
   TakedownWriters hanging(etcd, RealEnvironment());

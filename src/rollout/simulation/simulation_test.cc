@@ -19,7 +19,7 @@ namespace {
 using testing::HasSubstr;
 
 constexpr uint64_t kSeeds = 12'000;
-constexpr uint64_t kSeedsWithoutRetries = 10'000;
+constexpr uint64_t kSeedsWithoutRetries = 10'600;
 constexpr uint64_t kCopySeeds = 3000;
 constexpr uint64_t kFleetSeeds = 1000;
 constexpr uint64_t kMishapSeeds = 40;
@@ -72,7 +72,7 @@ void CheckStorms(decltype(&Simulate) simulate, uint64_t seeds, double commits_a_
 
 TEST(Simulation, KeepsEveryPromiseAndHeals) { CheckStorms(Simulate, kSeeds, 2, 0.04); }
 
-// Each further call that a publish needs lowers its commits.
+// Each further call that a publish needs lowers its commits. All runs together must have over 20,000.
 TEST(Simulation, KeepsEveryPromiseWithoutRetries) {
   CheckStorms(SimulateWithoutRetries, kSeedsWithoutRetries, 1.9, 0.04);
 }
