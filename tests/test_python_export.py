@@ -128,6 +128,20 @@ def test_no_vectors_are_recorded_where_the_runtime_alone_would_round_a_hash(trai
     assert not (tmp_path / "export/tower.vectors.json").exists()
 
 
+def test_a_float16_product_of_a_transposed_tensor_is_exported(training, tmp_path):
+    """As in attention. 15360 is a float16's 1."""
+    tower = onnx.parser.parse_model("""<ir_version: 10, opset_import: ["" : 20]>
+        tower (int64[b, h] item_ids, float[b, h] weights) => (float[b, 2] user_vector)
+        <int64[1] zero = {0}, int64[1] two = {2}, float16[1, 2] ones = {15360, 15360}> {
+            half = Cast<to=10>(weights)  column = Unsqueeze(half, two)
+            turned = Transpose<perm=[1, 0, 2]>(column)  twice = MatMul(turned, ones)
+            wide = Cast<to=1>(twice)  user_vector = ReduceSum<keepdims=0>(wide, zero) }""")
+    onnx.save(tower, training["tower"])
+    write_export(tmp_path / "export", **training | {"histories": [Request([1, 2, 3])]})
+    (answer,) = json.loads((tmp_path / "export/tower.vectors.json").read_text())["answers"]
+    assert answer["user_vector"] == [3, 3]
+
+
 INT8_PRODUCTS = {
     "a weight that is used twice": """a = QuantizeLinear(weights, unit, plain)
         b = MatMulInteger(a, w, plain, nought)  c = MatMulInteger(a, w)  d = Max(b, c)""",

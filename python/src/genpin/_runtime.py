@@ -19,7 +19,10 @@ def _session(model: Path | bytes, unsigned_weights: bool = False) -> Any:
 
     options = onnxruntime.SessionOptions()
     options.add_session_config_entry("session.x64quantprecision", str(int(unsigned_weights)))
-    return onnxruntime.InferenceSession(model, options, ["CPUExecutionProvider"])
+    # That one crashes on float16 attention: https://github.com/microsoft/onnxruntime/issues/28392
+    return onnxruntime.InferenceSession(
+        model, options, ["CPUExecutionProvider"], disabled_optimizers={"NchwcTransformer"}
+    )
 
 
 def _saturates() -> bool:

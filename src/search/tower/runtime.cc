@@ -28,7 +28,20 @@ const Ort::Env& Environment() {
   return *environment;
 }
 
-Ort::SessionOptions Options() {
+bool HasFloat16(onnx::ModelProto& model) {
+  constexpr auto kHalf = onnx::TensorProto::FLOAT16;
+  bool found = false;
+  ForEachGraph(model, [&](const onnx::GraphProto& graph) {
+    for (const onnx::TensorProto& tensor : graph.initializer()) found |= tensor.data_type() == kHalf;
+  });
+  ForEachNode(model, [&](const onnx::NodeProto& node) {
+    for (const onnx::AttributeProto& attribute : node.attribute())
+      found |= attribute.t().data_type() == kHalf || (node.op_type() == "Cast" && attribute.i() == kHalf);
+  });
+  return found;
+}
+
+Ort::SessionOptions Options(onnx::ModelProto& model) {
   Ort::SessionOptions options;
   options.SetIntraOpNumThreads(1).SetInterOpNumThreads(1);
   options.SetLogSeverityLevel(ORT_LOGGING_LEVEL_FATAL);
@@ -36,6 +49,10 @@ Ort::SessionOptions Options() {
   options.DisableMemPattern();
   options.DisableCpuMemArena();
   options.AddConfigEntry(kOrtSessionOptionsConfigUseEnvAllocators, "1");
+  // This optimiser, which serves only 2-D convolutions and pooling, crashes on float16 attention:
+  // https://github.com/microsoft/onnxruntime/issues/28392
+  if (HasFloat16(model))
+    options.AddConfigEntry(kOrtSessionOptionsDisableSpecifiedOptimizers, "NchwcTransformer");
   options.Add(MendOperators());
   return options;
 }
@@ -63,8 +80,8 @@ Runtime::Runtime(Graph graph) : graph_(std::move(graph)) {
     if (node.op_type().starts_with("DynamicQuantize")) description_.set_quantises_dynamically(true);
     if (node.op_type() == "Einsum") description_.set_has_einsum(true);
   });
+  Ort::SessionOptions options = Options(graph_.model);
   const std::string model = Serialize(std::move(graph_.model));
-  Ort::SessionOptions options = Options();
   options.AddExternalInitializers(graph_.weights.names, graph_.weights.values);
   session_ = Ort::Session(Environment(), model.data(), model.size(), options);
   graph_.KeepOnlyTables();

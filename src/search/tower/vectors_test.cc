@@ -191,6 +191,18 @@ TEST_F(TowerFiles, AnEinsumRoundsNothingToFloat16) {
   EXPECT_NEAR(Load().value()->EmbedAlone(request).value()[0], std::sin(std::exp(6.001) * 6.001), 0.01);
 }
 
+TEST_F(TowerFiles, AFloat16ProductOfATransposedTensorLoads) {
+  // 15360 is a float16's 1.
+  Replace(R"(tower (int64[b, h] item_ids, float[b, h] weights) => (float[b, 2] user_vector)
+      <int64[1] zero = {0}, int64[1] two = {2}, float16[1, 2] ones = {15360, 15360}> {
+        half = Cast<to=10>(weights)  column = Unsqueeze(half, two)  turned = Transpose<perm=[1, 0, 2]>(column)
+        twice = MatMul(turned, ones)  wide = Cast<to=1>(twice)
+        user_vector = ReduceSum<keepdims=0>(wide, zero) })");
+  const auto tower = Load();
+  ASSERT_EQ(tower.status(), absl::OkStatus());
+  EXPECT_THAT((*tower)->EmbedAlone(Viewing({1, 2, 3})).value(), ElementsAre(3, 3));
+}
+
 TEST_F(TowerFiles, AFunctionOfAnOlderOpsetIsMendedToo) {
   Replace(R"(<ir_version: 8, opset_import: ["" : 13, "local" : 1]>
       tower (int64[1, h] item_ids, float[1, h] weights) => (float[1, 1] user_vector) <int64 ten = {10}> {
