@@ -96,9 +96,9 @@ def test_a_key_that_a_client_chose_is_told_to_that_client_alone(start_cluster, t
     cluster.publish(write_export(tmp_path, tower()))
 
     def shown():
-        _, refusal = cluster.query({"features": {f'likes "{USER}"': {"floats": ["NaN"]}}})
+        _, refusal = cluster.query({"features": {f'likes "{USER}"': {"ints": [1], "floats": [1]}}})
         assert str(USER) in refusal["message"]
-        return "NaN" in json.dumps(cluster.status()["refusals"])
+        return "more than one" in json.dumps(cluster.status()["refusals"])
 
     wait_until(shown, "the refusal in the status")
     assert not traces(cluster, USER)

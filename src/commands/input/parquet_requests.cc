@@ -31,7 +31,7 @@ std::string Quoted(std::string text) {
 }
 
 // These throw, which the table reports.
-std::string Json(const arrow::Scalar& value);
+std::string Json(const arrow::Scalar& value, bool in_list = false);
 
 std::shared_ptr<arrow::Scalar> At(const arrow::Array& array, int64_t i) {
   PARQUET_ASSIGN_OR_THROW(auto value, array.GetScalar(i));
@@ -57,13 +57,13 @@ std::string ListOrMap(const arrow::BaseListScalar& list) {
       const arrow::ScalarVector& entry = static_cast<const arrow::StructScalar&>(*element).value;
       elements.push_back(absl::StrCat(Json(*entry[0]), ":", Json(*entry[1])));
     } else {
-      elements.push_back(Json(*element));
+      elements.push_back(Json(*element, true));
     }
   }
   return absl::StrCat(is_map ? "{" : "[", absl::StrJoin(elements, ","), is_map ? "}" : "]");
 }
 
-std::string Json(const arrow::Scalar& value) {
+std::string Json(const arrow::Scalar& value, bool in_list) {
   const arrow::Type::type type = value.type->id();
   if (!value.is_valid) return "null";
   if (type == arrow::Type::STRUCT) return Object(static_cast<const arrow::StructScalar&>(value));
@@ -81,7 +81,11 @@ std::string Json(const arrow::Scalar& value) {
   // With an exponent, so that the parser knows it for a float and refuses it as an id above 2^53.
   PARQUET_ASSIGN_OR_THROW(const auto wide, value.CastTo(arrow::float64()));
   const double number = static_cast<const arrow::DoubleScalar&>(*wide).value;
-  return std::isfinite(number) ? absl::StrFormat("%.16e", number) : "null";
+  if (std::isfinite(number)) return absl::StrFormat("%.16e", number);
+  if (!in_list) return "null";  // a field that this row lacks
+  google::protobuf::DoubleValue named;
+  named.set_value(number);
+  return ToJson(named);
 }
 
 absl::StatusOr<std::vector<std::string>> RequestColumns(const arrow::Schema& schema) {

@@ -94,6 +94,16 @@ TEST(ReadRequests, TakesParquetWithTheSameFields) {
   EXPECT_THAT((*requests)[1].features().at("now").doubles(), ElementsAre(1790000000.1));
 }
 
+TEST(ReadRequests, KeepsAFeatureOfParquetThatIsNotFinite) {
+  using arrow::field;
+  const auto feature = arrow::struct_({field("floats", arrow::list(arrow::float32()))});
+  const auto requests = Read(Parquet(
+      {field("item_ids", arrow::list(arrow::int64())), field("features", arrow::map(arrow::utf8(), feature))},
+      R"([{"item_ids": [1], "features": [["age", {"floats": [NaN, -Inf]}]]}])"));
+  ASSERT_TRUE(requests.ok()) << requests.status();
+  EXPECT_THAT((*requests)[0].features().at("age").floats(), ElementsAre(testing::IsNan(), -INFINITY));
+}
+
 TEST(ReadRequests, RefusesParquetThatIsNotExactHistories) {
   const auto refusal = [](const char* name, std::shared_ptr<arrow::DataType> type, const char* rows) {
     return std::string(Read(Parquet({arrow::field(name, std::move(type))}, rows)).status().message());
@@ -101,6 +111,7 @@ TEST(ReadRequests, RefusesParquetThatIsNotExactHistories) {
   EXPECT_THAT(refusal("history", arrow::list(arrow::int64()), "[[[1]]]"), HasSubstr("item_ids is not among"));
   EXPECT_THAT(refusal("item_ids", arrow::int64(), "[[1]]"), HasSubstr("row 0:"));
   EXPECT_THAT(refusal("item_ids", arrow::list(arrow::int64()), "[[[1]], [[null]]]"), HasSubstr("row 1:"));
+  EXPECT_THAT(refusal("item_ids", arrow::list(arrow::float64()), "[[[1]], [[NaN]]]"), HasSubstr("row 1:"));
   EXPECT_THAT(refusal("item_ids", arrow::list(arrow::float32()), "[[[1]]]"), HasSubstr("rounds ids"));
   EXPECT_THAT(refusal("item_ids", arrow::list(arrow::float64()), "[[[9007199254740996]]]"),
               HasSubstr("row 0:"));

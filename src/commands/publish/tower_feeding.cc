@@ -168,13 +168,15 @@ std::string WhyBetter(const Sensitivity& own, const Sensitivity& other, bool den
   return "";
 }
 
-absl::StatusOr<pb::TrainerVectors> ReadTrainerVectors(const Path& path) {
+absl::StatusOr<pb::TrainerVectors> ReadTrainerVectors(const Tower& tower, const Path& path) {
   pb::TrainerVectors trainer;
   if (!std::filesystem::exists(path)) return trainer;
   ASSIGN_OR_RETURN(const std::string json, ReadFile(path));
   RETURN_IF_ERROR(Annotate(ReadJson(json, UnknownFields::kRefuse, trainer), path.string()));
-  for (const pb::TowerAnswer& answer : trainer.answers())
+  for (const pb::TowerAnswer& answer : trainer.answers()) {
     RETURN_IF_ERROR(Annotate(ValidateRequest(answer.request()), path.string()));
+    RETURN_IF_ERROR(Annotate(tower.Accepts(answer.request()), path.string()));
+  }
   return trainer;
 }
 
@@ -255,7 +257,7 @@ absl::Status Refuse(std::string_view fault, std::string_view advice) {
 
 absl::Status CheckFeeding(const Tower& tower, const Path& graph, Sample sample) {
   const Path trainer_file = Path(graph).replace_extension(".vectors.json");
-  ASSIGN_OR_RETURN(const pb::TrainerVectors trainer, ReadTrainerVectors(trainer_file));
+  ASSIGN_OR_RETURN(const pb::TrainerVectors trainer, ReadTrainerVectors(tower, trainer_file));
   ASSIGN_OR_RETURN(const std::vector<Alternative> alternatives, Alternatives(tower));
   const double distance = DistanceFrom(trainer, tower);
   const std::string differs =

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "absl/hash/hash.h"
+#include "search/tower/signature.h"
 #include "search/tower/tower.h"
 
 namespace genpin {
@@ -21,8 +22,8 @@ bool Fit(const std::vector<size_t>& bytes) {
   return std::reduce(bytes.begin(), bytes.end()) - std::ranges::max(bytes) <= kMostBytes;
 }
 
-// What a tower may refuse a request for, whatever its values are: the features' names and types, and roughly
-// the sizes.
+// What a tower may refuse a request for, whatever it computes: the features' names and types, whether they
+// are finite, and roughly the sizes.
 size_t FormOf(const v1::CandidatesRequest& request) {
   const auto rough = [](size_t size) { return size < 8 ? size : 4 + std::bit_width(size); };
   const size_t views = request.item_ids_size();
@@ -32,7 +33,7 @@ size_t FormOf(const v1::CandidatesRequest& request) {
         feature.ints_size() + feature.floats_size() + feature.doubles_size() + feature.strings_size();
     // A sum, since a map has no order.
     form += absl::HashOf(name, feature.ints().empty(), feature.floats().empty(), feature.doubles().empty(),
-                         size == views ? SIZE_MAX : rough(size));
+                         IsFinite(feature), size == views ? SIZE_MAX : rough(size));
   }
   return form;
 }

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <cmath>
 
 namespace genpin {
 namespace {
@@ -41,6 +42,12 @@ TEST(TrialSample, HasARequestOfEachFormHoweverRare) {
   EXPECT_TRUE(IsCaught(Usual(2000)));
   EXPECT_TRUE(IsCaught(WithCountry([](v1::Feature& country) { country.add_strings("de"); })));
   EXPECT_TRUE(IsCaught(WithCountry([](v1::Feature& country) { country.mutable_ints()->Resize(2, 1); })));
+}
+
+TEST(TrialSample, HasARareRequestWithAFeatureThatIsNotFinite) {
+  v1::CandidatesRequest request = Usual();
+  request.mutable_features()->at("age").set_floats(0, NAN);
+  EXPECT_TRUE(IsCaught(request));
 }
 
 TEST(TrialSample, EndlessFormsCostFewRuns) {

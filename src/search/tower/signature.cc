@@ -8,6 +8,7 @@
 
 #include "absl/algorithm/container.h"
 #include "absl/strings/str_format.h"
+#include "base/finite.h"
 #include "base/status.h"
 #include "search/tower/arena.h"
 #include "search/tower/complaints.h"
@@ -60,6 +61,10 @@ absl::Status CheckFeature(const FeatureInput& input, const v1::CandidatesRequest
   const auto found = request.features().find(input.name);
   if (found == request.features().end()) return refuse(", which is missing; add it to `features`");
   const v1::Feature& feature = found->second;
+  if (!IsFinite(feature)) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("feature \"%.64s\" has a NaN or infinite value", input.name));
+  }
   const size_t size = SizeOf(feature);
   if (input.free && !input.per_item) {
     if (size % input.step != 0) return refuse(absl::StrFormat(" with a multiple of %d values", input.step));
@@ -117,6 +122,12 @@ void DropNewest(auto& values, size_t count) {
 size_t SizeOf(const v1::Feature& feature) {
   return feature.ints_size() + std::max(feature.floats_size(), feature.doubles_size()) +
          feature.strings_size();
+}
+
+bool IsFinite(const v1::Feature& feature) {
+  // `floats` that repeat `doubles` may have overflowed, and are not read.
+  if (feature.doubles().empty()) return AllFinite(feature.floats());
+  return absl::c_all_of(feature.doubles(), [](double value) { return std::isfinite(value); });
 }
 
 absl::StatusOr<Signature> Signature::Of(const PortsByName& inputs, const pb::TowerPorts& ports) {

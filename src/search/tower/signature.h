@@ -28,6 +28,7 @@ struct FeatureInput {
 };
 
 size_t SizeOf(const v1::Feature& feature);
+bool IsFinite(const v1::Feature& feature);
 
 class Signature {
  public:
@@ -41,7 +42,7 @@ class Signature {
   size_t fixed_history() const { return fixed_history_; }
   bool narrow_ids() const { return narrow_ids_; }  // int32
 
-  // Whether the request's ids fit, and it has each feature, of the right type and size.
+  // Whether the request's ids fit, and it has each feature, finite and of the right type and size.
   absl::Status Accepts(const v1::CandidatesRequest& request) const;
   // The history slots that the request needs: at least one.
   size_t Slots(const v1::CandidatesRequest& request) const;

@@ -21,17 +21,17 @@ absl::Status Refuse(const absl::FormatSpec<Args...>& format, const Args&... args
   return absl::InvalidArgumentError(absl::StrFormat(format, args...));
 }
 
+bool Repeats(float narrow, double wide) {
+  return narrow == Convert<float>(wide) || (std::isnan(narrow) && std::isnan(wide));
+}
+
 absl::Status ValidateFeatures(const v1::CandidatesRequest& request) {
   if (request.features().size() > kMaxRequestFeatures)
     return Refuse("there are %d features; the limit is %d", request.features().size(), kMaxRequestFeatures);
   size_t values = 0;
   for (const auto& [name, feature] : request.features()) {
     const auto& doubles = feature.doubles();
-    if (!std::ranges::all_of(doubles, [](double value) { return std::isfinite(value); }) ||
-        (doubles.empty() && !AllFinite(feature.floats())))
-      return Refuse("feature \"%.64s\" has a NaN or infinite value", name);
-    const bool repeats_doubles =
-        std::ranges::equal(feature.floats(), doubles, {}, {}, Convert<float, double>);
+    const bool repeats_doubles = std::ranges::equal(feature.floats(), doubles, Repeats);
     const bool no_floats = feature.floats().empty() || repeats_doubles;
     if (feature.ints().empty() + no_floats + doubles.empty() + feature.strings().empty() < 3) {
       return Refuse(

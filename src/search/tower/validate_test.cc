@@ -20,14 +20,22 @@ TEST(ValidateRequest, RefusesMalformedRequests) {
   for (const char* json :
        {R"({"item_ids": [1, 2], "weights": [1]})", R"({"weights": [1]})",
         R"({"item_ids": [1], "weights": ["NaN"]})", R"({"item_ids": [1], "weights": ["-Infinity"]})",
-        R"({"count": 2001})", R"({"features": {"a": {"floats": ["NaN"]}}})",
+        R"({"count": 2001})", R"({"features": {"a": {"floats": ["NaN"], "doubles": [1]}}})",
         R"({"features": {"a": {"ints": [1], "floats": [1]}}})",
-        R"({"features": {"a": {"doubles": ["Infinity"]}}})",
+        R"({"features": {"a": {"floats": [1], "doubles": ["NaN"]}}})",
         R"({"features": {"a": {"ints": [1], "doubles": [1]}}})",
         R"({"features": {"a": {"floats": [1], "doubles": [2]}}})",
         R"({"features": {"a": {"floats": [1, 2], "doubles": [1]}}})",
         R"({"features": {"a": {"ints": [1], "strings": ["b"]}}})"}) {
     EXPECT_TRUE(absl::IsInvalidArgument(Validate(json))) << json;
+  }
+}
+
+TEST(ValidateRequest, LeavesTheValuesOfFeaturesToTheTower) {
+  for (const char* json :
+       {R"({"features": {"a": {"floats": ["NaN"]}}})", R"({"features": {"a": {"doubles": ["Infinity"]}}})",
+        R"({"features": {"a": {"floats": [1, "NaN"], "doubles": [1, "NaN"]}}})"}) {
+    EXPECT_TRUE(Validate(json).ok()) << json;
   }
 }
 
