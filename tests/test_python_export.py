@@ -128,6 +128,38 @@ def test_no_vectors_are_recorded_where_the_runtime_alone_would_round_a_hash(trai
     assert not (tmp_path / "export/tower.vectors.json").exists()
 
 
+class TensorRow:
+    """Copied as a row of a PyTorch tensor is: deeply with all other rows, and shallowly not at all."""
+
+    def __init__(self, rows, at):
+        self.rows, self.at = rows, at
+
+    def __len__(self):
+        return self.rows.shape[1]
+
+    def tolist(self):
+        return self.rows[self.at].tolist()
+
+    def clone(self):
+        return TensorRow(self.rows[[self.at]], 0)
+
+
+def test_a_row_of_a_tensor_is_copied_without_the_others(training, tmp_path):
+    rows = np.zeros((1000, 3), np.int64)
+
+    def histories():
+        for item in range(20):
+            rows[0] = item
+            yield Request(TensorRow(rows, 0))
+
+    def embed(request):
+        return [request.item_ids.tolist()[0], len(request.item_ids.rows)]
+
+    write_export(tmp_path / "export", **training | {"histories": histories(), "embed": embed})
+    answers = json.loads((tmp_path / "export/tower.vectors.json").read_text())["answers"]
+    assert sorted(answer["user_vector"] for answer in answers) == [[item, 1] for item in range(20)]
+
+
 def test_a_float16_product_of_a_transposed_tensor_is_exported(training, tmp_path):
     """As in attention. 15360 is a float16's 1."""
     tower = onnx.parser.parse_model("""<ir_version: 10, opset_import: ["" : 20]>

@@ -75,9 +75,12 @@ def _snapshot(request: Request) -> Request:
     """An iterator may fill the same arrays again for its next request."""
 
     def own(values: Any) -> Any:
-        return (
-            list(values) if isinstance(values, (KeysView, ValuesView, memoryview)) else copy.deepcopy(values)
-        )
+        if isinstance(values, (list, KeysView, ValuesView, memoryview)):
+            return list(map(own, values))
+        if isinstance(values, tuple):
+            return tuple(map(own, values))
+        # A deep copy of a row of a PyTorch tensor has all its other rows too, and a shallow one shares them.
+        return values.clone() if hasattr(values, "clone") else copy.copy(values)
 
     return dataclasses.replace(
         request,
