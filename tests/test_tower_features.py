@@ -5,8 +5,6 @@ import pytest
 from test_towers import ask_together
 from towers import POOLING, histories, history_inputs, item_vectors, tower, write_run
 
-from harness.program import RolloutError
-
 SLOTS = 16
 
 
@@ -32,7 +30,6 @@ def test_a_feature_for_each_view_is_fitted_to_a_fixed_length(start_cluster, tmp_
         np.testing.assert_allclose(answer.user_vector, right, atol=1e-4)
 
 
-@pytest.mark.xfail(strict=True, raises=RolloutError, reason="B533: no sample may mix the two forms")
 def test_a_sample_may_have_a_feature_only_for_the_views_that_fit(cluster, tmp_path):
     model = tower(
         pooling="share = Mul(weights, watched)" + POOLING.replace("weights", "share"),
@@ -43,3 +40,16 @@ def test_a_sample_may_have_a_feature_only_for_the_views_that_fit(cluster, tmp_pa
         for one in histories()
     ]
     cluster.publish(write_run(tmp_path, model, sample))
+    (answer,) = ask_together(cluster, [{"item_ids": [7], "features": {"watched": {"floats": [0.5]}}}])
+    np.testing.assert_allclose(answer.user_vector, 0.5 * item_vectors()[7], atol=1e-4)
+
+
+def test_a_feature_that_only_happens_to_have_the_fixed_length_is_not_padded(start_cluster, tmp_path):
+    inputs = f"{history_inputs(history=SLOTS)}, float[batch,{SLOTS}] taste"
+    model = tower("gain = ReduceMean(taste, one) user_vector = Mul(pooled, gain)", inputs)
+    long = [one for one in histories(600) if len(one["item_ids"]) >= SLOTS]
+    sample = [one | {"features": {"taste": {"floats": [1] * SLOTS}}} for one in long]
+    cluster = start_cluster(2, 1)
+    cluster.publish(write_run(tmp_path, model, sample))
+    (refused,) = ask_together(cluster, [{"item_ids": [7], "features": {"taste": {"floats": [0.5]}}}])
+    assert f"{SLOTS} values, not 1" in refused.message

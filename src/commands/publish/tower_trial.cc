@@ -66,8 +66,8 @@ std::set<std::string> FeatureNames(const std::vector<Request>& requests) {
   return names;
 }
 
-// Names in `ports` the inputs that have a row for each view in every request of `sample`. Some exporters name
-// all axes apart, so that the graph does not tell.
+// Names in `ports` the inputs that have a row for each view, or for each that fits, in every request of
+// `sample`. Some exporters name all axes apart, so that the graph does not tell.
 void FindViewFeatures(const TowerSession& session, std::span<const Request> sample, pb::TowerPorts& ports) {
   // Among histories of one length, any feature of that size would seem to follow them. That does no harm
   // under a fixed length, where such a feature may also be given whole.
@@ -79,12 +79,19 @@ void FindViewFeatures(const TowerSession& session, std::span<const Request> samp
     if (port.shape.size() < 2 || !(slots > 0 ? port.shape[1] == slots : port.shape[1] <= 0 && varied))
       continue;
     const int64_t step = std::reduce(port.shape.begin() + 2, port.shape.end(), int64_t{1}, std::multiplies());
-    const auto follows_views = [&](const Request& request) {
+    const auto has_rows = [&](const Request& request, int64_t rows) {
       const auto feature = request.features().find(name);
-      return feature != request.features().end() &&
-             std::cmp_equal(SizeOf(feature->second), step * request.item_ids_size());
+      return feature != request.features().end() && std::cmp_equal(SizeOf(feature->second), step * rows);
     };
-    if (std::ranges::all_of(sample, follows_views)) ports.add_view_features(name);
+    const auto follows_views = [&](const Request& one) { return has_rows(one, one.item_ids_size()); };
+    const auto is_whole = [&](const Request& one) { return slots > 0 && has_rows(one, slots); };
+    const auto follows_or_is_cut = [&](const Request& one) {
+      return follows_views(one) || (one.item_ids_size() > slots && is_whole(one));
+    };
+    // One that is always whole may have that size by chance.
+    if (std::ranges::all_of(sample, follows_views) ||
+        (std::ranges::all_of(sample, follows_or_is_cut) && !std::ranges::all_of(sample, is_whole)))
+      ports.add_view_features(name);
   }
 }
 

@@ -220,7 +220,11 @@ v1::CandidatesRequest Signature::Shorten(const v1::CandidatesRequest& request, s
 }
 
 v1::CandidatesRequest Signature::WithoutNewest(const v1::CandidatesRequest& request, size_t views) const {
-  v1::CandidatesRequest earlier = request;
+  // Of a feature that its sender has cut, the older values are not known.
+  const bool cut = std::ranges::any_of(FeaturesOf(request), [&](const FeatureInput& input) {
+    return IsFitted(input, request.features().at(input.name));
+  });
+  v1::CandidatesRequest earlier = cut ? Shorten(request, fixed_history_) : request;
   DropNewest(*earlier.mutable_item_ids(), views);
   DropNewest(*earlier.mutable_weights(), views);
   for (const FeatureInput& input : FeaturesOf(request)) {

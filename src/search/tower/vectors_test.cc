@@ -275,5 +275,19 @@ TEST_F(TowerFiles, AFeatureForEachViewIsPaddedAndCutToAFixedLength) {
   EXPECT_THAT(embed(5, {1, 2, 3, 4, 5}), ElementsAre(3, 4, 5, 0, 1, 0));
 }
 
+TEST_F(TowerFiles, AFeatureThatItsSenderHasCutStaysWithItsViewsInAnEarlierRequest) {
+  Replace(R"(tower (int64[b, 3] item_ids, float[b, 3] weights, float[b, 3] dwell)
+      => (float[b, 6] user_vector) { ids = Cast<to=1>(item_ids)  user_vector = Concat<axis=1>(ids, dwell) })");
+  (*manifest_.mutable_tower_ports() = StandardPorts()).add_view_features("dwell");
+  const auto tower = Load().value();
+  const auto earlier = [&](const std::vector<float>& dwell) {
+    v1::CandidatesRequest request = Viewing({1, 2, 3, 4, 5});
+    (*request.mutable_features())["dwell"].mutable_floats()->Add(dwell.begin(), dwell.end());
+    return tower->EmbedAlone(tower->WithoutNewest(request, 1)).value_or(std::vector<float>());
+  };
+  EXPECT_THAT(earlier({10, 20, 30, 40, 50}), ElementsAre(2, 3, 4, 20, 30, 40));
+  EXPECT_THAT(earlier({30, 40, 50}), ElementsAre(3, 4, 0, 30, 40, 0));
+}
+
 }  // namespace
 }  // namespace genpin
