@@ -110,7 +110,6 @@ def test_infinite_bounds_pass(idle, tmp_path, name):
     dry_run(idle, with_context(tmp_path, BOUNDS[name], most=MOST, edges=EDGES))
 
 
-@pytest.mark.xfail(strict=True, reason="B525: they look like the rows of a table that has diverged")
 def test_infinite_bounds_may_be_looked_up(idle, tmp_path):
     body = "caps = Gather(most, zero) x = Min(context, caps)"
     dry_run(idle, with_context(tmp_path, body, most=np.stack([MOST, MOST[::-1]])))
@@ -146,7 +145,6 @@ def test_rows_that_are_looked_up_are_no_bound(idle, tmp_path):
     )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="B530: it is taken for quantised weights")
 def test_zeros_in_a_narrow_table_from_ids_to_tags_hold_nothing(idle, tmp_path):
     tags = np.zeros((100 * ITEMS, 4), np.uint8)
     tags[:ITEMS] = 1
@@ -155,6 +153,24 @@ def test_zeros_in_a_narrow_table_from_ids_to_tags_hold_nothing(idle, tmp_path):
     by_tag = np.full((2, DIM), 1e-6, np.float32)
     model = tower(body, inputs=history_inputs(1), tags=tags, by_tag=by_tag, both=[1, 2])
     assert "held" not in dry_run(idle, write_run(tmp_path, model))
+
+
+def test_codes_that_have_gained_zeros_are_held(start_cluster, tmp_path):
+    """A compressed table has the graph of one from ids to tags, so only the serving one tells."""
+    body = """own = Gather(codes, row) wide = Cast<to=7>(own) parts = Gather(book, wide)
+        nudge = ReduceSum<keepdims=0>(parts, both) user_vector = Add(pooled, nudge)"""
+
+    def export(written):
+        codes = np.zeros((10 * ITEMS, 4), np.uint8)
+        codes[:written] = 1
+        book = np.full((2, DIM), 1e-6, np.float32)
+        model = tower(body, history_inputs(1), codes=codes, book=book, both=[1, 2])
+        (tmp_path / str(written)).mkdir()
+        return write_run(tmp_path / str(written), model)
+
+    cluster = start_cluster(2, 1)
+    cluster.publish(export(10 * ITEMS))
+    assert "has zeros in" in dry_run(cluster, export(5 * ITEMS))
 
 
 def test_zeros_in_a_table_from_ids_to_rows_hold_nothing(start_cluster, tmp_path):

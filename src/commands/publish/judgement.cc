@@ -294,7 +294,7 @@ std::string BlankTensor(std::span<const pb::TowerWeights> fresh, std::span<const
     auto alike = serving | std::views::filter(
                                [&](const pb::TowerWeights& other) { return HaveLikeRows(weights, other); });
     const auto before = std::ranges::min_element(alike, {}, rows_from);
-    if (before == alike.end() && !weights.table()) continue;
+    if (before == alike.end() && (!weights.table() || weights.indices())) continue;
     const double most = before == alike.end()
                             ? kMostOfNewTable * bytes
                             : (1.25 * static_cast<double>(before->blank_bytes())) + (kMostAdded * bytes);

@@ -35,7 +35,7 @@ std::vector<pb::TowerWeights> WeightsOf(const Tower& tower) {
 
 uint64_t BlankBytesOf(Weights weights) {
   uint64_t blank = 0;
-  for (const pb::TowerWeights& one : weights) blank += one.blank_bytes();
+  for (const pb::TowerWeights& one : weights) blank += one.indices() ? 0 : one.blank_bytes();
   return blank;
 }
 

@@ -5,16 +5,13 @@
 #include <cstddef>
 #include <span>
 
-#include "absl/container/flat_hash_set.h"
+#include "search/tower/tensor_uses.h"
 
 namespace genpin {
 
-// The initializers and constants that values are only compared with or clipped to.
-absl::flat_hash_set<const onnx::TensorProto*> FindBounds(onnx::ModelProto& model);
-
 // False if training left NaN or infinite values in the tensor, whose content is `bytes` unless that is
 // empty. Those that authors write on purpose pass: a single value, a mask, the ends of sorted
-// edges, and any infinity in a `bound`.
-bool HasFiniteWeights(const onnx::TensorProto& tensor, std::span<const std::byte> bytes, bool bound);
+// edges, and the `open` ends of a bound.
+bool HasFiniteWeights(const onnx::TensorProto& tensor, std::span<const std::byte> bytes, Infinities open);
 
 }  // namespace genpin

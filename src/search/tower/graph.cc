@@ -14,6 +14,7 @@
 #include "base/status.h"
 #include "search/tower/finite_weights.h"
 #include "search/tower/look_ups.h"
+#include "search/tower/tensor_uses.h"
 #include "search/tower/trained_weights.h"
 
 namespace genpin {
@@ -92,7 +93,10 @@ class Reader {
       const bool looks_up = node.op_type().starts_with("Gather") || node.op_type() == "Shape";
       computed_with_.insert(node.input().begin() + (looks_up && node.input_size() > 0), node.input().end());
     });
-    if (expected_ == nullptr) bounds_ = FindBounds(graph_.model);
+    if (expected_ == nullptr) {
+      bounds_ = FindBounds(graph_.model);
+      indices_ = FindIndices(graph_.model);
+    }
     auto& initializers = *graph_.model.mutable_graph()->mutable_initializer();
     absl::flat_hash_set<const onnx::TensorProto*> in_main_graph;
     for (const onnx::TensorProto& tensor : initializers) in_main_graph.insert(&tensor);
@@ -179,11 +183,11 @@ class Reader {
   }
 
   void Inspect(const onnx::TensorProto& tensor, Bytes bytes) {
-    if (!HasFiniteWeights(tensor, bytes, bounds_.contains(&tensor)))
-      graph_.not_finite.push_back(tensor.name());
+    if (!HasFiniteWeights(tensor, bytes, bounds_[&tensor])) graph_.not_finite.push_back(tensor.name());
     if (!IsTrained(tensor)) return;
     const bool table = !tensor.name().empty() && !computed_with_.contains(tensor.name());
     graph_.trained.push_back(DescribeWeights(tensor, bytes, table));
+    graph_.trained.back().set_indices(indices_.contains(&tensor));
   }
 
   absl::Status Place(onnx::TensorProto& tensor, bool in_main_graph) try {
@@ -243,7 +247,8 @@ class Reader {
   std::map<std::string, Bytes> external_;
   absl::flat_hash_set<std::string> computed_with_;  // names with a use other than a look-up
   absl::flat_hash_set<std::string> float16_tables_;
-  absl::flat_hash_set<const onnx::TensorProto*> bounds_;
+  absl::flat_hash_map<const onnx::TensorProto*, Infinities> bounds_;
+  absl::flat_hash_set<const onnx::TensorProto*> indices_;
 };
 
 // Gives the whole pages between the two addresses back to the kernel.
