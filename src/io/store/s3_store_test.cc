@@ -37,6 +37,7 @@ void Refuse(Response& response, int status, std::string_view code) {
   response.body() = absl::StrCat("<Error><Code>", code, "</Code></Error>");
 }
 
+// After a response with a Keep-Alive header, it reads the next request and closes without a reply.
 class ScriptedS3 {
  public:
   explicit ScriptedS3(std::function<void(const Request&, Response&)> script) : script_(std::move(script)) {
@@ -70,9 +71,11 @@ class ScriptedS3 {
       if (absl::Base64Unescape(request["Content-MD5"], &md5) && !md5.empty())
         response.set(http::field::etag, absl::StrCat("\"", absl::BytesToHexString(md5), "\""));
       script_(request, response);
-      response.keep_alive(false);
+      const bool drops_next = response.contains(http::field::keep_alive);
+      response.keep_alive(drops_next);
       if (!response.has_content_length()) response.prepare_payload();
       http::write(socket, response, error);
+      if (Request next; drops_next) http::read(socket, buffer, next, error);
       Accept();
     });
   }
@@ -165,6 +168,25 @@ TEST(S3Store, ADeletionIsNotSettledWhileAnEarlierTryMayArrive) {
     });
     EXPECT_EQ(s3->DeleteAndSettle("key").value(), first <= First::kThrottled);
   }
+}
+
+TEST(S3Store, NorIfAKeptConnectionWasClosedOnIt) {
+  std::atomic<int> calls = 0;
+  const ScriptedS3 s3([&](const Request&, Response& response) {
+    if (++calls == 1) response.set(http::field::keep_alive, "timeout=60");
+  });
+  EXPECT_TRUE(s3->DeleteAndSettle("first").value());
+  EXPECT_FALSE(s3->DeleteAndSettle("second").value());
+  EXPECT_TRUE(s3->DeleteAndSettle("third").value());
+}
+
+TEST(S3Store, ADeletionThatWasRedirectedIsSettled) {
+  const ScriptedS3 s3([&](const Request& request, Response& response) {
+    if (request.target() == "/moved") return;
+    response.result(http::status::temporary_redirect);
+    response.set(http::field::location, "/moved");
+  });
+  EXPECT_TRUE(s3->DeleteAndSettle("key").value());
 }
 
 TEST(S3Store, RefusesAReplyThatIgnoresTheRange) {

@@ -56,6 +56,8 @@ std::string TrustedAuthorities() {
 struct Transfer {
   Patience patience = kUsual;
   CurlList addresses{nullptr, curl_slist_free_all};
+  bool only_once = false;
+  long sends = 0;
   Instant began = BootClock::now();
   Instant moved = began;
   curl_off_t bytes = 0;
@@ -78,6 +80,16 @@ int OnProgress(void* /*unused*/, curl_off_t /*to_receive*/, curl_off_t received,
   return transfer.failure.empty() ? 0 : 1;
 }
 
+// libcurl sends a request again, in silence, if a kept connection closes without a reply. The first one may
+// still arrive, which the sender of a deletion must know.
+int OnSend(CURL* handle, char* /*server*/, char* /*client*/, int /*server_port*/, int /*client_port*/) {
+  long redirects = 0;
+  curl_easy_getinfo(handle, CURLINFO_REDIRECT_COUNT, &redirects);
+  if (transfer.sends++ <= redirects || !transfer.only_once) return CURL_PREREQFUNC_OK;
+  transfer.failure = "the connection was closed without a reply";
+  return CURL_PREREQFUNC_ABORT;
+}
+
 int OnSocket(void* /*unused*/, curl_socket_t socket, curlsocktype /*purpose*/) {
   setsockopt(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMostUnsentBytes, sizeof kMostUnsentBytes);
   return CURL_SOCKOPT_OK;
@@ -92,7 +104,9 @@ class Client final : public http::CurlHttpClient {
       Aws::Utils::RateLimits::RateLimiterInterface* writes) const override {
     const bool completes = request->GetMethod() == http::HttpMethod::HTTP_POST &&
                            request->GetQueryStringParameters().contains("uploadId");
-    transfer = {.patience = completes ? kCompletion : kUsual, .addresses = AddressesOf(request->GetUri())};
+    transfer = {.patience = completes ? kCompletion : kUsual,
+                .addresses = AddressesOf(request->GetUri()),
+                .only_once = request->GetMethod() == http::HttpMethod::HTTP_DELETE};
     std::shared_ptr<http::HttpResponse> response = CurlHttpClient::MakeRequest(request, reads, writes);
     if (!transfer.failure.empty()) response->SetClientErrorMessage(transfer.failure);
     return response;
@@ -102,6 +116,8 @@ class Client final : public http::CurlHttpClient {
   void OverrideOptionsOnConnectionHandle(CURL* handle) const override {
     curl_easy_setopt(handle, CURLOPT_NOPROGRESS, 0L);
     curl_easy_setopt(handle, CURLOPT_XFERINFOFUNCTION, OnProgress);
+    curl_easy_setopt(handle, CURLOPT_PREREQFUNCTION, OnSend);
+    curl_easy_setopt(handle, CURLOPT_PREREQDATA, handle);
     curl_easy_setopt(handle, CURLOPT_SOCKOPTFUNCTION, OnSocket);
     curl_easy_setopt(handle, CURLOPT_RESOLVE, transfer.addresses.get());
     // Exact, where the callback may come a second late.
