@@ -46,14 +46,15 @@ absl::StatusOr<step::Wait> RolloutDriver::Advance(const LiveNodes& live, const p
     memory_.Observe(record_, nodes, now);
     const Step step = NextStep(record_, nodes, peak, memory_, now, date.in_doubt);
     // This holds up neither a marker nor an acknowledgement.
+    absl::Status claimed;
     if (!std::holds_alternative<step::Rewrite>(step) && !std::holds_alternative<step::WriteMarker>(step) &&
         record_.acknowledged() >= record_.floor().id()) {
-      RETURN_IF_ERROR(CheckStagedClaim());
+      claimed = CheckStagedClaim();
     }
-    if (const auto* wait = std::get_if<step::Wait>(&step)) {
-      BuryWithdrawn();
-      return *wait;
-    }
+    const auto* wait = std::get_if<step::Wait>(&step);
+    if (wait != nullptr || !claimed.ok()) BuryWithdrawn();
+    RETURN_IF_ERROR(claimed);
+    if (wait != nullptr) return *wait;
     RETURN_IF_ERROR(std::visit([this](const auto& chosen) { return Do(chosen); }, step));
   }
   return step::Wait{pb::WAIT_FAULT, "the record to settle"};

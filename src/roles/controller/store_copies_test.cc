@@ -122,6 +122,18 @@ TEST_F(CopiesThatKeepTheirTimes, TheLeaderMarksAnAbortInItsOwnStore) {
   EXPECT_EQ(ServingAfterAnAbortAndARestore(1s), "run-2");
 }
 
+TEST_F(CopiesThatKeepTheirTimes, AndAGenerationThatARollbackSuperseded) {
+  etcd->values[keys::kStoreStamp] = *catalog.ReadStamp();
+  ASSERT_TRUE(Stage(cluster, Model(3)).ok());
+  const KeyValues snapshot = etcd->values;
+  ASSERT_EQ(Through(CopyOfStore()).StageRollback(1).status(), absl::OkStatus());
+  Pass(1s);
+  etcd->values = snapshot;
+  RestartController(*store);
+  Pass(30s);
+  EXPECT_EQ(ServingRun(), "run-2");
+}
+
 // An open fault.
 TEST_F(CopiesThatKeepTheirTimes, AnAbortThatNoLeaderHasSeenIsStillUndoneByARestore) {
   const std::string serving = ServingAfterAnAbortAndARestore(0s);
