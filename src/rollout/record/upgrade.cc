@@ -121,7 +121,7 @@ UpgradeStep NextUpgradeStep(const LiveNodes& nodes, const Plans& plans, const pb
   if (old.empty()) return {};
   // Those do not tell which shards they hold.
   if (absl::c_any_of(old, [](const pb::NodeStatus* node) { return !node->member().has_release(); }))
-    return {.waits_for = "the steps for 0.1.0 in the changelog, which go by zone"};
+    return {.waits_for = "the steps for 0.1.0 in the changelog"};
   if (record.floor().id() == 0) return Restart(old, "");
 
   const LiveNodes in_reach = InReach(nodes, record.config());
