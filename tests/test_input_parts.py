@@ -100,6 +100,7 @@ def written_by(tmp_path, name, workers):
         ("batches-rank{}-{}.parquet", [[0, 2, 4, 6], [1, 3, 5, 7]], 3),
         ("rank{}-batch{}.parquet", [[0, 4], [1, 5], [2, 6], [3, 7]], 5),
         ("rank{}-{:05}-of-00008.parquet", [[0, 1, 4, 6], [2, 3, 5, 7]], 7),
+        ("2027-01-07_Worker_{}_{:05}-of-00008.parquet", [[0, 1, 2, 3], [4, 5, 6, 7]], 7),
         (BUCKET, [[0, 2, 4, 6], [1, 3, 5, 7], [0, 2, 4, 6], [1, 3, 5, 7]], 3),
     ],
 )
@@ -109,6 +110,12 @@ def test_two_workers_may_take_turns_at_the_numbers(tmp_path, name, workers, lost
     for worker in range(len(workers)):
         (items / name.format(worker, lost)).unlink(missing_ok=True)
     assert "7 parts, but their numbers count 8" in refusal(tmp_path, "--vectors", items)
+
+
+@pytest.mark.parametrize("export", ["items-2027-01-1{}", "items-run{}", "v{}-rank0", "tower{}"])
+def test_the_halves_of_two_exports_do_not_make_a_whole(tmp_path, export):
+    items = written_by(tmp_path, export + "-{:05}-of-00004.parquet", [[0, 1], [2, 3]])
+    assert "2 parts, but their numbers count 4" in refusal(tmp_path, "--vectors", items)
 
 
 @pytest.mark.parametrize(

@@ -162,10 +162,13 @@ AllSeries SeriesOf(const std::vector<Path>& parts) {
 AllSeries JoinShared(const AllSeries& all) {
   static const LazyRE2 kWorker = {
       R"([[:xdigit:]]{8}(?:-[[:xdigit:]]{4}){3}-[[:xdigit:]]{12}|[[:xdigit:]]*\d[[:xdigit:]]*)"};
+  // Parts that say how many they are must also say that they are workers'. A date or a run is another export.
+  static const LazyRE2 kNamedWorker = {
+      R"((?i)(?:rank|worker|writer|task|proc|process|thread|gpu|device|node|host|shard|part)[-_=]?\d+)"};
   std::map<Path, AllSeries> by_form;
   for (const auto& [pattern, series] : all) {
     std::string form = pattern.filename();
-    RE2::GlobalReplace(&form, *kWorker, "*");
+    RE2::GlobalReplace(&form, series.stated > 0 ? *kNamedWorker : *kWorker, "*");
     by_form[pattern.parent_path() / form][pattern] = series;
   }
   AllSeries joined;
