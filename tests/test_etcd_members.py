@@ -89,6 +89,13 @@ def test_a_member_that_has_lost_its_data_is_named_and_the_runbook_brings_it_back
     )
     etcdctl(cluster, "member", "remove", f"{listed['ID']:x}")
     etcdctl(cluster, "member", "add", member.name, "--peer-urls", listed["peerURLs"][0])
+    # Its supervisor starts it once more, without the flag.
+    with subprocess.Popen(command, stderr=subprocess.DEVNULL) as early:
+        try:
+            program.wait_until(lambda: any(member.data_dir.glob("member/wal/*.wal")), "its old id")
+        finally:
+            early.kill()
+    faults.wipe_disk(member)
     with subprocess.Popen([*command, "--initial-cluster-state=existing"], stderr=subprocess.DEVNULL) as again:
         try:
             health = ["etcdctl", f"--endpoints={member.grpc}", "endpoint", "health"]

@@ -37,7 +37,13 @@ IdSet IdSet::WithEach(std::span<const IdChanges* const> changes) const {
   }
   if (flipped_.size() + added + removed > base_->size() / kIdsForEachFlipped) {
     auto ids = std::make_shared<Ids>();
-    ids->reserve(size_ + (added > removed ? added - removed : 0));
+    // Changes may repeat ids, of the set and of one another, and a table never shrinks.
+    size_t fresh = 0;
+    for (const IdChanges* change : changes) {
+      fresh = std::max<size_t>(
+          fresh, std::ranges::count_if(change->added, [&](int64_t id) { return !contains(id); }));
+    }
+    ids->reserve(size_ + (fresh > removed ? fresh - removed : 0));
     ForEach([&](int64_t id) { ids->insert(id); });
     for (const IdChanges* change : changes) {
       ids->insert(change->added.begin(), change->added.end());

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <functional>
 #include <map>
 #include <string>
 #include <vector>
@@ -16,6 +17,7 @@ namespace genpin {
 class MemoryEtcd final : public Etcd {
  public:
   absl::StatusOr<Result> Run(const Transaction& transaction, Duration /*timeout*/ = {}) override {
+    if (before_run) before_run(transaction);
     const absl::MutexLock lock(mutex_);
     std::map<std::string, Entry> entries;
     for (const Entry& change : log_) entries[change.key] = change;
@@ -63,6 +65,7 @@ class MemoryEtcd final : public Etcd {
   }
 
   std::atomic<bool> quiet = false;
+  std::function<void(const Transaction&)> before_run;
 
  private:
   static bool Covers(const std::vector<std::string>& keys, const std::string& key) {

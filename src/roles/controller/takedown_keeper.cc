@@ -84,7 +84,9 @@ absl::Status TakedownKeeper::KeepList(const TakedownLog& log, const pb::Record& 
 absl::Status TakedownKeeper::KeepLogShort(const TakedownLog& log, const pb::Record& record) {
   if (settling_.version > record.acknowledged_takedowns()) return absl::OkStatus();
   const Takedowns settled = std::exchange(settling_, list_);
-  const uint64_t distance = kVersionsForACheckpoint + settled.ids->size() / kIdsForAFurtherVersion;
+  ASSIGN_OR_RETURN(const bool bloated, log.IsBloated(settled));
+  const uint64_t distance =
+      bloated ? 1 : kVersionsForACheckpoint + settled.ids->size() / kIdsForAFurtherVersion;
   if (settled.version < distance) return absl::OkStatus();
   RETURN_IF_ERROR(CheckCurrentStore(catalog_, record));
   return log.Shorten(settled, distance);

@@ -4,6 +4,8 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "roles/controller/rollout_driver.h"
 #include "rollout/record/keys.h"
 #include "testing/memory_etcd.h"
@@ -64,6 +66,23 @@ TEST_F(TakedownKeeperTest, StoresAgainAVersionThatWasLostAsItCameIntoForce) {
   EXPECT_EQ(StoredItems(), items);
   // Commands of 0.3.0 go on from the highest entry.
   EXPECT_THAT(*catalog.ListNumbers(StoreLayout::kTakedowns), testing::ElementsAre(key.version));
+}
+
+TEST_F(TakedownKeeperTest, ANewNodeDoesNotReadEveryRepetitionOfALongChange) {
+  std::vector<int64_t> ids(600'000);
+  std::iota(ids.begin(), ids.end(), 1);
+  for (int day = 0; day < 3; ++day) Bind(*log.Append({.added = ids}, RealEnvironment()));
+  Keep(5s);
+  record.set_acknowledged_takedowns(record.takedowns());
+  Keep(5s);
+  const std::vector<TakedownStep> steps = *log.ReadSteps(TakedownsInForce(record), {});
+  ASSERT_EQ(steps.size(), 1);
+  EXPECT_EQ(steps[0].changes.added, ids);
+
+  const std::string checkpoint =
+      StoreLayout::NumberedKey(StoreLayout::kTakedownCheckpoints, record.takedowns());
+  ASSERT_TRUE(store.Upload(checkpoint, std::string(100, 'x'), "").ok());
+  EXPECT_EQ(StoredItems(), ids.size());
 }
 
 // A known issue. Such a command numbers its change by the entries, and succeeds once that is acknowledged.

@@ -270,7 +270,7 @@ absl::Status Operator::Bury(const pb::Claim& claim, std::string_view fate) {
 }
 
 absl::Status Operator::Await(absl::FunctionRef<absl::StatusOr<bool>(const pb::Record&)> done,
-                             const StatusCallback& on_status) {
+                             const StatusCallback& on_status, Instant end) {
   for (Instant next_report = environment_->Now();; environment_->Sleep(kPollInterval)) {
     const absl::StatusOr<pb::Record> record = ReadRecord();
     const absl::StatusOr<bool> finished = record.ok() ? done(*record) : record.status();
@@ -278,6 +278,9 @@ absl::Status Operator::Await(absl::FunctionRef<absl::StatusOr<bool>(const pb::Re
     const bool outage = absl::IsUnavailable(finished.status()) || absl::IsNotFound(finished.status()) ||
                         absl::IsResourceExhausted(finished.status());
     if (!finished.ok() && !outage) return finished.status();
+    if (environment_->Now() >= end)
+      return absl::DeadlineExceededError(outage ? finished.status().message()
+                                                : "no controller has confirmed it");
     if (!on_status || environment_->Now() < next_report) continue;
     next_report = environment_->Now() + kStatusInterval;
     absl::StatusOr<pb::ClusterStatus> status = outage ? finished.status() : ReadStatus();

@@ -90,6 +90,7 @@ class Operator {
   absl::StatusOr<TakedownOutcome> ReplaceTakedowns(const std::vector<int64_t>& ids,
                                                    Interrupted interrupted = nullptr);
   // Returns once no gateway can answer with an older list, and nobody can withdraw the change.
+  // DEADLINE_EXCEEDED if two minutes do not show that.
   absl::Status AwaitTakedowns(const TakedownOutcome& change, const StatusCallback& on_status = nullptr);
   // The list in force or, for a store that lacks part of that, the `newest_whole` one.
   absl::StatusOr<std::vector<int64_t>> ListTakedowns(bool newest_whole = false);
@@ -115,9 +116,9 @@ class Operator {
       absl::FunctionRef<absl::StatusOr<pb::Record>(const std::optional<std::string>&)> change);
   // The same for a record that must be there. Returns the new record.
   absl::StatusOr<pb::Record> Update(absl::FunctionRef<absl::Status(pb::Record&)> change);
-  // Polls the record until `done` says true or fails.
+  // Polls the record until `done` says true or fails. DEADLINE_EXCEEDED from `end` on.
   absl::Status Await(absl::FunctionRef<absl::StatusOr<bool>(const pb::Record&)> done,
-                     const StatusCallback& on_status);
+                     const StatusCallback& on_status, Instant end = Instant::max());
   // For commands that need only etcd: refuses another cluster's store, and goes on without one that is away.
   absl::Status CheckNoOtherCluster();
   // Before a staged generation is withdrawn. A verdict in a copy would not outlast a restore of etcd.

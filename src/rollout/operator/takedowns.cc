@@ -22,6 +22,8 @@ constexpr Duration kPatienceWithMost = 20s;
 constexpr Duration kPatienceWithOlderLeader = 2s;
 // By then, a controller has stored a lost list again.
 constexpr Duration kPatienceWithLoss = 8s;
+// Many times what etcd and the controllers take to find new leaders.
+constexpr Duration kPatienceWithAcknowledgement = 2min;
 constexpr Duration kCallInterval = 2s;
 constexpr size_t kMostNamed = 3;
 // A change with no more ids may be urgent. It is refused for lack of memory only at the very id that doubles
@@ -173,16 +175,19 @@ class Operator::TakedownChange {
   }
 
   // ABORTED if the record no longer names what `seen` does, or a change has been withdrawn since. A version
-  // that was not built on the one in force would drop changes that have been confirmed.
-  absl::Status PutInForce(const pb::Record& seen, const TakedownKey& key) {
+  // that was not built on the one in force would drop changes that have been confirmed. `check` has the last
+  // word.
+  absl::Status PutInForce(const pb::Record& seen, const TakedownKey& key,
+                          absl::FunctionRef<absl::Status()> check = absl::OkStatus) {
     ASSIGN_OR_RETURN(const TakedownKey in_force, log_.Identify(TakedownsInForce(seen)));
     ASSIGN_OR_RETURN(const bool descends, log_.Descends(key, in_force));
     if (!descends) return absl::FailedPreconditionError(LostError().message());
     return cluster_
-        .Update([&](pb::Record& record) {
+        .Update([&](pb::Record& record) -> absl::Status {
           if (TakedownsInForce(record) != TakedownsInForce(seen) ||
               WithdrawalMark(record) != WithdrawalMark(seen))
             return absl::AbortedError("another came first");
+          RETURN_IF_ERROR(check());
           offered_ = true;
           record.set_takedowns(key.version);
           *record.mutable_takedowns_bound() = TakedownRefOf(key);
@@ -225,6 +230,7 @@ class Operator::TakedownChange {
       if (IsInterrupted()) return absl::CancelledError("stopped, and the change is NOT in force");
       TakedownReaders::Count count = readers.CountIn(state);
       if (AreEnough(count, waited)) {
+        const Instant judged = environment_.Now();
         ASSIGN_OR_RETURN(std::vector<uint64_t> silent,
                          writers_.FindSilent(state.record->takedowns(), count.common.version));
         // What came after ours is put in force only while its command waits.
@@ -239,11 +245,14 @@ class Operator::TakedownChange {
           began = environment_.Now();
           continue;
         }
-        const absl::StatusOr<bool> settled = Settle(std::move(silent), count.common.version);
+        const absl::StatusOr<bool> settled = Settle(silent, count.common.version);
         RETURN_IF_ERROR(WithAdvice(settled.status()));
         if (!*settled) continue;
         behind_ = std::move(count.behind);
-        const absl::Status put = PutInForce(*state.record, count.common);
+        const absl::Status put = PutInForce(*state.record, count.common, [&] {
+          if (environment_.Now() - judged <= kPollInterval) return absl::OkStatus();
+          return CheckNoneFellSilent(silent, state.record->takedowns(), count.common.version);
+        });
         if (put.ok()) return count.common;
         if (!absl::IsAborted(put) && (!absl::IsDataLoss(put) || waited >= kPatienceWithMost))
           return WithAdvice(put);
@@ -254,6 +263,14 @@ class Operator::TakedownChange {
       }
       if (waited >= kCallInterval) held = log_.CheckHolds(ours_);
     }
+  }
+
+  // A command that was seen alive may have died while we were held up. ABORTED if others than the `settled`
+  // are silent.
+  absl::Status CheckNoneFellSilent(const std::vector<uint64_t>& settled, uint64_t after, uint64_t last) {
+    ASSIGN_OR_RETURN(const std::vector<uint64_t> silent, writers_.FindSilent(after, last));
+    return std::ranges::includes(settled, silent) ? absl::OkStatus()
+                                                  : absl::AbortedError("another may have died");
   }
 
   // Returns whether version `last` brings no change of a command that has died. Withdraws those whose
@@ -414,7 +431,7 @@ absl::StatusOr<TakedownOutcome> Operator::ReplaceTakedowns(const std::vector<int
 
 absl::Status Operator::AwaitTakedowns(const TakedownOutcome& change, const StatusCallback& on_status) {
   const TakedownKey& key = change.key;
-  return Await(
+  const absl::Status status = Await(
       [&](const pb::Record& record) -> absl::StatusOr<bool> {
         if (TakedownsInForce(record).Contradicts(key)) return LostError();
         if (record.takedowns() >= key.version) {
@@ -429,7 +446,10 @@ absl::Status Operator::AwaitTakedowns(const TakedownOutcome& change, const Statu
         if (!absl::IsAborted(put)) RETURN_IF_ERROR(put);
         return false;
       },
-      on_status);
+      on_status, environment_->Now() + kPatienceWithAcknowledgement);
+  if (!absl::IsDeadlineExceeded(status)) return status;
+  return Followed(Annotate(status, "cannot tell whether the change is in force"),
+                  "Mend the cause and run this again, or run the opposite command");
 }
 
 absl::StatusOr<std::vector<int64_t>> Operator::ListTakedowns(bool newest_whole) {

@@ -116,6 +116,27 @@ class TakedownTest : public testing::Test, public Environment {
     return cluster.ReplaceTakedowns({99}, stopped).status();
   }
 
+  // The list after an addition that sees a removal's command alive, and stands still while that is killed.
+  std::vector<int64_t> ListAfterAStall(bool in_its_write) {
+    Leave({.removed = {1}}, /*alive=*/true);
+    bool killed = false;
+    bool looked = false;
+    const Instant began = now;  // no sign counts at first sight
+    etcd->before_run = [&](const Etcd::Transaction& transaction) {
+      const auto reads = [&](const char* key) { return std::ranges::count(transaction.reads, key) > 0; };
+      const bool after_look = std::exchange(looked, reads(keys::kTakedownWriters)) && reads(keys::kRecord);
+      const bool binds =
+          !transaction.expect.empty() && ParseRecord(*transaction.writes[0].value)->takedowns() == 3;
+      if (!(in_its_write ? binds : after_look && now > began) || std::exchange(killed, true)) return;
+      SetAlive(2, false);
+      now += 8s;
+    };
+    EXPECT_TRUE(cluster.ChangeTakedowns({.added = {2}}).ok());
+    EXPECT_TRUE(killed);
+    etcd->before_run = nullptr;
+    return *cluster.ListTakedowns();
+  }
+
   SampleCluster sample{1, 1};
   std::shared_ptr<MemoryEtcd> etcd = std::make_shared<MemoryEtcd>();
   std::shared_ptr<HookedStore> store = std::make_shared<HookedStore>(absl::UnixEpoch);
@@ -359,6 +380,16 @@ TEST_F(TakedownTest, NorIfEtcdHasRenewedTheirLeases) {
   EXPECT_THAT(*cluster.ListTakedowns(), ElementsAre(1, 2, 3, 4));
 }
 
+TEST_F(TakedownTest, NorWithOneThatStoodStillAfterItSawThemAlive) {
+  EXPECT_THAT(ListAfterAStall(/*in_its_write=*/false), ElementsAre(1, 2));
+}
+
+// An open fault.
+TEST_F(TakedownTest, AWriteThatIsHeldUpStillBringsAKilledChange) {
+  const std::vector<int64_t> list = ListAfterAStall(/*in_its_write=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list, ElementsAre(1, 2)), "list");
+}
+
 TEST_F(TakedownTest, NorWithOneThatWasStoredBefore) {
   meanwhile = [&] { Leave({.removed = {1}}, /*alive=*/false); };
   ASSERT_TRUE(cluster.ChangeTakedowns({.added = {2}}).ok());
@@ -399,6 +430,23 @@ TEST_F(TakedownTest, AlsoIfEtcdHasLostThatItsChangeWasInForce) {
   ASSERT_TRUE(cluster.ChangeTakedowns({.added = {8}}).ok());
   Acknowledge();
   EXPECT_THAT(cluster.AwaitTakedowns(outcome).message(), HasSubstr("was held up"));
+}
+
+TEST_F(TakedownTest, TheWaitForAnAcknowledgementEnds) {
+  const TakedownOutcome outcome = *cluster.ChangeTakedowns({.added = {7}});
+  const auto await = [&] {
+    const Instant began = now;
+    const absl::Status status = cluster.AwaitTakedowns(outcome, [&](const pb::ClusterStatus&) {
+      now += 10s;
+      return now - began < 10min ? absl::OkStatus() : absl::CancelledError("it hangs");
+    });
+    EXPECT_GE(now - began, 2min);
+    EXPECT_TRUE(absl::IsDeadlineExceeded(status)) << status;
+    return std::string(status.message());
+  };
+  EXPECT_THAT(await(), HasSubstr("no controller has confirmed"));
+  ASSERT_TRUE(etcd->Run({.writes = {{keys::kRecord, std::nullopt}}}, 1s).ok());
+  EXPECT_THAT(await(), HasSubstr("genpin recover"));
 }
 
 TEST_F(TakedownTest, AChangeThatIsAcknowledgedAsItsCommandIsTakenForDeadStands) {

@@ -23,6 +23,8 @@ constexpr int kMostAttempts = 100;
 constexpr Duration kBackoffStep = 50ms;
 // A listing is not atomic. With two, it cannot miss one that is deleted and also its successor.
 constexpr size_t kCheckpointsKept = 2;
+// Fewer are not worth a checkpoint.
+constexpr size_t kLeastSurplusIds = 1'000'000;
 constexpr size_t kChecksumLineBytes = 65;
 // Each holds a sealed TakedownRef.
 constexpr char kHeads[] = "default/takedown-heads/";
@@ -491,7 +493,10 @@ absl::StatusOr<std::vector<TakedownStep>> TakedownLog::ReadSteps(const TakedownK
   for (;;) {
     bool afresh = MayBeDeleted(known.version + 1, checkpoint);
     absl::StatusOr<std::vector<TakedownStep>> steps;
-    if (!afresh) {
+    // The versions before a checkpoint may name many times the ids that it has.
+    if (!afresh && known.version == 0 && checkpoint > 0 && checkpoint <= wanted.version)
+      steps = ReplayFromCheckpoint(checkpoint, wanted);
+    if (!afresh && !steps.ok()) {
       steps = Replay(known, wanted);
       afresh = !steps.ok() && checkpoint > known.version;
     }
@@ -556,6 +561,16 @@ absl::Status TakedownLog::Restore(const Takedowns& list) const {
     RETURN_IF_ERROR(IgnoreExisting(catalog_.store().Create(EntryKey(list.version), list.digest + "\n")));
   }
   return WriteCheckpoint(list);
+}
+
+absl::StatusOr<bool> TakedownLog::IsBloated(const Takedowns& list) const {
+  ASSIGN_OR_RETURN(const Listing listing, List());
+  if (list.version <= listing.checkpoint) return false;
+  size_t named = listing.most_ids;
+  for (const auto& [version, ids] : listing.changes) {
+    if (version > list.version) named -= ids;
+  }
+  return named > list.ids->size() + std::max(list.ids->size() / 2, kLeastSurplusIds);
 }
 
 absl::Status TakedownLog::Shorten(const Takedowns& list, uint64_t distance) const {

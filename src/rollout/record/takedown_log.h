@@ -32,8 +32,8 @@ inline constexpr size_t kMostTakedowns = 5'000'000;
 // No more versions than about these are kept for copies of the store, since every change lists them all.
 inline constexpr uint64_t kMostVersionsForCopies = 2000;
 
-// So many ids take a few milliseconds to apply. Whoever reads more that are not yet in force builds their
-// list.
+// So many ids take a few milliseconds to apply. Whoever reads a longer change that is not yet in force builds
+// its list.
 inline constexpr size_t kMostIdsUnapplied = 100'000;
 
 // What a list of so many ids takes on a node. That is two tables, since a change may copy one.
@@ -147,6 +147,9 @@ class TakedownLog {
   absl::Status WriteCheckpoint(const Takedowns& list) const;
   // Also keeps the number from being used again.
   absl::Status Restore(const Takedowns& list) const;
+  // Whether a new node, which holds all steps at once, must read far more ids than `list` has. Goes by
+  // listings.
+  absl::StatusOr<bool> IsBloated(const Takedowns& list) const;
   // Writes a checkpoint of `list`, which has a marker, if the newest is at least `distance` below it.
   absl::Status Shorten(const Takedowns& list, uint64_t distance) const;
   // The clean-up's part. Version `in_force` must have a marker. Checkpoints up to version `aged` are older

@@ -332,5 +332,35 @@ TEST_F(TakedownLogTest, WhatWasReadAheadIsAtHandWhateverBecomesOfTheStore) {
   EXPECT_EQ(ahead.Find(small)->ids->Sorted(), UpTo(200'000));
 }
 
+TEST_F(TakedownLogTest, ManyLongChangesAreReadAheadAsOneList) {
+  for (const bool at_once : {true, false}) {
+    const Takedowns applied = *log.Read(*log.Replace(UpTo(600'000), 0, RealEnvironment()));
+    TakedownLookahead ahead;
+    std::vector<TakedownKey> keys;
+    for (int64_t i = 0; i < 3; ++i) {
+      std::vector<int64_t> ids(kMostIdsUnapplied + 1);
+      std::iota(ids.begin(), ids.end(), 1 + (i * std::ssize(ids)));
+      keys.push_back(*log.Append({.removed = ids}, RealEnvironment()));
+      if (at_once && i < 2) continue;
+      ASSERT_EQ(ahead.ReadNewest(log, applied), absl::OkStatus());
+    }
+    for (const TakedownKey& key : keys) {
+      const Takedowns found = *ahead.Find(key);
+      const bool held = found.ids.use_count() > 1;
+      EXPECT_EQ(held, key == keys.back()) << key.version;
+      EXPECT_EQ(found.ids->Sorted(), log.Read(key)->ids->Sorted());
+    }
+  }
+}
+
+TEST_F(TakedownLogTest, ManyShortChangesAreReadAheadAsNoList) {
+  TakedownLookahead ahead;
+  for (int i = 0; i < 12; ++i) {
+    const TakedownKey key = *log.Append({.added = UpTo(kMostIdsUnapplied / 10)}, RealEnvironment());
+    ASSERT_EQ(ahead.ReadNewest(log, {}), absl::OkStatus());
+    EXPECT_EQ(ahead.Find(key)->ids.use_count(), 1) << i;
+  }
+}
+
 }  // namespace
 }  // namespace genpin

@@ -8,6 +8,9 @@
 namespace genpin {
 namespace {
 
+// A step of more than this part of its list takes too much memory to be kept beside it.
+constexpr size_t kLongestStepShare = 3;
+
 size_t IdsOf(const TakedownStep& step) { return step.changes.added.size() + step.changes.removed.size(); }
 
 }  // namespace
@@ -40,16 +43,20 @@ absl::Status TakedownLookahead::ReadNewest(const TakedownLog& log, const Takedow
 
 absl::Status TakedownLookahead::Extend(const TakedownLog& log, uint64_t newest, Versions& versions) {
   ASSIGN_OR_RETURN(std::vector<TakedownStep> steps, log.ReadSteps({newest}, versions.back().key));
-  size_t unapplied = 0;
-  for (auto at = versions.rbegin(); !at->list; ++at) unapplied += IdsOf(*at->step);
+  std::optional<size_t> last_long;
   for (TakedownStep& read : steps) {
     const auto step = std::make_shared<const TakedownStep>(std::move(read));
+    if (IdsOf(*step) > kMostIdsUnapplied) last_long = versions.size();
     versions.push_back({.key = step->key, .step = step});
-    unapplied += IdsOf(*step);
-    if (unapplied <= kMostIdsUnapplied) continue;
-    versions.back() = {.key = step->key, .list = FindIn(versions, step->key)};
-    unapplied = 0;
   }
+  if (!last_long) return absl::OkStatus();
+  Version& last = versions[*last_long];
+  Takedowns list = *FindIn(versions, last.key);
+  for (Version& version : versions) {
+    if (version.step) version.list.reset();
+  }
+  if (IdsOf(*last.step) > list.ids->size() / kLongestStepShare) last.step = nullptr;
+  last.list = std::move(list);
   return absl::OkStatus();
 }
 

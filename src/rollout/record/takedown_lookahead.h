@@ -9,7 +9,7 @@
 namespace genpin {
 
 // The versions of the takedown list that are stored but not yet in force. Whoever has read one can then have
-// it at once, however large it is, and whatever has become of the store. Not thread-safe, and cheap to copy.
+// it whatever has become of the store, and the last long change at once. Not thread-safe, and cheap to copy.
 class TakedownLookahead {
  public:
   // Reads to the end of the log, and forgets what is before `applied`.
@@ -20,7 +20,8 @@ class TakedownLookahead {
   std::optional<Takedowns> Find(const TakedownKey& wanted) const;
 
  private:
-  // A large change is kept as the list that it leads to, and so is the first.
+  // The first is a list. So is the last long change. The others are steps, from which a list is
+  // built when it is asked for, unless their step was too long to keep.
   struct Version {
     TakedownKey key;
     std::optional<Takedowns> list;
