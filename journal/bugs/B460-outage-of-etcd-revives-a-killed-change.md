@@ -15,7 +15,8 @@ The other leased keys were read for the same mistake. A dead node's status, a na
 makes others wait: commits and permits go by direct answers and by clocks.
 
 **Test**. `TakedownTest.NorIfEtcdHasRenewedTheirLeases` and `test_a_killed_removal_does_not_come_with_the_first_change_after_an_outage_of_etcd` failed before.
-`TakedownTest.ACommandIsNotTakenForDeadWhileItsLeaseLasts` guards the other side.
+`TakedownTest.ACommandIsNotTakenForDeadWhileItsLeaseLasts` guards the other side. With the wait on a key that still exists (`HasKey`) taken out, it failed:
+the living command's id was withdrawn. It still passes if a sign counts for only 2 s, since that wait then covers it.
 
 **Cost**. One more read of etcd for each command. A change that comes within 6 s of a killed one, or of etcd's return after that, waits up to 12 s to withdraw it.
 Before, it put that one in force at once.

@@ -9,6 +9,6 @@ And with the flag left in, a later new etcd cluster could not start.
 
 **Fix**. Members are replaced only when their pods are deleted, as replicas are. The runbook has a step that takes the flag out.
 
-**Test**. `test_applying_the_manifests_takes_no_etcd_member_away` reads the manifest, and fails on that of 0.4.0. The fix was not tried on Kubernetes.
+**Test**. `test_applying_the_manifests_takes_no_etcd_member_away` reads the manifest, and fails on that of 0.4.0, and on the present one with its `updateStrategy` line taken out. The fix was not tried on Kubernetes.
 
 **Cost**. To change etcd's image or flags, delete its pods one at a time.

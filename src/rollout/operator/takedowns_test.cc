@@ -122,6 +122,7 @@ class TakedownTest : public testing::Test, public Environment {
     bool killed = false;
     bool looked = false;
     const Instant began = now;  // no sign counts at first sight
+    next_signs = now;
     etcd->before_run = [&](const Etcd::Transaction& transaction) {
       const auto reads = [&](const char* key) { return std::ranges::count(transaction.reads, key) > 0; };
       const bool after_look = std::exchange(looked, reads(keys::kTakedownWriters)) && reads(keys::kRecord);
