@@ -8,7 +8,6 @@
 #include "base/random_delay.h"
 #include "base/status.h"
 #include "base/threads.h"
-#include "roles/node/memory.h"
 #include "rollout/record/assignment.h"
 #include "rollout/record/cluster_state.h"
 #include "rollout/record/keys.h"
@@ -85,7 +84,7 @@ void Heartbeat::Run(const std::stop_token& stop) {
 }
 
 void Heartbeat::Measure() {
-  const uint64_t memory = AnonymousMemory();
+  const uint64_t memory = memory_.At(BootClock::now());
   const LoadReport load = report_();
   node_.answers_a_second = load.requests_per_second;
   node_.status.SetLoad(load, memory);

@@ -14,6 +14,7 @@
 #include "io/etcd/etcd.h"
 #include "io/etcd/etcd_mirror.h"
 #include "roles/node/context.h"
+#include "roles/node/memory.h"
 #include "roles/node/name_claim.h"
 
 namespace genpin {
@@ -64,6 +65,7 @@ class Heartbeat {
   std::string status_written_;  // the part that is news
   std::string member_in_etcd_;
   NameClaim claim_;
+  RecentMemory memory_;
 
   EtcdMirror mirror_;
   std::jthread thread_;

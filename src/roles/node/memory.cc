@@ -62,6 +62,12 @@ uint64_t AnonymousMemory() {
   return last = MemoryInUse().value_or(last.load());
 }
 
+uint64_t RecentMemory::At(Instant now) {
+  if (now < due_) return bytes_;
+  due_ = now + std::chrono::seconds(1);
+  return bytes_ = AnonymousMemory();
+}
+
 uint64_t RequestMemory(uint64_t held, uint64_t limit) { return std::max(limit, held + kHeadroom) - held; }
 
 uint64_t ScanMemory(uint64_t loaded, uint64_t limit) {

@@ -6,6 +6,7 @@
 
 #include "absl/functional/function_ref.h"
 #include "absl/status/statusor.h"
+#include "base/clock.h"
 #include "base/file.h"
 #include "genpin/internal/manifest.pb.h"
 
@@ -22,6 +23,17 @@ uint64_t MemoryToLoad(const pb::Manifest& manifest, std::optional<uint32_t> shar
 
 // The memory of this process and its children that the kernel cannot take back, as it was last read.
 uint64_t AnonymousMemory();
+
+// The same for a figure that may be a second old. A reading walks all of the process's pages, and a stream of
+// takedowns wakes a node many times a second.
+class RecentMemory {
+ public:
+  uint64_t At(Instant now);
+
+ private:
+  Instant due_ = Instant::min();
+  uint64_t bytes_ = 0;
+};
 
 // What `held` bytes leave, but never less than a load keeps free.
 uint64_t RequestMemory(uint64_t held, uint64_t limit);

@@ -120,8 +120,8 @@ absl::Status Operator::CheckNoCopy() {
       "controller run for a few seconds");
 }
 
-absl::StatusOr<ClusterState> Operator::ReadState() {
-  ASSIGN_OR_RETURN(const Etcd::Result result, etcd_->Run({.reads = ClusterState::Keys()}, kEtcdTimeout));
+absl::StatusOr<ClusterState> Operator::ReadState(std::vector<std::string> keys) {
+  ASSIGN_OR_RETURN(const Etcd::Result result, etcd_->Run({.reads = std::move(keys)}, kEtcdTimeout));
   ClusterState state;
   for (const auto& [key, value] : result.values) state.Apply({key, value});
   return state;

@@ -130,7 +130,7 @@ class Operator {
   absl::Status Bury(const pb::Claim& claim, std::string_view fate);
   // A controller raises a record that is behind its own store. So if none does, `stored` is of another.
   absl::Status AwaitCatchUp(const Fence& stored);
-  absl::StatusOr<ClusterState> ReadState();
+  absl::StatusOr<ClusterState> ReadState(std::vector<std::string> keys = ClusterState::Keys());
 
   std::shared_ptr<Etcd> etcd_;
   std::shared_ptr<Store> store_;

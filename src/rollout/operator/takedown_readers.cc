@@ -1,8 +1,13 @@
 #include "rollout/operator/takedown_readers.h"
 
 #include "absl/strings/str_cat.h"
+#include "rollout/record/keys.h"
 
 namespace genpin {
+
+std::vector<std::string> TakedownReaders::Keys() {
+  return {keys::kRecord, keys::kLeader, keys::kStatuses, keys::kTakedownsRead, keys::kControllers};
+}
 
 bool TakedownReaders::Includes(const TakedownKey& theirs) {
   if (theirs.version < ours_.version) return false;

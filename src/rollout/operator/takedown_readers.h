@@ -24,6 +24,8 @@ class TakedownReaders {
 
   TakedownReaders(TakedownLog log, TakedownKey ours) : log_(std::move(log)), ours_(std::move(ours)) {}
 
+  // What CountIn needs of the state. Each key is a call to etcd, from every command that waits.
+  static std::vector<std::string> Keys();
   // Asks the gateways or, if none can tell, the leader.
   Count CountIn(const ClusterState& state);
 

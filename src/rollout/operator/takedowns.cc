@@ -222,7 +222,7 @@ class Operator::TakedownChange {
     for (Instant began = environment_.Now();; environment_.Sleep(kPollInterval)) {
       writers_.ShowAlive(ours_.version);
       const Duration waited = environment_.Now() - began;
-      ASSIGN_OR_RETURN(const ClusterState state, cluster_.ReadState());
+      ASSIGN_OR_RETURN(const ClusterState state, cluster_.ReadState(TakedownReaders::Keys()));
       RETURN_IF_ERROR(state.record.status());
       if (state.record->takedowns() >= std::max(ours_.version, own_withdrawal_))
         return TakedownsInForce(*state.record);

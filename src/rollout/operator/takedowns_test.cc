@@ -151,6 +151,20 @@ class TakedownTest : public testing::Test, public Environment {
   Operator cluster{etcd, store, *this};
 };
 
+// Each key is a call to etcd, and in a stream several commands wait at any time.
+TEST_F(TakedownTest, AWaitingCommandReadsOnlyWhatTellsWhoHasItsVersion) {
+  const auto keys_read_in = [&](Duration wait) {
+    leader_reads_from = now + wait;
+    size_t keys = 0;
+    etcd->before_run = [&](const Etcd::Transaction& run) { keys += run.reads.size(); };
+    EXPECT_TRUE(cluster.ChangeTakedowns({.added = {2}}).ok());
+    etcd->before_run = nullptr;
+    return keys;
+  };
+  const size_t in_five_more_looks = keys_read_in(1400ms) - keys_read_in(400ms);
+  EXPECT_EQ(in_five_more_looks, 5 * (5 + 1));  // one is this test's own
+}
+
 TEST_F(TakedownTest, AChangeWhoseNumberAnotherHasTakenFails) {
   for (const int later_changes : {1, 2}) {
     meanwhile = [&] {
