@@ -224,19 +224,23 @@ TEST_F(KeeperTest, ALostTowerThatServedIsTriedEveryFewSecondsHoweverOftenItsLoad
   const LocalCopy::Means means{.sources = {*node_, cache_, nullptr},
                                .loader = [this](const LocalGeneration& files) { return Load(files); },
                                .memory_limit = kLimit};
-  const auto wait_after_kills = [&](const pb::GenerationRef& generation) {
-    flag_ = false;
+  const auto wait_after_kills = [&](const pb::GenerationRef& generation, bool has_loaded = true) {
+    flag_ = !has_loaded;
+    loads_.at(generation.id()) = 0;
     LocalCopy copy(means, KeyOf(generation), std::nullopt);
     const auto load = [&](int times) {
       EXPECT_TRUE(Eventually([&] { return copy.Advance({}), loads_.at(generation.id()) >= times; }));
     };
-    load(1);
-    Lose(generation.id());
-    EXPECT_NE(copy.TakeIfLost(), nullptr);
+    if (has_loaded) {
+      load(1);
+      Lose(generation.id());
+      EXPECT_NE(copy.TakeIfLost(), nullptr);
+    }
     flag_ = true;
     load(8);
     return copy.retry_at() - BootClock::now();
   };
+  EXPECT_LE(wait_after_kills(record_.floor(), false), 4s) << "as in a gateway that has just started";
   EXPECT_LE(wait_after_kills(record_.floor()), 4s);
   EXPECT_GT(wait_after_kills(record_.staged()), 4s) << "nobody waits for it, and its load may harm serving";
 }

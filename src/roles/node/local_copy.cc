@@ -142,7 +142,6 @@ std::shared_ptr<const Resident> LocalCopy::TakeIfLost() {
   LOG(WARNING) << Name() << " is loaded again: " << health.message();
   fetch_.reset();
   repairing_ = false;
-  was_lost_ = true;
   problem_ = health.message();
   RetryNow();
   Report(State::PENDING);
@@ -162,9 +161,9 @@ void LocalCopy::Fail(const absl::Status& failure) {
   fetch_.reset();
   repairing_ = resident_ != nullptr;
   problem_ = failure.message();
-  // What has loaded before will load again, and requests are refused until then.
+  // A gateway refuses all requests until it has the serving generation.
   const bool outage =
-      absl::IsUnavailable(failure) || (was_lost_ && fetched && key_.id == node_.serving.floor());
+      absl::IsUnavailable(failure) || (!shard_ && fetched && key_.id == node_.serving.floor());
   backoff_ = std::clamp(2 * backoff_, kFirstBackoff, outage ? kLongestBackoffInOutage : kLongestBackoff);
   retry_at_ = BootClock::now() + backoff_;
   Report(fetched ? State::FETCHED : State::PENDING);

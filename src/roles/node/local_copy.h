@@ -91,7 +91,6 @@ class LocalCopy {
   size_t most_threads_ = 1;
   bool sized_ = false;  // its status gives `load_bytes_`, since it has been fetched
   bool short_of_memory_ = false;
-  bool was_lost_ = false;
   std::string problem_;
   Duration backoff_{};
   Instant retry_at_;
