@@ -30,19 +30,23 @@ struct AuditedAnswer {
   uint32_t count;
   std::vector<int64_t> excluded;
   std::vector<int64_t> served;
+  std::vector<float> scores;
 };
 
 }  // namespace
 
-double AuditRecall(std::span<const int64_t> served, const Answer& exact) {
+double AuditRecall(const Answer& served, const Answer& exact) {
   constexpr float kTie = 1e-5F;
   if (exact.item_ids.empty()) return 1;
-  const IdSet found(served);
-  const float clearly_better = exact.scores.back() + kTie * std::abs(exact.scores.back());
-  double missed = 0;
+  const IdSet found(served.item_ids);
+  const float last = exact.scores.back();
+  const float tie = kTie * std::abs(last);
+  double clearly_missed = 0;
   for (size_t i = 0; i < exact.item_ids.size(); ++i) {
-    if (exact.scores[i] > clearly_better && !found.contains(exact.item_ids[i])) ++missed;
+    if (exact.scores[i] > last + tie && !found.contains(exact.item_ids[i])) ++clearly_missed;
   }
+  const auto good = std::ranges::count_if(served.scores, [&](float score) { return score >= last - tie; });
+  const double missed = std::max(clearly_missed, static_cast<double>(std::ssize(exact.item_ids) - good));
   return 1 - missed / static_cast<double>(exact.item_ids.size());
 }
 
@@ -87,7 +91,8 @@ void Audit::Offer(const Pin& pin, const Query& query, const Answer& answer) {
   gathering_->samples.push_back({{query.vector.begin(), query.vector.end()},
                                  query.count,
                                  {query.excluded.begin(), query.excluded.end()},
-                                 {answer.item_ids.begin(), answer.item_ids.end()}});
+                                 {answer.item_ids.begin(), answer.item_ids.end()},
+                                 {answer.scores.begin(), answer.scores.end()}});
   if (gathering_->samples.size() == kBatchSamples) StartSearch(std::exchange(gathering_, nullptr));
 }
 
@@ -117,8 +122,9 @@ void Audit::Merge(const std::shared_ptr<Batch>& batch, const RoundResult& result
   credit_us_ -= static_cast<int64_t>(result.cpu_us);
   if (result.end == RoundResult::End::kScanned && result.missing == batch->missing_shards) {
     batch->search->Merge(result.Replies(), [&](size_t query, const Answer& exact) {
+      const AuditedAnswer& sample = batch->samples[query];
       if (std::ranges::equal(exact.missing_shards, batch->missing_shards))
-        batch->recalls.push_back(AuditRecall(batch->samples[query].served, exact));
+        batch->recalls.push_back(AuditRecall({sample.served, sample.scores, {}}, exact));
     });
     if (!batch->search->finished()) return Ask(batch);
     if (!batch->recalls.empty()) Judge(*batch);

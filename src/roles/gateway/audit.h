@@ -17,7 +17,7 @@
 namespace genpin {
 
 // The share of `exact` that `served` holds. Items that tie with the last one stand in for each other.
-double AuditRecall(std::span<const int64_t> served, const Answer& exact);
+double AuditRecall(const Answer& served, const Answer& exact);
 
 // Thread-safe. One batch of samples is gathered or searched at a time.
 class Audit {

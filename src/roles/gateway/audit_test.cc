@@ -8,14 +8,21 @@ namespace genpin {
 namespace {
 
 using Ids = std::vector<int64_t>;
+using Scores = std::vector<float>;
 
 TEST(AuditRecall, CountsMissedItemsButNotTies) {
   const Ids ids = {1, 2, 3, 4};
   const std::vector<float> scores = {9, 8, -2, -2};
   const Answer exact{ids, scores, {}};
-  EXPECT_EQ(AuditRecall(Ids{1, 2, 3, 4}, exact), 1);
-  EXPECT_EQ(AuditRecall(Ids{1, 2, 5, 6}, exact), 1);
-  EXPECT_EQ(AuditRecall(Ids{2, 3, 4, 5}, exact), 0.75);
+  EXPECT_EQ(AuditRecall(exact, exact), 1);
+  EXPECT_EQ(AuditRecall({Ids{1, 2, 5, 6}, scores, {}}, exact), 1);
+  EXPECT_EQ(AuditRecall({Ids{2, 3, 4, 5}, Scores{8, -2, -2, -2}, {}}, exact), 0.75);
+}
+
+TEST(AuditRecall, CountsAMissOfTheLastItem) {
+  EXPECT_EQ(AuditRecall({Ids{2}, Scores{8}, {}}, {Ids{1}, Scores{9}, {}}), 0);
+  EXPECT_EQ(AuditRecall({Ids{1, 3}, Scores{9, 7}, {}}, {Ids{1, 2}, Scores{9, 8}, {}}), 0.5);
+  EXPECT_EQ(AuditRecall({Ids{2}, Scores{0}, {}}, {Ids{1}, Scores{0}, {}}), 1);
 }
 
 TEST(LiveRecall, IsWithdrawnWhenOldOrOfAnEarlierGeneration) {
