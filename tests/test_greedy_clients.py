@@ -198,6 +198,20 @@ def test_the_budget_shrinks_with_the_memory_limit(served, connect):
     assert gateway.query({})[0] == 200
 
 
+@pytest.mark.xfail(strict=True, raises=ConnectionError, reason="all are read at once, and pass the budget")
+def test_large_grpc_messages_that_arrive_together_keep_their_connections(served, connect):
+    gateway = served.relaunch(served.nodes("gateway")[0], {"--memory-limit": "256MiB"})
+    wait_until(gateway.ready, "the gateway to serve")
+    call = calls(1, UNARY, message(LONG_NAME), end=True)
+    connections = [connect(gateway.grpc) for _ in range(64)]
+    for at in range(0, len(call), 65_536):
+        for connection in connections:
+            connection.sendall(call[at : at + 65_536])
+    wait_until_idle(gateway)
+    if gateway.total("genpin_evicted_connections_total") > 0:
+        raise ConnectionError("the gateway closed connections")
+
+
 def test_resets_do_not_queue_without_limit(gateway, connect):
     connection = connect(gateway.grpc, preface())
     connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)

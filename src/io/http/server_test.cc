@@ -1,6 +1,7 @@
 #include "io/http/server.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <boost/asio/ip/tcp.hpp>
@@ -31,7 +32,8 @@ class Http : public testing::Test {
       reply([body = std::string(request.body)] { return HttpResponse{.body = body}; });
     };
     routes.post["/held"] = [this](const HttpRequest&, HttpReply reply) { held.set_value(std::move(reply)); };
-    server = HttpServer::Start({.listen = "127.0.0.1:0", .threads = 2}, std::move(routes)).value();
+    server = HttpServer::Start({.listen = "127.0.0.1:0", .threads = 2, .budget = budget}, std::move(routes))
+                 .value();
   }
 
   tcp::socket Send(const std::string& bytes) {
@@ -55,6 +57,7 @@ class Http : public testing::Test {
   asio::io_context loop;
   prometheus::Registry metrics;
   std::promise<HttpReply> held;
+  std::shared_ptr<net::Budget> budget = net::Budget::Make({});
   std::unique_ptr<HttpServer> server;
 };
 
@@ -82,6 +85,45 @@ TEST_F(Http, ExplainsBadRequestsAndGoesOn) {
               StartsWith("HTTP/1.1 413"));
   EXPECT_THAT(Ask("GET /healthz", "X: " + std::string(20'000, 'x') + "\r\n\r\n"), StartsWith("HTTP/1.1 431"));
   EXPECT_THAT(Ask("GET /healthz"), StartsWith("HTTP/1.1 200"));
+}
+
+TEST_F(Http, LargeBodiesThatWouldPassTheBudgetTogetherAreRefusedAtTheirHeaders) {
+  budget->AllowOnly(16 << 20);
+  const std::string header =
+      "POST /echo HTTP/1.1\r\nConnection: close\r\nExpect: 100-continue\r\nContent-Length: 4000000\r\n\r\n";
+  const auto status_of = [](tcp::socket& socket) {
+    std::string line(12, ' ');
+    asio::read(socket, asio::buffer(line));
+    return line;
+  };
+  // A claim lapses, so on a machine that stalls it may take further ones.
+  std::vector<tcp::socket> sockets;
+  std::string status;
+  while (status != "HTTP/1.1 429" && sockets.size() < 20)
+    status = status_of(sockets.emplace_back(Send(header)));
+  EXPECT_EQ(status, "HTTP/1.1 429");
+  EXPECT_THAT(Ask("POST /echo", "Content-Length: 2\r\n\r\nhi"), EndsWith("hi"));
+  ASSERT_GE(sockets.size(), 2);
+  tcp::socket& admitted = sockets[sockets.size() - 2];
+  asio::write(admitted, asio::buffer(std::string(4'000'000, 'x')));
+  EXPECT_THAT(ReadToEnd(std::move(admitted)).substr(0, 100), HasSubstr("HTTP/1.1 200"));
+}
+
+// Expected to fail. Under overload, its client connects again and so closes another.
+TEST_F(Http, AtTheLimitOnConnectionsOneWithARequestUnderWayIsStillClosed) {
+  HttpRoutes routes;
+  routes.post["/held"] = [this](const HttpRequest&, HttpReply reply) { held.set_value(std::move(reply)); };
+  server =
+      HttpServer::Start({.listen = "127.0.0.1:0", .budget = net::Budget::Make({.connections = 2})}, routes)
+          .value();
+  tcp::socket busy = Send("POST /held HTTP/1.1\r\nConnection: close\r\n\r\n");
+  const HttpReply reply = held.get_future().get();
+  tcp::socket idle = Send("GET /other HTTP/1.1\r\n\r\n");
+  idle.wait(tcp::socket::wait_read);
+  ASSERT_THAT(Ask("GET /other"), StartsWith("HTTP/1.1 404"));
+  reply([] { return HttpResponse{.body = "answer"}; });
+  const bool answered = ReadToEnd(std::move(busy)).ends_with("answer");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(answered), "answered");
 }
 
 TEST_F(Http, DrainingClosesIdleConnectionsAndAnswersBusyOnes) {

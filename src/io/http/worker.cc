@@ -39,6 +39,8 @@ constexpr auto kIdleTime = 75s;  // above the 60 s for which common load balance
 constexpr auto kTransferTime = 10s;
 constexpr auto kHandlerTime = 10s;
 constexpr auto kLingerTime = 1s;
+constexpr auto kPauseForPlace = 25ms;
+constexpr int kTriesForPlace = 10;
 
 HttpResponse Error(unsigned status, std::string_view text) {
   return {.status = status, .body = absl::StrCat(text, "\n")};
@@ -166,6 +168,15 @@ class HttpWorker::Connection {
   }
 
   Task<beast::error_code> ReadBody(RequestParser& request) {
+    std::optional<Uploads::Place> place;
+    const uint64_t length = request.content_length().value_or(0);
+    // Even a refusal must read the body, so it first waits for those that are under way.
+    for (int tries = 1; place.emplace(site_.uploads, *account_, length, BootClock::now()).refused();
+         ++tries) {
+      if (tries == kTriesForPlace) co_return asio::error::no_memory;
+      asio::steady_timer pause(worker_.loop_, kPauseForPlace);
+      co_await pause.async_wait(kAwait);
+    }
     transport_->ExpireAfter(kTransferTime);
     // Beast reads no more than the buffer's capacity at a time.
     buffer_.reserve(kMaxHeaderBytes);

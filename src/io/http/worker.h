@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "io/http/server.h"
+#include "io/http/uploads.h"
 #include "io/net/listener.h"
 #include "io/net/turns.h"
 #include "io/tls/asio.h"
@@ -15,6 +16,7 @@ namespace genpin {
 struct HttpSite {
   HttpRoutes routes;
   TlsContext tls;
+  Uploads uploads;
   std::atomic<bool> draining = false;
 };
 

@@ -1,0 +1,30 @@
+#include "io/http/uploads.h"
+
+#include <gtest/gtest.h>
+
+namespace genpin {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(Uploads, OnlyAMachinesOwnRecentBodiesKeepItOut) {
+  constexpr uint64_t kBytes = 4 << 20;
+  const auto budget = net::Budget::Make({.bytes = 6 * kBytes});
+  const net::OpenAccount one = budget->Open(nullptr, 1);
+  const net::OpenAccount other = budget->Open(nullptr, 2);
+  Uploads uploads;
+  const Instant now;
+  const auto refused = [&](const net::OpenAccount& account, uint64_t bytes, Duration later = {}) {
+    return Uploads::Place(uploads, *account, bytes, now + later).refused();
+  };
+  const Uploads::Place first(uploads, *one, kBytes, now);
+  for (int i = 0; i < 2; ++i) EXPECT_FALSE(refused(one, kBytes));
+  const Uploads::Place second(uploads, *one, kBytes, now);
+  EXPECT_TRUE(refused(one, kBytes));
+  EXPECT_FALSE(refused(one, 64 << 10));
+  EXPECT_FALSE(refused(other, kBytes));
+  EXPECT_FALSE(refused(one, kBytes, 1s));
+}
+
+}  // namespace
+}  // namespace genpin
