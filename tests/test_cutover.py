@@ -1,6 +1,7 @@
 """When a rollout waits, on a real cluster: the trial on live traffic, holds, spare copies and capacity."""
 
 import os
+import signal
 import subprocess
 import time
 from contextlib import contextmanager
@@ -85,6 +86,21 @@ def test_a_tower_that_is_slow_only_on_live_histories_is_held_until_cores_are_add
 
     cluster.relaunch(gateway, {"--cores": 64})
     assert rollout.generation() == 2
+
+
+def test_a_gateway_that_is_stopped_in_a_trial_stays_until_a_controller_can_see_that(start_cluster, export):
+    cluster = start_cluster(1, 1, "--gateways", 1)
+    (gateway,) = cluster.nodes("gateway")
+    plain = export("plain")
+    cluster.publish(plain)
+    cluster.wait_for_traffic(cluster.start_load(plain, 15, 600, "--http"))  # so few that the trial lasts
+    cluster.publish(export("next"), "--no-wait")
+    log = cluster.directory / f"logs/{gateway.name}.log"
+    wait_until(lambda: "trying generation 2" in log.read_text(), "the trial")
+    cluster.pause(*cluster.nodes("controller"))
+    began = time.monotonic()
+    cluster.kill(gateway, number=signal.SIGTERM)
+    assert time.monotonic() - began >= 1
 
 
 def test_a_tower_that_refuses_live_requests_is_held_and_a_sound_one_passes(start_cluster, export):

@@ -18,6 +18,8 @@ namespace {
 constexpr char kNodesToReport[] = "the nodes to report to etcd again";
 // From a probe's end, so that one that waits out its timeout is reported too.
 constexpr std::chrono::milliseconds kProbeRetry{1500};
+// Enough for replicas to leave etcd, return and settle. Those that restart again and again never do.
+constexpr Duration kLongestSettling = 3 * keys::kNodeLease;
 
 // A node only learns of a fence that was committed, so one that is ahead of etcd shows a restore.
 Fence HighestCommitted(const pb::Record& record, const LiveNodes& nodes, const RolloutMemory& memory) {
@@ -64,7 +66,7 @@ struct Candidate {
   const pb::Traffic peak;
   const RolloutMemory::Staged& memory;
   const Instant now;
-  const std::optional<Instant> replicas_changed;
+  const Instant replicas_settled;
 
   bool is_judged() const { return record.floor().id() != 0; }
   // Whether the commit has waited long enough for the last nodes.
@@ -210,8 +212,8 @@ std::optional<Step> TryOnLiveTraffic(const Candidate& it) {
 
 // Replicas that lose etcd together leave it, and return, one by one. So one that is missing may be serving.
 std::optional<Step> AwaitSettledLeases(const Candidate& it) {
-  if (!it.replicas_changed || it.now - *it.replicas_changed >= keys::kNodeLease || !it.is_judged() ||
-      it.record.fewer_copies_accepted() || it.record.config().replicas() < 2) {
+  if (it.now >= it.replicas_settled || !it.is_judged() || it.record.fewer_copies_accepted() ||
+      it.record.config().replicas() < 2) {
     return std::nullopt;
   }
   Quorum two_copies(it.groups.size(), 2);
@@ -279,7 +281,10 @@ void RolloutMemory::Observe(const pb::Record& record, const LiveNodes& nodes, In
   for (const auto& [name, node] : nodes) {
     if (!IsGateway(node)) listed.push_back(name);
   }
-  if (replicas && *replicas != listed) replicas_changed = now;
+  if (replicas && *replicas != listed) {
+    if (now >= replicas_changed + keys::kNodeLease) changes_began = now;
+    replicas_changed = now;
+  }
   replicas = std::move(listed);
   if (staged.id != record.staged().id() || staged.floor != record.floor().id())
     staged = {.id = record.staged().id(), .floor = record.floor().id()};
@@ -319,8 +324,10 @@ Step NextStep(const pb::Record& record, const LiveNodes& nodes, const pb::Traffi
   if (record.has_staged()) {
     if (in_doubt) return step::Wait{pb::WAIT_NODES, kNodesToReport};
     const LiveNodes usable = Dependable(nodes, record);
+    const Instant settled =
+        std::min(memory.replicas_changed + keys::kNodeLease, memory.changes_began + kLongestSettling);
     return AdvanceStaged({record, usable, GroupsOf(usable, record.config(), record.staged()),
-                          PeakToCarry(record, peak), memory.staged, now, memory.replicas_changed});
+                          PeakToCarry(record, peak), memory.staged, now, settled});
   }
   if (!IsAcknowledged(record, FenceOf(record))) {
     return step::Wait{pb::WAIT_PERMITS,

@@ -57,7 +57,8 @@ struct RolloutMemory {
   std::vector<Mark> marks;                           // not yet acknowledged, oldest first
   Fence in_store;                                    // the highest marker at the last look
   std::optional<std::vector<std::string>> replicas;  // that etcd lists
-  std::optional<Instant> replicas_changed;
+  Instant replicas_changed = Instant::min();
+  Instant changes_began = Instant::min();  // that came within a lease of one another, up to that one
   Staged staged;
 };
 

@@ -780,6 +780,20 @@ TEST_F(Rollout, ALeaseThatHasJustEndedOrBegunSpendsNoLastSpare) {
   EXPECT_EQ(Advance(), kCutover);
 }
 
+TEST_F(Rollout, AReplicaThatRestartsAgainAndAgainHoldsACommitOnlyForAWhile) {
+  nodes.erase("0b");
+  nodes.erase("0c");
+  StageReady(2);
+  const pb::NodeStatus restarting = nodes.at("1c");
+  const auto come_or_go = [&] {
+    now += 5s;
+    if (nodes.erase("1c") == 0) nodes["1c"] = restarting;
+    return Advance();
+  };
+  for (int i = 0; i < 4; ++i) EXPECT_EQ(come_or_go(), "wait: the nodes to report to etcd again");
+  EXPECT_EQ(come_or_go(), kCutover);
+}
+
 TEST_F(Rollout, AnOperatorCanEndTheWaitForAGatewaysReport) {
   SetRate(1000);
   StageReady(2);

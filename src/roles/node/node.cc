@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <thread>
 #include <utility>
 
 #include "absl/algorithm/container.h"
@@ -181,6 +182,13 @@ absl::Status Node::Ready() const {
       absl::StrCat("this replica has not loaded generation ", floor, " yet; see genpin status"));
 }
 
-void Node::Drain() { parts_->context->status.SetDraining(); }
+void Node::Drain() {
+  constexpr std::chrono::seconds kTimeToBeSeen{1};
+  NodeContext& context = *parts_->context;
+  context.status.SetDraining();
+  // One that is gone before the controller has seen this counts as lost to the trial.
+  if (absl::c_linear_search(context.view.Read().trial_gateways, context.status.incarnation()))
+    std::this_thread::sleep_for(kTimeToBeSeen);
+}
 
 }  // namespace genpin

@@ -156,7 +156,7 @@ class Node {
 
   // For /readyz: OK if the node can serve the floor, or else why not.
   absl::Status Ready() const;
-  // Tells the cluster that this node is about to stop. It goes on answering.
+  // Tells the cluster that this node is about to stop. It goes on answering. In a trial, this takes a second.
   void Drain();
 
  private:
