@@ -22,8 +22,15 @@ list, also with a replica of 0.4.0 among the four.
 **Cost.** For each version that restores an id, the frames' thread walks the hidden items once. At 300 requests/s, with B371's sums and the round's other changes, an answer took a replica
 2,162 to 2,206 µs of CPU against 2,116 to 2,156, and a gateway 761 to 781 against 675 to 791 (three runs each, in turn).
 
-**What remains.** Under the stream, 2 to 10% of answers took over 100 ms. In a later run on a crowded machine, where the median was 31 ms without the stream, 56% were refused with it.
-With 90% down, at 70% of the peak on eight cores of that machine, an answer cost the gateways 1.7 times as much, and 2.7% missed their 50 ms. And 100 commands that start at once on the cluster's own two cores take those for about 6 s, partly in
+**A second fix.** With the masks in place, 17 to 30% of requests were still refused under the stream (three runs). It took 0.7 of the cluster's two cores: 0.5 in etcd, and the rest in heartbeats, each of which
+walked all of its node's pages to report its memory. A node now does that once a second at most, and a waiting command reads five keys at each look, not ten. The stream then took 0.45 cores, nearly all in etcd.
+`RecentMemory.WalksThePagesOnlyOnceASecond` and `TakedownTest.AWaitingCommandReadsOnlyWhatTellsWhoHasItsVersion` fail without these. `genpin_memory_bytes` may be a second older.
+
+**What remains.** All runs had cores of their own in a busy machine. The requests alone take most of the two cores once the popular items are down, so the stream still fills them. Of two runs, one had no refusal and
+no answer over 100 ms, and in the other 1.5% timed out and 23% took over 100 ms. A shorter third had no refusal. None was refused as overload.
+With 90% down, at 70% of the peak, an answer cost the gateways 141 to 145 µs against 93 to 94, and 0.8 to 1.5% missed their 50 ms (two runs). A profile shows the cost in looking each hit up in the long list,
+which exactness needs. In a run at 7,000 requests/s, all 34 misses were in the first 50 ms of traffic, and the next 5 s had none. A count of work would show neither fault, so neither has an expected failure.
+100 commands that start at once on the cluster's own two cores take those for about 6 s, partly in
 the dynamic linker, and 13 to 20% of requests fail. With the commands on other cores, none does. That has no test of its own, since it would be one of speed.
 
 **What failed.** Letting replicas use the mask of any list that a permit still covered gave wrong answers (B301), and was undone.
