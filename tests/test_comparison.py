@@ -244,16 +244,24 @@ def test_random_rows_hold_a_first_generation(idle, tmp_path):
     [
         pytest.param(0.1, id="a constant"),
         pytest.param(FIRST[END.start - 1], id="the last row"),
-        pytest.param(
-            abs(noise(8)),
-            id="positive noise",
-            marks=pytest.mark.xfail(strict=True, reason="B523: trained rows may share a direction too"),
-        ),
+        pytest.param(abs(noise(8)), id="positive noise"),
     ],
 )
 def test_other_filler_holds_a_first_generation(idle, tmp_path, filler):
     export = write(tmp_path, FIRST, changed(FIRST, END, filler))
     assert "as when an export did not finish" in publish(idle, export, "--dry-run").stderr
+
+
+@pytest.mark.parametrize("unwritten", [END, slice(4000, None)], ids=["few", "so many that the pair is weak"])
+def test_allowing_a_weak_pair_allows_no_unwritten_rows(idle, tmp_path, unwritten):
+    export = write(tmp_path, FIRST, changed(FIRST, unwritten, noise(8)))
+    assert "like random ones" in publish(idle, export, "--dry-run", "--allow-weak-pair").stderr
+
+
+@pytest.mark.parametrize("vectors", [-FIRST, noise(8)], ids=["scores views low", "random"])
+def test_a_pair_that_is_weak_throughout_is_not_held_once_it_is_allowed(idle, tmp_path, vectors):
+    done = publish(idle, write(tmp_path, FIRST, vectors), "--dry-run", "--allow-weak-pair")
+    assert done.returncode == 0 and "held" not in done.stderr
 
 
 def test_random_rows_are_held_among_new_items(shared, tmp_path):
@@ -319,24 +327,77 @@ def test_luck_is_ruled_out_in_many_dimensions_too(idle, tmp_path):
     assert "may reach by luck" in publish(idle, export, "--dry-run").stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="B529: rows that all moved alike seem trained")
-def test_an_export_of_two_runs_is_refused_though_it_was_centred(shared, tmp_path):
-    mixed = changed(DENSE, slice(24_000, None), FIRST)
-    assert publish(shared, write(tmp_path, DENSE, mixed - mixed.mean(0)), "--dry-run").returncode == 1
+def centred(rows):
+    return rows - rows.mean(0)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="B528: fewer hits do not say which half is broken"
+@pytest.mark.parametrize(
+    ("name", "finish"),
+    [
+        ("stopped at 60%", centred),
+        ("stopped at 60%", lambda rows: 0.99 * rows),
+        ("stopped at 60%", lambda rows: (centred(rows) / rows.std(0)).astype(np.float16)),
+        ("stopped at 97%", lambda rows: 1.01 * rows),
+        ("one worker of 8 died", centred),
+        ("sparse, and stopped", centred),
+    ],
 )
+def test_an_export_of_two_runs_is_refused_though_it_was_centred(shared, tmp_path, name, finish):
+    table, vectors, requests = MIXED[name]
+    refused = publish(shared, write(tmp_path, table, finish(vectors), requests), "--dry-run")
+    assert refused.returncode == 1 and '"first" but for a common shift or factor' in refused.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="B529: each row then has a factor of its own")
+def test_an_export_of_two_runs_is_refused_though_it_was_centred_and_normalised(shared, tmp_path):
+    mixed = centred(MIXED["stopped at 60%"][1])
+    export = write(tmp_path, DENSE, mixed / np.linalg.norm(mixed, axis=1, keepdims=True))
+    assert publish(shared, export, "--dry-run").returncode == 1
+
+
+@pytest.mark.parametrize(
+    ("vectors", "requests"),
+    [
+        pytest.param(centred(DENSE), ALL, id="dense and centred"),
+        pytest.param(centred(SPARSE), RECENT, id="sparse and centred"),
+        pytest.param(0.99 * SORTED, RECENT, id="unwatched rows decay"),
+        pytest.param(0.99 * changed(DENSE, END, FIRST), ALL, id="rows decay that are watched only later"),
+    ],
+)
+def test_sound_rows_may_move_alike(shared, tmp_path, vectors, requests):
+    done = publish(shared, write(tmp_path, DENSE, vectors, requests), "--dry-run")
+    assert done.returncode == 0 and "held" not in done.stderr, done.stderr
+
+
+def test_the_centred_rows_of_a_run_that_never_served_are_known(start_cluster, tmp_path):
+    cluster = start_cluster(2, 1)
+    cluster.publish(write(tmp_path / "held", FIRST, changed(FIRST, slice(0, 2000), 0)), "--no-wait")
+    hold(cluster)
+    mixed = write(tmp_path / "mixed", DENSE, centred(MIXED["stopped at 60%"][1]))
+    assert "but for a common shift" in publish(cluster, mixed, "--dry-run").stderr
+
+
 def test_a_tower_that_was_held_for_its_hits_may_be_mended(start_cluster, tmp_path):
     cluster = start_cluster(2, 1)
     cluster.publish(write(tmp_path / "first", FIRST, FIRST))
     turned = DENSE @ TURN
     broken = write(tmp_path / "broken", turned, turned, hours=100 * HOURS)
     publish(cluster, broken, "--no-wait", "--allow-weak-pair").check_returncode()
-    if "among its best" not in hold(cluster):
-        pytest.fail("it was held for something else")
+    assert "among its best" in hold(cluster)
     assert publish(cluster, write(tmp_path / "mended", turned, turned), "--dry-run").returncode == 0
+    trained_on = write(tmp_path / "trained on", turned + noise(9) / 10, turned)
+    no_better = write(tmp_path / "no better", turned, turned, hours=101 * HOURS)
+    for late in (trained_on, no_better):
+        assert "--frozen-item-tower" in publish(cluster, late, "--dry-run", "--allow-weak-pair").stderr
+
+
+def test_rows_that_served_as_copies_of_one_may_be_mended_under_the_same_tower(start_cluster, tmp_path):
+    cluster = start_cluster(2, 1)
+    rows = FIRST + np.float32(0.25)  # so that any two lie near each other
+    cluster.publish(write(tmp_path / "half", FIRST, changed(rows, END, rows[END.start - 1])), "--no-wait")
+    assert "one vector" in hold(cluster)
+    cluster.run("accept", 1, "--for", "quality")
+    assert publish(cluster, write(tmp_path / "mended", FIRST, rows), "--dry-run").returncode == 0
 
 
 def test_a_few_zero_rows_do_not_free_the_tower_for_the_next_runs_vectors(start_cluster, tmp_path):
@@ -365,6 +426,15 @@ def test_a_sample_that_ends_in_views_of_no_weight_is_compared_by_those_before(sh
     assert "among its best" in publish(shared, noisy, "--dry-run").stderr
     done = publish(shared, write(tmp_path / "sound", DENSE, DENSE, begun), "--dry-run")
     assert "with the serving generation" in done.stderr and "held" not in done.stderr
+
+
+def test_a_sample_that_the_trainer_has_padded_is_compared_by_its_views(shared, tmp_path):
+    def quality(name, requests):
+        done = publish(shared, write(tmp_path / name, DENSE, DENSE, requests), "--dry-run")
+        return next(line for line in done.stderr.splitlines() if line.startswith("Quality"))
+
+    padded = [it | {"item_ids": [*it["item_ids"], 0, 0]} for it in ALL]
+    assert quality("padded", padded) == quality("bare", ALL)
 
 
 def test_a_sample_with_no_view_to_hold_out_is_not_said_to_compare_anything(shared, tmp_path):
@@ -404,10 +474,11 @@ def test_a_name_that_has_passed_may_not_fill_its_catalog_up_from_an_earlier_run(
     cluster.publish(write(tmp_path / "early", DENSE, DENSE[:24_000], run="next"), "--no-wait")
     assert "lacks the next view" in hold(cluster)
     cluster.run("abort")
-    filled = write(tmp_path / "filled", DENSE, changed(DENSE, slice(24_000, None), FIRST), run="next")
-    refused = publish(cluster, filled, "--dry-run")
-    assert refused.returncode == 1 and "--frozen-item-tower" in refused.stderr
-    assert publish(cluster, write(tmp_path / "whole", DENSE, DENSE, run="next"), "--dry-run").returncode == 0
+    for run in ("next", "retry"):
+        filled = write(tmp_path / f"filled {run}", DENSE, changed(DENSE, slice(24_000, None), FIRST), run=run)
+        refused = publish(cluster, filled, "--dry-run")
+        assert refused.returncode == 1 and "--frozen-item-tower" in refused.stderr, run
+        assert publish(cluster, write(tmp_path / run, DENSE, DENSE, run=run), "--dry-run").returncode == 0
 
 
 def test_a_sparse_run_may_refresh_its_catalog_with_a_sample_of_other_traffic(start_cluster, tmp_path):

@@ -10,7 +10,7 @@ held as `rolled-back`.
 **Fix**. The digest has each input's type and fixed sizes, but for the batch's. The repair of an int8 export is also calibrated again, which alone
 made it the old model ([B470](B470-rolled-back-model-calibrated-again.md)). Now the two must also have as many inputs, and read as many of the sample's views.
 
-**Test**. `test_a_repair_of_the_historys_length_is_a_new_model`, whose case `calibrated again` still failed with the digest mended, and `GraphDigest.*`.
+**Test**. `test_a_repair_of_the_historys_length_is_a_new_model`, whose case `calibrated again` still failed with the digest mended, and `GraphDigest.ChangesWithAllThatChangesAVector`, which fails with the earlier digest.
 
 **Cost**. None. Any other repair of a graph that is also calibrated again is still held, until it is accepted.
 

@@ -11,7 +11,7 @@ Before the fix of B261 it was published.
 search is repeated until none changes, where it ran twice.
 
 **Test**. `test_a_tower_may_need_its_views_at_different_times`, which failed before, and `KnownAnswers.HaveViewsInTheOrderThatTheTowerNeeds`, which shows
-that the result is the same for two users.
+that the result is the same for two users, and fails without the fix.
 
 **Cost**. Up to two minutes of CPU before a tower is refused, where it was 40 s. Such a tower's known answers all have five views.
 

@@ -9,7 +9,7 @@
 **Fix**. The run that a model resembles no longer excuses its own. And under a new name, a run that gives the same answers is named before one that differs in its calibration.
 
 **Test**. `Decisions.AndThoughItResemblesTheOneThatServesAgain` and `test_a_bad_calibration_is_held_though_the_good_one_serves_again`. The second failed before. The
-first was not run on the earlier code, where the tester's script failed.
+first fails with the fix taken out of `FindPrecedent`.
 
 **Cost**. If a model serves under a second name, a further catalog under its first is held.
 

@@ -1,11 +1,26 @@
-# B529: an export of two runs passes if all its vectors were then centred or scaled (open)
+# B529: an export of two runs passed if all its vectors were then centred or scaled, fixed in part (open)
 
 **Found by** a model testing the clients and connectors.
 
 **How it showed**. An item job died at 60%, and the export subtracted the table's mean. The old 40%, with 38% of the newest views, went live. Scaling by 1.01 also passed.
 
-**Cause**. The check of [B30](B030-item-job-stops-part-way.md) looks for equal rows, so a common shift or factor counts as training.
+**Cause**. The check of [B30](B030-item-job-stops-part-way.md) looks for equal rows, so a common shift or factor counted as training.
 
-No fix was tried, for lack of time. One could fit the shift and the factor, but weight decay scales untouched rows alike in sound training, so its limits need figures from real models.
+**Fix**. `publish` fits a shift and a factor for each axis to three rows that lie near each other. If that explains 16 rows but for rounding, B30's rules for watched rows
+are applied to such rows as well. A sketch cannot show them, so the newest run's index is read even if it does not serve.
 
-**Test**. `test_an_export_of_two_runs_is_refused_though_it_was_centred`, an expected failure.
+It was tried with four kinds of model on KuaiRec and MovieTweetings: full softmax, uniform and in-batch negatives with weight decay, and sparse Adagrad. Their exports were
+plain, centred, standardised, scaled, or of half precision. A job that stopped at 60% was refused in 31 of 32 cases. Of 208 exports after sound warm or cold training, 7 were refused that had passed before, all for
+the cause under Cost. The bar for mere shrinking was then narrowed: 11 of 11 such jobs were refused, the one miss among them, and 37 further sound exports fared no worse than before.
+A job that stopped at 90%, or a dead worker, was refused only after dense training, and not in
+every case of half precision.
+
+**Test**. `test_an_export_of_two_runs_is_refused_though_it_was_centred` and `test_the_centred_rows_of_a_run_that_never_served_are_known`, which failed before.
+`test_sound_rows_may_move_alike` guards the other side.
+
+**Cost**. One more index is read if the newest run does not serve. The sound exports that are now refused came from a single step of a fresh Adam under a full softmax,
+which moves 6% of the rows exactly alike, with a sample of other traffic than that step's. They need `--frozen-item-tower`, or a sample of that traffic.
+
+**What failed**. Weight decay shrinks the rows that get no gradient, and nothing tells that from an export that was scaled down. Such rows therefore count only if they have over 15% of the
+newest views, and fewer still pass. So do rows that were normalised after the centring, as each then has a factor of its own: `test_an_export_of_two_runs_is_refused_though_it_was_centred_and_normalised`
+is an expected failure. Whitening, and rounding to decimals in only one of the runs, are not undone either.

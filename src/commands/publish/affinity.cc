@@ -89,20 +89,20 @@ bool MayBeLuck(std::span<const User> users, double over_others) {
     for (const float* item : user.items) items.row(row) += MatrixView(item, 1, dim).cast<double>();
     items.row(row++) /= static_cast<double>(user.items.size());
   }
-  const auto centre_and_whitener = [&](RowMajor<double>& rows) {
-    rows.rowwise() -= rows.colwise().mean().eval();
+  vectors.rowwise() -= vectors.colwise().mean().eval();
+  items.rowwise() -= items.colwise().mean().eval();
+  // It takes minutes for thousands of dimensions.
+  const auto whitener = [&](const RowMajor<double>& rows) {
     RowMajor<double> spread = rows.transpose() * rows;
     spread.diagonal().array() += kRidge * spread.diagonal().mean();
     return Power(spread, -0.5);
   };
-  const RowMajor<double> of_users = centre_and_whitener(vectors);
-  const RowMajor<double> of_items = centre_and_whitener(items);
   const RowMajor<double> covariance = vectors.transpose() * items;
   const auto stands_out = [&](const RowMajor<double>& it) {
     return std::sqrt(dim) * it.trace() >= kStandardErrors * it.norm();
   };
   // One long axis, such as an item's bias, would hide all others.
-  return !stands_out(covariance) && !stands_out(of_users * covariance * of_items);
+  return !stands_out(covariance) && !stands_out(whitener(vectors) * covariance * whitener(items));
 }
 
 using Vectors = absl::flat_hash_map<int64_t, std::vector<float>>;
@@ -150,7 +150,7 @@ std::vector<int64_t> NewestLiked(const v1::CandidatesRequest& request) {
 }
 
 Affinity MeasureAffinity(const LocalIndex& index, std::span<const v1::CandidatesRequest> requests,
-                         std::span<const float> vectors) {
+                         std::span<const float> vectors, bool test_luck) {
   const std::vector<Viewer> viewers = ViewersOf(requests, vectors, index.description().dim());
   std::vector<int64_t> all_liked;
   for (const Viewer& viewer : viewers) std::ranges::copy(viewer.ids, std::back_inserter(all_liked));
@@ -164,7 +164,7 @@ Affinity MeasureAffinity(const LocalIndex& index, std::span<const v1::Candidates
     return affinity;
   }
   affinity.over_others = OverOthers(users);
-  affinity.by_luck = MayBeLuck(users, *affinity.over_others);
+  affinity.by_luck = test_luck && MayBeLuck(users, *affinity.over_others);
   return affinity;
 }
 

@@ -29,9 +29,9 @@ struct Affinity {
 // Users share their topics, so a wrong pair does not average out to 0.5 however many there are.
 inline constexpr double kLeastAffinity = 0.6;
 
-// `vectors` [requests, dim] are the tower's.
+// `vectors` [requests, dim] are the tower's. `by_luck` is false without `test_luck`.
 Affinity MeasureAffinity(const LocalIndex& index, std::span<const v1::CandidatesRequest> requests,
-                         std::span<const float> vectors);
+                         std::span<const float> vectors, bool test_luck);
 
 // By how many rows the vectors lie after their ids, as when a table's row for padding was exported too: 0
 // unless users' own items and their next views both score clearly higher so. `order` has the ids as the input

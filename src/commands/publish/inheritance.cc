@@ -1,9 +1,11 @@
 #include "commands/publish/inheritance.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "absl/functional/function_ref.h"
 #include "absl/strings/str_format.h"
+#include "commands/publish/common_moves.h"
 #include "search/tower/tower.h"
 
 namespace genpin {
@@ -63,71 +65,119 @@ bool IsReplaced(std::span<const float> before, std::span<const float> after) {
   return std::min(RelativeDistance(before, after), RelativeDistance(after, before)) > kFar;
 }
 
+Tally TallyOf(std::span<const RowChange> rows, const ExcerptPlan& plan,
+              absl::FunctionRef<bool(const RowChange&)> counts) {
+  Tally tally;
+  for (const RowChange& row : rows) {
+    if (counts(row)) tally.Add(row, plan);
+  }
+  return tally;
+}
+
+bool Any(const RowChange& /*row*/) { return true; }
+
+// `pairs` has the vectors of `changes`.
+void UndoCommonMoves(std::span<const RowPair> pairs, const ExcerptPlan& plan, std::span<RowChange> changes) {
+  const double all_views = TallyOf(changes, plan, Any).views;
+  for (const CommonMove& move : FindCommonMoves(pairs)) {
+    Tally moved;
+    for (const size_t i : move.rows) moved.Add(changes[i], plan);
+    // Weight decay shrinks the rows that training never saw, and a later sample has watched a few of those.
+    if (move.shrinks && moved.views <= kMostViewsInStretch * all_views) continue;
+    for (const size_t i : move.rows) {
+      changes[i].identical_if_undone = move.exact;
+      changes[i].same_if_undone = true;
+    }
+  }
+}
+
+bool AllOthersMoved(const Stretch& stretch, const Tally& same, const Tally& all) {
+  const double others = all.drawn - stretch.tally.drawn;
+  return others >= 0.1 * all.drawn && same.drawn - stretch.tally.drawn <= 0.05 * others;
+}
+
+// Empty, or where watched rows were left that training would have moved.
+std::string WatchedLeftOver(std::span<const RowChange> rows, const ExcerptPlan& plan,
+                            std::span<const int64_t> order, bool RowChange::* is_identical,
+                            bool RowChange::* is_same) {
+  const Tally all = TallyOf(rows, plan, Any);
+  const Tally same = TallyOf(rows, plan, std::mem_fn(is_same));
+  const Tally identical = TallyOf(rows, plan, std::mem_fn(is_identical));
+  if (same.watched < kFew) return "";
+  const Stretch stretch = BestStretch(rows, plan, order, is_same,
+                                      [](const Tally& it) { return it.watched >= kFew ? it.views : 0; });
+  if (stretch.tally.views > kMostViewsInStretch * all.views ||
+      (stretch.tally.views > 0 && AllOthersMoved(stretch, same, all))) {
+    return absl::StrFormat("from about row %d to row %d, which have %.1f%% of the sample's newest views",
+                           stretch.first, stretch.last, 100 * stretch.tally.views / all.views);
+  }
+  // Training that moves most rows, watched or not, would have moved the watched ones first.
+  const double unchanged = same.drawn / all.drawn;
+  if (unchanged > 0.5 || identical.watched < kFew || 2 * identical.views / all.views < unchanged) return "";
+  return absl::StrFormat("for %.1f%% of their common items, and %.1f%% of the sample's newest views",
+                         100 * identical.drawn / all.drawn, 100 * identical.views / all.views);
+}
+
 }  // namespace
 
-std::vector<RowChange> CompareRows(const Excerpt& before, const Excerpt& after, const ExcerptPlan& plan) {
+std::vector<RowChange> CompareRows(const Excerpt& before, const Excerpt& after, const ExcerptPlan& plan,
+                                   std::span<const int64_t> order) {
   std::vector<RowChange> changes;
+  std::vector<RowPair> pairs;
+  absl::flat_hash_map<int64_t, RowPair> by_id;
   for (const auto& [id, row] : after.rows) {
-    const auto earlier = before.rows.find(id);
-    if (earlier == before.rows.end()) continue;
-    const bool identical = row == earlier->second;
-    if (identical && std::ranges::all_of(row, [](float value) { return value == 0; })) continue;
-    changes.push_back({id, plan.Draws(id), identical, SameButForRounding(row, earlier->second),
-                       IsReplaced(earlier->second, row)});
+    if (const auto earlier = before.rows.find(id); earlier != before.rows.end())
+      by_id[id] = {earlier->second, row};
   }
+  for (const int64_t id : order) {
+    const auto found = by_id.find(id);
+    if (found == by_id.end()) continue;
+    const RowPair& pair = found->second;
+    const bool identical = std::ranges::equal(pair.before, pair.after);
+    if (identical && std::ranges::all_of(pair.after, [](float value) { return value == 0; })) continue;
+    changes.push_back({id, plan.Draws(id), identical, SameButForRounding(pair.after, pair.before),
+                       IsReplaced(pair.before, pair.after)});
+    pairs.push_back(pair);
+  }
+  // Filler may be a copy of a real row, and so lie near the true one.
+  for (size_t i = 1; i < pairs.size(); ++i) {
+    if (std::ranges::equal(pairs[i - 1].before, pairs[i].before))
+      changes[i - 1].replaced = changes[i].replaced = true;
+  }
+  if (!pairs.empty() && pairs[0].before.size() == pairs[0].after.size())
+    UndoCommonMoves(pairs, plan, changes);
   return changes;
 }
 
 Inheritance Inherited(std::span<const RowChange> rows, const ExcerptPlan& plan,
                       std::span<const int64_t> order, bool dense_tower) {
-  Tally all;
-  Tally trained;
-  Tally same;
-  Tally identical;
-  for (const RowChange& row : rows) {
-    all.Add(row, plan);
-    if (row.same) same.Add(row, plan);
-    if (!row.same && !row.replaced) trained.Add(row, plan);
-    if (row.identical) identical.Add(row, plan);
-  }
+  const Tally all = TallyOf(rows, plan, Any);
+  const Tally same = TallyOf(rows, plan, std::mem_fn(&RowChange::same));
+  const Tally trained = TallyOf(rows, plan, [](const RowChange& row) { return !row.same && !row.replaced; });
   Inheritance found;
   if (all.drawn < kFew) return found;
   found.unchanged = same.drawn / all.drawn;
   // In a large catalog, sparse training may move hardly any row but the watched ones.
   found.trained =
       std::max(trained.drawn / all.drawn, trained.watched < kFew ? 0 : trained.watched / all.watched);
-  const auto all_others_moved = [&](const Stretch& stretch) {
-    const double others = all.drawn - stretch.tally.drawn;
-    return others >= 0.1 * all.drawn && same.drawn - stretch.tally.drawn <= 0.05 * others;
-  };
+  if (all.watched >= kFew) found.unchanged_watched = same.views / all.views;
+
+  found.left_over = WatchedLeftOver(rows, plan, order, &RowChange::identical, &RowChange::same);
+  if (!found.left_over.empty()) return found;
   // Sparse training may leave just such a stretch, if rows are sorted by their use. But it leaves the tower's
   // too.
   if (dense_tower) {
     const Stretch longest = BestStretch(rows, plan, order, &RowChange::identical, &Tally::drawn);
     if (longest.tally.drawn >= std::max<double>(kFew, kLeastUnwatchedStretch * all.drawn) &&
-        all_others_moved(longest)) {
+        AllOthersMoved(longest, same, all)) {
       found.left_over = absl::StrFormat("from about row %d to row %d, though all others have moved",
                                         longest.first, longest.last);
+      return found;
     }
   }
-  if (all.watched < kFew) return found;
-  found.unchanged_watched = same.views / all.views;
-  if (same.watched < kFew) return found;
-
-  // Training that moves most rows, watched or not, would have moved the watched ones first.
-  const bool dense = *found.unchanged <= 0.5;
-  const Stretch stretch = BestStretch(rows, plan, order, &RowChange::same,
-                                      [](const Tally& it) { return it.watched >= kFew ? it.views : 0; });
-  if (stretch.tally.views > kMostViewsInStretch * all.views ||
-      (stretch.tally.views > 0 && all_others_moved(stretch))) {
-    found.left_over =
-        absl::StrFormat("from about row %d to row %d, which have %.1f%% of the sample's newest views",
-                        stretch.first, stretch.last, 100 * stretch.tally.views / all.views);
-  } else if (dense && identical.watched >= kFew && 2 * identical.views / all.views >= *found.unchanged) {
-    found.left_over =
-        absl::StrFormat("for %.1f%% of their common items, and %.1f%% of the sample's newest views",
-                        100 * identical.drawn / all.drawn, 100 * identical.views / all.views);
-  }
+  const std::string moved =
+      WatchedLeftOver(rows, plan, order, &RowChange::identical_if_undone, &RowChange::same_if_undone);
+  if (!moved.empty()) found.left_over = "but for a common shift or factor, " + moved;
   return found;
 }
 

@@ -213,23 +213,26 @@ absl::StatusOr<std::optional<std::vector<RowChange>>> CompareStoredRows(const St
                                                [&](const Items& shard) { excerpter.Add(shard); });
   if (IsLost(read)) return std::nullopt;
   RETURN_IF_ERROR(read);
-  return CompareRows(std::move(excerpter).Finish(), evidence.fresh.catalog, evidence.plan);
+  return CompareRows(std::move(excerpter).Finish(), evidence.fresh.catalog, evidence.plan, evidence.order);
 }
 
-// A sketch misses most watched rows of a large catalog, so it only picks the run whose index is read.
+// A sketch misses most watched rows of a large catalog, so it only picks the run whose index is read. It
+// misses rows that were centred or scaled too, so the newest run is read as well: a job overwrites that one.
 absl::Status CompareVectors(const StoreLayout& catalog, const Evidence& evidence,
                             std::vector<EarlierRun>& runs, const Progress& progress) {
   const auto serves = [&](const EarlierRun& it) {
     return evidence.serving != nullptr && it.name == evidence.serving_run;
   };
-  const auto nearest = std::ranges::max_element(
-      runs, {}, [&](const EarlierRun& it) { return std::pair(ShareSame(it.sketched), serves(it)); });
   for (EarlierRun& earlier : runs) {
+    // A run with this very tower must not hide the one whose rows fill its catalog up.
+    const auto nearest = std::ranges::max_element(runs, {}, [&](const EarlierRun& it) {
+      return std::tuple(it.same_tower == earlier.same_tower, ShareSame(it.sketched), serves(it));
+    });
     const bool suspect = &earlier == &*nearest && ShareSame(earlier.sketched) > 0;
     std::optional<std::vector<RowChange>> rows;
     if (serves(earlier)) {
-      rows = CompareRows(evidence.serving->catalog, evidence.fresh.catalog, evidence.plan);
-    } else if (suspect || earlier.sketch_is_blunt) {
+      rows = CompareRows(evidence.serving->catalog, evidence.fresh.catalog, evidence.plan, evidence.order);
+    } else if (suspect || earlier.sketch_is_blunt || &earlier == &runs.front()) {
       ASSIGN_OR_RETURN(rows, CompareStoredRows(catalog, evidence, earlier, progress));
     }
     if (!rows && !suspect && !earlier.same_tower) continue;
@@ -241,10 +244,14 @@ absl::Status CompareVectors(const StoreLayout& catalog, const Evidence& evidence
   return absl::OkStatus();
 }
 
-// Whether the run may have been stopped for the very tower that is mended now.
+// Whether the run may have been stopped for the very tower that is mended now. More hits alone do not
+// show that, as a tower that was trained on gains some with the old vectors too.
 bool WasBroken(const EarlierRun& earlier, const Evidence& evidence) {
-  return !earlier.served && (DoubtsTower(earlier.manifest.judgement()) ||
-                             earlier.manifest.tower_blank_bytes() > 2 * BlankBytesOf(evidence.fresh.weights));
+  const pb::Manifest& manifest = earlier.manifest;
+  return !earlier.served && (DoubtsTower(manifest.judgement()) ||
+                             manifest.tower_blank_bytes() > 2 * BlankBytesOf(evidence.fresh.weights) ||
+                             (RegainsHits(manifest.judgement(), evidence.judgement) &&
+                              KeepsMostMatrices(earlier.weights, evidence.fresh.weights)));
 }
 
 // Whether the run served with rows that seemed unwritten, and no others have changed.
@@ -284,6 +291,18 @@ absl::Status CheckVectors(const PublishOptions& options, const Evidence& evidenc
   return absl::OkStatus();
 }
 
+// Runs that had both halves have passed before, but only with the items that they had.
+absl::Status CheckFurtherItems(const PublishOptions& options, const StoreLayout& catalog,
+                               const Evidence& evidence, std::vector<EarlierRun> runs) {
+  std::vector<pb::RunRecord> passed;
+  for (const EarlierRun& it : runs | std::views::filter(&EarlierRun::has_both_halves)) {
+    ASSIGN_OR_RETURN(const auto records, ReadRunRecords(catalog, it.name));
+    passed.insert(passed.end(), records.begin(), records.end());
+  }
+  std::erase_if(runs, [&](const EarlierRun& it) { return passed.empty() || !AddsRowsOf(it, passed); });
+  return CheckVectors(options, evidence, runs);
+}
+
 absl::Status CheckTower(const PublishOptions& options, const Evidence& evidence,
                         std::span<const EarlierRun> runs) {
   // A run that never served may have been stopped for the very vectors that are mended now.
@@ -311,6 +330,7 @@ absl::StatusOr<Lineage> CheckOneRun(const PublishOptions& options, const StoreLa
   RETURN_IF_ERROR(CompareVectors(catalog, evidence, runs, progress));
 
   std::ranges::stable_partition(runs, &EarlierRun::served);
+  RETURN_IF_ERROR(CheckFurtherItems(options, catalog, evidence, runs));
   ASSIGN_OR_RETURN(const std::string same, FindSameModel(catalog, evidence, runs));
   if (!same.empty())
     return Lineage{same,

@@ -102,6 +102,20 @@ bool GivesNewUsersZeros(const Tower& tower, const v1::CandidatesRequest& any) {
   return vector.ok() && IsZero(*vector);
 }
 
+// A sample may be the trainer's own rows, padded as the tower takes them. Where the padding id is a real
+// item, it does no harm to go by the view before.
+void DropPadding(TowerTrial& trial) {
+  bool dropped = false;
+  for (v1::CandidatesRequest& request : trial.requests) {
+    int views = request.item_ids_size();
+    while (views > 1 && request.item_ids(views - 1) == trial.tower->ports().padding_id()) --views;
+    if (!request.weights().empty() || views == request.item_ids_size()) continue;
+    request = trial.tower->WithoutNewest(request, request.item_ids_size() - views);
+    dropped = true;
+  }
+  if (dropped) trial.held_out = HoldOutNewest(*trial.tower, trial.requests);
+}
+
 // Empty if nothing serves, or if it is lost.
 absl::StatusOr<pb::Manifest> ReadServing(const StoreLayout& catalog) {
   ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog.ListMarkers());
@@ -157,14 +171,22 @@ absl::Status CompareWithEarlier(const PublishOptions& options, const StoreLayout
 
   pb::Manifest& manifest = pair.manifest;
   manifest.set_model_digest(ModelDigest(pair.run, fresh.weights, trial.graph_digest));
-  const Evidence evidence{trial, pair.run, manifest.model_digest(), order, plan,
-                          fresh, serving,  before.training_run()};
+  *manifest.mutable_judgement() = Judge(fresh, serving, before, plan);
+  const Evidence evidence{trial,
+                          pair.run,
+                          manifest.model_digest(),
+                          order,
+                          plan,
+                          fresh,
+                          serving,
+                          before.training_run(),
+                          manifest.judgement()};
   ASSIGN_OR_RETURN(const Lineage lineage, CheckOneRun(options, catalog, evidence, progress));
   if (!lineage.note.empty()) pair.notes.push_back(lineage.note);
   manifest.set_same_as(lineage.same_as);
-  *manifest.mutable_judgement() = Judge(fresh, serving, before, plan);
-  if (manifest.judgement().doubts().empty() && !options.allow_weak_pair) {
-    std::string doubt = UntrainedStretch(*trial.tower, trial.requests, fresh, serving, order);
+  if (manifest.judgement().doubts().empty()) {
+    std::string doubt =
+        UntrainedStretch(*trial.tower, trial.requests, fresh, serving, order, IsWeak(pair.affinity));
     if (!doubt.empty()) manifest.mutable_judgement()->add_doubts(std::move(doubt));
   }
   // The operator has said that a weak pair is meant to be so.
@@ -183,13 +205,14 @@ absl::StatusOr<CheckedPair> CheckPair(const PublishOptions& options, const Store
   manifest.set_training_run(manifest.index().training_run());
   progress("Trying the tower", 0);
   ASSIGN_OR_RETURN(TowerTrial trial, TryTower(options, manifest));
+  DropPadding(trial);
   progress("Trying the tower", 1);
   ASSIGN_OR_RETURN(pair.sources,
                    ChecksumFiles(options.tower.parent_path(), options.index, manifest, progress));
 
   progress("Checking the pair", 0);
   ASSIGN_OR_RETURN(const std::unique_ptr<LocalIndex> index, LocalIndex::Open(options.index));
-  pair.affinity = MeasureAffinity(*index, trial.requests, trial.vectors);
+  pair.affinity = MeasureAffinity(*index, trial.requests, trial.vectors, !options.allow_weak_pair);
   const std::vector<int64_t> order = IdsInInputOrder(options.index, *index);
   if (!options.allow_weak_pair)
     RETURN_IF_ERROR(

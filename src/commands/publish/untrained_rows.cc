@@ -61,17 +61,26 @@ std::vector<Watched> WatchedInOrder(const Appraisal& fresh, const Appraisal* ser
   return items;
 }
 
+Vector MeanOf(Stretch items, Vector Watched::* which) {
+  Vector mean(items[0].row.size());
+  for (const Watched& item : items) std::ranges::transform(item.*which, mean, mean.begin(), std::plus());
+  for (float& value : mean) value /= static_cast<float>(items.size());
+  return mean;
+}
+
+Vector Minus(Vector a, const Vector& b) {
+  std::ranges::transform(a, b, a.begin(), std::minus());
+  return a;
+}
+
 // For each item, how much more often than chance its own viewers are nearer to that vector of it than those
 // of the stretch's other items are: from -0.5 to 0.5. What all these vectors share does not count.
 std::vector<double> Leads(Stretch items, Vector Watched::* which) {
   const size_t dim = items[0].row.size();
-  Vector mean(dim);
-  for (const Watched& item : items) std::ranges::transform(item.*which, mean, mean.begin(), std::plus());
-  for (float& value : mean) value /= static_cast<float>(items.size());
+  const Vector mean = MeanOf(items, which);
   std::vector<double> leads(items.size());
   ParallelFor(items.size(), [&](size_t i) {
-    Vector own(dim);
-    std::ranges::transform(items[i].*which, mean, own.begin(), std::minus());
+    const Vector own = Minus(items[i].*which, mean);
     std::minstd_rand random(i + 1);
     for (size_t turn = 0; turn < kRivals; ++turn) {
       const auto score = [&](const Watched& item) {
@@ -85,15 +94,36 @@ std::vector<double> Leads(Stretch items, Vector Watched::* which) {
   return leads;
 }
 
-// For each item, its row's mean squared cosine with the others, as a multiple of that of random rows.
-std::vector<double> Kinship(Stretch items) {
-  const size_t dim = items[0].row.size();
-  std::vector<double> kinship(items.size());
-  const size_t others = std::min(items.size() - 1, 2 * kRivals);
-  ParallelFor(items.size(), [&](size_t i) {
+// Each item's row as seen from the point that `origin` gives for its place, and of length 1.
+std::vector<Vector> RowsFrom(Stretch items, absl::FunctionRef<Vector(size_t)> origin) {
+  std::vector<Vector> rows(items.size());
+  for (size_t i = 0; i < items.size(); ++i) rows[i] = Unit(Minus(items[i].row, origin(i)));
+  return rows;
+}
+
+std::vector<Vector> Rows(Stretch items) {
+  return RowsFrom(items, [&](size_t i) { return Vector(items[i].row.size()); });
+}
+
+// Noise need not lie around zero. These two take its mean away: the first before its stretch is known.
+std::vector<Vector> Steps(Stretch items) {
+  return RowsFrom(items, [&](size_t i) { return items[(i + 1) % items.size()].row; });
+}
+
+std::vector<Vector> Centred(Stretch items) {
+  const Vector mean = MeanOf(items, &Watched::row);
+  return RowsFrom(items, [&](size_t) -> const Vector& { return mean; });
+}
+
+// For each row, its mean squared cosine with the others, as a multiple of that of random rows.
+std::vector<double> Kinship(std::span<const Vector> rows) {
+  const size_t dim = rows[0].size();
+  std::vector<double> kinship(rows.size());
+  const size_t others = std::min(rows.size() - 1, 2 * kRivals);
+  ParallelFor(rows.size(), [&](size_t i) {
     for (size_t turn = 0; turn < others; ++turn) {
-      const Watched& other = items[(i + 1 + (turn * (items.size() - 1) / others)) % items.size()];
-      kinship[i] += std::pow(Dot(items[i].row.data(), other.row.data(), dim), 2);
+      const Vector& other = rows[(i + 1 + (turn * (rows.size() - 1) / others)) % rows.size()];
+      kinship[i] += std::pow(Dot(rows[i].data(), other.data(), dim), 2);
     }
     kinship[i] *= static_cast<double>(dim) / static_cast<double>(others);
   });
@@ -105,10 +135,10 @@ double Mean(const std::vector<double>& values) {
 }
 
 // The stretch with the most signs of it, against those for trained rows.
-Stretch MostSuspect(Stretch items) {
+Stretch MostSuspect(Stretch items, std::span<const Vector> rows) {
   const std::vector<double> by_row = Leads(items, &Watched::row);
   const std::vector<double> by_tower = Leads(items, &Watched::alone);
-  const std::vector<double> kinship = Kinship(items);
+  const std::vector<double> kinship = Kinship(rows);
   const double half_way = (1 + Mean(kinship)) / 2;
   Stretch best;
   double most = 0;
@@ -130,13 +160,21 @@ Stretch LongestOfOneRow(Stretch items) {
   return best;
 }
 
+// By chance a lead is uniform, with a variance of a twelfth.
+bool IsBeyondChance(double lead, size_t items) { return lead * std::sqrt(12 * items) >= kStandardErrors; }
+
 // Whether the tower tells the items apart, and their rows do not.
 bool OnlyTowerKnows(Stretch items) {
   if (items.size() < kFewestItems) return false;
   const double lead = Mean(Leads(items, &Watched::alone));
-  // By chance a lead is uniform, with a variance of a twelfth.
-  return lead * std::sqrt(12 * items.size()) >= kStandardErrors &&
-         Mean(Leads(items, &Watched::row)) <= kMostShareOfLead * lead;
+  return IsBeyondChance(lead, items.size()) && Mean(Leads(items, &Watched::row)) <= kMostShareOfLead * lead;
+}
+
+// Whether the rows of the items outside the stretch tell them apart.
+bool OtherRowsKnow(Stretch items, Stretch stretch) {
+  std::vector<Watched> others(items.data(), stretch.data());
+  others.insert(others.end(), stretch.data() + stretch.size(), items.data() + items.size());
+  return others.size() >= kFewestItems && IsBeyondChance(Mean(Leads(others, &Watched::row)), others.size());
 }
 
 std::string Doubt(std::string_view vectors, Stretch items) {
@@ -149,8 +187,8 @@ std::string Doubt(std::string_view vectors, Stretch items) {
 }  // namespace
 
 std::string UntrainedStretch(const Tower& tower, std::span<const v1::CandidatesRequest> sample,
-                             const Appraisal& fresh, const Appraisal* serving,
-                             std::span<const int64_t> order) {
+                             const Appraisal& fresh, const Appraisal* serving, std::span<const int64_t> order,
+                             bool weak_pair) {
   std::vector<Watched> items = WatchedInOrder(fresh, serving, order);
   if (items.size() < kFewestItems) return "";
   // All else in the request is the same, so that only the id can tell the items apart.
@@ -162,10 +200,16 @@ std::string UntrainedStretch(const Tower& tower, std::span<const v1::CandidatesR
     request.set_item_ids(0, items[i].id);
     items[i].alone = Unit(tower.EmbedAlone(request).value_or(Vector(tower.dim())));
   });
-  if (const Stretch alike = LongestOfOneRow(items); OnlyTowerKnows(alike)) return Doubt("one vector", alike);
-  const Stretch suspect = MostSuspect(items);
-  if (!OnlyTowerKnows(suspect) || Mean(Kinship(suspect)) > kMostKinship) return "";
-  return Doubt("vectors like random ones", suspect);
+  const auto means_nothing = [&](Stretch stretch) {
+    return OnlyTowerKnows(stretch) && (!weak_pair || OtherRowsKnow(items, stretch));
+  };
+  if (const Stretch alike = LongestOfOneRow(items); means_nothing(alike)) return Doubt("one vector", alike);
+  for (const auto& [to_find, to_judge] : {std::pair(&Rows, &Rows), std::pair(&Steps, &Centred)}) {
+    const Stretch suspect = MostSuspect(items, to_find(items));
+    if (means_nothing(suspect) && Mean(Kinship(to_judge(suspect))) <= kMostKinship)
+      return Doubt("vectors like random ones", suspect);
+  }
+  return "";
 }
 
 }  // namespace genpin
