@@ -141,6 +141,17 @@ def test_a_last_part_that_its_job_has_listed_is_missed(tmp_path, mark, key, fold
     assert "part-7.parquet, which is missing" in refusal(tmp_path, "--vectors", items)
 
 
+@pytest.mark.parametrize("folder, written", [("kind=1", str), ("day=7 Jan", quote)])
+def test_a_listed_part_is_missed_if_only_its_partition_is_given(tmp_path, folder, written):
+    files = parts(folder + "/part-{}.parquet", 8)
+    items = tree(tmp_path / "items", files)
+    listed = [f"/job/out/{written(name)}" for name in [*files, "kind=0/part-9.parquet"]]
+    (items / "_SUCCESS").write_text(json.dumps({"filenames": listed}))
+    assert build(tmp_path, "--vectors", items / folder) == WHOLE
+    (items / folder / "part-7.parquet").unlink()
+    assert "part-7.parquet, which is missing" in refusal(tmp_path, "--vectors", items / folder)
+
+
 @pytest.mark.parametrize("folder, written", [("kind={}", str), ("day=7 Jan {}%3A00", quote)])
 def test_a_listed_part_is_missed_though_another_partition_has_its_name(tmp_path, folder, written):
     files = parts(f"{folder}/{SPARK_PART}", 4)

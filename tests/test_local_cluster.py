@@ -184,6 +184,17 @@ def test_up_makes_certificates_that_were_left_unmade(tmp_path):
     assert not (tmp_path / "certs.partial").exists()
 
 
+def test_up_says_what_a_folder_of_certificates_lacks(tmp_path):
+    (tmp_path / "certs").mkdir()
+    (tmp_path / "certs/.gitkeep").touch()
+    try:
+        refused = genpin("cluster", "up", "--dir", tmp_path, "--tls", check=False)
+    finally:
+        genpin("cluster", "down", "--dir", tmp_path, check=False)
+    assert refused.returncode == 1 and "certs has no node/" in refused.stderr
+    assert [path.name for path in (tmp_path / "certs").iterdir()] == [".gitkeep"]
+
+
 def test_only_etcds_own_certificate_opens_its_peer_port(start_cluster):
     cluster = start_cluster(1, 1, "--tls")
     member = next(node for node in cluster.description()["nodes"] if node["role"] == "etcd")

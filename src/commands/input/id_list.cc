@@ -131,17 +131,17 @@ bool IsLabelled(const Row& cells) {
   });
 }
 
-// Such as "5001 (urgent)". A date is none, nor is the short number of "12 videos to remove", nor a year that
-// words follow in the same cell.
+// Such as "5001 (urgent)". A date is none, nor is the short number of "12 videos to remove", nor a likely
+// year that words follow in the same cell.
 bool BeginsWithId(std::string_view line) {
-  static const LazyRE2 kYearFirst = {R"(^[\s"]*20\d\d\b[^,;|\t"]*\pL)"};
+  static const LazyRE2 kYearFirst = {R"(^[\s"]*202\d\b[^,;|\t"]*\pL)"};
   if (RE2::PartialMatch(line, *kYearFirst)) return false;
   static const LazyRE2 kNumberFirst = {R"(^[\s"]*-?(\d+)\b( [[:alpha:]])?)", RE2::Latin1};
   std::string number;
   std::string word;
   return RE2::PartialMatch(line, *kNumberFirst) &&
          RE2::PartialMatch(WithoutDates(line), *kNumberFirst, &number, &word) &&
-         (word.empty() || CouldMentionItem(number));
+         (word.empty() || number.size() >= 4);
 }
 
 // What stands above a header is passed over, so it must not be a list of its own.

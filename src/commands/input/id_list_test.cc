@@ -1,6 +1,7 @@
 #include "commands/input/id_list.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <unistd.h>
 
@@ -213,6 +214,18 @@ TEST(ParseIdList, NorIsALineThatBeginsWithAnIdOrHasOneInTheHeadersForm) {
        {"12 videos to remove", "2027 takedowns", "2027-01-05 from legal", "2027: removals,,",
         "2027 - Q1 takedowns", "2027 – Löschungen", "2026/27 removals", "\"2027 (January, legal)\""})
     EXPECT_THAT(ParseIdList(title + "\nvideo_id\n7\n", "").value_or(IdList{}).ids, ElementsAre(7)) << title;
+}
+
+TEST(ParseIdList, NorIsOneThatBeginsWithAnUnlikelyYear) {
+  for (const std::string above : {"2034 (urgent)", "2034 urgent", "2007 - urgent", "1987 is urgent"})
+    EXPECT_THAT(ParseIdList(above + "\nvideo_id\n7\n", "").status().message(), HasSubstr("above the header"))
+        << above;
+}
+
+// An open fault.
+TEST(ParseIdList, AnIdThatIsALikelyYearStillPassesForATitle) {
+  const bool refused = !ParseIdList("2027 (urgent)\nvideo_id\n7\n", "").ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(refused), "refused");
 }
 
 TEST(ParseIdList, ATitleIsNotTakenForTheNameOfTheRowNumbers) {

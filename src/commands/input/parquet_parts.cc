@@ -291,6 +291,29 @@ absl::Status CheckLists(const std::vector<Path>& hidden, const std::vector<Path>
   return absl::OkStatus();
 }
 
+// What the lists of the table above a partition say of its `parts`.
+absl::Status CheckListsAbove(const Path& partition, const std::vector<Path>& parts) {
+  std::set<Path> names;
+  for (const Path& part : parts) names.insert(part.filename());
+  for (Path below = partition; IsPartition(below); below = below.parent_path()) {
+    const Path table = below.parent_path();
+    const std::string own = absl::StrCat("/", partition.lexically_relative(table).string(), "/");
+    const auto is_elsewhere = [&](const Path& path) {
+      const std::string listed = "/" + path.string();
+      return !absl::StrContains(listed, own) && !absl::StrContains(rpc::PercentDecode(listed), own);
+    };
+    std::vector<JobList> lists;
+    for (const Path& entry : fs::directory_iterator(table)) {
+      ASSIGN_OR_RETURN(JobList list, ReadJobList(entry));
+      std::erase_if(list.added, is_elsewhere);
+      std::erase_if(list.removed, is_elsewhere);
+      lists.push_back(std::move(list));
+    }
+    RETURN_IF_ERROR(CheckListed(table, lists, names));
+  }
+  return absl::OkStatus();
+}
+
 class Listing {
  public:
   // Hidden entries come last, so that a file which also has a plain name counts as data.
@@ -301,6 +324,7 @@ class Listing {
     RETURN_IF_ERROR(CheckAbove(fs::canonical(directory)));
     RETURN_IF_ERROR(CheckNumbers(parts_));
     RETURN_IF_ERROR(CheckLists(hidden_, parts_));
+    RETURN_IF_ERROR(CheckListsAbove(fs::canonical(directory), parts_));
     return std::move(parts_);
   }
 

@@ -115,6 +115,11 @@ absl::Status MakeCertificatesAtOnce(const Path& out) {
 // apart.
 absl::Status CompleteCertificates(const Path& certs) {
   if (!fs::exists(certs) || fs::is_empty(certs)) return MakeCertificatesAtOnce(certs);
+  if (!fs::exists(certs / "node")) {
+    return absl::FailedPreconditionError(
+        absl::StrCat(certs.string(),
+                     " has no node/; put a whole set of certificates there, or remove it to have one made"));
+  }
   if (fs::exists(certs / "etcd-peer")) return absl::OkStatus();
   if (!fs::exists(certs / "for-etcd")) RETURN_IF_ERROR(MakeCertificatesAtOnce(certs / "for-etcd"));
   fs::create_directory_symlink("for-etcd/etcd-peer", certs / "etcd-peer");
