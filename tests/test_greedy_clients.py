@@ -3,6 +3,7 @@
 import contextlib
 import gzip
 import resource
+import select
 import socket
 import struct
 import time
@@ -198,8 +199,21 @@ def test_the_budget_shrinks_with_the_memory_limit(served, connect):
     assert gateway.query({})[0] == 200
 
 
-@pytest.mark.xfail(strict=True, raises=ConnectionError, reason="all are read at once, and pass the budget")
 def test_large_grpc_messages_that_arrive_together_keep_their_connections(served, connect):
+    gateway = served.relaunch(served.nodes("gateway")[0], {"--memory-limit": "256MiB"})
+    wait_until(gateway.ready, "the gateway to serve")
+    call = memoryview(calls(1, UNARY, message(LONG_NAME), end=True))
+    unsent = {connect(gateway.grpc): call for _ in range(16)}
+    while unsent:
+        for connection in select.select([], unsent, [])[1]:
+            unsent[connection] = unsent[connection][connection.send(unsent[connection][:65_536]) :]
+        unsent = {connection: rest for connection, rest in unsent.items() if rest}
+    wait_until(lambda: refusals(gateway) >= 16, "an outcome of each call")
+    assert gateway.total("genpin_evicted_connections_total") == 0
+
+
+@pytest.mark.xfail(strict=True, raises=ConnectionError, reason="after their wait, all are read at once")
+def test_large_grpc_messages_that_take_seconds_to_arrive_keep_their_connections(served, connect):
     gateway = served.relaunch(served.nodes("gateway")[0], {"--memory-limit": "256MiB"})
     wait_until(gateway.ready, "the gateway to serve")
     call = calls(1, UNARY, message(LONG_NAME), end=True)
@@ -207,6 +221,9 @@ def test_large_grpc_messages_that_arrive_together_keep_their_connections(served,
     for at in range(0, len(call), 65_536):
         for connection in connections:
             connection.sendall(call[at : at + 65_536])
+        if at == 0:
+            wait_until_idle(gateway)
+            time.sleep(3)  # the longest that a message waits for its turn
     wait_until_idle(gateway)
     if gateway.total("genpin_evicted_connections_total") > 0:
         raise ConnectionError("the gateway closed connections")

@@ -13,4 +13,14 @@ and closed 78,000 connections. A modest client at another address had half of it
 
 **Cost.** None.
 
-**What failed.** Nothing was tried. Refusing the newcomer lets a flood keep out clients at its own address, and accepting more slowly keeps out all, since an address is known only once it is accepted.
+**What failed.** Two changes were tried and undone. The figures are single runs with four load processes, on cores that other work shared.
+
+| Answers a second, when sent | 6,000 | 15,000 | 25,000 | Connections closed |
+|---|---|---|---|---|
+| Unchanged | 5,345 | 308 | 321 | 67,807 |
+| A connection with a request under way, or unread, is closed only after its answer | 5,361 | 484 | 339 | 54,916 |
+| Also, for 100 ms after an active one was closed, newcomers from its address are turned away | 4,014 | 414 | 307 | 3,941 |
+| Unchanged, with 4 GiB | 4,725 | 1,220 | 289 | 594 |
+
+The last row suggests that the limit is not the whole cause. By reading, `genpin load --http` closes a connection whose request times out, and its idle ones with it, so it connects again whatever the gateway does. That was not measured.
+Refusing the newcomer also lets a flood keep out clients at its own address, and accepting more slowly keeps out all, since an address is known only once it is accepted.

@@ -86,6 +86,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   virtual void OnStreamClosed(int32_t stream, uint32_t error_code) = 0;
   // After each read and each write, outside nghttp2's callbacks.
   virtual void OnTransfer() {}
+  // Before each read. While it is false, it is asked again every few milliseconds.
+  virtual bool MayRead() { return true; }
   // The last of these to be called. The streams that are still open end with it.
   virtual void OnClosed(const absl::Status& why) = 0;
 

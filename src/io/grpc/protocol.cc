@@ -76,12 +76,12 @@ void MessageReader::Append(std::string_view bytes, Instant arrived) {
 }
 
 size_t MessageReader::NextBytes() const {
+  if (buffered() < kPrefixBytes) return 0;
   return boost::endian::load_big_u32(reinterpret_cast<const unsigned char*>(&buffer_[start_ + 1]));
 }
 
 bool MessageReader::NextMayExceed(size_t bytes) const {
-  return buffered() >= kPrefixBytes && buffered() >= kPrefixBytes + NextBytes() &&
-         (buffer_[start_] != 0 || NextBytes() > bytes);
+  return buffered() >= kPrefixBytes + NextBytes() && (buffer_[start_] != 0 || NextBytes() > bytes);
 }
 
 void MessageReader::Clear() {

@@ -30,6 +30,8 @@ class MessageReader {
   void Append(std::string_view bytes, Instant arrived = {});
   // Whether the next message has arrived whole, and is compressed or of more than `bytes`.
   bool NextMayExceed(size_t bytes) const;
+  // The length of the next message, once its prefix has arrived, and zero before.
+  size_t NextBytes() const;
   // The next message, if it has arrived whole. Valid until the next call of either function.
   absl::StatusOr<std::optional<std::string_view>> Next();
 
@@ -49,9 +51,6 @@ class MessageReader {
     uint64_t end;  // of the bytes, counted from the start of the call
     Instant time;
   };
-
-  // What the prefix of the next message says.
-  size_t NextBytes() const;
 
   Encoding encoding_ = Encoding::kIdentity;
   std::string buffer_;

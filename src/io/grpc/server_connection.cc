@@ -13,6 +13,8 @@ constexpr size_t kStreamBytes = 2560;
 // Buffers of up to this size count as part of that, so that an ordinary call has no charge of its own.
 constexpr size_t kSmallBufferBytes = 1100;
 constexpr std::chrono::seconds kLivenessInterval(20);
+// After this a large message is read without a place, so that others' messages cannot keep it out.
+constexpr std::chrono::seconds kLongestWaitForPlace(3);
 // Clients refuse long headers, and would lose the status code with them.
 constexpr size_t kMaxStatusMessage = 2000;
 constexpr std::string_view kEncodings = "identity,deflate,gzip";
@@ -52,6 +54,18 @@ void ServerConnection::OnTransfer() {
   if (nghttp2_session_get_outbound_queue_size(session()) <= size_t{3} * kMaxStreams) return;
   account_->budget().options().on_eviction(net::Eviction::kUnreadFrames);
   Close(absl::ResourceExhaustedError("the client does not read"));
+}
+
+// A stream's window takes a whole message, so only the socket can hold one back.
+bool ServerConnection::MayRead() {
+  if (!upload_ || (upload_->place && !upload_->place->refused())) return true;
+  const Instant now = BootClock::now();
+  return !upload_->place.emplace(site_.uploads, *account_, upload_->bytes, now).refused() ||
+         now >= upload_->wait_end;
+}
+
+void ServerConnection::EndUpload(int32_t id) {
+  if (upload_ && upload_->stream == id) upload_.reset();
 }
 
 ServerConnection::Stream* ServerConnection::Find(int32_t id) {
@@ -121,6 +135,9 @@ void ServerConnection::OnData(int32_t id, std::string_view bytes) {
   stream->reader.Append(bytes, arrived());
   stream->withheld_window += bytes.size();
   Feed(id, *stream);
+  const size_t next = stream->reader.NextBytes();
+  if (!upload_ && next > net::Turns::kLargeInputBytes && next > stream->reader.buffered())
+    upload_.emplace(id, std::min(next, kMaxMessageBytes), BootClock::now() + kLongestWaitForPlace);
 }
 
 void ServerConnection::Feed(int32_t id, Stream& stream, bool has_turn) {
@@ -161,6 +178,7 @@ absl::Status ServerConnection::DeliverMessages(int32_t id, Stream& stream, bool 
     }
     ASSIGN_OR_RETURN(const std::optional<std::string_view> message, stream.reader.Next());
     if (message) {
+      EndUpload(id);
       if (!account_->HasRoom()) return NoRoom();
       account_->NoteRequest(arrived());
       heard_message_ = true;
@@ -213,6 +231,7 @@ void ServerConnection::End(int32_t id, Stream& stream, const absl::Status& statu
   if (!stream.status) stream.status = status;
   stream.call = nullptr;
   stream.reader.Clear();
+  EndUpload(id);
   ChargeBuffers(stream);
   Respond(id, stream);
 }
@@ -266,10 +285,14 @@ void ServerConnection::OnFrameSent(const nghttp2_frame& frame) {
   }
 }
 
-void ServerConnection::OnStreamClosed(int32_t id, uint32_t /*error_code*/) { streams_.erase(id); }
+void ServerConnection::OnStreamClosed(int32_t id, uint32_t /*error_code*/) {
+  streams_.erase(id);
+  EndUpload(id);
+}
 
 void ServerConnection::OnClosed(const absl::Status& /*why*/) {
   streams_.clear();
+  upload_.reset();
   open_account_.reset();
   on_closed_();
 }

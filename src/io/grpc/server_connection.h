@@ -7,6 +7,7 @@
 #include "io/grpc/protocol.h"
 #include "io/grpc/server_call.h"
 #include "io/net/turns.h"
+#include "io/net/uploads.h"
 
 namespace genpin::rpc {
 
@@ -14,6 +15,7 @@ namespace genpin::rpc {
 struct Site {
   Methods methods;
   TlsContext tls;
+  net::Uploads uploads;
 };
 
 // Serves gRPC calls on one accepted connection.
@@ -45,6 +47,14 @@ class ServerConnection final : public Connection {
     std::optional<absl::Status> status;  // follows `outgoing`
   };
 
+  // A large message that is arriving. One at a time, so that a connection never waits for itself.
+  struct Upload {
+    int32_t stream = 0;
+    size_t bytes = 0;
+    Instant wait_end;
+    std::optional<net::Uploads::Place> place;
+  };
+
   void OnHeader(int32_t id, std::string_view name, std::string_view value) override;
   void OnHeadersTooLong() override;
   void OnData(int32_t id, std::string_view bytes) override;
@@ -53,6 +63,7 @@ class ServerConnection final : public Connection {
   nghttp2_ssize OnWritable(int32_t id, std::span<uint8_t> buffer, uint32_t& flags) override;
   void OnStreamClosed(int32_t id, uint32_t error_code) override;
   void OnTransfer() override;
+  bool MayRead() override;
   void OnClosed(const absl::Status& why) override;
 
   Stream* Find(int32_t id);
@@ -60,6 +71,7 @@ class ServerConnection final : public Connection {
   // Hands the call its input, as far as it wants it. A large message needs a turn.
   void Feed(int32_t id, Stream& stream, bool has_turn = false);
   absl::Status DeliverMessages(int32_t id, Stream& stream, bool has_turn);
+  void EndUpload(int32_t id);
   void AskForTurn();
   void TakeTurn();
   // Starts or resumes the response.
@@ -79,6 +91,7 @@ class ServerConnection final : public Connection {
   const uint64_t id_;
   const std::function<void()> on_closed_;
   absl::node_hash_map<int32_t, Stream> streams_;
+  std::optional<Upload> upload_;
   // Under overload, call after call ends with the same status.
   absl::Status last_status_;
   std::string last_message_;    // of that, encoded

@@ -168,7 +168,7 @@ class HttpWorker::Connection {
   }
 
   Task<beast::error_code> ReadBody(RequestParser& request) {
-    std::optional<Uploads::Place> place;
+    std::optional<net::Uploads::Place> place;
     const uint64_t length = request.content_length().value_or(0);
     // Even a refusal must read the body, so it first waits for those that are under way.
     for (int tries = 1; place.emplace(site_.uploads, *account_, length, BootClock::now()).refused();

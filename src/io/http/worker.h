@@ -5,9 +5,9 @@
 #include <memory>
 
 #include "io/http/server.h"
-#include "io/http/uploads.h"
 #include "io/net/listener.h"
 #include "io/net/turns.h"
+#include "io/net/uploads.h"
 #include "io/tls/asio.h"
 
 namespace genpin {
@@ -16,7 +16,7 @@ namespace genpin {
 struct HttpSite {
   HttpRoutes routes;
   TlsContext tls;
-  Uploads uploads;
+  net::Uploads uploads;
   std::atomic<bool> draining = false;
 };
 

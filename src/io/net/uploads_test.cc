@@ -1,20 +1,20 @@
-#include "io/http/uploads.h"
+#include "io/net/uploads.h"
 
 #include <gtest/gtest.h>
 
-namespace genpin {
+namespace genpin::net {
 namespace {
 
 using namespace std::chrono_literals;
 
 TEST(Uploads, OnlyAMachinesOwnRecentBodiesKeepItOut) {
   constexpr uint64_t kBytes = 4 << 20;
-  const auto budget = net::Budget::Make({.bytes = 6 * kBytes});
-  const net::OpenAccount one = budget->Open(nullptr, 1);
-  const net::OpenAccount other = budget->Open(nullptr, 2);
+  const auto budget = Budget::Make({.bytes = 6 * kBytes});
+  const OpenAccount one = budget->Open(nullptr, 1);
+  const OpenAccount other = budget->Open(nullptr, 2);
   Uploads uploads;
   const Instant now;
-  const auto refused = [&](const net::OpenAccount& account, uint64_t bytes, Duration later = {}) {
+  const auto refused = [&](const OpenAccount& account, uint64_t bytes, Duration later = {}) {
     return Uploads::Place(uploads, *account, bytes, now + later).refused();
   };
   const Uploads::Place first(uploads, *one, kBytes, now);
@@ -27,4 +27,4 @@ TEST(Uploads, OnlyAMachinesOwnRecentBodiesKeepItOut) {
 }
 
 }  // namespace
-}  // namespace genpin
+}  // namespace genpin::net

@@ -1,8 +1,8 @@
-#include "io/http/uploads.h"
+#include "io/net/uploads.h"
 
 #include <chrono>
 
-namespace genpin {
+namespace genpin::net {
 namespace {
 
 // Such a body takes a few reads at most.
@@ -14,7 +14,7 @@ constexpr uint64_t kPartsOfBudget = 3;
 
 }  // namespace
 
-Uploads::Place::Place(Uploads& uploads, const net::Account& account, uint64_t bytes, Instant now)
+Uploads::Place::Place(Uploads& uploads, const Account& account, uint64_t bytes, Instant now)
     : uploads_(uploads) {
   if (bytes <= kSmallBytes) return;
   const uint64_t machine = account.peer().machine;
@@ -36,4 +36,4 @@ Uploads::Place::~Place() {
   uploads_.claims_.erase(*claim_);
 }
 
-}  // namespace genpin
+}  // namespace genpin::net

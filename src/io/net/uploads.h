@@ -1,5 +1,5 @@
-// Keeps the large bodies that arrive at once within the budget. If all were read side by side, they would
-// pass it together, and each would have its connection closed before it was whole.
+// Keeps the large bodies or messages that arrive at once within the budget. If all were read side by side,
+// they would pass it together, and each would have its connection closed before it was whole.
 #pragma once
 
 #include <cstdint>
@@ -10,7 +10,7 @@
 #include "base/clock.h"
 #include "io/net/budget.h"
 
-namespace genpin {
+namespace genpin::net {
 
 // Thread-safe.
 class Uploads {
@@ -24,7 +24,7 @@ class Uploads {
   // One body's place, until it is destroyed.
   class Place {
    public:
-    Place(Uploads& uploads, const net::Account& account, uint64_t bytes, Instant now);
+    Place(Uploads& uploads, const Account& account, uint64_t bytes, Instant now);
     Place(const Place&) = delete;
     Place& operator=(const Place&) = delete;
     ~Place();
@@ -42,4 +42,4 @@ class Uploads {
   std::list<Claim> claims_ ABSL_GUARDED_BY(mutex_);  // the newest first
 };
 
-}  // namespace genpin
+}  // namespace genpin::net
