@@ -2,6 +2,8 @@
 
 #include <chrono>
 
+#include "absl/container/flat_hash_set.h"
+
 namespace genpin::net {
 namespace {
 
@@ -19,14 +21,18 @@ Uploads::Place::Place(Uploads& uploads, const Account& account, uint64_t bytes, 
   if (bytes <= kSmallBytes) return;
   const uint64_t machine = account.peer().machine;
   uint64_t claimed = bytes;
-  bool has_one = false;  // every machine may, whatever the others claim
+  uint64_t own = 0;
+  absl::flat_hash_set<uint64_t> machines;
   const absl::MutexLock lock(uploads_.mutex_);
   for (const Claim& claim : uploads_.claims_) {
     if (now >= claim.began + kClaimLife) break;
     claimed += claim.bytes;
-    has_one |= claim.machine == machine;
+    machines.insert(claim.machine);
+    if (claim.machine == machine) own += claim.bytes;
   }
-  refused_ = has_one && claimed > account.budget().allowed() / kPartsOfBudget;
+  const uint64_t limit = account.budget().allowed() / kPartsOfBudget;
+  // Whatever the others claim, a machine may have one, and an equal share.
+  refused_ = own > 0 && claimed > limit && own + bytes > limit / machines.size();
   if (!refused_) claim_ = uploads_.claims_.insert(uploads_.claims_.begin(), {machine, bytes, now});
 }
 

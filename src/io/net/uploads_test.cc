@@ -26,5 +26,22 @@ TEST(Uploads, OnlyAMachinesOwnRecentBodiesKeepItOut) {
   EXPECT_FALSE(refused(one, kBytes, 1s));
 }
 
+TEST(Uploads, AMachineHasItsShareWhateverAnotherClaims) {
+  constexpr uint64_t kBytes = 1 << 20;
+  const auto budget = Budget::Make({.bytes = 24 * kBytes});
+  const OpenAccount greedy = budget->Open(nullptr, 1);
+  const OpenAccount modest = budget->Open(nullptr, 2);
+  Uploads uploads;
+  std::list<Uploads::Place> places;
+  const auto taken = [&](const OpenAccount& account) {
+    int count = 0;
+    while (!places.emplace_back(uploads, *account, kBytes, Instant()).refused()) ++count;
+    return count;
+  };
+  EXPECT_EQ(taken(greedy), 8);
+  EXPECT_EQ(taken(modest), 4);
+  EXPECT_EQ(taken(greedy), 0);
+}
+
 }  // namespace
 }  // namespace genpin::net
