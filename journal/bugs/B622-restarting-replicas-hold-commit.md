@@ -10,6 +10,6 @@
 
 **Test.** `Rollout.AReplicaThatRestartsAgainAndAgainHoldsACommitOnlyForAWhile`, which fails without the fix.
 
-**Cost.** While replicas keep restarting, a commit may spend a last spare copy whose replica has only lost etcd, as before B502.
+**Cost.** While replicas keep restarting, a commit may spend a last spare copy whose replica has only lost etcd, as before B502. [B741](B741-restarts-elsewhere-spend-a-spare.md) narrows that.
 
 **What failed.** Nothing was tried in vain. During this wait `status` still says only "the controller's next step".

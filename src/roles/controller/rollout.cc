@@ -279,11 +279,20 @@ Duration AcknowledgementWait(const pb::ClusterConfig& config) {
 void RolloutMemory::Observe(const pb::Record& record, const LiveNodes& nodes, Instant now) {
   std::vector<std::string> listed;
   for (const auto& [name, node] : nodes) {
-    if (!IsGateway(node)) listed.push_back(name);
+    if (IsGateway(node)) continue;
+    listed.push_back(name);
+    const uint64_t incarnation = node.member().incarnation();
+    if (!processes.contains(name) || processes[name].incarnation != incarnation)
+      processes[name] = {incarnation, replicas ? now : Instant::min()};
   }
   if (replicas && *replicas != listed) {
     if (now >= replicas_changed + keys::kNodeLease) changes_began = now;
     replicas_changed = now;
+    std::vector<std::string> changed;
+    std::ranges::set_symmetric_difference(*replicas, listed, std::back_inserter(changed));
+    for (const std::string& name : changed) {
+      if (now >= processes[name].since + kLongestSettling) steady_replica_changed = now;
+    }
   }
   replicas = std::move(listed);
   if (staged.id != record.staged().id() || staged.floor != record.floor().id())
@@ -324,8 +333,10 @@ Step NextStep(const pb::Record& record, const LiveNodes& nodes, const pb::Traffi
   if (record.has_staged()) {
     if (in_doubt) return step::Wait{pb::WAIT_NODES, kNodesToReport};
     const LiveNodes usable = Dependable(nodes, record);
-    const Instant settled =
-        std::min(memory.replicas_changed + keys::kNodeLease, memory.changes_began + kLongestSettling);
+    // Others' restarts do not use up the wait for a replica that has been running.
+    const Instant settled = std::max(
+        memory.steady_replica_changed + keys::kNodeLease,
+        std::min(memory.replicas_changed + keys::kNodeLease, memory.changes_began + kLongestSettling));
     return AdvanceStaged({record, usable, GroupsOf(usable, record.config(), record.staged()),
                           PeakToCarry(record, peak), memory.staged, now, settled});
   }

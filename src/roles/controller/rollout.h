@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <variant>
@@ -35,6 +36,10 @@ struct RolloutMemory {
     Instant ended;
     LiveNodes replies;
   };
+  struct Process {
+    uint64_t incarnation = 0;
+    Instant since = Instant::min();  // if it was there at the first look
+  };
   struct Staged {
     uint64_t id = 0;
     uint64_t floor = 0;  // that it is compared with
@@ -58,7 +63,9 @@ struct RolloutMemory {
   Fence in_store;                                    // the highest marker at the last look
   std::optional<std::vector<std::string>> replicas;  // that etcd lists
   Instant replicas_changed = Instant::min();
-  Instant changes_began = Instant::min();  // that came within a lease of one another, up to that one
+  Instant changes_began = Instant::min();           // that came within a lease of one another, up to that one
+  std::map<std::string, Process> processes;         // each replica's last
+  Instant steady_replica_changed = Instant::min();  // one whose process was not new
   Staged staged;
 };
 

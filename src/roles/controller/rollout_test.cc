@@ -784,14 +784,39 @@ TEST_F(Rollout, AReplicaThatRestartsAgainAndAgainHoldsACommitOnlyForAWhile) {
   nodes.erase("0b");
   nodes.erase("0c");
   StageReady(2);
-  const pb::NodeStatus restarting = nodes.at("1c");
+  pb::NodeStatus restarting = nodes.at("1c");
   const auto come_or_go = [&] {
     now += 5s;
+    restarting.mutable_member()->set_incarnation(restarting.member().incarnation() + 1);
     if (nodes.erase("1c") == 0) nodes["1c"] = restarting;
     return Advance();
   };
   for (int i = 0; i < 4; ++i) EXPECT_EQ(come_or_go(), "wait: the nodes to report to etcd again");
   EXPECT_EQ(come_or_go(), kCutover);
+}
+
+TEST_F(Rollout, RestartsElsewhereDoNotEndTheWaitForAReplicaThatHasLostEtcd) {
+  nodes.erase("0c");
+  StageReady(2);
+  nodes["0b"].mutable_generations()->RemoveLast();
+  Advance();
+  pb::NodeStatus restarting = nodes.at("1c");
+  const auto after_a_restart = [&] {
+    now += 5s;
+    restarting.mutable_member()->set_incarnation(restarting.member().incarnation() + 1);
+    if (nodes.erase("1c") == 0) nodes["1c"] = restarting;
+    return Advance();
+  };
+  for (int i = 0; i < 8; ++i) after_a_restart();
+  const std::string waits = "wait: the nodes to report to etcd again";
+  nodes.erase("0b");
+  EXPECT_EQ(after_a_restart(), waits);
+  const pb::NodeStatus returning = nodes.extract("0a").mapped();
+  for (int i = 0; i < 4; ++i) after_a_restart();
+  nodes["0a"] = returning;
+  EXPECT_EQ(after_a_restart(), waits);
+  EXPECT_EQ(after_a_restart(), waits);
+  EXPECT_EQ(after_a_restart(), kCutover);
 }
 
 TEST_F(Rollout, AnOperatorCanEndTheWaitForAGatewaysReport) {

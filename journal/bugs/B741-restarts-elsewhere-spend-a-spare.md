@@ -1,0 +1,15 @@
+# B741: one replica's restarts let a commit spend another shard's last spare copy
+
+**Found by** a model testing the nodes.
+
+**How it showed.** A commit waited for a shard's second copy, while a replica of another set restarted every 5 s. The shard's set lost etcd for 8 s, and the generation was committed with one copy, though both replicas served throughout.
+
+**Cause.** The fix of [B622](B622-restarting-replicas-hold-commit.md) has one clock for all replicas, so the restarts had used up its 18 s.
+
+**Fix.** A process that has been known for 18 s, or since the controller's first look, always gets its 6 s when it leaves etcd or returns. The bound applies only to newer ones.
+
+**Test.** `Rollout.RestartsElsewhereDoNotEndTheWaitForAReplicaThatHasLostEtcd`, which fails without the fix. B622's test now gives each restart a new incarnation, as a real one has.
+
+**Cost.** As before B622, a commit that leaves a shard one copy waits for as long as such processes leave or return at least every 6 s. A replica that loses etcd within 18 s of its own start, amid restarts, can still count as lost.
+
+**What failed.** Nothing was tried in vain. A clock for each replica or set was rejected, since two that restart in turn might never be settled at once.
