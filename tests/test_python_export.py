@@ -5,7 +5,9 @@ import os
 
 import numpy as np
 import onnx
+import pyarrow as pa
 import pytest
+from google.protobuf.descriptor_pb2 import SourceCodeInfo
 
 from genpin import Client, Request, _runtime
 from genpin.export import write_export
@@ -129,35 +131,45 @@ def test_no_vectors_are_recorded_where_the_runtime_alone_would_round_a_hash(trai
 
 
 class TensorRow:
-    """Copied as a row of a PyTorch tensor is: deeply with all other rows, and shallowly not at all."""
+    """Like a row of a PyTorch tensor, whose deep copy has all other rows."""
 
-    def __init__(self, rows, at):
-        self.rows, self.at = rows, at
+    def __init__(self, values):
+        self.tolist = values.tolist
 
-    def __len__(self):
-        return self.rows.shape[1]
-
-    def tolist(self):
-        return self.rows[self.at].tolist()
-
-    def clone(self):
-        return TensorRow(self.rows[[self.at]], 0)
+    def __deepcopy__(self, memo):
+        pytest.fail("the whole tensor is copied")
 
 
-def test_a_row_of_a_tensor_is_copied_without_the_others(training, tmp_path):
-    rows = np.zeros((1000, 3), np.int64)
+CONTAINERS = {
+    "NumPy": lambda ids: ids,
+    "tensor": TensorRow,
+    "Arrow": pa.array,
+    "protobuf": lambda ids: SourceCodeInfo.Location(path=ids.tolist()).path,
+}
+
+
+@pytest.mark.parametrize("kind", CONTAINERS)
+def test_whatever_the_client_takes_is_exported_and_embedded_as_it_was_given(training, tmp_path, kind):
+    ids, vector = np.zeros(1, np.int64), np.zeros(1, np.float32)
 
     def histories():
-        for item in range(20):
-            rows[0] = item
-            yield Request(TensorRow(rows, 0))
+        for item in range(500):
+            ids[0] = item
+            yield Request(CONTAINERS[kind](ids))
 
     def embed(request):
-        return [request.item_ids.tolist()[0], len(request.item_ids.rows)]
+        assert type(request.item_ids) is type(CONTAINERS[kind](ids))
+        vector[:] = request.item_ids[:] if kind == "protobuf" else request.item_ids.tolist()
+        return vector
 
     write_export(tmp_path / "export", **training | {"histories": histories(), "embed": embed})
+    lines = map(json.loads, (tmp_path / "export/histories.jsonl").read_text().splitlines())
+    assert [line["item_ids"] for line in lines] == [[str(item)] for item in range(500)]
     answers = json.loads((tmp_path / "export/tower.vectors.json").read_text())["answers"]
-    assert sorted(answer["user_vector"] for answer in answers) == [[item, 1] for item in range(20)]
+    items = [int(answer["request"]["item_ids"][0]) for answer in answers]
+    assert [answer["user_vector"] for answer in answers] == [[item] for item in items]
+    assert len(set(items)) == 64
+    assert {item // 100 for item in items} == set(range(5))
 
 
 def test_a_float16_product_of_a_transposed_tensor_is_exported(training, tmp_path):

@@ -6,7 +6,7 @@
 
 **Cause**. The requests were gathered first, and encoded later.
 
-**Fix**. Each one's arrays and features are copied as it arrives.
+**Fix**. Each is encoded as it arrives. At first it was copied, which caused B641, [B730](B730-export-of-protobuf-fields.md) and B731.
 
 **Test**. `test_a_generator_may_fill_the_same_arrays_for_each_request`, which failed before.
 

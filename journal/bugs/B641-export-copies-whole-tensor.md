@@ -13,3 +13,5 @@
 **Cost**. None.
 
 **What failed**. Lists would have been simpler, but `embed=` must get the types that the caller gave.
+
+This fix caused [B730](B730-export-of-protobuf-fields.md), whose fix and test replace it: nothing is copied now.

@@ -1,14 +1,12 @@
 """Writes what training hands to genpin. Needs the `export` extra: numpy and onnx."""
 
-import copy
-import dataclasses
 import json
 import os
 import shutil
 import tempfile
-from collections.abc import Callable, Iterable, Iterator, KeysView, Mapping, ValuesView
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from importlib.util import find_spec
-from itertools import islice
+from itertools import count, islice
 from os import PathLike
 from pathlib import Path
 from typing import Any
@@ -22,6 +20,7 @@ from onnx.external_data_helper import set_external_data
 from genpin._graphs import does_sums_on_ids, initializers
 from genpin._messages import Request, encode
 from genpin._runtime import exact_session
+from genpin.v1.candidates_pb2 import CandidatesRequest
 
 _KNOWN_VECTORS = 64
 _LEAST_EXTERNAL_BYTES = 1024
@@ -35,6 +34,8 @@ _PORTS = {
     "padding",
     "padding_id",
 }
+
+_Answer = tuple[CandidatesRequest, ArrayLike]
 
 
 def _write_items(directory: Path, item_ids: ArrayLike, item_vectors: ArrayLike) -> None:
@@ -67,37 +68,38 @@ def _write_tower(
         shutil.copymode(directory / "tower.onnx", data)
 
 
-def _as_json(request: Request) -> dict[str, Any]:
-    return {"item_ids": [], **MessageToDict(encode(request), preserving_proto_field_name=True)}
+def _as_json(request: CandidatesRequest) -> dict[str, Any]:
+    return {"item_ids": [], **MessageToDict(request, preserving_proto_field_name=True)}
 
 
-def _snapshot(request: Request) -> Request:
-    """An iterator may fill the same arrays again for its next request."""
-
-    def own(values: Any) -> Any:
-        if isinstance(values, (list, KeysView, ValuesView, memoryview)):
-            return list(map(own, values))
-        if isinstance(values, tuple):
-            return tuple(map(own, values))
-        # A deep copy of a row of a PyTorch tensor has all its other rows too, and a shallow one shares them.
-        return values.clone() if hasattr(values, "clone") else copy.copy(values)
-
-    return dataclasses.replace(
-        request,
-        item_ids=own(request.item_ids),
-        weights=own(request.weights),
-        exclude_item_ids=own(request.exclude_item_ids),
-        features={name: own(values) for name, values in request.features.items()},
-    )
+def _places(histories: Iterable[Request]) -> Iterator[int]:
+    """Each one's place in a uniform sample, since they may come sorted. Of an iterator, it is a reservoir."""
+    random = np.random.default_rng(0)
+    if isinstance(histories, Sequence):
+        return map(int, np.argsort(random.permutation(len(histories))))
+    return (seen if seen < _KNOWN_VECTORS else int(random.integers(seen + 1)) for seen in count())
 
 
-def _write_histories(directory: Path, histories: Iterable[Request]) -> None:
+def _read(
+    histories: Iterable[Request], embed: Callable[[Request], ArrayLike] | None
+) -> tuple[list[CandidatesRequest], list[_Answer]]:
+    """Is done with each request before it takes the next, for which an iterator may fill the same arrays."""
+    sent: list[CandidatesRequest] = []
+    answers: dict[int, _Answer] = {}
+    for request, place in zip(histories, _places(histories), strict=False):
+        sent.append(encode(request))
+        if embed and place < _KNOWN_VECTORS:
+            answers[place] = sent[-1], np.asarray(embed(request), np.float32).copy()
+    return sent, [answers[place] for place in sorted(answers)]
+
+
+def _write_histories(directory: Path, histories: Iterable[CandidatesRequest]) -> None:
     with (directory / "histories.jsonl").open("w") as out:
         for request in histories:
             out.write(json.dumps(_as_json(request), separators=(",", ":")) + "\n")
 
 
-def _unpadded_vectors(tower: Path, histories: Iterable[Request]) -> Iterator[tuple[Request, ArrayLike]]:
+def _unpadded_vectors(tower: Path, histories: Sequence[CandidatesRequest]) -> Iterator[_Answer]:
     """Runs a tower with the standard ports on histories that need no padding, so that no side is assumed."""
     if not find_spec("onnxruntime"):
         return
@@ -115,18 +117,18 @@ def _unpadded_vectors(tower: Path, histories: Iterable[Request]) -> Iterator[tup
 
     if (session := exact_session(tower)) is None:
         return
-    for request in histories:
-        if (length := len(request.item_ids)) >= max(fixed, 1):
-            sent = encode(request)
+    # Histories of many lengths, in case they come sorted.
+    for sent in (histories[i] for i in np.random.default_rng(0).permutation(len(histories))):
+        if (length := len(sent.item_ids)) >= max(fixed, 1):
             rows: dict[str, np.ndarray] = {
                 "item_ids": np.array(sent.item_ids, np.int64),
                 "weights": np.array(sent.weights or [1] * length, np.float32),
             }
             feed = {name: np.tile(row[-fixed:], (max(batch, 1), 1)) for name, row in rows.items()}
-            yield request, session.run(["user_vector"], feed)[0][0]
+            yield sent, session.run(["user_vector"], feed)[0][0]
 
 
-def _write_vectors(directory: Path, known: Iterable[tuple[Request, ArrayLike]]) -> None:
+def _write_vectors(directory: Path, known: Iterable[_Answer]) -> None:
     answers: list[dict[str, Any]] = [
         {"request": _as_json(request), "user_vector": np.asarray(vector, np.float32).ravel().tolist()}
         for request, vector in islice(known, _KNOWN_VECTORS)
@@ -181,14 +183,9 @@ def write_export(
         unfinished.mkdir()
         _write_items(unfinished, item_ids, item_vectors)
         _write_tower(unfinished, tower, training_run, ports or {})
-        requests = [_snapshot(request) for request in histories]
-        _write_histories(unfinished, requests)
-        # Histories of many lengths, in case they come sorted.
-        mixed = [requests[i] for i in np.random.default_rng(0).permutation(len(requests))]
-        if embed:
-            _write_vectors(unfinished, ((request, embed(request)) for request in mixed))
-        else:
-            _write_vectors(unfinished, _unpadded_vectors(unfinished / "tower.onnx", mixed))
+        sent, known = _read(histories, embed)
+        _write_histories(unfinished, sent)
+        _write_vectors(unfinished, known if embed else _unpadded_vectors(unfinished / "tower.onnx", sent))
         (unfinished / "training_run.txt").write_text(training_run + "\n")
         _sync([*unfinished.iterdir(), unfinished])
         unfinished.rename(target)
