@@ -110,6 +110,7 @@ def test_infinite_bounds_pass(idle, tmp_path, name):
     dry_run(idle, with_context(tmp_path, BOUNDS[name], most=MOST, edges=EDGES))
 
 
+@pytest.mark.xfail(strict=True, reason="B525: they look like the rows of a table that has diverged")
 def test_infinite_bounds_may_be_looked_up(idle, tmp_path):
     body = "caps = Gather(most, zero) x = Min(context, caps)"
     dry_run(idle, with_context(tmp_path, body, most=np.stack([MOST, MOST[::-1]])))
@@ -142,6 +143,16 @@ def test_rows_that_are_looked_up_are_no_bound(idle, tmp_path):
     )
     assert "weights in: table" in refusal(
         idle, write_run(tmp_path, tower(pooling=pooling, table=table, low=np.float32(-9)))
+    )
+
+
+def test_a_diverged_table_is_refused_though_the_request_caps_it(idle, tmp_path):
+    table = np.concatenate([TABLE, np.full((1, DIM), np.inf, np.float32)])
+    capped = """raw = Gather(table, row) each_weight = Unsqueeze(weights, two) cap = Add(each_weight, high)
+        views = Min(raw, cap)"""
+    pooling = towers.POOLING.replace("views = Gather(table, row)", capped)
+    assert "weights in: table" in refusal(
+        idle, write_run(tmp_path, tower(pooling=pooling, table=table, high=np.float32(9)))
     )
 
 

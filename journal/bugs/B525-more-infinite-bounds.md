@@ -1,4 +1,4 @@
-# B525: more sound towers with infinite bounds were refused
+# B525: more sound towers with infinite bounds were refused, fixed in part (open)
 
 **Found by** a model testing the clients and connectors.
 
@@ -6,13 +6,14 @@
 
 **Cause**. [B116](B116-infinite-bounds-refused.md) knew only `Min`, `Max`, `Clip` and comparisons, and [B321](B321-looked-up-infinities-and-part-names.md) takes all that is looked up for a value.
 
-**Fix**. A `Where` that chooses between the two sides of its own comparison counts as `Min` or `Max`. Rows that are looked up count as a bound if the other operand
-depends on the request, and then only with the infinity that lets every value through: positive for `Min`, and negative for `Max`. `GatherND`, which PyTorch
-writes for `caps[kind]`, and `GatherElements` are look-ups too.
+**Fix**. A `Where` that chooses between the two sides of its own comparison counts as `Min` or `Max`.
 
-**Test**. `test_infinite_bounds_pass[chosen where it is passed]` and `test_infinite_bounds_may_be_looked_up`, which failed before, and the tests of `FindBounds`.
-`test_rows_that_are_looked_up_are_no_bound` still passes.
+**Test**. `test_infinite_bounds_pass[chosen where it is passed]`, which failed before.
 
-**Cost**. A diverged table passes if it has no NaN, is only used in `Min` or `Max` against values of the request, and has only the infinities that those drop.
+**Cost**. None.
 
-**What failed**. The first attempt looked only at the way from the table to the operator, which is the same for caps and for a diverged table that is clamped.
+**What failed**. Caps that are looked up have the graph of a diverged table that is clamped, so they are still refused: `test_infinite_bounds_may_be_looked_up`
+is an expected failure.
+
+A second attempt took looked-up rows for a bound if the other operand depended on the request, and the infinity was the one that lets every value through.
+A diverged table under `minimum(e, 50 * w + 50)` meets both conditions, and went live ([B736](B736-diverged-table-taken-for-caps.md)), so it was undone.

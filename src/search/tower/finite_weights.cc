@@ -25,7 +25,7 @@ auto Values(std::span<const std::byte> bytes) {
          });
 }
 
-bool Sound(auto values, bool flat, Infinities open) {
+bool Sound(auto values, bool flat, bool bound) {
   const auto finite = [](auto value) { return std::isfinite(value); };
   if (values.size() == 1 || std::ranges::all_of(values, finite)) return true;
   if (std::ranges::any_of(values, [](auto value) { return std::isnan(value); })) return false;
@@ -33,27 +33,25 @@ bool Sound(auto values, bool flat, Infinities open) {
   const bool plain_mask = std::ranges::adjacent_find(others, std::not_equal_to()) == others.end();
   // A causal mask with position biases added: close to half of it is masked.
   const bool biased_mask = 4 * std::ranges::count(values, -INFINITY) >= std::ssize(values);
-  const bool bound = (open.positive || std::ranges::count(values, INFINITY) == 0) &&
-                     (open.negative || std::ranges::count(values, -INFINITY) == 0);
   return bound || plain_mask || biased_mask || (flat && std::ranges::is_sorted(values));
 }
 
 }  // namespace
 
-bool HasFiniteWeights(const onnx::TensorProto& tensor, std::span<const std::byte> bytes, Infinities open) {
+bool HasFiniteWeights(const onnx::TensorProto& tensor, std::span<const std::byte> bytes, bool bound) {
   const bool flat = tensor.dims_size() == 1;
   // Outside raw data, each 16-bit float has an int32 of its own.
   const std::vector<uint16_t> halves(tensor.int32_data().begin(), tensor.int32_data().end());
   if (bytes.empty()) bytes = std::as_bytes(std::span(halves));
   switch (tensor.data_type()) {
     case onnx::TensorProto::FLOAT:
-      return Sound(Values<float>(bytes), flat, open);
+      return Sound(Values<float>(bytes), flat, bound);
     case onnx::TensorProto::DOUBLE:
-      return Sound(Values<double>(bytes), flat, open);
+      return Sound(Values<double>(bytes), flat, bound);
     case onnx::TensorProto::FLOAT16:
-      return Sound(Values<Ort::Float16_t>(bytes), flat, open);
+      return Sound(Values<Ort::Float16_t>(bytes), flat, bound);
     case onnx::TensorProto::BFLOAT16:
-      return Sound(Values<Ort::BFloat16_t>(bytes), flat, open);
+      return Sound(Values<Ort::BFloat16_t>(bytes), flat, bound);
     default:
       return true;
   }

@@ -5,13 +5,11 @@
 #include <cstddef>
 #include <span>
 
-#include "search/tower/tensor_uses.h"
-
 namespace genpin {
 
 // False if training left NaN or infinite values in the tensor, whose content is `bytes` unless that is
 // empty. Those that authors write on purpose pass: a single value, a mask, the ends of sorted
-// edges, and the `open` ends of a bound.
-bool HasFiniteWeights(const onnx::TensorProto& tensor, std::span<const std::byte> bytes, Infinities open);
+// edges, and any infinity in a `bound`.
+bool HasFiniteWeights(const onnx::TensorProto& tensor, std::span<const std::byte> bytes, bool bound);
 
 }  // namespace genpin

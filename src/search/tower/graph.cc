@@ -183,7 +183,8 @@ class Reader {
   }
 
   void Inspect(const onnx::TensorProto& tensor, Bytes bytes) {
-    if (!HasFiniteWeights(tensor, bytes, bounds_[&tensor])) graph_.not_finite.push_back(tensor.name());
+    if (!HasFiniteWeights(tensor, bytes, bounds_.contains(&tensor)))
+      graph_.not_finite.push_back(tensor.name());
     if (!IsTrained(tensor)) return;
     const bool table = !tensor.name().empty() && !computed_with_.contains(tensor.name());
     graph_.trained.push_back(DescribeWeights(tensor, bytes, table));
@@ -247,7 +248,7 @@ class Reader {
   std::map<std::string, Bytes> external_;
   absl::flat_hash_set<std::string> computed_with_;  // names with a use other than a look-up
   absl::flat_hash_set<std::string> float16_tables_;
-  absl::flat_hash_map<const onnx::TensorProto*, Infinities> bounds_;
+  absl::flat_hash_set<const onnx::TensorProto*> bounds_;
   absl::flat_hash_set<const onnx::TensorProto*> indices_;
 };
 

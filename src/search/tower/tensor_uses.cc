@@ -1,13 +1,12 @@
 #include "search/tower/tensor_uses.h"
 
 #include <algorithm>
-#include <optional>
 #include <ranges>
 #include <string>
 #include <string_view>
-#include <tuple>
 #include <vector>
 
+#include "absl/container/flat_hash_map.h"
 #include "search/tower/graph.h"
 
 namespace genpin {
@@ -86,99 +85,43 @@ Names SourcesOf(std::vector<std::string> names, const NodesByOutput& nodes) {
   return seen;
 }
 
-// Those whose values no request changes.
-Names ConstantsOf(onnx::ModelProto& model, const Ends& ends) {
-  Names constants = {""};
-  for (const auto& [tensor, name] : ends.tensors) constants.insert(name);
-  ForEachNode(model, [&](const NodeProto& node) {
-    if (std::ranges::any_of(node.attribute(), &onnx::AttributeProto::has_g)) return;
-    const auto read = node.input() | std::views::take(node.op_type() == "CastLike" ? 1 : node.input_size());
-    if (IsOneOf(node, {"Shape", "Size"}) ||
-        std::ranges::all_of(read, [&](const std::string& name) { return constants.contains(name); }))
-      constants.insert(node.output().begin(), node.output().end());
-  });
-  return constants;
-}
-
-// A Min or Max. Any operand may be the value as well as the bound.
-struct Extreme {
-  std::vector<std::string> operands;
-  bool is_min;
-};
-
-std::optional<Extreme> AsExtreme(const NodeProto& node, const NodesByOutput& comparisons) {
-  if (IsOneOf(node, {"Min", "Max"}))
-    return Extreme{{node.input().begin(), node.input().end()}, node.op_type() == "Min"};
-  if (node.op_type() != "Where" || node.input_size() != 3) return std::nullopt;
-  // Where(Greater(a, b), b, a) is a Min.
-  const auto found = comparisons.find(node.input(0));
-  if (found == comparisons.end()) return std::nullopt;
-  const NodeProto& test = *found->second;
-  if (!std::ranges::is_permutation(test.input(), node.input() | std::views::drop(1))) return std::nullopt;
-  return Extreme{{node.input(1), node.input(2)},
-                 test.op_type().starts_with("Less") == (test.input(0) == node.input(1))};
-}
-
-// Visits what is looked up on its way to `operand`, and tells whether it arrives negated.
-void ForEachLookedUp(const std::string& operand, const NodesByOutput& movers,
-                     absl::FunctionRef<void(const std::string&, bool)> visit) {
-  using Step = std::tuple<std::string, bool, bool>;
-  absl::flat_hash_set<Step> seen;
-  for (std::vector<Step> left = {{operand, false, false}}; !left.empty();) {
-    const Step step = std::move(left.back());
-    left.pop_back();
-    if (!seen.insert(step).second) continue;
-    const auto& [name, looked_up, negated] = step;
-    if (looked_up) visit(name, negated);
-    const auto found = movers.find(name);
-    if (found == movers.end()) continue;
-    const NodeProto& mover = *found->second;
-    for (const std::string& input : ValuesOf(mover))
-      left.emplace_back(input, looked_up || LooksUp(mover), negated != (mover.op_type() == "Neg"));
-  }
+// Where(Greater(a, b), b, a) is a Min too.
+bool IsMinOrMax(const NodeProto& node, const NodesByOutput& comparisons) {
+  if (node.op_type() != "Where" || node.input_size() != 3) return IsOneOf(node, {"Min", "Max"});
+  const auto test = comparisons.find(node.input(0));
+  return test != comparisons.end() &&
+         std::ranges::is_permutation(test->second->input(), node.input() | std::views::drop(1));
 }
 
 }  // namespace
 
-absl::flat_hash_map<const TensorProto*, Infinities> FindBounds(onnx::ModelProto& model) {
+absl::flat_hash_set<const TensorProto*> FindBounds(onnx::ModelProto& model) {
   const Ends ends(model);
   std::vector<std::string> computed = ends.outputs;
+  std::vector<std::string> limited;  // inputs of Min and Max, which may be the value as well as the bound
   NodesByOutput movers;
   NodesByOutput comparisons;
-  std::vector<Extreme> extremes;
   ForEachNode(model, [&](const NodeProto& node) {
     if (IsComparison(node) && node.output_size() > 0) comparisons[node.output(0)] = &node;
     if (OnlyMovesValues(node)) {
       for (const std::string& output : node.output()) movers[output] = &node;
-    } else if (std::optional<Extreme> extreme = AsExtreme(node, comparisons)) {
-      extremes.push_back(*std::move(extreme));
+    } else if (IsMinOrMax(node, comparisons)) {
+      limited.insert(limited.end(), node.input().begin(), node.input().end());
     } else if (!OnlyInspects(node)) {
       for (const std::string& input :
            node.input() | std::views::take(node.op_type() == "Clip" ? 1 : node.input_size()))
         computed.push_back(input);
     }
   });
-  // Rows that are looked up and held to a constant are the value. Against a value of the request they may be
-  // the bound, but only with the infinity that lets every value through.
-  const Names constants = ConstantsOf(model, ends);
-  absl::flat_hash_map<std::string, Infinities> looked_up;
-  for (const Extreme& extreme : extremes) {
-    for (const std::string& operand : extreme.operands) {
-      const bool is_value = std::ranges::all_of(extreme.operands, [&](const std::string& other) {
-        return other == operand || constants.contains(other);
-      });
-      ForEachLookedUp(operand, movers, [&](const std::string& name, bool negated) {
-        if (is_value) computed.push_back(name);
-        (extreme.is_min != negated ? looked_up[name].positive : looked_up[name].negative) = true;
-      });
-    }
+  // Rows that are looked up are taken for the value: nothing tells caps from a diverged table that is capped.
+  for (const std::string& name : SourcesOf(std::move(limited), movers)) {
+    const auto mover = movers.find(name);
+    if (mover != movers.end() && LooksUp(*mover->second)) computed.push_back(name);
   }
   const Names values = SourcesOf(std::move(computed), movers);
-  absl::flat_hash_map<const TensorProto*, Infinities> bounds;
+  absl::flat_hash_set<const TensorProto*> bounds;
   for (const auto& [tensor, name] : ends.tensors) {
-    if (!values.contains(name))
-      bounds[tensor] =
-          looked_up.contains(name) ? looked_up[name] : Infinities{.negative = true, .positive = true};
+    if (!values.contains(name)) bounds.insert(tensor);
   }
   return bounds;
 }

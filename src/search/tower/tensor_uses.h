@@ -3,18 +3,12 @@
 
 #include <onnx/onnx_pb.h>
 
-#include "absl/container/flat_hash_map.h"
 #include "absl/container/flat_hash_set.h"
 
 namespace genpin {
 
-struct Infinities {
-  bool negative = false;
-  bool positive = false;
-};
-
-// Those that values are only compared with or clipped to, and the infinities that each may hold.
-absl::flat_hash_map<const onnx::TensorProto*, Infinities> FindBounds(onnx::ModelProto& model);
+// Those that values are only compared with or clipped to.
+absl::flat_hash_set<const onnx::TensorProto*> FindBounds(onnx::ModelProto& model);
 
 // Those of integers that say what to look up, and are never taken for amounts.
 absl::flat_hash_set<const onnx::TensorProto*> FindIndices(onnx::ModelProto& model);

@@ -20,11 +20,9 @@ onnx::ModelProto Model(std::string_view body, std::string_view look_up = "Gather
   return model;
 }
 
-// The signs of the infinities that the table may hold.
-std::string Open(std::string_view body, std::string_view look_up = "Gather") {
+bool IsBound(std::string_view body, std::string_view look_up = "Gather") {
   onnx::ModelProto model = Model(body, look_up);
-  const Infinities open = FindBounds(model)[&model.graph().initializer(0)];
-  return absl::StrCat(open.negative ? "-" : "", open.positive ? "+" : "");
+  return FindBounds(model).contains(&model.graph().initializer(0));
 }
 
 bool HoldsIndices(std::string_view body) {
@@ -32,25 +30,25 @@ bool HoldsIndices(std::string_view body) {
   return FindIndices(model).contains(&model.graph().initializer(0));
 }
 
-TEST(FindBounds, RowsThatBoundARequestMayBeOpenAtTheirOwnEnd) {
-  EXPECT_EQ(Open("y = Min(x, rows)"), "+");
-  EXPECT_EQ(Open("y = Min(x, rows)", "GatherND"), "+");
-  EXPECT_EQ(Open("y = Max(rows, x)"), "-");
-  EXPECT_EQ(Open("low = Neg(rows) a = Max(x, low) y = Min(a, rows)"), "+");
-  EXPECT_EQ(Open("low, high = Split(rows) a = Max(x, low) y = Min(a, high)"), "-+");
-  EXPECT_EQ(Open("over = Greater(x, rows) y = Where(over, rows, x)"), "+");
-  EXPECT_EQ(Open("over = Greater(x, rows) y = Where(over, x, rows)"), "-");
-  EXPECT_EQ(Open("under = Less(x, rows) y = Where(under, x, rows)"), "+");
-  EXPECT_EQ(Open("over = Greater(x, rows) y = Cast<to=1>(over)"), "-+");
+TEST(FindBounds, RowsThatAreOnlyComparedWithAreABound) {
+  EXPECT_TRUE(IsBound("over = Greater(x, rows) y = Cast<to=1>(over)"));
+}
+
+TEST(FindBounds, RowsThatARequestCapsAreNoBound) {
+  EXPECT_FALSE(IsBound("y = Min(x, rows)"));
+  EXPECT_FALSE(IsBound("y = Min(x, rows)", "GatherND"));
+  EXPECT_FALSE(IsBound("y = Max(rows, x)"));
+  EXPECT_FALSE(IsBound("low = Neg(rows) y = Max(x, low)"));
+  EXPECT_FALSE(IsBound("over = Greater(x, rows) y = Where(over, rows, x)"));
 }
 
 TEST(FindBounds, RowsThatAreClampedOrComputedWithAreNoBound) {
-  EXPECT_EQ(Open("y = Min(rows, fixed)"), "");
-  EXPECT_EQ(Open("y = Min(rows, fixed)", "GatherND"), "");
-  EXPECT_EQ(Open("y = Clip(rows, fixed)"), "");
-  EXPECT_EQ(Open("like = CastLike(fixed, x) y = Min(rows, like)"), "");
-  EXPECT_EQ(Open("shape = Shape(x) all = Expand(fixed, shape) y = Min(rows, all)"), "");
-  EXPECT_EQ(Open("a = Min(x, rows) y = Add(a, rows)"), "");
+  EXPECT_FALSE(IsBound("y = Min(rows, fixed)"));
+  EXPECT_FALSE(IsBound("y = Min(rows, fixed)", "GatherND"));
+  EXPECT_FALSE(IsBound("y = Clip(rows, fixed)"));
+  EXPECT_FALSE(IsBound("like = CastLike(fixed, x) y = Min(rows, like)"));
+  EXPECT_FALSE(IsBound("shape = Shape(x) all = Expand(fixed, shape) y = Min(rows, all)"));
+  EXPECT_FALSE(IsBound("a = Min(x, rows) y = Add(a, rows)"));
 }
 
 TEST(FindIndices, TagsMayBeShiftedAndMasked) {
