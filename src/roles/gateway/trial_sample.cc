@@ -12,7 +12,7 @@
 namespace genpin {
 namespace {
 
-// Each costs a run of the tower.
+// Of finite requests, and as many of the others. Each costs a run of the tower.
 constexpr size_t kMostForms = 128;
 // The copies are in no budget. Either kind has this much besides its largest, so that any request can be
 // tried.
@@ -22,8 +22,8 @@ bool Fit(const std::vector<size_t>& bytes) {
   return std::reduce(bytes.begin(), bytes.end()) - std::ranges::max(bytes) <= kMostBytes;
 }
 
-// What a tower may refuse a request for, whatever it computes: the features' names and types, whether they
-// are finite, and roughly the sizes.
+// What a tower may refuse a request for, whatever it computes: the features' names and types, and roughly
+// the sizes.
 size_t FormOf(const v1::CandidatesRequest& request) {
   const auto rough = [](size_t size) { return size < 8 ? size : 4 + std::bit_width(size); };
   const size_t views = request.item_ids_size();
@@ -33,9 +33,18 @@ size_t FormOf(const v1::CandidatesRequest& request) {
         feature.ints_size() + feature.floats_size() + feature.doubles_size() + feature.strings_size();
     // A sum, since a map has no order.
     form += absl::HashOf(name, feature.ints().empty(), feature.floats().empty(), feature.doubles().empty(),
-                         IsFinite(feature), size == views ? SIZE_MAX : rough(size));
+                         size == views ? SIZE_MAX : rough(size));
   }
   return form;
+}
+
+// Each is a form by itself. Their combinations would crowd out all others.
+std::vector<size_t> FeaturesNotFinite(const v1::CandidatesRequest& request) {
+  std::vector<size_t> names;
+  for (const auto& [name, feature] : request.features()) {
+    if (!IsFinite(feature)) names.push_back(absl::HashOf(name));
+  }
+  return names;
 }
 
 }  // namespace
@@ -55,12 +64,17 @@ void TrialSample::Offer(const v1::CandidatesRequest& request) {
     uniform_bytes_.push_back(window_.uniform.back().SpaceUsedLong());
     for (; !Fit(uniform_bytes_); window_.places = window_.uniform.size()) DropOne();
   }
-  if (window_.novel.size() == kBatch || forms_.size() == kMostForms) return;
-  const size_t form = FormOf(request);
-  if (forms_.contains(form) || !ValidateRequest(request).ok()) return;
+  if (window_.novel.size() == kBatch) return;
+  std::vector<size_t> forms = FeaturesNotFinite(request);
+  // The serving tower may refuse one that is not finite, so it cannot stand for those that are.
+  absl::flat_hash_set<size_t>& met = forms.empty() ? finite_forms_ : other_forms_;
+  if (met.size() >= kMostForms) return;
+  forms.push_back(FormOf(request));
+  if (std::ranges::all_of(forms, [&](size_t form) { return met.contains(form); })) return;
+  if (!ValidateRequest(request).ok()) return;
   novel_bytes_.push_back(request.SpaceUsedLong());
   if (!Fit(novel_bytes_)) return novel_bytes_.pop_back();  // A later window may have room for its form.
-  forms_.insert(form);
+  met.insert(forms.begin(), forms.end());
   window_.novel.push_back(request);
 }
 

@@ -36,7 +36,8 @@ class TrialSample {
   std::vector<size_t> uniform_bytes_;  // of each request in the window
   std::vector<size_t> novel_bytes_;
   size_t offered_ = 0;  // in this window
-  absl::flat_hash_set<size_t> forms_;
+  absl::flat_hash_set<size_t> finite_forms_;
+  absl::flat_hash_set<size_t> other_forms_;  // of requests with a NaN or an infinity
   absl::BitGen random_;
 };
 

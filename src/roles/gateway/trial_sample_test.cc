@@ -50,6 +50,29 @@ TEST(TrialSample, HasARareRequestWithAFeatureThatIsNotFinite) {
   EXPECT_TRUE(IsCaught(request));
 }
 
+TEST(TrialSample, CombinationsOfNansCrowdOutNoOtherForm) {
+  const auto with_nans = [](int which) {
+    v1::CandidatesRequest request = Usual();
+    for (int i = 0; i < 10; ++i)
+      (*request.mutable_features())[std::to_string(i)].add_floats((which & (1 << i)) != 0 ? NAN : 0);
+    return request;
+  };
+  TrialSample sample;
+  for (int which = 0; which < 1024; ++which) {
+    sample.Offer(with_nans(which));
+    sample.Take();
+  }
+  for (const int which : {0, 5}) {
+    v1::CandidatesRequest lacking = with_nans(which);
+    lacking.mutable_features()->erase("age");
+    sample.Offer(lacking);
+  }
+  v1::CandidatesRequest unknown_age = with_nans(5);
+  unknown_age.mutable_features()->at("age").set_floats(0, NAN);
+  sample.Offer(unknown_age);
+  EXPECT_EQ(sample.Take().novel.size(), 3);
+}
+
 TEST(TrialSample, EndlessFormsCostFewRuns) {
   TrialSample sample;
   size_t novel = 0;
