@@ -65,7 +65,8 @@ std::string ListOrMap(const arrow::BaseListScalar& list) {
 
 std::string Json(const arrow::Scalar& value, bool in_list) {
   const arrow::Type::type type = value.type->id();
-  if (!value.is_valid) return "null";
+  // pandas writes a NaN as a null.
+  if (!value.is_valid) return in_list && arrow::is_floating(type) ? Quoted("NaN") : "null";
   if (type == arrow::Type::STRUCT) return Object(static_cast<const arrow::StructScalar&>(value));
   if (const auto* list = dynamic_cast<const arrow::BaseListScalar*>(&value)) return ListOrMap(*list);
   if (const auto* code = dynamic_cast<const arrow::DictionaryScalar*>(&value)) {

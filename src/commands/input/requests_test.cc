@@ -99,9 +99,10 @@ TEST(ReadRequests, KeepsAFeatureOfParquetThatIsNotFinite) {
   const auto feature = arrow::struct_({field("floats", arrow::list(arrow::float32()))});
   const auto requests = Read(Parquet(
       {field("item_ids", arrow::list(arrow::int64())), field("features", arrow::map(arrow::utf8(), feature))},
-      R"([{"item_ids": [1], "features": [["age", {"floats": [NaN, -Inf]}]]}])"));
+      R"([{"item_ids": [1], "features": [["age", {"floats": [NaN, -Inf, null]}]]}])"));
   ASSERT_TRUE(requests.ok()) << requests.status();
-  EXPECT_THAT((*requests)[0].features().at("age").floats(), ElementsAre(testing::IsNan(), -INFINITY));
+  EXPECT_THAT((*requests)[0].features().at("age").floats(),
+              ElementsAre(testing::IsNan(), -INFINITY, testing::IsNan()));
 }
 
 TEST(ReadRequests, RefusesParquetThatIsNotExactHistories) {
@@ -112,6 +113,7 @@ TEST(ReadRequests, RefusesParquetThatIsNotExactHistories) {
   EXPECT_THAT(refusal("item_ids", arrow::int64(), "[[1]]"), HasSubstr("row 0:"));
   EXPECT_THAT(refusal("item_ids", arrow::list(arrow::int64()), "[[[1]], [[null]]]"), HasSubstr("row 1:"));
   EXPECT_THAT(refusal("item_ids", arrow::list(arrow::float64()), "[[[1]], [[NaN]]]"), HasSubstr("row 1:"));
+  EXPECT_THAT(refusal("item_ids", arrow::list(arrow::float64()), "[[[1]], [[null]]]"), HasSubstr("row 1:"));
   EXPECT_THAT(refusal("item_ids", arrow::list(arrow::float32()), "[[[1]]]"), HasSubstr("rounds ids"));
   EXPECT_THAT(refusal("item_ids", arrow::list(arrow::float64()), "[[[9007199254740996]]]"),
               HasSubstr("row 0:"));
