@@ -266,11 +266,15 @@ class Operator::TakedownChange {
   }
 
   // A command that was seen alive may have died while we were held up. ABORTED if others than the `settled`
-  // are silent.
+  // stay silent. After a long delay, only their next signs can tell.
   absl::Status CheckNoneFellSilent(const std::vector<uint64_t>& settled, uint64_t after, uint64_t last) {
-    ASSIGN_OR_RETURN(const std::vector<uint64_t> silent, writers_.FindSilent(after, last));
-    return std::ranges::includes(settled, silent) ? absl::OkStatus()
-                                                  : absl::AbortedError("another may have died");
+    for (const Instant end = environment_.Now() + TakedownWriters::kGrace;;
+         environment_.Sleep(kPollInterval)) {
+      ASSIGN_OR_RETURN(const std::vector<uint64_t> silent, writers_.FindSilent(after, last));
+      if (std::ranges::includes(settled, silent)) return absl::OkStatus();
+      if (environment_.Now() > end) return absl::AbortedError("another may have died");
+      writers_.ShowAlive(ours_.version);
+    }
   }
 
   // Returns whether version `last` brings no change of a command that has died. Withdraws those whose

@@ -399,6 +399,26 @@ TEST_F(TakedownTest, NorWithOneThatStoodStillAfterItSawThemAlive) {
   EXPECT_THAT(ListAfterAStall(/*in_its_write=*/false), ElementsAre(1, 2));
 }
 
+TEST_F(TakedownTest, ACommandThatIsSlowEachTimeStillCarriesThoseThatWait) {
+  Leave({.added = {3}}, /*alive=*/true);
+  const Instant began = now;
+  int stalls = 0;
+  bool looked = false;
+  next_signs = now;
+  etcd->before_run = [&](const Etcd::Transaction& transaction) {
+    const auto reads = [&](const char* key) { return std::ranges::count(transaction.reads, key) > 0; };
+    const bool after_look = std::exchange(looked, reads(keys::kTakedownWriters)) && reads(keys::kRecord);
+    if (!after_look || now == began || ++stalls > 20) return;
+    now += 8s;
+    RenewSigns();
+  };
+  EXPECT_EQ(cluster.ChangeTakedowns({.added = {2}})->abandoned, 0);
+  etcd->before_run = nullptr;
+  EXPECT_GT(stalls, 0);
+  EXPECT_LT(stalls, 20);
+  EXPECT_THAT(*cluster.ListTakedowns(), ElementsAre(1, 2, 3));
+}
+
 // An open fault.
 TEST_F(TakedownTest, AWriteThatIsHeldUpStillBringsAKilledChange) {
   const std::vector<int64_t> list = ListAfterAStall(/*in_its_write=*/true);
