@@ -460,7 +460,7 @@ absl::StatusOr<bool> TakedownLog::CreateEntry(const TakedownKey& key, std::strin
 }
 
 absl::StatusOr<std::vector<TakedownStep>> TakedownLog::Replay(const TakedownKey& from, TakedownKey to,
-                                                              bool past_whole) const {
+                                                              bool past_whole, TakedownKey* parent) const {
   std::vector<TakedownStep> steps;
   while (to.version > from.version && (steps.empty() || !steps.back().whole || past_whole)) {
     TakedownKey key{to.version};
@@ -473,15 +473,20 @@ absl::StatusOr<std::vector<TakedownStep>> TakedownLog::Replay(const TakedownKey&
     to = {to.version - 1, entry->parent()};
   }
   RETURN_IF_ERROR(CheckSame(from, to));
+  if (parent != nullptr) *parent = std::move(to);
   std::ranges::reverse(steps);
   return steps;
 }
 
 absl::StatusOr<std::vector<TakedownStep>> TakedownLog::ReplayFromCheckpoint(uint64_t checkpoint,
                                                                             const TakedownKey& to) const {
+  TakedownKey parent;
+  ASSIGN_OR_RETURN(std::vector<TakedownStep> steps, Replay({checkpoint}, to, /*past_whole=*/false, &parent));
+  // A later whole list needs nothing of the checkpoint, which may be large or damaged.
+  if (!steps.empty() && steps.front().whole) return steps;
   ASSIGN_OR_RETURN(const pb::TakedownEntry whole, ReadEntry(StoreLayout::kTakedownCheckpoints, checkpoint));
   const TakedownKey key{checkpoint, whole.checkpoint_of()};
-  ASSIGN_OR_RETURN(std::vector<TakedownStep> steps, Replay(key, to));
+  RETURN_IF_ERROR(CheckSame(key, parent));
   steps.insert(steps.begin(), StepOf(key, whole));
   return steps;
 }
@@ -501,11 +506,6 @@ absl::StatusOr<std::vector<TakedownStep>> TakedownLog::ReadSteps(const TakedownK
       afresh = !steps.ok() && checkpoint > known.version;
     }
     if (afresh) steps = ReplayFromCheckpoint(checkpoint, wanted);
-    if (afresh && !steps.ok()) {
-      // A whole list since a damaged checkpoint needs nothing of it.
-      absl::StatusOr<std::vector<TakedownStep>> later = Replay({checkpoint}, wanted);
-      if (later.ok() && !later->empty() && later->front().whole) steps = std::move(later);
-    }
     const uint64_t first_read = (afresh ? checkpoint : known.version) + 1;
     ASSIGN_OR_RETURN(checkpoint, NewestCheckpoint());
     if (!MayBeDeleted(first_read, checkpoint)) return steps;

@@ -173,8 +173,10 @@ class TakedownLog {
   absl::StatusOr<bool> CreateEntry(const TakedownKey& key, std::string_view sealed, bool repeatable) const;
   // Returns the newest checkpoint that every copy has, or 0.
   absl::StatusOr<uint64_t> DropOldCheckpoints(uint64_t aged) const;
+  // Sets `parent` to the version that the first step builds on.
   absl::StatusOr<std::vector<TakedownStep>> Replay(const TakedownKey& from, TakedownKey to,
-                                                   bool past_whole = false) const;
+                                                   bool past_whole = false,
+                                                   TakedownKey* parent = nullptr) const;
   // The steps from `base` to `last`. First lowers `base` below all that they withdraw, if the store allows.
   absl::StatusOr<std::vector<TakedownStep>> ReplayWithWithdrawn(Takedowns& base, uint64_t last) const;
   absl::StatusOr<std::vector<TakedownStep>> ReplayFromCheckpoint(uint64_t checkpoint,

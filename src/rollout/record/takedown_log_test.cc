@@ -353,6 +353,14 @@ TEST_F(TakedownLogTest, ManyLongChangesAreReadAheadAsOneList) {
   }
 }
 
+TEST_F(TakedownLogTest, ACheckpointIsNotHeldBesideALaterWholeList) {
+  ASSERT_EQ(log.WriteCheckpoint(*log.Read(*log.Replace({1, 2}, 0, RealEnvironment()))), absl::OkStatus());
+  const TakedownKey replaced = *log.Replace({3}, 0, RealEnvironment());
+  const std::vector<TakedownStep> steps = *log.ReadSteps(replaced, {});
+  ASSERT_EQ(steps.size(), 1);
+  EXPECT_EQ(steps[0].key, replaced);
+}
+
 TEST_F(TakedownLogTest, ManyShortChangesAreReadAheadAsNoList) {
   TakedownLookahead ahead;
   for (int i = 0; i < 12; ++i) {
