@@ -7,7 +7,7 @@
 **Cause.** All bodies were read side by side, and passed half of the budget before any was whole. The budget then closed the oldest, which were the nearest to their end.
 
 **Fix.** `Uploads` counts the declared lengths of the large bodies under way. One that would take them over a third of the budget waits for a quarter of a second, and then gets 429. A claim counts for
-one second, and each address may always have one, so stalled uploads keep nobody out.
+one second, and each address may always have one, so stalled uploads keep nobody out. [B740](B740-stalled-uploads-keep-others-out.md) and [B742](B742-slow-uploads-that-fit-are-refused.md) amend this.
 
 **Test.** `Http.LargeBodiesThatWouldPassTheBudgetTogetherAreRefusedAtTheirHeaders`, which fails without the fix, and `Uploads.OnlyAMachinesOwnRecentBodiesKeepItOut`.
 

@@ -8,6 +8,7 @@
 #include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
 #include <future>
+#include <map>
 #include <thread>
 
 #include "io/http/node_routes.h"
@@ -96,15 +97,16 @@ TEST_F(Http, LargeBodiesThatWouldPassTheBudgetTogetherAreRefusedAtTheirHeaders) 
     asio::read(socket, asio::buffer(line));
     return line;
   };
-  // A claim lapses, so on a machine that stalls it may take further ones.
+  // One has a place at a time, and keeps it for a second.
   std::vector<tcp::socket> sockets;
-  std::string status;
-  while (status != "HTTP/1.1 429" && sockets.size() < 20)
-    status = status_of(sockets.emplace_back(Send(header)));
-  EXPECT_EQ(status, "HTTP/1.1 429");
+  while (sockets.size() < 20) sockets.push_back(Send(header));
   EXPECT_THAT(Ask("POST /echo", "Content-Length: 2\r\n\r\nhi"), EndsWith("hi"));
-  ASSERT_GE(sockets.size(), 2);
-  tcp::socket& admitted = sockets[sockets.size() - 2];
+  std::map<std::string, std::vector<tcp::socket*>> by_status;
+  for (tcp::socket& socket : sockets) by_status[status_of(socket)].push_back(&socket);
+  EXPECT_GE(by_status["HTTP/1.1 429"].size(), 1);
+  // The second has waited for the first one's claim to lapse.
+  ASSERT_GE(by_status["HTTP/1.1 100"].size(), 2);
+  tcp::socket& admitted = *by_status["HTTP/1.1 100"].back();
   asio::write(admitted, asio::buffer(std::string(4'000'000, 'x')));
   EXPECT_THAT(ReadToEnd(std::move(admitted)).substr(0, 100), HasSubstr("HTTP/1.1 200"));
 }

@@ -40,7 +40,7 @@ constexpr auto kTransferTime = 10s;
 constexpr auto kHandlerTime = 10s;
 constexpr auto kLingerTime = 1s;
 constexpr auto kPauseForPlace = 25ms;
-constexpr int kTriesForPlace = 10;
+constexpr auto kWaitForPlace = 2s;  // outlasts the claims that were there before
 
 HttpResponse Error(unsigned status, std::string_view text) {
   return {.status = status, .body = absl::StrCat(text, "\n")};
@@ -149,12 +149,14 @@ class HttpWorker::Connection {
     if (!error && !request.is_done()) error = co_await ReadBody(request);
     if (error) {
       request.TakeBody();
+      place_.reset();
       co_return co_await Reject(ErrorFor(error));
     }
     account_->NoteRequest(transport_->stream.arrived());
     transport_->ExpireAfter(kHandlerTime + kTransferTime);
 
     const HttpRender render = co_await Route(request);
+    place_.reset();
     const bool keep_alive = request.keep_alive() && !site_.draining;
     const bool written = co_await Write(render(), keep_alive, request.method() == http::verb::head);
     co_return written && keep_alive && !site_.draining;
@@ -168,12 +170,12 @@ class HttpWorker::Connection {
   }
 
   Task<beast::error_code> ReadBody(RequestParser& request) {
-    std::optional<net::Uploads::Place> place;
     const uint64_t length = request.content_length().value_or(0);
     // Even a refusal must read the body, so it first waits for those that are under way.
-    for (int tries = 1; place.emplace(site_.uploads, *account_, length, BootClock::now()).refused();
-         ++tries) {
-      if (tries == kTriesForPlace) co_return asio::error::no_memory;
+    const Instant began = BootClock::now();
+    for (Instant now = began; place_.emplace(site_.uploads, *account_, length, now).refused();
+         now = BootClock::now()) {
+      if (now >= began + kWaitForPlace) co_return asio::error::no_memory;
       asio::steady_timer pause(worker_.loop_, kPauseForPlace);
       co_await pause.async_wait(kAwait);
     }
@@ -200,6 +202,7 @@ class HttpWorker::Connection {
       const auto meeting = std::make_shared<Rendezvous>(worker_.loop_.get_executor());
       const auto handle = [this, &request, &handler = post->second, waiting = std::weak_ptr(meeting)] {
         if (waiting.expired()) return;
+        place_.reset();  // before the answer, or this client's next body would take it again
         handler({request.TakeBody(), transport_->stream.arrived(), *account_}, ReplyTo(waiting));
       };
       request.body_bytes() > net::Turns::kLargeInputBytes ? worker_.turns_.Add(worker_.loop_, handle)
@@ -264,6 +267,7 @@ class HttpWorker::Connection {
   const net::OpenAccount account_;
   Stream stream_ = MakeStream();
   beast::flat_buffer buffer_{size_t{2} * kMaxHeaderBytes};
+  std::optional<net::Uploads::Place> place_;  // of a body that is arriving, or waits to be parsed
 };
 
 void HttpWorker::Serve(Socket socket, net::OpenAccount account) {
