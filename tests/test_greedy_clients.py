@@ -22,6 +22,7 @@ UNARY, STREAM = "/genpin.v1.Candidates/GetCandidates", "/genpin.v1.Candidates/St
 WATCH, REFLECT = "/grpc.health.v1.Health/Watch", "/grpc.reflection.v1.ServerReflection/ServerReflectionInfo"
 POST = b"POST /v1/candidates HTTP/1.1\r\nHost: x\r\n"
 LARGEST = 4_000_000
+LONGEST_WAIT_FOR_A_TURN = 3
 DESCRIPTORS = 1024
 # The budget for clients, since all that the gateway needs besides is a small part of that.
 MEMORY_CAP_MB = 512
@@ -165,6 +166,8 @@ def test_a_misbehaving_client_costs_the_others_nothing(served, gateway, connect,
         )
     with ThreadPoolExecutor(4) as senders:
         list(senders.map(lambda _: connect(getattr(gateway, port), sent), range(connections)))
+    if len(sent) > LARGEST:
+        time.sleep(LONGEST_WAIT_FOR_A_TURN)  # in which the gateway looks idle
     wait_until_idle(gateway)
     newcomer = served.run("query", check=False)
     for load in loads:
@@ -223,7 +226,7 @@ def test_large_grpc_messages_that_take_seconds_to_arrive_keep_their_connections(
             connection.sendall(call[at : at + 65_536])
         if at == 0:
             wait_until_idle(gateway)
-            time.sleep(3)  # the longest that a message waits for its turn
+            time.sleep(LONGEST_WAIT_FOR_A_TURN)
     wait_until_idle(gateway)
     if gateway.total("genpin_evicted_connections_total") > 0:
         raise ConnectionError("the gateway closed connections")

@@ -19,6 +19,7 @@ After 3 s it is read without a place, and never refused for lack of one, so stal
 | 1 MB, 128 clients | 68 | 2,044 | 1,465 | 1 |
 
 **Test.** `test_large_grpc_messages_that_arrive_together_keep_their_connections` fails without the fix. Its 16 senders do not wait for one another.
+The tests of stalled senders took a gateway that makes them wait for one that has finished, and now let those 3 s pass before they judge.
 
 **What remains.** Messages that need more than those 3 s still pass the budget together. `test_large_grpc_messages_that_take_seconds_to_arrive_keep_their_connections` is expected to fail.
 
