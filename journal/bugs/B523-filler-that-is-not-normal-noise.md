@@ -1,4 +1,4 @@
-# B523: unwritten rows passed if their filler was not normal noise
+# B523: unwritten rows passed if their filler was not normal noise, fixed in part (open)
 
 **Found by** a model testing the clients and connectors.
 
@@ -20,7 +20,7 @@ Noise need not lie around zero, so a second search goes by the steps between nei
 
 **Cost**. A catalog is held if a stretch of 30 watched items that the tower tells apart has one vector on purpose. So may one whose rows are sorted by use,
 if the sample is from events that were held out at random, and not by time: the tower has then seen items in histories whose rows were never trained. Of 20 such sound exports
-7 were held before, and 10 are now.
+7 were held before, and 10 are now. They need `genpin accept`, and `test_rare_items_that_training_saw_only_in_histories_hold_nothing` is an expected failure.
 
 **What failed**. Counting equal rows as no more akin than random ones held the constant, but not the repeated row of the real model.
 

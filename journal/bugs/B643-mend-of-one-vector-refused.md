@@ -1,4 +1,4 @@
-# B643: rows that served as copies of one could not be mended under the same tower
+# B643: rows that served as copies of one cannot be mended under the same tower (open)
 
 **Found by** a model testing the clients and connectors.
 
@@ -6,10 +6,10 @@
 
 **Cause**. A mend may only replace rows outright, and a true row lies near enough to a copy of another to count as trained.
 
-**Fix**. A row that was a copy of its neighbour counts as replaced.
+**Fix**. None. The mend needs `--frozen-user-tower`.
 
-**Test**. `test_rows_that_served_as_copies_of_one_may_be_mended_under_the_same_tower`, which failed before.
+**Test**. `test_rows_that_served_as_copies_of_one_may_be_mended_under_the_same_tower` is an expected failure.
 
-**Cost**. None.
+**Cost**. One flag, which the refusal names.
 
-**What failed**. Nothing.
+**What failed**. Counting a copy of its neighbour as replaced let the next run's rows in too ([B765](B765-mend-from-the-next-run.md)), and was undone.

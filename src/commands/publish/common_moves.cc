@@ -68,20 +68,13 @@ bool AreDistinct(std::span<const RowPair> rows, const std::array<size_t, 3>& thr
 
 CommonMove Describe(std::span<const RowPair> rows, std::vector<size_t> chosen) {
   const Fit fit(rows, chosen);
-  double before = 0;
   double after = 0;
-  double product = 0;
   double missed = 0;
   for (const size_t i : chosen) {
-    before += AxesOf(rows[i].before).square().sum();
     after += AxesOf(rows[i].after).square().sum();
-    product += (AxesOf(rows[i].before) * AxesOf(rows[i].after)).sum();
     missed += (fit.Moved(rows[i]) - AxesOf(rows[i].after)).square().sum();
   }
-  const double missed_by_a_factor = after - (product * product / before);
-  return {.rows = std::move(chosen),
-          .exact = missed <= kExact * kExact * after,
-          .shrinks = after < before && missed_by_a_factor <= (2 * missed) + (kExact * kExact * after)};
+  return {.rows = std::move(chosen), .exact = missed <= kExact * kExact * after};
 }
 
 }  // namespace

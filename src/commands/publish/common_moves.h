@@ -16,7 +16,6 @@ struct RowPair {
 struct CommonMove {
   std::vector<size_t> rows;  // those that it explains but for rounding
   bool exact = false;        // and that to the digits of float32, in which no training is lost
-  bool shrinks = false;      // it does nothing else, as weight decay does to rows that get no gradient
 };
 
 // Each has 16 rows or more, of which some lie near each other in `rows`. No row is in two.

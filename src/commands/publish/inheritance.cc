@@ -78,12 +78,16 @@ bool Any(const RowChange& /*row*/) { return true; }
 
 // `pairs` has the vectors of `changes`.
 void UndoCommonMoves(std::span<const RowPair> pairs, const ExcerptPlan& plan, std::span<RowChange> changes) {
-  const double all_views = TallyOf(changes, plan, Any).views;
+  constexpr double kNearlyAll = 0.9;
+  const Tally all = TallyOf(changes, plan, Any);
   for (const CommonMove& move : FindCommonMoves(pairs)) {
     Tally moved;
     for (const size_t i : move.rows) moved.Add(changes[i], plan);
-    // Weight decay shrinks the rows that training never saw, and a later sample has watched a few of those.
-    if (move.shrinks && moved.views <= kMostViewsInStretch * all_views) continue;
+    // Weight decay moves the rows that training never saw alike, and a later sample has watched a few of
+    // those.
+    if (moved.views <= kMostViewsInStretch * all.views) continue;
+    // A trained scale or norm over fixed vectors moves them all alike.
+    if (moved.drawn >= kNearlyAll * all.drawn && moved.views >= kNearlyAll * all.views) continue;
     for (const size_t i : move.rows) {
       changes[i].identical_if_undone = move.exact;
       changes[i].same_if_undone = true;
@@ -138,11 +142,6 @@ std::vector<RowChange> CompareRows(const Excerpt& before, const Excerpt& after, 
     changes.push_back({id, plan.Draws(id), identical, SameButForRounding(pair.after, pair.before),
                        IsReplaced(pair.before, pair.after)});
     pairs.push_back(pair);
-  }
-  // Filler may be a copy of a real row, and so lie near the true one.
-  for (size_t i = 1; i < pairs.size(); ++i) {
-    if (std::ranges::equal(pairs[i - 1].before, pairs[i].before))
-      changes[i - 1].replaced = changes[i].replaced = true;
   }
   if (!pairs.empty() && pairs[0].before.size() == pairs[0].after.size())
     UndoCommonMoves(pairs, plan, changes);

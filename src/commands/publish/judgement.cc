@@ -319,11 +319,6 @@ double OwnHitRate(const pb::Manifest& manifest) {
   return rate;
 }
 
-bool HasDoubt(const pb::Judgement& judgement, std::string_view words) {
-  return std::ranges::any_of(judgement.doubts(),
-                             [&](const std::string& doubt) { return absl::StrContains(doubt, words); });
-}
-
 }  // namespace
 
 pb::Judgement Judge(const Appraisal& fresh, const Appraisal* serving, const pb::Manifest& before,
@@ -364,11 +359,9 @@ pb::Judgement Judge(const Appraisal& fresh, const Appraisal* serving, const pb::
   return judgement;
 }
 
-bool DoubtsTower(const pb::Judgement& judgement) { return HasDoubt(judgement, "tower"); }
-
-bool RegainsHits(const pb::Judgement& held, const pb::Judgement& fresh) {
-  return HasDoubt(held, "among its best") && held.hit_rate() * fresh.serving_hit_rate() <
-                                                 kWarm.deeper * fresh.hit_rate() * held.serving_hit_rate();
+bool DoubtsTower(const pb::Judgement& judgement) {
+  return std::ranges::any_of(judgement.doubts(),
+                             [](const std::string& doubt) { return absl::StrContains(doubt, "tower"); });
 }
 
 }  // namespace genpin

@@ -14,7 +14,4 @@ pb::Judgement Judge(const Appraisal& fresh, const Appraisal* serving, const pb::
 // Whether a doubt names the tower, as only those do that take it for unwritten.
 bool DoubtsTower(const pb::Judgement& judgement);
 
-// Whether `held` was doubted for its hits, and `fresh` has clearly more: each against the one that served.
-bool RegainsHits(const pb::Judgement& held, const pb::Judgement& fresh);
-
 }  // namespace genpin

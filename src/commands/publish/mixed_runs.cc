@@ -244,14 +244,10 @@ absl::Status CompareVectors(const StoreLayout& catalog, const Evidence& evidence
   return absl::OkStatus();
 }
 
-// Whether the run may have been stopped for the very tower that is mended now. More hits alone do not
-// show that, as a tower that was trained on gains some with the old vectors too.
+// Whether the run may have been stopped for the very tower that is mended now.
 bool WasBroken(const EarlierRun& earlier, const Evidence& evidence) {
-  const pb::Manifest& manifest = earlier.manifest;
-  return !earlier.served && (DoubtsTower(manifest.judgement()) ||
-                             manifest.tower_blank_bytes() > 2 * BlankBytesOf(evidence.fresh.weights) ||
-                             (RegainsHits(manifest.judgement(), evidence.judgement) &&
-                              KeepsMostMatrices(earlier.weights, evidence.fresh.weights)));
+  return !earlier.served && (DoubtsTower(earlier.manifest.judgement()) ||
+                             earlier.manifest.tower_blank_bytes() > 2 * BlankBytesOf(evidence.fresh.weights));
 }
 
 // Whether the run served with rows that seemed unwritten, and no others have changed.

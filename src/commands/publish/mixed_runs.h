@@ -28,7 +28,6 @@ struct Evidence {
   const Appraisal& fresh;
   const Appraisal* serving;  // may be null
   std::string serving_run;
-  const pb::Judgement& judgement;
 };
 
 // Refuses a new tower with an earlier run's vectors, or with part of them, and a tower that has served with

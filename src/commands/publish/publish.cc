@@ -1,5 +1,8 @@
 #include "commands/publish/publish.h"
 
+#include <algorithm>
+#include <atomic>
+
 #include "absl/container/flat_hash_set.h"
 #include "absl/strings/str_format.h"
 #include "base/status.h"
@@ -105,15 +108,22 @@ bool GivesNewUsersZeros(const Tower& tower, const v1::CandidatesRequest& any) {
 // A sample may be the trainer's own rows, padded as the tower takes them. Where the padding id is a real
 // item, it does no harm to go by the view before.
 void DropPadding(TowerTrial& trial) {
-  bool dropped = false;
-  for (v1::CandidatesRequest& request : trial.requests) {
+  const Tower& tower = *trial.tower;
+  std::atomic<bool> dropped = false;
+  ParallelFor(trial.requests.size(), [&](size_t i) {
+    v1::CandidatesRequest& request = trial.requests[i];
     int views = request.item_ids_size();
-    while (views > 1 && request.item_ids(views - 1) == trial.tower->ports().padding_id()) --views;
-    if (!request.weights().empty() || views == request.item_ids_size()) continue;
-    request = trial.tower->WithoutNewest(request, request.item_ids_size() - views);
+    while (views > 1 && request.item_ids(views - 1) == tower.ports().padding_id()) --views;
+    if (!request.weights().empty() || views == request.item_ids_size()) return;
+    v1::CandidatesRequest bare = tower.WithoutNewest(request, request.item_ids_size() - views);
+    // The padding may have pushed views out of a tower of fixed length.
+    const absl::StatusOr<std::vector<float>> vector = tower.EmbedAlone(bare);
+    if (!vector.ok()) return;
+    std::ranges::copy(*vector, std::span(trial.vectors).subspan(i * vector->size()).begin());
+    request = std::move(bare);
     dropped = true;
-  }
-  if (dropped) trial.held_out = HoldOutNewest(*trial.tower, trial.requests);
+  });
+  if (dropped) trial.held_out = HoldOutNewest(tower, trial.requests);
 }
 
 // Empty if nothing serves, or if it is lost.
@@ -171,19 +181,12 @@ absl::Status CompareWithEarlier(const PublishOptions& options, const StoreLayout
 
   pb::Manifest& manifest = pair.manifest;
   manifest.set_model_digest(ModelDigest(pair.run, fresh.weights, trial.graph_digest));
-  *manifest.mutable_judgement() = Judge(fresh, serving, before, plan);
-  const Evidence evidence{trial,
-                          pair.run,
-                          manifest.model_digest(),
-                          order,
-                          plan,
-                          fresh,
-                          serving,
-                          before.training_run(),
-                          manifest.judgement()};
+  const Evidence evidence{trial, pair.run, manifest.model_digest(), order, plan,
+                          fresh, serving,  before.training_run()};
   ASSIGN_OR_RETURN(const Lineage lineage, CheckOneRun(options, catalog, evidence, progress));
   if (!lineage.note.empty()) pair.notes.push_back(lineage.note);
   manifest.set_same_as(lineage.same_as);
+  *manifest.mutable_judgement() = Judge(fresh, serving, before, plan);
   if (manifest.judgement().doubts().empty()) {
     std::string doubt =
         UntrainedStretch(*trial.tower, trial.requests, fresh, serving, order, IsWeak(pair.affinity));

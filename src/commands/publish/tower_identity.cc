@@ -27,8 +27,6 @@ std::vector<pb::TowerWeights> OnlyIn(Weights one, Weights other) {
   return own;
 }
 
-bool IsMatrix(const pb::TowerWeights& weights) { return weights.shape_size() > 1; }
-
 }  // namespace
 
 std::vector<pb::TowerWeights> WeightsOf(const Tower& tower) {
@@ -54,22 +52,18 @@ bool IsRetrained(Weights before, Weights after) {
 }
 
 bool IsCalibratedAgain(Weights before, Weights after) {
+  const auto is_matrix = [](const pb::TowerWeights& it) { return it.shape_size() > 1; };
   const bool quantised = std::ranges::any_of(after, [&](const pb::TowerWeights& it) {
     return it.type() == ONNX_TENSOR_ELEMENT_DATA_TYPE_INT8 ||
            it.type() == ONNX_TENSOR_ELEMENT_DATA_TYPE_UINT8;
   });
   // A quantised bias has a scale for each channel.
   const auto is_scale = [&](const pb::TowerWeights& it) {
-    return quantised ? !IsMatrix(it) : it.bytes() <= sizeof(double);
+    return quantised ? !is_matrix(it) : it.bytes() <= sizeof(double);
   };
-  return IsRetrained(before, after) && std::ranges::any_of(after, IsMatrix) &&
+  return IsRetrained(before, after) && std::ranges::any_of(after, is_matrix) &&
          std::ranges::all_of(OnlyIn(before, after), is_scale) &&
          std::ranges::all_of(OnlyIn(after, before), is_scale);
-}
-
-bool KeepsMostMatrices(Weights before, Weights after) {
-  const auto all = std::ranges::count_if(after, IsMatrix);
-  return all > 0 && 2 * std::ranges::count_if(OnlyIn(after, before), IsMatrix) <= all;
 }
 
 bool MovedEveryRow(Weights before, Weights after, uint64_t items) {

@@ -28,9 +28,6 @@ bool IsRetrained(std::span<const pb::TowerWeights> before, std::span<const pb::T
 // Whether they differ only as two quantisations of one checkpoint do: in no matrix, but in scales.
 bool IsCalibratedAgain(std::span<const pb::TowerWeights> before, std::span<const pb::TowerWeights> after);
 
-// Whether at least half of the matrices of `after` are those of `before`. Training would have moved them.
-bool KeepsMostMatrices(std::span<const pb::TowerWeights> before, std::span<const pb::TowerWeights> after);
-
 // Whether `after` has tables with a row for about each of so many items, and they have no row of `before`.
 bool MovedEveryRow(std::span<const pb::TowerWeights> before, std::span<const pb::TowerWeights> after,
                    uint64_t items);

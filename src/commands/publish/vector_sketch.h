@@ -35,7 +35,7 @@ struct RowChange {
   bool drawn;             // by chance, and not for being watched
   bool identical;         // its vector, in the two
   bool same;              // but for rounding
-  bool replaced = false;  // it was zeros or a copy, or has moved further than training moves a row
+  bool replaced = false;  // it was zeros, or has moved further than training moves a row
   // As `identical` and `same`, once a shift and a factor that it shares with other rows are undone.
   bool identical_if_undone = false;
   bool same_if_undone = false;
