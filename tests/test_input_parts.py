@@ -112,7 +112,21 @@ def test_two_workers_may_take_turns_at_the_numbers(tmp_path, name, workers, lost
     assert "7 parts, but their numbers count 8" in refusal(tmp_path, "--vectors", items)
 
 
-@pytest.mark.parametrize("export", ["items-2027-01-1{}", "items-run{}", "v{}-rank0", "tower{}"])
+@pytest.mark.parametrize("label", ["2027011{0}", "2027-01-1{0}", "run{0}"])
+def test_an_export_may_be_named_after_the_count(tmp_path, label):
+    items = written_by(tmp_path, "items-{1:05}-of-00004-" + label + ".parquet", [[0, 1], [2, 3]])
+    assert "2 parts, but their numbers count 4" in refusal(tmp_path, "--vectors", items)
+
+
+@pytest.mark.parametrize("own", ["a2027011{1}bc1d8e5", "rank{0}", "20270107T10300{1}", "run7"])
+def test_but_so_may_a_part_or_its_worker(tmp_path, own):
+    items = written_by(tmp_path, "items-{1:05}-of-00004-" + own + ".parquet", [[0, 1], [2, 3]])
+    assert build(tmp_path, "--vectors", items) == WHOLE
+
+
+@pytest.mark.parametrize(
+    "export", ["items-2027-01-1{}", "items-run{}", "v{}-rank0", "tower{}", "part-2027011{}", "shard_27011{}"]
+)
 def test_the_halves_of_two_exports_do_not_make_a_whole(tmp_path, export):
     items = written_by(tmp_path, export + "-{:05}-of-00004.parquet", [[0, 1], [2, 3]])
     assert "2 parts, but their numbers count 4" in refusal(tmp_path, "--vectors", items)

@@ -107,6 +107,16 @@ bool SpeaksOfItems(const std::string& name) {
   return RE2::FullMatch(PlainName(name), *kOfItems);
 }
 
+// Such as "Video to remove".
+bool HasWordForItems(const std::string& name) {
+  static const LazyRE2 kWord = {"([[:alpha:]]+)", RE2::Latin1};
+  std::string_view rest = name;
+  for (std::string word; RE2::FindAndConsume(&rest, *kWord, &word);) {
+    if (SpeaksOfItems(word)) return true;
+  }
+  return SpeaksOfItems(name);
+}
+
 // Such as a title has beside it.
 bool IsNoName(const std::string& name) {
   return name.empty() || WithoutDates(name) != name || RE2::PartialMatch(name, *kYear);
@@ -185,10 +195,14 @@ class Title {
   size_t mentions_ = 0;
 };
 
-// Such as "502 (urgent)", "video 5002" or a link. A note's "1. spam", "50% copied" or "ticket 1234" is none.
-bool CouldBeMiswrittenId(std::string_view cell) {
+// Such as "502 (urgent)", "video 5002" or a link. A note's "1. spam", "50% copied" or "ticket 1234" is none,
+// but where the quotes look `stray`, any long number counts.
+bool CouldBeMiswrittenId(std::string_view cell, bool stray) {
+  static const LazyRE2 kLongNumber = {R"(\p{Nd}{3})"};
+  if (stray && RE2::PartialMatch(WithoutDates(cell), *kLongNumber)) return true;
   // Other scripts write whole sentences without a space.
-  if (std::ranges::all_of(cell, absl::ascii_isascii) && CouldNameItem(cell)) return !IsMissingNumber(cell);
+  static const LazyRE2 kAsciiOrDigits = {R"([[:ascii:]\p{Nd}]*)"};
+  if (RE2::FullMatch(cell, *kAsciiOrDigits) && CouldNameItem(cell)) return !IsMissingNumber(cell);
   static const LazyRE2 kLabelled = {R"(([[:alpha:]_ ]+)[:# ]+\d+)"};
   if (std::string label; RE2::FullMatch(cell, *kLabelled, &label))
     return SpeaksOfItems(label) || !FindIdColumns({label}, "").empty();
@@ -198,7 +212,7 @@ bool CouldBeMiswrittenId(std::string_view cell) {
 
 // Whether `cells` could be a row with another id than `id`. Delimiters in the cells before the id move it
 // right.
-bool CouldBeAnotherRow(const Row& cells, const Header& header, std::string_view id) {
+bool CouldBeAnotherRow(const Row& cells, const Header& header, std::string_view id, bool stray) {
   // A row may lack its last cells. But a note may have a number for a line, and be followed by one.
   const bool is_short = cells.size() < header.names.size();
   if (is_short && cells.size() <= std::max<size_t>(header.column, 1)) return false;
@@ -213,7 +227,7 @@ bool CouldBeAnotherRow(const Row& cells, const Header& header, std::string_view 
   return std::ranges::any_of(
       cells | std::views::take_while(is_inside) | std::views::drop(header.column) |
           std::views::take(spare + 1),
-      [&](const std::string& cell) { return CouldBeMiswrittenId(cell) && !Repeats(cell, id); });
+      [&](const std::string& cell) { return CouldBeMiswrittenId(cell, stray) && !Repeats(cell, id); });
 }
 
 // A quote that someone opened and did not close ends at the next, and makes one cell of the rows in between.
@@ -226,9 +240,12 @@ absl::Status CheckNoRowInside(const CsvRows& rows, const Header& header, std::st
                                    "or keep the cell on one line",
                                    line, what));
   };
+  static const LazyRE2 kInchOrDittoMark = {R"(\n[^"]*[\d,;|\t]"([^"]|$))", RE2::Latin1};
+  const bool stray = RE2::PartialMatch(WithoutDates(rows.text()), *kInchOrDittoMark);
   size_t number = rows.line();
   for (const std::string_view line : absl::StrSplit(rows.text(), '\n')) {
-    if (CouldBeAnotherRow(CsvRows::SplitPlainly(line, header.delimiter), header, id))
+    if (CouldBeAnotherRow(CsvRows::SplitPlainly(line, header.delimiter), header, id,
+                          stray && number > rows.line()))
       return refuse(std::max(number, rows.line() + 1), "which could be a row");
     ++number;
   }
@@ -312,25 +329,27 @@ absl::Status CheckNoRival(CsvRows rows, const Header& header) {
   return numbers_rows && count > 1 && FilledCells(names) > 1 ? CannotTell(line, names) : absl::OkStatus();
 }
 
-// Whether the ids could number a sheet's rows, though those were sorted and up to half were deleted.
-bool CouldNumberRows(const std::vector<int64_t>& ids) {
+// Whether the ids could number a sheet's rows, though those were sorted and up to half were deleted. The
+// first row's number is `top` at most.
+bool CouldNumberRows(const std::vector<int64_t>& ids, int64_t top) {
   if (ids.empty()) return false;
   const auto [least, most] = std::ranges::minmax(ids);
   if (least < 0 || std::cmp_greater(most, kMostRows)) return false;
-  return least == most ? most <= 1 : std::cmp_less(most - least, 2 * ids.size());
+  return least == most ? most <= top : std::cmp_less(most - least, 2 * ids.size());
 }
 
 // A column named for items may number the rows all the same. Refuses it if another column could hold other
 // items than `ids`. Ids may follow one another too, so unless they begin where rows do, that column's name
 // must not say that it holds something else.
 absl::Status CheckNoRowNumbers(CsvRows rows, const Header& header, const std::vector<int64_t>& ids) {
-  if (!CouldNumberRows(ids)) return absl::OkStatus();
   const size_t line = rows.line();
+  const int64_t top = static_cast<int64_t>(line) + 1;  // a sheet counts its title and header too
+  if (!CouldNumberRows(ids, top)) return absl::OkStatus();
   const Row& names = header.names;
-  const bool from_the_top = std::ranges::min(ids) <= 1;
+  const bool from_the_top = std::ranges::min(ids) <= top;
   std::vector<size_t> suspects;
   for (size_t i = FirstRival(names); i < names.size(); ++i) {
-    if (i != header.column && (from_the_top || SpeaksOfItems(names[i]) || IsNoName(names[i])))
+    if (i != header.column && (from_the_top || HasWordForItems(names[i]) || IsNoName(names[i])))
       suspects.push_back(i);
   }
   for (auto id = ids.begin(); !rows.done();) {

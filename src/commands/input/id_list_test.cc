@@ -53,6 +53,25 @@ TEST(ParseIdList, AColumnNamedForItemsMayNumberTheRows) {
   EXPECT_THAT(ParseIdList("Item ID,Video\n1,501\n2,502\n", "Video")->ids, ElementsAre(501, 502));
 }
 
+TEST(ParseIdList, RowNumbersMayCountTheHeaderOrStandBesideAnyNameForItems) {
+  for (const char* text : {
+           "Item ID,What\n2,501\n3,777\n4,1503\n",
+           "Item ID,What\n2,501\n",
+           "Removals\n\nItem ID,What\n4,501\n5,777\n",
+           "Item ID,Video #\n14,501\n15,777\n",
+           "Item ID,Video to remove\n14,501\n15,777\n",
+           "item_id,clips_reported\n14,501\n15,777\n",
+       }) {
+    EXPECT_THAT(ParseIdList(text, "").status().message(), HasSubstr("--id-column")) << text;
+  }
+}
+
+// An open fault.
+TEST(ParseIdList, LaterRowNumbersStillPassForTheIdsThatTheirHeaderNames) {
+  const bool refused = !ParseIdList("Item ID,What\n14,501\n15,777\n", "").ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(refused), "refused");
+}
+
 TEST(ParseIdList, ButIdsMayFollowOneAnother) {
   for (const auto& [text, first] : std::vector<std::pair<std::string, int64_t>>{
            {"item_id,reason,day\n1,spam,2027-01-07\n2,N/A,2027-01-07\n", 1},
@@ -60,6 +79,7 @@ TEST(ParseIdList, ButIdsMayFollowOneAnother) {
            {",video_id\n7,1\n9,2\n", 1},
            {"item_id,views,author_id\n501,7000,88123\n502,9000,88123\n", 501},
            {"video_id,url\n501,https://tube.example/v2/501\n502,https://tube.example/v2/502\n", 501},
+           {"video_id,Video title,provider,posted_by\n501,Cats,7000,88123\n502,Dogs,9000,88123\n", 501},
            {"Item,Video ID\n1,501\n2,502\n", 501},
            {"video_id,2027-01-06,2027-01-07\n501,70,80\n502,7,8\n", 501},
            {"video_id,url\n73000001,https://tube.example/dQw4\n73000002,https://tube.example/w9Wg\n",
@@ -81,6 +101,29 @@ TEST(ParseIdList, AStrayQuoteSwallowsNoRowWhoseIdIsMiswritten) {
           << text;
     }
   }
+}
+
+TEST(ParseIdList, NorOneWithAnyLongNumberIfAnInchOrDittoMarkEndsIt) {
+  for (const std::string id :
+       {"2027 (urgent)", "urgent: 3002", "remove 302 now", "３００２", "至急３００２"}) {
+    for (const std::string rest : {",Vinyl 12\"\n", ",\"\n", ",Dogs\nlater,Vinyl 12\"\n"}) {
+      const std::string text = "video_id,title\n501,\"Cats\n" + id + rest + "503,x\n";
+      EXPECT_THAT(ParseIdList(text, "").status().message(), HasSubstr("line 3, which could be a row"))
+          << text;
+    }
+  }
+  EXPECT_FALSE(ParseIdList("video_id,title\n501,\"Cats\n３００２,Dogs\"\n", "").ok());
+  for (const std::string note : {"ticket 123456, closed 2027-01-05", "see ticket 123456", "1. spam, rule 12",
+                                 "ticket 123456, the 12\"\" one", "video 5001, strike 2"}) {
+    const std::string text = "video_id,note,views\n\"5001\",\"see mail\n" + note + "\",\"300\"\n";
+    EXPECT_THAT(ParseIdList(text, "").value_or(IdList{}).ids, ElementsAre(5001)) << text;
+  }
+}
+
+// An open fault.
+TEST(ParseIdList, ARowThatReadsAsAQuotedNoteStillPassesForOne) {
+  const bool refused = !ParseIdList("video_id,title\n501,\"Cats\nurgent: 3002,Dogs\"\n", "").ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(refused), "refused");
 }
 
 TEST(ParseIdList, ButANoteMayHaveNumbersAndLinks) {

@@ -129,26 +129,36 @@ std::map<std::string, uint64_t> NumbersIn(const std::string& name) {
   return numbers;
 }
 
-// By what stands before the number.
+// The date or run in what follows -of-N. Anything else there may be the part's own, such as its hash.
+std::string ExportNamedIn(const std::string& ending) {
+  static const LazyRE2 kExport = {
+      R"((?i)[-_.=](20\d\d[-_]?[01]\d[-_]?[0-3]\d|run[-_=]?\d+)(?:[^[:xdigit:]]|$))"};
+  std::string name;
+  RE2::PartialMatch(ending, *kExport, &name);
+  return name;
+}
+
+// By what stands before the number, and any export that is named after it.
 using AllSeries = std::map<Path, Series>;
 
 AllSeries SeriesOf(const std::vector<Path>& parts) {
-  static const LazyRE2 kOfSoMany = {R"((.*?)(\d{1,6})-of-(\d{1,6})(?:\D.*)?)"};
+  static const LazyRE2 kOfSoMany = {R"((.*?)(\d{1,6})-of-(\d{1,6})(\D.*)?)"};
   static const LazyRE2 kArrowPart = {R"([[:xdigit:]]{32}-\d+\.parquet)"};
   AllSeries all;
   for (const Path& part : parts) {
     const std::string name = part.filename();
     std::map<std::string, uint64_t> numbers;
     std::string start;
+    std::string ending;
     uint64_t stated = 0;
-    if (uint64_t number = 0; RE2::FullMatch(name, *kOfSoMany, &start, &number, &stated)) {
+    if (uint64_t number = 0; RE2::FullMatch(name, *kOfSoMany, &start, &number, &stated, &ending)) {
       numbers[start] = number;
     } else if (!IsPartition(fs::canonical(part.parent_path() / "."))) {
       numbers = NumbersIn(name);  // a partition has parts only from the tasks that had rows for it
     }
     const bool spark = RE2::FullMatch(name, *kSparkPart);
     for (const auto& [before, number] : numbers) {
-      Series& series = all[part.parent_path() / (before + "*")];
+      Series& series = all[part.parent_path() / (before + "*" + ExportNamedIn(ending))];
       series.sizes[number] += fs::file_size(part);
       series.stated = stated;
       series.buckets = spark && before.ends_with('_');
@@ -164,11 +174,15 @@ AllSeries JoinShared(const AllSeries& all) {
       R"([[:xdigit:]]{8}(?:-[[:xdigit:]]{4}){3}-[[:xdigit:]]{12}|[[:xdigit:]]*\d[[:xdigit:]]*)"};
   // Parts that say how many they are must also say that they are workers'. A date or a run is another export.
   static const LazyRE2 kNamedWorker = {
-      R"((?i)(?:rank|worker|writer|task|proc|process|thread|gpu|device|node|host|shard|part)[-_=]?\d+)"};
+      R"((?i)(?:rank|worker|writer|task|proc|process|thread|gpu|device|node|host|shard|part)[-_=]?(?:(\d{6,})|\d+))"};
   std::map<Path, AllSeries> by_form;
   for (const auto& [pattern, series] : all) {
     std::string form = pattern.filename();
-    RE2::GlobalReplace(&form, series.stated > 0 ? *kNamedWorker : *kWorker, "*");
+    if (series.stated > 0) {
+      RE2::GlobalReplace(&form, *kNamedWorker, R"(*\1)");  // a number that long is a date or a time
+    } else {
+      RE2::GlobalReplace(&form, *kWorker, "*");
+    }
     by_form[pattern.parent_path() / form][pattern] = series;
   }
   AllSeries joined;

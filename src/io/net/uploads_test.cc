@@ -1,5 +1,6 @@
 #include "io/net/uploads.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace genpin::net {
@@ -41,6 +42,18 @@ TEST(Uploads, AMachineHasItsShareWhateverAnotherClaims) {
   EXPECT_EQ(taken(greedy), 8);
   EXPECT_EQ(taken(modest), 4);
   EXPECT_EQ(taken(greedy), 0);
+}
+
+// An open fault.
+TEST(Uploads, SlowBodiesThatHoldNoMemoryYetStillMakeTheirMachineWait) {
+  constexpr uint64_t kBytes = 1 << 20;
+  const auto budget = Budget::Make({.bytes = 6 * kBytes});
+  const OpenAccount account = budget->Open(nullptr, 1);
+  Uploads uploads;
+  const Uploads::Place first(uploads, *account, kBytes, Instant());
+  const Uploads::Place second(uploads, *account, kBytes, Instant());
+  const bool waits = Uploads::Place(uploads, *account, kBytes, Instant()).refused();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(waits), "waits");
 }
 
 }  // namespace
