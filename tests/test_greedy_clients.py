@@ -167,6 +167,8 @@ def test_a_misbehaving_client_costs_the_others_nothing(served, gateway, connect,
     with ThreadPoolExecutor(4) as senders:
         list(senders.map(lambda _: connect(getattr(gateway, port), sent), range(connections)))
     if len(sent) > LARGEST:
+        wait_until_idle(gateway)
+        served.run("query")
         time.sleep(LONGEST_WAIT_FOR_A_TURN)  # in which the gateway looks idle
     wait_until_idle(gateway)
     newcomer = served.run("query", check=False)

@@ -44,12 +44,18 @@ At this rate replicas spend their spare time on shorter passes, so the table can
 | [B523](B523-filler-that-is-not-normal-noise.md) | Unwritten rows passed if their filler was not normal noise, fixed in part (open) |
 | [B525](B525-more-infinite-bounds.md) | More sound towers with infinite bounds were refused, fixed in part (open) |
 | [B528](B528-repair-of-tower-held-for-hits.md) | The repair of a tower that was held for its hits is refused (open) |
-| [B529](B529-centred-export-of-two-runs.md) | An export of two runs passes if all its vectors were then centred or scaled (open) |
-| [B530](B530-narrow-table-of-tags-held.md) | A table from ids to tags is held for its zeros if it has 8 or 16 bits (open) |
-| [B533](B533-sample-with-cut-feature.md) | A sample is refused if a feature for each view is cut to a fixed length (open) |
+| [B529](B529-centred-export-of-two-runs.md) | An export of two runs passed if all its vectors were then centred or scaled, fixed in part (open) |
 | [B544](B544-abort-through-hard-links.md) | An abort through a copy that kept its times was undone by a restore of etcd, fixed in part (open) |
-| [B551](B551-row-numbers-under-an-items-name.md) | Row numbers are taken down if their column is named for items (open) |
-| [B552](B552-stray-quote-swallows-an-annotated-id.md) | Stray quotes swallow a row that has words beside its id (open) |
+| [B643](B643-mend-of-one-vector-refused.md) | Rows that served as copies of one cannot be mended under the same tower (open) |
+| [B664](B664-stalled-command-brings-a-killed-change.md) | A takedown command that stood still put a killed one's change in force, fixed in part (open) |
+| [B681](B681-id-like-a-year-above-the-header.md) | An id that looks like a year was passed over as a title, fixed in part (open) |
+| [B710](B710-overload-on-too-many-connections.md) | An overload on more connections than the limit collapses (open) |
+| [B712](B712-large-grpc-messages-close-each-other.md) | Large gRPC messages that arrive together were nearly all lost, fixed in part (open) |
+| [B734](B734-row-numbers-from-two.md) | Row numbers were taken down if they counted the header, fixed in part (open) |
+| [B735](B735-stray-quote-swallows-other-forms.md) | Stray quotes still swallowed rows with words before the id, fixed in part (open) |
+| [B761](B761-scaled-retry.md) | A retry that fills its catalog up from an earlier run passes if it is scaled (open) |
+| [B764](B764-turned-rows-hold-a-sound-run.md) | A sound warm start is held if some of its rows turn (open) |
+| [B770](B770-small-calls-wait-behind-uploads.md) | Small gRPC calls wait behind large ones that would fit (open) |
 
 ## Fixed
 
@@ -331,8 +337,11 @@ At this rate replicas spend their spare time on shorter passes, so the table can
 | [B524](B524-int8-tower-refused-by-rounding.md) | A sound int8 tower was refused now and then for depending on its neighbours |
 | [B526](B526-rolled-back-run-named-after-its-twin.md) | A bad calibration that was rolled back went live again, as the good one |
 | [B527](B527-zero-rows-free-tower-in-large-catalog.md) | In a large catalog, a few zero rows still let a late tower go live |
+| [B530](B530-narrow-table-of-tags-held.md) | A table from ids to tags was held for its zeros if it had 8 or 16 bits |
 | [B531](B531-export-of-refilled-histories.md) | `write_export` wrote the last request for all, if a generator refilled one array |
 | [B532](B532-error-under-status-200-tried-once.md) | An S3 error that came under status 200 was tried once |
+| [B533](B533-sample-with-cut-feature.md) | A sample was refused if a feature for each view was cut to a fixed length |
+| [B534](B534-nan-in-an-unused-feature.md) | A NaN in a feature that the tower does not use was refused |
 | [B535](B535-unrelated-pair-small-sample.md) | An unrelated pair passed as a first generation if the sample was small |
 | [B536](B536-luck-in-many-dimensions.md) | An unrelated pair passed by luck over 256 dimensions |
 | [B540](B540-first-try-of-a-deletion-arrives-late.md) | The first try of a retried deletion took a file that was published again |
@@ -345,6 +354,8 @@ At this rate replicas spend their spare time on shorter passes, so the table can
 | [B548](B548-renamed-rolled-back-model-with-other-items.md) | A rolled-back model passed under a new name with one more item, once its files were gone |
 | [B549](B549-fenced-alert-silent-without-a-record.md) | `GenpinGatewayFenced` was silent while etcd had no record |
 | [B550](B550-restarted-gateways-count-as-lost.md) | Gateways that were restarted in good order counted as lost to the trial |
+| [B551](B551-row-numbers-under-an-items-name.md) | Row numbers were taken down if their column was named for items |
+| [B552](B552-stray-quote-swallows-an-annotated-id.md) | Stray quotes swallowed a row that had words beside its id |
 | [B560](B560-title-that-begins-with-a-year.md) | A takedown file titled `2027: removals` was refused |
 | [B570](B570-replaced-part-is-read.md) | A part that its job had replaced was read |
 | [B571](B571-killed-publish-leaves-files.md) | An interrupted or killed `publish` left the serving tower or shards in `TMPDIR` |
@@ -360,3 +371,42 @@ At this rate replicas spend their spare time on shorter passes, so the table can
 | [B594](B594-tests-that-need-cpu.md) | Three tests failed now and then on a crowded machine, and no fault was found |
 | [B600](B600-short-answers-unaudited.md) | Answers for a `count` under 200 were never audited |
 | [B601](B601-status-calls-copies-replicas.md) | `status` called copies of shards replicas |
+| [B620](B620-starting-gateway-builds-every-list.md) | A gateway that started built a takedown list for every long change |
+| [B621](B621-removals-at-once-pass-the-limit.md) | Long removals or many short additions at once took a gateway past its memory limit |
+| [B622](B622-restarting-replicas-hold-commit.md) | Replicas that kept restarting held a commit without end |
+| [B623](B623-long-change-repeated.md) | Adding one long takedown file again and again killed the controllers |
+| [B624](B624-orderly-stops-go-unseen.md) | A gateway that stopped in good order during a trial was gone before the controller saw it |
+| [B625](B625-audit-blind-to-last-item.md) | The audit never counted a miss of an answer's last item |
+| [B640](B640-retry-under-a-new-name.md) | A retry under a new name could fill its catalog up from an earlier run |
+| [B641](B641-export-copies-whole-tensor.md) | `write_export` copied a whole PyTorch tensor for each of its rows |
+| [B642](B642-sample-padded-by-the-trainer.md) | A sample that was padded with ids turned the quality checks off |
+| [B644](B644-restarted-gateway-backs-off.md) | A gateway that had just started waited up to 30 s to load its serving tower again |
+| [B645](B645-luck-test-takes-minutes.md) | The test for luck took minutes in thousands of dimensions |
+| [B660](B660-etcd-member-restarted-during-repair.md) | The repair of an etcd member failed if it was restarted meanwhile |
+| [B661](B661-halves-of-two-exports.md) | The halves of two Parquet exports passed for one whole |
+| [B662](B662-upgrade-from-first-release-by-zone.md) | The steps from 0.1.0 gave partial answers if no zone held every shard |
+| [B665](B665-deletion-resent-in-silence.md) | A deletion that libcurl sent again in silence took a file that was published again |
+| [B666](B666-superseded-through-hard-links.md) | A generation that was superseded through a copy came back with a restore of etcd |
+| [B680](B680-takedown-waits-without-end.md) | `takedown` waited without end while etcd was empty |
+| [B682](B682-listed-part-of-one-partition.md) | A lost part that `_SUCCESS` lists passed if only its partition was given |
+| [B683](B683-certificates-folder-with-a-stray-file.md) | `cluster up --tls` ended in etcd's stack trace if `certs/` held only a stray file |
+| [B690](B690-weak-pair-allows-random-rows.md) | `--allow-weak-pair` let unwritten rows go live |
+| [B700](B700-float16-attention-crashes-the-runtime.md) | A float16 tower with attention crashed `write_export`, and `publish` refused it |
+| [B711](B711-large-json-bodies-close-each-other.md) | Large JSON bodies that arrived together were all lost |
+| [B720](B720-checker-passed-short-answers.md) | The checker passed a short answer that was under the recall floor |
+| [B730](B730-export-of-protobuf-fields.md) | `write_export` crashed on a history that was a protobuf repeated field |
+| [B731](B731-export-of-refilled-arrow-arrays.md) | `write_export` wrote the last history for all, if Arrow arrays shared a refilled buffer |
+| [B732](B732-pandas-nan-in-a-sample.md) | A sample that pandas wrote was refused for a NaN in an unused feature |
+| [B733](B733-nans-crowd-out-forms.md) | NaNs in unused features kept a rare request out of the trial |
+| [B736](B736-diverged-table-taken-for-caps.md) | A diverged table went live if values of the request capped it |
+| [B740](B740-stalled-uploads-keep-others-out.md) | Stalled uploads had another address's requests refused |
+| [B741](B741-restarts-elsewhere-spend-a-spare.md) | One replica's restarts let a commit spend another shard's last spare copy |
+| [B742](B742-slow-uploads-that-fit-are-refused.md) | Slow uploads that fitted the budget were refused |
+| [B750](B750-slow-store-stalls-a-burst.md) | On a slow store, waiting takedowns came into force one at a time |
+| [B751](B751-checkpoint-beside-a-whole-list.md) | A gateway that started after a long `replace` passed its memory limit |
+| [B752](B752-halves-under-other-names.md) | Halves of two exports still built as one index under other names |
+| [B760](B760-trained-item-head-refused.md) | A trained scale or norm over fixed item vectors was refused at every retraining |
+| [B762](B762-decayed-rows-refused.md) | Rows that had only decayed were refused after a longer sibling run, or once centred |
+| [B763](B763-constant-matrix-frees-vectors.md) | A constant of two axes let a late item job pass as the repair of a tower |
+| [B765](B765-mend-from-the-next-run.md) | A mend could take its rows from the next run |
+| [B766](B766-sample-padded-beyond-the-tower.md) | A sample that was padded beyond the tower's length was refused as a weak pair |
