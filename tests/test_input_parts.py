@@ -118,6 +118,12 @@ def test_an_export_may_be_named_after_the_count(tmp_path, label):
     assert "2 parts, but their numbers count 4" in refusal(tmp_path, "--vectors", items)
 
 
+@pytest.mark.xfail(strict=True, reason="it could be each part's own label")
+def test_but_not_by_any_label(tmp_path):
+    items = written_by(tmp_path, "items-{1:05}-of-00004-v{0}.parquet", [[0, 1], [2, 3]])
+    assert "2 parts, but their numbers count 4" in refusal(tmp_path, "--vectors", items)
+
+
 @pytest.mark.parametrize("own", ["a2027011{1}bc1d8e5", "rank{0}", "20270107T10300{1}", "run7"])
 def test_but_so_may_a_part_or_its_worker(tmp_path, own):
     items = written_by(tmp_path, "items-{1:05}-of-00004-" + own + ".parquet", [[0, 1], [2, 3]])

@@ -27,8 +27,8 @@ walked all of its node's pages to report its memory. A node now does that once a
 `RecentMemory.WalksThePagesOnlyOnceASecond` and `TakedownTest.AWaitingCommandReadsOnlyWhatTellsWhoHasItsVersion` fail without these. `genpin_memory_bytes` may be a second older.
 
 **What remains.** All runs had cores of their own in a busy machine. The requests alone take most of the two cores once the popular items are down, so the stream still fills them. In three runs, 0, 1.5 and 0% timed out,
-and 0, 23 and 10% took over 100 ms. A shorter fourth had no refusal. None was refused as overload.
-With 90% down, at 70% of the peak, an answer cost the gateways 141 to 145 µs against 93 to 94, and 0.8 to 1.5% missed their 50 ms (two runs). A profile shows the cost in looking each hit up in the long list,
+and 0, 23 and 10% took over 100 ms. A shorter fourth had no refusal. None was refused as overload. On c38bc63, 1.1% timed out and 29% took over 100 ms.
+With 90% down, at 70% of the peak, an answer cost the gateways 141 to 145 µs against 93 to 94, and 0.8 to 1.5% missed their 50 ms (two runs). On c38bc63 it was 148 against 84, and 0.5%. A profile shows the cost in looking each hit up in the long list,
 which exactness needs. In a run at 7,000 requests/s, all 34 misses were in the first 50 ms of traffic, and the next 5 s had none. A count of work would show neither fault, so neither has an expected failure.
 100 commands that start at once on the cluster's own two cores take those for about 6 s, partly in
 the dynamic linker, and 13 to 20% of requests fail. With the commands on other cores, none does. That has no test of its own, since it would be one of speed.

@@ -10,6 +10,6 @@
 
 **Test**. `RowNumbersMayCountTheHeaderOrStandBesideAnyNameForItems` failed before. `LaterRowNumbersStillPassForTheIdsThatTheirHeaderNames` is an expected failure.
 
-**Cost**. Real ids 2, 3, 4 beside a numeric column need `--id-column`.
+**Cost**. Real ids 2, 3, 4 beside a numeric column need `--id-column`, and so do neighbouring ids beside one such as `video_views`.
 
 **What failed**. `Item ID,What` over 14 and 15 still takes those down. It reads just like `item_id,views` over two neighbouring ids, which must pass.

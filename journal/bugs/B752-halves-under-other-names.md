@@ -1,4 +1,4 @@
-# B752: halves of two exports still built as one index under other names
+# B752: halves of two exports still built as one index under other names, fixed in part (open)
 
 **Found by** a model testing the fixes of takedowns and Parquet folders.
 
@@ -10,6 +10,6 @@
 
 **Test**. `test_an_export_may_be_named_after_the_count`, and two new cases of `test_the_halves_of_two_exports_do_not_make_a_whole`, failed before.
 
-**Cost**. Workers that share a series under such long numbers need `_ALL_PARTS`.
+**Cost**. Workers that share a series under such long numbers need `_ALL_PARTS`, and so does one export whose parts have different dates.
 
-**What failed**. Nothing.
+**What failed**. Other labels, such as `-v7` after `-of-N` or `part-0107` before it, cannot be told from a part's own or a worker's. `test_but_not_by_any_label` is an expected failure.

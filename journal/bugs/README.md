@@ -5,25 +5,37 @@ One file for each: who found it, how it showed, its cause, the fix, its test and
 
 ## Costs
 
-`bench/run --hosts 4 --rate 10000 --seed 918273 --seconds 40 --sample 3000`, three runs of each commit in turn, on one virtual
+`bench/run --hosts 4 --rate 10000 --seed 382916 --seconds 40 --sample 3000`, three runs of each commit in turn, on one virtual
 machine with 32 AMD EPYC cores. That is 2M items, through a `publish` with a replica killed. The checker passed all six, and no
-request was refused or answered in part.
+request was answered in part. One run of 0.4.0, which waited longest for the host's processors, refused 0.5%.
 
-| | 0.4.0 (0a48b83) | With most fixes (a369006) |
+| | 0.4.0 (0a48b83) | With all fixes (3b56ffb) |
 |---|---|---|
-| CPU µs a request | 2,435 to 2,488 | 2,520 to 2,562 |
-| Of that, the replicas | 2,160 to 2,210 | 2,231 to 2,268 |
-| Of that, the gateway | 246 to 247 | 251 to 257 |
-| Of that, etcd | 26 to 28 | 30 to 33 |
-| p99, ms | 35.8 to 48.9 | 35.6 to 42.5 |
-| Runs that sustained the rate | 0 | 0 |
-| The rollout, s | 65 to 76 | 66 to 79 |
+| CPU µs a request | 2,423 to 2,493 | 2,506 to 2,543 |
+| Of that, the replicas | 2,124 to 2,214 | 2,205 to 2,256 |
+| Of that, the gateway | 237 to 268 | 245 to 262 |
+| Of that, etcd | 27 to 28 | 30 to 34 |
+| p99, ms | 30.9 to 93.7 | 34.8 to 47.9 |
+| Runs that sustained the rate | 0 | 1 |
+| The rollout, s | 63 to 88 | 66 to 75 |
 
-So a request costs about 3% more CPU. The runs of 0.4.0 waited longer for the host's processors, so the latencies say little. An earlier
-pair on a quieter host (7059142, seed 730115) showed no difference in CPU, and each commit sustained two runs of three.
+So a request costs about 2% more CPU. The latencies follow the wait for the host's processors, and say little. Earlier pairs showed 3% (a369006, seed 918273)
+and no difference (7059142, seed 730115). At 300,000 items, 853647b took 1,101 to 1,216 µs and 948b812 took 1,118 to 1,183.
 
 At this rate replicas spend their spare time on shorter passes, so the table cannot show what the looser bars of
-[B50](B050-bound-for-short-pages.md) cost at the peak. That has not been measured. Nor have the few fixes after a369006.
+[B50](B050-bound-for-short-pages.md) cost at the peak. That has not been measured. Nor have requests with features, or of over 64 KiB.
+
+Some fixes wait where 0.4.0 went on:
+
+| What waits | For how long |
+|---|---|
+| A commit that leaves a shard one copy | 6 s after the last change among the replicas (B502, B622, B741) |
+| The next change after a killed `takedown` | Up to 12 s |
+| `publish` on a cluster that has fallen idle | Up to 40 s |
+| A gateway that is stopped during a trial | 1 s (B624) |
+| A large upload beside many others | Up to 2 s over HTTP, and 3 s over gRPC (B711, B712) |
+
+No format has a new version. Manifests, takedown entries and the record gain fields, and the store gains folders, which earlier releases pass over.
 
 ## Open
 
@@ -53,6 +65,7 @@ At this rate replicas spend their spare time on shorter passes, so the table can
 | [B712](B712-large-grpc-messages-close-each-other.md) | Large gRPC messages that arrive together were nearly all lost, fixed in part (open) |
 | [B734](B734-row-numbers-from-two.md) | Row numbers were taken down if they counted the header, fixed in part (open) |
 | [B735](B735-stray-quote-swallows-other-forms.md) | Stray quotes still swallowed rows with words before the id, fixed in part (open) |
+| [B752](B752-halves-under-other-names.md) | Halves of two exports still built as one index under other names, fixed in part (open) |
 | [B761](B761-scaled-retry.md) | A retry that fills its catalog up from an earlier run passes if it is scaled (open) |
 | [B764](B764-turned-rows-hold-a-sound-run.md) | A sound warm start is held if some of its rows turn (open) |
 | [B770](B770-small-calls-wait-behind-uploads.md) | Small gRPC calls wait behind large ones that would fit (open) |
@@ -404,7 +417,6 @@ At this rate replicas spend their spare time on shorter passes, so the table can
 | [B742](B742-slow-uploads-that-fit-are-refused.md) | Slow uploads that fitted the budget were refused |
 | [B750](B750-slow-store-stalls-a-burst.md) | On a slow store, waiting takedowns came into force one at a time |
 | [B751](B751-checkpoint-beside-a-whole-list.md) | A gateway that started after a long `replace` passed its memory limit |
-| [B752](B752-halves-under-other-names.md) | Halves of two exports still built as one index under other names |
 | [B760](B760-trained-item-head-refused.md) | A trained scale or norm over fixed item vectors was refused at every retraining |
 | [B762](B762-decayed-rows-refused.md) | Rows that had only decayed were refused after a longer sibling run, or once centred |
 | [B763](B763-constant-matrix-frees-vectors.md) | A constant of two axes let a late item job pass as the repair of a tower |
