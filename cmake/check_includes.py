@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 INCLUDE = re.compile(r'^\s*#\s*include\s*["<]([^">]+)[">]', re.MULTILINE)
-TEST_FILE = re.compile(r"src/(testing/|rollout/simulation/|.*/test_[^/]*$|.*_test\.(h|cc)$)")
+TEST_FILE = re.compile(r"src/(testing/|simulation/|.*/test_[^/]*$|.*_test\.(h|cc)$)")
 GENERATED = {
     r"genpin/.*\.grpc\.pb\.h": "genpin_grpc_stubs",
     r"genpin/v1/.*\.pb\.h": "genpin_api",
@@ -46,7 +46,7 @@ def faults(target: str, sources: list[Path], declared: list[str], modules: dict[
                 if fault := layout_fault(source, header):
                     yield f"{source} includes {name}, but {fault}"
                     continue
-                owner = modules.get(header.parent)
+                owner = next((modules[folder] for folder in header.parents if folder in modules), None)
                 # No library answers for these, so what they include counts as this target's.
                 if (owner is None or TEST_FILE.match(str(header))) and header not in sources:
                     sources.append(header)

@@ -1,12 +1,27 @@
 add_library(test_exit OBJECT ${PROJECT_SOURCE_DIR}/src/testing/exit_early.cc)
 target_link_libraries(test_exit PRIVATE OpenSSL::Crypto)
 
-# genpin_library(NAME DEPENDENCY...) makes the library genpin_NAME from the current directory's
+# Sets `out` to the C++ files of the current directory's module. A sub-folder is a part of the module,
+# unless it has a CMakeLists.txt and so is a module itself.
+function(genpin_module_files out)
+  file(GLOB files CONFIGURE_DEPENDS *.cc *.h)
+  file(GLOB below CONFIGURE_DEPENDS */*.cc */*.h)
+  foreach(file IN LISTS below)
+    cmake_path(GET file PARENT_PATH folder)
+    if(NOT EXISTS ${folder}/CMakeLists.txt)
+      list(APPEND files ${file})
+    endif()
+  endforeach()
+  set(${out} ${files} PARENT_SCOPE)
+endfunction()
+
+# genpin_library(NAME DEPENDENCY...) makes the library genpin_NAME from the current module's
 # sources, and the test program NAME_test from its *_test.cc files. Headers named test_*.h or
 # *_test.h are for tests alone.
 function(genpin_library name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cc *.h)
-  file(GLOB tests CONFIGURE_DEPENDS *_test.cc)
+  genpin_module_files(sources)
+  set(tests ${sources})
+  list(FILTER tests INCLUDE REGEX "_test\\.cc$")
   list(FILTER sources EXCLUDE REGEX "_test\\.(cc|h)$|/test_[^/]*\\.h$")
   add_library(genpin_${name} STATIC ${sources})
   set_target_properties(genpin_${name} PROPERTIES LINKER_LANGUAGE CXX)

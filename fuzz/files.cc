@@ -7,8 +7,8 @@
 #include "commands/input/items.h"
 #include "commands/input/requests.h"
 #include "rollout/manifest/manifest.h"
-#include "search/tower/graph.h"
 #include "target.h"
+#include "tower/graph/graph.h"
 
 namespace genpin::fuzz {
 namespace {

@@ -30,7 +30,7 @@ The first two may be wrong about a machine at the price of some copying. Only th
 
 ## What the simulation found
 
-`src/rollout/simulation/fleet.cc` runs the real placement and commit rules through 300 s of joins, drains, resharding, rollbacks and
+`src/simulation/fleet.cc` runs the real placement and commit rules through 300 s of joins, drains, resharding, rollbacks and
 broken machines. The broken ones then stay broken. Runs with a violation:
 
 | | Earlier rules, of 1,000 | Rows with the earlier commit rules, of 1,000 | Now, of 20,000 |

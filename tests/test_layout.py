@@ -13,6 +13,7 @@ MODULES = {
     **{f"roles/{role}": role for role in ("node", "gateway", "replica")},
 }
 HEADERS = {f"{module}/a.h": "" for module in MODULES} | {"base/test_a.h": "", "loose/a.h": "io/net/a.h"}
+HEADERS["io/net/part/a.h"] = ""
 
 
 @pytest.mark.parametrize(
@@ -24,6 +25,7 @@ HEADERS = {f"{module}/a.h": "" for module in MODULES} | {"base/test_a.h": "", "l
         ("roles/gateway/b.cc", "base/test_a.h", "test helper"),
         ("roles/gateway/b.cc", "io/net/a.h", "add net to the dependencies of target"),
         ("roles/gateway/b.cc", "loose/a.h", "add net to"),
+        ("roles/gateway/b.cc", "io/net/part/a.h", "add net to"),
         ("roles/gateway/b.cc", "genpin/v1/candidates.pb.h", "add genpin_api to"),
         ("roles/gateway/b.cc", "roles/node/a.h", None),
         ("commands/cli/b.cc", "roles/gateway/a.h", None),

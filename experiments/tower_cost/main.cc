@@ -6,9 +6,9 @@
 #include "absl/strings/str_format.h"
 #include "base/threads.h"
 #include "commands/input/requests.h"
-#include "search/tower/child.h"
-#include "search/tower/session.h"
-#include "search/tower/tower.h"
+#include "tower/process/child.h"
+#include "tower/process/session.h"
+#include "tower/tower.h"
 
 namespace genpin {
 namespace {

@@ -2,9 +2,9 @@
 // DIR...
 #include "absl/strings/str_format.h"
 #include "commands/input/requests.h"
-#include "search/tower/child.h"
-#include "search/tower/session.h"
-#include "search/tower/tower.h"
+#include "tower/process/child.h"
+#include "tower/process/session.h"
+#include "tower/tower.h"
 
 int main(int argc, char** argv) {
   using namespace genpin;

@@ -7,10 +7,10 @@
 
 #include "absl/strings/str_cat.h"
 #include "io/frames/frame.h"
-#include "rollout/record/assignment.h"
 #include "rollout/record/cluster_state.h"
+#include "rollout/record/fleet/assignment.h"
+#include "rollout/record/fleet/short_status.h"
 #include "rollout/record/record.h"
-#include "rollout/record/short_status.h"
 
 namespace genpin {
 

@@ -7,7 +7,7 @@
 #include "base/sha256.h"
 #include "base/status.h"
 #include "rollout/manifest/manifest.h"
-#include "rollout/record/store_layout.h"
+#include "rollout/record/store/store_layout.h"
 
 namespace genpin {
 

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
-#include "rollout/record/store_layout.h"
+#include "rollout/record/store/store_layout.h"
 
 namespace genpin {
 

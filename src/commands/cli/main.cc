@@ -9,7 +9,7 @@
 #include "commands/cli/command.h"
 #include "commands/cli/options.h"
 #include "commands/cli/standard_streams.h"
-#include "search/tower/child.h"
+#include "tower/process/child.h"
 
 namespace genpin {
 namespace {

@@ -11,7 +11,7 @@
 #include "commands/cli/command.h"
 #include "commands/cli/follow_rollout.h"
 #include "commands/cli/progress_bar.h"
-#include "roles/node/memory.h"
+#include "roles/node/loading/memory.h"
 #include "search/format/description.h"
 
 namespace genpin {

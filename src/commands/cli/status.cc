@@ -1,7 +1,7 @@
 #include <iostream>
 
 #include "commands/cli/operate.h"
-#include "rollout/record/status_view.h"
+#include "rollout/record/status/status_view.h"
 
 namespace genpin {
 namespace {

@@ -11,7 +11,7 @@
 #include "commands/cli/operate.h"
 #include "commands/input/id_list.h"
 #include "commands/input/text_file.h"
-#include "roles/controller/rollout.h"
+#include "roles/controller/cutover/rollout.h"
 
 namespace genpin {
 namespace {

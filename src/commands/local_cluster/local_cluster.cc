@@ -14,8 +14,8 @@
 #include "io/store/store.h"
 #include "io/tls/address.h"
 #include "io/tls/certificates.h"
-#include "rollout/record/roster.h"
-#include "rollout/record/store_layout.h"
+#include "rollout/record/fleet/roster.h"
+#include "rollout/record/store/store_layout.h"
 
 namespace genpin {
 namespace {

@@ -8,7 +8,7 @@
 #include "base/file.h"
 #include "base/progress.h"
 #include "genpin/internal/manifest.pb.h"
-#include "rollout/record/store_layout.h"
+#include "rollout/record/store/store_layout.h"
 
 namespace genpin {
 

@@ -8,7 +8,7 @@
 #include "absl/status/statusor.h"
 #include "base/file.h"
 #include "base/progress.h"
-#include "commands/publish/affinity.h"
+#include "commands/publish/quality/affinity.h"
 #include "genpin/internal/manifest.pb.h"
 #include "genpin/internal/publishing.pb.h"
 #include "rollout/operator/reservation.h"

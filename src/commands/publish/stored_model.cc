@@ -8,8 +8,8 @@
 #include "base/sha256.h"
 #include "base/status.h"
 #include "commands/publish/scratch_directory.h"
-#include "search/tower/ports.h"
-#include "search/tower/session.h"
+#include "tower/ports.h"
+#include "tower/process/session.h"
 
 namespace genpin {
 namespace {

@@ -7,9 +7,9 @@
 #include "absl/status/statusor.h"
 #include "base/progress.h"
 #include "genpin/internal/manifest.pb.h"
-#include "rollout/record/store_layout.h"
+#include "rollout/record/store/store_layout.h"
 #include "search/format/items.h"
-#include "search/tower/tower.h"
+#include "tower/tower.h"
 
 namespace genpin {
 

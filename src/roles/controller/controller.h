@@ -9,8 +9,8 @@
 
 #include "absl/status/statusor.h"
 #include "io/tls/security.h"
-#include "roles/controller/fetch_plan.h"
-#include "roles/controller/placement.h"
+#include "roles/controller/placement/fetch_plan.h"
+#include "roles/controller/placement/placement.h"
 
 namespace genpin {
 

@@ -7,7 +7,7 @@
 #include "prometheus/gauge.h"
 #include "prometheus/registry.h"
 #include "rollout/record/record.h"
-#include "rollout/record/status_view.h"
+#include "rollout/record/status/status_view.h"
 
 namespace genpin {
 namespace {

@@ -8,12 +8,12 @@
 #include <optional>
 #include <string>
 
-#include "roles/controller/founding.h"
-#include "roles/controller/mend_history.h"
-#include "roles/controller/rollout_driver.h"
+#include "roles/controller/cutover/rollout_driver.h"
+#include "roles/controller/upkeep/founding.h"
+#include "roles/controller/upkeep/mend_history.h"
 #include "rollout/operator/operator.h"
 #include "rollout/record/keys.h"
-#include "rollout/record/stored_history.h"
+#include "rollout/record/store/stored_history.h"
 #include "testing/memory_store.h"
 #include "testing/sample_cluster.h"
 #include "testing/sample_manifest.h"

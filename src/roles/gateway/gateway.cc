@@ -10,13 +10,13 @@
 #include "base/threads.h"
 #include "io/tls/asio.h"
 #include "roles/gateway/api/frontend.h"
-#include "roles/gateway/door.h"
 #include "roles/gateway/generation.h"
-#include "roles/gateway/live_trial.h"
-#include "roles/gateway/request_path.h"
-#include "roles/node/memory.h"
-#include "search/tower/session.h"
-#include "search/tower/spawn.h"
+#include "roles/gateway/overload/door.h"
+#include "roles/gateway/request/request_path.h"
+#include "roles/gateway/trial/live_trial.h"
+#include "roles/node/loading/memory.h"
+#include "tower/process/session.h"
+#include "tower/process/spawn.h"
 
 namespace genpin {
 namespace {

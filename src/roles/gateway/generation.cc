@@ -2,7 +2,7 @@
 
 #include "base/status.h"
 #include "search/format/description.h"
-#include "search/tower/session.h"
+#include "tower/process/session.h"
 
 namespace genpin {
 

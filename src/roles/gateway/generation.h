@@ -3,10 +3,10 @@
 #include <memory>
 
 #include "absl/status/statusor.h"
-#include "roles/gateway/round.h"
+#include "roles/gateway/scatter/round.h"
 #include "roles/node/node.h"
 #include "search/plan/searcher.h"
-#include "search/tower/tower.h"
+#include "tower/tower.h"
 
 namespace genpin {
 

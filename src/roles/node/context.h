@@ -4,13 +4,13 @@
 #include <cstdint>
 
 #include "io/tls/asio.h"
-#include "roles/node/cluster_view.h"
+#include "roles/node/membership/own_status.h"
 #include "roles/node/metrics.h"
 #include "roles/node/node.h"
-#include "roles/node/own_status.h"
-#include "roles/node/serving.h"
+#include "roles/node/view/cluster_view.h"
+#include "roles/node/view/serving.h"
 #include "roles/node/wakeup.h"
-#include "rollout/record/store_layout.h"
+#include "rollout/record/store/store_layout.h"
 
 namespace genpin {
 

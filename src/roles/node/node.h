@@ -17,7 +17,7 @@
 #include "genpin/internal/manifest.pb.h"
 #include "io/tls/security.h"
 #include "rollout/manifest/generation.h"
-#include "rollout/record/takedown_log.h"
+#include "rollout/record/takedowns/takedown_log.h"
 
 namespace prometheus {
 class Registry;

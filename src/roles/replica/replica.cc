@@ -7,8 +7,8 @@
 #include "base/threads.h"
 #include "io/http/node_routes.h"
 #include "io/tls/asio.h"
-#include "roles/node/allocator.h"
-#include "roles/node/memory.h"
+#include "roles/node/loading/allocator.h"
+#include "roles/node/loading/memory.h"
 #include "roles/replica/scan_service.h"
 
 namespace genpin {

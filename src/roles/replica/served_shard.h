@@ -9,7 +9,7 @@
 #include "absl/status/statusor.h"
 #include "absl/synchronization/mutex.h"
 #include "roles/node/node.h"
-#include "rollout/record/takedown_log.h"
+#include "rollout/record/takedowns/takedown_log.h"
 #include "search/scan/shard.h"
 
 namespace genpin {

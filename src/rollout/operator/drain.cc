@@ -4,8 +4,8 @@
 #include "absl/algorithm/container.h"
 #include "base/status.h"
 #include "rollout/operator/operator.h"
-#include "rollout/record/assignment.h"
-#include "rollout/record/reach.h"
+#include "rollout/record/fleet/assignment.h"
+#include "rollout/record/fleet/reach.h"
 
 namespace genpin {
 namespace {

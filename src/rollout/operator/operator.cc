@@ -9,9 +9,9 @@
 #include "rollout/operator/spares.h"
 #include "rollout/record/cluster_state.h"
 #include "rollout/record/keys.h"
-#include "rollout/record/own_store.h"
-#include "rollout/record/past.h"
-#include "rollout/record/status_view.h"
+#include "rollout/record/status/status_view.h"
+#include "rollout/record/store/own_store.h"
+#include "rollout/record/store/past.h"
 
 namespace genpin {
 namespace {

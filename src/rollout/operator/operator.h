@@ -18,7 +18,7 @@
 #include "io/etcd/etcd.h"
 #include "rollout/record/cluster_state.h"
 #include "rollout/record/objections.h"
-#include "rollout/record/store_layout.h"
+#include "rollout/record/store/store_layout.h"
 
 namespace genpin {
 

@@ -3,10 +3,10 @@
 
 #include "base/status.h"
 #include "rollout/operator/operator.h"
-#include "rollout/record/own_store.h"
-#include "rollout/record/roster.h"
-#include "rollout/record/stored_history.h"
-#include "rollout/record/takedown_log.h"
+#include "rollout/record/fleet/roster.h"
+#include "rollout/record/store/own_store.h"
+#include "rollout/record/store/stored_history.h"
+#include "rollout/record/takedowns/takedown_log.h"
 
 namespace genpin {
 namespace {

@@ -10,7 +10,7 @@
 
 #include "absl/status/statusor.h"
 #include "base/environment.h"
-#include "rollout/record/store_layout.h"
+#include "rollout/record/store/store_layout.h"
 
 namespace genpin {
 

@@ -8,7 +8,7 @@
 
 #include "absl/status/status.h"
 #include "base/environment.h"
-#include "rollout/record/store_layout.h"
+#include "rollout/record/store/store_layout.h"
 
 namespace genpin {
 

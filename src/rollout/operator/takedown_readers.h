@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "rollout/record/cluster_state.h"
-#include "rollout/record/takedown_log.h"
+#include "rollout/record/takedowns/takedown_log.h"
 
 namespace genpin {
 

@@ -7,7 +7,7 @@
 #include "rollout/operator/operator.h"
 #include "rollout/operator/takedown_readers.h"
 #include "rollout/operator/takedown_writers.h"
-#include "rollout/record/takedown_log.h"
+#include "rollout/record/takedowns/takedown_log.h"
 
 namespace genpin {
 namespace {

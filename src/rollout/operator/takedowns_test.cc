@@ -9,7 +9,7 @@
 #include "rollout/operator/operator.h"
 #include "rollout/operator/takedown_writers.h"
 #include "rollout/record/keys.h"
-#include "rollout/record/takedown_log.h"
+#include "rollout/record/takedowns/takedown_log.h"
 #include "testing/memory_etcd.h"
 #include "testing/memory_store.h"
 #include "testing/sample_cluster.h"

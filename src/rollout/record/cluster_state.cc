@@ -3,10 +3,10 @@
 #include <algorithm>
 
 #include "absl/strings/strip.h"
-#include "rollout/record/assignment.h"
+#include "rollout/record/fleet/assignment.h"
+#include "rollout/record/fleet/short_status.h"
 #include "rollout/record/keys.h"
 #include "rollout/record/record.h"
-#include "rollout/record/short_status.h"
 
 namespace genpin {
 namespace {

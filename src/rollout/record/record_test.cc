@@ -5,7 +5,7 @@
 
 #include "absl/strings/escaping.h"
 #include "google/protobuf/text_format.h"
-#include "rollout/record/status_view.h"
+#include "rollout/record/status/status_view.h"
 
 namespace genpin {
 namespace {

@@ -1,0 +1,129 @@
+#include "commands/publish/pairing/vector_sketch.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+
+#include "absl/crc/crc32c.h"
+
+namespace genpin {
+namespace {
+
+constexpr int kBuckets = 4096;
+
+int BucketsOf(const pb::VectorSketch& sketch) {
+  return std::min({sketch.sample_ids_size(), sketch.sample_hashes_size(), sketch.id_sums_size(),
+                   sketch.item_sums_size()});
+}
+
+// How far rounding may have moved a vector. Values that have lost their last bits were rounded to a narrower
+// type, and it is then off by about 0.2 of that type's step times the length.
+double BlurOf(std::span<const float> vector) {
+  constexpr int kBitsOfBfloat16 = 7;
+  constexpr int kMostBits = 16;  // a model gives the later ones otherwise in another batch
+  uint32_t used = 0;
+  double squares = 0;
+  for (const float value : vector) {
+    used |= std::bit_cast<uint32_t>(value);
+    squares += double{value} * value;
+  }
+  return std::ldexp(std::sqrt(squares), -std::clamp(23 - std::countr_zero(used), kBitsOfBfloat16, kMostBits));
+}
+
+// A vector's sum with fixed random signs.
+void SetShadow(std::span<const float> vector, int bucket, pb::VectorSketch& sketch) {
+  double shadow = 0;
+  for (uint64_t axis = 0; const float value : vector) shadow += Mix(axis++) % 2 == 0 ? value : -value;
+  sketch.set_sample_shadows(bucket, static_cast<float>(shadow));
+  sketch.set_sample_blurs(bucket, static_cast<float>(BlurOf(vector)));
+}
+
+bool SameSample(const pb::VectorSketch& a, const pb::VectorSketch& b, int i) {
+  if (a.sample_hashes(i) == b.sample_hashes(i)) return true;
+  return i < std::min({a.sample_shadows_size(), a.sample_blurs_size(), b.sample_shadows_size(),
+                       b.sample_blurs_size()}) &&
+         std::abs(a.sample_shadows(i) - b.sample_shadows(i)) <=
+             std::max(a.sample_blurs(i), b.sample_blurs(i));
+}
+
+}  // namespace
+
+VectorSketcher::VectorSketcher() : lowest_hashes_(kBuckets, UINT64_MAX) {
+  sketch_.mutable_sample_ids()->Resize(kBuckets, 0);
+  sketch_.mutable_sample_hashes()->Resize(kBuckets, 0);
+  sketch_.mutable_id_sums()->Resize(kBuckets, 0);
+  sketch_.mutable_item_sums()->Resize(kBuckets, 0);
+  sketch_.mutable_sample_shadows()->Resize(kBuckets, 0);
+  sketch_.mutable_sample_blurs()->Resize(kBuckets, 0);
+}
+
+void VectorSketcher::Add(int64_t id, std::span<const float> vector) {
+  const uint64_t id_hash = Mix(id);
+  const absl::crc32c_t crc =
+      absl::ComputeCrc32c({reinterpret_cast<const char*>(vector.data()), vector.size_bytes()});
+  const auto item_hash = static_cast<uint32_t>(Mix(id_hash ^ static_cast<uint32_t>(crc)));
+  const int bucket = static_cast<int>(id_hash % kBuckets);
+  sketch_.set_id_sums(bucket, sketch_.id_sums(bucket) + static_cast<uint32_t>(id_hash >> 32));
+  sketch_.set_item_sums(bucket, sketch_.item_sums(bucket) + item_hash);
+  if (id_hash > lowest_hashes_[bucket]) return;
+  lowest_hashes_[bucket] = id_hash;
+  sketch_.set_sample_ids(bucket, id);
+  sketch_.set_sample_hashes(bucket, item_hash);
+  SetShadow(vector, bucket, sketch_);
+}
+
+void VectorSketcher::Add(const VectorSketcher& others) {
+  for (int bucket = 0; bucket < kBuckets; ++bucket) {
+    sketch_.set_id_sums(bucket, sketch_.id_sums(bucket) + others.sketch_.id_sums(bucket));
+    sketch_.set_item_sums(bucket, sketch_.item_sums(bucket) + others.sketch_.item_sums(bucket));
+    if (others.lowest_hashes_[bucket] >= lowest_hashes_[bucket]) continue;
+    lowest_hashes_[bucket] = others.lowest_hashes_[bucket];
+    sketch_.set_sample_ids(bucket, others.sketch_.sample_ids(bucket));
+    sketch_.set_sample_hashes(bucket, others.sketch_.sample_hashes(bucket));
+    sketch_.set_sample_shadows(bucket, others.sketch_.sample_shadows(bucket));
+    sketch_.set_sample_blurs(bucket, others.sketch_.sample_blurs(bucket));
+  }
+}
+
+bool Disagree(const pb::VectorSketch& a, const pb::VectorSketch& b) {
+  for (int i = 0; i < std::min(BucketsOf(a), BucketsOf(b)); ++i) {
+    if (a.sample_hashes(i) == 0 || b.sample_hashes(i) == 0) continue;
+    if (a.sample_ids(i) != b.sample_ids(i)) continue;
+    if (a.sample_hashes(i) != b.sample_hashes(i)) return true;
+    if (a.id_sums(i) == b.id_sums(i) && a.item_sums(i) != b.item_sums(i)) return true;
+  }
+  return false;
+}
+
+std::vector<RowChange> CompareSamples(const pb::VectorSketch& a, const pb::VectorSketch& b) {
+  std::vector<RowChange> rows;
+  for (int i = 0; i < std::min(BucketsOf(a), BucketsOf(b)); ++i) {
+    if (a.sample_hashes(i) == 0 || b.sample_hashes(i) == 0 || a.sample_ids(i) != b.sample_ids(i)) continue;
+    const bool identical = a.sample_hashes(i) == b.sample_hashes(i);
+    if (identical && i < b.sample_blurs_size() && b.sample_blurs(i) == 0) continue;
+    rows.push_back({a.sample_ids(i), true, identical, SameSample(a, b, i)});
+  }
+  return rows;
+}
+
+bool ShowsAbsent(const pb::VectorSketch& sketch, int64_t id) {
+  const int bucket = static_cast<int>(Mix(id) % kBuckets);
+  return bucket < BucketsOf(sketch) &&
+         (sketch.sample_hashes(bucket) == 0 || Mix(id) < Mix(sketch.sample_ids(bucket)));
+}
+
+bool SameButForRounding(std::span<const float> a, std::span<const float> b) {
+  if (a.size() != b.size()) return false;
+  double squares = 0;
+  for (size_t i = 0; i < a.size(); ++i) squares += std::pow(double{a[i]} - b[i], 2);
+  return std::sqrt(squares) <= std::max(BlurOf(a), BlurOf(b));
+}
+
+uint64_t Mix(uint64_t value) {
+  value += 0x9e3779b97f4a7c15;
+  value = (value ^ (value >> 30)) * 0xbf58476d1ce4e5b9;
+  value = (value ^ (value >> 27)) * 0x94d049bb133111eb;
+  return value ^ (value >> 31);
+}
+
+}  // namespace genpin

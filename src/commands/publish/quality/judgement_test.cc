@@ -1,0 +1,131 @@
+#include "commands/publish/quality/judgement.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+namespace genpin {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr int kItems = 1000;
+
+// Of so many users, the first `hits` get their next view. Each has the vector `user`.
+Appraisal Hitting(int users, int hits, const std::vector<float>& user = {1, 0}) {
+  Appraisal it;
+  it.catalog.items = kItems;
+  it.weights.emplace_back().set_digest(std::to_string(hits));
+  for (int i = 0; i < users; ++i) {
+    it.held_out.views.push_back(i % kItems);
+    it.held_out.users.push_back(user);
+    it.ranks.push_back(i < hits ? 100 : 900);
+  }
+  return it;
+}
+
+// The serving generation did as well on its own sample, unless `before` has another rate.
+pb::Judgement Against(const Appraisal& serving, const Appraisal& fresh, pb::Judgement before = {}) {
+  if (before.hit_rate() == 0) before.set_hit_rate(1);
+  pb::Manifest manifest;
+  *manifest.mutable_judgement() = before;
+  return Judge(fresh, &serving, manifest, ExcerptPlan(kItems));
+}
+
+TEST(Judgement, AWarmStartMayLoseFewerHitsThanTrainingAnew) {
+  const Appraisal serving = Hitting(4000, 2000);
+  EXPECT_THAT(Against(serving, Hitting(4000, 1900)).doubts(), IsEmpty());
+  EXPECT_THAT(Against(serving, Hitting(4000, 1800)).doubts(),
+              ElementsAre(HasSubstr("45.0% of sample users")));
+  EXPECT_THAT(Against(serving, Hitting(4000, 1800, {0, 1})).doubts(), IsEmpty());
+  EXPECT_THAT(Against(serving, Hitting(4000, 1500, {0, 1})).doubts(), ElementsAre(HasSubstr("best 200")));
+}
+
+TEST(Judgement, ASmallSampleShowsALargeLossAndNoSmallOne) {
+  EXPECT_THAT(Against(Hitting(100, 50), Hitting(100, 43)).doubts(), IsEmpty());
+  EXPECT_THAT(Against(Hitting(100, 50), Hitting(100, 35)).doubts(), ElementsAre(HasSubstr("best 200")));
+}
+
+TEST(Judgement, ViewsThatTheServingOneOfferedMaySlipALittle) {
+  pb::Judgement before;
+  before.set_hit_rate(0.6);
+  Appraisal slipped = Hitting(4000, 3000);
+  std::ranges::replace(slipped.ranks, 900, 300);
+  EXPECT_THAT(Against(Hitting(4000, 4000), slipped, before).doubts(), IsEmpty());
+  EXPECT_THAT(Against(Hitting(4000, 4000), Hitting(4000, 3000), before).doubts(),
+              ElementsAre(HasSubstr("best 200")));
+}
+
+TEST(Judgement, AnEasierSampleExcusesNoModelThatIsWorseThanTheServingOneEverWas) {
+  Appraisal worse = Hitting(4000, 900);
+  std::ranges::replace(worse.ranks, 900, 300);
+  pb::Judgement before;
+  before.set_hit_rate(0.3);
+  EXPECT_THAT(Against(Hitting(4000, 1400), worse, before).doubts(), ElementsAre(HasSubstr("best 200")));
+}
+
+TEST(Judgement, AnEarlierReleasesManifestTellsOwnTrafficByItsOwnFigures) {
+  const Appraisal serving = Hitting(4000, 3600);
+  Appraisal slipped = Hitting(4000, 2600);
+  std::ranges::replace(slipped.ranks, 900, 300);
+  const auto doubts = [&](const std::vector<uint32_t>& hits) {
+    pb::Manifest before;
+    before.mutable_index()->set_items(kItems);
+    before.mutable_quality()->set_users(100);
+    before.mutable_quality()->mutable_hits()->Add(hits.begin(), hits.end());
+    return Judge(slipped, &serving, before, ExcerptPlan(kItems)).doubts_size();
+  };
+  EXPECT_EQ(doubts({}), 1);
+  EXPECT_EQ(doubts({99, 92, 50}), 1);
+  EXPECT_EQ(doubts({99, 60, 50}), 0);
+}
+
+TEST(Judgement, AServingTowerThatTakesNoRequestIsNoYardstick) {
+  EXPECT_FALSE(Against(Hitting(4000, 0, {}), Hitting(4000, 2000)).compared());
+}
+
+TEST(Judgement, ALargerCatalogGetsNoLongerAnswers) {
+  Appraisal grown = Hitting(4000, 2000);
+  grown.catalog.items *= 8;
+  EXPECT_THAT(Against(Hitting(4000, 4000), grown).doubts(), ElementsAre(HasSubstr("best 200")));
+}
+
+TEST(Judgement, ASlowDeclineIsHeldOnce) {
+  pb::Judgement last;
+  int hits = 4000;
+  int steps = 0;
+  for (; last.doubts().empty() && steps < 20; ++steps) {
+    const Appraisal serving = Hitting(4000, hits);
+    hits = hits * 95 / 100;
+    last = Against(serving, Hitting(4000, hits), last);
+  }
+  EXPECT_THAT(last.doubts(), ElementsAre(HasSubstr("in all")));
+  EXPECT_EQ(steps, 7);
+  EXPECT_THAT(Against(Hitting(4000, hits), Hitting(4000, hits), last).doubts(), IsEmpty());
+}
+
+// The first 30 items have the vector `row`, and their viewers the vector (0, 1) and this rank for them.
+Appraisal WithRareItems(const std::vector<float>& row, double rank) {
+  Appraisal it = Hitting(4000, 4000);
+  for (int id = 0; id < kItems; ++id) it.catalog.rows[id] = id < 30 ? row : std::vector<float>{1, 0};
+  for (int i = 0; i < 4000; ++i) {
+    if (i % kItems >= 30) continue;
+    it.held_out.users[i] = {0, 1};
+    it.ranks[i] = rank;
+  }
+  return it;
+}
+
+TEST(Judgement, RowsMayTurnIfTheirViewersGainByIt) {
+  const Appraisal before = WithRareItems({-1, 0}, 900);
+  const Appraisal trained = WithRareItems({0, 1}, 100);
+  const auto doubt = ElementsAre(HasSubstr("3.0% of their common items"));
+  EXPECT_THAT(Against(before, trained).doubts(), IsEmpty());
+  EXPECT_THAT(Against(trained, before).doubts(), doubt);
+  // It is lifted for everybody.
+  EXPECT_THAT(Against(before, WithRareItems({1, 0}, 500)).doubts(), doubt);
+}
+
+}  // namespace
+}  // namespace genpin

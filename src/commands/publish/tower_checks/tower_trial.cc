@@ -1,0 +1,306 @@
+#include "commands/publish/tower_checks/tower_trial.h"
+
+#include <onnx/inliner/inliner.h>
+
+#include <algorithm>
+#include <atomic>
+#include <numeric>
+#include <random>
+#include <ranges>
+#include <set>
+
+#include "absl/strings/match.h"
+#include "base/parallel_try.h"
+#include "base/status.h"
+#include "commands/input/requests.h"
+#include "commands/publish/batching/batch_proof.h"
+#include "commands/publish/pairing/graph_digest.h"
+#include "commands/publish/pairing/tower_identity.h"
+#include "commands/publish/tower_checks/tower_feeding.h"
+#include "tower/complaints.h"
+#include "tower/ports.h"
+#include "tower/process/session.h"
+#include "tower/signature.h"
+
+namespace genpin {
+namespace {
+
+using Request = v1::CandidatesRequest;
+
+// More would slow calibration and tell it little.
+constexpr size_t kMaxRequests = 20'000;
+// About what a busy gateway embeds at once.
+constexpr size_t kChunk = 128;
+constexpr size_t kProbes = 256;
+
+void CheckRun(const PublishOptions& options, const std::string& stamped, const std::string& of_index,
+              Complaints& complaints) {
+  const std::string& run = stamped.empty() ? options.tower_run : stamped;
+  if (run.empty()) {
+    complaints.Add("it names no training run; set its metadata training_run, or give --tower-run");
+  } else if (!options.tower_run.empty() && options.tower_run != run) {
+    complaints.Add(
+        "it is from training run \"%s\", not \"%s\"; leave out --tower-run, which is for a tower without "
+        "metadata",
+        run, options.tower_run);
+  } else if (run != of_index) {
+    complaints.Add(
+        "it is from training run \"%s\", but index %s is from \"%s\"; publish the tower and index of one run",
+        run, options.index.string(), of_index);
+  }
+}
+
+// Shuffles too, so that any part of a sorted file is as good a sample as the whole.
+absl::StatusOr<std::vector<Request>> ReadSample(const Path& histories) {
+  ASSIGN_OR_RETURN(std::vector<Request> requests, ReadRequests(histories, ValidateRequest));
+  std::ranges::shuffle(requests, std::mt19937(1));
+  requests.resize(std::min(requests.size(), kMaxRequests));
+  return requests;
+}
+
+std::set<std::string> FeatureNames(const std::vector<Request>& requests) {
+  std::set<std::string> names;
+  for (const Request& request : requests) {
+    for (const auto& [name, feature] : request.features()) names.insert(name);
+  }
+  return names;
+}
+
+// Names in `ports` the inputs that have a row for each view, or for each that fits, in every request of
+// `sample`. Some exporters name all axes apart, so that the graph does not tell.
+void FindViewFeatures(const TowerSession& session, std::span<const Request> sample, pb::TowerPorts& ports) {
+  // Among histories of one length, any feature of that size would seem to follow them. That does no harm
+  // under a fixed length, where such a feature may also be given whole.
+  const bool varied =
+      std::ranges::adjacent_find(sample, std::not_equal_to(), &Request::item_ids_size) != sample.end();
+  const std::vector<int64_t>& ids = session.inputs().at(ports.ids_input()).shape;
+  const int64_t slots = ids.size() == 2 ? ids[1] : 0;
+  for (const auto& [name, port] : session.inputs()) {
+    if (port.shape.size() < 2 || !(slots > 0 ? port.shape[1] == slots : port.shape[1] <= 0 && varied))
+      continue;
+    const int64_t step = std::reduce(port.shape.begin() + 2, port.shape.end(), int64_t{1}, std::multiplies());
+    const auto has_rows = [&](const Request& request, int64_t rows) {
+      const auto feature = request.features().find(name);
+      return feature != request.features().end() && std::cmp_equal(SizeOf(feature->second), step * rows);
+    };
+    const auto follows_views = [&](const Request& one) { return has_rows(one, one.item_ids_size()); };
+    const auto is_whole = [&](const Request& one) { return slots > 0 && has_rows(one, slots); };
+    const auto follows_or_is_cut = [&](const Request& one) {
+      return follows_views(one) || (one.item_ids_size() > slots && is_whole(one));
+    };
+    // One that is always whole may have that size by chance.
+    if (std::ranges::all_of(sample, follows_views) ||
+        (std::ranges::all_of(sample, follows_or_is_cut) && !std::ranges::all_of(sample, is_whole)))
+      ports.add_view_features(name);
+  }
+}
+
+// The sample must bear out what only an input's form suggests.
+void CheckWeightsInput(const PublishOptions& options, const TowerSession& session,
+                       const pb::TowerPorts& ports, std::span<const Request> sample, Complaints& complaints) {
+  if (!options.ports.weights_input().empty() || !session.Metadata("weights_input").empty()) return;
+  const bool weighted =
+      std::ranges::any_of(sample, [](const Request& one) { return !one.weights().empty(); });
+  const std::string& name = ports.weights_input();
+  if (!weighted && !name.empty() && !absl::StrContainsIgnoreCase(name, "weight")) {
+    complaints.Add(
+        "the histories have no weights, and no feature %1$s; add that feature, or if the input takes the "
+        "weights, "
+        "give --weights-input %1$s",
+        name);
+  } else if (weighted && name.empty() && session.inputs().contains("weights") &&
+             sample[0].features().contains("weights")) {
+    complaints.Add(
+        "the histories have both weights and a feature of that name; leave one out, or if the input weights "
+        "takes "
+        "the former, give --weights-input weights");
+  }
+}
+
+// Names the first line of `histories` that the tower fails on.
+absl::Status FindFailure(const Tower& tower, const Path& histories) {
+  const auto check = [&](const Request& request) {
+    RETURN_IF_ERROR(ValidateRequest(request));
+    RETURN_IF_ERROR(tower.Accepts(request));
+    const absl::Status status = tower.EmbedAlone(request).status();
+    if (status.ok()) return absl::OkStatus();
+    return absl::FailedPreconditionError(absl::StrCat(
+        status.message(), "; export a tower that takes any history, of any length and with unknown ids"));
+  };
+  return ReadRequests(histories, check).status();
+}
+
+// Returns the CPU microseconds of a mean request.
+absl::StatusOr<double> EmbedAll(const Tower& tower, TowerTrial& trial) {
+  std::vector<const Request*> all;
+  all.reserve(trial.requests.size());
+  for (const Request& request : trial.requests) all.push_back(&request);
+  const size_t width = tower.vectors() * tower.dim();
+  trial.vectors.resize(all.size() * width);
+  std::atomic<double> seconds = 0;
+  RETURN_IF_ERROR(ParallelTry((all.size() + kChunk - 1) / kChunk, [&](size_t chunk) {
+    const size_t first = chunk * kChunk;
+    const double began = ThreadAndTowerCpuSeconds();
+    const std::vector<absl::Status> outcomes =
+        tower.Embed(std::span(all).subspan(first, std::min(kChunk, all.size() - first)),
+                    std::span(trial.vectors).subspan(first * width));
+    seconds += ThreadAndTowerCpuSeconds() - began;
+    for (const absl::Status& outcome : outcomes) RETURN_IF_ERROR(outcome);
+    return absl::OkStatus();
+  }));
+  return 1e6 * seconds / static_cast<double>(all.size());
+}
+
+// Whether the requests that have `vectors` get the same alone, or if none has, the first ones twice alone.
+bool Repeats(const Tower& tower, const std::vector<Request>& requests, std::span<const float> vectors,
+             size_t exceptions = 0) {
+  const size_t count =
+      vectors.empty() ? std::min(kProbes, requests.size()) : vectors.size() / tower.vectors() / tower.dim();
+  std::atomic<size_t> differing = 0;
+  return ParallelTry(count,
+                     [&](size_t i) {
+                       ASSIGN_OR_RETURN(const std::vector<float> alone, tower.EmbedAlone(requests[i]));
+                       std::vector<float> again;
+                       if (vectors.empty()) {
+                         ASSIGN_OR_RETURN(again, tower.EmbedAlone(requests[i]));
+                       }
+                       const bool same = SameUserVector(
+                           alone, vectors.empty() ? again : vectors.subspan(i * alone.size(), alone.size()));
+                       return same || ++differing <= exceptions ? absl::OkStatus()
+                                                                : absl::FailedPreconditionError("");
+                     })
+      .ok();
+}
+
+// A graph that mixes users was probably exported for training, and is then wrong for one user too.
+bool KeepsUsersApart(const Tower& tower, const std::vector<Request>& requests) {
+  pb::TowerPorts ports = tower.ports();
+  ports.set_batches(true);
+  std::vector<const Request*> some;
+  for (const Request& request : requests | std::views::take(kProbes)) some.push_back(&request);
+  std::vector<float> vectors(some.size() * tower.vectors() * tower.dim());
+  Tower::Create(tower.session(), ports).value()->Embed(some, vectors);
+  // A batch rounds otherwise, which tips a quantised value over for a rare user. Mixing moves most of a
+  // batch.
+  constexpr size_t kUsersForEachException = 32;
+  return Repeats(tower, requests, vectors, some.size() / kUsersForEachException);
+}
+
+// Ids past the end of a table of any size, and ones that arithmetic or a narrower type would spoil.
+absl::Status TakesUnknownIds(const Tower& tower, const std::vector<Request>& requests) {
+  const auto viewer =
+      std::ranges::find_if(requests, [](const Request& one) { return !one.item_ids().empty(); });
+  if (viewer == requests.end()) return absl::OkStatus();
+  Request request = tower.Shorten(*viewer, 3);
+  const int bits = tower.narrow_ids() ? 31 : 63;
+  for (int bit = 0; bit <= bits; ++bit) {
+    const auto mask = static_cast<int64_t>((uint64_t{1} << bit) - 1);
+    for (const int64_t id : {mask, (mask / 2) + 1, -mask - 1}) {
+      *request.mutable_item_ids()->rbegin() = id;
+      if (const absl::Status status = tower.EmbedAlone(request).status(); !status.ok()) {
+        return absl::FailedPreconditionError(absl::StrFormat(
+            "it does not take the unknown id %d (%s); users watch videos that are newer than the model, so "
+            "hash ids, or send unknown ones of either sign to a spare row",
+            id, status.message()));
+      }
+    }
+  }
+  return absl::OkStatus();
+}
+
+void CheckBehaviour(const Tower& tower, const Path& graph, const TowerTrial& trial, Complaints& complaints) {
+  complaints.Add(TakesUnknownIds(tower, trial.requests));
+  if (const absl::Status status = tower.EmbedAlone(tower.Shorten(trial.requests[0], 0)).status();
+      !status.ok()) {
+    complaints.Add(
+        "an empty history, as a new user has: %s; make it take a history that is all padding, for example by "
+        "clamping the sum that it divides by",
+        status.message());
+  }
+  // A tower that fails one of these fails the later ones too, for the same reason.
+  if (!Repeats(tower, trial.requests, {})) {
+    complaints.Add(
+        "it gives different vectors for the same request; export it in evaluation mode, without dropout or "
+        "other randomness");
+  } else if (const absl::Status feeding = CheckFeeding(tower, graph, trial.requests); !feeding.ok()) {
+    complaints.Add(feeding);
+  } else if (!KeepsUsersApart(tower, trial.requests) ||
+             (tower.ports().batches() && !Repeats(tower, trial.requests, trial.vectors))) {
+    complaints.Add(
+        "its output depends on its neighbours in a batch; export it without batch statistics, or with a "
+        "fixed "
+        "batch size of 1");
+  }
+}
+
+// Of a tower that its own process has loaded without a crash.
+absl::StatusOr<Graph> ReadInlined(const Path& path, const FileRefs& files) try {
+  ASSIGN_OR_RETURN(Graph graph, Graph::Read(path, &files));
+  if (!graph.model.functions().empty()) onnx::inliner::InlineLocalFunctions(graph.model);
+  return graph;
+} catch (const std::exception&) {
+  return Graph::Read(path, &files);
+}
+
+// Returns the fault that keeps it from looking for further ones.
+absl::Status Try(const PublishOptions& options, pb::Manifest& manifest, TowerTrial& trial,
+                 Complaints& complaints) {
+  ASSIGN_OR_RETURN(const std::shared_ptr<const TowerSession> session,
+                   TowerSession::Open(options.tower, nullptr));
+  manifest.set_tower_load_bytes(session->load_bytes());
+  *manifest.mutable_tower_files() = session->files();
+  *manifest.mutable_tower_weights() = session->weights();
+  CheckRun(options, session->Metadata("training_run"), manifest.index().training_run(), complaints);
+  if (!session->not_finite().empty()) {
+    complaints.Add("it has NaN or infinite weights in: %s; export a checkpoint from before training diverged",
+                   absl::StrJoin(session->not_finite(), ", "));
+  }
+  ASSIGN_OR_RETURN(std::optional<Graph> graph, ReadInlined(options.tower, session->files()));
+  ASSIGN_OR_RETURN(trial.requests, ReadSample(options.histories));
+  ASSIGN_OR_RETURN(*manifest.mutable_tower_ports(),
+                   FindPorts(*session, options.ports, FeatureNames(trial.requests)));
+  CheckWeightsInput(options, *session, manifest.tower_ports(), trial.requests, complaints);
+  FindViewFeatures(*session, trial.requests, *manifest.mutable_tower_ports());
+  trial.graph_digest = GraphDigest(*graph, manifest.tower_ports());
+  trial.stand_ins = StandInsFor(graph->model);
+  if (options.ports.batches()) trial.batches = ProveUsersApart(*graph, manifest.tower_ports());
+  graph.reset();
+  manifest.mutable_tower_ports()->set_batches(options.ports.batches() && trial.batches.ok());
+  ASSIGN_OR_RETURN(std::unique_ptr<Tower> tower, Tower::Create(session, manifest.tower_ports()));
+  if (tower->dim() != manifest.index().dim()) {
+    complaints.Add(
+        "it gives %d dimensions, but index %s has %d; build the index from this tower's item vectors",
+        tower->dim(), options.index.string(), manifest.index().dim());
+  }
+  if (tower->vectors() != 1) {
+    complaints.Add(
+        "it gives %d vectors for a user, and this release searches with one; export it with the output "
+        "[batch, dim]",
+        tower->vectors());
+  }
+  const absl::StatusOr<double> cpu_us = EmbedAll(*tower, trial);
+  if (!cpu_us.ok()) {
+    RETURN_IF_ERROR(FindFailure(*tower, options.histories));
+    return cpu_us.status();
+  }
+  CheckBehaviour(*tower, options.tower, trial, complaints);
+
+  trial.held_out = HoldOutNewest(*tower, trial.requests);
+  manifest.set_tower_blank_bytes(BlankBytesOf(WeightsOf(*tower)));
+  manifest.set_tower_cpu_us(*cpu_us);
+  trial.tower = std::move(tower);
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<TowerTrial> TryTower(const PublishOptions& options, pb::Manifest& manifest) {
+  const std::string name = absl::StrCat("tower ", options.tower.string());
+  TowerTrial trial;
+  Complaints complaints;
+  complaints.Add(Try(options, manifest, trial, complaints));
+  RETURN_IF_ERROR(Annotate(complaints.status(), name));
+  return trial;
+}
+
+}  // namespace genpin

@@ -1,0 +1,350 @@
+#include "roles/controller/cutover/rollout.h"
+
+#include <algorithm>
+#include <ranges>
+#include <set>
+#include <utility>
+
+#include "absl/strings/str_cat.h"
+#include "absl/strings/str_join.h"
+#include "rollout/record/fleet/readiness.h"
+#include "rollout/record/fleet/upgrade.h"
+#include "rollout/record/keys.h"
+#include "rollout/record/objections.h"
+
+namespace genpin {
+namespace {
+
+constexpr char kNodesToReport[] = "the nodes to report to etcd again";
+// From a probe's end, so that one that waits out its timeout is reported too.
+constexpr std::chrono::milliseconds kProbeRetry{1500};
+// Enough for replicas to leave etcd, return and settle. Those that restart again and again never do.
+constexpr Duration kLongestSettling = 3 * keys::kNodeLease;
+
+// A node only learns of a fence that was committed, so one that is ahead of etcd shows a restore.
+Fence HighestCommitted(const pb::Record& record, const LiveNodes& nodes, const RolloutMemory& memory) {
+  Fence highest = memory.in_store;
+  highest.Raise(memory.stamped);
+  for (const auto& [name, node] : nodes) {
+    if (BelongsTo(node, record.config())) highest.Raise({KeyOf(node.floor()), node.takedowns()});
+  }
+  return highest;
+}
+
+std::optional<Step> ClaimRecord(pb::Record record, const LiveNodes& nodes, const RolloutMemory& memory) {
+  if (const Fence committed = HighestCommitted(record, nodes, memory); !FenceOf(record).Covers(committed)) {
+    CatchUp(record, committed);
+    return step::Rewrite{record,
+                         absl::StrCat("etcd had gone back; raised it to generation ", record.floor().id(),
+                                      " and takedown list ", record.takedowns())};
+  }
+  if (memory.epoch != record.epoch()) return step::Rewrite{record, "took over the rollout"};
+  if (memory.stamped != FenceOf(record)) return step::Rewrite{record};
+  return std::nullopt;
+}
+
+// Marker first, then the wait, then the acknowledgement. Waits overlap, so a stream of takedowns
+// cannot put off an earlier acknowledgement.
+std::optional<Step> AdvanceFence(pb::Record record, const RolloutMemory& memory, Instant now) {
+  for (const RolloutMemory::Mark& mark : memory.marks | std::views::reverse) {
+    if (now - mark.at < AcknowledgementWait(record.config())) continue;
+    Acknowledge(record, mark.fence);
+    return step::Rewrite{record, absl::StrCat("acknowledged generation ", mark.fence.floor.id,
+                                              " and takedown list ", mark.fence.takedowns)};
+  }
+  const Fence fence = FenceOf(record);
+  const bool marked = !memory.marks.empty() && memory.marks.back().fence == fence;
+  if (!marked && !IsAcknowledged(record, fence)) return step::WriteMarker{fence};
+  return std::nullopt;
+}
+
+// The staged generation, and all that is known of it.
+struct Candidate {
+  const pb::Record& record;
+  const LiveNodes& nodes;
+  const std::vector<Group> groups;
+  const pb::Traffic peak;
+  const RolloutMemory::Staged& memory;
+  const Instant now;
+  const Instant replicas_settled;
+
+  bool is_judged() const { return record.floor().id() != 0; }
+  // Whether the commit has waited long enough for the last nodes.
+  bool is_overdue() const {
+    return now - memory.covered_since.value_or(now) >=
+           (StagedIsRollback(record) ? kRollbackPatience : kPatience);
+  }
+};
+
+// Nothing that a hold rests on gets better with time: the trial's result and the peak are in the record.
+pb::Traffic PeakToCarry(const pb::Record& record, const pb::Traffic& recent) {
+  if (!record.has_held_at()) return recent;
+  pb::Traffic peak = record.held_at();
+  peak.set_requests_per_second(std::max(peak.requests_per_second(), recent.requests_per_second()));
+  return peak;
+}
+
+// What --accept-cost names: cost, latency and size.
+std::vector<Objection> Costs(const Candidate& it, const pb::TrialReport& trial) {
+  const Profiles& profiles = *it.memory.profiles;
+  const bool rollback = StagedIsRollback(it.record);
+  // A rollback's trial times nothing.
+  std::vector<Objection> found = DoesNotFit(profiles, rollback ? pb::TrialReport() : trial, it.peak,
+                                            it.groups, rollback ? kRollbackTolerance : kTolerance);
+  if (!rollback) {
+    found.insert(found.end(), {{objection::kSmall, LosesCatalog(profiles)},
+                               {objection::kSlow, IsTooSlow(profiles, trial, it.peak, Gateways(it.groups))}});
+  }
+  return found;
+}
+
+// What counts against replacing the serving generation.
+std::vector<Objection> Comparisons(const Candidate& it, const pb::TrialReport& trial) {
+  std::vector<Objection> found;
+  if (!it.record.cost_accepted()) found = Costs(it, trial);
+  found.push_back({objection::kRefusals, RefusesMore(trial)});
+  if (!StagedIsRollback(it.record)) {
+    found.insert(found.end(), {{objection::kRolledBack, WasRolledBack(*it.memory.profiles)},
+                               {objection::kOlder, IsOlder(*it.memory.profiles, it.record)},
+                               {objection::kQuality, AnswersWorse(*it.memory.profiles)},
+                               {objection::kStoppedGateways, StopsGateways(it.record.trial(), it.nodes)}});
+  }
+  return found;
+}
+
+// Those that have not been accepted.
+std::vector<Objection> Objections(const Candidate& it, const pb::TrialReport& trial) {
+  std::vector<Objection> found;
+  if (it.is_judged()) found = Comparisons(it, trial);
+  // Half an export is held even as a first generation.
+  if (!StagedIsRollback(it.record)) {
+    found.push_back({objection::kQuality, LooksUnwritten(*it.memory.profiles)});
+    found.push_back({objection::kQuality, IsDoubted(*it.memory.profiles)});
+  }
+  std::erase_if(found,
+                [&](const Objection& one) { return one.text.empty() || IsAccepted(it.record, one.name); });
+  return found;
+}
+
+// The objection is in the record before it is shown, so that `genpin accept` can release it alone.
+Step WaitOrGoWithout(const Candidate& it, pb::WaitReason reason, std::string_view objection,
+                     std::string_view what) {
+  pb::Record record = it.record;
+  if (Object(record, {std::string(objection)})) return step::Rewrite{record};
+  return step::Wait{reason, absl::StrCat(what, ", or ", AcceptCommand(record), " to go on without")};
+}
+
+std::optional<Step> AwaitUpgrades(const Candidate& it) {
+  if (IsAccepted(it.record, objection::kOldNodes)) return std::nullopt;
+  const std::string unable = CannotRead(it.nodes, it.record);
+  if (unable.empty()) return std::nullopt;
+  return WaitOrGoWithout(it, pb::WAIT_COPIES, objection::kOldNodes, unable);
+}
+
+std::optional<Step> AwaitCoverage(const Candidate& it) {
+  std::string lacking = Lacking(it.groups, it.record.staged(), OneOfEach(it.groups));
+  if (lacking.empty()) return std::nullopt;
+  return step::Wait{pb::WAIT_NODES, std::move(lacking)};
+}
+
+std::optional<Step> HoldIfUnfit(const Candidate& it) {
+  if (!it.is_judged() && StagedIsRollback(it.record)) return std::nullopt;
+  if (!it.memory.profiles) return step::ReadProfiles{};
+  std::vector<std::string> names;
+  std::vector<std::string> texts;
+  for (const Objection& one : Objections(it, it.record.trial().result())) {
+    if (std::ranges::count(names, one.name) == 0) names.emplace_back(one.name);
+    texts.push_back(one.text);
+  }
+  if (names.empty()) return std::nullopt;
+  const std::string why = absl::StrCat("generation ", it.memory.id, " ", absl::StrJoin(texts, ", and "));
+  pb::Record record = it.record;
+  if (!Object(record, names) && record.has_held_at())
+    return step::Wait{pb::WAIT_OPERATOR, absl::StrCat(AcceptCommand(record), " or `genpin abort`: ", why)};
+  *record.mutable_held_at() = it.peak;
+  return step::Rewrite{record, "holding the rollout: " + why};
+}
+
+std::optional<Step> AwaitCopies(const Candidate& it) {
+  const pb::GenerationRef& staged = it.record.staged();
+  if (!it.is_overdue()) {
+    std::string lacking = Lacking(it.groups, staged, EveryoneAndSpares(it.nodes, it.record));
+    if (!lacking.empty()) return step::Wait{pb::WAIT_NODES, std::move(lacking)};
+  } else if (!it.record.fewer_copies_accepted()) {
+    const std::string lacking = Lacking(it.groups, staged, WithoutStragglers(it.nodes, it.record));
+    if (!lacking.empty()) return WaitOrGoWithout(it, pb::WAIT_COPIES, objection::kCopies, lacking);
+  }
+  return std::nullopt;
+}
+
+std::optional<Step> AwaitEveryRelease(const Candidate& it) {
+  const std::string stranded = Stranded(it.nodes, it.record);
+  if (stranded.empty() || IsAccepted(it.record, objection::kOldNodes)) return std::nullopt;
+  return WaitOrGoWithout(it, pb::WAIT_COPIES, objection::kOldNodes, stranded);
+}
+
+std::optional<Step> FollowTrial(const Candidate& it, const std::optional<TrialStep>& next) {
+  if (!next) return std::nullopt;
+  if (const auto* text = std::get_if<std::string>(&*next)) return step::Wait{pb::WAIT_TRIAL, *text};
+  if (const auto* obstacle = std::get_if<Obstacle>(&*next))
+    return WaitOrGoWithout(it, pb::WAIT_COPIES, obstacle->objection, obstacle->what);
+  pb::Record record = it.record;
+  *record.mutable_trial() = std::get<pb::Trial>(*next);
+  if (!record.trial().has_result()) return step::Rewrite{record};
+  return step::Rewrite{record,
+                       absl::StrCat("tried generation ", it.memory.id, " on ",
+                                    record.trial().result().requests() - record.trial().result().unanswered(),
+                                    " live requests")};
+}
+
+// While the last replicas load, so that it seldom costs a slow rollback any time.
+std::optional<Step> TryRollback(const Candidate& it) {
+  if (!it.is_judged() || !StagedIsRollback(it.record)) return std::nullopt;
+  return FollowTrial(it, NextRollbackTrialStep(it.record, it.nodes, it.is_overdue(), it.memory.trial.age()));
+}
+
+std::optional<Step> TryOnLiveTraffic(const Candidate& it) {
+  if (!it.is_judged() || StagedIsRollback(it.record)) return std::nullopt;
+  return FollowTrial(
+      it, NextTrialStep(it.record, it.nodes, it.peak, it.memory.trial,
+                        [&](const pb::TrialReport& trial) { return !Objections(it, trial).empty(); }));
+}
+
+// Replicas that lose etcd together leave it, and return, one by one. So one that is missing may be serving.
+std::optional<Step> AwaitSettledLeases(const Candidate& it) {
+  if (it.now >= it.replicas_settled || !it.is_judged() || it.record.fewer_copies_accepted() ||
+      it.record.config().replicas() < 2) {
+    return std::nullopt;
+  }
+  Quorum two_copies(it.groups.size(), 2);
+  two_copies.back() = 1;
+  if (Lacking(it.groups, it.record.staged(), two_copies).empty()) return std::nullopt;
+  return step::Wait{pb::WAIT_NODES, kNodesToReport};
+}
+
+// Statuses outlive a dead node by its lease, so only direct answers allow a commit.
+std::optional<Step> ConfirmByProbe(const Candidate& it) {
+  const pb::Record& record = it.record;
+  if (const auto& probe = it.memory.probe; probe) {
+    const std::vector<Group> replied = GroupsOf(probe->replies, record.config(), record.staged());
+    const Quorum quorum =
+        record.fewer_copies_accepted() ? OneOfEach(it.groups) : KeepingSpares(it.nodes, record);
+    size_t index = 0;
+    while (index < quorum.size() && CountReady(replied[index], record.staged(), index) >= quorum[index])
+      ++index;
+    if (index == quorum.size() && it.now - probe->began < kProbeLife) return std::nullopt;
+    if (index < quorum.size() && it.now - probe->ended < kProbeRetry) {
+      const std::string who =
+          &it.groups[index] == &Gateways(it.groups)
+              ? "a gateway"
+              : absl::StrCat(quorum[index] > 1 ? "two replicas" : "a replica", " of shard ", index);
+      return step::Wait{pb::WAIT_PROBE, absl::StrCat(who, " to be ready on generation ", it.memory.id,
+                                                     ": no answer to a probe")};
+    }
+  }
+  step::Probe next;
+  std::set<const pb::NodeStatus*> asked;
+  for (uint32_t index = 0; index < it.groups.size(); ++index) {
+    for (const pb::NodeStatus* node : it.groups[index]) {
+      if (IsReady(*node, record.staged(), index) && asked.insert(node).second)
+        next.nodes.push_back(node->member());
+    }
+  }
+  return next;
+}
+
+Step AdvanceStaged(const Candidate& it) {
+  pb::Record record = it.record;
+  if (it.memory.verdict == Verdict::kDead) {
+    WithdrawStaged(record, pb::HistoryEntry::ABORTED);
+    return step::Rewrite{record,
+                         absl::StrCat("withdrew generation ", it.memory.id, ", which is marked dead")};
+  }
+  for (const auto rule : {AwaitUpgrades, AwaitCoverage, HoldIfUnfit, TryRollback, AwaitCopies,
+                          AwaitEveryRelease, TryOnLiveTraffic, AwaitSettledLeases, ConfirmByProbe}) {
+    if (std::optional<Step> step = rule(it)) return *std::move(step);
+  }
+  if (!it.memory.verdict) return step::Clear{};
+  CommitStaged(record);
+  return step::Rewrite{record, absl::StrCat("committed generation ", it.memory.id)};
+}
+
+}  // namespace
+
+Duration AcknowledgementWait(const pb::ClusterConfig& config) {
+  // A tenth more, because a gateway's clock may run that much slower than ours.
+  return (PermitLife(config) + RequestLife(config)) * 11 / 10;
+}
+
+void RolloutMemory::Observe(const pb::Record& record, const LiveNodes& nodes, Instant now) {
+  std::vector<std::string> listed;
+  for (const auto& [name, node] : nodes) {
+    if (IsGateway(node)) continue;
+    listed.push_back(name);
+    const uint64_t incarnation = node.member().incarnation();
+    if (!processes.contains(name) || processes[name].incarnation != incarnation)
+      processes[name] = {incarnation, replicas ? now : Instant::min()};
+  }
+  if (replicas && *replicas != listed) {
+    if (now >= replicas_changed + keys::kNodeLease) changes_began = now;
+    replicas_changed = now;
+    std::vector<std::string> changed;
+    std::ranges::set_symmetric_difference(*replicas, listed, std::back_inserter(changed));
+    for (const std::string& name : changed) {
+      if (now >= processes[name].since + kLongestSettling) steady_replica_changed = now;
+    }
+  }
+  replicas = std::move(listed);
+  if (staged.id != record.staged().id() || staged.floor != record.floor().id())
+    staged = {.id = record.staged().id(), .floor = record.floor().id()};
+  if (staged.id == 0) return;
+  staged.trial.Observe(record, nodes, now);
+  const LiveNodes usable = Dependable(nodes, record);
+  const std::vector<Group> groups = GroupsOf(usable, record.config(), record.staged());
+  if (!Lacking(groups, record.staged(), OneOfEach(groups)).empty()) {
+    staged.covered_since.reset();
+  } else if (!staged.covered_since) {
+    staged.covered_since = now;
+  }
+}
+
+void RolloutMemory::Wrote(const pb::Record& before, const pb::Record& after) {
+  if (epoch != before.epoch()) {
+    marks.clear();
+    staged.probe.reset();
+    // Time in which another led is no time that we have waited for anyone.
+    staged.covered_since.reset();
+    staged.trial = {};
+  }
+  epoch = after.epoch();
+  stamped = FenceOf(after);
+  std::erase_if(marks, [&](const Mark& mark) { return IsAcknowledged(after, mark.fence); });
+}
+
+Step NextStep(const pb::Record& record, const LiveNodes& nodes, const pb::Traffic& peak,
+              const RolloutMemory& memory, Instant now, bool in_doubt) {
+  if (std::optional<Step> step = ClaimRecord(record, nodes, memory)) return *std::move(step);
+  if (std::optional<Step> step = AdvanceFence(record, memory, now)) return *std::move(step);
+  // Nodes hold two generations, and keep the floor's predecessor until the acknowledgement.
+  if (record.acknowledged() < record.floor().id()) {
+    return step::Wait{pb::WAIT_PERMITS,
+                      absl::StrCat("permits from before generation ", record.floor().id(), " to run out")};
+  }
+  if (record.has_staged()) {
+    if (in_doubt) return step::Wait{pb::WAIT_NODES, kNodesToReport};
+    const LiveNodes usable = Dependable(nodes, record);
+    // Others' restarts do not use up the wait for a replica that has been running.
+    const Instant settled = std::max(
+        memory.steady_replica_changed + keys::kNodeLease,
+        std::min(memory.replicas_changed + keys::kNodeLease, memory.changes_began + kLongestSettling));
+    return AdvanceStaged({record, usable, GroupsOf(usable, record.config(), record.staged()),
+                          PeakToCarry(record, peak), memory.staged, now, settled});
+  }
+  if (!IsAcknowledged(record, FenceOf(record))) {
+    return step::Wait{pb::WAIT_PERMITS,
+                      absl::StrCat("permits from before takedown list ", record.takedowns(), " to run out")};
+  }
+  return record.floor().id() == 0 ? step::Wait{pb::WAIT_PUBLISH, "the first `genpin publish`"} : step::Wait{};
+}
+
+}  // namespace genpin

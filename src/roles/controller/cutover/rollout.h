@@ -1,0 +1,107 @@
+// The rollout's decisions: hold, try, commit, acknowledge. No I/O and no clock. RolloutDriver carries
+// them out. docs/rollout.md gives the reasons.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/clock.h"
+#include "roles/controller/cutover/holds.h"
+#include "roles/controller/cutover/trial.h"
+#include "rollout/record/cluster_state.h"
+#include "rollout/record/record.h"
+#include "rollout/record/store/store_layout.h"
+
+namespace genpin {
+
+// How long a commit waits for the last nodes, once every shard and a gateway are ready.
+inline constexpr std::chrono::seconds kPatience{30};
+inline constexpr std::chrono::seconds kRollbackPatience{5};
+// How long after it began a probe still counts.
+inline constexpr std::chrono::seconds kProbeLife{3};
+
+// What one controller has done and found out. It is lost with the process, which only costs time.
+struct RolloutMemory {
+  // A marker that this controller has seen in the store, and when.
+  struct Mark {
+    Fence fence;
+    Instant at;
+  };
+  struct Probe {
+    Instant began;
+    Instant ended;
+    LiveNodes replies;
+  };
+  struct Process {
+    uint64_t incarnation = 0;
+    Instant since = Instant::min();  // if it was there at the first look
+  };
+  struct Staged {
+    uint64_t id = 0;
+    uint64_t floor = 0;  // that it is compared with
+    std::optional<Instant> covered_since;
+    TrialWatch trial;
+    std::optional<Profiles> profiles;
+    std::optional<Probe> probe;
+    std::optional<Verdict> verdict;
+  };
+
+  // Call with each record that is read, before NextStep.
+  void Observe(const pb::Record& record, const LiveNodes& nodes, Instant now);
+  // Call when `after` has replaced `before` in etcd.
+  void Wrote(const pb::Record& before, const pb::Record& after);
+
+  // Each write draws a new epoch. So while etcd shows this one, it has shown `stamped` or higher
+  // ever since: a restored snapshot would have an older epoch.
+  std::optional<uint64_t> epoch;
+  Fence stamped;
+  std::vector<Mark> marks;                           // not yet acknowledged, oldest first
+  Fence in_store;                                    // the highest marker at the last look
+  std::optional<std::vector<std::string>> replicas;  // that etcd lists
+  Instant replicas_changed = Instant::min();
+  Instant changes_began = Instant::min();           // that came within a lease of one another, up to that one
+  std::map<std::string, Process> processes;         // each replica's last
+  Instant steady_replica_changed = Instant::min();  // one whose process was not new
+  Staged staged;
+};
+
+namespace step {
+
+struct Wait {
+  pb::WaitReason reason = pb::WAIT_NOTHING;
+  std::string text;       // completes "waiting for ..."; empty if nothing is under way
+  bool for_view = false;  // nothing was decided, as the view of the nodes was too old
+};
+// Swap the record for this one, under a new epoch.
+struct Rewrite {
+  pb::Record record;
+  std::string news;  // for the log; may be empty
+};
+struct WriteMarker {
+  Fence fence;
+};
+struct ReadProfiles {};
+struct Probe {
+  std::vector<pb::Member> nodes;
+};
+// Give the staged generation the verdict "cleared", unless it has been marked dead.
+struct Clear {};
+
+}  // namespace step
+
+using Step =
+    std::variant<step::Wait, step::Rewrite, step::WriteMarker, step::ReadProfiles, step::Probe, step::Clear>;
+
+// `peak` is the busiest that the cluster has been of late. If `in_doubt`, `nodes` may lack some that run, or
+// have old statuses, and the staged generation waits.
+Step NextStep(const pb::Record& record, const LiveNodes& nodes, const pb::Traffic& peak,
+              const RolloutMemory& memory, Instant now, bool in_doubt = false);
+
+// How long after its marker no gateway can still answer from below a fence.
+Duration AcknowledgementWait(const pb::ClusterConfig& config);
+
+}  // namespace genpin

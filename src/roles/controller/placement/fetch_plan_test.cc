@@ -1,0 +1,139 @@
+#include "roles/controller/placement/fetch_plan.h"
+
+#include <gtest/gtest.h>
+
+#include "absl/strings/str_join.h"
+#include "testing/sample_cluster.h"
+
+namespace genpin {
+namespace {
+
+using State = pb::GenerationStatus;
+
+// Three shards of three replicas wait for generation 2. Two may read the store at once.
+class FetchPlan : public testing::Test, protected SampleCluster {
+ protected:
+  FetchPlan() : SampleCluster(3, 3) {
+    Fill();
+    Serve(1);
+    *record.mutable_staged() = Generation(2);
+    SetAll(2, State::WAITING);
+  }
+
+  // "0b<0a" means that 0b copies from 0a.
+  std::string Orders() {
+    for (const auto& [name, node] : nodes) plans[name];
+    planner.Update(record, nodes, now, plans);
+    std::vector<std::string> orders;
+    for (const auto& [name, plan] : plans) {
+      for (const pb::FetchOrder& order : plan.orders()) {
+        orders.push_back(
+            absl::StrCat(name, "<", order.peer_address().empty() ? "store" : order.peer_address()));
+      }
+    }
+    return absl::StrJoin(orders, " ");
+  }
+
+  FetchPlanner planner{{.readers = 2, .bytes_per_second = 100}};
+  Plans plans;
+};
+
+TEST_F(FetchPlan, OneOfAGroupReadsTheStoreAndItsPeersCopy) {
+  EXPECT_EQ(Orders(), "0a<store ga<store");
+  EXPECT_EQ(plans["0a"].orders(0).bytes_per_second(), 50);
+  Set("0a", 2, State::FETCHED);
+  EXPECT_EQ(Orders(), "0b<0a 0c<0a 1a<store ga<store");
+  EXPECT_EQ(plans["0b"].orders(0).bytes_per_second(), 160'000'000);
+  nodes["1b"].mutable_member()->set_host("0b");
+  Orders();
+  EXPECT_EQ(plans["0b"].orders(0).bytes_per_second(), 80'000'000) << "nodes share their machine's rate";
+}
+
+TEST_F(FetchPlan, NodesThatTakeTurnsOnAHostShareTheWholeRate) {
+  record.mutable_config()->set_shards(8);
+  Fill();
+  SetAll(2, State::WAITING);
+  for (auto& [name, node] : nodes) node.mutable_member()->set_host("one");
+  planner = FetchPlanner({.readers = 8, .bytes_per_second = 100});
+  EXPECT_EQ(Orders(), "0a<store 1a<store 2a<store ga<store");
+  EXPECT_EQ(plans["0a"].orders(0).bytes_per_second(), 25);
+}
+
+TEST_F(FetchPlan, ProcessesWithManyShardsReadEachOnceAndQueueOnlySmallOnes) {
+  std::erase_if(nodes, [](const auto& node) { return node.first != "0a" && node.first != "0b"; });
+  for (auto& [name, node] : nodes) {
+    for (const uint32_t shard : {1, 2})
+      node.mutable_member()->mutable_assignment()->mutable_layouts(0)->add_shards(shard);
+  }
+  SetAll(2, State::WAITING);
+  EXPECT_EQ(Orders(), "0a<store 0b<store");
+  EXPECT_EQ(plans["0b"].orders(0).shard(), 1);
+  for (auto& [name, node] : nodes) {
+    for (State& held : *node.mutable_generations()) held.set_bytes_total(1000);
+  }
+  Set("0a", 2, State::FETCHED, 0);
+  EXPECT_EQ(Orders(), "0a<store 0b<0a 0b<store");
+  Set("0b", 2, State::WAITING, 0).set_bytes_total(1 << 30);
+  EXPECT_EQ(Orders(), "0a<store 0b<0a 0b<store") << "an order that is under way stays";
+}
+
+TEST_F(FetchPlan, ADeadReaderFreesItsSlot) {
+  Orders();
+  nodes.erase("0a");
+  EXPECT_EQ(Orders(), "0b<store ga<store");
+}
+
+TEST_F(FetchPlan, AStalledReaderGivesWayButOneThatProgressesStays) {
+  Orders();
+  now += FetchPlanner::kStallTime;
+  Set("ga", 2, State::FETCHING).set_bytes_done(1);
+  EXPECT_EQ(Orders(), "0b<store ga<store");
+}
+
+TEST_F(FetchPlan, AFileThatKeepsFailingDoesNotStarveOtherShards) {
+  for (const char* name : {"0a", "0b", "0c"}) {
+    EXPECT_EQ(Orders(), absl::StrCat(name, "<store ga<store"));
+    Set(name, 2, State::PENDING);
+    Orders();
+    Set(name, 2, State::WAITING);
+  }
+  EXPECT_EQ(Orders(), "1a<store ga<store");
+}
+
+TEST_F(FetchPlan, AFailedPeerGivesWayToAnotherAndThenToTheStore) {
+  SetAll(2, State::READY);
+  State& held = Set("0c", 2, State::WAITING);
+  EXPECT_EQ(Orders(), "0c<0a");
+  held.add_failed_peers("0a");
+  EXPECT_EQ(Orders(), "0c<0b");
+  nodes.erase("0b");
+  EXPECT_EQ(Orders(), "0c<store");
+}
+
+TEST_F(FetchPlan, AShardThatCannotServeGoesBeforeTheRollout) {
+  for (const char* name : {"2a", "2b", "2c"}) Set(name, 1, State::WAITING);
+  EXPECT_EQ(Orders(), "2a<store ga<store");
+  EXPECT_EQ(plans["2a"].orders(0).generation(), 1);
+}
+
+TEST_F(FetchPlan, OnePeerServesOnlyAFewCopiesAtOnce) {
+  SetAll(2, State::READY);
+  for (const char* name : {"gb", "gc", "gd", "ge", "gf"}) {
+    AddGateway(name);
+    Set(name, 2, State::WAITING);
+  }
+  EXPECT_EQ(Orders(), "gb<ga gc<ga gd<ga");
+  Set("gb", 2, State::FETCHED);
+  EXPECT_EQ(Orders(), "gc<ga gd<ga ge<gb gf<gb");
+}
+
+TEST_F(FetchPlan, ANewLeaderKeepsTheOrdersThatItFinds) {
+  Orders();
+  Set("0a", 2, State::FETCHED);
+  const std::string orders = Orders();
+  planner = FetchPlanner({.readers = 2, .bytes_per_second = 100});
+  EXPECT_EQ(Orders(), orders);
+}
+
+}  // namespace
+}  // namespace genpin

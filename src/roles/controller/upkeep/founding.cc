@@ -1,0 +1,62 @@
+#include "roles/controller/upkeep/founding.h"
+
+#include "absl/strings/str_format.h"
+#include "base/status.h"
+#include "rollout/record/cluster_state.h"
+#include "rollout/record/keys.h"
+
+namespace genpin {
+namespace {
+
+constexpr std::chrono::seconds kEtcdTimeout{3};
+constexpr uint32_t kDefaultReplicas = 3;
+// A gateway outlasts an etcd election on one permit, and an acknowledgement still comes within seconds.
+constexpr uint32_t kPermitMs = 5000;
+
+pb::ClusterConfig NewConfig(Environment& environment, uint32_t shards, uint32_t replicas) {
+  pb::ClusterConfig config;
+  config.set_format(kControlFormat);
+  config.set_cluster_id(absl::StrFormat("%016x", environment.Random()));
+  config.set_shards(shards);
+  config.set_replicas(replicas == 0 ? kDefaultReplicas : replicas);
+  config.set_permit_ms(kPermitMs);
+  config.set_request_ms(kRequestLife.count());
+  return config;
+}
+
+// The shard count is not checked, as any publish may change it.
+absl::Status CheckReplicas(const pb::ClusterConfig& config, uint32_t replicas) {
+  if (replicas == 0 || replicas == config.replicas()) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      absl::StrFormat("the store holds a cluster of %d replicas; leave out --replicas, or use a new store",
+                      config.replicas()));
+}
+
+absl::Status CreateRecord(Etcd& etcd, const StoreLayout& catalog, const pb::ClusterConfig& config) {
+  ASSIGN_OR_RETURN(const bool has_past, catalog.HasPast());
+  if (has_past) return NoRecordError();
+  RETURN_IF_ERROR(catalog.WriteMarker({}));
+  return etcd
+      .Run({.expect = {{keys::kRecord}}, .writes = {{keys::kRecord, NewRecord(config).SerializeAsString()}}},
+           kEtcdTimeout)
+      .status();
+}
+
+}  // namespace
+
+absl::Status EnsureCluster(Etcd& etcd, const StoreLayout& catalog, Environment& environment, uint32_t shards,
+                           uint32_t replicas) {
+  ASSIGN_OR_RETURN(const Etcd::Result reading, etcd.Run({.reads = {keys::kRecord}}, kEtcdTimeout));
+  const std::optional<std::string> value = reading.Find(keys::kRecord);
+  absl::StatusOr<pb::ClusterConfig> config = catalog.ReadConfig();
+  if (absl::IsNotFound(config.status()) && shards != 0 && !value) {
+    config = catalog.CreateConfig(NewConfig(environment, shards, replicas));
+  }
+  RETURN_IF_ERROR(config.status());
+  RETURN_IF_ERROR(CheckReplicas(*config, replicas));
+  if (!value) return CreateRecord(etcd, catalog, *config);
+  ASSIGN_OR_RETURN(const pb::Record record, ParseRecord(*value));
+  return CheckSameCluster(record, *config);
+}
+
+}  // namespace genpin

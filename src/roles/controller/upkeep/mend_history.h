@@ -1,0 +1,13 @@
+#pragma once
+
+#include "absl/status/status.h"
+#include "io/etcd/etcd.h"
+#include "rollout/record/store/store_layout.h"
+
+namespace genpin {
+
+// Brings the record's history up to the store's, after etcd was restored. It takes many calls, so it is no
+// job for the rollout's thread.
+absl::Status MendHistory(Etcd& etcd, const StoreLayout& catalog, const pb::Record& seen);
+
+}  // namespace genpin

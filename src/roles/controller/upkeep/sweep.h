@@ -1,0 +1,28 @@
+// The store's clean-up.
+#pragma once
+
+#include <chrono>
+#include <map>
+#include <string>
+
+#include "absl/status/status.h"
+#include "base/environment.h"
+#include "rollout/record/store/rollback_targets.h"
+#include "rollout/record/store/store_layout.h"
+
+namespace genpin {
+
+// A reservation or an unfinished upload of this age has lost its publisher.
+inline constexpr std::chrono::hours kAbandonedAge{6};
+// A copy of the store that takes no longer has the takedown list, in whatever order it reads.
+inline constexpr std::chrono::hours kLongestCopy{6};
+
+// When this process first saw each object that expires. Losing it only puts that off.
+using SweepMemory = std::map<std::string, Instant>;
+
+// Deletes what no generation needs any more. It decides from the store alone, and takes an object to be as
+// old as it has known it, so neither a restored etcd nor a wrong date can cost a file. Safe beside publishers
+// and other sweeps: see rollout/operator/reservation.h. A part that fails does not stop the others.
+absl::Status SweepStore(const StoreLayout& catalog, Environment& environment, SweepMemory& memory);
+
+}  // namespace genpin

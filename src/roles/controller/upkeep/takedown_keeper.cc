@@ -1,0 +1,95 @@
+#include "roles/controller/upkeep/takedown_keeper.h"
+
+#include <algorithm>
+
+#include "absl/log/log.h"
+#include "base/status.h"
+#include "rollout/record/store/own_store.h"
+
+namespace genpin {
+namespace {
+
+// A listing finds what was deleted. Only reading it all, as a new node does, finds what is damaged.
+constexpr std::chrono::seconds kListingInterval{5};
+constexpr std::chrono::minutes kReadingInterval{1};
+constexpr std::chrono::milliseconds kRetryInterval{500};
+// A node that starts reads the versions since the last checkpoint one by one. A long list's checkpoints cost
+// more, and come less often.
+constexpr uint64_t kVersionsForACheckpoint = 64;
+constexpr uint64_t kIdsForAFurtherVersion = 20'000;
+constexpr char kAdvice[] = "Let nothing else delete or change what is in the store";
+
+}  // namespace
+
+absl::Status TakedownKeeper::Keep(const pb::Record& record, Instant now) {
+  const TakedownLog log(catalog_, record.config().cluster_id());
+  // Whatever the store is doing, so that the newest list is at hand for a repair.
+  if (const TakedownKey wanted = TakedownsInForce(record); list_.Lacks(wanted))
+    list_ = ahead_.Find(wanted).value_or(list_);
+  if (followed_.ok() || now >= next_try_) {
+    next_try_ = now + kRetryInterval;
+    followed_ = Follow(log, record);
+  }
+  if (now >= next_listing_) {
+    next_listing_ = now + kListingInterval;
+    checked_ = KeepList(log, record, now);
+    checked_.Update(KeepMarker(record));
+    if (checked_.ok()) checked_ = KeepLogShort(log, record);
+  }
+  return followed_.ok() ? checked_ : followed_;
+}
+
+absl::Status TakedownKeeper::Follow(const TakedownLog& log, const pb::Record& record) {
+  absl::Status status;
+  if (const TakedownKey wanted = TakedownsInForce(record); list_.Lacks(wanted)) {
+    const absl::StatusOr<TakedownKey> key = log.Identify(wanted);
+    const absl::StatusOr<Takedowns> list = key.ok() ? log.Read(*key, list_) : key.status();
+    if (list.ok()) list_ = *list;
+    status = list.status();
+  }
+  // Also after a failure, since the next version may be a whole list.
+  if (answered_ != record.takedowns_call()) {
+    const absl::Status read = ahead_.ReadNewest(log, list_);
+    if (read.ok()) answered_ = record.takedowns_call();
+    status.Update(read);
+  }
+  return status;
+}
+
+absl::Status TakedownKeeper::KeepMarker(const pb::Record& record) const {
+  const Fence fence = FenceOf(record);
+  if (!IsAcknowledged(record, fence)) return absl::OkStatus();  // the leader is about to write one
+  ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog_.ListMarkers());
+  if (std::ranges::any_of(markers, [&](const Fence& marker) { return marker.Covers(fence); }))
+    return absl::OkStatus();
+  RETURN_IF_ERROR(CheckCurrentStore(catalog_, record));
+  LOG(WARNING) << "the store has lost its newest marker; storing it again. " << kAdvice;
+  return catalog_.WriteMarker(fence);
+}
+
+absl::Status TakedownKeeper::KeepList(const TakedownLog& log, const pb::Record& record, Instant now) {
+  // It may be of a copy of the store that has gone its own way.
+  if (list_.key().Contradicts(TakedownsInForce(record))) return absl::OkStatus();
+  absl::Status stored = log.CheckStored(list_.key());
+  if (stored.ok() && now >= next_reading_) {
+    stored = log.ReadSteps(list_.key(), {}).status();
+    if (stored.ok()) next_reading_ = now + kReadingInterval;
+  }
+  if (!absl::IsDataLoss(stored) && !absl::IsNotFound(stored)) return stored;
+  RETURN_IF_ERROR(CheckCurrentStore(catalog_, record));
+  LOG(WARNING) << stored.message() << "; storing takedown list " << list_.version << " again. " << kAdvice;
+  return log.Restore(list_);
+}
+
+absl::Status TakedownKeeper::KeepLogShort(const TakedownLog& log, const pb::Record& record) {
+  if (settling_.version > record.acknowledged_takedowns()) return absl::OkStatus();
+  const Takedowns settled = std::exchange(settling_, list_);
+  ASSIGN_OR_RETURN(const bool bloated, log.IsBloated(settled));
+  const uint64_t distance =
+      bloated ? 1 : kVersionsForACheckpoint + settled.ids->size() / kIdsForAFurtherVersion;
+  if (settled.version < distance) return absl::OkStatus();
+  RETURN_IF_ERROR(CheckCurrentStore(catalog_, record));
+  return log.Shorten(settled, distance);
+}
+
+}  // namespace genpin

@@ -1,0 +1,147 @@
+#include "roles/gateway/audit/audit.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <optional>
+#include <utility>
+
+#include "io/net/timer.h"
+#include "roles/gateway/generation.h"
+
+namespace genpin {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+// Audits cost at most this share of the replicas' serving CPU, and so less of the cluster's.
+constexpr double kCpuShare = 0.02;
+// An exact search reads every row once for the whole batch.
+constexpr size_t kBatchSamples = 32;
+// Samples are spread out, so that they do not all come from one caller.
+constexpr Duration kSampleGap = milliseconds(5);
+// A batch keeps its generation resident, so it does not wait long for samples, or for replicas.
+constexpr Duration kLongestGathering = seconds(2);
+constexpr Duration kLongestSearch = seconds(20);
+
+struct AuditedAnswer {
+  std::vector<float> vector;
+  uint32_t count;
+  std::vector<int64_t> excluded;
+  std::vector<int64_t> served;
+  std::vector<float> scores;
+};
+
+}  // namespace
+
+double AuditRecall(const Answer& served, const Answer& exact) {
+  constexpr float kTie = 1e-5F;
+  if (exact.item_ids.empty()) return 1;
+  const IdSet found(served.item_ids);
+  const float last = exact.scores.back();
+  const float tie = kTie * std::abs(last);
+  double clearly_missed = 0;
+  for (size_t i = 0; i < exact.item_ids.size(); ++i) {
+    if (exact.scores[i] > last + tie && !found.contains(exact.item_ids[i])) ++clearly_missed;
+  }
+  const auto good = std::ranges::count_if(served.scores, [&](float score) { return score >= last - tie; });
+  const double missed = std::max(clearly_missed, static_cast<double>(std::ssize(exact.item_ids) - good));
+  return 1 - missed / static_cast<double>(exact.item_ids.size());
+}
+
+struct Audit::Batch {
+  Pin pin;
+  std::vector<uint32_t> missing_shards;  // of all its answers
+  std::vector<AuditedAnswer> samples;
+  std::vector<Query> queries;
+  std::optional<SearchBatch> search;
+  Instant give_up;
+  std::vector<double> recalls;
+};
+
+Audit::Audit(Scatter& scatter, Workers& workers, GatewayMetrics& metrics)
+    : scatter_(scatter), workers_(workers), metrics_(metrics) {}
+
+Audit::~Audit() = default;
+
+void Audit::Earn(uint64_t cpu_us) {
+  // Credit is not saved up. An audit runs into debt, and the next waits until that is paid.
+  if (credit_us_ < 0) credit_us_ += static_cast<int64_t>(kCpuShare * static_cast<double>(cpu_us));
+}
+
+void Audit::Offer(const Pin& pin, const Query& query, const Answer& answer) {
+  if (credit_us_ < 0 || searching_) return;
+  const Instant now = BootClock::now();
+  if (now < next_sample_.load()) return;
+  const absl::MutexLock lock(mutex_);
+  if (searching_) return;
+  next_sample_ = now + kSampleGap;
+  if (!gathering_ || gathering_->pin.generation != pin.generation ||
+      gathering_->pin.taken_down != pin.taken_down ||
+      !std::ranges::equal(gathering_->missing_shards, answer.missing_shards)) {
+    gathering_ = std::make_shared<Batch>();
+    gathering_->pin = pin;
+    gathering_->missing_shards.assign(answer.missing_shards.begin(), answer.missing_shards.end());
+    RunAfter(workers_.io(), kLongestGathering, [this, batch = std::weak_ptr(gathering_)] {
+      const absl::MutexLock lock(mutex_);
+      if (gathering_ && gathering_ == batch.lock()) StartSearch(std::exchange(gathering_, nullptr));
+    });
+  }
+  gathering_->samples.push_back({{query.vector.begin(), query.vector.end()},
+                                 query.count,
+                                 {query.excluded.begin(), query.excluded.end()},
+                                 {answer.item_ids.begin(), answer.item_ids.end()},
+                                 {answer.scores.begin(), answer.scores.end()}});
+  if (gathering_->samples.size() == kBatchSamples) StartSearch(std::exchange(gathering_, nullptr));
+}
+
+void Audit::StartSearch(const std::shared_ptr<Batch>& batch) {
+  searching_ = true;
+  workers_.Post(Priority::kAudit, [this, batch] {
+    for (const AuditedAnswer& sample : batch->samples)
+      batch->queries.push_back({sample.vector, sample.count, sample.excluded});
+    batch->search.emplace(*GatewayGeneration::Of(batch->pin).searcher, batch->queries, batch->pin.taken_down,
+                          SearchBatch::Mode::kExact);
+    batch->give_up = BootClock::now() + kLongestSearch;
+    Ask(batch);
+  });
+}
+
+void Audit::Ask(const std::shared_ptr<Batch>& batch) {
+  Round round = GatewayGeneration::PlanRound(batch->pin, *batch->search, batch->missing_shards, 0);
+  round.priority = Priority::kAudit;
+  round.give_up = round.deadline = batch->give_up;
+  round.done = [this, batch](RoundResult result) {
+    workers_.Post(Priority::kAudit, [this, batch, result = std::move(result)] { Merge(batch, result); });
+  };
+  scatter_.Submit(std::move(round));
+}
+
+void Audit::Merge(const std::shared_ptr<Batch>& batch, const RoundResult& result) {
+  credit_us_ -= static_cast<int64_t>(result.cpu_us);
+  if (result.end == RoundResult::End::kScanned && result.missing == batch->missing_shards) {
+    batch->search->Merge(result.Replies(), [&](size_t query, const Answer& exact) {
+      const AuditedAnswer& sample = batch->samples[query];
+      if (std::ranges::equal(exact.missing_shards, batch->missing_shards))
+        batch->recalls.push_back(AuditRecall({sample.served, sample.scores, {}}, exact));
+    });
+    if (!batch->search->finished()) return Ask(batch);
+    if (!batch->recalls.empty()) Judge(*batch);
+  }
+  searching_ = false;
+}
+
+void Audit::Judge(const Batch& batch) {
+  const auto count = static_cast<double>(batch.recalls.size());
+  const double worst = std::ranges::min(batch.recalls);
+  const size_t under =
+      alarm_.Judge(batch.pin.generation->key.id, GatewayGeneration::Of(batch.pin).mean_recall, batch.recalls);
+  metrics_.audited.Increment(count);
+  metrics_.answers_under_floor.Increment(static_cast<double>(under));
+  metrics_.live_recall.Set(batch.pin.generation->key.id,
+                           std::reduce(batch.recalls.begin(), batch.recalls.end()) / count, worst,
+                           BootClock::now());
+}
+
+}  // namespace genpin

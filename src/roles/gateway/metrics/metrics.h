@@ -1,0 +1,71 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+
+#include "absl/status/status.h"
+#include "prometheus/counter.h"
+#include "prometheus/gauge.h"
+#include "prometheus/registry.h"
+#include "roles/gateway/audit/live_recall.h"
+#include "roles/gateway/metrics/outcome_rates.h"
+#include "roles/gateway/metrics/tail_shares.h"
+#include "roles/gateway/overload/admission.h"
+#include "roles/node/latency_metric.h"
+
+namespace genpin {
+
+// Where a group of requests spends its time, in order. A further round repeats all but the first.
+enum class Step : uint8_t { kGather, kPlan, kShards, kMerge };
+
+// The state of one class's load control.
+class LoadGauges {
+ public:
+  LoadGauges(prometheus::Registry& registry, const char* work_class);
+  void Show(const Admission& admission);
+
+ private:
+  prometheus::Gauge& window_;
+  prometheus::Gauge& held_;
+  prometheus::Gauge& queueing_;
+  prometheus::Gauge& overloaded_;
+};
+
+// Thread-safe. The registry must outlive it.
+class GatewayMetrics {
+  // First, as the counters below are made from them.
+  prometheus::Family<prometheus::Counter>& refusals_;
+  prometheus::Family<prometheus::Counter>& frames_;
+  std::array<prometheus::Histogram*, 4> steps_{};
+  prometheus::Gauge& replica_latency_;
+  prometheus::Family<prometheus::Gauge>& replicas_;
+  OutcomeRates rates_;
+
+ public:
+  explicit GatewayMetrics(prometheus::Registry& registry);
+
+  void Time(Step step, Duration took);
+  // `why` stands for all `count` of them, which have its code.
+  void CountRefusals(const absl::Status& why, size_t count);
+  void NoteReplicas(Duration latency, double late, double silent);
+  LoadReport Report();
+
+  const prometheus::Counter& partial;  // the ports count answers, as they send them
+  prometheus::Counter& refused;
+  LatencyMetric latency;
+  prometheus::Counter& rounds;
+  prometheus::Counter& later_rounds;
+  prometheus::Counter& restarts;
+  prometheus::Counter& first_frames;
+  prometheus::Counter& hedge_frames;
+  prometheus::Counter& failover_frames;
+  prometheus::Counter& audited;
+  prometheus::Counter& answers_under_floor;
+  LiveRecall live_recall;
+  TailShares tail;
+  LoadGauges ordinary;
+  LoadGauges costly;
+};
+
+}  // namespace genpin

@@ -1,0 +1,86 @@
+#include "roles/gateway/overload/intake.h"
+
+#include <gtest/gtest.h>
+
+namespace genpin {
+namespace {
+
+struct SilentCall final : Call {
+  std::span<const v1::CandidatesRequest* const> requests() const override { return {}; }
+  void Deliver(v1::ResponseBatch&, Instant) override {}
+};
+
+// Before a server that finishes 100 requests in each step, in order.
+class Intakes : public testing::Test {
+ protected:
+  static constexpr net::Peer kGreedy{1, 1};
+  static constexpr net::Peer kModest{1, 2};
+  static constexpr size_t kCapacity = 100;
+
+  void Send(const net::Peer& sender, size_t requests) {
+    const auto call = std::make_shared<SilentCall>();
+    call->arrived = BootClock::now();
+    call->sender = sender;
+    intake.Add(Intake::Tickets(requests, Ticket(call, &request, std::chrono::hours(1))));
+  }
+
+  void Step() {
+    const size_t done = std::min(in_flight, kCapacity);
+    in_flight -= done;
+    intake.Observe(Admission::kStep * in_flight / kCapacity);
+    intake.Finish(done);
+    clock.run_one();
+  }
+
+  void Start(const std::vector<Intake::Tickets>& groups) {
+    for (const Intake::Tickets& group : groups) {
+      in_flight += group.size();
+      for (const Ticket& ticket : group) ++started[ticket.call->sender.connection];
+    }
+  }
+
+  void Shed(const Intake::Tickets& tickets) {
+    for (const Ticket& ticket : tickets) ++shed[ticket.call->sender.connection];
+  }
+
+  const v1::CandidatesRequest request;
+  size_t in_flight = 0;
+  std::array<size_t, 3> started{};
+  std::array<size_t, 3> shed{};
+  boost::asio::io_context clock;
+  Intake intake{clock,
+                {.start = [this](const std::vector<Intake::Tickets>& groups) { Start(groups); },
+                 .shed = [this](const Intake::Tickets& tickets) { Shed(tickets); },
+                 .stalled = [] { return false; },
+                 .batch_gap = [] { return Duration(); }}};
+};
+
+TEST_F(Intakes, OverloadCostsItsSenderAndIsKnownBeforeParsing) {
+  for (int step = 0; step < 100; ++step) {
+    Step();
+    for (int batch = 0; batch < 2; ++batch) Send(kGreedy, 256);
+    Send(kModest, 5);
+  }
+  EXPECT_GT(shed[kGreedy.connection], 0);
+  EXPECT_EQ(shed[kModest.connection], 0);
+  EXPECT_EQ(started[kModest.connection], 500);
+  EXPECT_TRUE(intake.Refuses(kGreedy, {}));
+  EXPECT_FALSE(intake.Refuses(kModest, {}));
+}
+
+// As from a client that sends more only when it has answers.
+TEST_F(Intakes, AStandingQueueHoldsUpOnlyItsSender) {
+  Send(kGreedy, 10'000);
+  for (int step = 0; step < 50; ++step) {
+    const size_t greedy_before = started[kGreedy.connection];
+    Step();
+    const size_t before = started[kModest.connection];
+    Send(kModest, 5);
+    if (step >= 40) EXPECT_EQ(started[kModest.connection], before + 5) << step;
+    Send(kGreedy, (started[kGreedy.connection] - greedy_before) / 2);
+  }
+  EXPECT_EQ(shed[kGreedy.connection], 0);
+}
+
+}  // namespace
+}  // namespace genpin

@@ -1,0 +1,79 @@
+#include "roles/gateway/request/outcomes.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/text.h"
+#include "io/grpc/refusal.h"
+
+namespace genpin {
+namespace {
+
+// A cleared message keeps its memory, so a thread builds responses without allocating.
+v1::ResponseBatch& ThreadBatch() {
+  thread_local v1::ResponseBatch batch;
+  return batch;
+}
+
+}  // namespace
+
+Outcomes::~Outcomes() {
+  Deliver();
+  CountRefusals();
+  if (finished_work_ > 0) intake_.Finish(finished_work_);
+  if (answered_) metrics_.latency.Add(latencies_);
+}
+
+void Outcomes::Respond(Ticket& ticket, const Pin& pin, const Answer& answer,
+                       std::span<const float> user_vector) {
+  v1::CandidatesResponse& response = *BatchFor(ticket).add_responses();
+  response.set_tag(ticket.request->tag());
+  response.set_generation(pin.generation->key.id);
+  if (ticket.request->return_currency()) {
+    const Duration left = std::max(Duration(), pin.permit_expiry - call_->arrived);
+    response.mutable_currency()->set_current_ms(left / std::chrono::milliseconds(1));
+    response.mutable_currency()->set_takedown_version(pin.takedown_version);
+  }
+  response.mutable_item_ids()->Add(answer.item_ids.begin(), answer.item_ids.end());
+  response.mutable_scores()->Add(answer.scores.begin(), answer.scores.end());
+  response.set_partial(!answer.missing_shards.empty());
+  response.mutable_missing_shards()->Add(answer.missing_shards.begin(), answer.missing_shards.end());
+  if (ticket.request->return_user_vector())
+    response.mutable_user_vector()->Add(user_vector.begin(), user_vector.end());
+  write_by_ = std::min(write_by_, ticket.deadline);
+
+  latencies_.Add(now_ - call_->arrived);
+  answered_ = true;
+}
+
+void Outcomes::Refuse(Ticket& ticket, const absl::Status& why) {
+  v1::Refusal& refusal = *BatchFor(ticket).add_refusals();
+  refusal.set_tag(ticket.request->tag());
+  refusal.set_code(why.raw_code());
+  refusal.set_reason(ReasonOf(why));
+  refusal.set_message(ValidUtf8(why.message()));
+  if (why.code() != refusal_.code()) {
+    CountRefusals();
+    refusal_ = why;
+  }
+  ++refusals_;
+}
+
+v1::ResponseBatch& Outcomes::BatchFor(Ticket& ticket) {
+  if (ticket.call != call_) Deliver();
+  call_ = std::exchange(ticket.call, nullptr);
+  if (ticket.started) finished_work_ += ticket.work;
+  return ThreadBatch();
+}
+
+void Outcomes::Deliver() {
+  if (call_ == nullptr) return;
+  std::exchange(call_, nullptr)->Deliver(ThreadBatch(), std::exchange(write_by_, Instant::max()));
+  ThreadBatch().Clear();
+}
+
+void Outcomes::CountRefusals() {
+  if (refusals_ > 0) metrics_.CountRefusals(refusal_, std::exchange(refusals_, 0));
+}
+
+}  // namespace genpin

@@ -1,0 +1,49 @@
+// Turns answers and errors into responses and refusals, and hands them to their calls.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+
+#include "absl/status/status.h"
+#include "io/grpc/wakeups.h"
+#include "roles/gateway/metrics/metrics.h"
+#include "roles/gateway/overload/intake.h"
+#include "roles/node/node.h"
+#include "search/plan/search_batch.h"
+
+namespace genpin {
+
+// Neighbours from one call are delivered together, and all leave with the destructor. Each method
+// takes the ticket's call. A thread has one of these at a time, for a short while.
+class Outcomes {
+ public:
+  Outcomes(Intake& intake, GatewayMetrics& metrics) : intake_(intake), metrics_(metrics) {}
+  Outcomes(const Outcomes&) = delete;
+  Outcomes& operator=(const Outcomes&) = delete;
+  ~Outcomes();
+
+  void Respond(Ticket& ticket, const Pin& pin, const Answer& answer, std::span<const float> user_vector);
+  void Refuse(Ticket& ticket, const absl::Status& why);
+
+ private:
+  v1::ResponseBatch& BatchFor(Ticket& ticket);
+  void Deliver();
+  void CountRefusals();
+
+  rpc::WakeBurst burst_;
+  Intake& intake_;
+  GatewayMetrics& metrics_;
+  const Instant now_ = BootClock::now();
+
+  std::shared_ptr<Call> call_;
+  Instant write_by_ = Instant::max();
+
+  size_t finished_work_ = 0;
+  LatencyTally latencies_;
+  bool answered_ = false;
+  absl::Status refusal_;
+  size_t refusals_ = 0;  // in a row, with its code
+};
+
+}  // namespace genpin

@@ -1,0 +1,276 @@
+// A request from top to bottom: pin, embed, plan, scatter, merge, verify.
+#include "roles/gateway/request/request_path.h"
+
+#include <algorithm>
+#include <memory>
+#include <optional>
+#include <utility>
+
+#include "absl/strings/str_cat.h"
+#include "absl/strings/str_join.h"
+#include "io/grpc/refusal.h"
+#include "io/net/timer.h"
+#include "roles/gateway/generation.h"
+#include "roles/gateway/request/outcomes.h"
+
+namespace genpin {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr uint32_t kDefaultCount = 200;
+// How often to look for a floor that a replica has told us of.
+constexpr Duration kFloorRecheck = milliseconds(2);
+
+// When to stop waiting for silent shards. The rest of the time is for one more round, which makes up for
+// them, and for the answer's way to the client.
+Instant GiveUpTime(Instant now, Instant deadline) { return now + (deadline - now) * 3 / 5; }
+
+// Whether to refuse a request that was admitted, and has `waited` for a worker.
+bool MakesWay(const RequestPath& path, const Ticket& ticket, Duration waited, Instant now) {
+  if (path.debts == nullptr) return false;  // Nobody waits for a trial's.
+  // One that has waited so long for the runs before it would not outlast its own.
+  if (ticket.costly) return waited > ticket.deadline - now;
+  // Its sender has run into debt since.
+  return path.priority == Priority::kOrdinary && path.intake.overloaded() &&
+         path.debts->Price(ticket.call->sender, now) > 0;
+}
+
+// Requests on their way through one generation. It is pinned once, when the flight is made, and the
+// tower, the sample, every frame and the responses all take the generation from that pin. To
+// change generation, the tickets move to a new flight. One worker at a time has it.
+class Flight : public std::enable_shared_from_this<Flight> {
+ public:
+  // `floor` is the lowest generation that is still worth asking for. They have `waited` for a worker.
+  static void Start(const RequestPath& path, std::vector<Ticket> tickets, uint64_t floor,
+                    Duration waited = {}, std::shared_ptr<const Company> company = nullptr) {
+    const Instant now = BootClock::now();
+    absl::StatusOr<Pin> pin = path.pin();
+    Refuse(path, tickets, [&](const Ticket& ticket) {
+      const absl::Status why = WhyNotServe(ticket, pin, now);
+      return why.ok() && MakesWay(path, ticket, waited, now) ? Overload() : why;
+    });
+    if (tickets.empty()) return;
+    if (pin->generation->key.id < floor) {
+      return RunAfter(
+          path.workers.io(), kFloorRecheck,
+          [&path, floor, tickets = std::move(tickets)]() mutable { Start(path, std::move(tickets), floor); });
+    }
+    const Duration gathering = now - tickets.front().call->arrived;
+    path.metrics.Time(Step::kGather, gathering);
+    const auto flight = std::make_shared<Flight>(path, *std::move(pin), std::move(tickets));
+    flight->queueing_ = waited;
+    flight->gathering_ = gathering;
+    flight->began_ = now;
+    flight->Embed();
+    flight->Scatter(now, {}, std::move(company));
+  }
+
+  Flight(const RequestPath& path, Pin pin, std::vector<Ticket> tickets)
+      : path_(path),
+        pin_(std::move(pin)),
+        generation_(GatewayGeneration::Of(pin_)),
+        tickets_(std::move(tickets)) {}
+
+ private:
+  static absl::Status WhyNotServe(const Ticket& ticket, const absl::StatusOr<Pin>& pin, Instant now) {
+    const v1::CandidatesRequest& request = *ticket.request;
+    if (absl::Status invalid = ValidateRequest(request); !invalid.ok()) return invalid;
+    if (!request.model().empty() && request.model() != "default") {
+      return absl::NotFoundError("this cluster serves only the model \"default\"; leave `model` empty");
+    }
+    if (!pin.ok()) return pin.status();
+    if (pin->generation->key.id < request.min_generation()) {
+      return WithReason(
+          absl::UnavailableError(absl::StrCat("this gateway serves generation ", pin->generation->key.id,
+                                              ", which is below min_generation ", request.min_generation())),
+          v1::Refusal::MIN_GENERATION);
+    }
+    return WhyTooLate(ticket.deadline, now);
+  }
+
+  // Refuses and removes the tickets that `why` finds fault with.
+  static void Refuse(const RequestPath& path, std::vector<Ticket>& tickets,
+                     absl::FunctionRef<absl::Status(const Ticket&)> why) {
+    Outcomes outcomes(path.intake, path.metrics);
+    for (Ticket& ticket : tickets) {
+      if (const absl::Status status = why(ticket); !status.ok()) outcomes.Refuse(ticket, status);
+    }
+    std::erase_if(tickets, [](const Ticket& ticket) { return ticket.call == nullptr; });
+  }
+
+  // Runs the pinned tower, the only source of a query.
+  void Embed() {
+    std::vector<const v1::CandidatesRequest*> requests;
+    requests.reserve(tickets_.size());
+    for (const Ticket& ticket : tickets_) requests.push_back(ticket.request);
+    const size_t dim = generation_.tower->dim();
+    vectors_.resize(requests.size() * dim);
+    std::vector<double> seconds(requests.size());
+    const std::vector<absl::Status> embedded =
+        generation_.tower->Embed(requests, vectors_, seconds, path_.workers.RestFor(path_.priority));
+    for (size_t i = 0; path_.debts != nullptr && i < requests.size(); ++i) {
+      if (tickets_[i].costly) continue;  // It has paid in advance.
+      path_.debts->Charge(tickets_[i].call->sender, seconds[i], generation_.tower->usual_seconds(), began_);
+    }
+
+    queries_.reserve(requests.size());
+    for (size_t i = 0; i < requests.size(); ++i) {
+      if (!embedded[i].ok()) continue;
+      queries_.push_back({.vector = std::span(vectors_).subspan(i * dim, dim),
+                          .count = requests[i]->count() == 0 ? kDefaultCount : requests[i]->count(),
+                          .excluded = requests[i]->exclude_item_ids()});
+    }
+    Refuse(path_, tickets_, [&](const Ticket& ticket) { return embedded[&ticket - tickets_.data()]; });
+    search_.emplace(*generation_.searcher, queries_, pin_.taken_down);
+  }
+
+  // Plans a round, and sends it to the replicas that hold the pinned generation.
+  void Scatter(Instant began, std::vector<uint32_t> missing,
+               std::shared_ptr<const Company> company = nullptr) {
+    const Instant now = BootClock::now();
+    Instant earliest = Instant::max();
+    Instant latest = Instant::min();
+    ++rounds_;
+    {
+      Outcomes outcomes(path_.intake, path_.metrics);
+      for (size_t i = 0; i < tickets_.size(); ++i) {
+        Ticket& ticket = tickets_[i];
+        if (ticket.call == nullptr) continue;
+        if (const absl::Status late = WhyTooLate(ticket.deadline, now); !late.ok()) {
+          search_->Drop(i);
+          outcomes.Refuse(ticket, late);
+          continue;
+        }
+        earliest = std::min(earliest, ticket.deadline);
+        latest = std::max(latest, ticket.deadline);
+      }
+    }
+    if (search_->finished()) return;
+    Round round = GatewayGeneration::PlanRound(pin_, *search_, std::move(missing),
+                                               path_.scatter.Unreachable(generation_.key.id));
+    round.priority = path_.priority;
+    round.give_up = GiveUpTime(now, earliest);
+    round.deadline = latest;
+    round.company = std::move(company);
+    round.done = [self = shared_from_this(), planned = round.planned](RoundResult result) mutable {
+      const RequestPath& path = self->path_;
+      const Instant replied = BootClock::now();
+      path.metrics.Time(Step::kShards, replied - planned);
+      path.workers.PostShort(path.priority, [self = std::move(self), result = std::move(result), replied] {
+        self->Merge(result, replied);
+      });
+    };
+    path_.metrics.rounds.Increment();
+    path_.metrics.live_recall.NoteServing(generation_.key.id);
+    path_.metrics.Time(Step::kPlan, round.planned - began);
+    planned_ = round.planned;
+    path_.scatter.Submit(std::move(round));
+  }
+
+  // Each reply has been checked to name this cluster, generation and manifest, and its shards (link.cc).
+  void Merge(const RoundResult& result, Instant replied) {
+    const Instant now = BootClock::now();
+    if (result.end == RoundResult::End::kRetired) return Restart(result.floor);
+    if (rounds_ == 1) path_.intake.Observe(queueing_ + result.queueing + (now - replied));
+    if (path_.audit != nullptr) path_.audit->Earn(result.cpu_us);
+    if (result.end == RoundResult::End::kOverdue) return Shed(path_, TakeOpenTickets());
+    {
+      Outcomes outcomes(path_.intake, path_.metrics);
+      search_->Merge(result.Replies(),
+                     [&](size_t query, const Answer& answer) { Verify(query, answer, now, outcomes); });
+    }
+    const Instant merged = BootClock::now();
+    path_.metrics.Time(Step::kMerge, merged - replied);
+    if (rounds_ == 1 && path_.priority == Priority::kOrdinary && !result.answers.empty()) {
+      path_.metrics.tail.Note({.gather = gathering_,
+                               .plan = planned_ - began_,
+                               .join = result.departed - planned_,
+                               .hedge = result.last_sent - result.departed,
+                               .network = replied - result.last_sent - result.last_in_replica,
+                               .replica = result.last_in_replica,
+                               .merge = merged - replied});
+    }
+    if (search_->finished()) return;
+    path_.metrics.later_rounds.Increment(static_cast<double>(search_->open()));
+    Scatter(merged, result.missing);
+  }
+
+  std::vector<Ticket> TakeOpenTickets() {
+    std::erase_if(tickets_, [](const Ticket& ticket) { return ticket.call == nullptr; });
+    return std::move(tickets_);
+  }
+
+  // The deadline is at most a request's life after its arrival, and the pin was taken after that. So
+  // a response that keeps its deadline is also inside the fence.
+  void Verify(size_t query, const Answer& answer, Instant now, Outcomes& outcomes) {
+    Ticket& ticket = tickets_[query];
+    if (const absl::Status late = WhyTooLate(ticket.deadline, now); !late.ok())
+      return outcomes.Refuse(ticket, late);
+    if (answer.missing_shards.size() == generation_.searcher->shards()) {
+      return outcomes.Refuse(
+          ticket, absl::UnavailableError(
+                      absl::StrCat("no shard of generation ", generation_.key.id, " answered in time")));
+    }
+    if (!answer.missing_shards.empty() && ticket.request->require_complete()) {
+      return outcomes.Refuse(ticket, WithReason(absl::UnavailableError(absl::StrCat(
+                                                    "require_complete is set, and these shards are missing: ",
+                                                    absl::StrJoin(answer.missing_shards, ", "))),
+                                                v1::Refusal::REQUIRE_COMPLETE));
+    }
+    if (path_.audit != nullptr) path_.audit->Offer(pin_, queries_[query], answer);
+    outcomes.Respond(ticket, pin_, answer, queries_[query].vector);
+  }
+
+  // A retired generation is never a reason for a partial answer.
+  void Restart(uint64_t floor) {
+    std::vector<Ticket> tickets = TakeOpenTickets();
+    path_.metrics.restarts.Increment(static_cast<double>(tickets.size()));
+    path_.node.HintFloor(floor);
+    Start(path_, std::move(tickets), floor);
+  }
+
+  const RequestPath& path_;
+  const Pin pin_;
+  const GatewayGeneration& generation_;
+  std::vector<Ticket> tickets_;  // after Embed, one for each query
+  std::vector<float> vectors_;
+  std::vector<Query> queries_;
+  std::optional<SearchBatch> search_;
+  int rounds_ = 0;
+  Duration queueing_{};  // before the first
+  Duration gathering_{};
+  Instant began_;
+  Instant planned_;  // the latest round
+};
+
+}  // namespace
+
+absl::Status WhyTooLate(Instant deadline, Instant now) {
+  static const absl::Status kTooLate =
+      absl::DeadlineExceededError("the deadline passed before the answer was ready");
+  return now < deadline ? absl::OkStatus() : kTooLate;
+}
+
+void Serve(const RequestPath& path, std::vector<Intake::Tickets> groups) {
+  // All are made before any runs, so that none takes itself for the last.
+  std::vector companies(groups.size(), path.scatter.NewCompany());
+  const Instant posted = BootClock::now();
+  for (size_t i = 0; i < groups.size(); ++i) {
+    path.workers.Post(path.priority, [&path, posted, tickets = std::move(groups[i]),
+                                      company = std::move(companies[i])]() mutable {
+      Flight::Start(path, std::move(tickets), 0, BootClock::now() - posted, std::move(company));
+    });
+  }
+}
+
+void Shed(const RequestPath& path, std::vector<Ticket> tickets) {
+  const Instant now = BootClock::now();
+  Outcomes outcomes(path.intake, path.metrics);
+  for (Ticket& ticket : tickets) {
+    const absl::Status late = WhyTooLate(ticket.deadline, now);
+    outcomes.Refuse(ticket, late.ok() ? Overload() : late);
+  }
+}
+
+}  // namespace genpin

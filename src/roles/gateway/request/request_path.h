@@ -1,0 +1,38 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "roles/gateway/audit/audit.h"
+#include "roles/gateway/metrics/metrics.h"
+#include "roles/gateway/overload/debts.h"
+#include "roles/gateway/overload/intake.h"
+#include "roles/gateway/request/workers.h"
+#include "roles/gateway/scatter/scatter.h"
+#include "roles/node/node.h"
+
+namespace genpin {
+
+// What every request uses. All of it outlives the workers' running.
+struct RequestPath {
+  Node& node;
+  std::function<absl::StatusOr<Pin>()> pin;  // the floor, except in a trial
+  Intake& intake;
+  Priority priority;
+  Scatter& scatter;
+  Audit* audit;  // null in a trial
+  Debts* debts;  // likewise
+  GatewayMetrics& metrics;
+  Workers& workers;
+};
+
+// Gives every ticket its outcome, by its deadline unless the workers are behind. Returns at once.
+void Serve(const RequestPath& path, std::vector<Intake::Tickets> groups);
+
+// Why a request that lives until `deadline` may not go on, if it is too late.
+absl::Status WhyTooLate(Instant deadline, Instant now);
+
+// Refuses tickets that found no room in time.
+void Shed(const RequestPath& path, std::vector<Ticket> tickets);
+
+}  // namespace genpin

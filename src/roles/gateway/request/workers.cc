@@ -1,0 +1,85 @@
+#include "roles/gateway/request/workers.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace genpin {
+namespace {
+
+constexpr Duration kPeriod = std::chrono::milliseconds(100);
+// Ordinary work also takes the ports and the lanes, and comes in bursts.
+constexpr double kHeadroom = 1.25;
+// A run that begins in a lull may outlast it, so the cores are given away slowly.
+constexpr Duration kHalfLife = std::chrono::seconds(4);
+constexpr double kLeastCores = 1. / 3;  // for the other tasks
+
+}  // namespace
+
+// A task rests even if it is the only one, so a small part of a core is not worth a further one.
+Workers::Pace Workers::Pace::Within(double cores) {
+  const double tasks = std::max(std::round(cores), 1.);
+  return {.tasks = static_cast<size_t>(tasks), .rest = std::max((tasks / cores) - 1, 0.)};
+}
+
+void Workers::Post(Priority priority, absl::AnyInvocable<void()> task) {
+  Add(priority == Priority::kOrdinary ? kOrdinary
+      : priority == Priority::kCostly ? kCostly
+                                      : kAudit,
+      std::move(task));
+}
+
+void Workers::PostShort(Priority priority, absl::AnyInvocable<void()> task) {
+  Add(priority == Priority::kOrdinary ? kOrdinaryShort : kShort, std::move(task));
+}
+
+void Workers::Add(Queue queue, absl::AnyInvocable<void()> task) {
+  absl::ReleasableMutexLock lock(mutex_);
+  tasks_[queue].push_back(std::move(task));
+  if (awake_ >= MostAwake() || Next(BootClock::now()) == kNone) return;
+  ++awake_;
+  lock.Release();
+  loop_.Post([this] { Work(); });
+}
+
+size_t Workers::MostAwake() const { return cores_ + (running_others_ > 0 ? kSpareThreads : 0); }
+
+void Workers::DivideCores(Instant now) {
+  const std::chrono::duration<double> period = now - std::exchange(counted_from_, now);
+  const auto cores = static_cast<double>(cores_);
+  needed_ = std::max(needed_ * std::exp2(-period / kHalfLife),
+                     std::min(kHeadroom * (std::exchange(ordinary_time_, {}) / period), cores));
+  const Pace pace = Pace::Within(std::max(cores - needed_, kLeastCores));
+  most_others_ = pace.tasks;
+  rest_ = pace.rest;
+}
+
+Workers::Queue Workers::Next(Instant now) {
+  if (now >= counted_from_ + kPeriod) DivideCores(now);
+  const auto first = static_cast<Queue>(std::ranges::find(tasks_, false, &Tasks::empty) - tasks_.begin());
+  return first < kCostly || running_others_ < most_others_ ? first : kNone;
+}
+
+void Workers::Work() {
+  const absl::MutexLock lock(mutex_);
+  for (Instant now = BootClock::now(); awake_ <= MostAwake() && !io().stopped();) {
+    const Queue queue = Next(now);
+    if (queue == kNone) break;
+    absl::AnyInvocable<void()> task = std::move(tasks_[queue].front());
+    tasks_[queue].pop_front();
+    if (queue >= kCostly) ++running_others_;
+    // Those that waited for it may have more cores by now.
+    const bool wakes = awake_ < MostAwake() && queue >= kCostly && Next(now) != kNone;
+    if (wakes) ++awake_;
+    mutex_.unlock();
+    if (wakes) loop_.Post([this] { Work(); });
+    std::exchange(task, nullptr)();
+    const Instant began = std::exchange(now, BootClock::now());
+    mutex_.lock();
+    if (queue <= kOrdinary) ordinary_time_ += now - began;
+    if (queue >= kCostly) --running_others_;
+  }
+  --awake_;
+}
+
+}  // namespace genpin

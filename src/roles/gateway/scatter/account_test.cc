@@ -1,0 +1,70 @@
+#include "roles/gateway/scatter/account.h"
+
+#include <gtest/gtest.h>
+
+#include <array>
+
+namespace genpin {
+namespace {
+
+using std::chrono::milliseconds;
+
+std::array<int, 3> Turns(std::array<Account, 3>& copies, int frames) {
+  std::array<int, 3> taken{};
+  while (frames-- > 0) ++taken[Account::NextInTurn(std::array{copies.data(), &copies[1], &copies[2]})];
+  return taken;
+}
+
+TEST(Account, CopiesTakeTurnsByTheirCores) {
+  std::array<Account, 3> copies;
+  for (int i = 0; i < 3; ++i) copies[i].SetCores(i + 1);
+  const std::array taken = Turns(copies, 600);
+  for (int i = 0; i < 3; ++i) EXPECT_NEAR(taken[i], 100 * (i + 1), 2);
+}
+
+TEST(Account, ACopyThatOwesMoreOrIsSlowerTakesFewer) {
+  std::array<Account, 3> copies;
+  for (int i = 0; i < 3; ++i) copies[0].Owe(Instant(milliseconds(i)));
+  for (int i = 0; i < 200; ++i) copies[1].Observe(milliseconds(1414), milliseconds(2000));
+  const std::array taken = Turns(copies, 600);
+  EXPECT_NEAR(taken[0], 100, 2);
+  EXPECT_NEAR(taken[1], 100, 2);
+}
+
+TEST(Account, SlownessIsForgotten) {
+  std::array<Account, 3> copies;
+  for (int i = 0; i < 200; ++i) copies[0].Observe(milliseconds(100), milliseconds(10));
+  EXPECT_LE(Turns(copies, 600)[0], 3);
+  for (int i = 0; i < 500; ++i) copies[0].Age();
+  EXPECT_NEAR(Turns(copies, 600)[0], 200, 3);
+}
+
+TEST(Account, ALostReplyIsNotHeldAgainstACopyThatHasGoneOn) {
+  Account copy;
+  for (int i = 1; i <= 3; ++i) copy.Owe(Instant(milliseconds(i)));
+  EXPECT_EQ(copy.Lag(Instant(milliseconds(10))), milliseconds(9));
+  copy.Settle(Instant(milliseconds(2)));
+  EXPECT_EQ(copy.Lag(Instant(milliseconds(10))), milliseconds(7));
+  copy.Settle(Instant(milliseconds(3)));
+  EXPECT_EQ(copy.Lag(Instant(milliseconds(10))), Duration());
+}
+
+TEST(Account, HedgesAreThreeTenthsOfTheFrames) {
+  Account copy;
+  int hedges = 0;
+  for (int i = 0; i < 10'000; ++i) {
+    copy.EarnHedge();
+    for (; copy.CanTakeHedge(); ++hedges) copy.TakeHedge();
+  }
+  EXPECT_NEAR(hedges, 3000, 10);
+}
+
+TEST(Patience, FollowsTheUsualFrameAndNotTheStragglers) {
+  Patience patience;
+  for (int i = 0; i < 2000; ++i) patience.Observe(milliseconds(i % 5 == 0 ? 1000 : 8));
+  EXPECT_GT(*patience, milliseconds(9));
+  EXPECT_LT(*patience, milliseconds(16));
+}
+
+}  // namespace
+}  // namespace genpin

@@ -1,0 +1,88 @@
+#include "roles/gateway/scatter/departures.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "roles/gateway/scatter/exchange.h"
+
+namespace genpin {
+namespace {
+
+// A group that takes much longer than the others has a slow request or has lost its core.
+constexpr Duration kLongestWait = std::chrono::milliseconds(1);
+
+bool Alike(const Round& a, const Round& b) {
+  return a.key == b.key && a.takedown_version == b.takedown_version &&
+         a.takedown_subsets == b.takedown_subsets && a.takedown_check == b.takedown_check &&
+         a.priority == b.priority && a.skipped == b.skipped &&
+         DeadlinesAgree(a.deadline, b.deadline, b.planned);
+}
+
+// Gives each round its part of every reply.
+void HandOut(std::vector<Round>& rounds, size_t queries, RoundResult whole) {
+  for (Round& round : rounds) {
+    RoundResult part = whole;
+    part.cpu_us = whole.cpu_us * round.queries / queries;
+    for (size_t i = 0; i < whole.answers.size(); ++i)
+      part.answers[i].hits = TakeReply(whole.answers[i].hits, round.queries).value_or("");
+    round.done(std::move(part));
+  }
+}
+
+Round Join(std::vector<Round> rounds) {
+  if (rounds.size() == 1) return std::move(rounds.front());
+  Round whole = rounds.front();
+  for (const Round& round : std::span(rounds).subspan(1)) {
+    whole.request += round.request;
+    whole.queries += round.queries;
+    whole.planned = std::max(whole.planned, round.planned);  // waiting on purpose is no sign of load
+    whole.give_up = std::min(whole.give_up, round.give_up);
+    whole.deadline = std::max(whole.deadline, round.deadline);
+  }
+  whole.done = [rounds = std::move(rounds), queries = whole.queries](RoundResult result) mutable {
+    HandOut(rounds, queries, std::move(result));
+  };
+  return whole;
+}
+
+}  // namespace
+
+void Departures::Add(Round round) {
+  const std::shared_ptr<const Company> company = std::move(round.company);
+  const auto place = std::ranges::find_if(
+      waiting_, [&](const auto& party) { return company != nullptr && party->company.lock() == company; });
+  const bool last = company.use_count() <= 1;
+  if (place != waiting_.end()) {
+    (*place)->rounds.push_back(std::move(round));
+    if (!last) return;
+    const std::shared_ptr<Party> party = std::move(*place);
+    waiting_.erase(place);
+    party->timer.cancel();
+    return Depart(std::move(party->rounds));
+  }
+  Rounds rounds;
+  rounds.push_back(std::move(round));
+  if (last) return Depart(std::move(rounds));
+  const auto party = std::make_shared<Party>(company, std::move(rounds), Timer(lane_.io(), kLongestWait));
+  waiting_.push_back(party);
+  party->timer.async_wait([this, party](const boost::system::error_code&) {
+    if (std::erase(waiting_, party) > 0) Depart(std::move(party->rounds));
+  });
+}
+
+void Departures::Depart(Rounds rounds) {
+  lane_.FollowDirectory();
+  while (!rounds.empty()) {
+    Rounds alike;
+    size_t queries = 0;
+    for (Round& round : std::exchange(rounds, {})) {
+      const bool joins =
+          alike.empty() || (queries + round.queries <= kMostQueries / 4 && Alike(alike.front(), round));
+      if (joins) queries += round.queries;
+      (joins ? alike : rounds).push_back(std::move(round));
+    }
+    StartExchange(lane_, Join(std::move(alike)));
+  }
+}
+
+}  // namespace genpin

@@ -1,0 +1,254 @@
+#include "roles/gateway/scatter/exchange.h"
+
+#include <algorithm>
+#include <deque>
+#include <memory>
+#include <optional>
+#include <utility>
+
+#include "io/net/timer.h"
+
+namespace genpin {
+namespace {
+
+using std::chrono::microseconds;
+
+// How often to look again at shards that are overdue, or have no copy to ask.
+constexpr Duration kRecheck = std::chrono::milliseconds(2);
+// A frame that is this late is taken for lost, and its hedge needs no budget.
+constexpr int kPatiencesUntilLost = 4;
+
+// Its timer, its links' callbacks and its unsent frames keep it alive.
+class Exchange : public std::enable_shared_from_this<Exchange> {
+ public:
+  Exchange(Lane& lane, Round round) : lane_(lane), round_(std::move(round)), timer_(lane.io()) {}
+
+  void Begin() {
+    for (uint32_t shard = 0; shard < round_.shards; ++shard) {
+      if (!std::ranges::binary_search(round_.skipped, shard)) root_.shards.push_back(shard);
+    }
+    Advance();
+  }
+
+ private:
+  // Shards, and the replica that was asked for them.
+  struct Ask {
+    std::vector<uint32_t> shards;
+    std::shared_ptr<ReplicaLink> link;  // null for the root, and for shards that had no copy left
+    Ask* parent = nullptr;
+    std::vector<Ask*> replacements;  // share its shards out among them
+    size_t uncovered = 0;            // of those
+    bool pending = false;
+    bool dropped = false;     // by its replica, or by that of one that it replaces
+    bool covered = false;     // by its answer, or by all its replacements
+    uint64_t connection = 0;  // of the link
+    Instant sent;
+    Instant overdue;
+    std::optional<Frame> answer;
+    Duration transit{};
+  };
+
+  void Advance() {
+    if (!round_.done) return;
+    const Instant now = BootClock::now();
+    next_ = now < round_.give_up ? round_.give_up : std::min(round_.deadline, now + kRecheck);
+    const bool hope = now < round_.deadline && Tend(root_, now);
+    if ((!hope || now >= round_.give_up) && Conclude(now, /*last_chance=*/!hope)) return;
+    timer_.expires_at(next_);
+    timer_.async_wait([self = shared_from_this()](const boost::system::error_code& cancelled) {
+      if (!cancelled) self->Advance();
+    });
+  }
+
+  // Replaces what has failed or is overdue. Returns whether more of it may yet be covered.
+  bool Tend(Ask& ask, Instant now) {
+    if (ask.covered) return false;
+    if (ask.replacements.empty() && (!ask.pending || now >= ask.overdue)) Replace(ask, now);
+    bool hope = ask.pending;
+    for (Ask* replacement : ask.replacements) hope |= Tend(*replacement, now);
+    if (!ask.replacements.empty()) return hope;
+    hope = hope || lane_.Unproven(round_);
+    if (hope) next_ = std::min(next_, ask.pending && now < ask.overdue ? ask.overdue : now + kRecheck);
+    return hope;
+  }
+
+  void Replace(Ask& ask, Instant now) {
+    std::vector<const ReplicaLink*> tried;
+    std::vector<const ReplicaLink*> reconnected;  // These get a second try, in case the fault lay on the way.
+    for (const Ask* earlier = &ask; earlier != nullptr; earlier = earlier->parent) {
+      // One that refused because some of the shards have moved may be the only copy of the others.
+      const bool moved = earlier->link && !earlier->pending &&
+                         !std::ranges::includes(earlier->link->ShardsOf(lane_.NameOf(round_), round_.shards),
+                                                earlier->shards);
+      if (!earlier->link || moved) continue;
+      const ReplicaLink* const link = earlier->link.get();
+      const bool again =
+          link->connection() != earlier->connection && std::ranges::count(reconnected, link) == 0;
+      (again ? reconnected : tried).push_back(link);
+    }
+    if (ask.dropped) AddFullCopies(ask, now, tried);
+    // Such work waits so long for each copy that they would be found silent one by one.
+    if (ask.pending && round_.priority != Priority::kOrdinary) {
+      for (const auto& copy : lane_.RoutesFor(round_).CopiesOf(ask.shards[0])) copy->Probe();
+    }
+    std::vector<Routes::Share> shares = lane_.RoutesFor(round_).Divide(ask.shards, tried, now);
+    const auto frames =
+        std::ranges::count_if(shares, [](const auto& share) { return share.link != nullptr; });
+    if (frames < std::ssize(shares)) lane_.Inquire(round_);
+    // A replica that has failed or is silent is not doing its work, so moving that adds no load.
+    const bool hedge = ask.pending && !ask.link->silent();
+    if (frames == 0 || (hedge && !MayHedge(ask, shares, now))) return;
+
+    ask.uncovered = shares.size();
+    for (Routes::Share& share : shares) {
+      Ask& replacement = asks_.emplace_back(Ask{std::move(share.shards), std::move(share.link), &ask});
+      ask.replacements.push_back(&replacement);
+      replacement.dropped = ask.dropped;
+      if (!replacement.link) continue;
+      Account& account = replacement.link->account();
+      hedge || (ask.dropped && account.Full(now)) ? account.TakeHedge() : account.EarnHedge();
+      Send(replacement, now);
+    }
+    GatewayMetrics& metrics = lane_.metrics();
+    prometheus::Counter& later = hedge ? metrics.hedge_frames : metrics.failover_frames;
+    (ask.parent == nullptr ? metrics.first_frames : later).Increment(static_cast<double>(frames));
+  }
+
+  // When all are short of room, each frame would else go to every one of them.
+  void AddFullCopies(const Ask& ask, Instant now, std::vector<const ReplicaLink*>& spared) {
+    for (const uint32_t shard : ask.shards) {
+      for (const auto& copy : lane_.RoutesFor(round_).CopiesOf(shard)) {
+        const Account& account = copy->account();
+        if (account.Full(now) && !account.CanTakeHedge() && std::ranges::count(spared, copy.get()) == 0)
+          spared.push_back(copy.get());
+      }
+    }
+  }
+
+  // A hedge to a copy that is behind too would only lengthen the queue that it waits in.
+  bool MayHedge(const Ask& ask, std::span<const Routes::Share> shares, Instant now) const {
+    const bool lost = now - ask.sent > kPatiencesUntilLost * (ask.overdue - ask.sent);
+    return std::ranges::all_of(shares, [&](const Routes::Share& share) {
+      return !share.link || (!share.link->account().Queues(now, lane_.patience()) &&
+                             (lost || share.link->account().CanTakeHedge()));
+    });
+  }
+
+  void Send(Ask& ask, Instant now) {
+    ask.pending = true;
+    ask.connection = ask.link->connection();
+    ++pending_;
+    ask.sent = BootClock::now();
+    // Work that waits behind other work has no usual latency.
+    const Duration least =
+        round_.priority == Priority::kOrdinary ? Duration() : (round_.give_up - round_.planned) / 4;
+    ask.overdue = ask.sent + std::max(least, *lane_.PatienceOfSet(ask.shards[0]));
+    // One that our etcd does not list may live on a copy of the store, whose earlier lists are not ours.
+    const uint32_t subsets = ask.link->entry().live ? round_.takedown_subsets : 0;
+    if (ask.link->entry().live && round_.restored != nullptr)
+      ask.link->TellRestored(round_.takedown_version, round_.takedown_check, round_.restored);
+    ask.link->Send({.header = {.kind = FrameKind::kScan,
+                               .priority = round_.priority,
+                               .takedowns_or_floor = round_.takedown_version,
+                               .time_us = static_cast<uint32_t>((round_.deadline - now) / microseconds(1)),
+                               .check_or_cpu_us = round_.takedown_check,
+                               .takedown_subsets = subsets,
+                               .name = lane_.NameOf(round_)},
+                    .shards = ask.shards,
+                    .payload = round_.request,
+                    .storage = shared_from_this()},
+                   [self = shared_from_this(), &ask](const Frame* reply) { self->OnReply(ask, reply); });
+  }
+
+  void OnReply(Ask& ask, const Frame* reply) {
+    ask.pending = false;
+    --pending_;
+    if (reply != nullptr && reply->header.kind == FrameKind::kDropped) {
+      ask.dropped = true;
+      return Advance();
+    }
+    if (reply != nullptr && round_.priority == Priority::kOrdinary)
+      lane_.PatienceOfSet(reply->shards[0]).Observe(BootClock::now() - ask.sent);
+    if (!round_.done) return;
+    if (reply == nullptr || !WellFormed(reply->payload, round_.queries)) return Advance();
+    cpu_us_ += reply->header.check_or_cpu_us;
+    // An answer that comes second tells nothing of what the round waited for.
+    if (ask.covered) return;
+    ask.answer = *reply;
+    ask.transit = BootClock::now() - ask.sent - microseconds(reply->header.time_us);
+    last_ = &ask;
+    ask.covered = true;
+    for (Ask* above = ask.parent; above != nullptr && !above->covered && --above->uncovered == 0;
+         above = above->parent) {
+      above->covered = true;
+    }
+    if (root_.covered || pending_ == 0) Advance();
+  }
+
+  // Gathers the answers that count, and the shards that lack one.
+  static void Collect(Ask& ask, std::vector<Ask*>& answered, std::vector<uint32_t>& missing) {
+    if (ask.answer) return answered.push_back(&ask);
+    for (Ask* replacement : ask.replacements) Collect(*replacement, answered, missing);
+    if (!ask.replacements.empty()) return;
+    missing.insert(missing.end(), ask.shards.begin(), ask.shards.end());
+  }
+
+  // Ends the round, unless it is still worth waiting for a live replica. Load is never a reason for a
+  // partial answer.
+  bool Conclude(Instant now, bool last_chance) {
+    std::vector<Ask*> answered;
+    std::vector<uint32_t> missing;
+    Collect(root_, answered, missing);
+    RoundResult result{.floor = missing.empty() ? 0 : lane_.FloorPast(round_.key.id)};
+    if (result.floor != 0) {
+      result.end = RoundResult::End::kRetired;
+    } else if (std::ranges::any_of(missing,
+                                   [&](uint32_t shard) { return lane_.RoutesFor(round_).Heard(shard); })) {
+      if (!last_chance) return false;
+      result.end = RoundResult::End::kOverdue;
+      if (!lane_.stalled()) result.queueing = now - round_.planned;
+    } else {
+      result.missing = std::move(missing);
+      result.missing.insert(result.missing.end(), round_.skipped.begin(), round_.skipped.end());
+      std::ranges::sort(result.missing);
+      Fill(answered, result);
+    }
+    result.cpu_us = cpu_us_;
+    timer_.cancel();
+    std::exchange(round_.done, nullptr)(std::move(result));
+    return true;
+  }
+
+  void Fill(std::span<Ask* const> answered, RoundResult& result) {
+    if (answered.empty()) return;
+    Duration nearest = Duration::max();
+    result.answers.reserve(answered.size());
+    for (Ask* ask : answered) {
+      nearest = std::min(nearest, ask->transit);
+      result.answers.push_back({std::move(ask->shards), ask->answer->payload, ask->answer->storage});
+    }
+    result.departed = began_;
+    result.last_sent = last_->sent;
+    result.last_in_replica = microseconds(last_->answer->header.time_us);
+    // What delays the way to every replica is a queue at this end.
+    result.queueing = (began_ - round_.planned) + lane_.Congestion(nearest) +
+                      lane_.RoutesFor(round_).Queueing(round_.priority, BootClock::now());
+  }
+
+  Lane& lane_;
+  Round round_;
+  const Instant began_ = BootClock::now();
+  Timer timer_;
+  Ask root_;
+  std::deque<Ask> asks_;       // all others
+  const Ask* last_ = nullptr;  // to be answered
+  size_t pending_ = 0;
+  Instant next_;  // when to advance
+  uint64_t cpu_us_ = 0;
+};
+
+}  // namespace
+
+void StartExchange(Lane& lane, Round round) { std::make_shared<Exchange>(lane, std::move(round))->Begin(); }
+
+}  // namespace genpin

@@ -1,0 +1,127 @@
+#include "roles/gateway/scatter/lane.h"
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "io/net/timer.h"
+
+namespace genpin {
+namespace {
+
+constexpr int64_t kLaneBytes = int64_t{4} << 30;
+// For a link that is in no list to answer again.
+constexpr std::chrono::minutes kUnlistedPatience{1};
+
+}  // namespace
+
+Lane::Lane(boost::asio::io_context& io, LaneOptions options, GatewayMetrics& metrics)
+    : options_(std::move(options)),
+      metrics_(metrics),
+      context_{io, options_.tls, std::make_shared<ByteBudget>(kLaneBytes)} {
+  RunEvery(io, ReplicaLink::kUpkeepPeriod, [this] { Upkeep(); });
+}
+
+Lane::~Lane() {
+  for (const auto& [place, link] : links_) {
+    link->Abandon();
+    link->Disconnect();
+  }
+}
+
+void Lane::FollowDirectory() {
+  if (context_.cluster_id.empty()) context_.cluster_id = options_.cluster_id();
+  auto latest = options_.replicas();
+  if (context_.cluster_id.empty() || latest == directory_) return;
+  directory_ = std::move(latest);
+  auto old = std::exchange(links_, {});
+  auto unlisted = std::exchange(unlisted_, {});
+  std::set<std::string_view> addresses;
+  for (const ReplicaEntry& entry : *directory_) {
+    addresses.insert(entry.frame_address);
+    const Place place(entry.frame_address, entry.name);
+    if (auto known = old.extract(place)) {
+      links_.insert(std::move(known)).position->second->Update(entry);
+    } else {
+      links_[place] = std::make_shared<ReplicaLink>(context_, entry);
+    }
+  }
+  // Any list may be old, so a link that answers outranks it.
+  std::vector<std::shared_ptr<ReplicaLink>> gone;
+  for (const auto& [place, link] : old) {
+    if (addresses.contains(place.first) || (!link->greeted() && !unlisted.contains(place))) {
+      gone.push_back(link);
+      continue;
+    }
+    links_[place] = link;
+    unlisted_[place] = unlisted.try_emplace(place, BootClock::now()).first->second;
+  }
+  ++context_.changes;
+  for (const std::shared_ptr<ReplicaLink>& link : gone) link->Disconnect();
+}
+
+void Lane::DropUnlisted(Instant now) {
+  std::vector<std::shared_ptr<ReplicaLink>> gone;
+  for (auto entry = unlisted_.begin(); entry != unlisted_.end();) {
+    auto& [place, answered] = *entry;
+    if (links_.at(place)->greeted()) answered = now;
+    if (now - answered < kUnlistedPatience) {
+      ++entry;
+      continue;
+    }
+    gone.push_back(links_.extract(place).mapped());
+    entry = unlisted_.erase(entry);
+  }
+  for (const std::shared_ptr<ReplicaLink>& link : gone) link->Disconnect();
+}
+
+void Lane::Upkeep() {
+  FollowDirectory();
+  const Instant now = BootClock::now();
+  DropUnlisted(now);
+  double late = 0;
+  double silent = 0;
+  for (const auto& [place, link] : links_) {
+    link->Upkeep();
+    if (link->Arrears(now) > Duration()) ++(link->silent() ? silent : late);
+  }
+  metrics_.NoteReplicas(patience(), late, silent);
+  stalled_ = std::ranges::any_of(routes_, [](const auto& routes) { return routes.second.Stalled(); });
+}
+
+const Routes& Lane::RoutesFor(const Round& round) {
+  if (std::exchange(routed_changes_, context_.changes) != context_.changes) routes_.clear();
+  auto known = routes_.find(round.key.id);
+  if (known != routes_.end()) return known->second;
+
+  std::vector<Routes::Copies> copies(round.shards);
+  for (const auto& [place, link] : links_) {
+    for (const uint32_t shard : link->ShardsOf(NameOf(round), round.shards)) copies[shard].push_back(link);
+  }
+  known = routes_.try_emplace(round.key.id, copies).first;
+  width_ = known->second.width();
+  unreachable_ = round.key.id * (kMaxFrameShards + 1) + known->second.unreachable_shards();
+  return known->second;
+}
+
+void Lane::Inquire(const Round& round) {
+  for (const auto& [place, link] : links_) link->Inquire(round.key.id, round.planned);
+}
+
+bool Lane::Unproven(const Round& round) const {
+  return std::ranges::any_of(
+      links_, [&](const auto& link) { return link.second->Unproven(round.key.id, round.planned); });
+}
+
+uint64_t Lane::FloorPast(uint64_t generation) const {
+  uint64_t floor = 0;
+  for (const auto& [place, link] : links_) floor = std::max(floor, link->FloorPast(generation));
+  return floor;
+}
+
+size_t Lane::Unreachable(uint64_t generation) const {
+  const uint64_t both = unreachable_;
+  return both / (kMaxFrameShards + 1) == generation ? both % (kMaxFrameShards + 1) : 0;
+}
+
+}  // namespace genpin

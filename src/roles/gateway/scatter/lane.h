@@ -1,0 +1,87 @@
+// One network thread's view of the replicas. It has its own link to each, and a round stays on one lane, so
+// nothing here needs a lock.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "roles/gateway/metrics/metrics.h"
+#include "roles/gateway/scatter/round.h"
+#include "roles/gateway/scatter/routes.h"
+
+namespace genpin {
+
+struct LaneOptions {
+  // Thread-safe, and as those of Node.
+  std::function<std::shared_ptr<const std::vector<ReplicaEntry>>()> replicas;
+  std::function<std::string()> cluster_id;
+  boost::asio::ssl::context* tls = nullptr;  // must outlive the lane
+};
+
+// Use only on the one thread that runs `io`.
+class Lane {
+ public:
+  Lane(boost::asio::io_context& io, LaneOptions options, GatewayMetrics& metrics);
+  // `io` must have stopped.
+  ~Lane();
+
+  // Call before each departure.
+  void FollowDirectory();
+  // Valid until the thread's next task.
+  const Routes& RoutesFor(const Round& round);
+  DataName NameOf(const Round& round) const { return {context_.cluster_id, round.key}; }
+  // Asks every replica what it holds, since a shard is short of copies.
+  void Inquire(const Round& round);
+  // Whether a replica may prove to hold the generation in a moment.
+  bool Unproven(const Round& round) const;
+  // If a replica has retired `generation`, the floor that it named. Otherwise 0.
+  uint64_t FloorPast(uint64_t generation) const;
+  // How many shards had no replica when the generation was last routed. Any thread may call this.
+  size_t Unreachable(uint64_t generation) const;
+  // The frames that a round lately took. Any thread may call this.
+  size_t width() const { return width_; }
+  // Whether rounds wait for a few shards whose copies are all silent. That is no sign of load, as it would be
+  // with most shards. Any thread may call this.
+  bool stalled() const { return stalled_; }
+
+  // How much longer than the shortest ever seen a frame's time in the network is.
+  Duration Congestion(Duration transit) {
+    return transit - (shortest_transit_ = std::min(shortest_transit_, transit));
+  }
+  Duration patience() const { return *context_.patience; }
+  // That of the set whose frames begin with this shard. By the patience for all, the set with the most work
+  // would get the most hedges too.
+  Patience& PatienceOfSet(uint32_t shard) {
+    return set_patience_.try_emplace(shard, context_.patience).first->second;
+  }
+  boost::asio::io_context& io() const { return context_.io; }
+  GatewayMetrics& metrics() const { return metrics_; }
+
+ private:
+  using Place = std::pair<std::string, std::string>;  // a replica's address, and its name
+
+  void Upkeep();
+  void DropUnlisted(Instant now);
+
+  const LaneOptions options_;
+  GatewayMetrics& metrics_;
+  LinkContext context_;
+  std::shared_ptr<const std::vector<ReplicaEntry>> directory_;
+  std::map<Place, std::shared_ptr<ReplicaLink>> links_;
+  std::map<Place, Instant> unlisted_;  // the links that the directory lacks, and when they last answered
+  std::map<uint64_t, Routes> routes_;  // by generation
+  std::map<uint32_t, Patience> set_patience_;
+  uint64_t routed_changes_ = 0;
+  std::atomic<uint64_t> unreachable_ = 0;  // a generation, and a number of its shards
+  std::atomic<size_t> width_ = 1;
+  std::atomic<bool> stalled_ = false;
+  Duration shortest_transit_ = Duration::max();
+};
+
+}  // namespace genpin

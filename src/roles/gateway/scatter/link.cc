@@ -1,0 +1,232 @@
+#include "roles/gateway/scatter/link.h"
+
+#include <algorithm>
+#include <numeric>
+#include <utility>
+
+#include "absl/log/log.h"
+
+namespace genpin {
+namespace {
+
+using std::chrono::milliseconds;
+
+// No request lives longer than this many upkeeps, so nobody gains from a longer wait.
+constexpr int kQuietLimit = 10;
+constexpr Duration kInquiryPeriod = milliseconds(250);
+constexpr size_t kMostGenerations = 4;
+
+bool IsOrdinaryScan(const FrameHeader& header) {
+  return header.kind == FrameKind::kScan && header.priority == Priority::kOrdinary;
+}
+
+}  // namespace
+
+ReplicaLink::ReplicaLink(LinkContext& context, ReplicaEntry entry)
+    : context_(context), entry_(std::move(entry)) {
+  Connect();
+}
+
+ReplicaLink::~ReplicaLink() {
+  if (channel_) channel_->Close();
+}
+
+void ReplicaLink::Update(const ReplicaEntry& entry) {
+  const bool changed =
+      entry.ready != entry_.ready || entry.live != entry_.live || entry.incarnation != entry_.incarnation;
+  entry_ = entry;
+  if (!changed) return;
+  holdings_.clear();
+  if (!channel_) Connect();
+}
+
+void ReplicaLink::Connect() {
+  ++connection_;
+  channel_ = Channel::Connect(context_.io, entry_.frame_address,
+                              {.tls = context_.tls,
+                               .budget = context_.budget,
+                               .on_frame = [this](const Frame& reply) { OnFrame(reply); },
+                               .on_close = [this](const absl::Status& status) { OnClose(status); }});
+  Ping();
+}
+
+void ReplicaLink::Ping() { Send({.header = {.name = {context_.cluster_id, {}}}}, nullptr); }
+
+void ReplicaLink::OnClose(const absl::Status& status) {
+  LOG_IF_EVERY_N_SEC(WARNING, (greeted_ || failures_ == 0) && !draining_, 0.05)
+      << "no connection to replica " << entry_.name << " at " << entry_.frame_address << " ("
+      << status.message() << "); using the other copies of its shards";
+  // A firewall may have reset it, and then the replica is as ready as before.
+  Disconnect(/*redial=*/absl::IsUnavailable(status) && greeted_ && !draining_ &&
+             !std::exchange(redialled_, true));
+}
+
+void ReplicaLink::Probe() {
+  if (greeted_ && sent_.empty()) Ping();
+}
+
+void ReplicaLink::Disconnect(bool redial) {
+  if (channel_) std::exchange(channel_, nullptr)->Close();
+  greeted_ = draining_ = suspected_ = silent_ = false;
+  quiet_upkeeps_ = 0;
+  account_.Forgive();
+  holdings_.clear();
+  told_ = nullptr;
+  ++context_.changes;
+  const std::map<uint32_t, Sent> failed = std::exchange(sent_, {});
+  if (redial) {
+    Connect();
+  } else {
+    upkeeps_until_retry_ = failures_ = std::min(failures_ + 1, kQuietLimit);
+  }
+  for (const auto& [id, sent] : failed) {
+    if (sent.on_reply) sent.on_reply(nullptr);
+  }
+}
+
+void ReplicaLink::Upkeep() {
+  account_.Age();
+  redialled_ = false;
+  if (!channel_) {
+    if (--upkeeps_until_retry_ <= 0) Connect();
+    return;
+  }
+  if (!sent_.empty()) ++quiet_upkeeps_;
+  if (quiet_upkeeps_ > kQuietLimit)
+    return OnClose(absl::DeadlineExceededError("it has been silent for a second"));
+  silent_ = suspected_;
+  suspected_ = greeted_ && (quiet_upkeeps_ > 1 || account_.Lag(BootClock::now()) > *context_.patience);
+  if (suspected_) Ping();
+  for (const auto& [generation, holdings] : holdings_) {
+    if (holdings.shards.empty() && holdings.floor <= generation)
+      Inquire(generation, BootClock::now() - kInquiryPeriod);
+  }
+}
+
+std::vector<uint32_t> ReplicaLink::ShardsOf(const DataName& name, uint32_t shards) {
+  if (!greeted_) return {};
+  const auto [known, is_new] = holdings_.try_emplace(name.generation, Holdings{name, shards});
+  Holdings& holdings = known->second;
+  if (is_new && entry_.ready.contains(name.generation)) holdings.shards = entry_.ready.at(name.generation);
+  std::erase_if(holdings.shards, [&](uint32_t shard) { return shard >= shards; });
+  if (is_new && holdings.shards.empty()) Inquire(name.generation, BootClock::now());
+  std::vector<uint32_t> held = holdings.shards;
+  if (holdings_.size() > kMostGenerations) holdings_.erase(holdings_.begin());
+  return held;
+}
+
+Instant ReplicaLink::Holdings::FreshFrom(Instant since) const {
+  return shards.empty() || changing ? since : since - kInquiryPeriod;
+}
+
+void ReplicaLink::Inquire(uint64_t generation, Instant since) {
+  upkeeps_until_retry_ = 0;
+  const auto known = holdings_.find(generation);
+  if (known == holdings_.end()) return;
+  Holdings& holdings = known->second;
+  if (holdings.asked >= holdings.FreshFrom(since)) return;
+  holdings.asked = BootClock::now();
+  Frame inquiry{.header = {.name = holdings.name}, .shards = std::vector<uint32_t>(holdings.shard_count)};
+  std::iota(inquiry.shards.begin(), inquiry.shards.end(), 0);
+  Send(std::move(inquiry), nullptr);
+}
+
+bool ReplicaLink::Unproven(uint64_t generation, Instant since) const {
+  if (!greeted_) return failures_ == 0;
+  const auto known = holdings_.find(generation);
+  if (known == holdings_.end() || silent_) return false;
+  const Holdings& holdings = known->second;
+  return holdings.asked > holdings.told && holdings.told < holdings.FreshFrom(since);
+}
+
+uint64_t ReplicaLink::FloorPast(uint64_t generation) const {
+  const auto known = holdings_.find(generation);
+  const bool retired =
+      known != holdings_.end() && known->second.shards.empty() && known->second.floor > generation;
+  return retired ? known->second.floor : 0;
+}
+
+Duration ReplicaLink::Arrears(Instant now) const {
+  if (silent()) return Duration::max();
+  return std::max(account_.Lag(now) - *context_.patience, Duration(draining_ || entry_.draining ? 1 : 0));
+}
+
+Duration ReplicaLink::Queueing(Priority priority, Instant now) const {
+  return std::max(queued_[static_cast<size_t>(priority)], account_.Lag(now) - *context_.patience);
+}
+
+void ReplicaLink::TellRestored(uint64_t version, uint32_t check,
+                               const std::shared_ptr<const Restored>& restored) {
+  if (told_ == restored) return;
+  told_ = restored;
+  Send({.header = {.takedowns_or_floor = version,
+                   .check_or_cpu_us = check,
+                   .takedown_subsets = static_cast<uint32_t>(version - restored->since),
+                   .name = {context_.cluster_id, {}}},
+        .payload = {reinterpret_cast<const char*>(restored->ids.data()),
+                    restored->ids.size() * sizeof(int64_t)},
+        .storage = restored},
+       nullptr);
+}
+
+void ReplicaLink::Send(Frame frame, OnReply on_reply) {
+  const Instant now = BootClock::now();
+  frame.header.id = ++last_id_;
+  if (IsOrdinaryScan(frame.header)) account_.Owe(now);
+  sent_.emplace_hint(sent_.end(), last_id_, Sent{now, frame.header, frame.shards, std::move(on_reply)});
+  channel_->Send(std::move(frame));
+}
+
+void ReplicaLink::OnFrame(const Frame& reply) {
+  const auto found = sent_.find(reply.header.id);
+  if (found == sent_.end()) return OnClose(absl::DataLossError("it sent a frame that was not asked for"));
+  if (reply.header.name.cluster != found->second.header.name.cluster) {
+    return OnClose(absl::FailedPreconditionError("it has not joined this cluster"));
+  }
+  const bool answered = reply.header.kind == FrameKind::kAnswer;
+  if (answered && (reply.header.name != found->second.header.name || reply.shards != found->second.shards)) {
+    return OnClose(absl::DataLossError("it answered for other data than was asked for"));
+  }
+  const Sent sent = std::move(sent_.extract(found).mapped());
+  quiet_upkeeps_ = failures_ = 0;
+  suspected_ = silent_ = false;
+  if (!std::exchange(greeted_, true)) ++context_.changes;
+  draining_ = reply.header.draining != 0;
+  account_.SetCores(std::max(1U, entry_.cores));
+  if (answered)
+    queued_[static_cast<size_t>(sent.header.priority)] = std::chrono::microseconds(reply.header.queued_us);
+  const bool dropped = reply.header.kind == FrameKind::kDropped;
+  if (dropped) account_.NoteDrop(BootClock::now());
+  if (IsOrdinaryScan(sent.header)) {
+    account_.Settle(sent.at);
+    if (answered) {
+      const Duration round_trip = BootClock::now() - sent.at;
+      context_.patience.Observe(round_trip);
+      account_.Observe(round_trip, *context_.patience);
+    } else if (dropped) {
+      account_.Observe(Duration::max(),
+                       *context_.patience);  // or a copy without room would seem the quickest
+    }
+  }
+  if (reply.header.kind == FrameKind::kHolds && !sent.shards.empty()) LearnHoldings(sent, reply);
+  if (sent.on_reply) sent.on_reply(answered || dropped ? &reply : nullptr);
+}
+
+// Its word replaces ours for the shards that it was asked about.
+void ReplicaLink::LearnHoldings(const Sent& sent, const Frame& reply) {
+  const auto known = holdings_.find(sent.header.name.generation);
+  if (known == holdings_.end()) return;
+  Holdings& holdings = known->second;
+  std::vector<uint32_t> shards;
+  std::ranges::set_difference(holdings.shards, sent.shards, std::back_inserter(shards));
+  std::ranges::set_intersection(reply.shards, sent.shards, std::back_inserter(shards));
+  std::ranges::sort(shards);
+  // One that turns a scan down and is past its generation has retired it, whichever shards it was asked for.
+  if (sent.header.kind == FrameKind::kScan && reply.header.takedowns_or_floor > known->first) shards.clear();
+  holdings.changing = std::exchange(holdings.shards, shards) != shards;
+  if (holdings.changing) ++context_.changes;
+  if (sent.header.kind == FrameKind::kInquiry) holdings.told = std::max(holdings.told, sent.at);
+  holdings.floor = reply.header.takedowns_or_floor;
+}
+
+}  // namespace genpin

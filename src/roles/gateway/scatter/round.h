@@ -1,0 +1,79 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "io/frames/frame.h"
+#include "rollout/record/takedowns/takedown_log.h"
+#include "search/plan/search_batch.h"
+
+namespace genpin {
+
+struct RoundResult {
+  enum class End : uint8_t {
+    kScanned,  // all but the missing shards, which have no replica that is alive
+    kRetired,  // a shard is missing, and a replica has retired the generation
+    kOverdue,  // live replicas did not answer in time, or had no room
+  };
+
+  // For SearchBatch::Merge. They point into this.
+  std::vector<ScanReply> Replies() const {
+    std::vector<ScanReply> replies;
+    replies.reserve(answers.size());
+    for (const Answered& answer : answers) replies.push_back({answer.shards, answer.hits});
+    return replies;
+  }
+
+  struct Answered {
+    std::vector<uint32_t> shards;
+    std::string_view hits;
+    std::shared_ptr<const void> storage;  // keeps them valid
+  };
+
+  End end = End::kScanned;
+  uint64_t floor = 0;             // if retired
+  std::vector<Answered> answers;  // hold each covered shard once, and nothing else
+  std::vector<uint32_t> missing;  // ascending
+  Duration queueing{};            // in the lane, the network and the replicas
+  uint64_t cpu_us = 0;
+  Instant departed;
+  // Of the answer that came last.
+  Instant last_sent;
+  Duration last_in_replica{};
+};
+
+// Requests that wait for their replicas as one must have deadlines that lie close together.
+inline bool DeadlinesAgree(Instant theirs, Instant ours, Instant now) {
+  return std::chrono::abs(theirs - ours) <= (ours - now) / 4;
+}
+
+// Held by each group of a batch until its first round is on its way, so that the others can wait for it.
+struct Company {
+  size_t lane = 0;
+};
+
+// One SearchBatch's request to all shards of one generation.
+struct Round {
+  GenerationKey key;
+  uint32_t shards = 1;
+  uint64_t takedown_version = 0;
+  uint32_t takedown_subsets = 0;
+  uint32_t takedown_check = 0;
+  std::shared_ptr<const Restored> restored;  // from that list; may be null
+  Priority priority = Priority::kOrdinary;
+  std::string request;
+  size_t queries = 0;
+  std::vector<uint32_t> skipped;  // ascending; shards that are not to be asked
+  Instant give_up;                // on shards whose replicas are all silent
+  Instant deadline;
+  // Runs once, on a network thread, by the deadline.
+  std::function<void(RoundResult)> done;
+  Instant planned = BootClock::now();
+  std::shared_ptr<const Company> company;  // null if it travels alone
+};
+
+}  // namespace genpin

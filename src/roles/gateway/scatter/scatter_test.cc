@@ -1,0 +1,553 @@
+// The scatter against scripted replicas on real sockets.
+#include "roles/gateway/scatter/scatter.h"
+
+#include <gtest/gtest.h>
+
+#include <future>
+#include <numeric>
+#include <thread>
+
+#include "absl/strings/str_cat.h"
+#include "io/frames/channel.h"
+#include "io/net/event_loop.h"
+
+namespace genpin {
+namespace {
+
+using boost::asio::ip::tcp;
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+const GenerationKey kKey{7, "digest"};
+
+using End = RoundResult::End;
+
+// It is also a reply of no hits, which tells queries apart by their number.
+std::string Request(uint32_t number) {
+  const HitsHeader header{.threshold = static_cast<float>(number)};
+  std::string bytes;
+  Append(bytes, &header);
+  return bytes;
+}
+
+// Holds whatever it is asked about, and echoes each request. `script` may change the reply, and a false
+// result holds it back.
+class FakeReplica {
+ public:
+  using Script = std::function<bool(Frame& reply, Channel&)>;
+
+  explicit FakeReplica(Script script = nullptr) : script_(std::move(script)) { Accept(); }
+  ~FakeReplica() { loop_.Stop(); }
+
+  std::string address() const { return absl::StrCat("127.0.0.1:", acceptor_.local_endpoint().port()); }
+  int scans() const { return scans_; }
+
+ private:
+  void Accept() {
+    acceptor_.async_accept([this](const boost::system::error_code&, tcp::socket socket) {
+      auto on_frame = [this, index = channels_.size()](Frame frame) {
+        const bool scan = frame.header.kind == FrameKind::kScan;
+        scans_ += scan ? 1 : 0;
+        frame = {.header = {.kind = scan ? FrameKind::kAnswer : FrameKind::kHolds,
+                            .id = frame.header.id,
+                            .name = frame.header.name},
+                 .shards = frame.shards,
+                 .payload = frame.payload,
+                 .storage = frame.storage};
+        if (!script_ || script_(frame, *channels_[index])) channels_[index]->Send(std::move(frame));
+      };
+      channels_.push_back(Channel::Accept(
+          std::move(socket),
+          {.budget = std::make_shared<ByteBudget>(1 << 20), .on_frame = on_frame, .on_close = [](auto&) {}}));
+      Accept();
+    });
+  }
+
+  Script script_;
+  std::atomic<int> scans_ = 0;
+  EventLoop loop_{"fake"};
+  tcp::acceptor acceptor_{loop_.io(), {boost::asio::ip::address_v4::loopback(), 0}};
+  std::vector<std::shared_ptr<Channel>> channels_;
+};
+
+bool IsScan(const Frame& reply) { return reply.header.kind == FrameKind::kAnswer; }
+
+// Alive, and behind.
+bool IgnoreScans(Frame& reply, Channel&) { return !IsScan(reply); }
+
+// Sends nothing from its first scan on.
+FakeReplica::Script Pause() {
+  return [paused = false](Frame& reply, Channel&) mutable { return !(paused |= IsScan(reply)); };
+}
+
+// Holds only these shards.
+FakeReplica::Script Hold(std::vector<uint32_t> shards, uint64_t floor = 0) {
+  return [=](Frame& reply, Channel&) {
+    reply.header.takedowns_or_floor = floor;
+    if (std::erase_if(reply.shards, [&](uint32_t shard) { return std::ranges::count(shards, shard) == 0; }) >
+        0) {
+      reply.header.kind = FrameKind::kHolds;
+      reply.payload = {};
+    }
+    return true;
+  };
+}
+
+class ScatterTest : public testing::Test {
+ protected:
+  // The directory lists shard 0 for each. They tell of others when they are asked.
+  void Start(const std::vector<const FakeReplica*>& replicas, uint64_t ready = kKey.id) {
+    List(replicas, ready);
+    const auto listed = [this] {
+      const absl::MutexLock lock(mutex_);
+      return directory_;
+    };
+    scatter_.emplace(LaneOptions{.replicas = listed, .cluster_id = [] { return "ours"; }}, 1, metrics_);
+  }
+
+  void List(const std::vector<const FakeReplica*>& replicas, uint64_t ready = kKey.id) {
+    auto directory = std::make_shared<std::vector<ReplicaEntry>>();
+    for (const FakeReplica* replica : replicas) {
+      directory->push_back({.name = absl::StrCat(directory->size()),
+                            .frame_address = replica->address(),
+                            .ready = {{ready, {0}}}});
+    }
+    const absl::MutexLock lock(mutex_);
+    directory_ = std::move(directory);
+  }
+
+  std::future<RoundResult> Submit(Duration patience, uint32_t number = 0,
+                                  std::shared_ptr<const Company> company = nullptr) {
+    auto promise = std::make_shared<std::promise<RoundResult>>();
+    const Instant now = BootClock::now();
+    scatter_->Submit({.key = kKey,
+                      .shards = shards_,
+                      .takedown_version = restored_ ? static_cast<uint64_t>(restored_->ids[0]) : 0,
+                      .restored = restored_,
+                      .priority = priority_,
+                      .request = Request(number),
+                      .queries = 1,
+                      .skipped = skipped_,
+                      .give_up = now + patience / 2,
+                      .deadline = now + patience,
+                      .done = [promise](RoundResult result) { promise->set_value(std::move(result)); },
+                      .company = std::move(company)});
+    return promise->get_future();
+  }
+
+  // Fails unless the answers hold each shard that is not missing, once, and nothing else.
+  RoundResult Ask(Duration patience = seconds(30)) {
+    RoundResult result = Submit(patience).get();
+    if (result.end != End::kScanned) return result;
+    std::vector<uint32_t> named = result.missing;
+    for (const RoundResult::Answered& answer : result.answers)
+      named.insert(named.end(), answer.shards.begin(), answer.shards.end());
+    EXPECT_EQ(named.size(), shards_);
+    for (uint32_t shard = 0; shard < shards_; ++shard) EXPECT_EQ(std::ranges::count(named, shard), 1);
+    return result;
+  }
+
+  bool Complete() {
+    const RoundResult result = Ask(seconds(30));
+    return result.end == End::kScanned && result.missing.empty();
+  }
+
+  // Copies take turns.
+  void AskUntilTried(const FakeReplica& replica) {
+    for (int i = 0; i < 100'000 && replica.scans() == 0; ++i) ASSERT_TRUE(Complete());
+    ASSERT_GT(replica.scans(), 0);
+  }
+
+  uint32_t shards_ = 1;
+  Priority priority_ = Priority::kOrdinary;
+  std::vector<uint32_t> skipped_;
+  std::shared_ptr<const Restored> restored_;  // Its first id is also the version.
+  prometheus::Registry registry_;
+  GatewayMetrics metrics_{registry_};
+  absl::Mutex mutex_;
+  std::shared_ptr<const std::vector<ReplicaEntry>> directory_ ABSL_GUARDED_BY(mutex_);
+  std::optional<Scatter> scatter_;
+};
+
+TEST_F(ScatterTest, ALinkThatAnswersOutranksTheDirectory) {
+  const FakeReplica replica;
+  const FakeReplica successor(Hold({}));
+  Start({&replica});
+  ASSERT_TRUE(Complete());
+  List({&successor}, /*ready=*/0);
+  EXPECT_TRUE(Complete());
+  List({});
+  EXPECT_TRUE(Complete());
+}
+
+TEST_F(ScatterTest, AShardWithNoReplicaIsMissing) {
+  const FakeReplica replica(Hold({0, 2}));
+  Start({&replica});
+  shards_ = 3;
+  const RoundResult result = Ask();
+  EXPECT_EQ(result.end, End::kScanned);
+  EXPECT_EQ(result.missing, std::vector<uint32_t>{1});
+  EXPECT_EQ(scatter_->Unreachable(kKey.id), 1);
+}
+
+TEST_F(ScatterTest, AReplicaThatHasDroppedAShardIsAskedAgainForTheRest) {
+  std::atomic<bool> dropped = false;
+  const FakeReplica replica(
+      [&](Frame& reply, Channel& channel) { return !dropped || Hold({0})(reply, channel); });
+  Start({&replica});
+  shards_ = 2;
+  ASSERT_TRUE(Complete());
+  ASSERT_TRUE(Complete());
+  dropped = true;
+  const RoundResult result = Ask();
+  EXPECT_EQ(result.end, End::kScanned);
+  EXPECT_EQ(result.missing, std::vector<uint32_t>{1});
+}
+
+TEST_F(ScatterTest, AShardThatIsNotAskedIsMissing) {
+  const FakeReplica replica;
+  Start({&replica});
+  shards_ = 3;
+  skipped_ = {1};
+  EXPECT_EQ(Ask().missing, skipped_);
+}
+
+TEST_F(ScatterTest, FailsOverWhenAReplicaDiesOrRepliesBadly) {
+  const FakeReplica dying([](Frame& reply, Channel& channel) {
+    if (IsScan(reply)) channel.Close();
+    return true;
+  });
+  const FakeReplica garbling([](Frame& reply, Channel&) {
+    if (IsScan(reply)) reply.payload = "?";
+    return true;
+  });
+  const FakeReplica healthy;
+  Start({&dying, &garbling, &healthy});
+  shards_ = 4;
+  AskUntilTried(dying);
+  AskUntilTried(garbling);
+}
+
+TEST_F(ScatterTest, ACopyWhoseConnectionIsResetIsDialledAndAskedAgain) {
+  std::atomic<bool> resets = false;
+  const FakeReplica replica([&](Frame& reply, Channel& channel) {
+    if (IsScan(reply) && resets.exchange(false)) channel.Close();
+    return true;
+  });
+  Start({&replica});
+  ASSERT_TRUE(Complete());
+  resets = true;
+  EXPECT_TRUE(Complete());
+}
+
+TEST_F(ScatterTest, ACopyThatEveryScanBreaksIsAskedOnlyTwice) {
+  const FakeReplica replica([](Frame& reply, Channel& channel) {
+    if (IsScan(reply)) channel.Close();
+    return true;
+  });
+  Start({&replica});
+  EXPECT_FALSE(Complete());
+  EXPECT_LE(replica.scans(), 2);
+}
+
+TEST_F(ScatterTest, CopiesThatFallSilentTogetherAreFoundWithoutAScanForEach) {
+  std::atomic<bool> silent = false;
+  std::deque<FakeReplica> replicas;
+  std::vector<const FakeReplica*> all(12);
+  for (const FakeReplica*& one : all) one = &replicas.emplace_back([&](Frame&, Channel&) { return !silent; });
+  Start(all);
+  for (const FakeReplica* one : all) AskUntilTried(*one);
+  silent = true;
+  priority_ = Priority::kCostly;
+  EXPECT_EQ(Ask(seconds(3)).missing, std::vector<uint32_t>{0});
+}
+
+TEST_F(ScatterTest, GetsPastTwoReplicasThatDoNotAnswer) {
+  const FakeReplica paused(Pause());
+  const FakeReplica behind(IgnoreScans);
+  const FakeReplica healthy;
+  Start({&paused, &behind, &healthy});
+  AskUntilTried(paused);
+  AskUntilTried(behind);
+}
+
+TEST_F(ScatterTest, ACopyThatDoesNotAnswerIsPassedOver) {
+  const FakeReplica behind(IgnoreScans);
+  const FakeReplica healthy;
+  Start({&behind, &healthy});
+  AskUntilTried(behind);
+  for (int i = 0; i < 100; ++i) ASSERT_TRUE(Complete());
+  EXPECT_LE(behind.scans(), 2);
+}
+
+TEST_F(ScatterTest, TheLastCopyThatKeepsUpIsNotGivenEverything) {
+  const std::array<FakeReplica, 5> behind{FakeReplica(IgnoreScans), FakeReplica(IgnoreScans),
+                                          FakeReplica(IgnoreScans), FakeReplica(IgnoreScans),
+                                          FakeReplica(IgnoreScans)};
+  const FakeReplica healthy;
+  Start({behind.data(), &behind[1], &behind[2], &behind[3], &behind[4], &healthy});
+  const auto others = [&] {
+    return std::transform_reduce(behind.begin(), behind.end(), 0, std::plus(),
+                                 std::mem_fn(&FakeReplica::scans));
+  };
+  for (const FakeReplica& replica : behind) AskUntilTried(replica);
+  const int before = others();
+  for (int i = 0; i < 30; ++i) ASSERT_TRUE(Complete());
+  EXPECT_GT(others(), before + 3);
+}
+
+TEST_F(ScatterTest, ACopyThatLostOneReplyStillTakesAHedge) {
+  std::atomic<bool> loses = false;
+  const auto losing = [&](Frame& reply, Channel&) { return !IsScan(reply) || !loses.exchange(false); };
+  const FakeReplica first(losing);
+  const FakeReplica second(losing);
+  Start({&first, &second});
+  AskUntilTried(first);
+  AskUntilTried(second);
+  for (int i = 0; i < 4; ++i) {
+    loses = true;
+    ASSERT_TRUE(Complete());
+  }
+}
+
+TEST_F(ScatterTest, ARoundTakesOneFrameForEachSetOfCopies) {
+  const std::array<FakeReplica, 4> replicas{FakeReplica(Hold({0, 2})), FakeReplica(Hold({1, 3})),
+                                            FakeReplica(Hold({0, 2})), FakeReplica(Hold({1, 3}))};
+  Start({replicas.data(), &replicas[1], &replicas[2], &replicas[3]}, /*ready=*/0);
+  shards_ = 4;
+  for (const FakeReplica& replica : replicas) AskUntilTried(replica);
+  for (int i = 0; i < 20; ++i) EXPECT_EQ(Ask().answers.size(), 2);
+}
+
+TEST_F(ScatterTest, ACopyIsFoundThoughTheOthersHadToldOfEveryShard) {
+  std::atomic<bool> garbles = false;
+  const FakeReplica garbling([&](Frame& reply, Channel&) {
+    if (IsScan(reply) && garbles) reply.payload = "?";
+    return true;
+  });
+  // It greets only once the other has covered all shards, so no gap has made the gateway ask what it holds.
+  std::promise<void> greet;
+  const FakeReplica late([greeted = greet.get_future().share()](Frame&, Channel&) {
+    greeted.wait();
+    return true;
+  });
+  Start({&garbling, &late});
+  shards_ = 4;
+  EXPECT_TRUE(Complete());
+  greet.set_value();
+  AskUntilTried(late);
+  garbles = true;
+  for (int i = 0; i < 20; ++i) EXPECT_TRUE(Complete());
+}
+
+TEST_F(ScatterTest, OneSetsQueueIsLoadAndOneCopysIsNot) {
+  constexpr Duration kQueue = seconds(1000);
+  const auto queueing = [&](std::vector<uint32_t> shards, const std::atomic<bool>& queues) {
+    return [&queues, hold = Hold(std::move(shards)), kQueue](Frame& reply, Channel& channel) {
+      if (queues) reply.header.queued_us = kQueue / std::chrono::microseconds(1);
+      return hold(reply, channel);
+    };
+  };
+  const std::atomic<bool> always = true;
+  std::atomic<bool> both = false;
+  const FakeReplica first(queueing({0}, always));
+  const FakeReplica second(queueing({0}, both));
+  const std::array<FakeReplica, 4> others{FakeReplica(Hold({1})), FakeReplica(Hold({2})),
+                                          FakeReplica(Hold({3})), FakeReplica(Hold({4}))};
+  Start({&first, &second, others.data(), &others[1], &others[2], &others[3]}, /*ready=*/0);
+  shards_ = 5;
+  AskUntilTried(first);
+  AskUntilTried(second);
+  EXPECT_LT(Ask().queueing, kQueue);
+  both = true;
+  for (const int before = second.scans(); second.scans() < before + 3;) ASSERT_TRUE(Complete());
+  EXPECT_GE(Ask().queueing, kQueue);
+}
+
+TEST_F(ScatterTest, ASlowerReplicaGetsLessWork) {
+  const FakeReplica slow([](Frame&, Channel&) {
+    std::this_thread::sleep_for(milliseconds(20));
+    return true;
+  });
+  const FakeReplica quick;
+  Start({&slow, &quick});
+  AskUntilTried(slow);
+  AskUntilTried(quick);
+  for (int i = 0; i < 400; ++i) ASSERT_TRUE(Complete());
+  EXPECT_LT(3 * slow.scans(), quick.scans());
+}
+
+// It is never behind, so only what the gateway remembers of its replies can set it apart.
+TEST_F(ScatterTest, AReplicaThatDropsFramesGetsLessWork) {
+  const FakeReplica full([](Frame& reply, Channel&) {
+    if (IsScan(reply)) reply.header.kind = FrameKind::kDropped;
+    return true;
+  });
+  const FakeReplica roomy;
+  Start({&full, &roomy});
+  AskUntilTried(full);
+  for (int i = 0; i < 400; ++i) ASSERT_TRUE(Complete());
+  EXPECT_LT(3 * full.scans(), roomy.scans());
+}
+
+TEST_F(ScatterTest, FramesThatAreDroppedDoNotMultiplyTheLoad) {
+  const auto dropping = [](Frame& reply, Channel&) {
+    if (IsScan(reply)) reply.header.kind = FrameKind::kDropped;
+    return true;
+  };
+  const std::array full{FakeReplica(dropping), FakeReplica(dropping), FakeReplica(dropping)};
+  Start({full.data(), &full[1], &full[2]});
+  for (int i = 0; i < 100; ++i) EXPECT_EQ(Ask().end, End::kOverdue);
+  EXPECT_LT(full[0].scans() + full[1].scans() + full[2].scans(), 200);
+}
+
+// Costly frames leave no mark on the choice of a copy, so most go to a full one first.
+TEST_F(ScatterTest, ACopyWithRoomTakesAllThatTheOthersDrop) {
+  const auto dropping = [](Frame& reply, Channel&) {
+    if (IsScan(reply)) reply.header.kind = FrameKind::kDropped;
+    return true;
+  };
+  const std::array full{FakeReplica(dropping), FakeReplica(dropping)};
+  const FakeReplica roomy;
+  Start({full.data(), &full[1], &roomy});
+  priority_ = Priority::kCostly;
+  for (int i = 0; i < 200; ++i) ASSERT_TRUE(Complete());
+}
+
+TEST_F(ScatterTest, AReplicaHearsOnceWhatAListHasRestoredAndBeforeItsFirstScan) {
+  std::vector<std::string> heard;
+  const FakeReplica replica([&](Frame& reply, Channel&) {
+    const absl::MutexLock lock(mutex_);
+    if (!reply.payload.empty()) heard.emplace_back(IsScan(reply) ? "scan" : reply.payload);
+    return true;
+  });
+  Start({&replica});
+  for (const int64_t id : {5, 6}) {
+    restored_ = std::make_shared<Restored>(Restored{.ids = {id}});
+    ASSERT_TRUE(Complete());
+    ASSERT_TRUE(Complete());
+  }
+  const auto bytes = [](int64_t id) { return std::string(reinterpret_cast<const char*>(&id), sizeof id); };
+  const absl::MutexLock lock(mutex_);
+  EXPECT_EQ(heard, (std::vector<std::string>{bytes(5), "scan", "scan", bytes(6), "scan", "scan"}));
+}
+
+TEST_F(ScatterTest, RoundsThatTravelTogetherEachGetTheirOwnReply) {
+  const FakeReplica replica;
+  Start({&replica});
+  std::vector<std::future<RoundResult>> rounds;
+  rounds.reserve(500);
+  // One of the company never comes.
+  const std::shared_ptr<const Company> company = scatter_->NewCompany();
+  for (uint32_t i = 0; i < 500; ++i) rounds.push_back(Submit(seconds(30), i, company));
+  for (uint32_t i = 0; i < rounds.size(); ++i) {
+    const RoundResult result = rounds[i].get();
+    ASSERT_EQ(result.answers.size(), 1);
+    EXPECT_EQ(result.answers[0].hits, Request(i));
+  }
+  EXPECT_LT(replica.scans(), rounds.size());
+}
+
+TEST_F(ScatterTest, HedgesDoNotMultiplyTheLoadOfReplicasThatAreBehind) {
+  // They answer, but always a frame of long ago.
+  const auto lagging = [] {
+    return [held = std::deque<Frame>()](Frame& reply, Channel& channel) mutable {
+      if (!IsScan(reply)) return true;
+      held.push_back(reply);
+      for (; held.size() > 50; held.pop_front()) channel.Send(held.front());
+      return false;
+    };
+  };
+  const FakeReplica first(lagging());
+  const FakeReplica second(lagging());
+  const FakeReplica third(lagging());
+  Start({&first, &second, &third});
+  std::vector<std::future<RoundResult>> rounds;
+  // No hedge is due once all are behind, so the first round has the copies to itself.
+  rounds.push_back(Submit(seconds(1)));
+  while (metrics_.hedge_frames.Value() == 0)
+    ASSERT_EQ(rounds[0].wait_for(milliseconds(1)), std::future_status::timeout);
+  for (int i = 0; i < 300; ++i) {
+    rounds.push_back(Submit(milliseconds(300)));
+    std::this_thread::sleep_for(milliseconds(1));
+  }
+  for (auto& round : rounds) round.wait();
+  EXPECT_LE(metrics_.hedge_frames.Value(), 19 + metrics_.first_frames.Value() / 20);
+}
+
+TEST_F(ScatterTest, ASilentShardIsMissingAndOneThatIsBehindIsNot) {
+  const FakeReplica silent(Pause());
+  Start({&silent});
+  EXPECT_EQ(Ask().missing, std::vector<uint32_t>{0});
+  const FakeReplica behind(IgnoreScans);
+  Start({&behind});
+  EXPECT_EQ(Ask(milliseconds(900)).end, End::kOverdue);
+}
+
+TEST_F(ScatterTest, NeverTakesAnAnswerAboutOtherData) {
+  const std::vector<std::function<void(Frame&)>> lies = {
+      [](Frame& reply) { reply.header.name = DataName("ours", {6, "digest"}); },
+      [](Frame& reply) { reply.header.name = DataName("ours", {7, "other"}); },
+      [](Frame& reply) { reply.header.name = DataName("theirs", kKey); },
+      [](Frame& reply) { reply.shards[0] = 1; }, [](Frame& reply) { reply.shards.clear(); }};
+  for (const auto& lie : lies) {
+    const FakeReplica liar([&](Frame& reply, Channel&) {
+      if (IsScan(reply)) lie(reply);
+      return true;
+    });
+    Start({&liar});
+    while (liar.scans() == 0) EXPECT_TRUE(Ask().answers.empty());
+  }
+}
+
+TEST_F(ScatterTest, ReportsTheFloorOfAReplicaThatRetiredTheGeneration) {
+  const FakeReplica moved_on(Hold({}, 9));
+  Start({&moved_on});
+  for (int i = 0; i < 3; ++i) EXPECT_EQ(Ask().floor, 9);
+}
+
+TEST_F(ScatterTest, AShardIsBackAsSoonAsItsReplicaHasLoadedIt) {
+  std::atomic<bool> loaded = false;
+  const FakeReplica replica(
+      [&](Frame& reply, Channel& channel) { return loaded || Hold({})(reply, channel); });
+  Start({&replica});
+  for (int i = 0; i < 3; ++i) EXPECT_FALSE(Complete());
+  loaded = true;
+  EXPECT_TRUE(Complete());
+}
+
+TEST_F(ScatterTest, AReplicaThatWasSeenHalfLoadedIsAskedAgainAtOnce) {
+  std::atomic<bool> loaded = false;
+  const FakeReplica replica(
+      [&](Frame& reply, Channel& channel) { return loaded || Hold({0})(reply, channel); });
+  Start({&replica}, /*ready=*/0);
+  shards_ = 2;
+  EXPECT_FALSE(Complete());
+  loaded = true;
+  EXPECT_TRUE(Complete());
+}
+
+TEST_F(ScatterTest, ReportsTheFloorThoughAReplicaWasAskedForOnlySomeOfItsShards) {
+  std::atomic<bool> retired = false;
+  const FakeReplica both([&](Frame& reply, Channel& channel) {
+    reply.header.draining = 1;  // So shard 0 goes to the other.
+    return (retired ? Hold({}, 9) : Hold({0, 1}))(reply, channel);
+  });
+  const FakeReplica first(Hold({0}));
+  Start({&both, &first}, /*ready=*/0);
+  shards_ = 2;
+  AskUntilTried(first);
+  retired = true;
+  EXPECT_EQ(Ask().floor, 9);
+}
+
+TEST_F(ScatterTest, AsksAReplicaWhatItHoldsWhenTheDirectoryLags) {
+  const FakeReplica without(Hold({}));
+  const FakeReplica with;
+  Start({&without, &with}, /*ready=*/0);
+  for (int i = 0; i < 20; ++i) EXPECT_TRUE(Complete());
+  EXPECT_EQ(without.scans(), 0);
+}
+
+}  // namespace
+}  // namespace genpin

@@ -1,0 +1,267 @@
+// The keeper with a real disk, and generations that only say how much memory they take.
+#include "roles/node/loading/keeper.h"
+
+#include <gtest/gtest.h>
+
+#include "base/json.h"
+#include "base/pages.h"
+#include "base/threads.h"
+#include "io/store/store.h"
+#include "roles/node/scratch_test.h"
+#include "testing/sample_manifest.h"
+
+namespace genpin {
+namespace {
+
+using namespace std::chrono_literals;
+
+// So large that what this process really takes does not matter.
+constexpr uint64_t kUnit = uint64_t{100} << 30;
+constexpr uint64_t kLimit = 10 * kUnit;
+
+bool Eventually(absl::FunctionRef<bool()> condition) {
+  for (const Instant end = BootClock::now() + 60s; BootClock::now() < end; std::this_thread::sleep_for(1ms)) {
+    if (condition()) return true;
+  }
+  return false;
+}
+
+struct Loaded : Resident {
+  absl::Status Health() const override {
+    ++looks;
+    return lost ? absl::UnavailableError("lost") : absl::OkStatus();
+  }
+
+  static inline std::atomic<int64_t> looks = 0;  // at any of them
+  mutable ChildMemory memory;
+  mutable std::atomic<bool> lost = false;
+};
+
+class KeeperTest : public ScratchTest {
+ protected:
+  // In units, of a tower or of each shard.
+  struct Sizes {
+    uint64_t peak = 0;  // as the manifest says
+    uint64_t claimed = peak;
+    uint64_t real = claimed;
+  };
+
+  void Start(NodeOptions::Role role, uint32_t shards = 1) {
+    record_.mutable_config()->set_cluster_id("ours");
+    record_.mutable_config()->set_shards(shards);
+    store_ = OpenStore(scratch_.string()).value();
+    node_.emplace(NodeOptions{.role = role, .memory_limit = kLimit}, pb::Member(), pb::Identity(), *store_,
+                  registry_);
+    keeper_.emplace(Fetch::Sources{*node_, cache_, nullptr}, directory_,
+                    std::bind_front(&KeeperTest::Load, this));
+    if (role == NodeOptions::Role::kGateway) return;
+    pb::NodePlan plan;
+    pb::Assignment::Layout& layout = *plan.mutable_assignment()->add_layouts();
+    layout.set_shard_count(shards);
+    for (uint32_t shard = 0; shard < shards; ++shard) layout.add_shards(shard);
+    node_->view.HearPlan(plan);
+  }
+
+  // Puts its files on the node's disk.
+  pb::GenerationRef Make(uint64_t id, Sizes sizes) {
+    pb::Manifest manifest = SampleManifest(id, id, record_.config().shards());
+    manifest.set_tower_load_bytes(sizes.peak * kUnit);
+    manifest.mutable_index()->set_dim(8192);
+    // Tiles add a third.
+    for (pb::FileRef& shard : *manifest.mutable_index()->mutable_shards())
+      shard.set_bytes(sizes.peak * kUnit / 4 * 3);
+    const auto keep = [&](const std::string& content) {
+      EXPECT_EQ(cache_.Write(content), absl::OkStatus());
+      EXPECT_EQ(cache_.Hold(id, Sha256Of(content)), absl::OkStatus());
+    };
+    for (const pb::FileRef& file : AllFiles(manifest)) keep(file.name());
+    const std::string json = ToJson(manifest);
+    keep(json);
+    sizes_.at(id) = sizes;
+    return RefOf({id, Sha256Of(json)});
+  }
+
+  absl::StatusOr<std::unique_ptr<Resident>> Load(const LocalGeneration& files) {
+    ++loads_.at(files.key.id);
+    RETURN_IF_ERROR(before_load_(files));
+    auto loaded = std::make_unique<Loaded>();
+    loaded->bytes = sizes_.at(files.key.id).claimed * kUnit;
+    loaded->memory.Set(sizes_.at(files.key.id).real * kUnit);
+    return loaded;
+  }
+
+  void Tell() { ASSERT_EQ(node_->view.HearRecord(record_, BootClock::now(), false), absl::OkStatus()); }
+  bool Has(uint64_t id, uint32_t shard = 0) const {
+    const auto found = node_->serving.Find(id, shard);
+    return found != nullptr && found->Health().ok();
+  }
+  void Lose(uint64_t id) const {
+    const auto found = std::static_pointer_cast<const Loaded>(node_->serving.Find(id, 0));
+    found->memory.Set(0);
+    found->lost = true;
+  }
+  bool ShortOfMemory(uint64_t id) const {
+    const pb::NodeStatus status = node_->status.Read();
+    return std::ranges::any_of(status.generations(), [&](const pb::GenerationStatus& copy) {
+      return copy.generation().id() == id && copy.problem().find("MiB of memory") != std::string::npos;
+    });
+  }
+
+  pb::Record record_;
+  std::array<Sizes, 3> sizes_;
+  std::array<std::atomic<int>, 3> loads_{};
+  std::atomic<bool> flag_ = false;
+  // Set before the start.
+  std::function<absl::Status(const LocalGeneration&)> before_load_ = [](auto&) { return absl::OkStatus(); };
+  prometheus::Registry registry_;
+  std::unique_ptr<Store> store_;
+  DataDirectory directory_ = DataDirectory::Open(scratch_).value();
+  DiskCache cache_{scratch_};
+  std::optional<NodeContext> node_;
+  std::optional<Keeper> keeper_;
+};
+
+TEST_F(KeeperTest, NothingIsSetAsideForAGenerationThatFitsOnlyByTheEstimate) {
+  Start(NodeOptions::Role::kGateway);
+  *record_.mutable_floor() = Make(1, {.peak = 1, .real = 6});
+  *record_.mutable_staged() = Make(2, {.peak = 5});
+  Tell();
+  ASSERT_TRUE(Eventually([&] { return Has(1) && ShortOfMemory(2); }));
+  EXPECT_TRUE(Eventually([&] { return keeper_->room().for_requests > 8 * kUnit; }));
+}
+
+TEST_F(KeeperTest, AStagedTowerMakesWayEachTimeThatTheServingOneIsLost) {
+  Start(NodeOptions::Role::kGateway);
+  *record_.mutable_floor() = Make(1, {.peak = 7, .claimed = 3});
+  *record_.mutable_staged() = Make(2, {.peak = 4});
+  Tell();
+  for (int loss = 0; loss < 2; ++loss) {
+    ASSERT_TRUE(Eventually([&] { return Has(1) && Has(2); }));
+    Lose(1);
+  }
+  EXPECT_TRUE(Eventually([&] { return Has(1) && Has(2); }));
+}
+
+TEST_F(KeeperTest, AStagedTowerMakesWayAgainIfTheLoadThatItMadeWayForWasKilled) {
+  before_load_ = [this](const LocalGeneration& files) {
+    const bool killed = files.key.id == 1 && loads_[1] > 1 && loads_[2] < 2;
+    return killed ? absl::ResourceExhaustedError("killed") : absl::OkStatus();
+  };
+  Start(NodeOptions::Role::kGateway);
+  *record_.mutable_floor() = Make(1, {.peak = 7, .claimed = 3});
+  *record_.mutable_staged() = Make(2, {.peak = 4});
+  Tell();
+  ASSERT_TRUE(Eventually([&] { return Has(1) && Has(2); }));
+  Lose(1);
+  EXPECT_TRUE(Eventually([&] { return Has(1); }));
+  EXPECT_GE(loads_[2], 2);
+}
+
+TEST_F(KeeperTest, StagedShardsMakeWayForAServingOneThatComesLate) {
+  before_load_ = [this](const LocalGeneration& files) {
+    return files.key.id == 1 && files.shard == 1 && !flag_ ? absl::UnavailableError("not yet")
+                                                           : absl::OkStatus();
+  };
+  Start(NodeOptions::Role::kReplica, 2);
+  *record_.mutable_floor() = Make(1, {.peak = 3});
+  *record_.mutable_staged() = Make(2, {.peak = 3});
+  Tell();
+  ASSERT_TRUE(Eventually([&] { return Has(2, 0) && Has(2, 1); }));
+  flag_ = true;
+  EXPECT_TRUE(Eventually([&] { return Has(1, 0) && Has(1, 1) && ShortOfMemory(2); }));
+}
+
+// Each step looks at all copies. A step for each shard would be a million looks.
+TEST_F(KeeperTest, ItWalksItsCopiesOnceForMuchWorkAndNotOnceForEachShard) {
+  constexpr int kShards = 1024;
+  Start(NodeOptions::Role::kReplica, kShards);
+  *record_.mutable_floor() = Make(1, {});
+  Loaded::looks = 0;
+  const Instant began = BootClock::now();
+  Tell();
+  ASSERT_TRUE(Eventually([&] { return loads_[1] == kShards; }));
+  // A slower machine has more steps, as each is given a time.
+  EXPECT_LT(Loaded::looks, (100 * kShards) + ((BootClock::now() - began) / 20us));
+}
+
+// Each round costs etcd a whole status.
+TEST_F(KeeperTest, ItAsksForManyShardsInSixteenRounds) {
+  constexpr int kShards = 8192;
+  Start(NodeOptions::Role::kReplica, kShards);
+  *record_.mutable_floor() = RefOf({1, Sha256Of("not on the disk")});
+  Tell();
+  EXPECT_TRUE(Eventually([&] { return node_->status.Read().generations_size() == kShards / 16; }));
+}
+
+TEST_F(KeeperTest, AFloorThatCannotFitDoesNotUnloadTheStagedGeneration) {
+  Start(NodeOptions::Role::kGateway);
+  *record_.mutable_floor() = Make(1, {.peak = 11});
+  *record_.mutable_staged() = Make(2, {.peak = 1});
+  Tell();
+  ASSERT_TRUE(Eventually([&] { return Has(2) && node_->metrics.load_failures.Value() >= 2; }));
+  EXPECT_EQ(loads_[2], 1);
+}
+
+TEST_F(KeeperTest, AGatewayWithRoomForOneGenerationNeedsNoAcknowledgement) {
+  Start(NodeOptions::Role::kGateway);
+  *record_.mutable_floor() = Make(1, {.peak = 6});
+  const pb::GenerationRef next = Make(2, {.peak = 6});
+  Tell();
+  ASSERT_TRUE(Eventually([&] { return Has(1); }));
+  ASSERT_EQ(node_->view.HearStore(record_.config(), {KeyOf(next)}, BootClock::now()), absl::OkStatus());
+  EXPECT_TRUE(Eventually([&] { return Has(2); }));
+}
+
+TEST_F(KeeperTest, ALostTowerThatServedIsTriedEveryFewSecondsHoweverOftenItsLoadIsKilled) {
+  before_load_ = [this](const LocalGeneration&) {
+    return flag_ ? absl::ResourceExhaustedError("killed") : absl::OkStatus();
+  };
+  Start(NodeOptions::Role::kGateway);
+  keeper_.reset();
+  *record_.mutable_floor() = Make(1, {.peak = 1});
+  *record_.mutable_staged() = Make(2, {.peak = 1});
+  Tell();
+  const LocalCopy::Means means{.sources = {*node_, cache_, nullptr},
+                               .loader = [this](const LocalGeneration& files) { return Load(files); },
+                               .memory_limit = kLimit};
+  const auto wait_after_kills = [&](const pb::GenerationRef& generation, bool has_loaded = true) {
+    flag_ = !has_loaded;
+    loads_.at(generation.id()) = 0;
+    LocalCopy copy(means, KeyOf(generation), std::nullopt);
+    const auto load = [&](int times) {
+      EXPECT_TRUE(Eventually([&] { return copy.Advance({}), loads_.at(generation.id()) >= times; }));
+    };
+    if (has_loaded) {
+      load(1);
+      Lose(generation.id());
+      EXPECT_NE(copy.TakeIfLost(), nullptr);
+    }
+    flag_ = true;
+    load(8);
+    return copy.retry_at() - BootClock::now();
+  };
+  EXPECT_LE(wait_after_kills(record_.floor(), false), 4s) << "as in a gateway that has just started";
+  EXPECT_LE(wait_after_kills(record_.floor()), 4s);
+  EXPECT_GT(wait_after_kills(record_.staged()), 4s) << "nobody waits for it, and its load may harm serving";
+}
+
+TEST_F(KeeperTest, ARollbackMakesWayForALostTowerButOnlyOnce) {
+  before_load_ = [this](const LocalGeneration& files) {
+    if (files.key.id == 1) return absl::OkStatus();
+    Lose(1);
+    return BackgroundCancelled() ? absl::CancelledError() : absl::OkStatus();
+  };
+  Start(NodeOptions::Role::kGateway);
+  *record_.mutable_floor() = Make(1, {.peak = 1});
+  *record_.mutable_staged() = Make(2, {.peak = 1});
+  pb::Claim& claim = *record_.add_history()->mutable_claim();
+  *claim.mutable_generation() = record_.staged();
+  claim.set_rollback_of(1);
+  Tell();
+  ASSERT_TRUE(Eventually([&] { return Has(1) && Has(2); }));
+  EXPECT_EQ(loads_[1], 3);
+  EXPECT_EQ(loads_[2], 2);
+}
+
+}  // namespace
+}  // namespace genpin

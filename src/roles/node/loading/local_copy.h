@@ -1,0 +1,106 @@
+// One shard or a gateway's part of a generation, from its first byte to its repairs: verify, fetch, fit,
+// load, watch.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "roles/node/files/fetch.h"
+#include "roles/node/loading/memory.h"
+#include "search/format/description.h"
+
+namespace genpin {
+
+// It shows in the node's status while it lives, and serves from when it is ready until its owner removes it.
+// One thread at a time.
+class LocalCopy {
+ public:
+  struct Means {
+    Fetch::Sources sources;
+    Loader loader;
+    uint64_t memory_limit = 0;
+    mutable MemoryGauge memory;  // a new one for each of the keeper's steps
+    // Removes unused generations below `before` from the disk, but for `served_kept` that have served.
+    std::function<void(uint64_t before, size_t served_kept)> clean_disk;
+  };
+  // What Advance would do, the most pressing first: other nodes wait for the first two.
+  enum class Next : uint8_t { kReadStore, kVerify, kLoad, kCopy, kNothing };
+
+  // `shard` is none on a gateway. `means` must outlive the copy.
+  LocalCopy(const Means& means, GenerationKey key, std::optional<uint32_t> shard);
+  LocalCopy(const LocalCopy&) = delete;
+  LocalCopy& operator=(const LocalCopy&) = delete;
+  ~LocalCopy();
+
+  const GenerationKey& key() const { return key_; }
+  // Null until it is ready.
+  const std::shared_ptr<const Resident>& resident() const { return resident_; }
+  // Neither ready, nor has it failed.
+  bool under_way() const { return !resident_ && problem_.empty(); }
+  bool short_of_memory() const { return short_of_memory_; }
+  // The most that it takes while it loads, once it knows its files.
+  uint64_t load_bytes() const { return load_bytes_; }
+  // Whether it is on its way in, and not held up by a failure.
+  bool coming() const { return !resident_ && !short_of_memory_ && BootClock::now() >= retry_at_; }
+  // That there was memory for when its load began.
+  size_t most_threads() const { return most_threads_; }
+  // Whether it has yet to be loaded, or its files repaired.
+  bool unfinished() const { return !resident_ || repairing_; }
+
+  // From then on, its generation holds those of its files that are on the disk.
+  bool knows_files() const { return knows_files_; }
+
+  // Nothing while it waits for an order or a retry, and while it is ready and its files look untouched.
+  Next next() const;
+  // Takes one step. A failure is reported, and tried again later.
+  void Advance(const std::stop_token& stop);
+  Instant retry_at() const { return retry_at_; }
+  void RetryNow() { retry_at_ = {}; }
+  // If what it has loaded is lost, it returns that, and starts again.
+  std::shared_ptr<const Resident> TakeIfLost();
+
+ private:
+  bool ManifestHasArrived() const;
+  absl::Status Step(const std::stop_token& stop);
+  absl::Status Load(const LocalGeneration& files);
+  absl::Status CheckMemory();
+  void Fail(const absl::Status& failure);
+  void Report(pb::GenerationStatus::State state);
+  std::string Name() const;
+  std::vector<std::string> Stamps() const;
+
+  const Means& means_;
+  NodeContext& node_;
+  const GenerationKey key_;
+  const std::optional<uint32_t> shard_;
+  pb::GenerationStatus::State state_ = pb::GenerationStatus::PENDING;
+  std::shared_ptr<const Resident> resident_;
+
+  std::optional<Fetch> fetch_;  // the present attempt
+  std::string manifest_stamp_;  // when that began
+  bool knows_files_ = false;
+  uint64_t items_ = 0;
+  float mean_recall_ = 0;
+  uint64_t load_bytes_ = 0;
+  LoadScratch scratch_;
+  size_t most_threads_ = 1;
+  bool sized_ = false;  // its status gives `load_bytes_`, since it has been fetched
+  bool short_of_memory_ = false;
+  std::string problem_;
+  Duration backoff_{};
+  Instant retry_at_;
+
+  // The files when they were last verified. Answers never depend on them, but peers and restarts do.
+  std::vector<std::string> digests_;
+  std::vector<std::string> stamps_;
+  uint64_t complaints_ = 0;
+  Instant verify_at_;
+  bool repairing_ = false;
+};
+
+}  // namespace genpin

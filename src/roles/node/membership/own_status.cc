@@ -1,0 +1,191 @@
+#include "roles/node/membership/own_status.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "absl/log/log.h"
+#include "absl/strings/str_cat.h"
+#include "base/text.h"
+#include "base/threads.h"
+
+namespace genpin {
+namespace {
+
+// A repair may be over before anyone has looked.
+constexpr std::chrono::seconds kDamageShown{15};
+
+// States that the node leaves by itself, and mostly before it is worth telling anyone.
+bool IsPassing(pb::GenerationStatus::State state) {
+  using State = pb::GenerationStatus;
+  return state == State::PENDING || state == State::FETCHING || state == State::LOADING;
+}
+
+// A keeper that stands still reports nothing, not even the generations that it has yet to hear of.
+std::map<CopyId, pb::GenerationStatus> AsFailed(std::map<CopyId, pb::GenerationStatus> copies,
+                                                const ClusterView::Snapshot& heard, pb::Role role,
+                                                const std::string& problem) {
+  const auto fail = [&](const GenerationKey& key, std::optional<uint32_t> shard) {
+    pb::GenerationStatus& copy = copies[{key.id, shard}];
+    if (copy.state() == pb::GenerationStatus::READY) return;
+    *copy.mutable_generation() = RefOf(key);
+    if (shard) copy.set_shard(*shard);
+    copy.set_state(pb::GenerationStatus::PENDING);
+    copy.set_problem(problem);
+  };
+  for (const uint64_t id : {heard.ids.floor, heard.ids.staged}) {
+    if (id == 0) continue;
+    if (role == pb::GATEWAY) fail(heard.Wanted(id), std::nullopt);
+    for (const uint32_t shard : heard.ShardsOf(heard.Wanted(id))) fail(heard.Wanted(id), shard);
+  }
+  return copies;
+}
+
+}  // namespace
+
+OwnStatus::OwnStatus(pb::Member member, const ClusterView& view, Wakeup& heartbeat)
+    : view_(view), heartbeat_(heartbeat), incarnation_(member.incarnation()) {
+  *status_.mutable_member() = std::move(member);
+  if (status_.member().role() == pb::GATEWAY) status_.mutable_takedowns_read();
+  pb::CpuShare& share = *status_.mutable_cpu();
+  for (const uint32_t cpu : AllowedCpus()) share.add_cpus(cpu);
+  share.set_limit(std::min<double>(CoreLimit().cores, status_.member().cores()));
+  share.set_cgroup(CoreLimit().cgroup);
+}
+
+pb::NodeStatus OwnStatus::Read() const {
+  const ClusterView::Snapshot heard = view_.Read();
+  const absl::MutexLock lock(mutex_);
+  pb::NodeStatus status = status_;
+  pb::Member& member = *status.mutable_member();
+  member.set_cluster_id(heard.cluster_id);
+  if (member.role() == pb::REPLICA) *member.mutable_assignment() = *heard.assignment;
+  *status.mutable_floor() = RefOf(heard.fence.floor);
+  status.set_takedowns(heard.takedowns_applied);
+  if (member.role() == pb::GATEWAY) status.set_epoch(heard.epoch);
+  if (status.trial().generation() != heard.ids.staged) status.clear_trial();
+  const std::string& stall = problems_[static_cast<size_t>(Concern::kStall)];
+  const auto stalled =
+      stall.empty() ? std::nullopt : std::optional(AsFailed(generations_, heard, member.role(), stall));
+  for (const auto& [copy, generation] : stalled ? *stalled : generations_) {
+    *status.add_generations() = generation;
+    if (generation.state() != pb::GenerationStatus::READY) continue;
+    const auto& [id, shard] = copy;
+    if (member.ready().empty() || member.ready().rbegin()->generation() != id)
+      member.add_ready()->set_generation(id);
+    if (shard) member.mutable_ready()->rbegin()->add_shards(*shard);
+  }
+  if (BootClock::now() < damage_shown_until_) status.set_problem(damage_);
+  for (const std::string& problem : problems_) {
+    if (!problem.empty())
+      absl::StrAppend(status.mutable_problem(), status.problem().empty() ? "" : "; ", problem);
+  }
+  return status;
+}
+
+void OwnStatus::SetPeerAddress(std::string address) {
+  const absl::MutexLock lock(mutex_);
+  status_.mutable_member()->set_peer_address(std::move(address));
+}
+
+void OwnStatus::SetMemoryLimit(uint64_t bytes, uint64_t reserved) {
+  const absl::MutexLock lock(mutex_);
+  status_.set_memory_limit(bytes);
+  status_.set_reserved_memory(reserved);
+}
+
+void OwnStatus::SetDraining() {
+  const absl::MutexLock lock(mutex_);
+  status_.mutable_member()->set_draining(true);
+  heartbeat_.Notify();
+}
+
+void OwnStatus::SetLoad(const LoadReport& load, uint64_t memory_bytes) {
+  const absl::MutexLock lock(mutex_);
+  status_.set_memory_bytes(memory_bytes);
+  status_.set_requests_per_second(load.requests_per_second);
+  status_.set_p99_ms(load.p99_ms);
+  status_.clear_live_recall();
+  if (load.live_recall) status_.set_live_recall(*load.live_recall);
+  status_.set_partial_per_second(load.partial_per_second);
+  status_.mutable_refusals()->Assign(load.refusals.begin(), load.refusals.end());
+  status_.set_answers_under_floor(load.answers_under_floor);
+  status_.set_refusing(load.refusing);
+  status_.set_just_ready(load.just_ready);
+}
+
+void OwnStatus::SetUnreached(const std::vector<uint64_t>& incarnations) {
+  const absl::MutexLock lock(mutex_);
+  if (std::ranges::equal(incarnations, status_.unreached())) return;
+  status_.mutable_unreached()->Assign(incarnations.begin(), incarnations.end());
+  heartbeat_.Notify();
+}
+
+void OwnStatus::SetTakedownsRead(const TakedownKey& key) {
+  const absl::MutexLock lock(mutex_);
+  if (KeyOf(status_.takedowns_read()) == key) return;
+  *status_.mutable_takedowns_read() = TakedownRefOf(key);
+  heartbeat_.Notify();
+}
+
+void OwnStatus::SetTrial(pb::TrialReport report) {
+  const absl::MutexLock lock(mutex_);
+  *status_.mutable_trial() = std::move(report);
+  heartbeat_.Notify();
+}
+
+void OwnStatus::SetProblem(Concern concern, const absl::Status& problem) {
+  std::string before = ValidUtf8(problem.message());
+  {
+    const absl::MutexLock lock(mutex_);
+    std::swap(before, problems_[static_cast<size_t>(concern)]);
+  }
+  if (before.empty() == problem.ok()) return;
+  LOG_IF(WARNING, !problem.ok()) << problem.message();
+  LOG_IF(INFO, problem.ok()) << "no longer so: " << before;
+  heartbeat_.Notify();
+}
+
+void OwnStatus::NoteDamage(std::string_view what) {
+  const std::string text =
+      ValidUtf8(absl::StrCat(what, ", and is fetched again; if this repeats, check the disk"));
+  LOG(WARNING) << text;
+  {
+    const absl::MutexLock lock(mutex_);
+    damage_ = text;
+    damage_shown_until_ = BootClock::now() + kDamageShown;
+  }
+  heartbeat_.Notify();
+}
+
+void OwnStatus::SetGeneration(const pb::GenerationStatus& generation) {
+  absl::ReleasableMutexLock lock(mutex_);
+  pb::GenerationStatus& known =
+      generations_[{generation.generation().id(),
+                    generation.has_shard() ? std::optional(generation.shard()) : std::nullopt}];
+  pb::GenerationStatus next = generation;
+  next.set_problem(ValidUtf8(generation.problem()));
+  next.set_bytes_done(known.bytes_done());
+  next.set_bytes_total(known.bytes_total());
+  const bool changed = next.SerializeAsString() != known.SerializeAsString();
+  const bool urgent = !IsPassing(next.state()) || next.problem() != known.problem() ||
+                      next.failed_peers_size() != known.failed_peers_size();
+  known = std::move(next);
+  lock.Release();
+  if (changed && urgent) heartbeat_.Notify();
+}
+
+void OwnStatus::SetProgress(const CopyId& copy, uint64_t bytes_done, uint64_t bytes_total) {
+  const absl::MutexLock lock(mutex_);
+  pb::GenerationStatus& known = generations_.at(copy);
+  known.set_bytes_done(bytes_done);
+  known.set_bytes_total(bytes_total);
+}
+
+void OwnStatus::RemoveGeneration(const CopyId& copy) {
+  absl::ReleasableMutexLock lock(mutex_);
+  generations_.erase(copy);
+  lock.Release();
+  heartbeat_.Notify();
+}
+
+}  // namespace genpin

@@ -1,0 +1,79 @@
+#include "roles/node/membership/replica_directory.h"
+
+#include <utility>
+
+#include "absl/algorithm/container.h"
+#include "io/frames/frame.h"
+#include "rollout/record/fleet/assignment.h"
+#include "rollout/record/keys.h"
+#include "rollout/record/record.h"
+
+namespace genpin {
+
+bool ReplicaDirectory::Apply(const std::vector<Etcd::Entry>& changes, Instant now) {
+  const uint64_t floor_before = watched_floor_;
+  for (const Etcd::Entry& change : changes) {
+    if (change.key != keys::kRecord || !change.value) continue;
+    if (const auto record = ParseRecord(*change.value); record.ok()) watched_floor_ = record->floor().id();
+  }
+  bool changed = watched_floor_ != floor_before;
+  for (const Etcd::Entry& change : changes) {
+    if (!change.key.starts_with(keys::kMembers)) continue;
+    changed = true;
+    pb::Member member;
+    if (!change.value || !member.ParseFromString(*change.value)) {
+      members_.erase(change.key);
+      continue;
+    }
+    // What a restored etcd says of an address is older than what we know. The replica soon writes it again.
+    pb::Member& known = members_[change.key];
+    if (watched_floor_ >= floor_before || known.address() != member.address()) known = std::move(member);
+  }
+  if (changed) {
+    std::vector<const pb::Member*> members;
+    members.reserve(members_.size());
+    for (const auto& [key, member] : members_) members.push_back(&member);
+    book_.List(members, now);
+  }
+  return book_.Forget(now) || changed;
+}
+
+bool ReplicaDirectory::Add(const pb::Roster& roster, Instant now) {
+  bool changed = false;
+  for (const pb::Member& member : roster.replicas()) changed |= book_.Recall(member, now);
+  return changed;
+}
+
+std::vector<ReplicaEntry> ReplicaDirectory::Entries(const pb::ClusterConfig& config,
+                                                    const pb::GenerationRef& floor) const {
+  std::vector<ReplicaEntry> entries;
+  for (const auto& [place, known] : book_.entries()) {
+    const pb::Member& member = known.member;
+    if (member.cluster_id() != config.cluster_id() || member.release().frames() != kFrameVersion) continue;
+    std::map<uint64_t, std::vector<uint32_t>> ready;
+    for (const pb::Member::Ready& one : member.ready())
+      ready[one.generation()].assign(one.shards().begin(), one.shards().end());
+    // The watch has missed a commit, and so perhaps the news of who is ready for it. Most are, and a
+    // wrong guess costs one frame, since a replica answers only for what it holds.
+    if (floor.id() > watched_floor_)
+      ready[floor.id()] = HeldShards(member.assignment(), ShardCount(floor, config));
+    entries.push_back({member.name(), member.zone(), member.address(), std::move(ready), member.cores(),
+                       member.host(), member.draining(), known.live, member.incarnation()});
+  }
+  return entries;
+}
+
+std::optional<uint32_t> ReplicaDirectory::OnlyInOtherReleases(uint64_t generation) const {
+  std::map<uint32_t, bool> usable;  // by shard
+  for (const auto& [place, known] : book_.entries()) {
+    for (const pb::Member::Ready& ready : known.member.ready()) {
+      if (!known.live || ready.generation() != generation) continue;
+      for (const uint32_t shard : ready.shards())
+        usable[shard] |= known.member.release().frames() == kFrameVersion;
+    }
+  }
+  const auto found = absl::c_find_if(usable, [](const auto& entry) { return !entry.second; });
+  return found == usable.end() ? std::nullopt : std::optional(found->first);
+}
+
+}  // namespace genpin

@@ -1,0 +1,39 @@
+// A gateway's list of replicas. It must outlast etcd, so a vanished key alone removes nobody.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "genpin/internal/control.pb.h"
+#include "genpin/internal/roster.pb.h"
+#include "io/etcd/etcd.h"
+#include "roles/node/node.h"
+#include "rollout/record/fleet/address_book.h"
+
+namespace genpin {
+
+// Not thread-safe.
+class ReplicaDirectory {
+ public:
+  // Takes changes to the members and to the record, which must come from one watcher. Says whether the
+  // entries may have changed.
+  bool Apply(const std::vector<Etcd::Entry>& changes, Instant now);
+  // Adds those at unknown addresses, as replicas whose key has vanished. Says whether there were any.
+  bool Add(const pb::Roster& roster, Instant now);
+
+  // Those that speak our frames. `floor` is the highest that the gateway has heard of, from anywhere.
+  std::vector<ReplicaEntry> Entries(const pb::ClusterConfig& config, const pb::GenerationRef& floor) const;
+  // A shard of the generation that replicas hold, but none that speaks our frames.
+  std::optional<uint32_t> OnlyInOtherReleases(uint64_t generation) const;
+
+ private:
+  std::map<std::string, pb::Member> members_;  // by key
+  AddressBook book_;
+  uint64_t watched_floor_ = 0;
+};
+
+}  // namespace genpin

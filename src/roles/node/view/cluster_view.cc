@@ -1,0 +1,269 @@
+#include "roles/node/view/cluster_view.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "absl/algorithm/container.h"
+#include "absl/log/log.h"
+#include "absl/strings/str_format.h"
+#include "base/status.h"
+#include "rollout/record/fleet/assignment.h"
+
+namespace genpin {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Longer than a controller takes to take over from another.
+constexpr Duration kPlannerPatience = 12s;
+// With no controller, nothing enforces the store's cap, so each node reads slowly.
+constexpr uint64_t kUnplannedBytesPerSecond = 32 << 20;
+// A replica that etcd tells nothing looks for a new floor this often.
+constexpr Duration kReplicaStoreInterval = 15s;
+
+std::pair<uint64_t, uint32_t> CopyOf(const pb::FetchOrder& order) {
+  return {order.generation(), order.shard()};
+}
+
+}  // namespace
+
+bool ClusterView::Snapshot::Urgent(uint64_t id) const {
+  return id == ids.floor || ids.floor == 0 || (staged_is_rollback && id != unhurried_rollback);
+}
+
+GenerationKey ClusterView::Snapshot::Wanted(uint64_t id) const {
+  if (id == fence.floor.id) return fence.floor;
+  return id == ids.staged ? staged : GenerationKey();
+}
+
+std::vector<uint32_t> ClusterView::Snapshot::ShardsOf(const GenerationKey& key) const {
+  return HeldShards(*assignment, ShardCount(key), Cramped(key));
+}
+
+bool ClusterView::Snapshot::Holds(const GenerationKey& key, uint32_t shard) const {
+  return Cramped(key) ? absl::c_binary_search(LayoutOf(*assignment, ShardCount(key)).shards(), shard)
+                      : genpin::Holds(*assignment, ShardCount(key), shard);
+}
+
+ClusterView::ClusterView(bool gateway, pb::Identity identity, Serving& serving, Wakeups& wakeups)
+    : gateway_(gateway),
+      identity_(std::move(identity)),
+      serving_(serving),
+      wakeups_(wakeups),
+      assignment_(std::make_shared<pb::Assignment>(gateway ? pb::Assignment() : identity_.assignment())) {
+  ListReplicas();
+  Publish();
+}
+
+absl::Status ClusterView::HearRecord(const pb::Record& record, Instant began, bool wrote) {
+  const absl::MutexLock lock(mutex_);
+  RETURN_IF_ERROR(Join(record.config(), "etcd"));
+  record_heard_ = began;
+  LearnTakedowns(record);
+  Learn(FenceOf(record));
+  if (wrote) Finish({.began = began, .etcd = FenceOf(record)});
+
+  const RolloutIds before = ids_;
+  ids_.HearRecord(record.floor().id(), record.staged().id(), record.acknowledged(),
+                  record.predecessor().id());
+  staged_ = KeyOf(record.staged());
+  if (gateway_ && record.has_trial() && record.epoch() != epoch_) wakeups_.heartbeat.Notify();  // to echo it
+  epoch_ = record.epoch();
+  staged_is_rollback_ = StagedIsRollback(record);
+  trial_gateways_.clear();
+  for (const pb::Trial::Gateway& gateway : record.trial().gateways())
+    trial_gateways_.push_back(gateway.incarnation());
+  if (ids_ != before) wakeups_.keeper.Notify();
+  Publish();
+  return absl::OkStatus();
+}
+
+absl::Status ClusterView::HearStore(const pb::ClusterConfig& config, const Fence& fence, Instant began) {
+  const absl::MutexLock lock(mutex_);
+  RETURN_IF_ERROR(Join(config, "the store"));
+  store_heard_ = began;
+  Learn(fence);
+  // With all that we know, since this store may be a copy that is behind.
+  Finish({.began = began, .store = fence_});
+  Publish();
+  return absl::OkStatus();
+}
+
+void ClusterView::HearPlan(pb::NodePlan plan) {
+  std::ranges::stable_sort(*plan.mutable_orders(), {}, CopyOf);
+  const absl::MutexLock lock(mutex_);
+  if (plan.SerializeAsString() == plan_.SerializeAsString()) return;
+  plan_ = std::move(plan);
+  if (plan_.has_assignment() && plan_.assignment().version() >= assignment_->version()) {
+    assignment_ = std::make_shared<pb::Assignment>(plan_.assignment());
+    wakeups_.heartbeat.Notify();
+  }
+  wakeups_.keeper.Notify();
+}
+
+void ClusterView::HearPlanner() {
+  const absl::MutexLock lock(mutex_);
+  planner_heard_ = BootClock::now();
+}
+
+void ClusterView::HearMembers(const std::vector<Etcd::Entry>& changes) {
+  const absl::MutexLock lock(mutex_);
+  if (!directory_.Apply(changes, BootClock::now())) return;
+  ListReplicas();
+  Publish();
+}
+
+void ClusterView::HearRoster(const pb::Roster& roster) {
+  const absl::MutexLock lock(mutex_);
+  if (!directory_.Add(roster, BootClock::now())) return;
+  ListReplicas();
+  Publish();
+}
+
+void ClusterView::ApplyTakedowns(Takedowns list) {
+  const absl::MutexLock lock(mutex_);
+  takedowns_ = std::move(list);
+  if (!permit_) return Publish();
+  permit_->Applied(takedowns_.version);
+  // Under a stream of takedowns, every new renewal would name a list that is still to be read.
+  for (const Renewal& renewal : std::exchange(waiting_renewals_, {})) Finish(renewal);
+  Publish();
+  wakeups_.heartbeat.Notify();
+}
+
+void ClusterView::JudgeTakedowns(bool stray) {
+  const absl::MutexLock lock(mutex_);
+  if (std::exchange(takedowns_stray_, stray) != stray) Publish();
+}
+
+ClusterView::Snapshot ClusterView::Read() const {
+  const absl::MutexLock lock(mutex_);
+  Snapshot snapshot{.ids = ids_,
+                    .fence = fence_,
+                    .staged = staged_,
+                    .epoch = epoch_,
+                    .staged_is_rollback = staged_is_rollback_,
+                    .unhurried_rollback = plan_.unhurried_rollback(),
+                    .cramped_for = plan_.cramped_for(),
+                    .trial_gateways = trial_gateways_};
+  snapshot.assignment = assignment_;
+  snapshot.takedowns_bound = takedowns_bound_;
+  snapshot.takedowns_wanted =
+      takedowns_bound_.version == fence_.takedowns ? takedowns_bound_ : TakedownKey{fence_.takedowns};
+  if (config_) {
+    snapshot.cluster_id = config_->cluster_id();
+    snapshot.usual_shards = config_->shards();
+  }
+  if (permit_) {
+    snapshot.takedowns_applied = permit_->applied();
+    snapshot.renew_interval = permit_->renew_interval();
+  }
+  return snapshot;
+}
+
+absl::Status ClusterView::CheckReplicas() const {
+  const absl::MutexLock lock(mutex_);
+  if (const std::optional<uint32_t> shard = directory_.OnlyInOtherReleases(fence_.floor.id)) {
+    return absl::UnavailableError(
+        absl::StrCat("only replicas of another release hold shard ", *shard, "; see genpin status"));
+  }
+  if (!replicas_->empty()) return absl::OkStatus();
+  return absl::UnavailableError("this gateway knows of no replica; check that it reaches etcd");
+}
+
+std::optional<pb::FetchOrder> ClusterView::OrderFor(uint64_t id, std::optional<uint32_t> shard,
+                                                    const std::vector<std::string>& failed) const {
+  const absl::MutexLock lock(mutex_);
+  for (const pb::FetchOrder& order :
+       std::ranges::equal_range(plan_.orders(), std::pair(id, shard.value_or(0)), {}, CopyOf)) {
+    if (!absl::c_linear_search(failed, order.peer_address())) return order;
+  }
+  if (BootClock::now() - planner_heard_ < kPlannerPatience) return std::nullopt;
+  pb::FetchOrder unplanned;
+  unplanned.set_generation(id);
+  unplanned.set_bytes_per_second(kUnplannedBytesPerSecond);
+  return unplanned;
+}
+
+Duration ClusterView::StoreDueIn() const {
+  const absl::MutexLock lock(mutex_);
+  const Instant now = BootClock::now();
+  // Every node reads the store once, so that a restored etcd cannot hide the floor from it.
+  if (!store_heard_) return 0s;
+  if (!permit_) return std::max({record_heard_, planner_heard_, *store_heard_}) + kReplicaStoreInterval - now;
+  return permit_->StoreDueIn(now);
+}
+
+absl::Status ClusterView::Join(const pb::ClusterConfig& config, std::string_view source) {
+  const std::string& own = config_ ? config_->cluster_id() : identity_.cluster_id();
+  if (!own.empty() && own != config.cluster_id()) {
+    return absl::FailedPreconditionError(absl::StrFormat(
+        "%s belongs to cluster %s, but this node to cluster %s; correct --etcd and --store, or "
+        "restart with an empty --data-dir to join that cluster",
+        source, config.cluster_id(), own));
+  }
+  if (config_) return absl::OkStatus();
+  LOG(INFO) << "joined cluster " << config.cluster_id();
+  config_ = config;
+  if (gateway_) permit_.emplace(PermitLife(config));
+  if (!gateway_ && identity_.has_shard() && assignment_->layouts().empty()) {
+    pb::Assignment assignment;
+    pb::Assignment::Layout& layout = *assignment.add_layouts();
+    layout.set_shard_count(config.shards());
+    layout.add_shards(identity_.shard());
+    assignment_ = std::make_shared<pb::Assignment>(std::move(assignment));
+  }
+  ListReplicas();
+  wakeups_.heartbeat.Notify();
+  wakeups_.store_reader.Notify();
+  wakeups_.keeper.Notify();
+  return absl::OkStatus();
+}
+
+void ClusterView::Finish(const Renewal& renewal) {
+  const Instant now = BootClock::now();
+  if (!permit_ || permit_->Finish(renewal, now)) return;
+  const Duration life = PermitLife(*config_);
+  std::erase_if(waiting_renewals_, [&](const Renewal& old) { return old.began + life <= now; });
+  // After a gap, etcd's word does not count, and must not come to count because of a later renewal.
+  if (renewal.store || permit_->Held(now)) waiting_renewals_.push_back(renewal);
+}
+
+void ClusterView::Learn(const Fence& fence) {
+  if (fence_.Covers(fence)) return;
+  if (fence.takedowns > fence_.takedowns) wakeups_.takedown_follower.Notify();
+  fence_.Raise(fence);
+  ids_.HearFloor(fence_.floor.id);
+  ListReplicas();
+  wakeups_.heartbeat.Notify();
+  wakeups_.keeper.Notify();
+}
+
+void ClusterView::LearnTakedowns(const pb::Record& record) {
+  takedowns_acknowledged_ = std::max(takedowns_acknowledged_, record.acknowledged_takedowns());
+  if (std::exchange(takedowns_call_, record.takedowns_call()) != record.takedowns_call())
+    wakeups_.takedown_scout.Notify();
+  const TakedownKey bound = KeyOf(record.takedowns_bound());
+  if (bound.version < takedowns_bound_.version || bound == takedowns_bound_) return;
+  takedowns_bound_ = bound;
+  wakeups_.takedown_follower.Notify();
+}
+
+void ClusterView::ListReplicas() {
+  replicas_ = std::make_shared<const std::vector<ReplicaEntry>>(
+      directory_.Entries(config_.value_or(pb::ClusterConfig()), RefOf(fence_.floor)));
+}
+
+void ClusterView::Publish() {
+  Serving::Terms terms{.floor = fence_.floor, .takedowns = takedowns_, .replicas = replicas_};
+  if (config_) {
+    terms.cluster_id = config_->cluster_id();
+    terms.request_life = RequestLife(*config_);
+  }
+  terms.lacks_takedowns = takedowns_stray_ || takedowns_.version < takedowns_acknowledged_ ||
+                          takedowns_.key().Contradicts(takedowns_bound_);
+  if (permit_) terms.permit_expiry = permit_->expiry();
+  serving_.Set(std::move(terms));
+}
+
+}  // namespace genpin

@@ -1,0 +1,122 @@
+// What a node has heard from etcd and the store, and what follows from it.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "absl/status/status.h"
+#include "absl/synchronization/mutex.h"
+#include "genpin/internal/control.pb.h"
+#include "genpin/internal/node.pb.h"
+#include "roles/node/loading/residency.h"
+#include "roles/node/membership/replica_directory.h"
+#include "roles/node/view/permit.h"
+#include "roles/node/view/serving.h"
+#include "roles/node/wakeup.h"
+#include "rollout/record/record.h"
+
+namespace genpin {
+
+// Thread-safe. Each change reaches `serving` before the call returns, and wakes the threads it concerns.
+class ClusterView {
+ public:
+  struct Snapshot {
+    std::string cluster_id;  // empty until the node has joined
+    RolloutIds ids;
+    Fence fence;
+    GenerationKey staged;
+    uint64_t epoch = 0;
+    bool staged_is_rollback = false;
+    uint64_t unhurried_rollback = 0;
+    uint64_t cramped_for = 0;
+    std::vector<uint64_t> trial_gateways;  // incarnations
+    uint64_t takedowns_applied = 0;
+    TakedownKey takedowns_wanted;
+    TakedownKey takedowns_bound;  // by the record, which may be behind the store
+    uint32_t usual_shards = 0;
+    std::shared_ptr<const pb::Assignment> assignment;
+    Duration renew_interval{};  // zero on a replica, and until the node has joined
+
+    // The floor's or the staged generation's key, or else one with id 0.
+    GenerationKey Wanted(uint64_t id) const;
+    // Whether loading it comes before serving.
+    bool Urgent(uint64_t id) const;
+    uint32_t ShardCount(const GenerationKey& key) const {
+      return key.shards != 0 ? key.shards : usual_shards;
+    }
+    // This replica's, ascending.
+    std::vector<uint32_t> ShardsOf(const GenerationKey& key) const;
+    bool Holds(const GenerationKey& key, uint32_t shard) const;
+    bool Cramped(const GenerationKey& key) const { return key.id == cramped_for && key.id > ids.floor; }
+  };
+
+  // If `identity` names a cluster, the node may join no other.
+  ClusterView(bool gateway, pb::Identity identity, Serving& serving, Wakeups& wakeups);
+
+  // A reading that was asked for at or after `began`. Both refuse another cluster's, and learn nothing
+  // from it. Only an etcd transaction that `wrote` can renew the permit.
+  absl::Status HearRecord(const pb::Record& record, Instant began, bool wrote);
+  absl::Status HearStore(const pb::ClusterConfig& config, const Fence& fence, Instant began);
+
+  // `plan` is empty if there is none for this incarnation.
+  void HearPlan(pb::NodePlan plan);
+  // etcd has just answered, and holds a record and a leader.
+  void HearPlanner();
+  void HearMembers(const std::vector<Etcd::Entry>& changes);
+  void HearRoster(const pb::Roster& roster);
+  // Also grants the permits of the renewals that were waiting for this version or an earlier one.
+  void ApplyTakedowns(Takedowns list);
+  // Whether the applied list is ahead of the record's, and on another branch. It then earns no pin.
+  void JudgeTakedowns(bool stray);
+
+  Snapshot Read() const;
+  // Whether a gateway has the replicas to be ready.
+  absl::Status CheckReplicas() const;
+  // Where the generation's files may be fetched now, other than from the peers in `failed`.
+  std::optional<pb::FetchOrder> OrderFor(uint64_t id, std::optional<uint32_t> shard,
+                                         const std::vector<std::string>& failed) const;
+  // How long until the store should be read, unless etcd answers first. Zero or less means now.
+  Duration StoreDueIn() const;
+
+ private:
+  absl::Status Join(const pb::ClusterConfig& config, std::string_view source)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void Finish(const Renewal& renewal) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void Learn(const Fence& fence) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void LearnTakedowns(const pb::Record& record) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void ListReplicas() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void Publish() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+
+  const bool gateway_;
+  const pb::Identity identity_;
+  Serving& serving_;
+  Wakeups& wakeups_;
+
+  mutable absl::Mutex mutex_;
+  std::optional<pb::ClusterConfig> config_ ABSL_GUARDED_BY(mutex_);
+  std::optional<Permit> permit_ ABSL_GUARDED_BY(mutex_);           // gateways that have joined
+  std::vector<Renewal> waiting_renewals_ ABSL_GUARDED_BY(mutex_);  // recent ones that have earned no permit
+  Fence fence_ ABSL_GUARDED_BY(mutex_);
+  RolloutIds ids_ ABSL_GUARDED_BY(mutex_);
+  GenerationKey staged_ ABSL_GUARDED_BY(mutex_);
+  uint64_t epoch_ ABSL_GUARDED_BY(mutex_) = 0;
+  bool staged_is_rollback_ ABSL_GUARDED_BY(mutex_) = false;
+  std::vector<uint64_t> trial_gateways_ ABSL_GUARDED_BY(mutex_);
+  pb::NodePlan plan_ ABSL_GUARDED_BY(mutex_);                                 // with its orders sorted
+  std::shared_ptr<const pb::Assignment> assignment_ ABSL_GUARDED_BY(mutex_);  // outlasts the plan
+  Instant planner_heard_ ABSL_GUARDED_BY(mutex_) = BootClock::now();
+  Instant record_heard_ ABSL_GUARDED_BY(mutex_) = BootClock::now();
+  std::optional<Instant> store_heard_ ABSL_GUARDED_BY(mutex_);
+  Takedowns takedowns_ ABSL_GUARDED_BY(mutex_);
+  TakedownKey takedowns_bound_ ABSL_GUARDED_BY(mutex_);  // by the record; a marker has no digest
+  bool takedowns_stray_ ABSL_GUARDED_BY(mutex_) = false;
+  uint64_t takedowns_acknowledged_ ABSL_GUARDED_BY(mutex_) = 0;
+  uint64_t takedowns_call_ ABSL_GUARDED_BY(mutex_) = 0;
+  ReplicaDirectory directory_ ABSL_GUARDED_BY(mutex_);
+  std::shared_ptr<const std::vector<ReplicaEntry>> replicas_ ABSL_GUARDED_BY(mutex_);
+};
+
+}  // namespace genpin

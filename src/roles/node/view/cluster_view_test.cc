@@ -1,0 +1,151 @@
+#include "roles/node/view/cluster_view.h"
+
+#include <gmock/gmock.h>
+
+namespace genpin {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+GenerationKey Key(uint64_t id) { return {id, "manifest"}; }
+
+pb::Identity Ours() {
+  pb::Identity identity;
+  identity.set_cluster_id("ours");
+  return identity;
+}
+
+class ClusterViewTest : public testing::Test {
+ protected:
+  ClusterViewTest() {
+    config_.set_cluster_id("ours");
+    config_.set_permit_ms(3'600'000);
+    for (const uint64_t id : {5, 6}) {
+      auto generation = std::make_shared<Resident>();
+      generation->key = Key(id);
+      serving_.Add(generation);
+    }
+  }
+
+  absl::Status FromEtcd(uint64_t floor, Instant began = BootClock::now(), uint64_t takedowns = 0) {
+    pb::Record record = NewRecord(config_);
+    *record.mutable_floor() = RefOf(Key(floor));
+    record.set_takedowns(takedowns);
+    return view_.HearRecord(record, began, /*wrote=*/true);
+  }
+  absl::Status FromStore(uint64_t floor, Instant began = BootClock::now(), uint64_t takedowns = 0) {
+    return view_.HearStore(config_, {Key(floor), takedowns}, began);
+  }
+  // 0 for a refusal.
+  uint64_t Pinned() {
+    const absl::StatusOr<Pin> pin = serving_.PinFloor();
+    return pin.ok() ? pin->generation->key.id : 0;
+  }
+
+  pb::ClusterConfig config_;
+  Serving serving_;
+  Wakeups wakeups_;
+  ClusterView view_{/*gateway=*/true, Ours(), serving_, wakeups_};
+};
+
+TEST_F(ClusterViewTest, PinsOnlyOnceTheStoreHasAnswered) {
+  ASSERT_TRUE(FromEtcd(5).ok());
+  EXPECT_EQ(Pinned(), 0);
+  EXPECT_LE(view_.StoreDueIn(), 0s);
+  ASSERT_TRUE(FromStore(5).ok());
+  EXPECT_EQ(Pinned(), 5);
+}
+
+TEST_F(ClusterViewTest, NeverFallsBackToAnOlderResidentGeneration) {
+  ASSERT_TRUE(FromStore(6).ok());
+  ASSERT_TRUE(FromEtcd(5).ok());
+  EXPECT_EQ(Pinned(), 6);
+  ASSERT_TRUE(FromEtcd(7).ok());
+  EXPECT_EQ(Pinned(), 0);
+}
+
+TEST_F(ClusterViewTest, ALapsedPermitIsNotRenewedByEtcdAlone) {
+  ASSERT_TRUE(FromStore(5, BootClock::now() - 2h).ok());
+  ASSERT_TRUE(FromEtcd(5).ok());
+  EXPECT_EQ(Pinned(), 0);
+}
+
+TEST_F(ClusterViewTest, APinCarriesTheTakedownsThatItsPermitRead) {
+  ASSERT_TRUE(FromStore(5, BootClock::now(), 2).ok());
+  EXPECT_EQ(Pinned(), 0);
+  view_.ApplyTakedowns({2, std::make_shared<const IdSet>(std::vector<int64_t>{42})});
+  ASSERT_TRUE(FromStore(5, BootClock::now(), 2).ok());
+  ASSERT_EQ(Pinned(), 5);
+  EXPECT_TRUE(serving_.PinFloor()->taken_down->contains(42));
+  EXPECT_EQ(serving_.PinFloor()->takedown_version, 2);
+}
+
+// Shards that hid a restored item beside shards that returned it would give an answer of neither list.
+TEST_F(ClusterViewTest, NoReplicaMayHideWhatTheGatewayHasRestored) {
+  view_.ApplyTakedowns({1});
+  ASSERT_TRUE(FromStore(5, BootClock::now(), 1).ok());
+  view_.ApplyTakedowns({.version = 2, .subsets = 0});
+  EXPECT_EQ(serving_.PinFloor()->takedown_subsets, 0);
+}
+
+TEST_F(ClusterViewTest, AStoreThatIsBehindEtcdEarnsNoPermit) {
+  ASSERT_TRUE(FromEtcd(5, BootClock::now(), 2).ok());
+  view_.ApplyTakedowns({1});
+  ASSERT_TRUE(FromStore(5, BootClock::now(), 1).ok());
+  EXPECT_EQ(Pinned(), 0);
+}
+
+TEST_F(ClusterViewTest, APermitDoesNotCoverAListThatTheRecordShowsToBeOldOrAnothers) {
+  ASSERT_TRUE(FromStore(5, BootClock::now(), 1).ok());
+  view_.ApplyTakedowns({.version = 1, .digest = "of a copy"});
+  ASSERT_EQ(Pinned(), 5);
+  pb::Record record = NewRecord(config_);
+  *record.mutable_takedowns_bound() = TakedownRefOf({1, "ours"});
+  ASSERT_TRUE(view_.HearRecord(record, BootClock::now(), /*wrote=*/false).ok());
+  EXPECT_EQ(Pinned(), 0);
+  view_.ApplyTakedowns({.version = 1, .digest = "ours"});
+  EXPECT_EQ(Pinned(), 5);
+  record.set_acknowledged_takedowns(2);
+  ASSERT_TRUE(view_.HearRecord(record, BootClock::now(), /*wrote=*/false).ok());
+  EXPECT_EQ(Pinned(), 0);
+}
+
+TEST_F(ClusterViewTest, AGatewayThatIsAlwaysOneTakedownBehindKeepsAPermit) {
+  const Instant first = BootClock::now();
+  ASSERT_TRUE(FromStore(5, first, 1).ok());
+  for (uint64_t version = 1; version < 4; ++version) {
+    ASSERT_TRUE(FromStore(5, first + version * 1ms, version + 1).ok());
+    view_.ApplyTakedowns({version});
+    EXPECT_EQ(serving_.Get(&Serving::Terms::permit_expiry), first + (version - 1) * 1ms + 1h);
+  }
+}
+
+TEST_F(ClusterViewTest, AReplicaStartsFromTheFirstReleasesShardAndNeverGoesBackToAnOlderAssignment) {
+  pb::Identity identity = Ours();
+  identity.set_shard(2);
+  config_.set_shards(4);
+  ClusterView view(/*gateway=*/false, identity, serving_, wakeups_);
+  ASSERT_TRUE(view.HearStore(config_, {Key(5)}, BootClock::now()).ok());
+  EXPECT_THAT(view.Read().ShardsOf(Key(5)), testing::ElementsAre(2));
+  for (const uint32_t version : {3, 1}) {
+    pb::NodePlan plan;
+    plan.mutable_assignment()->set_version(version);
+    plan.mutable_assignment()->add_layouts()->set_shard_count(4);
+    plan.mutable_assignment()->mutable_layouts(0)->add_shards(version);
+    view.HearPlan(plan);
+  }
+  view.HearPlan({});
+  EXPECT_THAT(view.Read().ShardsOf(Key(5)), testing::ElementsAre(3));
+}
+
+TEST_F(ClusterViewTest, LearnsNothingFromAnotherCluster) {
+  config_.set_cluster_id("theirs");
+  EXPECT_THAT(FromEtcd(5).message(), HasSubstr("theirs"));
+  EXPECT_THAT(FromStore(5).message(), HasSubstr("theirs"));
+  EXPECT_EQ(serving_.floor(), 0);
+  EXPECT_EQ(Pinned(), 0);
+}
+
+}  // namespace
+}  // namespace genpin

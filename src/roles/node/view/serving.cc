@@ -1,0 +1,72 @@
+#include "roles/node/view/serving.h"
+
+#include <set>
+#include <utility>
+
+#include "absl/strings/str_cat.h"
+
+namespace genpin {
+
+void Serving::Set(Terms terms) {
+  const std::scoped_lock lock(mutex_);
+  std::swap(terms_, terms);  // the old ones are freed after the lock is released
+  floor_ = terms_.floor.id;
+}
+
+void Serving::Add(std::shared_ptr<const Resident> generation) {
+  const std::scoped_lock lock(mutex_);
+  const std::pair key(generation->key.id, generation->shard);
+  resident_[key] = std::move(generation);
+}
+
+void Serving::Remove(const Resident& generation) {
+  const std::scoped_lock lock(mutex_);
+  // It may have been loaded again.
+  if (FindLocked(generation.key.id, generation.shard).get() == &generation)
+    resident_.erase(std::pair(generation.key.id, generation.shard));
+}
+
+absl::StatusOr<Pin> Serving::PinFloor() const {
+  std::unique_lock lock(mutex_);
+  const auto& [version, ids, subsets, digest, restored] = terms_.takedowns;
+  Pin pin{FindLocked(terms_.floor.id, 0), ids->size() == 0 ? nullptr : ids, version, subsets,
+          terms_.permit_expiry,           terms_.takedowns.Check(),         restored};
+  const bool loaded = pin.generation && pin.generation->key == terms_.floor;
+  const uint64_t floor = terms_.floor.id;
+  const bool lacks_takedowns = terms_.lacks_takedowns;
+  lock.unlock();
+
+  if (lacks_takedowns)
+    return absl::UnavailableError("this gateway lacks the takedown list that is in force; see genpin status");
+  if (BootClock::now() >= pin.permit_expiry) {
+    return absl::UnavailableError(
+        "this gateway cannot confirm which generation is current; check that it reaches etcd and the store");
+  }
+  if (floor == 0) return absl::UnavailableError("no generation has been published yet; run genpin publish");
+  if (!loaded) {
+    return absl::UnavailableError(
+        absl::StrCat("this gateway has not loaded generation ", floor, " yet; see genpin status"));
+  }
+  return pin;
+}
+
+std::shared_ptr<const Resident> Serving::Find(uint64_t id, uint32_t shard) const {
+  const std::scoped_lock lock(mutex_);
+  return FindLocked(id, shard);
+}
+
+size_t Serving::resident_count() const {
+  const std::scoped_lock lock(mutex_);
+  std::set<uint64_t> ids;
+  for (const auto& [key, generation] : resident_) ids.insert(key.first);
+  return ids.size();
+}
+
+bool Serving::permit_held() const { return BootClock::now() < Get(&Terms::permit_expiry); }
+
+std::shared_ptr<const Resident> Serving::FindLocked(uint64_t id, uint32_t shard) const {
+  const auto found = resident_.find(std::pair(id, shard));
+  return found == resident_.end() ? nullptr : found->second;
+}
+
+}  // namespace genpin

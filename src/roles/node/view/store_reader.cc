@@ -1,0 +1,67 @@
+#include "roles/node/view/store_reader.h"
+
+#include "base/pause.h"
+#include "base/status.h"
+
+namespace genpin {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Bounds the load on the store, whatever asks for readings.
+constexpr Duration kLeastInterval = 100ms;
+// A permit has about 3 s left when the store is asked, and a round is two requests.
+constexpr Duration kHedgeDelay = 400ms;
+constexpr Duration kGatewayRetry = 500ms;
+constexpr Duration kReplicaRetry = 5s;
+
+}  // namespace
+
+StoreReader::StoreReader(NodeContext& node)
+    : node_(node),
+      store_(node.catalog.store(), kHedgeDelay),
+      thread_([this](const std::stop_token& stop) { Run(stop); }) {}
+
+void StoreReader::LookAgain() {
+  if (!look_again_.exchange(true)) node_.wakeups.store_reader.Notify();
+}
+
+void StoreReader::Run(const std::stop_token& stop) {
+  while (!stop.stop_requested()) {
+    const bool due = look_again_.exchange(false) || node_.view.StoreDueIn() <= 0s;
+    const absl::Status outcome = due ? ReadFence() : absl::OkStatus();
+    node_.status.SetProblem(OwnStatus::Concern::kStore, outcome);
+
+    if (due) Pause(stop, kLeastInterval);
+    const Duration retry = node_.gateway() ? kGatewayRetry : kReplicaRetry;
+    node_.wakeups.store_reader.Wait(stop, outcome.ok() ? node_.view.StoreDueIn() : retry);
+  }
+}
+
+absl::Status StoreReader::ReadFence() {
+  const Instant began = BootClock::now();
+  // A slow reading of the roster runs on beside later rounds, and delays none of their permits. Only if no
+  // thread is to be had does it wait for the next round.
+  if (roster_reading_.valid() && roster_reading_.wait_for(0s) != std::future_status::timeout)
+    roster_outcome_ = roster_reading_.get();
+  if (node_.gateway() && !roster_reading_.valid())
+    roster_reading_ = std::async(std::launch::async | std::launch::deferred, [this] { return ReadRoster(); });
+  // Read each time, since markers do not say whose they are.
+  const absl::StatusOr<pb::ClusterConfig> config = catalog_.ReadConfig();
+  RETURN_IF_ERROR(Annotate(config.status(), "cannot read the cluster's settings from the store"));
+  const absl::StatusOr<Fence> fence = catalog_.ReadFence();
+  RETURN_IF_ERROR(Annotate(fence.status(), "cannot read the floor from the store"));
+  // A gateway that has been away must not answer before it knows who has come meanwhile.
+  if (node_.gateway() && !node_.serving.permit_held()) roster_outcome_ = roster_reading_.get();
+  // If this names a newer takedown list, it earns its permit once that is applied.
+  RETURN_IF_ERROR(node_.view.HearStore(*config, *fence, began));
+  return Annotate(roster_outcome_, "cannot read the replicas' addresses from the store");
+}
+
+absl::Status StoreReader::ReadRoster() {
+  ASSIGN_OR_RETURN(const pb::Roster roster, rosters_.Read());
+  node_.view.HearRoster(roster);
+  return absl::OkStatus();
+}
+
+}  // namespace genpin

@@ -1,0 +1,116 @@
+#include "roles/node/view/takedown_follower.h"
+
+#include <utility>
+
+#include "absl/log/log.h"
+#include "base/pause.h"
+#include "base/status.h"
+#include "io/store/deadline.h"
+
+namespace genpin {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Lets changes that come close together share one reading.
+constexpr Duration kLeastInterval = 100ms;
+constexpr Duration kRetryInterval = 500ms;
+// A gateway may not need the store for days. This finds a fault before a takedown or a restart does.
+constexpr Duration kCheckInterval = 15s;
+constexpr Duration kRecheckInterval = 2s;
+
+}  // namespace
+
+TakedownFollower::TakedownFollower(NodeContext& node, StoreLayout catalog)
+    : node_(node), catalog_(catalog), follower_([this](const std::stop_token& stop) { Follow(stop); }) {
+  if (node.gateway()) scout_ = std::jthread([this](const std::stop_token& stop) { Scout(stop); });
+}
+
+TakedownLog TakedownFollower::Log() const { return TakedownLog(catalog_, node_.view.Read().cluster_id); }
+
+TakedownLookahead TakedownFollower::Ahead() {
+  const absl::MutexLock lock(mutex_);
+  return ahead_;
+}
+
+void TakedownFollower::Follow(const std::stop_token& stop) {
+  const StoreDeadline deadline(stop);
+  for (Takedowns known; !stop.stop_requested();) {
+    const ClusterView::Snapshot heard = node_.view.Read();
+    const TakedownKey& wanted = heard.takedowns_wanted;
+    if (!known.Lacks(wanted)) {
+      node_.wakeups.takedown_follower.Wait(stop,
+                                           JudgeBranch(known, heard.takedowns_bound) ? 1h : kRecheckInterval);
+      continue;
+    }
+    const absl::StatusOr<Takedowns> list = Reach(wanted, known);
+    if (list.ok()) {
+      node_.view.ApplyTakedowns(known = *list);
+      LOG(INFO) << "applied takedown list " << known.version << ", of " << known.ids->size() << " items";
+    }
+    node_.status.SetProblem(
+        OwnStatus::Concern::kTakedowns,
+        Annotate(list.status(), absl::StrCat("cannot read takedown list ", wanted.version)));
+    Pause(stop, list.ok() ? kLeastInterval : kRetryInterval);
+  }
+}
+
+// A list that is ahead of the record's may come from a copy of the store that has gone its own way. Returns
+// whether that is settled.
+bool TakedownFollower::JudgeBranch(const Takedowns& known, const TakedownKey& bound) {
+  const absl::StatusOr<TakedownKey> ours = known.version > bound.version ? Log().KeyAt(bound.version) : bound;
+  if (!ours.ok()) return absl::IsDataLoss(ours.status());  // It has been cleaned up.
+  const bool stray = ours->Contradicts(bound);
+  node_.view.JudgeTakedowns(stray);
+  node_.status.SetProblem(OwnStatus::Concern::kTakedowns,
+                          stray
+                              ? absl::FailedPreconditionError(
+                                    "its store has another takedown list than the cluster; check its --store")
+                              : absl::OkStatus());
+  return true;
+}
+
+absl::StatusOr<Takedowns> TakedownFollower::Reach(const TakedownKey& wanted, const Takedowns& known) {
+  const TakedownLog log = Log();
+  // A marker names only a number.
+  ASSIGN_OR_RETURN(const TakedownKey key, log.Identify(wanted));
+  if (std::optional<Takedowns> list = Ahead().Find(key)) return *std::move(list);
+  return log.Read(key, known);
+}
+
+void TakedownFollower::Scout(const std::stop_token& stop) {
+  const StoreDeadline deadline(stop);
+  absl::Status store;
+  for (Instant due; !stop.stop_requested();) {
+    absl::Status outcome = ReadAhead();
+    if (outcome.ok() && BootClock::now() >= due) {
+      store = CheckStore();
+      due = BootClock::now() + (store.ok() ? kCheckInterval : kRecheckInterval);
+    }
+    outcome.Update(store);
+    node_.status.SetProblem(OwnStatus::Concern::kTakedownLog,
+                            Annotate(outcome, "a new takedown or a restart would fail"));
+    Pause(stop, kLeastInterval);
+    node_.wakeups.takedown_scout.Wait(stop, outcome.ok() ? due - BootClock::now() : kRecheckInterval);
+  }
+}
+
+absl::Status TakedownFollower::ReadAhead() {
+  TakedownLookahead ahead = Ahead();
+  const absl::Status status = ahead.ReadNewest(Log(), node_.serving.Get(&Serving::Terms::takedowns));
+  const TakedownKey read = ahead.newest();
+  {
+    const absl::MutexLock lock(mutex_);
+    std::swap(ahead_, ahead);
+  }
+  node_.status.SetTakedownsRead(read);
+  return status;
+}
+
+absl::Status TakedownFollower::CheckStore() const {
+  RETURN_IF_ERROR(catalog_.ReadConfig().status());
+  RETURN_IF_ERROR(catalog_.ReadFence().status());
+  return Log().CheckComplete(node_.view.Read().fence.takedowns);
+}
+
+}  // namespace genpin

@@ -1,0 +1,58 @@
+#include "rollout/record/fleet/reach.h"
+
+#include <algorithm>
+#include <ranges>
+#include <vector>
+
+#include "absl/strings/str_format.h"
+
+namespace genpin {
+
+Reach::Reach(const LiveNodes& nodes, const pb::ClusterConfig& config) {
+  for (const pb::NodeStatus& node : std::views::values(nodes)) {
+    if (!BelongsTo(node, config) || node.member().draining()) continue;
+    ++(IsGateway(node) ? gateways_ : addresses_[node.member().address()]);
+    for (const uint64_t incarnation : node.unreached()) reports_[incarnation].insert(&node);
+  }
+}
+
+// A connection to such an address succeeds, but to one of them only.
+bool Reach::SharesAddress(const pb::NodeStatus& replica) const {
+  const auto found = addresses_.find(replica.member().address());
+  return !IsGateway(replica) && found != addresses_.end() && !found->first.empty() && found->second > 1;
+}
+
+int Reach::Failing(const pb::NodeStatus& replica) const {
+  if (SharesAddress(replica)) return gateways_;
+  const auto found = reports_.find(replica.member().incarnation());
+  return found == reports_.end() ? 0 : static_cast<int>(found->second.size());
+}
+
+bool Reach::Covers(const pb::NodeStatus& successor, const pb::NodeStatus& replaced) const {
+  if (!AnyFails(successor)) return true;
+  const auto lost = reports_.find(replaced.member().incarnation());
+  return !SharesAddress(successor) && lost != reports_.end() &&
+         std::ranges::includes(lost->second, reports_.at(successor.member().incarnation()));
+}
+
+std::string Reach::Problem(const pb::NodeStatus& replica) const {
+  const std::string& address = replica.member().address();
+  if (SharesAddress(replica))
+    return absl::StrFormat("another replica advertises %s too; correct --advertise", address);
+  if (!AnyFails(replica)) return "";
+  return absl::StrFormat(
+      "%d of %d gateways cannot connect to %s; check that it runs, its --advertise and the firewall",
+      Failing(replica), gateways_, address);
+}
+
+LiveNodes InReach(LiveNodes nodes, const pb::ClusterConfig& config) {
+  std::vector<std::string> lost;
+  const Reach reach(nodes, config);
+  for (const auto& [name, node] : nodes) {
+    if (reach.MostFail(node)) lost.push_back(name);
+  }
+  for (const std::string& name : lost) nodes.erase(name);
+  return nodes;
+}
+
+}  // namespace genpin

@@ -1,0 +1,164 @@
+#include <algorithm>
+#include <map>
+#include <ranges>
+#include <vector>
+
+#include "absl/strings/str_cat.h"
+#include "absl/strings/str_format.h"
+#include "absl/strings/str_join.h"
+#include "absl/time/time.h"
+#include "rollout/record/status/status_view.h"
+
+namespace genpin {
+namespace {
+
+constexpr int kShardsInARow = 8;
+constexpr int kMostProblemsShown = 10;
+
+std::string IdText(const google::protobuf::Value& id) {
+  return id.has_number_value() ? absl::StrCat(static_cast<uint64_t>(id.number_value())) : "none";
+}
+
+char Symbol(const pb::ClusterStatus::Node& node, uint32_t generation, uint32_t shard) {
+  if (!node.live()) return 'x';
+  const auto held = std::ranges::find(node.generations(), generation, &pb::ClusterStatus::Held::generation);
+  if (held == node.generations().end()) return '.';
+  if (std::ranges::binary_search(held->ready_shards(), shard)) return '#';
+  return held->problem().empty() ? '.' : '!';
+}
+
+std::string RolloutText(const pb::ClusterStatus& status) {
+  const pb::ClusterStatus::Rollout& rollout = status.rollout();
+  if (rollout.generation() == 0) {
+    return absl::StrFormat("%d replicas and %d gateways live", rollout.replicas_live(),
+                           rollout.gateways_live());
+  }
+  const uint32_t wanted = std::max(rollout.replicas_live(), rollout.shards() * status.replicas());
+  return absl::StrFormat("%d/%d shards, %d/%d copies and %d/%d gateways ready", rollout.shards_ready(),
+                         rollout.shards(), rollout.replicas_ready(), wanted, rollout.gateways_ready(),
+                         rollout.gateways_live());
+}
+
+std::string RowsText(const pb::ClusterStatus& status) {
+  std::map<std::vector<uint32_t>, int> sets;
+  for (const pb::ClusterStatus::Node& node : status.nodes()) {
+    if (node.live() && !node.shards().empty()) ++sets[{node.shards().begin(), node.shards().end()}];
+  }
+  if (sets.empty()) return "";
+  const auto [fewest, most] = std::ranges::minmax(std::views::values(sets));
+  return absl::StrCat(sets.size(), sets.size() == 1 ? " set of " : " sets of ", fewest,
+                      most > fewest ? absl::StrCat(" to ", most) : "");
+}
+
+std::string LostText(const pb::ClusterStatus& status) {
+  std::vector<std::string_view> names;
+  for (const pb::ClusterStatus::Node& node : status.nodes()) {
+    if (!node.live()) names.emplace_back(node.name());
+  }
+  return absl::StrJoin(names, ", ");
+}
+
+std::string GridText(const pb::ClusterStatus& status) {
+  std::vector<std::string> cells(status.shards());
+  size_t width = status.replicas();
+  const bool resharding = status.rollout().shards() != status.shards();
+  const uint32_t generation =
+      resharding ? static_cast<uint32_t>(status.serving().number_value()) : status.rollout().generation();
+  for (const pb::ClusterStatus::Node& node : status.nodes()) {
+    for (const uint32_t shard : node.shards()) {
+      if (shard >= cells.size()) continue;
+      cells[shard] += Symbol(node, generation, shard);
+      width = std::max(width, cells[shard].size());
+    }
+  }
+  std::string text = "\nreplicas by shard (# ready, . not yet, ! problem, x lost)";
+  for (size_t shard = 0; shard < cells.size(); ++shard) {
+    absl::StrAppendFormat(&text, "%s%5d %-*s", shard % kShardsInARow == 0 ? "\n" : "", shard, width,
+                          cells[shard]);
+  }
+  return text + "\n";
+}
+
+std::string HistoryText(const pb::ClusterStatus& status) {
+  std::string text = status.history().empty() ? "" : "\ngenerations\n";
+  for (const pb::ClusterStatus::Generation& shown : status.history()) {
+    const std::string time = absl::FormatTime(
+        "%Y-%m-%d %H:%M:%SZ", absl::FromUnixSeconds(shown.published().seconds()), absl::UTCTimeZone());
+    absl::StrAppendFormat(
+        &text, "%5d %-10s %s  %s%s\n", shown.id(), shown.state(), time, shown.training_run(),
+        shown.rollback_of() == 0 ? "" : absl::StrCat(" (rollback to ", shown.rollback_of(), ")"));
+  }
+  return text;
+}
+
+std::string ProblemsText(const pb::ClusterStatus& status) {
+  std::string text = status.problems().empty() ? "" : "\nproblems\n";
+  for (const std::string& problem : status.problems() | std::views::take(kMostProblemsShown)) {
+    absl::StrAppend(&text, "  ", problem, "\n");
+  }
+  if (status.problems_size() > kMostProblemsShown) {
+    absl::StrAppend(&text, "  and ", status.problems_size() - kMostProblemsShown, " more; see --json\n");
+  }
+  return text;
+}
+
+std::string TrafficText(const pb::ClusterStatus& status) {
+  return absl::StrFormat(
+      "%.0f requests/s answered (%.0f partial), %.0f refused, p99 %.1f ms%s; the day's peak is %.0f",
+      status.requests_per_second(), status.partial_per_second(), status.refused_per_second(), status.p99_ms(),
+      status.has_live_recall() ? absl::StrFormat(", live recall %.3f", status.live_recall()) : "",
+      status.peak_requests_per_second());
+}
+
+std::string VersionsText(const pb::ClusterStatus& status) {
+  std::map<std::string_view, int> counts;
+  for (const pb::ClusterStatus::Node& node : status.nodes()) {
+    if (node.live()) ++counts[node.version()];
+  }
+  return absl::StrJoin(counts, ", ", [](std::string* out, const auto& count) {
+    absl::StrAppendFormat(out, "%s on %d node%s", count.first, count.second, count.second == 1 ? "" : "s");
+  });
+}
+
+std::string CatalogText(const pb::ClusterStatus& status) {
+  return absl::StrFormat(
+      "%.0f items%s", status.items(),
+      status.staged_items() > 0 ? absl::StrFormat(" (%.0f staged)", status.staged_items()) : "");
+}
+
+}  // namespace
+
+std::string StatusText(const pb::ClusterStatus& status) {
+  std::string text;
+  const auto line = [&](std::string_view label, std::string_view value) {
+    absl::StrAppendFormat(&text, "%-14s%s\n", label, value);
+  };
+  line("serving", IdText(status.serving()));
+  line("acknowledged", IdText(status.acknowledged()));
+  line("staged", IdText(status.staged()));
+  line("waiting for", status.waiting_for().empty() ? "nothing" : status.waiting_for());
+  line("nodes", RolloutText(status));
+  if (const std::string lost = LostText(status); !lost.empty()) line("lost", lost);
+  if (const std::string rows = RowsText(status); !rows.empty()) line("replicas", rows);
+  if (const std::string versions = VersionsText(status); !versions.empty()) line("versions", versions);
+  if (!status.upgrade_next().empty()) line("upgrade next", absl::StrJoin(status.upgrade_next(), " "));
+  if (!status.upgrade_waits_for().empty()) line("upgrade", "waits for " + status.upgrade_waits_for());
+  if (!status.drained().empty()) {
+    const bool busy = std::ranges::any_of(
+        status.nodes(), [](const auto& node) { return node.drained() && !node.generations().empty(); });
+    line(busy ? "draining" : "drained", absl::StrJoin(status.drained(), ", "));
+  }
+  if (status.items() + status.staged_items() > 0) line("catalog", CatalogText(status));
+  if (status.has_mean_recall())
+    line("recall", absl::StrFormat("a mean of %g, and no floor for each answer", status.mean_recall()));
+  line("traffic", TrafficText(status));
+  for (const pb::Refusals& refusals : status.refusals())
+    line("refused",
+         absl::StrFormat("%.1f/s %s: %s", refusals.per_second(), refusals.code(), refusals.example()));
+  if (!status.rollback_targets().empty())
+    line("roll back to", absl::StrJoin(status.rollback_targets(), ", "));
+  line("controller", status.controller().empty() ? "none" : status.controller());
+  return absl::StrCat(text, GridText(status), ProblemsText(status), HistoryText(status));
+}
+
+}  // namespace genpin

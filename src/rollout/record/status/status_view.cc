@@ -1,0 +1,310 @@
+#include "rollout/record/status/status_view.h"
+
+#include <algorithm>
+#include <cmath>
+#include <functional>
+#include <map>
+#include <ranges>
+#include <set>
+#include <span>
+
+#include "absl/log/check.h"
+#include "absl/strings/ascii.h"
+#include "absl/strings/str_cat.h"
+#include "absl/time/clock.h"
+#include "google/protobuf/json/json.h"
+#include "rollout/record/fleet/assignment.h"
+#include "rollout/record/fleet/reach.h"
+#include "rollout/record/fleet/readiness.h"
+#include "rollout/record/fleet/traffic.h"
+#include "rollout/record/fleet/upgrade.h"
+#include "rollout/record/record.h"
+
+namespace genpin {
+namespace {
+
+void SetId(google::protobuf::Value& value, uint64_t id) {
+  id == 0 ? value.set_null_value(google::protobuf::NULL_VALUE) : value.set_number_value(id);
+}
+
+// The shard that is being worked on speaks for the node, and none is ready until all are.
+int Prominence(pb::GenerationStatus::State state) {
+  return state == pb::GenerationStatus::READY ? -1 : static_cast<int>(state);
+}
+
+void AddGenerations(const pb::NodeStatus& node, pb::ClusterStatus::Node& view) {
+  std::map<uint64_t, std::vector<const pb::GenerationStatus*>> generations;
+  for (const pb::GenerationStatus& held : node.generations())
+    generations[held.generation().id()].push_back(&held);
+  for (const auto& [id, copies] : generations) {
+    pb::ClusterStatus::Held& shown = *view.add_generations();
+    shown.set_generation(id);
+    const auto* first = std::ranges::max(copies, {}, [](auto* held) { return Prominence(held->state()); });
+    shown.set_state(absl::AsciiStrToLower(pb::GenerationStatus::State_Name(first->state())));
+    for (const pb::GenerationStatus* held : copies) {
+      shown.set_bytes_done(shown.bytes_done() + held->bytes_done());
+      shown.set_bytes_total(shown.bytes_total() + held->bytes_total());
+      if (shown.problem().empty()) shown.set_problem(held->problem());
+      if (held->has_shard() && held->state() == pb::GenerationStatus::READY)
+        shown.add_ready_shards(held->shard());
+    }
+  }
+}
+
+void SetShards(const pb::Assignment& assignment, const pb::Record& record, pb::ClusterStatus::Node& view) {
+  *view.mutable_shards() = LayoutOf(assignment, ShardCount(record)).shards();
+  if (view.shards_size() == 1) view.set_shard(view.shards(0));
+}
+
+pb::ClusterStatus::Node ViewOf(const pb::NodeStatus& node, const pb::Record& record, const Plans& plans) {
+  const pb::Member& member = node.member();
+  pb::ClusterStatus::Node view;
+  view.set_name(member.name());
+  view.set_role(IsGateway(node) ? "gateway" : "replica");
+  view.set_zone(member.zone());
+  view.set_host(member.host());
+  view.set_address(member.address());
+  view.set_version(member.has_release() ? member.release().version() : "the first release");
+  // Plans change together, and nodes follow one by one.
+  const auto plan = plans.find(member.name());
+  const bool planned = plan != plans.end() && plan->second.incarnation() == member.incarnation();
+  SetShards(planned ? plan->second.assignment() : member.assignment(), record, view);
+  view.set_live(true);
+  view.set_draining(member.draining());
+  view.set_drained(IsDrained(record, member));
+  view.set_memory_bytes(node.memory_bytes());
+  view.set_requests_per_second(node.requests_per_second());
+  view.set_p99_ms(node.p99_ms());
+  view.set_problem(node.problem());
+  AddGenerations(node, view);
+  return view;
+}
+
+pb::ClusterStatus::Node ViewOfLost(const std::string& name, const pb::NodePlan& plan,
+                                   const pb::Record& record) {
+  pb::ClusterStatus::Node view;
+  view.set_name(name);
+  view.set_role(plan.role() == pb::GATEWAY ? "gateway" : "replica");
+  view.set_zone(plan.zone());
+  SetShards(plan.assignment(), record, view);
+  return view;
+}
+
+void AddNodes(const ClusterState& state, const pb::Record& record, pb::ClusterStatus& status) {
+  const Reach reach(state.nodes, record.config());
+  for (const auto& [name, node] : state.nodes) {
+    pb::ClusterStatus::Node& view = *status.add_nodes() = ViewOf(node, record, state.plans);
+    if (BelongsTo(node, record.config()) &&
+        !FenceOf(record).Covers({KeyOf(node.floor()), node.takedowns()})) {
+      view.set_problem(absl::StrCat(
+          "it has heard of generation ", node.floor().id(), " and takedown list ", node.takedowns(),
+          ", and the record has not. Unless etcd was just restored, ", "correct its --store and restart it"));
+    }
+    if (view.problem().empty()) view.set_problem(reach.Problem(node));
+  }
+  for (const auto& [name, plan] : state.plans) {
+    if (!state.nodes.contains(name)) *status.add_nodes() = ViewOfLost(name, plan, record);
+  }
+  std::sort(status.mutable_nodes()->pointer_begin(), status.mutable_nodes()->pointer_end(),
+            [](const auto* a, const auto* b) { return a->name() < b->name(); });
+  for (const pb::ClusterStatus::Node& node : status.nodes()) {
+    if (!node.problem().empty()) status.add_problems(absl::StrCat(node.name(), ": ", node.problem()));
+    for (const pb::ClusterStatus::Held& held : node.generations()) {
+      if (held.problem().empty()) continue;
+      status.add_problems(
+          absl::StrCat(node.name(), ", generation ", held.generation(), ": ", held.problem()));
+    }
+  }
+}
+
+void AddControllers(const ClusterState& state, pb::ClusterStatus& status) {
+  std::set<std::string> problems;  // several may have found the same
+  for (const pb::ControllerReport& report : std::views::values(state.controllers)) {
+    if (!report.unfit().empty()) problems.insert(absl::StrCat(report.name(), ": ", report.unfit()));
+    problems.insert(report.problems().begin(), report.problems().end());
+  }
+  status.mutable_problems()->Add(problems.begin(), problems.end());
+}
+
+// By the plans, so that a machine's restart raises no warning.
+void WarnOfZones(const Plans& plans, const pb::Record& record, pb::ClusterStatus& status) {
+  std::set<std::string_view> zones;
+  std::map<uint32_t, std::set<std::string_view>> zones_of;  // by shard
+  for (const pb::NodePlan& plan : std::views::values(plans)) {
+    for (const uint32_t shard : LayoutOf(plan.assignment(), ShardCount(record)).shards()) {
+      zones.insert(plan.zone());
+      zones_of[shard].insert(plan.zone());
+    }
+  }
+  const auto exposed =
+      std::ranges::count_if(zones_of, [](const auto& one) { return one.second.size() == 1; });
+  if (record.config().replicas() == 1 || zones.size() == 1 || exposed == 0) return;
+  status.add_problems(
+      absl::StrCat(exposed, " of ", ShardCount(record),
+                   " shards have all their copies in one zone; add replicas in the smaller zones"));
+}
+
+void AddRefusals(const pb::NodeStatus& gateway, pb::ClusterStatus& status) {
+  for (const pb::Refusals& more : gateway.refusals()) {
+    status.set_refused_per_second(status.refused_per_second() + more.per_second());
+    const auto known = std::ranges::find(*status.mutable_refusals(), more.code(), &pb::Refusals::code);
+    if (known == status.mutable_refusals()->end()) {
+      *status.add_refusals() = more;
+    } else {
+      known->set_per_second(known->per_second() + more.per_second());
+    }
+  }
+}
+
+void AddTraffic(const ClusterState& state, pb::ClusterStatus& status) {
+  for (const auto& [name, node] : state.nodes) {
+    if (!IsGateway(node)) continue;
+    status.set_requests_per_second(status.requests_per_second() + node.requests_per_second());
+    status.set_partial_per_second(status.partial_per_second() + node.partial_per_second());
+    status.set_p99_ms(std::max(status.p99_ms(), node.p99_ms()));
+    if (node.has_live_recall() && (!status.has_live_recall() || node.live_recall() < status.live_recall())) {
+      status.set_live_recall(node.live_recall());
+    }
+    AddRefusals(node, status);
+    if (node.answers_under_floor() > 0) {
+      status.add_problems(absl::StrCat(name, ": ", node.answers_under_floor(),
+                                       " audited answers were under the promised recall; see its log"));
+    }
+  }
+  std::ranges::sort(*status.mutable_refusals(), std::greater(), &pb::Refusals::per_second);
+  status.set_peak_requests_per_second(PeakOf(state.peaks, absl::Now()).requests_per_second());
+  if (status.refused_per_second() > 0 && status.requests_per_second() == 0) {
+    status.add_problems(absl::StrCat("every request is refused: ", status.refusals(0).example()));
+  }
+}
+
+// Any node's status of the generation that tells of its manifest, or else an empty one.
+const pb::GenerationStatus& Described(const LiveNodes& nodes, const pb::GenerationRef& generation) {
+  for (const auto& [name, node] : nodes) {
+    for (const pb::GenerationStatus& held : node.generations()) {
+      if (held.generation().id() == generation.id() && held.items() > 0) return held;
+    }
+  }
+  return pb::GenerationStatus::default_instance();
+}
+
+// A node learns its size only when its turn comes, and until then counts as the mean of its like.
+void AddBytes(std::span<const Group> alike, const pb::GenerationRef& generation,
+              pb::ClusterStatus::Rollout& rollout) {
+  double total = 0;
+  double nodes = 0;
+  double sized = 0;
+  for (uint32_t shard = 0; shard < alike.size(); ++shard) {
+    for (const pb::NodeStatus* node : alike[shard]) {
+      ++nodes;
+      const pb::GenerationStatus* held = FindCopy(*node, generation, shard);
+      if (held == nullptr || held->bytes_total() == 0) continue;
+      ++sized;
+      total += held->bytes_total();
+      rollout.set_bytes_done(rollout.bytes_done() + held->bytes_done());
+    }
+  }
+  if (sized > 0) rollout.set_bytes_total(rollout.bytes_total() + std::round(total * nodes / sized));
+}
+
+pb::ClusterStatus::Rollout RolloutOf(const std::vector<Group>& groups, const pb::GenerationRef& generation) {
+  pb::ClusterStatus::Rollout rollout;
+  rollout.set_generation(generation.id());
+  rollout.set_gateways_live(Gateways(groups).size());
+  rollout.set_gateways_ready(CountReady(Gateways(groups), generation));
+  rollout.set_shards(ShardGroups(groups).size());
+  rollout.set_shards_ready(CountCovered(groups, generation));
+  for (uint32_t shard = 0; shard < rollout.shards(); ++shard) {
+    rollout.set_replicas_ready(rollout.replicas_ready() + CountReady(groups[shard], generation, shard));
+    rollout.set_replicas_live(rollout.replicas_live() + groups[shard].size());
+  }
+  AddBytes(ShardGroups(groups), generation, rollout);
+  AddBytes({&Gateways(groups), 1}, generation, rollout);
+  return rollout;
+}
+
+std::string WaitingFor(const ClusterState& state) {
+  if (!state.record.ok()) return std::string(state.record.status().message());
+  if (state.leader.empty()) return "a controller: none is running";
+  if (state.wait_reason != pb::WAIT_NODES) return state.waiting_for;
+  // The controller wrote that from older statuses than those that are shown beside it.
+  const pb::Record& record = *state.record;
+  const LiveNodes usable = Dependable(state.nodes, record);
+  const std::string lacking = record.has_staged()
+                                  ? Lacking(GroupsOf(usable, record.config(), record.staged()),
+                                            record.staged(), EveryoneAndSpares(usable, record))
+                                  : "";
+  return lacking.empty() ? "the controller's next step" : lacking;
+}
+
+std::string StateOf(const pb::HistoryEntry& entry, const pb::Record& record) {
+  const uint64_t id = entry.claim().generation().id();
+  const bool served =
+      entry.outcome() == pb::HistoryEntry::COMMITTED || entry.outcome() == pb::HistoryEntry::ACKNOWLEDGED;
+  if (!served) return absl::AsciiStrToLower(pb::HistoryEntry::Outcome_Name(entry.outcome()));
+  if (id < record.floor().id()) return "retired";
+  return record.acknowledged() >= id ? "serving" : "committed";
+}
+
+void AddHistory(const pb::Record& record, pb::ClusterStatus& status) {
+  for (const pb::HistoryEntry& entry : record.history() | std::views::reverse) {
+    pb::ClusterStatus::Generation& shown = *status.add_history();
+    shown.set_id(entry.claim().generation().id());
+    shown.set_state(StateOf(entry, record));
+    shown.set_training_run(entry.claim().training_run());
+    shown.set_manifest(entry.claim().generation().manifest());
+    shown.set_rollback_of(entry.claim().rollback_of());
+    *shown.mutable_published() = entry.claim().time();
+  }
+}
+
+}  // namespace
+
+pb::ClusterStatus BuildStatus(const ClusterState& state) {
+  const pb::Record& record = state.record.ok() ? *state.record : pb::Record::default_instance();
+  pb::ClusterStatus status;
+  SetId(*status.mutable_serving(), record.floor().id());
+  SetId(*status.mutable_staged(), record.staged().id());
+  SetId(*status.mutable_acknowledged(), record.acknowledged());
+  const pb::GenerationRef& newest = record.has_staged() ? record.staged() : record.floor();
+  const std::vector<Group> groups = GroupsOf(state.nodes, record.config(), newest);
+  status.set_waiting_for(WaitingFor(state));
+  status.set_cluster_id(record.config().cluster_id());
+  status.set_shards(ShardCount(record));
+  status.set_replicas(record.config().replicas());
+  *status.mutable_drained() = record.drained();
+  status.set_controller(state.leader);
+  status.set_takedowns_version(record.takedowns());
+  *status.mutable_rollout() = RolloutOf(groups, newest);
+  status.mutable_problems()->Add(state.alarms.begin(), state.alarms.end());
+  AddControllers(state, status);
+  AddNodes(state, record, status);
+  WarnOfZones(state.plans, record, status);
+  AddTraffic(state, status);
+  const pb::GenerationStatus& serving = Described(state.nodes, record.floor());
+  status.set_items(static_cast<double>(serving.items()));
+  if (serving.mean_recall() > 0) status.set_mean_recall(serving.mean_recall());
+  status.set_staged_items(static_cast<double>(Described(state.nodes, record.staged()).items()));
+  // The reason may still be that of a generation which this one has superseded.
+  status.set_held(record.has_staged() && !record.objections().empty() &&
+                  (state.wait_reason == pb::WAIT_OPERATOR || state.wait_reason == pb::WAIT_COPIES));
+  const UpgradeStep upgrade = NextUpgradeStep(state.nodes, state.plans, record);
+  status.mutable_upgrade_next()->Add(upgrade.next.begin(), upgrade.next.end());
+  status.set_upgrade_waits_for(upgrade.waits_for);
+  AddHistory(record, status);
+  for (const uint64_t id : state.rollback_targets.ids()) {
+    if (id < record.floor().id()) status.add_rollback_targets(id);
+  }
+  return status;
+}
+
+std::string StatusJson(const pb::ClusterStatus& status) {
+  google::protobuf::json::PrintOptions options;
+  options.preserve_proto_field_names = true;
+  options.always_print_fields_with_no_presence = true;
+  std::string json;
+  CHECK_OK(google::protobuf::json::MessageToJsonString(status, &json, options));
+  return json;
+}
+
+}  // namespace genpin

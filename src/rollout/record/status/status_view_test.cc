@@ -1,0 +1,88 @@
+#include "rollout/record/status/status_view.h"
+
+#include <gmock/gmock.h>
+
+#include "testing/sample_cluster.h"
+
+namespace genpin {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class StatusView : public testing::Test, protected SampleCluster {
+ protected:
+  StatusView() : SampleCluster(3, 1) { Fill(); }
+
+  pb::ClusterStatus Shown(pb::WaitReason reason = pb::WAIT_NOTHING) const {
+    return BuildStatus({.record = record,
+                        .leader = "c",
+                        .waiting_for = "what it wrote",
+                        .wait_reason = reason,
+                        .nodes = nodes});
+  }
+
+  void Refuse(const std::string& gateway, const std::string& code, double per_second) {
+    pb::Refusals& refusals = *nodes[gateway].add_refusals();
+    refusals.set_code(code);
+    refusals.set_per_second(per_second);
+    refusals.set_example("because " + code);
+  }
+};
+
+TEST_F(StatusView, NamesANodeThatIsAheadOfTheRecord) {
+  Serve(1);
+  *nodes["ga"].mutable_floor() = SampleGeneration(1);
+  *nodes["gb"].mutable_floor() = SampleGeneration(3);
+  EXPECT_THAT(Shown().problems(), ElementsAre(HasSubstr("gb: it has heard of generation 3")));
+}
+
+TEST_F(StatusView, CountsCopiesOfShardsAsSuch) {
+  Serve(1);
+  SetAll(1, pb::GenerationStatus::READY);
+  EXPECT_THAT(StatusText(Shown()), HasSubstr("3/3 shards, 3/3 copies and"));
+}
+
+TEST_F(StatusView, NamesOnlyShardsThatTheCountsLack) {
+  *record.mutable_staged() = SampleGeneration(1);
+  SetAll(1, pb::GenerationStatus::READY);
+  EXPECT_EQ(Shown(pb::WAIT_NODES).waiting_for(), "the controller's next step");
+  EXPECT_EQ(Shown(pb::WAIT_PROBE).waiting_for(), "what it wrote");
+  Set("2a", 1, pb::GenerationStatus::LOADING);
+  EXPECT_EQ(Shown(pb::WAIT_NODES).waiting_for(), "a replica of shard 2 to be ready on generation 1");
+}
+
+TEST_F(StatusView, AddsUpRefusalsByCauseAndSaysWhenNothingIsAnswered) {
+  Refuse("ga", "UNAVAILABLE", 5);
+  Refuse("ga", "INVALID_ARGUMENT", 4);
+  Refuse("gb", "INVALID_ARGUMENT", 3);
+  EXPECT_EQ(Shown().refused_per_second(), 12);
+  EXPECT_THAT(StatusText(Shown()),
+              HasSubstr("7.0/s INVALID_ARGUMENT: because INVALID_ARGUMENT\nrefused       5.0/s"));
+  EXPECT_THAT(Shown().problems(), ElementsAre("every request is refused: because INVALID_ARGUMENT"));
+  nodes["gb"].set_requests_per_second(100);
+  nodes["gb"].set_partial_per_second(9);
+  EXPECT_THAT(Shown().problems(), ElementsAre());
+  EXPECT_THAT(StatusText(Shown()), HasSubstr("100 requests/s answered (9 partial), 12 refused"));
+}
+
+TEST_F(StatusView, AnAnswerUnderTheFloorIsAProblem) {
+  nodes["gb"].set_answers_under_floor(2);
+  EXPECT_THAT(Shown().problems(),
+              ElementsAre(HasSubstr("gb: 2 audited answers were under the promised recall")));
+}
+
+TEST_F(StatusView, NamesShardsThatOneZonesLossWouldTake) {
+  record.mutable_config()->set_replicas(2);
+  ClusterState state{.record = record};
+  for (const std::string name : {"0a", "0b", "1a", "1b"}) {
+    *state.plans[name].mutable_assignment() = AddReplica(name, name[0] - '0').member().assignment();
+    state.plans[name].set_zone(name.substr(1));
+  }
+  EXPECT_TRUE(BuildStatus(state).problems().empty());
+  state.plans["1b"].set_zone("a");
+  EXPECT_THAT(BuildStatus(state).problems(), testing::ElementsAre(testing::StartsWith("1 of 3 shards")));
+}
+
+}  // namespace
+}  // namespace genpin

@@ -1,0 +1,44 @@
+#include "rollout/record/store/own_store.h"
+
+#include <algorithm>
+
+#include "base/status.h"
+
+namespace genpin {
+namespace {
+
+absl::StatusOr<bool> KnowsFloor(const StoreLayout& catalog, const GenerationKey& floor) {
+  if (floor.id == 0) return true;
+  const absl::StatusOr<pb::Claim> claim = catalog.ReadClaim(floor.id);
+  if (claim.ok() && KeyOf(claim->generation()) == floor) return true;
+  if (!IsLost(claim.status())) RETURN_IF_ERROR(claim.status());
+  ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog.ListMarkers());
+  const auto next =
+      std::ranges::find_if(markers, [&](const Fence& marker) { return marker.floor.id >= floor.id; });
+  if (next == markers.end()) return false;
+  // A restored etcd may show a floor that the store has long cleaned up.
+  return next->floor == floor || (next->floor.id > floor.id && !claim.ok());
+}
+
+}  // namespace
+
+absl::Status CheckOwnStore(const StoreLayout& catalog, const pb::Record& record) {
+  ASSIGN_OR_RETURN(const pb::ClusterConfig config, catalog.ReadConfig());
+  return CheckSameCluster(record, config);
+}
+
+absl::Status CheckCurrentStore(const StoreLayout& catalog, const pb::Record& record) {
+  RETURN_IF_ERROR(CheckOwnStore(catalog, record));
+  ASSIGN_OR_RETURN(const bool current, KnowsFloor(catalog, KeyOf(record.floor())));
+  if (current) return absl::OkStatus();
+  return absl::FailedPreconditionError(absl::StrCat(
+      "this store lacks generation ", record.floor().id(),
+      ", which the cluster serves, so it is a copy or has been set back. Check --store. If it is the one "
+      "that all nodes use, run `genpin recover --adopt-store`"));
+}
+
+bool IsWrongStore(const absl::Status& status) {
+  return absl::IsInvalidArgument(status) || absl::IsFailedPrecondition(status);
+}
+
+}  // namespace genpin

@@ -1,0 +1,237 @@
+#include "rollout/record/store/past.h"
+
+#include <algorithm>
+#include <array>
+#include <map>
+#include <ranges>
+#include <tuple>
+#include <utility>
+
+#include "absl/strings/numbers.h"
+#include "absl/strings/str_format.h"
+#include "absl/strings/str_split.h"
+#include "absl/strings/strip.h"
+#include "base/sha256.h"
+#include "base/status.h"
+
+namespace genpin {
+namespace {
+
+using Service = PastGeneration::Service;
+using Past = std::map<uint64_t, PastGeneration>;
+
+constexpr std::array<std::string_view, 3> kServices = {"never", "brief", "long"};
+// A claim's file that is this much younger than the claim has been copied since.
+constexpr absl::Duration kCopiedAfter = absl::Hours(1);
+
+std::string Tag(std::string_view text) { return text.empty() ? "" : Sha256Of(text).substr(0, 16); }
+
+std::string LogKey(const PastGeneration& one) {
+  return absl::StrFormat("%s-%s-%d-%s-%s-%s", StoreLayout::NumberedKey(StoreLayout::kPast, one.id),
+                         kServices.at(static_cast<size_t>(one.service)), one.rollback_of, one.run, one.pair,
+                         one.model);
+}
+
+std::optional<PastGeneration> ParseLogKey(std::string_view key) {
+  const std::vector<std::string> parts = absl::StrSplit(absl::StripPrefix(key, StoreLayout::kPast), '-');
+  if (parts.size() < 6) return std::nullopt;
+  const auto* service = std::ranges::find(kServices, parts[1]);
+  PastGeneration one{.service = static_cast<Service>(service - kServices.begin()),
+                     .run = parts[3],
+                     .pair = parts[4],
+                     .model = parts[5]};
+  const bool valid = service != kServices.end() && absl::SimpleAtoi(parts[0], &one.id) &&
+                     absl::SimpleAtoi(parts[2], &one.rollback_of);
+  return valid ? std::optional(one) : std::nullopt;
+}
+
+absl::StatusOr<Past> ReadLog(Store& store) {
+  ASSIGN_OR_RETURN(const std::vector<StoredObject> objects, store.List(StoreLayout::kPast));
+  Past past;
+  for (const StoredObject& object : objects) {
+    const std::optional<PastGeneration> one = ParseLogKey(object.key);
+    if (!one) continue;
+    // Two controllers may have logged it, and one of them after the other had begun to delete.
+    const auto knows = [](const PastGeneration& it) { return std::tie(it.service, it.rollback_of, it.pair); };
+    if (!past.contains(one->id) || knows(*one) > knows(past[one->id])) past[one->id] = *one;
+  }
+  return past;
+}
+
+// What the store still has of a generation that is not logged. A default where that is lost.
+template <typename Value>
+absl::StatusOr<Value> UnlessLost(absl::StatusOr<Value> read) {
+  return IsLost(read.status()) ? Value() : std::move(read);
+}
+
+absl::StatusOr<PastGeneration> Describe(const StoreLayout& catalog, uint64_t id,
+                                        const std::optional<GenerationKey>& marked) {
+  ASSIGN_OR_RETURN(pb::Claim claim, UnlessLost(catalog.ReadClaim(id)));
+  if (marked && KeyOf(claim.generation()) != *marked) claim.Clear();
+  PastGeneration one{.id = id, .rollback_of = claim.rollback_of(), .unlogged = claim.training_run()};
+  if (marked) {
+    ASSIGN_OR_RETURN(const pb::Manifest manifest, UnlessLost(catalog.ReadManifest(marked->manifest)));
+    if (one.unlogged->empty()) one.unlogged = manifest.training_run();
+    one.pair = Tag(manifest.pair_digest());
+    one.model = Tag(manifest.model_digest());
+  }
+  one.run = Tag(*one.unlogged);
+  return one;
+}
+
+// When generations began to serve, on the store's clock: the time of the verdict, or of the first marker.
+class Commits {
+ public:
+  static absl::StatusOr<Commits> Read(const StoreLayout& catalog) {
+    Commits commits(catalog);
+    for (const char* prefix : {StoreLayout::kVerdicts, StoreLayout::kFloors, StoreLayout::kClaims}) {
+      ASSIGN_OR_RETURN(const std::vector<StoredObject> objects, catalog.store().List(prefix));
+      auto& times = prefix == std::string_view(StoreLayout::kClaims) ? commits.claimed_ : commits.committed_;
+      for (const StoredObject& object : objects) {
+        const absl::StatusOr<Fence> marker = StoreLayout::ParseMarker(object.key);
+        const uint64_t id = marker.ok() ? marker->floor.id : StoreLayout::NumberOf(object.key);
+        absl::Time& time = times.try_emplace(id, object.modified).first->second;
+        time = std::min(time, object.modified);
+      }
+    }
+    return commits;
+  }
+
+  // Where the files have lost their times, that which the claim holds must do.
+  absl::StatusOr<std::optional<absl::Time>> TimeOf(uint64_t id) const {
+    ASSIGN_OR_RETURN(const pb::Claim claim, UnlessLost(catalog_.ReadClaim(id)));
+    const absl::Time stated = absl::FromUnixSeconds(claim.time().seconds());
+    if (claim.has_time() && claimed_.contains(id) && claimed_.at(id) - stated > kCopiedAfter) return stated;
+    return committed_.contains(id) ? std::optional(committed_.at(id)) : std::nullopt;
+  }
+
+ private:
+  explicit Commits(StoreLayout catalog) : catalog_(catalog) {}
+
+  StoreLayout catalog_;
+  std::map<uint64_t, absl::Time> claimed_;
+  std::map<uint64_t, absl::Time> committed_;
+};
+
+// The clean-up follows each acknowledgement, so this is asked once of a generation, just after it has
+// retired.
+absl::Status FindLongService(const StoreLayout& catalog, std::vector<PastGeneration>& past) {
+  std::optional<Commits> commits;
+  for (uint64_t successor = 0; PastGeneration& one : past) {
+    if (one.service == Service::kNone) continue;
+    const uint64_t next = std::exchange(successor, one.id);
+    if (next == 0 || !one.unlogged) continue;
+    if (!commits) {
+      ASSIGN_OR_RETURN(commits, Commits::Read(catalog));
+    }
+    ASSIGN_OR_RETURN(const std::optional<absl::Time> began, commits->TimeOf(one.id));
+    ASSIGN_OR_RETURN(const std::optional<absl::Time> ended, commits->TimeOf(next));
+    if (began && ended && *ended - *began >= absl::FromChrono(kProvenAge)) one.service = Service::kLong;
+  }
+  return absl::OkStatus();
+}
+
+void FindUndone(std::vector<PastGeneration>& past) {
+  std::vector<const PastGeneration*> rollbacks;  // later ones
+  for (PastGeneration& one : past) {
+    if (one.service == Service::kNone) continue;
+    std::erase_if(rollbacks, [&](const PastGeneration* later) { return later->rollback_of >= one.id; });
+    if (!rollbacks.empty()) one.undone_by = rollbacks.back()->id;
+    if (one.rollback_of != 0) rollbacks.push_back(&one);
+  }
+}
+
+}  // namespace
+
+absl::StatusOr<std::vector<PastGeneration>> ReadPast(const StoreLayout& catalog,
+                                                     const std::vector<Fence>& markers) {
+  std::map<uint64_t, std::optional<GenerationKey>> known;
+  for (const Fence& marker : markers) {
+    if (marker.floor.id != 0) known.try_emplace(marker.floor.id, marker.floor);
+  }
+  if (known.empty()) return std::vector<PastGeneration>();
+  const uint64_t floor = known.rbegin()->first;
+  ASSIGN_OR_RETURN(const std::vector<uint64_t> claimed, catalog.ListNumbers(StoreLayout::kClaims));
+  for (const uint64_t id : claimed) known.try_emplace(id);
+  ASSIGN_OR_RETURN(Past all, ReadLog(catalog.store()));
+  for (const auto& [id, marked] : known) {
+    if (id > floor) break;
+    if (!all.contains(id)) {
+      ASSIGN_OR_RETURN(all[id], Describe(catalog, id, marked));
+    }
+    all[id].marked = marked;
+    if (marked) all[id].service = std::max(all[id].service, Service::kBrief);
+  }
+  std::vector<PastGeneration> past;
+  for (PastGeneration& one : all | std::views::values | std::views::reverse) {
+    if (one.id <= floor) past.push_back(std::move(one));
+  }
+  RETURN_IF_ERROR(FindLongService(catalog, past));
+  FindUndone(past);
+  return past;
+}
+
+absl::Status LogPast(const StoreLayout& catalog, const std::vector<PastGeneration>& past) {
+  for (const PastGeneration& one : past | std::views::drop(1)) {
+    if (!one.unlogged) continue;
+    const absl::Status status = catalog.store().Create(LogKey(one), *one.unlogged);
+    if (!absl::IsAlreadyExists(status)) RETURN_IF_ERROR(status);
+  }
+  return absl::OkStatus();
+}
+
+bool HadModel(const PastGeneration& one, std::string_view model_digest) {
+  return one.model == Tag(model_digest);
+}
+
+absl::StatusOr<std::string> RunOf(const StoreLayout& catalog, const PastGeneration& one) {
+  return one.unlogged ? *one.unlogged : UnlessLost(catalog.store().Get(LogKey(one)));
+}
+
+absl::StatusOr<Precedent> FindPrecedent(const StoreLayout& catalog, const pb::Manifest& manifest) {
+  ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog.ListMarkers());
+  ASSIGN_OR_RETURN(const std::vector<PastGeneration> past, ReadPast(catalog, markers));
+  if (past.empty()) return Precedent();
+  const auto is = [](const std::string& tag, const std::string& wanted) {
+    return !tag.empty() && tag == wanted;
+  };
+  const auto same_run = [&, run = Tag(manifest.training_run()), other = Tag(manifest.same_as())](
+                            const PastGeneration& one) { return is(one.run, run) || is(one.run, other); };
+  const auto same_catalog = [&, pair = Tag(manifest.pair_digest()),
+                             model = Tag(manifest.model_digest())](const PastGeneration& one) {
+    return is(one.pair, pair) || is(one.model, model);
+  };
+  const auto last = [&](auto test) {
+    const auto found = std::ranges::find_if(past, test);
+    return found == past.end() ? nullptr : &*found;
+  };
+
+  const PastGeneration& serving = past.front();
+  // Its manifest may be lost, which publishing it again is to mend.
+  if (serving.pair.empty() && same_run(serving)) return Precedent();
+  const PastGeneration* speaker = last(same_catalog);
+  if (speaker == nullptr) {
+    speaker = last([&](const PastGeneration& one) { return one.service != Service::kNone && same_run(one); });
+    // The run that it resembles does not excuse its own: they may differ in just what was wrong with it.
+    const PastGeneration* own = last([run = Tag(manifest.training_run())](const PastGeneration& one) {
+      return one.service != Service::kNone && one.run == run;
+    });
+    if (own != nullptr && (own->undone_by != 0 || speaker == &serving)) speaker = own;
+  }
+  if (speaker == nullptr) {
+    // It has never served, but may have been tried before the serving run first was.
+    uint64_t serving_since = serving.id;
+    for (const PastGeneration& one : past) {
+      if (is(one.run, serving.run) || is(one.model, serving.model)) serving_since = one.id;
+    }
+    speaker = last([&](const PastGeneration& one) { return one.id < serving_since && same_run(one); });
+  }
+  if (speaker == nullptr || speaker == &serving) return Precedent();
+  Precedent precedent{.undone_by = speaker->undone_by,
+                      .older_than = speaker->undone_by == 0 ? serving.id : 0,
+                      .generation = speaker->id};
+  ASSIGN_OR_RETURN(precedent.training_run, RunOf(catalog, *speaker));
+  return precedent;
+}
+
+}  // namespace genpin

@@ -1,0 +1,63 @@
+// What became of every generation, long after its claim and its markers have been cleaned up.
+//
+// The clean-up logs each generation once a later one is marked, and never deletes the log. An entry's name
+// says all but the training run's name, which is its content. So one listing reads the whole log, and no copy
+// of the store changes what it says.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "rollout/record/store/store_layout.h"
+
+namespace genpin {
+
+// A model that served this long, or that was rolled back to, is taken for a good one.
+inline constexpr std::chrono::hours kProvenAge{6};
+
+struct PastGeneration {
+  enum class Service : uint8_t { kNone, kBrief, kLong };
+
+  uint64_t id = 0;
+  Service service = Service::kNone;
+  uint64_t rollback_of = 0;
+  // Short digests, empty where unknown: of its run's name, of that with its catalog, and of its weights
+  // alone.
+  std::string run;
+  std::string pair;
+  std::string model;
+
+  // These follow from the rest of the store.
+  uint64_t undone_by = 0;               // a later rollback to an earlier generation
+  std::optional<GenerationKey> marked;  // while it has a marker
+  std::optional<std::string> unlogged;  // the run's name, until it is logged
+};
+
+// The floor and all before it, the newest first. `markers` are in the store's order.
+absl::StatusOr<std::vector<PastGeneration>> ReadPast(const StoreLayout& catalog,
+                                                     const std::vector<Fence>& markers);
+// Logs those that are not logged, but for the floor.
+absl::Status LogPast(const StoreLayout& catalog, const std::vector<PastGeneration>& past);
+
+bool HadModel(const PastGeneration& one, std::string_view model_digest);
+// The name of its training run. Empty if that is lost.
+absl::StatusOr<std::string> RunOf(const StoreLayout& catalog, const PastGeneration& one);
+
+// Why a model should not serve unless an operator says so. At most one id is set.
+struct Precedent {
+  uint64_t undone_by = 0;    // the rollback that took it out of service
+  uint64_t older_than = 0;   // the serving generation, whose model came after it
+  uint64_t generation = 0;   // the earlier one that had it
+  std::string training_run;  // of that one
+};
+
+// A model is known by its training run, because a job that is retried builds other index files, and by its
+// weights, because it may be exported under another name. Among its generations, the last with the same
+// catalog speaks for it.
+absl::StatusOr<Precedent> FindPrecedent(const StoreLayout& catalog, const pb::Manifest& manifest);
+
+}  // namespace genpin

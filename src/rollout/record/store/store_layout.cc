@@ -1,0 +1,305 @@
+#include "rollout/record/store/store_layout.h"
+
+#include <algorithm>
+
+#include "absl/container/flat_hash_set.h"
+#include "absl/strings/ascii.h"
+#include "absl/strings/numbers.h"
+#include "absl/strings/str_format.h"
+#include "absl/strings/str_split.h"
+#include "absl/strings/strip.h"
+#include "base/json.h"
+#include "base/sha256.h"
+#include "base/status.h"
+#include "rollout/manifest/manifest.h"
+#include "rollout/record/takedowns/takedown_log.h"
+
+namespace genpin {
+namespace {
+
+constexpr char kConfig[] = "default/cluster.json";
+constexpr std::string_view kCleared = "cleared";
+constexpr std::string_view kDead = "dead";
+// Each attempt that fails has lost to another writer's success.
+constexpr int kMostAppendAttempts = 100;
+
+std::string_view NameOf(std::string_view key) { return key.substr(key.rfind('/') + 1); }
+
+absl::Status IgnoreExisting(const absl::Status& status) {
+  return absl::IsAlreadyExists(status) ? absl::OkStatus() : status;
+}
+
+template <typename Message>
+absl::StatusOr<Message> ReadJson(Store& store, std::string_view key) {
+  ASSIGN_OR_RETURN(const std::string json, store.Get(key));
+  Message message;
+  if (!FromJson(json, message).ok() || message.format() == 0)
+    return absl::DataLossError(absl::StrCat(key, " in the store is damaged"));
+  RETURN_IF_ERROR(CheckFormat(key, message.format(), kControlFormat));
+  return message;
+}
+
+// Creates the object, and returns whether the store then has these bytes under its key. No reply to the
+// creation is taken for that: a refusal may be of a second attempt, and a success may be a proxy's.
+absl::StatusOr<bool> CreateOurs(Store& store, std::string_view key, std::string_view bytes) {
+  const absl::Status created = store.Create(key, bytes);
+  RETURN_IF_ERROR(IgnoreExisting(created));
+  bool same = true;
+  const absl::Status read = store.Read(key, 0, [&](std::string_view piece) {
+    same = absl::ConsumePrefix(&bytes, piece);
+    return same ? absl::OkStatus() : absl::CancelledError();
+  });
+  if (!same || absl::IsNotFound(read)) return false;
+  RETURN_IF_ERROR(read);
+  return bytes.empty();
+}
+
+}  // namespace
+
+bool IsLost(const absl::Status& status) { return absl::IsNotFound(status) || absl::IsDataLoss(status); }
+
+std::string StoreLayout::FileKey(std::string_view sha256) { return absl::StrCat(kFiles, sha256); }
+
+std::string StoreLayout::ManifestKey(std::string_view digest) { return absl::StrCat(kManifests, digest); }
+
+std::string StoreLayout::NumberedKey(std::string_view prefix, uint64_t number) {
+  return absl::StrFormat("%s%010d", prefix, number);
+}
+
+uint64_t StoreLayout::NumberOf(std::string_view key) {
+  uint64_t number = 0;
+  return absl::SimpleAtoi(NameOf(key), &number) ? number : 0;
+}
+
+absl::StatusOr<Fence> StoreLayout::ParseMarker(std::string_view key) {
+  const std::string_view name = absl::StripPrefix(key, kFloors);
+  if (name.empty() || !absl::ascii_isdigit(name.front()))
+    return absl::NotFoundError("it is another program's");
+  const std::vector<std::string_view> parts = absl::StrSplit(NameOf(key), '-');
+  Fence fence;
+  if (parts.size() < 3 || parts.size() > 4 || !absl::SimpleAtoi(parts[0], &fence.floor.id) ||
+      !absl::SimpleAtoi(parts[1], &fence.takedowns) ||
+      (parts.size() == 4 && !absl::SimpleAtoi(parts[3], &fence.floor.shards))) {
+    return absl::DataLossError(absl::StrCat(key, " in the store is not a floor marker; remove it"));
+  }
+  fence.floor.manifest = parts[2];
+  return fence;
+}
+
+absl::StatusOr<pb::ClusterConfig> StoreLayout::ReadConfig() const {
+  absl::StatusOr<pb::ClusterConfig> config = ReadJson<pb::ClusterConfig>(*store_, kConfig);
+  if (!absl::IsNotFound(config.status())) return config;
+  return absl::NotFoundError(
+      "the store holds no cluster; check --store, or start a controller with --shards and --replicas");
+}
+
+absl::StatusOr<pb::ClusterConfig> StoreLayout::CreateConfig(const pb::ClusterConfig& wanted) const {
+  RETURN_IF_ERROR(IgnoreExisting(store_->Create(kConfig, ToJson(wanted))));
+  return ReadConfig();
+}
+
+absl::StatusOr<std::string> StoreLayout::ReadStamp() const {
+  ASSIGN_OR_RETURN(const std::vector<StoredObject> found, store_->List(kConfig));
+  if (found.empty() || found.front().key != kConfig) return absl::NotFoundError("the store holds no cluster");
+  return absl::StrCat(absl::ToUnixNanos(found.front().arrived));
+}
+
+absl::StatusOr<bool> StoreLayout::HasPast() const {
+  for (const char* prefix : {kClaims, kTakedowns, kTakedownCheckpoints}) {
+    ASSIGN_OR_RETURN(const std::vector<uint64_t> numbers, ListNumbers(prefix));
+    if (!numbers.empty()) return true;
+  }
+  ASSIGN_OR_RETURN(const std::vector<Fence> markers, ListMarkers());
+  return std::ranges::any_of(markers, [](const Fence& marker) { return marker != Fence(); });
+}
+
+absl::Status StoreLayout::PutFile(const pb::FileRef& file, const Path& source) const {
+  return store_->Upload(FileKey(file.sha256()), source, file.sha256());
+}
+
+absl::StatusOr<std::string> StoreLayout::PutManifest(const pb::Manifest& manifest) const {
+  const std::string json = ToJson(manifest);
+  std::string digest = Sha256Of(json);
+  if (absl::IsDataLoss(ReadManifest(digest).status())) RETURN_IF_ERROR(store_->Delete(ManifestKey(digest)));
+  RETURN_IF_ERROR(IgnoreExisting(store_->Create(ManifestKey(digest), json)));
+  return digest;
+}
+
+absl::StatusOr<pb::Manifest> StoreLayout::ReadManifest(std::string_view digest) const {
+  ASSIGN_OR_RETURN(const std::string json, store_->Get(ManifestKey(digest)));
+  return ParseManifest(json, digest);
+}
+
+absl::Status StoreLayout::CheckFilesStored(const pb::Manifest& manifest) const {
+  ASSIGN_OR_RETURN(const std::vector<StoredObject> objects, store_->List(kFiles));
+  absl::flat_hash_set<std::string_view> stored;
+  for (const StoredObject& object : objects) stored.insert(object.key);
+  for (const pb::FileRef& file : AllFiles(manifest)) {
+    if (stored.contains(FileKey(file.sha256()))) continue;
+    return absl::NotFoundError(absl::StrCat(file.name(), " is not in the store"));
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<uint64_t> StoreLayout::Append(std::string_view prefix,
+                                             absl::FunctionRef<absl::StatusOr<std::string>(uint64_t)> content,
+                                             uint64_t above) const {
+  uint64_t created = 0;
+  for (int attempt = 0; attempt < kMostAppendAttempts; ++attempt) {
+    ASSIGN_OR_RETURN(const std::vector<uint64_t> numbers, ListNumbers(prefix));
+    const uint64_t highest = std::max(above, numbers.empty() ? 0 : numbers.back());
+    // A writer that paused for long may have created a number that was used and cleaned up meanwhile.
+    if (created != 0 && highest < created + kNumbersKept) return created;
+    ASSIGN_OR_RETURN(const std::string bytes, content(highest + 1));
+    ASSIGN_OR_RETURN(const bool ours, CreateOurs(*store_, NumberedKey(prefix, highest + 1), bytes));
+    created = ours ? highest + 1 : 0;
+  }
+  return absl::UnavailableError(absl::StrCat("too many are writing ", prefix,
+                                             " at once, or the store drops what is written; try again"));
+}
+
+absl::StatusOr<pb::Claim> StoreLayout::ClaimId(pb::Claim claim, uint64_t above) const {
+  claim.set_format(kControlFormat);
+  const auto content = [&](uint64_t id) {
+    claim.mutable_generation()->set_id(id);
+    return ToJson(claim);
+  };
+  // A copy of a running store may have an id's marker, verdict or log entry, and lack its claim.
+  ASSIGN_OR_RETURN(const std::vector<Fence> markers, ListMarkers());
+  if (!markers.empty()) above = std::max(above, markers.back().floor.id);
+  ASSIGN_OR_RETURN(const std::vector<uint64_t> judged, ListNumbers(kVerdicts));
+  if (!judged.empty()) above = std::max(above, judged.back());
+  ASSIGN_OR_RETURN(const std::vector<StoredObject> logged, store_->List(kPast));
+  for (const StoredObject& entry : logged)
+    above = std::max(above, NumberOf(entry.key.substr(0, entry.key.find('-'))));
+  RETURN_IF_ERROR(Append(kClaims, content, above).status());
+  return claim;
+}
+
+absl::StatusOr<pb::Claim> StoreLayout::ReadClaim(uint64_t id) const {
+  return ReadJson<pb::Claim>(*store_, NumberedKey(kClaims, id));
+}
+
+absl::StatusOr<bool> StoreLayout::HasClaim(const pb::Claim& claim) const {
+  const absl::StatusOr<pb::Claim> stored = ReadClaim(claim.generation().id());
+  if (!IsLost(stored.status())) RETURN_IF_ERROR(stored.status());
+  return stored.ok() && IsSameClaim(*stored, claim);
+}
+
+absl::Status StoreLayout::RestoreServed(const pb::Claim& claim) const {
+  const uint64_t id = claim.generation().id();
+  const auto restore = [&](const char* prefix, const absl::Status& found, std::string_view content) {
+    if (!IsLost(found)) return found;
+    if (absl::IsDataLoss(found)) RETURN_IF_ERROR(store_->Delete(NumberedKey(prefix, id)));
+    return IgnoreExisting(store_->Create(NumberedKey(prefix, id), content));
+  };
+  const absl::StatusOr<std::optional<Verdict>> verdict = ReadVerdict(id);
+  // The verdict first, since a claim without one may be marked dead.
+  RETURN_IF_ERROR(
+      restore(kVerdicts, verdict.ok() && !*verdict ? absl::NotFoundError("") : verdict.status(), kCleared));
+  return restore(kClaims, ReadClaim(id).status(), ToJson(claim));
+}
+
+absl::StatusOr<std::vector<uint64_t>> StoreLayout::ListNumbers(std::string_view prefix) const {
+  ASSIGN_OR_RETURN(const std::vector<StoredObject> objects, store_->List(prefix));
+  std::vector<uint64_t> numbers;
+  for (const StoredObject& object : objects) {
+    if (const uint64_t number = NumberOf(object.key)) numbers.push_back(number);
+  }
+  return numbers;
+}
+
+absl::StatusOr<Verdict> StoreLayout::GiveVerdict(uint64_t id, Verdict wanted) const {
+  const absl::Status status =
+      store_->Create(NumberedKey(kVerdicts, id), wanted == Verdict::kCleared ? kCleared : kDead);
+  if (status.ok()) return wanted;
+  RETURN_IF_ERROR(IgnoreExisting(status));
+  ASSIGN_OR_RETURN(const std::optional<Verdict> given, ReadVerdict(id));
+  if (!given)
+    return absl::UnavailableError(absl::StrCat("the verdict on generation ", id, " was cleaned up"));
+  return *given;
+}
+
+absl::StatusOr<Verdict> StoreLayout::GiveVerdictOn(const pb::Claim& claim, Verdict wanted) const {
+  const uint64_t id = claim.generation().id();
+  const auto check = [&]() -> absl::Status {
+    ASSIGN_OR_RETURN(const bool held, HasClaim(claim));
+    if (held) return absl::OkStatus();
+    return absl::FailedPreconditionError(absl::StrCat("this store lacks the claim of generation ", id));
+  };
+  RETURN_IF_ERROR(check());
+  ASSIGN_OR_RETURN(const Verdict given, GiveVerdict(id, wanted));
+  // The clean-up deletes a claim before its verdict.
+  if (given == Verdict::kDead) RETURN_IF_ERROR(check());
+  return given;
+}
+
+absl::StatusOr<std::optional<Verdict>> StoreLayout::ReadVerdict(uint64_t id) const {
+  const std::string key = NumberedKey(kVerdicts, id);
+  const absl::StatusOr<std::string> text = store_->Get(key);
+  if (absl::IsNotFound(text.status())) return std::nullopt;
+  RETURN_IF_ERROR(text.status());
+  if (*text == kCleared) return Verdict::kCleared;
+  if (*text == kDead) return Verdict::kDead;
+  return absl::DataLossError(absl::StrCat(key, " in the store is damaged; publish again"));
+}
+
+absl::Status StoreLayout::WriteMarker(const Fence& fence) const {
+  std::string key = absl::StrFormat("%s-%010d-%s", NumberedKey(kFloors, fence.floor.id), fence.takedowns,
+                                    fence.floor.manifest);
+  if (fence.floor.shards != 0) absl::StrAppend(&key, "-", fence.floor.shards);
+  return IgnoreExisting(store_->Create(key, ""));
+}
+
+absl::StatusOr<std::vector<Fence>> StoreLayout::ListMarkers() const {
+  ASSIGN_OR_RETURN(const std::vector<StoredObject> objects, store_->List(kFloors));
+  std::vector<Fence> markers;
+  for (const StoredObject& object : objects) {
+    absl::StatusOr<Fence> marker = ParseMarker(object.key);
+    if (absl::IsNotFound(marker.status())) continue;
+    ASSIGN_OR_RETURN(markers.emplace_back(), std::move(marker));
+  }
+  return markers;
+}
+
+absl::StatusOr<Fence> StoreLayout::ReadFence() const {
+  ASSIGN_OR_RETURN(const std::vector<Fence> markers, ListMarkers());
+  if (markers.empty()) return absl::UnavailableError("the store has no floor marker; check --store");
+  Fence highest;
+  for (const Fence& marker : markers) highest.Raise(marker);
+  return highest;
+}
+
+std::string StoreLayout::Seal(const google::protobuf::Message& message) {
+  const std::string bytes = message.SerializeAsString();
+  return absl::StrCat(Sha256Of(bytes), "\n", bytes);
+}
+
+absl::Status StoreLayout::Unseal(std::string_view key, google::protobuf::Message& message,
+                                 std::string* checksum) const {
+  ASSIGN_OR_RETURN(const std::string stored, store_->Get(key));
+  const auto [digest, bytes] = static_cast<std::pair<std::string_view, std::string_view>>(
+      absl::StrSplit(stored, absl::MaxSplits('\n', 1)));
+  if (checksum != nullptr) *checksum = digest;
+  if (Sha256Of(bytes) == digest && message.ParseFromString(bytes)) return absl::OkStatus();
+  return absl::DataLossError(absl::StrCat(key, " in the store is damaged; restore it from a backup"));
+}
+
+absl::StatusOr<std::string> StoreLayout::ReadChecksum(std::string_view key) const {
+  std::string line;
+  bool ended = false;
+  const absl::Status status = store_->Read(key, 0, [&](std::string_view piece) {
+    line.append(piece.substr(0, piece.find('\n')));
+    ended = piece.find('\n') != std::string_view::npos;
+    return ended ? absl::CancelledError() : absl::OkStatus();
+  });
+  if (!ended) RETURN_IF_ERROR(status);
+  return line;
+}
+
+absl::StatusOr<std::vector<int64_t>> StoreLayout::ReadTakedowns(uint64_t version) const {
+  ASSIGN_OR_RETURN(const Takedowns list, TakedownLog(*this).Read({version}));
+  return list.ids->Sorted();
+}
+
+}  // namespace genpin

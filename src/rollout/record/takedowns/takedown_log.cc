@@ -1,0 +1,618 @@
+#include "rollout/record/takedowns/takedown_log.h"
+
+#include <algorithm>
+#include <bit>
+#include <map>
+#include <ranges>
+
+#include "absl/container/flat_hash_set.h"
+#include "absl/crc/crc32c.h"
+#include "base/json.h"
+#include "base/status.h"
+
+namespace genpin {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint32_t kWhole = 1;
+constexpr uint32_t kChange = 2;
+// Each attempt that fails has lost to another's success.
+constexpr int kMostAttempts = 100;
+// Writers that collide wait for a random part of a span that grows by this with each attempt.
+constexpr Duration kBackoffStep = 50ms;
+// A listing is not atomic. With two, it cannot miss one that is deleted and also its successor.
+constexpr size_t kCheckpointsKept = 2;
+// Fewer are not worth a checkpoint.
+constexpr size_t kLeastSurplusIds = 1'000'000;
+constexpr size_t kChecksumLineBytes = 65;
+// Each holds a sealed TakedownRef.
+constexpr char kHeads[] = "default/takedown-heads/";
+// They are empty, and never deleted: a command may be paused for any time.
+constexpr char kNotices[] = "default/takedown-notices/";
+
+bool MayBeDeleted(uint64_t version, uint64_t checkpoint) {
+  return version + StoreLayout::kNumbersKept <= checkpoint;
+}
+
+pb::TakedownEntry EntryOf(uint32_t format, const IdChanges& changes) {
+  pb::TakedownEntry entry;
+  entry.set_format(format);
+  entry.mutable_added()->Assign(changes.added.begin(), changes.added.end());
+  entry.mutable_removed()->Assign(changes.removed.begin(), changes.removed.end());
+  return entry;
+}
+
+TakedownStep StepOf(TakedownKey key, const pb::TakedownEntry& entry) {
+  return {std::move(key),
+          entry.format() == kWhole,
+          {{entry.added().begin(), entry.added().end()}, {entry.removed().begin(), entry.removed().end()}},
+          {entry.withdraws().begin(), entry.withdraws().end()}};
+}
+
+absl::Status CheckSame(const TakedownKey& stored, const TakedownKey& expected) {
+  if (!stored.Contradicts(expected)) return absl::OkStatus();
+  return absl::DataLossError(
+      absl::StrCat("version ", stored.version, " of the takedown list in this store is not the cluster's"));
+}
+
+absl::Status LacksError(uint64_t version) {
+  return absl::DataLossError(absl::StrCat("this store lacks version ", version, " of the takedown list"));
+}
+
+absl::Status TooLongError(std::string_view what, size_t ids) {
+  return absl::InvalidArgumentError(absl::StrCat(what, " ", ids, " ids, and the most is ", kMostTakedowns,
+                                                 "; leave so many items out of the next export instead"));
+}
+
+std::string EntryKey(uint64_t version) { return StoreLayout::NumberedKey(StoreLayout::kTakedowns, version); }
+
+std::string NoticeKey(const TakedownKey& key) {
+  return absl::StrCat(StoreLayout::NumberedKey(kNotices, key.version), "-", key.digest);
+}
+
+absl::Status IgnoreExisting(const absl::Status& status) {
+  return absl::IsAlreadyExists(status) ? absl::OkStatus() : status;
+}
+
+std::shared_ptr<const Restored> RestoredAfter(const Takedowns& list,
+                                              std::span<const TakedownStep* const> steps) {
+  Restored restored = list.restored ? *list.restored : Restored{.since = list.version - list.subsets};
+  for (const TakedownStep* step : steps) {
+    const std::vector<int64_t>& removed = step->changes.removed;
+    if (step->whole || removed.size() > Restored::kMost) {
+      restored = {.since = step->key.version};
+      continue;
+    }
+    restored.ids.insert(restored.ids.end(), removed.begin(), removed.end());
+    restored.versions.resize(restored.ids.size(), step->key.version);
+    if (restored.ids.size() <= Restored::kMost) continue;
+    restored.since = restored.versions[restored.ids.size() - Restored::kMost - 1];
+    const auto forgotten =
+        std::ranges::upper_bound(restored.versions, restored.since) - restored.versions.begin();
+    restored.ids.erase(restored.ids.begin(), restored.ids.begin() + forgotten);
+    restored.versions.erase(restored.versions.begin(), restored.versions.begin() + forgotten);
+  }
+  return restored.ids.empty() ? nullptr : std::make_shared<const Restored>(std::move(restored));
+}
+
+}  // namespace
+
+uint64_t TakedownMemory(size_t ids) {
+  // A table is at most 7/8 full, and has a byte beside each id.
+  return 2 * std::bit_ceil(ids + (ids / 7)) * (sizeof(int64_t) + 1);
+}
+
+uint32_t Takedowns::Check() const { return static_cast<uint32_t>(absl::ComputeCrc32c(digest)); }
+
+Takedowns Takedowns::After(std::span<const TakedownStep> steps) const {
+  std::vector<const TakedownStep*> each;
+  for (const TakedownStep& step : steps) each.push_back(&step);
+  return AfterEach(each);
+}
+
+Takedowns Takedowns::AfterEach(std::span<const TakedownStep* const> steps) const {
+  if (steps.empty()) return *this;
+  const IdSet empty;
+  const IdSet* base = ids.get();
+  std::vector<const IdChanges*> changes;
+  uint64_t grown_since = version - subsets;
+  for (const TakedownStep* step : steps) {
+    if (step->whole || !step->changes.removed.empty()) grown_since = step->key.version;
+    if (step->whole) {
+      base = &empty;
+      changes.clear();
+    }
+    changes.push_back(&step->changes);
+  }
+  const TakedownKey& last = steps.back()->key;
+  return {last.version, std::make_shared<IdSet>(base->WithEach(changes)),
+          static_cast<uint32_t>(last.version - grown_since), last.digest, RestoredAfter(*this, steps)};
+}
+
+struct TakedownLog::Listing {
+  std::vector<uint64_t> entries;  // ascending, without place holders
+  uint64_t highest_entry = 0;     // with them
+  uint64_t checkpoint = 0;
+  size_t most_ids = 0;                 // in the newest version, by the objects' sizes
+  std::map<uint64_t, size_t> changes;  // how many ids each entry above the checkpoint names, likewise
+
+  uint64_t newest() const { return std::max(highest_entry, checkpoint); }
+};
+
+absl::StatusOr<TakedownLog::Listing> TakedownLog::List() const {
+  // In this order, since a version is deleted only after its checkpoint is written.
+  ASSIGN_OR_RETURN(const std::vector<StoredObject> entries, catalog_.store().List(StoreLayout::kTakedowns));
+  ASSIGN_OR_RETURN(const std::vector<StoredObject> checkpoints,
+                   catalog_.store().List(StoreLayout::kTakedownCheckpoints));
+  Listing listing;
+  for (const StoredObject& object : checkpoints) {
+    if (const uint64_t version = StoreLayout::NumberOf(object.key); version > listing.checkpoint)
+      listing = {.checkpoint = version, .most_ids = object.bytes / sizeof(int64_t)};
+  }
+  for (const StoredObject& object : entries) {
+    const uint64_t version = StoreLayout::NumberOf(object.key);
+    if (version == 0) continue;
+    listing.highest_entry = std::max(listing.highest_entry, version);
+    if (object.bytes > kChecksumLineBytes) listing.entries.push_back(version);
+    if (version <= listing.checkpoint) continue;
+    listing.changes[version] = object.bytes / sizeof(int64_t);
+    listing.most_ids += listing.changes[version];
+  }
+  return listing;
+}
+
+absl::StatusOr<uint64_t> TakedownLog::NewestCheckpoint() const {
+  ASSIGN_OR_RETURN(const std::vector<uint64_t> numbers,
+                   catalog_.ListNumbers(StoreLayout::kTakedownCheckpoints));
+  return numbers.empty() ? 0 : numbers.back();
+}
+
+absl::StatusOr<pb::TakedownEntry> TakedownLog::ReadEntry(std::string_view prefix, uint64_t version,
+                                                         std::string* digest) const {
+  const std::string key = StoreLayout::NumberedKey(prefix, version);
+  pb::TakedownEntry entry;
+  RETURN_IF_ERROR(catalog_.Unseal(key, entry, digest));
+  if (entry.format() != kWhole) RETURN_IF_ERROR(CheckFormat(key, entry.format(), kChange));
+  if (cluster_id_.empty() || entry.cluster().empty() || entry.cluster() == cluster_id_) return entry;
+  return absl::DataLossError(absl::StrCat(key, " in the store belongs to cluster ", entry.cluster()));
+}
+
+absl::StatusOr<uint64_t> TakedownLog::Newest() const {
+  ASSIGN_OR_RETURN(const Listing listing, List());
+  return listing.newest();
+}
+
+absl::StatusOr<uint64_t> TakedownLog::NewestWhole() const {
+  ASSIGN_OR_RETURN(std::vector<uint64_t> marked, catalog_.ListNumbers(kHeads));
+  ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog_.ListMarkers());
+  for (const Fence& marker : markers) marked.push_back(marker.takedowns);
+  ASSIGN_OR_RETURN(const Listing listing, List());
+  uint64_t reach = listing.checkpoint;
+  while (std::ranges::binary_search(listing.entries, reach + 1)) ++reach;
+  uint64_t newest = listing.checkpoint;
+  std::ranges::sort(marked);
+  for (const uint64_t version : marked) {
+    if (version <= reach) newest = std::max(newest, version);
+  }
+  if (marked.empty() || marked.back() <= newest) return newest;
+  // A whole list may have come after what is missing.
+  const absl::Status complete = CheckComplete(marked.back());
+  if (!IsLost(complete)) RETURN_IF_ERROR(complete);
+  return complete.ok() ? marked.back() : newest;
+}
+
+absl::StatusOr<TakedownKey> TakedownLog::Identify(const TakedownKey& key) const {
+  if (key.version == 0 || !key.digest.empty()) return key;
+  pb::TakedownRef head;
+  const absl::Status read = catalog_.Unseal(StoreLayout::NumberedKey(kHeads, key.version), head);
+  // Earlier releases wrote none.
+  if (absl::IsNotFound(read) || absl::IsDataLoss(read)) return key;
+  RETURN_IF_ERROR(read);
+  return TakedownKey{key.version, head.digest()};
+}
+
+absl::StatusOr<TakedownKey> TakedownLog::KeyAt(uint64_t version, size_t* most_ids) const {
+  if (version == 0) return TakedownKey();
+  TakedownKey key{version};
+  const absl::StatusOr<pb::TakedownEntry> entry = ReadEntry(StoreLayout::kTakedowns, version, &key.digest);
+  if (entry.ok() && most_ids != nullptr && (entry->has_most_ids() || entry->format() == kWhole))
+    *most_ids = std::min<size_t>(*most_ids, entry->has_most_ids() ? entry->most_ids() : entry->added_size());
+  if (entry.ok()) return key;
+  const absl::StatusOr<pb::TakedownEntry> whole = ReadEntry(StoreLayout::kTakedownCheckpoints, version);
+  if (whole.ok()) return TakedownKey{version, whole->checkpoint_of()};
+  return absl::IsNotFound(entry.status()) ? LacksError(version) : entry.status();
+}
+
+absl::Status TakedownLog::CheckHolds(const TakedownKey& key) const {
+  // The entry may be megabytes long, and every command of a burst asks.
+  const absl::StatusOr<std::string> digest = catalog_.ReadChecksum(EntryKey(key.version));
+  if (digest.ok() && !key.Contradicts({key.version, *digest})) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const TakedownKey stored, KeyAt(key.version));
+  return CheckSame(stored, key);
+}
+
+absl::StatusOr<bool> TakedownLog::Descends(const TakedownKey& later, const TakedownKey& earlier) const {
+  TakedownKey at = later;
+  while (at.version > earlier.version) {
+    TakedownKey stored{at.version};
+    const absl::StatusOr<pb::TakedownEntry> entry =
+        ReadEntry(StoreLayout::kTakedowns, at.version, &stored.digest);
+    if (absl::IsNotFound(entry.status())) return LacksError(at.version);
+    RETURN_IF_ERROR(entry.status());
+    RETURN_IF_ERROR(CheckSame(stored, at));
+    if (entry->format() == kWhole) return true;
+    at = {at.version - 1, entry->parent()};
+  }
+  if (at.version < earlier.version || at.Contradicts(earlier)) return false;
+  // An earlier release named no digest, and built on whatever the store had.
+  if (at.digest.empty() && !earlier.digest.empty()) RETURN_IF_ERROR(CheckHolds(earlier));
+  return true;
+}
+
+absl::StatusOr<std::optional<TakedownKey>> TakedownLog::FindWithdrawal(uint64_t version) const {
+  ASSIGN_OR_RETURN(const std::vector<uint64_t> stored, catalog_.ListNumbers(StoreLayout::kTakedowns));
+  for (const uint64_t later : stored | std::views::reverse) {
+    if (later <= version) break;
+    TakedownKey key{later};
+    const absl::StatusOr<pb::TakedownEntry> entry = ReadEntry(StoreLayout::kTakedowns, later, &key.digest);
+    // What nobody can read undoes nothing.
+    if (absl::IsNotFound(entry.status()) || absl::IsDataLoss(entry.status())) continue;
+    RETURN_IF_ERROR(entry.status());
+    if (!entry->withdraws().empty() && std::ranges::min(entry->withdraws()) <= version) return key;
+  }
+  return std::nullopt;
+}
+
+absl::StatusOr<std::vector<TakedownKey>> TakedownLog::FindUnsettled(std::span<const uint64_t> versions,
+                                                                    uint64_t last) const {
+  std::vector<TakedownKey> unsettled;
+  if (versions.empty()) return unsettled;
+  ASSIGN_OR_RETURN(const uint64_t checkpoint, NewestCheckpoint());
+  absl::flat_hash_set<uint64_t> withdrawn;
+  for (uint64_t at = last; at >= versions.front() && at > checkpoint; --at) {
+    if (withdrawn.contains(at)) continue;
+    TakedownKey key{at};
+    const absl::StatusOr<pb::TakedownEntry> entry = ReadEntry(StoreLayout::kTakedowns, at, &key.digest);
+    if (IsLost(entry.status())) break;
+    RETURN_IF_ERROR(entry.status());
+    withdrawn.insert(entry->withdraws().begin(), entry->withdraws().end());
+    // A command before 0.5 writes no token. It would overlook a notice, and report success.
+    if (entry->withdraws().empty() && entry->token() != 0 && std::ranges::binary_search(versions, at))
+      unsettled.push_back(std::move(key));
+    if (entry->format() == kWhole) break;
+  }
+  return unsettled;
+}
+
+absl::Status TakedownLog::PostNotice(const TakedownKey& key) const {
+  return IgnoreExisting(catalog_.store().Create(NoticeKey(key), ""));
+}
+
+absl::StatusOr<bool> TakedownLog::HasNotice(const TakedownKey& key) const {
+  ASSIGN_OR_RETURN(const std::vector<StoredObject> found, catalog_.store().List(NoticeKey(key)));
+  return !found.empty();
+}
+
+absl::Status TakedownLog::CheckComplete(uint64_t version) const {
+  ASSIGN_OR_RETURN(const Listing listing, List());
+  uint64_t missing = version;
+  while (missing > listing.checkpoint && std::ranges::binary_search(listing.entries, missing)) --missing;
+  if (missing <= listing.checkpoint) return absl::OkStatus();
+  for (uint64_t at = missing + 1; at <= version; ++at) {
+    ASSIGN_OR_RETURN(const pb::TakedownEntry entry, ReadEntry(StoreLayout::kTakedowns, at));
+    if (entry.format() == kWhole) return absl::OkStatus();
+  }
+  return LacksError(missing);
+}
+
+absl::Status TakedownLog::CheckStored(const TakedownKey& key) const {
+  ASSIGN_OR_RETURN(const Listing listing, List());
+  if (listing.checkpoint > key.version) return absl::OkStatus();
+  if (listing.highest_entry < key.version) return LacksError(key.version);
+  RETURN_IF_ERROR(CheckComplete(key.version));
+  return CheckHolds(key);
+}
+
+uint64_t TakedownLog::MemoryForWaiting(size_t from, size_t to, uint64_t in_force,
+                                       const Listing& listing) const {
+  size_t waiting = 0;
+  for (const auto& [version, ids] : listing.changes) {
+    if (version > in_force) waiting += std::min(ids, kMostIdsUnapplied);
+  }
+  const size_t lists = waiting / kMostIdsUnapplied;
+  if (lists == 0) return 0;
+  size_t serving = in_force == 0 ? 0 : listing.most_ids;
+  KeyAt(in_force, &serving).IgnoreError();  // a whole list needs none before it
+  // A node holds one table of each.
+  const uint64_t held = (TakedownMemory(serving) + (lists * TakedownMemory(from)) + TakedownMemory(to)) / 2;
+  return held - std::min(held, TakedownMemory(to));
+}
+
+absl::StatusOr<TakedownKey> TakedownLog::Append(const IdChanges& changes, Environment& environment,
+                                                uint64_t in_force, const RoomCheck& check) const {
+  if (const size_t ids = changes.added.size() + changes.removed.size(); ids > kMostTakedowns)
+    return TooLongError("the change names", ids);
+  Takedowns list;
+  const auto compose = [&](uint64_t last, const Listing& listing) -> absl::StatusOr<pb::TakedownEntry> {
+    size_t ids = listing.most_ids;
+    ASSIGN_OR_RETURN(const TakedownKey parent, KeyAt(last, &ids));
+    ids += changes.added.size();
+    const auto check_room = [&](size_t least, size_t most) {
+      return check ? check({least, ids, MemoryForWaiting(most, ids, in_force, listing)}) : absl::OkStatus();
+    };
+    // The list is read only if the bounds leave a doubt.
+    if (!changes.added.empty() && (ids > kMostTakedowns || !check_room(0, ids).ok())) {
+      ASSIGN_OR_RETURN(list, Read(parent, list));
+      ids = list.ids->size() +
+            std::ranges::count_if(changes.added, [&](int64_t id) { return !list.ids->contains(id); });
+      // A longer list is an earlier release's, and must not keep the next item from being taken down.
+      if (ids > kMostTakedowns && list.ids->size() <= kMostTakedowns)
+        return TooLongError("the list would have", ids);
+      RETURN_IF_ERROR(check_room(list.ids->size(), list.ids->size()));
+    }
+    pb::TakedownEntry entry = EntryOf(kChange, changes);
+    entry.set_most_ids(ids);
+    entry.set_parent(parent.digest);
+    return entry;
+  };
+  return Add(compose, in_force, environment);
+}
+
+absl::StatusOr<TakedownKey> TakedownLog::Replace(const std::vector<int64_t>& ids, uint64_t in_force,
+                                                 Environment& environment, const RoomCheck& check) const {
+  if (ids.size() > kMostTakedowns) return TooLongError("the list would have", ids.size());
+  const auto compose = [&](uint64_t, const Listing& listing) -> absl::StatusOr<pb::TakedownEntry> {
+    const size_t size = ids.size();
+    if (check) RETURN_IF_ERROR(check({size, size, MemoryForWaiting(size, size, in_force, listing)}));
+    return EntryOf(kWhole, {.added = ids});
+  };
+  return Add(compose, in_force, environment);
+}
+
+absl::StatusOr<std::vector<TakedownStep>> TakedownLog::ReplayWithWithdrawn(Takedowns& base,
+                                                                           uint64_t last) const {
+  for (;;) {
+    ASSIGN_OR_RETURN(std::vector<TakedownStep> steps, Replay(base.key(), {last}, /*past_whole=*/true));
+    uint64_t lowest = UINT64_MAX;
+    for (const TakedownStep& step : steps) {
+      for (const uint64_t version : step.withdraws) lowest = std::min(lowest, version);
+    }
+    if (lowest > base.version) return steps;
+    const absl::StatusOr<Takedowns> earlier = Read({lowest - 1});
+    if (!IsLost(earlier.status())) RETURN_IF_ERROR(earlier.status());
+    if (!earlier.ok() || earlier->version >= lowest) return steps;
+    base = *earlier;
+  }
+}
+
+absl::StatusOr<TakedownKey> TakedownLog::Withdraw(const std::vector<TakedownKey>& failed,
+                                                  const TakedownKey& in_force,
+                                                  Environment& environment) const {
+  ASSIGN_OR_RETURN(Takedowns before, Read(in_force));
+  const auto compose = [&](uint64_t last, const Listing&) -> absl::StatusOr<pb::TakedownEntry> {
+    ASSIGN_OR_RETURN(std::vector<TakedownStep> steps, ReplayWithWithdrawn(before, last));
+    const Takedowns stored = before.After(steps);
+    // The list as if no command that has failed since had run.
+    absl::flat_hash_set<uint64_t> withdrawn;
+    for (const TakedownKey& key : failed) {
+      if (std::ranges::find(steps, key, &TakedownStep::key) == steps.end()) return LacksError(key.version);
+      withdrawn.insert(key.version);
+    }
+    for (const TakedownStep& step : steps) {
+      withdrawn.insert(step.withdraws.begin(), step.withdraws.end());
+      if (!step.withdraws.empty() && std::ranges::min(step.withdraws) > before.version)
+        withdrawn.insert(step.key.version);
+    }
+    std::erase_if(steps, [&](const TakedownStep& step) { return withdrawn.contains(step.key.version); });
+    pb::TakedownEntry entry = EntryOf(kChange, before.After(steps).ids->Since(*stored.ids));
+    entry.set_parent(stored.digest);
+    for (const TakedownKey& key : failed) entry.add_withdraws(key.version);
+    return entry;
+  };
+  return Add(compose, std::ranges::max(failed, {}, &TakedownKey::version).version, environment);
+}
+
+absl::StatusOr<TakedownKey> TakedownLog::Add(Compose compose, uint64_t above,
+                                             Environment& environment) const {
+  const uint64_t token = environment.Random();
+  for (int attempt = 1; attempt <= kMostAttempts; ++attempt) {
+    ASSIGN_OR_RETURN(const Listing listing, List());
+    const uint64_t last = std::max(listing.newest(), above);
+    ASSIGN_OR_RETURN(pb::TakedownEntry entry, compose(last, listing));
+    entry.set_token(token);
+    entry.set_cluster(cluster_id_);
+    const std::string sealed = StoreLayout::Seal(entry);
+    const TakedownKey key{last + 1, sealed.substr(0, sealed.find('\n'))};
+    if (before_storing_) before_storing_(key.version);
+    const absl::StatusOr<bool> stored =
+        CreateEntry(key, sealed, entry.format() == kChange && entry.removed().empty());
+    if (!stored.ok()) return absl::UnknownError(stored.status().message());
+    if (*stored) return key;
+    environment.Sleep(Duration(environment.Random() % (attempt * kBackoffStep).count()));
+  }
+  return absl::UnavailableError("too many are changing the takedown list at once; try again");
+}
+
+// Returns whether the entry has become part of the log. Where the clean-up has removed the proof either way,
+// one that is `repeatable` counts as not stored: taking an item down a second time lets none be served.
+absl::StatusOr<bool> TakedownLog::CreateEntry(const TakedownKey& key, std::string_view sealed,
+                                              bool repeatable) const {
+  absl::Status created = catalog_.store().Create(EntryKey(key.version), sealed);
+  if (!created.ok()) {
+    // Whatever the reply says, an earlier try may have arrived.
+    const absl::StatusOr<std::string> digest = catalog_.ReadChecksum(EntryKey(key.version));
+    if (digest.ok() && *digest != key.digest) return false;
+    if (!digest.ok() && !absl::IsAlreadyExists(created)) return created;
+    if (!absl::IsNotFound(digest.status())) RETURN_IF_ERROR(digest.status());
+    created = digest.status();
+  }
+  ASSIGN_OR_RETURN(const uint64_t checkpoint, NewestCheckpoint());
+  if (!MayBeDeleted(key.version, checkpoint)) {
+    if (!created.ok()) return LacksError(key.version);
+    return true;
+  }
+  const absl::StatusOr<pb::TakedownEntry> next = ReadEntry(StoreLayout::kTakedowns, key.version + 1);
+  if (next.ok() && !next->parent().empty()) return next->parent() == key.digest;
+  if (!next.ok() && !absl::IsNotFound(next.status())) return next.status();
+  if (repeatable) return false;
+  return absl::UnknownError("this command was held up, and the list has been cleaned up meanwhile");
+}
+
+absl::StatusOr<std::vector<TakedownStep>> TakedownLog::Replay(const TakedownKey& from, TakedownKey to,
+                                                              bool past_whole, TakedownKey* parent) const {
+  std::vector<TakedownStep> steps;
+  while (to.version > from.version && (steps.empty() || !steps.back().whole || past_whole)) {
+    TakedownKey key{to.version};
+    const absl::StatusOr<pb::TakedownEntry> entry =
+        ReadEntry(StoreLayout::kTakedowns, to.version, &key.digest);
+    if (absl::IsNotFound(entry.status())) return LacksError(to.version);
+    RETURN_IF_ERROR(entry.status());
+    steps.push_back(StepOf(std::move(key), *entry));
+    RETURN_IF_ERROR(CheckSame(steps.back().key, to));
+    to = {to.version - 1, entry->parent()};
+  }
+  RETURN_IF_ERROR(CheckSame(from, to));
+  if (parent != nullptr) *parent = std::move(to);
+  std::ranges::reverse(steps);
+  return steps;
+}
+
+absl::StatusOr<std::vector<TakedownStep>> TakedownLog::ReplayFromCheckpoint(uint64_t checkpoint,
+                                                                            const TakedownKey& to) const {
+  TakedownKey parent;
+  ASSIGN_OR_RETURN(std::vector<TakedownStep> steps, Replay({checkpoint}, to, /*past_whole=*/false, &parent));
+  // A later whole list needs nothing of the checkpoint, which may be large or damaged.
+  if (!steps.empty() && steps.front().whole) return steps;
+  ASSIGN_OR_RETURN(const pb::TakedownEntry whole, ReadEntry(StoreLayout::kTakedownCheckpoints, checkpoint));
+  const TakedownKey key{checkpoint, whole.checkpoint_of()};
+  RETURN_IF_ERROR(CheckSame(key, parent));
+  steps.insert(steps.begin(), StepOf(key, whole));
+  return steps;
+}
+
+absl::StatusOr<std::vector<TakedownStep>> TakedownLog::ReadSteps(const TakedownKey& wanted,
+                                                                 const TakedownKey& known) const {
+  if (wanted.version <= known.version) return std::vector<TakedownStep>();
+  ASSIGN_OR_RETURN(uint64_t checkpoint, NewestCheckpoint());
+  for (;;) {
+    bool afresh = MayBeDeleted(known.version + 1, checkpoint);
+    absl::StatusOr<std::vector<TakedownStep>> steps;
+    // The versions before a checkpoint may name many times the ids that it has.
+    if (!afresh && known.version == 0 && checkpoint > 0 && checkpoint <= wanted.version)
+      steps = ReplayFromCheckpoint(checkpoint, wanted);
+    if (!afresh && !steps.ok()) {
+      steps = Replay(known, wanted);
+      afresh = !steps.ok() && checkpoint > known.version;
+    }
+    if (afresh) steps = ReplayFromCheckpoint(checkpoint, wanted);
+    const uint64_t first_read = (afresh ? checkpoint : known.version) + 1;
+    ASSIGN_OR_RETURN(checkpoint, NewestCheckpoint());
+    if (!MayBeDeleted(first_read, checkpoint)) return steps;
+  }
+}
+
+absl::StatusOr<Takedowns> TakedownLog::Read(const TakedownKey& wanted, const Takedowns& known) const {
+  if (known.key().Contradicts(wanted)) return Read(wanted);
+  const absl::StatusOr<std::vector<TakedownStep>> steps = ReadSteps(wanted, known.key());
+  if (steps.ok()) return known.After(*steps);
+  // `known` may be of a branch that the store has lost. Only a digest shows which branch is the cluster's.
+  if (known.version == 0 || wanted.digest.empty() || Descends(wanted, known.key()).value_or(true))
+    return steps.status();
+  return Read(wanted);
+}
+
+absl::Status TakedownLog::WriteHead(const TakedownKey& key) const {
+  ASSIGN_OR_RETURN(const TakedownKey head, Identify({key.version}));
+  RETURN_IF_ERROR(CheckHolds(key.digest.empty() ? head : key));
+  if (key.digest.empty() || head == key) return absl::OkStatus();
+  const std::string name = StoreLayout::NumberedKey(kHeads, key.version);
+  if (!head.digest.empty()) RETURN_IF_ERROR(catalog_.store().Delete(name));
+  return IgnoreExisting(catalog_.store().Create(name, StoreLayout::Seal(TakedownRefOf(key))));
+}
+
+absl::Status TakedownLog::WriteCheckpoint(const Takedowns& list) const {
+  const std::string key = StoreLayout::NumberedKey(StoreLayout::kTakedownCheckpoints, list.version);
+  if (const absl::StatusOr<pb::TakedownEntry> stored =
+          ReadEntry(StoreLayout::kTakedownCheckpoints, list.version);
+      !absl::IsNotFound(stored.status())) {
+    if (stored.ok() && !list.key().Contradicts({list.version, stored->checkpoint_of()}))
+      return absl::OkStatus();
+    if (!absl::IsDataLoss(stored.status())) RETURN_IF_ERROR(stored.status());
+    RETURN_IF_ERROR(catalog_.store().Delete(key));
+  }
+  // In a scope of its own, since each copy of a long list is large.
+  const std::string sealed = [&] {
+    pb::TakedownEntry whole = EntryOf(kWhole, {.added = list.ids->Sorted()});
+    whole.set_checkpoint_of(list.digest);
+    whole.set_cluster(cluster_id_);
+    return StoreLayout::Seal(whole);
+  }();
+  return IgnoreExisting(catalog_.store().Create(key, sealed));
+}
+
+absl::Status TakedownLog::Restore(const Takedowns& list) const {
+  // Commands before 0.4 number a change by the entries alone. A checksum line without a message holds the
+  // place, and sends readers to the checkpoint.
+  const absl::StatusOr<std::string> digest = catalog_.ReadChecksum(EntryKey(list.version));
+  if (!absl::IsNotFound(digest.status())) RETURN_IF_ERROR(digest.status());
+  if (!digest.ok() || list.key().Contradicts({list.version, *digest})) {
+    if (digest.ok()) RETURN_IF_ERROR(catalog_.store().Delete(EntryKey(list.version)));
+    RETURN_IF_ERROR(IgnoreExisting(catalog_.store().Create(EntryKey(list.version), list.digest + "\n")));
+  }
+  return WriteCheckpoint(list);
+}
+
+absl::StatusOr<bool> TakedownLog::IsBloated(const Takedowns& list) const {
+  ASSIGN_OR_RETURN(const Listing listing, List());
+  if (list.version <= listing.checkpoint) return false;
+  size_t named = listing.most_ids;
+  for (const auto& [version, ids] : listing.changes) {
+    if (version > list.version) named -= ids;
+  }
+  return named > list.ids->size() + std::max(list.ids->size() / 2, kLeastSurplusIds);
+}
+
+absl::Status TakedownLog::Shorten(const Takedowns& list, uint64_t distance) const {
+  ASSIGN_OR_RETURN(const uint64_t checkpoint, NewestCheckpoint());
+  if (list.version < checkpoint + distance) return absl::OkStatus();
+  RETURN_IF_ERROR(WriteCheckpoint(list));
+  return DropOldCheckpoints(/*aged=*/0).status();
+}
+
+absl::StatusOr<uint64_t> TakedownLog::DropOldCheckpoints(uint64_t aged) const {
+  ASSIGN_OR_RETURN(const std::vector<uint64_t> checkpoints,
+                   catalog_.ListNumbers(StoreLayout::kTakedownCheckpoints));
+  uint64_t copied = 0;
+  for (const uint64_t version : checkpoints) {
+    if (version <= aged || version + kMostVersionsForCopies <= checkpoints.back()) copied = version;
+  }
+  for (const uint64_t old : checkpoints | std::views::reverse | std::views::drop(kCheckpointsKept)) {
+    if (old >= copied) continue;
+    RETURN_IF_ERROR(
+        catalog_.store().Delete(StoreLayout::NumberedKey(StoreLayout::kTakedownCheckpoints, old)));
+  }
+  return copied;
+}
+
+absl::Status TakedownLog::Compact(uint64_t in_force, uint64_t aged) const {
+  ASSIGN_OR_RETURN(const uint64_t newest, NewestCheckpoint());
+  if (in_force >= newest + StoreLayout::kNumbersKept) {
+    ASSIGN_OR_RETURN(const TakedownKey key, Identify({in_force}));
+    ASSIGN_OR_RETURN(const Takedowns list, Read(key));
+    RETURN_IF_ERROR(WriteCheckpoint(list));
+  } else if (newest == 0) {
+    return absl::OkStatus();
+  }
+  ASSIGN_OR_RETURN(const uint64_t checkpoint, DropOldCheckpoints(aged));
+  for (const char* prefix : {StoreLayout::kTakedowns, kHeads}) {
+    ASSIGN_OR_RETURN(const std::vector<uint64_t> versions, catalog_.ListNumbers(prefix));
+    for (const uint64_t version : versions) {
+      if (!MayBeDeleted(version, checkpoint)) break;
+      RETURN_IF_ERROR(catalog_.store().Delete(StoreLayout::NumberedKey(prefix, version)));
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace genpin

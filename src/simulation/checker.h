@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "rollout/record/record.h"
+#include "simulation/scheduler.h"
+#include "simulation/simulation.h"
+
+namespace genpin::simulation {
+
+// The promises. It sees everything, in true time, and keeps the first violation.
+class Checker {
+ public:
+  explicit Checker(Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  // `gateway` may now pin requests to `fence` until `pins_until`, and answer each up to `request_life`
+  // later. This replaces its last offer. Judging what it may answer is stricter than sampling requests.
+  void Offer(const Process& gateway, const Fence& fence, Instant pins_until, Duration request_life);
+  // From now on, an operator may be told that `fence` is acknowledged.
+  void Acknowledged(const Fence& fence);
+  // Returns whether the generation is new as a floor.
+  bool Committed(const pb::Claim& claim);
+  void Named(const GenerationKey& generation);
+
+  // What operators were told.
+  void ToldAcknowledged(const pb::Claim& claim);
+  void ToldDead(const pb::Claim& claim);
+  void ToldTakenDown(int64_t item, uint64_t version);
+  // A gateway has read this list.
+  void ReadTakedowns(uint64_t version, const std::vector<int64_t>& items);
+
+  void Require(bool holds, std::string_view violation);
+  bool failed() const { return !outcome.violation.empty(); }
+  GenerationKey highest_committed() const;
+
+  Outcome outcome;
+
+ private:
+  struct Window {
+    const Process* gateway;
+    Fence fence;
+    Instant pins_until;
+    Duration request_life;
+  };
+
+  void CheckWindows();
+
+  Scheduler& scheduler_;
+  std::vector<Window> windows_;
+  Fence acknowledged_;
+  std::map<uint64_t, GenerationKey> keys_;
+  std::map<uint64_t, uint64_t> committed_;  // id to token
+  std::set<uint64_t> served_;               // tokens, as are the dead
+  std::set<uint64_t> dead_;
+  std::map<int64_t, uint64_t> taken_down_;  // item to version
+};
+
+}  // namespace genpin::simulation

@@ -1,0 +1,144 @@
+// Etcd and Store as a simulated process sees them.
+#include "absl/log/check.h"
+#include "base/json.h"
+#include "rollout/operator/reservation.h"
+#include "rollout/record/keys.h"
+#include "rollout/record/store/store_layout.h"
+#include "simulation/world.h"
+
+namespace genpin::simulation {
+namespace {
+
+constexpr std::chrono::seconds kStoreTimeout{5};
+
+class EtcdConnection final : public Etcd {
+ public:
+  EtcdConnection(World& world, Process& process) : world_(world), process_(process) {}
+
+  absl::StatusOr<Result> Run(const Transaction& transaction, Duration timeout) override {
+    return world_.Call<absl::StatusOr<Result>>(
+        process_, Service::kEtcd, timeout,
+        [&world = world_, &process = process_, transaction] { return Execute(world, process, transaction); });
+  }
+
+  // Leases and watches are only hints, which World::Statuses and polling stand for.
+  absl::StatusOr<int64_t> GrantLease(std::chrono::seconds, Duration) override { return NoLeases(); }
+  absl::Status KeepAlive(int64_t, Duration) override { return NoLeases(); }
+  absl::Status RevokeLease(int64_t, Duration) override { return NoLeases(); }
+  void Watch(const std::vector<std::string>&, int64_t, Duration duration, std::stop_token,
+             absl::FunctionRef<void(std::vector<Entry>)>) override {
+    process_.Sleep(duration);
+  }
+
+ private:
+  static absl::Status NoLeases() { return absl::UnimplementedError("the simulated etcd has no leases"); }
+
+  static std::string Written(const World& world, const std::string& value) {
+    if (world.bug != Bug::kHoldWithoutPeak) return value;
+    pb::Record record = *ParseRecord(value);
+    if (record.has_held_at()) record.mutable_held_at()->Clear();
+    return record.SerializeAsString();
+  }
+
+  static Result Execute(World& world, const Process& caller, const Transaction& transaction) {
+    Result result{.applied = true};
+    for (const Entry& expected : transaction.expect) {
+      CHECK_EQ(expected.key, keys::kRecord);
+      result.applied = result.applied && expected.value == world.record();
+    }
+    for (const Entry& write : transaction.writes) {
+      CHECK_EQ(write.key, keys::kRecord);
+      if (result.applied) world.WriteRecord(Written(world, *write.value), caller);
+    }
+    const std::optional<std::string>& record =
+        transaction.writes.empty() ? world.PerhapsStaleRecord() : world.record();
+    if (record) result.values[keys::kRecord] = *record;
+    return result;
+  }
+
+  World& world_;
+  Process& process_;
+};
+
+class StoreConnection final : public Store {
+ public:
+  StoreConnection(World& world, Process& process, MemoryStore& store)
+      : world_(world), process_(process), store_(store) {}
+
+  absl::Status Read(std::string_view key, uint64_t offset, Sink sink) override {
+    if (world_.bug == Bug::kAnyClaimWillDo && key.starts_with(StoreLayout::kClaims) && world_.record() &&
+        process_.name().starts_with("controller")) {
+      const pb::Record record = *ParseRecord(*world_.record());
+      if (StoreLayout::NumberOf(key) == record.staged().id())
+        return sink(ToJson(ClaimInHistory(record, record.staged())));
+    }
+    if (world_.bug == Bug::kNoReadBack && std::exchange(created_, "") == key) return sink("another's\n");
+    ASSIGN_OR_RETURN(const std::string content,
+                     Call([&store = store_, key = std::string(key)] { return store.Get(key); }));
+    return sink(std::string_view(content).substr(offset));
+  }
+
+  absl::StatusOr<std::vector<StoredObject>> List(std::string_view prefix) override {
+    created_.clear();
+    return Call([&store = store_, prefix = std::string(prefix)] { return store.List(prefix); });
+  }
+
+  absl::Status Create(std::string_view key, std::string_view content) override {
+    if (key.starts_with(StoreLayout::kTakedowns)) created_ = key;
+    if (world_.bug == Bug::kNoReservation && key.starts_with(kReservations)) return absl::OkStatus();
+    if (world_.bug == Bug::kNoClearance && content == "cleared") {
+      const absl::Status mark = Get(key).status();
+      return absl::IsNotFound(mark) ? absl::OkStatus() : mark.ok() ? absl::AlreadyExistsError(key) : mark;
+    }
+    return Call([&world = world_, &store = store_, &process = process_, key = std::string(key),
+                 content = std::string(content)] {
+      const absl::Status status = store.Create(key, content);
+      if (status.ok()) world.scheduler.Trace("%s creates %.40s", process.name(), key);
+      return status;
+    });
+  }
+
+  absl::Status Upload(std::string_view key, const Path& file, std::string_view sha256) override {
+    return Call([&store = store_, key = std::string(key), file, sha256 = std::string(sha256)] {
+      return store.Upload(key, file, sha256);
+    });
+  }
+
+  absl::Status Delete(std::string_view key) override {
+    return Call([&world = world_, &store = store_, &process = process_, key = std::string(key)] {
+      world.scheduler.Trace("%s deletes %.40s", process.name(), key);
+      const absl::Status status = store.Delete(key);
+      if (key.starts_with(StoreLayout::kFiles) || key.starts_with(StoreLayout::kManifests))
+        world.CheckStore();
+      return status;
+    });
+  }
+
+  absl::Status DropAbandonedUploads(std::string_view prefix, absl::Time cutoff) override {
+    return store_.DropAbandonedUploads(prefix, cutoff);
+  }
+
+ private:
+  template <typename Effect>
+  std::invoke_result_t<Effect> Call(Effect effect) {
+    return world_.Call<std::invoke_result_t<Effect>>(process_, Service::kStore, kStoreTimeout,
+                                                     std::move(effect));
+  }
+
+  World& world_;
+  Process& process_;
+  MemoryStore& store_;
+  std::string created_;  // the takedown entry that the last call was to create
+};
+
+}  // namespace
+
+std::shared_ptr<Etcd> ConnectEtcd(World& world, Process& process) {
+  return std::make_shared<EtcdConnection>(world, process);
+}
+
+std::shared_ptr<Store> ConnectStore(World& world, Process& process, MemoryStore* copy) {
+  return std::make_shared<StoreConnection>(world, process, copy == nullptr ? world.store : *copy);
+}
+
+}  // namespace genpin::simulation

@@ -1,0 +1,76 @@
+#include "simulation/simulated_controller.h"
+
+#include "roles/controller/upkeep/sweep.h"
+
+namespace genpin::simulation {
+
+using namespace std::chrono_literals;
+
+SimulatedController::SimulatedController(World& world, const pb::ClusterConfig& config,
+                                         const std::string& name, std::function<bool()> leads, Prober prober)
+    : world_(world),
+      config_(config),
+      leads_(std::move(leads)),
+      process_(world.NewProcess(name)),
+      etcd_(ConnectEtcd(world, *process_)),
+      store_(ConnectStore(world, *process_)),
+      first_epoch_(world.scheduler.Random()),
+      driver_(*etcd_, StoreLayout(*store_), *this,
+              [this, prober = std::move(prober)](const auto&... arguments) {
+                LiveNodes replies = prober(arguments...);
+                process_->Block(world_.Latency());
+                return replies;
+              }) {
+  world.scheduler.Trace("%s starts", name);
+  world.scheduler.Spawn(process_, [this] { Roll(); });
+  world.scheduler.Spawn(process_, [this] { Sweep(); });
+}
+
+Instant SimulatedController::Now() {
+  // To leave a part out of the wait is the same as to run the clock that much faster.
+  const int64_t whole = config_.permit_ms() + config_.request_ms();
+  const int64_t left = world_.bug == Bug::kNoPermitWait    ? config_.request_ms()
+                       : world_.bug == Bug::kNoRequestWait ? config_.permit_ms()
+                                                           : whole;
+  return Instant(process_->Now().time_since_epoch() * whole / left);
+}
+
+uint64_t SimulatedController::Random() {
+  return world_.bug == Bug::kEpochOnlyAtTakeover ? first_epoch_ : process_->Random();
+}
+
+LiveNodes SimulatedController::Misread(LiveNodes nodes) const {
+  for (auto& [name, node] : nodes) {
+    if (world_.bug == Bug::kNoTrial) node.clear_requests_per_second();
+    for (pb::GenerationStatus& held : *node.mutable_generations()) {
+      if (world_.bug == Bug::kSparesUnseen && !IsGateway(node) && held.generation().id() == node.floor().id())
+        held.set_state(pb::GenerationStatus::LOADING);
+      if (world_.bug == Bug::kCopyingLooksFailed && held.state() == pb::GenerationStatus::FETCHING) {
+        held.set_state(pb::GenerationStatus::PENDING);
+        held.set_problem("it is slow");
+      }
+    }
+  }
+  return nodes;
+}
+
+void SimulatedController::Roll() {
+  for (;; process_->Sleep(world_.scheduler.UpTo(600ms))) {
+    if (!leads_()) continue;
+    seen_ = world_.Statuses();  // a copy, which grows stale as a mirror's does
+    pb::Traffic peak = world_.Peak();
+    if (world_.bug == Bug::kNoPeak) peak.set_requests_per_second(world_.rate);
+    if (world_.bug == Bug::kNoTrial) peak.Clear();
+    const ViewDate date{Now(), world_.record() ? ParseRecord(*world_.record())->epoch() : 0};
+    driver_.Advance(Misread(seen_), peak, date).IgnoreError();
+  }
+}
+
+void SimulatedController::Sweep() {
+  for (SweepMemory memory;;) {
+    process_->Sleep(world_.scheduler.UpTo(30s));
+    if (leads_()) SweepStore(StoreLayout(*store_), *process_, memory).IgnoreError();
+  }
+}
+
+}  // namespace genpin::simulation

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "roles/controller/cutover/rollout_driver.h"
+#include "simulation/world.h"
+
+namespace genpin::simulation {
+
+// One life of a controller: the real RolloutDriver and clean-up.
+class SimulatedController final : private Environment {
+ public:
+  // Works while `leads` says so, which it may of several at once. Must outlive its threads.
+  SimulatedController(World& world, const pb::ClusterConfig& config, const std::string& name,
+                      std::function<bool()> leads, Prober prober);
+
+  Process& process() const { return *process_; }
+  // The statuses that its present steps rest on.
+  const LiveNodes& seen() const { return seen_; }
+
+ private:
+  // The driver's clock and chance, where some bugs are planted.
+  Instant Now() override;
+  void Sleep(Duration duration) override { process_->Sleep(duration); }
+  uint64_t Random() override;
+
+  LiveNodes Misread(LiveNodes nodes) const;
+  void Roll();
+  void Sweep();
+
+  World& world_;
+  const pb::ClusterConfig config_;
+  const std::function<bool()> leads_;
+  const std::shared_ptr<Process> process_;
+  const std::shared_ptr<Etcd> etcd_;
+  const std::shared_ptr<Store> store_;
+  const uint64_t first_epoch_;
+  LiveNodes seen_;
+  RolloutDriver driver_;
+};
+
+}  // namespace genpin::simulation

@@ -1,0 +1,72 @@
+#include <algorithm>
+#include <cmath>
+
+#include "absl/strings/str_format.h"
+#include "base/finite.h"
+#include "base/request_limits.h"
+#include "tower/element_types.h"
+#include "tower/signature.h"
+#include "tower/tower.h"
+
+namespace genpin {
+namespace {
+
+// Enough for a few values for each item of the longest history.
+constexpr size_t kMaxFeatureValues = 100'000;
+// A tower's copies of a string lie outside its Arena.
+constexpr size_t kMaxStringBytes = 1024;
+
+template <typename... Args>
+absl::Status Refuse(const absl::FormatSpec<Args...>& format, const Args&... args) {
+  return absl::InvalidArgumentError(absl::StrFormat(format, args...));
+}
+
+bool Repeats(float narrow, double wide) {
+  return narrow == Convert<float>(wide) || (std::isnan(narrow) && std::isnan(wide));
+}
+
+absl::Status ValidateFeatures(const v1::CandidatesRequest& request) {
+  if (request.features().size() > kMaxRequestFeatures)
+    return Refuse("there are %d features; the limit is %d", request.features().size(), kMaxRequestFeatures);
+  size_t values = 0;
+  for (const auto& [name, feature] : request.features()) {
+    const auto& doubles = feature.doubles();
+    const bool repeats_doubles = std::ranges::equal(feature.floats(), doubles, Repeats);
+    const bool no_floats = feature.floats().empty() || repeats_doubles;
+    if (feature.ints().empty() + no_floats + doubles.empty() + feature.strings().empty() < 3) {
+      return Refuse(
+          "feature \"%.64s\" has more than one of ints, floats, doubles and strings; give one of them", name);
+    }
+    for (const std::string& text : feature.strings()) {
+      if (text.size() > kMaxStringBytes)
+        return Refuse("feature \"%.64s\" has a string of %d bytes; the limit is %d", name, text.size(),
+                      kMaxStringBytes);
+    }
+    values += SizeOf(feature);
+  }
+  if (values > kMaxFeatureValues)
+    return Refuse("features hold %d values; the limit is %d", values, kMaxFeatureValues);
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status ValidateRequest(const v1::CandidatesRequest& request) {
+  if (request.item_ids_size() > kMaxRequestIds) {
+    return Refuse("item_ids has %d ids; send only the newest %d", request.item_ids_size(), kMaxRequestIds);
+  }
+  if (!request.weights().empty() && request.weights_size() != request.item_ids_size()) {
+    return Refuse("there are %d weights for %d item_ids; give one for each, or none", request.weights_size(),
+                  request.item_ids_size());
+  }
+  if (!AllFinite(request.weights())) return Refuse("weights has a NaN or infinite value");
+  if (request.exclude_item_ids_size() > kMaxRequestIds) {
+    return Refuse("exclude_item_ids has %d ids; the limit is %d", request.exclude_item_ids_size(),
+                  kMaxRequestIds);
+  }
+  if (request.count() > kMaxRequestCount)
+    return Refuse("count is %d; the limit is %d", request.count(), kMaxRequestCount);
+  return request.features().empty() ? absl::OkStatus() : ValidateFeatures(request);
+}
+
+}  // namespace genpin
