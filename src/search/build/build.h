@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -33,6 +34,7 @@ class ItemSource {
 struct BuildOptions {
   uint32_t shards = 64;
   std::string training_run;
+  std::optional<pb::IndexSeal> seal;  // only recorded: the source answers for it
   // The recall guarantee needs one that nobody knew beforehand. Only tests give their own.
   uint64_t seed = RealEnvironment().Random();
   // Lists, the map and thresholds follow from the sample, and must know nothing of that seed.
