@@ -92,7 +92,7 @@ each wave at these low rates.
 | Stream, on one shard of three replicas | 20,000 | 11.8 | 18.4 | 492 |
 
 The one-shard cluster refused 40 to 50% of the requests with `count` 2,000 or 5,000 exclusions at those rates, with a small test running beside it.
-A restarted shard's replicas were ready in 0.2 s, and a gateway in 0.4 s. [security.md](../docs/security.md) has the cost of TLS.
+A restarted shard's replicas were ready in 0.2 s, and a gateway in 0.4 s. [secure.md](../docs/tasks/secure.md) has the cost of TLS.
 
 ### The tail
 

@@ -48,7 +48,7 @@ The first version compared hashes, and a review got old vectors past it in two w
 ## Unwritten rows
 
 `index build` counts the zero rows, and those in stretches of 32, which only it can see: shards lose the input's order. The controller holds a
-generation whose counts grew past the [limits](../docs/rollout.md#holds). Those are judgements, not measurements: 3% is one dead worker in 32, and a stretch is a job that stopped.
+generation whose counts grew past the [limits](../docs/reference/holds.md). Those are judgements, not measurements: 3% is one dead worker in 32, and a stretch is a job that stopped.
 
 A refusal by the build would need a flag that a team with cold items gives for ever, and which then hides a dead job. Against the serving generation, they accept once.
 

@@ -117,7 +117,7 @@ def test_reflection_describes_the_api_and_nothing_internal(served, version):
 
 
 def test_the_documented_cpp_program_builds_against_the_installed_client(served, tmp_path):
-    page = (ROOT / "docs/api.md").read_text()
+    page = (ROOT / "docs/reference/api.md").read_text()
     for language, name in (("cmake", "CMakeLists.txt"), ("cpp", "feed.cc")):
         (tmp_path / name).write_text(re.search(f"```{language}\n(.*?)```", page, re.DOTALL)[1])
     build, prefix = GENPIN.parents[1], tmp_path / "prefix"

@@ -14,8 +14,8 @@ from harness.program import GENPIN, ROOT, finish, genpin, wait_until
 
 
 def steps():
-    """The commands under the runbook's heading: one list to take a backup, and one to restore it."""
-    section = (ROOT / "docs/runbook.md").read_text().split("\n## Backups\n")[1].split("\n## ")[0]
+    """The manual's commands: one list to take a backup, and one to restore it."""
+    section = (ROOT / "docs/tasks/back-up.md").read_text()
     return [block.splitlines() for block in re.findall(r"```sh\n(.*?)```", section, re.DOTALL)]
 
 

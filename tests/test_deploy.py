@@ -39,11 +39,14 @@ def test_dashboard_queries_parse(tmp_path):
 
 def test_every_alert_has_a_remedy():
     alerts = re.findall(r"alert: (\w+)", (MONITORING / "alerts.yml").read_text())
-    assert re.findall(r"^\| `(Genpin\w+)`", (ROOT / "docs/monitoring.md").read_text(), re.MULTILINE) == alerts
+    assert (
+        re.findall(r"^\| `(Genpin\w+)`", (ROOT / "docs/tasks/monitor.md").read_text(), re.MULTILINE) == alerts
+    )
 
 
 def test_every_metric_named_is_exported(start_cluster, exports):
-    sources = [MONITORING / "alerts.yml", MONITORING / "dashboard.json", ROOT / "docs/monitoring.md"]
+    sources = [MONITORING / "alerts.yml", MONITORING / "dashboard.json", ROOT / "docs/tasks/monitor.md"]
+    sources.append(ROOT / "docs/reference/metrics.md")
     text = "".join(source.read_text() for source in sources)
     cluster = start_cluster(2, 1, "--tls")
     cluster.publish(exports[0])
@@ -78,7 +81,7 @@ def test_the_systemd_unit_verifies(tmp_path):
 def test_the_systemd_unit_may_write_the_directory_store_that_the_guide_names():
     unit = (ROOT / "deploy/systemd/genpin@.service").read_text()
     (writable,) = re.findall(r"^ReadWritePaths=-?(\S+)", unit, re.MULTILINE)
-    assert f"STORE={writable}" in (ROOT / "docs/deployment.md").read_text()
+    assert f"STORE={writable}" in (ROOT / "docs/tasks/deploy.md").read_text()
 
 
 @pytest.mark.xfail(strict=True, reason="conda-forge has no later build than 3.4.16")

@@ -10,7 +10,9 @@ import pytest
 
 from harness.program import GENPIN, ROOT, genpin
 
-PAGES = [ROOT / "README.md", *sorted(ROOT.glob("docs/*.md"))]
+MANUAL = ROOT / "docs"
+PAGES = [ROOT / "README.md", *sorted(MANUAL.rglob("*.md"))]
+TUTORIAL = MANUAL / "tutorial.md"
 
 
 def marked_blocks(page):
@@ -46,7 +48,13 @@ def after_quick_start(reader):
     reader(later)
 
 
-@pytest.mark.parametrize("page", [page for page in PAGES[1:] if marked_blocks(page)], ids=lambda p: p.name)
+def test_the_tutorial_works(reader):
+    reader(marked_blocks(TUTORIAL))
+
+
+@pytest.mark.parametrize(
+    "page", [page for page in PAGES[1:] if page != TUTORIAL and marked_blocks(page)], ids=lambda p: p.name
+)
 def test_commands_work(after_quick_start, page):
     after_quick_start(marked_blocks(page))
 
@@ -64,10 +72,13 @@ def test_links_lead_somewhere(page):
         assert not anchor or anchor in anchors(target)
 
 
-def test_the_readme_lists_every_page():
-    assert [page.name for page in PAGES[1:] if f"(docs/{page.name})" not in PAGES[0].read_text()] == []
+def test_the_manual_lists_every_page():
+    contents = (MANUAL / "README.md").read_text()
+    assert [page.name for page in PAGES[1:] if f"({page.relative_to(MANUAL)})" not in contents] == [
+        "README.md"
+    ]
 
 
 def test_the_pages_agree_on_whether_a_client_can_crowd_out_others():
-    promised = "no client can crowd out the others" in (ROOT / "docs/api.md").read_text()
+    promised = "no client can crowd out the others" in (ROOT / "docs/reference/api.md").read_text()
     assert promised != ("can take a gateway's capacity" in (ROOT / "docs/limits.md").read_text())

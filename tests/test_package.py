@@ -47,7 +47,7 @@ def test_its_readme_works_and_its_links_lead_somewhere(package, site):
         subprocess.run(["bash", "-euc", commands], cwd=package, env=env, check=True)
     finally:
         subprocess.run([package / "bin/genpin", "cluster", "down", "--dir", package / "out/cluster"])
-    for page in [package / "README.md", *package.glob("docs/*.md"), *package.glob("examples/*/*.md")]:
+    for page in [package / "README.md", *package.glob("docs/**/*.md"), *package.glob("examples/*/*.md")]:
         links = re.findall(r"\]\((?!https?:)([^)#\s]+)", page.read_text())
         assert [link for link in links if not (page.parent / link).exists()] == [], page
 

@@ -1,4 +1,4 @@
-"""The commands of docs/deployment.md and the Kubernetes manifests, on machines made of namespaces."""
+"""The commands of docs/tasks/deploy.md and the Kubernetes manifests, on machines made of namespaces."""
 
 import json
 import math
@@ -15,7 +15,7 @@ from genpin import Client, Request
 from harness.network import Network, isolated
 from harness.program import ENVIRONMENT, GENPIN, ROOT, genpin, wait_until
 
-BLOCKS = re.findall(r"```sh\n(.*?)```", (ROOT / "docs/deployment.md").read_text(), re.DOTALL)
+BLOCKS = re.findall(r"```sh\n(.*?)```", (ROOT / "docs/tasks/deploy.md").read_text(), re.DOTALL)
 STORE = "s3://example-bucket/genpin"
 PATH = {"PATH": f"{GENPIN.parent}:{os.environ['PATH']}"}
 

@@ -1,4 +1,4 @@
-# Needs an S3 bucket that the service account may use, and the secrets that docs/deployment.md makes.
+# Needs an S3 bucket that the service account may use, and the secrets that docs/tasks/deploy.md makes.
 apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
 resources: [account.yaml, etcd.yaml, controller.yaml, gateway.yaml, replica.yaml, publish.yaml]

@@ -1,4 +1,4 @@
-# For one cluster, scraped under the job name "genpin". docs/monitoring.md says what to do about each.
+# For one cluster, scraped under the job name "genpin". docs/tasks/monitor.md says what to do about each.
 groups:
   - name: genpin-answers
     rules:

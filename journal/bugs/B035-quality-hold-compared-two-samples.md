@@ -12,7 +12,7 @@ two.
 are ranked among the same drawn ids, and a missing item is a miss. The counts are paired, so a sample of 100 shows a loss of 30%.
 The manifest gets the doubts as words and totals, and no request's values. A decline is carried from manifest to manifest, less
 one standard error for each step. The longest vector is judged even in a first generation. The limits are in [the
-manual](../../docs/models.md#against-the-serving-generation). In a tester's 70 sound steps the hit rate was 0.968 to 1.03 of the
+manual](../../docs/reference/publish-checks.md#against-the-serving-generation). In a tester's 70 sound steps the hit rate was 0.968 to 1.03 of the
 serving one's, 0.90 for another architecture, and at most 0.85 without the newest 30%. The old comparison remains only for a
 manifest that has no new one, as an older `publish` writes it. Otherwise that command would skip the hold.
 

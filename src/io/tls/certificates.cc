@@ -176,7 +176,7 @@ absl::Status RenewCertificates(const Path& out, const std::vector<std::string>& 
   if (!exists(out / kHostsFile)) {
     return absl::NotFoundError(absl::StrCat(out.string(),
                                             " has no authority/ to renew with; make a new set, and change "
-                                            "the authority as docs/security.md says"));
+                                            "the authority as docs/tasks/secure.md says"));
   }
   std::map<std::string, Identity> authorities;
   for (const std::string name : {"cluster", "etcd-peer", "client"}) {

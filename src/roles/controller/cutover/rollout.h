@@ -1,5 +1,5 @@
 // The rollout's decisions: hold, try, commit, acknowledge. No I/O and no clock. RolloutDriver carries
-// them out. docs/rollout.md gives the reasons.
+// them out. docs/concepts/rollouts.md gives the reasons.
 #pragma once
 
 #include <cstdint>
