@@ -4,8 +4,10 @@ import asyncio
 import subprocess
 import sys
 import threading
+from array import array
 
 import numpy as np
+import pyarrow as pa
 import pytest
 from grpc import StatusCode
 from scripted_gateway import ScriptedGateway
@@ -263,6 +265,17 @@ def test_unsigned_ids_arrive_as_the_index_has_them(gateway, connect):
     assert seen.item_ids == seen.exclude_item_ids == [1, -(2**63), -1, 2]
 
 
+def test_arrays_that_state_their_type_are_not_raw_bytes(gateway, connect):
+    client = connect(gateway())
+    for ids in (np.array([4, 2], np.uint8), array("B", [4, 2]), memoryview(array("q", [4, 2]))):
+        assert client.get(Request(ids)).item_ids == [4, 2]
+
+
+RAW_BYTES = [
+    form(b"42") for form in (bytes, bytearray, memoryview, np.bytes_, np.array, np.void, pa.py_buffer)
+]
+
+
 def test_numpy_booleans_are_integers(gateway, connect):
     server, flags = gateway(), np.array([True, False])
     features = {"array": flags, "list": list(flags), "one": flags[0]}
@@ -282,6 +295,11 @@ def test_numpy_booleans_are_integers(gateway, connect):
         {"features": {"user": np.array([0.5, "424242"], object)}},
         {"features": {"user": b"424242"}},
         {"features": {"user": 2**63}},
+        *({name: raw} for name in ("item_ids", "weights", "exclude_item_ids") for raw in RAW_BYTES),
+        *({"features": {"user": value}} for raw in RAW_BYTES for value in (raw, [raw])),
+        {"weights": {1: 0.5, 2: 0.25}},
+        {"weights": {0.5, 0.25}},
+        {"features": {"user": {1: 0.5}}},
     ],
 )
 def test_a_value_that_cannot_be_sent_as_it_is_refuses_its_request_alone(gateway, connect, fields):

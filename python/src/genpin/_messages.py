@@ -58,13 +58,35 @@ class Refused(Exception):
 Outcome = Candidates | Refused
 
 
+def _is_raw(value: Any) -> bool:
+    """Whether it is bytes of no stated type, such as a cache returns. Python would take each for a number."""
+    if isinstance(value, bytes):  # NumPy's too
+        return True
+    if hasattr(value, "dtype") or hasattr(value, "typecode"):
+        return False
+    try:
+        return memoryview(value).itemsize == 1
+    except TypeError:
+        return False
+
+
 def _plain(value: Any) -> Any:
     """NumPy's arrays and scalars as Python's own. Protobuf 4 and 5 cut an array at a value they dislike."""
     return value.tolist() if hasattr(value, "tolist") else value
 
 
 def _list(values: Iterable[Any] | None) -> list[Any]:
-    return [] if values is None else list(_plain(values))
+    plain = _plain(values)
+    if _is_raw(values) or _is_raw(plain) or getattr(values, "ndim", 1) != 1:  # A table yields its headings.
+        raise TypeError
+    return [] if values is None else list(plain)
+
+
+def _in_order(values: Iterable[Any] | None) -> list[Any]:
+    """For values that mean something by their place, which a set loses. A mapping would yield its keys."""
+    if isinstance(values, set | frozenset | Mapping):
+        raise TypeError
+    return _list(values)
 
 
 def _int64s(values: Iterable[Any]) -> list[int]:
@@ -74,9 +96,11 @@ def _int64s(values: Iterable[Any]) -> list[int]:
 
 
 def _encode_feature(feature: Any) -> pb.Feature:
-    feature = _plain(feature)
-    is_list = isinstance(feature, Iterable) and not isinstance(feature, str | bytes)
-    values = list(map(_plain, feature if is_list else [feature]))
+    plain = _plain(feature)
+    is_list = isinstance(plain, Iterable) and not isinstance(plain, str)
+    if isinstance(feature, Mapping):
+        raise TypeError
+    values = list(map(_plain, _list(feature))) if is_list else [plain]
     if all(isinstance(value, Integral) for value in values):
         return pb.Feature(ints=list(map(int, values)))
     if all(isinstance(value, str) for value in values):
@@ -89,11 +113,11 @@ def _encode_features(features: Mapping[str, Feature] | None) -> dict[str, pb.Fea
     return {} if features is None else {name: _encode_feature(feature) for name, feature in features.items()}
 
 
-_IDS = "integers of 64 bits; floats lose ids above 2^53"
+_IDS = "a list of 64-bit integers, not bytes or text; floats lose ids above 2^53"
 # For each field, its conversion and what it takes.
 _FIELDS: dict[str, tuple[Callable[[Any], Any], str]] = {
     "item_ids": (_int64s, _IDS),
-    "weights": (_list, "numbers"),
+    "weights": (_in_order, "a list of numbers, not bytes or text"),
     "count": (_plain, "a whole number"),
     "exclude_item_ids": (_int64s, _IDS),
     "features": (

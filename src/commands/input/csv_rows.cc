@@ -2,7 +2,6 @@
 
 #include <arrow/csv/options.h>
 #include <arrow/csv/parser.h>
-#include <re2/re2.h>
 
 #include <algorithm>
 
@@ -13,23 +12,18 @@
 
 namespace genpin {
 
-CsvRows::Row CsvRows::SplitPlainly(std::string_view line, char delimiter) {
-  Row row;
-  for (const std::string_view cell : absl::StrSplit(line, delimiter))
-    row.emplace_back(absl::StripAsciiWhitespace(cell));
-  return row;
-}
-
-char CsvRows::GuessDelimiter() const {
+char CsvRows::CommonestDelimiter() const {
   const std::string_view line = rest_.substr(0, rest_.find('\n'));
   return std::ranges::max({',', ';', '\t', '|'}, {}, [&](char c) { return std::ranges::count(line, c); });
 }
 
-absl::StatusOr<CsvRows::Row> CsvRows::Next(char delimiter) {
-  line_ = next_line_;
+absl::StatusOr<CsvRow> CsvRows::Next(char delimiter) {
+  CsvRow row{.line = line_};
   if (const std::string_view line = rest_.substr(0, rest_.find('\n')); !absl::StrContains(line, '"')) {
     Take(line.size() + 1);
-    return SplitPlainly(line, delimiter);
+    for (const std::string_view cell : absl::StrSplit(line, delimiter))
+      row.cells.emplace_back(absl::StripAsciiWhitespace(cell));
+    return row;
   }
   arrow::csv::ParseOptions options;
   options.delimiter = delimiter;
@@ -41,9 +35,10 @@ absl::StatusOr<CsvRows::Row> CsvRows::Next(char delimiter) {
     uint32_t used = 0;
     if (!parser.Parse(lines, &used).ok() || parser.num_rows() != 1) continue;
     Take(used);
-    Row row;
     (void)parser.VisitLastRow([&](const uint8_t* data, uint32_t size, bool) {
-      row.emplace_back(absl::StripAsciiWhitespace({reinterpret_cast<const char*>(data), size}));
+      const std::string_view cell(reinterpret_cast<const char*>(data), size);
+      row.cells.emplace_back(absl::StripAsciiWhitespace(cell));
+      if (absl::StrContains(cell, '\n')) row.cells_of_several_lines.emplace_back(cell);
       return arrow::Status::OK();
     });
     return row;
@@ -52,18 +47,8 @@ absl::StatusOr<CsvRows::Row> CsvRows::Next(char delimiter) {
 }
 
 void CsvRows::Take(size_t bytes) {
-  text_ = rest_.substr(0, bytes - 1);
-  next_line_ += std::ranges::count(text_, '\n') + 1;
+  line_ += std::ranges::count(rest_.substr(0, bytes), '\n');
   rest_.remove_prefix(bytes);
-}
-
-bool CsvRows::IsWellQuoted(char delimiter) const {
-  // Arrow's parser takes any text after a closing quote, and does not tell.
-  static const LazyRE2 kQuoted = {R"re("(?:[^"]|"")*" *)re", RE2::Latin1};
-  for (std::string_view rest = text_;; rest.remove_prefix(rest.find(delimiter) + 1)) {
-    if (RE2::Consume(&rest, *kQuoted) && !rest.empty() && rest.front() != delimiter) return false;
-    if (!absl::StrContains(rest, delimiter)) return true;
-  }
 }
 
 }  // namespace genpin

@@ -16,8 +16,11 @@ struct IdList {
   size_t title_lines = 0;  // above the header, and not blank
 };
 
-// `text` is as ReadText gives it. An empty `column` means the obvious one. Every line under the header is an
-// id or blank. An error starts with "line N: ".
+// Reads all of `text`, which is as ReadText gives it, or fails with a message that starts with "line N: ".
+//
+// Every line is one id, blank, or the header. A title above the header, or a cell over several lines, passes
+// only if it has no number and no link. The ids are in `column` or, if that is empty, in item_id. A column
+// with another name for ids, such as video_id, is taken only if no other has a number or a link.
 absl::StatusOr<IdList> ParseIdList(std::string_view text, const std::string& column);
 
 // One id of a command line, or several with commas between them.

@@ -62,10 +62,4 @@ bool NamesItems(std::string_view name) {
   return RE2::FullMatch(PlainName(name), *kNames);
 }
 
-bool LooksLikeId(std::string_view text) {
-  static const LazyRE2 kMarked = {R"([\s\pZ\p{Cf}\p{Pi}\p{Pf}'=#]*(.*?)[\s\pZ\p{Cf}\p{Pf}']*)"};
-  RE2::FullMatch(text, *kMarked, &text);
-  return ParseId(text).ok() || RE2::FullMatch(text, *kRounded);
-}
-
 }  // namespace genpin

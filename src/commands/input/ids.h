@@ -27,7 +27,5 @@ std::vector<size_t> FindIdColumns(const std::vector<std::string>& columns, const
 
 // Whether `name` says what its ids are of. If it does not, any other column of numbers could be the items'.
 bool NamesItems(std::string_view name);
-// Whether `text` is an id, or was one until it was rounded, quoted or marked, as in '5002 or #5002.
-bool LooksLikeId(std::string_view text);
 
 }  // namespace genpin
