@@ -34,4 +34,23 @@ A wrong id takes down another video and leaves the right one up, so values can r
 `url,reports` has one numeric column, and it is not the ids. The first rule for a one-column header was "a first line with no ASCII digit". Saving
 the samples in 110 other ways showed that it dropped an id typed in full-width digits. A header is now letters only.
 
-Arrow's CSV parser is fed a row at a time, because title rows and the table differ in width. A million lines take 0.5 s.
+### One rule in place of the guesses
+
+By 0.5.0 the reader had some twenty patterns for telling a title or a note from a row. Each was added for one file, and four bugs were open
+(B681, B734, B735, B804). They could not be closed, since `502 urgent` and `12 videos` are the same text. So the question changed from
+"does this look like a row?" to "can this name an item at all?". One test, for a number or a link, now judges all text that is passed over:
+titles, cells over several lines, and the other columns unless the ids' column is stated.
+
+| Option | Outcome |
+|---|---|
+| More patterns | Rejected: each earlier one had moved the hole. |
+| No titles, no cells over several lines, only `item_id` | Rejected: `video_id,reason` is the commonest sheet, and is not ambiguous. |
+| Pass over only text without any digit | Rejected: it refuses `Sheet1` and every column of dates. |
+| Pass over text without a free-standing number | Too weak: `tt5077` under `ID,Movie` would take down the tickets' numbers. |
+| **The same, and three digits in a word count as a number** | Chosen. `Takedowns 2027` and `video_id,views` are now refused, with the line and the remedy. |
+
+Arrow's table reader does not serve: it counts rows and not lines, wants one width from the first row on, and accepts text after a closing quote.
+Its row parser does, and that laxity no longer matters, because a swallowed row always brings its number into the cell.
+
+Of three samples saved in 131 other ways, 113 read alike, 13 were refused with the cause, 5 had no ids, and none was misread.
+What no reader can see is a column that is called `item_id` and holds something else.

@@ -1,4 +1,4 @@
-# B735: stray quotes still swallowed rows with words before the id, fixed in part (open)
+# B735: stray quotes still swallowed rows with words before the id
 
 **Found by** a model testing the fixes of towers and clients.
 
@@ -6,10 +6,10 @@
 
 **Cause**. The check of [B552](B552-stray-quote-swallows-an-annotated-id.md) knew only some ways to miswrite an id, so that notes such as `ticket 1234` would pass.
 
-**Fix**. If the closing quote looks like an inch or ditto mark, any number of three digits in the id's place could be a row. Digits of every script count.
-
-**Test**. `NorOneWithAnyLongNumberIfAnInchOrDittoMarkEndsIt` failed before. `ARowThatReadsAsAQuotedNoteStillPassesForOne` is an expected failure.
-
-**Cost**. A note of several lines is refused if it ends in a digit and one of its lines reads as such a row. Since B552, so is one with a line like `1600 Market Street, Philadelphia`.
+**First fix**. If the closing quote looks like an inch or ditto mark, any number of three digits in the id's place could be a row. Digits of every script count.
 
 **What failed**. If the closing quote follows a word, `urgent: 3002,Dogs` reads just like a note's `ticket 123456, closed`, which must pass.
+
+**Fix**. Both readings are now refused, by [one rule](../input-files.md#one-rule-in-place-of-the-guesses) for all text that is passed over.
+
+**Test**. `ParseIdList.SoDoesACellOverSeveralLines`.
