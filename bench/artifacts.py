@@ -1,7 +1,7 @@
 """Measure what generations cost the store and the nodes of a local cluster.
 
 rollout    bytes read from the store, their peak rate, and the times of a publish and a rollback
-unplanned  bytes read from the store with no controller, when each node reads for itself
+unplanned  bytes read from the store in a rollout that has no controller for 30 s
 idle       CPU, threads and memory of nodes that have nothing to do
 memory     a one-core replica with two generations resident, under load and under --memory-limit
 resume     a very large shard file whose download is killed twice
@@ -59,10 +59,10 @@ def unplanned(benchmark: Benchmark, cluster: Cluster, flags: Flags) -> None:
     nodes = holders(cluster)
     stored, read = stored_bytes(cluster), fetched_bytes(nodes, "store")
     cluster.kill(*cluster.nodes("controller"))
-    cluster.publish(benchmark.exports[1], "--no-wait")
-    wait_until(
-        lambda: all(node.total("genpin_resident_generations") == 2 for node in nodes), "the loads", 900
-    )
+    staged = cluster.publish(benchmark.exports[1], "--no-wait")
+    time.sleep(30)
+    cluster.restart(*cluster.nodes("controller"))
+    cluster.wait_for_status("the cutover", lambda status: status["acknowledged"] == staged)
     size, read = stored_bytes(cluster) - stored, fetched_bytes(nodes, "store") - read
     say(f"{read / MB:.0f} MB from the store, {read / size:.3f} x the generation")
 

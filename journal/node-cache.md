@@ -7,8 +7,8 @@ be killed at any byte. Its disk must not grow, yet a rollback should not touch t
 
 ## Who reads the store
 
-Both ways are in the product, since the second is what a node does when no controller answers.
-`bench/artifacts.py rollout` and `unplanned`, 100,000 items on 8 x 3 with one gateway:
+Both ways are in the product, since the second is what a node does to repair the serving generation when no controller answers ([B815](bugs/B815-stampede-without-a-controller.md)).
+One rollout of 100,000 items on 8 x 3 with one gateway:
 
 | Way | Bytes from the store, over the generation's size |
 |---|---|

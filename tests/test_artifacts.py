@@ -94,6 +94,23 @@ def test_nodes_catch_up_with_neither_etcd_nor_a_controller(serving):
     wait_until(lambda: gateway.query({"require_complete": True})[0] == 200, "a complete answer")
 
 
+def test_without_a_controller_only_the_serving_generation_is_read_from_the_store(serving, exports):
+    repaired, *others = holders(serving)
+    stored, read = stored_bytes(serving), fetched_bytes(others, "store")
+    serving.kill(*serving.nodes("controller"), repaired)
+    serving.wait_for_status("the lead to lapse", lambda status: not status["controller"])
+    staged = serving.publish(exports[1], "--no-wait")
+    forget_artifacts(repaired)
+    serving.restart(repaired)
+    # It began to wait for a controller last, so by then the patience of all others has run out too.
+    wait_until(serving.node(repaired.name).ready, "the repair")
+    assert fetched_bytes(others, "store") == read
+
+    serving.restart(*serving.nodes("controller"))
+    serving.wait_for_status("the cutover", lambda status: status["acknowledged"] == staged)
+    assert fetched_bytes(others, "store") - read <= 1.1 * (stored_bytes(serving) - stored)
+
+
 def test_a_paused_peer_is_passed_over_for_the_store(serving):
     node, *peers = serving.nodes("replica", shard=0)
     serving.kill(node)

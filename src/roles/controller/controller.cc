@@ -10,6 +10,7 @@
 #include "absl/synchronization/mutex.h"
 #include "absl/time/clock.h"
 #include "base/pause.h"
+#include "base/sha256.h"
 #include "base/status.h"
 #include "io/http/node_routes.h"
 #include "io/store/deadline.h"
@@ -372,9 +373,11 @@ class RunningController final : public Controller {
   // For commands, which cannot else tell a copy of the store that is level.
   absl::Status ShowStoreStamp() {
     ASSIGN_OR_RETURN(const std::string stamp, catalog_.ReadStamp());
-    ASSIGN_OR_RETURN(const Etcd::Result shown, etcd_->Run({.reads = {keys::kStoreStamp}}, kEtcdTimeout));
-    if (shown.Find(keys::kStoreStamp) == stamp) return absl::OkStatus();
-    return WriteAsLeader({{keys::kStoreStamp, stamp}});
+    const std::string url = Sha256Of(options_.store);
+    ASSIGN_OR_RETURN(const Etcd::Result shown,
+                     etcd_->Run({.reads = {keys::kStoreStamp, keys::kStoreUrl}}, kEtcdTimeout));
+    if (shown.Find(keys::kStoreStamp) == stamp && shown.Find(keys::kStoreUrl) == url) return absl::OkStatus();
+    return WriteAsLeader({{keys::kStoreStamp, stamp}, {keys::kStoreUrl, url}});
   }
 
   // Standbys too, so that the lead goes to one that can use it.

@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "io/tls/asio.h"
+#include "roles/node/membership/join_check.h"
 #include "roles/node/membership/own_status.h"
 #include "roles/node/metrics.h"
 #include "roles/node/node.h"
@@ -21,6 +22,7 @@ struct NodeContext {
       : options(options),
         catalog(store),
         metrics(registry, gateway()),
+        join_check(identity.cluster_id(), options.store),
         view(gateway(), identity, serving, wakeups),
         status(member, view, wakeups.heartbeat) {}
 
@@ -34,6 +36,7 @@ struct NodeContext {
   NodeMetrics metrics;
   Wakeups wakeups;
   Serving serving;
+  JoinCheck join_check;
   ClusterView view;
   OwnStatus status;
   std::atomic<double> answers_a_second = 0;

@@ -103,7 +103,7 @@ absl::Status Operator::CheckNoOtherCluster() {
   ASSIGN_OR_RETURN(const pb::Record record, ReadRecord());
   const StoreDeadline deadline(kStoreCheckTimeout);
   const absl::Status status = CheckOwnStore(catalog(), record);
-  return IsWrongStore(status) ? status : absl::OkStatus();
+  return IsWrongStore(status) || absl::IsNotFound(status) ? status : absl::OkStatus();
 }
 
 absl::Status Operator::CheckNoCopy() {

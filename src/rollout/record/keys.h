@@ -27,6 +27,8 @@ inline constexpr char kRollbackTargets[] = "/genpin/default/rollback_targets";
 inline constexpr char kTakedownsRead[] = "/genpin/default/takedowns_read";
 // StoreLayout::ReadStamp of the leader's store. It outlasts the leader that wrote it.
 inline constexpr char kStoreStamp[] = "/genpin/default/store_stamp";
+// The SHA-256 of that store's URL, written with the stamp. It lets new nodes join while the store is away.
+inline constexpr char kStoreUrl[] = "/genpin/default/store_url";
 // A key for each version of the takedown list whose command waits to put it in force, under its lease.
 inline constexpr char kTakedownWriters[] = "/genpin/default/takedown_writers/";
 // Each node's NodeStatus, under its lease. A gateway's heartbeat writes it. Only controllers watch.

@@ -103,9 +103,9 @@ pb::Record NewRecord(const pb::ClusterConfig& config) {
 
 absl::Status CheckSameCluster(const pb::Record& record, const pb::ClusterConfig& config) {
   if (record.config().cluster_id() == config.cluster_id()) return absl::OkStatus();
-  return absl::InvalidArgumentError(absl::StrCat("etcd belongs to cluster ", record.config().cluster_id(),
-                                                 " but the store to ", config.cluster_id(),
-                                                 "; check --etcd and --store"));
+  return absl::InvalidArgumentError(
+      absl::StrCat("etcd belongs to cluster ", record.config().cluster_id(), " but the store to ",
+                   config.cluster_id(), "; check --etcd and --store. Each cluster needs an etcd of its own"));
 }
 
 bool IsAcknowledged(const pb::Record& record, const Fence& fence) {

@@ -4,6 +4,7 @@
 #include "base/status.h"
 #include "rollout/record/cluster_state.h"
 #include "rollout/record/keys.h"
+#include "rollout/record/store/own_store.h"
 
 namespace genpin {
 namespace {
@@ -32,14 +33,19 @@ absl::Status CheckReplicas(const pb::ClusterConfig& config, uint32_t replicas) {
                       config.replicas()));
 }
 
-absl::Status CreateRecord(Etcd& etcd, const StoreLayout& catalog, const pb::ClusterConfig& config) {
+// Returns the record that is in force, which may be that of another cluster that was founded at the same
+// time.
+absl::StatusOr<std::string> CreateRecord(Etcd& etcd, const StoreLayout& catalog,
+                                         const pb::ClusterConfig& config) {
   ASSIGN_OR_RETURN(const bool has_past, catalog.HasPast());
   if (has_past) return NoRecordError();
   RETURN_IF_ERROR(catalog.WriteMarker({}));
-  return etcd
-      .Run({.expect = {{keys::kRecord}}, .writes = {{keys::kRecord, NewRecord(config).SerializeAsString()}}},
-           kEtcdTimeout)
-      .status();
+  const std::string ours = NewRecord(config).SerializeAsString();
+  ASSIGN_OR_RETURN(
+      const Etcd::Result result,
+      etcd.Run({.expect = {{keys::kRecord}}, .writes = {{keys::kRecord, ours}}, .reads = {keys::kRecord}},
+               kEtcdTimeout));
+  return result.Find(keys::kRecord).value_or(ours);
 }
 
 }  // namespace
@@ -47,16 +53,18 @@ absl::Status CreateRecord(Etcd& etcd, const StoreLayout& catalog, const pb::Clus
 absl::Status EnsureCluster(Etcd& etcd, const StoreLayout& catalog, Environment& environment, uint32_t shards,
                            uint32_t replicas) {
   ASSIGN_OR_RETURN(const Etcd::Result reading, etcd.Run({.reads = {keys::kRecord}}, kEtcdTimeout));
-  const std::optional<std::string> value = reading.Find(keys::kRecord);
-  absl::StatusOr<pb::ClusterConfig> config = catalog.ReadConfig();
-  if (absl::IsNotFound(config.status()) && shards != 0 && !value) {
-    config = catalog.CreateConfig(NewConfig(environment, shards, replicas));
+  std::optional<std::string> value = reading.Find(keys::kRecord);
+  if (!value) {
+    absl::StatusOr<pb::ClusterConfig> config = catalog.ReadConfig();
+    if (absl::IsNotFound(config.status()) && shards != 0)
+      config = catalog.CreateConfig(NewConfig(environment, shards, replicas));
+    RETURN_IF_ERROR(config.status());
+    RETURN_IF_ERROR(CheckReplicas(*config, replicas));
+    ASSIGN_OR_RETURN(value, CreateRecord(etcd, catalog, *config));
   }
-  RETURN_IF_ERROR(config.status());
-  RETURN_IF_ERROR(CheckReplicas(*config, replicas));
-  if (!value) return CreateRecord(etcd, catalog, *config);
   ASSIGN_OR_RETURN(const pb::Record record, ParseRecord(*value));
-  return CheckSameCluster(record, *config);
+  RETURN_IF_ERROR(CheckOwnStore(catalog, record));
+  return CheckReplicas(record.config(), replicas);
 }
 
 }  // namespace genpin

@@ -150,6 +150,7 @@ bool Heartbeat::ExchangeIsDue(const pb::NodeStatus& status) {
 absl::Status Heartbeat::Exchange(const pb::NodeStatus& status) {
   const std::string& name = node_.options.name;
   Etcd::Transaction transaction{.reads = {keys::kRecord, keys::kLeader, keys::Member(name)}};
+  if (status.member().cluster_id().empty()) transaction.reads.emplace_back(keys::kStoreUrl);
   claim_.AddTo(transaction, may_write_ ? lease_ : 0);
   const bool named = claim_.Check().ok();
   const bool listed = named && !node_.gateway();
@@ -196,11 +197,23 @@ absl::Status Heartbeat::Hear(const Etcd::Result& result, Instant began, bool wro
   has_planner_ = false;
   if (const std::optional<std::string> record = result.Find(keys::kRecord)) {
     may_write_ = false;
+    ASSIGN_OR_RETURN(const bool ours, MayJoin(*record, result.Find(keys::kStoreUrl)));
+    if (!ours) return absl::OkStatus();
     RETURN_IF_ERROR(HearRecord(*record, began, wrote));
     has_planner_ = result.values.contains(keys::kLeader);
   }
   may_write_ = !node_.view.Read().cluster_id.empty();
   return absl::OkStatus();
+}
+
+absl::StatusOr<bool> Heartbeat::MayJoin(std::string_view value, const std::optional<std::string>& store_url) {
+  if (!node_.view.Read().cluster_id.empty()) return true;
+  ASSIGN_OR_RETURN(const pb::Record record, ParseRecord(value));
+  const Instant now = BootClock::now();
+  absl::StatusOr<bool> may = node_.join_check.MayJoin(record, store_url, now);
+  node_.wakeups.store_reader.Notify();
+  quiet_until_ = now + kRetryInterval;
+  return may;
 }
 
 absl::Status Heartbeat::HearRecord(std::string_view value, Instant began, bool wrote) {

@@ -35,6 +35,7 @@ class Heartbeat {
   bool ExchangeIsDue(const pb::NodeStatus& status);
   absl::Status Exchange(const pb::NodeStatus& status);
   absl::Status Hear(const Etcd::Result& result, Instant began, bool wrote);
+  absl::StatusOr<bool> MayJoin(std::string_view value, const std::optional<std::string>& store_url);
   absl::Status HearRecord(std::string_view value, Instant began, bool wrote);
   Duration Interval() const;
 

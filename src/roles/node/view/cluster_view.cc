@@ -16,7 +16,7 @@ using namespace std::chrono_literals;
 
 // Longer than a controller takes to take over from another.
 constexpr Duration kPlannerPatience = 12s;
-// With no controller, nothing enforces the store's cap, so each node reads slowly.
+// With no controller, nobody gives out turns at the store, so a node that repairs its floor reads slowly.
 constexpr uint64_t kUnplannedBytesPerSecond = 32 << 20;
 // A replica that etcd tells nothing looks for a new floor this often.
 constexpr Duration kReplicaStoreInterval = 15s;
@@ -178,7 +178,8 @@ std::optional<pb::FetchOrder> ClusterView::OrderFor(uint64_t id, std::optional<u
        std::ranges::equal_range(plan_.orders(), std::pair(id, shard.value_or(0)), {}, CopyOf)) {
     if (!absl::c_linear_search(failed, order.peer_address())) return order;
   }
-  if (BootClock::now() - planner_heard_ < kPlannerPatience) return std::nullopt;
+  // Every node lacks a staged generation, and none can serve it before a controller commits it. So it waits.
+  if (id != ids_.floor || BootClock::now() - planner_heard_ < kPlannerPatience) return std::nullopt;
   pb::FetchOrder unplanned;
   unplanned.set_generation(id);
   unplanned.set_bytes_per_second(kUnplannedBytesPerSecond);
@@ -198,8 +199,8 @@ absl::Status ClusterView::Join(const pb::ClusterConfig& config, std::string_view
   const std::string& own = config_ ? config_->cluster_id() : identity_.cluster_id();
   if (!own.empty() && own != config.cluster_id()) {
     return absl::FailedPreconditionError(absl::StrFormat(
-        "%s belongs to cluster %s, but this node to cluster %s; correct --etcd and --store, or "
-        "restart with an empty --data-dir to join that cluster",
+        "%s belongs to cluster %s, but this node to cluster %s; correct --etcd and --store, since each "
+        "cluster needs an etcd of its own, or restart with an empty --data-dir to join that cluster",
         source, config.cluster_id(), own));
   }
   if (config_) return absl::OkStatus();

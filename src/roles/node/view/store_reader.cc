@@ -2,6 +2,7 @@
 
 #include "base/pause.h"
 #include "base/status.h"
+#include "rollout/record/store/own_store.h"
 
 namespace genpin {
 namespace {
@@ -48,6 +49,10 @@ absl::Status StoreReader::ReadFence() {
     roster_reading_ = std::async(std::launch::async | std::launch::deferred, [this] { return ReadRoster(); });
   // Read each time, since markers do not say whose they are.
   const absl::StatusOr<pb::ClusterConfig> config = catalog_.ReadConfig();
+  node_.join_check.HearStore(config, began);
+  if (const std::string joined = node_.view.Read().cluster_id;
+      !joined.empty() && absl::IsNotFound(config.status()))
+    return StoreWithoutCluster(joined);
   RETURN_IF_ERROR(Annotate(config.status(), "cannot read the cluster's settings from the store"));
   const absl::StatusOr<Fence> fence = catalog_.ReadFence();
   RETURN_IF_ERROR(Annotate(fence.status(), "cannot read the floor from the store"));

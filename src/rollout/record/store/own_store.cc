@@ -22,9 +22,17 @@ absl::StatusOr<bool> KnowsFloor(const StoreLayout& catalog, const GenerationKey&
 
 }  // namespace
 
+absl::Status StoreWithoutCluster(std::string_view cluster) {
+  return absl::NotFoundError(absl::StrCat(
+      "etcd belongs to cluster ", cluster,
+      " but the store holds no cluster; check --etcd and --store. Each cluster needs an etcd of its own"));
+}
+
 absl::Status CheckOwnStore(const StoreLayout& catalog, const pb::Record& record) {
-  ASSIGN_OR_RETURN(const pb::ClusterConfig config, catalog.ReadConfig());
-  return CheckSameCluster(record, config);
+  const absl::StatusOr<pb::ClusterConfig> config = catalog.ReadConfig();
+  if (absl::IsNotFound(config.status())) return StoreWithoutCluster(record.config().cluster_id());
+  RETURN_IF_ERROR(config.status());
+  return CheckSameCluster(record, *config);
 }
 
 absl::Status CheckCurrentStore(const StoreLayout& catalog, const pb::Record& record) {

@@ -9,7 +9,10 @@
 
 namespace genpin {
 
-// INVALID_ARGUMENT if the store is another cluster's.
+// The NOT_FOUND for a store that holds no cluster, while etcd holds `cluster`.
+absl::Status StoreWithoutCluster(std::string_view cluster);
+
+// INVALID_ARGUMENT if the store is another cluster's, and NOT_FOUND if it is none's.
 absl::Status CheckOwnStore(const StoreLayout& catalog, const pb::Record& record);
 // The same, and FAILED_PRECONDITION if it is behind the record, or has gone its own way. A store that has
 // lost the floor's claim or its markers, but not both, passes, and so can be repaired.
