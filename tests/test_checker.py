@@ -162,6 +162,13 @@ def test_malformed_answers_fail(model):
     assert model.broken(right) == {"eligibility"}
 
 
+def test_a_field_without_a_rule_does_not_pass_unjudged(model):
+    right = model.answer()
+    for entry in right | {"request": right["request"] | {"onlyCats": True}}, edited(right, only_cats=True):
+        with pytest.raises(ValueError, match="no rule for only_cats"):
+            model.judge(entry)
+
+
 def test_a_takedown_binds_from_its_return_until_its_removal(model):
     best = [int(item) for item in model.answer()["response"]["itemIds"][:50]]
     model.timeline.takedowns += [Takedown("add", best, 300, 400), Takedown("remove", best, 500, 600)]

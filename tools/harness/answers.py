@@ -1,9 +1,10 @@
 """Judges whole responses of one generation against its reference."""
 
-from dataclasses import dataclass
+from functools import partial
 
 import numpy as np
 
+from harness.eligibility import Rule, TakenDown, owed, rules_of
 from harness.record import Exchange
 from harness.reference import Query, Reference
 from harness.verdict import Promise, Verdict
@@ -24,14 +25,6 @@ def _require(holds: object, promise: Promise, how: str) -> None:
         raise _BrokenError(promise, how)
 
 
-@dataclass
-class TakenDown:
-    """Rows that a response must not hold, and those that it may lack while a takedown takes effect."""
-
-    surely: np.ndarray
-    possibly: np.ndarray
-
-
 def from_tower(reference: Reference, exchange: Exchange) -> bool:
     """Whether the response carries the user vector that this generation's tower gives."""
     return _same_vector(exchange.response.user_vector, reference.tower.embed(exchange.request))
@@ -49,17 +42,17 @@ def judge(reference: Reference, exchanges: list[Exchange], down: TakenDown, verd
         try:
             _check_form(exchange)
             user, rows, exact = _check_generation(reference, exchange)
-            excluded = reference.known_rows(exchange.request.excluded)
-            _check_eligibility(reference, exchange, rows, excluded, down)
+            rules = rules_of(reference, exchange, down)
+            _check_eligibility(reference, rows, exchange.request.count, rules)
         except _BrokenError as error:
             verdict.fail(error.promise, f"line {exchange.line}: {error.how}")
             continue
         if len(rows) < exchange.request.count:
             _note_recall(exchange, 1.0, verdict)  # It holds every eligible item.
         else:
-            query = Query(user, len(rows), exact.min(), excluded, exchange.response.missing_shards)
+            query = Query(user, len(rows), exact.min(), partial(owed, rules))
             searches.append((exchange, exact, query))
-    last_scores = reference.last_scores([query for _, _, query in searches], down.possibly)
+    last_scores = reference.last_scores([query for _, _, query in searches])
     for (exchange, exact, _), last in zip(searches, last_scores):
         _note_recall(exchange, float(np.mean(exact >= last - _TIE_TOLERANCE * abs(last))), verdict)
 
@@ -78,6 +71,8 @@ def _check_form(exchange: Exchange) -> None:
     _require(len(np.unique(response.item_ids)) == len(response.item_ids), "form", "an item appears twice")
     _require(response.generation >= request.min_generation, "cutover", "older than min_generation")
     _require(not (response.partial and request.require_complete), "coverage", "partial, against the request")
+    missing = response.missing_shards
+    _require(len(set(missing)) == len(missing), "coverage", "a missing shard is listed twice")
 
 
 def _check_generation(reference: Reference, exchange: Exchange) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
@@ -96,21 +91,11 @@ def _check_generation(reference: Reference, exchange: Exchange) -> tuple[np.ndar
     return user, rows, exact
 
 
-def _among(rows: np.ndarray, sorted_rows: np.ndarray) -> np.ndarray:
-    return np.asarray(np.searchsorted(sorted_rows, rows, "right") > np.searchsorted(sorted_rows, rows))
-
-
-def _check_eligibility(
-    reference: Reference, exchange: Exchange, rows: np.ndarray, excluded: np.ndarray, down: TakenDown
-) -> None:
-    missing, count = exchange.response.missing_shards, exchange.request.count
-    _require(len(set(missing)) == len(missing), "coverage", "a missing shard is listed twice")
-    from_missing = missing and np.isin(reference.shard_of_row[rows], missing).any()
-    _require(not from_missing, "coverage", "an item comes from a missing shard")
-    _require(not _among(rows, excluded).any(), "eligibility", "an item was excluded")
-    _require(not _among(rows, down.surely).any(), "eligibility", "an item was taken down")
+def _check_eligibility(reference: Reference, rows: np.ndarray, count: int, rules: list[Rule]) -> None:
+    for rule in rules:
+        _require(not rule.bars(rows).any(), rule.promise, rule.fault)
     _require(len(rows) <= count, "length", f"{len(rows)} items for a count of {count}")
     if len(rows) < count:
-        owed = ~np.isin(reference.shard_of_row, missing)
-        owed[np.concatenate([rows, excluded, down.possibly])] = False
-        _require(not owed.any(), "length", f"{len(rows)} items of {count}, with {owed.sum()} more eligible")
+        more = owed(rules, np.arange(len(reference.shard_of_row)))
+        more[rows] = False
+        _require(not more.any(), "length", f"{len(rows)} items of {count}, with {more.sum()} more eligible")

@@ -12,6 +12,7 @@ import numpy as np
 
 from harness import answers
 from harness.cluster import Cluster, Load
+from harness.eligibility import TakenDown
 from harness.export import Export
 from harness.record import Exchange, Request, Response, events_of, read_events, read_exchanges
 from harness.reference import Reference
@@ -124,7 +125,7 @@ def _judge(reference: Reference, sample: list[Exchange], takedowns: list[Takedow
                 surely.difference_update(takedown.ids if begun else ())
                 possibly.difference_update(takedown.ids if done else ())
         rows = (reference.known_rows(np.fromiter(ids, np.int64)) for ids in (surely, possibly))
-        answers.judge(reference, exchanges, answers.TakenDown(*rows), verdict)
+        answers.judge(reference, exchanges, TakenDown(*rows), verdict)
 
 
 def _in_force(takedown: Takedown, exchange: Exchange) -> tuple[bool, bool]:

@@ -11,6 +11,9 @@ from typing import Any
 import numpy as np
 
 DEFAULT_COUNT = 200
+_REQUEST_FIELDS = """item_ids weights count exclude_item_ids min_generation require_complete
+    return_user_vector tag timeout_ms features model return_currency"""
+_RESPONSE_FIELDS = "generation item_ids scores partial missing_shards user_vector tag currency"
 
 EVENT = np.dtype(
     [
@@ -31,9 +34,12 @@ def _snake_case(name: str) -> str:
     return re.sub("[A-Z]", lambda letter: "_" + letter[0].lower(), name)
 
 
-def _fields(message: dict[str, Any]) -> dict[str, Any]:
-    """Proto3 JSON allows both spellings of a field's name."""
-    return {_snake_case(name): value for name, value in message.items()}
+def _fields(message: dict[str, Any], known: str) -> dict[str, Any]:
+    """Proto3 JSON allows both spellings of a field's name. A field without a rule must not pass unjudged."""
+    fields = {_snake_case(name): value for name, value in message.items()}
+    if unknown := fields.keys() - known.split():
+        raise ValueError(f"the checker has no rule for {', '.join(sorted(unknown))}")
+    return fields
 
 
 def _ids(values: list[Any]) -> np.ndarray:
@@ -54,7 +60,7 @@ class Request:
 
     @staticmethod
     def from_json(message: dict[str, Any]) -> "Request":
-        get = _fields(message).get
+        get = _fields(message, _REQUEST_FIELDS).get
         item_ids = _ids(get("item_ids", []))
         return Request(
             item_ids=item_ids,
@@ -81,7 +87,7 @@ class Response:
 
     @staticmethod
     def from_json(message: dict[str, Any]) -> "Response":
-        get = _fields(message).get
+        get = _fields(message, _RESPONSE_FIELDS).get
         return Response(
             generation=int(get("generation", 0)),
             item_ids=_ids(get("item_ids", [])),

@@ -1,6 +1,7 @@
 """The right answers for one generation: its own tower in ONNX Runtime, and float32 brute force."""
 
 import os
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -62,8 +63,7 @@ class Query:
     vector: np.ndarray
     count: int
     bar: float
-    excluded_rows: np.ndarray
-    missing_shards: list[int]
+    eligible: Callable[[np.ndarray], np.ndarray]  # For each of these rows.
 
 
 class Reference:
@@ -87,29 +87,27 @@ class Reference:
     def vectors(self, rows: np.ndarray | slice) -> np.ndarray:
         return self._vectors[rows].astype(np.float32, copy=False)
 
-    def last_scores(self, queries: list[Query], barred_rows: np.ndarray) -> np.ndarray:
-        """The last score of each query's exact answer. `barred_rows` are eligible for none of them."""
+    def last_scores(self, queries: list[Query]) -> np.ndarray:
+        """The last score of each query's exact answer."""
         cores = len(os.sched_getaffinity(0))
         size = int(np.clip(len(queries) / cores, 64, _MOST_QUERIES))
-        allowed = np.ones(len(self._vectors), bool)
-        allowed[barred_rows] = False
         blocks = [queries[first : first + size] for first in range(0, len(queries), size)]
         with threadpool_limits(1), ThreadPoolExecutor(cores) as pool:
-            return np.concatenate([[], *pool.map(lambda block: _Scan(self, block, allowed).run(), blocks)])
+            return np.concatenate([[], *pool.map(lambda block: _Scan(self, block).run(), blocks)])
 
 
 class _Scan:
     """Scores every item for a block of queries, and keeps only those above a query's bar."""
 
-    def __init__(self, reference: Reference, queries: list[Query], allowed: np.ndarray) -> None:
-        self._reference, self._queries, self._allowed = reference, queries, allowed
+    def __init__(self, reference: Reference, queries: list[Query]) -> None:
+        self._reference, self._queries = reference, queries
         self._bars = np.array([query.bar for query in queries], np.float32)
         self._hits: list[tuple[np.ndarray, np.ndarray, np.ndarray]] = []  # query, row, score
 
     def run(self) -> np.ndarray:
         users = np.stack([query.vector for query in self._queries])
         gathered = 0
-        for first in range(0, len(self._allowed), _ITEMS):
+        for first in range(0, len(self._reference.shard_of_row), _ITEMS):
             scores = users @ self._reference.vectors(slice(first, first + _ITEMS)).T
             places = np.flatnonzero(scores > self._bars[:, None])
             query, column = np.divmod(places, scores.shape[1])
@@ -127,12 +125,8 @@ class _Scan:
         groups = np.split(order, np.searchsorted(owners[order], np.arange(1, len(self._queries))))
         self._hits = []
         for number, (query, hits) in enumerate(zip(self._queries, groups)):
-            hits = hits[self._eligible(query, rows[hits])]
+            hits = hits[query.eligible(rows[hits])]
             hits = hits[np.argsort(-scores[hits])[: query.count]]
             if len(hits) == query.count:
                 self._bars[number] = scores[hits[-1]]
             self._hits.append((owners[hits], rows[hits], scores[hits]))
-
-    def _eligible(self, query: Query, rows: np.ndarray) -> np.ndarray:
-        missing = np.isin(self._reference.shard_of_row[rows], query.missing_shards)
-        return np.asarray(self._allowed[rows] & ~missing & ~np.isin(rows, query.excluded_rows))
