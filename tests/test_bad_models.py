@@ -1,7 +1,5 @@
 """A bad model does not go live, does not come back unasked, and does not stand in the way of a good one."""
 
-import shutil
-
 import numpy as np
 import pytest
 from test_cutover import hold, start_traffic
@@ -9,7 +7,6 @@ from test_operator import make_costly
 from towers import DIM, histories, history_inputs, rename, tower, write_export, write_run
 
 from harness.cluster import local_cluster
-from harness.export import Export
 
 
 @pytest.fixture(scope="module")
@@ -31,7 +28,7 @@ def with_garbage(vectors, rng):
 
 @pytest.mark.parametrize("spoil", [zeroed, with_garbage])
 def test_broken_item_vectors_are_held(shared, exports, tmp_path, spoil):
-    broken = Export(shutil.copytree(exports[1].directory, tmp_path / spoil.__name__))
+    broken = exports[1].unsealed_copy(tmp_path / spoil.__name__)
     vectors = np.load(broken.vectors)
     spoil(vectors, np.random.default_rng(0))
     np.save(broken.vectors, vectors)

@@ -333,6 +333,22 @@ def test_a_truncated_file_is_named(tmp_path, kind):
     assert str(inputs[1]) in refusal(tmp_path, *inputs)
 
 
+@pytest.mark.parametrize("text", ["{}", "{}\n", "\ufeff{}\r\n"])
+def test_vectors_keep_the_run_that_their_export_names(tmp_path, expected, text):
+    for inputs in npy(tmp_path), ("--vectors", f"{tree(tmp_path / 'items', {'a': TABLE})}/"):
+        (tmp_path / "training_run.txt").write_bytes(text.format("earlier").encode())
+        assert 'from training run "earlier", not "run"' in refusal(tmp_path, *inputs)
+        (tmp_path / "training_run.txt").write_bytes(text.format("run").encode())
+        assert build(tmp_path, *inputs) == expected
+
+
+def test_a_catalog_must_have_the_expected_size(tmp_path, expected):
+    for count in ROWS - 1, ROWS + 1:
+        said = refusal(tmp_path, *npy(tmp_path), "--expect-items", count)
+        assert f"has {ROWS} items, but --expect-items is {count}" in said
+    assert build(tmp_path, *npy(tmp_path), "--expect-items", ROWS) == expected
+
+
 def test_item_shards_has_each_rows_shard(tmp_path):
     build(tmp_path, *npy(tmp_path))
     shards = np.load(tmp_path / "index/item_shards.npy")

@@ -33,5 +33,14 @@ def test_an_index_may_have_more_shards_than_its_builder_has_descriptors(exports,
         "--out",
         tmp_path / "index",
     ]
-    build = [program.GENPIN, "index", "build", *files, "--training-run", "run", "--shards", "200"]
+    build = [
+        program.GENPIN,
+        "index",
+        "build",
+        *files,
+        "--training-run",
+        exports[0].training_run,
+        "--shards",
+        "200",
+    ]
     subprocess.run(["prlimit", "--nofile=100", *build], check=True)

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Train a two-tower model on viewing histories, and write the export that genpin serves.
+"""Train a two-tower model on viewing histories, and write the sealed export that genpin serves.
 
 Each line of the data is `user item item ...`, oldest item first. Each user's last item is held out.
 """
@@ -7,15 +7,13 @@ Each line of the data is `user item item ...`, oldest item first. Each user's la
 import argparse
 import json
 import lzma
-import tempfile
 from pathlib import Path
 
 import numpy as np
 import torch
 from torch import Tensor, nn
 
-from genpin import Request
-from genpin.export import write_export
+from genpin import Request, seal
 
 DIM = 64
 HISTORY = 32  # fixed, so that attention has a bounded cost; genpin passes the newest views that fit
@@ -55,6 +53,34 @@ class UserTower(nn.Module):  # type: ignore[misc]
         return self.out((views * shares.unsqueeze(2)).sum(1))
 
 
+class TwoTowers(nn.Module):  # type: ignore[misc]
+    """The item tower is a table, with a row for each id of the sorted `catalog`."""
+
+    def __init__(self, catalog: Tensor) -> None:
+        super().__init__()
+        self.register_buffer("catalog", catalog)
+        self.user = UserTower(catalog)
+        self.vectors = nn.Parameter(0.05 * torch.randn(len(catalog), DIM))
+
+    def embed_items(self, item_ids: np.ndarray) -> Tensor:
+        return self.vectors[torch.searchsorted(self.catalog, torch.from_numpy(item_ids))]
+
+    def embed_user(self, request: Request) -> Tensor:
+        return self.user(*padded([(list(request.item_ids), 0)]))[0]
+
+    def export_user_tower(self, path: Path) -> None:
+        batch = {0: torch.export.Dim("batch")}
+        torch.onnx.export(
+            self.user,
+            padded([([1], 0), ([1, 2], 0)]),
+            path,
+            input_names=["item_ids", "weights"],
+            output_names=["user_vector"],
+            dynamic_shapes=(batch, batch),
+            verbose=False,
+        )
+
+
 def read_histories(path: Path) -> list[list[int]]:
     with lzma.open(path, "rt") if path.suffix == ".xz" else path.open() as lines:
         return [[int(item) for item in line.split()[1:]] for line in lines if line.strip()]
@@ -69,25 +95,24 @@ def padded(examples: list[Example]) -> tuple[Tensor, Tensor]:
     return torch.from_numpy(item_ids), torch.from_numpy(weights)
 
 
-def train(catalog: Tensor, examples: list[Example], epochs: int) -> tuple[UserTower, Tensor]:
-    """Returns the user tower, and the item vectors in the catalog's order."""
-    tower = UserTower(catalog)
-    vectors = nn.Parameter(0.05 * torch.randn(len(catalog), DIM))
-    optimiser = torch.optim.AdamW([*tower.parameters(), vectors], lr=3e-3, weight_decay=0.1)
+def train(catalog: Tensor, examples: list[Example], epochs: int) -> TwoTowers:
+    model = TwoTowers(catalog)
+    optimiser = torch.optim.AdamW(model.parameters(), lr=3e-3, weight_decay=0.1)
     item_ids, weights = padded(examples)
     targets = torch.searchsorted(catalog, torch.tensor([target for _, target in examples]))
     for epoch in range(1, epochs + 1):
         losses = []
         for batch in torch.randperm(len(examples)).split(BATCH):
             loss = nn.functional.cross_entropy(
-                tower(item_ids[batch], weights[batch]) @ vectors.T, targets[batch]
+                model.user(item_ids[batch], weights[batch]) @ model.vectors.T, targets[batch]
             )
             optimiser.zero_grad()
             loss.backward()
             optimiser.step()
             losses.append(loss.item())
         print(f"epoch {epoch}: loss {np.mean(losses):.3f}", flush=True)
-    return tower.eval(), vectors.detach()
+    model.eval()
+    return model
 
 
 def hits(scores: Tensor, catalog: Tensor, example: Example) -> bool:
@@ -97,31 +122,17 @@ def hits(scores: Tensor, catalog: Tensor, example: Example) -> bool:
     return target not in history and target in catalog[unwatched.topk(COUNT).indices]
 
 
-def export(
-    out: Path, run: str, tower: UserTower, catalog: Tensor, vectors: Tensor, sample: list[Example]
-) -> None:
-    batch = {0: torch.export.Dim("batch")}
-    with tempfile.TemporaryDirectory() as scratch:
-        graph = Path(scratch) / "tower.onnx"
-        torch.onnx.export(
-            tower,
-            padded(sample[:2]),
-            graph,
-            input_names=["item_ids", "weights"],
-            output_names=["user_vector"],
-            dynamic_shapes=(batch, batch),
-            verbose=False,
-        )
-        histories = (Request(history) for history, _ in sample)
-        write_export(
-            out,
-            training_run=run,
-            tower=graph,
-            item_ids=catalog.numpy(),
-            item_vectors=vectors.numpy(),
-            histories=histories,
-            embed=lambda request: tower(*padded([(list(request.item_ids), 0)]))[0].detach().numpy(),
-        )
+def export(out: Path, model: TwoTowers, sample: list[Example]) -> None:
+    seal.write_tower(
+        out,
+        model,
+        training_run=out.name,
+        export=TwoTowers.export_user_tower,
+        embed=TwoTowers.embed_user,
+        histories=[Request(history) for history, _ in sample],
+    )
+    # A job of its own could do this, from a saved copy of the model.
+    seal.write_items(out, model, item_ids=model.catalog, embed=TwoTowers.embed_items)
 
 
 def main() -> None:
@@ -139,12 +150,12 @@ def main() -> None:
     catalog = torch.tensor(sorted({item for history in histories for item in history}))
     examples = [(seen[:end][-HISTORY:], seen[end]) for seen in histories for end in range(1, len(seen) - 1)]
     held_out = [(seen[:-1], seen[-1]) for seen in histories if len(seen) > 1]
-    tower, vectors = train(catalog, examples, args.epochs)
+    model = train(catalog, examples, args.epochs)
 
-    export(args.out, args.out.name, tower, catalog, vectors, examples[:: max(1, len(examples) // 10_000)])
+    export(args.out, model, examples[:: max(1, len(examples) // 10_000)])
     with torch.no_grad(), (args.out / "requests.jsonl").open("w") as out:
-        users = tower(*padded(held_out))
-        offline = [hits(vectors @ user, catalog, example) for user, example in zip(users, held_out)]
+        users = model.user(*padded(held_out))
+        offline = [hits(model.vectors @ user, catalog, example) for user, example in zip(users, held_out)]
         for (history, target), hit in zip(held_out, offline):
             # genpin ignores the last two keys, which are for hit_rate.py.
             line = {"item_ids": history, "exclude_item_ids": history, "next": target, "offline_hit": hit}

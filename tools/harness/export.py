@@ -1,6 +1,7 @@
 """A training export on disk, and the indexes built from it."""
 
 import json
+import shutil
 import subprocess
 import sys
 from dataclasses import dataclass
@@ -51,6 +52,11 @@ class Export:
         with self.requests.open() as lines:
             return [json.loads(line) for line in islice(lines, count)]
 
+    def unsealed_copy(self, directory: Path) -> "Export":
+        """One whose files may be altered or mixed with others."""
+        seal = shutil.ignore_patterns("*.seal.json", "*.tags.npy", "tower.vectors.json")
+        return Export(shutil.copytree(self.directory, directory, ignore=seal))
+
     def build_index(self, shards: int, out: Path) -> Path:
         inputs = ["--vectors", self.vectors, "--ids", self.ids, "--training-run", self.training_run]
         genpin("index", "build", *inputs, "--shards", shards, "--out", out, timeout=3600)
@@ -61,7 +67,7 @@ def reference_directory(
     cache: Path, items: int, generation: int = 1, seed: int = 0, requests: int = 200_000
 ) -> Path:
     """Where `reference_export` keeps an export. It appears only when it is whole."""
-    return cache / f"items{items}-seed{seed}-generation{generation}-requests{requests}"
+    return cache / f"sealed-items{items}-seed{seed}-generation{generation}-requests{requests}"
 
 
 def reference_export(

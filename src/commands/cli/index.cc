@@ -1,13 +1,16 @@
 #include <thread>
 
+#include "absl/strings/ascii.h"
 #include "absl/strings/str_format.h"
 #include "base/status.h"
 #include "commands/cli/command.h"
 #include "commands/cli/options.h"
 #include "commands/cli/progress_bar.h"
-#include "commands/input/items.h"
+#include "commands/input/text_file.h"
 #include "commands/publish/index_directory.h"
+#include "commands/seal/checked_items.h"
 #include "search/format/description.h"
+#include "search/format/limits.h"
 
 namespace genpin {
 namespace {
@@ -16,7 +19,19 @@ struct Arguments {
   ItemFiles files;
   BuildOptions build;
   Path out;
+  uint64_t expected_items = 0;  // 0 if not stated
 };
+
+// Exports name their run in a file beside the vectors.
+absl::Status CheckStatedRun(const Path& vectors, std::string_view run) {
+  const Path file = (vectors / "../training_run.txt").lexically_normal();
+  if (std::error_code ignored; !std::filesystem::exists(file, ignored)) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const std::string text, ReadText(file));
+  const std::string_view stated = absl::StripAsciiWhitespace(text);
+  if (stated.empty() || stated == absl::StripAsciiWhitespace(run)) return absl::OkStatus();
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "%s says that the vectors are from training run \"%s\", not \"%s\"", file.string(), stated, run));
+}
 
 absl::Status Build(const Arguments& arguments) {
   const StopSignal stop;
@@ -29,21 +44,41 @@ absl::Status Build(const Arguments& arguments) {
 
   ProgressBar bar;
   bar.Show("Reading the catalog", 0);
-  ASSIGN_OR_RETURN(const auto items, FileItems::Open(arguments.files, directory.workplace() / "vectors"));
+  ASSIGN_OR_RETURN(const auto items, CheckedItems::Open(arguments.files, directory.workplace() / "vectors"));
   bar.Show("Reading the catalog", 1);
-  bar.Print(absl::StrFormat("Read %d rows: %s.", items->ids().size(), items->origin()));
-  if (const size_t wrapped = items->wrapped_ids(); wrapped > 0) {
+  const size_t rows = items->ids().size();
+  bar.Print(absl::StrFormat("Read %d rows: %s.", rows, items->files().origin()));
+  if (arguments.expected_items != 0 && rows != arguments.expected_items) {
+    return absl::FailedPreconditionError(
+        absl::StrFormat("the export has %d items, but --expect-items is %d; check the input of the item job",
+                        rows, arguments.expected_items));
+  }
+  if (const absl::Status run = CheckStatedRun(arguments.files.vectors, arguments.build.training_run);
+      !run.ok()) {
+    if (!items->seal())
+      return {run.code(), absl::StrCat(run.message(), "; give the vectors and the name of one run")};
+    // Runs that leave the item tower frozen share their rows, and the seal tells whether these do.
+    bar.Print(absl::StrCat("Note: ", run.message(),
+                           ". Only a tower of their checkpoint can be published with them."));
+  }
+  if (const size_t wrapped = items->files().wrapped_ids(); wrapped > 0) {
     bar.Print(
         absl::StrFormat("Note: %d unsigned ids are 2^63 or more. Requests and responses carry them as the "
                         "negative ids with the same 64 bits, as astype(numpy.int64) gives.",
                         wrapped));
   }
+  BuildOptions options = arguments.build;
+  options.seal = items->seal();
   ASSIGN_OR_RETURN(const std::vector<uint16_t> shards,
-                   BuildIndex(*items, arguments.build, directory.fresh(), bar.AsProgress()));
+                   BuildIndex(*items, options, directory.fresh(), bar.AsProgress()));
   ASSIGN_OR_RETURN(const pb::IndexDescription index, ReadIndexDescription(directory.fresh()));
   if (const uint64_t zeros = index.zero_rows().count(); zeros > 0)
     bar.Print(absl::StrFormat("Note: %d of the vectors are all zeros, and score 0 for every user.", zeros));
   RETURN_IF_ERROR(directory.Finish(shards));
+  bar.Print(index.has_seal()
+                ? absl::StrFormat("The seal holds: every row is from checkpoint %.12s, and none is missing.",
+                                  index.seal().checkpoint())
+                : "Note: the items are not sealed, so `publish` takes this index only with --unsealed.");
   bar.Print(absl::StrFormat("Built %s: %d items of %d dimensions in %d shards.", arguments.out.string(),
                             shards.size(), items->dim(), arguments.build.shards));
   return absl::OkStatus();
@@ -72,6 +107,8 @@ const Command kIndex(20, [](CLI::App& app) {
       .add_option("--shards", arguments->build.shards, "Shards; another count than the cluster's reshards it")
       ->capture_default_str()
       ->check(CLI::Range(1, UINT16_MAX));
+  build.add_option("--expect-items", arguments->expected_items, "Refuse a catalog of any other size")
+      ->check(CLI::Range(uint64_t{1}, uint64_t{kMaxItems}));
   build.add_option("--out", arguments->out, "The index's directory; an earlier index there is replaced")
       ->required()
       ->check(filled);

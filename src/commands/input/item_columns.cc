@@ -49,7 +49,7 @@ bool HoldsVectors(const arrow::DataType& type) {
 bool MayBeIds(const arrow::Field& field) {
   const arrow::Type::type id = StorageOf(*field.type()).id();
   return id != arrow::Type::BOOL && !arrow::is_temporal(id) && !arrow::is_list(id) &&
-         !IsListOfFloats(*field.type());
+         !IsListOfFloats(*field.type()) && field.name() != kTagColumn;
 }
 
 bool MayBeVectors(const arrow::Field& field) {

@@ -10,6 +10,9 @@
 
 namespace genpin {
 
+// Holds the tags of sealed rows, and is never taken for their ids.
+inline constexpr const char* kTagColumn = "genpin_tag";
+
 // Neither passes over a likely column because of its type, nor guesses between two.
 absl::StatusOr<std::string> ChooseIdColumn(const arrow::Schema& schema, const std::string& wanted);
 absl::StatusOr<std::string> ChooseVectorColumn(const arrow::Schema& schema, const std::string& wanted);

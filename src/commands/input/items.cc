@@ -186,6 +186,12 @@ absl::StatusOr<std::unique_ptr<FileItems>> FileItems::Open(const ItemFiles& file
   return items;
 }
 
+absl::StatusOr<std::vector<int64_t>> ReadIntegers(const Path& path, const std::string& column) {
+  ASSIGN_OR_RETURN(const Column opened, OpenIds(path, column));
+  ASSIGN_OR_RETURN(ItemIds integers, ReadIds(opened));
+  return std::move(integers.values);
+}
+
 absl::Status FileItems::Read(size_t first, size_t count, float* out) const {
   const absl::Status read = vectors_.Read(first, count, out);
   ASSIGN_OR_RETURN(const FileStamp stamp, StampOf(vectors_.file()));

@@ -52,4 +52,7 @@ class FileItems final : public ItemSource {
   ItemIds ids_;
 };
 
+// One for each row, read as ids are, from a .npy file or that column of Parquet.
+absl::StatusOr<std::vector<int64_t>> ReadIntegers(const Path& path, const std::string& column);
+
 }  // namespace genpin

@@ -178,6 +178,16 @@ absl::Status CheckNoRival(const Path& path) {
 
 }  // namespace
 
+absl::StatusOr<bool> AnyPartHasColumn(const Path& path, const std::string& column) {
+  bool found = false;
+  const auto look = [&](const arrow::Schema& schema) {
+    found |= !schema.GetAllFieldIndices(column).empty();
+    return std::vector<std::string>();
+  };
+  RETURN_IF_ERROR(ParquetTable::Open(path, look).status());
+  return found;
+}
+
 absl::StatusOr<ParquetTable> OpenParquetIds(const Path& path, const std::string& column) {
   ASSIGN_OR_RETURN(ParquetTable table, OpenColumn(path, column, ChooseIdColumn));
   if (column.empty() && !NamesItems(table.columns()[0])) RETURN_IF_ERROR(CheckNoRival(path));

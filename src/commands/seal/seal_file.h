@@ -8,6 +8,7 @@
 #include "base/file.h"
 #include "base/json.h"
 #include "base/status.h"
+#include "commands/input/text_file.h"
 
 namespace genpin {
 
@@ -28,7 +29,7 @@ inline bool IsAbsent(const Path& path) {
 template <typename Seal>
 absl::StatusOr<std::optional<Seal>> ReadSealFile(const Path& path) {
   if (IsAbsent(path)) return std::nullopt;
-  ASSIGN_OR_RETURN(const std::string json, ReadFile(path));
+  ASSIGN_OR_RETURN(const std::string json, ReadText(path));
   Seal seal;
   if (const absl::Status parsed = FromJson(json, seal); !parsed.ok())
     return BrokenSeal("%s is damaged (%s); copy or export it again", path.string(), parsed.message());

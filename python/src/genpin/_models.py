@@ -1,0 +1,77 @@
+"""Reads the weights and the outputs of a model, without importing its framework."""
+
+import sys
+from collections.abc import Iterator, Mapping
+from contextlib import ExitStack, contextmanager
+from hashlib import sha256
+from typing import Any
+
+import numpy as np
+
+
+def _is_torch(value: object, kind: str) -> bool:
+    return "torch" in sys.modules and isinstance(value, getattr(sys.modules["torch"], kind))
+
+
+def _members(model: Any) -> Iterator[Any]:
+    """What lies at any depth in dictionaries, lists and tuples."""
+    if isinstance(model, Mapping | list | tuple):
+        for member in model.values() if isinstance(model, Mapping) else model:
+            yield from _members(member)
+    else:
+        yield model
+
+
+def _arrays(model: Any) -> Iterator[np.ndarray]:
+    for member in _members(model):
+        if hasattr(member, "state_dict"):
+            yield from _arrays(member.state_dict())
+        elif _is_torch(member, "Tensor"):
+            dense = member.dequantize() if member.is_quantized else member.detach().to_dense()
+            # As bytes, since numpy has no bfloat16.
+            yield dense.cpu().contiguous().flatten().view(sys.modules["torch"].uint8).numpy()
+        elif not (member is None or isinstance(member, str) or _is_torch(member, "dtype")):
+            array = np.asarray(member)
+            if array.dtype.hasobject:
+                raise TypeError(
+                    f"cannot read weights from a {type(member).__name__}: pass a PyTorch module, "
+                    "or arrays in dictionaries and lists"
+                )
+            yield np.ascontiguousarray(array, array.dtype.newbyteorder("<")).reshape(-1).view(np.uint8)
+
+
+def checkpoint_id(model: Any) -> str:
+    """The digest of the weights that `model` holds now.
+
+    `model` is a PyTorch module, an array, or any dictionaries and lists of those. Only the values' bytes
+    count, so names, devices and wrappers such as `DistributedDataParallel` do not, but a cast does.
+    """
+    digests = {sha256(array.data).hexdigest() for array in _arrays(model)}
+    if not digests:
+        raise ValueError("the model has no weights: pass the loaded model, not its name or its path")
+    return sha256("".join(sorted(digests)).encode()).hexdigest()
+
+
+def check_unchanged(model: Any, checkpoint: str) -> None:
+    if checkpoint_id(model) != checkpoint:
+        raise RuntimeError("the weights changed during the export: load them first, and pause any training")
+
+
+@contextmanager
+def evaluating(model: Any) -> Iterator[None]:
+    """Runs PyTorch modules without dropout and gradients, and leaves them as they were."""
+    with ExitStack() as stack:
+        if torch := sys.modules.get("torch"):
+            stack.enter_context(torch.no_grad())
+            for module in (member for member in _members(model) if isinstance(member, torch.nn.Module)):
+                for layer in module.modules():
+                    stack.callback(setattr, layer, "training", layer.training)
+                module.eval()
+        yield
+
+
+def as_array(values: Any) -> np.ndarray:
+    if _is_torch(values, "Tensor"):
+        values = values.detach().cpu()
+        values = (values.float() if values.dtype == sys.modules["torch"].bfloat16 else values).numpy()
+    return np.asarray(values)

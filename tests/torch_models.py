@@ -1,0 +1,55 @@
+"""The models that pipeline.py also trains if PyTorch is installed."""
+
+from functools import partial
+
+import torch
+from torch import nn
+from towers import DIM, ITEMS
+
+OPTIMISERS = {
+    "AdamW": partial(torch.optim.AdamW, lr=0.01, weight_decay=0.1),
+    "Adam with L2": partial(torch.optim.Adam, lr=0.01, weight_decay=1e-5),
+    "SparseAdam": partial(torch.optim.SparseAdam, lr=0.02),
+}
+
+
+class TorchModel(nn.Module):
+    def __init__(self, optimiser, seed=0, normalised=False):
+        super().__init__()
+        torch.manual_seed(seed)
+        self.optimiser, self.normalised, sparse = optimiser, normalised, optimiser == "SparseAdam"
+        self.user, self.item = (nn.Sequential(nn.Embedding(ITEMS, DIM, sparse=sparse)) for _ in range(2))
+        for tower in self.user, self.item:
+            nn.init.normal_(tower[0].weight, std=0.1)
+            if not sparse:
+                tower.extend([nn.Dropout(0.1), nn.Linear(DIM, DIM)])
+
+    def forward(self, item_ids, weights):
+        shares = weights / weights.sum(1, keepdim=True).clamp(min=1e-6)
+        return (self.user(item_ids % ITEMS) * shares.unsqueeze(2)).sum(1)
+
+    def fit(self, batches, frozen=None):
+        learning = [weights for name, weights in self.named_parameters() if name.split(".")[0] != frozen]
+        optimiser = OPTIMISERS[self.optimiser](learning)
+        for batch in map(torch.from_numpy, batches):
+            scores = self(batch[:, :-1], torch.ones(batch[:, :-1].shape)) @ self.embed_items(batch[:, -1]).T
+            self.zero_grad()
+            nn.functional.cross_entropy(scores, torch.arange(len(batch))).backward()
+            optimiser.step()
+
+    def embed_items(self, ids):
+        vectors = self.item(torch.as_tensor(ids) % ITEMS)
+        return nn.functional.normalize(vectors) if self.normalised else vectors
+
+    def embed_user(self, request):
+        return self(torch.tensor([request.item_ids]), torch.ones(1, len(request.item_ids)))[0]
+
+    def export(self, path):
+        axes = {0: "batch", 1: "history"}
+        example = torch.ones(2, 3, dtype=torch.int64), torch.ones(2, 3)
+        names = {"input_names": ["item_ids", "weights"], "output_names": ["user_vector"]}
+        torch.onnx.export(self, example, path, dynamic_shapes=(axes, axes), verbose=False, **names)
+
+
+TORCH_MODELS = {name: partial(TorchModel, name) for name in OPTIMISERS}
+TORCH_MODELS["normalised"] = partial(TorchModel, "AdamW", normalised=True)
