@@ -32,7 +32,12 @@ function(genpin_library name)
   if(tests)
     add_executable(${name}_test ${tests})
     target_link_libraries(${name}_test PRIVATE genpin_${name} test_exit GTest::gmock GTest::gtest_main)
-    add_test(NAME ${name} COMMAND ${name}_test)
-    set_tests_properties(${name} PROPERTIES FAIL_REGULAR_EXPRESSION "\\[  SKIPPED \\];YOU HAVE [0-9]+ DISABLED")
+    # In parts, so that the longest program does not leave the other cores idle.
+    foreach(part RANGE 3)
+      add_test(NAME ${name}.${part} COMMAND ${name}_test)
+      set_tests_properties(${name}.${part} PROPERTIES
+        ENVIRONMENT "GTEST_TOTAL_SHARDS=4;GTEST_SHARD_INDEX=${part}"
+        FAIL_REGULAR_EXPRESSION "\\[  SKIPPED \\];YOU HAVE [0-9]+ DISABLED")
+    endforeach()
   endif()
 endfunction()

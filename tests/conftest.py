@@ -7,6 +7,8 @@ import pytest
 from harness.cluster import local_cluster
 from harness.export import reference_export
 
+pytest_plugins = ["scheduling"]
+
 
 def pytest_addoption(parser):
     parser.addoption("--long", action="store_true", help="run the fault tests at their full length")

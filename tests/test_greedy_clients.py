@@ -16,6 +16,8 @@ from genpin.v1 import candidates_pb2 as pb
 from harness.cluster import local_cluster
 from harness.program import wait_until
 
+pytestmark = pytest.mark.quiet
+
 DATA, HEADERS, RESET, SETTINGS = 0, 1, 3, 4
 END_STREAM, END_HEADERS = 1, 4
 UNARY, STREAM = "/genpin.v1.Candidates/GetCandidates", "/genpin.v1.Candidates/StreamCandidates"

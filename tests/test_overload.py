@@ -16,6 +16,8 @@ from harness.checker import check_load
 from harness.program import wait_until
 from harness.record import complete
 
+pytestmark = pytest.mark.quiet
+
 DEADLINE_EXCEEDED, RESOURCE_EXHAUSTED = 4, 8
 DATA, WINDOW_UPDATE = 0, 8
 

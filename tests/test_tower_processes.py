@@ -15,6 +15,8 @@ from genpin import Client, Refused, Request
 from harness import program
 from harness.program import wait_until
 
+pytestmark = pytest.mark.quiet
+
 NEW_USER = {"item_ids": [], "weights": []}
 
 

@@ -17,6 +17,8 @@ from towers import DIM, histories, history_inputs, tower, write_run
 from genpin import Refused
 from harness.cluster import local_cluster
 
+pytestmark = pytest.mark.quiet
+
 LEAST = -(2**63)
 # Each makes `made` from the feature `n` [1], and then come the values of n that are fatal, each with
 # the words of its refusal, or None where ONNX defines `made` as empty or zero. 1 is harmless.
