@@ -21,6 +21,8 @@ void Receive(std::string_view bytes) {
     std::string copy;  // touches every byte that a frame claims to hold
     const auto on_frame = [&](const Frame& frame) {
       copy = frame.payload;
+      for (const Section& section : frame.sections.all()) copy = section.bytes;
+      frame.sections.Slice(1, 2);
       CHECK(std::ranges::is_sorted(frame.shards));
     };
     const auto channel = Channel::Accept(tcp::socket(io, tcp::v4(), feed.far_end()),
@@ -34,6 +36,9 @@ void Receive(std::string_view bytes) {
 std::vector<std::string> Streams() {
   const std::string large(100000, 'x');
   return {EncodeHead({}) + EncodeHead({.shards = {1, 2}, .payload = "abcde"}) + "abcde" + EncodeHead({}),
+          EncodeHead({.header = {.version = 3}, .shards = {1}, .payload = "abc"}) + "abc",
+          EncodeHead(
+              {.terms = {1}, .report = {2}, .sections = Sections({{SectionId::kRestored, "abc"}}, nullptr)}),
           EncodeHead({}) + EncodeHead({.payload = large}) + large};
 }
 

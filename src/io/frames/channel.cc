@@ -19,6 +19,8 @@ namespace asio = boost::asio;
 using asio::ip::tcp;
 using boost::system::error_code;
 
+constexpr uint32_t kMostGreetingBytes = 256;
+
 absl::Status Broken(const error_code& error) { return absl::UnavailableError(error.message()); }
 
 // Bytes drawn from a budget, and returned on destruction.
@@ -39,19 +41,24 @@ class BudgetShare {
 };
 
 struct Body {
-  Body(std::shared_ptr<ByteBudget> budget, size_t size) : share(std::move(budget), size) {}
+  Body(std::shared_ptr<ByteBudget> budget, size_t size) : share(std::move(budget), size), size(size) {}
 
   BudgetShare share;
+  size_t size;
   std::unique_ptr<char[]> bytes;  // not a vector, which would zero them first
 };
 
 struct QueuedFrame {
-  QueuedFrame(std::shared_ptr<ByteBudget> budget, size_t size, Frame sent)
-      : share(std::move(budget), size), head(EncodeHead(sent)), frame(std::move(sent)) {}
+  QueuedFrame(std::shared_ptr<ByteBudget> budget, Frame sent)
+      : head(EncodeHead(sent)),
+        share(std::move(budget), sizeof(QueuedFrame) + head.capacity() + sent.payload.size()),
+        payload(sent.payload),
+        storage(std::move(sent.storage)) {}
 
-  BudgetShare share;
   std::string head;
-  Frame frame;
+  BudgetShare share;
+  std::string_view payload;
+  std::shared_ptr<const void> storage;
   std::string sealed;  // under TLS, the head and the payload once their turn has come
 };
 
@@ -91,9 +98,7 @@ class TcpChannel final : public Channel, public std::enable_shared_from_this<Tcp
 
   void Send(Frame frame) override {
     if (closed_) return;
-    const size_t bytes = sizeof(QueuedFrame) + sizeof(FrameHeader) +
-                         (2 * frame.shards.size() * sizeof(uint32_t)) + frame.payload.size();
-    if (!queue_.emplace_back(options_.budget, bytes, std::move(frame)).share.fits()) {
+    if (!queue_.emplace_back(options_.budget, std::move(frame)).share.fits()) {
       return FailSoon(absl::ResourceExhaustedError("too many frames wait to be sent"));
     }
     if (idle_) WriteQueued();
@@ -154,27 +159,27 @@ class TcpChannel final : public Channel, public std::enable_shared_from_this<Tcp
   }
 
   void ReadBody() {
-    const FrameHeader header = next_header_;
-    if (const absl::Status status = CheckHeader(header); !status.ok()) return Fail(status);
-    if (!greeted_ && header.body_bytes != 0) {
-      return Fail(absl::InvalidArgumentError("the first frame is not empty"));
-    }
-    if (header.body_bytes == 0) return Receive(header, {}, nullptr, 0);
-    auto body = std::make_shared<Body>(options_.budget, header.body_bytes);
+    const HeaderBytes header = next_header_;
+    const absl::StatusOr<uint32_t> size = CheckHeader(header);
+    if (!size.ok()) return Fail(size.status());
+    if (!greeted_ && *size > kMostGreetingBytes)
+      return Fail(absl::InvalidArgumentError("the first frame is more than a greeting"));
+    if (*size == 0) return Receive(header, {}, nullptr, 0);
+    auto body = std::make_shared<Body>(options_.budget, *size);
     if (!body->share.fits()) return Fail(absl::ResourceExhaustedError("too many frames wait"));
-    body->bytes = std::make_unique_for_overwrite<char[]>(header.body_bytes);
+    body->bytes = std::make_unique_for_overwrite<char[]>(body->size);
     owed_since_ = BootClock::now();
     if (tls_) return ReadRecords(header, body, 0);
     // Asking for the next header too shows when the socket is empty, which saves a system call.
-    const std::array buffers = {asio::buffer(body->bytes.get(), header.body_bytes),
+    const std::array buffers = {asio::buffer(body->bytes.get(), body->size),
                                 asio::buffer(&next_header_, sizeof next_header_)};
-    Read(buffers, header.body_bytes, [this, header, body](size_t read) {
-      Receive(header, {body->bytes.get(), header.body_bytes}, body, read - header.body_bytes);
+    Read(buffers, body->size, [this, header, body](size_t read) {
+      Receive(header, {body->bytes.get(), body->size}, body, read - body->size);
     });
   }
 
-  void ReadRecords(const FrameHeader& header, const std::shared_ptr<Body>& body, size_t have) {
-    const asio::mutable_buffer whole(body->bytes.get(), header.body_bytes);
+  void ReadRecords(const HeaderBytes& header, const std::shared_ptr<Body>& body, size_t have) {
+    const asio::mutable_buffer whole(body->bytes.get(), body->size);
     error_code error;
     have += tls_->ReadAvailable(whole + have, error);
     if (error) return Fail(Broken(error));
@@ -183,11 +188,10 @@ class TcpChannel final : public Channel, public std::enable_shared_from_this<Tcp
          [this, header, body, have](size_t read) { ReadRecords(header, body, have + read); });
   }
 
-  void Receive(const FrameHeader& header, std::string_view body, std::shared_ptr<const void> storage,
+  void Receive(const HeaderBytes& header, std::string_view body, std::shared_ptr<const void> storage,
                size_t read_ahead) {
-    absl::StatusOr<Frame> frame = DecodeFrame(header, body);
+    absl::StatusOr<Frame> frame = DecodeFrame(header, body, std::move(storage));
     if (!frame.ok()) return Fail(frame.status());
-    frame->storage = std::move(storage);
     greeted_ = true;
     owed_since_.reset();
     options_.on_frame(*std::move(frame));
@@ -198,7 +202,7 @@ class TcpChannel final : public Channel, public std::enable_shared_from_this<Tcp
     idle_ = queue_.empty();
     if (idle_) return;
     QueuedFrame& next = queue_.front();
-    buffers_.assign({asio::buffer(next.head), asio::buffer(next.frame.payload)});
+    buffers_.assign({asio::buffer(next.head), asio::buffer(next.payload)});
     if (tls_) {
       error_code error;
       next.sealed = tls_->Seal(buffers_, error);
@@ -229,7 +233,7 @@ class TcpChannel final : public Channel, public std::enable_shared_from_this<Tcp
   ChannelOptions options_;
   bool closed_ = false;
 
-  FrameHeader next_header_;
+  HeaderBytes next_header_{};
   bool greeted_ = false;
   std::optional<Instant> owed_since_ = BootClock::now();
 

@@ -30,7 +30,7 @@ struct ChannelOptions {
 };
 
 // Use only on the one thread that runs its io_context. It lives until it closes. The first frame in
-// each direction must be empty, so that a stranger is turned away before it can claim any memory.
+// each direction must be tiny, so that a stranger is turned away before it can claim any memory.
 class Channel {
  public:
   static std::shared_ptr<Channel> Connect(boost::asio::io_context& io, const std::string& address,

@@ -5,6 +5,7 @@
 #include <boost/asio/write.hpp>
 
 #include "absl/strings/str_cat.h"
+#include "io/frames/wire.h"
 #include "io/tls/asio.h"
 #include "io/tls/certificates.h"
 
@@ -36,7 +37,7 @@ class ChannelTest : public testing::Test {
     boost::asio::write(raw_, boost::asio::buffer(bytes));
   }
 
-  static std::string Bytes(const FrameHeader& header) {
+  static std::string Bytes(const wire::Header& header) {
     return {reinterpret_cast<const char*>(&header), sizeof header};
   }
 

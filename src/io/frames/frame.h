@@ -1,26 +1,23 @@
-// The frames between gateways and replicas. A frame is a header, a list of shards, and a payload, which is
-// one SearchBatch's request or a ScanJob's reply.
-//
-// An inquiry may have item ids as its payload, and then names a takedown list as a scan does. Its earlier
-// versions are subsets of that list but for these ids. Replicas before 0.5 take no notice.
+// The frames between gateways and replicas. A frame is a header of fixed size, and a body of sections
+// (io/sections/sections.h, which says how a feature adds one). Gateways speak version 4. Replicas also speak
+// version 3, so that they can be upgraded first, and answer each frame in its own version.
 #pragma once
 
 #include <array>
-#include <bit>
 #include <cstdint>
 #include <memory>
 #include <string>
 #include <string_view>
-#include <type_traits>
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "io/sections/sections.h"
 #include "rollout/manifest/generation.h"
 
 namespace genpin {
 
-inline constexpr uint32_t kFrameMagic = 0x4e495047;  // "GPIN"
-inline constexpr uint32_t kFrameVersion = 3;
+inline constexpr uint32_t kFrameVersion = 4;
+inline constexpr uint32_t kOldestFrameVersion = 3;
 inline constexpr uint32_t kMaxFrameShards = 1 << 16;
 inline constexpr uint32_t kMaxBodyBytes = 256 << 20;
 
@@ -38,12 +35,14 @@ struct DataName {
 };
 
 enum class FrameKind : uint8_t {
+  // Never sent. The frame has a required section that this build does not know, so only its header is given.
+  kUnreadable = 0,
   kInquiry = 1,  // which of these shards do you hold?
   kScan = 2,
   // Replies.
   kHolds = 3,    // to an inquiry, or to a scan of more than it holds: the shards that it does
   kAnswer = 4,   // names the shards that were scanned
-  kDropped = 5,  // past its deadline, malformed, or there was no room for it
+  kDropped = 5,  // past its deadline, malformed, unreadable, or there was no room for it
 };
 
 enum class Priority : uint8_t {
@@ -54,47 +53,58 @@ enum class Priority : uint8_t {
 inline constexpr size_t kPriorities = 3;
 
 struct FrameHeader {
-  uint32_t magic = kFrameMagic;
   uint32_t version = kFrameVersion;
   FrameKind kind = FrameKind::kInquiry;
   Priority priority = Priority::kOrdinary;
-  uint8_t draining = 0;      // replies: the replica is about to stop
-  uint8_t busy_percent = 0;  // replies: of its cores, lately; gateways up to 0.3 choose by it
-  uint32_t body_bytes = 0;
   uint32_t id = 0;  // chosen by the gateway, and echoed; replies come in any order
-  uint32_t shards = 0;
-  // Scans: the version of the takedown list whose items may be left out. Replies: the highest floor that the
-  // replica has heard of.
-  uint64_t takedowns_or_floor = 0;
-  // Scans: after this long nobody waits for the reply. Replies: how long the frame was in the replica.
-  uint32_t time_us = 0;
-  // Scans: the takedown list's Check(), or 0 before 0.5. Replies: this frame's share of the scans.
-  uint32_t check_or_cpu_us = 0;
-  uint32_t queued_us = 0;  // replies: of its time, what a lighter load would have saved
-  // Scans: so many versions before the one above took down nothing that it does not.
-  uint32_t takedown_subsets = 0;
   DataName name;
+
+  bool operator==(const FrameHeader&) const = default;
 };
 
-// The header goes on the wire as it lies in memory. Its size is the same in every version, so that a peer of
-// another one is refused at once.
-static_assert(std::endian::native == std::endian::little);
-static_assert(std::has_unique_object_representations_v<FrameHeader> && sizeof(FrameHeader) == 160);
+// What a gateway says about a scan. This and the next go on the wire as they lie in memory.
+struct ScanTerms {
+  uint64_t takedown_version = 0;  // of the list whose items may be left out
+  uint32_t takedown_check = 0;    // that list's Check()
+  uint32_t takedown_subsets = 0;  // so many versions before it took down nothing that it does not
+  uint64_t time_left_us = 0;      // after this long nobody waits for the reply
+
+  bool operator==(const ScanTerms&) const = default;
+};
+
+// What a replica says with each reply.
+struct ReplicaReport {
+  uint64_t floor = 0;      // the highest that it has heard of
+  uint32_t held_us = 0;    // how long the frame was in the replica
+  uint32_t queued_us = 0;  // of that time, what a lighter load would have saved
+  uint32_t cpu_us = 0;     // this frame's share of the scans
+  uint32_t draining = 0;   // 1 if the replica is about to stop
+
+  bool operator==(const ReplicaReport&) const = default;
+};
 
 struct Frame {
   FrameHeader header;
+  ScanTerms terms;               // of requests
+  ReplicaReport report;          // of replies
   std::vector<uint32_t> shards;  // ascending
-  std::string_view payload;
+  // Version 3 carries only kRestored, so no reply in it may depend on a section.
+  Sections sections;
+  std::string_view payload;             // a SearchBatch's request or a ScanJob's reply
   std::shared_ptr<const void> storage;  // keeps the payload valid
 };
 
-// Whether a header from the network is one of ours, and within the limits.
-absl::Status CheckHeader(const FrameHeader& header);
+// Its size is the same in every version, so that a peer of another one is refused at once.
+using HeaderBytes = std::array<char, 160>;
 
-// The payload points into `body`.
-absl::StatusOr<Frame> DecodeFrame(const FrameHeader& header, std::string_view body);
+// The size of the body, if a header from the network is one of ours and within the limits.
+absl::StatusOr<uint32_t> CheckHeader(const HeaderBytes& header);
 
-// The bytes that go before the payload: the header, with its sizes filled in, and the shards.
+// `header` must have passed that check. The frame points into `body`, which `storage` keeps valid.
+absl::StatusOr<Frame> DecodeFrame(const HeaderBytes& header, std::string_view body,
+                                  std::shared_ptr<const void> storage);
+
+// All bytes of the frame that go before its payload.
 std::string EncodeHead(const Frame& frame);
 
 }  // namespace genpin

@@ -39,7 +39,8 @@ pb::Member NewMember(const NodeOptions& options) {
   member.set_cores(CoreCount());
   pb::Release& release = *member.mutable_release();
   release.set_version(GENPIN_VERSION);
-  release.set_frames(kFrameVersion);
+  release.set_frames(gateway ? kFrameVersion : kOldestFrameVersion);
+  release.set_newest_frames(kFrameVersion);
   release.set_oldest_index_format(kOldestIndexFormat);
   release.set_newest_index_format(kIndexFormat);
   return member;

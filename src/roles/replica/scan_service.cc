@@ -4,6 +4,7 @@
 #include <thread>
 #include <utility>
 
+#include "absl/log/log.h"
 #include "base/threads.h"
 #include "io/net/timer.h"
 
@@ -18,8 +19,8 @@ constexpr Duration kDrainQuiet = milliseconds(200);
 constexpr Duration kDrainLimit = milliseconds(2000);
 constexpr size_t kRestorationsKept = 32;
 
-bool Names(const FrameHeader& header, const Restoration& list) {
-  return header.takedowns_or_floor == list.version && header.check_or_cpu_us == list.check;
+bool Names(const ScanTerms& terms, const Restoration& list) {
+  return terms.takedown_version == list.version && terms.takedown_check == list.check;
 }
 
 }  // namespace
@@ -48,13 +49,19 @@ void ScanService::Drain() {
 void ScanService::OnFrame(const std::shared_ptr<Channel>& channel, const Frame& request) {
   const Instant now = BootClock::now();
   if (cluster_id_.empty()) cluster_id_ = options_.cluster_id();
+  const bool unreadable = request.header.kind == FrameKind::kUnreadable;
+  LOG_IF_EVERY_N_SEC(WARNING, unreadable, 10)
+      << "a gateway asks for a feature that this release lacks; upgrade the replicas before the gateways";
   const bool is_scan = request.header.kind == FrameKind::kScan && !request.shards.empty();
   if (request.header.kind == FrameKind::kInquiry) NoteRestoration(request);
   const Takedowns takedowns = options_.takedowns();
-  Frame reply{.header = {.kind = FrameKind::kHolds, .id = request.header.id, .name = {cluster_id_, {}}}};
+  Frame reply{.header = {.version = request.header.version,
+                         .kind = unreadable ? FrameKind::kDropped : FrameKind::kHolds,
+                         .id = request.header.id,
+                         .name = {cluster_id_, {}}}};
   QueuedScan scan{.priority = request.header.priority,
                   .arrived = now,
-                  .expires = now + microseconds(request.header.time_us)};
+                  .expires = now + microseconds(std::min<uint64_t>(request.terms.time_left_us, UINT32_MAX))};
   for (const uint32_t number : request.shards) {
     auto shard =
         std::static_pointer_cast<const ServedShard>(options_.find(request.header.name.generation, number));
@@ -64,7 +71,7 @@ void ScanService::OnFrame(const std::shared_ptr<Channel>& channel, const Frame& 
     reply.shards.push_back(shard->data().number());
     // By the list of that moment, so that every shard has its turn however fast the list changes.
     if (shard->ClaimHiding(takedowns, now)) hider_.Post([this, shard] { shard->Hide(options_.takedowns()); });
-    scan.targets.push_back({shard, MaskFor(*shard, request.header)});
+    scan.targets.push_back({shard, MaskFor(*shard, request.terms)});
   }
   if (is_scan && reply.shards == request.shards) {
     last_scan_ = now;
@@ -82,24 +89,24 @@ void ScanService::OnFrame(const std::shared_ptr<Channel>& channel, const Frame& 
 }
 
 void ScanService::NoteRestoration(const Frame& inquiry) {
-  const FrameHeader& header = inquiry.header;
-  std::string_view payload = inquiry.payload;
+  const ScanTerms& terms = inquiry.terms;
+  std::string_view payload = inquiry.sections.Find(SectionId::kRestored).value_or("");
   if (payload.empty() || payload.size() % sizeof(int64_t) != 0 ||
-      payload.size() > Restored::kMost * sizeof(int64_t) || header.name != DataName(cluster_id_, {}))
+      payload.size() > Restored::kMost * sizeof(int64_t) || inquiry.header.name != DataName(cluster_id_, {}))
     return;
   const auto known = [&](const Restoration& list) {
-    return Names(header, list) && list.subsets >= header.takedown_subsets;
+    return Names(terms, list) && list.subsets >= terms.takedown_subsets;
   };
   if (std::ranges::any_of(restorations_, known)) return;
   std::vector<int64_t> ids(payload.size() / sizeof(int64_t));
   Consume(payload, ids.data(), ids.size());
-  restorations_.emplace_front(header.takedowns_or_floor, header.check_or_cpu_us, header.takedown_subsets,
+  restorations_.emplace_front(terms.takedown_version, terms.takedown_check, terms.takedown_subsets,
                               IdSet(ids));
   if (restorations_.size() > kRestorationsKept) restorations_.pop_back();
 }
 
-ServedShard::Mask ScanService::MaskFor(const ServedShard& shard, const FrameHeader& scan) const {
-  if (auto mask = shard.MaskFor(scan.takedowns_or_floor, scan.takedown_subsets, scan.check_or_cpu_us))
+ServedShard::Mask ScanService::MaskFor(const ServedShard& shard, const ScanTerms& scan) const {
+  if (auto mask = shard.MaskFor(scan.takedown_version, scan.takedown_subsets, scan.takedown_check))
     return mask;
   const auto list = std::ranges::find_if(restorations_, std::bind_front(Names, std::cref(scan)));
   return list == restorations_.end() ? nullptr : shard.MaskFor(*list);
@@ -115,13 +122,13 @@ void ScanService::Answer(std::shared_ptr<Channel> channel, Frame reply, QueuedSc
     reply.payload = *hits;
     reply.storage = hits;
   }
-  reply.header.check_or_cpu_us = scan.cpu / microseconds(1);
-  reply.header.queued_us = scan.queued / microseconds(1);
+  reply.report.cpu_us = scan.cpu / microseconds(1);
+  reply.report.queued_us = scan.queued / microseconds(1);
   const bool timed = scan.priority != Priority::kAudit;
   loop_.Post([this, channel = std::move(channel), reply = std::move(reply), arrived = scan.arrived,
               timed]() mutable {
     const Duration took = BootClock::now() - arrived;
-    reply.header.time_us = took / microseconds(1);
+    reply.report.held_us = took / microseconds(1);
     Send(*channel, std::move(reply));
     LatencyTally latency;
     latency.Add(took);
@@ -130,9 +137,8 @@ void ScanService::Answer(std::shared_ptr<Channel> channel, Frame reply, QueuedSc
 }
 
 void ScanService::Send(Channel& channel, Frame reply) {
-  reply.header.takedowns_or_floor = options_.floor();
-  reply.header.draining = draining_ ? 1 : 0;
-  reply.header.busy_percent = static_cast<uint8_t>(100 * queue_.busy());
+  reply.report.floor = options_.floor();
+  reply.report.draining = draining_ ? 1 : 0;
   channel.Send(std::move(reply));
 }
 

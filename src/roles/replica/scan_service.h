@@ -42,7 +42,7 @@ class ScanService {
  private:
   void OnFrame(const std::shared_ptr<Channel>& channel, const Frame& request);
   void NoteRestoration(const Frame& inquiry);
-  ServedShard::Mask MaskFor(const ServedShard& shard, const FrameHeader& scan) const;
+  ServedShard::Mask MaskFor(const ServedShard& shard, const ScanTerms& scan) const;
   void Answer(std::shared_ptr<Channel> channel, Frame reply, QueuedScan& scan);
   void Send(Channel& channel, Frame reply);
 

@@ -101,15 +101,18 @@ class ScanServiceTest : public testing::Test {
     return replies_[id];
   }
 
-  uint64_t Scan(std::string request, FrameHeader header = {}, std::vector<uint32_t> shards = {0, 1}) {
-    header.kind = FrameKind::kScan;
-    if (header.name == DataName()) header.name = kName;
-    if (header.time_us == 0) header.time_us = kAmpleTimeUs;
+  uint64_t Scan(std::string request, Frame frame = {}, std::vector<uint32_t> shards = {0, 1}) {
+    frame.header.kind = FrameKind::kScan;
+    if (frame.header.name == DataName()) frame.header.name = kName;
+    if (frame.terms.time_left_us == 0) frame.terms.time_left_us = kAmpleTimeUs;
     const auto bytes = std::make_shared<std::string>(std::move(request));
-    return Send({header, std::move(shards), *bytes, bytes});
+    frame.shards = std::move(shards);
+    frame.payload = *bytes;
+    frame.storage = bytes;
+    return Send(std::move(frame));
   }
 
-  FrameKind Ask(const FrameHeader& header = {}) { return Await(Scan(RequestFor(0), header)).header.kind; }
+  FrameKind Ask(const Frame& frame = {}) { return Await(Scan(RequestFor(0), frame)).header.kind; }
 
   const Path directory_ = Path(testing::TempDir()) / absl::StrCat("scan_service_", getpid());
   const RandomItems items_;
@@ -136,8 +139,8 @@ TEST_F(ScanServiceTest, FramesThatShareScansEachGetTheHitsOfTheirOwnShards) {
   std::vector<std::array<uint64_t, 3>> sent;
   for (size_t row = 0; row < 200; ++row) {
     const FrameHeader header{.priority = static_cast<Priority>(row % kPriorities)};
-    sent.push_back({Scan(RequestFor(row), header, {1}), Scan(RequestFor(row), header, {0}),
-                    Scan(RequestFor(row), header)});
+    sent.push_back({Scan(RequestFor(row), {header}, {1}), Scan(RequestFor(row), {header}, {0}),
+                    Scan(RequestFor(row), {header})});
     io_.poll();
   }
   for (size_t row = 0; row < sent.size(); ++row) {
@@ -155,9 +158,9 @@ TEST_F(ScanServiceTest, AnswersOnlyAnExactMatchAndSaysWhatItHolds) {
   EXPECT_EQ(Ask(), FrameKind::kAnswer);
   for (const DataName& other : {DataName("ours", {6, "digest"}), DataName("ours", {8, "digest"}),
                                 DataName("ours", {7, "other"}), DataName("theirs", kKey)}) {
-    const Frame& reply = Await(Scan(RequestFor(0), {.name = other}));
+    const Frame& reply = Await(Scan(RequestFor(0), {.header = {.name = other}}));
     EXPECT_EQ(reply.header.kind, FrameKind::kHolds);
-    EXPECT_EQ(reply.header.takedowns_or_floor, kKey.id);
+    EXPECT_EQ(reply.report.floor, kKey.id);
     EXPECT_TRUE(reply.shards.empty() && reply.payload.empty());
   }
   const Frame& reply = Await(Scan(RequestFor(0), {}, {1, 2}));
@@ -168,8 +171,10 @@ TEST_F(ScanServiceTest, AnswersOnlyAnExactMatchAndSaysWhatItHolds) {
 TEST_F(ScanServiceTest, DropsAFrameThatIsMalformedOrThatNobodyWaitsFor) {
   EXPECT_EQ(Await(Scan("malformed")).header.kind, FrameKind::kDropped);
   const std::string request = RequestFor(0);
-  EXPECT_EQ(Await(Send({{.kind = FrameKind::kScan, .name = kName}, {0}, request})).header.kind,
-            FrameKind::kDropped);
+  EXPECT_EQ(
+      Await(Send({.header = {.kind = FrameKind::kScan, .name = kName}, .shards = {0}, .payload = request}))
+          .header.kind,
+      FrameKind::kDropped);
 }
 
 TEST_F(ScanServiceTest, HidesTakenDownItemsOnlyForTheirVersionOfTheList) {
@@ -180,7 +185,7 @@ TEST_F(ScanServiceTest, HidesTakenDownItemsOnlyForTheirVersionOfTheList) {
   while (held_[0]->MaskFor(5) == nullptr || held_[1]->MaskFor(5) == nullptr) Ask();
   std::map<uint64_t, uint64_t> sent;
   for (const uint64_t version : {4, 5, 6, 0, 5})
-    sent[Scan(RequestFor(0), {.takedowns_or_floor = version})] = version;
+    sent[Scan(RequestFor(0), {.terms = {.takedown_version = version}})] = version;
   for (const auto& [id, version] : sent) EXPECT_EQ(IdsIn(Await(id).payload), version == 5 ? rest : all);
 }
 
@@ -197,7 +202,8 @@ TEST_F(ScanServiceTest, HidesWhatAnEarlierListTookDownIfTheFramesListHoldsAllOfI
   }
   const auto found = [&](uint64_t version, uint32_t subsets) {
     return IdsIn(
-        Await(Scan(RequestFor(0), {.takedowns_or_floor = version, .takedown_subsets = subsets})).payload);
+        Await(Scan(RequestFor(0), {.terms = {.takedown_version = version, .takedown_subsets = subsets}}))
+            .payload);
   };
   const auto without = [&](int first) { return std::multiset<int64_t>(ids.begin() + first, ids.end()); };
   EXPECT_EQ(found(45, 45), without(40));
@@ -214,7 +220,8 @@ TEST_F(ScanServiceTest, HidesNothingForAnotherListOfTheSameVersion) {
   while (held_[0]->MaskFor(5) == nullptr || held_[1]->MaskFor(5) == nullptr) Ask();
   const auto found = [&](const Takedowns& list) {
     return IdsIn(
-        Await(Scan(RequestFor(0), {.takedowns_or_floor = 5, .check_or_cpu_us = list.Check()})).payload);
+        Await(Scan(RequestFor(0), {.terms = {.takedown_version = 5, .takedown_check = list.Check()}}))
+            .payload);
   };
   EXPECT_EQ(found(takedowns_), std::multiset<int64_t>(ids.begin() + 10, ids.end()));
   EXPECT_EQ(found({.digest = "a copy's"}), all);
@@ -229,7 +236,7 @@ TEST_F(ScanServiceTest, HidesAnewWhenAVersionTurnsOutToBeAnotherList) {
       ASSERT_TRUE(shard->ClaimHiding(takedowns_, BootClock::now()));
       shard->Hide(takedowns_);
     }
-    EXPECT_EQ(IdsIn(Await(Scan(RequestFor(0), {.takedowns_or_floor = 5})).payload),
+    EXPECT_EQ(IdsIn(Await(Scan(RequestFor(0), {.terms = {.takedown_version = 5}})).payload),
               std::multiset<int64_t>(ids.begin() + taken, ids.end()));
   }
 }
@@ -240,16 +247,14 @@ TEST_F(ScanServiceTest, HidesWhatAnEarlierListTookDownButForWhatTheGatewayHasRes
   takedowns_ = {5, std::make_shared<IdSet>(std::span(ids).first(100))};
   for (const auto& shard : held_) shard->Hide(takedowns_);
   const auto tell = [&](uint64_t version, uint32_t subsets, size_t restored) {
-    Send({.header = {.takedowns_or_floor = version,
-                     .check_or_cpu_us = 77,
-                     .takedown_subsets = subsets,
-                     .name = {"ours", {}}},
-          .payload = {reinterpret_cast<const char*>(&ids[100 - restored]), restored * sizeof(int64_t)}});
+    const std::string_view bytes(reinterpret_cast<const char*>(&ids[100 - restored]),
+                                 restored * sizeof(int64_t));
+    Send({.header = {.name = {"ours", {}}},
+          .terms = {version, 77, subsets},
+          .sections = Sections({{SectionId::kRestored, bytes}}, nullptr)});
   };
   const auto found = [&](uint64_t version, uint32_t check = 77, uint32_t subsets = 0) {
-    const FrameHeader header{
-        .takedowns_or_floor = version, .check_or_cpu_us = check, .takedown_subsets = subsets};
-    return IdsIn(Await(Scan(RequestFor(0), header)).payload);
+    return IdsIn(Await(Scan(RequestFor(0), {.terms = {version, check, subsets}})).payload);
   };
   const auto without = [&](int first) { return std::multiset<int64_t>(ids.begin() + first, ids.end()); };
   tell(7, 2, 10);
@@ -289,7 +294,21 @@ TEST_F(ScanServiceTest, SaysThatItDrainsAndStillAnswers) {
   service_.Drain();
   const Frame& reply = Await(Scan(RequestFor(0)));
   EXPECT_EQ(reply.header.kind, FrameKind::kAnswer);
-  EXPECT_TRUE(reply.header.draining);
+  EXPECT_TRUE(reply.report.draining);
+}
+
+TEST_F(ScanServiceTest, AnswersEachFrameInItsOwnVersion) {
+  for (const uint32_t version : {kOldestFrameVersion, kFrameVersion}) {
+    const Frame& reply = Await(Scan(RequestFor(0), {.header = {.version = version}}));
+    EXPECT_EQ(reply.header.version, version);
+    EXPECT_EQ(reply.report.floor, kKey.id);
+    EXPECT_EQ(IdsIn(reply.payload), ScanAlone(RequestFor(0)));
+  }
+}
+
+TEST_F(ScanServiceTest, DropsOnlyTheFrameWhoseRequiredSectionItDoesNotKnow) {
+  EXPECT_EQ(Ask({.sections = Sections({{SectionId{900 | kRequired}, "?"}}, nullptr)}), FrameKind::kDropped);
+  EXPECT_EQ(Ask({.sections = Sections({{SectionId{900}, "?"}}, nullptr)}), FrameKind::kAnswer);
 }
 
 }  // namespace

@@ -12,6 +12,7 @@
 #include "absl/container/flat_hash_set.h"
 #include "absl/functional/function_ref.h"
 #include "base/id_set.h"
+#include "io/sections/sections.h"
 #include "search/codes/messages.h"
 #include "search/plan/searcher.h"
 
@@ -35,6 +36,7 @@ struct Answer {
 struct ScanReply {
   std::span<const uint32_t> shards;
   std::string_view bytes;
+  Sections sections;
 };
 
 // Requests can be joined end to end, up to kMostQueries, and the reply is then their replies end to end. This

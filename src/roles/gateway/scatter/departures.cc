@@ -14,17 +14,21 @@ constexpr Duration kLongestWait = std::chrono::milliseconds(1);
 bool Alike(const Round& a, const Round& b) {
   return a.key == b.key && a.takedown_version == b.takedown_version &&
          a.takedown_subsets == b.takedown_subsets && a.takedown_check == b.takedown_check &&
-         a.priority == b.priority && a.skipped == b.skipped &&
+         a.priority == b.priority && a.skipped == b.skipped && a.sections.MayJoin(b.sections) &&
          DeadlinesAgree(a.deadline, b.deadline, b.planned);
 }
 
 // Gives each round its part of every reply.
 void HandOut(std::vector<Round>& rounds, size_t queries, RoundResult whole) {
+  size_t first = 0;
   for (Round& round : rounds) {
     RoundResult part = whole;
     part.cpu_us = whole.cpu_us * round.queries / queries;
-    for (size_t i = 0; i < whole.answers.size(); ++i)
+    for (size_t i = 0; i < whole.answers.size(); ++i) {
       part.answers[i].hits = TakeReply(whole.answers[i].hits, round.queries).value_or("");
+      part.answers[i].sections = whole.answers[i].sections.Slice(first, round.queries);
+    }
+    first += round.queries;
     round.done(std::move(part));
   }
 }
@@ -32,13 +36,17 @@ void HandOut(std::vector<Round>& rounds, size_t queries, RoundResult whole) {
 Round Join(std::vector<Round> rounds) {
   if (rounds.size() == 1) return std::move(rounds.front());
   Round whole = rounds.front();
+  SectionsBuilder sections;
+  sections.Join(whole.sections, 0);
   for (const Round& round : std::span(rounds).subspan(1)) {
+    sections.Join(round.sections, whole.queries);
     whole.request += round.request;
     whole.queries += round.queries;
     whole.planned = std::max(whole.planned, round.planned);  // waiting on purpose is no sign of load
     whole.give_up = std::min(whole.give_up, round.give_up);
     whole.deadline = std::max(whole.deadline, round.deadline);
   }
+  whole.sections = std::move(sections).Build();
   whole.done = [rounds = std::move(rounds), queries = whole.queries](RoundResult result) mutable {
     HandOut(rounds, queries, std::move(result));
   };

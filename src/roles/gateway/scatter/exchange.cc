@@ -147,17 +147,17 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     const uint32_t subsets = ask.link->entry().live ? round_.takedown_subsets : 0;
     if (ask.link->entry().live && round_.restored != nullptr)
       ask.link->TellRestored(round_.takedown_version, round_.takedown_check, round_.restored);
-    ask.link->Send({.header = {.kind = FrameKind::kScan,
-                               .priority = round_.priority,
-                               .takedowns_or_floor = round_.takedown_version,
-                               .time_us = static_cast<uint32_t>((round_.deadline - now) / microseconds(1)),
-                               .check_or_cpu_us = round_.takedown_check,
-                               .takedown_subsets = subsets,
-                               .name = lane_.NameOf(round_)},
-                    .shards = ask.shards,
-                    .payload = round_.request,
-                    .storage = shared_from_this()},
-                   [self = shared_from_this(), &ask](const Frame* reply) { self->OnReply(ask, reply); });
+    ask.link->Send(
+        {.header = {.kind = FrameKind::kScan, .priority = round_.priority, .name = lane_.NameOf(round_)},
+         .terms = {.takedown_version = round_.takedown_version,
+                   .takedown_check = round_.takedown_check,
+                   .takedown_subsets = subsets,
+                   .time_left_us = static_cast<uint64_t>((round_.deadline - now) / microseconds(1))},
+         .shards = ask.shards,
+         .sections = round_.sections,
+         .payload = round_.request,
+         .storage = shared_from_this()},
+        [self = shared_from_this(), &ask](const Frame* reply) { self->OnReply(ask, reply); });
   }
 
   void OnReply(Ask& ask, const Frame* reply) {
@@ -171,11 +171,11 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
       lane_.PatienceOfSet(reply->shards[0]).Observe(BootClock::now() - ask.sent);
     if (!round_.done) return;
     if (reply == nullptr || !WellFormed(reply->payload, round_.queries)) return Advance();
-    cpu_us_ += reply->header.check_or_cpu_us;
+    cpu_us_ += reply->report.cpu_us;
     // An answer that comes second tells nothing of what the round waited for.
     if (ask.covered) return;
     ask.answer = *reply;
-    ask.transit = BootClock::now() - ask.sent - microseconds(reply->header.time_us);
+    ask.transit = BootClock::now() - ask.sent - microseconds(reply->report.held_us);
     last_ = &ask;
     ask.covered = true;
     for (Ask* above = ask.parent; above != nullptr && !above->covered && --above->uncovered == 0;
@@ -225,11 +225,12 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     result.answers.reserve(answered.size());
     for (Ask* ask : answered) {
       nearest = std::min(nearest, ask->transit);
-      result.answers.push_back({std::move(ask->shards), ask->answer->payload, ask->answer->storage});
+      result.answers.push_back(
+          {std::move(ask->shards), ask->answer->payload, ask->answer->storage, ask->answer->sections});
     }
     result.departed = began_;
     result.last_sent = last_->sent;
-    result.last_in_replica = microseconds(last_->answer->header.time_us);
+    result.last_in_replica = microseconds(last_->answer->report.held_us);
     // What delays the way to every replica is a queue at this end.
     result.queueing = (began_ - round_.planned) + lane_.Congestion(nearest) +
                       lane_.RoutesFor(round_).Queueing(round_.priority, BootClock::now());

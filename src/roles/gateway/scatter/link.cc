@@ -159,13 +159,11 @@ void ReplicaLink::TellRestored(uint64_t version, uint32_t check,
                                const std::shared_ptr<const Restored>& restored) {
   if (told_ == restored) return;
   told_ = restored;
-  Send({.header = {.takedowns_or_floor = version,
-                   .check_or_cpu_us = check,
-                   .takedown_subsets = static_cast<uint32_t>(version - restored->since),
-                   .name = {context_.cluster_id, {}}},
-        .payload = {reinterpret_cast<const char*>(restored->ids.data()),
-                    restored->ids.size() * sizeof(int64_t)},
-        .storage = restored},
+  const std::string_view ids(reinterpret_cast<const char*>(restored->ids.data()),
+                             restored->ids.size() * sizeof(int64_t));
+  Send({.header = {.name = {context_.cluster_id, {}}},
+        .terms = {version, check, static_cast<uint32_t>(version - restored->since)},
+        .sections = Sections({{SectionId::kRestored, ids}}, restored)},
        nullptr);
 }
 
@@ -191,10 +189,10 @@ void ReplicaLink::OnFrame(const Frame& reply) {
   quiet_upkeeps_ = failures_ = 0;
   suspected_ = silent_ = false;
   if (!std::exchange(greeted_, true)) ++context_.changes;
-  draining_ = reply.header.draining != 0;
+  draining_ = reply.report.draining != 0;
   account_.SetCores(std::max(1U, entry_.cores));
   if (answered)
-    queued_[static_cast<size_t>(sent.header.priority)] = std::chrono::microseconds(reply.header.queued_us);
+    queued_[static_cast<size_t>(sent.header.priority)] = std::chrono::microseconds(reply.report.queued_us);
   const bool dropped = reply.header.kind == FrameKind::kDropped;
   if (dropped) account_.NoteDrop(BootClock::now());
   if (IsOrdinaryScan(sent.header)) {
@@ -222,11 +220,11 @@ void ReplicaLink::LearnHoldings(const Sent& sent, const Frame& reply) {
   std::ranges::set_intersection(reply.shards, sent.shards, std::back_inserter(shards));
   std::ranges::sort(shards);
   // One that turns a scan down and is past its generation has retired it, whichever shards it was asked for.
-  if (sent.header.kind == FrameKind::kScan && reply.header.takedowns_or_floor > known->first) shards.clear();
+  if (sent.header.kind == FrameKind::kScan && reply.report.floor > known->first) shards.clear();
   holdings.changing = std::exchange(holdings.shards, shards) != shards;
   if (holdings.changing) ++context_.changes;
   if (sent.header.kind == FrameKind::kInquiry) holdings.told = std::max(holdings.told, sent.at);
-  holdings.floor = reply.header.takedowns_or_floor;
+  holdings.floor = reply.report.floor;
 }
 
 }  // namespace genpin

@@ -24,7 +24,7 @@ struct RoundResult {
   std::vector<ScanReply> Replies() const {
     std::vector<ScanReply> replies;
     replies.reserve(answers.size());
-    for (const Answered& answer : answers) replies.push_back({answer.shards, answer.hits});
+    for (const Answered& answer : answers) replies.push_back({answer.shards, answer.hits, answer.sections});
     return replies;
   }
 
@@ -32,6 +32,7 @@ struct RoundResult {
     std::vector<uint32_t> shards;
     std::string_view hits;
     std::shared_ptr<const void> storage;  // keeps them valid
+    Sections sections;
   };
 
   End end = End::kScanned;
@@ -67,6 +68,7 @@ struct Round {
   Priority priority = Priority::kOrdinary;
   std::string request;
   size_t queries = 0;
+  Sections sections;  // go to every shard; their entries number the queries as the request orders them
   std::vector<uint32_t> skipped;  // ascending; shards that are not to be asked
   Instant give_up;                // on shards whose replicas are all silent
   Instant deadline;

@@ -52,6 +52,7 @@ class FakeReplica {
                             .id = frame.header.id,
                             .name = frame.header.name},
                  .shards = frame.shards,
+                 .sections = frame.sections,
                  .payload = frame.payload,
                  .storage = frame.storage};
         if (!script_ || script_(frame, *channels_[index])) channels_[index]->Send(std::move(frame));
@@ -83,7 +84,7 @@ FakeReplica::Script Pause() {
 // Holds only these shards.
 FakeReplica::Script Hold(std::vector<uint32_t> shards, uint64_t floor = 0) {
   return [=](Frame& reply, Channel&) {
-    reply.header.takedowns_or_floor = floor;
+    reply.report.floor = floor;
     if (std::erase_if(reply.shards, [&](uint32_t shard) { return std::ranges::count(shards, shard) == 0; }) >
         0) {
       reply.header.kind = FrameKind::kHolds;
@@ -127,6 +128,7 @@ class ScatterTest : public testing::Test {
                       .priority = priority_,
                       .request = Request(number),
                       .queries = 1,
+                      .sections = sections_,
                       .skipped = skipped_,
                       .give_up = now + patience / 2,
                       .deadline = now + patience,
@@ -160,6 +162,7 @@ class ScatterTest : public testing::Test {
 
   uint32_t shards_ = 1;
   Priority priority_ = Priority::kOrdinary;
+  Sections sections_;
   std::vector<uint32_t> skipped_;
   std::shared_ptr<const Restored> restored_;  // Its first id is also the version.
   prometheus::Registry registry_;
@@ -344,7 +347,7 @@ TEST_F(ScatterTest, OneSetsQueueIsLoadAndOneCopysIsNot) {
   constexpr Duration kQueue = seconds(1000);
   const auto queueing = [&](std::vector<uint32_t> shards, const std::atomic<bool>& queues) {
     return [&queues, hold = Hold(std::move(shards)), kQueue](Frame& reply, Channel& channel) {
-      if (queues) reply.header.queued_us = kQueue / std::chrono::microseconds(1);
+      if (queues) reply.report.queued_us = kQueue / std::chrono::microseconds(1);
       return hold(reply, channel);
     };
   };
@@ -418,7 +421,8 @@ TEST_F(ScatterTest, AReplicaHearsOnceWhatAListHasRestoredAndBeforeItsFirstScan) 
   std::vector<std::string> heard;
   const FakeReplica replica([&](Frame& reply, Channel&) {
     const absl::MutexLock lock(mutex_);
-    if (!reply.payload.empty()) heard.emplace_back(IsScan(reply) ? "scan" : reply.payload);
+    if (IsScan(reply)) heard.emplace_back("scan");
+    if (const auto ids = reply.sections.Find(SectionId::kRestored)) heard.emplace_back(*ids);
     return true;
   });
   Start({&replica});
@@ -489,7 +493,9 @@ TEST_F(ScatterTest, NeverTakesAnAnswerAboutOtherData) {
       [](Frame& reply) { reply.header.name = DataName("ours", {6, "digest"}); },
       [](Frame& reply) { reply.header.name = DataName("ours", {7, "other"}); },
       [](Frame& reply) { reply.header.name = DataName("theirs", kKey); },
-      [](Frame& reply) { reply.shards[0] = 1; }, [](Frame& reply) { reply.shards.clear(); }};
+      [](Frame& reply) { reply.shards[0] = 1; },
+      [](Frame& reply) { reply.shards.clear(); },
+      [](Frame& reply) { reply.sections = Sections({{SectionId{900 | kRequired}, ""}}, nullptr); }};
   for (const auto& lie : lies) {
     const FakeReplica liar([&](Frame& reply, Channel&) {
       if (IsScan(reply)) lie(reply);
@@ -530,7 +536,7 @@ TEST_F(ScatterTest, AReplicaThatWasSeenHalfLoadedIsAskedAgainAtOnce) {
 TEST_F(ScatterTest, ReportsTheFloorThoughAReplicaWasAskedForOnlySomeOfItsShards) {
   std::atomic<bool> retired = false;
   const FakeReplica both([&](Frame& reply, Channel& channel) {
-    reply.header.draining = 1;  // So shard 0 goes to the other.
+    reply.report.draining = 1;  // So shard 0 goes to the other.
     return (retired ? Hold({}, 9) : Hold({0, 1}))(reply, channel);
   });
   const FakeReplica first(Hold({0}));
@@ -547,6 +553,19 @@ TEST_F(ScatterTest, AsksAReplicaWhatItHoldsWhenTheDirectoryLags) {
   Start({&without, &with}, /*ready=*/0);
   for (int i = 0; i < 20; ++i) EXPECT_TRUE(Complete());
   EXPECT_EQ(without.scans(), 0);
+}
+
+TEST_F(ScatterTest, RoundsWhoseSectionsDifferTravelApartAndGetTheirRepliesSections) {
+  const FakeReplica replica;
+  Start({&replica});
+  std::map<std::string_view, std::future<RoundResult>> rounds;
+  const auto company = scatter_->NewCompany();
+  for (const std::string_view bytes : {"first", "second"}) {
+    sections_ = Sections({{SectionId::kRestored, bytes}}, nullptr);
+    rounds[bytes] = Submit(seconds(30), 0, company);
+  }
+  for (auto& [bytes, round] : rounds)
+    EXPECT_EQ(round.get().Replies().at(0).sections.Find(SectionId::kRestored), bytes);
 }
 
 }  // namespace

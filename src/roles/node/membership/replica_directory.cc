@@ -5,6 +5,7 @@
 #include "absl/algorithm/container.h"
 #include "io/frames/frame.h"
 #include "rollout/record/fleet/assignment.h"
+#include "rollout/record/fleet/upgrade.h"
 #include "rollout/record/keys.h"
 #include "rollout/record/record.h"
 
@@ -49,7 +50,7 @@ std::vector<ReplicaEntry> ReplicaDirectory::Entries(const pb::ClusterConfig& con
   std::vector<ReplicaEntry> entries;
   for (const auto& [place, known] : book_.entries()) {
     const pb::Member& member = known.member;
-    if (member.cluster_id() != config.cluster_id() || member.release().frames() != kFrameVersion) continue;
+    if (member.cluster_id() != config.cluster_id() || !Speaks(member, kFrameVersion)) continue;
     std::map<uint64_t, std::vector<uint32_t>> ready;
     for (const pb::Member::Ready& one : member.ready())
       ready[one.generation()].assign(one.shards().begin(), one.shards().end());
@@ -68,8 +69,7 @@ std::optional<uint32_t> ReplicaDirectory::OnlyInOtherReleases(uint64_t generatio
   for (const auto& [place, known] : book_.entries()) {
     for (const pb::Member::Ready& ready : known.member.ready()) {
       if (!known.live || ready.generation() != generation) continue;
-      for (const uint32_t shard : ready.shards())
-        usable[shard] |= known.member.release().frames() == kFrameVersion;
+      for (const uint32_t shard : ready.shards()) usable[shard] |= Speaks(known.member, kFrameVersion);
     }
   }
   const auto found = absl::c_find_if(usable, [](const auto& entry) { return !entry.second; });

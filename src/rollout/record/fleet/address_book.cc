@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "io/frames/frame.h"
+#include "rollout/record/fleet/upgrade.h"
 
 namespace genpin {
 
@@ -25,8 +26,7 @@ bool AddressBook::Recall(const pb::Member& member, Instant now) {
   for (auto& [place, entry] : std::ranges::subrange(first, last)) {
     entry.heard = now;
     // Or else it may have been upgraded since we heard from etcd.
-    if (entry.member.release().frames() == kFrameVersion || member.release().frames() != kFrameVersion)
-      return false;
+    if (Speaks(entry.member, kFrameVersion) || !Speaks(member, kFrameVersion)) return false;
   }
   entries_.erase(first, last);
   entries_[{member.address(), member.name()}] = {member, /*live=*/false, now};

@@ -17,6 +17,10 @@ namespace {
 // One in so many gateways, or copies of a shard, restarts at a time.
 constexpr size_t kSteps = 3;
 
+uint32_t NewestFrames(const pb::Member& member) {
+  return std::max(member.release().frames(), member.release().newest_frames());
+}
+
 bool IsOld(const pb::NodeStatus* node) {
   return FramesOf(*node) < kFrameVersion ||
          strverscmp(node->member().release().version().c_str(), GENPIN_VERSION) < 0;
@@ -25,13 +29,12 @@ bool IsOld(const pb::NodeStatus* node) {
 bool Covers(uint32_t frames, const std::vector<Group>& groups, const pb::GenerationRef& generation) {
   return std::ranges::all_of(std::views::iota(size_t{0}, ShardGroups(groups).size()), [&](uint32_t shard) {
     return absl::c_any_of(groups[shard], [&](const pb::NodeStatus* node) {
-      return FramesOf(*node) == frames && IsReady(*node, generation, shard);
+      return Speaks(node->member(), frames) && IsReady(*node, generation, shard);
     });
   });
 }
 
 Group OldReplicasToSpare(const Group& replicas, const std::vector<Group>& groups, const pb::Record& record) {
-  const bool old_gateways = absl::c_any_of(Gateways(groups), IsOld);
   Group chosen;
   const auto can_spare = [&](uint32_t shard) {
     Group left = groups[shard];
@@ -44,7 +47,7 @@ Group OldReplicasToSpare(const Group& replicas, const std::vector<Group>& groups
     const size_t copies = groups[shard].size();
     const size_t away = std::max<size_t>(1, copies / kSteps);
     const size_t least = std::max<size_t>({1, copies - away, record.config().replicas() - 1});
-    return left.size() >= least && (!old_gateways || absl::c_any_of(left, IsOld));
+    return left.size() >= least;
   };
   for (const pb::NodeStatus* node : replicas | std::views::filter(IsOld)) {
     chosen.push_back(node);
@@ -93,6 +96,12 @@ UpgradeStep Restart(const Group& nodes, std::string or_wait_for) {
 
 }  // namespace
 
+uint32_t FramesOf(const pb::NodeStatus& node) { return NewestFrames(node.member()); }
+
+bool Speaks(const pb::Member& member, uint32_t frames) {
+  return member.release().frames() <= frames && frames <= NewestFrames(member);
+}
+
 std::string Stranded(const LiveNodes& nodes, const pb::Record& record) {
   const std::vector<Group> serving = GroupsOf(nodes, record.config(), record.floor());
   const std::vector<Group> staged = GroupsOf(nodes, record.config(), record.staged());
@@ -119,22 +128,19 @@ UpgradeStep NextUpgradeStep(const LiveNodes& nodes, const Plans& plans, const pb
     if (IsOld(&node)) old.push_back(&node);
   }
   if (old.empty()) return {};
-  // Those do not tell which shards they hold.
-  if (absl::c_any_of(old, [](const pb::NodeStatus* node) { return !node->member().has_release(); }))
-    return {.waits_for = "the steps for 0.1.0 in the changelog"};
+  // Their gateways could use no upgraded replica.
+  if (absl::c_any_of(old, [](const pb::NodeStatus* node) { return FramesOf(*node) < kOldestFrameVersion; }))
+    return {.waits_for = "the nodes of 0.1.0 and 0.2.0 to be upgraded to 0.5.0 first; see the changelog"};
   if (record.floor().id() == 0) return Restart(old, "");
 
   const LiveNodes in_reach = InReach(nodes, record.config());
   const std::vector<Group> groups = GroupsOf(in_reach, record.config(), record.floor());
-  Group next = OldReplicasToSpare(replicas, groups, record);
-  const size_t old_gateways = absl::c_count_if(Gateways(groups), IsOld);
-  const bool gateways_lag =
-      old_gateways * replicas.size() > absl::c_count_if(replicas, IsOld) * Gateways(groups).size();
-  if (old_gateways > 0 && (gateways_lag || next.empty()) && Covers(kFrameVersion, groups, record.floor()))
+  const auto first = absl::c_find_if(replicas, IsOld);
+  if (first == replicas.end() && Covers(kFrameVersion, groups, record.floor()))
     return Restart(OldGatewaysToSpare(gateways, groups, plans, record),
                    "the other gateways to run and be ready");
+  Group next = OldReplicasToSpare(replicas, groups, record);
   // No wait would bring a second copy.
-  const auto first = absl::c_find_if(replicas, IsOld);
   if (next.empty() && record.config().replicas() == 1 && first != replicas.end() &&
       CountCovered(groups, record.floor()) == ShardGroups(groups).size()) {
     next = {*first};

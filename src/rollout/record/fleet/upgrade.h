@@ -9,7 +9,9 @@
 
 namespace genpin {
 
-inline uint32_t FramesOf(const pb::NodeStatus& node) { return node.member().release().frames(); }
+// The newest version that it speaks, which is a gateway's only one.
+uint32_t FramesOf(const pb::NodeStatus& node);
+bool Speaks(const pb::Member& member, uint32_t frames);
 
 // The gateways that a commit would leave without a shard that they have now, in words that complete
 // "waiting for ...". Empty if there are none.
@@ -23,7 +25,8 @@ struct UpgradeStep {
   std::string waits_for;
 };
 
-// Gateways follow the replicas, so that each release's replicas carry about their share of the traffic.
+// Replicas go first, since they still speak the earlier frames. So every gateway can use every replica
+// throughout.
 UpgradeStep NextUpgradeStep(const LiveNodes& nodes, const Plans& plans, const pb::Record& record);
 
 }  // namespace genpin

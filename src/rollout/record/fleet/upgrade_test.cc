@@ -18,10 +18,12 @@ struct Outdated : SampleCluster {
     Fill();
     AddGateway("gc");
     Serve(1);
-    for (const auto& [name, node] : nodes) Speak(name, 0);
+    for (const auto& [name, node] : nodes) Speak(name, kOldestFrameVersion);
   }
   void Speak(const std::string& name, uint32_t frames, const char* version = "99.0.0") {
-    nodes.at(name).mutable_member()->mutable_release()->set_frames(frames);
+    nodes.at(name).mutable_member()->mutable_release()->set_frames(
+        IsGateway(nodes.at(name)) ? frames : std::min(frames, kOldestFrameVersion));
+    nodes.at(name).mutable_member()->mutable_release()->set_newest_frames(frames);
     nodes.at(name).mutable_member()->mutable_release()->set_version(version);
   }
   UpgradeStep Step() const { return NextUpgradeStep(nodes, plans, record); }
@@ -37,11 +39,11 @@ struct Outdated : SampleCluster {
   Plans plans;
 };
 
-TEST(Upgrade, GoesARowAtATimeAndKeepsTheLastForTheOldGateways) {
-  EXPECT_THAT(Outdated(2, 3).Steps(), ElementsAre("0a 1a", "ga", "0b 1b", "gb", "gc", "0c 1c"));
+TEST(Upgrade, GoesARowAtATimeAndTakesTheGatewaysLast) {
+  EXPECT_THAT(Outdated(2, 3).Steps(), ElementsAre("0a 1a", "0b 1b", "0c 1c", "ga", "gb", "gc"));
   Outdated ample(1, 6);
   ample.record.mutable_config()->set_replicas(3);
-  EXPECT_THAT(ample.Steps(), ElementsAre("0a 0b", "ga", "0c 0d", "gb", "0e", "gc", "0f"));
+  EXPECT_THAT(ample.Steps(), ElementsAre("0a 0b", "0c 0d", "0e 0f", "ga", "gb", "gc"));
 }
 
 TEST(Upgrade, WithOneCopyGoesAReplicaAtATime) {
@@ -106,7 +108,7 @@ TEST(Upgrade, ListsNoReplicaThatDoesNotTellItsShards) {
 TEST(Upgrade, ListsAnEarlierReleaseThatHasTheSameFrames) {
   Outdated cluster(2, 3);
   for (const auto& [name, node] : cluster.nodes) cluster.Speak(name, kFrameVersion, "0.3.0");
-  EXPECT_THAT(cluster.Steps(), ElementsAre("0a 1a", "ga", "0b 1b", "gb", "gc", "0c 1c"));
+  EXPECT_THAT(cluster.Steps(), ElementsAre("0a 1a", "0b 1b", "0c 1c", "ga", "gb", "gc"));
 }
 
 TEST(Upgrade, TakesNoSecondCopyWhileOneIsAwayOrLoading) {
@@ -119,13 +121,15 @@ TEST(Upgrade, TakesNoSecondCopyWhileOneIsAwayOrLoading) {
 
 TEST(Upgrade, ACommitWaitsForEveryReleaseThatHasAllShardsNow) {
   Outdated cluster(2, 3);
-  for (const std::string name : {"0a", "0b", "ga"}) cluster.Speak(name, kFrameVersion);
+  for (const std::string name : {"0a", "0b", "1a", "1b", "ga"}) cluster.Speak(name, kFrameVersion);
   *cluster.record.mutable_staged() = cluster.Generation(2);
   cluster.SetAll(2, pb::GenerationStatus::READY);
   EXPECT_EQ(Stranded(cluster.nodes, cluster.record), "");
   cluster.Set("0c", 2, pb::GenerationStatus::FETCHING);
+  EXPECT_EQ(Stranded(cluster.nodes, cluster.record), "") << "the old gateways can use the new replicas";
+  for (const std::string name : {"1a", "1b"}) cluster.Set(name, 2, pb::GenerationStatus::FETCHING);
   EXPECT_THAT(Stranded(cluster.nodes, cluster.record), HasSubstr("every shard of generation 2"));
-  for (const std::string name : {"gb", "gc"}) cluster.Speak(name, kFrameVersion);
+  cluster.nodes.erase("ga");
   EXPECT_EQ(Stranded(cluster.nodes, cluster.record), "");
 }
 

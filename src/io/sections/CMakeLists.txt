@@ -1,0 +1,1 @@
+genpin_library(sections genpin_base)

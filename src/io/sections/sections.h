@@ -1,0 +1,111 @@
+// The parts of a frame's body. Each is a 32-bit id, a 32-bit length and that many bytes, with no alignment.
+//
+// A feature adds a section, and no version of the frames:
+//
+//  1. Add its id to SectionId, and to kFeatureSections once both ends obey it. Never reuse a number.
+//  2. Make it required if a peer that skipped it could give or take a wrong answer, as with a filter. A peer
+//     refuses a frame with a required section that it does not know, and skips an optional one.
+//  3. The gateway puts it in Round::sections, and the replica finds it in Frame::sections. What the replica
+//     puts in its reply's Frame::sections arrives in ScanReply::sections.
+//
+// Rounds travel together in one frame, so a section that is about single queries must be `kByQuery`. Its
+// entries are then renumbered as rounds join and part. Any other section is about the whole frame: rounds
+// join only if theirs are equal, and each of them gets all of a reply's.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/status/statusor.h"
+
+namespace genpin {
+
+inline constexpr uint32_t kRequired = 1U << 31;
+// Its bytes are entries: a query's 32-bit number, a 32-bit length and that many bytes. The numbers ascend,
+// and a query that has nothing to say has no entry.
+inline constexpr uint32_t kByQuery = 1U << 30;
+
+enum class SectionId : uint32_t {
+  // These have fields of their own in Frame.
+  kShards = 1 | kRequired,
+  kTerms = 2 | kRequired,
+  kReport = 3,
+  kPayload = 4 | kRequired,
+
+  // In an inquiry, item ids as int64. The earlier versions that its terms count are subsets of its takedown
+  // list but for these ids.
+  kRestored = 5,
+};
+
+// Those that this build takes into Frame::sections.
+inline constexpr std::array kFeatureSections = {SectionId::kRestored};
+
+constexpr bool IsRequired(SectionId id) { return (static_cast<uint32_t>(id) & kRequired) != 0; }
+constexpr bool IsByQuery(SectionId id) { return (static_cast<uint32_t>(id) & kByQuery) != 0; }
+
+struct Section {
+  SectionId id;
+  std::string_view bytes;
+
+  bool operator==(const Section&) const = default;
+};
+
+struct QueryEntry {
+  uint32_t query;
+  std::string_view bytes;
+
+  bool operator==(const QueryEntry&) const = default;
+};
+
+// Well-formed sections with distinct ids. It is immutable, and a copy shares the bytes. The views that it
+// gives are valid while any copy lives. An empty one allocates nothing.
+class Sections {
+ public:
+  Sections() = default;
+  // `all` must come from TakeSection, and `storage` keep their bytes valid.
+  Sections(std::vector<Section> all, std::shared_ptr<const void> storage)
+      : all_(std::move(all)), storage_(std::move(storage)) {}
+
+  std::span<const Section> all() const { return all_; }
+  std::optional<std::string_view> Find(SectionId id) const;
+  // Of a section by query, and none if it is absent. A peer may name any query, so check the numbers.
+  std::vector<QueryEntry> Entries(SectionId id) const;
+
+  // Whether both say the same about the whole frame.
+  bool MayJoin(const Sections& other) const;
+  // What concerns `count` queries from `first` on, which are numbered from 0 again.
+  Sections Slice(uint32_t first, uint32_t count) const;
+
+ private:
+  std::vector<Section> all_;
+  std::shared_ptr<const void> storage_;
+};
+
+class SectionsBuilder {
+ public:
+  // For a section about the whole frame.
+  void Set(SectionId id, std::string_view bytes);
+  // For a section by query. Call with ascending queries for each id.
+  void AddEntry(SectionId id, QueryEntry entry);
+  // Takes the sections of a round whose queries are numbered from `first` on in the frame.
+  void Join(const Sections& round, uint32_t first);
+
+  Sections Build() &&;
+
+ private:
+  std::map<SectionId, std::string> bytes_;
+};
+
+// Moves one section from the front of `body`, and checks its form.
+absl::StatusOr<Section> TakeSection(std::string_view& body);
+// Appends what goes before a section's bytes.
+void AppendSectionPrefix(std::string& body, SectionId id, size_t bytes);
+
+}  // namespace genpin
