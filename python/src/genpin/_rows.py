@@ -19,7 +19,10 @@ def as_ids(item_ids: ArrayLike) -> np.ndarray:
     """A copy as int64. Unsigned ids keep their bits."""
     ids = as_array(item_ids)
     if ids.ndim != 1 or (ids.size and ids.dtype.kind not in "iu"):
-        raise ValueError(f"the ids are {ids.dtype} of shape {ids.shape}: pass one integer for each item")
+        raise ValueError(
+            f"the ids are {ids.dtype} of shape {ids.shape}: "
+            "pass one integer for each item, which genpin.hash_id gives for a string"
+        )
     return ids.astype(np.int64)
 
 

@@ -6,6 +6,7 @@
 #include "commands/cli/command.h"
 #include "commands/cli/options.h"
 #include "commands/cli/progress_bar.h"
+#include "commands/input/s3_copies.h"
 #include "commands/input/text_file.h"
 #include "commands/publish/index_directory.h"
 #include "commands/seal/checked_items.h"
@@ -23,8 +24,22 @@ struct Arguments {
 };
 
 // Exports name their run in a file beside the vectors.
+Path RunFile(const Path& vectors) { return (vectors / "../training_run.txt").lexically_normal(); }
+
+absl::StatusOr<ItemFiles> Fetch(ItemFiles files, const S3Copies& copies, const Progress& progress) {
+  const auto beside_vectors = [](const Path& vectors) {
+    std::vector<Path> companions = SealFilesBeside(vectors);
+    companions.push_back(RunFile(vectors));
+    return companions;
+  };
+  ASSIGN_OR_RETURN(files.ids,
+                   copies.Fetch(files.ids, [](const Path&) { return std::vector<Path>(); }, progress));
+  ASSIGN_OR_RETURN(files.vectors, copies.Fetch(files.vectors, beside_vectors, progress));
+  return files;
+}
+
 absl::Status CheckStatedRun(const Path& vectors, std::string_view run) {
-  const Path file = (vectors / "../training_run.txt").lexically_normal();
+  const Path file = RunFile(vectors);
   if (std::error_code ignored; !std::filesystem::exists(file, ignored)) return absl::OkStatus();
   ASSIGN_OR_RETURN(const std::string text, ReadText(file));
   const std::string_view stated = absl::StripAsciiWhitespace(text);
@@ -33,32 +48,24 @@ absl::Status CheckStatedRun(const Path& vectors, std::string_view run) {
       "%s says that the vectors are from training run \"%s\", not \"%s\"", file.string(), stated, run));
 }
 
-absl::Status Build(const Arguments& arguments) {
-  const StopSignal stop;
-  ASSIGN_OR_RETURN(const IndexDirectory directory, IndexDirectory::Begin(arguments.out));
-  std::thread([stop, workplace = directory.workplace()] {
-    stop.Wait();
-    IndexDirectory::Abandon(workplace);
-    std::_Exit(1);
-  }).detach();
-
+absl::Status BuildIn(const IndexDirectory& directory, const Arguments& arguments, const S3Copies& copies) {
   ProgressBar bar;
+  ASSIGN_OR_RETURN(const ItemFiles files, Fetch(arguments.files, copies, bar.AsProgress()));
   bar.Show("Reading the catalog", 0);
-  ASSIGN_OR_RETURN(const auto items, CheckedItems::Open(arguments.files, directory.workplace() / "vectors"));
+  ASSIGN_OR_RETURN(const auto items, CheckedItems::Open(files, directory.workplace() / "vectors"));
   bar.Show("Reading the catalog", 1);
   const size_t rows = items->ids().size();
-  bar.Print(absl::StrFormat("Read %d rows: %s.", rows, items->files().origin()));
+  bar.Print(absl::StrFormat("Read %d rows: %s.", rows, copies.WithUrls(items->files().origin())));
   if (arguments.expected_items != 0 && rows != arguments.expected_items) {
     return absl::FailedPreconditionError(
         absl::StrFormat("the export has %d items, but --expect-items is %d; check the input of the item job",
                         rows, arguments.expected_items));
   }
-  if (const absl::Status run = CheckStatedRun(arguments.files.vectors, arguments.build.training_run);
-      !run.ok()) {
+  if (const absl::Status run = CheckStatedRun(files.vectors, arguments.build.training_run); !run.ok()) {
     if (!items->seal())
       return {run.code(), absl::StrCat(run.message(), "; give the vectors and the name of one run")};
     // Runs that leave the item tower frozen share their rows, and the seal tells whether these do.
-    bar.Print(absl::StrCat("Note: ", run.message(),
+    bar.Print(absl::StrCat("Note: ", copies.WithUrls(run.message()),
                            ". Only a tower of their checkpoint can be published with them."));
   }
   if (const size_t wrapped = items->files().wrapped_ids(); wrapped > 0) {
@@ -84,18 +91,36 @@ absl::Status Build(const Arguments& arguments) {
   return absl::OkStatus();
 }
 
+absl::Status Build(const Arguments& arguments) {
+  const StopSignal stop;
+  ASSIGN_OR_RETURN(const IndexDirectory directory, IndexDirectory::Begin(arguments.out));
+  std::thread([stop, workplace = directory.workplace()] {
+    stop.Wait();
+    IndexDirectory::Abandon(workplace);
+    std::_Exit(1);
+  }).detach();
+
+  const S3Copies copies(directory.workplace() / "s3");
+  const absl::Status status = BuildIn(directory, arguments, copies);
+  return {status.code(), copies.WithUrls(status.message())};
+}
+
 const Command kIndex(20, [](CLI::App& app) {
   CLI::App& index = *app.add_subcommand("index", "Make an item index")->require_subcommand(1);
   CLI::App& build = *index.add_subcommand("build", "Build an index from item vectors and their ids");
   const auto arguments = std::make_shared<Arguments>();
   const auto filled = [](const std::string& value) { return value.empty() ? "must not be empty" : ""; };
-  build.add_option("--vectors", arguments->files.vectors, "A .npy file, or a Parquet file or directory")
+  const auto input = [](const std::string& value) { return IsS3Url(value) ? "" : CLI::ExistingPath(value); };
+  const auto local = [](const std::string& value) { return IsS3Url(value) ? "must be local" : ""; };
+  build
+      .add_option("--vectors", arguments->files.vectors,
+                  "A .npy file, or a Parquet file or directory, local or at s3://bucket/key")
       ->required()
-      ->check(CLI::ExistingPath);
+      ->check(input);
   build
       .add_option("--ids", arguments->files.ids,
                   "The same for the ids, unless they are in the vectors' Parquet")
-      ->check(CLI::ExistingPath);
+      ->check(input);
   build.add_option("--vector-column", arguments->files.vector_column, "In Parquet, if several could be it");
   build.add_option("--id-column", arguments->files.id_column, "In Parquet, if several could be it");
   build
@@ -111,7 +136,8 @@ const Command kIndex(20, [](CLI::App& app) {
       ->check(CLI::Range(uint64_t{1}, uint64_t{kMaxItems}));
   build.add_option("--out", arguments->out, "The index's directory; an earlier index there is replaced")
       ->required()
-      ->check(filled);
+      ->check(filled)
+      ->check(local);
   OnRun(build, [arguments] { return Build(*arguments); });
 });
 

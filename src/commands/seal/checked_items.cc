@@ -13,11 +13,8 @@
 namespace genpin {
 namespace {
 
-Path SealBeside(const Path& vectors) {
-  std::error_code ignored;
-  return std::filesystem::is_directory(vectors, ignored) ? vectors / "_seal.json"
-                                                         : Path(vectors).replace_extension(".seal.json");
-}
+Path SealBeside(Path vectors) { return vectors.replace_extension(".seal.json"); }
+Path TagsBeside(Path vectors) { return vectors.replace_extension(".tags.npy"); }
 
 absl::Status CheckCatalog(const Path& path, const pb::ItemsSeal& seal, std::span<const int64_t> ids) {
   if (ids.size() != seal.items()) {
@@ -37,11 +34,15 @@ absl::Status CheckCatalog(const Path& path, const pb::ItemsSeal& seal, std::span
 
 }  // namespace
 
+std::vector<Path> SealFilesBeside(const Path& vectors) { return {SealBeside(vectors), TagsBeside(vectors)}; }
+
 absl::StatusOr<std::unique_ptr<CheckedItems>> CheckedItems::Open(const ItemFiles& files, const Path& spill) {
-  const Path path = SealBeside(files.vectors);
+  std::error_code ignored;
+  const Path path = std::filesystem::is_directory(files.vectors, ignored) ? files.vectors / "_seal.json"
+                                                                          : SealBeside(files.vectors);
   ASSIGN_OR_RETURN(const std::optional<pb::ItemsSeal> seal, ReadSealFile<pb::ItemsSeal>(path));
   const bool parquet = IsParquet(files.vectors);
-  const Path tags = parquet ? files.vectors : Path(files.vectors).replace_extension(".tags.npy");
+  const Path tags = parquet ? files.vectors : TagsBeside(files.vectors);
   const std::string place =
       absl::StrCat(parquet ? absl::StrCat("column ", kTagColumn, " of ") : "", tags.string());
   const absl::StatusOr<bool> tagged = parquet ? AnyPartHasColumn(tags, kTagColumn) : !IsAbsent(tags);

@@ -12,6 +12,9 @@
 
 namespace genpin {
 
+// The files beside `vectors` that hold their seal and their tags, where Parquet does not.
+std::vector<Path> SealFilesBeside(const Path& vectors);
+
 class CheckedItems final : public ItemSource {
  public:
   // Opens the files as FileItems does. Refuses a seal that is partly there or damaged, and ids other than

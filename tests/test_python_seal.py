@@ -1,0 +1,86 @@
+"""The helpers hash the weights that a model really holds, as the manual defines it."""
+
+import json
+
+import numpy as np
+import pytest
+from pipeline import MODELS, NumpyModel, catalog, embed, loaded, trained, write_items, write_tower
+
+from genpin import _string_ids, hash_catalog, hash_id, seal
+from harness.program import ROOT
+
+
+def test_the_manuals_examples_are_what_the_helpers_give():
+    model = {"a": np.float32([1, 2]), "b": np.int64(3)}
+    (rows,) = seal.embed_rows(model, [[7, -2]], lambda *_: np.array([[1, -0.5], [0.1, -0.0]]))
+    values = [rows.checkpoint, *rows.tags, *rows.transform("centre", lambda same: same).tags]
+    values.append(json.loads(seal.catalog_seal(rows.checkpoint, rows.ids))["ids_digest"])
+    page = (ROOT / "docs/reference/seals.md").read_text()
+    assert [value for value in values if f"`{value}`" not in page] == []
+    assert f"`{hash_id('vidéo-1')}`" in (ROOT / "docs/reference/python.md").read_text()
+
+
+@pytest.mark.parametrize("kind", MODELS)
+def test_a_checkpoint_and_its_rows_are_the_same_in_any_process(kind):
+    model = MODELS[kind]()
+    assert seal.checkpoint_id(model) == seal.checkpoint_id({"module": [loaded(model)]})
+    assert seal.checkpoint_id(model) != seal.checkpoint_id(trained(model, 0, steps=1))
+    assert list(embed(model, catalog(0)).tags) == list(embed(model, catalog(0)).tags)
+
+
+def test_only_the_values_of_weights_count():
+    table = NumpyModel()["items"]
+    forms = [table, [table, table], {"tied": np.asfortranarray(table), "note": "v2"}, table.astype(">f4")]
+    assert len(set(map(seal.checkpoint_id, forms))) == 1
+
+
+@pytest.mark.parametrize(
+    "model", ["model.pt", ROOT, {}, None, len, [object()]], ids=lambda it: type(it).__name__
+)
+def test_what_holds_no_weights_has_no_checkpoint(model):
+    with pytest.raises((TypeError, ValueError), match="weights"):
+        seal.checkpoint_id(model)
+
+
+class StillTraining(NumpyModel):
+    def embed_items(self, ids):
+        self["items"] *= 1.01
+        return super().embed_items(ids)
+
+    def export(self, path):
+        self["views"] *= 1.01
+        super().export(path)
+
+
+def test_weights_that_change_meanwhile_leave_the_earlier_export(tmp_path):
+    write_tower(tmp_path, NumpyModel(), 0, "run")
+    write_items(tmp_path, NumpyModel(), catalog(0))
+    before = {path: path.read_bytes() for path in tmp_path.iterdir()}
+    with pytest.raises(RuntimeError, match="changed during the export"):
+        write_tower(tmp_path, StillTraining(1), 0, "next")
+    with pytest.raises(RuntimeError, match="changed during the export"):
+        write_items(tmp_path, StillTraining(1), catalog(0))
+    assert {path: path.read_bytes() for path in tmp_path.iterdir()} == before
+
+
+@pytest.mark.parametrize(
+    "ids, shape, cause",
+    [
+        ([1.0, 2.0], (2, 4), "one integer for each item"),
+        (["a", "b"], (2, 4), "hash_id"),
+        ([5, 5], (2, 4), "twice"),
+        ([1, 2], (1, 4), "one row of floats for each"),
+        ([], (0, 4), "no rows"),
+    ],
+)
+def test_items_that_cannot_be_served(tmp_path, ids, shape, cause):
+    with pytest.raises(ValueError, match=cause):
+        seal.write_items(tmp_path, NumpyModel(), item_ids=ids, embed=lambda *_: np.ones(shape))
+    assert list(tmp_path.iterdir()) == []
+
+
+def test_two_strings_with_one_id_are_refused(monkeypatch):
+    assert list(hash_catalog(np.array(["b", "a"])).items()) == [(hash_id("b"), "b"), (hash_id("a"), "a")]
+    monkeypatch.setattr(_string_ids, "hash_id", len)
+    with pytest.raises(ValueError, match="'ab' and 'cd' both have the id 2"):
+        hash_catalog(["ab", "x", "cd"])
