@@ -176,8 +176,10 @@ def test_a_held_generation_can_be_left_staged(start_cluster, tmp_path):
     small = export_of(tmp_path / "small", "small", vectors=towers.item_vectors()[: ITEMS // 3])
     report = publish(cluster, small, "--leave-held")
     assert (report["outcome"], report["generation"]) == ("held", 2) and "genpin accept" in report["error"]
+    refresh = publish(cluster, export, "--if-serving", 1)
+    assert refresh["outcome"] == "refused" and "is newer" in refresh["error"]
     assert cluster.status()["staged"] == 2
-    assert publish(cluster, export, "--leave-held")["outcome"] == "acknowledged"
+    assert publish(cluster, export, "--leave-held", "--allow-older")["outcome"] == "acknowledged"
 
 
 def test_publish_foretells_resharding_and_memory(start_cluster, tmp_path):

@@ -1,4 +1,4 @@
-# B87: manifests of releases before 0.4.0 keep sample users' features (open)
+# B87: manifests of releases before 0.4.0 keep sample users' features
 
 **Found by** a model reading the project's records.
 
@@ -7,12 +7,11 @@ the clean-up deletes them.
 
 **Cause**. Those releases made known answers from the sample.
 
-**Fix**. None. Publishing five further models pushes most of them out, but a model that was rolled back to, or that served for six
-hours, stays until another takes its place.
+**Fix**. `genpin forget N` deletes such a generation from the store and from the nodes' disks. See [keeping-generations.md](../keeping-generations.md).
 
-**Test**. `test_no_sample_users_weights_outlast_the_first_publish_after_an_upgrade`, an expected failure.
+**Test**. `test_no_sample_users_weights_outlast_the_forgetting_of_their_generations`, which also searches the nodes' directories.
 
-**Cost**. None.
+**Cost**. That generation is no rollback target any more, which is why an operator must ask.
 
 **What failed**. A manifest cannot be scrubbed in place. Its digest is its name in claims, in markers, in etcd and on every node,
 and each reader checks it. Deleting it at the upgrade would take away the only models to roll back to.

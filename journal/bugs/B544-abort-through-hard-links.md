@@ -1,4 +1,4 @@
-# B544: an abort through a copy that kept its times was undone by a restore of etcd, fixed in part (open)
+# B544: an abort through a copy that kept its times was undone by a restore of etcd
 
 **Found by** a model testing the operator's tools.
 
@@ -6,18 +6,17 @@
 
 **Cause**. B240's stamp is the same in such a copy, so the verdict went there alone.
 
-**Fix**. The leader gives the verdict `dead`, in its own store, on every generation above the floor that the record shows as aborted or superseded.
+**Fix**. The leader gives the verdict `dead`, in its own store, on every generation above the floor that the record shows as withdrawn, and then marks its entry as `buried`.
+A command withdraws at once, but reports a generation dead only after it has seen that mark. After 15 s it says that the outcome is unknown.
+This holds for `accept` too, which follows a rollout and reports its end. A publisher is exempt for its own claim: a controller commits only what is claimed in its own store,
+so the store in which the claim was made is either the true one, or the generation never had a chance. `publish --timeout` thus still says `refused` with no controller.
 
-**Test**. `CopiesThatKeepTheirTimes.TheLeaderMarksAnAbortInItsOwnStore` failed before. `AnAbortThatNoLeaderHasSeenIsStillUndoneByARestore` is an expected failure.
+**Test**. `CopiesThatKeepTheirTimes.AnAbortThatHasJustSucceededOutlastsARestore` was an expected failure. `AnAbortThatNoLeaderSeesTakesEffectAndIsReportedAsUnknown` covers the rest.
 
-**Cost**. A few calls to the store for each withdrawal, and again after a change of leader.
+**Cost**. One more write of the record for each withdrawal. With no controller, or under a leader of 0.5.0, `abort` exits 1 although it has withdrawn the generation.
 
-**What failed**. If etcd is restored before any leader has seen the abort, the fault remains. With no controller running, nothing that a command can read tells such a copy
-from the store, and `abort` must work then too. An inode's number would tell hard links, but not a snapshot, and differs between the clients of some network file systems.
+**What failed**. The first fix had the leader's verdict without the wait, which left the fault if etcd was restored before any leader saw the abort. Nothing that a command can read tells a snapshot
+from the store. An inode's number would tell hard links, but not a snapshot, and differs between the clients of some network file systems.
+Dropping whatever is staged after a restore fails too, as a restore to a point after the last marker leaves no trace in the store.
 
-No rule can tell the two apart in that case. Take two runs, with no controller running: in one the operator aborts through a snapshot, and in the other does nothing. Then etcd is restored.
-The store and etcd now hold the same bytes in both, so a controller must act alike, and in the second it must go on with the generation. So only `abort` could prevent it, by failing.
-But it reads the same from a snapshot as from the store, and what it writes there nobody else reads until a controller runs. It would have to fail on the true store too.
-
-That leaves two trades, and neither was taken. `abort` could wait for a leader's word, and so fail whenever the controllers are down, which is when a bad rollout most needs stopping.
-Or a restore could drop whatever is staged. But a restore to a point after the last marker leaves nothing in the store that shows it, so every start of etcd or of a controller would have to.
+Waiting for the leader was rejected at first, because controllers may be down just when a bad rollout needs stopping. That mixed up the effect and the report. Only the report has to wait.

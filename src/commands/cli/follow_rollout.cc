@@ -69,7 +69,7 @@ void RolloutCommand::Define(CLI::App& command,
   command.add_flag("--accept-cost", flags->stage.accept_cost, "Skip the holds for cost, latency and size");
   if (command.get_name() == "publish") {
     command.add_flag("--allow-older", flags->stage.allow_older,
-                     "Go on even if the serving model came after this one");
+                     "Go on even if the serving or the staged model came after this one");
   }
   command.add_flag("--no-wait", flags->no_wait, "Return once the generation is staged");
   command.add_flag("--leave-held", flags->leave_held,

@@ -33,7 +33,6 @@
 #include "rollout/record/keys.h"
 #include "rollout/record/status/status_view.h"
 #include "rollout/record/store/own_store.h"
-#include "rollout/record/store/rollback_targets.h"
 #include "rollout/record/store/stored_history.h"
 
 namespace genpin {
@@ -276,10 +275,7 @@ class RunningController final : public Controller {
 
   // For `status`, which needs etcd alone.
   absl::Status ListRollbackTargets() {
-    ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog_.ListMarkers());
-    ASSIGN_OR_RETURN(const std::vector<GenerationKey> targets, RollbackTargets(catalog_, markers));
-    pb::GenerationIds ids;
-    for (const GenerationKey& target : targets) ids.add_ids(target.id);
+    ASSIGN_OR_RETURN(const pb::GenerationIds ids, DescribeRollbackTargets(catalog_));
     return WriteAsLeader({{keys::kRollbackTargets, ids.SerializeAsString()}});
   }
 
@@ -289,7 +285,7 @@ class RunningController final : public Controller {
   }
 
   void Sweep(const std::stop_token& stop) {
-    uint64_t swept_after = 0;
+    std::pair<uint64_t, uint64_t> swept_after;
     SweepMemory memory;
     Instant next_mending;
     for (Instant due; Pause(stop, kIdleInterval);) {
@@ -305,11 +301,12 @@ class RunningController final : public Controller {
         MendHistory(*etcd_, catalog_, *state->record).IgnoreError();
         next_mending = BootClock::now() + kMendingInterval;
       }
-      if (state->record->acknowledged() == swept_after && BootClock::now() < due) continue;
-      swept_after = state->record->acknowledged();
+      const std::pair occasion(state->record->acknowledged(), state->record->sweep_call());
+      if (std::exchange(swept_after, occasion) == occasion && BootClock::now() < due) continue;
       absl::Status status = CheckCurrentStore(catalog_, *state->record);
       if (status.ok()) {
-        status = ListRollbackTargets();
+        status = AnnounceForgotten(*etcd_, catalog_, *state->record);
+        status.Update(ListRollbackTargets());
         status.Update(SweepStore(catalog_, RealEnvironment(), memory));
       }
       due = BootClock::now() + (status.ok() ? kSweepInterval : kSweepRetry);

@@ -5,6 +5,7 @@
 #include "base/status.h"
 #include "io/store/deadline.h"
 #include "rollout/manifest/manifest.h"
+#include "rollout/operator/precedence.h"
 #include "rollout/operator/reservation.h"
 #include "rollout/operator/spares.h"
 #include "rollout/record/cluster_state.h"
@@ -12,6 +13,7 @@
 #include "rollout/record/status/status_view.h"
 #include "rollout/record/store/own_store.h"
 #include "rollout/record/store/past.h"
+#include "rollout/record/store/rollback_targets.h"
 
 namespace genpin {
 namespace {
@@ -28,16 +30,8 @@ constexpr Duration kFirstSwapPause = 2ms;
 constexpr Duration kLongestSwapPause = 250ms;
 constexpr Duration kSwapPatience = 60s;
 constexpr int kMostRollbackClaims = 5;
-
-// What generation `id` was, if it has been the floor. A controller clears a generation before it commits it,
-// and may never get that far, so a verdict does not tell.
-absl::StatusOr<std::optional<GenerationKey>> FindCommitted(const StoreLayout& catalog,
-                                                           const pb::Record& record, uint64_t id) {
-  if (record.floor().id() == id) return KeyOf(record.floor());
-  ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog.ListMarkers());
-  const auto marker = std::ranges::find(markers, id, [](const Fence& one) { return one.floor.id; });
-  return marker == markers.end() ? std::nullopt : std::optional(marker->floor);
-}
+// Long enough for another controller to take over.
+constexpr Duration kPatienceWithLeader = 15s;
 
 // Null if the history lacks the generation, or has another under its id.
 const pb::HistoryEntry* FindOwn(const pb::Record& record, const pb::Claim& claim) {
@@ -52,13 +46,6 @@ std::string_view FateOf(const pb::HistoryEntry& entry) {
            "controllers the same --store";
   }
   return entry.outcome() == pb::HistoryEntry::ABORTED ? "was aborted" : "was superseded by a later one";
-}
-
-absl::Status CheckNoRollbackIsStaged(const pb::Record& record, const StageOptions& options) {
-  if (options.rollback_of != 0 || !StagedIsRollback(record)) return absl::OkStatus();
-  return absl::FailedPreconditionError(absl::StrCat("generation ", record.staged().id(),
-                                                    ", a rollback, is under way; publish again once it ",
-                                                    "serves, or withdraw it with `genpin abort`"));
 }
 
 absl::Status CheckIfServing(const StageOptions& options, uint64_t serving) {
@@ -194,14 +181,16 @@ absl::StatusOr<pb::Claim> Operator::Stage(const std::string& manifest_digest, co
     claim.set_undone_by(precedent.undone_by);
   }
   claim.mutable_time()->set_seconds(absl::ToUnixSeconds(absl::Now()));
+  Precedence precedence(catalog(), claim);
   for (int claims = 1;; ++claims) {
     ASSIGN_OR_RETURN(const pb::Record record, ReadRecord());
-    RETURN_IF_ERROR(CheckNoRollbackIsStaged(record, options));
+    RETURN_IF_ERROR(precedence.Check(record));
     if (record.has_staged()) RETURN_IF_ERROR(CheckNoCopy());
     claim.set_token(environment_->Random());
+    own_claims_.insert(claim.token());
     ASSIGN_OR_RETURN(claim, catalog().ClaimId(claim, std::max(options.above, HighestId(record))));
     bool overtaken = false;
-    const absl::Status status = StageClaim(claim, options, overtaken);
+    const absl::Status status = StageClaim(claim, options, precedence, overtaken);
     if (status.ok()) return claim;
     // The write may have happened, or may yet. Only the verdict makes this failure true.
     const absl::Status fate = Bury(claim, absl::StrCat("could not be staged: ", status.message()));
@@ -211,14 +200,15 @@ absl::StatusOr<pb::Claim> Operator::Stage(const std::string& manifest_digest, co
   }
 }
 
-absl::Status Operator::StageClaim(const pb::Claim& claim, const StageOptions& options, bool& overtaken) {
+absl::Status Operator::StageClaim(const pb::Claim& claim, const StageOptions& options, Precedence& precedence,
+                                  bool& overtaken) {
   std::optional<pb::Claim> superseded;
   const auto stage = [&](pb::Record& record) -> absl::Status {
     // It is there already if a first attempt's reply was lost.
     const pb::HistoryEntry* entry = FindInHistory(record, claim.generation().id());
     if (entry != nullptr && IsSameClaim(entry->claim(), claim)) return absl::OkStatus();
     RETURN_IF_ERROR(CheckIfServing(options, record.floor().id()));
-    RETURN_IF_ERROR(CheckNoRollbackIsStaged(record, options));
+    RETURN_IF_ERROR(precedence.Check(record));
     superseded = record.has_staged() ? std::optional(ClaimInHistory(record, record.staged())) : std::nullopt;
     absl::Status status = StageIn(record, claim, options.accept_cost);
     overtaken = !status.ok();
@@ -264,9 +254,23 @@ absl::Status Operator::Bury(const pb::Claim& claim, std::string_view fate) {
         absl::StrCat(what, ", but that could not be marked in the store, so it may ",
                      "yet serve; see `genpin status`: ", verdict.status().message()));
   }
-  if (*verdict == Verdict::kDead) return absl::AbortedError(what);
+  if (*verdict == Verdict::kDead)
+    return own_claims_.contains(claim.token()) ? absl::AbortedError(what) : AwaitBurial(claim, what);
   return absl::UnknownError(absl::StrCat(what, ", after it had been cleared to commit. If etcd lost a write ",
                                          "meanwhile, it may have served; see `genpin status`"));
+}
+
+absl::Status Operator::AwaitBurial(const pb::Claim& claim, std::string_view what) {
+  const auto buried = [&](const pb::Record& record) {
+    const pb::HistoryEntry* entry = FindOwn(record, claim);
+    return entry != nullptr && IsSameClaim(entry->claim(), claim) && entry->buried();
+  };
+  const absl::Status status = Await(buried, nullptr, environment_->Now() + kPatienceWithLeader);
+  if (status.ok()) return absl::AbortedError(what);
+  return absl::UnknownError(absl::StrCat(
+      what, ", but whether that lasts is unknown: ", status.message(),
+      ". If --store names a copy, and etcd is restored before a controller has run, it is staged "
+      "again; see `genpin status` then"));
 }
 
 absl::Status Operator::Await(absl::FunctionRef<absl::StatusOr<bool>(const pb::Record&)> done,

@@ -8,6 +8,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -22,10 +23,12 @@
 
 namespace genpin {
 
+class Precedence;
+
 struct StageOptions {
   bool accept_cost = false;            // go on even if the cluster may not carry it at the present load
   std::optional<uint64_t> if_serving;  // refuse unless this is the serving generation; 0 is none
-  bool allow_older = false;            // go on even if the serving model came after this one
+  bool allow_older = false;            // go on even if the serving or the staged model came after this one
   uint64_t above = 0;                  // take a higher id than this
   uint64_t rollback_of = 0;
 };
@@ -66,7 +69,7 @@ class Operator {
   // An early look at `if_serving`. Stage checks it again, in the write that stages.
   absl::Status CheckServing(const StageOptions& options);
   // Claims an id for a stored manifest and stages it. From then on it goes on without the caller.
-  // After any error but UNKNOWN, the generation never serves. Only a rollback supersedes a rollback.
+  // After any error but UNKNOWN, the generation never serves. precedence.h says what it may supersede.
   absl::StatusOr<pb::Claim> Stage(const std::string& manifest_digest, const StageOptions& options = {});
   // Stages the manifest of an earlier generation under a new id.
   absl::StatusOr<pb::Claim> StageRollback(uint64_t to, StageOptions options = {});
@@ -78,9 +81,18 @@ class Operator {
   // is cleared to commit. After any other error it may serve.
   absl::Status Withdraw(const pb::Claim& claim, std::string_view fate);
 
-  // Both act on the staged generation, and return it.
+  // Both act on the staged generation, and return it. An abort takes effect at once, but is UNKNOWN unless a
+  // leader confirms that no restore of etcd can undo it.
   absl::StatusOr<pb::Claim> Abort();
   absl::StatusOr<pb::Claim> Accept(const Acceptance& acceptance);
+
+  // These change which served generations the store keeps. Each returns once the leader has acted on the
+  // change, and is UNKNOWN if none does. Repeating one is harmless.
+  absl::Status Keep(uint64_t id);
+  absl::Status StopKeeping(uint64_t id);
+  // Has the generation's manifest deleted, and the files that no other needs. Returns all generations that
+  // had this manifest, as they go together.
+  absl::StatusOr<std::vector<uint64_t>> Forget(uint64_t id);
 
   // Both store a new version of the list, and put it in force once gateways have shown that they can read it.
   // The second makes `ids` the whole list, and works on a store that has lost the earlier ones. A change
@@ -124,10 +136,14 @@ class Operator {
   // Before a staged generation is withdrawn. A verdict in a copy would not outlast a restore of etcd.
   absl::Status CheckNoCopy();
   // `overtaken` is set if it failed only because a higher id was staged first.
-  absl::Status StageClaim(const pb::Claim& claim, const StageOptions& options, bool& overtaken);
+  absl::Status StageClaim(const pb::Claim& claim, const StageOptions& options, Precedence& precedence,
+                          bool& overtaken);
   absl::StatusOr<bool> HasSucceeded(const pb::Record& record, const pb::Claim& claim);
   // Marks a withdrawn generation dead. Returns the error that its publisher is owed.
   absl::Status Bury(const pb::Claim& claim, std::string_view fate);
+  absl::Status AwaitBurial(const pb::Claim& claim, std::string_view what);
+  // Asks the leader to clean up the store, and waits until `done` says true of what it then keeps.
+  absl::Status AwaitSweep(absl::FunctionRef<absl::StatusOr<bool>(const pb::GenerationIds&)> done);
   // A controller raises a record that is behind its own store. So if none does, `stored` is of another.
   absl::Status AwaitCatchUp(const Fence& stored);
   absl::StatusOr<ClusterState> ReadState(std::vector<std::string> keys = ClusterState::Keys());
@@ -135,6 +151,9 @@ class Operator {
   std::shared_ptr<Etcd> etcd_;
   std::shared_ptr<Store> store_;
   Environment* environment_;
+  // Their tokens. A controller commits only what is claimed in its own store, so a verdict in the store where
+  // a claim was made is final. Any other claim may have come into `store_` by copying.
+  std::set<uint64_t> own_claims_;
   bool may_start_threads_ = false;  // not on a simulated clock
 };
 

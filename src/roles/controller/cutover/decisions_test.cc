@@ -25,6 +25,13 @@ class Decisions : public TestCluster {
     return manifest;
   }
 
+  // The same run with another catalog.
+  static pb::Manifest Refreshed(uint64_t model) {
+    pb::Manifest manifest = Model(97);
+    manifest.set_training_run(Model(model).training_run());
+    return manifest;
+  }
+
   void PublishManyAndSweep() {
     for (uint64_t model = 10; model < 10 + (2 * StoreLayout::kNumbersKept); ++model) {
       ASSERT_EQ(Publish(model), absl::OkStatus());
@@ -51,6 +58,43 @@ TEST_F(Decisions, NorDoesOneThatClaimedItsIdLater) {
   };
   EXPECT_TRUE(absl::IsAborted(Stage(cluster, Model(3)).status()));
   EXPECT_EQ(Follow(cluster, rollback), absl::OkStatus());
+}
+
+TEST_F(Decisions, ARefreshOfTheServingRunDoesNotSupersedeANewModel) {
+  const pb::Claim model = *Stage(cluster, Model(3));
+  for (const StageOptions& options : {StageOptions{.if_serving = 2}, StageOptions{}})
+    EXPECT_THAT(Stage(cluster, Refreshed(2), options).status().message(), HasSubstr("\"run-3\" is newer"));
+  EXPECT_EQ(Follow(cluster, model), absl::OkStatus());
+}
+
+TEST_F(Decisions, NorOneThatIsStagedWhileTheRefreshClaimsItsId) {
+  absl::StatusOr<pb::Claim> model;
+  store->before_create = [&, first = true](std::string_view key) mutable {
+    if (key.starts_with(StoreLayout::kClaims) && std::exchange(first, false))
+      model = Stage(cluster, Model(3));
+  };
+  EXPECT_TRUE(absl::IsAborted(Stage(cluster, Refreshed(2)).status()));
+  EXPECT_EQ(Follow(cluster, model), absl::OkStatus());
+}
+
+TEST_F(Decisions, NorDoesTheRetryOfAJobThatTheNewModelOvertook) {
+  ASSERT_TRUE(Stage(cluster, Model(3)).ok() && Stage(cluster, Model(4)).ok());
+  EXPECT_THAT(Stage(cluster, Model(3)).status().message(), HasSubstr("\"run-4\" is newer"));
+  EXPECT_EQ(Publish(3, {.allow_older = true}), absl::OkStatus());
+}
+
+TEST_F(Decisions, NorARunThatTheRecordHasLongForgotten) {
+  PublishManyAndSweep();
+  ASSERT_TRUE(Stage(cluster, Model(3)).ok());
+  EXPECT_THAT(Stage(cluster, Refreshed(1)).status().message(), HasSubstr("\"run-3\" is newer"));
+}
+
+TEST_F(Decisions, ARefreshSupersedesItsOwnRunAnOlderOneAndOneThatWasRolledBack) {
+  ASSERT_TRUE(Publish(3).ok() && RollBack(2).ok());
+  for (const uint64_t staged : {1, 2, 3}) {
+    ASSERT_TRUE(Stage(cluster, Model(staged)).ok());
+    EXPECT_EQ(HoldOf(Refreshed(2)), "") << staged;
+  }
 }
 
 TEST_F(Decisions, ARollbackDoesNotLoseToAPublishThatIsStagedFirst) {

@@ -162,22 +162,28 @@ absl::Status RolloutDriver::CheckStagedClaim() {
 }
 
 // The command may have given its verdict in a copy of the store, and a restored etcd forgets the withdrawal.
+// So it reports success only when the record says that this has been done.
 void RolloutDriver::BuryWithdrawn() {
-  for (const pb::HistoryEntry& entry : record_.history()) {
+  std::optional<pb::Record> record;
+  for (int index = 0; index < record_.history_size() && environment_.Now() >= next_burial_; ++index) {
+    const pb::HistoryEntry& entry = record_.history(index);
     const uint64_t id = entry.claim().generation().id();
     const bool withdrawn =
         entry.outcome() == pb::HistoryEntry::ABORTED || entry.outcome() == pb::HistoryEntry::SUPERSEDED;
-    if (!withdrawn || id <= record_.floor().id() || buried_.contains(id) || environment_.Now() < next_burial_)
-      continue;
-    const absl::Status given = catalog_.GiveVerdictOn(entry.claim(), Verdict::kDead).status();
+    if (!withdrawn || entry.buried() || id <= record_.floor().id() || cleared_.contains(id)) continue;
+    const absl::StatusOr<Verdict> given = catalog_.GiveVerdictOn(entry.claim(), Verdict::kDead);
     // What this store has no claim for is never committed.
-    if (given.ok() || absl::IsFailedPrecondition(given)) {
-      buried_.insert(id);
-    } else {
+    if (!given.ok() && !absl::IsFailedPrecondition(given.status())) {
       next_burial_ = environment_.Now() + kStoreLookInterval;
+    } else if (given.value_or(Verdict::kDead) == Verdict::kCleared) {
+      cleared_.insert(id);
+    } else {
+      if (!record) record = record_;
+      record->mutable_history(index)->set_buried(true);
     }
   }
-  buried_.erase(buried_.begin(), buried_.upper_bound(record_.floor().id()));
+  cleared_.erase(cleared_.begin(), cleared_.upper_bound(record_.floor().id()));
+  if (record) Do(step::Rewrite{*std::move(record)}).IgnoreError();  // the next call tries again
 }
 
 absl::Status RolloutDriver::ReadRecord() {

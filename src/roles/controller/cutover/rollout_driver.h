@@ -69,8 +69,8 @@ class RolloutDriver {
   RolloutMemory memory_;
   std::string value_;  // record_, as etcd holds it
   pb::Record record_;
-  pb::ClusterConfig config_;   // the store's
-  std::set<uint64_t> buried_;  // withdrawn generations above the floor that need no verdict from us
+  pb::ClusterConfig config_;    // the store's
+  std::set<uint64_t> cleared_;  // withdrawn generations above the floor that it is too late to mark dead
   Instant next_burial_;
   Instant next_look_ = Instant::min();
   absl::Status wrong_store_;         // what the last look found

@@ -1,8 +1,11 @@
 #include "roles/controller/upkeep/mend_history.h"
 
+#include <algorithm>
+
 #include "base/status.h"
 #include "rollout/record/keys.h"
 #include "rollout/record/store/own_store.h"
+#include "rollout/record/store/rollback_targets.h"
 #include "rollout/record/store/stored_history.h"
 
 namespace genpin {
@@ -11,19 +14,14 @@ namespace {
 constexpr std::chrono::seconds kEtcdTimeout{3};
 constexpr int kMostSwaps = 10;
 
-}  // namespace
-
-absl::Status MendHistory(Etcd& etcd, const StoreLayout& catalog, const pb::Record& seen) {
-  ASSIGN_OR_RETURN(const std::vector<pb::HistoryEntry> stored, ReadStoredHistory(catalog));
-  RETURN_IF_ERROR(CheckCurrentStore(catalog, seen));
+// Keeps the epoch, so the rollout's waits go on. `change` returns false if it no longer applies.
+absl::Status Amend(Etcd& etcd, const pb::Record& seen, absl::FunctionRef<bool(pb::Record&)> change) {
   ASSIGN_OR_RETURN(Etcd::Result result, etcd.Run({.reads = {keys::kRecord}}, kEtcdTimeout));
   for (int swaps = 0; swaps < kMostSwaps; ++swaps) {
     const std::optional<std::string> value = result.Find(keys::kRecord);
     ASSIGN_OR_RETURN(pb::Record record, ParseRecord(value.value_or("")));
     RETURN_IF_ERROR(CheckSameCluster(record, seen.config()));
-    // What was read says nothing of a floor that has come since.
-    if (record.floor().id() != seen.floor().id()) break;
-    MergeHistory(stored, record);
+    if (!change(record)) break;
     ASSIGN_OR_RETURN(result, etcd.Run({.expect = {{keys::kRecord, value}},
                                        .writes = {{keys::kRecord, record.SerializeAsString()}},
                                        .reads = {keys::kRecord}},
@@ -31,6 +29,39 @@ absl::Status MendHistory(Etcd& etcd, const StoreLayout& catalog, const pb::Recor
     if (result.applied) return absl::OkStatus();
   }
   return absl::UnavailableError("the record changed meanwhile");
+}
+
+}  // namespace
+
+absl::Status MendHistory(Etcd& etcd, const StoreLayout& catalog, const pb::Record& seen) {
+  ASSIGN_OR_RETURN(const std::vector<pb::HistoryEntry> stored, ReadStoredHistory(catalog));
+  RETURN_IF_ERROR(CheckCurrentStore(catalog, seen));
+  return Amend(etcd, seen, [&](pb::Record& record) {
+    MergeHistory(stored, record);
+    // What was read says nothing of a floor that has come since.
+    return record.floor().id() == seen.floor().id();
+  });
+}
+
+absl::Status AnnounceForgotten(Etcd& etcd, const StoreLayout& catalog, const pb::Record& seen) {
+  ASSIGN_OR_RETURN(const std::vector<uint64_t> forgotten, ListForgotten(catalog));
+  if (forgotten.empty() || forgotten.back() <= seen.forgotten()) return absl::OkStatus();
+  return Amend(etcd, seen, [&](pb::Record& record) {
+    record.set_forgotten(std::max(record.forgotten(), forgotten.back()));
+    return true;
+  });
+}
+
+absl::StatusOr<pb::GenerationIds> DescribeRollbackTargets(const StoreLayout& catalog) {
+  ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog.ListMarkers());
+  ASSIGN_OR_RETURN(const std::vector<RollbackTarget> targets, RollbackTargets(catalog, markers));
+  pb::GenerationIds described;
+  for (const RollbackTarget& target : targets) {
+    described.add_ids(target.id);
+    if (target.kept) described.add_kept(target.id);
+    (*described.mutable_runs())[target.id] = target.training_run;
+  }
+  return described;
 }
 
 }  // namespace genpin

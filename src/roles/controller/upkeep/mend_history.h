@@ -10,4 +10,10 @@ namespace genpin {
 // job for the rollout's thread.
 absl::Status MendHistory(Etcd& etcd, const StoreLayout& catalog, const pb::Record& seen);
 
+// Tells the nodes, through the record, of the highest generation that the store marks as forgotten.
+absl::Status AnnounceForgotten(Etcd& etcd, const StoreLayout& catalog, const pb::Record& seen);
+
+// The value of keys::kRollbackTargets.
+absl::StatusOr<pb::GenerationIds> DescribeRollbackTargets(const StoreLayout& catalog);
+
 }  // namespace genpin

@@ -1,6 +1,5 @@
 // Commands and controllers that are given a copy of the store, or another cluster's.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "roles/controller/test_cluster.h"
 #include "rollout/record/store/past.h"
@@ -134,10 +133,38 @@ TEST_F(CopiesThatKeepTheirTimes, AndAGenerationThatARollbackSuperseded) {
   EXPECT_EQ(ServingRun(), "run-2");
 }
 
-// An open fault.
-TEST_F(CopiesThatKeepTheirTimes, AnAbortThatNoLeaderHasSeenIsStillUndoneByARestore) {
-  const std::string serving = ServingAfterAnAbortAndARestore(0s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(serving, "run-2"), "run-3");
+TEST_F(CopiesThatKeepTheirTimes, AnAbortThatHasJustSucceededOutlastsARestore) {
+  EXPECT_EQ(ServingAfterAnAbortAndARestore(0s), "run-2");
+}
+
+TEST_F(CopiesThatKeepTheirTimes, AnAbortThatNoLeaderSeesTakesEffectAndIsReportedAsUnknown) {
+  const pb::Claim claim = *Stage(cluster, Model(3));
+  driver.reset();
+  Operator copy = Through(CopyOfStore());
+  EXPECT_TRUE(absl::IsUnknown(copy.Abort().status()));
+  EXPECT_FALSE(Record().has_staged());
+  EXPECT_TRUE(absl::IsUnknown(Follow(copy, claim)));  // as `accept` follows it
+  RestartController(*store);
+  EXPECT_TRUE(absl::IsAborted(Follow(copy, claim)));
+  EXPECT_EQ(*catalog.ReadVerdict(3), Verdict::kDead);
+}
+
+TEST_F(CopiesThatKeepTheirTimes, NoAbortSucceedsOfWhatTheTrueStoreHasCleared) {
+  const pb::Claim claim = *Stage(cluster, Model(3));
+  Operator copy = Through(CopyOfStore());
+  ASSERT_TRUE(catalog.GiveVerdictOn(claim, Verdict::kCleared).ok());
+  EXPECT_TRUE(absl::IsUnknown(copy.Abort().status()));
+}
+
+TEST_F(StoreCopies, APublisherNeedsNoLeaderToWithdrawItsOwnClaim) {
+  driver.reset();
+  const pb::Claim claim = *Stage(cluster, Model(3));
+  const KeyValues snapshot = etcd->values;
+  EXPECT_TRUE(absl::IsAborted(cluster.Withdraw(claim, "timed out")));
+  etcd->values = snapshot;
+  RestartController(*store);
+  Pass(30s);
+  EXPECT_EQ(ServingRun(), "run-2");
 }
 
 TEST_F(StoreCopies, TwoClaimsOfOneIdAreNotTakenForEachOther) {

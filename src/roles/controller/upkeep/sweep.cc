@@ -46,7 +46,7 @@ absl::Status KeepReserved(Store& store, Keys& kept) {
 // The last few that served, and every later one that may yet.
 absl::StatusOr<Keys> ManifestsInUse(const StoreLayout& catalog) {
   ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog.ListMarkers());
-  ASSIGN_OR_RETURN(const std::vector<GenerationKey> targets, RollbackTargets(catalog, markers));
+  ASSIGN_OR_RETURN(const std::vector<RollbackTarget> targets, RollbackTargets(catalog, markers));
   Keys digests;
   if (!markers.empty() && markers.back().floor.id != 0) digests.insert(markers.back().floor.manifest);
   for (const GenerationKey& target : targets) digests.insert(target.manifest);
@@ -156,7 +156,7 @@ class Ages {
 class Bookkeeping {
  public:
   Bookkeeping(const std::vector<StoredObject>& all, const Ages& ages,
-              const std::vector<GenerationKey>& targets) {
+              const std::vector<RollbackTarget>& targets) {
     for (const StoredObject& object : all) {
       const absl::StatusOr<Fence> marker = StoreLayout::ParseMarker(object.key);
       if (!marker.ok()) continue;
@@ -218,7 +218,7 @@ absl::Status SweepBookkeeping(const StoreLayout& catalog, const std::vector<Stor
   ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog.ListMarkers());
   ASSIGN_OR_RETURN(const std::vector<PastGeneration> past, ReadPast(catalog, markers));
   RETURN_IF_ERROR(LogPast(catalog, past));
-  ASSIGN_OR_RETURN(const std::vector<GenerationKey> targets, RollbackTargets(catalog, markers));
+  ASSIGN_OR_RETURN(const std::vector<RollbackTarget> targets, RollbackTargets(catalog, markers));
   const Bookkeeping bookkeeping(all, ages, targets);
   return DeleteIf(catalog.store(), all, [&](const std::string& key) { return bookkeeping.IsSpent(key); });
 }

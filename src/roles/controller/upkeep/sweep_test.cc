@@ -1,7 +1,6 @@
 #include "roles/controller/upkeep/sweep.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "roles/controller/upkeep/founding.h"
@@ -90,7 +89,7 @@ TEST_F(Sweep, TheSameFilesAgainAndAgainPushOutNoRollback) {
     Serve(4);
     ASSERT_THAT(WholeAfterSweep(), ElementsAre(1, 2, 3, 4));
   }
-  const std::vector<GenerationKey> targets = *RollbackTargets(catalog, *catalog.ListMarkers());
+  const std::vector<RollbackTarget> targets = *RollbackTargets(catalog, *catalog.ListMarkers());
   ASSERT_EQ(targets.size(), StoreLayout::kNumbersKept + 3);
   EXPECT_EQ(targets.back().id, 2);
   for (const GenerationKey& target : targets) EXPECT_TRUE(catalog.ReadClaim(target.id).ok()) << target.id;
@@ -115,13 +114,29 @@ TEST_F(Sweep, KeepsTheModelThatWasRolledBackToHoweverManyFollow) {
   }
 }
 
-// A known issue: nothing tells it from them.
-TEST_F(Sweep, FourBadRunsLeaveAGoodModelThatServedBriefly) {
+TEST_F(Sweep, BadRunsLeaveAGoodModelThatServedBrieflyIfItIsKept) {
+  Serve(0);
+  const GenerationKey good = catalog.ReadFence()->floor;
+  ASSERT_TRUE(MarkKept(catalog, good, true).ok());
+  for (uint64_t later = 0; later < 40; ++later) {
+    run = absl::StrCat("run-", later);
+    Serve(1 + (later % 9));
+    ASSERT_THAT(WholeAfterSweep(), testing::Contains(0)) << later;
+  }
+  ASSERT_TRUE(MarkKept(catalog, good, false).ok());
+  EXPECT_THAT(WholeAfterSweep(), ElementsAre(1, 2, 3, 4));
+}
+
+TEST_F(Sweep, RefreshesOfOneRunsCatalogPushOutNoOtherRun) {
   for (uint64_t model = 0; model < 5; ++model) {
     run = absl::StrCat("run-", model);
     Serve(model);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(WholeAfterSweep(), testing::Contains(0)), "WholeAfterSweep");
+  for (uint64_t refresh = 0; refresh < 40; ++refresh) {
+    Serve(5 + (refresh % 5));
+    ASSERT_THAT(WholeAfterSweep(), testing::IsSupersetOf({1, 2, 3})) << refresh;
+  }
+  EXPECT_THAT(WholeAfterSweep(), ElementsAre(1, 2, 3, 6, 7, 8, 9));
 }
 
 // The worst that any order can do: the copy has only what was there both when it began and when it ended.

@@ -140,6 +140,11 @@ Duration Keeper::Step(const std::stop_token& stop) {
     Advance(due, stop);
     return 0s;
   }
+  // Only now, as the generations in use may share files with a forgotten one.
+  if (heard.forgotten > forgotten_ && (copies_.empty() || copies_.begin()->first.first > heard.forgotten)) {
+    forgotten_ = heard.forgotten;
+    CleanDisk(forgotten_ + 1, /*served_kept=*/0);
+  }
   return node_.gateway() || Unfinished() || !leaving_.empty() ? kWaitingPoll : kIdle;
 }
 

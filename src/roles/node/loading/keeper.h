@@ -64,6 +64,7 @@ class Keeper {
 
   Copies copies_;  // wanted or resident
   std::set<uint64_t> room_made_for_;
+  uint64_t forgotten_ = 0;  // the disk has no generation up to this one
   std::vector<Leaving> leaving_;
   Instant rest_until_;
   struct GaveWay {

@@ -69,6 +69,7 @@ absl::Status ClusterView::HearRecord(const pb::Record& record, Instant began, bo
   staged_ = KeyOf(record.staged());
   if (gateway_ && record.has_trial() && record.epoch() != epoch_) wakeups_.heartbeat.Notify();  // to echo it
   epoch_ = record.epoch();
+  forgotten_ = record.forgotten();
   staged_is_rollback_ = StagedIsRollback(record);
   trial_gateways_.clear();
   for (const pb::Trial::Gateway& gateway : record.trial().gateways())
@@ -145,6 +146,7 @@ ClusterView::Snapshot ClusterView::Read() const {
                     .staged_is_rollback = staged_is_rollback_,
                     .unhurried_rollback = plan_.unhurried_rollback(),
                     .cramped_for = plan_.cramped_for(),
+                    .forgotten = forgotten_,
                     .trial_gateways = trial_gateways_};
   snapshot.assignment = assignment_;
   snapshot.takedowns_bound = takedowns_bound_;

@@ -32,6 +32,7 @@ class ClusterView {
     bool staged_is_rollback = false;
     uint64_t unhurried_rollback = 0;
     uint64_t cramped_for = 0;
+    uint64_t forgotten = 0;                // as in the record
     std::vector<uint64_t> trial_gateways;  // incarnations
     uint64_t takedowns_applied = 0;
     TakedownKey takedowns_wanted;
@@ -103,6 +104,7 @@ class ClusterView {
   RolloutIds ids_ ABSL_GUARDED_BY(mutex_);
   GenerationKey staged_ ABSL_GUARDED_BY(mutex_);
   uint64_t epoch_ ABSL_GUARDED_BY(mutex_) = 0;
+  uint64_t forgotten_ ABSL_GUARDED_BY(mutex_) = 0;
   bool staged_is_rollback_ ABSL_GUARDED_BY(mutex_) = false;
   std::vector<uint64_t> trial_gateways_ ABSL_GUARDED_BY(mutex_);
   pb::NodePlan plan_ ABSL_GUARDED_BY(mutex_);                                 // with its orders sorted

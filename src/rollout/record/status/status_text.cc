@@ -88,6 +88,13 @@ std::string HistoryText(const pb::ClusterStatus& status) {
         &text, "%5d %-10s %s  %s%s\n", shown.id(), shown.state(), time, shown.training_run(),
         shown.rollback_of() == 0 ? "" : absl::StrCat(" (rollback to ", shown.rollback_of(), ")"));
   }
+  for (const uint32_t id : status.rollback_targets()) {
+    const auto run = status.rollback_runs().find(id);
+    if (run != status.rollback_runs().end() &&
+        std::ranges::count(status.history(), id, &pb::ClusterStatus::Generation::id) == 0) {
+      absl::StrAppendFormat(&text, "%5d %-31s  %s\n", id, "retired", run->second);
+    }
+  }
   return text;
 }
 
@@ -157,6 +164,7 @@ std::string StatusText(const pb::ClusterStatus& status) {
          absl::StrFormat("%.1f/s %s: %s", refusals.per_second(), refusals.code(), refusals.example()));
   if (!status.rollback_targets().empty())
     line("roll back to", absl::StrJoin(status.rollback_targets(), ", "));
+  if (!status.kept().empty()) line("kept", absl::StrJoin(status.kept(), ", "));
   line("controller", status.controller().empty() ? "none" : status.controller());
   return absl::StrCat(text, GridText(status), ProblemsText(status), HistoryText(status));
 }

@@ -295,6 +295,10 @@ pb::ClusterStatus BuildStatus(const ClusterState& state) {
   for (const uint64_t id : state.rollback_targets.ids()) {
     if (id < record.floor().id()) status.add_rollback_targets(id);
   }
+  for (const auto& [id, run] : state.rollback_targets.runs()) {
+    if (id < record.floor().id()) (*status.mutable_rollback_runs())[id] = run;
+  }
+  for (const uint64_t id : state.rollback_targets.kept()) status.add_kept(id);
   return status;
 }
 

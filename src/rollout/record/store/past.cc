@@ -184,6 +184,11 @@ bool HadModel(const PastGeneration& one, std::string_view model_digest) {
   return one.model == Tag(model_digest);
 }
 
+std::optional<uint64_t> FirstOfRun(const std::vector<PastGeneration>& past, std::string_view training_run) {
+  const auto first = std::ranges::find(past.rbegin(), past.rend(), Tag(training_run), &PastGeneration::run);
+  return first == past.rend() ? std::nullopt : std::optional(first->id);
+}
+
 absl::StatusOr<std::string> RunOf(const StoreLayout& catalog, const PastGeneration& one) {
   return one.unlogged ? *one.unlogged : UnlessLost(catalog.store().Get(LogKey(one)));
 }

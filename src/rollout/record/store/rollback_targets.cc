@@ -1,15 +1,27 @@
 #include "rollout/record/store/rollback_targets.h"
 
+#include <algorithm>
 #include <ranges>
 #include <set>
 #include <utility>
 
+#include "absl/strings/numbers.h"
+#include "absl/strings/str_split.h"
+#include "absl/strings/strip.h"
 #include "base/status.h"
 #include "rollout/manifest/manifest.h"
 #include "rollout/record/store/past.h"
 
 namespace genpin {
 namespace {
+
+constexpr char kKept[] = "default/kept/";            // ID-SHARDS-MANIFEST
+constexpr char kForgotten[] = "default/forgotten/";  // ID
+
+absl::Status Mark(Store& store, std::string_view key) {
+  const absl::Status status = store.Create(key, "");
+  return absl::IsAlreadyExists(status) ? absl::OkStatus() : status;
+}
 
 // The ids of the two that are kept however many came after them.
 std::set<uint64_t> Spares(const std::vector<PastGeneration>& marked) {
@@ -25,27 +37,84 @@ std::set<uint64_t> Spares(const std::vector<PastGeneration>& marked) {
 
 }  // namespace
 
-absl::StatusOr<std::vector<GenerationKey>> RollbackTargets(const StoreLayout& catalog,
-                                                           const std::vector<Fence>& markers) {
+absl::StatusOr<std::vector<RollbackTarget>> RollbackTargets(const StoreLayout& catalog,
+                                                            std::vector<Fence> markers) {
+  ASSIGN_OR_RETURN(const std::vector<GenerationKey> kept, ListKept(catalog));
+  ASSIGN_OR_RETURN(const std::vector<uint64_t> forgotten, ListForgotten(catalog));
+  const auto is_kept = [&](uint64_t id) { return std::ranges::count(kept, id, &GenerationKey::id) > 0; };
+  const uint64_t floor = markers.empty() ? 0 : markers.back().floor.id;
+  for (const GenerationKey& generation : kept) {
+    if (generation.id < floor) markers.push_back({generation});
+  }
   ASSIGN_OR_RETURN(std::vector<PastGeneration> all, ReadPast(catalog, markers));
-  std::erase_if(all, [](const PastGeneration& one) { return !one.marked; });
+  std::erase_if(all, [&](const PastGeneration& one) {
+    return !one.marked ||
+           (one.id != floor && std::ranges::binary_search(forgotten, one.id) && !is_kept(one.id));
+  });
   const std::set<uint64_t> spares = Spares(all);
-  std::vector<GenerationKey> targets;
+  std::vector<RollbackTarget> targets;
   std::set<std::set<std::string>> models;
+  std::set<std::string> runs;
   for (size_t i = 0; i < all.size(); ++i) {
     const GenerationKey& key = *all[i].marked;
     const bool room = models.size() < kModelsKept;
     const absl::StatusOr<pb::Manifest> manifest = catalog.ReadManifest(key.manifest);
-    if (absl::IsNotFound(manifest.status()) || (absl::IsDataLoss(manifest.status()) && !room)) continue;
+    if (absl::IsNotFound(manifest.status())) continue;
+    if (absl::IsDataLoss(manifest.status()) && !room && !is_kept(key.id)) continue;
     RETURN_IF_ERROR(manifest.status());
     std::set<std::string> files;
     for (const pb::FileRef& file : AllFiles(*manifest)) files.insert(file.sha256());
     const bool recent = models.contains(files) ? i < StoreLayout::kNumbersKept : room;
-    if (!recent && !spares.contains(key.id)) continue;
+    const bool last_of_run = runs.size() < kModelsKept && runs.insert(all[i].run).second;
+    if (!recent && !last_of_run && !spares.contains(key.id) && !is_kept(key.id)) continue;
     models.insert(std::move(files));
-    targets.push_back(key);
+    targets.push_back({key, manifest->training_run(), is_kept(key.id)});
   }
   return targets;
+}
+
+absl::StatusOr<std::optional<GenerationKey>> FindCommitted(const StoreLayout& catalog,
+                                                           const pb::Record& record, uint64_t id) {
+  if (record.floor().id() == id) return KeyOf(record.floor());
+  ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog.ListMarkers());
+  const auto marker = std::ranges::find(markers, id, [](const Fence& one) { return one.floor.id; });
+  if (marker != markers.end()) return marker->floor;
+  if (markers.empty() || id > markers.back().floor.id) return std::nullopt;
+  ASSIGN_OR_RETURN(const std::vector<GenerationKey> kept, ListKept(catalog));
+  const auto found = std::ranges::find(kept, id, &GenerationKey::id);
+  return found == kept.end() ? std::nullopt : std::optional(*found);
+}
+
+absl::Status MarkKept(const StoreLayout& catalog, const GenerationKey& generation, bool kept) {
+  const std::string key = absl::StrCat(StoreLayout::NumberedKey(kKept, generation.id), "-", generation.shards,
+                                       "-", generation.manifest);
+  if (!kept) return catalog.store().Delete(key);
+  RETURN_IF_ERROR(Mark(catalog.store(), key));
+  return catalog.store().Delete(StoreLayout::NumberedKey(kForgotten, generation.id));
+}
+
+absl::StatusOr<std::vector<GenerationKey>> ListKept(const StoreLayout& catalog) {
+  ASSIGN_OR_RETURN(const std::vector<StoredObject> objects, catalog.store().List(kKept));
+  std::vector<GenerationKey> kept;
+  for (const StoredObject& object : objects) {
+    const std::vector<std::string_view> parts = absl::StrSplit(absl::StripPrefix(object.key, kKept), '-');
+    GenerationKey generation;
+    if (parts.size() != 3 || !absl::SimpleAtoi(parts[0], &generation.id) ||
+        !absl::SimpleAtoi(parts[1], &generation.shards)) {
+      continue;  // another program's
+    }
+    generation.manifest = parts[2];
+    kept.push_back(std::move(generation));
+  }
+  return kept;
+}
+
+absl::Status MarkForgotten(const StoreLayout& catalog, uint64_t id) {
+  return Mark(catalog.store(), StoreLayout::NumberedKey(kForgotten, id));
+}
+
+absl::StatusOr<std::vector<uint64_t>> ListForgotten(const StoreLayout& catalog) {
+  return catalog.ListNumbers(kForgotten);
 }
 
 }  // namespace genpin

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
+#include <string>
 #include <vector>
 
 #include "absl/status/statusor.h"
@@ -10,15 +12,37 @@
 
 namespace genpin {
 
-// The files of this many served models stay for rollback, the serving one among them. Generations with
-// the same files are one model, whatever else their manifests say.
+// So many sets of files stay for rollback, and so many training runs, the serving one among them.
 inline constexpr size_t kModelsKept = 4;
 
-// The serving generation comes first, and then older ones. Of each model there is the generation that
-// served last, and any other among the last StoreLayout::kNumbersKept. `markers` are in the store's order.
-// So that bad models cannot push out every good one, there are up to two more that no rollback has undone:
-// the last good one, however long ago, and the last of another training run.
-absl::StatusOr<std::vector<GenerationKey>> RollbackTargets(const StoreLayout& catalog,
-                                                           const std::vector<Fence>& markers);
+struct RollbackTarget : GenerationKey {
+  std::string training_run;
+  bool kept = false;  // by an operator
+};
+
+// The serving generation comes first, and then older ones. `markers` are in the store's order. They are:
+//
+// - those with the last kModelsKept sets of files. Of each set there is the generation that served last, and
+//   any other among the last StoreLayout::kNumbersKept;
+// - the last generation of each of the last kModelsKept training runs, however often a catalog is refreshed;
+// - so that bad models cannot push out every good one, up to two that no rollback has undone: the last good
+//   one, however long ago, and the last of another training run;
+// - those that an operator keeps.
+//
+// One that is forgotten and not kept is passed over, unless it serves.
+absl::StatusOr<std::vector<RollbackTarget>> RollbackTargets(const StoreLayout& catalog,
+                                                            std::vector<Fence> markers);
+
+// What generation `id` was, if it has been the floor. A controller clears a generation before it commits it,
+// and may never get that far, so a verdict does not tell.
+absl::StatusOr<std::optional<GenerationKey>> FindCommitted(const StoreLayout& catalog,
+                                                           const pb::Record& record, uint64_t id);
+
+// An operator's marks on generations that have served. They are empty objects in the store, so they outlast
+// etcd. The name of a kept one says all that its marker does, which a clean-up under way may yet delete.
+absl::Status MarkKept(const StoreLayout& catalog, const GenerationKey& generation, bool kept);
+absl::StatusOr<std::vector<GenerationKey>> ListKept(const StoreLayout& catalog);
+absl::Status MarkForgotten(const StoreLayout& catalog, uint64_t id);
+absl::StatusOr<std::vector<uint64_t>> ListForgotten(const StoreLayout& catalog);
 
 }  // namespace genpin

@@ -10,6 +10,7 @@
 //   takedown-heads/                     the digest of each version that has a marker
 //   takedown-notices/VERSION-DIGEST     that version's command was taken for dead
 //   past/ID-...                         what became of each generation; see past.h
+//   kept/, forgotten/                   an operator's word on a generation; see rollback_targets.h
 //   runs/SHA256_OF_NAME/NUMBER          a sealed RunRecord
 //   reservations/, sweeps/, rosters/    see reservation.h and roster.h
 //   lapsed-sweeps/, spares/             see spares.h
