@@ -99,7 +99,7 @@ def test_a_gateway_that_is_stopped_in_a_trial_stays_until_a_controller_can_see_t
     wait_until(lambda: "trying generation 2" in log.read_text(), "the trial")
     cluster.pause(*cluster.nodes("controller"))
     began = time.monotonic()
-    cluster.kill(gateway, number=signal.SIGTERM)
+    cluster.kill(gateway, number=signal.SIGINT)  # which waits for no balancer
     assert time.monotonic() - began >= 1
 
 

@@ -1,6 +1,8 @@
 """The fence: gateways that miss a cutover, and replies that straddle one."""
 
 import contextlib
+import http.client
+import signal
 import time
 
 import pytest
@@ -129,3 +131,28 @@ def test_nothing_is_mixed_when_delayed_replies_straddle_back_to_back_cutovers(st
                 else:
                     generations.append(cluster.publish(export))
     assert set(load.events()["generation"].tolist()) - {0} == set(generations)
+
+
+def test_a_stopping_gateway_fails_its_readiness_and_serves_on(start_cluster, exports):
+    cluster = start_cluster(1, 1, "--gateways", 1)
+    cluster.publish(exports[0])
+    gateway = cluster.relaunch(cluster.nodes("gateway")[0], {"--stop-delay": 3600})
+    wait_until(gateway.ready, "the gateway to serve")
+    gateway.signal(signal.SIGTERM)
+    wait_until(lambda: not gateway.ready(), "the readiness to fail")
+    with contextlib.closing(http.client.HTTPConnection(gateway.http)) as pooled:
+
+        def is_renewed():
+            pooled.request("POST", "/v1/candidates", "{}")
+            with pooled.getresponse() as reply:
+                assert (reply.status, bool(reply.read())) == (200, True)
+                return reply.will_close
+
+        wait_until(is_renewed, "a client's connection to end with a reply")
+    gateway.signal(signal.SIGINT)
+    gateway.wait_for_exit()
+    gateway = cluster.relaunch(gateway, {"--stop-delay": 1})
+    wait_until(gateway.ready, "the gateway to serve")
+    began = time.monotonic()
+    cluster.kill(gateway, number=signal.SIGTERM)
+    assert time.monotonic() - began >= 1

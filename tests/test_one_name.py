@@ -123,7 +123,7 @@ def test_no_request_is_lost_while_every_gateway_is_replaced(start_cluster, expor
     )
     for old in range(3):  # faster than the clients look the name up
         fleet.announce(*gateways[old + 1 : old + 3])
-        gateways[old].signal(signal.SIGTERM)
+        gateways[old].signal(signal.SIGINT)  # which gives no notice
         time.sleep(1.5)
     wait_until(lambda: all(answered(node) > 100 for node in gateways[3:]), "the new gateways to be used")
     assert caller.stop() == [[], "", ""]

@@ -92,7 +92,7 @@ def test_stopped_processes_hold_no_request_no_rollout_and_no_shutdown(cluster, g
     require_serving(cluster)
     family = gateway.family()
     send(signal.SIGSTOP, family[1:])
-    cluster.kill(gateway, number=signal.SIGTERM)
+    cluster.kill(gateway, number=signal.SIGINT)
     wait_for_end(family, "the tower's processes to end with the gateway")
 
 

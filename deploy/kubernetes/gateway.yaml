@@ -19,6 +19,7 @@ spec:
         runAsNonRoot: true
         fsGroup: 10001
         seccompProfile: {type: RuntimeDefault}
+      terminationGracePeriodSeconds: 50
       topologySpreadConstraints:
         - maxSkew: 1
           topologyKey: topology.kubernetes.io/zone
@@ -40,6 +41,8 @@ spec:
             - --cores=$(CORES)
             - --listen=[::]:7400
             - --advertise=[$(POD_IP)]:7400
+            # Cluster DNS may hand out a stopping pod's address for 30 s.
+            - --stop-delay=35
             - --tls-dir=/etc/genpin/tls
             - --data-dir=/var/lib/genpin/data
           envFrom:

@@ -210,9 +210,10 @@ StopSignal::StopSignal() {
   pthread_sigmask(SIG_BLOCK, &signals_, nullptr);
 }
 
-void StopSignal::Wait() const {
+int StopSignal::Wait() const {
   int received = 0;
   sigwait(&signals_, &received);
+  return received;
 }
 
 }  // namespace genpin

@@ -52,7 +52,8 @@ void ReadIntegersAsDecimal(CLI::App& command);
 class StopSignal {
  public:
   StopSignal();
-  void Wait() const;
+  // Returns the signal's number.
+  int Wait() const;
 
  private:
   sigset_t signals_{};

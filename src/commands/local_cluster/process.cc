@@ -147,7 +147,7 @@ void AwaitKilled(std::vector<pb::LocalNode*> nodes) {
 
 absl::Status Stop(const std::vector<pb::LocalNode*>& nodes, absl::Duration grace) {
   std::vector<pb::LocalNode*> left = nodes;
-  Signal(left, SIGTERM);
+  Signal(left, SIGINT);  // After SIGTERM, a gateway would wait for balancers.
   Signal(left, SIGCONT);
   AwaitExit(left, grace);
   Signal(left, SIGKILL);

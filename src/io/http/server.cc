@@ -9,12 +9,14 @@ namespace {
 
 class Server final : public HttpServer {
  public:
-  explicit Server(std::unique_ptr<net::Listener> listener) : listener_(std::move(listener)) {}
+  Server(std::shared_ptr<HttpSite> site, std::unique_ptr<net::Listener> listener) : site_(std::move(site)), listener_(std::move(listener)) {}
 
   int port() const override { return listener_->port(); }
+  void RenewConnections() override { site_->renewing = true; }
   void Drain() override { listener_->Drain(); }
 
  private:
+  std::shared_ptr<HttpSite> site_;
   std::unique_ptr<net::Listener> listener_;
 };
 
@@ -43,7 +45,7 @@ absl::StatusOr<std::unique_ptr<HttpServer>> HttpServer::Start(const HttpOptions&
   for (auto& worker : workers) worker = std::make_shared<HttpWorker>(site);
   ASSIGN_OR_RETURN(auto listener, net::Listener::Start(options.listen, options.security, std::move(workers),
                                                        options.budget));
-  return std::make_unique<Server>(std::move(listener));
+  return std::make_unique<Server>(site, std::move(listener));
 }
 
 }  // namespace genpin

@@ -59,6 +59,9 @@ class HttpServer {
 
   virtual int port() const = 0;
 
+  // From now on, a connection that is a second old ends with its next reply. A balancer of connections can
+  // then move its client, whereas closing an idle one loses any request that is just on its way.
+  virtual void RenewConnections() = 0;
   // Stops accepting, closes idle connections, and waits a bounded time for unanswered requests.
   virtual void Drain() = 0;
 };

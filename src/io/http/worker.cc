@@ -39,6 +39,7 @@ constexpr auto kIdleTime = 75s;  // above the 60 s for which common load balance
 constexpr auto kTransferTime = 10s;
 constexpr auto kHandlerTime = 10s;
 constexpr auto kLingerTime = 1s;
+constexpr auto kRenewalAge = 1s;  // or a client that comes straight back would connect for each request
 constexpr auto kPauseForPlace = 25ms;
 constexpr auto kWaitForPlace = 2s;  // outlasts the claims that were there before
 
@@ -157,7 +158,8 @@ class HttpWorker::Connection {
 
     const HttpRender render = co_await Route(request);
     place_.reset();
-    const bool keep_alive = request.keep_alive() && !site_.draining;
+    const bool renew = site_.renewing && BootClock::now() > opened_ + kRenewalAge;
+    const bool keep_alive = request.keep_alive() && !site_.draining && !renew;
     const bool written = co_await Write(render(), keep_alive, request.method() == http::verb::head);
     co_return written && keep_alive && !site_.draining;
   }
@@ -263,6 +265,7 @@ class HttpWorker::Connection {
 
   HttpWorker& worker_;
   HttpSite& site_;
+  const Instant opened_ = BootClock::now();
   const std::shared_ptr<Transport> transport_;
   const net::OpenAccount account_;
   Stream stream_ = MakeStream();

@@ -17,6 +17,7 @@ struct HttpSite {
   HttpRoutes routes;
   TlsContext tls;
   net::Uploads uploads;
+  std::atomic<bool> renewing = false;
   std::atomic<bool> draining = false;
 };
 

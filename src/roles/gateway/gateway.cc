@@ -182,6 +182,12 @@ class RunningGateway final : public Gateway {
     if (node_) node_->Drain();
   }
 
+  bool AnnounceStop() override {
+    frontend_->AnnounceStop();
+    node_->Drain();
+    return node_->Find(node_->floor(), 0) != nullptr;
+  }
+
  private:
   // What the generations leave goes in equal parts to the towers' runs, the requests in flight and the
   // clients.

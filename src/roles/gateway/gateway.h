@@ -14,6 +14,10 @@ class Gateway {
 
   // Drains: every request that has arrived gets its outcome first.
   virtual ~Gateway() = default;
+
+  // Fails its readiness from now on, and goes on serving until it is destroyed. Returns whether it had a
+  // generation to serve, without which no balancer needs time to take it out.
+  virtual bool AnnounceStop() = 0;
 };
 
 }  // namespace genpin

@@ -47,8 +47,14 @@ class Servers final : public Frontend {
 
   ~Servers() override {
     stopping_ = true;
+    if (http_) http_->RenewConnections();
     if (grpc_) grpc_->Drain();
     if (http_) http_->Drain();
+  }
+
+  void AnnounceStop() override {
+    stopping_ = true;
+    http_->RenewConnections();
   }
 
   void LimitClientMemory(uint64_t bytes) override { budget_->AllowOnly(std::max(bytes, kLeastForClients)); }

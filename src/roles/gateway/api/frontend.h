@@ -34,6 +34,8 @@ class Frontend {
   // answers in flight. So destroy it while the source still works. A call may outlive it.
   virtual ~Frontend() = default;
 
+  // Reports not ready from now on, and asks HTTP clients to connect anew, but serves as before. Thread-safe.
+  virtual void AnnounceStop() = 0;
   // What clients may make it hold from now on, between 32 MiB and a Budget's default. Thread-safe.
   virtual void LimitClientMemory(uint64_t bytes) = 0;
 

@@ -307,6 +307,20 @@ TEST_F(Grpc, HealthFollowsReadiness) {
   EXPECT_EQ(health->Check(&unknown, question, &state).error_code(), grpc::NOT_FOUND);
 }
 
+TEST_F(Grpc, AGatewayThatIsAboutToStopFailsItsHealthAndStillServes) {
+  const auto health = grpc::health::v1::Health::NewStub(channel);
+  HealthCheckResponse state;
+  const auto watch = health->Watch(&context, {});
+  ASSERT_TRUE(watch->Read(&state));
+  gateway.AnnounceStop();
+  ASSERT_TRUE(watch->Read(&state));
+  EXPECT_EQ(state.status(), HealthCheckResponse::NOT_SERVING);
+  context.TryCancel();
+  grpc::ClientContext later;
+  v1::CandidatesResponse answer;
+  EXPECT_TRUE(v1::Candidates::NewStub(channel)->GetCandidates(&later, {}, &answer).ok());
+}
+
 TEST_F(Grpc, TlsAdmitsOnlyClientsWithACertificate) {
   const Path certs = Path(testing::TempDir()) / absl::StrCat("frontend-certs-", getpid());
   ASSERT_TRUE(MakeCertificates(certs, {.client_certificates = true}).ok());

@@ -57,6 +57,7 @@ class TestGateway final : public CandidateSource {
 
   void LimitClientMemory(uint64_t bytes) { frontend_->LimitClientMemory(bytes); }
   double Counted(const char* outcome) { return RequestCounter(metrics_, outcome).Value(); }
+  void AnnounceStop() { frontend_->AnnounceStop(); }
   void Stop() { frontend_.reset(); }
 
   std::string grpc;
