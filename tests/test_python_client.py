@@ -5,6 +5,7 @@ import subprocess
 import sys
 import threading
 from array import array
+from types import SimpleNamespace
 
 import numpy as np
 import pyarrow as pa
@@ -12,7 +13,7 @@ import pytest
 from grpc import StatusCode
 from scripted_gateway import ScriptedGateway
 
-from genpin import AsyncClient, Client, Refused, Request, _exchange
+from genpin import AsyncClient, Client, Refused, Request, _exchange, _gateways
 from genpin.v1 import candidates_pb2 as pb
 from harness.program import ROOT, wait_until
 
@@ -337,6 +338,25 @@ def test_closing_an_asyncio_client_cancels_no_task(gateway):
 def test_a_timeout_that_would_void_the_cutover_promise_is_refused():
     with pytest.raises(ValueError, match="at most 1.0 seconds"):
         Client("127.0.0.1:1", timeout=1.5)
+
+
+def test_the_client_needs_no_clock_that_windows_lacks(gateway):
+    program = f"""import grpc, sys, time
+sys.path[:0] = {sys.path}
+[delattr(time, name) for name in dir(time) if name.lower().startswith("clock_")]
+from genpin import Client, Request
+assert Client("{gateway().address}").get(Request([1])).item_ids == [1]"""
+    subprocess.run([sys.executable, "-c", program], check=True, timeout=120)
+
+
+def test_grpc_is_adapted_once_if_gevent_has_replaced_the_threads(gateway, monkeypatch):
+    calls = []
+    monkeypatch.setitem(sys.modules, "gevent.monkey", SimpleNamespace(is_module_patched="threading".__eq__))
+    monkeypatch.setattr("grpc.experimental.gevent.init_gevent", lambda: calls.append(1))
+    _gateways._adapt_to_gevent.cache_clear()
+    with Client([gateway().address, gateway().address]) as client:
+        client.get(Request([1]))
+    assert calls == [1]
 
 
 def test_a_request_does_not_print_its_history():

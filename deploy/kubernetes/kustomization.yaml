@@ -9,7 +9,7 @@ images:
   # The etcd project's own image, where your cluster can pull it.
   - name: etcd
     newName: registry.example.com/etcd
-    newTag: v3.6.16
+    newTag: v3.6.18
 configMapGenerator:
   - name: genpin
     literals:

@@ -27,12 +27,10 @@ PATIENCE = 0.5  # seconds after which a silent gateway is given up for another
 REQUESTS_PER_MESSAGE = 16
 MESSAGE_BYTES = 4_000_000  # One over gRPC's 4 MiB would end the stream for the other requests too.
 
-# Linux's monotonic clock stops while a machine is suspended. macOS has only that one, and it runs on.
-CLOCK = getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC)
-
 
 def now() -> float:
-    return time.clock_gettime(CLOCK)
+    """Linux's monotonic clock stops while a machine is suspended. Other systems have only that one."""
+    return time.clock_gettime(time.CLOCK_BOOTTIME) if hasattr(time, "CLOCK_BOOTTIME") else time.monotonic()
 
 
 class Currency(NamedTuple):

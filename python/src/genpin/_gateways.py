@@ -2,7 +2,10 @@
 
 import asyncio
 import contextlib
+import functools
+import importlib
 import random
+import sys
 import threading
 import time
 from collections.abc import Iterator, Sequence
@@ -49,6 +52,13 @@ CHANNEL_OPTIONS = {
 _closing: set["asyncio.Future[None]"] = set()  # An event loop does not keep its tasks alive.
 
 
+@functools.cache
+def _adapt_to_gevent() -> None:
+    """gRPC sends a stream from a thread. Under gevent that is a greenlet, which runs only if gRPC yields."""
+    if (monkey := sys.modules.get("gevent.monkey")) and monkey.is_module_patched("threading"):
+        importlib.import_module("grpc.experimental.gevent").init_gevent()
+
+
 class Gateway:
     def __init__(self, api: Any, target: str, address: str | None, pems: list[bytes], reserve: bool) -> None:
         """`api` is the module grpc or grpc.aio, whose channels have the same shape.
@@ -56,6 +66,8 @@ class Gateway:
         `address` is one of those of the name `target`. A `reserve` is the name itself, which gRPC looks up:
         it serves until the first look-up, and finds a new gateway when all that are known have gone.
         """
+        if api is grpc:
+            _adapt_to_gevent()
         options = dict(CHANNEL_OPTIONS)
         if address:
             # The environment's rules for proxies go by name, so only the reserve follows them.

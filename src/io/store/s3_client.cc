@@ -3,6 +3,7 @@
 #include <aws/core/Aws.h>
 #include <aws/core/auth/AWSCredentialsProviderChain.h>
 #include <aws/core/client/DefaultRetryStrategy.h>
+#include <aws/core/config/ConfigAndCredentialsCacheManager.h>
 
 #include <algorithm>
 #include <mutex>
@@ -14,6 +15,7 @@
 #include "absl/strings/str_split.h"
 #include "absl/strings/strip.h"
 #include "io/store/s3_transport.h"
+#include "io/tls/address.h"
 
 namespace genpin {
 namespace {
@@ -40,6 +42,14 @@ void StartSdk() {
   Aws::InitAPI(options);
 }
 
+// Despite its name, the SDK's ProfileConfigFileAWSCredentialsProvider reads only ~/.aws/credentials.
+class KeysInConfigFile final : public Aws::Auth::AWSCredentialsProvider {
+ public:
+  Aws::Auth::AWSCredentials GetAWSCredentials() override {
+    return Aws::Config::GetCachedConfigProfile(Aws::Auth::GetConfigProfileName()).GetCredentials();
+  }
+};
+
 // For a store that is not Amazon's. Instance and container roles mean nothing to it, and looking
 // for them off Amazon's machines takes seconds. With no keys, requests are anonymous.
 class ConfiguredKeys final : public Aws::Auth::AWSCredentialsProviderChain {
@@ -47,6 +57,8 @@ class ConfiguredKeys final : public Aws::Auth::AWSCredentialsProviderChain {
   ConfiguredKeys() {
     AddProvider(std::make_shared<Aws::Auth::EnvironmentAWSCredentialsProvider>());
     AddProvider(std::make_shared<Aws::Auth::ProfileConfigFileAWSCredentialsProvider>());
+    AddProvider(std::make_shared<Aws::Auth::ProcessCredentialsProvider>());
+    AddProvider(std::make_shared<KeysInConfigFile>());
   }
 };
 
@@ -104,6 +116,8 @@ std::unique_ptr<Aws::S3::S3Client> MakeS3Client(const S3Location& location) {
       Aws::Client::ClientConfigurationInitValues{.shouldDisableIMDS = !amazon});
   if (!location.region.empty()) config.region = location.region;
   config.disableExpectHeader = true;  // saves a round trip on each write
+  // No proxy can reach this machine's loopback, and no_proxy often forgets it.
+  config.allowSystemProxy = !HostPort{Aws::Http::URI(location.endpoint).GetHost()}.IsLoopback();
   config.connectTimeoutMs = kConnectMs;
   config.lowSpeedLimit = 0;                                                       // see s3_transport.h
   config.retryStrategy = std::make_shared<Aws::Client::DefaultRetryStrategy>(0);  // see S3Retries

@@ -191,12 +191,13 @@ class S3Store final : public Store {
 
   absl::Status DropAbandonedUploads(std::string_view prefix, absl::Time cutoff) override {
     model::ListMultipartUploadsRequest request;
-    request.WithBucket(location_.bucket).WithPrefix(FullKey(prefix));
+    request.WithBucket(location_.bucket);  // Given a prefix, MinIO lists only the key that equals it.
     for (;;) {
       const auto outcome = Retry([&] { return client_->ListMultipartUploads(request); });
       RETURN_IF_ERROR(StatusOf(outcome, "list the uploads under", prefix));
       const model::ListMultipartUploadsResult& page = outcome.GetResult();
       for (const model::MultipartUpload& upload : page.GetUploads()) {
+        if (!upload.GetKey().starts_with(FullKey(prefix))) continue;
         // An upload of unknown age may be in progress.
         if (!upload.InitiatedHasBeenSet() || TimeOf(upload.GetInitiated()) >= cutoff) continue;
         RETURN_IF_ERROR(AbortUpload(ShortKey(upload.GetKey()), upload.GetUploadId()));

@@ -320,22 +320,24 @@ TEST(S3Store, ACallToASilentServerEndsAtItsDeadlineOrWhenItIsStopped) {
   EXPECT_LT(BootClock::now() - began, 20s);  // left alone, each takes 40 s
 }
 
-TEST(S3Store, DropsOnlyUploadsKnownToBeOld) {
+TEST(S3Store, DropsOnlyItsOwnUploadsKnownToBeOld) {
   std::atomic<int> old = 0;
   std::atomic<int> others = 0;
   const ScriptedS3 s3([&](const Request& request, Response& response) {
     if (request.method() == http::verb::delete_) {
-      ++(request.target() == "/bucket/a?uploadId=old" ? old : others);
+      ++(request.target() == "/bucket/files/a?uploadId=old" ? old : others);
       return;
     }
+    if (request.target().contains("prefix=")) return;  // as MinIO does
     response.body() = R"(<ListMultipartUploadsResult>
-        <Upload><Key>a</Key><UploadId>old</UploadId><Initiated>2001-01-01T00:00:00Z</Initiated></Upload>
-        <Upload><Key>b</Key><UploadId>new</UploadId><Initiated>2003-01-01T00:00:00Z</Initiated></Upload>
-        <Upload><Key>c</Key><UploadId>ageless</UploadId></Upload>
+        <Upload><Key>files/a</Key><UploadId>old</UploadId><Initiated>2001-01-01T00:00:00Z</Initiated></Upload>
+        <Upload><Key>files/b</Key><UploadId>new</UploadId><Initiated>2003-01-01T00:00:00Z</Initiated></Upload>
+        <Upload><Key>files/c</Key><UploadId>ageless</UploadId></Upload>
+        <Upload><Key>other/a</Key><UploadId>old</UploadId><Initiated>2001-01-01T00:00:00Z</Initiated></Upload>
       </ListMultipartUploadsResult>)";
   });
   const absl::Time cutoff = absl::FromCivil(absl::CivilYear(2002), absl::UTCTimeZone());
-  EXPECT_EQ(s3->DropAbandonedUploads("", cutoff), absl::OkStatus());
+  EXPECT_EQ(s3->DropAbandonedUploads("files/", cutoff), absl::OkStatus());
   EXPECT_EQ(old, 1);
   EXPECT_EQ(others, 0);
 }

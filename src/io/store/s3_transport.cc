@@ -133,8 +133,10 @@ class Factory final : public http::HttpClientFactory {
     Aws::Client::ClientConfiguration config = given;
     config.caFile = TrustedAuthorities();
     // The SDK's own clients, which fetch credentials, keep the short limits that it gives them.
-    if (config.lowSpeedLimit != 0) return std::make_shared<http::CurlHttpClient>(config);
-    return std::make_shared<Client>(config);
+    // A proxy would answer them with its own machine's role.
+    if (config.lowSpeedLimit == 0) return std::make_shared<Client>(config);
+    config.allowSystemProxy = false;
+    return std::make_shared<http::CurlHttpClient>(config);
   }
 
   std::shared_ptr<http::HttpRequest> CreateHttpRequest(const Aws::String& uri, http::HttpMethod method,
