@@ -1,5 +1,8 @@
 #include "commands/cli/options.h"
 
+#include <sys/wait.h>
+#include <unistd.h>
+
 #include <boost/asio/ip/host_name.hpp>
 #include <memory>
 
@@ -211,9 +214,14 @@ StopSignal::StopSignal() {
 }
 
 int StopSignal::Wait() const {
-  int received = 0;
-  sigwait(&signals_, &received);
-  return received;
+  constexpr timespec kReapInterval{.tv_sec = 1};
+  for (;;) {
+    if (const int received = sigtimedwait(&signals_, nullptr, &kReapInterval); received > 0) return received;
+    // In a container without an init, orphans such as a killed tower's runners pass to this thread. The
+    // children of other threads are theirs to wait for.
+    while (gettid() == 1 && waitpid(-1, nullptr, WNOHANG | __WNOTHREAD) > 0) {
+    }
+  }
 }
 
 }  // namespace genpin
