@@ -219,7 +219,6 @@ def test_large_grpc_messages_that_arrive_together_keep_their_connections(served,
     assert gateway.total("genpin_evicted_connections_total") == 0
 
 
-@pytest.mark.xfail(strict=True, raises=ConnectionError, reason="after their wait, all are read at once")
 def test_large_grpc_messages_that_take_seconds_to_arrive_keep_their_connections(served, connect):
     gateway = served.relaunch(served.nodes("gateway")[0], {"--memory-limit": "256MiB"})
     wait_until(gateway.ready, "the gateway to serve")

@@ -1,4 +1,4 @@
-# B712: large gRPC messages that arrive together were nearly all lost, fixed in part (open)
+# B712: large gRPC messages that arrive together were nearly all lost
 
 **Found by** a model looking for twins of [B711](B711-large-json-bodies-close-each-other.md).
 
@@ -21,8 +21,10 @@ After 3 s it is read without a place, and never refused for lack of one, so stal
 **Test.** `test_large_grpc_messages_that_arrive_together_keep_their_connections` fails without the fix. Its 16 senders do not wait for one another.
 The tests of stalled senders took a gateway that makes them wait for one that has finished, and now let those 3 s pass before they judge.
 
-**What remains.** Messages that need more than those 3 s still pass the budget together. `test_large_grpc_messages_that_take_seconds_to_arrive_keep_their_connections` is expected to fail.
+**What remains.** Messages that need more than those 3 s still pass the budget together. `test_large_grpc_messages_that_take_seconds_to_arrive_keep_their_connections` was expected to fail.
 
 **Cost.** The other calls on a waiting connection wait too. That happens only while large messages declare over a third of the budget. In two of the runs above, half of the calls were refused as overload.
 
 **What failed.** With a wait of 1 s, 128 clients with 3.8 MB still had 335 connections closed.
+
+**Fixed in 0.6.0.** Memory is now [reserved in steps](../uploads.md), and a message that gets none is refused alone. `test_large_grpc_messages_that_take_seconds_to_arrive_keep_their_connections` passes.

@@ -1,4 +1,4 @@
-# B770: small gRPC calls wait behind large ones that would fit (open)
+# B770: small gRPC calls wait behind large ones that would fit
 
 **Found by** a model testing the last fixes of serving.
 
@@ -9,8 +9,10 @@ Of the small ones, 296 of 828 missed their 200 ms. None did before the fix of [B
 
 **Fix**. None. B712's fix stays, since without it such an overload loses nearly every call and its connection.
 
-**Test**. `Uploads.SlowBodiesThatHoldNoMemoryYetStillMakeTheirMachineWait` is an expected failure.
+**Test**. `Uploads.SlowBodiesThatHoldNoMemoryYetStillMakeTheirMachineWait` was an expected failure.
 
 **Cost**. None.
 
 **What failed**. Nothing was tried. Reading on until a share of the budget is really held was weighed: that share and the places' third must stay under a half, and this load holds more than the sixth that is left.
+
+**Fixed in 0.6.0.** Memory is now [reserved in steps](../uploads.md). The test is `UploadsTest.SlowBodiesHoldOnlyWhatTheyHaveSentSoAFastOnePasses`.

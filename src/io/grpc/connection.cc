@@ -5,7 +5,6 @@
 
 #include "absl/log/check.h"
 #include "absl/strings/str_cat.h"
-#include "io/net/timer.h"
 
 namespace genpin::rpc {
 namespace {
@@ -20,7 +19,6 @@ constexpr int32_t kConnectionWindow = 32 << 20;
 constexpr uint32_t kMaxHeaderListBytes = 16 << 10;  // as in gRPC's libraries
 // Callers keep their own deadlines. This only frees the streams, so it can be coarse.
 constexpr std::chrono::seconds kSweepInterval(1);
-constexpr std::chrono::milliseconds kReadPause(5);
 
 std::string_view Text(const uint8_t* data, size_t size) {
   return {reinterpret_cast<const char*>(data), size};
@@ -217,12 +215,13 @@ void Connection::OnConnected() {
   Write();
 }
 
+void Connection::ResumeReading() {
+  if (paused_ && !closed_) Read();
+}
+
 void Connection::Read() {
-  if (!MayRead()) {
-    return RunAfter(socket_.get_executor().context(), kReadPause, [this, self = weak_from_this()] {
-      if (const auto alive = self.lock(); alive && !closed_) Read();
-    });
-  }
+  paused_ = !MayRead();
+  if (paused_) return;
   auto on_read = [this, self = shared_from_this()](error_code error, size_t bytes) {
     if (closed_) return;
     if (error) return Fail(error);

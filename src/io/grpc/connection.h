@@ -56,6 +56,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void Start();
   // Call after submitting anything to the session from outside the On functions.
   void Flush();
+  // Asks MayRead again, if that stopped the reading.
+  void ResumeReading();
   // Resets the stream if it is still open a second or so after `deadline`, as gRPC asks of both ends.
   void CancelAfter(int32_t stream, Instant deadline);
   // Whether that deadline has passed. Works up to and in OnStreamClosed.
@@ -86,7 +88,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   virtual void OnStreamClosed(int32_t stream, uint32_t error_code) = 0;
   // After each read and each write, outside nghttp2's callbacks.
   virtual void OnTransfer() {}
-  // Before each read. While it is false, it is asked again every few milliseconds.
+  // Before each read. Once it was false, nothing is read until ResumeReading.
   virtual bool MayRead() { return true; }
   // The last of these to be called. The streams that are still open end with it.
   virtual void OnClosed(const absl::Status& why) = 0;
@@ -114,6 +116,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   size_t header_bytes_ = 0;  // of the list that is arriving
   int silent_intervals_ = 0;
   bool writing_ = true;  // a write is due or under way, or the handshake is
+  bool paused_ = false;
   bool sweeping_ = false;
   bool closed_ = false;
 };

@@ -92,7 +92,7 @@ void MessageReader::Clear() {
 
 void MessageReader::Trim() {
   std::string().swap(inflated_);
-  if (buffer_.capacity() > kKeptBytes + (4 * buffered())) {
+  if (start_ > 0 && buffer_.capacity() > kKeptBytes + (4 * buffered())) {
     buffer_.erase(0, std::exchange(start_, 0)).shrink_to_fit();
   }
 }

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "absl/container/inlined_vector.h"
 #include "absl/status/statusor.h"
@@ -38,6 +39,8 @@ class MessageReader {
   // When the last message was whole.
   Instant arrived() const { return arrivals_.front().time; }
   size_t buffered() const { return buffer_.size() - start_; }
+  // What is buffered, so that the caller can choose its capacity. It must not change the content.
+  std::string& Buffer() { return buffer_.erase(0, std::exchange(start_, 0)); }
   // Frees the last message.
   void Trim();
   // Frees all input.

@@ -13,8 +13,6 @@ constexpr size_t kStreamBytes = 2560;
 // Buffers of up to this size count as part of that, so that an ordinary call has no charge of its own.
 constexpr size_t kSmallBufferBytes = 1100;
 constexpr std::chrono::seconds kLivenessInterval(20);
-// After this a large message is read without a place, so that others' messages cannot keep it out.
-constexpr std::chrono::seconds kLongestWaitForPlace(3);
 // Clients refuse long headers, and would lose the status code with them.
 constexpr size_t kMaxStatusMessage = 2000;
 constexpr std::string_view kEncodings = "identity,deflate,gzip";
@@ -42,9 +40,18 @@ ServerConnection::ServerConnection(net::Socket socket, net::OpenAccount account,
       on_closed_(std::move(on_closed)) {}
 
 void ServerConnection::Serve() {
-  account_->OnEviction([this] { Close(absl::ResourceExhaustedError("evicted")); });
+  account_->OnEviction(std::bind_front(&ServerConnection::Evict, this));
   WatchLiveness(kLivenessInterval);
   Start();
+}
+
+void ServerConnection::Evict(Duration grace) {
+  const auto close = [self = weak_from_this()] {
+    if (const auto alive = self.lock()) alive->Close(absl::ResourceExhaustedError("evicted"));
+  };
+  if (grace == Duration() || streams_.empty()) return close();
+  TakeNoMoreCalls();
+  RunAfter(socket().get_executor().context(), grace, close);
 }
 
 void ServerConnection::OnTransfer() {
@@ -58,14 +65,43 @@ void ServerConnection::OnTransfer() {
 
 // A stream's window takes a whole message, so only the socket can hold one back.
 bool ServerConnection::MayRead() {
-  if (!upload_ || (upload_->place && !upload_->place->refused())) return true;
-  const Instant now = BootClock::now();
-  return !upload_->place.emplace(site_.uploads, *account_, upload_->bytes, now).refused() ||
-         now >= upload_->wait_end;
+  if (waiting_ == 0) return true;
+  pause_.expires_after(net::Upload::kAskAgain);
+  pause_.async_wait([this, self = shared_from_this()](const boost::system::error_code& cancelled) {
+    if (!cancelled && !closed()) ReserveAgain(waiting_);
+  });
+  return false;
 }
 
-void ServerConnection::EndUpload(int32_t id) {
-  if (upload_ && upload_->stream == id) upload_.reset();
+void ServerConnection::Reserve(int32_t id, Stream& stream) {
+  using enum net::Upload::State;
+  if (!stream.upload) {
+    const size_t next = stream.reader.NextBytes();
+    if (next <= net::Upload::kSmallBytes || next <= stream.reader.buffered()) return;
+    // Its last read may bring the start of another.
+    stream.upload =
+        std::make_unique<net::Upload>(*account_, std::min(next, kMaxMessageBytes) + net::Upload::kReadBytes,
+                                      [this, id] { ReserveAgain(id); });
+    ++uploads_;
+  }
+  if (stream.reader.NextMayExceed(0)) return;  // It is whole.
+  const net::Upload::State state = stream.upload->MakeRoom(stream.reader.Buffer());
+  // A wait would also stop the connection's other uploads, whose memory this one may be waiting for.
+  if (state == kRefused || (state == kWaiting && uploads_ > 1))
+    return End(id, stream, absl::ResourceExhaustedError("the server is short of memory; try again"));
+  if (state == kWaiting) waiting_ = id;
+  ChargeBuffers(stream);
+}
+
+void ServerConnection::ReserveAgain(int32_t id) {
+  if (waiting_ == id) waiting_ = 0;
+  if (Stream* stream = Find(id)) Reserve(id, *stream);
+  Flush();
+  ResumeReading();
+}
+
+void ServerConnection::EndUpload(Stream& stream) {
+  if (std::exchange(stream.upload, nullptr)) --uploads_;
 }
 
 ServerConnection::Stream* ServerConnection::Find(int32_t id) {
@@ -135,20 +171,21 @@ void ServerConnection::OnData(int32_t id, std::string_view bytes) {
   stream->reader.Append(bytes, arrived());
   stream->withheld_window += bytes.size();
   Feed(id, *stream);
-  const size_t next = stream->reader.NextBytes();
-  if (!upload_ && next > net::Turns::kLargeInputBytes && next > stream->reader.buffered())
-    upload_.emplace(id, std::min(next, kMaxMessageBytes), BootClock::now() + kLongestWaitForPlace);
+  Reserve(id, *stream);
 }
 
 void ServerConnection::Feed(int32_t id, Stream& stream, bool has_turn) {
   if (const absl::Status status = DeliverMessages(id, stream, has_turn); !status.ok())
     return End(id, stream, status);
+  // A whole message that the call does not want yet is no stalled upload.
+  if (!stream.awaits_turn && stream.reader.NextMayExceed(0)) EndUpload(stream);
   stream.reader.Trim();
   ChargeBuffers(stream);
 }
 
 void ServerConnection::ChargeBuffers(Stream& stream) {
-  const size_t bytes = stream.reader.memory() + stream.outgoing.bytes.capacity();
+  const size_t reserved = stream.upload ? std::min(stream.upload->bytes(), stream.reader.memory()) : 0;
+  const size_t bytes = stream.reader.memory() - reserved + stream.outgoing.bytes.capacity();
   stream.buffers.Set(bytes > kSmallBufferBytes ? bytes : 0);
 }
 
@@ -178,7 +215,7 @@ absl::Status ServerConnection::DeliverMessages(int32_t id, Stream& stream, bool 
     }
     ASSIGN_OR_RETURN(const std::optional<std::string_view> message, stream.reader.Next());
     if (message) {
-      EndUpload(id);
+      EndUpload(stream);
       if (!account_->HasRoom()) return NoRoom();
       account_->NoteRequest(arrived());
       heard_message_ = true;
@@ -231,7 +268,7 @@ void ServerConnection::End(int32_t id, Stream& stream, const absl::Status& statu
   if (!stream.status) stream.status = status;
   stream.call = nullptr;
   stream.reader.Clear();
-  EndUpload(id);
+  EndUpload(stream);
   ChargeBuffers(stream);
   Respond(id, stream);
 }
@@ -286,13 +323,12 @@ void ServerConnection::OnFrameSent(const nghttp2_frame& frame) {
 }
 
 void ServerConnection::OnStreamClosed(int32_t id, uint32_t /*error_code*/) {
+  if (Stream* stream = Find(id)) EndUpload(*stream);
   streams_.erase(id);
-  EndUpload(id);
 }
 
 void ServerConnection::OnClosed(const absl::Status& /*why*/) {
   streams_.clear();
-  upload_.reset();
   open_account_.reset();
   on_closed_();
 }
@@ -305,7 +341,11 @@ void ServerConnection::Drain() {
     nghttp2_submit_shutdown_notice(session());
     return Flush();
   }
-  if (BootClock::now() < *drain_announced_ + kNotice || std::exchange(draining_, true)) return;
+  if (BootClock::now() >= *drain_announced_ + kNotice) TakeNoMoreCalls();
+}
+
+void ServerConnection::TakeNoMoreCalls() {
+  if (std::exchange(draining_, true)) return;
   nghttp2_submit_goaway(session(), NGHTTP2_FLAG_NONE, nghttp2_session_get_last_proc_stream_id(session()),
                         NGHTTP2_NO_ERROR, nullptr, 0);
   for (auto& [id, stream] : streams_) {

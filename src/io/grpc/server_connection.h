@@ -15,7 +15,6 @@ namespace genpin::rpc {
 struct Site {
   Methods methods;
   TlsContext tls;
-  net::Uploads uploads;
 };
 
 // Serves gRPC calls on one accepted connection.
@@ -36,23 +35,16 @@ class ServerConnection final : public Connection {
     std::shared_ptr<ServerCall> call;  // null for an unknown method, and once the server has ended it
     Instant deadline = Instant::max();
     MessageReader reader;
-    net::Charge buffers;         // `reader` and `outgoing`
-    size_t withheld_window = 0;  // bytes received, and not yet granted again
-    bool is_grpc = false;        // by its content-type
-    bool begun = false;          // its headers have all arrived, and are valid
+    std::unique_ptr<net::Upload> upload;  // while the next message is a large one
+    net::Charge buffers;                  // the rest of `reader`, and `outgoing`
+    size_t withheld_window = 0;           // bytes received, and not yet granted again
+    bool is_grpc = false;                 // by its content-type
+    bool begun = false;                   // its headers have all arrived, and are valid
     bool input_ended = false;
     bool awaits_turn = false;
     bool responding = false;  // the response's headers are submitted
     Outgoing outgoing;
     std::optional<absl::Status> status;  // follows `outgoing`
-  };
-
-  // A large message that is arriving. One at a time, so that a connection never waits for itself.
-  struct Upload {
-    int32_t stream = 0;
-    size_t bytes = 0;
-    Instant wait_end;
-    std::optional<net::Uploads::Place> place;
   };
 
   void OnHeader(int32_t id, std::string_view name, std::string_view value) override;
@@ -67,11 +59,17 @@ class ServerConnection final : public Connection {
   void OnClosed(const absl::Status& why) override;
 
   Stream* Find(int32_t id);
+  void Evict(Duration grace);
+  // And asks the open ones to end.
+  void TakeNoMoreCalls();
   void BeginCall(int32_t id, Stream& stream);
   // Hands the call its input, as far as it wants it. A large message needs a turn.
   void Feed(int32_t id, Stream& stream, bool has_turn = false);
   absl::Status DeliverMessages(int32_t id, Stream& stream, bool has_turn);
-  void EndUpload(int32_t id);
+  // For the next read of a large message that is arriving.
+  void Reserve(int32_t id, Stream& stream);
+  void ReserveAgain(int32_t id);
+  void EndUpload(Stream& stream);
   void AskForTurn();
   void TakeTurn();
   // Starts or resumes the response.
@@ -91,7 +89,9 @@ class ServerConnection final : public Connection {
   const uint64_t id_;
   const std::function<void()> on_closed_;
   absl::node_hash_map<int32_t, Stream> streams_;
-  std::optional<Upload> upload_;
+  int32_t waiting_ = 0;  // the stream whose upload waits, if any
+  size_t uploads_ = 0;
+  boost::asio::steady_timer pause_{socket().get_executor()};
   // Under overload, call after call ends with the same status.
   absl::Status last_status_;
   std::string last_message_;    // of that, encoded

@@ -1,31 +1,21 @@
 #pragma once
 
-#include <boost/asio/error.hpp>
 #include <boost/beast/http/basic_parser.hpp>
 #include <string>
 #include <string_view>
 
 #include "absl/strings/match.h"
-#include "io/net/budget.h"
 
 namespace genpin {
 
-// Keeps only what the server uses of a request, and charges for it as it arrives. Beast's own parser
-// sets aside the length that a client claims, and takes 20 times the size of a list of short headers.
-// Fails with `no_memory` when the account has no room.
+// Keeps only what the server uses of a request. Beast's own parser sets aside the length that a client
+// claims, and takes 20 times the size of a list of short headers.
 class RequestParser final : public boost::beast::http::basic_parser<true> {
  public:
-  explicit RequestParser(net::Account& account) : account_(account), charge_(account) {}
-
   boost::beast::http::verb method() const { return method_; }
   std::string_view path() const { return path_; }
   bool expects_continue() const { return expects_continue_; }
-  size_t body_bytes() const { return body_.size(); }
-
-  std::string TakeBody() {
-    charge_.Set(0);
-    return std::exchange(body_, {});
-  }
+  std::string& body() { return body_; }
 
  private:
   using Text = boost::beast::string_view;
@@ -43,12 +33,7 @@ class RequestParser final : public boost::beast::http::basic_parser<true> {
   }
 
   size_t on_body_impl(Text bytes, Error& error) override {
-    if (!account_.HasRoom()) {
-      error = boost::asio::error::no_memory;
-      return 0;
-    }
     body_.append(bytes);
-    charge_.Set(body_.capacity());
     return bytes.size();
   }
 
@@ -63,8 +48,6 @@ class RequestParser final : public boost::beast::http::basic_parser<true> {
   void on_chunk_header_impl(uint64_t, Text, Error&) override {}
   void on_finish_impl(Error&) override {}
 
-  net::Account& account_;
-  net::Charge charge_;
   boost::beast::http::verb method_{};
   std::string path_;
   bool expects_continue_ = false;

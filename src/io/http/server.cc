@@ -9,7 +9,8 @@ namespace {
 
 class Server final : public HttpServer {
  public:
-  Server(std::shared_ptr<HttpSite> site, std::unique_ptr<net::Listener> listener) : site_(std::move(site)), listener_(std::move(listener)) {}
+  Server(std::shared_ptr<HttpSite> site, std::unique_ptr<net::Listener> listener)
+      : site_(std::move(site)), listener_(std::move(listener)) {}
 
   int port() const override { return listener_->port(); }
   void RenewConnections() override { site_->renewing = true; }

@@ -1,14 +1,12 @@
 #include "io/http/server.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
 #include <future>
-#include <map>
 #include <thread>
 
 #include "io/http/node_routes.h"
@@ -31,6 +29,11 @@ class Http : public testing::Test {
     HttpRoutes routes = NodeRoutes(metrics, [] { return absl::UnavailableError("no permit"); });
     routes.post["/echo"] = [](const HttpRequest& request, const HttpReply& reply) {
       reply([body = std::string(request.body)] { return HttpResponse{.body = body}; });
+    };
+    routes.post["/size"] = [this](const HttpRequest& request, const HttpReply& reply) {
+      EXPECT_THAT(budget->uploads().bytes(),
+                  AllOf(testing::Ge(request.body.size()), testing::Le(budget->allowed() / 2)));
+      reply([size = request.body.size()] { return HttpResponse{.body = std::to_string(size)}; });
     };
     routes.post["/held"] = [this](const HttpRequest&, HttpReply reply) { held.set_value(std::move(reply)); };
     server = HttpServer::Start({.listen = "127.0.0.1:0", .threads = 2, .budget = budget}, std::move(routes))
@@ -88,31 +91,30 @@ TEST_F(Http, ExplainsBadRequestsAndGoesOn) {
   EXPECT_THAT(Ask("GET /healthz"), StartsWith("HTTP/1.1 200"));
 }
 
-TEST_F(Http, LargeBodiesThatWouldPassTheBudgetTogetherAreRefusedAtTheirHeaders) {
+TEST_F(Http, LargeBodiesThatWouldPassTheBudgetTogetherAreAllAnsweredWithinIt) {
   budget->AllowOnly(16 << 20);
-  const std::string header =
-      "POST /echo HTTP/1.1\r\nConnection: close\r\nExpect: 100-continue\r\nContent-Length: 4000000\r\n\r\n";
-  const auto status_of = [](tcp::socket& socket) {
-    std::string line(12, ' ');
-    asio::read(socket, asio::buffer(line));
-    return line;
-  };
-  // One has a place at a time, and keeps it for a second.
-  std::vector<tcp::socket> sockets;
-  while (sockets.size() < 20) sockets.push_back(Send(header));
-  EXPECT_THAT(Ask("POST /echo", "Content-Length: 2\r\n\r\nhi"), EndsWith("hi"));
-  std::map<std::string, std::vector<tcp::socket*>> by_status;
-  for (tcp::socket& socket : sockets) by_status[status_of(socket)].push_back(&socket);
-  EXPECT_GE(by_status["HTTP/1.1 429"].size(), 1);
-  // The second has waited for the first one's claim to lapse.
-  ASSERT_GE(by_status["HTTP/1.1 100"].size(), 2);
-  tcp::socket& admitted = *by_status["HTTP/1.1 100"].back();
-  asio::write(admitted, asio::buffer(std::string(4'000'000, 'x')));
-  EXPECT_THAT(ReadToEnd(std::move(admitted)).substr(0, 100), HasSubstr("HTTP/1.1 200"));
+  const std::string body(4'000'000, 'x');
+  const std::array<std::string, 2> forms = {
+      "Content-Length: 4000000\r\n\r\n" + body,
+      "Transfer-Encoding: chunked\r\n\r\n3d0900\r\n" + body + "\r\n0\r\n\r\n"};
+  std::vector<std::jthread> senders;
+  while (senders.size() < 8) {
+    senders.emplace_back([this, &form = forms[senders.size() % 2]] {
+      EXPECT_THAT(Ask("POST /size", form), EndsWith("4000000"));
+    });
+  }
 }
 
-// Expected to fail. Under overload, its client connects again and so closes another.
-TEST_F(Http, AtTheLimitOnConnectionsOneWithARequestUnderWayIsStillClosed) {
+TEST_F(Http, AStalledBodyIsRefusedOnceAnotherNeedsItsMemory) {
+  budget->AllowOnly(12 << 20);
+  const std::string rest = "Content-Length: 4000000\r\n\r\n" + std::string(3'999'999, 'x');
+  tcp::socket stalled = Send("POST /size HTTP/1.1\r\n" + rest);
+  while (budget->uploads().bytes() < 4'000'000) std::this_thread::yield();
+  EXPECT_THAT(Ask("POST /size", rest + "x"), EndsWith("4000000"));
+  EXPECT_THAT(ReadToEnd(std::move(stalled)), StartsWith("HTTP/1.1 429"));
+}
+
+TEST_F(Http, AtTheLimitOnConnectionsARequestUnderWayIsStillAnswered) {
   HttpRoutes routes;
   routes.post["/held"] = [this](const HttpRequest&, HttpReply reply) { held.set_value(std::move(reply)); };
   server =
@@ -124,8 +126,7 @@ TEST_F(Http, AtTheLimitOnConnectionsOneWithARequestUnderWayIsStillClosed) {
   idle.wait(tcp::socket::wait_read);
   ASSERT_THAT(Ask("GET /other"), StartsWith("HTTP/1.1 404"));
   reply([] { return HttpResponse{.body = "answer"}; });
-  const bool answered = ReadToEnd(std::move(busy)).ends_with("answer");
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(answered), "answered");
+  EXPECT_THAT(ReadToEnd(std::move(busy)), EndsWith("answer"));
 }
 
 TEST_F(Http, DrainingClosesIdleConnectionsAndAnswersBusyOnes) {

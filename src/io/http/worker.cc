@@ -24,6 +24,7 @@ namespace asio = boost::asio;
 namespace beast = boost::beast;
 namespace http = beast::http;
 using net::Socket;
+using enum net::Upload::State;
 using namespace std::chrono_literals;
 
 template <typename T>
@@ -40,8 +41,6 @@ constexpr auto kTransferTime = 10s;
 constexpr auto kHandlerTime = 10s;
 constexpr auto kLingerTime = 1s;
 constexpr auto kRenewalAge = 1s;  // or a client that comes straight back would connect for each request
-constexpr auto kPauseForPlace = 25ms;
-constexpr auto kWaitForPlace = 2s;  // outlasts the claims that were there before
 
 HttpResponse Error(unsigned status, std::string_view text) {
   return {.status = status, .body = absl::StrCat(text, "\n")};
@@ -105,7 +104,16 @@ class HttpWorker::Connection {
         site_(*worker->site_),
         transport_(std::make_shared<Transport>(std::move(socket))),
         account_(std::move(account)) {
-    account_->OnEviction([this] { transport_->Close(); });
+    account_->OnEviction(std::bind_front(&Connection::Evict, this));
+  }
+
+  void Evict(Duration grace) {
+    beast::error_code ignored;
+    if (grace == Duration() || (!answering_ && socket().available(ignored) == 0)) return transport_->Close();
+    evicted_ = true;
+    RunAfter(worker_.loop_, grace, [weak = std::weak_ptr(transport_)] {
+      if (const std::shared_ptr<Transport> transport = weak.lock()) transport->Close();
+    });
   }
 
   static Task<void> Run(HttpWorker* worker, Socket socket, net::OpenAccount account) {
@@ -143,25 +151,26 @@ class HttpWorker::Connection {
 
   // Answers one request, and says whether the connection can carry another.
   Task<bool> Exchange() {
-    RequestParser request(*account_);
+    RequestParser request;
     request.header_limit(kMaxHeaderBytes);
     request.body_limit(kMaxBodyBytes);
     beast::error_code error = co_await ReadHeader(request);
     if (!error && !request.is_done()) error = co_await ReadBody(request);
     if (error) {
-      request.TakeBody();
-      place_.reset();
+      FreeBody(request);
       co_return co_await Reject(ErrorFor(error));
     }
     account_->NoteRequest(transport_->stream.arrived());
     transport_->ExpireAfter(kHandlerTime + kTransferTime);
 
+    answering_ = true;
     const HttpRender render = co_await Route(request);
-    place_.reset();
+    FreeBody(request);
     const bool renew = site_.renewing && BootClock::now() > opened_ + kRenewalAge;
-    const bool keep_alive = request.keep_alive() && !site_.draining && !renew;
+    const bool keep_alive = request.keep_alive() && !site_.draining && !renew && !evicted_;
     const bool written = co_await Write(render(), keep_alive, request.method() == http::verb::head);
-    co_return written && keep_alive && !site_.draining;
+    answering_ = false;
+    co_return written && keep_alive && !site_.draining && !evicted_;
   }
 
   Task<beast::error_code> ReadHeader(RequestParser& request) {
@@ -172,24 +181,49 @@ class HttpWorker::Connection {
   }
 
   Task<beast::error_code> ReadBody(RequestParser& request) {
-    const uint64_t length = request.content_length().value_or(0);
-    // Even a refusal must read the body, so it first waits for those that are under way.
-    const Instant began = BootClock::now();
-    for (Instant now = began; place_.emplace(site_.uploads, *account_, length, now).refused();
-         now = BootClock::now()) {
-      if (now >= began + kWaitForPlace) co_return asio::error::no_memory;
-      asio::steady_timer pause(worker_.loop_, kPauseForPlace);
-      co_await pause.async_wait(kAwait);
-    }
     transport_->ExpireAfter(kTransferTime);
     // Beast reads no more than the buffer's capacity at a time.
     buffer_.reserve(kMaxHeaderBytes);
+    request.eager(true);
     if (request.expects_continue()) {
       const http::response<http::empty_body> proceed(http::status::continue_, 11);
       co_await http::async_write(stream_, proceed, kAwait);
     }
-    const auto [error, bytes] = co_await http::async_read(stream_, buffer_, request, kAwait);
-    co_return error;
+    beast::error_code error;
+    while (!error && !request.is_done()) {
+      // A chunked body does not tell its length.
+      if (request.content_length().value_or(request.body().size()) <= net::Upload::kSmallBytes) {
+        small_body_.Set(request.body().capacity());
+        if (!account_->HasRoom()) co_return asio::error::no_memory;
+      } else if (!co_await Reserve(request)) {
+        co_return asio::error::no_memory;
+      }
+      error = std::get<0>(co_await http::async_read_some(stream_, buffer_, request, kAwait));
+    }
+    co_return error && upload_ && upload_->state() == kRefused ? asio::error::no_memory : error;
+  }
+
+  // Waits until the body has memory for one more read. False if it gets none.
+  Task<bool> Reserve(RequestParser& request) {
+    if (!upload_) {
+      upload_.emplace(*account_, request.content_length().value_or(kMaxBodyBytes), [this] {
+        pause_.cancel();
+        beast::error_code ignored;
+        if (upload_->state() == kRefused) std::ignore = socket().cancel(ignored);
+      });
+    }
+    for (;;) {
+      const net::Upload::State state = upload_->MakeRoom(request.body());
+      if (state != kWaiting) co_return state == kReading;
+      pause_.expires_after(net::Upload::kAskAgain);
+      co_await pause_.async_wait(kAwait);
+    }
+  }
+
+  void FreeBody(RequestParser& request) {
+    std::string().swap(request.body());
+    small_body_.Set(0);
+    upload_.reset();
   }
 
   Task<HttpRender> Route(RequestParser& request) {
@@ -204,11 +238,11 @@ class HttpWorker::Connection {
       const auto meeting = std::make_shared<Rendezvous>(worker_.loop_.get_executor());
       const auto handle = [this, &request, &handler = post->second, waiting = std::weak_ptr(meeting)] {
         if (waiting.expired()) return;
-        place_.reset();  // before the answer, or this client's next body would take it again
-        handler({request.TakeBody(), transport_->stream.arrived(), *account_}, ReplyTo(waiting));
+        handler({request.body(), transport_->stream.arrived(), *account_}, ReplyTo(waiting));
+        FreeBody(request);
       };
-      request.body_bytes() > net::Turns::kLargeInputBytes ? worker_.turns_.Add(worker_.loop_, handle)
-                                                          : handle();
+      request.body().size() > net::Turns::kLargeInputBytes ? worker_.turns_.Add(worker_.loop_, handle)
+                                                           : handle();
       co_await meeting->timer.async_wait(kAwait);
       if (meeting->render) co_return std::move(meeting->render);
       co_return [] { return Error(504, "the request was not answered in time"); };
@@ -269,8 +303,13 @@ class HttpWorker::Connection {
   const std::shared_ptr<Transport> transport_;
   const net::OpenAccount account_;
   Stream stream_ = MakeStream();
-  beast::flat_buffer buffer_{size_t{2} * kMaxHeaderBytes};
-  std::optional<net::Uploads::Place> place_;  // of a body that is arriving, or waits to be parsed
+  beast::flat_buffer buffer_{net::Upload::kReadBytes};
+  // For a body that is arriving, or waits to be parsed.
+  net::Charge small_body_{*account_};
+  std::optional<net::Upload> upload_;
+  asio::steady_timer pause_{worker_.loop_};
+  bool answering_ = false;
+  bool evicted_ = false;
 };
 
 void HttpWorker::Serve(Socket socket, net::OpenAccount account) {

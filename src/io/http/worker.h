@@ -7,7 +7,6 @@
 #include "io/http/server.h"
 #include "io/net/listener.h"
 #include "io/net/turns.h"
-#include "io/net/uploads.h"
 #include "io/tls/asio.h"
 
 namespace genpin {
@@ -16,7 +15,6 @@ namespace genpin {
 struct HttpSite {
   HttpRoutes routes;
   TlsContext tls;
-  net::Uploads uploads;
   std::atomic<bool> renewing = false;
   std::atomic<bool> draining = false;
 };

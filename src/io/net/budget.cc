@@ -19,6 +19,8 @@ constexpr size_t kRankings = 32;
 // line.
 constexpr uint64_t kOneMessageBytes = 48 << 20;
 
+constexpr Duration kRequestLife = std::chrono::seconds(1);
+
 uint64_t NowMs() { return BootClock::now().time_since_epoch() / std::chrono::milliseconds(1); }
 
 // Whether connections are closed while all hold `total`, of which one holds `own`. On a small server one
@@ -162,10 +164,14 @@ Budget::Accounts Budget::TakeIdlest() {
 }
 
 void Budget::Evict(const Accounts& accounts, Eviction why) const {
+  // Not while so many are still closing that newcomers would soon have to wait.
+  const bool patient =
+      why == Eviction::kConnections && sockets_ <= options_.connections + (options_.connections / 4) + 1;
+  const Duration grace = patient ? kRequestLife : Duration();
   for (const std::shared_ptr<Account>& account : accounts) {
     options_.on_eviction(why);
-    account->post_([account] {
-      if (const auto close = std::exchange(account->close_, nullptr)) close();
+    account->post_([account, grace] {
+      if (const auto close = std::exchange(account->close_, nullptr)) close(grace);
     });
   }
 }

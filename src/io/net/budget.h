@@ -1,6 +1,7 @@
 // What a server's clients may make it hold: memory, and connections.
 //
-// Whatever is held for a connection is charged to its account, for as long as it is held. Three rules follow.
+// A large body that is arriving has a reservation (uploads.h). Whatever else is held for a connection is
+// charged to its account, for as long as it is held. Three rules follow.
 // 1. An account that holds over a quarter of the free memory is beyond its share. Its server refuses it more,
 //    unless it holds no more than one large message takes and half of the memory is free.
 // 2. When over half of the memory is taken, the connections with the most byte-seconds are closed. A busy
@@ -21,6 +22,7 @@
 #include "absl/synchronization/mutex.h"
 #include "base/clock.h"
 #include "io/net/peer.h"
+#include "io/net/uploads.h"
 
 namespace genpin::net {
 
@@ -39,6 +41,7 @@ class Account : public std::enable_shared_from_this<Account> {
       : budget_(std::move(budget)), post_(std::move(post)), peer_(peer) {}
 
   Budget& budget() const { return *budget_; }
+  void Run(std::function<void()> task) const { post_(std::move(task)); }
   bool WithinShare() const;
   bool HasRoom() const;
 
@@ -49,8 +52,9 @@ class Account : public std::enable_shared_from_this<Account> {
   }
   const Peer& peer() const { return peer_; }
 
-  // On the connection's thread: `close` is called there if the connection is evicted while it is open.
-  void OnEviction(std::function<void()> close) { close_ = std::move(close); }
+  // On the connection's thread: `close` is called there if the connection is evicted while it is open. It may
+  // first answer the requests that have arrived, for as long as `grace`.
+  void OnEviction(std::function<void(Duration grace)> close) { close_ = std::move(close); }
 
  private:
   friend class Budget;
@@ -63,7 +67,7 @@ class Account : public std::enable_shared_from_this<Account> {
   const std::shared_ptr<Budget> budget_;
   const Post post_;
   Peer peer_;
-  std::function<void()> close_;
+  std::function<void(Duration)> close_;
   const Instant opened_ = BootClock::now();
   std::atomic<Instant> last_request_;  // zero before the first
 
@@ -115,6 +119,7 @@ class Budget : public std::enable_shared_from_this<Budget> {
     // For metrics. Called from any thread, while a server runs.
     std::function<void(absl::StatusCode)> on_refusal = [](absl::StatusCode) {};
     std::function<void(Eviction)> on_eviction = [](Eviction) {};
+    std::function<Instant()> upload_clock = BootClock::now;
   };
 
   static std::shared_ptr<Budget> Make(Options options) {
@@ -125,7 +130,9 @@ class Budget : public std::enable_shared_from_this<Budget> {
   // False while many evicted connections still wait for their threads to close them.
   bool TakesConnections() const { return sockets_ < options_.connections + (options_.connections / 2); }
 
-  // Leaves out up to 16 KiB of each account.
+  Uploads& uploads() { return uploads_; }
+  const Uploads& uploads() const { return uploads_; }
+  // Leaves out those, and up to 16 KiB of each account.
   size_t bytes() const { return std::max<int64_t>(bytes_.load(std::memory_order_relaxed), 0); }
   size_t connections() const { return sockets_; }
   const Options& options() const { return options_; }
@@ -146,6 +153,7 @@ class Budget : public std::enable_shared_from_this<Budget> {
   void Evict(const Accounts& accounts, Eviction why) const;
 
   Options options_;
+  Uploads uploads_{options_.upload_clock};
   std::atomic<size_t> allowed_ = options_.bytes;
   std::atomic<int64_t> bytes_ = 0;
   std::atomic<size_t> growth_ = 0;  // since the accounts were last ranked

@@ -18,7 +18,7 @@ class Budgets : public testing::Test {
   Account& Open(uint64_t machine = 0) {
     Account& account =
         *accounts.emplace_back(budget->Open([](const std::function<void()>& task) { task(); }, machine));
-    account.OnEviction([this, number = accounts.size() - 1] { evicted.push_back(number); });
+    account.OnEviction([this, number = accounts.size() - 1](Duration) { evicted.push_back(number); });
     return account;
   }
 

@@ -59,7 +59,7 @@ void PortMetrics::Show(const net::Budget& budget) const {
   Gauge(*registry_, "genpin_client_connections", "Open connections on the gRPC and HTTP ports.")
       .Set(static_cast<double>(budget.connections()));
   Gauge(*registry_, "genpin_client_memory_bytes", "Memory held for clients' requests and answers.")
-      .Set(static_cast<double>(budget.bytes()));
+      .Set(static_cast<double>(budget.bytes() + budget.uploads().bytes()));
 }
 
 }  // namespace genpin
