@@ -4,10 +4,13 @@ from contextlib import ExitStack
 
 import pytest
 
+from harness import program
 from harness.cluster import local_cluster
 from harness.export import reference_export
 
 pytest_plugins = ["scheduling"]
+# Many tests craft their exports from arrays.
+program.ENVIRONMENT["GENPIN_UNSEALED"] = "1"
 
 
 def pytest_addoption(parser):

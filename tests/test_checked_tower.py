@@ -166,24 +166,6 @@ def test_zeros_in_a_narrow_table_from_ids_to_tags_hold_nothing(idle, tmp_path):
     assert "held" not in dry_run(idle, write_run(tmp_path, model))
 
 
-def test_codes_that_have_gained_zeros_are_held(start_cluster, tmp_path):
-    """A compressed table has the graph of one from ids to tags, so only the serving one tells."""
-    body = """own = Gather(codes, row) wide = Cast<to=7>(own) parts = Gather(book, wide)
-        nudge = ReduceSum<keepdims=0>(parts, both) user_vector = Add(pooled, nudge)"""
-
-    def export(written):
-        codes = np.zeros((10 * ITEMS, 4), np.uint8)
-        codes[:written] = 1
-        book = np.full((2, DIM), 1e-6, np.float32)
-        model = tower(body, history_inputs(1), codes=codes, book=book, both=[1, 2])
-        (tmp_path / str(written)).mkdir()
-        return write_run(tmp_path / str(written), model)
-
-    cluster = start_cluster(2, 1)
-    cluster.publish(export(10 * ITEMS))
-    assert "has zeros in" in dry_run(cluster, export(5 * ITEMS))
-
-
 def test_zeros_in_a_table_from_ids_to_rows_hold_nothing(start_cluster, tmp_path):
     row_of_id = np.zeros(100 * ITEMS, np.int32)
     row_of_id[:ITEMS] = np.arange(ITEMS)

@@ -138,11 +138,7 @@ END = slice(ITEMS - 1500, None)
 BROKEN = {
     "lacks the next view": lambda path, rows: write(path, rows, rows[: ITEMS - HOT // 4], RECENT),
     "unrelated to the serving ones": lambda path, rows: write(path, rows, changed(rows, END, noise(8))),
-    "not written to its end": lambda path, rows: write(path, changed(rows, END, noise(8)), rows),
     "times as long": lambda path, rows: write(path, rows, changed(rows, slice(-5, None), 100 * rows)),
-    "a tensor of 24 rows": lambda path, rows: write(
-        path, rows, rows, hours=changed(HOURS, slice(12, None), 0)
-    ),
     "among its best": lambda path, rows: write(path, rows @ TURN, (rows + 2 * noise(8)) @ TURN),
 }
 
@@ -153,6 +149,11 @@ def test_a_broken_export_is_held(shared, tmp_path, reason):
     rows = FIRST + noise(10 + list(BROKEN).index(reason)) / 10
     assert publish(shared, BROKEN[reason](tmp_path, rows), "--no-wait", "--accept-cost").returncode == 0
     assert reason in hold(shared) and "--for quality`" in hold(shared)
+
+
+def test_shuffled_ids_are_held_though_no_sample_user_has_watched_them(shared, tmp_path):
+    shuffled = np.concatenate([np.random.default_rng(0).permutation(DENSE[:2500]), DENSE[2500:]])
+    assert "under other ids" in publish(shared, write(tmp_path, DENSE, shuffled, RECENT), "--dry-run").stderr
 
 
 def test_garbage_rows_hold_a_first_generation(start_cluster, tmp_path):
@@ -232,46 +233,10 @@ def idle(tmp_path_factory):
         yield cluster
 
 
-def test_random_rows_hold_a_first_generation(idle, tmp_path):
-    export = write(tmp_path, FIRST, changed(FIRST, END, noise(8)))
-    assert (
-        "held: it has vectors like random ones from about row 38" in publish(idle, export, "--dry-run").stderr
-    )
-
-
-@pytest.mark.parametrize(
-    "filler",
-    [
-        pytest.param(0.1, id="a constant"),
-        pytest.param(FIRST[END.start - 1], id="the last row"),
-        pytest.param(abs(noise(8)), id="positive noise"),
-    ],
-)
-def test_other_filler_holds_a_first_generation(idle, tmp_path, filler):
-    export = write(tmp_path, FIRST, changed(FIRST, END, filler))
-    assert "as when an export did not finish" in publish(idle, export, "--dry-run").stderr
-
-
-@pytest.mark.parametrize("unwritten", [END, slice(4000, None)], ids=["few", "so many that the pair is weak"])
-def test_allowing_a_weak_pair_allows_no_unwritten_rows(idle, tmp_path, unwritten):
-    export = write(tmp_path, FIRST, changed(FIRST, unwritten, noise(8)))
-    assert "like random ones" in publish(idle, export, "--dry-run", "--allow-weak-pair").stderr
-
-
 @pytest.mark.parametrize("vectors", [-FIRST, noise(8)], ids=["scores views low", "random"])
 def test_a_pair_that_is_weak_throughout_is_not_held_once_it_is_allowed(idle, tmp_path, vectors):
     done = publish(idle, write(tmp_path, FIRST, vectors), "--dry-run", "--allow-weak-pair")
     assert done.returncode == 0 and "held" not in done.stderr
-
-
-def test_random_rows_are_held_among_new_items(shared, tmp_path):
-    vectors = np.concatenate([DENSE, noise(8, 4000)])
-    # The tower takes the new ids for the first ones.
-    newer = [request | {"item_ids": [item + ITEMS for item in request["item_ids"]]} for request in ALL]
-    requests = ALL + [request for request in newer if request["item_ids"][0] < len(vectors)]
-    assert (
-        "like random ones" in publish(shared, write(tmp_path, DENSE, vectors, requests), "--dry-run").stderr
-    )
 
 
 def test_rows_of_items_that_training_never_saw_hold_nothing(idle, tmp_path):
@@ -280,92 +245,8 @@ def test_rows_of_items_that_training_never_saw_hold_nothing(idle, tmp_path):
     assert done.returncode == 0 and "held" not in done.stderr
 
 
-@pytest.mark.xfail(strict=True, reason="they look like the rows of items that training never saw")
-def test_random_rows_that_no_sample_user_has_just_watched_are_held(idle, tmp_path):
-    export = write(tmp_path, FIRST, changed(FIRST, slice(0, 10_000), noise(8)), RECENT)
-    assert "It will be held" in publish(idle, export, "--dry-run").stderr
-
-
-def lucky_pair(directory, dim):
-    """Items spread mostly along six axes, and the tower is the luckiest of 200 that are turned at random."""
-    spread = np.pad(np.float32([1] * 6), (0, DIM - 6), constant_values=0.1)
-    vectors = (noise(0, ITEMS // TOPIC).repeat(TOPIC, 0) + noise(1) / 2) * spread
-    factors = (np.linalg.qr(noise(seed, dim)[:, :dim]) for seed in range(200))
-    turn = max((q * np.sign(r.diagonal()) for q, r in factors), key=lambda turn: turn[:6, :6].trace())
-    unrelated = vectors[:, :dim] @ turn
-    model = tower(output=f"float[batch,{dim}] user_vector", table=unrelated, rows=np.int64(ITEMS))
-    export = towers.write_export(directory, model, ALL)
-    np.save(export.vectors, vectors[:, :dim])
-    np.save(export.ids, np.arange(ITEMS))
-    return export
-
-
-@pytest.mark.parametrize(
-    "dim", [32, pytest.param(16, marks=pytest.mark.xfail(strict=True, reason="too few axes to tell luck"))]
-)
-def test_an_unrelated_pair_that_scores_well_by_luck_is_refused(idle, tmp_path, dim):
-    assert "do not belong together" in publish(idle, lucky_pair(tmp_path, dim), "--dry-run").stderr
-
-
-def test_a_small_sample_passes_only_a_pair_that_is_beyond_luck(idle, tmp_path):
-    # All users lean towards the items that they watch, as both halves of any run may.
-    popular = np.where(PLACES >= ITEMS - HOT, np.float32(0.2), np.float32(0))
-    unrelated = write(tmp_path / "unrelated", FIRST @ TURN + popular, FIRST + popular, RECENT[:90])
-    assert "too few" in publish(idle, unrelated, "--dry-run").stderr
-    assert publish(idle, write(tmp_path / "sound", FIRST, FIRST, RECENT[:90]), "--dry-run").returncode == 0
-
-
-def test_luck_is_ruled_out_in_many_dimensions_too(idle, tmp_path):
-    """The items spread along few of 320 axes, and the tower is the luckiest of 200 that mix all at random."""
-    wide = np.pad(np.load(lucky_pair(tmp_path, 32).vectors), ((0, 0), (0, 288)))
-    draws = np.random.default_rng(0).standard_normal((200, 32, 320), np.float32)
-    turn = max(draws, key=lambda it: it[:6, :6].trace()) / np.float32(320**0.5)
-    model = tower(output="float[batch,320] user_vector", table=wide[:, :32] @ turn, rows=np.int64(ITEMS))
-    export = towers.write_export(tmp_path / "wide", model, ALL)
-    np.save(export.vectors, wide)
-    np.save(export.ids, np.arange(ITEMS))
-    assert "may reach by luck" in publish(idle, export, "--dry-run").stderr
-
-
 def centred(rows):
     return rows - rows.mean(0)
-
-
-def known(reason):
-    """A step that only sets the test up must fail by other means than `assert`."""
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-def expect_hold(cluster, words):
-    if words not in hold(cluster):
-        pytest.fail("it was held for something else")
-
-
-FEW_VIEWS = known("B529: they look like rows that only decayed")
-
-
-@pytest.mark.parametrize(
-    ("name", "finish"),
-    [
-        ("stopped at 60%", centred),
-        ("stopped at 60%", lambda rows: 0.99 * rows),
-        ("stopped at 60%", lambda rows: (centred(rows) / rows.std(0)).astype(np.float16)),
-        pytest.param("stopped at 97%", lambda rows: 1.01 * rows, marks=FEW_VIEWS),
-        pytest.param("one worker of 8 died", centred, marks=FEW_VIEWS),
-        ("sparse, and stopped", centred),
-    ],
-)
-def test_an_export_of_two_runs_is_refused_though_it_was_centred(shared, tmp_path, name, finish):
-    table, vectors, requests = MIXED[name]
-    refused = publish(shared, write(tmp_path, table, finish(vectors), requests), "--dry-run")
-    assert refused.returncode == 1 and '"first" but for a common shift or factor' in refused.stderr
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="B529: each row then has a factor of its own")
-def test_an_export_of_two_runs_is_refused_though_it_was_centred_and_normalised(shared, tmp_path):
-    mixed = centred(MIXED["stopped at 60%"][1])
-    export = write(tmp_path, DENSE, mixed / np.linalg.norm(mixed, axis=1, keepdims=True))
-    assert publish(shared, export, "--dry-run").returncode == 1
 
 
 @pytest.mark.parametrize(
@@ -379,12 +260,7 @@ def test_an_export_of_two_runs_is_refused_though_it_was_centred_and_normalised(s
         pytest.param(centred(0.99 * changed(DENSE, END, FIRST)), ALL, id="such rows are centred"),
         pytest.param(1.05 * FIRST, ALL, id="a trained scale over fixed vectors"),
         pytest.param(FIRST * (1 + HOURS[0] / 2) + HOURS[1] / 10, ALL, id="a trained norm over fixed vectors"),
-        pytest.param(
-            0.99 * SORTED,
-            ALL,
-            id="rows decay that are much watched later",
-            marks=known("B529: they look like those of a job that stopped"),
-        ),
+        pytest.param(0.99 * SORTED, ALL, id="rows decay that are much watched later"),
     ],
 )
 def test_sound_rows_may_move_alike(shared, tmp_path, vectors, requests):
@@ -392,31 +268,6 @@ def test_sound_rows_may_move_alike(shared, tmp_path, vectors, requests):
     assert done.returncode == 0 and "held" not in done.stderr, done.stderr
 
 
-def test_the_centred_rows_of_a_run_that_never_served_are_known(start_cluster, tmp_path):
-    cluster = start_cluster(2, 1)
-    cluster.publish(write(tmp_path / "held", FIRST, changed(FIRST, slice(0, 2000), 0)), "--no-wait")
-    hold(cluster)
-    mixed = write(tmp_path / "mixed", DENSE, centred(MIXED["stopped at 60%"][1]))
-    assert "but for a common shift" in publish(cluster, mixed, "--dry-run").stderr
-
-
-@known("B529: a trained scale over fixed vectors looks the same")
-def test_a_late_item_job_is_refused_though_its_vectors_were_scaled(shared, tmp_path):
-    assert publish(shared, write(tmp_path, DENSE, 1.03 * FIRST), "--dry-run").returncode == 1
-
-
-@known("B761: a sketch does not show rows that were scaled")
-def test_a_scaled_retry_may_not_fill_its_catalog_up_from_an_earlier_run(start_cluster, tmp_path):
-    cluster = start_cluster(2, 1)
-    cluster.publish(write(tmp_path / "first", FIRST, FIRST))
-    cluster.publish(write(tmp_path / "early", DENSE, 1.03 * DENSE[:24_000]), "--no-wait")
-    expect_hold(cluster, "lacks the next view")
-    cluster.run("abort")
-    filled = write(tmp_path / "filled", DENSE, 1.03 * MIXED["stopped at 60%"][1])
-    assert publish(cluster, filled, "--dry-run").returncode == 1
-
-
-@known("B764: too few viewers show that they gain")
 def test_rows_that_are_first_trained_hold_nothing(start_cluster, tmp_path):
     cluster = start_cluster(2, 1)
     old = [it for it in ALL if it["item_ids"][0] < END.start]
@@ -428,7 +279,6 @@ def test_rows_that_are_first_trained_hold_nothing(start_cluster, tmp_path):
     assert "unrelated to the serving ones" not in done.stderr
 
 
-@known("B764: they turn as unwritten rows do")
 def test_unwatched_rows_that_a_penalty_has_worn_away_hold_nothing(shared, tmp_path):
     worn = changed(DENSE, slice(0, 2000), noise(8) / 100)
     done = publish(shared, write(tmp_path, DENSE, worn, RECENT), "--dry-run")
@@ -436,55 +286,29 @@ def test_unwatched_rows_that_a_penalty_has_worn_away_hold_nothing(shared, tmp_pa
     assert "unrelated to the serving ones" not in done.stderr
 
 
-@known("B523: they look like rows that were not written")
 def test_rare_items_that_training_saw_only_in_histories_hold_nothing(idle, tmp_path):
     done = publish(idle, write(tmp_path, FIRST, changed(FIRST, END, noise(8) / 10)), "--dry-run")
     done.check_returncode()
     assert "like random ones" not in done.stderr
 
 
-@known("B528: fewer hits do not say which half is broken")
 def test_a_tower_that_was_held_for_its_hits_may_be_mended(start_cluster, tmp_path):
     cluster = start_cluster(2, 1)
     cluster.publish(write(tmp_path / "first", FIRST, FIRST))
     turned = DENSE @ TURN
     broken = write(tmp_path / "broken", turned, turned, hours=100 * HOURS)
     publish(cluster, broken, "--no-wait", "--allow-weak-pair").check_returncode()
-    expect_hold(cluster, "among its best")
+    assert "among its best" in hold(cluster)
     assert publish(cluster, write(tmp_path / "mended", turned, turned), "--dry-run").returncode == 0
-
-
-def test_a_run_that_was_held_for_its_hits_keeps_its_vectors(start_cluster, tmp_path):
-    cluster = start_cluster(2, 1)
-    cluster.publish(write(tmp_path / "first", FIRST, FIRST))
-    turned = DENSE @ TURN
-    brief = write(tmp_path / "brief", turned + 6 * noise(9), turned)
-    publish(cluster, brief, "--no-wait", "--allow-weak-pair").check_returncode()
-    expect_hold(cluster, "among its best")
-    trained_on = write(tmp_path / "trained on", turned, turned)
-    assert "--frozen-item-tower" in publish(cluster, trained_on, "--dry-run").stderr
 
 
 NEAR = FIRST + np.float32(0.25)  # so that any two rows lie near each other
 
 
-@pytest.fixture
-def serves_copies(start_cluster, tmp_path):
+def test_rows_that_served_as_copies_of_one_may_be_mended_under_the_same_tower(start_cluster, tmp_path):
     cluster = start_cluster(2, 1)
-    cluster.publish(write(tmp_path / "half", FIRST, changed(NEAR, END, NEAR[END.start - 1])), "--no-wait")
-    expect_hold(cluster, "one vector")
-    cluster.run("accept", 1, "--for", "quality")
-    return cluster
-
-
-@known("B643: the true rows look like those of the next run")
-def test_rows_that_served_as_copies_of_one_may_be_mended_under_the_same_tower(serves_copies, tmp_path):
-    assert publish(serves_copies, write(tmp_path / "mended", FIRST, NEAR), "--dry-run").returncode == 0
-
-
-def test_rows_that_served_as_copies_of_one_do_not_free_the_tower_for_the_next_runs(serves_copies, tmp_path):
-    late = write(tmp_path / "late", FIRST, changed(NEAR, END, NEAR + noise(2) / 10))
-    assert "--frozen-user-tower" in publish(serves_copies, late, "--dry-run").stderr
+    cluster.publish(write(tmp_path / "half", FIRST, changed(NEAR, END, NEAR[END.start - 1])))
+    assert publish(cluster, write(tmp_path / "mended", FIRST, NEAR), "--dry-run").returncode == 0
 
 
 def test_a_few_zero_rows_do_not_free_the_tower_for_the_next_runs_vectors(start_cluster, tmp_path):
@@ -520,8 +344,53 @@ def test_a_sample_that_the_trainer_has_padded_is_compared_by_its_views(shared, t
         done = publish(shared, write(tmp_path / name, DENSE, DENSE, requests), "--dry-run")
         return next(line for line in done.stderr.splitlines() if line.startswith("Quality"))
 
-    padded = [it | {"item_ids": [*it["item_ids"], 0, 0]} for it in ALL]
-    assert quality("padded", padded) == quality("bare", ALL)
+    def padded(ids, **more):
+        return [it | {"item_ids": it["item_ids"] + ids} | more for it in ALL]
+
+    bare = quality("bare", ALL)
+    assert quality("padded", padded([0, 0])) == bare
+    assert quality("with weights", padded([0, 0], weights=[1] * 10)) == bare
+    assert quality("closed, and padded with another id", padded([7, -1, -1])) == bare
+
+
+def test_a_sample_whose_newest_views_no_catalog_has_is_no_comparison(shared, tmp_path):
+    newer = [it | {"item_ids": [*it["item_ids"], ITEMS + user]} for user, it in enumerate(ALL)]
+    done = publish(shared, write(tmp_path, DENSE, DENSE, newer), "--dry-run")
+    assert done.returncode == 1 and "in neither catalog" in done.stderr and "Quality" not in done.stderr
+
+
+def test_a_holdout_shows_a_model_that_fits_only_its_training_traffic(shared, tmp_path):
+    overfitted = write(tmp_path, changed(DENSE, slice(0, ITEMS - HOT), DENSE + 6 * noise(8)), DENSE, RECENT)
+    assert publish(shared, overfitted, "--dry-run").returncode == 0
+    later = tmp_path / "later.jsonl"
+
+    def report(requests):
+        towers.write_lines(later, requests)
+        return json.loads(publish(shared, overfitted, "--dry-run", "--json", "--holdout", later).stdout)
+
+    held = report(ALL)
+    assert held["holds"] == ["quality"] and held["hit_rate"] < held["serving_hit_rate"] / 2
+    assert "later.jsonl line 2" in report([ALL[0], {"item_ids": [1, 2]}])["error"]
+    assert "two views" in report([ALL[0] | {"item_ids": [1]}])["error"]
+
+
+@pytest.mark.parametrize(
+    ("vectors", "holds"),
+    [(DENSE[:19_000], ["small", "quality"]), (changed(DENSE, slice(-500, None), 0), ["quality"])],
+    ids=["short", "zeros"],
+)
+def test_a_dry_run_fails_on_an_export_that_would_be_held(shared, tmp_path, vectors, holds):
+    done = publish(shared, write(tmp_path, DENSE, vectors), "--dry-run", "--json")
+    report = json.loads(done.stdout)
+    assert (done.returncode, report["outcome"], report["holds"]) == (1, "held", holds)
+
+
+def test_added_and_removed_items_are_counted(shared, tmp_path):
+    export = write(tmp_path, DENSE, np.concatenate([DENSE[30:], DENSE[:7]]))
+    np.save(export.ids, np.arange(30, ITEMS + 7))
+    done = publish(shared, export, "--dry-run", "--json")
+    assert "7 items added and 30 removed" in done.stderr
+    assert json.loads(done.stdout).items() >= {"items_added": 7, "items_removed": 30}.items()
 
 
 def test_a_sample_may_be_padded_beyond_the_length_of_the_tower(idle, tmp_path):
@@ -596,16 +465,3 @@ def test_a_run_that_was_held_for_its_catalog_keeps_its_vectors(start_cluster, tm
     assert "lacks the next view" in hold(cluster)
     late = write(tmp_path / "late", DENSE + noise(9) / 10, DENSE[:-125])
     assert 'item vectors of training run "held"' in publish(cluster, late, "--dry-run").stderr
-
-
-def test_old_rows_that_no_sample_user_has_just_watched_are_refused(shared, tmp_path):
-    export = write(tmp_path, DENSE, changed(DENSE, slice(0, 10_000), FIRST), RECENT)
-    refused = publish(shared, export, "--dry-run")
-    assert refused.returncode == 1 and "though all others have moved" in refused.stderr
-
-
-@pytest.mark.xfail(strict=True, reason="they look like rows that sparse training left alone")
-def test_old_rows_that_no_sample_user_has_just_watched_are_refused_after_sparse_training(shared, tmp_path):
-    trained = changed(SPARSE, slice(0, None, 10), DENSE)
-    export = write(tmp_path, trained, changed(trained, slice(0, 10_000), FIRST), RECENT)
-    assert publish(shared, export, "--dry-run").returncode == 1

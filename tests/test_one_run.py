@@ -191,6 +191,11 @@ def test_a_rolled_back_model_is_known_among_other_items_once_its_files_are_gone(
     (manifest,) = (it for it in manifests if json.loads(it.read_text())["training_run"] == "bad")
     manifest.unlink()
     renamed = with_one_more_item(write(tmp_path / "renamed", "renamed", FIRST, FIRST))
+    # Neither another graph nor another way of feeding it makes another model, if no vector changes.
+    twice = tower("other = Neg(pooled) user_vector = Neg(other)", run="rewritten")
+    rewritten = write(tmp_path / "rewritten", "rewritten", None, FIRST, twice)
+    for export, *flags in [(renamed, "--padding", "left"), (renamed, "--padding-id", 7), (rewritten,)]:
+        assert "rolled-back" in publish(cluster, export, "--dry-run", *LEAVE_HELD, *flags).stderr
     assert "rolled-back" in publish(cluster, renamed, *LEAVE_HELD).stderr
 
 
@@ -199,6 +204,8 @@ def test_an_older_model_is_held_though_it_was_calibrated_again(start_cluster, tm
     cluster.publish(write(tmp_path / "old", "old", None, FIRST, calibrated("old", 0.1)))
     cluster.publish(write(tmp_path / "new", "new", WARM, WARM))
     again = write(tmp_path / "again", "again", None, FIRST, calibrated("again", 0.101))
+    assert "held for older" in publish(cluster, again, "--dry-run").stderr
+    assert publish(cluster, again, "--dry-run", "--allow-older").returncode == 0
     assert "--for older" in publish(cluster, again, *LEAVE_HELD).stderr
 
 

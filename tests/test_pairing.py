@@ -9,8 +9,10 @@ import numpy as np
 import onnx
 import pytest
 import towers
+from test_towers import transformer
 from towers import DIM, history_inputs, tower, write_export
 
+from harness import program
 from harness.cluster import local_cluster
 from harness.program import wait_until
 
@@ -73,6 +75,7 @@ BAD_TOWERS = {
         lambda: tower(pooling=towers.POOLING.replace("Mod(item_ids, rows)", "Identity(item_ids)")),
         "does not take the unknown id",
     ),
+    "long histories": (lambda: transformer(history_inputs(), 64), "fails on a history of 65 views"),
     "a NaN weight that no sample reads": (lambda: tower(table=spoilt(np.nan)), "infinite weights in: table"),
     "an infinite float16 weight": (
         lambda: tower(
@@ -120,6 +123,44 @@ def test_a_bad_tower_is_refused(idle, index, tmp_path, name):
     make, cause = BAD_TOWERS[name]
     message = refusal(idle, write_export(tmp_path, make()), index)
     assert cause in message and "tower.onnx" in message
+
+
+def test_an_unsealed_export_is_refused_unless_it_is_admitted(idle, index, tmp_path, monkeypatch):
+    export = write_export(tmp_path, tower())
+    monkeypatch.setitem(program.ENVIRONMENT, "GENPIN_UNSEALED", "1")
+    assert publish(idle, export, index, "--dry-run").returncode == 0
+    monkeypatch.setitem(program.ENVIRONMENT, "GENPIN_UNSEALED", "0")
+    assert "--unsealed" in refusal(idle, export, index)
+    monkeypatch.delitem(program.ENVIRONMENT, "GENPIN_UNSEALED")
+    assert "genpin.seal.write_tower" in refusal(idle, export, index)
+    assert publish(idle, export, index, "--dry-run", "--unsealed").returncode == 0
+
+
+def test_a_history_that_is_too_costly_is_foretold(idle, index, tmp_path):
+    done = publish(idle, write_export(tmp_path, transformer(history_inputs())), index, "--dry-run")
+    assert done.returncode == 0 and "views will be refused" in done.stderr
+
+
+@pytest.mark.parametrize(
+    ("kind", "field", "value"),
+    [("int32", "ints", int), ("float", "floats", float), ("string", "strings", str)],
+)
+def test_a_tower_that_fails_on_new_users_is_refused(idle, index, tmp_path, kind, field, value):
+    def export(users, rows, place="Identity(number)"):
+        model = tower(
+            f"number = Cast<to=7>(user) at = {place} own = Gather(users, at) user_vector = Add(pooled, own)",
+            f"{history_inputs()}, {kind}[batch] user",
+            users=towers.item_vectors(3)[:rows],
+        )
+        sample = enumerate(towers.histories())
+        requests = [it | {"features": {"user": {field: [value(i % users)]}}} for i, it in sample]
+        return write_export(tmp_path / f"{users} of {rows}", model, requests)
+
+    unguarded = export(200, 1500)
+    assert "a value of the feature user that the sample lacks" in refusal(idle, unguarded, index)
+    assert publish(idle, unguarded, index, "--dry-run", "--bounded-feature", "user").returncode == 0
+    for sound in (export(24, 24), export(200, towers.ITEMS, "Mod(number, rows)")):
+        assert publish(idle, sound, index, "--dry-run").returncode == 0
 
 
 def test_batches_are_refused_for_one_user_of_the_whole_sample(idle, index, tmp_path):

@@ -60,23 +60,16 @@ def test_a_name_keeps_its_vector_space_after_its_files_are_gone(start_cluster, t
     assert publish(cluster, with_vectors(export, vectors[:-100]), "--no-wait")["generation"] == 7
 
 
-def test_a_name_keeps_the_meaning_that_an_earlier_release_gave_it(tmp_path):
+def test_a_run_from_before_names_were_recorded_may_refresh_its_catalog_but_not_its_vectors(tmp_path):
     with tarfile.open(Path(__file__).parent / "stored/format-2.tar.xz") as archive:
         archive.extractall(tmp_path, filter="data")
     (tmp_path / "cluster").mkdir()
     (tmp_path / "store").rename(tmp_path / "cluster/store")
     export = Export(tmp_path / "export")
-    run, vectors = export.training_run, np.load(export.vectors)
+    vectors = np.load(export.vectors)
     with local_cluster(tmp_path / "cluster", 2, 1) as cluster:
-        other = export_of(tmp_path / "other", run, tower("user_vector = Add(pooled, pooled)", run=run))
-        assert "with another tower" in publish(cluster, other)["error"]
         assert publish(cluster, with_vectors(export, vectors[:-1]), "--dry-run")["outcome"] == "checked"
-
-        assert publish(cluster, export_of(tmp_path / "next", "next"), "--no-wait")["outcome"] == "staged"
-        assert "other vectors" in publish(cluster, with_vectors(export, vectors * 1.01))["error"]
-        for claim in (1, 2):
-            (cluster.directory / f"store/default/claims/{claim:010}").unlink()
-        assert "with another tower" in publish(cluster, other)["error"]
+        assert "are not that run's" in publish(cluster, with_vectors(export, vectors * 1.01))["error"]
 
 
 def test_a_dry_run_changes_nothing(start_cluster, tmp_path):

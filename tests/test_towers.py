@@ -47,8 +47,8 @@ def matrix(seed, rows=DIM):
     return (np.random.default_rng(seed).standard_normal((rows, DIM)) / DIM**0.5).astype(np.float32)
 
 
-def transformer(inputs):
-    """One block of masked self-attention, with positions, which limit it to 64 slots."""
+def transformer(inputs, places=10_000):
+    """One block of masked self-attention, with positions, which limit it to so many slots."""
     return tower(
         """
         length = Shape<start=1>(item_ids)
@@ -70,7 +70,7 @@ def transformer(inputs):
         user_vector = Squeeze(summed, one)
         """,
         inputs,
-        positions=matrix(1, 64) / 4,
+        positions=matrix(1, places) / 4,
         gain=np.full(DIM, 0.2, np.float32),
         wq=matrix(2),
         wk=matrix(3),
@@ -122,7 +122,9 @@ def test_features_fill_inputs_and_a_bad_request_fails_alone(shared, tmp_path):
         users=matrix(5, 100),
         moods=matrix(6, 3),
     )
-    shared.publish(write_run(tmp_path, model, with_features(histories())))
+    shared.publish(
+        write_run(tmp_path, model, with_features(histories())), "--bounded-feature", "user", "tags"
+    )
     good = list(with_features(histories(60, seed=2)))
     spoilers = [
         ({"user": {"ints": [987654]}}, "the tower failed"),
@@ -197,6 +199,6 @@ def test_a_feature_along_the_history_is_padded_with_it(shared, tmp_path, axis):
 def test_a_history_too_long_for_the_tower_fails_alone(shared, tmp_path):
     shared.publish(write_run(tmp_path, transformer(history_inputs())))
     good = [{"item_ids": list(range(length))} for length in range(60, 65)]
-    outcomes = ask_together(shared, [{"item_ids": list(range(65))}, *good])
+    outcomes = ask_together(shared, [{"item_ids": list(range(10_000))}, *good])
     assert outcomes[0].code == StatusCode.INVALID_ARGUMENT
     require_right(shared, good, outcomes[1:])

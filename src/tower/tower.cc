@@ -7,6 +7,7 @@
 #include "absl/strings/str_format.h"
 #include "base/finite.h"
 #include "base/status.h"
+#include "tower/fault.h"
 #include "tower/ports.h"
 #include "tower/process/session.h"
 #include "tower/signature.h"
@@ -29,7 +30,10 @@ absl::Status Named(const absl::Status& status, const Path& graph) {
 // The output's first axis is the batch. An empty `row_shape` stands for any.
 absl::Status CheckResult(const pb::TowerResult& result, size_t rows, std::span<const int64_t> row_shape,
                          const std::string& output) {
-  if (result.code() != 0) return {static_cast<absl::StatusCode>(result.code()), result.message()};
+  if (result.code() != 0) {
+    return WithFault({static_cast<absl::StatusCode>(result.code()), result.message()},
+                     result.over_limit() ? TowerFault::kOverLimit : TowerFault::kError);
+  }
   const std::span<const int64_t> shape = result.shape();
   if (shape.size() < 2 || shape.size() > 3 || std::cmp_not_equal(shape[0], rows) || result.values().empty() ||
       (!row_shape.empty() && !std::ranges::equal(shape.subspan(1), row_shape))) {
@@ -194,8 +198,11 @@ std::vector<absl::Status> Tower::Embed(Requests requests, size_t padding, double
       const pb::TowerResult& result = results[i++];
       absl::Status status =
           CheckResult(result, std::max(batch.size(), signature_->fixed_batch()), row_shape_, ports_.output());
-      if (status.ok() && !AllFinite(result.values()))
-        status = absl::InvalidArgumentError("the tower gave a NaN or infinite vector for this request");
+      if (status.ok() && !AllFinite(result.values())) {
+        status =
+            WithFault(absl::InvalidArgumentError("the tower gave a NaN or infinite vector for this request"),
+                      TowerFault::kNotFinite);
+      }
       for (size_t row = 0; row < batch.size(); ++row) {
         const size_t request = batch[row].request;
         outcomes[request] = status;

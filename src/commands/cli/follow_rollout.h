@@ -35,6 +35,11 @@ class RolloutCommand {
   const StageOptions& stage_options() const { return flags_.stage; }
   // For --json. The outcome, the generation and the error are filled in here.
   pb::RolloutReport& report() { return report_; }
+  // Returns the error with which the action must end for the outcome to be "held".
+  absl::Status EndAsHeld(std::string_view why) {
+    held_ = true;
+    return absl::FailedPreconditionError(why);
+  }
 
   // Whether a generation is the one that this command would stage.
   using IsOurs = std::function<bool(const pb::ClusterStatus::Generation&, const pb::Manifest&)>;

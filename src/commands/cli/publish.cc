@@ -5,13 +5,16 @@
 #include <tuple>
 
 #include "absl/strings/str_format.h"
+#include "absl/strings/str_join.h"
 #include "base/crash_notice.h"
 #include "base/status.h"
 #include "base/threads.h"
 #include "commands/cli/command.h"
 #include "commands/cli/follow_rollout.h"
 #include "commands/cli/progress_bar.h"
+#include "roles/controller/cutover/holds.h"
 #include "roles/node/loading/memory.h"
+#include "rollout/record/objections.h"
 #include "search/format/description.h"
 
 namespace genpin {
@@ -22,7 +25,17 @@ struct Arguments {
   bool dry_run = false;
 };
 
-void AddFigures(const pb::Manifest& manifest, pb::RolloutReport& report) {
+void AddFigures(const CheckedPair& pair, pb::RolloutReport& report) {
+  const pb::Manifest& manifest = pair.manifest;
+  report.set_checkpoint(manifest.index().seal().checkpoint());
+  if (pair.change) {
+    report.set_items_added(static_cast<double>(pair.change->added));
+    report.set_items_removed(static_cast<double>(pair.change->removed));
+  }
+  if (manifest.judgement().compared()) {
+    report.set_hit_rate(manifest.judgement().hit_rate());
+    report.set_serving_hit_rate(manifest.judgement().serving_hit_rate());
+  }
   report.set_training_run(manifest.training_run());
   report.set_items(static_cast<double>(manifest.index().items()));
   report.set_tower_cpu_us(manifest.tower_cpu_us());
@@ -33,6 +46,26 @@ void AddFigures(const pb::Manifest& manifest, pb::RolloutReport& report) {
   for (uint32_t shard = 0; shard < report.shards(); ++shard) shard_bytes += MemoryToLoad(manifest, shard);
   report.set_replica_memory_bytes(static_cast<double>(shard_bytes));
   report.set_gateway_memory_bytes(static_cast<double>(MemoryToLoad(manifest, std::nullopt)));
+}
+
+// Prints the holds that the controller will find in the manifests and the store, and names them in `report`.
+// Those for cost, latency and refusals depend on live traffic.
+absl::Status ForetellHolds(const StoreLayout& catalog, const CheckedPair& pair, const StageOptions& options,
+                           ProgressBar& bar, pb::RolloutReport& report) {
+  Profiles profiles{.serving = ProfileOf(pair.serving), .staged = ProfileOf(pair.manifest)};
+  ASSIGN_OR_RETURN(profiles.staged.precedent, FindPrecedent(catalog, pair.manifest));
+  for (const auto& [name, text] :
+       std::vector<Objection>{{objection::kSmall, options.accept_cost ? "" : LosesCatalog(profiles)},
+                              {objection::kRolledBack, WasRolledBack(profiles)},
+                              {objection::kOlder, options.allow_older ? "" : IsOlder(profiles, {})},
+                              {objection::kQuality, AnswersWorse(profiles)},
+                              {objection::kQuality, LooksUnwritten(profiles)},
+                              {objection::kQuality, IsDoubted(profiles)}}) {
+    if (text.empty()) continue;
+    bar.Print(absl::StrCat("It will be held: it ", text, "."));
+    if (std::ranges::count(report.holds(), name) == 0) report.add_holds(name);
+  }
+  return absl::OkStatus();
 }
 
 // What its publisher chose. Timings and an index's files differ from run to run.
@@ -87,13 +120,19 @@ absl::Status Publish(Operator& cluster, const Arguments& arguments, RolloutComma
         "This reshards the cluster from %d shards to %d. To keep them, give `index build` --shards %d.",
         status.shards(), shards, status.shards()));
   }
-  AddFigures(pair.manifest, rollout.report());
+  AddFigures(pair, rollout.report());
   bar.Print(
       absl::StrFormat("Memory: %.0f MiB for one copy of all shards, and %.0f MiB on each gateway. A rollout "
                       "needs that beside "
                       "the serving generation.",
                       std::ceil(rollout.report().replica_memory_bytes() / (1 << 20)),
                       std::ceil(rollout.report().gateway_memory_bytes() / (1 << 20))));
+  RETURN_IF_ERROR(ForetellHolds(cluster.catalog(), pair, rollout.stage_options(), bar, rollout.report()));
+  if (arguments.dry_run && !rollout.report().holds().empty()) {
+    return rollout.EndAsHeld(absl::StrCat("it would be held for ",
+                                          absl::StrJoin(rollout.report().holds(), " and "),
+                                          ". This was a dry run: nothing was stored or staged"));
+  }
   if (arguments.dry_run) {
     bar.Print("The checks passed. This was a dry run: nothing was stored or staged.");
     return absl::OkStatus();
@@ -148,6 +187,17 @@ const Command kPublish(21, [](CLI::App& app) {
   command
       .add_option("--histories", options.histories, "About 10,000 sample requests, as JSON Lines or Parquet")
       ->required();
+  command.add_option(
+      "--holdout", options.holdout,
+      "Requests that training has not seen, on which to compare quality in place of --histories");
+  // This spares a pipeline the sealing of its exports. It is off because a stale or partial half can then go
+  // live. Turn it on only until the pipeline seals them. See journal/proofs-and-guesses.md.
+  command
+      .add_flag("--unsealed", options.unsealed,
+                "Admit an export without a seal, and guess whether its halves belong together")
+      ->envname("GENPIN_UNSEALED");
+  command.add_option("--bounded-feature", options.bounded_features,
+                     "A feature that gets no new values, so that the tower need not take any");
   command.add_option("--tower-run", options.tower_run, "The training run of a tower that has no metadata");
   AddPortFlags(command, options.ports);
   CLI::Option* exact =
@@ -163,10 +213,11 @@ const Command kPublish(21, [](CLI::App& app) {
   // what a late export job leaves, and its answers are wrong. Turn one on only if training leaves that half
   // as it is. See journal/one-run.md.
   command.add_flag("--frozen-item-tower", options.frozen_item_tower,
-                   "Training leaves item vectors as they are, so some or all may be an earlier run's");
+                   "With --unsealed: training leaves some or all item vectors as an earlier run had them");
   command.add_flag("--frozen-user-tower", options.frozen_user_tower,
-                   "Training leaves the user tower as it is, so it may be an earlier run's");
-  command.add_flag("--dry-run", arguments->dry_run, "Run every check, and store and stage nothing");
+                   "With --unsealed: training leaves the user tower as an earlier run had it");
+  command.add_flag("--dry-run", arguments->dry_run,
+                   "Store and stage nothing, and fail if the export would be refused or held");
   RolloutCommand::Define(command, [arguments](Operator& cluster, RolloutCommand& rollout) {
     return Publish(cluster, *arguments, rollout);
   });

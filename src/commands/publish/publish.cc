@@ -1,6 +1,7 @@
 #include "commands/publish/publish.h"
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 
 #include "absl/container/flat_hash_set.h"
@@ -8,16 +9,15 @@
 #include "base/status.h"
 #include "base/threads.h"
 #include "commands/publish/artifacts.h"
-#include "commands/publish/index_directory.h"
-#include "commands/publish/pairing/mixed_runs.h"
-#include "commands/publish/pairing/run_names.h"
-#include "commands/publish/pairing/untrained_rows.h"
+#include "commands/publish/guesses/guesses.h"
+#include "commands/publish/identity/earlier_runs.h"
+#include "commands/publish/identity/run_names.h"
 #include "commands/publish/quality/judgement.h"
 #include "commands/publish/stored_model.h"
 #include "commands/publish/tower_checks/known_answers.h"
+#include "commands/publish/tower_checks/sample.h"
 #include "commands/publish/tower_checks/tower_trial.h"
 #include "rollout/manifest/manifest.h"
-#include "search/build/build.h"
 #include "search/fit/fit.h"
 #include "search/format/local_index.h"
 #include "tower/ports.h"
@@ -26,105 +26,31 @@
 namespace genpin {
 namespace {
 
-template <typename... Args>
-absl::Status Refuse(const absl::FormatSpec<Args...>& format, const Args&... args) {
-  return absl::FailedPreconditionError(absl::StrFormat(format, args...));
-}
+using Sample = std::span<const v1::CandidatesRequest>;
 
-std::string Describe(const Affinity& affinity) {
-  std::string text = absl::StrFormat("a user's own items score above random items %.0f%% of the time",
-                                     100 * affinity.over_random);
-  if (affinity.over_others)
-    absl::StrAppendFormat(&text, ", and above other users' items %.0f%%", 100 * *affinity.over_others);
-  return text;
-}
-
-bool IsWeak(const Affinity& affinity) {
-  return std::min(affinity.over_random, affinity.over_others.value_or(1)) < kLeastAffinity;
-}
-
-absl::Status CheckAffinity(const PublishOptions& options, const Affinity& affinity) {
-  constexpr std::string_view kOverride = "or give --allow-weak-pair if the model is meant to be so";
-  if (options.allow_weak_pair) return absl::OkStatus();
-  if (affinity.users == 0) {
-    return Refuse("no item in %s is in index %s, so the pair cannot be checked; use the same ids in both, %s",
-                  options.histories.string(), options.index.string(), kOverride);
+// The ids of a catalog, in buckets, so that two catalogs are compared on all cores.
+class Ids {
+ public:
+  // Thread-safe.
+  void Add(const Items& shard) {
+    const absl::MutexLock lock(mutex_);
+    for (size_t item = 0; item < shard.size(); ++item)
+      buckets_[Mix(shard.ids[item]) % buckets_.size()].push_back(shard.ids[item]);
   }
-  if (IsWeak(affinity)) {
-    return Refuse(
-        "tower %s and index %s do not belong together: %s, where chance is 50%% and a pair needs %.0f%%; "
-        "export both from one checkpoint, with the ids in the vectors' order, %s",
-        options.tower.string(), options.index.string(), Describe(affinity), 100 * kLeastAffinity, kOverride);
+
+  uint64_t SharedWith(const Ids& other) const {
+    std::atomic<uint64_t> shared = 0;
+    ParallelFor(buckets_.size(), [&](size_t i) {
+      const absl::flat_hash_set<int64_t> own(buckets_[i].begin(), buckets_[i].end());
+      shared += std::ranges::count_if(other.buckets_[i], [&](int64_t id) { return own.contains(id); });
+    });
+    return shared;
   }
-  if (affinity.too_few) {
-    return Refuse(
-        "only %d requests in %s have an item of index %s, too few to show that the pair belongs together; "
-        "give about 10,000 real requests, %s",
-        affinity.users, options.histories.string(), options.index.string(), kOverride);
-  }
-  if (affinity.by_luck) {
-    return Refuse(
-        "tower %s and index %s do not belong together: %s, which an unrelated tower may reach by luck, and "
-        "their "
-        "axes do not agree; export both from one checkpoint, %s",
-        options.tower.string(), options.index.string(), Describe(affinity), kOverride);
-  }
-  return absl::OkStatus();
-}
 
-absl::Status CheckInStep(const PublishOptions& options, int shift) {
-  if (shift == 0) return absl::OkStatus();
-  return Refuse(
-      "tower %s and index %s do not belong together: users' own items score clearly higher with the vectors "
-      "%d row%s %s, so the ids are out of step with them; export only the rows that have an id, not those "
-      "for "
-      "padding or unknown ids, or give --allow-weak-pair if the model is meant to be so",
-      options.tower.string(), options.index.string(), std::abs(shift), std::abs(shift) == 1 ? "" : "s",
-      shift > 0 ? "further on" : "earlier");
-}
-
-bool IsZero(std::span<const float> vector) {
-  return std::ranges::all_of(vector, [](float value) { return value == 0; });
-}
-
-// For an index from before 0.4.0, whose build did not count them.
-pb::ZeroRows ZeroRowsOf(const LocalIndex& index, std::span<const int64_t> order) {
-  absl::flat_hash_set<int64_t> zeros;
-  for (const Items& shard : index.shards()) {
-    for (size_t item = 0; item < shard.size(); ++item) {
-      if (IsZero(shard.Row(item))) zeros.insert(shard.ids[item]);
-    }
-  }
-  std::vector<uint8_t> is_zero(order.size());
-  std::ranges::transform(order, is_zero.begin(), [&](int64_t id) { return zeros.contains(id); });
-  return CountZeroRows(is_zero);
-}
-
-bool GivesNewUsersZeros(const Tower& tower, const v1::CandidatesRequest& any) {
-  const absl::StatusOr<std::vector<float>> vector = tower.EmbedAlone(tower.Shorten(any, 0));
-  return vector.ok() && IsZero(*vector);
-}
-
-// A sample may be the trainer's own rows, padded as the tower takes them. Where the padding id is a real
-// item, it does no harm to go by the view before.
-void DropPadding(TowerTrial& trial) {
-  const Tower& tower = *trial.tower;
-  std::atomic<bool> dropped = false;
-  ParallelFor(trial.requests.size(), [&](size_t i) {
-    v1::CandidatesRequest& request = trial.requests[i];
-    int views = request.item_ids_size();
-    while (views > 1 && request.item_ids(views - 1) == tower.ports().padding_id()) --views;
-    if (!request.weights().empty() || views == request.item_ids_size()) return;
-    v1::CandidatesRequest bare = tower.WithoutNewest(request, request.item_ids_size() - views);
-    // The padding may have pushed views out of a tower of fixed length.
-    const absl::StatusOr<std::vector<float>> vector = tower.EmbedAlone(bare);
-    if (!vector.ok()) return;
-    std::ranges::copy(*vector, std::span(trial.vectors).subspan(i * vector->size()).begin());
-    request = std::move(bare);
-    dropped = true;
-  });
-  if (dropped) trial.held_out = HoldOutNewest(tower, trial.requests);
-}
+ private:
+  absl::Mutex mutex_;
+  std::array<std::vector<int64_t>, 1024> buckets_;
+};
 
 // Empty if nothing serves, or if it is lost.
 absl::StatusOr<pb::Manifest> ReadServing(const StoreLayout& catalog) {
@@ -137,64 +63,99 @@ absl::StatusOr<pb::Manifest> ReadServing(const StoreLayout& catalog) {
 }
 
 // Whether `serving` has a default for a feature that has left the new tower, and most of the sample.
-bool LacksFeature(const Tower& serving, const TowerTrial& trial) {
+bool LacksFeature(const Tower& serving, const Tower& fresh, Sample sample) {
   return std::ranges::any_of(serving.OptionalFeatures(), [&](const std::string& name) {
     const auto has_it = [&](const v1::CandidatesRequest& request) {
       return request.features().contains(name);
     };
-    return !trial.tower->session()->inputs().contains(name) &&
-           2 * std::ranges::count_if(trial.requests, has_it) < std::ssize(trial.requests);
+    return !fresh.session()->inputs().contains(name) &&
+           2 * std::ranges::count_if(sample, has_it) < std::ssize(sample);
   });
 }
 
+// `ids` gets those of the stored catalog.
 absl::StatusOr<Appraisal> AppraiseStored(const StoreLayout& catalog, const pb::Manifest& manifest,
-                                         const TowerTrial& trial, const ExcerptPlan& plan,
+                                         const Tower& fresh, Sample sample, const ExcerptPlan& plan, Ids& ids,
                                          const Progress& progress) {
   if (!manifest.has_index()) return absl::NotFoundError("nothing serves");
   ASSIGN_OR_RETURN(const std::unique_ptr<Tower> tower, LoadStoredTower(catalog, manifest));
-  HeldOut held_out = HoldOutNewest(*tower, trial.requests);
+  HeldOut held_out = HoldOutNewest(*tower, sample);
   Excerpter excerpter(plan, held_out.users);
-  RETURN_IF_ERROR(ForEachStoredShard(catalog, manifest.index(), progress,
-                                     [&](const Items& shard) { excerpter.Add(shard); }));
+  RETURN_IF_ERROR(ForEachStoredShard(catalog, manifest.index(), progress, [&](const Items& shard) {
+    excerpter.Add(shard);
+    ids.Add(shard);
+  }));
   Appraisal appraisal = Appraise(*tower, std::move(held_out), std::move(excerpter).Finish(), plan);
-  appraisal.lacks_feature = LacksFeature(*tower, trial);
+  appraisal.lacks_feature = LacksFeature(*tower, fresh, sample);
   return appraisal;
+}
+
+// Empty without --holdout.
+absl::StatusOr<std::vector<v1::CandidatesRequest>> ReadHoldout(const Path& path, const Tower& tower) {
+  if (path.empty()) return std::vector<v1::CandidatesRequest>();
+  ASSIGN_OR_RETURN(std::vector<v1::CandidatesRequest> holdout, ReadSample(path, &tower));
+  DropPadding(tower, holdout);
+  return holdout;
 }
 
 // Compares the pair with the serving generation and with earlier runs, and notes the outcome in its manifest.
 absl::Status CompareWithEarlier(const PublishOptions& options, const StoreLayout& catalog,
-                                const TowerTrial& trial, const LocalIndex& index,
-                                std::span<const int64_t> order, CheckedPair& pair, const Progress& progress) {
-  ASSIGN_OR_RETURN(const pb::Manifest before, ReadServing(catalog));
-  ExcerptPlan plan(std::max(index.description().items(), before.index().items()));
+                                const TowerTrial& trial, const LocalIndex& index, CheckedPair& pair,
+                                const Progress& progress) {
+  const Tower& tower = *trial.tower;
+  ASSIGN_OR_RETURN(const auto holdout, ReadHoldout(options.holdout, tower));
+  const Sample sample = holdout.empty() ? trial.requests : holdout;
+  HeldOut held_out = HoldOutNewest(tower, sample);
+  if (held_out.views.empty()) {
+    constexpr std::string_view kTooShort = "has no history of two views or more, so it cannot show quality";
+    if (!holdout.empty())
+      return absl::InvalidArgumentError(absl::StrCat(options.holdout.string(), " ", kTooShort));
+    pair.notes.push_back(absl::StrCat("The sample ", kTooShort, "."));
+  }
+  ASSIGN_OR_RETURN(pair.serving, ReadServing(catalog));
+  ExcerptPlan plan(std::max(index.description().items(), pair.serving.index().items()));
+  plan.held_out.insert(held_out.views.begin(), held_out.views.end());
   for (const v1::CandidatesRequest& request : trial.requests) {
     if (const std::vector<int64_t> liked = NewestLiked(request); !liked.empty()) ++plan.watched[liked[0]];
   }
-  Excerpter excerpter(plan, trial.held_out.users);
-  ParallelFor(index.shards().size(), [&](size_t shard) { excerpter.Add(index.shards()[shard]); });
-  const Appraisal fresh = Appraise(*trial.tower, trial.held_out, std::move(excerpter).Finish(), plan);
-  const absl::StatusOr<Appraisal> stored = AppraiseStored(catalog, before, trial, plan, progress);
+  Excerpter excerpter(plan, held_out.users);
+  Ids ids;
+  ParallelFor(index.shards().size(), [&](size_t shard) {
+    excerpter.Add(index.shards()[shard]);
+    ids.Add(index.shards()[shard]);
+  });
+  const Appraisal fresh = Appraise(tower, std::move(held_out), std::move(excerpter).Finish(), plan);
+  Ids serving_ids;
+  const absl::StatusOr<Appraisal> stored =
+      AppraiseStored(catalog, pair.serving, tower, sample, plan, serving_ids, progress);
   // A damaged generation must not keep out the one that replaces it.
   if (!IsLost(stored.status()))
     RETURN_IF_ERROR(Annotate(stored.status(), "cannot compare this export with the serving generation"));
   const Appraisal* serving = stored.ok() ? &*stored : nullptr;
+  if (serving != nullptr) {
+    const uint64_t shared = ids.SharedWith(serving_ids);
+    pair.change = {.added = fresh.catalog.items - shared, .removed = serving->catalog.items - shared};
+  }
 
   pb::Manifest& manifest = pair.manifest;
-  manifest.set_model_digest(ModelDigest(pair.run, fresh.weights, trial.graph_digest));
-  const Evidence evidence{trial, pair.run, manifest.model_digest(), order, plan,
-                          fresh, serving,  before.training_run()};
-  ASSIGN_OR_RETURN(const Lineage lineage, CheckOneRun(options, catalog, evidence, progress));
-  if (!lineage.note.empty()) pair.notes.push_back(lineage.note);
-  manifest.set_same_as(lineage.same_as);
-  *manifest.mutable_judgement() = Judge(fresh, serving, before, plan);
-  if (manifest.judgement().doubts().empty()) {
-    std::string doubt =
-        UntrainedStretch(*trial.tower, trial.requests, fresh, serving, order, IsWeak(pair.affinity));
-    if (!doubt.empty()) manifest.mutable_judgement()->add_doubts(std::move(doubt));
+  *manifest.mutable_judgement() = Judge(fresh, serving, pair.serving, plan);
+  // A weak pair that is meant to be so is no yardstick for later ones.
+  if (!pair.affinity.is_weak()) {
+    *manifest.mutable_quality() = Summarise(fresh, pair.run.sketch());
+  } else if (!options.allow_weak_pair) {
+    AddDoubt(Suspect::kEitherHalf, "does not seem to know its users: " + pair.affinity.Describe(),
+             *manifest.mutable_judgement());
   }
-  // The operator has said that a weak pair is meant to be so.
-  if (!IsWeak(pair.affinity)) *manifest.mutable_quality() = Summarise(fresh, pair.run.sketch());
-  return absl::OkStatus();
+  ASSIGN_OR_RETURN(const std::vector<EarlierRun> runs, ReadEarlierRuns(catalog, tower, pair.run));
+  manifest.set_same_as(FindSameModel(runs, manifest.training_run()));
+  if (!manifest.same_as().empty()) {
+    pair.notes.push_back(absl::StrFormat("The tower and the item vectors are those of training run \"%s\".",
+                                         manifest.same_as()));
+  }
+  if (trial.sealed) return absl::OkStatus();
+  return GuessAtUnsealedPair(
+      {options, catalog, trial, index, runs, plan, fresh, serving, pair.serving.training_run(), progress},
+      pair);
 }
 
 }  // namespace
@@ -208,38 +169,23 @@ absl::StatusOr<CheckedPair> CheckPair(const PublishOptions& options, const Store
   manifest.set_training_run(manifest.index().training_run());
   progress("Trying the tower", 0);
   ASSIGN_OR_RETURN(TowerTrial trial, TryTower(options, manifest));
-  DropPadding(trial);
+  pair.notes = trial.notes;
   progress("Trying the tower", 1);
   ASSIGN_OR_RETURN(pair.sources,
                    ChecksumFiles(options.tower.parent_path(), options.index, manifest, progress));
 
   progress("Checking the pair", 0);
   ASSIGN_OR_RETURN(const std::unique_ptr<LocalIndex> index, LocalIndex::Open(options.index));
-  pair.affinity = MeasureAffinity(*index, trial.requests, trial.vectors, !options.allow_weak_pair);
-  const std::vector<int64_t> order = IdsInInputOrder(options.index, *index);
-  if (!options.allow_weak_pair)
-    RETURN_IF_ERROR(
-        CheckInStep(options, FindShift(*index, order, trial.requests, trial.vectors, trial.held_out)));
-  RETURN_IF_ERROR(CheckAffinity(options, pair.affinity));
+  pair.affinity = MeasureAffinity(*index, trial.requests, trial.vectors);
   pair.run = DescribeRun(manifest, *index);
-  manifest.set_pair_digest(PairDigest(pair.run));
-  RETURN_IF_ERROR(CheckRunName(catalog, pair.run, manifest.index(), progress));
-  if (!manifest.index().has_zero_rows())
-    *manifest.mutable_index()->mutable_zero_rows() = ZeroRowsOf(*index, order);
-  RETURN_IF_ERROR(CompareWithEarlier(options, catalog, trial, *index, order, pair, progress));
+  RETURN_IF_ERROR(CheckRunName(catalog, pair.run));
   RETURN_IF_ERROR(
       Annotate(AddKnownAnswers(*trial.tower, trial.stand_ins, pair.run.sketch(), trial.requests, manifest),
                absl::StrCat("tower ", options.tower.string())));
-  if (!trial.batches.ok()) {
-    pair.notes.push_back(absl::StrFormat("Each request gets a run of its own in spite of --batch-users: %s.",
-                                         trial.batches.message()));
-  }
-  if (GivesNewUsersZeros(*trial.tower, trial.requests[0])) {
-    pair.notes.emplace_back(
-        "A new user gets the zero vector, so every item scores 0. They all get the same items, those "
-        "furthest "
-        "along the catalog's mean.");
-  }
+  *pair.run.mutable_tower() = TraitsOf(*trial.tower, manifest);
+  manifest.set_pair_digest(PairDigest(pair.run));
+  manifest.set_model_digest(ModelDigest(pair.run));
+  RETURN_IF_ERROR(CompareWithEarlier(options, catalog, trial, *index, pair, progress));
   trial.tower.reset();  // the fit needs the memory
   progress("Checking the pair", 1);
   ASSIGN_OR_RETURN(*manifest.mutable_calibration(),
@@ -256,9 +202,17 @@ std::string Report(const CheckedPair& pair) {
   std::string text =
       absl::StrFormat("Training run \"%s\": %d items of %d dimensions.\n", manifest.training_run(),
                       manifest.index().items(), manifest.index().dim());
+  if (pair.change) {
+    absl::StrAppendFormat(&text, "Catalog: %d items added and %d removed, against the serving generation.\n",
+                          pair.change->added, pair.change->removed);
+  }
+  text += manifest.index().has_seal()
+              ? absl::StrFormat("Sealed: the tower and all items are of checkpoint %.12s.\n",
+                                manifest.index().seal().checkpoint())
+              : "Unsealed: nothing proves that the tower and all items are of one checkpoint.\n";
   absl::StrAppendFormat(&text, "Tower: %s. It takes %d MiB to load.\n", DescribePorts(manifest.tower_ports()),
                         TowerLoadBytes(manifest) >> 20);
-  if (pair.affinity.users > 0) absl::StrAppendFormat(&text, "Pairing: %s.\n", Describe(pair.affinity));
+  if (pair.affinity.users > 0) absl::StrAppendFormat(&text, "Pairing: %s.\n", pair.affinity.Describe());
   for (const std::string& note : pair.notes) absl::StrAppend(&text, note, "\n");
   const pb::Judgement& judgement = manifest.judgement();
   if (judgement.compared()) {
@@ -268,8 +222,6 @@ std::string Report(const CheckedPair& pair) {
         "with the serving generation.\n",
         100 * judgement.hit_rate(), 100 * judgement.serving_hit_rate());
   }
-  for (const std::string& doubt : judgement.doubts())
-    absl::StrAppend(&text, "It will be held: it ", doubt, ".\n");
   if (calibration.settings().mean_recall() > 0) {
     absl::StrAppendFormat(
         &text, "For a mean recall of %g, a request scans %.0f%% of the catalog. No answer has a floor.\n",

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 
 #include "absl/status/statusor.h"
@@ -20,14 +21,22 @@ struct PublishOptions {
   Path tower;
   Path index;
   Path histories;
+  Path holdout;           // requests that training has not seen; if empty, quality is compared on `histories`
   std::string tower_run;  // for a tower without metadata
   pb::TowerPorts ports;   // those that the operator stated
   FitOptions search;
+  std::vector<std::string> bounded_features;  // the tower may fail on values of these that the sample lacks
+  bool unsealed = false;
   bool allow_weak_pair = false;
-  // Each lets that half be an earlier run's. They are off because a late job looks the same, and are for
-  // teams that train only the other half (journal/one-run.md).
+  // Each lets that half of an unsealed export be an earlier run's. They are off because a late job looks the
+  // same, and are for teams that train only the other half (journal/one-run.md).
   bool frozen_item_tower = false;
   bool frozen_user_tower = false;
+};
+
+struct CatalogChange {
+  uint64_t added = 0;
+  uint64_t removed = 0;
 };
 
 // A tower and an index that belong together.
@@ -36,7 +45,9 @@ struct CheckedPair {
   std::map<std::string, Path> sources;  // where each of its files is, by digest
   Affinity affinity;
   pb::RunRecord run;
-  std::vector<std::string> notes;  // sentences for the operator
+  pb::Manifest serving;                 // empty if nothing serves, or if it is lost
+  std::optional<CatalogChange> change;  // against that, if its index could be read
+  std::vector<std::string> notes;       // sentences for the operator
 };
 
 // Checks the pair and fits its search. Changes nothing.

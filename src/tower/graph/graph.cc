@@ -186,8 +186,7 @@ class Reader {
     if (!HasFiniteWeights(tensor, bytes, bounds_.contains(&tensor)))
       graph_.not_finite.push_back(tensor.name());
     if (!IsTrained(tensor)) return;
-    const bool table = !tensor.name().empty() && !computed_with_.contains(tensor.name());
-    graph_.trained.push_back(DescribeWeights(tensor, bytes, table));
+    graph_.trained.push_back(DescribeWeights(tensor, bytes));
     graph_.trained.back().set_indices(indices_.contains(&tensor));
   }
 

@@ -14,7 +14,6 @@ namespace genpin {
 bool IsTrained(const onnx::TensorProto& tensor);
 
 // The tensor's content is `bytes`, unless that is empty.
-pb::TowerWeights DescribeWeights(const onnx::TensorProto& tensor, std::span<const std::byte> bytes,
-                                 bool table);
+pb::TowerWeights DescribeWeights(const onnx::TensorProto& tensor, std::span<const std::byte> bytes);
 
 }  // namespace genpin

@@ -2,6 +2,7 @@
 
 #include <re2/re2.h>
 
+#include "absl/strings/ascii.h"
 #include "absl/strings/str_cat.h"
 #include "absl/strings/strip.h"
 
@@ -16,7 +17,7 @@ std::string WithoutValues(std::string_view error, bool takes_strings) {
     place = absl::StrCat(type, " node", name.empty() ? "" : " ", name, ": ");
   if (absl::ConsumePrefix(&error, kQuotesNoValue)) return absl::StrCat(place, error);
   if (takes_strings) return place + "the cause is left out, as it may quote a string feature";
-  std::string cause(error);
+  std::string cause(absl::StripTrailingAsciiWhitespace(error));
   RE2::GlobalReplace(&cause, *kNumber, "#");
   return place + cause;
 }

@@ -155,6 +155,7 @@ class Runner {
     const absl::Status why = WhyFailed(error.what());
     result.set_code(why.raw_code());
     result.set_message(why.message());
+    result.set_over_limit(!arena_.denial().ok());
   }
 
   absl::Status WhyFailed(std::string_view error) const {

@@ -274,6 +274,7 @@ class TowerSession::Runs {
     LOG_EVERY_N_SEC(WARNING, 60) << "a request is refused: " << cause;
     pb::TowerResult& result = results_[open_[words.run].place];
     Fail(words.run, absl::InvalidArgumentError(cause));
+    result.set_over_limit(words.signal == SIGPROF);
     result.set_cpu_seconds(std::min(took.count(), given) + kNewRunnerSeconds);
     return true;
   }

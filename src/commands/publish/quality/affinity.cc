@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "absl/container/flat_hash_set.h"
+#include "absl/strings/str_format.h"
 #include "base/threads.h"
-#include "search/math/matrix.h"
 
 namespace genpin {
 namespace {
@@ -16,7 +16,8 @@ constexpr size_t kRivals = 512;
 // A tower may forget older views.
 constexpr size_t kNewestViews = 20;
 constexpr size_t kFewestUsersToCompare = 100;
-constexpr double kBeyondLuck = 0.75;
+// Users share their topics, so a wrong pair does not average out to 0.5 however many there are.
+constexpr double kLeastAffinity = 0.6;
 // Tables begin with up to a few rows for padding, unknown ids and the like.
 constexpr int kMostShift = 4;
 constexpr size_t kUsersForShift = 1024;
@@ -72,39 +73,6 @@ double OverOthers(std::vector<User> users) {
   return MeanWins(users, rivals);
 }
 
-// A wrong pair is like a right one whose users are turned at random. The trace of the covariance between
-// users and their items is then about normal, with a variance of its squared norm over the dimension. The
-// limits rest on journal/bugs/B361-unrelated-pair-passes.md.
-bool MayBeLuck(std::span<const User> users, double over_others) {
-  constexpr double kStandardErrors = 4;
-  // With fewer, a right pair may not stand out.
-  constexpr Eigen::Index kFewestDims = 32;
-  constexpr double kRidge = 0.01;
-  const Eigen::Index dim = std::ssize(users[0].vector);
-  if (over_others >= kBeyondLuck || dim < kFewestDims) return false;
-  RowMajor<double> vectors(users.size(), dim);
-  RowMajor<double> items = RowMajor<double>::Zero(std::ssize(users), dim);
-  for (Eigen::Index row = 0; const User& user : users) {
-    vectors.row(row) = MatrixView(user.vector.data(), 1, dim).cast<double>();
-    for (const float* item : user.items) items.row(row) += MatrixView(item, 1, dim).cast<double>();
-    items.row(row++) /= static_cast<double>(user.items.size());
-  }
-  vectors.rowwise() -= vectors.colwise().mean().eval();
-  items.rowwise() -= items.colwise().mean().eval();
-  // It takes minutes for thousands of dimensions.
-  const auto whitener = [&](const RowMajor<double>& rows) {
-    RowMajor<double> spread = rows.transpose() * rows;
-    spread.diagonal().array() += kRidge * spread.diagonal().mean();
-    return Power(spread, -0.5);
-  };
-  const RowMajor<double> covariance = vectors.transpose() * items;
-  const auto stands_out = [&](const RowMajor<double>& it) {
-    return std::sqrt(dim) * it.trace() >= kStandardErrors * it.norm();
-  };
-  // One long axis, such as an item's bias, would hide all others.
-  return !stands_out(covariance) && !stands_out(whitener(vectors) * covariance * whitener(items));
-}
-
 using Vectors = absl::flat_hash_map<int64_t, std::vector<float>>;
 
 struct Viewer {
@@ -141,6 +109,18 @@ const float* Find(const Vectors& items, int64_t id) {
 
 }  // namespace
 
+bool Affinity::is_weak() const { return std::min(over_random, over_others.value_or(1)) < kLeastAffinity; }
+
+std::string Affinity::Describe() const {
+  if (users == 0) return "no item of the sample is in the index";
+  std::string text =
+      absl::StrFormat("a user's own items score above random items %.0f%% of the time", 100 * over_random);
+  if (over_others) absl::StrAppendFormat(&text, ", and above other users' items %.0f%%", 100 * *over_others);
+  if (is_weak())
+    absl::StrAppendFormat(&text, ", where chance is 50%% and a pair needs %.0f%%", 100 * kLeastAffinity);
+  return text;
+}
+
 std::vector<int64_t> NewestLiked(const v1::CandidatesRequest& request) {
   std::vector<int64_t> ids;
   for (int i = request.item_ids_size() - 1; i >= 0 && ids.size() < kNewestViews; --i) {
@@ -150,7 +130,7 @@ std::vector<int64_t> NewestLiked(const v1::CandidatesRequest& request) {
 }
 
 Affinity MeasureAffinity(const LocalIndex& index, std::span<const v1::CandidatesRequest> requests,
-                         std::span<const float> vectors, bool test_luck) {
+                         std::span<const float> vectors) {
   const std::vector<Viewer> viewers = ViewersOf(requests, vectors, index.description().dim());
   std::vector<int64_t> all_liked;
   for (const Viewer& viewer : viewers) std::ranges::copy(viewer.ids, std::back_inserter(all_liked));
@@ -159,12 +139,7 @@ Affinity MeasureAffinity(const LocalIndex& index, std::span<const v1::Candidates
 
   Affinity affinity{.users = users.size()};
   if (!users.empty()) affinity.over_random = OverRandom(users, index);
-  if (users.size() < kFewestUsersToCompare) {
-    affinity.too_few = users.empty() || OverOthers(users) < kBeyondLuck;
-    return affinity;
-  }
-  affinity.over_others = OverOthers(users);
-  affinity.by_luck = test_luck && MayBeLuck(users, *affinity.over_others);
+  if (users.size() >= kFewestUsersToCompare) affinity.over_others = OverOthers(std::move(users));
   return affinity;
 }
 

@@ -3,6 +3,7 @@
 
 #include <optional>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "commands/publish/quality/quality.h"
@@ -19,19 +20,15 @@ struct Affinity {
   // pair beats random items whenever its mean user happens to point towards the popular ones; it
   // does not beat these. Absent if there are too few users to tell.
   std::optional<double> over_others;
-  // Whether `over_others` is no more than the luck of a tower whose space is turned at random.
-  bool by_luck = false;
-  // Whether the users are so few, and the pair so little better than that, that it cannot be told from a
-  // wrong one.
-  bool too_few = false;
+
+  // Whether the pair does hardly better than chance, or no user shows otherwise.
+  bool is_weak() const;
+  std::string Describe() const;
 };
 
-// Users share their topics, so a wrong pair does not average out to 0.5 however many there are.
-inline constexpr double kLeastAffinity = 0.6;
-
-// `vectors` [requests, dim] are the tower's. `by_luck` is false without `test_luck`.
+// `vectors` [requests, dim] are the tower's.
 Affinity MeasureAffinity(const LocalIndex& index, std::span<const v1::CandidatesRequest> requests,
-                         std::span<const float> vectors, bool test_luck);
+                         std::span<const float> vectors);
 
 // By how many rows the vectors lie after their ids, as when a table's row for padding was exported too: 0
 // unless users' own items and their next views both score clearly higher so. `order` has the ids as the input

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "commands/publish/pairing/vector_sketch.h"
+#include "commands/publish/identity/vector_sketch.h"
 
 namespace genpin {
 namespace {
@@ -18,12 +18,7 @@ void KeepMostProminent(std::vector<T>& items, Key key) {
   items.resize(kProminent);
 }
 
-}  // namespace
-
-ExcerptPlan::ExcerptPlan(uint64_t items) : stride((items / kDrawn) + 1) {}
-
-bool ExcerptPlan::Draws(int64_t id) const { return Mix(id) % stride == 0; }
-
+// Of those that are not empty. Empty if all are.
 std::vector<float> MeanUser(std::span<const std::vector<float>> users) {
   std::vector<float> mean;
   float count = 0;
@@ -36,6 +31,12 @@ std::vector<float> MeanUser(std::span<const std::vector<float>> users) {
   for (float& value : mean) value /= count;
   return mean;
 }
+
+}  // namespace
+
+ExcerptPlan::ExcerptPlan(uint64_t items) : stride((items / kDrawn) + 1) {}
+
+bool ExcerptPlan::Draws(int64_t id) const { return Mix(id) % stride == 0; }
 
 Excerpter::Excerpter(const ExcerptPlan& plan, std::span<const std::vector<float>> users)
     : plan_(plan), mean_user_(MeanUser(users)) {
@@ -53,7 +54,8 @@ void Excerpter::Add(const Items& shard) {
     const float* row = shard.Row(item).data();
     const float length = std::sqrt(Dot(row, row, shard.dim));
     longest = std::max(longest, length);
-    if (plan_.Draws(shard.ids[item]) || plan_.watched.contains(shard.ids[item])) planned.push_back(item);
+    const int64_t id = shard.ids[item];
+    if (plan_.Draws(id) || plan_.watched.contains(id) || plan_.held_out.contains(id)) planned.push_back(item);
     if (mean_user_.size() != shard.dim) continue;
     // About what the item scores with the users who like it most. Zero times an overflow is no number.
     const float high = Dot(row, mean_user_.data(), shard.dim) + (3 * spread_ * length);

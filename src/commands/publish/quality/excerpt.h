@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
+#include "absl/container/flat_hash_set.h"
 #include "absl/synchronization/mutex.h"
 #include "search/format/items.h"
 
@@ -19,6 +20,7 @@ struct ExcerptPlan {
 
   uint64_t stride;                            // one id in so many is drawn
   absl::flat_hash_map<int64_t, int> watched;  // of how many sample users each id is the newest view
+  absl::flat_hash_set<int64_t> held_out;      // the views that are to be ranked
 };
 
 struct Excerpt {
@@ -26,13 +28,10 @@ struct Excerpt {
 
   uint64_t items = 0;
   double longest = 0;  // of all its vectors
-  Rows rows;           // the drawn and the watched
+  Rows rows;           // the drawn, the watched and the held out
   // Those that are likeliest to top answers. A few can fill every answer, and a draw would miss them.
   Rows prominent;
 };
-
-// Of those that are not empty. Empty if all are.
-std::vector<float> MeanUser(std::span<const std::vector<float>> users);
 
 class Excerpter {
  public:

@@ -6,9 +6,8 @@
 #include <optional>
 #include <ranges>
 
-#include "absl/strings/match.h"
 #include "absl/strings/str_format.h"
-#include "commands/publish/pairing/tower_identity.h"
+#include "commands/publish/identity/tower_identity.h"
 
 namespace genpin {
 namespace {
@@ -30,7 +29,8 @@ constexpr double kWarmCosine = 0.97;  // of the median user
 constexpr double kSignOfOwnTraffic = 0.03;
 constexpr double kPlacesForOwnTraffic = 3;
 constexpr double kMostDecline = 0.25;
-constexpr double kStandardErrors = 3;
+// With fewer of the held-out views in either catalog, both generations miss nearly all of them.
+constexpr double kLeastKnownViews = 0.1;
 
 constexpr double kMostOverlapRatio = 3;
 constexpr double kNegligibleOverlap = 0.02;
@@ -39,42 +39,12 @@ constexpr double kNegligibleOverlap = 0.02;
 constexpr double kMostLengthRatio = 3;
 constexpr double kMostLengthAlone = 100;
 
-// Cosines with the serving vector. Training moves many rows a little, and fewer ever further. Rows that
-// were not written lie far off, with few between.
-constexpr double kNearRow = 0.8;
-constexpr double kNearlyTurnedRow = 0.6;
-constexpr double kTurnedRow = 0.5;
-constexpr double kMostTurnedRows = 0.01;
-constexpr double kTurnedUser = 0.9;
-constexpr double kMostTurnedUsers = 0.03;
-constexpr int kFew = 16;
-
-double Length(std::span<const float> vector) {
-  return std::sqrt(std::transform_reduce(vector.begin(), vector.end(), vector.begin(), 0.0));
-}
-
-// Nothing for a vector of zeros, or across a change of dimension.
-std::optional<double> Cosine(std::span<const float> a, std::span<const float> b) {
-  const double lengths = Length(a) * Length(b);
-  if (a.size() != b.size() || lengths == 0 || !std::isfinite(lengths)) return std::nullopt;
-  return std::transform_reduce(a.begin(), a.end(), b.begin(), 0.0) / lengths;
-}
-
 double Quantile(std::vector<double> values, double share) {
   if (values.empty()) return 0;
   const auto at = values.begin() + static_cast<ptrdiff_t>(share * static_cast<double>(values.size()));
   std::ranges::nth_element(values, at);
   return *at;
 }
-
-// Users for whom one generation does better than the other.
-struct Duel {
-  double lost = 0;
-  double gained = 0;
-
-  double error() const { return std::sqrt(lost + gained); }
-  bool clearly_lost() const { return lost - gained > kStandardErrors * error(); }
-};
 
 struct Hits {
   double before = 0;
@@ -97,12 +67,11 @@ class Comparison {
       places_ = kPlacesForOwnTraffic;
     std::vector<double> known;
     for (size_t i = 0; i < fresh.ranks.size(); ++i) {
-      user_cosines_.push_back(Cosine(fresh.held_out.users[i], serving.held_out.users[i]));
-      if (user_cosines_.back()) known.push_back(*user_cosines_.back());
+      if (const auto cosine = Cosine(fresh.held_out.users[i], serving.held_out.users[i]))
+        known.push_back(*cosine);
     }
     // A tower of another form, such as one with a further feature, moves some users more than others.
-    warm_ = IsRetrained(serving.weights, fresh.weights) && HaveOneForm(serving.weights, fresh.weights) &&
-            Quantile(std::move(known), 0.5) >= kWarmCosine;
+    warm_ = IsTrainedOn(serving.weights, fresh.weights) && Quantile(std::move(known), 0.5) >= kWarmCosine;
   }
 
   // Those whom the serving tower takes. It may need a feature that the sample no longer has.
@@ -134,12 +103,15 @@ class Comparison {
     return hits;
   }
 
+  std::string LostItems() const {
+    const Hits known = HitsAmong(INFINITY);
+    if (!known.under(kWarm.deeper)) return "";
+    return absl::StrFormat(
+        "lacks the next view of %.0f%% of sample users, and the serving one that of %.0f%%",
+        100 - Percent(known.after), 100 - Percent(known.before));
+  }
+
   std::string FewerHits() const {
-    if (const Hits known = HitsAmong(INFINITY); known.under(kWarm.deeper)) {
-      return absl::StrFormat(
-          "lacks the next view of %.0f%% of sample users, and the serving one that of %.0f%%",
-          100 - Percent(known.after), 100 - Percent(known.before));
-    }
     const Bars bars = warm_ ? kWarm : kCold;
     const auto items = static_cast<uint64_t>(serving_.catalog.items);
     std::vector<double> depths = {kAnswerLength, kTop};
@@ -159,7 +131,7 @@ class Comparison {
   std::string FewItemsFillAnswers() const {
     // Answers from a smaller catalog have more in common.
     const double most = kMostOverlapRatio * std::max(1.0, 1 / growth()) * serving_.overlap;
-    const double chance = kStandardErrors * std::sqrt(fresh_.overlap / std::max(1.0, users()));
+    const double chance = Duel::kStandardErrors * std::sqrt(fresh_.overlap / std::max(1.0, users()));
     if (!is_fair() || serving_.overlap == 0 || !like_catalogs() ||
         fresh_.overlap <= most + kNegligibleOverlap + chance)
       return "";
@@ -169,46 +141,15 @@ class Comparison {
         100 * fresh_.overlap, 100 * serving_.overlap);
   }
 
-  std::string TurnedRows() const {
-    std::vector<double> cosines;
-    for (const int64_t id : fresh_.catalog.rows | std::views::keys) {
-      if (const std::optional<double> cosine = RowCosine(id); cosine && plan_.Draws(id))
-        cosines.push_back(*cosine);
-    }
-    const auto under = [&](double bar) {
-      return static_cast<double>(std::ranges::count_if(cosines, [&](double cosine) { return cosine < bar; }));
-    };
-    const auto all = static_cast<double>(cosines.size());
-    const double near = all - under(kNearRow);
-    const double turned = under(kTurnedRow);
-    const double between = under(kNearlyTurnedRow) - turned;
-    if (near < all / 3 || turned < kFew || turned <= kMostTurnedRows * all || turned <= 3 * between)
-      return "";
-    // New items turn as they are first trained, and so do rows that are mended.
-    const auto views_turned = [&](size_t i) {
-      return RowCosine(fresh_.held_out.views[i]).value_or(1) < kTurnedRow;
-    };
-    const Duel ranks = Among(views_turned);
-    const Duel liking = OverMeanUser(views_turned);
-    if (ranks.gained > ranks.lost && liking.gained > liking.lost + (2 * liking.error())) return "";
+  // No hits against no hits would otherwise pass for a draw.
+  std::string SampleTellsNothing() const {
+    const Hits known = HitsAmong(INFINITY);
+    const double in_either = known.before + known.duel.gained;
+    if (!is_fair() || in_either >= kLeastKnownViews * users()) return "";
     return absl::StrFormat(
-        "has vectors that are unrelated to the serving ones for %.1f%% of their common items, where the rest "
-        "hardly moved, as when an export did not finish",
-        100 * turned / all);
-  }
-
-  std::string TurnedUsers() const {
-    // Viewers of items that have left the catalog turn too, and that is no fault of the tower.
-    const Duel turned = Among([&](size_t i) {
-      return user_cosines_[i].value_or(1) < kTurnedUser && std::isfinite(fresh_.ranks[i]);
-    });
-    const double share = (turned.lost + turned.gained) / std::max(1.0, users());
-    if (!warm_ || share <= kMostTurnedUsers || !turned.clearly_lost()) return "";
-    return absl::StrFormat(
-        "gives %.0f%% of sample users far other vectors than the serving one, and worse answers, where the "
-        "rest "
-        "hardly moved, as when a tower was not written to its end",
-        100 * share);
+        "could not be compared with the serving one, since the newest view of %.0f%% of sample users is in "
+        "neither catalog",
+        100 - Percent(in_either));
   }
 
  private:
@@ -217,45 +158,9 @@ class Comparison {
     return static_cast<double>(fresh_.catalog.items) / static_cast<double>(serving_.catalog.items);
   }
 
-  std::optional<double> RowCosine(int64_t id) const {
-    const auto after = fresh_.catalog.rows.find(id);
-    const auto before = serving_.catalog.rows.find(id);
-    if (after == fresh_.catalog.rows.end() || before == serving_.catalog.rows.end()) return std::nullopt;
-    return Cosine(after->second, before->second);
-  }
-
-  // By the rank of their next view.
-  Duel Among(absl::FunctionRef<bool(size_t)> chosen) const {
-    Duel duel;
-    for (size_t i = 0; i < fresh_.ranks.size(); ++i) {
-      if (!chosen(i)) continue;
-      const double before = serving_.ranks[i] * std::max(1.0, growth());
-      duel.lost += fresh_.ranks[i] > before;
-      duel.gained += fresh_.ranks[i] < before;
-    }
-    return duel;
-  }
-
-  // By whether they score their next view higher than the mean user does. A random row may lift a rare item's
-  // rank, but not for its viewers alone.
-  Duel OverMeanUser(absl::FunctionRef<bool(size_t)> chosen) const {
-    const std::vector<float> mean = MeanUser(fresh_.held_out.users);
-    Duel duel;
-    for (size_t i = 0; i < fresh_.ranks.size(); ++i) {
-      if (!chosen(i) || std::isinf(fresh_.ranks[i])) continue;
-      const std::vector<float>& item = fresh_.catalog.rows.at(fresh_.held_out.views[i]);
-      const auto score = [&](const std::vector<float>& user) {
-        return std::transform_reduce(item.begin(), item.end(), user.begin(), 0.0);
-      };
-      ++(score(fresh_.held_out.users[i]) > score(mean) ? duel.gained : duel.lost);
-    }
-    return duel;
-  }
-
   const Appraisal& fresh_;
   const Appraisal& serving_;
   const ExcerptPlan& plan_;
-  std::vector<std::optional<double>> user_cosines_;
   double users_ = 0;
   double places_ = 1;
   bool warm_ = false;
@@ -280,33 +185,6 @@ std::string LongRows(const Appraisal& fresh, const Appraisal* serving, bool like
       "has a vector that is %.0f times as long as 99%% of the others, and would head answers", ratio);
 }
 
-// The hold for zeros weighs them against the whole tower, in which a small tensor is lost.
-std::string BlankTensor(std::span<const pb::TowerWeights> fresh, std::span<const pb::TowerWeights> serving) {
-  constexpr double kSpareRows = 4;
-  constexpr double kMostOfNewTable = 0.25;
-  constexpr double kMostAdded = 0.03;
-  for (const pb::TowerWeights& weights : fresh) {
-    if (weights.shape_size() < 2 || weights.blank_bytes() == 0) continue;
-    const auto bytes = static_cast<double>(weights.bytes());
-    const auto rows_from = [&](const pb::TowerWeights& other) {
-      return std::pair(std::abs(other.shape(0) - weights.shape(0)), ~other.blank_bytes());
-    };
-    auto alike = serving | std::views::filter(
-                               [&](const pb::TowerWeights& other) { return HaveLikeRows(weights, other); });
-    const auto before = std::ranges::min_element(alike, {}, rows_from);
-    if (before == alike.end() && (!weights.table() || weights.indices())) continue;
-    const double most = before == alike.end()
-                            ? kMostOfNewTable * bytes
-                            : (1.25 * static_cast<double>(before->blank_bytes())) + (kMostAdded * bytes);
-    const auto blank = static_cast<double>(weights.blank_bytes());
-    if (blank <= std::max(most, kSpareRows * bytes / static_cast<double>(weights.shape(0)))) continue;
-    return absl::StrFormat(
-        "has zeros in %.0f%% of a tensor of %d rows in its tower, as when an export did not finish",
-        100 * blank / bytes, weights.shape(0));
-  }
-  return "";
-}
-
 // On its own sample, or more if that is not known. Releases up to 0.4.0 counted hits at other depths.
 double OwnHitRate(const pb::Manifest& manifest) {
   if (manifest.judgement().hit_rate() > 0) return manifest.judgement().hit_rate();
@@ -321,28 +199,40 @@ double OwnHitRate(const pb::Manifest& manifest) {
 
 }  // namespace
 
+double Length(std::span<const float> vector) {
+  return std::sqrt(std::transform_reduce(vector.begin(), vector.end(), vector.begin(), 0.0));
+}
+
+std::optional<double> Cosine(std::span<const float> a, std::span<const float> b) {
+  const double lengths = Length(a) * Length(b);
+  if (a.size() != b.size() || lengths == 0 || !std::isfinite(lengths)) return std::nullopt;
+  return std::transform_reduce(a.begin(), a.end(), b.begin(), 0.0) / lengths;
+}
+
+void AddDoubt(Suspect suspect, std::string text, pb::Judgement& judgement) {
+  if (text.empty()) return;
+  judgement.add_doubts(std::move(text));
+  if (suspect == Suspect::kEitherHalf) judgement.set_doubts_tower(true);
+}
+
 pb::Judgement Judge(const Appraisal& fresh, const Appraisal* serving, const pb::Manifest& before,
                     const ExcerptPlan& plan) {
   pb::Judgement judgement;
-  const auto add = [&](std::string doubt) {
-    if (!doubt.empty()) judgement.add_doubts(std::move(doubt));
-  };
   const auto own_hits = std::ranges::count_if(fresh.ranks, [](double rank) { return rank < kAnswerLength; });
   judgement.set_hit_rate(static_cast<float>(own_hits) /
                          static_cast<float>(std::max<size_t>(fresh.ranks.size(), 1)));
   if (serving == nullptr) {
-    add(LongRows(fresh, nullptr, false, plan));
-    add(BlankTensor(fresh.weights, {}));
+    AddDoubt(Suspect::kItems, LongRows(fresh, nullptr, false, plan), judgement);
     return judgement;
   }
   const Comparison comparison(fresh, *serving, plan, OwnHitRate(before));
-  judgement.set_compared(comparison.is_fair() && !serving->lacks_feature);
-  add(comparison.FewerHits());
-  add(comparison.FewItemsFillAnswers());
-  add(comparison.TurnedRows());
-  add(comparison.TurnedUsers());
-  add(LongRows(fresh, serving, comparison.like_catalogs(), plan));
-  add(BlankTensor(fresh.weights, serving->weights));
+  AddDoubt(Suspect::kNeither, comparison.SampleTellsNothing(), judgement);
+  judgement.set_compared(comparison.is_fair() && !serving->lacks_feature && judgement.doubts().empty());
+  const std::string lost_items = comparison.LostItems();
+  AddDoubt(Suspect::kItems, lost_items, judgement);
+  if (lost_items.empty()) AddDoubt(Suspect::kEitherHalf, comparison.FewerHits(), judgement);
+  AddDoubt(Suspect::kEitherHalf, comparison.FewItemsFillAnswers(), judgement);
+  AddDoubt(Suspect::kItems, LongRows(fresh, serving, comparison.like_catalogs(), plan), judgement);
 
   const Hits hits = comparison.HitsAmong(kAnswerLength);
   judgement.set_serving_hit_rate(static_cast<float>(hits.before / std::max(1.0, comparison.users())));
@@ -351,17 +241,14 @@ pb::Judgement Judge(const Appraisal& fresh, const Appraisal* serving, const pb::
   const double decline = std::max(0.0, 1 - ((1 - before.judgement().decline()) * step));
   if (!judgement.doubts().empty()) return judgement;
   if (decline > kMostDecline) {
-    add(absl::StrFormat("ends a row of generations that have lost %.0f%% of their hits in all",
-                        100 * decline));
+    AddDoubt(Suspect::kNeither,
+             absl::StrFormat("ends a row of generations that have lost %.0f%% of their hits in all",
+                             100 * decline),
+             judgement);
   } else {
     judgement.set_decline(static_cast<float>(decline));
   }
   return judgement;
-}
-
-bool DoubtsTower(const pb::Judgement& judgement) {
-  return std::ranges::any_of(judgement.doubts(),
-                             [](const std::string& doubt) { return absl::StrContains(doubt, "tower"); });
 }
 
 }  // namespace genpin

@@ -1,6 +1,11 @@
 // Whether an export is fit to replace the serving generation, by what both make of the same requests. No I/O.
 #pragma once
 
+#include <cmath>
+#include <optional>
+#include <span>
+#include <string>
+
 #include "commands/publish/quality/quality.h"
 #include "genpin/internal/manifest.pb.h"
 
@@ -11,7 +16,24 @@ namespace genpin {
 pb::Judgement Judge(const Appraisal& fresh, const Appraisal* serving, const pb::Manifest& before,
                     const ExcerptPlan& plan);
 
-// Whether a doubt names the tower, as only those do that take it for unwritten.
-bool DoubtsTower(const pb::Judgement& judgement);
+// The half of a pair that may be the cause of a doubt.
+enum class Suspect : uint8_t { kItems, kEitherHalf, kNeither };
+// `text` completes "generation 7 ...". An empty one is no doubt.
+void AddDoubt(Suspect suspect, std::string text, pb::Judgement& judgement);
+
+// Users for whom a new generation does worse than the serving one, and better.
+struct Duel {
+  static constexpr double kStandardErrors = 3;
+
+  double lost = 0;
+  double gained = 0;
+
+  double error() const { return std::sqrt(lost + gained); }
+  bool clearly_lost() const { return lost - gained > kStandardErrors * error(); }
+};
+
+double Length(std::span<const float> vector);
+// Nothing for a vector of zeros, or across a change of dimension.
+std::optional<double> Cosine(std::span<const float> a, std::span<const float> b);
 
 }  // namespace genpin

@@ -105,26 +105,22 @@ TEST(Judgement, ASlowDeclineIsHeldOnce) {
   EXPECT_THAT(Against(Hitting(4000, hits), Hitting(4000, hits), last).doubts(), IsEmpty());
 }
 
-// The first 30 items have the vector `row`, and their viewers the vector (0, 1) and this rank for them.
-Appraisal WithRareItems(const std::vector<float>& row, double rank) {
-  Appraisal it = Hitting(4000, 4000);
-  for (int id = 0; id < kItems; ++id) it.catalog.rows[id] = id < 30 ? row : std::vector<float>{1, 0};
-  for (int i = 0; i < 4000; ++i) {
-    if (i % kItems >= 30) continue;
-    it.held_out.users[i] = {0, 1};
-    it.ranks[i] = rank;
-  }
-  return it;
+TEST(Judgement, ViewsThatNeitherCatalogHasCompareNothing) {
+  Appraisal blind = Hitting(4000, 0);
+  std::ranges::fill(blind.ranks, INFINITY);
+  const pb::Judgement judgement = Against(blind, blind);
+  EXPECT_FALSE(judgement.compared());
+  EXPECT_THAT(judgement.doubts(), ElementsAre(HasSubstr("in neither catalog")));
+  EXPECT_THAT(Against(blind, Hitting(4000, 2000)).doubts(), IsEmpty());
 }
 
-TEST(Judgement, RowsMayTurnIfTheirViewersGainByIt) {
-  const Appraisal before = WithRareItems({-1, 0}, 900);
-  const Appraisal trained = WithRareItems({0, 1}, 100);
-  const auto doubt = ElementsAre(HasSubstr("3.0% of their common items"));
-  EXPECT_THAT(Against(before, trained).doubts(), IsEmpty());
-  EXPECT_THAT(Against(trained, before).doubts(), doubt);
-  // It is lifted for everybody.
-  EXPECT_THAT(Against(before, WithRareItems({1, 0}, 500)).doubts(), doubt);
+TEST(Judgement, FewerHitsCastDoubtOnTheTowerAndLostItemsDoNot) {
+  Appraisal worse = Hitting(4000, 1000);
+  EXPECT_TRUE(Against(Hitting(4000, 2000), worse).doubts_tower());
+  std::ranges::replace(worse.ranks, 900, INFINITY);
+  const pb::Judgement lost = Against(Hitting(4000, 2000), worse);
+  EXPECT_THAT(lost.doubts(), ElementsAre(HasSubstr("lacks the next view")));
+  EXPECT_FALSE(lost.doubts_tower());
 }
 
 }  // namespace

@@ -17,7 +17,6 @@ inline constexpr double kAnswerLength = 200;
 // Sample users whose newest view of positive weight is kept from the tower, with all later ones.
 struct HeldOut {
   std::vector<int64_t> views;
-  std::vector<bool> again;                // whether the user had watched that item before
   std::vector<std::vector<float>> users;  // of length 1; empty where the tower fails
 };
 

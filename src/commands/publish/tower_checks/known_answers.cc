@@ -221,15 +221,4 @@ absl::Status AddKnownAnswers(const Tower& tower, const StandIns& stand_ins, cons
       "be stored; make it take features of 0, for example by clamping them");
 }
 
-double SameAnswers(const Tower& tower, const pb::Manifest& manifest) {
-  const auto same = std::ranges::count_if(manifest.tower_answers(), [&](pb::TowerAnswer known) {
-    // Any two towers may agree on a vector of zeros.
-    if (std::ranges::all_of(known.user_vector(), [](float value) { return value == 0; })) return false;
-    // Shorten fills in the features that the request lacks.
-    *known.mutable_request() = tower.Shorten(known.request(), known.request().item_ids_size());
-    return tower.Gives(std::move(known)).value_or(false);
-  });
-  return static_cast<double>(same) / std::max(1, manifest.tower_answers_size());
-}
-
 }  // namespace genpin

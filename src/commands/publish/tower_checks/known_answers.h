@@ -26,7 +26,4 @@ StandIns StandInsFor(onnx::ModelProto& model);
 absl::Status AddKnownAnswers(const Tower& tower, const StandIns& stand_ins, const pb::VectorSketch& catalog,
                              std::span<const v1::CandidatesRequest> sample, pb::Manifest& manifest);
 
-// The share of that manifest's known answers that `tower` gives. It may have a feature more or less.
-double SameAnswers(const Tower& tower, const pb::Manifest& manifest);
-
 }  // namespace genpin

@@ -103,13 +103,12 @@ TEST(KnownAnswers, OfAnEarlierReleaseMayGiveFloatsToAFloat64Input) {
       tower (int64[b, h] item_ids, float[b, h] weights, double[b, 1] age) => (float[b, 1] user_vector) {
         user_vector = Cast<to=1>(age)
       })"));
-  pb::Manifest manifest;
   for (const float answer : {0.1F, 0.2F}) {
-    pb::TowerAnswer& known = *manifest.add_tower_answers();
+    pb::TowerAnswer known;
     (*known.mutable_request()->mutable_features())["age"].add_floats(0.1F);
     known.add_user_vector(answer);
+    EXPECT_EQ(tower->Gives(known).value(), answer == 0.1F);
   }
-  EXPECT_EQ(SameAnswers(*tower, manifest), 0.5);
 }
 
 }  // namespace

@@ -8,10 +8,10 @@
 #include "absl/strings/str_format.h"
 #include "base/parallel_try.h"
 #include "base/status.h"
+#include "commands/publish/tower_checks/unseen_requests.h"
 #include "io/json/read.h"
 #include "tower/ports.h"
 #include "tower/process/session.h"
-#include "tower/signature.h"
 
 namespace genpin {
 namespace {
@@ -61,24 +61,6 @@ absl::StatusOr<std::vector<Alternative>> Alternatives(const Tower& tower) {
                             own.padding() != pb::TowerPorts::UNSTATED && ports.padding() != own.padding()});
   }
   return alternatives;
-}
-
-// The views of `requests` in a row, up to so many, with the first one's other features.
-Request Joined(const Tower& tower, Sample requests, int views) {
-  Request joined = tower.Shorten(requests[0], 0);
-  const Request blank = joined;
-  for (size_t i = 0; joined.item_ids_size() < views && i < requests.size() * views; ++i) {
-    const Request& next = requests[i % requests.size()];
-    joined.mutable_item_ids()->MergeFrom(next.item_ids());
-    joined.mutable_weights()->MergeFrom(next.weights());
-    joined.mutable_weights()->Resize(joined.item_ids_size(), 1);
-    for (const auto& [name, feature] : next.features()) {
-      const auto own = blank.features().find(name);
-      if (own != blank.features().end() && SizeOf(own->second) == 0)
-        joined.mutable_features()->at(name).MergeFrom(feature);
-    }
-  }
-  return tower.Shorten(joined, views);
 }
 
 // The furthest that padding moves a vector, as a share of its length. Infinite if the tower fails on it.
@@ -305,7 +287,7 @@ absl::Status CheckFeeding(const Tower& tower, const Path& graph, Sample sample) 
     if (!known) {
       return Refuse(
           "its output depends on the id that pads a history, and nothing shows that training used 0",
-          "give --padding-id, or export the trainer's own vectors for some short histories");
+          "give --padding-id, or export the trainer's own vectors for an empty history and some short ones");
     }
   }
   if (tower.ports().padding() != pb::TowerPorts::UNSTATED) return absl::OkStatus();
@@ -317,8 +299,8 @@ absl::Status CheckFeeding(const Tower& tower, const Path& graph, Sample sample) 
       SensitivityOf(mirrored, sample, 1).to_newest_view == 0)
     return absl::OkStatus();
   return Refuse("its output depends on which side is padded, and nothing shows which side training padded",
-                "give --padding left or --padding right, or export the trainer's own vectors for some short "
-                "histories");
+                "give --padding left or --padding right, or export the trainer's own vectors for an empty "
+                "history and some short ones");
 }
 
 }  // namespace genpin

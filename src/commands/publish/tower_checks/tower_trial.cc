@@ -5,18 +5,17 @@
 #include <algorithm>
 #include <atomic>
 #include <numeric>
-#include <random>
 #include <ranges>
 #include <set>
 
 #include "absl/strings/match.h"
 #include "base/parallel_try.h"
 #include "base/status.h"
-#include "commands/input/requests.h"
 #include "commands/publish/batching/batch_proof.h"
-#include "commands/publish/pairing/graph_digest.h"
-#include "commands/publish/pairing/tower_identity.h"
+#include "commands/publish/tower_checks/sample.h"
 #include "commands/publish/tower_checks/tower_feeding.h"
+#include "commands/publish/tower_checks/unseen_requests.h"
+#include "commands/seal/seal.h"
 #include "tower/complaints.h"
 #include "tower/ports.h"
 #include "tower/process/session.h"
@@ -27,8 +26,6 @@ namespace {
 
 using Request = v1::CandidatesRequest;
 
-// More would slow calibration and tell it little.
-constexpr size_t kMaxRequests = 20'000;
 // About what a busy gateway embeds at once.
 constexpr size_t kChunk = 128;
 constexpr size_t kProbes = 256;
@@ -48,14 +45,6 @@ void CheckRun(const PublishOptions& options, const std::string& stamped, const s
         "it is from training run \"%s\", but index %s is from \"%s\"; publish the tower and index of one run",
         run, options.index.string(), of_index);
   }
-}
-
-// Shuffles too, so that any part of a sorted file is as good a sample as the whole.
-absl::StatusOr<std::vector<Request>> ReadSample(const Path& histories) {
-  ASSIGN_OR_RETURN(std::vector<Request> requests, ReadRequests(histories, ValidateRequest));
-  std::ranges::shuffle(requests, std::mt19937(1));
-  requests.resize(std::min(requests.size(), kMaxRequests));
-  return requests;
 }
 
 std::set<std::string> FeatureNames(const std::vector<Request>& requests) {
@@ -117,19 +106,6 @@ void CheckWeightsInput(const PublishOptions& options, const TowerSession& sessio
   }
 }
 
-// Names the first line of `histories` that the tower fails on.
-absl::Status FindFailure(const Tower& tower, const Path& histories) {
-  const auto check = [&](const Request& request) {
-    RETURN_IF_ERROR(ValidateRequest(request));
-    RETURN_IF_ERROR(tower.Accepts(request));
-    const absl::Status status = tower.EmbedAlone(request).status();
-    if (status.ok()) return absl::OkStatus();
-    return absl::FailedPreconditionError(absl::StrCat(
-        status.message(), "; export a tower that takes any history, of any length and with unknown ids"));
-  };
-  return ReadRequests(histories, check).status();
-}
-
 // Returns the CPU microseconds of a mean request.
 absl::StatusOr<double> EmbedAll(const Tower& tower, TowerTrial& trial) {
   std::vector<const Request*> all;
@@ -186,37 +162,7 @@ bool KeepsUsersApart(const Tower& tower, const std::vector<Request>& requests) {
   return Repeats(tower, requests, vectors, some.size() / kUsersForEachException);
 }
 
-// Ids past the end of a table of any size, and ones that arithmetic or a narrower type would spoil.
-absl::Status TakesUnknownIds(const Tower& tower, const std::vector<Request>& requests) {
-  const auto viewer =
-      std::ranges::find_if(requests, [](const Request& one) { return !one.item_ids().empty(); });
-  if (viewer == requests.end()) return absl::OkStatus();
-  Request request = tower.Shorten(*viewer, 3);
-  const int bits = tower.narrow_ids() ? 31 : 63;
-  for (int bit = 0; bit <= bits; ++bit) {
-    const auto mask = static_cast<int64_t>((uint64_t{1} << bit) - 1);
-    for (const int64_t id : {mask, (mask / 2) + 1, -mask - 1}) {
-      *request.mutable_item_ids()->rbegin() = id;
-      if (const absl::Status status = tower.EmbedAlone(request).status(); !status.ok()) {
-        return absl::FailedPreconditionError(absl::StrFormat(
-            "it does not take the unknown id %d (%s); users watch videos that are newer than the model, so "
-            "hash ids, or send unknown ones of either sign to a spare row",
-            id, status.message()));
-      }
-    }
-  }
-  return absl::OkStatus();
-}
-
 void CheckBehaviour(const Tower& tower, const Path& graph, const TowerTrial& trial, Complaints& complaints) {
-  complaints.Add(TakesUnknownIds(tower, trial.requests));
-  if (const absl::Status status = tower.EmbedAlone(tower.Shorten(trial.requests[0], 0)).status();
-      !status.ok()) {
-    complaints.Add(
-        "an empty history, as a new user has: %s; make it take a history that is all padding, for example by "
-        "clamping the sum that it divides by",
-        status.message());
-  }
   // A tower that fails one of these fails the later ones too, for the same reason.
   if (!Repeats(tower, trial.requests, {})) {
     complaints.Add(
@@ -250,6 +196,14 @@ absl::Status Try(const PublishOptions& options, pb::Manifest& manifest, TowerTri
   manifest.set_tower_load_bytes(session->load_bytes());
   *manifest.mutable_tower_files() = session->files();
   *manifest.mutable_tower_weights() = session->weights();
+  ASSIGN_OR_RETURN(const std::optional<SealedPair> seal,
+                   CheckSeal(options.tower, session->files(), manifest.index()));
+  trial.sealed = seal.has_value();
+  if (!trial.sealed && !options.unsealed) {
+    return absl::FailedPreconditionError(absl::StrCat(
+        "the export is unsealed, so nothing proves that this tower and the index come from one checkpoint; ",
+        kHowToSeal, ". To publish it without that proof, give --unsealed or set GENPIN_UNSEALED=1"));
+  }
   CheckRun(options, session->Metadata("training_run"), manifest.index().training_run(), complaints);
   if (!session->not_finite().empty()) {
     complaints.Add("it has NaN or infinite weights in: %s; export a checkpoint from before training diverged",
@@ -261,11 +215,15 @@ absl::Status Try(const PublishOptions& options, pb::Manifest& manifest, TowerTri
                    FindPorts(*session, options.ports, FeatureNames(trial.requests)));
   CheckWeightsInput(options, *session, manifest.tower_ports(), trial.requests, complaints);
   FindViewFeatures(*session, trial.requests, *manifest.mutable_tower_ports());
-  trial.graph_digest = GraphDigest(*graph, manifest.tower_ports());
   trial.stand_ins = StandInsFor(graph->model);
-  if (options.ports.batches()) trial.batches = ProveUsersApart(*graph, manifest.tower_ports());
+  const absl::Status apart =
+      options.ports.batches() ? ProveUsersApart(*graph, manifest.tower_ports()) : absl::OkStatus();
   graph.reset();
-  manifest.mutable_tower_ports()->set_batches(options.ports.batches() && trial.batches.ok());
+  if (!apart.ok()) {
+    manifest.mutable_tower_ports()->set_batches(false);
+    trial.notes.push_back(absl::StrFormat("Each request gets a run of its own in spite of --batch-users: %s.",
+                                          apart.message()));
+  }
   ASSIGN_OR_RETURN(std::unique_ptr<Tower> tower, Tower::Create(session, manifest.tower_ports()));
   if (tower->dim() != manifest.index().dim()) {
     complaints.Add(
@@ -278,15 +236,16 @@ absl::Status Try(const PublishOptions& options, pb::Manifest& manifest, TowerTri
         "[batch, dim]",
         tower->vectors());
   }
+  DropPadding(*tower, trial.requests);
   const absl::StatusOr<double> cpu_us = EmbedAll(*tower, trial);
   if (!cpu_us.ok()) {
-    RETURN_IF_ERROR(FindFailure(*tower, options.histories));
+    RETURN_IF_ERROR(ReadSample(options.histories, tower.get()).status());
     return cpu_us.status();
   }
+  std::ranges::move(TryUnseenRequests(*tower, trial.requests, options.bounded_features, complaints),
+                    std::back_inserter(trial.notes));
   CheckBehaviour(*tower, options.tower, trial, complaints);
 
-  trial.held_out = HoldOutNewest(*tower, trial.requests);
-  manifest.set_tower_blank_bytes(BlankBytesOf(WeightsOf(*tower)));
   manifest.set_tower_cpu_us(*cpu_us);
   trial.tower = std::move(tower);
   return absl::OkStatus();

@@ -6,7 +6,6 @@
 
 #include "absl/status/statusor.h"
 #include "commands/publish/publish.h"
-#include "commands/publish/quality/quality.h"
 #include "commands/publish/tower_checks/known_answers.h"
 #include "tower/tower.h"
 
@@ -16,15 +15,15 @@ struct TowerTrial {
   std::unique_ptr<Tower> tower;
   std::vector<v1::CandidatesRequest> requests;
   std::vector<float> vectors;  // [requests, dim]
-  HeldOut held_out;
-  std::string graph_digest;
   StandIns stand_ins;
-  absl::Status batches;  // why it gets none, if they were asked for
+  bool sealed = false;             // a seal proves that the tower and the index are of one checkpoint
+  std::vector<std::string> notes;  // sentences for the operator
 };
 
-// Refuses, with all its faults at once, a tower that does not suit the manifest's index, that fails on
-// a request which it may get, or whose output depends on anything but the request. Otherwise fills in
-// the manifest's tower fields, but for its known answers. Uses all cores.
+// Refuses a pair whose seal does not hold, or that has none unless the options admit that. Then refuses, with
+// all its faults at once, a tower that does not suit the manifest's index, that fails on a request which it
+// may get, or whose output depends on anything but the request. Otherwise fills in the manifest's tower
+// fields, but for its known answers. Uses all cores.
 absl::StatusOr<TowerTrial> TryTower(const PublishOptions& options, pb::Manifest& manifest);
 
 }  // namespace genpin

@@ -2,12 +2,11 @@
 // record of each pair that was published under a name, long after the pair's files have gone.
 #pragma once
 
-#include <span>
+#include <optional>
 #include <string_view>
 #include <vector>
 
 #include "absl/status/statusor.h"
-#include "base/progress.h"
 #include "genpin/internal/manifest.pb.h"
 #include "genpin/internal/publishing.pb.h"
 #include "rollout/record/store/store_layout.h"
@@ -17,16 +16,17 @@ namespace genpin {
 
 absl::StatusOr<std::vector<pb::RunRecord>> ReadRunRecords(const StoreLayout& catalog, std::string_view name);
 
-// Reads every vector. The manifest's tower files must have their digests.
+// Reads every vector. The manifest's tower files must have their digests. The caller adds the tower's traits.
 pb::RunRecord DescribeRun(const pb::Manifest& manifest, const LocalIndex& index);
 std::string PairDigest(pb::RunRecord run);
 // The same for the same tower and vectors under any name.
-std::string ModelDigest(pb::RunRecord run, std::span<const pb::TowerWeights> weights,
-                        const std::string& graph_digest);
+std::string ModelDigest(pb::RunRecord run);
+
+// Whether seals prove that the same weights and steps made both runs' items. Nothing unless both are sealed.
+std::optional<bool> SameSeal(const pb::RunRecord& a, const pb::RunRecord& b);
 
 // Refuses a name that has stood for another vector space. Changes nothing.
-absl::Status CheckRunName(const StoreLayout& catalog, const pb::RunRecord& run,
-                          const pb::IndexDescription& index, const Progress& progress);
+absl::Status CheckRunName(const StoreLayout& catalog, const pb::RunRecord& run);
 
 // Records a run that has passed CheckRunName. Of two publishers that race with one name for different
 // vector spaces, one is refused here.

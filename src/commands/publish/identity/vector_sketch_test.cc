@@ -1,4 +1,4 @@
-#include "commands/publish/pairing/vector_sketch.h"
+#include "commands/publish/identity/vector_sketch.h"
 
 #include <gtest/gtest.h>
 

@@ -32,20 +32,18 @@ bool Disagree(const pb::VectorSketch& a, const pb::VectorSketch& b);
 // An item that two catalogs have.
 struct RowChange {
   int64_t id;
-  bool drawn;             // by chance, and not for being watched
-  bool identical;         // its vector, in the two
-  bool same;              // but for rounding
-  bool replaced = false;  // it was zeros, or has moved further than training moves a row
-  // As `identical` and `same`, once a shift and a factor that it shares with other rows are undone.
-  bool identical_if_undone = false;
-  bool same_if_undone = false;
+  bool drawn;      // by chance, and not for being watched
+  bool identical;  // its vector, in the two
+  bool same;       // but for rounding
 };
 
 // The ids that both have sampled, but for those that are zeros in both.
 std::vector<RowChange> CompareSamples(const pb::VectorSketch& a, const pb::VectorSketch& b);
 
-// Whether `sketch` shows that its catalog lacks the id. It can show that only of some ids.
-bool ShowsAbsent(const pb::VectorSketch& sketch, int64_t id);
+// The share of them that are the same but for rounding, or 0 of none.
+double ShareSame(std::span<const RowChange> rows);
+// From this share on, two catalogs count as having the same vectors.
+inline constexpr double kSameVectors = 0.995;
 
 // Whether the one may be the other in a narrower type.
 bool SameButForRounding(std::span<const float> a, std::span<const float> b);

@@ -7,30 +7,27 @@
 #include <string>
 #include <vector>
 
-#include "commands/publish/pairing/vector_sketch.h"
+#include "commands/publish/identity/vector_sketch.h"
 #include "commands/publish/quality/excerpt.h"
 
 namespace genpin {
 
-// Of the rows that both have, but for those that are zeros in both. `order` has the new catalog's ids as
-// its input had them.
-std::vector<RowChange> CompareRows(const Excerpt& before, const Excerpt& after, const ExcerptPlan& plan,
-                                   std::span<const int64_t> order);
+// Of the rows that both have, but for those that are zeros in both.
+std::vector<RowChange> CompareRows(const Excerpt& before, const Excerpt& after, const ExcerptPlan& plan);
 
 struct Inheritance {
   // Shares that are the same but for rounding, if there are enough to tell: of the rows, and of the sample
   // users' newest views.
   std::optional<double> unchanged;
   std::optional<double> unchanged_watched;
-  // The share that has moved as training moves rows, and was not replaced outright: of all rows, or of the
-  // watched ones if that is more.
-  double trained = 0;
+  // Whether the rows that changed are one lesser stretch of the input, as when a part is written again.
+  bool mended = false;
   // Empty, or the sign that a job rewrote only part of the rows. Completes "the earlier vectors ...".
   std::string left_over;
 };
 
-// `dense_tower` says that training has moved every row of the tower's own tables of items.
+// `order` has the new catalog's ids as its input had them.
 Inheritance Inherited(std::span<const RowChange> rows, const ExcerptPlan& plan,
-                      std::span<const int64_t> order, bool dense_tower);
+                      std::span<const int64_t> order);
 
 }  // namespace genpin

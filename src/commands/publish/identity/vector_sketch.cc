@@ -1,4 +1,4 @@
-#include "commands/publish/pairing/vector_sketch.h"
+#include "commands/publish/identity/vector_sketch.h"
 
 #include <algorithm>
 #include <bit>
@@ -106,10 +106,9 @@ std::vector<RowChange> CompareSamples(const pb::VectorSketch& a, const pb::Vecto
   return rows;
 }
 
-bool ShowsAbsent(const pb::VectorSketch& sketch, int64_t id) {
-  const int bucket = static_cast<int>(Mix(id) % kBuckets);
-  return bucket < BucketsOf(sketch) &&
-         (sketch.sample_hashes(bucket) == 0 || Mix(id) < Mix(sketch.sample_ids(bucket)));
+double ShareSame(std::span<const RowChange> rows) {
+  return static_cast<double>(std::ranges::count(rows, true, &RowChange::same)) /
+         static_cast<double>(std::max<size_t>(rows.size(), 1));
 }
 
 bool SameButForRounding(std::span<const float> a, std::span<const float> b) {

@@ -1,0 +1,93 @@
+#include "commands/publish/identity/earlier_runs.h"
+
+#include <algorithm>
+#include <optional>
+#include <ranges>
+
+#include "base/status.h"
+#include "commands/publish/identity/run_names.h"
+#include "rollout/record/store/past.h"
+
+namespace genpin {
+namespace {
+
+EarlierRun& Entry(std::vector<EarlierRun>& runs, const std::string& name) {
+  const auto found = std::ranges::find(runs, name, &EarlierRun::name);
+  return found == runs.end() ? runs.emplace_back(EarlierRun{name}) : *found;
+}
+
+absl::Status AddGeneration(const StoreLayout& catalog, uint64_t id, std::vector<EarlierRun>& runs) {
+  ASSIGN_OR_RETURN(const pb::Claim claim, catalog.ReadClaim(id));
+  EarlierRun& earlier = Entry(runs, claim.training_run());
+  ASSIGN_OR_RETURN(const std::optional<Verdict> verdict, catalog.ReadVerdict(id));
+  earlier.served |= verdict == Verdict::kCleared;
+  if (earlier.manifest.has_index()) return absl::OkStatus();
+  ASSIGN_OR_RETURN(earlier.manifest, catalog.ReadManifest(claim.generation().manifest()));
+  return absl::OkStatus();
+}
+
+// The log and the runs' records outlast claims and files.
+absl::Status AddRolledBack(const StoreLayout& catalog, std::vector<EarlierRun>& runs) {
+  ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog.ListMarkers());
+  ASSIGN_OR_RETURN(const std::vector<PastGeneration> past, ReadPast(catalog, markers));
+  for (const PastGeneration& one : past) {
+    if (one.undone_by == 0) continue;
+    ASSIGN_OR_RETURN(const std::string name, RunOf(catalog, one));
+    EarlierRun& earlier = Entry(runs, name);
+    earlier.served = earlier.rolled_back = true;
+  }
+  return absl::OkStatus();
+}
+
+absl::Status Compare(const StoreLayout& catalog, const Tower& tower, const pb::RunRecord& run,
+                     EarlierRun& earlier) {
+  // Records from before 0.6.0 do not describe their towers.
+  pb::TowerTraits traits;
+  *traits.mutable_weights() = earlier.manifest.tower_weights();
+  *traits.mutable_answers() = earlier.manifest.tower_answers();
+  ASSIGN_OR_RETURN(const std::vector<pb::RunRecord> records, ReadRunRecords(catalog, earlier.name));
+  std::optional<bool> proved;
+  for (const pb::RunRecord& record : records) {
+    if (record.has_tower()) traits = record.tower();
+    if (const std::optional<bool> same = SameSeal(record, run)) proved = same;
+    std::vector<RowChange> rows = CompareSamples(record.sketch(), run.sketch());
+    if (rows.size() >= earlier.sketched.size()) earlier.sketched = std::move(rows);
+  }
+  earlier.tower = LikenessTo(traits, tower);
+  earlier.same_items = proved ? static_cast<double>(*proved) : ShareSame(earlier.sketched);
+  return absl::OkStatus();
+}
+
+absl::Status UnlessLost(const absl::Status& status) { return IsLost(status) ? absl::OkStatus() : status; }
+
+}  // namespace
+
+absl::StatusOr<std::vector<EarlierRun>> ReadEarlierRuns(const StoreLayout& catalog, const Tower& tower,
+                                                        const pb::RunRecord& run) {
+  ASSIGN_OR_RETURN(const std::vector<uint64_t> ids, catalog.ListNumbers(StoreLayout::kClaims));
+  std::vector<EarlierRun> runs;
+  for (const uint64_t id : ids | std::views::reverse)
+    RETURN_IF_ERROR(UnlessLost(AddGeneration(catalog, id, runs)));
+  RETURN_IF_ERROR(AddRolledBack(catalog, runs));
+  for (EarlierRun& earlier : runs) RETURN_IF_ERROR(UnlessLost(Compare(catalog, tower, run, earlier)));
+  return runs;
+}
+
+std::string FindSameModel(std::span<const EarlierRun> runs, std::string_view own_name) {
+  auto with_items = runs | std::views::filter([&](const EarlierRun& it) {
+                      return it.name != own_name && it.same_items >= kSameVectors;
+                    });
+  // The items alone tell a run whose tower is forgotten, unless good runs had them too.
+  const bool frozen =
+      std::ranges::any_of(with_items, [](const EarlierRun& it) { return it.served && !it.rolled_back; });
+  auto same = with_items | std::views::filter([&](const EarlierRun& it) {
+                return it.tower >= Likeness::kCalibratedAgain ||
+                       (it.tower == Likeness::kUnknown && it.rolled_back && !frozen);
+              });
+  // The holds ask what became of a run that served, and not of a copy of it that was held.
+  const auto best = std::ranges::max_element(
+      same, {}, [](const EarlierRun& it) { return std::tuple(it.served, it.tower, it.same_items); });
+  return best == same.end() ? "" : best->name;
+}
+
+}  // namespace genpin
