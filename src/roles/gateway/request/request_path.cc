@@ -12,6 +12,7 @@
 #include "io/net/timer.h"
 #include "roles/gateway/generation.h"
 #include "roles/gateway/request/outcomes.h"
+#include "roles/gateway/request/request_queries.h"
 
 namespace genpin {
 namespace {
@@ -105,7 +106,8 @@ class Flight : public std::enable_shared_from_this<Flight> {
     requests.reserve(tickets_.size());
     for (const Ticket& ticket : tickets_) requests.push_back(ticket.request);
     const size_t dim = generation_.tower->dim();
-    vectors_.resize(requests.size() * dim);
+    const size_t width = generation_.tower->vectors() * dim;
+    vectors_.resize(requests.size() * width);
     std::vector<double> seconds(requests.size());
     const std::vector<absl::Status> embedded =
         generation_.tower->Embed(requests, vectors_, seconds, path_.workers.RestFor(path_.priority));
@@ -114,15 +116,15 @@ class Flight : public std::enable_shared_from_this<Flight> {
       path_.debts->Charge(tickets_[i].call->sender, seconds[i], generation_.tower->usual_seconds(), began_);
     }
 
-    queries_.reserve(requests.size());
     for (size_t i = 0; i < requests.size(); ++i) {
       if (!embedded[i].ok()) continue;
-      queries_.push_back({.vector = std::span(vectors_).subspan(i * dim, dim),
-                          .count = requests[i]->count() == 0 ? kDefaultCount : requests[i]->count(),
-                          .excluded = requests[i]->exclude_item_ids()});
+      queries_.Add({.vector = std::span(vectors_).subspan(i * width, width),
+                    .count = requests[i]->count() == 0 ? kDefaultCount : requests[i]->count(),
+                    .excluded = requests[i]->exclude_item_ids()},
+                   dim);
     }
     Refuse(path_, tickets_, [&](const Ticket& ticket) { return embedded[&ticket - tickets_.data()]; });
-    search_.emplace(*generation_.searcher, queries_, pin_.taken_down);
+    search_.emplace(*generation_.searcher, queries_.queries(), pin_.taken_down);
   }
 
   // Plans a round, and sends it to the replicas that hold the pinned generation.
@@ -138,7 +140,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
         Ticket& ticket = tickets_[i];
         if (ticket.call == nullptr) continue;
         if (const absl::Status late = WhyTooLate(ticket.deadline, now); !late.ok()) {
-          search_->Drop(i);
+          for (const size_t query : queries_.QueriesOf(i)) search_->Drop(query);
           outcomes.Refuse(ticket, late);
           continue;
         }
@@ -177,8 +179,12 @@ class Flight : public std::enable_shared_from_this<Flight> {
     if (result.end == RoundResult::End::kOverdue) return Shed(path_, TakeOpenTickets());
     {
       Outcomes outcomes(path_.intake, path_.metrics);
-      search_->Merge(result.Replies(),
-                     [&](size_t query, const Answer& answer) { Verify(query, answer, now, outcomes); });
+      search_->Merge(result.Replies(), [&](size_t query, const Answer& answer) {
+        queries_.Take(query, answer, [&](size_t request, const absl::StatusOr<Answer>& whole) {
+          if (!whole.ok()) return outcomes.Refuse(tickets_[request], whole.status());
+          Verify(request, *whole, now, outcomes);
+        });
+      });
     }
     const Instant merged = BootClock::now();
     path_.metrics.Time(Step::kMerge, merged - replied);
@@ -203,8 +209,8 @@ class Flight : public std::enable_shared_from_this<Flight> {
 
   // The deadline is at most a request's life after its arrival, and the pin was taken after that. So
   // a response that keeps its deadline is also inside the fence.
-  void Verify(size_t query, const Answer& answer, Instant now, Outcomes& outcomes) {
-    Ticket& ticket = tickets_[query];
+  void Verify(size_t request, const Answer& answer, Instant now, Outcomes& outcomes) {
+    Ticket& ticket = tickets_[request];
     if (const absl::Status late = WhyTooLate(ticket.deadline, now); !late.ok())
       return outcomes.Refuse(ticket, late);
     if (answer.missing_shards.size() == generation_.searcher->shards()) {
@@ -218,8 +224,9 @@ class Flight : public std::enable_shared_from_this<Flight> {
                                                     absl::StrJoin(answer.missing_shards, ", "))),
                                                 v1::Refusal::REQUIRE_COMPLETE));
     }
-    if (path_.audit != nullptr) path_.audit->Offer(pin_, queries_[query], answer);
-    outcomes.Respond(ticket, pin_, answer, queries_[query].vector);
+    if (const auto own = queries_.QueriesOf(request); path_.audit != nullptr && own.size() == 1)
+      path_.audit->Offer(pin_, queries_.queries()[own.front()], answer);
+    outcomes.Respond(ticket, pin_, answer, queries_.VectorsOf(request));
   }
 
   // A retired generation is never a reason for a partial answer.
@@ -233,9 +240,9 @@ class Flight : public std::enable_shared_from_this<Flight> {
   const RequestPath& path_;
   const Pin pin_;
   const GatewayGeneration& generation_;
-  std::vector<Ticket> tickets_;  // after Embed, one for each query
+  std::vector<Ticket> tickets_;  // after Embed, numbered as the requests of `queries_`
   std::vector<float> vectors_;
-  std::vector<Query> queries_;
+  RequestQueries queries_;
   std::optional<SearchBatch> search_;
   int rounds_ = 0;
   Duration queueing_{};  // before the first
