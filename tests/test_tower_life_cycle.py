@@ -5,14 +5,17 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import numpy as np
 import pytest
+from outcomes import assert_all_complete
 from test_towers import ask_together, require_right
 from towers import DIM, dense_tower, histories, item_vectors, tower, write_run
 
 from harness import program
+from harness.checker import checked_load
 from harness.program import wait_until
 
 REQUESTS = list(histories(64, seed=2))
@@ -43,6 +46,17 @@ def stat(pid):
 
 def hosts(gateway):
     return {pid for pid in gateway.family()[1:] if stat(pid)[1:2] == [str(gateway.pid)]}
+
+
+def holders(gateway):
+    """The hosts and their heirs, which have the same pipe as their standard input."""
+
+    def pipe(pid):
+        with contextlib.suppress(OSError):
+            return os.readlink(f"/proc/{pid}/fd/0")
+
+    pipes = set(map(pipe, hosts(gateway))) - {None}
+    return {pid for pid in gateway.family()[1:] if pipe(pid) in pipes}
 
 
 def send(number, pids):
@@ -99,7 +113,7 @@ def test_stopped_processes_hold_no_request_no_rollout_and_no_shutdown(cluster, g
 def test_killed_processes_are_replaced_and_none_is_left(cluster, gateway, tmp_path):
     cluster.publish(write_run(tmp_path, tower()))
     require_serving(cluster)
-    runners = gateway.family()[2:]
+    runners = set(gateway.family()[1:]) - holders(gateway)
     send(signal.SIGKILL, runners)
     wait_for_end(runners, "the kill")
     require_serving(cluster)
@@ -107,7 +121,7 @@ def test_killed_processes_are_replaced_and_none_is_left(cluster, gateway, tmp_pa
     # The links that the tower was loaded through are made again.
     shutil.rmtree(gateway.data_dir / "generations")
     family = gateway.family()[1:]
-    send(signal.SIGKILL, hosts(gateway))
+    send(signal.SIGKILL, holders(gateway))
     wait_for_end(family, "the runners, which hold the weights too, to end with their host")
     wait_until(lambda: gateway.query(REQUESTS[0])[0] == 200, "the tower to load again")
     require_serving(cluster)
@@ -117,12 +131,36 @@ def test_killed_processes_are_replaced_and_none_is_left(cluster, gateway, tmp_pa
     wait_for_end(family, "the tower's processes to end with the gateway")
 
 
+def test_no_request_is_refused_when_the_host_is_killed_again_and_again(cluster, gateway, exports):
+    cluster.publish(exports[0])
+    loads = gateway.total("genpin_loads_total")
+    with checked_load(cluster, exports[0]) as load:
+        for _ in range(3):
+            wait_until(lambda: len(holders(gateway)) == 2, "an heir")
+            host = holders(gateway) & hosts(gateway)
+            send(signal.SIGKILL, host)
+            wait_until(lambda host=host: not host & set(gateway.family()), "no zombie to be left")
+    assert_all_complete(load)
+    assert gateway.total("genpin_loads_total") == loads == 1
+    family = gateway.family()[1:]
+    cluster.publish(exports[1])
+    wait_for_end(family, "the orphans to end with their generation")
+
+
+def test_requests_wait_for_a_lost_tower_to_load_again(cluster, gateway, tmp_path):
+    cluster.publish(write_run(tmp_path, tower()))
+    send(signal.SIGKILL, gateway.family()[1:])
+    began = time.monotonic()
+    # A busy machine may not load it within the 600 ms that the request can wait.
+    assert gateway.query(REQUESTS[0])[0] == 200 or time.monotonic() - began > 0.5
+
+
 def test_a_gateway_is_not_ready_while_it_cannot_load_its_lost_tower(cluster, gateway, tmp_path):
     generation = cluster.publish(write_run(tmp_path, tower()))
     links = gateway.data_dir / "generations"
     shutil.rmtree(links)
     links.touch()
-    lost = hosts(gateway)
+    lost = holders(gateway)
     send(signal.SIGKILL, lost)
     wait_for_end(lost, "the kill")
     wait_until(lambda: not gateway.ready(), "the loss to show", 20)

@@ -40,7 +40,8 @@ struct NodeContext {
   ClusterView view;
   OwnStatus status;
   std::atomic<double> answers_a_second = 0;
-  std::atomic<uint64_t> complaints = 0;  // from peers that got a damaged file from this node
+  std::atomic<uint64_t> complaints = 0;                   // from peers that got a damaged file from this node
+  std::atomic<Instant> reload_expected = Instant::min();  // of a floor that was lost, by then
   std::atomic<uint64_t> scan_memory = UINT64_MAX;
 };
 

@@ -128,6 +128,14 @@ void Node::HintFloor(uint64_t floor) {
   parts_->store_reader->LookAgain();
 }
 
+bool Node::ReloadIfLost(const Resident& generation) {
+  if (generation.key.id != floor() || generation.Health().ok()) return false;
+  parts_->context->wakeups.keeper.Notify();
+  return true;
+}
+
+bool Node::reloading() const { return BootClock::now() < parts_->context->reload_expected.load(); }
+
 std::optional<Pin> Node::PinTrial() const {
   const ClusterView::Snapshot heard = parts_->context->view.Read();
   if (!absl::c_linear_search(heard.trial_gateways, parts_->context->status.incarnation()))

@@ -133,6 +133,10 @@ class Node {
   Duration request_life() const;
   // Gateways: a replica has said that the floor is at least `floor`, so look again now.
   void HintFloor(uint64_t floor);
+  // Gateways: if this is the floor and has lost its Health, loads it again at once and returns true.
+  bool ReloadIfLost(const Resident& generation);
+  // Whether that was so recent that requests had better wait than be refused.
+  bool reloading() const;
   // Gateways: the staged generation, while the controller asks this one to try it. Nothing that comes
   // from it may reach a client.
   std::optional<Pin> PinTrial() const;

@@ -2,15 +2,18 @@
 
 #include <fcntl.h>
 #include <malloc.h>
+#include <poll.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <array>
 #include <csignal>
 #include <system_error>
 #include <thread>
 
 #include "absl/strings/numbers.h"
+#include "base/clock.h"
 #include "base/pages.h"
 #include "base/threads.h"
 #include "tower/process/runner.h"
@@ -38,8 +41,7 @@ absl::StatusOr<std::unique_ptr<Runtime>> Open(const Pipe& parent, const pb::Towe
 }
 
 // Null if it has told the parent why not.
-std::unique_ptr<Runtime> Load(Pipe& parent) {
-  pb::TowerOpen open;
+std::unique_ptr<Runtime> Load(Pipe& parent, pb::TowerOpen& open) {
   if (!parent.Receive(open, {})) return nullptr;
   const uint64_t before = ProcessBytes("VmRSS:");
   // The parent is silent meanwhile, so SIGIO means that it is gone, and ends this process too.
@@ -56,8 +58,59 @@ std::unique_ptr<Runtime> Load(Pipe& parent) {
   return std::move(runtime).value_or(nullptr);
 }
 
+// The heir sleeps until the host is killed, and then is the host. It has the weights and the parent's pipe
+// already, so nothing is loaded and no run fails.
+class Heir {
+ public:
+  explicit Heir(bool wanted) : wanted_(wanted) {}
+
+  // Keeps an heir until the parent has something to say. It may return in that heir.
+  void AwaitParent(const Pipe& parent) {
+    for (std::array<pollfd, 2> ready{}; wanted_ && ready[0].revents == 0;) {
+      if (!line_ && BootClock::now() >= due_) Fork();
+      ready = {{{.fd = parent.socket(), .events = POLLIN},
+                {.fd = line_ ? line_->socket() : -1, .events = POLLIN}}};
+      poll(ready.data(), ready.size(), line_ ? -1 : static_cast<int>(Pipe::kTick.count()));
+      if (ready[1].revents != 0) Forget();
+    }
+  }
+
+  // Without ending it. A runner must, or the heir would not see the host's end.
+  void Forget() {
+    line_.reset();
+    due_ = BootClock::now() + kVacancy;
+  }
+
+  void Dismiss() {
+    if (line_) line_->Send(pb::TowerOpened(), {});
+  }
+
+ private:
+  // So that a kernel that is short of memory can end them all, and does not turn to the gateway.
+  static constexpr std::chrono::milliseconds kVacancy{500};
+
+  void Fork() {
+    std::optional ends = Pipe::Pair();
+    const pid_t pid = ends ? fork() : -1;
+    if (pid > 0) {
+      line_.emplace(std::move(ends->first));
+      return;
+    }
+    if (pid == 0) {
+      Pipe host = std::move(ends->second);
+      ends.reset();
+      if (pb::TowerOpened dismissal; host.Receive(dismissal, {})) _exit(0);
+    }
+    Forget();
+  }
+
+  const bool wanted_;
+  std::optional<Pipe> line_;
+  Instant due_ = Instant::min();
+};
+
 // Until the parent says that no more pipes will come, and all runners have ended.
-void ForkRunners(const Pipe& parent, const Runtime& runtime, int pool) {
+void ForkRunners(const Pipe& parent, const Runtime& runtime, int pool, bool serves) {
   // A runner that someone has stopped would hold its caller.
   std::signal(SIGCHLD, [](int) {
     const int error = errno;
@@ -65,15 +118,17 @@ void ForkRunners(const Pipe& parent, const Runtime& runtime, int pool) {
       if (WIFSTOPPED(status)) kill(runner, SIGCONT);
     errno = error;
   });
-  const pid_t host = getpid();
-  while (std::optional<Pipe> pipe = parent.ReceivePipe()) {
+  Heir heir(serves);
+  while (true) {
+    heir.AwaitParent(parent);
+    std::optional<Pipe> pipe = parent.ReceivePipe();
+    if (!pipe) break;
     if (fork() != 0) continue;
     close(STDIN_FILENO);
-    // One that outlived its host would keep the weights in memory, uncounted.
-    prctl(PR_SET_PDEATHSIG, SIGKILL);
-    if (getppid() != host) _exit(0);
+    heir.Forget();
     ServeRuns(runtime, pool, *pipe);
   }
+  heir.Dismiss();
   while (wait(nullptr) > 0) continue;
 }
 
@@ -94,8 +149,9 @@ void ActAsTowerHostIfAsked(char** argv) {
   mallopt(M_MMAP_THRESHOLD, 128 << 10);
   Pipe parent(STDIN_FILENO);
   ReportDeathTo(parent);
-  for (pb::TowerOpened left; std::unique_ptr<Runtime> runtime = Load(parent); parent.Send(left, {})) {
-    ForkRunners(parent, *runtime, pool);
+  pb::TowerOpen open;
+  for (pb::TowerOpened left; std::unique_ptr<Runtime> runtime = Load(parent, open); parent.Send(left, {})) {
+    ForkRunners(parent, *runtime, pool, open.published());
     runtime.reset();
     left.set_resident_bytes(Settle());
   }

@@ -1,5 +1,6 @@
 // A tower's own processes. The host loads the graph and never runs it. Runners are forks of the host, so they
 // share its weights, and one that has crashed is replaced in a millisecond by one that is untouched.
+// A further fork, the heir, takes over if the host is killed. All of them form one process group.
 #pragma once
 
 #include <string_view>

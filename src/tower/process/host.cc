@@ -94,7 +94,9 @@ absl::Status TowerHost::Open(const pb::TowerOpen& open, pb::TowerOpened& opened)
 void TowerHost::MakeSpare(std::unique_ptr<TowerHost> host) {
   auto patience = host->PatientFor(kLongestUnload / Pipe::kTick);
   pb::TowerOpened left;
-  if (!host->Resume() || !host->pipe_.SendPipe(nullptr, patience) || !host->pipe_.Receive(left, patience))
+  // An heir is no spare, since Open watches the CPU time of the first host.
+  if (!host->Resume() || host->end_ != kRunning || !host->pipe_.SendPipe(nullptr, patience) ||
+      !host->pipe_.Receive(left, patience))
     return;
   host->memory_.Set(left.resident_bytes());
   host.reset(spare.exchange(host.release()));
@@ -102,19 +104,30 @@ void TowerHost::MakeSpare(std::unique_ptr<TowerHost> host) {
 
 void TowerHost::EndSpare() { delete spare.exchange(nullptr); }
 
-// Only the host has the other end, and it never closes it.
+// Only the host and its heir have the other end, and they never close it.
 bool TowerHost::lost() const {
-  if (!pipe_.HungUp()) return false;
-  memory_.Set(0);
-  return true;
+  const bool hung_up = pipe_.HungUp();
+  if (hung_up) Lose();
+  Reap();
+  return hung_up;
 }
 
+// A runner that outlived the tower would keep the weights in memory, uncounted.
 void TowerHost::Lose() const {
-  if (pid_ != 0 && !lost()) kill(pid_, SIGKILL);
+  if (!killed_.exchange(true)) kill(-pid_, SIGKILL);
   shutdown(pipe_.socket(), SHUT_RDWR);
+  memory_.Set(0);
 }
 
-bool TowerHost::Resume() const { return !lost() && kill(pid_, SIGCONT) == 0; }
+bool TowerHost::Resume() const { return !lost() && kill(-pid_, SIGCONT) == 0; }
+
+bool TowerHost::Reap() const {
+  pid_t ended = 0;
+  for (int status = 0; (ended = waitpid(-pid_, &status, WNOHANG)) > 0;) {
+    if (ended == pid_) end_ = status;
+  }
+  return ended < 0;
+}
 
 absl::StatusOr<Pipe> TowerHost::ForkRunner(Pipe::Patience patience) const {
   std::optional ends = Pipe::Pair();
@@ -124,12 +137,9 @@ absl::StatusOr<Pipe> TowerHost::ForkRunner(Pipe::Patience patience) const {
 
 int TowerHost::End() {
   Lose();
-  int status = SIGKILL;
   constexpr auto kPoll = 2ms;
-  for (auto left = kLongestEnd / kPoll; pid_ != 0 && left > 0 && waitpid(pid_, &status, WNOHANG) == 0; --left)
-    std::this_thread::sleep_for(kPoll);
-  pid_ = 0;
-  return status;
+  for (auto left = kLongestEnd / kPoll; left > 0 && !Reap(); --left) std::this_thread::sleep_for(kPoll);
+  return end_ == kRunning ? SIGKILL : end_.load();
 }
 
 }  // namespace genpin

@@ -1,6 +1,6 @@
 // The parent's side of the process that holds a tower (child.h). It loads, then serves, and then is the spare
-// one, which loads a later tower. At any point it may be lost, and it is never revived. Every wait for it
-// ends.
+// one, which loads a later tower. It is lost once its heir is killed too, and is never revived. Every wait
+// for it ends.
 #pragma once
 
 #include <sys/types.h>
@@ -47,12 +47,18 @@ class TowerHost {
  private:
   static absl::StatusOr<std::unique_ptr<TowerHost>> Start(bool for_serving);
   absl::Status Open(const pb::TowerOpen& open, pb::TowerOpened& opened);
-  // In case someone has stopped it. It does the same for its runners. False if it is lost.
+  // In case someone has stopped it or its forks. False if it is lost.
   bool Resume() const;
   // Returns how it ended, as waitpid does.
   int End();
+  // Waits for those of its processes that have ended, and says whether none is left.
+  bool Reap() const;
 
-  pid_t pid_;
+  static constexpr int kRunning = -1;
+
+  const pid_t pid_;                          // of the first host, and so of the process group
+  mutable std::atomic<int> end_ = kRunning;  // of the first host
+  mutable std::atomic<bool> killed_ = false;
   Pipe pipe_;
   mutable ChildMemory memory_;
 };

@@ -4,6 +4,7 @@
 #include <link.h>
 #include <spawn.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -71,7 +72,10 @@ absl::Status NoProcess(int error) {
   return absl::UnavailableError(absl::StrCat("cannot start a process for the tower: ", std::strerror(error)));
 }
 
-absl::Status PrepareForTowerHosts() { return Inherit().status(); }
+absl::Status PrepareForTowerHosts() {
+  prctl(PR_SET_CHILD_SUBREAPER, 1);  // The forks of a host that is killed stay ours to count and to wait for.
+  return Inherit().status();
+}
 
 absl::StatusOr<pid_t> SpawnTowerHost(const Pipe& input) {
   ASSIGN_OR_RETURN(const Inheritance* const inheritance, Inherit());
@@ -103,10 +107,14 @@ absl::StatusOr<pid_t> SpawnTowerHost(const Pipe& input) {
   std::string name(kTowerHostName);
   std::string pool = absl::StrCat(inheritance->pool);
   const std::array<char*, 3> arguments = {name.data(), pool.data(), nullptr};
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP);
   pid_t pid = 0;
   // This names the running program even after an upgrade has replaced its file.
   const int error =
-      posix_spawn(&pid, "/proc/self/exe", &actions, nullptr, arguments.data(), environment.data());
+      posix_spawn(&pid, "/proc/self/exe", &actions, &attributes, arguments.data(), environment.data());
+  posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&actions);
   if (error != 0) return NoProcess(error);
   return pid;

@@ -20,7 +20,7 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr uint32_t kDefaultCount = 200;
-// How often to look for a floor that a replica has told us of.
+// How often to look for a floor that a replica has told us of, or that is being loaded again.
 constexpr Duration kFloorRecheck = milliseconds(2);
 
 // When to stop waiting for silent shards. The rest of the time is for one more round, which makes up for
@@ -47,16 +47,14 @@ class Flight : public std::enable_shared_from_this<Flight> {
                     Duration waited = {}, std::shared_ptr<const Company> company = nullptr) {
     const Instant now = BootClock::now();
     absl::StatusOr<Pin> pin = path.pin();
+    if (!pin.ok() && path.node.reloading())
+      AwaitReload(path, tickets, floor, [](const Ticket&) { return true; });
     Refuse(path, tickets, [&](const Ticket& ticket) {
       const absl::Status why = WhyNotServe(ticket, pin, now);
       return why.ok() && MakesWay(path, ticket, waited, now) ? Overload() : why;
     });
     if (tickets.empty()) return;
-    if (pin->generation->key.id < floor) {
-      return RunAfter(
-          path.workers.io(), kFloorRecheck,
-          [&path, floor, tickets = std::move(tickets)]() mutable { Start(path, std::move(tickets), floor); });
-    }
+    if (pin->generation->key.id < floor) return StartSoon(path, std::move(tickets), floor);
     const Duration gathering = now - tickets.front().call->arrived;
     path.metrics.Time(Step::kGather, gathering);
     const auto flight = std::make_shared<Flight>(path, *std::move(pin), std::move(tickets));
@@ -74,6 +72,26 @@ class Flight : public std::enable_shared_from_this<Flight> {
         tickets_(std::move(tickets)) {}
 
  private:
+  static void StartSoon(const RequestPath& path, std::vector<Ticket> tickets, uint64_t floor) {
+    RunAfter(path.workers.io(), kFloorRecheck, [&path, floor, tickets = std::move(tickets)]() mutable {
+      path.workers.Post(path.priority, [&path, floor, tickets = std::move(tickets)]() mutable {
+        Start(path, std::move(tickets), floor);
+      });
+    });
+  }
+
+  // The tower is being loaded again. Takes the calls of the `affected` tickets that have time to wait for it.
+  static void AwaitReload(const RequestPath& path, std::vector<Ticket>& tickets, uint64_t floor,
+                          absl::FunctionRef<bool(const Ticket&)> affected) {
+    const Instant now = BootClock::now();
+    std::vector<Ticket> waiting;
+    for (Ticket& ticket : tickets) {
+      if (affected(ticket) && now < GiveUpTime(ticket.call->arrived, ticket.deadline))
+        waiting.push_back(std::move(ticket));
+    }
+    if (!waiting.empty()) StartSoon(path, std::move(waiting), floor);
+  }
+
   static absl::Status WhyNotServe(const Ticket& ticket, const absl::StatusOr<Pin>& pin, Instant now) {
     const v1::CandidatesRequest& request = *ticket.request;
     if (absl::Status invalid = ValidateRequest(request); !invalid.ok()) return invalid;
@@ -95,6 +113,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
                      absl::FunctionRef<absl::Status(const Ticket&)> why) {
     Outcomes outcomes(path.intake, path.metrics);
     for (Ticket& ticket : tickets) {
+      if (ticket.call == nullptr) continue;
       if (const absl::Status status = why(ticket); !status.ok()) outcomes.Refuse(ticket, status);
     }
     std::erase_if(tickets, [](const Ticket& ticket) { return ticket.call == nullptr; });
@@ -123,7 +142,10 @@ class Flight : public std::enable_shared_from_this<Flight> {
                     .excluded = requests[i]->exclude_item_ids()},
                    dim);
     }
-    Refuse(path_, tickets_, [&](const Ticket& ticket) { return embedded[&ticket - tickets_.data()]; });
+    const auto why = [&](const Ticket& ticket) { return embedded[&ticket - tickets_.data()]; };
+    if (std::ranges::any_of(embedded, absl::IsUnavailable) && path_.node.ReloadIfLost(generation_))
+      AwaitReload(path_, tickets_, 0, [&](const Ticket& ticket) { return absl::IsUnavailable(why(ticket)); });
+    Refuse(path_, tickets_, why);
     search_.emplace(*generation_.searcher, queries_.queries(), pin_.taken_down);
   }
 

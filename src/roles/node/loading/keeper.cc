@@ -178,9 +178,11 @@ void Keeper::GiveWayToFloor(const RolloutIds& ids) {
 
 void Keeper::DropLost() {
   for (LocalCopy& copy : std::views::values(copies_)) {
+    std::shared_ptr<const Resident> lost = copy.TakeIfLost();
+    if (lost == nullptr) continue;
+    if (lost->key.id == node_.serving.floor()) node_.reload_expected = BootClock::now() + kRequestLife;
     // Little is left of it to wait for.
-    if (auto lost = copy.TakeIfLost())
-      leaving_.push_back({std::move(lost), BootClock::now() - kFreePatience});
+    leaving_.push_back({std::move(lost), BootClock::now() - kFreePatience});
   }
 }
 
