@@ -20,13 +20,14 @@ struct GatewayGeneration : Resident {
   }
 
   absl::Status Health() const override;
+  std::unique_ptr<Resident> Share() const override { return std::make_unique<GatewayGeneration>(*this); }
 
   // The next round of `search`, without its priority, times and callback.
   static Round PlanRound(const Pin& pin, SearchBatch& search, std::vector<uint32_t> skipped,
                          size_t unreachable);
 
-  std::unique_ptr<Tower> tower;
-  std::unique_ptr<Searcher> searcher;
+  std::shared_ptr<const Tower> tower;
+  std::shared_ptr<const Searcher> searcher;
   double mean_recall = 0;  // 0 if each answer has the floor
 };
 

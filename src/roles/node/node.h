@@ -31,6 +31,11 @@ struct Resident {
   virtual ~Resident() = default;
   // Once it is not OK it never is again, and the node loads another. Does not block.
   virtual absl::Status Health() const { return absl::OkStatus(); }
+  // Another object on the same memory, which the node gives to a generation that has the same manifest under
+  // another id. So what a Loader makes must depend on the manifest and the shard alone, and never on the id.
+  // Either object may outlive the other, and both are used at once. It must be quick. Null means that the
+  // node is to load the generation as any other.
+  virtual std::unique_ptr<Resident> Share() const { return nullptr; }
 
   GenerationKey key;   // set by the node
   uint32_t shard = 0;  // set by the node; replicas only

@@ -30,6 +30,14 @@ absl::StatusOr<std::unique_ptr<Resident>> ServedShard::Load(const LocalGeneratio
   return loaded;
 }
 
+std::unique_ptr<Resident> ServedShard::Share() const {
+  auto twin = std::make_unique<ServedShard>(data_);
+  const absl::MutexLock ours(mutex_);
+  const absl::MutexLock its(twin->mutex_);
+  twin->masks_ = masks_;
+  return twin;
+}
+
 ServedShard::Mask ServedShard::MaskFor(uint64_t takedown_version, uint32_t subsets, uint32_t check) const {
   const absl::MutexLock lock(mutex_);
   for (const auto& [version, own_check, mask] : masks_) {

@@ -27,11 +27,13 @@ class ServedShard : public Resident {
  public:
   using Mask = std::shared_ptr<const std::vector<Bits>>;
 
-  explicit ServedShard(std::unique_ptr<Shard> data) : data_(std::move(data)) {}
+  explicit ServedShard(std::shared_ptr<const Shard> data) : data_(std::move(data)) {}
 
   // A Loader, but for the takedowns.
   static absl::StatusOr<std::unique_ptr<Resident>> Load(const LocalGeneration& files,
                                                         const Takedowns& takedowns);
+
+  std::unique_ptr<Resident> Share() const override;
 
   const Shard& data() const { return *data_; }
 
@@ -55,7 +57,7 @@ class ServedShard : public Resident {
   // A number may come to stand for another list, if this node's store was a copy.
   static size_t Claim(uint64_t version, std::string_view digest) { return absl::HashOf(version, digest); }
 
-  const std::unique_ptr<const Shard> data_;
+  const std::shared_ptr<const Shard> data_;
   mutable std::atomic<size_t> hidden_ = Claim(0, "");  // by the last walk
   mutable std::atomic<bool> claimed_ = false;
   mutable absl::Mutex mutex_;

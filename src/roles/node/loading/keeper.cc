@@ -74,8 +74,14 @@ void Keeper::FollowMemoryLimit() {
       first_memory_ + TakedownMemory(node_.serving.Get(&Serving::Terms::takedowns).ids->size());
   uint64_t held = own;
   for (const Leaving& leaving : leaving_) held += leaving.generation->bytes;
-  for (const LocalCopy& copy : std::views::values(copies_))
-    held += copy.resident() ? copy.resident()->bytes : 0;
+  const std::vector<uint64_t> resident = ResidentGenerations();
+  for (const auto& [id, copy] : copies_) {
+    const auto counted_there = [&](uint64_t other) {
+      const auto twin = other < id.first ? copies_.find({other, id.second}) : copies_.end();
+      return twin != copies_.end() && copy.Shares(twin->second);
+    };
+    if (copy.resident() && absl::c_none_of(resident, counted_there)) held += copy.resident()->bytes;
+  }
   // Requests make way for a load, unless it would not fit even so.
   for (const LocalCopy& copy : std::views::values(copies_)) {
     if (copy.coming() && CheckFits(copy.load_bytes(), held, limit).ok()) held += copy.load_bytes();
@@ -105,6 +111,7 @@ Duration Keeper::Step(const std::stop_token& stop) {
   node_.status.SetProblem(OwnStatus::Concern::kDisk,
                           directory_.Remember(heard.cluster_id, *heard.assignment));
   Follow(heard);
+  ShareMemory();
 
   // Let go first, so that the memory is free for what comes.
   GiveWayToFloor(heard.ids);
@@ -210,6 +217,15 @@ void Keeper::Follow(const ClusterView::Snapshot& heard) {
   }
   std::erase_if(room_made_for_, [&](uint64_t id) { return CopiesOf(id).empty(); });
   means_.sources.cache.MarkServed(heard.ids.floor);
+}
+
+void Keeper::ShareMemory() {
+  for (const uint64_t other : ResidentGenerations()) {
+    for (auto& [id, copy] : copies_) {
+      const auto twin = copy.resident() ? copies_.end() : copies_.find({other, id.second});
+      if (twin != copies_.end()) copy.ShareIfAlike(twin->second);
+    }
+  }
 }
 
 std::ranges::subrange<Keeper::Copies::iterator> Keeper::CopiesOf(uint64_t id) {

@@ -43,6 +43,8 @@ class Keeper {
   // A node that lacks memory for its floor unloads the staged generation.
   void GiveWayToFloor(const RolloutIds& ids);
   void Follow(const ClusterView::Snapshot& heard);
+  // Makes each copy ready whose manifest is resident under another id, before that can be unloaded.
+  void ShareMemory();
   std::ranges::subrange<Copies::iterator> CopiesOf(uint64_t id);
   // The generation's most pressing copies, of those that are resident or of those that are not.
   std::vector<LocalCopy*> NextCopies(uint64_t id, bool resident);

@@ -32,6 +32,8 @@ struct Loaded : Resident {
     return lost ? absl::UnavailableError("lost") : absl::OkStatus();
   }
 
+  std::unique_ptr<Resident> Share() const override { return std::make_unique<Loaded>(); }
+
   static inline std::atomic<int64_t> looks = 0;  // at any of them
   mutable ChildMemory memory;
   mutable std::atomic<bool> lost = false;
@@ -108,8 +110,8 @@ class KeeperTest : public ScratchTest {
   }
 
   pb::Record record_;
-  std::array<Sizes, 3> sizes_;
-  std::array<std::atomic<int>, 3> loads_{};
+  std::array<Sizes, 4> sizes_;
+  std::array<std::atomic<int>, 4> loads_{};
   std::atomic<bool> flag_ = false;
   // Set before the start.
   std::function<absl::Status(const LocalGeneration&)> before_load_ = [](auto&) { return absl::OkStatus(); };
@@ -261,6 +263,32 @@ TEST_F(KeeperTest, ARollbackMakesWayForALostTowerButOnlyOnce) {
   ASSERT_TRUE(Eventually([&] { return Has(1) && Has(2); }));
   EXPECT_EQ(loads_[1], 3);
   EXPECT_EQ(loads_[2], 2);
+}
+
+TEST_F(KeeperTest, TwoIdsOfOneManifestTakeItsMemoryOnce) {
+  Start(NodeOptions::Role::kGateway);
+  *record_.mutable_floor() = Make(1, {.peak = 6});
+  *record_.mutable_staged() = RefOf({2, record_.floor().manifest()});
+  Tell();
+  ASSERT_TRUE(
+      Eventually([&] { return Has(1) && Has(2) && !node_->status.Read().generations(1).has_repair(); }));
+  EXPECT_EQ(loads_[2], 0);
+  EXPECT_GT(keeper_->room().for_requests, 3 * kUnit);
+}
+
+TEST_F(KeeperTest, ARollbackToWhatIsResidentLoadsNothing) {
+  Start(NodeOptions::Role::kReplica, 2);
+  const pb::GenerationRef first = *record_.mutable_floor() = Make(1, {.peak = 1});
+  *record_.mutable_staged() = Make(2, {.peak = 1});
+  Tell();
+  ASSERT_TRUE(Eventually([&] { return Has(1, 0) && Has(1, 1) && Has(2, 0) && Has(2, 1); }));
+  *record_.mutable_floor() = record_.staged();
+  record_.set_acknowledged(2);
+  *record_.mutable_staged() = RefOf({3, first.manifest()});
+  Tell();
+  ASSERT_TRUE(Eventually([&] { return Has(3, 0) && Has(3, 1) && !Has(1); }));
+  EXPECT_EQ(loads_[3], 0);
+  EXPECT_EQ(node_->serving.Find(3, 1)->key, KeyOf(record_.staged()));
 }
 
 }  // namespace

@@ -115,14 +115,35 @@ absl::Status LocalCopy::Load(const LocalGeneration& files) {
   RETURN_IF_ERROR(CheckMemory());
   Report(State::LOADING);
   ASSIGN_OR_RETURN(std::unique_ptr<Resident> generation, means_.loader(files));
+  const uint64_t bytes = generation->bytes == 0 ? load_bytes_ : generation->bytes;
+  load_ = key_.id;
+  Serve(std::move(generation), bytes);
+  node_.metrics.loads.Increment();
+  return absl::OkStatus();
+}
+
+void LocalCopy::ShareIfAlike(const LocalCopy& other) {
+  if (resident_ || !other.resident_ || other.shard_ != shard_ || other.key_.manifest != key_.manifest) return;
+  std::unique_ptr<Resident> generation = other.resident_->Share();
+  if (generation == nullptr) return;
+  load_ = other.load_;
+  items_ = other.items_;
+  mean_recall_ = other.mean_recall_;
+  load_bytes_ = other.load_bytes_;
+  sized_ = repairing_ = true;
+  short_of_memory_ = false;
+  problem_.clear();
+  Serve(std::move(generation), other.resident_->bytes);
+  Report(state_);
+}
+
+void LocalCopy::Serve(std::unique_ptr<Resident> generation, uint64_t bytes) {
   generation->key = key_;
-  generation->shard = files.shard;
-  if (generation->bytes == 0) generation->bytes = load_bytes_;
+  generation->shard = shard_.value_or(0);
+  generation->bytes = bytes;
   resident_ = std::move(generation);
   node_.serving.Add(resident_);
-  node_.metrics.loads.Increment();
   LOG(INFO) << Name() << " is ready";
-  return absl::OkStatus();
 }
 
 absl::Status LocalCopy::CheckMemory() {

@@ -61,6 +61,11 @@ class LocalCopy {
   void Advance(const std::stop_token& stop);
   Instant retry_at() const { return retry_at_; }
   void RetryNow() { retry_at_ = {}; }
+  // Whether both are resident, on the same memory.
+  bool Shares(const LocalCopy& other) const { return resident_ && other.resident_ && load_ == other.load_; }
+  // Becomes ready at once, if `other` is this part of the same manifest and is resident. Its files are
+  // verified later, as in a repair.
+  void ShareIfAlike(const LocalCopy& other);
   // If what it has loaded is lost, it returns that, and starts again.
   std::shared_ptr<const Resident> TakeIfLost();
 
@@ -68,6 +73,7 @@ class LocalCopy {
   bool ManifestHasArrived() const;
   absl::Status Step(const std::stop_token& stop);
   absl::Status Load(const LocalGeneration& files);
+  void Serve(std::unique_ptr<Resident> generation, uint64_t bytes);
   absl::Status CheckMemory();
   void Fail(const absl::Status& failure);
   void Report(pb::GenerationStatus::State state);
@@ -80,6 +86,7 @@ class LocalCopy {
   const std::optional<uint32_t> shard_;
   pb::GenerationStatus::State state_ = pb::GenerationStatus::PENDING;
   std::shared_ptr<const Resident> resident_;
+  uint64_t load_ = 0;  // the generation for which that was loaded
 
   std::optional<Fetch> fetch_;  // the present attempt
   std::string manifest_stamp_;  // when that began
