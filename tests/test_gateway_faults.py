@@ -2,11 +2,8 @@
 
 import contextlib
 import http.client
-import os
 import signal
-import subprocess
 import time
-from pathlib import Path
 
 import pytest
 from outcomes import assert_all_complete, publish_held_by, wait_for_missing, window
@@ -152,21 +149,10 @@ def test_a_stopping_gateway_fails_its_readiness_and_serves_on(start_cluster, exp
                 return reply.will_close
 
         wait_until(is_renewed, "a client's connection to end with a reply")
-    cluster.kill(gateway, number=signal.SIGINT)
-
-
-def test_as_a_containers_first_process_a_gateway_leaves_no_zombies(start_cluster):
-    container = ["unshare", "--map-root-user", "--pid", "--kill-child", "--mount-proc"]
-    if subprocess.run([*container, "true"]).returncode != 0:
-        pytest.skip("needs user namespaces")
-    cluster = start_cluster(1, 1, "--gateways", 1)
-    orphan = ["sh", "-c", '(sleep 600 &); exec "$@"', "-"]
-    gateway = cluster.relaunch(cluster.nodes("gateway")[0], {}, [*container, *orphan])
-
-    def sleepers():
-        with contextlib.suppress(OSError):
-            return [pid for pid in gateway.family() if Path(f"/proc/{pid}/comm").read_text() == "sleep\n"]
-
-    [sleeper] = wait_until(sleepers, "the orphan")
-    os.kill(sleeper, signal.SIGKILL)
-    wait_until(lambda: sleeper not in gateway.family(), "its end to be collected", 30)
+    gateway.signal(signal.SIGINT)
+    gateway.wait_for_exit()
+    gateway = cluster.relaunch(gateway, {"--stop-delay": 1})
+    wait_until(gateway.ready, "the gateway to serve")
+    began = time.monotonic()
+    cluster.kill(gateway, number=signal.SIGTERM)
+    assert time.monotonic() - began >= 1

@@ -1,8 +1,5 @@
 #include "commands/cli/options.h"
 
-#include <sys/wait.h>
-#include <unistd.h>
-
 #include <boost/asio/ip/host_name.hpp>
 #include <memory>
 
@@ -214,14 +211,9 @@ StopSignal::StopSignal() {
 }
 
 int StopSignal::Wait() const {
-  constexpr timespec kReapInterval{.tv_sec = 1};
-  for (;;) {
-    if (const int received = sigtimedwait(&signals_, nullptr, &kReapInterval); received > 0) return received;
-    // In a container without an init, orphans such as a killed tower's runners pass to this thread. The
-    // children of other threads are theirs to wait for.
-    while (gettid() == 1 && waitpid(-1, nullptr, WNOHANG | __WNOTHREAD) > 0) {
-    }
-  }
+  int received = 0;
+  sigwait(&signals_, &received);
+  return received;
 }
 
 }  // namespace genpin
