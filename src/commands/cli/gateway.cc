@@ -12,7 +12,8 @@ namespace {
 // which Docker kills a container.
 constexpr double kStopDelaySeconds = 7;
 
-// Under a StopSignal. A second SIGTERM does not count, since wrappers often pass on one that the group has had.
+// Under a StopSignal. A second SIGTERM does not count, since wrappers often pass on one that the group has
+// had.
 void WaitForInterrupt(absl::Duration longest) {
   sigset_t interrupt;
   sigemptyset(&interrupt);
@@ -27,9 +28,10 @@ void AddGateway(CLI::App& program) {
   const auto flags = AddNodeFlags(command, NodeOptions::Role::kGateway);
   const auto delay = std::make_shared<double>(kStopDelaySeconds);
   command
-      .add_option("--stop-delay", *delay,
-                  "Seconds for which it fails its readiness but still serves after SIGTERM, so that balancers "
-                  "can take it out. SIGINT skips them")
+      .add_option(
+          "--stop-delay", *delay,
+          "Seconds for which it fails its readiness but still serves after SIGTERM, so that balancers "
+          "can take it out. SIGINT skips them")
       ->check(CLI::Range(0., 3600.))
       ->capture_default_str();
   OnRun(command, [=]() -> absl::Status {

@@ -1,5 +1,7 @@
 #include "commands/load/http_client.h"
 
+#include <poll.h>
+
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/detached.hpp>
 #include <boost/asio/ip/tcp.hpp>
@@ -27,6 +29,8 @@ using TlsStream = asio::ssl::stream<beast::tcp_stream>;
 using Reply = http::response<http::string_body>;
 
 constexpr size_t kMaxConnections = 512;
+// A connection outlasts its request by this much. Connecting anew for each late reply would feed an overload.
+constexpr std::chrono::seconds kPatience(5);
 
 std::string RequestJson(const Attempt& attempt) {
   std::string bytes;
@@ -63,18 +67,25 @@ class HttpLink final : public Link {
     try {
       Report(tag, co_await Exchange(attempt));
     } catch (const boost::system::system_error& error) {
+      const bool late = error.code() == beast::error::timeout;
       // The other connections are likely to have ended with this one.
       idle_.clear();
-      const auto code = error.code() == beast::error::timeout ? absl::StatusCode::kDeadlineExceeded
-                                                              : absl::StatusCode::kUnavailable;
+      const auto code = late ? absl::StatusCode::kDeadlineExceeded : absl::StatusCode::kUnavailable;
       reports_.failed(tag,
                       absl::Status(code, absl::StrCat(address_.ToString(), ": ", error.code().message())));
     }
     --busy_;
   }
 
+  // As a gateway does with idle connections when it has too many.
+  static bool WasClosed(Stream& stream) {
+    pollfd socket{.fd = beast::get_lowest_layer(stream).socket().native_handle(), .events = POLLRDHUP};
+    return poll(&socket, 1, 0) > 0;
+  }
+
   asio::awaitable<Reply> Exchange(const Attempt& attempt) {
     std::unique_ptr<Stream> stream;
+    while (!idle_.empty() && WasClosed(*idle_.back())) idle_.pop_back();
     if (idle_.empty()) {
       stream = co_await Connect(attempt.deadline);
     } else {
@@ -85,7 +96,7 @@ class HttpLink final : public Link {
     request.set(http::field::host, address_.ToString());
     request.set(http::field::content_type, "application/json");
     request.prepare_payload();
-    beast::get_lowest_layer(*stream).expires_after(attempt.deadline - BootClock::now());
+    beast::get_lowest_layer(*stream).expires_after(attempt.deadline + kPatience - BootClock::now());
     co_await http::async_write(*stream, request);
 
     beast::flat_buffer buffer;
@@ -105,7 +116,7 @@ class HttpLink final : public Link {
       stream = std::make_unique<Stream>(loop_.io());
     }
     beast::tcp_stream& transport = beast::get_lowest_layer(*stream);
-    transport.expires_after(deadline - BootClock::now());
+    transport.expires_after(deadline + kPatience - BootClock::now());
     const auto endpoints = tcp::resolver(loop_.io()).resolve(dialled_.host, std::to_string(address_.port));
     co_await transport.async_connect(endpoints);
     transport.socket().set_option(tcp::no_delay(true));
