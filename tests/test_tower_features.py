@@ -53,3 +53,19 @@ def test_a_feature_that_only_happens_to_have_the_fixed_length_is_not_padded(star
     cluster.publish(write_run(tmp_path, model, sample))
     (refused,) = ask_together(cluster, [{"item_ids": [7], "features": {"taste": {"floats": [0.5]}}}])
     assert f"{SLOTS} values, not 1" in refused.message
+
+
+def test_lowering_case_needs_no_installed_locale(cluster, tmp_path):
+    body = """lower = StringNormalizer<case_change_action="LOWER">(country)
+        home = Constant<value = string[1] {"österreich"}>()  same = Equal(lower, home)
+        flag = Cast<to=1>(same)  column = Unsqueeze(flag, one)  user_vector = Add(pooled, column)"""
+    model = tower(body, inputs=f"{history_inputs()}, string[batch] country")
+
+    def living_in(country, request):
+        return request | {"features": {"country": {"strings": [country]}}}
+
+    cluster.publish(write_run(tmp_path, model, (living_in("Peru", one) for one in histories())))
+    abroad, home = ask_together(
+        cluster, [living_in(name, {"item_ids": [5]}) for name in ("Peru", "ÖSTERREICH")]
+    )
+    np.testing.assert_allclose(np.subtract(home.user_vector, abroad.user_vector), 1, atol=1e-4)

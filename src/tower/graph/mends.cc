@@ -99,6 +99,18 @@ void ImportMends(google::protobuf::RepeatedPtrField<onnx::OperatorSetIdProto>& i
   import.set_version(1);
 }
 
+// The runtime's default is en_US.UTF-8, which a slim container lacks. This one changes case alike.
+void NameCommonLocale(NodeProto& node) {
+  if (node.op_type() != "StringNormalizer") return;
+  auto& attributes = *node.mutable_attribute();
+  const auto locale = std::ranges::find(attributes, "locale", &onnx::AttributeProto::name);
+  if (locale == attributes.end()) {
+    *attributes.Add() = onnx::MakeAttribute("locale", std::string("C.UTF-8"));
+  } else if (locale->has_s() && (locale->s().empty() || locale->s().starts_with("en_US"))) {
+    locale->set_s("C.UTF-8");
+  }
+}
+
 // Walks a model beside `typed`, its copy that has been through type inference.
 class Mender {
  public:
@@ -293,6 +305,7 @@ void AddMends(onnx::ModelProto& model) {
   for (const onnx::OperatorSetIdProto& import : model.opset_import()) {
     if (import.domain().empty() || import.domain() == "ai.onnx") opset = import.version();
   }
+  ForEachNode(model, NameCommonLocale);
   bool quantised = false;
   ForEachNode(model, [&](const NodeProto& node) {
     quantised |= std::ranges::count(kQuantised, node.op_type(), &QuantisedInputs::op) > 0;
