@@ -46,13 +46,16 @@ def test_a_backup_that_is_taken_during_a_publish_is_restored_by_the_runbook(tmp_
         lost.publish(exports[0])
         item = answer(lost)["itemIds"][0]
         lost.run("takedown add", "--", item)
-        for job in [lost.start("takedown add", "--", -number) for number in range(1, 25)]:
+        store, jobs = lost.directory / "store/default", []
+        for number in range(1, 25):
+            jobs.append(lost.start("takedown add", "--", -number))
+            wait_until((store / f"takedowns/{number + 1:010}").exists, "a version of its own")
+        for job in jobs:
             finish(job)
         before = answer(lost)
         for step in early:
             follow(step, tmp_path)
         lost.publish(exports[1])
-        store = lost.directory / "store/default"
         wait_until(lambda: any(store.glob("takedown-checkpoints/0*")), "the list's checkpoint")
         # The clean-up would wait hours with this.
         (store / "takedowns/0000000001").unlink()

@@ -4,7 +4,6 @@ import threading
 import time
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
-from itertools import pairwise
 from urllib.parse import parse_qs, unquote, urlsplit
 
 import numpy as np
@@ -80,11 +79,16 @@ def test_a_burst_of_takedowns_on_a_long_list_stores_only_the_changes(start_clust
     for command in [cluster.start("takedown add", "--", item) for item in burst]:
         program.finish(command)
     versions = sorted((cluster.directory / "store/default/takedowns").iterdir())
-    entries = [path.read_bytes() for path in versions]
-    # Each ends in the digest with which the one before begins, and then in 31 bytes: its token, the cluster's
-    # id and the list's length.
-    changes = [entry[:-31].removesuffix(before[:64]) for before, entry in pairwise(entries)]
-    assert len(versions) == 41 and sum(map(len, changes)) < 40 * 100
+    # A change takes its id and its digest. A version takes two digests, its base and the cluster's id.
+    assert sum(path.stat().st_size for path in versions[1:]) <= 40 * 76 + len(versions[1:]) * 156
+    # The clean-up writes a checkpoint from 16 versions on, and a burst makes only a few.
+    repeats = []
+    for version in range(len(versions), 20):
+        repeats.append(cluster.start("takedown add", "--", burst[0]))
+        versions.append(versions[0].with_name(f"{version + 1:010}"))
+        program.wait_until(versions[-1].exists, "its version")
+    for command in repeats:
+        program.finish(command)
 
     cluster.publish(exports[1])
     checkpoint = cluster.directory / "store/default/takedown-checkpoints" / versions[-1].name

@@ -1,13 +1,13 @@
 """What becomes of takedowns that fail, that are very large, or that earlier releases stored.
 
 takedown-logs.tar.xz has a store of each release, in which that release took down 1 to 20 and 101 to 1020,
-allowed 3 and 103, cleaned up, took down two more, and allowed 4. Add a store for each new format.
+allowed 3 and 103, cleaned up, took down two more, and allowed 4. In "0.5.0-withdrawn" a removal of 1 was
+interrupted and withdrawn on the way, and a removal of 2 was killed at the end. In "0.6.0" a version
+passes over those. Add a store for each new format.
 """
 
 import http.server
 import shutil
-import signal
-import subprocess
 import tarfile
 import threading
 from pathlib import Path
@@ -25,7 +25,7 @@ def listed(cluster):
     return set(map(int, cluster.run("takedown list").stdout.split()))
 
 
-@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"])
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.5.0-withdrawn", "0.6.0"])
 def test_the_takedown_log_of_each_release_opens_whole(tmp_path, release):
     with tarfile.open(Path(__file__).with_name("stored") / "takedown-logs.tar.xz") as archive:
         archive.extractall(tmp_path, filter="data")
@@ -35,28 +35,6 @@ def test_the_takedown_log_of_each_release_opens_whole(tmp_path, release):
         assert listed(cluster) == stored
         cluster.run("takedown add", 77)
         assert listed(cluster) == stored | {77}
-
-
-def test_a_removal_that_is_interrupted_or_killed_does_not_come_with_the_next_change(start_cluster):
-    cluster = start_cluster(1, 1)
-    cluster.run("takedown add", 1)
-    unable = cluster.nodes("gateway") + cluster.nodes("controller")
-    cluster.pause(*unable)
-    removal = cluster.start("takedown remove", 1)
-    program.wait_until((cluster.directory / "store/default/takedowns/0000000002").exists, "its entry")
-    removal.send_signal(signal.SIGINT)
-    stopped = program.finish(removal, check=False)
-    removal = cluster.start("takedown remove", 1)
-    program.wait_until((cluster.directory / "store/default/takedowns/0000000004").exists, "its entry")
-    removal.kill()
-    program.finish(removal, check=False)
-    etcd = cluster.nodes("etcd")[0].grpc
-    writers = ["etcdctl", "--endpoints", etcd, "get", "--prefix", "/genpin/default/takedown_writers/"]
-    program.wait_until(lambda: not subprocess.check_output(writers), "the end of its lease")
-    cluster.resume(*unable)
-    assert "Withdrew 1 change" in cluster.run("takedown add", 2).stderr
-    assert listed(cluster) == {1, 2}
-    assert stopped.returncode == 1 and "has been withdrawn" in stopped.stderr
 
 
 def test_a_list_at_the_limit_is_served_and_a_longer_one_refused(start_cluster, exports, tmp_path):

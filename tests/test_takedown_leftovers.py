@@ -1,7 +1,6 @@
-"""Takedown changes that meet what other commands have left in the store."""
+"""Takedown changes that meet others in the queue."""
 
-import subprocess
-import time
+import signal
 
 from harness import program
 
@@ -12,24 +11,29 @@ def listed(cluster):
     return set(map(int, cluster.run("takedown list").stdout.split()))
 
 
-def test_a_killed_removal_does_not_come_with_the_first_change_after_an_outage_of_etcd(start_cluster):
+def wait_for_pending(cluster, count):
+    cluster.wait_for_status("the queue", lambda status: status["takedowns_pending"] == count)
+
+
+def test_removals_that_are_stopped_stay_in_sight_and_never_follow_a_later_takedown(start_cluster):
     cluster = start_cluster(1, 1)
+    cluster.run("takedown add", 1, 2)
+    cluster.pause(*cluster.nodes("controller"))
+    for item, number in [(1, signal.SIGKILL), (2, signal.SIGINT)]:
+        removal = cluster.start("takedown remove", item)
+        wait_for_pending(cluster, item)
+        removal.send_signal(number)
+        stopped = program.finish(removal, check=False)
+    assert stopped.returncode != 0 and "it still takes effect" in stopped.stderr
+    cluster.kill(*cluster.nodes("etcd"))
+    cluster.restart(*cluster.nodes("etcd"))
+    told = cluster.run("takedown list")
+    assert told.stdout.split() == ["1", "2"]
+    assert told.stderr == "".join(f"Pending, and not in this list yet: remove 1 id: {n}.\n" for n in (1, 2))
+    cluster.resume(*cluster.nodes("controller"))
     cluster.run("takedown add", 1)
-    etcd = cluster.nodes("etcd")
-    writers = ["etcdctl", "--endpoints", etcd[0].grpc, "get", "/genpin/default/takedown_writers/", "--prefix"]
-    unable = cluster.nodes("gateway") + cluster.nodes("controller")
-    cluster.pause(*unable)
-    removal = cluster.start("takedown remove", 1)
-    program.wait_until(lambda: b"2\nwaiting" in subprocess.check_output(writers), "its lease")
-    removal.kill()
-    program.finish(removal, check=False)
-    cluster.kill(*etcd)
-    cluster.resume(*unable)
-    time.sleep(10)  # the runbook allows 6 s
-    cluster.restart(*etcd)
-    told = listed(cluster)
-    cluster.run("takedown add", 2)
-    assert listed(cluster) == told | {2}
+    told = cluster.run("takedown list")
+    assert (told.stdout, told.stderr) == ("1\n", "")
 
 
 def test_long_changes_at_once_do_not_make_a_list_that_is_too_long_for_a_node(start_cluster, tmp_path):
@@ -42,14 +46,11 @@ def test_long_changes_at_once_do_not_make_a_list_that_is_too_long_for_a_node(sta
     cluster.wait_for_status(
         "it to join", lambda status: any(node["host"] == "small" for node in status["nodes"])
     )
-    unable = cluster.nodes("gateway") + cluster.nodes("controller")
-    cluster.pause(*unable)  # so that none is in force before the last has been checked
+    unable = cluster.nodes("controller")
+    cluster.pause(*unable)  # so that none is in force before the last is queued
     changes = [cluster.start("takedown add", "--file", part) for part in parts]
-    entries = cluster.directory / "store/default/takedowns"
-    program.wait_until(
-        lambda: (entries / "0000000004").exists() or any(change.poll() is not None for change in changes),
-        "their entries",
-    )
+    wait_for_pending(cluster, 4)
     cluster.resume(*unable)
-    # One after the other, the last is refused: 4,800,000 ids need 153 MiB.
-    assert {program.finish(change, check=False).returncode for change in changes} != {0}
+    # 4,800,000 ids need 153 MiB.
+    assert sorted(program.finish(change, check=False).returncode for change in changes) == [0, 0, 0, 1]
+    assert len(listed(cluster)) == 3 * each

@@ -11,6 +11,7 @@ import pytest
 from harness import program
 
 EVERYTHING = {"item_ids": [], "count": 1000}
+NOT_FOUND = "nothing was changed: the leading controller has not found it"
 
 
 @pytest.fixture
@@ -64,7 +65,7 @@ def test_a_takedown_through_a_copy_of_the_store_fails_and_stops_nothing(small, t
     item = best(small)
     shutil.copytree(small.directory / "store", tmp_path / "copy")
     if copy != "behind":
-        assert "NOT in force" in add_through(tmp_path / "copy", small, item).stderr
+        assert NOT_FOUND in add_through(tmp_path / "copy", small, item).stderr
     if copy != "level":
         small.run("takedown add", "--", -2)
         refused = add_through(tmp_path / "copy", small, item)
@@ -78,7 +79,7 @@ def test_a_takedown_through_a_copy_of_the_store_fails_and_stops_nothing(small, t
 def test_with_no_gateway_running_a_copy_of_the_store_is_still_found_out(small, tmp_path):
     small.kill(*small.nodes("gateway"))
     shutil.copytree(small.directory / "store", tmp_path / "copy")
-    assert "the controller: has not found it" in add_through(tmp_path / "copy", small, 5).stderr
+    assert NOT_FOUND in add_through(tmp_path / "copy", small, 5).stderr
     small.run("takedown add", 6)
     assert listed(small) == {-1, 6}
 

@@ -13,6 +13,24 @@ from harness.cluster import Cluster, local_cluster
 from harness.export import reference_export
 
 
+def take_down(cluster: Cluster, *commands: Path) -> None:
+    """Takes an item down with each build. One must succeed, and each that does must be in the list."""
+    this, listed = program.GENPIN, set(cluster.run("takedown list").stdout.split())
+    before = len(listed)
+    for number, command in enumerate(commands):
+        item = str(10**15 + 2 * before + number)
+        program.GENPIN = command
+        done = cluster.run("takedown add", item, check=False)
+        program.GENPIN = this
+        print(
+            f"{command}: {done.stderr.splitlines()[-1] if done.returncode else 'took an item down'}",
+            flush=True,
+        )
+        listed |= set() if done.returncode else {item}
+    if len(listed) == before or listed - set(cluster.run("takedown list").stdout.split()):
+        raise SystemExit("no takedown succeeded, or the list lacks one that did")
+
+
 def restart(cluster: Cluster, names: list[str]) -> None:
     print("restarting", *names, flush=True)
     nodes = list(map(cluster.node, names))
@@ -45,23 +63,32 @@ def main() -> None:
         first, second = (reference_export(Path(scratch), 20_000, run, requests=2_000) for run in (1, 2))
         generation = cluster.publish(first)
         cluster.wait_until_ready()
-        program.GENPIN = this
+        earlier, program.GENPIN = program.GENPIN, this
         with checked_load(cluster, first) as load:
             for controller in cluster.nodes("controller"):
+                take_down(cluster, earlier, this)
                 restart(cluster, [controller.name])
-            take_a_step(cluster)
-            take_a_step(cluster)
+            for _ in range(2):
+                take_down(cluster, earlier, this)
+                take_a_step(cluster)
             rollout = cluster.start_publish(second)
             # It waits for the gateways of a release before 0.4.0 to be upgraded.
             program.wait_until(lambda: rollout.done() or "old-nodes" in cluster.waiting_for(), "the publish")
             print(cluster.run("status").stdout)
             while take_a_step(cluster):
-                pass
+                take_down(cluster, earlier, this)
             rollout.generation()
             versions = {node["version"] for node in cluster.status()["nodes"]}
             if versions != {program.genpin("--version").stdout.strip()}:
                 raise SystemExit(f"status lists no further node, but they run {', '.join(versions)}")
             cluster.rollback(generation)
+            program.GENPIN = earlier
+            program.wait_until(
+                lambda: "format version" in cluster.run("takedown list", check=False).stderr,
+                "the earlier command to be refused",
+            )
+            program.GENPIN = this
+            take_down(cluster, earlier, this)
         sent, complete = (load.summary()[key] for key in ("sent", "complete"))
     print(f"{complete} of {sent} requests got a complete answer, and the checker passed")
     raise SystemExit(complete != sent)

@@ -1,8 +1,6 @@
 #include "simulation/commands.h"
 
-#include "absl/algorithm/container.h"
 #include "absl/strings/match.h"
-#include "genpin/internal/takedowns.pb.h"
 #include "rollout/operator/operator.h"
 #include "rollout/operator/reservation.h"
 #include "testing/sample_manifest.h"
@@ -58,15 +56,6 @@ absl::StatusOr<pb::Claim> Stage(World& world, Operator& cluster, Process& proces
   return cluster.Stage(digest, {.allow_older = true});  // the last publish may have to try again
 }
 
-int EntriesThatAdd(World& world, int64_t item) {
-  const StoreLayout catalog(world.store);
-  const std::vector<StoredObject> objects = *world.store.List(StoreLayout::kTakedowns);
-  return static_cast<int>(std::ranges::count_if(objects, [&](const StoredObject& object) {
-    pb::TakedownEntry entry;
-    return catalog.Unseal(object.key, entry).ok() && absl::c_linear_search(entry.added(), item);
-  }));
-}
-
 }  // namespace
 
 void StartPublish(World& world, uint32_t shards, MemoryStore* copy) {
@@ -110,16 +99,21 @@ void StartAccept(World& world) {
   Start(world, "accept", [](Operator& cluster, Process&) { return cluster.Accept({}).status(); });
 }
 
-void StartTakedown(World& world) {
-  Start(world, "takedown", [&world](Operator& cluster, Process& process) -> absl::Status {
+void StartTakedown(World& world, MemoryStore* copy, std::optional<Duration> killed_after) {
+  const auto command = [&world, killed_after](Operator& cluster, Process& process) -> absl::Status {
+    if (killed_after) world.scheduler.After(*killed_after, [&process] { process.Kill(); });
     const auto item = static_cast<int64_t>(process.Random());
-    ASSIGN_OR_RETURN(const TakedownOutcome outcome, cluster.ChangeTakedowns({.added = {item}}));
-    // The second would undo whatever came between the two.
-    world.checker.Require(EntriesThatAdd(world, item) <= 1, "a takedown was stored twice");
-    RETURN_IF_ERROR(cluster.AwaitTakedowns(outcome));
-    world.checker.ToldTakenDown(item, outcome.key.version);
+    world.takedown_rules.Began(process);
+    const absl::StatusOr<TakedownOutcome> outcome = cluster.ChangeTakedowns({.added = {item}});
+    const absl::Status& status = outcome.status();
+    world.takedown_rules.Ended(process,
+                               !status.ok() && !absl::IsUnknown(status) && !absl::IsDeadlineExceeded(status));
+    RETURN_IF_ERROR(status);
+    RETURN_IF_ERROR(cluster.AwaitTakedowns(*outcome));
+    world.checker.ToldTakenDown(item, outcome->version);
     return absl::OkStatus();
-  });
+  };
+  Start(world, "takedown", command, copy);
 }
 
 void StartRecover(World& world) {

@@ -14,7 +14,8 @@ void StartPublish(World& world, uint32_t shards, MemoryStore* copy = nullptr);
 void StartRollback(World& world, MemoryStore* copy = nullptr);
 void StartAbort(World& world);
 void StartAccept(World& world);
-void StartTakedown(World& world);
+void StartTakedown(World& world, MemoryStore* copy = nullptr,
+                   std::optional<Duration> killed_after = std::nullopt);
 void StartRecover(World& world);
 // Recovers, and publishes a model that no other command does. Calls `done` on the acknowledgement.
 void StartLastPublish(World& world, uint32_t shards, const std::function<void(uint64_t id)>& done);

@@ -1,6 +1,8 @@
 // Etcd and Store as a simulated process sees them.
 #include "absl/log/check.h"
+#include "absl/strings/match.h"
 #include "base/json.h"
+#include "genpin/internal/log.pb.h"
 #include "rollout/operator/reservation.h"
 #include "rollout/record/keys.h"
 #include "rollout/record/store/store_layout.h"
@@ -22,7 +24,7 @@ class EtcdConnection final : public Etcd {
   }
 
   // Leases and watches are only hints, which World::Statuses and polling stand for.
-  absl::StatusOr<int64_t> GrantLease(std::chrono::seconds, Duration) override { return NoLeases(); }
+  absl::StatusOr<int64_t> GrantLease(std::chrono::seconds, Duration) override { return 1; }
   absl::Status KeepAlive(int64_t, Duration) override { return NoLeases(); }
   absl::Status RevokeLease(int64_t, Duration) override { return NoLeases(); }
   void Watch(const std::vector<std::string>&, int64_t, Duration duration, std::stop_token,
@@ -31,7 +33,7 @@ class EtcdConnection final : public Etcd {
   }
 
  private:
-  static absl::Status NoLeases() { return absl::UnimplementedError("the simulated etcd has no leases"); }
+  static absl::Status NoLeases() { return absl::UnimplementedError("the simulated etcd's leases never end"); }
 
   static std::string Written(const World& world, const std::string& value) {
     if (world.bug != Bug::kHoldWithoutPeak) return value;
@@ -40,16 +42,42 @@ class EtcdConnection final : public Etcd {
     return record.SerializeAsString();
   }
 
+  static std::string Queued(const World& world, const Entry& write) {
+    pb::LogTicket ticket;
+    if (world.bug != Bug::kRestoredQueueTrusted || !absl::StrContains(write.key, keys::kTickets) ||
+        !ticket.ParseFromString(*write.value)) {
+      return *write.value;
+    }
+    ticket.set_after(UINT64_MAX);
+    return ticket.SerializeAsString();
+  }
+
+  static void Write(World& world, const Process& caller, const std::vector<Entry>& writes) {
+    std::optional<KeyValues> queue;
+    for (const Entry& write : writes) {
+      if (write.key == keys::kRecord) {
+        world.WriteRecord(Written(world, *write.value), caller);
+        continue;
+      }
+      CHECK(write.key.starts_with(keys::kTakedownQueue)) << write.key;
+      if (!queue) queue = world.queue();
+      queue->erase(write.key);
+      if (write.value) queue->emplace(write.key, Queued(world, write));
+    }
+    if (queue)
+      world.WriteQueue(*std::move(queue), std::ranges::count(writes, keys::kRecord, &Entry::key) > 0);
+  }
+
   static Result Execute(World& world, const Process& caller, const Transaction& transaction) {
-    Result result{.applied = true};
+    Result result{.applied = true, .values = world.queue()};
     for (const Entry& expected : transaction.expect) {
-      CHECK_EQ(expected.key, keys::kRecord);
-      result.applied = result.applied && expected.value == world.record();
+      if (world.bug == Bug::kNoGate && expected.key.ends_with("gate")) continue;
+      result.applied &=
+          expected.value == (expected.key == keys::kRecord ? world.record() : result.Find(expected.key));
     }
-    for (const Entry& write : transaction.writes) {
-      CHECK_EQ(write.key, keys::kRecord);
-      if (result.applied) world.WriteRecord(Written(world, *write.value), caller);
-    }
+    if (result.applied) Write(world, caller, transaction.writes);
+    result.values = world.queue();
+    result.revision = world.revision();
     const std::optional<std::string>& record =
         transaction.writes.empty() ? world.PerhapsStaleRecord() : world.record();
     if (record) result.values[keys::kRecord] = *record;
@@ -72,30 +100,31 @@ class StoreConnection final : public Store {
       if (StoreLayout::NumberOf(key) == record.staged().id())
         return sink(ToJson(ClaimInHistory(record, record.staged())));
     }
-    if (world_.bug == Bug::kNoReadBack && std::exchange(created_, "") == key) return sink("another's\n");
+    if (world_.bug == Bug::kNoReadBack && unconfirmed_ == key) return sink("another's\n");
     ASSIGN_OR_RETURN(const std::string content,
                      Call([&store = store_, key = std::string(key)] { return store.Get(key); }));
     return sink(std::string_view(content).substr(offset));
   }
 
   absl::StatusOr<std::vector<StoredObject>> List(std::string_view prefix) override {
-    created_.clear();
     return Call([&store = store_, prefix = std::string(prefix)] { return store.List(prefix); });
   }
 
   absl::Status Create(std::string_view key, std::string_view content) override {
-    if (key.starts_with(StoreLayout::kTakedowns)) created_ = key;
     if (world_.bug == Bug::kNoReservation && key.starts_with(kReservations)) return absl::OkStatus();
     if (world_.bug == Bug::kNoClearance && content == "cleared") {
       const absl::Status mark = Get(key).status();
       return absl::IsNotFound(mark) ? absl::OkStatus() : mark.ok() ? absl::AlreadyExistsError(key) : mark;
     }
-    return Call([&world = world_, &store = store_, &process = process_, key = std::string(key),
-                 content = std::string(content)] {
+    absl::Status reply = Call([&world = world_, &store = store_, &process = process_, key = std::string(key),
+                               content = std::string(content)] {
       const absl::Status status = store.Create(key, content);
       if (status.ok()) world.scheduler.Trace("%s creates %.40s", process.name(), key);
+      if (status.ok()) world.takedown_rules.Created(process, key, content);
       return status;
     });
+    if (!reply.ok() && key.starts_with(StoreLayout::kTakedowns)) unconfirmed_ = key;
+    return reply;
   }
 
   absl::Status Upload(std::string_view key, const Path& file, std::string_view sha256) override {
@@ -128,7 +157,7 @@ class StoreConnection final : public Store {
   World& world_;
   Process& process_;
   MemoryStore& store_;
-  std::string created_;  // the takedown entry that the last call was to create
+  std::string unconfirmed_;  // the last takedown entry whose creation did not report success
 };
 
 }  // namespace

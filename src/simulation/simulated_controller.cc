@@ -1,6 +1,7 @@
 #include "simulation/simulated_controller.h"
 
 #include "roles/controller/upkeep/sweep.h"
+#include "roles/controller/upkeep/takedown_writer.h"
 
 namespace genpin::simulation {
 
@@ -24,6 +25,7 @@ SimulatedController::SimulatedController(World& world, const pb::ClusterConfig& 
   world.scheduler.Trace("%s starts", name);
   world.scheduler.Spawn(process_, [this] { Roll(); });
   world.scheduler.Spawn(process_, [this] { Sweep(); });
+  world.scheduler.Spawn(process_, [this] { WriteTakedowns(); });
 }
 
 Instant SimulatedController::Now() {
@@ -63,6 +65,22 @@ void SimulatedController::Roll() {
     if (world_.bug == Bug::kNoTrial) peak.Clear();
     const ViewDate date{Now(), world_.record() ? ParseRecord(*world_.record())->epoch() : 0};
     driver_.Advance(Misread(seen_), peak, date).IgnoreError();
+  }
+}
+
+void SimulatedController::WriteTakedowns() {
+  TakedownKeeper keeper{StoreLayout(*store_)};
+  TakedownWriter writer(*etcd_, StoreLayout(*store_), *process_, keeper);
+  for (;; process_->Sleep(world_.scheduler.UpTo(600ms))) {
+    if (!leads_() || world_.queue().empty() || !world_.record()) continue;
+    ClusterState state;
+    state.Apply({keys::kRecord, world_.record()});
+    for (const auto& [key, value] : world_.queue()) state.Apply({key, value});
+    // Each call is a chance to crash, and the keeper's idle checks would leave few controllers alive.
+    if (state.queued_takedowns.empty() && !state.record->has_takedowns_offered()) continue;
+    state.nodes = world_.Statuses();
+    keeper.Keep(*state.record, process_->Now()).IgnoreError();
+    writer.Advance(state).IgnoreError();
   }
 }
 

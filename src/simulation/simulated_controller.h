@@ -9,7 +9,7 @@
 
 namespace genpin::simulation {
 
-// One life of a controller: the real RolloutDriver and clean-up.
+// One life of a controller: the real RolloutDriver, TakedownWriter and clean-up.
 class SimulatedController final : private Environment {
  public:
   // Works while `leads` says so, which it may of several at once. Must outlive its threads.
@@ -29,6 +29,7 @@ class SimulatedController final : private Environment {
   LiveNodes Misread(LiveNodes nodes) const;
   void Roll();
   void Sweep();
+  void WriteTakedowns();
 
   World& world_;
   const pb::ClusterConfig config_;

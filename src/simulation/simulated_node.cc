@@ -7,6 +7,7 @@
 #include "rollout/record/fleet/assignment.h"
 #include "rollout/record/fleet/short_status.h"
 #include "rollout/record/objections.h"
+#include "rollout/record/takedowns/takedown_log.h"
 
 namespace genpin::simulation {
 namespace {
@@ -45,9 +46,10 @@ pb::NodeStatus SimulatedNode::Status() const {
   member.set_role(assignment_ ? pb::REPLICA : pb::GATEWAY);
   if (assignment_) *member.mutable_assignment() = *assignment_;
   member.set_cores(1);
-  member.mutable_release();
+  member.mutable_release()->set_record_format(kRecordFormat);
   *status.mutable_floor() = RefOf(permit_.highest().floor);
   status.set_takedowns(permit_.applied());
+  *status.mutable_takedowns_read() = TakedownRefOf(takedowns_read_);
   status.set_epoch(epoch_);
   if (!assignment_) status.set_requests_per_second(world_.rate);
   if (trial_.generation() != 0) *status.mutable_trial() = trial_;
@@ -106,6 +108,7 @@ void SimulatedNode::Heartbeat() {
                     record.predecessor().id());
     staged_ = KeyOf(record.staged());
     epoch_ = record.epoch();
+    takedowns_offered_ = KeyOf(record.takedowns_offered());
     Try(record);
   }
 }
@@ -148,6 +151,9 @@ void SimulatedNode::ReadStore() {
       if (const absl::StatusOr<Fence> fence = catalog_.ReadFence(); fence.ok())
         Finish({.began = began, .store = *fence});
     }
+    if (const TakedownKey offered = takedowns_offered_;
+        offered.version != 0 && offered != takedowns_read_ && TakedownLog(catalog_).CheckHolds(offered).ok())
+      takedowns_read_ = offered;
     const uint64_t version = permit_.highest().takedowns;
     if (version <= permit_.applied()) continue;
     const absl::StatusOr<std::vector<int64_t>> items = catalog_.ReadTakedowns(version);

@@ -56,6 +56,8 @@ class SimulatedNode {
   uint64_t served_ = 0;  // the last floor that was resident
   uint64_t epoch_ = 0;
   pb::TrialReport trial_;
+  TakedownKey takedowns_offered_;
+  TakedownKey takedowns_read_;
 };
 
 }  // namespace genpin::simulation

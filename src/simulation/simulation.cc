@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "absl/log/check.h"
+#include "absl/strings/match.h"
 #include "roles/controller/upkeep/founding.h"
 #include "simulation/commands.h"
 #include "simulation/cutover_rules.h"
@@ -40,6 +41,7 @@ struct Storm {
   Duration length = 55s;
   int retries = 2;
   bool copies = false;
+  bool takedowns = false;
 };
 
 class Run {
@@ -59,6 +61,11 @@ class Run {
     if (storm.copies) {
       Every(24s, calm, [this] { world_.copies.push_back(world_.store); });
       Every(20s, calm, [this] { UseACopy(); });
+    }
+    if (storm.takedowns) {
+      world_.weather.held_up = 0.02 * scheduler_.Share();
+      Every(3s, calm, [this] { TakeDown(); });
+      Every(20s, calm, [this] { both_lead_until_ = FaultEnd(); });
     }
     scheduler_.Run(calm, [&] { return world_.checker.failed(); });
 
@@ -106,6 +113,12 @@ class Run {
     if (world_.copies.empty()) return;
     MemoryStore* copy = &world_.copies[scheduler_.Below(world_.copies.size())];
     scheduler_.Chance(0.5) ? StartPublish(world_, kShards, copy) : StartRollback(world_, copy);
+  }
+
+  void TakeDown() {
+    const bool astray = !world_.copies.empty() && scheduler_.Chance(0.1);
+    StartTakedown(world_, astray ? &world_.copies.back() : nullptr,
+                  scheduler_.Chance(0.3) ? std::optional(scheduler_.UpTo(1s)) : std::nullopt);
   }
 
   void StartController(size_t index) {
@@ -243,7 +256,8 @@ class Run {
   }
 
   bool Settled() const {
-    if (last_ == 0) return false;
+    const auto is_ticket = [](const auto& entry) { return absl::StrContains(entry.first, keys::kTickets); };
+    if (last_ == 0 || std::ranges::any_of(world_.queue(), is_ticket)) return false;
     const uint64_t floor = world_.checker.highest_committed().id;
     return std::ranges::all_of(nodes_, [&](const SimulatedNode* node) { return node->ServesOnly(floor); });
   }
@@ -272,6 +286,10 @@ Outcome SimulateWithoutRetries(uint64_t seed, Bug bug, std::string* trace) {
 
 Outcome SimulateWithCopies(uint64_t seed, Bug bug, std::string* trace) {
   return Run(seed, bug, trace).Play({.copies = true});
+}
+
+Outcome SimulateTakedowns(uint64_t seed, Bug bug, std::string* trace) {
+  return Run(seed, bug, trace).Play({.copies = true, .takedowns = true});
 }
 
 }  // namespace genpin::simulation

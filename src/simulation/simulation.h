@@ -19,7 +19,9 @@ enum class Bug : uint8_t {
   kRoundWithoutWrite,     // a gateway's etcd round is a plain read
   kEpochOnlyAtTakeover,   // a controller keeps one epoch for all its writes
   kNoClearance,           // a commit looks for a dead mark, but leaves no verdict of its own
-  kNoReadBack,            // a takedown takes its own entry, met again after a lost reply, for another's
+  kNoReadBack,            // a leader does not know its own takedown entry after a lost reply
+  kNoGate,                // a ticket may join the takedowns' queue however late it arrives
+  kRestoredQueueTrusted,  // the tickets of a restored etcd count as new
   kAnyClaimWillDo,        // a controller commits what was staged through a copy of the store
   kNoReservation,         // a publisher does not reserve its files
   kNoTrial,               // gateways seem idle to the controller
@@ -49,5 +51,8 @@ Outcome Simulate(uint64_t seed, Bug bug = Bug::kNone, std::string* trace = nullp
 Outcome SimulateWithoutRetries(uint64_t seed, Bug bug = Bug::kNone, std::string* trace = nullptr);
 // The same as Simulate, and some commands are given old copies of the store.
 Outcome SimulateWithCopies(uint64_t seed, Bug bug = Bug::kNone, std::string* trace = nullptr);
+// The same as SimulateWithCopies, in a stream of takedowns whose commands may be killed, and often with two
+// leaders.
+Outcome SimulateTakedowns(uint64_t seed, Bug bug = Bug::kNone, std::string* trace = nullptr);
 
 }  // namespace genpin::simulation

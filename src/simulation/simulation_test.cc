@@ -21,6 +21,7 @@ using testing::HasSubstr;
 constexpr uint64_t kSeeds = 12'000;
 constexpr uint64_t kSeedsWithoutRetries = 10'600;
 constexpr uint64_t kCopySeeds = 3000;
+constexpr uint64_t kTakedownSeeds = 600;
 constexpr uint64_t kFleetSeeds = 1000;
 constexpr uint64_t kMishapSeeds = 40;
 constexpr uint64_t kMostSeedsForABug = 50'000;
@@ -91,6 +92,19 @@ TEST(Simulation, CopiesOfTheStoreBreakNoPromise) {
   if (outcomes.size() < kCopySeeds) return;
   EXPECT_GT(total.commits, outcomes.size());
   EXPECT_GT(total.through_copies, outcomes.size() / 2);
+}
+
+TEST(Simulation, AStreamOfTakedownsKeepsItsOrder) {
+  const std::vector<Outcome> outcomes =
+      Play(SimulateTakedowns, 0, Setting("GENPIN_SEEDS").value_or(kTakedownSeeds), Bug::kNone);
+  size_t takedowns = 0;
+  for (size_t seed = 0; seed < outcomes.size(); ++seed) {
+    EXPECT_EQ(outcomes[seed].violation, "") << "replay with GENPIN_SEED=" << seed;
+    takedowns += outcomes[seed].takedowns;
+  }
+  std::cout << outcomes.size() << " runs: " << takedowns << " takedowns\n";
+  if (outcomes.size() < kTakedownSeeds) return;
+  EXPECT_GT(takedowns, 8 * outcomes.size());
 }
 
 TEST(Simulation, ASeedReplaysARun) {
@@ -210,6 +224,9 @@ INSTANTIATE_TEST_SUITE_P(
                 SimulateWithCopies},
         Planted{"NoReservation", Bug::kNoReservation, "clean-up took a file"},
         Planted{"NoReadBack", Bug::kNoReadBack, "a takedown was stored twice"},
+        Planted{"NoGate", Bug::kNoGate, "began when it had ended", SimulateTakedowns},
+        Planted{"RestoredQueueTrusted", Bug::kRestoredQueueTrusted, "a takedown was stored twice",
+                SimulateTakedowns},
         Planted{"NoTrial", Bug::kNoTrial, "fails on live traffic"},
         Planted{"TrialEverywhere", Bug::kTrialEverywhere, "took down every gateway"},
         Planted{"NoPeak", Bug::kNoPeak, "does not fit the peak"},

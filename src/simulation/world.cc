@@ -44,6 +44,8 @@ bool World::Send(Process& caller, Service service, Duration timeout, const std::
   PerhapsInterrupt(caller);
   if (!caller.alive()) return false;
   Duration there = Latency();
+  if (weather.held_up > 0 && caller.name().starts_with("takedown") && scheduler.Chance(weather.held_up))
+    there += scheduler.UpTo(15s);
   const bool arrives = Reaches(caller, service) && !scheduler.Chance(weather.loss);
   if (arrives) scheduler.After(there, effect);
   if (arrives && scheduler.Chance(weather.repeat)) scheduler.After(there += Latency(), effect);
@@ -78,6 +80,10 @@ void World::WriteRecord(const std::string& value, const Process& writer) {
       {.floor = {.id = record.acknowledged()}, .takedowns = record.acknowledged_takedowns()});
 }
 
+void World::WriteQueue(KeyValues keys, bool with_record) {
+  queues_.push_back({records_.size(), with_record, std::move(keys)});
+}
+
 bool World::StoreHasStaged(const pb::Record& record) {
   return record.has_staged() && *StoreLayout(store).HasClaim(ClaimInHistory(record, record.staged()));
 }
@@ -103,12 +109,16 @@ const LiveNodes& World::Statuses() {
 void World::RestoreEtcd() {
   const size_t back = scheduler.Below(std::min(records_.size(), kMostRecordsBack));
   records_.resize(records_.size() - back);
+  while (queues_.back().records > records_.size() ||
+         (queues_.back().records == records_.size() && !queues_.back().with_record && scheduler.Chance(0.3)))
+    queues_.pop_back();
   ++checker.outcome.restores;
   scheduler.Trace("etcd is restored to %d writes ago", back);
 }
 
 void World::WipeEtcd() {
   records_ = {std::nullopt};
+  queues_.resize(1);
   statuses_.clear();
   ++checker.outcome.restores;
   scheduler.Trace("etcd is wiped");

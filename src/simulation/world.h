@@ -15,6 +15,7 @@
 #include "rollout/record/cluster_state.h"
 #include "simulation/checker.h"
 #include "simulation/scheduler.h"
+#include "simulation/takedown_rules.h"
 #include "simulation/traits.h"
 #include "testing/memory_store.h"
 
@@ -29,6 +30,7 @@ struct Weather {
   double stale_read = 0;
   double pause = 0;
   double crash = 0;
+  double held_up = 0;  // a takedown command's request may arrive long after the command has ended
 };
 
 enum class Service : uint8_t { kEtcd, kStore };
@@ -53,10 +55,14 @@ class World {
   }
   Duration Latency();
 
-  // etcd's side. Only the record and the statuses matter to safety.
+  // etcd's side. Only the record, the takedowns' queue and the statuses matter to safety.
   const std::optional<std::string>& record() const { return records_.back(); }
   const std::optional<std::string>& PerhapsStaleRecord();
   void WriteRecord(const std::string& value, const Process& writer);
+  const KeyValues& queue() const { return queues_.back().keys; }
+  // After WriteRecord, if one transaction does both.
+  void WriteQueue(KeyValues keys, bool with_record);
+  int64_t revision() const { return std::ssize(records_) + std::ssize(queues_); }
   void WriteStatus(const pb::NodeStatus& status);
   const LiveNodes& Statuses();
   // Goes back to an earlier record of the present timeline.
@@ -72,6 +78,7 @@ class World {
   const Bug bug;
   Scheduler scheduler;
   Checker checker{scheduler};
+  TakedownRules takedown_rules{scheduler, checker};
   MemoryStore store{[this] { return absl::UnixEpoch() + absl::FromChrono(scheduler.now() - Instant()); }};
   std::deque<MemoryStore> copies;  // of the store at earlier times, which some commands are given
   Weather weather;
@@ -103,6 +110,12 @@ class World {
 
   std::vector<std::shared_ptr<Process>> processes_;  // kept, so that no address is used twice
   std::vector<std::optional<std::string>> records_{std::nullopt};
+  struct Queue {
+    size_t records = 0;  // how many there were when it was written
+    bool with_record = true;
+    KeyValues keys;
+  };
+  std::vector<Queue> queues_{1};
   LiveNodes statuses_;
   std::map<std::string, Instant> leases_;
 };

@@ -1,8 +1,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <atomic>
-#include <csignal>
 #include <iostream>
 
 #include "absl/strings/str_join.h"
@@ -60,47 +58,30 @@ absl::StatusOr<std::vector<int64_t>> IdsOf(Arguments arguments) {
   return std::move(list.ids);
 }
 
-std::atomic<int> stop_signal = 0;
-
-extern "C" void NoteStopSignal(int number) { stop_signal = number; }
-
-// A first SIGINT or SIGTERM lets `change` withdraw what it has stored.
-absl::StatusOr<TakedownOutcome> Interruptibly(
-    absl::FunctionRef<absl::StatusOr<TakedownOutcome>(Interrupted)> change) {
-  struct sigaction action{};
-  action.sa_handler = NoteStopSignal;
-  action.sa_flags = SA_RESETHAND | SA_RESTART;
-  for (const int number : {SIGINT, SIGTERM}) sigaction(number, &action, nullptr);
-  absl::StatusOr<TakedownOutcome> outcome = change([] { return stop_signal != 0; });
-  if (!outcome.ok()) return outcome;
-  SetLastWords("", "\nStopped. The change stands, but some gateway may not have it yet.\n");
-  if (stop_signal != 0) std::raise(stop_signal);
-  return outcome;
-}
-
 absl::Status Await(Operator& cluster,
-                   absl::FunctionRef<absl::StatusOr<TakedownOutcome>(Interrupted)> change) {
-  const absl::StatusOr<TakedownOutcome> outcome = Interruptibly(change);
+                   absl::FunctionRef<absl::StatusOr<TakedownOutcome>(const WaitCallback&)> change) {
+  std::string shown;
+  const WaitCallback show = [&](const std::string& cause) {
+    if (!cause.empty() && std::exchange(shown, cause) != cause) std::cerr << "Waiting for " << cause << ".\n";
+  };
+  SetLastWords("",
+               "\nStopped. If the change was queued, it still takes effect: see `genpin takedown list`. To "
+               "undo it, run the opposite command.\n");
+  const absl::StatusOr<TakedownOutcome> outcome = change(show);
   RETURN_IF_ERROR(outcome.status());
-  if (outcome->abandoned > 0) {
-    std::cerr << "Withdrew " << outcome->abandoned << (outcome->abandoned == 1 ? " change" : " changes")
-              << " that a command had stored and not put in force.\n";
-  }
+  SetLastWords("", "\nStopped. The change stands, but some gateway may not have it yet.\n");
   for (const std::string& gateway : outcome->behind)
     std::cerr << "This gateway will refuse requests until it can read the change: " << gateway << ".\n";
   // No acknowledgement comes sooner, and a stream of commands that all poll would keep etcd busy.
   if (const absl::StatusOr<pb::ClusterConfig> config = cluster.catalog().ReadConfig(); config.ok())
     RealEnvironment().Sleep(AcknowledgementWait(*config));
-  std::string shown;
   RETURN_IF_ERROR(cluster.AwaitTakedowns(*outcome, [&](const pb::ClusterStatus& status) {
     // What a staged generation waits for does not hold up a takedown.
     const bool of_rollout = status.staged().has_number_value() && !status.controller().empty();
-    if (of_rollout || status.waiting_for().empty() || status.waiting_for() == shown) return absl::OkStatus();
-    shown = status.waiting_for();
-    std::cerr << "Waiting for " << shown << ".\n";
+    if (!of_rollout) show(status.waiting_for());
     return absl::OkStatus();
   }));
-  std::cerr << "Takedown list " << outcome->key.version << " is in force on every gateway.\n";
+  std::cerr << "Takedown list " << outcome->version << " is in force on every gateway.\n";
   return absl::OkStatus();
 }
 
@@ -129,7 +110,7 @@ absl::Status SayHowManyAreServed(Operator& cluster, const std::vector<int64_t>& 
 // The count comes last, so that it can neither delay nor fail a takedown.
 absl::Status Add(Operator& cluster, const std::vector<int64_t>& ids) {
   RETURN_IF_ERROR(Await(
-      cluster, [&](Interrupted stop) { return cluster.ChangeTakedowns({.added = ids}, std::move(stop)); }));
+      cluster, [&](const WaitCallback& show) { return cluster.ChangeTakedowns({.added = ids}, show); }));
   if (const absl::Status said = SayHowManyAreServed(cluster, ids); !said.ok()) {
     std::cerr << "Cannot tell how many of them the catalog has: " << said.message() << ".\n";
   }
@@ -138,11 +119,11 @@ absl::Status Add(Operator& cluster, const std::vector<int64_t>& ids) {
 
 absl::Status Remove(Operator& cluster, const std::vector<int64_t>& ids) {
   return Await(cluster,
-               [&](Interrupted stop) { return cluster.ChangeTakedowns({.removed = ids}, std::move(stop)); });
+               [&](const WaitCallback& show) { return cluster.ChangeTakedowns({.removed = ids}, show); });
 }
 
 absl::Status Replace(Operator& cluster, const std::vector<int64_t>& ids) {
-  return Await(cluster, [&](Interrupted stop) { return cluster.ReplaceTakedowns(ids, std::move(stop)); });
+  return Await(cluster, [&](const WaitCallback& show) { return cluster.ReplaceTakedowns(ids, show); });
 }
 
 void AddChange(CLI::App& command, absl::Status (*change)(Operator&, const std::vector<int64_t>&)) {
@@ -158,8 +139,11 @@ void AddChange(CLI::App& command, absl::Status (*change)(Operator&, const std::v
 }
 
 absl::Status List(Operator& cluster, bool newest_whole) {
+  ASSIGN_OR_RETURN(const std::vector<std::string> pending, cluster.ListPendingTakedowns());
   ASSIGN_OR_RETURN(const std::vector<int64_t> ids, cluster.ListTakedowns(newest_whole));
   if (!ids.empty()) std::cout << absl::StrJoin(ids, "\n") + "\n";
+  for (const std::string& change : pending)
+    std::cerr << "Pending, and not in this list yet: " << change << ".\n";
   return absl::OkStatus();
 }
 

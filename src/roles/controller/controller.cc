@@ -27,7 +27,7 @@
 #include "roles/controller/upkeep/founding.h"
 #include "roles/controller/upkeep/mend_history.h"
 #include "roles/controller/upkeep/sweep.h"
-#include "roles/controller/upkeep/takedown_keeper.h"
+#include "roles/controller/upkeep/takedown_writer.h"
 #include "rollout/record/fleet/roster.h"
 #include "rollout/record/fleet/traffic.h"
 #include "rollout/record/keys.h"
@@ -126,6 +126,7 @@ class RunningController final : public Controller {
   void Report() {
     pb::ControllerReport report;
     report.set_name(options_.name);
+    report.set_record_format(kRecordFormat);
     report.set_unfit(fitness_.Unfit(BootClock::now()));
     if (const absl::Status usable = watched_tls_ ? CheckExpiry(*watched_tls_) : absl::OkStatus();
         !usable.ok())
@@ -162,6 +163,8 @@ class RunningController final : public Controller {
         fitness_.Note(Fitness::Duty::kRollout, absl::OkStatus(), BootClock::now());
         if (!on_probation_) fitness_.Note(Fitness::Duty::kRoster, absl::OkStatus(), BootClock::now());
       }
+      // A long list may take its time, and a store that hangs shows in the other duties.
+      fitness_.NoteProgress(Fitness::Duty::kTakedowns, BootClock::now());
       const std::string unfit = fitness_.Unfit(BootClock::now());
       const bool willing = unfit.empty() || !AnotherIsFit();
       if (led && !willing) {
@@ -320,16 +323,22 @@ class RunningController final : public Controller {
   // Standbys too, so that they have the list when they are needed.
   void KeepTakedowns(const std::stop_token& stop) {
     const StoreDeadline deadline(stop);
-    for (TakedownKeeper keeper(catalog_); Pause(stop, kTick);) {
-      const std::shared_ptr<const ClusterState> state = State();
+    TakedownKeeper keeper(catalog_);
+    TakedownWriter writer(*etcd_, catalog_, RealEnvironment(), keeper);
+    while (Pause(stop, kTick)) {
+      const std::shared_ptr<const ClusterState> led = StateFor(leadership_.term().get());
+      const std::shared_ptr<const ClusterState> state = led != nullptr ? led : State();
+      if (led == nullptr) fitness_.Note(Fitness::Duty::kTakedowns, absl::OkStatus(), BootClock::now());
       if (!state->record.ok()) continue;
       const absl::Status status =
           Annotate(keeper.Keep(*state->record, BootClock::now()), "cannot check the stored takedown list");
       LOG_IF_EVERY_N_SEC(WARNING, !status.ok(), kSecondsBetweenWarnings) << status.message();
-      if (leadership_.term() != nullptr &&
-          (!state->takedowns_read || KeyOf(*state->takedowns_read) != keeper.newest()))
-        WriteAsLeader({{keys::kTakedownsRead, TakedownRefOf(keeper.newest()).SerializeAsString()}})
-            .IgnoreError();
+      if (led != nullptr) {
+        const absl::Status written = writer.Advance(*led);
+        fitness_.Note(Fitness::Duty::kTakedowns, written, BootClock::now());
+        LOG_IF_EVERY_N_SEC(WARNING, !written.ok(), kSecondsBetweenWarnings)
+            << "cannot write takedowns: " << written.message();
+      }
       const absl::MutexLock lock(mutex_);
       // An outage of the store shows by itself.
       takedown_problem_ = absl::IsDataLoss(status) ? absl::StrCat(options_.name, ": ", status.message()) : "";

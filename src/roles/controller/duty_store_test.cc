@@ -20,7 +20,8 @@ TEST(DutyStore, AnAnswerKeepsALongStepFitUnlessTheLastOneFailed) {
     DutyStore watched(memory, fitness, Duty::kRollout);
     const Instant now = BootClock::now();
     ASSERT_TRUE(static_cast<Store&>(watched).Create("key", "").ok());
-    for (const Duty other : {Duty::kStore, Duty::kRoster}) fitness.Note(other, absl::OkStatus(), now);
+    for (const Duty other : {Duty::kStore, Duty::kRoster, Duty::kTakedowns})
+      fitness.Note(other, absl::OkStatus(), now);
     EXPECT_EQ(fitness.Unfit(now).empty(), !failed);
   }
 }

@@ -22,7 +22,7 @@ void Fitness::NoteProgress(Duty duty, Instant now) {
 
 std::string Fitness::Unfit(Instant now) const {
   constexpr std::array kFailures = {"cannot use the store", "cannot store the replicas' addresses",
-                                    "cannot advance the rollout"};
+                                    "cannot advance the rollout", "cannot write takedowns"};
   const absl::MutexLock lock(mutex_);
   for (size_t duty = 0; duty < duties_.size(); ++duty) {
     const Last& last = duties_[duty];

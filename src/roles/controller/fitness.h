@@ -16,7 +16,7 @@ namespace genpin {
 // Thread-safe.
 class Fitness {
  public:
-  enum class Duty : uint8_t { kStore, kRoster, kRollout };
+  enum class Duty : uint8_t { kStore, kRoster, kRollout, kTakedowns };
   static constexpr std::chrono::seconds kPatience{10};
 
   explicit Fitness(Instant now);
@@ -34,7 +34,7 @@ class Fitness {
   };
 
   mutable absl::Mutex mutex_;
-  std::array<Last, 3> duties_ ABSL_GUARDED_BY(mutex_);
+  std::array<Last, 4> duties_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace genpin

@@ -11,6 +11,7 @@
 #include "roles/controller/cutover/rollout_driver.h"
 #include "roles/controller/upkeep/founding.h"
 #include "roles/controller/upkeep/mend_history.h"
+#include "roles/controller/upkeep/takedown_writer.h"
 #include "rollout/operator/operator.h"
 #include "rollout/record/keys.h"
 #include "rollout/record/store/stored_history.h"
@@ -20,7 +21,7 @@
 
 namespace genpin {
 
-// Transactions on single keys, and nothing else.
+// Transactions, each of which reads all keys, and nothing else.
 class TestEtcd final : public Etcd {
  public:
   absl::StatusOr<Result> Run(const Transaction& transaction, Duration /*timeout*/) override {
@@ -29,7 +30,8 @@ class TestEtcd final : public Etcd {
     for (const Entry& expected : transaction.expect)
       result.applied &= result.Find(expected.key) == expected.value;
     for (const Entry& write : transaction.writes) {
-      if (result.applied) values[write.key] = write.value.value_or("");
+      if (result.applied && write.value) values[write.key] = *write.value;
+      if (result.applied && !write.value) values.erase(write.key);
     }
     result.values = values;
     return result;
@@ -58,7 +60,15 @@ class TestCluster : public testing::Test, protected Environment {
     time += absl::FromChrono(duration);
     if (!driver || !etcd->values.contains(keys::kRecord)) return;
     if (LacksHistory(Record())) MendHistory(*etcd, catalog, Record()).IgnoreError();
+    WriteTakedowns();
     waiting = driver->Advance(Nodes(), {});
+  }
+  void WriteTakedowns() {
+    ClusterState state;
+    for (const auto& [key, value] : etcd->values) state.Apply({key, value});
+    if (state.queued_takedowns.empty()) return;
+    takedown_keeper->Keep(*state.record, Now()).IgnoreError();
+    takedown_writer->Advance(state).IgnoreError();
   }
   void Pass(std::chrono::seconds duration) {
     for (int second = 0; second < duration.count(); ++second) Sleep(std::chrono::seconds(1));
@@ -67,6 +77,8 @@ class TestCluster : public testing::Test, protected Environment {
   void RestartController(Store& its_store) {
     driver.emplace(*etcd, StoreLayout(its_store), static_cast<Environment&>(*this),
                    [this](const auto&, const auto&) { return Nodes(); });
+    takedown_writer.emplace(*etcd, StoreLayout(its_store), static_cast<Environment&>(*this),
+                            takedown_keeper.emplace(StoreLayout(its_store)));
   }
 
   pb::Record Record() const { return *ParseRecord(etcd->values.at(keys::kRecord)); }
@@ -107,6 +119,8 @@ class TestCluster : public testing::Test, protected Environment {
   const StoreLayout catalog{*store};
   Operator cluster{etcd, store, *this};
   std::optional<RolloutDriver> driver;  // none while no controller runs
+  std::optional<TakedownKeeper> takedown_keeper;
+  std::optional<TakedownWriter> takedown_writer;
   absl::StatusOr<step::Wait> waiting;
   Fence heard_by_a_gateway;
   bool nodes_load = true;

@@ -1,1 +1,1 @@
-genpin_library(operator genpin_record)
+genpin_library(operator genpin_record genpin_log)

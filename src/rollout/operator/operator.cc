@@ -63,9 +63,7 @@ absl::StatusOr<Operator> Operator::Open(const std::vector<std::string>& etcd, co
                                         const Security& security) {
   ASSIGN_OR_RETURN(std::shared_ptr<Etcd> opened_etcd, OpenEtcd(etcd, security));
   ASSIGN_OR_RETURN(std::shared_ptr<Store> opened_store, OpenStore(store));
-  Operator opened(std::move(opened_etcd), std::move(opened_store), RealEnvironment());
-  opened.may_start_threads_ = true;
-  return opened;
+  return Operator(std::move(opened_etcd), std::move(opened_store), RealEnvironment());
 }
 
 Operator::Operator(std::shared_ptr<Etcd> etcd, std::shared_ptr<Store> store, Environment& environment)

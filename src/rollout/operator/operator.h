@@ -16,6 +16,7 @@
 #include "absl/status/statusor.h"
 #include "base/environment.h"
 #include "base/id_set.h"
+#include "genpin/internal/takedowns.pb.h"
 #include "io/etcd/etcd.h"
 #include "rollout/record/cluster_state.h"
 #include "rollout/record/objections.h"
@@ -40,9 +41,8 @@ struct Recovery {
 };
 
 struct TakedownOutcome {
-  TakedownKey key;       // a version in force that has the change
-  TakedownKey stored;    // the change's own
-  size_t abandoned = 0;  // changes of commands that had died, which this one has withdrawn
+  uint64_t version = 0;  // of the list, which has the change and is in force
+  std::string digest;    // of the change
   // Gateways that have not read it, each with its reason. They refuse requests until they have.
   std::vector<std::string> behind;
 };
@@ -50,8 +50,8 @@ struct TakedownOutcome {
 // Called a few times a second during a wait. An error ends the wait, and is returned.
 using StatusCallback = std::function<absl::Status(const pb::ClusterStatus&)>;
 
-// Whether to give up on a change that is not yet in force.
-using Interrupted = std::function<bool()>;
+// Called now and then during a long wait, with words that complete "waiting for ...".
+using WaitCallback = std::function<void(const std::string&)>;
 
 // Not thread-safe, though its catalog is.
 class Operator {
@@ -94,18 +94,22 @@ class Operator {
   // had this manifest, as they go together.
   absl::StatusOr<std::vector<uint64_t>> Forget(uint64_t id);
 
-  // Both store a new version of the list, and put it in force once gateways have shown that they can read it.
-  // The second makes `ids` the whole list, and works on a store that has lost the earlier ones. A change
-  // that fails is withdrawn, or else the error says so, and the next one withdraws it.
+  // Both queue a change, and return once the leading controller has put it in force. The second makes `ids`
+  // the whole list, and works on a store that has lost the earlier ones. After UNKNOWN or DEADLINE_EXCEEDED
+  // the change may yet take effect, though not after one that is made later. After any other error it never
+  // does.
   absl::StatusOr<TakedownOutcome> ChangeTakedowns(const IdChanges& changes,
-                                                  Interrupted interrupted = nullptr);
+                                                  const WaitCallback& on_wait = nullptr);
   absl::StatusOr<TakedownOutcome> ReplaceTakedowns(const std::vector<int64_t>& ids,
-                                                   Interrupted interrupted = nullptr);
-  // Returns once no gateway can answer with an older list, and nobody can withdraw the change.
-  // DEADLINE_EXCEEDED if two minutes do not show that.
+                                                   const WaitCallback& on_wait = nullptr);
+  // Returns once no gateway can answer with an older list. DEADLINE_EXCEEDED if two minutes do not show that,
+  // and UNKNOWN if etcd has forgotten the change.
   absl::Status AwaitTakedowns(const TakedownOutcome& change, const StatusCallback& on_status = nullptr);
   // The list in force or, for a store that lacks part of that, the `newest_whole` one.
   absl::StatusOr<std::vector<int64_t>> ListTakedowns(bool newest_whole = false);
+  // Describes the changes that are not yet in force, in their order. Call it before ListTakedowns, so that
+  // none is missed by both.
+  absl::StatusOr<std::vector<std::string>> ListPendingTakedowns();
 
   // `names` are of replicas or of their machines. Refuses to leave fewer processes than a shard has copies.
   absl::Status Drain(const std::vector<std::string>& names);
@@ -121,7 +125,10 @@ class Operator {
   absl::StatusOr<pb::Record> ReadRecord();
 
  private:
-  class TakedownChange;
+  // Returns the version in force. If the change `needs_list`, waits for a controller to mend a lost one.
+  absl::StatusOr<uint64_t> AwaitSoundTakedowns(bool needs_list);
+  absl::StatusOr<TakedownOutcome> QueueTakedowns(pb::TakedownEntry change, const WaitCallback& on_wait);
+  absl::StatusOr<TakedownOutcome> AwaitReceipt(const std::string& digest, const WaitCallback& on_wait);
 
   // Swaps the record for what `change` makes of its value, again if another writer came first.
   absl::StatusOr<pb::Record> Swap(
@@ -154,7 +161,6 @@ class Operator {
   // Their tokens. A controller commits only what is claimed in its own store, so a verdict in the store where
   // a claim was made is final. Any other claim may have come into `store_` by copying.
   std::set<uint64_t> own_claims_;
-  bool may_start_threads_ = false;  // not on a simulated clock
 };
 
 }  // namespace genpin

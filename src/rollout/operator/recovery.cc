@@ -61,15 +61,7 @@ absl::StatusOr<std::string> WhatTheListLacks(const TakedownLog& log, uint64_t ve
                         whole, ", which lacks the later changes.");
   }
   RETURN_IF_ERROR(status);
-  // The next change builds on the newest.
-  ASSIGN_OR_RETURN(const uint64_t newest, log.Newest());
-  status = log.CheckComplete(newest);
-  if (status.ok()) return "";
-  if (!IsLost(status)) return status;
-  return absl::StrCat(
-      "The store has only some of the changes after takedown list ", version,
-      ", so none can be added. Add the later takedowns to what `genpin takedown list` prints, "
-      "and give that to `genpin takedown replace`.");
+  return "";
 }
 
 // Only a marker shows that a generation has served, and so what a rollback has undone.
@@ -128,6 +120,7 @@ absl::StatusOr<Recovery> Operator::Recover(bool adopt_store) {
     absl::StatusOr<pb::Record> record = value ? ParseRecord(*value) : NoRecordError();
     if (IsLost(record.status())) {
       record = NewRecord(config);
+      record->set_format(kControlFormat);  // until the leader has seen which releases the nodes run
       CatchUp(*record, {fence.floor, std::max(fence.takedowns, whole_list)});
     }
     RETURN_IF_ERROR(record.status());

@@ -26,9 +26,17 @@ absl::Status NoRecordError() {
 }
 
 std::vector<std::string> ClusterState::Keys() {
-  return {keys::kRecord,        keys::kLeader,          keys::kWaitingFor, keys::kWaitReason,
-          keys::kPeaks,         keys::kRollbackTargets, keys::kStatuses,   keys::kPlans,
-          keys::kTakedownsRead, keys::kControllers};
+  return {keys::kRecord,
+          keys::kLeader,
+          keys::kWaitingFor,
+          keys::kWaitReason,
+          keys::kPeaks,
+          keys::kRollbackTargets,
+          keys::kStatuses,
+          keys::kPlans,
+          keys::kControllers,
+          keys::kTakedownObstacle,
+          absl::StrCat(keys::kTakedownQueue, keys::kTickets)};
 }
 
 void ClusterState::Apply(const Etcd::Entry& entry) {
@@ -56,9 +64,18 @@ void ClusterState::Apply(const Etcd::Entry& entry) {
     if (!peaks.ParseFromString(entry.value.value_or(""))) peaks.Clear();
   } else if (key == keys::kRollbackTargets) {
     if (!rollback_targets.ParseFromString(entry.value.value_or(""))) rollback_targets.Clear();
-  } else if (key == keys::kTakedownsRead) {
-    if (!entry.value || !takedowns_read.emplace().ParseFromString(*entry.value)) takedowns_read.reset();
+  } else if (key == keys::kTakedownObstacle) {
+    takedown_obstacle = entry.value.value_or("");
+  } else if (absl::ConsumePrefix(&key, keys::kTakedownQueue) && absl::ConsumePrefix(&key, keys::kTickets)) {
+    const auto ticket = queued_takedowns.emplace(key).first;
+    if (!entry.value) queued_takedowns.erase(ticket);
   }
+}
+
+std::string TakedownsWaitFor(const ClusterState& state) {
+  if (state.leader.empty()) return "a controller: none is running";
+  return state.takedown_obstacle.empty() ? "the controller and the gateways to read it"
+                                         : state.takedown_obstacle;
 }
 
 bool HasOlderLeader(const ClusterState& state) {

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -34,8 +35,9 @@ struct ClusterState {
   pb::WaitReason wait_reason = pb::WAIT_NOTHING;
   pb::TrafficPeaks peaks;
   pb::GenerationIds rollback_targets;
-  std::optional<pb::TakedownRef> takedowns_read;  // by the leader
-  std::vector<std::string> alarms;                // etcd's own, which are under no key
+  std::set<std::string> queued_takedowns;  // their digests
+  std::string takedown_obstacle;
+  std::vector<std::string> alarms;  // etcd's own, which are under no key
   LiveNodes nodes;
   Plans plans;
   std::map<std::string, pb::ControllerReport, std::less<>> controllers;
@@ -47,6 +49,9 @@ struct ClusterState {
 // Whether a controller before 0.5.0 leads. What only later leaders write is then the word of one that has
 // gone.
 bool HasOlderLeader(const ClusterState& state);
+
+// What a queued takedown waits for, in words that complete "waiting for ...".
+std::string TakedownsWaitFor(const ClusterState& state);
 
 // False for a node whose disk belongs to another cluster, or that has not joined yet.
 bool BelongsTo(const pb::NodeStatus& node, const pb::ClusterConfig& config);

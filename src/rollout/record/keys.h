@@ -23,14 +23,16 @@ inline constexpr char kWaitReason[] = "/genpin/default/wait_reason";
 inline constexpr char kPeaks[] = "/genpin/default/peaks";
 // The GenerationIds of RollbackTargets, written by the leader before each clean-up of the store.
 inline constexpr char kRollbackTargets[] = "/genpin/default/rollback_targets";
-// The TakedownRef of the newest version that the leader has read. It outlasts the leader that wrote it.
-inline constexpr char kTakedownsRead[] = "/genpin/default/takedowns_read";
 // StoreLayout::ReadStamp of the leader's store. It outlasts the leader that wrote it.
 inline constexpr char kStoreStamp[] = "/genpin/default/store_stamp";
 // The SHA-256 of that store's URL, written with the stamp. It lets new nodes join while the store is away.
 inline constexpr char kStoreUrl[] = "/genpin/default/store_url";
-// A key for each version of the takedown list whose command waits to put it in force, under its lease.
-inline constexpr char kTakedownWriters[] = "/genpin/default/takedown_writers/";
+// The changes that wait for the takedown log, and what became of recent ones. See rollout/log/log.h.
+inline constexpr char kTakedownQueue[] = "/genpin/default/takedown_queue/";
+// Under a log's queue: a LogTicket for each change that waits.
+inline constexpr char kTickets[] = "tickets/";
+// What keeps queued takedowns from coming into force, as text for people. The leader writes it.
+inline constexpr char kTakedownObstacle[] = "/genpin/default/takedown_queue/obstacle";
 // Each node's NodeStatus, under its lease. A gateway's heartbeat writes it. Only controllers watch.
 inline constexpr char kStatuses[] = "/genpin/default/status/";
 // Each replica's Member, under its lease, written with its status when it differs. Gateways watch.
@@ -49,7 +51,6 @@ inline std::string Status(std::string_view node) { return absl::StrCat(kStatuses
 inline std::string Member(std::string_view node) { return absl::StrCat(kMembers, node); }
 inline std::string Name(std::string_view node) { return absl::StrCat(kNames, node); }
 inline std::string Plan(std::string_view node) { return absl::StrCat(kPlans, node); }
-inline std::string TakedownWriter(uint64_t version) { return absl::StrCat(kTakedownWriters, version); }
 
 // The life of a node's lease, which it renews three times as often. A rollout waits this long for a
 // node that has just died.

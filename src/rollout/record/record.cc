@@ -70,6 +70,13 @@ TakedownKey TakedownsInForce(const pb::Record& record) {
   return bound.version == record.takedowns() ? bound : TakedownKey{record.takedowns()};
 }
 
+void SetTakedownsInForce(pb::Record& record, const TakedownKey& takedowns) {
+  record.set_takedowns(takedowns.version);
+  *record.mutable_takedowns_bound() = TakedownRefOf(takedowns);
+  record.clear_takedowns_offered();
+  record.clear_takedown_sources();
+}
+
 Fence FenceOf(const pb::Record& record) { return {KeyOf(record.floor()), record.takedowns()}; }
 
 Duration PermitLife(const pb::ClusterConfig& config) { return std::chrono::milliseconds(config.permit_ms()); }
@@ -83,7 +90,8 @@ absl::StatusOr<pb::Record> ParseRecord(std::string_view value) {
   if (!record.ParseFromString(value)) {
     return absl::DataLossError("the record in etcd is damaged; run `genpin recover`");
   }
-  RETURN_IF_ERROR(CheckFormat("the record in etcd", record.format(), kControlFormat));
+  if (record.format() != kControlFormat)
+    RETURN_IF_ERROR(CheckFormat("the record in etcd", record.format(), kRecordFormat));
   // A command from before 0.3.0 does not know these two, and leaves them to the next generation that it
   // stages.
   if (const pb::HistoryEntry* staged = FindInHistory(record, record.staged().id());
@@ -96,7 +104,7 @@ absl::StatusOr<pb::Record> ParseRecord(std::string_view value) {
 
 pb::Record NewRecord(const pb::ClusterConfig& config) {
   pb::Record record;
-  record.set_format(kControlFormat);
+  record.set_format(kRecordFormat);
   *record.mutable_config() = config;
   return record;
 }

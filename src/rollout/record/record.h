@@ -12,8 +12,11 @@
 
 namespace genpin {
 
-// The version of the record, and of the catalog's objects.
+// The version of the catalog's objects, and of a record that releases before 0.6 may still have to read.
 inline constexpr uint32_t kControlFormat = 1;
+// The version of any other record. Its fields are the same, but those releases refuse it, and so cannot
+// append to the takedown log behind the leader's back.
+inline constexpr uint32_t kRecordFormat = 2;
 inline constexpr int kHistoryLength = 16;
 
 // What a gateway must have reached to hold a permit. Both parts only grow.
@@ -27,22 +30,27 @@ struct Fence {
   bool operator==(const Fence&) const = default;
 };
 
-// One version of the takedown list. The digest covers all that led to it, and is empty where it is not known.
-struct TakedownKey {
+// One entry of a log. The digest covers all that led to it, and is empty where it is not known.
+struct LogPosition {
   uint64_t version = 0;
   std::string digest;
 
-  // Whether the two are known to be different lists under one number.
-  bool Contradicts(const TakedownKey& other) const {
+  // Whether the two are known to be different entries under one number.
+  bool Contradicts(const LogPosition& other) const {
     return version == other.version && !digest.empty() && !other.digest.empty() && digest != other.digest;
   }
-  bool operator==(const TakedownKey&) const = default;
+  bool operator==(const LogPosition&) const = default;
 };
+
+// One version of the takedown list.
+using TakedownKey = LogPosition;
 
 TakedownKey KeyOf(const pb::TakedownRef& takedowns);
 pb::TakedownRef TakedownRefOf(const TakedownKey& takedowns);
 // The version that gateways must have applied.
 TakedownKey TakedownsInForce(const pb::Record& record);
+// Also ends the offer of a next version.
+void SetTakedownsInForce(pb::Record& record, const TakedownKey& takedowns);
 
 GenerationKey KeyOf(const pb::GenerationRef& generation);
 pb::GenerationRef RefOf(const GenerationKey& generation);

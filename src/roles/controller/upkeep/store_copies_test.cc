@@ -3,7 +3,7 @@
 
 #include "roles/controller/test_cluster.h"
 #include "rollout/record/store/past.h"
-#include "rollout/record/takedowns/takedown_log.h"
+#include "rollout/record/takedowns/test_log.h"
 
 namespace genpin {
 namespace {
@@ -264,7 +264,7 @@ TEST_F(StoreCopies, TheOwnStoreMayLoseItsClaimsOrItsMarkers) {
 TEST_F(StoreCopies, RecoverFindsTheTakedownsWhoseMarkersACopyHasMissed) {
   ASSERT_TRUE(cluster.ChangeTakedowns({.added = {7}}).ok());
   Pass(10s);
-  ASSERT_TRUE(TakedownLog(catalog).Append({.removed = {7}}, *this).ok());
+  AppendTakedowns(catalog, {.removed = {7}});
   ASSERT_TRUE(store->Delete(store->List(StoreLayout::kFloors)->back().key).ok());
   etcd->values.clear();
   EXPECT_THAT(cluster.Recover()->problems, testing::IsEmpty());
@@ -281,11 +281,11 @@ TEST_F(StoreCopies, ACopyWhoseMarkersWereReadLastNamesItsNewestWholeList) {
   EXPECT_THAT(*cluster.ListTakedowns(/*newest_whole=*/true), testing::ElementsAre(7));
 }
 
-TEST_F(StoreCopies, RecoverNamesAGapThatWouldFailTheNextTakedown) {
-  for (const int64_t id : {7, 8}) ASSERT_TRUE(TakedownLog(catalog).Append({.added = {id}}, *this).ok());
+TEST_F(StoreCopies, AGapAboveTheListInForceFailsNoTakedown) {
+  for (const int64_t id : {7, 8}) AppendTakedowns(catalog, {.added = {id}});
   ASSERT_TRUE(store->Delete(StoreLayout::NumberedKey(StoreLayout::kTakedowns, 1)).ok());
-  EXPECT_THAT(cluster.Recover()->problems, testing::ElementsAre(HasSubstr("none can be added")));
-  ASSERT_TRUE(cluster.ReplaceTakedowns({9}).ok());
+  for (const int64_t id : {9, 10}) ASSERT_TRUE(cluster.ChangeTakedowns({.added = {id}}).ok());
+  EXPECT_THAT(*cluster.ListTakedowns(), testing::ElementsAre(9, 10));
   EXPECT_THAT(cluster.Recover()->problems, testing::IsEmpty());
 }
 

@@ -133,8 +133,8 @@ class Ages {
     SweepMemory present;
     for (const StoredObject& object : all) {
       const std::string& key = object.key;
-      for (const char* prefix :
-           {kReservations, kSweeps, kLapsedSweeps, StoreLayout::kFloors, StoreLayout::kTakedownCheckpoints}) {
+      for (const char* prefix : {kReservations, kSweeps, kLapsedSweeps, StoreLayout::kFloors,
+                                 StoreLayout::kTakedownCheckpoints, StoreLayout::kTakedownChanges}) {
         if (key.starts_with(prefix)) present[key] = memory.contains(key) ? memory[key] : ended;
       }
     }
@@ -143,7 +143,8 @@ class Ages {
 
   bool IsOlder(const std::string& key, Duration age) const { return now_ - first_seen_.at(key) > age; }
   bool HasExpired(const std::string& key) const {
-    return (key.starts_with(kReservations) && IsOlder(key, kAbandonedAge)) ||
+    const bool of_command = key.starts_with(kReservations) || key.starts_with(StoreLayout::kTakedownChanges);
+    return (of_command && IsOlder(key, kAbandonedAge)) ||
            (key.starts_with(kLapsedSweeps) && IsOlder(key, kLongestPause));
   }
 

@@ -12,7 +12,7 @@
 
 namespace genpin {
 
-// A reservation or an unfinished upload of this age has lost its publisher.
+// A reservation, an unfinished upload or a takedown's stored change of this age has lost its command.
 inline constexpr std::chrono::hours kAbandonedAge{6};
 // A copy of the store that takes no longer has the takedown list, in whatever order it reads.
 inline constexpr std::chrono::hours kLongestCopy{6};

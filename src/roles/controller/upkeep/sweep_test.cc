@@ -8,7 +8,7 @@
 #include "rollout/operator/reservation.h"
 #include "rollout/operator/spares.h"
 #include "rollout/record/store/past.h"
-#include "rollout/record/takedowns/takedown_log.h"
+#include "rollout/record/takedowns/test_log.h"
 #include "testing/memory_etcd.h"
 #include "testing/memory_store.h"
 #include "testing/sample_manifest.h"
@@ -147,7 +147,7 @@ TEST_F(Sweep, ACopyInAnyOrderHasTheGenerationAndTheListOfItsStart) {
   Fence fence = *catalog.ReadFence();
   const auto take_down_and_sweep = [&] {
     for (int change = 0; change < 20; ++change) {
-      const TakedownKey key = *log.Append({.added = {static_cast<int64_t>(++fence.takedowns)}}, *this);
+      const TakedownKey key = AppendTakedowns(catalog, {.added = {static_cast<int64_t>(++fence.takedowns)}});
       ASSERT_TRUE(log.WriteHead(key).ok() && catalog.WriteMarker(fence).ok());
       time += absl::Minutes(2);
       ASSERT_EQ(SweepStore(catalog, *this, memory), absl::OkStatus());
@@ -171,9 +171,20 @@ TEST_F(Sweep, ACopyInAnyOrderHasTheGenerationAndTheListOfItsStart) {
   EXPECT_LT(store.List(StoreLayout::kTakedowns)->size(), fence.takedowns / 2);
 }
 
+TEST_F(Sweep, TheStoredChangeOfAKilledTakedownGoesAfterHours) {
+  const std::string key = absl::StrCat(StoreLayout::kTakedownChanges, "digest");
+  ASSERT_TRUE(store.Create(key, "change").ok());
+  SweepMemory first_seen;
+  for (const bool kept : {true, true, false}) {
+    ASSERT_EQ(SweepStore(catalog, *this, first_seen), absl::OkStatus());
+    EXPECT_EQ(store.Get(key).ok(), kept);
+    Sleep(kAbandonedAge * 2 / 3);
+  }
+}
+
 TEST_F(Sweep, AStreamOfTakedownsLeavesOnlySoManyVersionsForCopies) {
   for (int64_t id = 1; std::cmp_less_equal(id, kMostVersionsForCopies + 500); ++id) {
-    ASSERT_TRUE(TakedownLog(catalog).Append({.added = {id}}, *this).ok());
+    AppendTakedowns(catalog, {.added = {id}});
     if (id % 100 != 0) continue;
     Serve(0, /*takedowns=*/id);
     ASSERT_EQ(SweepStore(catalog, *this, memory), absl::OkStatus());
@@ -349,7 +360,7 @@ TEST_F(Sweep, ADamagedObjectStopsOnlyWhatNeedsIt) {
 
   const GenerationKey floor = catalog.ReadFence()->floor;
   ASSERT_TRUE(store.Delete(StoreLayout::ManifestKey(floor.manifest)).ok());
-  for (int64_t id = 0; id < 100; ++id) ASSERT_TRUE(TakedownLog(catalog).Append({.added = {id}}, *this).ok());
+  for (int64_t id = 0; id < 100; ++id) AppendTakedowns(catalog, {.added = {id}});
   ASSERT_TRUE(catalog.WriteMarker({floor, 100}).ok());
   EXPECT_FALSE(SweepStore(catalog, *this, memory).ok());
   EXPECT_EQ(catalog.CheckFilesStored(Model(5)), absl::OkStatus());
@@ -432,7 +443,7 @@ TEST_F(Sweep, TheStoreStopsGrowingAndForgetsNeitherTheFenceNorTheLastId) {
   std::vector<size_t> sizes;
   for (uint64_t id = 1; id <= 200; ++id) {
     time += absl::FromChrono(kLongestCopy);
-    Serve(id, TakedownLog(catalog).Append({.added = {static_cast<int64_t>(id)}}, *this)->version);
+    Serve(id, AppendTakedowns(catalog, {.added = {static_cast<int64_t>(id)}}).version);
     ASSERT_TRUE(SweepStore(catalog, *this, memory).ok());
     sizes.push_back(store.List("")->size() - store.List(StoreLayout::kPast)->size());
   }
@@ -446,7 +457,7 @@ TEST_F(Sweep, TheStoreStopsGrowingAndForgetsNeitherTheFenceNorTheLastId) {
 TEST_F(Sweep, OnlyTheTakedownListWaitsHoursToBeCleanedUp) {
   std::vector<size_t> sizes;
   for (uint64_t id = 1; id <= 200; ++id) {
-    Serve(id, TakedownLog(catalog).Append({.added = {static_cast<int64_t>(id)}}, *this)->version);
+    Serve(id, AppendTakedowns(catalog, {.added = {static_cast<int64_t>(id)}}).version);
     ASSERT_TRUE(SweepStore(catalog, *this, memory).ok());
     sizes.push_back(store.List("")->size() - store.List(StoreLayout::kPast)->size() -
                     store.List("default/takedown")->size());

@@ -24,8 +24,9 @@ constexpr char kAdvice[] = "Let nothing else delete or change what is in the sto
 absl::Status TakedownKeeper::Keep(const pb::Record& record, Instant now) {
   const TakedownLog log(catalog_, record.config().cluster_id());
   // Whatever the store is doing, so that the newest list is at hand for a repair.
-  if (const TakedownKey wanted = TakedownsInForce(record); list_.Lacks(wanted))
-    list_ = ahead_.Find(wanted).value_or(list_);
+  if (offered_ && offered_->key() == TakedownsInForce(record) && list_.Lacks(offered_->key()))
+    list_ = *offered_;
+  if (offered_ && offered_->key() != KeyOf(record.takedowns_offered())) offered_.reset();
   if (followed_.ok() || now >= next_try_) {
     next_try_ = now + kRetryInterval;
     followed_ = Follow(log, record);
@@ -48,12 +49,22 @@ absl::Status TakedownKeeper::Follow(const TakedownLog& log, const pb::Record& re
     status = list.status();
   }
   // Also after a failure, since the next version may be a whole list.
-  if (answered_ != record.takedowns_call()) {
-    const absl::Status read = ahead_.ReadNewest(log, list_);
-    if (read.ok()) answered_ = record.takedowns_call();
-    status.Update(read);
+  if (const TakedownKey next = KeyOf(record.takedowns_offered()); !offered_ && next.version > list_.version) {
+    const absl::StatusOr<Takedowns> list = log.Read(next, list_);
+    if (list.ok()) offered_ = *list;
+    status.Update(list.status());
   }
   return status;
+}
+
+absl::StatusOr<Takedowns> TakedownKeeper::ListInForce(const pb::Record& record) const {
+  if (list_.version == record.takedowns() && !list_.Lacks(TakedownsInForce(record))) return list_;
+  return followed_.ok() ? absl::UnavailableError("the takedown list is ahead of etcd") : followed_;
+}
+
+absl::Status TakedownKeeper::CheckHasRead(const TakedownKey& offered) const {
+  if (offered_ && offered_->key() == offered) return absl::OkStatus();
+  return followed_.ok() ? absl::UnavailableError("the takedown list is ahead of etcd") : followed_;
 }
 
 absl::Status TakedownKeeper::KeepMarker(const pb::Record& record) const {

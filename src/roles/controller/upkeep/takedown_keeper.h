@@ -7,7 +7,7 @@
 #include "absl/status/status.h"
 #include "base/clock.h"
 #include "genpin/internal/control.pb.h"
-#include "rollout/record/takedowns/takedown_lookahead.h"
+#include "rollout/record/takedowns/takedown_log.h"
 
 namespace genpin {
 
@@ -16,11 +16,15 @@ class TakedownKeeper {
  public:
   explicit TakedownKeeper(StoreLayout catalog) : catalog_(catalog) {}
 
-  // Call often. It asks the store only when the record names a new version or call, or a check is due.
+  // Call often. It asks the store only when the record names a new version, or a check is due.
   // Returns why the list may not be safe in the store, until that is mended.
   absl::Status Keep(const pb::Record& record, Instant now);
-  // The last version that it has read, in force or not.
-  const TakedownKey& newest() const { return ahead_.newest(); }
+
+  // The last list that it knows to have been in force.
+  const Takedowns& list() const { return list_; }
+  // These two are about the record that it was last given, and fail with the reason why it could not read.
+  absl::StatusOr<Takedowns> ListInForce(const pb::Record& record) const;
+  absl::Status CheckHasRead(const TakedownKey& offered) const;
 
  private:
   absl::Status Follow(const TakedownLog& log, const pb::Record& record);
@@ -29,10 +33,9 @@ class TakedownKeeper {
   absl::Status KeepLogShort(const TakedownLog& log, const pb::Record& record);
 
   StoreLayout catalog_;
-  Takedowns list_;      // the last that it knows to have been in force
+  Takedowns list_;
   Takedowns settling_;  // an earlier one, which becomes a checkpoint once it is acknowledged
-  TakedownLookahead ahead_;
-  std::optional<uint64_t> answered_;  // the call
+  std::optional<Takedowns> offered_;
   absl::Status followed_;
   absl::Status checked_;
   Instant next_try_;

@@ -1,13 +1,13 @@
 #include "roles/controller/upkeep/takedown_keeper.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <numeric>
 
 #include "roles/controller/cutover/rollout_driver.h"
 #include "rollout/record/keys.h"
+#include "rollout/record/takedowns/test_log.h"
 #include "testing/memory_etcd.h"
 #include "testing/memory_store.h"
 
@@ -29,15 +29,14 @@ class TakedownKeeperTest : public testing::Test {
   }
 
   TakedownKey Offer() {
-    const TakedownKey key = *log.Append({.added = {++items}}, RealEnvironment());
-    record.set_takedowns_call(items);
+    const TakedownKey key = AppendTakedowns(catalog, {.added = {++items}});
+    *record.mutable_takedowns_offered() = TakedownRefOf(key);
     Keep(50ms);
     return key;
   }
   void Bind(const TakedownKey& key) {
     record.set_acknowledged_takedowns(record.takedowns());
-    record.set_takedowns(key.version);
-    *record.mutable_takedowns_bound() = TakedownRefOf(key);
+    SetTakedownsInForce(record, key);
   }
   void Keep(Duration later) { EXPECT_EQ(keeper.Keep(record, now += later), absl::OkStatus()); }
   void DamageFirstEntry() {
@@ -64,14 +63,13 @@ TEST_F(TakedownKeeperTest, StoresAgainAVersionThatWasLostAsItCameIntoForce) {
   Bind(key);
   Keep(5s);
   EXPECT_EQ(StoredItems(), items);
-  // Commands of 0.3.0 go on from the highest entry.
   EXPECT_THAT(*catalog.ListNumbers(StoreLayout::kTakedowns), testing::ElementsAre(key.version));
 }
 
 TEST_F(TakedownKeeperTest, ANewNodeDoesNotReadEveryRepetitionOfALongChange) {
   std::vector<int64_t> ids(600'000);
   std::iota(ids.begin(), ids.end(), 1);
-  for (int day = 0; day < 3; ++day) Bind(*log.Append({.added = ids}, RealEnvironment()));
+  for (int day = 0; day < 3; ++day) Bind(AppendTakedowns(catalog, {.added = ids}));
   Keep(5s);
   record.set_acknowledged_takedowns(record.takedowns());
   Keep(5s);
@@ -83,21 +81,6 @@ TEST_F(TakedownKeeperTest, ANewNodeDoesNotReadEveryRepetitionOfALongChange) {
       StoreLayout::NumberedKey(StoreLayout::kTakedownCheckpoints, record.takedowns());
   ASSERT_TRUE(store.Upload(checkpoint, std::string(100, 'x'), "").ok());
   EXPECT_EQ(StoredItems(), ids.size());
-}
-
-// A known issue. Such a command numbers its change by the entries, and succeeds once that is acknowledged.
-TEST_F(TakedownKeeperTest, ACommandOfRelease3JustAfterALossTakesItsItemDown) {
-  Keep(5s);
-  const std::vector<StoredObject> entries = *store.List(StoreLayout::kTakedowns);
-  for (const StoredObject& entry : entries) ASSERT_TRUE(store.Delete(entry.key).ok());
-  pb::TakedownEntry change;
-  change.set_format(2);
-  change.add_added(77);
-  const uint64_t version =
-      *catalog.Append(StoreLayout::kTakedowns, [&](uint64_t) { return StoreLayout::Seal(change); });
-  ASSERT_GE(record.acknowledged_takedowns(), version);
-  Keep(5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(log.Read(TakedownsInForce(record))->ids->contains(77)), "contains(77)");
 }
 
 TEST_F(TakedownKeeperTest, MendsADamagedEntryWithinAMinute) {

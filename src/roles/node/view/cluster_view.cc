@@ -150,6 +150,7 @@ ClusterView::Snapshot ClusterView::Read() const {
                     .trial_gateways = trial_gateways_};
   snapshot.assignment = assignment_;
   snapshot.takedowns_bound = takedowns_bound_;
+  snapshot.takedowns_offered = takedowns_offered_;
   snapshot.takedowns_wanted =
       takedowns_bound_.version == fence_.takedowns ? takedowns_bound_ : TakedownKey{fence_.takedowns};
   if (config_) {
@@ -244,8 +245,12 @@ void ClusterView::Learn(const Fence& fence) {
 
 void ClusterView::LearnTakedowns(const pb::Record& record) {
   takedowns_acknowledged_ = std::max(takedowns_acknowledged_, record.acknowledged_takedowns());
-  if (std::exchange(takedowns_call_, record.takedowns_call()) != record.takedowns_call())
+  std::optional<TakedownKey> offered;
+  if (record.format() >= kRecordFormat) offered = KeyOf(record.takedowns_offered());
+  if (takedowns_call_ != record.takedowns_call() || takedowns_offered_ != offered)
     wakeups_.takedown_scout.Notify();
+  takedowns_call_ = record.takedowns_call();
+  takedowns_offered_ = std::move(offered);
   const TakedownKey bound = KeyOf(record.takedowns_bound());
   if (bound.version < takedowns_bound_.version || bound == takedowns_bound_) return;
   takedowns_bound_ = bound;

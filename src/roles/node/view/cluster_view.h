@@ -37,6 +37,8 @@ class ClusterView {
     uint64_t takedowns_applied = 0;
     TakedownKey takedowns_wanted;
     TakedownKey takedowns_bound;  // by the record, which may be behind the store
+    // Version 0 if none is on offer. Nothing while commands of 0.5.0 may write, which name no version.
+    std::optional<TakedownKey> takedowns_offered;
     uint32_t usual_shards = 0;
     std::shared_ptr<const pb::Assignment> assignment;
     Duration renew_interval{};  // zero on a replica, and until the node has joined
@@ -117,6 +119,7 @@ class ClusterView {
   bool takedowns_stray_ ABSL_GUARDED_BY(mutex_) = false;
   uint64_t takedowns_acknowledged_ ABSL_GUARDED_BY(mutex_) = 0;
   uint64_t takedowns_call_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::optional<TakedownKey> takedowns_offered_ ABSL_GUARDED_BY(mutex_) = TakedownKey();
   ReplicaDirectory directory_ ABSL_GUARDED_BY(mutex_);
   std::shared_ptr<const std::vector<ReplicaEntry>> replicas_ ABSL_GUARDED_BY(mutex_);
 };

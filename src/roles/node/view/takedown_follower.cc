@@ -28,9 +28,14 @@ TakedownFollower::TakedownFollower(NodeContext& node, StoreLayout catalog)
 
 TakedownLog TakedownFollower::Log() const { return TakedownLog(catalog_, node_.view.Read().cluster_id); }
 
-TakedownLookahead TakedownFollower::Ahead() {
+std::optional<Takedowns> TakedownFollower::Ahead() {
   const absl::MutexLock lock(mutex_);
   return ahead_;
+}
+
+void TakedownFollower::SetAhead(std::optional<Takedowns> list) {
+  const absl::MutexLock lock(mutex_);
+  std::swap(ahead_, list);
 }
 
 void TakedownFollower::Follow(const std::stop_token& stop) {
@@ -46,6 +51,7 @@ void TakedownFollower::Follow(const std::stop_token& stop) {
     const absl::StatusOr<Takedowns> list = Reach(wanted, known);
     if (list.ok()) {
       node_.view.ApplyTakedowns(known = *list);
+      node_.wakeups.takedown_scout.Notify();
       LOG(INFO) << "applied takedown list " << known.version << ", of " << known.ids->size() << " items";
     }
     node_.status.SetProblem(
@@ -74,7 +80,7 @@ absl::StatusOr<Takedowns> TakedownFollower::Reach(const TakedownKey& wanted, con
   const TakedownLog log = Log();
   // A marker names only a number.
   ASSIGN_OR_RETURN(const TakedownKey key, log.Identify(wanted));
-  if (std::optional<Takedowns> list = Ahead().Find(key)) return *std::move(list);
+  if (std::optional<Takedowns> list = Ahead(); list && list->key() == key) return *std::move(list);
   return log.Read(key, known);
 }
 
@@ -96,15 +102,25 @@ void TakedownFollower::Scout(const std::stop_token& stop) {
 }
 
 absl::Status TakedownFollower::ReadAhead() {
-  TakedownLookahead ahead = Ahead();
-  const absl::Status status = ahead.ReadNewest(Log(), node_.serving.Get(&Serving::Terms::takedowns));
-  const TakedownKey read = ahead.newest();
-  {
-    const absl::MutexLock lock(mutex_);
-    std::swap(ahead_, ahead);
+  const ClusterView::Snapshot heard = node_.view.Read();
+  const Takedowns applied = node_.serving.Get(&Serving::Terms::takedowns);
+  const TakedownKey held = Ahead().value_or(applied).key();
+  // It is about to be applied, and the next is then built on it.
+  if (held == heard.takedowns_wanted && applied.Lacks(held)) return absl::OkStatus();
+  TakedownKey next = heard.takedowns_offered.value_or(TakedownKey());
+  if (!heard.takedowns_offered) {
+    ASSIGN_OR_RETURN(const uint64_t newest, Log().Newest());
+    ASSIGN_OR_RETURN(next, Log().KeyAt(newest > applied.version ? newest : 0));
   }
-  node_.status.SetTakedownsRead(read);
-  return status;
+  if (next == held && applied.Lacks(next)) return absl::OkStatus();
+  SetAhead(std::nullopt);
+  node_.status.SetTakedownsRead(applied.key());
+  // The follower reads what is in force.
+  if (next.version <= std::max(applied.version, heard.takedowns_wanted.version)) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const Takedowns list, Log().Read(next, applied));
+  SetAhead(list);
+  node_.status.SetTakedownsRead(list.key());
+  return absl::OkStatus();
 }
 
 absl::Status TakedownFollower::CheckStore() const {

@@ -1,16 +1,17 @@
 // Keeps a node's copy of the takedown list current.
 //
-// A gateway also scouts: it reads the versions that are stored but not yet in force, and says so in its
-// status. A command waits for that before it binds the gateways. The gateway then applies what it has read,
-// so a store that fails in between does not stop it. Scouting has its own thread, as it may hang on such a
-// store.
+// A gateway also scouts: it reads the version that the leader offers, builds its list, and says so in its
+// status. The leader waits for that before it binds the gateways. The gateway then applies what it has built,
+// so neither a long list nor a store that fails in between stops it. Scouting has its own thread, as it may
+// hang on such a store.
 #pragma once
 
+#include <optional>
 #include <thread>
 
 #include "absl/synchronization/mutex.h"
 #include "roles/node/context.h"
-#include "rollout/record/takedowns/takedown_lookahead.h"
+#include "rollout/record/takedowns/takedown_log.h"
 
 namespace genpin {
 
@@ -20,7 +21,8 @@ class TakedownFollower {
 
  private:
   TakedownLog Log() const;
-  TakedownLookahead Ahead();
+  std::optional<Takedowns> Ahead();
+  void SetAhead(std::optional<Takedowns> list);
   void Follow(const std::stop_token& stop);
   absl::StatusOr<Takedowns> Reach(const TakedownKey& wanted, const Takedowns& known);
   bool JudgeBranch(const Takedowns& known, const TakedownKey& bound);
@@ -31,7 +33,7 @@ class TakedownFollower {
   NodeContext& node_;
   const StoreLayout catalog_;
   absl::Mutex mutex_;
-  TakedownLookahead ahead_ ABSL_GUARDED_BY(mutex_);
+  std::optional<Takedowns> ahead_ ABSL_GUARDED_BY(mutex_);
   std::jthread follower_;
   std::jthread scout_;
 };

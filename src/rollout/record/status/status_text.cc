@@ -158,6 +158,9 @@ std::string StatusText(const pb::ClusterStatus& status) {
   if (status.items() + status.staged_items() > 0) line("catalog", CatalogText(status));
   if (status.has_mean_recall())
     line("recall", absl::StrFormat("a mean of %g, and no floor for each answer", status.mean_recall()));
+  if (status.takedowns_pending() > 0)
+    line("takedowns", absl::StrCat(status.takedowns_pending(), " pending; the first waits for ",
+                                   status.takedowns_wait_for()));
   line("traffic", TrafficText(status));
   for (const pb::Refusals& refusals : status.refusals())
     line("refused",

@@ -275,6 +275,10 @@ pb::ClusterStatus BuildStatus(const ClusterState& state) {
   *status.mutable_drained() = record.drained();
   status.set_controller(state.leader);
   status.set_takedowns_version(record.takedowns());
+  // A version that is on offer may be of changes that etcd has forgotten.
+  status.set_takedowns_pending(
+      std::max<size_t>(state.queued_takedowns.size(), record.has_takedowns_offered() ? 1 : 0));
+  if (status.takedowns_pending() > 0) status.set_takedowns_wait_for(TakedownsWaitFor(state));
   *status.mutable_rollout() = RolloutOf(groups, newest);
   status.mutable_problems()->Add(state.alarms.begin(), state.alarms.end());
   AddControllers(state, status);

@@ -271,8 +271,11 @@ absl::StatusOr<Fence> StoreLayout::ReadFence() const {
 }
 
 std::string StoreLayout::Seal(const google::protobuf::Message& message) {
-  const std::string bytes = message.SerializeAsString();
-  return absl::StrCat(Sha256Of(bytes), "\n", bytes);
+  return SealBytes(message.SerializeAsString());
+}
+
+std::string StoreLayout::SealBytes(std::string_view message) {
+  return absl::StrCat(Sha256Of(message), "\n", message);
 }
 
 absl::Status StoreLayout::Unseal(std::string_view key, google::protobuf::Message& message,

@@ -8,7 +8,7 @@
 //                                       ends in -SHARDS where the count is not the ClusterConfig's
 //   takedowns/, takedown-checkpoints/   a sealed TakedownEntry for each version; see takedown_log.h
 //   takedown-heads/                     the digest of each version that has a marker
-//   takedown-notices/VERSION-DIGEST     that version's command was taken for dead
+//   takedown-changes/SHA256             a change that a command has queued; see rollout/log/log.h
 //   past/ID-...                         what became of each generation; see past.h
 //   kept/, forgotten/                   an operator's word on a generation; see rollback_targets.h
 //   runs/SHA256_OF_NAME/NUMBER          a sealed RunRecord
@@ -48,6 +48,7 @@ class StoreLayout {
   static constexpr char kFloors[] = "default/floors/";
   static constexpr char kTakedowns[] = "default/takedowns/";
   static constexpr char kTakedownCheckpoints[] = "default/takedown-checkpoints/";
+  static constexpr char kTakedownChanges[] = "default/takedown-changes/";
   static constexpr char kPast[] = "default/past/";
   static constexpr char kRuns[] = "default/runs/";
   // Clean-up leaves at least this many of the highest claims and takedown lists.
@@ -118,6 +119,7 @@ class StoreLayout {
 
   // A sealed object is a checksum line and then a binary message.
   static std::string Seal(const google::protobuf::Message& message);
+  static std::string SealBytes(std::string_view message);
   absl::Status Unseal(std::string_view key, google::protobuf::Message& message,
                       std::string* checksum = nullptr) const;
   // The checksum as it stands there, without reading the rest.

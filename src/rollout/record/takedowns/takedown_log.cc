@@ -5,7 +5,6 @@
 #include <map>
 #include <ranges>
 
-#include "absl/container/flat_hash_set.h"
 #include "absl/crc/crc32c.h"
 #include "base/json.h"
 #include "base/status.h"
@@ -13,14 +12,6 @@
 namespace genpin {
 namespace {
 
-using namespace std::chrono_literals;
-
-constexpr uint32_t kWhole = 1;
-constexpr uint32_t kChange = 2;
-// Each attempt that fails has lost to another's success.
-constexpr int kMostAttempts = 100;
-// Writers that collide wait for a random part of a span that grows by this with each attempt.
-constexpr Duration kBackoffStep = 50ms;
 // A listing is not atomic. With two, it cannot miss one that is deleted and also its successor.
 constexpr size_t kCheckpointsKept = 2;
 // Fewer are not worth a checkpoint.
@@ -28,48 +19,29 @@ constexpr size_t kLeastSurplusIds = 1'000'000;
 constexpr size_t kChecksumLineBytes = 65;
 // Each holds a sealed TakedownRef.
 constexpr char kHeads[] = "default/takedown-heads/";
-// They are empty, and never deleted: a command may be paused for any time.
-constexpr char kNotices[] = "default/takedown-notices/";
 
 bool MayBeDeleted(uint64_t version, uint64_t checkpoint) {
   return version + StoreLayout::kNumbersKept <= checkpoint;
 }
 
-pb::TakedownEntry EntryOf(uint32_t format, const IdChanges& changes) {
-  pb::TakedownEntry entry;
-  entry.set_format(format);
-  entry.mutable_added()->Assign(changes.added.begin(), changes.added.end());
-  entry.mutable_removed()->Assign(changes.removed.begin(), changes.removed.end());
-  return entry;
+uint64_t BaseOf(const pb::TakedownEntry& entry, uint64_t version) {
+  return entry.has_base() ? std::min(entry.base(), version - 1) : version - 1;
 }
 
-TakedownStep StepOf(TakedownKey key, const pb::TakedownEntry& entry) {
-  return {std::move(key),
-          entry.format() == kWhole,
-          {{entry.added().begin(), entry.added().end()}, {entry.removed().begin(), entry.removed().end()}},
-          {entry.withdraws().begin(), entry.withdraws().end()}};
+absl::Status OtherListError(uint64_t version) {
+  return absl::DataLossError(
+      absl::StrCat("version ", version, " of the takedown list in this store is not the cluster's"));
 }
 
 absl::Status CheckSame(const TakedownKey& stored, const TakedownKey& expected) {
-  if (!stored.Contradicts(expected)) return absl::OkStatus();
-  return absl::DataLossError(
-      absl::StrCat("version ", stored.version, " of the takedown list in this store is not the cluster's"));
+  return stored.Contradicts(expected) ? OtherListError(stored.version) : absl::OkStatus();
 }
 
 absl::Status LacksError(uint64_t version) {
   return absl::DataLossError(absl::StrCat("this store lacks version ", version, " of the takedown list"));
 }
 
-absl::Status TooLongError(std::string_view what, size_t ids) {
-  return absl::InvalidArgumentError(absl::StrCat(what, " ", ids, " ids, and the most is ", kMostTakedowns,
-                                                 "; leave so many items out of the next export instead"));
-}
-
 std::string EntryKey(uint64_t version) { return StoreLayout::NumberedKey(StoreLayout::kTakedowns, version); }
-
-std::string NoticeKey(const TakedownKey& key) {
-  return absl::StrCat(StoreLayout::NumberedKey(kNotices, key.version), "-", key.digest);
-}
 
 absl::Status IgnoreExisting(const absl::Status& status) {
   return absl::IsAlreadyExists(status) ? absl::OkStatus() : status;
@@ -97,6 +69,26 @@ std::shared_ptr<const Restored> RestoredAfter(const Takedowns& list,
 }
 
 }  // namespace
+
+absl::Status CheckTakedownCount(std::string_view what, size_t ids) {
+  if (ids <= kMostTakedowns) return absl::OkStatus();
+  return absl::InvalidArgumentError(absl::StrCat(what, " ", ids, " ids, and the most is ", kMostTakedowns,
+                                                 "; leave so many items out of the next export instead"));
+}
+
+pb::TakedownEntry TakedownEntryOf(uint32_t format, const IdChanges& changes) {
+  pb::TakedownEntry entry;
+  entry.set_format(format);
+  entry.mutable_added()->Assign(changes.added.begin(), changes.added.end());
+  entry.mutable_removed()->Assign(changes.removed.begin(), changes.removed.end());
+  return entry;
+}
+
+TakedownStep TakedownStepOf(TakedownKey key, const pb::TakedownEntry& entry) {
+  return {std::move(key),
+          entry.format() == kWholeTakedownList,
+          {{entry.added().begin(), entry.added().end()}, {entry.removed().begin(), entry.removed().end()}}};
+}
 
 uint64_t TakedownMemory(size_t ids) {
   // A table is at most 7/8 full, and has a byte beside each id.
@@ -173,7 +165,8 @@ absl::StatusOr<pb::TakedownEntry> TakedownLog::ReadEntry(std::string_view prefix
   const std::string key = StoreLayout::NumberedKey(prefix, version);
   pb::TakedownEntry entry;
   RETURN_IF_ERROR(catalog_.Unseal(key, entry, digest));
-  if (entry.format() != kWhole) RETURN_IF_ERROR(CheckFormat(key, entry.format(), kChange));
+  if (entry.format() != kWholeTakedownList && entry.format() != kTakedownChange)
+    RETURN_IF_ERROR(CheckFormat(key, entry.format(), kTakedownChangeToEarlier));
   if (cluster_id_.empty() || entry.cluster().empty() || entry.cluster() == cluster_id_) return entry;
   return absl::DataLossError(absl::StrCat(key, " in the store belongs to cluster ", entry.cluster()));
 }
@@ -212,12 +205,10 @@ absl::StatusOr<TakedownKey> TakedownLog::Identify(const TakedownKey& key) const 
   return TakedownKey{key.version, head.digest()};
 }
 
-absl::StatusOr<TakedownKey> TakedownLog::KeyAt(uint64_t version, size_t* most_ids) const {
+absl::StatusOr<TakedownKey> TakedownLog::KeyAt(uint64_t version) const {
   if (version == 0) return TakedownKey();
   TakedownKey key{version};
   const absl::StatusOr<pb::TakedownEntry> entry = ReadEntry(StoreLayout::kTakedowns, version, &key.digest);
-  if (entry.ok() && most_ids != nullptr && (entry->has_most_ids() || entry->format() == kWhole))
-    *most_ids = std::min<size_t>(*most_ids, entry->has_most_ids() ? entry->most_ids() : entry->added_size());
   if (entry.ok()) return key;
   const absl::StatusOr<pb::TakedownEntry> whole = ReadEntry(StoreLayout::kTakedownCheckpoints, version);
   if (whole.ok()) return TakedownKey{version, whole->checkpoint_of()};
@@ -232,77 +223,19 @@ absl::Status TakedownLog::CheckHolds(const TakedownKey& key) const {
   return CheckSame(stored, key);
 }
 
-absl::StatusOr<bool> TakedownLog::Descends(const TakedownKey& later, const TakedownKey& earlier) const {
-  TakedownKey at = later;
-  while (at.version > earlier.version) {
-    TakedownKey stored{at.version};
-    const absl::StatusOr<pb::TakedownEntry> entry =
-        ReadEntry(StoreLayout::kTakedowns, at.version, &stored.digest);
-    if (absl::IsNotFound(entry.status())) return LacksError(at.version);
-    RETURN_IF_ERROR(entry.status());
-    RETURN_IF_ERROR(CheckSame(stored, at));
-    if (entry->format() == kWhole) return true;
-    at = {at.version - 1, entry->parent()};
-  }
-  if (at.version < earlier.version || at.Contradicts(earlier)) return false;
-  // An earlier release named no digest, and built on whatever the store had.
-  if (at.digest.empty() && !earlier.digest.empty()) RETURN_IF_ERROR(CheckHolds(earlier));
-  return true;
-}
-
-absl::StatusOr<std::optional<TakedownKey>> TakedownLog::FindWithdrawal(uint64_t version) const {
-  ASSIGN_OR_RETURN(const std::vector<uint64_t> stored, catalog_.ListNumbers(StoreLayout::kTakedowns));
-  for (const uint64_t later : stored | std::views::reverse) {
-    if (later <= version) break;
-    TakedownKey key{later};
-    const absl::StatusOr<pb::TakedownEntry> entry = ReadEntry(StoreLayout::kTakedowns, later, &key.digest);
-    // What nobody can read undoes nothing.
-    if (absl::IsNotFound(entry.status()) || absl::IsDataLoss(entry.status())) continue;
-    RETURN_IF_ERROR(entry.status());
-    if (!entry->withdraws().empty() && std::ranges::min(entry->withdraws()) <= version) return key;
-  }
-  return std::nullopt;
-}
-
-absl::StatusOr<std::vector<TakedownKey>> TakedownLog::FindUnsettled(std::span<const uint64_t> versions,
-                                                                    uint64_t last) const {
-  std::vector<TakedownKey> unsettled;
-  if (versions.empty()) return unsettled;
-  ASSIGN_OR_RETURN(const uint64_t checkpoint, NewestCheckpoint());
-  absl::flat_hash_set<uint64_t> withdrawn;
-  for (uint64_t at = last; at >= versions.front() && at > checkpoint; --at) {
-    if (withdrawn.contains(at)) continue;
-    TakedownKey key{at};
-    const absl::StatusOr<pb::TakedownEntry> entry = ReadEntry(StoreLayout::kTakedowns, at, &key.digest);
-    if (IsLost(entry.status())) break;
-    RETURN_IF_ERROR(entry.status());
-    withdrawn.insert(entry->withdraws().begin(), entry->withdraws().end());
-    // A command before 0.5 writes no token. It would overlook a notice, and report success.
-    if (entry->withdraws().empty() && entry->token() != 0 && std::ranges::binary_search(versions, at))
-      unsettled.push_back(std::move(key));
-    if (entry->format() == kWhole) break;
-  }
-  return unsettled;
-}
-
-absl::Status TakedownLog::PostNotice(const TakedownKey& key) const {
-  return IgnoreExisting(catalog_.store().Create(NoticeKey(key), ""));
-}
-
-absl::StatusOr<bool> TakedownLog::HasNotice(const TakedownKey& key) const {
-  ASSIGN_OR_RETURN(const std::vector<StoredObject> found, catalog_.store().List(NoticeKey(key)));
-  return !found.empty();
-}
-
 absl::Status TakedownLog::CheckComplete(uint64_t version) const {
   ASSIGN_OR_RETURN(const Listing listing, List());
   uint64_t missing = version;
   while (missing > listing.checkpoint && std::ranges::binary_search(listing.entries, missing)) --missing;
   if (missing <= listing.checkpoint) return absl::OkStatus();
-  for (uint64_t at = missing + 1; at <= version; ++at) {
+  // A whole list needs nothing before it, and a change may pass over what is missing.
+  uint64_t at = version;
+  while (at > missing) {
     ASSIGN_OR_RETURN(const pb::TakedownEntry entry, ReadEntry(StoreLayout::kTakedowns, at));
-    if (entry.format() == kWhole) return absl::OkStatus();
+    if (entry.format() == kWholeTakedownList) return absl::OkStatus();
+    at = BaseOf(entry, at);
   }
+  if (at < missing) return CheckComplete(at);
   return LacksError(missing);
 }
 
@@ -314,165 +247,23 @@ absl::Status TakedownLog::CheckStored(const TakedownKey& key) const {
   return CheckHolds(key);
 }
 
-uint64_t TakedownLog::MemoryForWaiting(size_t from, size_t to, uint64_t in_force,
-                                       const Listing& listing) const {
-  size_t waiting = 0;
-  for (const auto& [version, ids] : listing.changes) {
-    if (version > in_force) waiting += std::min(ids, kMostIdsUnapplied);
-  }
-  const size_t lists = waiting / kMostIdsUnapplied;
-  if (lists == 0) return 0;
-  size_t serving = in_force == 0 ? 0 : listing.most_ids;
-  KeyAt(in_force, &serving).IgnoreError();  // a whole list needs none before it
-  // A node holds one table of each.
-  const uint64_t held = (TakedownMemory(serving) + (lists * TakedownMemory(from)) + TakedownMemory(to)) / 2;
-  return held - std::min(held, TakedownMemory(to));
-}
-
-absl::StatusOr<TakedownKey> TakedownLog::Append(const IdChanges& changes, Environment& environment,
-                                                uint64_t in_force, const RoomCheck& check) const {
-  if (const size_t ids = changes.added.size() + changes.removed.size(); ids > kMostTakedowns)
-    return TooLongError("the change names", ids);
-  Takedowns list;
-  const auto compose = [&](uint64_t last, const Listing& listing) -> absl::StatusOr<pb::TakedownEntry> {
-    size_t ids = listing.most_ids;
-    ASSIGN_OR_RETURN(const TakedownKey parent, KeyAt(last, &ids));
-    ids += changes.added.size();
-    const auto check_room = [&](size_t least, size_t most) {
-      return check ? check({least, ids, MemoryForWaiting(most, ids, in_force, listing)}) : absl::OkStatus();
-    };
-    // The list is read only if the bounds leave a doubt.
-    if (!changes.added.empty() && (ids > kMostTakedowns || !check_room(0, ids).ok())) {
-      ASSIGN_OR_RETURN(list, Read(parent, list));
-      ids = list.ids->size() +
-            std::ranges::count_if(changes.added, [&](int64_t id) { return !list.ids->contains(id); });
-      // A longer list is an earlier release's, and must not keep the next item from being taken down.
-      if (ids > kMostTakedowns && list.ids->size() <= kMostTakedowns)
-        return TooLongError("the list would have", ids);
-      RETURN_IF_ERROR(check_room(list.ids->size(), list.ids->size()));
-    }
-    pb::TakedownEntry entry = EntryOf(kChange, changes);
-    entry.set_most_ids(ids);
-    entry.set_parent(parent.digest);
-    return entry;
-  };
-  return Add(compose, in_force, environment);
-}
-
-absl::StatusOr<TakedownKey> TakedownLog::Replace(const std::vector<int64_t>& ids, uint64_t in_force,
-                                                 Environment& environment, const RoomCheck& check) const {
-  if (ids.size() > kMostTakedowns) return TooLongError("the list would have", ids.size());
-  const auto compose = [&](uint64_t, const Listing& listing) -> absl::StatusOr<pb::TakedownEntry> {
-    const size_t size = ids.size();
-    if (check) RETURN_IF_ERROR(check({size, size, MemoryForWaiting(size, size, in_force, listing)}));
-    return EntryOf(kWhole, {.added = ids});
-  };
-  return Add(compose, in_force, environment);
-}
-
-absl::StatusOr<std::vector<TakedownStep>> TakedownLog::ReplayWithWithdrawn(Takedowns& base,
-                                                                           uint64_t last) const {
-  for (;;) {
-    ASSIGN_OR_RETURN(std::vector<TakedownStep> steps, Replay(base.key(), {last}, /*past_whole=*/true));
-    uint64_t lowest = UINT64_MAX;
-    for (const TakedownStep& step : steps) {
-      for (const uint64_t version : step.withdraws) lowest = std::min(lowest, version);
-    }
-    if (lowest > base.version) return steps;
-    const absl::StatusOr<Takedowns> earlier = Read({lowest - 1});
-    if (!IsLost(earlier.status())) RETURN_IF_ERROR(earlier.status());
-    if (!earlier.ok() || earlier->version >= lowest) return steps;
-    base = *earlier;
-  }
-}
-
-absl::StatusOr<TakedownKey> TakedownLog::Withdraw(const std::vector<TakedownKey>& failed,
-                                                  const TakedownKey& in_force,
-                                                  Environment& environment) const {
-  ASSIGN_OR_RETURN(Takedowns before, Read(in_force));
-  const auto compose = [&](uint64_t last, const Listing&) -> absl::StatusOr<pb::TakedownEntry> {
-    ASSIGN_OR_RETURN(std::vector<TakedownStep> steps, ReplayWithWithdrawn(before, last));
-    const Takedowns stored = before.After(steps);
-    // The list as if no command that has failed since had run.
-    absl::flat_hash_set<uint64_t> withdrawn;
-    for (const TakedownKey& key : failed) {
-      if (std::ranges::find(steps, key, &TakedownStep::key) == steps.end()) return LacksError(key.version);
-      withdrawn.insert(key.version);
-    }
-    for (const TakedownStep& step : steps) {
-      withdrawn.insert(step.withdraws.begin(), step.withdraws.end());
-      if (!step.withdraws.empty() && std::ranges::min(step.withdraws) > before.version)
-        withdrawn.insert(step.key.version);
-    }
-    std::erase_if(steps, [&](const TakedownStep& step) { return withdrawn.contains(step.key.version); });
-    pb::TakedownEntry entry = EntryOf(kChange, before.After(steps).ids->Since(*stored.ids));
-    entry.set_parent(stored.digest);
-    for (const TakedownKey& key : failed) entry.add_withdraws(key.version);
-    return entry;
-  };
-  return Add(compose, std::ranges::max(failed, {}, &TakedownKey::version).version, environment);
-}
-
-absl::StatusOr<TakedownKey> TakedownLog::Add(Compose compose, uint64_t above,
-                                             Environment& environment) const {
-  const uint64_t token = environment.Random();
-  for (int attempt = 1; attempt <= kMostAttempts; ++attempt) {
-    ASSIGN_OR_RETURN(const Listing listing, List());
-    const uint64_t last = std::max(listing.newest(), above);
-    ASSIGN_OR_RETURN(pb::TakedownEntry entry, compose(last, listing));
-    entry.set_token(token);
-    entry.set_cluster(cluster_id_);
-    const std::string sealed = StoreLayout::Seal(entry);
-    const TakedownKey key{last + 1, sealed.substr(0, sealed.find('\n'))};
-    if (before_storing_) before_storing_(key.version);
-    const absl::StatusOr<bool> stored =
-        CreateEntry(key, sealed, entry.format() == kChange && entry.removed().empty());
-    if (!stored.ok()) return absl::UnknownError(stored.status().message());
-    if (*stored) return key;
-    environment.Sleep(Duration(environment.Random() % (attempt * kBackoffStep).count()));
-  }
-  return absl::UnavailableError("too many are changing the takedown list at once; try again");
-}
-
-// Returns whether the entry has become part of the log. Where the clean-up has removed the proof either way,
-// one that is `repeatable` counts as not stored: taking an item down a second time lets none be served.
-absl::StatusOr<bool> TakedownLog::CreateEntry(const TakedownKey& key, std::string_view sealed,
-                                              bool repeatable) const {
-  absl::Status created = catalog_.store().Create(EntryKey(key.version), sealed);
-  if (!created.ok()) {
-    // Whatever the reply says, an earlier try may have arrived.
-    const absl::StatusOr<std::string> digest = catalog_.ReadChecksum(EntryKey(key.version));
-    if (digest.ok() && *digest != key.digest) return false;
-    if (!digest.ok() && !absl::IsAlreadyExists(created)) return created;
-    if (!absl::IsNotFound(digest.status())) RETURN_IF_ERROR(digest.status());
-    created = digest.status();
-  }
-  ASSIGN_OR_RETURN(const uint64_t checkpoint, NewestCheckpoint());
-  if (!MayBeDeleted(key.version, checkpoint)) {
-    if (!created.ok()) return LacksError(key.version);
-    return true;
-  }
-  const absl::StatusOr<pb::TakedownEntry> next = ReadEntry(StoreLayout::kTakedowns, key.version + 1);
-  if (next.ok() && !next->parent().empty()) return next->parent() == key.digest;
-  if (!next.ok() && !absl::IsNotFound(next.status())) return next.status();
-  if (repeatable) return false;
-  return absl::UnknownError("this command was held up, and the list has been cleaned up meanwhile");
-}
-
 absl::StatusOr<std::vector<TakedownStep>> TakedownLog::Replay(const TakedownKey& from, TakedownKey to,
-                                                              bool past_whole, TakedownKey* parent) const {
+                                                              TakedownKey* parent) const {
   std::vector<TakedownStep> steps;
-  while (to.version > from.version && (steps.empty() || !steps.back().whole || past_whole)) {
+  while (to.version > from.version && (steps.empty() || !steps.back().whole)) {
     TakedownKey key{to.version};
     const absl::StatusOr<pb::TakedownEntry> entry =
         ReadEntry(StoreLayout::kTakedowns, to.version, &key.digest);
     if (absl::IsNotFound(entry.status())) return LacksError(to.version);
     RETURN_IF_ERROR(entry.status());
-    steps.push_back(StepOf(std::move(key), *entry));
+    steps.push_back(TakedownStepOf(std::move(key), *entry));
     RETURN_IF_ERROR(CheckSame(steps.back().key, to));
-    to = {to.version - 1, entry->parent()};
+    to = {BaseOf(*entry, to.version), entry->parent()};
   }
-  RETURN_IF_ERROR(CheckSame(from, to));
+  if (steps.empty() || !steps.back().whole) {
+    if (!steps.empty() && to.version < from.version) return OtherListError(from.version);
+    RETURN_IF_ERROR(CheckSame(from, to));
+  }
   if (parent != nullptr) *parent = std::move(to);
   std::ranges::reverse(steps);
   return steps;
@@ -481,13 +272,13 @@ absl::StatusOr<std::vector<TakedownStep>> TakedownLog::Replay(const TakedownKey&
 absl::StatusOr<std::vector<TakedownStep>> TakedownLog::ReplayFromCheckpoint(uint64_t checkpoint,
                                                                             const TakedownKey& to) const {
   TakedownKey parent;
-  ASSIGN_OR_RETURN(std::vector<TakedownStep> steps, Replay({checkpoint}, to, /*past_whole=*/false, &parent));
+  ASSIGN_OR_RETURN(std::vector<TakedownStep> steps, Replay({checkpoint}, to, &parent));
   // A later whole list needs nothing of the checkpoint, which may be large or damaged.
   if (!steps.empty() && steps.front().whole) return steps;
   ASSIGN_OR_RETURN(const pb::TakedownEntry whole, ReadEntry(StoreLayout::kTakedownCheckpoints, checkpoint));
   const TakedownKey key{checkpoint, whole.checkpoint_of()};
   RETURN_IF_ERROR(CheckSame(key, parent));
-  steps.insert(steps.begin(), StepOf(key, whole));
+  steps.insert(steps.begin(), TakedownStepOf(key, whole));
   return steps;
 }
 
@@ -517,8 +308,7 @@ absl::StatusOr<Takedowns> TakedownLog::Read(const TakedownKey& wanted, const Tak
   const absl::StatusOr<std::vector<TakedownStep>> steps = ReadSteps(wanted, known.key());
   if (steps.ok()) return known.After(*steps);
   // `known` may be of a branch that the store has lost. Only a digest shows which branch is the cluster's.
-  if (known.version == 0 || wanted.digest.empty() || Descends(wanted, known.key()).value_or(true))
-    return steps.status();
+  if (known.version == 0 || wanted.digest.empty() || !absl::IsDataLoss(steps.status())) return steps.status();
   return Read(wanted);
 }
 
@@ -543,7 +333,7 @@ absl::Status TakedownLog::WriteCheckpoint(const Takedowns& list) const {
   }
   // In a scope of its own, since each copy of a long list is large.
   const std::string sealed = [&] {
-    pb::TakedownEntry whole = EntryOf(kWhole, {.added = list.ids->Sorted()});
+    pb::TakedownEntry whole = TakedownEntryOf(kWholeTakedownList, {.added = list.ids->Sorted()});
     whole.set_checkpoint_of(list.digest);
     whole.set_cluster(cluster_id_);
     return StoreLayout::Seal(whole);
@@ -552,8 +342,8 @@ absl::Status TakedownLog::WriteCheckpoint(const Takedowns& list) const {
 }
 
 absl::Status TakedownLog::Restore(const Takedowns& list) const {
-  // Commands before 0.4 number a change by the entries alone. A checksum line without a message holds the
-  // place, and sends readers to the checkpoint.
+  // A checksum line without a message keeps a writer that was paused from taking the number, and sends
+  // readers to the checkpoint.
   const absl::StatusOr<std::string> digest = catalog_.ReadChecksum(EntryKey(list.version));
   if (!absl::IsNotFound(digest.status())) RETURN_IF_ERROR(digest.status());
   if (!digest.ok() || list.key().Contradicts({list.version, *digest})) {

@@ -6,7 +6,7 @@
 #include <numeric>
 #include <random>
 
-#include "rollout/record/takedowns/takedown_lookahead.h"
+#include "rollout/record/takedowns/test_log.h"
 #include "testing/memory_store.h"
 
 namespace genpin {
@@ -18,7 +18,11 @@ constexpr size_t kDigestBytes = 66;  // of the parent, in an entry
 
 class TakedownLogTest : public testing::Test {
  protected:
-  uint64_t Change(const IdChanges& changes) { return log.Append(changes, RealEnvironment()).value().version; }
+  TakedownKey Append(const IdChanges& changes) { return AppendTakedowns(StoreLayout(store), changes); }
+  TakedownKey Replace(const std::vector<int64_t>& ids) {
+    return AppendTakedowns(StoreLayout(store), {.added = ids}, kWholeTakedownList);
+  }
+  uint64_t Change(const IdChanges& changes) { return Append(changes).version; }
   // Adds id N as version N, up to `last`, and cleans up.
   void GrowTo(int64_t last) {
     for (; version < last; ++version) ASSERT_EQ(Change({.added = {version + 1}}), version + 1);
@@ -88,13 +92,14 @@ TEST(Takedowns, TheVersionsThatRestoredIdsReachAreSubsetsButForThose) {
   EXPECT_GT(beyond_subsets, 200);
 }
 
-TEST_F(TakedownLogTest, AChangeToALongListIsWrittenAndReadAlone) {
+TEST_F(TakedownLogTest, AChangeToALongListIsReadAlone) {
   Change({.added = UpTo(100'000)});
   const Takedowns known = *log.Read({Change({.added = {-1}})});
+  const TakedownKey key = Append({.added = {-2}, .removed = {7}});
   size_t bytes_read = 0;
   store.before_read = [&](std::string_view key) { bytes_read += store.List(key)->front().bytes; };
-  const Takedowns next = *log.Read({Change({.added = {-2}, .removed = {7}})}, known);
-  EXPECT_LT(bytes_read, 200 + 2 * kDigestBytes);
+  const Takedowns next = *log.Read(key, known);
+  EXPECT_LT(bytes_read, 100 + kDigestBytes);
   const IdChanges changes = next.ids->Since(*known.ids);
   EXPECT_THAT(changes.added, ElementsAre(-2));
   EXPECT_THAT(changes.removed, ElementsAre(7));
@@ -112,27 +117,26 @@ TEST_F(TakedownLogTest, BuildsOnTheWholeListsOfTheFirstRelease) {
   EXPECT_THAT(log.Read({41})->ids->Sorted(), ElementsAre(-3, 9));
 }
 
-TEST_F(TakedownLogTest, ADamagedVersionIsNeitherReadNorBuiltOn) {
+TEST_F(TakedownLogTest, ADamagedVersionIsNotRead) {
   std::string bytes = *store.Get(Key(Change({.added = {5}})));
   bytes.back() ^= 1;
   ASSERT_TRUE(store.Upload(Key(1), bytes, "").ok());
   EXPECT_TRUE(absl::IsDataLoss(log.Read({1}).status()));
-  EXPECT_TRUE(absl::IsDataLoss(log.Append({.added = {6}}, RealEnvironment()).status()));
 }
 
 TEST_F(TakedownLogTest, ACopyThatWentItsOwnWayIsNotTakenForTheLog) {
   GrowTo(1);
   HookedStore copy = store;
   const TakedownLog other{StoreLayout(copy)};
-  const TakedownKey ours = *log.Append({.added = {2}}, RealEnvironment());
-  ASSERT_EQ(other.Append({.added = {-2}}, RealEnvironment())->version, ours.version);
+  const TakedownKey ours = Append({.added = {2}});
+  ASSERT_EQ(AppendTakedowns(StoreLayout(copy), {.added = {-2}}).version, ours.version);
   EXPECT_TRUE(absl::IsDataLoss(other.CheckHolds(ours)));
   EXPECT_TRUE(absl::IsDataLoss(other.Read(ours).status()));
   EXPECT_EQ(log.Read(ours, *other.Read({2}))->ids->Sorted(), UpTo(2));
 
   // The same change on both leaves them as different as they were.
-  const TakedownKey next = *log.Append({.added = {3}}, RealEnvironment());
-  ASSERT_EQ(other.Append({.added = {3}}, RealEnvironment())->version, next.version);
+  const TakedownKey next = Append({.added = {3}});
+  ASSERT_EQ(AppendTakedowns(StoreLayout(copy), {.added = {3}}).version, next.version);
   EXPECT_TRUE(absl::IsDataLoss(other.CheckHolds(next)));
   EXPECT_TRUE(absl::IsDataLoss(other.Read({3}, *log.Read(ours)).status()));
 }
@@ -146,22 +150,14 @@ TEST_F(TakedownLogTest, ACheckpointOrAWholeListMendsALogThatLostVersions) {
   }
   ASSERT_EQ(log.WriteCheckpoint(held), absl::OkStatus());
   EXPECT_EQ(log.CheckComplete(3), absl::OkStatus());
-  const TakedownKey next = *log.Append({.added = {4}}, RealEnvironment());
+  const TakedownKey next = Append({.added = {4}});
   EXPECT_EQ(log.Read(next)->ids->Sorted(), UpTo(4));
   EXPECT_EQ(log.Read(next, held)->ids->Sorted(), UpTo(4));
 
-  const TakedownKey replaced = *log.Replace({7}, /*in_force=*/9, RealEnvironment());
-  EXPECT_EQ(replaced.version, 10);
-  EXPECT_EQ(log.CheckComplete(10), absl::OkStatus());
+  const TakedownKey replaced = Replace({7});
+  ASSERT_TRUE(store.Delete(Key(next.version)).ok());
+  EXPECT_EQ(log.CheckComplete(replaced.version), absl::OkStatus());
   EXPECT_THAT(log.Read(replaced, held)->ids->Sorted(), ElementsAre(7));
-}
-
-TEST_F(TakedownLogTest, AWriterThatSleptThroughACleanUpWritesAgain) {
-  store.before_create = [&, slept = false](std::string_view) mutable {
-    if (!std::exchange(slept, true)) GrowTo(40);
-  };
-  EXPECT_EQ(Change({.added = {41}}), 41);
-  EXPECT_EQ(log.Read({41})->ids->Sorted(), UpTo(41));
 }
 
 TEST_F(TakedownLogTest, AReaderThatSleptThroughACleanUpIgnoresWhatSuchAWriterLeft) {
@@ -178,72 +174,25 @@ TEST_F(TakedownLogTest, AReaderThatSleptThroughACleanUpIgnoresWhatSuchAWriterLef
   EXPECT_EQ(list.ids->Sorted(), UpTo(40));
 }
 
-// Every creation arrives twice, as after a lost reply, and `between` runs in between.
-class RepeatingStore final : public MemoryStore {
- public:
-  RepeatingStore() : MemoryStore(absl::UnixEpoch) {}
-
-  absl::Status Create(std::string_view key, std::string_view content) override {
-    absl::Status first = MemoryStore::Create(key, content);
-    if (!between) return first;
-    std::exchange(between, nullptr)();
-    return second_is_lost ? absl::UnavailableError("no reply") : MemoryStore::Create(key, content);
+TEST_F(TakedownLogTest, AVersionThatWasPassedOverIsNotBuiltOn) {
+  GrowTo(2);
+  pb::TakedownEntry entry = TakedownEntryOf(kTakedownChangeToEarlier, {.added = {3}});
+  entry.set_base(1);
+  entry.set_parent(log.KeyAt(1)->digest);
+  ASSERT_TRUE(store.Create(Key(3), StoreLayout::Seal(entry)).ok());
+  for (const uint64_t known : {0, 1, 2})
+    EXPECT_THAT(log.Read(*log.KeyAt(3), *log.Read({known}))->ids->Sorted(), ElementsAre(1, 3));
+  for (const uint64_t lost : {2, 1}) {
+    ASSERT_TRUE(store.Delete(Key(lost)).ok());
+    EXPECT_EQ(log.CheckComplete(3).ok(), lost == 2);
   }
-
-  std::function<void()> between;
-  bool second_is_lost = false;
-};
-
-TEST(TakedownLog, AChangeWhoseReplyIsLostIsStoredOnce) {
-  for (const bool second_is_lost : {false, true}) {
-    RepeatingStore store;
-    const TakedownLog log{StoreLayout(store)};
-    store.second_is_lost = second_is_lost;
-    store.between = [&] { ASSERT_TRUE(log.Append({.added = {7}}, RealEnvironment()).ok()); };
-    EXPECT_EQ(log.Replace({100}, 0, RealEnvironment()).value_or(TakedownKey()).version, 1);
-    EXPECT_THAT(log.Read({*log.Newest()})->ids->Sorted(), ElementsAre(7, 100));
-  }
-}
-
-TEST(TakedownLog, NorIsItStoredAgainAfterACleanUp) {
-  for (const uint64_t last : {17, 40}) {
-    RepeatingStore store;
-    const TakedownLog log{StoreLayout(store)};
-    store.between = [&] {
-      while (log.Append({.added = {7}}, RealEnvironment())->version < last) continue;
-      ASSERT_EQ(log.Compact(last), absl::OkStatus());
-    };
-    // The next entry shows that it was stored, unless that is gone too.
-    EXPECT_EQ(log.Append({.removed = {7}}, RealEnvironment()).status().code(),
-              last == 17 ? absl::StatusCode::kOk : absl::StatusCode::kUnknown);
-    EXPECT_THAT(log.Read({*log.Newest()})->ids->Sorted(), ElementsAre(7));
-  }
-}
-
-TEST_F(TakedownLogTest, TwoCommandsWithTheSameChangeGetAVersionEach) {
-  store.before_create = [&, raced = false](std::string_view) mutable {
-    if (!std::exchange(raced, true)) Change({.added = {7}});
-  };
-  EXPECT_EQ(Change({.added = {7}}), 2);
-}
-
-TEST_F(TakedownLogTest, AVersionDescendsOnlyFromThoseThatItWasBuiltOn) {
-  const TakedownKey first = *log.Append({.added = {1}}, RealEnvironment());
-  const TakedownKey lost = *log.Append({.added = {2}}, RealEnvironment());
-  ASSERT_TRUE(store.Delete(Key(2)).ok());
-  const TakedownKey other = *log.Append({.added = {-2}}, RealEnvironment());
-  const TakedownKey last = *log.Append({.added = {3}}, RealEnvironment());
-  EXPECT_TRUE(*log.Descends(last, first));
-  EXPECT_FALSE(*log.Descends(other, lost));
-  EXPECT_FALSE(*log.Descends(last, lost));
-  EXPECT_FALSE(*log.Descends(first, last));
-  ASSERT_TRUE(store.Delete(Key(2)).ok());
-  EXPECT_TRUE(absl::IsDataLoss(log.Descends(last, first).status()));
 }
 
 TEST_F(TakedownLogTest, AnotherClustersEntryIsRefused) {
-  const TakedownKey key =
-      *TakedownLog(StoreLayout(store), "theirs").Append({.added = {1}}, RealEnvironment());
+  pb::TakedownEntry entry = TakedownEntryOf(kTakedownChange, {.added = {1}});
+  entry.set_cluster("theirs");
+  ASSERT_TRUE(store.Create(Key(1), StoreLayout::Seal(entry)).ok());
+  const TakedownKey key{1};
   EXPECT_TRUE(TakedownLog(StoreLayout(store), "theirs").Read(key).ok());
   EXPECT_TRUE(absl::IsDataLoss(TakedownLog(StoreLayout(store), "ours").Read(key).status()));
 }
@@ -268,106 +217,16 @@ TEST_F(TakedownLogTest, ARestoredListKeepsItsNumberTaken) {
   EXPECT_TRUE(absl::IsDataLoss(log.CheckStored(held.key())));
   ASSERT_EQ(log.Restore(held), absl::OkStatus());
   EXPECT_EQ(log.CheckStored(held.key()), absl::OkStatus());
-  // As a command of 0.3.0 finds its number.
   EXPECT_THAT(*StoreLayout(store).ListNumbers(StoreLayout::kTakedowns), ElementsAre(2));
-  EXPECT_EQ(log.Read(*log.Append({.added = {3}}, RealEnvironment()))->ids->Sorted(), UpTo(3));
-}
-
-TEST_F(TakedownLogTest, AWithdrawalUndoesOneChangeAndKeepsTheOthers) {
-  const TakedownKey in_force = *log.Append({.added = {1, 2, 3}}, RealEnvironment());
-  const auto withdraw = [&](const TakedownKey& key) {
-    return log.Read(log.Withdraw({key}, in_force, RealEnvironment()).value())->ids->Sorted();
-  };
-  const TakedownKey replaced = *log.Replace({3, 4}, in_force.version, RealEnvironment());
-  const TakedownKey added = *log.Append({.added = {1, 4, 5, 6}}, RealEnvironment());
-  Change({.added = {6}, .removed = {3}});
-  EXPECT_THAT(withdraw(replaced), ElementsAre(1, 2, 4, 5, 6));
-  EXPECT_THAT(withdraw(added), ElementsAre(1, 2, 6));
-}
-
-TEST_F(TakedownLogTest, TwoFailedChangesToOneIdAreBothUndoneThoughTheFirstWasInForce) {
-  const TakedownKey before = *log.Append({.added = {1}}, RealEnvironment());
-  const TakedownKey first = *log.Append({.removed = {1}}, RealEnvironment());
-  const TakedownKey second = *log.Append({.removed = {1}}, RealEnvironment());
-  ASSERT_TRUE(log.Withdraw({first}, before, RealEnvironment()).ok());
-  const TakedownKey last = *log.Withdraw({second}, /*in_force=*/first, RealEnvironment());
-  EXPECT_THAT(log.Read(last)->ids->Sorted(), ElementsAre(1));
-}
-
-TEST_F(TakedownLogTest, TheListHasALimit) {
-  const auto code = [&](const IdChanges& changes) {
-    return log.Append(changes, RealEnvironment()).status().code();
-  };
-  EXPECT_EQ(code({.added = UpTo(kMostTakedowns + 1)}), absl::StatusCode::kInvalidArgument);
-  EXPECT_TRUE(absl::IsInvalidArgument(log.Replace(UpTo(kMostTakedowns + 1), 0, RealEnvironment()).status()));
-  EXPECT_EQ(Change({.added = UpTo(kMostTakedowns)}), 1);
-  EXPECT_EQ(code({.added = {1, -1}}), absl::StatusCode::kInvalidArgument);
-  EXPECT_EQ(Change({.removed = {2}}), 2);
-  EXPECT_EQ(code({.added = {1, -1}}), absl::StatusCode::kOk);
-
-  // Only a change that may pass the limit reads the list.
-  Change({.removed = {3, 4}});
-  Change({.added = {-2}});
-  store.before_read = [&](std::string_view key) { EXPECT_NE(key, Key(1)); };
-  Change({.added = {-3}});
-}
-
-TEST_F(TakedownLogTest, WhatWasReadAheadIsAtHandWhateverBecomesOfTheStore) {
-  const Takedowns applied = *log.Read({Change({.added = {-1}})});
-  const TakedownKey large = *log.Append({.added = UpTo(200'000)}, RealEnvironment());
-  TakedownLookahead ahead;
-  ASSERT_EQ(ahead.ReadNewest(log, applied), absl::OkStatus());
-  const TakedownKey small = *log.Append({.removed = {-1}}, RealEnvironment());
-  store.before_read = [&](std::string_view key) { EXPECT_EQ(key, Key(small.version)); };
-  ASSERT_EQ(ahead.ReadNewest(log, applied), absl::OkStatus());
-  store.before_read = [](std::string_view) {};
-  EXPECT_EQ(ahead.newest(), small);
-  EXPECT_EQ(ahead.Find(large)->ids, ahead.Find(large)->ids);  // built before it is asked for
-
-  for (const uint64_t lost : {2, 3}) ASSERT_TRUE(store.Delete(Key(lost)).ok());
-  const TakedownKey other = *log.Append({.added = {5}}, RealEnvironment());
-  ASSERT_EQ(ahead.ReadNewest(log, applied), absl::OkStatus());
-  EXPECT_EQ(ahead.newest(), other);
-  EXPECT_THAT(ahead.Find(other)->ids->Sorted(), ElementsAre(-1, 5));
-  EXPECT_EQ(ahead.Find(small)->ids->Sorted(), UpTo(200'000));
-}
-
-TEST_F(TakedownLogTest, ManyLongChangesAreReadAheadAsOneList) {
-  for (const bool at_once : {true, false}) {
-    const Takedowns applied = *log.Read(*log.Replace(UpTo(600'000), 0, RealEnvironment()));
-    TakedownLookahead ahead;
-    std::vector<TakedownKey> keys;
-    for (int64_t i = 0; i < 3; ++i) {
-      std::vector<int64_t> ids(kMostIdsUnapplied + 1);
-      std::iota(ids.begin(), ids.end(), 1 + (i * std::ssize(ids)));
-      keys.push_back(*log.Append({.removed = ids}, RealEnvironment()));
-      if (at_once && i < 2) continue;
-      ASSERT_EQ(ahead.ReadNewest(log, applied), absl::OkStatus());
-    }
-    for (const TakedownKey& key : keys) {
-      const Takedowns found = *ahead.Find(key);
-      const bool held = found.ids.use_count() > 1;
-      EXPECT_EQ(held, key == keys.back()) << key.version;
-      EXPECT_EQ(found.ids->Sorted(), log.Read(key)->ids->Sorted());
-    }
-  }
+  EXPECT_EQ(log.Read(Append({.added = {3}}))->ids->Sorted(), UpTo(3));
 }
 
 TEST_F(TakedownLogTest, ACheckpointIsNotHeldBesideALaterWholeList) {
-  ASSERT_EQ(log.WriteCheckpoint(*log.Read(*log.Replace({1, 2}, 0, RealEnvironment()))), absl::OkStatus());
-  const TakedownKey replaced = *log.Replace({3}, 0, RealEnvironment());
+  ASSERT_EQ(log.WriteCheckpoint(*log.Read(Replace({1, 2}))), absl::OkStatus());
+  const TakedownKey replaced = Replace({3});
   const std::vector<TakedownStep> steps = *log.ReadSteps(replaced, {});
   ASSERT_EQ(steps.size(), 1);
   EXPECT_EQ(steps[0].key, replaced);
-}
-
-TEST_F(TakedownLogTest, ManyShortChangesAreReadAheadAsNoList) {
-  TakedownLookahead ahead;
-  for (int i = 0; i < 12; ++i) {
-    const TakedownKey key = *log.Append({.added = UpTo(kMostIdsUnapplied / 10)}, RealEnvironment());
-    ASSERT_EQ(ahead.ReadNewest(log, {}), absl::OkStatus());
-    EXPECT_EQ(ahead.Find(key)->ids.use_count(), 1) << i;
-  }
 }
 
 }  // namespace

@@ -1,0 +1,358 @@
+#include "roles/controller/upkeep/takedown_writer.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+#include "roles/controller/cutover/rollout_driver.h"
+#include "rollout/operator/operator.h"
+#include "rollout/record/status/status_view.h"
+#include "rollout/record/takedowns/test_log.h"
+#include "testing/memory_etcd.h"
+#include "testing/memory_store.h"
+#include "testing/sample_cluster.h"
+
+namespace genpin {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+std::vector<int64_t> Ids(int64_t first, size_t count) {
+  std::vector<int64_t> all(count);
+  std::iota(all.begin(), all.end(), first);
+  return all;
+}
+
+// The real command and leader, with item 1 taken down. The leader and the gateways act whenever a command
+// sleeps.
+class TakedownTest : public testing::Test, public Environment {
+ protected:
+  struct Killed {};
+
+  TakedownTest() {
+    pb::ClusterConfig config = sample.record.config();
+    config.set_format(kControlFormat);
+    EXPECT_TRUE(catalog.CreateConfig(config).ok());
+    EXPECT_TRUE(catalog.WriteMarker({}).ok());
+    Put(keys::kRecord, NewRecord(config));
+    EXPECT_TRUE(etcd->Run({.writes = {{keys::kLeader, "leader#1"}}}).ok());
+    StartLeader(*store);
+    EXPECT_EQ(Change({.added = {1}}), absl::OkStatus());
+  }
+
+  Instant Now() override { return now; }
+  uint64_t Random() override { return RealEnvironment().Random(); }
+  void Sleep(Duration duration) override {
+    if (meanwhile) std::exchange(meanwhile, nullptr)();
+    now += duration;
+    if (!State().record.ok()) return;
+    for (const auto& [name, reads] : gateways) {
+      pb::NodeStatus& gateway = sample.nodes.contains(name) ? sample.nodes[name] : sample.AddGateway(name);
+      const pb::Record record = Record();
+      if (reads) gateway.set_takedowns(record.takedowns());
+      if (reads && record.has_takedowns_offered() &&
+          TakedownLog(catalog).CheckHolds(KeyOf(record.takedowns_offered())).ok())
+        *gateway.mutable_takedowns_read() = record.takedowns_offered();
+      Put(keys::Status(name), gateway);
+    }
+    keeper->Keep(Record(), now).IgnoreError();
+    if (writer) written = writer->Advance(State());
+    if (driver) driver->Advance({}, {}).IgnoreError();
+  }
+  void Pass(Duration duration) {
+    for (const Instant end = now + duration; now < end;) Sleep(250ms);
+  }
+
+  void StartLeader(Store& its_store) {
+    const StoreLayout its(its_store);
+    writer.emplace(*etcd, its, *this, keeper.emplace(its));
+    driver.emplace(*etcd, its, *this, nullptr);
+  }
+  ClusterState State() const {
+    ClusterState state;
+    const Etcd::Result all = *etcd->Run({.reads = {keys::kAll}});
+    for (const auto& [key, value] : all.values) state.Apply({key, value});
+    return state;
+  }
+  pb::Record Record() { return cluster.ReadRecord().value(); }
+  void Put(const std::string& key, const google::protobuf::Message& value) const {
+    EXPECT_TRUE(etcd->Run({.writes = {{key, value.SerializeAsString()}}}).ok());
+  }
+  void Lose(std::string_view prefix) const {
+    const std::vector<StoredObject> objects = *store->List(prefix);
+    for (const StoredObject& object : objects) ASSERT_TRUE(store->Delete(object.key).ok());
+  }
+  void AddNodeWithRoom(uint64_t mebibytes) const {
+    pb::NodeStatus replica;
+    replica.set_memory_limit(mebibytes << 20);
+    Put(keys::Status("tight"), replica);
+  }
+  // The gateways are of 0.5.0 until FinishUpgrade.
+  void BeginUpgrade() {
+    pb::Record record = Record();
+    record.set_format(kControlFormat);
+    Put(keys::kRecord, record);
+  }
+  void FinishUpgrade() {
+    for (auto& [name, node] : sample.nodes)
+      node.mutable_member()->mutable_release()->set_record_format(kRecordFormat);
+  }
+  void LeaveAsAnEarlierCommand(uint64_t version, const IdChanges& changes) const {
+    ASSERT_TRUE(store
+                    ->Create(StoreLayout::NumberedKey(StoreLayout::kTakedowns, version),
+                             StoreLayout::Seal(TakedownEntryOf(kTakedownChange, changes)))
+                    .ok());
+  }
+
+  absl::Status Change(const IdChanges& changes) {
+    ASSIGN_OR_RETURN(const TakedownOutcome outcome, cluster.ChangeTakedowns(changes));
+    return cluster.AwaitTakedowns(outcome);
+  }
+  // Its command is killed as soon as it is queued.
+  void Queue(const IdChanges& changes) {
+    meanwhile = [] { throw Killed(); };
+    EXPECT_THROW(cluster.ChangeTakedowns(changes).IgnoreError(), Killed);
+  }
+  std::vector<int64_t> List() { return cluster.ListTakedowns().value(); }
+
+  SampleCluster sample{1, 1};
+  std::shared_ptr<MemoryEtcd> etcd = std::make_shared<MemoryEtcd>();
+  std::shared_ptr<HookedStore> store = std::make_shared<HookedStore>(absl::UnixEpoch);
+  const StoreLayout catalog{*store};
+  Instant now;
+  std::function<void()> meanwhile;
+  std::map<std::string, bool> gateways{{"gateway", true}};  // whether each can read
+  std::optional<TakedownKeeper> keeper;
+  std::optional<TakedownWriter> writer;
+  std::optional<RolloutDriver> driver;
+  absl::Status written;
+  Operator cluster{etcd, store, *this};
+};
+
+TEST_F(TakedownTest, AKilledChangeIsShownAndComesBeforeTheNext) {
+  Queue({.removed = {1, 2}});
+  EXPECT_THAT(*cluster.ListPendingTakedowns(), ElementsAre("remove 2 ids: 1, 2"));
+  EXPECT_THAT(StatusText(*cluster.ReadStatus()), HasSubstr("1 pending"));
+  ASSERT_EQ(Change({.added = {2}}), absl::OkStatus());
+  EXPECT_THAT(List(), ElementsAre(2));
+  EXPECT_THAT(*cluster.ListPendingTakedowns(), IsEmpty());
+  EXPECT_EQ(cluster.ReadStatus()->takedowns_pending(), 0);
+}
+
+TEST_F(TakedownTest, AStreamMakesAVersionASecond) {
+  for (int64_t id = 2; id <= 101; ++id) {
+    Queue({.added = {id}});
+    Sleep(100ms);
+  }
+  Pass(2s);
+  EXPECT_EQ(List(), Ids(1, 101));
+  EXPECT_LE(Record().takedowns(), 12);
+}
+
+TEST_F(TakedownTest, AChangeThatMostGatewaysCannotReadStaysPendingAndItsOppositeUndoesIt) {
+  gateways["gateway"] = false;
+  const Instant began = now;
+  EXPECT_THAT(Change({.removed = {1}}).message(), HasSubstr("NOT in force yet: it waits for the gateways"));
+  EXPECT_LE(now - began, 22s);
+  EXPECT_THAT(cluster.ReadStatus()->takedowns_wait_for(), HasSubstr("gateway: has not found it"));
+  EXPECT_THAT(List(), ElementsAre(1));
+  gateways["gateway"] = true;
+  ASSERT_EQ(Change({.added = {1}}), absl::OkStatus());
+  Pass(2min);
+  EXPECT_THAT(List(), ElementsAre(1));
+}
+
+TEST_F(TakedownTest, AFewGatewaysHoldUpOneChangeAndAreNamed) {
+  gateways["cut-off"] = true;
+  Pass(1s);
+  gateways["cut-off"] = false;
+  for (const bool first : {true, false}) {
+    const Instant began = now;
+    EXPECT_THAT(cluster.ChangeTakedowns({.added = {2}})->behind, ElementsAre(HasSubstr("cut-off")));
+    EXPECT_EQ(now - began >= 8s, first);
+  }
+}
+
+TEST_F(TakedownTest, AListThatIsLostAtAnyStepOfAChangeComesBackWithIt) {
+  for (int64_t step = 0; step < 8; ++step) {
+    Queue({.added = {2 + step}});
+    Pass(step * 250ms);
+    Lose(StoreLayout::kTakedowns);
+    Lose(StoreLayout::kTakedownCheckpoints);
+    Pass(20s);
+    EXPECT_EQ(List(), Ids(1, 2 + step));
+    EXPECT_EQ(Record().acknowledged_takedowns(), Record().takedowns());
+  }
+}
+
+TEST_F(TakedownTest, AListThatNobodyHasKeepsNoReplacementWaiting) {
+  meanwhile = [&] {
+    Lose(StoreLayout::kTakedowns);
+    StartLeader(*store);
+  };
+  EXPECT_THAT(Change({.added = {2}}).message(), HasSubstr("genpin takedown replace"));
+  EXPECT_THAT(Change({.added = {2}}).message(), HasSubstr("nothing was changed"));
+  ASSERT_TRUE(cluster.ReplaceTakedowns({3}).ok());
+  EXPECT_THAT(List(), ElementsAre(3));
+}
+
+TEST_F(TakedownTest, ALeaderOnACopyWritesNothingAndLeavesTheChangeToAnother) {
+  HookedStore copy = *store;
+  StartLeader(copy);
+  Queue({.added = {2}});
+  Pass(12s);
+  EXPECT_THAT(written.message(), HasSubstr("--store"));
+  EXPECT_EQ(copy.List(StoreLayout::kTakedowns)->size(), 1);
+  StartLeader(*store);
+  Pass(2s);
+  EXPECT_THAT(List(), ElementsAre(1, 2));
+}
+
+TEST_F(TakedownTest, ARemovalInARestoredQueueDoesNotUndoALaterTakedown) {
+  for (const bool leader_restarts : {false, true}) {
+    Queue({.removed = {1}});
+    const int64_t snapshot = etcd->Run({})->revision;
+    Pass(2s);
+    ASSERT_EQ(Change({.added = {1, 2}}), absl::OkStatus());
+    etcd->Restore(snapshot);
+    EXPECT_THAT(List(), ElementsAre(1, 2));
+    if (leader_restarts) StartLeader(*store);
+    ASSERT_EQ(Change({.removed = {2}}), absl::OkStatus());
+    EXPECT_THAT(List(), ElementsAre(1));
+  }
+}
+
+TEST_F(TakedownTest, ARestoredEtcdUsesNoNumberThatWasCleanedUp) {
+  const int64_t snapshot = etcd->Run({})->revision;
+  for (int64_t id = 2; id <= 40; ++id) ASSERT_TRUE(cluster.ChangeTakedowns({.added = {id}}).ok());
+  ASSERT_EQ(TakedownLog(catalog).Compact(40), absl::OkStatus());
+  etcd->Restore(snapshot);
+  StartLeader(*store);
+  driver.reset();
+  EXPECT_EQ(cluster.ChangeTakedowns({.added = {41}}).value().version, 41);
+  EXPECT_EQ(List(), Ids(1, 41));
+}
+
+TEST_F(TakedownTest, AChangeWhoseNumberAnotherHasTakenFails) {
+  driver.reset();
+  const int64_t snapshot = etcd->Run({})->revision;
+  const TakedownOutcome lost = cluster.ChangeTakedowns({.added = {203}}).value();
+  etcd->Restore(snapshot);
+  Lose(StoreLayout::NumberedKey(StoreLayout::kTakedowns, lost.version));
+  StartLeader(*store);
+  ASSERT_EQ(Change({.added = {5}}), absl::OkStatus());
+  ASSERT_EQ(Record().acknowledged_takedowns(), lost.version);
+  EXPECT_THAT(cluster.AwaitTakedowns(lost).message(), HasSubstr("cannot tell"));
+}
+
+TEST_F(TakedownTest, EveryWaitEnds) {
+  driver.reset();
+  const TakedownOutcome outcome = cluster.ChangeTakedowns({.added = {7}}).value();
+  const Instant began = now;
+  EXPECT_THAT(cluster.AwaitTakedowns(outcome).message(), HasSubstr("no controller has confirmed"));
+  writer.reset();
+  ASSERT_TRUE(etcd->Run({.writes = {{keys::kLeader}}}).ok());
+  EXPECT_THAT(Change({.added = {8}}).message(), HasSubstr("a controller: none is running. It stays pending"));
+  ASSERT_TRUE(etcd->Run({.writes = {{keys::kRecord}}}).ok());
+  EXPECT_THAT(cluster.AwaitTakedowns(outcome).message(), HasSubstr("genpin recover"));
+  EXPECT_EQ(std::chrono::floor<std::chrono::minutes>(now - began), 3 * 2min);
+}
+
+TEST_F(TakedownTest, ALongChangeIsRefusedIfANodeLacksTheMemoryAndAShortOneNotYet) {
+  pb::NodeStatus replica;
+  replica.set_memory_limit(100 << 20);
+  replica.set_reserved_memory(40 << 20);
+  pb::GenerationStatus& shard = *replica.add_generations();
+  shard.set_state(pb::GenerationStatus::READY);
+  shard.set_load_bytes(50 << 20);
+  Put(keys::Status("tight"), replica);
+  ASSERT_TRUE(cluster.ChangeTakedowns({.added = Ids(0, 200'000)}).ok());
+  for (const absl::Status& status : {cluster.ChangeTakedowns({.added = Ids(200'000, 300'000)}).status(),
+                                     cluster.ReplaceTakedowns(Ids(0, 500'000)).status()})
+    EXPECT_THAT(status.message(), HasSubstr("nothing was changed: a list of 500000 ids needs"));
+  replica.set_memory_limit(90 << 20);
+  Put(keys::Status("tight"), replica);
+  EXPECT_TRUE(cluster.ChangeTakedowns({.added = {-1}}).ok());
+  EXPECT_EQ(List(), Ids(-1, 200'001));
+  EXPECT_THAT(*store->List(StoreLayout::kTakedownChanges), IsEmpty());
+}
+
+// A table has room for 229,376 ids in 2.25 MiB, and then for 458,752 in 4.5.
+TEST_F(TakedownTest, AShortChangeIsRefusedOnlyIfItDoublesTablesThatThenDoNotFit) {
+  AddNodeWithRoom(8);
+  ASSERT_TRUE(cluster.ChangeTakedowns({.added = Ids(0, 229'000)}).ok());
+  ASSERT_TRUE(cluster.ChangeTakedowns({.added = Ids(0, 1000)}).ok());  // again
+  EXPECT_THAT(cluster.ChangeTakedowns({.added = Ids(229'000, 1000)}).status().message(),
+              HasSubstr("nothing was changed: a list of 230000 ids needs"));
+  AddNodeWithRoom(1);
+  EXPECT_TRUE(cluster.ChangeTakedowns({.added = {-1}}).ok());
+  EXPECT_TRUE(cluster.ChangeTakedowns({.removed = {0}}).ok());
+  AddNodeWithRoom(10);
+  EXPECT_TRUE(cluster.ChangeTakedowns({.added = Ids(229'000, 1000)}).ok());
+}
+
+TEST_F(TakedownTest, TheRoomForAChangeIsCountedWithOneThatComesFirst) {
+  AddNodeWithRoom(8);
+  ASSERT_TRUE(cluster.ChangeTakedowns({.added = Ids(0, 150'000)}).ok());
+  Queue({.added = Ids(150'000, 50'000)});
+  EXPECT_THAT(cluster.ChangeTakedowns({.added = Ids(200'000, 50'000)}).status().message(),
+              HasSubstr("nothing was changed: a list of 250000 ids needs"));
+}
+
+TEST_F(TakedownTest, LongChangesReachTheNodesOneAtATimeAndWithoutWhatIsListed) {
+  AddNodeWithRoom(8);
+  gateways["gateway"] = false;
+  for (int i = 0; i < 3; ++i) Queue({.added = Ids(0, 200'000)});
+  Pass(30s);
+  EXPECT_EQ(*TakedownLog(catalog).Newest(), 2);
+  gateways["gateway"] = true;
+  EXPECT_EQ(cluster.ChangeTakedowns({.added = Ids(0, 200'000)}).value().version, 5);
+  EXPECT_LT(store->List(StoreLayout::kTakedowns)->back().bytes, 300);
+}
+
+TEST_F(TakedownTest, ALeaderOfTheEarlierReleaseIsGivenNoChange) {
+  BeginUpgrade();
+  pb::ControllerReport report;
+  report.set_name("leader");
+  Put(std::string(keys::kControllers) + "leader#1", report);
+  EXPECT_THAT(Change({.added = {2}}).message(), HasSubstr("nothing was changed: the leading controller"));
+  EXPECT_THAT(*cluster.ListPendingTakedowns(), IsEmpty());
+}
+
+TEST_F(TakedownTest, EarlierReleasesAreLockedOutOnceNoneOfThemRuns) {
+  const auto format_after_a_minute = [&] {
+    Pass(1min);
+    return Record().format();
+  };
+  BeginUpgrade();
+  EXPECT_EQ(Change({.added = {2}}), absl::OkStatus());
+  EXPECT_EQ(format_after_a_minute(), 1);
+  FinishUpgrade();
+  const std::string standby = std::string(keys::kControllers) + "standby#1";
+  Put(standby, pb::ControllerReport());
+  EXPECT_EQ(format_after_a_minute(), 1);
+  ASSERT_TRUE(etcd->Run({.writes = {{standby}, {keys::Plan("absent"), ""}}}).ok());
+  EXPECT_EQ(format_after_a_minute(), 1);
+  ASSERT_TRUE(etcd->Run({.writes = {{keys::Plan("absent")}}}).ok());
+  EXPECT_EQ(format_after_a_minute(), 2);
+}
+
+TEST_F(TakedownTest, WhatAnEarlierCommandLeftNeverTakesEffect) {
+  BeginUpgrade();
+  LeaveAsAnEarlierCommand(2, {.removed = {1}});
+  LeaveAsAnEarlierCommand(4, {.added = {9}});  // after a gap, as in a copy of a running store
+  EXPECT_THAT(Change({.added = {2}}).message(), HasSubstr("the end of the upgrade"));
+  FinishUpgrade();
+  ASSERT_EQ(Change({.added = {3}}), absl::OkStatus());
+  StartLeader(*store);
+  ASSERT_EQ(Change({.added = {4}}), absl::OkStatus());
+  EXPECT_THAT(List(), ElementsAre(1, 2, 3, 4));
+  EXPECT_THAT(*store->List(StoreLayout::kTakedownCheckpoints), IsEmpty());
+}
+
+}  // namespace
+}  // namespace genpin

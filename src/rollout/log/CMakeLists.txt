@@ -1,0 +1,1 @@
+genpin_library(log genpin_record)
