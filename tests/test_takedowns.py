@@ -4,6 +4,7 @@ import os
 import shutil
 import stat
 import time
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -134,11 +135,20 @@ def test_gateways_that_cannot_read_the_store_say_so_and_are_not_bound(small, tmp
     assert_down(small, item)
 
 
-def test_one_gateway_that_cannot_read_a_takedown_refuses_and_does_not_prevent_it(small, tmp_path):
-    item, link = best(small), tmp_path / "link"
+def test_a_gateway_without_the_store_gets_takedowns_from_a_peer_and_else_refuses(small, tmp_path):
+    link = tmp_path / "link"
     own_path_to_the_store(small, small.nodes("gateway")[1:], link)
     well, cut_off = small.nodes("gateway")
     link.unlink()
+    for others in (0, 300_000):
+        (tmp_path / "ids").write_text("\n".join(map(str, [item := best(small), *range(-others, 0)])))
+        assert "will refuse" not in small.run("takedown add", "--file", tmp_path / "ids").stderr
+        assert_down(small, item)
+
+    # Now the peer cannot put a version in its cache.
+    shutil.rmtree(files := Path(well.data_dir) / "files")
+    files.touch()
+    item = best(small)
     assert f"until it can read the change: {cut_off.name}" in small.run("takedown add", "--", item).stderr
     assert item not in served(well) and cut_off.query(EVERYTHING)[0] == 503
 

@@ -41,6 +41,7 @@ struct Wakeups {
   Wakeup keeper;
   Wakeup takedown_follower;
   Wakeup takedown_scout;
+  Wakeup takedown_relay;
 };
 
 }  // namespace genpin

@@ -22,6 +22,9 @@ constexpr Duration kBatchInterval = 1s;
 // A version that gateways have not read by then may have been lost, and is looked for or written again.
 constexpr Duration kRecheckInterval = 3s;
 constexpr Duration kIdleLookInterval = 1min;
+// A gateway that has not read it by then is told which others have.
+constexpr Duration kPatienceWithStore = 1s;
+constexpr size_t kMostSources = 3;
 // How long a few gateways may hold up a takedown. By then, one that has died is no longer listed.
 constexpr Duration kPatienceWithFew = 8s;
 // Nodes return to etcd within seconds of an outage. One that stays away may be cut off, and of any release.
@@ -34,8 +37,9 @@ constexpr size_t kMostInReceipt = 16;
 
 struct Readers {
   size_t done = 0;
-  std::vector<std::string> behind;  // each with its reason
-  bool any_would_stop = false;      // of those; the others lack the list in force, and have stopped already
+  std::vector<std::string> sources;  // the peer addresses of a few of those
+  std::vector<std::string> behind;   // each with its reason
+  bool any_would_stop = false;       // of those; the others lack the list in force, and have stopped already
 };
 
 Readers CountReaders(const ClusterState& state, const TakedownKey& offered) {
@@ -45,7 +49,7 @@ Readers CountReaders(const ClusterState& state, const TakedownKey& offered) {
     const TakedownKey read = KeyOf(node.takedowns_read());
     // One of 0.5.0 reads all that is stored, and reports the last.
     if (read == offered || read.version > offered.version) {
-      ++readers.done;
+      if (++readers.done <= kMostSources) readers.sources.push_back(node.member().peer_address());
       continue;
     }
     readers.any_would_stop |= std::max(read.version, node.takedowns()) >= state.record->takedowns();
@@ -137,6 +141,7 @@ absl::Status TakedownWriter::Append(const ClusterState& state) {
 absl::Status TakedownWriter::Offer(const ClusterState& state) {
   pb::Record record = *state.record;
   record.clear_takedowns_offered();
+  record.clear_takedown_sources();
   if (entry_) *record.mutable_takedowns_offered() = TakedownRefOf(entry_->position);
   record.set_takedowns_call(environment_.Random());
   RETURN_IF_ERROR(ShowObstacle(state, ""));
@@ -151,15 +156,22 @@ absl::Status TakedownWriter::PutInForce(const ClusterState& state) {
   RETURN_IF_ERROR(keeper_.CheckHasRead(key));
   Readers readers = CountReaders(state, key);
   const size_t behind = readers.behind.size();
+  pb::Record record = *state.record;
   const bool too_few = behind > readers.done;
-  if ((too_few || readers.any_would_stop) && now - awaited_since_ < kPatienceWithFew) return absl::OkStatus();
+  const Duration waited = now - awaited_since_;
+  const bool waits = too_few || (readers.any_would_stop && waited < kPatienceWithFew);
+  if (waits && waited >= kPatienceWithStore &&
+      !std::ranges::equal(record.takedown_sources(), readers.sources)) {
+    record.mutable_takedown_sources()->Assign(readers.sources.begin(), readers.sources.end());
+    return Rewrite(state, record);
+  }
+  if (waits && waited < kPatienceWithFew) return absl::OkStatus();
   readers.behind.resize(std::min(behind, too_few ? kMostInObstacle : kMostInReceipt));
   if (too_few) {
     return ShowObstacle(state, absl::StrCat("the gateways, since ", behind, " of ", behind + readers.done,
                                             " cannot read takedown list ", key.version, " and would stop (",
                                             absl::StrJoin(readers.behind, "; "), ")"));
   }
-  pb::Record record = *state.record;
   SetTakedownsInForce(record, key);
   next_append_ = awaited_since_ + kBatchInterval;
   return log_.Commit(*entry_, state.record_entry, record.SerializeAsString(), readers.behind);

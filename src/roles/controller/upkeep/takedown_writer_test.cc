@@ -314,6 +314,33 @@ TEST_F(TakedownTest, LongChangesReachTheNodesOneAtATimeAndWithoutWhatIsListed) {
   EXPECT_LT(store->List(StoreLayout::kTakedowns)->back().bytes, 300);
 }
 
+TEST_F(TakedownTest, TheListHasALimit) {
+  const auto refusal = [&](const IdChanges& changes) {
+    return cluster.ChangeTakedowns(changes).status().ToString();
+  };
+  EXPECT_THAT(refusal({.added = Ids(1, kMostTakedowns + 1)}), HasSubstr("the most is"));
+  EXPECT_TRUE(absl::IsInvalidArgument(cluster.ReplaceTakedowns(Ids(1, kMostTakedowns + 1)).status()));
+  EXPECT_EQ(refusal({.added = Ids(1, kMostTakedowns)}), "OK");
+  EXPECT_THAT(refusal({.added = {1, -1}}), HasSubstr("the most is"));
+  Queue({.removed = {2}});
+  EXPECT_EQ(refusal({.added = {1, -1}}), "OK");
+}
+
+// Each key is a call to etcd, and in a stream several commands wait at any time.
+TEST_F(TakedownTest, AWaitingCommandReadsLittle) {
+  writer.reset();
+  driver.reset();
+  size_t keys = 0;
+  etcd->before_run = [&](const Etcd::Transaction& run) {
+    // The others are this test's own.
+    keys += std::ranges::count_if(
+        run.reads, [](const std::string& key) { return key != keys::kAll && key != keys::kRecord; });
+  };
+  const Instant began = now;
+  ASSERT_FALSE(cluster.ChangeTakedowns({.added = {2}}).ok());
+  EXPECT_LT(keys, 6 * ((now - began) / 1s));
+}
+
 TEST_F(TakedownTest, ALeaderOfTheEarlierReleaseIsGivenNoChange) {
   BeginUpgrade();
   pb::ControllerReport report;

@@ -133,6 +133,10 @@ absl::Status DiskCache::Write(std::string_view content) const {
   return WriteFileAtomically(files_ / Sha256Of(content), content);
 }
 
+void DiskCache::Drop(const std::string& digest) const {
+  if (IsDigest(digest)) Remove(files_ / digest);
+}
+
 absl::StatusOr<Path> DiskCache::Link(uint64_t generation, const Path& name, const std::string& digest) const {
   Path link = DirectoryOf(generation) / name;
   RETURN_IF_ERROR(MakeDirectory(link.parent_path()));

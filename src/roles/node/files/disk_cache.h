@@ -45,7 +45,8 @@ class Download {
   bool overran_ = false;
 };
 
-// One thread changes the cache. Any thread may call OpenFile.
+// One thread changes the cache. Any thread may call OpenFile, and may Write and Drop a file of its own, which
+// the next Clean removes.
 class DiskCache {
  public:
   // Served generations kept beside those in use, so that a rollback reads nothing from the store.
@@ -67,6 +68,8 @@ class DiskCache {
   // For small files, such as manifests. Fails as Verify does.
   absl::StatusOr<std::string> ReadIntact(const std::string& digest) const;
   absl::Status Write(std::string_view content) const;
+  // Removes such a file, if it is there.
+  void Drop(const std::string& digest) const;
 
   // Gives a cached file its name in the generation's directory, and returns that path.
   absl::StatusOr<Path> Link(uint64_t generation, const Path& name, const std::string& digest) const;

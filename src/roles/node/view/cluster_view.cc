@@ -151,6 +151,7 @@ ClusterView::Snapshot ClusterView::Read() const {
   snapshot.assignment = assignment_;
   snapshot.takedowns_bound = takedowns_bound_;
   snapshot.takedowns_offered = takedowns_offered_;
+  snapshot.takedown_sources = takedown_sources_;
   snapshot.takedowns_wanted =
       takedowns_bound_.version == fence_.takedowns ? takedowns_bound_ : TakedownKey{fence_.takedowns};
   if (config_) {
@@ -251,6 +252,8 @@ void ClusterView::LearnTakedowns(const pb::Record& record) {
     wakeups_.takedown_scout.Notify();
   takedowns_call_ = record.takedowns_call();
   takedowns_offered_ = std::move(offered);
+  if (!std::ranges::equal(takedown_sources_, record.takedown_sources())) wakeups_.takedown_relay.Notify();
+  takedown_sources_.assign(record.takedown_sources().begin(), record.takedown_sources().end());
   const TakedownKey bound = KeyOf(record.takedowns_bound());
   if (bound.version < takedowns_bound_.version || bound == takedowns_bound_) return;
   takedowns_bound_ = bound;

@@ -39,6 +39,7 @@ class ClusterView {
     TakedownKey takedowns_bound;  // by the record, which may be behind the store
     // Version 0 if none is on offer. Nothing while commands of 0.5.0 may write, which name no version.
     std::optional<TakedownKey> takedowns_offered;
+    std::vector<std::string> takedown_sources;
     uint32_t usual_shards = 0;
     std::shared_ptr<const pb::Assignment> assignment;
     Duration renew_interval{};  // zero on a replica, and until the node has joined
@@ -120,6 +121,7 @@ class ClusterView {
   uint64_t takedowns_acknowledged_ ABSL_GUARDED_BY(mutex_) = 0;
   uint64_t takedowns_call_ ABSL_GUARDED_BY(mutex_) = 0;
   std::optional<TakedownKey> takedowns_offered_ ABSL_GUARDED_BY(mutex_) = TakedownKey();
+  std::vector<std::string> takedown_sources_ ABSL_GUARDED_BY(mutex_);
   ReplicaDirectory directory_ ABSL_GUARDED_BY(mutex_);
   std::shared_ptr<const std::vector<ReplicaEntry>> replicas_ ABSL_GUARDED_BY(mutex_);
 };

@@ -23,19 +23,22 @@ constexpr Duration kRecheckInterval = 2s;
 
 TakedownFollower::TakedownFollower(NodeContext& node, StoreLayout catalog)
     : node_(node), catalog_(catalog), follower_([this](const std::stop_token& stop) { Follow(stop); }) {
-  if (node.gateway()) scout_ = std::jthread([this](const std::stop_token& stop) { Scout(stop); });
+  if (!node.gateway()) return;
+  scout_ = std::jthread([this](const std::stop_token& stop) { Scout(stop); });
+  relay_.emplace(node, [this](Takedowns list) { SetAhead(std::move(list)); });
 }
 
 TakedownLog TakedownFollower::Log() const { return TakedownLog(catalog_, node_.view.Read().cluster_id); }
 
-std::optional<Takedowns> TakedownFollower::Ahead() {
+Takedowns TakedownFollower::Ahead() {
   const absl::MutexLock lock(mutex_);
   return ahead_;
 }
 
-void TakedownFollower::SetAhead(std::optional<Takedowns> list) {
+void TakedownFollower::SetAhead(Takedowns list) {
   const absl::MutexLock lock(mutex_);
   std::swap(ahead_, list);
+  node_.status.SetTakedownsRead(ahead_.key());
 }
 
 void TakedownFollower::Follow(const std::stop_token& stop) {
@@ -80,7 +83,7 @@ absl::StatusOr<Takedowns> TakedownFollower::Reach(const TakedownKey& wanted, con
   const TakedownLog log = Log();
   // A marker names only a number.
   ASSIGN_OR_RETURN(const TakedownKey key, log.Identify(wanted));
-  if (std::optional<Takedowns> list = Ahead(); list && list->key() == key) return *std::move(list);
+  if (Takedowns list = Ahead(); list.key() == key) return list;
   return log.Read(key, known);
 }
 
@@ -104,7 +107,7 @@ void TakedownFollower::Scout(const std::stop_token& stop) {
 absl::Status TakedownFollower::ReadAhead() {
   const ClusterView::Snapshot heard = node_.view.Read();
   const Takedowns applied = node_.serving.Get(&Serving::Terms::takedowns);
-  const TakedownKey held = Ahead().value_or(applied).key();
+  const TakedownKey held = Ahead().key();
   // It is about to be applied, and the next is then built on it.
   if (held == heard.takedowns_wanted && applied.Lacks(held)) return absl::OkStatus();
   TakedownKey next = heard.takedowns_offered.value_or(TakedownKey());
@@ -113,13 +116,11 @@ absl::Status TakedownFollower::ReadAhead() {
     ASSIGN_OR_RETURN(next, Log().KeyAt(newest > applied.version ? newest : 0));
   }
   if (next == held && applied.Lacks(next)) return absl::OkStatus();
-  SetAhead(std::nullopt);
-  node_.status.SetTakedownsRead(applied.key());
+  if (held != applied.key()) SetAhead(applied);
   // The follower reads what is in force.
   if (next.version <= std::max(applied.version, heard.takedowns_wanted.version)) return absl::OkStatus();
   ASSIGN_OR_RETURN(const Takedowns list, Log().Read(next, applied));
   SetAhead(list);
-  node_.status.SetTakedownsRead(list.key());
   return absl::OkStatus();
 }
 

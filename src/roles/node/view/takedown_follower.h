@@ -11,6 +11,7 @@
 
 #include "absl/synchronization/mutex.h"
 #include "roles/node/context.h"
+#include "roles/node/view/takedown_relay.h"
 #include "rollout/record/takedowns/takedown_log.h"
 
 namespace genpin {
@@ -21,8 +22,8 @@ class TakedownFollower {
 
  private:
   TakedownLog Log() const;
-  std::optional<Takedowns> Ahead();
-  void SetAhead(std::optional<Takedowns> list);
+  Takedowns Ahead();
+  void SetAhead(Takedowns list);
   void Follow(const std::stop_token& stop);
   absl::StatusOr<Takedowns> Reach(const TakedownKey& wanted, const Takedowns& known);
   bool JudgeBranch(const Takedowns& known, const TakedownKey& bound);
@@ -33,9 +34,10 @@ class TakedownFollower {
   NodeContext& node_;
   const StoreLayout catalog_;
   absl::Mutex mutex_;
-  std::optional<Takedowns> ahead_ ABSL_GUARDED_BY(mutex_);
+  Takedowns ahead_ ABSL_GUARDED_BY(mutex_);  // what the status reports as read
   std::jthread follower_;
   std::jthread scout_;
+  std::optional<TakedownRelay> relay_;
 };
 
 }  // namespace genpin

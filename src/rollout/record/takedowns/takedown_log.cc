@@ -7,6 +7,7 @@
 
 #include "absl/crc/crc32c.h"
 #include "base/json.h"
+#include "base/sha256.h"
 #include "base/status.h"
 
 namespace genpin {
@@ -22,6 +23,11 @@ constexpr char kHeads[] = "default/takedown-heads/";
 
 bool MayBeDeleted(uint64_t version, uint64_t checkpoint) {
   return version + StoreLayout::kNumbersKept <= checkpoint;
+}
+
+absl::Status CheckEntryFormat(std::string_view what, const pb::TakedownEntry& entry) {
+  if (entry.format() == kWholeTakedownList || entry.format() == kTakedownChange) return absl::OkStatus();
+  return CheckFormat(what, entry.format(), kTakedownChangeToEarlier);
 }
 
 uint64_t BaseOf(const pb::TakedownEntry& entry, uint64_t version) {
@@ -47,17 +53,16 @@ absl::Status IgnoreExisting(const absl::Status& status) {
   return absl::IsAlreadyExists(status) ? absl::OkStatus() : status;
 }
 
-std::shared_ptr<const Restored> RestoredAfter(const Takedowns& list,
-                                              std::span<const TakedownStep* const> steps) {
+std::shared_ptr<const Restored> RestoredAfter(const Takedowns& list, std::span<const TakedownStep> steps) {
   Restored restored = list.restored ? *list.restored : Restored{.since = list.version - list.subsets};
-  for (const TakedownStep* step : steps) {
-    const std::vector<int64_t>& removed = step->changes.removed;
-    if (step->whole || removed.size() > Restored::kMost) {
-      restored = {.since = step->key.version};
+  for (const TakedownStep& step : steps) {
+    const std::vector<int64_t>& removed = step.changes.removed;
+    if (step.whole || removed.size() > Restored::kMost) {
+      restored = {.since = step.key.version};
       continue;
     }
     restored.ids.insert(restored.ids.end(), removed.begin(), removed.end());
-    restored.versions.resize(restored.ids.size(), step->key.version);
+    restored.versions.resize(restored.ids.size(), step.key.version);
     if (restored.ids.size() <= Restored::kMost) continue;
     restored.since = restored.versions[restored.ids.size() - Restored::kMost - 1];
     const auto forgotten =
@@ -90,6 +95,18 @@ TakedownStep TakedownStepOf(TakedownKey key, const pb::TakedownEntry& entry) {
           {{entry.added().begin(), entry.added().end()}, {entry.removed().begin(), entry.removed().end()}}};
 }
 
+absl::StatusOr<TakedownStep> ParseTakedownStep(std::string message, const TakedownKey& key,
+                                               const TakedownKey& known) {
+  pb::TakedownEntry entry;
+  if (Sha256Of(message) != key.digest || !entry.ParseFromString(std::exchange(message, {})))
+    return absl::DataLossError("the entry does not match its digest");
+  RETURN_IF_ERROR(CheckEntryFormat("the entry", entry));
+  const TakedownKey base{BaseOf(entry, key.version), entry.parent()};
+  if (entry.format() != kWholeTakedownList && (base.version != known.version || base.Contradicts(known)))
+    return absl::DataLossError(absl::StrCat("this node lacks takedown list ", base.version));
+  return TakedownStepOf(key, entry);
+}
+
 uint64_t TakedownMemory(size_t ids) {
   // A table is at most 7/8 full, and has a byte beside each id.
   return 2 * std::bit_ceil(ids + (ids / 7)) * (sizeof(int64_t) + 1);
@@ -98,26 +115,20 @@ uint64_t TakedownMemory(size_t ids) {
 uint32_t Takedowns::Check() const { return static_cast<uint32_t>(absl::ComputeCrc32c(digest)); }
 
 Takedowns Takedowns::After(std::span<const TakedownStep> steps) const {
-  std::vector<const TakedownStep*> each;
-  for (const TakedownStep& step : steps) each.push_back(&step);
-  return AfterEach(each);
-}
-
-Takedowns Takedowns::AfterEach(std::span<const TakedownStep* const> steps) const {
   if (steps.empty()) return *this;
   const IdSet empty;
   const IdSet* base = ids.get();
   std::vector<const IdChanges*> changes;
   uint64_t grown_since = version - subsets;
-  for (const TakedownStep* step : steps) {
-    if (step->whole || !step->changes.removed.empty()) grown_since = step->key.version;
-    if (step->whole) {
+  for (const TakedownStep& step : steps) {
+    if (step.whole || !step.changes.removed.empty()) grown_since = step.key.version;
+    if (step.whole) {
       base = &empty;
       changes.clear();
     }
-    changes.push_back(&step->changes);
+    changes.push_back(&step.changes);
   }
-  const TakedownKey& last = steps.back()->key;
+  const TakedownKey& last = steps.back().key;
   return {last.version, std::make_shared<IdSet>(base->WithEach(changes)),
           static_cast<uint32_t>(last.version - grown_since), last.digest, RestoredAfter(*this, steps)};
 }
@@ -165,8 +176,7 @@ absl::StatusOr<pb::TakedownEntry> TakedownLog::ReadEntry(std::string_view prefix
   const std::string key = StoreLayout::NumberedKey(prefix, version);
   pb::TakedownEntry entry;
   RETURN_IF_ERROR(catalog_.Unseal(key, entry, digest));
-  if (entry.format() != kWholeTakedownList && entry.format() != kTakedownChange)
-    RETURN_IF_ERROR(CheckFormat(key, entry.format(), kTakedownChangeToEarlier));
+  RETURN_IF_ERROR(CheckEntryFormat(key, entry));
   if (cluster_id_.empty() || entry.cluster().empty() || entry.cluster() == cluster_id_) return entry;
   return absl::DataLossError(absl::StrCat(key, " in the store belongs to cluster ", entry.cluster()));
 }

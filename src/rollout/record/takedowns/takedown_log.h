@@ -27,7 +27,9 @@ namespace genpin {
 
 // The most ids that the list may come to hold, and that one change may name.
 inline constexpr size_t kMostTakedowns = 5'000'000;
-// No more versions than about these are kept for copies of the store, since every change lists them all.
+// Twice what the longest change takes.
+inline constexpr size_t kMostTakedownEntryBytes = 2 * kMostTakedowns * sizeof(int64_t);
+// No more versions than about these are kept for copies of the store, since every command lists them all.
 inline constexpr uint64_t kMostVersionsForCopies = 2000;
 
 // INVALID_ARGUMENT, in a message that begins with `what`, for more than kMostTakedowns.
@@ -51,6 +53,10 @@ struct TakedownStep {
 };
 
 TakedownStep TakedownStepOf(TakedownKey key, const pb::TakedownEntry& entry);
+// For an entry's message that has not come from the store. DATA_LOSS unless it has the digest of `key`, and
+// applies to `known`.
+absl::StatusOr<TakedownStep> ParseTakedownStep(std::string message, const TakedownKey& key,
+                                               const TakedownKey& known);
 
 // The ids that were lately taken off a list. With these, an earlier version's mask serves for the list.
 struct Restored {
@@ -77,7 +83,6 @@ struct Takedowns {
     return wanted.version > version || wanted.Contradicts(key());
   }
   Takedowns After(std::span<const TakedownStep> steps) const;
-  Takedowns AfterEach(std::span<const TakedownStep* const> steps) const;
 };
 
 // Thread-safe, and cheap to copy.
