@@ -17,7 +17,6 @@
 #include "roles/node/files/peer.h"
 #include "roles/node/loading/keeper.h"
 #include "roles/node/membership/heartbeat.h"
-#include "roles/node/membership/reach_check.h"
 #include "roles/node/view/store_reader.h"
 #include "rollout/record/fleet/assignment.h"
 #include "search/format/section_file.h"
@@ -81,7 +80,6 @@ struct Node::Parts {
   std::unique_ptr<Keeper> keeper;
   std::unique_ptr<StoreReader> store_reader;
   std::unique_ptr<Heartbeat> heartbeat;
-  std::unique_ptr<ReachCheck> reach_check;  // gateways
 };
 
 absl::StatusOr<std::unique_ptr<Node>> Node::Start(const NodeOptions& options, Loader loader,
@@ -111,7 +109,6 @@ absl::StatusOr<std::unique_ptr<Node>> Node::Start(const NodeOptions& options, Lo
                                            parts->directory, std::move(loader));
   parts->store_reader = std::make_unique<StoreReader>(node);
   parts->heartbeat = std::make_unique<Heartbeat>(node, *parts->etcd, NotingService(node, std::move(report)));
-  if (node.gateway()) parts->reach_check = std::make_unique<ReachCheck>(node);
   return std::unique_ptr<Node>(new Node(std::move(parts)));
 }
 
@@ -151,8 +148,10 @@ bool Node::staged_is_rollback() const { return parts_->context->view.Read().stag
 
 void Node::ReportTrial(pb::TrialReport report) { parts_->context->status.SetTrial(std::move(report)); }
 
-std::shared_ptr<const std::vector<ReplicaEntry>> Node::replicas() const {
-  return parts_->context->serving.Get(&Serving::Terms::replicas);
+std::shared_ptr<const ReplicaList> Node::replicas() const { return parts_->context->serving.replicas(); }
+
+void Node::ReportUnreached(const std::vector<uint64_t>& incarnations) {
+  parts_->context->status.SetUnreached(incarnations);
 }
 
 std::shared_ptr<const Resident> Node::Find(uint64_t generation, uint32_t shard) const {

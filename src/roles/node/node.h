@@ -83,6 +83,9 @@ struct ReplicaEntry {
   uint64_t incarnation = 0;
 };
 
+// An entry that has not changed is the same object in the next list.
+using ReplicaList = std::vector<std::shared_ptr<const ReplicaEntry>>;
+
 // How long clients take to find a gateway that has begun to serve, or serves again.
 inline constexpr std::chrono::seconds kClientsReturnWithin{6};
 
@@ -148,7 +151,9 @@ class Node {
   bool staged_is_rollback() const;
   void ReportTrial(pb::TrialReport report);
   // Gateways: the last known replicas. A new pointer means that something changed.
-  std::shared_ptr<const std::vector<ReplicaEntry>> replicas() const;
+  std::shared_ptr<const ReplicaList> replicas() const;
+  // Gateways: the incarnations of the live replicas that it cannot connect to.
+  void ReportUnreached(const std::vector<uint64_t>& incarnations);
 
   // Replicas: the shard, if it is resident and ready. One that has moved is found for a little longer than
   // it is listed.

@@ -33,13 +33,16 @@ void Lane::FollowDirectory() {
   if (context_.cluster_id.empty()) context_.cluster_id = options_.cluster_id();
   auto latest = options_.replicas();
   if (context_.cluster_id.empty() || latest == directory_) return;
+  ++context_.changes;
+  const bool done = UpdateInPlace(*latest);
   directory_ = std::move(latest);
+  if (done) return;
   auto old = std::exchange(links_, {});
   auto unlisted = std::exchange(unlisted_, {});
   std::set<std::string_view> addresses;
-  for (const ReplicaEntry& entry : *directory_) {
-    addresses.insert(entry.frame_address);
-    const Place place(entry.frame_address, entry.name);
+  for (const std::shared_ptr<const ReplicaEntry>& entry : *directory_) {
+    addresses.insert(entry->frame_address);
+    const Place place(entry->frame_address, entry->name);
     if (auto known = old.extract(place)) {
       links_.insert(std::move(known)).position->second->Update(entry);
     } else {
@@ -56,8 +59,19 @@ void Lane::FollowDirectory() {
     links_[place] = link;
     unlisted_[place] = unlisted.try_emplace(place, BootClock::now()).first->second;
   }
-  ++context_.changes;
   for (const std::shared_ptr<ReplicaLink>& link : gone) link->Disconnect();
+}
+
+bool Lane::UpdateInPlace(const ReplicaList& latest) {
+  const auto same_place = [](const auto& a, const auto& b) {
+    return a == b || (a->frame_address == b->frame_address && a->name == b->name);
+  };
+  if (directory_ == nullptr || !std::ranges::equal(*directory_, latest, same_place)) return false;
+  for (size_t i = 0; i < latest.size(); ++i) {
+    if (latest[i] != (*directory_)[i])
+      links_.at({latest[i]->frame_address, latest[i]->name})->Update(latest[i]);
+  }
+  return true;
 }
 
 void Lane::DropUnlisted(Instant now) {
@@ -81,10 +95,13 @@ void Lane::Upkeep() {
   DropUnlisted(now);
   double late = 0;
   double silent = 0;
+  std::vector<uint64_t> unreached;
   for (const auto& [place, link] : links_) {
     link->Upkeep();
+    if (link->Unreached() && !unlisted_.contains(place)) unreached.push_back(link->entry().incarnation);
     if (link->Arrears(now) > Duration()) ++(link->silent() ? silent : late);
   }
+  if (options_.report_unreached) options_.report_unreached(unreached);
   metrics_.NoteReplicas(patience(), late, silent);
   stalled_ = std::ranges::any_of(routes_, [](const auto& routes) { return routes.second.Stalled(); });
 }

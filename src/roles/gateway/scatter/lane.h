@@ -19,9 +19,10 @@ namespace genpin {
 
 struct LaneOptions {
   // Thread-safe, and as those of Node.
-  std::function<std::shared_ptr<const std::vector<ReplicaEntry>>()> replicas;
+  std::function<std::shared_ptr<const ReplicaList>()> replicas;
   std::function<std::string()> cluster_id;
-  boost::asio::ssl::context* tls = nullptr;  // must outlive the lane
+  boost::asio::ssl::context* tls = nullptr;                            // must outlive the lane
+  std::function<void(const std::vector<uint64_t>&)> report_unreached;  // as Node's; may be null
 };
 
 // Use only on the one thread that runs `io`.
@@ -66,13 +67,15 @@ class Lane {
  private:
   using Place = std::pair<std::string, std::string>;  // a replica's address, and its name
 
+  // False, with nothing done, unless the same replicas are listed as before.
+  bool UpdateInPlace(const ReplicaList& latest);
   void Upkeep();
   void DropUnlisted(Instant now);
 
   const LaneOptions options_;
   GatewayMetrics& metrics_;
   LinkContext context_;
-  std::shared_ptr<const std::vector<ReplicaEntry>> directory_;
+  std::shared_ptr<const ReplicaList> directory_;
   std::map<Place, std::shared_ptr<ReplicaLink>> links_;
   std::map<Place, Instant> unlisted_;  // the links that the directory lacks, and when they last answered
   std::map<uint64_t, Routes> routes_;  // by generation

@@ -5,6 +5,8 @@
 #include <utility>
 
 #include "absl/log/log.h"
+#include "rollout/record/fleet/reach.h"
+#include "rollout/record/keys.h"
 
 namespace genpin {
 namespace {
@@ -15,6 +17,9 @@ using std::chrono::milliseconds;
 constexpr int kQuietLimit = 10;
 constexpr Duration kInquiryPeriod = milliseconds(250);
 constexpr size_t kMostGenerations = 4;
+constexpr int kUpkeepsBetweenPings = 150;  // on a link that carries nothing else
+constexpr int kMostFailures = 77;          // after which an address is dialled once a minute
+constexpr int kHaste = 32;                 // how much more often while a shard is short of copies
 
 bool IsOrdinaryScan(const FrameHeader& header) {
   return header.kind == FrameKind::kScan && header.priority == Priority::kOrdinary;
@@ -22,7 +27,7 @@ bool IsOrdinaryScan(const FrameHeader& header) {
 
 }  // namespace
 
-ReplicaLink::ReplicaLink(LinkContext& context, ReplicaEntry entry)
+ReplicaLink::ReplicaLink(LinkContext& context, std::shared_ptr<const ReplicaEntry> entry)
     : context_(context), entry_(std::move(entry)) {
   Connect();
 }
@@ -31,18 +36,37 @@ ReplicaLink::~ReplicaLink() {
   if (channel_) channel_->Close();
 }
 
-void ReplicaLink::Update(const ReplicaEntry& entry) {
-  const bool changed =
-      entry.ready != entry_.ready || entry.live != entry_.live || entry.incarnation != entry_.incarnation;
+void ReplicaLink::Update(const std::shared_ptr<const ReplicaEntry>& entry) {
+  if (entry == entry_) return;
+  const bool restarted = entry->incarnation != entry_->incarnation;
+  const bool changed = entry->ready != entry_->ready || entry->live != entry_->live || restarted;
   entry_ = entry;
+  if (restarted) {
+    reached_ = false;
+    failures_ = std::min(failures_, 1);
+    upkeeps_ungreeted_ = upkeeps_until_ping_ = 0;
+  }
   if (!changed) return;
   holdings_.clear();
   if (!channel_) Connect();
 }
 
+bool ReplicaLink::Unreached() const {
+  if (greeted_ || !entry_->live || entry_->draining || failures_ < kReachAttempts) return false;
+  // One that has died loses its lease, and needs no word from every gateway.
+  return !reached_ || upkeeps_ungreeted_ * kUpkeepPeriod > keys::kNodeLease;
+}
+
+// Every gateway dials every address, and most that etcd no longer lists never answer again.
+int ReplicaLink::UpkeepsBetweenDials() const {
+  const int usual = entry_->live || failures_ < kQuietLimit ? std::min(failures_, kQuietLimit)
+                                                            : failures_ * failures_ / kQuietLimit;
+  return needed_ ? usual / kHaste : usual;
+}
+
 void ReplicaLink::Connect() {
   ++connection_;
-  channel_ = Channel::Connect(context_.io, entry_.frame_address,
+  channel_ = Channel::Connect(context_.io, entry_->frame_address,
                               {.tls = context_.tls,
                                .budget = context_.budget,
                                .on_frame = [this](const Frame& reply) { OnFrame(reply); },
@@ -54,7 +78,7 @@ void ReplicaLink::Ping() { Send({.header = {.name = {context_.cluster_id, {}}}},
 
 void ReplicaLink::OnClose(const absl::Status& status) {
   LOG_IF_EVERY_N_SEC(WARNING, (greeted_ || failures_ == 0) && !draining_, 0.05)
-      << "no connection to replica " << entry_.name << " at " << entry_.frame_address << " ("
+      << "no connection to replica " << entry_->name << " at " << entry_->frame_address << " ("
       << status.message() << "); using the other copies of its shards";
   // A firewall may have reset it, and then the replica is as ready as before.
   Disconnect(/*redial=*/absl::IsUnavailable(status) && greeted_ && !draining_ &&
@@ -77,7 +101,9 @@ void ReplicaLink::Disconnect(bool redial) {
   if (redial) {
     Connect();
   } else {
-    upkeeps_until_retry_ = failures_ = std::min(failures_ + 1, kQuietLimit);
+    failures_ = std::min(failures_ + 1, kMostFailures);
+    upkeeps_closed_ = 0;
+    needed_ = false;
   }
   for (const auto& [id, sent] : failed) {
     if (sent.on_reply) sent.on_reply(nullptr);
@@ -87,8 +113,9 @@ void ReplicaLink::Disconnect(bool redial) {
 void ReplicaLink::Upkeep() {
   account_.Age();
   redialled_ = false;
+  upkeeps_ungreeted_ = greeted_ ? 0 : upkeeps_ungreeted_ + 1;
   if (!channel_) {
-    if (--upkeeps_until_retry_ <= 0) Connect();
+    if (++upkeeps_closed_ >= UpkeepsBetweenDials()) Connect();
     return;
   }
   if (!sent_.empty()) ++quiet_upkeeps_;
@@ -97,6 +124,7 @@ void ReplicaLink::Upkeep() {
   silent_ = suspected_;
   suspected_ = greeted_ && (quiet_upkeeps_ > 1 || account_.Lag(BootClock::now()) > *context_.patience);
   if (suspected_) Ping();
+  if (--upkeeps_until_ping_ <= 0) Probe();
   for (const auto& [generation, holdings] : holdings_) {
     if (holdings.shards.empty() && holdings.floor <= generation)
       Inquire(generation, BootClock::now() - kInquiryPeriod);
@@ -107,7 +135,7 @@ std::vector<uint32_t> ReplicaLink::ShardsOf(const DataName& name, uint32_t shard
   if (!greeted_) return {};
   const auto [known, is_new] = holdings_.try_emplace(name.generation, Holdings{name, shards});
   Holdings& holdings = known->second;
-  if (is_new && entry_.ready.contains(name.generation)) holdings.shards = entry_.ready.at(name.generation);
+  if (is_new && entry_->ready.contains(name.generation)) holdings.shards = entry_->ready.at(name.generation);
   std::erase_if(holdings.shards, [&](uint32_t shard) { return shard >= shards; });
   if (is_new && holdings.shards.empty()) Inquire(name.generation, BootClock::now());
   std::vector<uint32_t> held = holdings.shards;
@@ -120,7 +148,7 @@ Instant ReplicaLink::Holdings::FreshFrom(Instant since) const {
 }
 
 void ReplicaLink::Inquire(uint64_t generation, Instant since) {
-  upkeeps_until_retry_ = 0;
+  needed_ = true;
   const auto known = holdings_.find(generation);
   if (known == holdings_.end()) return;
   Holdings& holdings = known->second;
@@ -148,7 +176,7 @@ uint64_t ReplicaLink::FloorPast(uint64_t generation) const {
 
 Duration ReplicaLink::Arrears(Instant now) const {
   if (silent()) return Duration::max();
-  return std::max(account_.Lag(now) - *context_.patience, Duration(draining_ || entry_.draining ? 1 : 0));
+  return std::max(account_.Lag(now) - *context_.patience, Duration(draining_ || entry_->draining ? 1 : 0));
 }
 
 Duration ReplicaLink::Queueing(Priority priority, Instant now) const {
@@ -187,10 +215,12 @@ void ReplicaLink::OnFrame(const Frame& reply) {
   }
   const Sent sent = std::move(sent_.extract(found).mapped());
   quiet_upkeeps_ = failures_ = 0;
+  upkeeps_until_ping_ = kUpkeepsBetweenPings;
+  reached_ = true;
   suspected_ = silent_ = false;
   if (!std::exchange(greeted_, true)) ++context_.changes;
   draining_ = reply.report.draining != 0;
-  account_.SetCores(std::max(1U, entry_.cores));
+  account_.SetCores(std::max(1U, entry_->cores));
   if (answered)
     queued_[static_cast<size_t>(sent.header.priority)] = std::chrono::microseconds(reply.report.queued_us);
   const bool dropped = reply.header.kind == FrameKind::kDropped;

@@ -33,14 +33,14 @@ class ReplicaLink {
   // Gets a kAnswer that matches its request, a kDropped, or else null. Never called from within Send.
   using OnReply = std::function<void(const Frame*)>;
 
-  ReplicaLink(LinkContext& context, ReplicaEntry entry);
+  ReplicaLink(LinkContext& context, std::shared_ptr<const ReplicaEntry> entry);
   ReplicaLink(const ReplicaLink&) = delete;
   ReplicaLink& operator=(const ReplicaLink&) = delete;
   ~ReplicaLink();
 
-  const ReplicaEntry& entry() const { return entry_; }
+  const ReplicaEntry& entry() const { return *entry_; }
   // Takes a newer entry with the same address.
-  void Update(const ReplicaEntry& entry);
+  void Update(const std::shared_ptr<const ReplicaEntry>& entry);
   // Fails what is under way. With `redial`, its callbacks find a new connection on its way.
   void Disconnect(bool redial = false);
   // Tells its present connection from the earlier ones.
@@ -66,6 +66,9 @@ class ReplicaLink {
   // Whether it has left an inquiry unanswered from one upkeep to the next. A busy replica answers those at
   // once.
   bool silent() const { return silent_; }
+  // Whether the controller should hear that it is listed as live, but does not answer. So no shard is left to
+  // a replica that only seems ready. A connection alone proves nothing, since a proxy accepts any.
+  bool Unreached() const;
   // Gives an idle link something to answer, so that its silence would show.
   void Probe();
   Account& account() { return account_; }
@@ -100,13 +103,14 @@ class ReplicaLink {
   };
 
   void Connect();
+  int UpkeepsBetweenDials() const;
   void OnClose(const absl::Status& status);
   void OnFrame(const Frame& reply);
   void LearnHoldings(const Sent& sent, const Frame& reply);
   void Ping();
 
   LinkContext& context_;
-  ReplicaEntry entry_;
+  std::shared_ptr<const ReplicaEntry> entry_;
 
   std::shared_ptr<Channel> channel_;
   uint64_t connection_ = 0;
@@ -118,7 +122,11 @@ class ReplicaLink {
   int failures_ = 0;  // connections in a row that have ended, but for one that is redialled at once
   // Counted in upkeeps and not in time, so that our own pause is not taken for the replica's.
   int quiet_upkeeps_ = 0;  // while it owes a reply
-  int upkeeps_until_retry_ = 0;
+  int upkeeps_until_ping_ = 0;
+  int upkeeps_ungreeted_ = 0;
+  int upkeeps_closed_ = 0;
+  bool needed_ = false;   // a shard has been short of copies since it was closed
+  bool reached_ = false;  // this incarnation has answered
 
   std::shared_ptr<const Restored> told_;  // on the present connection
   uint32_t last_id_ = 0;

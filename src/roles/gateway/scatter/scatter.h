@@ -13,8 +13,9 @@ namespace genpin {
 // Thread-safe.
 class Scatter {
  public:
-  Scatter(const LaneOptions& options, size_t threads, GatewayMetrics& metrics) {
-    while (lanes_.size() < threads) lanes_.emplace_back(options, metrics);
+  Scatter(LaneOptions options, size_t threads, GatewayMetrics& metrics) {
+    // The first lane speaks for all.
+    for (; lanes_.size() < threads; options.report_unreached = nullptr) lanes_.emplace_back(options, metrics);
   }
 
   // Waits for the network threads to end. Rounds that are under way are never done.

@@ -103,15 +103,23 @@ class ScatterTest : public testing::Test {
       const absl::MutexLock lock(mutex_);
       return directory_;
     };
-    scatter_.emplace(LaneOptions{.replicas = listed, .cluster_id = [] { return "ours"; }}, 1, metrics_);
+    const auto note = [this](const std::vector<uint64_t>& unreached) {
+      const absl::MutexLock lock(mutex_);
+      unreached_ = unreached;
+    };
+    scatter_.emplace(
+        LaneOptions{.replicas = listed, .cluster_id = [] { return "ours"; }, .report_unreached = note}, 1,
+        metrics_);
   }
 
   void List(const std::vector<const FakeReplica*>& replicas, uint64_t ready = kKey.id) {
-    auto directory = std::make_shared<std::vector<ReplicaEntry>>();
+    auto directory = std::make_shared<ReplicaList>();
     for (const FakeReplica* replica : replicas) {
-      directory->push_back({.name = absl::StrCat(directory->size()),
-                            .frame_address = replica->address(),
-                            .ready = {{ready, {0}}}});
+      directory->push_back(
+          std::make_shared<ReplicaEntry>(ReplicaEntry{.name = absl::StrCat(directory->size()),
+                                                      .frame_address = replica->address(),
+                                                      .ready = {{ready, {0}}},
+                                                      .incarnation = directory->size()}));
     }
     const absl::MutexLock lock(mutex_);
     directory_ = std::move(directory);
@@ -168,7 +176,8 @@ class ScatterTest : public testing::Test {
   prometheus::Registry registry_;
   GatewayMetrics metrics_{registry_};
   absl::Mutex mutex_;
-  std::shared_ptr<const std::vector<ReplicaEntry>> directory_ ABSL_GUARDED_BY(mutex_);
+  std::shared_ptr<const ReplicaList> directory_ ABSL_GUARDED_BY(mutex_);
+  std::vector<uint64_t> unreached_ ABSL_GUARDED_BY(mutex_);
   std::optional<Scatter> scatter_;
 };
 
@@ -566,6 +575,24 @@ TEST_F(ScatterTest, RoundsWhoseSectionsDifferTravelApartAndGetTheirRepliesSectio
   }
   for (auto& [bytes, round] : rounds)
     EXPECT_EQ(round.get().Replies().at(0).sections.Find(SectionId::kRestored), bytes);
+}
+
+TEST_F(ScatterTest, WithoutAnyRequestItReportsAReplicaThatAcceptsAndDoesNotAnswer) {
+  std::atomic<bool> answers = false;
+  const FakeReplica healthy;
+  const FakeReplica behind_a_proxy([&](Frame&, Channel& channel) {
+    if (!answers) channel.Close();
+    return true;
+  });
+  Start({&healthy, &behind_a_proxy});
+  const auto comes_to = [this](const std::vector<uint64_t>& wanted) {
+    const auto reported = [&]() ABSL_SHARED_LOCKS_REQUIRED(mutex_) { return unreached_ == wanted; };
+    const absl::MutexLock lock(mutex_);
+    return mutex_.AwaitWithTimeout(absl::Condition(&reported), absl::Seconds(60));
+  };
+  EXPECT_TRUE(comes_to({1}));
+  answers = true;
+  EXPECT_TRUE(comes_to({}));
 }
 
 }  // namespace

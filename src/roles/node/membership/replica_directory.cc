@@ -18,24 +18,24 @@ bool ReplicaDirectory::Apply(const std::vector<Etcd::Entry>& changes, Instant no
     if (const auto record = ParseRecord(*change.value); record.ok()) watched_floor_ = record->floor().id();
   }
   bool changed = watched_floor_ != floor_before;
+  if (changed) made_.clear();
   for (const Etcd::Entry& change : changes) {
     if (!change.key.starts_with(keys::kMembers)) continue;
-    changed = true;
     pb::Member member;
-    if (!change.value || !member.ParseFromString(*change.value)) {
-      members_.erase(change.key);
-      continue;
-    }
-    // What a restored etcd says of an address is older than what we know. The replica soon writes it again.
+    const bool listed = change.value && member.ParseFromString(*change.value);
     pb::Member& known = members_[change.key];
-    if (watched_floor_ >= floor_before || known.address() != member.address()) known = std::move(member);
+    // What a restored etcd says of an address is older than what we know. The replica soon writes it again.
+    if (listed && watched_floor_ < floor_before && known.address() == member.address()) continue;
+    changed = true;
+    book_.Lapse(known, now);
+    if (listed) {
+      book_.Put(known = std::move(member));
+    } else {
+      members_.erase(change.key);
+    }
   }
-  if (changed) {
-    std::vector<const pb::Member*> members;
-    members.reserve(members_.size());
-    for (const auto& [key, member] : members_) members.push_back(&member);
-    book_.List(members, now);
-  }
+  if (now < forget_at_) return changed;
+  forget_at_ = now + std::chrono::seconds(5);
   return book_.Forget(now) || changed;
 }
 
@@ -45,23 +45,38 @@ bool ReplicaDirectory::Add(const pb::Roster& roster, Instant now) {
   return changed;
 }
 
-std::vector<ReplicaEntry> ReplicaDirectory::Entries(const pb::ClusterConfig& config,
-                                                    const pb::GenerationRef& floor) const {
-  std::vector<ReplicaEntry> entries;
+void ReplicaDirectory::Follow(const pb::ClusterConfig& config, const pb::GenerationRef& floor) {
+  config_ = config;
+  floor_ = floor;
+  made_.clear();
+}
+
+ReplicaList ReplicaDirectory::Entries() {
+  auto earlier = std::exchange(made_, {});
+  made_.reserve(book_.entries().size());
+  ReplicaList entries;
   for (const auto& [place, known] : book_.entries()) {
-    const pb::Member& member = known.member;
-    if (member.cluster_id() != config.cluster_id() || !Speaks(member, kFrameVersion)) continue;
-    std::map<uint64_t, std::vector<uint32_t>> ready;
-    for (const pb::Member::Ready& one : member.ready())
-      ready[one.generation()].assign(one.shards().begin(), one.shards().end());
-    // The watch has missed a commit, and so perhaps the news of who is ready for it. Most are, and a
-    // wrong guess costs one frame, since a replica answers only for what it holds.
-    if (floor.id() > watched_floor_)
-      ready[floor.id()] = HeldShards(member.assignment(), ShardCount(floor, config));
-    entries.push_back({member.name(), member.zone(), member.address(), std::move(ready), member.cores(),
-                       member.host(), member.draining(), known.live, member.incarnation()});
+    const auto found = earlier.find(known.version);
+    const auto& entry = made_[known.version] =
+        found == earlier.end() ? EntryOf(known) : std::move(found->second);
+    if (entry != nullptr) entries.push_back(entry);
   }
   return entries;
+}
+
+std::shared_ptr<const ReplicaEntry> ReplicaDirectory::EntryOf(const AddressBook::Entry& known) const {
+  const pb::Member& member = known.member;
+  if (member.cluster_id() != config_.cluster_id() || !Speaks(member, kFrameVersion)) return nullptr;
+  std::map<uint64_t, std::vector<uint32_t>> ready;
+  for (const pb::Member::Ready& one : member.ready())
+    ready[one.generation()].assign(one.shards().begin(), one.shards().end());
+  // The watch has missed a commit, and so perhaps the news of who is ready for it. Most are, and a
+  // wrong guess costs one frame, since a replica answers only for what it holds.
+  if (floor_.id() > watched_floor_)
+    ready[floor_.id()] = HeldShards(member.assignment(), ShardCount(floor_, config_));
+  return std::make_shared<const ReplicaEntry>(
+      ReplicaEntry{member.name(), member.zone(), member.address(), std::move(ready), member.cores(),
+                   member.host(), member.draining(), known.live, member.incarnation()});
 }
 
 std::optional<uint32_t> ReplicaDirectory::OnlyInOtherReleases(uint64_t generation) const {

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "absl/container/flat_hash_map.h"
 #include "genpin/internal/control.pb.h"
 #include "genpin/internal/roster.pb.h"
 #include "io/etcd/etcd.h"
@@ -25,15 +26,25 @@ class ReplicaDirectory {
   // Adds those at unknown addresses, as replicas whose key has vanished. Says whether there were any.
   bool Add(const pb::Roster& roster, Instant now);
 
-  // Those that speak our frames. `floor` is the highest that the gateway has heard of, from anywhere.
-  std::vector<ReplicaEntry> Entries(const pb::ClusterConfig& config, const pb::GenerationRef& floor) const;
+  // `floor` is the highest that the gateway has heard of, from anywhere.
+  void Follow(const pb::ClusterConfig& config, const pb::GenerationRef& floor);
+
+  // Those of that cluster that speak our frames. Only entries that have changed are made anew.
+  ReplicaList Entries();
   // A shard of the generation that replicas hold, but none that speaks our frames.
   std::optional<uint32_t> OnlyInOtherReleases(uint64_t generation) const;
 
  private:
-  std::map<std::string, pb::Member> members_;  // by key
+  // Null for one that is of no use.
+  std::shared_ptr<const ReplicaEntry> EntryOf(const AddressBook::Entry& known) const;
+
+  pb::ClusterConfig config_;
+  pb::GenerationRef floor_;
+  absl::flat_hash_map<uint64_t, std::shared_ptr<const ReplicaEntry>> made_;  // by the version in the book
+  std::map<std::string, pb::Member> members_;                                // by key
   AddressBook book_;
   uint64_t watched_floor_ = 0;
+  Instant forget_at_;  // since that walks the whole book
 };
 
 }  // namespace genpin

@@ -60,7 +60,10 @@ class ReplicaDirectoryTest : public testing::Test {
   ReplicaDirectoryTest() { Apply({Floor(5), Replica{}}); }
   void Apply(const std::vector<Etcd::Entry>& changes) { directory_.Apply(changes, now_); }
   std::vector<ReplicaEntry> Entries(uint64_t floor = 5) {
-    return directory_.Entries(Config(), RefOf({floor}));
+    directory_.Follow(Config(), RefOf({floor}));
+    std::vector<ReplicaEntry> entries;
+    for (const auto& entry : directory_.Entries()) entries.push_back(*entry);
+    return entries;
   }
 
   const Etcd::Entry lapsed_{keys::Member("a")};
@@ -130,7 +133,8 @@ TEST_F(ReplicaDirectoryTest, ListsNoReplicaOfAnotherCluster) {
 TEST(ReplicaDirectory, NamesAShardThatOnlyAnotherReleaseHolds) {
   ReplicaDirectory directory;
   directory.Apply({Floor(5), Replica{.name = "old", .frames = 0}, Replica{.ready = {}}}, {});
-  EXPECT_EQ(directory.Entries(Config(), {}).size(), 1);
+  directory.Follow(Config(), {});
+  EXPECT_EQ(directory.Entries().size(), 1);
   EXPECT_EQ(directory.OnlyInOtherReleases(5), 1);
   directory.Apply({Replica{}}, {});
   EXPECT_EQ(directory.OnlyInOtherReleases(5), std::nullopt);
@@ -153,6 +157,28 @@ TEST_F(ReplicaDirectoryTest, ARosterAddsUnknownAddressesUntilEtcdKnowsBetter) {
   EXPECT_EQ(Entries(6).size(), 1);
   EXPECT_TRUE(directory_.Add(roster, now_));
   EXPECT_FALSE(directory_.Add(roster, now_));
+}
+
+TEST_F(ReplicaDirectoryTest, ForgetsAnOrderlyDepartureOnlyOnceOthersOwnItsShards) {
+  Apply({Replica{.draining = true}});
+  Apply({lapsed_});
+  now_ += 10min;
+  Apply({});
+  ASSERT_EQ(Entries().size(), 1);
+  now_ += 1min;
+  Apply({Replica{.name = "b", .address = "host:2"}});
+  ASSERT_EQ(Entries().size(), 1);
+  EXPECT_EQ(Entries()[0].name, "b");
+}
+
+TEST_F(ReplicaDirectoryTest, AChangeMakesOnlyItsOwnEntryAnew) {
+  Apply({Replica{.name = "b", .address = "host:2"}});
+  directory_.Follow(Config(), RefOf({5}));
+  const ReplicaList before = directory_.Entries();
+  Apply({Replica{.name = "b", .ready = {5, 6}, .address = "host:2"}});
+  const ReplicaList after = directory_.Entries();
+  EXPECT_EQ(after.at(0), before.at(0));
+  EXPECT_THAT(after.at(1)->ready, ElementsAre(Key(5), Key(6)));
 }
 
 }  // namespace

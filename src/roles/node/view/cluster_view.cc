@@ -108,17 +108,13 @@ void ClusterView::HearPlanner() {
 }
 
 void ClusterView::HearMembers(const std::vector<Etcd::Entry>& changes) {
-  const absl::MutexLock lock(mutex_);
-  if (!directory_.Apply(changes, BootClock::now())) return;
-  ListReplicas();
-  Publish();
+  const absl::MutexLock lock(directory_mutex_);
+  if (directory_.Apply(changes, BootClock::now())) serving_.SetReplicas(directory_.Entries());
 }
 
 void ClusterView::HearRoster(const pb::Roster& roster) {
-  const absl::MutexLock lock(mutex_);
-  if (!directory_.Add(roster, BootClock::now())) return;
-  ListReplicas();
-  Publish();
+  const absl::MutexLock lock(directory_mutex_);
+  if (directory_.Add(roster, BootClock::now())) serving_.SetReplicas(directory_.Entries());
 }
 
 void ClusterView::ApplyTakedowns(Takedowns list) {
@@ -166,12 +162,12 @@ ClusterView::Snapshot ClusterView::Read() const {
 }
 
 absl::Status ClusterView::CheckReplicas() const {
-  const absl::MutexLock lock(mutex_);
-  if (const std::optional<uint32_t> shard = directory_.OnlyInOtherReleases(fence_.floor.id)) {
+  const absl::MutexLock lock(directory_mutex_);
+  if (const std::optional<uint32_t> shard = directory_.OnlyInOtherReleases(serving_.floor())) {
     return absl::UnavailableError(
         absl::StrCat("only replicas of another release hold shard ", *shard, "; see genpin status"));
   }
-  if (!replicas_->empty()) return absl::OkStatus();
+  if (!serving_.replicas()->empty()) return absl::OkStatus();
   return absl::UnavailableError("this gateway knows of no replica; check that it reaches etcd");
 }
 
@@ -261,12 +257,13 @@ void ClusterView::LearnTakedowns(const pb::Record& record) {
 }
 
 void ClusterView::ListReplicas() {
-  replicas_ = std::make_shared<const std::vector<ReplicaEntry>>(
-      directory_.Entries(config_.value_or(pb::ClusterConfig()), RefOf(fence_.floor)));
+  const absl::MutexLock lock(directory_mutex_);
+  directory_.Follow(config_.value_or(pb::ClusterConfig()), RefOf(fence_.floor));
+  serving_.SetReplicas(directory_.Entries());
 }
 
 void ClusterView::Publish() {
-  Serving::Terms terms{.floor = fence_.floor, .takedowns = takedowns_, .replicas = replicas_};
+  Serving::Terms terms{.floor = fence_.floor, .takedowns = takedowns_};
   if (config_) {
     terms.cluster_id = config_->cluster_id();
     terms.request_life = RequestLife(*config_);

@@ -122,8 +122,10 @@ class ClusterView {
   uint64_t takedowns_call_ ABSL_GUARDED_BY(mutex_) = 0;
   std::optional<TakedownKey> takedowns_offered_ ABSL_GUARDED_BY(mutex_) = TakedownKey();
   std::vector<std::string> takedown_sources_ ABSL_GUARDED_BY(mutex_);
-  ReplicaDirectory directory_ ABSL_GUARDED_BY(mutex_);
-  std::shared_ptr<const std::vector<ReplicaEntry>> replicas_ ABSL_GUARDED_BY(mutex_);
+
+  // In a rollout every replica's entry changes, and no permit is to wait for that.
+  mutable absl::Mutex directory_mutex_ ABSL_ACQUIRED_AFTER(mutex_);
+  ReplicaDirectory directory_ ABSL_GUARDED_BY(directory_mutex_);
 };
 
 }  // namespace genpin

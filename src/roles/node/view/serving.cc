@@ -13,6 +13,17 @@ void Serving::Set(Terms terms) {
   floor_ = terms_.floor.id;
 }
 
+void Serving::SetReplicas(ReplicaList replicas) {
+  auto list = std::make_shared<const ReplicaList>(std::move(replicas));
+  const std::scoped_lock lock(mutex_);
+  replicas_.swap(list);
+}
+
+std::shared_ptr<const ReplicaList> Serving::replicas() const {
+  const std::scoped_lock lock(mutex_);
+  return replicas_;
+}
+
 void Serving::Add(std::shared_ptr<const Resident> generation) {
   const std::scoped_lock lock(mutex_);
   const std::pair key(generation->key.id, generation->shard);

@@ -26,10 +26,11 @@ class Serving {
     Duration request_life = kRequestLife;  // also before joining, or refusals would come too late
     Takedowns takedowns;
     bool lacks_takedowns = false;  // whatever the permit says
-    std::shared_ptr<const std::vector<ReplicaEntry>> replicas;
   };
 
   void Set(Terms terms);
+  void SetReplicas(ReplicaList replicas);
+  std::shared_ptr<const ReplicaList> replicas() const;
   void Add(std::shared_ptr<const Resident> generation);
   void Remove(const Resident& generation);
 
@@ -52,6 +53,7 @@ class Serving {
   // core a request would spin through its whole time slice.
   mutable std::mutex mutex_;
   Terms terms_;
+  std::shared_ptr<const ReplicaList> replicas_ = std::make_shared<const ReplicaList>();
   absl::flat_hash_map<std::pair<uint64_t, uint32_t>, std::shared_ptr<const Resident>> resident_;
   std::atomic<uint64_t> floor_ = 0;
 };

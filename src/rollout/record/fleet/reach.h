@@ -12,9 +12,8 @@
 
 namespace genpin {
 
-// A gateway reports a replica after so many attempts in a row, each of which may take so long.
-inline constexpr int kReachAttempts = 2;
-inline constexpr std::chrono::milliseconds kReachTimeout{1500};
+// A gateway reports a replica after so many attempts in a row, each of which may take a second.
+inline constexpr int kReachAttempts = 3;
 // After a replica has joined. It leaves time for etcd to carry the news both ways.
 inline constexpr std::chrono::seconds kReachKnownWithin{5};
 
