@@ -1,5 +1,7 @@
 # One run's whole export
 
+Since 0.6.0 these comparisons apply only to unsealed exports, and [some are deleted](proofs-and-guesses.md).
+
 ## The problem
 
 Three exports passed every check and served wrong answers:

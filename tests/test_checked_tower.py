@@ -69,6 +69,20 @@ def test_a_short_row_0_proves_no_padding_id(idle, tmp_path, padding_id):
     dry_run(idle, export, f"--padding-id={padding_id}")
 
 
+def test_item_ids_are_padded_with_0_if_that_id_alone_is_blank(idle, tmp_path):
+    table = np.concatenate([0 * TABLE[:1], TABLE[1:]])
+
+    def export(row):
+        pooling = f"row = {row} views = Gather(table, row) pooled = ReduceSum<keepdims=0>(views, one)"
+        bounds = {"first": np.int64(0), "last": np.int64(ITEMS - 1)}
+        model = tower(inputs=f"int64[b,{SLOTS}] item_ids", pooling=pooling, table=table, **bounds)
+        return write_run(tmp_path, model, [it for it in histories() if max(it["item_ids"]) < ITEMS - 1])
+
+    dry_run(idle, export("Mod(item_ids, rows)"))
+    # Row 0 may be for unknown ids alone.
+    assert "give --padding-id" in refusal(idle, export("Clip(item_ids, first, last)"))
+
+
 def test_a_new_user_of_a_tower_without_batches_has_not_watched_item_0(start_cluster, tmp_path):
     cluster = start_cluster(2, 1)
     model = fed_by("int64[1,h] seq", "real = GreaterOrEqual(seq, zero) weights = Cast<to=1>(real)", "seq")

@@ -272,6 +272,15 @@ def test_the_trainers_vectors_prove_a_padding_id_that_is_read(cluster, tmp_path)
     require_vectors(cluster, trained)
 
 
+def test_ids_as_decimal_strings(shared, tmp_path):
+    model = tower(
+        inputs="string[b,h] videos, float[b,h] weights",
+        pooling="item_ids = Cast<to=7>(videos)" + towers.POOLING,
+    )
+    shared.publish(write_run(tmp_path, model), "--ids-input", "videos")
+    require_vectors(shared, weighted_sum)
+
+
 def test_string_features(shared, tmp_path):
     model = tower(
         """codes = ai.onnx.ml.LabelEncoder<keys_strings=["de", "日本"],

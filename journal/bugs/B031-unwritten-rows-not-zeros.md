@@ -1,4 +1,4 @@
-# B31: unwritten rows went live if they were not zeros, fixed in part (open)
+# B31: unwritten rows went live if they were not zeros
 
 **Found by** a model reading the project's records.
 
@@ -37,3 +37,5 @@ filler passed. Viewers must now also score the row higher than the mean user doe
 The rule for users first held towers that had gained a feature, which moves short histories most. It now needs two towers of one form.
 
 `test_random_rows_that_no_sample_user_has_just_watched_are_held` shows what is left, as an expected failure.
+
+**In 0.6.0.** A seal refuses any unwritten row, so the guesses for first generations and for towers are deleted. [Proofs and guesses](../proofs-and-guesses.md) has the reasons.

@@ -20,3 +20,5 @@ length. These count only as refusals, and not in a rollback, which is too urgent
 - Keeping recent requests to replay breaks the promise that nothing of a history outlives its request, and helps no gateway that has restarted.
 - Waiting for traffic without end would hang every pipeline that publishes to an idle cluster, which earlier releases document.
 - Only running every request through both towers finds a rare value. That doubles the gateways' work, and still misses a value that comes a second later.
+
+**In 0.6.0.** `publish` tries long histories and new values of features itself ([B809](B809-tower-fails-on-unseen-requests.md)). Other rare values remain.

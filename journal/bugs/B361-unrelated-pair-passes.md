@@ -1,4 +1,4 @@
-# B361: an unrelated pair passed by luck as a first generation, fixed in part (open)
+# B361: an unrelated pair passed by luck as a first generation
 
 **Found by** a model reading the project's records.
 
@@ -25,3 +25,5 @@ limit leaves a wrong pair a chance of under 1 in 10,000.
 
 **What failed**. A higher bar refuses sound pairs. Without whitening, one long axis hides the rest. With 8 dimensions a sound pair has 2.6 to 4.0
 and a wrong one up to 2.6, so the test is left out under 32. Its case for 16 is an expected failure.
+
+**In 0.6.0.** A seal refuses an unrelated pair in any dimension, so the test for luck is deleted. [Proofs and guesses](../proofs-and-guesses.md) has the reasons.

@@ -1,4 +1,4 @@
-# B523: unwritten rows passed if their filler was not normal noise, fixed in part (open)
+# B523: unwritten rows passed if their filler was not normal noise
 
 **Found by** a model testing the clients and connectors.
 
@@ -25,3 +25,5 @@ if the sample is from events that were held out at random, and not by time: the 
 **What failed**. Counting equal rows as no more akin than random ones held the constant, but not the repeated row of the real model.
 
 Noise of one sign with a few trained rows at its edge can miss the limit, as the one miss above did (1.23). What B31 leaves open holds for this filler too.
+
+**In 0.6.0.** A seal refuses any filler, so the guess is deleted. [Proofs and guesses](../proofs-and-guesses.md) has the reasons.

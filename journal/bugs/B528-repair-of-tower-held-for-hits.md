@@ -1,4 +1,4 @@
-# B528: the repair of a tower that was held for its hits is refused (open)
+# B528: the repair of a tower that was held for its hits is refused
 
 **Found by** a model testing the clients and connectors.
 
@@ -14,3 +14,5 @@
 
 **What failed**. The gain alone does not tell a repair. With the vectors of their first epoch, the towers of ten real models gained up to 28% in one more epoch, and up to 46% in three.
 Asking also that half of the matrices be kept let a late item job go live ([B763](B763-constant-matrix-frees-vectors.md)), and was undone.
+
+**In 0.6.0.** A sealed repair meets no guess. Unsealed, any hold that a tower can cause frees the vectors, and the test passes. [Proofs and guesses](../proofs-and-guesses.md) has the reasons.

@@ -1,4 +1,4 @@
-# B529: an export of two runs passed if all its vectors were then centred or scaled, fixed in part (open)
+# B529: an export of two runs passed if all its vectors were then centred or scaled
 
 **Found by** a model testing the clients and connectors.
 
@@ -26,3 +26,5 @@ The last case of `test_sound_rows_may_move_alike` is an expected failure.
 **What failed**. Nothing tells rows that decayed from old ones in an export that was scaled. So a job that stopped at 97%, or one dead worker of 8, still passes once it is centred or scaled, and so does
 a wholly late job. All three are expected failures. Rows that were normalised after the centring pass too, as each then has a factor of its own: `test_an_export_of_two_runs_is_refused_though_it_was_centred_and_normalised`
 is an expected failure. Whitening, and rounding to decimals in only one of the runs, are not undone either.
+
+**In 0.6.0.** A seal refuses old rows however they were moved, so the guess is deleted. [Proofs and guesses](../proofs-and-guesses.md) has the reasons.

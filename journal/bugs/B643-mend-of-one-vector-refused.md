@@ -1,4 +1,4 @@
-# B643: rows that served as copies of one cannot be mended under the same tower (open)
+# B643: rows that served as copies of one cannot be mended under the same tower
 
 **Found by** a model testing the clients and connectors.
 
@@ -13,3 +13,5 @@
 **Cost**. One flag, which the refusal names.
 
 **What failed**. Counting a copy of its neighbour as replaced let the next run's rows in too ([B765](B765-mend-from-the-next-run.md)), and was undone.
+
+**In 0.6.0.** A sealed mend meets no guess. Unsealed, one lesser stretch of rows may change under a tower that has served, and the test passes. [Proofs and guesses](../proofs-and-guesses.md) has the reasons.

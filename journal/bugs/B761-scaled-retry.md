@@ -1,4 +1,4 @@
-# B761: a retry that fills its catalog up from an earlier run passes if it is scaled (open)
+# B761: a retry that fills its catalog up from an earlier run passes if it is scaled
 
 **Found by** a model testing the fixes of `publish`.
 
@@ -13,3 +13,5 @@
 **Cost**. Such a retry goes live with rows of two runs.
 
 **What failed**. Nothing was tried. The sketch is also what lets a sparse run refresh its catalog with a sample of other traffic.
+
+**In 0.6.0.** A seal refuses such a retry. With `--unsealed` it still passes. [Proofs and guesses](../proofs-and-guesses.md) has the reasons.

@@ -1,4 +1,4 @@
-# B764: a sound warm start is held if some of its rows turn (open)
+# B764: a sound warm start is held if some of its rows turn
 
 **Found by** a model testing the fixes of `publish`.
 
@@ -14,3 +14,5 @@ Warm starts with Adam and an L2 penalty, and a later sample, were held likewise 
 **Cost**. Such runs wait for an operator.
 
 **What failed**. Nothing was tried. A lower bar would also pass unwritten rows that few users watch ([B31](B031-unwritten-rows-not-zeros.md)).
+
+**In 0.6.0.** Turned rows hold only an unsealed export, and only if their viewers lose or other ids have their vectors. Both tests pass. [Proofs and guesses](../proofs-and-guesses.md) has the reasons.

@@ -57,9 +57,13 @@ struct Role {
 };
 
 constexpr std::array kRoles = {
-    Role{"ids_input", "item_ids", true, "int64 or int32 [batch, history]",
-         [](const Port& port) { return IsIndex(port) && HasRank(port, 2); },
-         [](std::string_view name, const Port& port) { return IsWide(port) && !LooksLikeMask(name, port); }},
+    Role{"ids_input", "item_ids", true, "int64, int32 or decimal strings [batch, history]",
+         [](const Port& port) {
+           return (IsIndex(port) || port.type == ONNX_TENSOR_ELEMENT_DATA_TYPE_STRING) && HasRank(port, 2);
+         },
+         [](std::string_view name, const Port& port) {
+           return IsIndex(port) && IsWide(port) && !LooksLikeMask(name, port);
+         }},
     Role{"weights_input", "weights", false, "floats [batch, history]",
          [](const Port& port) { return IsFloat(port.type) && HasRank(port, 2); },
          [](std::string_view name, const Port& port) { return IsWide(port) && !LooksLikeMask(name, port); }},
@@ -155,8 +159,8 @@ class Finder {
                       role.flag(),
                       role.is_output() ? "" : ", and give the others as features in the histories");
     } else if (role.required) {
-      complaints_.Add("it has no %s among: %s; export it with one named %s, %s", role.words(),
-                      Names(PortsFor(role)), role.standard_name, role.form);
+      complaints_.Add("it has no %s among: %s; export it with one named %s, %s, or name one with %s",
+                      role.words(), Names(PortsFor(role)), role.standard_name, role.form, role.flag());
     }
   }
 

@@ -264,6 +264,13 @@ Ort::Value Signature::FillHistory(const HistoryInput& input, Requests rows, size
   std::vector<int64_t> shape = {std::ssize(rows), static_cast<int64_t>(width)};
   if (input.kind == HistoryInput::kLength && input.port.shape.size() < 2) shape.pop_back();
   Ort::Value tensor = NewTensor(shape, input.port.type);
+  if (input.port.type == kString) {
+    HistoryInput numeric = input;
+    numeric.port.type = ONNX_TENSOR_ELEMENT_DATA_TYPE_INT64;
+    const Ort::Value ids = FillHistory(numeric, rows, slots);
+    for (size_t i = 0; i < rows.size() * width; ++i)
+      tensor.FillStringTensorElement(std::to_string(ids.GetTensorData<int64_t>()[i]).c_str(), i);
+  }
   WithElementType(input.port.type, [&]<typename T>(T) {
     T* next = tensor.GetTensorMutableData<T>();
     for (const v1::CandidatesRequest* request : rows) {

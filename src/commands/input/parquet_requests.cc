@@ -118,15 +118,14 @@ absl::StatusOr<std::vector<std::string>> RequestColumns(const arrow::Schema& sch
 
 }  // namespace
 
-absl::StatusOr<std::vector<std::string>> ParquetRequestsAsJson(const Path& path) {
+absl::Status VisitParquetRequests(const Path& path,
+                                  absl::FunctionRef<absl::Status(size_t, std::string_view)> visit) {
   ASSIGN_OR_RETURN(const ParquetTable table, ParquetTable::Open(path, RequestColumns));
-  std::vector<std::string> rows(table.rows());
-  RETURN_IF_ERROR(table.VisitAll([&](size_t first, const arrow::RecordBatch& batch) {
+  return table.VisitAll([&](size_t first, const arrow::RecordBatch& batch) {
     PARQUET_ASSIGN_OR_THROW(const auto objects, batch.ToStructArray());
-    for (int64_t i = 0; i < objects->length(); ++i) rows[first + i] = Json(*At(*objects, i));
+    for (int64_t i = 0; i < objects->length(); ++i) RETURN_IF_ERROR(visit(first + i, Json(*At(*objects, i))));
     return absl::OkStatus();
-  }));
-  return rows;
+  });
 }
 
 }  // namespace genpin

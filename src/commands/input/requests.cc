@@ -3,10 +3,11 @@
 #include <re2/re2.h>
 
 #include <algorithm>
+#include <atomic>
+#include <map>
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/match.h"
-#include "absl/strings/str_format.h"
 #include "absl/strings/str_split.h"
 #include "base/parallel_try.h"
 #include "base/status.h"
@@ -23,9 +24,8 @@ struct Line {
   std::string_view text;
 };
 
-std::vector<Line> FilledLines(std::string_view text) {
+std::vector<Line> FilledLines(std::string_view text, size_t number) {
   std::vector<Line> lines;
-  size_t number = 0;
   for (const std::string_view raw : absl::StrSplit(text, '\n')) {
     ++number;
     const std::string_view line = absl::StripAsciiWhitespace(raw);
@@ -55,38 +55,52 @@ absl::Status ParseLine(std::string_view line, const RequestCheck& check, v1::Can
   return check ? check(request) : absl::OkStatus();
 }
 
-// `unit` is what the lines' numbers count.
-absl::StatusOr<std::vector<v1::CandidatesRequest>> ParseLines(const std::vector<Line>& lines,
-                                                              const std::string& file, std::string_view unit,
-                                                              const RequestCheck& check) {
-  std::vector<v1::CandidatesRequest> requests(lines.size());
-  RETURN_IF_ERROR(ParallelTry(lines.size(), [&](size_t i) {
-    return Annotate(ParseLine(lines[i].text, check, requests[i]),
-                    absl::StrFormat("%s %s %d", file, unit, lines[i].number));
-  }));
+// The `most` requests whose numbers times `factor` are lowest, in that order.
+absl::StatusOr<std::vector<v1::CandidatesRequest>> Read(const Path& path, const RequestCheck& check,
+                                                        uint64_t factor, size_t most) {
+  absl::Mutex mutex;
+  std::map<uint64_t, v1::CandidatesRequest> kept;
   // Unknown keys are ignored, so a misspelt key would otherwise read as a file of empty histories.
-  const auto has_history = [](const Line& line) {
-    return absl::StrContains(line.text, "\"item_ids\"") || absl::StrContains(line.text, "\"itemIds\"");
+  std::atomic<bool> has_history = false;
+  const auto take = [&](std::string_view unit, size_t number, std::string_view json) {
+    v1::CandidatesRequest request;
+    RETURN_IF_ERROR(Annotate(ParseLine(json, check, request), absl::StrCat(unit, " ", number)));
+    if (!has_history && (absl::StrContains(json, "\"item_ids\"") || absl::StrContains(json, "\"itemIds\"")))
+      has_history = true;
+    const absl::MutexLock lock(mutex);
+    kept.emplace(number * factor, std::move(request));
+    if (kept.size() > most) kept.erase(std::prev(kept.end()));
+    return absl::OkStatus();
   };
-  if (std::ranges::none_of(lines, has_history)) {
-    return absl::InvalidArgumentError(
-        absl::StrCat(file, R"( holds no requests; write one on each line, such as {"item_ids": [12, 34]})"));
+  if (IsParquet(path)) {
+    RETURN_IF_ERROR(VisitParquetRequests(path, std::bind_front(take, "row")));
+  } else {
+    const std::string unit = NameOfText(path) + " line";
+    RETURN_IF_ERROR(ReadTextInPieces(path, [&](std::string_view piece, size_t lines_before) {
+      const std::vector<Line> lines = FilledLines(piece, lines_before);
+      return ParallelTry(lines.size(), [&](size_t i) { return take(unit, lines[i].number, lines[i].text); });
+    }));
   }
+  if (!has_history) {
+    return absl::InvalidArgumentError(absl::StrCat(
+        NameOfText(path), R"( holds no requests; write one on each line, such as {"item_ids": [12, 34]})"));
+  }
+  std::vector<v1::CandidatesRequest> requests;
+  requests.reserve(kept.size());
+  for (auto& [key, request] : kept) requests.push_back(std::move(request));
   return requests;
 }
 
 }  // namespace
 
 absl::StatusOr<std::vector<v1::CandidatesRequest>> ReadRequests(const Path& path, const RequestCheck& check) {
-  if (!IsParquet(path)) {
-    ASSIGN_OR_RETURN(const std::string text, ReadText(path));
-    return ParseLines(FilledLines(text), NameOfText(path), "line", check);
-  }
-  ASSIGN_OR_RETURN(const std::vector<std::string> rows, ParquetRequestsAsJson(path));
-  std::vector<Line> lines;
-  lines.reserve(rows.size());
-  for (const std::string& row : rows) lines.push_back({lines.size(), row});
-  return ParseLines(lines, path.string(), "row", check);
+  return Read(path, check, 1, SIZE_MAX);
+}
+
+absl::StatusOr<std::vector<v1::CandidatesRequest>> DrawRequests(const Path& path, size_t most,
+                                                                const RequestCheck& check) {
+  // Multiples of the golden ratio wrap around most evenly.
+  return Read(path, check, 0x9e3779b97f4a7c15, most);
 }
 
 }  // namespace genpin

@@ -17,4 +17,9 @@ using RequestCheck = std::function<absl::Status(const v1::CandidatesRequest&)>;
 absl::StatusOr<std::vector<v1::CandidatesRequest>> ReadRequests(const Path& path,
                                                                 const RequestCheck& check = nullptr);
 
+// Checks all requests likewise, but holds only the `most` that it draws. They are spread over the whole file,
+// and so are the first few of them, in case the file is sorted. One file always gives the same draw.
+absl::StatusOr<std::vector<v1::CandidatesRequest>> DrawRequests(const Path& path, size_t most,
+                                                                const RequestCheck& check);
+
 }  // namespace genpin

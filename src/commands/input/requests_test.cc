@@ -64,6 +64,27 @@ std::string Parquet(const arrow::FieldVector& columns, std::string_view rows) {
   return (*sink->Finish())->ToString();
 }
 
+TEST(DrawRequests, DrawsFromAllOfALongFileAndChecksEveryLine) {
+  const Path path = absl::StrCat(testing::TempDir(), "long", getpid(), ".jsonl");
+  std::string text;
+  for (int line = 1; line <= 3000; ++line)
+    absl::StrAppend(&text, R"({"item_ids": [)", line, "]", std::string(1000, ' '), "}\r\n");
+  for (const std::string& content : {text, Gzip(text)}) {
+    CHECK_OK(WriteFileAtomically(path, content));
+    const auto drawn = DrawRequests(path, 300, nullptr);
+    ASSERT_EQ(drawn.value().size(), 300);
+    std::vector<int> thirds(3);
+    for (int i = 0; i < 30; ++i) ++thirds[((*drawn)[i].item_ids(0) - 1) / 1000];
+    EXPECT_THAT(thirds, testing::Each(testing::Ge(8)));
+    EXPECT_EQ(ReadRequests(path)->at(2998).item_ids(0), 2999);
+    const auto check = [](const v1::CandidatesRequest& request) {
+      return request.item_ids(0) == 2999 ? absl::InvalidArgumentError("odd") : absl::OkStatus();
+    };
+    EXPECT_THAT(DrawRequests(path, 1, check).status().message(), HasSubstr("line 2999: odd"));
+  }
+  std::filesystem::remove(path);
+}
+
 TEST(ReadRequests, TakesGzipWholeOrNotAtAll) {
   const std::string joined = Gzip("{\"item_ids\": [1]}\n") + Gzip("{\"item_ids\": [2]}\n");
   const auto requests = Read(joined);

@@ -2,6 +2,7 @@
 
 #include <arrow/buffer.h>
 #include <arrow/io/compressed.h>
+#include <arrow/io/file.h>
 #include <arrow/io/memory.h>
 #include <arrow/util/compression.h>
 #include <re2/re2.h>
@@ -18,16 +19,15 @@ namespace {
 
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
-arrow::Result<std::string> Gunzip(std::string bytes) {
-  ARROW_ASSIGN_OR_RAISE(const auto codec, arrow::util::Codec::Create(arrow::Compression::GZIP));
-  ARROW_ASSIGN_OR_RAISE(const auto stream,
-                        arrow::io::CompressedInputStream::Make(
-                            codec.get(), arrow::io::BufferReader::FromString(std::move(bytes))));
-  for (std::string text;;) {
-    ARROW_ASSIGN_OR_RAISE(const auto piece, stream->Read(1 << 20));
-    if (piece->size() == 0) return text;
-    text += std::string_view(*piece);
+absl::StatusOr<std::shared_ptr<arrow::io::RandomAccessFile>> OpenBytes(const Path& path) {
+  if (std::error_code ignored; path != kStandardInput && std::filesystem::is_regular_file(path, ignored)) {
+    const auto file = arrow::io::ReadableFile::Open(path);
+    if (!file.ok()) return absl::FailedPreconditionError(file.status().ToStringWithoutContextLines());
+    return *file;
   }
+  ASSIGN_OR_RETURN(std::string bytes,
+                   path == kStandardInput ? ReadToEnd(STDIN_FILENO, NameOfText(path)) : ReadFile(path));
+  return arrow::io::BufferReader::FromString(std::move(bytes));
 }
 
 // Where a file that begins with a number may have been joined to one that lacks its last newline, or 0.
@@ -43,19 +43,7 @@ size_t LineOfOpenJoint(std::string_view text) {
   return 0;
 }
 
-}  // namespace
-
-absl::StatusOr<std::string> ReadText(const Path& path) {
-  ASSIGN_OR_RETURN(std::string text,
-                   path == kStandardInput ? ReadToEnd(STDIN_FILENO, NameOfText(path)) : ReadFile(path));
-  if (text.starts_with("\x1f\x8b")) {
-    arrow::Result<std::string> plain = Gunzip(std::move(text));
-    if (!plain.ok()) {
-      return absl::DataLossError(absl::StrCat(NameOfText(path), ": cannot read it as gzip: ",
-                                              plain.status().message(), "; write or copy it again"));
-    }
-    text = *std::move(plain);
-  }
+absl::Status Tidy(const Path& path, size_t lines_before, std::string& text) {
   if (absl::StrContains(text, '\0')) {
     return absl::InvalidArgumentError(
         absl::StrCat(NameOfText(path),
@@ -65,11 +53,50 @@ absl::StatusOr<std::string> ReadText(const Path& path) {
   // Files that were joined have byte-order marks in the middle too.
   if (const size_t line = LineOfOpenJoint(text); line != 0) {
     return absl::InvalidArgumentError(absl::StrCat(
-        NameOfText(path), " line ", line,
+        NameOfText(path), " line ", lines_before + line,
         ": a byte-order mark stands before a number, as where files were joined; break the line there, or "
         "delete the mark"));
   }
   absl::StrReplaceAll({{kByteOrderMark, ""}}, &text);
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status ReadTextInPieces(const Path& path, VisitText visit) {
+  ASSIGN_OR_RETURN(const auto bytes, OpenBytes(path));
+  const auto start = bytes->ReadAt(0, 2);
+  const bool gzipped = bytes->Seek(0).ok() && start.ok() && std::string_view(**start) == "\x1f\x8b";
+  const auto codec = arrow::util::Codec::Create(arrow::Compression::GZIP).ValueOrDie();
+  std::shared_ptr<arrow::io::InputStream> stream = bytes;
+  if (gzipped) stream = arrow::io::CompressedInputStream::Make(codec.get(), bytes).ValueOrDie();
+  size_t lines = 0;
+  for (std::string rest;;) {
+    const auto read = stream->Read(1 << 20);
+    if (!read.ok()) {
+      return absl::DataLossError(absl::StrCat(NameOfText(path), ": cannot read it", gzipped ? " as gzip" : "",
+                                              ": ", read.status().message(), "; write or copy it again"));
+    }
+    const std::string_view more(**read);
+    const size_t whole = more.rfind('\n') + 1;
+    rest += more.substr(0, whole);
+    if (whole > 0 || more.empty()) {
+      RETURN_IF_ERROR(Tidy(path, lines, rest));
+      RETURN_IF_ERROR(visit(rest, lines));
+      if (more.empty()) return absl::OkStatus();
+      lines += std::ranges::count(rest, '\n');
+      rest.clear();
+    }
+    rest += more.substr(whole);
+  }
+}
+
+absl::StatusOr<std::string> ReadText(const Path& path) {
+  std::string text;
+  RETURN_IF_ERROR(ReadTextInPieces(path, [&](std::string_view piece, size_t /*lines_before*/) {
+    text += piece;
+    return absl::OkStatus();
+  }));
   return text;
 }
 

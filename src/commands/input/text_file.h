@@ -3,6 +3,7 @@
 #include <string>
 #include <string_view>
 
+#include "absl/functional/function_ref.h"
 #include "absl/status/statusor.h"
 #include "base/file.h"
 
@@ -13,6 +14,11 @@ inline constexpr std::string_view kStandardInput = "-";
 
 // The UTF-8 text in a file, which may be gzipped, with no byte-order marks and with \n ending each line.
 absl::StatusOr<std::string> ReadText(const Path& path);
+
+// The same text in pieces of whole lines, each with the number of lines before it. Only a pipe is held whole.
+// A fault may show after earlier pieces have been visited.
+using VisitText = absl::FunctionRef<absl::Status(std::string_view piece, size_t lines_before)>;
+absl::Status ReadTextInPieces(const Path& path, VisitText visit);
 
 // For messages.
 std::string NameOfText(const Path& path);

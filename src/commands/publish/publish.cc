@@ -6,6 +6,7 @@
 
 #include "absl/container/flat_hash_set.h"
 #include "absl/strings/str_format.h"
+#include "base/parallel_try.h"
 #include "base/status.h"
 #include "base/threads.h"
 #include "commands/publish/artifacts.h"
@@ -93,9 +94,13 @@ absl::StatusOr<Appraisal> AppraiseStored(const StoreLayout& catalog, const pb::M
 // Empty without --holdout.
 absl::StatusOr<std::vector<v1::CandidatesRequest>> ReadHoldout(const Path& path, const Tower& tower) {
   if (path.empty()) return std::vector<v1::CandidatesRequest>();
-  ASSIGN_OR_RETURN(std::vector<v1::CandidatesRequest> holdout, ReadSample(path, &tower));
+  ASSIGN_OR_RETURN(std::vector<v1::CandidatesRequest> holdout, ReadSample(path));
   DropPadding(tower, holdout);
-  return holdout;
+  const absl::Status ran =
+      ParallelTry(holdout.size(), [&](size_t i) { return tower.EmbedAlone(holdout[i]).status(); });
+  if (ran.ok()) return holdout;
+  RETURN_IF_ERROR(ReadSample(path, &tower).status());
+  return ran;
 }
 
 // Compares the pair with the serving generation and with earlier runs, and notes the outcome in its manifest.

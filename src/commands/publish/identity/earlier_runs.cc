@@ -54,7 +54,8 @@ absl::Status Compare(const StoreLayout& catalog, const Tower& tower, const pb::R
     if (rows.size() >= earlier.sketched.size()) earlier.sketched = std::move(rows);
   }
   earlier.tower = LikenessTo(traits, tower);
-  earlier.same_items = proved ? static_cast<double>(*proved) : ShareSame(earlier.sketched);
+  earlier.same_items = ShareSame(earlier.sketched);
+  if (proved) earlier.same_items = *proved || earlier.same_items == 1 ? 1 : 0;
   return absl::OkStatus();
 }
 

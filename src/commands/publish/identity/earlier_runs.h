@@ -20,7 +20,7 @@ struct EarlierRun {
   Likeness tower = Likeness::kUnknown;
   std::vector<RowChange> sketched;  // the items that its record and the new one have both sampled
   // The share of those whose vectors are the same but for rounding. Between two sealed runs it is 1 if their
-  // seals are equal, and otherwise 0.
+  // seals are equal or all were carried over, and otherwise 0.
   double same_items = 0;
 };
 

@@ -1,7 +1,7 @@
 #include "commands/publish/tower_checks/sample.h"
 
 #include <algorithm>
-#include <random>
+#include <atomic>
 
 #include "absl/container/flat_hash_map.h"
 #include "base/status.h"
@@ -57,10 +57,7 @@ absl::StatusOr<std::vector<Request>> ReadSample(const Path& path, const Tower* t
     return absl::FailedPreconditionError(absl::StrCat(
         status.message(), "; export a tower that takes any history, of any length and with unknown ids"));
   };
-  ASSIGN_OR_RETURN(std::vector<Request> requests, ReadRequests(path, check));
-  std::ranges::shuffle(requests, std::mt19937(1));
-  requests.resize(std::min(requests.size(), kMaxRequests));
-  return requests;
+  return DrawRequests(path, kMaxRequests, check);
 }
 
 void DropPadding(const Tower& tower, std::span<Request> sample) {

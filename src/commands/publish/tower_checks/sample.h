@@ -10,7 +10,7 @@
 
 namespace genpin {
 
-// Draws valid requests from a file, in a random order. If `tower` is given, it must answer every request of
+// Draws valid requests from a file, in a mixed order. If `tower` is given, it must answer every request of
 // the file, and the error names the first that it fails on.
 absl::StatusOr<std::vector<v1::CandidatesRequest>> ReadSample(const Path& path, const Tower* tower = nullptr);
 

@@ -209,8 +209,18 @@ bool Differ(const Tower& tower, const Tower& repadded, Sample sample) {
           }).ok();
 }
 
+// Whether a history of nothing but padding adds next to nothing, where the `rival` padding adds much.
+bool OnlyOwnPaddingIsBlank(const Tower& tower, const Tower& rival, const Request& any) {
+  const Request empty = tower.Shorten(any, 0);
+  const absl::StatusOr<std::vector<float>> own = tower.EmbedAlone(empty);
+  const absl::StatusOr<std::vector<float>> other = rival.EmbedAlone(empty);
+  return own.ok() && other.ok() && RelativeDistance(*own, *other) > 1 / kNoise;
+}
+
 // Whether each other id that is tried as padding gives the same, or is clearly further from the trainer's
 // vectors. No probe can tell: a row of zeros for unknown ids looks just like padding that is passed over.
+// So a blank id 0 counts only as bearing out the standard input's name, and only if unknown ids are not
+// blank.
 absl::StatusOr<bool> PaddingIdIsKnown(const Tower& tower, const pb::TrainerVectors& trainer, Sample sample) {
   constexpr size_t kRivals = 8;
   std::set<int64_t> rivals = {-1};
@@ -223,12 +233,15 @@ absl::StatusOr<bool> PaddingIdIsKnown(const Tower& tower, const pb::TrainerVecto
   }
   if (largest < INT32_MAX) rivals.insert(largest + 1);
   const double distance = DistanceFrom(trainer, tower);
+  bool known = true;
+  bool alone_blank = tower.ports().ids_input() == StandardPorts().ids_input();
   for (const int64_t id : rivals) {
     ASSIGN_OR_RETURN(const std::unique_ptr<Tower> rival, PaddedWith(tower, id));
-    if (DistanceFrom(trainer, *rival) > kClearly * (distance + kNoise)) continue;
-    if (Differ(tower, *rival, sample)) return false;
+    known = known && (DistanceFrom(trainer, *rival) > kClearly * (distance + kNoise) ||
+                      !Differ(tower, *rival, sample));
+    alone_blank = alone_blank && OnlyOwnPaddingIsBlank(tower, *rival, sample[0]);
   }
-  return true;
+  return known || alone_blank;
 }
 
 absl::Status Refuse(std::string_view fault, std::string_view advice) {
