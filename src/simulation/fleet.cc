@@ -4,21 +4,12 @@
 #include <array>
 #include <climits>
 #include <deque>
-#include <functional>
 #include <ranges>
 #include <set>
 
 #include "absl/algorithm/container.h"
-#include "absl/log/check.h"
-#include "absl/strings/str_format.h"
-#include "absl/strings/str_join.h"
-#include "roles/controller/cutover/rollout.h"
-#include "roles/controller/placement/placement.h"
 #include "rollout/record/fleet/assignment.h"
-#include "rollout/record/fleet/reach.h"
-#include "rollout/record/fleet/readiness.h"
-#include "simulation/fleet_machine.h"
-#include "testing/sample_cluster.h"
+#include "simulation/fleet_world.h"
 
 namespace genpin::simulation {
 namespace {
@@ -27,25 +18,19 @@ namespace {
 constexpr int kStorm = 300;
 constexpr int kTimeToHeal = 600;
 constexpr int kTimeToRest = 150;
-constexpr int kLease = 6;
-constexpr int kReachReport = 3;
-constexpr int kStuckLeader = 10;
 constexpr int kLongestOldView = 4;
 constexpr int kBetweenOldViews = 20;
-// Nobody can be blamed for counting on a copy that failed so recently.
-constexpr int kUnnoticed = kLease + 2;
 
 constexpr std::array<uint32_t, 3> kShardCounts = {4, 6, 12};
 
-class Fleet : SampleCluster {
+class Fleet final : FleetWorld {
  public:
-  Fleet(uint32_t shards, uint32_t replicas, uint64_t seed, FleetBug bug, std::string* trace)
-      : SampleCluster(shards, replicas), random_(seed), bug_(bug), trace_(trace) {}
+  using FleetWorld::FleetWorld;
 
   FleetOutcome Play(bool old_views) {
     memory_ = kCatalogBytes * (Below(3) == 0 ? 5 : 20) / 4;
     width_ = 1 + Below(6);
-    for (uint32_t count = (replicas() * (2 + Below(2))) + Below(4); count > 0; --count) Join();
+    for (uint32_t count = (replicas() * (2 + Below(2))) + Below(4); count > 0; --count) JoinAnywhere();
     NewLeader();
     Publish(record.config().shards(), /*rollback_of=*/0);
     const uint32_t gap = 5 + Below(40);
@@ -94,9 +79,6 @@ class Fleet : SampleCluster {
     Plans plans;
   };
 
-  void Pass(int seconds) {
-    for (; seconds > 0; --seconds) Step();
-  }
 
   // Returns how many copies it may move.
   int Strike(Mishap mishap, FleetMachine& victim, int share) {
@@ -139,48 +121,11 @@ class Fleet : SampleCluster {
     return found ? "a set lies in one zone" : "";
   }
 
-  uint32_t Below(size_t limit) { return random_() % limit; }
-  size_t replicas() const { return record.config().replicas(); }
-  void Note(std::string_view event) {
-    if (trace_ != nullptr) absl::StrAppendFormat(trace_, "%4d %s\n", second_, event);
-  }
-  void Fail(std::string_view violation) {
-    if (outcome_.violation.empty() && !violation.empty())
-      outcome_.violation = absl::StrCat(violation, ", at second ", second_);
-  }
 
-  FleetMachine& Join() { return Join(Below(3), memory_); }
-  FleetMachine& Join(uint32_t zone, uint64_t memory) {
-    pb::Member member = SampleCluster(1, 1)
-                            .AddReplica(absl::StrCat("m", machines_.size()), std::nullopt, absl::StrCat(zone))
-                            .member();
-    member.set_cores(1 + Below(2));
-    Note(member.name() + " joins");
-    return machines_.emplace_back(member, memory);
-  }
+  FleetMachine& JoinAnywhere() { return Join(Below(3), memory_); }
 
-  void Afflict(FleetMachine& machine, Trouble trouble) {
-    constexpr std::array kNames = {"restarts", "dies", "is out of reach", "is full", "flaps"};
-    Note(absl::StrCat(machine.member().name(), " ", kNames[static_cast<size_t>(trouble)]));
-    machine.Suffer(trouble, second_);
-  }
 
-  void Publish(uint32_t shards, uint64_t rollback_of) {
-    const uint64_t id = shard_counts.size() + 1;
-    shard_counts[id] = shards;
-    pb::Claim claim;
-    claim.set_rollback_of(rollback_of);
-    *claim.mutable_generation() = Generation(id);
-    CHECK_OK(StageIn(record, claim, /*cost_accepted=*/true));
-    Note(absl::StrFormat("generation %d of %d shards is staged", id, shards));
-  }
 
-  void NewLeader() {
-    Note(absl::StrCat("a new leader, with a row width of ", width_));
-    placement_.emplace(width_);
-    rollout_ = {};
-    last_well_ = second_;
-  }
 
   void Disturb() {
     FleetMachine& any = machines_[Below(machines_.size())];
@@ -194,7 +139,7 @@ class Fleet : SampleCluster {
       case 2:
       case 3: {
         const Trouble shared = Below(2) == 0 ? trouble() : Trouble::kNone;
-        for (uint32_t count = 1 + Below(3); count > 0; --count) Afflict(Join(), shared);
+        for (uint32_t count = 1 + Below(3); count > 0; --count) Afflict(JoinAnywhere(), shared);
         return;
       }
       case 4:
@@ -228,143 +173,15 @@ class Fleet : SampleCluster {
     if (Below(2) == 0) NewLeader();
   }
 
-  // The controller acts on what was reported a second ago.
-  void Step() {
-    now = Instant() + std::chrono::seconds(++second_);
-    Control();
-    std::vector<uint32_t> dropped;
-    for (FleetMachine& machine : machines_) {
-      const auto held = [&] { return HeldShards(machine.member().assignment(), ShardCount(record)); };
-      const std::vector<uint32_t> before = held();
-      const Plans none;
-      const Plans& plans = machine.member().name() == unheard_ ? none : plans_;
-      absl::c_copy(machine.Step(record, plans, second_, random_), std::back_inserter(dropped));
-      for (const uint32_t shard : held()) outcome_.moves += absl::c_binary_search(before, shard) ? 0 : 1;
-    }
-    for (const uint32_t shard : dropped) {
-      ++outcome_.drops;
-      // An order from just before the commit was about a staged copy, which the commit must not have counted.
-      const size_t least = std::min(replicas(), second_ == committed_at_ ? commit_quorum_[shard] : SIZE_MAX);
-      if (Usable(record.floor(), shard, second_ - kUnnoticed) < least)
-        Fail(absl::StrCat("a move lowered the usable copies of shard ", shard));
-    }
-    Report();
-  }
 
-  void Report() {
-    pb::NodeStatus& gateway = AddGateway("gateway");
-    gateway.mutable_member()->set_incarnation(0);
-    for (const uint64_t id : {record.floor().id(), record.staged().id()}) {
-      if (id != 0) Set("gateway", id, pb::GenerationStatus::READY);
-    }
-    for (const FleetMachine& machine : machines_) {
-      const std::string& name = machine.member().name();
-      if (machine.running() && name != unheard_) {
-        pb::NodeStatus& node = nodes[name] = machine.Status(record);
-        leases_[name] = second_ + kLease;
-        for (pb::GenerationStatus& held : *node.mutable_generations()) {
-          if (bug_ == FleetBug::kProblemsUnseen) held.clear_problem();
-        }
-      }
-      if (leases_[name] <= second_) nodes.erase(name);
-      if (machine.out_of_reach_for(second_) >= kReachReport && bug_ != FleetBug::kReachUnseen &&
-          nodes.contains(name))
-        gateway.add_unreached(machine.member().incarnation());
-    }
-    if (!gateway_cut_off_) return;
-    pb::NodeStatus& cut_off = nodes["cut off"] = gateway;
-    cut_off.mutable_member()->set_name("cut off");
-    for (const FleetMachine& machine : machines_) cut_off.add_unreached(machine.member().incarnation());
-  }
 
-  void Control() {
-    if (bug_ == FleetBug::kNoMemory) {
-      for (auto& [name, plan] : plans_) plan.clear_returns();
-      if (second_ % kStuckLeader == 0) {
-        for (auto& [name, plan] : plans_) plan.clear_failed_seconds();
-      }
-    }
-    const Plans before = trace_ != nullptr ? plans_ : Plans();
-    if (second_ <= old_view_until_) {
-      placement_->Update(old_view_->record, old_view_->nodes, now, plans_);
-    } else {
-      placement_->Update(record, nodes, now, plans_);
-    }
-    for (pb::NodePlan& plan : std::views::values(plans_)) {
-      if (bug_ == FleetBug::kDropsUnnamed) plan.clear_let_go();
-      if (bug_ == FleetBug::kNeverCramped) plan.clear_cramped_for();
-    }
-    for (const auto& [name, plan] : before) {
-      const auto after = plans_.find(name);
-      if (after == plans_.end() || after->second.assignment().version() == plan.assignment().version())
-        continue;
-      for (const pb::Assignment::Layout& layout : after->second.assignment().layouts()) {
-        Note(absl::StrFormat("  %s has %s of %d, and leaves %s", name, absl::StrJoin(layout.shards(), ","),
-                             layout.shard_count(), absl::StrJoin(layout.leaving(), ",")));
-      }
-    }
-    for (bool busy = true; busy;) {
-      rollout_.Observe(record, nodes, now);
-      busy = std::visit([this](const auto& step) { return Do(step); },
-                        NextStep(record, nodes, {}, rollout_, now));
-    }
-    if (second_ - last_well_ > kStuckLeader) NewLeader();
-  }
 
-  // Each says whether there is more to do.
-  bool Do(const step::Wait& step) {
-    if (std::exchange(waiting_for_, step.text) != step.text) Note("waiting for " + step.text);
-    if (step.reason != pb::WAIT_PROBE) last_well_ = second_;
-    return false;
-  }
-  bool Do(const step::Rewrite& step) {
-    const pb::Record before = std::exchange(record, step.record);
-    record.set_epoch(random_());
-    rollout_.Wrote(before, record);
-    if (record.floor().id() == before.floor().id()) return true;
-    ++outcome_.commits;
-    committed_at_ = second_;
-    commit_quorum_ = KeepingSpares(InReach(nodes, before.config()), before);
-    if (Fewest(record.floor(), second_ - kUnnoticed) == 0) Fail("a cutover left a shard no usable copy");
-    return true;
-  }
-  bool Do(const step::WriteMarker& step) {
-    rollout_.marks.push_back({step.fence, now});
-    return true;
-  }
-  bool Do(const step::Probe& step) {
-    rollout_.staged.probe = {now, now};
-    for (const FleetMachine& machine : machines_) {
-      const std::string& name = machine.member().name();
-      if (machine.running() && std::ranges::count(step.nodes, name, &pb::Member::name) > 0)
-        rollout_.staged.probe->replies[name] = machine.Status(record);
-    }
-    rollout_.staged.probe->replies["gateway"] = nodes.at("gateway");
-    return true;
-  }
-  bool Do(const step::Clear& /*step*/) {
-    rollout_.staged.verdict = Verdict::kCleared;
-    return true;
-  }
-  bool Do(const step::ReadProfiles& /*step*/) {
-    rollout_.staged.profiles.emplace();
-    return true;
-  }
 
-  size_t Usable(const pb::GenerationRef& generation, uint32_t shard, int since) const {
-    return absl::c_count_if(
-        machines_, [&](const FleetMachine& one) { return one.Usable(generation.id(), shard, since); });
+
+  void Place() override {
+    if (second_ > old_view_until_) return FleetWorld::Place();
+    placement_->Update(old_view_->record, old_view_->nodes, now, plans_);
   }
-  size_t Fewest(const pb::GenerationRef& generation, int since) const {
-    size_t fewest = SIZE_MAX;
-    for (uint32_t shard = 0; shard < ShardCount(generation, record.config()); ++shard)
-      fewest = std::min(fewest, Usable(generation, shard, since));
-    return fewest;
-  }
-  bool Works(const FleetMachine& machine) const {
-    return machine.trouble() == Trouble::kNone && !IsDrained(record, machine.member());
-  }
-  size_t Working() const { return absl::c_count_if(machines_, std::bind_front(&Fleet::Works, this)); }
 
   // In rows, with room for two generations and a tenth to spare.
   bool CanHold(const pb::GenerationRef& generation) const {
@@ -395,27 +212,10 @@ class Fleet : SampleCluster {
     return shards == ShardCount(record) ? "" : "the rows stayed broken";
   }
 
-  std::mt19937_64 random_;
-  const FleetBug bug_;
-  std::string* const trace_;
-  int second_ = 0;
   uint64_t memory_ = 0;  // of each machine
-  uint32_t width_ = 0;
-  std::deque<FleetMachine> machines_;
-  std::map<std::string, int> leases_;
-  std::string unheard_;  // the machine that does not reach etcd
-  bool gateway_cut_off_ = false;
-  Plans plans_;
   std::deque<View> past_;
   const View* old_view_ = nullptr;
   int old_view_until_ = 0;
-  std::optional<Placement> placement_;
-  RolloutMemory rollout_;
-  std::string waiting_for_;
-  int last_well_ = 0;
-  int committed_at_ = 0;
-  Quorum commit_quorum_;
-  FleetOutcome outcome_;
 };
 
 }  // namespace

@@ -16,7 +16,14 @@ constexpr int kNewsSeconds = 4;
 void FleetMachine::Suffer(Trouble trouble, int now) {
   trouble_ = trouble;
   switch_at_ = now;
+  stopped_ = stopped_in_good_order();
   running_ = running_ && trouble == Trouble::kUnreachable;
+}
+
+void FleetMachine::StopInGoodOrder(int until) {
+  running_ = false;
+  stopped_ = true;
+  switch_at_ = until;
 }
 
 std::vector<uint32_t> FleetMachine::Step(const pb::Record& record, const Plans& plans, int now,
@@ -26,6 +33,7 @@ std::vector<uint32_t> FleetMachine::Step(const pb::Record& record, const Plans& 
     running_ = !running_;
     switch_at_ = now + 1 + static_cast<int>(random() % (running_ ? 5 : 40));
     if (running_) member_.set_incarnation(random());
+    started_ = now;
     copies_.clear();
   }
   if (!running_) return {};
@@ -49,7 +57,7 @@ std::vector<uint32_t> FleetMachine::Step(const pb::Record& record, const Plans& 
       if (auto kept = before.extract({generation.id(), shard})) {
         copies_.insert(std::move(kept));
       } else if (generation.id() >= record.floor().id()) {
-        copies_[{generation.id(), shard}] = {generation, kCatalogBytes / count};
+        copies_[{generation.id(), shard}] = {generation, kCatalogBytes / count, now};
       }
     }
   }
@@ -73,7 +81,7 @@ void FleetMachine::LoadSome(int now, std::mt19937_64& random) {
   uint64_t first = UINT64_MAX;  // the oldest generation that has work to do goes first
   for (auto& [key, copy] : copies_) {
     if (!copy.ready_since && copy.due) first = std::min(first, key.first);
-    if (!copy.ready_since && key.first <= first && random() % 3 == 0) {
+    if (!copy.ready_since && key.first <= first && (load_seconds_ ? now >= copy.wanted_since + *load_seconds_ : random() % 3 == 0)) {
       copy.due = false;
       copy.sized = trouble_ != Trouble::kFullDisk;
       copy.problem = !copy.sized ? "disk full" : used + copy.bytes > memory_ ? "out of memory" : "";

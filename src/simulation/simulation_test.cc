@@ -5,13 +5,10 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
-#include <cstdlib>
 #include <iostream>
 
-#include "absl/log/globals.h"
-#include "absl/strings/numbers.h"
-#include "base/threads.h"
 #include "simulation/fleet.h"
+#include "simulation/test_seeds.h"
 
 namespace genpin::simulation {
 namespace {
@@ -25,27 +22,6 @@ constexpr uint64_t kTakedownSeeds = 600;
 constexpr uint64_t kFleetSeeds = 1000;
 constexpr uint64_t kMishapSeeds = 40;
 constexpr uint64_t kMostSeedsForABug = 50'000;
-
-std::optional<uint64_t> Setting(const char* name) {
-  const char* text = std::getenv(name);
-  uint64_t number = 0;
-  return text != nullptr && absl::SimpleAtoi(text, &number) ? std::optional(number) : std::nullopt;
-}
-
-template <typename Result, typename Planted>
-std::vector<Result> Play(Result (*simulate)(uint64_t, Planted, std::string*), uint64_t first, uint64_t count,
-                         Planted bug) {
-  absl::SetMinLogLevel(absl::LogSeverityAtLeast::kWarning);
-  std::vector<Result> outcomes(count);
-  if (const std::optional<uint64_t> seed = Setting("GENPIN_SEED")) {
-    std::string trace;
-    outcomes = {simulate(*seed, bug, &trace)};
-    std::cout << trace;
-  } else {
-    ParallelFor(count, [&](size_t index) { outcomes[index] = simulate(first + index, bug, nullptr); });
-  }
-  return outcomes;
-}
 
 void CheckStorms(decltype(&Simulate) simulate, uint64_t seeds, double commits_a_run, double holds_a_run) {
   const std::vector<Outcome> outcomes =

@@ -1,0 +1,87 @@
+// What the simulations of a fleet share: machines, a gateway, and a leader that runs the real placement and
+// commit rules, one second at a time. It checks that no move and no cutover costs a usable copy.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <random>
+#include <string>
+#include <string_view>
+
+#include "roles/controller/cutover/rollout.h"
+#include "roles/controller/placement/placement.h"
+#include "rollout/record/fleet/readiness.h"
+#include "simulation/fleet.h"
+#include "simulation/fleet_machine.h"
+#include "testing/sample_cluster.h"
+
+namespace genpin::simulation {
+
+// A story derives from this. It sets `width_`, lets machines join and calls NewLeader before the first Step.
+class FleetWorld : protected SampleCluster {
+ public:
+  static constexpr int kLease = 6;  // seconds
+
+  FleetWorld(uint32_t shards, uint32_t replicas, uint64_t seed, FleetBug bug, std::string* trace)
+      : SampleCluster(shards, replicas), random_(seed), bug_(bug), trace_(trace) {}
+  virtual ~FleetWorld() = default;
+
+ protected:
+  // The controller acts on what was reported a second ago.
+  void Step();
+  void Pass(int seconds);
+  // The leader's turn at placement.
+  virtual void Place();
+
+  FleetMachine& Join(uint32_t zone, uint64_t memory);
+  void Afflict(FleetMachine& machine, Trouble trouble);
+  void Publish(uint32_t shards, uint64_t rollback_of);
+  void NewLeader();
+
+  uint32_t Below(size_t limit) { return random_() % limit; }
+  void Note(std::string_view event);
+  // Only the first counts, and an empty one is none.
+  void Fail(std::string_view violation);
+
+  size_t replicas() const { return record.config().replicas(); }
+  // How many copies gateways could use at `since` or later, of one shard and of the worst off.
+  size_t Usable(const pb::GenerationRef& generation, uint32_t shard, int since) const;
+  size_t Fewest(const pb::GenerationRef& generation, int since) const;
+  bool Works(const FleetMachine& machine) const;
+  size_t Working() const;
+
+  std::mt19937_64 random_;
+  int second_ = 0;
+  uint32_t width_ = 0;
+  std::deque<FleetMachine> machines_;
+  std::string unheard_;  // the machine that does not reach etcd
+  bool gateway_cut_off_ = false;
+  uint32_t reach_checks_ = 1;  // the gateway looks at each replica once in so many seconds
+  int leaderless_until_ = 0;
+  Plans plans_;
+  std::optional<Placement> placement_;
+  std::string waiting_for_;
+  FleetOutcome outcome_;
+
+ private:
+  void Report();
+  void Control();
+  // Each says whether there is more to do.
+  bool Do(const step::Wait& step);
+  bool Do(const step::Rewrite& step);
+  bool Do(const step::WriteMarker& step);
+  bool Do(const step::Probe& step);
+  bool Do(const step::Clear& step);
+  bool Do(const step::ReadProfiles& step);
+
+  const FleetBug bug_;
+  std::string* const trace_;
+  std::map<std::string, int> leases_;
+  RolloutMemory rollout_;
+  int last_well_ = 0;
+  int committed_at_ = 0;
+  Quorum commit_quorum_;
+};
+
+}  // namespace genpin::simulation
