@@ -71,6 +71,29 @@ class Fleet final : FleetWorld {
     return outcome_;
   }
 
+  FleetOutcome PlayCrampedTrade() {
+    memory_ = kCatalogBytes * 5 / 4;
+    width_ = 2;
+    JoinAnywhere();
+    JoinAnywhere();
+    NewLeader();
+    Publish(2, /*rollback_of=*/0);
+    Pass(kTimeToRest);
+    Publish(2, /*rollback_of=*/0);
+    leaderless_until_ = second_ + (2 * kTimeToRest);
+    Pass(kTimeToRest);
+    for (const FleetMachine& machine : machines_) {
+      pb::Assignment& assignment = *plans_.at(machine.member().name()).mutable_assignment();
+      pb::Assignment::Layout& layout = *assignment.mutable_layouts(0);
+      layout.add_leaving(layout.shards(0));
+      layout.set_shards(0, 1 - layout.shards(0));
+      assignment.set_version(assignment.version() + 1);
+    }
+    Pass(kTimeToHeal);
+    Fail(Unhealed());
+    return outcome_;
+  }
+
  private:
   struct View {
     int second = 0;
@@ -78,7 +101,6 @@ class Fleet final : FleetWorld {
     LiveNodes nodes;
     Plans plans;
   };
-
 
   // Returns how many copies it may move.
   int Strike(Mishap mishap, FleetMachine& victim, int share) {
@@ -121,11 +143,7 @@ class Fleet final : FleetWorld {
     return found ? "a set lies in one zone" : "";
   }
 
-
   FleetMachine& JoinAnywhere() { return Join(Below(3), memory_); }
-
-
-
 
   void Disturb() {
     FleetMachine& any = machines_[Below(machines_.size())];
@@ -172,11 +190,6 @@ class Fleet final : FleetWorld {
     if (restored) plans_ = old_view_->plans;
     if (Below(2) == 0) NewLeader();
   }
-
-
-
-
-
 
   void Place() override {
     if (second_ > old_view_until_) return FleetWorld::Place();
@@ -226,6 +239,10 @@ FleetOutcome SimulateFleet(uint64_t seed, FleetBug bug, std::string* trace) {
 
 FleetOutcome SimulateOldViews(uint64_t seed, FleetBug bug, std::string* trace) {
   return Fleet(kShardCounts[seed % 3], 1 + (seed / 3 % 3), seed, bug, trace).Play(/*old_views=*/true);
+}
+
+FleetOutcome SimulateCrampedTrade(uint64_t seed, FleetBug bug, std::string* trace) {
+  return Fleet(/*shards=*/2, /*replicas=*/1, seed, bug, trace).PlayCrampedTrade();
 }
 
 FleetOutcome SimulateMishap(uint64_t seed, Mishap mishap, std::string* trace) {

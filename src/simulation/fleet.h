@@ -42,6 +42,10 @@ enum class Mishap : uint8_t {
 // Also checks that the mishap moves few copies, and that no set needlessly lies in one zone.
 FleetOutcome SimulateMishap(uint64_t seed, Mishap mishap, std::string* trace = nullptr);
 
+// Two machines trade their shards once they have loaded a staged generation, which leaves no room for more.
+FleetOutcome SimulateCrampedTrade(uint64_t seed, FleetBug bug = FleetBug::kNone,
+                                  std::string* trace = nullptr);
+
 FleetOutcome SimulateFleet(uint64_t seed, FleetBug bug = FleetBug::kNone, std::string* trace = nullptr);
 // Also, now and then the leader plans for some seconds from a record and statuses of any age, with the
 // present plans or those of that time. The controller is built to prevent that, and no copy may depend on it.

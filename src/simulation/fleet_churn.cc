@@ -18,6 +18,7 @@ constexpr uint32_t kWidth = 16;
 // In seconds.
 constexpr int kChurnEvery = 3;
 constexpr int kRestartTakes = 2;
+constexpr int kBetweenRounds = 120;
 constexpr int kLoadTakes = 4;
 constexpr int kElectionTakes = 3;
 constexpr int kLeaderLasts = 60;  // on average
@@ -26,8 +27,8 @@ constexpr int kLongOutage = 400;
 // The bounds, in seconds too. Each leaves time for an election.
 constexpr int kSeatedWithin = 5;
 constexpr int kServedWithin = 30;
-constexpr int kDrainedWithin = 30;  // besides the time to load
-constexpr int kRolledOutWithin = 120;
+constexpr int kDrainedWithin = 30;    // besides the time to load
+constexpr int kRolledOutWithin = 75;  // of one leader
 constexpr int kEvenWithin = 90;
 constexpr int kFewerSetsWithin = 400;
 
@@ -36,11 +37,13 @@ using Shards = std::vector<uint32_t>;
 class ChurningFleet final : FleetWorld {
  public:
   ChurningFleet(uint64_t seed, ChurnStory story, std::string* trace)
-      : FleetWorld(kShards, 2 + (seed % 2), seed, FleetBug::kNone, trace), story_(story) {}
+      // With two copies, a cutover waits for a moment in which no dead machine's lease runs.
+      : FleetWorld(kShards, story.upheaval == Upheaval::kRollout ? 3 : 2 + (seed % 2), seed, FleetBug::kNone,
+                   trace),
+        story_(story) {}
 
   ChurnOutcome Play() {
     width_ = story_.upheaval == Upheaval::kWiderRows ? kWidth / 4 : kWidth;
-    reach_checks_ = 20;
     // So slow that under churn, a large set always has a member that is loading.
     if (story_.upheaval == Upheaval::kDrain) load_takes_ += static_cast<int>(story_.machines / 8);
     for (uint32_t index = 0; index < story_.machines; ++index) Add(index % 3);
@@ -69,7 +72,8 @@ class ChurningFleet final : FleetWorld {
         return LimitMoves(0);
       case Upheaval::kRollout:
         Publish(kShards, /*rollback_of=*/0);
-        return Await("the rollout's end", kRolledOutWithin, [&] { return record.acknowledged() == 2; });
+        elections_left_ = 1;
+        return Await("the rollout's end", 2 * kRolledOutWithin, [&] { return record.acknowledged() == 2; });
       case Upheaval::kLostSet:
         for (FleetMachine* machine : Staying()) {
           if (Holds(machine->member().assignment(), kShards, 0)) Afflict(*machine, Trouble::kDead);
@@ -82,7 +86,8 @@ class ChurningFleet final : FleetWorld {
         return AwaitRows();
       case Upheaval::kHalved:
       case Upheaval::kQuartered:
-        for (FleetMachine* machine : Any(story_.machines * (story_.upheaval == Upheaval::kHalved ? 2 : 3) / 4))
+        for (FleetMachine* machine :
+             Any(story_.machines * (story_.upheaval == Upheaval::kHalved ? 2 : 3) / 4))
           Afflict(*machine, Trouble::kDead);
         return AwaitRows();
       case Upheaval::kDrain:
@@ -111,17 +116,23 @@ class ChurningFleet final : FleetWorld {
     Run(load_takes_);
     const std::vector<FleetMachine*> drained = Any(story_.machines / 8);
     for (const FleetMachine* machine : drained) record.add_drained(machine->member().name());
-    // A successor may be stopped just before it is ready.
-    Await("the drain's end", kDrainedWithin + (2 * load_takes_), [&] {
-      return absl::c_all_of(drained, [](const FleetMachine* machine) {
-        return HeldShards(machine->member().assignment(), kShards).empty();
-      });
+    Await("the drain's end", kFewerSetsWithin + load_takes_, [&, began = second_] {
+      bool ended = true;
+      for (const FleetMachine* machine : drained) {
+        for (const uint32_t shard : HeldShards(machine->member().assignment(), kShards)) {
+          ended = false;
+          if (second_ > std::max(began, lost_at_[shard]) + kDrainedWithin + load_takes_)
+            Fail(absl::StrCat(machine->member().name(), " was not let off shard ", shard));
+        }
+      }
+      return ended;
     });
     AwaitRows();
   }
 
   void CutOff() {
     const size_t before = AssignedCopies();
+    reach_checks_ = 20;
     // No move could help, so none is owed.
     excused_until_ = second_ + kLongOutage;
     while (second_ < excused_until_ + kServedWithin && outcome_.violation.empty()) {
@@ -157,24 +168,39 @@ class ChurningFleet final : FleetWorld {
           [&] { return HasEvenSets(sets) && Fewest(record.floor(), second_) > 0; });
   }
 
-  // To within a tenth, and the machines that churn has just taken and brought.
+  // Each has its copies, and its share of the cores to within a tenth and one machine. Churn may just have
+  // taken another.
   bool HasEvenSets(size_t count) {
-    std::map<Shards, size_t> sets;
-    for (const FleetMachine* machine : Staying()) ++sets[Owned(*machine)];
-    sets.erase(Shards());
+    constexpr double kMostCores = 2;
+    std::map<Shards, std::pair<size_t, double>> sets;  // members and cores
+    std::map<std::string, size_t> zones;
+    double all_cores = 0;
+    for (const FleetMachine* machine : Staying()) {
+      if (Owned(*machine).empty()) continue;
+      auto& [members, cores] = sets[Owned(*machine)];
+      ++members;
+      ++zones[machine->member().zone()];
+      cores += machine->member().cores();
+      all_cores += machine->member().cores();
+    }
     const size_t slack = story_.churn == Churn::kReplacements ? 1 : 0;
-    // Leases outlast the dead, so the fleet seems larger by those.
-    if (sets.size() == count + slack && sets.size() <= width_) count = sets.size();
-    return sets.size() == count && absl::c_all_of(sets, [&, working = Working()](const auto& set) {
-             const size_t share = std::min(working / count, working * set.first.size() / kShards);
-             return set.second + slack >= std::max(replicas(), share - (share / 10));
-           });
+    // Leases outlast the dead, so the fleet may seem large enough for one more.
+    if (sets.size() > std::min<size_t>(width_, count + slack)) return false;
+    // They may be fewer so that each spans two zones.
+    const size_t outside = Staying().size() - std::ranges::max(std::views::values(zones));
+    if (sets.size() < std::clamp(outside, (count + 1) / 2, count)) return false;
+    return absl::c_all_of(sets, [&](const auto& set) {
+      const auto [members, cores] = set.second;
+      return members + slack >= replicas() &&
+             cores + ((1 + slack) * kMostCores) >= 0.9 * all_cores * set.first.size() / kShards;
+    });
   }
 
   void Await(std::string_view what, int seconds, auto done) {
     const int end = second_ + seconds;
     do {
-      if (second_ == end) Fail(absl::StrCat(seconds, " s did not bring ", what, "; rollouts wait for ", waiting_for_));
+      if (second_ == end)
+        Fail(absl::StrCat(seconds, " s did not bring ", what, "; rollouts wait for ", waiting_for_));
       Run(1);
     } while (outcome_.violation.empty() && !done());
   }
@@ -182,7 +208,8 @@ class ChurningFleet final : FleetWorld {
   void Run(int seconds) {
     for (; seconds > 0 && outcome_.violation.empty(); --seconds) {
       if (second_ % kChurnEvery == 0) Stir();
-      if (second_ > leaderless_until_ + kServedWithin && Below(kLeaderLasts - kServedWithin) == 0) {
+      if (second_ > leaderless_until_ + kServedWithin && Below(kLeaderLasts - kServedWithin) == 0 &&
+          elections_left_-- > 0) {
         leaderless_until_ = second_ + kElectionTakes;
         NewLeader();
       }
@@ -194,20 +221,37 @@ class ChurningFleet final : FleetWorld {
 
   void Stir() {
     if (story_.churn == Churn::kRestarts) {
+      // One round follows another, but not so closely that the machines would seem to be crashing.
       const std::vector<FleetMachine*> staying = Staying();
-      FleetMachine& next = *staying[restarts_++ % staying.size()];
+      if (restarts_ >= staying.size()) {
+        if (second_ < round_began_ + kBetweenRounds) return;
+        restarts_ = 0;
+      }
+      if (restarts_ == 0) round_began_ = second_;
+      FleetMachine& next = *staying[restarts_];
+      if (RolloutNeeds(next)) return;
+      ++restarts_;
       Note(next.member().name() + " restarts in good order");
       next.StopInGoodOrder(second_ + kRestartTakes);
     } else if (story_.churn == Churn::kReplacements) {
       // Of the older half, so that even the smallest fleet's machines live to serve.
       const std::vector<FleetMachine*> staying = Staying();
       FleetMachine& old = *staying[Below(staying.size() / 2)];
+      if (RolloutNeeds(old)) return;
+      just_taken_[old.member().name()] = second_;
       if (Below(2) == 0) old.StopInGoodOrder(INT_MAX);
       Afflict(old, Trouble::kDead);
       Add(Below(3));
       if (story_.upheaval == Upheaval::kFirewall && second_ < excused_until_)
         machines_.back().Suffer(Trouble::kUnreachable, second_);
     }
+  }
+
+  // A rollout rightly waits while a shard is lost.
+  bool RolloutNeeds(const FleetMachine& machine) const {
+    return record.has_staged() && absl::c_any_of(Owned(machine), [&](uint32_t shard) {
+             return Usable(record.floor(), shard, second_) < 2;
+           });
   }
 
   void CheckMachines() {
@@ -229,9 +273,20 @@ class ChurningFleet final : FleetWorld {
         if (machine.Usable(record.floor().id(), shard, second_)) served_at_[shard] = second_;
       }
     }
+    // Placement may give shards to a dead machine for as long as its lease lasts.
+    std::erase_if(just_taken_, [&](const auto& taken) { return second_ > taken.second + kLease; });
+    for (const auto& [name, second] : just_taken_) {
+      for (const uint32_t shard : HeldShards(plans_.at(name).assignment(), kShards)) {
+        if (Usable(record.floor(), shard, second_) < replicas())
+          lost_at_[shard] = std::max(lost_at_[shard], second);
+      }
+    }
     const int unserved = second_ - std::max(excused_until_, std::ranges::min(served_at_));
     result_.longest_unserved = std::max(result_.longest_unserved, unserved);
-    if (unserved > kServedWithin) Fail("a lost shard was not served again");
+    for (uint32_t shard = 0; shard < kShards; ++shard) {
+      if (second_ > std::max({excused_until_, served_at_[shard], lost_at_[shard]}) + kServedWithin)
+        Fail(absl::StrCat("shard ", shard, " was not served again"));
+    }
   }
 
   void Place() override {
@@ -257,31 +312,38 @@ class ChurningFleet final : FleetWorld {
   std::vector<FleetMachine*> Staying() {
     std::vector<FleetMachine*> staying;
     for (FleetMachine& machine : machines_) {
-      if (machine.trouble() != Trouble::kDead && !IsDrained(record, machine.member())) staying.push_back(&machine);
+      if (machine.trouble() != Trouble::kDead && !IsDrained(record, machine.member()))
+        staying.push_back(&machine);
     }
     return staying;
   }
 
   std::vector<FleetMachine*> Any(size_t count) {
     std::vector<FleetMachine*> some = Staying();
-    for (size_t index = 0; index < count; ++index) std::swap(some[index], some[index + Below(some.size() - index)]);
+    for (size_t index = 0; index < count; ++index)
+      std::swap(some[index], some[index + Below(some.size() - index)]);
     some.resize(count);
     return some;
   }
 
   size_t AssignedCopies() {
     size_t copies = 0;
-    for (const FleetMachine* machine : Staying()) copies += HeldShards(machine->member().assignment(), kShards).size();
+    for (const FleetMachine* machine : Staying())
+      copies += HeldShards(machine->member().assignment(), kShards).size();
     return copies;
   }
 
   const ChurnStory story_;
   int load_takes_ = kLoadTakes;
   size_t restarts_ = 0;
+  int round_began_ = 0;
+  int elections_left_ = INT_MAX;
   int turns_ = 0;
   int excused_until_ = 0;
   std::vector<Known> known_;
+  std::map<std::string, int> just_taken_;  // by churn, and when
   std::vector<int> served_at_ = std::vector<int>(kShards);
+  std::vector<int> lost_at_ = std::vector<int>(kShards);  // when churn last took a copy that was needed
   ChurnOutcome result_;
 };
 

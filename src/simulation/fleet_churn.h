@@ -1,7 +1,7 @@
 // A fleet that is never still, to which one large thing happens. Leaders change at random throughout. Beside
 // FleetWorld's checks of safety, it checks that every wait ends in time:
 //  - A new replica has shards within seconds.
-//  - A shard whose copies are all lost is served again within 30 s.
+//  - A shard whose copies are all lost is served again within 30 s, unless churn takes its new holder too.
 //  - Drains and rollouts end, and the sets come to be as many and as even as the machines allow.
 //  - Few replicas change their shards for it, and none for a restart or when all are out of reach.
 #pragma once
@@ -21,15 +21,15 @@ enum class Churn : uint8_t {
 enum class Upheaval : uint8_t {
   kNone,
   kRollout,
-  kLostSet,      // every copy of some shards dies
-  kLostZone,     // for 50 s
+  kLostSet,   // every copy of some shards dies
+  kLostZone,  // for 50 s
   kDoubled,
-  kHalved,       // at random
-  kQuartered,    // at random, so most fail together, and for good
-  kDrain,        // of an eighth, in a fleet whose copies are slow to load
+  kHalved,     // at random
+  kQuartered,  // at random, so most fail together, and for good
+  kDrain,      // of an eighth, in a fleet whose copies are slow to load
   kNarrowerRows,
   kWiderRows,
-  kFirewall,     // the gateway reaches none for 400 s, which it finds out over 20 s
+  kFirewall,        // the gateway reaches none for 400 s, which it finds out over 20 s
   kStarvedGateway,  // for as long, it reaches each only now and then
 };
 
@@ -40,7 +40,7 @@ struct ChurnStory {
 };
 
 struct ChurnOutcome {
-  std::string violation;  // empty if every check held
+  std::string violation;     // empty if every check held
   int longest_unserved = 0;  // seconds, of any shard
   int moves = 0;             // how often a replica that had shards was given others
   // What placement took of the processor, in seconds.

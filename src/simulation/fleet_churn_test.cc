@@ -16,8 +16,9 @@ namespace {
 
 constexpr uint64_t kSeeds = 4;
 constexpr std::array kChurns = {"Still", "Replacements", "Restarts"};
-constexpr std::array kUpheavals = {"Alone",     "Rollout", "LostSet",      "LostZone",  "Doubled",  "Halved",
-                                   "Quartered", "Drain",   "NarrowerRows", "WiderRows", "Firewall", "StarvedGateway"};
+constexpr std::array kUpheavals = {"Alone",        "Rollout",   "LostSet",   "LostZone",
+                                   "Doubled",      "Halved",    "Quartered", "Drain",
+                                   "NarrowerRows", "WiderRows", "Firewall",  "StarvedGateway"};
 
 // Unless the story says, from too few machines for a full row to several spares in each set.
 ChurnOutcome OfAnySize(uint64_t seed, ChurnStory story, std::string* trace) {
@@ -30,10 +31,10 @@ void Check(ChurnStory story, uint64_t first, uint64_t seeds) {
   for (size_t index = 0; index < outcomes.size(); ++index)
     EXPECT_EQ(outcomes[index].violation, "") << "replay with GENPIN_SEED=" << first + index;
   const auto most = [&](auto field) { return std::ranges::max(outcomes, {}, field).*field; };
-  std::cout << absl::StrFormat("at worst: unserved for %d s, %d moves, turns of %.2f ms, and one of %.1f ms\n",
-                               most(&ChurnOutcome::longest_unserved), most(&ChurnOutcome::moves),
-                               most(&ChurnOutcome::mean_turn) * 1e3,
-                               most(&ChurnOutcome::longest_turn) * 1e3);
+  std::cout << absl::StrFormat(
+      "at worst: unserved for %d s, %d moves, turns of %.2f ms, and one of %.1f ms\n",
+      most(&ChurnOutcome::longest_unserved), most(&ChurnOutcome::moves), most(&ChurnOutcome::mean_turn) * 1e3,
+      most(&ChurnOutcome::longest_turn) * 1e3);
 }
 
 class FleetChurn : public testing::TestWithParam<std::tuple<size_t, size_t>> {};

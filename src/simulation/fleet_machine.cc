@@ -81,7 +81,8 @@ void FleetMachine::LoadSome(int now, std::mt19937_64& random) {
   uint64_t first = UINT64_MAX;  // the oldest generation that has work to do goes first
   for (auto& [key, copy] : copies_) {
     if (!copy.ready_since && copy.due) first = std::min(first, key.first);
-    if (!copy.ready_since && key.first <= first && (load_seconds_ ? now >= copy.wanted_since + *load_seconds_ : random() % 3 == 0)) {
+    if (!copy.ready_since && key.first <= first &&
+        (load_seconds_ ? now >= copy.wanted_since + *load_seconds_ : random() % 3 == 0)) {
       copy.due = false;
       copy.sized = trouble_ != Trouble::kFullDisk;
       copy.problem = !copy.sized ? "disk full" : used + copy.bytes > memory_ ? "out of memory" : "";

@@ -18,8 +18,6 @@ namespace {
 // In seconds.
 constexpr int kReachReport = 3;
 constexpr int kStuckLeader = 10;
-// Nobody can be blamed for counting on a copy that failed so recently.
-constexpr int kUnnoticed = FleetWorld::kLease + 2;
 
 }  // namespace
 
@@ -84,7 +82,7 @@ void FleetWorld::Step() {
     ++outcome_.drops;
     // An order from just before the commit was about a staged copy, which the commit must not have counted.
     const size_t least = std::min(replicas(), second_ == committed_at_ ? commit_quorum_[shard] : SIZE_MAX);
-    if (Usable(record.floor(), shard, second_ - kUnnoticed) < least)
+    if (Usable(record.floor(), shard, Unnoticed()) < least)
       Fail(absl::StrCat("a move lowered the usable copies of shard ", shard));
   }
   Report();
@@ -106,7 +104,8 @@ void FleetWorld::Report() {
       }
     }
     if (leases_[name] <= second_ || machine.stopped_in_good_order()) nodes.erase(name);
-    const int lag = machine.was_reached() ? static_cast<int>(machine.member().incarnation() % reach_checks_) : 0;
+    const int lag =
+        machine.was_reached() ? static_cast<int>(machine.member().incarnation() % reach_checks_) : 0;
     if (machine.out_of_reach_for(second_) >= kReachReport + lag && bug_ != FleetBug::kReachUnseen &&
         nodes.contains(name))
       gateway.add_unreached(machine.member().incarnation());
@@ -143,8 +142,8 @@ void FleetWorld::Control() {
   }
   for (bool busy = true; busy;) {
     rollout_.Observe(record, nodes, now);
-    busy = std::visit([this](const auto& step) { return Do(step); },
-                      NextStep(record, nodes, {}, rollout_, now));
+    busy =
+        std::visit([this](const auto& step) { return Do(step); }, NextStep(record, nodes, {}, rollout_, now));
   }
   if (second_ - last_well_ > kStuckLeader) NewLeader();
 }
@@ -163,7 +162,7 @@ bool FleetWorld::Do(const step::Rewrite& step) {
   ++outcome_.commits;
   committed_at_ = second_;
   commit_quorum_ = KeepingSpares(InReach(nodes, before.config()), before);
-  if (Fewest(record.floor(), second_ - kUnnoticed) == 0) Fail("a cutover left a shard no usable copy");
+  if (Fewest(record.floor(), Unnoticed()) == 0) Fail("a cutover left a shard no usable copy");
   return true;
 }
 
@@ -193,9 +192,13 @@ bool FleetWorld::Do(const step::ReadProfiles& /*step*/) {
   return true;
 }
 
+int FleetWorld::Unnoticed() const {
+  return second_ - std::max(kLease, kReachReport + static_cast<int>(reach_checks_)) - 2;
+}
+
 size_t FleetWorld::Usable(const pb::GenerationRef& generation, uint32_t shard, int since) const {
-  return absl::c_count_if(
-      machines_, [&](const FleetMachine& one) { return one.Usable(generation.id(), shard, since); });
+  return absl::c_count_if(machines_,
+                          [&](const FleetMachine& one) { return one.Usable(generation.id(), shard, since); });
 }
 
 size_t FleetWorld::Fewest(const pb::GenerationRef& generation, int since) const {
@@ -209,6 +212,8 @@ bool FleetWorld::Works(const FleetMachine& machine) const {
   return machine.trouble() == Trouble::kNone && !IsDrained(record, machine.member());
 }
 
-size_t FleetWorld::Working() const { return absl::c_count_if(machines_, std::bind_front(&FleetWorld::Works, this)); }
+size_t FleetWorld::Working() const {
+  return absl::c_count_if(machines_, std::bind_front(&FleetWorld::Works, this));
+}
 
 }  // namespace genpin::simulation

@@ -65,6 +65,8 @@ class FleetWorld : protected SampleCluster {
   FleetOutcome outcome_;
 
  private:
+  // Nobody can be blamed for counting on a copy that has failed since this second.
+  int Unnoticed() const;
   void Report();
   void Control();
   // Each says whether there is more to do.

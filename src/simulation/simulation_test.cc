@@ -116,7 +116,11 @@ TEST(Fleet, NoMoveCostsACopyAndAllHeals) {
 // Its sets become fewer during a rollout and a move, on machines with little memory.
 TEST(Fleet, StagedCopiesMakeRoomForAMove) {
   EXPECT_EQ(SimulateFleet(9752).violation, "");
-  EXPECT_THAT(SimulateFleet(9752, FleetBug::kNeverCramped).violation, HasSubstr("a rollout never ended"));
+  for (uint64_t seed = 0; seed < 10; ++seed) {
+    EXPECT_EQ(SimulateCrampedTrade(seed).violation, "");
+    EXPECT_THAT(SimulateCrampedTrade(seed, FleetBug::kNeverCramped).violation,
+                HasSubstr("a rollout never ended"));
+  }
 }
 
 // The first machine whose move was a gain went, and six more had to make up for it.

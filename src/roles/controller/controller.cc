@@ -136,6 +136,7 @@ class RunningController final : public Controller {
       report.mutable_problems()->Add(absent_members_.begin(), absent_members_.end());
       if (!takedown_problem_.empty()) report.add_problems(takedown_problem_);
       if (!sweep_problem_.empty()) report.add_problems(sweep_problem_);
+      if (leadership_.term() != nullptr) *report.mutable_placement() = placement_report_;
     }
     leadership_.Report(report).IgnoreError();
     view_.Check(leadership_.report_key());
@@ -229,6 +230,8 @@ class RunningController final : public Controller {
         const absl::Status status = writer.Update(state, BootClock::now(), Doubted(state));
         LOG_IF_EVERY_N_SEC(WARNING, !status.ok(), kSecondsBetweenWarnings)
             << "cannot plan: " << status.message();
+        const absl::MutexLock lock(mutex_);
+        placement_report_ = writer.report();
         return false;
       });
     }
@@ -438,6 +441,7 @@ class RunningController final : public Controller {
   absl::Mutex mutex_;
   std::vector<std::string> absent_members_ ABSL_GUARDED_BY(mutex_);  // as problems
   std::set<std::string> in_roster_ ABSL_GUARDED_BY(mutex_);          // addresses
+  pb::PlacementReport placement_report_ ABSL_GUARDED_BY(mutex_);
   std::string sweep_problem_ ABSL_GUARDED_BY(mutex_);
   std::string takedown_problem_ ABSL_GUARDED_BY(mutex_);
 

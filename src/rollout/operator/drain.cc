@@ -1,7 +1,9 @@
 // The Operator's part in moving shards off replicas. Placement does the moving.
 #include <algorithm>
+#include <ranges>
 
 #include "absl/algorithm/container.h"
+#include "absl/container/flat_hash_set.h"
 #include "base/status.h"
 #include "rollout/operator/operator.h"
 #include "rollout/record/fleet/assignment.h"
@@ -11,6 +13,11 @@ namespace genpin {
 namespace {
 
 constexpr std::chrono::milliseconds kPollInterval{400};
+
+// Every node reads the record all the time, and etcd refuses to swap one of over 750 kB. The first is some
+// 200 names, and the second some 6,000.
+constexpr size_t kMostBytesOfStoppedNames = 8 << 10;
+constexpr size_t kMostBytesOfNames = 256 << 10;
 
 bool IsNamed(const pb::NodeStatus& node, const std::vector<std::string>& names) {
   const pb::Member& member = node.member();
@@ -28,6 +35,31 @@ absl::Status CheckEnoughStay(const pb::Record& record, const LiveNodes& nodes) {
   return absl::FailedPreconditionError(absl::StrCat("that would leave ", staying,
                                                     " replica processes for the ", record.config().replicas(),
                                                     " copies of each shard; start another first"));
+}
+
+// A machine that was drained for a repair should stay so when it is back, but one that an autoscaler removed
+// never comes back. So the names of stopped machines go, the oldest first, once there are many. Returns the
+// bytes of all that stay.
+size_t ForgetStoppedNames(const LiveNodes& nodes, pb::Record& record) {
+  absl::flat_hash_set<std::string_view> running;
+  for (const auto& [name, node] : nodes) {
+    if (IsGateway(node)) continue;
+    running.insert(node.member().name());
+    running.insert(node.member().host());
+  }
+  std::vector<std::string> kept;
+  size_t stopped_bytes = 0;
+  size_t bytes = 0;
+  for (const std::string& name : std::views::reverse(record.drained())) {
+    if (!running.contains(name)) {
+      stopped_bytes += name.size();
+      if (stopped_bytes > kMostBytesOfStoppedNames) continue;
+    }
+    bytes += name.size();
+    kept.push_back(name);
+  }
+  record.mutable_drained()->Assign(kept.rbegin(), kept.rend());
+  return bytes;
 }
 
 // Why a drain may not be getting anywhere. Empty if nothing shows.
@@ -73,6 +105,9 @@ absl::Status Operator::Drain(const std::vector<std::string>& names) {
            for (const std::string& name : names) {
              if (!absl::c_linear_search(record.drained(), name)) record.add_drained(name);
            }
+           if (ForgetStoppedNames(state.nodes, record) > kMostBytesOfNames)
+             return absl::FailedPreconditionError(
+                 "too many drained replicas are still running; stop some of them first");
            return CheckEnoughStay(record, state.nodes);
          })
       .status();

@@ -31,7 +31,7 @@ struct Placed : SampleCluster {
 
   // The nodes take their shards, and load none.
   void Update() {
-    placement.Update(record, nodes, now, plans);
+    report = placement.Update(record, nodes, now, plans);
     Follow();
   }
 
@@ -55,7 +55,7 @@ struct Placed : SampleCluster {
 
   void StartAndServe(int processes) {
     Start(0, processes);
-    Await(RollCall::kShortestLull);
+    Await(JoinWave::kShortestLull);
     Serve(1);
   }
 
@@ -110,6 +110,7 @@ struct Placed : SampleCluster {
 
   Placement placement;
   Plans plans;
+  pb::PlacementReport report;
 };
 
 TEST(Placement, EveryShardGetsEveryZoneWhateverTheOrderOfJoining) {
@@ -135,7 +136,7 @@ TEST(Placement, TheFirstMachinesGetNothingWhileOthersAreStillJoining) {
     cluster.Await(4s);
     EXPECT_THAT(cluster.Loads(), Each(0));
   }
-  cluster.Await(RollCall::kLongestLull);
+  cluster.Await(JoinWave::kLongestLull);
   EXPECT_THAT(cluster.Loads(), Each(8));
 }
 
@@ -156,7 +157,7 @@ TEST(Placement, MachinesThatStartWithinSecondsFormEvenSets) {
       cluster.Start(node, std::min(machines, node + 7));
       cluster.Await(100ms);
     }
-    cluster.Await(RollCall::kShortestLull);
+    cluster.Await(JoinWave::kShortestLull);
     const int sets = std::min(16, machines / 3);
     EXPECT_THAT(cluster.SetSizes(), SizeIs(sets));
     EXPECT_THAT(cluster.SetSizes(), Each(AllOf(Ge(machines / sets), Le((machines + sets - 1) / sets))))
@@ -208,7 +209,7 @@ TEST(Placement, AnEarlierReleasesUnevenSharesAreCutOnlyOnce) {
     for (uint32_t shard = node / 3; shard < 16; shard += 3) layout.add_shards(shard);
   }
   cluster.Serve(1);
-  cluster.Await(RollCall::kLongestLull);
+  cluster.Await(JoinWave::kLongestLull);
   EXPECT_THAT(cluster.SetSizes(), ElementsAre(3, 3, 3));
 }
 
@@ -283,7 +284,7 @@ TEST(Placement, ARestartMovesNothingAndALongLossIsRepaired) {
   cluster.StartAndServe(6);
   const auto before = cluster.AllOwned();
   auto away = cluster.nodes.extract("0");
-  cluster.Await(kGivenUpWithSparesAfter - 1s);
+  cluster.Await(kAwaitedFor - 1s);
   EXPECT_THAT(cluster.Loads(), Each(8));
   away.mapped().mutable_member()->set_incarnation(99);
   cluster.nodes.insert(std::move(away));
@@ -291,12 +292,12 @@ TEST(Placement, ARestartMovesNothingAndALongLossIsRepaired) {
   EXPECT_EQ(cluster.AllOwned(), before);
 
   away = cluster.nodes.extract("0");
-  cluster.Await(kGivenUpWithSparesAfter);
+  cluster.Await(kAwaitedFor);
   EXPECT_THAT(cluster.Loads(), Each(16));
   cluster.nodes.insert(std::move(away));
   cluster.Update();
   cluster.Serve(1);
-  cluster.Await(RollCall::kShortestLull);
+  cluster.Await(JoinWave::kShortestLull);
   EXPECT_THAT(cluster.Loads(), Each(8));
   cluster.ExpectEveryZoneOnce();
 }
@@ -306,7 +307,7 @@ TEST(Placement, WhileTheSetsWaitForALostMachineAnotherHoldsItsShards) {
   cluster.StartAndServe(12);
   const auto before = cluster.AllOwned();
   auto away = cluster.nodes.extract("0");
-  cluster.Await(kGivenUpAfter);
+  cluster.Await(kExpectedFor);
   cluster.Serve(1);
   EXPECT_EQ(cluster.FewestReady(), 3);
   std::vector<size_t> held;
@@ -327,7 +328,7 @@ TEST(Placement, AStagedGenerationThatIsTooLargeKeepsNoLostShardFromBeingPlaced) 
     cluster.Set(name, 2, pb::GenerationStatus::FETCHED).set_load_bytes(200);
   }
   cluster.nodes.erase("0");
-  cluster.Await(kGivenUpAfter);
+  cluster.Await(kExpectedFor);
   EXPECT_EQ(cluster.ShardsOf("1", 1).size() + cluster.ShardsOf("2", 1).size(), 3);
 }
 
@@ -354,7 +355,7 @@ TEST(Placement, ALossThatLeavesASetOneMemberIsRepairedSooner) {
   Placed cluster(16, 3);
   cluster.StartAndServe(6);
   for (const char* name : {"0", "1", "2"}) cluster.nodes.erase(name);
-  cluster.Await(kGivenUpAfter);
+  cluster.Await(kExpectedFor);
   EXPECT_THAT(cluster.Loads(), Each(16));
 }
 
@@ -400,7 +401,7 @@ TEST(Placement, ARepairLeavesRoomForTheNextGeneration) {
     node.set_memory_limit(2100);
   }
   for (const char* name : {"0", "1"}) cluster.nodes.erase(name);
-  cluster.Await(kGivenUpWithSparesAfter);
+  cluster.Await(kAwaitedFor);
   EXPECT_THAT(cluster.Loads(), Each(8));
   EXPECT_THAT(cluster.SetSizes(), ElementsAre(2, 2));
 }
@@ -497,7 +498,7 @@ TEST(Placement, ACopyStaysWhileItsReleaseHasGatewaysAndNoOtherCopy) {
   cluster.AddGateway("old");
   for (const std::string name : {"0", "old"})
     cluster.nodes[name].mutable_member()->mutable_release()->clear_frames();
-  cluster.Await(RollCall::kShortestLull);
+  cluster.Await(JoinWave::kShortestLull);
   cluster.Serve(1);
   cluster.record.add_drained("0");
   cluster.Await(1min);
@@ -665,12 +666,91 @@ TEST(Placement, TheLastMachinesTakeEveryShardAndLostNodesAreForgottenInTime) {
   cluster.Update();
   cluster.nodes.erase("1a");
   cluster.nodes.erase("1b");
-  cluster.Await(kGivenUpAfter);
+  cluster.Await(kExpectedFor);
   EXPECT_TRUE(cluster.plans.contains("1a"));
   cluster.Await(RollCall::kLostMemory);
   EXPECT_FALSE(cluster.plans.contains("1a"));
   EXPECT_THAT(cluster.ZonesOf(0), UnorderedElementsAre("a", "b"));
   EXPECT_THAT(cluster.ZonesOf(1), UnorderedElementsAre("a", "b"));
+}
+
+TEST(Placement, JoinersServeWhileTheSetsWaitForMoreAndThatWaitEnds) {
+  Placed cluster(64, 3, 64);
+  cluster.StartAndServe(3);
+  cluster.Start(3, 6);
+  for (int node = 6; node < 46; ++node) {
+    cluster.Start(node, node + 1);
+    cluster.Update();
+    EXPECT_THAT(cluster.Loads(), Each(64));
+    EXPECT_EQ(cluster.report.wait(), pb::PlacementReport::JOINERS);
+    cluster.Await(3s);
+  }
+  EXPECT_THAT(cluster.SetSizes(), SizeIs(15));
+}
+
+TEST(Placement, AShardWithNoCopyIsServedByAnotherSetEvenIfThatHasNoneToSpare) {
+  Placed cluster(8, 1);
+  cluster.StartAndServe(8);
+  for (int node = 2; node < 8; ++node) cluster.nodes.erase(absl::StrCat(node));
+  cluster.Await(kPlaceKeptFor);
+  EXPECT_TRUE(cluster.report.most_fail());
+  EXPECT_THAT(cluster.Loads(), Each(1));
+  EXPECT_THAT(cluster.ShardsOf("0", 1), SizeIs(4));
+  cluster.Serve(1);
+  EXPECT_EQ(cluster.FewestReady(), 1);
+  cluster.Await(kAwaitedFor);
+  EXPECT_THAT(cluster.Loads(), Each(4));
+}
+
+TEST(Placement, ReplicasOutOfReachKeepTheirShardsWhenTheOthersTakeOver) {
+  Placed cluster(8, 1);
+  cluster.StartAndServe(8);
+  auto expected = cluster.AllOwned();
+  expected["gateway"] = {};
+  pb::NodeStatus& gateway = cluster.AddGateway("gateway");
+  for (int node = 1; node < 8; ++node)
+    gateway.add_unreached(cluster.nodes[absl::StrCat(node)].member().incarnation());
+  cluster.Await(kAwaitedFor - 5s);
+  EXPECT_THAT(cluster.ShardsOf("0", 1), SizeIs(1));
+  cluster.Await(1h);
+  expected["0"] = {0, 1, 2, 3, 4, 5, 6, 7};
+  EXPECT_EQ(cluster.AllOwned(), expected);
+}
+
+TEST(Placement, AFleetThatWasWhollyAwayReturnsToItsLayout) {
+  Placed cluster(8, 2);
+  cluster.StartAndServe(8);
+  const auto before = cluster.AllOwned();
+  LiveNodes away = std::exchange(cluster.nodes, {});
+  cluster.Await(20min);
+  while (!away.empty()) {
+    cluster.nodes.insert(away.extract(away.begin()));
+    cluster.Await(2s);
+  }
+  for (const auto& [name, shards] : before) EXPECT_EQ(cluster.ShardsOf(name, 1), shards);
+}
+
+TEST(Placement, AReplicaThatWasReplacedIsSoonForgotten) {
+  Placed cluster(4, 2);
+  cluster.StartAndServe(4);
+  cluster.nodes.erase("0");
+  cluster.Await(1min);
+  cluster.nodes.erase("1");
+  cluster.Start(4, 5);
+  cluster.Await(kExpectedFor);
+  EXPECT_TRUE(cluster.plans.contains("0"));
+  EXPECT_FALSE(cluster.plans.contains("1"));
+}
+
+TEST(Placement, NothingMovesWhileReplicasReportToAnEmptyEtcd) {
+  Placed cluster(4, 3);
+  cluster.StartAndServe(12);
+  const auto before = cluster.AllOwned();
+  std::erase_if(cluster.nodes, [&](const auto& node) { return before.at(node.first)[0] >= 2; });
+  cluster.plans.clear();
+  cluster.placement = Placement();
+  cluster.Await(kPlaceKeptFor - 1s);
+  for (const auto& [name, node] : cluster.nodes) EXPECT_EQ(cluster.ShardsOf(name, 1), before.at(name));
 }
 
 TEST(Placement, AnyFleetComesToRestWithEveryCopyPlaced) {
@@ -698,7 +778,7 @@ TEST(Placement, AThousandMachinesShareAThousandShards) {
   Placed cluster(1024, 3, 1024);
   cluster.StartAndServe(1000);
   for (int node = 0; node < 50; ++node) cluster.nodes.erase(absl::StrCat(node));
-  cluster.Await(kGivenUpWithSparesAfter);
+  cluster.Await(kAwaitedFor);
   EXPECT_THAT(cluster.Loads(), Each(AllOf(Ge(3), Le(4))));
 }
 

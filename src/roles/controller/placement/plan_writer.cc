@@ -62,7 +62,7 @@ absl::Status PlanWriter::Update(const ClusterState& state, Instant now,
   if (state.plans_stamp.value != stamp_ && now < awaited_until_) return absl::OkStatus();
   const pb::Record& record = *state.record;
   Plans plans = state.plans;
-  placement_.Update(record, state.nodes, now, plans, doubted);
+  report_ = placement_.Update(record, state.nodes, now, plans, doubted);
   fetch_planner_.Update(record, state.nodes, now, plans);
   const bool unhurried =
       StagedIsRollback(record) && AnswersWell(Gateways(GroupsOf(state.nodes, record.config())));

@@ -19,6 +19,8 @@ class PlanWriter {
   // `state` must be of one revision, and have a record. Nothing is written if etcd has other plans by now, or
   // a record that calls for others. `doubted` is as for Placement.
   absl::Status Update(const ClusterState& state, Instant now, const std::set<std::string>& doubted = {});
+  // Placement's, as of the last update.
+  const pb::PlacementReport& report() const { return report_; }
 
  private:
   absl::Status Write(const ClusterState& state, const Plans& plans);
@@ -26,6 +28,7 @@ class PlanWriter {
   Etcd& etcd_;
   const Etcd::Entry guard_;
   Placement placement_;
+  pb::PlacementReport report_;
   FetchPlanner fetch_planner_;
   // Our last write's, and for how long it is worth waiting for a state that has it.
   std::string stamp_;

@@ -1,10 +1,11 @@
 #include "roles/controller/placement/roll_call.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "absl/algorithm/container.h"
+#include "absl/container/flat_hash_set.h"
 #include "rollout/record/fleet/assignment.h"
-#include "rollout/record/fleet/reach.h"
 
 namespace genpin {
 namespace {
@@ -37,49 +38,19 @@ bool TakesPart(const pb::Member& member) {
   return member.role() == pb::REPLICA && !member.draining() && member.has_release();
 }
 
-}  // namespace
-
-std::vector<Machine> RollCall::Take(const pb::Record& record, const LiveNodes& nodes, Instant now,
-                                    Plans& plans) {
-  now_ = now;
-  if (!began_) began_ = counted_until_ = first_join_ = last_join_ = now;
-  const Duration elapsed = (now - counted_until_) / kStep * kStep;
-  counted_until_ += elapsed;
-  for (const auto& [name, node] : nodes) {
-    if (BelongsTo(node, record.config())) Enroll(record, node, plans);
-  }
-
-  const Reach reach(nodes, record.config());
-  std::vector<Machine> machines;
-  for (auto entry = plans.begin(); entry != plans.end();) {
-    auto& [name, plan] = *entry;
-    const auto live = nodes.find(name);
-    const bool listed = live != nodes.end() && BelongsTo(live->second, record.config());
-    const pb::NodeStatus* node = listed && !live->second.member().draining() ? &live->second : nullptr;
-    Seen& seen = seen_.try_emplace(name, Seen{plan.incarnation(), node != nullptr, now}).first->second;
-    Machine machine = Judge(record, node, node != nullptr && !reach.MostFail(*node), elapsed, seen, plan);
-    machine.drained =
-        absl::c_linear_search(record.drained(), name) || absl::c_linear_search(record.drained(), plan.host());
-    const bool missed = !machine.drained || !LayoutOf(plan.assignment(), ShardCount(record)).shards().empty();
-    if (!listed && (!missed || now - seen.since >= kLostMemory)) {
-      seen_.erase(name);
-      entry = plans.erase(entry);
-      continue;
-    }
-    const uint64_t version = node != nullptr ? node->member().assignment().version() : 0;
-    seen.version = std::max(seen.version, version);
-    machine.proven = machine.trusted && now - seen.since >= kReachKnownWithin && version == seen.version;
-    if (plan.has_assignment()) machines.push_back(machine);
-    ++entry;
-  }
-  return machines;
+bool ServesAny(const pb::Record& record, const pb::NodeStatus& node) {
+  return (record.floor().id() == 0 && !record.has_staged()) ||
+         absl::c_any_of(node.generations(), [](const pb::GenerationStatus& held) {
+           return held.state() == pb::GenerationStatus::READY;
+         });
 }
 
-// A replica that starts again keeps its shards: those on its disk, or else those of its name.
-void RollCall::Enroll(const pb::Record& record, const pb::NodeStatus& node, Plans& plans) {
+Duration FailedFor(const pb::NodePlan& plan) { return plan.failed_seconds() * 1s; }
+
+// A replica that starts again keeps its shards: those on its disk, or else those of its name. Returns whether
+// it is one that the fleet was not counting on.
+bool Enroll(const pb::NodeStatus& node, pb::NodePlan& plan) {
   const pb::Member& member = node.member();
-  if (member.draining() && !plans.contains(member.name())) return;
-  pb::NodePlan& plan = plans[member.name()];
   if (plan.incarnation() != member.incarnation()) plan.clear_orders();
   plan.set_incarnation(member.incarnation());
   plan.set_role(member.role());
@@ -87,57 +58,164 @@ void RollCall::Enroll(const pb::Record& record, const pb::NodeStatus& node, Plan
   plan.set_host(member.host());
   plan.set_cores(member.cores());
   if (IsGateway(node) || !member.has_release()) plan.clear_assignment();
-  if (!TakesPart(member)) return;
-  if (!plan.has_assignment() && !IsDrained(record, member)) NoteJoin();
+  if (!TakesPart(member)) return false;
+  const bool arrives = !plan.has_assignment() || plan.replaced();
+  plan.clear_replaced();
   // After etcd has gone back, one version may have been given twice.
   const pb::Assignment& followed = member.assignment();
   if (!plan.has_assignment() || plan.assignment().version() < followed.version() ||
       (plan.assignment().version() == followed.version() && followed.version() != 0)) {
     *plan.mutable_assignment() = followed;
   }
+  return arrives;
+}
+
+// The last to leave go first. Otherwise a fleet that has shrunk would always seem to have just done so.
+void Replace(size_t arrivals, const std::vector<Machine>& machines) {
+  std::vector<pb::NodePlan*> away;
+  for (const Machine& machine : machines) {
+    if (machine.node == nullptr && !machine.drained && !machine.plan->replaced())
+      away.push_back(machine.plan);
+  }
+  std::ranges::stable_sort(away, {}, &pb::NodePlan::failed_seconds);
+  for (pb::NodePlan* plan : std::views::take(away, arrivals)) plan->set_replaced(true);
+}
+
+// It begins with over half, and lasts until a quarter or fewer fail.
+bool MostFail(const std::vector<Machine>& machines, bool did_before) {
+  size_t working = 0;
+  size_t failing = 0;
+  for (const Machine& machine : machines) {
+    if (machine.drained || machine.plan->replaced()) continue;
+    if (machine.works() || FailedFor(*machine.plan) < kAwaitedFor) ++(machine.works() ? working : failing);
+  }
+  return (did_before ? 3 : 1) * failing > working;
+}
+
+Standing StandingOf(const Machine& machine, bool most_fail) {
+  if (machine.works()) return Standing::kWorks;
+  const Duration failed = FailedFor(*machine.plan);
+  if (failed < (most_fail && machine.out_of_reach() ? kAwaitedFor : kPlaceKeptFor))
+    return Standing::kPlaceKept;
+  if (failed >= kAwaitedFor || machine.plan->replaced()) return Standing::kGivenUp;
+  return failed < kExpectedFor || most_fail ? Standing::kExpected : Standing::kAwaited;
+}
+
+// Of one that etcd no longer lists. One that had been restarting may be back, and must then be known.
+bool IsMissed(const Machine& machine, const pb::Record& record) {
+  const pb::NodePlan& plan = *machine.plan;
+  if (plan.replaced() && plan.returns() == 0) return FailedFor(plan) < kExpectedFor;
+  return !machine.drained || !LayoutOf(plan.assignment(), ShardCount(record)).shards().empty();
+}
+
+}  // namespace
+
+std::vector<Machine> RollCall::Take(const pb::Record& record, const LiveNodes& nodes, const Reach& reach,
+                                    Instant now, Plans& plans) {
+  now_ = now;
+  if (!began_) {
+    began_ = now;
+    counted_until_ = now - kStep;  // the step that the last leader had begun
+  }
+  const Duration steps = (now - counted_until_) / kStep * kStep;
+  counted_until_ += steps;
+  const bool none_serves = steps > 0s && !AnyServes(record, nodes, reach);
+  const size_t arrivals = EnrollAll(record, nodes, plans);
+
+  const absl::flat_hash_set<std::string_view> drained(record.drained().begin(), record.drained().end());
+  std::vector<Machine> machines;
+  for (auto entry = plans.begin(); entry != plans.end();) {
+    auto& [name, plan] = *entry;
+    const auto live = nodes.find(name);
+    const bool listed = live != nodes.end() && BelongsTo(live->second, record.config());
+    const pb::NodeStatus* node = listed && !live->second.member().draining() ? &live->second : nullptr;
+    Seen& seen = seen_.try_emplace(name, Seen{plan.incarnation(), node != nullptr, now}).first->second;
+    const bool excused = none_serves && !plan.replaced();
+    // It was merely among the first to be missed.
+    if (excused && FailedFor(plan) < kExpectedFor) plan.clear_failed_seconds();
+    Machine machine =
+        Judge(record, node, node != nullptr && !reach.MostFail(*node), excused ? 0s : steps, seen, plan);
+    machine.drained = drained.contains(name) || drained.contains(plan.host());
+    if (!listed && (!IsMissed(machine, record) || now - seen.since >= kLostMemory)) {
+      seen_.erase(name);
+      entry = plans.erase(entry);
+      continue;
+    }
+    if (plan.has_assignment()) machines.push_back(machine);
+    ++entry;
+  }
+  Replace(arrivals, machines);
+  // Gateways find them again one by one, too.
+  if (MostFail(machines, most_fail())) most_fail_until_ = now + kPlaceKeptFor;
+  for (Machine& machine : machines) machine.standing = StandingOf(machine, most_fail());
+  return machines;
+}
+
+size_t RollCall::EnrollAll(const pb::Record& record, const LiveNodes& nodes, Plans& plans) {
+  const bool blank = std::ranges::none_of(std::views::values(plans), &pb::NodePlan::has_assignment);
+  size_t arrivals = 0;
+  for (const auto& [name, node] : nodes) {
+    const pb::Member& member = node.member();
+    if (!BelongsTo(node, record.config()) || (member.draining() && !plans.contains(member.name()))) continue;
+    if (!Enroll(node, plans[member.name()])) continue;
+    arrivals += IsDrained(record, member) ? 0 : 1;
+    if (blank && !member.assignment().layouts().empty()) incomplete_until_ = now_ + kPlaceKeptFor;
+  }
+  return arrivals;
+}
+
+// Gateways take a replica that has just started to be in reach.
+bool RollCall::AnyServes(const pb::Record& record, const LiveNodes& nodes, const Reach& reach) const {
+  return absl::c_any_of(nodes, [&](const LiveNodes::value_type& entry) {
+    const auto& [name, node] = entry;
+    const auto seen = seen_.find(name);
+    const bool just_started =
+        seen != seen_.end() && (seen->second.incarnation != node.member().incarnation() ||
+                                now_ - seen->second.since < kReachKnownWithin);
+    return BelongsTo(node, record.config()) && TakesPart(node.member()) && !just_started &&
+           !reach.MostFail(node) && ServesAny(record, node);
+  });
 }
 
 Machine RollCall::Judge(const pb::Record& record, const pb::NodeStatus* node, bool reachable,
-                        Duration elapsed, Seen& seen, pb::NodePlan& plan) {
+                        Duration elapsed, Seen& seen, pb::NodePlan& plan) const {
   const Work work = reachable ? WorkOf(record, *node, plan.assignment()) : Work::kFails;
   const bool working = work != Work::kFails;
-  const bool changed = seen.incarnation != plan.incarnation() || seen.working != working;
-  Duration lost = working ? 0s : elapsed;
+  const bool restarted = seen.incarnation != plan.incarnation();
+  const bool changed = restarted || seen.working != working;
+  // Gateways find out one by one whom they cannot reach. A step's grace lets them report most before the
+  // first loses its place.
+  const bool just_reported = node != nullptr && !reachable && (changed || now_ - seen.since < kStep);
+  Duration lost = working || just_reported ? 0s : elapsed;
   // One that flaps may never finish loading, but that shows only when it stops again.
   if (changed && seen.working && !seen.served && plan.returns() >= kFlaps)
     lost += std::chrono::ceil<std::chrono::seconds>(now_ - seen.since);
+  // What cut most replicas off says nothing about one whose process ran through it.
+  const bool blameless = most_fail() && !restarted && !seen.reachable;
   if (changed) seen = {plan.incarnation(), working, now_};
+  seen.reachable = reachable;
   seen.served |= work == Work::kServes;
-  if (!plan.has_assignment()) return {};
+  if (!plan.has_assignment()) return {.plan = &plan};
 
-  if (changed && working) {
-    plan.set_returns(std::min(plan.returns() + 1, kFlaps));
-    if (plan.returns() < kFlaps) NoteJoin();
-  }
+  if (changed && working) plan.set_returns(blameless ? 0 : std::min(plan.returns() + 1, kFlaps));
   if (work == Work::kServes && now_ - seen.since >= kSteadyRun) plan.clear_returns();
   const bool flaps = plan.returns() >= kFlaps;
-  const bool sound = flaps ? work == Work::kServes && now_ - seen.since >= kPlaceKeptFor : working;
-  if (!sound) {
-    plan.set_failed_seconds(std::min<Duration>((plan.failed_seconds() * 1s) + lost, kGivenUpWithSparesAfter) /
-                            1s);
+  const bool works = flaps ? work == Work::kServes && now_ - seen.since >= kPlaceKeptFor : working;
+  if (!works) {
+    plan.set_failed_seconds(std::min<Duration>(FailedFor(plan) + lost, kAwaitedFor) / 1s);
   } else if (work == Work::kServes && !flaps) {
     plan.clear_failed_seconds();
   }
+  const uint64_t version = node != nullptr ? node->member().assignment().version() : 0;
+  seen.version = std::max(seen.version, version);
+  const bool trusted = works && !flaps && plan.failed_seconds() == 0;
   return {.node = node,
           .plan = &plan,
+          .standing = works ? Standing::kWorks : Standing::kGivenUp,
           .reachable = reachable,
-          .sound = sound,
-          .trusted = sound && !flaps && plan.failed_seconds() == 0,
-          .failed_for = sound ? 0s : plan.failed_seconds() * 1s};
-}
-
-void RollCall::NoteJoin() {
-  if (settled()) first_join_ = now_;
-  last_join_ = now_;
-}
-
-bool RollCall::settled() const {
-  return now_ - last_join_ >= std::clamp<Duration>(last_join_ - first_join_, kShortestLull, kLongestLull);
+          .trusted = trusted,
+          .proven = trusted && now_ - seen.since >= kReachKnownWithin && version == seen.version,
+          .starting = !seen.served};
 }
 
 }  // namespace genpin

@@ -3,51 +3,55 @@
 #pragma once
 
 #include <chrono>
-#include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "absl/container/flat_hash_map.h"
 #include "base/clock.h"
 #include "rollout/record/cluster_state.h"
+#include "rollout/record/fleet/reach.h"
+#include "rollout/record/fleet/standing.h"
 
 namespace genpin {
 
-// How long a replica may fail before a spare takes its place, and before the sets are cut anew without it.
-// So a restart moves nothing.
-inline constexpr std::chrono::seconds kPlaceKeptFor{15};
-inline constexpr std::chrono::seconds kGivenUpAfter{60};
-// In place of that while every set can keep two members. A slow reboot would move a third of all copies
-// twice.
-inline constexpr std::chrono::seconds kGivenUpWithSparesAfter{300};
-
 // A replica that has a plan. It points into what RollCall::Take was given.
 struct Machine {
+  bool works() const { return standing == Standing::kWorks; }
+  bool out_of_reach() const { return node != nullptr && !reachable; }
+
   const pb::NodeStatus* node = nullptr;  // null while it is away or stopping
   pb::NodePlan* plan = nullptr;
+  Standing standing = Standing::kGivenUp;
   bool drained = false;
   bool reachable = false;
-  bool sound = false;     // and it serves its shards, or is loading them with no sign of trouble
-  bool trusted = false;   // and has no trouble on record
+  bool trusted = false;   // it works, and has no trouble on record
   bool proven = false;    // and its status is no old one, and gateways have had time to find it out of reach
-  Duration failed_for{};  // since it was last trusted; zero while it is sound
+  bool starting = false;  // it has not yet been seen to serve all its shards
 };
 
 // What it has against a replica is kept in the plan, so that a new leader does not start the wait again.
+//
+// Each replica that arrives replaces the one that left last, which is then waited for no longer. So a fleet
+// whose machines come and go is never taken for a larger one that has lost some.
+//
+// When most replicas fail at once, the fault is likelier the network's or the gateways', and the few others
+// could not carry the load. So those out of reach keep their places, and the rest are expected back, until
+// they are given up. While no replica serves at all, no time counts against any.
 class RollCall {
  public:
-  // Replicas have stopped joining once none has for as long as they had been, within these bounds.
-  static constexpr std::chrono::seconds kShortestLull{5};
-  static constexpr std::chrono::seconds kLongestLull{30};
-  // How long a lost node stays in `status`.
+  // How long a lost node stays in `status`, unless it is replaced.
   static constexpr std::chrono::minutes kLostMemory{60};
 
   // Gives each live node a plan for its incarnation, and forgets the plans of those that are long gone.
-  std::vector<Machine> Take(const pb::Record& record, const LiveNodes& nodes, Instant now, Plans& plans);
+  std::vector<Machine> Take(const pb::Record& record, const LiveNodes& nodes, const Reach& reach, Instant now,
+                            Plans& plans);
 
-  // Both as of the last call.
-  bool settled() const;
+  // These are as of the last call.
+  bool most_fail() const { return now_ < most_fail_until_; }
   Duration watched_for() const { return now_ - began_.value_or(now_); }
+  // Whether etcd has just lost the plans. Replicas that have yet to report then hold shards that none shows.
+  bool incomplete() const { return now_ < incomplete_until_; }
 
  private:
   struct Seen {
@@ -56,19 +60,22 @@ class RollCall {
     Instant since;         // either of those changed
     bool served = false;   // since then
     uint64_t version = 0;  // the highest that it has reported following
+    bool reachable = true;
   };
 
-  void Enroll(const pb::Record& record, const pb::NodeStatus& node, Plans& plans);
-  void NoteJoin();
+  // Returns how many replicas have arrived.
+  size_t EnrollAll(const pb::Record& record, const LiveNodes& nodes, Plans& plans);
+  bool AnyServes(const pb::Record& record, const LiveNodes& nodes, const Reach& reach) const;
+  // Of the standings, it tells only whether the machine works.
   Machine Judge(const pb::Record& record, const pb::NodeStatus* node, bool reachable, Duration elapsed,
-                Seen& seen, pb::NodePlan& plan);
+                Seen& seen, pb::NodePlan& plan) const;
 
   std::optional<Instant> began_;
   Instant now_;
   Instant counted_until_;
-  Instant first_join_;  // of the latest wave
-  Instant last_join_;
-  std::map<std::string, Seen> seen_;
+  Instant incomplete_until_ = Instant::min();
+  Instant most_fail_until_ = Instant::min();
+  absl::flat_hash_map<std::string, Seen> seen_;
 };
 
 }  // namespace genpin

@@ -9,6 +9,8 @@
 #include <string_view>
 #include <vector>
 
+#include "rollout/record/fleet/standing.h"
+
 namespace genpin {
 
 // Shards in even runs, one for each set.
@@ -23,7 +25,12 @@ struct Cut {
 };
 
 // For which aims a machine may change sets.
-enum class Moves : uint8_t { kNever, kForCopies, kForSpread, kForAny };
+enum class Moves : uint8_t {
+  kNever,
+  kForCopies,
+  kForLargeGains,  // also for hosts and zones, and for evenness where sets differ by several machines
+  kForAny,
+};
 
 struct Seat {
   std::string_view host;
@@ -31,13 +38,17 @@ struct Seat {
   uint32_t cores = 1;
   std::vector<uint32_t> loaded;  // the shards that it need not fetch, ascending
   std::optional<uint32_t> set;
-  bool present = true;  // or else it is only expected back
+  Standing standing = Standing::kWorks;  // never kGivenUp
   Moves moves = Moves::kNever;
 };
 
 // Gives a set to each machine that has none, and moves the others while that brings these aims nearer,
 // the weightiest first: `replicas` members in each set, on as many hosts, in as many zones, cores in
-// proportion to shards, and zones evenly. Whoever is not present has a set, and never moves.
+// proportion to shards, and zones evenly.
+//
+// A move depends on its two sets alone. It must be right whether or not their absent members return, and one
+// for the last two aims must gain enough to be worth the copying. A seat whose standing is not kWorks must
+// have a set, and must never move.
 void FillSets(const Cut& cut, uint32_t replicas, std::vector<Seat>& seats);
 
 }  // namespace genpin

@@ -1,0 +1,40 @@
+// The one rule by which a replica is let off a copy. Nothing else in placement can lose one.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <set>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "roles/controller/placement/layout_turn.h"
+#include "rollout/record/fleet/reach.h"
+
+namespace genpin {
+
+// It is for one turn, and `reach` must outlive it.
+class Handover {
+ public:
+  Handover(const LiveNodes& nodes, const Reach& reach);
+
+  // Whether the running `machine` must go on holding a shard that now belongs to others. `owners` are the
+  // trusted members of that shard's set, and must be the same in each call.
+  bool MustKeep(const LayoutTurn& turn, const Machine& machine, uint32_t shard,
+                std::span<const Machine* const> owners);
+
+ private:
+  struct Successors {
+    std::vector<const pb::NodeStatus*> ready;
+    size_t needed = 0;  // to carry the load
+  };
+
+  const Successors& SuccessorsFor(const LayoutTurn& turn, const pb::GenerationRef& generation, uint32_t shard,
+                                  std::span<const Machine* const> owners);
+
+  const Reach& reach_;
+  std::set<uint32_t> gateway_frames_;                               // the versions that some gateway speaks
+  std::map<std::pair<uint64_t, uint32_t>, Successors> successors_;  // by generation and shard
+};
+
+}  // namespace genpin
