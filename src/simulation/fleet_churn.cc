@@ -131,14 +131,16 @@ class ChurningFleet final : FleetWorld {
   }
 
   void CutOff() {
+    const bool starved = story_.upheaval == Upheaval::kStarvedGateway;
     const size_t before = AssignedCopies();
+    // At times a starved gateway reports under half, and those are rightly made up for.
+    const size_t most = starved ? 2 * before : before * 5 / 4;
     reach_checks_ = 20;
     // No move could help, so none is owed.
     excused_until_ = second_ + kLongOutage;
     while (second_ < excused_until_ + kServedWithin && outcome_.violation.empty()) {
       for (FleetMachine* machine : Staying()) {
         const bool cut = machine->trouble() == Trouble::kUnreachable;
-        const bool starved = story_.upheaval == Upheaval::kStarvedGateway;
         if (second_ >= excused_until_ ? Below(2) == 0 : starved && Below(40) == 0) {
           machine->ComeIntoReach();
         } else if (!cut && second_ < excused_until_ && (!starved || Below(5) == 0)) {
@@ -146,7 +148,7 @@ class ChurningFleet final : FleetWorld {
         }
       }
       Run(1);
-      if (2 * AssignedCopies() > 3 * before)
+      if (second_ <= excused_until_ && AssignedCopies() > most)
         Fail(absl::StrCat("replicas with ", before, " copies were told to hold ", AssignedCopies()));
     }
     AwaitRows();
@@ -274,7 +276,9 @@ class ChurningFleet final : FleetWorld {
       }
     }
     // Placement may give shards to a dead machine for as long as its lease lasts.
-    std::erase_if(just_taken_, [&](const auto& taken) { return second_ > taken.second + kLease; });
+    std::erase_if(just_taken_, [&](const auto& taken) {
+      return second_ > taken.second + kLease || !plans_.contains(taken.first);
+    });
     for (const auto& [name, second] : just_taken_) {
       for (const uint32_t shard : HeldShards(plans_.at(name).assignment(), kShards)) {
         if (Usable(record.floor(), shard, second_) < replicas())

@@ -95,16 +95,26 @@ std::vector<uint32_t> Loaded(const LayoutTurn& turn, const Machine& machine) {
   return loaded;
 }
 
-// A machine that moves holds two sets' shards for a while. Unless a set lacks copies, that must not take the
-// memory that its last move or a rollout is using. While machines come and go, each newcomer evens the sets
-// out a little at no cost.
-Moves MovesOf(const LayoutTurn& turn, const Machine& machine, bool churning) {
+// A machine that moves holds two sets' shards for a while. It takes no third, and unless a set lacks copies,
+// no memory that a rollout needs.
+Moves MovesOf(const LayoutTurn& turn, const Machine& machine) {
   if (!machine.works()) return Moves::kNever;
   const Layout& layout = turn.Of(machine);
+  if (!layout.leaving().empty()) return Moves::kBack;
   const size_t two_sets = std::min<size_t>(turn.shards, (2 * layout.shards_size()) + 1);
   const bool has_room =
       !turn.record.has_staged() || turn.ShardsThatFit(machine, turn.shard_bytes) >= two_sets;
-  if (!has_room || !layout.leaving().empty()) return Moves::kForCopies;
+  return has_room ? Moves::kForAny : Moves::kForCopies;
+}
+
+// The most that is worth doing in this fleet.
+Moves MovesIn(const LayoutTurn& turn, const RollCall& roll_call) {
+  if (roll_call.incomplete()) return Moves::kNever;
+  if (roll_call.most_fail()) return Moves::kForCopies;
+  // While machines come and go, each newcomer evens the sets out a little at no cost.
+  const bool churning = absl::c_any_of(turn.machines, [](const Machine& one) {
+    return one.plan->replaced() && one.standing == Standing::kPlaceKept;
+  });
   return churning ? Moves::kForLargeGains : Moves::kForAny;
 }
 
@@ -249,9 +259,7 @@ std::vector<std::optional<uint32_t>> Placement::ChooseSets(const LayoutTurn& tur
   std::vector<std::optional<uint32_t>> sets;
   std::vector<Seat> seats;
   std::vector<size_t> seated;
-  const bool churning = absl::c_any_of(turn.machines, [](const Machine& one) {
-    return one.plan->replaced() && one.standing == Standing::kPlaceKept;
-  });
+  const Moves most = MovesIn(turn, roll_call_);
   size_t hash = absl::HashOf(cut.sets);
   for (const Machine& machine : turn.machines) {
     const auto& owned = turn.Of(machine).shards();
@@ -260,13 +268,14 @@ std::vector<std::optional<uint32_t>> Placement::ChooseSets(const LayoutTurn& tur
     set = cut.Match({owned.data(), owned.data() + owned.size()});
     if (machine.works() || (set && machine.standing != Standing::kGivenUp)) {
       const pb::NodePlan& plan = *machine.plan;
-      const Moves moves = roll_call_.incomplete() ? Moves::kNever : MovesOf(turn, machine, churning);
+      const Moves moves = std::min(most, MovesOf(turn, machine));
       // While most are out of reach, those fill their sets as before.
       const Standing standing =
           roll_call_.most_fail() && machine.out_of_reach() ? Standing::kWorks : machine.standing;
       seats.push_back({plan.host(), plan.zone(), plan.cores(), {}, set, standing, moves});
       seated.push_back(sets.size() - 1);
       hash = absl::HashOf(hash, plan.host(), plan.zone(), plan.cores(), set, standing, moves);
+      if (moves == Moves::kBack) hash = absl::HashOf(hash, Loaded(turn, machine));
     } else if (!set) {
       // It counts for nothing, but needs shards to show that it works again.
       set = owned.empty() ? sets.size() % cut.sets : cut.SetOf(std::min(owned[0], cut.shards - 1));
