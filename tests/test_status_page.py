@@ -73,6 +73,8 @@ def test_it_follows_a_cluster_through_a_lost_shard(start_cluster, exports, brows
     assert "Answers are partial: 1 of 3 shards missing" in text
     assert "Rolling out generation 2 ready: 2/3 shards" in text
     assert "Waiting for" in text
+    assert "Replicas live 2 / 3" in text
+    assert re.search(r"Set 1 has 0 copies, and waits for replica-\d to work again", text)
 
 
 def test_it_is_not_green_while_every_request_is_refused(start_cluster, exports, browse, tmp_path):
@@ -105,12 +107,16 @@ def test_text_from_users_stays_text(page_server, tmp_path, browse):
         "refusals": [{"code": "INVALID_ARGUMENT", "per_second": 2, "example": markup}],
         "rollback_targets": [],
         "problems": [markup],
-        "nodes": [node | {"generations": [held]}],
+        "nodes": [node | {"generations": [held], "handing_over": []}],
+        "zones": [{"name": markup, "replicas": {"ready": 1}, "gateways": {}}],
+        "sets": [{"shards": [0], "replicas": {"ready": 1}, "copies": 1, "waiting_for": markup}],
+        "placement_waits_for": markup,
         "history": [{"id": 1, "state": "serving", "training_run": markup, "manifest": markup}],
     }
     (tmp_path / "status.json").write_text(json.dumps(status))
     page = browse(page_server)
-    assert text_of(page).count(markup) == 5  # the controller, the problem, the refusal, the wait and the run
+    # The controller, the problem, the refusal, the zone, the run and three waits.
+    assert text_of(page).count(markup) == 8
     assert "<blink>" not in re.sub(r'="[^"]*"', "", page)
 
 

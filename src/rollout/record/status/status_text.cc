@@ -7,31 +7,25 @@
 #include "absl/strings/str_format.h"
 #include "absl/strings/str_join.h"
 #include "absl/time/time.h"
+#include "rollout/record/status/fleet_text.h"
+#include "rollout/record/status/fleet_view.h"
 #include "rollout/record/status/status_view.h"
 
 namespace genpin {
 namespace {
 
-constexpr int kShardsInARow = 8;
 constexpr int kMostProblemsShown = 10;
 
 std::string IdText(const google::protobuf::Value& id) {
   return id.has_number_value() ? absl::StrCat(static_cast<uint64_t>(id.number_value())) : "none";
 }
 
-char Symbol(const pb::ClusterStatus::Node& node, uint32_t generation, uint32_t shard) {
-  if (!node.live()) return 'x';
-  const auto held = std::ranges::find(node.generations(), generation, &pb::ClusterStatus::Held::generation);
-  if (held == node.generations().end()) return '.';
-  if (std::ranges::binary_search(held->ready_shards(), shard)) return '#';
-  return held->problem().empty() ? '.' : '!';
-}
-
 std::string RolloutText(const pb::ClusterStatus& status) {
   const pb::ClusterStatus::Rollout& rollout = status.rollout();
   if (rollout.generation() == 0) {
-    return absl::StrFormat("%d replicas and %d gateways live", rollout.replicas_live(),
-                           rollout.gateways_live());
+    const auto replicas = std::ranges::count_if(
+        status.nodes(), [](const auto& node) { return node.live() && node.role() == "replica"; });
+    return absl::StrFormat("%d replicas and %d gateways live", replicas, rollout.gateways_live());
   }
   const uint32_t wanted = std::max(rollout.replicas_live(), rollout.shards() * status.replicas());
   return absl::StrFormat("%d/%d shards, %d/%d copies and %d/%d gateways ready", rollout.shards_ready(),
@@ -39,44 +33,12 @@ std::string RolloutText(const pb::ClusterStatus& status) {
                          rollout.gateways_live());
 }
 
-std::string RowsText(const pb::ClusterStatus& status) {
-  std::map<std::vector<uint32_t>, int> sets;
-  for (const pb::ClusterStatus::Node& node : status.nodes()) {
-    if (node.live() && !node.shards().empty()) ++sets[{node.shards().begin(), node.shards().end()}];
-  }
-  if (sets.empty()) return "";
-  const auto [fewest, most] = std::ranges::minmax(std::views::values(sets));
-  return absl::StrCat(sets.size(), sets.size() == 1 ? " set of " : " sets of ", fewest,
-                      most > fewest ? absl::StrCat(" to ", most) : "");
-}
-
 std::string LostText(const pb::ClusterStatus& status) {
   std::vector<std::string_view> names;
   for (const pb::ClusterStatus::Node& node : status.nodes()) {
     if (!node.live()) names.emplace_back(node.name());
   }
-  return absl::StrJoin(names, ", ");
-}
-
-std::string GridText(const pb::ClusterStatus& status) {
-  std::vector<std::string> cells(status.shards());
-  size_t width = status.replicas();
-  const bool resharding = status.rollout().shards() != status.shards();
-  const uint32_t generation =
-      resharding ? static_cast<uint32_t>(status.serving().number_value()) : status.rollout().generation();
-  for (const pb::ClusterStatus::Node& node : status.nodes()) {
-    for (const uint32_t shard : node.shards()) {
-      if (shard >= cells.size()) continue;
-      cells[shard] += Symbol(node, generation, shard);
-      width = std::max(width, cells[shard].size());
-    }
-  }
-  std::string text = "\nreplicas by shard (# ready, . not yet, ! problem, x lost)";
-  for (size_t shard = 0; shard < cells.size(); ++shard) {
-    absl::StrAppendFormat(&text, "%s%5d %-*s", shard % kShardsInARow == 0 ? "\n" : "", shard, width,
-                          cells[shard]);
-  }
-  return text + "\n";
+  return SomeNames(names);
 }
 
 std::string HistoryText(const pb::ClusterStatus& status) {
@@ -146,14 +108,15 @@ std::string StatusText(const pb::ClusterStatus& status) {
   line("waiting for", status.waiting_for().empty() ? "nothing" : status.waiting_for());
   line("nodes", RolloutText(status));
   if (const std::string lost = LostText(status); !lost.empty()) line("lost", lost);
-  if (const std::string rows = RowsText(status); !rows.empty()) line("replicas", rows);
+  line("replicas", ReplicasText(status));
+  if (!status.placement_waits_for().empty()) line("placement", "waits for " + status.placement_waits_for());
   if (const std::string versions = VersionsText(status); !versions.empty()) line("versions", versions);
   if (!status.upgrade_next().empty()) line("upgrade next", absl::StrJoin(status.upgrade_next(), " "));
   if (!status.upgrade_waits_for().empty()) line("upgrade", "waits for " + status.upgrade_waits_for());
   if (!status.drained().empty()) {
     const bool busy = std::ranges::any_of(
         status.nodes(), [](const auto& node) { return node.drained() && !node.generations().empty(); });
-    line(busy ? "draining" : "drained", absl::StrJoin(status.drained(), ", "));
+    line(busy ? "draining" : "drained", SomeNames({status.drained().rbegin(), status.drained().rend()}));
   }
   if (status.items() + status.staged_items() > 0) line("catalog", CatalogText(status));
   if (status.has_mean_recall())
@@ -169,7 +132,7 @@ std::string StatusText(const pb::ClusterStatus& status) {
     line("roll back to", absl::StrJoin(status.rollback_targets(), ", "));
   if (!status.kept().empty()) line("kept", absl::StrJoin(status.kept(), ", "));
   line("controller", status.controller().empty() ? "none" : status.controller());
-  return absl::StrCat(text, GridText(status), ProblemsText(status), HistoryText(status));
+  return absl::StrCat(text, FleetText(status), ProblemsText(status), HistoryText(status));
 }
 
 }  // namespace genpin

@@ -19,6 +19,7 @@
 #include "rollout/record/fleet/traffic.h"
 #include "rollout/record/fleet/upgrade.h"
 #include "rollout/record/record.h"
+#include "rollout/record/status/fleet_view.h"
 
 namespace genpin {
 namespace {
@@ -103,7 +104,7 @@ void AddNodes(const ClusterState& state, const pb::Record& record, pb::ClusterSt
     if (view.problem().empty()) view.set_problem(reach.Problem(node));
   }
   for (const auto& [name, plan] : state.plans) {
-    if (!state.nodes.contains(name)) *status.add_nodes() = ViewOfLost(name, plan, record);
+    if (!state.nodes.contains(name) && !plan.replaced()) *status.add_nodes() = ViewOfLost(name, plan, record);
   }
   std::sort(status.mutable_nodes()->pointer_begin(), status.mutable_nodes()->pointer_end(),
             [](const auto* a, const auto* b) { return a->name() < b->name(); });
@@ -131,6 +132,7 @@ void WarnOfZones(const Plans& plans, const pb::Record& record, pb::ClusterStatus
   std::set<std::string_view> zones;
   std::map<uint32_t, std::set<std::string_view>> zones_of;  // by shard
   for (const pb::NodePlan& plan : std::views::values(plans)) {
+    if (plan.replaced()) continue;
     for (const uint32_t shard : LayoutOf(plan.assignment(), ShardCount(record)).shards()) {
       zones.insert(plan.zone());
       zones_of[shard].insert(plan.zone());
@@ -283,6 +285,7 @@ pb::ClusterStatus BuildStatus(const ClusterState& state) {
   status.mutable_problems()->Add(state.alarms.begin(), state.alarms.end());
   AddControllers(state, status);
   AddNodes(state, record, status);
+  AddFleet(state, record, status);
   WarnOfZones(state.plans, record, status);
   AddTraffic(state, status);
   const pb::GenerationStatus& serving = Described(state.nodes, record.floor());
