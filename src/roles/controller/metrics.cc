@@ -55,7 +55,8 @@ std::vector<prometheus::MetricFamily> ControllerMetrics::Collect() const {
   ready.Add({{"generation", "serving"}}).Set(CountCovered(groups, record.floor()));
   ready.Add({{"generation", "staged"}})
       .Set(CountCovered(GroupsOf(state->nodes, record.config(), record.staged()), record.staged()));
-  auto& nodes = GaugeFamily(registry, "genpin_nodes", "Nodes that are live, or were lost in the last hour.");
+  auto& nodes = GaugeFamily(registry, "genpin_nodes",
+                            "Nodes that are live, or were lost in the last hour and not replaced.");
   for (const char* role : {"gateway", "replica"}) {
     for (const bool live : {true, false}) {
       nodes.Add({{"role", role}, {"state", live ? "live" : "lost"}})
