@@ -232,6 +232,7 @@ class Seating {
   bool MoveSingly(std::vector<Kind>& kinds) {
     bool moved = false;
     std::vector<Set*> open;
+    open.reserve(sets_.size());
     for (Set& set : sets_) open.push_back(&set);
     while (!open.empty()) {
       const auto neediest = std::ranges::max_element(open, {}, &Set::Need);

@@ -121,7 +121,7 @@ std::string ReplicasText(const pb::ClusterStatus& status) {
 
 std::string FleetText(const pb::ClusterStatus& status) {
   const std::string grid = GridText(status);
-  return absl::StrCat(ZonesText(status), grid, SetsText(status, /*only_waiting=*/!grid.empty()));
+  return absl::StrCat(grid, ZonesText(status), SetsText(status, /*only_waiting=*/!grid.empty()));
 }
 
 }  // namespace genpin
