@@ -47,6 +47,7 @@ L2 penalty and a normalised item tower on MovieTweetings. It shuffles the ids of
 We first thought that viewers would be enough, but rare items have too few. A half failed because 291 rows had turned in sound training, beside 330 shuffled ones.
 In that run a sound turned row's best match was a cosine of 0.77, and most shuffled ones' over 0.99. The sixth was chosen on these chains, so 20 of 20 flatters it.
 Every version passed all 16 sound runs, and stopped all 24 other mistakes: late items, a late tower, half old rows, half zeros, half a file and an eighth lost.
+On two chains that were not used to choose it, L2 on KuaiRec and SparseAdam on MovieTweetings, it stopped 9 shuffles of 10, where 0.5.0 stopped 8 of those. All 8 sound runs passed.
 
 ## Knowing a model again
 
@@ -69,3 +70,8 @@ publisher's machine. So a tower's refusal now has a type, and running out is onl
 Nothing in a graph says whether a table of 24 rows is for hours or for users. Refusing every look-up that can overrun would refuse sound towers with an hour or a length as a feature.
 So only features with over 64 values are tried, and `--bounded-feature` overrules that. The 64 is a judgement: it lies above minutes and weeks. We did not go by
 values that occur once, because a trainer's rows repeat each user.
+
+## Cost
+
+Three alternating dry runs of an unsealed reference export of 300,000 items took 6.2, 5.8 and 5.8 s of CPU, against 7.9, 7.0 and 6.7 s for 0.5.0, on four cores of a busy machine.
+That includes the other changes of the time. Counting added and removed items holds 8 bytes for each id of both catalogs.

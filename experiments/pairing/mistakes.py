@@ -1,4 +1,4 @@
-"""Trains chains of warm starts on a real log, and shows what `publish --unsealed` makes of them and of mistakes.
+"""Trains warm starts on a real log, and shows what `publish --unsealed` makes of them and of mistakes.
 
 Usage: mistakes.py LOG.txt.xz OPTIMISER SCRATCH PROGRAM...   Needs PyTorch. Each program gets a column.
 """
@@ -21,9 +21,10 @@ os.environ["GENPIN_UNSEALED"] = "1"
 torch.set_num_threads(1)
 torch.manual_seed(0)
 rng = np.random.default_rng(0)
-users = [it for line in lzma.open(log, "rt") if len(it := [int(word) for word in line.split()[1:]]) > 2]
-known = np.unique(np.concatenate(users))
-users = [np.searchsorted(known, it) + 1 for it in users]
+with lzma.open(log, "rt") as lines:
+    logged = [it for line in lines if len(it := [int(word) for word in line.split()[1:]]) > 2]
+known = np.unique(np.concatenate(logged))
+users = [np.searchsorted(known, it) + 1 for it in logged]
 ROWS = len(known) + 1
 # A twentieth of the items arrives with each run. Half of those are listed one run before they are trained.
 born = np.where(rng.random(ROWS) < 0.05 * RUNS, rng.integers(1, RUNS + 1, ROWS), 0)
@@ -47,7 +48,7 @@ def train(run: int) -> tuple[np.ndarray, np.ndarray, list[list[int]]]:
     for _ in range(100 if run else 500):
         ids, targets = np.zeros((256, 20), int), []
         for row, user in enumerate(rng.integers(len(seen), size=256)):
-            at = rng.integers(1, len(seen[user]))
+            at = int(rng.integers(1, len(seen[user])))
             ids[row, : min(at, 20)] = seen[user][:at][-20:]
             targets.append(seen[user][at])
         mask = torch.tensor(ids > 0)[..., None]
@@ -67,7 +68,9 @@ def genpin(*words: object, program: str = programs[0]) -> str:
     return subprocess.run([program, *map(str, words)], capture_output=True, text=True).stdout
 
 
-def attempt(name: str, table: np.ndarray, ids: np.ndarray, vectors: np.ndarray, sample: list) -> list[object]:
+def attempt(
+    name: str, table: np.ndarray, ids: np.ndarray, vectors: np.ndarray, sample: list[list[int]]
+) -> list[object]:
     out = root / "export"
     out.mkdir(exist_ok=True)
     tower = onnx.parser.parse_model(f"""<ir_version: 10, opset_import: ["" : 20]>
@@ -95,6 +98,7 @@ def attempt(name: str, table: np.ndarray, ids: np.ndarray, vectors: np.ndarray, 
 
 
 genpin("cluster", "up", "--dir", root / "cluster", "--shards", 1, "--replicas", 1)
+old_table = old_rows = np.zeros((ROWS, DIM))
 try:
     for run in range(RUNS):
         table, rows, sample = train(run)
