@@ -139,6 +139,12 @@ def test_lost_parts(tmp_path, new, lost):
         seal.read_rows(inputs[1])
 
 
+def test_a_part_that_an_earlier_job_left(tmp_path, old, new):
+    inputs = run_job(tmp_path / "items", new, NOW)
+    write_part(inputs[1], PARTS, embed(old, np.setdiff1d(catalog(0), NOW)))
+    assert "there are 1640 rows; remove what other jobs wrote" in broken(tmp_path, *inputs)
+
+
 def test_ids_that_were_shuffled_in_one_part(tmp_path, new):
     inputs = run_job(tmp_path / "items", new, NOW)
     write_part(inputs[1], 5, replace(embed(new, TASKS[5]), ids=np.roll(TASKS[5], 1)))

@@ -17,25 +17,28 @@ class TorchModel(nn.Module):
     def __init__(self, optimiser, seed=0, normalised=False):
         super().__init__()
         torch.manual_seed(seed)
-        self.optimiser, self.normalised, sparse = optimiser, normalised, optimiser == "SparseAdam"
+        self.normalised, sparse = normalised, optimiser == "SparseAdam"
         self.user, self.item = (nn.Sequential(nn.Embedding(ITEMS, DIM, sparse=sparse)) for _ in range(2))
         for tower in self.user, self.item:
             nn.init.normal_(tower[0].weight, std=0.1)
             if not sparse:
                 tower.extend([nn.Dropout(0.1), nn.Linear(DIM, DIM)])
+        # Their state is part of a checkpoint, and a warm start goes on with it.
+        self.optimisers = {
+            name: OPTIMISERS[optimiser](tower.parameters()) for name, tower in self.named_children()
+        }
 
     def forward(self, item_ids, weights):
         shares = weights / weights.sum(1, keepdim=True).clamp(min=1e-6)
         return (self.user(item_ids % ITEMS) * shares.unsqueeze(2)).sum(1)
 
     def fit(self, batches, frozen=None):
-        learning = [weights for name, weights in self.named_parameters() if name.split(".")[0] != frozen]
-        optimiser = OPTIMISERS[self.optimiser](learning)
         for batch in map(torch.from_numpy, batches):
             scores = self(batch[:, :-1], torch.ones(batch[:, :-1].shape)) @ self.embed_items(batch[:, -1]).T
             self.zero_grad()
             nn.functional.cross_entropy(scores, torch.arange(len(batch))).backward()
-            optimiser.step()
+            for name in self.optimisers.keys() - {frozen}:
+                self.optimisers[name].step()
 
     def embed_items(self, ids):
         vectors = self.item(torch.as_tensor(ids) % ITEMS)

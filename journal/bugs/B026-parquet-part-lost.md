@@ -1,4 +1,4 @@
-# B26: a Parquet part that was lost with its checksum was not noticed, fixed in part (open)
+# B26: a Parquet part that was lost with its checksum was not noticed
 
 **Found by** a model reading the project's records.
 
@@ -21,4 +21,4 @@ of the sample's next views, against a serving generation.
 Views of items that the catalog lacks are no evidence. On KuaiRec and MovieTweetings, a sound catalog of the items with at least 1, 5 or 20 earlier
 views lacks 1 to 4%, 7 to 10% or 22 to 23% of the next views. One that has lost a part of 8, 50 or 200 lacks 8 to 19%, 1 to 5% or up to 3%.
 
-`test_a_last_part_that_is_lost_without_a_trace` shows what is left, as an expected failure.
+**In 0.6.0.** A [seal](../seals.md) counts the job's input, so any lost part is refused: `test_lost_parts`. For unsealed parts the rule for gaps stays, and jobs' lists are no longer read.

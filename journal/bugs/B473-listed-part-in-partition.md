@@ -17,3 +17,5 @@ another `_committed_N` lists as removed is not missed.
 **Cost**. A copy in which partition folders were renamed needs `_ALL_PARTS`.
 
 **What failed**. Counting each name, or asking for a listed path before a list counts, would miss a lost partition: `_SUCCESS` lists only 100 parts.
+
+**In 0.6.0.** [Seals](../seals.md) replaced this rule and its test.

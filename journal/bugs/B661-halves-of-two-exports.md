@@ -13,3 +13,5 @@
 **Cost**. Workers that share an `-of-N` series under bare numbers need `_ALL_PARTS`, as they did before B472's fix.
 
 **What failed**. Leaving out only dates would still join `run6` and `run7`. Parts without `-of-N` are joined as before, since their names state no whole.
+
+**In 0.6.0.** [Seals](../seals.md) replaced this rule and its test.

@@ -11,3 +11,5 @@
 **Test**. `test_a_listed_part_is_missed_if_only_its_partition_is_given` failed before. It also builds a whole partition beside one that is gone.
 
 **Cost**. None.
+
+**In 0.6.0.** [Seals](../seals.md) replaced this rule and its test.

@@ -1,4 +1,4 @@
-# B752: halves of two exports still built as one index under other names, fixed in part (open)
+# B752: halves of two exports still built as one index under other names
 
 **Found by** a model testing the fixes of takedowns and Parquet folders.
 
@@ -12,4 +12,6 @@
 
 **Cost**. Workers that share a series under such long numbers need `_ALL_PARTS`, and so does one export whose parts have different dates.
 
-**What failed**. Other labels, such as `-v7` after `-of-N` or `part-0107` before it, cannot be told from a part's own or a worker's. `test_but_not_by_any_label` is an expected failure.
+**What failed**. Other labels, such as `-v7` after `-of-N` or `part-0107` before it, cannot be told from a part's own or a worker's.
+
+**In 0.6.0.** A [seal](../seals.md) refuses parts of another checkpoint under any name: `test_parts_of_an_earlier_checkpoint`. The rules above are gone.

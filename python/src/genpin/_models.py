@@ -28,8 +28,8 @@ def _arrays(model: Any) -> Iterator[np.ndarray]:
             yield from _arrays(member.state_dict())
         elif _is_torch(member, "Tensor"):
             dense = member.dequantize() if member.is_quantized else member.detach().to_dense()
-            # As bytes, since numpy has no bfloat16.
-            yield dense.cpu().contiguous().flatten().view(sys.modules["torch"].uint8).numpy()
+            flat = dense.cpu().contiguous().as_strided([dense.numel()], [1])
+            yield flat.view(sys.modules["torch"].uint8).numpy()  # since numpy has no bfloat16
         elif not (member is None or isinstance(member, str) or _is_torch(member, "dtype")):
             array = np.asarray(member)
             if array.dtype.hasobject:
@@ -66,7 +66,7 @@ def evaluating(model: Any) -> Iterator[None]:
             for module in (member for member in _members(model) if isinstance(member, torch.nn.Module)):
                 for layer in module.modules():
                     stack.callback(setattr, layer, "training", layer.training)
-                module.eval()
+                    layer.training = False  # Exported modules refuse eval().
         yield
 
 
