@@ -12,6 +12,9 @@ The Kubernetes manifest has 35 s, since clients find its headless service throug
 
 **Test**. `test_a_stopping_gateway_fails_its_readiness_and_serves_on`, and `Grpc.AGatewayThatIsAboutToStopFailsItsHealthAndStillServes`.
 
+Behind HAProxy with its default probes and no retries, two of three gateways were stopped in turn. Plain HTTP clients lost 785 of 6,379 requests before, and none of 6,596 now.
+Our own clients lost 24 before and none now, over JSON, unary calls and streams, balanced both by request and by connection. Envoy was not run.
+
 **Cost**. A restart takes 7 s more. SIGINT skips the delay, and `cluster down` sends that.
 
 **Not chosen**. A `preStop` hook helps only on Kubernetes. Stopping once requests have ceased is a guess that fails at low traffic, and never comes true for
