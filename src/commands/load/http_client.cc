@@ -10,10 +10,10 @@
 #include <boost/beast/http.hpp>
 
 #include "absl/log/check.h"
-#include "base/json.h"
 #include "base/status.h"
 #include "client/dispatcher.h"
 #include "io/json/read.h"
+#include "io/json/write.h"
 #include "io/net/event_loop.h"
 #include "io/tls/address.h"
 #include "io/tls/asio.h"
@@ -32,12 +32,12 @@ constexpr size_t kMaxConnections = 512;
 // A connection outlasts its request by this much. Connecting anew for each late reply would feed an overload.
 constexpr std::chrono::seconds kPatience(5);
 
-std::string RequestJson(const Attempt& attempt) {
+std::string BodyOf(const Attempt& attempt) {
   std::string bytes;
   attempt.AppendRequest(bytes);
   v1::CandidatesRequest request;
   CHECK(request.ParseFromString(bytes));
-  return ToJson(request);
+  return RequestJson(std::move(request));
 }
 
 template <typename Stream>
@@ -92,7 +92,7 @@ class HttpLink final : public Link {
       stream = std::move(idle_.back());
       idle_.pop_back();
     }
-    http::request<http::string_body> request(http::verb::post, "/v1/candidates", 11, RequestJson(attempt));
+    http::request<http::string_body> request(http::verb::post, "/v1/candidates", 11, BodyOf(attempt));
     request.set(http::field::host, address_.ToString());
     request.set(http::field::content_type, "application/json");
     request.prepare_payload();

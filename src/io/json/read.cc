@@ -9,6 +9,7 @@
 #include "absl/strings/str_split.h"
 #include "base/status.h"
 #include "google/protobuf/json/json.h"
+#include "io/json/plain_read.h"
 
 namespace genpin {
 namespace {
@@ -61,6 +62,8 @@ absl::Status CheckNothingRounded(std::string_view json, const Message& message) 
 }  // namespace
 
 absl::Status ReadJson(std::string_view json, UnknownFields unknown, google::protobuf::Message& message) {
+  message.Clear();
+  if (ReadPlainJson(json, message)) return absl::OkStatus();
   google::protobuf::json::ParseOptions options;
   options.ignore_unknown_fields = unknown == UnknownFields::kIgnore;
   // Otherwise a null in a list, which is how JavaScript and pandas write NaN, would be read as 0.

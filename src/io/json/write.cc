@@ -2,8 +2,11 @@
 
 #include <charconv>
 #include <cmath>
+#include <utility>
 
+#include "absl/log/check.h"
 #include "absl/strings/str_cat.h"
+#include "google/protobuf/json/json.h"
 
 namespace genpin {
 namespace {
@@ -63,6 +66,18 @@ std::string ResponseJson(const v1::CandidatesResponse& response) {
   }
   absl::StrAppend(&json, R"(,"tag":")", response.tag(), "\"}\n");
   return json;
+}
+
+std::string RequestJson(v1::CandidatesRequest request) {
+  std::string lists;
+  AppendList("itemIds", std::exchange(*request.mutable_item_ids(), {}), lists);
+  AppendList("weights", std::exchange(*request.mutable_weights(), {}), lists);
+  AppendList("excludeItemIds", std::exchange(*request.mutable_exclude_item_ids(), {}), lists);
+  std::string rest;
+  CHECK_OK(google::protobuf::json::MessageToJsonString(request, &rest));
+  lists.front() = '{';
+  absl::StrAppend(&lists, rest == "{}" ? "" : ",", std::string_view(rest).substr(1));
+  return lists;
 }
 
 }  // namespace genpin

@@ -10,4 +10,7 @@ namespace genpin {
 // response's 400 numbers than the cluster spends on finding them.
 std::string ResponseJson(const v1::CandidatesResponse& response);
 
+// Proto3 JSON, whose long lists are written in the same way.
+std::string RequestJson(v1::CandidatesRequest request);
+
 }  // namespace genpin

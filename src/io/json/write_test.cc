@@ -38,5 +38,18 @@ TEST(ResponseJson, ProtobufReadsBackEveryFieldExactly) {
   EXPECT_TRUE(parsed.SerializeAsString() == response.SerializeAsString());
 }
 
+TEST(RequestJson, ProtobufReadsItBack) {
+  v1::CandidatesRequest full;
+  full.add_item_ids(INT64_MIN);
+  full.add_weights(0.1F);
+  full.add_exclude_item_ids(3);
+  (*full.mutable_features())["a"].add_strings("\"");
+  for (const v1::CandidatesRequest& request : {full, {}}) {
+    v1::CandidatesRequest parsed;
+    ASSERT_EQ(google::protobuf::json::JsonStringToMessage(RequestJson(request), &parsed), absl::OkStatus());
+    EXPECT_EQ(parsed.SerializeAsString(), request.SerializeAsString());
+  }
+}
+
 }  // namespace
 }  // namespace genpin
