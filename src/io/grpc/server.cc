@@ -4,7 +4,7 @@
 
 #include "base/status.h"
 #include "io/grpc/server_connection.h"
-#include "io/grpc/wakeups.h"
+#include "io/net/wakeups.h"
 
 namespace genpin::rpc {
 namespace {

@@ -10,10 +10,15 @@
 #include "absl/status/status.h"
 #include "base/clock.h"
 #include "io/net/budget.h"
+#include "io/net/wakeups.h"
 
 namespace genpin::rpc {
 
-class Wakeups;
+struct CallId {
+  uint64_t connection;
+  int32_t stream;
+};
+using Wakeups = net::Wakeups<CallId>;
 
 // The server's side of one call, unary or streaming. The virtual functions run on the connection's
 // thread and must not block. The connection lets go of the call when it ends, for whatever reason.

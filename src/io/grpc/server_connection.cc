@@ -3,7 +3,7 @@
 #include "absl/strings/ascii.h"
 #include "base/status.h"
 #include "base/text.h"
-#include "io/grpc/wakeups.h"
+#include "io/net/wakeups.h"
 
 namespace genpin::rpc {
 namespace {
@@ -19,7 +19,7 @@ constexpr std::string_view kEncodings = "identity,deflate,gzip";
 
 }  // namespace
 
-void ServerCall::Wake() const { WakeBurst::Wake(wakeups_, {connection_, stream_}); }
+void ServerCall::Wake() const { wakeups_->Add({connection_, stream_}); }
 
 absl::Status NoRoom() {
   return absl::ResourceExhaustedError(

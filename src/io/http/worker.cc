@@ -57,6 +57,15 @@ std::optional<HttpResponse> ErrorFor(beast::error_code error) {
   return std::nullopt;
 }
 
+// Keep-alive is put in words, since a client of HTTP/1.0 would otherwise wait for the connection to close.
+std::string HeaderOf(const HttpResponse& response, bool keep_alive) {
+  const std::string_view reason = http::obsolete_reason(static_cast<http::status>(response.status));
+  return absl::StrCat("HTTP/1.1 ", response.status, " ", reason, "\r\nContent-Type: ", response.content_type,
+                      "\r\nCache-Control: no-store\r\nX-Content-Type-Options: nosniff\r\nConnection: ",
+                      keep_alive ? "keep-alive" : "close", "\r\nContent-Length: ", response.body.size(),
+                      "\r\n\r\n");
+}
+
 // Where a handler's reply meets the connection that waits for it. Used on the loop's thread only.
 struct Rendezvous {
   explicit Rendezvous(const net::Executor& executor) : timer(executor, kHandlerTime) {}
@@ -69,10 +78,17 @@ struct Rendezvous {
 struct Transport : std::enable_shared_from_this<Transport> {
   explicit Transport(Socket accepted) : stream(std::move(accepted)), timer(stream.get_executor()) {}
 
+  // Setting the timer may take a system call, so a later end is only noted.
   void ExpireAfter(std::chrono::seconds time) {
-    timer.expires_after(time);
+    end = std::chrono::steady_clock::now() + time;
+    if (!std::exchange(watched, true) || end < timer.expiry()) Watch();
+  }
+
+  void Watch() {
+    timer.expires_at(end);
     timer.async_wait([weak = weak_from_this()](beast::error_code cancelled) {
-      if (const std::shared_ptr<Transport> self = weak.lock(); self && !cancelled) self->Close();
+      if (const std::shared_ptr<Transport> self = weak.lock(); self && !cancelled)
+        std::chrono::steady_clock::now() < self->end ? self->Watch() : self->Close();
     });
   }
 
@@ -83,9 +99,16 @@ struct Transport : std::enable_shared_from_this<Transport> {
 
   net::StampedSocket stream;
   asio::steady_timer timer;
+  std::chrono::steady_clock::time_point end;
+  bool watched = false;
 };
 
 }  // namespace
+
+struct HttpWorker::Reply {
+  std::weak_ptr<Rendezvous> meeting;
+  HttpRender render;
+};
 
 template <typename Stream>
 class HttpWorker::Connection {
@@ -198,6 +221,11 @@ class HttpWorker::Connection {
       } else if (!co_await Reserve(request)) {
         co_return asio::error::no_memory;
       }
+      // Beast would pass through the loop even for a body that came with its header.
+      if (!request.chunked() && buffer_.size() > 0) {
+        buffer_.consume(request.put(buffer_.data(), error));
+        continue;
+      }
       error = std::get<0>(co_await http::async_read_some(stream_, buffer_, request, kAwait));
     }
     co_return error && upload_ && upload_->state() == kRefused ? asio::error::no_memory : error;
@@ -252,30 +280,18 @@ class HttpWorker::Connection {
   }
 
   HttpReply ReplyTo(std::weak_ptr<Rendezvous> meeting) {
-    return [owner = worker_.weak_from_this(), meeting = std::move(meeting)](HttpRender render) {
-      const std::shared_ptr<HttpWorker> worker = owner.lock();
-      if (!worker) return;
-      asio::post(worker->loop_, [meeting, render = std::move(render)]() mutable {
-        if (const std::shared_ptr<Rendezvous> waiting = meeting.lock()) {
-          waiting->render = std::move(render);
-          waiting->timer.cancel();
-        }
-      });
+    return [replies = worker_.replies_, meeting = std::move(meeting)](HttpRender render) {
+      replies->Add({meeting, std::move(render)});
     };
   }
 
   Task<bool> Write(HttpResponse content, bool keep_alive, bool header_only) {
-    http::response<http::string_body> response(static_cast<http::status>(content.status), 11);
-    response.set(http::field::content_type, content.content_type);
-    response.set(http::field::cache_control, "no-store");
-    response.set("X-Content-Type-Options", "nosniff");
-    // In words, since a client of HTTP/1.0 would otherwise wait for the connection to close.
-    response.set(http::field::connection, keep_alive ? "keep-alive" : "close");
-    response.content_length(content.body.size());
-    if (!header_only) response.body() = std::move(content.body);
-    const net::Charge charge(*account_, response.body().capacity());
+    const std::string header = HeaderOf(content, keep_alive);
+    if (header_only) content.body.clear();
+    const net::Charge charge(*account_, content.body.capacity());
     transport_->ExpireAfter(kTransferTime);
-    const auto [error, bytes] = co_await http::async_write(stream_, response, kAwait);
+    const std::array<asio::const_buffer, 2> both = {asio::buffer(header), asio::buffer(content.body)};
+    const auto [error, bytes] = co_await asio::async_write(stream_, both, kAwait);
     co_return !error;
   }
 
@@ -311,6 +327,22 @@ class HttpWorker::Connection {
   bool answering_ = false;
   bool evicted_ = false;
 };
+
+HttpWorker::HttpWorker(std::shared_ptr<HttpSite> site)
+    : site_(std::move(site)), replies_(std::make_shared<net::Wakeups<Reply>>([this] {
+        asio::post(loop_, [this] { PassOnReplies(); });
+      })) {}
+
+HttpWorker::~HttpWorker() { replies_->Close(); }
+
+void HttpWorker::PassOnReplies() {
+  for (Reply& reply : replies_->Take()) {
+    if (const std::shared_ptr<Rendezvous> waiting = reply.meeting.lock()) {
+      waiting->render = std::move(reply.render);
+      waiting->timer.cancel();
+    }
+  }
+}
 
 void HttpWorker::Serve(Socket socket, net::OpenAccount account) {
   ++connections_;

@@ -7,6 +7,7 @@
 #include "io/http/server.h"
 #include "io/net/listener.h"
 #include "io/net/turns.h"
+#include "io/net/wakeups.h"
 #include "io/tls/asio.h"
 
 namespace genpin {
@@ -19,10 +20,11 @@ struct HttpSite {
   std::atomic<bool> draining = false;
 };
 
-// One thread's event loop and connections. Shared, because a late HttpReply may hold it briefly.
-class HttpWorker final : public net::Worker, public std::enable_shared_from_this<HttpWorker> {
+// One thread's event loop and connections.
+class HttpWorker final : public net::Worker {
  public:
-  explicit HttpWorker(std::shared_ptr<HttpSite> site) : site_(std::move(site)) {}
+  explicit HttpWorker(std::shared_ptr<HttpSite> site);
+  ~HttpWorker() override;
 
   boost::asio::io_context& loop() override { return loop_; }
   void Serve(net::Socket socket, net::OpenAccount account) override;
@@ -32,8 +34,12 @@ class HttpWorker final : public net::Worker, public std::enable_shared_from_this
  private:
   template <typename Stream>
   class Connection;
+  struct Reply;
+
+  void PassOnReplies();
 
   std::shared_ptr<HttpSite> site_;
+  const std::shared_ptr<net::Wakeups<Reply>> replies_;
   net::Turns turns_;
   size_t connections_ = 0;
   std::list<net::Socket*> idle_;     // waiting for a request

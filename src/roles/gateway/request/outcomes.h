@@ -6,7 +6,7 @@
 #include <span>
 
 #include "absl/status/status.h"
-#include "io/grpc/wakeups.h"
+#include "io/net/wakeups.h"
 #include "roles/gateway/metrics/metrics.h"
 #include "roles/gateway/overload/intake.h"
 #include "roles/node/node.h"
@@ -31,7 +31,7 @@ class Outcomes {
   void Deliver();
   void CountRefusals();
 
-  rpc::WakeBurst burst_;
+  net::WakeBurst burst_;
   Intake& intake_;
   GatewayMetrics& metrics_;
   const Instant now_ = BootClock::now();
