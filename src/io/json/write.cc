@@ -1,5 +1,8 @@
 #include "io/json/write.h"
 
+#include <algorithm>
+#include <bit>
+#include <boost/endian/conversion.hpp>
 #include <charconv>
 #include <cmath>
 #include <utility>
@@ -14,18 +17,55 @@ namespace {
 // With its quotes and its comma.
 constexpr size_t kLongestNumber = 24;
 
-// These return the end of what they wrote.
-char* Write(uint32_t number, char* out) { return std::to_chars(out, out + kLongestNumber, number).ptr; }
+constexpr uint32_t kEightDigits = 100'000'000;
+constexpr uint64_t kZeros = 0x3030'3030'3030'3030;
+
+// A byte for each digit, the first lowest. Each step divides all parts of the word at once: by 10,000, by 100
+// and by 10. The libraries' loops and calls took a third of a JSON port's time.
+uint64_t EightDigits(uint64_t number) {
+  const uint64_t fours = (number / 10'000) | ((number % 10'000) << 32);
+  const uint64_t hundreds = ((fours * 10'486) >> 20) & 0x0000'007F'0000'007F;
+  const uint64_t twos = hundreds | ((fours - (100 * hundreds)) << 16);
+  const uint64_t tens = ((twos * 103) >> 10) & 0x000F'000F'000F'000F;
+  return tens | ((twos - (10 * tens)) << 8);
+}
+
+// All of these return the end of what they wrote, and may spoil the rest of kLongestNumber.
+char* WriteDigits(uint64_t digits, int count, char* out) {
+  boost::endian::store_little_u64(reinterpret_cast<unsigned char*>(out), digits | kZeros);
+  return out + count;
+}
+
+char* Write(uint64_t number, char* out) {
+  const uint64_t digits = EightDigits(number % kEightDigits);
+  if (number >= kEightDigits) return WriteDigits(digits, 8, Write(number / kEightDigits, out));
+  const int zeros = std::min(std::countr_zero(digits) / 8, 7);
+  return WriteDigits(digits >> (8 * zeros), 8 - zeros, out);
+}
+
+char* Write(uint32_t number, char* out) { return Write(uint64_t{number}, out); }
 
 // Quoted, since JavaScript would round a bare one.
 char* Write(int64_t number, char* out) {
-  *out = '"';
-  out = std::to_chars(out + 1, out + kLongestNumber, number).ptr;
+  *out++ = '"';
+  *out = '-';
+  const auto bits = static_cast<uint64_t>(number);
+  out = Write(number < 0 ? -bits : bits, number < 0 ? out + 1 : out);
   *out = '"';
   return out + 1;
 }
 
 char* Write(float number, char* out) {
+  // From 1/8 on, floats lie over 10^-8 apart, so eight decimals are exact. Finding the fewest takes far
+  // longer.
+  if (const double size = std::abs(number); size >= 0.125 && size < kEightDigits) {
+    const auto fixed = static_cast<uint64_t>((size * 2 * kEightDigits) + 1) / 2;
+    *out = '-';
+    out = Write(fixed / kEightDigits, number < 0 ? out + 1 : out);
+    *out = '.';
+    const uint64_t decimals = EightDigits(fixed % kEightDigits);
+    return decimals == 0 ? out : WriteDigits(decimals, 8 - (std::countl_zero(decimals) / 8), out + 1);
+  }
   if (std::isfinite(number)) return std::to_chars(out, out + kLongestNumber, number).ptr;
   const std::string_view name = std::isnan(number) ? R"("NaN")"
                                 : number > 0       ? R"("Infinity")"

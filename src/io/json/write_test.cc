@@ -20,10 +20,13 @@ TEST(ResponseJson, ProtobufReadsBackEveryFieldExactly) {
   response.set_partial(true);
   response.add_missing_shards(63);
   response.add_item_ids(INT64_MIN);
-  for (const float special : {INFINITY, -INFINITY, NAN, 0.0F, 1e-45F}) response.add_user_vector(special);
+  for (const float special : {INFINITY, -INFINITY, NAN, 0.0F, -0.0F, 1e-45F, 0.125F, 0.12500001F, 0.99999994F,
+                              100.F, 99999992.F, 1e8F})
+    response.add_user_vector(special);
   std::mt19937_64 random(1);
   for (int i = 0; i < 2000; ++i) {
-    response.add_item_ids(static_cast<int64_t>(random()));
+    response.add_item_ids(static_cast<int64_t>(random()) >> (i % 64));
+    response.add_user_vector(std::generate_canonical<float, 24>(random));
     if (const auto score = std::bit_cast<float>(static_cast<uint32_t>(random())); std::isfinite(score)) {
       response.add_scores(score);
     }

@@ -28,20 +28,20 @@ constexpr size_t kSmallBytes = 512 << 10;
 // What parsing would take at most must be known before it has been taken.
 absl::StatusOr<size_t> BytesToParse(std::string_view body) {
   if (body.size() <= 2 * kMaxObjects) return 0;
-  size_t values = 0;
-  size_t objects = 0;
+  auto values = static_cast<size_t>(std::ranges::count(body, ','));
+  auto objects = static_cast<size_t>(std::ranges::count(body, '{'));
+  // Those within strings do not count, but take longer to tell apart.
   char quote = 0;  // that began the present string
-  for (size_t at = 0; at < body.size(); ++at) {
-    const char next = body[at];
+  bool escaped = false;
+  for (const char next : values > kMaxValues || objects > kMaxObjects ? body : "") {
     if (quote == 0) {
-      values += next == ',' ? 1 : 0;
-      objects += next == '{' ? 1 : 0;
       if (next == '"' || next == '\'') quote = next;
-    } else if (next == '\\') {
-      ++at;
-    } else if (next == quote) {
-      quote = 0;
+      continue;
     }
+    values -= next == ',' ? 1 : 0;
+    objects -= next == '{' ? 1 : 0;
+    if (next == quote && !escaped) quote = 0;
+    escaped = next == '\\' && !escaped;
   }
   if (objects > kMaxObjects)
     return absl::InvalidArgumentError(absl::StrCat("it has over ", kMaxRequestFeatures, " features"));
