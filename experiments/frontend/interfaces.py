@@ -1,7 +1,8 @@
 """Measures what each interface costs a real gateway, for several builds in turn.
 
 Each build gets a cluster with one gateway and one replica. Of the cores that this may use, the generator has
-the last, the replica the one before, and the gateway the rest. Give it a small export, so that the scan is cheap.
+the last, the replica the one before, and the gateway the rest.
+Give it a small export, so that the scan is cheap.
 """
 
 import argparse
@@ -76,7 +77,8 @@ def main() -> None:
                 print(
                     f"{program.name:14} {interface:6} {rate:>6}/s  ports {used['ports']:5.1f} us"
                     f"  rest {used['rest']:5.1f} us  generator {load['generator_cpu_us']:5.1f} us"
-                    f"  p50 {load['p50_ms']:.1f}  p99 {load['p99_ms']:.1f} ms  {load['complete'] // 3}/s complete",
+                    f"  p50 {load['p50_ms']:.1f}  p99 {load['p99_ms']:.1f} ms"
+                    f"  {load['complete'] // 3}/s complete",
                     flush=True,
                 )
 

@@ -206,7 +206,7 @@ class HttpWorker::Connection {
   Task<beast::error_code> ReadBody(RequestParser& request) {
     transport_->ExpireAfter(kTransferTime);
     // Beast reads no more than the buffer's capacity at a time.
-    buffer_.reserve(kMaxHeaderBytes);
+    buffer_.reserve(net::Upload::kReadBytes);
     request.eager(true);
     if (request.expects_continue()) {
       const http::response<http::empty_body> proceed(http::status::continue_, 11);
