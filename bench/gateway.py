@@ -67,6 +67,7 @@ def main() -> None:
         for number, path in enumerate(flags.programs):
             program.GENPIN, directory = path.resolve(), flags.out.resolve() / f"gateway-{number}"
             shutil.rmtree(directory, ignore_errors=True)
+            stack.callback(shutil.rmtree, directory, ignore_errors=True)
             clusters.append(stack.enter_context(local_cluster(directory, flags.shards, 3, hosts=flags.hosts)))
             rollouts.append(clusters[-1].start_publish(export))
         for cluster, rollout in zip(clusters, rollouts, strict=True):

@@ -83,6 +83,14 @@ struct ReplicaReport {
   bool operator==(const ReplicaReport&) const = default;
 };
 
+// The cores on which a replica runs. Replicas of one host that name the same pool compete for them.
+struct CorePool {
+  uint64_t id = 0;
+  double cores = 0;  // 0 if it is not known
+
+  bool operator==(const CorePool&) const = default;
+};
+
 struct Frame {
   FrameHeader header;
   ScanTerms terms;               // of requests

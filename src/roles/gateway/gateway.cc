@@ -98,6 +98,15 @@ class Pipeline final : public CandidateSource {
     Enter(call, ordinary_, costly_);
   }
 
+  // Sizes the groups for the serving tower. Thread-safe.
+  void FollowTower() {
+    constexpr absl::Duration kForThreshold = absl::Microseconds(30);
+    const std::shared_ptr<const Resident> serving = node_.Find(node_.floor(), 0);
+    if (serving == nullptr) return;
+    const double tower = static_cast<const GatewayGeneration&>(*serving).tower->usual_seconds();
+    ordinary_.intake.ExpectPlanning(absl::ToChronoNanoseconds(absl::Seconds(tower) + kForThreshold));
+  }
+
   // For the requests in flight. Thread-safe.
   void LimitMemory(uint64_t bytes) {
     const std::shared_ptr<const Resident> serving = node_.Find(node_.floor(), 0);
@@ -173,8 +182,10 @@ class RunningGateway final : public Gateway {
                                                  .memory_limit = MemoryLimit(options.memory_limit)},
                                                 *pipeline_, registry_));
     sharing_ = std::jthread([this](const std::stop_token& stop) {
-      do ShareRoom(node_->room());
-      while (Pause(stop, kRoomInterval));
+      do {
+        ShareRoom(node_->room());
+        pipeline_->FollowTower();
+      } while (Pause(stop, kRoomInterval));
     });
     return absl::OkStatus();
   }

@@ -5,6 +5,8 @@
 #include <utility>
 
 #include "absl/log/log.h"
+#include "absl/strings/str_cat.h"
+#include "absl/strings/str_join.h"
 #include "base/threads.h"
 #include "io/net/timer.h"
 
@@ -23,10 +25,22 @@ bool Names(const ScanTerms& terms, const Restoration& list) {
   return terms.takedown_version == list.version && terms.takedown_check == list.check;
 }
 
+Sections OwnCorePool() {
+  const std::vector<uint32_t> cpus = AllowedCpus();
+  const CpuLimit quota = CpuQuota();
+  const auto all = static_cast<double>(cpus.size());
+  const CorePool pool{std::hash<std::string>()(absl::StrCat(quota.cgroup, ":", absl::StrJoin(cpus, ","))),
+                      quota.cores > 0 ? std::min(quota.cores, all) : all};
+  SectionsBuilder sections;
+  sections.Set(SectionId::kCorePool, {reinterpret_cast<const char*>(&pool), sizeof pool});
+  return std::move(sections).Build();
+}
+
 }  // namespace
 
 ScanService::ScanService(ScanServiceOptions options, ReplicaMetrics& metrics)
     : options_(std::move(options)),
+      core_pool_(OwnCorePool()),
       metrics_(metrics),
       listener_(loop_.io(), options_.tls, std::bind_front(&ScanService::OnFrame, this)),
       queue_(options_.cores, options_.scan_memory, metrics) {
@@ -53,12 +67,15 @@ void ScanService::OnFrame(const std::shared_ptr<Channel>& channel, const Frame& 
   LOG_IF_EVERY_N_SEC(WARNING, unreadable, 10)
       << "a gateway asks for a feature that this release lacks; upgrade the replicas before the gateways";
   const bool is_scan = request.header.kind == FrameKind::kScan && !request.shards.empty();
-  if (request.header.kind == FrameKind::kInquiry) NoteRestoration(request);
   const Takedowns takedowns = options_.takedowns();
   Frame reply{.header = {.version = request.header.version,
                          .kind = unreadable ? FrameKind::kDropped : FrameKind::kHolds,
                          .id = request.header.id,
                          .name = {cluster_id_, {}}}};
+  if (request.header.kind == FrameKind::kInquiry) {
+    NoteRestoration(request);
+    reply.sections = core_pool_;
+  }
   QueuedScan scan{.priority = request.header.priority,
                   .arrived = now,
                   .expires = now + microseconds(std::min<uint64_t>(request.terms.time_left_us, UINT32_MAX))};

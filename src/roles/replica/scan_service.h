@@ -47,6 +47,7 @@ class ScanService {
   void Send(Channel& channel, Frame reply);
 
   const ScanServiceOptions options_;
+  const Sections core_pool_;
   ReplicaMetrics& metrics_;
   std::atomic<bool> draining_ = false;
   std::atomic<Instant> last_scan_;

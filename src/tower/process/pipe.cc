@@ -44,9 +44,10 @@ std::optional<std::pair<Pipe, Pipe>> Pipe::Pair() {
 }
 
 bool Pipe::Await(int16_t events, Patience patience) const {
-  if (!patience) return true;  // the call itself blocks
-  for (pollfd ready{.fd = socket_, .events = events}; poll(&ready, 1, kTick.count()) <= 0;) {
-    if ((*patience)()) continue;
+  // Also without patience: a thread that blocks in recv is woken in vain when its last message is read.
+  const int timeout = patience ? static_cast<int>(kTick.count()) : -1;
+  for (pollfd ready{.fd = socket_, .events = events}; poll(&ready, 1, timeout) <= 0;) {
+    if (!patience || (*patience)()) continue;
     errno = ETIMEDOUT;
     return false;
   }

@@ -51,6 +51,7 @@ class Admission {
   bool overloaded() const { return overloaded_; }
   double window() const { return window_; }
   size_t held() const { return held_; }
+  size_t in_flight() const { return in_flight_; }
   Duration queueing() const { return queueing_; }
 
  private:

@@ -11,7 +11,8 @@ namespace {
 using std::chrono::milliseconds;
 
 // A smaller group costs more in waking its worker than it saves, and a larger one holds that for too long.
-constexpr size_t kUsualGroup = 6;
+constexpr std::chrono::microseconds kGroupTime{1500};
+constexpr size_t kSmallestGroup = 6;
 constexpr size_t kLargestGroup = 16;
 constexpr size_t kStepsInShare = 5;
 
@@ -110,9 +111,13 @@ void Intake::Group::Add(Ticket ticket) {
   tickets.push_back(std::move(ticket));
 }
 
+void Intake::ExpectPlanning(Duration each) {
+  usual_group_ = std::clamp<size_t>(kGroupTime / each, kSmallestGroup, kLargestGroup);
+}
+
 // Equal ones, so that they are planned by the same time.
 void Intake::CutIntoGroups(Group whole) {
-  const size_t groups = std::max(std::min(DivideUp(whole.work, kUsualGroup), options_.workers),
+  const size_t groups = std::max(std::min(DivideUp(whole.work, usual_group_), options_.workers),
                                  DivideUp(whole.work, kLargestGroup));
   const size_t share = DivideUp(whole.work, groups);
   std::deque<Group>& waiting = whole.goes_first ? waiting_first_ : waiting_;
@@ -129,11 +134,11 @@ std::deque<Intake::Group>* Intake::NextToStart() {
   return !waiting.empty() && (admission_.HasRoom(first) || admission_.overloaded()) ? &waiting : nullptr;
 }
 
-// A request that comes after a lull does not wait.
+// A request that comes after a lull, or finds no other in flight, does not wait.
 void Intake::StartBatch(Actions& actions) {
   if (timer_set_ || (open_.empty() && NextToStart() == nullptr)) return;
   const Instant now = BootClock::now();
-  if (now < next_batch_) {
+  if (now < next_batch_ && admission_.in_flight() > 0) {
     timer_set_ = true;
     return RunAfter(clock_, next_batch_ - now, [this] {
       Update([this](Actions&) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) { timer_set_ = false; });

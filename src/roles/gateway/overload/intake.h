@@ -66,6 +66,8 @@ class Intake {
   void Observe(Duration queueing);
   // To the work that there is memory for.
   void LimitWindow(size_t work) { most_in_flight_ = work; }
+  // How long a worker takes to embed and plan a typical request. It must be positive.
+  void ExpectPlanning(Duration each);
 
  private:
   struct Group {
@@ -97,6 +99,7 @@ class Intake {
   const Options options_;
   std::atomic<Duration> queueing_{};
   std::atomic<size_t> most_in_flight_ = Admission::kMostWork;
+  std::atomic<size_t> usual_group_ = 6;
   std::atomic<bool> overloaded_ = false;
 
   absl::Mutex mutex_;

@@ -39,12 +39,12 @@ bool MakesWay(const RequestPath& path, const Ticket& ticket, Duration waited, In
 
 // Requests on their way through one generation. It is pinned once, when the flight is made, and the
 // tower, the sample, every frame and the responses all take the generation from that pin. To
-// change generation, the tickets move to a new flight. One worker at a time has it.
+// change generation, the tickets move to a new flight. One thread at a time has it.
 class Flight : public std::enable_shared_from_this<Flight> {
  public:
   // `floor` is the lowest generation that is still worth asking for. They have `waited` for a worker.
   static void Start(const RequestPath& path, std::vector<Ticket> tickets, uint64_t floor,
-                    Duration waited = {}, std::shared_ptr<const Company> company = nullptr) {
+                    Duration waited = {}, std::shared_ptr<const BatchToken> batch = nullptr) {
     const Instant now = BootClock::now();
     absl::StatusOr<Pin> pin = path.pin();
     if (!pin.ok() && path.node.reloading())
@@ -62,7 +62,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
     flight->gathering_ = gathering;
     flight->began_ = now;
     flight->Embed();
-    flight->Scatter(now, {}, std::move(company));
+    flight->Scatter(now, {}, std::move(batch));
   }
 
   Flight(const RequestPath& path, Pin pin, std::vector<Ticket> tickets)
@@ -151,7 +151,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
 
   // Plans a round, and sends it to the replicas that hold the pinned generation.
   void Scatter(Instant began, std::vector<uint32_t> missing,
-               std::shared_ptr<const Company> company = nullptr) {
+               std::shared_ptr<const BatchToken> batch = nullptr) {
     const Instant now = BootClock::now();
     Instant earliest = Instant::max();
     Instant latest = Instant::min();
@@ -176,11 +176,14 @@ class Flight : public std::enable_shared_from_this<Flight> {
     round.priority = path_.priority;
     round.give_up = GiveUpTime(now, earliest);
     round.deadline = latest;
-    round.company = std::move(company);
+    round.batch = std::move(batch);
     round.done = [self = shared_from_this(), planned = round.planned](RoundResult result) mutable {
       const RequestPath& path = self->path_;
       const Instant replied = BootClock::now();
       path.metrics.Time(Step::kShards, replied - planned);
+      if (result.lane_has_time && path.priority == Priority::kOrdinary &&
+          result.end == RoundResult::End::kScanned)
+        return self->Merge(result, replied);
       path.workers.PostShort(path.priority, [self = std::move(self), result = std::move(result), replied] {
         self->Merge(result, replied);
       });
@@ -221,7 +224,9 @@ class Flight : public std::enable_shared_from_this<Flight> {
     }
     if (search_->finished()) return;
     path_.metrics.later_rounds.Increment(static_cast<double>(search_->open()));
-    Scatter(merged, result.missing);
+    path_.workers.PostShort(path_.priority, [self = shared_from_this(), merged, missing = result.missing] {
+      self->Scatter(merged, missing);
+    });
   }
 
   std::vector<Ticket> TakeOpenTickets() {
@@ -283,12 +288,12 @@ absl::Status WhyTooLate(Instant deadline, Instant now) {
 
 void Serve(const RequestPath& path, std::vector<Intake::Tickets> groups) {
   // All are made before any runs, so that none takes itself for the last.
-  std::vector companies(groups.size(), path.scatter.NewCompany());
+  std::vector tokens(groups.size(), path.scatter.NewBatch());
   const Instant posted = BootClock::now();
   for (size_t i = 0; i < groups.size(); ++i) {
     path.workers.Post(path.priority, [&path, posted, tickets = std::move(groups[i]),
-                                      company = std::move(companies[i])]() mutable {
-      Flight::Start(path, std::move(tickets), 0, BootClock::now() - posted, std::move(company));
+                                      batch = std::move(tokens[i])]() mutable {
+      Flight::Start(path, std::move(tickets), 0, BootClock::now() - posted, std::move(batch));
     });
   }
 }

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "absl/cleanup/cleanup.h"
+
 namespace genpin {
 namespace {
 
@@ -22,6 +24,32 @@ Workers::Pace Workers::Pace::Within(double cores) {
   return {.tasks = static_cast<size_t>(tasks), .rest = std::max((tasks / cores) - 1, 0.)};
 }
 
+Workers::Workers(const char* name, size_t cores) : cores_(cores), bells_(cores + kSpareThreads), loop_(name) {
+  absl::Cleanup stop = [this] { Stop(); };  // If one cannot start, the others are waited for.
+  for (Bell& bell : bells_) {
+    asleep_.push_back(&bell);
+    std::jthread& thread = threads_.emplace_back([this, &bell] {
+      for (bell.Await(); !stopped_; bell.Await()) Work(bell);
+    });
+    pthread_setname_np(thread.native_handle(), name);
+  }
+  std::move(stop).Cancel();
+}
+
+void Workers::Stop() {
+  stopped_ = true;
+  loop_.Stop();
+  for (Bell& bell : bells_) bell.Ring();
+  threads_.clear();
+}
+
+Workers::Bell* Workers::TakeSleeper() {
+  Bell* const bell = asleep_.back();
+  asleep_.pop_back();
+  ++awake_;
+  return bell;
+}
+
 void Workers::Post(Priority priority, absl::AnyInvocable<void()> task) {
   Add(priority == Priority::kOrdinary ? kOrdinary
       : priority == Priority::kCostly ? kCostly
@@ -37,9 +65,9 @@ void Workers::Add(Queue queue, absl::AnyInvocable<void()> task) {
   absl::ReleasableMutexLock lock(mutex_);
   tasks_[queue].push_back(std::move(task));
   if (awake_ >= MostAwake() || Next(BootClock::now()) == kNone) return;
-  ++awake_;
+  Bell* const sleeper = TakeSleeper();
   lock.Release();
-  loop_.Post([this] { Work(); });
+  sleeper->Ring();
 }
 
 size_t Workers::MostAwake() const { return cores_ + (running_others_ > 0 ? kSpareThreads : 0); }
@@ -60,9 +88,9 @@ Workers::Queue Workers::Next(Instant now) {
   return first < kCostly || running_others_ < most_others_ ? first : kNone;
 }
 
-void Workers::Work() {
+void Workers::Work(Bell& own) {
   const absl::MutexLock lock(mutex_);
-  for (Instant now = BootClock::now(); awake_ <= MostAwake() && !io().stopped();) {
+  for (Instant now = BootClock::now(); awake_ <= MostAwake() && !stopped_;) {
     const Queue queue = Next(now);
     if (queue == kNone) break;
     absl::AnyInvocable<void()> task = std::move(tasks_[queue].front());
@@ -70,9 +98,9 @@ void Workers::Work() {
     if (queue >= kCostly) ++running_others_;
     // Those that waited for it may have more cores by now.
     const bool wakes = awake_ < MostAwake() && queue >= kCostly && Next(now) != kNone;
-    if (wakes) ++awake_;
+    Bell* const sleeper = wakes ? TakeSleeper() : nullptr;
     mutex_.unlock();
-    if (wakes) loop_.Post([this] { Work(); });
+    if (wakes) sleeper->Ring();
     std::exchange(task, nullptr)();
     const Instant began = std::exchange(now, BootClock::now());
     mutex_.lock();
@@ -80,6 +108,7 @@ void Workers::Work() {
     if (queue >= kCostly) --running_others_;
   }
   --awake_;
+  asleep_.push_back(&own);
 }
 
 }  // namespace genpin

@@ -1,8 +1,12 @@
 #pragma once
 
+#include <semaphore.h>
+
 #include <array>
 #include <atomic>
 #include <deque>
+#include <thread>
+#include <vector>
 
 #include "absl/functional/any_invocable.h"
 #include "absl/synchronization/mutex.h"
@@ -27,7 +31,9 @@ class Workers {
     double rest;
   };
 
-  Workers(const char* name, size_t cores) : cores_(cores), loop_(name, cores + kSpareThreads) {}
+  // Throws, as std::thread does, if they cannot start.
+  Workers(const char* name, size_t cores);
+  ~Workers() { Stop(); }
 
   void Post(Priority priority, absl::AnyInvocable<void()> task);
   // For a task that runs no tower and finishes what another began. It goes before the others of its priority,
@@ -37,12 +43,24 @@ class Workers {
   // How long such a task should sleep for each second that it computes, so as to leave those cores.
   double RestFor(Priority priority) const { return priority == Priority::kOrdinary ? 0 : rest_.load(); }
 
+  // For timers, whose actions must be brief.
   boost::asio::io_context& io() { return loop_.io(); }
   // Waits for the running tasks. The others never run.
-  void Stop() { loop_.Stop(); }
+  void Stop();
 
  private:
   using Tasks = std::deque<absl::AnyInvocable<void()>>;
+
+  // Not std::binary_semaphore, which spins and yields before it sleeps.
+  struct Bell {
+    Bell() { sem_init(&rung, 0, 0); }
+    void Ring() { sem_post(&rung); }
+    void Await() {
+      while (sem_wait(&rung) != 0) continue;
+    }
+
+    sem_t rung{};
+  };
 
   enum Queue : uint8_t { kOrdinaryShort, kOrdinary, kShort, kCostly, kAudit, kNone };
 
@@ -51,7 +69,9 @@ class Workers {
   void DivideCores(Instant now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Whose first task may start.
   Queue Next(Instant now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void Work();
+  // The thread that fell asleep last, since its caches are the warmest. The caller rings it without the lock.
+  Bell* TakeSleeper() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void Work(Bell& own);
 
   const size_t cores_;
   std::atomic<double> rest_ = 0;
@@ -63,7 +83,11 @@ class Workers {
   double needed_ ABSL_GUARDED_BY(mutex_) = 0;  // cores, by ordinary tasks
   Duration ordinary_time_ ABSL_GUARDED_BY(mutex_){};
   Instant counted_from_ ABSL_GUARDED_BY(mutex_) = BootClock::now();
+  std::deque<Bell> bells_;
+  std::vector<Bell*> asleep_ ABSL_GUARDED_BY(mutex_);
+  std::atomic<bool> stopped_ = false;
   EventLoop loop_;
+  std::vector<std::jthread> threads_;
 };
 
 }  // namespace genpin

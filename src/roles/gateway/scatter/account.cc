@@ -23,11 +23,14 @@ constexpr Duration kDropRemembered = std::chrono::milliseconds(250);
 
 }  // namespace
 
-void Patience::Observe(Duration round_trip) {
+void Patience::Observe(Duration round_trip, Duration queued) {
   // Steps of three up to one down come to rest where one in four is longer.
   upper_quartile_ += upper_quartile_ / 256 * (round_trip > upper_quartile_ ? 3 : -1);
   upper_quartile_ = std::max(upper_quartile_, 2 * kMargin);
+  median_queued_ += std::clamp(queued - median_queued_, -upper_quartile_ / 128, upper_quartile_ / 128);
 }
+
+Duration Patience::BeforeHedge() const { return **this + (2 * median_queued_); }
 
 Duration Patience::operator*() const { return (upper_quartile_ * 6 / 5) + kMargin; }
 
@@ -45,6 +48,8 @@ void Account::Observe(Duration round_trip, Duration patience) {
 }
 
 void Account::Age() { slowness_ *= 0.98; }
+
+double Account::RelativeLatency() const { return kQuick * std::exp(slowness_); }
 
 double Account::Weight() const {
   return cores_ * std::exp(-kSteepness * std::max(0., slowness_)) / static_cast<double>(1 + owed_.size());

@@ -14,11 +14,17 @@ namespace genpin {
 // one cannot raise its own bar.
 class Patience {
  public:
-  void Observe(Duration round_trip);
+  // `queued` is the part of it that the replica puts down to its load.
+  void Observe(Duration round_trip, Duration queued = {});
+  // A frame that takes longer is slow.
   Duration operator*() const;
+  // A frame that takes longer is worth a hedge. That is later while most frames queue, since no core is then
+  // spare, and a hedge lengthens everybody's pass.
+  Duration BeforeHedge() const;
 
  private:
   Duration upper_quartile_ = std::chrono::milliseconds(3);
+  Duration median_queued_{};
 };
 
 // One copy's dealings with one lane.
@@ -42,14 +48,18 @@ class Account {
   // Call at intervals. A copy that is passed over shows no latency, so its last must not count for ever.
   void Age();
 
+  // Its recent latency as a share of the patience, or about a half if it has had no frames lately.
+  double RelativeLatency() const;
+
   // Which of these copies takes the next frame. They take turns, in proportion to their cores, and less often
   // the slower they have been and the more they owe.
   static size_t NextInTurn(std::span<Account* const> copies);
 
-  // Hedges add load, so a copy takes at most three for ten other frames.
+  // Hedges add load, so a copy takes at most three for ten other frames. One that is cut among several copies
+  // counts for each by its `part`.
   void EarnHedge();
   bool CanTakeHedge() const { return hedges_ >= 1; }
-  void TakeHedge() { hedges_ = std::max(0., hedges_ - 1); }
+  void TakeHedge(double part = 1) { hedges_ = std::max(0., hedges_ - part); }
 
   // A frame that one copy has dropped counts as a hedge for another that has lately dropped one too.
   void NoteDrop(Instant now) { dropped_ = now; }

@@ -66,5 +66,17 @@ TEST(Patience, FollowsTheUsualFrameAndNotTheStragglers) {
   EXPECT_LT(*patience, milliseconds(16));
 }
 
+TEST(Patience, AHedgeWaitsLongerWhileMostFramesQueueButNotForOneSlowCopy) {
+  using std::chrono::milliseconds;
+  const auto extra = [](int queueing_of_three) {
+    Patience patience;
+    for (int i = 0; i < 3000; ++i)
+      patience.Observe(milliseconds(12), milliseconds(i % 3 < queueing_of_three ? 4 : 0));
+    return patience.BeforeHedge() - *patience;
+  };
+  EXPECT_EQ(extra(3), milliseconds(8));
+  EXPECT_LT(extra(1), milliseconds(1));
+}
+
 }  // namespace
 }  // namespace genpin

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "io/net/wakeups.h"
 #include "roles/gateway/scatter/exchange.h"
 
 namespace genpin {
@@ -20,6 +21,7 @@ bool Alike(const Round& a, const Round& b) {
 
 // Gives each round its part of every reply.
 void HandOut(std::vector<Round>& rounds, size_t queries, RoundResult whole) {
+  const net::WakeBurst burst;  // in case they are merged on this thread
   size_t first = 0;
   for (Round& round : rounds) {
     RoundResult part = whole;
@@ -56,25 +58,26 @@ Round Join(std::vector<Round> rounds) {
 }  // namespace
 
 void Departures::Add(Round round) {
-  const std::shared_ptr<const Company> company = std::move(round.company);
+  const std::shared_ptr<const BatchToken> batch = std::move(round.batch);
   const auto place = std::ranges::find_if(
-      waiting_, [&](const auto& party) { return company != nullptr && party->company.lock() == company; });
-  const bool last = company.use_count() <= 1;
+      waiting_, [&](const auto& early) { return batch != nullptr && early->batch.lock() == batch; });
+  const bool last = batch.use_count() <= 1;
   if (place != waiting_.end()) {
     (*place)->rounds.push_back(std::move(round));
     if (!last) return;
-    const std::shared_ptr<Party> party = std::move(*place);
+    const std::shared_ptr<WaitingRounds> early = std::move(*place);
     waiting_.erase(place);
-    party->timer.cancel();
-    return Depart(std::move(party->rounds));
+    early->timer.cancel();
+    return Depart(std::move(early->rounds));
   }
   Rounds rounds;
   rounds.push_back(std::move(round));
   if (last) return Depart(std::move(rounds));
-  const auto party = std::make_shared<Party>(company, std::move(rounds), Timer(lane_.io(), kLongestWait));
-  waiting_.push_back(party);
-  party->timer.async_wait([this, party](const boost::system::error_code&) {
-    if (std::erase(waiting_, party) > 0) Depart(std::move(party->rounds));
+  const auto early =
+      std::make_shared<WaitingRounds>(batch, std::move(rounds), Timer(lane_.io(), kLongestWait));
+  waiting_.push_back(early);
+  early->timer.async_wait([this, early](const boost::system::error_code&) {
+    if (std::erase(waiting_, early) > 0) Depart(std::move(early->rounds));
   });
 }
 

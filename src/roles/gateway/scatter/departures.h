@@ -14,13 +14,13 @@ class Departures {
  public:
   explicit Departures(Lane& lane) : lane_(lane) {}
 
-  // It leaves once the rest of its company is here, or has been waited for long enough.
+  // It leaves once the rest of its batch is here, or has been waited for long enough.
   void Add(Round round);
 
  private:
   using Rounds = std::vector<Round>;
-  struct Party {
-    std::weak_ptr<const Company> company;
+  struct WaitingRounds {
+    std::weak_ptr<const BatchToken> batch;
     Rounds rounds;
     Timer timer;
   };
@@ -28,7 +28,7 @@ class Departures {
   void Depart(Rounds rounds);
 
   Lane& lane_;
-  std::vector<std::shared_ptr<Party>> waiting_;
+  std::vector<std::shared_ptr<WaitingRounds>> waiting_;
 };
 
 }  // namespace genpin

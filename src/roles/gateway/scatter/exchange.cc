@@ -17,6 +17,9 @@ using std::chrono::microseconds;
 constexpr Duration kRecheck = std::chrono::milliseconds(2);
 // A frame that is this late is taken for lost, and its hedge needs no budget.
 constexpr int kPatiencesUntilLost = 4;
+// Where replicas share their cores, a frame that is up to this late has only waited for one, as its hedge
+// would.
+constexpr Duration kTurnOnACore = std::chrono::milliseconds(4);
 
 // Its timer, its links' callbacks and its unsent frames keep it alive.
 class Exchange : public std::enable_shared_from_this<Exchange> {
@@ -87,9 +90,11 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
       (again ? reconnected : tried).push_back(link);
     }
     if (ask.dropped) AddFullCopies(ask, now, tried);
-    // Such work waits so long for each copy that they would be found silent one by one.
-    if (ask.pending && round_.priority != Priority::kOrdinary) {
-      for (const auto& copy : lane_.RoutesFor(round_).CopiesOf(ask.shards[0])) copy->Probe();
+    // Copies would else be found silent one by one, if they stand by or the work waits long for each.
+    if (ask.pending) {
+      for (const auto& copy : lane_.RoutesFor(round_).CopiesOf(ask.shards[0])) {
+        if (round_.priority != Priority::kOrdinary || !copy->in_use()) copy->Probe();
+      }
     }
     std::vector<Routes::Share> shares = lane_.RoutesFor(round_).Divide(ask.shards, tried, now);
     const auto frames =
@@ -106,7 +111,9 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
       replacement.dropped = ask.dropped;
       if (!replacement.link) continue;
       Account& account = replacement.link->account();
-      hedge || (ask.dropped && account.Full(now)) ? account.TakeHedge() : account.EarnHedge();
+      const double part =
+          static_cast<double>(replacement.shards.size()) / static_cast<double>(ask.shards.size());
+      hedge || (ask.dropped && account.Full(now)) ? account.TakeHedge(part) : account.EarnHedge();
       Send(replacement, now);
     }
     GatewayMetrics& metrics = lane_.metrics();
@@ -134,15 +141,24 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     });
   }
 
+  Duration TimeBeforeHedge(uint32_t shard) {
+    const Patience& patience = lane_.PatienceOfSet(round_, shard);
+    Duration least{};
+    if (round_.priority != Priority::kOrdinary) {
+      least =
+          (round_.give_up - round_.planned) / 4;  // Work that waits behind other work has no usual latency.
+    } else if (lane_.RoutesFor(round_).pooled()) {
+      least = *patience + std::min(*patience, kTurnOnACore);
+    }
+    return std::max(least, patience.BeforeHedge());
+  }
+
   void Send(Ask& ask, Instant now) {
     ask.pending = true;
     ask.connection = ask.link->connection();
     ++pending_;
     ask.sent = BootClock::now();
-    // Work that waits behind other work has no usual latency.
-    const Duration least =
-        round_.priority == Priority::kOrdinary ? Duration() : (round_.give_up - round_.planned) / 4;
-    ask.overdue = ask.sent + std::max(least, *lane_.PatienceOfSet(ask.shards[0]));
+    ask.overdue = ask.sent + TimeBeforeHedge(ask.shards[0]);
     // One that our etcd does not list may live on a copy of the store, whose earlier lists are not ours.
     const uint32_t subsets = ask.link->entry().live ? round_.takedown_subsets : 0;
     if (ask.link->entry().live && round_.restored != nullptr)
@@ -168,7 +184,8 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
       return Advance();
     }
     if (reply != nullptr && round_.priority == Priority::kOrdinary)
-      lane_.PatienceOfSet(reply->shards[0]).Observe(BootClock::now() - ask.sent);
+      lane_.PatienceOfSet(round_, reply->shards[0])
+          .Observe(BootClock::now() - ask.sent, microseconds(reply->report.queued_us));
     if (!round_.done) return;
     if (reply == nullptr || !WellFormed(reply->payload, round_.queries)) return Advance();
     cpu_us_ += reply->report.cpu_us;
@@ -214,6 +231,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
       Fill(answered, result);
     }
     result.cpu_us = cpu_us_;
+    result.lane_has_time = lane_.HasTimeFor(round_.queries);
     timer_.cancel();
     std::exchange(round_.done, nullptr)(std::move(result));
     return true;

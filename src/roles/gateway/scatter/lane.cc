@@ -4,6 +4,7 @@
 #include <set>
 #include <utility>
 
+#include "base/threads.h"
 #include "io/net/timer.h"
 
 namespace genpin {
@@ -12,6 +13,8 @@ namespace {
 constexpr int64_t kLaneBytes = int64_t{4} << 30;
 // For a link that is in no list to answer again.
 constexpr std::chrono::minutes kUnlistedPatience{1};
+// From one upkeep to the next. A lane that stops merging is less busy, and should not begin again at once.
+constexpr double kBusyRemembered = 0.99;
 
 }  // namespace
 
@@ -102,6 +105,10 @@ void Lane::Upkeep() {
     if (link->Arrears(now) > Duration()) ++(link->silent() ? silent : late);
   }
   if (options_.report_unreached) options_.report_unreached(unreached);
+  recent_patience_ = patience();
+  const double cpu_before = std::exchange(cpu_seconds_, ThreadCpuSeconds());
+  busy_ = std::max(kBusyRemembered * busy_,
+                   std::chrono::duration<double>(cpu_seconds_ - cpu_before) / ReplicaLink::kUpkeepPeriod);
   metrics_.NoteReplicas(patience(), late, silent);
   stalled_ = std::ranges::any_of(routes_, [](const auto& routes) { return routes.second.Stalled(); });
 }
@@ -117,8 +124,29 @@ const Routes& Lane::RoutesFor(const Round& round) {
   }
   known = routes_.try_emplace(round.key.id, copies).first;
   width_ = known->second.width();
+  pooled_cores_ = known->second.pooled_cores();
   unreachable_ = round.key.id * (kMaxFrameShards + 1) + known->second.unreachable_shards();
   return known->second;
+}
+
+// Frames must take over neither the gateway's lanes, nor the cores that replicas share. And once passes are
+// long, a small part of one is worth the larger batches.
+Duration Lane::BatchGap(size_t lanes) const {
+  using std::chrono::microseconds;
+  constexpr microseconds kForEachFrame(60), kShortest(250), kLongestForPasses(1500), kLongest(6000);
+  // A frame takes about 100 microseconds at its two ends, and this keeps that to a twentieth of a core.
+  constexpr microseconds kForEachFrameOnACore(2000);
+  const double cores = pooled_cores_;
+  const Duration for_pool =
+      cores > 0 ? std::chrono::duration_cast<Duration>(kForEachFrameOnACore / cores) : Duration();
+  const Duration for_frames = width_.load() * std::max<Duration>(kForEachFrame / lanes, for_pool);
+  const Duration for_passes = std::min<Duration>(recent_patience_.load() / 8, kLongestForPasses);
+  return std::clamp<Duration>(std::max(for_frames, for_passes), kShortest, kLongest);
+}
+
+bool Lane::HasTimeFor(size_t queries) const {
+  constexpr size_t kMostQueriesMerged = 48;  // about half a millisecond
+  return queries <= kMostQueriesMerged && busy_ < 0.5;
 }
 
 void Lane::Inquire(const Round& round) {

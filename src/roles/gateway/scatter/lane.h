@@ -45,8 +45,10 @@ class Lane {
   uint64_t FloorPast(uint64_t generation) const;
   // How many shards had no replica when the generation was last routed. Any thread may call this.
   size_t Unreachable(uint64_t generation) const;
-  // The frames that a round lately took. Any thread may call this.
-  size_t width() const { return width_; }
+  // The least time between batches, on a gateway of so many lanes. Any thread may call this.
+  Duration BatchGap(size_t lanes) const;
+  // Whether other rounds would hardly notice if this thread merged so many queries.
+  bool HasTimeFor(size_t queries) const;
   // Whether rounds wait for a few shards whose copies are all silent. That is no sign of load, as it would be
   // with most shards. Any thread may call this.
   bool stalled() const { return stalled_; }
@@ -57,9 +59,12 @@ class Lane {
   }
   Duration patience() const { return *context_.patience; }
   // That of the set whose frames begin with this shard. By the patience for all, the set with the most work
-  // would get the most hedges too.
-  Patience& PatienceOfSet(uint32_t shard) {
-    return set_patience_.try_emplace(shard, context_.patience).first->second;
+  // would get the most hedges too. But shards that are divided have one reader, which must not set its own
+  // bar.
+  Patience& PatienceOfSet(const Round& round, uint32_t shard) {
+    return set_patience_
+        .try_emplace(RoutesFor(round).IsDivided(shard) ? kMaxFrameShards : shard, context_.patience)
+        .first->second;
   }
   boost::asio::io_context& io() const { return context_.io; }
   GatewayMetrics& metrics() const { return metrics_; }
@@ -83,6 +88,10 @@ class Lane {
   uint64_t routed_changes_ = 0;
   std::atomic<uint64_t> unreachable_ = 0;  // a generation, and a number of its shards
   std::atomic<size_t> width_ = 1;
+  std::atomic<double> pooled_cores_ = 0;
+  std::atomic<Duration> recent_patience_{};
+  double cpu_seconds_ = 0;  // of the thread, at the last upkeep
+  double busy_ = 0;         // the share of its time
   std::atomic<bool> stalled_ = false;
   Duration shortest_transit_ = Duration::max();
 };

@@ -7,6 +7,7 @@
 #include "absl/log/log.h"
 #include "rollout/record/fleet/reach.h"
 #include "rollout/record/keys.h"
+#include "search/codes/messages.h"
 
 namespace genpin {
 namespace {
@@ -18,6 +19,7 @@ constexpr int kQuietLimit = 10;
 constexpr Duration kInquiryPeriod = milliseconds(250);
 constexpr size_t kMostGenerations = 4;
 constexpr int kUpkeepsBetweenPings = 150;  // on a link that carries nothing else
+constexpr int kUpkeepsInUse = 3;           // after a scan
 constexpr int kMostFailures = 77;          // after which an address is dialled once a minute
 constexpr int kHaste = 32;                 // how much more often while a shard is short of copies
 
@@ -112,6 +114,7 @@ void ReplicaLink::Disconnect(bool redial) {
 
 void ReplicaLink::Upkeep() {
   account_.Age();
+  upkeeps_in_use_ = std::max(upkeeps_in_use_ - 1, 0);
   redialled_ = false;
   upkeeps_ungreeted_ = greeted_ ? 0 : upkeeps_ungreeted_ + 1;
   if (!channel_) {
@@ -176,7 +179,8 @@ uint64_t ReplicaLink::FloorPast(uint64_t generation) const {
 
 Duration ReplicaLink::Arrears(Instant now) const {
   if (silent()) return Duration::max();
-  return std::max(account_.Lag(now) - *context_.patience, Duration(draining_ || entry_->draining ? 1 : 0));
+  return std::max(account_.Lag(now) - context_.patience.BeforeHedge(),
+                  Duration(draining_ || entry_->draining ? 1 : 0));
 }
 
 Duration ReplicaLink::Queueing(Priority priority, Instant now) const {
@@ -218,7 +222,12 @@ void ReplicaLink::OnFrame(const Frame& reply) {
   upkeeps_until_ping_ = kUpkeepsBetweenPings;
   reached_ = true;
   suspected_ = silent_ = false;
-  if (!std::exchange(greeted_, true)) ++context_.changes;
+  if (!std::exchange(greeted_, true)) {
+    ++context_.changes;
+    std::string_view pool = reply.sections.Find(SectionId::kCorePool).value_or("");
+    if (!Consume(pool, &pool_)) pool_ = {};
+  }
+  if (sent.header.kind == FrameKind::kScan) upkeeps_in_use_ = kUpkeepsInUse;
   draining_ = reply.report.draining != 0;
   account_.SetCores(std::max(1U, entry_->cores));
   if (answered)
@@ -229,7 +238,7 @@ void ReplicaLink::OnFrame(const Frame& reply) {
     account_.Settle(sent.at);
     if (answered) {
       const Duration round_trip = BootClock::now() - sent.at;
-      context_.patience.Observe(round_trip);
+      context_.patience.Observe(round_trip, std::chrono::microseconds(reply.report.queued_us));
       account_.Observe(round_trip, *context_.patience);
     } else if (dropped) {
       account_.Observe(Duration::max(),

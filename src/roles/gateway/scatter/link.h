@@ -71,6 +71,9 @@ class ReplicaLink {
   bool Unreached() const;
   // Gives an idle link something to answer, so that its silence would show.
   void Probe();
+  // Whether it has lately replied to a scan. If not, its last queue says nothing.
+  bool in_use() const { return upkeeps_in_use_ > 0; }
+  const CorePool& pool() const { return pool_; }
   Account& account() { return account_; }
   // How far it is behind, or zero. One that is about to stop counts as just behind, and a silent one as last.
   Duration Arrears(Instant now) const;
@@ -125,6 +128,7 @@ class ReplicaLink {
   int upkeeps_until_ping_ = 0;
   int upkeeps_ungreeted_ = 0;
   int upkeeps_closed_ = 0;
+  int upkeeps_in_use_ = 0;
   bool needed_ = false;   // a shard has been short of copies since it was closed
   bool reached_ = false;  // this incarnation has answered
 
@@ -132,6 +136,7 @@ class ReplicaLink {
   uint32_t last_id_ = 0;
   std::map<uint32_t, Sent> sent_;
   std::map<uint64_t, Holdings> holdings_;  // by generation
+  CorePool pool_;
   Account account_;
   std::array<Duration, kPriorities> queued_{};
 };

@@ -41,6 +41,7 @@ struct RoundResult {
   std::vector<uint32_t> missing;  // ascending
   Duration queueing{};            // in the lane, the network and the replicas
   uint64_t cpu_us = 0;
+  bool lane_has_time = false;  // for merging it, which saves waking a worker
   Instant departed;
   // Of the answer that came last.
   Instant last_sent;
@@ -53,7 +54,7 @@ inline bool DeadlinesAgree(Instant theirs, Instant ours, Instant now) {
 }
 
 // Held by each group of a batch until its first round is on its way, so that the others can wait for it.
-struct Company {
+struct BatchToken {
   size_t lane = 0;
 };
 
@@ -75,7 +76,7 @@ struct Round {
   // Runs once, on a network thread, by the deadline.
   std::function<void(RoundResult)> done;
   Instant planned = BootClock::now();
-  std::shared_ptr<const Company> company;  // null if it travels alone
+  std::shared_ptr<const BatchToken> batch;  // null if it travels alone
 };
 
 }  // namespace genpin

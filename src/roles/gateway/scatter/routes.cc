@@ -1,22 +1,39 @@
 #include "roles/gateway/scatter/routes.h"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
+#include <numbers>
+#include <optional>
+#include <ranges>
 #include <set>
 
 #include "absl/algorithm/container.h"
 #include "absl/container/inlined_vector.h"
+#include "roles/gateway/scatter/division.h"
 
 namespace genpin {
 namespace {
 
-// If more than a third were passed over, the rest would be swamped, and fall behind in turn.
-std::shared_ptr<ReplicaLink> Choose(const Routes::Copies& copies, std::span<const ReplicaLink* const> tried,
-                                    Instant now) {
+// A reader whose frames take this many times as long as the others' gives up its shards for a while.
+constexpr double kTooSlow = 2;
+// The relative latency of an ordinary copy.
+constexpr double kUsualLatency = 0.7;
+// Its multiples lie evenly between 0 and 1, however many are taken.
+constexpr double kStride = std::numbers::phi - 1;
+
+using Numbers = absl::InlinedVector<size_t, 16>;
+using Readers = absl::InlinedVector<Reader, 4>;
+
+// If more than a third were passed over, the rest would be swamped, and fall behind in turn. A copy whose
+// relative latency is over `slowest` counts as just behind.
+Numbers FitCopies(const Routes::Copies& copies, std::span<const ReplicaLink* const> tried, Instant now,
+                  std::optional<double> slowest = std::nullopt) {
   absl::InlinedVector<std::pair<Duration, size_t>, 16> ranked;  // arrears, and the copy
   for (size_t copy = 0; copy < copies.size(); ++copy) {
-    if (!absl::c_linear_search(tried, copies[copy].get()))
-      ranked.emplace_back(copies[copy]->Arrears(now), copy);
+    if (absl::c_linear_search(tried, copies[copy].get())) continue;
+    const bool slow = slowest && copies[copy]->account().RelativeLatency() > *slowest;
+    ranked.emplace_back(std::max(copies[copy]->Arrears(now), Duration(slow ? 1 : 0)), copy);
   }
   std::ranges::sort(ranked);
   const auto pass_over = [&](size_t most, auto unfit) {
@@ -24,9 +41,37 @@ std::shared_ptr<ReplicaLink> Choose(const Routes::Copies& copies, std::span<cons
   };
   pass_over(SIZE_MAX, [&](const auto& last) { return copies[last.second]->silent(); });
   pass_over(std::max<size_t>(1, ranked.size() / 3), [](const auto& last) { return last.first > Duration(); });
+  const auto numbers = std::views::values(ranked);
+  return {numbers.begin(), numbers.end()};
+}
+
+// Only the next in turn is fit.
+Readers TakingTurns(const Routes::Copies& copies, std::span<const ReplicaLink* const> tried, Instant now) {
+  const Numbers fit = FitCopies(copies, tried, now);
+  if (fit.empty()) return {};
   absl::InlinedVector<Account*, 16> accounts;
-  for (const auto& [arrears, copy] : ranked) accounts.push_back(&copies[copy]->account());
-  return ranked.empty() ? nullptr : copies[ranked[Account::NextInTurn(accounts)].second];
+  for (const size_t copy : fit) accounts.push_back(&copies[copy]->account());
+  Readers readers(copies.size(), {.fit = false});
+  readers[fit[Account::NextInTurn(accounts)]].fit = true;
+  return readers;
+}
+
+Readers Dividing(const Routes::Copies& copies, uint32_t shards, std::span<const ReplicaLink* const> tried,
+                 Instant now) {
+  // Copies that stand by have no latency to compare with.
+  double quickest = kUsualLatency;
+  for (size_t copy = 0; shards >= copies.size() && copy < copies.size(); ++copy)
+    quickest = std::min(quickest, copies[copy]->account().RelativeLatency());
+  const Numbers fit = FitCopies(copies, tried, now, kTooSlow * quickest);
+  if (fit.empty()) return {};
+  Readers readers;
+  for (const auto& copy : copies) readers.push_back({std::max<double>(1, copy->entry().cores), false});
+  for (const size_t copy : fit) readers[copy].fit = true;
+  return readers;
+}
+
+bool OnOneHost(const ReplicaLink& a, const ReplicaLink& b) {
+  return !a.entry().host.empty() && a.entry().host == b.entry().host;
 }
 
 }  // namespace
@@ -36,43 +81,81 @@ Routes::Routes(const std::vector<Copies>& by_shard) {
   std::set<std::shared_ptr<ReplicaLink>> links;
   for (const Copies& copies : by_shard) {
     const auto [set, is_new] = numbers.try_emplace(copies, sets_.size());
-    if (is_new) sets_.push_back(copies), links.insert(copies.begin(), copies.end());
+    if (is_new) sets_.push_back({copies}), links.insert(copies.begin(), copies.end());
     set_of_shard_.push_back(set->second);
+    rank_in_set_.push_back(sets_[set->second].shards++);
     unreachable_ += copies.empty() ? 1 : 0;
   }
-  width_ = std::min(sets_.size(), links.size());
+  pooled_cores_ = CoresOfOnePool();
+  for (Set& set : sets_) {
+    const auto beside_first = [&](const auto& copy) { return OnOneHost(*copy, *set.copies.front()); };
+    // With fewer shards than copies, some would stand by, and their cores be lost.
+    set.divided = set.copies.size() > 1 && std::ranges::all_of(set.copies, beside_first) &&
+                  (pooled() || set.shards >= set.copies.size());
+    width_ += set.divided ? std::min<size_t>(set.shards, set.copies.size()) : 1;
+  }
+  width_ = std::min(width_, links.size());
+}
+
+double Routes::CoresOfOnePool() const {
+  const ReplicaLink* first = nullptr;
+  std::set<const ReplicaLink*> counted;
+  double busy = 0;
+  for (const Set& set : sets_) {
+    const auto copies = static_cast<double>(set.copies.size());
+    for (const auto& copy : set.copies) {
+      if (first == nullptr) first = copy.get();
+      if (!OnOneHost(*copy, *first) || copy->pool() != first->pool()) return 0;
+      // The readers that have the most shards set the pace.
+      if (counted.insert(copy.get()).second)
+        busy += copy->entry().cores * set.shards / copies / std::ceil(set.shards / copies);
+    }
+  }
+  return first != nullptr && busy >= 0.95 * first->pool().cores ? first->pool().cores : 0;
 }
 
 std::vector<Routes::Share> Routes::Divide(std::span<const uint32_t> shards,
                                           std::span<const ReplicaLink* const> tried, Instant now) const {
   std::vector<Share> shares;
-  std::vector<size_t> share_of_set(sets_.size(), SIZE_MAX);
+  std::vector<std::optional<Readers>> readers_of_set(sets_.size());
+  turn_ = std::fmod(turn_ + kStride, 1);
   for (const uint32_t shard : shards) {
-    size_t& share = share_of_set[set_of_shard_[shard]];
-    if (share == SIZE_MAX) {
-      std::shared_ptr<ReplicaLink> link = Choose(sets_[set_of_shard_[shard]], tried, now);
-      share = std::ranges::find(shares, link, &Share::link) - shares.begin();
-      if (share == shares.size()) shares.push_back({std::move(link)});
-    }
-    shares[share].shards.push_back(shard);
+    const uint32_t number = set_of_shard_[shard];
+    const Set& set = sets_[number];
+    std::optional<Readers>& readers = readers_of_set[number];
+    if (!readers)
+      readers =
+          set.divided ? Dividing(set.copies, set.shards, tried, now) : TakingTurns(set.copies, tried, now);
+    // On cores of their own, two readers take turns at the shard between them, to be equally busy.
+    const double offset = pooled() ? std::fmod((number + 1) * kStride, 1) : turn_;
+    const std::shared_ptr<ReplicaLink> none;
+    const std::shared_ptr<ReplicaLink>& link =
+        readers->empty() ? none : set.copies[ReaderAt(*readers, (rank_in_set_[shard] + offset) / set.shards)];
+    const auto share = std::ranges::find(shares.rbegin(), shares.rend(), link, &Share::link);
+    (share == shares.rend() ? shares.emplace_back(link) : *share).shards.push_back(shard);
   }
   return shares;
 }
 
 bool Routes::Heard(uint32_t shard) const {
-  return !std::ranges::all_of(sets_[set_of_shard_[shard]], &ReplicaLink::silent);
+  return !std::ranges::all_of(CopiesOf(shard), &ReplicaLink::silent);
 }
 
 Duration Routes::Queueing(Priority priority, Instant now) const {
   Duration longest{};
-  for (const Copies& copies : sets_) {
-    Duration best = Duration::max();
-    for (const std::shared_ptr<ReplicaLink>& copy : copies) {
-      if (!copy->silent()) best = std::min(best, copy->Queueing(priority, now));
+  Duration sum{};
+  for (const Set& set : sets_) {
+    // One that stands by has no queue, whatever the load.
+    std::pair best(true, Duration::max());
+    for (const std::shared_ptr<ReplicaLink>& copy : set.copies) {
+      if (!copy->silent())
+        best = std::min(best, {set.divided && !copy->in_use(), copy->Queueing(priority, now)});
     }
-    if (best != Duration::max()) longest = std::max(longest, best);
+    if (best.second == Duration::max()) continue;
+    longest = std::max(longest, best.second);
+    sum += best.second;
   }
-  return longest;
+  return pooled() ? sum / std::ssize(sets_) : longest;
 }
 
 bool Routes::Stalled() const {

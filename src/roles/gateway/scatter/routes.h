@@ -1,5 +1,6 @@
 // The ways to one generation's shards. Shards that have the same copies go to one of them together, so with
-// copies placed in rows a round takes one frame for each machine of a row.
+// copies placed in rows a round takes one frame for each machine of a row. But copies that all share a host
+// divide their shards (division.h).
 #pragma once
 
 #include <cstdint>
@@ -29,18 +30,34 @@ class Routes {
 
   // Whether it has a copy that is not silent.
   bool Heard(uint32_t shard) const;
-  const Copies& CopiesOf(uint32_t shard) const { return sets_[set_of_shard_[shard]]; }
+  const Copies& CopiesOf(uint32_t shard) const { return sets_[set_of_shard_[shard]].copies; }
+  bool IsDivided(uint32_t shard) const { return sets_[set_of_shard_[shard]].divided; }
+  // If all replicas compete for the same cores, and one reader for each shard can keep those busy, how many
+  // they are. Otherwise 0.
+  double pooled_cores() const { return pooled_cores_; }
+  bool pooled() const { return pooled_cores_ > 0; }
   size_t unreachable_shards() const { return unreachable_; }
   // Whether rounds wait for a few shards whose copies are all silent.
   bool Stalled() const;
   // The queue at the set that has the longest. A set's is that of its best copy, since one copy's hiccup is
-  // no reason to refuse requests.
+  // no reason to refuse requests. Pooled replicas queue for the same cores, so there it is the mean.
   Duration Queueing(Priority priority, Instant now) const;
   // The most frames that a round takes, if nothing fails.
   size_t width() const { return width_; }
 
  private:
-  std::vector<Copies> sets_;
+  struct Set {
+    Copies copies;
+    uint32_t shards = 0;
+    bool divided = false;
+  };
+
+  double CoresOfOnePool() const;
+
+  std::vector<Set> sets_;
+  std::vector<uint32_t> rank_in_set_;  // by shard
+  double pooled_cores_ = 0;
+  mutable double turn_ = 0;  // from 0 up to 1
   std::vector<uint32_t> set_of_shard_;
   size_t unreachable_ = 0;
   size_t width_ = 0;

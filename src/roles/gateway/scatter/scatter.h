@@ -23,18 +23,13 @@ class Scatter {
     for (LaneThread& thread : lanes_) thread.loop.Stop();
   }
 
-  std::shared_ptr<const Company> NewCompany() { return std::make_shared<Company>(turns_++); }
+  std::shared_ptr<const BatchToken> NewBatch() { return std::make_shared<BatchToken>(turns_++); }
 
-  // The least time between batches that keeps their frames from taking over the gateway's network.
-  Duration BatchGap() const {
-    using std::chrono::microseconds;
-    constexpr microseconds kForEachFrame(60), kShortest(250), kLongest(6000);
-    return std::clamp<Duration>(kForEachFrame * lanes_.front().lane.width() / lanes_.size(), kShortest,
-                                kLongest);
-  }
+  // The least time between batches.
+  Duration BatchGap() const { return lanes_.front().lane.BatchGap(lanes_.size()); }
 
   void Submit(Round round) {
-    LaneThread& thread = lanes_[(round.company ? round.company->lane : turns_++) % lanes_.size()];
+    LaneThread& thread = lanes_[(round.batch ? round.batch->lane : turns_++) % lanes_.size()];
     thread.loop.Post(
         [&thread, round = std::move(round)]() mutable { thread.departures.Add(std::move(round)); });
   }

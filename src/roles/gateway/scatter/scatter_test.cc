@@ -119,6 +119,7 @@ class ScatterTest : public testing::Test {
           std::make_shared<ReplicaEntry>(ReplicaEntry{.name = absl::StrCat(directory->size()),
                                                       .frame_address = replica->address(),
                                                       .ready = {{ready, {0}}},
+                                                      .host = host_,
                                                       .incarnation = directory->size()}));
     }
     const absl::MutexLock lock(mutex_);
@@ -126,7 +127,7 @@ class ScatterTest : public testing::Test {
   }
 
   std::future<RoundResult> Submit(Duration patience, uint32_t number = 0,
-                                  std::shared_ptr<const Company> company = nullptr) {
+                                  std::shared_ptr<const BatchToken> batch = nullptr) {
     auto promise = std::make_shared<std::promise<RoundResult>>();
     const Instant now = BootClock::now();
     scatter_->Submit({.key = kKey,
@@ -141,7 +142,7 @@ class ScatterTest : public testing::Test {
                       .give_up = now + patience / 2,
                       .deadline = now + patience,
                       .done = [promise](RoundResult result) { promise->set_value(std::move(result)); },
-                      .company = std::move(company)});
+                      .batch = std::move(batch)});
     return promise->get_future();
   }
 
@@ -169,6 +170,7 @@ class ScatterTest : public testing::Test {
   }
 
   uint32_t shards_ = 1;
+  std::string host_;  // of all replicas
   Priority priority_ = Priority::kOrdinary;
   Sections sections_;
   std::vector<uint32_t> skipped_;
@@ -450,9 +452,9 @@ TEST_F(ScatterTest, RoundsThatTravelTogetherEachGetTheirOwnReply) {
   Start({&replica});
   std::vector<std::future<RoundResult>> rounds;
   rounds.reserve(500);
-  // One of the company never comes.
-  const std::shared_ptr<const Company> company = scatter_->NewCompany();
-  for (uint32_t i = 0; i < 500; ++i) rounds.push_back(Submit(seconds(30), i, company));
+  // One of the batch never comes.
+  const std::shared_ptr<const BatchToken> batch = scatter_->NewBatch();
+  for (uint32_t i = 0; i < 500; ++i) rounds.push_back(Submit(seconds(30), i, batch));
   for (uint32_t i = 0; i < rounds.size(); ++i) {
     const RoundResult result = rounds[i].get();
     ASSERT_EQ(result.answers.size(), 1);
@@ -568,10 +570,10 @@ TEST_F(ScatterTest, RoundsWhoseSectionsDifferTravelApartAndGetTheirRepliesSectio
   const FakeReplica replica;
   Start({&replica});
   std::map<std::string_view, std::future<RoundResult>> rounds;
-  const auto company = scatter_->NewCompany();
+  const auto batch = scatter_->NewBatch();
   for (const std::string_view bytes : {"first", "second"}) {
     sections_ = Sections({{SectionId::kRestored, bytes}}, nullptr);
-    rounds[bytes] = Submit(seconds(30), 0, company);
+    rounds[bytes] = Submit(seconds(30), 0, batch);
   }
   for (auto& [bytes, round] : rounds)
     EXPECT_EQ(round.get().Replies().at(0).sections.Find(SectionId::kRestored), bytes);
@@ -593,6 +595,110 @@ TEST_F(ScatterTest, WithoutAnyRequestItReportsAReplicaThatAcceptsAndDoesNotAnswe
   EXPECT_TRUE(comes_to({1}));
   answers = true;
   EXPECT_TRUE(comes_to({}));
+}
+
+// Whether a hundred rounds, out of ever so many, gave the `wanted` numbers of frames. Hedges add some.
+bool ComesToScans(std::span<const FakeReplica> replicas, const std::function<void()>& ask,
+                  const std::function<bool(int least, int most)>& wanted) {
+  for (int attempt = 0; attempt < 100; ++attempt) {
+    std::vector<int> scans;
+    for (const FakeReplica& replica : replicas) scans.push_back(-replica.scans());
+    for (int i = 0; i < 100; ++i) ask();
+    for (size_t i = 0; i < scans.size(); ++i) scans[i] += replicas[i].scans();
+    if (wanted(std::ranges::min(scans), std::ranges::max(scans))) return true;
+  }
+  return false;
+}
+
+FakeReplica::Script InPool(uint64_t id, double cores) {
+  return [pool = CorePool{id, cores}](Frame& reply, Channel&) {
+    SectionsBuilder sections;
+    sections.Set(SectionId::kCorePool, {reinterpret_cast<const char*>(&pool), sizeof pool});
+    reply.sections = std::move(sections).Build();
+    return true;
+  };
+}
+
+class OneHostTest : public ScatterTest {
+ protected:
+  OneHostTest() { host_ = "one"; }
+
+  bool ComesTo(const std::array<FakeReplica, 3>& replicas, const std::function<bool(int, int)>& wanted) {
+    Start({replicas.data(), &replicas[1], &replicas[2]}, /*ready=*/0);
+    return ComesToScans(replicas, [this] { EXPECT_TRUE(Complete()); }, wanted);
+  }
+};
+
+TEST_F(OneHostTest, CopiesEachScanSomeShardsOfEveryRound) {
+  shards_ = 7;
+  EXPECT_TRUE(
+      ComesTo({FakeReplica(), FakeReplica(), FakeReplica()}, [](int least, int) { return least >= 100; }));
+}
+
+TEST_F(OneHostTest, CopiesStandByOnlyIfTheReadersCanUseTheirCores) {
+  const auto stand_by = [](int least, int most) { return least < 5 && most >= 100; };
+  const auto take_turns = [](int least, int most) { return least > 25 && most < 45; };
+  const auto pools = [](std::array<uint64_t, 3> ids, double cores) {
+    return std::array{FakeReplica(InPool(ids[0], cores)), FakeReplica(InPool(ids[1], cores)),
+                      FakeReplica(InPool(ids[2], cores))};
+  };
+  EXPECT_TRUE(ComesTo(pools({1, 1, 1}, 1), stand_by));
+  EXPECT_TRUE(ComesTo(pools({1, 2, 3}, 1), take_turns));
+  EXPECT_TRUE(ComesTo(pools({1, 1, 1}, 3), take_turns));
+}
+
+TEST_F(OneHostTest, GetsPastTwoReadersThatDoNotAnswerAndThenPassesThemOver) {
+  const FakeReplica paused(Pause());
+  const FakeReplica behind(IgnoreScans);
+  const FakeReplica healthy;
+  Start({&paused, &behind, &healthy}, /*ready=*/0);
+  shards_ = 6;
+  AskUntilTried(paused);
+  AskUntilTried(behind);
+  int alone = 0;
+  for (int i = 0; i < 10'000 && alone < 50; ++i) {
+    const int before = paused.scans() + behind.scans();
+    ASSERT_TRUE(Complete());
+    alone = paused.scans() + behind.scans() == before ? alone + 1 : 0;
+  }
+  EXPECT_EQ(alone, 50);
+}
+
+TEST_F(OneHostTest, ASlowReaderGivesUpItsShards) {
+  const FakeReplica slow([](Frame&, Channel&) {
+    std::this_thread::sleep_for(milliseconds(20));
+    return true;
+  });
+  const FakeReplica quick;
+  Start({&slow, &quick}, /*ready=*/0);
+  shards_ = 4;
+  AskUntilTried(slow);
+  for (int i = 0; i < 400; ++i) ASSERT_TRUE(Complete());
+  EXPECT_LT(3 * slow.scans(), quick.scans());
+}
+
+TEST_F(OneHostTest, CopiesThatStandByAreFoundSilentWithTheirReader) {
+  std::atomic<bool> silent = false;
+  std::deque<FakeReplica> replicas;
+  std::vector<const FakeReplica*> all(12);
+  for (const FakeReplica*& one : all)
+    one = &replicas.emplace_back(
+        [&](Frame& reply, Channel& channel) { return InPool(1, 1)(reply, channel) && !silent; });
+  Start(all);
+  for (int i = 0; i < 100; ++i) ASSERT_TRUE(Complete());
+  silent = true;
+  EXPECT_EQ(Ask(milliseconds(900)).missing, std::vector<uint32_t>{0});
+}
+
+TEST_F(OneHostTest, ACopyThatStandsByDoesNotHideItsReadersQueue) {
+  constexpr Duration kQueue = milliseconds(500);
+  const auto queues = [&](Frame& reply, Channel& channel) {
+    reply.report.queued_us = kQueue / std::chrono::microseconds(1);
+    return InPool(1, 1)(reply, channel);
+  };
+  const std::array replicas{FakeReplica(queues), FakeReplica(queues), FakeReplica(queues)};
+  Start({replicas.data(), &replicas[1], &replicas[2]});
+  for (int i = 0; i < 20; ++i) EXPECT_GE(Ask().queueing, kQueue);
 }
 
 }  // namespace
