@@ -58,5 +58,9 @@ TEST(Fleet, AThousandMachinesThatComeAndGoMakeUpForALostSet) {
   Check({1000, Churn::kReplacements, Upheaval::kLostSet}, 1, 1);
 }
 
+TEST(Fleet, AThousandMachinesThatAreHalvedDuringARollingRestartEvenOut) {
+  Check({1000, Churn::kRestarts, Upheaval::kHalved}, 1, 1);
+}
+
 }  // namespace
 }  // namespace genpin::simulation

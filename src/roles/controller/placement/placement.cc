@@ -110,7 +110,8 @@ Moves MovesOf(const LayoutTurn& turn, const Machine& machine) {
 // The most that is worth doing in this fleet.
 Moves MovesIn(const LayoutTurn& turn, const RollCall& roll_call) {
   if (roll_call.incomplete()) return Moves::kNever;
-  if (roll_call.most_fail()) return Moves::kForCopies;
+  if (roll_call.most_fail() && std::ranges::any_of(turn.machines, &Machine::out_of_reach))
+    return Moves::kForCopies;
   // While machines come and go, each newcomer evens the sets out a little at no cost.
   const bool churning = absl::c_any_of(turn.machines, [](const Machine& one) {
     return one.plan->replaced() && one.standing == Standing::kPlaceKept;

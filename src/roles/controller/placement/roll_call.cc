@@ -98,7 +98,7 @@ Standing StandingOf(const Machine& machine, bool most_fail) {
   if (failed < (most_fail && machine.out_of_reach() ? kAwaitedFor : kPlaceKeptFor))
     return Standing::kPlaceKept;
   if (failed >= kAwaitedFor || machine.plan->replaced()) return Standing::kGivenUp;
-  return failed < kExpectedFor || most_fail ? Standing::kExpected : Standing::kAwaited;
+  return failed < kExpectedFor ? Standing::kExpected : Standing::kAwaited;
 }
 
 // Of one that etcd no longer lists. One that had been restarting may be back, and must then be known.

@@ -36,8 +36,8 @@ struct Machine {
 // whose machines come and go is never taken for a larger one that has lost some.
 //
 // When most replicas fail at once, the fault is likelier the network's or the gateways', and the few others
-// could not carry the load. So those out of reach keep their places, and the rest are expected back, until
-// they are given up. While no replica serves at all, no time counts against any.
+// could not carry the load. So those out of reach keep their places until they are given up. While no replica
+// serves at all, no time counts against any.
 class RollCall {
  public:
   // How long a lost node stays in `status`, unless it is replaced.
