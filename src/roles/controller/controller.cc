@@ -12,6 +12,7 @@
 #include "base/pause.h"
 #include "base/sha256.h"
 #include "base/status.h"
+#include "base/threads.h"
 #include "io/http/node_routes.h"
 #include "io/store/deadline.h"
 #include "io/tls/asio.h"
@@ -44,6 +45,9 @@ constexpr Duration kTick = 50ms;
 constexpr Duration kLeadInterval = 500ms;
 // While nothing changes in etcd, only timers can make work.
 constexpr Duration kIdleInterval = 500ms;
+// A large fleet always has news, and each turn reads all of it. So a job rests this many times as long as it
+// worked.
+constexpr double kRestForWork = 9;
 constexpr Duration kReportInterval = 900ms;
 // No controller shows an older view of etcd.
 constexpr Duration kOldestToShow = 10s;
@@ -197,7 +201,11 @@ class RunningController final : public Controller {
       std::shared_ptr<const ClusterState> state = StateFor(&term);
       if (state == nullptr || (state == seen && BootClock::now() < due)) continue;
       seen = std::move(state);
+      const double cpu_before = ThreadCpuSeconds();
       due = job(*seen, as_of) ? Instant() : BootClock::now() + kIdleInterval;
+      const auto rest =
+          std::chrono::duration_cast<Duration>(kRestForWork * (ThreadCpuSeconds() - cpu_before) * 1s);
+      if (rest > tick) Pause(stop, std::min(rest - tick, kIdleInterval));
     }
   }
 

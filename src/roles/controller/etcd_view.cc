@@ -24,15 +24,12 @@ void EtcdView::Check(const std::string& key) {
 
 void EtcdView::SetAlarms(std::vector<std::string> alarms) {
   const absl::MutexLock lock(mutex_);
-  if (alarms == state_.alarms) return;
-  state_.alarms = std::move(alarms);
-  snapshot_ = nullptr;
+  state_.SetAlarms(std::move(alarms));
 }
 
 std::shared_ptr<const ClusterState> EtcdView::Last() {
   const absl::MutexLock lock(mutex_);
-  if (snapshot_ == nullptr) snapshot_ = std::make_shared<ClusterState>(state_);
-  return snapshot_;
+  return state_.Take();
 }
 
 std::shared_ptr<const ClusterState> EtcdView::Since(Instant since) {
@@ -58,9 +55,8 @@ void EtcdView::Apply(const EtcdMirror::News& news) {
   }
   if (news.went_back) {
     went_back_ = BootClock::now();
-    for (const auto& [name, node] : state_.nodes) unconfirmed_.insert(name);
+    for (const auto& [name, node] : state_.present().nodes) unconfirmed_.insert(name);
   }
-  snapshot_ = nullptr;
 }
 
 }  // namespace genpin

@@ -10,6 +10,7 @@
 #include "absl/synchronization/mutex.h"
 #include "base/clock.h"
 #include "io/etcd/etcd_mirror.h"
+#include "roles/controller/state_snapshots.h"
 #include "rollout/record/cluster_state.h"
 
 namespace genpin {
@@ -40,8 +41,7 @@ class EtcdView {
 
   Etcd& etcd_;
   mutable absl::Mutex mutex_;
-  ClusterState state_ ABSL_GUARDED_BY(mutex_);
-  std::shared_ptr<const ClusterState> snapshot_ ABSL_GUARDED_BY(mutex_);
+  StateSnapshots state_ ABSL_GUARDED_BY(mutex_);
   Instant went_back_ ABSL_GUARDED_BY(mutex_) = Instant::min();
   std::set<std::string> unconfirmed_ ABSL_GUARDED_BY(mutex_);
   EtcdMirror mirror_;  // last, as it runs a thread

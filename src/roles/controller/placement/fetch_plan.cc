@@ -1,22 +1,44 @@
 #include "roles/controller/placement/fetch_plan.h"
 
 #include <algorithm>
+#include <deque>
 #include <optional>
 #include <ranges>
 #include <set>
+#include <span>
 #include <tuple>
 
 #include "absl/algorithm/container.h"
+#include "absl/container/flat_hash_map.h"
+#include "absl/container/inlined_vector.h"
+#include "absl/container/node_hash_map.h"
 #include "rollout/record/fleet/assignment.h"
 
 namespace genpin {
+
+// A node that has some files, and those that are to copy from it.
+struct FetchPlanner::Source {
+  std::string_view address;
+  std::string_view zone;
+  absl::InlinedVector<const pb::NodeStatus*, kMostCopiesFromPeer> copiers;
+
+  size_t CopiersBut(const pb::NodeStatus* node) const {
+    return copiers.size() - absl::c_count(copiers, node);
+  }
+};
+
+// Needs point into this.
+struct FetchPlanner::Sources {
+  absl::node_hash_map<std::string_view, Source> by_address;
+  std::deque<std::vector<Source*>> of_groups;
+};
 
 // A node that lacks the files of a shard, or a gateway's.
 struct FetchPlanner::Need {
   const pb::NodeStatus* node;
   const pb::GenerationStatus* held;
-  Group sources;  // peers that have the files, and have not failed this node
-  bool served;    // some node is ready with them
+  std::span<Source* const> sources;  // the peers that have the files, which all of a group share
+  bool served;                       // some node is ready with them
   std::optional<pb::FetchOrder> order;
 
   const std::string& name() const { return node->member().name(); }
@@ -24,6 +46,16 @@ struct FetchPlanner::Need {
   uint64_t id() const { return held->generation().id(); }
   std::pair<uint64_t, int64_t> files() const {
     return {id(), held->has_shard() ? int64_t{held->shard()} : -1};
+  }
+  bool MayCopyFrom(const Source* source) const {
+    return !absl::c_linear_search(held->failed_peers(), source->address);
+  }
+  // Null if every source has failed this node.
+  Source* LeastBusySource() const {
+    const std::string_view zone = node->member().zone();
+    const auto rank = [&](const Source* one) { return std::pair(one->CopiersBut(node), one->zone != zone); };
+    auto usable = std::views::filter(sources, [&](const Source* one) { return MayCopyFrom(one); });
+    return usable.empty() ? nullptr : *std::ranges::min_element(usable, {}, rank);
   }
 };
 
@@ -52,9 +84,8 @@ struct Usage {
 
   std::set<std::pair<uint64_t, int64_t>> store_reads;
   Nodes readers;
-  std::map<std::string_view, Nodes> copiers;  // by the source's address
-  std::map<std::string_view, Nodes> staging;  // those that fetch the staged generation, by host
-  std::map<std::string_view, Queue> queues;   // by node
+  absl::flat_hash_map<std::string_view, Nodes> staging;  // those that fetch the staged generation, by host
+  absl::flat_hash_map<std::string_view, Queue> queues;   // by node
 };
 
 bool Admits(const Usage::Nodes& nodes, size_t most, std::string_view name) {
@@ -72,39 +103,29 @@ uint64_t BytesDone(const pb::NodeStatus& node) {
   return bytes;
 }
 
-Group SourcesFor(const pb::GenerationStatus& wanted, const Group& group) {
-  Group sources;
-  for (const pb::NodeStatus* peer : group) {
-    const pb::GenerationStatus* held = FindCopy(*peer, wanted.generation(), wanted.shard());
-    if (held == nullptr || StateOnDisk(*held) < pb::GenerationStatus::FETCHED) continue;
-    if (!absl::c_linear_search(wanted.failed_peers(), peer->member().peer_address())) sources.push_back(peer);
-  }
-  return sources;
-}
-
-const std::string& LeastBusy(const Group& sources, const pb::NodeStatus& node, Usage& usage) {
-  const auto rank = [&](const pb::NodeStatus* peer) {
-    const Usage::Nodes& copiers = usage.copiers[peer->member().peer_address()];
-    return std::tuple(copiers.size() - copiers.count(node.member().name()),
-                      peer->member().zone() != node.member().zone());
-  };
-  return std::ranges::min(sources, {}, rank)->member().peer_address();
-}
-
 }  // namespace
 
-std::vector<FetchPlanner::Need> FetchPlanner::NeedsOf(const pb::Record& record, const LiveNodes& nodes) {
+std::vector<FetchPlanner::Need> FetchPlanner::NeedsOf(const pb::Record& record, const LiveNodes& nodes,
+                                                      Sources& all) {
   std::vector<Need> needs;
   for (const pb::GenerationRef& generation : {record.floor(), record.staged()}) {
     const std::vector<Group> groups = GroupsOf(nodes, record.config(), generation);
     for (uint32_t index = 0; index < groups.size(); ++index) {
+      std::vector<Source*>& sources = all.of_groups.emplace_back();
+      for (const pb::NodeStatus* node : groups[index]) {
+        const pb::GenerationStatus* held = FindCopy(*node, generation, index);
+        if (held == nullptr || StateOnDisk(*held) < pb::GenerationStatus::FETCHED) continue;
+        const std::string_view address = node->member().peer_address();
+        sources.push_back(
+            &all.by_address.try_emplace(address, Source{address, node->member().zone()}).first->second);
+      }
+      const bool served = CountReady(groups[index], generation, index) > 0;
       for (const pb::NodeStatus* node : groups[index]) {
         const pb::GenerationStatus* held = FindCopy(*node, generation, index);
         if (held == nullptr || (StateOnDisk(*held) != pb::GenerationStatus::WAITING &&
                                 StateOnDisk(*held) != pb::GenerationStatus::FETCHING))
           continue;
-        needs.push_back(
-            {node, held, SourcesFor(*held, groups[index]), CountReady(groups[index], generation, index) > 0});
+        needs.push_back({node, held, sources, served});
       }
     }
   }
@@ -122,8 +143,8 @@ std::vector<FetchPlanner::Need> FetchPlanner::NeedsOf(const pb::Record& record, 
 bool FetchPlanner::StillGood(const Need& need, const pb::FetchOrder& order, uint64_t bytes_done,
                              Instant now) {
   if (!order.peer_address().empty()) {
-    return absl::c_any_of(need.sources, [&](const pb::NodeStatus* peer) {
-      return peer->member().peer_address() == order.peer_address();
+    return absl::c_any_of(need.sources, [&](const Source* peer) {
+      return peer->address == order.peer_address() && need.MayCopyFrom(peer);
     });
   }
   const Reader current{bytes_done, now};
@@ -133,9 +154,10 @@ bool FetchPlanner::StillGood(const Need& need, const pb::FetchOrder& order, uint
 }
 
 void FetchPlanner::Update(const pb::Record& record, const LiveNodes& nodes, Instant now, Plans& plans) {
-  std::vector<Need> needs = NeedsOf(record, nodes);
+  Sources sources;
+  std::vector<Need> needs = NeedsOf(record, nodes, sources);
   Usage usage;
-  std::map<std::string_view, size_t> nodes_on_host;
+  absl::flat_hash_map<std::string_view, size_t> nodes_on_host;
   for (const pb::NodeStatus& node : std::views::values(nodes)) ++nodes_on_host[node.member().host()];
   // The rate is shared among no more readers than can run at once, or part of it would go unused.
   size_t turns = 0;
@@ -143,19 +165,26 @@ void FetchPlanner::Update(const pb::Record& record, const LiveNodes& nodes, Inst
   const size_t groups =
       size_t{1} + ShardCount(record.has_staged() ? record.staged() : record.floor(), record.config());
   const size_t slots = std::min({size_t{cap_.readers}, groups, turns});
+  const auto has_turn = [&](const Need& need) {
+    return need.id() == record.floor().id() ||
+           Admits(usage.staging[need.host()], StagingSlots(nodes_on_host[need.host()]), need.name());
+  };
   // An empty address means the store.
-  const auto give = [&](Need& need, const std::string& peer_address) {
+  const auto give = [&](Need& need, std::string_view peer_address) {
     const bool staging = need.id() != record.floor().id();
     const bool from_store = peer_address.empty();
     const size_t host_slots = StagingSlots(nodes_on_host[need.host()]);
-    Usage::Nodes& sharers = from_store ? usage.readers : usage.copiers[peer_address];
     Usage::Queue& queue = usage.queues[need.name()];
-    if ((staging && !Admits(usage.staging[need.host()], host_slots, need.name())) ||
-        !Admits(sharers, from_store ? slots : kMostCopiesFromPeer, need.name()) ||
-        (from_store && !usage.store_reads.insert(need.files()).second)) {
-      return false;
+    if (!has_turn(need)) return false;
+    if (from_store) {
+      if (!Admits(usage.readers, slots, need.name()) || !usage.store_reads.insert(need.files()).second)
+        return false;
+      usage.readers.insert(need.name());
+    } else {
+      Source& source = sources.by_address.at(peer_address);
+      if (source.CopiersBut(need.node) >= kMostCopiesFromPeer) return false;
+      if (!absl::c_linear_search(source.copiers, need.node)) source.copiers.push_back(need.node);
     }
-    sharers.insert(need.name());
     if (staging) usage.staging[need.host()].insert(need.name());
     ++queue.orders;
     queue.bytes += need.held->bytes_total() != 0 ? need.held->bytes_total() : kMostOrderedBytes;
@@ -186,15 +215,17 @@ void FetchPlanner::Update(const pb::Record& record, const LiveNodes& nodes, Inst
   // In each generation the store's readers come first, as the others wait for them.
   for (const uint64_t id : {record.floor().id(), record.staged().id()}) {
     const auto open = [&](const Need& need) {
-      return need.id() == id && !need.order && !usage.queues[need.name()].full(groups);
+      return need.id() == id && !need.order && !usage.queues[need.name()].full(groups) && has_turn(need);
     };
     for (Need& need : needs) {
-      if (!open(need) || !need.sources.empty()) continue;
+      if (!open(need) ||
+          absl::c_any_of(need.sources, [&](const Source* one) { return need.MayCopyFrom(one); }))
+        continue;
       const bool reading = usage.readers.contains(need.name());
       if (give(need, "") && !reading) readers_[need.name()] = {BytesDone(*need.node), now};
     }
     for (Need& need : needs) {
-      if (open(need) && !need.sources.empty()) give(need, LeastBusy(need.sources, *need.node, usage));
+      if (const Source* source = open(need) ? need.LeastBusySource() : nullptr) give(need, source->address);
     }
   }
 

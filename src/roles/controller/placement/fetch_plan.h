@@ -32,6 +32,8 @@ class FetchPlanner {
   void Update(const pb::Record& record, const LiveNodes& nodes, Instant now, Plans& plans);
 
  private:
+  struct Source;
+  struct Sources;
   struct Need;
   // What is known of a node that has been sent to the store.
   struct Reader {
@@ -40,7 +42,7 @@ class FetchPlanner {
   };
 
   // Most urgent first.
-  std::vector<Need> NeedsOf(const pb::Record& record, const LiveNodes& nodes);
+  std::vector<Need> NeedsOf(const pb::Record& record, const LiveNodes& nodes, Sources& all);
   bool StillGood(const Need& need, const pb::FetchOrder& order, uint64_t bytes_done, Instant now);
 
   StoreCap cap_;

@@ -166,6 +166,7 @@ std::string Lacking(const std::vector<Group>& groups, const pb::GenerationRef& g
   std::vector<size_t> bare_shards;
   std::vector<size_t> thin_shards;
   Group late;
+  std::set<const pb::NodeStatus*> listed;
   for (size_t index = 0; index < groups.size(); ++index) {
     const Group& group = groups[index];
     const size_t ready = CountReady(group, generation, index);
@@ -173,7 +174,7 @@ std::string Lacking(const std::vector<Group>& groups, const pb::GenerationRef& g
     if (ready == 0 && index + 1 < groups.size()) bare_shards.push_back(index);
     thin_shards.push_back(index);
     for (const pb::NodeStatus* node : group) {
-      if (!IsReady(*node, generation, index) && !absl::c_linear_search(late, node)) late.push_back(node);
+      if (!IsReady(*node, generation, index) && listed.insert(node).second) late.push_back(node);
     }
   }
 

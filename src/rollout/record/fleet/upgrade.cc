@@ -34,26 +34,23 @@ bool Covers(uint32_t frames, const std::vector<Group>& groups, const pb::Generat
   });
 }
 
-Group OldReplicasToSpare(const Group& replicas, const std::vector<Group>& groups, const pb::Record& record) {
+Group OldReplicasToSpare(const Group& replicas, const LiveNodes& in_reach, const std::vector<Group>& groups,
+                         const pb::Record& record) {
+  std::vector<int64_t> spare;  // ready copies, by shard
+  for (const Group& copies : ShardGroups(groups)) {
+    const int64_t away = std::max<size_t>(1, copies.size() / kSteps);
+    const int64_t least = std::max<int64_t>({1, std::ssize(copies) - away, record.config().replicas() - 1});
+    spare.push_back(static_cast<int64_t>(CountReady(copies, record.floor(), spare.size())) - least);
+  }
   Group chosen;
-  const auto can_spare = [&](uint32_t shard) {
-    Group left = groups[shard];
-    std::erase_if(left, [&](const pb::NodeStatus* node) {
-      const auto is_it = [&](const pb::NodeStatus* one) {
-        return one->member().name() == node->member().name();
-      };
-      return !IsReady(*node, record.floor(), shard) || absl::c_any_of(chosen, is_it);
-    });
-    const size_t copies = groups[shard].size();
-    const size_t away = std::max<size_t>(1, copies / kSteps);
-    const size_t least = std::max<size_t>({1, copies - away, record.config().replicas() - 1});
-    return left.size() >= least;
-  };
   for (const pb::NodeStatus* node : replicas | std::views::filter(IsOld)) {
-    chosen.push_back(node);
     std::vector<uint32_t> serves = HeldShards(node->member().assignment(), ShardCount(record));
     std::erase_if(serves, [&](uint32_t shard) { return !IsReady(*node, record.floor(), shard); });
-    if (!absl::c_all_of(serves, can_spare)) chosen.pop_back();
+    // The groups leave out one that gateways cannot reach.
+    const int64_t takes = in_reach.contains(node->member().name()) ? 1 : 0;
+    if (absl::c_any_of(serves, [&](uint32_t shard) { return spare[shard] < takes; })) continue;
+    for (const uint32_t shard : serves) spare[shard] -= takes;
+    chosen.push_back(node);
   }
   return chosen;
 }
@@ -139,7 +136,7 @@ UpgradeStep NextUpgradeStep(const LiveNodes& nodes, const Plans& plans, const pb
   if (first == replicas.end() && Covers(kFrameVersion, groups, record.floor()))
     return Restart(OldGatewaysToSpare(gateways, groups, plans, record),
                    "the other gateways to run and be ready");
-  Group next = OldReplicasToSpare(replicas, groups, record);
+  Group next = OldReplicasToSpare(replicas, in_reach, groups, record);
   // No wait would bring a second copy.
   if (next.empty() && record.config().replicas() == 1 && first != replicas.end() &&
       CountCovered(groups, record.floor()) == ShardGroups(groups).size()) {

@@ -1,0 +1,2 @@
+add_executable(controller_turn EXCLUDE_FROM_ALL controller_turn.cc)
+target_link_libraries(controller_turn PRIVATE genpin_controller)
