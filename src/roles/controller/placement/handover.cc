@@ -29,7 +29,10 @@ bool Handover::MustKeep(const LayoutTurn& turn, const Machine& machine, uint32_t
   };
   // Whether fewer than `least` owners can be used, or none by the gateways that use this copy.
   const auto lacks = [&](const pb::GenerationRef& generation, size_t least) {
-    const std::vector<const pb::NodeStatus*>& ready = SuccessorsFor(turn, generation, shard, owners).ready;
+    const Successors& successors = SuccessorsFor(turn, generation, shard, owners);
+    // So a drain does not wait for a set's lost members. Stand-ins are let off only by the owners.
+    const std::vector<const pb::NodeStatus*>& ready =
+        machine.drained ? successors.with_stand_ins : successors.ready;
     if (ready.size() < least) return true;
     auto usable = std::views::filter(
         ready, [&](const pb::NodeStatus* owner) { return reach_.Covers(*owner, *machine.node); });
@@ -57,19 +60,31 @@ const Handover::Successors& Handover::SuccessorsFor(const LayoutTurn& turn,
   const auto [entry, is_new] = successors_.try_emplace({generation.id(), shard});
   Successors& successors = entry->second;
   if (!is_new) return successors;
+  // No order to drop it may still be on its way.
+  const auto keeps = [&](const Machine& one, bool as_its_own) {
+    if (!one.proven || !IsReady(*one.node, generation, shard)) return false;
+    const pb::Assignment& followed = one.node->member().assignment();
+    const pb::Assignment::Layout& layout = LayoutOf(followed, turn.shards);
+    return followed.version() == one.plan->assignment().version() &&
+           absl::c_binary_search(as_its_own ? layout.shards() : layout.leaving(), shard);
+  };
   size_t starting = 0;
   for (const Machine* owner : owners) {
-    // No order to drop it may still be on its way.
-    const pb::Assignment& followed = owner->node->member().assignment();
-    if (owner->proven && IsReady(*owner->node, generation, shard) &&
-        followed.version() == owner->plan->assignment().version() &&
-        absl::c_binary_search(LayoutOf(followed, turn.shards).shards(), shard)) {
+    if (keeps(*owner, /*as_its_own=*/true)) {
       successors.ready.push_back(owner->node);
     } else if (owner->starting || !owner->proven) {
       ++starting;
     }
   }
   successors.needed = owners.size() - std::min(starting, owners.size() / kOneStartingIn);
+  successors.with_stand_ins = successors.ready;
+  // A stand-in's staged copy may go at any moment, to make room.
+  if (generation.id() != turn.record.floor().id()) return successors;
+  for (const Machine& other : turn.machines) {
+    if (!other.drained && absl::c_binary_search(turn.Of(other).leaving(), shard) &&
+        keeps(other, /*as_its_own=*/false))
+      successors.with_stand_ins.push_back(other.node);
+  }
   return successors;
 }
 

@@ -26,6 +26,7 @@ class Handover {
  private:
   struct Successors {
     std::vector<const pb::NodeStatus*> ready;
+    std::vector<const pb::NodeStatus*> with_stand_ins;
     size_t needed = 0;  // to carry the load
   };
 

@@ -153,7 +153,7 @@ std::vector<uint32_t> ShardsInNeed(const LayoutTurn& turn) {
   for (const Machine& machine : turn.machines) {
     for (const uint32_t shard : HeldShards(machine.plan->assignment(), turn.shards)) {
       kept[shard] += machine.standing <= Standing::kPlaceKept && !machine.plan->replaced() ? 1 : 0;
-      expected[shard] += machine.standing <= Standing::kExpected ? 1 : 0;
+      expected[shard] += machine.standing <= Standing::kExpected && !machine.drained ? 1 : 0;
     }
   }
   std::vector<uint32_t> needy;

@@ -466,6 +466,23 @@ TEST(Placement, ADrainedMachineServesUntilOthersAreReady) {
   }
 }
 
+TEST(Placement, ADrainDoesNotWaitForALostMachine) {
+  Placed cluster(4, 3);
+  cluster.StartAndServe(13);
+  cluster.nodes.erase("1");
+  cluster.Await(kExpectedFor);
+  cluster.Serve(1);
+  cluster.Update();
+  cluster.record.add_drained("0");
+  cluster.Await(5s);
+  EXPECT_THAT(cluster.ShardsOf("0", 1), SizeIs(1));
+  cluster.Serve(1);
+  cluster.Update();
+  EXPECT_THAT(cluster.ShardsOf("0", 1), IsEmpty());
+  EXPECT_EQ(cluster.FewestReady(), 3);
+  EXPECT_THAT(cluster.SetSizes(), SizeIs(4));
+}
+
 TEST(Placement, NoCopyGoesInFavourOfADoubtedReplica) {
   Placed cluster(1, 1);
   cluster.StartAndServe(2);
