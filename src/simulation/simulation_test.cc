@@ -154,7 +154,7 @@ TEST(Fleet, AMishapMovesFewCopiesAndStopsNoMove) {
 
 TEST(Fleet, PlantedBugsAreFound) {
   for (const auto& [bug, violation] : {std::pair(FleetBug::kReachUnseen, "a move lowered"),
-                                       std::pair(FleetBug::kProblemsUnseen, "never regained"),
+                                       std::pair(FleetBug::kProblemsUnseen, "rows stayed broken"),
                                        std::pair(FleetBug::kNoMemory, "never regained")}) {
     EXPECT_THAT(Play(SimulateFleet, 0, 100, bug),
                 testing::Contains(testing::Field(&FleetOutcome::violation, HasSubstr(violation))));

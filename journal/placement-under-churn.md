@@ -1,0 +1,56 @@
+# Placement in a fleet that is never still
+
+This changes the rules of [rows.md](rows.md) and [partitions.md](partitions.md).
+
+## The problem
+
+At 769a8c3, four tests of the whole fleet could each stop a move anywhere in it: no lull in joins and restarts, any machine in the middle of a move, any
+machine awaited, and a staged generation. While the number of sets waited for that lull, nothing at all was assigned. A large fleet always fails such tests.
+[B811](bugs/B811-replacements-get-no-shards.md), [B812](bugs/B812-restarts-stop-repairs.md) and [B814](bugs/B814-unreached-replicas-take-the-catalog.md) came of it.
+Two more faults were hidden behind them. Replaced machines were counted for 5 minutes, so a fleet under churn seemed 100 machines larger than it was. And a copy
+was let go only when *every* member of its new set was ready.
+
+## The design
+
+| Question | Options | Choice |
+|---|---|---|
+| What may wait for the fleet? | A bound on the old lull, or no lull but for the number of sets | The second. With a bound alone, every repair in a rolling restart would take that bound. Only a new highest count of replicas prolongs the wait, for two minutes at most, and the present sets go on being filled. |
+| How large is the fleet? | A sliding maximum in the leader; or each arrival replaces a departure, the oldest or the newest | The newest, marked in its plan, so that it outlasts the leader. With the oldest, a fleet that has shrunk always seems just to have done so. |
+| When may two sets exchange machines? | When the fleet is calm, when those two are, or when the move is right whether or not their absent members return | The last. At a row width of 2, neither set is ever calm. |
+| A shard has no copy, and no set can give | Fewer sets at 60 s, or a stand-in at 15 s | The stand-in. It costs one copy, and a return undoes it. |
+| Most replicas fail | Freeze everything, or keep the sets and go on mending empty ones | The second, since a scale-in by three quarters looks the same. Only replicas that run and are out of reach keep their places. |
+| How are moves searched? | Over pairs of machines, or over kinds of like machines | Kinds. |
+
+We only reasoned about the options that lost. The code is not shorter than before. It is in six units with one job each, and the waits are one table, `standing.h`.
+
+## The simulation
+
+`src/simulation/fleet_churn.cc` plays 12 upheavals, each in a still fleet, with a replacement every 3 s, and with a restart every 3 s. Leaders change about once a minute.
+On 24 to 100 machines with four seeds, the rules of 769a8c3 fail OLDFAIL of the 36 stories, and these rules none. On 1,000 machines, the worst of four seeds:
+
+TABLE
+
+Wrong guesses that it found:
+
+- **A newcomer should join the set with the fewest working members.** Behind a firewall none works, and all 133 newcomers went to the first set.
+- **"Over half" is enough of a test.** A starved gateway hovers around half. The state now lasts until three quarters work, and 15 s more, as gateways find replicas again one by one.
+- **Clearing the failed time when that state ends would do the same.** Those that were really lost were then waited for twice, 827 s in one storm.
+- **Any recovery in such an outage should clear a replica's record.** A full disk seems to recover whenever it is given other shards, so it moved for ever (storm 2527).
+- **While most fail, nothing should be evened out.** Exactly half lost, and one restarting, is most. Sets then stayed uneven for five minutes.
+- **A machine may always move for a set that lacks copies.** The few in reach moved again and again, until each held four sets. Now one that is handing over may only go back.
+- **Every gain in evenness is worth a move.** 60 replacements in a small fleet caused 109 moves. While machines come and go only large gains count, which left 54.
+- **A quarter of any set may be unready at a handover.** That let a change of the row width lower the ready copies from 6 to 5. It now holds only for members that are starting.
+- **A drain never waits for a lost machine.** It did, if that left its set short. Stand-ins now count as a drained machine's successors.
+
+Our first checks were wrong in four places. They counted members where placement evens out cores. They blamed it when churn killed a shard's new holder before it had loaded.
+They allowed a starved gateway 1.5 times the copies, though it reports under half of the replicas for minutes on end, which are then rightly made up for; the bound is now 2, and 1.25 behind a firewall.
+And they expected a rollout to end under any number of elections, and with two copies. Each new leader starts its 60 s of patience again, and with two copies a probe nearly always meets a dead machine.
+
+## Costs and what is open
+
+- A reboot of 90 s moves 657 copies in 40 runs, where it moved 324, since sets are now evened out after 60 s.
+- After a real loss of over half, the sets become fewer after 5 minutes and not 60 s. Shards may have one copy until then.
+- Replicas that join before a change in the number of sets start to fetch shards that they will not keep.
+- With 100 seeds, 2 of the 3,600 small runs fail. In one (`Restarts_Firewall`, 85), a spare moves before over half are reported. In the other (`Restarts_Halved`, 69), the sets are not even 404 s after the loss.
+  We think, but have not shown, that this is because only one leader's watching for 60 s clears a replica's restarts, so that three rolling restarts under frequent elections look like crashes.
+- [B343](bugs/B343-very-uneven-zones.md) stays. Nothing here tells a small zone from a mistyped one.
