@@ -26,9 +26,17 @@ We only reasoned about the options that lost. The code is not shorter than befor
 ## The simulation
 
 `src/simulation/fleet_churn.cc` plays 12 upheavals, each in a still fleet, with a replacement every 3 s, and with a restart every 3 s. Leaders change about once a minute.
-On 24 to 100 machines with four seeds, the rules of 769a8c3 fail OLDFAIL of the 36 stories, and these rules none. On 1,000 machines, the worst of four seeds:
+On 24 to 100 machines with four seeds, the rules of 769a8c3 fail 21 of the 36 stories, and these rules none. On 1,000 machines, the worst of four seeds:
 
-TABLE
+| | Still | Replacements | Restarts |
+|---|---|---|---|
+| A lost set is served again after (with a 6 s lease, and 4 s to load) | 23 s | 9 s | 21 s |
+| Replicas that changed sets: with no upheaval | 0 | 0 | 0 |
+| to even out after being halved | 28 | 0 | 28 |
+| for a firewall of 400 s | 0 | 14 | 0 |
+
+Placement's mean turn after the halving took 1.7 ms of CPU, and its longest 7 ms. The earlier rules took 20 and 694 ms, and did not even the sets out.
+On 5,000 machines a turn took 9 to 13 ms, and the longest, for another row width, 230 ms. The earlier simulation's 10,000 storms, with and without old views, had no violation.
 
 Wrong guesses that it found:
 

@@ -1,6 +1,6 @@
 # Placing copies in rows
 
-[partitions.md](partitions.md) has later changes to these rules.
+[partitions.md](partitions.md) and [placement-under-churn.md](placement-under-churn.md) have later changes to these rules.
 
 ## The problem
 
