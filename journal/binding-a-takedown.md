@@ -1,5 +1,7 @@
 # Binding gateways to a takedown
 
+Commands no longer append or call the gateways themselves: see [one writer](one-writer.md).
+
 ## The problem
 
 Up to 9a81d4b a command appended to the log in its own store, and raised the version number in the record. It never heard from a gateway.

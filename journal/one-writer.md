@@ -24,6 +24,23 @@ Each ticket names the version that was in force when it was made, and those from
 
 **A command trusts a number only beside its receipt,** read at one revision with the record that acknowledges it.
 
+## What it costs
+
+CPU seconds above the idle cluster's, for 100 commands at ten a second, with three etcd members, two gateways and four replica copies. All ran on three cores of a busy machine.
+Each row is three runs, in turn with 0.5.0.
+
+| | Versions | etcd | etcd with 0.5.0 | Reads of etcd for a command |
+|---|---|---|---|---|
+| One version a second | 11 | 2.5 to 3.1 | 4.8 to 5.8 | 27 |
+| And no status unless the acknowledgement is late | 11 | 1.7 to 2.6 | 3.5 to 4.8 | 23 |
+| **And none to learn the serving generation** | 11 | 1.9 to 2.0 | 4.6 to 5.3 | 13 |
+
+In the last runs the gateways took 0.1 s against 0.24 to 0.36. A command in a stream returns about half a second later than before. What remains is each command's own connection, reads and two writes.
+
+Through two additions and a replacement of up to 4,999,000 ids, the leader peaked at 302 MiB against 343, and the gateway at 262 against 244. Each took about a second longer (one run).
+
+We had hoped to lose 700 lines, and lost none: there were 2,096, and are 2,106, of which 451 are the general log. The queue, the leader's part and the upgrade took the place of withdrawals, leases and the look-ahead.
+
 ## Options that lost
 
 None of these was built, so they have no figures.
@@ -58,3 +75,5 @@ If a node that has a plan is absent, it waits ten minutes. `recover` writes the 
 
 We expected the simulation's usual delays, of up to 4 s, to show `NoGate` soon. It took 5,210 seeds. The storm of takedowns now holds some of the commands' requests for up to 15 s,
 and 2 of the first 200 seeds show it. 50 of those show `RestoredQueueTrusted`.
+
+We also expected the versions to be nearly all of etcd's cost. A tenth as many only halved it. Counting etcd's calls showed that every command read the whole status, which on a large cluster includes each node's.

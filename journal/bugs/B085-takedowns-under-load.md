@@ -26,9 +26,13 @@ list, also with a replica of 0.4.0 among the four.
 walked all of its node's pages to report its memory. A node now does that once a second at most, and a waiting command reads five keys at each look, not ten. The stream then took 0.45 cores, nearly all in etcd.
 `RecentMemory.WalksThePagesOnlyOnceASecond` and `TakedownTest.AWaitingCommandReadsOnlyWhatTellsWhoHasItsVersion` fail without these. `genpin_memory_bytes` may be a second older.
 
-**What remains.** All runs had cores of their own in a busy machine. The requests alone take most of the two cores once the popular items are down, so the stream still fills them. In three runs, 0, 1.5 and 0% timed out,
+All runs had cores of their own in a busy machine. The requests alone take most of the two cores once the popular items are down, so the stream still filled them. In three runs, 0, 1.5 and 0% timed out,
 and 0, 23 and 10% took over 100 ms. A shorter fourth had no refusal. None was refused as overload. On c38bc63, 1.1% timed out and 29% took over 100 ms.
-With 90% down, at 70% of the peak, an answer cost the gateways 141 to 145 µs against 93 to 94, and 0.8 to 1.5% missed their 50 ms (two runs). On c38bc63 it was 148 against 84, and 0.5%. A profile shows the cost in looking each hit up in the long list,
+
+**A third fix.** With [one writer](../one-writer.md#what-it-costs), the stream makes one version a second, and takes 0.2 cores in etcd. `TakedownTest.AStreamMakesAVersionASecond` covers that.
+In three runs in turn with 0.5.0, p99 was 44, 30 and 27 ms against 78, 35 and 59, and 1.4, 0 and 0% took over 40 ms against 21, 0.7 and 3.7%. Neither release had a refusal on that day, or 1% over 100 ms.
+
+**What remains.** With 90% down, at 70% of the peak, an answer cost the gateways 141 to 145 µs against 93 to 94, and 0.8 to 1.5% missed their 50 ms (two runs). On c38bc63 it was 148 against 84, and 0.5%. A profile shows the cost in looking each hit up in the long list,
 which exactness needs. In a run at 7,000 requests/s, all 34 misses were in the first 50 ms of traffic, and the next 5 s had none. A count of work would show neither fault, so neither has an expected failure.
 100 commands that start at once on the cluster's own two cores take those for about 6 s, partly in
 the dynamic linker, and 13 to 20% of requests fail. With the commands on other cores, none does. That has no test of its own, since it would be one of speed.

@@ -88,12 +88,12 @@ absl::Status Await(Operator& cluster,
 // Ids that a spreadsheet has rounded, or that are of another kind, look like any others until they are looked
 // up.
 absl::Status SayHowManyAreServed(Operator& cluster, const std::vector<int64_t>& ids) {
-  ASSIGN_OR_RETURN(const pb::ClusterStatus status, cluster.ReadStatus());
-  if (!status.serving().has_number_value()) {
+  ASSIGN_OR_RETURN(const pb::Record record, cluster.ReadRecord());
+  const uint64_t serving = record.floor().id();
+  if (serving == 0) {
     std::cerr << "No generation is serving, so the catalog has none of them yet.\n";
     return absl::OkStatus();
   }
-  const auto serving = static_cast<uint64_t>(status.serving().number_value());
   ASSIGN_OR_RETURN(const std::vector<int64_t> missing, MissingFromIndex(cluster.catalog(), serving, ids));
   std::cerr << "The catalog of generation " << serving << " has " << ids.size() - missing.size() << " of the "
             << ids.size() << ".";

@@ -141,15 +141,17 @@ absl::StatusOr<std::string> LogClient::Submit(std::string_view change, uint64_t 
   return absl::UnknownError("etcd or this command was held up for over a minute");
 }
 
-absl::StatusOr<std::optional<pb::LogReceipt>> LogClient::FindReceipt(std::string_view digest,
-                                                                     Etcd::Entry* also) const {
-  // Each key is a call to etcd, and most looks end here.
+absl::StatusOr<std::optional<pb::LogReceipt>> LogClient::FindReceipt(std::string_view digest) const {
   const std::string ticket = TicketKey(place_, digest);
-  ASSIGN_OR_RETURN(Etcd::Result found, place_.etcd.Run({.reads = {ticket}}, kClientTimeout));
+  ASSIGN_OR_RETURN(const Etcd::Result found, place_.etcd.Run({.reads = {ticket}}, kClientTimeout));
   if (found.Find(ticket)) return std::nullopt;
+  return ReadReceipt(digest);
+}
+
+absl::StatusOr<pb::LogReceipt> LogClient::ReadReceipt(std::string_view digest, Etcd::Entry* also) const {
   Etcd::Transaction look{.reads = {ReceiptKey(place_, digest)}};
   if (also != nullptr) look.reads.push_back(also->key);
-  ASSIGN_OR_RETURN(found, place_.etcd.Run(look, kClientTimeout));
+  ASSIGN_OR_RETURN(const Etcd::Result found, place_.etcd.Run(look, kClientTimeout));
   if (also != nullptr) also->value = found.Find(also->key);
   pb::LogReceipt receipt;
   if (const auto value = found.Find(look.reads.front()); value && receipt.ParseFromString(*value))

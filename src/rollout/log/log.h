@@ -55,10 +55,11 @@ class LogClient {
   // be.
   absl::StatusOr<std::string> Submit(std::string_view change, uint64_t after, std::string_view summary) const;
 
-  // Returns nothing while the change waits. Receipts last for some minutes; for a change that etcd knows
-  // nothing of, the fate is UNKNOWN. If `also` is given, it gets its key's value at the receipt's revision.
-  absl::StatusOr<std::optional<pb::LogReceipt>> FindReceipt(std::string_view digest,
-                                                            Etcd::Entry* also = nullptr) const;
+  // Returns nothing while the change waits, which takes one call to etcd.
+  absl::StatusOr<std::optional<pb::LogReceipt>> FindReceipt(std::string_view digest) const;
+  // For a change that has left the queue. Receipts last for some minutes; if etcd has none, the fate is
+  // UNKNOWN. If `also` is given, it gets its key's value at the same revision.
+  absl::StatusOr<pb::LogReceipt> ReadReceipt(std::string_view digest, Etcd::Entry* also = nullptr) const;
 
   // Deletes the stored change. Call it once there is a receipt.
   absl::Status Discard(std::string_view digest) const;

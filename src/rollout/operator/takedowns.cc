@@ -155,22 +155,20 @@ absl::StatusOr<TakedownOutcome> Operator::ReplaceTakedowns(const std::vector<int
 
 absl::Status Operator::AwaitTakedowns(const TakedownOutcome& change, const StatusCallback& on_status) {
   const LogClient client(TakedownPlace(*etcd_, catalog(), *environment_));
-  const absl::Status status = Await(
-      [&](const pb::Record& seen) -> absl::StatusOr<bool> {
-        if (seen.takedowns() >= change.version && seen.acknowledged_takedowns() < change.version)
-          return false;
-        // A number is ours only in a record that stands beside our receipt. After a restore of etcd, another
-        // change may have it.
-        Etcd::Entry beside{keys::kRecord};
-        ASSIGN_OR_RETURN(const std::optional<pb::LogReceipt> receipt,
-                         client.FindReceipt(change.digest, &beside));
-        if (!receipt) return false;
-        if (receipt->fate() != pb::LogReceipt::COMMITTED) return absl::UnknownError(receipt->reason());
-        ASSIGN_OR_RETURN(const pb::Record record,
-                         beside.value ? ParseRecord(*beside.value) : NoRecordError());
-        return record.acknowledged_takedowns() >= receipt->version();
-      },
-      on_status, environment_->Now() + kPatienceWithOutage);
+  const auto acknowledged = [&](const pb::Record& seen) -> absl::StatusOr<bool> {
+    if (seen.takedowns() >= change.version && seen.acknowledged_takedowns() < change.version) return false;
+    // A number is ours only in a record that stands beside our receipt. After a restore of etcd, another
+    // change may have it.
+    Etcd::Entry beside{keys::kRecord};
+    ASSIGN_OR_RETURN(const pb::LogReceipt receipt, client.ReadReceipt(change.digest, &beside));
+    if (receipt.fate() != pb::LogReceipt::COMMITTED) return absl::UnknownError(receipt.reason());
+    ASSIGN_OR_RETURN(const pb::Record record, beside.value ? ParseRecord(*beside.value) : NoRecordError());
+    return record.acknowledged_takedowns() >= receipt.version();
+  };
+  // A status costs etcd as much as all the rest of a command, so only a late acknowledgement is explained.
+  const Instant began = environment_->Now();
+  absl::Status status = Await(acknowledged, nullptr, began + kReportInterval);
+  if (absl::IsDeadlineExceeded(status)) status = Await(acknowledged, on_status, began + kPatienceWithOutage);
   return status.ok() ? status : CannotTell(status.code(), status.message());
 }
 
