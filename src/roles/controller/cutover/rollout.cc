@@ -15,11 +15,11 @@
 namespace genpin {
 namespace {
 
-constexpr char kNodesToReport[] = "the nodes to report to etcd again";
 // From a probe's end, so that one that waits out its timeout is reported too.
 constexpr std::chrono::milliseconds kProbeRetry{1500};
-// Enough for replicas to leave etcd, return and settle. Those that restart again and again never do.
-constexpr Duration kLongestSettling = 3 * keys::kNodeLease;
+// By then, those that were dead at the first probe have long left etcd. A spare that is silent still has died
+// since, or is cut off from this controller alone. It was ready, so the cutover takes nothing from it.
+constexpr Duration kLongestWaitForSpares = 2 * keys::kNodeLease;
 
 // A node only learns of a fence that was committed, so one that is ahead of etcd shows a restore.
 Fence HighestCommitted(const pb::Record& record, const LiveNodes& nodes, const RolloutMemory& memory) {
@@ -66,14 +66,9 @@ struct Candidate {
   const pb::Traffic peak;
   const RolloutMemory::Staged& memory;
   const Instant now;
-  const Instant replicas_settled;
+  const LeaseWatch& leases;
 
   bool is_judged() const { return record.floor().id() != 0; }
-  // Whether the commit has waited long enough for the last nodes.
-  bool is_overdue() const {
-    return now - memory.covered_since.value_or(now) >=
-           (StagedIsRollback(record) ? kRollbackPatience : kPatience);
-  }
 };
 
 // Nothing that a hold rests on gets better with time: the trial's result and the peak are in the record.
@@ -127,18 +122,18 @@ std::vector<Objection> Objections(const Candidate& it, const pb::TrialReport& tr
 }
 
 // The objection is in the record before it is shown, so that `genpin accept` can release it alone.
-Step WaitOrGoWithout(const Candidate& it, pb::WaitReason reason, std::string_view objection,
-                     std::string_view what) {
+Step WaitOrGoWithout(const Candidate& it, std::string_view objection, std::string_view what) {
   pb::Record record = it.record;
   if (Object(record, {std::string(objection)})) return step::Rewrite{record};
-  return step::Wait{reason, absl::StrCat(what, ", or ", AcceptCommand(record), " to go on without")};
+  return step::Wait{pb::WAIT_OPERATOR,
+                    absl::StrCat(what, ", or ", AcceptCommand(record), " to go on without")};
 }
 
 std::optional<Step> AwaitUpgrades(const Candidate& it) {
   if (IsAccepted(it.record, objection::kOldNodes)) return std::nullopt;
   const std::string unable = CannotRead(it.nodes, it.record);
   if (unable.empty()) return std::nullopt;
-  return WaitOrGoWithout(it, pb::WAIT_COPIES, objection::kOldNodes, unable);
+  return WaitOrGoWithout(it, objection::kOldNodes, unable);
 }
 
 std::optional<Step> AwaitCoverage(const Candidate& it) {
@@ -166,28 +161,24 @@ std::optional<Step> HoldIfUnfit(const Candidate& it) {
 }
 
 std::optional<Step> AwaitCopies(const Candidate& it) {
-  const pb::GenerationRef& staged = it.record.staged();
-  if (!it.is_overdue()) {
-    std::string lacking = Lacking(it.groups, staged, EveryoneAndSpares(it.nodes, it.record));
-    if (!lacking.empty()) return step::Wait{pb::WAIT_NODES, std::move(lacking)};
-  } else if (!it.record.fewer_copies_accepted()) {
-    const std::string lacking = Lacking(it.groups, staged, WithoutStragglers(it.nodes, it.record));
-    if (!lacking.empty()) return WaitOrGoWithout(it, pb::WAIT_COPIES, objection::kCopies, lacking);
-  }
+  const LoadWatch& loading = it.memory.loading;
+  if (loading.is_stalled()) return WaitOrGoWithout(it, objection::kCopies, loading.shortage());
+  if (!loading.shortage().empty()) return step::Wait{pb::WAIT_QUORUM, loading.shortage()};
+  if (!loading.stragglers().empty()) return step::Wait{pb::WAIT_STRAGGLERS, loading.stragglers()};
   return std::nullopt;
 }
 
 std::optional<Step> AwaitEveryRelease(const Candidate& it) {
   const std::string stranded = Stranded(it.nodes, it.record);
   if (stranded.empty() || IsAccepted(it.record, objection::kOldNodes)) return std::nullopt;
-  return WaitOrGoWithout(it, pb::WAIT_COPIES, objection::kOldNodes, stranded);
+  return WaitOrGoWithout(it, objection::kOldNodes, stranded);
 }
 
 std::optional<Step> FollowTrial(const Candidate& it, const std::optional<TrialStep>& next) {
   if (!next) return std::nullopt;
   if (const auto* text = std::get_if<std::string>(&*next)) return step::Wait{pb::WAIT_TRIAL, *text};
   if (const auto* obstacle = std::get_if<Obstacle>(&*next))
-    return WaitOrGoWithout(it, pb::WAIT_COPIES, obstacle->objection, obstacle->what);
+    return WaitOrGoWithout(it, obstacle->objection, obstacle->what);
   pb::Record record = it.record;
   *record.mutable_trial() = std::get<pb::Trial>(*next);
   if (!record.trial().has_result()) return step::Rewrite{record};
@@ -200,7 +191,8 @@ std::optional<Step> FollowTrial(const Candidate& it, const std::optional<TrialSt
 // While the last replicas load, so that it seldom costs a slow rollback any time.
 std::optional<Step> TryRollback(const Candidate& it) {
   if (!it.is_judged() || !StagedIsRollback(it.record)) return std::nullopt;
-  return FollowTrial(it, NextRollbackTrialStep(it.record, it.nodes, it.is_overdue(), it.memory.trial.age()));
+  return FollowTrial(
+      it, NextRollbackTrialStep(it.record, it.nodes, it.memory.loading.is_overdue(), it.memory.trial));
 }
 
 std::optional<Step> TryOnLiveTraffic(const Candidate& it) {
@@ -210,36 +202,43 @@ std::optional<Step> TryOnLiveTraffic(const Candidate& it) {
                         [&](const pb::TrialReport& trial) { return !Objections(it, trial).empty(); }));
 }
 
-// Replicas that lose etcd together leave it, and return, one by one. So one that is missing may be serving.
-std::optional<Step> AwaitSettledLeases(const Candidate& it) {
-  if (it.now >= it.replicas_settled || !it.is_judged() || it.record.fewer_copies_accepted() ||
-      it.record.config().replicas() < 2) {
+std::optional<Step> AwaitUnlistedSpares(const Candidate& it) {
+  if (!it.is_judged() || it.record.fewer_copies_accepted() || it.record.config().replicas() < 2)
     return std::nullopt;
+  const std::optional<uint32_t> shard = it.leases.ShardInDoubt(it.record, it.groups);
+  if (!shard) return std::nullopt;
+  return step::Wait{pb::WAIT_SPARE,
+                    absl::StrCat("a second replica of shard ", *shard, " to report to etcd again")};
+}
+
+// The first group that has fewer ready nodes among the replies than its quorum.
+std::optional<size_t> FirstUnconfirmed(const LiveNodes& replies, const pb::Record& record,
+                                       const Quorum& quorum) {
+  const std::vector<Group> replied = GroupsOf(replies, record.config(), record.staged());
+  for (size_t index = 0; index < quorum.size(); ++index) {
+    if (CountReady(replied[index], record.staged(), index) < quorum[index]) return index;
   }
-  Quorum two_copies(it.groups.size(), 2);
-  two_copies.back() = 1;
-  if (Lacking(it.groups, it.record.staged(), two_copies).empty()) return std::nullopt;
-  return step::Wait{pb::WAIT_NODES, kNodesToReport};
+  return std::nullopt;
 }
 
 // Statuses outlive a dead node by its lease, so only direct answers allow a commit.
 std::optional<Step> ConfirmByProbe(const Candidate& it) {
   const pb::Record& record = it.record;
   if (const auto& probe = it.memory.probe; probe) {
-    const std::vector<Group> replied = GroupsOf(probe->replies, record.config(), record.staged());
-    const Quorum quorum =
-        record.fewer_copies_accepted() ? OneOfEach(it.groups) : KeepingSpares(it.nodes, record);
-    size_t index = 0;
-    while (index < quorum.size() && CountReady(replied[index], record.staged(), index) >= quorum[index])
-      ++index;
-    if (index == quorum.size() && it.now - probe->began < kProbeLife) return std::nullopt;
-    if (index < quorum.size() && it.now - probe->ended < kProbeRetry) {
+    const bool needs_spares =
+        !record.fewer_copies_accepted() && it.memory.probed_in_vain <= kLongestWaitForSpares;
+    const Quorum quorum = needs_spares ? KeepingSpares(it.nodes, record) : OneOfEach(it.groups);
+    const std::optional<size_t> unheard = FirstUnconfirmed(probe->replies, record, OneOfEach(it.groups));
+    const std::optional<size_t> index = unheard ? unheard : FirstUnconfirmed(probe->replies, record, quorum);
+    if (!index && it.now - probe->began < kProbeLife) return std::nullopt;
+    if (index && it.now - probe->ended < kProbeRetry) {
       const std::string who =
-          &it.groups[index] == &Gateways(it.groups)
+          &it.groups[*index] == &Gateways(it.groups)
               ? "a gateway"
-              : absl::StrCat(quorum[index] > 1 ? "two replicas" : "a replica", " of shard ", index);
-      return step::Wait{pb::WAIT_PROBE, absl::StrCat(who, " to be ready on generation ", it.memory.id,
-                                                     ": no answer to a probe")};
+              : absl::StrCat(quorum[*index] > 1 ? "two replicas" : "a replica", " of shard ", *index);
+      return step::Wait{
+          unheard ? pb::WAIT_PROBE : pb::WAIT_SPARE,
+          absl::StrCat(who, " to be ready on generation ", it.memory.id, ": no answer to a probe")};
     }
   }
   step::Probe next;
@@ -261,7 +260,7 @@ Step AdvanceStaged(const Candidate& it) {
                          absl::StrCat("withdrew generation ", it.memory.id, ", which is marked dead")};
   }
   for (const auto rule : {AwaitUpgrades, AwaitCoverage, HoldIfUnfit, TryRollback, AwaitCopies,
-                          AwaitEveryRelease, TryOnLiveTraffic, AwaitSettledLeases, ConfirmByProbe}) {
+                          AwaitEveryRelease, TryOnLiveTraffic, AwaitUnlistedSpares, ConfirmByProbe}) {
     if (std::optional<Step> step = rule(it)) return *std::move(step);
   }
   if (!it.memory.verdict) return step::Clear{};
@@ -277,34 +276,16 @@ Duration AcknowledgementWait(const pb::ClusterConfig& config) {
 }
 
 void RolloutMemory::Observe(const pb::Record& record, const LiveNodes& nodes, Instant now) {
-  std::vector<std::string> listed;
-  for (const auto& [name, node] : nodes) {
-    if (IsGateway(node)) continue;
-    listed.push_back(name);
-    const uint64_t incarnation = node.member().incarnation();
-    if (!processes.contains(name) || processes[name].incarnation != incarnation)
-      processes[name] = {incarnation, replicas ? now : Instant::min()};
-  }
-  if (replicas && *replicas != listed) {
-    if (now >= replicas_changed + keys::kNodeLease) changes_began = now;
-    replicas_changed = now;
-    std::vector<std::string> changed;
-    std::ranges::set_symmetric_difference(*replicas, listed, std::back_inserter(changed));
-    for (const std::string& name : changed) {
-      if (now >= processes[name].since + kLongestSettling) steady_replica_changed = now;
-    }
-  }
-  replicas = std::move(listed);
+  leases.Observe(record, nodes, now);
   if (staged.id != record.staged().id() || staged.floor != record.floor().id())
     staged = {.id = record.staged().id(), .floor = record.floor().id()};
   if (staged.id == 0) return;
   staged.trial.Observe(record, nodes, now);
   const LiveNodes usable = Dependable(nodes, record);
-  const std::vector<Group> groups = GroupsOf(usable, record.config(), record.staged());
-  if (!Lacking(groups, record.staged(), OneOfEach(groups)).empty()) {
-    staged.covered_since.reset();
-  } else if (!staged.covered_since) {
-    staged.covered_since = now;
+  staged.loading.Observe(record, usable, now);
+  if (auto& probe = staged.probe; probe && !std::exchange(probe->observed, true)) {
+    staged.probed_in_vain += probe->ended - probe->began + kProbeRetry;
+    if (!FirstUnconfirmed(probe->replies, record, KeepingSpares(usable, record))) staged.probed_in_vain = {};
   }
 }
 
@@ -313,7 +294,8 @@ void RolloutMemory::Wrote(const pb::Record& before, const pb::Record& after) {
     marks.clear();
     staged.probe.reset();
     // Time in which another led is no time that we have waited for anyone.
-    staged.covered_since.reset();
+    staged.probed_in_vain = {};
+    staged.loading = {};
     staged.trial = {};
   }
   epoch = after.epoch();
@@ -331,14 +313,10 @@ Step NextStep(const pb::Record& record, const LiveNodes& nodes, const pb::Traffi
                       absl::StrCat("permits from before generation ", record.floor().id(), " to run out")};
   }
   if (record.has_staged()) {
-    if (in_doubt) return step::Wait{pb::WAIT_NODES, kNodesToReport};
+    if (in_doubt) return step::Wait{pb::WAIT_SPARE, "the nodes to report to etcd again"};
     const LiveNodes usable = Dependable(nodes, record);
-    // Others' restarts do not use up the wait for a replica that has been running.
-    const Instant settled = std::max(
-        memory.steady_replica_changed + keys::kNodeLease,
-        std::min(memory.replicas_changed + keys::kNodeLease, memory.changes_began + kLongestSettling));
     return AdvanceStaged({record, usable, GroupsOf(usable, record.config(), record.staged()),
-                          PeakToCarry(record, peak), memory.staged, now, settled});
+                          PeakToCarry(record, peak), memory.staged, now, memory.leases});
   }
   if (!IsAcknowledged(record, FenceOf(record))) {
     return step::Wait{pb::WAIT_PERMITS,

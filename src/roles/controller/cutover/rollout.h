@@ -3,13 +3,13 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <optional>
 #include <string>
 #include <variant>
 #include <vector>
 
 #include "base/clock.h"
+#include "roles/controller/cutover/copies.h"
 #include "roles/controller/cutover/holds.h"
 #include "roles/controller/cutover/trial.h"
 #include "rollout/record/cluster_state.h"
@@ -18,9 +18,6 @@
 
 namespace genpin {
 
-// How long a commit waits for the last nodes, once every shard and a gateway are ready.
-inline constexpr std::chrono::seconds kPatience{30};
-inline constexpr std::chrono::seconds kRollbackPatience{5};
 // How long after it began a probe still counts.
 inline constexpr std::chrono::seconds kProbeLife{3};
 
@@ -35,18 +32,16 @@ struct RolloutMemory {
     Instant began;
     Instant ended;
     LiveNodes replies;
-  };
-  struct Process {
-    uint64_t incarnation = 0;
-    Instant since = Instant::min();  // if it was there at the first look
+    bool observed = false;
   };
   struct Staged {
     uint64_t id = 0;
     uint64_t floor = 0;  // that it is compared with
-    std::optional<Instant> covered_since;
+    LoadWatch loading;
     TrialWatch trial;
     std::optional<Profiles> profiles;
     std::optional<Probe> probe;
+    Duration probed_in_vain{};  // since a probe last had all its answers
     std::optional<Verdict> verdict;
   };
 
@@ -59,13 +54,9 @@ struct RolloutMemory {
   // ever since: a restored snapshot would have an older epoch.
   std::optional<uint64_t> epoch;
   Fence stamped;
-  std::vector<Mark> marks;                           // not yet acknowledged, oldest first
-  Fence in_store;                                    // the highest marker at the last look
-  std::optional<std::vector<std::string>> replicas;  // that etcd lists
-  Instant replicas_changed = Instant::min();
-  Instant changes_began = Instant::min();           // that came within a lease of one another, up to that one
-  std::map<std::string, Process> processes;         // each replica's last
-  Instant steady_replica_changed = Instant::min();  // one whose process was not new
+  std::vector<Mark> marks;  // not yet acknowledged, oldest first
+  Fence in_store;           // the highest marker at the last look
+  LeaseWatch leases;
   Staged staged;
 };
 

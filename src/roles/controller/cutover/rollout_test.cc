@@ -767,7 +767,7 @@ TEST_F(Rollout, ALeaseThatHasJustEndedOrBegunSpendsNoLastSpare) {
   Advance();
   now += kPatience;
   EXPECT_THAT(Advance(), HasSubstr("--for copies"));
-  const std::string waits = "wait: the nodes to report to etcd again";
+  const std::string waits = "wait: a second replica of shard 0 to report to etcd again";
   nodes.erase("0b");
   EXPECT_EQ(Advance(), waits);
   const LiveNodes rest = std::exchange(nodes, {});
@@ -780,7 +780,7 @@ TEST_F(Rollout, ALeaseThatHasJustEndedOrBegunSpendsNoLastSpare) {
   EXPECT_EQ(Advance(), kCutover);
 }
 
-TEST_F(Rollout, AReplicaThatRestartsAgainAndAgainHoldsACommitOnlyForAWhile) {
+TEST_F(Rollout, AReplicaThatRestartsAgainAndAgainAddsNothingToAnotherShardsWait) {
   nodes.erase("0b");
   nodes.erase("0c");
   StageReady(2);
@@ -791,8 +791,48 @@ TEST_F(Rollout, AReplicaThatRestartsAgainAndAgainHoldsACommitOnlyForAWhile) {
     if (nodes.erase("1c") == 0) nodes["1c"] = restarting;
     return Advance();
   };
-  for (int i = 0; i < 4; ++i) EXPECT_EQ(come_or_go(), "wait: the nodes to report to etcd again");
+  for (int i = 0; i < 2; ++i)
+    EXPECT_EQ(come_or_go(), "wait: a second replica of shard 0 to report to etcd again");
   EXPECT_EQ(come_or_go(), kCutover);
+}
+
+TEST_F(Rollout, AShortageIsAHoldOnlyOnceItMakesNoProgress) {
+  StageReady(2);
+  Set("0b", 2, State::WAITING);
+  for (uint64_t bytes = 100; bytes < 1000; bytes += 100) {
+    Set("0c", 2, State::FETCHING).set_bytes_done(bytes);
+    EXPECT_EQ(std::get<step::Wait>(Next()).reason, pb::WAIT_QUORUM);
+    now += kPatience - 1s;
+  }
+  now += 1s;
+  EXPECT_THAT(Advance(), HasSubstr("`genpin accept 2 --for copies`"));
+}
+
+TEST_F(Rollout, ASpareThatAnswersNoProbeIsLeftInTheEndButALastCopyNever) {
+  StageReady(2);
+  silent = {"1b", "1c"};
+  for (int probes = 0; probes < 8; ++probes, now += 1500ms) {
+    EXPECT_THAT(Advance(), HasSubstr("no answer to a probe"));
+    EXPECT_EQ(std::get<step::Wait>(Next()).reason, pb::WAIT_SPARE);
+  }
+  silent.insert("1a");
+  for (int probes = 0; probes < 100; ++probes, now += 1500ms) {
+    EXPECT_THAT(Advance(), HasSubstr("no answer to a probe"));
+    EXPECT_EQ(std::get<step::Wait>(Next()).reason, pb::WAIT_PROBE);
+  }
+  silent.erase("1a");
+  EXPECT_EQ(Advance(), kCutover);
+}
+
+TEST_F(Rollout, AGenerationThatStopsOneGatewayTwiceIsHeldThoughAnotherHasPassed) {
+  SetRate(1000);
+  StageReady(2);
+  Tried("ga");
+  for (int attempts = 0; attempts < 2; ++attempts) {
+    EXPECT_THAT(Advance(), EndsWith("wait: gb to try generation 2 on live requests"));
+    nodes["gb"].mutable_member()->set_incarnation(++starts);
+  }
+  EXPECT_THAT(Advance(), HasSubstr(Held("stopped-gateways")));
 }
 
 TEST_F(Rollout, RestartsElsewhereDoNotEndTheWaitForAReplicaThatHasLostEtcd) {
@@ -808,7 +848,7 @@ TEST_F(Rollout, RestartsElsewhereDoNotEndTheWaitForAReplicaThatHasLostEtcd) {
     return Advance();
   };
   for (int i = 0; i < 8; ++i) after_a_restart();
-  const std::string waits = "wait: the nodes to report to etcd again";
+  const std::string waits = "wait: a second replica of shard 0 to report to etcd again";
   nodes.erase("0b");
   EXPECT_EQ(after_a_restart(), waits);
   const pb::NodeStatus returning = nodes.extract("0a").mapped();
@@ -827,7 +867,7 @@ TEST_F(Rollout, AnOperatorCanEndTheWaitForAGatewaysReport) {
   now += 60s;
   EXPECT_THAT(Advance(), EndsWith("wait: gb to try generation 2 on live requests, or `genpin accept 2 --for "
                                   "silent-gateways` to go on without"));
-  EXPECT_EQ(std::get<step::Wait>(Next()).reason, pb::WAIT_COPIES);  // which counts as held
+  EXPECT_EQ(std::get<step::Wait>(Next()).reason, pb::WAIT_OPERATOR);
   EXPECT_TRUE(AcceptStaged(record, {}).ok());
   EXPECT_THAT(Advance(), EndsWith(kCutover));
 }

@@ -6,6 +6,7 @@
 
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
+#include "rollout/record/fleet/readiness.h"
 #include "rollout/record/keys.h"
 #include "rollout/record/objections.h"
 
@@ -81,6 +82,7 @@ pb::Trial Asking(pb::Trial trial, const Group& gateways) {
     pb::Trial::Gateway& gateway = *trial.add_gateways();
     gateway.set_name(node->member().name());
     gateway.set_incarnation(node->member().incarnation());
+    gateway.set_zone(node->member().zone());
   }
   return trial;
 }
@@ -91,11 +93,10 @@ void AddTimes(const pb::TrialReport::Tower& more, int most, pb::TrialReport::Tow
                               more.alone_ms().begin() + std::min(most, more.alone_ms_size()));
 }
 
-pb::TrialReport Merge(const Group& gateways) {
+pb::TrialReport Merge(const std::map<uint64_t, pb::TrialReport>& reports) {
   pb::TrialReport all;
-  const int most = std::max(1, kMostTimesKept / std::max<int>(1, std::ssize(gateways)));
-  for (const pb::NodeStatus* gateway : gateways) {
-    const pb::TrialReport& report = gateway->trial();
+  const int most = std::max(1, kMostTimesKept / std::max<int>(1, std::ssize(reports)));
+  for (const auto& [incarnation, report] : reports) {
     all.set_generation(report.generation());
     all.set_requests(all.requests() + report.requests());
     all.set_unanswered(all.unanswered() + report.unanswered());
@@ -131,13 +132,41 @@ const pb::NodeStatus* Busiest(const Group& gateways) {
   return std::ranges::max(gateways, {}, [](auto* gateway) { return RequestRate(*gateway); });
 }
 
+// Whether another gateway of its zone has stopped, so that the zone may be going down.
+bool HasLostANeighbour(const pb::Trial& trial, std::string_view name, std::string_view zone) {
+  return std::ranges::any_of(trial.stopped(), [&](const pb::Trial::Gateway& stopped) {
+    return stopped.zone() == zone && stopped.name() != name;
+  });
+}
+
+// Those that have traffic, if any has. Of them, those whose zones are sound, if any is.
+Group FitToGoFirst(Group ready, const pb::Trial& trial) {
+  if (!IsIdle(ready)) std::erase_if(ready, [](const pb::NodeStatus* one) { return RequestRate(*one) == 0; });
+  const auto at_risk = [&](const pb::NodeStatus* gateway) {
+    return HasLostANeighbour(trial, gateway->member().name(), gateway->member().zone());
+  };
+  if (!std::ranges::all_of(ready, at_risk)) std::erase_if(ready, at_risk);
+  return ready;
+}
+
+// Whether the generation may be why this gateway, which was asked, has gone without reporting.
+bool CountsAsStopped(const pb::Trial::Gateway& gone, const pb::Trial& trial, const TrialWatch& watch) {
+  const bool passed_elsewhere = std::ranges::any_of(trial.gateways(), [&](const pb::Trial::Gateway& other) {
+    return other.zone() != gone.zone() && watch.reports().contains(other.incarnation());
+  });
+  return !watch.WasToldToStop(gone.incarnation()) &&
+         std::ranges::count(trial.stopped(), gone.incarnation(), &pb::Trial::Gateway::incarnation) == 0 &&
+         !(passed_elsewhere && HasLostANeighbour(trial, gone.name(), gone.zone()));
+}
+
 std::optional<TrialStep> ChooseFirst(const pb::Record& record, const Group& ready, const LiveNodes& nodes,
                                      const pb::Traffic& peak, const TrialWatch& watch) {
   const pb::Trial& trial = record.trial();
   const bool idle = IsIdle(ready);
   if (ready.empty()) return std::nullopt;
   const auto unknown = std::ranges::find_if(ready, &pb::NodeStatus::just_ready);
-  if (idle && unknown != ready.end()) {
+  const size_t unknowns = std::ranges::count_if(ready, &pb::NodeStatus::just_ready);
+  if (idle && unknowns > DispensableGateways(ready.size())) {
     const std::string what =
         (*unknown)->member().name() + ", which has just begun to serve, to show its traffic";
     if (std::optional<TrialStep> wait = WaitFor(what, record, watch.unsure_for())) return wait;
@@ -151,9 +180,8 @@ std::optional<TrialStep> ChooseFirst(const pb::Record& record, const Group& read
   }
   if (idle && was_busy && watch.age_since_outage() < kLongestLull)
     return absl::StrCat("live requests, which have ceased, to try generation ", record.staged().id(), " on");
-  Group candidates = watch.age() < kUsualEcho ? InTouch({Busiest(ready)}, watch) : InTouch(ready, watch);
-  std::erase_if(candidates,
-                [&](const pb::NodeStatus* gateway) { return !idle && RequestRate(*gateway) == 0; });
+  const Group fit = FitToGoFirst(ready, trial);
+  const Group candidates = InTouch(watch.age() < kUsualEcho ? Group{Busiest(fit)} : fit, watch);
   if (candidates.empty()) return WaitFor(ToTry("a gateway", record), record, watch.waited());
   const pb::NodeStatus* busiest = Busiest(candidates);
 
@@ -167,17 +195,44 @@ std::optional<TrialStep> ChooseFirst(const pb::Record& record, const Group& read
   return Asking(trial, {busiest});
 }
 
+pb::Trial AskingAll(pb::Trial trial, const Group& ready, const TrialWatch& watch) {
+  trial = Asking(std::move(trial), InTouch(ready, watch));
+  trial.set_asks_all(!trial.gateways().empty());
+  trial.clear_result();
+  trial.clear_first_only();
+  return trial;
+}
+
 // Each gateway may have callers of its own, so none is left out that could still answer.
 TrialStep AskAll(const pb::Record& record, const Group& ready, const TrialWatch& watch) {
   for (const pb::NodeStatus* gateway : ready) {
     if (!watch.InTouch(*gateway) && watch.age() < kLongestEcho)
       return ToTry(gateway->member().name(), record);
   }
-  pb::Trial trial = Asking(record.trial(), InTouch(ready, watch));
-  trial.set_asks_all(!trial.gateways().empty());
-  trial.clear_result();
-  trial.clear_first_only();
-  return trial;
+  return AskingAll(record.trial(), ready, watch);
+}
+
+// The gateways that were asked, and have not reported.
+struct Outstanding {
+  Group trying;
+  bool any_dropped_out = false;
+  const pb::Trial::Gateway* stopped = nullptr;  // one of those, if any counts against the generation
+};
+
+Outstanding FindOutstanding(const pb::Trial& trial, const LiveNodes& nodes, const Group& able,
+                            const TrialWatch& watch) {
+  Outstanding found;
+  for (const pb::Trial::Gateway& gateway : trial.gateways()) {
+    if (watch.reports().contains(gateway.incarnation())) continue;
+    const pb::NodeStatus* node = Find(gateway, nodes);
+    if (std::ranges::count(able, node) > 0) {
+      found.trying.push_back(node);
+      continue;
+    }
+    found.any_dropped_out = true;
+    if (node == nullptr && CountsAsStopped(gateway, trial, watch)) found.stopped = &gateway;
+  }
+  return found;
 }
 
 }  // namespace
@@ -196,6 +251,12 @@ void TrialWatch::Observe(const pb::Record& record, const LiveNodes& nodes, Insta
     const pb::NodeStatus* node = Find(gateway, nodes);
     if (node == nullptr) missed_at_ = now;
     if (node != nullptr && node->member().draining()) told_to_stop_.insert(gateway.incarnation());
+    if (node != nullptr && HasReported(*node, record))
+      reports_.try_emplace(gateway.incarnation(), node->trial());
+  }
+  if (std::exchange(stopped_, record.trial().stopped_size()) != record.trial().stopped_size()) {
+    epochs_.clear();
+    began_.reset();
   }
   const bool out = CountReady(Gateways(GroupsOf(nodes, record.config())), record.staged()) == 0;
   if (std::exchange(in_outage_, out) || out) outage_ = now;
@@ -221,30 +282,22 @@ std::optional<TrialStep> NextTrialStep(const pb::Record& record, const LiveNodes
   if (trial.has_result()) return AskAll(record, ready, watch);
   if (trial.gateways().empty()) return ChooseFirst(record, ready, nodes, peak, watch);
 
-  // Start again if one of those that were asked cannot go on.
   // One that has died of it must be seen as stopped first, however far behind it was when it was asked.
   const Group able = watch.time_to_echo() < kLongestEcho ? ready : InTouch(ready, watch);
-  Group asked;
-  for (const pb::Trial::Gateway& gateway : record.trial().gateways()) {
-    const pb::NodeStatus* node = Find(gateway, nodes);
-    const bool known =
-        std::ranges::count(trial.stopped(), gateway.incarnation(), &pb::Trial::Gateway::incarnation) > 0;
-    if (node == nullptr && !known && !watch.WasToldToStop(gateway.incarnation()))
-      *trial.add_stopped() = gateway;
-    if (std::ranges::find(able, node) == able.end()) return Asking(trial, {});
-    asked.push_back(node);
+  const Outstanding outstanding = FindOutstanding(record.trial(), nodes, able, watch);
+  const size_t dispensable = watch.waited() < kLongestReport ? 0 : DispensableGateways(trial.gateways_size());
+  if (outstanding.trying.size() > dispensable) {
+    const std::string what = ToTry(outstanding.trying.front()->member().name(), record);
+    if (std::optional<TrialStep> wait = WaitFor(what, record, watch.waited())) return wait;
   }
-  Group reported;
-  for (const pb::NodeStatus* gateway : asked) {
-    if (HasReported(*gateway, record)) {
-      reported.push_back(gateway);
-    } else if (std::optional<TrialStep> wait =
-                   WaitFor(ToTry(gateway->member().name(), record), record, watch.waited())) {
-      return wait;
-    }
+  // The next attempt is for those that have come back or taken their place. Reports stand, so it loses nobody
+  // who has passed.
+  if (outstanding.any_dropped_out) {
+    if (outstanding.stopped != nullptr) *trial.add_stopped() = *outstanding.stopped;
+    return trial.asks_all() ? AskingAll(trial, ready, watch) : Asking(trial, {});
   }
-  pb::TrialReport result = Merge(reported);
-  const bool first = !trial.asks_all() && asked.size() == 1;
+  pb::TrialReport result = Merge(watch.reports());
+  const bool first = !trial.asks_all() && trial.gateways_size() == 1;
   if (first && able.size() > 1 && !fails(result)) return AskAll(record, ready, watch);
   trial = Asking(trial, {});
   trial.set_first_only(first && fails(result));
@@ -253,7 +306,7 @@ std::optional<TrialStep> NextTrialStep(const pb::Record& record, const LiveNodes
 }
 
 std::optional<TrialStep> NextRollbackTrialStep(const pb::Record& record, const LiveNodes& nodes, bool overdue,
-                                               Duration age) {
+                                               const TrialWatch& watch) {
   if (record.trial().has_result()) return std::nullopt;
   if (record.trial().gateways().empty()) {
     Group ready = ServingGateways(record, nodes);
@@ -264,18 +317,12 @@ std::optional<TrialStep> NextRollbackTrialStep(const pb::Record& record, const L
     if ((late > 0 && !overdue) || IsIdle(ready)) return std::nullopt;
     return Asking({}, ready);
   }
-  Group reported;
   for (const pb::Trial::Gateway& gateway : record.trial().gateways()) {
-    const pb::NodeStatus* node = Find(gateway, nodes);
-    if (node == nullptr) continue;
-    if (HasReported(*node, record)) {
-      reported.push_back(node);
-    } else if (age < kLongestRollbackTrial) {
-      return ToTry(gateway.name(), record);
-    }
+    const bool trying = Find(gateway, nodes) != nullptr && !watch.reports().contains(gateway.incarnation());
+    if (trying && watch.age() < kLongestRollbackTrial) return ToTry(gateway.name(), record);
   }
   pb::Trial trial;
-  *trial.mutable_result() = Merge(reported);
+  *trial.mutable_result() = Merge(watch.reports());
   return trial;
 }
 

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -22,7 +23,8 @@ class TrialWatch {
   void Observe(const pb::Record& record, const LiveNodes& nodes, Instant now);
 
   // Whether the gateway has read a record of the trial, and has not fallen behind since. A status outlives
-  // its gateway by a lease, and a cut may be one way. Neither echoes a new epoch.
+  // its gateway by a lease, and a cut may be one way. Neither echoes a new epoch. All must echo anew once
+  // a gateway has stopped, as others may have gone with it, and the trial's age counts from then.
   bool InTouch(const pb::NodeStatus& gateway) const;
   Duration age() const { return now_ - began_.value_or(now_); }
   // The part of that since no gateway was there to try the generation.
@@ -39,6 +41,8 @@ class TrialWatch {
   Duration waited() const { return now_ - asked_at_; }
   // For how long on end some gateway has had too little time to show its traffic.
   Duration unsure_for() const { return now_ - unsure_since_.value_or(now_); }
+  // By incarnation. A gateway's report counts whatever becomes of the gateway.
+  const std::map<uint64_t, pb::TrialReport>& reports() const { return reports_; }
 
  private:
   struct Epoch {
@@ -56,6 +60,8 @@ class TrialWatch {
   std::optional<Instant> outage_;  // its end, or the present
   bool in_outage_ = false;
   std::set<uint64_t> told_to_stop_;
+  int stopped_ = 0;
+  std::map<uint64_t, pb::TrialReport> reports_;
 };
 
 // A wait that an operator may end.
@@ -73,9 +79,9 @@ std::optional<TrialStep> NextTrialStep(const pb::Record& record, const LiveNodes
                                        absl::FunctionRef<bool(const pb::TrialReport&)> fails);
 
 // A rollback's model has served, so all gateways try it at once, and briefly. Unless `overdue`, it begins
-// only when all are ready. It has been under way for `age`.
+// only when all are ready.
 std::optional<TrialStep> NextRollbackTrialStep(const pb::Record& record, const LiveNodes& nodes, bool overdue,
-                                               Duration age);
+                                               const TrialWatch& watch);
 
 // Empty unless gateways keep stopping during the trial. Otherwise words that complete "generation 7 ...".
 std::string StopsGateways(const pb::Trial& trial, const LiveNodes& nodes);

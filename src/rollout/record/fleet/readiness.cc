@@ -57,7 +57,7 @@ Quorum OneOfEach(const std::vector<Group>& groups) {
 
 Quorum Everyone(const std::vector<Group>& groups) {
   Quorum quorum;
-  for (const Group& group : groups) quorum.push_back(std::max<size_t>(group.size(), 1));
+  for (const Group& group : groups) quorum.push_back(group.size());
   return quorum;
 }
 
@@ -78,13 +78,6 @@ Quorum KeepingSpares(const LiveNodes& nodes, const pb::Record& record) {
   return quorum;
 }
 
-Quorum EveryoneAndSpares(const LiveNodes& nodes, const pb::Record& record) {
-  Quorum quorum = Everyone(GroupsOf(nodes, record.config(), record.staged()));
-  if (!record.fewer_copies_accepted())
-    std::ranges::transform(quorum, KeepingSpares(nodes, record), quorum.begin(), std::ranges::max);
-  return quorum;
-}
-
 Quorum WithoutStragglers(const LiveNodes& nodes, const pb::Record& record) {
   const std::vector<Group> groups = GroupsOf(nodes, record.config(), record.staged());
   Quorum quorum = KeepingSpares(nodes, record);
@@ -92,7 +85,7 @@ Quorum WithoutStragglers(const LiveNodes& nodes, const pb::Record& record) {
     return IsReady(*gateway, record.staged()) ||
            (IsReady(*gateway, record.floor()) && IsOnItsWay(*gateway, record.staged()));
   });
-  quorum.back() = std::max(quorum.back(), gateways);
+  quorum.back() = std::max(quorum.back(), gateways - DispensableGateways(gateways));
   // A replica that cannot load the serving generation either has no load that others would inherit.
   std::set<const pb::NodeStatus*> unable;
   const pb::GenerationRef& own = record.floor().id() != 0 ? record.floor() : record.staged();

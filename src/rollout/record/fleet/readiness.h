@@ -9,7 +9,7 @@
 
 namespace genpin {
 
-// For each group, how many of its nodes must be ready. It is never less than one.
+// For each group, how many of its nodes must be ready.
 using Quorum = std::vector<size_t>;
 
 Quorum OneOfEach(const std::vector<Group>& groups);
@@ -17,9 +17,11 @@ Quorum Everyone(const std::vector<Group>& groups);
 // Two copies of each staged shard that has two or more now, so that one more death still costs no answer.
 // Under another shard count, a shard that has one machine left may go without while a serving shard does.
 Quorum KeepingSpares(const LiveNodes& nodes, const pb::Record& record);
-Quorum EveryoneAndSpares(const LiveNodes& nodes, const pb::Record& record);
-// What a cutover needs once it stops waiting for everyone: those spares, half of each group, and every
-// gateway that serves now and is still on its way to the staged generation.
+// Of so many gateways, how many a rollout may go without: one in ten, rounded down. Among a hundred there is
+// always one that is starting or stuck, and the others can take its callers.
+inline size_t DispensableGateways(size_t gateways) { return gateways / 10; }
+// What a cutover needs once it stops waiting for everyone: those spares, half of each group, and the gateways
+// that serve now and are still on their way to the staged generation, but for the dispensable ones.
 Quorum WithoutStragglers(const LiveNodes& nodes, const pb::Record& record);
 
 // Whether the node cannot load a shard of its own, of the floor or of the staged generation.

@@ -11,6 +11,7 @@
 #include "absl/log/check.h"
 #include "absl/strings/ascii.h"
 #include "absl/strings/str_cat.h"
+#include "absl/strings/strip.h"
 #include "absl/time/clock.h"
 #include "google/protobuf/json/json.h"
 #include "rollout/record/fleet/assignment.h"
@@ -225,18 +226,26 @@ pb::ClusterStatus::Rollout RolloutOf(const std::vector<Group>& groups, const pb:
   return rollout;
 }
 
-std::string WaitingFor(const ClusterState& state) {
-  if (!state.record.ok()) return std::string(state.record.status().message());
-  if (state.leader.empty()) return "a controller: none is running";
-  if (state.wait_reason != pb::WAIT_NODES) return state.waiting_for;
-  // The controller wrote that from older statuses than those that are shown beside it.
-  const pb::Record& record = *state.record;
-  const LiveNodes usable = Dependable(state.nodes, record);
-  const std::string lacking = record.has_staged()
-                                  ? Lacking(GroupsOf(usable, record.config(), record.staged()),
-                                            record.staged(), EveryoneAndSpares(usable, record))
-                                  : "";
-  return lacking.empty() ? "the controller's next step" : lacking;
+std::pair<pb::WaitReason, std::string> WaitOf(const ClusterState& state) {
+  if (!state.record.ok()) return {pb::WAIT_FAULT, std::string(state.record.status().message())};
+  if (state.leader.empty()) return {pb::WAIT_CONTROLLER, "a controller: none is running"};
+  if (const pb::Record& record = *state.record; state.wait_reason == pb::WAIT_NODES && record.has_staged()) {
+    // The controller named the shards from older statuses than those that are shown beside them.
+    const LiveNodes usable = Dependable(state.nodes, record);
+    const std::vector<Group> groups = GroupsOf(usable, record.config(), record.staged());
+    std::string lacking = Lacking(groups, record.staged(), OneOfEach(groups));
+    if (!lacking.empty()) return {pb::WAIT_NODES, std::move(lacking)};
+  }
+  return {state.wait_reason == pb::WAIT_COPIES ? pb::WAIT_OPERATOR : state.wait_reason, state.waiting_for};
+}
+
+void AddWait(const ClusterState& state, const pb::Record& record, pb::ClusterStatus& status) {
+  const auto [reason, text] = WaitOf(state);
+  status.set_waiting_for(text);
+  status.set_wait_reason(absl::AsciiStrToLower(absl::StripPrefix(pb::WaitReason_Name(reason), "WAIT_")));
+  // The reason may still be that of a generation which this one has superseded.
+  if (record.has_staged() && reason == pb::WAIT_OPERATOR) *status.mutable_held_for() = record.objections();
+  status.set_held(!status.held_for().empty());
 }
 
 std::string StateOf(const pb::HistoryEntry& entry, const pb::Record& record) {
@@ -270,7 +279,7 @@ pb::ClusterStatus BuildStatus(const ClusterState& state) {
   SetId(*status.mutable_acknowledged(), record.acknowledged());
   const pb::GenerationRef& newest = record.has_staged() ? record.staged() : record.floor();
   const std::vector<Group> groups = GroupsOf(state.nodes, record.config(), newest);
-  status.set_waiting_for(WaitingFor(state));
+  AddWait(state, record, status);
   status.set_cluster_id(record.config().cluster_id());
   status.set_shards(ShardCount(record));
   status.set_replicas(record.config().replicas());
@@ -292,9 +301,6 @@ pb::ClusterStatus BuildStatus(const ClusterState& state) {
   status.set_items(static_cast<double>(serving.items()));
   if (serving.mean_recall() > 0) status.set_mean_recall(serving.mean_recall());
   status.set_staged_items(static_cast<double>(Described(state.nodes, record.staged()).items()));
-  // The reason may still be that of a generation which this one has superseded.
-  status.set_held(record.has_staged() && !record.objections().empty() &&
-                  (state.wait_reason == pb::WAIT_OPERATOR || state.wait_reason == pb::WAIT_COPIES));
   const UpgradeStep upgrade = NextUpgradeStep(state.nodes, state.plans, record);
   status.mutable_upgrade_next()->Add(upgrade.next.begin(), upgrade.next.end());
   status.set_upgrade_waits_for(upgrade.waits_for);

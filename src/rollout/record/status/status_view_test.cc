@@ -46,10 +46,21 @@ TEST_F(StatusView, CountsCopiesOfShardsAsSuch) {
 TEST_F(StatusView, NamesOnlyShardsThatTheCountsLack) {
   *record.mutable_staged() = SampleGeneration(1);
   SetAll(1, pb::GenerationStatus::READY);
-  EXPECT_EQ(Shown(pb::WAIT_NODES).waiting_for(), "the controller's next step");
+  EXPECT_EQ(Shown(pb::WAIT_NODES).waiting_for(), "what it wrote");
   EXPECT_EQ(Shown(pb::WAIT_PROBE).waiting_for(), "what it wrote");
   Set("2a", 1, pb::GenerationStatus::LOADING);
   EXPECT_EQ(Shown(pb::WAIT_NODES).waiting_for(), "a replica of shard 2 to be ready on generation 1");
+}
+
+TEST_F(StatusView, GivesTheKindOfEachWaitAndIsHeldOnlyForAnOperator) {
+  *record.mutable_staged() = SampleGeneration(1);
+  record.add_objections("copies");
+  EXPECT_EQ(Shown(pb::WAIT_SPARE).waiting_for(), "what it wrote");
+  EXPECT_EQ(Shown(pb::WAIT_SPARE).wait_reason(), "spare");
+  EXPECT_FALSE(Shown(pb::WAIT_QUORUM).held());
+  EXPECT_TRUE(Shown(pb::WAIT_OPERATOR).held());
+  EXPECT_THAT(Shown(pb::WAIT_OPERATOR).held_for(), ElementsAre("copies"));
+  EXPECT_EQ(BuildStatus({.record = record}).wait_reason(), "controller");
 }
 
 TEST_F(StatusView, AddsUpRefusalsByCauseAndSaysWhenNothingIsAnswered) {

@@ -1,0 +1,128 @@
+#include "roles/controller/cutover/copies.h"
+
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
+#include "rollout/record/fleet/assignment.h"
+#include "rollout/record/fleet/readiness.h"
+#include "rollout/record/keys.h"
+#include "rollout/record/record.h"
+
+namespace genpin {
+namespace {
+
+// It only has to grow as the node works. A new node loads the floor first.
+uint64_t WorkDone(const pb::NodeStatus& node, const pb::Record& record) {
+  uint64_t done = 0;
+  for (const pb::GenerationStatus& held : node.generations()) {
+    if (held.generation().id() >= record.floor().id()) done += held.bytes_done() + held.state();
+  }
+  return done;
+}
+
+bool HasAllShards(const pb::NodeStatus& replica, const pb::GenerationRef& generation,
+                  const pb::Record& record) {
+  const std::vector<uint32_t> shards =
+      HeldShards(replica.member().assignment(), ShardCount(generation, record.config()));
+  return !shards.empty() &&
+         std::ranges::all_of(shards, [&](uint32_t shard) { return IsReady(replica, generation, shard); });
+}
+
+}  // namespace
+
+void LoadWatch::Observe(const pb::Record& record, const LiveNodes& nodes, Instant now) {
+  const pb::GenerationRef& staged = record.staged();
+  std::vector<Group> groups = GroupsOf(nodes, record.config(), staged);
+  if (!covered_at_ && Lacking(groups, staged, OneOfEach(groups)).empty()) {
+    covered_at_ = now;
+    for (const auto& [name, node] : nodes) awaited_.insert(node.member().incarnation());
+  }
+  overdue_ = now - covered_at_.value_or(now) >= (StagedIsRollback(record) ? kRollbackPatience : kPatience);
+
+  const Quorum quorum = record.fewer_copies_accepted() ? OneOfEach(groups) : WithoutStragglers(nodes, record);
+  shortage_ = Lacking(groups, staged, quorum);
+  NoteProgress(record, groups, now);
+  NoteShortages(staged, groups, quorum, now);
+
+  // Others scan for a replica that is left behind, but a gateway refuses its callers.
+  for (Group& group : groups | std::views::take(ShardGroups(groups).size())) {
+    std::erase_if(
+        group, [&](const pb::NodeStatus* node) { return !awaited_.contains(node->member().incarnation()); });
+  }
+  stragglers_ = overdue_ ? "" : Lacking(groups, staged, Everyone(groups));
+}
+
+void LoadWatch::NoteProgress(const pb::Record& record, const std::vector<Group>& groups, Instant now) {
+  std::map<std::string, Progress> before = std::exchange(progress_, {});
+  for (size_t index = 0; index < groups.size(); ++index) {
+    for (const pb::NodeStatus* node : groups[index]) {
+      const std::string& name = node->member().name();
+      if (IsReady(*node, record.staged(), index) || progress_.contains(name)) continue;
+      const uint64_t done = WorkDone(*node, record);
+      progress_[name] = done > before[name].furthest ? Progress{done, now} : before[name];
+    }
+  }
+}
+
+void LoadWatch::NoteShortages(const pb::GenerationRef& staged, const std::vector<Group>& groups,
+                              const Quorum& quorum, Instant now) {
+  stalled_ = false;
+  for (size_t index = 0; index < groups.size(); ++index) {
+    // No operator can make do with none.
+    if (const size_t ready = CountReady(groups[index], staged, index); ready == 0 || ready >= quorum[index]) {
+      short_since_.erase(index);
+      continue;
+    }
+    Instant moved = short_since_.try_emplace(index, now).first->second;
+    for (const pb::NodeStatus* node : groups[index]) {
+      if (!IsReady(*node, staged, index)) moved = std::max(moved, progress_.at(node->member().name()).at);
+    }
+    stalled_ = stalled_ || now - moved >= kPatience;
+  }
+}
+
+void LeaseWatch::Observe(const pb::Record& record, const LiveNodes& nodes, Instant now) {
+  for (auto& [name, replica] : replicas_) {
+    if (!nodes.contains(name) && !replica.vanished) replica.vanished = now;
+  }
+  std::erase_if(replicas_,
+                [&](const auto& one) { return now - one.second.vanished.value_or(now) >= keys::kNodeLease; });
+  for (const auto& [name, node] : nodes) {
+    if (IsGateway(node) || !BelongsTo(node, record.config())) continue;
+    const bool appeared = now_ && (!replicas_.contains(name) || replicas_[name].vanished);
+    Replica& replica = replicas_[name];
+    if (appeared && HasAllShards(node, record.floor(), record)) replica.returned = now;
+    replica.vanished.reset();
+    replica.assignment = node.member().assignment();
+    replica.draining = node.member().draining();
+    replica.ready_on = HasAllShards(node, record.staged(), record) ? record.staged().id() : 0;
+  }
+  now_ = now;
+}
+
+std::optional<uint32_t> LeaseWatch::ShardInDoubt(const pb::Record& record,
+                                                 const std::vector<Group>& groups) const {
+  const uint32_t shards = ShardGroups(groups).size();
+  const Instant lease_ago = now_.value_or(Instant()) - keys::kNodeLease;
+  std::vector<const pb::Assignment*> missing;
+  for (const Replica& replica : std::views::values(replicas_)) {
+    if (replica.vanished && !replica.draining && replica.ready_on != record.staged().id())
+      missing.push_back(&replica.assignment);
+  }
+  for (uint32_t shard = 0; shard < shards; ++shard) {
+    if (CountReady(groups[shard], record.staged(), shard) >= 2) continue;
+    // Under another count, each new shard takes items from all of the old ones.
+    const auto held_it = [&](const pb::Assignment* one) {
+      return shards != ShardCount(record) || Holds(*one, shards, shard);
+    };
+    const auto has_returned = [&](const pb::NodeStatus* node) {
+      return replicas_.at(node->member().name()).returned > lease_ago;
+    };
+    if (std::ranges::any_of(missing, held_it) || std::ranges::any_of(groups[shard], has_returned))
+      return shard;
+  }
+  return std::nullopt;
+}
+
+}  // namespace genpin
