@@ -273,8 +273,8 @@ class RunningController final : public Controller {
             step::Wait{pb::WAIT_FAULT, absl::StrCat("a fault to clear: ", advanced.status().message())});
         LOG_IF_EVERY_N_SEC(INFO, !wait.text.empty(), kSecondsBetweenWarnings) << "waiting for " << wait.text;
         if (wait.text != state.waiting_for || wait.reason != state.wait_reason) {
-          WriteAsLeader(
-              {{keys::kWaitingFor, wait.text}, {keys::kWaitReason, pb::WaitReason_Name(wait.reason)}})
+          WriteAsLeader({{keys::WaitingFor(catalog_.model()), wait.text},
+                         {keys::WaitReason(catalog_.model()), pb::WaitReason_Name(wait.reason)}})
               .IgnoreError();
         }
         const bool stuck = wait.reason == pb::WAIT_FAULT || wait.reason == pb::WAIT_PROBE;
@@ -290,7 +290,7 @@ class RunningController final : public Controller {
   // For `status`, which needs etcd alone.
   absl::Status ListRollbackTargets() {
     ASSIGN_OR_RETURN(const pb::GenerationIds ids, DescribeRollbackTargets(catalog_));
-    return WriteAsLeader({{keys::kRollbackTargets, ids.SerializeAsString()}});
+    return WriteAsLeader({{keys::RollbackTargets(catalog_.model()), ids.SerializeAsString()}});
   }
 
   void SetSweepProblem(std::string problem) {

@@ -125,8 +125,8 @@ class TestCluster : public testing::Test, protected Environment {
   Fence heard_by_a_gateway;
   bool nodes_load = true;
 
-  LiveNodes Nodes() const {
-    const pb::Record record = Record();
+  LiveNodes Nodes() const { return Nodes(Record()); }
+  LiveNodes Nodes(const pb::Record& record) const {
     SampleCluster sample(1, 1);
     sample.Fill();
     for (auto& [name, node] : sample.nodes) {

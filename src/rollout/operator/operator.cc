@@ -66,12 +66,13 @@ absl::StatusOr<Operator> Operator::Open(const std::vector<std::string>& etcd, co
   return Operator(std::move(opened_etcd), std::move(opened_store), RealEnvironment());
 }
 
-Operator::Operator(std::shared_ptr<Etcd> etcd, std::shared_ptr<Store> store, Environment& environment)
-    : etcd_(std::move(etcd)), store_(std::move(store)), environment_(&environment) {}
+Operator::Operator(std::shared_ptr<Etcd> etcd, std::shared_ptr<Store> store, Environment& environment,
+                   ModelName model)
+    : etcd_(std::move(etcd)), store_(std::move(store)), environment_(&environment), model_(model) {}
 
 absl::StatusOr<pb::Record> Operator::ReadRecord() {
-  ASSIGN_OR_RETURN(const Etcd::Result result, etcd_->Run({.reads = {keys::kRecord}}, kEtcdTimeout));
-  const std::optional<std::string> value = result.Find(keys::kRecord);
+  ASSIGN_OR_RETURN(const Etcd::Result result, etcd_->Run({.reads = {keys::Record(model_)}}, kEtcdTimeout));
+  const std::optional<std::string> value = result.Find(keys::Record(model_));
   return value ? ParseRecord(*value) : NoRecordError();
 }
 
@@ -107,7 +108,7 @@ absl::Status Operator::CheckNoCopy() {
 
 absl::StatusOr<ClusterState> Operator::ReadState(std::vector<std::string> keys) {
   ASSIGN_OR_RETURN(const Etcd::Result result, etcd_->Run({.reads = std::move(keys)}, kEtcdTimeout));
-  ClusterState state;
+  ClusterState state{.model = model_};
   for (const auto& [key, value] : result.values) state.Apply({key, value});
   return state;
 }
@@ -124,14 +125,14 @@ absl::StatusOr<pb::Record> Operator::Swap(
     absl::FunctionRef<absl::StatusOr<pb::Record>(const std::optional<std::string>&)> change) {
   const Instant end = environment_->Now() + kSwapPatience;
   for (Duration pause = kFirstSwapPause;; pause = std::min(2 * pause, kLongestSwapPause)) {
-    ASSIGN_OR_RETURN(Etcd::Result result, etcd_->Run({.reads = {keys::kRecord}}, kEtcdTimeout));
+    ASSIGN_OR_RETURN(Etcd::Result result, etcd_->Run({.reads = {keys::Record(model_)}}, kEtcdTimeout));
     // What a failed swap has read is the freshest that there is, so the next one follows at once.
     for (int attempt = 0; attempt < 2; ++attempt) {
-      const std::optional<std::string> value = result.Find(keys::kRecord);
+      const std::optional<std::string> value = result.Find(keys::Record(model_));
       ASSIGN_OR_RETURN(pb::Record record, change(value));
-      ASSIGN_OR_RETURN(result, etcd_->Run({.expect = {{keys::kRecord, value}},
-                                           .writes = {{keys::kRecord, record.SerializeAsString()}},
-                                           .reads = {keys::kRecord}},
+      ASSIGN_OR_RETURN(result, etcd_->Run({.expect = {{keys::Record(model_), value}},
+                                           .writes = {{keys::Record(model_), record.SerializeAsString()}},
+                                           .reads = {keys::Record(model_)}},
                                           kEtcdTimeout));
       if (result.applied) return record;
     }

@@ -58,9 +58,10 @@ class Operator {
  public:
   static absl::StatusOr<Operator> Open(const std::vector<std::string>& etcd, const std::string& store,
                                        const Security& security);
-  Operator(std::shared_ptr<Etcd> etcd, std::shared_ptr<Store> store, Environment& environment);
+  Operator(std::shared_ptr<Etcd> etcd, std::shared_ptr<Store> store, Environment& environment,
+           ModelName model = {});
 
-  StoreLayout catalog() const { return StoreLayout(*store_); }
+  StoreLayout catalog() const { return StoreLayout(*store_, model_); }
   // Also checks that the store is the cluster's own, and not behind its record.
   absl::StatusOr<pb::ClusterConfig> ReadConfig();
   // Needs etcd alone.
@@ -153,11 +154,13 @@ class Operator {
   absl::Status AwaitSweep(absl::FunctionRef<absl::StatusOr<bool>(const pb::GenerationIds&)> done);
   // A controller raises a record that is behind its own store. So if none does, `stored` is of another.
   absl::Status AwaitCatchUp(const Fence& stored);
-  absl::StatusOr<ClusterState> ReadState(std::vector<std::string> keys = ClusterState::Keys());
+  absl::StatusOr<ClusterState> ReadState(std::vector<std::string> keys);
+  absl::StatusOr<ClusterState> ReadState() { return ReadState(ClusterState::Keys(model_)); }
 
   std::shared_ptr<Etcd> etcd_;
   std::shared_ptr<Store> store_;
   Environment* environment_;
+  ModelName model_;
   // Their tokens. A controller commits only what is claimed in its own store, so a verdict in the store where
   // a claim was made is final. Any other claim may have come into `store_` by copying.
   std::set<uint64_t> own_claims_;

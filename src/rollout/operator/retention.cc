@@ -54,7 +54,7 @@ absl::Status Operator::AwaitSweep(absl::FunctionRef<absl::StatusOr<bool>(const p
                           return absl::OkStatus();
                         }).status();
   const auto swept = [&](const pb::Record&) -> absl::StatusOr<bool> {
-    ASSIGN_OR_RETURN(const ClusterState state, ReadState({keys::kRollbackTargets}));
+    ASSIGN_OR_RETURN(const ClusterState state, ReadState({keys::RollbackTargets(model_)}));
     return state.rollback_targets.ids().empty() ? false : done(state.rollback_targets);
   };
   if (status.ok()) status = Await(swept, nullptr, environment_->Now() + kPatienceWithSweep);

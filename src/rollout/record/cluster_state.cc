@@ -25,13 +25,13 @@ absl::Status NoRecordError() {
       "controller");
 }
 
-std::vector<std::string> ClusterState::Keys() {
-  return {keys::kRecord,
+std::vector<std::string> ClusterState::Keys(const ModelName& model) {
+  return {keys::Record(model),
           keys::kLeader,
-          keys::kWaitingFor,
-          keys::kWaitReason,
+          keys::WaitingFor(model),
+          keys::WaitReason(model),
           keys::kPeaks,
-          keys::kRollbackTargets,
+          keys::RollbackTargets(model),
           keys::kStatuses,
           keys::kPlans,
           keys::kControllers,
@@ -50,19 +50,19 @@ void ClusterState::Apply(const Etcd::Entry& entry) {
     Put(controllers, key, entry.value);
   } else if (key == keys::kPlansStamp) {
     plans_stamp.value = entry.value;
-  } else if (key == keys::kRecord) {
+  } else if (key == keys::Record(model)) {
     record_entry.value = entry.value;
     record = entry.value ? ParseRecord(*entry.value) : NoRecordError();
   } else if (key == keys::kLeader) {
     leader = entry.value.value_or("");
     leader.resize(std::min(leader.size(), leader.rfind('#')));
-  } else if (key == keys::kWaitingFor) {
+  } else if (key == keys::WaitingFor(model)) {
     waiting_for = entry.value.value_or("");
-  } else if (key == keys::kWaitReason) {
+  } else if (key == keys::WaitReason(model)) {
     if (!pb::WaitReason_Parse(entry.value.value_or(""), &wait_reason)) wait_reason = pb::WAIT_NOTHING;
   } else if (key == keys::kPeaks) {
     if (!peaks.ParseFromString(entry.value.value_or(""))) peaks.Clear();
-  } else if (key == keys::kRollbackTargets) {
+  } else if (key == keys::RollbackTargets(model)) {
     if (!rollback_targets.ParseFromString(entry.value.value_or(""))) rollback_targets.Clear();
   } else if (key == keys::kTakedownObstacle) {
     takedown_obstacle = entry.value.value_or("");

@@ -25,10 +25,11 @@ absl::Status NoRecordError();
 
 struct ClusterState {
   // The keys that `status` needs.
-  static std::vector<std::string> Keys();
+  static std::vector<std::string> Keys(const ModelName& model = {});
 
   void Apply(const Etcd::Entry& entry);
 
+  ModelName model;  // whose record, wait and rollback targets these are; it must not change
   absl::StatusOr<pb::Record> record = NoRecordError();
   std::string leader;  // a controller's name; empty if none leads
   std::string waiting_for;
@@ -42,7 +43,7 @@ struct ClusterState {
   Plans plans;
   std::map<std::string, pb::ControllerReport, std::less<>> controllers;
   // As etcd holds them, for a write to expect.
-  Etcd::Entry record_entry{keys::kRecord};
+  Etcd::Entry record_entry{keys::Record(model)};
   Etcd::Entry plans_stamp{keys::kPlansStamp};
 };
 

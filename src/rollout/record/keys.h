@@ -6,23 +6,35 @@
 #include <string_view>
 
 #include "absl/strings/str_cat.h"
+#include "rollout/record/model_name.h"
 
 namespace genpin::keys {
 
-// Holds all of the following. Controllers watch it whole, so that what they see is of one revision.
-inline constexpr char kAll[] = "/genpin/default/";
+// Each model has these. model_name.h says what belongs to a model.
+
+inline std::string OfModel(const ModelName& model, std::string_view name) {
+  return absl::StrCat("/genpin/", model.text(), "/", name);
+}
 // The Record. It changes a few times in a rollout, and everyone may watch it.
+inline std::string Record(const ModelName& model) { return OfModel(model, "record"); }
+// What the rollout waits for, as text for people and as the name of a WaitReason. The leader writes both at
+// once.
+inline std::string WaitingFor(const ModelName& model) { return OfModel(model, "waiting_for"); }
+inline std::string WaitReason(const ModelName& model) { return OfModel(model, "wait_reason"); }
+// The GenerationIds of RollbackTargets, written by the leader before each clean-up of the store.
+inline std::string RollbackTargets(const ModelName& model) { return OfModel(model, "rollback_targets"); }
+
+// All models share the rest.
+
+// Holds all of the following, and the keys of the model `default`. Controllers watch it whole, so that what
+// they see is of one revision.
+inline constexpr char kAll[] = "/genpin/default/";
+// The Record of the model `default`, for those who read what it says of the whole cluster.
 inline constexpr char kRecord[] = "/genpin/default/record";
 // The leading controller, as the text NAME#NONCE, under its lease. Everyone may watch it.
 inline constexpr char kLeader[] = "/genpin/default/leader";
-// What the rollout waits for, as text for people and as the name of a WaitReason. The leader writes both at
-// once.
-inline constexpr char kWaitingFor[] = "/genpin/default/waiting_for";
-inline constexpr char kWaitReason[] = "/genpin/default/wait_reason";
 // The TrafficPeaks, written by the leader.
 inline constexpr char kPeaks[] = "/genpin/default/peaks";
-// The GenerationIds of RollbackTargets, written by the leader before each clean-up of the store.
-inline constexpr char kRollbackTargets[] = "/genpin/default/rollback_targets";
 // StoreLayout::ReadStamp of the leader's store. It outlasts the leader that wrote it.
 inline constexpr char kStoreStamp[] = "/genpin/default/store_stamp";
 // The SHA-256 of that store's URL, written with the stamp. It lets new nodes join while the store is away.

@@ -131,8 +131,7 @@ TEST_F(Decisions, AndThoughItResemblesTheOneThatServesAgain) {
 TEST_F(Decisions, AndIfItWasStagedJustAsTheRollbackWasCommitted) {
   absl::StatusOr<pb::Claim> retried;
   store->before_create = [&, first = true](std::string_view key) mutable {
-    if (key.starts_with(StoreLayout::kFloors) && std::exchange(first, false))
-      retried = Stage(cluster, Model(2));
+    if (key.starts_with(catalog.floors()) && std::exchange(first, false)) retried = Stage(cluster, Model(2));
   };
   ASSERT_TRUE(RollBack(1).ok());
   EXPECT_THAT(Follow(cluster, retried).message(), HasSubstr("--for rolled-back`"));

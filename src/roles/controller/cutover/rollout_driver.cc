@@ -88,7 +88,7 @@ absl::Status RolloutDriver::LookUp(const Fence& heard) {
     for (const absl::Status& status : {claim.status(), verdict.status()}) {
       if (!IsLost(status)) RETURN_IF_ERROR(status);
     }
-    if (claim.ok() && KeyOf(claim->generation()) == heard.floor &&
+    if (claim.ok() && catalog_.Owns(*claim) && KeyOf(claim->generation()) == heard.floor &&
         verdict.value_or(std::nullopt) == Verdict::kCleared) {
       found.floor = heard.floor;
     }
@@ -187,8 +187,9 @@ void RolloutDriver::BuryWithdrawn() {
 }
 
 absl::Status RolloutDriver::ReadRecord() {
-  ASSIGN_OR_RETURN(const Etcd::Result result, etcd_.Run({.reads = {keys::kRecord}}, kEtcdTimeout));
-  const std::optional<std::string> value = result.Find(keys::kRecord);
+  ASSIGN_OR_RETURN(const Etcd::Result result,
+                   etcd_.Run({.reads = {keys::Record(catalog_.model())}}, kEtcdTimeout));
+  const std::optional<std::string> value = result.Find(keys::Record(catalog_.model()));
   if (!value) return NoRecordError();
   if (value_.empty() || *value != value_) {
     ASSIGN_OR_RETURN(record_, ParseRecord(*value));
@@ -206,12 +207,12 @@ absl::Status RolloutDriver::Do(const step::Rewrite& step) {
   pb::Record record = step.record;
   record.set_epoch(environment_.Random());
   const std::string value = record.SerializeAsString();
-  ASSIGN_OR_RETURN(const Etcd::Result result, etcd_.Run({.expect = {{keys::kRecord, value_}},
-                                                         .writes = {{keys::kRecord, value}},
-                                                         .reads = {keys::kRecord}},
+  ASSIGN_OR_RETURN(const Etcd::Result result, etcd_.Run({.expect = {{keys::Record(catalog_.model()), value_}},
+                                                         .writes = {{keys::Record(catalog_.model()), value}},
+                                                         .reads = {keys::Record(catalog_.model())}},
                                                         kEtcdTimeout));
   // The epoch is ours alone, so this also knows a first attempt whose reply was lost.
-  if (result.Find(keys::kRecord) != value) return absl::OkStatus();
+  if (result.Find(keys::Record(catalog_.model())) != value) return absl::OkStatus();
   memory_.Wrote(record_, record);
   LOG_IF(INFO, !step.news.empty()) << step.news;
   return absl::OkStatus();

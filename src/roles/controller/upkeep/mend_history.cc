@@ -15,17 +15,18 @@ constexpr std::chrono::seconds kEtcdTimeout{3};
 constexpr int kMostSwaps = 10;
 
 // Keeps the epoch, so the rollout's waits go on. `change` returns false if it no longer applies.
-absl::Status Amend(Etcd& etcd, const pb::Record& seen, absl::FunctionRef<bool(pb::Record&)> change) {
-  ASSIGN_OR_RETURN(Etcd::Result result, etcd.Run({.reads = {keys::kRecord}}, kEtcdTimeout));
+absl::Status Amend(Etcd& etcd, const std::string& key, const pb::Record& seen,
+                   absl::FunctionRef<bool(pb::Record&)> change) {
+  ASSIGN_OR_RETURN(Etcd::Result result, etcd.Run({.reads = {key}}, kEtcdTimeout));
   for (int swaps = 0; swaps < kMostSwaps; ++swaps) {
-    const std::optional<std::string> value = result.Find(keys::kRecord);
+    const std::optional<std::string> value = result.Find(key);
     ASSIGN_OR_RETURN(pb::Record record, ParseRecord(value.value_or("")));
     RETURN_IF_ERROR(CheckSameCluster(record, seen.config()));
     if (!change(record)) break;
-    ASSIGN_OR_RETURN(result, etcd.Run({.expect = {{keys::kRecord, value}},
-                                       .writes = {{keys::kRecord, record.SerializeAsString()}},
-                                       .reads = {keys::kRecord}},
-                                      kEtcdTimeout));
+    ASSIGN_OR_RETURN(
+        result,
+        etcd.Run({.expect = {{key, value}}, .writes = {{key, record.SerializeAsString()}}, .reads = {key}},
+                 kEtcdTimeout));
     if (result.applied) return absl::OkStatus();
   }
   return absl::UnavailableError("the record changed meanwhile");
@@ -36,7 +37,7 @@ absl::Status Amend(Etcd& etcd, const pb::Record& seen, absl::FunctionRef<bool(pb
 absl::Status MendHistory(Etcd& etcd, const StoreLayout& catalog, const pb::Record& seen) {
   ASSIGN_OR_RETURN(const std::vector<pb::HistoryEntry> stored, ReadStoredHistory(catalog));
   RETURN_IF_ERROR(CheckCurrentStore(catalog, seen));
-  return Amend(etcd, seen, [&](pb::Record& record) {
+  return Amend(etcd, keys::Record(catalog.model()), seen, [&](pb::Record& record) {
     MergeHistory(stored, record);
     // What was read says nothing of a floor that has come since.
     return record.floor().id() == seen.floor().id();
@@ -46,7 +47,7 @@ absl::Status MendHistory(Etcd& etcd, const StoreLayout& catalog, const pb::Recor
 absl::Status AnnounceForgotten(Etcd& etcd, const StoreLayout& catalog, const pb::Record& seen) {
   ASSIGN_OR_RETURN(const std::vector<uint64_t> forgotten, ListForgotten(catalog));
   if (forgotten.empty() || forgotten.back() <= seen.forgotten()) return absl::OkStatus();
-  return Amend(etcd, seen, [&](pb::Record& record) {
+  return Amend(etcd, keys::Record(catalog.model()), seen, [&](pb::Record& record) {
     record.set_forgotten(std::max(record.forgotten(), forgotten.back()));
     return true;
   });

@@ -13,7 +13,7 @@ absl::Status MendHistory(Etcd& etcd, const StoreLayout& catalog, const pb::Recor
 // Tells the nodes, through the record, of the highest generation that the store marks as forgotten.
 absl::Status AnnounceForgotten(Etcd& etcd, const StoreLayout& catalog, const pb::Record& seen);
 
-// The value of keys::kRollbackTargets.
+// The value of keys::RollbackTargets.
 absl::StatusOr<pb::GenerationIds> DescribeRollbackTargets(const StoreLayout& catalog);
 
 }  // namespace genpin

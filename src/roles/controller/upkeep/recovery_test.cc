@@ -47,9 +47,8 @@ TEST_F(Recovering, ACopyTakenInAnyOrderServesOrNamesAWholeGenerationAndReusesNoI
   const std::shared_ptr<MemoryStore> early = CopyOfStore();
   ASSERT_TRUE(RollBack(1).ok() && Publish(4).ok());
   const std::shared_ptr<MemoryStore> late = CopyOfStore();
-  const std::vector<std::string> folders = {StoreLayout::kFloors, StoreLayout::kClaims,
-                                            StoreLayout::kVerdicts, StoreLayout::kFiles,
-                                            StoreLayout::kManifests};
+  const std::vector<std::string> folders = {catalog.floors(), StoreLayout::kClaims, StoreLayout::kVerdicts,
+                                            StoreLayout::kFiles, StoreLayout::kManifests};
   for (unsigned are_late = 0; are_late < 1U << folders.size(); ++are_late) {
     SCOPED_TRACE(are_late);
     static_cast<MemoryStore&>(*store) = *early;
@@ -99,7 +98,7 @@ TEST_F(Recovering, DamagedClaimsAndVerdictsStopNothing) {
 
 TEST_F(Recovering, OtherProgramsFilesAmongTheMarkersStopNothing) {
   for (const char* name : {".DS_Store", "Thumbs.db", "@eaDir/0000000009-0000000000-x"})
-    ASSERT_TRUE(store->Create(absl::StrCat(StoreLayout::kFloors, name), "x").ok());
+    ASSERT_TRUE(store->Create(absl::StrCat(catalog.floors(), name), "x").ok());
   EXPECT_EQ(Publish(1), absl::OkStatus());
   EXPECT_THAT(RecoverEmptyEtcd(), IsEmpty());
   EXPECT_THAT(States(), ElementsAre(Pair(1, "committed")));
@@ -172,7 +171,7 @@ TEST_F(Recovering, ACommandThatSleptThroughTheCleanUpDoesNotSayThatItsGeneration
   const pb::Claim first = *Stage(cluster, Model(1));
   Pass(10s);
   for (uint64_t model = 2; model < 20; ++model) ASSERT_TRUE(Publish(model).ok());
-  for (const std::string& key : {ClaimKey(1), VerdictKey(1), (*store->List(StoreLayout::kFloors))[1].key})
+  for (const std::string& key : {ClaimKey(1), VerdictKey(1), (*store->List(catalog.floors()))[1].key})
     Delete(key);
   EXPECT_TRUE(absl::IsUnknown(Follow(cluster, first)));
   EXPECT_EQ(*catalog.ReadVerdict(1), std::nullopt);

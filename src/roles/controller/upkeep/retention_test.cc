@@ -24,7 +24,7 @@ class Retention : public TestCluster {
 
   void Sweep() {
     EXPECT_EQ(AnnounceForgotten(*etcd, catalog, Record()), absl::OkStatus());
-    etcd->values[keys::kRollbackTargets] = DescribeRollbackTargets(catalog)->SerializeAsString();
+    etcd->values[keys::RollbackTargets({})] = DescribeRollbackTargets(catalog)->SerializeAsString();
     EXPECT_EQ(SweepStore(catalog, *this, memory_), absl::OkStatus());
   }
 

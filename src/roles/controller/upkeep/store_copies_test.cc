@@ -245,7 +245,7 @@ TEST_F(StoreCopies, ANodeStillShowsACommitThatEtcdHasLost) {
   Pass(1s);
   heard_by_a_gateway = FenceOf(Record());
   ASSERT_EQ(heard_by_a_gateway.floor.id, 3);
-  Drop(*store, StoreLayout::kFloors);
+  Drop(*store, catalog.floors());
   etcd->values = snapshot;
   RestartController(*store);
   Pass(1s);
@@ -254,7 +254,7 @@ TEST_F(StoreCopies, ANodeStillShowsACommitThatEtcdHasLost) {
 }
 
 TEST_F(StoreCopies, TheOwnStoreMayLoseItsClaimsOrItsMarkers) {
-  for (uint64_t model = 3; const char* lost : {StoreLayout::kClaims, StoreLayout::kFloors}) {
+  for (uint64_t model = 3; const std::string& lost : {std::string(StoreLayout::kClaims), catalog.floors()}) {
     Drop(*store, lost);
     EXPECT_EQ(Publish(model), absl::OkStatus()) << lost;
     EXPECT_EQ(Record().floor().id(), model++);
@@ -265,7 +265,7 @@ TEST_F(StoreCopies, RecoverFindsTheTakedownsWhoseMarkersACopyHasMissed) {
   ASSERT_TRUE(cluster.ChangeTakedowns({.added = {7}}).ok());
   Pass(10s);
   AppendTakedowns(catalog, {.removed = {7}});
-  ASSERT_TRUE(store->Delete(store->List(StoreLayout::kFloors)->back().key).ok());
+  ASSERT_TRUE(store->Delete(store->List(catalog.floors())->back().key).ok());
   etcd->values.clear();
   EXPECT_THAT(cluster.Recover()->problems, testing::IsEmpty());
   EXPECT_THAT(*cluster.ListTakedowns(), testing::ElementsAre(7));

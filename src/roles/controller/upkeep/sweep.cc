@@ -1,6 +1,8 @@
 #include "roles/controller/upkeep/sweep.h"
 
 #include <algorithm>
+#include <array>
+#include <ranges>
 #include <set>
 
 #include "absl/strings/str_join.h"
@@ -43,31 +45,39 @@ absl::Status KeepReserved(Store& store, Keys& kept) {
   return absl::OkStatus();
 }
 
-// The last few that served, and every later one that may yet.
-absl::StatusOr<Keys> ManifestsInUse(const StoreLayout& catalog) {
-  ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog.ListMarkers());
-  ASSIGN_OR_RETURN(const std::vector<RollbackTarget> targets, RollbackTargets(catalog, markers));
+// Of each model the last few that served, and every later one that may yet.
+absl::StatusOr<Keys> ManifestsInUse(const StoreLayout& catalog, const std::vector<ModelName>& models) {
   Keys digests;
-  if (!markers.empty() && markers.back().floor.id != 0) digests.insert(markers.back().floor.manifest);
-  for (const GenerationKey& target : targets) digests.insert(target.manifest);
+  std::map<std::string, uint64_t> floors;
+  for (const ModelName& model : models) {
+    const StoreLayout own(catalog.store(), model);
+    ASSIGN_OR_RETURN(const std::vector<Fence> markers, own.ListMarkers());
+    ASSIGN_OR_RETURN(const std::vector<RollbackTarget> targets, RollbackTargets(own, markers));
+    const GenerationKey floor = markers.empty() ? GenerationKey() : markers.back().floor;
+    floors[std::string(model.stored())] = floor.id;
+    if (floor.id != 0) digests.insert(floor.manifest);
+    for (const GenerationKey& target : targets) digests.insert(target.manifest);
+  }
+  const uint64_t lowest_floor = std::ranges::min(std::views::values(floors));
   ASSIGN_OR_RETURN(const std::vector<uint64_t> ids, catalog.ListNumbers(StoreLayout::kClaims));
   for (const uint64_t id : ids) {
-    if (!markers.empty() && id <= markers.back().floor.id) continue;
+    if (id <= lowest_floor) continue;
     const absl::StatusOr<std::optional<Verdict>> verdict = catalog.ReadVerdict(id);
     if (!absl::IsDataLoss(verdict.status())) RETURN_IF_ERROR(verdict.status());
     if (verdict.ok() && *verdict == Verdict::kDead) continue;
     ASSIGN_OR_RETURN(const pb::Claim claim, catalog.ReadClaim(id));
-    digests.insert(claim.generation().manifest());
+    if (id > floors[claim.model()]) digests.insert(claim.generation().manifest());
   }
   return digests;
 }
 
 // Any doubt is an error, so that nothing is deleted.
-absl::Status DropInUse(const StoreLayout& catalog, std::vector<std::string>& keys) {
+absl::Status DropInUse(const StoreLayout& catalog, const std::vector<ModelName>& models,
+                       std::vector<std::string>& keys) {
   Keys kept;
   // Reservations before claims, because a publisher lets go of the one only when it has the other.
   RETURN_IF_ERROR(KeepReserved(catalog.store(), kept));
-  ASSIGN_OR_RETURN(const Keys digests, ManifestsInUse(catalog));
+  ASSIGN_OR_RETURN(const Keys digests, ManifestsInUse(catalog, models));
   for (const std::string& digest : digests) {
     ASSIGN_OR_RETURN(const pb::Manifest manifest, catalog.ReadManifest(digest));
     kept.merge(KeysOf(manifest, digest));
@@ -102,13 +112,14 @@ absl::Status SweepArtifacts(const StoreLayout& catalog, Environment& environment
       if (object.key.starts_with(prefix)) doomed.push_back(object.key);
     }
   }
-  RETURN_IF_ERROR(DropInUse(catalog, doomed));
+  const std::vector<ModelName> models = StoreLayout::ModelsIn(all);
+  RETURN_IF_ERROR(DropInUse(catalog, models, doomed));
   if (doomed.empty()) return absl::OkStatus();
 
   Store& store = catalog.store();
   const Instant end = environment.Now() + kSweepLife / 4;
   ASSIGN_OR_RETURN(const std::string notice, Announce(store, environment, doomed));
-  if (const absl::Status status = DropInUse(catalog, doomed); !status.ok()) {
+  if (const absl::Status status = DropInUse(catalog, models, doomed); !status.ok()) {
     store.Delete(notice).IgnoreError();
     return status;
   }
@@ -133,9 +144,12 @@ class Ages {
     SweepMemory present;
     for (const StoredObject& object : all) {
       const std::string& key = object.key;
-      for (const char* prefix : {kReservations, kSweeps, kLapsedSweeps, StoreLayout::kFloors,
-                                 StoreLayout::kTakedownCheckpoints, StoreLayout::kTakedownChanges}) {
-        if (key.starts_with(prefix)) present[key] = memory.contains(key) ? memory[key] : ended;
+      const auto is_under = [&](const char* prefix) { return key.starts_with(prefix); };
+      if (StoreLayout::ParseMarker(key).ok() ||
+          std::ranges::any_of(std::array{kReservations, kSweeps, kLapsedSweeps,
+                                         StoreLayout::kTakedownCheckpoints, StoreLayout::kTakedownChanges},
+                              is_under)) {
+        present[key] = memory.contains(key) ? memory[key] : ended;
       }
     }
     memory = std::move(present);
@@ -153,14 +167,15 @@ class Ages {
   const SweepMemory& first_seen_;
 };
 
-// Tells which claims, verdicts and markers have outlived their use.
+// Tells which of one model's claims, verdicts and markers have outlived their use.
 class Bookkeeping {
  public:
-  Bookkeeping(const std::vector<StoredObject>& all, const Ages& ages,
-              const std::vector<RollbackTarget>& targets) {
+  Bookkeeping(const StoreLayout& catalog, const std::vector<StoredObject>& all, const Ages& ages,
+              const std::vector<RollbackTarget>& targets, std::set<uint64_t> of_other_models)
+      : markers_(catalog.floors()), of_other_models_(std::move(of_other_models)) {
     for (const StoredObject& object : all) {
       const absl::StatusOr<Fence> marker = StoreLayout::ParseMarker(object.key);
-      if (!marker.ok()) continue;
+      if (!marker.ok() || !object.key.starts_with(markers_)) continue;
       if (floors_.insert(marker->floor.id).second) firsts_.insert(object.key);
       if (ages.IsOlder(object.key, kLongestListing)) settled_.push_back(*marker);
     }
@@ -170,10 +185,11 @@ class Bookkeeping {
   }
 
   bool IsSpent(const std::string& key) const {
-    if (key.starts_with(StoreLayout::kFloors)) return IsSpentMarker(key);
+    if (key.starts_with(markers_)) return IsSpentMarker(key);
     const uint64_t number = StoreLayout::NumberOf(key);
     const bool about_an_id = key.starts_with(StoreLayout::kClaims) || key.starts_with(StoreLayout::kVerdicts);
-    return about_an_id && number < oldest_recent_ && !floors_.contains(number);
+    return about_an_id && number < oldest_recent_ && !floors_.contains(number) &&
+           !of_other_models_.contains(number);
   }
 
  private:
@@ -188,6 +204,8 @@ class Bookkeeping {
     });
   }
 
+  const std::string markers_;  // their prefix
+  const std::set<uint64_t> of_other_models_;
   std::set<uint64_t> floors_;   // the last few, and those that can be rolled back to
   uint64_t oldest_recent_ = 0;  // the first of the last few
   std::vector<Fence> settled_;
@@ -214,13 +232,38 @@ absl::Status LapseNotices(Store& store, const std::vector<StoredObject>& all, co
   return absl::OkStatus();
 }
 
+absl::StatusOr<std::set<uint64_t>> IdsOfOtherModels(const StoreLayout& catalog,
+                                                    const std::vector<StoredObject>& all) {
+  std::set<uint64_t> ids;
+  if (StoreLayout::ModelsIn(all).size() == 1) return ids;
+  for (const StoredObject& object : all) {
+    if (!object.key.starts_with(StoreLayout::kClaims)) continue;
+    const absl::StatusOr<pb::Claim> claim = catalog.ReadClaim(StoreLayout::NumberOf(object.key));
+    if (!IsLost(claim.status())) RETURN_IF_ERROR(claim.status());
+    if (claim.ok() && !catalog.Owns(*claim)) ids.insert(claim->generation().id());
+  }
+  return ids;
+}
+
+// What all models share, and the markers of each.
+absl::StatusOr<std::vector<StoredObject>> ListAll(Store& store) {
+  ASSIGN_OR_RETURN(std::vector<StoredObject> all, store.List(StoreLayout::kRoot));
+  for (const ModelName& model : StoreLayout::ModelsIn(all)) {
+    if (model.is_default()) continue;
+    ASSIGN_OR_RETURN(const std::vector<StoredObject> markers, store.List(StoreLayout(store, model).floors()));
+    all.insert(all.end(), markers.begin(), markers.end());
+  }
+  return all;
+}
+
 absl::Status SweepBookkeeping(const StoreLayout& catalog, const std::vector<StoredObject>& all,
                               const Ages& ages) {
   ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog.ListMarkers());
   ASSIGN_OR_RETURN(const std::vector<PastGeneration> past, ReadPast(catalog, markers));
   RETURN_IF_ERROR(LogPast(catalog, past));
   ASSIGN_OR_RETURN(const std::vector<RollbackTarget> targets, RollbackTargets(catalog, markers));
-  const Bookkeeping bookkeeping(all, ages, targets);
+  ASSIGN_OR_RETURN(std::set<uint64_t> others, IdsOfOtherModels(catalog, all));
+  const Bookkeeping bookkeeping(catalog, all, ages, targets, std::move(others));
   return DeleteIf(catalog.store(), all, [&](const std::string& key) { return bookkeeping.IsSpent(key); });
 }
 
@@ -273,17 +316,19 @@ absl::Status KeepBallast(Store& store) {
 absl::Status SweepStore(const StoreLayout& catalog, Environment& environment, SweepMemory& memory) {
   Store& store = catalog.store();
   const Instant began = environment.Now();
-  ASSIGN_OR_RETURN(const std::vector<StoredObject> all, store.List(StoreLayout::kRoot));
+  ASSIGN_OR_RETURN(const std::vector<StoredObject> all, ListAll(store));
+  const std::vector<ModelName> models = StoreLayout::ModelsIn(all);
   const Ages ages(all, began, environment.Now(), memory);
   absl::Status status = DeleteIf(store, all, [&](const std::string& key) { return ages.HasExpired(key); });
   status.Update(LapseNotices(store, all, ages));
   const absl::Status restored = RestoreFromSpares(store);
   status.Update(restored);
-  status.Update(CheckFloorIsWhole(catalog));
+  for (const ModelName& model : models) status.Update(CheckFloorIsWhole(StoreLayout(store, model)));
   // A generation that lacks its manifest would count as gone. But a full store must be cleaned.
   if (restored.ok() || absl::IsResourceExhausted(restored)) {
     // Before the artifacts, as it reads manifests that are about to go.
-    status.Update(SweepBookkeeping(catalog, all, ages));
+    for (const ModelName& model : models)
+      status.Update(SweepBookkeeping(StoreLayout(store, model), all, ages));
     status.Update(SweepArtifacts(catalog, environment, all));
   }
   // This one may have been taken for dead.

@@ -20,9 +20,10 @@ inline constexpr std::chrono::hours kLongestCopy{6};
 // When this process first saw each object that expires. Losing it only puts that off.
 using SweepMemory = std::map<std::string, Instant>;
 
-// Deletes what no generation needs any more. It decides from the store alone, and takes an object to be as
-// old as it has known it, so neither a restored etcd nor a wrong date can cost a file. Safe beside publishers
-// and other sweeps: see rollout/operator/reservation.h. A part that fails does not stop the others.
+// Deletes what no generation of any model needs any more. It decides from the store alone, and takes an
+// object to be as old as it has known it, so neither a restored etcd nor a wrong date can cost a file. Safe
+// beside publishers and other sweeps: see rollout/operator/reservation.h. A part that fails does not stop the
+// others.
 absl::Status SweepStore(const StoreLayout& catalog, Environment& environment, SweepMemory& memory);
 
 }  // namespace genpin

@@ -445,10 +445,10 @@ TEST_F(Sweep, TheStoreStopsGrowingAndForgetsNeitherTheFenceNorTheLastId) {
     time += absl::FromChrono(kLongestCopy);
     Serve(id, AppendTakedowns(catalog, {.added = {static_cast<int64_t>(id)}}).version);
     ASSERT_TRUE(SweepStore(catalog, *this, memory).ok());
-    sizes.push_back(store.List("")->size() - store.List(StoreLayout::kPast)->size());
+    sizes.push_back(store.List("")->size() - store.List(catalog.past())->size());
   }
   EXPECT_EQ(sizes[199], sizes[199 - 10 * StoreLayout::kNumbersKept]);  // as long after a checkpoint
-  EXPECT_EQ(store.List(StoreLayout::kPast)->size(), 199);
+  EXPECT_EQ(store.List(catalog.past())->size(), 199);
   EXPECT_EQ(catalog.ReadFence()->floor.id, 200);
   EXPECT_EQ(catalog.ReadTakedowns(catalog.ReadFence()->takedowns)->size(), 200);
   EXPECT_EQ(Claim(0).id, 201);
@@ -459,7 +459,7 @@ TEST_F(Sweep, OnlyTheTakedownListWaitsHoursToBeCleanedUp) {
   for (uint64_t id = 1; id <= 200; ++id) {
     Serve(id, AppendTakedowns(catalog, {.added = {static_cast<int64_t>(id)}}).version);
     ASSERT_TRUE(SweepStore(catalog, *this, memory).ok());
-    sizes.push_back(store.List("")->size() - store.List(StoreLayout::kPast)->size() -
+    sizes.push_back(store.List("")->size() - store.List(catalog.past())->size() -
                     store.List("default/takedown")->size());
   }
   EXPECT_EQ(sizes[199], sizes[199 - 10 * StoreLayout::kNumbersKept]);

@@ -26,14 +26,14 @@ constexpr absl::Duration kCopiedAfter = absl::Hours(1);
 
 std::string Tag(std::string_view text) { return text.empty() ? "" : Sha256Of(text).substr(0, 16); }
 
-std::string LogKey(const PastGeneration& one) {
-  return absl::StrFormat("%s-%s-%d-%s-%s-%s", StoreLayout::NumberedKey(StoreLayout::kPast, one.id),
+std::string LogKey(const StoreLayout& catalog, const PastGeneration& one) {
+  return absl::StrFormat("%s-%s-%d-%s-%s-%s", StoreLayout::NumberedKey(catalog.past(), one.id),
                          kServices.at(static_cast<size_t>(one.service)), one.rollback_of, one.run, one.pair,
                          one.model);
 }
 
-std::optional<PastGeneration> ParseLogKey(std::string_view key) {
-  const std::vector<std::string> parts = absl::StrSplit(absl::StripPrefix(key, StoreLayout::kPast), '-');
+std::optional<PastGeneration> ParseLogKey(const StoreLayout& catalog, std::string_view key) {
+  const std::vector<std::string> parts = absl::StrSplit(absl::StripPrefix(key, catalog.past()), '-');
   if (parts.size() < 6) return std::nullopt;
   const auto* service = std::ranges::find(kServices, parts[1]);
   PastGeneration one{.service = static_cast<Service>(service - kServices.begin()),
@@ -45,11 +45,11 @@ std::optional<PastGeneration> ParseLogKey(std::string_view key) {
   return valid ? std::optional(one) : std::nullopt;
 }
 
-absl::StatusOr<Past> ReadLog(Store& store) {
-  ASSIGN_OR_RETURN(const std::vector<StoredObject> objects, store.List(StoreLayout::kPast));
+absl::StatusOr<Past> ReadLog(const StoreLayout& catalog) {
+  ASSIGN_OR_RETURN(const std::vector<StoredObject> objects, catalog.store().List(catalog.past()));
   Past past;
   for (const StoredObject& object : objects) {
-    const std::optional<PastGeneration> one = ParseLogKey(object.key);
+    const std::optional<PastGeneration> one = ParseLogKey(catalog, object.key);
     if (!one) continue;
     // Two controllers may have logged it, and one of them after the other had begun to delete.
     const auto knows = [](const PastGeneration& it) { return std::tie(it.service, it.rollback_of, it.pair); };
@@ -64,9 +64,8 @@ absl::StatusOr<Value> UnlessLost(absl::StatusOr<Value> read) {
   return IsLost(read.status()) ? Value() : std::move(read);
 }
 
-absl::StatusOr<PastGeneration> Describe(const StoreLayout& catalog, uint64_t id,
+absl::StatusOr<PastGeneration> Describe(const StoreLayout& catalog, uint64_t id, pb::Claim claim,
                                         const std::optional<GenerationKey>& marked) {
-  ASSIGN_OR_RETURN(pb::Claim claim, UnlessLost(catalog.ReadClaim(id)));
   if (marked && KeyOf(claim.generation()) != *marked) claim.Clear();
   PastGeneration one{.id = id, .rollback_of = claim.rollback_of(), .unlogged = claim.training_run()};
   if (marked) {
@@ -84,9 +83,10 @@ class Commits {
  public:
   static absl::StatusOr<Commits> Read(const StoreLayout& catalog) {
     Commits commits(catalog);
-    for (const char* prefix : {StoreLayout::kVerdicts, StoreLayout::kFloors, StoreLayout::kClaims}) {
+    for (const std::string& prefix :
+         std::array<std::string, 3>{StoreLayout::kVerdicts, catalog.floors(), StoreLayout::kClaims}) {
       ASSIGN_OR_RETURN(const std::vector<StoredObject> objects, catalog.store().List(prefix));
-      auto& times = prefix == std::string_view(StoreLayout::kClaims) ? commits.claimed_ : commits.committed_;
+      auto& times = prefix == StoreLayout::kClaims ? commits.claimed_ : commits.committed_;
       for (const StoredObject& object : objects) {
         const absl::StatusOr<Fence> marker = StoreLayout::ParseMarker(object.key);
         const uint64_t id = marker.ok() ? marker->floor.id : StoreLayout::NumberOf(object.key);
@@ -153,11 +153,13 @@ absl::StatusOr<std::vector<PastGeneration>> ReadPast(const StoreLayout& catalog,
   const uint64_t floor = known.rbegin()->first;
   ASSIGN_OR_RETURN(const std::vector<uint64_t> claimed, catalog.ListNumbers(StoreLayout::kClaims));
   for (const uint64_t id : claimed) known.try_emplace(id);
-  ASSIGN_OR_RETURN(Past all, ReadLog(catalog.store()));
+  ASSIGN_OR_RETURN(Past all, ReadLog(catalog));
   for (const auto& [id, marked] : known) {
     if (id > floor) break;
     if (!all.contains(id)) {
-      ASSIGN_OR_RETURN(all[id], Describe(catalog, id, marked));
+      ASSIGN_OR_RETURN(pb::Claim claim, UnlessLost(catalog.ReadClaim(id)));
+      if (!marked && !catalog.Owns(claim)) continue;
+      ASSIGN_OR_RETURN(all[id], Describe(catalog, id, std::move(claim), marked));
     }
     all[id].marked = marked;
     if (marked) all[id].service = std::max(all[id].service, Service::kBrief);
@@ -174,7 +176,7 @@ absl::StatusOr<std::vector<PastGeneration>> ReadPast(const StoreLayout& catalog,
 absl::Status LogPast(const StoreLayout& catalog, const std::vector<PastGeneration>& past) {
   for (const PastGeneration& one : past | std::views::drop(1)) {
     if (!one.unlogged) continue;
-    const absl::Status status = catalog.store().Create(LogKey(one), *one.unlogged);
+    const absl::Status status = catalog.store().Create(LogKey(catalog, one), *one.unlogged);
     if (!absl::IsAlreadyExists(status)) RETURN_IF_ERROR(status);
   }
   return absl::OkStatus();
@@ -190,7 +192,7 @@ std::optional<uint64_t> FirstOfRun(const std::vector<PastGeneration>& past, std:
 }
 
 absl::StatusOr<std::string> RunOf(const StoreLayout& catalog, const PastGeneration& one) {
-  return one.unlogged ? *one.unlogged : UnlessLost(catalog.store().Get(LogKey(one)));
+  return one.unlogged ? *one.unlogged : UnlessLost(catalog.store().Get(LogKey(catalog, one)));
 }
 
 absl::StatusOr<Precedent> FindPrecedent(const StoreLayout& catalog, const pb::Manifest& manifest) {

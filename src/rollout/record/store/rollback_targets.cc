@@ -15,8 +15,8 @@
 namespace genpin {
 namespace {
 
-constexpr char kKept[] = "default/kept/";            // ID-SHARDS-MANIFEST
-constexpr char kForgotten[] = "default/forgotten/";  // ID
+constexpr char kKept[] = "kept";            // ID-SHARDS-MANIFEST
+constexpr char kForgotten[] = "forgotten";  // ID
 
 absl::Status Mark(Store& store, std::string_view key) {
   const absl::Status status = store.Create(key, "");
@@ -86,18 +86,19 @@ absl::StatusOr<std::optional<GenerationKey>> FindCommitted(const StoreLayout& ca
 }
 
 absl::Status MarkKept(const StoreLayout& catalog, const GenerationKey& generation, bool kept) {
-  const std::string key = absl::StrCat(StoreLayout::NumberedKey(kKept, generation.id), "-", generation.shards,
-                                       "-", generation.manifest);
+  const std::string key = absl::StrCat(StoreLayout::NumberedKey(catalog.Own(kKept), generation.id), "-",
+                                       generation.shards, "-", generation.manifest);
   if (!kept) return catalog.store().Delete(key);
   RETURN_IF_ERROR(Mark(catalog.store(), key));
-  return catalog.store().Delete(StoreLayout::NumberedKey(kForgotten, generation.id));
+  return catalog.store().Delete(StoreLayout::NumberedKey(catalog.Own(kForgotten), generation.id));
 }
 
 absl::StatusOr<std::vector<GenerationKey>> ListKept(const StoreLayout& catalog) {
-  ASSIGN_OR_RETURN(const std::vector<StoredObject> objects, catalog.store().List(kKept));
+  ASSIGN_OR_RETURN(const std::vector<StoredObject> objects, catalog.store().List(catalog.Own(kKept)));
   std::vector<GenerationKey> kept;
   for (const StoredObject& object : objects) {
-    const std::vector<std::string_view> parts = absl::StrSplit(absl::StripPrefix(object.key, kKept), '-');
+    const std::vector<std::string_view> parts =
+        absl::StrSplit(absl::StripPrefix(object.key, catalog.Own(kKept)), '-');
     GenerationKey generation;
     if (parts.size() != 3 || !absl::SimpleAtoi(parts[0], &generation.id) ||
         !absl::SimpleAtoi(parts[1], &generation.shards)) {
@@ -110,11 +111,11 @@ absl::StatusOr<std::vector<GenerationKey>> ListKept(const StoreLayout& catalog) 
 }
 
 absl::Status MarkForgotten(const StoreLayout& catalog, uint64_t id) {
-  return Mark(catalog.store(), StoreLayout::NumberedKey(kForgotten, id));
+  return Mark(catalog.store(), StoreLayout::NumberedKey(catalog.Own(kForgotten), id));
 }
 
 absl::StatusOr<std::vector<uint64_t>> ListForgotten(const StoreLayout& catalog) {
-  return catalog.ListNumbers(kForgotten);
+  return catalog.ListNumbers(catalog.Own(kForgotten));
 }
 
 }  // namespace genpin

@@ -18,6 +18,7 @@ namespace genpin {
 namespace {
 
 constexpr char kConfig[] = "default/cluster.json";
+constexpr char kModels[] = "default/models/";
 constexpr std::string_view kCleared = "cleared";
 constexpr std::string_view kDead = "dead";
 // Each attempt that fails has lost to another writer's success.
@@ -58,6 +59,26 @@ absl::StatusOr<bool> CreateOurs(Store& store, std::string_view key, std::string_
 
 bool IsLost(const absl::Status& status) { return absl::IsNotFound(status) || absl::IsDataLoss(status); }
 
+std::string StoreLayout::Own(std::string_view folder) const {
+  return absl::StrCat(model_.text(), "/", folder, "/");
+}
+
+absl::Status StoreLayout::RegisterModel() const {
+  RETURN_IF_ERROR(WriteMarker({}));
+  return IgnoreExisting(store_->Create(absl::StrCat(kModels, model_.text()), ""));
+}
+
+std::vector<ModelName> StoreLayout::ModelsIn(const std::vector<StoredObject>& listing) {
+  std::vector<ModelName> models(1);
+  for (const StoredObject& object : listing) {
+    std::string_view name = object.key;
+    if (!absl::ConsumePrefix(&name, kModels)) continue;
+    if (const auto model = ModelName::Parse(name); model.ok() && !model->is_default())
+      models.push_back(*model);
+  }
+  return models;
+}
+
 std::string StoreLayout::FileKey(std::string_view sha256) { return absl::StrCat(kFiles, sha256); }
 
 std::string StoreLayout::ManifestKey(std::string_view digest) { return absl::StrCat(kManifests, digest); }
@@ -72,8 +93,8 @@ uint64_t StoreLayout::NumberOf(std::string_view key) {
 }
 
 absl::StatusOr<Fence> StoreLayout::ParseMarker(std::string_view key) {
-  const std::string_view name = absl::StripPrefix(key, kFloors);
-  if (name.empty() || !absl::ascii_isdigit(name.front()))
+  std::string_view name = key.substr(key.find('/') + 1);  // without the model's
+  if (!absl::ConsumePrefix(&name, "floors/") || name.empty() || !absl::ascii_isdigit(name.front()))
     return absl::NotFoundError("it is another program's");
   const std::vector<std::string_view> parts = absl::StrSplit(NameOf(key), '-');
   Fence fence;
@@ -160,6 +181,7 @@ absl::StatusOr<uint64_t> StoreLayout::Append(std::string_view prefix,
 
 absl::StatusOr<pb::Claim> StoreLayout::ClaimId(pb::Claim claim, uint64_t above) const {
   claim.set_format(kControlFormat);
+  claim.set_model(model_.stored());
   const auto content = [&](uint64_t id) {
     claim.mutable_generation()->set_id(id);
     return ToJson(claim);
@@ -169,7 +191,7 @@ absl::StatusOr<pb::Claim> StoreLayout::ClaimId(pb::Claim claim, uint64_t above) 
   if (!markers.empty()) above = std::max(above, markers.back().floor.id);
   ASSIGN_OR_RETURN(const std::vector<uint64_t> judged, ListNumbers(kVerdicts));
   if (!judged.empty()) above = std::max(above, judged.back());
-  ASSIGN_OR_RETURN(const std::vector<StoredObject> logged, store_->List(kPast));
+  ASSIGN_OR_RETURN(const std::vector<StoredObject> logged, store_->List(past()));
   for (const StoredObject& entry : logged)
     above = std::max(above, NumberOf(entry.key.substr(0, entry.key.find('-'))));
   RETURN_IF_ERROR(Append(kClaims, content, above).status());
@@ -245,14 +267,14 @@ absl::StatusOr<std::optional<Verdict>> StoreLayout::ReadVerdict(uint64_t id) con
 }
 
 absl::Status StoreLayout::WriteMarker(const Fence& fence) const {
-  std::string key = absl::StrFormat("%s-%010d-%s", NumberedKey(kFloors, fence.floor.id), fence.takedowns,
+  std::string key = absl::StrFormat("%s-%010d-%s", NumberedKey(floors(), fence.floor.id), fence.takedowns,
                                     fence.floor.manifest);
   if (fence.floor.shards != 0) absl::StrAppend(&key, "-", fence.floor.shards);
   return IgnoreExisting(store_->Create(key, ""));
 }
 
 absl::StatusOr<std::vector<Fence>> StoreLayout::ListMarkers() const {
-  ASSIGN_OR_RETURN(const std::vector<StoredObject> objects, store_->List(kFloors));
+  ASSIGN_OR_RETURN(const std::vector<StoredObject> objects, store_->List(floors()));
   std::vector<Fence> markers;
   for (const StoredObject& object : objects) {
     absl::StatusOr<Fence> marker = ParseMarker(object.key);

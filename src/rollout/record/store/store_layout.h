@@ -1,16 +1,20 @@
-// The layout of the store, under "default/":
+// The layout of the store. Each model has these under its name, as model_name.h explains:
 //
-//   cluster.json                        the ClusterConfig
-//   files/SHA256, manifests/SHA256      artifacts, never changed
-//   claims/ID                           a Claim: ids are never reused
-//   verdicts/ID                         on that claim: "cleared" to commit, or "dead", whichever came first
 //   floors/ID-TAKEDOWNS-MANIFEST        markers; the name says all, so a listing is a reading. It
 //                                       ends in -SHARDS where the count is not the ClusterConfig's
+//   past/ID-...                         what became of each generation; see past.h
+//   kept/, forgotten/                   an operator's word on a generation; see rollback_targets.h
+//
+// All models share these, under "default/":
+//
+//   cluster.json                        the ClusterConfig
+//   models/NAME                         one for each model but `default`
+//   files/SHA256, manifests/SHA256      artifacts, never changed
+//   claims/ID                           a Claim: ids are never reused, in any model
+//   verdicts/ID                         on that claim: "cleared" to commit, or "dead", whichever came first
 //   takedowns/, takedown-checkpoints/   a sealed TakedownEntry for each version; see takedown_log.h
 //   takedown-heads/                     the digest of each version that has a marker
 //   takedown-changes/SHA256             a change that a command has queued; see rollout/log/log.h
-//   past/ID-...                         what became of each generation; see past.h
-//   kept/, forgotten/                   an operator's word on a generation; see rollback_targets.h
 //   runs/SHA256_OF_NAME/NUMBER          a sealed RunRecord
 //   reservations/, sweeps/, rosters/    see reservation.h and roster.h
 //   lapsed-sweeps/, spares/             see spares.h
@@ -28,6 +32,7 @@
 #include "genpin/internal/control.pb.h"
 #include "genpin/internal/manifest.pb.h"
 #include "io/store/store.h"
+#include "rollout/record/model_name.h"
 #include "rollout/record/record.h"
 
 namespace genpin {
@@ -37,7 +42,7 @@ enum class Verdict : uint8_t { kCleared, kDead };
 // Whether a stored object is missing or damaged, where the store itself answers.
 bool IsLost(const absl::Status& status);
 
-// Thread-safe, and cheap to copy. `store` must outlive it.
+// The store as one model sees it. Thread-safe, and cheap to copy. `store` must outlive it.
 class StoreLayout {
  public:
   static constexpr char kRoot[] = "default/";
@@ -45,17 +50,28 @@ class StoreLayout {
   static constexpr char kManifests[] = "default/manifests/";
   static constexpr char kClaims[] = "default/claims/";
   static constexpr char kVerdicts[] = "default/verdicts/";
-  static constexpr char kFloors[] = "default/floors/";
   static constexpr char kTakedowns[] = "default/takedowns/";
   static constexpr char kTakedownCheckpoints[] = "default/takedown-checkpoints/";
   static constexpr char kTakedownChanges[] = "default/takedown-changes/";
-  static constexpr char kPast[] = "default/past/";
   static constexpr char kRuns[] = "default/runs/";
   // Clean-up leaves at least this many of the highest claims and takedown lists.
   static constexpr uint64_t kNumbersKept = 16;
 
-  explicit StoreLayout(Store& store) : store_(&store) {}
+  explicit StoreLayout(Store& store, ModelName model = {}) : store_(&store), model_(model) {}
   Store& store() const { return *store_; }
+  const ModelName& model() const { return model_; }
+
+  // The prefixes of this model's own objects.
+  std::string Own(std::string_view folder) const;
+  std::string floors() const { return Own("floors"); }
+  std::string past() const { return Own("past"); }
+  // kClaims holds those of all models, so whoever lists them must ask this of each.
+  bool Owns(const pb::Claim& claim) const { return claim.model() == model_.stored(); }
+  // Gives a model other than `default` its first marker, and makes it known to the clean-up, which until then
+  // deletes none of its files. Call it before the model's record is created. Repeating it is harmless.
+  absl::Status RegisterModel() const;
+  // `default`, and then the registered models that a listing of kRoot shows.
+  static std::vector<ModelName> ModelsIn(const std::vector<StoredObject>& listing);
 
   static std::string FileKey(std::string_view sha256);
   static std::string ManifestKey(std::string_view digest);
@@ -84,7 +100,8 @@ class StoreLayout {
   // NOT_FOUND, naming a file of the manifest that the store lacks.
   absl::Status CheckFilesStored(const pb::Manifest& manifest) const;
 
-  // Gives `claim` an id above `above`, and above every one of which the store has any trace.
+  // Makes `claim` this model's, with an id above `above`, and above every one of which the store has any
+  // trace.
   absl::StatusOr<pb::Claim> ClaimId(pb::Claim claim, uint64_t above = 0) const;
   absl::StatusOr<pb::Claim> ReadClaim(uint64_t id) const;
   // Whether the store has this very claim.
@@ -127,6 +144,7 @@ class StoreLayout {
 
  private:
   Store* store_;
+  ModelName model_;
 };
 
 }  // namespace genpin

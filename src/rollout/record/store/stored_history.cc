@@ -23,6 +23,7 @@ absl::StatusOr<pb::Claim> ClaimOf(const StoreLayout& catalog, const Marked& mark
   if (!IsLost(manifest.status())) RETURN_IF_ERROR(manifest.status());
   pb::Claim claim;
   claim.set_format(kControlFormat);
+  claim.set_model(catalog.model().stored());
   *claim.mutable_generation() = RefOf(marked.generation);
   claim.mutable_time()->set_seconds(absl::ToUnixSeconds(marked.time));
   if (manifest.ok()) {
@@ -38,6 +39,7 @@ absl::StatusOr<pb::HistoryEntry> ReadUnmarked(const StoreLayout& catalog, uint64
   if (verdict ? *verdict == Verdict::kCleared : id > floor) return absl::NotFoundError("it may serve");
   pb::HistoryEntry entry;
   ASSIGN_OR_RETURN(*entry.mutable_claim(), catalog.ReadClaim(id));
+  if (!catalog.Owns(entry.claim())) return absl::NotFoundError("it is another model's");
   entry.set_outcome(verdict ? pb::HistoryEntry::ABORTED : pb::HistoryEntry::SUPERSEDED);
   return entry;
 }
@@ -55,7 +57,7 @@ void Correct(const pb::HistoryEntry& stored, pb::HistoryEntry& entry) {
 
 absl::StatusOr<std::vector<pb::HistoryEntry>> ReadStoredHistory(const StoreLayout& catalog) {
   ASSIGN_OR_RETURN(const std::vector<uint64_t> claimed, catalog.ListNumbers(StoreLayout::kClaims));
-  ASSIGN_OR_RETURN(const std::vector<StoredObject> objects, catalog.store().List(StoreLayout::kFloors));
+  ASSIGN_OR_RETURN(const std::vector<StoredObject> objects, catalog.store().List(catalog.floors()));
   std::set<uint64_t> ids(claimed.begin(), claimed.end());
   std::map<uint64_t, Marked> marked;
   for (const StoredObject& object : objects) {
