@@ -36,6 +36,7 @@ In three runs in turn with 0.5.0, p99 was 44, 30 and 27 ms against 78, 35 and 59
 which exactness needs. In a run at 7,000 requests/s, all 34 misses were in the first 50 ms of traffic, and the next 5 s had none. A count of work would show neither fault, so neither has an expected failure.
 100 commands that start at once on the cluster's own two cores take those for about 6 s, partly in
 the dynamic linker, and 13 to 20% of requests fail. With the commands on other cores, none does. That has no test of its own, since it would be one of speed.
+One writer does not help there: on three shared cores 88, 525 and 93 requests failed, against 127 and 145 with 0.5.0.
 
 **What failed.** Letting replicas use the mask of any list that a permit still covered gave wrong answers (B301), and was undone.
 
