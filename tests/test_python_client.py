@@ -7,6 +7,7 @@ import threading
 from array import array
 from types import SimpleNamespace
 
+import grpc
 import numpy as np
 import pyarrow as pa
 import pytest
@@ -120,6 +121,23 @@ def test_a_silent_gateway_gets_no_caller_until_it_has_answered_a_probe(gateway, 
     finally:
         wake.set()
     wait_until(lambda: callers() > 1, "the gateway to be used again")
+
+
+def test_a_gateway_that_stays_far_slower_than_the_others_rests():
+    gateways = _gateways.Gateways(grpc, [f"127.0.0.1:{port}" for port in (1, 2, 3)], None)  # never called
+    slow = []
+
+    def calls_to_the_slow_one():
+        count = 0
+        for _ in range(6):
+            with gateways.borrow([]) as chosen:
+                slow[:] = slow or [chosen]
+                count += chosen in slow
+                gateways.took(chosen, 0.09 if chosen in slow else 0.01)
+        return count
+
+    assert calls_to_the_slow_one() == 2
+    wait_until(lambda: calls_to_the_slow_one() == 0, "it to rest", 10)
 
 
 def test_a_requests_own_demand_is_retried_and_benches_no_gateway(gateway, connect):

@@ -4,6 +4,8 @@
 #include <tuple>
 #include <utility>
 
+#include "absl/container/inlined_vector.h"
+
 namespace genpin {
 namespace {
 
@@ -19,6 +21,10 @@ constexpr Duration kSlowFor = std::chrono::milliseconds(250);
 // judged on less time than that, since first responses include the connecting.
 constexpr double kResponsesRemembered = 128;
 constexpr std::chrono::duration<double> kRememberedFor(1);
+// An outlier takes twice the median and this much more. One pause makes none, or its load would swamp the
+// others.
+constexpr Duration kOutlierMargin = std::chrono::milliseconds(10);
+constexpr Duration kOutlierAfter = std::chrono::milliseconds(250);
 
 }  // namespace
 
@@ -45,6 +51,28 @@ Duration Balancer::SlowAbove() const {
   return (sum / std::max(count, 1) * 21 / 20) + std::chrono::microseconds(500);
 }
 
+bool Balancer::Gateway::outlier() const {
+  return far_slower_since && last_response >= *far_slower_since + kOutlierAfter;
+}
+
+void Balancer::FindOutliers(Instant now) {
+  absl::InlinedVector<Duration, 32> latencies;
+  for (const Gateway& gateway : gateways_) {
+    if (gateway.listed() && now < gateway.last_response + kRememberedFor)
+      latencies.push_back(gateway.latency);
+  }
+  Duration limit = Duration::max();
+  if (!latencies.empty()) {
+    auto* const median = latencies.begin() + ((latencies.size() - 1) / 2);
+    std::ranges::nth_element(latencies, median);
+    limit = (2 * *median) + kOutlierMargin;
+  }
+  for (Gateway& gateway : gateways_) {
+    gateway.far_slower_since =
+        gateway.latency > limit ? std::optional(gateway.far_slower_since.value_or(now)) : std::nullopt;
+  }
+}
+
 void Balancer::Took(size_t index, Instant sent, Instant now) {
   Gateway& gateway = gateways_[index];
   const bool first = gateway.latency == Duration();
@@ -55,6 +83,7 @@ void Balancer::Took(size_t index, Instant sent, Instant now) {
 }
 
 size_t Balancer::Choose(std::span<const size_t> tried, Instant now) {
+  FindOutliers(now);
   const Duration slow_above = SlowAbove();
   const auto rank = [&](size_t index) {
     const Gateway& gateway = gateways_[index];
@@ -64,7 +93,7 @@ size_t Balancer::Choose(std::span<const size_t> tried, Instant now) {
     const bool judged = gateway.last_response - gateway.first_response >= kRememberedFor;
     const bool slow = judged && gateway.latency > slow_above && now < gateway.last_response + kSlowFor;
     return std::tuple(failed && hopeless, std::ranges::count(tried, index), failed,
-                      gateway.kind == Kind::kReserve, full, gateway.unanswered, slow);
+                      gateway.kind == Kind::kReserve, full, gateway.outlier(), gateway.unanswered, slow);
   };
   std::optional<size_t> best;
   for (size_t step = 1; step <= gateways_.size(); ++step) {
@@ -77,9 +106,10 @@ size_t Balancer::Choose(std::span<const size_t> tried, Instant now) {
 std::optional<size_t> Balancer::ToProbe(Instant now) const {
   for (size_t index = 0; index < gateways_.size(); ++index) {
     const Gateway& gateway = gateways_[index];
-    if (gateway.listed() && gateway.avoid_for > Duration::zero() && now >= gateway.avoid_until &&
-        gateway.unanswered == 0)
-      return index;
+    const bool due = gateway.avoid_for > Duration::zero()
+                         ? now >= gateway.avoid_until
+                         : gateway.outlier() && now >= gateway.last_answer + kSlowFor;
+    if (gateway.listed() && due && gateway.unanswered == 0) return index;
   }
   return std::nullopt;
 }

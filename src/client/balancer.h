@@ -11,8 +11,9 @@
 namespace genpin {
 
 // Chooses the gateway with the fewest unanswered requests among those that have not failed, or have answered
-// since. Ties go by turns, in which a gateway that has lately been slower than the others sits out. It never
-// gives up on a gateway: when all have failed, it still chooses one. Not thread-safe.
+// since. Ties go by turns, in which a gateway that has lately been slower than the others sits out. One that
+// stays far slower than most is an outlier, and gets only probes while another has room. It never gives up on
+// a gateway: when all have failed, it still chooses one. Not thread-safe.
 class Balancer {
  public:
   explicit Balancer(size_t gateways = 0) : gateways_(gateways) {}
@@ -31,7 +32,7 @@ class Balancer {
   // The one that `tried` names least often.
   size_t Choose(std::span<const size_t> tried, Instant now);
 
-  // A gateway that failed, and is due to be tested. It may still be silent, so no caller should wait for it.
+  // A gateway that failed or is an outlier, and is due to be tested. No caller should wait for it.
   std::optional<size_t> ToProbe(Instant now) const;
 
   void Sent(size_t gateway) { ++gateways_[gateway].unanswered; }
@@ -48,6 +49,7 @@ class Balancer {
     enum class State : uint8_t { kInUse, kLeaving, kFree };
 
     bool listed() const { return state == State::kInUse; }
+    bool outlier() const;
 
     Kind kind = Kind::kAddress;
     State state = State::kInUse;
@@ -57,6 +59,7 @@ class Balancer {
     Duration latency{};  // lately; zero before its first response
     Instant first_response;
     Instant last_response;
+    std::optional<Instant> far_slower_since;
     Instant silent_since;  // the sending of the first request to time out after that answer
     Instant full_until;
     Instant avoid_until;
@@ -65,6 +68,7 @@ class Balancer {
 
   // The latency above which a gateway is slow.
   Duration SlowAbove() const;
+  void FindOutliers(Instant now);
 
   std::vector<Gateway> gateways_;
   size_t last_choice_ = 0;  // breaks ties

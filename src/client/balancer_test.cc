@@ -37,6 +37,26 @@ TEST(Balancer, ASlowGatewaySitsOutWhileOthersAreAsFreeAndIsThenTriedAgain) {
   EXPECT_EQ(Choices(balancer, kStart), std::set<size_t>{1});
 }
 
+TEST(Balancer, AGatewayThatStaysFarSlowerGetsOnlyProbesUntilItRecovers) {
+  Balancer balancer(3);
+  for (const size_t busy : {0, 0, 2, 2}) balancer.Sent(busy);
+  Instant now = kStart;
+  const auto answer_in = [&](Duration latency) {
+    now += 300ms;
+    for (size_t gateway = 0; gateway < 3; ++gateway)
+      balancer.Took(gateway, now - (gateway == 1 ? latency : 10ms), now);
+  };
+  answer_in(90ms);
+  EXPECT_EQ(Choices(balancer, now), std::set<size_t>{1}) << "one pause is no evidence";
+  answer_in(90ms);
+  EXPECT_EQ(Choices(balancer, now), (std::set<size_t>{0, 2}));
+  EXPECT_EQ(balancer.ToProbe(now), 1);
+  for (const size_t busy : {0, 2}) balancer.Full(busy, now);
+  EXPECT_EQ(Choices(balancer, now), std::set<size_t>{1}) << "a late answer is better than none";
+  for (int probe = 0; probe < 5; ++probe) answer_in(10ms);
+  EXPECT_EQ(Choices(balancer, now), std::set<size_t>{1});
+}
+
 TEST(Balancer, AGatewayThatRefusesForLoadIsNotTheLeastBusy) {
   Balancer balancer(2);
   balancer.Sent(0);

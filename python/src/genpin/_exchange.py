@@ -115,6 +115,8 @@ class Exchange:
             )
             self._tried[-1].rest_until = 0
             self._has_answered = True
+            if len(self.outcomes) == len(self._tried) == 1:
+                self._gateways.took(self._tried[0], now() - self._began)
 
     def receive_batch(self, batch: pb.ResponseBatch) -> None:
         for response in batch.responses:

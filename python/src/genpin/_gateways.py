@@ -5,6 +5,7 @@ import contextlib
 import functools
 import importlib
 import random
+import statistics
 import sys
 import threading
 import time
@@ -23,6 +24,8 @@ from genpin.v1 import candidates_pb2 as pb
 
 REST_SECONDS = 2.0  # between tests of a gateway that failed
 REFRESH_SECONDS = 1.0
+# A gateway rests once it has taken twice the median and a margin more, for several calls and for this long.
+OUTLIER_MARGIN, OUTLIER_CALLS, OUTLIER_SECONDS = 0.01, 3, 0.25
 
 # The last two are what gRPC makes of a proxy's reset or error page.
 # RESOURCE_EXHAUSTED is absent: a retry would feed the overload.
@@ -93,6 +96,8 @@ class Gateway:
         self.reserve, self.has_reserve = reserve, address is not None
         self.rest_until = 0.0  # 0 while it is answering
         self.silent = False  # when it last failed
+        self.latency: float | None = None  # of single requests, lately
+        self._late: list[float] = []  # when it answered far later than most do: the first times, and the last
         self._blocking = api is grpc
         self._background: Any = None  # kept, or it would be cancelled
 
@@ -108,6 +113,15 @@ class Gateway:
 
     def rest(self) -> None:
         self.rest_until = time.monotonic() + REST_SECONDS
+
+    def took(self, seconds: float, limit: float) -> None:
+        self.latency = seconds if self.latency is None else 0.8 * self.latency + 0.2 * seconds
+        if self.latency <= limit:
+            self._late = []
+        elif seconds > limit:
+            self._late = late = [*self._late[: OUTLIER_CALLS - 1], time.monotonic()]
+            if len(late) == OUTLIER_CALLS and late[-1] >= late[0] + OUTLIER_SECONDS:
+                self.rest()
 
     def probe(self) -> None:
         """It may still be silent, so no caller waits for this."""
@@ -174,6 +188,10 @@ class Gateways:
             yield chosen
         finally:
             self._calls.remove(chosen)
+
+    def took(self, gateway: Gateway, seconds: float) -> None:
+        latencies = [each.latency for each in self._current.values() if each.latency is not None]
+        gateway.took(seconds, 2 * statistics.median_low(latencies or [seconds]) + OUTLIER_MARGIN)
 
     def failed(self, gateway: Gateway, silent: bool = False) -> None:
         gateway.rest()
