@@ -1,6 +1,7 @@
 """Requests and answers as plain Python values."""
 
 import operator
+from array import array
 from collections.abc import Callable, Collection, Iterable, Mapping
 from dataclasses import dataclass, field
 from numbers import Integral
@@ -76,6 +77,8 @@ def _plain(value: Any) -> Any:
 
 
 def _list(values: Iterable[Any] | None) -> list[Any]:
+    if type(values) in (list, tuple):
+        return list(values or ())
     plain = _plain(values)
     if _is_raw(values) or _is_raw(plain) or getattr(values, "ndim", 1) != 1:  # A table yields its headings.
         raise TypeError
@@ -91,7 +94,11 @@ def _in_order(values: Iterable[Any] | None) -> list[Any]:
 
 def _int64s(values: Iterable[Any]) -> list[int]:
     """One from 2^63 becomes the negative one with the same bits, as it does in the index."""
-    exact = map(operator.index, _list(values))
+    listed = _list(values)
+    try:
+        return array("q", listed).tolist()  # which takes only what operator.index does
+    except OverflowError:
+        exact = map(operator.index, listed)
     return [value - 2**64 if 2**63 <= value < 2**64 else value for value in exact]
 
 
@@ -113,6 +120,7 @@ def _encode_features(features: Mapping[str, Feature] | None) -> dict[str, pb.Fea
     return {} if features is None else {name: _encode_feature(feature) for name, feature in features.items()}
 
 
+_BAD_VALUE = (AttributeError, TypeError, ValueError, OverflowError)
 _IDS = "a list of 64-bit integers, not bytes or text; floats lose ids above 2^53"
 # For each field, its conversion and what it takes.
 _FIELDS: dict[str, tuple[Callable[[Any], Any], str]] = {
@@ -133,13 +141,18 @@ _FIELDS: dict[str, tuple[Callable[[Any], Any], str]] = {
 
 def encode(request: Request) -> pb.CandidatesRequest:
     """Raises ValueError unless every value can be sent as it is."""
-    message = pb.CandidatesRequest()
-    for name, (convert, wanted) in _FIELDS.items():
+    values: dict[str, Any] = {}
+    try:
+        for name, (convert, _) in _FIELDS.items():
+            values[name] = convert(getattr(request, name))
         try:
-            message.MergeFrom(pb.CandidatesRequest(**{name: convert(getattr(request, name))}))
-        except (AttributeError, TypeError, ValueError, OverflowError):
-            raise ValueError(f"{name} must be {wanted}") from None  # The cause would quote the value.
-    return message
+            return pb.CandidatesRequest(**values)
+        except _BAD_VALUE:
+            for name in values:  # to find which
+                pb.CandidatesRequest(**{name: values[name]})
+            raise
+    except _BAD_VALUE:
+        raise ValueError(f"{name} must be {_FIELDS[name][1]}") from None  # The cause would quote the value.
 
 
 def decode(response: pb.CandidatesResponse) -> Candidates:
