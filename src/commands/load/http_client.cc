@@ -28,7 +28,7 @@ using asio::ip::tcp;
 using TlsStream = asio::ssl::stream<beast::tcp_stream>;
 using Reply = http::response<http::string_body>;
 
-constexpr size_t kMaxConnections = 512;
+constexpr size_t kMaxConnections = 1024;
 // A connection outlasts its request by this much. Connecting anew for each late reply would feed an overload.
 constexpr std::chrono::seconds kPatience(5);
 

@@ -29,7 +29,7 @@ constexpr absl::Duration kCollectInterval = absl::Milliseconds(50);
 size_t SenderCount(const LoadOptions& options) {
   const double lane_rate = options.interface == Interface::kStream  ? 100'000
                            : options.interface == Interface::kUnary ? 30'000
-                                                                    : 2'000;
+                                                                    : 4'000;
   return std::min<size_t>(std::ceil(options.rate / lane_rate), CoreCount());
 }
 
