@@ -32,7 +32,7 @@ class RequestParser final : public boost::beast::http::basic_parser<true> {
       expects_continue_ = absl::EqualsIgnoreCase(std::string_view(value), "100-continue");
   }
 
-  size_t on_body_impl(Text bytes, Error& error) override {
+  size_t on_body_impl(Text bytes, Error&) override {
     body_.append(bytes);
     return bytes.size();
   }

@@ -71,6 +71,7 @@ void Intake::Add(Tickets tickets) {
   Update([&](Actions& actions) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     const Instant now = BootClock::now();
     const Duration age = now - tickets.front().call->arrived;
+    only_singles_ = (only_singles_ || open_.empty()) && tickets.size() == 1;
     double work = 0;
     for (const Ticket& ticket : tickets) work += static_cast<double>(ticket.work);
     double share_left = shares_.Ask(tickets.front().call->sender, work);
@@ -134,16 +135,30 @@ std::deque<Intake::Group>* Intake::NextToStart() {
   return !waiting.empty() && (admission_.HasRoom(first) || admission_.overloaded()) ? &waiting : nullptr;
 }
 
+// A stream's client gathers its requests. Unary calls and JSON bodies come singly, so they wait here to fill
+// a group, and the longer the more are in flight. A lone caller never does.
+Instant Intake::BatchDue() {
+  constexpr std::chrono::microseconds kForEachInFlight(250);
+  constexpr size_t kMostCounted = 4;
+  if (!only_singles_ || NextToStart() != nullptr || open_.front().work >= kLargestGroup) return next_batch_;
+  const auto counted = static_cast<int>(std::min(admission_.in_flight(), kMostCounted));
+  return std::max(next_batch_, last_batch_ + (counted * kForEachInFlight));
+}
+
 // A request that comes after a lull, or finds no other in flight, does not wait.
 void Intake::StartBatch(Actions& actions) {
-  if (timer_set_ || (open_.empty() && NextToStart() == nullptr)) return;
+  if (open_.empty() && NextToStart() == nullptr) return;
   const Instant now = BootClock::now();
-  if (now < next_batch_ && admission_.in_flight() > 0) {
-    timer_set_ = true;
-    return RunAfter(clock_, next_batch_ - now, [this] {
-      Update([this](Actions&) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) { timer_set_ = false; });
+  if (const Instant due = BatchDue(); now < due && admission_.in_flight() > 0) {
+    if (due >= timer_) return;
+    timer_ = due;
+    return RunAfter(clock_, due - now, [this, due] {
+      Update([&](Actions&) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+        if (timer_ == due) timer_ = Instant::max();
+      });
     });
   }
+  last_batch_ = now;
   next_batch_ = now + options_.batch_gap();
   for (Group& whole : std::exchange(open_, {})) CutIntoGroups(std::move(whole));
   while (std::deque<Group>* waiting = NextToStart()) {

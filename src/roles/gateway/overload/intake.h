@@ -86,6 +86,7 @@ class Intake {
 
   void Gather(Ticket ticket, bool goes_first) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void CutIntoGroups(Group whole) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  Instant BatchDue() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void StartBatch(Actions& actions) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void Step();
   void ShedWaiting(std::deque<Group>& waiting, Tickets& shed) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -112,7 +113,9 @@ class Intake {
   std::deque<Group> waiting_ ABSL_GUARDED_BY(mutex_);
   std::deque<Group> waiting_first_ ABSL_GUARDED_BY(mutex_);
   Instant next_batch_ ABSL_GUARDED_BY(mutex_);
-  bool timer_set_ ABSL_GUARDED_BY(mutex_) = false;
+  Instant last_batch_ ABSL_GUARDED_BY(mutex_);
+  bool only_singles_ ABSL_GUARDED_BY(mutex_) = true;  // no open request came in a batch of its client's
+  Instant timer_ ABSL_GUARDED_BY(mutex_) = Instant::max();
 };
 
 }  // namespace genpin

@@ -34,6 +34,7 @@ class Intakes : public testing::Test {
 
   void Start(const std::vector<Intake::Tickets>& groups) {
     for (const Intake::Tickets& group : groups) {
+      ++groups_started;
       in_flight += group.size();
       for (const Ticket& ticket : group) ++started[ticket.call->sender.connection];
     }
@@ -45,6 +46,7 @@ class Intakes : public testing::Test {
 
   const v1::CandidatesRequest request;
   size_t in_flight = 0;
+  size_t groups_started = 0;
   std::array<size_t, 3> started{};
   std::array<size_t, 3> shed{};
   boost::asio::io_context clock;
@@ -66,6 +68,23 @@ TEST_F(Intakes, OverloadCostsItsSenderAndIsKnownBeforeParsing) {
   EXPECT_EQ(started[kModest.connection], 500);
   EXPECT_TRUE(intake.Refuses(kGreedy, {}));
   EXPECT_FALSE(intake.Refuses(kModest, {}));
+}
+
+TEST_F(Intakes, SingleRequestsFormGroupsButALoneCallerNeverWaits) {
+  for (int i = 0; i < 100; ++i) {
+    Send(kModest, 1);
+    ASSERT_EQ(in_flight, 1);
+    intake.Finish(std::exchange(in_flight, 0));
+  }
+  Send(kModest, 4);  // which stay in flight
+  in_flight = groups_started = 0;
+  for (int i = 0; i < 1600; ++i) {
+    Send(kGreedy, 1);
+    intake.Finish(std::exchange(in_flight, 0));
+  }
+  EXPECT_LT(groups_started, 800);
+  EXPECT_GT(started[kGreedy.connection], 1600 - 16) << "a full group waits for no timer";
+  while (started[kGreedy.connection] < 1600) clock.run_one();
 }
 
 // As from a client that sends more only when it has answers.
