@@ -239,6 +239,8 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
 
   void Fill(std::span<Ask* const> answered, RoundResult& result) {
     if (answered.empty()) return;
+    const Duration in_replicas = std::max(lane_.RoutesFor(round_).Queueing(round_.priority, BootClock::now()),
+                                          ReadersQueueing(answered));
     Duration nearest = Duration::max();
     result.answers.reserve(answered.size());
     for (Ask* ask : answered) {
@@ -250,8 +252,23 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     result.last_sent = last_->sent;
     result.last_in_replica = microseconds(last_->answer->report.held_us);
     // What delays the way to every replica is a queue at this end.
-    result.queueing = (began_ - round_.planned) + lane_.Congestion(nearest) +
-                      lane_.RoutesFor(round_).Queueing(round_.priority, BootClock::now());
+    result.queueing = (began_ - round_.planned) + lane_.Congestion(nearest) + in_replicas;
+  }
+
+  // A round waits for every reader of a divided set, so the best copy's queue says too little. The longest
+  // alone would count each hiccup in full. This is half-way between that and the mean.
+  Duration ReadersQueueing(std::span<Ask* const> answered) {
+    Duration longest{};
+    Duration sum{};
+    int readers = 0;
+    for (const Ask* ask : answered) {
+      if (!lane_.RoutesFor(round_).IsDivided(ask->shards[0])) continue;
+      const Duration queued = microseconds(ask->answer->report.queued_us);
+      longest = std::max(longest, queued);
+      sum += queued;
+      ++readers;
+    }
+    return (longest + (sum / std::max(readers, 1))) / 2;
   }
 
   Lane& lane_;

@@ -701,5 +701,19 @@ TEST_F(OneHostTest, ACopyThatStandsByDoesNotHideItsReadersQueue) {
   for (int i = 0; i < 20; ++i) EXPECT_GE(Ask().queueing, kQueue);
 }
 
+TEST_F(OneHostTest, OneReadersQueueIsLoadSinceEveryRoundWaitsInIt) {
+  constexpr Duration kQueue = milliseconds(500);
+  const FakeReplica queueing([&](Frame& reply, Channel&) {
+    reply.report.queued_us = kQueue / std::chrono::microseconds(1);
+    return true;
+  });
+  const FakeReplica idle;
+  Start({&queueing, &idle}, /*ready=*/0);
+  shards_ = 4;
+  Duration longest{};
+  for (int i = 0; i < 1000 && longest < kQueue / 2; ++i) longest = Ask().queueing;
+  EXPECT_GE(longest, kQueue / 2);
+}
+
 }  // namespace
 }  // namespace genpin
