@@ -385,6 +385,12 @@ def test_a_dry_run_fails_on_an_export_that_would_be_held(shared, tmp_path, vecto
     assert (done.returncode, report["outcome"], report["holds"]) == (1, "held", holds)
 
 
+def test_a_holdout_that_was_cut_short_turns_no_check_off(shared, tmp_path):
+    export, few = write(tmp_path, DENSE, DENSE[:25_000]), tmp_path / "few.jsonl"
+    towers.write_lines(few, ALL[:10])
+    assert "lacks the next view" in publish(shared, export, "--dry-run", "--holdout", few).stderr
+
+
 def test_added_and_removed_items_are_counted(shared, tmp_path):
     export = write(tmp_path, DENSE, np.concatenate([DENSE[30:], DENSE[:7]]))
     np.save(export.ids, np.arange(30, ITEMS + 7))

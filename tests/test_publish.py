@@ -171,6 +171,8 @@ def test_a_held_generation_can_be_left_staged(start_cluster, tmp_path):
     assert (report["outcome"], report["generation"]) == ("held", 2) and "genpin accept" in report["error"]
     refresh = publish(cluster, export, "--if-serving", 1)
     assert refresh["outcome"] == "refused" and "is newer" in refresh["error"]
+    assert publish(cluster, export, "--dry-run").get("error") == refresh["error"]
+    assert publish(cluster, export, "--dry-run", "--allow-older")["outcome"] == "checked"
     assert cluster.status()["staged"] == 2
     assert publish(cluster, export, "--leave-held", "--allow-older")["outcome"] == "acknowledged"
 

@@ -74,6 +74,23 @@ def test_a_rolled_back_checkpoint_is_known_whatever_its_name_and_vectors(start_c
     assert publish(cluster, trained_on, "--dry-run")["outcome"] == "checked"
 
 
+@pytest.mark.parametrize("name", ["good", "embedded again"])
+def test_rolled_back_vectors_stay_out_though_their_checkpoint_serves(start_cluster, tmp_path, name):
+    def faulty(rows):
+        return rows + np.roll(rows, 1, axis=1) / 20
+
+    cluster = start_cluster(1, 1)
+    cluster.publish(sealed(tmp_path / "1", "good", FIRST, FIRST, ALL[:-9]))
+    cluster.publish(sealed(tmp_path / "2", name, FIRST, FIRST, ALL[:-6], faulty))
+    cluster.rollback(1)
+    for run in (name, "renamed"):
+        report = publish(cluster, sealed(tmp_path / run, run, FIRST, FIRST, ALL[:-3], faulty), "--leave-held")
+        assert report["outcome"] == "held" and "--for rolled-back" in report["error"]
+    assert (
+        publish(cluster, sealed(tmp_path / "3", "mended", FIRST, FIRST), "--dry-run")["outcome"] == "checked"
+    )
+
+
 def ending_in(rows):
     return np.where(ALL[:, None] < ITEMS - 40, WARM, rows).astype(np.float32)
 

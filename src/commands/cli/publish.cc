@@ -14,6 +14,7 @@
 #include "commands/cli/progress_bar.h"
 #include "roles/controller/cutover/holds.h"
 #include "roles/node/loading/memory.h"
+#include "rollout/operator/precedence.h"
 #include "rollout/record/objections.h"
 #include "search/format/description.h"
 
@@ -66,6 +67,15 @@ absl::Status ForetellHolds(const StoreLayout& catalog, const CheckedPair& pair, 
     if (std::ranges::count(report.holds(), name) == 0) report.add_holds(name);
   }
   return absl::OkStatus();
+}
+
+// Refuses, as staging would now, if another generation comes first.
+absl::Status CheckMayStage(Operator& cluster, const pb::Manifest& manifest, const StageOptions& options) {
+  pb::Claim claim;
+  claim.set_training_run(manifest.training_run());
+  claim.set_older_allowed(options.allow_older);
+  ASSIGN_OR_RETURN(const pb::Record record, cluster.ReadRecord());
+  return Precedence(cluster.catalog(), claim).Check(record);
 }
 
 // What its publisher chose. Timings and an index's files differ from run to run.
@@ -128,6 +138,7 @@ absl::Status Publish(Operator& cluster, const Arguments& arguments, RolloutComma
                       std::ceil(rollout.report().replica_memory_bytes() / (1 << 20)),
                       std::ceil(rollout.report().gateway_memory_bytes() / (1 << 20))));
   RETURN_IF_ERROR(ForetellHolds(cluster.catalog(), pair, rollout.stage_options(), bar, rollout.report()));
+  if (arguments.dry_run) RETURN_IF_ERROR(CheckMayStage(cluster, pair.manifest, rollout.stage_options()));
   if (arguments.dry_run && !rollout.report().holds().empty()) {
     return rollout.EndAsHeld(absl::StrCat("it would be held for ",
                                           absl::StrJoin(rollout.report().holds(), " and "),

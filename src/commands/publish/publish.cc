@@ -1,20 +1,13 @@
 #include "commands/publish/publish.h"
 
-#include <algorithm>
-#include <array>
-#include <atomic>
-
-#include "absl/container/flat_hash_set.h"
 #include "absl/strings/str_format.h"
 #include "base/parallel_try.h"
 #include "base/status.h"
-#include "base/threads.h"
 #include "commands/publish/artifacts.h"
 #include "commands/publish/guesses/guesses.h"
 #include "commands/publish/identity/earlier_runs.h"
 #include "commands/publish/identity/run_names.h"
 #include "commands/publish/quality/judgement.h"
-#include "commands/publish/stored_model.h"
 #include "commands/publish/tower_checks/known_answers.h"
 #include "commands/publish/tower_checks/sample.h"
 #include "commands/publish/tower_checks/tower_trial.h"
@@ -22,36 +15,9 @@
 #include "search/fit/fit.h"
 #include "search/format/local_index.h"
 #include "tower/ports.h"
-#include "tower/process/session.h"
 
 namespace genpin {
 namespace {
-
-using Sample = std::span<const v1::CandidatesRequest>;
-
-// The ids of a catalog, in buckets, so that two catalogs are compared on all cores.
-class Ids {
- public:
-  // Thread-safe.
-  void Add(const Items& shard) {
-    const absl::MutexLock lock(mutex_);
-    for (size_t item = 0; item < shard.size(); ++item)
-      buckets_[Mix(shard.ids[item]) % buckets_.size()].push_back(shard.ids[item]);
-  }
-
-  uint64_t SharedWith(const Ids& other) const {
-    std::atomic<uint64_t> shared = 0;
-    ParallelFor(buckets_.size(), [&](size_t i) {
-      const absl::flat_hash_set<int64_t> own(buckets_[i].begin(), buckets_[i].end());
-      shared += std::ranges::count_if(other.buckets_[i], [&](int64_t id) { return own.contains(id); });
-    });
-    return shared;
-  }
-
- private:
-  absl::Mutex mutex_;
-  std::array<std::vector<int64_t>, 1024> buckets_;
-};
 
 // Empty if nothing serves, or if it is lost.
 absl::StatusOr<pb::Manifest> ReadServing(const StoreLayout& catalog) {
@@ -61,34 +27,6 @@ absl::StatusOr<pb::Manifest> ReadServing(const StoreLayout& catalog) {
   if (fence.floor.id == 0) return pb::Manifest();
   absl::StatusOr<pb::Manifest> manifest = catalog.ReadManifest(fence.floor.manifest);
   return IsLost(manifest.status()) ? pb::Manifest() : std::move(manifest);
-}
-
-// Whether `serving` has a default for a feature that has left the new tower, and most of the sample.
-bool LacksFeature(const Tower& serving, const Tower& fresh, Sample sample) {
-  return std::ranges::any_of(serving.OptionalFeatures(), [&](const std::string& name) {
-    const auto has_it = [&](const v1::CandidatesRequest& request) {
-      return request.features().contains(name);
-    };
-    return !fresh.session()->inputs().contains(name) &&
-           2 * std::ranges::count_if(sample, has_it) < std::ssize(sample);
-  });
-}
-
-// `ids` gets those of the stored catalog.
-absl::StatusOr<Appraisal> AppraiseStored(const StoreLayout& catalog, const pb::Manifest& manifest,
-                                         const Tower& fresh, Sample sample, const ExcerptPlan& plan, Ids& ids,
-                                         const Progress& progress) {
-  if (!manifest.has_index()) return absl::NotFoundError("nothing serves");
-  ASSIGN_OR_RETURN(const std::unique_ptr<Tower> tower, LoadStoredTower(catalog, manifest));
-  HeldOut held_out = HoldOutNewest(*tower, sample);
-  Excerpter excerpter(plan, held_out.users);
-  RETURN_IF_ERROR(ForEachStoredShard(catalog, manifest.index(), progress, [&](const Items& shard) {
-    excerpter.Add(shard);
-    ids.Add(shard);
-  }));
-  Appraisal appraisal = Appraise(*tower, std::move(held_out), std::move(excerpter).Finish(), plan);
-  appraisal.lacks_feature = LacksFeature(*tower, fresh, sample);
-  return appraisal;
 }
 
 // Empty without --holdout.
@@ -109,41 +47,18 @@ absl::Status CompareWithEarlier(const PublishOptions& options, const StoreLayout
                                 const Progress& progress) {
   const Tower& tower = *trial.tower;
   ASSIGN_OR_RETURN(const auto holdout, ReadHoldout(options.holdout, tower));
-  const Sample sample = holdout.empty() ? trial.requests : holdout;
-  HeldOut held_out = HoldOutNewest(tower, sample);
-  if (held_out.views.empty()) {
-    constexpr std::string_view kTooShort = "has no history of two views or more, so it cannot show quality";
-    if (!holdout.empty())
-      return absl::InvalidArgumentError(absl::StrCat(options.holdout.string(), " ", kTooShort));
-    pair.notes.push_back(absl::StrCat("The sample ", kTooShort, "."));
-  }
   ASSIGN_OR_RETURN(pair.serving, ReadServing(catalog));
-  ExcerptPlan plan(std::max(index.description().items(), pair.serving.index().items()));
-  plan.held_out.insert(held_out.views.begin(), held_out.views.end());
-  for (const v1::CandidatesRequest& request : trial.requests) {
-    if (const std::vector<int64_t> liked = NewestLiked(request); !liked.empty()) ++plan.watched[liked[0]];
-  }
-  Excerpter excerpter(plan, held_out.users);
-  Ids ids;
-  ParallelFor(index.shards().size(), [&](size_t shard) {
-    excerpter.Add(index.shards()[shard]);
-    ids.Add(index.shards()[shard]);
-  });
-  const Appraisal fresh = Appraise(tower, std::move(held_out), std::move(excerpter).Finish(), plan);
-  Ids serving_ids;
-  const absl::StatusOr<Appraisal> stored =
-      AppraiseStored(catalog, pair.serving, tower, sample, plan, serving_ids, progress);
-  // A damaged generation must not keep out the one that replaces it.
-  if (!IsLost(stored.status()))
-    RETURN_IF_ERROR(Annotate(stored.status(), "cannot compare this export with the serving generation"));
-  const Appraisal* serving = stored.ok() ? &*stored : nullptr;
-  if (serving != nullptr) {
-    const uint64_t shared = ids.SharedWith(serving_ids);
-    pair.change = {.added = fresh.catalog.items - shared, .removed = serving->catalog.items - shared};
-  }
+  ASSIGN_OR_RETURN(const Appraisals appraisals,
+                   AppraiseBoth(tower, index, catalog, pair.serving, trial.requests, holdout, progress));
+  const Appraisal& fresh = appraisals.fresh.sample;
+  constexpr std::string_view kTooShort = "has no history of two views or more, so it cannot show quality";
+  if (!holdout.empty() && appraisals.fresh.holdout.ranks.empty())
+    return absl::InvalidArgumentError(absl::StrCat(options.holdout.string(), " ", kTooShort));
+  if (fresh.ranks.empty()) pair.notes.push_back(absl::StrCat("The sample ", kTooShort, "."));
+  pair.change = appraisals.change;
 
   pb::Manifest& manifest = pair.manifest;
-  *manifest.mutable_judgement() = Judge(fresh, serving, pair.serving, plan);
+  *manifest.mutable_judgement() = Judge(appraisals, pair.serving);
   // A weak pair that is meant to be so is no yardstick for later ones.
   if (!pair.affinity.is_weak()) {
     *manifest.mutable_quality() = Summarise(fresh, pair.run.sketch());
@@ -153,14 +68,16 @@ absl::Status CompareWithEarlier(const PublishOptions& options, const StoreLayout
   }
   ASSIGN_OR_RETURN(const std::vector<EarlierRun> runs, ReadEarlierRuns(catalog, tower, pair.run));
   manifest.set_same_as(FindSameModel(runs, manifest.training_run()));
-  if (!manifest.same_as().empty()) {
-    pair.notes.push_back(absl::StrFormat("The tower and the item vectors are those of training run \"%s\".",
-                                         manifest.same_as()));
-  }
+  if (!manifest.same_as().empty())
+    pair.notes.push_back(
+        absl::StrFormat("Its weights are those of training run \"%s\".", manifest.same_as()));
+  for (const EarlierRun& run : runs)
+    manifest.mutable_same_pairs()->Add(run.same_pairs.begin(), run.same_pairs.end());
   if (trial.sealed) return absl::OkStatus();
-  return GuessAtUnsealedPair(
-      {options, catalog, trial, index, runs, plan, fresh, serving, pair.serving.training_run(), progress},
-      pair);
+  const Appraisal* serving = appraisals.serving ? &appraisals.serving->sample : nullptr;
+  return GuessAtUnsealedPair({options, catalog, trial, index, runs, appraisals.plan, fresh, serving,
+                              pair.serving.training_run(), progress},
+                             pair);
 }
 
 }  // namespace

@@ -10,6 +10,7 @@
 #include "base/file.h"
 #include "base/progress.h"
 #include "commands/publish/quality/affinity.h"
+#include "commands/publish/quality/appraisals.h"
 #include "genpin/internal/manifest.pb.h"
 #include "genpin/internal/publishing.pb.h"
 #include "rollout/operator/reservation.h"
@@ -32,11 +33,6 @@ struct PublishOptions {
   // same, and are for teams that train only the other half (journal/one-run.md).
   bool frozen_item_tower = false;
   bool frozen_user_tower = false;
-};
-
-struct CatalogChange {
-  uint64_t added = 0;
-  uint64_t removed = 0;
 };
 
 // A tower and an index that belong together.

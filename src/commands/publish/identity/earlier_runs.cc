@@ -51,9 +51,11 @@ absl::Status Compare(const StoreLayout& catalog, const Tower& tower, const pb::R
     if (record.has_tower()) traits = record.tower();
     if (const std::optional<bool> same = SameSeal(record, run)) proved = same;
     std::vector<RowChange> rows = CompareSamples(record.sketch(), run.sketch());
+    if (ShareSame(rows) >= kSameVectors) earlier.same_pairs.push_back(PairDigest(record));
     if (rows.size() >= earlier.sketched.size()) earlier.sketched = std::move(rows);
   }
   earlier.tower = LikenessTo(traits, tower);
+  if (earlier.tower < Likeness::kCalibratedAgain) earlier.same_pairs.clear();
   earlier.same_items = ShareSame(earlier.sketched);
   if (proved) earlier.same_items = *proved || earlier.same_items == 1 ? 1 : 0;
   return absl::OkStatus();
@@ -86,8 +88,9 @@ std::string FindSameModel(std::span<const EarlierRun> runs, std::string_view own
                        (it.tower == Likeness::kUnknown && it.rolled_back && !frozen);
               });
   // The holds ask what became of a run that served, and not of a copy of it that was held.
-  const auto best = std::ranges::max_element(
-      same, {}, [](const EarlierRun& it) { return std::tuple(it.served, it.tower, it.same_items); });
+  const auto best = std::ranges::max_element(same, {}, [](const EarlierRun& it) {
+    return std::tuple(it.served, it.tower, it.same_items, !it.same_pairs.empty());
+  });
   return best == same.end() ? "" : best->name;
 }
 

@@ -22,6 +22,8 @@ struct EarlierRun {
   // The share of those whose vectors are the same but for rounding. Between two sealed runs it is 1 if their
   // seals are equal or all were carried over, and otherwise 0.
   double same_items = 0;
+  // The digests of those of its exports that had the new one's tower and vectors, whatever the seals say.
+  std::vector<std::string> same_pairs;
 };
 
 // The runs that still have a claim, newest first, and then all others that were rolled back. The export's own

@@ -31,6 +31,8 @@ constexpr double kPlacesForOwnTraffic = 3;
 constexpr double kMostDecline = 0.25;
 // With fewer of the held-out views in either catalog, both generations miss nearly all of them.
 constexpr double kLeastKnownViews = 0.1;
+// With fewer users, chance hides losses that the sample shows.
+constexpr size_t kAmpleHoldout = 1000;
 
 constexpr double kMostOverlapRatio = 3;
 constexpr double kNegligibleOverlap = 0.02;
@@ -197,26 +199,9 @@ double OwnHitRate(const pb::Manifest& manifest) {
   return rate;
 }
 
-}  // namespace
-
-double Length(std::span<const float> vector) {
-  return std::sqrt(std::transform_reduce(vector.begin(), vector.end(), vector.begin(), 0.0));
-}
-
-std::optional<double> Cosine(std::span<const float> a, std::span<const float> b) {
-  const double lengths = Length(a) * Length(b);
-  if (a.size() != b.size() || lengths == 0 || !std::isfinite(lengths)) return std::nullopt;
-  return std::transform_reduce(a.begin(), a.end(), b.begin(), 0.0) / lengths;
-}
-
-void AddDoubt(Suspect suspect, std::string text, pb::Judgement& judgement) {
-  if (text.empty()) return;
-  judgement.add_doubts(std::move(text));
-  if (suspect == Suspect::kEitherHalf) judgement.set_doubts_tower(true);
-}
-
-pb::Judgement Judge(const Appraisal& fresh, const Appraisal* serving, const pb::Manifest& before,
-                    const ExcerptPlan& plan) {
+// `earlier_hit_rate` is what the serving generation hit on such requests when it was published.
+pb::Judgement JudgeOn(const Appraisal& fresh, const Appraisal* serving, const pb::Manifest& before,
+                      double earlier_hit_rate, const ExcerptPlan& plan) {
   pb::Judgement judgement;
   const auto own_hits = std::ranges::count_if(fresh.ranks, [](double rank) { return rank < kAnswerLength; });
   judgement.set_hit_rate(static_cast<float>(own_hits) /
@@ -225,7 +210,7 @@ pb::Judgement Judge(const Appraisal& fresh, const Appraisal* serving, const pb::
     AddDoubt(Suspect::kItems, LongRows(fresh, nullptr, false, plan), judgement);
     return judgement;
   }
-  const Comparison comparison(fresh, *serving, plan, OwnHitRate(before));
+  const Comparison comparison(fresh, *serving, plan, earlier_hit_rate);
   AddDoubt(Suspect::kNeither, comparison.SampleTellsNothing(), judgement);
   judgement.set_compared(comparison.is_fair() && !serving->lacks_feature && judgement.doubts().empty());
   const std::string lost_items = comparison.LostItems();
@@ -249,6 +234,39 @@ pb::Judgement Judge(const Appraisal& fresh, const Appraisal* serving, const pb::
     judgement.set_decline(static_cast<float>(decline));
   }
   return judgement;
+}
+
+}  // namespace
+
+double Length(std::span<const float> vector) {
+  return std::sqrt(std::transform_reduce(vector.begin(), vector.end(), vector.begin(), 0.0));
+}
+
+std::optional<double> Cosine(std::span<const float> a, std::span<const float> b) {
+  const double lengths = Length(a) * Length(b);
+  if (a.size() != b.size() || lengths == 0 || !std::isfinite(lengths)) return std::nullopt;
+  return std::transform_reduce(a.begin(), a.end(), b.begin(), 0.0) / lengths;
+}
+
+void AddDoubt(Suspect suspect, std::string text, pb::Judgement& judgement) {
+  if (text.empty()) return;
+  judgement.add_doubts(std::move(text));
+  if (suspect == Suspect::kEitherHalf) judgement.set_doubts_tower(true);
+}
+
+pb::Judgement Judge(const Appraisals& appraisals, const pb::Manifest& before) {
+  const auto& [plan, fresh, serving, change] = appraisals;
+  // A model hits more on its sample than on a holdout, and that is no sign of its own traffic.
+  const double on_own_sample = std::max<double>(OwnHitRate(before), before.judgement().sample_hit_rate());
+  pb::Judgement by_sample =
+      JudgeOn(fresh.sample, serving ? &serving->sample : nullptr, before, on_own_sample, plan);
+  const size_t users = fresh.holdout.ranks.size();
+  if (users == 0) return by_sample;
+  pb::Judgement by_holdout =
+      JudgeOn(fresh.holdout, serving ? &serving->holdout : nullptr, before, OwnHitRate(before), plan);
+  by_holdout.set_sample_hit_rate(by_sample.hit_rate());
+  const bool suffices = by_holdout.compared() && users >= std::min(kAmpleHoldout, fresh.sample.ranks.size());
+  return suffices || by_sample.doubts().empty() ? by_holdout : by_sample;
 }
 
 }  // namespace genpin

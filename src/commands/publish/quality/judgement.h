@@ -6,15 +6,14 @@
 #include <span>
 #include <string>
 
-#include "commands/publish/quality/quality.h"
+#include "commands/publish/quality/appraisals.h"
 #include "genpin/internal/manifest.pb.h"
 
 namespace genpin {
 
-// Both were appraised by `plan`. `serving` is null if nothing serves, or if its files are lost, and `before`
-// is its manifest.
-pb::Judgement Judge(const Appraisal& fresh, const Appraisal* serving, const pb::Manifest& before,
-                    const ExcerptPlan& plan);
+// Goes by the holdout if there is one, and by the sample too unless the holdout is large enough to show a
+// loss. `before` is the serving generation's manifest.
+pb::Judgement Judge(const Appraisals& appraisals, const pb::Manifest& before);
 
 // The half of a pair that may be the cause of a doubt.
 enum class Suspect : uint8_t { kItems, kEitherHalf, kNeither };

@@ -30,7 +30,7 @@ pb::Judgement Against(const Appraisal& serving, const Appraisal& fresh, pb::Judg
   if (before.hit_rate() == 0) before.set_hit_rate(1);
   pb::Manifest manifest;
   *manifest.mutable_judgement() = before;
-  return Judge(fresh, &serving, manifest, ExcerptPlan(kItems));
+  return Judge({ExcerptPlan(kItems), {fresh}, {{serving}}}, manifest);
 }
 
 TEST(Judgement, AWarmStartMayLoseFewerHitsThanTrainingAnew) {
@@ -45,6 +45,28 @@ TEST(Judgement, AWarmStartMayLoseFewerHitsThanTrainingAnew) {
 TEST(Judgement, ASmallSampleShowsALargeLossAndNoSmallOne) {
   EXPECT_THAT(Against(Hitting(100, 50), Hitting(100, 43)).doubts(), IsEmpty());
   EXPECT_THAT(Against(Hitting(100, 50), Hitting(100, 35)).doubts(), ElementsAre(HasSubstr("best 200")));
+}
+
+TEST(Judgement, OnlyAnAmpleHoldoutOverrulesTheSample) {
+  const auto doubts = [](int sample_hits, const Appraisal& before, const Appraisal& after) {
+    return Judge({ExcerptPlan(kItems), {Hitting(4000, sample_hits), after}, {{Hitting(4000, 2000), before}}},
+                 {})
+        .doubts_size();
+  };
+  EXPECT_EQ(doubts(1200, Hitting(30, 15), Hitting(30, 9)), 1);
+  EXPECT_EQ(doubts(1200, Hitting(1000, 500), Hitting(1000, 510)), 0);
+  EXPECT_EQ(doubts(1200, Hitting(1000, 0, {}), Hitting(1000, 510)), 1)
+      << "the serving tower takes none of it";
+  EXPECT_EQ(doubts(2100, Hitting(30, 15), Hitting(30, 14)), 0);
+  EXPECT_EQ(doubts(2100, Hitting(30, 15), Hitting(30, 1)), 1);
+}
+
+TEST(Judgement, AnEarlierHoldoutDoesNotMakeTheSampleLookLikeOwnTraffic) {
+  const Appraisal serving = Hitting(4000, 2500);
+  const pb::Judgement before = Judge({ExcerptPlan(kItems), {serving, Hitting(4000, 2000)}}, {});
+  Appraisal worse = Hitting(4000, 1800);
+  std::ranges::replace(worse.ranks, 900, 300);
+  EXPECT_THAT(Against(serving, worse, before).doubts(), ElementsAre(HasSubstr("best 200")));
 }
 
 TEST(Judgement, ViewsThatTheServingOneOfferedMaySlipALittle) {
@@ -74,7 +96,7 @@ TEST(Judgement, AnEarlierReleasesManifestTellsOwnTrafficByItsOwnFigures) {
     before.mutable_index()->set_items(kItems);
     before.mutable_quality()->set_users(100);
     before.mutable_quality()->mutable_hits()->Add(hits.begin(), hits.end());
-    return Judge(slipped, &serving, before, ExcerptPlan(kItems)).doubts_size();
+    return Judge({ExcerptPlan(kItems), {slipped}, {{serving}}}, before).doubts_size();
   };
   EXPECT_EQ(doubts({}), 1);
   EXPECT_EQ(doubts({99, 92, 50}), 1);

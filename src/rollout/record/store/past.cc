@@ -4,6 +4,7 @@
 #include <array>
 #include <map>
 #include <ranges>
+#include <set>
 #include <tuple>
 #include <utility>
 
@@ -224,6 +225,11 @@ absl::StatusOr<Precedent> FindPrecedent(const StoreLayout& catalog, const pb::Ma
       return one.service != Service::kNone && one.run == run;
     });
     if (own != nullptr && (own->undone_by != 0 || speaker == &serving)) speaker = own;
+    // Nor do other vectors of its checkpoint, to which the cluster may have gone back.
+    std::set<std::string> pairs;
+    for (const std::string& pair : manifest.same_pairs()) pairs.insert(Tag(pair));
+    const PastGeneration* twin = last([&](const PastGeneration& one) { return pairs.contains(one.pair); });
+    if (twin != nullptr && twin->undone_by != 0) speaker = twin;
   }
   if (speaker == nullptr) {
     // It has never served, but may have been tried before the serving run first was.

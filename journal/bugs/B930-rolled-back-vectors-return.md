@@ -1,0 +1,17 @@
+# B930: rolled-back item vectors went live again with the next catalog refresh
+
+**Found by** a model running a sealed PyTorch pipeline from the manual.
+
+**How it showed.** An item job embedded the serving checkpoint again with faulty features, and the cluster was rolled back. The next refresh had the same faulty vectors and four more items. It was not held, under the run's name or a new one.
+
+**Cause.** The holds knew a model by its run's name, or by a digest that covers the whole catalog. That sufficed while a name stood for one vector for each id. A seal lets one name and one checkpoint have several, so the good generation spoke for the bad vectors.
+
+| Option | Verdict |
+|---|---|
+| Refuse other vectors under one name, as without a seal | A refresh could not embed again, and the form with a new name would remain. |
+| Let the export with the nearest vectors speak | Features drift, so the latest export is always nearest, also if it was rolled back for its catalog. A repair would be held as `older`. |
+| **List the exports with the same tower and vectors, and hold if the last of them to serve was rolled back** | Chosen. It uses the sketches and the limit that there were. |
+
+**What remains.** If over 0.5% of the common vectors have changed since, only the names speak. A new step, such as centring, counts as a repair and is not held.
+
+**Test.** `test_rolled_back_vectors_stay_out_though_their_checkpoint_serves`.

@@ -1,0 +1,110 @@
+#include "commands/publish/quality/appraisals.h"
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+
+#include "absl/container/flat_hash_set.h"
+#include "base/status.h"
+#include "base/threads.h"
+#include "commands/publish/identity/vector_sketch.h"
+#include "commands/publish/quality/affinity.h"
+#include "commands/publish/stored_model.h"
+#include "tower/process/session.h"
+
+namespace genpin {
+namespace {
+
+using Sample = std::span<const v1::CandidatesRequest>;
+
+// The ids of a catalog, in buckets, so that two catalogs are compared on all cores.
+class Ids {
+ public:
+  // Thread-safe.
+  void Add(const Items& shard) {
+    const absl::MutexLock lock(mutex_);
+    for (size_t item = 0; item < shard.size(); ++item)
+      buckets_[Mix(shard.ids[item]) % buckets_.size()].push_back(shard.ids[item]);
+  }
+
+  uint64_t SharedWith(const Ids& other) const {
+    std::atomic<uint64_t> shared = 0;
+    ParallelFor(buckets_.size(), [&](size_t i) {
+      const absl::flat_hash_set<int64_t> own(buckets_[i].begin(), buckets_[i].end());
+      shared += std::ranges::count_if(other.buckets_[i], [&](int64_t id) { return own.contains(id); });
+    });
+    return shared;
+  }
+
+ private:
+  absl::Mutex mutex_;
+  std::array<std::vector<int64_t>, 1024> buckets_;
+};
+
+// Whether `serving` has a default for a feature that has left the new tower, and most of the sample.
+bool LacksFeature(const Tower& serving, const Tower& fresh, Sample sample) {
+  return std::ranges::any_of(serving.OptionalFeatures(), [&](const std::string& name) {
+    const auto has_it = [&](const v1::CandidatesRequest& request) {
+      return request.features().contains(name);
+    };
+    return !fresh.session()->inputs().contains(name) &&
+           2 * std::ranges::count_if(sample, has_it) < std::ssize(sample);
+  });
+}
+
+}  // namespace
+
+absl::StatusOr<Appraisals> AppraiseBoth(const Tower& tower, const LocalIndex& index,
+                                        const StoreLayout& catalog, const pb::Manifest& serving,
+                                        Sample sample, Sample holdout, const Progress& progress) {
+  Appraisals all{ExcerptPlan(std::max(index.description().items(), serving.index().items()))};
+  ExcerptPlan& plan = all.plan;
+  for (const v1::CandidatesRequest& request : sample) {
+    if (const std::vector<int64_t> liked = NewestLiked(request); !liked.empty()) ++plan.watched[liked[0]];
+  }
+  const auto appraise = [&](const Tower& own, Ids& ids,
+                            auto for_each_shard) -> absl::StatusOr<Appraisals::OfOne> {
+    HeldOut of_sample = HoldOutNewest(own, sample);
+    HeldOut of_holdout = HoldOutNewest(own, holdout);
+    // These are the same for either tower.
+    plan.held_out.insert(of_sample.views.begin(), of_sample.views.end());
+    plan.held_out.insert(of_holdout.views.begin(), of_holdout.views.end());
+    Excerpter excerpter(plan, of_sample.users.empty() ? of_holdout.users : of_sample.users);
+    RETURN_IF_ERROR(for_each_shard([&](const Items& shard) {
+      excerpter.Add(shard);
+      ids.Add(shard);
+    }));
+    const Excerpt excerpt = std::move(excerpter).Finish();
+    Appraisals::OfOne one{Appraise(own, std::move(of_sample), excerpt, plan),
+                          Appraise(own, std::move(of_holdout), excerpt, plan)};
+    one.sample.lacks_feature = LacksFeature(own, tower, sample);
+    one.holdout.lacks_feature = LacksFeature(own, tower, holdout);
+    return one;
+  };
+
+  Ids ids;
+  const auto local_shards = [&](auto visit) {
+    ParallelFor(index.shards().size(), [&](size_t shard) { visit(index.shards()[shard]); });
+    return absl::OkStatus();
+  };
+  ASSIGN_OR_RETURN(all.fresh, appraise(tower, ids, local_shards));
+  if (!serving.has_index()) return all;
+
+  Ids serving_ids;
+  const auto stored_shards = [&](auto visit) {
+    return ForEachStoredShard(catalog, serving.index(), progress, visit);
+  };
+  const absl::StatusOr<std::unique_ptr<Tower>> stored_tower = LoadStoredTower(catalog, serving);
+  absl::StatusOr<Appraisals::OfOne> stored =
+      stored_tower.ok() ? appraise(**stored_tower, serving_ids, stored_shards) : stored_tower.status();
+  // A damaged generation must not keep out the one that replaces it.
+  if (IsLost(stored.status())) return all;
+  RETURN_IF_ERROR(Annotate(stored.status(), "cannot compare this export with the serving generation"));
+  const uint64_t shared = ids.SharedWith(serving_ids);
+  all.change = {.added = all.fresh.sample.catalog.items - shared,
+                .removed = stored->sample.catalog.items - shared};
+  all.serving = *std::move(stored);
+  return all;
+}
+
+}  // namespace genpin
