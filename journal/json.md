@@ -15,7 +15,7 @@ is in the commit "Time our JSON code beside protobuf's".
 | Load the file | 0.75 to 0.84 s | 1.3 to 1.4 |
 | Write a response of 200 items | 7.2 to 7.8 µs | 43 to 47 |
 
-**The reader went.** It saved a gateway 16 µs on an HTTP request, and half a second on a large file. Callers that count
+**The reader went,** until [long bodies brought one back](interfaces.md). It saved a gateway 16 µs on an HTTP request, and half a second on a large file. Callers that count
 microseconds use gRPC. The price is paid mostly by `genpin load --http`, which spends 65 µs more on each answer.
 
 **The writer stays.** It saves 37 µs on each answer, over twice what the reader did in a third of the code.

@@ -1,4 +1,4 @@
-# B710: an overload on more connections than the limit collapses (open)
+# B710: an overload on more connections than the limit collapsed
 
 **Found by** a model testing overload through JSON.
 
@@ -7,13 +7,27 @@ and closed 78,000 connections. A modest client at another address had half of it
 
 **Cause.** At the limit, a new connection closes those whose last request is oldest, even while that request is under way. Their client connects again, and the port's thread spends its time on that.
 
-**Fix.** None. Clients' pools that stay below the limit avoid it.
+**Fix.** In three parts.
 
-**Test.** `Http.AtTheLimitOnConnectionsOneWithARequestUnderWayIsStillClosed` is expected to fail.
+- A connection that is closed for the limit first answers the request that has arrived, for up to a second.
+- While an address is losing connections that it uses, its new ones are accepted but left unread for a second. That costs only a descriptor, and its client cannot connect again meanwhile.
+- `genpin load --http` keeps a connection whose reply is late, and no longer closes its pool at each timeout.
 
-**Cost.** None.
+Only the second ends the collapse. These are answers a second within 100 ms, from a gateway on one core with the [faster JSON port](../interfaces.md), to clients with 3,072 connections.
+The machine's load average was over 150, so only the zeros are beyond the noise.
 
-**What failed.** Two changes were tried and undone. The figures are single runs with four load processes, on cores that other work shared.
+| When sent | 20,000 | 30,000 | Closed at 30,000 |
+|---|---|---|---|
+| Without the second part | 11,998 and 1,918 | 0 and 0 | 57,957 and 55,564 |
+| With it | 9,808 and 15,710 | 5,238 and 7,921 | 9,561 and 5,572 |
+| 4 GiB, so no limit is reached | 15,215 | 8,512 | 0 |
+
+**Test.** `Http.AtTheLimitOnConnectionsARequestUnderWayIsStillAnswered` and `Budgets.AMachineChurnsOnlyWhileItLosesConnectionsThatItUses`.
+
+**Cost.** A new client at the overloading address waits that second too. Waiting connections get only the descriptors that the limit leaves of its half. With room for 1,250, pools of over 6,000
+still collapsed, and a gateway whose limit comes from its descriptors has no room at all.
+
+**What failed.** In 0.5.0, two changes were tried and undone. The figures are single runs with four load processes, on cores that other work shared.
 
 | Answers a second, when sent | 6,000 | 15,000 | 25,000 | Connections closed |
 |---|---|---|---|---|

@@ -44,6 +44,8 @@ absl::StatusOr<std::vector<int64_t>> IdsOf(Arguments arguments) {
     list.ids.insert(list.ids.end(), ids.begin(), ids.end());
   }
   if (list.ids.empty()) {
+    if (!arguments.file.empty() && arguments.file != kStandardInput)
+      return absl::InvalidArgumentError(absl::StrCat(NameOfText(arguments.file), " has no item ids"));
     return absl::InvalidArgumentError("give item ids as arguments, in a --file or on standard input");
   }
   const size_t read = list.ids.size();

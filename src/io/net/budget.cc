@@ -100,6 +100,12 @@ OpenAccount Budget::Open(Account::Post post, uint64_t machine) {
   return OpenAccount(account.get());
 }
 
+bool Budget::Churns(uint64_t machine) {
+  const absl::MutexLock lock(mutex_);
+  return open_.size() >= options_.connections && BootClock::now() < churning_until_ &&
+         churning_.contains(machine);
+}
+
 void Budget::Add(int64_t bytes) {
   const bool pressed = (bytes_ += bytes) > static_cast<int64_t>(allowed() / 2);
   if (bytes < 0 || !pressed) return;
@@ -157,7 +163,10 @@ Budget::Accounts Budget::TakeIdlest() {
   const auto end = requests.begin() + static_cast<ptrdiff_t>((requests.size() + kRankings - 1) / kRankings);
   std::ranges::nth_element(requests, end);
   Accounts taken;
+  const Instant now = BootClock::now();
+  if (now >= churning_until_) churning_.clear(), churning_until_ = now + kRequestLife;
   for (const auto& [time, account] : std::ranges::subrange(requests.begin(), end)) {
+    if (&requests == &used && now < time + kRequestLife) churning_.insert(account->peer_.machine);
     evicted_.insert(open_.extract(taken.emplace_back(account->shared_from_this())));
   }
   return taken;

@@ -127,6 +127,9 @@ class Budget : public std::enable_shared_from_this<Budget> {
   }
 
   OpenAccount Open(Account::Post post, uint64_t machine = 0);
+  // Whether the limit is reached, and has lately closed connections that this machine was using. Its client
+  // connects again for each, and so would close others without end.
+  bool Churns(uint64_t machine);
   // False while many evicted connections still wait for their threads to close them.
   bool TakesConnections() const { return sockets_ < options_.connections + (options_.connections / 2); }
 
@@ -164,6 +167,8 @@ class Budget : public std::enable_shared_from_this<Budget> {
   absl::Mutex mutex_;
   absl::flat_hash_set<std::shared_ptr<Account>> open_ ABSL_GUARDED_BY(mutex_);
   absl::flat_hash_set<std::shared_ptr<Account>> evicted_ ABSL_GUARDED_BY(mutex_);  // and not yet closed
+  absl::flat_hash_set<uint64_t> churning_ ABSL_GUARDED_BY(mutex_);
+  Instant churning_until_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace genpin::net

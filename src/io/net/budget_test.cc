@@ -86,6 +86,17 @@ TEST_F(Budgets, TheLongestIdleOfTheCommonerKindMakesRoom) {
   EXPECT_TRUE(budget->TakesConnections());
 }
 
+TEST_F(Budgets, AMachineChurnsOnlyWhileItLosesConnectionsThatItUses) {
+  for (int i = 0; i < 17; ++i) Open(1).NoteRequest(BootClock::now() - 1min);
+  EXPECT_FALSE(budget->Churns(1));
+  for (const OpenAccount& account : accounts) account->NoteRequest(BootClock::now() + 1min);
+  Open(1);
+  EXPECT_TRUE(budget->Churns(1));
+  EXPECT_FALSE(budget->Churns(2));
+  accounts.pop_back();
+  EXPECT_FALSE(budget->Churns(1)) << "there is room again";
+}
+
 TEST_F(Budgets, AMachinesFloodOfConnectionsClosesItsOwn) {
   Open(1).NoteRequest(BootClock::now());
   for (int i = 0; i < 17; ++i) Open(2).NoteRequest(BootClock::now());

@@ -9,6 +9,7 @@
 
 #include "base/clock.h"
 #include "base/status.h"
+#include "io/net/timer.h"
 
 namespace genpin::net {
 namespace {
@@ -20,6 +21,17 @@ using namespace std::chrono_literals;
 // A request lives for at most 1 s, so only a client that has stopped reading needs longer.
 constexpr auto kDrainTime = 2s;
 
+// A connection that would feed a churn is left unread for this long. Closing it would only bring the next.
+constexpr auto kParkingTime = 1s;
+
+uint64_t MachineOf(const tcp::endpoint& remote) { return std::hash<asio::ip::address>()(remote.address()); }
+
+size_t Descriptors() {
+  rlimit descriptors{};
+  getrlimit(RLIMIT_NOFILE, &descriptors);
+  return descriptors.rlim_cur;
+}
+
 // Accepted sockets inherit these.
 void SetOptions(int listening) {
   const int on = 1;
@@ -30,10 +42,8 @@ void SetOptions(int listening) {
 
 // A process has up to two such ports, and they must leave it descriptors for its real work.
 std::shared_ptr<Budget> SideBudget() {
-  rlimit descriptors{};
-  getrlimit(RLIMIT_NOFILE, &descriptors);
   Budget::Options options;
-  options.connections = std::min<size_t>(options.connections, descriptors.rlim_cur / 8);
+  options.connections = std::min<size_t>(options.connections, Descriptors() / 8);
   return Budget::Make(options);
 }
 
@@ -60,25 +70,37 @@ absl::StatusOr<std::unique_ptr<Listener>> Listener::Start(const std::string& add
 Listener::Listener(std::vector<std::shared_ptr<Worker>> workers, std::shared_ptr<Budget> budget)
     : budget_(std::move(budget)),
       workers_(std::move(workers)),
-      acceptor_(workers_.front()->loop(), std::bind_front(&Listener::Deal, this),
-                [this] { return budget_->TakesConnections(); }) {}
+      acceptor_(workers_.front()->loop(), std::bind_front(&Listener::Admit, this),
+                [this] { return budget_->TakesConnections(); }),
+
+      // Two ports share what the budget leaves of its half of the descriptors.
+      may_park_(((Descriptors() / 2) - budget_->options().connections) / 2) {}
 
 Listener::~Listener() {
   for (const auto& worker : workers_) worker->loop().stop();
   for (std::thread& thread : threads_) thread.join();
 }
 
-void Listener::Deal(tcp::socket accepted) {
-  const std::shared_ptr<Worker>& worker = workers_[turn_++ % workers_.size()];
+void Listener::Admit(tcp::socket accepted) {
   boost::system::error_code error;
   const tcp::endpoint remote = accepted.remote_endpoint(error);
   if (error) return;
+  if (may_park_ == 0 || !budget_->Churns(MachineOf(remote))) return Deal(std::move(accepted), remote);
+  --may_park_;
+  RunAfter(workers_.front()->loop(), kParkingTime, [this, remote, accepted = std::move(accepted)]() mutable {
+    ++may_park_;
+    Deal(std::move(accepted), remote);
+  });
+}
+
+void Listener::Deal(tcp::socket accepted, const tcp::endpoint& remote) {
+  const std::shared_ptr<Worker>& worker = workers_[turn_++ % workers_.size()];
   // The socket joins its loop only now: a pending accept must not refer to a loop that may die first.
   Socket socket(worker->loop(), remote.protocol(), accepted.release());
   const auto post = [owner = std::weak_ptr(worker)](std::function<void()> task) {
     if (const std::shared_ptr<Worker> running = owner.lock()) asio::post(running->loop(), std::move(task));
   };
-  OpenAccount account = budget_->Open(post, std::hash<asio::ip::address>()(remote.address()));
+  OpenAccount account = budget_->Open(post, MachineOf(remote));
   asio::post(worker->loop(),
              [&worker = *worker, socket = std::move(socket), account = std::move(account)]() mutable {
                worker.Serve(std::move(socket), std::move(account));

@@ -44,13 +44,15 @@ class Listener {
  private:
   Listener(std::vector<std::shared_ptr<Worker>> workers, std::shared_ptr<Budget> budget);
 
-  void Deal(boost::asio::ip::tcp::socket accepted);
+  void Admit(boost::asio::ip::tcp::socket accepted);
+  void Deal(boost::asio::ip::tcp::socket accepted, const boost::asio::ip::tcp::endpoint& remote);
 
   const std::shared_ptr<Budget> budget_;
   std::vector<std::shared_ptr<Worker>> workers_;
   Acceptor acceptor_;  // on the first worker's loop
   std::vector<std::thread> threads_;
   size_t turn_ = 0;
+  size_t may_park_;  // more connections
 };
 
 }  // namespace genpin::net
