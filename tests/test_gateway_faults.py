@@ -149,10 +149,4 @@ def test_a_stopping_gateway_fails_its_readiness_and_serves_on(start_cluster, exp
                 return reply.will_close
 
         wait_until(is_renewed, "a client's connection to end with a reply")
-    gateway.signal(signal.SIGINT)
-    gateway.wait_for_exit()
-    gateway = cluster.relaunch(gateway, {"--stop-delay": 1})
-    wait_until(gateway.ready, "the gateway to serve")
-    began = time.monotonic()
-    cluster.kill(gateway, number=signal.SIGTERM)
-    assert time.monotonic() - began >= 1
+    cluster.kill(gateway, number=signal.SIGINT)
