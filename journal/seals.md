@@ -24,6 +24,10 @@ not identify a model, and rows of a frozen item tower stay valid. Passing only a
 **The helpers hash at each call, before and after.** An object that remembered the id would outlive a `load_state_dict`.
 **`write_tower` takes a function that exports**, and no path: the trainer's user vectors allow 3%, which a stale file of a short warm start could meet.
 
+**`embed` may not use other parameters.** A model trying the helpers sealed an old model's vectors through `lambda _, ids: old.item(ids)`, and they went live.
+A hook on modules would miss `old.weight[ids]`, so a `TorchFunctionMode` checks the parameters of every operation, by value if they are not the model's own.
+It cannot see into compiled code, nor plain tensors and arrays. At first a trainer passed the item tower as its whole model, which left the user tower's dropout on. Hence `item_model`.
+
 **Steps are part of the key.** Checking, transforming and tagging again under the same key would let a centring job die halfway, with every tag valid.
 A step is only a name, so two runs of it with different means are not told apart.
 
@@ -52,7 +56,7 @@ writable there. The helpers take 1.7 µs to tag a row, and 0.9 s for each GB of 
 ## What went
 
 With a seal, nothing is guessed from the names of Parquet parts. For unsealed ones, the rules for workers' series, dates and labels went, as did the reading
-of committers' lists and the age of `_SUCCESS`. One rule for gaps is left, since 0.5.0 refused a missing middle part.
+of committers' lists and the age of `_SUCCESS`. One rule for gaps is left, since 0.5.0 refused a missing middle part. Its first form read only a name's first number, and missed parts named after a date.
 
 ## A wrong guess
 

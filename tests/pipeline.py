@@ -75,12 +75,10 @@ def trained(model, hour, steps=10, frozen=None):
     return following
 
 
-def write_tower(directory, model, hour, run):
+def write_tower(directory, model, hour, run, **options):
     sample = [Request(views.tolist()) for views in sessions(hour, 1000, np.random.default_rng(hour))]
-    kind = type(model)
-    return seal.write_tower(
-        directory, model, training_run=run, export=kind.export, embed=kind.embed_user, histories=sample
-    )
+    options = {"export": type(model).export, "embed": type(model).embed_user} | options
+    return seal.write_tower(directory, model, training_run=run, histories=sample, **options)
 
 
 def write_items(directory, model, ids):

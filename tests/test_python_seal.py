@@ -42,6 +42,31 @@ def test_what_holds_no_weights_has_no_checkpoint(model):
         seal.checkpoint_id(model)
 
 
+def test_a_job_may_load_only_a_part_of_the_model(tmp_path):
+    model = NumpyModel()
+    assert write_tower(tmp_path, model, 0, "run", item_model=model["items"]) == seal.checkpoint_id(
+        model["items"]
+    )
+    with pytest.raises(ValueError, match="not in the model"):
+        write_tower(tmp_path, model, 0, "run", item_model=NumpyModel(1)["items"])
+
+
+if "AdamW" in MODELS:
+
+    def test_parameters_from_another_model_are_refused(tmp_path):
+        old = MODELS["AdamW"]()
+        new = trained(old, 0, steps=1)
+        for stale in (lambda _, ids: old.embed_items(ids), lambda _, ids: old.item[0].weight[ids]):
+            with pytest.raises(ValueError, match="not in the model"):
+                seal.write_items(tmp_path, new, item_ids=catalog(0), embed=stale)
+        with pytest.raises(ValueError, match="not in the model"):
+            write_tower(tmp_path, new, 0, "run", embed=lambda _, request: old.embed_user(request))
+        equal = loaded(new)
+        seal.write_items(
+            tmp_path, new.state_dict(), item_ids=[1], embed=lambda _, ids: equal.embed_items(ids)
+        )
+
+
 class StillTraining(NumpyModel):
     def embed_items(self, ids):
         self["items"] *= 1.01

@@ -74,7 +74,7 @@ def test_a_seal_survives_what_engines_do_to_rows(tmp_path, dtype):
     write_part(items / "_temporary", 2, rows[:9])
     assert proved(tmp_path, "--vectors", items)[0] == digest(IDS, vectors.astype("f4"))
 
-    doubles = {"genpin_tag": rows.tags, "clip": IDS, "features": list(vectors.astype("f8") + 0)}
+    doubles = {"GENPIN_TAG": rows.tags, "clip": IDS, "features": list(vectors.astype("f8") + 0)}
     pq.write_table(pa.table(doubles), tmp_path / "one.parquet")
     shutil.copy(items / "_seal.json", tmp_path / "one.seal.json")
     assert proved(tmp_path, "--vectors", tmp_path / "one.parquet")[0] == digest(IDS, vectors.astype("f4") + 0)
@@ -197,7 +197,7 @@ def test_old_rows_fill_up_a_catalog_only_on_purpose(tmp_path, old, new):
         replace(kept, vectors=-kept.vectors).carry_over(added.checkpoint)
     assert proved(tmp_path, *inputs)[1] == {"checkpoint": earlier.checkpoint}
 
-    seal.write_rows(tmp_path, [added, kept.carry_over(added.checkpoint)], item_ids=NOW)
+    seal.write_rows(tmp_path, [added, kept.carry_over(new)], item_ids=NOW)
     content = digest(np.concatenate([added.ids, kept.ids]), np.concatenate([added.vectors, kept.vectors]))
     assert proved(tmp_path, *inputs) == (content, {"checkpoint": added.checkpoint})
 

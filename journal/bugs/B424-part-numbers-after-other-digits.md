@@ -11,5 +11,3 @@
 **Test**. `test_a_part_that_is_lost_without_a_trace_but_its_number`, whose new cases failed before.
 
 **Cost**. A lost `part-0` still passes, since others count from 1. That is part of [B26](B026-parquet-part-lost.md).
-
-**In 0.6.0.** [Seals](../seals.md) replaced this rule and its test.

@@ -2,7 +2,8 @@
 
 import sys
 from collections.abc import Iterator, Mapping
-from contextlib import ExitStack, contextmanager
+from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
+from functools import cache
 from hashlib import sha256
 from typing import Any
 
@@ -40,13 +41,17 @@ def _arrays(model: Any) -> Iterator[np.ndarray]:
             yield np.ascontiguousarray(array, array.dtype.newbyteorder("<")).reshape(-1).view(np.uint8)
 
 
+def tensor_digests(model: Any) -> set[str]:
+    return {sha256(array.data).hexdigest() for array in _arrays(model)}
+
+
 def checkpoint_id(model: Any) -> str:
     """The digest of the weights that `model` holds now.
 
     `model` is a PyTorch module, an array, or any dictionaries and lists of those. Only the values' bytes
     count, so names, devices and wrappers such as `DistributedDataParallel` do not, but a cast does.
     """
-    digests = {sha256(array.data).hexdigest() for array in _arrays(model)}
+    digests = tensor_digests(model)
     if not digests:
         raise ValueError("the model has no weights: pass the loaded model, not its name or its path")
     return sha256("".join(sorted(digests)).encode()).hexdigest()
@@ -57,17 +62,47 @@ def check_unchanged(model: Any, checkpoint: str) -> None:
         raise RuntimeError("the weights changed during the export: load them first, and pause any training")
 
 
+def _modules(model: Any) -> Iterator[Any]:
+    if torch := sys.modules.get("torch"):
+        yield from (member for member in _members(model) if isinstance(member, torch.nn.Module))
+
+
 @contextmanager
 def evaluating(model: Any) -> Iterator[None]:
     """Runs PyTorch modules without dropout and gradients, and leaves them as they were."""
     with ExitStack() as stack:
         if torch := sys.modules.get("torch"):
             stack.enter_context(torch.no_grad())
-            for module in (member for member in _members(model) if isinstance(member, torch.nn.Module)):
-                for layer in module.modules():
-                    stack.callback(setattr, layer, "training", layer.training)
-                    layer.training = False  # Exported modules refuse eval().
+        for layer in (layer for module in _modules(model) for layer in module.modules()):
+            stack.callback(setattr, layer, "training", layer.training)
+            layer.training = False  # Exported modules refuse eval().
         yield
+
+
+def only_weights_of(model: Any) -> AbstractContextManager[object]:
+    """Within it, PyTorch fails on a parameter whose values `model` lacks. It may be entered many times."""
+    if "torch" not in sys.modules:
+        return nullcontext()
+    torch = sys.modules["torch"]
+    allowed = {id(weights): weights for module in _modules(model) for weights in module.parameters()}
+    digests = cache(lambda: tensor_digests(model))
+
+    def admit(weights: Any) -> None:
+        if not tensor_digests(weights) <= digests():
+            raise ValueError(
+                f"embed uses weights of shape {list(weights.shape)} that are not in the model, so the seal "
+                "would not cover them: use the model that embed is given, and pass one that has all it needs"
+            )
+        allowed[id(weights)] = weights
+
+    class Guard(torch.overrides.TorchFunctionMode):  # type: ignore[name-defined, misc]
+        def __torch_function__(self, function: Any, _: Any, args: Any = (), kwargs: Any = None) -> Any:
+            for value in () if torch.compiler.is_compiling() else _members([args, kwargs]):
+                if type(value) is torch.nn.Parameter and id(value) not in allowed:
+                    admit(value)
+            return function(*args, **kwargs or {})
+
+    return Guard()
 
 
 def as_array(values: Any) -> np.ndarray:

@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import ArrayLike
 
-from genpin._models import as_array
+from genpin._models import as_array, checkpoint_id
 
 FORMAT = 1
 _CHUNK_ROWS = 4096
@@ -86,9 +86,10 @@ class Rows:
         self._check()
         return tagged(self.checkpoint, (*self.steps, step), self.ids, change(np.array(self.vectors)))
 
-    def carry_over(self, checkpoint: str) -> "Rows":
-        """Checks the tags, and declares these vectors fit to serve with the tower of another checkpoint."""
+    def carry_over(self, model: Any) -> "Rows":
+        """Checks the tags, and declares these vectors fit for another model, or for its checkpoint id."""
         self._check()
+        checkpoint = model if isinstance(model, str) else checkpoint_id(model)
         return tagged(checkpoint, self.steps, self.ids, self.vectors)
 
     def to_arrow(self) -> Any:

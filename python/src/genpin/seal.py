@@ -1,8 +1,8 @@
 """Writes sealed exports, whose tower and items prove that they come from one checkpoint.
 
 The trainer calls `write_tower`. The item job calls `write_items`, or if it runs in many parts, `embed_rows`
-in each task and `catalog_seal` in its driver. Both pass the same `model`: the whole model, or its item tower
-if the job loads no more. It must hold every weight that the item vectors depend on.
+in each task and `catalog_seal` in its driver. The job's `model` must hold every weight that the item
+vectors depend on, and equal the trainer's `model`, or its `item_model` if it gives one.
 
 Needs the `export` extra, and pyarrow for Parquet.
 """
@@ -23,7 +23,14 @@ from numpy.typing import ArrayLike
 
 from genpin import _export_files as files
 from genpin._messages import Request
-from genpin._models import as_array, check_unchanged, checkpoint_id, evaluating
+from genpin._models import (
+    as_array,
+    check_unchanged,
+    checkpoint_id,
+    evaluating,
+    only_weights_of,
+    tensor_digests,
+)
 from genpin._rows import FORMAT, Rows, as_ids, catalog_seal, tagged
 
 __all__ = [
@@ -85,6 +92,7 @@ def write_tower(
     embed: Callable[[Model, Request], ArrayLike],
     histories: Iterable[Request],
     ports: Mapping[str, str | int] | None = None,
+    item_model: Any = None,
 ) -> str:
     """Writes `tower.onnx`, its seal and `histories.jsonl`, in place of any there. Returns the checkpoint id.
 
@@ -93,13 +101,19 @@ def write_tower(
 
     `histories` are about 10,000 real requests, on which `publish` tunes and checks the search. `ports` states
     what it has flags for, such as `{"ids_input": "sequence", "padding": "left"}`.
+
+    `item_model` is the part of `model` that the item job loads, if it does not load all.
     """
 
     def embed_user(request: Request) -> np.ndarray:
-        return as_array(embed(model, request))
+        with guard:
+            return as_array(embed(model, request))
 
     files.check_stamps(training_run, ports)
-    checkpoint = checkpoint_id(model)
+    if item_model is not None and not tensor_digests(item_model) <= tensor_digests(model):
+        raise ValueError("item_model has weights that are not in the model: pass a part of the model itself")
+    whole, guard = checkpoint_id(model), only_weights_of(model)
+    checkpoint = whole if item_model is None else checkpoint_id(item_model)
     with _replacing(Path(directory), "tower.seal.json") as out, evaluating(model):
         sent, known = files.read_histories(histories, embed_user)
         if not sent:
@@ -109,7 +123,7 @@ def write_tower(
         with tempfile.TemporaryDirectory(dir=out) as raw:
             export(model, Path(raw) / "tower.onnx")
             files.write_stamped_tower(out, Path(raw) / "tower.onnx", training_run, ports or {})
-        check_unchanged(model, checkpoint)
+        check_unchanged(model, whole)
         files.write_histories(out, sent)
         files.write_user_vectors(out, known)
         (out / "training_run.txt").write_text(training_run + "\n", encoding="utf-8")
@@ -153,10 +167,10 @@ def embed_rows(
     A batch is an array of ids, or anything that has them in `batch[id_column]`, such as a data frame. The
     weights are hashed before the first batch and after the last, so call this once for each task.
     """
-    checkpoint = checkpoint_id(model)
+    checkpoint, guard = checkpoint_id(model), only_weights_of(model)
     for batch in batches:
         if len(ids := as_ids(batch[id_column] if id_column else batch)):
-            with evaluating(model):
+            with evaluating(model), guard:
                 vectors = embed(model, batch)
             yield tagged(checkpoint, (), ids, vectors)
     check_unchanged(model, checkpoint)

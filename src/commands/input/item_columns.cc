@@ -8,6 +8,7 @@
 
 #include <algorithm>
 
+#include "absl/strings/match.h"
 #include "absl/strings/str_format.h"
 #include "absl/strings/str_join.h"
 #include "commands/input/ids.h"
@@ -49,7 +50,7 @@ bool HoldsVectors(const arrow::DataType& type) {
 bool MayBeIds(const arrow::Field& field) {
   const arrow::Type::type id = StorageOf(*field.type()).id();
   return id != arrow::Type::BOOL && !arrow::is_temporal(id) && !arrow::is_list(id) &&
-         !IsListOfFloats(*field.type()) && field.name() != kTagColumn;
+         !IsListOfFloats(*field.type()) && !absl::EqualsIgnoreCase(field.name(), kTagColumn);
 }
 
 bool MayBeVectors(const arrow::Field& field) {

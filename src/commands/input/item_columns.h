@@ -10,7 +10,7 @@
 
 namespace genpin {
 
-// Holds the tags of sealed rows, and is never taken for their ids.
+// In any case, it holds the tags of sealed rows, and is never taken for their ids.
 inline constexpr const char* kTagColumn = "genpin_tag";
 
 // Neither passes over a likely column because of its type, nor guesses between two.

@@ -13,6 +13,7 @@
 #include <cmath>
 #include <limits>
 
+#include "absl/strings/match.h"
 #include "absl/strings/str_format.h"
 #include "absl/strings/str_join.h"
 #include "base/status.h"
@@ -178,10 +179,12 @@ absl::Status CheckNoRival(const Path& path) {
 
 }  // namespace
 
-absl::StatusOr<bool> AnyPartHasColumn(const Path& path, const std::string& column) {
-  bool found = false;
+absl::StatusOr<std::string> FindTagColumn(const Path& path) {
+  std::string found;
   const auto look = [&](const arrow::Schema& schema) {
-    found |= !schema.GetAllFieldIndices(column).empty();
+    for (const std::string& name : schema.field_names()) {
+      if (absl::EqualsIgnoreCase(name, kTagColumn)) found = name;
+    }
     return std::vector<std::string>();
   };
   RETURN_IF_ERROR(ParquetTable::Open(path, look).status());

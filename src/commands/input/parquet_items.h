@@ -17,7 +17,8 @@ struct ItemIds {
   size_t wrapped = 0;  // how many were 2^63 or more, and became the negative ids with the same bits
 };
 
-absl::StatusOr<bool> AnyPartHasColumn(const Path& path, const std::string& column);
+// The name of the tags' column as a part spells it, or "" if no part has one.
+absl::StatusOr<std::string> FindTagColumn(const Path& path);
 
 absl::StatusOr<ParquetTable> OpenParquetIds(const Path& path, const std::string& column);
 absl::StatusOr<ItemIds> ReadParquetIds(const ParquetTable& table);

@@ -143,29 +143,38 @@ absl::Status CheckAbove(const Path& partition) {
   return absl::OkStatus();
 }
 
-// Goes by the first number in the names of one folder's parts. A task with no rows writes no part. But one
-// among tasks that all wrote about as much has had rows.
+// How many parts these numbers, each with its parts' bytes, call for. A task with no rows writes no part. But
+// one among tasks that all wrote about as much has had rows.
+uint64_t PartsDue(const std::map<uint64_t, uintmax_t>& sizes, bool from_zero) {
+  const uint64_t first = from_zero ? 0 : sizes.begin()->first;
+  const uint64_t spanned = sizes.rbegin()->first + 1 - first;
+  // The last part may be a remainder. Numbers that start high are dates.
+  const auto [smallest, largest] = std::ranges::minmax(
+      sizes | std::views::values | std::views::take(std::max<size_t>(sizes.size() - 1, 2)));
+  return sizes.size() > 1 && first <= 1 && 2 * smallest >= largest && spanned <= 2 * sizes.size() ? spanned
+                                                                                                  : 0;
+}
+
 absl::Status CheckNumbers(const Path& folder, const std::vector<Path>& parts) {
-  static const LazyRE2 kNumber = {R"((?:^|[-_.])(\d{1,18})(?:[-_.]|$))"};
+  static const LazyRE2 kWord = {R"((20\d\d[-_]\d\d[-_]\d\d(?:T[-:_\d]+)?|[[:alnum:]]+))"};  // or a whole date
+  static const LazyRE2 kNumber = {R"([[:alpha:]]*(\d{1,18}))"};
   static const LazyRE2 kOfSoMany = {R"(\d-of-(\d{1,6})(?:\D|$))"};
-  std::map<uint64_t, uintmax_t> sizes;
+  std::map<int, std::map<uint64_t, uintmax_t>> series;  // by the number's place among a name's words
   uint64_t expected = 0;
   for (const Path& part : parts) {
     const std::string name = part.filename();
-    if (uint64_t number = 0; RE2::PartialMatch(name, *kNumber, &number)) sizes[number] += fs::file_size(part);
     RE2::PartialMatch(name, *kOfSoMany, &expected);
+    int place = 0;
+    for (std::string_view rest = name, word; RE2::FindAndConsume(&rest, *kWord, &word); ++place) {
+      if (uint64_t number = 0; RE2::FullMatch(word, *kNumber, &number))
+        series[place][number] += fs::file_size(part);
+    }
   }
-  // A partition has parts only from the tasks that had rows for it.
-  if (sizes.size() > 1 && !IsPartition(fs::canonical(folder))) {
-    // Spark's first task always writes a part. Numbers that start high are dates.
-    const uint64_t first =
-        RE2::FullMatch(parts[0].filename().string(), *kSparkPart) ? 0 : sizes.begin()->first;
-    const uint64_t spanned = sizes.rbegin()->first + 1 - first;
-    // The last part may be a remainder.
-    const auto [smallest, largest] = std::ranges::minmax(
-        sizes | std::views::values | std::views::take(std::max<size_t>(sizes.size() - 1, 2)));
-    if (first <= 1 && 2 * smallest >= largest && spanned <= 2 * sizes.size())
-      expected = std::max(expected, spanned);
+  // A partition has parts only from the tasks that had rows for it. Elsewhere Spark's first task always
+  // writes.
+  if (!IsPartition(fs::canonical(folder))) {
+    const bool spark = RE2::FullMatch(parts[0].filename().string(), *kSparkPart);
+    for (const auto& [place, sizes] : series) expected = std::max(expected, PartsDue(sizes, spark));
   }
   if (parts.size() >= expected || fs::exists(folder / "_ALL_PARTS")) return absl::OkStatus();
   return absl::FailedPreconditionError(absl::StrFormat(

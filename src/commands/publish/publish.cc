@@ -58,7 +58,9 @@ absl::Status CompareWithEarlier(const PublishOptions& options, const StoreLayout
   pair.change = appraisals.change;
 
   pb::Manifest& manifest = pair.manifest;
-  *manifest.mutable_judgement() = Judge(appraisals, pair.serving);
+  // Histories may be meant to hold other things than the catalog does.
+  const bool any_sample = options.allow_weak_pair && pair.affinity.users == 0;
+  *manifest.mutable_judgement() = Judge(appraisals, pair.serving, any_sample);
   // A weak pair that is meant to be so is no yardstick for later ones.
   if (!pair.affinity.is_weak()) {
     *manifest.mutable_quality() = Summarise(fresh, pair.run.sketch());

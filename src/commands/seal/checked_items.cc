@@ -45,8 +45,8 @@ absl::StatusOr<std::unique_ptr<CheckedItems>> CheckedItems::Open(const ItemFiles
   const Path tags = parquet ? files.vectors : TagsBeside(files.vectors);
   const std::string place =
       absl::StrCat(parquet ? absl::StrCat("column ", kTagColumn, " of ") : "", tags.string());
-  const absl::StatusOr<bool> tagged = parquet ? AnyPartHasColumn(tags, kTagColumn) : !IsAbsent(tags);
-  if (tagged.ok() && *tagged != seal.has_value()) {
+  const absl::StatusOr<std::string> column = parquet ? FindTagColumn(tags) : "";
+  if (column.ok() && seal.has_value() != (parquet ? !column->empty() : !IsAbsent(tags))) {
     return BrokenSeal("%s is there, but %s is missing; let the job finish, and copy all that it wrote",
                       seal ? path.string() : place, seal ? place : path.string());
   }
@@ -54,15 +54,16 @@ absl::StatusOr<std::unique_ptr<CheckedItems>> CheckedItems::Open(const ItemFiles
   if (!seal) {
     for (const Path& input : {files.vectors, files.ids}) RETURN_IF_ERROR(CheckLooksFinished(input));
   }
-  RETURN_IF_ERROR(tagged.status());
+  RETURN_IF_ERROR(column.status());
   auto checked = std::make_unique<CheckedItems>();
   ASSIGN_OR_RETURN(checked->items_, FileItems::Open(files, spill));
   if (!seal) return checked;
 
   RETURN_IF_ERROR(CheckCatalog(path, *seal, checked->ids()));
-  absl::StatusOr<std::vector<int64_t>> values = ReadIntegers(tags, kTagColumn);
+  absl::StatusOr<std::vector<int64_t>> values = ReadIntegers(tags, *column);
   if (!values.ok())
-    return BrokenSeal("%s must give each row a 64-bit integer: %s", place, values.status().message());
+    return BrokenSeal("the tags in %s must be 64-bit integers, and are read as ids are: %s", place,
+                      values.status().message());
   if (values->size() != seal->items())
     return BrokenSeal("%s has %d tags for %d rows; run the job again", place, values->size(), seal->items());
 

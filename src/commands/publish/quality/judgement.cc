@@ -201,7 +201,7 @@ double OwnHitRate(const pb::Manifest& manifest) {
 
 // `earlier_hit_rate` is what the serving generation hit on such requests when it was published.
 pb::Judgement JudgeOn(const Appraisal& fresh, const Appraisal* serving, const pb::Manifest& before,
-                      double earlier_hit_rate, const ExcerptPlan& plan) {
+                      double earlier_hit_rate, const ExcerptPlan& plan, bool any_sample = false) {
   pb::Judgement judgement;
   const auto own_hits = std::ranges::count_if(fresh.ranks, [](double rank) { return rank < kAnswerLength; });
   judgement.set_hit_rate(static_cast<float>(own_hits) /
@@ -211,8 +211,9 @@ pb::Judgement JudgeOn(const Appraisal& fresh, const Appraisal* serving, const pb
     return judgement;
   }
   const Comparison comparison(fresh, *serving, plan, earlier_hit_rate);
-  AddDoubt(Suspect::kNeither, comparison.SampleTellsNothing(), judgement);
-  judgement.set_compared(comparison.is_fair() && !serving->lacks_feature && judgement.doubts().empty());
+  const std::string blind = comparison.SampleTellsNothing();
+  if (!any_sample) AddDoubt(Suspect::kNeither, blind, judgement);
+  judgement.set_compared(comparison.is_fair() && !serving->lacks_feature && blind.empty());
   const std::string lost_items = comparison.LostItems();
   AddDoubt(Suspect::kItems, lost_items, judgement);
   if (lost_items.empty()) AddDoubt(Suspect::kEitherHalf, comparison.FewerHits(), judgement);
@@ -254,12 +255,12 @@ void AddDoubt(Suspect suspect, std::string text, pb::Judgement& judgement) {
   if (suspect == Suspect::kEitherHalf) judgement.set_doubts_tower(true);
 }
 
-pb::Judgement Judge(const Appraisals& appraisals, const pb::Manifest& before) {
+pb::Judgement Judge(const Appraisals& appraisals, const pb::Manifest& before, bool any_sample) {
   const auto& [plan, fresh, serving, change] = appraisals;
   // A model hits more on its sample than on a holdout, and that is no sign of its own traffic.
   const double on_own_sample = std::max<double>(OwnHitRate(before), before.judgement().sample_hit_rate());
   pb::Judgement by_sample =
-      JudgeOn(fresh.sample, serving ? &serving->sample : nullptr, before, on_own_sample, plan);
+      JudgeOn(fresh.sample, serving ? &serving->sample : nullptr, before, on_own_sample, plan, any_sample);
   const size_t users = fresh.holdout.ranks.size();
   if (users == 0) return by_sample;
   pb::Judgement by_holdout =

@@ -12,8 +12,9 @@
 namespace genpin {
 
 // Goes by the holdout if there is one, and by the sample too unless the holdout is large enough to show a
-// loss. `before` is the serving generation's manifest.
-pb::Judgement Judge(const Appraisals& appraisals, const pb::Manifest& before);
+// loss. `before` is the serving generation's manifest. A sample that shows nothing of either generation is a
+// doubt, unless `any_sample` is set.
+pb::Judgement Judge(const Appraisals& appraisals, const pb::Manifest& before, bool any_sample = false);
 
 // The half of a pair that may be the cause of a doubt.
 enum class Suspect : uint8_t { kItems, kEitherHalf, kNeither };

@@ -133,6 +133,7 @@ TEST(Judgement, ViewsThatNeitherCatalogHasCompareNothing) {
   const pb::Judgement judgement = Against(blind, blind);
   EXPECT_FALSE(judgement.compared());
   EXPECT_THAT(judgement.doubts(), ElementsAre(HasSubstr("in neither catalog")));
+  EXPECT_THAT(Judge({ExcerptPlan(kItems), {blind}, {{blind}}}, {}, /*any_sample=*/true).doubts(), IsEmpty());
   EXPECT_THAT(Against(blind, Hitting(4000, 2000)).doubts(), IsEmpty());
 }
 
