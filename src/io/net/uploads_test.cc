@@ -113,6 +113,18 @@ TEST_F(UploadsTest, AMachineThatHoldsAllSoonMakesWayForAnother) {
   EXPECT_EQ(Refused(), 1);
 }
 
+TEST_F(UploadsTest, AMachineHasItsShareWhateverAnotherAsksFor) {
+  for (int i = 0; i < 32; ++i) bodies.emplace_back(*one, kMiB).ReadUpTo(kMiB);
+  Body modest(*other, 2 * kMiB);
+  for (const Instant end = now + 900ms; now < end; now += 10ms) {
+    for (Body& body : bodies) body.ReadUpTo(kMiB);
+    modest.ReadUpTo(modest.length);
+    bodies.remove_if([](const Body& body) { return body.upload.state() == kRefused; });
+  }
+  EXPECT_EQ(modest.upload.state(), kReading);
+  EXPECT_EQ(modest.buffer.size(), modest.length);
+}
+
 TEST_F(UploadsTest, AWaitIsBounded) {
   const Charge answers(*other, 7 * kMiB);
   Body waiter(*one, 6 * kMiB);

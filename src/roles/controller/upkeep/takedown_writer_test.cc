@@ -117,6 +117,12 @@ class TakedownTest : public testing::Test, public Environment {
     meanwhile = [] { throw Killed(); };
     EXPECT_THROW(cluster.ChangeTakedowns(changes).IgnoreError(), Killed);
   }
+  // Takes item 1 down again and again, until the clean-up deletes version 2.
+  void MoveOnAndCleanUp() {
+    for (int i = 0; i < 40; ++i) ASSERT_TRUE(cluster.ChangeTakedowns({.added = {1}}).ok());
+    ASSERT_EQ(TakedownLog(catalog).Compact(Record().takedowns()), absl::OkStatus());
+    ASSERT_GT(catalog.ListNumbers(StoreLayout::kTakedowns)->front(), 2);
+  }
   std::vector<int64_t> List() { return cluster.ListTakedowns().value(); }
 
   SampleCluster sample{1, 1};
@@ -187,6 +193,66 @@ TEST_F(TakedownTest, AListThatIsLostAtAnyStepOfAChangeComesBackWithIt) {
     EXPECT_EQ(List(), Ids(1, 2 + step));
     EXPECT_EQ(Record().acknowledged_takedowns(), Record().takedowns());
   }
+}
+
+TEST_F(TakedownTest, AChangeWaitsUntilTheLeaderCouldStoreItAgain) {
+  gateways.clear();
+  ASSERT_TRUE(etcd->Run({.writes = {{keys::Status("gateway")}}}).ok());
+  Queue({.added = {2}});
+  for (int step = 0; step < 40; ++step, now += 250ms) writer->Advance(State()).IgnoreError();
+  EXPECT_EQ(Record().takedowns_offered().version(), 2);
+  EXPECT_THAT(List(), ElementsAre(1));
+  Pass(2s);
+  EXPECT_THAT(List(), ElementsAre(1, 2));
+}
+
+TEST_F(TakedownTest, ADamagedVersionIsNotBuiltOn) {
+  Queue({.added = {2}});
+  const std::string key = StoreLayout::NumberedKey(StoreLayout::kTakedowns, 1);
+  std::string bytes = *store->Get(key);
+  bytes.back() ^= 1;
+  ASSERT_TRUE(store->Upload(key, bytes, "").ok());
+  StartLeader(*store);
+  EXPECT_THAT(Change({.added = {3}}).message(), HasSubstr("genpin takedown replace"));
+  EXPECT_EQ(*TakedownLog(catalog).Newest(), 1);
+}
+
+TEST_F(TakedownTest, AVersionNamesItsCluster) {
+  const TakedownKey key = TakedownsInForce(Record());
+  EXPECT_TRUE(TakedownLog(catalog, Record().config().cluster_id()).Read(key).ok());
+  EXPECT_TRUE(absl::IsDataLoss(TakedownLog(catalog, "another").Read(key).status()));
+}
+
+TEST_F(TakedownTest, AChangeToALongListIsWrittenWithoutReadingTheList) {
+  ASSERT_EQ(Change({.added = Ids(1, 100'000)}), absl::OkStatus());
+  ASSERT_EQ(Change({.added = {-1}}), absl::OkStatus());
+  store->before_read = [](std::string_view key) {
+    EXPECT_NE(key, StoreLayout::NumberedKey(StoreLayout::kTakedowns, 2));
+  };
+  ASSERT_EQ(Change({.added = {-2}, .removed = {7}}), absl::OkStatus());
+  EXPECT_LT(store->List(StoreLayout::kTakedowns)->back().bytes, 300);
+}
+
+TEST_F(TakedownTest, ACommandThatSleptThroughACleanUpLearnsOfItsSuccess) {
+  meanwhile = [&] { MoveOnAndCleanUp(); };
+  EXPECT_EQ(Change({.added = {2}}), absl::OkStatus());
+  EXPECT_THAT(List(), ElementsAre(1, 2));
+}
+
+TEST_F(TakedownTest, ALeaderThatSleptThroughACleanUpRepeatsNoRemoval) {
+  Queue({.removed = {1}});
+  const TakedownKeeper its_list = *keeper;
+  TakedownWriter deposed(*etcd, catalog, *this, its_list);
+  const std::string key = StoreLayout::NumberedKey(StoreLayout::kTakedowns, 2);
+  bool slept = false;
+  store->before_create = [&](std::string_view created) {
+    if (created == key && !std::exchange(slept, true)) MoveOnAndCleanUp();
+  };
+  for (int step = 0; step < 40; ++step, Sleep(250ms)) deposed.Advance(State()).IgnoreError();
+  ASSERT_TRUE(slept && store->Get(key).ok());
+  StartLeader(*store);
+  ASSERT_EQ(Change({.added = {2}}), absl::OkStatus());
+  EXPECT_THAT(List(), ElementsAre(1, 2));
 }
 
 TEST_F(TakedownTest, AListThatNobodyHasKeepsNoReplacementWaiting) {

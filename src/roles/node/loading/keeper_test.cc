@@ -8,6 +8,7 @@
 #include "base/threads.h"
 #include "io/store/store.h"
 #include "roles/node/scratch_test.h"
+#include "testing/eventually.h"
 #include "testing/sample_manifest.h"
 
 namespace genpin {
@@ -18,13 +19,6 @@ using namespace std::chrono_literals;
 // So large that what this process really takes does not matter.
 constexpr uint64_t kUnit = uint64_t{100} << 30;
 constexpr uint64_t kLimit = 10 * kUnit;
-
-bool Eventually(absl::FunctionRef<bool()> condition) {
-  for (const Instant end = BootClock::now() + 60s; BootClock::now() < end; std::this_thread::sleep_for(1ms)) {
-    if (condition()) return true;
-  }
-  return false;
-}
 
 struct Loaded : Resident {
   absl::Status Health() const override {

@@ -1,0 +1,41 @@
+#include "roles/node/view/takedown_follower.h"
+
+#include <gmock/gmock.h>
+
+#include "io/store/store.h"
+#include "roles/node/scratch_test.h"
+#include "rollout/record/takedowns/test_log.h"
+#include "testing/eventually.h"
+
+namespace genpin {
+namespace {
+
+using TakedownFollowerTest = ScratchTest;
+
+TEST_F(TakedownFollowerTest, WhatWasReadAheadIsAtHandWhateverBecomesOfTheStore) {
+  const auto store = OpenStore(scratch_.string()).value();
+  prometheus::Registry registry;
+  NodeContext node({.role = NodeOptions::Role::kGateway}, {}, {}, *store, registry);
+  const TakedownFollower follower(node, node.catalog);
+  pb::Record record;
+  record.set_format(kRecordFormat);
+  record.mutable_config()->set_cluster_id("ours");
+
+  // The second takes the number of the first.
+  for (const int64_t id : {4, 5}) {
+    const TakedownKey key = AppendTakedowns(node.catalog, {.added = {id}});
+    *record.mutable_takedowns_offered() = TakedownRefOf(key);
+    record.set_takedowns_call(id);
+    ASSERT_EQ(node.view.HearRecord(record, BootClock::now(), /*wrote=*/false), absl::OkStatus());
+    ASSERT_TRUE(Eventually([&] { return KeyOf(node.status.Read().takedowns_read()) == key; }));
+    ASSERT_EQ(store->Delete(StoreLayout::NumberedKey(StoreLayout::kTakedowns, 1)), absl::OkStatus());
+  }
+
+  SetTakedownsInForce(record, KeyOf(record.takedowns_offered()));
+  ASSERT_EQ(node.view.HearRecord(record, BootClock::now(), /*wrote=*/false), absl::OkStatus());
+  ASSERT_TRUE(Eventually([&] { return node.view.Read().takedowns_applied == 1; }));
+  EXPECT_THAT(node.serving.Get(&Serving::Terms::takedowns).ids->Sorted(), testing::ElementsAre(5));
+}
+
+}  // namespace
+}  // namespace genpin
