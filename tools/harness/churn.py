@@ -116,4 +116,4 @@ class Churn:
                 self._started.append(
                     subprocess.Popen(command, stdout=log, stderr=log, env=program.ENVIRONMENT)
                 )
-            self._replicas.append(replace(node, pid=self._started[-1].pid, shard=None, shards=()))
+            self._replicas.append(replace(node, shard=None, shards=()).as_process(self._started[-1].pid))

@@ -10,7 +10,6 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import contextmanager
-from dataclasses import replace
 from pathlib import Path
 from tempfile import NamedTemporaryFile
 from typing import Any, Literal
@@ -147,7 +146,7 @@ class Cluster:
             self.directory / description["certs"] / "client/ca.pem" if description.get("certs") else None
         )
         listed = (Node.from_json(entry, authority) for entry in description["nodes"])
-        nodes = (replace(node, pid=pids.get(node.name, node.pid)) for node in listed)
+        nodes = (node.as_process(pids[node.name]) if node.name in pids else node for node in listed)
         return [node for node in nodes if role in (None, node.role) and shard in (None, *node.shards)]
 
     def node(self, name: str) -> Node:
@@ -190,7 +189,7 @@ class Cluster:
         # The status of a killed process lingers for a lease, so ask the new one as well.
         for node in self.nodes():
             if node.name in names:
-                program.wait_until(node.ready, f"{node.name} to be ready")
+                node.wait_until_ready()
         self.wait_for_status("the nodes to hold the serving generation", ready)
 
     def cpu_seconds(self) -> dict[str, float]:

@@ -7,7 +7,7 @@ import signal
 import ssl
 import urllib.error
 import urllib.request
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cache
 from pathlib import Path
 from typing import Any
@@ -36,13 +36,19 @@ class Node:
     grpc: str | None
     http: str | None
     authority: Path | None  # the certificate to trust, if the cluster uses TLS
+    started: str  # the clock tick, which tells the process from a later one with its pid
 
     @staticmethod
     def from_json(entry: dict[str, Any], authority: Path | None) -> "Node":
         optional: dict[str, Any] = {key: entry.get(key) for key in ("shard", "zone", "grpc", "http")}
         optional["shards"] = tuple(entry.get("shards", ()))
+        optional["started"] = entry.get("started", "").rpartition("/")[2]
         data_dir = Path(entry["data_dir"])
         return Node(entry["name"], entry["role"], entry["pid"], data_dir, authority=authority, **optional)
+
+    def as_process(self, pid: int) -> "Node":
+        """The same node, run by a child of ours."""
+        return replace(self, pid=pid, started=self._stat(Path(f"/proc/{pid}"))[19])
 
     def _stat(self, thread: Path | None = None) -> list[str]:
         """The fields of /proc/PID/stat from the state on, or none if the process is gone."""
@@ -54,7 +60,7 @@ class Node:
     def running(self) -> bool:
         """A zombie whose other threads have ended holds no port or file, and counts as gone."""
         stat = self._stat()
-        return bool(stat) and not (stat[0] == "Z" and stat[17] == "1")
+        return bool(stat) and stat[19] == self.started and not (stat[0] == "Z" and stat[17] == "1")
 
     def family(self) -> list[int]:
         """Its process, and those that hold and run its towers, parents first."""
@@ -115,6 +121,14 @@ class Node:
             return self.fetch("/readyz")[0] == 200
         except OSError:
             return False
+
+    def wait_until_ready(self) -> None:
+        try:
+            wait_until(self.ready, f"{self.name} to be ready")
+        except TimeoutError as error:
+            raise TimeoutError(
+                f"{error}: {self.fetch('/readyz') if self.running() else 'it has ended'}"
+            ) from None
 
     def metrics(self) -> dict[str, float]:
         """Each sample of /metrics, keyed by its name and labels as printed."""
