@@ -8,6 +8,7 @@
 
 #include "absl/log/check.h"
 #include "absl/strings/str_format.h"
+#include "base/mix.h"
 #include "base/sha256.h"
 
 namespace genpin {
@@ -40,12 +41,7 @@ std::vector<int64_t> RowTags(const pb::IndexSeal& seal, std::span<const int64_t>
 
 std::string IdsDigest(std::span<const int64_t> ids) {
   uint64_t sum = 0;
-  for (const int64_t id : ids) {  // SplitMix64
-    uint64_t mixed = static_cast<uint64_t>(id) + 0x9e3779b97f4a7c15;
-    mixed = (mixed ^ (mixed >> 30)) * 0xbf58476d1ce4e5b9;
-    mixed = (mixed ^ (mixed >> 27)) * 0x94d049bb133111eb;
-    sum += mixed ^ (mixed >> 31);
-  }
+  for (const int64_t id : ids) sum += Mix(id);
   return absl::StrFormat("%016x", sum);
 }
 

@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "absl/crc/crc32c.h"
+#include "base/mix.h"
 
 namespace genpin {
 namespace {
@@ -116,13 +117,6 @@ bool SameButForRounding(std::span<const float> a, std::span<const float> b) {
   double squares = 0;
   for (size_t i = 0; i < a.size(); ++i) squares += std::pow(double{a[i]} - b[i], 2);
   return std::sqrt(squares) <= std::max(BlurOf(a), BlurOf(b));
-}
-
-uint64_t Mix(uint64_t value) {
-  value += 0x9e3779b97f4a7c15;
-  value = (value ^ (value >> 30)) * 0xbf58476d1ce4e5b9;
-  value = (value ^ (value >> 27)) * 0x94d049bb133111eb;
-  return value ^ (value >> 31);
 }
 
 }  // namespace genpin

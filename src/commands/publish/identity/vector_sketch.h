@@ -48,7 +48,4 @@ inline constexpr double kSameVectors = 0.995;
 // Whether the one may be the other in a narrower type.
 bool SameButForRounding(std::span<const float> a, std::span<const float> b);
 
-// SplitMix64. Sketches are stored, and absl::Hash differs from one process to the next.
-uint64_t Mix(uint64_t value);
-
 }  // namespace genpin

@@ -5,9 +5,9 @@
 #include <atomic>
 
 #include "absl/container/flat_hash_set.h"
+#include "base/mix.h"
 #include "base/status.h"
 #include "base/threads.h"
-#include "commands/publish/identity/vector_sketch.h"
 #include "commands/publish/quality/affinity.h"
 #include "commands/publish/stored_model.h"
 #include "tower/process/session.h"

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "commands/publish/identity/vector_sketch.h"
+#include "base/mix.h"
 
 namespace genpin {
 namespace {
