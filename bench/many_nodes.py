@@ -54,7 +54,6 @@ def publish(churn: Churn, export: Export, label: str, fault: Callable[[Churn], l
     cluster = churn.cluster
     store = cluster.directory / "store/default"
     read, earlier = churn.read_from_store(), set(store.rglob("*"))
-    holders, replaced = len(churn.nodes("gateway") + churn.nodes("replica")), churn.replaced
     with measured(churn, label):
         # So many processes on one machine say nothing about what a generation costs.
         rollout = cluster.start_publish(export, "--accept-cost")
@@ -67,10 +66,10 @@ def publish(churn: Churn, export: Export, label: str, fault: Callable[[Churn], l
     stored = sum(path.stat().st_size for path in set((store / "files").rglob("*")) - earlier)
     # Beside a small catalog these add up, although they do not grow with it.
     manifest = max(path.stat().st_size for path in set((store / "manifests").iterdir()) - earlier)
-    manifests = manifest * (holders + 2 * (churn.replaced - replaced))
+    manifests = manifest * (cluster.shards + 1)
     print(
         f"  read from the store: {read / stored:.2f} generations of {stored / 1e6:.0f} MB, "
-        f"of which up to {manifests / stored:.2f} are each node's own reading of the manifests",
+        f"of which up to {manifests / stored:.2f} are the manifest, once for each shard and the tower",
         flush=True,
     )
     churn.revive(killed)

@@ -54,6 +54,23 @@ Our first checks were wrong in four places. They counted members where placement
 They allowed a starved gateway 1.5 times the copies, though it reports under half of the replicas for minutes on end, which are then rightly made up for; the bound is now 2, and 1.25 behind a firewall.
 And they expected a rollout to end under any number of elections, and with two copies. Each new leader starts its 60 s of patience again, and with two copies a probe nearly always meets a dead machine.
 
+## Real processes
+
+`bench/many_nodes.py --nodes 250` on four cores of a busy machine, one run: 35 gateways, 215 replicas, 20,000 items, 20 requests/s, and a replica replaced every 3 s.
+
+| Step | Seconds |
+|---|---|
+| Publish | 47 |
+| Publish with no controller for 30 s; with the leading controller, etcd's leader, or a zone killed | 73; 44, 40, 38 |
+| Rollback | 26 |
+| Takedown | 7 |
+| A shard is served again after all its 14 copies are killed | 7 |
+
+Of 6,037 requests, 3 were refused and 115 were partial, all of those while that shard was lost. The checker found no wrong answer.
+
+Each rollout read 2.2 times the generation's 14 MB from the store, and 2.5 with the zone killed. We first took the excess for every node reading the manifest, but it was the same at 140 nodes.
+It matches the 255 kB manifest being read once for each shard and once for the tower, which does not grow with the catalog. With 80,000 items on 112 nodes it was 1.3, as that predicts.
+
 ## Costs and what is open
 
 - A reboot of 90 s moves 657 copies in 40 runs, where it moved 324, since sets are now evened out after 60 s.

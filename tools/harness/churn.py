@@ -29,10 +29,6 @@ class Churn:
         self._started: list[subprocess.Popen[bytes]] = []
         self._read: dict[int, int] = {}  # from the store, by process, as last seen
 
-    @property
-    def replaced(self) -> int:
-        return len(self._started)
-
     def nodes(self, role: str | None = None) -> list[Node]:
         with self._lock:
             nodes = [node for node in self.cluster.nodes() if node.role != "replica"] + self._replicas
