@@ -44,7 +44,13 @@ def test_a_gateway_that_cannot_serve_holds_up_no_trial(start_cluster, tmp_path):
     cut = cluster.relaunch(cut, {"--store": link})
     cluster.wait_until_ready()
     link.unlink()
+    # With no room in its cache, the other gateway cannot pass the list on.
+    files = sound.data_dir / "files"
+    aside = files.rename(tmp_path / "files")
+    files.touch()
     cluster.takedown("add", [8])
+    files.unlink()
+    aside.rename(files)
     wait_until(lambda: not cut.ready(), "the gateway to lack the list")
     cluster.wait_for_traffic(cluster.start_load(export, 200, 600))
     cluster.publish(export, "--exact", "--timeout", 120)
