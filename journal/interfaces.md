@@ -30,6 +30,16 @@ So a JSON port's floor is about 20, which is what a unary call costs. It took 11
 At 5,000/s the whole gateway then took 154 to 167 for JSON, 153 to 158 for unary calls, and 136 to 142 for streams. 0.5.0 answered only 3,287 to 3,869 of those 5,000 JSON requests.
 The port is still over twice its floor, on a flat profile of Asio, the allocator, copies and reflection. Python's `get` did not change, as gRPC's own call takes most of its 500.
 
+## With the gateway as the limit
+
+Answers a second from a gateway on one core, which was sent about as much as it can take or more. This is not the main job, where the scan is the limit.
+
+| Sent | 0.5.0 | Now |
+|---|---|---|
+| 16,000 on a stream | 13,458, 13,958, 14,324 | 12,473, 13,193, 16,174 |
+| 16,000 unary | 9,749, 12,328, 14,371 | 12,912, 13,929, 15,739 |
+| 11,000 JSON | 3,953, 4,419, 4,992 | 10,057, 10,511, 10,623 |
+
 ## Choices
 
 **The reader.** We had [once removed](json.md) a reader of our own, since nobody would notice 16 µs. That was wrong for long bodies, which hold a thread that others share.
@@ -41,3 +51,4 @@ All 247 million floats up to 10^8 read back exactly, both directly and through a
 
 **Groups.** Waiting adds 1 ms to the median at these rates, up to 1 ms to p99, and nothing to the median at 300/s. It first seemed useless: 136 fell to 124 for JSON, and unary calls gained nothing.
 But `genpin load` sends in ticks of 1 ms, so its calls came in groups already. The table's rows have that tick removed, as with independent callers. Streams' batches do not wait, so the main job's latency is unchanged.
+These rows are from before the gap between batches grew with a frame's round trip. Where that takes 8 ms or more, the gap is already 1 ms, and this rule adds nothing.
