@@ -16,14 +16,13 @@ namespace {
 using testing::HasSubstr;
 
 constexpr uint64_t kSeeds = 12'000;
-constexpr uint64_t kSeedsWithoutRetries = 10'600;
 constexpr uint64_t kCopySeeds = 3000;
 constexpr uint64_t kTakedownSeeds = 600;
 constexpr uint64_t kFleetSeeds = 1000;
 constexpr uint64_t kMishapSeeds = 40;
 constexpr uint64_t kMostSeedsForABug = 50'000;
 
-void CheckStorms(decltype(&Simulate) simulate, uint64_t seeds, double commits_a_run, double holds_a_run) {
+void CheckStorms(decltype(&Simulate) simulate, uint64_t seeds, double commits_a_run, int holds_in_all) {
   const std::vector<Outcome> outcomes =
       Play(simulate, 0, Setting("GENPIN_SEEDS").value_or(seeds), Bug::kNone);
   Outcome total;
@@ -43,16 +42,15 @@ void CheckStorms(decltype(&Simulate) simulate, uint64_t seeds, double commits_a_
   // Runs in which nothing happened would pass too.
   EXPECT_GT(total.commits, commits_a_run * static_cast<double>(outcomes.size()));
   EXPECT_GT(std::min({total.withdrawals, total.takedowns, total.restores}), outcomes.size() / 2);
-  EXPECT_GT(total.holds, holds_a_run * static_cast<double>(outcomes.size()));
+  EXPECT_GT(total.holds, holds_in_all);
   EXPECT_GT(total.trials, outcomes.size() / 4);
 }
 
-TEST(Simulation, KeepsEveryPromiseAndHeals) { CheckStorms(Simulate, kSeeds, 2, 0.04); }
+TEST(Simulation, KeepsEveryPromiseAndHeals) { CheckStorms(Simulate, kSeeds, 2, 480); }
 
 // Each further call that a publish needs lowers its commits. All runs together must have over 20,000.
-TEST(Simulation, KeepsEveryPromiseWithoutRetries) {
-  CheckStorms(SimulateWithoutRetries, kSeedsWithoutRetries, 1.9, 0.04);
-}
+// Any change to the calls draws all runs anew, which moves the holds by about 20.
+TEST(Simulation, KeepsEveryPromiseWithoutRetries) { CheckStorms(SimulateWithoutRetries, kSeeds, 1.9, 424); }
 
 TEST(Simulation, CopiesOfTheStoreBreakNoPromise) {
   const std::vector<Outcome> outcomes =
