@@ -1,0 +1,83 @@
+# Keeping the tail short near the peak
+
+## The problem
+
+One machine sustained 40% of its peak ([one-machine.md](one-machine.md)). Hedges lengthened every pass, each copy read all of its shards for a part of the queries, and a gateway paid 390 µs for each group of six.
+
+## All changes together
+
+These are three alternated runs of 84192e8 and of a build with these changes, on 32 Zen 3 cores, with 2M items in 64 x 3 copies and seed 4471903. Both have the same scan, and the later one also has the new placement.
+The windows are 1 to 10 s long, and the checker did not see them, so they show no sustained rate. The second run after the changes lost 105 core-seconds to the host, and the others 1 to 26.
+
+| Four replica processes | Before | After |
+|---|---|---|
+| 200/s: p99, ms | 7.0, 7.6, 7.8 | 4.1, 4.7, 3.9 |
+| 200/s: all CPU, ms a request | 8.7, 8.5, 10.2 | 10.8, 10.4, 10.9 |
+| 14,000/s: p50, ms | 16, 18, 23 | 11, 13, 12 |
+| 14,000/s: p99, ms | 55, 91, 134 | 17, 22, 19 |
+| 14,000/s: the gateway, µs a request | 243, 242, 242 | 202, 202, 214 |
+| The same, as a publish begins and a replica is killed: p99, ms | 65, 69, 215 | 56, 203, 45 |
+| Of those, refused | None | 0, 0.8%, 0 |
+| 45,000/s offered: answered | 43%, 38%, 40% | 48%, 47%, 55% |
+| 45,000/s offered: answered within 40 ms | 20%, 14%, 17% | 45%, 42%, 53% |
+| **192 processes** at 6,000/s, with those faults: p99, ms | 410, 354; one run was cut off | 74, 249, 72 |
+| Of those, refused | None | 0, 11%, 0 |
+
+So the tail without faults is short now, and what is left comes with the publish and the kill. One untested suspect is that `cluster up` gives each of four replicas a quarter of the cores, so three cannot use the fourth's.
+The probe's loss of 11 to 18% on 192 processes came back only in the run that had much time stolen, and as refusals. That suggests plain overload, but does not prove it.
+
+## Each change by itself
+
+`bench/gateway.py` alternated the variants on four crowded Emerald Rapids cores. The figures are medians of three. Three copies of one program differed by 3% in CPU, and by a fifth in latency.
+
+| 1M items on four processes, at 3,000/s | p50, ms | p99, ms | Hedges for each first frame | Gateway, µs | Replicas, µs |
+|---|---|---|---|---|---|
+| Before | 14.5 | 43 | 12% | 178 | 1,004 |
+| Hedges allow for queueing | 14.2 | 35 | 8% | 177 | 994 |
+| And copies divide their shards | 7.0 | 28 | 24% | 186 | 916 |
+| And the cheaper groups below | 5.0 | 31 | 21% | 152 | 908 |
+| A second series: the same | 7.7 | 26 | 25% | 185 | 937 |
+| And frames keep to a twentieth of shared cores | 10.2 | 38 | 21% | 171 | 921 |
+| And a hedge on shared cores waits up to 4 ms more | 8.0 | 26 | 3% | 159 | 901 |
+
+The last two rules matter most in wide rows. With 250,000 items on 48 processes, p99 was 240 ms before, 53 with all but those two, and 16 with them. Replicas then took 555 µs in place of 922.
+
+### Hedging
+
+The probe let a frame wait longer by twice its own copy's queueing. A sick copy would so raise its own bar. We use the median of the set's frames, which one copy in three does not move.
+
+### Dividing
+
+Each copy has a stretch of its set's shards, in proportion to its cores. Only an unfit copy's stretch moves, so the others keep reading what they read.
+
+The probe divided whenever all replicas named one host. With one shard for three copies, that idles two thirds of the processes, and their cores too if those are their own.
+So a replica now says which cores it runs on, and copies stand by only if the readers can fill them. Dividing had three consequences that each needed a mend.
+
+- **Every request meets every reader.** So a reader that is twice as slow as the others gives up its shards, and all readers share one patience.
+- **The best copy's queue no longer showed load.** A copy that stands by has none, and one reader could fall ever further behind. At the peak on 32 cores, p50 was 171 ms against 35 without dividing. The queue is now taken from the readers that answered.
+- **A copy that stands by could be silent unnoticed.** It is pinged as soon as its reader is overdue.
+
+With three replicas on a core each, at 1,700/s, faults cost about what they did. These are three p99 in ms:
+
+| One replica | Taking turns | Dividing |
+|---|---|---|
+| Runs 10 ms in 100 | 27, 20, 20 | 21, 23, 22 |
+| Runs 1 ms in 3 | 21, 26, 23 | 21, 26, 15 |
+| Is paused for 3 s | 13, 14, 19 | 16, 17, 16 |
+| Like the others, sends 1% of replies 100 ms late | 12, 16, 19 | 14, 18, 14 |
+
+### A group's fixed cost
+
+I expected the context switches to be that cost, and was wrong. With 250,000 items at 5,000/s:
+
+| The gateway, for each request | Switches | CPU, µs | The same, over the scan's in that run |
+|---|---|---|---|
+| Before | 2.90 | 142 | 0.32 |
+| Each worker sleeps on its own semaphore, and the warmest is woken | 2.72 | 142 | 0.32 |
+| And a runner waits in `poll`, since `recv` also wakes when its reply is read | 2.59 | 150 | 0.33 |
+| And a lane merges small rounds itself | 2.27 | 145 | 0.31 |
+| And batches grow with the passes, in groups of up to 16 for a quick tower | 1.85 | 123 | 0.28 |
+
+The first three took a fifth of the switches away, and no CPU that this machine could show. So the fixed cost is spread, and not yet removed.
+The profile is flat: ONNX Runtime has 19% of the samples, the workers' planning 21%, and the kernel 19%. The likely cause is that the scan empties the caches between two groups, so that each fetches the tower's code and weights again.
+Cores that only the gateway uses would test that.
