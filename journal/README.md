@@ -17,6 +17,11 @@ in [experiments/](../experiments) or in a commit that the entry names. [bugs/](b
 | The request path | The question |
 |---|---|
 | [request-path](request-path.md) | What makes the tail on crowded machines, and what did each change to it gain? |
+| [one-machine](one-machine.md) | Where did one machine's rate go in 0.5.0, and what is the hardware's limit? |
+| [frame-sections](frame-sections.md) | How do frames grow without another version? |
+| [interfaces](interfaces.md) | What do JSON and unary calls cost a gateway? |
+| [uploads](uploads.md) | How much memory may a body hold while it arrives? |
+| [slow-gateways](slow-gateways.md) | How do clients avoid a slow gateway? |
 | [circular-scan](circular-scan.md) | Which copy gets a frame, when is it scanned, and when is it hedged? |
 | [two-hundred-thousand](two-hundred-thousand.md) | Which layouts and passes hold the target on separate machines, and what made the tail? |
 | [load-control](load-control.md) | When does a request start, wait, get hedged or get refused? |
@@ -35,6 +40,15 @@ in [experiments/](../experiments) or in a commit that the entry names. [bugs/](b
 |---|---|
 | [cutover-fence](cutover-fence.md) | How is a gateway that cannot be reached kept from answering from an old generation? |
 | [safe-cutover](safe-cutover.md) | When is a cutover safe, and what keeps a hold in place? |
+| [cutover-under-churn](cutover-under-churn.md) | How does a cutover commit in a fleet that never stands still? |
+| [placement-under-churn](placement-under-churn.md) | How are shards placed while machines come and go? |
+| [controller-turns](controller-turns.md) | What does a controller's turn cost at 5,000 nodes? |
+| [seals](seals.md) | How do a tower and its items prove that they belong together? |
+| [proofs-and-guesses](proofs-and-guesses.md) | Which checks refuse an export, which hold it, and which guesses went? |
+| [one-writer](one-writer.md) | Why has the takedown log one writer and a queue? |
+| [keeping-generations](keeping-generations.md) | How is a generation kept, or forgotten, on purpose? |
+| [several-models](several-models.md) | What belongs to a model, and what do models share? |
+| [canary-commit-rule](canary-commit-rule.md) | How would a canary fit the commit rule? |
 | [input-files](input-files.md) | Which columns, directories and lists were misread in silence? |
 | [pairing-check](pairing-check.md) | How is a wrong pair of tower and index told from a right one? |
 | [answer-quality](answer-quality.md) | How are broken item vectors told from a sound retraining? |
@@ -66,6 +80,8 @@ in [experiments/](../experiments) or in a commit that the entry names. [bugs/](b
 | [fault-tests](fault-tests.md) | How are faults made, and can the tests fail? |
 | [faults](faults.md) | What did a second, independent check find? |
 | [sanitizers](sanitizers.md) | How do ASan and TSan work beside prebuilt libraries? |
+| [ci-time](ci-time.md) | Where does the time of the tests go? |
+| [layout](layout.md) | How are the sources and the manual divided? |
 
 | Designs that are gone, last in 5724c97 | The question |
 |---|---|

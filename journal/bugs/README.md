@@ -2,8 +2,9 @@
 
 One file for each: who found it, how it showed, its cause, the fix, its test and its cost. Numbers up to 139 were known at
 0.4.0 (0a48b83). Those from 201 were found while these were being fixed, and many from 290 on were caused by a fix.
+Those from 801 were known at 0.5.0 (769a8c3), and those from 851 were found after it.
 
-## Costs
+## What the fixes of 0.5.0 cost
 
 `bench/run --hosts 4 --rate 10000 --seed 382916 --seconds 40 --sample 3000`, three runs of each commit in turn, on one virtual
 machine with 32 AMD EPYC cores. That is 2M items, through a `publish` with a replica killed. The checker passed all six, and no
@@ -41,34 +42,11 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 
 | Bug | What went wrong |
 |---|---|
-| [B14](B014-old-command-after-a-restored-list.md) | After a lost list was stored again, the command of 0.3.0 took nothing down, fixed in part (open) |
-| [B26](B026-parquet-part-lost.md) | A Parquet part that was lost with its checksum was not noticed, fixed in part (open) |
-| [B30](B030-item-job-stops-part-way.md) | An item job that stopped part of the way served a catalog of two runs, fixed in part (open) |
-| [B31](B031-unwritten-rows-not-zeros.md) | Unwritten rows went live if they were not zeros, fixed in part (open) |
 | [B85](B085-takedowns-under-load.md) | Takedowns overloaded a busy cluster, fixed in part (open) |
-| [B87](B087-old-manifests-hold-features.md) | Manifests of releases before 0.4.0 keep sample users' features (open) |
 | [B229](B229-old-request-newer-arrival.md) | A request on a stream takes a later one's time of arrival (open) |
-| [B241](B241-bad-runs-push-out-a-good-model.md) | Four bad runs push out a good model that served briefly (open) |
-| [B252](B252-takedown-stops-gateways-without-the-store.md) | A takedown that exits 0 stops the gateways that cannot read the store (open) |
 | [B342](B342-trial-misses-requests.md) | Requests that a trial does not meet escape it (open) |
 | [B343](B343-very-uneven-zones.md) | Very uneven zones leave shards in one zone (open) |
-| [B361](B361-unrelated-pair-passes.md) | An unrelated pair passed by luck as a first generation, fixed in part (open) |
-| [B523](B523-filler-that-is-not-normal-noise.md) | Unwritten rows passed if their filler was not normal noise, fixed in part (open) |
 | [B525](B525-more-infinite-bounds.md) | More sound towers with infinite bounds were refused, fixed in part (open) |
-| [B528](B528-repair-of-tower-held-for-hits.md) | The repair of a tower that was held for its hits is refused (open) |
-| [B529](B529-centred-export-of-two-runs.md) | An export of two runs passed if all its vectors were then centred or scaled, fixed in part (open) |
-| [B544](B544-abort-through-hard-links.md) | An abort through a copy that kept its times was undone by a restore of etcd, fixed in part (open) |
-| [B643](B643-mend-of-one-vector-refused.md) | Rows that served as copies of one cannot be mended under the same tower (open) |
-| [B664](B664-stalled-command-brings-a-killed-change.md) | A takedown command that stood still put a killed one's change in force, fixed in part (open) |
-| [B681](B681-id-like-a-year-above-the-header.md) | An id that looks like a year was passed over as a title, fixed in part (open) |
-| [B710](B710-overload-on-too-many-connections.md) | An overload on more connections than the limit collapses (open) |
-| [B712](B712-large-grpc-messages-close-each-other.md) | Large gRPC messages that arrive together were nearly all lost, fixed in part (open) |
-| [B734](B734-row-numbers-from-two.md) | Row numbers were taken down if they counted the header, fixed in part (open) |
-| [B735](B735-stray-quote-swallows-other-forms.md) | Stray quotes still swallowed rows with words before the id, fixed in part (open) |
-| [B752](B752-halves-under-other-names.md) | Halves of two exports still built as one index under other names, fixed in part (open) |
-| [B761](B761-scaled-retry.md) | A retry that fills its catalog up from an earlier run passes if it is scaled (open) |
-| [B764](B764-turned-rows-hold-a-sound-run.md) | A sound warm start is held if some of its rows turn (open) |
-| [B770](B770-small-calls-wait-behind-uploads.md) | Small gRPC calls wait behind large ones that would fit (open) |
 
 ## Fixed
 
@@ -87,6 +65,7 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B11](B011-served-generation-shown-superseded.md) | After a restore of etcd, `status` called a generation that had served `superseded` |
 | [B12](B012-list-lost-under-a-stream.md) | A list that was lost during a stream of takedowns was never stored again |
 | [B13](B013-damaged-entry-under-a-stream.md) | A damaged entry was never mended under a stream of takedowns |
+| [B14](B014-old-command-after-a-restored-list.md) | After a lost list was stored again, the command of 0.3.0 took nothing down |
 | [B15](B015-future-dated-file.md) | One file dated in the future made the clean-up delete a running publish's files |
 | [B16](B016-copy-drops-proven-model.md) | In a copy without file times, the clean-up deleted the proven model |
 | [B17](B017-rolled-back-to-model-deleted.md) | The model that was last rolled back to was deleted after 16 more generations |
@@ -98,9 +77,12 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B23](B023-output-cut-short.md) | `takedown list > FILE` exited 0 on a full disk |
 | [B24](B024-export-not-synced.md) | `write_export` never synced |
 | [B25](B025-job-skips-export.md) | The Kubernetes job skipped an export for good |
+| [B26](B026-parquet-part-lost.md) | A Parquet part that was lost with its checksum was not noticed |
 | [B27](B027-stored-tower-not-the-checked-one.md) | The tower that `publish` stored was not the one that it checked |
 | [B28](B028-sparse-training-hides-new-tower.md) | After sparse training a new tower was taken for the old one |
 | [B29](B029-stale-vectors-after-upgrade.md) | After an upgrade, the previous run's vectors passed with a new tower |
+| [B30](B030-item-job-stops-part-way.md) | An item job that stopped part of the way served a catalog of two runs |
+| [B31](B031-unwritten-rows-not-zeros.md) | Unwritten rows went live if they were not zeros |
 | [B32](B032-padding-side-guessed.md) | `publish` guessed the wrong side of padding for a causal tower |
 | [B33](B033-padding-id-guessed.md) | `publish` guessed the wrong padding id |
 | [B34](B034-ids-one-row-out-of-step.md) | Ids that were one row out of step passed the pairing check |
@@ -156,6 +138,7 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B84](B084-large-count-starves.md) | Requests with a large `count` starved at half load |
 | [B86](B086-malformed-date.md) | A certificate with a malformed date counted as valid |
 | [B86](B086-tower-environment.md) | A tower's process inherited the S3 keys |
+| [B87](B087-old-manifests-hold-features.md) | Manifests of releases before 0.4.0 keep sample users' features |
 | [B88](B088-package-reads-build-paths.md) | The package read files under the paths of the machine that built it |
 | [B89](B089-etcd-peer-port.md) | A node's certificate opened etcd's peer port in a local cluster |
 | [B90](B090-half-written-authorities.md) | A half-written file of authorities was taken into use |
@@ -243,9 +226,11 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B234](B234-json-silent-on-absent-export.md) | `publish --json` printed nothing if the export was absent |
 | [B235](B235-damaged-file-alert-misses-repeat.md) | `GenpinDamagedFile` missed damage that was found at two starts in a row |
 | [B240](B240-abort-through-a-copy.md) | An abort through a copy of the store was undone by a restore of etcd |
+| [B241](B241-bad-runs-push-out-a-good-model.md) | Four bad runs push out a good model that served briefly |
 | [B242](B242-copy-in-name-order-lacks-the-list.md) | A copy of a running store in the order of names could lack the takedown list |
 | [B250](B250-failed-takedown-comes-with-the-next.md) | A takedown change that failed took effect with anyone's next change |
 | [B251](B251-restart-replays-every-takedown.md) | A gateway that started replayed up to ten minutes of takedowns, one by one |
+| [B252](B252-takedown-stops-gateways-without-the-store.md) | A takedown that exited 0 stopped the gateways that could not read the store |
 | [B260](B260-batches-may-mix-users.md) | With `--batch-users`, a tower could mix users whom the sample lacked |
 | [B261](B261-no-known-answers.md) | A tower that failed on features of 0 and 1 got no known answers |
 | [B270](B270-replica-waiting-for-its-name-is-unknown.md) | A replica that waited for its old name was ready, and unknown to the gateways |
@@ -294,6 +279,7 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B350](B350-overlapping-withdrawals.md) | Two failed changes to one id could leave it changed |
 | [B351](B351-full-store-does-not-show.md) | `status` did not show a full store |
 | [B360](B360-new-model-taken-for-an-old-one.md) | A new model was held as an earlier one |
+| [B361](B361-unrelated-pair-passes.md) | An unrelated pair passed by luck as a first generation |
 | [B370](B370-lost-tower-behind-rollback.md) | A lost tower's reload waited behind a rollback's load |
 | [B371](B371-scores-summed-in-float32.md) | Among near copies, rounding chose the answer |
 | [B372](B372-load-spends-the-quota.md) | A load spent a node's CPU quota, and the kernel stopped its serving threads |
@@ -347,9 +333,12 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B520](B520-newest-view-without-weight.md) | A sample whose requests end in a view of weight 0 turned the quality checks off |
 | [B521](B521-dropped-feature-with-default.md) | A dropped feature with a default lowered the bar for hits |
 | [B522](B522-recorded-name-adds-old-vectors.md) | A run's second catalog could be filled up with an earlier run's vectors |
+| [B523](B523-filler-that-is-not-normal-noise.md) | Unwritten rows passed if their filler was not normal noise |
 | [B524](B524-int8-tower-refused-by-rounding.md) | A sound int8 tower was refused now and then for depending on its neighbours |
 | [B526](B526-rolled-back-run-named-after-its-twin.md) | A bad calibration that was rolled back went live again, as the good one |
 | [B527](B527-zero-rows-free-tower-in-large-catalog.md) | In a large catalog, a few zero rows still let a late tower go live |
+| [B528](B528-repair-of-tower-held-for-hits.md) | The repair of a tower that was held for its hits is refused |
+| [B529](B529-centred-export-of-two-runs.md) | An export of two runs passed if all its vectors were then centred or scaled |
 | [B530](B530-narrow-table-of-tags-held.md) | A table from ids to tags was held for its zeros if it had 8 or 16 bits |
 | [B531](B531-export-of-refilled-histories.md) | `write_export` wrote the last request for all, if a generator refilled one array |
 | [B532](B532-error-under-status-200-tried-once.md) | An S3 error that came under status 200 was tried once |
@@ -361,6 +350,7 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B541](B541-more-titles-taken-for-the-header.md) | A title was still taken for the header |
 | [B542](B542-stray-quote-swallows-a-short-row.md) | Two stray quotes swallowed a row that lacked its last cell |
 | [B543](B543-stale-stamp-blocks-abort.md) | After going back to the controllers of 0.4.0, `abort` could refuse the right store for good |
+| [B544](B544-abort-through-hard-links.md) | An abort through a copy that kept its times was undone by a restore of etcd |
 | [B545](B545-mending-etcd-restarts-healthy-members.md) | The runbook's repair of an etcd member took the healthy ones away on Kubernetes |
 | [B546](B546-sudo-locks-nodes-out-of-the-store.md) | Commands under sudo made folders in the store that the controllers could not write |
 | [B547](B547-interrupted-certificates-spoil-a-directory.md) | An interrupted `cluster up --tls` spoiled its directory |
@@ -393,32 +383,74 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B640](B640-retry-under-a-new-name.md) | A retry under a new name could fill its catalog up from an earlier run |
 | [B641](B641-export-copies-whole-tensor.md) | `write_export` copied a whole PyTorch tensor for each of its rows |
 | [B642](B642-sample-padded-by-the-trainer.md) | A sample that was padded with ids turned the quality checks off |
+| [B643](B643-mend-of-one-vector-refused.md) | Rows that served as copies of one cannot be mended under the same tower |
 | [B644](B644-restarted-gateway-backs-off.md) | A gateway that had just started waited up to 30 s to load its serving tower again |
 | [B645](B645-luck-test-takes-minutes.md) | The test for luck took minutes in thousands of dimensions |
 | [B660](B660-etcd-member-restarted-during-repair.md) | The repair of an etcd member failed if it was restarted meanwhile |
 | [B661](B661-halves-of-two-exports.md) | The halves of two Parquet exports passed for one whole |
 | [B662](B662-upgrade-from-first-release-by-zone.md) | The steps from 0.1.0 gave partial answers if no zone held every shard |
+| [B664](B664-stalled-command-brings-a-killed-change.md) | A takedown command that stood still put a killed one's change in force |
 | [B665](B665-deletion-resent-in-silence.md) | A deletion that libcurl sent again in silence took a file that was published again |
 | [B666](B666-superseded-through-hard-links.md) | A generation that was superseded through a copy came back with a restore of etcd |
 | [B680](B680-takedown-waits-without-end.md) | `takedown` waited without end while etcd was empty |
+| [B681](B681-id-like-a-year-above-the-header.md) | An id that looks like a year was passed over as a title |
 | [B682](B682-listed-part-of-one-partition.md) | A lost part that `_SUCCESS` lists passed if only its partition was given |
 | [B683](B683-certificates-folder-with-a-stray-file.md) | `cluster up --tls` ended in etcd's stack trace if `certs/` held only a stray file |
 | [B690](B690-weak-pair-allows-random-rows.md) | `--allow-weak-pair` let unwritten rows go live |
 | [B700](B700-float16-attention-crashes-the-runtime.md) | A float16 tower with attention crashed `write_export`, and `publish` refused it |
+| [B710](B710-overload-on-too-many-connections.md) | An overload on more connections than the limit collapsed |
 | [B711](B711-large-json-bodies-close-each-other.md) | Large JSON bodies that arrived together were all lost |
+| [B712](B712-large-grpc-messages-close-each-other.md) | Large gRPC messages that arrive together were nearly all lost |
 | [B720](B720-checker-passed-short-answers.md) | The checker passed a short answer that was under the recall floor |
 | [B730](B730-export-of-protobuf-fields.md) | `write_export` crashed on a history that was a protobuf repeated field |
 | [B731](B731-export-of-refilled-arrow-arrays.md) | `write_export` wrote the last history for all, if Arrow arrays shared a refilled buffer |
 | [B732](B732-pandas-nan-in-a-sample.md) | A sample that pandas wrote was refused for a NaN in an unused feature |
 | [B733](B733-nans-crowd-out-forms.md) | NaNs in unused features kept a rare request out of the trial |
+| [B734](B734-row-numbers-from-two.md) | Row numbers were taken down if they counted the header |
+| [B735](B735-stray-quote-swallows-other-forms.md) | Stray quotes still swallowed rows with words before the id |
 | [B736](B736-diverged-table-taken-for-caps.md) | A diverged table went live if values of the request capped it |
 | [B740](B740-stalled-uploads-keep-others-out.md) | Stalled uploads had another address's requests refused |
 | [B741](B741-restarts-elsewhere-spend-a-spare.md) | One replica's restarts let a commit spend another shard's last spare copy |
 | [B742](B742-slow-uploads-that-fit-are-refused.md) | Slow uploads that fitted the budget were refused |
 | [B750](B750-slow-store-stalls-a-burst.md) | On a slow store, waiting takedowns came into force one at a time |
 | [B751](B751-checkpoint-beside-a-whole-list.md) | A gateway that started after a long `replace` passed its memory limit |
+| [B752](B752-halves-under-other-names.md) | Halves of two exports still built as one index under other names |
 | [B760](B760-trained-item-head-refused.md) | A trained scale or norm over fixed item vectors was refused at every retraining |
+| [B761](B761-scaled-retry.md) | A retry that fills its catalog up from an earlier run passes if it is scaled |
 | [B762](B762-decayed-rows-refused.md) | Rows that had only decayed were refused after a longer sibling run, or once centred |
 | [B763](B763-constant-matrix-frees-vectors.md) | A constant of two axes let a late item job pass as the repair of a tower |
+| [B764](B764-turned-rows-hold-a-sound-run.md) | A sound warm start is held if some of its rows turn |
 | [B765](B765-mend-from-the-next-run.md) | A mend could take its rows from the next run |
 | [B766](B766-sample-padded-beyond-the-tower.md) | A sample that was padded beyond the tower's length was refused as a weak pair |
+| [B770](B770-small-calls-wait-behind-uploads.md) | Small gRPC calls wait behind large ones that would fit |
+| [B801](B801-items-of-an-unpublished-checkpoint.md) | A tower passed with the items of a checkpoint that was never published |
+| [B802](B802-build-ignored-the-run-file.md) | `index build` stamped any run on vectors whose export named another |
+| [B803](B803-structureless-catalog-held.md) | A sound catalog with little structure was held |
+| [B804](B804-short-id-above-the-header.md) | `502 urgent` above a takedown file's header was dropped |
+| [B805](B805-python-reads-bytes-as-ids.md) | The Python client sent each byte of `bytes` as an id |
+| [B806](B806-rolled-back-model-with-other-padding.md) | A rolled-back model went live with other padding |
+| [B807](B807-padded-sample-hides-quality.md) | A padded sample turned the quality hold off |
+| [B808](B808-dry-run-hides-hold.md) | A dry run passed an export that would be held |
+| [B809](B809-tower-fails-on-unseen-requests.md) | A tower that failed on long histories or new users went live |
+| [B810](B810-second-cluster-on-one-etcd.md) | A second cluster on the same etcd takes over the first one's shards |
+| [B811](B811-replacements-get-no-shards.md) | Under churn, replacements got no shards until nothing served |
+| [B812](B812-restarts-stop-repairs.md) | A rolling restart stopped repairs and drains |
+| [B813](B813-restarts-hold-a-rollback.md) | A rolling restart held a rollback, and `status` hid why |
+| [B814](B814-unreached-replicas-take-the-catalog.md) | Replicas out of reach were told to load the whole catalog |
+| [B815](B815-stampede-without-a-controller.md) | Without a controller, every node reads the store |
+| [B816](B816-a-lost-zone-holds-a-rollout.md) | A lost zone held a sound generation |
+| [B817](B817-drained-names-fill-the-record.md) | Drained names filled the record |
+| [B818](B818-stopping-gateway-gave-no-notice.md) | A gateway that stopped in good order lost requests behind a balancer |
+| [B819](B819-slow-and-long-json-bodies.md) | Slow or long JSON bodies made others late |
+| [B821](B821-killed-tower-refuses-everything.md) | When the process that holds a tower is killed, its gateway refuses everything |
+| [B822](B822-python-client-under-gevent-and-windows.md) | `get_many` timed out under gevent, and `import genpin` needed Unix clocks |
+| [B823](B823-s3-ignored-config-and-proxies.md) | S3 ignored `~/.aws/config` and proxies |
+| [B824](B824-lowering-case-needed-a-locale.md) | A tower that lowers a string's case did not load in a slim container |
+| [B825](B825-sample-read-whole.md) | `publish` held all of its sample in memory |
+| [B826](B826-finished-spark-export-refused.md) | A finished Spark export was refused |
+| [B827](B827-mismatches-from-reading.md) | Four mismatches with KMS, MinIO, chunked bodies and etcd's releases |
+| [B828](B828-a-refresh-supersedes-a-new-model.md) | A refresh of the serving catalog superseded a staged new model |
+| [B860](B860-string-ids-and-blank-padding.md) | A tower with string ids was refused, and one with a blank row 0 was asked for its padding |
+| [B930](B930-rolled-back-vectors-return.md) | Rolled-back item vectors went live again with the next catalog refresh |
+| [B931](B931-holdout-weakens-the-checks.md) | `--holdout` could turn the quality checks off |
+| [B932](B932-dry-run-misses-a-staged-run.md) | A dry run passed an export that `publish` then refused |
