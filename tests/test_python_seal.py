@@ -1,9 +1,12 @@
 """The helpers hash the weights that a model really holds, as the manual defines it."""
 
 import json
+import shutil
 
 import numpy as np
+import onnx
 import pytest
+import towers
 from pipeline import MODELS, NumpyModel, catalog, embed, loaded, trained, write_items, write_tower
 
 from genpin import _string_ids, hash_catalog, hash_id, seal
@@ -65,6 +68,64 @@ if "AdamW" in MODELS:
         seal.write_items(
             tmp_path, new.state_dict(), item_ids=[1], embed=lambda _, ids: equal.embed_items(ids)
         )
+
+
+@pytest.mark.parametrize("kind", MODELS)
+def test_the_graph_of_the_checkpoint_before_is_refused(tmp_path, kind):
+    old = trained(MODELS[kind](), 0)
+    new = trained(old, 0, steps=1)
+    write_tower(tmp_path / "old", old, 0, "run")
+    for stale in (
+        lambda _, path: old.export(path),
+        lambda _, path: shutil.copytree(tmp_path / "old", path.parent, dirs_exist_ok=True),
+    ):
+        with pytest.raises(ValueError, match="another checkpoint"):
+            write_tower(tmp_path / "new", new, 0, "run", export=stale)
+    assert list((tmp_path / "new").iterdir()) == []
+
+
+def quantised(table, axis):
+    low, span = table.min(axis, keepdims=True), np.ptp(table, axis, keepdims=True)
+    return np.round(255 * (table - low) / span).astype(np.uint8)
+
+
+# What an exporter may make of a table, and a change to one row that must show through it.
+FORMS = {
+    "as it is": (np.asarray, 1e-4),
+    "transposed": (np.transpose, 1e-4),
+    "with fewer rows": (lambda table: table[:-5], 1e-4),
+    "half": (np.float16, 0.005),
+    "bfloat16 in float32": (lambda table: (table.view(np.uint32) & 0xFFFF0000).view(np.float32), 0.05),
+    "quantised": (lambda table: quantised(table, None), 0.05),
+    "quantised by row": (lambda table: quantised(table, 1), 0.05),
+    "quantised by column": (lambda table: quantised(table, 0), 0.05),
+    "with a norm folded in": (
+        lambda table: table * np.linspace(0.9, 1.1, towers.DIM, dtype="f") + 0.01,
+        1e-4,
+    ),
+}
+
+
+@pytest.mark.parametrize("name", FORMS)
+def test_a_graph_may_differ_from_the_model_only_by_its_own_precision(tmp_path, name):
+    (form, step), model = FORMS[name], NumpyModel()
+    graph = towers.tower(run=None, table=form(model["views"]))
+    write_tower(tmp_path, model, 0, "run", export=lambda _, path: onnx.save(graph, path))
+    model["views"][7] += step * model["items"][7]
+    with pytest.raises(ValueError, match="another checkpoint"):
+        write_tower(tmp_path, model, 0, "run", export=lambda _, path: onnx.save(graph, path))
+
+
+def test_an_export_may_merge_an_adapter_even_by_way_of_the_live_model(tmp_path):
+    def export(given, path):
+        for name, weights in given.items():
+            model[name][:] = weights
+        onnx.save(towers.tower(run=None, table=model["views"] + model["items"] / 100), path)
+
+    model = NumpyModel()
+    write_tower(tmp_path, model, 0, "run", export=export)
+    assert seal.checkpoint_id(model) == seal.checkpoint_id(NumpyModel())
+    assert (tmp_path / "tower.data").read_bytes() == (model["views"] + model["items"] / 100).tobytes()
 
 
 class StillTraining(NumpyModel):

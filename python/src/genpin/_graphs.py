@@ -25,6 +25,15 @@ def initializers(graph: onnx.GraphProto) -> Iterator[TensorProto]:
             yield from initializers(inner)
 
 
+def constants(graph: onnx.GraphProto) -> Iterator[TensorProto]:
+    """Its initializers, and the tensors that nodes hold themselves."""
+    yield from graph.initializer
+    for node in graph.node:
+        yield from (attribute.t for attribute in node.attribute if attribute.HasField("t"))
+        for inner in _subgraphs(node):
+            yield from constants(inner)
+
+
 def does_sums_on_ids(model: onnx.ModelProto) -> bool:
     """Whether ONNX Runtime alone may round integers that come from `item_ids`, as in a hash of them."""
     functions = {(function.domain, function.name) for function in model.functions}

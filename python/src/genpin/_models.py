@@ -1,5 +1,6 @@
 """Reads the weights and the outputs of a model, without importing its framework."""
 
+import copy
 import sys
 from collections.abc import Iterator, Mapping
 from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
@@ -39,6 +40,38 @@ def _arrays(model: Any) -> Iterator[np.ndarray]:
                     "or arrays in dictionaries and lists"
                 )
             yield np.ascontiguousarray(array, array.dtype.newbyteorder("<")).reshape(-1).view(np.uint8)
+
+
+def matrices(model: Any) -> Iterator[np.ndarray]:
+    """The weights that have two axes or more."""
+    for member in _members(model):
+        if hasattr(member, "state_dict"):
+            yield from matrices(member.state_dict())
+        elif len(getattr(member, "shape", ())) < 2:
+            continue
+        elif _is_torch(member, "Tensor"):
+            yield as_array(
+                (member.dequantize() if member.is_quantized else member.detach().to_dense()).cpu().float()
+            )
+        else:
+            yield np.asarray(member)
+
+
+def shifted(model: Any, places: int) -> Any:
+    """A copy in which the floats of each tensor have moved on by so many places, and so keep their range."""
+    if isinstance(model, Mapping):
+        other = copy.copy(model) if isinstance(model, dict) else {}
+        other.update({name: shifted(member, places) for name, member in model.items()})
+        return other
+    if isinstance(model, list | tuple):
+        return getattr(model, "_make", type(model))(shifted(member, places) for member in model)
+    if hasattr(model, "state_dict") or _is_torch(model, "Tensor"):
+        twin = copy.deepcopy(model)
+        for weights in _members(twin.state_dict() if hasattr(twin, "state_dict") else twin):
+            if _is_torch(weights, "Tensor") and weights.is_floating_point():
+                weights.detach().copy_(weights.roll(places))
+        return twin
+    return np.roll(model, places) if np.asarray(model).dtype.kind == "f" else model
 
 
 def tensor_digests(model: Any) -> set[str]:
