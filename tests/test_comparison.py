@@ -391,6 +391,14 @@ def test_a_holdout_that_was_cut_short_turns_no_check_off(shared, tmp_path):
     assert "lacks the next view" in publish(shared, export, "--dry-run", "--holdout", few).stderr
 
 
+def test_a_sample_that_was_cut_short_turns_no_check_off(shared, tmp_path):
+    export = write(tmp_path, DENSE, DENSE[:25_000])
+    towers.write_lines(export.histories, ALL[:10])
+    done = publish(shared, export, "--dry-run", "--json")
+    assert json.loads(done.stdout).get("holds") == ["quality"], done.stderr
+    assert "has only 10 requests" in done.stderr and "chance may hide" in done.stderr
+
+
 def test_added_and_removed_items_are_counted(shared, tmp_path):
     export = write(tmp_path, DENSE, np.concatenate([DENSE[30:], DENSE[:7]]))
     np.save(export.ids, np.arange(30, ITEMS + 7))

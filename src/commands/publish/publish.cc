@@ -54,7 +54,15 @@ absl::Status CompareWithEarlier(const PublishOptions& options, const StoreLayout
   constexpr std::string_view kTooShort = "has no history of two views or more, so it cannot show quality";
   if (!holdout.empty() && appraisals.fresh.holdout.ranks.empty())
     return absl::InvalidArgumentError(absl::StrCat(options.holdout.string(), " ", kTooShort));
+  const size_t users = std::max(fresh.ranks.size(), appraisals.fresh.holdout.ranks.size());
   if (fresh.ranks.empty()) pair.notes.push_back(absl::StrCat("The sample ", kTooShort, "."));
+  if (users > 0 && users < kAmpleUsers) {
+    pair.notes.push_back(
+        absl::StrFormat("Only %d sample users have two views or more, so chance may hide a worse model. Give "
+                        "--histories about "
+                        "10,000.",
+                        users));
+  }
   pair.change = appraisals.change;
 
   pb::Manifest& manifest = pair.manifest;

@@ -88,6 +88,7 @@ absl::StatusOr<Appraisals> AppraiseBoth(const Tower& tower, const LocalIndex& in
     return absl::OkStatus();
   };
   ASSIGN_OR_RETURN(all.fresh, appraise(tower, ids, local_shards));
+  all.unranked = sample.size() - all.fresh.sample.ranks.size();
   if (!serving.has_index()) return all;
 
   Ids serving_ids;

@@ -29,6 +29,7 @@ struct Appraisals {
   // Both are absent if nothing serves, or if its files are lost.
   std::optional<OfOne> serving;
   std::optional<CatalogChange> change;
+  size_t unranked = 0;  // the sample's other requests, such as those with no view to hide
 };
 
 // `tower` and `index` are the export's. `serving` and `holdout` may be empty.

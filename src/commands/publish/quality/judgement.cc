@@ -31,8 +31,8 @@ constexpr double kPlacesForOwnTraffic = 3;
 constexpr double kMostDecline = 0.25;
 // With fewer of the held-out views in either catalog, both generations miss nearly all of them.
 constexpr double kLeastKnownViews = 0.1;
-// With fewer users, chance hides losses that the sample shows.
-constexpr size_t kAmpleHoldout = 1000;
+// With fewer users, chance hides even the loss of a third of the hits.
+constexpr size_t kFewestUsers = 100;
 
 constexpr double kMostOverlapRatio = 3;
 constexpr double kNegligibleOverlap = 0.02;
@@ -189,6 +189,7 @@ std::string LongRows(const Appraisal& fresh, const Appraisal* serving, bool like
 
 // On its own sample, or more if that is not known. Releases up to 0.4.0 counted hits at other depths.
 double OwnHitRate(const pb::Manifest& manifest) {
+  if (const size_t users = manifest.quality().users(); users > 0 && users < kFewestUsers) return 1;
   if (manifest.judgement().hit_rate() > 0) return manifest.judgement().hit_rate();
   double rate = 1;
   for (auto depth = static_cast<double>(manifest.index().items());
@@ -237,6 +238,16 @@ pb::Judgement JudgeOn(const Appraisal& fresh, const Appraisal* serving, const pb
   return judgement;
 }
 
+// A file that was cut short would otherwise let anything pass. One who never had more users gets only a note.
+std::string TooFewUsers(const Appraisals& all, const pb::Manifest& before) {
+  const size_t users = std::max(all.fresh.sample.ranks.size() + all.unranked, all.fresh.holdout.ranks.size());
+  if (users >= kFewestUsers || 2 * users >= before.quality().users()) return "";
+  return absl::StrFormat(
+      "could not be compared with the serving one, since the sample has only %d requests, where that one had "
+      "at least %d",
+      users, before.quality().users());
+}
+
 }  // namespace
 
 double Length(std::span<const float> vector) {
@@ -256,17 +267,19 @@ void AddDoubt(Suspect suspect, std::string text, pb::Judgement& judgement) {
 }
 
 pb::Judgement Judge(const Appraisals& appraisals, const pb::Manifest& before, bool any_sample) {
-  const auto& [plan, fresh, serving, change] = appraisals;
+  const auto& [plan, fresh, serving, change, unranked] = appraisals;
   // A model hits more on its sample than on a holdout, and that is no sign of its own traffic.
   const double on_own_sample = std::max<double>(OwnHitRate(before), before.judgement().sample_hit_rate());
   pb::Judgement by_sample =
       JudgeOn(fresh.sample, serving ? &serving->sample : nullptr, before, on_own_sample, plan, any_sample);
+  if (serving && !any_sample) AddDoubt(Suspect::kNeither, TooFewUsers(appraisals, before), by_sample);
   const size_t users = fresh.holdout.ranks.size();
   if (users == 0) return by_sample;
   pb::Judgement by_holdout =
       JudgeOn(fresh.holdout, serving ? &serving->holdout : nullptr, before, OwnHitRate(before), plan);
   by_holdout.set_sample_hit_rate(by_sample.hit_rate());
-  const bool suffices = by_holdout.compared() && users >= std::min(kAmpleHoldout, fresh.sample.ranks.size());
+  const bool suffices =
+      by_holdout.compared() && users >= std::clamp(fresh.sample.ranks.size(), kFewestUsers, kAmpleUsers);
   return suffices || by_sample.doubts().empty() ? by_holdout : by_sample;
 }
 

@@ -11,9 +11,12 @@
 
 namespace genpin {
 
+// With fewer users, chance hides losses that should hold an export.
+inline constexpr size_t kAmpleUsers = 1000;
+
 // Goes by the holdout if there is one, and by the sample too unless the holdout is large enough to show a
-// loss. `before` is the serving generation's manifest. A sample that shows nothing of either generation is a
-// doubt, unless `any_sample` is set.
+// loss. `before` is the serving generation's manifest. A sample that shows nothing of either generation, or
+// that was cut short, is a doubt, unless `any_sample` is set.
 pb::Judgement Judge(const Appraisals& appraisals, const pb::Manifest& before, bool any_sample = false);
 
 // The half of a pair that may be the cause of a doubt.

@@ -47,6 +47,31 @@ TEST(Judgement, ASmallSampleShowsALargeLossAndNoSmallOne) {
   EXPECT_THAT(Against(Hitting(100, 50), Hitting(100, 35)).doubts(), ElementsAre(HasSubstr("best 200")));
 }
 
+TEST(Judgement, ASampleThatWasCutShortIsADoubt) {
+  const auto doubts = [](int earlier_users, int users, int holdout_users = 0) {
+    pb::Manifest before;
+    before.mutable_quality()->set_users(earlier_users);
+    const Appraisals::OfOne both = {Hitting(users, users / 2), Hitting(holdout_users, holdout_users / 2)};
+    return Judge({ExcerptPlan(kItems), both, both}, before).doubts();
+  };
+  EXPECT_THAT(doubts(4000, 8), ElementsAre(HasSubstr("only 8 ")));
+  EXPECT_THAT(doubts(4000, 0), ElementsAre(HasSubstr("only 0 ")));
+  EXPECT_THAT(doubts(4000, 8, 30), ElementsAre(HasSubstr("only 30 ")));
+  EXPECT_THAT(doubts(4000, 8, 1000), IsEmpty());
+  EXPECT_THAT(doubts(4000, 100), IsEmpty());
+  EXPECT_THAT(doubts(10, 8), IsEmpty());
+}
+
+TEST(Judgement, BadLuckOnAnEarlierSmallSampleIsNoSignOfOwnTraffic) {
+  pb::Manifest before;
+  before.mutable_quality()->set_users(10);
+  before.mutable_judgement()->set_hit_rate(0.4);
+  Appraisal worse = Hitting(4000, 1800);
+  std::ranges::replace(worse.ranks, 900, 300);
+  EXPECT_THAT(Judge({ExcerptPlan(kItems), {worse}, {{Hitting(4000, 2500)}}}, before).doubts(),
+              ElementsAre(HasSubstr("best 200")));
+}
+
 TEST(Judgement, OnlyAnAmpleHoldoutOverrulesTheSample) {
   const auto doubts = [](int sample_hits, const Appraisal& before, const Appraisal& after) {
     return Judge({ExcerptPlan(kItems), {Hitting(4000, sample_hits), after}, {{Hitting(4000, 2000), before}}},
