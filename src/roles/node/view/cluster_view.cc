@@ -217,6 +217,7 @@ absl::Status ClusterView::Join(const pb::ClusterConfig& config, std::string_view
   ListReplicas();
   wakeups_.heartbeat.Notify();
   wakeups_.store_reader.Notify();
+  wakeups_.takedown_scout.Notify();
   wakeups_.keeper.Notify();
   return absl::OkStatus();
 }

@@ -91,8 +91,11 @@ void TakedownFollower::Scout(const std::stop_token& stop) {
   const StoreDeadline deadline(stop);
   absl::Status store;
   for (Instant due; !stop.stop_requested();) {
-    absl::Status outcome = ReadAhead();
-    if (outcome.ok() && BootClock::now() >= due) {
+    // A gateway may start before its cluster is founded. Until it joins, the store reader reports on the
+    // store.
+    const bool joined = !node_.view.Read().cluster_id.empty();
+    absl::Status outcome = joined ? ReadAhead() : absl::OkStatus();
+    if (joined && outcome.ok() && BootClock::now() >= due) {
       store = CheckStore();
       due = BootClock::now() + (store.ok() ? kCheckInterval : kRecheckInterval);
     }
@@ -100,7 +103,8 @@ void TakedownFollower::Scout(const std::stop_token& stop) {
     node_.status.SetProblem(OwnStatus::Concern::kTakedownLog,
                             Annotate(outcome, "a new takedown or a restart would fail"));
     Pause(stop, kLeastInterval);
-    node_.wakeups.takedown_scout.Wait(stop, outcome.ok() ? due - BootClock::now() : kRecheckInterval);
+    node_.wakeups.takedown_scout.Wait(stop,
+                                      joined && outcome.ok() ? due - BootClock::now() : kRecheckInterval);
   }
 }
 

@@ -37,5 +37,22 @@ TEST_F(TakedownFollowerTest, WhatWasReadAheadIsAtHandWhateverBecomesOfTheStore) 
   EXPECT_THAT(node.serving.Get(&Serving::Terms::takedowns).ids->Sorted(), testing::ElementsAre(5));
 }
 
+TEST_F(TakedownFollowerTest, AnEmptyStoreIsAFaultOnlyOnceThereIsACluster) {
+  const auto store = OpenStore(scratch_.string()).value();
+  prometheus::Registry registry;
+  NodeContext node({.role = NodeOptions::Role::kGateway}, {}, {}, *store, registry);
+  node.status.SetProblem(OwnStatus::Concern::kTakedownLog, absl::UnknownError("not scouted"));
+  const TakedownFollower follower(node, node.catalog);
+  ASSERT_TRUE(Eventually([&] { return node.status.Read().problem() != "not scouted"; }));
+  EXPECT_EQ(node.status.Read().problem(), "");
+
+  pb::Record record;
+  record.set_format(kRecordFormat);
+  record.mutable_config()->set_cluster_id("ours");
+  ASSERT_EQ(node.view.HearRecord(record, BootClock::now(), /*wrote=*/false), absl::OkStatus());
+  ASSERT_TRUE(Eventually([&] { return !node.status.Read().problem().empty(); }));
+  EXPECT_THAT(node.status.Read().problem(), testing::HasSubstr("holds no cluster"));
+}
+
 }  // namespace
 }  // namespace genpin
