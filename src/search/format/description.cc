@@ -53,7 +53,7 @@ absl::StatusOr<Items> LoadShardItems(const pb::IndexDescription& index, uint32_t
 
 absl::StatusOr<Items> LoadSampleItems(const pb::IndexDescription& index, const Path& path) {
   ASSIGN_OR_RETURN(SectionFile file, SectionFile::Load(path, index.routing().sha256()));
-  ASSIGN_OR_RETURN(const Items items, file.header().format == 2
+  ASSIGN_OR_RETURN(const Items items, file.table().format == 2
                                           ? ImitateVersion2Sample(file, SampleSize(index.items()))
                                           : Items::Read(std::move(file)));
   if (items.shard != Items::kNoShard || items.dim != index.dim()) return NotAsDescribed(path);

@@ -13,20 +13,22 @@ namespace genpin {
 namespace {
 
 constexpr std::array<char, 8> kMagic{'g', 'p', 'i', 't', 'e', 'm', 's', '_'};
-enum Section : uint8_t { kShard, kCentroids, kIds, kRuns, kRows };
+constexpr std::array kKnownSections{index_section::kShard, index_section::kCentroids, index_section::kIds,
+                                    index_section::kRuns, index_section::kRows};
 
 }  // namespace
 
 absl::StatusOr<Items> Items::Read(SectionFile file) {
-  if (file.header().format == 2) return ReadVersion2Shard(std::move(file));
-  const auto shard = file.Section<uint32_t>(kShard);
-  Items items{.dim = file.header().dim,
-              .rows = file.Section<float>(kRows),
-              .ids = file.Section<int64_t>(kIds),
-              .runs = file.Section<uint32_t>(kRuns),
-              .centroids = file.Section<float>(kCentroids)};
+  if (file.table().format == 2) return ReadVersion2Shard(std::move(file));
+  RETURN_IF_ERROR(file.table().CheckKnown(file.path().string(), kKnownSections));
+  const auto shard = file.Section<uint32_t>(index_section::kShard);
+  Items items{.dim = file.table().dim,
+              .rows = file.Section<float>(index_section::kRows),
+              .ids = file.Section<int64_t>(index_section::kIds),
+              .runs = file.Section<uint32_t>(index_section::kRuns),
+              .centroids = file.Section<float>(index_section::kCentroids)};
   const size_t runs = items.centroids.size() / items.dim;
-  if (file.header().magic != kMagic || shard.size() != 1 || items.runs.size() != items.size() ||
+  if (file.table().magic != kMagic || shard.size() != 1 || items.runs.size() != items.size() ||
       items.rows.size() != items.size() * items.dim || items.centroids.size() != runs * items.dim ||
       std::ranges::any_of(items.runs, [&](uint32_t run) { return run >= runs; })) {
     return file.Damaged();
@@ -52,21 +54,28 @@ Items Items::Regrouped(size_t list_items) const {
 absl::StatusOr<ItemsWriter> ItemsWriter::Create(const Path& path, uint32_t shard, size_t items,
                                                 MatrixView centroids) {
   ASSIGN_OR_RETURN(File file, File::Open(path, O_WRONLY | O_CREAT | O_TRUNC));
-  const std::array<uint64_t, 5> bytes{sizeof shard, Flat(centroids).size_bytes(), items * sizeof(int64_t),
-                                      items * sizeof(uint32_t), items * centroids.cols() * sizeof(float)};
-  ASSIGN_OR_RETURN(const SectionHeader header, WriteSectionHeader(file, kMagic, centroids.cols(), bytes));
-  ItemsWriter writer(path, header);
-  RETURN_IF_ERROR(writer.Put<uint32_t>(file, kShard, 0, {&shard, 1}));
-  RETURN_IF_ERROR(writer.Put<float>(file, kCentroids, 0, Flat(centroids)));
+  SectionTable table{
+      .magic = kMagic,
+      .dim = static_cast<uint32_t>(centroids.cols()),
+      .entries = {{std::string(index_section::kShard), sizeof shard},
+                  {std::string(index_section::kCentroids), Flat(centroids).size_bytes()},
+                  {std::string(index_section::kIds), items * sizeof(int64_t)},
+                  {std::string(index_section::kRuns), items * sizeof(uint32_t)},
+                  {std::string(index_section::kRows), items * centroids.cols() * sizeof(float)}}};
+  const std::string start = table.LayOut();
+  RETURN_IF_ERROR(file.Write(0, start.data(), start.size()));
+  ItemsWriter writer(path, std::move(table));
+  RETURN_IF_ERROR(writer.Put<uint32_t>(file, index_section::kShard, 0, {&shard, 1}));
+  RETURN_IF_ERROR(writer.Put<float>(file, index_section::kCentroids, 0, Flat(centroids)));
   return writer;
 }
 
 absl::Status ItemsWriter::Write(size_t first, std::span<const float> rows, std::span<const int64_t> ids,
                                 std::span<const uint32_t> runs) const {
   ASSIGN_OR_RETURN(const File file, File::Open(path_, O_WRONLY));
-  RETURN_IF_ERROR(Put(file, kIds, first, ids));
-  RETURN_IF_ERROR(Put(file, kRuns, first, runs));
-  return Put(file, kRows, first * header_.dim, rows);
+  RETURN_IF_ERROR(Put(file, index_section::kIds, first, ids));
+  RETURN_IF_ERROR(Put(file, index_section::kRuns, first, runs));
+  return Put(file, index_section::kRows, first * table_.dim, rows);
 }
 
 }  // namespace genpin

@@ -18,7 +18,7 @@ struct Items {
   // The sample's number.
   static constexpr uint32_t kNoShard = UINT32_MAX;
 
-  // Reads a shard's file, or a sample of the present format.
+  // Reads a shard's file, or a sample of format 3 or later.
   static absl::StatusOr<Items> Read(SectionFile file);
 
   // These items, in runs of new lists of about `list_items`. Uses all cores.
@@ -57,16 +57,16 @@ class ItemsWriter {
                      std::span<const uint32_t> runs) const;
 
  private:
-  ItemsWriter(Path path, const SectionHeader& header) : path_(std::move(path)), header_(header) {}
+  ItemsWriter(Path path, SectionTable table) : path_(std::move(path)), table_(std::move(table)) {}
 
   template <class T>
-  absl::Status Put(const File& file, size_t section, size_t first, std::span<const T> values) const {
-    return file.Write(header_.sections[section].offset + (first * sizeof(T)), values.data(),
-                      values.size_bytes());
+  absl::Status Put(const File& file, std::string_view section, size_t first,
+                   std::span<const T> values) const {
+    return file.Write(table_.Find(section)->offset + (first * sizeof(T)), values.data(), values.size_bytes());
   }
 
   Path path_;
-  SectionHeader header_;
+  SectionTable table_;
 };
 
 }  // namespace genpin

@@ -1,7 +1,6 @@
-// The container of every index file: a header, then numbered arrays.
+// The container of every index file: a SectionTable, and then its sections.
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <memory>
 #include <span>
@@ -9,31 +8,9 @@
 
 #include "absl/status/statusor.h"
 #include "base/file.h"
+#include "search/format/section_table.h"
 
 namespace genpin {
-
-inline constexpr uint32_t kIndexFormat = 3;
-inline constexpr uint32_t kOldestIndexFormat = 2;
-
-// FAILED_PRECONDITION unless this release reads it.
-absl::Status CheckIndexFormat(std::string_view what, uint32_t format);
-
-// All numbers in these files are little-endian.
-struct SectionHeader {
-  struct Extent {
-    uint64_t offset = 0;
-    uint64_t bytes = 0;
-  };
-
-  std::array<char, 8> magic{};
-  uint32_t format = kIndexFormat;
-  uint32_t dim = 0;
-  std::array<Extent, 15> sections{};
-};
-
-// Lays out sections of these sizes, and writes the header. The caller fills them.
-absl::StatusOr<SectionHeader> WriteSectionHeader(const File& file, std::array<char, 8> magic, uint32_t dim,
-                                                 std::span<const uint64_t> section_bytes);
 
 class SectionFile {
  public:
@@ -42,22 +19,25 @@ class SectionFile {
   // The file itself, unverified and read on demand, for commands. Past tens of thousands, a copy.
   static absl::StatusOr<SectionFile> Map(const Path& path);
 
-  const SectionHeader& header() const { return *reinterpret_cast<const SectionHeader*>(bytes_.data()); }
+  const Path& path() const { return path_; }
+  const SectionTable& table() const { return table_; }
 
+  // Empty if there is no such section. It stays valid while any copy of this lives.
   template <class T>
-  std::span<const T> Section(size_t number) const {
-    const auto [offset, bytes] = header().sections[number];
-    if (bytes == 0) return {};
-    return {reinterpret_cast<const T*>(&bytes_[offset]), bytes / sizeof(T)};
+  std::span<const T> Section(std::string_view name) const {
+    const SectionTable::Entry* const entry = table_.Find(name);
+    if (entry == nullptr || entry->bytes == 0) return {};
+    return {reinterpret_cast<const T*>(&bytes_[entry->offset]), entry->bytes / sizeof(T)};
   }
 
   // For the caller to return if the sections do not fit together.
-  absl::Status Damaged() const;
+  absl::Status Damaged() const { return DamagedIndexFile(path_.string()); }
 
  private:
   absl::StatusOr<SectionFile> Checked() &&;
 
   Path path_;
+  SectionTable table_;
   std::shared_ptr<const void> storage_;
   std::span<const std::byte> bytes_;
 };

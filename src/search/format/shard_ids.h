@@ -2,16 +2,12 @@
 #pragma once
 
 #include <cstdint>
-#include <string>
 #include <vector>
 
-#include "absl/functional/function_ref.h"
 #include "absl/status/statusor.h"
+#include "search/format/section_table.h"
 
 namespace genpin {
-
-// Gives exactly that many bytes of the file, or fails.
-using ReadRange = absl::FunctionRef<absl::StatusOr<std::string>(uint64_t offset, uint64_t bytes)>;
 
 // In no order, and unverified: for reports, not for answers.
 absl::StatusOr<std::vector<int64_t>> ReadShardIds(ReadRange read);

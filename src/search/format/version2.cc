@@ -10,7 +10,9 @@ namespace genpin {
 namespace {
 
 constexpr std::array<char, 8> kShardMagic{'g', 'p', 's', 'h', 'a', 'r', 'd', '_'};
-enum ShardSection : uint8_t { kRows = 0, kNumber = 1, kTags = 9 };
+constexpr std::string_view kRows = "0";
+constexpr std::string_view kNumber = "1";
+constexpr std::string_view kTags = "9";
 
 struct ItemTag {
   int64_t id;
@@ -19,7 +21,13 @@ struct ItemTag {
 };
 
 constexpr std::array<char, 8> kRoutingMagic{'g', 'p', 'r', 'o', 'u', 't', 'e', 's'};
-enum RoutingSection : uint8_t { kHeadWidth = 1, kMean, kRotation, kCovariance, kCodes = 6, kScales, kTraits };
+constexpr std::string_view kHeadWidth = "1";
+constexpr std::string_view kMean = "2";
+constexpr std::string_view kRotation = "3";
+constexpr std::string_view kCovariance = "4";
+constexpr std::string_view kCodes = "6";
+constexpr std::string_view kScales = "7";
+constexpr std::string_view kTraits = "8";
 enum Trait : uint8_t { kHeadSpread, kTailSpread, kSize = 4, kMeanLength, kLengthSpread, kTraitCount = 8 };
 
 // Centroids lie in blocks of [width / 4][16][4] bytes, each its code plus 64.
@@ -30,7 +38,7 @@ float CentroidCode(std::span<const uint8_t> codes, size_t width, size_t list, si
 }  // namespace
 
 absl::StatusOr<Items> ReadVersion2Shard(SectionFile file) {
-  Items items{.dim = file.header().dim, .rows = file.Section<float>(kRows)};
+  Items items{.dim = file.table().dim, .rows = file.Section<float>(kRows)};
   std::vector<int64_t> ids(items.rows.size() / items.dim);
   size_t found = 0;
   for (const ItemTag& tag : file.Section<ItemTag>(kTags)) {
@@ -39,7 +47,7 @@ absl::StatusOr<Items> ReadVersion2Shard(SectionFile file) {
     ++found;
   }
   const auto number = file.Section<uint32_t>(kNumber);
-  if (file.header().magic != kShardMagic || number.size() != 1 || found * items.dim != items.rows.size())
+  if (file.table().magic != kShardMagic || number.size() != 1 || found * items.dim != items.rows.size())
     return file.Damaged();
   items.shard = number[0];
   items.ids = items.Keep(std::move(ids));
@@ -50,14 +58,14 @@ absl::StatusOr<Items> ReadVersion2Shard(SectionFile file) {
 // An item was a length times a direction. A direction was the mean plus, in rotated coordinates, its
 // list's centroid and a residual, whose head and tail each had a spread.
 absl::StatusOr<Items> ImitateVersion2Sample(const SectionFile& routing, size_t count) {
-  const size_t dim = routing.header().dim;
+  const size_t dim = routing.table().dim;
   const auto head_width = routing.Section<uint32_t>(kHeadWidth);
   const MatrixView mean = ViewOf(routing.Section<float>(kMean), dim);
   const MatrixView rotation = ViewOf(routing.Section<float>(kRotation), dim);
   const MatrixView covariance = ViewOf(routing.Section<float>(kCovariance), dim);
   const auto codes = routing.Section<uint8_t>(kCodes);
   const auto scales = routing.Section<float>(kScales);
-  if (routing.header().magic != kRoutingMagic || head_width.size() != 1 || mean.rows() != 1 ||
+  if (routing.table().magic != kRoutingMagic || head_width.size() != 1 || mean.rows() != 1 ||
       rotation.rows() != rotation.cols() || covariance.rows() != covariance.cols() || scales.empty() ||
       scales.size() % 16 != 0 || codes.size() != scales.size() * ByteWidth(dim) ||
       routing.Section<float>(kTraits).size() != kTraitCount * scales.size()) {

@@ -1,0 +1,80 @@
+#include "search/format/items.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include "absl/log/check.h"
+#include "base/status.h"
+#include "search/format/shard_ids.h"
+
+namespace genpin {
+namespace {
+
+using testing::ElementsAreArray;
+using testing::HasSubstr;
+
+constexpr std::array<int64_t, 2> kIds{7, -9};
+constexpr std::array<float, 4> kRows{1, 2, 3, 4};
+
+class ItemsFileTest : public testing::Test {
+ protected:
+  ItemsFileTest() {
+    const ItemsWriter writer = ItemsWriter::Create(path_, 5, 2, ViewOf(kRows, 2)).value();
+    CHECK_OK(writer.Write(0, kRows, kIds, std::array<uint32_t, 2>{0, 1}));
+    bytes_ = ReadFile(path_).value();
+    table_ = SectionFile::Map(path_)->table();
+  }
+  ~ItemsFileTest() override { std::filesystem::remove(path_); }
+
+  // The file as a later release might write it, with `extra` before all other sections.
+  std::string With(const SectionTable::Entry& extra) const {
+    SectionTable table = table_;
+    table.entries.insert(table.entries.begin(), extra);
+    std::string bytes = table.LayOut();
+    for (size_t i = 0; const SectionTable::Entry& old : table_.entries) {
+      bytes.resize(table.entries[++i].offset);
+      bytes.append(bytes_, old.offset, old.bytes);
+    }
+    return bytes;
+  }
+
+  absl::StatusOr<Items> Read(const std::string& bytes) const {
+    CHECK_OK(WriteFileAtomically(path_, bytes));
+    ASSIGN_OR_RETURN(SectionFile file, SectionFile::Map(path_));
+    return Items::Read(std::move(file));
+  }
+
+  const Path path_ = Path(testing::TempDir()) / absl::StrCat("items-", getpid());
+  std::string bytes_;
+  SectionTable table_;
+};
+
+TEST_F(ItemsFileTest, AnUnknownOptionalSectionIsSkipped) {
+  const std::string bytes = With({.name = "hints", .bytes = 100, .required = false});
+  const Items items = Read(bytes).value();
+  EXPECT_EQ(items.shard, 5);
+  EXPECT_THAT(items.ids, ElementsAreArray(kIds));
+  EXPECT_THAT(items.rows, ElementsAreArray(kRows));
+  EXPECT_THAT(ReadShardIds([&](uint64_t at, uint64_t size) { return bytes.substr(at, size); }).value(),
+              ElementsAreArray(kIds));
+}
+
+TEST_F(ItemsFileTest, AnUnknownRequiredSectionIsRefusedByName) {
+  const std::string longest(40, 'x');
+  const absl::Status status = Read(With({.name = longest})).status();
+  EXPECT_TRUE(absl::IsFailedPrecondition(status));
+  EXPECT_THAT(status.message(), HasSubstr('"' + longest + '"'));
+}
+
+TEST_F(ItemsFileTest, ARepeatedNameIsDamage) {
+  EXPECT_TRUE(absl::IsDataLoss(Read(With({.name = "ids", .bytes = sizeof kIds})).status()));
+}
+
+TEST_F(ItemsFileTest, AFileThatIsCutShortIsDamage) {
+  for (size_t size = 0; size < bytes_.size(); size += 13)
+    EXPECT_TRUE(absl::IsDataLoss(Read(bytes_.substr(0, size)).status())) << size;
+}
+
+}  // namespace
+}  // namespace genpin
