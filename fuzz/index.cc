@@ -58,7 +58,7 @@ std::string ScanOne(const Shard& shard, std::string_view request) {
   static Scanner scanner;
   const std::unique_ptr<ScanJob> job = ScanJob::Parse(request, kDim);
   if (job == nullptr) return {};
-  scanner.Scan(shard, 0, shard.runs(), std::array{job.get()});
+  scanner.Scan(shard, 0, shard.runs(), std::array{ScanReader{job.get()}});
   return job->Reply();
 }
 

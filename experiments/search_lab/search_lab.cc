@@ -63,13 +63,13 @@ class Replica {
         costs[thread].replica_seconds += ThreadCpuSeconds() - began;
         meet.arrive_and_wait();
       };
-      std::vector<ScanJob*> readers(each);
+      std::vector<ScanReader> readers(each);
       for (size_t first = 0; first + each <= frames.size(); first += each) {
         share(each, [&](size_t i) {
           jobs[i] = ScanJob::Parse(frames[first + i], search_.searcher->dim());
-          jobs[i]->Prepare(*search_.shards[0]);
+          search_.shards[0]->Prepare(*jobs[i]);
         });
-        std::ranges::transform(jobs, readers.begin(), &std::unique_ptr<ScanJob>::get);
+        std::ranges::transform(jobs, readers.begin(), [](const auto& job) { return ScanReader{job.get()}; });
         ScanStats stats;
         share(slices_.size(), [&](size_t i) {
           stats += scanners_[thread].Scan(*slices_[i].shard, slices_[i].first, slices_[i].runs, readers);
@@ -98,7 +98,7 @@ class Replica {
   Limits Measure(const std::string& frame) const {
     const Shard& first = *search_.shards[0];
     const std::unique_ptr<ScanJob> job = ScanJob::Parse(frame, first.dim());
-    job->Prepare(first);
+    first.Prepare(*job);
     std::vector<Limits> each(scanners_.size());
     ParallelFor(each.size(), [&](size_t thread) {
       each[thread] = {LookTime(first, *job), 0};

@@ -106,6 +106,8 @@ struct MemoryRoom {
   uint64_t for_requests = UINT64_MAX;  // what the generations leave, with those that are on their way
 };
 
+struct LoadMemory;
+
 struct NodeOptions {
   enum class Role : uint8_t { kGateway, kReplica };
 
@@ -124,6 +126,8 @@ struct NodeOptions {
   Security security;
   // Frees what the role keeps only for speed. Called when a load does not fit, or the limit is lowered.
   std::function<void()> free_idle_memory = [] {};
+  // What the loader takes for a shard. If empty, the node goes by the index's own estimate.
+  std::function<LoadMemory(const pb::IndexDescription&, uint32_t shard)> memory_for_shard;
 };
 
 // Thread-safe. Start returns at once, and the node joins and catches up in the background, so

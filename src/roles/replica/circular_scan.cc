@@ -50,7 +50,7 @@ void CircularScan::Take(Slice& slice) {
   for (auto member = members_.begin(); member != members_.end(); ++member) {
     if (member->slices_to_take > 0 && member->next == cursor_) {
       QueuedScan& scan = member->scan;
-      slice.readers.push_back({member, scan.job.get(), scan.targets[member->target].hidden.get()});
+      slice.readers.push_back({member, scan.job.get(), scan.targets[member->target].eligible.get()});
       slice.queries += scan.job->size();
       ++member->slices_under_way;
       --member->slices_to_take;

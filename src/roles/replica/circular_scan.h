@@ -19,7 +19,7 @@ namespace genpin {
 struct QueuedScan {
   struct Target {
     std::shared_ptr<const ServedShard> shard;
-    ServedShard::Mask hidden;
+    ServedShard::Mask eligible;
   };
 
   std::unique_ptr<ScanJob> job;
@@ -60,7 +60,7 @@ class CircularScan {
     struct Reader {
       Members::iterator member;
       ScanJob* job;
-      const std::vector<Bits>* hidden;  // may be null
+      const Eligibility* eligible;  // may be null
     };
 
     Place place;

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "roles/replica/scan_queue.h"
+#include "search/scan/shard.h"
 
 namespace genpin {
 namespace {
@@ -44,7 +45,7 @@ QueuedScan ScanOf(const Shards& shards, Instant expires = Instant::max()) {
   Append(request, &header);
   Append(request, vector.data(), vector.size());
   QueuedScan scan{.job = ScanJob::Parse(request, kDim), .arrived = kStart, .expires = expires};
-  for (const auto& shard : shards) scan.targets.push_back({shard, std::make_shared<std::vector<Bits>>()});
+  for (const auto& shard : shards) scan.targets.push_back({shard, std::make_shared<Eligibility>()});
   return scan;
 }
 
@@ -56,8 +57,8 @@ class Audited {
   void Join(const Shards& shards, Duration life) {
     QueuedScan scan = ScanOf(shards, now_ + life);
     Frame frame{.expires = scan.expires};
-    for (const auto& [shard, hidden] : scan.targets) {
-      frame.masks[shard.get()] = hidden.get();
+    for (const auto& [shard, eligible] : scan.targets) {
+      frame.masks[shard.get()] = eligible.get();
       for (size_t run = 0; run < shard->data().runs(); ++run) frame.owed.insert({shard.get(), run});
     }
     if (frame.owed.empty()) return;
@@ -76,7 +77,7 @@ class Audited {
     for (const Slice::Reader& reader : slice.readers) {
       Frame& frame = frames_.at(reader.job);
       EXPECT_FALSE(frame.expired);
-      EXPECT_EQ(reader.hidden, frame.masks.at(slice.place.shard));
+      EXPECT_EQ(reader.eligible, frame.masks.at(slice.place.shard));
       ++frame.slices_under_way;
       for (size_t i = 0; i < slice.runs; ++i)
         EXPECT_EQ(frame.owed.erase({slice.place.shard, slice.place.run + i}), 1);
@@ -109,7 +110,7 @@ class Audited {
  private:
   struct Frame {
     Instant expires;
-    std::map<const ServedShard*, const std::vector<Bits>*> masks;
+    std::map<const ServedShard*, const Eligibility*> masks;
     std::set<Place> owed;  // run by run
     int slices_under_way = 0;
     bool expired = false;
@@ -201,7 +202,7 @@ class ScanQueueTest : public testing::Test {
   // Tells whether it was dropped.
   static std::future<bool> Add(ScanQueue& queue, const Shards& shards, Priority priority, Duration life) {
     QueuedScan scan = ScanOf(shards, BootClock::now() + life);
-    for (QueuedScan::Target& target : scan.targets) target.hidden = nullptr;
+    for (QueuedScan::Target& target : scan.targets) target.eligible = nullptr;
     const auto dropped = std::make_shared<std::promise<bool>>();
     scan.priority = priority;
     scan.arrived = scan.expires - life;
@@ -219,11 +220,11 @@ TEST_F(ScanQueueTest, ExpiredWorkIsFreedThoughNoThreadHasTimeForIt) {
     const Shards serving = {ShardOf(2)};
     // Room for one scan of that priority.
     const size_t memory = ScanOf(serving).job->most_bytes() << static_cast<int>(priority);
-    ScanQueue queue(1, [memory] { return memory; }, metrics_);
+    ScanQueue queue(CpuBackEnd(), 1, [memory] { return memory; }, metrics_);
     std::promise<void> taken;
     std::promise<void> release;
     QueuedScan endless = ScanOf(serving);
-    endless.targets[0].hidden = nullptr;
+    endless.targets[0].eligible = nullptr;
     endless.done = [&taken, released = release.get_future().share()](QueuedScan&) {
       taken.set_value();
       released.wait();
@@ -250,10 +251,10 @@ TEST_F(ScanQueueTest, ExpiredWorkIsFreedThoughNoThreadHasTimeForIt) {
 TEST_F(ScanQueueTest, LowerPrioritiesAreServedThoughOrdinaryFramesAlwaysWait) {
   const Shards shards = {ShardOf(20)};
   std::function<void(QueuedScan&)> add_another;
-  ScanQueue queue(1, [] { return SIZE_MAX; }, metrics_);
+  ScanQueue queue(CpuBackEnd(), 1, [] { return SIZE_MAX; }, metrics_);
   add_another = [&](QueuedScan&) {
     QueuedScan scan = ScanOf(shards);
-    scan.targets[0].hidden = nullptr;
+    scan.targets[0].eligible = nullptr;
     scan.done = add_another;
     queue.Add(std::move(scan));
   };
@@ -268,10 +269,10 @@ TEST_F(ScanQueueTest, WorkingMemoryIsLimitedAndCanBeFreed) {
   constexpr int kThreads = 32;
   const Shards shards = {ShardOf(1)};
   std::atomic<int> ended = 0;
-  ScanQueue queue(kThreads, [] { return size_t{16} << 20; }, metrics_);
+  ScanQueue queue(CpuBackEnd(), kThreads, [] { return size_t{16} << 20; }, metrics_);
   for (int i = 0; i < kThreads; ++i) {
     QueuedScan scan = ScanOf(shards);
-    scan.targets[0].hidden = nullptr;
+    scan.targets[0].eligible = nullptr;
     // It keeps its thread, so that the next scan would take another.
     scan.done = [&ended](QueuedScan&) { std::this_thread::sleep_for(milliseconds(50)), ++ended; };
     queue.Add(std::move(scan));
@@ -287,7 +288,7 @@ TEST_F(ScanQueueTest, WorkingMemoryIsLimitedAndCanBeFreed) {
 // Nothing but the queue's own signals wakes a thread here.
 TEST_F(ScanQueueTest, NoScanIsLeftWaitingBesideIdleThreads) {
   const Shards shards = {ShardOf(1), ShardOf(9), ShardOf(20)};
-  ScanQueue queue(4, [] { return SIZE_MAX; }, metrics_);
+  ScanQueue queue(CpuBackEnd(), 4, [] { return SIZE_MAX; }, metrics_);
   std::mt19937 random(1);
   for (int burst = 0; burst < 200; ++burst) {
     std::vector<std::future<bool>> scans;

@@ -21,11 +21,12 @@ class RunningReplica final : public Replica {
       const absl::MutexLock lock(mutex_);
       if (service_) service_->FreeIdleMemory();
     };
+    options.memory_for_shard = std::bind_front(&ScanBackEnd::MemoryToLoad, &back_end_);
     ASSIGN_OR_RETURN(tls_, TlsServerContext(options.security, Audience::kMembers));
     ASSIGN_OR_RETURN(node_, Node::Start(
                                 options,
                                 [this](const LocalGeneration& files) {
-                                  return ServedShard::Load(files,
+                                  return ServedShard::Load(back_end_, files,
                                                            started_ ? node_->takedowns() : Takedowns());
                                 },
                                 [this] { return metrics_.latency.Recent(); }, registry_));
@@ -37,6 +38,7 @@ class RunningReplica final : public Replica {
                            .cluster_id = [this] { return node_->cluster_id(); },
                            .takedowns = [this] { return node_->takedowns(); },
                            .tls = tls_.get(),
+                           .back_end = &back_end_,
                            .cores = CoreCount(),
                            .scan_memory = [this] { return node_->scan_memory(); }},
         metrics_);
@@ -56,6 +58,7 @@ class RunningReplica final : public Replica {
   }
 
  private:
+  const ScanBackEnd& back_end_ = CpuBackEnd();
   prometheus::Registry registry_;
   ReplicaMetrics metrics_{registry_};
   TlsContext tls_;

@@ -12,37 +12,25 @@
 namespace genpin {
 namespace {
 
-// An ordinary slice is long enough to hide its set-up. The others are of one run, since nothing interrupts
-// them.
-constexpr size_t kOrdinarySliceRuns = 8;
-// About what one has touched after an overload.
-constexpr size_t kScannerBytes = 5 << 18;
 constexpr size_t kLeastScanners = 4;
 
-// Frames that hide different items take a scan each, which is only so while a takedown spreads.
-ScanStats ScanSlice(CircularScan::Slice& slice, Scanner& scanner) {
-  thread_local std::vector<ScanJob*> jobs;
-  ScanStats stats;
-  for (std::span rest = slice.readers; !rest.empty();) {
-    const std::vector<Bits>* const hidden = rest.front().hidden;
-    const size_t others =
-        std::ranges::partition(rest, [&](const auto& reader) { return reader.hidden == hidden; }).size();
-    jobs.clear();
-    for (const auto& reader : rest.first(rest.size() - others)) jobs.push_back(reader.job);
-    stats += scanner.Scan(slice.place.shard->data(), slice.place.run, slice.runs, jobs,
-                          hidden == nullptr ? std::span<const Bits>() : *hidden);
-    rest = rest.last(others);
-  }
-  return stats;
+ScanStats ScanSlice(const CircularScan::Slice& slice, ScanWorker& scanner) {
+  thread_local std::vector<ScanReader> readers;
+  readers.clear();
+  for (const auto& reader : slice.readers) readers.push_back({reader.job, reader.eligible});
+  return scanner.Scan(slice.place.shard->data(), slice.place.run, slice.runs, readers);
 }
 
 }  // namespace
 
-ScanQueue::ScanQueue(size_t cores, std::function<size_t()> memory, ReplicaMetrics& metrics)
-    : cores_(cores),
+// Slices of the lower priorities are of one run, since nothing interrupts them.
+ScanQueue::ScanQueue(const ScanBackEnd& back_end, size_t cores, std::function<size_t()> memory,
+                     ReplicaMetrics& metrics)
+    : back_end_(back_end),
+      cores_(cores),
       memory_(std::move(memory)),
       metrics_(metrics),
-      scans_{CircularScan(kOrdinarySliceRuns), CircularScan(1), CircularScan(1)} {
+      scans_{CircularScan(back_end.slice_runs()), CircularScan(1), CircularScan(1)} {
   absl::Cleanup stop = [this] { Stop(); };  // If one cannot start, the others are waited for.
   while (threads_.size() < cores) {
     std::jthread& thread = threads_.emplace_back(&ScanQueue::Work, this);
@@ -88,7 +76,7 @@ void ScanQueue::PrepareAndJoin(size_t priority) {
   if (NextPriority()) idle_.Signal();
   mutex_.unlock();
   const Instant began = BootClock::now();
-  scan.job->Prepare(scan.targets.front().shard->data());
+  scan.targets.front().shard->data().Prepare(*scan.job);
   scan.cpu = BootClock::now() - began;
   mutex_.lock();
   turns_.Charge(priority, scan.cpu, Waiting());
@@ -97,21 +85,23 @@ void ScanQueue::PrepareAndJoin(size_t priority) {
 
 std::optional<size_t> ScanQueue::NextPriority() const { return turns_.Next(Waiting()); }
 
-size_t ScanQueue::MostScanners() const { return std::max(kLeastScanners, memory_() / 2 / kScannerBytes); }
+size_t ScanQueue::MostScanners() const {
+  return std::max(kLeastScanners, memory_() / 2 / back_end_.worker_bytes());
+}
 
-std::unique_ptr<Scanner> ScanQueue::TakeScanner() {
+std::unique_ptr<ScanWorker> ScanQueue::TakeScanner() {
   if (idle_scanners_.empty()) {
     if (scanners_ >= MostScanners()) return nullptr;
     ++scanners_;
-    return std::make_unique<Scanner>();
+    return back_end_.NewWorker();
   }
-  std::unique_ptr<Scanner> scanner = std::move(idle_scanners_.back());
+  std::unique_ptr<ScanWorker> scanner = std::move(idle_scanners_.back());
   idle_scanners_.pop_back();
   return scanner;
 }
 
 void ScanQueue::FreeScanners() {
-  std::vector<std::unique_ptr<Scanner>> idle;  // freed after the lock is released
+  std::vector<std::unique_ptr<ScanWorker>> idle;  // freed after the lock is released
   const absl::MutexLock lock(mutex_);
   idle.swap(idle_scanners_);
   scanners_ -= idle.size();
@@ -125,7 +115,7 @@ size_t ScanQueue::scanners() {
 
 void ScanQueue::Work() {
   AskForOrdinaryTurns();
-  std::unique_ptr<Scanner> scanner;
+  std::unique_ptr<ScanWorker> scanner;
   uint64_t taken_at = 0;  // of the freeings
   CircularScan::Slice slice;
   CircularScan::Members ended;

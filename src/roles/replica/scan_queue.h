@@ -13,7 +13,7 @@
 #include "roles/replica/circular_scan.h"
 #include "roles/replica/metrics.h"
 #include "roles/replica/scan_turns.h"
-#include "search/scan/scanner.h"
+#include "search/scan/back_end.h"
 
 namespace genpin {
 
@@ -22,7 +22,8 @@ class ScanQueue {
  public:
   // A scan is dropped if those that wait may take `memory()` bytes already, or half as much for each priority
   // that is above its own. No more threads scan at once than half of it has working memory for.
-  ScanQueue(size_t cores, std::function<size_t()> memory, ReplicaMetrics& metrics);
+  ScanQueue(const ScanBackEnd& back_end, size_t cores, std::function<size_t()> memory,
+            ReplicaMetrics& metrics);
   ~ScanQueue() { Stop(); }
 
   void Add(QueuedScan scan);
@@ -41,7 +42,7 @@ class ScanQueue {
   void Stop();
   size_t MostScanners() const;
   // Null if there is no memory for another.
-  std::unique_ptr<Scanner> TakeScanner() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  std::unique_ptr<ScanWorker> TakeScanner() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   ScanTurns::Waiting Waiting() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // The priority to work for, if any.
   std::optional<size_t> NextPriority() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -50,6 +51,7 @@ class ScanQueue {
   // Releases the lock while it calls them.
   void Conclude(CircularScan::Members& ended) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
+  const ScanBackEnd& back_end_;
   const size_t cores_;
   const std::function<size_t()> memory_;
   ReplicaMetrics& metrics_;
@@ -62,7 +64,7 @@ class ScanQueue {
   std::array<CircularScan::Members, kPriorities> unprepared_ ABSL_GUARDED_BY(mutex_);
   ScanTurns turns_ ABSL_GUARDED_BY(mutex_);
   size_t held_bytes_ ABSL_GUARDED_BY(mutex_) = 0;  // the most that their jobs can take
-  std::vector<std::unique_ptr<Scanner>> idle_scanners_ ABSL_GUARDED_BY(mutex_);
+  std::vector<std::unique_ptr<ScanWorker>> idle_scanners_ ABSL_GUARDED_BY(mutex_);
   size_t scanners_ ABSL_GUARDED_BY(mutex_) = 0;  // with those in use
   uint64_t freeings_ ABSL_GUARDED_BY(mutex_) = 0;
 

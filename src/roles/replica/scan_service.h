@@ -20,7 +20,8 @@ struct ScanServiceOptions {
   std::function<uint64_t()> floor;
   std::function<std::string()> cluster_id;
   std::function<Takedowns()> takedowns;
-  boost::asio::ssl::context* tls = nullptr;  // must outlive the service
+  boost::asio::ssl::context* tls = nullptr;     // must outlive the service
+  const ScanBackEnd* back_end = &CpuBackEnd();  // the one that has loaded the shards
   size_t cores = 1;
   std::function<size_t()> scan_memory = [] { return SIZE_MAX; };  // bytes
 };

@@ -13,6 +13,7 @@
 #include "search/build/build.h"
 #include "search/format/description.h"
 #include "search/plan/search_batch.h"
+#include "search/scan/scanner.h"
 
 namespace genpin {
 namespace {
@@ -86,7 +87,7 @@ class ScanServiceTest : public testing::Test {
   std::multiset<int64_t> ScanAlone(std::string_view request) const {
     const std::unique_ptr<ScanJob> job = ScanJob::Parse(request, items_.dim());
     for (const auto& shard : held_)
-      Scanner().Scan(shard->data(), 0, shard->data().runs(), std::array{job.get()});
+      Scanner().Scan(shard->data(), 0, shard->data().runs(), std::array{ScanReader{job.get()}});
     return IdsIn(job->Reply());
   }
 

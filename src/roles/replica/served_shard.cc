@@ -15,16 +15,13 @@ constexpr size_t kMasksKept = 8;
 constexpr Duration kRest = std::chrono::seconds(2);
 constexpr size_t kFewIds = 64;
 
-bool Same(const std::vector<Bits>& a, const std::vector<Bits>& b) {
-  return std::ranges::equal(std::as_bytes(std::span(a)), std::as_bytes(std::span(b)));
-}
-
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<Resident>> ServedShard::Load(const LocalGeneration& files,
+absl::StatusOr<std::unique_ptr<Resident>> ServedShard::Load(const ScanBackEnd& back_end,
+                                                            const LocalGeneration& files,
                                                             const Takedowns& takedowns) {
-  ASSIGN_OR_RETURN(auto data, Shard::Open(files.manifest->index(), files.manifest->calibration().settings(),
-                                          files.shard, files.shard_file));
+  ASSIGN_OR_RETURN(auto data, back_end.Load(files.manifest->index(), files.manifest->calibration().settings(),
+                                            files.shard, files.shard_file));
   auto loaded = std::make_unique<ServedShard>(std::move(data));
   loaded->Hide(takedowns);
   return loaded;
@@ -56,12 +53,12 @@ ServedShard::Mask ServedShard::MaskFor(const Restoration& list) const {
   }
   Mask mask = MaskFor(list.version, list.subsets, list.check);
   if (mask == nullptr) return nullptr;
-  std::vector<Bits> less = data_->Show(*mask, [&](int64_t id) { return list.ids.contains(id); });
+  Eligibility less = data_->Show(*mask, [&](int64_t id) { return list.ids.contains(id); });
   const absl::MutexLock lock(mutex_);
-  if (!derived_.empty() && Same(*derived_.front().mask, less)) {
+  if (!derived_.empty() && *derived_.front().mask == less) {
     mask = derived_.front().mask;
-  } else if (!Same(*mask, less)) {
-    mask = std::make_shared<const std::vector<Bits>>(std::move(less));
+  } else if (*mask != less) {
+    mask = std::make_shared<const Eligibility>(std::move(less));
   }
   derived_.emplace_front(list.version, list.check, mask);
   if (derived_.size() > kMasksKept) derived_.pop_back();
@@ -83,12 +80,12 @@ void ServedShard::Hide(const Takedowns& takedowns) const {
   const absl::Cleanup release = [this] { claimed_ = false; };
   const size_t claim = Claim(takedowns.version, takedowns.digest);
   if (hidden_.exchange(claim) == claim || takedowns.ids == nullptr) return;
-  auto mask = std::make_shared<const std::vector<Bits>>(
+  auto mask = std::make_shared<const Eligibility>(
       data_->Hide([&](int64_t id) { return takedowns.ids->contains(id); }));
   const absl::MutexLock lock(mutex_);
   std::erase_if(masks_, [&](const auto& kept) { return kept.version >= takedowns.version; });
-  // Frames share a scan only if they share a mask, and a small takedown leaves most shards as they were.
-  if (!masks_.empty() && Same(*masks_.front().mask, *mask)) mask = masks_.front().mask;
+  // A small takedown leaves most shards as they were.
+  if (!masks_.empty() && *masks_.front().mask == *mask) mask = masks_.front().mask;
   masks_.emplace_front(takedowns.version, takedowns.Check(), std::move(mask));
   if (masks_.size() > kMasksKept) masks_.pop_back();
   walked_ = BootClock::now();

@@ -10,7 +10,7 @@
 #include "absl/synchronization/mutex.h"
 #include "roles/node/node.h"
 #include "rollout/record/takedowns/takedown_log.h"
-#include "search/scan/shard.h"
+#include "search/scan/back_end.h"
 
 namespace genpin {
 
@@ -25,17 +25,18 @@ struct Restoration {
 // One shard of one generation, and what a replica keeps beside it. Thread-safe.
 class ServedShard : public Resident {
  public:
-  using Mask = std::shared_ptr<const std::vector<Bits>>;
+  using Mask = std::shared_ptr<const Eligibility>;
 
-  explicit ServedShard(std::shared_ptr<const Shard> data) : data_(std::move(data)) {}
+  explicit ServedShard(std::shared_ptr<const LoadedShard> data) : data_(std::move(data)) {}
 
-  // A Loader, but for the takedowns.
-  static absl::StatusOr<std::unique_ptr<Resident>> Load(const LocalGeneration& files,
+  // A Loader, but for the back end and the takedowns.
+  static absl::StatusOr<std::unique_ptr<Resident>> Load(const ScanBackEnd& back_end,
+                                                        const LocalGeneration& files,
                                                         const Takedowns& takedowns);
 
   std::unique_ptr<Resident> Share() const override;
 
-  const Shard& data() const { return *data_; }
+  const LoadedShard& data() const { return *data_; }
 
   // The newest mask of that version of the takedown list, or of one of the `subsets` before it. Null if it
   // has no such mask, or `check` shows that the version is another list here.
@@ -57,7 +58,7 @@ class ServedShard : public Resident {
   // A number may come to stand for another list, if this node's store was a copy.
   static size_t Claim(uint64_t version, std::string_view digest) { return absl::HashOf(version, digest); }
 
-  const std::shared_ptr<const Shard> data_;
+  const std::shared_ptr<const LoadedShard> data_;
   mutable std::atomic<size_t> hidden_ = Claim(0, "");  // by the last walk
   mutable std::atomic<bool> claimed_ = false;
   mutable absl::Mutex mutex_;

@@ -17,6 +17,8 @@ namespace genpin {
 
 // One bit for each item of a tile.
 struct alignas(64) Bits {
+  bool operator==(const Bits&) const = default;
+
   std::array<uint64_t, kTileItems / 64> words{};
 };
 

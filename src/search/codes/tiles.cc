@@ -48,7 +48,14 @@ absl::StatusOr<Tiles> Tiles::Build(const Items& items, const Rotation& rotation)
   tiles.items_ = Take<uint32_t>(memory, places);
   tiles.all_.resize(count);
   tiles.classes_.resize(count);
-  tiles.padding_.resize(count);
+  std::vector<Bits> padding(count);
+  for (size_t run = 0; run < members.size(); ++run) {
+    for (size_t place = members[run].size(); place % kTileItems != 0; ++place) {
+      Bits& last = padding[tiles.runs_[run].first_tile + (place / kTileItems)];
+      last.words[place % kTileItems / 64] |= uint64_t{1} << (place % 64);
+    }
+  }
+  tiles.every_item_ = Eligibility(std::move(padding));
   RETURN_IF_ERROR(ParallelTry(members.size(), [&](size_t run) {
     tiles.Fill(run, members[run], items, rotation);
     return absl::OkStatus();
@@ -89,8 +96,6 @@ void Tiles::Fill(size_t run_number, std::span<const uint32_t> members, const Ite
     }
     FillRows(tile, rows);
     FillClasses(tile, radii(own));
-    for (size_t lane = own.size(); lane < kTileItems; ++lane)
-      padding_[tile].words[lane / 64] |= uint64_t{1} << (lane % 64);
     longest_row = std::max(longest_row, all_[tile].rounding.longest);
   }
   // A product errs by at most `dim` roundings of the item's length. The rest is for the sums that compare
@@ -132,27 +137,27 @@ void Tiles::FillClasses(size_t tile, const Eigen::VectorXd& radii) {
   all_[tile].usual_class = std::min<int>(kLevelsBelow, classes[radii.size() * 2 / 5 / 8]);
 }
 
-std::vector<Bits> Tiles::Hide(absl::FunctionRef<bool(uint32_t)> hide) const {
-  std::vector<Bits> hidden = padding_;
+Eligibility Tiles::Hide(absl::FunctionRef<bool(uint32_t)> hide) const {
+  std::vector<Bits> hidden(all_.size());
   for (size_t place = 0; place < items_.size(); ++place) {
-    uint64_t& word = hidden[place / kTileItems].words[place % kTileItems / 64];
-    const uint64_t bit = uint64_t{1} << (place % 64);
-    if ((word & bit) == 0 && hide(items_[place])) word |= bit;
+    if (!every_item_.Admits(place / kTileItems, place % kTileItems) || hide(items_[place]))
+      hidden[place / kTileItems].words[place % kTileItems / 64] |= uint64_t{1} << (place % 64);
   }
-  return hidden;
+  return Eligibility(std::move(hidden));
 }
 
-std::vector<Bits> Tiles::Show(std::vector<Bits> hidden, absl::FunctionRef<bool(uint32_t)> show) const {
+Eligibility Tiles::Show(const Eligibility& before, absl::FunctionRef<bool(uint32_t)> show) const {
+  std::vector<Bits> hidden(all_.size());
   for (size_t first = 0; first < items_.size(); first += 64) {
     const size_t tile = first / kTileItems;
     const size_t index = first % kTileItems / 64;
-    uint64_t& word = hidden[tile].words[index];
-    for (uint64_t rest = word & ~padding_[tile].words[index]; rest != 0; rest &= rest - 1) {
+    uint64_t& word = hidden[tile].words[index] = before.HiddenIn(tile).words[index];
+    for (uint64_t rest = word & ~every_item_.HiddenIn(tile).words[index]; rest != 0; rest &= rest - 1) {
       const int lane = std::countr_zero(rest);
       if (show(items_[first + lane])) word &= ~(uint64_t{1} << lane);
     }
   }
-  return hidden;
+  return Eligibility(std::move(hidden));
 }
 
 }  // namespace genpin

@@ -10,6 +10,7 @@
 #include "absl/status/statusor.h"
 #include "base/pages.h"
 #include "search/codes/code_kernels.h"
+#include "search/codes/eligibility.h"
 #include "search/codes/row_kernels.h"
 #include "search/codes/sieve.h"
 #include "search/format/items.h"
@@ -43,7 +44,7 @@ class Tiles {
   const Matrix& centroids() const { return centroids_; }  // one for each run
 
   std::span<const Tile> all() const { return all_; }
-  std::span<const Bits> padding() const { return padding_; }
+  const Eligibility& every_item() const { return every_item_; }
   CodedTile Coded(size_t tile, const Bits& hidden) const {
     return {Block(tile).data(), &classes_[tile], &hidden, all_[tile].key, all_[tile].usual_class};
   }
@@ -58,10 +59,10 @@ class Tiles {
   // By place, the number in Items.
   std::span<const uint32_t> items() const { return items_; }
 
-  // For each tile, its padding and the items for which `hide` holds.
-  std::vector<Bits> Hide(absl::FunctionRef<bool(uint32_t item)> hide) const;
-  // A result of that, less the items for which `show` holds.
-  std::vector<Bits> Show(std::vector<Bits> hidden, absl::FunctionRef<bool(uint32_t item)> show) const;
+  // All items but those for which `hide` holds.
+  Eligibility Hide(absl::FunctionRef<bool(uint32_t item)> hide) const;
+  // A result of that, and besides the items for which `show` holds.
+  Eligibility Show(const Eligibility& before, absl::FunctionRef<bool(uint32_t item)> show) const;
 
  private:
   Tiles() = default;
@@ -75,7 +76,7 @@ class Tiles {
   Matrix centroids_;
   std::vector<Tile> all_;
   std::vector<Bits> classes_;
-  std::vector<Bits> padding_;
+  Eligibility every_item_;
   Pages memory_;
   std::span<Codes> codes_;
   std::span<uint8_t> rows_;

@@ -24,7 +24,7 @@ TEST(Tiles, AnItemsLevelIsNeverAboveTheCosineThatItNeeds) {
     const std::vector<int32_t> ends(needs.size(), kLevels);
     OnEveryTarget([&] {
       for (size_t number = 0; number < tiles.all().size(); ++number) {
-        const CodedTile tile = tiles.Coded(number, tiles.padding()[number]);
+        const CodedTile tile = tiles.Coded(number, tiles.every_item().HiddenIn(number));
         const auto length = [&](size_t item) { return lengths[tiles.items()[(number * kTileItems) + item]]; };
         std::vector<Key> keys(needs.size() + kPadding);
         keys.resize(KeysOf(Flat(needs), ones.data(), ends.data(), tile.key, keys.data()));
@@ -53,7 +53,7 @@ TEST(Tiles, CodesDoNotDependOnAResidualsLength) {
     const Items items{.dim = kDim, .rows = Flat(row), .ids = ids, .runs = runs, .centroids = centroid};
     const Tiles tiles = Tiles::Build(items, Rotation::Make(kDim, 1, {}).value()).value();
     std::vector<uint64_t> bits;
-    for (const Codes& codes : std::span(tiles.Coded(0, tiles.padding()[0]).codes, tiles.axes()))
+    for (const Codes& codes : std::span(tiles.Coded(0, tiles.every_item().HiddenIn(0)).codes, tiles.axes()))
       bits.push_back(codes.low.words[0]);
     return bits;
   };

@@ -23,7 +23,7 @@ std::string LocalSearch::Scan(std::string_view request, ScanStats& stats) const 
   thread_local Scanner scanner;
   const std::unique_ptr<ScanJob> job = ScanJob::Parse(request, searcher->dim());
   for (const std::unique_ptr<Shard>& shard : shards)
-    stats += scanner.Scan(*shard, 0, shard->runs(), std::array{job.get()});
+    stats += scanner.Scan(*shard, 0, shard->runs(), std::array{ScanReader{job.get()}});
   return job->Reply();
 }
 

@@ -70,7 +70,7 @@ TEST_F(SearchTest, TheSamplePassesOverMostOfACatalogThatIsTakenDown) {
     return true;
   };
   const PreparedQueries prepared = searcher.sample().Prepare(ViewOf(query, query.size()));
-  EXPECT_EQ(searcher.sample().CutAt(10, 1, query, prepared[0], eligible, *mask).best.size(), 10);
+  EXPECT_EQ(searcher.sample().CutAt(10, 1, query, prepared[0], eligible, mask.get()).best.size(), 10);
   ExpectNoMiss(index, QueriesOf(users_), *taken_down);
 
   // Another list of that length finds the mask of this one still in use.
@@ -160,7 +160,7 @@ TEST_F(SearchTest, TheBarsKeepOneInAMillionForAnyExclusions) {
     for (Query& query : queries) query.excluded = std::span(unknown).first(excluded);
     const auto job =
         ScanJob::Parse(SearchBatch(*index.search.searcher, queries, nullptr).Plan(), index.dim());
-    job->Prepare(shard);
+    job->Prepare(shard.codebook());
     const PreparedQueries allowed(ViewOf(std::span(job->vector(0), users_.size()), index.dim()),
                                   shard.codebook().rotation(), plan,
                                   [&](size_t) { return chance / plan.miss_chance(); });
@@ -189,7 +189,7 @@ TEST_F(SearchTest, HiddenItemsAreNeverScored) {
   SearchBatch batch(*index.search.searcher, queries, std::make_shared<IdSet>(taken_down));
   const auto job = ScanJob::Parse(batch.Plan(), shard.dim());
   const auto hidden = shard.Hide([&](int64_t id) { return taken_down.contains(id); });
-  EXPECT_EQ(Scanner().Scan(shard, 0, shard.runs(), std::array{job.get()}, hidden).exact,
+  EXPECT_EQ(Scanner().Scan(shard, 0, shard.runs(), std::array{ScanReader{job.get(), &hidden}}).exact,
             150 * queries.size());
   batch.Merge(std::array{ScanReply{std::array{0U}, job->Reply()}},
               [](size_t, const Answer& answer) { EXPECT_EQ(answer.item_ids.size(), 150); });
@@ -211,7 +211,7 @@ TEST_F(SearchTest, AMalformedOrRepeatedReplyCoversNothing) {
   SearchBatch batch(*index.search.searcher, {&query, 1}, nullptr);
   const auto job = ScanJob::Parse(batch.Plan(), index.dim());
   const Shard& shard = *index.search.shards[0];
-  Scanner().Scan(shard, 0, shard.runs(), std::array{job.get()});
+  Scanner().Scan(shard, 0, shard.runs(), std::array{ScanReader{job.get()}});
   const std::string reply = job->Reply();
   const std::array<uint32_t, 3> all{0, 1, 2};
   batch.Merge(std::array{ScanReply{std::span(all).first(1), reply}, ScanReply{std::span(all).first(2), reply},

@@ -33,4 +33,10 @@ struct LoadScratch {
 };
 LoadScratch ScratchToLoad(const pb::IndexDescription& index, std::optional<uint32_t> shard);
 
+// Both parts of what a load takes.
+struct LoadMemory {
+  uint64_t bytes = 0;
+  LoadScratch scratch;
+};
+
 }  // namespace genpin

@@ -39,21 +39,21 @@ int LevelAt(float cosine) {
 class Sample::Search {
  public:
   Cut Run(const Sample& sample, size_t rank, float share, std::span<const float> unit,
-          const PreparedQueries::Query& query, Eligible eligible, std::span<const Bits> hidden) {
+          const PreparedQueries::Query& query, IdCheck check, const Eligibility* eligible) {
     sample_ = &sample;
-    hidden_ = hidden.empty() ? tiles().padding() : hidden;
+    eligible_ = eligible == nullptr ? &tiles().every_item() : eligible;
     rank_ = rank;
     query_ = &query;
     OrderTiles(unit);
     known_ = kNoThreshold;
     patience_ = std::max(kLeastPatience, sample.patience_ / (share < 1 ? kCheaperScan : 1));
     least_cosine_ = kLeastLead * sample.cosine_spread_;
-    const size_t visited = VisitTiles(kGuesses, eligible);
+    const size_t visited = VisitTiles(kGuesses, check);
     // In a small sample the items sought lead by less, and most were left out. Their score is at least this.
     if (!order_.empty() && NeededCosine(TileAt(visited / 4)) <= least_cosine_) {
       known_ = Threshold();
       least_cosine_ = 0;
-      VisitTiles(0, eligible);
+      VisitTiles(0, check);
     }
     for (Hit& hit : best_) hit.id = sample.ids_[hit.id];
     return {Threshold(),
@@ -73,17 +73,17 @@ class Sample::Search {
 
   // Until there is a threshold, a level is only a guess. After so many of those, tiles are scored whole.
   // Returns how many it has visited.
-  size_t VisitTiles(size_t guesses, Eligible eligible) {
+  size_t VisitTiles(size_t guesses, IdCheck check) {
     best_.clear();
     passed_.count = 0;
     size_t next = 0;
     for (size_t fruitless = 0; next < order_.size() && fruitless < patience_; ++next) {
       if (next + 1 < order_.size()) FetchCodes(TileAt(next + 1));
       LookAt(TileAt(next), Threshold() == kNoThreshold && next >= guesses);
-      fruitless = ScoreRows(eligible) || Threshold() == kNoThreshold ? 0 : fruitless + 1;
+      fruitless = ScoreRows(check) || Threshold() == kNoThreshold ? 0 : fruitless + 1;
       std::swap(passed_, passing_);
     }
-    ScoreRows(eligible);
+    ScoreRows(check);
     return next;
   }
 
@@ -127,7 +127,7 @@ class Sample::Search {
   }
 
   void FetchCodes(size_t number) const {
-    const CodedTile tile = tiles().Coded(number, hidden_[number]);
+    const CodedTile tile = tiles().Coded(number, eligible_->HiddenIn(number));
     __builtin_prefetch(tile.classes);
     __builtin_prefetch(tile.hidden);
     const size_t look = sample_->plan_.For(NeededLevel(number), tile.usual_class);
@@ -140,7 +140,7 @@ class Sample::Search {
   }
 
   void LookAt(size_t number, bool whole) {
-    const CodedTile tile = tiles().Coded(number, hidden_[number]);
+    const CodedTile tile = tiles().Coded(number, eligible_->HiddenIn(number));
     const Key visitor = tile.key + ((whole ? -kClasses : NeededLevel(number)) << kLevelBits);
     passing_.tile = number;
     passing_.count =
@@ -153,7 +153,7 @@ class Sample::Search {
   }
 
   // Returns whether any of them is now among the best.
-  bool ScoreRows(Eligible eligible) {
+  bool ScoreRows(IdCheck check) {
     if (passed_.count == 0) return false;
     const Tiles::Tile& tile = tiles().all()[passed_.tile];
     // Without this, copies of the item would often score below it.
@@ -174,7 +174,7 @@ class Sample::Search {
       const int64_t product = int64_t{margins_[i]} - start[0] - (kRowBias * query_->rounding.sum);
       const float score = base + (static_cast<float>(product) / query_->inverse_scale * tile.rounding.scale);
       const size_t place = (passed_.tile * kTileItems) + passed_.all[i].item;
-      if (!(score > Threshold()) || (eligible && !(*eligible)(sample_->ids_[place]))) continue;
+      if (!(score > Threshold()) || (check && !(*check)(sample_->ids_[place]))) continue;
       if (best_.size() == rank_) {
         std::ranges::pop_heap(best_, std::greater(), kScoreOf);
         best_.pop_back();
@@ -188,7 +188,7 @@ class Sample::Search {
 
   const Sample* sample_ = nullptr;
   const PreparedQueries::Query* query_ = nullptr;
-  std::span<const Bits> hidden_;
+  const Eligibility* eligible_;
   size_t rank_ = 0;
   size_t patience_ = 0;
   float known_ = kNoThreshold;
@@ -226,13 +226,13 @@ Sample::Sample(Rotation rotation, Tiles tiles, const Items& items, float cosine_
 }
 
 Sample::Cut Sample::CutAt(size_t rank, float share, std::span<const float> unit,
-                          const PreparedQueries::Query& prepared, Eligible eligible,
-                          std::span<const Bits> hidden) const {
+                          const PreparedQueries::Query& prepared, IdCheck check,
+                          const Eligibility* eligible) const {
   thread_local Search search;
-  return rank > size() ? Cut() : search.Run(*this, rank, share, unit, prepared, eligible, hidden);
+  return rank > size() ? Cut() : search.Run(*this, rank, share, unit, prepared, check, eligible);
 }
 
-std::vector<Bits> Sample::Hide(absl::FunctionRef<bool(int64_t)> hide) const {
+Eligibility Sample::Hide(absl::FunctionRef<bool(int64_t)> hide) const {
   std::vector<int64_t> ids(size_);
   for (size_t place = 0; place < ids_.size(); ++place) ids[tiles_.items()[place]] = ids_[place];
   return tiles_.Hide([&](uint32_t item) { return hide(ids[item]); });

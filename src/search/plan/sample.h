@@ -41,13 +41,14 @@ class Sample {
     // The items that were found to reach it, until this thread's next search.
     std::span<const Hit> best;
   };
-  // By id. Without one, all items are, which spares a trip to memory for each find.
-  using Eligible = std::optional<absl::FunctionRef<bool(int64_t)>>;
+  // A test of each find by its id. Without one, all pass, which spares a trip to memory for each.
+  using IdCheck = std::optional<absl::FunctionRef<bool(int64_t)>>;
+  // It passes over what `eligible` hides at no cost. That may be out of date, since what the search misses
+  // only lowers the threshold.
   Cut CutAt(size_t rank, float share, std::span<const float> unit, const PreparedQueries::Query& prepared,
-            Eligible eligible = {}, std::span<const Bits> hidden = {}) const;
-  // For CutAt, which passes over these items at no cost. Any set will do, since what it misses only lowers
-  // the threshold. Walks all items.
-  std::vector<Bits> Hide(absl::FunctionRef<bool(int64_t id)> hide) const;
+            IdCheck check = {}, const Eligibility* eligible = nullptr) const;
+  // All items but those for which `hide` holds. Walks all items.
+  Eligibility Hide(absl::FunctionRef<bool(int64_t id)> hide) const;
 
  private:
   class Search;

@@ -28,8 +28,8 @@ SampleMask::Mask SampleMask::For(const Sample& sample, double sampled_share,
     size_ = size;
     made_ = now;
   }
-  auto mask = std::make_shared<const std::vector<Bits>>(
-      sample.Hide([&](int64_t id) { return taken_down->contains(id); }));
+  auto mask =
+      std::make_shared<const Eligibility>(sample.Hide([&](int64_t id) { return taken_down->contains(id); }));
   const absl::MutexLock lock(mutex_);
   mask_ = mask;
   return mask;

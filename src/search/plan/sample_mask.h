@@ -14,7 +14,7 @@ namespace genpin {
 // mask may be of a list a few seconds older, so searches still check what they find. Thread-safe.
 class SampleMask {
  public:
-  using Mask = std::shared_ptr<const std::vector<Bits>>;
+  using Mask = std::shared_ptr<const Eligibility>;
 
   // Null if the list is short. Now and then a caller makes a new mask, while the others go on with the old.
   Mask For(const Sample& sample, double sampled_share, const std::shared_ptr<const IdSet>& taken_down);

@@ -65,9 +65,9 @@ Sample::Cut SearchBatch::CutFor(uint32_t query, double covered) {
   // A further round also looks at more tiles, and in the end at all.
   const float share =
       search.caution == Caution::kExact ? 1 : static_cast<float>(search.surplus) * searcher_.scanned_share();
-  const auto cut_among = [&](Sample::Eligible eligible) {
-    return searcher_.sample().CutAt(rank, share, RowOf(units_, query), prepared_[query], eligible,
-                                    hidden_ == nullptr ? std::span<const Bits>() : *hidden_);
+  const auto cut_among = [&](Sample::IdCheck check) {
+    return searcher_.sample().CutAt(rank, share, RowOf(units_, query), prepared_[query], check,
+                                    in_sample_.get());
   };
   if (search.caution == Caution::kFirstRound) {
     const bool any_taken_down = taken_down_ != nullptr && taken_down_->size() > 0;

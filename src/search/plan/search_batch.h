@@ -108,7 +108,7 @@ class SearchBatch {
 
   const Searcher& searcher_;
   const std::shared_ptr<const IdSet> taken_down_;
-  const SampleMask::Mask hidden_ = searcher_.MaskFor(taken_down_);
+  const SampleMask::Mask in_sample_ = searcher_.MaskFor(taken_down_);
   Matrix units_;
   PreparedQueries prepared_;  // for the sample
   std::vector<Search> searches_;

@@ -6,7 +6,7 @@
 
 namespace genpin {
 
-void Party::Add(uint32_t job_number, const ScanJob& job, uint32_t query) {
+void PassQueries::Add(uint32_t job_number, const ScanJob& job, uint32_t query) {
   const bool exact = job.header(query).caution == Caution::kExact;
   const PreparedQueries::Query& prepared = job.prepared(query);
   const size_t i = size++;
@@ -27,12 +27,12 @@ void Party::Add(uint32_t job_number, const ScanJob& job, uint32_t query) {
   sieve_starts[i] = prepared.sieve.start;
 }
 
-void Itinerary::Start(const Shard& shard, size_t first_run, size_t runs, const Party& party) {
+void Itinerary::Start(const Shard& shard, size_t first_run, size_t runs, const PassQueries& queries) {
   tiles_ = &shard.tiles();
   lossy_ = shard.codebook().lossy();
   lagged_ = shard.codebook().lagged();
-  party_ = &party;
-  ends_differ_ = std::ranges::min(std::span(party.end_levels).first(party.size)) < kLevels;
+  queries_ = &queries;
+  ends_differ_ = std::ranges::min(std::span(queries.end_levels).first(queries.size)) < kLevels;
   next_run_ = first_run;
   end_run_ = first_run + runs;
   count_ = 0;
@@ -40,21 +40,21 @@ void Itinerary::Start(const Shard& shard, size_t first_run, size_t runs, const P
 
 void Itinerary::Enter(size_t run_number) {
   const Tiles::Run& run = tiles_->runs()[run_number];
-  const size_t size = party_->size;
+  const size_t size = queries_->size;
   next_tile_ = run.first_tile;
   end_tile_ = run.first_tile + run.tiles;
   count_ = 0;
   if (run.tiles == 0) return;
   const std::span centroid = RowOf(tiles_->centroids(), run_number);
-  Dots(std::span(party_->vectors).first(size), centroid.data(), centroid.size(), needs_.data());
+  Dots(std::span(queries_->vectors).first(size), centroid.data(), centroid.size(), needs_.data());
   for (size_t i = 0; i < size; ++i) {
     const float given = needs_[i] + run.score_error;
-    first_needs_[i] = party_->first_thresholds[i] - given;
-    needs_[i] = party_->thresholds[i] - given;
-    lengths_[i] = first_needs_[i] * party_->inverse_lengths[i];
+    first_needs_[i] = queries_->first_thresholds[i] - given;
+    needs_[i] = queries_->thresholds[i] - given;
+    lengths_[i] = first_needs_[i] * queries_->inverse_lengths[i];
   }
-  count_ = KeysOf(std::span(first_needs_).first(size), party_->inverse_lengths.data(),
-                  party_->end_levels.data(), tiles_->all()[next_tile_].key, keys_.data());
+  count_ = KeysOf(std::span(first_needs_).first(size), queries_->inverse_lengths.data(),
+                  queries_->end_levels.data(), tiles_->all()[next_tile_].key, keys_.data());
   // Then neighbours take the same look, and those that are best swept come first.
   hwy::VQSort(keys_.data(), count_, hwy::SortAscending());
 }
@@ -72,7 +72,7 @@ void Itinerary::Next(Stop& stop) {
       size_t kept = 0;
       for (const Key key : std::span(keys_).first(count_)) {
         keys_[kept] = key;
-        const int end = party_->end_levels[QueryOf(key)];
+        const int end = queries_->end_levels[QueryOf(key)];
         kept += LevelOf(key, tile) < (end < kLevels ? end - lag : end) ? 1 : 0;
       }
       count_ = kept;
@@ -81,10 +81,10 @@ void Itinerary::Next(Stop& stop) {
     stop.count = count_;
   }
   std::copy_n(keys_.begin(), count_, stop.keys.begin());
-  std::copy_n(lengths_.begin(), party_->size, stop.lengths.begin());
+  std::copy_n(lengths_.begin(), queries_->size, stop.lengths.begin());
   const auto find_starts = [&](const ByQuery<float>& needs, float slack, ByQuery<int32_t>& starts) {
-    FindStarts(std::span(needs).first(party_->size),
-               {party_->inverse_scales.data(), party_->errors.data(), party_->sums.data(), slack},
+    FindStarts(std::span(needs).first(queries_->size),
+               {queries_->inverse_scales.data(), queries_->errors.data(), queries_->sums.data(), slack},
                tiles_->all()[stop.tile].rounding, starts.data());
   };
   find_starts(needs_, 1, stop.starts);
@@ -92,7 +92,7 @@ void Itinerary::Next(Stop& stop) {
   // A test that may lose an item must not follow the risen threshold, which depends on the batch and on
   // timing.
   find_starts(first_needs_, LikelySlack(tiles_->dim()), likely_starts_);
-  for (size_t i = 0; i < party_->size; ++i) stop.starts[i] = std::min(stop.starts[i], likely_starts_[i]);
+  for (size_t i = 0; i < queries_->size; ++i) stop.starts[i] = std::min(stop.starts[i], likely_starts_[i]);
 }
 
 }  // namespace genpin

@@ -13,9 +13,8 @@ namespace genpin {
 template <class T>
 using ByQuery = std::array<T, kMostQueries + kPadding>;
 
-// The queries of one pass over the runs, from any jobs, laid out for the kernels. What else may differ
-// between queries, such as a mask of items, belongs here.
-struct Party {
+// The queries of one pass over the runs, from any jobs, laid out for the kernels.
+struct PassQueries {
   void Add(uint32_t job_number, const ScanJob& job, uint32_t query);
 
   struct Source {
@@ -54,7 +53,7 @@ struct Stop {
 
 class Itinerary {
  public:
-  void Start(const Shard& shard, size_t first_run, size_t runs, const Party& party);
+  void Start(const Shard& shard, size_t first_run, size_t runs, const PassQueries& queries);
 
   // Sets `stop` to the next tile that has a visitor, or to one without any at the end.
   void Next(Stop& stop);
@@ -63,7 +62,7 @@ class Itinerary {
   void Enter(size_t run);
 
   const Tiles* tiles_ = nullptr;
-  const Party* party_ = nullptr;
+  const PassQueries* queries_ = nullptr;
   bool ends_differ_ = false;
   bool lossy_ = false;
   bool lagged_ = false;

@@ -38,11 +38,11 @@ std::unique_ptr<ScanJob> ScanJob::Parse(std::string_view request, size_t dim) {
   return job;
 }
 
-void ScanJob::Prepare(const Shard& shard) {
+void ScanJob::Prepare(const Codebook& codebook) {
   std::call_once(preparing_, [&] {
-    prepared_ = PreparedQueries(
-        ViewOf(vectors_, dim_), shard.codebook().rotation(), shard.codebook().plan(),
-        [&](size_t i) { return headers_[i].caution == Caution::kFirstRound ? 1 : kAnyLookShare; });
+    prepared_ = PreparedQueries(ViewOf(vectors_, dim_), codebook.rotation(), codebook.plan(), [&](size_t i) {
+      return headers_[i].caution == Caution::kFirstRound ? 1 : kAnyLookShare;
+    });
   });
 }
 

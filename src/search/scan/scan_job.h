@@ -13,7 +13,7 @@
 #include "absl/synchronization/mutex.h"
 #include "search/codes/messages.h"
 #include "search/codes/prepared_queries.h"
-#include "search/scan/shard.h"
+#include "search/scan/codebook.h"
 
 namespace genpin {
 
@@ -28,8 +28,8 @@ class ScanJob {
   // What it takes with as many hits as it may hold.
   size_t most_bytes() const { return most_bytes_; }
 
-  // Rotates and rounds the queries for all shards of `shard`'s generation. Only the first call does anything.
-  void Prepare(const Shard& shard);
+  // Rotates and rounds the queries for all shards of a generation. Only the first call does anything.
+  void Prepare(const Codebook& codebook);
 
   const QueryHeader& header(size_t i) const { return headers_[i]; }
   const float* vector(size_t i) const { return &vectors_[i * dim_]; }

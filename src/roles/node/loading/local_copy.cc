@@ -77,8 +77,13 @@ absl::Status LocalCopy::Step(const std::stop_token& stop) {
   if (learnt) {
     items_ = fetch_->items();
     mean_recall_ = fetch_->mean_recall();
-    load_bytes_ = MemoryToLoad(fetch_->manifest(), shard_);
-    scratch_ = ScratchToLoad(fetch_->manifest().index(), shard_);
+    const pb::Manifest& manifest = fetch_->manifest();
+    const auto& for_shard = node_.options.memory_for_shard;
+    const LoadMemory memory = shard_ && for_shard ? for_shard(manifest.index(), *shard_)
+                                                  : LoadMemory{MemoryToLoad(manifest, shard_),
+                                                               ScratchToLoad(manifest.index(), shard_)};
+    load_bytes_ = memory.bytes;
+    scratch_ = memory.scratch;
   }
   // Fetch the rest, from where the controller says.
   if (!fetch_->complete()) {
