@@ -14,7 +14,7 @@
 It missed no item in 1,024 queries of each, or 512 at 40M. We expected 5 ns for a product of 16 × 16 × 64, and measured 9 to 17 without finding why. That makes a floor of 3.8 to 5.3 ms at 40M, not 1.7.
 In single runs at 2M, holding 32 items in registers took 546 µs, four accumulators 621, and two in turn 585.
 
-So the looks stay, and only sweeps should use the unit. `sweeps.patch` there does that. **It is not in the product, and its answers have not been checked.**
+So the looks stay, and only sweeps should use the unit. `search/codes/matrix_unit.cc` does that, and its test compares it with a scalar loop.
 On four shared cores at 2M, seed 55021, in five turns of passes of 128, where equal programs differ by up to 6%:
 
 | Change | µs | Gain (worst) |
@@ -22,11 +22,11 @@ On four shared cores at 2M, seed 55021, in five turns of passes of 128, where eq
 | None | 548 | |
 | `prefetcht0` for rows, alone. On Zen 5 it gained 1.00 to 1.10, as a load took 165 ns after `prefetcht1` and 3 after it. | 549 | 1.00 (0.98) |
 | AMX for the same sweeps | 517 | 1.08 (1.03) |
-| With a sweep priced at 70 lines, not 210, as in the patch | 489 | 1.13 (1.12) |
+| With a sweep priced at 70 lines, not 210, which we took | 489 | 1.13 (1.12) |
 | At 45 | 497 | 1.14 (1.10) |
 | At 45, and fetching priced double | 481 | 1.16 (1.08) |
 | At 25, likewise | 498 | 1.11 (1.06) |
 
-At 40M, scaled from 8 shards of seed 90417, the scan took 6,581 µs. `prefetcht0` gained 1.02 (0.91), and the patch 1.08 (0.94). On `creators` at 1M items the patch cut 834 µs to 432, a gain of 1.97 (1.83).
+At 40M, scaled from 8 shards of seed 90417, the scan took 6,581 µs. `prefetcht0` gained 1.02 (0.91), and the unit 1.08 (0.94). On `creators` at 1M items the unit cut 834 µs to 432, a gain of 1.97 (1.83).
 
-Next, apply the patch, run `codes_test` and `fit_test` on a processor with the unit, and time the other hard cases and short passes.
+The other hard cases, short passes and a running cluster have not been timed with it.

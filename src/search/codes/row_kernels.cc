@@ -5,6 +5,8 @@
 #include <cstring>
 #include <utility>
 
+#include "search/codes/matrix_unit.h"
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "search/codes/row_kernels.cc"
 #include "hwy/foreach_target.h"
@@ -17,7 +19,12 @@ HWY_BEFORE_NAMESPACE();
 namespace genpin::HWY_NAMESPACE {
 namespace {
 
-RowKernels RowKernelsHere() { return {kInTwoSteps ? 63 : 127, kLanes, kInTwoSteps ? 330.F : 210.F}; }
+bool SweepsOnMatrixUnit() { return HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3_SPR && HasMatrixUnit(); }
+
+RowKernels RowKernelsHere() {
+  if (SweepsOnMatrixUnit()) return {127, kMatrixSide, 70};
+  return {kInTwoSteps ? 63 : 127, kLanes, kInTwoSteps ? 330.F : 210.F};
+}
 
 // By Cauchy-Schwarz, each side's rounding changes a product by at most its error times the other's length.
 void FindStarts(const float* needs, size_t count, const QueryRoundings& queries, const TileRounding& tile,
@@ -142,6 +149,7 @@ size_t Sweep(const RowTest& test, const Bits& hidden, std::span<const Key> visit
     for (size_t at = 0, fours = test.width / 4; at < fours; ++at)
       std::memcpy(lane + (at * kLanes), bytes + (4 * at), 4);
   }
+  if (SweepsOnMatrixUnit()) return SweepOnMatrixUnit(test, hidden, blocks, visitors, kept) - kept;
   Pair* end = kept;
   for (; !visitors.empty(); blocks += kSweptBlocks * block_ints) {
     const std::span some = visitors.first(std::min(visitors.size(), kSweptBlocks * kLanes));

@@ -62,7 +62,7 @@ size_t TestPairs(const RowTest& test, std::span<Pair> pairs, Ahead& ahead, int32
 // Tests whole tiles, with queries side by side, a block to a vector.
 class Sweeper {
  public:
-  static constexpr size_t kMostAtOnce = 48;  // queries
+  static constexpr size_t kMostAtOnce = 144;  // queries
 
   // Call when the numbers of the queries change their meaning.
   void Forget() { held_.clear(); }

@@ -118,7 +118,7 @@ TEST(RowKernels, ASweepKeepsWhatAScalarLoopKeeps) {
       ASSERT_EQ(Sweeper::kMostAtOnce % RowKernelsHere().block_size, 0);
       Rows rows(width);
       rows.ExpectScalarSweep(0, kQueries);
-      for (size_t count = 1; count <= Sweeper::kMostAtOnce + 1; ++count)
+      for (size_t count = 1; count <= Sweeper::kMostAtOnce + 1; count += count <= 48 ? 1 : 16)
         rows.ExpectScalarSweep(static_cast<Key>(count / 3), count);
     });
   }
