@@ -32,7 +32,7 @@ def test_a_full_etcd_is_named_and_not_taken_for_a_dead_one(start_cluster, export
 
     etcdctl(cluster, "alarm", "disarm")
     assert cluster.rollback(1) == 2
-    assert not any("etcd" in problem for problem in cluster.status()["problems"])
+    assert [problem for problem in cluster.status()["problems"] if "etcd" in problem] == []
 
 
 def field(number, content):

@@ -454,3 +454,7 @@ No format has a new version. Manifests, takedown entries and the record gain fie
 | [B930](B930-rolled-back-vectors-return.md) | Rolled-back item vectors went live again with the next catalog refresh |
 | [B931](B931-holdout-weakens-the-checks.md) | `--holdout` could turn the quality checks off |
 | [B932](B932-dry-run-misses-a-staged-run.md) | A dry run passed an export that `publish` then refused |
+| [B933](B933-stale-graph-sealed.md) | `write_tower` sealed the graph of an earlier checkpoint |
+| [B934](B934-tiny-sample-weakens-the-checks.md) | A tiny `--histories` turned the quality checks off |
+| [B935](B935-new-cluster-reports-an-empty-store.md) | A first `publish` said that the store holds no cluster |
+| [B950](B950-a-full-etcd-lingers-in-status.md) | A full etcd lingered in `status` as a fault of the store's clean-up |

@@ -318,16 +318,18 @@ class RunningController final : public Controller {
       const std::pair occasion(state->record->acknowledged(), state->record->sweep_call());
       if (std::exchange(swept_after, occasion) == occasion && BootClock::now() < due) continue;
       absl::Status status = CheckCurrentStore(catalog_, *state->record);
+      absl::Status announced;
       if (status.ok()) {
-        status = AnnounceForgotten(*etcd_, catalog_, *state->record);
-        status.Update(ListRollbackTargets());
-        status.Update(SweepStore(catalog_, RealEnvironment(), memory));
+        announced = AnnounceForgotten(*etcd_, catalog_, *state->record);
+        announced.Update(ListRollbackTargets());
+        status = SweepStore(catalog_, RealEnvironment(), memory);
       }
-      due = BootClock::now() + (status.ok() ? kSweepInterval : kSweepRetry);
-      LOG_IF(WARNING, !status.ok()) << "the store's clean-up will be tried again: " << status.message();
-      // An outage shows in other ways, and may be over long before the next attempt.
+      // An outage, or any fault of etcd, shows in other ways, and may be over long before the next attempt.
       const bool lasting = !status.ok() && !absl::IsUnavailable(status);
       SetSweepProblem(lasting ? absl::StrCat("the store's clean-up: ", status.message()) : "");
+      status.Update(announced);
+      due = BootClock::now() + (status.ok() ? kSweepInterval : kSweepRetry);
+      LOG_IF(WARNING, !status.ok()) << "the store's clean-up will be tried again: " << status.message();
     }
   }
 
