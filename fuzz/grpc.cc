@@ -3,7 +3,6 @@
 #include "absl/strings/str_format.h"
 #include "feed.h"
 #include "io/grpc/server_connection.h"
-#include "io/net/wakeups.h"
 #include "target.h"
 
 namespace genpin::fuzz {
@@ -27,7 +26,7 @@ class Echo final : public rpc::ServerCall {
 
 void Receive(std::string_view bytes) {
   rpc::Site site{.methods = {{"/s/Echo", [] { return std::make_shared<Echo>(); }}}};
-  const auto wakeups = std::make_shared<net::Wakeups>([] {});
+  const auto wakeups = std::make_shared<rpc::Wakeups>([] {});
   const auto budget = net::Budget::Make({});
   {
     net::Turns turns;
@@ -39,7 +38,7 @@ void Receive(std::string_view bytes) {
     connection->Serve();
     feed.Send(bytes, [&] {
       io.poll();
-      for (const net::Wakeups::Entry& entry : wakeups->Take()) connection->Wake(entry.stream);
+      for (const rpc::Wakeups::Entry& entry : wakeups->Take()) connection->Wake(entry.stream);
     });
     io.run();
   }

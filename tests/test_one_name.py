@@ -98,7 +98,7 @@ class Fleet:
         node = Node.from_json(
             {"name": host, "role": "gateway", "pid": process.pid, "data_dir": "", "http": f"{host}:7401"},
             self.certs / "client/ca.pem",
-        )
+        ).as_process(process.pid)
         wait_until(node.ready, "a gateway")
         return node
 
