@@ -13,11 +13,16 @@ in [experiments/](../experiments) or in a commit that the entry names. [bugs/](b
 | [mean-recall](mean-recall.md) | Which tiles does `--mean-recall` visit, and what bounds its cost? |
 | [peers](peers.md) | What do ScaNN and Faiss cost at the same recall? |
 | [testing-the-guarantee](testing-the-guarantee.md) | How was the recall guarantee tested, and what broke? |
+| [tally-scan](tally-scan.md) | How would loose looks be certified afterwards? |
+| [matrix-unit](matrix-unit.md) | What do sweeps gain on Intel's matrix unit? |
+| [gpu-scan](gpu-scan.md) | Could a GPU scan exactly? |
+| [scan-seams](scan-seams.md) | How do other scans and filters find room? |
 
 | The request path | The question |
 |---|---|
 | [request-path](request-path.md) | What makes the tail on crowded machines, and what did each change to it gain? |
 | [one-machine](one-machine.md) | Where did one machine's rate go in 0.5.0, and what is the hardware's limit? |
+| [sustained-rate](sustained-rate.md) | What keeps the tail short near the peak? |
 | [frame-sections](frame-sections.md) | How do frames grow without another version? |
 | [interfaces](interfaces.md) | What do JSON and unary calls cost a gateway? |
 | [uploads](uploads.md) | How much memory may a body hold while it arrives? |
@@ -43,6 +48,7 @@ in [experiments/](../experiments) or in a commit that the entry names. [bugs/](b
 | [cutover-under-churn](cutover-under-churn.md) | How does a cutover commit in a fleet that never stands still? |
 | [placement-under-churn](placement-under-churn.md) | How are shards placed while machines come and go? |
 | [controller-turns](controller-turns.md) | What does a controller's turn cost at 5,000 nodes? |
+| [gateways-times-replicas](gateways-times-replicas.md) | What grew as gateways times replicas? |
 | [seals](seals.md) | How do a tower and its items prove that they belong together? |
 | [proofs-and-guesses](proofs-and-guesses.md) | Which checks refuse an export, which hold it, and which guesses went? |
 | [one-writer](one-writer.md) | Why has the takedown log one writer and a queue? |

@@ -81,3 +81,36 @@ I expected the context switches to be that cost, and was wrong. With 250,000 ite
 The first three took a fifth of the switches away, and no CPU that this machine could show. So the fixed cost is spread, and not yet removed.
 The profile is flat: ONNX Runtime has 19% of the samples, the workers' planning 21%, and the kernel 19%. The likely cause is that the scan empties the caches between two groups, so that each fetches the tower's code and weights again.
 Cores that only the gateway uses would test that.
+
+## The main job afterwards
+
+Short windows without faults had p99 fall from 55 ms or more to about 20. The whole job, with a rollout and a killed replica, gained far less:
+at 12,000/s on Zen 3, p99 was 53.0, 47.6 and 49.9 ms at ac3190a, and 64.3, 48.9 and 57.1 at 769a8c3, in turn. Neither sustained the rate.
+[performance.md](../docs/performance.md#the-main-job) has the rest. So the tail now seems to come from the rollout or the kill, and which of them is not measured.
+
+For comparison, these were the figures of 0.4.0:
+
+**On a Zen 3 machine, 20,000 requests/s are not sustained through a rollout, and p99 is worse than 0.3.0's.** The peak is higher than 0.3.0's there, and lower on Zen 5.
+
+These are ranges of three runs each, taken in turn, with 2M items in 64 shards, four replica processes, streams and seed 882285870. The processor has AVX2 and no AVX-512 VNNI.
+
+| | 0.4.0 (50bb079) | 0.3.0 (9a81d4b) |
+|---|---|---|
+| **20,000/s offered, through a `publish` with a replica killed** | Not sustained | Not sustained |
+| Complete answers a second | 16,300 to 19,000 | 15,100 to 16,800 |
+| Of those, within 40 ms | 11,000 to 11,200 | 14,800 to 16,700 |
+| Refused | 5 to 18% | 16 to 24% |
+| p50, ms | 35 | 27 to 29 |
+| p99, ms | 99 to 502 | 40 to 43 |
+| CPU µs for each answer | 1,500 to 1,690 | 1,500 to 1,690 |
+| The rollout, s | 68 to 77 | 38 to 47 |
+| **The peak: 80,000/s offered for 8 s, without faults** | | |
+| Complete answers a second | 17,600 to 19,700 | 15,600 to 17,300 |
+| Of those, within 40 ms | 4,300 to 4,700 | 4,800 to 8,200 |
+| p99, ms | 109 to 117 | 64 to 72 |
+
+The first part is `bench/run --hosts 4 --rate 20000 --seed 882285870 --rollout-timeout 90`, and the checker passed all six runs. The peak is `Benchmark.run` of `tools/harness/benchmark.py` on a new cluster, and its answers were not checked.
+
+20,000/s is more than either release answers on this machine, so the table describes overload. Replicas take 85% of the CPU.
+
+On a crowded Zen 5 machine, in three alternated runs of 8 s without faults (seed 418826), p99 at 20,000/s is 38 to 64 ms against 0.3.0's 28 to 34. The peak is 20,700 to 25,500 a second against 30,400 to 31,300.

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+import generate_reference
 from harness.program import GENPIN, ROOT, genpin
 
 MANUAL = ROOT / "docs"
@@ -77,6 +78,10 @@ def test_the_manual_lists_every_page():
     assert [page.name for page in PAGES[1:] if f"({page.relative_to(MANUAL)})" not in contents] == [
         "README.md"
     ]
+
+
+def test_the_list_of_flags_is_current():
+    assert generate_reference.PAGE.read_text() == generate_reference.page(), "run tools/generate_reference.py"
 
 
 def test_the_pages_agree_on_whether_a_client_can_crowd_out_others():
