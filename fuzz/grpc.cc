@@ -38,7 +38,7 @@ void Receive(std::string_view bytes) {
     connection->Serve();
     feed.Send(bytes, [&] {
       io.poll();
-      for (const rpc::Wakeups::Entry& entry : wakeups->Take()) connection->Wake(entry.stream);
+      for (const rpc::CallId& entry : wakeups->Take()) connection->Wake(entry.stream);
     });
     io.run();
   }
