@@ -1,4 +1,4 @@
-// GENPIN_SEEDS=N runs N seeds of each story, and GENPIN_MACHINES=M runs them on M machines.
+// GENPIN_STORY_SEEDS=N runs N seeds of each story, and GENPIN_MACHINES=M runs them on M machines.
 // GENPIN_SEED=S prints the runs of seed S.
 #include "simulation/fleet_churn.h"
 
@@ -43,7 +43,7 @@ TEST_P(FleetChurn, EveryWaitEnds) {
   const auto [churn, upheaval] = GetParam();
   Check({static_cast<uint32_t>(Setting("GENPIN_MACHINES").value_or(0)), static_cast<Churn>(churn),
          static_cast<Upheaval>(upheaval)},
-        0, Setting("GENPIN_SEEDS").value_or(kSeeds));
+        0, Setting("GENPIN_STORY_SEEDS").value_or(kSeeds));
 }
 
 INSTANTIATE_TEST_SUITE_P(, FleetChurn,
