@@ -32,3 +32,6 @@ It now also compares the time at which the process started. That was found by re
 That run's logs were lost, so this is not known to have been the cause.
 
 The first form of this fix made signals do nothing to gateways that a test had started itself. Only a test that waits for a pause noticed.
+
+Ports come round too. A cluster gives up its block of ports once none of its processes runs, and in one run another took it before the restart.
+The harness now holds the block for as long as the test has the cluster.

@@ -38,12 +38,16 @@ def digest(ids, vectors):
 def content(directory):
     """A digest of the ids and vectors in the index. Each build deals them to shards in another way."""
 
-    def section(number, dtype):
-        for path in sorted(directory.glob("index/shard-*")):
-            offset, size = np.fromfile(path, "<u8", 2, offset=16 + 16 * number).tolist()
-            yield np.frombuffer(path.read_bytes()[offset : offset + size], dtype)
+    entry = np.dtype([("name", "S40"), ("flags", "<u8"), ("offset", "<u8"), ("size", "<u8")])
 
-    return digest(np.concatenate([*section(2, "<i8")]), np.concatenate([*section(4, "<f4")]))
+    def section(name, dtype):
+        for path in sorted(directory.glob("index/shard-*")):
+            data = path.read_bytes()
+            table = np.frombuffer(data, entry, int.from_bytes(data[16:24], "little"), offset=24)
+            _, _, offset, size = table[table["name"] == name].item()
+            yield np.frombuffer(data[offset : offset + size], dtype)
+
+    return digest(np.concatenate([*section(b"ids", "<i8")]), np.concatenate([*section(b"rows", "<f4")]))
 
 
 def build(directory, *inputs):

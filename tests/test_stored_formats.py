@@ -85,6 +85,7 @@ def test_a_store_outside_the_directory_is_recovered_only_on_request(stored):
         refused = genpin(
             "cluster", "up", "--dir", cluster.directory, "--store", stored / "store", check=False
         )
+        cluster.hold_ports()
         assert refused.returncode == 1 and "genpin recover" in refused.stderr
         assert not any(node.running() for node in cluster.nodes())
         cluster.restart()

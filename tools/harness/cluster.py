@@ -3,6 +3,7 @@
 import json
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import time
@@ -23,6 +24,7 @@ from harness.record import read_events
 from harness.timeline import Publication, Takedown, Timeline
 
 ROLLOUT_TIMEOUT_S = 840
+BLOCK_PORTS = 128  # As in src/commands/local_cluster/ports.cc.
 SILENCE_S = 20  # A longer wait says what it is for.
 
 
@@ -109,12 +111,24 @@ class Cluster:
         self._children: list[subprocess.Popen[str]] = []
         self._relaunched: dict[str, subprocess.Popen[bytes]] = {}
         self._cpu_of_killed: dict[str, float] = defaultdict(float)
+        self._port_claims: list[socket.socket] = []
 
     def up(self, replicas: int, *flags: object) -> None:
         sizes = ["--shards", self.shards, "--replicas", replicas]
         program.genpin("cluster", "up", "--dir", self.directory, *sizes, *flags)
+        self.hold_ports()
+
+    def hold_ports(self) -> None:
+        """Until `down`. Else another cluster may take the ports while none of this one's processes runs."""
+        ports = (int(node.grpc.rpartition(":")[2]) for node in self.nodes() if node.grpc)
+        for first in {port - port % BLOCK_PORTS for port in ports}:
+            self._port_claims.append(claim := socket.socket())
+            claim.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            claim.bind(("127.0.0.1", first))
 
     def down(self) -> None:
+        for claim in self._port_claims:
+            claim.close()
         for child in self._children:
             child.kill()
         self.kill(*map(self.node, self._relaunched))
