@@ -84,36 +84,48 @@ def test_the_graph_of_the_checkpoint_before_is_refused(tmp_path, kind):
     assert list((tmp_path / "new").iterdir()) == []
 
 
-def quantised(table, axis):
-    low, span = table.min(axis, keepdims=True), np.ptp(table, axis, keepdims=True)
-    return np.round(255 * (table - low) / span).astype(np.uint8)
+def quantised(table):
+    return np.round(255 * (table - table.min()) / np.ptp(table)).astype(np.uint8)
 
 
-# What an exporter may make of a table, and a change to one row that must show through it.
+def save(table, path, **more):
+    graph = towers.tower(run=None, table=table)
+    graph.graph.initializer.extend(onnx.numpy_helper.from_array(it, name) for name, it in more.items())
+    onnx.save(graph, path)
+
+
+# What an exporter may make of a table.
 FORMS = {
-    "as it is": (np.asarray, 1e-4),
-    "transposed": (np.transpose, 1e-4),
-    "with fewer rows": (lambda table: table[:-5], 1e-4),
-    "half": (np.float16, 0.005),
-    "bfloat16 in float32": (lambda table: (table.view(np.uint32) & 0xFFFF0000).view(np.float32), 0.05),
-    "quantised": (lambda table: quantised(table, None), 0.05),
-    "quantised by row": (lambda table: quantised(table, 1), 0.05),
-    "quantised by column": (lambda table: quantised(table, 0), 0.05),
-    "with a norm folded in": (
-        lambda table: table * np.linspace(0.9, 1.1, towers.DIM, dtype="f") + 0.01,
-        1e-4,
-    ),
+    "as it is": np.asarray,
+    "transposed": np.transpose,
+    "with fewer rows": lambda table: table[:-5],
+    "half": np.float16,
+    "quantised": quantised,
+    "with a norm folded in": lambda table: table * np.linspace(0.9, 1.1, towers.DIM, dtype="f") + 0.01,
+    "rearranged": lambda table: np.roll(table, towers.DIM // 2, axis=1),
+    "packed into four bits": lambda table: quantised(table)[:, ::2] & 0xF0 | quantised(table)[:, 1::2] >> 4,
 }
 
 
 @pytest.mark.parametrize("name", FORMS)
-def test_a_graph_may_differ_from_the_model_only_by_its_own_precision(tmp_path, name):
-    (form, step), model = FORMS[name], NumpyModel()
-    graph = towers.tower(run=None, table=form(model["views"]))
-    write_tower(tmp_path, model, 0, "run", export=lambda _, path: onnx.save(graph, path))
-    model["views"][7] += step * model["items"][7]
+def test_a_graph_in_any_form_must_come_from_the_model_given(tmp_path, name):
+    form, old, new = FORMS[name], NumpyModel(), NumpyModel()
+    new["views"] *= np.float32(1.001)
+    write_tower(tmp_path, new, 0, "run", export=lambda given, path: save(form(given["views"]), path))
     with pytest.raises(ValueError, match="another checkpoint"):
-        write_tower(tmp_path, model, 0, "run", export=lambda _, path: onnx.save(graph, path))
+        write_tower(tmp_path, new, 0, "run", export=lambda _, path: save(form(old["views"]), path))
+
+
+def test_a_graph_whose_bias_alone_is_stale_is_refused(tmp_path):
+    model, (bias, constant) = NumpyModel(), NumpyModel(1)["items"][:2]
+    model["bias"] = bias + np.float32(1e-3)
+
+    def export(with_bias):
+        return lambda given, path: save(given["views"], path, bias=with_bias(given), constant=constant)
+
+    write_tower(tmp_path, model, 0, "run", export=export(lambda given: given["bias"]))
+    with pytest.raises(ValueError, match="'bias' of shape"):
+        write_tower(tmp_path, model, 0, "run", export=export(lambda _: bias))
 
 
 def test_an_export_may_merge_an_adapter_even_by_way_of_the_live_model(tmp_path):

@@ -10,16 +10,12 @@
 |---|---|
 | A tighter tolerance | Not built. The graph does not show whether the trainer computed in TF32 or bfloat16, and quantised towers need a wide one. |
 | Each of the graph's tensors must be the model's | Not built. Folding makes new ones, and the reference tower's table is none of its model's. |
-| Always export an altered model too, and require another graph | Not built. It repeats every export, and refuses a sound one that ignores its argument, as is natural where `model` is a list of arrays. |
-| Look for near misses among the matrices, and export an altered model only then | Chosen. |
+| Look for near misses among the matrices, and export an altered model only then | Built first, and replaced. A matrix was a near miss if it followed from none of the model's by scales, offsets and rounding. That missed stale biases and scales, and matrices that the exporter had rearranged or packed. |
+| Alter the live model in place, so that an `export` which ignores its argument passes | Not built. A thread that saves checkpoints meanwhile would save the altered weights. |
+| **Always export an altered copy first, and require another graph** | Chosen. We had turned it down because it repeats every export, and refuses a sound `export` that ignores its argument. But it is a proof, the remedy is one line, and it is less code. |
 
-**Fix.** A matrix is a near miss if it is correlated over 0.9 with one of the model's, and follows from none by a scale and an offset for each row or column, within three times its rounding.
-No vector is computed, so the trainer's arithmetic does not matter. A merged adapter is a near miss too, so one is refused only if it comes out the same from a model with shifted weights.
-`export` may load its argument into the live model, so a last call gives it a true copy.
+**Fix.** The copy's floats are moved on by one place. A graph none of whose constants change is refused. So is one with a constant that does not change,
+and is correlated over 0.9 with a tensor of the model without being equal to it. That part is still a guess, but only an `export` that mixes two models meets it.
+The true export comes last, since `export` may load its argument into the live model.
 
-**Measured.** Eight PyTorch towers were each one Adam step of 0.001 ahead of their graph: plain, half, int8 by channel, weight norm, folded batch norm, GRU, transformer and a merged adapter.
-All eight stale graphs were refused, and all eight sound ones passed. Only the adapter needed further exports. A table of 256 MB takes 0.6 s of CPU, or 2.0 s if the graph has it in half precision.
-
-**What remains** is in [the manual](../../docs/tasks/seal.md#what-a-seal-cannot-show). A sound export is refused if it merges an adapter and also ignores its argument, or has a model that cannot be copied.
-
-**Test.** `test_the_graph_of_the_checkpoint_before_is_refused` and the two tests after it.
+**Test.** `test_the_graph_of_the_checkpoint_before_is_refused` and the three tests after it.

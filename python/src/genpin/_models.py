@@ -42,12 +42,12 @@ def _arrays(model: Any) -> Iterator[np.ndarray]:
             yield np.ascontiguousarray(array, array.dtype.newbyteorder("<")).reshape(-1).view(np.uint8)
 
 
-def matrices(model: Any) -> Iterator[np.ndarray]:
-    """The weights that have two axes or more."""
+def weights_of(model: Any) -> Iterator[np.ndarray]:
+    """Its tensors that have an axis."""
     for member in _members(model):
         if hasattr(member, "state_dict"):
-            yield from matrices(member.state_dict())
-        elif len(getattr(member, "shape", ())) < 2:
+            yield from weights_of(member.state_dict())
+        elif len(getattr(member, "shape", ())) == 0:
             continue
         elif _is_torch(member, "Tensor"):
             yield as_array(

@@ -32,7 +32,7 @@ from genpin._models import (
     tensor_digests,
 )
 from genpin._rows import FORMAT, Rows, as_ids, catalog_seal, tagged
-from genpin._stale_graphs import check_graph
+from genpin._stale_graphs import export_checked
 
 __all__ = [
     "Rows",
@@ -100,8 +100,8 @@ def write_tower(
     `export(model, path)` saves the user tower as ONNX. `embed(model, request)` gives a user's vector by the
     trainer's own code, and `genpin publish` refuses a tower that gives another.
 
-    A graph with another checkpoint's weights is refused. To tell those from weights that `export` changed on
-    purpose, it may be called twice more: with an altered copy of the model, and then with a true one.
+    `export` is called twice: with an altered copy of the model, and then with the true weights. A graph whose
+    weights do not follow the change may be another checkpoint's, and is refused.
 
     `histories` are about 10,000 real requests, on which `publish` tunes and checks the search. `ports` states
     what it has flags for, such as `{"ids_input": "sequence", "padding": "left"}`.
@@ -125,10 +125,9 @@ def write_tower(
         if not any(request.features for request in sent):
             known = _new_user(embed_user) + known
         with tempfile.TemporaryDirectory(dir=out) as raw:
-            export(model, Path(raw) / "tower.onnx")
+            export_checked(model, export, Path(raw) / "tower.onnx")
             files.write_stamped_tower(out, Path(raw) / "tower.onnx", training_run, ports or {})
         check_unchanged(model, whole)
-        check_graph(out / "tower.onnx", model, export)
         files.write_histories(out, sent)
         files.write_user_vectors(out, known)
         (out / "training_run.txt").write_text(training_run + "\n", encoding="utf-8")
