@@ -79,16 +79,19 @@ def test_rolled_back_vectors_stay_out_though_their_checkpoint_serves(start_clust
     def faulty(rows):
         return rows + np.roll(rows, 1, axis=1) / 20
 
+    def drifted(rows):
+        return np.where(np.arange(len(rows))[:, None] % 10 == 0, np.float32(1.02) * rows, rows)
+
     cluster = start_cluster(1, 1)
     cluster.publish(sealed(tmp_path / "1", "good", FIRST, FIRST, ALL[:-9]))
     cluster.publish(sealed(tmp_path / "2", name, FIRST, FIRST, ALL[:-6], faulty))
     cluster.rollback(1)
-    for run in (name, "renamed"):
-        report = publish(cluster, sealed(tmp_path / run, run, FIRST, FIRST, ALL[:-3], faulty), "--leave-held")
+    for run, finish in (name, faulty), ("renamed", faulty), ("later", lambda rows: drifted(faulty(rows))):
+        report = publish(cluster, sealed(tmp_path / run, run, FIRST, FIRST, ALL[:-3], finish), "--leave-held")
         assert report["outcome"] == "held" and "--for rolled-back" in report["error"]
-    assert (
-        publish(cluster, sealed(tmp_path / "3", "mended", FIRST, FIRST), "--dry-run")["outcome"] == "checked"
-    )
+    for finish in np.asarray, drifted:
+        mended = sealed(tmp_path / finish.__name__, "mended", FIRST, FIRST, ALL, finish)
+        assert publish(cluster, mended, "--dry-run")["outcome"] == "checked"
 
 
 def ending_in(rows):

@@ -11,7 +11,8 @@
 | Refuse other vectors under one name, as without a seal | A refresh could not embed again, and the form with a new name would remain. |
 | Let the export with the nearest vectors speak | Features drift, so the latest export is always nearest, also if it was rolled back for its catalog. A repair would be held as `older`. |
 | **List the exports with the same tower and vectors, and hold if the last of them to serve was rolled back** | Chosen. It uses the sketches and the limit that there were. |
+| **Also hold an export that repeats most of what set a rolled-back one apart from the serving one** | Added later. With the first fix alone, the fault came back once 0.5% of the vectors had drifted. A repair is held too if the rolled-back refresh had more drift than fault, which errs on the safe side. |
 
-**What remains.** If over 0.5% of the common vectors have changed since, only the names speak. A new step, such as centring, counts as a repair and is not held.
+If most of the faulty vectors have changed since, or went through a new step such as centring, the export is another one. It meets the quality gates, as any does.
 
 **Test.** `test_rolled_back_vectors_stay_out_though_their_checkpoint_serves`.

@@ -27,9 +27,8 @@ absl::Status AddGeneration(const StoreLayout& catalog, uint64_t id, std::vector<
 }
 
 // The log and the runs' records outlast claims and files.
-absl::Status AddRolledBack(const StoreLayout& catalog, std::vector<EarlierRun>& runs) {
-  ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog.ListMarkers());
-  ASSIGN_OR_RETURN(const std::vector<PastGeneration> past, ReadPast(catalog, markers));
+absl::Status AddRolledBack(const StoreLayout& catalog, std::span<const PastGeneration> past,
+                           std::vector<EarlierRun>& runs) {
   for (const PastGeneration& one : past) {
     if (one.undone_by == 0) continue;
     ASSIGN_OR_RETURN(const std::string name, RunOf(catalog, one));
@@ -39,8 +38,33 @@ absl::Status AddRolledBack(const StoreLayout& catalog, std::vector<EarlierRun>& 
   return absl::OkStatus();
 }
 
-absl::Status Compare(const StoreLayout& catalog, const Tower& tower, const pb::RunRecord& run,
-                     EarlierRun& earlier) {
+// What has served, and the vectors that serve now. Those are empty if their record is lost.
+struct History {
+  std::vector<PastGeneration> past;
+  pb::VectorSketch serving;
+};
+
+absl::Status ReadServing(const StoreLayout& catalog, History& history) {
+  if (history.past.empty()) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const std::string name, RunOf(catalog, history.past.front()));
+  ASSIGN_OR_RETURN(const std::vector<pb::RunRecord> records, ReadRunRecords(catalog, name));
+  for (const pb::RunRecord& record : records) {
+    if (HadPair(history.past.front(), PairDigest(record))) history.serving = record.sketch();
+  }
+  return absl::OkStatus();
+}
+
+// Features drift, so a fault may come back among vectors that have otherwise moved on.
+bool BringsBack(const History& history, const pb::RunRecord& earlier, const pb::RunRecord& run) {
+  const auto undone = [pair = PairDigest(earlier)](const PastGeneration& one) {
+    return one.undone_by != 0 && HadPair(one, pair);
+  };
+  return std::ranges::any_of(history.past, undone) &&
+         RepeatsChange(history.serving, earlier.sketch(), run.sketch());
+}
+
+absl::Status Compare(const StoreLayout& catalog, const History& history, const Tower& tower,
+                     const pb::RunRecord& run, EarlierRun& earlier) {
   // Records from before 0.6.0 do not describe their towers.
   pb::TowerTraits traits;
   *traits.mutable_weights() = earlier.manifest.tower_weights();
@@ -51,7 +75,8 @@ absl::Status Compare(const StoreLayout& catalog, const Tower& tower, const pb::R
     if (record.has_tower()) traits = record.tower();
     if (const std::optional<bool> same = SameSeal(record, run)) proved = same;
     std::vector<RowChange> rows = CompareSamples(record.sketch(), run.sketch());
-    if (ShareSame(rows) >= kSameVectors) earlier.same_pairs.push_back(PairDigest(record));
+    if (ShareSame(rows) >= kSameVectors || BringsBack(history, record, run))
+      earlier.same_pairs.push_back(PairDigest(record));
     if (rows.size() >= earlier.sketched.size()) earlier.sketched = std::move(rows);
   }
   earlier.tower = LikenessTo(traits, tower);
@@ -71,8 +96,13 @@ absl::StatusOr<std::vector<EarlierRun>> ReadEarlierRuns(const StoreLayout& catal
   std::vector<EarlierRun> runs;
   for (const uint64_t id : ids | std::views::reverse)
     RETURN_IF_ERROR(UnlessLost(AddGeneration(catalog, id, runs)));
-  RETURN_IF_ERROR(AddRolledBack(catalog, runs));
-  for (EarlierRun& earlier : runs) RETURN_IF_ERROR(UnlessLost(Compare(catalog, tower, run, earlier)));
+  History history;
+  ASSIGN_OR_RETURN(const std::vector<Fence> markers, catalog.ListMarkers());
+  ASSIGN_OR_RETURN(history.past, ReadPast(catalog, markers));
+  RETURN_IF_ERROR(UnlessLost(ReadServing(catalog, history)));
+  RETURN_IF_ERROR(AddRolledBack(catalog, history.past, runs));
+  for (EarlierRun& earlier : runs)
+    RETURN_IF_ERROR(UnlessLost(Compare(catalog, history, tower, run, earlier)));
   return runs;
 }
 
@@ -89,7 +119,7 @@ std::string FindSameModel(std::span<const EarlierRun> runs, std::string_view own
               });
   // The holds ask what became of a run that served, and not of a copy of it that was held.
   const auto best = std::ranges::max_element(same, {}, [](const EarlierRun& it) {
-    return std::tuple(it.served, it.tower, it.same_items, !it.same_pairs.empty());
+    return std::tuple(it.served, it.tower, it.same_items, ShareSame(it.sketched));
   });
   return best == same.end() ? "" : best->name;
 }

@@ -4,6 +4,7 @@
 #include <bit>
 #include <cmath>
 
+#include "absl/container/flat_hash_set.h"
 #include "absl/crc/crc32c.h"
 #include "base/mix.h"
 
@@ -110,6 +111,17 @@ std::vector<RowChange> CompareSamples(const pb::VectorSketch& a, const pb::Vecto
 double ShareSame(std::span<const RowChange> rows) {
   return static_cast<double>(std::ranges::count(rows, true, &RowChange::same)) /
          static_cast<double>(std::max<size_t>(rows.size(), 1));
+}
+
+bool RepeatsChange(const pb::VectorSketch& before, const pb::VectorSketch& changed,
+                   const pb::VectorSketch& later) {
+  absl::flat_hash_set<int64_t> differing;
+  for (const RowChange& row : CompareSamples(before, changed)) {
+    if (!row.same) differing.insert(row.id);
+  }
+  std::vector<RowChange> rows = CompareSamples(changed, later);
+  std::erase_if(rows, [&](const RowChange& row) { return !differing.contains(row.id); });
+  return ShareSame(rows) > 0.5;
 }
 
 bool SameButForRounding(std::span<const float> a, std::span<const float> b) {

@@ -45,6 +45,11 @@ double ShareSame(std::span<const RowChange> rows);
 // From this share on, two catalogs count as having the same vectors.
 inline constexpr double kSameVectors = 0.995;
 
+// Of the items whose vectors in `changed` are not those in `before`, whether `later` gives most the changed
+// ones.
+bool RepeatsChange(const pb::VectorSketch& before, const pb::VectorSketch& changed,
+                   const pb::VectorSketch& later);
+
 // Whether the one may be the other in a narrower type.
 bool SameButForRounding(std::span<const float> a, std::span<const float> b);
 

@@ -183,6 +183,8 @@ absl::Status LogPast(const StoreLayout& catalog, const std::vector<PastGeneratio
   return absl::OkStatus();
 }
 
+bool HadPair(const PastGeneration& one, std::string_view pair_digest) { return one.pair == Tag(pair_digest); }
+
 bool HadModel(const PastGeneration& one, std::string_view model_digest) {
   return one.model == Tag(model_digest);
 }
