@@ -1,0 +1,173 @@
+#include "search/filter/attributes.h"
+
+// The interface that replaces these three functions takes several times as long for a short string.
+#define OPENSSL_SUPPRESS_DEPRECATED
+#include <openssl/sha.h>
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstring>
+
+#include "absl/log/check.h"
+#include "absl/strings/str_format.h"
+#include "base/status.h"
+
+namespace genpin {
+namespace {
+
+std::optional<uint32_t> FindAlike(const Schema& schema, const pb::Attribute& attribute) {
+  const std::optional<uint32_t> found = FindAttribute(schema, attribute.name());
+  return found && Alike(schema[static_cast<int>(*found)], attribute) ? found : std::nullopt;
+}
+
+Column SelectFrom(const Column& column, std::span<const uint32_t> items) {
+  ColumnBuilder selected;
+  for (const uint32_t item : items)
+    selected.Add(item == Attributes::kNoItem ? std::span<const Value>() : column[item]);
+  return std::move(selected).Build();
+}
+
+}  // namespace
+
+Value StringValue(std::string_view text) {
+  SHA256_CTX context;
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest;
+  SHA256_Init(&context);
+  SHA256_Update(&context, text.data(), text.size());
+  SHA256_Final(digest.data(), &context);
+  Value value = 0;
+  std::memcpy(&value, digest.data(), sizeof value);
+  return value;
+}
+
+Value FloatValue(double number) {
+  const auto bits = std::bit_cast<Value>(number);
+  return bits < 0 ? INT64_MIN - bits : bits;
+}
+
+std::optional<uint32_t> FindAttribute(const Schema& schema, std::string_view name) {
+  const auto found = std::ranges::find(schema, name, &pb::Attribute::name);
+  return found == schema.end() ? std::nullopt : std::optional<uint32_t>(found - schema.begin());
+}
+
+bool Alike(const pb::Attribute& one, const pb::Attribute& other) {
+  return one.name() == other.name() && one.type() == other.type() && one.list() == other.list();
+}
+
+std::string_view TypeName(const pb::Attribute& attribute) {
+  if (attribute.type() == pb::Attribute::STRING) return attribute.list() ? "a list of strings" : "a string";
+  if (attribute.type() == pb::Attribute::INT64) return attribute.list() ? "a list of int64s" : "an int64";
+  return attribute.list() ? "a list of floats" : "a float";
+}
+
+absl::Status CheckSchema(const Schema& schema) {
+  if (std::cmp_greater(schema.size(), kMostAttributes)) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("there are %d attributes, and an index holds up to %d; leave out those that no "
+                        "request filters or caps by",
+                        schema.size(), kMostAttributes));
+  }
+  for (uint32_t number = 0; const pb::Attribute& attribute : schema) {
+    const std::string_view name = attribute.name();
+    if (name.empty() || name.size() > kLongestAttributeName) {
+      return absl::InvalidArgumentError(absl::StrFormat("an attribute's name has %d bytes, and needs 1 to %d",
+                                                        name.size(), kLongestAttributeName));
+    }
+    if (FindAttribute(schema, name) != number++)
+      return absl::InvalidArgumentError(absl::StrFormat("two attributes are named \"%s\"", name));
+    if (!pb::Attribute::Type_IsValid(attribute.type()) ||
+        (attribute.list() && attribute.type() == pb::Attribute::FLOAT)) {
+      return absl::InvalidArgumentError(absl::StrFormat(
+          "the attribute \"%s\" must be a string, an int64, a float, or a list of strings or int64s", name));
+    }
+  }
+  return absl::OkStatus();
+}
+
+std::optional<Column> Column::Of(std::span<const uint32_t> starts, std::span<const Value> values,
+                                 std::shared_ptr<const void> storage) {
+  if (!starts.empty() &&
+      (starts[0] != 0 || starts.back() != values.size() || !std::ranges::is_sorted(starts)))
+    return std::nullopt;
+  Column column;
+  column.starts_ = starts;
+  column.values_ = values;
+  column.storage_ = std::move(storage);
+  return column;
+}
+
+void ColumnBuilder::Add(std::span<const Value> values) {
+  values_.insert(values_.end(), values.begin(), values.end());
+  CHECK_LE(values_.size(), kMostColumnValues);
+  starts_.push_back(values_.size());
+  one_each_ &= values.size() == 1;
+}
+
+Column ColumnBuilder::Build() && {
+  if (one_each_) starts_.clear();
+  starts_.shrink_to_fit();
+  values_.shrink_to_fit();
+  const auto kept = std::make_shared<const ColumnBuilder>(std::move(*this));
+  return *Column::Of(kept->starts_, kept->values_, kept);  // NOLINT(bugprone-unchecked-optional-access)
+}
+
+Attributes Attributes::Select(std::span<const uint32_t> items) const {
+  Attributes selected{.schema = schema};
+  for (const Column& column : columns) selected.columns.push_back(SelectFrom(column, items));
+  return selected;
+}
+
+Attributes Attributes::Under(const Schema& other, size_t size) const {
+  Attributes under{.schema = other};
+  for (const pb::Attribute& attribute : other) {
+    const std::optional<uint32_t> own = FindAlike(schema, attribute);
+    under.columns.push_back(own ? columns[*own] : SelectFrom({}, std::vector(size, kNoItem)));
+  }
+  return under;
+}
+
+Attributes Attributes::With(std::span<const uint32_t> items, const Attributes& changes) const {
+  Attributes changed = *this;
+  if (items.empty() || columns.empty()) return changed;
+  std::vector<uint32_t> change_of(columns[0].size(), kNoItem);
+  for (uint32_t i = 0; i < items.size(); ++i) change_of[items[i]] = i;
+  for (int number = 0; number < changes.schema.size(); ++number) {
+    const std::optional<uint32_t> own = FindAlike(schema, changes.schema[number]);
+    if (!own) continue;
+    ColumnBuilder column;
+    for (size_t item = 0; const uint32_t change : change_of) {
+      column.Add(change == kNoItem ? columns[*own][item] : changes.columns[number][change]);
+      ++item;
+    }
+    changed.columns[*own] = std::move(column).Build();
+  }
+  return changed;
+}
+
+Schema Attributes::Counted() const {
+  Schema counted = schema;
+  for (size_t number = 0; pb::Attribute& attribute : counted) {
+    const Column& column = columns[number++];
+    uint64_t items = 0;
+    for (size_t item = 0; item < column.size(); ++item) items += column[item].empty() ? 0 : 1;
+    attribute.set_items(items);
+    attribute.set_values(column.values().size());
+  }
+  return counted;
+}
+
+absl::Status Attributes::Check(size_t size) const {
+  RETURN_IF_ERROR(CheckSchema(schema));
+  const auto fits = [&](const pb::Attribute& attribute, const Column& column) {
+    const auto several = [](uint32_t start, uint32_t end) { return end - start > 1; };
+    return column.size() == size &&
+           (attribute.list() ||
+            std::ranges::adjacent_find(column.starts(), several) == column.starts().end());
+  };
+  return std::ranges::equal(schema, columns, fits)
+             ? absl::OkStatus()
+             : absl::InvalidArgumentError("the attributes' columns do not fit their schema or their items");
+}
+
+}  // namespace genpin

@@ -1,0 +1,107 @@
+// What items are filtered and capped by. Attributes are held by item, apart from any layout of tiles.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/status/status.h"
+#include "genpin/internal/attributes.pb.h"
+
+namespace genpin {
+
+inline constexpr size_t kMostAttributes = 64;
+inline constexpr size_t kLongestAttributeName = 128;
+// In one column, of all items together.
+inline constexpr size_t kMostColumnValues = UINT32_MAX;
+
+// A value of any type. It needs no dictionary, so gateways, shards and items that are added later agree on a
+// string that none of them has seen. An int64 is its own Value.
+using Value = int64_t;
+// 64 bits of the SHA-256 of its bytes, so that nobody can choose a string that passes for a given one.
+Value StringValue(std::string_view text);
+// In the order of the numbers. NaN has no Value.
+Value FloatValue(double number);
+
+// A generation's attributes. Filters and files name one by its place here.
+using Schema = google::protobuf::RepeatedPtrField<pb::Attribute>;
+
+std::optional<uint32_t> FindAttribute(const Schema& schema, std::string_view name);
+// Whether they have the same name and type.
+bool Alike(const pb::Attribute& one, const pb::Attribute& other);
+// Such as "a string" or "a list of int64s".
+std::string_view TypeName(const pb::Attribute& attribute);
+// INVALID_ARGUMENT if there are too many, or a name is empty, too long or repeated, or a list holds floats.
+absl::Status CheckSchema(const Schema& schema);
+
+// One attribute of some items, which are numbered from 0. It is immutable, and a copy shares the memory.
+class Column {
+ public:
+  Column() = default;
+  // Item i has values[starts[i], starts[i + 1]), or values[i] alone if `starts` is empty. Null if the two do
+  // not fit together.
+  static std::optional<Column> Of(std::span<const uint32_t> starts, std::span<const Value> values,
+                                  std::shared_ptr<const void> storage);
+
+  size_t size() const { return starts_.empty() ? values_.size() : starts_.size() - 1; }
+  // Empty if the item has no value.
+  std::span<const Value> operator[](size_t item) const {
+    return starts_.empty() ? values_.subspan(item, 1)
+                           : values_.subspan(starts_[item], starts_[item + 1] - starts_[item]);
+  }
+  // What operator[] reads first.
+  const void* AddressOf(size_t item) const {
+    return starts_.empty() ? static_cast<const void*>(&values_[item]) : &starts_[item];
+  }
+
+  std::span<const uint32_t> starts() const { return starts_; }
+  std::span<const Value> values() const { return values_; }
+
+ private:
+  std::span<const uint32_t> starts_;
+  std::span<const Value> values_;
+  std::shared_ptr<const void> storage_;
+};
+
+class ColumnBuilder {
+ public:
+  // The next item's: none, one, or a list's members in any order. Keep values() within kMostColumnValues.
+  void Add(std::span<const Value> values);
+  size_t values() const { return values_.size(); }
+
+  Column Build() &&;
+
+ private:
+  std::vector<uint32_t> starts_ = {0};
+  std::vector<Value> values_;
+  bool one_each_ = true;
+};
+
+// The attributes of some items: a catalog, a shard, the sample, or a batch that is added or changed.
+struct Attributes {
+  // In place of an item's number: one without any value.
+  static constexpr uint32_t kNoItem = UINT32_MAX;
+
+  // Those of `items`, in that order.
+  Attributes Select(std::span<const uint32_t> items) const;
+  // These `size` items under another schema. Where this lacks an attribute of that name and type, they have
+  // no value.
+  Attributes Under(const Schema& other, size_t size) const;
+  // The same, but that `items[i]` has the values of item i of `changes`, or none where that has none. Only
+  // the columns that both have, by name and type, change. Of an item that is named twice the last counts.
+  Attributes With(std::span<const uint32_t> items, const Attributes& changes) const;
+
+  // The schema, with each attribute's counts.
+  Schema Counted() const;
+  // INVALID_ARGUMENT unless the schema is valid, and the columns fit it and have so many items.
+  absl::Status Check(size_t size) const;
+
+  Schema schema;
+  std::vector<Column> columns;  // in the schema's order
+};
+
+}  // namespace genpin

@@ -1,0 +1,136 @@
+#include "search/filter/selection.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "absl/strings/escaping.h"
+#include "absl/strings/str_format.h"
+#include "absl/strings/str_join.h"
+#include "base/status.h"
+#include "hwy/contrib/sort/vqsort.h"
+
+namespace genpin {
+namespace {
+
+absl::StatusOr<uint32_t> NumberOf(std::string_view name, const Schema& schema) {
+  if (const std::optional<uint32_t> number = FindAttribute(schema, name)) return *number;
+  const auto append_name = [](std::string* out, const pb::Attribute& known) { out->append(known.name()); };
+  return absl::InvalidArgumentError(
+      absl::StrFormat("there is no attribute \"%s\"; this generation %s",
+                      absl::Utf8SafeCEscape(name.substr(0, kLongestAttributeName)),
+                      schema.empty() ? "has none, since its index was built without --attributes"
+                                     : "has " + absl::StrJoin(schema, ", ", append_name)));
+}
+
+absl::Status WrongType(const pb::Attribute& attribute, std::string_view remedy) {
+  return absl::InvalidArgumentError(
+      absl::StrFormat("the attribute \"%s\" is %s; %s", attribute.name(), TypeName(attribute), remedy));
+}
+
+absl::Status CheckTests(const SelectionRequest::Condition& asked, const pb::Attribute& attribute) {
+  const bool strings = !asked.any_of.empty() || !asked.none_of.empty();
+  const bool ints = !asked.any_of_ints.empty() || !asked.none_of_ints.empty();
+  const bool range = asked.min || asked.max;
+  const bool takes_strings = attribute.type() == pb::Attribute::STRING;
+  const bool takes_ints = attribute.type() == pb::Attribute::INT64;
+  const bool takes_range = !takes_strings && !attribute.list();
+  const std::string_view tests = takes_strings  ? "any_of or none_of"
+                                 : !takes_ints  ? "min or max"
+                                 : !takes_range ? "any_of_ints or none_of_ints"
+                                                : "any_of_ints, none_of_ints, min or max";
+  if (!strings && !ints && !range) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "the condition on \"%s\" tests nothing; give it %s, or leave it out", attribute.name(), tests));
+  }
+  if ((strings && !takes_strings) || (ints && !takes_ints) || (range && !takes_range))
+    return WrongType(attribute, absl::StrFormat("test it with %s", tests));
+  if (std::isnan(asked.min.value_or(0)) || std::isnan(asked.max.value_or(0))) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("the min or max of \"%s\" is not a number", attribute.name()));
+  }
+  return absl::OkStatus();
+}
+
+std::vector<Value> SetOf(std::span<const std::string_view> strings, std::span<const int64_t> ints) {
+  std::vector<Value> values(ints.begin(), ints.end());
+  std::ranges::transform(strings, std::back_inserter(values), StringValue);
+  if (values.size() > 1) hwy::VQSort(values.data(), values.size(), hwy::SortAscending());
+  values.erase(std::ranges::unique(values).begin(), values.end());
+  return values;
+}
+
+// The int64s between two doubles, none of which is rounded.
+void SetIntRange(double min, double max, Condition& condition) {
+  constexpr double kEnd = 0x1p63;
+  if (min >= kEnd || max < -kEnd) return std::swap(condition.min, condition.max);
+  if (min > -kEnd) condition.min = static_cast<Value>(std::ceil(min));
+  if (max < kEnd) condition.max = static_cast<Value>(std::floor(max));
+}
+
+absl::StatusOr<Condition> CheckCondition(const SelectionRequest::Condition& asked, const Schema& schema) {
+  ASSIGN_OR_RETURN(const uint32_t number, NumberOf(asked.attribute, schema));
+  const pb::Attribute& attribute = schema[static_cast<int>(number)];
+  RETURN_IF_ERROR(CheckTests(asked, attribute));
+  Condition condition{.attribute = number,
+                      .allow_missing = asked.allow_missing,
+                      .any_of = SetOf(asked.any_of, asked.any_of_ints),
+                      .none_of = SetOf(asked.none_of, asked.none_of_ints)};
+  if (attribute.type() == pb::Attribute::INT64) {
+    SetIntRange(asked.min.value_or(-HUGE_VAL), asked.max.value_or(HUGE_VAL), condition);
+  } else {
+    if (asked.min) condition.min = FloatValue(*asked.min);
+    if (asked.max) condition.max = FloatValue(*asked.max);
+  }
+  return condition;
+}
+
+absl::StatusOr<Cap> CheckCap(const SelectionRequest::Cap& asked, const Schema& schema) {
+  ASSIGN_OR_RETURN(const uint32_t number, NumberOf(asked.attribute, schema));
+  const pb::Attribute& attribute = schema[static_cast<int>(number)];
+  if (attribute.list() || attribute.type() == pb::Attribute::FLOAT)
+    return WrongType(attribute, "only a string or an int64 can be capped");
+  if (asked.most == 0) return absl::InvalidArgumentError("most must be at least 1");
+  return Cap{number, asked.most};
+}
+
+absl::Status CheckLimits(const SelectionRequest& request) {
+  if (request.filter.size() > kMostConditions) {
+    return absl::InvalidArgumentError(absl::StrFormat("filter has %d conditions, and the most is %d",
+                                                      request.filter.size(), kMostConditions));
+  }
+  size_t values = 0;
+  for (const SelectionRequest::Condition& asked : request.filter)
+    values +=
+        asked.any_of.size() + asked.none_of.size() + asked.any_of_ints.size() + asked.none_of_ints.size();
+  if (values > kMostFilterValues) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("filter lists %d values, and the most is %d", values, kMostFilterValues));
+  }
+  if (!BloomFilter::IsValidSize(request.exclude_bloom.size())) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("exclude_bloom has %d bytes, and needs a multiple of %d, up to %d; send the bitset "
+                        "without its header",
+                        request.exclude_bloom.size(), BloomFilter::kBlockBytes, BloomFilter::kMostBytes));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<Selection> Selection::Check(const SelectionRequest& request, const Schema& schema) {
+  RETURN_IF_ERROR(CheckLimits(request));
+  Selection selection{.seen = BloomFilter(request.exclude_bloom)};
+  for (const SelectionRequest::Condition& asked : request.filter) {
+    absl::StatusOr<Condition> condition = CheckCondition(asked, schema);
+    if (!condition.ok()) return Annotate(condition.status(), "filter");
+    selection.filter.push_back(*std::move(condition));
+  }
+  if (request.cap) {
+    const absl::StatusOr<Cap> cap = CheckCap(*request.cap, schema);
+    if (!cap.ok()) return Annotate(cap.status(), "cap");
+    selection.cap = *cap;
+  }
+  return selection;
+}
+
+}  // namespace genpin
