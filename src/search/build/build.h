@@ -31,6 +31,8 @@ class ItemSource {
   virtual absl::Status Changed() const { return absl::AbortedError("the items changed during the build"); }
 };
 
+enum class Dealing : uint8_t { kByRuns, kAtRandom };
+
 struct BuildOptions {
   uint32_t shards = 64;
   std::string training_run;
@@ -39,6 +41,7 @@ struct BuildOptions {
   uint64_t seed = RealEnvironment().Random();
   // Lists, the map and thresholds follow from the sample, and must know nothing of that seed.
   uint64_t sample_seed = RealEnvironment().Random();
+  Dealing dealing = Dealing::kByRuns;
 };
 
 // Of the input's rows, in its order.

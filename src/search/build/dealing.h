@@ -1,18 +1,29 @@
+// Which items go to which shard. There are two ways, and docs/search.md compares them.
 #pragma once
 
 #include <cstdint>
 #include <span>
 #include <vector>
 
-#include "search/format/runs.h"
+#include "search/math/kmeans.h"
 
 namespace genpin {
 
-// The most items of a run, such that each shard gets several runs.
-size_t RunItemsFor(size_t items, size_t shards);
+struct Deal {
+  // By item, as a shard's file has them (items.h).
+  std::vector<uint16_t> shards;
+  std::vector<uint32_t> runs;
+  std::vector<uint8_t> groups;  // empty if it is by runs
+  // By shard, the list that each of its runs is from.
+  std::vector<std::vector<uint32_t>> lists;
+};
 
-// Each run's shard. Shards get about as many items each, and alike shares of the wide runs, which are
+// Lists are cut into runs. Shards get about as many items each, and alike shares of the wide runs, which are
 // the dearest to scan and hold most of the answers.
-std::vector<uint16_t> DealRuns(std::span<const Runs::Run> runs, size_t shards);
+Deal DealByRuns(std::span<const Nearest> items, uint32_t shards);
+
+// Each list is ordered by distance, and cut into stretches of one item for each group. A shuffle deals each
+// stretch. A shard's run is then its share of a whole list.
+Deal DealAtRandom(std::span<const Nearest> items, const Matrix& centroids, uint32_t shards, uint64_t seed);
 
 }  // namespace genpin

@@ -4,6 +4,7 @@
 
 #include "base/json.h"
 #include "base/status.h"
+#include "search/format/groups.h"
 #include "search/format/items.h"
 #include "search/format/limits.h"
 #include "search/format/runs.h"
@@ -48,6 +49,13 @@ absl::StatusOr<Items> LoadShardItems(const pb::IndexDescription& index, uint32_t
   ASSIGN_OR_RETURN(SectionFile file, SectionFile::Load(path, index.shards(static_cast<int>(shard)).sha256()));
   ASSIGN_OR_RETURN(const Items items, Items::Read(std::move(file)));
   if (items.shard != shard || items.dim != index.dim()) return NotAsDescribed(path);
+  if (index.groups() > 0) {
+    const uint32_t each = GroupsOfAShard(index.shards_size());
+    if (index.groups() != each * index.shards_size() || items.groups.size() != items.size() ||
+        std::ranges::any_of(items.groups, [&](uint8_t group) { return group >= each; })) {
+      return NotAsDescribed(path);
+    }
+  }
   return items.runs.empty() ? items.Regrouped(kListItems) : items;
 }
 

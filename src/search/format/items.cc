@@ -14,7 +14,7 @@ namespace {
 
 constexpr std::array<char, 8> kMagic{'g', 'p', 'i', 't', 'e', 'm', 's', '_'};
 constexpr std::array kKnownSections{index_section::kShard, index_section::kCentroids, index_section::kIds,
-                                    index_section::kRuns, index_section::kRows};
+                                    index_section::kRuns,  index_section::kRows,      index_section::kGroups};
 
 }  // namespace
 
@@ -26,10 +26,12 @@ absl::StatusOr<Items> Items::Read(SectionFile file) {
               .rows = file.Section<float>(index_section::kRows),
               .ids = file.Section<int64_t>(index_section::kIds),
               .runs = file.Section<uint32_t>(index_section::kRuns),
-              .centroids = file.Section<float>(index_section::kCentroids)};
+              .centroids = file.Section<float>(index_section::kCentroids),
+              .groups = file.Section<uint8_t>(index_section::kGroups)};
   const size_t runs = items.centroids.size() / items.dim;
   if (file.table().magic != kMagic || shard.size() != 1 || items.runs.size() != items.size() ||
       items.rows.size() != items.size() * items.dim || items.centroids.size() != runs * items.dim ||
+      (!items.groups.empty() && items.groups.size() != items.size()) ||
       std::ranges::any_of(items.runs, [&](uint32_t run) { return run >= runs; })) {
     return file.Damaged();
   }
@@ -52,7 +54,7 @@ Items Items::Regrouped(size_t list_items) const {
 }
 
 absl::StatusOr<ItemsWriter> ItemsWriter::Create(const Path& path, uint32_t shard, size_t items,
-                                                MatrixView centroids) {
+                                                MatrixView centroids, bool in_groups) {
   ASSIGN_OR_RETURN(File file, File::Open(path, O_WRONLY | O_CREAT | O_TRUNC));
   SectionTable table{
       .magic = kMagic,
@@ -62,6 +64,7 @@ absl::StatusOr<ItemsWriter> ItemsWriter::Create(const Path& path, uint32_t shard
                   {std::string(index_section::kIds), items * sizeof(int64_t)},
                   {std::string(index_section::kRuns), items * sizeof(uint32_t)},
                   {std::string(index_section::kRows), items * centroids.cols() * sizeof(float)}}};
+  if (in_groups) table.entries.push_back({std::string(index_section::kGroups), items});
   const std::string start = table.LayOut();
   RETURN_IF_ERROR(file.Write(0, start.data(), start.size()));
   ItemsWriter writer(path, std::move(table));
@@ -71,10 +74,11 @@ absl::StatusOr<ItemsWriter> ItemsWriter::Create(const Path& path, uint32_t shard
 }
 
 absl::Status ItemsWriter::Write(size_t first, std::span<const float> rows, std::span<const int64_t> ids,
-                                std::span<const uint32_t> runs) const {
+                                std::span<const uint32_t> runs, std::span<const uint8_t> groups) const {
   ASSIGN_OR_RETURN(const File file, File::Open(path_, O_WRONLY));
   RETURN_IF_ERROR(Put(file, index_section::kIds, first, ids));
   RETURN_IF_ERROR(Put(file, index_section::kRuns, first, runs));
+  if (!groups.empty()) RETURN_IF_ERROR(Put(file, index_section::kGroups, first, groups));
   return Put(file, index_section::kRows, first * table_.dim, rows);
 }
 

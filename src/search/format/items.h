@@ -34,6 +34,8 @@ struct Items {
   // Both are empty if the items have not been grouped.
   std::span<const uint32_t> runs;    // each item's
   std::span<const float> centroids;  // [runs, dim]
+  // If they were dealt at random (groups.h), each item's group within the shard. A run is then a whole list.
+  std::span<const uint8_t> groups;
 
   // Keeps `values` alive as long as any copy of this.
   template <class T>
@@ -50,11 +52,11 @@ struct Items {
 class ItemsWriter {
  public:
   static absl::StatusOr<ItemsWriter> Create(const Path& path, uint32_t shard, size_t items,
-                                            MatrixView centroids);
+                                            MatrixView centroids, bool in_groups = false);
 
   // Sets the items from `first` on.
   absl::Status Write(size_t first, std::span<const float> rows, std::span<const int64_t> ids,
-                     std::span<const uint32_t> runs) const;
+                     std::span<const uint32_t> runs, std::span<const uint8_t> groups = {}) const;
 
  private:
   ItemsWriter(Path path, SectionTable table) : path_(std::move(path)), table_(std::move(table)) {}

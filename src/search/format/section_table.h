@@ -40,6 +40,8 @@ inline constexpr std::string_view kCentroids = "centroids";  // float32 [runs, d
 inline constexpr std::string_view kIds = "ids";              // int64 [items]
 inline constexpr std::string_view kRuns = "runs";            // uint32 [items]
 inline constexpr std::string_view kRows = "rows";            // float32 [items, dim]
+// A shard that was dealt at random has this too.
+inline constexpr std::string_view kGroups = "groups";  // uint8 [items]
 }  // namespace index_section
 
 // Gives exactly that many bytes of the file, or fails.

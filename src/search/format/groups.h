@@ -1,0 +1,23 @@
+// An index that is dealt at random. Its items lie in groups, each with a rotation of its own and a random
+// share of every list, so that like items are seldom lost together (docs/search-proof.md).
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace genpin {
+
+// All shards have equally many groups, and together at least this many.
+inline constexpr uint32_t kLeastGroups = 64;
+constexpr uint32_t GroupsOfAShard(uint32_t shards) { return (kLeastGroups + shards - 1) / shards; }
+
+// Lists are numbered so that each block of this many are alike. A tile mixes those of a block.
+inline constexpr size_t kBlockLists = 4;
+// Every replica scores each query against all lists, and finer ones than this gain nothing.
+inline constexpr size_t kMostDealtLists = 2048;
+
+// The seeds that follow from an index's: one for the shuffle, and one for each group's rotation.
+uint64_t ShuffleSeed(uint64_t seed);
+uint64_t GroupSeed(uint64_t seed, uint32_t group);
+
+}  // namespace genpin
