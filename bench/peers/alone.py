@@ -1,4 +1,4 @@
-"""The best unsharded designs on the items, queries and batch that search_lab is given."""
+"""The best unsharded designs on the items, queries and batch that bench/scan is given."""
 
 import os
 from dataclasses import replace

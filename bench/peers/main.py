@@ -79,7 +79,7 @@ def main() -> None:
     mode.add_argument("--plot", type=Path, default=PLOT)
     mode.add_argument("flags", nargs="*", help="after --, further flags for bench/run")
 
-    mode = modes.add_parser("alone", help="time the best unsharded designs, to set beside search_lab")
+    mode = modes.add_parser("alone", help="time the best unsharded designs, to set beside bench/scan")
     mode.set_defaults(run=alone)
     mode.add_argument("index", type=Path, help="whose items are searched")
     mode.add_argument("queries", type=Path, help="user vectors, as raw float32")

@@ -1,0 +1,78 @@
+// The calls that a gateway and a replica make to search. This also compiles with release 0.5.0.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "search/plan/search_batch.h"
+#include "search/scan/scanner.h"
+
+namespace genpin {
+
+#if __has_include("search/scan/back_end.h")
+
+inline std::unique_ptr<LoadedShard> LoadShard(const pb::IndexDescription& index,
+                                              const pb::SearchSettings& settings, uint32_t shard,
+                                              const Path& path) {
+  return CpuBackEnd().Load(index, settings, shard, path).value();
+}
+
+inline size_t SliceRuns() { return CpuBackEnd().slice_runs(); }
+
+// One request of a SearchBatch, on one replica.
+class Job {
+ public:
+  using Request = std::string;
+
+  void Start(const Request& request, const LoadedShard& shard) {
+    job_ = ScanJob::Parse(request, shard.dim());
+    shard.Prepare(*job_);
+  }
+  ScanReader reader() const { return {job_.get()}; }
+  void Finish() { reply_ = std::exchange(job_, nullptr)->Reply(); }
+  ScanReply ReplyOf(std::span<const uint32_t> shards) const { return {shards, reply_}; }
+
+ private:
+  std::unique_ptr<ScanJob> job_;
+  std::string reply_;
+};
+
+inline std::unique_ptr<ScanWorker> NewWorker() { return CpuBackEnd().NewWorker(); }
+
+#else
+
+using LoadedShard = Shard;
+using ScanWorker = Scanner;
+using ScanReader = ScanJob*;
+
+inline std::unique_ptr<Shard> LoadShard(const pb::IndexDescription& index, const pb::SearchSettings& settings,
+                                        uint32_t shard, const Path& path) {
+  return Shard::Open(index, settings, shard, path).value();
+}
+
+inline size_t SliceRuns() { return 8; }
+
+class Job {
+ public:
+  using Request = std::string;
+
+  void Start(const Request& request, const Shard& shard) {
+    job_ = ScanJob::Parse(request, shard.dim());
+    job_->Prepare(shard);
+  }
+  ScanJob* reader() const { return job_.get(); }
+  void Finish() { reply_ = std::exchange(job_, nullptr)->Reply(); }
+  ScanReply ReplyOf(std::span<const uint32_t> shards) const { return {shards, reply_}; }
+
+ private:
+  std::unique_ptr<ScanJob> job_;
+  std::string reply_;
+};
+
+inline std::unique_ptr<Scanner> NewWorker() { return std::make_unique<Scanner>(); }
+
+#endif
+
+}  // namespace genpin
