@@ -79,8 +79,9 @@ class ScanServiceTest : public testing::Test {
 
   static std::multiset<int64_t> IdsIn(std::string_view reply) {
     std::multiset<int64_t> ids;
-    reply.remove_prefix(sizeof(HitsHeader));
-    for (Hit hit{}; Consume(reply, &hit);) ids.insert(int64_t{hit.id});
+    std::vector<Hit> hits;
+    if (!reply.empty()) ConsumeHits(reply, hits);
+    for (const Hit& hit : hits) ids.insert(hit.id);
     return ids;
   }
 

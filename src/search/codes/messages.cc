@@ -4,6 +4,39 @@
 #include "search/math/kernels.h"
 
 namespace genpin {
+namespace {
+
+#pragma pack(push, 1)
+struct Scored {
+  int64_t id;
+  float score;
+};
+struct Valued {
+  uint8_t has_value;
+  int64_t value;
+};
+#pragma pack(pop)
+
+size_t BytesAfter(const HitsHeader& header) {
+  const size_t each = sizeof(Scored) + (header.chances ? 1 : 0) + (header.values ? sizeof(Valued) : 0);
+  return (header.hits * each) + (header.passed_over ? sizeof(uint32_t) : 0);
+}
+
+template <class T>
+void Put(char*& at, const T& value) {
+  std::memcpy(at, &value, sizeof value);
+  at += sizeof value;
+}
+
+template <class T>
+T Take(const char*& at) {
+  T value;
+  std::memcpy(&value, at, sizeof value);
+  at += sizeof value;
+  return value;
+}
+
+}  // namespace
 
 void KeepBest(std::vector<Hit>& hits, size_t count) {
   thread_local std::vector<hwy::K32V32> order;
@@ -22,12 +55,51 @@ void KeepBest(std::vector<Hit>& hits, size_t count) {
   hits = best;
 }
 
-float ConsumeHits(std::string_view& reply, std::vector<Hit>& hits) {
-  HitsHeader header;
-  Consume(reply, &header);
-  hits.resize(hits.size() + header.hits);
-  Consume(reply, hits.data() + hits.size() - header.hits, header.hits);
-  return header.threshold;
+void AppendHits(std::string& reply, std::span<const Hit> hits, const Extent& extent) {
+  const HitsHeader header{
+      .threshold = extent.threshold,
+      .hits = static_cast<uint32_t>(hits.size()),
+      .chances = std::ranges::any_of(hits, [](const Hit& hit) { return hit.chance != kNoChance; }),
+      .values = std::ranges::any_of(hits, &Hit::has_value),
+      .passed_over = extent.passed_over > 0};
+  const size_t before = reply.size();
+  reply.resize(before + sizeof header + BytesAfter(header));
+  char* at = &reply[before];
+  Put(at, header);
+  for (const Hit& hit : hits) Put(at, Scored{hit.id, hit.score});
+  for (const Hit& hit : hits.first(header.chances ? hits.size() : 0)) Put(at, hit.chance);
+  for (const Hit& hit : hits.first(header.values ? hits.size() : 0))
+    Put(at, Valued{static_cast<uint8_t>(hit.has_value), hit.value});
+  if (header.passed_over) Put(at, static_cast<uint32_t>(std::min<uint64_t>(extent.passed_over, UINT32_MAX)));
 }
+
+Extent ConsumeHits(std::string_view& reply, std::vector<Hit>& hits) {
+  const char* at = reply.begin();
+  const auto header = Take<HitsHeader>(at);
+  reply.remove_prefix(sizeof header + BytesAfter(header));
+  for (uint32_t i = 0; i < header.hits; ++i) {
+    const auto scored = Take<Scored>(at);
+    hits.push_back({.id = scored.id, .score = scored.score});
+  }
+  const std::span own = std::span(hits).last(header.hits);
+  for (Hit& hit : own.first(header.chances ? own.size() : 0)) hit.chance = Take<ChanceCode>(at);
+  for (Hit& hit : own.first(header.values ? own.size() : 0)) {
+    const auto valued = Take<Valued>(at);
+    hit.has_value = valued.has_value != 0;
+    hit.value = valued.value;
+  }
+  return {header.threshold, header.passed_over ? Take<uint32_t>(at) : 0};
+}
+
+std::optional<std::string_view> TakeReply(std::string_view& reply, size_t queries) {
+  const std::string_view whole = reply;
+  for (HitsHeader header; queries > 0; --queries) {
+    if (!Consume(reply, &header) || reply.size() < BytesAfter(header)) return std::nullopt;
+    reply.remove_prefix(BytesAfter(header));
+  }
+  return whole.substr(0, whole.size() - reply.size());
+}
+
+bool WellFormed(std::string_view reply, size_t queries) { return TakeReply(reply, queries) && reply.empty(); }
 
 }  // namespace genpin

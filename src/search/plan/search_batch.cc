@@ -16,17 +16,6 @@ constexpr size_t kRankForEachExcluded = 8;
 
 }  // namespace
 
-std::optional<std::string_view> TakeReply(std::string_view& reply, size_t queries) {
-  const std::string_view whole = reply;
-  for (HitsHeader header; queries > 0; --queries) {
-    if (!Consume(reply, &header) || reply.size() / sizeof(Hit) < header.hits) return std::nullopt;
-    reply.remove_prefix(header.hits * sizeof(Hit));
-  }
-  return whole.substr(0, whole.size() - reply.size());
-}
-
-bool WellFormed(std::string_view reply, size_t queries) { return TakeReply(reply, queries) && reply.empty(); }
-
 SearchBatch::SearchBatch(const Searcher& searcher, std::span<const Query> queries,
                          std::shared_ptr<const IdSet> taken_down, Mode mode)
     : searcher_(searcher),
@@ -140,7 +129,7 @@ void SearchBatch::Merge(std::span<const ScanReply> replies,
 bool SearchBatch::Collect(Search& search, std::span<std::string_view> replies, std::vector<Hit>& hits) const {
   hits.clear();
   float threshold = kNoThreshold;
-  for (std::string_view& reply : replies) threshold = std::max(threshold, ConsumeHits(reply, hits));
+  for (std::string_view& reply : replies) threshold = std::max(threshold, ConsumeHits(reply, hits).threshold);
   std::erase_if(hits, [&](const Hit& hit) { return !(hit.score >= threshold) || !Eligible(search, hit.id); });
   if (hits.size() >= search.wanted() || threshold == kNoThreshold) return true;
   if (threshold > search.threshold) {

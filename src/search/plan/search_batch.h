@@ -39,12 +39,6 @@ struct ScanReply {
   Sections sections;
 };
 
-// Requests can be joined end to end, up to kMostQueries, and the reply is then their replies end to end. This
-// takes that of the first so many queries from the front of `reply`, if it has the form of one.
-std::optional<std::string_view> TakeReply(std::string_view& reply, size_t queries);
-// Whether `reply` has the form of one to so many queries.
-bool WellFormed(std::string_view reply, size_t queries);
-
 // A search runs in rounds. A round asks for the items above a threshold, and a query is answered if
 // enough come. About one in a thousand goes round again, with a lower one:
 //

@@ -16,6 +16,7 @@ ScanJob::ScanJob(size_t queries, size_t dim)
       headers_(queries),
       vectors_(queries * dim),
       thresholds_(queries),
+      passed_over_(queries),
       hits_(queries),
       last_kept_(queries, INT64_MAX) {}
 
@@ -29,7 +30,8 @@ std::unique_ptr<ScanJob> ScanJob::Parse(std::string_view request, size_t dim) {
     Consume(request, vector, dim);
     constexpr float kNearlyUnit = 1.01F;
     if (header.limit == 0 || std::isnan(header.threshold) || header.end_level > kLevels ||
-        header.caution > Caution::kExact || !(Dot(vector, vector, dim) < kNearlyUnit)) {
+        header.caution > Caution::kLoose || header.extra_depth >= kLevels ||
+        !(Dot(vector, vector, dim) < kNearlyUnit)) {
       return nullptr;
     }
     job->thresholds_[i++].store(header.threshold, std::memory_order_relaxed);
@@ -78,12 +80,8 @@ std::string ScanJob::Reply() {
   }
   std::string reply;
   reply.reserve((size() * sizeof(HitsHeader)) + (hits * sizeof(Hit)));
-  for (size_t query = 0; query < size(); ++query) {
-    const std::vector<Hit>& all = hits_[query];
-    const HitsHeader header{threshold(query), static_cast<uint32_t>(all.size())};
-    Append(reply, &header);
-    Append(reply, all.data(), all.size());
-  }
+  for (size_t query = 0; query < size(); ++query)
+    AppendHits(reply, hits_[query], {threshold(query), passed_over_[query].load(std::memory_order_relaxed)});
   return reply;
 }
 

@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "absl/synchronization/mutex.h"
 #include "search/codes/messages.h"
 #include "search/codes/prepared_queries.h"
@@ -31,6 +32,14 @@ class ScanJob {
   // Rotates and rounds the queries for all shards of a generation. Only the first call does anything.
   void Prepare(const Codebook& codebook);
 
+  // What a back end derives from the request for all shards of a generation. Only the first call makes it,
+  // and all must name the same type.
+  template <class T>
+  const T& Derived(absl::FunctionRef<std::unique_ptr<T>()> make) {
+    std::call_once(deriving_, [&] { derived_ = make(); });
+    return *static_cast<const T*>(derived_.get());
+  }
+
   const QueryHeader& header(size_t i) const { return headers_[i]; }
   const float* vector(size_t i) const { return &vectors_[i * dim_]; }
   const PreparedQueries::Query& prepared(size_t i) const { return prepared_[i]; }
@@ -42,6 +51,10 @@ class ScanJob {
     Hit hit;
   };
   void Add(std::span<const Found> found);
+  // Adds to Extent::passed_over.
+  void PassOver(size_t query, uint64_t items) {
+    passed_over_[query].fetch_add(items, std::memory_order_relaxed);
+  }
 
   // For the runs that have been scanned.
   std::string Reply();
@@ -56,7 +69,10 @@ class ScanJob {
   hwy::AlignedVector<float> vectors_;
   std::once_flag preparing_;
   PreparedQueries prepared_;
+  std::once_flag deriving_;
+  std::shared_ptr<const void> derived_;
   std::vector<std::atomic<float>> thresholds_;
+  std::vector<std::atomic<uint64_t>> passed_over_;
   absl::Mutex mutex_;
   std::vector<std::vector<Hit>> hits_ ABSL_GUARDED_BY(mutex_);
   std::vector<int64_t> last_kept_ ABSL_GUARDED_BY(mutex_);  // the id of the hit that set the threshold
