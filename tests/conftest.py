@@ -45,6 +45,13 @@ def exports(tmp_path_factory):
 
 
 @pytest.fixture(scope="session")
+def attributed(tmp_path_factory):
+    """The same with attributes, and with requests that filter by them."""
+    cache = tmp_path_factory.mktemp("attributed")
+    return [reference_export(cache, 20_000, number, requests=1_000, attributes=True) for number in (1, 2)]
+
+
+@pytest.fixture(scope="session")
 def indexes(tmp_path_factory):
     """Where clusters keep the indexes that they share."""
     return tmp_path_factory.mktemp("indexes")

@@ -4,7 +4,8 @@ from functools import partial
 
 import numpy as np
 
-from harness.eligibility import Rule, TakenDown, owed, rules_of
+from harness.cap import RowCap
+from harness.eligibility import Rule, TakenDown, cap_of, owed, rules_of
 from harness.record import Exchange
 from harness.reference import Query, Reference
 from harness.verdict import Promise, Verdict
@@ -42,19 +43,25 @@ def judge(reference: Reference, exchanges: list[Exchange], down: TakenDown, verd
         try:
             _check_form(exchange)
             user, rows, exact = _check_generation(reference, exchange)
-            rules = rules_of(reference, exchange, down)
-            _check_eligibility(reference, rows, exchange.request.count, rules)
+            rules, cap = rules_of(reference, exchange, down), cap_of(reference, exchange.request)
+            _check_eligibility(rows, rules, cap)
+            _check_length(reference, rows, exchange.request.count, rules, cap)
         except _BrokenError as error:
             verdict.fail(error.promise, f"line {exchange.line}: {error.how}")
             continue
-        if len(rows) < exchange.request.count:
+        if len(rows) < (1 if cap else exchange.request.count):
             _note_recall(exchange, 1.0, verdict)  # It holds every eligible item.
         else:
-            query = Query(user, len(rows), exact.min(), partial(owed, rules))
-            searches.append((exchange, exact, query))
-    last_scores = reference.last_scores([query for _, _, query in searches])
-    for (exchange, exact, _), last in zip(searches, last_scores):
-        _note_recall(exchange, float(np.mean(exact >= last - _TIE_TOLERANCE * abs(last))), verdict)
+            query = Query(user, len(rows), exact.min(), partial(owed, rules), cap)
+            searches.append((exchange, rows, exact, query))
+    for (exchange, rows, exact, query), best in zip(
+        searches, reference.best([each[-1] for each in searches])
+    ):
+        # A creator's fourth best, in place of a lost one of three, may well outscore the answer's last.
+        last = np.maximum(best.last, query.cap.bars(rows, best.rows, best.scores) if query.cap else best.last)
+        # Near a score of 0, two sums for one item can differ by more than the tolerance.
+        counted = np.isin(rows, best.rows) | (exact >= last - _TIE_TOLERANCE * abs(last))
+        _note_recall(exchange, float(np.mean(counted)), verdict)
 
 
 def _note_recall(exchange: Exchange, recall: float, verdict: Verdict) -> None:
@@ -66,6 +73,7 @@ def _note_recall(exchange: Exchange, recall: float, verdict: Verdict) -> None:
 def _check_form(exchange: Exchange) -> None:
     request, response = exchange.request, exchange.response
     _require(response.tag == request.tag, "form", "the tag is not the request's")
+    _require(response.applied_fields == request.to_confirm, "form", "applied_fields are not the request's")
     _require(len(response.scores) == len(response.item_ids), "form", "ids and scores differ in number")
     _require(np.all(np.diff(response.scores) <= 0), "form", "scores are not best first")
     _require(len(np.unique(response.item_ids)) == len(response.item_ids), "form", "an item appears twice")
@@ -78,6 +86,8 @@ def _check_form(exchange: Exchange) -> None:
 def _check_generation(reference: Reference, exchange: Exchange) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
     """Returns the exact user vector, and the returned items' rows and exact scores."""
     response, named = exchange.response, f"generation {exchange.response.generation}"
+    if response.training_run:
+        _require(response.training_run == reference.training_run, "one generation", f"not {named}'s run")
     user = reference.tower.embed(exchange.request)
     if exchange.request.return_user_vector:
         _require(_same_vector(response.user_vector, user), "one generation", f"not {named}'s user vector")
@@ -91,11 +101,19 @@ def _check_generation(reference: Reference, exchange: Exchange) -> tuple[np.ndar
     return user, rows, exact
 
 
-def _check_eligibility(reference: Reference, rows: np.ndarray, count: int, rules: list[Rule]) -> None:
+def _check_eligibility(rows: np.ndarray, rules: list[Rule], cap: RowCap | None) -> None:
     for rule in rules:
         _require(not rule.bars(rows).any(), rule.promise, rule.fault)
+    _require(cap is None or cap.keeps(rows).all(), "eligibility", "a value has more items than the cap")
+
+
+def _check_length(
+    reference: Reference, rows: np.ndarray, count: int, rules: list[Rule], cap: RowCap | None
+) -> None:
     _require(len(rows) <= count, "length", f"{len(rows)} items for a count of {count}")
     if len(rows) < count:
         more = owed(rules, np.arange(len(reference.shard_of_row)))
         more[rows] = False
+        if cap:
+            more = cap.keeps(np.concatenate([rows, np.flatnonzero(more)]))[len(rows) :]
         _require(not more.any(), "length", f"{len(rows)} items of {count}, with {more.sum()} more eligible")

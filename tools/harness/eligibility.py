@@ -14,7 +14,9 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from harness.record import Exchange
+from harness import bloom
+from harness.cap import RowCap
+from harness.record import Condition, Exchange, Request
 from harness.reference import Reference
 from harness.verdict import Promise
 
@@ -41,16 +43,44 @@ def rules_of(reference: Reference, exchange: Exchange, down: TakenDown) -> list[
     def on_missing_shard(rows: np.ndarray) -> np.ndarray:
         return np.isin(reference.shard_of_row[rows], exchange.response.missing_shards)
 
+    def seen(rows: np.ndarray) -> np.ndarray:
+        return bloom.may_hold(exchange.request.exclude_bloom, reference.ids[rows])
+
     return [
+        *(_condition_rule(reference, condition) for condition in exchange.request.filter),
+        *(
+            [Rule("eligibility", "an item is in the Bloom filter", seen)]
+            if exchange.request.exclude_bloom
+            else []
+        ),
         Rule("coverage", "an item comes from a missing shard", on_missing_shard),
         Rule("eligibility", "an item was excluded", _among(reference.known_rows(exchange.request.excluded))),
         Rule("eligibility", "an item was taken down", _among(down.surely), _among(down.possibly)),
     ]
 
 
+def cap_of(reference: Reference, request: Request) -> RowCap | None:
+    if request.cap is None:
+        return None
+    return RowCap(reference.attributes[request.cap.attribute].groups, request.cap.most)
+
+
 def owed(rules: list[Rule], rows: np.ndarray) -> np.ndarray:
     """Which rows count for the length and the recall."""
-    return np.asarray(~np.any([(rule.excuses or rule.bars)(rows) for rule in rules], axis=0))
+    places = np.arange(len(rows))
+    for rule in rules:
+        places = places[~(rule.excuses or rule.bars)(rows[places])]
+    counted = np.zeros(len(rows), bool)
+    counted[places] = True
+    return counted
+
+
+def _condition_rule(reference: Reference, condition: Condition) -> Rule:
+    column, fault = (
+        reference.attributes[condition.attribute],
+        f"an item fails the test of {condition.attribute}",
+    )
+    return Rule("eligibility", fault, lambda rows: ~column.passes(condition, rows))
 
 
 def _among(sorted_rows: np.ndarray) -> RowTest:

@@ -39,6 +39,15 @@ class Export:
         return self.directory / "requests.jsonl"
 
     @property
+    def attributes(self) -> Path:
+        """Not every export has them."""
+        return self.directory / "attributes.parquet"
+
+    @property
+    def filtered_requests(self) -> Path:
+        return self.directory / "filtered_requests.jsonl"
+
+    @property
     def training_run(self) -> str:
         return (self.directory / "training_run.txt").read_text().strip()
 
@@ -59,25 +68,39 @@ class Export:
 
     def build_index(self, shards: int, out: Path) -> Path:
         inputs = ["--vectors", self.vectors, "--ids", self.ids, "--training-run", self.training_run]
+        if self.attributes.exists():
+            inputs += ["--attributes", self.attributes]
         genpin("index", "build", *inputs, "--shards", shards, "--out", out, timeout=3600)
         return out
 
 
 def reference_directory(
-    cache: Path, items: int, generation: int = 1, seed: int = 0, requests: int = 200_000
+    cache: Path,
+    items: int,
+    generation: int = 1,
+    seed: int = 0,
+    requests: int = 200_000,
+    attributes: bool = False,
 ) -> Path:
     """Where `reference_export` keeps an export. It appears only when it is whole."""
-    return cache / f"sealed-items{items}-seed{seed}-generation{generation}-requests{requests}"
+    kind = "attributed" if attributes else "sealed"
+    return cache / f"{kind}-items{items}-seed{seed}-generation{generation}-requests{requests}"
 
 
 def reference_export(
-    cache: Path, items: int, generation: int = 1, seed: int = 0, requests: int = 200_000
+    cache: Path,
+    items: int,
+    generation: int = 1,
+    seed: int = 0,
+    requests: int = 200_000,
+    attributes: bool = False,
 ) -> Export:
     """The reference workload, which is generated under `cache` unless it is there already."""
-    directory = reference_directory(cache, items, generation, seed, requests)
+    directory = reference_directory(cache, items, generation, seed, requests, attributes)
     if not directory.exists():
         unfinished = directory.with_suffix(".unfinished")
         sizes = [f"--items={items}", f"--generation={generation}", f"--seed={seed}", f"--requests={requests}"]
+        sizes += ["--attributes"] * attributes
         subprocess.run([sys.executable, ROOT / "tools/make_export.py", unfinished, *sizes], check=True)
         unfinished.rename(directory)
     return Export(directory)

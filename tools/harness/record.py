@@ -1,5 +1,6 @@
 """Reads what `genpin load --record` wrote: a sample of whole exchanges, and an event for every request."""
 
+import base64
 import json
 import re
 from collections.abc import Iterator
@@ -12,8 +13,12 @@ import numpy as np
 
 DEFAULT_COUNT = 200
 _REQUEST_FIELDS = """item_ids weights count exclude_item_ids min_generation require_complete
-    return_user_vector tag timeout_ms features model return_currency"""
-_RESPONSE_FIELDS = "generation item_ids scores partial missing_shards user_vector tag currency"
+    return_user_vector tag timeout_ms features model return_currency filter cap exclude_bloom"""
+_CONDITION_FIELDS = "attribute any_of none_of min max any_of_ints none_of_ints allow_missing"
+_RESPONSE_FIELDS = (
+    "generation item_ids scores partial missing_shards user_vector tag currency training_run applied_fields"
+)
+_CONFIRMED_FIELDS = {"filter": 12, "cap": 16, "exclude_bloom": 19}
 
 EVENT = np.dtype(
     [
@@ -47,6 +52,31 @@ def _ids(values: list[Any]) -> np.ndarray:
 
 
 @dataclass
+class Condition:
+    attribute: str
+    any_of: list[str] | list[int]
+    none_of: list[str] | list[int]
+    min: float | None
+    max: float | None
+    allow_missing: bool
+
+    @staticmethod
+    def from_json(message: dict[str, Any]) -> "Condition":
+        get = _fields(message, _CONDITION_FIELDS).get
+        any_of, none_of = (
+            get(name) or _ids(get(f"{name}_ints", [])).tolist() for name in ("any_of", "none_of")
+        )
+        low, high = (None if (bound := get(name)) is None else float(bound) for name in ("min", "max"))
+        return Condition(get("attribute", ""), any_of, none_of, low, high, get("allow_missing", False))
+
+
+@dataclass
+class Cap:
+    attribute: str
+    most: int
+
+
+@dataclass
 class Request:
     item_ids: np.ndarray
     weights: np.ndarray
@@ -57,6 +87,10 @@ class Request:
     return_user_vector: bool
     tag: int
     features: dict[str, Any]
+    filter: list[Condition]
+    cap: Cap | None
+    exclude_bloom: bytes
+    to_confirm: set[int]  # the numbers of fields that an older gateway would pass over
 
     @staticmethod
     def from_json(message: dict[str, Any]) -> "Request":
@@ -72,6 +106,10 @@ class Request:
             return_user_vector=get("return_user_vector", False),
             tag=int(get("tag", 0)),
             features=get("features", {}),
+            filter=list(map(Condition.from_json, get("filter", []))),
+            cap=Cap(cap["attribute"], int(cap["most"])) if (cap := get("cap")) else None,
+            exclude_bloom=base64.urlsafe_b64decode(get("exclude_bloom", "") + "=="),
+            to_confirm={number for name, number in _CONFIRMED_FIELDS.items() if get(name)},
         )
 
 
@@ -84,6 +122,8 @@ class Response:
     missing_shards: list[int]
     user_vector: np.ndarray
     tag: int
+    training_run: str  # A gateway before 0.6 does not tell.
+    applied_fields: set[int]
 
     @staticmethod
     def from_json(message: dict[str, Any]) -> "Response":
@@ -96,6 +136,8 @@ class Response:
             missing_shards=get("missing_shards", []),
             user_vector=np.array(get("user_vector", []), np.float32),
             tag=int(get("tag", 0)),
+            training_run=get("training_run", ""),
+            applied_fields=set(get("applied_fields", [])),
         )
 
 

@@ -1,18 +1,24 @@
 """The right answers for one generation: its own tower in ONNX Runtime, and float32 brute force."""
 
+import json
 import os
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from functools import cached_property
 from pathlib import Path
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 import onnxruntime
 from threadpoolctl import threadpool_limits
 
+from harness.cap import RowCap
 from harness.export import Export
 from harness.record import Request
+
+if TYPE_CHECKING:
+    from harness.attributes import Column
 
 # A block of queries against a chunk of items gives at most 4 MB of scores, which stay in cache.
 _MOST_QUERIES = 512
@@ -64,16 +70,37 @@ class Query:
     count: int
     bar: float
     eligible: Callable[[np.ndarray], np.ndarray]  # For each of these rows.
+    cap: RowCap | None = None
+
+
+@dataclass
+class Best:
+    """An exact answer's last score, and its items above the query's bar, best first."""
+
+    last: float
+    rows: np.ndarray
+    scores: np.ndarray
 
 
 class Reference:
     def __init__(self, export: Export, index: Path) -> None:
         self.tower = Tower(export.tower)
         self._vectors = np.asarray(np.load(export.vectors, mmap_mode="r"))
-        ids = np.load(export.ids).astype(np.int64)
-        self._rows_by_id = np.argsort(ids)
-        self._sorted_ids = ids[self._rows_by_id]
+        self.ids = np.load(export.ids).astype(np.int64)
+        self._rows_by_id = np.argsort(self.ids)
+        self._sorted_ids = self.ids[self._rows_by_id]
         self.shard_of_row = np.load(index / "item_shards.npy")
+        self._export, self._index = export, index
+
+    @cached_property
+    def training_run(self) -> str:
+        return str(json.loads((self._index / "index.json").read_text())["training_run"])
+
+    @cached_property
+    def attributes(self) -> "dict[str, Column]":
+        from harness.attributes import read_columns  # Only filters need PyArrow.
+
+        return read_columns(self._export.attributes, self.rows, len(self.ids))
 
     def rows(self, ids: np.ndarray) -> np.ndarray:
         """Each id's row in the export, or -1."""
@@ -87,13 +114,14 @@ class Reference:
     def vectors(self, rows: np.ndarray | slice) -> np.ndarray:
         return self._vectors[rows].astype(np.float32, copy=False)
 
-    def last_scores(self, queries: list[Query]) -> np.ndarray:
-        """The last score of each query's exact answer."""
+    def best(self, queries: list[Query]) -> list[Best]:
         cores = len(os.sched_getaffinity(0))
         size = int(np.clip(len(queries) / cores, 64, _MOST_QUERIES))
         blocks = [queries[first : first + size] for first in range(0, len(queries), size)]
         with threadpool_limits(1), ThreadPoolExecutor(cores) as pool:
-            return np.concatenate([[], *pool.map(lambda block: _Scan(self, block).run(), blocks)])
+            return [
+                best for found in pool.map(lambda block: _Scan(self, block).run(), blocks) for best in found
+            ]
 
 
 class _Scan:
@@ -104,7 +132,7 @@ class _Scan:
         self._bars = np.array([query.bar for query in queries], np.float32)
         self._hits: list[tuple[np.ndarray, np.ndarray, np.ndarray]] = []  # query, row, score
 
-    def run(self) -> np.ndarray:
+    def run(self) -> list[Best]:
         users = np.stack([query.vector for query in self._queries])
         gathered = 0
         for first in range(0, len(self._reference.shard_of_row), _ITEMS):
@@ -117,16 +145,17 @@ class _Scan:
                 self._raise_bars()
                 gathered = 0
         self._raise_bars()
-        return self._bars
+        return [Best(bar, rows, scores) for bar, (_, rows, scores) in zip(self._bars, self._hits)]
 
     def _raise_bars(self) -> None:
         owners, rows, scores = (np.concatenate(column) for column in zip(*self._hits))
-        order = np.argsort(owners, kind="stable")
+        order = np.argsort(owners.astype(np.int16), kind="stable")
         groups = np.split(order, np.searchsorted(owners[order], np.arange(1, len(self._queries))))
         self._hits = []
         for number, (query, hits) in enumerate(zip(self._queries, groups)):
             hits = hits[query.eligible(rows[hits])]
-            hits = hits[np.argsort(-scores[hits])[: query.count]]
+            hits = hits[np.argsort(-scores[hits])]
+            hits = (hits[query.cap.keeps(rows[hits])] if query.cap else hits)[: query.count]
             if len(hits) == query.count:
                 self._bars[number] = scores[hits[-1]]
             self._hits.append((owners[hits], rows[hits], scores[hits]))

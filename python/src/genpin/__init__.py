@@ -3,6 +3,16 @@
 from genpin._async_client import AsyncClient
 from genpin._client import Client
 from genpin._messages import Candidates, Refused, Request
+from genpin._seen import SeenFilter
 from genpin._string_ids import hash_catalog, hash_id
 
-__all__ = ["AsyncClient", "Candidates", "Client", "Refused", "Request", "hash_catalog", "hash_id"]
+__all__ = [
+    "AsyncClient",
+    "Candidates",
+    "Client",
+    "Refused",
+    "Request",
+    "SeenFilter",
+    "hash_catalog",
+    "hash_id",
+]

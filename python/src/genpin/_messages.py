@@ -1,7 +1,5 @@
 """Requests and answers as plain Python values."""
 
-import operator
-from array import array
 from collections.abc import Callable, Collection, Iterable, Mapping
 from dataclasses import dataclass, field
 from numbers import Integral
@@ -9,6 +7,7 @@ from typing import Any
 
 import grpc
 
+from genpin._values import as_list, in_order, int64s, plain_value
 from genpin.v1 import candidates_pb2 as pb
 
 Feature = int | float | str | Collection[int] | Collection[float] | Collection[str]
@@ -59,55 +58,12 @@ class Refused(Exception):
 Outcome = Candidates | Refused
 
 
-def _is_raw(value: Any) -> bool:
-    """Whether it is bytes of no stated type, such as a cache returns. Python would take each for a number."""
-    if isinstance(value, bytes):  # NumPy's too
-        return True
-    if hasattr(value, "dtype") or hasattr(value, "typecode"):
-        return False
-    try:
-        return memoryview(value).itemsize == 1
-    except TypeError:
-        return False
-
-
-def _plain(value: Any) -> Any:
-    """NumPy's arrays and scalars as Python's own. Protobuf 4 and 5 cut an array at a value they dislike."""
-    return value.tolist() if hasattr(value, "tolist") else value
-
-
-def _list(values: Iterable[Any] | None) -> list[Any]:
-    if type(values) in (list, tuple):
-        return list(values or ())
-    plain = _plain(values)
-    if _is_raw(values) or _is_raw(plain) or getattr(values, "ndim", 1) != 1:  # A table yields its headings.
-        raise TypeError
-    return [] if values is None else list(plain)
-
-
-def _in_order(values: Iterable[Any] | None) -> list[Any]:
-    """For values that mean something by their place, which a set loses. A mapping would yield its keys."""
-    if isinstance(values, set | frozenset | Mapping):
-        raise TypeError
-    return _list(values)
-
-
-def _int64s(values: Iterable[Any]) -> list[int]:
-    """One from 2^63 becomes the negative one with the same bits, as it does in the index."""
-    listed = _list(values)
-    try:
-        return array("q", listed).tolist()  # which takes only what operator.index does
-    except OverflowError:
-        exact = map(operator.index, listed)
-    return [value - 2**64 if 2**63 <= value < 2**64 else value for value in exact]
-
-
 def _encode_feature(feature: Any) -> pb.Feature:
-    plain = _plain(feature)
+    plain = plain_value(feature)
     is_list = isinstance(plain, Iterable) and not isinstance(plain, str)
     if isinstance(feature, Mapping):
         raise TypeError
-    values = list(map(_plain, _list(feature))) if is_list else [plain]
+    values = list(map(plain_value, as_list(feature))) if is_list else [plain]
     if all(isinstance(value, Integral) for value in values):
         return pb.Feature(ints=list(map(int, values)))
     if all(isinstance(value, str) for value in values):
@@ -124,18 +80,18 @@ _BAD_VALUE = (AttributeError, TypeError, ValueError, OverflowError)
 _IDS = "a list of 64-bit integers, not bytes or text; floats lose ids above 2^53"
 # For each field, its conversion and what it takes.
 _FIELDS: dict[str, tuple[Callable[[Any], Any], str]] = {
-    "item_ids": (_int64s, _IDS),
-    "weights": (_in_order, "a list of numbers, not bytes or text"),
-    "count": (_plain, "a whole number"),
-    "exclude_item_ids": (_int64s, _IDS),
+    "item_ids": (int64s, _IDS),
+    "weights": (in_order, "a list of numbers, not bytes or text"),
+    "count": (plain_value, "a whole number"),
+    "exclude_item_ids": (int64s, _IDS),
     "features": (
         _encode_features,
         "a float, a signed 64-bit integer, a string or a flat list of such for each name",
     ),
-    "min_generation": (_plain, "a whole number"),
-    "require_complete": (_plain, "True or False"),
-    "return_user_vector": (_plain, "True or False"),
-    "model": (_plain, "a string"),
+    "min_generation": (plain_value, "a whole number"),
+    "require_complete": (plain_value, "True or False"),
+    "return_user_vector": (plain_value, "True or False"),
+    "model": (plain_value, "a string"),
 }
 
 
