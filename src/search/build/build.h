@@ -12,6 +12,7 @@
 #include "base/file.h"
 #include "base/progress.h"
 #include "genpin/internal/index.pb.h"
+#include "search/filter/attributes.h"
 
 namespace genpin {
 
@@ -37,6 +38,7 @@ struct BuildOptions {
   uint32_t shards = 64;
   std::string training_run;
   std::optional<pb::IndexSeal> seal;  // only recorded: the source answers for it
+  Attributes attributes;              // by row
   // The recall guarantee needs one that nobody knew beforehand. Only tests give their own.
   uint64_t seed = RealEnvironment().Random();
   // Lists, the map and thresholds follow from the sample, and must know nothing of that seed.

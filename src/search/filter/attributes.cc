@@ -12,6 +12,7 @@
 #include "absl/log/check.h"
 #include "absl/strings/str_format.h"
 #include "base/status.h"
+#include "hwy/contrib/sort/vqsort.h"
 
 namespace genpin {
 namespace {
@@ -153,6 +154,9 @@ Schema Attributes::Counted() const {
     for (size_t item = 0; item < column.size(); ++item) items += column[item].empty() ? 0 : 1;
     attribute.set_items(items);
     attribute.set_values(column.values().size());
+    std::vector<Value> sorted(column.values().begin(), column.values().end());
+    hwy::VQSort(sorted.data(), sorted.size(), hwy::SortAscending());
+    attribute.set_distinct(std::ranges::unique(sorted).begin() - sorted.begin());
   }
   return counted;
 }

@@ -17,12 +17,32 @@ absl::Status NotAsDescribed(const Path& path) {
   return absl::DataLossError(path.string() + " is not the file that its index names; build the index again");
 }
 
+bool Fits(const Items& items, const pb::IndexDescription& index) {
+  return items.dim == index.dim() && std::ranges::equal(items.attributes.schema, index.attributes(), Alike);
+}
+
 uint64_t RowBytes(const pb::IndexDescription& index) { return std::max(1U, index.dim()) * sizeof(float); }
 
 // Codes, a row of bytes and a few numbers for each item, and a part of a tile lost to each list.
 uint64_t TileBytes(const pb::IndexDescription& index, uint64_t items, uint64_t list_items) {
   const uint64_t places = items + ((1 + (items / list_items)) * kTileItems);
   return places * ((CodeAxes(index.dim()) / 4) + ByteWidth(index.dim()) + 12);
+}
+
+// What indexes the attributes of so many items (filter/tiled/column_index.h), and a sorted copy of one
+// column.
+uint64_t AttributeBytes(const pb::IndexDescription& index, uint64_t items) {
+  const double share = static_cast<double>(items) / static_cast<double>(std::max<uint64_t>(1, index.items()));
+  uint64_t bytes = 0;
+  uint64_t most_values = 0;
+  for (const pb::Attribute& attribute : index.attributes()) {
+    const auto values = static_cast<uint64_t>(share * static_cast<double>(attribute.values()));
+    const uint64_t distinct = std::min(values, attribute.distinct());
+    const uint64_t for_lists = std::min(16 * values, distinct * items / 8) + (40 * distinct);
+    bytes += (4 * items) + (8 * distinct) + (attribute.type() == pb::Attribute::FLOAT ? 0 : for_lists);
+    most_values = std::max(most_values, values);
+  }
+  return bytes + (16 * most_values);
 }
 
 }  // namespace
@@ -48,7 +68,7 @@ absl::StatusOr<Items> LoadShardItems(const pb::IndexDescription& index, uint32_t
   if (std::cmp_greater_equal(shard, index.shards_size())) return NotAsDescribed(path);
   ASSIGN_OR_RETURN(SectionFile file, SectionFile::Load(path, index.shards(static_cast<int>(shard)).sha256()));
   ASSIGN_OR_RETURN(const Items items, Items::Read(std::move(file)));
-  if (items.shard != shard || items.dim != index.dim()) return NotAsDescribed(path);
+  if (items.shard != shard || !Fits(items, index)) return NotAsDescribed(path);
   if (index.groups() > 0) {
     const uint32_t each = GroupsOfAShard(index.shards_size());
     if (index.groups() != each * index.shards_size() || items.groups.size() != items.size() ||
@@ -64,19 +84,21 @@ absl::StatusOr<Items> LoadSampleItems(const pb::IndexDescription& index, const P
   ASSIGN_OR_RETURN(const Items items, file.table().format == 2
                                           ? ImitateVersion2Sample(file, SampleSize(index.items()))
                                           : Items::Read(std::move(file)));
-  if (items.shard != Items::kNoShard || items.dim != index.dim()) return NotAsDescribed(path);
+  if (items.shard != Items::kNoShard || !Fits(items, index)) return NotAsDescribed(path);
   return items.runs.empty() ? items.Regrouped(kSampleListItems) : items;
 }
 
 uint64_t ShardLoadBytes(const pb::IndexDescription& index, uint32_t shard) {
   const uint64_t bytes = index.shards(static_cast<int>(shard)).bytes();
-  return bytes + TileBytes(index, bytes / RowBytes(index), kListItems);
+  const uint64_t items = bytes / RowBytes(index);
+  return bytes + TileBytes(index, items, kListItems) + AttributeBytes(index, items);
 }
 
 uint64_t SampleLoadBytes(const pb::IndexDescription& index) {
   const uint64_t items = SampleSize(index.items());
   const uint64_t imitation = index.format() == 2 ? 3 * items * RowBytes(index) : 0;
-  return index.routing().bytes() + imitation + TileBytes(index, items, kSampleListItems);
+  return index.routing().bytes() + imitation + TileBytes(index, items, kSampleListItems) +
+         AttributeBytes(index, items);
 }
 
 // Making the rotation takes four matrices of its size. A thread holds a run three times as doubles, and a

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/status.h"
+#include "search/format/attribute_sections.h"
 #include "search/format/limits.h"
 #include "search/format/runs.h"
 #include "search/format/version2.h"
@@ -36,6 +37,7 @@ absl::StatusOr<Items> Items::Read(SectionFile file) {
     return file.Damaged();
   }
   items.shard = shard[0];
+  ASSIGN_OR_RETURN(items.attributes, ReadAttributes(file, items.size()));
   items.storage.push_back(std::make_shared<SectionFile>(std::move(file)));
   return items;
 }
@@ -54,7 +56,8 @@ Items Items::Regrouped(size_t list_items) const {
 }
 
 absl::StatusOr<ItemsWriter> ItemsWriter::Create(const Path& path, uint32_t shard, size_t items,
-                                                MatrixView centroids, bool in_groups) {
+                                                MatrixView centroids, bool in_groups,
+                                                const Attributes& attributes) {
   ASSIGN_OR_RETURN(File file, File::Open(path, O_WRONLY | O_CREAT | O_TRUNC));
   SectionTable table{
       .magic = kMagic,
@@ -65,8 +68,11 @@ absl::StatusOr<ItemsWriter> ItemsWriter::Create(const Path& path, uint32_t shard
                   {std::string(index_section::kRuns), items * sizeof(uint32_t)},
                   {std::string(index_section::kRows), items * centroids.cols() * sizeof(float)}}};
   if (in_groups) table.entries.push_back({std::string(index_section::kGroups), items});
+  const AttributeSections attribute_sections(attributes);
+  attribute_sections.AddTo(table);
   const std::string start = table.LayOut();
   RETURN_IF_ERROR(file.Write(0, start.data(), start.size()));
+  RETURN_IF_ERROR(attribute_sections.Write(table, file));
   ItemsWriter writer(path, std::move(table));
   RETURN_IF_ERROR(writer.Put<uint32_t>(file, index_section::kShard, 0, {&shard, 1}));
   RETURN_IF_ERROR(writer.Put<float>(file, index_section::kCentroids, 0, Flat(centroids)));

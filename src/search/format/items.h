@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "search/filter/attributes.h"
 #include "search/format/section_file.h"
 #include "search/math/matrix.h"
 
@@ -36,6 +37,7 @@ struct Items {
   std::span<const float> centroids;  // [runs, dim]
   // If they were dealt at random (groups.h), each item's group within the shard. A run is then a whole list.
   std::span<const uint8_t> groups;
+  Attributes attributes;
 
   // Keeps `values` alive as long as any copy of this.
   template <class T>
@@ -52,7 +54,8 @@ struct Items {
 class ItemsWriter {
  public:
   static absl::StatusOr<ItemsWriter> Create(const Path& path, uint32_t shard, size_t items,
-                                            MatrixView centroids, bool in_groups = false);
+                                            MatrixView centroids, bool in_groups = false,
+                                            const Attributes& attributes = {});
 
   // Sets the items from `first` on.
   absl::Status Write(size_t first, std::span<const float> rows, std::span<const int64_t> ids,
