@@ -5,8 +5,11 @@ every 10 s window has 99% of its requests complete within 40 ms, and the checker
 """
 
 import argparse
+import re
 import time
+from contextlib import nullcontext
 
+from harness.activity import Activity
 from harness.benchmark import Benchmark, Run, add_flags, elapsed, say
 from harness.checker import check_load
 from harness.cluster import Cluster
@@ -37,16 +40,20 @@ def estimate(benchmark: Benchmark) -> int:
     return max(held, LOWEST_RATE)
 
 
-def roll_out_and_kill(benchmark: Benchmark, cluster: Cluster, cutovers: int) -> None:
+def roll_out_and_kill(benchmark: Benchmark, cluster: Cluster, cutovers: int, activity: Activity) -> None:
     time.sleep(2)
+    activity.note("publish begins")
     rollout = cluster.start_publish(
         benchmark.exports[1], *benchmark.publish_flags, *benchmark.rollout_timeout
     )
     time.sleep(3)
     # Killing an idle one would show nothing.
+    activity.note("a replica is killed")
     cluster.kill(max(cluster.nodes("replica"), key=lambda node: node.cpu_seconds()))
     second = rollout.generation()
-    say(f"  the rollout took {(rollout.publication.ended_ns - rollout.publication.started_ns) / 1e9:.0f} s")
+    steps = re.findall(r"^(\w.*?) +\[#+\] 100% +in ([\d.]+ s)", rollout.result().stderr, re.MULTILINE)
+    took = (rollout.publication.ended_ns - rollout.publication.started_ns) / 1e9
+    say(f"  the rollout took {took:.0f} s: {', '.join(' '.join(step).lower() for step in steps)}")
     if cutovers > 1:
         cluster.publish(benchmark.exports[0], *benchmark.publish_flags, *benchmark.rollout_timeout)
     if cutovers > 2:
@@ -57,13 +64,17 @@ def roll_out_and_kill(benchmark: Benchmark, cluster: Cluster, cutovers: int) -> 
 def full_run(benchmark: Benchmark, rate: int, flags: argparse.Namespace) -> Run:
     """Exits at a wrong answer: no rate is worth reporting then."""
     with benchmark.cluster() as cluster:
-        run = benchmark.run(
-            cluster,
-            rate,
-            flags.seconds,
-            during=lambda: roll_out_and_kill(benchmark, cluster, flags.cutovers),
-            sample=flags.sample * 501 // 500,  # A few may be refusals.
-        )
+        activity = Activity(cluster)
+        with activity.watching() if flags.timeline else nullcontext():
+            run = benchmark.run(
+                cluster,
+                rate,
+                flags.seconds,
+                during=lambda: roll_out_and_kill(benchmark, cluster, flags.cutovers, activity),
+                sample=flags.sample * 501 // 500,  # A few may be refusals.
+            )
+    if flags.timeline:
+        print(*activity.lines(run.load.events()), sep="\n")
     say(f"run at {rate:,}/s {'sustained' if run.sustained else 'not sustained'}: {run}")
     verdict = check_load(cluster, run.load)
     say(str(verdict))
@@ -100,6 +111,7 @@ def main() -> int:
     parser.add_argument("--cutovers", type=int, choices=(1, 2, 3), default=1, help="the third is a rollback")
     parser.add_argument("--sample", type=int, default=10_000, help="responses to check by brute force")
     parser.add_argument("--budget", type=float, default=12, help="minutes; no run starts that would pass it")
+    parser.add_argument("--timeline", action="store_true", help="print each second of a full run")
     parser.add_argument("--prepare", action="store_true", help="only make the data and the indexes")
     flags = parser.parse_args()
     benchmark = Benchmark(flags)

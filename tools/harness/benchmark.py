@@ -16,6 +16,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from harness.activity import machine_seconds, stolen_share
 from harness.cluster import Cluster, Load, local_cluster
 from harness.export import Export, reference_export
 from harness.program import GENPIN, ROOT, RolloutError
@@ -72,6 +73,7 @@ class Run:
     summary: dict[str, Any]
     cpu_us: dict[str, float]  # for each request, by role
     failed_rollout: str  # why, if one failed
+    stolen: float  # the share of the cores' time that the host kept
 
     @property
     def sustained(self) -> bool:
@@ -84,6 +86,7 @@ class Run:
         return (
             f"{counts}; p50 {self.summary['p50_ms']:.1f} ms, p99 {self.summary['p99_ms']:.1f} ms, "
             f"worst window {self.summary['worst_window_p99_ms']:.1f} ms; {sum(self.cpu_us.values()):.0f} us"
+            f"; {self.stolen:.1%} stolen"
             f"{self.failed_rollout and f'; a rollout failed: {self.failed_rollout}'}"
         )
 
@@ -151,7 +154,7 @@ class Benchmark:
         load = self.start_load(cluster, rate, 3600, "--warmup", WARMUP_S, "--sample", sample, *flags, of=of)
         cluster.wait_for_traffic(load)
         time.sleep(WARMUP_S)
-        cpu_before, start_ns = cluster.cpu_seconds(), time.time_ns()
+        cpu_before, machine_before, start_ns = cluster.cpu_seconds(), machine_seconds(), time.time_ns()
         failed_rollout = ""
         with _stealing(self._flags.steal):
             try:
@@ -160,7 +163,8 @@ class Benchmark:
                 failed_rollout = str(error).strip().splitlines()[-1]
             time.sleep(max(0, seconds - (time.time_ns() - start_ns) / 1e9))
         cpu_after, end_ns = cluster.cpu_seconds(), time.time_ns()
+        stolen = stolen_share(machine_before, machine_seconds())
         load.stop()
         requests = max(1, len(between(load.events(), start_ns, end_ns)))
         cpu_us = {role: (cpu_after[role] - cpu_before[role]) * 1e6 / requests for role in cpu_after}
-        return Run(load, load.summary(), cpu_us, failed_rollout)
+        return Run(load, load.summary(), cpu_us, failed_rollout, stolen)
