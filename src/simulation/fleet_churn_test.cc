@@ -54,6 +54,14 @@ INSTANTIATE_TEST_SUITE_P(, FleetChurn,
                                                   kUpheavals[std::get<1>(info.param)]);
                          });
 
+TEST(Fleet, AMachineThatRestartsBehindAFirewallKeepsItsPlace) {
+  Check({0, Churn::kRestarts, Upheaval::kFirewall}, 85, 1);
+}
+
+TEST(Fleet, RollingRestartsUnderChangingLeadersAreNotTakenForCrashes) {
+  Check({0, Churn::kRestarts, Upheaval::kHalved}, 69, 1);
+}
+
 TEST(Fleet, AThousandMachinesThatComeAndGoMakeUpForALostSet) {
   Check({1000, Churn::kReplacements, Upheaval::kLostSet}, 1, 1);
 }

@@ -92,6 +92,19 @@ bool Admits(const Usage::Nodes& nodes, size_t most, std::string_view name) {
   return nodes.size() < most || nodes.contains(name);
 }
 
+// A node that has the generation's manifest, which tells it the number of items. Empty if there is none.
+std::string_view ManifestPeer(const pb::Record& record, const LiveNodes& nodes,
+                              const pb::GenerationStatus& lacking) {
+  for (const pb::NodeStatus& node : std::views::values(nodes)) {
+    if (!BelongsTo(node, record.config()) || node.member().draining()) continue;
+    const auto has_it = [&](const pb::GenerationStatus& held) {
+      return held.items() != 0 && held.generation().manifest() == lacking.generation().manifest();
+    };
+    if (absl::c_any_of(node.generations(), has_it)) return node.member().peer_address();
+  }
+  return "";
+}
+
 // Nodes that share a host take turns, since together they would take its cores and its disk from serving.
 size_t StagingSlots(size_t nodes_on_host) {
   return std::min(nodes_on_host, std::max<size_t>(4, nodes_on_host / 48));
@@ -193,6 +206,7 @@ void FetchPlanner::Update(const pb::Record& record, const LiveNodes& nodes, Inst
     need.order->set_peer_address(peer_address);
     if (from_store) {
       need.order->set_bytes_per_second(cap_.bytes_per_second / slots);
+      if (need.held->items() == 0) need.order->set_manifest_peer(ManifestPeer(record, nodes, *need.held));
     } else if ((staging || need.served) && record.floor().id() != 0 && nodes_on_host.size() > 1) {
       need.order->set_bytes_per_second(kCopyRate / host_slots);
     }

@@ -49,6 +49,14 @@ TEST_F(FetchPlan, OneOfAGroupReadsTheStoreAndItsPeersCopy) {
   EXPECT_EQ(plans["0b"].orders(0).bytes_per_second(), 80'000'000) << "nodes share their machine's rate";
 }
 
+TEST_F(FetchPlan, OnlyTheFirstReadersTakeTheManifestFromTheStore) {
+  Orders();
+  EXPECT_EQ(plans["0a"].orders(0).manifest_peer(), "");
+  Set("0a", 2, State::FETCHED).set_items(100);
+  EXPECT_EQ(Orders(), "0b<0a 0c<0a 1a<store ga<store");
+  EXPECT_EQ(plans["1a"].orders(0).manifest_peer(), "0a");
+}
+
 TEST_F(FetchPlan, NodesThatTakeTurnsOnAHostShareTheWholeRate) {
   record.mutable_config()->set_shards(8);
   Fill();

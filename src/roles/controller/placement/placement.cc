@@ -129,7 +129,7 @@ void Assign(const LayoutTurn& turn, const Cut& cut, const std::vector<std::optio
     const Machine& machine = turn.machines[index];
     // Other shards would not bring a machine into reach.
     if (machine.node == nullptr ||
-        (machine.out_of_reach() && sets[index] && !turn.Of(machine).shards().empty()))
+        (machine.out_of_reach && sets[index] && !turn.Of(machine).shards().empty()))
       continue;
     Layout layout;
     layout.set_shard_count(turn.shards);
@@ -272,7 +272,7 @@ std::vector<std::optional<uint32_t>> Placement::ChooseSets(const LayoutTurn& tur
       const Moves moves = std::min(most, MovesOf(turn, machine));
       // While most are out of reach, those fill their sets as before.
       const Standing standing =
-          roll_call_.most_fail() && machine.out_of_reach() ? Standing::kWorks : machine.standing;
+          roll_call_.most_fail() && machine.out_of_reach ? Standing::kWorks : machine.standing;
       seats.push_back({plan.host(), plan.zone(), plan.cores(), {}, set, standing, moves});
       seated.push_back(sets.size() - 1);
       hash = absl::HashOf(hash, plan.host(), plan.zone(), plan.cores(), set, standing, moves);

@@ -47,6 +47,14 @@ bool ServesAny(const pb::Record& record, const pb::NodeStatus& node) {
 
 Duration FailedFor(const pb::NodePlan& plan) { return plan.failed_seconds() * 1s; }
 
+// It is counted in the plan, since no one leader may last for a whole run.
+void NoteSteadiness(Work work, bool changed, Duration elapsed, pb::NodePlan& plan) {
+  const Duration run =
+      changed || work == Work::kFails ? 0s : std::min((plan.steady_seconds() * 1s) + elapsed, kSteadyRun);
+  if (work == Work::kServes && run == kSteadyRun) plan.clear_returns();
+  plan.set_steady_seconds(plan.returns() == 0 ? 0 : run / 1s);
+}
+
 // A replica that starts again keeps its shards: those on its disk, or else those of its name. Returns whether
 // it is one that the fleet was not counting on.
 bool Enroll(const pb::NodeStatus& node, pb::NodePlan& plan) {
@@ -95,8 +103,7 @@ bool MostFail(const std::vector<Machine>& machines, bool did_before) {
 Standing StandingOf(const Machine& machine, bool most_fail) {
   if (machine.works()) return Standing::kWorks;
   const Duration failed = FailedFor(*machine.plan);
-  if (failed < (most_fail && machine.out_of_reach() ? kAwaitedFor : kPlaceKeptFor))
-    return Standing::kPlaceKept;
+  if (failed < (most_fail && machine.out_of_reach ? kAwaitedFor : kPlaceKeptFor)) return Standing::kPlaceKept;
   if (failed >= kAwaitedFor || machine.plan->replaced()) return Standing::kGivenUp;
   return failed < kExpectedFor ? Standing::kExpected : Standing::kAwaited;
 }
@@ -192,13 +199,18 @@ Machine RollCall::Judge(const pb::Record& record, const pb::NodeStatus* node, bo
     lost += std::chrono::ceil<std::chrono::seconds>(now_ - seen.since);
   // What cut most replicas off says nothing about one whose process ran through it.
   const bool blameless = most_fail() && !restarted && !seen.reachable;
-  if (changed) seen = {plan.incarnation(), working, now_};
+  if (changed)
+    seen = {.incarnation = plan.incarnation(),
+            .working = working,
+            .since = now_,
+            .out_of_reach_until = seen.out_of_reach_until};
   seen.reachable = reachable;
+  if (node != nullptr) seen.out_of_reach_until = reachable ? Instant::min() : now_ + kPlaceKeptFor;
   seen.served |= work == Work::kServes;
   if (!plan.has_assignment()) return {.plan = &plan};
 
   if (changed && working) plan.set_returns(blameless ? 0 : std::min(plan.returns() + 1, kFlaps));
-  if (work == Work::kServes && now_ - seen.since >= kSteadyRun) plan.clear_returns();
+  NoteSteadiness(work, changed, elapsed, plan);
   const bool flaps = plan.returns() >= kFlaps;
   const bool works = flaps ? work == Work::kServes && now_ - seen.since >= kPlaceKeptFor : working;
   if (!works) {
@@ -213,6 +225,7 @@ Machine RollCall::Judge(const pb::Record& record, const pb::NodeStatus* node, bo
           .plan = &plan,
           .standing = works ? Standing::kWorks : Standing::kGivenUp,
           .reachable = reachable,
+          .out_of_reach = now_ < seen.out_of_reach_until,
           .trusted = trusted,
           .proven = trusted && now_ - seen.since >= kReachKnownWithin && version == seen.version,
           .starting = !seen.served};

@@ -18,14 +18,14 @@ namespace genpin {
 // A replica that has a plan. It points into what RollCall::Take was given.
 struct Machine {
   bool works() const { return standing == Standing::kWorks; }
-  bool out_of_reach() const { return node != nullptr && !reachable; }
 
   const pb::NodeStatus* node = nullptr;  // null while it is away or stopping
   pb::NodePlan* plan = nullptr;
   Standing standing = Standing::kGivenUp;
   bool drained = false;
   bool reachable = false;
-  bool trusted = false;   // it works, and has no trouble on record
+  bool out_of_reach = false;  // it runs and is not reachable, or was so until a restart that is under way
+  bool trusted = false;       // it works, and has no trouble on record
   bool proven = false;    // and its status is no old one, and gateways have had time to find it out of reach
   bool starting = false;  // it has not yet been seen to serve all its shards
 };
@@ -61,6 +61,7 @@ class RollCall {
     bool served = false;   // since then
     uint64_t version = 0;  // the highest that it has reported following
     bool reachable = true;
+    Instant out_of_reach_until = Instant::min();
   };
 
   // Returns how many replicas have arrived.

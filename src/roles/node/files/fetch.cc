@@ -49,7 +49,11 @@ std::vector<std::string> Fetch::Digests() const {
 
 absl::Status Fetch::Continue(const pb::FetchOrder& order, const std::stop_token& stop) {
   interrupted_ = false;
-  return manifest_ ? FetchFile(order, stop) : FetchManifest(order, stop);
+  if (manifest_) return FetchFile(order, stop);
+  pb::FetchOrder for_manifest = order;
+  if (!order.manifest_peer().empty() && failed_peers_.empty())
+    for_manifest.set_peer_address(order.manifest_peer());
+  return FetchManifest(for_manifest, stop);
 }
 
 absl::StatusOr<LocalGeneration> Fetch::Finish() const {

@@ -108,6 +108,23 @@ TEST_F(FetchTest, ReadsEachByteOnceAndThenNeverAgain) {
   EXPECT_EQ(FromStore(), manifest_.size() + shard_.size());
 }
 
+TEST_F(FetchTest, AReaderOfTheStoreTakesTheManifestFromAPeer) {
+  pb::FetchOrder order = Order();
+  order.set_manifest_peer(Peer());
+  ASSERT_EQ(Follow(order), absl::OkStatus());
+  EXPECT_TRUE(Arrived());
+  EXPECT_EQ(FromStore(), shard_.size());
+}
+
+TEST_F(FetchTest, TheStoreHasTheManifestThatAPeerLacks) {
+  std::filesystem::remove(scratch_ / "peer/files" / key_.manifest);
+  pb::FetchOrder order = Order();
+  order.set_manifest_peer(Peer());
+  ASSERT_EQ(Follow(order), absl::OkStatus());
+  ASSERT_EQ(Follow(order), absl::OkStatus());
+  EXPECT_TRUE(Arrived());
+}
+
 TEST_F(FetchTest, ACopyFromAPeerReadsNothingFromTheStore) {
   Put(PartialShard(), shard_.substr(0, 1000));
   ASSERT_EQ(Follow(Order(Peer())), absl::OkStatus());
