@@ -16,7 +16,7 @@ namespace genpin {
 namespace {
 
 // The ids or the vectors, of which only the shape has been read. One of the two formats is set.
-struct Column {
+struct ItemColumn {
   Path path;
   std::optional<NpyFile> npy;
   std::optional<ParquetTable> parquet;
@@ -31,8 +31,8 @@ struct Column {
   }
 };
 
-absl::StatusOr<Column> OpenIds(const Path& path, const std::string& name) {
-  Column ids{path};
+absl::StatusOr<ItemColumn> OpenIds(const Path& path, const std::string& name) {
+  ItemColumn ids{path};
   if (IsParquet(path)) {
     ASSIGN_OR_RETURN(ids.parquet, OpenParquetIds(path, name));
     return ids;
@@ -48,8 +48,8 @@ absl::StatusOr<Column> OpenIds(const Path& path, const std::string& name) {
   return ids;
 }
 
-absl::StatusOr<Column> OpenVectors(const Path& path, const std::string& name) {
-  Column vectors{path};
+absl::StatusOr<ItemColumn> OpenVectors(const Path& path, const std::string& name) {
+  ItemColumn vectors{path};
   if (IsParquet(path)) {
     ASSIGN_OR_RETURN(vectors.parquet, OpenParquetVectors(path, name));
     ASSIGN_OR_RETURN(vectors.dim, FirstVectorLength(*vectors.parquet));
@@ -64,7 +64,7 @@ absl::StatusOr<Column> OpenVectors(const Path& path, const std::string& name) {
   return vectors;
 }
 
-absl::Status CheckLimits(const Column& vectors) {
+absl::Status CheckLimits(const ItemColumn& vectors) {
   if (vectors.dim <= kMaxDim && vectors.rows() <= kMaxItems) return absl::OkStatus();
   return absl::InvalidArgumentError(
       absl::StrFormat("%s has %d items of %d dimensions, and the limits are %d items and %d dimensions; "
@@ -73,7 +73,7 @@ absl::Status CheckLimits(const Column& vectors) {
 }
 
 // Ids and vectors are paired by their row numbers.
-absl::Status CheckPairing(const Column& vectors, const Column& ids) {
+absl::Status CheckPairing(const ItemColumn& vectors, const ItemColumn& ids) {
   if (vectors.rows() != ids.rows()) {
     return absl::InvalidArgumentError(absl::StrFormat(
         "%s has %d vectors but %s has %d ids, so row %d has no %s; export both from the same table",
@@ -84,7 +84,7 @@ absl::Status CheckPairing(const Column& vectors, const Column& ids) {
       vectors.parquet->PartsByNumber() == ids.parquet->PartsByNumber()) {
     return absl::OkStatus();
   }
-  for (const Column* column : {&vectors, &ids}) {
+  for (const ItemColumn* column : {&vectors, &ids}) {
     if (!column->parquet || std::ranges::is_sorted(column->parquet->PartsByNumber())) continue;
     return absl::InvalidArgumentError(absl::StrCat(
         column->path.string(),
@@ -94,7 +94,7 @@ absl::Status CheckPairing(const Column& vectors, const Column& ids) {
   return absl::OkStatus();
 }
 
-absl::StatusOr<ItemIds> ReadIds(const Column& column) {
+absl::StatusOr<ItemIds> ReadIds(const ItemColumn& column) {
   if (column.parquet) return ReadParquetIds(*column.parquet);
   ItemIds ids{std::vector<int64_t>(column.rows())};
   RETURN_IF_ERROR(column.npy->Read(0, column.rows(), ids.values.data()));
@@ -116,7 +116,7 @@ absl::Status CheckDistinct(const Path& path, const std::vector<int64_t>& ids) {
                       path.string(), second - ids.begin(), first - ids.begin(), *twice));
 }
 
-std::vector<std::string> ColumnsThatMayBeIds(const Column& vectors) {
+std::vector<std::string> ColumnsThatMayBeIds(const ItemColumn& vectors) {
   std::vector<std::string> names;
   const auto note = [&](const arrow::Schema& schema) {
     names = PossibleIdColumns(schema);
@@ -128,9 +128,9 @@ std::vector<std::string> ColumnsThatMayBeIds(const Column& vectors) {
 
 // The vectors' table may say which item each row is. A column that is not named for the items says so only if
 // it has the same ids.
-absl::Status CheckOwnIds(const Column& vectors, const std::string& name, const Column& given,
+absl::Status CheckOwnIds(const ItemColumn& vectors, const std::string& name, const ItemColumn& given,
                          const std::vector<int64_t>& ids) {
-  const absl::StatusOr<Column> column = OpenIds(vectors.path, name);
+  const absl::StatusOr<ItemColumn> column = OpenIds(vectors.path, name);
   if (!column.ok()) return absl::OkStatus();
   absl::StatusOr<ItemIds> own = ReadIds(*column);
   if (!own.ok() || own->values.size() != ids.size()) return absl::OkStatus();
@@ -149,8 +149,8 @@ absl::Status CheckOwnIds(const Column& vectors, const std::string& name, const C
 
 absl::StatusOr<std::unique_ptr<FileItems>> ReadItems(const ItemFiles& files, const Path& id_path,
                                                      const Path& spill) {
-  ASSIGN_OR_RETURN(const Column id_column, OpenIds(id_path, files.id_column));
-  ASSIGN_OR_RETURN(Column vectors, OpenVectors(files.vectors, files.vector_column));
+  ASSIGN_OR_RETURN(const ItemColumn id_column, OpenIds(id_path, files.id_column));
+  ASSIGN_OR_RETURN(ItemColumn vectors, OpenVectors(files.vectors, files.vector_column));
   RETURN_IF_ERROR(CheckLimits(vectors));
   RETURN_IF_ERROR(CheckPairing(vectors, id_column));
   ASSIGN_OR_RETURN(ItemIds ids, ReadIds(id_column));
@@ -187,7 +187,7 @@ absl::StatusOr<std::unique_ptr<FileItems>> FileItems::Open(const ItemFiles& file
 }
 
 absl::StatusOr<std::vector<int64_t>> ReadIntegers(const Path& path, const std::string& column) {
-  ASSIGN_OR_RETURN(const Column opened, OpenIds(path, column));
+  ASSIGN_OR_RETURN(const ItemColumn opened, OpenIds(path, column));
   ASSIGN_OR_RETURN(ItemIds integers, ReadIds(opened));
   return std::move(integers.values);
 }
