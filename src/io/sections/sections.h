@@ -42,12 +42,15 @@ enum class SectionId : uint32_t {
   // In an inquiry, item ids as int64. The earlier versions that its terms count are subsets of its takedown
   // list but for these ids.
   kRestored = 5,
+  // In a scan, the queries' filters, caps and Bloom filters (search/filter/scan_selection.h).
+  kSelection = 250 | kRequired | kByQuery,
   // In the reply to an inquiry, a CorePool.
   kCorePool = 16,
 };
 
 // Those that this build takes into Frame::sections.
-inline constexpr std::array kFeatureSections = {SectionId::kRestored, SectionId::kCorePool};
+inline constexpr std::array kFeatureSections = {SectionId::kRestored, SectionId::kCorePool,
+                                                SectionId::kSelection};
 
 constexpr bool IsRequired(SectionId id) { return (static_cast<uint32_t>(id) & kRequired) != 0; }
 constexpr bool IsByQuery(SectionId id) { return (static_cast<uint32_t>(id) & kByQuery) != 0; }

@@ -93,7 +93,8 @@ void ScanService::OnFrame(const std::shared_ptr<Channel>& channel, const Frame& 
   if (is_scan && reply.shards == request.shards) {
     last_scan_ = now;
     reply.header.kind = FrameKind::kDropped;
-    scan.job = ScanJob::Parse(request.payload, scan.targets.front().shard->data().dim());
+    const LoadedShard& shard = scan.targets.front().shard->data();
+    scan.job = ScanJob::Parse(request.payload, shard.dim(), request.sections, shard.attributes().schema());
   }
   if (scan.job == nullptr) {
     if (is_scan) metrics_.unanswered.Increment();

@@ -40,6 +40,9 @@ struct CodedTile {
   const Bits* hidden = nullptr;
   Key key = 0;
   int usual_class = 0;
+  // If not null, each query has a mask of its own in place of `hidden`, at own[query][number].
+  const Bits* const* own = nullptr;
+  size_t number = 0;
 };
 
 struct Passed {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstddef>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -12,9 +13,7 @@ namespace genpin {
 // An Eligibility belongs to the shard or the sample that made it, since it goes by the places of their items.
 // Padding is never eligible. It is immutable and thread-safe.
 //
-// Queries with different eligibilities share a scan. The scan passes over the items that all of them hide,
-// and tests each query's own before it scores an item. No look or bar depends on an eligibility, so any may
-// be given without harm to the chance that an item is lost.
+// A scan joins it with each query's filter, in filter/tiled/pass_masks.h.
 class Eligibility {
  public:
   Eligibility() = default;
@@ -23,6 +22,7 @@ class Eligibility {
   bool operator==(const Eligibility&) const = default;
 
   // A set bit is an item that is not eligible.
+  std::span<const Bits> hidden() const { return hidden_; }
   const Bits& HiddenIn(size_t tile) const { return hidden_[tile]; }
   bool Admits(size_t tile, size_t item) const {
     return ((hidden_[tile].words[item / 64] >> (item % 64)) & 1U) == 0;

@@ -16,6 +16,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/raw_bytes.h"
 #include "search/codes/chance.h"
 #include "search/codes/visits.h"
 
@@ -72,20 +73,6 @@ struct Extent {
 // Leaves the best `count`, best first. Ties go by id, so that an answer does not depend on which replicas
 // gave it.
 void KeepBest(std::vector<Hit>& hits, size_t count);
-
-template <class T>
-void Append(std::string& bytes, const T* values, size_t count = 1) {
-  bytes.append(reinterpret_cast<const char*>(values), count * sizeof(T));
-}
-
-// Moves values from the front of `bytes`, if it has that many.
-template <class T>
-bool Consume(std::string_view& bytes, T* values, size_t count = 1) {
-  if (bytes.size() / sizeof(T) < count) return false;
-  std::copy_n(bytes.data(), count * sizeof(T), reinterpret_cast<char*>(values));
-  bytes.remove_prefix(count * sizeof(T));
-  return true;
-}
 
 // Appends one query's part of a reply.
 void AppendHits(std::string& reply, std::span<const Hit> hits, const Extent& extent);

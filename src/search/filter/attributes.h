@@ -33,6 +33,11 @@ using Schema = google::protobuf::RepeatedPtrField<pb::Attribute>;
 std::optional<uint32_t> FindAttribute(const Schema& schema, std::string_view name);
 // Whether they have the same name and type.
 bool Alike(const pb::Attribute& one, const pb::Attribute& other);
+// Whether a condition on it may have a min or a max, and whether it may list values.
+inline bool TakesRanges(const pb::Attribute& attribute) {
+  return attribute.type() != pb::Attribute::STRING && !attribute.list();
+}
+inline bool TakesLists(const pb::Attribute& attribute) { return attribute.type() != pb::Attribute::FLOAT; }
 // Such as "a string" or "a list of int64s".
 std::string_view TypeName(const pb::Attribute& attribute);
 // INVALID_ARGUMENT if there are too many, or a name is empty, too long or repeated, or a list holds floats.

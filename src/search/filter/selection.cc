@@ -33,7 +33,7 @@ absl::Status CheckTests(const SelectionRequest::Condition& asked, const pb::Attr
   const bool range = asked.min || asked.max;
   const bool takes_strings = attribute.type() == pb::Attribute::STRING;
   const bool takes_ints = attribute.type() == pb::Attribute::INT64;
-  const bool takes_range = !takes_strings && !attribute.list();
+  const bool takes_range = TakesRanges(attribute);
   const std::string_view tests = takes_strings  ? "any_of or none_of"
                                  : !takes_ints  ? "min or max"
                                  : !takes_range ? "any_of_ints or none_of_ints"

@@ -12,6 +12,8 @@
 // A back end's obligations:
 //   1. When Scan returns, each job holds every eligible item of the slice that reaches its query's threshold,
 //      and no other item. Its score is that of Score() in kernels.h, so that all copies of a shard agree.
+//      Eligible means shown by the reader's Eligibility, and passing ScanJob::masked by the attributes that
+//      were current at some moment of the call. PassMasks joins the two.
 //   2. It may lose an item only with the chance that the query's Caution allows (docs/search-proof.md). An
 //      exact scan meets any of them.
 //   3. Scan cannot fail. A back end that loses its device must end the process, and never return too few
@@ -26,6 +28,7 @@
 #include "absl/functional/function_ref.h"
 #include "absl/status/statusor.h"
 #include "search/codes/eligibility.h"
+#include "search/filter/tiled/attribute_index.h"
 #include "search/format/description.h"
 #include "search/scan/scan_job.h"
 #include "search/scan/scan_stats.h"
@@ -44,6 +47,9 @@ class LoadedShard {
   // The units that it can be scanned in. Their number never changes, and may be 0. Items that come later, as
   // a tail of fresh ones would, need a run that is counted from the start.
   virtual size_t runs() const = 0;
+
+  // They change under `items set`, and nothing else of the shard does.
+  virtual ShardAttributes& attributes() const = 0;
 
   // Does the work on a job's queries that all shards of the generation share. Scan must do it if nobody has.
   virtual void Prepare(ScanJob& job) const = 0;

@@ -12,8 +12,10 @@
 
 #include "absl/functional/function_ref.h"
 #include "absl/synchronization/mutex.h"
+#include "io/sections/sections.h"
 #include "search/codes/messages.h"
 #include "search/codes/prepared_queries.h"
+#include "search/filter/scan_selection.h"
 #include "search/scan/codebook.h"
 
 namespace genpin {
@@ -23,7 +25,8 @@ namespace genpin {
 class ScanJob {
  public:
   // Null if the request is malformed. Keeps no pointer into it.
-  static std::unique_ptr<ScanJob> Parse(std::string_view request, size_t dim);
+  static std::unique_ptr<ScanJob> Parse(std::string_view request, size_t dim, const Sections& sections = {},
+                                        const Schema& schema = {});
 
   size_t size() const { return headers_.size(); }
   // What it takes with as many hits as it may hold.
@@ -43,14 +46,19 @@ class ScanJob {
   const QueryHeader& header(size_t i) const { return headers_[i]; }
   const float* vector(size_t i) const { return &vectors_[i * dim_]; }
   const PreparedQueries::Query& prepared(size_t i) const { return prepared_[i]; }
+  // The conditions that a back end must test, before it adds a hit. Add tests the others.
+  const Filter& masked(size_t i) const {
+    return selections_[i] == nullptr ? no_filter_ : selections_[i]->masked;
+  }
   // It rises once there are more hits than the limit.
   float threshold(size_t i) const { return thresholds_[i].load(std::memory_order_relaxed); }
 
   struct Found {
     uint32_t query;
     Hit hit;
+    uint32_t item = 0;  // its number in `attributes`
   };
-  void Add(std::span<const Found> found);
+  void Add(std::span<const Found> found, const Attributes& attributes);
   // Adds to Extent::passed_over.
   void PassOver(size_t query, uint64_t items) {
     passed_over_[query].fetch_add(items, std::memory_order_relaxed);
@@ -61,12 +69,16 @@ class ScanJob {
 
  private:
   ScanJob(size_t queries, size_t dim);
+  bool Select(const Sections& sections, const Schema& schema);
   void Trim(size_t query) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const size_t dim_;
   size_t most_bytes_;
   std::vector<QueryHeader> headers_;
   hwy::AlignedVector<float> vectors_;
+  std::vector<std::unique_ptr<const ScanSelection>> selections_;  // null if a query has none
+  const Filter no_filter_;
+  bool selects_ = false;
   std::once_flag preparing_;
   PreparedQueries prepared_;
   std::once_flag deriving_;

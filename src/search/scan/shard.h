@@ -14,7 +14,7 @@
 
 namespace genpin {
 
-// Immutable and thread-safe. It reads nothing from disk once it is open.
+// Thread-safe. It reads nothing from disk once it is open.
 class Shard final : public LoadedShard {
  public:
   // DATA_LOSS if the file is not that shard of `index`. Only tests of the theorem give a `miss_chance`.
@@ -23,7 +23,10 @@ class Shard final : public LoadedShard {
                                                      const Path& path,
                                                      double miss_chance = kGuaranteedMissChance);
   Shard(Items items, Tiles tiles, std::shared_ptr<const Codebook> codebook)
-      : items_(std::move(items)), tiles_(std::move(tiles)), codebook_(std::move(codebook)) {}
+      : items_(std::move(items)),
+        tiles_(std::move(tiles)),
+        codebook_(std::move(codebook)),
+        attributes_({items_.attributes, tiles_.items(), tiles_.every_item()}, items_.ids) {}
 
   uint32_t number() const override { return items_.shard; }
   size_t dim() const override { return items_.dim; }
@@ -31,6 +34,8 @@ class Shard final : public LoadedShard {
   const Items& items() const { return items_; }
   const Tiles& tiles() const { return tiles_; }
   const Codebook& codebook() const { return *codebook_; }
+
+  ShardAttributes& attributes() const override { return attributes_; }
 
   void Prepare(ScanJob& job) const override { job.Prepare(*codebook_); }
   Eligibility Hide(IdTest hide) const override {
@@ -44,6 +49,7 @@ class Shard final : public LoadedShard {
   Items items_;
   Tiles tiles_;
   std::shared_ptr<const Codebook> codebook_;
+  mutable ShardAttributes attributes_;
 };
 
 }  // namespace genpin

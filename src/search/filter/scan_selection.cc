@@ -1,0 +1,96 @@
+#include "search/filter/scan_selection.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/raw_bytes.h"
+
+namespace genpin {
+namespace {
+
+// Then come the conditions, each with its lists, and last the Bloom filter.
+struct Header {
+  uint16_t conditions;
+  uint8_t counts_capped;
+  uint8_t unused = 0;
+  Cap cap;  // none if its `most` is 0
+};
+
+struct ConditionHeader {
+  Value min;
+  Value max;
+  uint32_t attribute;
+  uint32_t any_of;
+  uint32_t none_of;
+  uint8_t allow_missing;
+  uint8_t late;
+  uint16_t unused = 0;
+};
+
+bool ConsumeList(std::string_view& bytes, size_t count, std::vector<Value>& list) {
+  if (count > bytes.size() / sizeof(Value)) return false;
+  list.resize(count);
+  return Consume(bytes, list.data(), count) &&
+         std::ranges::adjacent_find(list, std::greater_equal()) == list.end();
+}
+
+bool Fits(const Condition& condition, const Schema& schema) {
+  if (std::cmp_greater_equal(condition.attribute, schema.size())) return false;
+  const pb::Attribute& attribute = schema[static_cast<int>(condition.attribute)];
+  return (TakesRanges(attribute) || !condition.has_range()) &&
+         (TakesLists(attribute) || (condition.any_of.empty() && condition.none_of.empty()));
+}
+
+}  // namespace
+
+std::string ScanSelection::Encode(const Selection& selection, const ScanDuties& duties) {
+  const std::string_view seen = duties.tests_seen ? selection.seen.bitset() : "";
+  std::string bytes;
+  if (selection.filter.empty() && !selection.cap && seen.empty()) return bytes;
+  Header header{.conditions = static_cast<uint16_t>(selection.filter.size()),
+                .counts_capped = static_cast<uint8_t>(duties.counts_capped),
+                .cap = selection.cap.value_or(Cap())};
+  if (selection.cap) header.cap.most += std::min(duties.cap_room, UINT32_MAX - header.cap.most);
+  Append(bytes, &header);
+  for (uint64_t late = duties.late; const Condition& condition : selection.filter) {
+    const ConditionHeader own{.min = condition.min,
+                              .max = condition.max,
+                              .attribute = condition.attribute,
+                              .any_of = static_cast<uint32_t>(condition.any_of.size()),
+                              .none_of = static_cast<uint32_t>(condition.none_of.size()),
+                              .allow_missing = static_cast<uint8_t>(condition.allow_missing),
+                              .late = static_cast<uint8_t>(late & 1U)};
+    late >>= 1U;
+    Append(bytes, &own);
+    Append(bytes, condition.any_of.data(), condition.any_of.size());
+    Append(bytes, condition.none_of.data(), condition.none_of.size());
+  }
+  bytes += seen;
+  return bytes;
+}
+
+std::optional<ScanSelection> ScanSelection::Decode(std::string_view bytes, const Schema& schema) {
+  Header header{};
+  if (!Consume(bytes, &header) || header.conditions > kMostConditions) return std::nullopt;
+  ScanSelection selection{.counts_capped = header.counts_capped != 0};
+  if (header.cap.most > 0) {
+    if (std::cmp_greater_equal(header.cap.attribute, schema.size())) return std::nullopt;
+    selection.cap = header.cap;
+  }
+  for (size_t i = 0; i < header.conditions; ++i) {
+    ConditionHeader own{};
+    if (!Consume(bytes, &own)) return std::nullopt;
+    Condition condition{
+        .attribute = own.attribute, .allow_missing = own.allow_missing != 0, .min = own.min, .max = own.max};
+    if (!ConsumeList(bytes, own.any_of, condition.any_of) ||
+        !ConsumeList(bytes, own.none_of, condition.none_of) || !Fits(condition, schema)) {
+      return std::nullopt;
+    }
+    (own.late != 0 ? selection.late : selection.masked).push_back(std::move(condition));
+  }
+  if (!BloomFilter::IsValidSize(bytes.size())) return std::nullopt;
+  selection.seen = bytes;
+  return selection;
+}
+
+}  // namespace genpin

@@ -1,0 +1,37 @@
+// The part of a query's Selection that a gateway leaves to the replicas, and its bytes in a frame.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "search/filter/selection.h"
+
+namespace genpin {
+
+// Only the first changes which items a reply may lack.
+struct ScanDuties {
+  // A replica keeps so many more of each value than the cap, since the gateway may drop some of them.
+  uint32_t cap_room = 0;
+  bool counts_capped = false;  // those that it does not keep, as passed over
+  bool tests_seen = false;     // or else only the gateway does, and the Bloom filter does not travel
+  uint64_t late = 0;           // a bit for each condition that is tested on hits, and not made into masks
+};
+static_assert(kMostConditions <= 64);
+
+struct ScanSelection {
+  // Empty if replicas have nothing to do.
+  static std::string Encode(const Selection& selection, const ScanDuties& duties);
+  // Null if `bytes` are malformed, or do not fit `schema`. Keeps no pointer into them.
+  static std::optional<ScanSelection> Decode(std::string_view bytes, const Schema& schema);
+
+  // An item must pass both.
+  Filter masked;
+  Filter late;
+  std::optional<Cap> cap;  // with its room
+  bool counts_capped = false;
+  std::string seen;  // a BloomFilter's bitset
+};
+
+}  // namespace genpin

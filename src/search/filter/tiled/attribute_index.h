@@ -1,0 +1,63 @@
+// The attributes of a shard or of the sample, by item and by place. It serves any layout of tiles.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "absl/synchronization/mutex.h"
+#include "search/codes/eligibility.h"
+#include "search/filter/filter.h"
+
+namespace genpin {
+
+class ColumnIndex;
+
+// Immutable and thread-safe. A copy shares the memory.
+class AttributeIndex {
+ public:
+  AttributeIndex() = default;
+  // `items` is by place, and `every_item` hides the padding. It keeps no pointer to those.
+  AttributeIndex(Attributes attributes, std::span<const uint32_t> items, const Eligibility& every_item);
+
+  const Attributes& attributes() const { return attributes_; }
+
+  // Adds the items that fail `condition` to the masks of the tiles from `first_tile` on.
+  void Hide(const Condition& condition, size_t first_tile, std::span<Bits> hidden) const;
+
+  // As Attributes::With. It takes as long as indexing the changed columns.
+  AttributeIndex With(std::span<const uint32_t> items, const Attributes& changes) const;
+
+ private:
+  void Index(size_t attribute);
+
+  Attributes attributes_;
+  size_t tiles_ = 0;
+  std::shared_ptr<const std::vector<uint32_t>> places_;  // by item
+  std::vector<std::shared_ptr<const ColumnIndex>> columns_;
+};
+
+// A shard's attributes, which may change while it is scanned. Thread-safe.
+class ShardAttributes {
+ public:
+  // `ids` is by item, and must outlive this.
+  ShardAttributes(AttributeIndex index, std::span<const int64_t> ids)
+      : ids_(ids),
+        schema_(index.attributes().schema),
+        current_(std::make_shared<const AttributeIndex>(std::move(index))) {}
+
+  const Schema& schema() const { return schema_; }
+  std::shared_ptr<const AttributeIndex> Current() const;
+  // As Attributes::With, but by id. It passes over ids that the shard lacks. Every later Current() shows it.
+  void Change(std::span<const int64_t> ids, const Attributes& changes);
+
+ private:
+  const std::span<const int64_t> ids_;
+  const Schema schema_;
+  absl::Mutex changing_ ABSL_ACQUIRED_BEFORE(mutex_);
+  mutable absl::Mutex mutex_;
+  std::shared_ptr<const AttributeIndex> current_ ABSL_GUARDED_BY(mutex_);
+};
+
+}  // namespace genpin

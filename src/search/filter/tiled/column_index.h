@@ -1,0 +1,45 @@
+// One attribute by the places of its items, from which a condition's masks are made without reading any item.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "search/codes/rotation.h"
+#include "search/filter/filter.h"
+
+namespace genpin {
+
+// Immutable and thread-safe. A common value has a mask for each tile, and a rare one a list of its places.
+// Numbers also have their rank among the distinct ones, bit-sliced, which answers any range exactly.
+class ColumnIndex {
+ public:
+  // `places` is by item.
+  ColumnIndex(const pb::Attribute& attribute, const Column& column, std::span<const uint32_t> places,
+              size_t tiles);
+
+  // Adds the items that fail `condition` to the masks of the tiles from `first_tile` on.
+  void Hide(const Condition& condition, size_t first_tile, std::span<Bits> hidden) const;
+
+ private:
+  // Where a value's items are: in places_, or if the two are equal, in masks_.
+  struct Holders {
+    uint32_t first;
+    uint32_t end;
+  };
+
+  void Mark(std::span<const Value> values, size_t first_tile, std::span<Bits> marked) const;
+
+  size_t tiles_;
+  std::vector<Bits> present_;
+  std::vector<Bits> absent_;  // empty if every item has a value
+  absl::flat_hash_map<Value, Holders> holders_;
+  std::vector<uint32_t> places_;  // ascending for each value
+  std::vector<Bits> masks_;       // [common values, tiles]
+  std::vector<Value> ranked_;     // ascending
+  int digits_ = 0;
+  std::vector<Bits> ranks_;  // [tiles, digits]
+};
+
+}  // namespace genpin
