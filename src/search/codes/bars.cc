@@ -5,6 +5,7 @@
 #include <numbers>
 #include <utility>
 
+#include "search/codes/descent.h"
 #include "search/math/kernels.h"
 
 namespace genpin {
@@ -53,18 +54,6 @@ constexpr double kMostPeak = 0.469;
 
 double LogPeak(const Tilt& tilt) { return std::log(kMostPeak / -std::expm1(-tilt.lean)); }
 
-// The item's random part is uniform on the sphere at right angles to the query. At the picks, its density is
-// at most that of the normal values times this factor, and times 1 / sqrt(the share of the query not picked).
-double LogFactor(double dim, const Look& look, const Tilt& tilt) {
-  const double picks = 2 * look.ranks[0];
-  const double power = (dim - picks - 3) / 2;
-  const double variance = tilt.deviation * tilt.deviation;
-  int sign = 0;
-  return lgamma_r((dim - 1) / 2, &sign) - lgamma_r(power + 1, &sign) +
-         (picks / 2 * std::log(2 * variance / dim)) + (power * (std::log(2 * power * variance / dim) - 1)) +
-         (dim * (1 + (tilt.mean * tilt.mean)) / (2 * variance));
-}
-
 // At least the logarithm of `value`, by at most 0.06. The bits of a float are nearly its logarithm already.
 float LogAbove(float value) {
   constexpr float kMostBehind = 0.0861F;
@@ -74,8 +63,40 @@ float LogAbove(float value) {
 
 }  // namespace
 
+double LogMoment(double z, int high_weight, const Cosines& cosines, const Tilt& tilt) {
+  return TermOf(z, high_weight, cosines, tilt).log_moment;
+}
+
+double LogFactor(double rotated_dim, const Look& look, const Tilt& tilt) {
+  const double dim = rotated_dim;
+  const double picks = 2 * look.ranks[0];
+  const double power = (dim - picks - 3) / 2;
+  const double variance = tilt.deviation * tilt.deviation;
+  int sign = 0;
+  return lgamma_r((dim - 1) / 2, &sign) - lgamma_r(power + 1, &sign) +
+         (picks / 2 * std::log(2 * variance / dim)) + (power * (std::log(2 * power * variance / dim) - 1)) +
+         (dim * (1 + (tilt.mean * tilt.mean)) / (2 * variance));
+}
+
 double TypicalCoordinate(size_t rotated_dim, double rank) {
   return -quantile(boost::math::normal(), (rank + 0.6) / static_cast<double>(CodeAxes(rotated_dim)));
+}
+
+double ShortfallSpread(size_t rotated_dim, const Look& look, double cosine_spread) {
+  const boost::math::normal normal;
+  double slope = 0;  // of the shortfall against the cosine
+  double variance = 0;
+  for (int rank = 0; rank < look.ranks[0]; ++rank) {
+    const double z = TypicalCoordinate(rotated_dim, rank);
+    const int weight = look.HighWeight(rank);
+    const double step = std::max(1, weight / 2);
+    const double outer = weight == 1 ? 0 : 2;  // edges that count, besides 0
+    slope += 2 * z * step * (pdf(normal, 0) + (outer * pdf(normal, kOuterEdge)));
+    variance += 2 * step * step * (0.25 + (2 * outer * cdf(normal, -kOuterEdge)));
+  }
+  // A rotation keeps the cosine, which independent coordinates would blur by this variance.
+  const double blur = 1 / static_cast<double>(rotated_dim);
+  return std::sqrt(variance + (slope * slope * ((cosine_spread * cosine_spread) - blur)));
 }
 
 Tuning Tune(size_t rotated_dim, const Look& look, const Cosines& cosines, double miss_chance,
@@ -113,20 +134,10 @@ Tuning Tune(size_t rotated_dim, const Look& look, const Cosines& cosines, double
   // Near a chance of 1 the best lean would be none. Past kMostLean the shortfall is under 1 already.
   const double aim = std::min(0.1, miss_chance);
   constexpr double kMostLean = 25;
-  Tuning best{near, shortfall(near, aim)};
-  for (double factor = 1.04; factor > 1.004;) {
-    const double before = best.shortfall;
-    for (const auto knob : {&Tilt::lean, &Tilt::mean, &Tilt::deviation}) {
-      for (const double change : {factor, 1 / factor}) {
-        Tilt other = best.tilt;
-        other.*knob *= change;
-        if (const double its = shortfall(other, aim); its < best.shortfall && other.lean < kMostLean)
-          best = {other, its};
-      }
-    }
-    if (!(best.shortfall < before - 1e-4)) factor = std::sqrt(factor);
-  }
-  return {best.tilt, shortfall(best.tilt, miss_chance)};
+  const Tilt best = Descend(near, {&Tilt::lean, &Tilt::mean, &Tilt::deviation}, 1e-4, [&](const Tilt& tilt) {
+    return tilt.lean < kMostLean ? shortfall(tilt, aim) : HUGE_VAL;
+  });
+  return {best, shortfall(best, miss_chance)};
 }
 
 Bars::Bars(size_t rotated_dim, const Look& look, int first_level, std::span<const Tilt, kBarLevels> tilts)

@@ -26,6 +26,10 @@ static_assert(kGuaranteedMissChance * (1 + kSieveShare) *
                   ((kLeastAnswer - 1 + 19) + ((kMostExcluded + 19) * kLooks.size() * kAnyLookShare)) <
               1e-6);
 
+// In such a round, an item is lost with at most this chance by all the tests that it might meet.
+inline constexpr double kStrictChance =
+    kGuaranteedMissChance * kAnyLookShare * kLooks.size() * (1 + kSieveShare);
+
 // The free numbers of the bound. Any positive ones keep it true, and good ones make it tight.
 struct Tilt {
   double lean = 1;  // of Chernoff's inequality
@@ -41,6 +45,13 @@ struct Cosines {
   double most = 1;
 };
 
+// The logarithm of the mean of exp(lean * shortfall) at one pick, where the query's coordinate is `z` or
+// more, if the item's random part is normal.
+double LogMoment(double z, int high_weight, const Cosines& cosines, const Tilt& tilt);
+// The item's random part is uniform on the sphere at right angles to the query. At the picks, its density is
+// at most that of the normal values times this factor, and times 1 / sqrt(the share of the query not picked).
+double LogFactor(double rotated_dim, const Look& look, const Tilt& tilt);
+
 // The best tilt for a typical query, and the shortfall that it then reaches with at most the chance.
 struct Tuning {
   Tilt tilt;
@@ -52,6 +63,9 @@ Tuning Tune(size_t rotated_dim, const Look& look, const Cosines& cosines, double
 
 // A typical query's coordinate of that rank from either end.
 double TypicalCoordinate(size_t rotated_dim, double rank);
+
+// The standard deviation of ordinary items' shortfalls. Their cosines are taken for normal.
+double ShortfallSpread(size_t rotated_dim, const Look& look, double cosine_spread);
 
 // A look has bars for this many levels, and the last serves for higher ones.
 inline constexpr int kBarLevels = 32;

@@ -13,24 +13,6 @@ constexpr int kNever = kLevels + kClasses;
 // How far a look's last level usually lies above one that it is taken at.
 constexpr int kUsualReach = 18;
 
-// The standard deviation of ordinary items' shortfalls. Their cosines are taken for normal.
-double ShortfallSpread(size_t rotated_dim, const Look& look, double cosine_spread) {
-  const boost::math::normal normal;
-  double slope = 0;  // of the shortfall against the cosine
-  double variance = 0;
-  for (int rank = 0; rank < look.ranks[0]; ++rank) {
-    const double z = TypicalCoordinate(rotated_dim, rank);
-    const int weight = look.HighWeight(rank);
-    const double step = std::max(1, weight / 2);
-    const double outer = weight == 1 ? 0 : 2;  // edges that count, besides 0
-    slope += 2 * z * step * (pdf(normal, 0) + (outer * pdf(normal, kOuterEdge)));
-    variance += 2 * step * step * (0.25 + (2 * outer * cdf(normal, -kOuterEdge)));
-  }
-  // A rotation keeps the cosine, which independent coordinates would blur by this variance.
-  const double blur = 1 / static_cast<double>(rotated_dim);
-  return std::sqrt(variance + (slope * slope * ((cosine_spread * cosine_spread) - blur)));
-}
-
 // The share of ordinary items that pass the sieve at `cosine`.
 double SieveShare(size_t dim, double cosine, double cosine_spread) {
   const auto rotated_dim = static_cast<double>(RotatedDim(dim));

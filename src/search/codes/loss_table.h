@@ -8,6 +8,7 @@
 
 #include "absl/status/statusor.h"
 #include "search/codes/chance.h"
+#include "search/codes/loss_draws.h"
 #include "search/codes/shapes.h"
 
 namespace genpin {
@@ -24,8 +25,11 @@ namespace genpin {
 struct alignas(64) LossTable {
   using ByDepth = std::array<uint8_t, kDepths>;
 
-  // The first call for a dimension takes some seconds of CPU, so an index stores the result.
+  // Over 128 dimensions, the first call for one takes half a minute or more of CPU. So an index stores
+  // the result.
   static const LossTable& For(size_t dim);
+  // That table, from these draws.
+  static LossTable From(const LossDraws& draws);
   std::string Bytes() const;
   static absl::StatusOr<LossTable> Parse(std::string_view bytes);
 

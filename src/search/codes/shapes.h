@@ -1,4 +1,5 @@
-// What the loose tests are. The scan and the table of their losses must agree on all of this.
+// The tests of tiles that were dealt at random. The scan and the table of their losses must agree on all of
+// this.
 #pragma once
 
 #include <algorithm>
@@ -22,9 +23,9 @@ struct Shape {
   int digits;
 };
 
-// From the least telling to the most.
-inline constexpr std::array<Shape, 16> kShapes{{{{{5}}, 0},
-                                                {{{6}}, 0},
+// Each serves to a greater depth than the one before.
+inline constexpr std::array<Shape, 13> kShapes{{{{{6}}, 0},
+                                                {{{5}}, 0},
                                                 {{{7}}, 3},
                                                 {{{8, 1}}, 3},
                                                 {{{9, 2}}, 4},
@@ -35,15 +36,7 @@ inline constexpr std::array<Shape, 16> kShapes{{{{{5}}, 0},
                                                 {{{24, 14, 4}}, 6},
                                                 {{{32, 18, 6}}, 7},
                                                 {{{40, 24, 9}}, 7},
-                                                {{{44, 32, 16, 3}}, 8},
-                                                {{{60, 36, 14}}, 8},
-                                                {{{85, 42, 8}}, 8},
-                                                {{{128, 64}}, 8}}};
-// The first so many can be taken with that many coded axes.
-constexpr int ShapesThatFit(size_t axes) {
-  return static_cast<int>(
-      std::ranges::count_if(kShapes, [&](const Shape& shape) { return shape.look.Fits(axes); }));
-}
+                                                {{{44, 32, 16, 3}}, 8}}};
 
 // A rotated query's coordinates are rounded down to steps, which fit 9 bits. Its axes are sorted by step and
 // then by number, and a look picks from both ends. It expects low codes at the low end, and high ones at the
@@ -53,7 +46,7 @@ inline int StepOf(double coordinate) {
   return static_cast<int>(std::clamp(std::floor(coordinate * kStepsPerUnit), -256., 255.));
 }
 
-// The loose sieve adds up WeightOf(step) * (2 * code - 3) over the coded axes. An item passes if that is at
+// The sieve adds up WeightOf(step) * (2 * code - 3) over the coded axes. An item passes if that is at
 // least its cut times CutUnit, or if the cut is 0.
 constexpr int WeightOf(int step) { return (step + 8) >> 4; }
 constexpr int CutUnit(size_t axes) { return 4 * static_cast<int>((axes + 127) / 128); }

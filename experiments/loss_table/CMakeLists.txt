@@ -1,0 +1,2 @@
+add_executable(draw_loss_table draw_loss_table.cc mean_bounds.cc)
+target_link_libraries(draw_loss_table PRIVATE genpin_codes)
