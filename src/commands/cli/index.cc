@@ -6,6 +6,7 @@
 #include "commands/cli/command.h"
 #include "commands/cli/options.h"
 #include "commands/cli/progress_bar.h"
+#include "commands/input/attribute_file.h"
 #include "commands/input/s3_copies.h"
 #include "commands/input/text_file.h"
 #include "commands/publish/index_directory.h"
@@ -18,6 +19,7 @@ namespace {
 
 struct Arguments {
   ItemFiles files;
+  Path attributes;
   BuildOptions build;
   Path out;
   uint64_t expected_items = 0;  // 0 if not stated
@@ -26,14 +28,15 @@ struct Arguments {
 // Exports name their run in a file beside the vectors.
 Path RunFile(const Path& vectors) { return (vectors / "../training_run.txt").lexically_normal(); }
 
+std::vector<Path> NoCompanions(const Path&) { return {}; }
+
 absl::StatusOr<ItemFiles> Fetch(ItemFiles files, const S3Copies& copies, const Progress& progress) {
   const auto beside_vectors = [](const Path& vectors) {
     std::vector<Path> companions = SealFilesBeside(vectors);
     companions.push_back(RunFile(vectors));
     return companions;
   };
-  ASSIGN_OR_RETURN(files.ids,
-                   copies.Fetch(files.ids, [](const Path&) { return std::vector<Path>(); }, progress));
+  ASSIGN_OR_RETURN(files.ids, copies.Fetch(files.ids, NoCompanions, progress));
   ASSIGN_OR_RETURN(files.vectors, copies.Fetch(files.vectors, beside_vectors, progress));
   return files;
 }
@@ -46,6 +49,33 @@ absl::Status CheckStatedRun(const Path& vectors, std::string_view run) {
   if (stated.empty() || stated == absl::StripAsciiWhitespace(run)) return absl::OkStatus();
   return absl::FailedPreconditionError(absl::StrFormat(
       "%s says that the vectors are from training run \"%s\", not \"%s\"", file.string(), stated, run));
+}
+
+absl::StatusOr<Attributes> AttributesOf(const Arguments& arguments, const ItemFiles& files,
+                                        std::span<const int64_t> ids, const S3Copies& copies,
+                                        ProgressBar& bar) {
+  const bool holds_vectors =
+      (arguments.attributes / "").lexically_normal() == (arguments.files.vectors / "").lexically_normal();
+  ASSIGN_OR_RETURN(const Path path, holds_vectors
+                                        ? files.vectors
+                                        : copies.Fetch(arguments.attributes, NoCompanions, bar.AsProgress()));
+  bar.Show("Reading the attributes", 0);
+  ASSIGN_OR_RETURN(AttributeFile file, AttributeFile::Read(path, {files.id_column, holds_vectors}));
+  const std::vector<std::string> untyped = file.untyped();
+  ASSIGN_OR_RETURN(AttributeFile::Aligned aligned, std::move(file).For(ids));
+  bar.Show("Reading the attributes", 1);
+  for (const pb::Attribute& attribute : aligned.attributes.Counted()) {
+    bar.Print(absl::StrFormat("Attribute %s is %s, and %d items have a value.", attribute.name(),
+                              TypeName(attribute), attribute.items()));
+  }
+  for (const std::string& name : untyped)
+    bar.Print(absl::StrFormat("Note: column %s is left out, since it has only nulls and no type.", name));
+  if (aligned.absent > 0)
+    bar.Print(absl::StrFormat("Note: %d items have no row of attributes, and so no values.", aligned.absent));
+  if (aligned.unused > 0)
+    bar.Print(
+        absl::StrFormat("Note: %d rows of attributes are of no item, and are left out.", aligned.unused));
+  return std::move(aligned.attributes);
 }
 
 absl::Status BuildIn(const IndexDirectory& directory, const Arguments& arguments, const S3Copies& copies) {
@@ -76,6 +106,9 @@ absl::Status BuildIn(const IndexDirectory& directory, const Arguments& arguments
   }
   BuildOptions options = arguments.build;
   options.seal = items->seal();
+  if (!arguments.attributes.empty()) {
+    ASSIGN_OR_RETURN(options.attributes, AttributesOf(arguments, files, items->ids(), copies, bar));
+  }
   ASSIGN_OR_RETURN(const std::vector<uint16_t> shards,
                    BuildIndex(*items, options, directory.fresh(), bar.AsProgress()));
   ASSIGN_OR_RETURN(const pb::IndexDescription index, ReadIndexDescription(directory.fresh()));
@@ -121,6 +154,10 @@ const Command kIndex(20, [](CLI::App& app) {
       .add_option("--ids", arguments->files.ids,
                   "The same for the ids, unless they are in the vectors' Parquet")
       ->check(input);
+  build
+      .add_option("--attributes", arguments->attributes,
+                  "Parquet with item_id, and a column for each attribute that requests filter or cap by")
+      ->check(input);
   build.add_option("--vector-column", arguments->files.vector_column, "In Parquet, if several could be it");
   build.add_option("--id-column", arguments->files.id_column, "In Parquet, if several could be it");
   build
@@ -132,6 +169,10 @@ const Command kIndex(20, [](CLI::App& app) {
       .add_option("--shards", arguments->build.shards, "Shards; another count than the cluster's reshards it")
       ->capture_default_str()
       ->check(CLI::Range(1, UINT16_MAX));
+  build
+      .add_option("--position", arguments->build.position,
+                  "The export reflects the item log up to this position; without it, the whole log applies")
+      ->check(CLI::NonNegativeNumber);
   build.add_option("--expect-items", arguments->expected_items, "Refuse a catalog of any other size")
       ->check(CLI::Range(uint64_t{1}, uint64_t{kMaxItems}));
   build.add_option("--out", arguments->out, "The index's directory; an earlier index there is replaced")

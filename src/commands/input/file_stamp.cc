@@ -3,6 +3,9 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <algorithm>
+#include <map>
+
 #include "absl/strings/str_cat.h"
 #include "base/status.h"
 #include "commands/input/parquet_parts.h"
@@ -15,6 +18,8 @@ absl::StatusOr<FileStamp> StampOf(const File& file) {
   return FileStamp{info.st_ino, info.st_size, (info.st_mtim.tv_sec * 1'000'000'000) + info.st_mtim.tv_nsec};
 }
 
+namespace {
+
 absl::StatusOr<std::map<Path, FileStamp>> StampsOf(std::span<const Path> paths) {
   std::map<Path, FileStamp> stamps;
   for (const Path& path : paths) {
@@ -25,6 +30,19 @@ absl::StatusOr<std::map<Path, FileStamp>> StampsOf(std::span<const Path> paths) 
     }
   }
   return stamps;
+}
+
+}  // namespace
+
+absl::Status ReadUnchanged(std::span<const Path> paths, absl::FunctionRef<absl::Status()> read) {
+  ASSIGN_OR_RETURN(const auto before, StampsOf(paths));
+  absl::Status status = read();
+  // A change is the likely cause of any other error.
+  ASSIGN_OR_RETURN(const auto after, StampsOf(paths));
+  const auto [was, is] = std::ranges::mismatch(before, after);
+  if (was != before.end()) return ChangedWhileRead(was->first);
+  if (is != after.end()) return ChangedWhileRead(is->first);
+  return status;
 }
 
 absl::Status ChangedWhileRead(const Path& path) {

@@ -2,9 +2,9 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <span>
 
+#include "absl/functional/function_ref.h"
 #include "absl/status/statusor.h"
 #include "base/file.h"
 
@@ -21,8 +21,8 @@ struct FileStamp {
 // An open file keeps its stamp when another is renamed over it.
 absl::StatusOr<FileStamp> StampOf(const File& file);
 
-// Of the files, and of the Parquet parts in those paths that are directories.
-absl::StatusOr<std::map<Path, FileStamp>> StampsOf(std::span<const Path> paths);
+// Returns what `read` does, unless these files, or the Parquet parts in these directories, change meanwhile.
+absl::Status ReadUnchanged(std::span<const Path> paths, absl::FunctionRef<absl::Status()> read);
 
 absl::Status ChangedWhileRead(const Path& path);
 

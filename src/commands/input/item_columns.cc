@@ -34,11 +34,6 @@ bool HoldsIds(const arrow::DataType& type) {
          id == arrow::Type::STRING_VIEW || id == arrow::Type::FLOAT || id == arrow::Type::DOUBLE;
 }
 
-bool IsListOfFloats(const arrow::DataType& type) {
-  const arrow::DataType& list = IsSparkVector(type) ? *type.field(3)->type() : StorageOf(type);
-  return arrow::is_list(list.id()) && arrow::is_floating(list.field(0)->type()->id());
-}
-
 // A tensor with two long axes is stored as one list too, but is several vectors.
 bool HoldsVectors(const arrow::DataType& type) {
   const auto* tensor = dynamic_cast<const arrow::extension::FixedShapeTensorType*>(&type);
@@ -126,6 +121,11 @@ absl::StatusOr<std::string> ChooseVectorColumn(const arrow::Schema& schema, cons
     return wanted.empty() ? MayBeVectors(field) : field.name() == wanted;
   };
   return TheOnly(Where(schema, matches), schema, wanted, kRole);
+}
+
+bool IsListOfFloats(const arrow::DataType& type) {
+  const arrow::DataType& list = IsSparkVector(type) ? *type.field(3)->type() : StorageOf(type);
+  return arrow::is_list(list.id()) && arrow::is_floating(list.field(0)->type()->id());
 }
 
 bool IsSparkVector(const arrow::DataType& type) {

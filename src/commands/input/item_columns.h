@@ -20,6 +20,9 @@ absl::StatusOr<std::string> ChooseVectorColumn(const arrow::Schema& schema, cons
 // Those that have a name, and a type that ids can have.
 std::vector<std::string> PossibleIdColumns(const arrow::Schema& schema);
 
+// Also as a tensor, or a vector of Spark ML.
+bool IsListOfFloats(const arrow::DataType& type);
+
 // Spark ML's vector type is a struct of type (1 if dense), size, indices and values.
 bool IsSparkVector(const arrow::DataType& type);
 

@@ -176,13 +176,11 @@ absl::StatusOr<std::unique_ptr<FileItems>> FileItems::Open(const ItemFiles& file
         absl::StrCat(files.vectors.string(), " is not Parquet, so give the items' ids with --ids"));
   }
   const std::array paths = {files.ids.empty() ? files.vectors : files.ids, files.vectors};
-  ASSIGN_OR_RETURN(const auto before, StampsOf(paths));
-  auto items = ReadItems(files, paths[0], spill);
-  // A change is the likely cause of any other error.
-  ASSIGN_OR_RETURN(const auto after, StampsOf(paths));
-  const auto [was, is] = std::ranges::mismatch(before, after);
-  if (was != before.end()) return ChangedWhileRead(was->first);
-  if (is != after.end()) return ChangedWhileRead(is->first);
+  std::unique_ptr<FileItems> items;
+  RETURN_IF_ERROR(ReadUnchanged(paths, [&] {
+    ASSIGN_OR_RETURN(items, ReadItems(files, paths[0], spill));
+    return absl::OkStatus();
+  }));
   return items;
 }
 

@@ -38,6 +38,8 @@ std::unique_ptr<parquet::arrow::FileReader> OpenReader(const Path& file, size_t 
   properties.set_page_checksum_verification(true);
   parquet::ArrowReaderProperties streaming;
   streaming.set_pre_buffer(false);
+  // Spark's times. In nanoseconds, the year 9999 would wrap around.
+  streaming.set_coerce_int96_timestamp_unit(arrow::TimeUnit::MICRO);
   streaming.set_batch_size(static_cast<int64_t>(batch_rows));
   parquet::arrow::FileReaderBuilder builder;
   PARQUET_THROW_NOT_OK(builder.OpenFile(file, /*memory_map=*/false, properties));
@@ -123,6 +125,7 @@ absl::Status ParquetTable::AddPart(const Path& file, Choose choose) try {
         absl::StrJoin(columns, ", "), groups_[0].file.string(), absl::StrJoin(columns_, ", ")));
   }
   columns_ = std::move(columns);
+  part_files_.push_back(file);
   part_rows_.push_back(footer->num_rows());
   for (int i = 0; i < footer->num_row_groups(); ++i) {
     const size_t rows = footer->RowGroup(i)->num_rows();
@@ -147,10 +150,7 @@ absl::Status ParquetTable::CheckSummary(const Path& file) const try {
 }
 
 std::vector<size_t> ParquetTable::PartsByNumber() const {
-  std::vector<Path> files;
-  for (const Group& group : groups_) {
-    if (files.empty() || files.back() != group.file) files.push_back(group.file);
-  }
+  const std::vector<Path>& files = part_files_;
   std::vector<size_t> places(files.size());
   std::iota(places.begin(), places.end(), 0);
   std::ranges::sort(places,

@@ -29,6 +29,7 @@ class ParquetTable {
   const std::vector<std::string>& columns() const { return columns_; }
   // The rows of each part that has any.
   const std::vector<size_t>& part_rows() const { return part_rows_; }
+  const std::vector<Path>& part_files() const { return part_files_; }
   // Those parts' places, sorted by the numbers in their names, as Dask does.
   std::vector<size_t> PartsByNumber() const;
 
@@ -52,6 +53,7 @@ class ParquetTable {
   std::vector<std::string> columns_;
   std::vector<Group> groups_;  // none is empty
   std::vector<size_t> part_rows_;
+  std::vector<Path> part_files_;
   size_t rows_ = 0;
 };
 

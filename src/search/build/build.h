@@ -39,6 +39,7 @@ struct BuildOptions {
   std::string training_run;
   std::optional<pb::IndexSeal> seal;  // only recorded: the source answers for it
   Attributes attributes;              // by row
+  std::optional<uint64_t> position;   // of the item log; only recorded
   // The recall guarantee needs one that nobody knew beforehand. Only tests give their own.
   uint64_t seed = RealEnvironment().Random();
   // Lists, the map and thresholds follow from the sample, and must know nothing of that seed.

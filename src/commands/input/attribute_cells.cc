@@ -1,0 +1,172 @@
+#include "commands/input/attribute_cells.h"
+
+#include <arrow/array.h>
+#include <arrow/compute/cast.h>
+#include <arrow/extension_type.h>
+#include <arrow/type.h>
+#include <arrow/type_traits.h>
+
+#include <array>
+#include <cmath>
+#include <stdexcept>
+
+#include "absl/container/flat_hash_map.h"
+#include "absl/strings/str_format.h"
+#include "commands/input/parquet_table.h"
+
+namespace genpin {
+namespace {
+
+using ArrayPtr = std::shared_ptr<arrow::Array>;
+using Cells = std::vector<std::optional<Value>>;
+
+const arrow::DataType& Plain(const arrow::DataType& type) {
+  return type.id() == arrow::Type::DICTIONARY ? *static_cast<const arrow::DictionaryType&>(type).value_type()
+                                              : StorageOf(type);
+}
+
+bool IsList(const arrow::DataType& type) { return arrow::is_list(type.id()); }
+
+bool IsTime(arrow::Type::type id) {
+  return id == arrow::Type::TIMESTAMP || id == arrow::Type::DURATION || arrow::is_date(id) ||
+         arrow::is_time(id);
+}
+
+std::optional<pb::Attribute::Type> TypeOf(const arrow::DataType& type) {
+  const arrow::Type::type id = type.id();
+  // Hive and Impala save strings as plain bytes.
+  if (arrow::is_base_binary_like(id) || arrow::is_binary_view_like(id)) return pb::Attribute::STRING;
+  if (arrow::is_integer(id) || id == arrow::Type::BOOL) return pb::Attribute::INT64;
+  if (arrow::is_floating(id) || IsTime(id)) return pb::Attribute::FLOAT;
+  if (!arrow::is_decimal(id)) return std::nullopt;
+  return static_cast<const arrow::DecimalType&>(type).scale() <= 0 ? pb::Attribute::INT64
+                                                                   : pb::Attribute::FLOAT;
+}
+
+ArrayPtr Cast(const ArrayPtr& array, const std::shared_ptr<arrow::DataType>& to, bool wraps = false) {
+  arrow::compute::CastOptions options;
+  options.allow_int_overflow = wraps;
+  arrow::Result<ArrayPtr> result = arrow::compute::Cast(*array, to, options);
+  if (!result.ok()) throw std::invalid_argument(result.status().message());
+  return *std::move(result);
+}
+
+ArrayPtr Plain(const ArrayPtr& array) {
+  if (array->type_id() == arrow::Type::EXTENSION)
+    return static_cast<const arrow::ExtensionArray&>(*array).storage();
+  if (array->type_id() != arrow::Type::DICTIONARY) return array;
+  return Cast(array, static_cast<const arrow::DictionaryType&>(*array->type()).value_type());
+}
+
+template <typename Array, typename Convert>
+Cells Each(const ArrayPtr& array, Convert convert) {
+  const auto& typed = static_cast<const Array&>(*array);
+  Cells cells(typed.length());
+  for (int64_t i = 0; i < typed.length(); ++i) {
+    if (typed.IsValid(i)) cells[i] = convert(typed.Value(i));
+  }
+  return cells;
+}
+
+Cells Strings(const ArrayPtr& array) {
+  absl::flat_hash_map<std::string_view, Value> hashed;  // Most repeat.
+  return Each<arrow::LargeStringArray>(Cast(array, arrow::large_utf8()), [&](std::string_view text) {
+    const auto [known, is_new] = hashed.try_emplace(text);
+    return is_new ? known->second = StringValue(text) : known->second;
+  });
+}
+
+Cells Integers(const ArrayPtr& array) {
+  if (!arrow::is_floating(array->type_id())) {
+    const bool wraps = array->type_id() == arrow::Type::UINT64;  // as ids do
+    return Each<arrow::Int64Array>(Cast(array, arrow::int64(), wraps), std::identity());
+  }
+  const double limit = array->type_id() == arrow::Type::DOUBLE ? 0x1p53 : 0x1p24;
+  return Each<arrow::DoubleArray>(Cast(array, arrow::float64()), [&](double number) -> std::optional<Value> {
+    if (std::isnan(number)) return std::nullopt;
+    if (number == std::trunc(number) && std::abs(number) < limit) return static_cast<Value>(number);
+    throw std::invalid_argument(
+        absl::StrFormat("the float %.17g is no whole number, or has lost digits", number));
+  });
+}
+
+Cells Seconds(const ArrayPtr& array) {
+  const arrow::DataType& type = *array->type();
+  if (arrow::is_date(type.id())) return Seconds(Cast(array, arrow::timestamp(arrow::TimeUnit::MILLI)));
+  if (type.id() == arrow::Type::TIME32) return Seconds(Cast(array, arrow::time64(arrow::TimeUnit::MICRO)));
+  const arrow::TimeUnit::type unit =
+      type.id() == arrow::Type::TIMESTAMP  ? static_cast<const arrow::TimestampType&>(type).unit()
+      : type.id() == arrow::Type::DURATION ? static_cast<const arrow::DurationType&>(type).unit()
+                                           : static_cast<const arrow::TimeType&>(type).unit();
+  const int64_t ticks = std::to_array<int64_t>({1, 1'000, 1'000'000, 1'000'000'000})[unit];
+  return Each<arrow::Int64Array>(Cast(array, arrow::int64()), [&](int64_t time) {
+    return FloatValue(static_cast<double>(static_cast<long double>(time) / ticks));
+  });
+}
+
+Cells Floats(const ArrayPtr& array) {
+  if (IsTime(array->type_id())) return Seconds(array);
+  // By way of its digits, 4.70 becomes the same double as a request's 4.7.
+  const ArrayPtr numbers = arrow::is_decimal(array->type_id()) ? Cast(array, arrow::utf8()) : array;
+  return Each<arrow::DoubleArray>(Cast(numbers, arrow::float64()), [](double number) {
+    return std::isnan(number) ? std::nullopt : std::optional(FloatValue(number));
+  });
+}
+
+Cells Scalars(const ArrayPtr& stored, pb::Attribute::Type type) {
+  const ArrayPtr array = Plain(stored);
+  if (array->null_count() == array->length()) return Cells(array->length());
+  return type == pb::Attribute::STRING  ? Strings(array)
+         : type == pb::Attribute::INT64 ? Integers(array)
+                                        : Floats(array);
+}
+
+}  // namespace
+
+absl::StatusOr<std::optional<pb::Attribute>> AttributeOf(const arrow::Field& field) {
+  const arrow::DataType& outer = Plain(*field.type());
+  const arrow::DataType& inner = IsList(outer) ? Plain(*outer.field(0)->type()) : outer;
+  if (inner.id() == arrow::Type::NA) return std::nullopt;
+  const std::optional<pb::Attribute::Type> type = TypeOf(inner);
+  if (!type || (IsList(outer) && type == pb::Attribute::FLOAT)) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "column %s is %s, but an attribute holds strings, integers, floats, booleans or times, or "
+        "lists of strings or integers; convert or drop it",
+        field.name(), field.type()->ToString()));
+  }
+  pb::Attribute attribute;
+  attribute.set_name(field.name());
+  attribute.set_type(*type);
+  attribute.set_list(IsList(outer));
+  return attribute;
+}
+
+bool ReadsAs(const pb::Attribute& stored, const pb::Attribute& wanted) {
+  return (stored.type() == pb::Attribute::STRING) == (wanted.type() == pb::Attribute::STRING) &&
+         (wanted.list() || !stored.list());
+}
+
+std::vector<Value> DecodeCells(const ArrayPtr& cells, const pb::Attribute& as, std::span<uint32_t> counts) {
+  ArrayPtr members = Plain(cells);
+  std::shared_ptr<arrow::LargeListArray> lists;
+  if (IsList(*members->type())) {
+    lists = std::static_pointer_cast<arrow::LargeListArray>(
+        Cast(members, arrow::large_list(members->type()->field(0))));
+    members = lists->values();
+  }
+  const Cells decoded = Scalars(members, as.type());
+  std::vector<Value> values;
+  values.reserve(decoded.size());
+  for (int64_t i = 0; i < cells->length(); ++i) {
+    const size_t first = lists ? lists->value_offset(i) : i;
+    const size_t length = !lists ? 1 : lists->IsValid(i) ? lists->value_length(i) : 0;
+    const size_t before = values.size();
+    for (const std::optional<Value>& member : std::span(decoded).subspan(first, length)) {
+      if (member) values.push_back(*member);
+    }
+    counts[i] = values.size() - before;
+  }
+  return values;
+}
+
+}  // namespace genpin

@@ -1,0 +1,255 @@
+#include "commands/input/attribute_file.h"
+
+#include <arrow/array.h>
+#include <arrow/array/util.h>
+#include <arrow/record_batch.h>
+#include <arrow/scalar.h>
+#include <arrow/type.h>
+
+#include <algorithm>
+#include <map>
+#include <numeric>
+#include <set>
+
+#include "absl/strings/match.h"
+#include "absl/strings/str_format.h"
+#include "absl/strings/str_join.h"
+#include "base/parallel_try.h"
+#include "base/status.h"
+#include "commands/input/attribute_cells.h"
+#include "commands/input/file_stamp.h"
+#include "commands/input/ids.h"
+#include "commands/input/item_columns.h"
+#include "commands/input/parquet_items.h"
+#include "commands/input/parquet_parts.h"
+#include "commands/input/partition_columns.h"
+#include "hwy/contrib/sort/vqsort.h"
+#include "search/format/limits.h"
+
+namespace genpin {
+namespace {
+
+// What the parts' schemas say together.
+class Layout {
+ public:
+  explicit Layout(const AttributeFile::Options& options) : options_(options) {}
+
+  // Returns the columns to read from the part.
+  absl::StatusOr<std::vector<std::string>> AddPart(const arrow::Schema& part) {
+    ASSIGN_OR_RETURN(id_column_, IdColumnOf(part));
+    std::set<std::string> names;
+    for (const auto& field : part.fields()) {
+      if (field->name() == id_column_ || IsBookkeeping(field->name())) continue;
+      if (options_.holds_vectors && IsListOfFloats(*field->type())) continue;
+      if (!names.insert(field->name()).second)
+        return absl::InvalidArgumentError(
+            absl::StrCat("two columns are named ", field->name(), "; drop one"));
+      RETURN_IF_ERROR(Add(*field));
+    }
+    names.insert(id_column_);
+    return std::vector(names.begin(), names.end());
+  }
+
+  absl::Status Add(const arrow::Field& field) {
+    ASSIGN_OR_RETURN(const std::optional<pb::Attribute> stored, AttributeOf(field));
+    std::optional<pb::Attribute>& type = types_[field.name()];
+    const std::optional<uint32_t> known = FindAttribute(options_.known, field.name());
+    if (!type) type = known ? options_.known[static_cast<int>(*known)] : stored;
+    if (!stored || !type || (known ? ReadsAs(*stored, *type) : Alike(*stored, *type)))
+      return absl::OkStatus();
+    return absl::InvalidArgumentError(
+        absl::StrFormat("column %s is %s, but %s it is %s; cast it", field.name(), TypeName(*stored),
+                        known ? "in the cluster" : "in an earlier part", TypeName(*type)));
+  }
+
+  const std::string& id_column() const { return id_column_; }
+  const std::map<std::string, std::optional<pb::Attribute>>& types() const { return types_; }
+
+ private:
+  static bool IsBookkeeping(std::string_view name) {
+    return name.starts_with("__index_level_") || name == "__null_dask_index__" ||
+           absl::EqualsIgnoreCase(name, kTagColumn);
+  }
+
+  // Any other column of numbers could be an attribute, so only its name tells.
+  absl::StatusOr<std::string> IdColumnOf(const arrow::Schema& part) const {
+    const std::vector<std::string> names = part.field_names();
+    if (std::ranges::count(names, options_.id_column) > 0) return ChooseIdColumn(part, options_.id_column);
+    if (std::ranges::count_if(names, NamesItems) == 1)
+      return ChooseIdColumn(part, *std::ranges::find_if(names, NamesItems));
+    absl::StatusOr<std::string> chosen = ChooseIdColumn(part, "");
+    if (!chosen.ok() || NamesItems(*chosen)) return chosen;
+    return absl::InvalidArgumentError(absl::StrCat("item_id is not among its columns (",
+                                                   absl::StrJoin(names, ", "),
+                                                   "); name the ids' column with --id-column"));
+  }
+
+  const AttributeFile::Options& options_;
+  std::string id_column_;
+  std::map<std::string, std::optional<pb::Attribute>> types_;
+};
+
+// One attribute, whose batches of rows come in any order and from any thread.
+class ColumnReader {
+ public:
+  ColumnReader(pb::Attribute attribute, size_t rows) : attribute_(std::move(attribute)), starts_(rows + 1) {}
+
+  absl::Status Add(size_t first, const std::shared_ptr<arrow::Array>& cells) try {
+    std::vector<Value> values = DecodeCells(cells, attribute_, std::span(starts_).subspan(first + 1));
+    const absl::MutexLock lock(mutex_);
+    total_ += values.size();
+    batches_[first] = std::move(values);
+    return absl::OkStatus();
+  } catch (const std::invalid_argument& error) {
+    return absl::InvalidArgumentError(absl::StrFormat("column %s cannot be read as %s, in rows %d to %d: %s",
+                                                      attribute_.name(), TypeName(attribute_), first,
+                                                      first + cells->length() - 1, error.what()));
+  }
+
+  const std::string& name() const { return attribute_.name(); }
+
+  absl::StatusOr<Column> Finish() {
+    const absl::MutexLock lock(mutex_);
+    if (total_ > kMostColumnValues) {
+      return absl::InvalidArgumentError(
+          absl::StrFormat("column %s has %d values, and the most is %d; shorten its lists", name(), total_,
+                          kMostColumnValues));
+    }
+    const auto kept = std::make_shared<std::pair<std::vector<uint32_t>, std::vector<Value>>>();
+    auto& [starts, values] = *kept;
+    values.reserve(total_);
+    for (auto batch = batches_.begin(); batch != batches_.end(); batch = batches_.erase(batch))
+      values.insert(values.end(), batch->second.begin(), batch->second.end());
+    std::vector<uint32_t> counts = std::move(starts_);
+    if (attribute_.list() || total_ + 1 < counts.size()) {
+      std::partial_sum(counts.begin(), counts.end(), counts.begin());
+      starts = std::move(counts);
+    }
+    return *Column::Of(starts, values, kept);  // NOLINT(bugprone-unchecked-optional-access)
+  }
+
+ private:
+  const pb::Attribute attribute_;
+  std::vector<uint32_t> starts_;  // Until Finish, each row's count follows its place.
+  absl::Mutex mutex_;
+  size_t total_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::map<size_t, std::vector<Value>> batches_ ABSL_GUARDED_BY(mutex_);
+};
+
+absl::StatusOr<std::vector<Column>> ReadColumns(const ParquetTable& table,
+                                                const arrow::RecordBatch& partitions, const Schema& schema) {
+  std::vector<std::unique_ptr<ColumnReader>> readers;
+  for (const pb::Attribute& attribute : schema)
+    readers.push_back(std::make_unique<ColumnReader>(attribute, table.rows()));
+  std::vector<size_t> part_ends(table.part_rows().size());
+  std::partial_sum(table.part_rows().begin(), table.part_rows().end(), part_ends.begin());
+  RETURN_IF_ERROR(table.VisitAll([&](size_t first, const arrow::RecordBatch& batch) {
+    const int64_t part = std::ranges::upper_bound(part_ends, first) - part_ends.begin();
+    for (const auto& reader : readers) {
+      std::shared_ptr<arrow::Array> cells = batch.GetColumnByName(reader->name());
+      if (cells == nullptr) {
+        const auto value = partitions.GetColumnByName(reader->name())->GetScalar(part).ValueOrDie();
+        cells = arrow::MakeArrayFromScalar(*value, batch.num_rows()).ValueOrDie();
+      }
+      RETURN_IF_ERROR(reader->Add(first, cells));
+    }
+    return absl::OkStatus();
+  }));
+  std::vector<Column> columns(readers.size());
+  RETURN_IF_ERROR(ParallelTry(readers.size(), [&](size_t i) {
+    ASSIGN_OR_RETURN(columns[i], readers[i]->Finish());
+    return absl::OkStatus();
+  }));
+  return columns;
+}
+
+// Each id in `hi` with its row in `lo`, in the order of the ids' bits.
+std::vector<hwy::uint128_t> Sorted(std::span<const int64_t> ids) {
+  std::vector<hwy::uint128_t> sorted(ids.size());
+  for (size_t row = 0; row < ids.size(); ++row)
+    sorted[row] = {.lo = row, .hi = static_cast<uint64_t>(ids[row])};
+  hwy::VQSort(sorted.data(), sorted.size(), hwy::SortAscending());
+  return sorted;
+}
+
+absl::StatusOr<std::vector<uint32_t>> RowsById(std::span<const int64_t> ids) {
+  const std::vector<hwy::uint128_t> sorted = Sorted(ids);
+  if (const auto twice = std::ranges::adjacent_find(sorted, {}, &hwy::uint128_t::hi); twice != sorted.end()) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("row %d is a duplicate of row %d, with id %d; keep one row for each item, with "
+                        "several values in a list",
+                        twice[1].lo, twice[0].lo, ids[twice[0].lo]));
+  }
+  std::vector<uint32_t> rows(ids.size());
+  std::ranges::transform(sorted, rows.begin(), &hwy::uint128_t::lo);
+  return rows;
+}
+
+}  // namespace
+
+absl::StatusOr<AttributeFile> AttributeFile::Read(const Path& path, const Options& options) {
+  if (!IsParquet(path)) {
+    return absl::InvalidArgumentError(
+        absl::StrCat(path.string(),
+                     " is not Parquet; save the attributes as Parquet, with item_id and a column for each"));
+  }
+  if (!options.holds_vectors) RETURN_IF_ERROR(CheckLooksFinished(path));
+  AttributeFile file;
+  file.path_ = path;
+  RETURN_IF_ERROR(ReadUnchanged({&path, 1}, [&]() -> absl::Status {
+    Layout layout(options);
+    ASSIGN_OR_RETURN(const ParquetTable table, ParquetTable::Open(path, [&](const arrow::Schema& part) {
+                       return layout.AddPart(part);
+                     }));
+    ASSIGN_OR_RETURN(const auto partitions, PartitionColumns(path, table.part_files()));
+    for (const auto& field : partitions->schema()->fields()) {
+      if (std::ranges::find(table.columns(), field->name()) == table.columns().end())
+        RETURN_IF_ERROR(Annotate(layout.Add(*field), path.string()));
+    }
+    Schema& schema = file.attributes_.schema;
+    for (const auto& [name, type] : layout.types()) {
+      if (!type) file.untyped_.push_back(name);
+      if (type) *schema.Add() = *type;
+    }
+    RETURN_IF_ERROR(Annotate(CheckSchema(schema), path.string()));
+    if (schema.empty() || table.rows() >= kMaxItems) {
+      return absl::InvalidArgumentError(
+          absl::StrCat(path.string(), schema.empty() ? " has no attribute with a value, but only ids"
+                                                     : " has too many rows"));
+    }
+    ASSIGN_OR_RETURN(const ParquetTable id_table, OpenParquetIds(path, layout.id_column()));
+    ASSIGN_OR_RETURN(ItemIds ids, ReadParquetIds(id_table));
+    file.ids_ = std::move(ids.values);
+    absl::StatusOr<std::vector<uint32_t>> by_id = RowsById(file.ids_);
+    RETURN_IF_ERROR(Annotate(by_id.status(), path.string()));
+    file.by_id_ = *std::move(by_id);
+    ASSIGN_OR_RETURN(file.attributes_.columns, ReadColumns(table, *partitions, schema));
+    return absl::OkStatus();
+  }));
+  return file;
+}
+
+absl::StatusOr<AttributeFile::Aligned> AttributeFile::For(std::span<const int64_t> ids) && {
+  if (std::ranges::equal(ids, ids_)) return Aligned{std::move(attributes_)};
+  std::vector<uint32_t> rows(ids.size(), Attributes::kNoItem);
+  size_t found = 0;
+  auto own = by_id_.begin();
+  for (const hwy::uint128_t& wanted : Sorted(ids)) {
+    while (own != by_id_.end() && static_cast<uint64_t>(ids_[*own]) < wanted.hi) ++own;
+    if (own == by_id_.end() || static_cast<uint64_t>(ids_[*own]) != wanted.hi) continue;
+    rows[wanted.lo] = *own;
+    ++found;
+  }
+  if (found == 0 && !ids.empty()) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "%s has none of the items: its first id is %d, and theirs is %d; give both the same kind of id",
+        path_.string(), ids_[0], ids[0]));
+  }
+  ParallelFor(attributes_.columns.size(), [&](size_t i) {
+    Column& column = attributes_.columns[i];
+    column = Attributes{.columns = {column}}.Select(rows).columns[0];
+  });
+  return Aligned{std::move(attributes_), ids.size() - found, ids_.size() - found};
+}
+
+}  // namespace genpin

@@ -1,0 +1,19 @@
+// The columns that a partitioned table keeps in the names of its folders, such as region=DE.
+#pragma once
+
+#include <arrow/type_fwd.h>
+
+#include <memory>
+#include <span>
+
+#include "absl/status/statusor.h"
+#include "base/file.h"
+
+namespace genpin {
+
+// A row for each of the `parts` under `table`. The names hold no type. So a column is of int64s if all its
+// values are written as an int64 prints, and otherwise of strings.
+absl::StatusOr<std::shared_ptr<arrow::RecordBatch>> PartitionColumns(const Path& table,
+                                                                     std::span<const Path> parts);
+
+}  // namespace genpin

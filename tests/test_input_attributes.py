@@ -1,0 +1,168 @@
+"""`index build --attributes` reads Parquet as its writers save it, and names what it cannot read."""
+
+import hashlib
+import json
+from datetime import UTC, date, datetime, timedelta
+from decimal import Decimal
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from harness import program
+
+IDS = [-1, 0, 2**63 - 1, 77]
+SECTION = np.dtype([("name", "S40"), ("flags", "<u8"), ("offset", "<u8"), ("size", "<u8")])
+NOON = datetime(2027, 1, 8, 12, 0, 0, 500_000, UTC)
+
+
+def build(directory, attributes, *flags, ids=IDS):
+    np.save(directory / "ids.npy", ids)
+    np.save(directory / "vectors.npy", np.random.default_rng(0).random((len(ids), 4), np.float32))
+    items = flags or ["--vectors", directory / "vectors.npy", "--ids", directory / "ids.npy"]
+    if isinstance(attributes, pa.Table):
+        pq.write_table(attributes, directory / "attributes.parquet")
+        attributes = directory / "attributes.parquet"
+    out = ["--training-run", "run", "--shards", 1, "--out", directory / "index"]
+    return program.genpin("index", "build", *items, "--attributes", attributes, *out, check=False)
+
+
+def stored(directory, result, ids=IDS):
+    """For each attribute, its type and each item's values."""
+    assert result.returncode == 0, result.stderr
+    data = (directory / "index/shard-00000.bin").read_bytes()
+    table = np.frombuffer(data, SECTION, int.from_bytes(data[16:24], "little"), offset=24)
+    sections = {name.decode(): data[offset : offset + size] for name, _, offset, size in table}
+    rows = {item: row for row, item in enumerate(np.frombuffer(sections["ids"], "<i8").tolist())}
+    found = {}
+    for number, each in enumerate(json.loads((directory / "index/index.json").read_text())["attributes"]):
+        kind = each.get("type", "STRING")
+        values = np.frombuffer(sections[f"values.{number}"], "<f8" if kind == "FLOAT" else "<i8").tolist()
+        starts = np.frombuffer(sections[f"starts.{number}"], "<u4").tolist() or range(len(rows) + 1)
+        cells = [values[starts[rows[item]] : starts[rows[item] + 1]] for item in ids]
+        found[each["name"]] = kind + "S" * each.get("list", False), cells
+    return found
+
+
+def text(*strings):
+    return [int.from_bytes(hashlib.sha256(s.encode()).digest()[:8], "little", signed=True) for s in strings]
+
+
+def test_every_type_reads_as_the_plain_one(tmp_path):
+    words, lists, numbers = ["é", None, "", "é"], [["a", None, "b"], None, [], ["a"]], [1, None, 0, 1]
+    as_words = "STRING", [text("é"), [], text(""), text("é")]
+    as_lists = "STRINGS", [text("a", "b"), [], [], text("a")]
+    as_numbers = "INT64", [[1], [], [0], [1]]
+    at_noon = "FLOAT", [[NOON.timestamp()], [], [], []]
+    strings = pa.string(), pa.large_string(), pa.string_view(), pa.dictionary(pa.int8(), pa.string())
+    integers = pa.int8(), pa.uint16(), pa.int32(), pa.uint64(), pa.decimal128(38, 0)
+    cases = [
+        *((pa.array(words, kind), as_words) for kind in strings),
+        (pa.array(words).cast(pa.binary()), as_words),
+        (pa.array(lists), as_lists),
+        (pa.array(lists, pa.large_list(pa.large_string())), as_lists),
+        (pa.array(lists, pa.list_(pa.dictionary(pa.int32(), pa.string()))), as_lists),
+        *((pa.array(numbers, kind), as_numbers) for kind in integers),
+        (pa.array([True, None, False, True]), as_numbers),
+        (pa.array([2**64 - 1, 2**53 + 1, 0, 0], pa.uint64()), ("INT64", [[-1], [2**53 + 1], [0], [0]])),
+        (pa.array([[1, 2]] * 4, pa.list_(pa.int16(), 2)), ("INT64S", [[1, 2]] * 4)),
+        *(
+            (pa.array(np.array([0.5, np.nan, np.inf, 2], kind)), ("FLOAT", [[0.5], [], [np.inf], [2]]))
+            for kind in (np.float16, np.float32, np.float64)
+        ),
+        (pa.array([Decimal("4.70"), None, None, None]), ("FLOAT", [[4.7], [], [], []])),
+        *((pa.array([NOON, None, None, None], pa.timestamp(unit)), at_noon) for unit in ("ms", "us", "ns")),
+        (pa.array([NOON, None, None, None], pa.timestamp("us", "Asia/Tokyo")), at_noon),
+        (pa.array([date(1970, 1, 2), None, None, None]), ("FLOAT", [[86_400], [], [], []])),
+        (pa.array([timedelta(milliseconds=1500), None, None, None]), ("FLOAT", [[1.5], [], [], []])),
+        (pa.array([None] * 4, pa.int32()), ("INT64", [[]] * 4)),
+    ]
+    columns = {f"{number} {cells.type}": cells for number, (cells, _) in enumerate(cases)}
+    others = {"item_id": IDS, "__index_level_0__": range(4), "empty": pa.nulls(4)}
+    result = build(tmp_path, pa.table(columns | others))
+    assert stored(tmp_path, result) == {name: expected for name, (_, expected) in zip(columns, cases)}
+    assert "column empty is left out" in result.stderr
+
+
+def test_rows_are_matched_by_id_across_parts_and_row_groups(tmp_path):
+    rng = np.random.default_rng(0)
+    ids = np.concatenate([[-1], rng.integers(-(2**63), 2**63, 19_999)])
+    listed = rng.permutation(np.concatenate([ids[:-300], np.arange(50)]))
+    (tmp_path / "parts").mkdir()
+    for number, part in enumerate(np.array_split(listed, 3)):
+        table = pa.table(
+            {"ITEM_ID": part.astype(str), "own": [[item] * (item % 3) for item in part.tolist()]}
+        )
+        table = table.select([1, 0]) if number else table
+        pq.write_table(table, tmp_path / f"parts/{number}.parquet", row_group_size=5000)
+    result = build(tmp_path, tmp_path / "parts", ids=ids)
+    expected = [[item] * (item % 3) for item in ids[:-300].tolist()] + [[]] * 300
+    assert stored(tmp_path, result, ids.tolist()) == {"own": ("INT64S", expected)}
+    assert "300 items have no row" in result.stderr
+    assert "50 rows of attributes are of no item" in result.stderr
+
+
+def test_sparks_partitions_and_times_are_attributes(tmp_path):
+    folders = ["day=1/lang=a%2Fb", "day=1/lang=__HIVE_DEFAULT_PARTITION__", "day=-2/lang=7", "day=3/lang=7"]
+    never = datetime(9999, 12, 31, tzinfo=UTC)
+    for item, folder in zip(IDS, folders):
+        (tmp_path / "table" / folder).mkdir(parents=True)
+        table = pa.table({"item_id": [item], "ends": [never if item else None]})
+        pq.write_table(
+            table, tmp_path / "table" / folder / "part.parquet", flavor="spark", store_schema=False
+        )
+    assert stored(tmp_path, build(tmp_path, f"{tmp_path}/table/")) == {
+        "day": ("INT64", [[1], [1], [-2], [3]]),
+        "lang": ("STRING", [text("a/b"), [], text("7"), text("7")]),
+        "ends": ("FLOAT", [[never.timestamp()], [], [never.timestamp()], [never.timestamp()]]),
+    }
+
+
+def test_one_table_may_hold_the_vectors_too(tmp_path):
+    path = tmp_path / "items.parquet"
+    pq.write_table(pa.table({"key": IDS, "embedding": np.eye(4).tolist(), "creator": [5, 6, 7, 8]}), path)
+    result = build(tmp_path, path, "--vectors", path, "--id-column", "key")
+    assert stored(tmp_path, result) == {"creator": ("INT64", [[5], [6], [7], [8]])}
+
+
+@pytest.mark.parametrize(
+    ("columns", "message"),
+    [
+        ({"item_id": [0, -1, 77, -1], "a": IDS}, "row 3 is a duplicate of row 1, with id -1"),
+        ({"item_id": [0, None], "a": [1, 2]}, "row 1 has no id"),
+        ({"item_id": [5, 6], "a": [1, 2]}, "has none of the items"),
+        ({"item_id": IDS}, "no attribute"),
+        ({"creator": IDS}, "item_id is not among its columns (creator)"),
+        ({"item_id": IDS, "a": [[0.5]] * 4}, "column a is list<element: double>"),
+        ({"item_id": IDS, "a": [{"b": 1}] * 4}, "column a is struct"),
+        ({"item_id": IDS, "a": [b"\xff"] * 4}, "column a cannot be read as a string"),
+        ({"item_id": IDS, "a": [Decimal(2**70)] * 4}, "column a cannot be read as an int64"),
+        ({"item_id": IDS} | {f"a{n}": IDS for n in range(65)}, "there are 65 attributes"),
+    ],
+)
+def test_a_bad_table_is_refused(tmp_path, columns, message):
+    result = build(tmp_path, pa.table(columns))
+    assert (result.returncode, message in result.stderr) == (1, True), result.stderr
+    assert not (tmp_path / "index").exists()
+
+
+@pytest.mark.parametrize(
+    ("name", "columns", "message"),
+    [
+        ("b.parquet", {"a": [0.5]}, "column a is a float, but in an earlier part it is an int64"),
+        ("b.parquet", {"b": [1]}, "export all parts with the same columns"),
+        ("day=1/b.parquet", {"a": [1]}, "partitioned by different columns"),
+        ("_temporary/b.parquet", {"a": [1]}, "unfinished"),
+    ],
+)
+def test_parts_that_disagree_are_refused(tmp_path, name, columns, message):
+    (tmp_path / "parts" / name).parent.mkdir(parents=True)
+    pq.write_table(pa.table({"item_id": [0], "a": [1]}), tmp_path / "parts/a.parquet")
+    pq.write_table(pa.table({"item_id": [77]} | columns), tmp_path / "parts" / name)
+    assert message in build(tmp_path, tmp_path / "parts").stderr
+
+
+def test_another_format_is_refused(tmp_path):
+    (tmp_path / "a.csv").write_text("item_id,a\n0,1\n")
+    assert "a.csv is not Parquet" in build(tmp_path, tmp_path / "a.csv").stderr
