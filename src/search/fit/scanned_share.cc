@@ -33,19 +33,18 @@ std::vector<std::vector<Hit>> BestHits(const LocalSearch& search, std::span<cons
   return best;
 }
 
-Sample::Cut CutFor(const Searcher& searcher, const Query& query, size_t rank, float share) {
+Sample::Cut CutFor(const Searcher& searcher, const Query& query, Sample::Goal goal, float share) {
   std::vector<float> unit(searcher.dim());
   if (Normalise(query.vector, unit.data()) == 0) return {};
-  return searcher.sample().CutAt(rank, share, unit, searcher.sample().Prepare(ViewOf(unit, unit.size()))[0]);
+  return searcher.sample().CutAt(goal, share, unit, searcher.sample().Prepare(ViewOf(unit, unit.size()))[0]);
 }
 
 // Leaves of each query's `hits` those that are among the best of the whole catalog, as its sample tells. A
 // fixed number of them would often reach down to the threshold, where far more are missed.
 void KeepCatalogsBest(const Searcher& searcher, std::span<const Query> queries,
                       std::span<std::vector<Hit>> hits) {
-  const auto rank = static_cast<size_t>(std::ceil(SearchBatch::kLeastCount * searcher.sampled_share()));
   for (size_t i = 0; i < queries.size(); ++i) {
-    const float least = CutFor(searcher, queries[i], rank, 1).threshold;
+    const float least = CutFor(searcher, queries[i], {SearchBatch::kLeastCount, 0}, 1).threshold;
     std::erase_if(hits[i], [&](const Hit& hit) { return hit.score < least; });
   }
 }
@@ -56,7 +55,7 @@ float UsualEndLevel(const Searcher& searcher, std::span<const Query> queries, fl
   std::vector<int16_t> levels(std::min(kEnough, queries.size()));
   for (size_t i = 0; i < levels.size(); ++i) {
     levels[i] = CutFor(searcher, queries[i * queries.size() / levels.size()],
-                       searcher.RankFor(SearchBatch::kLeastCount), share)
+                       searcher.GoalFor(SearchBatch::kLeastCount), share)
                     .end_level;
   }
   std::ranges::sort(levels);

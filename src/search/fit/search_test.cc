@@ -70,7 +70,8 @@ TEST_F(SearchTest, TheSamplePassesOverMostOfACatalogThatIsTakenDown) {
     return true;
   };
   const PreparedQueries prepared = searcher.sample().Prepare(ViewOf(query, query.size()));
-  EXPECT_EQ(searcher.sample().CutAt(10, 1, query, prepared[0], eligible, mask.get()).best.size(), 10);
+  EXPECT_NE(searcher.sample().CutAt({160, 0}, 1, query, prepared[0], eligible, mask.get()).threshold,
+            kNoThreshold);
   ExpectNoMiss(index, QueriesOf(users_), *taken_down);
 
   // Another list of that length finds the mask of this one still in use.

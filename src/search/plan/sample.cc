@@ -26,7 +26,7 @@ constexpr size_t kLeastPatience = 6;
 constexpr size_t kCheaperScan = 4;  // so many times, if it leaves tiles out
 constexpr size_t kGuesses = 2;
 
-constexpr auto kScoreOf = [](const Hit& hit) { return hit.score; };
+constexpr auto kScoreOf = &Sample::Find::score;
 
 int LevelAt(float cosine) {
   return kLevels + static_cast<int>(std::floor(kLevelsPerE * std::log(std::clamp(cosine, 1e-3F, 1.F))));
@@ -38,11 +38,11 @@ int LevelAt(float cosine) {
 // for memory: one's codes are on the way, one is looked at, and one has its rows scored.
 class Sample::Search {
  public:
-  Cut Run(const Sample& sample, size_t rank, float share, std::span<const float> unit,
+  Cut Run(const Sample& sample, Goal goal, float share, std::span<const float> unit,
           const PreparedQueries::Query& query, IdCheck check, const Eligibility* eligible) {
     sample_ = &sample;
     eligible_ = eligible == nullptr ? &tiles().every_item() : eligible;
-    rank_ = rank;
+    goal_ = goal;
     query_ = &query;
     OrderTiles(unit);
     known_ = kNoThreshold;
@@ -51,11 +51,11 @@ class Sample::Search {
     const size_t visited = VisitTiles(kGuesses, check);
     // In a small sample the items sought lead by less, and most were left out. Their score is at least this.
     if (!order_.empty() && NeededCosine(TileAt(visited / 4)) <= least_cosine_) {
-      known_ = Threshold();
+      known_ = std::nextafter(Threshold(), kNoThreshold);
       least_cosine_ = 0;
       VisitTiles(0, check);
     }
-    for (Hit& hit : best_) hit.id = sample.ids_[hit.id];
+    for (Find& find : best_) Describe(find);
     return {Threshold(),
             static_cast<int16_t>(share < 1 && Threshold() != kNoThreshold ? EndLevel(share) : kLevels),
             best_};
@@ -69,12 +69,41 @@ class Sample::Search {
   };
 
   const Tiles& tiles() const { return sample_->tiles_; }
-  float Threshold() const { return best_.size() < rank_ ? known_ : best_.front().score; }
+  float Threshold() const { return met_ ? best_.front().score : known_; }
+
+  void Describe(Find& find) const {
+    const size_t place = find.item;
+    const size_t number = place / kTileItems;
+    const Tiles::Tile& tile = tiles().all()[number];
+    const Bits& classes = *tiles().Coded(number, eligible_->HiddenIn(number)).classes;
+    const uint8_t levels = reinterpret_cast<const uint8_t*>(classes.words.data())[place % kTileItems / 8];
+    find.id = sample_->ids_[place];
+    find.item = tiles().items()[place];
+    find.given = centroid_scores_[tile.run];
+    find.reach = tile.radius * std::exp(-static_cast<float>(levels) / kLevelsPerE) / query_->inverse_length;
+  }
+
+  void Keep(const Find& find) {
+    best_.push_back(find);
+    std::ranges::push_heap(best_, std::greater(), kScoreOf);
+    count_.Add(find.weight);
+    met_ = met_ || goal_.MetBy(count_);
+    while (met_) {
+      HeadCount fewer = count_;
+      fewer.Remove(best_.front().weight);
+      if (!goal_.MetBy(fewer)) return;
+      count_ = fewer;
+      std::ranges::pop_heap(best_, std::greater(), kScoreOf);
+      best_.pop_back();
+    }
+  }
 
   // Until there is a threshold, a level is only a guess. After so many of those, tiles are scored whole.
   // Returns how many it has visited.
   size_t VisitTiles(size_t guesses, IdCheck check) {
     best_.clear();
+    count_ = {};
+    met_ = false;
     passed_.count = 0;
     size_t next = 0;
     for (size_t fruitless = 0; next < order_.size() && fruitless < patience_; ++next) {
@@ -175,12 +204,7 @@ class Sample::Search {
       const float score = base + (static_cast<float>(product) / query_->inverse_scale * tile.rounding.scale);
       const size_t place = (passed_.tile * kTileItems) + passed_.all[i].item;
       if (!(score > Threshold()) || (check && !(*check)(sample_->ids_[place]))) continue;
-      if (best_.size() == rank_) {
-        std::ranges::pop_heap(best_, std::greater(), kScoreOf);
-        best_.pop_back();
-      }
-      best_.push_back({static_cast<int64_t>(place), score});
-      std::ranges::push_heap(best_, std::greater(), kScoreOf);
+      Keep({.item = static_cast<uint32_t>(place), .score = score, .weight = sample_->weight_});
       found = true;
     }
     return found;
@@ -189,15 +213,17 @@ class Sample::Search {
   const Sample* sample_ = nullptr;
   const PreparedQueries::Query* query_ = nullptr;
   const Eligibility* eligible_;
-  size_t rank_ = 0;
+  Goal goal_;
   size_t patience_ = 0;
   float known_ = kNoThreshold;
   float least_cosine_ = 0;
   std::vector<float> centroid_scores_;
   std::vector<hwy::K32V32> order_;
-  size_t ordered_ = 0;     // of its first
-  std::vector<Hit> best_;  // a heap, with the lowest first. Until the end, it has places for ids.
-  Ahead ahead_;            // always empty
+  size_t ordered_ = 0;      // of its first
+  std::vector<Find> best_;  // a heap, with the lowest first. Until the end, it has places for items.
+  HeadCount count_;         // of those
+  bool met_ = false;
+  Ahead ahead_;  // always empty
   Pairs passing_;
   Pairs passed_;
   std::array<int32_t, kTileItems + kPadding> margins_;
@@ -215,6 +241,7 @@ Sample::Sample(Rotation rotation, Tiles tiles, const Items& items, float cosine_
     : rotation_(std::move(rotation)),
       tiles_(std::move(tiles)),
       size_(items.size()),
+      weight_(static_cast<float>(catalog_items) / static_cast<float>(std::max<size_t>(1, size_))),
       tie_breaker_(TieBreaker(items)),
       cosine_spread_(cosine_spread),
       patience_(static_cast<size_t>(kWorthOfAFind * static_cast<float>(catalog_items) / kTileItems)),
@@ -225,11 +252,13 @@ Sample::Sample(Rotation rotation, Tiles tiles, const Items& items, float cosine_
   plan_.ShareBars(rotation_.dim());
 }
 
-Sample::Cut Sample::CutAt(size_t rank, float share, std::span<const float> unit,
+Sample::Cut Sample::CutAt(Goal goal, float share, std::span<const float> unit,
                           const PreparedQueries::Query& prepared, IdCheck check,
                           const Eligibility* eligible) const {
   thread_local Search search;
-  return rank > size() ? Cut() : search.Run(*this, rank, share, unit, prepared, check, eligible);
+  return goal.items > weight_ * static_cast<float>(size_)
+             ? Cut()
+             : search.Run(*this, goal, share, unit, prepared, check, eligible);
 }
 
 Eligibility Sample::Hide(absl::FunctionRef<bool(int64_t)> hide) const {

@@ -12,6 +12,7 @@
 #include "search/codes/messages.h"
 #include "search/codes/prepared_queries.h"
 #include "search/codes/tiles.h"
+#include "search/plan/head_count.h"
 
 namespace genpin {
 
@@ -32,20 +33,41 @@ class Sample {
     return {units, rotation_, plan_, [](size_t) { return 1; }};
   }
 
+  // How many items of the catalog one of the sample's stands for.
+  float weight(uint32_t /*item*/) const { return weight_; }
+  const Tiles& tiles() const { return tiles_; }
+
+  // A second round doubles a request's latency, so it must be much rarer than one in a hundred.
+  static constexpr double kNearlyAlways = 2.7;
+  // That so many items of the catalog reach a threshold, with a margin of so many standard deviations.
+  struct Goal {
+    bool MetBy(const HeadCount& count) const { return count.AtLeast(deviations) >= items; }
+
+    double items = 0;
+    double deviations = kNearlyAlways;
+  };
+  struct Find {
+    int64_t id;
+    uint32_t item;  // its number in the sample
+    float score;    // a little under the true one
+    float given;    // the part of that which its list's centroid gives
+    float reach;    // the most that its residual could add: its cosine is (score - given) / reach
+    float weight;
+  };
   struct Cut {
-    // A little under the score of the `rank`-th best eligible item, if there are that many. The search is a
-    // hasty one, and what it misses only lowers this.
+    // The highest score that meets the goal with eligible items, if any does. The search is a hasty one, and
+    // what it misses only lowers this.
     float threshold = kNoThreshold;
     // The level under which `share` of the tiles could reach that.
     int16_t end_level = kLevels;
     // The items that were found to reach it, until this thread's next search.
-    std::span<const Hit> best;
+    std::span<const Find> best;
   };
   // A test of each find by its id. Without one, all pass, which spares a trip to memory for each.
   using IdCheck = std::optional<absl::FunctionRef<bool(int64_t)>>;
   // It passes over what `eligible` hides at no cost. That may be out of date, since what the search misses
   // only lowers the threshold.
-  Cut CutAt(size_t rank, float share, std::span<const float> unit, const PreparedQueries::Query& prepared,
+  Cut CutAt(Goal goal, float share, std::span<const float> unit, const PreparedQueries::Query& prepared,
             IdCheck check = {}, const Eligibility* eligible = nullptr) const;
   // All items but those for which `hide` holds. Walks all items.
   Eligibility Hide(absl::FunctionRef<bool(int64_t id)> hide) const;
@@ -58,6 +80,7 @@ class Sample {
   Rotation rotation_;
   Tiles tiles_;
   size_t size_;
+  float weight_;
   std::vector<int64_t> ids_;             // by place
   std::vector<const float*> centroids_;  // in tiles_, by run
   std::vector<float> tie_breaker_;

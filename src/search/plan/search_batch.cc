@@ -11,8 +11,8 @@ namespace {
 
 // How much more a further round asks for.
 constexpr uint32_t kGrowth = 4;
-// If one in so many of the sample's best items is excluded, a second round is still rare.
-constexpr size_t kRankForEachExcluded = 8;
+// If exclusions leave a threshold this margin, a second round is still rare.
+constexpr double kDeviationsAfterExclusions = 2;
 
 }  // namespace
 
@@ -50,21 +50,26 @@ void SearchBatch::Drop(size_t query) { std::erase(open_, query); }
 // takes no notice of them. Where that would leave too few items, the query takes the bars for any look.
 Sample::Cut SearchBatch::CutFor(uint32_t query, double covered) {
   Search& search = searches_[query];
-  const size_t rank = searcher_.RankFor(search.surplus * search.wanted() / covered);
+  const Sample::Goal goal = searcher_.GoalFor(search.surplus * search.wanted() / covered);
   // A further round also looks at more tiles, and in the end at all.
   const float share =
       search.caution == Caution::kExact ? 1 : static_cast<float>(search.surplus) * searcher_.scanned_share();
   const auto cut_among = [&](Sample::IdCheck check) {
-    return searcher_.sample().CutAt(rank, share, RowOf(units_, query), prepared_[query], check,
+    return searcher_.sample().CutAt(goal, share, RowOf(units_, query), prepared_[query], check,
                                     in_sample_.get());
   };
   if (search.caution == Caution::kFirstRound) {
     const bool any_taken_down = taken_down_ != nullptr && taken_down_->size() > 0;
     const Sample::Cut cut =
         any_taken_down ? cut_among([&](int64_t id) { return !TakenDown(id); }) : cut_among({});
-    const size_t excluded = std::ranges::count_if(
-        cut.best, [&](const Hit& hit) { return search.excluded.contains(int64_t{hit.id}); });
-    if (excluded <= rank / kRankForEachExcluded) return cut;
+    HeadCount left;
+    size_t kept = 0;
+    for (const Sample::Find& find : cut.best) {
+      if (search.excluded.contains(find.id)) continue;
+      left.Add(find.weight);
+      ++kept;
+    }
+    if (kept == cut.best.size() || left.AtLeast(kDeviationsAfterExclusions) >= goal.items) return cut;
     search.caution = Caution::kAnyLook;
   }
   return cut_among([&](int64_t id) { return Eligible(search, id); });

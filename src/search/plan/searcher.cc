@@ -45,12 +45,4 @@ int16_t Searcher::EndLevelFor(int16_t own) const {
   return static_cast<int16_t>(std::min<int64_t>(kLevels, own + std::lround(pull)));
 }
 
-// The sample holds a Poisson number of the wanted items, whose root is nearly normal with a deviation of 1/2.
-// A second round doubles a request's latency, so it must be much rarer than one in a hundred.
-size_t Searcher::RankFor(double wanted) const {
-  constexpr double kDeviations = 2.5;
-  return static_cast<size_t>(
-      std::ceil(std::pow(std::sqrt(wanted * surplus_ * sampled_share_) + (kDeviations / 2), 2)));
-}
-
 }  // namespace genpin

@@ -40,8 +40,8 @@ class Searcher {
   }
   double sampled_share() const { return sampled_share_; }  // of the items
 
-  // The least rank in the sample whose score `wanted` items nearly always reach, and are found to.
-  size_t RankFor(double wanted) const;
+  // For a threshold that `wanted` items nearly always reach, and are found to.
+  Sample::Goal GoalFor(double wanted) const { return {wanted * surplus_}; }
 
  private:
   uint32_t shards_;

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <algorithm>
+#include <cmath>
+
+namespace genpin {
+
+// What some finds in the sample say of the number of items in the catalog that are as good. A find that was
+// drawn with a chance of 1 / w has the weight w. See journal/thresholds.md.
+class HeadCount {
+ public:
+  void Add(double weight) {
+    sum_ += weight;
+    variance_ += weight * (weight - 1);
+  }
+  void Remove(double weight) {
+    sum_ -= weight;
+    variance_ -= weight * (weight - 1);
+  }
+
+  // Right on average.
+  double estimate() const { return sum_; }
+  // The root of a count of chance draws is nearly normal, and deviates by half the root of their weight.
+  double AtLeast(double deviations) const {
+    if (sum_ <= 0) return 0;
+    const double root = std::sqrt(sum_) - (deviations / 2 * std::sqrt(std::max(0., variance_) / sum_));
+    return root > 0 ? root * root : 0;
+  }
+
+ private:
+  double sum_ = 0;
+  double variance_ = 0;
+};
+
+}  // namespace genpin
