@@ -36,6 +36,7 @@ Round GatewayGeneration::PlanRound(const Pin& pin, SearchBatch& search, std::vec
           .restored = pin.restored,
           .request = search.Plan(std::max(unreachable, skipped.size())),
           .queries = search.open(),
+          .sections = search.sections(),
           .skipped = std::move(skipped)};
 }
 

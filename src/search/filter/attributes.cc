@@ -8,6 +8,7 @@
 #include <array>
 #include <bit>
 #include <cstring>
+#include <numeric>
 
 #include "absl/log/check.h"
 #include "absl/strings/str_format.h"
@@ -117,6 +118,12 @@ Attributes Attributes::Select(std::span<const uint32_t> items) const {
   Attributes selected{.schema = schema};
   for (const Column& column : columns) selected.columns.push_back(SelectFrom(column, items));
   return selected;
+}
+
+Attributes Attributes::Copied() const {
+  std::vector<uint32_t> all(columns.empty() ? 0 : columns[0].size());
+  std::iota(all.begin(), all.end(), 0);
+  return Select(all);
 }
 
 Attributes Attributes::Under(const Schema& other, size_t size) const {

@@ -93,6 +93,8 @@ struct Attributes {
 
   // Those of `items`, in that order.
   Attributes Select(std::span<const uint32_t> items) const;
+  // All of them, in memory that keeps nothing else alive.
+  Attributes Copied() const;
   // These `size` items under another schema. Where this lacks an attribute of that name and type, they have
   // no value.
   Attributes Under(const Schema& other, size_t size) const;

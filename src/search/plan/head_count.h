@@ -17,6 +17,11 @@ class HeadCount {
     sum_ -= weight;
     variance_ -= weight * (weight - 1);
   }
+  // Of whose items only this share counts.
+  void Add(const HeadCount& other, double share) {
+    sum_ += share * other.sum_;
+    variance_ += share * share * other.variance_;
+  }
 
   // Right on average.
   double estimate() const { return sum_; }

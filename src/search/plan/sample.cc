@@ -240,6 +240,7 @@ absl::StatusOr<Sample> Sample::Build(const Items& items, const pb::SearchSetting
 Sample::Sample(Rotation rotation, Tiles tiles, const Items& items, float cosine_spread, size_t catalog_items)
     : rotation_(std::move(rotation)),
       tiles_(std::move(tiles)),
+      attributes_(items.attributes.Copied(), tiles_.items(), tiles_.every_item()),
       size_(items.size()),
       weight_(static_cast<float>(catalog_items) / static_cast<float>(std::max<size_t>(1, size_))),
       tie_breaker_(TieBreaker(items)),

@@ -12,6 +12,7 @@
 #include "search/codes/messages.h"
 #include "search/codes/prepared_queries.h"
 #include "search/codes/tiles.h"
+#include "search/filter/tiled/attribute_index.h"
 #include "search/plan/head_count.h"
 
 namespace genpin {
@@ -35,7 +36,10 @@ class Sample {
 
   // How many items of the catalog one of the sample's stands for.
   float weight(uint32_t /*item*/) const { return weight_; }
+  double mean_weight() const { return weight_; }
   const Tiles& tiles() const { return tiles_; }
+  // As the index was built. They only guide thresholds, so later changes need not show.
+  const AttributeIndex& attributes() const { return attributes_; }
 
   // A second round doubles a request's latency, so it must be much rarer than one in a hundred.
   static constexpr double kNearlyAlways = 2.7;
@@ -79,6 +83,7 @@ class Sample {
 
   Rotation rotation_;
   Tiles tiles_;
+  AttributeIndex attributes_;
   size_t size_;
   float weight_;
   std::vector<int64_t> ids_;             // by place

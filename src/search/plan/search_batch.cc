@@ -29,8 +29,13 @@ SearchBatch::SearchBatch(const Searcher& searcher, std::span<const Query> querie
     Search& search = searches_[i];
     search.count = queries[i].count;
     search.excluded.insert(queries[i].excluded.begin(), queries[i].excluded.end());
+    if (queries[i].selection != nullptr && !queries[i].selection->empty()) {
+      search.selection.emplace(*queries[i].selection, search.excluded.size(),
+                               taken_down_ != nullptr && taken_down_->size() > 0);
+    }
     // The first round's bars allow for fewer.
-    if (search.excluded.size() >= kLeastCount) search.caution = Caution::kAnyLook;
+    if (search.excluded.size() >= kLeastCount || (search.selection && search.selection->unbounded()))
+      search.caution = Caution::kAnyLook;
     if (mode == Mode::kExact || searcher.exact() || search.excluded.size() > kMostExcluded)
       search.caution = Caution::kExact;
     search.length = Normalise(queries[i].vector, units_.row(i).data());
@@ -55,6 +60,10 @@ Sample::Cut SearchBatch::CutFor(uint32_t query, double covered) {
   const float share =
       search.caution == Caution::kExact ? 1 : static_cast<float>(search.surplus) * searcher_.scanned_share();
   const auto cut_among = [&](Sample::IdCheck check) {
+    if (search.selection) {
+      return search.selection->CutAt(searcher_.sample(), goal, RowOf(units_, query), prepared_[query], check,
+                                     in_sample_.get());
+    }
     return searcher_.sample().CutAt(goal, share, RowOf(units_, query), prepared_[query], check,
                                     in_sample_.get());
   };
@@ -80,17 +89,23 @@ std::string SearchBatch::Plan(size_t unreachable_shards) {
   const double covered = std::max(1., shards - static_cast<double>(unreachable_shards)) / shards;
   std::string request;
   request.reserve(open_.size() * (sizeof(QueryHeader) + (searcher_.dim() * sizeof(float))));
-  for (const uint32_t i : open_) {
+  SectionsBuilder sections;
+  for (uint32_t number = 0; const uint32_t i : open_) {
     Search& search = searches_[i];
     const std::span unit = RowOf(units_, i);
     const Sample::Cut cut = CutFor(i, covered);
     search.threshold = cut.threshold;
-    const QueryHeader header{cut.threshold, search.limit, searcher_.EndLevelFor(cut.end_level),
-                             search.caution};
+    const QueryHeader header{cut.threshold,
+                             search.selection ? search.selection->Limit(search.limit) : search.limit,
+                             searcher_.EndLevelFor(cut.end_level), search.caution};
     search.caution = std::max(search.caution, Caution::kAnyLook);
     Append(request, &header);
     Append(request, unit.data(), unit.size());
+    if (const std::string own = search.selection ? search.selection->ForReplicas() : ""; !own.empty())
+      sections.AddEntry(SectionId::kSelection, {number, own});
+    ++number;
   }
+  sections_ = std::move(sections).Build();
   return request;
 }
 
@@ -134,7 +149,23 @@ void SearchBatch::Merge(std::span<const ScanReply> replies,
 bool SearchBatch::Collect(Search& search, std::span<std::string_view> replies, std::vector<Hit>& hits) const {
   hits.clear();
   float threshold = kNoThreshold;
-  for (std::string_view& reply : replies) threshold = std::max(threshold, ConsumeHits(reply, hits).threshold);
+  uint64_t passed_over = 0;
+  for (std::string_view& reply : replies) {
+    const Extent extent = ConsumeHits(reply, hits);
+    threshold = std::max(threshold, extent.threshold);
+    passed_over += extent.passed_over;
+  }
+  if (search.selection) {
+    // The bars allow only for an answer that lies so far down the ranking.
+    if (search.selection->unbounded() && search.caution != Caution::kExact &&
+        hits.size() + passed_over > search.wanted() + kMostExcluded) {
+      search.caution = Caution::kExact;
+      return false;
+    }
+    std::erase_if(hits, [&](const Hit& hit) { return !(hit.score >= threshold); });
+    const auto eligible = [&](const Hit& hit) { return Eligible(search, hit.id); };
+    if (!search.selection->Keep(hits, search.wanted(), eligible)) return false;
+  }
   std::erase_if(hits, [&](const Hit& hit) { return !(hit.score >= threshold) || !Eligible(search, hit.id); });
   if (hits.size() >= search.wanted() || threshold == kNoThreshold) return true;
   if (threshold > search.threshold) {

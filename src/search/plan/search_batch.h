@@ -15,6 +15,7 @@
 #include "io/sections/sections.h"
 #include "search/codes/messages.h"
 #include "search/plan/searcher.h"
+#include "search/plan/selection_plan.h"
 
 namespace genpin {
 
@@ -23,6 +24,7 @@ struct Query {
   std::span<const float> vector;  // [dim], finite
   uint32_t count = 200;           // 1 to 2,000
   std::span<const int64_t> excluded;
+  const Selection* selection = nullptr;  // checked against the searcher's schema
 };
 
 // Valid only during the callback that receives it.
@@ -44,7 +46,7 @@ struct ScanReply {
 //
 //   while (!batch.finished()) {
 //     std::string request = batch.Plan();
-//     ... have each shard scanned once for it, in any grouping ...
+//     ... have each shard scanned once for it and batch.sections(), in any grouping ...
 //     batch.Merge(replies, on_answer);
 //   }
 //
@@ -69,6 +71,8 @@ class SearchBatch {
 
   // Starts a round. Saying how many shards are known to be out of reach saves further rounds.
   std::string Plan(size_t unreachable_shards = 0);
+  // They belong to the last Plan's request, and must travel with it.
+  const Sections& sections() const { return sections_; }
 
   // Ends the round. Its answers list as missing each shard that no reply covers, and keep the recall floor
   // over the rest. A reply that is malformed, or names a shard that an earlier one did, counts for nothing.
@@ -84,6 +88,7 @@ class SearchBatch {
 
     uint32_t count = 0;
     absl::flat_hash_set<int64_t> excluded;
+    std::optional<SelectionPlan> selection;
     double length = 0;   // of the query. All scores here are of its direction.
     double surplus = 1;  // ask for this many times the wanted items
     uint32_t limit = 0;
@@ -107,6 +112,7 @@ class SearchBatch {
   PreparedQueries prepared_;  // for the sample
   std::vector<Search> searches_;
   std::vector<uint32_t> open_;
+  Sections sections_;
 };
 
 }  // namespace genpin

@@ -22,6 +22,7 @@ class Searcher {
   Searcher(const pb::IndexDescription& index, const pb::SearchSettings& settings, Sample sample);
 
   size_t dim() const { return sample_.dim(); }
+  const Schema& schema() const { return sample_.attributes().attributes().schema; }
   uint32_t shards() const { return shards_; }
   bool exact() const { return exact_; }
   // Of the tiles. It is 1 unless the generation was published with --mean-recall.

@@ -1,0 +1,146 @@
+#include "search/filter/tiled/attribute_index.h"
+
+#include <gtest/gtest.h>
+
+#include <numeric>
+#include <random>
+#include <set>
+
+#include "search/codes/test_targets.h"
+#include "search/filter/scan_selection.h"
+#include "search/filter/test_attributes.h"
+#include "search/filter/tiled/pass_masks.h"
+
+namespace genpin {
+namespace {
+
+constexpr size_t kTiles = 19;
+constexpr size_t kItems = 9000;
+
+// Items at random places, with common values and rare ones, lists, gaps, and a column without any value.
+class Masks : public testing::Test {
+ protected:
+  Masks() : items_(kTiles * kTileItems), ids_(kItems) {
+    std::iota(ids_.begin(), ids_.end(), 100);
+    std::iota(items_.begin(), items_.end(), 0);
+    std::ranges::shuffle(items_, random_);
+    std::vector<Bits> padding(kTiles);
+    for (size_t place = 0; place < items_.size(); ++place) {
+      if (items_[place] < kItems) continue;
+      padding[place / kTileItems].words[place % kTileItems / 64] |= uint64_t{1} << (place % 64);
+      items_[place] = 0;
+    }
+    every_item_ = Eligibility(padding);
+    AddColumn(attributes_, "skewed", pb::Attribute::INT64, Draw(0, 1, 3000));
+    AddColumn(attributes_, "few", pb::Attribute::INT64, Draw(1, 1, 4));
+    AddColumn(attributes_, "same", pb::Attribute::INT64, Draw(0, 1, 1));
+    AddColumn(attributes_, "never", pb::Attribute::INT64, Draw(0, 0, 1));
+    AddColumn(attributes_, "list", pb::Attribute::STRING, Draw(0, 4, 300), /*list=*/true);
+    AddColumn(attributes_, "float", pb::Attribute::FLOAT, Draw(0, 1, 3000));
+  }
+
+  size_t Below(size_t end) { return random_() % end; }
+  Value DrawValue(size_t values) { return static_cast<Value>(Below(1 + Below(1 + Below(values)))) - 2; }
+
+  std::vector<std::vector<Value>> Draw(size_t least, size_t most, size_t values, size_t items = kItems) {
+    std::vector<std::vector<Value>> column(items);
+    for (std::vector<Value>& own : column) {
+      own.resize(least + Below(1 + most - least));
+      for (Value& value : own) value = DrawValue(values);
+    }
+    return column;
+  }
+
+  Condition DrawCondition() {
+    Condition condition{.attribute = static_cast<uint32_t>(Below(6)), .allow_missing = Below(2) == 0};
+    const pb::Attribute& attribute = attributes_.schema[static_cast<int>(condition.attribute)];
+    const size_t values = Below(2) == 0 ? 6 : 3000;
+    if (TakesRanges(attribute) && Below(2) == 0) condition.min = DrawValue(values) - 1;
+    if (TakesRanges(attribute) && Below(2) == 0) condition.max = DrawValue(2 * values);
+    for (std::vector<Value>* const list : {&condition.any_of, &condition.none_of}) {
+      if (!TakesLists(attribute) || Below(2) == 0) continue;
+      std::set<Value> listed;
+      for (size_t i = Below(values / 2); i > 0; --i) listed.insert(DrawValue(values));
+      list->assign(listed.begin(), listed.end());
+    }
+    return condition;
+  }
+
+  void ExpectTheDefinition(const AttributeIndex& index, const Attributes& attributes) {
+    PassMasks masks;
+    size_t admitted = 0;
+    for (int trial = 0; trial < 200; ++trial) {
+      Filter filter(1 + Below(2));
+      for (Condition& condition : filter) condition = DrawCondition();
+      const size_t first = Below(2) * Below(kTiles);
+      const size_t tiles = kTiles - first - (Below(2) * Below(kTiles - first));
+      masks.Start(first, tiles, 2);
+      masks.Set(0, every_item_, {}, index);
+      masks.Set(1, every_item_, filter, index);
+      for (size_t tile = first; tile < first + tiles; ++tile) {
+        size_t shown = 0;
+        for (size_t lane = 0; lane < kTileItems; ++lane) {
+          const bool real = every_item_.Admits(tile, lane);
+          const bool passes = real && Admits(filter, attributes, items_[(tile * kTileItems) + lane]);
+          ASSERT_TRUE(masks.Admits(0, tile, lane) == real && masks.Admits(1, tile, lane) == passes) << trial;
+          shown += passes ? 1 : 0;
+        }
+        ASSERT_EQ(masks.Shown(1, tile), shown);
+        admitted += shown;
+      }
+    }
+    EXPECT_GT(admitted, 10 * kItems);
+  }
+
+  std::mt19937_64 random_{1};
+  std::vector<uint32_t> items_;
+  std::vector<int64_t> ids_;
+  Eligibility every_item_;
+  Attributes attributes_;
+};
+
+TEST_F(Masks, AgreeWithTheDefinitionOfAFilter) {
+  const AttributeIndex index(attributes_, items_, every_item_);
+  OnEveryTarget([&] { ExpectTheDefinition(index, attributes_); });
+}
+
+TEST_F(Masks, FollowAChangeWhileEarlierScansKeepTheirs) {
+  ShardAttributes shard({attributes_, items_, every_item_}, ids_);
+  const std::shared_ptr<const AttributeIndex> before = shard.Current();
+  std::vector<uint32_t> changed(kItems / 2);
+  for (uint32_t& item : changed) item = Below(kItems);
+  std::vector<int64_t> ids;
+  for (const uint32_t item : changed) ids.push_back(ids_[item]);
+  ids.push_back(-7);  // of another shard
+  Attributes changes;
+  AddColumn(changes, "few", pb::Attribute::INT64, Draw(0, 1, 50, ids.size()));
+  AddColumn(changes, "list", pb::Attribute::STRING, Draw(0, 9, 3000, ids.size()), /*list=*/true);
+  shard.Change(ids, changes);
+  ExpectTheDefinition(*shard.Current(), attributes_.With(changed, changes));
+  ExpectTheDefinition(*before, attributes_);
+}
+
+TEST_F(Masks, AReplicaGetsTheGatewaysSelectionOrRefusesIt) {
+  const std::string seen(64, 'x');
+  const Selection selection{{{.attribute = 1, .min = -1, .any_of = {2, 3}},
+                             {.attribute = 4, .allow_missing = true, .none_of = {-9, 5}}},
+                            Cap{0, 3},
+                            BloomFilter(seen)};
+  const std::string bytes = ScanSelection::Encode(selection, {.cap_room = 2, .tests_seen = true, .late = 2});
+  const ScanSelection got = ScanSelection::Decode(bytes, attributes_.schema).value_or(ScanSelection());
+  EXPECT_EQ(got.masked, Filter{selection.filter[0]});
+  EXPECT_EQ(got.late, Filter{selection.filter[1]});
+  EXPECT_EQ(got.cap, (Cap{0, 5}));
+  EXPECT_EQ(got.seen, seen);
+
+  for (size_t size = 0; size < bytes.size() - seen.size(); ++size)
+    EXPECT_FALSE(ScanSelection::Decode(bytes.substr(0, size), attributes_.schema)) << size;
+  Schema shorter = attributes_.schema;
+  shorter.DeleteSubrange(4, 2);
+  EXPECT_FALSE(ScanSelection::Decode(bytes, shorter));
+  EXPECT_FALSE(
+      ScanSelection::Decode(ScanSelection::Encode({{{.attribute = 4, .min = 1}}}, {}), attributes_.schema));
+}
+
+}  // namespace
+}  // namespace genpin

@@ -1,0 +1,134 @@
+#include "search/plan/selection_plan.h"
+
+#include <algorithm>
+#include <optional>
+
+#include "absl/container/flat_hash_map.h"
+#include "search/filter/tiled/mask_kernels.h"
+#include "search/plan/capped_cut.h"
+
+namespace genpin {
+namespace {
+
+// Replicas may not yet know of the latest takedowns.
+constexpr uint32_t kRoomForTakedowns = 8;
+constexpr uint32_t kGrowth = 4;
+// Every slice of every shard looks each listed value up. Testing the hits is cheaper for a longer list than
+// this, unless fewer than one in so many items pass it.
+constexpr size_t kMostMaskedValues = 8;
+constexpr size_t kMostHitsForEachKept = 4;
+// The Bloom filter travels to the replicas if it is smaller than so many bytes for each hit that it drops.
+constexpr double kBytesForAHit = 8;
+
+bool IsLongBlockList(const Condition& condition) {
+  return condition.none_of.size() > kMostMaskedValues && condition.any_of.empty() && !condition.has_range();
+}
+
+size_t Shown(std::span<const Bits> hidden) {
+  thread_local std::vector<uint16_t> counts;
+  counts.resize(hidden.size());
+  return CountShown(hidden, counts.data());
+}
+
+uint32_t Saturated(double number) { return static_cast<uint32_t>(std::min<double>(number, UINT32_MAX)); }
+
+}  // namespace
+
+SelectionPlan::SelectionPlan(const Selection& selection, size_t excluded, bool any_taken_down)
+    : selection_(selection),
+      duties_{.cap_room = static_cast<uint32_t>(excluded + (any_taken_down ? kRoomForTakedowns : 0)),
+              .counts_capped = selection.cap && (excluded > 0 || !selection.seen.empty())} {}
+
+Eligibility SelectionPlan::Filtered(const Sample& sample, const Eligibility& eligible) {
+  std::vector<Bits> hidden(eligible.hidden().begin(), eligible.hidden().end());
+  for (const Condition& condition : selection_.filter) {
+    if (!IsLongBlockList(condition)) sample.attributes().Hide(condition, 0, hidden);
+  }
+  duties_.late = 0;
+  std::optional<size_t> masked;
+  for (size_t i = 0; i < selection_.filter.size(); ++i) {
+    if (!IsLongBlockList(selection_.filter[i])) continue;
+    if (!masked) masked = Shown(hidden);
+    sample.attributes().Hide(selection_.filter[i], 0, hidden);
+    const size_t left = Shown(hidden);
+    if (left * kMostHitsForEachKept >= *masked) {
+      duties_.late |= uint64_t{1} << i;
+    } else {
+      masked = left;
+    }
+  }
+  return Eligibility(std::move(hidden));
+}
+
+Sample::Cut SelectionPlan::CutAt(const Sample& sample, Sample::Goal goal, std::span<const float> unit,
+                                 const PreparedQueries::Query& prepared, Sample::IdCheck check,
+                                 const Eligibility* eligible) {
+  Eligibility filtered;
+  if (!selection_.filter.empty()) {
+    filtered = Filtered(sample, eligible == nullptr ? sample.tiles().every_item() : *eligible);
+    eligible = &filtered;
+  }
+  size_t seen = 0;
+  const auto unseen = [&](int64_t id) {
+    if (check && !(*check)(id)) return false;
+    const bool was_seen = Seen(id);
+    seen += was_seen ? 1 : 0;
+    return !was_seen;
+  };
+  // A share of the tiles that was fitted to plain queries says nothing of where these items lie.
+  const auto cut_at = [&](Sample::Goal own) {
+    return sample.CutAt(own, 1, unit, prepared, selection_.seen.empty() ? check : unseen, eligible);
+  };
+  const Sample::Cut cut = selection_.cap
+                              ? CappedCut(*selection_.cap, sample.attributes().attributes(), goal, cut_at)
+                              : cut_at(goal);
+  if (selection_.seen.empty()) return cut;
+  seen_hits_ = static_cast<double>(seen) * sample.mean_weight();
+  // A replica that did not know what was seen would let it fill the cap.
+  duties_.tests_seen = selection_.cap || cut.threshold == kNoThreshold ||
+                       seen_hits_ * kBytesForAHit > static_cast<double>(selection_.seen.bitset().size());
+  return cut;
+}
+
+uint32_t SelectionPlan::Limit(uint32_t plain) const {
+  if (selection_.cap) return duties_.cap_room > 0 ? Saturated(double{kGrowth} * plain) : plain;
+  return selection_.seen.empty() || duties_.tests_seen ? plain : Saturated(2 * (plain + seen_hits_));
+}
+
+bool SelectionPlan::Keep(std::vector<Hit>& hits, size_t wanted,
+                         absl::FunctionRef<bool(const Hit&)> eligible) {
+  if (!selection_.cap) {
+    std::erase_if(hits, [&](const Hit& hit) { return !eligible(hit) || Seen(hit.id); });
+    return true;
+  }
+  struct Count {
+    uint32_t kept = 0;
+    uint32_t dropped = 0;
+  };
+  thread_local absl::flat_hash_map<Value, Count> counts;
+  counts.erase(counts.begin(), counts.end());
+  KeepBest(hits, hits.size());
+  size_t kept = 0;
+  for (size_t i = 0; i < hits.size() && kept < wanted; ++i) {
+    const Hit hit = hits[i];
+    Count uncapped;
+    Count& count = hit.has_value ? counts[hit.value] : uncapped;
+    if (count.kept == selection_.cap->most) continue;
+    if (eligible(hit) && !Seen(hit.id)) {
+      hits[kept++] = hit;
+      ++count.kept;
+    } else {
+      ++count.dropped;
+    }
+    // Only a replica that sent this many of a value can have left one out.
+    if (hit.has_value && count.kept < selection_.cap->most &&
+        uint64_t{count.kept} + count.dropped >= uint64_t{selection_.cap->most} + duties_.cap_room) {
+      duties_.cap_room = Saturated((double{kGrowth} * duties_.cap_room) + kRoomForTakedowns);
+      return false;
+    }
+  }
+  hits.resize(kept);
+  return true;
+}
+
+}  // namespace genpin
