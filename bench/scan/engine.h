@@ -8,6 +8,9 @@
 
 #include "search/plan/search_batch.h"
 #include "search/scan/scanner.h"
+#if __has_include("search/cpu/cpu_back_end.h")
+#include "search/cpu/cpu_back_end.h"
+#endif
 
 namespace genpin {
 

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "roles/replica/scan_queue.h"
+#include "search/cpu/cpu_back_end.h"
 #include "search/scan/shard.h"
 
 namespace genpin {

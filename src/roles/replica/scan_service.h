@@ -11,6 +11,7 @@
 #include "io/net/event_loop.h"
 #include "roles/replica/frame_listener.h"
 #include "roles/replica/scan_queue.h"
+#include "search/cpu/cpu_back_end.h"
 
 namespace genpin {
 

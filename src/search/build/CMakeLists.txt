@@ -1,2 +1,2 @@
-genpin_library(build genpin_format absl::hash)
+genpin_library(build genpin_codes absl::hash)
 target_compile_options(genpin_build PRIVATE -O3)

@@ -55,6 +55,8 @@ class Rotation {
     Eigen::VectorXd lengths;
   };
   Rotated Rotate(MatrixView queries) const;
+  // A query over that length, times this, gives the same coordinates. All rotations share the lengths.
+  const PackedMatrix<double>& query_axes() const { return query_axes_; }
 
  private:
   Rotation() = default;

@@ -174,6 +174,21 @@ HWY_EXPORT(Sweep);
 
 RowKernels RowKernelsHere() { return HWY_DYNAMIC_DISPATCH(RowKernelsHere)(); }
 
+TileRounding RoundRows(const Matrix& residuals, uint8_t* rows) {
+  const size_t width = ByteWidth(residuals.cols());
+  TileRounding rounding{.scale = ByteScale(Flat(residuals))};
+  for (Eigen::Index i = 0; i < residuals.rows(); ++i, rows += width) {
+    auto* const bytes = reinterpret_cast<int8_t*>(rows);
+    const float error = RoundToBytes(RowOf(residuals, i), rounding.scale, bytes).error;
+    int32_t squares = 0;
+    for (const int8_t byte : std::span(bytes, width)) squares += byte * byte;
+    for (uint8_t& byte : std::span(rows, width)) byte ^= kRowBias;
+    rounding.error = std::max(rounding.error, error);
+    rounding.longest = std::max(rounding.longest, rounding.scale * std::sqrt(static_cast<float>(squares)));
+  }
+  return rounding;
+}
+
 void FindStarts(std::span<const float> needs, const QueryRoundings& queries, const TileRounding& tile,
                 int32_t* starts) {
   HWY_DYNAMIC_DISPATCH(FindStarts)(needs.data(), needs.size(), queries, tile, starts);

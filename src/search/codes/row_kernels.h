@@ -32,6 +32,9 @@ struct TileRounding {
   float longest = 0;  // as rounded
 };
 
+// Writes a row of ByteWidth for each of a tile's residuals. `rows` are zero.
+TileRounding RoundRows(const Matrix& residuals, uint8_t* rows);
+
 // Each array is by query.
 struct QueryRoundings {
   const float* inverse_scales;

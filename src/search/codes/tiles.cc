@@ -1,7 +1,6 @@
 #include "search/codes/tiles.h"
 
 #include <algorithm>
-#include <bit>
 #include <limits>
 #include <numeric>
 
@@ -9,19 +8,6 @@
 #include "base/status.h"
 
 namespace genpin {
-namespace {
-
-// Shorter residuals count as this long, so that the logarithm is finite.
-constexpr double kLeastRadius = 1e-30;
-
-template <class T>
-std::span<T> Take(std::span<std::byte>& memory, size_t count) {
-  const std::span taken(reinterpret_cast<T*>(memory.data()), count);
-  memory = memory.subspan(taken.size_bytes());
-  return taken;
-}
-
-}  // namespace
 
 absl::StatusOr<Tiles> Tiles::Build(const Items& items, const Rotation& rotation) {
   Tiles tiles;
@@ -43,23 +29,17 @@ absl::StatusOr<Tiles> Tiles::Build(const Items& items, const Rotation& rotation)
   ASSIGN_OR_RETURN(tiles.memory_,
                    Pages::Allocate((codes * sizeof(Codes)) + (places * (width + sizeof(uint32_t)))));
   std::span memory = tiles.memory_.bytes();
-  tiles.codes_ = Take<Codes>(memory, codes);
-  tiles.rows_ = Take<uint8_t>(memory, places * width);
-  tiles.items_ = Take<uint32_t>(memory, places);
+  tiles.codes_ = Carve<Codes>(memory, codes);
+  tiles.rows_ = Carve<uint8_t>(memory, places * width);
+  tiles.items_ = Carve<uint32_t>(memory, places);
   tiles.all_.resize(count);
   tiles.classes_.resize(count);
-  std::vector<Bits> padding(count);
-  for (size_t run = 0; run < members.size(); ++run) {
-    for (size_t place = members[run].size(); place % kTileItems != 0; ++place) {
-      Bits& last = padding[tiles.runs_[run].first_tile + (place / kTileItems)];
-      last.words[place % kTileItems / 64] |= uint64_t{1} << (place % 64);
-    }
-  }
-  tiles.every_item_ = Eligibility(std::move(padding));
+  std::ranges::fill(tiles.items_, Places::kPadded);
   RETURN_IF_ERROR(ParallelTry(members.size(), [&](size_t run) {
     tiles.Fill(run, members[run], items, rotation);
     return absl::OkStatus();
   }));
+  tiles.places_ = Places(tiles.items_);
   return tiles;
 }
 
@@ -94,7 +74,7 @@ void Tiles::Fill(size_t run_number, std::span<const uint32_t> members, const Ite
       fits[SlotOf(lane)] = FitOf(dim(), sums, radii[own[0]] / radii[own[lane]]);
       ++lane;
     }
-    FillRows(tile, rows);
+    all_[tile].rounding = RoundRows(rows, &rows_[tile * kTileItems * ByteWidth(dim())]);
     FillClasses(tile, radii(own));
     longest_row = std::max(longest_row, all_[tile].rounding.longest);
   }
@@ -103,22 +83,6 @@ void Tiles::Fill(size_t run_number, std::span<const uint32_t> members, const Ite
   const auto roundings = static_cast<float>((2 * dim()) + 32);
   run.score_error = roundings * ((0x1p-24F * (static_cast<float>(centroid.norm()) + longest_row)) +
                                  std::numeric_limits<float>::min());
-}
-
-void Tiles::FillRows(size_t tile, const Matrix& residuals) {
-  const size_t width = ByteWidth(dim());
-  TileRounding& rounding = all_[tile].rounding;
-  rounding.scale = ByteScale(Flat(residuals));
-  for (Eigen::Index lane = 0; lane < residuals.rows(); ++lane) {
-    const std::span row = rows_.subspan(((tile * kTileItems) + lane) * width, width);
-    auto* const bytes = reinterpret_cast<int8_t*>(row.data());
-    const float error = RoundToBytes(RowOf(residuals, lane), rounding.scale, bytes).error;
-    int32_t squares = 0;
-    for (const int8_t byte : std::span(bytes, width)) squares += byte * byte;
-    for (uint8_t& byte : row) byte ^= kRowBias;
-    rounding.error = std::max(rounding.error, error);
-    rounding.longest = std::max(rounding.longest, rounding.scale * std::sqrt(static_cast<float>(squares)));
-  }
 }
 
 void Tiles::FillClasses(size_t tile, const Eigen::VectorXd& radii) {
@@ -135,29 +99,6 @@ void Tiles::FillClasses(size_t tile, const Eigen::VectorXd& radii) {
   all_[tile].lag = chance > 0 ? static_cast<int>(-kLevelsToFade * std::log(chance)) : 0;
   // The longer items pass more often, so they count for more in the choice of a look.
   all_[tile].usual_class = std::min<int>(kLevelsBelow, classes[radii.size() * 2 / 5 / 8]);
-}
-
-Eligibility Tiles::Hide(absl::FunctionRef<bool(uint32_t)> hide) const {
-  std::vector<Bits> hidden(all_.size());
-  for (size_t place = 0; place < items_.size(); ++place) {
-    if (!every_item_.Admits(place / kTileItems, place % kTileItems) || hide(items_[place]))
-      hidden[place / kTileItems].words[place % kTileItems / 64] |= uint64_t{1} << (place % 64);
-  }
-  return Eligibility(std::move(hidden));
-}
-
-Eligibility Tiles::Show(const Eligibility& before, absl::FunctionRef<bool(uint32_t)> show) const {
-  std::vector<Bits> hidden(all_.size());
-  for (size_t first = 0; first < items_.size(); first += 64) {
-    const size_t tile = first / kTileItems;
-    const size_t index = first % kTileItems / 64;
-    uint64_t& word = hidden[tile].words[index] = before.HiddenIn(tile).words[index];
-    for (uint64_t rest = word & ~every_item_.HiddenIn(tile).words[index]; rest != 0; rest &= rest - 1) {
-      const int lane = std::countr_zero(rest);
-      if (show(items_[first + lane])) word &= ~(uint64_t{1} << lane);
-    }
-  }
-  return Eligibility(std::move(hidden));
 }
 
 }  // namespace genpin

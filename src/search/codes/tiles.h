@@ -10,12 +10,23 @@
 #include "absl/status/statusor.h"
 #include "base/pages.h"
 #include "search/codes/code_kernels.h"
-#include "search/codes/eligibility.h"
+#include "search/codes/places.h"
 #include "search/codes/row_kernels.h"
 #include "search/codes/sieve.h"
 #include "search/format/items.h"
 
 namespace genpin {
+
+// Shorter residuals count as this long, so that the logarithm is finite.
+inline constexpr double kLeastRadius = 1e-30;
+
+// Takes an array from the front of `memory`.
+template <class T>
+std::span<T> Carve(std::span<std::byte>& memory, size_t count) {
+  const std::span taken(reinterpret_cast<T*>(memory.data()), count);
+  memory = memory.subspan(taken.size_bytes());
+  return taken;
+}
 
 // Immutable and thread-safe.
 class Tiles {
@@ -44,7 +55,7 @@ class Tiles {
   const Matrix& centroids() const { return centroids_; }  // one for each run
 
   std::span<const Tile> all() const { return all_; }
-  const Eligibility& every_item() const { return every_item_; }
+  const Eligibility& every_item() const { return places_.every_item(); }
   CodedTile Coded(size_t tile, const Bits& hidden) const {
     return {Block(tile).data(), &classes_[tile], &hidden, all_[tile].key, all_[tile].usual_class};
   }
@@ -56,19 +67,21 @@ class Tiles {
   // The residuals at 8 bits.
   const uint8_t* Rows(size_t tile) const { return &rows_[tile * kTileItems * ByteWidth(dim())]; }
 
+  const Places& places() const { return places_; }
   // By place, the number in Items.
   std::span<const uint32_t> items() const { return items_; }
 
   // All items but those for which `hide` holds.
-  Eligibility Hide(absl::FunctionRef<bool(uint32_t item)> hide) const;
+  Eligibility Hide(absl::FunctionRef<bool(uint32_t item)> hide) const { return places_.Hide(hide); }
   // A result of that, and besides the items for which `show` holds.
-  Eligibility Show(const Eligibility& before, absl::FunctionRef<bool(uint32_t item)> show) const;
+  Eligibility Show(const Eligibility& before, absl::FunctionRef<bool(uint32_t item)> show) const {
+    return places_.Show(before, show);
+  }
 
  private:
   Tiles() = default;
   size_t stride() const { return axes_ + (kTileItems * sizeof(Fit) / sizeof(Codes)); }
   void Fill(size_t run, std::span<const uint32_t> members, const Items& items, const Rotation& rotation);
-  void FillRows(size_t tile, const Matrix& residuals);
   void FillClasses(size_t tile, const Eigen::VectorXd& radii);
 
   size_t axes_ = 0;
@@ -76,7 +89,7 @@ class Tiles {
   Matrix centroids_;
   std::vector<Tile> all_;
   std::vector<Bits> classes_;
-  Eligibility every_item_;
+  Places places_;
   Pages memory_;
   std::span<Codes> codes_;
   std::span<uint8_t> rows_;

@@ -107,8 +107,7 @@ absl::StatusOr<pb::Calibration> FitSearch(const Path& directory, std::span<const
                    LocalSearch::Open(directory, settings,
                                      (items * index.shards_size() + index.items() - 1) / index.items()));
   double held = 0;
-  for (const std::unique_ptr<Shard>& shard : search.shards)
-    held += static_cast<double>(shard->items().size());
+  for (const std::unique_ptr<LoadedShard>& shard : search.shards) held += static_cast<double>(shard->size());
   held /= static_cast<double>(index.items());
   progress(kStep, 0.5);
   if (options.mean_recall > 0 && !FitScannedShare(search, held, users, settings)) {

@@ -170,8 +170,11 @@ TEST(Guarantee, ShardsAreRotatedByTheirIndexsSeedAndTheSampleIsNot) {
   std::vector<std::vector<Pick>> sample_picks;
   for (const uint64_t seed : {5, 6}) {
     const TestIndex index(items, {.seed = seed});
-    EXPECT_TRUE(index.search.shards[1]->codebook().rotation().Rotate(query).coordinates.isApprox(
-        Rotation::Make(8, seed, {}).value().Rotate(query).coordinates));
+    EXPECT_TRUE(dynamic_cast<const Shard&>(*index.search.shards[1])
+                    .codebook()
+                    .rotation()
+                    .Rotate(query)
+                    .coordinates.isApprox(Rotation::Make(8, seed, {}).value().Rotate(query).coordinates));
     const PreparedQueries prepared = index.search.searcher->sample().Prepare(query);
     sample_picks.emplace_back(prepared[0].coded->picks.begin(), prepared[0].coded->picks.begin() + 12);
   }

@@ -2,6 +2,7 @@
 
 #include "base/status.h"
 #include "base/threads.h"
+#include "search/cpu/cpu_back_end.h"
 #include "search/format/description.h"
 
 namespace genpin {
@@ -12,18 +13,21 @@ absl::StatusOr<LocalSearch> LocalSearch::Open(const Path& directory, const pb::S
   LocalSearch search;
   ASSIGN_OR_RETURN(search.searcher, Searcher::Open(index, settings, directory / index.routing().name()));
   search.shards.resize(std::min<size_t>(shards, index.shards_size()));
-  for (int i = 0; std::unique_ptr<Shard>& shard : search.shards) {
-    ASSIGN_OR_RETURN(shard, Shard::Open(index, settings, i, directory / index.shards(i).name(), miss_chance));
+  for (int i = 0; std::unique_ptr<LoadedShard>& shard : search.shards) {
+    const Path path = directory / index.shards(i).name();
+    ASSIGN_OR_RETURN(shard, miss_chance == kGuaranteedMissChance
+                                ? CpuBackEnd().Load(index, settings, i, path)
+                                : Shard::Open(index, settings, i, path, miss_chance));
     ++i;
   }
   return search;
 }
 
 std::string LocalSearch::Scan(std::string_view request, ScanStats& stats) const {
-  thread_local Scanner scanner;
+  thread_local const std::unique_ptr<ScanWorker> kScanner = CpuBackEnd().NewWorker();
   const std::unique_ptr<ScanJob> job = ScanJob::Parse(request, searcher->dim());
-  for (const std::unique_ptr<Shard>& shard : shards)
-    stats += scanner.Scan(*shard, 0, shard->runs(), std::array{ScanReader{job.get()}});
+  for (const std::unique_ptr<LoadedShard>& shard : shards)
+    stats += kScanner->Scan(*shard, 0, shard->runs(), std::array{ScanReader{job.get()}});
   return job->Reply();
 }
 
@@ -36,7 +40,7 @@ void LocalSearch::RunRound(SearchBatch& batch, absl::FunctionRef<void(size_t, co
   const double planned = ThreadCpuSeconds();
   const std::string reply = Scan(request, cost.scanned);
   std::vector<uint32_t> numbers(shards.size());
-  std::ranges::transform(shards, numbers.begin(), &Shard::number);
+  std::ranges::transform(shards, numbers.begin(), &LoadedShard::number);
 
   const double scanned = ThreadCpuSeconds();
   batch.Merge(std::array{ScanReply{numbers, reply}}, on_answer);

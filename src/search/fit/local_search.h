@@ -19,7 +19,8 @@ struct SearchCost {
 
 // Thread-safe.
 struct LocalSearch {
-  // Loads the first `shards` shards of the index in `directory`, or all that it has.
+  // Loads the first `shards` shards of the index in `directory`, or all that it has. Only tests of
+  // the theorem for shards that were dealt by runs give a `miss_chance`.
   static absl::StatusOr<LocalSearch> Open(const Path& directory, const pb::SearchSettings& settings,
                                           size_t shards = SIZE_MAX,
                                           double miss_chance = kGuaranteedMissChance);
@@ -32,7 +33,7 @@ struct LocalSearch {
                 SearchCost& cost) const;
 
   std::unique_ptr<Searcher> searcher;
-  std::vector<std::unique_ptr<Shard>> shards;
+  std::vector<std::unique_ptr<LoadedShard>> shards;
 };
 
 }  // namespace genpin

@@ -147,7 +147,7 @@ TEST_F(SearchTest, AFirstRoundsThresholdIsTheSameWhateverItExcludes) {
 // it.
 TEST_F(SearchTest, TheBarsKeepOneInAMillionForAnyExclusions) {
   TestIndex index(items_, {});
-  const Shard& shard = *index.search.shards[0];
+  const auto& shard = dynamic_cast<const Shard&>(*index.search.shards[0]);
   const LookPlan& plan = shard.codebook().plan();
   const std::vector<int64_t> unknown = [] {
     std::vector<int64_t> ids(10'000);
@@ -184,7 +184,7 @@ TEST_F(SearchTest, TakedownsOfAnyShareAreLeftOut) {
 
 TEST_F(SearchTest, HiddenItemsAreNeverScored) {
   TestIndex index(items_, {.shards = 1});
-  const Shard& shard = *index.search.shards[0];
+  const auto& shard = dynamic_cast<const Shard&>(*index.search.shards[0]);
   const IdSet taken_down(index.ids().subspan(150));
   const std::vector<Query> queries = QueriesOf(users_);
   SearchBatch batch(*index.search.searcher, queries, std::make_shared<IdSet>(taken_down));
@@ -211,7 +211,7 @@ TEST_F(SearchTest, AMalformedOrRepeatedReplyCoversNothing) {
   const Query query{RowOf(users_, 0)};
   SearchBatch batch(*index.search.searcher, {&query, 1}, nullptr);
   const auto job = ScanJob::Parse(batch.Plan(), index.dim());
-  const Shard& shard = *index.search.shards[0];
+  const auto& shard = dynamic_cast<const Shard&>(*index.search.shards[0]);
   Scanner().Scan(shard, 0, shard.runs(), std::array{ScanReader{job.get()}});
   const std::string reply = job->Reply();
   const std::array<uint32_t, 3> all{0, 1, 2};

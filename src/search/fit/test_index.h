@@ -21,9 +21,11 @@ class TestIndex final : public ItemSource {
   struct Options {
     uint32_t shards = 4;
     uint64_t seed = 1;
+    uint64_t sample_seed = ~seed;
     double miss_chance = kGuaranteedMissChance;
     Matrix users;  // to fit the search to, if there are any
     float mean_recall = 0;
+    Dealing dealing = Dealing::kByRuns;
   };
   struct Result {
     std::vector<int64_t> ids;
@@ -39,10 +41,13 @@ class TestIndex final : public ItemSource {
     const Path directory = Path(testing::TempDir()) / absl::StrCat("index-", getpid());
     std::filesystem::create_directories(directory);
     const Progress quiet = [](auto...) {};
-    shard_of =
-        BuildIndex(*this, {.shards = options.shards, .seed = options.seed, .sample_seed = ~options.seed},
-                   directory, quiet)
-            .value();
+    shard_of = BuildIndex(*this,
+                          {.shards = options.shards,
+                           .seed = options.seed,
+                           .sample_seed = options.sample_seed,
+                           .dealing = options.dealing},
+                          directory, quiet)
+                   .value();
     if (options.users.rows() > 0)
       settings = FitSearch(directory, Flat(options.users), {.mean_recall = options.mean_recall}, quiet)
                      .value()

@@ -29,22 +29,6 @@ uint64_t TileBytes(const pb::IndexDescription& index, uint64_t items, uint64_t l
   return places * ((CodeAxes(index.dim()) / 4) + ByteWidth(index.dim()) + 12);
 }
 
-// What indexes the attributes of so many items (filter/tiled/column_index.h), and a sorted copy of one
-// column.
-uint64_t AttributeBytes(const pb::IndexDescription& index, uint64_t items) {
-  const double share = static_cast<double>(items) / static_cast<double>(std::max<uint64_t>(1, index.items()));
-  uint64_t bytes = 0;
-  uint64_t most_values = 0;
-  for (const pb::Attribute& attribute : index.attributes()) {
-    const auto values = static_cast<uint64_t>(share * static_cast<double>(attribute.values()));
-    const uint64_t distinct = std::min(values, attribute.distinct());
-    const uint64_t for_lists = std::min(16 * values, distinct * items / 8) + (40 * distinct);
-    bytes += (4 * items) + (8 * distinct) + (attribute.type() == pb::Attribute::FLOAT ? 0 : for_lists);
-    most_values = std::max(most_values, values);
-  }
-  return bytes + (16 * most_values);
-}
-
 }  // namespace
 
 absl::StatusOr<pb::IndexDescription> ReadIndexDescription(const Path& directory) {
@@ -86,6 +70,20 @@ absl::StatusOr<Items> LoadSampleItems(const pb::IndexDescription& index, const P
                                           : Items::Read(std::move(file)));
   if (items.shard != Items::kNoShard || !Fits(items, index)) return NotAsDescribed(path);
   return items.runs.empty() ? items.Regrouped(kSampleListItems) : items;
+}
+
+uint64_t AttributeBytes(const pb::IndexDescription& index, uint64_t items) {
+  const double share = static_cast<double>(items) / static_cast<double>(std::max<uint64_t>(1, index.items()));
+  uint64_t bytes = 0;
+  uint64_t most_values = 0;
+  for (const pb::Attribute& attribute : index.attributes()) {
+    const auto values = static_cast<uint64_t>(share * static_cast<double>(attribute.values()));
+    const uint64_t distinct = std::min(values, attribute.distinct());
+    const uint64_t for_lists = std::min(16 * values, distinct * items / 8) + (40 * distinct);
+    bytes += (4 * items) + (8 * distinct) + (attribute.type() == pb::Attribute::FLOAT ? 0 : for_lists);
+    most_values = std::max(most_values, values);
+  }
+  return bytes + (16 * most_values);
 }
 
 uint64_t ShardLoadBytes(const pb::IndexDescription& index, uint32_t shard) {

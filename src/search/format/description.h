@@ -25,6 +25,9 @@ absl::StatusOr<Items> LoadSampleItems(const pb::IndexDescription& index, const P
 // Upper estimates of the memory that loading takes at its peak.
 uint64_t ShardLoadBytes(const pb::IndexDescription& index, uint32_t shard);
 uint64_t SampleLoadBytes(const pb::IndexDescription& index);
+// A part of those: what indexes the attributes of so many items (filter/tiled/column_index.h), and a sorted
+// copy of one column.
+uint64_t AttributeBytes(const pb::IndexDescription& index, uint64_t items);
 
 // What either of those loads works in besides, and frees again.
 struct LoadScratch {

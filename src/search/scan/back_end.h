@@ -44,6 +44,7 @@ class LoadedShard {
 
   virtual uint32_t number() const = 0;
   virtual size_t dim() const = 0;
+  virtual size_t size() const = 0;  // its items
   // The units that it can be scanned in. Their number never changes, and may be 0. Items that come later, as
   // a tail of fresh ones would, need a run that is counted from the start.
   virtual size_t runs() const = 0;
@@ -95,8 +96,5 @@ class ScanBackEnd {
   // slices.
   virtual size_t slice_runs() const = 0;
 };
-
-// The processor's scan of scanner.h.
-const ScanBackEnd& CpuBackEnd();
 
 }  // namespace genpin

@@ -1,11 +1,8 @@
 #include "search/scan/codebook.h"
 
-#include <map>
-
-#include "absl/base/no_destructor.h"
-#include "absl/synchronization/mutex.h"
 #include "base/status.h"
 #include "search/codes/sieve.h"
+#include "search/scan/shared.h"
 
 namespace genpin {
 namespace {
@@ -30,18 +27,12 @@ float RowCost(size_t dim) { return 3 + (2 * static_cast<float>(ByteWidth(dim)) /
 absl::StatusOr<std::shared_ptr<const Codebook>> Codebook::For(size_t dim, uint64_t seed,
                                                               const pb::SearchSettings& settings,
                                                               double miss_chance) {
-  using Arguments = std::tuple<size_t, uint64_t, std::string, double>;
-  static absl::NoDestructor<absl::Mutex> mutex;  // guards `known`
-  static absl::NoDestructor<std::map<Arguments, std::weak_ptr<const Codebook>>> known;
-  const absl::MutexLock lock(*mutex);
-  std::erase_if(*known, [](const auto& entry) { return entry.second.expired(); });
-  std::weak_ptr<const Codebook>& entry = (*known)[{dim, seed, settings.SerializeAsString(), miss_chance}];
-  std::shared_ptr<const Codebook> codebook = entry.lock();
-  if (codebook == nullptr) {
-    ASSIGN_OR_RETURN(Rotation rotation, Rotation::Make(dim, seed, settings));
-    entry = codebook = std::make_shared<const Codebook>(std::move(rotation), settings, miss_chance);
-  }
-  return codebook;
+  return Shared<Codebook>(std::tuple(dim, seed, settings.SerializeAsString(), miss_chance),
+                          [&]() -> absl::StatusOr<std::shared_ptr<const Codebook>> {
+                            ASSIGN_OR_RETURN(Rotation rotation, Rotation::Make(dim, seed, settings));
+                            return std::make_shared<const Codebook>(std::move(rotation), settings,
+                                                                    miss_chance);
+                          });
 }
 
 Codebook::Codebook(Rotation rotation, const pb::SearchSettings& settings, double miss_chance)

@@ -30,6 +30,7 @@ class Shard final : public LoadedShard {
 
   uint32_t number() const override { return items_.shard; }
   size_t dim() const override { return items_.dim; }
+  size_t size() const override { return items_.size(); }
   size_t runs() const override { return tiles_.runs().size(); }
   const Items& items() const { return items_; }
   const Tiles& tiles() const { return tiles_; }

@@ -1,0 +1,1 @@
+genpin_library(cpu genpin_dealt)

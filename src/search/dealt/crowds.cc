@@ -1,0 +1,154 @@
+#include "search/dealt/crowds.h"
+
+#include <algorithm>
+
+#include "absl/container/inlined_vector.h"
+#include "search/dealt/query_kernels.h"
+
+namespace genpin {
+namespace {
+
+// Queries that are rotated at once. They and their coordinates stay in the nearest cache.
+constexpr size_t kRotatedAtOnce = 12;
+
+template <class Vector>
+void Grow(Vector& vector, size_t size) {
+  if (vector.size() < size) vector.resize(size);
+}
+
+}  // namespace
+
+void Crowds::Gather(const DealtShard& shard, std::span<const ScanReader> readers) {
+  shard_ = &shard;
+  readers_ = readers;
+  kernels_ = &DealtKernelsHere();
+  size = crowd_count_ = 0;
+  derived_.clear();
+  absl::InlinedVector<const LookRules*, 4> kinds;
+  for (size_t reader = 0; reader < readers.size(); ++reader) {
+    derived_.push_back(&shard.QueriesOf(*readers[reader].job));
+    for (size_t query = 0; query < readers[reader].job->size(); ++query) {
+      if (std::ranges::count(kinds, &RulesOf(reader, query)) == 0) kinds.push_back(&RulesOf(reader, query));
+    }
+  }
+  for (const LookRules* const rules : kinds) {
+    for (uint32_t reader = 0; reader < readers.size(); ++reader) {
+      for (uint32_t query = 0, alike = 0; query < readers[reader].job->size(); ++query) {
+        if (&RulesOf(reader, query) == rules)
+          Add({reader, query, alike++, &(*derived_[reader])[query]}, *rules);
+      }
+    }
+  }
+  ReadThresholds();
+}
+
+void Crowds::Add(const Member& member, const LookRules& rules) {
+  if (crowd_count_ == 0 || all().back().rules != &rules || all().back().size == kCrowd) {
+    Grow(crowds_, ++crowd_count_);
+    Placed& crowd = all().back();
+    crowd.rules = &rules;
+    crowd.axes = CodeAxes(shard_->dim());
+    crowd.first = size;
+    crowd.size = 0;
+  }
+  ++all().back().size;
+  const DealtQueries::Query& derived = *member.derived;
+  const size_t i = size++;
+  members[i] = member;
+  vectors[i] = readers_[member.reader].job->vector(member.query);
+  scores[i] = derived.scores;
+  reaches[i] = derived.reaches;
+  bytes[i] = derived.bytes;
+  inverse_scales[i] = derived.inverse_scale;
+  errors[i] = derived.rounding.error;
+  sums[i] = derived.rounding.sum;
+}
+
+void Crowds::ReadThresholds() {
+  for (size_t i = 0; i < size; ++i)
+    thresholds[i] = readers_[members[i].reader].job->threshold(members[i].query);
+}
+
+PreparedQueries Crowds::PrepareStrict(size_t reader, uint32_t group) const {
+  const ScanJob& job = *readers_[reader].job;
+  std::vector<float> units;
+  for (size_t query = 0; query < job.size(); ++query) {
+    if (&RulesOf(reader, query) == &shard_->rules().strict())
+      units.insert(units.end(), job.vector(query), job.vector(query) + shard_->dim());
+  }
+  if (units.empty()) return {};
+  return {ViewOf(units, shard_->dim()), shard_->RotationOf(group), shard_->rules().strict_plan(),
+          [](size_t) { return 1; }};
+}
+
+// All jobs that need it are rotated together, so that the matrix is read less often.
+void Crowds::RotateJobs(uint32_t group, bool kept) {
+  const size_t dim = shard_->dim();
+  const size_t axes = CodeAxes(dim);
+  const PackedMatrix<double>& matrix = shard_->RotationOf(group).query_axes();
+  Grow(units_, kRotatedAtOnce * dim);
+  Grow(coordinates_, kRotatedAtOnce * matrix.stride());
+  absl::InlinedVector<std::pair<Picks*, int8_t*>, kRotatedAtOnce> waiting;
+  const auto flush = [&] {
+    matrix.Multiply(units_.data(), waiting.size(), coordinates_.data());
+    for (size_t i = 0; const auto [picks, weights] : waiting)
+      PickAxes({&coordinates_[i++ * matrix.stride()], axes}, *picks, weights);
+    waiting.clear();
+  };
+  std::vector<size_t> fresh;
+  rotated_.resize(readers_.size());
+  for (size_t reader = 0; reader < readers_.size(); ++reader) {
+    rotated_[reader] = kept ? derived_[reader]->Kept(shard_->NumberOf(group)) : nullptr;
+    if (rotated_[reader] != nullptr) continue;
+    const ScanJob& job = *readers_[reader].job;
+    auto rotated = std::make_shared<RotatedQueries>(
+        std::make_unique_for_overwrite<Picks[]>(job.size()),
+        std::make_unique_for_overwrite<int8_t[]>(job.size() * axes), PrepareStrict(reader, group));
+    for (size_t query = 0; query < job.size(); ++query) {
+      if (&RulesOf(reader, query) != &shard_->rules().loose()) continue;
+      const double scale = (*derived_[reader])[query].inverse_length;
+      std::transform(job.vector(query), job.vector(query) + dim, &units_[waiting.size() * dim],
+                     [&](float value) { return value * scale; });
+      waiting.emplace_back(&rotated->picks[query], &rotated->weights[query * axes]);
+      if (waiting.size() == kRotatedAtOnce) flush();
+    }
+    rotated_[reader] = std::move(rotated);
+    if (kept) fresh.push_back(reader);
+  }
+  flush();
+  for (const size_t reader : fresh) derived_[reader]->Keep(shard_->NumberOf(group), rotated_[reader]);
+}
+
+void Crowds::Rotate(uint32_t group, bool kept) {
+  RotateJobs(group, kept);
+  const size_t axes = CodeAxes(shard_->dim());
+  Grow(weights_, crowd_count_ * axes);
+  Grow(weight_rows_, kCrowd * axes);
+  for (size_t i = 0; i < crowd_count_; ++i) {
+    if (crowds_[i].rules == &shard_->rules().loose()) Fill(crowds_[i], &weights_[i * axes]);
+  }
+}
+
+void Crowds::Fill(Placed& crowd, CrowdBytes* weights) {
+  const size_t axes = crowd.axes;
+  for (size_t i = 0; const Member& member : std::span(members).subspan(crowd.first, crowd.size)) {
+    const RotatedQueries& rotated = *rotated_[member.reader];
+    const auto start = static_cast<uint16_t>((crowd.picks[i] = rotated.picks[member.query]).sieve_start);
+    crowd.sieve_starts[0][i] = start;
+    crowd.sieve_starts[1][i] = start >> 8U;
+    std::copy_n(&rotated.weights[member.query * axes], axes, &weight_rows_[i++ * axes]);
+  }
+  for (size_t axis = 0; axis < axes; axis += 32)
+    kernels_->turn(&weight_rows_[axis], axes, crowd.size, weights + axis);
+  crowd.weights = weights;
+}
+
+void Crowds::MoveWindows(size_t first_list) {
+  for (Placed& crowd : all()) {
+    FillWindows(std::span(reaches).subspan(crowd.first, crowd.size), shard_->tiles().list_sizes().data(),
+                first_list, crowd);
+    kernels_->turn(crowd.windows[0].data(), kWindow, crowd.size, crowd.depths.data());
+  }
+}
+
+}  // namespace genpin

@@ -1,0 +1,80 @@
+// The queries of one pass over a dealt shard, from any jobs, gathered into crowds for the kernels.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "search/dealt/dealt_shard.h"
+#include "search/scan/itinerary.h"
+
+namespace genpin {
+
+// A crowd's queries follow one another, and meet the same rules.
+struct Crowds {
+  struct Member {
+    uint32_t reader;
+    uint32_t query;  // within its job
+    uint32_t alike;  // earlier queries of its job that meet the same rules
+    const DealtQueries::Query* derived;
+  };
+  struct Placed : Crowd {
+    size_t first;  // among the members
+  };
+
+  // `readers` have at most kMostQueries together.
+  void Gather(const DealtShard& shard, std::span<const ScanReader> readers);
+  // Gets the crowds ready for the tiles of a group. If others will scan more of it, the work is `kept`.
+  void Rotate(uint32_t group, bool kept);
+  // And for those of a window.
+  void MoveWindows(size_t first_list);
+  // The jobs' thresholds rise with their hits.
+  void ReadThresholds();
+
+  // Of a member that takes strict looks, for the present group.
+  const CodedQuery& CodedOf(size_t i) const {
+    return *rotated_[members[i].reader]->strict[members[i].alike].coded;
+  }
+  // Lets go of all that belongs to the jobs.
+  void Release() { rotated_.clear(); }
+
+  std::span<Placed> all() { return std::span(crowds_).first(crowd_count_); }
+
+  size_t size = 0;
+  ByQuery<Member> members;
+  ByQuery<const float*> vectors;
+  ByQuery<const float*> scores;
+  ByQuery<const int16_t*> reaches;
+  ByQuery<const int8_t*> bytes;
+  ByQuery<float> inverse_scales;
+  ByQuery<float> errors;
+  ByQuery<int32_t> sums;
+  ByQuery<float> thresholds;
+
+ private:
+  void Add(const Member& member, const LookRules& rules);
+  const LookRules& RulesOf(size_t reader, size_t query) const {
+    return shard_->rules().Of(readers_[reader].job->header(query).caution);
+  }
+  PreparedQueries PrepareStrict(size_t reader, uint32_t group) const;
+  void Fill(Placed& crowd, CrowdBytes* weights);
+  void RotateJobs(uint32_t group, bool kept);
+
+  const DealtShard* shard_ = nullptr;
+  std::span<const ScanReader> readers_;
+  const DealtKernels* kernels_ = nullptr;
+  // By reader.
+  std::vector<const DealtQueries*> derived_;
+  std::vector<std::shared_ptr<const RotatedQueries>> rotated_;
+
+  std::vector<Placed> crowds_;
+  size_t crowd_count_ = 0;
+  std::vector<CrowdBytes> weights_;  // [crowds, axes]
+  // Working memory.
+  hwy::AlignedVector<double> units_;
+  hwy::AlignedVector<double> coordinates_;
+  hwy::AlignedVector<uint8_t> weight_rows_;
+};
+
+}  // namespace genpin

@@ -1,0 +1,81 @@
+#include "search/dealt/dealt_queries.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "search/dealt/query_kernels.h"
+
+namespace genpin {
+namespace {
+
+// In depths. It is far more than any rounding adds.
+constexpr float kMargin = 0.01F;
+
+}  // namespace
+
+ListScorer::ListScorer(MatrixView centroids) : packed(centroids.transpose()), errors(packed.stride()) {
+  // A product errs by at most `dim` roundings of the centroid's length. The rest is for the sums that compare
+  // scores.
+  const auto roundings = static_cast<double>((2 * centroids.cols()) + 32);
+  for (Eigen::Index i = 0; i < centroids.rows(); ++i) {
+    errors[i] = static_cast<float>(
+        roundings * ((0x1p-24 * centroids.row(i).cast<double>().norm()) + std::numeric_limits<float>::min()));
+  }
+}
+
+int DealtQueries::Query::Need(const Residual& item) const {
+  return std::clamp(reaches[item.list] + item.size, 0, kDepths - 1);
+}
+
+int DealtQueries::Query::Has(const Residual& item, float score) const {
+  const auto cosine =
+      static_cast<float>((ProductUnder(score) - scores[item.list]) * inverse_length / item.radius);
+  if (!(cosine > 0.1F)) return kDepths - 1;
+  return std::min(kDepths - 1,
+                  1 + static_cast<int>(kMargin - (kLevelsPerE * std::log(std::min(1.F, cosine)))));
+}
+
+DealtQueries::DealtQueries(const ScanJob& job, const ListScorer& lists, const Rotation& rotation)
+    : queries_(job.size()),
+      scores_(std::make_unique_for_overwrite<float[]>(job.size() * lists.packed.stride())),
+      // The last window may reach past the lists.
+      reaches_(std::make_unique_for_overwrite<int16_t[]>((job.size() * lists.packed.stride()) + kWindow)),
+      bytes_(job.size() * ByteWidth(rotation.dim())) {
+  const size_t dim = rotation.dim();
+  const size_t stride = lists.packed.stride();
+  const MatrixView units = ViewOf({job.vector(0), job.size() * dim}, dim);
+  const Eigen::VectorXd lengths = rotation.Rotate(units).lengths;
+  lists.packed.Multiply(units.data(), job.size(), scores_.get());
+  std::fill_n(&reaches_[job.size() * stride], kWindow, 0);
+  const int range = RowKernelsHere().query_range;
+  for (size_t i = 0; i < job.size(); ++i) {
+    const QueryHeader& header = job.header(i);
+    // Each shard's rotation gives the length with another rounding, which this takes off again.
+    const double length = std::max(static_cast<float>(lengths[static_cast<Eigen::Index>(i)]), 1e-30F);
+    const int extra = header.caution == Caution::kLoose ? header.extra_depth : 0;
+    FindReaches({&scores_[i * stride], stride}, lists.errors.data(), ProductUnder(header.threshold),
+                static_cast<float>((kLevelsPerE * std::log(length)) + kMargin + extra),
+                &reaches_[i * stride]);
+    int8_t* const bytes = &bytes_[i * ByteWidth(dim)];
+    const float scale = ByteScale(RowOf(units, i), range);
+    queries_[i] = {&scores_[i * stride],
+                   &reaches_[i * stride],
+                   bytes,
+                   1 / scale,
+                   RoundToBytes(RowOf(units, i), scale, bytes),
+                   1 / std::max(lengths[static_cast<Eigen::Index>(i)], 1e-30)};
+  }
+}
+
+std::shared_ptr<const RotatedQueries> DealtQueries::Kept(uint32_t group) const {
+  const absl::MutexLock lock(mutex_);
+  const auto found = kept_.find(group);
+  return found == kept_.end() ? nullptr : found->second;
+}
+
+void DealtQueries::Keep(uint32_t group, std::shared_ptr<const RotatedQueries> rotated) const {
+  const absl::MutexLock lock(mutex_);
+  kept_.emplace(group, std::move(rotated));
+}
+
+}  // namespace genpin

@@ -1,0 +1,73 @@
+#include "search/dealt/dealt_shard.h"
+
+#include <optional>
+
+#include "base/parallel_try.h"
+#include "base/status.h"
+#include "search/format/description.h"
+#include "search/format/groups.h"
+#include "search/format/runs.h"
+
+namespace genpin {
+
+absl::StatusOr<std::unique_ptr<DealtShard>> DealtShard::Open(const pb::IndexDescription& index,
+                                                             const pb::SearchSettings& settings,
+                                                             uint32_t number, const Path& path) {
+  ASSIGN_OR_RETURN(Items items, LoadShardItems(index, number, path));
+  ASSIGN_OR_RETURN(std::shared_ptr<const Rulebook> rules, Rulebook::For(index, settings));
+  const uint32_t groups = GroupsOfAShard(index.shards_size());
+  std::vector<std::optional<Rotation>> made(groups);
+  RETURN_IF_ERROR(ParallelTry(groups, [&](size_t group) -> absl::Status {
+    ASSIGN_OR_RETURN(made[group],
+                     Rotation::Make(items.dim, GroupSeed(index.seed(), (number * groups) + group), settings));
+    return absl::OkStatus();
+  }));
+  std::vector<Rotation> rotations;
+  rotations.reserve(groups);
+  for (std::optional<Rotation>& rotation : made) rotations.push_back(std::move(rotation).value());
+  ASSIGN_OR_RETURN(LaneTiles tiles, LaneTiles::Build(items, rotations));
+  return std::make_unique<DealtShard>(std::move(items), std::move(rotations), std::move(tiles),
+                                      std::move(rules));
+}
+
+LoadMemory DealtShard::MemoryToOpen(const pb::IndexDescription& index, uint32_t number) {
+  const uint64_t dim = std::max(1U, index.dim());
+  const uint64_t file = index.shards(static_cast<int>(number)).bytes();
+  const uint64_t groups = GroupsOfAShard(index.shards_size());
+  const uint64_t lists = std::clamp<uint64_t>(index.items() / kListItems, 1, kMostDealtLists);
+  const uint64_t items = file / ((dim * sizeof(float)) + sizeof(int64_t));
+  // Each group loses a part of a lane to each list, and a tile may end early with its window.
+  const uint64_t places =
+      items + (groups * ((lists * kLaneItems) + (((lists / (kWindow / 2)) + 4) * kTileItems)));
+  const uint64_t place = (CodeAxes(dim) / 4) + ByteWidth(dim) + sizeof(Residual) + sizeof(uint32_t) + 1;
+  const uint64_t rotation = RotatedDim(dim) * CodeAxes(dim) * sizeof(double);
+  // Ordering the items takes a few numbers for each. A thread makes a rotation, or holds a tile as doubles.
+  return {
+      file + AttributeBytes(index, items) + (places * place) + (3 * groups * rotation) +
+          ((lists + 64) * dim * sizeof(float)) + sizeof(DealtShard),
+      {.once = 32 * places, .each_thread = std::max(6 * rotation, 4 * kTileItems * dim * sizeof(double))}};
+}
+
+DealtShard::DealtShard(Items items, std::vector<Rotation> rotations, LaneTiles tiles,
+                       std::shared_ptr<const Rulebook> rules)
+    : items_(std::move(items)),
+      rotations_(std::move(rotations)),
+      tiles_(std::move(tiles)),
+      rules_(std::move(rules)),
+      lists_(ViewOf(items_.centroids, items_.dim)),
+      attributes_({items_.attributes, tiles_.places().items(), tiles_.places().every_item()}, items_.ids) {
+  for (uint32_t group = 0; group < rotations_.size(); ++group) {
+    const size_t first = tiles_.FirstOf(group);
+    const size_t count = tiles_.FirstOf(group + 1) - first;
+    const size_t runs = (count + kSliceTiles - 1) / kSliceTiles * kSliceRuns;
+    for (size_t run = 0; run < runs; ++run)
+      runs_.push_back({group, first + (run * count / runs), first + ((run + 1) * count / runs)});
+  }
+}
+
+const DealtQueries& DealtShard::QueriesOf(ScanJob& job) const {
+  return job.Derived<DealtQueries>(
+      [&] { return std::make_unique<DealtQueries>(job, lists_, rotations_.front()); });
+}
+
+}  // namespace genpin

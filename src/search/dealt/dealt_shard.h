@@ -1,0 +1,72 @@
+// The replica's half of an index that was dealt at random.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "search/dealt/dealt_queries.h"
+#include "search/dealt/lane_tiles.h"
+#include "search/dealt/look_rules.h"
+#include "search/scan/back_end.h"
+
+namespace genpin {
+
+// Thread-safe. It reads nothing from disk once it is open.
+class DealtShard final : public LoadedShard {
+ public:
+  // A group has a multiple of so many runs, so that no slice of as many spans two.
+  static constexpr size_t kSliceRuns = 8;
+  // No such slice has more tiles.
+  static constexpr size_t kSliceTiles = 128;
+
+  // DATA_LOSS if the file is not that shard of `index`, which has groups.
+  static absl::StatusOr<std::unique_ptr<DealtShard>> Open(const pb::IndexDescription& index,
+                                                          const pb::SearchSettings& settings, uint32_t number,
+                                                          const Path& path);
+  static LoadMemory MemoryToOpen(const pb::IndexDescription& index, uint32_t number);
+
+  DealtShard(Items items, std::vector<Rotation> rotations, LaneTiles tiles,
+             std::shared_ptr<const Rulebook> rules);
+
+  uint32_t number() const override { return items_.shard; }
+  size_t dim() const override { return items_.dim; }
+  size_t size() const override { return items_.size(); }
+  size_t runs() const override { return runs_.size(); }
+  ShardAttributes& attributes() const override { return attributes_; }
+  void Prepare(ScanJob& job) const override { QueriesOf(job); }
+  Eligibility Hide(IdTest hide) const override {
+    return tiles_.places().Hide([&](uint32_t item) { return hide(items_.ids[item]); });
+  }
+  Eligibility Show(const Eligibility& before, IdTest show) const override {
+    return tiles_.places().Show(before, [&](uint32_t item) { return show(items_.ids[item]); });
+  }
+
+  // Some tiles of one group.
+  struct Stretch {
+    uint32_t group;  // within the shard
+    size_t first;
+    size_t end;
+  };
+  const Stretch& Run(size_t run) const { return runs_[run]; }
+
+  const Items& items() const { return items_; }
+  const LaneTiles& tiles() const { return tiles_; }
+  const Rulebook& rules() const { return *rules_; }
+  const Rotation& RotationOf(uint32_t group) const { return rotations_[group]; }
+  // Among all of the index.
+  uint32_t NumberOf(uint32_t group) const { return (number() * rotations_.size()) + group; }
+  const DealtQueries& QueriesOf(ScanJob& job) const;
+
+ private:
+  Items items_;
+  std::vector<Rotation> rotations_;
+  LaneTiles tiles_;
+  std::shared_ptr<const Rulebook> rules_;
+  ListScorer lists_;
+  std::vector<Stretch> runs_;
+  mutable ShardAttributes attributes_;
+};
+
+}  // namespace genpin

@@ -1,0 +1,122 @@
+// The inner loops of the scan of a dealt shard. kernels_portable.cc says what each does in the plainest way,
+// and the others do the same faster.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+
+#include "search/codes/ahead.h"
+#include "search/codes/code_kernels.h"
+#include "search/codes/loss_table.h"
+#include "search/dealt/lanes.h"
+
+namespace genpin {
+
+// So many queries visit a tile together.
+inline constexpr size_t kCrowd = 128;
+// A byte for each of them.
+struct alignas(64) CrowdBytes : std::array<uint8_t, kCrowd> {};
+
+inline constexpr int kShapeCount = kShapes.size();
+// In place of a shape: all rows are tested, or none can reach the threshold.
+inline constexpr uint8_t kSwept = kShapeCount;
+inline constexpr uint8_t kSkipped = kShapeCount + 1;
+
+// The time of a look, in reads of a line.
+constexpr int WorkOf(const Shape& shape) { return shape.look.Lines() + (shape.digits > 0 ? 8 : 2); }
+
+// The bars that a crowd meets, and which look it takes.
+struct alignas(64) LookRules {
+  LossTable table;
+  LossTable::ByDepth shapes;  // by a tile's soft depth
+  // By the depth of its deepest lane. Only the last shape may then meet a start of 0, or the last depth.
+  LossTable::ByDepth least_shapes;
+  // A tile is swept for the queries that have all of its lists this deep, if there are enough of them.
+  int sweep_depth = kDepths;
+  int least_swept = 0;
+};
+
+// What a look reads of a query, after one group's rotation: where it is lowest, highest, second lowest...
+struct alignas(64) Picks : std::array<Pick, 2 * kShapes[kShapeCount - 1].look.ranks[0]> {
+  int16_t sieve_start;  // there is room for it here
+};
+
+// The sieve adds weights in bytes, which saturate. Axis i goes to sum i % kSieveSums, and the sums are
+// widened after each kSievePiece axes. A query's start allows for what that may take off.
+inline constexpr size_t kSieveSums = 4;
+inline constexpr size_t kSievePiece = 128;
+
+// Some queries, as the tiles of one group and one window need them.
+struct Crowd {
+  // The depth of each list's longest item, by query and slot, and the other way round.
+  alignas(64) std::array<std::array<uint8_t, kWindow>, kCrowd> windows;
+  std::array<CrowdBytes, kWindow> depths;
+  std::array<Picks, kCrowd> picks;
+  // The low and the high byte of each query's start. An item passes the sieve if its cut is 0, or if this
+  // and the sum of weight times code reach half of its cut times CutUnit.
+  std::array<CrowdBytes, 2> sieve_starts;
+  const CrowdBytes* weights;  // by axis, signed
+  const LookRules* rules;
+  size_t axes;
+  size_t size;
+};
+
+// Which look each query of a crowd takes at a tile.
+struct alignas(64) TilePlan {
+  size_t lookers() const { return firsts[kSwept]; }
+  std::span<const uint8_t> swept() const { return {&order[firsts[kSwept]], &order[firsts[kSkipped]]}; }
+
+  // The queries by shape, and in their own order within one. After them come any numbers under kCrowd.
+  std::array<uint8_t, kCrowd + 64> order;
+  std::array<uint8_t, kSkipped + 1> firsts;  // of each shape, in that order
+  uint32_t lines;                            // that all looks read
+  uint32_t work;                             // and their WorkOf
+};
+
+// Memory to fetch, a little at each step.
+struct Fetching {
+  Ahead::Stream stream;
+  uint32_t pace = 0;  // bytes for each 256 of work
+};
+
+// One thread's working memory, most of which is seldom touched.
+struct VisitRoom {
+  static constexpr size_t kMostPairs = (kCrowd * kTileItems) + 64;
+
+  // The items that passed each looker's look, in the plan's order.
+  std::array<Bits, kCrowd + 4> passed;
+  // Each is kTileItems times the looker's place in that order, plus the item.
+  std::array<uint32_t, kMostPairs> pairs;
+  // For the kernels' own use.
+  std::array<uint16_t, (kCrowd * kTileItems / 32) + 64> parts;
+  std::array<uint32_t, kMostPairs> bits;
+  std::array<uint32_t, kMostPairs> firsts;
+};
+
+struct DealtKernels {
+  // Sets to[i][row] to from[row * stride + i], for i under 32 and `rows` rounded up to 64.
+  void (*turn)(const uint8_t* from, size_t stride, size_t rows, CrowdBytes* to);
+  void (*plan)(const LaneTile& tile, const Crowd& crowd, TilePlan& plan);
+  // Fills `room.passed`, and leaves out the `hidden` items. It may pass more than the portable one.
+  void (*look)(const LaneTile& tile, const Bits& hidden, const Crowd& crowd, const TilePlan& plan,
+               VisitRoom& room, Fetching& fetching);
+  // Writes `room.pairs` for the bits of the first so many of `room.passed`, and returns how many.
+  size_t (*list)(size_t lookers, VisitRoom& room);
+  // Moves to the front those of the first so many `room.pairs` that pass, and returns how many. It may pass
+  // more than the portable one.
+  size_t (*sieve)(const LaneTile& tile, const Crowd& crowd, const TilePlan& plan, size_t pairs,
+                  VisitRoom& room, Fetching& fetching);
+};
+
+// For the best instruction set that this machine has.
+const DealtKernels& DealtKernelsHere();
+
+extern const DealtKernels kPortableDealtKernels;
+// Needs VBMI2 and GFNI too.
+extern const DealtKernels kAvx512DealtKernels;
+
+// What the soft maximum of two depths adds to the greater, by their difference. It is 0 from 63 on.
+extern const std::array<uint8_t, 64> kSoftGains;
+
+}  // namespace genpin

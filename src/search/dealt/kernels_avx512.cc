@@ -1,0 +1,434 @@
+// These lean on shuffles of bytes across a whole line, which Highway has no single operation for.
+#include "hwy/base.h"
+#include "search/dealt/kernels.h"
+
+#if HWY_ARCH_X86_64
+#include <immintrin.h>
+
+#include <bit>
+#include <cstring>
+#include <utility>
+
+HWY_PUSH_ATTRIBUTES(
+    "avx2,bmi,bmi2,popcnt,avx512f,avx512vl,avx512dq,avx512bw,avx512vbmi,avx512vbmi2,avx512vpopcntdq,gfni")
+#define GENPIN_INLINED __attribute__((always_inline))
+
+// NOLINTBEGIN(portability-simd-intrinsics)
+namespace genpin {
+namespace {
+
+using Line = __m512i;
+
+HWY_INLINE Line Load(const void* at) { return _mm512_loadu_si512(at); }
+HWY_INLINE void Store(void* at, Line value) { _mm512_storeu_si512(at, value); }
+HWY_INLINE Line Bytes(int value) { return _mm512_set1_epi8(static_cast<char>(value)); }
+HWY_INLINE Line Shorts(int value) { return _mm512_set1_epi16(static_cast<int16_t>(value)); }
+// In a table of 64 bytes, and of 128.
+HWY_INLINE Line LookUp64(const void* table, Line at) { return _mm512_permutexvar_epi8(at, Load(table)); }
+HWY_INLINE Line LookUp(const void* table, Line at) {
+  return _mm512_permutex2var_epi8(Load(table), at, Load(static_cast<const char*>(table) + 64));
+}
+HWY_INLINE Line Capped(Line depths) { return _mm512_min_epu8(depths, Bytes(kDepths - 1)); }
+
+struct alignas(64) Pattern : std::array<uint8_t, 64> {
+  constexpr explicit Pattern(auto value) : array() {
+    for (int i = 0; i < 64; ++i) (*this)[i] = value(i);
+  }
+};
+constexpr Pattern kIota([](int i) { return i; });
+constexpr Pattern kFourths([](int i) { return 4 * i; });
+constexpr Pattern kBitOf([](int i) { return 1 << i % 8; });
+constexpr Pattern kLowerHalves([](int i) { return (i / 2) + (i % 2 * 64); });
+constexpr Pattern kUpperHalves([](int i) { return (i / 2) + (i % 2 * 64) + 32; });
+
+// Rotates the bits of each byte's number among 32 lines by one.
+HWY_INLINE void Riffle(const Line* from, Line* to) {
+#pragma GCC unroll 32
+  for (int i = 0; i < 32; ++i)
+    to[i] = _mm512_permutex2var_epi8(from[i / 2], Load(i % 2 ? &kUpperHalves : &kLowerHalves),
+                                     from[16 + (i / 2)]);
+}
+
+void Turn(const uint8_t* from, size_t stride, size_t rows, CrowdBytes* to) {
+  for (size_t first = 0; first < rows; first += 64) {
+    const auto row = [&](size_t i) GENPIN_INLINED {
+      return _mm256_loadu_si256(reinterpret_cast<const __m256i*>(from + ((first + i) * stride)));
+    };
+    Line one[32];
+    Line other[32];
+#pragma GCC unroll 32
+    for (size_t i = 0; i < 32; ++i)
+      one[i] = _mm512_inserti64x4(_mm512_castsi256_si512(row(2 * i)), row((2 * i) + 1), 1);
+#pragma GCC unroll 3
+    for (int round = 0; round < 3; ++round) {
+      Riffle(one, other);
+      Riffle(other, one);
+    }
+#pragma GCC unroll 32
+    for (size_t i = 0; i < 32; ++i) Store(&to[i][first], one[i]);
+  }
+}
+
+// For the 64 queries from `first`.
+HWY_INLINE Line ShapesFor(const LaneTile& tile, const Crowd& crowd, size_t first, uint64_t& deep) {
+  Line soft{};
+  Line most{};
+  Line least = Bytes(UINT8_MAX);
+  for (const LaneTile::Part& part : tile.parts()) {
+    const Line list = Load(&crowd.depths[part.slot][first]);
+    const Line own = _mm512_subs_epu8(list, Bytes(part.lag));
+    const Line longest = _mm512_subs_epu8(list, Bytes(part.least_class));
+    most = _mm512_max_epu8(most, longest);
+    least = _mm512_min_epu8(least, longest);
+    const Line high = _mm512_max_epu8(soft, own);
+    const Line low = _mm512_min_epu8(soft, own);
+    const Line gap = _mm512_min_epu8(_mm512_sub_epi8(high, low), Bytes(63));
+    soft = _mm512_adds_epu8(high, _mm512_min_epu8(low, LookUp64(&kSoftGains, gap)));
+  }
+  const LookRules& rules = *crowd.rules;
+  const Line shapes =
+      _mm512_max_epu8(LookUp(&rules.shapes, Capped(soft)), LookUp(&rules.least_shapes, Capped(most)));
+  const __mmask64 visits =
+      _mm512_mask_test_epi8_mask(_bzhi_u64(~uint64_t{0}, crowd.size - first), most, most);
+  deep = _mm512_mask_cmpge_epu8_mask(visits, _mm512_min_epu8(least, soft), Bytes(rules.sweep_depth));
+  return _mm512_mask_mov_epi8(Bytes(kSkipped), visits, shapes);
+}
+
+// Each of these is compiled for crowds that fit one line, and two.
+template <int kHalves>
+void PlanFor(const LaneTile& tile, const Crowd& crowd, TilePlan& plan) {
+  uint64_t deep[2]{};
+  Line shapes[kHalves];
+  for (int half = 0; half < kHalves; ++half) shapes[half] = ShapesFor(tile, crowd, 64 * half, deep[half]);
+  if (std::popcount(deep[0]) + std::popcount(deep[1]) >= crowd.rules->least_swept) {
+    for (int half = 0; half < kHalves; ++half)
+      shapes[half] = _mm512_mask_mov_epi8(shapes[half], deep[half], Bytes(kSwept));
+  }
+  size_t size = 0;
+  size_t lines = 0;
+  size_t work = 0;
+#pragma GCC unroll 16
+  for (int shape = 0; shape <= kSwept; ++shape) {
+    const size_t first = plan.firsts[shape] = size;
+#pragma GCC unroll 2
+    for (int half = 0; half < kHalves; ++half) {
+      const __mmask64 own = _mm512_cmpeq_epi8_mask(shapes[half], Bytes(shape));
+      const Line numbers = Load(&kIota) | Bytes(64 * half);
+      // On Zen, the form that zeroes the rest waits for the register's last value.
+      Store(&plan.order[size], _mm512_mask_compress_epi8(numbers, own, numbers));
+      size += std::popcount(uint64_t{own});
+    }
+    if (shape == kSwept) break;
+    lines += (size - first) * kShapes[shape].look.Lines();
+    work += (size - first) * WorkOf(kShapes[shape]);
+  }
+  plan.firsts[kSkipped] = size;
+  plan.lines = lines;
+  plan.work = work;
+}
+
+void Plan(const LaneTile& tile, const Crowd& crowd, TilePlan& plan) {
+  (crowd.size > 64 ? PlanFor<2> : PlanFor<1>)(tile, crowd, plan);
+}
+
+// Adds up a shortfall for each item of a tile, with a line for each digit. A full adder takes two bits at
+// once, and a carry waits until there is a second for its digit.
+template <int kNumber>
+class Counter {
+ public:
+  HWY_INLINE explicit Counter(Line starts) {
+#pragma GCC unroll 8
+    for (int d = 0; d < kDigits; ++d) digits_[d] = _mm512_gf2p8affine_epi64_epi8(starts, Bytes(1 << d), 0);
+  }
+
+  template <int... kRanks>
+  HWY_INLINE Line Overflows(const uint64_t* codes, const Pick* picks, std::integer_sequence<int, kRanks...>) {
+    (AddRank<kRanks>(codes + picks[2 * kRanks], codes + picks[(2 * kRanks) + 1]), ...);
+    Flush<1, Carried(kLook.ranks[0])>();
+    return over_;
+  }
+
+ private:
+  static constexpr Look kLook = kShapes[kNumber].look;
+  static constexpr int kDigits = kShapes[kNumber].digits;
+
+  // Adds `a` and `b` to the digit, or `a` and the opposite of `b`, and returns the carry.
+  template <bool kOpposite>
+  static HWY_INLINE Line Add(Line& digit, Line a, Line b) {
+    asm("" : "+v"(b));  // Or GCC loads it twice.
+    digit = _mm512_ternarylogic_epi64(digit, a, b, kOpposite ? 0x69 : 0x96);
+    return _mm512_ternarylogic_epi64(a, b, digit, kOpposite ? 0x71 : 0xd4);
+  }
+
+  template <int kRank>
+  HWY_INLINE void AddRank(const uint64_t* low, const uint64_t* high) {
+    constexpr int kDigit = std::countr_zero(static_cast<unsigned>(kLook.HighWeight(kRank)));
+    Carry<kDigit + 1, Carried(kRank)>(Add<true>(digits_[kDigit], Load(low), Load(high)));
+    if constexpr (kDigit > 0) {
+      Carry<kDigit, Carried(kRank) + (2 << kDigit)>(
+          Add<true>(digits_[kDigit - 1], Load(low + (kAxisWords / 2)), Load(high + (kAxisWords / 2))));
+    }
+  }
+
+  // The worth of all carries of the first ranks. Its binary digits tell where one waits for a second.
+  static constexpr int Carried(int ranks) {
+    int sum = 0;
+    for (int rank = 0; rank < ranks; ++rank)
+      sum += kLook.HighWeight(rank) == 1 ? 2 : 3 * kLook.HighWeight(rank);
+    return sum;
+  }
+
+  template <int kDigit, int kCarried>
+  HWY_INLINE void Carry(Line carry) {
+    if constexpr (kDigit == kDigits) {
+      over_ |= carry;
+    } else if constexpr ((kCarried >> kDigit) % 2 == 1) {
+      Carry<kDigit + 1, kCarried>(Add<false>(digits_[kDigit], waiting_[kDigit], carry));
+    } else {
+      waiting_[kDigit] = carry;
+    }
+  }
+
+  // Adds the carries that still wait. No sum is needed after those.
+  template <int kDigit, int kCarried>
+  HWY_INLINE void Flush() {
+    if constexpr (kDigit < kDigits) {
+      constexpr int kWaiting = kCarried & (1 << kDigit);
+      if constexpr (kWaiting != 0) Carry<kDigit + 1, kCarried>(digits_[kDigit] & waiting_[kDigit]);
+      Flush<kDigit + 1, kCarried + kWaiting>();
+    }
+  }
+
+  Line digits_[kDigits];
+  Line waiting_[kDigits];
+  Line over_{};
+};
+
+// For the queries that take one shape, if there are any.
+template <int kNumber, int kHalves>
+HWY_INLINE void LookWith(const LaneTile& tile, Line shown, const Crowd& crowd, const TilePlan& plan,
+                         Bits* passed, const char*& ahead, size_t pace) {
+  constexpr Shape kShape = kShapes[kNumber];
+  constexpr bool kLast = kNumber == kShapeCount - 1;
+  constexpr size_t kFetched = ((WorkOf(kShape) + 4) / (8 * kHalves)) + 1;
+  const uint8_t* place = &plan.order[plan.firsts[kNumber]];
+  const uint8_t* const end = &plan.order[plan.firsts[kNumber + 1]];
+  if (place == end) return;
+  passed += plan.firsts[kNumber];
+  const size_t step = std::min(64 * kFetched, pace * WorkOf(kShape) / 256);
+  const uint64_t* codes = tile.codes()->high.words.data();
+  const Line slots = Load(&tile.slots);
+  const Line classes = Load(&tile.classes);
+  const Line shallow_starts = Load(crowd.rules->table.starts[kNumber].data());
+  const Line deep_starts = Load(&crowd.rules->table.starts[kNumber][64]);
+  const auto starts_of = [&](size_t query) GENPIN_INLINED {
+    const Line lists =
+        _mm512_castsi256_si512(_mm256_load_si256(reinterpret_cast<const __m256i*>(&crowd.windows[query])));
+    const Line depths = _mm512_subs_epu8(_mm512_permutexvar_epi8(slots, lists), classes);
+    return _mm512_permutex2var_epi8(shallow_starts, kLast ? Capped(depths) : depths, deep_starts);
+  };
+  // Each look waits for its starts, so those are found during the look before it.
+  size_t next_query = *place;
+  Line next_starts = starts_of(next_query);
+  do {
+    const Pick* picks = crowd.picks[std::exchange(next_query, *++place)].data();
+#pragma GCC unroll 32
+    for (size_t i = 0; i < kFetched; ++i) __builtin_prefetch(ahead + (64 * i));
+    ahead += step;
+    // Or GCC works out addresses before the loop, and keeps them on the stack.
+    asm volatile("" : "+r"(codes), "+r"(picks));
+    Line bits = shown;
+    if constexpr (kShape.digits == 0) {
+      constexpr int kLines = kShape.look.Lines();
+#pragma GCC unroll 16
+      for (int i = 0; i < kLines; i += 2)
+        bits = _mm512_ternarylogic_epi64(bits, Load(codes + picks[i]), Load(codes + picks[i + 1]), 0x20);
+    } else {
+      Counter<kNumber> counter(next_starts);
+      const __mmask64 counted = _mm512_test_epi8_mask(next_starts, next_starts);
+      next_starts = starts_of(next_query);
+      const Line over =
+          counter.Overflows(codes, picks, std::make_integer_sequence<int, kShape.look.ranks[0]>());
+      bits &= ~(kLast ? _mm512_maskz_mov_epi8(counted, over) : over);
+    }
+    Store(passed++, bits);
+  } while (place != end);
+}
+
+template <int kHalves, int... kNumbers>
+HWY_NOINLINE void LookFor(const LaneTile& tile, const Bits& hidden, const Crowd& crowd, const TilePlan& plan,
+                          Bits* HWY_RESTRICT passed, Fetching& fetching,
+                          std::integer_sequence<int, kNumbers...> /*shapes*/) {
+  const char* ahead = fetching.stream.next;
+  const Line shown = ~Load(&hidden);
+  (LookWith<kNumbers, kHalves>(tile, shown, crowd, plan, passed, ahead, fetching.pace), ...);
+  fetching.stream.next = ahead;
+}
+
+void LookAt(const LaneTile& tile, const Bits& hidden, const Crowd& crowd, const TilePlan& plan,
+            VisitRoom& room, Fetching& fetching) {
+  constexpr auto kAll = std::make_integer_sequence<int, kShapeCount>();
+  if (crowd.size > 64) return LookFor<2>(tile, hidden, crowd, plan, room.passed.data(), fetching, kAll);
+  LookFor<1>(tile, hidden, crowd, plan, room.passed.data(), fetching, kAll);
+}
+
+// Lists the parts of 32 items in which some passed, four lines at a time.
+HWY_INLINE size_t ListParts(size_t lookers, VisitRoom& room) {
+  std::fill_n(&room.passed[lookers], 3, Bits{});
+  size_t parts = 0;
+  Line first{};
+  for (size_t i = 0; i < lookers; i += 4, first = _mm512_add_epi16(first, Shorts(64))) {
+    const auto of = [&](size_t k) GENPIN_INLINED {
+      return _mm512_test_epi32_mask(Load(&room.passed[i + k]), Load(&room.passed[i + k]));
+    };
+    const uint64_t some = _mm512_kunpackd(_mm512_kunpackw(of(3), of(2)), _mm512_kunpackw(of(1), of(0)));
+    const Line numbers = _mm512_mask_compress_epi8(Load(&kIota), some, Load(&kIota));
+    Store(&room.parts[parts], _mm512_cvtepu8_epi16(_mm512_castsi512_si256(numbers)) | first);
+    if (std::popcount(some) > 32)
+      Store(&room.parts[parts + 32], _mm512_cvtepu8_epi16(_mm512_extracti64x4_epi64(numbers, 1)) | first);
+    parts += std::popcount(some);
+  }
+  Store(&room.parts[parts], Line{});
+  return parts;
+}
+
+// Takes the lowest bit of each part, and queues what is left of it. That has hardly a branch to mispredict.
+size_t List(size_t lookers, VisitRoom& room) {
+  const size_t parts = ListParts(lookers, room);
+  size_t count = 0;
+  size_t tail = 0;
+  const auto take = [&](Line bits, Line firsts, size_t left) GENPIN_INLINED {
+    const size_t taken = std::min<size_t>(16, left);
+    const Line less = _mm512_add_epi32(bits, _mm512_set1_epi32(-1));
+    Store(&room.pairs[count], firsts | _mm512_popcnt_epi32(~bits & less));
+    const __mmask16 more = _mm512_mask_test_epi32_mask(_bzhi_u32(~0U, taken), bits, less);
+    Store(&room.bits[tail], _mm512_mask_compress_epi32(bits, more, bits & less));
+    Store(&room.firsts[tail], _mm512_mask_compress_epi32(firsts, more, firsts));
+    tail += std::popcount(uint32_t{more});
+    count += taken;
+  };
+  for (size_t i = 0; i < parts; i += 16) {
+    const Line numbers =
+        _mm512_cvtepu16_epi32(_mm256_loadu_si256(reinterpret_cast<const __m256i*>(&room.parts[i])));
+    take(_mm512_i32gather_epi32(numbers, room.passed.data(), 4), _mm512_slli_epi32(numbers, 5), parts - i);
+  }
+  for (size_t head = 0; head < tail; head = count - parts)
+    take(Load(&room.bits[head]), Load(&room.firsts[head]), tail - head);
+  return count;
+}
+
+// 64 pairs side by side, each in a byte. A shuffle picks each one's byte from a line of the tile as it lies,
+// and another its query's weight. So nothing is transposed, and nothing is summed across lanes.
+template <int kHalves>
+class SievedPairs {
+ public:
+  HWY_INLINE SievedPairs(const uint32_t* pairs, const TilePlan& plan)
+      : lanes_(Field(pairs, 3)),
+        queries_(LookUp(&plan.order, Field(pairs, 9))),
+        bit_(LookUp64(&kBitOf, Field(pairs, 0))) {}
+
+  HWY_INLINE uint64_t Lost(const LaneTile& tile, const Crowd& crowd, Ahead::Stream& stream) {
+    const Line low = ByQuery(crowd.sieve_starts[0]);
+    const Line high = ByQuery(crowd.sieve_starts[1]);
+    sums_[0] = _mm512_unpacklo_epi8(low, high);
+    sums_[1] = _mm512_unpackhi_epi8(low, high);
+    for (size_t axis = 0; axis < crowd.axes; axis += kSievePiece)
+      AddPiece(tile.codes() + axis, crowd.weights + axis, std::min(kSievePiece, crowd.axes - axis), stream);
+    const Line cuts = LookUp(&crowd.rules->table.cuts, Depths(tile, crowd));
+    const Line unit = Shorts(-CutUnit(crowd.axes) / 2 & UINT8_MAX);
+    sums_[0] = _mm512_add_epi16(sums_[0], _mm512_maddubs_epi16(_mm512_unpacklo_epi8(cuts, cuts), unit));
+    sums_[1] = _mm512_add_epi16(sums_[1], _mm512_maddubs_epi16(_mm512_unpackhi_epi8(cuts, cuts), unit));
+    return _mm512_movepi8_mask(_mm512_packs_epi16(sums_[0], sums_[1])) & _mm512_test_epi8_mask(cuts, cuts);
+  }
+
+ private:
+  // Of each pair, the eight bits from `shift`.
+  static HWY_INLINE Line Field(const uint32_t* pairs, int shift) {
+    const auto at = [&](int i) GENPIN_INLINED { return _mm512_srli_epi32(Load(pairs + (16 * i)), shift); };
+    return _mm512_mask_blend_epi64(0xf0, _mm512_permutex2var_epi8(at(0), Load(&kFourths), at(1)),
+                                   _mm512_permutex2var_epi8(at(2), Load(&kFourths), at(3)));
+  }
+  HWY_INLINE Line ByQuery(const CrowdBytes& bytes) const {
+    return kHalves == 1 ? LookUp64(&bytes, queries_) : LookUp(&bytes, queries_);
+  }
+
+  HWY_INLINE void AddWhereSet(Line& sum, const Bits& line, Line weight) const {
+    // With the intrinsic, GCC copies the sum each time.
+    asm("vpaddsb %2, %0, %0%{%1%}"
+        : "+v"(sum)
+        : "Yk"(_mm512_test_epi8_mask(LookUp64(&line, lanes_), bit_)), "v"(weight));
+  }
+
+  HWY_INLINE void AddPiece(const Codes* codes, const CrowdBytes* weights, size_t axes,
+                           Ahead::Stream& stream) {
+    Line highs[kSieveSums]{};
+    Line lows[kSieveSums]{};
+#pragma GCC unroll 1
+    for (const Codes* const end = codes + axes; codes != end; codes += 16, weights += 16) {
+      stream.Fetch<2 / kHalves>();
+#pragma GCC unroll 16
+      for (size_t i = 0; i < 16; ++i) {
+        const Line weight = ByQuery(weights[i]);
+        AddWhereSet(highs[i % kSieveSums], codes[i].high, weight);
+        AddWhereSet(lows[i % kSieveSums], codes[i].low, weight);
+      }
+    }
+    const Line worths = Shorts(2 + (1 << 8));
+#pragma GCC unroll 4
+    for (size_t i = 0; i < kSieveSums; ++i) {
+      sums_[0] =
+          _mm512_add_epi16(sums_[0], _mm512_maddubs_epi16(worths, _mm512_unpacklo_epi8(highs[i], lows[i])));
+      sums_[1] =
+          _mm512_add_epi16(sums_[1], _mm512_maddubs_epi16(worths, _mm512_unpackhi_epi8(highs[i], lows[i])));
+    }
+  }
+
+  HWY_INLINE Line Depths(const LaneTile& tile, const Crowd& crowd) const {
+    const Line slots = LookUp64(&tile.slots, lanes_);
+    Line lists{};
+    for (const LaneTile::Part& part : tile.parts())
+      lists = _mm512_mask_mov_epi8(lists, _mm512_cmpeq_epi8_mask(slots, Bytes(part.slot)),
+                                   ByQuery(crowd.depths[part.slot]));
+    return Capped(_mm512_subs_epu8(lists, LookUp64(&tile.classes, lanes_)));
+  }
+
+  Line lanes_;
+  Line queries_;
+  Line bit_;      // of the item in its lane
+  Line sums_[2];  // in 16 bits, in the order that unpacking gives
+};
+
+template <int kHalves>
+size_t SieveFor(const LaneTile& tile, const Crowd& crowd, const TilePlan& plan, size_t count, uint32_t* pairs,
+                Fetching& fetching) {
+  Ahead::Stream stream = fetching.stream;
+  size_t kept = 0;
+  for (size_t first = 0; first < count; first += 64) {
+    const uint64_t lost = SievedPairs<kHalves>(pairs + first, plan).Lost(tile, crowd, stream);
+    const uint64_t passed = _bzhi_u64(~lost, std::min<size_t>(64, count - first));
+#pragma GCC unroll 4
+    for (size_t i = 0; i < 64; i += 16) {
+      const Line some = Load(pairs + first + i);
+      const auto own = static_cast<uint16_t>(passed >> i);
+      Store(pairs + kept, _mm512_mask_compress_epi32(some, own, some));
+      kept += std::popcount(own);
+    }
+  }
+  fetching.stream = stream;
+  return kept;
+}
+
+size_t SieveAll(const LaneTile& tile, const Crowd& crowd, const TilePlan& plan, size_t pairs, VisitRoom& room,
+                Fetching& fetching) {
+  return (crowd.size > 64 ? SieveFor<2> : SieveFor<1>)(tile, crowd, plan, pairs, room.pairs.data(), fetching);
+}
+
+}  // namespace
+
+const DealtKernels kAvx512DealtKernels{Turn, Plan, LookAt, List, SieveAll};
+
+}  // namespace genpin
+// NOLINTEND(portability-simd-intrinsics)
+
+HWY_POP_ATTRIBUTES
+#endif

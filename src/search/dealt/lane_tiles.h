@@ -1,0 +1,64 @@
+// The items of a dealt shard as a scan reads them. Within a group, each list is ordered by the length of its
+// mapped residuals and cut into lanes. The lanes of a block of like lists are merged by length, and cut into
+// tiles. None of that depends on a rotation.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "base/pages.h"
+#include "search/codes/places.h"
+#include "search/dealt/lanes.h"
+#include "search/format/items.h"
+
+namespace genpin {
+
+// An item's depth for a query is its own size plus the query's reach in its list. Both are logarithms,
+// rounded up: of the mapped residual's length, and of the inverse of the length that it needs along the
+// query.
+struct Residual {
+  float radius;  // rounded up
+  int16_t size;
+  uint16_t list;
+};
+
+// Immutable and thread-safe.
+class LaneTiles {
+ public:
+  // There is a rotation for each of the shard's groups. Uses all cores.
+  static absl::StatusOr<LaneTiles> Build(const Items& items, std::span<const Rotation> rotations);
+
+  // The groups' tiles lie end to end. `group` may be one past the last.
+  size_t FirstOf(size_t group) const { return firsts_[group]; }
+  // Those are this far apart, with their codes.
+  size_t stride() const { return stride_; }
+  // `tile` may be a few past the last, whose memory can be fetched.
+  const char* Address(size_t tile) const { return tiles_.data() + (tile * stride_); }
+  const LaneTile& At(size_t tile) const { return *reinterpret_cast<const LaneTile*>(Address(tile)); }
+  // The residuals at 8 bits, from that place on.
+  const uint8_t* Rows(size_t place) const { return &rows_[place * width_]; }
+
+  const Places& places() const { return places_; }
+  const Residual& ResidualAt(size_t place) const { return residuals_[place]; }
+  // By list, the greatest size of an item. A window's worth of padding follows.
+  std::span<const int16_t> list_sizes() const { return list_sizes_; }
+
+ private:
+  LaneTiles() = default;
+  void Fill(size_t number, std::span<const uint32_t> members, const Items& items, const Rotation& rotation);
+  void DescribeLanes(size_t number, std::span<const uint32_t> members);
+
+  size_t stride_ = 0;
+  size_t width_ = 0;
+  std::vector<size_t> firsts_;
+  std::vector<int16_t> list_sizes_;
+  Pages memory_;
+  std::span<char> tiles_;
+  std::span<uint8_t> rows_;
+  std::span<Residual> residuals_;
+  Places places_;
+};
+
+}  // namespace genpin

@@ -1,0 +1,44 @@
+// A tile of a dealt shard. It has 64 lanes, each of 8 items from one list and of about one length. A lane is
+// one byte of each line of codes, so a look can give each lane a bar of its own.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+
+#include "search/codes/rotation.h"
+#include "search/codes/row_kernels.h"
+
+namespace genpin {
+
+inline constexpr size_t kLaneItems = 8;
+inline constexpr size_t kTileLanes = kTileItems / kLaneItems;
+// A tile's lists lie in a window of so many, which begins at a multiple of half that.
+inline constexpr size_t kWindow = 32;
+// Depths, over which a look passes e times as many items.
+inline constexpr double kFade = 7;
+
+// Its codes follow it in memory.
+struct alignas(128) LaneTile {
+  // The lanes of one list.
+  struct Part {
+    uint8_t slot;
+    uint8_t least_class;
+    uint8_t lag;  // they pass as many items as a whole tile of this class
+  };
+
+  std::span<const Part> parts() const { return std::span(all_parts).first(part_count); }
+  const Codes* codes() const { return reinterpret_cast<const Codes*>(this + 1); }
+
+  // By lane. Its longest item is so many depths less deep than its list's longest, or more.
+  std::array<uint8_t, kTileLanes> classes;
+  // By lane, its list less `first_list`.
+  std::array<uint8_t, kTileLanes> slots;
+  uint32_t first_list;
+  uint32_t main_list;  // the rows at 8 bits are residuals from its centroid
+  TileRounding rounding;
+  uint32_t part_count;
+  std::array<Part, kWindow> all_parts;
+};
+
+}  // namespace genpin

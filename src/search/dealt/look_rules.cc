@@ -1,0 +1,62 @@
+#include "search/dealt/look_rules.h"
+
+#include <algorithm>
+
+#include "search/codes/look_plan.h"
+#include "search/scan/shared.h"
+
+namespace genpin {
+namespace {
+
+// The time to list and sieve a pair that has passed a look, in reads of a line.
+constexpr double kPairPrice = 6;
+// A sweep fetches all rows and fills whole blocks, so it pays only for many queries.
+constexpr double kSweptCosine = 0.36;
+constexpr int kLeastSwept = 24;
+
+// Likewise. No sieve follows a strict look, so each row comes from memory.
+float RowPrice(size_t dim) { return 8 + (8 * static_cast<float>(ByteWidth(dim)) / 64); }
+
+LookRules StrictRules(const LookPlan& plan, size_t dim) {
+  const float sweep = RowKernelsHere().sweep_cost * static_cast<float>(ByteWidth(dim)) / 64;
+  LookRules rules{.sweep_depth = 1, .least_swept = kLeastSwept};
+  while (rules.sweep_depth < kDepths && plan.Cost(kLevels - rules.sweep_depth) < sweep) ++rules.sweep_depth;
+  return rules;
+}
+
+LookRules LooseRules(const LossTable& table, size_t dim, float cosine_spread) {
+  constexpr uint8_t kLast = kShapeCount - 1;
+  LookRules rules{.table = table,
+                  .shapes = table.CheapestShapes(dim, cosine_spread, kPairPrice),
+                  .sweep_depth = static_cast<int>(-kLevelsPerE * std::log(kSweptCosine)),
+                  .least_swept = kLeastSwept};
+  for (uint8_t& shape : rules.shapes) shape = std::min(shape, kLast);
+  for (uint8_t depth = 0, least = 0; depth < kDepths; ++depth) {
+    least = std::max(least, table.least_shapes[depth]);
+    for (uint8_t shape = least; shape < kLast; ++shape) {
+      if (table.starts[shape][depth] == 0 || depth == kDepths - 1) least = shape + 1;
+    }
+    rules.least_shapes[depth] = least;
+  }
+  return rules;
+}
+
+}  // namespace
+
+absl::StatusOr<std::shared_ptr<const Rulebook>> Rulebook::For(const pb::IndexDescription& index,
+                                                              const pb::SearchSettings& settings) {
+  const float spread = CosineSpread(settings, index.dim());
+  return Shared<Rulebook>(std::tuple(index.loss_table(), index.dim(), spread),
+                          [&]() -> absl::StatusOr<std::shared_ptr<const Rulebook>> {
+                            ASSIGN_OR_RETURN(const LossTable losses, LossTable::Parse(index.loss_table()));
+                            return std::make_shared<const Rulebook>(losses, index.dim(), spread);
+                          });
+}
+
+Rulebook::Rulebook(const LossTable& losses, size_t dim, float cosine_spread)
+    : strict_plan_(dim, kGuaranteedMissChance * kAnyLookShare, cosine_spread, {RowPrice(dim)}),
+      loose_(LooseRules(losses, dim, cosine_spread)),
+      strict_(StrictRules(strict_plan_, dim)),
+      exact_{.sweep_depth = 0} {}
+
+}  // namespace genpin

@@ -1,0 +1,143 @@
+#include "search/dealt/query_kernels.h"
+
+#include <algorithm>
+
+#include "hwy/contrib/sort/vqsort.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "search/dealt/query_kernels.cc"
+#include "hwy/foreach_target.h"
+// After foreach_target.h:
+#include "hwy/contrib/math/math-inl.h"
+#include "hwy/highway.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace genpin::HWY_NAMESPACE {
+namespace {
+
+namespace hn = hwy::HWY_NAMESPACE;
+
+void FindReaches(float* scores, size_t count, const float* errors, float threshold, float offset,
+                 int16_t* reaches) {
+  constexpr hn::ScalableTag<float> kFloats;
+  constexpr hn::Rebind<int16_t, decltype(kFloats)> kShorts;
+  constexpr float kLeastNeed = 1e-37F;  // far below any residual's length
+  constexpr float kMostNeed = 1e38F;
+  for (size_t i = 0; i < count; i += hn::Lanes(kFloats)) {
+    const auto score = hn::Add(hn::LoadU(kFloats, scores + i), hn::LoadU(kFloats, errors + i));
+    hn::StoreU(score, kFloats, scores + i);
+    const auto need = hn::Clamp(hn::Sub(hn::Set(kFloats, threshold), score), hn::Set(kFloats, kLeastNeed),
+                                hn::Set(kFloats, kMostNeed));
+    const auto reach =
+        hn::NegMulAdd(hn::Log(kFloats, need), hn::Set(kFloats, kLevelsPerE), hn::Set(kFloats, offset));
+    hn::StoreU(hn::DemoteTo(kShorts, hn::CeilInt(reach)), kShorts, reaches + i);
+  }
+}
+
+void FillWindows(const int16_t* const* reaches, size_t count, const int16_t* sizes, size_t first_list,
+                 Crowd& crowd) {
+  constexpr hn::CappedTag<int16_t, kWindow> kShorts;
+  constexpr hn::Rebind<uint8_t, decltype(kShorts)> kBytes;
+  for (size_t query = 0; query < count; ++query) {
+    const int16_t* const own = reaches[query] + first_list;
+    for (size_t i = 0; i < kWindow; i += hn::Lanes(kShorts)) {
+      const auto depths =
+          hn::SaturatedAdd(hn::LoadU(kShorts, own + i), hn::LoadU(kShorts, sizes + first_list + i));
+      hn::StoreU(hn::DemoteTo(kBytes, depths), kBytes, &crowd.windows[query][i]);
+    }
+    __builtin_prefetch(own + kWindow + (kWindow / 2) - 1);
+  }
+}
+
+// Writes StepOf each.
+void FindSteps(const double* coordinates, size_t axes, int16_t* steps) {
+  constexpr hn::ScalableTag<double> kDoubles;
+  constexpr hn::Rebind<int32_t, decltype(kDoubles)> kInts;
+  constexpr hn::Rebind<int16_t, decltype(kDoubles)> kShorts;
+  for (size_t i = 0; i < axes; i += hn::Lanes(kDoubles)) {
+    const auto whole = hn::DemoteTo(
+        kInts, hn::Floor(hn::Mul(hn::LoadU(kDoubles, coordinates + i), hn::Set(kDoubles, kStepsPerUnit))));
+    hn::StoreU(hn::Clamp(hn::DemoteTo(kShorts, whole), hn::Set(kShorts, -256), hn::Set(kShorts, 255)),
+               kShorts, steps + i);
+  }
+}
+
+// A key is a step above an axis. Sorting is far faster if that fits 16 bits.
+template <class Key>
+void SortAndPick(const int16_t* steps, size_t axes, Picks& picks) {
+  constexpr size_t kAxes = std::min(kMostAxes, size_t{1} << ((8 * sizeof(Key)) - 9));
+  alignas(64) std::array<Key, kAxes> keys;
+  for (size_t axis = 0; axis < axes; ++axis) keys[axis] = (steps[axis] * Key{kAxes}) + static_cast<Key>(axis);
+  hwy::VQSort(keys.data(), axes, hwy::SortAscending());
+  for (size_t rank = 0; rank < picks.size() / 2; ++rank) {
+    picks[2 * rank] = (keys[rank] & (kAxes - 1)) * kAxisWords;
+    picks[(2 * rank) + 1] = (keys[axes - 1 - rank] & (kAxes - 1)) * kAxisWords;
+  }
+}
+
+// Returns the sieve's start.
+int Weigh(const int16_t* HWY_RESTRICT steps, size_t axes, int8_t* HWY_RESTRICT weights) {
+  int total = 0;
+  int saturated = 0;
+  for (size_t first = 0; first < axes; first += kSievePiece) {
+    constexpr size_t kAtOnce = 32;
+    std::array<int16_t, kAtOnce> rises{};
+    std::array<int16_t, kAtOnce> sums{};
+    for (size_t axis = first; axis < std::min(axes, first + kSievePiece); axis += kAtOnce) {
+#pragma GCC unroll 1
+      for (size_t i = 0; i < kAtOnce; ++i) {
+        const auto weight = static_cast<int16_t>(WeightOf(steps[axis + i]));
+        weights[axis + i] = static_cast<int8_t>(weight);
+        rises[i] = static_cast<int16_t>(rises[i] + std::max<int16_t>(0, weight));
+        sums[i] = static_cast<int16_t>(sums[i] + weight);
+      }
+    }
+    for (const int16_t sum : sums) total += sum;
+    for (size_t sum = 0; sum < kSieveSums; ++sum) {
+      int rise = 0;
+      for (size_t i = sum; i < kAtOnce; i += kSieveSums) rise += rises[i];
+      saturated += std::max(0, rise - INT8_MAX);
+    }
+  }
+  // A code's two bits weigh 3 together. The test of shapes.h counts from its middle, and is twice this one.
+  return (3 * saturated) + ((-3 * total) >> 1);
+}
+
+void PickAxes(const double* coordinates, size_t axes, Picks& picks, int8_t* weights) {
+  alignas(64) std::array<int16_t, kMostAxes> steps;
+  FindSteps(coordinates, axes, steps.data());
+  if (axes == 128) {
+    SortAndPick<int16_t>(steps.data(), 128, picks);
+  } else {
+    SortAndPick<int32_t>(steps.data(), axes, picks);
+  }
+  picks.sieve_start = static_cast<int16_t>(Weigh(steps.data(), axes, weights));
+}
+
+}  // namespace
+}  // namespace genpin::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace genpin {
+
+HWY_EXPORT(FindReaches);
+HWY_EXPORT(FillWindows);
+HWY_EXPORT(PickAxes);
+
+void FindReaches(std::span<float> scores, const float* errors, float threshold, float offset,
+                 int16_t* reaches) {
+  HWY_DYNAMIC_DISPATCH(FindReaches)(scores.data(), scores.size(), errors, threshold, offset, reaches);
+}
+
+void FillWindows(std::span<const int16_t* const> reaches, const int16_t* sizes, size_t first_list,
+                 Crowd& crowd) {
+  HWY_DYNAMIC_DISPATCH(FillWindows)(reaches.data(), reaches.size(), sizes, first_list, crowd);
+}
+
+void PickAxes(std::span<const double> coordinates, Picks& picks, int8_t* weights) {
+  HWY_DYNAMIC_DISPATCH(PickAxes)(coordinates.data(), coordinates.size(), picks, weights);
+}
+
+}  // namespace genpin
+#endif

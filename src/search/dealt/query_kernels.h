@@ -1,0 +1,24 @@
+// The loops that get queries ready for a dealt shard, for the best instruction set that this machine has.
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "search/dealt/kernels.h"
+
+namespace genpin {
+
+// Adds `errors` to the centroids' `scores`, and writes the query's reach in each list (lane_tiles.h):
+// `offset` less the depths of what a residual must add to get to `threshold`. The size is a multiple of 16.
+// All machines that fuse their multiplications get the same.
+void FindReaches(std::span<float> scores, const float* errors, float threshold, float offset,
+                 int16_t* reaches);
+
+// Sets each query's window to its reaches from `first_list` plus `sizes`, within what a byte holds.
+void FillWindows(std::span<const int16_t* const> reaches, const int16_t* sizes, size_t first_list,
+                 Crowd& crowd);
+
+// From a query's rotated coordinates, whose number is a multiple of 32. `weights` gets as many.
+void PickAxes(std::span<const double> coordinates, Picks& picks, int8_t* weights);
+
+}  // namespace genpin

@@ -1,0 +1,172 @@
+// The search of an index that was dealt at random.
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "search/codes/test_targets.h"
+#include "search/cpu/cpu_back_end.h"
+#include "search/fit/test_index.h"
+
+namespace genpin {
+namespace {
+
+// Topics of unequal widths, with lengths that vary.
+Matrix Topics(size_t items, size_t dim, uint64_t seed) {
+  const Matrix topics = Gaussians(12, dim, 1);
+  const Matrix lengths = Gaussians(items, 1, seed + 1);
+  Matrix rows = Gaussians(items, dim, seed);
+  for (Eigen::Index i = 0; i < rows.rows(); ++i) {
+    rows.row(i).tail(dim / 2) *= 0.3F;
+    rows.row(i) = std::exp(0.1F * lengths(i)) * (topics.row(i % 12) + rows.row(i));
+  }
+  return rows;
+}
+
+class DealtTest : public testing::Test {
+ protected:
+  static TestIndex& Index() {
+    static TestIndex index(Topics(60'000, 40, 2),
+                           {.shards = 8, .users = Topics(200, 40, 4), .dealing = Dealing::kAtRandom});
+    return index;
+  }
+
+  // For each user, with a threshold that `reach` items reach.
+  std::string Request(Caution caution, size_t reach, uint8_t extra_depth = 0) {
+    std::string request;
+    for (size_t i = 0; i < kUsers; ++i) {
+      Normalise(RowOf(users_, i), users_.row(static_cast<Eigen::Index>(i)).data());
+      Eigen::VectorXd scores = Index().Scores(RowOf(users_, i));
+      std::ranges::partial_sort(scores, scores.begin() + static_cast<ptrdiff_t>(reach) + 1, std::greater());
+      const QueryHeader header{static_cast<float>(scores.segment(reach - 1, 2).mean()), 100'000, kLevels,
+                               caution, extra_depth};
+      Append(request, &header);
+      Append(request, RowOf(users_, i).data(), Index().dim());
+    }
+    return request;
+  }
+
+  // By user and id.
+  using Chances = std::map<std::pair<size_t, int64_t>, ChanceCode>;
+  static void Read(std::string_view reply, size_t first_user, Chances& chances) {
+    for (size_t user = first_user; !reply.empty(); ++user) {
+      std::vector<Hit> hits;
+      ConsumeHits(reply, hits);
+      for (const Hit& hit : hits) ASSERT_TRUE(chances.emplace(std::pair(user, hit.id), hit.chance).second);
+    }
+  }
+  static Chances Scan(std::string_view request, ScanStats& stats) {
+    Chances chances;
+    Read(Index().search.Scan(request, stats), 0, chances);
+    return chances;
+  }
+
+  static constexpr size_t kUsers = 140;  // more than one crowd
+  Matrix users_ = Topics(kUsers, 40, 6);
+};
+
+TEST_F(DealtTest, AnswersAreRightForAnyShardsAndDimension) {
+  for (const auto& [shards, dim] : {std::pair{1, 5}, {3, 128}, {70, 33}}) {
+    TestIndex index(Topics(20'000, dim, 2),
+                    {.shards = static_cast<uint32_t>(shards), .dealing = Dealing::kAtRandom});
+    const Matrix users = Topics(20, dim, 4);
+    std::vector<Query> queries = QueriesOf(users);
+    queries[1].count = 1;
+    queries[2].count = 2000;
+    const std::vector<int64_t> first_page = index.Search(queries)[3].ids;
+    queries[3].excluded = first_page;
+    for (size_t i = 0; const TestIndex::Result& result : index.Search(queries)) {
+      EXPECT_LE(index.Missed(queries[i], result), queries[i].count / 20) << shards << " shards, query " << i;
+      ++i;
+    }
+  }
+}
+
+TEST_F(DealtTest, ExactAndStrictRoundsLoseNothing) {
+  ScanStats exact;
+  const Chances all = Scan(Request(Caution::kExact, 30), exact);
+  EXPECT_NEAR(all.size(), 30 * kUsers, 2);  // for ties
+  EXPECT_EQ(exact.lines, 0);
+  const std::string request = Request(Caution::kAnyLook, 30);
+  OnEveryTarget([&] {
+    ScanStats strict;
+    EXPECT_EQ(Scan(request, strict), all);
+    EXPECT_LT(strict.sweeps, strict.visits / 2);
+    EXPECT_LT(strict.rows, strict.visits * kTileItems / 10);
+  });
+}
+
+TEST_F(DealtTest, LooseLooksLoseNoMoreThanTheirHitsState) {
+  ScanStats loose;
+  ScanStats strict;
+  ScanStats cautious;
+  const size_t all = Scan(Request(Caution::kAnyLook, 30), strict).size();
+  const auto expected_losses = [](const Chances& hits) {
+    double sum = 0;
+    for (const auto& [hit, code] : hits) sum += ChanceOf(code) / (1 - ChanceOf(code));
+    return sum;
+  };
+  const Chances found = Scan(Request(Caution::kLoose, 30), loose);
+  EXPECT_LT(found.size(), all);
+  EXPECT_LT(static_cast<double>(all - found.size()), expected_losses(found));
+  EXPECT_LT(expected_losses(Scan(Request(Caution::kLoose, 30, 20), cautious)), expected_losses(found) / 4);
+  EXPECT_LT(loose.work(Index().dim()), cautious.work(Index().dim()));
+  EXPECT_LT(loose.work(Index().dim()), strict.work(Index().dim()));
+}
+
+// The proof needs that.
+TEST_F(DealtTest, AHitsChanceIsItsOwn) {
+  const std::string request = Request(Caution::kLoose, 30);
+  ScanStats ignored;
+  const Chances first = Scan(request, ignored);
+
+  // Another seed deals and rotates otherwise. The queries come in jobs of ten, and the runs one by one.
+  TestIndex other(Index().items(), {.shards = 5,
+                                    .seed = 2,
+                                    .sample_seed = ~uint64_t{1},
+                                    .users = Topics(200, 40, 4),
+                                    .dealing = Dealing::kAtRandom});
+  std::vector<std::unique_ptr<ScanJob>> jobs;
+  std::vector<ScanReader> readers;
+  for (size_t each = request.size() / kUsers * 10, at = 0; at < request.size(); at += each)
+    readers.push_back({jobs.emplace_back(ScanJob::Parse(request.substr(at, each), other.dim())).get()});
+  const std::unique_ptr<ScanWorker> worker = CpuBackEnd().NewWorker();
+  for (const auto& shard : other.search.shards) {
+    for (size_t run = 0; run < shard->runs(); ++run) worker->Scan(*shard, run, 1, readers);
+  }
+  Chances second;
+  for (size_t i = 0; i < jobs.size(); ++i) Read(jobs[i]->Reply(), 10 * i, second);
+
+  size_t in_both = 0;
+  for (const auto& [hit, code] : second) {
+    if (!first.contains(hit)) continue;
+    ASSERT_EQ(first.at(hit), code);
+    ++in_both;
+  }
+  EXPECT_GT(in_both, 29 * kUsers);
+}
+
+TEST_F(DealtTest, EachReaderHasItsOwnEligibility) {
+  const std::string request = Request(Caution::kAnyLook, 30);
+  ScanStats ignored;
+  const Chances all = Scan(request, ignored);
+  const std::array jobs{ScanJob::Parse(request, Index().dim()), ScanJob::Parse(request, Index().dim())};
+  const std::unique_ptr<ScanWorker> worker = CpuBackEnd().NewWorker();
+  for (const auto& shard : Index().search.shards) {
+    const Eligibility odd = shard->Hide([](int64_t id) { return id % 2 == 0; });
+    const Eligibility more = shard->Show(odd, [](int64_t id) { return id % 4 == 0; });
+    worker->Scan(*shard, 0, shard->runs(),
+                 std::array{ScanReader{jobs[0].get(), &odd}, ScanReader{jobs[1].get(), &more}});
+  }
+  for (size_t i = 0; i < jobs.size(); ++i) {
+    Chances expected = all;
+    std::erase_if(expected, [&](const auto& hit) {
+      return hit.first.second % 2 == 0 && (i == 0 || hit.first.second % 4 != 0);
+    });
+    Chances found;
+    Read(jobs[i]->Reply(), 0, found);
+    EXPECT_EQ(found, expected);
+  }
+}
+
+}  // namespace
+}  // namespace genpin
