@@ -36,6 +36,8 @@ struct Crowds {
   const CodedQuery& CodedOf(size_t i) const {
     return *rotated_[members[i].reader]->strict[members[i].alike].coded;
   }
+  // What a member's product with a residual from that list's centroid must reach.
+  float NeedOf(size_t i, size_t list) const { return ProductUnder(thresholds[i]) - scores[i][list]; }
   // Lets go of all that belongs to the jobs.
   void Release() { rotated_.clear(); }
 

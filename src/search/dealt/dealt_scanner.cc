@@ -3,28 +3,15 @@
 #include <algorithm>
 #include <vector>
 
-#include "search/dealt/crowds.h"
 #include "search/dealt/strict_looks.h"
-#include "search/filter/tiled/pass_masks.h"
+#include "search/dealt/sure_tests.h"
 
 namespace genpin {
 namespace {
 
-constexpr size_t kLine = 64;
 constexpr size_t kPage = 4096;
-// In a virtual machine, a fetch that misses the TLB holds up the core for the whole walk, unless others
-// follow at once. So pairs wait until there are this many, and pages are touched in bursts.
-constexpr size_t kBurst = 128;
+// The pages of so many tiles are touched at once, for the reason that sure_tests.h gives.
 constexpr size_t kTouchedTiles = 8;
-// Jobs get their hits at the end of a pass. With this many for each query they get them at once, so that
-// thresholds can rise.
-constexpr size_t kMostFoundEach = 32;
-
-template <size_t kStep = kLine>
-void Fetch(const void* first, ptrdiff_t bytes) {
-  for (ptrdiff_t at = 0; at < bytes; at += kStep) __builtin_prefetch(static_cast<const char*>(first) + at);
-  asm volatile("");  // Or GCC drops the loop.
-}
 
 }  // namespace
 
@@ -37,7 +24,6 @@ class DealtScanner::Pass {
     tiles_ = &shard.tiles();
     readers_ = readers;
     kernels_ = &DealtKernelsHere();
-    width_ = ByteWidth(shard.dim());
     stats_ = {};
     attributes_ = shard.attributes().Current();
     eligibilities_.clear();
@@ -45,29 +31,21 @@ class DealtScanner::Pass {
       const Eligibility* const own = &EligibleFor(reader);
       if (std::ranges::count(eligibilities_, own) == 0) eligibilities_.push_back(own);
     }
-    found_.resize(std::max(found_.size(), readers.size()));
     crowds_.Gather(shard, readers);
     plans_.resize(crowds_.all().size());
-    sweeper_.Forget();
+    sure_.Start(shard, readers, attributes_->attributes());
     for (size_t run = first_run; run < end_run;) {
       DealtShard::Stretch stretch = shard.Run(run);
       for (; run < end_run && shard.Run(run).group == stretch.group; ++run) stretch.end = shard.Run(run).end;
       if (stretch.first < stretch.end) ScanStretch(stretch);
     }
-    ScoreContenders();
-    Deliver();
+    sure_.Finish();
     crowds_.Release();
     attributes_ = nullptr;
     return stats_;
   }
 
  private:
-  // A query, and an item.
-  struct Candidate {
-    uint32_t place;
-    uint32_t query;
-  };
-
   const Eligibility& EligibleFor(const ScanReader& reader) const {
     return reader.eligible == nullptr ? tiles_->places().every_item() : *reader.eligible;
   }
@@ -92,18 +70,16 @@ class DealtScanner::Pass {
     for (size_t tile = first, window = SIZE_MAX; tile < end; ++tile) {
       if ((tile - first) % kTouchedTiles == 0) {
         const char* const from = tiles_->Address(tile + 2);
-        Fetch<kPage>(from, tiles_->Address(std::min(end, tile + 2 + kTouchedTiles)) - from);
+        FetchSoon<kPage>(from, tiles_->Address(std::min(end, tile + 2 + kTouchedTiles)) - from);
       }
       // What is left of this tile comes now, and the next while this is visited.
-      Fetch(fetching.stream.next, tiles_->Address(tile + 1) - fetching.stream.next);
+      FetchSoon(fetching.stream.next, tiles_->Address(tile + 1) - fetching.stream.next);
       fetching.stream = {std::max(fetching.stream.next, tiles_->Address(tile + 1)),
                          std::min(tiles_->Address(tile + 2) + 2048, tiles_->Address(end))};
       if (window != tiles_->At(tile).first_list) crowds_.MoveWindows(window = tiles_->At(tile).first_list);
       Visit(tile, fetching);
-      if (candidates_.size() >= 2 * kBurst) TestRows();
-      if (contenders_.size() >= 2 * kBurst) ScoreContenders();
     }
-    TestRows();
+    sure_.TestWaitingRows();
   }
 
   // The items that every reader hides.
@@ -140,9 +116,9 @@ class DealtScanner::Pass {
       } else {
         LookLoosely(number, hidden, crowd, plan, fetching);
       }
-      if (candidates_.size() >= kMostQueries) TestRows();
+      sure_.Test(number, {pairs_.get(), std::exchange(pair_count_, 0)});
     }
-    if (!swept_.empty()) Sweep(number, hidden);
+    if (!swept_.empty()) sure_.Sweep(number, hidden, swept_);
   }
 
   const Bits& HiddenFrom(size_t query, size_t tile) const {
@@ -161,7 +137,7 @@ class DealtScanner::Pass {
     const size_t pairs = kernels_->list(plan.lookers(), *room_);
     const size_t kept = kernels_->sieve(tile, crowd, plan, pairs, *room_, fetching);
     for (const uint32_t pair : std::span(room_->pairs).first(kept))
-      AddCandidate(number, pair % kTileItems, crowd.first + plan.order[pair / kTileItems]);
+      AddPair(pair % kTileItems, crowd.first + plan.order[pair / kTileItems]);
     stats_.lines += plan.lines;
     stats_.sieved += pairs;
   }
@@ -172,137 +148,13 @@ class DealtScanner::Pass {
       for (const Pair pair :
            strict_.Take(tiles_->At(number), HiddenFrom(query, number), shard_->rules().strict_plan(),
                         crowds_.CodedOf(query), crowd.windows[i], fetching, stats_.lines)) {
-        AddCandidate(number, pair.item, query);
+        AddPair(pair.item, query);
       }
     }
   }
 
-  void AddCandidate(size_t tile, size_t item, size_t query) {
-    __builtin_prefetch(&crowds_.scores[query][tiles_->At(tile).main_list]);
-    candidates_.emplace_back((tile * kTileItems) + item, query);
-  }
-
-  // What a query's product with a row of the tile must reach.
-  float NeedOf(size_t query, const LaneTile& tile) const {
-    return ProductUnder(crowds_.thresholds[query]) - crowds_.scores[query][tile.main_list];
-  }
-
-  void TestRows() {
-    stats_.rows += candidates_.size();
-    for (size_t first = 0; first < candidates_.size(); first += kBurst)
-      TestRows(std::span(candidates_).subspan(first, std::min(kBurst, candidates_.size() - first)));
-    candidates_.clear();
-  }
-
-  // The kernels take each candidate for a query of its own, since the tiles differ.
-  void TestRows(std::span<const Candidate> some) {
-    for (const Candidate& candidate : some)
-      Fetch(tiles_->Rows(candidate.place), static_cast<ptrdiff_t>(width_));
-    std::array<const int8_t*, kBurst> bytes;
-    std::array<float, kBurst> needs;
-    std::array<float, kBurst> inverse_scales;
-    std::array<float, kBurst> errors;
-    std::array<int32_t, kBurst> sums;
-    std::array<int32_t, kBurst + kPadding> starts;
-    std::array<Pair, kBurst + kPadding> pairs;
-    const size_t first_place = some.front().place / kTileItems * kTileItems;
-    for (size_t i = 0; i < some.size();) {
-      const size_t first = i;
-      const size_t number = some[i].place / kTileItems;
-      const LaneTile& tile = tiles_->At(number);
-      for (; i < some.size() && some[i].place / kTileItems == number; ++i) {
-        const size_t query = some[i].query;
-        bytes[i] = crowds_.bytes[query];
-        needs[i] = NeedOf(query, tile);
-        inverse_scales[i] = crowds_.inverse_scales[query];
-        errors[i] = crowds_.errors[query];
-        sums[i] = crowds_.sums[query];
-        pairs[i] = {static_cast<uint16_t>(some[i].place - first_place), static_cast<uint16_t>(i)};
-      }
-      FindStarts({&needs[first], i - first}, {&inverse_scales[first], &errors[first], &sums[first], 1},
-                 tile.rounding, &starts[first]);
-    }
-    const RowTest test{tiles_->Rows(first_place), width_, bytes.data(), starts.data()};
-    for (const Pair pair :
-         std::span(pairs).first(TestPairs(test, {pairs.data(), some.size()}, nothing_, nullptr)))
-      AddContender(some[pair.query]);
-  }
-
-  void Sweep(size_t number, const Bits& hidden) {
-    const LaneTile& tile = tiles_->At(number);
-    stats_.sweeps += swept_.size();
-    for (const Key query : swept_) needs_[query] = NeedOf(query, tile);
-    FindStarts({needs_.data(), crowds_.size},
-               {crowds_.inverse_scales.data(), crowds_.errors.data(), crowds_.sums.data(), 1}, tile.rounding,
-               starts_.data());
-    const RowTest test{tiles_->Rows(number * kTileItems), width_, crowds_.bytes.data(), starts_.data()};
-    for (size_t first = 0; first < swept_.size(); first += Sweeper::kMostAtOnce) {
-      for (const Pair pair :
-           std::span(pairs_.get(), sweeper_.Sweep(test, hidden, swept_, first, pairs_.get()))) {
-        AddContender({static_cast<uint32_t>((number * kTileItems) + pair.item), pair.query});
-        if (contenders_.size() >= kMostQueries) ScoreContenders();
-      }
-    }
-  }
-
-  void AddContender(Candidate candidate) {
-    if (masks_.Admits(candidate.query, candidate.place / kTileItems, candidate.place % kTileItems))
-      contenders_.push_back(candidate);
-  }
-
-  void ScoreContenders() {
-    stats_.exact += contenders_.size();
-    for (size_t first = 0; first < contenders_.size(); first += kBurst)
-      ScoreSome(std::span(contenders_).subspan(first, std::min(kBurst, contenders_.size() - first)));
-    contenders_.clear();
-    if (found_count_ < kMostFoundEach * crowds_.size) return;
-    Deliver();
-    crowds_.ReadThresholds();
-  }
-
-  void ScoreSome(std::span<const Candidate> some) {
-    constexpr size_t kAhead = 8;
-    const Items& items = shard_->items();
-    std::array<uint32_t, kBurst> numbers;
-    for (size_t i = 0; i < some.size(); ++i) numbers[i] = tiles_->places().items()[some[i].place];
-    for (size_t i = 0; i < some.size(); ++i) __builtin_prefetch(items.Row(numbers[i]).data());
-    std::array<float, kBurst> scores;
-    std::array<uint8_t, kBurst> hits;
-    size_t count = 0;
-    for (size_t i = 0; i < some.size() + kAhead; ++i) {
-      if (i < some.size())
-        Fetch(items.Row(numbers[i]).data(), static_cast<ptrdiff_t>(items.dim * sizeof(float)));
-      if (i < kAhead) continue;
-      const size_t own = hits[count] = i - kAhead;
-      scores[own] = Score(crowds_.vectors[some[own].query], items.Row(numbers[own]).data(), items.dim);
-      count += scores[own] >= crowds_.thresholds[some[own].query] ? 1 : 0;
-    }
-    for (const size_t i : std::span(hits).first(count)) {
-      __builtin_prefetch(&items.ids[numbers[i]]);
-      __builtin_prefetch(&tiles_->ResidualAt(some[i].place));
-    }
-    for (const size_t i : std::span(hits).first(count)) AddHit(some[i], numbers[i], scores[i]);
-  }
-
-  // Its chance follows from its own length and cosine, and not from those that it was dealt with.
-  void AddHit(Candidate candidate, uint32_t item, float score) {
-    const Crowds::Member& member = crowds_.members[candidate.query];
-    Hit hit{shard_->items().ids[item], score};
-    if (readers_[member.reader].job->header(member.query).caution == Caution::kLoose) {
-      const Residual& residual = tiles_->ResidualAt(candidate.place);
-      hit.chance = shard_->rules().loose().table.Code(member.derived->Need(residual),
-                                                      member.derived->Has(residual, score));
-    }
-    found_[member.reader].push_back({member.query, hit, item});
-    ++found_count_;
-  }
-
-  void Deliver() {
-    for (size_t reader = 0; reader < readers_.size(); ++reader) {
-      if (!found_[reader].empty()) readers_[reader].job->Add(found_[reader], attributes_->attributes());
-      found_[reader].clear();
-    }
-    found_count_ = 0;
+  void AddPair(size_t item, size_t query) {
+    pairs_[pair_count_++] = {static_cast<uint16_t>(item), static_cast<uint16_t>(query)};
   }
 
   const DealtShard* shard_ = nullptr;
@@ -310,28 +162,20 @@ class DealtScanner::Pass {
   std::span<const ScanReader> readers_;
   std::vector<const Eligibility*> eligibilities_;  // of the readers, each once
   const DealtKernels* kernels_ = nullptr;
-  size_t width_ = 0;
   ScanStats stats_;
 
   std::shared_ptr<const AttributeIndex> attributes_;
   Crowds crowds_;
   PassMasks masks_;
   StrictLooks strict_;
+  SureTests sure_{crowds_, masks_, stats_};
   std::vector<TilePlan> plans_;  // by crowd
   Bits hidden_;
   // Only what is used of these two is ever touched.
   std::unique_ptr<VisitRoom> room_ = std::make_unique_for_overwrite<VisitRoom>();
-  std::unique_ptr<Pair[]> pairs_ =
-      std::make_unique_for_overwrite<Pair[]>((Sweeper::kMostAtOnce * kTileItems) + kPadding);
+  std::unique_ptr<Pair[]> pairs_ = std::make_unique_for_overwrite<Pair[]>((kCrowd * kTileItems) + kPadding);
+  size_t pair_count_ = 0;  // of the present crowd and tile
   std::vector<Key> swept_;
-  ByQuery<float> needs_{};
-  ByQuery<int32_t> starts_;
-  Sweeper sweeper_;
-  Ahead nothing_;
-  std::vector<Candidate> candidates_;               // wait for their rows
-  std::vector<Candidate> contenders_;               // and for their vectors
-  std::vector<std::vector<ScanJob::Found>> found_;  // by reader
-  size_t found_count_ = 0;
 };
 
 DealtScanner::DealtScanner() : pass_(std::make_unique<Pass>()) {}

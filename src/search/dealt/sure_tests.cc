@@ -1,0 +1,173 @@
+#include "search/dealt/sure_tests.h"
+
+#include <algorithm>
+
+namespace genpin {
+namespace {
+
+constexpr size_t kBurst = 128;
+// Jobs get their hits at the end of a pass. With this many for each query they get them at once, so that
+// thresholds can rise.
+constexpr size_t kMostFoundEach = 32;
+
+}  // namespace
+
+void SureTests::Start(const DealtShard& shard, std::span<const ScanReader> readers,
+                      const Attributes& attributes) {
+  shard_ = &shard;
+  tiles_ = &shard.tiles();
+  readers_ = readers;
+  attributes_ = &attributes;
+  width_ = ByteWidth(shard.dim());
+  needs_list_ = SIZE_MAX;
+  found_.resize(std::max(found_.size(), readers.size()));
+  sweeper_.Forget();
+}
+
+RowTest SureTests::RowTestOf(size_t number) {
+  const LaneTile& tile = tiles_->At(number);
+  if (std::exchange(needs_list_, tile.main_list) != tile.main_list) {
+    for (size_t i = 0; i < crowds_.size; ++i) needs_[i] = crowds_.NeedOf(i, tile.main_list);
+  }
+  FindStarts({needs_.data(), crowds_.size},
+             {crowds_.inverse_scales.data(), crowds_.errors.data(), crowds_.sums.data(), 1}, tile.rounding,
+             starts_.data());
+  return {tiles_->Rows(number * kTileItems), width_, crowds_.bytes.data(), starts_.data()};
+}
+
+void SureTests::Test(size_t tile, std::span<Pair> pairs) {
+  stats_.rows += pairs.size();
+  const size_t first = tile * kTileItems;
+  if (pairs.size() < std::max(kBurst / 2, crowds_.size / 2)) {
+    for (const size_t list = tiles_->At(tile).main_list; const Pair pair : pairs) {
+      __builtin_prefetch(&crowds_.scores[pair.query][list]);
+      candidates_.emplace_back(first + pair.item, pair.query);
+    }
+    if (candidates_.size() >= 2 * kBurst) TestWaitingRows();
+    return;
+  }
+  const auto width = static_cast<ptrdiff_t>(width_);
+  if (pairs.size() >= kTileItems) {
+    FetchSoon(tiles_->Rows(first), width * ptrdiff_t{kTileItems});
+  } else {
+    for (const Pair pair : pairs) FetchSoon(tiles_->Rows(first + pair.item), width);
+  }
+  for (const Pair pair : pairs.first(TestPairs(RowTestOf(tile), pairs, nothing_, nullptr)))
+    AddContender(first + pair.item, pair.query);
+}
+
+void SureTests::Sweep(size_t tile, const Bits& hidden, std::span<const Key> queries) {
+  stats_.sweeps += queries.size();
+  const RowTest test = RowTestOf(tile);
+  for (size_t first = 0; first < queries.size(); first += Sweeper::kMostAtOnce) {
+    for (const Pair pair :
+         std::span(swept_.get(), sweeper_.Sweep(test, hidden, queries, first, swept_.get())))
+      AddContender((tile * kTileItems) + pair.item, pair.query);
+  }
+}
+
+void SureTests::TestWaitingRows() {
+  for (size_t first = 0; first < candidates_.size(); first += kBurst)
+    TestRows(std::span(candidates_).subspan(first, std::min(kBurst, candidates_.size() - first)));
+  candidates_.clear();
+}
+
+// The kernels take each candidate for a query of its own, since the tiles differ.
+void SureTests::TestRows(std::span<const Candidate> some) {
+  for (const Candidate& candidate : some)
+    FetchSoon(tiles_->Rows(candidate.place), static_cast<ptrdiff_t>(width_));
+  std::array<const int8_t*, kBurst> bytes;
+  std::array<float, kBurst> needs;
+  std::array<float, kBurst> inverse_scales;
+  std::array<float, kBurst> errors;
+  std::array<int32_t, kBurst> sums;
+  std::array<int32_t, kBurst + kPadding> starts;
+  std::array<Pair, kBurst + kPadding> pairs;
+  const size_t first_place = some.front().place / kTileItems * kTileItems;
+  for (size_t i = 0; i < some.size();) {
+    const size_t first = i;
+    const size_t number = some[i].place / kTileItems;
+    const LaneTile& tile = tiles_->At(number);
+    for (; i < some.size() && some[i].place / kTileItems == number; ++i) {
+      const size_t query = some[i].query;
+      bytes[i] = crowds_.bytes[query];
+      needs[i] = crowds_.NeedOf(query, tile.main_list);
+      inverse_scales[i] = crowds_.inverse_scales[query];
+      errors[i] = crowds_.errors[query];
+      sums[i] = crowds_.sums[query];
+      pairs[i] = {static_cast<uint16_t>(some[i].place - first_place), static_cast<uint16_t>(i)};
+    }
+    FindStarts({&needs[first], i - first}, {&inverse_scales[first], &errors[first], &sums[first], 1},
+               tile.rounding, &starts[first]);
+  }
+  const RowTest test{tiles_->Rows(first_place), width_, bytes.data(), starts.data()};
+  for (const Pair pair :
+       std::span(pairs).first(TestPairs(test, {pairs.data(), some.size()}, nothing_, nullptr)))
+    AddContender(some[pair.query].place, some[pair.query].query);
+}
+
+void SureTests::AddContender(size_t place, uint32_t query) {
+  if (!masks_.Admits(query, place / kTileItems, place % kTileItems)) return;
+  __builtin_prefetch(&tiles_->places().items()[place]);
+  contenders_.emplace_back(place, query);
+  if (contenders_.size() == kBurst) ScoreContenders();
+}
+
+void SureTests::ScoreContenders() {
+  constexpr size_t kAhead = 8;
+  const Items& items = shard_->items();
+  const std::span some = contenders_;
+  std::array<uint32_t, kBurst> numbers;
+  for (size_t i = 0; i < some.size(); ++i) numbers[i] = tiles_->places().items()[some[i].place];
+  for (size_t i = 0; i < some.size(); ++i) __builtin_prefetch(items.Row(numbers[i]).data());
+  std::array<float, kBurst> scores;
+  std::array<uint8_t, kBurst> hits;
+  size_t count = 0;
+  for (size_t i = 0; i < some.size() + kAhead; ++i) {
+    if (i < some.size())
+      FetchSoon(items.Row(numbers[i]).data(), static_cast<ptrdiff_t>(items.dim * sizeof(float)));
+    if (i < kAhead) continue;
+    const size_t own = hits[count] = i - kAhead;
+    scores[own] = Score(crowds_.vectors[some[own].query], items.Row(numbers[own]).data(), items.dim);
+    count += scores[own] >= crowds_.thresholds[some[own].query] ? 1 : 0;
+  }
+  for (const size_t i : std::span(hits).first(count)) {
+    __builtin_prefetch(&items.ids[numbers[i]]);
+    __builtin_prefetch(&tiles_->ResidualAt(some[i].place));
+  }
+  for (const size_t i : std::span(hits).first(count)) AddHit(some[i], numbers[i], scores[i]);
+  stats_.exact += some.size();
+  contenders_.clear();
+  if (found_count_ < kMostFoundEach * crowds_.size) return;
+  Deliver();
+  crowds_.ReadThresholds();
+  needs_list_ = SIZE_MAX;
+}
+
+// Its chance follows from its own length and cosine, and not from those that it was dealt with.
+void SureTests::AddHit(Candidate candidate, uint32_t item, float score) {
+  const Crowds::Member& member = crowds_.members[candidate.query];
+  Hit hit{shard_->items().ids[item], score};
+  if (readers_[member.reader].job->header(member.query).caution == Caution::kLoose) {
+    const Residual& residual = tiles_->ResidualAt(candidate.place);
+    hit.chance = shard_->rules().loose().table.Code(member.derived->Need(residual),
+                                                    member.derived->Has(residual, score));
+  }
+  found_[member.reader].push_back({member.query, hit, item});
+  ++found_count_;
+}
+
+void SureTests::Deliver() {
+  for (size_t reader = 0; reader < readers_.size(); ++reader) {
+    if (!found_[reader].empty()) readers_[reader].job->Add(found_[reader], *attributes_);
+    found_[reader].clear();
+  }
+  found_count_ = 0;
+}
+
+void SureTests::Finish() {
+  ScoreContenders();
+  Deliver();
+}
+
+}  // namespace genpin

@@ -1,0 +1,74 @@
+// The last two tests of the scan of a dealt shard, which lose nothing: the rows at 8 bits, and the score.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "search/dealt/crowds.h"
+#include "search/filter/tiled/pass_masks.h"
+
+namespace genpin {
+
+template <size_t kStep = 64>
+void FetchSoon(const void* first, ptrdiff_t bytes) {
+  for (ptrdiff_t at = 0; at < bytes; at += kStep) __builtin_prefetch(static_cast<const char*>(first) + at);
+  asm volatile("");  // Or GCC drops the loop.
+}
+
+// One thread's working memory. In a virtual machine, a fetch that misses the TLB holds up the core for the
+// whole walk, unless others follow at once. So pairs wait until there are many, and are fetched in bursts.
+class SureTests {
+ public:
+  // All three outlive this. A pair's query is its number among the `crowds`.
+  SureTests(Crowds& crowds, const PassMasks& masks, ScanStats& stats)
+      : crowds_(crowds), masks_(masks), stats_(stats) {}
+
+  // Once the crowds are gathered.
+  void Start(const DealtShard& shard, std::span<const ScanReader> readers, const Attributes& attributes);
+  // `pairs` have room for kPadding more, and may be reordered.
+  void Test(size_t tile, std::span<Pair> pairs);
+  // Tests all of a tile's items that are not `hidden`.
+  void Sweep(size_t tile, const Bits& hidden, std::span<const Key> queries);
+  // Call before the masks move on. They may span no more places than a Pair can number.
+  void TestWaitingRows();
+  // Gives the jobs their hits.
+  void Finish();
+
+ private:
+  struct Candidate {
+    uint32_t place;
+    uint32_t query;
+  };
+
+  RowTest RowTestOf(size_t tile);
+  void TestRows(std::span<const Candidate> some);
+  void AddContender(size_t place, uint32_t query);
+  void ScoreContenders();
+  void AddHit(Candidate candidate, uint32_t item, float score);
+  void Deliver();
+
+  Crowds& crowds_;
+  const PassMasks& masks_;
+  ScanStats& stats_;
+  const DealtShard* shard_ = nullptr;
+  const LaneTiles* tiles_ = nullptr;
+  std::span<const ScanReader> readers_;
+  const Attributes* attributes_ = nullptr;
+  size_t width_ = 0;
+
+  size_t needs_list_ = 0;  // whose centroid the needs allow for
+  ByQuery<float> needs_;
+  ByQuery<int32_t> starts_;
+  Sweeper sweeper_;
+  Ahead nothing_;
+  // Only what is used of it is ever touched.
+  std::unique_ptr<Pair[]> swept_ =
+      std::make_unique_for_overwrite<Pair[]>((Sweeper::kMostAtOnce * kTileItems) + kPadding);
+  std::vector<Candidate> candidates_;               // wait for their rows
+  std::vector<Candidate> contenders_;               // and for their vectors
+  std::vector<std::vector<ScanJob::Found>> found_;  // by reader
+  size_t found_count_ = 0;
+};
+
+}  // namespace genpin
