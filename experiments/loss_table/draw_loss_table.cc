@@ -60,6 +60,6 @@ void Run(uint64_t count, const std::string& path, size_t dim) {
 }  // namespace genpin
 
 int main(int argc, char** argv) {
-  genpin::Run(static_cast<uint64_t>(std::atof(argv[1])), argc > 2 ? argv[2] : "",
-              argc > 3 ? std::atoi(argv[3]) : 128);
+  genpin::Run(static_cast<uint64_t>(std::stod(argv[1])), argc > 2 ? argv[2] : "",
+              argc > 3 ? std::stoi(argv[3]) : 128);
 }

@@ -13,20 +13,13 @@ namespace genpin {
 
 // No fewer items are searched for. A shorter answer is the head of one this long.
 inline constexpr size_t kLeastAnswer = 200;
-inline constexpr size_t kMostExcluded = 10'000;
-// An answer of n items is under the floor only if over n / 20 of the best n + m are lost, whichever m ids it
-// excludes. By Markov's inequality, that has at most m + 19 times the chance that a given item is lost.
-// This is that chance in a first round, which excludes fewer than kLeastAnswer.
+// That a look loses an item in Caution::kFirstRound. search/plan/certificate.h adds up the budget.
 inline constexpr double kGuaranteedMissChance = 3.6e-9;
 // Where the choice of a look may depend on the rotation, each look has this share of it.
 inline constexpr double kAnyLookShare = 1.1e-12 / kGuaranteedMissChance;
 // The sieve may lose an item with this share of a look's chance, besides.
 inline constexpr double kSieveShare = 0.05;
-static_assert(kGuaranteedMissChance * (1 + kSieveShare) *
-                  ((kLeastAnswer - 1 + 19) + ((kMostExcluded + 19) * kLooks.size() * kAnyLookShare)) <
-              1e-6);
-
-// In such a round, an item is lost with at most this chance by all the tests that it might meet.
+// Under Caution::kAnyLook, an item is lost with at most this chance by all the tests that it might meet.
 inline constexpr double kStrictChance =
     kGuaranteedMissChance * kAnyLookShare * kLooks.size() * (1 + kSieveShare);
 

@@ -16,6 +16,8 @@ HWY_BEFORE_NAMESPACE();
 namespace genpin::HWY_NAMESPACE {
 namespace {
 
+// How often each shortfall came, by shape and depth. The padding spreads the rows over the cache.
+using Seen = std::vector<std::array<std::array<uint16_t, 256 + 32>, kDepths>>;
 using Sums = std::array<uint16_t, kDepths>;
 constexpr size_t kMostRanks = kShapes.back().look.ranks[0];
 
@@ -31,7 +33,7 @@ class Trial {
   }
 
   // Adds 1 to `seen` at each test's shortfall.
-  void Run(std::mt19937_64& random, LossDraws& seen) {
+  void Run(std::mt19937_64& random, Seen& seen) {
     DrawAxes(random);
     Sums lacking{};
     int weights = 0;
@@ -53,11 +55,11 @@ class Trial {
 
     const int unit = CutUnit(keys_.size());
     for (int depth = 0; depth < kDepths; ++depth)
-      ++seen.lost[LossDraws::kSieve][depth]
-                 [255 - std::clamp(((3 * weights) - (2 * lacking[depth])) / unit, 0, 255)];
+      ++seen[LossDraws::kSieve][depth]
+            [255 - std::clamp(((3 * weights) - (2 * lacking[depth])) / unit, 0, 255)];
     for (size_t shape = 0; shape < kShapes.size(); ++shape) {
       const Sums shortfalls = Shortfalls(kShapes[shape].look);
-      for (int depth = 0; depth < kDepths; ++depth) ++seen.lost[shape][depth][shortfalls[depth]];
+      for (int depth = 0; depth < kDepths; ++depth) ++seen[shape][depth][shortfalls[depth]];
     }
   }
 
@@ -117,9 +119,17 @@ class Trial {
   std::array<Sums, (2 * kMostRanks) + 1> codes_;
 };
 
-void RunTrials(std::mt19937_64& random, LossDraws& seen) {
-  Trial trial(seen.dim);
-  for (uint64_t i = 0; i < seen.draws; ++i) trial.Run(random, seen);
+// For fewer than 65,536 draws.
+void RunTrials(std::mt19937_64& random, LossDraws& some) {
+  Trial trial(some.dim);
+  Seen seen(some.lost.size());
+  for (uint64_t i = 0; i < some.draws; ++i) trial.Run(random, seen);
+  for (size_t shape = 0; shape < seen.size(); ++shape) {
+    for (int depth = 0; depth < kDepths; ++depth) {
+      LossDraws::ByBar& lost = some.lost[shape][depth];
+      for (int bar = 254; bar >= 0; --bar) lost[bar] = lost[bar + 1] + seen[shape][depth][bar + 1];
+    }
+  }
 }
 
 }  // namespace
@@ -138,14 +148,13 @@ LossDraws LossDraws::Draw(size_t dim, uint64_t draws, uint64_t seed) {
   ParallelFor((draws + kEach - 1) / kEach, [&](size_t piece) {
     std::seed_seq seeds{seed, seed >> 32U, uint64_t{piece}};
     std::mt19937_64 random(seeds);
-    LossDraws seen{.dim = dim, .draws = std::min(kEach, draws - (piece * kEach))};
-    HWY_DYNAMIC_DISPATCH(RunTrials)(random, seen);
+    LossDraws some{.dim = dim, .draws = std::min(kEach, draws - (piece * kEach))};
+    HWY_DYNAMIC_DISPATCH(RunTrials)(random, some);
     const absl::MutexLock lock(mutex);
     for (size_t shape = 0; shape <= kSieve; ++shape) {
       for (int depth = 0; depth < kDepths; ++depth) {
-        uint32_t over = 0;
-        for (int bar = 254; bar >= 0; --bar)
-          all.lost[shape][depth][bar] += over += seen.lost[shape][depth][bar + 1];
+        LossDraws::ByBar& lost = all.lost[shape][depth];
+        std::ranges::transform(lost, some.lost[shape][depth], lost.begin(), std::plus());
       }
     }
   });

@@ -113,7 +113,8 @@ TEST_F(SearchTest, ARequestIsAVectorAndAHeaderAndFurtherRoundsSaySo) {
 
 TEST_F(SearchTest, ExcludingAWholeAnswerTakesTheLooserBars) {
   TestIndex index(items_, {});
-  const std::array queries{Query{RowOf(users_, 0), 200, index.ids().first(200)}, Query{RowOf(users_, 0)}};
+  const std::vector<int64_t> answer = index.Search(std::array{Query{RowOf(users_, 0)}})[0].ids;
+  const std::array queries{Query{RowOf(users_, 0), 200, answer}, Query{RowOf(users_, 0)}};
   const auto job = ScanJob::Parse(SearchBatch(*index.search.searcher, queries, nullptr).Plan(), index.dim());
   EXPECT_EQ(job->header(0).caution, Caution::kAnyLook);
   EXPECT_EQ(job->header(1).caution, Caution::kFirstRound);
@@ -142,25 +143,19 @@ TEST_F(SearchTest, AFirstRoundsThresholdIsTheSameWhateverItExcludes) {
   EXPECT_GT(first_rounds, users_.rows());
 }
 
-// The wanted items are among the best 200 + m of the catalog, and an answer fails only if 10 of those are
-// lost. So Markov's inequality leaves each look this chance, and the bars must be no tighter than those for
+// An answer fails only if 11 of the items above its last are lost, and it is accepted only if those are few
+// enough. So Markov's inequality leaves each look this chance, and the bars must be no tighter than those for
 // it.
-TEST_F(SearchTest, TheBarsKeepOneInAMillionForAnyExclusions) {
+TEST_F(SearchTest, TheBarsKeepOneInAMillionAtAnyDepthThatIsAccepted) {
   TestIndex index(items_, {});
   const auto& shard = dynamic_cast<const Shard&>(*index.search.shards[0]);
   const LookPlan& plan = shard.codebook().plan();
-  const std::vector<int64_t> unknown = [] {
-    std::vector<int64_t> ids(10'000);
-    std::iota(ids.begin(), ids.end(), int64_t{1} << 40);
-    return ids;
-  }();
-  for (const auto& [excluded, looks] : {std::pair<size_t, size_t>(199, 1), {10'000, kLooks.size()}}) {
-    // One lost item puts a page of 19 under the floor.
-    const double chance = 1e-6 / static_cast<double>((19 + excluded) * looks);
-    std::vector<Query> queries = QueriesOf(users_);
-    for (Query& query : queries) query.excluded = std::span(unknown).first(excluded);
-    const auto job =
-        ScanJob::Parse(SearchBatch(*index.search.searcher, queries, nullptr).Plan(), index.dim());
+  const std::vector<Query> queries = QueriesOf(users_);
+  SearchBatch batch(*index.search.searcher, queries, nullptr);
+  for (const double chance :
+       {8.5e-7 * 11 / 1.05 / kMostFirstHead, 1.5e-7 * 11 / 1.05 / (2 * kMostHead * kLooks.size())}) {
+    const auto job = ScanJob::Parse(batch.Plan(), index.dim());
+    batch.Merge(std::array{ScanReply{std::array{0U, 1U, 2U, 3U}, job->Reply()}}, [](auto...) {});
     job->Prepare(shard.codebook());
     const PreparedQueries allowed(ViewOf(std::span(job->vector(0), users_.size()), index.dim()),
                                   shard.codebook().rotation(), plan,
@@ -172,7 +167,7 @@ TEST_F(SearchTest, TheBarsKeepOneInAMillionForAnyExclusions) {
           tighter += job->prepared(i).coded->starts[look][level] > allowed[i].coded->starts[look][level];
       }
     }
-    EXPECT_EQ(tighter, 0) << excluded;
+    EXPECT_EQ(tighter, 0) << chance;
   }
 }
 

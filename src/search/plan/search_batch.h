@@ -9,23 +9,13 @@
 #include <string_view>
 #include <vector>
 
-#include "absl/container/flat_hash_set.h"
 #include "absl/functional/function_ref.h"
 #include "base/id_set.h"
 #include "io/sections/sections.h"
 #include "search/codes/messages.h"
-#include "search/plan/searcher.h"
-#include "search/plan/selection_plan.h"
+#include "search/plan/query_search.h"
 
 namespace genpin {
-
-// The spans must outlive the batch, or last until the query is answered or dropped.
-struct Query {
-  std::span<const float> vector;  // [dim], finite
-  uint32_t count = 200;           // 1 to 2,000
-  std::span<const int64_t> excluded;
-  const Selection* selection = nullptr;  // checked against the searcher's schema
-};
 
 // Valid only during the callback that receives it.
 struct Answer {
@@ -42,7 +32,7 @@ struct ScanReply {
 };
 
 // A search runs in rounds. A round asks for the items above a threshold, and a query is answered if
-// enough come. About one in a thousand goes round again, with a lower one:
+// enough come and they certify the answer. A few in a thousand go round again:
 //
 //   while (!batch.finished()) {
 //     std::string request = batch.Plan();
@@ -66,6 +56,9 @@ class SearchBatch {
   SearchBatch(const Searcher& searcher, std::span<const Query> queries,
               std::shared_ptr<const IdSet> taken_down, Mode mode = Mode::kAsPublished);
 
+  SearchBatch(const SearchBatch&) = delete;
+  SearchBatch& operator=(const SearchBatch&) = delete;
+
   // Stops work on a query, which gets no answer. Not between Plan and Merge.
   void Drop(size_t query);
 
@@ -76,43 +69,24 @@ class SearchBatch {
 
   // Ends the round. Its answers list as missing each shard that no reply covers, and keep the recall floor
   // over the rest. A reply that is malformed, or names a shard that an earlier one did, counts for nothing.
-  void Merge(std::span<const ScanReply> replies,
-             absl::FunctionRef<void(size_t query, const Answer&)> on_answer);
+  // Returns how many queries stay open for each Setback.
+  using Setbacks = std::array<uint32_t, kSetbackNames.size()>;
+  Setbacks Merge(std::span<const ScanReply> replies,
+                 absl::FunctionRef<void(size_t query, const Answer&)> on_answer);
 
   size_t open() const { return open_.size(); }  // queries neither answered nor dropped
   bool finished() const { return open_.empty(); }
 
  private:
-  struct Search {
-    uint32_t wanted() const { return std::max(count, kLeastCount); }
-
-    uint32_t count = 0;
-    absl::flat_hash_set<int64_t> excluded;
-    std::optional<SelectionPlan> selection;
-    double length = 0;   // of the query. All scores here are of its direction.
-    double surplus = 1;  // ask for this many times the wanted items
-    uint32_t limit = 0;
-    float threshold = kNoThreshold;          // of this round
-    Caution caution = Caution::kFirstRound;  // of the next
-  };
-
-  bool TakenDown(int64_t id) const { return taken_down_ != nullptr && taken_down_->contains(id); }
-  bool Eligible(const Search& search, int64_t id) const {
-    return !search.excluded.contains(id) && !TakenDown(id);
-  }
-  // The threshold for a query's next round. It may raise the search's caution.
-  Sample::Cut CutFor(uint32_t query, double covered);
-  // Takes the search's hits from the front of each reply. Returns whether they settle it.
-  bool Collect(Search& search, std::span<std::string_view> replies, std::vector<Hit>& hits) const;
-
-  const Searcher& searcher_;
-  const std::shared_ptr<const IdSet> taken_down_;
-  const SampleMask::Mask in_sample_ = searcher_.MaskFor(taken_down_);
+  const SearchedCatalog catalog_;
   Matrix units_;
+  std::vector<double> lengths_;
   PreparedQueries prepared_;  // for the sample
-  std::vector<Search> searches_;
+  std::vector<QuerySearch> searches_;
   std::vector<uint32_t> open_;
   Sections sections_;
+  std::optional<std::vector<uint32_t>> missing_;  // shards, in the last round
+  uint64_t most_head_ = kMostHead;
 };
 
 }  // namespace genpin

@@ -19,12 +19,16 @@ absl::StatusOr<std::unique_ptr<Searcher>> Searcher::Open(const pb::IndexDescript
                                                          const Path& path) {
   ASSIGN_OR_RETURN(const Items items, LoadSampleItems(index, path));
   ASSIGN_OR_RETURN(Sample sample, Sample::Build(items, settings, index.items()));
-  return std::make_unique<Searcher>(index, settings, std::move(sample));
+  if (index.groups() == 0) return std::make_unique<Searcher>(index, settings, std::move(sample));
+  ASSIGN_OR_RETURN(const LossTable table, LossTable::Parse(index.loss_table()));
+  return std::make_unique<Searcher>(index, settings, std::move(sample), std::make_unique<LossTable>(table));
 }
 
-Searcher::Searcher(const pb::IndexDescription& index, const pb::SearchSettings& settings, Sample sample)
+Searcher::Searcher(const pb::IndexDescription& index, const pb::SearchSettings& settings, Sample sample,
+                   std::unique_ptr<const LossTable> loss_table)
     : shards_(index.shards_size()),
-      exact_(settings.exact()),
+      groups_(index.groups()),
+      loss_table_(std::move(loss_table)),
       scanned_share_(settings.mean_recall() > 0 ? std::max(0.F, settings.scanned_share()) : 1),
       usual_end_level_(settings.has_usual_end_level() ? std::optional(settings.usual_end_level())
                                                       : std::nullopt),
@@ -33,7 +37,10 @@ Searcher::Searcher(const pb::IndexDescription& index, const pb::SearchSettings& 
                    : 1),
       sample_(std::move(sample)),
       sampled_share_(static_cast<double>(sample_.size()) /
-                     static_cast<double>(std::max<uint64_t>(1, index.items()))) {}
+                     static_cast<double>(std::max<uint64_t>(1, index.items()))) {
+  if (loss_table_ != nullptr && settings.mean_recall() <= 0) first_caution_ = Caution::kLoose;
+  if (settings.exact()) first_caution_ = Caution::kExact;
+}
 
 // A query whose best items stand out less has them in more tiles. One share for all would spend too little on
 // it, and one level for all too much. See journal/mean-recall.md.

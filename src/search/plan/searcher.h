@@ -8,6 +8,7 @@
 #include "absl/status/statusor.h"
 #include "base/file.h"
 #include "genpin/internal/index.pb.h"
+#include "search/codes/loss_table.h"
 #include "search/plan/sample.h"
 #include "search/plan/sample_mask.h"
 
@@ -19,12 +20,17 @@ class Searcher {
   // DATA_LOSS if the file is not the sample of `index`.
   static absl::StatusOr<std::unique_ptr<Searcher>> Open(const pb::IndexDescription& index,
                                                         const pb::SearchSettings& settings, const Path& path);
-  Searcher(const pb::IndexDescription& index, const pb::SearchSettings& settings, Sample sample);
+  Searcher(const pb::IndexDescription& index, const pb::SearchSettings& settings, Sample sample,
+           std::unique_ptr<const LossTable> loss_table = nullptr);
 
   size_t dim() const { return sample_.dim(); }
   const Schema& schema() const { return sample_.attributes().attributes().schema; }
   uint32_t shards() const { return shards_; }
-  bool exact() const { return exact_; }
+  // Of a query's first round, unless something calls for more.
+  Caution first_caution() const { return first_caution_; }
+  // If that is kLoose.
+  const LossTable& loss_table() const { return *loss_table_; }
+  uint32_t GroupsIn(uint32_t shards) const { return groups_ / shards_ * shards; }
   // Of the tiles. It is 1 unless the generation was published with --mean-recall.
   float scanned_share() const { return scanned_share_; }
   // For a query whose share of the tiles ends at `own`.
@@ -46,7 +52,9 @@ class Searcher {
 
  private:
   uint32_t shards_;
-  bool exact_;
+  uint32_t groups_;
+  std::unique_ptr<const LossTable> loss_table_;
+  Caution first_caution_ = Caution::kFirstRound;
   float scanned_share_;
   std::optional<float> usual_end_level_;
   float surplus_;

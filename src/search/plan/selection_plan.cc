@@ -30,6 +30,16 @@ size_t Shown(std::span<const Bits> hidden) {
   return CountShown(hidden, counts.data());
 }
 
+struct ValueCount {
+  uint32_t kept = 0;
+  uint32_t dropped = 0;
+};
+
+absl::flat_hash_map<Value, ValueCount>& CountsByValue() {
+  thread_local absl::flat_hash_map<Value, ValueCount> counts;
+  return counts;
+}
+
 uint32_t Saturated(double number) { return static_cast<uint32_t>(std::min<double>(number, UINT32_MAX)); }
 
 }  // namespace
@@ -62,7 +72,7 @@ Eligibility SelectionPlan::Filtered(const Sample& sample, const Eligibility& eli
 
 Sample::Cut SelectionPlan::CutAt(const Sample& sample, Sample::Goal goal, std::span<const float> unit,
                                  const PreparedQueries::Query& prepared, Sample::IdCheck check,
-                                 const Eligibility* eligible) {
+                                 const Eligibility* eligible, bool after_seen) {
   Eligibility filtered;
   if (!selection_.filter.empty()) {
     filtered = Filtered(sample, eligible == nullptr ? sample.tiles().every_item() : *eligible);
@@ -77,16 +87,19 @@ Sample::Cut SelectionPlan::CutAt(const Sample& sample, Sample::Goal goal, std::s
   };
   // A share of the tiles that was fitted to plain queries says nothing of where these items lie.
   const auto cut_at = [&](Sample::Goal own) {
-    return sample.CutAt(own, 1, unit, prepared, selection_.seen.empty() ? check : unseen, eligible);
+    return sample.CutAt(own, 1, unit, prepared, after_seen && any_seen() ? unseen : check, eligible);
   };
   const Sample::Cut cut = selection_.cap
                               ? CappedCut(*selection_.cap, sample.attributes().attributes(), goal, cut_at)
                               : cut_at(goal);
   if (selection_.seen.empty()) return cut;
+  if (!after_seen)
+    seen = std::ranges::count_if(cut.best, [&](const Sample::Find& find) { return Seen(find.id); });
   seen_hits_ = static_cast<double>(seen) * sample.mean_weight();
   // A replica that did not know what was seen would let it fill the cap.
-  duties_.tests_seen = selection_.cap || cut.threshold == kNoThreshold ||
-                       seen_hits_ * kBytesForAHit > static_cast<double>(selection_.seen.bitset().size());
+  duties_.tests_seen =
+      selection_.cap || cut.threshold == kNoThreshold ||
+      (after_seen && seen_hits_ * kBytesForAHit > static_cast<double>(selection_.seen.bitset().size()));
   return cut;
 }
 
@@ -95,40 +108,23 @@ uint32_t SelectionPlan::Limit(uint32_t plain) const {
   return selection_.seen.empty() || duties_.tests_seen ? plain : Saturated(2 * (plain + seen_hits_));
 }
 
-bool SelectionPlan::Keep(std::vector<Hit>& hits, size_t wanted,
-                         absl::FunctionRef<bool(const Hit&)> eligible) {
-  if (!selection_.cap) {
-    std::erase_if(hits, [&](const Hit& hit) { return !eligible(hit) || Seen(hit.id); });
-    return true;
+SelectionPlan::Capping::Capping(SelectionPlan& plan) : plan_(plan) {
+  CountsByValue().erase(CountsByValue().begin(), CountsByValue().end());
+}
+
+bool SelectionPlan::Capping::Admits(const Hit& hit, bool eligible) {
+  if (!hit.has_value) return eligible;
+  const uint32_t most = plan_.selection_.cap->most;
+  uint32_t& room = plan_.duties_.cap_room;
+  ValueCount& count = CountsByValue()[hit.value];
+  if (count.kept == most) return false;
+  ++(eligible ? count.kept : count.dropped);
+  // Only a replica that sent this many of a value can have left one out.
+  if (count.kept < most && uint64_t{count.kept} + count.dropped >= uint64_t{most} + room) {
+    room = Saturated((double{kGrowth} * room) + kRoomForTakedowns);
+    unsure_ = true;
   }
-  struct Count {
-    uint32_t kept = 0;
-    uint32_t dropped = 0;
-  };
-  thread_local absl::flat_hash_map<Value, Count> counts;
-  counts.erase(counts.begin(), counts.end());
-  KeepBest(hits, hits.size());
-  size_t kept = 0;
-  for (size_t i = 0; i < hits.size() && kept < wanted; ++i) {
-    const Hit hit = hits[i];
-    Count uncapped;
-    Count& count = hit.has_value ? counts[hit.value] : uncapped;
-    if (count.kept == selection_.cap->most) continue;
-    if (eligible(hit) && !Seen(hit.id)) {
-      hits[kept++] = hit;
-      ++count.kept;
-    } else {
-      ++count.dropped;
-    }
-    // Only a replica that sent this many of a value can have left one out.
-    if (hit.has_value && count.kept < selection_.cap->most &&
-        uint64_t{count.kept} + count.dropped >= uint64_t{selection_.cap->most} + duties_.cap_room) {
-      duties_.cap_room = Saturated((double{kGrowth} * duties_.cap_room) + kRoomForTakedowns);
-      return false;
-    }
-  }
-  hits.resize(kept);
-  return true;
+  return eligible;
 }
 
 }  // namespace genpin

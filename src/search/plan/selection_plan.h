@@ -6,7 +6,6 @@
 #include <string>
 #include <vector>
 
-#include "absl/functional/function_ref.h"
 #include "search/filter/scan_selection.h"
 #include "search/plan/sample.h"
 
@@ -18,22 +17,33 @@ class SelectionPlan {
   // `selection` must outlive this, and fit the sample's schema. The gateway may drop `excluded` ids.
   SelectionPlan(const Selection& selection, size_t excluded, bool any_taken_down);
 
-  // Whether earlier answers, which know of the seed, can push this one any depth down the ranking.
-  bool unbounded() const { return !selection_.seen.empty() || duties_.counts_capped; }
+  bool capped() const { return selection_.cap.has_value(); }
+  bool any_seen() const { return !selection_.seen.empty(); }
   bool Seen(int64_t id) const { return selection_.seen.contains(id); }
 
-  // As Sample::CutAt, for a goal that counts only what the filter, the Bloom filter and the cap leave.
+  // As Sample::CutAt, for a goal that counts only what the filter and the cap leave, and if `after_seen`, the
+  // Bloom filter.
   Sample::Cut CutAt(const Sample& sample, Sample::Goal goal, std::span<const float> unit,
                     const PreparedQueries::Query& prepared, Sample::IdCheck check,
-                    const Eligibility* eligible);
+                    const Eligibility* eligible, bool after_seen);
   // For the round of the last cut. `plain` would do without a Selection.
   uint32_t Limit(uint32_t plain) const;
+  bool replicas_test_seen() const { return duties_.tests_seen; }
   std::string ForReplicas() const { return ScanSelection::Encode(selection_, duties_); }
 
-  // Leaves the `hits` that are `eligible` and within the cap. With a cap they are then sorted, and at most
-  // `wanted`. Returns false if a replica may have capped one that belongs there. The next round allows for
-  // that.
-  bool Keep(std::vector<Hit>& hits, size_t wanted, absl::FunctionRef<bool(const Hit&)> eligible);
+  // The cap of one round's answer. A thread has one at a time.
+  class Capping {
+   public:
+    explicit Capping(SelectionPlan& plan);
+    // Takes the hits best first, and says whether each belongs in the answer.
+    bool Admits(const Hit& hit, bool eligible);
+    // Whether a replica may have capped a hit that belongs there. The next round allows for that.
+    bool unsure() const { return unsure_; }
+
+   private:
+    SelectionPlan& plan_;
+    bool unsure_ = false;
+  };
 
  private:
   // It also decides which conditions replicas test late.

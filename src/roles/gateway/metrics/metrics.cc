@@ -36,8 +36,6 @@ GatewayMetrics::GatewayMetrics(prometheus::Registry& registry)
       refused(RequestCounter(registry, "refused")),
       latency(registry, "genpin_request_seconds", "Time from a request's arrival to its answer."),
       rounds(Counter(registry, "genpin_rounds_total", "Rounds of search, each for a group of requests.")),
-      later_rounds(Counter(registry, "genpin_later_round_requests_total",
-                           "Requests that went into a further round of search.")),
       restarts(Counter(registry, "genpin_restarts_total",
                        "Requests started again because their generation was retired.")),
       first_frames(frames_.Add({{"reason", "first"}})),
@@ -57,6 +55,14 @@ GatewayMetrics::GatewayMetrics(prometheus::Registry& registry)
                      .Register(registry);
   std::ranges::transform(std::array{"gather", "plan", "shards", "merge"}, steps_.begin(),
                          [&](const char* name) { return &family.Add({{"step", name}}, LatencyBounds()); });
+  auto& later = CounterFamily(registry, "genpin_later_round_requests_total",
+                              "Requests that went into a further round of search, by cause.");
+  std::ranges::transform(kSetbackNames, later_rounds_.begin(),
+                         [&](const char* name) { return &later.Add({{"cause", name}}); });
+}
+
+void GatewayMetrics::CountSetbacks(std::span<const uint32_t, kSetbackNames.size()> queries) {
+  for (size_t i = 0; i < queries.size(); ++i) later_rounds_[i]->Increment(queries[i]);
 }
 
 void GatewayMetrics::Time(Step step, Duration took) {

@@ -13,6 +13,7 @@
 #include "roles/gateway/metrics/tail_shares.h"
 #include "roles/gateway/overload/admission.h"
 #include "roles/node/latency_metric.h"
+#include "search/plan/setback.h"
 
 namespace genpin {
 
@@ -38,6 +39,7 @@ class GatewayMetrics {
   prometheus::Family<prometheus::Counter>& refusals_;
   prometheus::Family<prometheus::Counter>& frames_;
   std::array<prometheus::Histogram*, 4> steps_{};
+  std::array<prometheus::Counter*, kSetbackNames.size()> later_rounds_{};
   prometheus::Gauge& replica_latency_;
   prometheus::Family<prometheus::Gauge>& replicas_;
   OutcomeRates rates_;
@@ -48,6 +50,8 @@ class GatewayMetrics {
   void Time(Step step, Duration took);
   // `why` stands for all `count` of them, which have its code.
   void CountRefusals(const absl::Status& why, size_t count);
+  // How many queries go round again for each Setback.
+  void CountSetbacks(std::span<const uint32_t, kSetbackNames.size()> queries);
   void NoteReplicas(Duration latency, double late, double silent);
   LoadReport Report();
 
@@ -55,7 +59,6 @@ class GatewayMetrics {
   prometheus::Counter& refused;
   LatencyMetric latency;
   prometheus::Counter& rounds;
-  prometheus::Counter& later_rounds;
   prometheus::Counter& restarts;
   prometheus::Counter& first_frames;
   prometheus::Counter& hedge_frames;

@@ -202,9 +202,10 @@ class Flight : public std::enable_shared_from_this<Flight> {
     if (rounds_ == 1) path_.intake.Observe(queueing_ + result.queueing + (now - replied));
     if (path_.audit != nullptr) path_.audit->Earn(result.cpu_us);
     if (result.end == RoundResult::End::kOverdue) return Shed(path_, TakeOpenTickets());
+    SearchBatch::Setbacks setbacks;
     {
       Outcomes outcomes(path_.intake, path_.metrics);
-      search_->Merge(result.Replies(), [&](size_t query, const Answer& answer) {
+      setbacks = search_->Merge(result.Replies(), [&](size_t query, const Answer& answer) {
         queries_.Take(query, answer, [&](size_t request, const absl::StatusOr<Answer>& whole) {
           if (!whole.ok()) return outcomes.Refuse(tickets_[request], whole.status());
           Verify(request, *whole, now, outcomes);
@@ -223,7 +224,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
                                .merge = merged - replied});
     }
     if (search_->finished()) return;
-    path_.metrics.later_rounds.Increment(static_cast<double>(search_->open()));
+    path_.metrics.CountSetbacks(setbacks);
     path_.workers.PostShort(path_.priority, [self = shared_from_this(), merged, missing = result.missing] {
       self->Scatter(merged, missing);
     });

@@ -1,0 +1,39 @@
+#include "search/plan/certificate.h"
+
+namespace genpin {
+
+// Above the last item that a bad answer lost, it has at most its length less the fatal number. But under a
+// cap, others of a lost item's value can take its place.
+Certificate::Certificate(const RoundTerms& terms, uint32_t count, bool capped)
+    : terms_(terms),
+      count_(count),
+      fatal_(FatalFor(std::max<uint32_t>(count, kLeastAnswer))),
+      tallied_(std::max<uint32_t>(count, kLeastAnswer) - (capped ? 0 : fatal_)),
+      head_(terms.passed_over + fatal_) {
+  counts_[terms.worst] = fatal_;
+}
+
+void Certificate::Take(const Hit& hit) {
+  PassOver(hit);
+  if (taken_++ == tallied_) --counts_[hit.chance];
+}
+
+void Certificate::PassOver(const Hit& hit) {
+  ++head_;
+  if (taken_ <= tallied_) ++counts_[hit.chance];
+  if (count_ < kLeastAnswer && taken_ < count_) mean_loss_ += ChanceOf(hit.chance);
+}
+
+bool Certificate::Shallow() const {
+  if (terms_.caution == Caution::kExact) return true;
+  return head_ <= (terms_.caution == Caution::kAnyLook ? terms_.most_head : kMostFirstHead);
+}
+
+bool Certificate::Tallies() const {
+  if (terms_.caution != Caution::kLoose) return true;
+  if (count_ < kLeastAnswer && mean_loss_ > count_ * (kMostMeanLoss - ChanceOf(terms_.worst))) return false;
+  // The chances of what replicas passed over are not known.
+  return terms_.passed_over == 0 && LossBoundWithin(counts_, fatal_, terms_.groups, kLooseChance);
+}
+
+}  // namespace genpin

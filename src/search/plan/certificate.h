@@ -1,0 +1,71 @@
+// Whether a round's hits prove that their answer keeps the recall floor. docs/search-proof.md has the proof.
+#pragma once
+
+#include <cstdint>
+
+#include "search/codes/bars.h"
+#include "search/codes/messages.h"
+#include "search/plan/loss_bound.h"
+
+namespace genpin {
+
+// An answer of `count` is under the floor once it lacks so many of the best items.
+constexpr uint32_t FatalFor(uint32_t count) { return (count / 20) + 1; }
+
+// The most items that may rank above an answer's last, whether they were found or not, in a first round.
+inline constexpr uint64_t kMostFirstHead = 2'300;
+// The same in other rounds. It halves each time that the covered shards change.
+inline constexpr uint64_t kMostHead = 50'000;
+// The tally of a loose round may reach this.
+inline constexpr double kLooseChance = 8e-7;
+// An answer shorter than kLeastAnswer lacks at most this share of the best items, on average.
+inline constexpr double kMostMeanLoss = 0.049;
+
+// The budget of one in a million.
+inline constexpr double kLaterRoundsChance = 2 * kMostHead * kStrictChance / FatalFor(kLeastAnswer);
+inline constexpr double kWrongTableChance = 1e-8;
+static_assert((kMostFirstHead * kGuaranteedMissChance * (1 + kSieveShare) / FatalFor(kLeastAnswer)) +
+                  kLaterRoundsChance <
+              1e-6);
+// Tiles that were not dealt at random state no chance in a loose round, so any loss there counts as fatal.
+static_assert(kLooseChance + kWrongTableChance + (kMostFirstHead * kStrictChance) + kLaterRoundsChance <
+              1e-6);
+
+// What is known of a round before its hits are read.
+struct RoundTerms {
+  Caution caution = Caution::kFirstRound;
+  uint64_t most_head = kMostHead;
+  uint64_t passed_over = 0;  // by all replicas
+  // In a loose round: the groups that were covered, and the greatest chance of any item.
+  uint32_t groups = 0;
+  ChanceCode worst = 0;
+};
+
+// Takes one query's hits best first, up to the last of its answer. Those that a takedown or a filter removes
+// are not in the catalog, and must not be given.
+class Certificate {
+ public:
+  // `count` may be under kLeastAnswer, but the hits must then be those of that many.
+  Certificate(const RoundTerms& terms, uint32_t count, bool capped);
+
+  void Take(const Hit& hit);  // into the answer
+  // For a reason that may depend on the seed: an exclusion, or the cap of a query that has any.
+  void PassOver(const Hit& hit);
+
+  // Whether the answer lies no deeper in the ranking than the round's bars allow for.
+  bool Shallow() const;
+  // Whether the hits' chances are low enough. Only a loose round can fail this.
+  bool Tallies() const;
+
+ private:
+  RoundTerms terms_;
+  uint32_t count_;
+  uint32_t fatal_;
+  uint32_t tallied_;  // hits are, until the answer has more than this
+  uint32_t taken_ = 0;
+  uint64_t head_ = 0;
+  double mean_loss_ = 0;  // of the hits down to the answer's `count`th
+  ChanceCounts counts_{};
+};
+
+}  // namespace genpin

@@ -1,0 +1,81 @@
+#include "search/plan/certificate.h"
+
+#include <gtest/gtest.h>
+
+namespace genpin {
+namespace {
+
+constexpr ChanceCode kWorst = 39;  // 0.034. The tally of 200 admits 14 such hits.
+constexpr RoundTerms kLoose{.caution = Caution::kLoose, .groups = 64, .worst = kWorst};
+
+// A stretch of the hits, best first.
+struct Stretch {
+  uint32_t hits;
+  ChanceCode chance = kNoChance;
+  bool taken = true;
+};
+
+Certificate Of(const RoundTerms& terms, std::initializer_list<Stretch> all, uint32_t count = 200,
+               bool capped = false) {
+  Certificate certificate(terms, count, capped);
+  for (const Stretch& stretch : all) {
+    const Hit hit{.id = 0, .score = 0, .chance = stretch.chance};
+    for (uint32_t i = 0; i < stretch.hits; ++i)
+      stretch.taken ? certificate.Take(hit) : certificate.PassOver(hit);
+  }
+  return certificate;
+}
+
+TEST(Certificate, TalliesTheHitsThatCanRankAboveTheLastLoss) {
+  EXPECT_TRUE(Of(kLoose, {{175}, {14, kWorst}, {11, kWorst}}).Tallies());
+  EXPECT_FALSE(Of(kLoose, {{174}, {15, kWorst}, {11}}).Tallies());
+}
+
+TEST(Certificate, UnderACapThoseAreAll) {
+  EXPECT_TRUE(Of(kLoose, {{186}, {14, kWorst}}, 200, true).Tallies());
+  EXPECT_FALSE(Of(kLoose, {{185}, {15, kWorst}}, 200, true).Tallies());
+}
+
+TEST(Certificate, ExcludedHitsCountAmongThem) {
+  EXPECT_FALSE(Of(kLoose, {{15, kWorst, false}, {200}}).Tallies());
+  EXPECT_FALSE(Of(kLoose, {{189}, {15, kWorst, false}, {11}}).Tallies());
+  EXPECT_TRUE(Of(kLoose, {{190}, {15, kWorst, false}, {10}}).Tallies());
+}
+
+TEST(Certificate, FewerGroupsOrUnknownChancesFailIt) {
+  RoundTerms terms = kLoose;
+  terms.groups = 56;
+  EXPECT_FALSE(Of(terms, {{14, kWorst}, {186}}).Tallies());
+  terms.groups = 1;
+  EXPECT_FALSE(Of(terms, {{200}}).Tallies());
+  terms = kLoose;
+  terms.passed_over = 1;
+  EXPECT_FALSE(Of(terms, {{200}}).Tallies());
+}
+
+TEST(Certificate, ALongerAnswerBearsMore) {
+  EXPECT_TRUE(Of(kLoose, {{300, kWorst}, {1700}}, 2000).Tallies());
+  EXPECT_FALSE(Of(kLoose, {{500, kWorst}, {1500}}, 2000).Tallies());
+}
+
+// Paging by one would otherwise meet every item that the pages before it lost.
+TEST(Certificate, AShortAnswerNeedsLowChancesAboveIt) {
+  EXPECT_TRUE(Of(kLoose, {{1}, {5, kWorst}, {194}}, 1).Tallies());
+  EXPECT_FALSE(Of(kLoose, {{1, kWorst, false}, {200}}, 1).Tallies());
+  EXPECT_TRUE(Of(kLoose, {{1, kWorst, false}, {200}}, 20).Tallies());
+}
+
+TEST(Certificate, AnAnswerMayLieOnlySoDeep) {
+  for (const auto [caution, most] : {std::pair(Caution::kLoose, kMostFirstHead),
+                                     {Caution::kFirstRound, kMostFirstHead},
+                                     {Caution::kAnyLook, kMostHead}}) {
+    const auto room = static_cast<uint32_t>(most - 211);
+    EXPECT_TRUE(Of({.caution = caution}, {{room, kNoChance, false}, {200}}).Shallow());
+    EXPECT_FALSE(Of({.caution = caution}, {{room + 1, kNoChance, false}, {200}}).Shallow());
+    EXPECT_FALSE(Of({.caution = caution, .passed_over = room + 1}, {{200}}).Shallow());
+  }
+  EXPECT_TRUE(Of({.caution = Caution::kExact, .passed_over = 1'000'000}, {{200}}).Shallow());
+}
+
+}  // namespace
+}  // namespace genpin

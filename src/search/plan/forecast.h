@@ -1,0 +1,17 @@
+// How much extra depth a loose round should ask for, so that its tally will pass. Any choice keeps the
+// guarantee if it knows nothing of the seed, so this may guess.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "search/codes/loss_table.h"
+#include "search/plan/sample.h"
+
+namespace genpin {
+
+// For an answer of `count` from so many groups. None if a strict round would be cheaper.
+std::optional<uint8_t> ExtraDepthFor(const LossTable& table, const Sample::Cut& cut, uint32_t count,
+                                     uint32_t groups);
+
+}  // namespace genpin

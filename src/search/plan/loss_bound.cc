@@ -1,0 +1,129 @@
+#include "search/plan/loss_bound.h"
+
+#include <algorithm>
+#include <numeric>
+#include <span>
+#include <vector>
+
+namespace genpin {
+namespace {
+
+// A case less likely than this is left out, and counts as the worst.
+constexpr double kNegligible = 1e-14;
+// Over this chance the bound is taken for 1.
+constexpr double kMostChance = 0.3;
+
+// The joint law of how many groups have failed and how many items are lost, as items join in the order of
+// their chances. A group has failed if it drew under the latest. Only losses under `fatal` are kept.
+class Losses {
+ public:
+  void Start(uint32_t fatal, uint32_t groups) {
+    fatal_ = fatal;
+    groups_ = groups;
+    laws_.assign(fatal, 0);
+    laws_[0] = 1;
+    own_.resize(fatal);
+    chance_ = mean_ = left_out_ = 0;
+  }
+
+  void Add(double chance, uint32_t items) {
+    FailMore((chance - chance_) / (1 - chance_));
+    for (size_t failed = 1; failed < rows(); ++failed) Deal(failed, items);
+    chance_ = chance;
+    mean_ += chance * items;
+  }
+
+  // The mean of max(0, S - a) is that of S, less a, plus that of max(0, a - S).
+  double Bound() {
+    constexpr double kRounding = 1e-11;
+    double least = 1;
+    double excess = mean_ + kRounding;
+    double at_most = left_out_;
+    for (uint32_t a = 0; a < fatal_; ++a) {
+      least = std::min(least, excess / (fatal_ - a));
+      for (size_t failed = 0; failed < rows(); ++failed) at_most += Law(failed)[a];
+      excess -= 1 - at_most;
+    }
+    return least;
+  }
+
+ private:
+  size_t rows() const { return laws_.size() / fatal_; }
+  std::span<double> Law(size_t failed) { return std::span(laws_).subspan(failed * fatal_, fatal_); }
+
+  // Moves a law into `own_`, and returns its sum.
+  double Take(size_t failed) {
+    std::ranges::copy(Law(failed), own_.begin());
+    std::ranges::fill(Law(failed), 0);
+    return std::reduce(own_.begin(), own_.end());
+  }
+
+  // Calls `visit(k, its chance)` for a binomial law, for k up to `last`. What `mass` of cases would have
+  // beyond that does not matter, and a negligible tail is left out.
+  void Binomial(uint32_t tries, double chance, uint32_t last, double mass, auto visit) {
+    const double odds = chance / (1 - chance);
+    double share = __builtin_powi(1 - chance, static_cast<int>(tries));
+    for (uint32_t k = 0; k <= std::min(tries, last); ++k) {
+      const double ratio = odds * (tries - k) / (k + 1);
+      if (ratio < 0.5 && share * mass < kNegligible) {
+        left_out_ += 2 * share * mass;
+        return;
+      }
+      visit(k, share);
+      share *= ratio;
+    }
+  }
+
+  void FailMore(double chance) {
+    for (size_t failed = rows(); failed-- > 0;) {
+      Binomial(groups_ - failed, chance, groups_, Take(failed), [&](uint32_t more, double share) {
+        if (failed + more >= rows()) laws_.resize((failed + more + 1) * fatal_);
+        double* const law = Law(failed + more).data();
+        for (uint32_t lost = 0; lost < fatal_; ++lost) law[lost] += share * own_[lost];
+      });
+    }
+  }
+
+  void Deal(size_t failed, uint32_t items) {
+    double* const law = Law(failed).data();
+    const auto lose = [&](uint32_t more, double share) {
+      for (uint32_t lost = more; lost < fatal_; ++lost) law[lost] += share * own_[lost - more];
+    };
+    const double mass = Take(failed);
+    if (failed == groups_) return lose(items, 1);
+    Binomial(items, static_cast<double>(failed) / groups_, fatal_ - 1, mass, lose);
+  }
+
+  uint32_t fatal_ = 1;
+  uint32_t groups_ = 1;
+  std::vector<double> laws_;  // [groups that failed, items lost]
+  std::vector<double> own_;
+  double chance_ = 0;
+  double mean_ = 0;
+  double left_out_ = 0;
+};
+
+}  // namespace
+
+double LossBound(const ChanceCounts& counts, uint32_t fatal, uint32_t groups) {
+  thread_local Losses losses;
+  losses.Start(fatal, groups);
+  for (int code = kNoChance - 1; code >= 0; --code) {
+    if (counts[code] == 0) continue;
+    // The chance that no group fails must not underflow.
+    if (ChanceOf(code) > kMostChance || ChanceOf(code) * groups > 500) return 1;
+    losses.Add(ChanceOf(code), counts[code]);
+  }
+  return losses.Bound();
+}
+
+bool LossBoundWithin(const ChanceCounts& counts, uint32_t fatal, uint32_t groups, double limit) {
+  const auto worst = std::ranges::find_if(counts, std::identity()) - counts.begin();
+  return std::ranges::any_of(std::array{32, 8, 1}, [&](int step) {
+    ChanceCounts raised{};
+    for (auto code = worst; code < kNoChance; ++code) raised[code - ((code - worst) % step)] += counts[code];
+    return LossBound(raised, fatal, groups) <= limit;
+  });
+}
+
+}  // namespace genpin

@@ -1,0 +1,141 @@
+#include "search/plan/query_search.h"
+
+#include <algorithm>
+
+#include "search/plan/forecast.h"
+
+namespace genpin {
+namespace {
+
+// How much more a further round asks for.
+constexpr uint32_t kGrowth = 4;
+// If exclusions leave a threshold this margin, a second round is still rare.
+constexpr double kDeviationsAfterExclusions = 2;
+
+}  // namespace
+
+QuerySearch::QuerySearch(const SearchedCatalog& catalog, const Query& query, bool exact)
+    : catalog_(catalog),
+      count_(query.count),
+      excluded_(query.excluded.begin(), query.excluded.end()),
+      // Room for what is dropped here. Replicas may not yet know of the latest takedowns.
+      limit_(wanted() + excluded_.size() + std::min<size_t>(catalog.takedowns(), kGrowth * wanted())),
+      caution_(exact ? Caution::kExact : catalog.searcher.first_caution()) {
+  if (query.selection == nullptr || query.selection->empty()) return;
+  selection_.emplace(*query.selection, excluded_.size(), catalog.takedowns() > 0);
+}
+
+Sample::Cut QuerySearch::CutAt(Sample::Goal goal, std::span<const float> unit,
+                               const PreparedQueries::Query& prepared, bool after_exclusions) {
+  const bool listed = after_exclusions && !excluded_.empty();
+  const auto eligible = [&](int64_t id) {
+    return !catalog_.TakenDown(id) && !(listed && excluded_.contains(id));
+  };
+  const Sample::IdCheck check = listed || catalog_.takedowns() > 0 ? Sample::IdCheck(eligible) : std::nullopt;
+  const Sample& sample = catalog_.searcher.sample();
+  if (selection_)
+    return selection_->CutAt(sample, goal, unit, prepared, check, catalog_.in_sample.get(), after_exclusions);
+  // A further round also looks at more tiles, and in the end at all.
+  const float share =
+      caution_ == Caution::kExact ? 1 : static_cast<float>(surplus_) * catalog_.searcher.scanned_share();
+  return sample.CutAt(goal, share, unit, prepared, check, catalog_.in_sample.get());
+}
+
+bool QuerySearch::Bears(const Sample::Cut& cut, Sample::Goal goal) const {
+  if (!excludes_any()) return true;
+  HeadCount all;
+  HeadCount left;
+  for (const Sample::Find& find : cut.best) {
+    all.Add(find.weight);
+    if (!Excludes(find.id)) left.Add(find.weight);
+  }
+  if (all.estimate() > kMostFirstHead && left.estimate() < all.estimate()) return false;
+  // A cap leaves only a share of the finds.
+  const double needed = selection_ && selection_->capped() ? all.AtLeast(goal.deviations) : goal.items;
+  return left.estimate() == all.estimate() || left.AtLeast(kDeviationsAfterExclusions) >= needed;
+}
+
+// Exclusions may hold earlier answers, which know something of the seed. So neither the threshold of a first
+// round nor its extra depth takes any notice of them. Where that will not do, the query takes the bars for
+// any look.
+QueryHeader QuerySearch::Plan(std::span<const float> unit, const PreparedQueries::Query& prepared,
+                              uint32_t shards) {
+  const Searcher& searcher = catalog_.searcher;
+  const auto header = [&](const Sample::Cut& cut, uint8_t extra_depth) {
+    sent_ = {cut.threshold, selection_ ? selection_->Limit(limit_) : limit_,
+             searcher.EndLevelFor(cut.end_level), cut.threshold == kNoThreshold ? Caution::kExact : caution_,
+             extra_depth};
+    if (caution_ != Caution::kExact) caution_ = Caution::kAnyLook;
+    return sent_;
+  };
+  if (reached_) return header({.threshold = *std::exchange(reached_, {})}, 0);
+
+  const Sample::Goal goal = searcher.GoalFor(surplus_ * wanted() * searcher.shards() / shards);
+  if (caution_ == Caution::kFirstRound || caution_ == Caution::kLoose) {
+    const Sample::Cut cut = CutAt(goal, unit, prepared, false);
+    const bool bears = Bears(cut, goal);
+    if (bears && caution_ == Caution::kFirstRound) return header(cut, 0);
+    if (bears && !(selection_ && selection_->replicas_test_seen())) {
+      if (const auto extra = ExtraDepthFor(searcher.loss_table(), cut, wanted(), searcher.GroupsIn(shards)))
+        return header(cut, *extra);
+    }
+    caution_ = Caution::kAnyLook;
+    if (!excludes_any()) return header(cut, 0);
+  }
+  return header(CutAt(goal, unit, prepared, true), 0);
+}
+
+bool QuerySearch::Choose(std::vector<Hit>& hits, Certificate& certificate) {
+  KeepBest(hits, hits.size());
+  std::optional<SelectionPlan::Capping> capping;
+  if (selection_ && selection_->capped()) capping.emplace(*selection_);
+  size_t kept = 0;
+  for (size_t i = 0; i < hits.size() && kept < wanted(); ++i) {
+    const Hit hit = hits[i];
+    const bool in_catalog = !catalog_.TakenDown(hit.id);
+    const bool eligible = in_catalog && !Excludes(hit.id);
+    if (capping ? capping->Admits(hit, eligible) : eligible) {
+      certificate.Take(hits[kept++] = hit);
+    } else if (in_catalog && excludes_any()) {
+      certificate.PassOver(hit);
+    }
+    if (capping && capping->unsure()) return false;
+  }
+  hits.resize(kept);
+  return true;
+}
+
+// Every reply holds all that it found above its threshold. So above the highest threshold only lost items are
+// lacking, and the certificate bounds the chance that those are many.
+std::optional<Setback> QuerySearch::Settle(std::vector<Hit>& hits, const Extent& extent, uint32_t shards,
+                                           uint64_t most_head) {
+  RoundTerms terms{.caution = sent_.caution, .most_head = most_head, .passed_over = extent.passed_over};
+  if (sent_.caution == Caution::kLoose) {
+    terms.groups = catalog_.searcher.GroupsIn(shards);
+    terms.worst = catalog_.searcher.loss_table().Worst(sent_.extra_depth);
+  }
+  Certificate certificate(terms, count_, selection_ && selection_->capped());
+  std::erase_if(hits, [&](const Hit& hit) { return !(hit.score >= extent.threshold); });
+  if (!Choose(hits, certificate)) return Setback::kLimit;
+
+  // With no threshold, nothing was looked at or no shard answered.
+  if (extent.threshold != kNoThreshold) {
+    if (hits.size() < wanted() && extent.threshold > sent_.threshold) {
+      limit_ = std::min<uint64_t>(uint64_t{limit_} * kGrowth, UINT32_MAX);
+      return Setback::kLimit;
+    }
+    if (hits.size() < wanted()) {
+      surplus_ *= kGrowth;
+      return Setback::kFewHits;
+    }
+    if (!certificate.Shallow() || !certificate.Tallies()) {
+      reached_ = hits.back().score;
+      if (sent_.caution == Caution::kAnyLook) caution_ = Caution::kExact;
+      return certificate.Shallow() ? Setback::kTally : Setback::kDepth;
+    }
+  }
+  hits.resize(std::min<size_t>(hits.size(), count_));
+  return std::nullopt;
+}
+
+}  // namespace genpin
