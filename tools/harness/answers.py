@@ -78,6 +78,7 @@ def _check_form(exchange: Exchange) -> None:
     _require(np.all(np.diff(response.scores) <= 0), "form", "scores are not best first")
     _require(len(np.unique(response.item_ids)) == len(response.item_ids), "form", "an item appears twice")
     _require(response.generation >= request.min_generation, "cutover", "older than min_generation")
+    _require(response.position >= request.min_position, "coverage", "behind min_position")
     _require(not (response.partial and request.require_complete), "coverage", "partial, against the request")
     missing = response.missing_shards
     _require(len(set(missing)) == len(missing), "coverage", "a missing shard is listed twice")

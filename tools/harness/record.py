@@ -13,11 +13,10 @@ import numpy as np
 
 DEFAULT_COUNT = 200
 _REQUEST_FIELDS = """item_ids weights count exclude_item_ids min_generation require_complete
-    return_user_vector tag timeout_ms features model return_currency filter cap exclude_bloom"""
+    return_user_vector tag timeout_ms features model return_currency filter cap exclude_bloom min_position"""
 _CONDITION_FIELDS = "attribute any_of none_of min max any_of_ints none_of_ints allow_missing"
-_RESPONSE_FIELDS = (
-    "generation item_ids scores partial missing_shards user_vector tag currency training_run applied_fields"
-)
+_RESPONSE_FIELDS = """generation item_ids scores partial missing_shards user_vector tag currency training_run
+    applied_fields position"""
 _CONFIRMED_FIELDS = {"filter": 12, "cap": 16, "exclude_bloom": 19}
 
 EVENT = np.dtype(
@@ -83,6 +82,7 @@ class Request:
     count: int
     excluded: np.ndarray
     min_generation: int
+    min_position: int
     require_complete: bool
     return_user_vector: bool
     tag: int
@@ -102,6 +102,7 @@ class Request:
             count=int(get("count", 0)) or DEFAULT_COUNT,
             excluded=_ids(get("exclude_item_ids", [])),
             min_generation=int(get("min_generation", 0)),
+            min_position=int(get("min_position", 0)),
             require_complete=get("require_complete", False),
             return_user_vector=get("return_user_vector", False),
             tag=int(get("tag", 0)),
@@ -124,6 +125,7 @@ class Response:
     tag: int
     training_run: str  # A gateway before 0.6 does not tell.
     applied_fields: set[int]
+    position: int = 0
 
     @staticmethod
     def from_json(message: dict[str, Any]) -> "Response":
@@ -138,6 +140,7 @@ class Response:
             tag=int(get("tag", 0)),
             training_run=get("training_run", ""),
             applied_fields=set(get("applied_fields", [])),
+            position=int(get("position", 0)),
         )
 
 

@@ -1,6 +1,5 @@
 #include <thread>
 
-#include "absl/strings/ascii.h"
 #include "absl/strings/str_format.h"
 #include "base/status.h"
 #include "commands/cli/command.h"
@@ -8,9 +7,9 @@
 #include "commands/cli/progress_bar.h"
 #include "commands/input/attribute_file.h"
 #include "commands/input/s3_copies.h"
-#include "commands/input/text_file.h"
 #include "commands/publish/index_directory.h"
 #include "commands/seal/checked_items.h"
+#include "commands/seal/export_files.h"
 #include "search/format/description.h"
 #include "search/format/limits.h"
 
@@ -25,31 +24,7 @@ struct Arguments {
   uint64_t expected_items = 0;  // 0 if not stated
 };
 
-// Exports name their run in a file beside the vectors.
-Path RunFile(const Path& vectors) { return (vectors / "../training_run.txt").lexically_normal(); }
-
 std::vector<Path> NoCompanions(const Path&) { return {}; }
-
-absl::StatusOr<ItemFiles> Fetch(ItemFiles files, const S3Copies& copies, const Progress& progress) {
-  const auto beside_vectors = [](const Path& vectors) {
-    std::vector<Path> companions = SealFilesBeside(vectors);
-    companions.push_back(RunFile(vectors));
-    return companions;
-  };
-  ASSIGN_OR_RETURN(files.ids, copies.Fetch(files.ids, NoCompanions, progress));
-  ASSIGN_OR_RETURN(files.vectors, copies.Fetch(files.vectors, beside_vectors, progress));
-  return files;
-}
-
-absl::Status CheckStatedRun(const Path& vectors, std::string_view run) {
-  const Path file = RunFile(vectors);
-  if (std::error_code ignored; !std::filesystem::exists(file, ignored)) return absl::OkStatus();
-  ASSIGN_OR_RETURN(const std::string text, ReadText(file));
-  const std::string_view stated = absl::StripAsciiWhitespace(text);
-  if (stated.empty() || stated == absl::StripAsciiWhitespace(run)) return absl::OkStatus();
-  return absl::FailedPreconditionError(absl::StrFormat(
-      "%s says that the vectors are from training run \"%s\", not \"%s\"", file.string(), stated, run));
-}
 
 absl::StatusOr<Attributes> AttributesOf(const Arguments& arguments, const ItemFiles& files,
                                         std::span<const int64_t> ids, const S3Copies& copies,
@@ -80,7 +55,7 @@ absl::StatusOr<Attributes> AttributesOf(const Arguments& arguments, const ItemFi
 
 absl::Status BuildIn(const IndexDirectory& directory, const Arguments& arguments, const S3Copies& copies) {
   ProgressBar bar;
-  ASSIGN_OR_RETURN(const ItemFiles files, Fetch(arguments.files, copies, bar.AsProgress()));
+  ASSIGN_OR_RETURN(const ItemFiles files, FetchItemFiles(arguments.files, copies, bar.AsProgress()));
   bar.Show("Reading the catalog", 0);
   ASSIGN_OR_RETURN(const auto items, CheckedItems::Open(files, directory.workplace() / "vectors"));
   bar.Show("Reading the catalog", 1);

@@ -14,6 +14,7 @@
 #include "commands/cli/progress_bar.h"
 #include "roles/controller/cutover/holds.h"
 #include "roles/node/loading/memory.h"
+#include "rollout/items/item_gap.h"
 #include "rollout/operator/precedence.h"
 #include "rollout/record/objections.h"
 #include "search/format/description.h"
@@ -106,6 +107,14 @@ absl::Status CheckExists(const PublishOptions& options) {
   return absl::OkStatus();
 }
 
+absl::Status CheckIndexPosition(Operator& cluster, const Path& directory) {
+  ASSIGN_OR_RETURN(const pb::IndexDescription index, ReadIndexDescription(directory));
+  if (!index.has_position()) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const pb::Record record, cluster.ReadRecord());
+  ASSIGN_OR_RETURN(const pb::ItemLogHead head, ItemLog(cluster.catalog()).ReadHead(cluster.etcd()));
+  return CheckPosition(head, ClaimInHistory(record, record.floor()).training_run(), index);
+}
+
 absl::Status Publish(Operator& cluster, const Arguments& arguments, RolloutCommand& rollout) {
   const CrashNotice notice(
       "publish crashed, as it may if its files change under it; `genpin status` shows whether it staged "
@@ -121,6 +130,7 @@ absl::Status Publish(Operator& cluster, const Arguments& arguments, RolloutComma
     };
     if (arguments.dry_run || !rollout.EarlierRun(cluster, same_run)) return expected;
   }
+  RETURN_IF_ERROR(CheckIndexPosition(cluster, arguments.publish.index));
   ASSIGN_OR_RETURN(const CheckedPair pair, CheckPair(arguments.publish, cluster.catalog(), bar.AsProgress()));
   bar.Print(Report(pair));
   ASSIGN_OR_RETURN(const pb::ClusterStatus status, cluster.ReadStatus());

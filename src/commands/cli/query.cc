@@ -22,6 +22,7 @@ struct QueryFlags {
   std::string features;
   uint32_t count = 0;
   uint64_t min_generation = 0;
+  uint64_t min_position = 0;
   bool require_complete = false;
   bool json = false;
 };
@@ -48,6 +49,7 @@ absl::StatusOr<v1::CandidatesRequest> RequestOf(const QueryFlags& flags) {
   request.mutable_weights()->Assign(flags.weights.begin(), flags.weights.end());
   request.set_count(flags.count);
   request.set_min_generation(flags.min_generation);
+  request.set_min_position(flags.min_position);
   request.set_require_complete(flags.require_complete);
   return request;
 }
@@ -88,6 +90,8 @@ void AddQuery(CLI::App& app) {
                      R"(Further tower inputs, as {"hour": {"floats": [20.5]}})");
   command.add_option("--count", flags->count, "Items to return; 200 if not given");
   command.add_option("--min-generation", flags->min_generation, "Fail rather than answer from an older one");
+  command.add_option("--min-position", flags->min_position,
+                     "Wait for this position of the item log, or fail");
   command.add_flag("--require-complete", flags->require_complete, "Fail rather than answer in part");
   command.add_flag("--json", flags->json, "Print the response as JSON");
   OnRun(command, [flags] { return Ask(*flags); });

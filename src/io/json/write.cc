@@ -104,6 +104,7 @@ std::string ResponseJson(const v1::CandidatesResponse& response) {
     absl::StrAppend(&json, R"(,"currency":{"currentMs":)", response.currency().current_ms(),
                     R"(,"takedownVersion":")", response.currency().takedown_version(), "\"}");
   }
+  if (response.position() > 0) absl::StrAppend(&json, R"(,"position":")", response.position(), "\"");
   absl::StrAppend(&json, R"(,"tag":")", response.tag(), "\"}\n");
   return json;
 }

@@ -46,11 +46,16 @@ enum class SectionId : uint32_t {
   kSelection = 250 | kRequired | kByQuery,
   // In the reply to an inquiry, a CorePool.
   kCorePool = 16,
+  // In an answer, the position of the item log that all its shards have reached. See position.h.
+  kPosition = 270,
+  // In a scan, a position that they must have reached, or else it is dropped.
+  kLeastPosition = 271 | kRequired,
 };
 
 // Those that this build takes into Frame::sections.
 inline constexpr std::array kFeatureSections = {SectionId::kRestored, SectionId::kCorePool,
-                                                SectionId::kSelection};
+                                                SectionId::kSelection, SectionId::kPosition,
+                                                SectionId::kLeastPosition};
 
 constexpr bool IsRequired(SectionId id) { return (static_cast<uint32_t>(id) & kRequired) != 0; }
 constexpr bool IsByQuery(SectionId id) { return (static_cast<uint32_t>(id) & kByQuery) != 0; }

@@ -21,6 +21,7 @@
 #include "roles/controller/duty_store.h"
 #include "roles/controller/etcd_view.h"
 #include "roles/controller/fitness.h"
+#include "roles/controller/items/item_duties.h"
 #include "roles/controller/leadership.h"
 #include "roles/controller/metrics.h"
 #include "roles/controller/placement/plan_writer.h"
@@ -75,7 +76,8 @@ class RunningController final : public Controller {
         store_(std::move(store)),
         catalog_(*store_),
         leadership_(*etcd_, options.name),
-        driver_(*etcd_, StoreLayout(rollout_store_), RealEnvironment(), std::move(prober)),
+        driver_(*etcd_, StoreLayout(rollout_store_), RealEnvironment(), std::move(prober),
+                [this](const pb::Record& record) { return items_.gap().Objection(record); }),
         metrics_([this] { return Shown(); }, [this] { return leadership_.term() != nullptr; }),
         view_(*etcd_) {}
 
@@ -457,6 +459,7 @@ class RunningController final : public Controller {
 
   // These run threads, so they go first.
   EtcdView view_;
+  ItemDuties items_{*etcd_, catalog_, [this] { return StateFor(leadership_.term().get()); }};
   std::unique_ptr<HttpServer> http_;
   std::vector<std::jthread> threads_;
 };

@@ -49,7 +49,8 @@ struct LocalGeneration {
   Path tower;    // gateways: the graph, with its external data beside it
   Path routing;  // gateways
   uint32_t shard = 0;
-  Path shard_file;  // replicas
+  Path shard_file;               // replicas
+  std::vector<uint32_t> shards;  // replicas: all that this one is to hold of the generation, ascending
 };
 
 // Loads and warms a generation, and checks its known answers. Called off the request threads, and on
@@ -126,6 +127,8 @@ struct NodeOptions {
   Security security;
   // Frees what the role keeps only for speed. Called when a load does not fit, or the limit is lowered.
   std::function<void()> free_idle_memory = [] {};
+  // What the role keeps beside the generations, and cannot free.
+  std::function<uint64_t()> other_memory = [] { return 0; };
   // What the loader takes for a shard. If empty, the node goes by the index's own estimate.
   std::function<LoadMemory(const pb::IndexDescription&, uint32_t shard)> memory_for_shard;
 };

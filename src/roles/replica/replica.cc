@@ -3,12 +3,14 @@
 #include <atomic>
 #include <optional>
 
+#include "absl/cleanup/cleanup.h"
 #include "base/status.h"
 #include "base/threads.h"
 #include "io/http/node_routes.h"
 #include "io/tls/asio.h"
 #include "roles/node/loading/allocator.h"
 #include "roles/node/loading/memory.h"
+#include "roles/replica/added/item_follower.h"
 #include "roles/replica/scan_service.h"
 
 namespace genpin {
@@ -23,13 +25,13 @@ class RunningReplica final : public Replica {
     };
     options.memory_for_shard = std::bind_front(&ScanBackEnd::MemoryToLoad, &back_end_);
     ASSIGN_OR_RETURN(tls_, TlsServerContext(options.security, Audience::kMembers));
-    ASSIGN_OR_RETURN(node_, Node::Start(
-                                options,
-                                [this](const LocalGeneration& files) {
-                                  return ServedShard::Load(back_end_, files,
-                                                           started_ ? node_->takedowns() : Takedowns());
-                                },
-                                [this] { return metrics_.latency.Recent(); }, registry_));
+    ASSIGN_OR_RETURN(store_, OpenStore(options.store));
+    ASSIGN_OR_RETURN(etcd_, OpenEtcd(options.etcd, options.security));
+    follower_.emplace(*etcd_, StoreLayout(*store_), std::bind_front(&RunningReplica::takedowns, this),
+                      registry_);
+    options.other_memory = std::bind_front(&ItemFollower::bytes, &*follower_);
+    ASSIGN_OR_RETURN(node_, Node::Start(options, std::bind_front(&RunningReplica::Load, this),
+                                        std::bind_front(&RunningReplica::Report, this), registry_));
     started_ = true;
     absl::ReleasableMutexLock lock(mutex_);
     service_.emplace(
@@ -50,6 +52,9 @@ class RunningReplica final : public Replica {
   }
 
   ~RunningReplica() override {
+    const absl::Cleanup stop_following = [this] {
+      if (follower_) follower_->Stop();
+    };
     if (!service_) return;
     node_->Drain();
     service_->Drain();
@@ -58,6 +63,20 @@ class RunningReplica final : public Replica {
   }
 
  private:
+  Takedowns takedowns() const { return started_ ? node_->takedowns() : Takedowns(); }
+
+  absl::StatusOr<std::unique_ptr<Resident>> Load(const LocalGeneration& files) {
+    ASSIGN_OR_RETURN(std::shared_ptr<const AddedShards> added, follower_->Join(files));
+    ASSIGN_OR_RETURN(std::unique_ptr<ServedShard> shard, ServedShard::Load(back_end_, files, takedowns()));
+    shard->added = std::move(added);
+    return shard;
+  }
+
+  LoadReport Report() {
+    follower_->UpdateMetrics();
+    return metrics_.latency.Recent();
+  }
+
   const ScanBackEnd& back_end_ = CpuBackEnd();
   prometheus::Registry registry_;
   ReplicaMetrics metrics_{registry_};
@@ -65,6 +84,9 @@ class RunningReplica final : public Replica {
   std::atomic<bool> started_ = false;  // the loader may be called before `node_` is set
   absl::Mutex mutex_;                  // for the node's use of the service, which it outlives
   std::optional<ScanService> service_;
+  std::unique_ptr<Store> store_;
+  std::unique_ptr<Etcd> etcd_;
+  std::optional<ItemFollower> follower_;
   std::unique_ptr<Node> node_;
   std::unique_ptr<HttpServer> http_;
 };

@@ -1,6 +1,7 @@
 #include "roles/replica/scan_service.h"
 
 #include <algorithm>
+#include <map>
 #include <thread>
 #include <utility>
 
@@ -9,6 +10,8 @@
 #include "absl/strings/str_join.h"
 #include "base/threads.h"
 #include "io/net/timer.h"
+#include "io/sections/position.h"
+#include "roles/replica/added/added_shards.h"
 
 namespace genpin {
 namespace {
@@ -93,8 +96,11 @@ void ScanService::OnFrame(const std::shared_ptr<Channel>& channel, const Frame& 
   if (is_scan && reply.shards == request.shards) {
     last_scan_ = now;
     reply.header.kind = FrameKind::kDropped;
+    const uint64_t position = AddAddedItems(request, takedowns, scan);
+    reply.sections = PositionSection(SectionId::kPosition, position);
     const LoadedShard& shard = scan.targets.front().shard->data();
-    scan.job = ScanJob::Parse(request.payload, shard.dim(), request.sections, shard.attributes().schema());
+    if (position >= PositionIn(request.sections, SectionId::kLeastPosition))
+      scan.job = ScanJob::Parse(request.payload, shard.dim(), request.sections, shard.attributes().schema());
   }
   if (scan.job == nullptr) {
     if (is_scan) metrics_.unanswered.Increment();
@@ -104,6 +110,27 @@ void ScanService::OnFrame(const std::shared_ptr<Channel>& channel, const Frame& 
     Answer(channel, std::move(reply), done);
   };
   queue_.Add(std::move(scan));
+}
+
+uint64_t ScanService::AddAddedItems(const Frame& request, const Takedowns& takedowns, QueuedScan& scan) {
+  std::map<const AddedShards*, std::vector<uint32_t>> asked;
+  for (const QueuedScan::Target& target : scan.targets)
+    asked[target.shard->added.get()].push_back(target.shard->data().number());
+  if (asked.contains(nullptr)) return 0;
+  uint64_t position = UINT64_MAX;
+  for (const auto& [added, shards] : asked) {
+    const std::shared_ptr<const AddedShards::View> view = added->view();
+    position = std::min(position, view->position);
+    for (const std::shared_ptr<const AddedPart>& part : view->parts) {
+      const std::shared_ptr<const ServedShard>& shard = part->served();
+      if (shard->ClaimHiding(takedowns, scan.arrived))
+        hider_.Post([this, shard] { shard->Hide(options_.takedowns()); });
+      // The gateway drops what is taken down, if the mask does not.
+      scan.targets.push_back(
+          {shard, shards == added->shards() ? MaskFor(*shard, request.terms) : part->Only(shards)});
+    }
+  }
+  return position;
 }
 
 void ScanService::NoteRestoration(const Frame& inquiry) {

@@ -43,6 +43,9 @@ class ScanService {
 
  private:
   void OnFrame(const std::shared_ptr<Channel>& channel, const Frame& request);
+  // Adds targets for the items that were added to those of `scan`. Returns the position that all have
+  // reached.
+  uint64_t AddAddedItems(const Frame& request, const Takedowns& takedowns, QueuedScan& scan);
   void NoteRestoration(const Frame& inquiry);
   ServedShard::Mask MaskFor(const ServedShard& shard, const ScanTerms& scan) const;
   void Answer(std::shared_ptr<Channel> channel, Frame reply, QueuedScan& scan);

@@ -17,9 +17,9 @@ constexpr size_t kFewIds = 64;
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<Resident>> ServedShard::Load(const ScanBackEnd& back_end,
-                                                            const LocalGeneration& files,
-                                                            const Takedowns& takedowns) {
+absl::StatusOr<std::unique_ptr<ServedShard>> ServedShard::Load(const ScanBackEnd& back_end,
+                                                               const LocalGeneration& files,
+                                                               const Takedowns& takedowns) {
   ASSIGN_OR_RETURN(auto data, back_end.Load(files.manifest->index(), files.manifest->calibration().settings(),
                                             files.shard, files.shard_file));
   auto loaded = std::make_unique<ServedShard>(std::move(data));
@@ -32,6 +32,7 @@ std::unique_ptr<Resident> ServedShard::Share() const {
   const absl::MutexLock ours(mutex_);
   const absl::MutexLock its(twin->mutex_);
   twin->masks_ = masks_;
+  twin->added = added;
   return twin;
 }
 

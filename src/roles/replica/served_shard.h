@@ -22,6 +22,8 @@ struct Restoration {
   IdSet ids;
 };
 
+class AddedShards;
+
 // One shard of one generation, and what a replica keeps beside it. Thread-safe.
 class ServedShard : public Resident {
  public:
@@ -30,9 +32,9 @@ class ServedShard : public Resident {
   explicit ServedShard(std::shared_ptr<const LoadedShard> data) : data_(std::move(data)) {}
 
   // A Loader, but for the back end and the takedowns.
-  static absl::StatusOr<std::unique_ptr<Resident>> Load(const ScanBackEnd& back_end,
-                                                        const LocalGeneration& files,
-                                                        const Takedowns& takedowns);
+  static absl::StatusOr<std::unique_ptr<ServedShard>> Load(const ScanBackEnd& back_end,
+                                                           const LocalGeneration& files,
+                                                           const Takedowns& takedowns);
 
   std::unique_ptr<Resident> Share() const override;
 
@@ -47,6 +49,9 @@ class ServedShard : public Resident {
   bool ClaimHiding(const Takedowns& takedowns, Instant now) const;
   // Walks all items.
   void Hide(const Takedowns& takedowns) const;
+
+  // The items that have been added to it, among others. Set before it is shared; may be null.
+  std::shared_ptr<const AddedShards> added;
 
  private:
   struct Kept {

@@ -27,6 +27,7 @@ inline constexpr std::string_view kStoppedGateways = "stopped-gateways";
 inline constexpr std::string_view kSilentGateways = "silent-gateways";
 inline constexpr std::string_view kCopies = "copies";
 inline constexpr std::string_view kOldNodes = "old-nodes";
+inline constexpr std::string_view kFreshGap = "fresh-gap";
 }  // namespace objection
 
 bool IsAccepted(const pb::Record& record, std::string_view objection);

@@ -102,6 +102,7 @@ std::vector<Objection> Comparisons(const Candidate& it, const pb::TrialReport& t
     found.insert(found.end(), {{objection::kRolledBack, WasRolledBack(*it.memory.profiles)},
                                {objection::kOlder, IsOlder(*it.memory.profiles, it.record)},
                                {objection::kQuality, AnswersWorse(*it.memory.profiles)},
+                               {objection::kFreshGap, it.memory.gap.value_or("")},
                                {objection::kStoppedGateways, StopsGateways(it.record.trial(), it.nodes)}});
   }
   return found;
@@ -142,6 +143,22 @@ std::optional<Step> AwaitCoverage(const Candidate& it) {
   return step::Wait{pb::WAIT_NODES, std::move(lacking)};
 }
 
+std::optional<Step> AwaitItemLog(const Candidate& it) {
+  if (it.memory.gap || !it.is_judged() || StagedIsRollback(it.record) ||
+      IsAccepted(it.record, objection::kFreshGap))
+    return std::nullopt;
+  return step::Wait{pb::WAIT_NODES, "the controller to compare it with the item log"};
+}
+
+// The one hold that ends without an operator.
+std::optional<Step> LiftHoldForGap(const Candidate& it) {
+  if (std::ranges::count(it.record.objections(), objection::kFreshGap) == 0) return std::nullopt;
+  pb::Record record = it.record;
+  record.clear_objections();
+  record.clear_held_at();
+  return step::Rewrite{record, absl::StrCat("generation ", it.memory.id, " has all added items now")};
+}
+
 std::optional<Step> HoldIfUnfit(const Candidate& it) {
   if (!it.is_judged() && StagedIsRollback(it.record)) return std::nullopt;
   if (!it.memory.profiles) return step::ReadProfiles{};
@@ -151,7 +168,7 @@ std::optional<Step> HoldIfUnfit(const Candidate& it) {
     if (std::ranges::count(names, one.name) == 0) names.emplace_back(one.name);
     texts.push_back(one.text);
   }
-  if (names.empty()) return std::nullopt;
+  if (names.empty()) return LiftHoldForGap(it);
   const std::string why = absl::StrCat("generation ", it.memory.id, " ", absl::StrJoin(texts, ", and "));
   pb::Record record = it.record;
   if (!Object(record, names) && record.has_held_at())
@@ -259,7 +276,7 @@ Step AdvanceStaged(const Candidate& it) {
     return step::Rewrite{record,
                          absl::StrCat("withdrew generation ", it.memory.id, ", which is marked dead")};
   }
-  for (const auto rule : {AwaitUpgrades, AwaitCoverage, HoldIfUnfit, TryRollback, AwaitCopies,
+  for (const auto rule : {AwaitUpgrades, AwaitCoverage, AwaitItemLog, HoldIfUnfit, TryRollback, AwaitCopies,
                           AwaitEveryRelease, TryOnLiveTraffic, AwaitUnlistedSpares, ConfirmByProbe}) {
     if (std::optional<Step> step = rule(it)) return *std::move(step);
   }

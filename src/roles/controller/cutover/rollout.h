@@ -40,6 +40,7 @@ struct RolloutMemory {
     LoadWatch loading;
     TrialWatch trial;
     std::optional<Profiles> profiles;
+    std::optional<std::string> gap = "";  // as GapWatch::Objection
     std::optional<Probe> probe;
     Duration probed_in_vain{};  // since a probe last had all its answers
     std::optional<Verdict> verdict;

@@ -28,8 +28,13 @@ bool NodesMayBeReturning(const ClusterState& state, Duration led_for) {
   return led_for < keys::kNodeLease && !std::ranges::all_of(state.plans, is_listed);
 }
 
-RolloutDriver::RolloutDriver(Etcd& etcd, StoreLayout catalog, Environment& environment, Prober prober)
-    : etcd_(etcd), catalog_(catalog), environment_(environment), prober_(std::move(prober)) {}
+RolloutDriver::RolloutDriver(Etcd& etcd, StoreLayout catalog, Environment& environment, Prober prober,
+                             GapFinder find_gap)
+    : etcd_(etcd),
+      catalog_(catalog),
+      environment_(environment),
+      prober_(std::move(prober)),
+      find_gap_(std::move(find_gap)) {}
 
 absl::StatusOr<step::Wait> RolloutDriver::Advance(const LiveNodes& live, const pb::Traffic& peak,
                                                   const ViewDate& date) {
@@ -44,6 +49,7 @@ absl::StatusOr<step::Wait> RolloutDriver::Advance(const LiveNodes& live, const p
     const Instant now = environment_.Now();
     if (!MayActOn(date, now)) return step::Wait{pb::WAIT_FAULT, "a newer view of etcd", /*for_view=*/true};
     memory_.Observe(record_, nodes, now);
+    memory_.staged.gap = find_gap_(record_);
     const Step step = NextStep(record_, nodes, peak, memory_, now, date.in_doubt);
     // This holds up neither a marker nor an acknowledgement.
     absl::Status claimed;

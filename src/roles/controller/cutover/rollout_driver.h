@@ -18,6 +18,9 @@ namespace genpin {
 // Asks nodes directly for their status, and returns the answers. It may stop at two for each group.
 using Prober = std::function<LiveNodes(const std::vector<pb::Member>&, const pb::GenerationRef&)>;
 
+// As GapWatch::Objection.
+using GapFinder = std::function<std::optional<std::string>(const pb::Record&)>;
+
 // A leader acts on no older view of etcd.
 inline constexpr std::chrono::seconds kOldestToActOn{4};
 
@@ -36,7 +39,9 @@ bool NodesMayBeReturning(const ClusterState& state, Duration led_for);
 // one is sure to get anywhere. Not thread-safe. What it is given must outlive it.
 class RolloutDriver {
  public:
-  RolloutDriver(Etcd& etcd, StoreLayout catalog, Environment& environment, Prober prober);
+  RolloutDriver(
+      Etcd& etcd, StoreLayout catalog, Environment& environment, Prober prober,
+      GapFinder find_gap = [](const pb::Record&) { return ""; });
 
   // Takes steps until there is something to wait for, and returns what. Call it again soon.
   absl::StatusOr<step::Wait> Advance(const LiveNodes& nodes, const pb::Traffic& peak,
@@ -66,6 +71,7 @@ class RolloutDriver {
   const StoreLayout catalog_;
   Environment& environment_;
   const Prober prober_;
+  const GapFinder find_gap_;
   RolloutMemory memory_;
   std::string value_;  // record_, as etcd holds it
   pb::Record record_;

@@ -25,10 +25,11 @@ Outcomes::~Outcomes() {
 }
 
 void Outcomes::Respond(Ticket& ticket, const Pin& pin, const Answer& answer,
-                       std::span<const float> user_vector) {
+                       std::span<const float> user_vector, uint64_t position) {
   v1::CandidatesResponse& response = *BatchFor(ticket).add_responses();
   response.set_tag(ticket.request->tag());
   response.set_generation(pin.generation->key.id);
+  response.set_position(position);
   if (ticket.request->return_currency()) {
     const Duration left = std::max(Duration(), pin.permit_expiry - call_->arrived);
     response.mutable_currency()->set_current_ms(left / std::chrono::milliseconds(1));

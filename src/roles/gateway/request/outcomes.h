@@ -23,7 +23,8 @@ class Outcomes {
   Outcomes& operator=(const Outcomes&) = delete;
   ~Outcomes();
 
-  void Respond(Ticket& ticket, const Pin& pin, const Answer& answer, std::span<const float> user_vector);
+  void Respond(Ticket& ticket, const Pin& pin, const Answer& answer, std::span<const float> user_vector,
+               uint64_t position);
   void Refuse(Ticket& ticket, const absl::Status& why);
 
  private:

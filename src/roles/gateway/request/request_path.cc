@@ -53,6 +53,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
       const absl::Status why = WhyNotServe(ticket, pin, now);
       return why.ok() && MakesWay(path, ticket, waited, now) ? Overload() : why;
     });
+    AwaitPosition(path, tickets, floor, now);
     if (tickets.empty()) return;
     if (pin->generation->key.id < floor) return StartSoon(path, std::move(tickets), floor);
     const Duration gathering = now - tickets.front().call->arrived;
@@ -90,6 +91,33 @@ class Flight : public std::enable_shared_from_this<Flight> {
         waiting.push_back(std::move(ticket));
     }
     if (!waiting.empty()) StartSoon(path, std::move(waiting), floor);
+  }
+
+  // Removes the tickets whose `min_position` the replicas have not reached. They wait, or are refused.
+  static void AwaitPosition(const RequestPath& path, std::vector<Ticket>& tickets, uint64_t floor,
+                            Instant now) {
+    uint64_t wanted = 0;
+    for (const Ticket& ticket : tickets) wanted = std::max(wanted, ticket.request->min_position());
+    if (wanted == 0 || path.seen->WorthAsking(wanted, now)) return;
+    const uint64_t seen = path.seen->position();
+    std::vector<Ticket> waiting;
+    Refuse(path, tickets, [&](const Ticket& ticket) { return WhyNotWait(ticket, seen, now); });
+    for (Ticket& ticket : tickets) {
+      if (ticket.request->min_position() > seen) waiting.push_back(std::move(ticket));
+    }
+    std::erase_if(tickets, [](const Ticket& ticket) { return ticket.call == nullptr; });
+    if (!waiting.empty()) StartSoon(path, std::move(waiting), floor);
+  }
+
+  // The last fifth of its time is for the search.
+  static absl::Status WhyNotWait(const Ticket& ticket, uint64_t position, Instant now) {
+    const uint64_t wanted = ticket.request->min_position();
+    if (position >= wanted || now < ticket.deadline - ((ticket.deadline - ticket.call->arrived) / 5))
+      return absl::OkStatus();
+    return WithReason(
+        absl::UnavailableError(absl::StrCat("the replicas have the item log up to position ", position,
+                                            ", which is below min_position ", wanted)),
+        v1::Refusal::MIN_POSITION);
   }
 
   static absl::Status WhyNotServe(const Ticket& ticket, const absl::StatusOr<Pin>& pin, Instant now) {
@@ -202,6 +230,8 @@ class Flight : public std::enable_shared_from_this<Flight> {
     if (rounds_ == 1) path_.intake.Observe(queueing_ + result.queueing + (now - replied));
     if (path_.audit != nullptr) path_.audit->Earn(result.cpu_us);
     if (result.end == RoundResult::End::kOverdue) return Shed(path_, TakeOpenTickets());
+    position_ = std::min(position_, PositionOf(result));
+    if (rounds_ == 1 && !result.answers.empty()) path_.seen->Note(position_, now);
     SearchBatch::Setbacks setbacks;
     {
       Outcomes outcomes(path_.intake, path_.metrics);
@@ -212,6 +242,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
         });
       });
     }
+    if (!early_.empty()) StartSoon(path_, std::exchange(early_, {}), 0);
     const Instant merged = BootClock::now();
     path_.metrics.Time(Step::kMerge, merged - replied);
     if (rounds_ == 1 && path_.priority == Priority::kOrdinary && !result.answers.empty()) {
@@ -252,9 +283,13 @@ class Flight : public std::enable_shared_from_this<Flight> {
                                                     absl::StrJoin(answer.missing_shards, ", "))),
                                                 v1::Refusal::REQUIRE_COMPLETE));
     }
+    if (position_ < ticket.request->min_position()) {
+      const absl::Status why = WhyNotWait(ticket, position_, now);
+      return why.ok() ? early_.push_back(std::move(ticket)) : outcomes.Refuse(ticket, why);
+    }
     if (const auto own = queries_.QueriesOf(request); path_.audit != nullptr && own.size() == 1)
       path_.audit->Offer(pin_, queries_.queries()[own.front()], answer);
-    outcomes.Respond(ticket, pin_, answer, queries_.VectorsOf(request));
+    outcomes.Respond(ticket, pin_, answer, queries_.VectorsOf(request), position_);
   }
 
   // A retired generation is never a reason for a partial answer.
@@ -272,6 +307,8 @@ class Flight : public std::enable_shared_from_this<Flight> {
   std::vector<float> vectors_;
   RequestQueries queries_;
   std::optional<SearchBatch> search_;
+  uint64_t position_ = UINT64_MAX;  // of the item log; the lowest of any round
+  std::vector<Ticket> early_;       // for their `min_position`; they start again
   int rounds_ = 0;
   Duration queueing_{};  // before the first
   Duration gathering_{};

@@ -7,6 +7,7 @@
 #include "roles/gateway/metrics/metrics.h"
 #include "roles/gateway/overload/debts.h"
 #include "roles/gateway/overload/intake.h"
+#include "roles/gateway/request/positions.h"
 #include "roles/gateway/request/workers.h"
 #include "roles/gateway/scatter/scatter.h"
 #include "roles/node/node.h"
@@ -24,6 +25,7 @@ struct RequestPath {
   Debts* debts;  // likewise
   GatewayMetrics& metrics;
   Workers& workers;
+  std::shared_ptr<SeenPosition> seen = std::make_shared<SeenPosition>();
 };
 
 // Gives every ticket its outcome, by its deadline unless the workers are behind. Returns at once.

@@ -210,6 +210,7 @@ TrialSample::Window LiveTrial::Sample(Duration window, const std::stop_token& st
   for (v1::CandidatesRequest& request : taken.uniform) {
     request.clear_timeout_ms();
     request.clear_min_generation();
+    request.clear_min_position();
   }
   return taken;
 }

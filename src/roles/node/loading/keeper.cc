@@ -70,8 +70,9 @@ Keeper::Keeper(Fetch::Sources sources, DataDirectory& directory, Loader loader)
 // A container can be resized while it runs.
 void Keeper::FollowMemoryLimit() {
   const uint64_t limit = MemoryLimit(node_.options.memory_limit);
+  const uint64_t beside = node_.options.other_memory();
   const uint64_t own =
-      first_memory_ + TakedownMemory(node_.serving.Get(&Serving::Terms::takedowns).ids->size());
+      first_memory_ + beside + TakedownMemory(node_.serving.Get(&Serving::Terms::takedowns).ids->size());
   uint64_t held = own;
   for (const Leaving& leaving : leaving_) held += leaving.generation->bytes;
   const std::vector<uint64_t> resident = ResidentGenerations();
@@ -96,8 +97,8 @@ void Keeper::FollowMemoryLimit() {
   KeepFreedMemory(RequestMemory(std::max(held, in_rollout), limit) - RequestMemory(limit, limit));
 
   if (limit < means_.memory_limit) node_.options.free_idle_memory();
+  node_.status.SetMemoryLimit(limit, first_memory_ + beside + RequestMemory(limit, limit));
   if (std::exchange(means_.memory_limit, limit) == limit) return;
-  node_.status.SetMemoryLimit(limit, first_memory_ + RequestMemory(limit, limit));
   node_.metrics.memory_limit.Set(static_cast<double>(limit));
   for (LocalCopy& copy : std::views::values(copies_)) copy.RetryNow();
 }

@@ -100,7 +100,8 @@ absl::Status LocalCopy::Step(const std::stop_token& stop) {
     return absl::OkStatus();
   }
   // Load, unless this was only a look at the files or their repair.
-  ASSIGN_OR_RETURN(const LocalGeneration files, fetch_->Finish());
+  ASSIGN_OR_RETURN(LocalGeneration files, fetch_->Finish());
+  files.shards = node_.view.Read().ShardsOf(key_);
   digests_ = fetch_->Digests();
   stamps_ = Stamps();
   if (!resident_) RETURN_IF_ERROR(Load(files));

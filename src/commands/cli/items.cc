@@ -1,0 +1,74 @@
+#include <iostream>
+
+#include "absl/strings/str_format.h"
+#include "commands/cli/operate.h"
+#include "commands/cli/progress_bar.h"
+#include "commands/input/s3_copies.h"
+#include "commands/items/add_items.h"
+#include "rollout/items/item_gap.h"
+#include "rollout/items/item_log.h"
+
+namespace genpin {
+namespace {
+
+absl::Status PrintMissing(Operator& cluster, const std::string& training_run, const std::string& from_run) {
+  RETURN_IF_ERROR(cluster.ReadConfig().status());
+  ASSIGN_OR_RETURN(const pb::Record record, cluster.ReadRecord());
+  ASSIGN_OR_RETURN(const std::vector<int64_t> ids,
+                   ListMissing(cluster.etcd(), cluster.catalog(), record, training_run, from_run));
+  for (const int64_t id : ids) std::cout << id << '\n';
+  return absl::OkStatus();
+}
+
+absl::Status PrintPosition(Operator& cluster) {
+  RETURN_IF_ERROR(cluster.ReadConfig().status());
+  ASSIGN_OR_RETURN(const pb::ItemLogHead head, ItemLog(cluster.catalog()).ReadHead(cluster.etcd()));
+  std::cout << head.position() << '\n';
+  return absl::OkStatus();
+}
+
+void DefineAdd(CLI::App& add) {
+  const auto options = std::make_shared<AddItemsOptions>();
+  const auto input = [](const std::string& value) { return IsS3Url(value) ? "" : CLI::ExistingPath(value); };
+  add.add_option("--vectors", options->files.vectors,
+                 "A .npy file, or a Parquet file or directory, local or at s3://bucket/key")
+      ->required()
+      ->check(input);
+  add.add_option("--ids", options->files.ids, "The same for the ids, unless they are in the vectors' Parquet")
+      ->check(input);
+  add.add_option("--vector-column", options->files.vector_column, "In Parquet, if several could be it");
+  add.add_option("--id-column", options->files.id_column, "In Parquet, if several could be it");
+  add.add_option("--training-run", options->training_run,
+                 "The run that made the vectors: staged, serving or a rollback target")
+      ->required();
+  add.add_flag("--unsealed", options->unsealed, "Admit vectors without proof that they are from that run")
+      ->envname("GENPIN_UNSEALED");
+  OnCluster(add, [options](Operator& cluster) -> absl::Status {
+    ProgressBar bar;
+    ASSIGN_OR_RETURN(const AddedItems added, AddItems(cluster, *options, bar.AsProgress()));
+    for (const std::string& note : added.notes) bar.Print(note);
+    std::cout << added.position << '\n';
+    return absl::OkStatus();
+  });
+}
+
+const Command kItems(39, [](CLI::App& app) {
+  CLI::App& items = *app.add_subcommand("items", "Add items between generations")->require_subcommand(1);
+  DefineAdd(*items.add_subcommand("add", "Add items to a training run, and print the log's position"));
+
+  CLI::App& missing = *items.add_subcommand(
+      "missing", "Print the ids that were added to the serving run, and that a run lacks");
+  const auto run = std::make_shared<std::string>();
+  missing.add_option("--training-run", *run, "A run that is staged, serving or a rollback target")
+      ->required();
+  const auto from = std::make_shared<std::string>();
+  missing.add_option("--from-run", *from,
+                     "Compare with this run, and not the serving one, as after a rollback");
+  OnCluster(missing, [run, from](Operator& cluster) { return PrintMissing(cluster, *run, *from); });
+
+  OnCluster(*items.add_subcommand("position", "Print the log's position, for `index build --position`"),
+            PrintPosition);
+});
+
+}  // namespace
+}  // namespace genpin

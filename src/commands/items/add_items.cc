@@ -1,0 +1,163 @@
+#include "commands/items/add_items.h"
+
+#include <algorithm>
+#include <atomic>
+
+#include "absl/hash/hash.h"
+#include "absl/strings/str_format.h"
+#include "base/parallel_try.h"
+#include "base/status.h"
+#include "commands/publish/scratch_directory.h"
+#include "commands/seal/checked_items.h"
+#include "commands/seal/export_files.h"
+#include "rollout/items/item_client.h"
+#include "rollout/items/kept_runs.h"
+
+namespace genpin {
+namespace {
+
+constexpr size_t kChangesAtOnce = 4;
+// Long enough for a standby to take the lead, and for etcd to elect a leader.
+constexpr std::chrono::seconds kPatience{30};
+
+absl::Status CheckSeal(const CheckedItems& items, const pb::IndexDescription& index, bool unsealed) {
+  const std::string& run = index.training_run();
+  if (items.seal() && index.has_seal()) {
+    if (items.seal()->SerializeAsString() == index.seal().SerializeAsString()) return absl::OkStatus();
+    return absl::FailedPreconditionError(
+        absl::StrFormat("the seal does not hold: these vectors are of checkpoint %.12s after %d steps, and "
+                        "training run \"%s\" "
+                        "is of %.12s after %d; embed the items as that run's export did",
+                        items.seal()->checkpoint(), items.seal()->steps_size(), run,
+                        index.seal().checkpoint(), index.seal().steps_size()));
+  }
+  if (unsealed) return absl::OkStatus();
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "%s unsealed, so nothing proves that the vectors are from training run \"%s\". Write them with "
+      "genpin.seal.write_items for a sealed run, or else give --unsealed or set GENPIN_UNSEALED=1",
+      items.seal() ? "the run was published" : "the items are", run));
+}
+
+// The file's rows, in pieces that each fit a change.
+class Pieces {
+ public:
+  Pieces(const CheckedItems& items, const pb::IndexDescription& index)
+      : items_(items),
+        index_(index),
+        rows_(std::max<size_t>(1, kMostItemChangeBytes / (sizeof(int64_t) + (items.dim() * sizeof(float))))),
+        hashes_((items.ids().size() + rows_ - 1) / rows_) {}
+
+  size_t size() const { return hashes_.size(); }
+
+  absl::Status CheckAll() {
+    return ParallelTry(size(), [&](size_t piece) -> absl::Status {
+      ASSIGN_OR_RETURN(const pb::ItemChange change, Read(piece));
+      hashes_[piece] = HashOf(change);
+      return CheckVectors(index_, change.batch().ids(), change.batch().vectors());
+    });
+  }
+
+  absl::StatusOr<pb::ItemChange> ReadChecked(size_t piece) const {
+    ASSIGN_OR_RETURN(pb::ItemChange change, Read(piece));
+    if (HashOf(change) != hashes_[piece]) return items_.Changed();
+    return change;
+  }
+
+ private:
+  static size_t HashOf(const pb::ItemChange& change) { return absl::HashOf(change.SerializeAsString()); }
+
+  absl::StatusOr<pb::ItemChange> Read(size_t piece) const {
+    const size_t first = piece * rows_;
+    const std::span ids = items_.ids().subspan(first, std::min(rows_, items_.ids().size() - first));
+    pb::ItemChange change;
+    change.set_training_run(index_.training_run());
+    change.set_dim(items_.dim());
+    pb::ItemBatch& batch = *change.mutable_batch();
+    batch.mutable_ids()->Assign(ids.begin(), ids.end());
+    batch.mutable_vectors()->Resize(static_cast<int>(ids.size() * items_.dim()), 0);
+    RETURN_IF_ERROR(items_.Read(first, ids.size(), batch.mutable_vectors()->mutable_data()));
+    return change;
+  }
+
+  const CheckedItems& items_;
+  const pb::IndexDescription& index_;
+  const size_t rows_;
+  std::vector<size_t> hashes_;
+};
+
+absl::StatusOr<uint64_t> AppendAll(Operator& cluster, const Pieces& pieces, size_t rows,
+                                   const Progress& progress) {
+  const ItemClient client(cluster.etcd(), cluster.catalog(), RealEnvironment());
+  std::vector<uint64_t> positions(pieces.size());
+  std::atomic<size_t> added = 0;
+  const auto append = [&](size_t piece) -> absl::Status {
+    ASSIGN_OR_RETURN(pb::ItemChange change, pieces.ReadChecked(piece));
+    const size_t size = change.batch().ids_size();
+    ASSIGN_OR_RETURN(positions[piece], client.Append(std::move(change), BootClock::now() + kPatience));
+    progress("Adding", static_cast<double>(added += size) / static_cast<double>(rows));
+    return absl::OkStatus();
+  };
+  const absl::Status status = ParallelTry(pieces.size(), append, kChangesAtOnce);
+  if (status.ok()) return std::ranges::max(positions);
+  return absl::Status(status.code(),
+                      absl::StrFormat("%s. %d of the %d items are added%s; running this again is safe",
+                                      status.message(), added.load(), rows,
+                                      absl::IsFailedPrecondition(status) ? "" : ", and others may yet be"));
+}
+
+// Read afterwards, so that no run that was staged before an addition goes unmentioned.
+std::vector<std::string> NotesOnOtherRuns(Operator& cluster, std::string_view run) {
+  const pb::Record record = cluster.ReadRecord().value_or(pb::Record());
+  std::vector<std::string> notes;
+  for (const auto& [generation, verb] :
+       {std::pair(record.floor(), "serves"), {record.staged(), "is staged"}}) {
+    const std::string other = ClaimInHistory(record, generation).training_run();
+    if (other.empty() || other == run) continue;
+    notes.push_back(absl::StrFormat(
+        "Note: training run \"%s\" %s. It gets these items only if you add its own vectors of them.", other,
+        verb));
+  }
+  return notes;
+}
+
+absl::StatusOr<AddedItems> AddFrom(Operator& cluster, const AddItemsOptions& options, const Path& scratch,
+                                   const S3Copies& copies, const Progress& progress) {
+  RETURN_IF_ERROR(cluster.ReadConfig().status());
+  ASSIGN_OR_RETURN(const pb::Record record, cluster.ReadRecord());
+  ASSIGN_OR_RETURN(const std::vector<KeptGeneration> kept, ReadKeptGenerations(cluster.catalog(), record));
+  ASSIGN_OR_RETURN(const KeptGeneration* const generation, FindRun(kept, options.training_run));
+  ASSIGN_OR_RETURN(const ItemFiles files, FetchItemFiles(options.files, copies, progress));
+  ASSIGN_OR_RETURN(const auto items, CheckedItems::Open(files, scratch / "vectors"));
+  const pb::IndexDescription& index = generation->index;
+  RETURN_IF_ERROR(CheckSeal(*items, index, options.unsealed));
+  if (!items->seal() || !index.has_seal())
+    RETURN_IF_ERROR(CheckStatedRun(files.vectors, index.training_run()));
+  if (items->dim() != index.dim()) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("the vectors have %d dimensions, and those of training run \"%s\" have %d",
+                        items->dim(), index.training_run(), index.dim()));
+  }
+  Pieces pieces(*items, index);
+  RETURN_IF_ERROR(pieces.CheckAll());
+  const size_t rows = items->ids().size();
+  ASSIGN_OR_RETURN(const uint64_t position, AppendAll(cluster, pieces, rows, progress));
+  AddedItems added{position, NotesOnOtherRuns(cluster, index.training_run())};
+  added.notes.push_back(absl::StrFormat("Training run \"%s\" has these %d items from position %d on.",
+                                        index.training_run(), rows, position));
+  return added;
+}
+
+}  // namespace
+
+absl::StatusOr<AddedItems> AddItems(Operator& cluster, const AddItemsOptions& options,
+                                    const Progress& progress) {
+  absl::StatusOr<AddedItems> added;
+  RETURN_IF_ERROR(WithScratchDirectory([&](const Path& scratch) {
+    const S3Copies copies(scratch / "s3");
+    added = AddFrom(cluster, options, scratch, copies, progress);
+    return absl::Status(added.status().code(), copies.WithUrls(added.status().message()));
+  }));
+  return added;
+}
+
+}  // namespace genpin

@@ -1,0 +1,68 @@
+#include "roles/controller/items/gap_watch.h"
+
+#include <utility>
+
+#include "absl/strings/str_format.h"
+#include "base/status.h"
+
+namespace genpin {
+
+std::string GapWatch::SubjectOf(const pb::Record& record) {
+  return absl::StrCat(record.floor().id(), " ", record.staged().id(), " ", record.staged().manifest());
+}
+
+absl::Status GapWatch::Look(const pb::Record& record) {
+  if (const std::string subject = SubjectOf(record); std::exchange(subject_, subject) != subject) {
+    gap_.reset();
+    takedowns_ = {};
+  }
+  if (!record.has_staged() || record.floor().id() == 0 || StagedIsRollback(record)) return absl::OkStatus();
+  absl::StatusOr<std::string> objection = Find(record);
+  if (IsLost(objection.status()))
+    objection = absl::StrCat("may lack added items, which cannot be checked: ", objection.status().message());
+  const absl::MutexLock lock(mutex_);
+  if (!objection.ok()) return objection.status();
+  judged_ = subject_;
+  objection_ = *std::move(objection);
+  return absl::OkStatus();
+}
+
+std::optional<std::string> GapWatch::Objection(const pb::Record& record) const {
+  const absl::MutexLock lock(mutex_);
+  return judged_ == SubjectOf(record) ? std::optional(objection_) : std::nullopt;
+}
+
+absl::StatusOr<std::string> GapWatch::Find(const pb::Record& record) {
+  ASSIGN_OR_RETURN(const pb::ItemLogHead head, log_.ReadHead(etcd_));
+  if (head.entry().streams().empty()) return "";
+  const StoreLayout& catalog = log_.catalog();
+  if (!gap_) {
+    ASSIGN_OR_RETURN(const pb::Manifest staged, catalog.ReadManifest(record.staged().manifest()));
+    serving_run_ = ClaimInHistory(record, record.floor()).training_run();
+    if (serving_run_.empty()) {
+      ASSIGN_OR_RETURN(const pb::Manifest serving, catalog.ReadManifest(record.floor().manifest()));
+      serving_run_ = serving.training_run();
+    }
+    staged_ = staged.index();
+    gap_.emplace(log_, serving_run_, staged_);
+  }
+  // `publish` has checked this, but before its upload.
+  if (const absl::Status usable = CheckPosition(head, serving_run_, staged_); !usable.ok())
+    return absl::StrCat("may lack added items, as ", usable.message());
+  // Those that were added since it was staged are their writers' to add to both runs.
+  const pb::ItemLogEntry& entry = head.entry();
+  RETURN_IF_ERROR(
+      gap_->Update(head, entry.staged() == record.staged().id() ? entry.staged_after() : UINT64_MAX));
+  if (gap_->empty()) return "";
+  if (takedowns_.version != record.takedowns()) {
+    ASSIGN_OR_RETURN(takedowns_, TakedownLog(catalog).Read(TakedownsInForce(record), takedowns_));
+  }
+  const size_t missing = gap_->Missing(*takedowns_.ids).size();
+  if (missing == 0) return "";
+  return absl::StrFormat(
+      "lacks %d of the items that were added to the serving run. It goes on by itself once they are added to "
+      "its own run too; `genpin items missing --training-run %s` lists them",
+      missing, staged_.training_run());
+}
+
+}  // namespace genpin

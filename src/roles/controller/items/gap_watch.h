@@ -1,0 +1,40 @@
+// Finds the added items that the staged generation would drop, for the hold `fresh-gap`.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "absl/synchronization/mutex.h"
+#include "rollout/items/item_gap.h"
+#include "rollout/record/takedowns/takedown_log.h"
+
+namespace genpin {
+
+class GapWatch {
+ public:
+  GapWatch(Etcd& etcd, StoreLayout catalog) : etcd_(etcd), log_(catalog) {}
+
+  // Call again and again, from one thread. It may read the store for a long time.
+  absl::Status Look(const pb::Record& record);
+  // Words that complete "generation 7 ...", which are empty if it drops nothing. Nothing until Look has found
+  // out. Thread-safe.
+  std::optional<std::string> Objection(const pb::Record& record) const;
+
+ private:
+  static std::string SubjectOf(const pb::Record& record);
+  absl::StatusOr<std::string> Find(const pb::Record& record);
+
+  Etcd& etcd_;
+  const ItemLog log_;
+  std::string subject_;
+  std::string serving_run_;
+  pb::IndexDescription staged_;
+  std::optional<ItemGap> gap_;
+  Takedowns takedowns_;
+
+  mutable absl::Mutex mutex_;
+  std::string judged_ ABSL_GUARDED_BY(mutex_);
+  std::string objection_ ABSL_GUARDED_BY(mutex_);
+};
+
+}  // namespace genpin

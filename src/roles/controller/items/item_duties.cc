@@ -1,0 +1,92 @@
+#include "roles/controller/items/item_duties.h"
+
+#include <atomic>
+
+#include "absl/log/log.h"
+#include "base/pause.h"
+#include "base/status.h"
+#include "io/etcd/etcd_mirror.h"
+#include "io/store/deadline.h"
+#include "roles/controller/items/item_room.h"
+#include "rollout/items/item_writer.h"
+#include "rollout/record/store/own_store.h"
+
+namespace genpin {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kTick = 20ms;
+constexpr Duration kStandbyTick = 100ms;
+// Each entry costs every replica a reading. So in a stream, changes wait this long for each other.
+constexpr Duration kEntryInterval = 200ms;
+constexpr Duration kRetryInterval = 500ms;
+// In case the watch has gone quiet.
+constexpr Duration kLookInterval = 2s;
+constexpr Duration kEtcdTimeout = 3s;
+constexpr Duration kGapInterval = 250ms;
+constexpr int kSecondsBetweenWarnings = 10;
+
+}  // namespace
+
+ItemDuties::ItemDuties(Etcd& etcd, StoreLayout catalog, Led led)
+    : etcd_(etcd),
+      catalog_(catalog),
+      led_(std::move(led)),
+      gap_(etcd, catalog),
+      writer_(std::bind_front(&ItemDuties::KeepWriting, this)),
+      gap_watcher_(std::bind_front(&ItemDuties::KeepWatchingGap, this)) {}
+
+void ItemDuties::KeepWriting(const std::stop_token& stop) {
+  const StoreDeadline deadline(stop);
+  while (Pause(stop, kStandbyTick)) {
+    if (led_() != nullptr) WriteWhileLeading(stop);
+  }
+}
+
+void ItemDuties::WriteWhileLeading(const std::stop_token& stop) {
+  const std::string tickets = absl::StrCat(ItemLog::kQueueKey, keys::kTickets);
+  std::atomic<bool> due = true;
+  const EtcdMirror mirror(etcd_, {tickets}, [&](const EtcdMirror::News& news) {
+    if (news.went_back ||
+        std::ranges::any_of(news.changes, [](const auto& one) { return one.value.has_value(); }))
+      due = true;
+  });
+  ItemWriter writer(etcd_, catalog_, RealEnvironment());
+  ItemRoom room;
+  for (Instant next_look = BootClock::now() + kLookInterval; Pause(stop, kTick);) {
+    const std::shared_ptr<const ClusterState> state = led_();
+    if (state == nullptr) return;
+    const Instant began = BootClock::now();
+    if (began >= next_look) {
+      next_look = began + kLookInterval;
+      if (!etcd_.Run({.reads = {tickets}}, kEtcdTimeout).value_or(Etcd::Result()).values.empty()) due = true;
+    }
+    if (!due.exchange(false)) continue;
+    const auto step = [&]() -> absl::StatusOr<bool> {
+      RETURN_IF_ERROR(CheckCurrentStore(catalog_, *state->record));
+      return writer.Step(state->record->staged().id(), [&](const pb::ItemChange& change) {
+        return change.dim() == 0 ? absl::OkStatus()
+                                 : room.Take(*state, change.batch().ids_size(), change.dim(), began);
+      });
+    };
+    const absl::StatusOr<bool> worked = step();
+    LOG_IF_EVERY_N_SEC(WARNING, !worked.ok() && !stop.stop_requested(), kSecondsBetweenWarnings)
+        << "cannot write the item log: " << worked.status().message();
+    if (!worked.value_or(true)) continue;
+    due = true;
+    Pause(stop, began + (worked.ok() ? kEntryInterval : kRetryInterval) - kTick - BootClock::now());
+  }
+}
+
+void ItemDuties::KeepWatchingGap(const std::stop_token& stop) {
+  const StoreDeadline deadline(stop);
+  while (Pause(stop, kGapInterval)) {
+    const std::shared_ptr<const ClusterState> state = led_();
+    const absl::Status status = state == nullptr ? absl::OkStatus() : gap_.Look(*state->record);
+    LOG_IF_EVERY_N_SEC(WARNING, !status.ok() && !stop.stop_requested(), kSecondsBetweenWarnings)
+        << "cannot compare the staged generation with the item log: " << status.message();
+  }
+}
+
+}  // namespace genpin

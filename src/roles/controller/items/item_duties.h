@@ -1,0 +1,35 @@
+// What the leading controller does for the item log, on threads of its own.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <thread>
+
+#include "roles/controller/items/gap_watch.h"
+#include "rollout/record/cluster_state.h"
+
+namespace genpin {
+
+// Thread-safe. What it is given must outlive it.
+class ItemDuties {
+ public:
+  // `led` gives a recent view with a record while this controller leads, and else null.
+  using Led = std::function<std::shared_ptr<const ClusterState>()>;
+  ItemDuties(Etcd& etcd, StoreLayout catalog, Led led);
+
+  const GapWatch& gap() const { return gap_; }
+
+ private:
+  void KeepWriting(const std::stop_token& stop);
+  void WriteWhileLeading(const std::stop_token& stop);
+  void KeepWatchingGap(const std::stop_token& stop);
+
+  Etcd& etcd_;
+  const StoreLayout catalog_;
+  const Led led_;
+  GapWatch gap_;
+  std::jthread writer_;
+  std::jthread gap_watcher_;
+};
+
+}  // namespace genpin

@@ -1,0 +1,28 @@
+// Whether the replicas have memory for more added items. No I/O and no clock.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+
+#include "absl/status/status.h"
+#include "base/clock.h"
+#include "rollout/record/cluster_state.h"
+
+namespace genpin {
+
+// A replica reports the items that it holds as memory that no generation can have. They may take what is left
+// beside two generations, so that no addition keeps the next one from loading.
+class ItemRoom {
+ public:
+  // Counts the items in, unless it returns RESOURCE_EXHAUSTED.
+  absl::Status Take(const ClusterState& state, uint64_t items, size_t dim, Instant now);
+
+ private:
+  struct Taken {
+    Instant at;
+    uint64_t bytes = 0;
+  };
+  std::deque<Taken> unreported_;
+};
+
+}  // namespace genpin

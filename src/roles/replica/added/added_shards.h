@@ -1,0 +1,87 @@
+// The items that the log has added to some shards of one manifest.
+//
+// A replica keeps those of all its shards together, since a frame usually asks for all of them, and a few
+// large parts cost less to scan than many small ones.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "absl/container/flat_hash_set.h"
+#include "absl/status/statusor.h"
+#include "absl/synchronization/mutex.h"
+#include "roles/replica/served_shard.h"
+#include "rollout/items/item_log.h"
+#include "search/fresh/parts.h"
+
+namespace genpin {
+
+// Immutable, but for what it remembers. Thread-safe.
+class AddedPart {
+ public:
+  AddedPart(std::shared_ptr<const Shard> data, uint32_t shard_count, const Takedowns& takedowns);
+
+  const Items& items() const { return data_->items(); }
+  const std::shared_ptr<const ServedShard>& served() const { return served_; }
+  // Hides the items of all other shards. The first call for a list walks all items.
+  ServedShard::Mask Only(const std::vector<uint32_t>& shards) const;
+
+ private:
+  const std::shared_ptr<const Shard> data_;
+  const std::shared_ptr<const ServedShard> served_;
+  const uint32_t shard_count_;
+  mutable absl::Mutex mutex_;
+  mutable std::deque<std::pair<std::vector<uint32_t>, ServedShard::Mask>> masks_ ABSL_GUARDED_BY(mutex_);
+};
+
+// Thread-safe. Reading never waits for Advance or Merge.
+class AddedShards {
+ public:
+  struct View {
+    uint64_t position = 0;  // it has all of the log up to here
+    std::vector<std::shared_ptr<const AddedPart>> parts;
+  };
+
+  // `shards` ascend. It begins with no items.
+  AddedShards(ItemLog log, std::shared_ptr<const pb::Manifest> manifest, std::vector<uint32_t> shards);
+
+  const std::vector<uint32_t>& shards() const { return shards_; }
+  std::shared_ptr<const View> view() const;
+  size_t items() const;
+  uint64_t bytes() const;
+
+  // Reads the log up to `head`. After an error it has what it could read, and goes on from there.
+  absl::Status Advance(const pb::ItemLogHead& head, const Takedowns& takedowns);
+  // Merges some frozen parts, if that pays. Returns whether it did.
+  absl::StatusOr<bool> Merge(const Takedowns& takedowns);
+
+ private:
+  const pb::IndexDescription& index() const { return manifest_->index(); }
+  bool Holds(int64_t id) const { return held_[HomeShard(id, held_.size())]; }
+  absl::StatusOr<std::vector<SegmentName>> ListUnread(const pb::ItemStream& stream)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
+  void Take(const pb::ItemSegment& segment) ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
+  // Makes what has been taken visible, as all of the log up to `position`.
+  absl::Status Show(uint64_t position, const Takedowns& takedowns) ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
+  absl::StatusOr<std::shared_ptr<const AddedPart>> Build(AddedRows rows, const Takedowns& takedowns) const;
+
+  const ItemLog log_;
+  const std::shared_ptr<const pb::Manifest> manifest_;
+  const std::vector<uint32_t> shards_;
+  std::vector<bool> held_;  // by shard
+
+  absl::Mutex advancing_;
+  SegmentName last_ ABSL_GUARDED_BY(advancing_);  // that was taken
+  AddedRows taken_ ABSL_GUARDED_BY(advancing_);   // and is not yet in a part
+  // The ids that belong here, and that the catalog has on any shard. Read with the first addition.
+  std::optional<std::vector<int64_t>> in_catalog_ ABSL_GUARDED_BY(advancing_);
+  absl::flat_hash_set<int64_t> added_ ABSL_GUARDED_BY(advancing_);
+
+  mutable absl::Mutex mutex_ ABSL_ACQUIRED_AFTER(advancing_);
+  std::shared_ptr<const View> view_ ABSL_GUARDED_BY(mutex_) = std::make_shared<View>();
+};
+
+}  // namespace genpin

@@ -1,0 +1,206 @@
+#include "roles/replica/added/item_follower.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "absl/log/log.h"
+#include "base/metrics.h"
+#include "base/status.h"
+#include "base/threads.h"
+#include "io/store/deadline.h"
+
+namespace genpin {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kEtcdTimeout = 2s;
+constexpr Duration kStoreTimeout = 2s;
+constexpr Duration kRetryInterval = 500ms;
+constexpr Duration kIdleInterval = 5s;
+// The mirror reads etcd more often than this, unless it is cut off.
+constexpr Duration kPatienceWithEtcd = 25s;
+constexpr int kSecondsBetweenWarnings = 10;
+
+}  // namespace
+
+ItemFollower::ItemFollower(Etcd& etcd, StoreLayout catalog, std::function<Takedowns()> takedowns,
+                           prometheus::Registry& registry)
+    : etcd_(etcd),
+      log_(catalog),
+      takedowns_(std::move(takedowns)),
+      position_(
+          Gauge(registry, "genpin_item_log_position", "The position that all its shards have reached.")),
+      lag_(Gauge(registry, "genpin_item_log_lag_seconds",
+                 "How long it has known of a position of the item log that it has not reached.")),
+      items_(
+          Gauge(registry, "genpin_added_items", "Items in memory that were added after an index was built.")),
+      mirror_(etcd, {ItemLog::kHeadKey}, std::bind_front(&ItemFollower::Hear, this)),
+      follower_(std::bind_front(&ItemFollower::Follow, this)),
+      merger_(std::bind_front(&ItemFollower::KeepMerging, this)) {}
+
+void ItemFollower::Stop() {
+  follower_ = {};
+  merger_ = {};
+}
+
+absl::StatusOr<std::shared_ptr<const AddedShards>> ItemFollower::Join(const LocalGeneration& files) {
+  std::vector<uint32_t> shards = files.shards;
+  if (!std::ranges::binary_search(shards, files.shard)) shards = {files.shard};
+  {
+    const absl::MutexLock lock(mutex_);
+    for (const Followed& one : followed_) {
+      std::shared_ptr<AddedShards> added = one.manifest == files.key.manifest ? one.added.lock() : nullptr;
+      if (added == nullptr) continue;
+      if (std::ranges::binary_search(added->shards(), files.shard)) return added;
+      std::erase_if(shards,
+                    [&](uint32_t shard) { return std::ranges::binary_search(added->shards(), shard); });
+    }
+  }
+  ASSIGN_OR_RETURN(const pb::ItemLogHead head, ReadHead());
+  const auto added = std::make_shared<AddedShards>(log_, files.manifest, std::move(shards));
+  RETURN_IF_ERROR(Annotate(added->Advance(head, takedowns_()), "cannot catch up with the item log"));
+  {
+    const absl::MutexLock lock(mutex_);
+    std::erase_if(followed_, [](const Followed& one) { return one.added.expired(); });
+    followed_.push_back({files.key.manifest, added});
+  }
+  follower_wakeup_.Notify();
+  return added;
+}
+
+// Either of etcd and the store will do. The store is asked once, since etcd may have been restored.
+absl::StatusOr<pb::ItemLogHead> ItemFollower::ReadHead() {
+  const absl::StatusOr<Etcd::Result> found = etcd_.Run({.reads = {ItemLog::kHeadKey}}, kEtcdTimeout);
+  ASSIGN_OR_RETURN(pb::ItemLogHead head,
+                   ItemLog::ParseHead(found.ok() ? found->Find(ItemLog::kHeadKey) : std::nullopt));
+  if (!has_asked_store_.exchange(true) || !found.ok()) {
+    const StoreDeadline deadline(kStoreTimeout);
+    const absl::StatusOr<pb::ItemLogHead> stored = log_.Confirm(head);
+    if (!found.ok()) RETURN_IF_ERROR(Annotate(stored.status(), "cannot find the end of the item log"));
+    head = stored.value_or(head);
+  }
+  Raise(std::move(head));
+  const absl::MutexLock lock(mutex_);
+  return head_;
+}
+
+std::vector<std::shared_ptr<AddedShards>> ItemFollower::All(pb::ItemLogHead* head) const {
+  std::vector<std::shared_ptr<AddedShards>> all;
+  const absl::MutexLock lock(mutex_);
+  for (const Followed& one : followed_) {
+    if (std::shared_ptr<AddedShards> added = one.added.lock()) all.push_back(std::move(added));
+  }
+  if (head != nullptr) *head = head_;
+  return all;
+}
+
+uint64_t ItemFollower::bytes() const {
+  uint64_t bytes = 0;
+  for (const auto& added : All()) bytes += added->bytes();
+  return bytes;
+}
+
+void ItemFollower::UpdateMetrics() {
+  pb::ItemLogHead head;
+  const std::vector<std::shared_ptr<AddedShards>> all = All(&head);
+  uint64_t position = head.position();
+  size_t items = 0;
+  for (const auto& added : all) {
+    position = std::min(position, added->view()->position);
+    items += added->items();
+  }
+  position_.Set(static_cast<double>(position));
+  items_.Set(static_cast<double>(items));
+  const absl::MutexLock lock(mutex_);
+  unread_.erase(unread_.begin(), unread_.upper_bound(position));
+  lag_.Set(unread_.empty() ? 0 : (BootClock::now() - unread_.begin()->second) / 1.0s);
+}
+
+void ItemFollower::Raise(pb::ItemLogHead head) {
+  {
+    const absl::MutexLock lock(mutex_);
+    if (head.position() <= head_.position()) return;
+    head_ = std::move(head);
+    const Instant now = BootClock::now();
+    if (unread_.empty() || now - unread_.rbegin()->second >= 1s) unread_.emplace(head_.position(), now);
+  }
+  follower_wakeup_.Notify();
+}
+
+void ItemFollower::Hear(const EtcdMirror::News& news) {
+  for (const Etcd::Entry& change : news.changes) {
+    absl::StatusOr<pb::ItemLogHead> head = ItemLog::ParseHead(change.value);
+    LOG_IF_EVERY_N_SEC(WARNING, !head.ok(), kSecondsBetweenWarnings) << head.status().message();
+    if (!head.ok()) continue;
+    {
+      const absl::MutexLock lock(mutex_);
+      doubted_ = head->position() < head_.position() ||
+                 (head->position() == head_.position() && head->digest() != head_.digest());
+    }
+    Raise(*std::move(head));
+    follower_wakeup_.Notify();
+  }
+}
+
+void ItemFollower::Follow(const std::stop_token& stop) {
+  const StoreDeadline deadline(stop);
+  // One thread, so that the others go on scanning.
+  AtOwnPriority({.threads = [] { return 1; }, .cancelled = [&] { return stop.stop_requested(); }}, [&] {
+    while (!stop.stop_requested()) {
+      absl::Status status = FindHead();
+      status.Update(Advance());
+      LOG_IF_EVERY_N_SEC(WARNING, !status.ok() && !stop.stop_requested(), kSecondsBetweenWarnings)
+          << "cannot follow the item log: " << status.message();
+      follower_wakeup_.Wait(stop, status.ok() ? kIdleInterval : kRetryInterval);
+    }
+  });
+}
+
+// Asks the store, where etcd's word will not do.
+absl::Status ItemFollower::FindHead() {
+  absl::ReleasableMutexLock lock(mutex_);
+  const pb::ItemLogHead known = head_;
+  const bool doubted = doubted_;
+  lock.Release();
+  if (!doubted) {
+    if (known.position() == 0 || mirror_.as_of() > BootClock::now() - kPatienceWithEtcd)
+      return absl::OkStatus();
+    ASSIGN_OR_RETURN(pb::ItemLogHead head, log_.Confirm(known));
+    Raise(std::move(head));
+    return absl::OkStatus();
+  }
+  // A store that is not there must not pass for one with an empty log.
+  RETURN_IF_ERROR(log_.catalog().ReadConfig().status());
+  ASSIGN_OR_RETURN(pb::ItemLogHead newest, log_.ReadNewest());
+  const absl::MutexLock again(mutex_);
+  if (head_.digest() != known.digest()) return absl::OkStatus();
+  doubted_ = false;
+  head_ = std::move(newest);
+  unread_.erase(unread_.upper_bound(head_.position()), unread_.end());
+  return absl::OkStatus();
+}
+
+absl::Status ItemFollower::Advance() {
+  pb::ItemLogHead head;
+  absl::Status status;
+  for (const auto& added : All(&head)) status.Update(added->Advance(head, takedowns_()));
+  merger_wakeup_.Notify();
+  return status;
+}
+
+void ItemFollower::KeepMerging(const std::stop_token& stop) {
+  EnterBackground({.cancelled = [&] { return stop.stop_requested(); }});
+  while (!stop.stop_requested()) {
+    bool merged = false;
+    for (const auto& added : All()) {
+      const absl::StatusOr<bool> outcome = added->Merge(takedowns_());
+      LOG_IF_EVERY_N_SEC(WARNING, !outcome.ok() && !stop.stop_requested(), kSecondsBetweenWarnings)
+          << "cannot merge added items: " << outcome.status().message();
+      merged |= outcome.value_or(false);
+    }
+    if (!merged) merger_wakeup_.Wait(stop, kIdleInterval);
+  }
+}
+
+}  // namespace genpin

@@ -1,0 +1,75 @@
+// Keeps a replica's shards level with the item log.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "io/etcd/etcd_mirror.h"
+#include "prometheus/gauge.h"
+#include "prometheus/registry.h"
+#include "roles/node/wakeup.h"
+#include "roles/replica/added/added_shards.h"
+
+namespace genpin {
+
+// Thread-safe. What it is given must outlive it.
+class ItemFollower {
+ public:
+  ItemFollower(Etcd& etcd, StoreLayout catalog, std::function<Takedowns()> takedowns,
+               prometheus::Registry& registry);
+
+  // The added items of a shard that is being loaded, which have caught up with the log. They are followed for
+  // as long as anyone holds them.
+  absl::StatusOr<std::shared_ptr<const AddedShards>> Join(const LocalGeneration& files);
+
+  // Ends its threads, and so its calls of `takedowns`.
+  void Stop();
+
+  // The memory that all added items keep.
+  uint64_t bytes() const;
+  // Call about once a second.
+  void UpdateMetrics();
+
+ private:
+  struct Followed {
+    std::string manifest;
+    std::weak_ptr<AddedShards> added;
+  };
+
+  // With a head that none of them is past.
+  std::vector<std::shared_ptr<AddedShards>> All(pb::ItemLogHead* head = nullptr) const;
+  void Raise(pb::ItemLogHead head);
+  void Hear(const EtcdMirror::News& news);
+  absl::StatusOr<pb::ItemLogHead> ReadHead();
+  void Follow(const std::stop_token& stop);
+  absl::Status FindHead();
+  absl::Status Advance();
+  void KeepMerging(const std::stop_token& stop);
+
+  Etcd& etcd_;
+  const ItemLog log_;
+  const std::function<Takedowns()> takedowns_;
+  prometheus::Gauge& position_;
+  prometheus::Gauge& lag_;
+  prometheus::Gauge& items_;
+  Wakeup follower_wakeup_;
+  Wakeup merger_wakeup_;
+  std::atomic<bool> has_asked_store_ = false;
+
+  mutable absl::Mutex mutex_;
+  std::vector<Followed> followed_ ABSL_GUARDED_BY(mutex_);
+  pb::ItemLogHead head_ ABSL_GUARDED_BY(mutex_);
+  bool doubted_ ABSL_GUARDED_BY(mutex_) = false;                // etcd has gone back
+  std::map<uint64_t, Instant> unread_ ABSL_GUARDED_BY(mutex_);  // positions, and when each was heard of
+
+  // These run threads, so they go first.
+  EtcdMirror mirror_;
+  std::jthread follower_;
+  std::jthread merger_;
+};
+
+}  // namespace genpin

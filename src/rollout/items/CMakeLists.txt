@@ -1,0 +1,1 @@
+genpin_library(items genpin_log genpin_format)

@@ -1,0 +1,48 @@
+#include "rollout/items/catalog_ids.h"
+
+#include <algorithm>
+
+#include "base/parallel_try.h"
+#include "base/status.h"
+#include "io/store/deadline.h"
+#include "rollout/record/store/store_layout.h"
+#include "search/format/shard_ids.h"
+
+namespace genpin {
+namespace {
+
+constexpr size_t kShardsAtOnce = 8;
+
+absl::StatusOr<std::string> ReadPart(Store& store, const std::string& key, uint64_t offset, uint64_t bytes) {
+  std::string part;
+  if (bytes == 0) return part;
+  const absl::Status status = store.Read(key, offset, [&](std::string_view piece) {
+    part += piece.substr(0, bytes - part.size());
+    return part.size() < bytes ? absl::OkStatus() : absl::CancelledError("that is enough");
+  });
+  if (part.size() == bytes) return part;
+  return status.ok() ? absl::DataLossError(absl::StrCat(key, " is truncated")) : status;
+}
+
+}  // namespace
+
+absl::StatusOr<std::vector<int64_t>> ReadCatalogIds(Store& store, const pb::IndexDescription& index,
+                                                    absl::FunctionRef<bool(int64_t)> wanted) {
+  const StoreDeadline::Terms terms = StoreDeadline::Current();
+  std::vector<std::vector<int64_t>> found(index.shards_size());
+  const auto read_shard = [&](size_t shard) -> absl::Status {
+    const StoreDeadline deadline(terms);
+    const std::string key = StoreLayout::FileKey(index.shards(static_cast<int>(shard)).sha256());
+    const auto read = [&](uint64_t offset, uint64_t bytes) { return ReadPart(store, key, offset, bytes); };
+    ASSIGN_OR_RETURN(const std::vector<int64_t> held, ReadShardIds(read));
+    std::ranges::copy_if(held, std::back_inserter(found[shard]), wanted);
+    return absl::OkStatus();
+  };
+  RETURN_IF_ERROR(ParallelTry(found.size(), read_shard, kShardsAtOnce));
+  std::vector<int64_t> ids;
+  for (const std::vector<int64_t>& of_shard : found) ids.insert(ids.end(), of_shard.begin(), of_shard.end());
+  std::ranges::sort(ids);
+  return ids;
+}
+
+}  // namespace genpin

@@ -1,0 +1,18 @@
+// The ids of a published catalog, without the rest of its files.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "absl/functional/function_ref.h"
+#include "absl/status/statusor.h"
+#include "genpin/internal/index.pb.h"
+#include "io/store/store.h"
+
+namespace genpin {
+
+// Those for which `wanted` holds, ascending. It is called on several threads.
+absl::StatusOr<std::vector<int64_t>> ReadCatalogIds(Store& store, const pb::IndexDescription& index,
+                                                    absl::FunctionRef<bool(int64_t)> wanted);
+
+}  // namespace genpin

@@ -1,0 +1,155 @@
+#include "rollout/items/item_log.h"
+
+#include <algorithm>
+#include <map>
+
+#include "absl/strings/numbers.h"
+#include "absl/strings/str_format.h"
+#include "absl/strings/str_split.h"
+#include "base/json.h"
+#include "base/parallel_try.h"
+#include "base/sha256.h"
+#include "base/status.h"
+#include "io/store/deadline.h"
+
+namespace genpin {
+namespace {
+
+constexpr std::chrono::seconds kEtcdTimeout{5};
+constexpr size_t kShortDigest = 16;
+// A store takes tens of milliseconds over each, and a run has tens of thousands.
+constexpr size_t kSegmentsAtOnce = 8;
+
+absl::Status Lost(const pb::ItemStream& stream, uint64_t position) {
+  return absl::DataLossError(absl::StrFormat(
+      "position %d of the item log is missing or damaged under %s in the store; restore it from a backup",
+      position, ItemLog::SegmentPrefix(stream.training_run())));
+}
+
+}  // namespace
+
+std::optional<SegmentName> SegmentName::Parse(std::string_view text) {
+  const std::vector<std::string_view> parts = absl::StrSplit(text, '-');
+  SegmentName name;
+  if (parts.size() != 4 || !absl::SimpleAtoi(parts[0], &name.position) || !IsDigest(parts[1]) ||
+      !absl::SimpleAtoi(parts[2], &name.previous_position) || name.previous_position >= name.position)
+    return std::nullopt;
+  name.digest = parts[1];
+  name.previous_digest = parts[3];
+  return name;
+}
+
+SegmentName SegmentName::After(const SegmentName& previous, uint64_t position, std::string digest) {
+  return {position, std::move(digest), previous.position, previous.digest.substr(0, kShortDigest)};
+}
+
+std::string SegmentName::ToString() const {
+  return absl::StrFormat("%010d-%s-%d-%s", position, digest, previous_position, previous_digest);
+}
+
+const pb::ItemStream& StreamOf(const pb::ItemLogHead& head, std::string_view training_run) {
+  const auto& streams = head.entry().streams();
+  const auto found = std::ranges::find(streams, training_run, &pb::ItemStream::training_run);
+  return found == streams.end() ? pb::ItemStream::default_instance() : *found;
+}
+
+SegmentName LastSegmentOf(const pb::ItemStream& stream) {
+  return stream.recent().empty() ? SegmentName()
+                                 : SegmentName::Parse(*stream.recent().rbegin()).value_or(SegmentName());
+}
+
+std::string ItemLog::SegmentPrefix(std::string_view training_run) {
+  return absl::StrCat(kSegments, training_run.empty() ? "attributes" : Sha256Of(training_run), "/");
+}
+
+absl::StatusOr<pb::ItemLogHead> ItemLog::ParseHead(const std::optional<std::string>& value) {
+  pb::ItemLogHead head;
+  if (!value) return head;
+  if (!head.ParseFromString(*value)) return absl::DataLossError("the item log's head in etcd is damaged");
+  RETURN_IF_ERROR(CheckFormat("the item log", head.entry().format(), kItemLogFormat));
+  return head;
+}
+
+absl::StatusOr<pb::ItemLogHead> ItemLog::ReadEntry(uint64_t position) const {
+  pb::ItemLogHead head;
+  head.set_position(position);
+  RETURN_IF_ERROR(catalog_.Unseal(StoreLayout::NumberedKey(kEntries, position), *head.mutable_entry(),
+                                  head.mutable_digest()));
+  RETURN_IF_ERROR(CheckFormat("the item log", head.entry().format(), kItemLogFormat));
+  head.DiscardUnknownFields();  // the link
+  return head;
+}
+
+absl::StatusOr<pb::ItemLogHead> ItemLog::ReadNewest() const {
+  ASSIGN_OR_RETURN(const std::vector<uint64_t> positions, catalog_.ListNumbers(kEntries));
+  return positions.empty() ? pb::ItemLogHead() : ReadEntry(positions.back());
+}
+
+// Entries are deleted oldest first. So while the store has one, it has all later ones too.
+absl::StatusOr<pb::ItemLogHead> ItemLog::Confirm(pb::ItemLogHead known) const {
+  absl::StatusOr<pb::ItemLogHead> next = ReadEntry(known.position() + 1);
+  if (absl::IsNotFound(next.status()) && known.position() > 0 &&
+      catalog_.ReadChecksum(StoreLayout::NumberedKey(kEntries, known.position())).value_or("") ==
+          known.digest())
+    return known;
+  // The usual case under a stream of changes, since an entry is stored before it is committed.
+  if (next.ok() && absl::IsNotFound(ReadEntry(known.position() + 2).status())) return next;
+  ASSIGN_OR_RETURN(pb::ItemLogHead newest, ReadNewest());
+  return newest.position() > known.position() ? newest : known;
+}
+
+absl::StatusOr<pb::ItemLogHead> ItemLog::ReadHead(Etcd& etcd) const {
+  ASSIGN_OR_RETURN(const Etcd::Result found, etcd.Run({.reads = {kHeadKey}}, kEtcdTimeout));
+  ASSIGN_OR_RETURN(pb::ItemLogHead head, ParseHead(found.Find(kHeadKey)));
+  return Confirm(std::move(head));
+}
+
+absl::StatusOr<std::vector<SegmentName>> ItemLog::ListSegments(const pb::ItemStream& stream,
+                                                               uint64_t after) const {
+  after = std::max(after, stream.trimmed());
+  std::multimap<uint64_t, SegmentName> known;
+  const auto note = [&](std::string_view text) {
+    if (const std::optional<SegmentName> name = SegmentName::Parse(text))
+      known.emplace(name->position, *name);
+  };
+  std::ranges::for_each(stream.recent(), note);
+  if (known.empty() || known.rbegin()->first <= after) return std::vector<SegmentName>();
+  std::vector<SegmentName> chain = {known.rbegin()->second};
+  if (known.begin()->second.previous_position > after) {
+    const std::string prefix = SegmentPrefix(stream.training_run());
+    ASSIGN_OR_RETURN(const std::vector<StoredObject> objects, catalog_.store().List(prefix));
+    for (const StoredObject& object : objects) note(std::string_view(object.key).substr(prefix.size()));
+  }
+  while (chain.back().previous_position > after) {
+    const auto [first, end] = known.equal_range(chain.back().previous_position);
+    const auto found =
+        std::find_if(first, end, [&](const auto& one) { return chain.back().Follows(one.second); });
+    if (found == end) return Lost(stream, chain.back().previous_position);
+    chain.push_back(found->second);
+  }
+  std::ranges::reverse(chain);
+  return chain;
+}
+
+absl::Status ItemLog::ReadSegments(const pb::ItemStream& stream, std::span<const SegmentName> names,
+                                   Visitor visit) const {
+  const std::string prefix = SegmentPrefix(stream.training_run());
+  const StoreDeadline::Terms terms = StoreDeadline::Current();
+  for (size_t first = 0; first < names.size(); first += kSegmentsAtOnce) {
+    std::vector<pb::ItemSegment> segments(std::min(kSegmentsAtOnce, names.size() - first));
+    const auto fetch = [&](size_t i) -> absl::Status {
+      const StoreDeadline deadline(terms);
+      const SegmentName& name = names[first + i];
+      const absl::StatusOr<std::string> bytes = catalog_.store().Get(prefix + name.ToString());
+      if (!IsLost(bytes.status())) RETURN_IF_ERROR(bytes.status());
+      if (!bytes.ok() || Sha256Of(*bytes) != name.digest || !segments[i].ParseFromString(*bytes))
+        return Lost(stream, name.position);
+      return CheckFormat("a segment of the item log", segments[i].format(), kItemLogFormat);
+    };
+    RETURN_IF_ERROR(ParallelTry(segments.size(), fetch, segments.size()));
+    for (const pb::ItemSegment& segment : segments) RETURN_IF_ERROR(visit(segment));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace genpin

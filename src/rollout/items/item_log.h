@@ -1,0 +1,103 @@
+// The item log: videos that are added between generations, and changes to their attributes.
+//
+// It is a log of rollout/log, and an entry's number is its position. Items lie beside the entries, in
+// streams: one for each training run, and one for changes of attributes. So a reader fetches only what its
+// run needs, and a run's items can be deleted with the run.
+//
+//   default/items/entries/POSITION       a sealed ItemLogEntry, which names each stream's last segments
+//   default/items/segments/STREAM/NAME   an ItemSegment
+//   default/items/changes/SHA256         a change that a client has queued
+//
+// A segment's name has its own digest and names the segment before it. So the newest entry vouches for all of
+// the log, and what a writer stored before it lost a race is never read. etcd has a copy of that entry, the
+// head, which readers watch. It is only a hint: the store decides.
+//
+// journal/item-log.md has the reasons.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/functional/function_ref.h"
+#include "absl/numeric/int128.h"
+#include "absl/status/statusor.h"
+#include "base/mix.h"
+#include "genpin/internal/item_log.pb.h"
+#include "rollout/log/log.h"
+
+namespace genpin {
+
+inline constexpr uint32_t kItemLogFormat = 1;
+
+// The shard that serves an added item. The manual promises this formula.
+inline uint32_t HomeShard(int64_t id, uint32_t shards) {
+  return static_cast<uint32_t>(absl::Uint128High64(absl::uint128(Mix(id)) * shards));
+}
+
+struct SegmentName {
+  // Nothing for any other object's name.
+  static std::optional<SegmentName> Parse(std::string_view text);
+  // `previous` is empty for a stream's first.
+  static SegmentName After(const SegmentName& previous, uint64_t position, std::string digest);
+
+  std::string ToString() const;
+  bool Follows(const SegmentName& other) const {
+    return previous_position == other.position && other.digest.starts_with(previous_digest);
+  }
+
+  uint64_t position = 0;
+  std::string digest;
+  uint64_t previous_position = 0;
+  std::string previous_digest;  // its start
+};
+
+// An empty one if the log has nothing for that run. The run "" has the changes of attributes.
+const pb::ItemStream& StreamOf(const pb::ItemLogHead& head, std::string_view training_run);
+// Of position 0 if it has none.
+SegmentName LastSegmentOf(const pb::ItemStream& stream);
+
+// The log as the store has it. Thread-safe, and cheap to copy.
+class ItemLog {
+ public:
+  static constexpr char kEntries[] = "default/items/entries/";
+  static constexpr char kSegments[] = "default/items/segments/";
+  static constexpr char kChanges[] = "default/items/changes/";
+  // In etcd. These lie outside keys::kAll, whose every change wakes all of a controller's jobs.
+  static constexpr char kQueueKey[] = "/genpin/.items/queue/";
+  static constexpr char kHeadKey[] = "/genpin/.items/head";
+
+  explicit ItemLog(StoreLayout catalog) : catalog_(catalog) {}
+
+  static LogPlace Place(Etcd& etcd, StoreLayout catalog, Environment& environment) {
+    return {etcd, catalog, environment, kEntries, kChanges, kQueueKey};
+  }
+  static std::string SegmentPrefix(std::string_view training_run);
+  // Of the value of kHeadKey, which is absent while the log is empty.
+  static absl::StatusOr<pb::ItemLogHead> ParseHead(const std::optional<std::string>& value);
+
+  const StoreLayout& catalog() const { return catalog_; }
+
+  absl::StatusOr<pb::ItemLogHead> ReadEntry(uint64_t position) const;
+  // Lists the entries.
+  absl::StatusOr<pb::ItemLogHead> ReadNewest() const;
+  // `known`, or the store's newest if that is later, as it is after etcd was restored.
+  absl::StatusOr<pb::ItemLogHead> Confirm(pb::ItemLogHead known) const;
+  // It has all that was acknowledged before the call.
+  absl::StatusOr<pb::ItemLogHead> ReadHead(Etcd& etcd) const;
+
+  // The stream's segments with positions above `after` that are not trimmed, in order. It lists the store
+  // only for a reader that is far behind.
+  absl::StatusOr<std::vector<SegmentName>> ListSegments(const pb::ItemStream& stream, uint64_t after) const;
+  // Verifies them, and calls `visit` for each in order. Several are fetched at a time.
+  using Visitor = absl::FunctionRef<absl::Status(const pb::ItemSegment&)>;
+  absl::Status ReadSegments(const pb::ItemStream& stream, std::span<const SegmentName> names,
+                            Visitor visit) const;
+
+ private:
+  StoreLayout catalog_;
+};
+
+}  // namespace genpin

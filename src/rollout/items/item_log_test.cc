@@ -1,0 +1,176 @@
+#include "rollout/items/item_log.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "absl/log/check.h"
+#include "rollout/items/item_client.h"
+#include "rollout/items/item_gap.h"
+#include "rollout/items/item_writer.h"
+#include "testing/memory_etcd.h"
+#include "testing/memory_store.h"
+
+namespace genpin {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+// The leader takes a step whenever a client sleeps.
+class ItemLogTest : public testing::Test, public Environment {
+ protected:
+  Instant Now() override { return now; }
+  void Sleep(Duration duration) override {
+    now += duration;
+    Step(writer);
+  }
+  uint64_t Random() override { return ++draws; }
+
+  void Step(ItemWriter& leader) {
+    leader.Step(staged, [&](const pb::ItemChange&) { return admission; }).IgnoreError();
+  }
+
+  static pb::ItemChange Addition(const std::string& run, const std::vector<int64_t>& ids) {
+    pb::ItemChange change;
+    change.set_format(kItemLogFormat);
+    change.set_training_run(run);
+    change.set_dim(1);
+    change.mutable_batch()->mutable_ids()->Assign(ids.begin(), ids.end());
+    change.mutable_batch()->mutable_vectors()->Assign(ids.begin(), ids.end());
+    return change;
+  }
+  absl::StatusOr<uint64_t> Append(const pb::ItemChange& change) {
+    return ItemClient(etcd, catalog, *this).Append(change, now + std::chrono::seconds(10));
+  }
+  uint64_t Add(const std::string& run, const std::vector<int64_t>& ids) {
+    return Append(Addition(run, ids)).value();
+  }
+  pb::ItemLogHead Head() { return log.ReadHead(etcd).value(); }
+
+  absl::StatusOr<std::vector<int64_t>> Read(const std::string& run, uint64_t after = 0) {
+    const pb::ItemStream stream = StreamOf(Head(), run);
+    ASSIGN_OR_RETURN(const std::vector<SegmentName> names, log.ListSegments(stream, after));
+    std::vector<int64_t> ids;
+    RETURN_IF_ERROR(log.ReadSegments(stream, names, [&](const pb::ItemSegment& segment) {
+      for (const pb::ItemBatch& batch : segment.batches())
+        ids.insert(ids.end(), batch.ids().begin(), batch.ids().end());
+      return absl::OkStatus();
+    }));
+    return ids;
+  }
+  std::string FirstSegment(const std::string& run) {
+    return store.List(ItemLog::SegmentPrefix(run))->front().key;
+  }
+
+  Instant now;
+  uint64_t draws = 0;
+  uint64_t staged = 0;
+  absl::Status admission;
+  MemoryEtcd etcd;
+  HookedStore store{absl::UnixEpoch};
+  StoreLayout catalog{store};
+  ItemLog log{catalog};
+  ItemWriter writer{etcd, catalog, *this};
+};
+
+TEST_F(ItemLogTest, EachRunReadsItsOwnAdditionsInOrder) {
+  std::vector<int64_t> expected;
+  for (int64_t id = 1; id <= 30; ++id) {
+    EXPECT_EQ(Add(id % 3 == 0 ? "b" : "a", {id}), id);
+    if (id % 3 != 0) expected.push_back(id);
+  }
+  EXPECT_EQ(Read("a").value(), expected);
+  EXPECT_THAT(Read("b", 24).value(), ElementsAre(27, 30));
+  EXPECT_THAT(Read("c").value(), IsEmpty());
+}
+
+TEST_F(ItemLogTest, WhatADeposedWriterStoredIsNeverRead) {
+  CHECK_OK(
+      LogClient(ItemLog::Place(etcd, catalog, *this)).Submit(Addition("a", {1}).SerializeAsString(), 0, ""));
+  bool raced = false;
+  store.before_create = [&](std::string_view key) {
+    if (key.starts_with(ItemLog::kEntries) && !std::exchange(raced, true)) Add("a", {2});
+  };
+  ItemWriter deposed(etcd, catalog, *this);
+  Step(deposed);
+  ASSERT_EQ(store.List(ItemLog::kSegments)->size(), 2);
+  std::vector<int64_t> expected = {1, 2};
+  while (expected.size() < 20) Add("a", {expected.emplace_back(expected.size() + 1)});
+  EXPECT_EQ(Read("a").value(), expected);
+}
+
+TEST_F(ItemLogTest, ARestoredEtcdLosesNothingAndReusesNoPosition) {
+  Add("a", {1});
+  const int64_t snapshot = etcd.Run({})->revision;
+  for (int64_t id = 2; id <= 5; ++id) Add("a", {id});
+  for (uint64_t cleaned = 1; cleaned <= 3; ++cleaned)
+    CHECK_OK(store.Delete(StoreLayout::NumberedKey(ItemLog::kEntries, cleaned)));
+  etcd.Restore(snapshot);
+  EXPECT_EQ(Head().position(), 5);
+  EXPECT_EQ(Add("a", {6}), 6);
+  etcd.Restore(0);
+  EXPECT_EQ(Add("a", {7}), 7);
+  EXPECT_THAT(Read("a").value(), ElementsAre(1, 2, 3, 4, 5, 6, 7));
+}
+
+TEST_F(ItemLogTest, ADamagedOrMissingSegmentIsNotPassedOver) {
+  for (int64_t id = 1; id <= 20; ++id) Add("a", {id});
+  const std::string key = FirstSegment("a");
+  std::string bytes = store.Get(key).value();
+  CHECK_OK(store.Delete(key));
+  EXPECT_TRUE(absl::IsDataLoss(Read("a").status()));
+  bytes.back() ^= 1;
+  CHECK_OK(store.Create(key, bytes));
+  EXPECT_TRUE(absl::IsDataLoss(Read("a").status()));
+  EXPECT_EQ(Read("a", 1)->size(), 19);
+}
+
+TEST_F(ItemLogTest, ARefusedChangeAddsNothing) {
+  Add("a", {1});
+  pb::ItemChange wider = Addition("a", {2});
+  wider.set_dim(2);
+  wider.mutable_batch()->add_vectors(0);
+  EXPECT_TRUE(absl::IsFailedPrecondition(Append(wider).status()));
+  admission = absl::ResourceExhaustedError("no room");
+  EXPECT_THAT(Append(Addition("a", {3})).status().message(), HasSubstr("no room"));
+  EXPECT_THAT(Read("a").value(), ElementsAre(1));
+}
+
+TEST_F(ItemLogTest, TheGapHasWhatCameAfterTheExportAndBeforeTheStaging) {
+  pb::IndexDescription next;
+  next.set_training_run("b");
+  next.set_position(Add("a", {1}));
+  Add("a", {2, 3, 4});
+  staged = 7;
+  Add("b", {2});
+  Add("a", {5});
+  ItemGap gap(log, "a", next);
+  CHECK_OK(gap.Update(Head(), Head().entry().staged_after()));
+  EXPECT_THAT(gap.Missing(IdSet()), ElementsAre(3, 4));
+  Add("b", {3, 6});
+  Add("a", {6});
+  CHECK_OK(gap.Update(Head(), Head().entry().staged_after()));
+  EXPECT_THAT(gap.Missing(IdSet({{4}})), IsEmpty());
+  CHECK_OK(gap.Update(Head()));
+  EXPECT_THAT(gap.Missing(IdSet()), ElementsAre(4, 5));
+}
+
+TEST_F(ItemLogTest, APositionThatIsTrimmedOrInTheFutureIsRefused) {
+  for (int64_t id = 1; id <= 3; ++id) Add("a", {id});
+  pb::ItemChange trim;
+  trim.set_training_run("a");
+  trim.set_trim(2);
+  ASSERT_EQ(Append(trim).value(), 4);
+  CHECK_OK(store.Delete(FirstSegment("a")));
+  EXPECT_THAT(Read("a").value(), ElementsAre(3));
+  pb::IndexDescription index;
+  index.set_training_run("b");
+  for (const auto& [position, usable] : {std::pair(1, false), {2, true}, {4, true}, {5, false}}) {
+    index.set_position(position);
+    EXPECT_EQ(CheckPosition(Head(), "a", index).ok(), usable) << position;
+  }
+}
+
+}  // namespace
+}  // namespace genpin

@@ -1,0 +1,32 @@
+// The generations that serve, may come to, or may again. Items can be added to their training runs.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/status/statusor.h"
+#include "rollout/record/store/store_layout.h"
+
+namespace genpin {
+
+struct KeptGeneration {
+  enum class Role : uint8_t { kStaged, kServing, kRollbackTarget };
+
+  uint64_t id = 0;
+  Role role = Role::kServing;
+  pb::IndexDescription index;
+};
+
+// The newest first. It leaves out a rollback target whose manifest is lost.
+absl::StatusOr<std::vector<KeptGeneration>> ReadKeptGenerations(const StoreLayout& catalog,
+                                                                const pb::Record& record);
+
+// The newest of that run. FAILED_PRECONDITION names the runs that there are.
+absl::StatusOr<const KeptGeneration*> FindRun(const std::vector<KeptGeneration>& kept,
+                                              std::string_view training_run);
+// Null if there is none.
+const KeptGeneration* FindRole(const std::vector<KeptGeneration>& kept, KeptGeneration::Role role);
+
+}  // namespace genpin

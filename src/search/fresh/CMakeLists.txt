@@ -1,0 +1,1 @@
+genpin_library(fresh genpin_scan)

@@ -1,0 +1,50 @@
+#include "search/fresh/parts.h"
+
+#include "base/status.h"
+#include "search/format/limits.h"
+
+namespace genpin {
+namespace {
+
+// The mean size of a list. Each ends in a tile that is half empty.
+constexpr size_t kPartListItems = 1024;
+// A part is merged with the later ones once it is no more than so many times their size.
+constexpr size_t kMergeRatio = 3;
+// A merge holds its items twice.
+constexpr size_t kMostPartItems = 1 << 18;
+
+}  // namespace
+
+void AddedRows::Append(const Items& items) {
+  ids.insert(ids.end(), items.ids.begin(), items.ids.end());
+  vectors.insert(vectors.end(), items.rows.begin(), items.rows.end());
+}
+
+absl::StatusOr<std::unique_ptr<Shard>> BuildPart(AddedRows rows, const Schema& schema,
+                                                 std::shared_ptr<const Codebook> codebook) {
+  Items items{.dim = rows.vectors.size() / rows.size()};
+  rows.vectors.shrink_to_fit();
+  items.rows = items.Keep(std::move(rows.vectors));
+  items.ids = items.Keep(std::move(rows.ids));
+  items.attributes = Attributes().Under(schema, items.size());
+  items = items.Regrouped(kPartListItems);
+  ASSIGN_OR_RETURN(Tiles tiles, Tiles::Build(items, codebook->rotation()));
+  return std::make_unique<Shard>(std::move(items), std::move(tiles), std::move(codebook));
+}
+
+size_t FirstToMerge(std::span<const size_t> sizes) {
+  if (sizes.empty()) return 0;
+  size_t first = sizes.size() - 1;
+  for (size_t later = sizes.back(), part = first; part-- > 0 && later + sizes[part] <= kMostPartItems;) {
+    if (sizes[part] <= kMergeRatio * later) first = part;
+    later += sizes[part];
+  }
+  return first;
+}
+
+// Its vector, its place in a tile and a share of the padding, and its id in the part and in a table.
+uint64_t AddedItemBytes(size_t dim) {
+  return (dim * sizeof(float)) + (((CodeAxes(dim) / 4) + ByteWidth(dim) + 12) * 3 / 2) + 40;
+}
+
+}  // namespace genpin
