@@ -2,16 +2,20 @@
 
 ./dev run python bench/many_nodes.py --dir out/many-nodes
 
-One node in seven is a gateway. Each step prints its time and the cores that each role used. At the end
+One node in seven is a gateway. Each step prints its time, the cores that each role used, and what a rollout
+waited for. At the end
 the checker judges the whole record. The exit code is 1 if it finds a wrong answer, or if an answer was
 partial while no set had been killed.
 """
 
 import argparse
+import json
+import subprocess
 import sys
 import time
+from collections import Counter
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import replace
 from pathlib import Path
 from statistics import mean
@@ -20,13 +24,14 @@ import numpy as np
 
 from harness.checker import check_load
 from harness.churn import Churn
-from harness.cluster import Cluster, Load, local_cluster
+from harness.cluster import Cluster, Load, Rollout, local_cluster
 from harness.export import Export, reference_export
 from harness.footprint import Footprint
 from harness.process import Node
 from harness.program import wait_until
 
 IDLE_SECONDS = 20
+LOOK_SECONDS = 2
 NO_CONTROLLER_SECONDS = 30
 NEWS_SECONDS = 3  # Gateways hear of a new copy one by one.
 
@@ -42,11 +47,31 @@ def measured(churn: Churn, label: str) -> Iterator[None]:
         if node.running():
             cores[node.role].append((node.cpu_seconds() - spent) / seconds)
     print(
-        f"{label}: {seconds:.1f} s; cores: busiest etcd member {max(cores['etcd']):.2f}, "
-        f"busiest controller {max(cores['controller']):.2f}, mean gateway {mean(cores['gateway']):.3f}, "
+        f"{label}: {seconds:.1f} s; cores: busiest etcd {max(cores['etcd']):.2f}, "
+        f"controller {max(cores['controller']):.2f}, mean gateway {mean(cores['gateway']):.4f}, "
         f"all replicas {sum(cores['replica']):.2f}",
         flush=True,
     )
+
+
+def follow(cluster: Cluster, rollout: Rollout) -> int:
+    """Returns the generation."""
+    waits: Counter[str] = Counter()
+    looked = time.monotonic()
+    while not rollout.done():
+        result = cluster.run("status", "--json", check=False)
+        reason = json.loads(result.stdout)["wait_reason"] if result.returncode == 0 else "etcd"
+        with suppress(subprocess.TimeoutExpired):
+            rollout.process.wait(LOOK_SECONDS)
+        waits[reason or "the command"] += round(time.monotonic() - looked)
+        looked = time.monotonic()
+    print("  waits:", ", ".join(f"{reason} {seconds} s" for reason, seconds in waits.items() if seconds))
+    return rollout.generation()
+
+
+def show_gateways(churn: Churn) -> None:
+    sockets = [Footprint.of(node).sockets for node in churn.nodes("gateway")]
+    print(f"  a gateway's sockets: {mean(sockets):.0f}, and at most {max(sockets)}", flush=True)
 
 
 def publish(churn: Churn, export: Export, label: str, fault: Callable[[Churn], list[Node]] | None) -> int:
@@ -61,17 +86,10 @@ def publish(churn: Churn, export: Export, label: str, fault: Callable[[Churn], l
         if fault:
             cluster.wait_for_status("staging", lambda status: status["staged"] or rollout.done())
             killed = fault(churn)
-        generation = rollout.generation()
+        generation = follow(cluster, rollout)
     read = churn.read_from_store() - read
     stored = sum(path.stat().st_size for path in set((store / "files").rglob("*")) - earlier)
-    # Beside a small catalog these add up, although they do not grow with it.
-    manifest = max(path.stat().st_size for path in set((store / "manifests").iterdir()) - earlier)
-    manifests = manifest * (cluster.shards + 1)
-    print(
-        f"  read from the store: {read / stored:.2f} generations of {stored / 1e6:.0f} MB, "
-        f"of which up to {manifests / stored:.2f} are the manifest, once for each shard and the tower",
-        flush=True,
-    )
+    print(f"  read from the store: {read / stored:.2f} generations of {stored / 1e6:.0f} MB", flush=True)
     churn.revive(killed)
     return generation
 
@@ -148,11 +166,12 @@ def main() -> None:
     parser.add_argument("--items", type=int, default=20_000)
     parser.add_argument("--rate", type=int, default=20, help="requests a second")
     parser.add_argument("--replace-every", type=float, default=3, help="seconds")
+    parser.add_argument("--idle-only", action="store_true", help="stop after measuring the idle cluster")
     arguments = parser.parse_args()
     arguments.dir.mkdir(parents=True)
     exports = [
         reference_export(arguments.dir, arguments.items, number + 1, requests=100)
-        for number in range(len(FAULTS) + 1)
+        for number in range(1 if arguments.idle_only else len(FAULTS) + 1)
     ]
     gateways = arguments.gateways or arguments.nodes // 7
     with local_cluster(
@@ -168,19 +187,22 @@ def main() -> None:
         churn = Churn(cluster, arguments.replace_every)
         publish(churn, exports[0], "the first publish", None)
         cluster.wait_until_ready()
+        time.sleep(IDLE_SECONDS)  # Links that the start needed are closed by then.
         with measured(churn, "idle"):
             time.sleep(IDLE_SECONDS)
-        descriptors = mean(Footprint.of(node).descriptors for node in churn.nodes("gateway"))
-        print(f"  descriptors of the mean gateway: {descriptors:.0f}", flush=True)
+        show_gateways(churn)
+        if arguments.idle_only:
+            return
 
         load = cluster.start_load(exports[0], arguments.rate, 7200)
         with churn.running():
             published = [publish(churn, export, *step) for export, step in zip(exports[1:], FAULTS.items())]
             with measured(churn, "rollback"):
-                cluster.rollback(published[-2], "--accept-cost")
+                follow(cluster, cluster.start_rollback(published[-2], "--accept-cost"))
             served = cluster.query({})[1]["itemIds"]
             with measured(churn, "takedown"):
                 cluster.takedown("add", served)
+            show_gateways(churn)
             may_be_partial = lose_a_set(churn)
             passed = judge(cluster, load, may_be_partial)
     sys.exit(0 if passed else 1)

@@ -1,5 +1,6 @@
 """What nodes take from the store and from their machines."""
 
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -40,6 +41,7 @@ class Footprint:
     peak_memory: int  # with mapped files, such as the program's
     threads: int
     descriptors: int
+    sockets: int
 
     @staticmethod
     def of(node: Node) -> "Footprint":
@@ -47,9 +49,14 @@ class Footprint:
         lines = (line.split() for line in (process / "status").read_text().splitlines())
         status = {words[0]: words[1] for words in lines if len(words) > 1}
         lazily_free = (process / "smaps_rollup").read_text().partition("LazyFree:")[2].split()[0]
+        opened = []
+        for descriptor in (process / "fd").iterdir():
+            with suppress(FileNotFoundError):  # It has just been closed.
+                opened.append(descriptor.readlink().name)
         return Footprint(
             memory=(int(status["RssAnon:"]) - int(lazily_free)) << 10,
             peak_memory=int(status["VmHWM:"]) << 10,
             threads=int(status["Threads:"]),
-            descriptors=len(list((process / "fd").iterdir())),
+            descriptors=len(opened),
+            sockets=sum(name.startswith("socket:") for name in opened),
         )

@@ -28,11 +28,17 @@ void AddEtcdTls(const std::string& side, const Path& tls, pb::LocalNode& member)
                    side + "trusted-ca-file", tls / "ca.pem", side + "client-cert-auth"});
 }
 
-// The first replicas divide the machine's cores. Later ones get as many, so that all stay alike.
-std::optional<std::string> ReplicaCores(const pb::LocalCluster& cluster, uint32_t new_replicas) {
-  const auto first = std::ranges::find(cluster.nodes(), kReplicaRole, &pb::LocalNode::role);
-  if (first == cluster.nodes().end())
-    return absl::StrCat(1 + ((CoreCount() - 1) / std::max(1U, new_replicas)));
+// The first replicas divide the machine's cores. Later ones get as many, so that all stay alike. Gateways are
+// less evenly busy, but start a process for each core. So they divide several times the cores.
+std::optional<std::string> CoresOf(const pb::LocalCluster& cluster, std::string_view role,
+                                   uint32_t new_nodes) {
+  constexpr uint32_t kGatewaysWithAllCores = 8;
+  const auto first = std::ranges::find(cluster.nodes(), role, &pb::LocalNode::role);
+  if (first == cluster.nodes().end()) {
+    if (role != kReplicaRole && new_nodes <= kGatewaysWithAllCores) return std::nullopt;
+    const size_t cores = CoreCount() * (role == kReplicaRole ? 1 : kGatewaysWithAllCores);
+    return absl::StrCat(1 + ((cores - 1) / std::max(1U, new_nodes)));
+  }
   const auto flag = std::ranges::find(first->args(), "--cores");
   return first->args().end() - flag > 1 ? std::optional(flag[1]) : std::nullopt;
 }
@@ -110,7 +116,7 @@ absl::Status Layout::AddEtcd() {
 absl::Status Layout::AddNodes(std::string_view role, uint32_t count) {
   const std::string etcd = absl::StrJoin(GrpcAddresses(cluster_, kEtcdRole), ",");
   const Security security = SecurityOf(cluster_, "node");
-  const std::optional<std::string> cores = ReplicaCores(cluster_, count);
+  const std::optional<std::string> cores = CoresOf(cluster_, role, count);
   for (uint32_t i = 0; i < count; ++i) {
     ASSIGN_OR_RETURN(pb::LocalNode* const node, NewNode(role));
     AddArgs(*node, {node->role(), "--name", node->name(), "--zone", node->zone(), "--data-dir",
@@ -122,7 +128,7 @@ absl::Status Layout::AddNodes(std::string_view role, uint32_t count) {
       AddArgs(*node,
               {"--listen", node->grpc(), "--http-listen", node->http(), "--peer-listen", node->peer()});
     }
-    if (role == kReplicaRole && cores) AddArgs(*node, {"--cores", *cores});
+    if (role != kControllerRole && cores) AddArgs(*node, {"--cores", *cores});
     if (security.tls()) AddArgs(*node, {"--tls-dir", security.tls_dir});
   }
   return absl::OkStatus();

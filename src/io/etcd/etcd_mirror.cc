@@ -16,6 +16,9 @@ using namespace std::chrono_literals;
 constexpr Duration kReadTimeout = 3s;
 constexpr Duration kRetryPause = 200ms;
 constexpr Duration kRereadInterval = 20s;
+// Or so long for each key, so that a fleet's readings do not grow with its square. Those who follow many keys
+// find a quiet watch through Check.
+constexpr Duration kRereadForKey = 500ms;
 // A watch that lags by this much counts as quiet.
 constexpr Duration kWatchPatience = 1s;
 
@@ -63,7 +66,8 @@ void EtcdMirror::Follow(const std::stop_token& stop) {
       const absl::MutexLock lock(mutex_);
       watch_ = watch;
     }
-    etcd_.Watch(keys_, revision, RandomDelay(kRereadInterval, 2 * kRereadInterval), watch.get_token(),
+    const Duration interval = std::max(kRereadInterval, kRereadForKey * std::ssize(values_));
+    etcd_.Watch(keys_, revision, RandomDelay(interval, 2 * interval), watch.get_token(),
                 [this](std::vector<Etcd::Entry> changes) { Apply(std::move(changes)); });
   } while (Pause(stop, RandomDelay(kRetryPause, 2 * kRetryPause)));
 }

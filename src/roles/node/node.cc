@@ -150,6 +150,11 @@ void Node::ReportTrial(pb::TrialReport report) { parts_->context->status.SetTria
 
 std::shared_ptr<const ReplicaList> Node::replicas() const { return parts_->context->serving.replicas(); }
 
+Standpoint Node::standpoint() const {
+  const Serving& serving = parts_->context->serving;
+  return {serving.Get(&Serving::Terms::rank), BootClock::now() >= serving.Get(&Serving::Terms::list_old_at)};
+}
+
 void Node::ReportUnreached(const std::vector<uint64_t>& incarnations) {
   parts_->context->status.SetUnreached(incarnations);
 }

@@ -17,6 +17,7 @@
 #include "genpin/internal/manifest.pb.h"
 #include "io/tls/security.h"
 #include "rollout/manifest/generation.h"
+#include "rollout/record/fleet/aperture.h"
 #include "rollout/record/takedowns/takedown_log.h"
 
 namespace prometheus {
@@ -74,7 +75,8 @@ struct ReplicaEntry {
   std::string name;
   std::string zone;
   std::string frame_address;
-  std::map<uint64_t, std::vector<uint32_t>> ready;  // by generation id: its ready shards, ascending
+  // By generation id: its ready shards, ascending. A rollout that goes well leaves this as it is.
+  std::map<uint64_t, std::vector<uint32_t>> ready;
   uint32_t cores = 1;
   std::string host;
   bool draining = false;
@@ -82,6 +84,16 @@ struct ReplicaEntry {
   bool live = true;
   // Another one means that the process has restarted, which may show in nothing else.
   uint64_t incarnation = 0;
+  std::map<uint32_t, std::vector<uint32_t>>
+      held;  // by the count of shards: those that it is to hold, ascending
+};
+
+// What a gateway chooses its replicas by, besides their list.
+struct Standpoint {
+  bool operator==(const Standpoint&) const = default;
+
+  GatewayRank rank;
+  bool list_is_old = false;  // etcd has not answered lately, so any replica may hold any shard
 };
 
 // An entry that has not changed is the same object in the next list.
@@ -159,6 +171,7 @@ class Node {
   void ReportTrial(pb::TrialReport report);
   // Gateways: the last known replicas. A new pointer means that something changed.
   std::shared_ptr<const ReplicaList> replicas() const;
+  Standpoint standpoint() const;
   // Gateways: the incarnations of the live replicas that it cannot connect to.
   void ReportUnreached(const std::vector<uint64_t>& incarnations);
 

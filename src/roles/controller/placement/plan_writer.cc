@@ -5,6 +5,7 @@
 #include "absl/strings/str_cat.h"
 #include "base/environment.h"
 #include "base/status.h"
+#include "roles/controller/placement/gateway_ranks.h"
 #include "rollout/record/fleet/traffic.h"
 #include "rollout/record/keys.h"
 #include "rollout/record/record.h"
@@ -64,8 +65,9 @@ absl::Status PlanWriter::Update(const ClusterState& state, Instant now,
   Plans plans = state.plans;
   report_ = placement_.Update(record, state.nodes, now, plans, doubted);
   fetch_planner_.Update(record, state.nodes, now, plans);
-  const bool unhurried =
-      StagedIsRollback(record) && AnswersWell(Gateways(GroupsOf(state.nodes, record.config())));
+  const Group gateways = Gateways(GroupsOf(state.nodes, record.config()));
+  RankGateways(gateways, plans);
+  const bool unhurried = StagedIsRollback(record) && AnswersWell(gateways);
   for (auto& [name, plan] : plans) plan.set_unhurried_rollback(unhurried ? record.staged().id() : 0);
   const std::string last = stamp_;
   const absl::Status status = Write(state, plans);

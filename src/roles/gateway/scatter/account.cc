@@ -52,7 +52,8 @@ void Account::Age() { slowness_ *= 0.98; }
 double Account::RelativeLatency() const { return kQuick * std::exp(slowness_); }
 
 double Account::Weight() const {
-  return cores_ * std::exp(-kSteepness * std::max(0., slowness_)) / static_cast<double>(1 + owed_.size());
+  return share_ * cores_ * std::exp(-kSteepness * std::max(0., slowness_)) /
+         static_cast<double>(1 + owed_.size());
 }
 
 size_t Account::NextInTurn(std::span<Account* const> copies) {

@@ -44,6 +44,8 @@ class Account {
   bool Queues(Instant now, Duration patience) const { return owed_.size() > 1 && Lag(now) > patience; }
 
   void SetCores(double cores) { cores_ = cores; }
+  // Of those, the part that lies in the gateway's aperture.
+  void SetShare(double share) { share_ = share; }
   void Observe(Duration round_trip, Duration patience);
   // Call at intervals. A copy that is passed over shows no latency, so its last must not count for ever.
   void Age();
@@ -70,6 +72,7 @@ class Account {
 
   std::deque<Instant> owed_;
   double cores_ = 1;
+  double share_ = 1;
   double slowness_ = 0;  // the mean logarithm of its recent latencies, against a quick copy's
   double turn_;          // how many frames it is short of its share
   double hedges_;

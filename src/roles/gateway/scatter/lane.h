@@ -1,4 +1,4 @@
-// One network thread's view of the replicas. It has its own link to each, and a round stays on one lane, so
+// One network thread's view of the replicas. It has its own links, and a round stays on one lane, so
 // nothing here needs a lock.
 #pragma once
 
@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "roles/gateway/metrics/metrics.h"
+#include "roles/gateway/scatter/links.h"
 #include "roles/gateway/scatter/round.h"
 #include "roles/gateway/scatter/routes.h"
 
@@ -23,6 +24,7 @@ struct LaneOptions {
   std::function<std::string()> cluster_id;
   boost::asio::ssl::context* tls = nullptr;                            // must outlive the lane
   std::function<void(const std::vector<uint64_t>&)> report_unreached;  // as Node's; may be null
+  std::function<Standpoint()> standpoint = [] { return Standpoint(); };
 };
 
 // Use only on the one thread that runs `io`.
@@ -37,7 +39,7 @@ class Lane {
   // Valid until the thread's next task.
   const Routes& RoutesFor(const Round& round);
   DataName NameOf(const Round& round) const { return {context_.cluster_id, round.key}; }
-  // Asks every replica what it holds, since a shard is short of copies.
+  // Asks every linked replica what it holds, since a shard is short of copies.
   void Inquire(const Round& round);
   // Whether a replica may prove to hold the generation in a moment.
   bool Unproven(const Round& round) const;
@@ -70,19 +72,13 @@ class Lane {
   GatewayMetrics& metrics() const { return metrics_; }
 
  private:
-  using Place = std::pair<std::string, std::string>;  // a replica's address, and its name
-
-  // False, with nothing done, unless the same replicas are listed as before.
-  bool UpdateInPlace(const ReplicaList& latest);
   void Upkeep();
-  void DropUnlisted(Instant now);
 
   const LaneOptions options_;
   GatewayMetrics& metrics_;
   LinkContext context_;
-  std::shared_ptr<const ReplicaList> directory_;
-  std::map<Place, std::shared_ptr<ReplicaLink>> links_;
-  std::map<Place, Instant> unlisted_;  // the links that the directory lacks, and when they last answered
+  Standpoint standpoint_;  // as of the last upkeep
+  Links links_{context_};
   std::map<uint64_t, Routes> routes_;  // by generation
   std::map<uint32_t, Patience> set_patience_;
   uint64_t routed_changes_ = 0;

@@ -59,7 +59,7 @@ bool ReplicaLink::Unreached() const {
   return !reached_ || upkeeps_ungreeted_ * kUpkeepPeriod > keys::kNodeLease;
 }
 
-// Every gateway dials every address, and most that etcd no longer lists never answer again.
+// Many gateways dial each address, and most that etcd no longer lists never answer again.
 int ReplicaLink::UpkeepsBetweenDials() const {
   const int usual = entry_->live || failures_ < kQuietLimit ? std::min(failures_, kQuietLimit)
                                                             : failures_ * failures_ / kQuietLimit;
@@ -124,12 +124,13 @@ void ReplicaLink::Upkeep() {
   if (!sent_.empty()) ++quiet_upkeeps_;
   if (quiet_upkeeps_ > kQuietLimit)
     return OnClose(absl::DeadlineExceededError("it has been silent for a second"));
-  silent_ = suspected_;
+  if (std::exchange(silent_, suspected_) != suspected_) ++context_.changes;
   suspected_ = greeted_ && (quiet_upkeeps_ > 1 || account_.Lag(BootClock::now()) > *context_.patience);
   if (suspected_) Ping();
   if (--upkeeps_until_ping_ <= 0) Probe();
   for (const auto& [generation, holdings] : holdings_) {
-    if (holdings.shards.empty() && holdings.floor <= generation)
+    if (holdings.shards.size() < std::max<size_t>(1, ToHold(holdings.shard_count).size()) &&
+        holdings.floor <= generation)
       Inquire(generation, BootClock::now() - kInquiryPeriod);
   }
 }
@@ -138,12 +139,24 @@ std::vector<uint32_t> ReplicaLink::ShardsOf(const DataName& name, uint32_t shard
   if (!greeted_) return {};
   const auto [known, is_new] = holdings_.try_emplace(name.generation, Holdings{name, shards});
   Holdings& holdings = known->second;
-  if (is_new && entry_->ready.contains(name.generation)) holdings.shards = entry_->ready.at(name.generation);
-  std::erase_if(holdings.shards, [&](uint32_t shard) { return shard >= shards; });
-  if (is_new && holdings.shards.empty()) Inquire(name.generation, BootClock::now());
+  if (is_new) {
+    const auto listed = entry_->ready.lower_bound(name.generation);
+    const bool known_ready = listed != entry_->ready.end() && listed->first == name.generation;
+    // Nearly all have a later generation by the time that it is asked for, and a wrong guess costs one frame.
+    const bool later = listed == entry_->ready.end();
+    if (known_ready) holdings.shards = listed->second;
+    if (later) holdings.shards.assign(ToHold(shards).begin(), ToHold(shards).end());
+    std::erase_if(holdings.shards, [&](uint32_t shard) { return shard >= shards; });
+    if (!known_ready || holdings.shards.empty()) Inquire(name.generation, BootClock::now());
+  }
   std::vector<uint32_t> held = holdings.shards;
   if (holdings_.size() > kMostGenerations) holdings_.erase(holdings_.begin());
   return held;
+}
+
+std::span<const uint32_t> ReplicaLink::ToHold(uint32_t shard_count) const {
+  const auto held = entry_->held.find(shard_count);
+  return held == entry_->held.end() ? std::span<const uint32_t>() : held->second;
 }
 
 Instant ReplicaLink::Holdings::FreshFrom(Instant since) const {
@@ -163,7 +176,7 @@ void ReplicaLink::Inquire(uint64_t generation, Instant since) {
 }
 
 bool ReplicaLink::Unproven(uint64_t generation, Instant since) const {
-  if (!greeted_) return failures_ == 0;
+  if (!greeted_) return dialling();
   const auto known = holdings_.find(generation);
   if (known == holdings_.end() || silent_) return false;
   const Holdings& holdings = known->second;
@@ -221,7 +234,8 @@ void ReplicaLink::OnFrame(const Frame& reply) {
   quiet_upkeeps_ = failures_ = 0;
   upkeeps_until_ping_ = kUpkeepsBetweenPings;
   reached_ = true;
-  suspected_ = silent_ = false;
+  suspected_ = false;
+  if (std::exchange(silent_, false)) ++context_.changes;
   if (!std::exchange(greeted_, true)) {
     ++context_.changes;
     std::string_view pool = reply.sections.Find(SectionId::kCorePool).value_or("");

@@ -6,6 +6,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -50,8 +51,9 @@ class ReplicaLink {
   // Call every kUpkeepPeriod.
   void Upkeep();
 
-  // What it can scan of a generation of so many shards. The directory lags, and stands still while etcd is
-  // out of reach, so the replica itself is asked in the background, and has the last word.
+  // What it can scan of a generation of so many shards. The directory does not follow rollouts, and stands
+  // still while etcd is out of reach. So the replica itself is asked in the background, and has the last
+  // word.
   std::vector<uint32_t> ShardsOf(const DataName& name, uint32_t shards);
   // Asks what it holds, unless it was asked lately. One that held nothing, or whose shards have just changed,
   // may be loading, so for it only an inquiry from `since` on counts.
@@ -63,6 +65,8 @@ class ReplicaLink {
 
   // Whether it has answered on the present connection.
   bool greeted() const { return greeted_; }
+  // Whether that is yet to be seen.
+  bool dialling() const { return !greeted_ && failures_ == 0; }
   // Whether it has left an inquiry unanswered from one upkeep to the next. A busy replica answers those at
   // once.
   bool silent() const { return silent_; }
@@ -105,6 +109,7 @@ class ReplicaLink {
     Instant FreshFrom(Instant since) const;
   };
 
+  std::span<const uint32_t> ToHold(uint32_t shard_count) const;
   void Connect();
   int UpkeepsBetweenDials() const;
   void OnClose(const absl::Status& status);

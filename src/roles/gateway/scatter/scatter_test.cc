@@ -41,6 +41,7 @@ class FakeReplica {
 
   std::string address() const { return absl::StrCat("127.0.0.1:", acceptor_.local_endpoint().port()); }
   int scans() const { return scans_; }
+  int connections() const { return connections_; }
 
  private:
   void Accept() {
@@ -57,6 +58,7 @@ class FakeReplica {
                  .storage = frame.storage};
         if (!script_ || script_(frame, *channels_[index])) channels_[index]->Send(std::move(frame));
       };
+      ++connections_;
       channels_.push_back(Channel::Accept(
           std::move(socket),
           {.budget = std::make_shared<ByteBudget>(1 << 20), .on_frame = on_frame, .on_close = [](auto&) {}}));
@@ -66,6 +68,7 @@ class FakeReplica {
 
   Script script_;
   std::atomic<int> scans_ = 0;
+  std::atomic<int> connections_ = 0;
   EventLoop loop_{"fake"};
   tcp::acceptor acceptor_{loop_.io(), {boost::asio::ip::address_v4::loopback(), 0}};
   std::vector<std::shared_ptr<Channel>> channels_;
@@ -107,9 +110,11 @@ class ScatterTest : public testing::Test {
       const absl::MutexLock lock(mutex_);
       unreached_ = unreached;
     };
-    scatter_.emplace(
-        LaneOptions{.replicas = listed, .cluster_id = [] { return "ours"; }, .report_unreached = note}, 1,
-        metrics_);
+    scatter_.emplace(LaneOptions{.replicas = listed,
+                                 .cluster_id = [] { return "ours"; },
+                                 .report_unreached = note,
+                                 .standpoint = [this] { return standpoint_; }},
+                     1, metrics_);
   }
 
   void List(const std::vector<const FakeReplica*>& replicas, uint64_t ready = kKey.id) {
@@ -120,7 +125,8 @@ class ScatterTest : public testing::Test {
                                                       .frame_address = replica->address(),
                                                       .ready = {{ready, {0}}},
                                                       .host = host_,
-                                                      .incarnation = directory->size()}));
+                                                      .incarnation = directory->size(),
+                                                      .held = held_}));
     }
     const absl::MutexLock lock(mutex_);
     directory_ = std::move(directory);
@@ -170,7 +176,9 @@ class ScatterTest : public testing::Test {
   }
 
   uint32_t shards_ = 1;
-  std::string host_;  // of all replicas
+  std::string host_;                                // of all replicas
+  std::map<uint32_t, std::vector<uint32_t>> held_;  // by all, as the directory has it
+  Standpoint standpoint_;
   Priority priority_ = Priority::kOrdinary;
   Sections sections_;
   std::vector<uint32_t> skipped_;
@@ -191,6 +199,80 @@ TEST_F(ScatterTest, ALinkThatAnswersOutranksTheDirectory) {
   List({&successor}, /*ready=*/0);
   EXPECT_TRUE(Complete());
   List({});
+  EXPECT_TRUE(Complete());
+}
+
+// One gateway of 100, and 40 copies of shard 0. Only those that are `up_` answer.
+class ApertureTest : public ScatterTest {
+ protected:
+  static constexpr size_t kCopies = 40;
+
+  ApertureTest() {
+    held_ = {{1, {0}}};
+    standpoint_.rank = {37, 100};
+    for (size_t copy = 0; copy < kCopies; ++copy) {
+      up_[copy] = true;
+      all_.push_back(&replicas_.emplace_back([this, copy](Frame& reply, Channel& channel) {
+        if (!up_[copy]) channel.Close();
+        return up_[copy] && (copy != stand_in_ ? Hold({0}) : Hold({0, 1}))(reply, channel);
+      }));
+    }
+  }
+  ~ApertureTest() override { scatter_.reset(); }
+
+  size_t Dialled() const { return std::ranges::count_if(all_, &FakeReplica::connections); }
+  size_t Used() const { return std::ranges::count_if(all_, &FakeReplica::scans); }
+  size_t Undialled() const { return std::ranges::find(all_, 0, &FakeReplica::connections) - all_.begin(); }
+  // With all of the aperture greeted, so that no round has to look beyond it.
+  void StartAndSettle() {
+    Start(all_);
+    while (Dialled() < kLeastOverlap) std::this_thread::sleep_for(milliseconds(1));
+    std::this_thread::sleep_for(milliseconds(300));
+  }
+
+  std::array<std::atomic<bool>, kCopies> up_;
+  std::atomic<size_t> stand_in_ = kCopies;  // It holds shard 1 too.
+  std::deque<FakeReplica> replicas_;
+  std::vector<const FakeReplica*> all_;
+};
+
+TEST_F(ApertureTest, AGatewayDialsOnlyItsShareOfTheCopies) {
+  StartAndSettle();
+  while (Used() < kLeastOverlap) ASSERT_TRUE(Complete());
+  EXPECT_EQ(Dialled(), kLeastOverlap + 1);
+}
+
+TEST_F(ApertureTest, ACopyThatFailsIsMadeUpFor) {
+  StartAndSettle();
+  const size_t before = Dialled();
+  for (size_t copy = 0, failed = 0; failed < 4; ++copy) {
+    if (all_[copy]->connections() > 0) up_[copy] = false, ++failed;
+  }
+  while (Dialled() < before + 3) ASSERT_TRUE(Complete());
+  EXPECT_LE(Dialled(), before + 4);
+}
+
+TEST_F(ApertureTest, NoAnswerIsPartialWhileAnyCopyAnswers) {
+  StartAndSettle();
+  const size_t last = Undialled();
+  for (size_t copy = 0; copy < kCopies; ++copy) up_[copy] = copy == last;
+  for (int round = 0; round < 100; ++round) ASSERT_TRUE(Complete());
+  EXPECT_EQ(all_[last]->scans(), 100);
+}
+
+TEST_F(ApertureTest, AnOldListDoesNotHideAShardThatHasMoved) {
+  held_ = {{2, {0}}};
+  shards_ = 2;
+  standpoint_.list_is_old = true;
+  StartAndSettle();
+  stand_in_ = Undialled();
+  EXPECT_TRUE(Complete());
+}
+
+TEST_F(ScatterTest, AGenerationAfterTheListedOneIsUsedWithoutWaitingForAnInquiry) {
+  const FakeReplica replica([](Frame& reply, Channel&) { return IsScan(reply) || reply.shards.empty(); });
+  held_ = {{1, {0}}};
+  Start({&replica}, kKey.id - 1);
   EXPECT_TRUE(Complete());
 }
 

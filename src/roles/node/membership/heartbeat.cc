@@ -8,6 +8,7 @@
 #include "base/random_delay.h"
 #include "base/status.h"
 #include "base/threads.h"
+#include "roles/node/membership/listing.h"
 #include "rollout/record/cluster_state.h"
 #include "rollout/record/fleet/assignment.h"
 #include "rollout/record/fleet/short_status.h"
@@ -154,7 +155,7 @@ absl::Status Heartbeat::Exchange(const pb::NodeStatus& status) {
   claim_.AddTo(transaction, may_write_ ? lease_ : 0);
   const bool named = claim_.Check().ok();
   const bool listed = named && !node_.gateway();
-  const std::string member = listed ? status.member().SerializeAsString() : "";
+  const std::string member = listed ? ListingOf(status, member_in_etcd_) : "";
   if (may_write_) {
     const pb::NodeStatus aside = claim_.StandAside(status);
     const std::string aside_key = keys::Status(aside.member().name());

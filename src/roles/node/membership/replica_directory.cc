@@ -17,8 +17,7 @@ bool ReplicaDirectory::Apply(const std::vector<Etcd::Entry>& changes, Instant no
     if (change.key != keys::kRecord || !change.value) continue;
     if (const auto record = ParseRecord(*change.value); record.ok()) watched_floor_ = record->floor().id();
   }
-  bool changed = watched_floor_ != floor_before;
-  if (changed) made_.clear();
+  bool changed = false;
   for (const Etcd::Entry& change : changes) {
     if (!change.key.starts_with(keys::kMembers)) continue;
     pb::Member member;
@@ -45,9 +44,8 @@ bool ReplicaDirectory::Add(const pb::Roster& roster, Instant now) {
   return changed;
 }
 
-void ReplicaDirectory::Follow(const pb::ClusterConfig& config, const pb::GenerationRef& floor) {
+void ReplicaDirectory::Follow(const pb::ClusterConfig& config) {
   config_ = config;
-  floor_ = floor;
   made_.clear();
 }
 
@@ -70,20 +68,19 @@ std::shared_ptr<const ReplicaEntry> ReplicaDirectory::EntryOf(const AddressBook:
   std::map<uint64_t, std::vector<uint32_t>> ready;
   for (const pb::Member::Ready& one : member.ready())
     ready[one.generation()].assign(one.shards().begin(), one.shards().end());
-  // The watch has missed a commit, and so perhaps the news of who is ready for it. Most are, and a
-  // wrong guess costs one frame, since a replica answers only for what it holds.
-  if (floor_.id() > watched_floor_)
-    ready[floor_.id()] = HeldShards(member.assignment(), ShardCount(floor_, config_));
+  std::map<uint32_t, std::vector<uint32_t>> held;
+  for (const pb::Assignment::Layout& layout : member.assignment().layouts())
+    held[layout.shard_count()] = HeldShards(member.assignment(), layout.shard_count());
   return std::make_shared<const ReplicaEntry>(
       ReplicaEntry{member.name(), member.zone(), member.address(), std::move(ready), member.cores(),
-                   member.host(), member.draining(), known.live, member.incarnation()});
+                   member.host(), member.draining(), known.live, member.incarnation(), std::move(held)});
 }
 
 std::optional<uint32_t> ReplicaDirectory::OnlyInOtherReleases(uint64_t generation) const {
   std::map<uint32_t, bool> usable;  // by shard
   for (const auto& [place, known] : book_.entries()) {
     for (const pb::Member::Ready& ready : known.member.ready()) {
-      if (!known.live || ready.generation() != generation) continue;
+      if (!known.live || ready.generation() > generation) continue;
       for (const uint32_t shard : ready.shards()) usable[shard] |= Speaks(known.member, kFrameVersion);
     }
   }

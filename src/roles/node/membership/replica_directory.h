@@ -26,8 +26,7 @@ class ReplicaDirectory {
   // Adds those at unknown addresses, as replicas whose key has vanished. Says whether there were any.
   bool Add(const pb::Roster& roster, Instant now);
 
-  // `floor` is the highest that the gateway has heard of, from anywhere.
-  void Follow(const pb::ClusterConfig& config, const pb::GenerationRef& floor);
+  void Follow(const pb::ClusterConfig& config);
 
   // Those of that cluster that speak our frames. Only entries that have changed are made anew.
   ReplicaList Entries();
@@ -39,7 +38,6 @@ class ReplicaDirectory {
   std::shared_ptr<const ReplicaEntry> EntryOf(const AddressBook::Entry& known) const;
 
   pb::ClusterConfig config_;
-  pb::GenerationRef floor_;
   absl::flat_hash_map<uint64_t, std::shared_ptr<const ReplicaEntry>> made_;  // by the version in the book
   std::map<std::string, pb::Member> members_;                                // by key
   AddressBook book_;

@@ -59,8 +59,8 @@ class ReplicaDirectoryTest : public testing::Test {
  protected:
   ReplicaDirectoryTest() { Apply({Floor(5), Replica{}}); }
   void Apply(const std::vector<Etcd::Entry>& changes) { directory_.Apply(changes, now_); }
-  std::vector<ReplicaEntry> Entries(uint64_t floor = 5) {
-    directory_.Follow(Config(), RefOf({floor}));
+  std::vector<ReplicaEntry> Entries() {
+    directory_.Follow(Config());
     std::vector<ReplicaEntry> entries;
     for (const auto& entry : directory_.Entries()) entries.push_back(*entry);
     return entries;
@@ -96,20 +96,19 @@ TEST_F(ReplicaDirectoryTest, KeepsThePresentAddressBesideARestoredEtcds) {
   EXPECT_EQ(Entries()[0].frame_address, "host:1");
 }
 
-TEST_F(ReplicaDirectoryTest, GuessesReadinessOnlyWhileTheWatchIsBehind) {
-  EXPECT_THAT(Entries(6).at(0).ready, ElementsAre(Key(5), Pair(6, ElementsAre(1, 3))));
-  Apply({Floor(6)});
-  EXPECT_THAT(Entries(6).at(0).ready, ElementsAre(Pair(5, ElementsAre(1))));
+TEST_F(ReplicaDirectoryTest, ACutoverChangesNoEntry) {
+  EXPECT_THAT(Entries().at(0).held, ElementsAre(Pair(4, ElementsAre(1, 3))));
+  EXPECT_FALSE(directory_.Apply({Floor(6)}, now_));
 }
 
 TEST_F(ReplicaDirectoryTest, KeepsALapsedReplicaThroughCutoversForAnHour) {
   Apply({lapsed_});
   now_ += 59min;
   Apply({Floor(6)});
-  EXPECT_EQ(Entries(6).size(), 1);
+  EXPECT_EQ(Entries().size(), 1);
   now_ += 1min;
   Apply({});
-  EXPECT_THAT(Entries(6), IsEmpty());
+  EXPECT_THAT(Entries(), IsEmpty());
 }
 
 TEST_F(ReplicaDirectoryTest, KeepsAReplicaThatStoppedInGoodOrder) {
@@ -133,7 +132,7 @@ TEST_F(ReplicaDirectoryTest, ListsNoReplicaOfAnotherCluster) {
 TEST(ReplicaDirectory, NamesAShardThatOnlyAnotherReleaseHolds) {
   ReplicaDirectory directory;
   directory.Apply({Floor(5), Replica{.name = "old", .frames = 0}, Replica{.ready = {}}}, {});
-  directory.Follow(Config(), {});
+  directory.Follow(Config());
   EXPECT_EQ(directory.Entries().size(), 1);
   EXPECT_EQ(directory.OnlyInOtherReleases(5), 1);
   directory.Apply({Replica{}}, {});
@@ -149,12 +148,12 @@ TEST_F(ReplicaDirectoryTest, ARosterAddsUnknownAddressesUntilEtcdKnowsBetter) {
   }
   EXPECT_TRUE(directory_.Add(roster, now_));
   Apply({Floor(6)});
-  ASSERT_EQ(Entries(6).size(), 2);
-  EXPECT_TRUE(Entries(6)[0].live);
-  EXPECT_EQ(Entries(6)[1].frame_address, "host:2");
+  ASSERT_EQ(Entries().size(), 2);
+  EXPECT_TRUE(Entries()[0].live);
+  EXPECT_EQ(Entries()[1].frame_address, "host:2");
   now_ += AddressBook::kKeptBrieflyFor;
   Apply({});
-  EXPECT_EQ(Entries(6).size(), 1);
+  EXPECT_EQ(Entries().size(), 1);
   EXPECT_TRUE(directory_.Add(roster, now_));
   EXPECT_FALSE(directory_.Add(roster, now_));
 }
@@ -173,7 +172,7 @@ TEST_F(ReplicaDirectoryTest, ForgetsAnOrderlyDepartureOnlyOnceOthersOwnItsShards
 
 TEST_F(ReplicaDirectoryTest, AChangeMakesOnlyItsOwnEntryAnew) {
   Apply({Replica{.name = "b", .address = "host:2"}});
-  directory_.Follow(Config(), RefOf({5}));
+  directory_.Follow(Config());
   const ReplicaList before = directory_.Entries();
   Apply({Replica{.name = "b", .ready = {5, 6}, .address = "host:2"}});
   const ReplicaList after = directory_.Entries();

@@ -5,9 +5,11 @@
 
 #include "absl/algorithm/container.h"
 #include "absl/log/log.h"
+#include "absl/random/random.h"
 #include "absl/strings/str_format.h"
 #include "base/status.h"
 #include "rollout/record/fleet/assignment.h"
+#include "rollout/record/keys.h"
 
 namespace genpin {
 namespace {
@@ -18,6 +20,8 @@ using namespace std::chrono_literals;
 constexpr Duration kPlannerPatience = 12s;
 // With no controller, nobody gives out turns at the store, so a node that repairs its floor reads slowly.
 constexpr uint64_t kUnplannedBytesPerSecond = 32 << 20;
+// A gateway that waits for its rank takes itself for one of so many, so that it does not dial every replica.
+constexpr uint32_t kPresumedGateways = 64;
 // A replica that etcd tells nothing looks for a new floor this often.
 constexpr Duration kReplicaStoreInterval = 15s;
 
@@ -50,7 +54,9 @@ ClusterView::ClusterView(bool gateway, pb::Identity identity, Serving& serving, 
       identity_(std::move(identity)),
       serving_(serving),
       wakeups_(wakeups),
-      assignment_(std::make_shared<pb::Assignment>(gateway ? pb::Assignment() : identity_.assignment())) {
+      assignment_(std::make_shared<pb::Assignment>(gateway ? pb::Assignment() : identity_.assignment())),
+      rank_{absl::Uniform(absl::InsecureBitGen(), 0U, kPresumedGateways), kPresumedGateways},
+      rank_due_(BootClock::now() + kPlannerPatience) {
   ListReplicas();
   Publish();
 }
@@ -95,6 +101,11 @@ void ClusterView::HearPlan(pb::NodePlan plan) {
   const absl::MutexLock lock(mutex_);
   if (plan.SerializeAsString() == plan_.SerializeAsString()) return;
   plan_ = std::move(plan);
+  if (plan_.rank().gateways() != 0) {
+    rank_ = {plan_.rank().rank(), plan_.rank().gateways()};
+    rank_due_ = Instant::max();
+    Publish();
+  }
   if (plan_.has_assignment() && plan_.assignment().version() >= assignment_->version()) {
     assignment_ = std::make_shared<pb::Assignment>(plan_.assignment());
     wakeups_.heartbeat.Notify();
@@ -236,7 +247,6 @@ void ClusterView::Learn(const Fence& fence) {
   if (fence.takedowns > fence_.takedowns) wakeups_.takedown_follower.Notify();
   fence_.Raise(fence);
   ids_.HearFloor(fence_.floor.id);
-  ListReplicas();
   wakeups_.heartbeat.Notify();
   wakeups_.keeper.Notify();
 }
@@ -259,7 +269,7 @@ void ClusterView::LearnTakedowns(const pb::Record& record) {
 
 void ClusterView::ListReplicas() {
   const absl::MutexLock lock(directory_mutex_);
-  directory_.Follow(config_.value_or(pb::ClusterConfig()), RefOf(fence_.floor));
+  directory_.Follow(config_.value_or(pb::ClusterConfig()));
   serving_.SetReplicas(directory_.Entries());
 }
 
@@ -272,6 +282,8 @@ void ClusterView::Publish() {
   terms.lacks_takedowns = takedowns_stray_ || takedowns_.version < takedowns_acknowledged_ ||
                           takedowns_.key().Contradicts(takedowns_bound_);
   if (permit_) terms.permit_expiry = permit_->expiry();
+  if (BootClock::now() < rank_due_) terms.rank = rank_;
+  terms.list_old_at = record_heard_ + keys::kNodeLease;
   serving_.Set(std::move(terms));
 }
 

@@ -112,6 +112,9 @@ class ClusterView {
   std::vector<uint64_t> trial_gateways_ ABSL_GUARDED_BY(mutex_);
   pb::NodePlan plan_ ABSL_GUARDED_BY(mutex_);                                 // with its orders sorted
   std::shared_ptr<const pb::Assignment> assignment_ ABSL_GUARDED_BY(mutex_);  // outlasts the plan
+  GatewayRank rank_ ABSL_GUARDED_BY(mutex_);                                  // also outlasts it
+  Instant rank_due_
+      ABSL_GUARDED_BY(mutex_);  // until then `rank_` is made up; never, once a plan has given one
   Instant planner_heard_ ABSL_GUARDED_BY(mutex_) = BootClock::now();
   Instant record_heard_ ABSL_GUARDED_BY(mutex_) = BootClock::now();
   std::optional<Instant> store_heard_ ABSL_GUARDED_BY(mutex_);

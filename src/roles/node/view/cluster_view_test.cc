@@ -57,6 +57,18 @@ TEST_F(ClusterViewTest, PinsOnlyOnceTheStoreHasAnswered) {
   EXPECT_EQ(Pinned(), 5);
 }
 
+TEST_F(ClusterViewTest, ARankOutlastsItsPlan) {
+  EXPECT_GT(serving_.Get(&Serving::Terms::rank).gateways, kLeastOverlap)
+      << "until then, it dials few replicas";
+  pb::NodePlan plan;
+  plan.mutable_rank()->set_rank(2);
+  plan.mutable_rank()->set_gateways(3);
+  view_.HearPlan(plan);
+  view_.HearPlan({});
+  ASSERT_TRUE(FromEtcd(5).ok());
+  EXPECT_EQ(serving_.Get(&Serving::Terms::rank), GatewayRank(2, 3));
+}
+
 TEST_F(ClusterViewTest, NeverFallsBackToAnOlderResidentGeneration) {
   ASSERT_TRUE(FromStore(6).ok());
   ASSERT_TRUE(FromEtcd(5).ok());

@@ -26,6 +26,8 @@ class Serving {
     Duration request_life = kRequestLife;  // also before joining, or refusals would come too late
     Takedowns takedowns;
     bool lacks_takedowns = false;  // whatever the permit says
+    GatewayRank rank;
+    Instant list_old_at = Instant::min();
   };
 
   void Set(Terms terms);

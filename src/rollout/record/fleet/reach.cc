@@ -5,13 +5,25 @@
 #include <vector>
 
 #include "absl/strings/str_format.h"
+#include "rollout/record/fleet/aperture.h"
 
 namespace genpin {
+namespace {
+
+std::pair<uint32_t, uint32_t> SetOf(const pb::NodeStatus& replica) {
+  for (const pb::Assignment::Layout& layout : replica.member().assignment().layouts()) {
+    if (!layout.shards().empty()) return {layout.shard_count(), layout.shards(0)};
+  }
+  return {};
+}
+
+}  // namespace
 
 Reach::Reach(const LiveNodes& nodes, const pb::ClusterConfig& config) {
   for (const pb::NodeStatus& node : std::views::values(nodes)) {
     if (!BelongsTo(node, config) || node.member().draining()) continue;
     ++(IsGateway(node) ? gateways_ : addresses_[node.member().address()]);
+    if (!IsGateway(node)) ++owners_[SetOf(node)];
     for (const uint64_t incarnation : node.unreached()) reports_[incarnation].insert(&node);
   }
 }
@@ -28,6 +40,12 @@ int Reach::Failing(const pb::NodeStatus& replica) const {
   return found == reports_.end() ? 0 : static_cast<int>(found->second.size());
 }
 
+int Reach::Trying(const pb::NodeStatus& replica) const {
+  const auto found = owners_.find(SetOf(replica));
+  const uint32_t usual = GatewaysOfACopy(found == owners_.end() ? 0 : found->second, gateways_);
+  return std::max(static_cast<int>(usual), std::min(Failing(replica), gateways_));
+}
+
 bool Reach::Covers(const pb::NodeStatus& successor, const pb::NodeStatus& replaced) const {
   if (!AnyFails(successor)) return true;
   const auto lost = reports_.find(replaced.member().incarnation());
@@ -42,7 +60,7 @@ std::string Reach::Problem(const pb::NodeStatus& replica) const {
   if (!AnyFails(replica)) return "";
   return absl::StrFormat(
       "%d of %d gateways cannot connect to %s; check that it runs, its --advertise and the firewall",
-      Failing(replica), gateways_, address);
+      Failing(replica), Trying(replica), address);
 }
 
 LiveNodes InReach(LiveNodes nodes, const pb::ClusterConfig& config) {

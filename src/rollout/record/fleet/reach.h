@@ -24,7 +24,9 @@ class Reach {
 
   bool AnyFails(const pb::NodeStatus& replica) const { return Failing(replica) > 0; }
   // Then the fault is more likely the replica's than the gateways'.
-  bool MostFail(const pb::NodeStatus& replica) const { return 2 * Failing(replica) > gateways_; }
+  bool MostFail(const pb::NodeStatus& replica) const {
+    return AnyFails(replica) && 2 * Failing(replica) > Trying(replica);
+  }
   // Whether every gateway that reaches `replaced` reaches `successor`. The others lose nothing by the change.
   bool Covers(const pb::NodeStatus& successor, const pb::NodeStatus& replaced) const;
   // For an operator. Empty if there is none.
@@ -33,8 +35,11 @@ class Reach {
  private:
   bool SharesAddress(const pb::NodeStatus& replica) const;
   int Failing(const pb::NodeStatus& replica) const;
+  // Only the gateways in whose aperture it lies report on it.
+  int Trying(const pb::NodeStatus& replica) const;
 
   int gateways_ = 0;
+  std::map<std::pair<uint32_t, uint32_t>, size_t> owners_;  // of a set, by its count of shards and its first
   std::map<uint64_t, std::set<const pb::NodeStatus*>> reports_;  // by incarnation: the gateways that fail
   std::map<std::string_view, int> addresses_;                    // how many replicas claim each
 };
