@@ -56,6 +56,8 @@ class Certificate {
   bool Shallow() const;
   // Whether the hits' chances are low enough. Only a loose round can fail this.
   bool Tallies() const;
+  // What that holds against kLooseChance.
+  double tally() const { return LossBound(counts_, fatal_, terms_.groups); }
 
  private:
   RoundTerms terms_;

@@ -1,0 +1,141 @@
+// Catalogs that are planted to break the floor of a loose round, against the real build, scan and
+// certificate. A millionth cannot be observed, so the theorem is also checked at greater limits of the tally.
+// GENPIN_PLANTED_SEEDS asks for more seeds, and a summary.
+#include <gtest/gtest.h>
+
+#include "absl/strings/str_format.h"
+#include "search/fit/test_index.h"
+
+namespace genpin {
+namespace {
+
+constexpr int kDim = 128;
+constexpr int kQueries = 64;
+constexpr int kEach = 280;
+constexpr float kThreshold = 0.5F;
+constexpr std::array kLimits{1., 1e-1, 1e-2, 1e-3, 1e-4, kLooseChance};
+
+// Query i is axis i. Some of its best 200 barely reach the threshold, at about `cosine`, and lie otherwise
+// along the last 64 axes. The others are as long, and lie along the query. The next 80 fill a bad answer up.
+Matrix PlantedItems(float cosine) {
+  enum Kind : uint8_t { kCopies, kNearCopies, kFiveSetsOfCopies, kUnrelated };
+  const Matrix noise = Gaussians(kQueries * kEach, kDim - kQueries, 1);
+  Matrix items = Matrix::Zero(kQueries * kEach, kDim);
+  for (int row = 0; row < items.rows(); ++row) {
+    const int query = row / kEach;
+    const int i = row % kEach;
+    const auto kind = static_cast<Kind>(query / 16);
+    const int risky = std::array{24, 50, 100, 200}[query / 4 % 4];
+    // Depths are rounded, and some length gains least by that.
+    const float length = kThreshold / cosine * (1 - (0.004F * static_cast<float>(query % 4)));
+
+    const int original = kind == kUnrelated || i >= risky ? i : kind == kFiveSetsOfCopies ? i % 5 : 0;
+    Eigen::RowVectorXf across = noise.row((query * kEach) + original);
+    if (kind == kNearCopies) across += 0.3F * noise.row(row);
+    const float score = i < risky ? kThreshold + 2e-4F : i < 200 ? 0.999F * length : kThreshold + 1e-4F;
+    items(row, query) = score;
+    items.row(row).tail(kDim - kQueries) =
+        across.normalized() * std::sqrt((length * length) - (score * score));
+  }
+  return items;
+}
+
+struct Findings {
+  std::array<std::array<int, kLimits.size()>, kQueries> bad{};  // and accepted at that limit
+  std::array<int, kLimits.size()> accepted{};
+  std::array<double, kQueries> lost{};
+  std::array<double, kQueries> stated{};  // the sum of the chances, were all found
+  int answers_under_floor = 0;
+};
+
+// With no extra depth, and the threshold that the planting aims at.
+void TakeALooseRound(const TestIndex& index, const Matrix& queries, Findings& findings) {
+  const Searcher& searcher = *index.search.searcher;
+  for (int query = 0; query < kQueries; ++query) {
+    // Alone, since a crowd would sweep some tiles.
+    std::string request;
+    const QueryHeader header{kThreshold, kEach, kLevels, Caution::kLoose};
+    Append(request, &header);
+    Append(request, RowOf(queries, query).data(), kDim);
+    ScanStats ignored;
+    const std::string bytes = index.search.Scan(request, ignored);
+    std::string_view reply = bytes;
+    std::vector<Hit> hits;
+    ConsumeHits(reply, hits);
+    KeepBest(hits, 200);
+    ASSERT_EQ(hits.size(), 200) << query;
+
+    Certificate certificate({.caution = Caution::kLoose,
+                             .groups = searcher.GroupsIn(searcher.shards()),
+                             .worst = searcher.loss_table().Worst(0)},
+                            200, false);
+    int lost = 200;
+    for (const Hit& hit : hits) {
+      certificate.Take(hit);
+      if (TestIndex::RowOfId(hit.id) % kEach >= 200) continue;
+      --lost;
+      findings.stated[query] += ChanceOf(hit.chance) / (1 - ChanceOf(hit.chance));
+    }
+    findings.lost[query] += lost;
+    const double tally = certificate.tally();
+    EXPECT_EQ(certificate.Tallies(), tally <= kLooseChance);
+    for (size_t i = 0; i < kLimits.size() && tally <= kLimits[i]; ++i) {
+      ++findings.accepted[i];
+      findings.bad[query][i] += lost > 10 ? 1 : 0;
+    }
+  }
+}
+
+void Summarise(const Findings& findings, int seeds) {
+  for (size_t i = 0; i < kLimits.size(); ++i) {
+    absl::PrintF("limit %.0e: %d accepted; the most seeds of %d with a bad one, by kind:", kLimits[i],
+                 findings.accepted[i], seeds);
+    for (int first = 0; first < kQueries; first += 16) {
+      const auto kind = std::span(findings.bad).subspan(first, 16);
+      absl::PrintF(" %d", std::ranges::max(kind, {}, [&](const auto& own) { return own[i]; })[i]);
+    }
+    absl::PrintF("\n");
+  }
+  absl::PrintF("items lost, over their stated chances:");
+  for (int query = 0; query < kQueries; ++query)
+    absl::PrintF(" %.2f", findings.lost[query] / findings.stated[query]);
+  absl::PrintF("\n");
+}
+
+class Planted : public testing::TestWithParam<float> {};
+INSTANTIATE_TEST_SUITE_P(Cosines, Planted, testing::Values(0.45F, 0.55F, 0.75F));
+
+TEST_P(Planted, ABadAnswerIsAcceptedNoMoreOftenThanTheLimit) {
+  const char* const asked = std::getenv("GENPIN_PLANTED_SEEDS");
+  const int seeds = asked == nullptr ? 4 : std::stoi(asked);
+  const Matrix items = PlantedItems(GetParam());
+  const Matrix queries = Matrix::Identity(kQueries, kDim);
+  Findings findings;
+  for (int seed = 1; seed <= seeds; ++seed) {
+    TestIndex index(
+        items,
+        {.shards = 2, .seed = static_cast<uint64_t>(seed), .sample_seed = 1, .dealing = Dealing::kAtRandom});
+    TakeALooseRound(index, queries, findings);
+    for (const TestIndex::Result& result : index.Search(QueriesOf(queries))) {
+      const auto best =
+          std::ranges::count_if(result.ids, [](int64_t id) { return TestIndex::RowOfId(id) % kEach < 200; });
+      findings.answers_under_floor += best < 190 ? 1 : 0;
+    }
+  }
+  if (asked != nullptr) Summarise(findings, seeds);
+
+  EXPECT_EQ(findings.answers_under_floor, 0);
+  for (const auto& bad : findings.bad) {
+    EXPECT_EQ(bad.back(), 0);
+    for (size_t i = 0; i < kLimits.size(); ++i)
+      EXPECT_LE(bad[i], (kLimits[i] * seeds) + (4 * std::sqrt(kLimits[i] * seeds)));
+  }
+  EXPECT_GT(findings.accepted.back(), 0);
+  const double share = std::reduce(findings.lost.begin(), findings.lost.end()) /
+                       std::reduce(findings.stated.begin(), findings.stated.end());
+  EXPECT_LE(share, 1);
+  EXPECT_GT(share, 0.3) << "the planting is too mild to show anything";
+}
+
+}  // namespace
+}  // namespace genpin
