@@ -2,7 +2,6 @@
 #include <bit>
 #include <cmath>
 
-#include "hwy/targets.h"
 #include "search/dealt/kernels.h"
 
 namespace genpin {
@@ -149,12 +148,5 @@ const std::array<uint8_t, 64> kSoftGains = [] {
 }();
 
 const DealtKernels kPortableDealtKernels{Turn, Plan, LookAt, List, SieveAll};
-
-const DealtKernels& DealtKernelsHere() {
-#if HWY_ARCH_X86_64
-  if ((hwy::SupportedTargets() & (HWY_AVX3 - 1)) != 0) return kAvx512DealtKernels;
-#endif
-  return kPortableDealtKernels;
-}
 
 }  // namespace genpin

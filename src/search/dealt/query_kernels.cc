@@ -1,6 +1,7 @@
 #include "search/dealt/query_kernels.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "hwy/contrib/sort/vqsort.h"
 
@@ -16,6 +17,14 @@ namespace genpin::HWY_NAMESPACE {
 namespace {
 
 namespace hn = hwy::HWY_NAMESPACE;
+
+const DealtKernels* DealtKernelsHere() {
+#if HWY_ARCH_X86_64 && HWY_TARGET < HWY_AVX3
+  return &kAvx512DealtKernels;
+#else
+  return &kPortableDealtKernels;
+#endif
+}
 
 void FindReaches(float* scores, size_t count, const float* errors, float threshold, float offset,
                  int16_t* reaches) {
@@ -65,42 +74,58 @@ void FindSteps(const double* coordinates, size_t axes, int16_t* steps) {
 // A key is a step above an axis. Sorting is far faster if that fits 16 bits.
 template <class Key>
 void SortAndPick(const int16_t* steps, size_t axes, Picks& picks) {
-  constexpr size_t kAxes = std::min(kMostAxes, size_t{1} << ((8 * sizeof(Key)) - 9));
-  alignas(64) std::array<Key, kAxes> keys;
-  for (size_t axis = 0; axis < axes; ++axis) keys[axis] = (steps[axis] * Key{kAxes}) + static_cast<Key>(axis);
-  hwy::VQSort(keys.data(), axes, hwy::SortAscending());
-  for (size_t rank = 0; rank < picks.size() / 2; ++rank) {
-    picks[2 * rank] = (keys[rank] & (kAxes - 1)) * kAxisWords;
-    picks[(2 * rank) + 1] = (keys[axes - 1 - rank] & (kAxes - 1)) * kAxisWords;
+  constexpr int kAxisBits = sizeof(Key) == 2 ? 7 : std::countr_zero(kMostAxes);
+  constexpr hn::ScalableTag<Key> kKeys;
+  constexpr hn::Rebind<int16_t, decltype(kKeys)> kSteps;
+  alignas(64) std::array<Key, 1 << kAxisBits> keys;
+  for (size_t axis = 0; axis < axes; axis += hn::Lanes(kKeys)) {
+    auto own = hn::Zero(kKeys);
+    if constexpr (sizeof(Key) == 2) {
+      own = hn::LoadU(kSteps, steps + axis);
+    } else {
+      own = hn::PromoteTo(kKeys, hn::LoadU(kSteps, steps + axis));
+    }
+    hn::Store(hn::Or(hn::ShiftLeft<kAxisBits>(own), hn::Iota(kKeys, axis)), kKeys, &keys[axis]);
   }
+  hwy::VQSort(keys.data(), axes, hwy::SortAscending());
+  constexpr hn::FixedTag<Key, 4> kFour;
+  constexpr hn::FixedTag<Pick, 4> kPicks;
+  const auto picks_at = [&](size_t first) HWY_ATTR {
+    const auto own = hn::And(hn::LoadU(kFour, &keys[first]), hn::Set(kFour, keys.size() - 1));
+    const auto places = hn::ShiftLeft<std::countr_zero(kAxisWords)>(own);
+    if constexpr (sizeof(Key) == 2) {
+      return hn::BitCast(kPicks, places);
+    } else {
+      return hn::DemoteTo(kPicks, places);
+    }
+  };
+  for (size_t rank = 0; rank < picks.size() / 2; rank += 4)
+    hn::StoreInterleaved2(picks_at(rank), hn::Reverse(kPicks, picks_at(axes - 4 - rank)), kPicks,
+                          &picks[2 * rank]);
 }
 
-// Returns the sieve's start.
-int Weigh(const int16_t* HWY_RESTRICT steps, size_t axes, int8_t* HWY_RESTRICT weights) {
-  int total = 0;
+// Writes WeightOf each, and returns the sieve's start.
+int Weigh(const int16_t* steps, size_t axes, int8_t* weights) {
+  constexpr hn::ScalableTag<int16_t> kShorts;
+  constexpr hn::Rebind<int8_t, decltype(kShorts)> kBytes;
+  const auto sum_of_lane = hn::And(hn::Iota(kShorts, 0), hn::Set(kShorts, kSieveSums - 1));
+  auto total = hn::Zero(kShorts);
   int saturated = 0;
   for (size_t first = 0; first < axes; first += kSievePiece) {
-    constexpr size_t kAtOnce = 32;
-    std::array<int16_t, kAtOnce> rises{};
-    std::array<int16_t, kAtOnce> sums{};
-    for (size_t axis = first; axis < std::min(axes, first + kSievePiece); axis += kAtOnce) {
-#pragma GCC unroll 1
-      for (size_t i = 0; i < kAtOnce; ++i) {
-        const auto weight = static_cast<int16_t>(WeightOf(steps[axis + i]));
-        weights[axis + i] = static_cast<int8_t>(weight);
-        rises[i] = static_cast<int16_t>(rises[i] + std::max<int16_t>(0, weight));
-        sums[i] = static_cast<int16_t>(sums[i] + weight);
-      }
+    auto rises = hn::Zero(kShorts);
+    for (size_t axis = first; axis < std::min(axes, first + kSievePiece); axis += hn::Lanes(kShorts)) {
+      const auto weight = hn::ShiftRight<4>(hn::Add(hn::LoadU(kShorts, steps + axis), hn::Set(kShorts, 8)));
+      hn::StoreU(hn::DemoteTo(kBytes, weight), kBytes, weights + axis);
+      rises = hn::Add(rises, hn::ZeroIfNegative(weight));
+      total = hn::Add(total, weight);
     }
-    for (const int16_t sum : sums) total += sum;
-    for (size_t sum = 0; sum < kSieveSums; ++sum) {
-      int rise = 0;
-      for (size_t i = sum; i < kAtOnce; i += kSieveSums) rise += rises[i];
-      saturated += std::max(0, rise - INT8_MAX);
+    for (int16_t sum = 0; sum < int{kSieveSums}; ++sum) {
+      const auto own = hn::IfThenElseZero(hn::Eq(sum_of_lane, hn::Set(kShorts, sum)), rises);
+      saturated += std::max(0, hn::ReduceSum(kShorts, own) - INT8_MAX);
     }
   }
   // A code's two bits weigh 3 together. The test of shapes.h counts from its middle, and is twice this one.
-  return (3 * saturated) + ((-3 * total) >> 1);
+  return (3 * saturated) + ((-3 * hn::ReduceSum(kShorts, total)) >> 1);
 }
 
 void PickAxes(const double* coordinates, size_t axes, Picks& picks, int8_t* weights) {
@@ -121,9 +146,12 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace genpin {
 
+HWY_EXPORT(DealtKernelsHere);
 HWY_EXPORT(FindReaches);
 HWY_EXPORT(FillWindows);
 HWY_EXPORT(PickAxes);
+
+const DealtKernels& DealtKernelsHere() { return *HWY_DYNAMIC_DISPATCH(DealtKernelsHere)(); }
 
 void FindReaches(std::span<float> scores, const float* errors, float threshold, float offset,
                  int16_t* reaches) {
