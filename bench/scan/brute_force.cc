@@ -5,6 +5,9 @@
 
 #include "base/threads.h"
 #include "search/format/items.h"
+#if __has_include("search/filter/selection.h")
+#include "search/scan/selected_hits.h"
+#endif
 
 namespace genpin {
 namespace {
@@ -13,11 +16,36 @@ constexpr size_t kQueriesAtOnce = 64;
 constexpr size_t kRowsAtOnce = 96;
 constexpr float kTie = 1e-5F;  // of the last score
 
+#if __has_include("search/filter/selection.h")
+
+bool Selects(const Query& query, const Items& items, size_t item, Hit& hit) {
+  if (query.selection == nullptr) return true;
+  if (const std::optional<Cap> cap = query.selection->cap) {
+    const std::span values = items.attributes.columns[cap->attribute][item];
+    hit.has_value = !values.empty();
+    hit.value = values.empty() ? 0 : values[0];
+  }
+  return Admits(query.selection->filter, items.attributes, item) && !query.selection->seen.contains(hit.id);
+}
+
+void ApplyCap(const Query& query, std::vector<Hit>& hits) {
+  if (query.selection != nullptr && query.selection->cap)
+    KeepBestOfEachValue(hits, query.selection->cap->most);
+}
+
+#else
+
+bool Selects(const Query& /*query*/, const Items& /*items*/, size_t /*item*/, Hit& /*hit*/) { return true; }
+void ApplyCap(const Query& /*query*/, std::vector<Hit>& /*hits*/) {}
+
+#endif
+
 void Improve(const Items& items, std::span<const Query> queries, std::span<std::vector<Hit>> best) {
   Matrix vectors(queries.size(), items.dim);
   Eigen::Array<float, 1, kQueriesAtOnce> least;
   least.setConstant(INFINITY);
   const auto trim = [&](size_t i) {
+    ApplyCap(queries[i], best[i]);
     KeepBest(best[i], queries[i].count);
     least(static_cast<Eigen::Index>(i)) =
         best[i].size() < queries[i].count ? -INFINITY : best[i].back().score;
@@ -37,7 +65,7 @@ void Improve(const Items& items, std::span<const Query> queries, std::span<std::
       const int64_t id = items.ids[first + row];
       for (size_t i = 0; i < queries.size(); ++i) {
         if (own[i] <= Flat(least)[i] || std::ranges::count(queries[i].excluded, id) > 0) continue;
-        best[i].push_back({id, own[i]});
+        if (Hit hit{id, own[i]}; Selects(queries[i], items, first + row, hit)) best[i].push_back(hit);
         if (best[i].size() == size_t{2} * queries[i].count) trim(i);
       }
     }

@@ -2,6 +2,7 @@
 
 import json
 import re
+import shutil
 import subprocess
 import sys
 from dataclasses import dataclass
@@ -55,10 +56,28 @@ class Catalog:
                 command += ["--float16"] if self.large else []
             command += [self.export.directory, "--seed", self.seed, "--requests", self.requests]
             subprocess.run([sys.executable, *map(str, command)], check=True)
-        self._embed(self.export.histories, "histories.f32")
-        self._embed(self.export.requests, "requests.f32").tofile(self.directory / "exclusions.i64")
+        self._embed(self.export.histories, self.directory / "histories.f32")
+        self._embed_requests(self.export.requests, self.directory)
 
-    def _embed(self, source: Path, name: str) -> np.ndarray:
+    def embed_file(self, requests: Path) -> Path:
+        """Returns a directory from which scan_lab takes those requests, with their filters."""
+        directory = self.directory / "files" / requests.stem
+        link, done = directory / "requests.jsonl", directory / "exclusions.i64"
+        if (
+            link.resolve() != requests.resolve()
+            or not done.exists()
+            or done.stat().st_mtime < link.stat().st_mtime
+        ):
+            shutil.rmtree(directory, ignore_errors=True)
+            directory.mkdir(parents=True)
+            link.symlink_to(requests.resolve())
+            self._embed_requests(requests, directory)
+        return directory
+
+    def _embed_requests(self, source: Path, directory: Path) -> None:
+        self._embed(source, directory / "requests.f32").tofile(directory / "exclusions.i64")
+
+    def _embed(self, source: Path, out: Path) -> np.ndarray:
         """Writes the users' vectors. Returns each one's number of exclusions, followed by them."""
         options = onnxruntime.SessionOptions()
         options.intra_op_num_threads = 1
@@ -72,7 +91,7 @@ class Catalog:
                 vectors.append(tower.run(None, inputs)[0][0])
                 excluded = request.get("exclude_item_ids", [])
                 exclusions += [len(excluded), *excluded]
-        np.nan_to_num(np.array(vectors, np.float32)).tofile(self.directory / name)
+        np.nan_to_num(np.array(vectors, np.float32)).tofile(out)
         return np.array(exclusions, np.int64)
 
     def build_index(self, genpin: Path, out: Path, kept_shards: int) -> None:

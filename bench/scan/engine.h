@@ -29,8 +29,8 @@ class Job {
  public:
   using Request = std::string;
 
-  void Start(const Request& request, const LoadedShard& shard) {
-    job_ = ScanJob::Parse(request, shard.dim());
+  void Start(const Request& request, const SearchBatch& batch, const LoadedShard& shard) {
+    job_ = ScanJob::Parse(request, shard.dim(), batch.sections(), shard.attributes().schema());
     shard.Prepare(*job_);
   }
   ScanReader reader() const { return {job_.get()}; }
@@ -61,7 +61,7 @@ class Job {
  public:
   using Request = std::string;
 
-  void Start(const Request& request, const Shard& shard) {
+  void Start(const Request& request, const SearchBatch& /*batch*/, const Shard& shard) {
     job_ = ScanJob::Parse(request, shard.dim());
     job_->Prepare(shard);
   }

@@ -44,7 +44,7 @@ Replicas::Cost Replicas::Scan(std::span<const std::vector<Frame*>> passes) {
     for (const std::vector<Frame*>& frames : passes) {
       for (size_t at = 0; const Replica& replica : replicas_) {
         cost.preparing_seconds += share(frames.size(), [&](size_t i) {
-          frames[i]->jobs[at].Start(frames[i]->request, *replica.shards[0]);
+          frames[i]->jobs[at].Start(frames[i]->request, *frames[i]->batch, *replica.shards[0]);
         });
         readers.clear();
         for (const Frame* frame : frames) readers.push_back(frame->jobs[at].reader());

@@ -2,9 +2,11 @@
 // two builds can take turns, and answers each with a line of JSON. Costs are in CPU us a query.
 //   time PASS QUERIES    so many further queries, in passes of that size
 //   check PASS QUERIES   their recall against brute force, and their further rounds
+//   use DIRECTORY        take further queries from there (requests.h); this has no answer
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <iostream>
+#include <map>
 
 #include "absl/log/check.h"
 #include "absl/strings/str_format.h"
@@ -13,6 +15,7 @@
 #include "brute_force.h"
 #include "hwy/targets.h"
 #include "replicas.h"
+#include "requests.h"
 #include "search/fit/fit.h"
 
 namespace genpin {
@@ -33,32 +36,23 @@ struct Flags {
 
 using Figures = std::vector<std::pair<std::string_view, double>>;
 
-template <class T>
-std::vector<T> ReadArray(const Path& path) {
-  const std::string file = ReadFile(path).value();
-  std::vector<T> values(file.size() / sizeof(T));
-  std::string_view bytes = file;
-  Consume(bytes, values.data(), values.size());
-  return values;
-}
-
 class Lab {
  public:
-  explicit Lab(const Flags& flags) : flags_(flags) {
-    std::span<const int64_t> rest = exclusions_;
-    const MatrixView vectors = ViewOf(vectors_, index_.dim());
-    for (Eigen::Index i = 0; i < vectors.rows(); ++i) {
-      queries_.push_back({RowOf(vectors, i), flags.count, rest.subspan(1, rest[0])});
-      rest = rest.subspan(1 + rest[0]);
-    }
+  explicit Lab(const Flags& flags) : flags_(flags) { Use(flags.users); }
+
+  // Each directory's further rounds are paid for by its own turns.
+  void Use(const Path& directory) {
+    if (!sources_.contains(directory))
+      sources_[directory].requests = std::make_unique<Requests>(directory, index_, flags_.count);
+    source_ = &sources_[directory];
   }
 
   // With all shards at hand, further rounds join the next turn's passes, and are paid for there. A slice is
   // asked what the whole catalog would be, which leaves it too few hits to go on from.
   Figures Time(size_t pass, size_t count) {
-    std::vector<Frame> further = std::exchange(unfinished_, {});
-    const Turn turn = Run(Take(count), pass, further, 0, [](size_t, const Answer&) {});
-    if (shards_ == searcher_->shards()) unfinished_ = std::move(further);
+    std::vector<Frame> further = std::exchange(source_->unfinished, {});
+    const Turn turn = Run(source_->requests->Take(count), pass, further, 0, [](size_t, const Answer&) {});
+    if (shards_ == searcher_->shards()) source_->unfinished = std::move(further);
     const double each = 1 / static_cast<double>(count);
     const double scale = each * searcher_->shards() / static_cast<double>(shards_);
     const auto scaled = [&](uint64_t total) { return scale * static_cast<double>(total); };
@@ -82,7 +76,7 @@ class Lab {
 
   // Shards that are not at hand count as lost.
   Figures Check(size_t pass, size_t count) {
-    const std::vector<Query> queries = Take(count);
+    const std::vector<Query> queries = source_->requests->Take(count);
     std::vector<std::vector<Hit>> served(count);
     const auto keep = [&](size_t query, const Answer& answer) {
       for (size_t i = 0; i < answer.item_ids.size(); ++i)
@@ -111,12 +105,10 @@ class Lab {
     size_t open = 0;  // of the new queries
   };
 
-  // The file repeats.
-  std::vector<Query> Take(size_t count) {
-    std::vector<Query> queries(count);
-    for (Query& query : queries) query = queries_[taken_++ % queries_.size()];
-    return queries;
-  }
+  struct Source {
+    std::unique_ptr<Requests> requests;
+    std::vector<Frame> unfinished;
+  };
 
   // One round of `queries` and of `further`, which is left with the frames that need another.
   Turn Run(std::span<const Query> queries, size_t pass, std::vector<Frame>& further, size_t unreachable,
@@ -155,8 +147,6 @@ class Lab {
   }
 
   const Flags flags_;
-  const std::vector<float> vectors_ = ReadArray<float>(flags_.users / "requests.f32");
-  const std::vector<int64_t> exclusions_ = ReadArray<int64_t>(flags_.users / "exclusions.i64");
   const pb::IndexDescription index_ = ReadIndexDescription(flags_.index).value();
   const size_t shards_ = std::min<size_t>(flags_.shards, index_.shards_size());
   const pb::SearchSettings settings_ =
@@ -167,9 +157,8 @@ class Lab {
   const std::unique_ptr<Searcher> searcher_ =
       Searcher::Open(index_, settings_, flags_.index / index_.routing().name()).value();
   Replicas replicas_{index_, settings_, flags_.index, shards_, flags_.shards_each, flags_.threads};
-  std::vector<Query> queries_;
-  size_t taken_ = 0;
-  std::vector<Frame> unfinished_;
+  std::map<Path, Source> sources_;
+  Source* source_ = nullptr;
 };
 
 void Obey(const Flags& flags) {
@@ -177,7 +166,12 @@ void Obey(const Flags& flags) {
   Lab lab(flags);
   size_t pass = 0;
   size_t count = 0;
-  for (std::string verb; std::cin >> verb >> pass >> count;) {
+  for (std::string verb; std::cin >> verb;) {
+    if (std::string directory; verb == "use" && std::getline(std::cin >> std::ws, directory)) {
+      lab.Use(directory);
+      continue;
+    }
+    std::cin >> pass >> count;
     QCHECK((verb == "time" || verb == "check") && pass > 0 && pass <= kMostQueries && count > 0)
         << "expected time or check, the size of a pass, and a number of queries";
     const Figures figures = verb == "time" ? lab.Time(pass, count) : lab.Check(pass, count);

@@ -245,7 +245,7 @@ class Visiting {
   template <size_t kNumber>
   HWY_NOINLINE const Key* Visit(const Key* const first, const Key* const end, const Key until) {
     const CodedQuery* const* const queries = queries_;
-    const Bits* const* const own = tile_.own;
+    const Bits* const own = tile_.own;
     uint32_t* const firsts = pairs_ + passed_.pairs;
     size_t waiting = waiting_;
     const Key* visitor = nullptr;
@@ -255,8 +255,7 @@ class Visiting {
       const auto first_items = hn::ShiftLeft<5>(hn::Iota(kParts, 2 * word));
       const auto keep = [&](Words failed) HWY_ATTR {
         const Words shown =
-            own == nullptr ? shown_to_all
-                           : hn::Not(hn::Load(kWords, &own[QueryOf(*visitor)][tile_.number].words[word]));
+            own == nullptr ? shown_to_all : hn::Not(hn::Load(kWords, &own[QueryOf(*visitor)].words[word]));
         const auto part = hn::BitCast(kParts, hn::AndNot(failed, shown));
         const auto some = hn::Ne(part, hn::Zero(kParts));
         const auto pairs = hn::OrAnd(first_items, hn::ShiftLeft<16>(hn::Set(kParts, *visitor)),

@@ -40,9 +40,8 @@ struct CodedTile {
   const Bits* hidden = nullptr;
   Key key = 0;
   int usual_class = 0;
-  // If not null, each query has a mask of its own in place of `hidden`, at own[query][number].
-  const Bits* const* own = nullptr;
-  size_t number = 0;
+  // If not null, each query has a mask of its own here, in place of `hidden`.
+  const Bits* own = nullptr;
 };
 
 struct Passed {

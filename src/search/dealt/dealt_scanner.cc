@@ -1,6 +1,7 @@
 #include "search/dealt/dealt_scanner.h"
 
 #include <algorithm>
+#include <bit>
 #include <vector>
 
 #include "search/dealt/strict_looks.h"
@@ -26,11 +27,6 @@ class DealtScanner::Pass {
     kernels_ = &DealtKernelsHere();
     stats_ = {};
     attributes_ = shard.attributes().Current();
-    eligibilities_.clear();
-    for (const ScanReader& reader : readers) {
-      const Eligibility* const own = &EligibleFor(reader);
-      if (std::ranges::count(eligibilities_, own) == 0) eligibilities_.push_back(own);
-    }
     crowds_.Gather(shard, readers);
     plans_.resize(crowds_.all().size());
     sure_.Start(shard, readers, attributes_->attributes());
@@ -46,10 +42,6 @@ class DealtScanner::Pass {
   }
 
  private:
-  const Eligibility& EligibleFor(const ScanReader& reader) const {
-    return reader.eligible == nullptr ? tiles_->places().every_item() : *reader.eligible;
-  }
-
   void ScanStretch(const DealtShard::Stretch& stretch) {
     const auto& [group, first, end] = stretch;
     crowds_.Rotate(group, first > tiles_->FirstOf(group) || end < tiles_->FirstOf(group + 1));
@@ -58,13 +50,13 @@ class DealtScanner::Pass {
       ScanTiles(tile, std::min(end, tile + DealtShard::kSliceTiles));
   }
 
-  // So few that their masks stay in the cache, and their places fit a Pair.
+  // So few that their places fit a Pair.
   void ScanTiles(size_t first, size_t end) {
     static_assert(DealtShard::kSliceTiles * kTileItems <= 1U << 16U);
-    masks_.Start(first, end - first, crowds_.size);
+    masks_.Start(tiles_->places().every_item(), *attributes_, first, end - first);
     for (size_t i = 0; i < crowds_.size; ++i) {
       const ScanReader& reader = readers_[crowds_.members[i].reader];
-      masks_.Set(i, EligibleFor(reader), reader.job->masked(crowds_.members[i].query), *attributes_);
+      masks_.Add(reader.eligible, reader.job->masked(crowds_.members[i].query));
     }
     Fetching fetching{{tiles_->Address(first)}};
     for (size_t tile = first, window = SIZE_MAX; tile < end; ++tile) {
@@ -82,23 +74,15 @@ class DealtScanner::Pass {
     sure_.TestWaitingRows();
   }
 
-  // The items that every reader hides.
-  const Bits& HiddenIn(size_t tile) {
-    const Bits* hidden = &eligibilities_.front()->HiddenIn(tile);
-    __builtin_prefetch(hidden + 2);
-    for (const Eligibility* const other : std::span(eligibilities_).subspan(1)) {
-      std::ranges::transform(hidden->words, other->HiddenIn(tile).words, hidden_.words.begin(),
-                             std::bit_and());
-      hidden = &hidden_;
-    }
-    return *hidden;
-  }
-
   void Visit(size_t number, Fetching& fetching) {
     const LaneTile& tile = tiles_->At(number);
-    const Bits& hidden = HiddenIn(number);
+    const Bits& hidden = masks_.HiddenFromAll(number);
+    __builtin_prefetch(&hidden + 2);
+    masks_.MoveTo(number);
     size_t work = 1;
-    for (TilePlan* plan = plans_.data(); const Crowd& crowd : crowds_.all()) {
+    for (TilePlan* plan = plans_.data(); Crowds::Placed& crowd : crowds_.all()) {
+      crowd.hidden = masks_.differ() ? masks_.HiddenByQuery(number) + crowd.first : nullptr;
+      crowd.shown = masks_.differ() ? masks_.ShownByQuery(number) + crowd.first : nullptr;
       kernels_->plan(tile, crowd, *plan);
       work += plan++->work;
     }
@@ -121,19 +105,10 @@ class DealtScanner::Pass {
     if (!swept_.empty()) sure_.Sweep(number, hidden, swept_);
   }
 
-  const Bits& HiddenFrom(size_t query, size_t tile) const {
-    return masks_.hidden()[query][tile - masks_.first_tile()];
-  }
-
   void LookLoosely(size_t number, const Bits& hidden, const Crowds::Placed& crowd, const TilePlan& plan,
                    Fetching& fetching) {
     const LaneTile& tile = tiles_->At(number);
     kernels_->look(tile, hidden, crowd, plan, *room_, fetching);
-    for (size_t i = 0; masks_.any_filtered() && i < plan.lookers(); ++i) {
-      std::ranges::transform(room_->passed[i].words, HiddenFrom(crowd.first + plan.order[i], number).words,
-                             room_->passed[i].words.begin(),
-                             [](uint64_t passed, uint64_t own) { return passed & ~own; });
-    }
     const size_t pairs = kernels_->list(plan.lookers(), *room_);
     const size_t kept = kernels_->sieve(tile, crowd, plan, pairs, *room_, fetching);
     for (const uint32_t pair : std::span(room_->pairs).first(kept))
@@ -143,10 +118,17 @@ class DealtScanner::Pass {
   }
 
   void LookStrictly(size_t number, const Crowds::Placed& crowd, const TilePlan& plan, Fetching& fetching) {
-    for (const uint8_t i : std::span(plan.order).first(plan.lookers())) {
+    for (const uint8_t i : plan.blind()) {
+      for (size_t first = 0; const uint64_t word : crowd.hidden[i].words) {
+        for (uint64_t rest = ~word; rest != 0; rest &= rest - 1)
+          AddPair(first + std::countr_zero(rest), crowd.first + i);
+        first += 64;
+      }
+    }
+    for (const uint8_t i : std::span(plan.order).first(plan.firsts[kBlind])) {
       const size_t query = crowd.first + i;
       for (const Pair pair :
-           strict_.Take(tiles_->At(number), HiddenFrom(query, number), shard_->rules().strict_plan(),
+           strict_.Take(tiles_->At(number), masks_.Hidden(query, number), shard_->rules().strict_plan(),
                         crowds_.CodedOf(query), crowd.windows[i], fetching, stats_.lines)) {
         AddPair(pair.item, query);
       }
@@ -160,7 +142,6 @@ class DealtScanner::Pass {
   const DealtShard* shard_ = nullptr;
   const LaneTiles* tiles_ = nullptr;
   std::span<const ScanReader> readers_;
-  std::vector<const Eligibility*> eligibilities_;  // of the readers, each once
   const DealtKernels* kernels_ = nullptr;
   ScanStats stats_;
 
@@ -170,7 +151,6 @@ class DealtScanner::Pass {
   StrictLooks strict_;
   SureTests sure_{crowds_, masks_, stats_};
   std::vector<TilePlan> plans_;  // by crowd
-  Bits hidden_;
   // Only what is used of these two is ever touched.
   std::unique_ptr<VisitRoom> room_ = std::make_unique_for_overwrite<VisitRoom>();
   std::unique_ptr<Pair[]> pairs_ = std::make_unique_for_overwrite<Pair[]>((kCrowd * kTileItems) + kPadding);

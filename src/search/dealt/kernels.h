@@ -19,9 +19,11 @@ inline constexpr size_t kCrowd = 128;
 struct alignas(64) CrowdBytes : std::array<uint8_t, kCrowd> {};
 
 inline constexpr int kShapeCount = kShapes.size();
-// In place of a shape: all rows are tested, or none can reach the threshold.
-inline constexpr uint8_t kSwept = kShapeCount;
-inline constexpr uint8_t kSkipped = kShapeCount + 1;
+// In place of a shape: the few items that a filter leaves pass unseen, all rows are tested, or none can be a
+// hit.
+inline constexpr uint8_t kBlind = kShapeCount;
+inline constexpr uint8_t kSwept = kShapeCount + 1;
+inline constexpr uint8_t kSkipped = kShapeCount + 2;
 
 // The time of a look, in reads of a line.
 constexpr int WorkOf(const Shape& shape) { return shape.look.Lines() + (shape.digits > 0 ? 8 : 2); }
@@ -35,6 +37,8 @@ struct alignas(64) LookRules {
   // A tile is swept for the queries that have all of its lists this deep, if there are enough of them.
   int sweep_depth = kDepths;
   int least_swept = 0;
+  // By shape, for a filtered query: up to so many eligible items, in fours, cost less than the look.
+  std::array<uint8_t, 64> most_blind{};
 };
 
 // What a look reads of a query, after one group's rotation: where it is lowest, highest, second lowest...
@@ -60,11 +64,15 @@ struct Crowd {
   const LookRules* rules;
   size_t axes;
   size_t size;
+  // If the queries have masks of their own, those of the present tile, and how many items each leaves.
+  const Bits* hidden = nullptr;
+  const uint16_t* shown = nullptr;
 };
 
 // Which look each query of a crowd takes at a tile.
 struct alignas(64) TilePlan {
   size_t lookers() const { return firsts[kSwept]; }
+  std::span<const uint8_t> blind() const { return {&order[firsts[kBlind]], &order[firsts[kSwept]]}; }
   std::span<const uint8_t> swept() const { return {&order[firsts[kSwept]], &order[firsts[kSkipped]]}; }
 
   // The queries by shape, and in their own order within one. After them come any numbers under kCrowd.
@@ -98,7 +106,8 @@ struct DealtKernels {
   // Sets to[i][row] to from[row * stride + i], for i under 32 and `rows` rounded up to 64.
   void (*turn)(const uint8_t* from, size_t stride, size_t rows, CrowdBytes* to);
   void (*plan)(const LaneTile& tile, const Crowd& crowd, TilePlan& plan);
-  // Fills `room.passed`, and leaves out the `hidden` items. It may pass more than the portable one.
+  // Fills `room.passed`, and leaves out the `hidden` items, or the crowd's. It may pass more than the
+  // portable one.
   void (*look)(const LaneTile& tile, const Bits& hidden, const Crowd& crowd, const TilePlan& plan,
                VisitRoom& room, Fetching& fetching);
   // Writes `room.pairs` for the bits of the first so many of `room.passed`, and returns how many.
@@ -118,5 +127,8 @@ extern const DealtKernels kAvx512DealtKernels;
 
 // What the soft maximum of two depths adds to the greater, by their difference. It is 0 from 63 on.
 extern const std::array<uint8_t, 64> kSoftGains;
+// By a tile's eligible items, in fours: so many depths less would pass as few of a full tile.
+constexpr int FoursOf(int shown) { return std::min(127, (shown + 3) / 4); }
+extern const std::array<uint8_t, 128> kThinning;
 
 }  // namespace genpin

@@ -69,6 +69,14 @@ void Turn(const uint8_t* from, size_t stride, size_t rows, CrowdBytes* to) {
   }
 }
 
+// FoursOf, for 64 queries.
+HWY_INLINE Line FoursFrom(const uint16_t* shown) {
+  const auto of = [&](size_t first) GENPIN_INLINED {
+    return _mm512_cvtepi16_epi8(_mm512_srli_epi16(_mm512_add_epi16(Load(shown + first), Shorts(3)), 2));
+  };
+  return _mm512_min_epu8(_mm512_inserti64x4(_mm512_castsi256_si512(of(0)), of(32), 1), Bytes(127));
+}
+
 // For the 64 queries from `first`.
 HWY_INLINE Line ShapesFor(const LaneTile& tile, const Crowd& crowd, size_t first, uint64_t& deep) {
   Line soft{};
@@ -86,12 +94,16 @@ HWY_INLINE Line ShapesFor(const LaneTile& tile, const Crowd& crowd, size_t first
     soft = _mm512_adds_epu8(high, _mm512_min_epu8(low, LookUp64(&kSoftGains, gap)));
   }
   const LookRules& rules = *crowd.rules;
+  const Line fours = crowd.shown == nullptr ? Bytes(FoursOf(kTileItems)) : FoursFrom(crowd.shown + first);
+  soft = _mm512_subs_epu8(soft, LookUp(&kThinning, fours));
   const Line shapes =
       _mm512_max_epu8(LookUp(&rules.shapes, Capped(soft)), LookUp(&rules.least_shapes, Capped(most)));
+  const Line some = _mm512_min_epu8(most, fours);
   const __mmask64 visits =
-      _mm512_mask_test_epi8_mask(_bzhi_u64(~uint64_t{0}, crowd.size - first), most, most);
-  deep = _mm512_mask_cmpge_epu8_mask(visits, _mm512_min_epu8(least, soft), Bytes(rules.sweep_depth));
-  return _mm512_mask_mov_epi8(Bytes(kSkipped), visits, shapes);
+      _mm512_mask_test_epi8_mask(_bzhi_u64(~uint64_t{0}, crowd.size - first), some, some);
+  const __mmask64 looks = _mm512_mask_cmpgt_epu8_mask(visits, fours, LookUp64(&rules.most_blind, shapes));
+  deep = _mm512_mask_cmpge_epu8_mask(looks, _mm512_min_epu8(least, soft), Bytes(rules.sweep_depth));
+  return _mm512_mask_mov_epi8(_mm512_mask_mov_epi8(Bytes(kSkipped), visits, Bytes(kBlind)), looks, shapes);
 }
 
 // Each of these is compiled for crowds that fit one line, and two.
@@ -118,7 +130,7 @@ void PlanFor(const LaneTile& tile, const Crowd& crowd, TilePlan& plan) {
       Store(&plan.order[size], _mm512_mask_compress_epi8(numbers, own, numbers));
       size += std::popcount(uint64_t{own});
     }
-    if (shape == kSwept) break;
+    if (shape >= kBlind) continue;
     lines += (size - first) * kShapes[shape].look.Lines();
     work += (size - first) * WorkOf(kShapes[shape]);
   }
@@ -268,8 +280,18 @@ HWY_NOINLINE void LookFor(const LaneTile& tile, const Bits& hidden, const Crowd&
 void LookAt(const LaneTile& tile, const Bits& hidden, const Crowd& crowd, const TilePlan& plan,
             VisitRoom& room, Fetching& fetching) {
   constexpr auto kAll = std::make_integer_sequence<int, kShapeCount>();
-  if (crowd.size > 64) return LookFor<2>(tile, hidden, crowd, plan, room.passed.data(), fetching, kAll);
-  LookFor<1>(tile, hidden, crowd, plan, room.passed.data(), fetching, kAll);
+  if (crowd.size > 64) {
+    LookFor<2>(tile, hidden, crowd, plan, room.passed.data(), fetching, kAll);
+  } else {
+    LookFor<1>(tile, hidden, crowd, plan, room.passed.data(), fetching, kAll);
+  }
+  const Bits* const own = crowd.hidden;
+  if (own == nullptr) return;
+  const size_t looked = plan.firsts[kBlind];
+  for (size_t i = 0; i < looked; ++i)
+    Store(&room.passed[i], Load(&room.passed[i]) & ~Load(&own[plan.order[i]]));
+  for (size_t i = looked, end = plan.lookers(); i < end; ++i)
+    Store(&room.passed[i], ~Load(&own[plan.order[i]]));
 }
 
 // Lists the parts of 32 items in which some passed, four lines at a time.

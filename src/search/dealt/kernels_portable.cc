@@ -36,9 +36,13 @@ void Plan(const LaneTile& tile, const Crowd& crowd, TilePlan& plan) {
       const int gain = std::min<int>({soft, own, kSoftGains[std::min(63, std::abs(soft - own))]});
       soft = std::min(UINT8_MAX, std::max(soft, own) + gain);
     }
+    const int fours = FoursOf(crowd.shown == nullptr ? kTileItems : crowd.shown[query]);
+    soft = Less(soft, kThinning[fours]);
+    if (fours == 0) most = 0;
     shapes[query] =
         most == 0 ? kSkipped : std::max(rules.shapes[Capped(soft)], rules.least_shapes[Capped(most)]);
-    deep[query] = most > 0 && std::min(least, soft) >= rules.sweep_depth;
+    if (most > 0 && fours <= rules.most_blind[shapes[query]]) shapes[query] = kBlind;
+    deep[query] = shapes[query] < kBlind && std::min(least, soft) >= rules.sweep_depth;
   }
   const bool sweeps = std::ranges::count(deep, true) >= rules.least_swept;
   plan = {};
@@ -46,7 +50,7 @@ void Plan(const LaneTile& tile, const Crowd& crowd, TilePlan& plan) {
     for (size_t query = 0; query < crowd.size; ++query) {
       if ((sweeps && deep[query] ? kSwept : shapes[query]) != shape) continue;
       plan.order[size++] = query;
-      if (shape == kSwept) continue;
+      if (shape >= kBlind) continue;
       plan.lines += kShapes[shape].look.Lines();
       plan.work += WorkOf(kShapes[shape]);
     }
@@ -86,7 +90,7 @@ class LineCounters {
 
 void LookAt(const LaneTile& tile, const Bits& hidden, const Crowd& crowd, const TilePlan& plan,
             VisitRoom& room, Fetching& /*fetching*/) {
-  for (size_t shape = 0, i = 0; i < plan.lookers(); ++i) {
+  for (size_t shape = 0, i = 0; i < plan.firsts[kBlind]; ++i) {
     while (i >= plan.firsts[shape + 1]) ++shape;
     const size_t query = plan.order[i];
     std::array<uint8_t, kTileLanes> starts;
@@ -105,6 +109,12 @@ void LookAt(const LaneTile& tile, const Bits& hidden, const Crowd& crowd, const 
     for (size_t lane = 0; lane < kTileLanes; ++lane)
       passed[lane] = ~(passed[lane] | (starts[lane] == 0 ? 0 : over[lane]));
     room.passed[i] = std::bit_cast<Bits>(passed);
+  }
+  for (size_t i = 0; crowd.hidden != nullptr && i < plan.lookers(); ++i) {
+    for (size_t word = 0; word < kTileItems / 64; ++word) {
+      uint64_t& passed = room.passed[i].words[word];
+      passed = (i < plan.firsts[kBlind] ? passed : UINT64_MAX) & ~crowd.hidden[plan.order[i]].words[word];
+    }
   }
 }
 
@@ -145,6 +155,12 @@ const std::array<uint8_t, 64> kSoftGains = [] {
   std::array<uint8_t, 64> gains{};
   for (int gap = 0; uint8_t& gain : gains) gain = std::lround(kFade * std::log1p(std::exp(-gap++ / kFade)));
   return gains;
+}();
+
+const std::array<uint8_t, 128> kThinning = [] {
+  std::array<uint8_t, 128> depths{};
+  for (int fours = 1; fours < 128; ++fours) depths[fours] = std::lround(kFade * std::log(128. / fours));
+  return depths;
 }();
 
 const DealtKernels kPortableDealtKernels{Turn, Plan, LookAt, List, SieveAll};

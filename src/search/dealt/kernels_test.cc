@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <numeric>
 #include <random>
 
 #include "search/codes/test_targets.h"
@@ -30,6 +31,19 @@ class Scene {
     for (size_t axis = 0; axis < axes; axis += kSieveSums)
       coordinates(0, static_cast<Eigen::Index>(axis)) = 3;
     for (size_t query = 0; query < queries; ++query) AddQuery(query);
+  }
+
+  // From nearly all items to none.
+  void AddFilters() {
+    for (size_t query = 0; query < crowd.size; ++query) {
+      own_[query] = hidden;
+      for (size_t i = random_() % 12; i > 0; --i) {
+        for (uint64_t& word : own_[query].words) word |= random_();
+      }
+      for (const uint64_t word : own_[query].words) shown_[query] += std::popcount(~word);
+    }
+    crowd.hidden = own_.data();
+    crowd.shown = shown_.data();
   }
 
   LaneTile& tile() { return *reinterpret_cast<LaneTile*>(memory_.data()); }
@@ -79,6 +93,7 @@ class Scene {
     }
     rules_.sweep_depth = 130;
     rules_.least_swept = 8;
+    std::iota(rules_.most_blind.begin(), rules_.most_blind.end(), 0);
   }
 
   void AddQuery(size_t query) {
@@ -96,6 +111,8 @@ class Scene {
   std::vector<Codes, hwy::AlignedAllocator<Codes>> memory_;
   std::vector<CrowdBytes> weights_;
   LookRules rules_;
+  std::array<Bits, kCrowd> own_;
+  std::array<uint16_t, kCrowd> shown_{};
 };
 
 struct Outcome {
@@ -159,6 +176,8 @@ TEST(DealtKernels, AllPassTheSameItems) {
       for (const size_t queries : {1, 3, 64, 65, 128}) {
         SCOPED_TRACE(testing::Message() << axes << " axes, " << queries << " queries");
         Scene scene(axes, queries, ++seed);
+        ExpectAsDefined(scene);
+        scene.AddFilters();
         ExpectAsDefined(scene);
       }
     }

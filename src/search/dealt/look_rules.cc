@@ -13,6 +13,8 @@ constexpr double kPairPrice = 6;
 // A sweep fetches all rows and fills whole blocks, so it pays only for many queries.
 constexpr double kSweptCosine = 0.36;
 constexpr int kLeastSwept = 24;
+// A strict look takes as long as fetching the rows of so many times four items.
+constexpr uint8_t kStrictBlindFours = 2;
 
 // Likewise. No sieve follows a strict look, so each row comes from memory.
 float RowPrice(size_t dim) { return 8 + (8 * static_cast<float>(ByteWidth(dim)) / 64); }
@@ -21,6 +23,7 @@ LookRules StrictRules(const LookPlan& plan, size_t dim) {
   const float sweep = RowKernelsHere().sweep_cost * static_cast<float>(ByteWidth(dim)) / 64;
   LookRules rules{.sweep_depth = 1, .least_swept = kLeastSwept};
   while (rules.sweep_depth < kDepths && plan.Cost(kLevels - rules.sweep_depth) < sweep) ++rules.sweep_depth;
+  rules.most_blind.fill(kStrictBlindFours);
   return rules;
 }
 
@@ -31,6 +34,8 @@ LookRules LooseRules(const LossTable& table, size_t dim, float cosine_spread) {
                   .sweep_depth = static_cast<int>(-kLevelsPerE * std::log(kSweptCosine)),
                   .least_swept = kLeastSwept};
   for (uint8_t& shape : rules.shapes) shape = std::min(shape, kLast);
+  for (size_t shape = 0; shape <= kLast; ++shape)
+    rules.most_blind[shape] = static_cast<uint8_t>(std::lround(WorkOf(kShapes[shape]) / kPairPrice / 4));
   for (uint8_t depth = 0, least = 0; depth < kDepths; ++depth) {
     least = std::max(least, table.least_shapes[depth]);
     for (uint8_t shape = least; shape < kLast; ++shape) {

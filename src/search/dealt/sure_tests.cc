@@ -61,8 +61,10 @@ void SureTests::Sweep(size_t tile, const Bits& hidden, std::span<const Key> quer
   const RowTest test = RowTestOf(tile);
   for (size_t first = 0; first < queries.size(); first += Sweeper::kMostAtOnce) {
     for (const Pair pair :
-         std::span(swept_.get(), sweeper_.Sweep(test, hidden, queries, first, swept_.get())))
-      AddContender((tile * kTileItems) + pair.item, pair.query);
+         std::span(swept_.get(), sweeper_.Sweep(test, hidden, queries, first, swept_.get()))) {
+      if (masks_.Admits(pair.query, tile, pair.item))
+        AddContender((tile * kTileItems) + pair.item, pair.query);
+    }
   }
 }
 
@@ -107,7 +109,6 @@ void SureTests::TestRows(std::span<const Candidate> some) {
 }
 
 void SureTests::AddContender(size_t place, uint32_t query) {
-  if (!masks_.Admits(query, place / kTileItems, place % kTileItems)) return;
   __builtin_prefetch(&tiles_->places().items()[place]);
   contenders_.emplace_back(place, query);
   if (contenders_.size() == kBurst) ScoreContenders();

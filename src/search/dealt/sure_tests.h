@@ -30,7 +30,7 @@ class SureTests {
   void Test(size_t tile, std::span<Pair> pairs);
   // Tests all of a tile's items that are not `hidden`.
   void Sweep(size_t tile, const Bits& hidden, std::span<const Key> queries);
-  // Call before the masks move on. They may span no more places than a Pair can number.
+  // Call before the waiting pairs span more places than a Pair can number.
   void TestWaitingRows();
   // Gives the jobs their hits.
   void Finish();

@@ -10,6 +10,15 @@
 
 namespace genpin {
 
+// How many of the ascending `values` are less than `value`. It has no branch to mispredict.
+inline size_t CountBelow(std::span<const Value> values, Value value) {
+  if (values.empty()) return 0;
+  size_t first = 0;
+  for (size_t size = values.size(); size > 1; size -= size / 2)
+    first += static_cast<size_t>(values[first + (size / 2) - 1] < value) * (size / 2);
+  return first + static_cast<size_t>(values[first] < value);
+}
+
 struct Condition {
   bool operator==(const Condition&) const = default;
 

@@ -23,9 +23,9 @@ absl::StatusOr<LocalSearch> LocalSearch::Open(const Path& directory, const pb::S
   return search;
 }
 
-std::string LocalSearch::Scan(std::string_view request, ScanStats& stats) const {
+std::string LocalSearch::Scan(std::string_view request, ScanStats& stats, const Sections& sections) const {
   thread_local const std::unique_ptr<ScanWorker> kScanner = CpuBackEnd().NewWorker();
-  const std::unique_ptr<ScanJob> job = ScanJob::Parse(request, searcher->dim());
+  const std::unique_ptr<ScanJob> job = ScanJob::Parse(request, searcher->dim(), sections, searcher->schema());
   for (const std::unique_ptr<LoadedShard>& shard : shards)
     stats += kScanner->Scan(*shard, 0, shard->runs(), std::array{ScanReader{job.get()}});
   return job->Reply();
@@ -38,7 +38,7 @@ void LocalSearch::RunRound(SearchBatch& batch, absl::FunctionRef<void(size_t, co
   const std::string request = batch.Plan();
 
   const double planned = ThreadCpuSeconds();
-  const std::string reply = Scan(request, cost.scanned);
+  const std::string reply = Scan(request, cost.scanned, batch.sections());
   std::vector<uint32_t> numbers(shards.size());
   std::ranges::transform(shards, numbers.begin(), &LoadedShard::number);
 

@@ -25,6 +25,7 @@ class TestIndex final : public ItemSource {
     double miss_chance = kGuaranteedMissChance;
     Matrix users;  // to fit the search to, if there are any
     float mean_recall = 0;
+    Attributes attributes;
     Dealing dealing = Dealing::kByRuns;
   };
   struct Result {
@@ -43,6 +44,7 @@ class TestIndex final : public ItemSource {
     const Progress quiet = [](auto...) {};
     shard_of = BuildIndex(*this,
                           {.shards = options.shards,
+                           .attributes = options.attributes,
                            .seed = options.seed,
                            .sample_seed = options.sample_seed,
                            .dealing = options.dealing},

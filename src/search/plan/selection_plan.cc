@@ -1,10 +1,9 @@
 #include "search/plan/selection_plan.h"
 
 #include <algorithm>
-#include <optional>
+#include <numeric>
 
 #include "absl/container/flat_hash_map.h"
-#include "search/filter/tiled/mask_kernels.h"
 #include "search/plan/capped_cut.h"
 
 namespace genpin {
@@ -22,12 +21,6 @@ constexpr double kBytesForAHit = 8;
 
 bool IsLongBlockList(const Condition& condition) {
   return condition.none_of.size() > kMostMaskedValues && condition.any_of.empty() && !condition.has_range();
-}
-
-size_t Shown(std::span<const Bits> hidden) {
-  thread_local std::vector<uint16_t> counts;
-  counts.resize(hidden.size());
-  return CountShown(hidden, counts.data());
 }
 
 struct ValueCount {
@@ -50,18 +43,28 @@ SelectionPlan::SelectionPlan(const Selection& selection, size_t excluded, bool a
               .counts_capped = selection.cap && (excluded > 0 || !selection.seen.empty())} {}
 
 Eligibility SelectionPlan::Filtered(const Sample& sample, const Eligibility& eligible) {
-  std::vector<Bits> hidden(eligible.hidden().begin(), eligible.hidden().end());
+  const size_t tiles = eligible.hidden().size();
+  std::vector<Bits> hidden(tiles);
+  thread_local MaskProgram program;
+  thread_local std::vector<uint16_t> shown;
+  shown.resize(tiles);
+  // Returns how many items are left.
+  const auto run_on = [&](std::span<const Bits> base) {
+    program.Run(0, base, {hidden.data(), shown.data(), 1});
+    program.Start(0, tiles);
+    return std::accumulate(shown.begin(), shown.end(), size_t{0});
+  };
+  program.Start(0, tiles);
   for (const Condition& condition : selection_.filter) {
-    if (!IsLongBlockList(condition)) sample.attributes().Hide(condition, 0, hidden);
+    if (!IsLongBlockList(condition)) sample.attributes().Compile(condition, program);
   }
+  size_t masked = run_on(eligible.hidden());
   duties_.late = 0;
-  std::optional<size_t> masked;
   for (size_t i = 0; i < selection_.filter.size(); ++i) {
     if (!IsLongBlockList(selection_.filter[i])) continue;
-    if (!masked) masked = Shown(hidden);
-    sample.attributes().Hide(selection_.filter[i], 0, hidden);
-    const size_t left = Shown(hidden);
-    if (left * kMostHitsForEachKept >= *masked) {
+    sample.attributes().Compile(selection_.filter[i], program);
+    const size_t left = run_on(hidden);
+    if (left * kMostHitsForEachKept >= masked) {
       duties_.late |= uint64_t{1} << i;
     } else {
       masked = left;

@@ -24,11 +24,12 @@ void SparseVisits::Price(const LookPlan& plan, float row_cost, float sweep_cost)
 void SparseVisits::TakeFrom(Stop& stop, const Tiles::Tile& tile, const PassMasks& masks) {
   // A tile's key has no bits of a query, and this is below any level that takes a look.
   const Key blind_key = tile.key - (kClasses << kLevelBits);
+  const uint16_t* const shown_by_query = masks.ShownByQuery(stop.tile);
   size_t dense = 0;
   size_t blind = 0;
   size_t looking = 0;
   for (const Key key : stop.visitors()) {
-    const uint16_t shown = masks.Shown(QueryOf(key), stop.tile);
+    const uint16_t shown = shown_by_query[QueryOf(key)];
     const auto [most_blind, least_swept] =
         limits_[std::clamp(LevelOf(key, tile.key) + tile.usual_class, 0, kLevels - 1)];
     stop.keys[dense] = looking_[looking] = key;

@@ -24,8 +24,8 @@ void AttributeIndex::Index(size_t attribute) {
                                                             attributes_.columns[attribute], *places_, tiles_);
 }
 
-void AttributeIndex::Hide(const Condition& condition, size_t first_tile, std::span<Bits> hidden) const {
-  columns_[condition.attribute]->Hide(condition, first_tile, hidden);
+void AttributeIndex::Compile(const Condition& condition, MaskProgram& program) const {
+  columns_[condition.attribute]->Compile(condition, program);
 }
 
 AttributeIndex AttributeIndex::With(std::span<const uint32_t> items, const Attributes& changes) const {

@@ -9,6 +9,7 @@
 #include "absl/synchronization/mutex.h"
 #include "search/codes/eligibility.h"
 #include "search/filter/filter.h"
+#include "search/filter/tiled/mask_program.h"
 
 namespace genpin {
 
@@ -23,8 +24,8 @@ class AttributeIndex {
 
   const Attributes& attributes() const { return attributes_; }
 
-  // Adds the items that fail `condition` to the masks of the tiles from `first_tile` on.
-  void Hide(const Condition& condition, size_t first_tile, std::span<Bits> hidden) const;
+  // Adds steps that hide the items which fail `condition`. They point into this.
+  void Compile(const Condition& condition, MaskProgram& program) const;
 
   // As Attributes::With. It takes as long as indexing the changed columns.
   AttributeIndex With(std::span<const uint32_t> items, const Attributes& changes) const;

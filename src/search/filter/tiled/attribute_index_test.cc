@@ -74,10 +74,12 @@ class Masks : public testing::Test {
       for (Condition& condition : filter) condition = DrawCondition();
       const size_t first = Below(2) * Below(kTiles);
       const size_t tiles = kTiles - first - (Below(2) * Below(kTiles - first));
-      masks.Start(first, tiles, 2);
-      masks.Set(0, every_item_, {}, index);
-      masks.Set(1, every_item_, filter, index);
+      masks.Start(every_item_, index, first, tiles);
+      masks.Add(nullptr, {});
+      masks.Add(nullptr, filter);
       for (size_t tile = first; tile < first + tiles; ++tile) {
+        masks.MoveTo(tile);
+        masks.MoveTo(std::min(tile + 1, first + tiles - 1));
         size_t shown = 0;
         for (size_t lane = 0; lane < kTileItems; ++lane) {
           const bool real = every_item_.Admits(tile, lane);
@@ -85,7 +87,7 @@ class Masks : public testing::Test {
           ASSERT_TRUE(masks.Admits(0, tile, lane) == real && masks.Admits(1, tile, lane) == passes) << trial;
           shown += passes ? 1 : 0;
         }
-        ASSERT_EQ(masks.Shown(1, tile), shown);
+        ASSERT_EQ(masks.ShownByQuery(tile)[1], shown);
         admitted += shown;
       }
     }

@@ -4,15 +4,18 @@
 #include <bit>
 
 #include "hwy/contrib/sort/vqsort.h"
-#include "search/filter/tiled/mask_kernels.h"
 
 namespace genpin {
 namespace {
 
 // A value with so many items for each tile is common. Its masks then take at most 16 bytes for each.
 constexpr size_t kCommonPerTile = 4;
+constexpr size_t kMilestone = 16;
+constexpr size_t kSpare = MaskProgram::kTogether;
 // Flipping it orders Values as unsigned numbers.
 constexpr uint64_t kSign = uint64_t{1} << 63;
+
+using Kind = MaskProgram::Step::Kind;
 
 void Set(Bits& tile, size_t place) { tile.words[place % kTileItems / 64] |= uint64_t{1} << (place % 64); }
 
@@ -20,12 +23,12 @@ void Set(Bits& tile, size_t place) { tile.words[place % kTileItems / 64] |= uint
 
 ColumnIndex::ColumnIndex(const pb::Attribute& attribute, const Column& column,
                          std::span<const uint32_t> places, size_t tiles)
-    : tiles_(tiles), present_(tiles) {
+    : tiles_(tiles), present_(tiles + kSpare) {
   std::vector<hwy::uint128_t> held;  // by value, and then by place
   held.reserve(column.values().size());
   for (size_t item = 0; const uint32_t place : places) {
     const std::span values = column[item++];
-    if (values.empty()) absent_.resize(tiles);
+    if (values.empty()) absent_.resize(tiles + kSpare);
     Set((values.empty() ? absent_ : present_)[place / kTileItems], place);
     for (const Value value : values)
       held.push_back({.lo = place, .hi = static_cast<uint64_t>(value) ^ kSign});
@@ -40,7 +43,7 @@ ColumnIndex::ColumnIndex(const pb::Attribute& attribute, const Column& column,
   if (ranked) {
     ranked_.reserve(distinct);
     digits_ = std::bit_width(std::max<size_t>(1, distinct) - 1);
-    ranks_.resize(tiles * digits_);
+    ranks_.resize((tiles + kSpare) * digits_);
   }
   for (auto first = held.begin(), end = first; first != held.end(); first = end) {
     end = std::find_if(first, held.end(), [&](const hwy::uint128_t& next) { return next.hi != first->hi; });
@@ -51,6 +54,7 @@ ColumnIndex::ColumnIndex(const pb::Attribute& attribute, const Column& column,
         for (size_t rest = ranked_.size(); rest != 0; rest &= rest - 1)
           Set(ranks_[(place / kTileItems * digits_) + std::countr_zero(rest)], place);
       }
+      if (ranked_.size() % kMilestone == 0) milestones_.push_back(value);
       ranked_.push_back(value);
     }
     if (!listed) continue;
@@ -66,49 +70,69 @@ ColumnIndex::ColumnIndex(const pb::Attribute& attribute, const Column& column,
     }
   }
   places_.shrink_to_fit();
+  masks_.resize(masks_.size() + kSpare);
   masks_.shrink_to_fit();
 }
 
-void ColumnIndex::Hide(const Condition& condition, size_t first_tile, std::span<Bits> hidden) const {
-  if (hidden.empty()) return;
-  const Bits* const present = &present_[first_tile];
-  if (!condition.allow_missing && !absent_.empty()) HideAll(&absent_[first_tile], hidden);
-  if (condition.has_range()) {
-    const size_t first = std::ranges::lower_bound(ranked_, condition.min) - ranked_.begin();
-    const size_t end = std::ranges::upper_bound(ranked_, condition.max) - ranked_.begin();
-    HideOutside(present, {ranks_.data() + (first_tile * digits_), digits_}, first,
-                first < end && end == ranked_.size() ? size_t{1} << digits_ : end, hidden);
-  }
+void ColumnIndex::Compile(const Condition& condition, MaskProgram& program) const {
+  const size_t tile = program.first_tile();
+  if (!condition.allow_missing && !absent_.empty())
+    program.Add({.kind = Kind::kHide, .items = &absent_[tile]});
+  if (condition.has_range()) CompileRange(condition, program);
   if (!condition.any_of.empty()) {
-    thread_local std::vector<Bits> listed;
-    listed.assign(hidden.size(), {});
-    Mark(condition.any_of, first_tile, listed);
-    HideAllBut(present, listed.data(), hidden);
+    CompileList(condition.any_of, Kind::kList, program);
+    program.Add({.kind = Kind::kHideUnlisted, .items = &present_[tile]});
   }
-  Mark(condition.none_of, first_tile, hidden);
+  if (!condition.none_of.empty()) CompileList(condition.none_of, Kind::kHide, program);
+}
+
+size_t ColumnIndex::RankOf(Value value) const {
+  const size_t passed = CountBelow(milestones_, value);
+  if (passed == 0) return 0;
+  const size_t first = (passed - 1) * kMilestone;
+  return first + std::count_if(&ranked_[first], ranked_.data() + std::min(ranked_.size(), first + kMilestone),
+                               [&](Value own) { return own < value; });
+}
+
+void ColumnIndex::CompileRange(const Condition& condition, MaskProgram& program) const {
+  const Bits* const present = &present_[program.first_tile()];
+  const size_t first = condition.min == INT64_MIN ? 0 : RankOf(condition.min);
+  const size_t end = condition.max == INT64_MAX ? ranked_.size() : RankOf(condition.max + 1);
+  if (first >= end) return program.Add({.kind = Kind::kHide, .items = present});
+  const Bits* const ranks = ranks_.data() + (program.first_tile() * digits_);
+  if (first > 0) program.Add({Kind::kHideBelow, digits_, static_cast<uint32_t>(first), present, ranks});
+  if (end < ranked_.size())
+    program.Add({Kind::kHideFrom, digits_, static_cast<uint32_t>(end), present, ranks});
 }
 
 // All are looked up before any is read, so that their trips to memory overlap.
-void ColumnIndex::Mark(std::span<const Value> values, size_t first_tile, std::span<Bits> marked) const {
+void ColumnIndex::CompileList(std::span<const Value> values, Kind kind, MaskProgram& program) const {
   constexpr size_t kAhead = 8;
-  thread_local std::vector<Holders> found;
-  found.clear();
+  thread_local std::vector<Holders> rare;
+  rare.clear();
   for (size_t i = 0; i < values.size(); ++i) {
     if (i + kAhead < values.size()) holders_.prefetch(values[i + kAhead]);
-    if (const auto own = holders_.find(values[i]); own != holders_.end()) found.push_back(own->second);
-  }
-  const size_t first_place = first_tile * kTileItems;
-  const size_t end_place = first_place + (marked.size() * kTileItems);
-  for (const auto [first, end] : found) {
+    const auto own = holders_.find(values[i]);
+    if (own == holders_.end()) continue;
+    const auto [first, end] = own->second;
     if (first == end) {
-      HideAll(&masks_[(first * tiles_) + first_tile], marked);
-      continue;
+      program.Add({.kind = kind, .items = &masks_[(first * tiles_) + program.first_tile()]});
+    } else {
+      __builtin_prefetch(&places_[first]);
+      rare.push_back(own->second);
     }
+  }
+  if (rare.empty()) return;
+  Bits* const marked = program.NewMasks();
+  program.Add({.kind = kind, .items = marked});
+  const size_t first_place = program.first_tile() * kTileItems;
+  const size_t end_place = first_place + (program.tiles() * kTileItems);
+  for (const auto [first, end] : rare) {
     const uint32_t* place = &places_[first];
     const uint32_t* const last = place + (end - first);
-    if (first_tile > 0) place = std::lower_bound(place, last, first_place);
+    if (first_place > 0) place = std::lower_bound(place, last, first_place);
     for (; place != last && *place < end_place; ++place)
-      Set(marked[(*place / kTileItems) - first_tile], *place);
+      Set(marked[(*place - first_place) / kTileItems], *place);
   }
 }
 

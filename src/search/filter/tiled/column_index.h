@@ -8,6 +8,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "search/codes/rotation.h"
 #include "search/filter/filter.h"
+#include "search/filter/tiled/mask_program.h"
 
 namespace genpin {
 
@@ -19,8 +20,8 @@ class ColumnIndex {
   ColumnIndex(const pb::Attribute& attribute, const Column& column, std::span<const uint32_t> places,
               size_t tiles);
 
-  // Adds the items that fail `condition` to the masks of the tiles from `first_tile` on.
-  void Hide(const Condition& condition, size_t first_tile, std::span<Bits> hidden) const;
+  // Adds steps that hide the items which fail `condition`. They point into this.
+  void Compile(const Condition& condition, MaskProgram& program) const;
 
  private:
   // Where a value's items are: in places_, or if the two are equal, in masks_.
@@ -29,16 +30,21 @@ class ColumnIndex {
     uint32_t end;
   };
 
-  void Mark(std::span<const Value> values, size_t first_tile, std::span<Bits> marked) const;
+  // How many distinct values are less.
+  size_t RankOf(Value value) const;
+  void CompileRange(const Condition& condition, MaskProgram& program) const;
+  // Adds steps of that kind for the items that have one of `values`.
+  void CompileList(std::span<const Value> values, MaskProgram::Step::Kind kind, MaskProgram& program) const;
 
   size_t tiles_;
   std::vector<Bits> present_;
   std::vector<Bits> absent_;  // empty if every item has a value
   absl::flat_hash_map<Value, Holders> holders_;
-  std::vector<uint32_t> places_;  // ascending for each value
-  std::vector<Bits> masks_;       // [common values, tiles]
-  std::vector<Value> ranked_;     // ascending
-  int digits_ = 0;
+  std::vector<uint32_t> places_;   // ascending for each value
+  std::vector<Bits> masks_;        // [common values, tiles]
+  std::vector<Value> ranked_;      // ascending
+  std::vector<Value> milestones_;  // some of those, which stay in the cache
+  uint8_t digits_ = 0;
   std::vector<Bits> ranks_;  // [tiles, digits]
 };
 

@@ -1,33 +1,52 @@
 #include "search/filter/tiled/pass_masks.h"
 
-#include "search/filter/tiled/mask_kernels.h"
+#include <algorithm>
 
 namespace genpin {
 
-void PassMasks::Start(size_t first_tile, size_t tiles, size_t queries) {
+void PassMasks::Start(const Eligibility& every_item, const AttributeIndex& index, size_t first_tile,
+                      size_t tiles) {
+  every_item_ = &every_item;
+  index_ = &index;
   first_tile_ = first_tile;
   tiles_ = tiles;
-  any_filtered_ = false;
-  hidden_.resize(queries);
-  shown_.resize(queries);
-  all_shown_.resize(tiles, kTileItems);
-  if (own_.size() < queries) own_.resize(queries);
+  size_ = 0;
+  differ_ = false;
+  made_.fill(-static_cast<ptrdiff_t>(kTogether));
 }
 
-void PassMasks::Set(size_t query, const Eligibility& base, const Filter& filter,
-                    const AttributeIndex& index) {
-  const std::span of_base = base.hidden().subspan(first_tile_, tiles_);
-  hidden_[query] = of_base.data();
-  shown_[query] = all_shown_.data();
-  if (filter.empty()) return;
-  any_filtered_ = true;
-  Own& own = own_[query];
-  own.hidden.assign(of_base.begin(), of_base.end());
-  for (const Condition& condition : filter) index.Hide(condition, first_tile_, own.hidden);
-  own.shown.resize(tiles_);
-  CountShown(own.hidden, own.shown.data());
-  hidden_[query] = own.hidden.data();
-  shown_[query] = own.shown.data();
+void PassMasks::Add(const Eligibility* base, const Filter& filter) {
+  if (size_ == queries_.size()) queries_.emplace_back();
+  Query& own = queries_[size_++];
+  own.base = base == nullptr ? every_item_ : base;
+  own.filtered = !filter.empty();
+  differ_ |= own.filtered || own.base != queries_[0].base;
+  if (!own.filtered) return;
+  own.program.Start(first_tile_, tiles_);
+  for (const Condition& condition : filter) index_->Compile(condition, own.program);
+}
+
+void PassMasks::Make(size_t tile) {
+  constexpr size_t kSpare = 128;
+  stride_ = size_ | 1U;  // or a query's masks would share a set of the cache
+  hidden_.resize(std::max(hidden_.size(), 2 * kTogether * stride_));
+  shown_.resize(hidden_.size() + kSpare);
+  newer_ = 1 - newer_;
+  made_[newer_] = static_cast<ptrdiff_t>(tile);
+  const size_t row = RowOf(tile);
+  const size_t tiles = std::min(kTogether, first_tile_ + tiles_ - tile);
+  for (size_t query = 0; query < size_; ++query) {
+    const Query& own = queries_[query];
+    const std::span base = own.base->hidden().subspan(tile, tiles);
+    if (own.filtered) {
+      own.program.Run(tile, base, {&hidden_[row + query], &shown_[row + query], stride_});
+      continue;
+    }
+    for (size_t i = 0; i < tiles; ++i) {
+      hidden_[row + (i * stride_) + query] = base[i];
+      shown_[row + (i * stride_) + query] = kTileItems;
+    }
+  }
 }
 
 }  // namespace genpin

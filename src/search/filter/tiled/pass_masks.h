@@ -1,47 +1,72 @@
-// Which items each query of a pass may get, over the tiles of that pass. Takedowns and filters meet here, so
-// queries with any filters share the pass. No look or bar depends on a mask, so none changes the chance that
-// an item is lost.
+// Which items each query of a pass may get. Takedowns and filters meet here, so queries with any filters
+// share the pass. No look or bar depends on a mask, so none changes the chance that an item is lost.
 #pragma once
 
+#include <array>
 #include <cstdint>
-#include <span>
 #include <vector>
 
 #include "search/filter/tiled/attribute_index.h"
+#include "search/filter/tiled/mask_program.h"
 
 namespace genpin {
 
-// One thread's working memory. It takes 66 bytes for each tile and filtered query.
+// One thread's working memory. It makes the masks a few tiles at a time, so that they stay in the cache.
 class PassMasks {
  public:
-  void Start(size_t first_tile, size_t tiles, size_t queries);
-  // Once for each query. `base` must outlive the pass.
-  void Set(size_t query, const Eligibility& base, const Filter& filter, const AttributeIndex& index);
-
-  bool any_filtered() const { return any_filtered_; }
-  // By query, the masks of the tiles from first_tile() on.
-  const Bits* const* hidden() const { return hidden_.data(); }
-  size_t first_tile() const { return first_tile_; }
-
-  bool Admits(size_t query, size_t tile, size_t item) const {
-    return ((hidden_[query][tile - first_tile_].words[item / 64] >> (item % 64)) & 1U) == 0;
+  // A filter's values are looked up once for all these tiles, and its rare ones take 64 bytes for each.
+  void Start(const Eligibility& every_item, const AttributeIndex& index, size_t first_tile, size_t tiles);
+  // For each query in turn. A null `base` means every item. All must outlive the pass.
+  void Add(const Eligibility* base, const Filter& filter);
+  // Whether the queries need masks of their own.
+  bool differ() const { return differ_; }
+  const Bits& HiddenFromAll(size_t tile) const {
+    return (differ_ ? every_item_ : queries_[0].base)->HiddenIn(tile);
   }
-  // How many of a tile's items a filtered query may get. kTileItems for any other query.
-  uint16_t Shown(size_t query, size_t tile) const { return shown_[query][tile - first_tile_]; }
+
+  // Call with ascending tiles. What follows holds for the last two that it was called with.
+  void MoveTo(size_t tile) {
+    if (differ_ && static_cast<ptrdiff_t>(tile - kTogether) >= made_[newer_]) Make(tile);
+  }
+
+  const Bits& Hidden(size_t query, size_t tile) const {
+    return differ_ ? HiddenByQuery(tile)[query] : HiddenFromAll(tile);
+  }
+  bool Admits(size_t query, size_t tile, size_t item) const {
+    return ((Hidden(query, tile).words[item / 64] >> (item % 64)) & 1U) == 0;
+  }
+
+  // These two need differ().
+  const Bits* HiddenByQuery(size_t tile) const { return &hidden_[RowOf(tile)]; }
+  // How many items each may get, or kTileItems without a filter. 128 more numbers can be read.
+  const uint16_t* ShownByQuery(size_t tile) const { return &shown_[RowOf(tile)]; }
 
  private:
-  struct Own {
-    std::vector<Bits> hidden;
-    std::vector<uint16_t> shown;
+  static constexpr size_t kTogether = MaskProgram::kTogether;
+  struct Query {
+    const Eligibility* base = nullptr;
+    MaskProgram program;
+    bool filtered = false;
   };
 
+  void Make(size_t tile);
+  size_t RowOf(size_t tile) const {
+    const size_t half = static_cast<ptrdiff_t>(tile) >= made_[newer_] ? newer_ : 1 - newer_;
+    return ((half * kTogether) + tile - made_[half]) * stride_;
+  }
+
+  const Eligibility* every_item_ = nullptr;
+  const AttributeIndex* index_ = nullptr;
   size_t first_tile_ = 0;
   size_t tiles_ = 0;
-  bool any_filtered_ = false;
-  std::vector<const Bits*> hidden_;
-  std::vector<const uint16_t*> shown_;
-  std::vector<uint16_t> all_shown_;
-  std::vector<Own> own_;  // by query
+  size_t size_ = 0;
+  size_t stride_ = 0;
+  bool differ_ = false;
+  std::vector<Query> queries_;
+  std::array<ptrdiff_t, 2> made_{};  // the first tile of each half of the rows
+  size_t newer_ = 0;
+  std::vector<Bits> hidden_;  // [2 * kTogether, stride_]
+  std::vector<uint16_t> shown_;
 };
 
 }  // namespace genpin
