@@ -1,7 +1,7 @@
-"""Measure the search alone under filters, caps and Bloom filters, in turns with the same users' plain requests.
+"""Measure the search alone under filters, caps and Bloom filters, in turns with plain requests.
 
-INDEX is of the catalog, with --attributes. Each file holds requests as `genpin load` reads them, and the first
-is the yardstick. Other flags go to scan_lab.
+INDEX is of the catalog, with --attributes. Each file holds requests as `genpin load` reads them, and the
+first is the yardstick. Other flags go to scan_lab.
 """
 
 import argparse

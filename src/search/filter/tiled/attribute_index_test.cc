@@ -111,9 +111,8 @@ TEST_F(Masks, FollowAChangeWhileEarlierScansKeepTheirs) {
   const std::shared_ptr<const AttributeIndex> before = shard.Current();
   std::vector<uint32_t> changed(kItems / 2);
   for (uint32_t& item : changed) item = Below(kItems);
-  std::vector<int64_t> ids;
-  for (const uint32_t item : changed) ids.push_back(ids_[item]);
-  ids.push_back(-7);  // of another shard
+  std::vector<int64_t> ids(changed.size() + 1, -7);  // The last is of another shard.
+  std::ranges::transform(changed, ids.begin(), [&](uint32_t item) { return ids_[item]; });
   Attributes changes;
   AddColumn(changes, "few", pb::Attribute::INT64, Draw(0, 1, 50, ids.size()));
   AddColumn(changes, "list", pb::Attribute::STRING, Draw(0, 9, 3000, ids.size()), /*list=*/true);
