@@ -93,10 +93,11 @@ uint64_t ShardLoadBytes(const pb::IndexDescription& index, uint32_t shard) {
 }
 
 uint64_t SampleLoadBytes(const pb::IndexDescription& index) {
+  constexpr uint64_t kPlaceBytes = 16;  // for weights
   const uint64_t items = SampleSize(index.items());
   const uint64_t imitation = index.format() == 2 ? 3 * items * RowBytes(index) : 0;
-  return index.routing().bytes() + imitation + TileBytes(index, items, kSampleListItems) +
-         AttributeBytes(index, items);
+  return index.routing().bytes() + imitation + (items * kPlaceBytes) +
+         TileBytes(index, items, kSampleListItems) + AttributeBytes(index, items);
 }
 
 // Making the rotation takes four matrices of its size. A thread holds a run three times as doubles, and a

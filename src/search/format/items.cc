@@ -14,8 +14,9 @@ namespace genpin {
 namespace {
 
 constexpr std::array<char, 8> kMagic{'g', 'p', 'i', 't', 'e', 'm', 's', '_'};
-constexpr std::array kKnownSections{index_section::kShard, index_section::kCentroids, index_section::kIds,
-                                    index_section::kRuns,  index_section::kRows,      index_section::kGroups};
+constexpr std::array kKnownSections{index_section::kShard,  index_section::kCentroids, index_section::kIds,
+                                    index_section::kRuns,   index_section::kRows,      index_section::kGroups,
+                                    index_section::kWeights};
 
 }  // namespace
 
@@ -28,11 +29,14 @@ absl::StatusOr<Items> Items::Read(SectionFile file) {
               .ids = file.Section<int64_t>(index_section::kIds),
               .runs = file.Section<uint32_t>(index_section::kRuns),
               .centroids = file.Section<float>(index_section::kCentroids),
-              .groups = file.Section<uint8_t>(index_section::kGroups)};
+              .groups = file.Section<uint8_t>(index_section::kGroups),
+              .weights = file.Section<float>(index_section::kWeights)};
   const size_t runs = items.centroids.size() / items.dim;
   if (file.table().magic != kMagic || shard.size() != 1 || items.runs.size() != items.size() ||
       items.rows.size() != items.size() * items.dim || items.centroids.size() != runs * items.dim ||
       (!items.groups.empty() && items.groups.size() != items.size()) ||
+      (!items.weights.empty() && items.weights.size() != items.size()) ||
+      !std::ranges::all_of(items.weights, [](float weight) { return weight >= 1 && weight < INFINITY; }) ||
       std::ranges::any_of(items.runs, [&](uint32_t run) { return run >= runs; })) {
     return file.Damaged();
   }
@@ -57,7 +61,8 @@ Items Items::Regrouped(size_t list_items) const {
 
 absl::StatusOr<ItemsWriter> ItemsWriter::Create(const Path& path, uint32_t shard, size_t items,
                                                 MatrixView centroids, bool in_groups,
-                                                const Attributes& attributes) {
+                                                const Attributes& attributes,
+                                                std::span<const float> weights) {
   ASSIGN_OR_RETURN(File file, File::Open(path, O_WRONLY | O_CREAT | O_TRUNC));
   SectionTable table{
       .magic = kMagic,
@@ -68,6 +73,7 @@ absl::StatusOr<ItemsWriter> ItemsWriter::Create(const Path& path, uint32_t shard
                   {std::string(index_section::kRuns), items * sizeof(uint32_t)},
                   {std::string(index_section::kRows), items * centroids.cols() * sizeof(float)}}};
   if (in_groups) table.entries.push_back({std::string(index_section::kGroups), items});
+  if (!weights.empty()) table.entries.push_back({std::string(index_section::kWeights), weights.size_bytes()});
   const AttributeSections attribute_sections(attributes);
   attribute_sections.AddTo(table);
   const std::string start = table.LayOut();
@@ -76,6 +82,7 @@ absl::StatusOr<ItemsWriter> ItemsWriter::Create(const Path& path, uint32_t shard
   ItemsWriter writer(path, std::move(table));
   RETURN_IF_ERROR(writer.Put<uint32_t>(file, index_section::kShard, 0, {&shard, 1}));
   RETURN_IF_ERROR(writer.Put<float>(file, index_section::kCentroids, 0, Flat(centroids)));
+  if (!weights.empty()) RETURN_IF_ERROR(writer.Put(file, index_section::kWeights, 0, weights));
   return writer;
 }
 

@@ -37,6 +37,8 @@ struct Items {
   std::span<const float> centroids;  // [runs, dim]
   // If they were dealt at random (groups.h), each item's group within the shard. A run is then a whole list.
   std::span<const uint8_t> groups;
+  // In a sample that was drawn unevenly, how many items of the catalog each stands for.
+  std::span<const float> weights;
   Attributes attributes;
 
   // Keeps `values` alive as long as any copy of this.
@@ -55,7 +57,8 @@ class ItemsWriter {
  public:
   static absl::StatusOr<ItemsWriter> Create(const Path& path, uint32_t shard, size_t items,
                                             MatrixView centroids, bool in_groups = false,
-                                            const Attributes& attributes = {});
+                                            const Attributes& attributes = {},
+                                            std::span<const float> weights = {});
 
   // Sets the items from `first` on.
   absl::Status Write(size_t first, std::span<const float> rows, std::span<const int64_t> ids,

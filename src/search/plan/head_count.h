@@ -9,6 +9,14 @@ namespace genpin {
 // drawn with a chance of 1 / w has the weight w. See journal/thresholds.md.
 class HeadCount {
  public:
+  // A second round doubles a request's latency, so it must be much rarer than one in a hundred.
+  static constexpr double kNearlyAlways = 2.7;
+  // That so many items of the catalog reach a threshold, with a margin of so many standard deviations.
+  struct Goal {
+    double items = 0;
+    double deviations = kNearlyAlways;
+  };
+
   void Add(double weight) {
     sum_ += weight;
     variance_ += weight * (weight - 1);
@@ -30,6 +38,13 @@ class HeadCount {
     if (sum_ <= 0) return 0;
     const double root = std::sqrt(sum_) - (deviations / 2 * std::sqrt(std::max(0., variance_) / sum_));
     return root > 0 ? root * root : 0;
+  }
+  bool Meets(Goal goal) const {
+    // The same as AtLeast, without its roots.
+    const double lead = sum_ - goal.items;
+    const double skew = goal.deviations * goal.deviations * variance_ / 4;
+    const double spare = (lead * sum_) - skew;
+    return spare >= 0 && spare * spare >= 4 * skew * goal.items * sum_;
   }
 
  private:

@@ -5,6 +5,7 @@
 
 #include "base/status.h"
 #include "hwy/contrib/sort/vqsort.h"
+#include "search/plan/leaders.h"
 #include "search/plan/tie_breaker.h"
 
 namespace genpin {
@@ -17,16 +18,14 @@ constexpr double kMissChance = 0.2;
 // One query reads alone, so codes and rows both come from memory, a line at a time.
 float RowCost(size_t dim) { return (1 + (static_cast<float>(ByteWidth(dim)) / 64)); }
 // In standard deviations of a tile's scores: its best item's usual lead, and the least that is looked for.
-constexpr float kUsualLead = 2;
-constexpr float kLeastLead = 2.2;
-// A find raises the threshold, which saves about this share of the whole scan, in visits to the sample. The
-// search ends when it has gone that long without one.
-constexpr float kWorthOfAFind = 1.F / 700;
-constexpr size_t kLeastPatience = 6;
+constexpr float kUsualLead = 1.6;
+constexpr float kLeastLead = 1.5;
+// A find of the mean weight raises the threshold, which saves about this share of the whole scan, in visits
+// to the sample. The search ends when it has spent that many more than its latest finds have earned.
+constexpr float kWorthOfAFind = 1.F / 1400;
+constexpr size_t kLeastPatience = 10;
 constexpr size_t kCheaperScan = 4;  // so many times, if it leaves tiles out
 constexpr size_t kGuesses = 2;
-
-constexpr auto kScoreOf = &Sample::Find::score;
 
 int LevelAt(float cosine) {
   return kLevels + static_cast<int>(std::floor(kLevelsPerE * std::log(std::clamp(cosine, 1e-3F, 1.F))));
@@ -42,21 +41,22 @@ class Sample::Search {
           const PreparedQueries::Query& query, IdCheck check, const Eligibility* eligible) {
     sample_ = &sample;
     eligible_ = eligible == nullptr ? &tiles().every_item() : eligible;
-    goal_ = goal;
     query_ = &query;
     OrderTiles(unit);
-    known_ = kNoThreshold;
+    leaders_.Reset(goal);
     patience_ = std::max(kLeastPatience, sample.patience_ / (share < 1 ? kCheaperScan : 1));
     least_cosine_ = kLeastLead * sample.cosine_spread_;
     const size_t visited = VisitTiles(kGuesses, check);
     // In a small sample the items sought lead by less, and most were left out. Their score is at least this.
     if (!order_.empty() && NeededCosine(TileAt(visited / 4)) <= least_cosine_) {
-      known_ = std::nextafter(Threshold(), kNoThreshold);
+      leaders_.Reset(goal, leaders_.Finish());
       least_cosine_ = 0;
       VisitTiles(0, check);
     }
-    for (Find& find : best_) Describe(find);
-    return {Threshold(),
+    const float threshold = leaders_.Finish();
+    best_.clear();
+    for (const Leaders::Entry& entry : leaders_.entries()) best_.push_back(Described(entry, threshold));
+    return {threshold,
             static_cast<int16_t>(share < 1 && Threshold() != kNoThreshold ? EndLevel(share) : kLevels),
             best_};
   }
@@ -69,47 +69,34 @@ class Sample::Search {
   };
 
   const Tiles& tiles() const { return sample_->tiles_; }
-  float Threshold() const { return met_ ? best_.front().score : known_; }
+  float Threshold() const { return leaders_.least(); }
 
-  void Describe(Find& find) const {
-    const size_t place = find.item;
+  Find Described(const Leaders::Entry& entry, float threshold) const {
+    const size_t place = entry.place;
     const size_t number = place / kTileItems;
     const Tiles::Tile& tile = tiles().all()[number];
     const Bits& classes = *tiles().Coded(number, eligible_->HiddenIn(number)).classes;
     const uint8_t levels = reinterpret_cast<const uint8_t*>(classes.words.data())[place % kTileItems / 8];
-    find.id = sample_->ids_[place];
-    find.item = tiles().items()[place];
-    find.given = centroid_scores_[tile.run];
-    find.reach = tile.radius * std::exp(-static_cast<float>(levels) / kLevelsPerE) / query_->inverse_length;
-  }
-
-  void Keep(const Find& find) {
-    best_.push_back(find);
-    std::ranges::push_heap(best_, std::greater(), kScoreOf);
-    count_.Add(find.weight);
-    met_ = met_ || goal_.MetBy(count_);
-    while (met_) {
-      HeadCount fewer = count_;
-      fewer.Remove(best_.front().weight);
-      if (!goal_.MetBy(fewer)) return;
-      count_ = fewer;
-      std::ranges::pop_heap(best_, std::greater(), kScoreOf);
-      best_.pop_back();
-    }
+    return {
+        .id = sample_->places_[place].id,
+        .item = sample_->places_[place].item,
+        .score = std::max(threshold, entry.score - entry.slack),
+        .given = centroid_scores_[tile.run],
+        .reach = tile.radius * std::exp(-static_cast<float>(levels) / kLevelsPerE) / query_->inverse_length,
+        .weight = entry.weight};
   }
 
   // Until there is a threshold, a level is only a guess. After so many of those, tiles are scored whole.
   // Returns how many it has visited.
   size_t VisitTiles(size_t guesses, IdCheck check) {
-    best_.clear();
-    count_ = {};
-    met_ = false;
     passed_.count = 0;
     size_t next = 0;
-    for (size_t fruitless = 0; next < order_.size() && fruitless < patience_; ++next) {
+    const auto patience = static_cast<float>(patience_);
+    for (float left = patience; next < order_.size() && left > 0; ++next) {
       if (next + 1 < order_.size()) FetchCodes(TileAt(next + 1));
       LookAt(TileAt(next), Threshold() == kNoThreshold && next >= guesses);
-      fruitless = ScoreRows(check) || Threshold() == kNoThreshold ? 0 : fruitless + 1;
+      const float earned = patience * ScoreRows(check) / sample_->mean_weight_;
+      left = Threshold() == kNoThreshold ? patience : std::min(patience, left - 1 + earned);
       std::swap(passed_, passing_);
     }
     ScoreRows(check);
@@ -181,15 +168,13 @@ class Sample::Search {
     }
   }
 
-  // Returns whether any of them is now among the best.
-  bool ScoreRows(IdCheck check) {
-    if (passed_.count == 0) return false;
+  // Returns the weight of those that are now among the best.
+  float ScoreRows(IdCheck check) {
+    if (passed_.count == 0) return 0;
     const Tiles::Tile& tile = tiles().all()[passed_.tile];
-    // Without this, copies of the item would often score below it.
-    const float deviations = LikelySlack(tiles().dim());
-    const float base =
-        centroid_scores_[tile.run] - tiles().runs()[tile.run].score_error -
-        (deviations * (tile.rounding.error + (query_->rounding.error * tile.rounding.longest)));
+    const float slack =
+        LikelySlack(tiles().dim()) * (tile.rounding.error + (query_->rounding.error * tile.rounding.longest));
+    const float base = centroid_scores_[tile.run] - tiles().runs()[tile.run].score_error;
     const float need = Threshold() - base;
     const float no_error = 0;
     std::array<int32_t, kPadding> start;
@@ -198,31 +183,31 @@ class Sample::Search {
     const size_t kept =
         TestPairs({tiles().Rows(passed_.tile), ByteWidth(tiles().dim()), &query_->bytes, start.data()},
                   std::span(passed_.all).first(passed_.count), ahead_, margins_.data());
-    bool found = false;
+    for (const Pair& pair : std::span(passed_.all).first(kept))
+      __builtin_prefetch(&sample_->places_[(passed_.tile * kTileItems) + pair.item]);
+    float found = 0;
     for (size_t i = 0; i < kept; ++i) {
       const int64_t product = int64_t{margins_[i]} - start[0] - (kRowBias * query_->rounding.sum);
       const float score = base + (static_cast<float>(product) / query_->inverse_scale * tile.rounding.scale);
       const size_t place = (passed_.tile * kTileItems) + passed_.all[i].item;
-      if (!(score > Threshold()) || (check && !(*check)(sample_->ids_[place]))) continue;
-      Keep({.item = static_cast<uint32_t>(place), .score = score, .weight = sample_->weight_});
-      found = true;
+      if (!(score > Threshold()) || (check && !(*check)(sample_->places_[place].id))) continue;
+      leaders_.Add({static_cast<uint32_t>(place), score, slack, sample_->places_[place].weight});
+      found += sample_->places_[place].weight;
     }
+    leaders_.Tighten();
     return found;
   }
 
   const Sample* sample_ = nullptr;
   const PreparedQueries::Query* query_ = nullptr;
   const Eligibility* eligible_;
-  Goal goal_;
   size_t patience_ = 0;
-  float known_ = kNoThreshold;
   float least_cosine_ = 0;
   std::vector<float> centroid_scores_;
   std::vector<hwy::K32V32> order_;
-  size_t ordered_ = 0;      // of its first
-  std::vector<Find> best_;  // a heap, with the lowest first. Until the end, it has places for items.
-  HeadCount count_;         // of those
-  bool met_ = false;
+  size_t ordered_ = 0;  // of its first
+  Leaders leaders_;
+  std::vector<Find> best_;
   Ahead ahead_;  // always empty
   Pairs passing_;
   Pairs passed_;
@@ -242,12 +227,15 @@ Sample::Sample(Rotation rotation, Tiles tiles, const Items& items, float cosine_
       tiles_(std::move(tiles)),
       attributes_(items.attributes.Copied(), tiles_.items(), tiles_.every_item()),
       size_(items.size()),
-      weight_(static_cast<float>(catalog_items) / static_cast<float>(std::max<size_t>(1, size_))),
+      mean_weight_(static_cast<float>(catalog_items) / static_cast<float>(std::max<size_t>(1, size_))),
       tie_breaker_(TieBreaker(items)),
       cosine_spread_(cosine_spread),
       patience_(static_cast<size_t>(kWorthOfAFind * static_cast<float>(catalog_items) / kTileItems)),
       plan_(rotation_.dim(), kMissChance, cosine_spread, {RowCost(tiles_.dim())}) {
-  for (const uint32_t item : tiles_.items()) ids_.push_back(items.ids[item]);
+  weights_.assign(items.weights.begin(), items.weights.end());
+  weights_.resize(size_, mean_weight_);
+  places_.reserve(tiles_.items().size());
+  for (const uint32_t item : tiles_.items()) places_.push_back({items.ids[item], item, weights_[item]});
   for (size_t run = 0; run < tiles_.runs().size(); ++run)
     centroids_.push_back(RowOf(tiles_.centroids(), run).data());
   plan_.ShareBars(rotation_.dim());
@@ -257,14 +245,14 @@ Sample::Cut Sample::CutAt(Goal goal, float share, std::span<const float> unit,
                           const PreparedQueries::Query& prepared, IdCheck check,
                           const Eligibility* eligible) const {
   thread_local Search search;
-  return goal.items > weight_ * static_cast<float>(size_)
+  return goal.items > mean_weight_ * static_cast<float>(size_)
              ? Cut()
              : search.Run(*this, goal, share, unit, prepared, check, eligible);
 }
 
 Eligibility Sample::Hide(absl::FunctionRef<bool(int64_t)> hide) const {
   std::vector<int64_t> ids(size_);
-  for (size_t place = 0; place < ids_.size(); ++place) ids[tiles_.items()[place]] = ids_[place];
+  for (const Place& place : places_) ids[place.item] = place.id;
   return tiles_.Hide([&](uint32_t item) { return hide(ids[item]); });
 }
 

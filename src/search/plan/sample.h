@@ -1,5 +1,6 @@
-// A random sample of the catalog, in which a gateway finds each query's threshold. If the k-th best of
-// a 16th of the items scores t, then about 16 k items reach t, whatever the catalog and the query are like.
+// A random sample of the catalog, in which a gateway finds each query's threshold. The weights of its items
+// that reach a score add up to about the number of the catalog's that do, whatever the catalog and the query
+// are like.
 #pragma once
 
 #include <cstdint>
@@ -35,21 +36,13 @@ class Sample {
   }
 
   // How many items of the catalog one of the sample's stands for.
-  float weight(uint32_t /*item*/) const { return weight_; }
-  double mean_weight() const { return weight_; }
+  float weight(uint32_t item) const { return weights_[item]; }
+  double mean_weight() const { return mean_weight_; }
   const Tiles& tiles() const { return tiles_; }
   // As the index was built. They only guide thresholds, so later changes need not show.
   const AttributeIndex& attributes() const { return attributes_; }
 
-  // A second round doubles a request's latency, so it must be much rarer than one in a hundred.
-  static constexpr double kNearlyAlways = 2.7;
-  // That so many items of the catalog reach a threshold, with a margin of so many standard deviations.
-  struct Goal {
-    bool MetBy(const HeadCount& count) const { return count.AtLeast(deviations) >= items; }
-
-    double items = 0;
-    double deviations = kNearlyAlways;
-  };
+  using Goal = HeadCount::Goal;
   struct Find {
     int64_t id;
     uint32_t item;  // its number in the sample
@@ -78,6 +71,11 @@ class Sample {
 
  private:
   class Search;
+  struct Place {
+    int64_t id;
+    uint32_t item;
+    float weight;
+  };
 
   Sample(Rotation rotation, Tiles tiles, const Items& items, float cosine_spread, size_t catalog_items);
 
@@ -85,8 +83,9 @@ class Sample {
   Tiles tiles_;
   AttributeIndex attributes_;
   size_t size_;
-  float weight_;
-  std::vector<int64_t> ids_;             // by place
+  float mean_weight_;
+  std::vector<float> weights_;  // by item
+  std::vector<Place> places_;
   std::vector<const float*> centroids_;  // in tiles_, by run
   std::vector<float> tie_breaker_;
   float cosine_spread_;

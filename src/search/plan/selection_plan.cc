@@ -96,9 +96,15 @@ Sample::Cut SelectionPlan::CutAt(const Sample& sample, Sample::Goal goal, std::s
                               ? CappedCut(*selection_.cap, sample.attributes().attributes(), goal, cut_at)
                               : cut_at(goal);
   if (selection_.seen.empty()) return cut;
-  if (!after_seen)
-    seen = std::ranges::count_if(cut.best, [&](const Sample::Find& find) { return Seen(find.id); });
-  seen_hits_ = static_cast<double>(seen) * sample.mean_weight();
+  HeadCount found;
+  HeadCount found_seen;
+  for (const Sample::Find& find : cut.best) {
+    found.Add(find.weight);
+    if (!after_seen && Seen(find.id)) found_seen.Add(find.weight);
+  }
+  const double usual_weight =
+      cut.best.empty() ? sample.mean_weight() : found.estimate() / static_cast<double>(cut.best.size());
+  seen_hits_ = found_seen.estimate() + (static_cast<double>(seen) * usual_weight);
   // A replica that did not know what was seen would let it fill the cap.
   duties_.tests_seen =
       selection_.cap || cut.threshold == kNoThreshold ||

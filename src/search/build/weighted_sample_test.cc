@@ -1,0 +1,60 @@
+#include "search/build/weighted_sample.h"
+
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+namespace genpin {
+namespace {
+
+constexpr size_t kItems = 64'000;
+constexpr size_t kDrawn = kItems / 16;
+
+// Ids are row numbers.
+Items Drawn(const Matrix& catalog, size_t count) {
+  const MatrixView rows = ViewOf(Flat(catalog), catalog.cols());
+  const MatrixView even = ViewOf(Flat(catalog).first(count * catalog.cols()), catalog.cols());
+  const Centroids lists = Centroids::Train(even, 8);
+  WeightedSample sample(even, lists, catalog.rows());
+  sample.Classify(0, rows, lists.AssignAll(rows));
+  sample.Draw(count, 1);
+  sample.Collect(0, rows);
+  std::vector<int64_t> ids(catalog.rows());
+  std::iota(ids.begin(), ids.end(), 0);
+  return std::move(sample).Finish(ids, {});
+}
+
+TEST(WeightedSample, FavoursLongItemsAndItsWeightsStillAddUp) {
+  Matrix catalog = Gaussians(kItems, 16, 1);
+  for (size_t row = 0; row < kItems; row += 20) catalog.row(static_cast<Eigen::Index>(row)) *= 3;
+  const Items sample = Drawn(catalog, kDrawn);
+  ASSERT_EQ(sample.size(), kDrawn);
+  std::array<double, 2> drawn{};
+  std::array<double, 2> weights{};
+  for (size_t i = 0; i < sample.size(); ++i) {
+    EXPECT_TRUE(std::ranges::equal(sample.Row(i), RowOf(catalog, sample.ids[i])));
+    EXPECT_GE(sample.weights[i], 1);
+    EXPECT_LT(sample.weights[i], 5 * 16);
+    const size_t is_long = sample.ids[i] % 20 == 0 ? 1 : 0;
+    ++drawn[is_long];
+    weights[is_long] += sample.weights[i];
+  }
+  EXPECT_GT(drawn[1], 0.4 * kDrawn);
+  EXPECT_NEAR(weights[1] / kItems, 0.05, 0.005);
+  EXPECT_NEAR(weights[0] / kItems, 0.95, 0.08);
+}
+
+TEST(WeightedSample, IsEvenIfItemsAreAlike) {
+  const Items sample = Drawn(Matrix::Zero(kItems, 4), kDrawn);
+  ASSERT_EQ(sample.size(), kDrawn);
+  for (const float weight : sample.weights) EXPECT_NEAR(weight, 16, 1);
+}
+
+TEST(WeightedSample, TakesACatalogOfOne) {
+  const Items sample = Drawn(Gaussians(1, 4, 1), 1);
+  ASSERT_EQ(sample.size(), 1);
+  EXPECT_EQ(sample.weights[0], 1);
+}
+
+}  // namespace
+}  // namespace genpin
