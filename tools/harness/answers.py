@@ -11,6 +11,7 @@ from harness.reference import Query, Reference
 from harness.verdict import Promise, Verdict
 
 RECALL_FLOOR = 0.95
+LEAST_COUNT = 200  # A shorter answer is the head of one this long.
 _VECTOR_TOLERANCE = 1e-3  # of the user vector's length
 _SCORE_TOLERANCE = 0.005  # of |user| x |item|
 _TIE_TOLERANCE = 1e-5  # of the last exact score
@@ -50,7 +51,7 @@ def judge(reference: Reference, exchanges: list[Exchange], down: TakenDown, verd
             verdict.fail(error.promise, f"line {exchange.line}: {error.how}")
             continue
         if len(rows) < (1 if cap else exchange.request.count):
-            _note_recall(exchange, 1.0, verdict)  # It holds every eligible item.
+            _note_recall(exchange, 1.0, 0, verdict)  # It holds every eligible item.
         else:
             query = Query(user, len(rows), exact.min(), partial(owed, rules), cap)
             searches.append((exchange, rows, exact, query))
@@ -61,13 +62,22 @@ def judge(reference: Reference, exchanges: list[Exchange], down: TakenDown, verd
         last = np.maximum(best.last, query.cap.bars(rows, best.rows, best.scores) if query.cap else best.last)
         # Near a score of 0, two sums for one item can differ by more than the tolerance.
         counted = np.isin(rows, best.rows) | (exact >= last - _TIE_TOLERANCE * abs(last))
-        _note_recall(exchange, float(np.mean(counted)), verdict)
+        _note_recall(exchange, float(np.mean(counted)), np.count_nonzero(~counted), verdict)
 
 
-def _note_recall(exchange: Exchange, recall: float, verdict: Verdict) -> None:
+def _note_recall(exchange: Exchange, recall: float, lacking: int, verdict: Verdict) -> None:
     verdict.recalls.append(recall)
-    if recall < RECALL_FLOOR:
+    short = exchange.request.count < LEAST_COUNT
+    if short:
+        verdict.short_recalls.append(recall)
+    if (1 - lacking / LEAST_COUNT if short else recall) < RECALL_FLOOR:
         verdict.fail("recall", f"line {exchange.line}: recall is {recall:.3f}")
+
+
+def judge_mean(verdict: Verdict) -> None:
+    """Call once, when all responses have been judged."""
+    if verdict.short_recalls and (mean := np.mean(verdict.short_recalls)) < RECALL_FLOOR:
+        verdict.fail("recall", f"answers to a count under {LEAST_COUNT} have a mean recall of {mean:.3f}")
 
 
 def _check_form(exchange: Exchange) -> None:

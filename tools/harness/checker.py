@@ -80,6 +80,7 @@ def check(exchanges: list[Exchange], events: np.ndarray, timeline: Timeline, sha
             verdict.fail("cutover", f"generation {generation} was served before its publish began", early)
         elif sample:
             _judge(references(source.export, source.index), sample, timeline.takedowns, verdict)
+    answers.judge_mean(verdict)
     return verdict
 
 

@@ -19,6 +19,7 @@ class Verdict:
     broken: Counter[Promise] = field(default_factory=Counter)
     examples: dict[Promise, list[str]] = field(default_factory=dict)
     recalls: list[float] = field(default_factory=list)
+    short_recalls: list[float] = field(default_factory=list)  # those of them whose mean is promised
 
     def fail(self, promise: Promise, example: str, times: int = 1) -> None:
         self.broken[promise] += times

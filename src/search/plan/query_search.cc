@@ -107,9 +107,9 @@ bool QuerySearch::Choose(std::vector<Hit>& hits, Certificate& certificate) {
 
 // Every reply holds all that it found above its threshold. So above the highest threshold only lost items are
 // lacking, and the certificate bounds the chance that those are many.
-std::optional<Setback> QuerySearch::Settle(std::vector<Hit>& hits, const Extent& extent, uint32_t shards,
-                                           uint64_t most_head) {
-  RoundTerms terms{.caution = sent_.caution, .most_head = most_head, .passed_over = extent.passed_over};
+std::optional<Setback> QuerySearch::Settle(std::vector<Hit>& hits, const Extent& extent, uint32_t shards) {
+  RoundTerms terms{.caution = sent_.caution, .most_head = most_head_, .passed_over = extent.passed_over};
+  if (sent_.caution == Caution::kAnyLook) most_head_ /= 2;
   if (sent_.caution == Caution::kLoose) {
     terms.groups = catalog_.searcher.GroupsIn(shards);
     terms.worst = catalog_.searcher.loss_table().Worst(sent_.extra_depth);

@@ -47,8 +47,7 @@ class QuerySearch {
 
   // Takes the hits and the joint extent of all replies, which covered so many shards. Leaves the answer in
   // `hits`, best first, unless it returns a setback. The next Plan then allows for that.
-  std::optional<Setback> Settle(std::vector<Hit>& hits, const Extent& extent, uint32_t shards,
-                                uint64_t most_head);
+  std::optional<Setback> Settle(std::vector<Hit>& hits, const Extent& extent, uint32_t shards);
 
  private:
   uint32_t wanted() const { return std::max<uint32_t>(count_, kLeastAnswer); }
@@ -71,6 +70,7 @@ class QuerySearch {
   uint32_t limit_;
   Caution caution_;               // of the next round
   std::optional<float> reached_;  // by a whole answer of the last round, which could not be certified
+  uint64_t most_head_ = kMostHead;
   QueryHeader sent_;
 };
 

@@ -60,9 +60,6 @@ SearchBatch::Setbacks SearchBatch::Merge(std::span<const ScanReply> replies,
   for (uint32_t shard = 0; shard < covered.size(); ++shard) {
     if (!covered[shard]) missing.push_back(shard);
   }
-  // Other shards rank other items first, and all rankings share one part of the budget.
-  if (missing_.has_value() && *missing_ != missing) most_head_ /= 2;
-  missing_ = missing;
 
   thread_local std::vector<Hit> hits;
   std::vector<int64_t> ids;
@@ -75,7 +72,7 @@ SearchBatch::Setbacks SearchBatch::Merge(std::span<const ScanReply> replies,
       const Extent own = ConsumeHits(reply, hits);
       extent = {std::max(extent.threshold, own.threshold), extent.passed_over + own.passed_over};
     }
-    if (const auto setback = searches_[i].Settle(hits, extent, covered.size() - missing.size(), most_head_)) {
+    if (const auto setback = searches_[i].Settle(hits, extent, covered.size() - missing.size())) {
       ++setbacks[static_cast<size_t>(*setback)];
       open_.push_back(i);
       continue;

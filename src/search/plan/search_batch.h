@@ -3,7 +3,6 @@
 
 #include <cstdint>
 #include <memory>
-#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -85,8 +84,6 @@ class SearchBatch {
   std::vector<QuerySearch> searches_;
   std::vector<uint32_t> open_;
   Sections sections_;
-  std::optional<std::vector<uint32_t>> missing_;  // shards, in the last round
-  uint64_t most_head_ = kMostHead;
 };
 
 }  // namespace genpin

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 #include <optional>
 #include <utility>
 
@@ -57,7 +56,7 @@ struct Audit::Batch {
   std::vector<Query> queries;
   std::optional<SearchBatch> search;
   Instant give_up;
-  std::vector<double> recalls;
+  std::vector<RecallAlarm::Finding> recalls;
 };
 
 Audit::Audit(Scatter& scatter, Workers& workers, GatewayMetrics& metrics)
@@ -124,7 +123,7 @@ void Audit::Merge(const std::shared_ptr<Batch>& batch, const RoundResult& result
     batch->search->Merge(result.Replies(), [&](size_t query, const Answer& exact) {
       const AuditedAnswer& sample = batch->samples[query];
       if (std::ranges::equal(exact.missing_shards, batch->missing_shards))
-        batch->recalls.push_back(AuditRecall({sample.served, sample.scores, {}}, exact));
+        batch->recalls.push_back({AuditRecall({sample.served, sample.scores, {}}, exact), sample.count});
     });
     if (!batch->search->finished()) return Ask(batch);
     if (!batch->recalls.empty()) Judge(*batch);
@@ -134,14 +133,17 @@ void Audit::Merge(const std::shared_ptr<Batch>& batch, const RoundResult& result
 
 void Audit::Judge(const Batch& batch) {
   const auto count = static_cast<double>(batch.recalls.size());
-  const double worst = std::ranges::min(batch.recalls);
+  double sum = 0;
+  double worst = 1;
+  for (const RecallAlarm::Finding& finding : batch.recalls) {
+    sum += finding.recall;
+    worst = std::min(worst, finding.recall);
+  }
   const size_t under =
       alarm_.Judge(batch.pin.generation->key.id, GatewayGeneration::Of(batch.pin).mean_recall, batch.recalls);
   metrics_.audited.Increment(count);
   metrics_.answers_under_floor.Increment(static_cast<double>(under));
-  metrics_.live_recall.Set(batch.pin.generation->key.id,
-                           std::reduce(batch.recalls.begin(), batch.recalls.end()) / count, worst,
-                           BootClock::now());
+  metrics_.live_recall.Set(batch.pin.generation->key.id, sum / count, worst, BootClock::now());
 }
 
 }  // namespace genpin

@@ -16,24 +16,35 @@ constexpr double kStandardErrors = 4;
 
 }  // namespace
 
-size_t RecallAlarm::Judge(uint64_t generation, double mean_recall, std::span<const double> recalls) {
+size_t RecallAlarm::Judge(uint64_t generation, double mean_recall, std::span<const Finding> findings) {
   if (std::exchange(generation_, generation) != generation) window_.clear();
-  if (mean_recall == 0) {
-    const size_t under = std::ranges::count_if(recalls, [](double recall) { return recall < kRecallFloor; });
-    LOG_IF(ERROR, under > 0) << under << " audited answers of generation " << generation
-                             << " are under the recall floor, the worst at " << std::ranges::min(recalls);
-    return under;
+  size_t under = 0;
+  double worst = 1;
+  for (const Finding& finding : findings) {
+    if (mean_recall > 0 || finding.count < kLeastAnswer) {
+      window_.push_back(finding.recall);
+    } else if (finding.recall < kRecallFloor) {
+      ++under;
+      worst = std::min(worst, finding.recall);
+    }
   }
-  window_.insert(window_.end(), recalls.begin(), recalls.end());
+  LOG_IF(ERROR, under > 0) << under << " audited answers of generation " << generation
+                           << " are under the recall floor, the worst at " << worst;
+  return under + JudgeWindow(mean_recall);
+}
+
+size_t RecallAlarm::JudgeWindow(double mean_recall) {
+  const double promised = mean_recall > 0 ? mean_recall : kRecallFloor;
   if (window_.size() < kWindow) return 0;
   const std::vector<double> window = std::exchange(window_, {});
   const auto count = static_cast<double>(window.size());
   const double mean = std::reduce(window.begin(), window.end()) / count;
   double squares = 0;
   for (const double recall : window) squares += (recall - mean) * (recall - mean);
-  if (mean + (kStandardErrors * std::sqrt(squares) / count) >= mean_recall) return 0;
-  LOG(ERROR) << count << " audited answers of generation " << generation << " have a mean recall of " << mean
-             << ", and it was published for " << mean_recall << "; publish it again with recent histories";
+  if (mean + (kStandardErrors * std::sqrt(squares) / count) >= promised) return 0;
+  LOG(ERROR) << count << " audited answers of generation " << generation_ << " have a mean recall of " << mean
+             << ", and it was published for " << promised
+             << (mean_recall > 0 ? "; publish it again with recent histories" : "");
   return window.size();
 }
 

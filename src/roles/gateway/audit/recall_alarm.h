@@ -5,6 +5,8 @@
 #include <span>
 #include <vector>
 
+#include "search/codes/bars.h"
+
 namespace genpin {
 
 // Judges audited answers by what their generation promises. Not thread-safe.
@@ -13,11 +15,18 @@ class RecallAlarm {
   // A mean is judged over at least this many answers at a time.
   static constexpr size_t kWindow = 128;
 
-  // Logs and returns the number of answers that fell short. With a `mean_recall` of 0, those are the ones
-  // under the floor. Otherwise they are a whole window, if its mean is too low for chance to explain.
-  size_t Judge(uint64_t generation, double mean_recall, std::span<const double> recalls);
+  struct Finding {
+    double recall;
+    uint32_t count = kLeastAnswer;  // of its request
+  };
+  // Logs and returns the number of answers that fell short. A `mean_recall` of 0 promises the floor to each
+  // answer, but to those under kLeastAnswer only on average. A mean falls short for a whole window, if it is
+  // too low for chance to explain.
+  size_t Judge(uint64_t generation, double mean_recall, std::span<const Finding> findings);
 
  private:
+  size_t JudgeWindow(double mean_recall);
+
   uint64_t generation_ = 0;
   std::vector<double> window_;
 };
