@@ -123,7 +123,7 @@ void Crowds::Rotate(uint32_t group, bool kept) {
   RotateJobs(group, kept);
   const size_t axes = CodeAxes(shard_->dim());
   Grow(weights_, crowd_count_ * axes);
-  Grow(weight_rows_, kCrowd * axes);
+  Grow(weight_rows_, (size + kCrowd) * axes);
   for (size_t i = 0; i < crowd_count_; ++i) {
     if (crowds_[i].rules == &shard_->rules().loose()) Fill(crowds_[i], &weights_[i * axes]);
   }
@@ -131,16 +131,18 @@ void Crowds::Rotate(uint32_t group, bool kept) {
 
 void Crowds::Fill(Placed& crowd, CrowdBytes* weights) {
   const size_t axes = crowd.axes;
+  uint8_t* const rows = &weight_rows_[crowd.first * axes];
   for (size_t i = 0; const Member& member : std::span(members).subspan(crowd.first, crowd.size)) {
     const RotatedQueries& rotated = *rotated_[member.reader];
     const auto start = static_cast<uint16_t>((crowd.picks[i] = rotated.picks[member.query]).sieve_start);
     crowd.sieve_starts[0][i] = start;
     crowd.sieve_starts[1][i] = start >> 8U;
-    std::copy_n(&rotated.weights[member.query * axes], axes, &weight_rows_[i++ * axes]);
+    std::copy_n(&rotated.weights[member.query * axes], axes, &rows[i++ * axes]);
   }
   for (size_t axis = 0; axis < axes; axis += 32)
-    kernels_->turn(&weight_rows_[axis], axes, crowd.size, weights + axis);
+    kernels_->turn(&rows[axis], axes, crowd.size, weights + axis);
   crowd.weights = weights;
+  crowd.weight_rows = reinterpret_cast<const int8_t*>(rows);
 }
 
 void Crowds::MoveWindows(size_t first_list) {

@@ -61,6 +61,7 @@ struct Crowd {
   // and the sum of weight times code reach half of its cut times CutUnit.
   std::array<CrowdBytes, 2> sieve_starts;
   const CrowdBytes* weights;  // by axis, signed
+  const int8_t* weight_rows;  // the same, as [size, axes]
   const LookRules* rules;
   size_t axes;
   size_t size;
@@ -75,6 +76,7 @@ struct alignas(64) TilePlan {
   std::span<const uint8_t> blind() const { return {&order[firsts[kBlind]], &order[firsts[kSwept]]}; }
   std::span<const uint8_t> swept() const { return {&order[firsts[kSwept]], &order[firsts[kSkipped]]}; }
 
+  CrowdBytes floors;  // for the kernels' own use
   // The queries by shape, and in their own order within one. After them come any numbers under kCrowd.
   std::array<uint8_t, kCrowd + 64> order;
   std::array<uint8_t, kSkipped + 1> firsts;  // of each shape, in that order
@@ -98,6 +100,7 @@ struct VisitRoom {
   std::array<uint32_t, kMostPairs> pairs;
   // For the kernels' own use.
   std::array<uint16_t, (kCrowd * kTileItems / 32) + 64> parts;
+  std::array<int16_t, kMostPairs> sums;
   std::array<uint32_t, kMostPairs> bits;
   std::array<uint32_t, kMostPairs> firsts;
 };
@@ -122,6 +125,7 @@ struct DealtKernels {
 const DealtKernels& DealtKernelsHere();
 
 extern const DealtKernels kPortableDealtKernels;
+extern const DealtKernels kAvx2DealtKernels;
 // Needs VBMI2 and GFNI too.
 extern const DealtKernels kAvx512DealtKernels;
 

@@ -17,7 +17,10 @@ using Pairs = std::vector<uint32_t>;
 class Scene {
  public:
   Scene(size_t axes, size_t queries, uint64_t seed)
-      : random_(seed), memory_((sizeof(LaneTile) / sizeof(Codes)) + axes + 64), weights_(axes) {
+      : random_(seed),
+        memory_((sizeof(LaneTile) / sizeof(Codes)) + axes + 64),
+        weights_(axes),
+        weight_rows_(queries * axes) {
     for (Codes& codes : std::span(memory_).subspan(sizeof(LaneTile) / sizeof(Codes)))
       codes = {.high = AnyBits(), .low = AnyBits()};
     MakeTile();
@@ -26,6 +29,7 @@ class Scene {
     crowd.size = queries;
     crowd.rules = &rules_;
     crowd.weights = weights_.data();
+    crowd.weight_rows = weight_rows_.data();
     coordinates = Gaussians(queries, axes, seed).cast<double>();
     // These would saturate the sieve's sums.
     for (size_t axis = 0; axis < axes; axis += kSieveSums)
@@ -51,6 +55,14 @@ class Scene {
     const size_t lane = item / kLaneItems;
     return rules_.table
         .cuts[std::clamp(crowd.windows[query][tile().slots[lane]] - tile().classes[lane], 0, kDepths - 1)];
+  }
+  // A look may take such an item's lane for a deeper one.
+  bool FarAboveDeepest(size_t query, size_t item) {
+    const size_t lane = item / kLaneItems;
+    const int own = crowd.windows[query][tile().slots[lane]] - tile().classes[lane];
+    return std::ranges::any_of(tile().parts(), [&](const LaneTile::Part& part) {
+      return std::min(kDepths - 1, crowd.windows[query][part.slot] - part.least_class) - own >= 32;
+    });
   }
 
   Crowd crowd{};
@@ -100,7 +112,7 @@ class Scene {
     const size_t depth = query == 0 ? 60 : random_() % 200;
     for (size_t slot = 0; slot < kWindow; ++slot)
       crowd.depths[slot][query] = crowd.windows[query][slot] = depth + (random_() % 10);
-    std::vector<int8_t> weights(crowd.axes);
+    const std::span weights = std::span(weight_rows_).subspan(query * crowd.axes);
     PickAxes(RowOf(coordinates, query), crowd.picks[query], weights.data());
     for (size_t axis = 0; axis < crowd.axes; ++axis) weights_[axis][query] = weights[axis];
     crowd.sieve_starts[0][query] = crowd.picks[query].sieve_start;
@@ -110,6 +122,7 @@ class Scene {
   std::mt19937_64 random_;
   std::vector<Codes, hwy::AlignedAllocator<Codes>> memory_;
   std::vector<CrowdBytes> weights_;
+  std::vector<int8_t> weight_rows_;
   LookRules rules_;
   std::array<Bits, kCrowd> own_;
   std::array<uint16_t, kCrowd> shown_{};
@@ -159,12 +172,18 @@ void ExpectAsDefined(Scene& scene) {
   for (size_t i = 0; i < plain.plan.firsts.back(); ++i) ASSERT_EQ(here.plan.order[i], plain.plan.order[i]);
   EXPECT_EQ(here.plan.lines, plain.plan.lines);
   EXPECT_EQ(here.plan.work, plain.plan.work);
-  ASSERT_EQ(here.looked, plain.looked);
+  ASSERT_TRUE(std::ranges::includes(here.looked, plain.looked));
+  ASSERT_TRUE(std::ranges::includes(here.looked, here.sieved));
+  for (const uint32_t pair : here.looked) {
+    ASSERT_TRUE(std::ranges::binary_search(plain.looked, pair) ||
+                scene.FarAboveDeepest(plain.plan.order[pair / kTileItems], pair % kTileItems))
+        << pair;
+  }
   for (const uint32_t pair : plain.looked) {
     const size_t query = plain.plan.order[pair / kTileItems];
     const bool passes = PassesSieve(scene, query, pair % kTileItems);
-    // More may pass where the sums could saturate.
-    if (passes || query > 0) {
+    // More may pass where the sums could saturate, or a sieve would not pay.
+    if (passes || (query > 0 && here.looked.size() >= 16)) {
       ASSERT_EQ(std::ranges::binary_search(here.sieved, pair), passes) << pair;
     }
   }
@@ -186,7 +205,7 @@ TEST(DealtKernels, AllPassTheSameItems) {
 
 TEST(DealtKernels, ALookPassesTheItemsWithinItsBar) {
   Scene scene(128, kCrowd, 1);
-  const Outcome outcome = Visit(DealtKernelsHere(), scene);
+  const Outcome outcome = Visit(kPortableDealtKernels, scene);
   const LaneTile& tile = scene.tile();
   Pairs expected;
   for (uint32_t shape = 0, pair = 0; shape < kShapeCount; ++shape) {

@@ -21,6 +21,8 @@ namespace hn = hwy::HWY_NAMESPACE;
 const DealtKernels* DealtKernelsHere() {
 #if HWY_ARCH_X86_64 && HWY_TARGET < HWY_AVX3
   return &kAvx512DealtKernels;
+#elif HWY_ARCH_X86_64 && HWY_TARGET <= HWY_AVX2
+  return &kAvx2DealtKernels;
 #else
   return &kPortableDealtKernels;
 #endif
