@@ -135,6 +135,7 @@ def test_one_table_may_hold_the_vectors_too(tmp_path):
         ({"item_id": IDS}, "no attribute"),
         ({"creator": IDS}, "item_id is not among its columns (creator)"),
         ({"item_id": IDS, "a": [[0.5]] * 4}, "column a is list<element: double>"),
+        ({"item_id": IDS, "a": pa.array(['["DE"]'] * 4, pa.json_())}, "column a is JSON"),
         ({"item_id": IDS, "a": [{"b": 1}] * 4}, "column a is struct"),
         ({"item_id": IDS, "a": [b"\xff"] * 4}, "column a cannot be read as a string"),
         ({"item_id": IDS, "a": [Decimal(2**70)] * 4}, "column a cannot be read as an int64"),

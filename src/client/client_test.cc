@@ -56,6 +56,19 @@ TEST_P(ClientTest, GivesEachQueryItsOwnAnswerFromAllGateways) {
   EXPECT_EQ(second.received, 500);
 }
 
+TEST_P(ClientTest, RefusesTheAnswerOfAGatewayThatIgnoredAField) {
+  const auto client = Connect({first.grpc});
+  std::array<v1::CandidatesRequest, 4> requests;
+  requests[0].add_filter();
+  requests[1].mutable_cap();
+  requests[2].set_exclude_bloom("x");
+  requests[3].set_min_position(1);
+  for (const v1::CandidatesRequest& request : requests)
+    EXPECT_EQ(client->Get(request).status().code(), StatusCode::kUnimplemented);
+  requests[0].mutable_filter(0)->add_none_of("\xff");
+  EXPECT_EQ(client->Get(requests[0]).status().code(), StatusCode::kInvalidArgument);
+}
+
 TEST_P(ClientTest, RetriesWhatIsUnavailableButNotOverload) {
   const auto client = Connect({first.grpc, second.grpc});
   first.refuse_with = second.refuse_with = StatusCode::kResourceExhausted;

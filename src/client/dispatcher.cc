@@ -38,7 +38,13 @@ bool MayRetry(const absl::Status& status) {
 // A gateway cannot read a message with such a string, and would end the stream for the other requests too.
 bool HasBrokenText(const v1::CandidatesRequest& request) {
   const auto broken = [](const std::string& text) { return ValidUtf8(text) != text; };
-  return broken(request.model()) || std::ranges::any_of(request.features(), [&](const auto& feature) {
+  const auto in_condition = [&](const v1::Condition& condition) {
+    return broken(condition.attribute()) || std::ranges::any_of(condition.any_of(), broken) ||
+           std::ranges::any_of(condition.none_of(), broken);
+  };
+  return broken(request.model()) || std::ranges::any_of(request.filter(), in_condition) ||
+         (request.has_cap() && broken(request.cap().attribute())) ||
+         std::ranges::any_of(request.features(), [&](const auto& feature) {
            return broken(feature.first) || std::ranges::any_of(feature.second.strings(), broken);
          });
 }
@@ -182,8 +188,9 @@ void Dispatcher::Send(std::vector<ClientQuery> queries) {
         refused.emplace_back(&queries[i], std::move(room));
         continue;
       }
-      attempts[i - refused.size()] = Launch(
-          {std::move(attempts[i]), std::move(queries[i].done), queries[i].request.tag()}, gateway, now);
+      attempts[i - refused.size()] = Launch({std::move(attempts[i]), std::move(queries[i].done),
+                                             queries[i].request.tag(), FieldsToConfirm(queries[i].request)},
+                                            gateway, now);
     }
     attempts.resize(queries.size() - refused.size());
     if (const std::optional<size_t> failed = attempts.empty() ? std::nullopt : balancer_.ToProbe(now)) {
@@ -201,7 +208,8 @@ void Dispatcher::Send(std::vector<ClientQuery> queries) {
 absl::Status Dispatcher::CheckRoomFor(const Attempt& attempt) const {
   if (closing_) return Closed();
   if (attempt.request == nullptr)
-    return absl::InvalidArgumentError("the model, a feature's name or one of its strings is not UTF-8");
+    return absl::InvalidArgumentError(
+        "a string in the model, the features, the filter or the cap is not UTF-8");
   if (attempt.request->size() > kMaxRequestBytes)
     return absl::InvalidArgumentError("the request is over 4 MB");
   if (flights_.size() >= kMaxFlights) return absl::ResourceExhaustedError("too many requests in flight");
@@ -247,6 +255,8 @@ void Dispatcher::OnAnswer(uint64_t tag, v1::CandidatesResponse& response) {
   if (now > flight->attempt.deadline) {
     return flight->done({.status = TimedOut(*flight), .gateway = flight->name, .received = received});
   }
+  if (absl::Status applied = CheckApplied(flight->to_confirm, response); !applied.ok())
+    return flight->done({.status = std::move(applied), .gateway = flight->name, .received = received});
   response.set_tag(flight->callers_tag);
   flight->done({.response = &response, .gateway = flight->name, .received = received});
 }

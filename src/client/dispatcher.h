@@ -13,6 +13,7 @@
 #include "client/balancer.h"
 #include "client/client.h"
 #include "client/link.h"
+#include "io/grpc/applied_fields.h"
 #include "io/net/look_up.h"
 
 namespace genpin {
@@ -34,6 +35,7 @@ class Dispatcher final : public Client {
     Attempt attempt;
     std::function<void(const Outcome&)> done;
     uint64_t callers_tag = 0;
+    FieldNumbers to_confirm;
     Instant sent;
     absl::InlinedVector<size_t, 3> tried;  // gateways; the last one has the attempt
     size_t name = 0;                       // of that one

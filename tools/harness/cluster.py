@@ -265,7 +265,13 @@ class Cluster:
     def start_load(self, export: Export, rate: int, seconds: int, *flags: object, gateway: str = "") -> Load:
         """To all of the cluster's gateways, unless the address of one is given."""
         record = self.directory / f"record-{len(self._children)}.jsonl"
-        traffic = ["--requests", export.requests, "--rate", rate, "--seconds", seconds]
+        traffic = [
+            "--rate",
+            rate,
+            "--seconds",
+            seconds,
+            *([] if "--requests" in flags else ["--requests", export.requests]),
+        ]
         target = ["--gateway", gateway] if gateway else ["--cluster", self.directory]
         self._children.append(program.start("load", *target, *traffic, "--record", record, "--json", *flags))
         return Load(self._children[-1], record)

@@ -17,7 +17,8 @@ _REQUEST_FIELDS = """item_ids weights count exclude_item_ids min_generation requ
 _CONDITION_FIELDS = "attribute any_of none_of min max any_of_ints none_of_ints allow_missing"
 _RESPONSE_FIELDS = """generation item_ids scores partial missing_shards user_vector tag currency training_run
     applied_fields position"""
-_CONFIRMED_FIELDS = {"filter": 12, "cap": 16, "exclude_bloom": 19}
+_UNSET: tuple[object, ...] = None, [], "", 0, "0"
+_CONFIRMED_FIELDS = {"filter": 12, "cap": 16, "min_position": 17, "exclude_bloom": 19}
 
 EVENT = np.dtype(
     [
@@ -110,7 +111,7 @@ class Request:
             filter=list(map(Condition.from_json, get("filter", []))),
             cap=Cap(cap["attribute"], int(cap["most"])) if (cap := get("cap")) else None,
             exclude_bloom=base64.urlsafe_b64decode(get("exclude_bloom", "") + "=="),
-            to_confirm={number for name, number in _CONFIRMED_FIELDS.items() if get(name)},
+            to_confirm={number for name, number in _CONFIRMED_FIELDS.items() if get(name) not in _UNSET},
         )
 
 

@@ -2,6 +2,7 @@
 
 from genpin._async_client import AsyncClient
 from genpin._client import Client
+from genpin._filters import Cap, Condition
 from genpin._messages import Candidates, Refused, Request
 from genpin._seen import SeenFilter
 from genpin._string_ids import hash_catalog, hash_id
@@ -9,7 +10,9 @@ from genpin._string_ids import hash_catalog, hash_id
 __all__ = [
     "AsyncClient",
     "Candidates",
+    "Cap",
     "Client",
+    "Condition",
     "Refused",
     "Request",
     "SeenFilter",

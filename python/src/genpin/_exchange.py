@@ -16,6 +16,7 @@ from genpin._messages import (
     decode_error,
     decode_refusal,
     encode,
+    ignored_field,
 )
 from genpin.v1 import candidates_pb2 as pb
 
@@ -104,6 +105,9 @@ class Exchange:
         return self.outcomes[0]
 
     def receive(self, response: pb.CandidatesResponse) -> None:
+        request = self._pending.get(response.tag)
+        if request is not None and (refusal := ignored_field(request, response)):
+            self._refuse([response.tag], refusal)
         answer = decode(response)
         # gRPC checked the deadline too, but this process may have been paused since.
         if now() <= self._deadline and self._pending.pop(response.tag, None) is not None:

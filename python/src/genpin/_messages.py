@@ -7,6 +7,8 @@ from typing import Any
 
 import grpc
 
+from genpin._filters import Cap, Condition, encode_bloom, encode_cap, encode_filter
+from genpin._seen import SeenFilter
 from genpin._values import as_list, in_order, int64s, plain_value
 from genpin.v1 import candidates_pb2 as pb
 
@@ -26,6 +28,10 @@ class Request:
     require_complete: bool = False  # refuse rather than answer in part
     return_user_vector: bool = False
     model: str = ""
+    filter: Collection[Condition] = ()  # all must hold
+    cap: Cap | None = None
+    exclude_bloom: SeenFilter | bytes | None = None
+    min_position: int = 0  # of the item log; wait for it, or else refuse
 
     def __repr__(self) -> str:
         # Requests end up in logs and tracebacks, where a viewing history must not.
@@ -42,6 +48,8 @@ class Candidates:
     partial: bool
     missing_shards: list[int]
     user_vector: list[float]  # empty unless asked for
+    training_run: str = ""  # A gateway before 0.6 does not tell.
+    position: int = 0  # Every covered shard had the item log up to here.
 
 
 class Refused(Exception):
@@ -92,6 +100,19 @@ _FIELDS: dict[str, tuple[Callable[[Any], Any], str]] = {
     "require_complete": (plain_value, "True or False"),
     "return_user_vector": (plain_value, "True or False"),
     "model": (plain_value, "a string"),
+    "filter": (
+        encode_filter,
+        "a list of Conditions, whose lists hold strings or 64-bit integers, whose any_of is not empty, "
+        "and whose min and max are datetimes or numbers that a float holds exactly",
+    ),
+    "min_position": (plain_value, "a whole number"),
+    "cap": (encode_cap, "a Cap with a whole number"),
+    "exclude_bloom": (encode_bloom, "a SeenFilter, or its bytes"),
+}
+# A gateway before 0.6 would ignore these, and not say so.
+_TO_CONFIRM = {
+    pb.CandidatesRequest.DESCRIPTOR.fields_by_name[name].number
+    for name in ("filter", "cap", "exclude_bloom", "min_position")
 }
 
 
@@ -111,6 +132,14 @@ def encode(request: Request) -> pb.CandidatesRequest:
         raise ValueError(f"{name} must be {_FIELDS[name][1]}") from None  # The cause would quote the value.
 
 
+def ignored_field(request: pb.CandidatesRequest, response: pb.CandidatesResponse) -> Refused | None:
+    for sent, _ in request.ListFields():
+        if sent.number in _TO_CONFIRM and sent.number not in response.applied_fields:
+            message = f"the gateway is too old to know `{sent.name}`, and ignored it; upgrade it"
+            return Refused(grpc.StatusCode.UNIMPLEMENTED, message)
+    return None
+
+
 def decode(response: pb.CandidatesResponse) -> Candidates:
     return Candidates(
         response.generation,
@@ -119,6 +148,8 @@ def decode(response: pb.CandidatesResponse) -> Candidates:
         response.partial,
         response.missing_shards[:],
         response.user_vector[:],
+        response.training_run,
+        response.position,
     )
 
 

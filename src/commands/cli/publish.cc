@@ -12,6 +12,7 @@
 #include "commands/cli/command.h"
 #include "commands/cli/follow_rollout.h"
 #include "commands/cli/progress_bar.h"
+#include "roles/controller/cutover/attribute_hold.h"
 #include "roles/controller/cutover/holds.h"
 #include "roles/node/loading/memory.h"
 #include "rollout/items/item_gap.h"
@@ -60,6 +61,7 @@ absl::Status ForetellHolds(const StoreLayout& catalog, const CheckedPair& pair, 
        std::vector<Objection>{{objection::kSmall, options.accept_cost ? "" : LosesCatalog(profiles)},
                               {objection::kRolledBack, WasRolledBack(profiles)},
                               {objection::kOlder, options.allow_older ? "" : IsOlder(profiles, {})},
+                              {objection::kRequiredFilter, DropsRequiredFilters(profiles)},
                               {objection::kQuality, AnswersWorse(profiles)},
                               {objection::kQuality, LooksUnwritten(profiles)},
                               {objection::kQuality, IsDoubted(profiles)}}) {
@@ -83,7 +85,8 @@ absl::Status CheckMayStage(Operator& cluster, const pb::Manifest& manifest, cons
 auto Choices(const pb::Manifest& manifest) {
   const pb::SearchSettings& settings = manifest.calibration().settings();
   return std::tuple(manifest.pair_digest(), manifest.index().shards_size(),
-                    manifest.tower_ports().SerializeAsString(), settings.exact(), settings.mean_recall());
+                    manifest.tower_ports().SerializeAsString(), settings.exact(), settings.mean_recall(),
+                    manifest.index().attributes_digest(), absl::StrJoin(manifest.required_filters(), ","));
 }
 
 // The checks take a core for minutes in all, and this machine may be serving. So each step leaves a core idle
@@ -219,6 +222,10 @@ const Command kPublish(21, [](CLI::App& app) {
       ->envname("GENPIN_UNSEALED");
   command.add_option("--bounded-feature", options.bounded_features,
                      "A feature that gets no new values, so that the tower need not take any");
+  command
+      .add_option("--require-filter", options.required_filters,
+                  "Refuse requests without a condition on each of these attributes, as regions,age_rating")
+      ->delimiter(',');
   command.add_option("--tower-run", options.tower_run, "The training run of a tower that has no metadata");
   AddPortFlags(command, options.ports);
   CLI::Option* exact =

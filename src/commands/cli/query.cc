@@ -4,6 +4,7 @@
 #include "absl/strings/str_format.h"
 #include "absl/strings/str_join.h"
 #include "absl/strings/str_split.h"
+#include "base/file.h"
 #include "base/json.h"
 #include "base/status.h"
 #include "client/client.h"
@@ -20,6 +21,9 @@ struct QueryFlags {
   std::vector<float> weights;
   std::string exclude;
   std::string features;
+  std::optional<std::string> filter;
+  std::optional<std::string> cap;
+  Path exclude_bloom;
   uint32_t count = 0;
   uint64_t min_generation = 0;
   uint64_t min_position = 0;
@@ -38,11 +42,32 @@ absl::Status ParseIds(std::string_view flag, std::string_view list,
   return absl::OkStatus();
 }
 
+// From the flag that has the field's name.
+absl::Status AddJson(std::string_view field, std::string_view value, v1::CandidatesRequest& request) {
+  v1::CandidatesRequest part;
+  const std::string json = absl::StrFormat(R"({"%s":%s})", field, value);
+  RETURN_IF_ERROR(Annotate(ReadJson(json, UnknownFields::kRefuse, part), absl::StrCat("--", field)));
+  request.MergeFrom(part);
+  return absl::OkStatus();
+}
+
+absl::Status ParseCap(std::string_view text, v1::Cap& cap) {
+  const size_t sign = text.rfind('=');
+  uint32_t most = 0;
+  if (sign == std::string_view::npos || !absl::SimpleAtoi(text.substr(sign + 1), &most))
+    return absl::InvalidArgumentError("--cap takes an attribute and a number, as creator=3");
+  cap.set_attribute(text.substr(0, sign));
+  cap.set_most(most);
+  return absl::OkStatus();
+}
+
 absl::StatusOr<v1::CandidatesRequest> RequestOf(const QueryFlags& flags) {
   v1::CandidatesRequest request;
-  if (!flags.features.empty()) {
-    const std::string json = absl::StrCat(R"({"features":)", flags.features, "}");
-    RETURN_IF_ERROR(Annotate(ReadJson(json, UnknownFields::kRefuse, request), "--features"));
+  if (!flags.features.empty()) RETURN_IF_ERROR(AddJson("features", flags.features, request));
+  if (flags.filter) RETURN_IF_ERROR(AddJson("filter", *flags.filter, request));
+  if (flags.cap) RETURN_IF_ERROR(ParseCap(*flags.cap, *request.mutable_cap()));
+  if (!flags.exclude_bloom.empty()) {
+    ASSIGN_OR_RETURN(*request.mutable_exclude_bloom(), ReadFile(flags.exclude_bloom));
   }
   RETURN_IF_ERROR(ParseIds("--history", flags.history, *request.mutable_item_ids()));
   RETURN_IF_ERROR(ParseIds("--exclude", flags.exclude, *request.mutable_exclude_item_ids()));
@@ -88,6 +113,12 @@ void AddQuery(CLI::App& app) {
   command.add_option("--exclude", flags->exclude, "Item ids to leave out");
   command.add_option("--features", flags->features,
                      R"(Further tower inputs, as {"hour": {"floats": [20.5]}})");
+  command.add_option("--filter", flags->filter,
+                     R"(Conditions that must all hold, as [{"attribute": "regions", "any_of": ["DE"]}])");
+  command.add_option("--cap", flags->cap, "The most items with one value of an attribute, as creator=3");
+  command
+      .add_option("--exclude-bloom", flags->exclude_bloom, "A file with a Bloom filter of ids to leave out")
+      ->check(CLI::ExistingFile);
   command.add_option("--count", flags->count, "Items to return; 200 if not given");
   command.add_option("--min-generation", flags->min_generation, "Fail rather than answer from an older one");
   command.add_option("--min-position", flags->min_position,

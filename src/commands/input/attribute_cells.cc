@@ -124,6 +124,13 @@ Cells Scalars(const ArrayPtr& stored, pb::Attribute::Type type) {
 }  // namespace
 
 absl::StatusOr<std::optional<pb::Attribute>> AttributeOf(const arrow::Field& field) {
+  // As a string, ["DE"] would pass a none_of for DE.
+  if (const auto* extension = dynamic_cast<const arrow::ExtensionType*>(field.type().get());
+      extension != nullptr && extension->extension_name() == "arrow.json") {
+    return absl::InvalidArgumentError(
+        absl::StrCat("column ", field.name(),
+                     " is JSON, as fastparquet saves lists; save it with engine=\"pyarrow\", or drop it"));
+  }
   const arrow::DataType& outer = Plain(*field.type());
   const arrow::DataType& inner = IsList(outer) ? Plain(*outer.field(0)->type()) : outer;
   if (inner.id() == arrow::Type::NA) return std::nullopt;

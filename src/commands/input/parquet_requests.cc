@@ -10,11 +10,13 @@
 #include <cmath>
 
 #include "absl/algorithm/container.h"
+#include "absl/strings/escaping.h"
 #include "absl/strings/str_format.h"
 #include "absl/strings/str_join.h"
 #include "base/json.h"
 #include "base/status.h"
 #include "base/text.h"
+#include "commands/input/ids.h"
 #include "commands/input/parquet_table.h"
 #include "genpin/v1/candidates.pb.h"
 #include "google/protobuf/wrappers.pb.h"
@@ -43,7 +45,13 @@ std::string Object(const arrow::StructScalar& fields) {
   for (int i = 0; i < fields.type->num_fields(); ++i) {
     // A struct has every key that any row has, with null where this row lacks it.
     if (!fields.value[i]->is_valid) continue;
-    members.push_back(absl::StrCat(Quoted(fields.type->field(i)->name()), ":", Json(*fields.value[i])));
+    const std::string& name = fields.type->field(i)->name();
+    const arrow::Type::type type = fields.value[i]->type->id();
+    const auto* bytes = dynamic_cast<const arrow::BaseBinaryScalar*>(fields.value[i].get());
+    const bool is_bitset = bytes != nullptr && !arrow::is_string(type) && type != arrow::Type::STRING_VIEW &&
+                           PlainName(name) == "excludebloom";
+    members.push_back(absl::StrCat(
+        Quoted(name), ":", is_bitset ? Quoted(absl::Base64Escape(bytes->view())) : Json(*fields.value[i])));
   }
   return absl::StrCat("{", absl::StrJoin(members, ","), "}");
 }

@@ -38,6 +38,7 @@ std::unique_ptr<parquet::arrow::FileReader> OpenReader(const Path& file, size_t 
   properties.set_page_checksum_verification(true);
   parquet::ArrowReaderProperties streaming;
   streaming.set_pre_buffer(false);
+  streaming.set_arrow_extensions_enabled(true);  // Otherwise JSON would pass for plain strings.
   // Spark's times. In nanoseconds, the year 9999 would wrap around.
   streaming.set_coerce_int96_timestamp_unit(arrow::TimeUnit::MICRO);
   streaming.set_batch_size(static_cast<int64_t>(batch_rows));

@@ -1,5 +1,7 @@
 #include "commands/publish/publish.h"
 
+#include <set>
+
 #include "absl/strings/str_format.h"
 #include "base/parallel_try.h"
 #include "base/status.h"
@@ -12,6 +14,7 @@
 #include "commands/publish/tower_checks/sample.h"
 #include "commands/publish/tower_checks/tower_trial.h"
 #include "rollout/manifest/manifest.h"
+#include "search/filter/attributes.h"
 #include "search/fit/fit.h"
 #include "search/format/local_index.h"
 #include "tower/ports.h"
@@ -90,6 +93,18 @@ absl::Status CompareWithEarlier(const PublishOptions& options, const StoreLayout
                              pair);
 }
 
+absl::Status RequireFilters(const std::vector<std::string>& names, pb::Manifest& manifest) {
+  for (const std::string& name : std::set(names.begin(), names.end())) {
+    if (!FindAttribute(manifest.index().attributes(), name)) {
+      return absl::InvalidArgumentError(absl::StrFormat(
+          "--require-filter: the index has no attribute \"%s\"; give it to `index build --attributes`",
+          name));
+    }
+    manifest.add_required_filters(name);
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::StatusOr<CheckedPair> CheckPair(const PublishOptions& options, const StoreLayout& catalog,
@@ -99,6 +114,7 @@ absl::StatusOr<CheckedPair> CheckPair(const PublishOptions& options, const Store
   ASSIGN_OR_RETURN(*manifest.mutable_index(), ReadIndexDescription(options.index));
   manifest.set_format(kManifestFormat);
   manifest.set_training_run(manifest.index().training_run());
+  RETURN_IF_ERROR(RequireFilters(options.required_filters, manifest));
   progress("Trying the tower", 0);
   ASSIGN_OR_RETURN(TowerTrial trial, TryTower(options, manifest));
   pair.notes = trial.notes;

@@ -27,6 +27,7 @@ struct PublishOptions {
   pb::TowerPorts ports;   // those that the operator stated
   FitOptions search;
   std::vector<std::string> bounded_features;  // the tower may fail on values of these that the sample lacks
+  std::vector<std::string> required_filters;
   bool unsealed = false;
   bool allow_weak_pair = false;
   // Each lets that half of an unsealed export be an earlier run's. They are off because a late job looks the

@@ -9,6 +9,7 @@
 
 #include "absl/container/flat_hash_set.h"
 #include "absl/container/inlined_vector.h"
+#include "absl/strings/escaping.h"
 
 namespace genpin {
 namespace {
@@ -76,8 +77,10 @@ class Filler {
   bool on_array_end(size_t, Error&) { return std::exchange(at_.inside, false); }
 
   bool on_string(Text text, size_t, Error&) {
-    if (Expected() == Field::CPPTYPE_STRING)
+    if (Expected() == Field::CPPTYPE_STRING) {
+      if (at_.field->type() == Field::TYPE_BYTES) return PutBytes(text);
       return Put<std::string>(&Reflection::SetString, &Reflection::AddString, text);
+    }
     if (int64_t number = 0; ParseWhole(text, number))
       return (number != 0 || text == "0") && PutInteger(number);
     uint64_t large = 0;
@@ -133,8 +136,7 @@ class Filler {
   // The type of the single value that may stand here, or 0.
   int Expected() const {
     const Field* field = at_.field;
-    if (field == nullptr || field->is_repeated() != at_.inside || field->type() == Field::TYPE_BYTES)
-      return 0;
+    if (field == nullptr || field->is_repeated() != at_.inside) return 0;
     return field->cpp_type();
   }
 
@@ -163,6 +165,14 @@ class Filler {
       default:
         return false;
     }
+  }
+
+  // Abseil also takes spaces, and dots for padding.
+  bool PutBytes(std::string_view text) {
+    std::string bytes;
+    return absl::Base64Unescape(text, &bytes) && text.size() == (bytes.size() + 2) / 3 * 4 &&
+           text.size() - (text.find_last_not_of('=') + 1) == (3 - (bytes.size() % 3)) % 3 &&
+           Put<std::string>(&Reflection::SetString, &Reflection::AddString, std::move(bytes));
   }
 
   // Protobuf reads a float through a double too.

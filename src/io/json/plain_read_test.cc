@@ -18,12 +18,13 @@ using Tokens = std::vector<std::string>;
 const Tokens kRequest = absl::StrSplit(
     R"({ "item_ids": [ 9007199254740993 , "-2" ] , "weights": [ 0.1 , 3 ] , "count": 7 , "tag": "18446744073709551615" , )"
     R"("excludeItemIds": null , "model": "ä" , "requireComplete": true , "features": { "a": { "doubles": [ 1e-3 ] , )"
-    R"("ints": [ ] } , "b": { "strings": [ "x" ] } , "c": { } } , "timeout_ms": 5 })",
+    R"("ints": [ ] } , "b": { "strings": [ "x" ] } , "c": { } } , "timeout_ms": 5 , )"
+    R"("filter": [ { "attribute": "a" , "min": 0 , "anyOf": [ "x" ] } ] , "cap": { "most": 1 } , "excludeBloom": "+/8=" })",
     ' ');
 const Tokens kOddities = absl::StrSplit(
     R"(0 -0 "-0" -0.0 "" "007" 007 "+1" "1.0" 1.0 1e2 1e39 3.4028235e38 1e400 1e-400 1e-46 4294967296 -1 "-1" "NaN" NaN )"
     R"(9223372036854775808 -9223372036854775809 18446744073709551616 7.038531e-26 "true" false "\u00e4" "\n" "a\"b" "\u0031" )"
-    R"("\ud800" "itemIds": "ItemIds": "key": "value": "\u0061": '1' {} [] [[]] [null] [{}] /**/ )"
+    R"("\ud800" "itemIds": "ItemIds": "key": "value": "\u0061": '1' {} [] [[]] [null] [{}] /**/ "AA.." "AA" "AB==" "-_8=" "AA=A" )"
     "\"\xff\" \"\t\" \"\x7f\" \f",
     ' ');
 

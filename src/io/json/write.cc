@@ -3,11 +3,13 @@
 #include <algorithm>
 #include <bit>
 #include <boost/endian/conversion.hpp>
+#include <boost/json/serialize.hpp>
 #include <charconv>
 #include <cmath>
 #include <utility>
 
 #include "absl/log/check.h"
+#include "absl/strings/escaping.h"
 #include "absl/strings/str_cat.h"
 #include "google/protobuf/json/json.h"
 
@@ -92,14 +94,15 @@ void AppendList(std::string_view name, const google::protobuf::RepeatedField<Num
 
 std::string ResponseJson(const v1::CandidatesResponse& response) {
   std::string json;
-  json.reserve(128 + (kLongestNumber * (2 * response.item_ids_size() + response.user_vector_size())));
+  json.reserve(256 + (kLongestNumber * (2 * response.item_ids_size() + response.user_vector_size())));
   absl::StrAppend(&json, R"({"generation":")", response.generation(), "\"");
   AppendList("itemIds", response.item_ids(), json);
   AppendList("scores", response.scores(), json);
   absl::StrAppend(&json, R"(,"partial":)", response.partial() ? "true" : "false");
   AppendList("missingShards", response.missing_shards(), json);
   AppendList("userVector", response.user_vector(), json);
-  // Only on request, since strict parsers refuse a field that their schema lacks.
+  absl::StrAppend(&json, R"(,"trainingRun":)", boost::json::serialize(response.training_run()));
+  if (!response.applied_fields().empty()) AppendList("appliedFields", response.applied_fields(), json);
   if (response.has_currency()) {
     absl::StrAppend(&json, R"(,"currency":{"currentMs":)", response.currency().current_ms(),
                     R"(,"takedownVersion":")", response.currency().takedown_version(), "\"}");
@@ -114,6 +117,8 @@ std::string RequestJson(v1::CandidatesRequest request) {
   AppendList("itemIds", std::exchange(*request.mutable_item_ids(), {}), lists);
   AppendList("weights", std::exchange(*request.mutable_weights(), {}), lists);
   AppendList("excludeItemIds", std::exchange(*request.mutable_exclude_item_ids(), {}), lists);
+  if (const std::string bloom = std::exchange(*request.mutable_exclude_bloom(), {}); !bloom.empty())
+    absl::StrAppend(&lists, R"(,"excludeBloom":")", absl::Base64Escape(bloom), "\"");
   std::string rest;
   CHECK_OK(google::protobuf::json::MessageToJsonString(request, &rest));
   lists.front() = '{';

@@ -17,6 +17,8 @@ TEST(ResponseJson, ProtobufReadsBackEveryFieldExactly) {
   response.set_tag(1);
   response.mutable_currency()->set_current_ms(3);
   response.mutable_currency()->set_takedown_version(2);
+  response.set_training_run("\"ä\\\n");
+  response.add_applied_fields(12);
   response.set_partial(true);
   response.add_missing_shards(63);
   response.add_item_ids(INT64_MIN);
@@ -44,6 +46,7 @@ TEST(ResponseJson, ProtobufReadsBackEveryFieldExactly) {
 TEST(RequestJson, ProtobufReadsItBack) {
   v1::CandidatesRequest full;
   full.add_item_ids(INT64_MIN);
+  full.set_exclude_bloom("\xff\xfe");
   full.add_weights(0.1F);
   full.add_exclude_item_ids(3);
   (*full.mutable_features())["a"].add_strings("\"");

@@ -19,6 +19,9 @@ absl::StatusOr<std::unique_ptr<Resident>> GatewayGeneration::Load(const LocalGen
                                                       " dimensions and the index has ",
                                                       loaded->searcher->dim(), "; publish a matching pair"));
   }
+  loaded->training_run = files.manifest->training_run();
+  loaded->required_filters.assign(files.manifest->required_filters().begin(),
+                                  files.manifest->required_filters().end());
   loaded->mean_recall = files.manifest->calibration().settings().mean_recall();
   loaded->bytes = loaded->tower->session()->resident_bytes() + SampleLoadBytes(files.manifest->index());
   return loaded;

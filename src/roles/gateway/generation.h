@@ -1,6 +1,8 @@
 #pragma once
 
 #include <memory>
+#include <string>
+#include <vector>
 
 #include "absl/status/statusor.h"
 #include "roles/gateway/scatter/round.h"
@@ -28,6 +30,8 @@ struct GatewayGeneration : Resident {
 
   std::shared_ptr<const Tower> tower;
   std::shared_ptr<const Searcher> searcher;
+  std::string training_run;
+  std::vector<std::string> required_filters;
   double mean_recall = 0;  // 0 if each answer has the floor
 };
 

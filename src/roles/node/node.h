@@ -112,6 +112,7 @@ struct LoadReport {
   uint64_t answers_under_floor = 0;  // audited answers under the recall floor, since the node started
   bool refusing = false;             // these two are set by the node, as in its status
   bool just_ready = false;
+  std::vector<std::string> attributes_in_use;
 };
 
 struct MemoryRoom {

@@ -127,7 +127,9 @@ Profile ProfileOf(const pb::Manifest& manifest) {
           .quality = manifest.quality(),
           .judgement = manifest.judgement(),
           .tower_bytes = tower_bytes,
-          .zeros = {manifest.index().zero_rows(), manifest.tower_blank_bytes()}};
+          .zeros = {manifest.index().zero_rows(), manifest.tower_blank_bytes()},
+          .attributes = manifest.index().attributes(),
+          .required_filters = manifest.required_filters()};
 }
 
 std::string LosesCatalog(const Profiles& profiles) {

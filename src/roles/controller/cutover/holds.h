@@ -31,6 +31,8 @@ struct Profile {
     pb::ZeroRows of_items;
     uint64_t tower_bytes = 0;
   } zeros;
+  google::protobuf::RepeatedPtrField<pb::Attribute> attributes;
+  google::protobuf::RepeatedPtrField<std::string> required_filters;
   Precedent precedent;  // from the store; only of a staged one that is no rollback
 };
 

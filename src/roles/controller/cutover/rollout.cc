@@ -7,6 +7,7 @@
 
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
+#include "roles/controller/cutover/attribute_hold.h"
 #include "rollout/record/fleet/readiness.h"
 #include "rollout/record/fleet/upgrade.h"
 #include "rollout/record/keys.h"
@@ -97,6 +98,8 @@ std::vector<Objection> Costs(const Candidate& it, const pb::TrialReport& trial) 
 std::vector<Objection> Comparisons(const Candidate& it, const pb::TrialReport& trial) {
   std::vector<Objection> found;
   if (!it.record.cost_accepted()) found = Costs(it, trial);
+  found.push_back({objection::kAttributes, LacksAttributes(*it.memory.profiles, it.nodes, it.record)});
+  found.push_back({objection::kRequiredFilter, DropsRequiredFilters(*it.memory.profiles)});
   found.push_back({objection::kRefusals, RefusesMore(trial)});
   if (!StagedIsRollback(it.record)) {
     found.insert(found.end(), {{objection::kRolledBack, WasRolledBack(*it.memory.profiles)},

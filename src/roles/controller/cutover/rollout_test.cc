@@ -519,6 +519,39 @@ TEST_F(Rollout, HoldsAGenerationWithUnderHalfOfTheItemsUnlessItIsARollback) {
   EXPECT_THAT(Advance(), HasSubstr("committed generation 3"));
 }
 
+TEST_F(Rollout, HoldsEvenARollbackThatLacksAnAttributeInUse) {
+  profiles = {.serving = {.items = 1000}, .staged = {.items = 1000}};
+  pb::Attribute& region = *profiles.serving.attributes.Add();
+  region.set_name("region");
+  region.set_items(900);
+  nodes["gb"].add_attributes_in_use("region");
+  StageReady(2, /*rollback_of=*/1);
+  EXPECT_THAT(Advance(), EndsWith(Held("attributes", "lacks the attribute \"region\", which requests use")));
+  nodes["gb"].clear_attributes_in_use();
+  EXPECT_THAT(Advance(), EndsWith(Held("attributes", "lacks the attribute \"region\"")));
+  StageReady(3);
+  EXPECT_THAT(Advance(), HasSubstr("committed generation 3"));
+}
+
+TEST_F(Rollout, HoldsAnAttributeInUseThatChangesItsTypeOrLosesItsValues) {
+  profiles = {.serving = {.items = 1000}};
+  pb::Attribute& region = *profiles.serving.attributes.Add();
+  region.set_name("region");
+  region.set_items(900);
+  profiles.staged = profiles.serving;
+  nodes["gb"].add_attributes_in_use("region");
+  profiles.staged.attributes[0].set_list(true);
+  StageReady(2);
+  EXPECT_THAT(Advance(), HasSubstr("another type"));
+  profiles.staged.attributes[0].set_list(false);
+  profiles.staged.attributes[0].set_items(300);
+  StageReady(3);
+  EXPECT_THAT(Advance(), HasSubstr("for 300 items instead of 900"));
+  profiles.staged.attributes[0].set_items(500);
+  StageReady(4);
+  EXPECT_THAT(Advance(), HasSubstr("committed generation 4"));
+}
+
 // Of 1,000 items, with the ids from `first_id` on.
 Profile Answering(uint32_t users, std::vector<uint32_t> hits, float overlap, int64_t first_id = 1) {
   Profile profile{.items = 1000};

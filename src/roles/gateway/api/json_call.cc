@@ -15,10 +15,10 @@
 namespace genpin {
 namespace {
 
-// Twice what the longest legal request has.
+// Well over what the longest legal request has.
 constexpr size_t kMaxValues = 262'144;
-// Each feature is an object.
-constexpr size_t kMaxObjects = kMaxRequestFeatures + 2;
+// Each feature and each condition is an object.
+constexpr size_t kMaxObjects = kMaxRequestFeatures + kMaxRequestConditions + 3;
 
 constexpr size_t kValueBytes = 100;
 constexpr size_t kObjectBytes = 500;
@@ -44,7 +44,8 @@ absl::StatusOr<size_t> BytesToParse(std::string_view body) {
     escaped = next == '\\' && !escaped;
   }
   if (objects > kMaxObjects)
-    return absl::InvalidArgumentError(absl::StrCat("it has over ", kMaxRequestFeatures, " features"));
+    return absl::InvalidArgumentError(absl::StrCat("it has over ", kMaxRequestFeatures, " features or ",
+                                                   kMaxRequestConditions, " conditions"));
   if (values > kMaxValues) return absl::InvalidArgumentError("it has more values than any request may");
   return (values * kValueBytes) + (objects * kObjectBytes);
 }

@@ -30,6 +30,8 @@ struct AuditedAnswer {
   std::vector<int64_t> excluded;
   std::vector<int64_t> served;
   std::vector<float> scores;
+  std::optional<Selection> selection;  // without its Bloom filter, until the search
+  std::string seen;
 };
 
 }  // namespace
@@ -92,14 +94,23 @@ void Audit::Offer(const Pin& pin, const Query& query, const Answer& answer) {
                                  {query.excluded.begin(), query.excluded.end()},
                                  {answer.item_ids.begin(), answer.item_ids.end()},
                                  {answer.scores.begin(), answer.scores.end()}});
+  if (query.selection != nullptr) {
+    AuditedAnswer& sample = gathering_->samples.back();
+    sample.selection = {.filter = query.selection->filter, .cap = query.selection->cap};
+    sample.seen = query.selection->seen.bitset();
+  }
   if (gathering_->samples.size() == kBatchSamples) StartSearch(std::exchange(gathering_, nullptr));
 }
 
 void Audit::StartSearch(const std::shared_ptr<Batch>& batch) {
   searching_ = true;
   workers_.Post(Priority::kAudit, [this, batch] {
-    for (const AuditedAnswer& sample : batch->samples)
-      batch->queries.push_back({sample.vector, sample.count, sample.excluded});
+    for (AuditedAnswer& sample : batch->samples) {
+      Query& query = batch->queries.emplace_back(sample.vector, sample.count, sample.excluded);
+      if (!sample.selection) continue;
+      sample.selection->seen = BloomFilter(sample.seen);
+      query.selection = &*sample.selection;
+    }
     batch->search.emplace(*GatewayGeneration::Of(batch->pin).searcher, batch->queries, batch->pin.taken_down,
                           SearchBatch::Mode::kExact);
     batch->give_up = BootClock::now() + kLongestSearch;

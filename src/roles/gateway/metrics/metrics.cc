@@ -85,6 +85,7 @@ LoadReport GatewayMetrics::Report() {
   LoadReport report = latency.Recent();
   report.live_recall = live_recall.Current(BootClock::now());
   report.answers_under_floor = static_cast<uint64_t>(answers_under_floor.Value());
+  report.attributes_in_use = attribute_use.Recent(BootClock::now());
   rates_.Report(partial.Value(), BootClock::now(), report);
   return report;
 }

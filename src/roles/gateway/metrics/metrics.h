@@ -9,6 +9,7 @@
 #include "prometheus/gauge.h"
 #include "prometheus/registry.h"
 #include "roles/gateway/audit/live_recall.h"
+#include "roles/gateway/metrics/attribute_use.h"
 #include "roles/gateway/metrics/outcome_rates.h"
 #include "roles/gateway/metrics/tail_shares.h"
 #include "roles/gateway/overload/admission.h"
@@ -66,6 +67,7 @@ class GatewayMetrics {
   prometheus::Counter& audited;
   prometheus::Counter& answers_under_floor;
   LiveRecall live_recall;
+  AttributeUse attribute_use;
   TailShares tail;
   LoadGauges ordinary;
   LoadGauges costly;

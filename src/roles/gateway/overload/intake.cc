@@ -25,6 +25,15 @@ size_t WorkOf(const v1::CandidatesRequest& request) {
     for (const std::string& text : feature.strings()) values += 1 + (text.size() / sizeof(int64_t));
   }
   constexpr size_t kTypical = 256;
+  // Each replica reads a filter's lists, and a string is hashed first.
+  for (const v1::Condition& condition : request.filter()) {
+    values += (kTypical / 8) + ((condition.any_of_ints_size() + condition.none_of_ints_size()) / 4);
+    for (const auto* texts : {&condition.any_of(), &condition.none_of()}) {
+      for (const std::string& text : *texts) values += 1 + (text.size() / 64);
+    }
+  }
+  // The search looks past the items that are capped or seen.
+  values += (request.has_cap() ? kTypical : 0) + (request.exclude_bloom().size() / 48);
   return 1 + values / kTypical + std::min<size_t>(request.count(), 2048) / kTypical;
 }
 

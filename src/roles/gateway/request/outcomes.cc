@@ -4,7 +4,9 @@
 #include <utility>
 
 #include "base/text.h"
+#include "io/grpc/applied_fields.h"
 #include "io/grpc/refusal.h"
+#include "roles/gateway/generation.h"
 
 namespace genpin {
 namespace {
@@ -30,6 +32,8 @@ void Outcomes::Respond(Ticket& ticket, const Pin& pin, const Answer& answer,
   response.set_tag(ticket.request->tag());
   response.set_generation(pin.generation->key.id);
   response.set_position(position);
+  response.set_training_run(GatewayGeneration::Of(pin).training_run);
+  for (const uint32_t field : FieldsToConfirm(*ticket.request)) response.add_applied_fields(field);
   if (ticket.request->return_currency()) {
     const Duration left = std::max(Duration(), pin.permit_expiry - call_->arrived);
     response.mutable_currency()->set_current_ms(left / std::chrono::milliseconds(1));

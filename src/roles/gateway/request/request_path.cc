@@ -13,6 +13,7 @@
 #include "roles/gateway/generation.h"
 #include "roles/gateway/request/outcomes.h"
 #include "roles/gateway/request/request_queries.h"
+#include "roles/gateway/request/selections.h"
 
 namespace genpin {
 namespace {
@@ -156,7 +157,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
     const size_t width = generation_.tower->vectors() * dim;
     vectors_.resize(requests.size() * width);
     std::vector<double> seconds(requests.size());
-    const std::vector<absl::Status> embedded =
+    std::vector<absl::Status> embedded =
         generation_.tower->Embed(requests, vectors_, seconds, path_.workers.RestFor(path_.priority));
     for (size_t i = 0; path_.debts != nullptr && i < requests.size(); ++i) {
       if (tickets_[i].costly) continue;  // It has paid in advance.
@@ -164,12 +165,16 @@ class Flight : public std::enable_shared_from_this<Flight> {
     }
 
     for (size_t i = 0; i < requests.size(); ++i) {
+      const absl::StatusOr<const Selection*> selection = selections_.Add(*requests[i]);
+      embedded[i].Update(selection.status());
       if (!embedded[i].ok()) continue;
       queries_.Add({.vector = std::span(vectors_).subspan(i * width, width),
                     .count = requests[i]->count() == 0 ? kDefaultCount : requests[i]->count(),
-                    .excluded = requests[i]->exclude_item_ids()},
+                    .excluded = requests[i]->exclude_item_ids(),
+                    .selection = *selection},
                    dim);
     }
+    selections_.Report(path_.metrics.attribute_use, began_);
     const auto why = [&](const Ticket& ticket) { return embedded[&ticket - tickets_.data()]; };
     if (std::ranges::any_of(embedded, absl::IsUnavailable) && path_.node.ReloadIfLost(generation_))
       AwaitReload(path_, tickets_, 0, [&](const Ticket& ticket) { return absl::IsUnavailable(why(ticket)); });
@@ -305,6 +310,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
   const GatewayGeneration& generation_;
   std::vector<Ticket> tickets_;  // after Embed, numbered as the requests of `queries_`
   std::vector<float> vectors_;
+  Selections selections_{generation_.searcher->schema(), generation_.required_filters};
   RequestQueries queries_;
   std::optional<SearchBatch> search_;
   uint64_t position_ = UINT64_MAX;  // of the item log; the lowest of any round

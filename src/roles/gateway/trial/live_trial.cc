@@ -6,8 +6,10 @@
 
 #include "absl/log/log.h"
 #include "base/pause.h"
+#include "base/status.h"
 #include "base/threads.h"
 #include "roles/gateway/generation.h"
+#include "roles/gateway/request/selections.h"
 #include "tower/process/session.h"
 
 namespace genpin {
@@ -59,12 +61,15 @@ class MirroredCall final : public Call {
   size_t open_;  // under the mutex too
 };
 
-// The serving tower's outcome and the staged one's. It is all that a rollback asks, since the serving tower
-// may be very slow, and the replicas saturated.
+// The serving tower's outcome and the staged one's, with the checks of the filter. It is all that a rollback
+// asks, since the serving tower may be very slow, and the replicas saturated.
 std::pair<TrialTally::Outcome, TrialTally::Outcome> InTowers(const Pin& serving, const Pin& staged,
                                                              const v1::CandidatesRequest& request) {
   const auto embed = [&](const Pin& pin) {
-    return GatewayGeneration::Of(pin).tower->EmbedAlone(request).status();
+    const GatewayGeneration& generation = GatewayGeneration::Of(pin);
+    RETURN_IF_ERROR(
+        Selections(generation.searcher->schema(), generation.required_filters).Add(request).status());
+    return generation.tower->EmbedAlone(request).status();
   };
   const absl::Status after = embed(staged);
   return {{.tower = after.ok() ? after : embed(serving)}, {.tower = after}};

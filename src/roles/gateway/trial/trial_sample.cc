@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <numeric>
+#include <set>
 #include <utility>
 
 #include "absl/hash/hash.h"
@@ -22,6 +23,12 @@ bool Fit(const std::vector<size_t>& bytes) {
   return std::reduce(bytes.begin(), bytes.end()) - std::ranges::max(bytes) <= kMostBytes;
 }
 
+size_t AttributesOf(const v1::CandidatesRequest& request) {
+  std::set<std::string_view> names;
+  for (const v1::Condition& condition : request.filter()) names.insert(condition.attribute());
+  return absl::HashOf(names);
+}
+
 // What a tower may refuse a request for, whatever it computes: the features' names and types, and roughly
 // the sizes.
 size_t FormOf(const v1::CandidatesRequest& request) {
@@ -35,7 +42,8 @@ size_t FormOf(const v1::CandidatesRequest& request) {
     form += absl::HashOf(name, feature.ints().empty(), feature.floats().empty(), feature.doubles().empty(),
                          size == views ? SIZE_MAX : rough(size));
   }
-  return form;
+  // A generation may also require a filter.
+  return form + (request.filter().empty() ? 0 : AttributesOf(request));
 }
 
 // Each is a form by itself. Their combinations would crowd out all others.

@@ -109,6 +109,7 @@ void OwnStatus::SetLoad(const LoadReport& load, uint64_t memory_bytes) {
   status_.set_partial_per_second(load.partial_per_second);
   status_.mutable_refusals()->Assign(load.refusals.begin(), load.refusals.end());
   status_.set_answers_under_floor(load.answers_under_floor);
+  status_.mutable_attributes_in_use()->Assign(load.attributes_in_use.begin(), load.attributes_in_use.end());
   status_.set_refusing(load.refusing);
   status_.set_just_ready(load.just_ready);
 }

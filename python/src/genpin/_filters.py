@@ -1,0 +1,83 @@
+"""What a request asks of its items besides their scores."""
+
+from collections.abc import Collection, Iterator
+from dataclasses import KW_ONLY, dataclass
+from datetime import datetime
+from typing import Any
+
+from genpin._seen import SeenFilter
+from genpin._values import as_list, int64s, plain_value
+from genpin.v1 import candidates_pb2 as pb
+
+Values = str | int | Collection[str] | Collection[int]
+
+
+@dataclass(frozen=True)
+class Condition:
+    """All of its tests must hold. An item without a value fails, unless `allow_missing`."""
+
+    attribute: str
+    _: KW_ONLY
+    any_of: Values | None = None
+    none_of: Values | None = None
+    min: float | datetime | None = None  # inclusive
+    max: float | datetime | None = None
+    allow_missing: bool = False
+
+    def __repr__(self) -> str:
+        return f"Condition({self.attribute!r}, ...)"  # Whom a user follows or blocks must not reach a log.
+
+
+@dataclass(frozen=True)
+class Cap:
+    """An answer holds up to `most` items with one value of the attribute."""
+
+    attribute: str
+    most: int
+
+
+def _all_of(values: Any) -> list[Any]:
+    if isinstance(values, Iterator):
+        raise TypeError  # The request would go unfiltered the second time that it is sent.
+    return as_list(values)
+
+
+def _listed(name: str, values: Values | None) -> dict[str, list[Any]]:
+    single = plain_value(values) if getattr(values, "ndim", 0) == 0 else values
+    members = [single] if isinstance(single, str | int) else _all_of(single)
+    if values is not None and not members and name == "any_of":
+        raise ValueError  # It would arrive as no test at all, and pass what it is meant to stop.
+    return {name: members} if members and isinstance(members[0], str) else {f"{name}_ints": int64s(members)}
+
+
+def _bound(value: float | datetime | None) -> float | None:
+    if value is None or isinstance(value, datetime):
+        return None if value is None else value.timestamp()
+    if float(value) != plain_value(value):  # such as text, NaN, or an integer that would be rounded
+        raise ValueError
+    return float(value)
+
+
+def encode_filter(conditions: Collection[Condition] | None) -> list[pb.Condition]:
+    return [
+        pb.Condition(
+            attribute=each.attribute,
+            min=_bound(each.min),
+            max=_bound(each.max),
+            allow_missing=plain_value(each.allow_missing),
+            **_listed("any_of", each.any_of),
+            **_listed("none_of", each.none_of),
+        )
+        for each in _all_of(conditions)
+    ]
+
+
+def encode_cap(cap: Cap | None) -> pb.Cap | None:
+    return None if cap is None else pb.Cap(attribute=cap.attribute, most=plain_value(cap.most))
+
+
+def encode_bloom(seen: SeenFilter | bytes | None) -> bytes:
+    """bytes() would also take a list of small ids, or a size."""
+    if not isinstance(seen, SeenFilter | bytes | bytearray | memoryview | None):
+        raise TypeError
+    return b"" if seen is None else bytes(seen)

@@ -1,0 +1,17 @@
+// Whether requests could go on filtering as they do. Each result is empty if they could, and otherwise
+// completes "generation 7 ...". No I/O and no clock.
+#pragma once
+
+#include <string>
+
+#include "roles/controller/cutover/holds.h"
+
+namespace genpin {
+
+// Among the attributes that gateways have lately seen in requests: one is gone, has another type, or has
+// lost most of its values.
+std::string LacksAttributes(const Profiles& profiles, const LiveNodes& nodes, const pb::Record& record);
+
+std::string DropsRequiredFilters(const Profiles& profiles);
+
+}  // namespace genpin

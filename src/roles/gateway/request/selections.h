@@ -1,0 +1,36 @@
+// The filters, caps and Bloom filters of a group's requests, checked against the generation that they pinned.
+#pragma once
+
+#include <bitset>
+#include <forward_list>
+#include <span>
+#include <string>
+
+#include "absl/status/statusor.h"
+#include "genpin/v1/candidates.pb.h"
+#include "roles/gateway/metrics/attribute_use.h"
+#include "search/filter/selection.h"
+
+namespace genpin {
+
+// One thread at a time. What it is made from must outlive it.
+class Selections {
+ public:
+  // Every request needs a condition on each of the `required` attributes.
+  Selections(const Schema& schema, std::span<const std::string> required)
+      : schema_(schema), required_(required) {}
+
+  // Null if the request has none of the three. The result lives as long as both this and the request.
+  absl::StatusOr<const Selection*> Add(const v1::CandidatesRequest& request);
+
+  // Notes the attributes that the valid requests named.
+  void Report(AttributeUse& use, Instant now) const;
+
+ private:
+  const Schema& schema_;
+  std::span<const std::string> required_;
+  std::forward_list<Selection> kept_;
+  std::bitset<kMostAttributes> used_;
+};
+
+}  // namespace genpin

@@ -1,0 +1,21 @@
+#include "search/filter/from_request.h"
+
+namespace genpin {
+
+absl::StatusOr<Selection> SelectionOf(const v1::CandidatesRequest& request, const Schema& schema) {
+  SelectionRequest view{.exclude_bloom = request.exclude_bloom()};
+  for (const v1::Condition& asked : request.filter()) {
+    view.filter.push_back({.attribute = asked.attribute(),
+                           .any_of = {asked.any_of().begin(), asked.any_of().end()},
+                           .none_of = {asked.none_of().begin(), asked.none_of().end()},
+                           .min = asked.has_min() ? std::optional(asked.min()) : std::nullopt,
+                           .max = asked.has_max() ? std::optional(asked.max()) : std::nullopt,
+                           .any_of_ints = asked.any_of_ints(),
+                           .none_of_ints = asked.none_of_ints(),
+                           .allow_missing = asked.allow_missing()});
+  }
+  if (request.has_cap()) view.cap = {request.cap().attribute(), request.cap().most()};
+  return Selection::Check(view, schema);
+}
+
+}  // namespace genpin

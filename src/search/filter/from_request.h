@@ -1,0 +1,12 @@
+#pragma once
+
+#include "absl/status/statusor.h"
+#include "genpin/v1/candidates.pb.h"
+#include "search/filter/selection.h"
+
+namespace genpin {
+
+// Selection::Check of a request's fields. The result points into the request.
+absl::StatusOr<Selection> SelectionOf(const v1::CandidatesRequest& request, const Schema& schema);
+
+}  // namespace genpin

@@ -1,0 +1,72 @@
+"""What the Python client sends for a filter, and what it refuses to."""
+
+from datetime import UTC, datetime
+
+import numpy as np
+import pytest
+from grpc import StatusCode
+from scripted_gateway import ScriptedGateway
+
+from genpin import Cap, Client, Condition, Refused, Request, SeenFilter
+from genpin._messages import encode
+from genpin.v1 import candidates_pb2 as pb
+
+
+@pytest.mark.parametrize(
+    ("tests", "sent"),
+    [
+        ({"any_of": "DE", "none_of": []}, {"any_of": ["DE"]}),
+        ({"any_of": np.array(["DE", "FR"]), "none_of": {"x"}}, {"any_of": ["DE", "FR"], "none_of": ["x"]}),
+        ({"none_of": np.array([2**64 - 1], np.uint64)}, {"none_of_ints": [-1]}),
+        ({"any_of": np.int8(0), "none_of": True}, {"any_of_ints": [0], "none_of_ints": [1]}),
+        (
+            {"min": 0, "max": np.float32(1.5), "allow_missing": True},
+            {"min": 0, "max": 1.5, "allow_missing": True},
+        ),
+        ({"min": datetime(1970, 1, 2, tzinfo=UTC)}, {"min": 86_400}),
+    ],
+)
+def test_conditions_are_sent_as_meant(tests, sent):
+    assert encode(Request([], filter=[Condition("a", **tests)])).filter == [
+        pb.Condition(attribute="a", **sent)
+    ]
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"filter": [Condition("a", any_of=[], none_of=["x"])]},
+        {"filter": [Condition("a", none_of=iter("x"))]},
+        {"filter": iter([Condition("a", min=1)])},
+        {"filter": [Condition("a", none_of=["x", 1])]},
+        {"filter": [Condition("a", none_of=[1.0])]},
+        {"filter": [Condition("a", none_of=b"DE")]},
+        {"filter": [Condition("a", min=2**53 + 1)]},
+        {"filter": [Condition("a", min="3")]},
+        {"filter": [{"attribute": "a"}]},
+        {"cap": Cap("a", -1)},
+        {"exclude_bloom": list(range(32))},
+    ],
+)
+def test_what_would_arrive_as_something_else_is_refused(fields):
+    with pytest.raises(ValueError, match=f"{next(iter(fields))} must be"):
+        encode(Request([], **fields))
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"filter": [Condition("a", min=1)]},
+        {"cap": Cap("a", 3)},
+        {"exclude_bloom": SeenFilter(0)},
+        {"min_position": 1},
+    ],
+)
+def test_the_answer_of_a_gateway_that_ignored_a_field_is_refused(fields):
+    gateway = ScriptedGateway()
+    with Client(gateway.address) as client:
+        with pytest.raises(Refused, match=f"too old to know `{next(iter(fields))}`"):
+            client.get(Request([1], **fields))
+        refused, plain = client.get_many([Request([1], **fields), Request([2])])
+    gateway.server.stop(None)
+    assert (refused.code, plain.item_ids) == (StatusCode.UNIMPLEMENTED, [2])
