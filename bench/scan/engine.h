@@ -1,6 +1,7 @@
 // The calls that a gateway and a replica make to search. This also compiles with release 0.5.0.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <span>
 #include <string>
@@ -13,6 +14,9 @@
 #endif
 
 namespace genpin {
+
+using Tallies = std::map<std::string_view, double>;
+using OnAnswer = absl::FunctionRef<void(size_t, const Answer&)>;
 
 #if __has_include("search/scan/back_end.h")
 
@@ -43,6 +47,19 @@ class Job {
 };
 
 inline std::unique_ptr<ScanWorker> NewWorker() { return CpuBackEnd().NewWorker(); }
+
+// Also counts the bars that the queries took, and why they go round again.
+inline void Merge(SearchBatch& batch, std::string_view request, size_t dim,
+                  std::span<const ScanReply> replies, OnAnswer on_answer, Tallies& tallies) {
+  for (QueryHeader header; Consume(request, &header); request.remove_prefix(dim * sizeof(float))) {
+    if (header.caution == Caution::kLoose) tallies["extra_depth"] += header.extra_depth;
+    if (header.caution == Caution::kAnyLook) tallies["strict_percent"] += 100;
+  }
+  for (size_t i = 0; const uint32_t count : batch.Merge(replies, on_answer)) {
+    if (count > 0) tallies[kSetbackNames[i]] += 100. * count;
+    ++i;
+  }
+}
 
 #else
 
@@ -75,6 +92,11 @@ class Job {
 };
 
 inline std::unique_ptr<Scanner> NewWorker() { return std::make_unique<Scanner>(); }
+
+inline void Merge(SearchBatch& batch, std::string_view, size_t, std::span<const ScanReply> replies,
+                  OnAnswer on_answer, Tallies&) {
+  batch.Merge(replies, on_answer);
+}
 
 #endif
 

@@ -18,6 +18,8 @@ from catalogs import HARD, ROOT, SHARDS, SLICE, Catalog
 
 Figures = dict[str, float]
 COUNTS = ("looks", "lines", "sweeps", "sieved", "rows", "exact")
+# The last four are the causes of further rounds, in percent.
+TALLIES = ("extra_depth", "strict_percent", "few_hits", "limit", "tally", "depth")
 
 
 def lab_of(checkout: Path, builds: Path) -> Path:
@@ -25,14 +27,14 @@ def lab_of(checkout: Path, builds: Path) -> Path:
     if (checkout / "bench/scan").exists():
         return checkout / "build/bin/scan_lab"
     build = builds / f"build-{checkout.name}"
-    if not (build / "bin/scan_lab").exists():
+    if not (build / "build.ninja").exists():
         env = os.environ["GENPIN_ENV"]
         gcc = f"{env}/bin/{os.uname().machine}-conda-linux-gnu"
         settings = {"PREFIX_PATH": env, "C_COMPILER": f"{gcc}-gcc", "CXX_COMPILER": f"{gcc}-g++"}
         settings["PROJECT_genpin_INCLUDE"] = f"{ROOT}/bench/scan/into_checkout.cmake"
         flags = [f"-DCMAKE_{name}={value}" for name, value in settings.items()]
         subprocess.run(["cmake", "-S", checkout, "-B", build, "-G", "Ninja", *flags], check=True, stdout=2)
-        subprocess.run(["cmake", "--build", build, "--target", "scan_lab"], check=True, stdout=2)
+    subprocess.run(["cmake", "--build", build, "--target", "scan_lab"], check=True, stdout=2)
     return build / "bin/scan_lab"
 
 
@@ -56,13 +58,15 @@ def ask(lab: subprocess.Popen[str], verb: str, size: int, queries: int) -> Figur
 
 def describe(turns: list[Figures]) -> str:
     def column(name: str) -> list[float]:
-        return [turn[name] for turn in turns]
+        return [turn.get(name, 0) for turn in turns]
 
     text = f"replicas {median(column('replicas')):.0f} us (worst {max(column('replicas')):.0f}"
     text += f", preparing {median(column('preparing')):.0f}), planning {median(column('planning')):.1f}"
     if "merging" in turns[0]:
         text += f", merging {median(column('merging')):.1f}, again {mean(column('again_percent')):.2f}%"
-    return text + "; " + ", ".join(f"{mean(column(name)):.0f} {name}" for name in COUNTS)
+    counts = [f"{mean(column(name)):.0f} {name}" for name in COUNTS]
+    counts += [f"{name} {mean(column(name)):.2f}" for name in TALLIES if any(column(name))]
+    return f"{text}; {', '.join(counts)}"
 
 
 def measure(catalog: Catalog, args: argparse.Namespace) -> None:

@@ -71,6 +71,9 @@ class Lab {
       figures.emplace_back("merging", 1e6 * each * turn.merging_seconds);
       figures.emplace_back("again_percent", 100 * each * static_cast<double>(turn.open));
     }
+    for (const auto& [name, total] : turn.tallies) {
+      if (shards_ == searcher_->shards() || name != "few_hits") figures.emplace_back(name, each * total);
+    }
     return figures;
   }
 
@@ -102,6 +105,7 @@ class Lab {
     Replicas::Cost replicas;
     double planning_seconds = 0;
     double merging_seconds = 0;
+    Tallies tallies;
     size_t open = 0;  // of the new queries
   };
 
@@ -134,9 +138,10 @@ class Lab {
 
     const double scanned = ThreadCpuSeconds();
     for (Frame& frame : frames) {
-      frame.batch->Merge(replicas_.RepliesTo(frame), [&](size_t query, const Answer& answer) {
+      const auto pass_on = [&](size_t query, const Answer& answer) {
         on_answer(frame.first_query + query, answer);
-      });
+      };
+      Merge(*frame.batch, frame.request, index_.dim(), replicas_.RepliesTo(frame), pass_on, turn.tallies);
     }
     turn.merging_seconds = ThreadCpuSeconds() - scanned;
     for (size_t i = 0; Frame& frame : frames) {
