@@ -153,7 +153,7 @@ class Pipeline final : public CandidateSource {
   Node& node_;
   GatewayMetrics& metrics_;
   EventLoop clock_{"clock"};  // a thread of its own, so that starting a batch does not queue behind work
-  Workers workers_{"worker", CoreCount()};
+  Workers workers_{"worker", CoreCount(), /*all=*/true};
   Workers trial_worker_{"trial", 1};
   prometheus::Registry trial_registry_;
   GatewayMetrics trial_metrics_{trial_registry_};

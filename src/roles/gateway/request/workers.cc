@@ -5,16 +5,23 @@
 #include <utility>
 
 #include "absl/cleanup/cleanup.h"
+#include "absl/time/time.h"
 
 namespace genpin {
 namespace {
 
 constexpr Duration kPeriod = std::chrono::milliseconds(100);
-// Ordinary work also takes the ports and the lanes, and comes in bursts.
+// Ordinary work comes in bursts.
 constexpr double kHeadroom = 1.25;
 // A run that begins in a lull may outlast it, so the cores are given away slowly.
 constexpr Duration kHalfLife = std::chrono::seconds(4);
 constexpr double kLeastCores = 1. / 3;  // for the other tasks
+
+double CpuSeconds(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return absl::ToDoubleSeconds(absl::DurationFromTimespec(time));
+}
 
 }  // namespace
 
@@ -24,7 +31,8 @@ Workers::Pace Workers::Pace::Within(double cores) {
   return {.tasks = static_cast<size_t>(tasks), .rest = std::max((tasks / cores) - 1, 0.)};
 }
 
-Workers::Workers(const char* name, size_t cores) : cores_(cores), bells_(cores + kSpareThreads), loop_(name) {
+Workers::Workers(const char* name, size_t cores, bool all)
+    : cores_(cores), all_cores_(all), bells_(cores + kSpareThreads), loop_(name) {
   absl::Cleanup stop = [this] { Stop(); };  // If one cannot start, the others are waited for.
   for (Bell& bell : bells_) {
     asleep_.push_back(&bell);
@@ -32,7 +40,9 @@ Workers::Workers(const char* name, size_t cores) : cores_(cores), bells_(cores +
       for (bell.Await(); !stopped_; bell.Await()) Work(bell);
     });
     pthread_setname_np(thread.native_handle(), name);
+    pthread_getcpuclockid(thread.native_handle(), &clocks_.emplace_back());
   }
+  other_threads_cpu_ = OtherThreadsCpu();
   std::move(stop).Cancel();
 }
 
@@ -72,11 +82,21 @@ void Workers::Add(Queue queue, absl::AnyInvocable<void()> task) {
 
 size_t Workers::MostAwake() const { return cores_ + (running_others_ > 0 ? kSpareThreads : 0); }
 
+// The ports and the lanes, which also merge.
+double Workers::OtherThreadsCpu() {
+  if (!all_cores_ || stopped_) return 0;
+  double seconds = CpuSeconds(CLOCK_PROCESS_CPUTIME_ID);
+  for (const clockid_t clock : clocks_) seconds -= CpuSeconds(clock);
+  return seconds;
+}
+
 void Workers::DivideCores(Instant now) {
   const std::chrono::duration<double> period = now - std::exchange(counted_from_, now);
   const auto cores = static_cast<double>(cores_);
-  needed_ = std::max(needed_ * std::exp2(-period / kHalfLife),
-                     std::min(kHeadroom * (std::exchange(ordinary_time_, {}) / period), cores));
+  const double before = std::exchange(other_threads_cpu_, OtherThreadsCpu());
+  const double used =
+      (std::exchange(ordinary_time_, {}) / period) + ((other_threads_cpu_ - before) / period.count());
+  needed_ = std::max(needed_ * std::exp2(-period / kHalfLife), std::min(kHeadroom * used, cores));
   const Pace pace = Pace::Within(std::max(cores - needed_, kLeastCores));
   most_others_ = pace.tasks;
   rest_ = pace.rest;

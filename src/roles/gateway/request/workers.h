@@ -31,8 +31,9 @@ class Workers {
     double rest;
   };
 
-  // Throws, as std::thread does, if they cannot start.
-  Workers(const char* name, size_t cores);
+  // Throws, as std::thread does, if they cannot start. If the cores are `all` that the process has, what its
+  // other threads need counts as ordinary work.
+  Workers(const char* name, size_t cores, bool all = false);
   ~Workers() { Stop(); }
 
   void Post(Priority priority, absl::AnyInvocable<void()> task);
@@ -66,6 +67,7 @@ class Workers {
 
   void Add(Queue queue, absl::AnyInvocable<void()> task);
   size_t MostAwake() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  double OtherThreadsCpu();
   void DivideCores(Instant now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Whose first task may start.
   Queue Next(Instant now) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -74,6 +76,8 @@ class Workers {
   void Work(Bell& own);
 
   const size_t cores_;
+  const bool all_cores_;
+  std::vector<clockid_t> clocks_;  // of the threads' CPU
   std::atomic<double> rest_ = 0;
   absl::Mutex mutex_;
   std::array<Tasks, kNone> tasks_ ABSL_GUARDED_BY(mutex_);
@@ -82,6 +86,7 @@ class Workers {
   size_t most_others_ ABSL_GUARDED_BY(mutex_) = cores_;
   double needed_ ABSL_GUARDED_BY(mutex_) = 0;  // cores, by ordinary tasks
   Duration ordinary_time_ ABSL_GUARDED_BY(mutex_){};
+  double other_threads_cpu_ ABSL_GUARDED_BY(mutex_) = 0;
   Instant counted_from_ ABSL_GUARDED_BY(mutex_) = BootClock::now();
   std::deque<Bell> bells_;
   std::vector<Bell*> asleep_ ABSL_GUARDED_BY(mutex_);

@@ -48,6 +48,17 @@ TEST(Workers, CostlyTasksRestWhileOrdinaryOnesNeedTheCores) {
   EXPECT_EQ(workers.RestFor(Priority::kOrdinary), 0);
 }
 
+TEST(Workers, CostlyTasksRestWhileThePortsAndLanesNeedTheCores) {
+  Workers workers("test", 1, /*all=*/true);
+  const std::jthread lane([](const std::stop_token& stop) {
+    while (!stop.stop_requested()) continue;
+  });
+  EXPECT_TRUE(Eventually([&] {
+    workers.Post(Priority::kCostly, [] {});
+    return workers.RestFor(Priority::kCostly) > 0.05;
+  }));
+}
+
 TEST(Workers, ACostlyTaskHardlyRestsWhileAWholeCoreIsLeft) {
   for (int hundredths = 34; hundredths < 400; ++hundredths) {
     const double cores = hundredths / 100.;
