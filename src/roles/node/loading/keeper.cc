@@ -27,9 +27,9 @@ constexpr Duration kFreePatience = 10s;
 constexpr Duration kFirstGiveWayPatience = 4s;
 // For gateways to hear that a shard has moved.
 constexpr Duration kLinger = 2s;
-// A low priority does not cover the network's work, and all copies of a set begin to load together. So a node
-// that answers this much rests after each step, for a few times as long. Few copies are then at it at any
-// moment, and gateways prefer the others.
+// A low priority does not cover the network's work, and all copies of a set begin to fetch together. So a
+// node that answers this much rests after each metered fetch, for a few times as long. Few copies are then at
+// it at any moment, and gateways prefer the others. It loads meanwhile.
 constexpr double kPacedFrom = 100;
 constexpr Duration kLongestRest = 8s;
 // Of one generation, or one part in so many if that is more. Each round of orders costs a whole status.
@@ -131,10 +131,15 @@ Duration Keeper::Step(const std::stop_token& stop) {
   for (const uint64_t id : {heard.ids.floor, heard.ids.staged}) {
     if (step != ResidencyStep{ResidencyStep::Action::kLoad, id} && !absl::c_linear_search(resident, id))
       continue;
-    const std::vector<LocalCopy*> due = NextCopies(id, /*resident=*/false);
+    std::vector<LocalCopy*> due = NextCopies(id, /*resident=*/false);
     if (due.empty()) continue;
-    const bool paced = !heard.Urgent(id) && !heard.staged_is_rollback && node_.answers_a_second >= kPacedFrom;
-    if (paced && now < rest_until_) return std::min(rest_until_ - now, kWaitingPoll);
+    bool paced = due.front()->metered() && !heard.Urgent(id) && !heard.staged_is_rollback &&
+                 node_.answers_a_second >= kPacedFrom;
+    if (paced && now < rest_until_) {
+      due = NextCopies(id, /*resident=*/false, /*metered=*/false);
+      if (due.empty()) return std::min(rest_until_ - now, kWaitingPoll);
+      paced = false;
+    }
     Advance(due, stop);
     const Instant done = BootClock::now();
     if (paced) rest_until_ = done + std::min(kLongestRest, RandomDelay(done - now, 4 * (done - now)));
@@ -233,13 +238,13 @@ std::ranges::subrange<Keeper::Copies::iterator> Keeper::CopiesOf(uint64_t id) {
   return {copies_.lower_bound({id, std::nullopt}), copies_.lower_bound({id + 1, std::nullopt})};
 }
 
-std::vector<LocalCopy*> Keeper::NextCopies(uint64_t id, bool resident) {
+std::vector<LocalCopy*> Keeper::NextCopies(uint64_t id, bool resident, bool metered) {
   std::vector<LocalCopy*> best;
   LocalCopy::Next least = LocalCopy::Next::kNothing;
   for (LocalCopy& copy : std::views::values(CopiesOf(id))) {
     if ((copy.resident() != nullptr) != resident) continue;
     const LocalCopy::Next next = copy.next();
-    if (next > least || next == LocalCopy::Next::kNothing) continue;
+    if (next > least || next == LocalCopy::Next::kNothing || (!metered && copy.metered())) continue;
     if (std::exchange(least, next) != next) best.clear();
     best.push_back(&copy);
   }

@@ -47,7 +47,7 @@ class Keeper {
   void ShareMemory();
   std::ranges::subrange<Copies::iterator> CopiesOf(uint64_t id);
   // The generation's most pressing copies, of those that are resident or of those that are not.
-  std::vector<LocalCopy*> NextCopies(uint64_t id, bool resident);
+  std::vector<LocalCopy*> NextCopies(uint64_t id, bool resident, bool metered = true);
   // Takes a step with the first, and with as many more as make up for the walk that found them.
   void Advance(const std::vector<LocalCopy*>& due, const std::stop_token& stop);
   std::vector<uint64_t> ResidentGenerations() const;

@@ -53,6 +53,12 @@ LocalCopy::Next LocalCopy::next() const {
   return order->peer_address().empty() ? Next::kReadStore : Next::kCopy;
 }
 
+bool LocalCopy::metered() const {
+  if (!fetch_ || fetch_->complete() || ManifestHasArrived()) return false;
+  const std::optional<pb::FetchOrder> order = node_.view.OrderFor(key_.id, shard_, fetch_->failed_peers());
+  return order && order->bytes_per_second() != 0;
+}
+
 // For another shard.
 bool LocalCopy::ManifestHasArrived() const {
   return !fetch_->has_manifest() && means_.sources.cache.Stamp(key_.manifest) != manifest_stamp_;

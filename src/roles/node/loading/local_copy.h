@@ -57,6 +57,8 @@ class LocalCopy {
 
   // Nothing while it waits for an order or a retry, and while it is ready and its files look untouched.
   Next next() const;
+  // Whether that is a fetch at a limited rate, as all are that may cross a link.
+  bool metered() const;
   // Takes one step. A failure is reported, and tried again later.
   void Advance(const std::stop_token& stop);
   Instant retry_at() const { return retry_at_; }
