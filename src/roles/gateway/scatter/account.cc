@@ -19,6 +19,10 @@ constexpr double kSteepness = 4;
 // yet.
 constexpr double kQuick = 0.5;
 constexpr double kRepliesRemembered = 16;
+constexpr int kMostRenewals = 2;
+// Latency answers a change only a few rounds later, so larger steps would overshoot.
+constexpr double kStretchStep = 0.015;
+constexpr double kShortestStretch = -4, kLongestStretch = 1;  // logarithms
 constexpr Duration kDropRemembered = std::chrono::milliseconds(250);
 
 }  // namespace
@@ -37,9 +41,29 @@ Duration Patience::operator*() const { return (upper_quartile_ * 6 / 5) + kMargi
 // Gateways begin at random places, or all would send to the same copy at once.
 Account::Account() : turn_(absl::Uniform(absl::InsecureBitGen(), 0., 1.)), hedges_(kHedgesSaved) {}
 
-void Account::Settle(Instant sent) {
+void Account::Settle(Instant sent, Instant now) {
+  answered_ = now;
   while (!owed_.empty() && owed_.front() <= sent) owed_.pop_front();
 }
+
+Instant Account::OverdueUnlessBusy(Instant sent, Duration patience) const {
+  const bool overtaken = owed_.empty() || owed_.front() > sent;
+  return patience + (overtaken ? sent : std::clamp(answered_, sent, sent + (kMostRenewals * patience)));
+}
+
+Duration Account::Standstill(Instant now, Duration patience) const {
+  return owed_.empty() ? Duration() : std::max(Duration(), now - OverdueUnlessBusy(owed_.front(), patience));
+}
+
+// A small difference lies in waking up, and no division would change it.
+void Account::Compare(Duration took, Duration usual) {
+  const double ratio =
+      std::chrono::duration<double>(std::clamp(usual, took - kMargin, took + kMargin)) / usual;
+  log_stretch_ = std::clamp(log_stretch_ - (kStretchStep * std::clamp(std::log(ratio), -1., 1.)),
+                            kShortestStretch, kLongestStretch);
+}
+
+double Account::Stretch() const { return std::exp(log_stretch_); }
 
 // One reply that was held up on its way says little about the copy.
 void Account::Observe(Duration round_trip, Duration patience) {
@@ -47,7 +71,10 @@ void Account::Observe(Duration round_trip, Duration patience) {
   slowness_ += (std::log(std::clamp(share, 0.5, 4.)) - slowness_) / kRepliesRemembered;
 }
 
-void Account::Age() { slowness_ *= 0.98; }
+void Account::Age() {
+  slowness_ *= 0.98;
+  log_stretch_ *= 0.98;
+}
 
 double Account::RelativeLatency() const { return kQuick * std::exp(slowness_); }
 

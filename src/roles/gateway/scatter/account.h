@@ -36,12 +36,24 @@ class Account {
   void Owe(Instant sent) { owed_.push_back(sent); }
   // Replies come in the order of their frames, but for accidents. So this settles the earlier frames too, and
   // one lost reply is not held against the copy.
-  void Settle(Instant sent);
+  void Settle(Instant sent, Instant now);
   void Forgive() { owed_.clear(); }
   // The age of the oldest frame that it owes.
   Duration Lag(Instant now) const { return owed_.empty() ? Duration() : now - owed_.front(); }
   // Whether a further frame would wait in a queue. One old frame alone may be a reply that was lost.
   bool Queues(Instant now, Duration patience) const { return owed_.size() > 1 && Lag(now) > patience; }
+
+  // When the frame of that time is overdue, if it has `patience`. While the copy goes on answering the frames
+  // before it, it is only busy, so each of those answers renews the patience, up to a limit.
+  Instant OverdueUnlessBusy(Instant sent, Duration patience) const;
+  // By how much its oldest frame is overdue in that sense.
+  Duration Standstill(Instant now, Duration patience) const;
+
+  // Of a reader of a divided set: how long its frame took, and the `usual` one of the same round.
+  void Compare(Duration took, Duration usual);
+  // The factor by which that has changed its part of the shards. It moves a little with each round, until the
+  // readers take equally long.
+  double Stretch() const;
 
   void SetCores(double cores) { cores_ = cores; }
   // Of those, the part that lies in the gateway's aperture.
@@ -74,7 +86,9 @@ class Account {
   double cores_ = 1;
   double share_ = 1;
   double slowness_ = 0;  // the mean logarithm of its recent latencies, against a quick copy's
-  double turn_;          // how many frames it is short of its share
+  double log_stretch_ = 0;
+  Instant answered_;  // its latest ordinary frame
+  double turn_;       // how many frames it is short of its share
   double hedges_;
   Instant dropped_ = Instant::min();
 };

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <array>
+#include <cmath>
 
 namespace genpin {
 namespace {
@@ -43,10 +44,44 @@ TEST(Account, ALostReplyIsNotHeldAgainstACopyThatHasGoneOn) {
   Account copy;
   for (int i = 1; i <= 3; ++i) copy.Owe(Instant(milliseconds(i)));
   EXPECT_EQ(copy.Lag(Instant(milliseconds(10))), milliseconds(9));
-  copy.Settle(Instant(milliseconds(2)));
+  copy.Settle(Instant(milliseconds(2)), Instant(milliseconds(9)));
   EXPECT_EQ(copy.Lag(Instant(milliseconds(10))), milliseconds(7));
-  copy.Settle(Instant(milliseconds(3)));
+  copy.Settle(Instant(milliseconds(3)), Instant(milliseconds(9)));
   EXPECT_EQ(copy.Lag(Instant(milliseconds(10))), Duration());
+}
+
+TEST(Account, ACopyThatGoesOnAnsweringGetsMoreTimeButNotForAFrameThatItHasPassed) {
+  const auto at = [](int ms) { return Instant(milliseconds(ms)); };
+  constexpr Duration kPatience = milliseconds(10);
+  Account copy;
+  for (int i = 1; i <= 5; ++i) copy.Owe(at(i));
+  EXPECT_EQ(copy.OverdueUnlessBusy(at(3), kPatience), at(13));
+  EXPECT_EQ(copy.Standstill(at(12), kPatience), milliseconds(1));
+  copy.Settle(at(1), at(12));
+  EXPECT_EQ(copy.OverdueUnlessBusy(at(3), kPatience), at(22));
+  EXPECT_EQ(copy.Standstill(at(21), kPatience), Duration());
+  copy.Settle(at(2), at(100));
+  EXPECT_EQ(copy.OverdueUnlessBusy(at(3), kPatience), at(33));
+  copy.Settle(at(4), at(101));
+  EXPECT_EQ(copy.OverdueUnlessBusy(at(3), kPatience), at(13));
+}
+
+// The first reader has a third of its speed. Latency grows steeply with load, and follows three rounds late.
+TEST(Account, StretchesSettleWhereReadersTakeEquallyLongAndComeBack) {
+  std::array<Account, 2> readers;
+  const auto first_part = [&] {
+    return readers[0].Stretch() / (readers[0].Stretch() + readers[1].Stretch());
+  };
+  const auto latency = [](double load) { return milliseconds(std::lround(100 / std::max(0.05, 1 - load))); };
+  std::deque<double> parts(3, 0.5);
+  for (int round = 0; round < 1000; ++round, parts.pop_front()) {
+    const std::array took{latency(3 * parts.front()), latency(1 - parts.front())};
+    for (const int i : {0, 1}) readers[i].Compare(took[i], (took[0] + took[1]) / 2);
+    parts.push_back(first_part());
+    if (round > 150) ASSERT_NEAR(first_part(), 0.25, 0.01) << round;
+  }
+  for (int i = 0; i < 500; ++i) readers[i % 2].Age();
+  EXPECT_NEAR(first_part(), 0.5, 0.01);
 }
 
 TEST(Account, HedgesAreThreeTenthsOfTheFrames) {

@@ -1,11 +1,13 @@
 #include "roles/gateway/scatter/exchange.h"
 
 #include <algorithm>
+#include <cmath>
 #include <deque>
 #include <memory>
 #include <optional>
 #include <utility>
 
+#include "absl/container/inlined_vector.h"
 #include "io/net/timer.h"
 
 namespace genpin {
@@ -49,6 +51,8 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     Instant overdue;
     std::optional<Frame> answer;
     Duration transit{};
+    Duration took{};       // until its answer, if that has come
+    bool divided = false;  // whether its shards' set was
   };
 
   void Advance() {
@@ -66,13 +70,21 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   // Replaces what has failed or is overdue. Returns whether more of it may yet be covered.
   bool Tend(Ask& ask, Instant now) {
     if (ask.covered) return false;
-    if (ask.replacements.empty() && (!ask.pending || now >= ask.overdue)) Replace(ask, now);
+    const Instant overdue = Overdue(ask);
+    if (ask.replacements.empty() && (!ask.pending || now >= overdue)) Replace(ask, now);
     bool hope = ask.pending;
     for (Ask* replacement : ask.replacements) hope |= Tend(*replacement, now);
     if (!ask.replacements.empty()) return hope;
     hope = hope || lane_.Unproven(round_);
-    if (hope) next_ = std::min(next_, ask.pending && now < ask.overdue ? ask.overdue : now + kRecheck);
+    if (hope) next_ = std::min(next_, ask.pending && now < overdue ? overdue : now + kRecheck);
     return hope;
+  }
+
+  // No other copy reads a divided shard at present. So a hedge costs that copy a pass over it, which is
+  // several times the frame's own work, and would soon make both late.
+  static Instant Overdue(const Ask& ask) {
+    if (!ask.pending || !ask.divided) return ask.overdue;
+    return ask.link->account().OverdueUnlessBusy(ask.sent, ask.overdue - ask.sent);
   }
 
   void Replace(Ask& ask, Instant now) {
@@ -155,6 +167,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
 
   void Send(Ask& ask, Instant now) {
     ask.pending = true;
+    ask.divided = lane_.RoutesFor(round_).IsDivided(ask.shards[0]);
     ask.connection = ask.link->connection();
     ++pending_;
     ask.sent = BootClock::now();
@@ -189,6 +202,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     if (!round_.done) return;
     if (reply == nullptr || !WellFormed(reply->payload, round_.queries)) return Advance();
     cpu_us_ += reply->report.cpu_us;
+    ask.took = BootClock::now() - ask.sent;
     // An answer that comes second tells nothing of what the round waited for.
     if (ask.covered) return;
     ask.answer = *reply;
@@ -228,6 +242,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
       result.missing = std::move(missing);
       result.missing.insert(result.missing.end(), round_.skipped.begin(), round_.skipped.end());
       std::ranges::sort(result.missing);
+      CompareReaders(now);
       Fill(answered, result);
     }
     result.cpu_us = cpu_us_;
@@ -235,6 +250,22 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     timer_.cancel();
     std::exchange(round_.done, nullptr)(std::move(result));
     return true;
+  }
+
+  // They were sent the same queries at the same time, so load and chance mostly cancel.
+  void CompareReaders(Instant now) {
+    if (round_.priority != Priority::kOrdinary) return;
+    absl::InlinedVector<std::pair<Account*, Duration>, 8> readers;
+    double logarithms = 0;
+    for (const Ask* ask : root_.replacements) {
+      const Duration took = ask->pending ? now - ask->sent : ask->took;
+      if (!ask->divided || took == Duration()) continue;  // One that failed took no time.
+      readers.emplace_back(&ask->link->account(), took);
+      logarithms += std::log(took.count());
+    }
+    if (readers.empty()) return;
+    const Duration usual(std::llround(std::exp(logarithms / static_cast<double>(readers.size()))));
+    for (const auto& [account, took] : readers) account->Compare(took, usual);
   }
 
   void Fill(std::span<Ask* const> answered, RoundResult& result) {
@@ -257,12 +288,12 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
 
   // A round waits for every reader of a divided set, so the best copy's queue says too little. The longest
   // alone would count each hiccup in full. This is half-way between that and the mean.
-  Duration ReadersQueueing(std::span<Ask* const> answered) {
+  static Duration ReadersQueueing(std::span<Ask* const> answered) {
     Duration longest{};
     Duration sum{};
     int readers = 0;
     for (const Ask* ask : answered) {
-      if (!lane_.RoutesFor(round_).IsDivided(ask->shards[0])) continue;
+      if (!ask->divided) continue;
       const Duration queued = microseconds(ask->answer->report.queued_us);
       longest = std::max(longest, queued);
       sum += queued;

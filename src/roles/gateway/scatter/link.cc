@@ -190,9 +190,10 @@ uint64_t ReplicaLink::FloorPast(uint64_t generation) const {
   return retired ? known->second.floor : 0;
 }
 
-Duration ReplicaLink::Arrears(Instant now) const {
+Duration ReplicaLink::Arrears(Instant now, bool reader) const {
   if (silent()) return Duration::max();
-  return std::max(account_.Lag(now) - context_.patience.BeforeHedge(),
+  const Duration patience = context_.patience.BeforeHedge();
+  return std::max(reader ? account_.Standstill(now, patience) : account_.Lag(now) - patience,
                   Duration(draining_ || entry_->draining ? 1 : 0));
 }
 
@@ -249,7 +250,7 @@ void ReplicaLink::OnFrame(const Frame& reply) {
   const bool dropped = reply.header.kind == FrameKind::kDropped;
   if (dropped) account_.NoteDrop(BootClock::now());
   if (IsOrdinaryScan(sent.header)) {
-    account_.Settle(sent.at);
+    account_.Settle(sent.at, BootClock::now());
     if (answered) {
       const Duration round_trip = BootClock::now() - sent.at;
       context_.patience.Observe(round_trip, std::chrono::microseconds(reply.report.queued_us));

@@ -80,7 +80,8 @@ class ReplicaLink {
   const CorePool& pool() const { return pool_; }
   Account& account() { return account_; }
   // How far it is behind, or zero. One that is about to stop counts as just behind, and a silent one as last.
-  Duration Arrears(Instant now) const;
+  // A `reader` of a divided set is not behind while it is only busy.
+  Duration Arrears(Instant now, bool reader = false) const;
   // How long its last frame of that priority queued, or its arrears if those are more.
   Duration Queueing(Priority priority, Instant now) const;
 

@@ -10,30 +10,27 @@
 
 #include "absl/algorithm/container.h"
 #include "absl/container/inlined_vector.h"
+#include "absl/functional/function_ref.h"
 #include "roles/gateway/scatter/division.h"
 
 namespace genpin {
 namespace {
 
-// A reader whose frames take this many times as long as the others' gives up its shards for a while.
-constexpr double kTooSlow = 2;
-// The relative latency of an ordinary copy.
-constexpr double kUsualLatency = 0.7;
+// Twice the relative latency of an ordinary copy.
+constexpr double kTooSlow = 1.4;
 // Its multiples lie evenly between 0 and 1, however many are taken.
 constexpr double kStride = std::numbers::phi - 1;
 
 using Numbers = absl::InlinedVector<size_t, 16>;
 using Readers = absl::InlinedVector<Reader, 4>;
 
-// If more than a third were passed over, the rest would be swamped, and fall behind in turn. A copy whose
-// relative latency is over `slowest` counts as just behind.
-Numbers FitCopies(const Routes::Copies& copies, std::span<const ReplicaLink* const> tried, Instant now,
-                  std::optional<double> slowest = std::nullopt) {
+// If more than a third were passed over, the rest would be swamped, and fall behind in turn.
+Numbers FitCopies(const Routes::Copies& copies, std::span<const ReplicaLink* const> tried,
+                  absl::FunctionRef<Duration(ReplicaLink&)> arrears) {
   absl::InlinedVector<std::pair<Duration, size_t>, 16> ranked;  // arrears, and the copy
   for (size_t copy = 0; copy < copies.size(); ++copy) {
     if (absl::c_linear_search(tried, copies[copy].get())) continue;
-    const bool slow = slowest && copies[copy]->account().RelativeLatency() > *slowest;
-    ranked.emplace_back(std::max(copies[copy]->Arrears(now), Duration(slow ? 1 : 0)), copy);
+    ranked.emplace_back(arrears(*copies[copy]), copy);
   }
   std::ranges::sort(ranked);
   const auto pass_over = [&](size_t most, auto unfit) {
@@ -47,7 +44,7 @@ Numbers FitCopies(const Routes::Copies& copies, std::span<const ReplicaLink* con
 
 // Only the next in turn is fit.
 Readers TakingTurns(const Routes::Copies& copies, std::span<const ReplicaLink* const> tried, Instant now) {
-  const Numbers fit = FitCopies(copies, tried, now);
+  const Numbers fit = FitCopies(copies, tried, [&](ReplicaLink& copy) { return copy.Arrears(now); });
   if (fit.empty()) return {};
   absl::InlinedVector<Account*, 16> accounts;
   for (const size_t copy : fit) accounts.push_back(&copies[copy]->account());
@@ -58,14 +55,17 @@ Readers TakingTurns(const Routes::Copies& copies, std::span<const ReplicaLink* c
 
 Readers Dividing(const Routes::Copies& copies, uint32_t shards, std::span<const ReplicaLink* const> tried,
                  Instant now) {
-  // Copies that stand by have no latency to compare with.
-  double quickest = kUsualLatency;
-  for (size_t copy = 0; shards >= copies.size() && copy < copies.size(); ++copy)
-    quickest = std::min(quickest, copies[copy]->account().RelativeLatency());
-  const Numbers fit = FitCopies(copies, tried, now, kTooSlow * quickest);
+  // A stretch can shrink by a shard at a time. But where copies stand by, a slow one can only give up all.
+  const bool gradual = shards >= copies.size();
+  const Numbers fit = FitCopies(copies, tried, [&](ReplicaLink& copy) {
+    const bool slow = !gradual && copy.account().RelativeLatency() > kTooSlow;
+    return std::max(copy.Arrears(now, /*reader=*/true), Duration(slow ? 1 : 0));
+  });
   if (fit.empty()) return {};
   Readers readers;
-  for (const auto& copy : copies) readers.push_back({std::max<double>(1, copy->entry().cores), false});
+  for (const auto& copy : copies)
+    readers.push_back(
+        {std::max<double>(1, copy->entry().cores) * (gradual ? copy->account().Stretch() : 1), false});
   for (const size_t copy : fit) readers[copy].fit = true;
   return readers;
 }

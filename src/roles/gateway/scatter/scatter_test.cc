@@ -17,6 +17,7 @@ namespace {
 using boost::asio::ip::tcp;
 using std::chrono::milliseconds;
 using std::chrono::seconds;
+using std::chrono_literals::operator""us;
 
 const GenerationKey kKey{7, "digest"};
 
@@ -757,6 +758,29 @@ TEST_F(OneHostTest, ASlowReaderGivesUpItsShards) {
   AskUntilTried(slow);
   for (int i = 0; i < 400; ++i) ASSERT_TRUE(Complete());
   EXPECT_LT(3 * slow.scans(), quick.scans());
+}
+
+// One has a third of the other's speed. It should have a quarter of the shards, and not half or none by
+// turns.
+TEST_F(OneHostTest, ReadersComeToHaveShardsByTheirSpeeds) {
+  std::atomic<size_t> slow_shards = 0;
+  const FakeReplica slow([&](Frame& reply, Channel&) {
+    if (IsScan(reply)) std::this_thread::sleep_for((slow_shards = reply.shards.size()) * 300us);
+    return true;
+  });
+  const FakeReplica quick([](Frame& reply, Channel&) {
+    if (IsScan(reply)) std::this_thread::sleep_for(reply.shards.size() * 100us);
+    return true;
+  });
+  Start({&slow, &quick}, /*ready=*/0);
+  shards_ = 40;
+  int in_a_row = 0;
+  for (int i = 0; i < 3000 && in_a_row < 10; ++i) {
+    slow_shards = 0;
+    ASSERT_TRUE(Complete());
+    in_a_row = slow_shards >= 5 && slow_shards <= 15 ? in_a_row + 1 : 0;
+  }
+  EXPECT_EQ(in_a_row, 10);
 }
 
 TEST_F(OneHostTest, CopiesThatStandByAreFoundSilentWithTheirReader) {
