@@ -10,19 +10,11 @@
 
 namespace genpin {
 
-// How many of the ascending `values` are less than `value`. It has no branch to mispredict.
-inline size_t CountBelow(std::span<const Value> values, Value value) {
-  if (values.empty()) return 0;
-  size_t first = 0;
-  for (size_t size = values.size(); size > 1; size -= size / 2)
-    first += static_cast<size_t>(values[first + (size / 2) - 1] < value) * (size / 2);
-  return first + static_cast<size_t>(values[first] < value);
-}
-
 struct Condition {
   bool operator==(const Condition&) const = default;
 
   bool has_range() const { return min != INT64_MIN || max != INT64_MAX; }
+  bool only_blocks() const { return any_of.empty() && !has_range(); }
   // For an item with these values.
   bool Admits(std::span<const Value> values) const;
 

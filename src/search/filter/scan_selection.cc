@@ -86,7 +86,12 @@ std::optional<ScanSelection> ScanSelection::Decode(std::string_view bytes, const
         !ConsumeList(bytes, own.none_of, condition.none_of) || !Fits(condition, schema)) {
       return std::nullopt;
     }
-    (own.late != 0 ? selection.late : selection.masked).push_back(std::move(condition));
+    if (own.late != 0 && condition.only_blocks()) {
+      selection.late.emplace_back(own.attribute, condition.allow_missing,
+                                  SortedValues(std::move(condition.none_of)));
+    } else {
+      selection.masked.push_back(std::move(condition));
+    }
   }
   if (!BloomFilter::IsValidSize(bytes.size())) return std::nullopt;
   selection.seen = bytes;

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "search/filter/selection.h"
+#include "search/filter/sorted_values.h"
 
 namespace genpin {
 
@@ -16,9 +17,21 @@ struct ScanDuties {
   uint32_t cap_room = 0;
   bool counts_capped = false;  // those that it does not keep, as passed over
   bool tests_seen = false;     // or else only the gateway does, and the Bloom filter does not travel
-  uint64_t late = 0;           // a bit for each condition that is tested on hits, and not made into masks
+  uint64_t late = 0;           // a bit for each BlockList that is tested on hits, and not made into masks
 };
 static_assert(kMostConditions <= 64);
+
+// A condition that has only `none_of`.
+struct BlockList {
+  bool Admits(std::span<const Value> own) const {
+    return own.empty() ? allow_missing
+                       : std::ranges::none_of(own, [&](Value value) { return values.contains(value); });
+  }
+
+  uint32_t attribute;
+  bool allow_missing;
+  SortedValues values;
+};
 
 struct ScanSelection {
   // Empty if replicas have nothing to do.
@@ -28,7 +41,7 @@ struct ScanSelection {
 
   // An item must pass both.
   Filter masked;
-  Filter late;
+  std::vector<BlockList> late;
   std::optional<Cap> cap;  // with its room
   bool counts_capped = false;
   std::string seen;  // a BloomFilter's bitset

@@ -114,8 +114,20 @@ class Selecting : public testing::TestWithParam<Dealing> {
     const auto list = std::make_shared<const IdSet>(taken_down);
     index().cost = {};
     const std::vector<TestIndex::Result> results = index().Search(queries_, list);
-    for (size_t query = 0; query < queries_.size(); ++query)
-      EXPECT_THAT(results[query].ids, testing::UnorderedElementsAreArray(Truth(query, *list))) << query;
+    size_t lost = 0;
+    for (size_t query = 0; query < queries_.size(); ++query) {
+      const std::vector<int64_t>& ids = results[query].ids;
+      const IdSet got(ids);
+      std::vector<int64_t> lacking = Truth(query, *list);
+      EXPECT_EQ(ids.size(), lacking.size()) << query;
+      std::erase_if(lacking, [&](int64_t id) { return got.contains(id); });
+      lost += lacking.size();
+      // But for what it has lost, it is the truth.
+      EXPECT_THAT(ids, testing::UnorderedElementsAreArray(Truth(query, list->With({.added = lacking}))))
+          << query;
+    }
+    // Loose looks lose an item of one answer in hundreds.
+    EXPECT_LE(lost, GetParam() == Dealing::kAtRandom ? 3 : 0);
     return static_cast<double>(index().cost.queries) / static_cast<double>(queries_.size());
   }
   double ScoredEach() const {

@@ -20,7 +20,7 @@ constexpr size_t kMostHitsForEachKept = 4;
 constexpr double kBytesForAHit = 8;
 
 bool IsLongBlockList(const Condition& condition) {
-  return condition.none_of.size() > kMostMaskedValues && condition.any_of.empty() && !condition.has_range();
+  return condition.none_of.size() > kMostMaskedValues && condition.only_blocks();
 }
 
 struct ValueCount {
@@ -95,26 +95,31 @@ Sample::Cut SelectionPlan::CutAt(const Sample& sample, Sample::Goal goal, std::s
   const Sample::Cut cut = selection_.cap
                               ? CappedCut(*selection_.cap, sample.attributes().attributes(), goal, cut_at)
                               : cut_at(goal);
-  if (selection_.seen.empty()) return cut;
   HeadCount found;
   HeadCount found_seen;
   for (const Sample::Find& find : cut.best) {
     found.Add(find.weight);
     if (!after_seen && Seen(find.id)) found_seen.Add(find.weight);
   }
+  head_ = found.estimate();
+  if (!any_seen()) return cut;
   const double usual_weight =
       cut.best.empty() ? sample.mean_weight() : found.estimate() / static_cast<double>(cut.best.size());
   seen_hits_ = found_seen.estimate() + (static_cast<double>(seen) * usual_weight);
-  // A replica that did not know what was seen would let it fill the cap.
   duties_.tests_seen =
-      selection_.cap || cut.threshold == kNoThreshold ||
+      cut.threshold == kNoThreshold ||
       (after_seen && seen_hits_ * kBytesForAHit > static_cast<double>(selection_.seen.bitset().size()));
+  // A replica that does not know what was seen lets it fill the cap.
+  if (!duties_.tests_seen)
+    duties_.cap_room = std::max(duties_.cap_room, Saturated(selection_.seen.bitset().size() / kBytesForAHit));
   return cut;
 }
 
 uint32_t SelectionPlan::Limit(uint32_t plain) const {
-  if (selection_.cap) return duties_.cap_room > 0 ? Saturated(double{kGrowth} * plain) : plain;
-  return selection_.seen.empty() || duties_.tests_seen ? plain : Saturated(2 * (plain + seen_hits_));
+  const double limit = any_seen() && !duties_.tests_seen ? 2 * (plain + seen_hits_) : plain;
+  if (!selection_.cap || duties_.cap_room == 0) return Saturated(limit);
+  // A replica caps only hits that are over its limit, and a loose round is then in vain.
+  return Saturated(std::clamp(2 * head_, kGrowth * limit, kGrowth * kGrowth * limit));
 }
 
 SelectionPlan::Capping::Capping(SelectionPlan& plan) : plan_(plan) {

@@ -51,6 +51,7 @@ class SelectionPlan {
 
   const Selection& selection_;
   ScanDuties duties_;
+  double head_ = 0;       // about so many items reach the last cut, before the cap
   double seen_hits_ = 0;  // at most about so many will come back only to be dropped
 };
 

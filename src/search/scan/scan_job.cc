@@ -65,7 +65,7 @@ void ScanJob::Prepare(const Codebook& codebook) {
 
 void ScanJob::Add(std::span<const Found> found, const Attributes& attributes) {
   constexpr size_t kUsualHits = 16;
-  for (int step = 0; selects_ && step < 2; ++step) {
+  for (int step = 0; selects_ && step < kFetchSteps; ++step) {
     for (const auto& [query, hit, item] : found) {
       if (selections_[query] != nullptr) FetchToJudge(*selections_[query], attributes, item, step);
     }
@@ -90,6 +90,7 @@ void ScanJob::Add(std::span<const Found> found, const Attributes& attributes) {
 void ScanJob::Trim(size_t query) {
   std::vector<Hit>& all = hits_[query];
   const size_t limit = headers_[query].limit;
+  if (all.size() <= limit) return;
   if (const ScanSelection* const selection = selections_[query].get();
       selection != nullptr && selection->cap) {
     const size_t capped = KeepBestOfEachValue(all, selection->cap->most);

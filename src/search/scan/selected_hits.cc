@@ -9,12 +9,21 @@ void FetchToJudge(const ScanSelection& selection, const Attributes& attributes, 
     const Column& column = attributes.columns[attribute];
     __builtin_prefetch(step == 0 ? column.AddressOf(item) : column[item].data());
   };
-  for (const Condition& condition : selection.late) fetch(condition.attribute);
-  if (selection.cap) fetch(selection.cap->attribute);
+  for (const BlockList& list : selection.late) {
+    if (step < 2) {
+      fetch(list.attribute);
+      continue;
+    }
+    for (const Value value : attributes.columns[list.attribute][item])
+      step == 2 ? list.values.FetchBucket(value) : list.values.FetchValues(value);
+  }
+  if (selection.cap && step < 2) fetch(selection.cap->attribute);
 }
 
 HitVerdict Judge(const ScanSelection& selection, const Attributes& attributes, size_t item, Hit& hit) {
-  if (!Admits(selection.late, attributes, item)) return HitVerdict::kFilteredOut;
+  for (const BlockList& list : selection.late) {
+    if (!list.Admits(attributes.columns[list.attribute][item])) return HitVerdict::kFilteredOut;
+  }
   if (BloomFilter(selection.seen).contains(hit.id)) return HitVerdict::kSeen;
   if (selection.cap) {
     const std::span values = attributes.columns[selection.cap->attribute][item];

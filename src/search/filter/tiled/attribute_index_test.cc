@@ -130,7 +130,9 @@ TEST_F(Masks, AReplicaGetsTheGatewaysSelectionOrRefusesIt) {
   const std::string bytes = ScanSelection::Encode(selection, {.cap_room = 2, .tests_seen = true, .late = 2});
   const ScanSelection got = ScanSelection::Decode(bytes, attributes_.schema).value_or(ScanSelection());
   EXPECT_EQ(got.masked, Filter{selection.filter[0]});
-  EXPECT_EQ(got.late, Filter{selection.filter[1]});
+  ASSERT_EQ(got.late.size(), 1);
+  EXPECT_TRUE(got.late[0].attribute == 4 && got.late[0].Admits({}) && got.late[0].Admits({{4}}));
+  EXPECT_FALSE(got.late[0].Admits({{4, -9}}));
   EXPECT_EQ(got.cap, (Cap{0, 5}));
   EXPECT_EQ(got.seen, seen);
 

@@ -10,7 +10,8 @@ namespace {
 
 // A value with so many items for each tile is common. Its masks then take at most 16 bytes for each.
 constexpr size_t kCommonPerTile = 4;
-constexpr size_t kMilestone = 16;
+// In place of a place.
+constexpr uint32_t kCommon = UINT32_MAX;
 constexpr size_t kSpare = MaskProgram::kTogether;
 // Flipping it orders Values as unsigned numbers.
 constexpr uint64_t kSign = uint64_t{1} << 63;
@@ -39,36 +40,36 @@ ColumnIndex::ColumnIndex(const pb::Attribute& attribute, const Column& column,
 
   const bool ranked = TakesRanges(attribute);
   const bool listed = TakesLists(attribute);
-  if (listed) holders_.reserve(distinct);
+  std::vector<Value> values;
+  values.reserve(distinct);
+  if (listed) starts_.reserve(distinct + 1);
   if (ranked) {
-    ranked_.reserve(distinct);
     digits_ = std::bit_width(std::max<size_t>(1, distinct) - 1);
     ranks_.resize((tiles + kSpare) * digits_);
   }
   for (auto first = held.begin(), end = first; first != held.end(); first = end) {
     end = std::find_if(first, held.end(), [&](const hwy::uint128_t& next) { return next.hi != first->hi; });
-    const auto value = static_cast<Value>(first->hi ^ kSign);
     const std::span own(first, end);
     if (ranked) {
       for (const auto [place, unused] : own) {
-        for (size_t rest = ranked_.size(); rest != 0; rest &= rest - 1)
+        for (size_t rest = values.size(); rest != 0; rest &= rest - 1)
           Set(ranks_[(place / kTileItems * digits_) + std::countr_zero(rest)], place);
       }
-      if (ranked_.size() % kMilestone == 0) milestones_.push_back(value);
-      ranked_.push_back(value);
     }
+    values.push_back(static_cast<Value>(first->hi ^ kSign));
     if (!listed) continue;
+    starts_.push_back(places_.size());
     if (own.size() >= kCommonPerTile * tiles) {
       const auto mask = static_cast<uint32_t>(masks_.size() / tiles);
-      holders_[value] = {mask, mask};
+      places_.insert(places_.end(), {kCommon, mask});
       masks_.resize(masks_.size() + tiles);
       for (const auto [place, unused] : own) Set(masks_[(mask * tiles) + (place / kTileItems)], place);
     } else {
-      holders_[value] = {static_cast<uint32_t>(places_.size()),
-                         static_cast<uint32_t>(places_.size() + own.size())};
       for (const auto [place, unused] : own) places_.push_back(place);
     }
   }
+  starts_.push_back(places_.size());
+  values_ = SortedValues(std::move(values));
   places_.shrink_to_fit();
   masks_.resize(masks_.size() + kSpare);
   masks_.shrink_to_fit();
@@ -86,54 +87,46 @@ void ColumnIndex::Compile(const Condition& condition, MaskProgram& program) cons
   if (!condition.none_of.empty()) CompileList(condition.none_of, Kind::kHide, program);
 }
 
-size_t ColumnIndex::RankOf(Value value) const {
-  const size_t passed = CountBelow(milestones_, value);
-  if (passed == 0) return 0;
-  const size_t first = (passed - 1) * kMilestone;
-  return first + std::count_if(&ranked_[first], ranked_.data() + std::min(ranked_.size(), first + kMilestone),
-                               [&](Value own) { return own < value; });
-}
-
 void ColumnIndex::CompileRange(const Condition& condition, MaskProgram& program) const {
   const Bits* const present = &present_[program.first_tile()];
-  const size_t first = condition.min == INT64_MIN ? 0 : RankOf(condition.min);
-  const size_t end = condition.max == INT64_MAX ? ranked_.size() : RankOf(condition.max + 1);
+  const size_t first = condition.min == INT64_MIN ? 0 : values_.RankOf(condition.min);
+  const size_t end = condition.max == INT64_MAX ? values_.size() : values_.RankOf(condition.max + 1);
   if (first >= end) return program.Add({.kind = Kind::kHide, .items = present});
   const Bits* const ranks = ranks_.data() + (program.first_tile() * digits_);
   if (first > 0) program.Add({Kind::kHideBelow, digits_, static_cast<uint32_t>(first), present, ranks});
-  if (end < ranked_.size())
+  if (end < values_.size())
     program.Add({Kind::kHideFrom, digits_, static_cast<uint32_t>(end), present, ranks});
 }
 
-// All are looked up before any is read, so that their trips to memory overlap.
+// Each stage takes all values, so that their trips to memory overlap.
 void ColumnIndex::CompileList(std::span<const Value> values, Kind kind, MaskProgram& program) const {
-  constexpr size_t kAhead = 8;
-  thread_local std::vector<Holders> rare;
-  rare.clear();
-  for (size_t i = 0; i < values.size(); ++i) {
-    if (i + kAhead < values.size()) holders_.prefetch(values[i + kAhead]);
-    const auto own = holders_.find(values[i]);
-    if (own == holders_.end()) continue;
-    const auto [first, end] = own->second;
-    if (first == end) {
-      program.Add({.kind = kind, .items = &masks_[(first * tiles_) + program.first_tile()]});
-    } else {
-      __builtin_prefetch(&places_[first]);
-      rare.push_back(own->second);
-    }
+  thread_local std::vector<uint32_t> ranks;
+  ranks.resize(values.size());
+  for (const Value value : values) values_.FetchValues(value);
+  size_t held = 0;
+  for (const Value value : values) {
+    const size_t rank = ranks[held] = values_.RankOf(value);
+    held += static_cast<size_t>(values_.IsAt(value, rank));
   }
-  if (rare.empty()) return;
-  Bits* const marked = program.NewMasks();
-  program.Add({.kind = kind, .items = marked});
+  ranks.resize(held);
+  for (const uint32_t rank : ranks) __builtin_prefetch(&places_[starts_[rank]]);
   const size_t first_place = program.first_tile() * kTileItems;
   const size_t end_place = first_place + (program.tiles() * kTileItems);
-  for (const auto [first, end] : rare) {
-    const uint32_t* place = &places_[first];
-    const uint32_t* const last = place + (end - first);
+  Bits* marked = nullptr;
+  for (const uint32_t rank : ranks) {
+    const uint32_t* place = &places_[starts_[rank]];
+    const uint32_t* const last = places_.data() + starts_[rank + 1];
+    if (place[0] == kCommon) {
+      program.Add({.kind = kind, .items = &masks_[(place[1] * tiles_) + program.first_tile()]});
+      continue;
+    }
     if (first_place > 0) place = std::lower_bound(place, last, first_place);
-    for (; place != last && *place < end_place; ++place)
+    for (; place != last && *place < end_place; ++place) {
+      if (marked == nullptr) marked = program.NewMasks();
       Set(marked[(*place - first_place) / kTileItems], *place);
+    }
   }
+  if (marked != nullptr) program.Add({.kind = kind, .items = marked});
 }
 
 }  // namespace genpin

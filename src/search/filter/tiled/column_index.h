@@ -5,9 +5,9 @@
 #include <span>
 #include <vector>
 
-#include "absl/container/flat_hash_map.h"
 #include "search/codes/rotation.h"
 #include "search/filter/filter.h"
+#include "search/filter/sorted_values.h"
 #include "search/filter/tiled/mask_program.h"
 
 namespace genpin {
@@ -24,14 +24,6 @@ class ColumnIndex {
   void Compile(const Condition& condition, MaskProgram& program) const;
 
  private:
-  // Where a value's items are: in places_, or if the two are equal, in masks_.
-  struct Holders {
-    uint32_t first;
-    uint32_t end;
-  };
-
-  // How many distinct values are less.
-  size_t RankOf(Value value) const;
   void CompileRange(const Condition& condition, MaskProgram& program) const;
   // Adds steps of that kind for the items that have one of `values`.
   void CompileList(std::span<const Value> values, MaskProgram::Step::Kind kind, MaskProgram& program) const;
@@ -39,11 +31,11 @@ class ColumnIndex {
   size_t tiles_;
   std::vector<Bits> present_;
   std::vector<Bits> absent_;  // empty if every item has a value
-  absl::flat_hash_map<Value, Holders> holders_;
-  std::vector<uint32_t> places_;   // ascending for each value
-  std::vector<Bits> masks_;        // [common values, tiles]
-  std::vector<Value> ranked_;      // ascending
-  std::vector<Value> milestones_;  // some of those, which stay in the cache
+  SortedValues values_;
+  // By rank, where each value's items begin in places_. A common value has kCommon and its number there.
+  std::vector<uint32_t> starts_;
+  std::vector<uint32_t> places_;  // ascending for each value
+  std::vector<Bits> masks_;       // [common values, tiles]
   uint8_t digits_ = 0;
   std::vector<Bits> ranks_;  // [tiles, digits]
 };

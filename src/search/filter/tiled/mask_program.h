@@ -36,7 +36,10 @@ class MaskProgram {
   size_t first_tile() const { return first_tile_; }
   size_t tiles() const { return tiles_; }
 
-  void Add(const Step& step) { steps_.push_back(step); }
+  void Add(const Step& step) {
+    for (size_t i = 0; i < kTogether; ++i) __builtin_prefetch(step.items + i, 0, 2);
+    steps_.push_back(step);
+  }
   // Empty masks for its tiles, which a step may point to.
   Bits* NewMasks();
 
