@@ -3,6 +3,8 @@
 
 import argparse
 import json
+import os
+import random
 import signal
 import subprocess
 import sys
@@ -10,8 +12,8 @@ import time
 from pathlib import Path
 
 from meter import measure
-from plan import PORTS, Host, Plan, new_parser, read_plan
-from servers import command_of, make_buckets, servers_of
+from plan import Host, Plan, new_parser, read_plan
+from servers import Server, command_of, make_buckets, replacements_in, servers_of
 
 WARMUP_S = 3
 
@@ -24,8 +26,21 @@ def start(plan: Plan, me: Host, flags: argparse.Namespace) -> None:
 
 
 def stop(_plan: Plan, me: Host, flags: argparse.Namespace) -> None:
-    for server in servers_of(me, flags.dir):
+    for server in servers_of(me, flags.dir) + replacements_in(me, flags.dir):
         server.stop(signal.SIGKILL if flags.kill else signal.SIGTERM)
+
+
+def churn(plan: Plan, me: Host, flags: argparse.Namespace) -> None:
+    replicas = [server for server in servers_of(me, flags.dir) if server.role == "replica"]
+    replicas += replacements_in(me, flags.dir)
+    end = time.monotonic() + flags.seconds
+    time.sleep(random.uniform(0, flags.every))
+    while replicas and time.monotonic() < end:
+        old = random.choice([pid for server in replicas if (pid := server.pid())])
+        replicas.append(Server("replica", flags.dir.resolve(), len(replicas)))
+        replicas[-1].start(command_of(replicas[-1], plan, me, flags))
+        os.kill(old, random.choice([signal.SIGTERM, signal.SIGKILL]))
+        time.sleep(flags.every)
 
 
 def fetch(plan: Plan, me: Host, flags: argparse.Namespace) -> None:
@@ -36,7 +51,7 @@ def fetch(plan: Plan, me: Host, flags: argparse.Namespace) -> None:
 def _start_load(plan: Plan, me: Host, flags: argparse.Namespace) -> subprocess.Popen[bytes]:
     requests = flags.dir / "requests.jsonl"
     generators = plan.names("load")
-    gateways = [f"{name}:{PORTS['gateway']}" for name in plan.names("gateway")]
+    gateways = plan.gateways()
     rate = flags.rate // len(generators)
     if flags.subsets:
         own = gateways[generators.index(me.name) :: len(generators)]
@@ -44,7 +59,7 @@ def _start_load(plan: Plan, me: Host, flags: argparse.Namespace) -> subprocess.P
     command = ["genpin", "load", "--json", f"--gateway={','.join(gateways)}", f"--requests={requests}"]
     command += [f"--rate={rate}", f"--sample={flags.sample // len(generators)}"]
     command += [f"--seconds={flags.seconds}", f"--warmup={WARMUP_S}", f"--record={flags.dir}/record"]
-    command += [f"--timeout-ms={flags.timeout_ms}", f"--start-at={flags.at}"]
+    command += [f"--timeout-ms={flags.timeout_ms}", f"--start-at={flags.at}", *plan.tls_flags("client")]
     return subprocess.Popen(command + ["--unary"] * flags.unary, stdout=subprocess.PIPE)
 
 
@@ -56,7 +71,7 @@ def run(plan: Plan, me: Host, flags: argparse.Namespace) -> None:
         thief = subprocess.Popen(
             [sys.executable, Path(__file__).with_name("thief.py"), str(flags.steal), str(lasts)]
         )
-    result = measure(servers_of(me, flags.dir), flags.at, flags.seconds)
+    result = measure(plan, servers_of(me, flags.dir), flags.at, flags.seconds)
     if thief and thief.wait():
         raise SystemExit("no time could be stolen; --steal needs root")
     if load:
@@ -76,7 +91,13 @@ def main() -> None:
     command.add_argument("--shards", type=int, default=64)
     command.add_argument("--replicas", type=int, default=3)
     command.add_argument("--row-width", type=int)
+    command.add_argument("--apart", action="store_true", help="each node poses as a machine of one core")
     command.set_defaults(act=start)
+    command = commands.add_parser("churn", help="replace this host's replicas one by one, with empty disks")
+    command.add_argument("--every", type=float, required=True, help="seconds")
+    command.add_argument("--seconds", type=int, required=True)
+    command.add_argument("--apart", action="store_true", help="as for start")
+    command.set_defaults(act=churn)
     command = commands.add_parser("stop", help="stop this host's servers")
     command.add_argument("--kill", action="store_true", help="with SIGKILL")
     command.set_defaults(act=stop)

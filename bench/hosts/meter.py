@@ -1,12 +1,14 @@
 """What one host spends during a run, second by second."""
 
 import os
+import ssl
 import time
+import urllib.request
 from collections import defaultdict
 from pathlib import Path
 from typing import Any
 
-from plan import DIRECT
+from plan import Plan
 from servers import Server
 
 _TICKS = os.sysconf("SC_CLK_TCK")
@@ -30,13 +32,17 @@ def _machine() -> dict[str, float]:
     return {"machine": (user + nice + system + irq + softirq) / _TICKS, "stolen": steal / _TICKS}
 
 
-def _metrics(servers: list[Server]) -> dict[str, float]:
+def _metrics(plan: Plan, servers: list[Server]) -> dict[str, float]:
+    trust = ssl.create_default_context(cafile=plan.certs and plan.certs / "client/ca.pem")
+    opener = urllib.request.build_opener(
+        urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=trust)
+    )
     samples: dict[str, float] = defaultdict(float)
     for server in servers:
         if server.role not in ("gateway", "replica"):
             continue
         try:
-            with DIRECT.open(f"http://127.0.0.1:{server.port + 1}/metrics", timeout=2) as reply:
+            with opener.open(f"{plan.scheme}://127.0.0.1:{server.port + 1}/metrics", timeout=2) as reply:
                 lines = reply.read().decode().splitlines()
         except OSError:  # A run may kill it.
             continue
@@ -45,10 +51,10 @@ def _metrics(servers: list[Server]) -> dict[str, float]:
     return samples
 
 
-def measure(servers: list[Server], start: float, seconds: int) -> dict[str, Any]:
+def measure(plan: Plan, servers: list[Server], start: float, seconds: int) -> dict[str, Any]:
     """`cpu` has a list of CPU seconds for each role, and for the machine as a whole."""
     time.sleep(max(0, start - time.time()))
-    first_metrics = _metrics(servers)
+    first_metrics = _metrics(plan, servers)
     cpu: dict[str, list[float]] = {}
     memory: dict[str, int] = {}
     before: dict[str, float] = {}
@@ -62,5 +68,5 @@ def measure(servers: list[Server], start: float, seconds: int) -> dict[str, Any]
         for name in before:
             cpu.setdefault(name, []).append(round(max(0, now[name] - before[name]), 2))
         before = now
-    metrics = {"first": first_metrics, "last": _metrics(servers)}
+    metrics = {"first": first_metrics, "last": _metrics(plan, servers)}
     return {"cores": os.cpu_count(), "cpu": cpu, "memory": memory, "metrics": metrics}

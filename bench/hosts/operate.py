@@ -18,7 +18,7 @@ from harness import program
 from harness.checker import check
 from harness.export import Export
 from harness.record import read_events, read_exchanges
-from harness.timeline import Publication, Timeline
+from harness.timeline import Publication, Takedown, Timeline
 
 
 def status(plan: Plan, _me: Host, flags: argparse.Namespace) -> None:
@@ -63,6 +63,14 @@ def rollback(plan: Plan, _me: Host, flags: argparse.Namespace) -> None:
     if earlier is None:
         raise SystemExit(f"run this on the host that published generation {flags.to}")
     _roll_out(plan, flags, earlier.export, earlier.index, ["rollback", f"--to={flags.to}"])
+
+
+def take_down(plan: Plan, _me: Host, flags: argparse.Namespace) -> None:
+    timeline, started_ns = _own_timeline(flags), time.time_ns()
+    program.genpin("takedown", "add", *plan.cluster_flags(), *flags.ids)
+    timeline.takedowns.append(Takedown("add", flags.ids, started_ns, time.time_ns()))
+    timeline.write(flags.dir / "timeline.json")
+    print(f"in force after {(time.time_ns() - started_ns) / 1e9:.1f} s")
 
 
 def _fetch_all(plan: Plan, prefix: str, names: list[str], suffix: str, into: Path) -> dict[str, Path]:
@@ -153,6 +161,9 @@ def main() -> None:
     command = commands.add_parser("rollback", help="roll back, and note it in the timeline")
     command.add_argument("--to", type=int, required=True)
     command.set_defaults(act=rollback)
+    command = commands.add_parser("takedown", help="take items down, and note it in this host's timeline")
+    command.add_argument("ids", type=int, nargs="+")
+    command.set_defaults(act=take_down)
     command = commands.add_parser("report", help="gather a run's figures, and check its record")
     command.add_argument("name", help="of the run")
     command.add_argument("--shards", type=int, default=64)

@@ -20,11 +20,24 @@ class Host:
     roles: tuple[str, ...]
 
 
+def port_of(role: str, number: int) -> int:
+    """`number` counts a host's servers of that role."""
+    return PORTS[role] + 30 * number
+
+
+def _words(line: str) -> list[str]:
+    """`replica*3` stands for the word three times."""
+    parts = (word.partition("*") for word in line.partition("#")[0].split())
+    return [word for word, _, times in parts for _ in range(int(times or 1))]
+
+
 class Plan:
     """Reads lines of `NAME ZONE ROLE...`."""
 
-    def __init__(self, path: Path, prefix: str) -> None:
-        rows = filter(None, (line.partition("#")[0].split() for line in path.read_text().splitlines()))
+    def __init__(self, path: Path, prefix: str, certs: Path | None) -> None:
+        rows = filter(None, map(_words, path.read_text().splitlines()))
+        self.certs = certs
+        self.scheme = "https" if certs else "http"
         self.hosts: dict[str, Host] = {}
         for row in rows:
             if len(row) < 3 or not set(row[2:]) <= set(ROLES):
@@ -43,8 +56,19 @@ class Plan:
     def addresses(self, role: str, port: int) -> str:
         return ",".join(f"{name}:{port}" for name in self.names(role))
 
-    def cluster_flags(self) -> list[str]:
-        return ["--etcd", self.addresses("etcd", ETCD_PORT), "--store", self._store]
+    def gateways(self) -> list[str]:
+        return [
+            f"{host.name}:{port_of('gateway', number)}"
+            for host in self.hosts.values()
+            for number in range(host.roles.count("gateway"))
+        ]
+
+    def tls_flags(self, holder: str) -> list[str]:
+        """`holder` is a directory that `genpin certs` makes."""
+        return [f"--tls-dir={self.certs / holder}"] if self.certs else []
+
+    def cluster_flags(self, holder: str = "operator") -> list[str]:
+        return ["--etcd", self.addresses("etcd", ETCD_PORT), "--store", self._store, *self.tls_flags(holder)]
 
     def put(self, key: str, path: Path) -> None:
         with path.open("rb") as body:
@@ -64,11 +88,12 @@ def new_parser(description: str | None) -> argparse.ArgumentParser:
     parser.add_argument("--me", required=True, help="this host's name in the list")
     parser.add_argument("--dir", type=Path, required=True, help="for data, logs and results")
     parser.add_argument("--prefix", default="", help="in the store; each cluster needs its own")
+    parser.add_argument("--certs", type=Path, help="what `genpin certs` wrote, to use TLS")
     return parser
 
 
 def read_plan(flags: argparse.Namespace) -> tuple[Plan, Host]:
-    plan = Plan(flags.hosts, flags.prefix)
+    plan = Plan(flags.hosts, flags.prefix, flags.certs)
     if flags.me not in plan.hosts:
         raise SystemExit(f"{flags.hosts} does not list {flags.me}")
     flags.dir.mkdir(parents=True, exist_ok=True)

@@ -7,9 +7,10 @@ import subprocess
 import time
 import urllib.request
 from dataclasses import dataclass
+from itertools import count, takewhile
 from pathlib import Path
 
-from plan import DIRECT, ETCD_PEER_PORT, ETCD_PORT, MASTER_PORT, PORTS, S3_PORT, Host, Plan
+from plan import DIRECT, ETCD_PEER_PORT, ETCD_PORT, MASTER_PORT, S3_PORT, Host, Plan, port_of
 
 ENVIRONMENT = os.environ | {"AWS_EC2_METADATA_DISABLED": "true"}
 
@@ -26,7 +27,7 @@ class Server:
 
     @property
     def port(self) -> int:
-        return PORTS[self.role] + 30 * self.number
+        return port_of(self.role, self.number)
 
     def pid(self) -> int | None:
         """A pid file can outlive its process, so the process must still name our data directory."""
@@ -61,6 +62,12 @@ def servers_of(me: Host, directory: Path) -> list[Server]:
     ]
 
 
+def replacements_in(me: Host, directory: Path) -> list[Server]:
+    """The replicas that have been started in place of listed ones."""
+    later = (Server("replica", directory.resolve(), number) for number in count(me.roles.count("replica")))
+    return list(takewhile(lambda server: server.data.exists(), later))
+
+
 def command_of(server: Server, plan: Plan, me: Host, flags: argparse.Namespace) -> list[str]:
     if server.role in ("store", "volume"):
         return _seaweed(server, plan, me)
@@ -78,13 +85,16 @@ def command_of(server: Server, plan: Plan, me: Host, flags: argparse.Namespace) 
     advertised = port
     if server.role == "replica" and "straggler" in me.roles:
         advertised = Server("straggler", server.directory, server.number).port
-    command = ["genpin", server.role, *plan.cluster_flags(), "--insecure", "--zone", me.zone]
+    command = ["genpin", server.role, *plan.cluster_flags("node"), "--zone", me.zone]
+    command += [] if plan.certs else ["--insecure"]
     command += [
         f"--listen=0.0.0.0:{port}",
         f"--advertise={me.name}:{advertised}",
         f"--data-dir={server.data}",
     ]
-    if server.role == "gateway" and "replica" in me.roles:
+    if server.role != "controller" and flags.apart:
+        command += [f"--host={me.name}-{server.data.name}", "--cores=1"]
+    elif server.role == "gateway" and "replica" in me.roles:
         command += ["--cores=2"]
     if server.role == "controller":
         command += [f"--shards={flags.shards}", f"--replicas={flags.replicas}"]
@@ -106,14 +116,21 @@ def _seaweed(server: Server, plan: Plan, me: Host) -> list[str]:
 
 
 def _etcd(server: Server, plan: Plan, me: Host) -> list[str]:
-    members = ",".join(f"{name}=http://{name}:{ETCD_PEER_PORT}" for name in plan.names("etcd"))
+    members = ",".join(f"{name}={plan.scheme}://{name}:{ETCD_PEER_PORT}" for name in plan.names("etcd"))
+    files = {"cert-file": "cert.pem", "key-file": "key.pem", "trusted-ca-file": "ca.pem"}
+    tls = []
+    for side, holder in {"--": "node", "--peer-": "etcd-peer"}.items():
+        if plan.certs:
+            tls += [f"{side}{flag}={plan.certs / holder / file}" for flag, file in files.items()]
+            tls += [f"{side}client-cert-auth"]
     return [
         *("etcd", f"--name={me.name}", f"--data-dir={server.data}", f"--initial-cluster={members}"),
-        f"--listen-client-urls=http://0.0.0.0:{ETCD_PORT}",
-        f"--advertise-client-urls=http://{me.name}:{ETCD_PORT}",
-        f"--listen-peer-urls=http://0.0.0.0:{ETCD_PEER_PORT}",
-        f"--initial-advertise-peer-urls=http://{me.name}:{ETCD_PEER_PORT}",
+        f"--listen-client-urls={plan.scheme}://0.0.0.0:{ETCD_PORT}",
+        f"--advertise-client-urls={plan.scheme}://{me.name}:{ETCD_PORT}",
+        f"--listen-peer-urls={plan.scheme}://0.0.0.0:{ETCD_PEER_PORT}",
+        f"--initial-advertise-peer-urls={plan.scheme}://{me.name}:{ETCD_PEER_PORT}",
         *("--logger=zap", "--pre-vote", "--auto-compaction-retention=1m", "--snapshot-count=10000"),
+        *tls,
     ]
 
 
