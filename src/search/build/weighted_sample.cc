@@ -150,13 +150,19 @@ void WeightedSample::Collect(size_t first, MatrixView rows) {
     std::ranges::copy(RowOf(rows, *item - first), &rows_[(item - chosen_.begin()) * rows.cols()]);
 }
 
-Items WeightedSample::Finish(std::span<const int64_t> ids, const Attributes& attributes) && {
+Items WeightedSample::Finish(const Centroids& lists, std::span<const int64_t> ids,
+                             const Attributes& attributes) && {
   std::vector<int64_t> own(chosen_.size());
   std::ranges::transform(chosen_, own.begin(), [&](uint32_t item) { return ids[item]; });
   Items sample{.dim = static_cast<size_t>(directions_.cols()), .attributes = attributes.Select(chosen_)};
   sample.rows = sample.Keep(std::move(rows_));
   sample.ids = sample.Keep(std::move(own));
-  sample.weights = sample.Keep(std::move(weights_));
+  std::vector<uint32_t> own_lists;
+  std::ranges::transform(lists.AssignAll(ViewOf(sample.rows, sample.dim)), std::back_inserter(own_lists),
+                         &Nearest::centroid);
+  const std::span centroids = Flat(lists.rows());
+  sample.sampling = {sample.Keep(std::move(weights_)), sample.Keep(std::move(own_lists)),
+                     sample.Keep(std::vector(centroids.begin(), centroids.end()))};
   return sample;
 }
 

@@ -23,8 +23,8 @@ class WeightedSample {
   void Draw(size_t count, uint64_t seed);
   void Collect(size_t first, MatrixView rows);
 
-  // Both arguments are of the whole catalog.
-  Items Finish(std::span<const int64_t> ids, const Attributes& attributes) &&;
+  // The arguments are of the whole catalog.
+  Items Finish(const Centroids& lists, std::span<const int64_t> ids, const Attributes& attributes) &&;
 
  private:
   // An item's kind goes by its length, and by its length along its list's centroid.

@@ -21,7 +21,7 @@ Items Drawn(const Matrix& catalog, size_t count) {
   sample.Collect(0, rows);
   std::vector<int64_t> ids(catalog.rows());
   std::iota(ids.begin(), ids.end(), 0);
-  return std::move(sample).Finish(ids, {});
+  return std::move(sample).Finish(lists, ids, {});
 }
 
 TEST(WeightedSample, FavoursLongItemsAndItsWeightsStillAddUp) {
@@ -33,11 +33,11 @@ TEST(WeightedSample, FavoursLongItemsAndItsWeightsStillAddUp) {
   std::array<double, 2> weights{};
   for (size_t i = 0; i < sample.size(); ++i) {
     EXPECT_TRUE(std::ranges::equal(sample.Row(i), RowOf(catalog, sample.ids[i])));
-    EXPECT_GE(sample.weights[i], 1);
-    EXPECT_LT(sample.weights[i], 5 * 16);
+    EXPECT_GE(sample.sampling.weights[i], 1);
+    EXPECT_LT(sample.sampling.weights[i], 5 * 16);
     const size_t is_long = sample.ids[i] % 20 == 0 ? 1 : 0;
     ++drawn[is_long];
-    weights[is_long] += sample.weights[i];
+    weights[is_long] += sample.sampling.weights[i];
   }
   EXPECT_GT(drawn[1], 0.4 * kDrawn);
   EXPECT_NEAR(weights[1] / kItems, 0.05, 0.005);
@@ -47,13 +47,13 @@ TEST(WeightedSample, FavoursLongItemsAndItsWeightsStillAddUp) {
 TEST(WeightedSample, IsEvenIfItemsAreAlike) {
   const Items sample = Drawn(Matrix::Zero(kItems, 4), kDrawn);
   ASSERT_EQ(sample.size(), kDrawn);
-  for (const float weight : sample.weights) EXPECT_NEAR(weight, 16, 1);
+  for (const float weight : sample.sampling.weights) EXPECT_NEAR(weight, 16, 1);
 }
 
 TEST(WeightedSample, TakesACatalogOfOne) {
   const Items sample = Drawn(Gaussians(1, 4, 1), 1);
   ASSERT_EQ(sample.size(), 1);
-  EXPECT_EQ(sample.weights[0], 1);
+  EXPECT_EQ(sample.sampling.weights[0], 1);
 }
 
 }  // namespace

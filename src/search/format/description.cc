@@ -93,7 +93,7 @@ uint64_t ShardLoadBytes(const pb::IndexDescription& index, uint32_t shard) {
 }
 
 uint64_t SampleLoadBytes(const pb::IndexDescription& index) {
-  constexpr uint64_t kPlaceBytes = 16;  // for weights
+  constexpr uint64_t kPlaceBytes = 32;  // for weights and lists
   const uint64_t items = SampleSize(index.items());
   const uint64_t imitation = index.format() == 2 ? 3 * items * RowBytes(index) : 0;
   return index.routing().bytes() + imitation + (items * kPlaceBytes) +

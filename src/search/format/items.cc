@@ -14,9 +14,20 @@ namespace genpin {
 namespace {
 
 constexpr std::array<char, 8> kMagic{'g', 'p', 'i', 't', 'e', 'm', 's', '_'};
-constexpr std::array kKnownSections{index_section::kShard,  index_section::kCentroids, index_section::kIds,
-                                    index_section::kRuns,   index_section::kRows,      index_section::kGroups,
-                                    index_section::kWeights};
+constexpr std::array kKnownSections{
+    index_section::kShard,   index_section::kCentroids, index_section::kIds,
+    index_section::kRuns,    index_section::kRows,      index_section::kGroups,
+    index_section::kWeights, index_section::kLists,     index_section::kListCentroids};
+
+bool Fits(const Sampling& sampling, const Items& items) {
+  const size_t lists = sampling.centroids.size() / items.dim;
+  return (sampling.weights.empty() || sampling.weights.size() == items.size()) &&
+         (sampling.lists.empty() || sampling.lists.size() == items.size()) &&
+         sampling.centroids.size() == lists * items.dim &&
+         std::ranges::all_of(sampling.weights,
+                             [](float weight) { return weight >= 1 && weight < INFINITY; }) &&
+         std::ranges::all_of(sampling.lists, [&](uint32_t list) { return list < lists; });
+}
 
 }  // namespace
 
@@ -30,13 +41,13 @@ absl::StatusOr<Items> Items::Read(SectionFile file) {
               .runs = file.Section<uint32_t>(index_section::kRuns),
               .centroids = file.Section<float>(index_section::kCentroids),
               .groups = file.Section<uint8_t>(index_section::kGroups),
-              .weights = file.Section<float>(index_section::kWeights)};
+              .sampling = {file.Section<float>(index_section::kWeights),
+                           file.Section<uint32_t>(index_section::kLists),
+                           file.Section<float>(index_section::kListCentroids)}};
   const size_t runs = items.centroids.size() / items.dim;
   if (file.table().magic != kMagic || shard.size() != 1 || items.runs.size() != items.size() ||
       items.rows.size() != items.size() * items.dim || items.centroids.size() != runs * items.dim ||
-      (!items.groups.empty() && items.groups.size() != items.size()) ||
-      (!items.weights.empty() && items.weights.size() != items.size()) ||
-      !std::ranges::all_of(items.weights, [](float weight) { return weight >= 1 && weight < INFINITY; }) ||
+      (!items.groups.empty() && items.groups.size() != items.size()) || !Fits(items.sampling, items) ||
       std::ranges::any_of(items.runs, [&](uint32_t run) { return run >= runs; })) {
     return file.Damaged();
   }
@@ -61,8 +72,7 @@ Items Items::Regrouped(size_t list_items) const {
 
 absl::StatusOr<ItemsWriter> ItemsWriter::Create(const Path& path, uint32_t shard, size_t items,
                                                 MatrixView centroids, bool in_groups,
-                                                const Attributes& attributes,
-                                                std::span<const float> weights) {
+                                                const Attributes& attributes, const Sampling& sampling) {
   ASSIGN_OR_RETURN(File file, File::Open(path, O_WRONLY | O_CREAT | O_TRUNC));
   SectionTable table{
       .magic = kMagic,
@@ -73,7 +83,12 @@ absl::StatusOr<ItemsWriter> ItemsWriter::Create(const Path& path, uint32_t shard
                   {std::string(index_section::kRuns), items * sizeof(uint32_t)},
                   {std::string(index_section::kRows), items * centroids.cols() * sizeof(float)}}};
   if (in_groups) table.entries.push_back({std::string(index_section::kGroups), items});
-  if (!weights.empty()) table.entries.push_back({std::string(index_section::kWeights), weights.size_bytes()});
+  std::vector<std::pair<std::string_view, std::span<const std::byte>>> sampled{
+      {index_section::kWeights, std::as_bytes(sampling.weights)},
+      {index_section::kLists, std::as_bytes(sampling.lists)},
+      {index_section::kListCentroids, std::as_bytes(sampling.centroids)}};
+  std::erase_if(sampled, [](const auto& section) { return section.second.empty(); });
+  for (const auto& [name, bytes] : sampled) table.entries.push_back({std::string(name), bytes.size()});
   const AttributeSections attribute_sections(attributes);
   attribute_sections.AddTo(table);
   const std::string start = table.LayOut();
@@ -82,7 +97,7 @@ absl::StatusOr<ItemsWriter> ItemsWriter::Create(const Path& path, uint32_t shard
   ItemsWriter writer(path, std::move(table));
   RETURN_IF_ERROR(writer.Put<uint32_t>(file, index_section::kShard, 0, {&shard, 1}));
   RETURN_IF_ERROR(writer.Put<float>(file, index_section::kCentroids, 0, Flat(centroids)));
-  if (!weights.empty()) RETURN_IF_ERROR(writer.Put(file, index_section::kWeights, 0, weights));
+  for (const auto& [name, bytes] : sampled) RETURN_IF_ERROR(writer.Put(file, name, 0, bytes));
   return writer;
 }
 

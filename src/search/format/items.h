@@ -15,6 +15,14 @@
 
 namespace genpin {
 
+// What only a sample has. Before format 4, all of it is empty.
+struct Sampling {
+  std::span<const float> weights;  // how many items of the catalog each stands for
+  // Each item's list in the shards, and all of those lists' centroids.
+  std::span<const uint32_t> lists;
+  std::span<const float> centroids;
+};
+
 struct Items {
   // The sample's number.
   static constexpr uint32_t kNoShard = UINT32_MAX;
@@ -37,8 +45,7 @@ struct Items {
   std::span<const float> centroids;  // [runs, dim]
   // If they were dealt at random (groups.h), each item's group within the shard. A run is then a whole list.
   std::span<const uint8_t> groups;
-  // In a sample that was drawn unevenly, how many items of the catalog each stands for.
-  std::span<const float> weights;
+  Sampling sampling;
   Attributes attributes;
 
   // Keeps `values` alive as long as any copy of this.
@@ -57,8 +64,7 @@ class ItemsWriter {
  public:
   static absl::StatusOr<ItemsWriter> Create(const Path& path, uint32_t shard, size_t items,
                                             MatrixView centroids, bool in_groups = false,
-                                            const Attributes& attributes = {},
-                                            std::span<const float> weights = {});
+                                            const Attributes& attributes = {}, const Sampling& sampling = {});
 
   // Sets the items from `first` on.
   absl::Status Write(size_t first, std::span<const float> rows, std::span<const int64_t> ids,

@@ -42,8 +42,10 @@ inline constexpr std::string_view kRuns = "runs";            // uint32 [items]
 inline constexpr std::string_view kRows = "rows";            // float32 [items, dim]
 // A shard that was dealt at random has this too.
 inline constexpr std::string_view kGroups = "groups";  // uint8 [items]
-// In a sample that was drawn unevenly.
-inline constexpr std::string_view kWeights = "weights";  // float32 [items]
+// A sample's, as in Sampling.
+inline constexpr std::string_view kWeights = "weights";               // float32 [items]
+inline constexpr std::string_view kLists = "lists";                   // uint32 [items]
+inline constexpr std::string_view kListCentroids = "list_centroids";  // float32 [lists, dim]
 }  // namespace index_section
 
 // Gives exactly that many bytes of the file, or fails.

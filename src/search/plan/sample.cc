@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/parallel_try.h"
 #include "base/status.h"
 #include "hwy/contrib/sort/vqsort.h"
 #include "search/plan/leaders.h"
@@ -54,8 +55,7 @@ class Sample::Search {
       VisitTiles(0, check);
     }
     const float threshold = leaders_.Finish();
-    best_.clear();
-    for (const Leaders::Entry& entry : leaders_.entries()) best_.push_back(Described(entry, threshold));
+    Describe(unit, threshold);
     return {threshold,
             static_cast<int16_t>(share < 1 && Threshold() != kNoThreshold ? EndLevel(share) : kLevels),
             best_};
@@ -71,19 +71,21 @@ class Sample::Search {
   const Tiles& tiles() const { return sample_->tiles_; }
   float Threshold() const { return leaders_.least(); }
 
-  Find Described(const Leaders::Entry& entry, float threshold) const {
-    const size_t place = entry.place;
-    const size_t number = place / kTileItems;
-    const Tiles::Tile& tile = tiles().all()[number];
-    const Bits& classes = *tiles().Coded(number, eligible_->HiddenIn(number)).classes;
-    const uint8_t levels = reinterpret_cast<const uint8_t*>(classes.words.data())[place % kTileItems / 8];
-    return {
-        .id = sample_->places_[place].id,
-        .item = sample_->places_[place].item,
-        .score = std::max(threshold, entry.score - entry.slack),
-        .given = centroid_scores_[tile.run],
-        .reach = tile.radius * std::exp(-static_cast<float>(levels) / kLevelsPerE) / query_->inverse_length,
-        .weight = entry.weight};
+  void Describe(std::span<const float> unit, float threshold) {
+    best_.clear();
+    lists_.clear();
+    for (const Leaders::Entry& entry : leaders_.entries()) {
+      const Place& place = sample_->places_[entry.place];
+      best_.push_back({.id = place.id,
+                       .item = place.item,
+                       .score = std::max(threshold, entry.score - entry.slack),
+                       .reach = place.radius / query_->inverse_length,
+                       .weight = entry.weight});
+      lists_.push_back(RowOf(sample_->lists_, place.list).data());
+    }
+    list_scores_.resize(lists_.size());
+    Dots(lists_, unit.data(), unit.size(), list_scores_.data());
+    for (size_t i = 0; i < best_.size(); ++i) best_[i].given = list_scores_[i];
   }
 
   // Until there is a threshold, a level is only a guess. After so many of those, tiles are scored whole.
@@ -208,6 +210,8 @@ class Sample::Search {
   size_t ordered_ = 0;  // of its first
   Leaders leaders_;
   std::vector<Find> best_;
+  std::vector<const float*> lists_;  // by find
+  std::vector<float> list_scores_;
   Ahead ahead_;  // always empty
   Pairs passing_;
   Pairs passed_;
@@ -218,8 +222,31 @@ absl::StatusOr<Sample> Sample::Build(const Items& items, const pb::SearchSetting
                                      size_t catalog_items) {
   ASSIGN_OR_RETURN(Rotation rotation, Rotation::Make(items.dim, kSeed, settings));
   ASSIGN_OR_RETURN(Tiles tiles, Tiles::Build(items, rotation));
-  return Sample(std::move(rotation), std::move(tiles), items, CosineSpread(settings, items.dim),
+  Sample sample(std::move(rotation), std::move(tiles), items, CosineSpread(settings, items.dim),
                 catalog_items);
+  RETURN_IF_ERROR(sample.FillPlaces(items));
+  return sample;
+}
+
+// If the shards' lists are not known, the sample's own stand for them.
+absl::Status Sample::FillPlaces(const Items& items) {
+  const bool known = !items.sampling.lists.empty();
+  const std::span lists = known ? items.sampling.lists : items.runs;
+  lists_ = ViewOf(known ? items.sampling.centroids : items.centroids, items.dim);
+  places_.resize(tiles_.items().size());
+  return ParallelTry(tiles_.all().size(), [&](size_t tile) {
+    const std::span members = tiles_.items().subspan(tile * kTileItems, kTileItems);
+    RowMajor<double> residuals =
+        ViewOf(items.rows, items.dim)(members, Eigen::placeholders::all).cast<double>();
+    for (Eigen::Index i = 0; const uint32_t item : members)
+      residuals.row(i++) -= lists_.row(lists[item]).cast<double>();
+    const Eigen::VectorXf radii = rotation_.Map(residuals).rowwise().norm().cast<float>();
+    for (Eigen::Index i = 0; const uint32_t item : members) {
+      places_[(tile * kTileItems) + i] = {items.ids[item], item, weights_[item], lists[item], radii[i]};
+      ++i;
+    }
+    return absl::OkStatus();
+  });
 }
 
 Sample::Sample(Rotation rotation, Tiles tiles, const Items& items, float cosine_spread, size_t catalog_items)
@@ -232,10 +259,8 @@ Sample::Sample(Rotation rotation, Tiles tiles, const Items& items, float cosine_
       cosine_spread_(cosine_spread),
       patience_(static_cast<size_t>(kWorthOfAFind * static_cast<float>(catalog_items) / kTileItems)),
       plan_(rotation_.dim(), kMissChance, cosine_spread, {RowCost(tiles_.dim())}) {
-  weights_.assign(items.weights.begin(), items.weights.end());
+  weights_.assign(items.sampling.weights.begin(), items.sampling.weights.end());
   weights_.resize(size_, mean_weight_);
-  places_.reserve(tiles_.items().size());
-  for (const uint32_t item : tiles_.items()) places_.push_back({items.ids[item], item, weights_[item]});
   for (size_t run = 0; run < tiles_.runs().size(); ++run)
     centroids_.push_back(RowOf(tiles_.centroids(), run).data());
   plan_.ShareBars(rotation_.dim());

@@ -47,7 +47,7 @@ class Sample {
     int64_t id;
     uint32_t item;  // its number in the sample
     float score;    // a little under the true one
-    float given;    // the part of that which its list's centroid gives
+    float given;    // the part of that which its list in the shards gives
     float reach;    // the most that its residual could add: its cosine is (score - given) / reach
     float weight;
   };
@@ -57,7 +57,7 @@ class Sample {
     float threshold = kNoThreshold;
     // The level under which `share` of the tiles could reach that.
     int16_t end_level = kLevels;
-    // The items that were found to reach it, until this thread's next search.
+    // The items that were found to reach it, best first, until this thread's next search.
     std::span<const Find> best;
   };
   // A test of each find by its id. Without one, all pass, which spares a trip to memory for each.
@@ -75,9 +75,12 @@ class Sample {
     int64_t id;
     uint32_t item;
     float weight;
+    uint32_t list;  // in the shards
+    float radius;   // of its mapped residual there
   };
 
   Sample(Rotation rotation, Tiles tiles, const Items& items, float cosine_spread, size_t catalog_items);
+  absl::Status FillPlaces(const Items& items);
 
   Rotation rotation_;
   Tiles tiles_;
@@ -85,6 +88,7 @@ class Sample {
   size_t size_;
   float mean_weight_;
   std::vector<float> weights_;  // by item
+  Matrix lists_;                // the shards' centroids
   std::vector<Place> places_;
   std::vector<const float*> centroids_;  // in tiles_, by run
   std::vector<float> tie_breaker_;
