@@ -14,34 +14,57 @@ constexpr int kMostExtraDepth = 32;
 // With fewer groups than this, even the table's least chances fail the tally.
 constexpr uint32_t kLeastGroups = 48;
 
-// The tally passes if the hits' chances to this power have about this mean, for 200 hits from 64 groups.
-constexpr double kPower = 0.3;
-// These limits were fitted, in journal/tally-scan.md. The first is for the better finds at their own scores.
-constexpr double kBetterShare = 0.6;
-constexpr double kMostMeanLoad = 0.055;
-// The same if the sample has copies, which stand for many hits with no lead over the threshold.
-constexpr double kMostMeanLoadOfCopies = 0.03;
-// For all finds, had they barely reached the threshold. The sample has few, and this is the steadier sign.
-constexpr double kMostMeanChance = 0.004;
+// From 64 groups, the tally of an answer of 200 bears so many hits at each of these codes, and no others.
+constexpr int kFirstCode = 39;
+constexpr int kCodeStep = 8;
+constexpr std::array<float, 14> kBorne{14, 21, 31, 42, 55, 70, 86, 103, 120, 138, 155, 172, 191, 210};
+// These were fitted, in journal/thresholds.md. A find counts in full up to the first share of the answer's
+// length, and not at all beyond the second.
+constexpr double kSurelyIn = 0.75;
+constexpr double kSurelyOut = 1.25;
+// The margin is so many standard errors of the sample, less what the forecast overstates.
+constexpr double kErrors = 1.4;
+constexpr double kWithoutErrors = 0.7;
 
-struct Depths {
-  bool operator==(const Depths&) const = default;
-
+struct Forecast {
   int need;
   int has;
+  float hits;
 };
 
 int DepthOf(const Sample::Find& find, float score) {
   const float cosine = (score - find.given) / find.reach;
-  return cosine > 0 ? static_cast<int>(std::clamp(-kLevelsPerE * std::log(cosine), 0.F, kDepths - 1.F))
+  return cosine > 0 ? static_cast<int>(std::clamp(1 - (kLevelsPerE * std::log(cosine)), 0.F, kDepths - 1.F))
                     : kDepths - 1;
 }
 
-std::array<float, 256> PowersOfChances(double power) {
-  std::array<float, 256> all;
-  for (size_t code = 0; code < all.size(); ++code)
-    all[code] = static_cast<float>(std::pow(ChanceOf(code), power));
-  return all;
+// The share of the tally that one hit takes, by its code.
+std::array<float, 256> Shares() {
+  std::array<float, 256> shares{};
+  for (int code = 0; code < kNoChance; ++code) {
+    const float place = static_cast<float>(code - kFirstCode) / kCodeStep;
+    const auto below = static_cast<size_t>(std::clamp<float>(place, 0, kBorne.size() - 2));
+    shares[code] =
+        1 / std::max(2.F, std::lerp(kBorne[below], kBorne[below + 1], place - static_cast<float>(below)));
+  }
+  return shares;
+}
+
+// About 1 where the tally fails. The sum of the hits' shares is too high, and their worst head too low.
+float Load(const LossTable& table, std::span<const Forecast> finds, int extra) {
+  static const auto kShares = Shares();
+  std::array<float, kBorne.size() + 1> steps{};
+  float sum = 0;
+  for (const auto [need, has, hits] : finds) {
+    const ChanceCode code = table.Code(std::min(kDepths - 1, need + extra), has);
+    sum += hits * kShares[code];
+    steps[std::clamp<int>((code - kFirstCode + kCodeStep - 1) / kCodeStep, 0, kBorne.size())] += hits;
+  }
+  float head = 0;
+  float worst = 0;
+  for (size_t step = 0; step < kBorne.size(); ++step)
+    worst = std::max(worst, (head += steps[step]) / kBorne[step]);
+  return (sum + worst) / 2;
 }
 
 }  // namespace
@@ -49,37 +72,32 @@ std::array<float, 256> PowersOfChances(double power) {
 std::optional<uint8_t> ExtraDepthFor(const LossTable& table, const Sample::Cut& cut, uint32_t count,
                                      uint32_t groups) {
   if (groups < kLeastGroups) return std::nullopt;
-  static const auto kChances = PowersOfChances(1);
-  static const auto kLoads = PowersOfChances(kPower);
-  thread_local std::vector<Sample::Find> finds;
-  thread_local std::vector<Depths> depths;
-  finds.assign(cut.best.begin(), cut.best.end());
-  std::ranges::sort(finds, std::greater(), &Sample::Find::score);
-  depths.clear();
-  double weight = 0;
-  bool copies = false;
-  for (size_t i = 0; i < finds.size(); ++i) {
-    depths.push_back({DepthOf(finds[i], cut.threshold), DepthOf(finds[i], finds[i].score)});
-    weight += finds[i].weight;
-    copies = copies || (i >= 3 && finds[i - 3].score - finds[i].score < 1e-3F * std::abs(cut.threshold) &&
-                        std::equal(&depths[i - 3], &depths[i], &depths[i - 2]));
+  HeadCount all;
+  for (const Sample::Find& find : cut.best) all.Add(find.weight);
+  // Under a cap, or with shards missing, the answer comes from more items than it has.
+  const double length = std::max<double>(count, all.AtLeast(HeadCount::kNearlyAlways));
+  thread_local std::vector<Forecast> finds;
+  finds.clear();
+  double above = 0;
+  double hits = 0;
+  double variance = 0;
+  for (const Sample::Find& find : cut.best) {
+    const double in = (kSurelyOut - ((above + (find.weight / 2)) / length)) / (kSurelyOut - kSurelyIn);
+    if (in <= 0 && !finds.empty()) break;
+    const double own = find.weight * std::clamp(in, 0.01, 1.);
+    finds.push_back({DepthOf(find, cut.threshold), DepthOf(find, find.score), static_cast<float>(own)});
+    above += find.weight;
+    hits += own;
+    variance += own * (find.weight - 1);
   }
+  if (finds.empty()) return 0;
 
-  const double room =
-      std::pow(groups / 64., 0.85) * std::sqrt(static_cast<double>(FatalFor(count)) / FatalFor(kLeastAnswer));
-  const double most_load = room * (copies ? kMostMeanLoadOfCopies : kMostMeanLoad) * kBetterShare * weight;
-  const double most_chances = std::pow(room, 1 / kPower) * kMostMeanChance * weight;
+  const double margin = std::max(1., kWithoutErrors + (kErrors * std::sqrt(variance / hits / length)));
+  const double fatal = FatalFor(count);
+  const double room = std::pow(groups / 64., 0.85) * std::pow(fatal / FatalFor(kLeastAnswer), 1.5);
+  const double most = room / margin * hits / (count - fatal);
   for (int extra = 0; extra <= kMostExtraDepth; ++extra) {
-    double load = 0;
-    double chances = 0;
-    double better = kBetterShare * weight;
-    for (size_t i = 0; i < finds.size(); ++i) {
-      const int need = std::min(kDepths - 1, depths[i].need + extra);
-      chances += finds[i].weight * kChances[table.Code(need, depths[i].need)];
-      load += std::clamp<double>(better, 0, finds[i].weight) * kLoads[table.Code(need, depths[i].has)];
-      better -= finds[i].weight;
-    }
-    if (load <= most_load && chances <= most_chances) return extra;
+    if (Load(table, finds, extra) <= most) return extra;
   }
   return std::nullopt;
 }
