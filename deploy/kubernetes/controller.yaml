@@ -33,6 +33,7 @@ spec:
             - --zone
             - $(ZONE)
             - --listen=[::]:7420
+            - --items-listen=[::]:7421
             - --advertise=[$(POD_IP)]:7420
             - --tls-dir=/etc/genpin/tls
             - --shards=$(SHARDS)
@@ -48,6 +49,7 @@ spec:
               valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
           ports:
             - {name: http, containerPort: 7420}
+            - {name: grpc, containerPort: 7421}
           livenessProbe:
             httpGet: {path: /healthz, port: http, scheme: HTTPS}
             timeoutSeconds: 5
@@ -78,6 +80,7 @@ spec:
   selector: {app: genpin, role: controller}
   ports:
     - {name: http, port: 7420}
+    - {name: grpc, port: 7421}
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget

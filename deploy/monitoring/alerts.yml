@@ -119,6 +119,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value }} nodes cannot reach etcd"
+      - alert: GenpinItemLogLag
+        expr: max(genpin_item_log_lag_seconds) > 30
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A replica is {{ $value | humanizeDuration }} behind the item log"
       - alert: GenpinNodeProblem
         expr: max(genpin_problems) > 0
         for: 10m

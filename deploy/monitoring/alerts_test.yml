@@ -173,3 +173,15 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket}
             exp_annotations: {summary: "A node's certificate expires in 29d 23h 59m 0s"}
+
+  - name: a replica that is stuck behind the item log is noticed
+    interval: 1m
+    input_series:
+      - {series: genpin_item_log_lag_seconds, values: 0 0 0+60x5}
+    alert_rule_test:
+      - {alertname: GenpinItemLogLag, eval_time: 4m, exp_alerts: []}
+      - alertname: GenpinItemLogLag
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "A replica is 4m 0s behind the item log"}

@@ -35,7 +35,9 @@ def items_of(export: Export, ids: np.ndarray, directory: Path) -> Export:
     seal = json.loads((export.directory / "item_vectors.seal.json").read_text())
     seal |= {"items": len(ids), "ids_digest": f"{int(_mix(ids).sum()):016x}"}
     (directory / "item_vectors.seal.json").write_text(json.dumps(seal))
-    shutil.copy(export.directory / "training_run.txt", directory)
+    for path in (export.directory / "training_run.txt", export.attributes):
+        if path.exists():
+            shutil.copy(path, directory)
     return Export(directory)
 
 
@@ -52,6 +54,7 @@ def without(export: Export, ids: np.ndarray, directory: Path) -> Export:
 def add_items(cluster: Cluster, items: Export, *flags: object) -> int:
     """Returns the position."""
     files = ["--vectors", items.vectors, "--ids", items.ids, "--training-run", items.training_run]
+    files += ["--attributes", items.attributes] * items.attributes.exists()
     return int(cluster.run("items add", *files, *flags).stdout.split()[-1])
 
 

@@ -33,6 +33,7 @@ void AddCerts(CLI::App& app) {
               << "  " << (directory / "node").string() << " to gateways, replicas and controllers\n"
               << "  " << (directory / "operator").string() << " to publish, status and the like\n"
               << "  " << (directory / "client").string() << " to clients\n"
+              << "  " << (directory / "writer").string() << " to services that add items\n"
               << (directory / "etcd-peer").string() << " is for etcd's peer port. Keep "
               << (directory / "authority").string() << " off the servers, for --renew.\n";
     return absl::OkStatus();

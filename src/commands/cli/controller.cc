@@ -36,10 +36,15 @@ void Add(CLI::App& app) {
   command.add_option("--store-rate", *megabytes, "The most MB/s that all nodes together read from the store")
       ->check(CLI::PositiveNumber)
       ->capture_default_str();
+  command
+      .add_option("--items-listen", options->items_listen,
+                  "Where to serve the gRPC service Items, for writers")
+      ->type_name("HOST:PORT");
   OnRun(command, [=]() -> absl::Status {
     const StopSignal stop;
     const BackgroundLog log;
     ASSIGN_OR_RETURN(const NodeOptions node, flags());
+    if (!options->items_listen.empty()) RETURN_IF_ERROR(CheckListen(node.security, options->items_listen));
     options->name = node.name;
     options->etcd = node.etcd;
     options->store = node.store;

@@ -24,8 +24,6 @@ struct Arguments {
   uint64_t expected_items = 0;  // 0 if not stated
 };
 
-std::vector<Path> NoCompanions(const Path&) { return {}; }
-
 absl::StatusOr<Attributes> AttributesOf(const Arguments& arguments, const ItemFiles& files,
                                         std::span<const int64_t> ids, const S3Copies& copies,
                                         ProgressBar& bar) {

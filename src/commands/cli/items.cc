@@ -1,10 +1,12 @@
 #include <iostream>
 
 #include "absl/strings/str_format.h"
+#include "commands/cli/last_words.h"
 #include "commands/cli/operate.h"
 #include "commands/cli/progress_bar.h"
 #include "commands/input/s3_copies.h"
 #include "commands/items/add_items.h"
+#include "commands/items/set_items.h"
 #include "rollout/items/item_gap.h"
 #include "rollout/items/item_log.h"
 
@@ -27,17 +29,38 @@ absl::Status PrintPosition(Operator& cluster) {
   return absl::OkStatus();
 }
 
+std::string CheckInput(const std::string& value) { return IsS3Url(value) ? "" : CLI::ExistingPath(value); }
+
+void DefineSet(CLI::App& set) {
+  const auto options = std::make_shared<SetItemsOptions>();
+  set.add_option("--attributes", options->attributes,
+                 "Parquet with item_id and the columns to change; a null clears a value")
+      ->required()
+      ->check(CheckInput);
+  set.add_option("--id-column", options->id_column, "If the ids' column has another name");
+  OnCluster(set, [options](Operator& cluster) -> absl::Status {
+    SetLastWords("",
+                 "\nStopped. Some of the new values may take effect; run this again to be sure of all.\n");
+    ProgressBar bar;
+    ASSIGN_OR_RETURN(const uint64_t position, SetItems(cluster, *options, bar.AsProgress(),
+                                                       [&](const std::string& line) { bar.Print(line); }));
+    std::cout << position << '\n';
+    return absl::OkStatus();
+  });
+}
+
 void DefineAdd(CLI::App& add) {
   const auto options = std::make_shared<AddItemsOptions>();
-  const auto input = [](const std::string& value) { return IsS3Url(value) ? "" : CLI::ExistingPath(value); };
   add.add_option("--vectors", options->files.vectors,
                  "A .npy file, or a Parquet file or directory, local or at s3://bucket/key")
       ->required()
-      ->check(input);
+      ->check(CheckInput);
   add.add_option("--ids", options->files.ids, "The same for the ids, unless they are in the vectors' Parquet")
-      ->check(input);
+      ->check(CheckInput);
   add.add_option("--vector-column", options->files.vector_column, "In Parquet, if several could be it");
   add.add_option("--id-column", options->files.id_column, "In Parquet, if several could be it");
+  add.add_option("--attributes", options->attributes, "Parquet with item_id and a column for each attribute")
+      ->check(CheckInput);
   add.add_option("--training-run", options->training_run,
                  "The run that made the vectors: staged, serving or a rollback target")
       ->required();
@@ -53,8 +76,11 @@ void DefineAdd(CLI::App& add) {
 }
 
 const Command kItems(39, [](CLI::App& app) {
-  CLI::App& items = *app.add_subcommand("items", "Add items between generations")->require_subcommand(1);
+  CLI::App& items =
+      *app.add_subcommand("items", "Add and change items between generations")->require_subcommand(1);
   DefineAdd(*items.add_subcommand("add", "Add items to a training run, and print the log's position"));
+  DefineSet(
+      *items.add_subcommand("set", "Change attributes in every generation, and print the log's position"));
 
   CLI::App& missing = *items.add_subcommand(
       "missing", "Print the ids that were added to the serving run, and that a run lacks");

@@ -1,24 +1,22 @@
 #include "commands/items/add_items.h"
 
 #include <algorithm>
-#include <atomic>
 
 #include "absl/hash/hash.h"
 #include "absl/strings/str_format.h"
 #include "base/parallel_try.h"
 #include "base/status.h"
+#include "commands/input/attribute_file.h"
+#include "commands/items/append_all.h"
 #include "commands/publish/scratch_directory.h"
 #include "commands/seal/checked_items.h"
 #include "commands/seal/export_files.h"
+#include "rollout/items/batch_columns.h"
 #include "rollout/items/item_client.h"
 #include "rollout/items/kept_runs.h"
 
 namespace genpin {
 namespace {
-
-constexpr size_t kChangesAtOnce = 4;
-// Long enough for a standby to take the lead, and for etcd to elect a leader.
-constexpr std::chrono::seconds kPatience{30};
 
 absl::Status CheckSeal(const CheckedItems& items, const pb::IndexDescription& index, bool unsealed) {
   const std::string& run = index.training_run();
@@ -41,11 +39,12 @@ absl::Status CheckSeal(const CheckedItems& items, const pb::IndexDescription& in
 // The file's rows, in pieces that each fit a change.
 class Pieces {
  public:
-  Pieces(const CheckedItems& items, const pb::IndexDescription& index)
+  Pieces(const CheckedItems& items, const pb::IndexDescription& index, Attributes attributes)
       : items_(items),
         index_(index),
-        rows_(std::max<size_t>(1, kMostItemChangeBytes / (sizeof(int64_t) + (items.dim() * sizeof(float))))),
-        hashes_((items.ids().size() + rows_ - 1) / rows_) {}
+        attributes_(std::move(attributes)),
+        starts_(CutIntoBatches(items.ids().size(), items.dim(), attributes_)),
+        hashes_(starts_.size() - 1) {}
 
   size_t size() const { return hashes_.size(); }
 
@@ -53,7 +52,7 @@ class Pieces {
     return ParallelTry(size(), [&](size_t piece) -> absl::Status {
       ASSIGN_OR_RETURN(const pb::ItemChange change, Read(piece));
       hashes_[piece] = HashOf(change);
-      return CheckVectors(index_, change.batch().ids(), change.batch().vectors());
+      return CheckVectors(index_, change.batches(0).ids(), change.batches(0).vectors());
     });
   }
 
@@ -67,13 +66,14 @@ class Pieces {
   static size_t HashOf(const pb::ItemChange& change) { return absl::HashOf(change.SerializeAsString()); }
 
   absl::StatusOr<pb::ItemChange> Read(size_t piece) const {
-    const size_t first = piece * rows_;
-    const std::span ids = items_.ids().subspan(first, std::min(rows_, items_.ids().size() - first));
+    const size_t first = starts_[piece];
+    const std::span ids = items_.ids().subspan(first, starts_[piece + 1] - first);
     pb::ItemChange change;
     change.set_training_run(index_.training_run());
     change.set_dim(items_.dim());
-    pb::ItemBatch& batch = *change.mutable_batch();
+    pb::ItemBatch& batch = *change.add_batches();
     batch.mutable_ids()->Assign(ids.begin(), ids.end());
+    SetColumns(attributes_, first, batch);
     batch.mutable_vectors()->Resize(static_cast<int>(ids.size() * items_.dim()), 0);
     RETURN_IF_ERROR(items_.Read(first, ids.size(), batch.mutable_vectors()->mutable_data()));
     return change;
@@ -81,28 +81,40 @@ class Pieces {
 
   const CheckedItems& items_;
   const pb::IndexDescription& index_;
-  const size_t rows_;
+  const Attributes attributes_;
+  const std::vector<size_t> starts_;
   std::vector<size_t> hashes_;
 };
 
-absl::StatusOr<uint64_t> AppendAll(Operator& cluster, const Pieces& pieces, size_t rows,
-                                   const Progress& progress) {
-  const ItemClient client(cluster.etcd(), cluster.catalog(), RealEnvironment());
-  std::vector<uint64_t> positions(pieces.size());
-  std::atomic<size_t> added = 0;
-  const auto append = [&](size_t piece) -> absl::Status {
-    ASSIGN_OR_RETURN(pb::ItemChange change, pieces.ReadChecked(piece));
-    const size_t size = change.batch().ids_size();
-    ASSIGN_OR_RETURN(positions[piece], client.Append(std::move(change), BootClock::now() + kPatience));
-    progress("Adding", static_cast<double>(added += size) / static_cast<double>(rows));
-    return absl::OkStatus();
-  };
-  const absl::Status status = ParallelTry(pieces.size(), append, kChangesAtOnce);
-  if (status.ok()) return std::ranges::max(positions);
-  return absl::Status(status.code(),
-                      absl::StrFormat("%s. %d of the %d items are added%s; running this again is safe",
-                                      status.message(), added.load(), rows,
-                                      absl::IsFailedPrecondition(status) ? "" : ", and others may yet be"));
+absl::StatusOr<Attributes> ReadAttributes(const AddItemsOptions& options, const ItemFiles& fetched,
+                                          std::span<const int64_t> ids, const Schema& schema,
+                                          const S3Copies& copies, std::vector<std::string>& notes) {
+  AttributeFile::Aligned aligned;
+  if (!options.attributes.empty()) {
+    const bool holds_vectors =
+        (options.attributes / "").lexically_normal() == (options.files.vectors / "").lexically_normal();
+    ASSIGN_OR_RETURN(const Path path, holds_vectors
+                                          ? fetched.vectors
+                                          : copies.Fetch(options.attributes, NoCompanions, [](auto...) {}));
+    ASSIGN_OR_RETURN(AttributeFile file,
+                     AttributeFile::Read(path, {fetched.id_column, holds_vectors, schema}));
+    ASSIGN_OR_RETURN(aligned, std::move(file).For(ids));
+  }
+  if (aligned.absent > 0)
+    notes.push_back(
+        absl::StrFormat("Note: %d items have no row of attributes, and so no values.", aligned.absent));
+  for (const pb::Attribute& attribute : schema) {
+    if (FindAttribute(aligned.attributes.schema, attribute.name())) continue;
+    notes.push_back(
+        absl::StrFormat("Note: these items have no %s, so filters on it pass over them. `genpin items set` "
+                        "can give them one.",
+                        attribute.name()));
+  }
+  for (const pb::Attribute& attribute : aligned.attributes.schema) {
+    if (!FindAttribute(schema, attribute.name()))
+      notes.push_back(absl::StrFormat("Note: the run's index has no attribute %s.", attribute.name()));
+  }
+  return std::move(aligned.attributes);
 }
 
 // Read afterwards, so that no run that was staged before an addition goes unmentioned.
@@ -137,13 +149,17 @@ absl::StatusOr<AddedItems> AddFrom(Operator& cluster, const AddItemsOptions& opt
         absl::StrFormat("the vectors have %d dimensions, and those of training run \"%s\" have %d",
                         items->dim(), index.training_run(), index.dim()));
   }
-  Pieces pieces(*items, index);
+  AddedItems added;
+  ASSIGN_OR_RETURN(Attributes attributes,
+                   ReadAttributes(options, files, items->ids(), index.attributes(), copies, added.notes));
+  Pieces pieces(*items, index, std::move(attributes));
   RETURN_IF_ERROR(pieces.CheckAll());
   const size_t rows = items->ids().size();
-  ASSIGN_OR_RETURN(const uint64_t position, AppendAll(cluster, pieces, rows, progress));
-  AddedItems added{position, NotesOnOtherRuns(cluster, index.training_run())};
+  ASSIGN_OR_RETURN(added.position, AppendAll(cluster, pieces.size(), rows,
+                                             std::bind_front(&Pieces::ReadChecked, &pieces), progress));
+  std::ranges::move(NotesOnOtherRuns(cluster, index.training_run()), std::back_inserter(added.notes));
   added.notes.push_back(absl::StrFormat("Training run \"%s\" has these %d items from position %d on.",
-                                        index.training_run(), rows, position));
+                                        index.training_run(), rows, added.position));
   return added;
 }
 

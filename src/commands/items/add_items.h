@@ -13,6 +13,7 @@ namespace genpin {
 
 struct AddItemsOptions {
   ItemFiles files;
+  Path attributes;  // may be empty
   std::string training_run;
   bool unsealed = false;
 };

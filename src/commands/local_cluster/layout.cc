@@ -67,8 +67,10 @@ absl::StatusOr<pb::LocalNode*> Layout::NewNode(std::string_view role) {
   node.set_data_dir((directory_ / "data" / node.name()).string());
   node.set_log((directory_ / "logs" / (node.name() + ".log")).string());
   ASSIGN_OR_RETURN(*node.mutable_http(), NewAddress());
-  if (role == kStoreRole || role == kControllerRole) return &node;
-  ASSIGN_OR_RETURN(*node.mutable_peer(), NewAddress());
+  if (role == kStoreRole) return &node;
+  if (role != kControllerRole) {
+    ASSIGN_OR_RETURN(*node.mutable_peer(), NewAddress());
+  }
   // etcd serves gRPC and HTTP on one port.
   ASSIGN_OR_RETURN(*node.mutable_grpc(), role == kEtcdRole ? node.http() : NewAddress());
   return &node;
@@ -122,8 +124,8 @@ absl::Status Layout::AddNodes(std::string_view role, uint32_t count) {
     AddArgs(*node, {node->role(), "--name", node->name(), "--zone", node->zone(), "--data-dir",
                     node->data_dir(), "--etcd", etcd, "--store", cluster_.store()});
     if (role == kControllerRole) {
-      AddArgs(*node, {"--listen", node->http(), "--shards", absl::StrCat(cluster_.shards()), "--replicas",
-                      absl::StrCat(cluster_.replicas())});
+      AddArgs(*node, {"--listen", node->http(), "--items-listen", node->grpc(), "--shards",
+                      absl::StrCat(cluster_.shards()), "--replicas", absl::StrCat(cluster_.replicas())});
     } else {
       AddArgs(*node,
               {"--listen", node->grpc(), "--http-listen", node->http(), "--peer-listen", node->peer()});

@@ -1,1 +1,1 @@
-genpin_library(seal genpin_base genpin_proto genpin_input OpenSSL::Crypto)
+genpin_library(seal genpin_base genpin_proto genpin_input genpin_manifest)

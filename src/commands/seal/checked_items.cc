@@ -6,9 +6,9 @@
 #include "base/parallel_try.h"
 #include "commands/input/item_columns.h"
 #include "commands/input/parquet_parts.h"
-#include "commands/seal/row_tags.h"
 #include "commands/seal/seal_file.h"
 #include "genpin/internal/seal.pb.h"
+#include "rollout/manifest/row_tags.h"
 
 namespace genpin {
 namespace {

@@ -20,8 +20,7 @@ absl::StatusOr<ItemFiles> FetchItemFiles(ItemFiles files, const S3Copies& copies
     companions.push_back(RunFile(vectors));
     return companions;
   };
-  ASSIGN_OR_RETURN(files.ids,
-                   copies.Fetch(files.ids, [](const Path&) { return std::vector<Path>(); }, progress));
+  ASSIGN_OR_RETURN(files.ids, copies.Fetch(files.ids, NoCompanions, progress));
   ASSIGN_OR_RETURN(files.vectors, copies.Fetch(files.vectors, beside_vectors, progress));
   return files;
 }

@@ -8,6 +8,9 @@
 
 namespace genpin {
 
+// For S3Copies::Fetch.
+inline std::vector<Path> NoCompanions(const Path&) { return {}; }
+
 // Copies those that are in S3, with their seal and the file that names their run.
 absl::StatusOr<ItemFiles> FetchItemFiles(ItemFiles files, const S3Copies& copies, const Progress& progress);
 

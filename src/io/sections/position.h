@@ -1,6 +1,7 @@
 // The sections that hold a position of the item log. Each is left out if that is 0.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <cstring>
 
@@ -8,21 +9,27 @@
 
 namespace genpin {
 
-inline void SetPosition(SectionsBuilder& sections, SectionId id, uint64_t position) {
-  if (position > 0) sections.Set(id, {reinterpret_cast<const char*>(&position), sizeof position});
+// `sections`, and one more.
+inline Sections WithPosition(Sections sections, SectionId id, uint64_t position) {
+  if (position == 0) return sections;
+  SectionsBuilder builder;
+  builder.Join(sections, 0);
+  const std::string_view bytes(reinterpret_cast<const char*>(&position), sizeof position);
+  IsByQuery(id) ? builder.AddEntry(id, {0, bytes}) : builder.Set(id, bytes);
+  return std::move(builder).Build();
 }
 
-inline Sections PositionSection(SectionId id, uint64_t position) {
-  SectionsBuilder sections;
-  SetPosition(sections, id, position);
-  return std::move(sections).Build();
-}
-
+// Of a section by query, the highest.
 inline uint64_t PositionIn(const Sections& sections, SectionId id) {
-  uint64_t position = 0;
-  const std::string_view bytes = sections.Find(id).value_or("");
-  if (bytes.size() == sizeof position) std::memcpy(&position, bytes.data(), sizeof position);
-  return position;
+  const auto parse = [](std::string_view bytes) {
+    uint64_t position = 0;
+    if (bytes.size() == sizeof position) std::memcpy(&position, bytes.data(), sizeof position);
+    return position;
+  };
+  if (!IsByQuery(id)) return parse(sections.Find(id).value_or(""));
+  uint64_t highest = 0;
+  for (const QueryEntry& entry : sections.Entries(id)) highest = std::max(highest, parse(entry.bytes));
+  return highest;
 }
 
 }  // namespace genpin

@@ -48,8 +48,9 @@ enum class SectionId : uint32_t {
   kCorePool = 16,
   // In an answer, the position of the item log that all its shards have reached. See position.h.
   kPosition = 270,
-  // In a scan, a position that they must have reached, or else it is dropped.
-  kLeastPosition = 271 | kRequired,
+  // In a scan, positions that they must have reached, or else it is dropped. By query, so that rounds can
+  // join.
+  kLeastPosition = 271 | kRequired | kByQuery,
 };
 
 // Those that this build takes into Frame::sections.

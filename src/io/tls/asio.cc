@@ -91,7 +91,7 @@ class Context final : public ssl::context {
     read_at_ = BootClock::now();
     // Checking a key takes far longer than reading it.
     std::string text;
-    for (const char* name : {"ca.pem", "client-ca.pem", "cert.pem", "key.pem"})
+    for (const char* name : {"ca.pem", "client-ca.pem", "writer-ca.pem", "cert.pem", "key.pem"})
       absl::StrAppend(&text, name, ReadFile(directory_ / name).value_or(""));
     refusal_ = absl::OkStatus();
     if (text == text_) return credentials_;

@@ -145,8 +145,9 @@ absl::Status IssueAll(const std::map<std::string, Identity>& authorities, const 
   AddIdentity("node", Issue("genpin node", &authorities.at("cluster"), server), files);
   AddIdentity("operator", Issue("genpin operator", &authorities.at("cluster"), LeafFor("clientAuth")), files);
   AddIdentity("etcd-peer", Issue("genpin etcd", &authorities.at("etcd-peer"), server), files);
-  if (const auto clients = authorities.find("client"); clients != authorities.end()) {
-    AddIdentity("client", Issue("genpin client", &clients->second, LeafFor("clientAuth")), files);
+  for (const std::string role : {"client", "writer"}) {
+    if (const auto own = authorities.find(role); own != authorities.end())
+      AddIdentity(role, Issue("genpin " + role, &own->second, LeafFor("clientAuth")), files);
   }
   return absl::OkStatus();
 }
@@ -164,7 +165,9 @@ absl::Status MakeCertificates(const Path& out, const CertificateOptions& options
     return CertPem(authorities[name] = MakeAuthority(absl::StrCat("genpin ", name, " authority")));
   };
   Files files;
-  files["node/ca.pem"] = files["operator/ca.pem"] = files["client/ca.pem"] = add("cluster");
+  files["node/ca.pem"] = files["operator/ca.pem"] = files["client/ca.pem"] = files["writer/ca.pem"] =
+      add("cluster");
+  files["node/writer-ca.pem"] = add("writer");
   files["etcd-peer/ca.pem"] = add("etcd-peer");
   if (options.client_certificates) files["node/client-ca.pem"] = add("client");
   for (const auto& [name, authority] : authorities) AddIdentity("authority/" + name, authority, files);
@@ -179,12 +182,19 @@ absl::Status RenewCertificates(const Path& out, const std::vector<std::string>& 
                                             "the authority as docs/tasks/secure.md says"));
   }
   std::map<std::string, Identity> authorities;
-  for (const std::string name : {"cluster", "etcd-peer", "client"}) {
-    if (name == "client" && !exists(out / "authority" / name)) continue;
+  for (const std::string name : {"cluster", "etcd-peer", "client", "writer"}) {
+    if ((name == "client" || name == "writer") && !exists(out / "authority" / name)) continue;
     ASSIGN_OR_RETURN(authorities[name], ReadIdentity(out / "authority" / name));
   }
   ASSIGN_OR_RETURN(const std::string earlier_hosts, ReadFile(out / kHostsFile));
   Files files;
+  // Sets from before 0.6 have no writers.
+  if (!authorities.contains("writer") && !exists(out / "node/writer-ca.pem")) {
+    const Identity& writers = authorities["writer"] = MakeAuthority("genpin writer authority");
+    AddIdentity("authority/writer", writers, files);
+    files["node/writer-ca.pem"] = CertPem(writers);
+    ASSIGN_OR_RETURN(files["writer/ca.pem"], ReadFile(out / "node/ca.pem"));
+  }
   RETURN_IF_ERROR(IssueAll(authorities, hosts.empty() ? earlier_hosts : absl::StrJoin(hosts, "\n"), files));
   return WriteFiles(out, files);
 }

@@ -15,8 +15,8 @@ struct CertificateOptions {
   bool client_certificates = false;
 };
 
-// Makes new authorities, and writes the TLS directories node/, operator/, client/ and etcd-peer/ under `out`,
-// which must be empty or absent. The authorities' keys go to authority/.
+// Makes new authorities, and writes the TLS directories node/, operator/, client/, writer/ and etcd-peer/
+// under `out`, which must be empty or absent. The authorities' keys go to authority/.
 absl::Status MakeCertificates(const Path& out, const CertificateOptions& options);
 
 // Replaces each cert.pem and key.pem under `out`. Without `hosts`, they name the same as before.

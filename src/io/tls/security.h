@@ -25,6 +25,7 @@ struct Security {
 enum class Audience : uint8_t {
   kMembers,  // holders of a certificate from ca.pem: frames, probes and artifact copies
   kClients,  // anyone or, if there is a client-ca.pem, members and holders of its certificates
+  kWriters,  // members and, if there is a writer-ca.pem, holders of its certificates
 };
 
 // What a caller demands of the server's certificate, besides the signature of ca.pem.

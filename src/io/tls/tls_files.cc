@@ -72,10 +72,10 @@ absl::StatusOr<TlsFiles> TlsFiles::ForListener(const Security& security, Audienc
   TlsFiles files;
   RETURN_IF_ERROR(ReadIdentity(directory, files));
   ASSIGN_OR_RETURN(files.authority, ReadCertificates(directory / "ca.pem", Needs::kAny));
-  if (audience == Audience::kMembers) {
-    files.trusted = files.authority;
-  } else if (!in_use.trusted.empty() || IsThere(directory / "client-ca.pem")) {
-    ASSIGN_OR_RETURN(files.client_authority, ReadCertificates(directory / "client-ca.pem", Needs::kAny));
+  if (audience != Audience::kClients) files.trusted = files.authority;
+  const Path guests = directory / (audience == Audience::kWriters ? "writer-ca.pem" : "client-ca.pem");
+  if (audience != Audience::kMembers && (!in_use.client_authority.empty() || IsThere(guests))) {
+    ASSIGN_OR_RETURN(files.client_authority, ReadCertificates(guests, Needs::kAny));
     files.trusted = absl::StrCat(files.authority, "\n", files.client_authority);
   }
   return files;

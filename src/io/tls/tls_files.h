@@ -16,7 +16,7 @@ struct TlsFiles {
                                               const TlsFiles& in_use);
 
   std::string authority;         // ca.pem
-  std::string client_authority;  // client-ca.pem, if it counts here
+  std::string client_authority;  // client-ca.pem or writer-ca.pem, if one counts here
   // The authorities that the other side's certificate must come from. Empty if it needs none.
   std::string trusted;
   std::string cert;

@@ -22,6 +22,7 @@
 #include "roles/controller/etcd_view.h"
 #include "roles/controller/fitness.h"
 #include "roles/controller/items/item_duties.h"
+#include "roles/controller/items/item_service.h"
 #include "roles/controller/leadership.h"
 #include "roles/controller/metrics.h"
 #include "roles/controller/placement/plan_writer.h"
@@ -91,6 +92,9 @@ class RunningController final : public Controller {
       return HttpResponse{.content_type = "application/json", .body = StatusJson(BuildStatus(*Shown()))};
     };
     ASSIGN_OR_RETURN(http_, HttpServer::Start({options_.listen, options_.security}, std::move(routes)));
+    if (!options_.items_listen.empty())
+      RETURN_IF_ERROR(
+          item_service_.emplace(*etcd_, *store_).Listen(options_.items_listen, options_.security));
     for (const auto job :
          {&RunningController::Lead, &RunningController::KeepReporting, &RunningController::Plan,
           &RunningController::Roll, &RunningController::Sweep, &RunningController::KeepTakedowns,
@@ -462,6 +466,7 @@ class RunningController final : public Controller {
   ItemDuties items_{*etcd_, catalog_, [this] { return StateFor(leadership_.term().get()); }};
   std::unique_ptr<HttpServer> http_;
   std::vector<std::jthread> threads_;
+  std::optional<ItemService> item_service_;  // drains while the log is still written
 };
 
 }  // namespace

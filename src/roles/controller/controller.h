@@ -18,7 +18,8 @@ struct ControllerOptions {
   std::string name;
   std::vector<std::string> etcd;
   std::string store;
-  std::string listen;  // HTTP
+  std::string listen;        // HTTP
+  std::string items_listen;  // gRPC; may be empty
   Security security;
   uint32_t shards = 0;  // these two create the cluster; 0 joins whatever exists
   uint32_t replicas = 0;

@@ -1,6 +1,7 @@
 #include "roles/gateway/generation.h"
 
 #include "base/status.h"
+#include "io/sections/position.h"
 #include "search/format/description.h"
 #include "tower/process/session.h"
 
@@ -31,16 +32,19 @@ absl::Status GatewayGeneration::Health() const { return tower->session()->Health
 
 Round GatewayGeneration::PlanRound(const Pin& pin, SearchBatch& search, std::vector<uint32_t> skipped,
                                    size_t unreachable) {
-  return {.key = pin.generation->key,
-          .shards = Of(pin).searcher->shards(),
-          .takedown_version = pin.takedown_version,
-          .takedown_subsets = pin.takedown_subsets,
-          .takedown_check = pin.takedown_check,
-          .restored = pin.restored,
-          .request = search.Plan(std::max(unreachable, skipped.size())),
-          .queries = search.open(),
-          .sections = search.sections(),
-          .skipped = std::move(skipped)};
+  Round round{.key = pin.generation->key,
+              .shards = Of(pin).searcher->shards(),
+              .takedown_version = pin.takedown_version,
+              .takedown_subsets = pin.takedown_subsets,
+              .takedown_check = pin.takedown_check,
+              .restored = pin.restored,
+              .request = search.Plan(std::max(unreachable, skipped.size())),
+              .queries = search.open(),
+              .sections = search.sections(),
+              .skipped = std::move(skipped)};
+  if (round.sections.Find(SectionId::kSelection))
+    round.sections = WithPosition(std::move(round.sections), SectionId::kLeastPosition, pin.item_position);
+  return round;
 }
 
 }  // namespace genpin

@@ -69,6 +69,7 @@ struct Pin {
   Instant permit_expiry;                     // No later floor or takedown is acknowledged before this.
   uint32_t takedown_check = 0;               // the list's Check()
   std::shared_ptr<const Restored> restored;  // as in Takedowns
+  uint64_t item_position = 0;                // likewise
 };
 
 struct ReplicaEntry {

@@ -66,8 +66,9 @@ class RunningReplica final : public Replica {
   Takedowns takedowns() const { return started_ ? node_->takedowns() : Takedowns(); }
 
   absl::StatusOr<std::unique_ptr<Resident>> Load(const LocalGeneration& files) {
-    ASSIGN_OR_RETURN(std::shared_ptr<const AddedShards> added, follower_->Join(files));
+    ASSIGN_OR_RETURN(std::shared_ptr<AddedShards> added, follower_->Join(files));
     ASSIGN_OR_RETURN(std::unique_ptr<ServedShard> shard, ServedShard::Load(back_end_, files, takedowns()));
+    added->Attach(shard->shared_data());
     shard->added = std::move(added);
     return shard;
   }

@@ -97,7 +97,7 @@ void ScanService::OnFrame(const std::shared_ptr<Channel>& channel, const Frame& 
     last_scan_ = now;
     reply.header.kind = FrameKind::kDropped;
     const uint64_t position = AddAddedItems(request, takedowns, scan);
-    reply.sections = PositionSection(SectionId::kPosition, position);
+    reply.sections = WithPosition({}, SectionId::kPosition, position);
     const LoadedShard& shard = scan.targets.front().shard->data();
     if (position >= PositionIn(request.sections, SectionId::kLeastPosition))
       scan.job = ScanJob::Parse(request.payload, shard.dim(), request.sections, shard.attributes().schema());

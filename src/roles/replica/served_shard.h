@@ -39,6 +39,7 @@ class ServedShard : public Resident {
   std::unique_ptr<Resident> Share() const override;
 
   const LoadedShard& data() const { return *data_; }
+  const std::shared_ptr<const LoadedShard>& shared_data() const { return data_; }
 
   // The newest mask of that version of the takedown list, or of one of the `subsets` before it. Null if it
   // has no such mask, or `check` shows that the version is another list here.

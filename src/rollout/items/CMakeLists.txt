@@ -1,1 +1,1 @@
-genpin_library(items genpin_log genpin_format)
+genpin_library(items genpin_log genpin_operator genpin_format)

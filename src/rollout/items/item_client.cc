@@ -53,9 +53,7 @@ absl::StatusOr<pb::LogReceipt> ItemClient::Try(const pb::ItemChange& change, Ins
   ASSIGN_OR_RETURN(const Etcd::Result found, place_.etcd.Run({.reads = {ItemLog::kHeadKey}}, kEtcdTimeout));
   ASSIGN_OR_RETURN(const pb::ItemLogHead head, ItemLog::ParseHead(found.Find(ItemLog::kHeadKey)));
   const LogClient client(place_);
-  ASSIGN_OR_RETURN(const std::string digest,
-                   client.Submit(change.SerializeAsString(), head.position(),
-                                 absl::StrCat(change.batch().ids_size(), " items")));
+  ASSIGN_OR_RETURN(const std::string digest, client.Submit(change.SerializeAsString(), head.position(), ""));
   for (Duration pause = kFirstPause;; pause = std::min(kLongestPause, pause * 5 / 4)) {
     place_.environment.Sleep(pause);
     const absl::StatusOr<std::optional<pb::LogReceipt>> receipt = client.FindReceipt(digest);

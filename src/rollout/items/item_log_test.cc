@@ -6,6 +6,7 @@
 #include "absl/log/check.h"
 #include "rollout/items/item_client.h"
 #include "rollout/items/item_gap.h"
+#include "rollout/items/item_trimmer.h"
 #include "rollout/items/item_writer.h"
 #include "testing/memory_etcd.h"
 #include "testing/memory_store.h"
@@ -36,8 +37,8 @@ class ItemLogTest : public testing::Test, public Environment {
     change.set_format(kItemLogFormat);
     change.set_training_run(run);
     change.set_dim(1);
-    change.mutable_batch()->mutable_ids()->Assign(ids.begin(), ids.end());
-    change.mutable_batch()->mutable_vectors()->Assign(ids.begin(), ids.end());
+    change.add_batches()->mutable_ids()->Assign(ids.begin(), ids.end());
+    change.mutable_batches(0)->mutable_vectors()->Assign(ids.begin(), ids.end());
     return change;
   }
   absl::StatusOr<uint64_t> Append(const pb::ItemChange& change) {
@@ -130,7 +131,7 @@ TEST_F(ItemLogTest, ARefusedChangeAddsNothing) {
   Add("a", {1});
   pb::ItemChange wider = Addition("a", {2});
   wider.set_dim(2);
-  wider.mutable_batch()->add_vectors(0);
+  wider.mutable_batches(0)->add_vectors(0);
   EXPECT_TRUE(absl::IsFailedPrecondition(Append(wider).status()));
   admission = absl::ResourceExhaustedError("no room");
   EXPECT_THAT(Append(Addition("a", {3})).status().message(), HasSubstr("no room"));
@@ -170,6 +171,40 @@ TEST_F(ItemLogTest, APositionThatIsTrimmedOrInTheFutureIsRefused) {
     index.set_position(position);
     EXPECT_EQ(CheckPosition(Head(), "a", index).ok(), usable) << position;
   }
+}
+
+TEST_F(ItemLogTest, TrimmingTakesOnlyWhatNoKeptGenerationHasReadForAWhile) {
+  for (int64_t id = 1; id <= 4; ++id) {
+    for (const char* run : {"refreshed", "old", "gone", "aborted"}) Add(run, {id});
+  }
+  const auto generation = [](const char* run, KeptGeneration::Role role, uint64_t position) {
+    KeptGeneration one{.role = role};
+    one.index.set_training_run(run);
+    one.index.set_position(position);
+    return one;
+  };
+  using enum KeptGeneration::Role;
+  std::vector kept = {generation("refreshed", kServing, 12), generation("refreshed", kRollbackTarget, 8),
+                      generation("old", kRollbackTarget, 0)};
+  ItemTrimmer trimmer(etcd, catalog, *this, std::chrono::hours(2));
+  const auto sweep = [&] {
+    CHECK_OK(trimmer.Sweep([&] { return kept; }));
+    now += std::chrono::hours(1);
+  };
+  sweep();
+  kept.push_back(generation("aborted", kStaged, 9));
+  sweep();
+  kept.pop_back();
+  EXPECT_EQ(store.List(ItemLog::kSegments)->size(), 16);
+  sweep();
+  EXPECT_THAT(Read("refreshed").value(), ElementsAre(3, 4));
+  EXPECT_THAT(Read("old").value(), ElementsAre(1, 2, 3, 4));
+  EXPECT_THAT(Read("aborted").value(), ElementsAre(3, 4));
+  EXPECT_EQ(Head().entry().streams_size(), 3);
+  EXPECT_EQ(store.List(ItemLog::kSegments)->size(), 8);
+  EXPECT_EQ(catalog.ListNumbers(ItemLog::kEntries)->front(), 16);
+  Add("gone", {5});
+  EXPECT_THAT(Read("gone").value(), ElementsAre(5));
 }
 
 }  // namespace

@@ -8,6 +8,7 @@
 #include "base/json.h"
 #include "base/sha256.h"
 #include "base/status.h"
+#include "rollout/items/batch_columns.h"
 
 namespace genpin {
 namespace {
@@ -32,16 +33,21 @@ class EntryComposer final : public LogComposer {
     RETURN_IF_ERROR(CheckFormat("the change", change.format(), kItemLogFormat));
     if (change.trim() > 0) return Trim(change);
     const pb::ItemStream* const known = Find(change.training_run());
-    if (change.batch().vectors().size() != int64_t{change.batch().ids_size()} * change.dim() ||
-        change.training_run().empty() != (change.dim() == 0) || (known && known->dim() != change.dim()))
+    if (change.training_run().empty() != (change.dim() == 0) || (known && known->dim() != change.dim()))
       return absl::InvalidArgumentError("the change's vectors have the wrong size");
+    for (const pb::ItemBatch& batch : change.batches()) {
+      if (batch.vectors().size() != int64_t{batch.ids_size()} * change.dim())
+        return absl::InvalidArgumentError("the change has the wrong number of vectors");
+      RETURN_IF_ERROR(ColumnsOf(batch).status());
+    }
     RETURN_IF_ERROR(admit_(change));
     if (known == nullptr) {
       pb::ItemStream& stream = *entry_.add_streams();
       stream.set_training_run(change.training_run());
       stream.set_dim(change.dim());
     }
-    *segments_[change.training_run()].add_batches() = std::move(*change.mutable_batch());
+    pb::ItemSegment& segment = segments_[change.training_run()];
+    for (pb::ItemBatch& batch : *change.mutable_batches()) *segment.add_batches() = std::move(batch);
     bytes_ += bytes.size();
     return absl::OkStatus();
   }

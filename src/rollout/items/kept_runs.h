@@ -8,6 +8,7 @@
 
 #include "absl/status/statusor.h"
 #include "rollout/record/store/store_layout.h"
+#include "search/filter/attributes.h"
 
 namespace genpin {
 
@@ -26,6 +27,11 @@ absl::StatusOr<std::vector<KeptGeneration>> ReadKeptGenerations(const StoreLayou
 // The newest of that run. FAILED_PRECONDITION names the runs that there are.
 absl::StatusOr<const KeptGeneration*> FindRun(const std::vector<KeptGeneration>& kept,
                                               std::string_view training_run);
+// The attributes that any of them has, each with the type that it has in the newest.
+Schema AttributesOf(const std::vector<KeptGeneration>& kept);
+// INVALID_ARGUMENT names the attributes that there are.
+absl::StatusOr<const pb::Attribute*> FindKnownAttribute(const Schema& known, std::string_view name);
+
 // Null if there is none.
 const KeptGeneration* FindRole(const std::vector<KeptGeneration>& kept, KeptGeneration::Role role);
 

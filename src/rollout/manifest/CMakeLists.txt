@@ -1,1 +1,1 @@
-genpin_library(manifest genpin_base genpin_proto)
+genpin_library(manifest genpin_base genpin_proto OpenSSL::Crypto)

@@ -104,6 +104,9 @@ class Operator {
                                                   const WaitCallback& on_wait = nullptr);
   absl::StatusOr<TakedownOutcome> ReplaceTakedowns(const std::vector<int64_t>& ids,
                                                    const WaitCallback& on_wait = nullptr);
+  // The same for a version that changes no id, and names a position of the item log.
+  absl::StatusOr<TakedownOutcome> RequireItemPosition(uint64_t position,
+                                                      const WaitCallback& on_wait = nullptr);
   // Returns once no gateway can answer with an older list. DEADLINE_EXCEEDED if two minutes do not show that,
   // and UNKNOWN if etcd has forgotten the change.
   absl::Status AwaitTakedowns(const TakedownOutcome& change, const StatusCallback& on_status = nullptr);

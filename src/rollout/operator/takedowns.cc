@@ -43,6 +43,8 @@ absl::Status StillPending(std::string_view waiting_for) {
 
 // Such as "remove 2 ids: 7, 8".
 std::string SummaryOf(const pb::TakedownEntry& change) {
+  if (change.item_position() > 0)
+    return absl::StrCat("go by the attributes at position ", change.item_position(), " of the item log");
   const bool removes = !change.removed().empty();
   const std::span<const int64_t> ids = removes ? change.removed() : change.added();
   const char* const verb = removes ? "remove " : "add ";
@@ -151,6 +153,13 @@ absl::StatusOr<TakedownOutcome> Operator::ChangeTakedowns(const IdChanges& chang
 absl::StatusOr<TakedownOutcome> Operator::ReplaceTakedowns(const std::vector<int64_t>& ids,
                                                            const WaitCallback& on_wait) {
   return QueueTakedowns(TakedownEntryOf(kWholeTakedownList, {.added = ids}), on_wait);
+}
+
+absl::StatusOr<TakedownOutcome> Operator::RequireItemPosition(uint64_t position,
+                                                              const WaitCallback& on_wait) {
+  pb::TakedownEntry change = TakedownEntryOf(kTakedownChange, {});
+  change.set_item_position(position);
+  return QueueTakedowns(std::move(change), on_wait);
 }
 
 absl::Status Operator::AwaitTakedowns(const TakedownOutcome& change, const StatusCallback& on_status) {

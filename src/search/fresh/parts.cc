@@ -15,9 +15,16 @@ constexpr size_t kMostPartItems = 1 << 18;
 
 }  // namespace
 
-void AddedRows::Append(const Items& items) {
+void AddedRows::Append(const Shard& part) {
+  const Items& items = part.items();
   ids.insert(ids.end(), items.ids.begin(), items.ids.end());
   vectors.insert(vectors.end(), items.rows.begin(), items.rows.end());
+  const std::shared_ptr<const AttributeIndex> index = part.attributes().Current();
+  columns.resize(index->attributes().columns.size());
+  for (size_t number = 0; const Column& column : index->attributes().columns) {
+    for (size_t item = 0; item < items.size(); ++item) columns[number].Add(column[item]);
+    ++number;
+  }
 }
 
 absl::StatusOr<std::unique_ptr<Shard>> BuildPart(AddedRows rows, const Schema& schema,
@@ -26,7 +33,8 @@ absl::StatusOr<std::unique_ptr<Shard>> BuildPart(AddedRows rows, const Schema& s
   rows.vectors.shrink_to_fit();
   items.rows = items.Keep(std::move(rows.vectors));
   items.ids = items.Keep(std::move(rows.ids));
-  items.attributes = Attributes().Under(schema, items.size());
+  items.attributes.schema = schema;
+  for (ColumnBuilder& column : rows.columns) items.attributes.columns.push_back(std::move(column).Build());
   items = items.Regrouped(kPartListItems);
   ASSIGN_OR_RETURN(Tiles tiles, Tiles::Build(items, codebook->rotation()));
   return std::make_unique<Shard>(std::move(items), std::move(tiles), std::move(codebook));
@@ -42,9 +50,11 @@ size_t FirstToMerge(std::span<const size_t> sizes) {
   return first;
 }
 
-// Its vector, its place in a tile and a share of the padding, and its id in the part and in a table.
-uint64_t AddedItemBytes(size_t dim) {
-  return (dim * sizeof(float)) + (((CodeAxes(dim) / 4) + ByteWidth(dim) + 12) * 3 / 2) + 40;
+// Its vector, its place in a tile and a share of the padding, its id in the part and in a table, and a few
+// values of each attribute.
+uint64_t AddedItemBytes(size_t dim, size_t attributes) {
+  return (32 * attributes) + (dim * sizeof(float)) + (((CodeAxes(dim) / 4) + ByteWidth(dim) + 12) * 3 / 2) +
+         40;
 }
 
 }  // namespace genpin

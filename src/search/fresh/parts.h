@@ -21,10 +21,12 @@ inline constexpr size_t kTailItems = 512;
 
 struct AddedRows {
   size_t size() const { return ids.size(); }
-  void Append(const Items& items);
+  // With the attributes that it has now.
+  void Append(const Shard& part);
 
   std::vector<int64_t> ids;
   std::vector<float> vectors;
+  std::vector<ColumnBuilder> columns;  // by the schema
 };
 
 // There must be a row. Uses the threads that the caller may.
@@ -36,6 +38,6 @@ absl::StatusOr<std::unique_ptr<Shard>> BuildPart(AddedRows rows, const Schema& s
 size_t FirstToMerge(std::span<const size_t> sizes);
 
 // An upper estimate of the memory that one added item keeps.
-uint64_t AddedItemBytes(size_t dim);
+uint64_t AddedItemBytes(size_t dim, size_t attributes);
 
 }  // namespace genpin

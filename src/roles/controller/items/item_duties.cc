@@ -8,6 +8,8 @@
 #include "io/etcd/etcd_mirror.h"
 #include "io/store/deadline.h"
 #include "roles/controller/items/item_room.h"
+#include "roles/controller/upkeep/sweep.h"
+#include "rollout/items/item_trimmer.h"
 #include "rollout/items/item_writer.h"
 #include "rollout/record/store/own_store.h"
 
@@ -25,6 +27,7 @@ constexpr Duration kRetryInterval = 500ms;
 constexpr Duration kLookInterval = 2s;
 constexpr Duration kEtcdTimeout = 3s;
 constexpr Duration kGapInterval = 250ms;
+constexpr Duration kTrimInterval = 10min;
 constexpr int kSecondsBetweenWarnings = 10;
 
 }  // namespace
@@ -35,7 +38,8 @@ ItemDuties::ItemDuties(Etcd& etcd, StoreLayout catalog, Led led)
       led_(std::move(led)),
       gap_(etcd, catalog),
       writer_(std::bind_front(&ItemDuties::KeepWriting, this)),
-      gap_watcher_(std::bind_front(&ItemDuties::KeepWatchingGap, this)) {}
+      gap_watcher_(std::bind_front(&ItemDuties::KeepWatchingGap, this)),
+      trimmer_(std::bind_front(&ItemDuties::KeepTrimming, this)) {}
 
 void ItemDuties::KeepWriting(const std::stop_token& stop) {
   const StoreDeadline deadline(stop);
@@ -65,10 +69,8 @@ void ItemDuties::WriteWhileLeading(const std::stop_token& stop) {
     if (!due.exchange(false)) continue;
     const auto step = [&]() -> absl::StatusOr<bool> {
       RETURN_IF_ERROR(CheckCurrentStore(catalog_, *state->record));
-      return writer.Step(state->record->staged().id(), [&](const pb::ItemChange& change) {
-        return change.dim() == 0 ? absl::OkStatus()
-                                 : room.Take(*state, change.batch().ids_size(), change.dim(), began);
-      });
+      return writer.Step(state->record->staged().id(),
+                         [&](const pb::ItemChange& change) { return room.Take(*state, change, began); });
     };
     const absl::StatusOr<bool> worked = step();
     LOG_IF_EVERY_N_SEC(WARNING, !worked.ok() && !stop.stop_requested(), kSecondsBetweenWarnings)
@@ -86,6 +88,25 @@ void ItemDuties::KeepWatchingGap(const std::stop_token& stop) {
     const absl::Status status = state == nullptr ? absl::OkStatus() : gap_.Look(*state->record);
     LOG_IF_EVERY_N_SEC(WARNING, !status.ok() && !stop.stop_requested(), kSecondsBetweenWarnings)
         << "cannot compare the staged generation with the item log: " << status.message();
+  }
+}
+
+// A standby looks too, so that a change of leader does not put off the trimming. All that it does is safe for
+// any client.
+void ItemDuties::KeepTrimming(const std::stop_token& stop) {
+  const StoreDeadline deadline(stop);
+  ItemTrimmer trimmer(etcd_, catalog_, RealEnvironment(), kLongestCopy);
+  const auto read_kept = [&]() -> absl::StatusOr<std::vector<KeptGeneration>> {
+    ASSIGN_OR_RETURN(const Etcd::Result found, etcd_.Run({.reads = {keys::kRecord}}, kEtcdTimeout));
+    const std::optional<std::string> value = found.Find(keys::kRecord);
+    ASSIGN_OR_RETURN(const pb::Record record, value ? ParseRecord(*value) : NoRecordError());
+    RETURN_IF_ERROR(CheckCurrentStore(catalog_, record));
+    return ReadKeptGenerations(catalog_, record);
+  };
+  while (Pause(stop, kTrimInterval)) {
+    const absl::Status status = trimmer.Sweep(read_kept);
+    LOG_IF(WARNING, !status.ok() && !stop.stop_requested())
+        << "cannot trim the item log: " << status.message();
   }
 }
 

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "absl/strings/str_format.h"
+#include "search/fresh/attribute_changes.h"
 #include "search/fresh/parts.h"
 
 namespace genpin {
@@ -11,14 +12,29 @@ namespace {
 
 // By then the replicas have read an addition, and their statuses show it.
 constexpr std::chrono::seconds kReportedWithin{10};
+constexpr size_t kMostItemsUrgent = 1000;
 
 }  // namespace
 
-absl::Status ItemRoom::Take(const ClusterState& state, uint64_t items, size_t dim, Instant now) {
+absl::Status ItemRoom::Take(const ClusterState& state, const pb::ItemChange& change, Instant now) {
   while (!unreported_.empty() && now - unreported_.front().at > kReportedWithin) unreported_.pop_front();
-  const uint64_t bytes = items * AddedItemBytes(dim);
-  uint64_t coming = bytes;
-  for (const Taken& taken : unreported_) coming += taken.bytes;
+  Taken own{now};
+  uint64_t items = 0;
+  for (const pb::ItemBatch& batch : change.batches()) {
+    items += batch.ids_size();
+    if (change.dim() > 0) {
+      own.divided += batch.ids_size() * AddedItemBytes(change.dim(), batch.columns_size());
+    } else {  // Each of two generations keeps it.
+      own.everywhere += 2 * AttributeChanges::kBytesEach * batch.ids_size() * batch.columns_size();
+    }
+  }
+  // A small change of attributes may be as urgent as a takedown.
+  if (change.dim() == 0 && items <= kMostItemsUrgent) return absl::OkStatus();
+  Taken coming = own;
+  for (const Taken& taken : unreported_) {
+    coming.divided += taken.divided;
+    coming.everywhere += taken.everywhere;
+  }
 
   const pb::ClusterConfig& config = state.record->config();
   for (const auto& [name, node] : state.nodes) {
@@ -37,7 +53,8 @@ absl::Status ItemRoom::Take(const ClusterState& state, uint64_t items, size_t di
       generation = std::max(generation, one.first);
       most_share = std::max(most_share, one.second);
     }
-    const auto needed = static_cast<uint64_t>(static_cast<double>(coming) * most_share);
+    const auto needed =
+        coming.everywhere + static_cast<uint64_t>(static_cast<double>(coming.divided) * most_share);
     const uint64_t used = node.reserved_memory() + (2 * generation);
     if (held.empty() || used + needed <= node.memory_limit()) continue;
     return absl::ResourceExhaustedError(absl::StrFormat(
@@ -47,7 +64,7 @@ absl::Status ItemRoom::Take(const ClusterState& state, uint64_t items, size_t di
         items, node.memory_limit() >> 20, name, (2 * generation) >> 20,
         (node.reserved_memory() + needed) >> 20));
   }
-  unreported_.push_back({now, bytes});
+  unreported_.push_back(own);
   return absl::OkStatus();
 }
 

@@ -6,6 +6,7 @@
 
 #include "absl/status/status.h"
 #include "base/clock.h"
+#include "genpin/internal/item_log.pb.h"
 #include "rollout/record/cluster_state.h"
 
 namespace genpin {
@@ -14,13 +15,14 @@ namespace genpin {
 // beside two generations, so that no addition keeps the next one from loading.
 class ItemRoom {
  public:
-  // Counts the items in, unless it returns RESOURCE_EXHAUSTED.
-  absl::Status Take(const ClusterState& state, uint64_t items, size_t dim, Instant now);
+  // Counts the change in, unless it returns RESOURCE_EXHAUSTED.
+  absl::Status Take(const ClusterState& state, const pb::ItemChange& change, Instant now);
 
  private:
   struct Taken {
     Instant at;
-    uint64_t bytes = 0;
+    uint64_t divided = 0;     // bytes, among the shards
+    uint64_t everywhere = 0;  // on each replica
   };
   std::deque<Taken> unreported_;
 };

@@ -65,6 +65,7 @@ absl::Status TakedownBatch::Add(std::string change) {
   if (doubles || added.size() > kMostIdsUrgent)
     RETURN_IF_ERROR(CheckFits(state_.nodes, size, named_ + added.size()));
   ids_ = before.With(step.changes);
+  item_position_ = std::max(item_position_, step.item_position);
   whole_ = whole_ || step.whole;
   named_ += added.size() + step.changes.removed.size();
   return absl::OkStatus();
@@ -94,6 +95,7 @@ absl::StatusOr<std::string> TakedownBatch::Finish(uint64_t version) {
   std::ranges::sort(changes.removed);
   const uint32_t format = passes_over ? kTakedownChangeToEarlier : kTakedownChange;
   pb::TakedownEntry entry = TakedownEntryOf(whole_ ? kWholeTakedownList : format, changes);
+  entry.set_item_position(item_position_);
   entry.set_cluster(record.config().cluster_id());
   return entry.SerializeAsString();
 }

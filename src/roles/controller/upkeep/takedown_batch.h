@@ -28,7 +28,8 @@ class TakedownBatch final : public LogComposer {
   const absl::StatusOr<Takedowns>& list_;
   IdSet ids_;           // with the changes so far
   bool whole_ = false;  // one of those replaced the list
-  size_t named_ = 0;    // ids, by all of those
+  uint64_t item_position_ = list_.ok() ? list_->item_position : 0;
+  size_t named_ = 0;  // ids, by all of those
 };
 
 }  // namespace genpin

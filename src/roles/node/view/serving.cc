@@ -39,9 +39,9 @@ void Serving::Remove(const Resident& generation) {
 
 absl::StatusOr<Pin> Serving::PinFloor() const {
   std::unique_lock lock(mutex_);
-  const auto& [version, ids, subsets, digest, restored] = terms_.takedowns;
-  Pin pin{FindLocked(terms_.floor.id, 0), ids->size() == 0 ? nullptr : ids, version, subsets,
-          terms_.permit_expiry,           terms_.takedowns.Check(),         restored};
+  const auto& [version, ids, subsets, digest, restored, item_position] = terms_.takedowns;
+  Pin pin{FindLocked(terms_.floor.id, 0), ids->size() == 0 ? nullptr : ids, version,  subsets,
+          terms_.permit_expiry,           terms_.takedowns.Check(),         restored, item_position};
   const bool loaded = pin.generation && pin.generation->key == terms_.floor;
   const uint64_t floor = terms_.floor.id;
   const bool lacks_takedowns = terms_.lacks_takedowns;

@@ -5,6 +5,7 @@
 
 #include "absl/log/log.h"
 #include "base/status.h"
+#include "rollout/items/batch_columns.h"
 #include "rollout/items/catalog_ids.h"
 
 namespace genpin {
@@ -15,6 +16,12 @@ constexpr size_t kMasksKept = 16;
 constexpr size_t kItemsAtOnce = 1 << 15;
 
 bool IsTail(const std::shared_ptr<const AddedPart>& part) { return part->items().size() < kTailItems; }
+
+// False if the store has been set back, and has lost `last`.
+bool Continues(const pb::ItemStream& stream, std::span<const SegmentName> unread, const SegmentName& last) {
+  if (last.position <= stream.trimmed()) return true;
+  return unread.empty() ? LastSegmentOf(stream).digest == last.digest : unread.front().Follows(last);
+}
 
 }  // namespace
 
@@ -53,10 +60,24 @@ size_t AddedShards::items() const {
   return items;
 }
 
-uint64_t AddedShards::bytes() const { return items() * AddedItemBytes(index().dim()); }
+uint64_t AddedShards::bytes() const {
+  return (items() * AddedItemBytes(index().dim(), index().attributes_size())) +
+         (changed_values_ * AttributeChanges::kBytesEach);
+}
+
+void AddedShards::Attach(const std::shared_ptr<const LoadedShard>& shard) {
+  if (index().attributes().empty()) return;
+  const absl::MutexLock lock(advancing_);
+  changes_.ApplyTo({{&shard->attributes()}}, index().position());
+  std::erase_if(attached_, [](const auto& one) { return one.expired(); });
+  attached_.push_back(shard);
+}
 
 absl::Status AddedShards::Advance(const pb::ItemLogHead& head, const Takedowns& takedowns) {
   const absl::MutexLock lock(advancing_);
+  // What an error has left over would miss the next changes.
+  if (taken_.size() > 0) RETURN_IF_ERROR(Show(view()->position, takedowns));
+  if (!index().attributes().empty()) RETURN_IF_ERROR(ReadChanges(StreamOf(head, "")));
   const pb::ItemStream& stream = StreamOf(head, index().training_run());
   ASSIGN_OR_RETURN(const std::vector<SegmentName> unread, ListUnread(stream));
   if (!unread.empty() && stream.dim() != index().dim())
@@ -68,19 +89,48 @@ absl::Status AddedShards::Advance(const pb::ItemLogHead& head, const Takedowns& 
   auto next = unread.begin();
   RETURN_IF_ERROR(log_.ReadSegments(stream, unread, [&](const pb::ItemSegment& segment) {
     advancing_.AssertHeld();
-    Take(segment);
+    RETURN_IF_ERROR(Take(segment));
     last_ = *next++;
     return taken_.size() >= kItemsAtOnce ? Show(last_.position, takedowns) : absl::OkStatus();
   }));
   return Show(head.position(), takedowns);
 }
 
+absl::Status AddedShards::ReadChanges(const pb::ItemStream& stream) {
+  ASSIGN_OR_RETURN(std::vector<SegmentName> unread, log_.ListSegments(stream, last_change_.position));
+  // A change that the store has lost still holds here, unless a later one replaces it.
+  if (!Continues(stream, unread, last_change_)) {
+    ASSIGN_OR_RETURN(unread, log_.ListSegments(stream, 0));
+  }
+  if (unread.empty()) return absl::OkStatus();
+  AttributeChanges later(index().attributes());
+  RETURN_IF_ERROR(log_.ReadSegments(stream, unread, [&](const pb::ItemSegment& segment) -> absl::Status {
+    for (const pb::ItemBatch& batch : segment.batches()) {
+      ASSIGN_OR_RETURN(const Attributes attributes, ColumnsOf(batch));
+      later.Note(segment.position(), batch.ids(), attributes);
+    }
+    return absl::OkStatus();
+  }));
+  std::vector<std::shared_ptr<const LoadedShard>> held;
+  std::vector<ShardAttributes*> shards;
+  for (const auto& one : attached_) {
+    if (held.emplace_back(one.lock()) != nullptr) shards.push_back(&held.back()->attributes());
+  }
+  later.ApplyTo(shards, index().position());
+  shards.clear();
+  const std::shared_ptr<const View> now = view();
+  for (const auto& part : now->parts) shards.push_back(&part->data().attributes());
+  later.ApplyTo(shards, 0);
+  changes_.Absorb(std::move(later));
+  changed_values_ = changes_.size();
+  last_change_ = unread.back();
+  return absl::OkStatus();
+}
+
 absl::StatusOr<std::vector<SegmentName>> AddedShards::ListUnread(const pb::ItemStream& stream) {
   ASSIGN_OR_RETURN(std::vector<SegmentName> unread,
                    log_.ListSegments(stream, std::max(index().position(), last_.position)));
-  const bool continues =
-      unread.empty() ? LastSegmentOf(stream).digest == last_.digest : unread.front().Follows(last_);
-  if (last_.position <= stream.trimmed() || continues) return unread;
+  if (Continues(stream, unread, last_)) return unread;
   LOG(WARNING) << "the store's item log has been set back, so this replica reads it anew";
   last_ = {};
   taken_ = {};
@@ -90,16 +140,25 @@ absl::StatusOr<std::vector<SegmentName>> AddedShards::ListUnread(const pb::ItemS
   return absl::AbortedError("the item log has been set back");
 }
 
-void AddedShards::Take(const pb::ItemSegment& segment) {
+absl::Status AddedShards::Take(const pb::ItemSegment& segment) {
   const size_t dim = index().dim();
+  taken_.columns.resize(index().attributes_size());
   for (const pb::ItemBatch& batch : segment.batches()) {
-    for (size_t row = 0; const int64_t id : batch.ids()) {
-      const float* const vector = batch.vectors().data() + (row++ * dim);
+    const std::span<const int64_t> ids = batch.ids();
+    if (std::ranges::none_of(ids, [&](int64_t id) { return Holds(id); })) continue;
+    ASSIGN_OR_RETURN(const Attributes given, ColumnsOf(batch));
+    const Attributes attributes = given.Under(index().attributes(), ids.size());
+    for (size_t row = 0; row < ids.size(); ++row) {
+      const int64_t id = ids[row];
       if (!Holds(id) || std::ranges::binary_search(*in_catalog_, id) || !added_.insert(id).second) continue;
+      const float* const vector = batch.vectors().data() + (row * dim);
       taken_.ids.push_back(id);
       taken_.vectors.insert(taken_.vectors.end(), vector, vector + dim);
+      for (size_t number = 0; number < taken_.columns.size(); ++number)
+        taken_.columns[number].Add(changes_.ValuesOf(number, id, attributes.columns[number][row]));
     }
   }
+  return absl::OkStatus();
 }
 
 absl::Status AddedShards::Show(uint64_t position, const Takedowns& takedowns) {
@@ -108,7 +167,7 @@ absl::Status AddedShards::Show(uint64_t position, const Takedowns& takedowns) {
     AddedRows rows = taken_;
     // Merge leaves the tail alone.
     if (const std::shared_ptr<const View> now = view(); !now->parts.empty() && IsTail(now->parts.back()))
-      rows.Append(now->parts.back()->items());
+      rows.Append(now->parts.back()->data());
     ASSIGN_OR_RETURN(part, Build(std::move(rows), takedowns));
     taken_ = {};
   }
@@ -130,9 +189,12 @@ absl::StatusOr<bool> AddedShards::Merge(const Takedowns& takedowns) {
   const std::span merged = std::span(before->parts).first(sizes.size()).subspan(FirstToMerge(sizes));
   if (merged.size() < 2) return false;
   AddedRows rows;
-  for (const auto& part : merged) rows.Append(part->items());
+  for (const auto& part : merged) rows.Append(part->data());
   ASSIGN_OR_RETURN(std::shared_ptr<const AddedPart> whole, Build(std::move(rows), takedowns));
 
+  const absl::MutexLock no_changes(advancing_);
+  if (last_change_.position > before->position)
+    changes_.ApplyTo({{&whole->data().attributes()}}, before->position);
   const absl::MutexLock lock(mutex_);
   View next = *view_;
   const auto found = std::ranges::search(next.parts, merged);

@@ -1,4 +1,4 @@
-// The items that the log has added to some shards of one manifest.
+// The items that the log has added to some shards of one manifest, and its changes to their attributes.
 //
 // A replica keeps those of all its shards together, since a frame usually asks for all of them, and a few
 // large parts cost less to scan than many small ones.
@@ -15,6 +15,7 @@
 #include "absl/synchronization/mutex.h"
 #include "roles/replica/served_shard.h"
 #include "rollout/items/item_log.h"
+#include "search/fresh/attribute_changes.h"
 #include "search/fresh/parts.h"
 
 namespace genpin {
@@ -24,6 +25,7 @@ class AddedPart {
  public:
   AddedPart(std::shared_ptr<const Shard> data, uint32_t shard_count, const Takedowns& takedowns);
 
+  const Shard& data() const { return *data_; }
   const Items& items() const { return data_->items(); }
   const std::shared_ptr<const ServedShard>& served() const { return served_; }
   // Hides the items of all other shards. The first call for a list walks all items.
@@ -53,6 +55,8 @@ class AddedShards {
   size_t items() const;
   uint64_t bytes() const;
 
+  // Keeps the attributes of one of its shards level with the log, from now on.
+  void Attach(const std::shared_ptr<const LoadedShard>& shard);
   // Reads the log up to `head`. After an error it has what it could read, and goes on from there.
   absl::Status Advance(const pb::ItemLogHead& head, const Takedowns& takedowns);
   // Merges some frozen parts, if that pays. Returns whether it did.
@@ -61,9 +65,10 @@ class AddedShards {
  private:
   const pb::IndexDescription& index() const { return manifest_->index(); }
   bool Holds(int64_t id) const { return held_[HomeShard(id, held_.size())]; }
+  absl::Status ReadChanges(const pb::ItemStream& stream) ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
   absl::StatusOr<std::vector<SegmentName>> ListUnread(const pb::ItemStream& stream)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
-  void Take(const pb::ItemSegment& segment) ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
+  absl::Status Take(const pb::ItemSegment& segment) ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
   // Makes what has been taken visible, as all of the log up to `position`.
   absl::Status Show(uint64_t position, const Takedowns& takedowns) ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
   absl::StatusOr<std::shared_ptr<const AddedPart>> Build(AddedRows rows, const Takedowns& takedowns) const;
@@ -79,6 +84,11 @@ class AddedShards {
   // The ids that belong here, and that the catalog has on any shard. Read with the first addition.
   std::optional<std::vector<int64_t>> in_catalog_ ABSL_GUARDED_BY(advancing_);
   absl::flat_hash_set<int64_t> added_ ABSL_GUARDED_BY(advancing_);
+  // All of them, since an id may be added later, and no addition undoes one.
+  AttributeChanges changes_ ABSL_GUARDED_BY(advancing_){index().attributes()};
+  SegmentName last_change_ ABSL_GUARDED_BY(advancing_);
+  std::vector<std::weak_ptr<const LoadedShard>> attached_ ABSL_GUARDED_BY(advancing_);
+  std::atomic<size_t> changed_values_ = 0;
 
   mutable absl::Mutex mutex_ ABSL_ACQUIRED_AFTER(advancing_);
   std::shared_ptr<const View> view_ ABSL_GUARDED_BY(mutex_) = std::make_shared<View>();

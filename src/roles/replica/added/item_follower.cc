@@ -44,7 +44,7 @@ void ItemFollower::Stop() {
   merger_ = {};
 }
 
-absl::StatusOr<std::shared_ptr<const AddedShards>> ItemFollower::Join(const LocalGeneration& files) {
+absl::StatusOr<std::shared_ptr<AddedShards>> ItemFollower::Join(const LocalGeneration& files) {
   std::vector<uint32_t> shards = files.shards;
   if (!std::ranges::binary_search(shards, files.shard)) shards = {files.shard};
   {

@@ -24,7 +24,7 @@ class ItemFollower {
 
   // The added items of a shard that is being loaded, which have caught up with the log. They are followed for
   // as long as anyone holds them.
-  absl::StatusOr<std::shared_ptr<const AddedShards>> Join(const LocalGeneration& files);
+  absl::StatusOr<std::shared_ptr<AddedShards>> Join(const LocalGeneration& files);
 
   // Ends its threads, and so its calls of `takedowns`.
   void Stop();

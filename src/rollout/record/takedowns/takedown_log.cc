@@ -92,7 +92,8 @@ pb::TakedownEntry TakedownEntryOf(uint32_t format, const IdChanges& changes) {
 TakedownStep TakedownStepOf(TakedownKey key, const pb::TakedownEntry& entry) {
   return {std::move(key),
           entry.format() == kWholeTakedownList,
-          {{entry.added().begin(), entry.added().end()}, {entry.removed().begin(), entry.removed().end()}}};
+          {{entry.added().begin(), entry.added().end()}, {entry.removed().begin(), entry.removed().end()}},
+          entry.item_position()};
 }
 
 absl::StatusOr<TakedownStep> ParseTakedownStep(std::string message, const TakedownKey& key,
@@ -129,8 +130,12 @@ Takedowns Takedowns::After(std::span<const TakedownStep> steps) const {
     changes.push_back(&step.changes);
   }
   const TakedownKey& last = steps.back().key;
-  return {last.version, std::make_shared<IdSet>(base->WithEach(changes)),
-          static_cast<uint32_t>(last.version - grown_since), last.digest, RestoredAfter(*this, steps)};
+  return {last.version,
+          std::make_shared<IdSet>(base->WithEach(changes)),
+          static_cast<uint32_t>(last.version - grown_since),
+          last.digest,
+          RestoredAfter(*this, steps),
+          steps.back().item_position};
 }
 
 struct TakedownLog::Listing {
@@ -344,6 +349,7 @@ absl::Status TakedownLog::WriteCheckpoint(const Takedowns& list) const {
   // In a scope of its own, since each copy of a long list is large.
   const std::string sealed = [&] {
     pb::TakedownEntry whole = TakedownEntryOf(kWholeTakedownList, {.added = list.ids->Sorted()});
+    whole.set_item_position(list.item_position);
     whole.set_checkpoint_of(list.digest);
     whole.set_cluster(cluster_id_);
     return StoreLayout::Seal(whole);

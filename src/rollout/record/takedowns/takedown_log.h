@@ -50,6 +50,7 @@ struct TakedownStep {
   TakedownKey key;
   bool whole = false;  // `changes` apply to the empty list
   IdChanges changes;
+  uint64_t item_position = 0;
 };
 
 TakedownStep TakedownStepOf(TakedownKey key, const pb::TakedownEntry& entry);
@@ -75,6 +76,7 @@ struct Takedowns {
   uint32_t subsets = 0;
   std::string digest;
   std::shared_ptr<const Restored> restored;  // null if it would reach no further back than `subsets`
+  uint64_t item_position = 0;                // see rollout/items/attribute_fence.h
 
   TakedownKey key() const { return {version, digest}; }
   // Stands for the digest in frames. 0 if there is none.

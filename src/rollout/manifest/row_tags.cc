@@ -1,4 +1,4 @@
-#include "commands/seal/row_tags.h"
+#include "rollout/manifest/row_tags.h"
 
 #include <openssl/evp.h>
 

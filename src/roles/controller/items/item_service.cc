@@ -1,0 +1,191 @@
+#include "roles/controller/items/item_service.h"
+
+#include <map>
+
+#include "base/status.h"
+#include "io/grpc/protocol.h"
+#include "io/grpc/server.h"
+#include "io/store/deadline.h"
+#include "roles/controller/items/item_requests.h"
+#include "rollout/items/attribute_fence.h"
+#include "rollout/items/item_gap.h"
+
+namespace genpin {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Calls that arrive while all threads wait for the log share its next change.
+constexpr size_t kAddingThreads = 4;
+// Each waits out a fence.
+constexpr size_t kSettingThreads = 4;
+constexpr Duration kPatience = 15s;
+// An operator's `keep` and `forget` do not show in the serving and staged generations.
+constexpr Duration kKeptLife = 10s;
+constexpr size_t kIdsInAMessage = 100'000;
+
+// Once the service stops, each sleep counts as longer than anyone's patience. So no wait holds up the exit.
+class ImpatientEnvironment final : public Environment {
+ public:
+  Instant Now() override { return RealEnvironment().Now() + skipped_; }
+  void Sleep(Duration duration) override {
+    if (StoreDeadline::Check().ok()) return RealEnvironment().Sleep(duration);
+    skipped_ += 1h;
+  }
+  uint64_t Random() override { return RealEnvironment().Random(); }
+
+ private:
+  Duration skipped_{};
+};
+
+template <class Request>
+absl::StatusOr<Request> Parse(const QueuedCall& call) {
+  Request request;
+  if (!request.ParseFromString(call.request())) return absl::InvalidArgumentError("the request is malformed");
+  return request;
+}
+
+// Whatever has become of the store or etcd, the caller is to try again.
+absl::Status AsOutage(const absl::Status& status) { return absl::UnavailableError(status.message()); }
+
+void EndAll(const CallQueue::Calls& calls, const absl::Status& why) {
+  for (const auto& call : calls) call->End(why);
+}
+
+}  // namespace
+
+ItemService::ItemService(Etcd& etcd, Store& store)
+    : etcd_(etcd),
+      catalog_(store),
+      client_(etcd, catalog_, RealEnvironment()),
+      additions_(kAddingThreads, kMostItemChangeBytes, std::bind_front(&ItemService::Add, this)),
+      changes_(kSettingThreads, kMostItemChangeBytes, std::bind_front(&ItemService::Set, this)),
+      states_(1, SIZE_MAX, std::bind_front(&ItemService::GetState, this)),
+      gaps_(1, 0, std::bind_front(&ItemService::ListMissing, this)) {}
+
+ItemService::~ItemService() {
+  if (listener_) listener_->Drain();
+}
+
+absl::Status ItemService::Listen(const std::string& address, const Security& security) {
+  rpc::Methods methods;
+  methods["/genpin.v1.Items/AddItems"] = [this] { return additions_.NewCall(); };
+  methods["/genpin.v1.Items/SetAttributes"] = [this] { return changes_.NewCall(); };
+  methods["/genpin.v1.Items/GetState"] = [this] { return states_.NewCall(); };
+  methods["/genpin.v1.Items/ListMissing"] = [this] { return gaps_.NewCall(); };
+  ASSIGN_OR_RETURN(listener_, rpc::Serve(address, security, 1, std::move(methods), Audience::kWriters));
+  return absl::OkStatus();
+}
+
+Operator ItemService::NewOperator(Environment& environment) const {
+  const std::shared_ptr<void> no_owner;
+  return {{no_owner, &etcd_}, {no_owner, &catalog_.store()}, environment};
+}
+
+absl::StatusOr<std::shared_ptr<const ItemService::Kept>> ItemService::ReadKept() {
+  const Instant now = BootClock::now();
+  ASSIGN_OR_RETURN(pb::Record record, NewOperator().ReadRecord());
+  {
+    const absl::MutexLock lock(mutex_);
+    if (kept_ && now - kept_->read_at < kKeptLife && KeyOf(kept_->record.floor()) == KeyOf(record.floor()) &&
+        KeyOf(kept_->record.staged()) == KeyOf(record.staged()))
+      return kept_;
+  }
+  ASSIGN_OR_RETURN(std::vector<KeptGeneration> generations, ReadKeptGenerations(catalog_, record));
+  const absl::MutexLock lock(mutex_);
+  return kept_ = std::make_shared<const Kept>(std::move(record), std::move(generations), now);
+}
+
+// The runs are read afterwards, so that a writer learns of each that was staged before its addition.
+void ItemService::Answer(const Calls& calls, const absl::StatusOr<uint64_t>& position) {
+  // The leader refuses a well-formed change only for lack of memory, or if it has another store.
+  if (absl::IsFailedPrecondition(position.status()))
+    return EndAll(calls, absl::ResourceExhaustedError(position.status().message()));
+  if (!position.ok()) return EndAll(calls, AsOutage(position.status()));
+  const absl::StatusOr<std::shared_ptr<const Kept>> kept = ReadKept();
+  if (!kept.ok()) return EndAll(calls, AsOutage(kept.status()));
+  const v1::ItemLogState state = StateOf(*position, (*kept)->generations);
+  for (const auto& call : calls) call->Reply(state);
+}
+
+void ItemService::Add(const Calls& calls) {
+  const absl::StatusOr<std::shared_ptr<const Kept>> kept = ReadKept();
+  if (!kept.ok()) return EndAll(calls, AsOutage(kept.status()));
+  const Schema known = AttributesOf((*kept)->generations);
+  std::map<std::string, std::pair<pb::ItemChange, Calls>> by_run;
+  for (const auto& call : calls) {
+    const auto join = [&]() -> absl::Status {
+      ASSIGN_OR_RETURN(const auto request, Parse<v1::AddItemsRequest>(*call));
+      ASSIGN_OR_RETURN(const KeptGeneration* const run,
+                       FindRun((*kept)->generations, request.training_run()));
+      ASSIGN_OR_RETURN(pb::ItemBatch batch, BatchOf(request, run->index, known));
+      auto& [change, callers] = by_run[request.training_run()];
+      change.set_training_run(request.training_run());
+      change.set_dim(run->index.dim());
+      *change.add_batches() = std::move(batch);
+      callers.push_back(call);
+      return absl::OkStatus();
+    };
+    if (absl::Status joined = join(); !joined.ok()) call->End(std::move(joined));
+  }
+  for (auto& [run, one] : by_run)
+    Answer(one.second, client_.Append(std::move(one.first), BootClock::now() + kPatience));
+}
+
+void ItemService::Set(const Calls& calls) {
+  const absl::StatusOr<std::shared_ptr<const Kept>> kept = ReadKept();
+  if (!kept.ok()) return EndAll(calls, AsOutage(kept.status()));
+  const Schema known = AttributesOf((*kept)->generations);
+  pb::ItemChange change;
+  Calls callers;
+  for (const auto& call : calls) {
+    const auto join = [&]() -> absl::Status {
+      ASSIGN_OR_RETURN(const auto request, Parse<v1::SetAttributesRequest>(*call));
+      ASSIGN_OR_RETURN(pb::ItemBatch batch, BatchOf(request, known));
+      *change.add_batches() = std::move(batch);
+      callers.push_back(call);
+      return absl::OkStatus();
+    };
+    if (absl::Status joined = join(); !joined.ok()) call->End(std::move(joined));
+  }
+  if (callers.empty()) return;
+  const auto set = [&]() -> absl::StatusOr<uint64_t> {
+    ASSIGN_OR_RETURN(const uint64_t position,
+                     client_.Append(std::move(change), BootClock::now() + kPatience));
+    ImpatientEnvironment environment;
+    Operator cluster = NewOperator(environment);
+    RETURN_IF_ERROR(FenceAttributes(cluster, position));
+    return position;
+  };
+  Answer(callers, set());
+}
+
+void ItemService::GetState(const Calls& calls) {
+  const absl::StatusOr<pb::ItemLogHead> head = ItemLog(catalog_).ReadHead(etcd_);
+  if (!head.ok()) return EndAll(calls, AsOutage(head.status()));
+  Answer(calls, head->position());
+}
+
+void ItemService::ListMissing(const Calls& calls) {
+  for (const auto& call : calls) {
+    std::string messages;
+    const auto list = [&]() -> absl::Status {
+      ASSIGN_OR_RETURN(const auto request, Parse<v1::ListMissingRequest>(*call));
+      ASSIGN_OR_RETURN(const pb::Record record, NewOperator().ReadRecord());
+      ASSIGN_OR_RETURN(
+          const std::vector<int64_t> ids,
+          genpin::ListMissing(etcd_, catalog_, record, request.training_run(), request.from_run()));
+      for (size_t first = 0; first < ids.size(); first += kIdsInAMessage) {
+        v1::ItemIds some;
+        some.mutable_item_ids()->Assign(&ids[first],
+                                        ids.data() + std::min(ids.size(), first + kIdsInAMessage));
+        rpc::AppendMessage(some, messages);
+      }
+      return absl::OkStatus();
+    };
+    absl::Status status = list();
+    call->End(std::move(status), std::move(messages));
+  }
+}
+
+}  // namespace genpin

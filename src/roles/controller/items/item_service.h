@@ -1,0 +1,54 @@
+// The gRPC service Items. It is a client of the item log like any command, so a standby serves it too.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "io/net/listener.h"
+#include "roles/controller/items/call_queue.h"
+#include "rollout/items/item_client.h"
+#include "rollout/items/kept_runs.h"
+#include "rollout/operator/operator.h"
+
+namespace genpin {
+
+// What it is given must outlive it.
+class ItemService {
+ public:
+  ItemService(Etcd& etcd, Store& store);
+  ~ItemService();
+
+  // Call once.
+  absl::Status Listen(const std::string& address, const Security& security);
+
+ private:
+  using Calls = CallQueue::Calls;
+  struct Kept {
+    pb::Record record;
+    std::vector<KeptGeneration> generations;
+    Instant read_at;
+  };
+
+  Operator NewOperator(Environment& environment = RealEnvironment()) const;
+  // As of now.
+  absl::StatusOr<std::shared_ptr<const Kept>> ReadKept();
+  void Add(const Calls& calls);
+  void Set(const Calls& calls);
+  void GetState(const Calls& calls);
+  void ListMissing(const Calls& calls);
+  void Answer(const Calls& calls, const absl::StatusOr<uint64_t>& position);
+
+  Etcd& etcd_;
+  const StoreLayout catalog_;
+  const ItemClient client_;
+  absl::Mutex mutex_;
+  std::shared_ptr<const Kept> kept_ ABSL_GUARDED_BY(mutex_);
+  CallQueue additions_;
+  CallQueue changes_;
+  CallQueue states_;
+  CallQueue gaps_;
+  std::unique_ptr<net::Listener> listener_;
+};
+
+}  // namespace genpin

@@ -1,0 +1,16 @@
+// Makes a change of attributes bind every answer.
+//
+// It borrows the takedowns' fence. A version of their list names a position of the item log, and gateways
+// that have it take filtered answers only from replicas that have reached that position.
+#pragma once
+
+#include <cstdint>
+
+#include "rollout/operator/operator.h"
+
+namespace genpin {
+
+// Returns once no response can go by a value that the log has replaced up to `position`.
+absl::Status FenceAttributes(Operator& cluster, uint64_t position, const WaitCallback& on_wait = nullptr);
+
+}  // namespace genpin

@@ -1,0 +1,50 @@
+#include "rollout/items/batch_columns.h"
+
+#include "base/status.h"
+#include "rollout/items/item_client.h"
+
+namespace genpin {
+
+void SetColumns(const Attributes& attributes, size_t first, pb::ItemBatch& batch) {
+  for (size_t number = 0; const pb::Attribute& attribute : attributes.schema) {
+    pb::ItemColumn& column = *batch.add_columns();
+    column.mutable_attribute()->set_name(attribute.name());
+    column.mutable_attribute()->set_type(attribute.type());
+    column.mutable_attribute()->set_list(attribute.list());
+    column.add_starts(0);
+    for (size_t item = first; item < first + batch.ids_size(); ++item) {
+      const std::span<const Value> values = attributes.columns[number][item];
+      column.mutable_values()->Add(values.begin(), values.end());
+      column.add_starts(column.values_size());
+    }
+    ++number;
+  }
+}
+
+absl::StatusOr<Attributes> ColumnsOf(const pb::ItemBatch& batch) {
+  Attributes attributes;
+  for (const pb::ItemColumn& stored : batch.columns()) {
+    std::optional<Column> column = Column::Of(stored.starts(), stored.values(), nullptr);
+    if (!column) return absl::InvalidArgumentError("a column of attributes is malformed");
+    *attributes.schema.Add() = stored.attribute();
+    attributes.columns.push_back(*std::move(column));
+  }
+  RETURN_IF_ERROR(attributes.Check(batch.ids_size()));
+  return attributes;
+}
+
+std::vector<size_t> CutIntoBatches(size_t items, size_t dim, const Attributes& attributes) {
+  std::vector<size_t> starts;
+  for (size_t item = 0, bytes = kMostItemChangeBytes; item < items; ++item) {
+    if (bytes >= kMostItemChangeBytes) {
+      starts.push_back(item);
+      bytes = 0;
+    }
+    bytes += sizeof(int64_t) + (dim * sizeof(float));
+    for (const Column& column : attributes.columns) bytes += sizeof(uint32_t) + column[item].size_bytes();
+  }
+  starts.push_back(items);
+  return starts;
+}
+
+}  // namespace genpin

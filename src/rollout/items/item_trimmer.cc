@@ -1,0 +1,83 @@
+#include "rollout/items/item_trimmer.h"
+
+#include <algorithm>
+
+#include "base/status.h"
+#include "rollout/items/item_client.h"
+
+namespace genpin {
+namespace {
+
+constexpr std::chrono::seconds kPatience{30};
+
+// A generation reads its run after its own position. A staged one is compared with the serving run from
+// there.
+uint64_t UnusedThrough(std::string_view run, uint64_t end, const std::vector<KeptGeneration>& kept) {
+  const KeptGeneration* const serving = FindRole(kept, KeptGeneration::Role::kServing);
+  for (const KeptGeneration& one : kept) {
+    const bool compared = one.role == KeptGeneration::Role::kStaged && serving != nullptr &&
+                          serving->index.training_run() == run;
+    if (compared || one.index.training_run() == run) end = std::min(end, one.index.position());
+  }
+  return end;
+}
+
+}  // namespace
+
+absl::Status ItemTrimmer::Sweep(absl::FunctionRef<absl::StatusOr<std::vector<KeptGeneration>>()> read_kept) {
+  Store& store = log_.catalog().store();
+  ASSIGN_OR_RETURN(pb::ItemLogHead head, log_.ReadHead(etcd_));
+  ASSIGN_OR_RETURN(const std::vector<StoredObject> changes, store.List(ItemLog::kChanges));
+  if (head.position() == 0 && changes.empty()) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const std::vector<KeptGeneration> kept, read_kept());
+  Look now{environment_.Now(), head.position()};
+  for (const StoredObject& change : changes) now.changes.insert(change.key);
+  for (const pb::ItemStream& stream : head.entry().streams()) {
+    const std::string& run = stream.training_run();
+    if (!run.empty()) now.unused[run] = UnusedThrough(run, LastSegmentOf(stream).position, kept);
+  }
+  looks_.push_back(now);
+  while (looks_.size() > 1 && now.at - looks_[1].at >= grace_) looks_.pop_front();
+  if (now.at - looks_.front().at < grace_) return absl::OkStatus();
+
+  for (auto [run, through] : now.unused) {
+    for (Look& look : looks_) through = std::min(through, look.unused[run]);
+    const bool forget = !FindRun(kept, run).ok() && through == LastSegmentOf(StreamOf(head, run)).position;
+    if (through <= StreamOf(head, run).trimmed() && !forget) continue;
+    pb::ItemChange trim;
+    trim.set_training_run(run);
+    trim.set_trim(through);
+    trim.set_forget(forget);
+    RETURN_IF_ERROR(ItemClient(etcd_, log_.catalog(), environment_)
+                        .Append(trim, environment_.Now() + kPatience)
+                        .status());
+  }
+  for (const std::string& key : looks_.front().changes) {
+    if (now.changes.contains(key)) RETURN_IF_ERROR(store.Delete(key));
+  }
+  ASSIGN_OR_RETURN(head, log_.ReadHead(etcd_));
+  return Delete(head, std::min(head.position(), looks_.front().position));
+}
+
+absl::Status ItemTrimmer::Delete(const pb::ItemLogHead& head, uint64_t aged) const {
+  Store& store = log_.catalog().store();
+  std::map<std::string, uint64_t, std::less<>> trimmed;  // by prefix
+  for (const pb::ItemStream& stream : head.entry().streams())
+    trimmed[ItemLog::SegmentPrefix(stream.training_run())] = stream.trimmed();
+  ASSIGN_OR_RETURN(const std::vector<StoredObject> segments, store.List(ItemLog::kSegments));
+  for (const StoredObject& segment : segments) {
+    const std::string_view key = segment.key;
+    const size_t cut = key.rfind('/') + 1;
+    const std::optional<SegmentName> name = SegmentName::Parse(key.substr(cut));
+    const auto stream = trimmed.find(key.substr(0, cut));
+    if (name && name->position <= (stream == trimmed.end() ? aged : stream->second))
+      RETURN_IF_ERROR(store.Delete(key));
+  }
+  ASSIGN_OR_RETURN(const std::vector<uint64_t> entries, log_.catalog().ListNumbers(ItemLog::kEntries));
+  for (const uint64_t position : entries) {
+    if (position < aged) RETURN_IF_ERROR(store.Delete(StoreLayout::NumberedKey(ItemLog::kEntries, position)));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace genpin

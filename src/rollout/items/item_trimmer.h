@@ -1,0 +1,43 @@
+// Deletes the parts of the item log that no kept generation reads.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <set>
+#include <string>
+
+#include "rollout/items/item_log.h"
+#include "rollout/items/kept_runs.h"
+
+namespace genpin {
+
+// A part goes only once this object has found it unused for a while. So a run that is staged again soon after
+// an abort has its additions, and a copy of the store that is under way finds all that it needs. Changes of
+// attributes are never trimmed. Not thread-safe.
+class ItemTrimmer {
+ public:
+  ItemTrimmer(Etcd& etcd, StoreLayout catalog, Environment& environment, Duration grace)
+      : etcd_(etcd), log_(catalog), environment_(environment), grace_(grace) {}
+
+  // `read_kept` is called after the head is read, so it knows of every run that has a stream.
+  absl::Status Sweep(absl::FunctionRef<absl::StatusOr<std::vector<KeptGeneration>>()> read_kept);
+
+ private:
+  struct Look {
+    Instant at;
+    uint64_t position = 0;
+    std::map<std::string, uint64_t> unused;  // by run: the position up to which it is
+    std::set<std::string> changes;           // the keys of those that are stored
+  };
+
+  absl::Status Delete(const pb::ItemLogHead& head, uint64_t aged) const;
+
+  Etcd& etcd_;
+  const ItemLog log_;
+  Environment& environment_;
+  const Duration grace_;
+  std::deque<Look> looks_;  // of which only the first may be older than the grace
+};
+
+}  // namespace genpin

@@ -1,0 +1,46 @@
+// The latest value that `items set` has given each attribute of each item, under one generation's schema.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "absl/container/inlined_vector.h"
+#include "search/filter/tiled/attribute_index.h"
+
+namespace genpin {
+
+// Not thread-safe.
+class AttributeChanges {
+ public:
+  // What one changed value keeps, besides the members of a long list.
+  static constexpr size_t kBytesEach = 80;
+
+  explicit AttributeChanges(Schema schema) : schema_(std::move(schema)), changed_(schema_.size()) {}
+
+  size_t size() const;
+
+  // Call in the log's order. A value of another type than the schema's counts as none, so that no filter goes
+  // by the one that it was meant to replace.
+  void Note(uint64_t position, std::span<const int64_t> ids, const Attributes& changes);
+  // Takes later ones.
+  void Absorb(AttributeChanges later);
+
+  // `own`, unless it has been changed.
+  std::span<const Value> ValuesOf(size_t attribute, int64_t id, std::span<const Value> own) const;
+
+  // Applies those with positions above `after`.
+  void ApplyTo(std::span<ShardAttributes* const> shards, uint64_t after) const;
+
+ private:
+  struct Change {
+    uint64_t position = 0;
+    absl::InlinedVector<Value, 1> values;
+  };
+
+  Schema schema_;
+  std::vector<absl::flat_hash_map<int64_t, Change>> changed_;  // by attribute, and by id
+};
+
+}  // namespace genpin

@@ -1,0 +1,81 @@
+"""Added items have attributes, and `items set` changes them in every generation."""
+
+import json
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+from outcomes import wait_for_missing
+
+from harness import faults, program
+from harness.checker import check_answers
+from harness.uploads import add_items, items_of, judge_as_whole, without
+
+MARKED = {"filter": [{"attribute": "creator", "any_of_ints": [-7]}]}
+
+
+def set_creators(cluster, ids, creators):
+    path = cluster.directory / "creators.parquet"
+    pq.write_table(pa.table({"item_id": ids, "creator": pa.array(creators, pa.int64())}), path)
+    return int(cluster.run("items set", "--attributes", path).stdout.split()[-1])
+
+
+def marked(cluster, **fields):
+    code, answer = cluster.query(MARKED | fields)
+    assert code == 200 and not answer["partial"], answer
+    return set(map(int, answer["itemIds"]))
+
+
+def test_a_change_binds_at_once_and_outlasts_additions_rollouts_and_disks(
+    start_cluster, attributed, tmp_path
+):
+    ids = np.intersect1d(*(np.load(one.ids) for one in attributed))
+    early, later, known = ids[:2000], ids[2000:2100], ids[2100:]
+    catalog = without(attributed[0], ids[:2100], tmp_path / "catalog")
+    cluster = start_cluster(4, 1, "--hosts", 2)
+    first = cluster.publish(catalog)
+    add_items(cluster, items_of(attributed[0], early, tmp_path / "early"))
+
+    changed = np.r_[known[:20], early[:20], later[:20]]
+    set_creators(cluster, changed, [-7] * 60)
+    assert marked(cluster) == set(changed[:40])
+    position = add_items(cluster, items_of(attributed[0], ids[:2100], tmp_path / "all"))
+    assert marked(cluster, min_position=position) == set(changed)
+
+    # This export was taken before the change.
+    cluster.publish(attributed[1])
+    assert marked(cluster) == set(changed)
+    set_creators(cluster, changed[::2], [None] * 30)
+    cluster.rollback(first)
+    assert marked(cluster) == set(changed[1::2])
+
+    replicas = cluster.nodes("replica")
+    cluster.kill(*replicas)
+    faults.wipe_disk(replicas[0])
+    cluster.restart(*replicas)
+    cluster.wait_until_ready()
+    wait_for_missing(cluster, [])
+    assert marked(cluster) == set(changed[1::2])
+
+    # A replica that cannot read a change gives no filtered answer, and goes on with the others.
+    store = cluster.directory / "view"
+    store.symlink_to(cluster.directory / "store")
+    cluster.wait_until_ready(cluster.relaunch(cluster.nodes("replica")[0], {"--store": store}))
+    wait_for_missing(cluster, [])
+    table = pq.read_table(attributed[0].attributes, columns=["item_id", "creator"]).to_pydict()
+    creators = dict(zip(*table.values()))
+    with faults.away(store):
+        position = set_creators(cluster, changed, [creators.get(item) for item in changed])
+        code, answer = cluster.query(MARKED)
+        assert code != 200 or not answer["itemIds"]
+        assert cluster.query({"require_complete": True})[0] == 200
+
+    judge_as_whole(cluster, catalog, attributed[0])
+    requests = attributed[0].filtered_requests.read_text().splitlines()[:100]
+    requests = [json.loads(line) | {"min_position": position} for line in requests]
+    program.wait_until(lambda: cluster.query(requests[0])[0] == 200, "the replica to catch up")
+    check_answers(cluster, [(request, cluster.query(request)[1]) for request in requests]).require_pass()
+
+    pq.write_table(pa.table({"item_id": changed, "craetor": changed}), tmp_path / "typo.parquet")
+    refused = cluster.run("items set", "--attributes", tmp_path / "typo.parquet", check=False)
+    assert refused.returncode == 1 and 'no generation has the attribute "craetor"' in refused.stderr

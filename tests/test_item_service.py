@@ -1,0 +1,104 @@
+"""The gRPC service Items, as a writer with nothing but its proto sees it."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import grpc
+import numpy as np
+import pytest
+
+from genpin.v1 import items_pb2 as pb
+from harness.checker import check_answers
+from harness.cluster import local_cluster
+from harness.uploads import items_of, judge_as_whole, without
+
+LATE = 300
+
+
+@pytest.fixture(scope="module")
+def late(attributed, tmp_path_factory):
+    return items_of(
+        attributed[0], np.load(attributed[0].ids)[:LATE], tmp_path_factory.mktemp("late") / "items"
+    )
+
+
+@pytest.fixture(scope="module")
+def secured(attributed, late, tmp_path_factory):
+    catalog = without(attributed[0], np.load(late.ids), tmp_path_factory.mktemp("late") / "catalog")
+    with local_cluster(tmp_path_factory.mktemp("cluster"), 2, 1, "--tls") as cluster:
+        cluster.publish(catalog)
+        judge_as_whole(cluster, catalog, attributed[0])
+        yield cluster
+
+
+def connect(cluster, role="writer", controller=0):
+    files = [cluster.directory / "certs" / role / name for name in ("ca.pem", "key.pem", "cert.pem")]
+    credentials = grpc.ssl_channel_credentials(*(path.read_bytes() for path in files if path.exists()))
+    return grpc.secure_channel(cluster.nodes("controller")[controller].grpc, credentials)
+
+
+def call(channel, method, request):
+    send = channel.unary_unary(f"/genpin.v1.Items/{method}", bytes, pb.ItemLogState.FromString)
+    return send(request.SerializeToString(), timeout=120)
+
+
+def addition(items, rows, **changes):
+    fields = {
+        "training_run": items.training_run,
+        "item_ids": np.load(items.ids)[rows],
+        "vectors": np.load(items.vectors)[rows].ravel(),
+        "tags": np.load(items.directory / "item_vectors.tags.npy")[rows],
+    }
+    return pb.AddItemsRequest(**fields | changes)
+
+
+def test_single_uploads_through_both_controllers_are_served(secured, attributed, late):
+    channels = [connect(secured, controller=number) for number in range(2)]
+    with ThreadPoolExecutor(50) as pool:
+        states = list(
+            pool.map(lambda row: call(channels[row % 2], "AddItems", addition(late, [row])), range(LATE))
+        )
+    position = max(state.position for state in states)
+    assert position < LATE / 2, "calls do not share entries"
+    assert [(run.name, run.serving, run.dim) for run in states[0].runs] == [(late.training_run, True, 128)]
+    assert call(channels[1], "GetState", pb.GetStateRequest()).position >= position
+
+    requests = [request | {"min_position": position} for request in attributed[0].first_requests(30)]
+    pairs = [(request, secured.query(request)[1]) for request in requests]
+    check_answers(secured, pairs).require_pass()
+    assert {int(item) for _, answer in pairs for item in answer["itemIds"]} & set(np.load(late.ids))
+
+    missing = channels[0].unary_stream("/genpin.v1.Items/ListMissing", bytes, pb.ItemIds.FromString)
+    assert not list(missing(pb.ListMissingRequest(training_run=late.training_run).SerializeToString()))
+
+
+def column(name, **values):
+    return [pb.AttributeColumn(name=name, values=[pb.AttributeValue(**values)])]
+
+
+@pytest.mark.parametrize(
+    ("changes", "code", "words"),
+    [
+        ({"training_run": "other"}, "FAILED_PRECONDITION", "not staged, serving or a rollback target"),
+        ({"tags": []}, "FAILED_PRECONDITION", "no tags"),
+        ({"tags": [1], "unsealed": True}, "FAILED_PRECONDITION", "the seal does not hold"),
+        ({"tags": [1, 2]}, "INVALID_ARGUMENT", "2 tags for 1 ids"),
+        ({"vectors": [1]}, "INVALID_ARGUMENT", "128 dimensions"),
+        ({"vectors": [np.inf] * 128}, "INVALID_ARGUMENT", "not finite"),
+        ({"item_ids": []}, "INVALID_ARGUMENT", "no item_ids"),
+        ({"attributes": column("regoin", strings=["DE"])}, "INVALID_ARGUMENT", "no generation has"),
+        ({"attributes": column("creator", strings=["me"])}, "INVALID_ARGUMENT", "is an int64"),
+        ({"attributes": column("creator", ints=[1, 2])}, "INVALID_ARGUMENT", "is an int64"),
+        ({"attributes": 2 * column("creator")}, "INVALID_ARGUMENT", "two attributes"),
+    ],
+)
+def test_a_bad_addition_is_refused(secured, late, changes, code, words):
+    with pytest.raises(grpc.RpcError) as refusal:
+        call(connect(secured), "AddItems", addition(late, [0], **changes))
+    assert refusal.value.code().name == code and words in refusal.value.details()
+
+
+def test_only_writers_and_members_may_call_and_a_writer_is_no_member(secured):
+    assert call(connect(secured, "operator"), "GetState", pb.GetStateRequest()).runs
+    with pytest.raises(grpc.RpcError):
+        call(connect(secured, "client"), "GetState", pb.GetStateRequest())
+    assert secured.run("status", "--tls-dir", secured.directory / "certs/writer", check=False).returncode == 1
