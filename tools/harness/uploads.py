@@ -59,7 +59,7 @@ def add_items(cluster: Cluster, items: Export, *flags: object) -> int:
 
 
 def judge_as_whole(cluster: Cluster, part: Export, whole: Export) -> None:
-    """From now on the checker holds the generations of `part` against `whole`, whose other items are added."""
+    """The checker is to hold the generations of `part` against `whole`, whose other items are added."""
     ids = np.load(whole.ids)
     for entry in cluster.timeline.publications:
         if entry.export != str(part.directory):
