@@ -32,7 +32,7 @@ class ItemSource {
   virtual absl::Status Changed() const { return absl::AbortedError("the items changed during the build"); }
 };
 
-enum class Dealing : uint8_t { kByRuns, kAtRandom };
+enum class Dealing : uint8_t { kCheaper, kByRuns, kAtRandom };
 
 struct BuildOptions {
   uint32_t shards = 64;
@@ -44,7 +44,7 @@ struct BuildOptions {
   uint64_t seed = RealEnvironment().Random();
   // Lists, the map and thresholds follow from the sample, and must know nothing of that seed.
   uint64_t sample_seed = RealEnvironment().Random();
-  Dealing dealing = Dealing::kByRuns;
+  Dealing dealing = Dealing::kCheaper;  // Only tests choose.
 };
 
 // Of the input's rows, in its order.

@@ -66,7 +66,7 @@ Deal DealAtRandom(std::span<const Nearest> items, const Matrix& centroids, uint3
   std::vector<uint32_t> number_of_list(order.size());
   for (uint32_t number = 0; const uint32_t list : order) number_of_list[list] = number++;
 
-  const uint32_t each = GroupsOfAShard(shards);
+  const uint32_t each = GroupsFor(items.size(), shards) / shards;
   std::vector<uint32_t> groups(size_t{each} * shards);
   std::iota(groups.begin(), groups.end(), 0);
   const Runs stretches(items, groups.size());

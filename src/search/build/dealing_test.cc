@@ -28,7 +28,7 @@ TEST(DealAtRandom, GivesEveryGroupAnEqualShareOfEveryList) {
       ASSERT_EQ(deal.lists[deal.shards[i]][deal.runs[i]], items[i].centroid);
       ++shares[{deal.shards[i], deal.groups[i], deal.runs[i]}];
     }
-    const size_t groups = size_t{GroupsOfAShard(shards)} * shards;
+    const size_t groups = GroupsFor(items.size(), shards);
     EXPECT_GE(groups, kLeastGroups);
     EXPECT_EQ(shares.size(), 5 * groups);
     for (const auto& [where, size] : shares) EXPECT_NEAR(size, 1000.5 / static_cast<double>(groups), 1);

@@ -51,7 +51,7 @@ void Crowds::Add(const Member& member, const LookRules& rules) {
     crowd.first = size;
     crowd.size = 0;
   }
-  ++all().back().size;
+  all().back().least_depths[all().back().size++] = member.derived->least_depth;
   const DealtQueries::Query& derived = *member.derived;
   const size_t i = size++;
   members[i] = member;
@@ -82,7 +82,7 @@ PreparedQueries Crowds::PrepareStrict(size_t reader, uint32_t group) const {
 }
 
 // All jobs that need it are rotated together, so that the matrix is read less often.
-void Crowds::RotateJobs(uint32_t group, bool kept) {
+size_t Crowds::RotateJobs(uint32_t group, bool kept) {
   const size_t dim = shard_->dim();
   const size_t axes = CodeAxes(dim);
   const PackedMatrix<double>& matrix = shard_->RotationOf(group).query_axes();
@@ -95,6 +95,7 @@ void Crowds::RotateJobs(uint32_t group, bool kept) {
       PickAxes({&coordinates_[i++ * matrix.stride()], axes}, *picks, weights);
     waiting.clear();
   };
+  size_t count = 0;
   std::vector<size_t> fresh;
   rotated_.resize(readers_.size());
   for (size_t reader = 0; reader < readers_.size(); ++reader) {
@@ -113,20 +114,23 @@ void Crowds::RotateJobs(uint32_t group, bool kept) {
       if (waiting.size() == kRotatedAtOnce) flush();
     }
     rotated_[reader] = std::move(rotated);
+    count += job.size();
     if (kept) fresh.push_back(reader);
   }
   flush();
   for (const size_t reader : fresh) derived_[reader]->Keep(shard_->NumberOf(group), rotated_[reader]);
+  return count;
 }
 
-void Crowds::Rotate(uint32_t group, bool kept) {
-  RotateJobs(group, kept);
+size_t Crowds::Rotate(uint32_t group, bool kept) {
+  const size_t count = RotateJobs(group, kept);
   const size_t axes = CodeAxes(shard_->dim());
   Grow(weights_, crowd_count_ * axes);
   Grow(weight_rows_, (size + kCrowd) * axes);
   for (size_t i = 0; i < crowd_count_; ++i) {
     if (crowds_[i].rules == &shard_->rules().loose()) Fill(crowds_[i], &weights_[i * axes]);
   }
+  return count;
 }
 
 void Crowds::Fill(Placed& crowd, CrowdBytes* weights) {

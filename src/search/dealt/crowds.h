@@ -26,7 +26,8 @@ struct Crowds {
   // `readers` have at most kMostQueries together.
   void Gather(const DealtShard& shard, std::span<const ScanReader> readers);
   // Gets the crowds ready for the tiles of a group. If others will scan more of it, the work is `kept`.
-  void Rotate(uint32_t group, bool kept);
+  // Returns how many queries it had to rotate.
+  size_t Rotate(uint32_t group, bool kept);
   // And for those of a window.
   void MoveWindows(size_t first_list);
   // The jobs' thresholds rise with their hits.
@@ -61,7 +62,7 @@ struct Crowds {
   }
   PreparedQueries PrepareStrict(size_t reader, uint32_t group) const;
   void Fill(Placed& crowd, CrowdBytes* weights);
-  void RotateJobs(uint32_t group, bool kept);
+  size_t RotateJobs(uint32_t group, bool kept);
 
   const DealtShard* shard_ = nullptr;
   std::span<const ScanReader> readers_;

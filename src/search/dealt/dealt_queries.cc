@@ -35,7 +35,8 @@ int DealtQueries::Query::Has(const Residual& item, float score) const {
                   1 + static_cast<int>(kMargin - (kLevelsPerE * std::log(std::min(1.F, cosine)))));
 }
 
-DealtQueries::DealtQueries(const ScanJob& job, const ListScorer& lists, const Rotation& rotation)
+DealtQueries::DealtQueries(const ScanJob& job, const ListScorer& lists, const Rotation& rotation,
+                           const Rulebook& rules)
     : queries_(job.size()),
       scores_(std::make_unique_for_overwrite<float[]>(job.size() * lists.packed.stride())),
       // The last window may reach past the lists.
@@ -52,7 +53,8 @@ DealtQueries::DealtQueries(const ScanJob& job, const ListScorer& lists, const Ro
     const QueryHeader& header = job.header(i);
     // Each shard's rotation gives the length with another rounding, which this takes off again.
     const double length = std::max(static_cast<float>(lengths[static_cast<Eigen::Index>(i)]), 1e-30F);
-    const int extra = header.caution == Caution::kLoose ? header.extra_depth : 0;
+    const int extra = rules.ExtraDepthOf(header);
+    const int least_depth = header.end_level < kLevels ? kLevels - header.end_level + extra : 0;
     FindReaches({&scores_[i * stride], stride}, lists.errors.data(), ProductUnder(header.threshold),
                 static_cast<float>((kLevelsPerE * std::log(length)) + kMargin + extra),
                 &reaches_[i * stride]);
@@ -63,7 +65,8 @@ DealtQueries::DealtQueries(const ScanJob& job, const ListScorer& lists, const Ro
                    bytes,
                    1 / scale,
                    RoundToBytes(RowOf(units, i), scale, bytes),
-                   1 / std::max(lengths[static_cast<Eigen::Index>(i)], 1e-30)};
+                   1 / std::max(lengths[static_cast<Eigen::Index>(i)], 1e-30),
+                   static_cast<uint8_t>(std::clamp(least_depth, 0, UINT8_MAX))};
   }
 }
 

@@ -7,8 +7,8 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/synchronization/mutex.h"
-#include "search/dealt/kernels.h"
 #include "search/dealt/lane_tiles.h"
+#include "search/dealt/look_rules.h"
 #include "search/scan/scan_job.h"
 
 namespace genpin {
@@ -44,10 +44,11 @@ class DealtQueries {
     float inverse_scale;     // of the bytes
     Rounding rounding;
     double inverse_length;  // after the map
+    uint8_t least_depth;    // as in Crowd
   };
 
   // Any of the generation's rotations serves.
-  DealtQueries(const ScanJob& job, const ListScorer& lists, const Rotation& rotation);
+  DealtQueries(const ScanJob& job, const ListScorer& lists, const Rotation& rotation, const Rulebook& rules);
 
   const Query& operator[](size_t i) const { return queries_[i]; }
 

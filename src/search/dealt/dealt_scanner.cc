@@ -10,6 +10,10 @@
 namespace genpin {
 namespace {
 
+constexpr size_t kLine = 64;
+// The rows of fewer pairs take less time than the sieve, which reads a whole tile.
+constexpr size_t kLeastSieved = 6;
+constexpr size_t kLeastSievedUnfetched = 48;
 constexpr size_t kPage = 4096;
 // The pages of so many tiles are touched at once, for the reason that sure_tests.h gives.
 constexpr size_t kTouchedTiles = 8;
@@ -28,6 +32,7 @@ class DealtScanner::Pass {
     stats_ = {};
     attributes_ = shard.attributes().Current();
     crowds_.Gather(shard, readers);
+    usual_lines_ = std::min(tile_lines(), 32 * crowds_.size);
     plans_.resize(crowds_.all().size());
     sure_.Start(shard, readers, attributes_->attributes());
     for (size_t run = first_run; run < end_run;) {
@@ -44,8 +49,8 @@ class DealtScanner::Pass {
  private:
   void ScanStretch(const DealtShard::Stretch& stretch) {
     const auto& [group, first, end] = stretch;
-    crowds_.Rotate(group, first > tiles_->FirstOf(group) || end < tiles_->FirstOf(group + 1));
-    stats_.rotations += crowds_.size;
+    const bool whole = first == tiles_->FirstOf(group) && end == tiles_->FirstOf(group + 1);
+    stats_.rotations += crowds_.Rotate(group, !whole || shard_->rules().lossy());
     for (size_t tile = first; tile < end; tile += DealtShard::kSliceTiles)
       ScanTiles(tile, std::min(end, tile + DealtShard::kSliceTiles));
   }
@@ -58,20 +63,39 @@ class DealtScanner::Pass {
       const ScanReader& reader = readers_[crowds_.members[i].reader];
       masks_.Add(reader.eligible, reader.job->masked(crowds_.members[i].query));
     }
-    Fetching fetching{{tiles_->Address(first)}};
+    Fetching fetching{{tiles_->Address(first), tiles_->Address(first)}};
     for (size_t tile = first, window = SIZE_MAX; tile < end; ++tile) {
-      if ((tile - first) % kTouchedTiles == 0) {
-        const char* const from = tiles_->Address(tile + 2);
-        FetchSoon<kPage>(from, tiles_->Address(std::min(end, tile + 2 + kTouchedTiles)) - from);
-      }
-      // What is left of this tile comes now, and the next while this is visited.
-      FetchSoon(fetching.stream.next, tiles_->Address(tile + 1) - fetching.stream.next);
-      fetching.stream = {std::max(fetching.stream.next, tiles_->Address(tile + 1)),
-                         std::min(tiles_->Address(tile + 2) + 2048, tiles_->Address(end))};
+      FetchAhead(tile, end, fetching.stream);
       if (window != tiles_->At(tile).first_list) crowds_.MoveWindows(window = tiles_->At(tile).first_list);
+      const uint64_t before = stats_.lines;
       Visit(tile, fetching);
+      const size_t lines = std::min(stats_.lines - before, tile_lines());
+      usual_lines_ = (lines + (3 * usual_lines_)) / 4;
     }
     sure_.TestWaitingRows();
+  }
+
+  size_t tile_lines() const { return tiles_->stride() / kLine; }
+  // Where looks read few lines of each tile, it is cheaper to wait for those than to fetch all.
+  bool Streams() const { return usual_lines_ * 2 >= tile_lines(); }
+
+  // Fetches what is left of this tile, and leaves the next to the kernels that visit this.
+  void FetchAhead(size_t tile, size_t end, Ahead::Stream& stream) const {
+    const char* const next = tiles_->Address(tile + 1);
+    if (tile % kTouchedTiles == 0) {
+      const size_t last = std::min(end, tile + 2 + kTouchedTiles);
+      for (size_t later = tile + 2; later < last; ++later) {
+        FetchSoon(tiles_->Address(later), 3 * kLine);
+        if (Streams())
+          FetchSoon<kPage>(tiles_->Address(later) + kPage, static_cast<ptrdiff_t>(tiles_->stride() - kPage));
+      }
+    }
+    if (!Streams()) {
+      stream = {next, next};
+      return;
+    }
+    FetchSoon(stream.next, next - stream.next);
+    stream = {std::max(stream.next, next), std::min(tiles_->Address(tile + 2) + 2048, tiles_->Address(end))};
   }
 
   void Visit(size_t number, Fetching& fetching) {
@@ -110,11 +134,13 @@ class DealtScanner::Pass {
     const LaneTile& tile = tiles_->At(number);
     kernels_->look(tile, hidden, crowd, plan, *room_, fetching);
     const size_t pairs = kernels_->list(plan.lookers(), *room_);
-    const size_t kept = kernels_->sieve(tile, crowd, plan, pairs, *room_, fetching);
+    const bool sieves =
+        !shard_->rules().lossy() && pairs >= (Streams() ? kLeastSieved : kLeastSievedUnfetched);
+    const size_t kept = sieves ? kernels_->sieve(tile, crowd, plan, pairs, *room_, fetching) : pairs;
     for (const uint32_t pair : std::span(room_->pairs).first(kept))
       AddPair(pair % kTileItems, crowd.first + plan.order[pair / kTileItems]);
     stats_.lines += plan.lines;
-    stats_.sieved += pairs;
+    stats_.sieved += sieves ? pairs : 0;
   }
 
   void LookStrictly(size_t number, const Crowds::Placed& crowd, const TilePlan& plan, Fetching& fetching) {
@@ -144,6 +170,7 @@ class DealtScanner::Pass {
   std::span<const ScanReader> readers_;
   const DealtKernels* kernels_ = nullptr;
   ScanStats stats_;
+  size_t usual_lines_ = 0;  // that the last few tiles have had read
 
   std::shared_ptr<const AttributeIndex> attributes_;
   Crowds crowds_;

@@ -15,11 +15,11 @@ absl::StatusOr<std::unique_ptr<DealtShard>> DealtShard::Open(const pb::IndexDesc
                                                              uint32_t number, const Path& path) {
   ASSIGN_OR_RETURN(Items items, LoadShardItems(index, number, path));
   ASSIGN_OR_RETURN(std::shared_ptr<const Rulebook> rules, Rulebook::For(index, settings));
-  const uint32_t groups = GroupsOfAShard(index.shards_size());
+  const uint32_t groups = index.groups() / index.shards_size();
   std::vector<std::optional<Rotation>> made(groups);
   RETURN_IF_ERROR(ParallelTry(groups, [&](size_t group) -> absl::Status {
-    ASSIGN_OR_RETURN(made[group],
-                     Rotation::Make(items.dim, GroupSeed(index.seed(), (number * groups) + group), settings));
+    const uint64_t seed = GroupSeed(index.seed(), rules->lossy() ? 0 : (number * groups) + group);
+    ASSIGN_OR_RETURN(made[group], Rotation::Make(items.dim, seed, settings));
     return absl::OkStatus();
   }));
   std::vector<Rotation> rotations;
@@ -33,8 +33,8 @@ absl::StatusOr<std::unique_ptr<DealtShard>> DealtShard::Open(const pb::IndexDesc
 LoadMemory DealtShard::MemoryToOpen(const pb::IndexDescription& index, uint32_t number) {
   const uint64_t dim = std::max(1U, index.dim());
   const uint64_t file = index.shards(static_cast<int>(number)).bytes();
-  const uint64_t groups = GroupsOfAShard(index.shards_size());
-  const uint64_t lists = std::clamp<uint64_t>(index.items() / kListItems, 1, kMostDealtLists);
+  const uint64_t groups = index.groups() / index.shards_size();
+  const uint64_t lists = std::clamp<uint64_t>(index.items() / kListItems, 1, kMostLists);
   const uint64_t items = file / ((dim * sizeof(float)) + sizeof(int64_t));
   // Each group loses a part of a lane to each list, and a tile may end early with its window.
   const uint64_t places =
@@ -67,7 +67,7 @@ DealtShard::DealtShard(Items items, std::vector<Rotation> rotations, LaneTiles t
 
 const DealtQueries& DealtShard::QueriesOf(ScanJob& job) const {
   return job.Derived<DealtQueries>(
-      [&] { return std::make_unique<DealtQueries>(job, lists_, rotations_.front()); });
+      [&] { return std::make_unique<DealtQueries>(job, lists_, rotations_.front(), *rules_); });
 }
 
 }  // namespace genpin

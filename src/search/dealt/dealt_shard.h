@@ -55,8 +55,10 @@ class DealtShard final : public LoadedShard {
   const LaneTiles& tiles() const { return tiles_; }
   const Rulebook& rules() const { return *rules_; }
   const Rotation& RotationOf(uint32_t group) const { return rotations_[group]; }
-  // Among all of the index.
-  uint32_t NumberOf(uint32_t group) const { return (number() * rotations_.size()) + group; }
+  // Which of the index's rotations that is.
+  uint32_t NumberOf(uint32_t group) const {
+    return rules_->lossy() ? 0 : (number() * rotations_.size()) + group;
+  }
   const DealtQueries& QueriesOf(ScanJob& job) const;
 
  private:

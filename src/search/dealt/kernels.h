@@ -60,6 +60,8 @@ struct Crowd {
   // The low and the high byte of each query's start. An item passes the sieve if its cut is 0, or if this
   // and the sum of weight times code reach half of its cut times CutUnit.
   std::array<CrowdBytes, 2> sieve_starts;
+  // Under --mean-recall, a query leaves out the tiles whose soft depth is less.
+  CrowdBytes least_depths;
   const CrowdBytes* weights;  // by axis, signed
   const int8_t* weight_rows;  // the same, as [size, axes]
   const LookRules* rules;

@@ -154,6 +154,7 @@ HWY_INLINE Shapes ShapesFor(const LaneTile& tile, const Crowd& crowd, size_t fir
     const Half gap = _mm256_min_epu8(_mm256_sub_epi8(high, low), Bytes(31));
     soft = _mm256_adds_epu8(high, _mm256_min_epu8(low, gains[gap]));
   }
+  most = _mm256_and_si256(most, IsZero(_mm256_subs_epu8(Load(&crowd.least_depths[first]), soft)));
   Store(&plan.floors[first], _mm256_subs_epu8(Capped(most), Bytes(kSpread - 1)));
   const LookRules& rules = *crowd.rules;
   Half fours = Bytes(FoursOf(kTileItems));

@@ -94,6 +94,7 @@ HWY_INLINE Line ShapesFor(const LaneTile& tile, const Crowd& crowd, size_t first
     soft = _mm512_adds_epu8(high, _mm512_min_epu8(low, LookUp64(&kSoftGains, gap)));
   }
   const LookRules& rules = *crowd.rules;
+  most = _mm512_maskz_mov_epi8(_mm512_cmpge_epu8_mask(soft, Load(&crowd.least_depths[first])), most);
   const Line fours = crowd.shown == nullptr ? Bytes(FoursOf(kTileItems)) : FoursFrom(crowd.shown + first);
   soft = _mm512_subs_epu8(soft, LookUp(&kThinning, fours));
   const Line shapes =

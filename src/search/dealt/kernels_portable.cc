@@ -36,6 +36,7 @@ void Plan(const LaneTile& tile, const Crowd& crowd, TilePlan& plan) {
       const int gain = std::min<int>({soft, own, kSoftGains[std::min(63, std::abs(soft - own))]});
       soft = std::min(UINT8_MAX, std::max(soft, own) + gain);
     }
+    if (soft < crowd.least_depths[query]) most = 0;
     const int fours = FoursOf(crowd.shown == nullptr ? kTileItems : crowd.shown[query]);
     soft = Less(soft, kThinning[fours]);
     if (fours == 0) most = 0;

@@ -113,6 +113,7 @@ class Scene {
     for (size_t slot = 0; slot < kWindow; ++slot)
       crowd.depths[slot][query] = crowd.windows[query][slot] = depth + (random_() % 10);
     const std::span weights = std::span(weight_rows_).subspan(query * crowd.axes);
+    crowd.least_depths[query] = query % 3 == 2 ? random_() % 100 : 0;
     PickAxes(RowOf(coordinates, query), crowd.picks[query], weights.data());
     for (size_t axis = 0; axis < crowd.axes; ++axis) weights_[axis][query] = weights[axis];
     crowd.sieve_starts[0][query] = crowd.picks[query].sieve_start;

@@ -8,11 +8,10 @@
 
 #include "search/codes/rotation.h"
 #include "search/codes/row_kernels.h"
+#include "search/format/groups.h"
 
 namespace genpin {
 
-inline constexpr size_t kLaneItems = 8;
-inline constexpr size_t kTileLanes = kTileItems / kLaneItems;
 // A tile's lists lie in a window of so many, which begins at a multiple of half that.
 inline constexpr size_t kWindow = 32;
 // Depths, over which a look passes e times as many items.

@@ -27,15 +27,15 @@ LookRules StrictRules(const LookPlan& plan, size_t dim) {
   return rules;
 }
 
-LookRules LooseRules(const LossTable& table, size_t dim, float cosine_spread) {
+LookRules LooseRules(const LossTable& table, size_t dim, float cosine_spread, double pair_price) {
   constexpr uint8_t kLast = kShapeCount - 1;
   LookRules rules{.table = table,
-                  .shapes = table.CheapestShapes(dim, cosine_spread, kPairPrice),
+                  .shapes = table.CheapestShapes(dim, cosine_spread, pair_price),
                   .sweep_depth = static_cast<int>(-kLevelsPerE * std::log(kSweptCosine)),
                   .least_swept = kLeastSwept};
   for (uint8_t& shape : rules.shapes) shape = std::min(shape, kLast);
   for (size_t shape = 0; shape <= kLast; ++shape)
-    rules.most_blind[shape] = static_cast<uint8_t>(std::lround(WorkOf(kShapes[shape]) / kPairPrice / 4));
+    rules.most_blind[shape] = static_cast<uint8_t>(std::lround(WorkOf(kShapes[shape]) / pair_price / 4));
   for (uint8_t depth = 0, least = 0; depth < kDepths; ++depth) {
     least = std::max(least, table.least_shapes[depth]);
     for (uint8_t shape = least; shape < kLast; ++shape) {
@@ -46,22 +46,44 @@ LookRules LooseRules(const LossTable& table, size_t dim, float cosine_spread) {
   return rules;
 }
 
+LookRules LossyRules(const LossTable& table, size_t dim, float cosine_spread) {
+  constexpr double kSweptAloneCosine = 0.2;
+  LookRules rules = LooseRules(table, dim, cosine_spread, RowPrice(dim));
+  rules.sweep_depth = static_cast<int>(-kLevelsPerE * std::log(kSweptAloneCosine));
+  rules.least_swept = 0;
+  return rules;
+}
+
+// So much less depth makes looks use up a part of the misses that are allowed.
+int SparedDepthFor(float mean_recall) {
+  return std::max(0, static_cast<int>(2.2 * std::log((1 - mean_recall) / 1e-4)));
+}
+
 }  // namespace
 
 absl::StatusOr<std::shared_ptr<const Rulebook>> Rulebook::For(const pb::IndexDescription& index,
                                                               const pb::SearchSettings& settings) {
   const float spread = CosineSpread(settings, index.dim());
-  return Shared<Rulebook>(std::tuple(index.loss_table(), index.dim(), spread),
+  return Shared<Rulebook>(std::tuple(index.loss_table(), index.dim(), spread, settings.mean_recall()),
                           [&]() -> absl::StatusOr<std::shared_ptr<const Rulebook>> {
                             ASSIGN_OR_RETURN(const LossTable losses, LossTable::Parse(index.loss_table()));
-                            return std::make_shared<const Rulebook>(losses, index.dim(), spread);
+                            return std::make_shared<const Rulebook>(losses, index.dim(), spread,
+                                                                    settings.mean_recall());
                           });
 }
 
-Rulebook::Rulebook(const LossTable& losses, size_t dim, float cosine_spread)
-    : strict_plan_(dim, kGuaranteedMissChance * kAnyLookShare, cosine_spread, {RowPrice(dim)}),
-      loose_(LooseRules(losses, dim, cosine_spread)),
+Rulebook::Rulebook(const LossTable& losses, size_t dim, float cosine_spread, float mean_recall)
+    : lossy_(mean_recall > 0),
+      spared_depth_(lossy_ ? SparedDepthFor(mean_recall) : 0),
+      strict_plan_(dim, kGuaranteedMissChance * kAnyLookShare, cosine_spread, {RowPrice(dim)}),
+      loose_(lossy_ ? LossyRules(losses, dim, cosine_spread)
+                    : LooseRules(losses, dim, cosine_spread, kPairPrice)),
       strict_(StrictRules(strict_plan_, dim)),
       exact_{.sweep_depth = 0} {}
+
+int Rulebook::ExtraDepthOf(const QueryHeader& header) const {
+  if (header.caution == Caution::kLoose) return header.extra_depth;
+  return header.caution == Caution::kFirstRound ? -spared_depth_ : 0;
+}
 
 }  // namespace genpin

@@ -15,18 +15,26 @@ class Rulebook {
  public:
   static absl::StatusOr<std::shared_ptr<const Rulebook>> For(const pb::IndexDescription& index,
                                                              const pb::SearchSettings& settings);
-  Rulebook(const LossTable& losses, size_t dim, float cosine_spread);
+  Rulebook(const LossTable& losses, size_t dim, float cosine_spread, float mean_recall);
 
   const LookRules& Of(Caution caution) const {
     if (caution == Caution::kExact) return exact_;
-    return caution == Caution::kLoose ? loose_ : strict_;
+    return caution == Caution::kLoose || lossy_ ? loose_ : strict_;
   }
+  // What is added to the depth of every item for that query.
+  int ExtraDepthOf(const QueryHeader& header) const;
+  // Under --mean-recall nothing is proved, so all groups share one rotation. But misses show in answers, so a
+  // query meets the same tests in any batch.
+  bool lossy() const { return lossy_; }
+
   const LookRules& loose() const { return loose_; }
   // These only say who sweeps a tile. The others take the looks of that plan, by strict_looks.h.
   const LookRules& strict() const { return strict_; }
   const LookPlan& strict_plan() const { return strict_plan_; }
 
  private:
+  bool lossy_;
+  int spared_depth_;
   LookPlan strict_plan_;
   LookRules loose_;
   LookRules strict_;

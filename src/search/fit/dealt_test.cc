@@ -113,6 +113,26 @@ TEST_F(DealtTest, LooseLooksLoseNoMoreThanTheirHitsState) {
   EXPECT_LT(loose.work(Index().dim()), strict.work(Index().dim()));
 }
 
+TEST_F(DealtTest, KeepsAMeanRecallWithFewerVisitsAndTheSameAnswersInAnyBatch) {
+  TestIndex lossy(
+      Index().items(),
+      {.shards = 8, .users = Topics(600, 40, 4), .mean_recall = 0.9F, .dealing = Dealing::kAtRandom});
+  ASSERT_GT(lossy.settings.mean_recall(), 0);
+  const std::vector<Query> queries = QueriesOf(users_);
+  const std::vector<TestIndex::Result> together = lossy.Search(queries);
+  const ScanStats spent = lossy.cost.scanned;
+  size_t missed = 0;
+  for (size_t i = 0; const TestIndex::Result& alone : lossy.SearchSingly(queries)) {
+    EXPECT_EQ(alone.ids, together[i].ids);
+    missed += lossy.Missed(queries[i++], alone);
+  }
+  EXPECT_LT(missed, kUsers * 200 / 10);
+  Index().cost = {};
+  Index().Search(queries);
+  EXPECT_LT(spent.visits, Index().cost.scanned.visits * 3 / 4);
+  EXPECT_LT(spent.rotations, 2 * kUsers);
+}
+
 // The proof needs that.
 TEST_F(DealtTest, AHitsChanceIsItsOwn) {
   const std::string request = Request(Caution::kLoose, 30);

@@ -4,7 +4,6 @@
 
 #include "base/json.h"
 #include "base/status.h"
-#include "search/format/groups.h"
 #include "search/format/items.h"
 #include "search/format/limits.h"
 #include "search/format/runs.h"
@@ -54,8 +53,9 @@ absl::StatusOr<Items> LoadShardItems(const pb::IndexDescription& index, uint32_t
   ASSIGN_OR_RETURN(const Items items, Items::Read(std::move(file)));
   if (items.shard != shard || !Fits(items, index)) return NotAsDescribed(path);
   if (index.groups() > 0) {
-    const uint32_t each = GroupsOfAShard(index.shards_size());
-    if (index.groups() != each * index.shards_size() || items.groups.size() != items.size() ||
+    const uint32_t each = index.groups() / index.shards_size();
+    if (each > UINT8_MAX + 1 || index.groups() != each * index.shards_size() ||
+        items.groups.size() != items.size() ||
         std::ranges::any_of(items.groups, [&](uint8_t group) { return group >= each; })) {
       return NotAsDescribed(path);
     }

@@ -5,16 +5,22 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "search/format/limits.h"
+
 namespace genpin {
 
 // All shards have equally many groups, and together at least this many.
 inline constexpr uint32_t kLeastGroups = 64;
-constexpr uint32_t GroupsOfAShard(uint32_t shards) { return (kLeastGroups + shards - 1) / shards; }
+// How many a build makes in all.
+constexpr uint32_t GroupsFor(size_t /*items*/, uint32_t shards) {
+  return (kLeastGroups + shards - 1) / shards * shards;
+}
 
+// A tile is made of lanes, each from one list.
+inline constexpr size_t kLaneItems = 8;
+inline constexpr size_t kTileLanes = kTileItems / kLaneItems;
 // Lists are numbered so that each block of this many are alike. A tile mixes those of a block.
 inline constexpr size_t kBlockLists = 4;
-// Every replica scores each query against all lists, and finer ones than this gain nothing.
-inline constexpr size_t kMostDealtLists = 2048;
 
 // The seeds that follow from an index's: one for the shuffle, and one for each group's rotation.
 uint64_t ShuffleSeed(uint64_t seed);

@@ -26,6 +26,9 @@ struct Runs {
 
 // The mean size of a list. Longer ones have longer residuals, and shorter ones more mixed tiles.
 inline constexpr size_t kListItems = 8192;
+// Assigning items takes time in proportion, and so does scoring a query against the lists. Finer ones gain a
+// few percent at most.
+inline constexpr size_t kMostLists = 2048;
 // Lists in the gateways' sample, where only those near a query are searched.
 inline constexpr size_t kSampleListItems = 2048;
 

@@ -1,0 +1,28 @@
+// Which way of dealing makes a catalog cheaper to scan. journal/choice-of-dealing.md has the measurements.
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "search/math/kmeans.h"
+
+namespace genpin {
+
+// For one query, in reads of a line.
+struct DealingCosts {
+  // Second rounds, paging and --mean-recall cost more on shards that are dealt at random.
+  bool FavourRandom() const { return by_runs > 1.1 * at_random; }
+
+  double by_runs = 0;
+  double at_random = 0;
+};
+
+// With fewer items, a query's rotations alone cost more than loose looks could save.
+inline constexpr size_t kLeastDealtAtRandom = 400'000;
+
+// An estimate. No users are known yet, so centroids stand in for them, and the uniform `sample` gives their
+// thresholds. It knows nothing of the index's seed, as the proof needs.
+DealingCosts CostsOfDealing(std::span<const Nearest> items, const Matrix& centroids, MatrixView sample,
+                            uint32_t shards);
+
+}  // namespace genpin
