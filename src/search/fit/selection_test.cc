@@ -200,5 +200,20 @@ TEST_P(Selecting, ABloomFilterMayHideAnyPartOfTheRanking) {
   ExpectTheTruth();
 }
 
+TEST_P(Selecting, ThePriceFollowsTheItemsThatAreScored) {
+  const std::vector<int64_t>& best = Ranking(0);
+  Ask(0, {{{.attribute = kDraw, .max = FloatValue(0.1)}}});
+  Ask(0, {.cap = Cap{kLanguage, 4}});
+  Ask(0, {.seen = Bloom(std::span(best).first(30'000), BloomFilter::kMostBytes)});
+  Ask(0, {});
+  SearchBatch batch(*index().search.searcher, queries_, nullptr);
+  batch.Plan();
+  const auto seconds = [&](size_t query) { return batch.PriceOf(query).value_or(ScanPrice()).seconds; };
+  EXPECT_GT(seconds(0), 0);
+  EXPECT_GT(seconds(1), 30 * seconds(0));
+  EXPECT_GT(seconds(2), 30 * seconds(0));
+  EXPECT_FALSE(batch.PriceOf(3));
+}
+
 }  // namespace
 }  // namespace genpin

@@ -44,6 +44,11 @@ class QuerySearch {
   QueryHeader Plan(std::span<const float> unit, const PreparedQueries::Query& prepared, uint32_t shards);
   // The query's entry in SectionId::kSelection for that round, if it has one.
   std::string ForReplicas() const { return selection_ ? selection_->ForReplicas() : ""; }
+  // Of that round, if it has a Selection.
+  std::optional<ScanPrice> Price() const {
+    if (!selection_) return std::nullopt;
+    return selection_->Price(catalog_.searcher.sample(), catalog_.searcher.shards());
+  }
 
   // Takes the hits and the joint extent of all replies, which covered so many shards. Leaves the answer in
   // `hits`, best first, unless it returns a setback. The next Plan then allows for that.

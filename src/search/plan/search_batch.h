@@ -65,6 +65,8 @@ class SearchBatch {
   std::string Plan(size_t unreachable_shards = 0);
   // They belong to the last Plan's request, and must travel with it.
   const Sections& sections() const { return sections_; }
+  // Of that request, for a query that is in it and has a Selection.
+  std::optional<ScanPrice> PriceOf(size_t query) const { return searches_[query].Price(); }
 
   // Ends the round. Its answers list as missing each shard that no reply covers, and keep the recall floor
   // over the rest. A reply that is malformed, or names a shard that an earlier one did, counts for nothing.

@@ -18,6 +18,12 @@ constexpr size_t kMostMaskedValues = 8;
 constexpr size_t kMostHitsForEachKept = 4;
 // The Bloom filter travels to the replicas if it is smaller than so many bytes for each hit that it drops.
 constexpr double kBytesForAHit = 8;
+// Seconds, for each dimension of an item that a plain query scans and of one that is scored, and to look a
+// value up for the items of one slice. See journal/filters.md.
+constexpr double kScanTime = 1.2e-12;
+constexpr double kScoreTime = 0.8e-9;
+constexpr double kLookUpTime = 25e-9;
+constexpr double kSliceItems = 32'768;
 
 bool IsLongBlockList(const Condition& condition) {
   return condition.none_of.size() > kMostMaskedValues && condition.only_blocks();
@@ -32,6 +38,8 @@ absl::flat_hash_map<Value, ValueCount>& CountsByValue() {
   thread_local absl::flat_hash_map<Value, ValueCount> counts;
   return counts;
 }
+
+double ItemsOf(const Sample& sample) { return sample.mean_weight() * static_cast<double>(sample.size()); }
 
 uint32_t Saturated(double number) { return static_cast<uint32_t>(std::min<double>(number, UINT32_MAX)); }
 
@@ -59,17 +67,20 @@ Eligibility SelectionPlan::Filtered(const Sample& sample, const Eligibility& eli
     if (!IsLongBlockList(condition)) sample.attributes().Compile(condition, program);
   }
   size_t masked = run_on(eligible.hidden());
+  size_t left = masked;
   duties_.late = 0;
   for (size_t i = 0; i < selection_.filter.size(); ++i) {
     if (!IsLongBlockList(selection_.filter[i])) continue;
     sample.attributes().Compile(selection_.filter[i], program);
-    const size_t left = run_on(hidden);
+    left = run_on(hidden);
     if (left * kMostHitsForEachKept >= masked) {
       duties_.late |= uint64_t{1} << i;
     } else {
       masked = left;
     }
   }
+  unmasked_share_ = static_cast<double>(masked) / static_cast<double>(std::max<size_t>(1, sample.size()));
+  late_factor_ = static_cast<double>(1 + masked) / static_cast<double>(1 + left);
   return Eligibility(std::move(hidden));
 }
 
@@ -101,7 +112,7 @@ Sample::Cut SelectionPlan::CutAt(const Sample& sample, Sample::Goal goal, std::s
     found.Add(find.weight);
     if (!after_seen && Seen(find.id)) found_seen.Add(find.weight);
   }
-  head_ = found.estimate();
+  head_ = cut.threshold == kNoThreshold ? unmasked_share_ * ItemsOf(sample) : late_factor_ * found.estimate();
   if (!any_seen()) return cut;
   const double usual_weight =
       cut.best.empty() ? sample.mean_weight() : found.estimate() / static_cast<double>(cut.best.size());
@@ -120,6 +131,18 @@ uint32_t SelectionPlan::Limit(uint32_t plain) const {
   if (!selection_.cap || duties_.cap_room == 0) return Saturated(limit);
   // A replica caps only hits that are over its limit, and a loose round is then in vain.
   return Saturated(std::clamp(2 * head_, kGrowth * limit, kGrowth * kGrowth * limit));
+}
+
+ScanPrice SelectionPlan::Price(const Sample& sample, uint32_t shards) const {
+  size_t values = 0;
+  for (uint64_t late = duties_.late; const Condition& condition : selection_.filter) {
+    if ((late & 1U) == 0) values += 1 + condition.any_of.size() + condition.none_of.size();
+    late >>= 1U;
+  }
+  const double slices = std::max<double>(shards, ItemsOf(sample) / kSliceItems);
+  const auto dim = static_cast<double>(sample.dim());
+  return {(kScoreTime * dim * (head_ + seen_hits_)) + (kLookUpTime * slices * static_cast<double>(values)),
+          kScanTime * dim * ItemsOf(sample)};
 }
 
 SelectionPlan::Capping::Capping(SelectionPlan& plan) : plan_(plan) {

@@ -11,6 +11,12 @@
 
 namespace genpin {
 
+// The CPU time that the replicas are expected to take, all together.
+struct ScanPrice {
+  double seconds = 0;        // for what a Selection adds
+  double plain_seconds = 0;  // for a query without one
+};
+
 // One thread at a time.
 class SelectionPlan {
  public:
@@ -29,6 +35,7 @@ class SelectionPlan {
   // For the round of the last cut. `plain` would do without a Selection.
   uint32_t Limit(uint32_t plain) const;
   bool replicas_test_seen() const { return duties_.tests_seen; }
+  ScanPrice Price(const Sample& sample, uint32_t shards) const;
   std::string ForReplicas() const { return ScanSelection::Encode(selection_, duties_); }
 
   // The cap of one round's answer. A thread has one at a time.
@@ -51,8 +58,10 @@ class SelectionPlan {
 
   const Selection& selection_;
   ScanDuties duties_;
-  double head_ = 0;       // about so many items reach the last cut, before the cap
-  double seen_hits_ = 0;  // at most about so many will come back only to be dropped
+  double head_ = 0;            // about so many items reach the last cut, and are scored
+  double unmasked_share_ = 1;  // of the items, which no mask hides from the replicas
+  double late_factor_ = 1;     // so many of those for each that passes the late conditions
+  double seen_hits_ = 0;       // at most about so many will come back only to be dropped
 };
 
 }  // namespace genpin

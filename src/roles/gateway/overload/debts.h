@@ -1,6 +1,6 @@
-// Makes senders pay for what their requests cost the tower beyond their price. Nothing in a request says that
-// it will crash the tower or keep it running, so the sender's next ones bear that: while it is in debt they
-// are costly, and priced at what its last ones took.
+// Makes senders pay for what their requests cost the tower or the scan beyond their price. Nothing in a
+// request says that it will crash the tower or keep it running, so the sender's next ones bear that: while it
+// is in debt they are costly, and priced at what its last ones took.
 //
 // A debt is a connection's, and also its machine's. While a machine is in debt, so are its connections that
 // owe anything, and its new ones until a request has shown otherwise. So more connections buy nothing.
@@ -19,7 +19,7 @@ namespace genpin {
 // Thread-safe.
 class Debts {
  public:
-  // A request took `seconds` of a tower whose mean request takes `usual_seconds`.
+  // A request took `seconds` of a tower, or of a scan, whose mean request takes `usual_seconds`.
   void Charge(const net::Peer& sender, double seconds, double usual_seconds, Instant now);
   // The least work that a request of `sender` counts as. 0 unless it is in debt.
   size_t Price(const net::Peer& sender, Instant now);

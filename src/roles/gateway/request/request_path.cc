@@ -206,6 +206,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
     if (search_->finished()) return;
     Round round = GatewayGeneration::PlanRound(pin_, *search_, std::move(missing),
                                                path_.scatter.Unreachable(generation_.key.id));
+    ChargeSelections(now);
     round.priority = path_.priority;
     round.give_up = GiveUpTime(now, earliest);
     round.deadline = latest;
@@ -226,6 +227,18 @@ class Flight : public std::enable_shared_from_this<Flight> {
     path_.metrics.Time(Step::kPlan, round.planned - began);
     planned_ = round.planned;
     path_.scatter.Submit(std::move(round));
+  }
+
+  // Only the plan shows that a filter, a cap or a Bloom filter will make the replicas score much of the
+  // catalog.
+  void ChargeSelections(Instant now) const {
+    for (size_t i = 0; path_.debts != nullptr && i < tickets_.size(); ++i) {
+      if (tickets_[i].call == nullptr) continue;
+      for (const size_t query : queries_.QueriesOf(i)) {
+        if (const std::optional<ScanPrice> price = search_->PriceOf(query))
+          path_.debts->Charge(tickets_[i].call->sender, price->seconds, price->plain_seconds, now);
+      }
+    }
   }
 
   // Each reply has been checked to name this cluster, generation and manifest, and its shards (link.cc).
