@@ -2,6 +2,7 @@
 
 import base64
 import json
+from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
 import pytest
@@ -92,3 +93,20 @@ def test_a_required_filter_and_an_attribute_in_use_outlast_a_careless_publish(cl
     cluster.publish(exports[1], "--no-wait")
     status = cluster.wait_for_status("a hold", lambda status: "attributes" in status["held_for"])
     assert (status["serving"], status["held_for"]) == (1, ["attributes", "required-filter"])
+
+
+def test_a_client_whose_cap_scores_every_item_waits_behind_the_others(start_cluster, attributed):
+    cluster = start_cluster(1, 1, "--gateways", 1)
+    cluster.publish(attributed[0])
+    (gateway,) = cluster.nodes("gateway")
+    greedy = [Request([1], cap=Cap("age_rating", 1))] * 256
+    with Client(gateway.grpc) as client, ThreadPoolExecutor(1) as sender:
+        sent = sender.submit(client.get_many, greedy)
+
+        def waits():
+            nonlocal sent
+            if sent.done():
+                sent = sender.submit(client.get_many, greedy)
+            return gateway.metrics()['genpin_admission_waiting{class="costly"}']
+
+        program.wait_until(waits, "its requests to wait as costly")

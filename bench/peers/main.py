@@ -10,7 +10,7 @@ from pathlib import Path
 
 from harness.export import reference_directory
 from harness.program import ROOT
-from peers import finalists, main_job, report
+from peers import filtered, finalists, main_job, report
 from peers.alone import Contestant
 from peers.designs import DESIGNS, UNSHARDED_FINALISTS
 from peers.main_job import MainJob
@@ -89,6 +89,15 @@ def main() -> None:
     mode.add_argument(
         "--prompted", action="store_true", help="time again for each line of input, to take turns"
     )
+
+    mode = modes.add_parser("filtered", help="time Faiss with an id selector, beside bench/scan/filters.py")
+    mode.set_defaults(
+        run=lambda args: filtered.measure(args.export, args.attributes, args.files, args.queries)
+    )
+    mode.add_argument("export", type=Path)
+    mode.add_argument("attributes", type=Path)
+    mode.add_argument("files", type=Path, nargs="+", help="of requests, whose `filter` is obeyed")
+    mode.add_argument("--queries", type=int, default=200, help="of each file")
 
     mode = modes.add_parser("sweep", help="try every design")
     mode.set_defaults(run=sweep_designs)

@@ -46,10 +46,10 @@ class Workload:
         return (np.minimum(hits, self.count) / self.count).astype(np.float32)
 
 
-def _embed(export: Path, count: int) -> Floats:
+def embed(export: Path, requests: Path, count: int) -> Floats:
     tower = onnxruntime.InferenceSession(export / "tower.onnx")
     vectors = []
-    with (export / "requests.jsonl").open() as lines:
+    with requests.open() as lines:
         for request in map(json.loads, itertools.islice(lines, count)):
             inputs = {
                 "item_ids": np.array([request["item_ids"]], np.int64),
@@ -79,7 +79,9 @@ def _export_vectors(export: Path) -> Floats:
 
 def load_workload(export: Path) -> Workload:
     """Runs the tower on the export's first requests and answers them by brute force."""
-    return _answered(partial(_export_vectors, export), _embed(export, QUERIES), COUNT)
+    return _answered(
+        partial(_export_vectors, export), embed(export, export / "requests.jsonl", QUERIES), COUNT
+    )
 
 
 def _shard_vectors(files: list[Path], dim: int) -> Floats:
