@@ -1,2 +1,4 @@
 add_executable(draw_loss_table draw_loss_table.cc mean_bounds.cc)
 target_link_libraries(draw_loss_table PRIVATE genpin_codes)
+add_executable(dump_tallies dump_tallies.cc)
+target_link_libraries(dump_tallies PRIVATE genpin_fit)

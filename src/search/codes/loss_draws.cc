@@ -4,6 +4,7 @@
 
 #include "absl/random/gaussian_distribution.h"
 #include "base/threads.h"
+#include "hwy/contrib/sort/vqsort.h"
 #include "search/math/matrix.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -16,9 +17,12 @@ HWY_BEFORE_NAMESPACE();
 namespace genpin::HWY_NAMESPACE {
 namespace {
 
+namespace hn = hwy::HWY_NAMESPACE;
+
 // How often each shortfall came, by shape and depth. The padding spreads the rows over the cache.
 using Seen = std::vector<std::array<std::array<uint16_t, 256 + 32>, kDepths>>;
 using Sums = std::array<uint16_t, kDepths>;
+constexpr int kAxes = kMostAxes;
 constexpr size_t kMostRanks = kShapes.back().look.ranks[0];
 
 // One rotation's query z, and an item c z + s w for each cosine c.
@@ -40,9 +44,11 @@ class Trial {
     signs_[0] = codes_[0] = {};
     for (size_t pick = 0; pick < keys_.size(); ++pick) {
       const bool high = pick % 2 == 1;
-      const auto [step, axis] = keys_[high ? keys_.size() - 1 - (pick / 2) : pick / 2];
+      const int key = keys_[high ? keys_.size() - 1 - (pick / 2) : pick / 2];
+      const int axis = key & (kAxes - 1);
+      const int step = (key - axis) / kAxes;
       Sums behind = Behind(axis);
-      const int weight = std::abs(WeightOf(step));
+      const auto weight = static_cast<uint16_t>(std::abs(WeightOf(step)));
       weights += weight;
       for (int depth = 0; depth < kDepths; ++depth) lacking[depth] += weight * behind[depth];
       if (pick >= 2 * kMostRanks) continue;
@@ -72,25 +78,29 @@ class Trial {
     z_ *= length / z_.norm();
     w_ -= w_.dot(z_) / z_.squaredNorm() * z_;
     w_ *= length / w_.norm();
-    for (int16_t axis = 0; Key& key : keys_) {
-      key = {static_cast<int16_t>(StepOf(z_[axis])), axis};
-      ++axis;
-    }
-    std::ranges::sort(keys_, {}, [](Key key) { return (key.step * static_cast<int>(kMostAxes)) + key.axis; });
+    for (int axis = 0; axis < std::ssize(keys_); ++axis) keys_[axis] = (StepOf(z_[axis]) * kAxes) + axis;
+    hwy::VQSort(keys_.data(), keys_.size(), hwy::SortAscending());
   }
 
   // By depth, how many codes the item lies behind the best one on the query's side. Between two cosines, a
   // coordinate is at least the lesser of its values at them.
   Sums Behind(int axis) const {
     constexpr float kRounding = 1e-4F;
-    constexpr auto kEdge = static_cast<float>(kOuterEdge);
-    const auto z = static_cast<float>(std::abs(z_[axis]));
-    const auto w = static_cast<float>(z_[axis] < 0 ? -w_[axis] : w_[axis]);
+    const auto z = static_cast<float>(std::abs(z_[axis]) / kOuterEdge);
+    const auto w = static_cast<float>((z_[axis] < 0 ? -w_[axis] : w_[axis]) / kOuterEdge);
+    const hn::ScalableTag<float> floats;
+    const hn::Rebind<uint16_t, decltype(floats)> shorts;
     Sums behind;
-    for (int depth = 0; depth < kDepths; ++depth) {
-      const auto at = [&](int i) { return (cosines_[i] * z) + (sines_[i] * w); };
-      const float x = std::min(at(depth), at(depth + 1)) - kRounding;
-      behind[depth] = (x <= kEdge ? 1 : 0) + (x <= 0 ? 1 : 0) + (x <= -kEdge ? 1 : 0);
+    for (size_t depth = 0; depth < kDepths; depth += hn::Lanes(floats)) {
+      const auto at = [&](size_t i) HWY_ATTR {
+        return hn::MulAdd(hn::LoadU(floats, &cosines_[i]), hn::Set(floats, z),
+                          hn::LoadU(floats, &sines_[i]) * hn::Set(floats, w));
+      };
+      // The edges are a unit apart here, and the highest is at 1.
+      const auto units = hn::Set(floats, 2 + kRounding) - hn::Min(at(depth), at(depth + 1));
+      hn::StoreU(hn::DemoteTo(shorts, hn::ConvertTo(hn::RebindToSigned<decltype(floats)>(),
+                                                    hn::Min(units, hn::Set(floats, 3)))),
+                 shorts, &behind[depth]);
     }
     return behind;
   }
@@ -105,13 +115,9 @@ class Trial {
     return sums;
   }
 
-  struct Key {
-    int16_t step;
-    int16_t axis;
-  };
   Eigen::VectorXd z_;
   Eigen::VectorXd w_;
-  std::vector<Key> keys_;
+  std::vector<int32_t> keys_;  // a step, and then an axis
   std::array<float, kDepths + 1> cosines_;
   std::array<float, kDepths + 1> sines_;
   // The shortfalls of the first so many picks, by their signs alone and by their whole codes.

@@ -25,7 +25,7 @@ namespace genpin {
 struct alignas(64) LossTable {
   using ByDepth = std::array<uint8_t, kDepths>;
 
-  // Over 128 dimensions, the first call for one takes half a minute or more of CPU. So an index stores
+  // Over 128 dimensions, the first call for one takes two minutes or more of CPU. So an index stores
   // the result.
   static const LossTable& For(size_t dim);
   // That table, from these draws.

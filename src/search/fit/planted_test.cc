@@ -68,7 +68,7 @@ void TakeALooseRound(const TestIndex& index, const Matrix& queries, Findings& fi
     Certificate certificate({.caution = Caution::kLoose,
                              .groups = searcher.GroupsIn(searcher.shards()),
                              .worst = searcher.loss_table().Worst(0)},
-                            200, false);
+                            200);
     int lost = 200;
     for (const Hit& hit : hits) {
       certificate.Take(hit);

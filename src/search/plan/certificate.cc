@@ -4,22 +4,35 @@ namespace genpin {
 
 // Above the last item that a bad answer lost, it has at most its length less the fatal number. But under a
 // cap, others of a lost item's value can take its place.
-Certificate::Certificate(const RoundTerms& terms, uint32_t count, bool capped)
+Certificate::Certificate(const RoundTerms& terms, uint32_t count, uint32_t cap)
     : terms_(terms),
       count_(count),
+      cap_(cap),
       fatal_(FatalFor(std::max<uint32_t>(count, kLeastAnswer))),
-      tallied_(std::max<uint32_t>(count, kLeastAnswer) - (capped ? 0 : fatal_)),
+      tallied_(std::max<uint32_t>(count, kLeastAnswer) - (cap > 0 ? 0 : fatal_)),
       head_(terms.passed_over + fatal_) {
   counts_[terms.worst] = fatal_;
 }
 
 void Certificate::Take(const Hit& hit) {
-  PassOver(hit);
+  ++head_;
+  if (cap_ > 0 && hit.has_value && terms_.exclusions) ++values_[hit.value].taken;
+  Tally(hit);
   if (taken_++ == tallied_) --counts_[hit.chance];
 }
 
 void Certificate::PassOver(const Hit& hit) {
   ++head_;
+  if (cap_ > 0 && hit.has_value) {
+    OfAValue& own = values_[hit.value];
+    ++own.passed_over;
+    if (own.taken < cap_ && own.passed_over > kSpareOfAValue) spares_suffice_ = false;
+    if (own.passed_over > kSpareOfAValue) return;
+  }
+  Tally(hit);
+}
+
+void Certificate::Tally(const Hit& hit) {
   if (taken_ <= tallied_) ++counts_[hit.chance];
   if (count_ < kLeastAnswer && taken_ < count_) mean_loss_ += ChanceOf(hit.chance);
 }
@@ -33,7 +46,8 @@ bool Certificate::Tallies() const {
   if (terms_.caution != Caution::kLoose) return true;
   if (count_ < kLeastAnswer && mean_loss_ > count_ * (kMostMeanLoss - ChanceOf(terms_.worst))) return false;
   // The chances of what replicas passed over are not known.
-  return terms_.passed_over == 0 && LossBoundWithin(counts_, fatal_, terms_.groups, kLooseChance);
+  return terms_.passed_over == 0 && spares_suffice_ &&
+         LossBoundWithin(counts_, fatal_, terms_.groups, kLooseChance);
 }
 
 }  // namespace genpin

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 
+#include "absl/container/flat_hash_map.h"
 #include "search/codes/bars.h"
 #include "search/codes/messages.h"
 #include "search/plan/loss_bound.h"
@@ -35,6 +36,7 @@ static_assert(kLooseChance + kWrongTableChance + (kMostFirstHead * kStrictChance
 // What is known of a round before its hits are read.
 struct RoundTerms {
   Caution caution = Caution::kFirstRound;
+  bool exclusions = false;  // whether the query has any
   uint64_t most_head = kMostHead;
   uint64_t passed_over = 0;  // by all replicas
   // In a loose round: the groups that were covered, and the greatest chance of any item.
@@ -42,15 +44,20 @@ struct RoundTerms {
   ChanceCode worst = 0;
 };
 
+// Under a cap, a query with exclusions tallies so many hits of each value besides those that the cap allows.
+// A loose round bears as many exclusions for each value.
+inline constexpr uint32_t kSpareOfAValue = 3;
+
 // Takes one query's hits best first, up to the last of its answer. Those that a takedown or a filter removes
 // are not in the catalog, and must not be given.
 class Certificate {
  public:
-  // `count` may be under kLeastAnswer, but the hits must then be those of that many.
-  Certificate(const RoundTerms& terms, uint32_t count, bool capped);
+  // `count` may be under kLeastAnswer, but the hits must then be those of that many. `cap` is the most items
+  // of a value, or 0.
+  Certificate(const RoundTerms& terms, uint32_t count, uint32_t cap = 0);
 
   void Take(const Hit& hit);  // into the answer
-  // For a reason that may depend on the seed: an exclusion, or the cap of a query that has any.
+  // One that is excluded, or that the cap skips in a query with exclusions. A query without any gives none.
   void PassOver(const Hit& hit);
 
   // Whether the answer lies no deeper in the ranking than the round's bars allow for.
@@ -61,14 +68,24 @@ class Certificate {
   double tally() const { return LossBound(counts_, fatal_, terms_.groups); }
 
  private:
+  struct OfAValue {
+    uint32_t taken = 0;
+    uint32_t passed_over = 0;
+  };
+
+  void Tally(const Hit& hit);
+
   RoundTerms terms_;
   uint32_t count_;
+  uint32_t cap_;
   uint32_t fatal_;
   uint32_t tallied_;  // hits are, until the answer has more than this
   uint32_t taken_ = 0;
   uint64_t head_ = 0;
   double mean_loss_ = 0;  // of the hits down to the answer's `count`th
   ChanceCounts counts_{};
+  absl::flat_hash_map<int64_t, OfAValue> values_;
+  bool spares_suffice_ = true;
 };
 
 }  // namespace genpin

@@ -13,13 +13,18 @@ struct Stretch {
   uint32_t hits;
   ChanceCode chance = kNoChance;
   bool taken = true;
+  std::optional<int64_t> value;
 };
 
 Certificate Of(const RoundTerms& terms, std::initializer_list<Stretch> all, uint32_t count = 200,
-               bool capped = false) {
-  Certificate certificate(terms, count, capped);
+               uint32_t cap = 0) {
+  Certificate certificate(terms, count, cap);
   for (const Stretch& stretch : all) {
-    const Hit hit{.id = 0, .score = 0, .chance = stretch.chance};
+    const Hit hit{.id = 0,
+                  .score = 0,
+                  .chance = stretch.chance,
+                  .has_value = stretch.value.has_value(),
+                  .value = stretch.value.value_or(0)};
     for (uint32_t i = 0; i < stretch.hits; ++i)
       stretch.taken ? certificate.Take(hit) : certificate.PassOver(hit);
   }
@@ -32,8 +37,28 @@ TEST(Certificate, TalliesTheHitsThatCanRankAboveTheLastLoss) {
 }
 
 TEST(Certificate, UnderACapThoseAreAll) {
-  EXPECT_TRUE(Of(kLoose, {{186}, {14, kWorst}}, 200, true).Tallies());
-  EXPECT_FALSE(Of(kLoose, {{185}, {15, kWorst}}, 200, true).Tallies());
+  EXPECT_TRUE(Of(kLoose, {{186}, {14, kWorst}}, 200, 2).Tallies());
+  EXPECT_FALSE(Of(kLoose, {{185}, {15, kWorst}}, 200, 2).Tallies());
+}
+
+TEST(Certificate, WithExclusionsSoAreThreeMoreOfEachValue) {
+  RoundTerms terms = kLoose;
+  terms.exclusions = true;
+  const auto tallies = [&](uint32_t others, uint32_t excluded) {
+    return Of(terms,
+              {{others, kWorst},
+               {excluded, kWorst, false, 7},
+               {2, kNoChance, true, 7},
+               {50, kWorst, false, 7},
+               {198 - others}},
+              200, 2)
+        .Tallies();
+  };
+  EXPECT_TRUE(tallies(11, 0));
+  EXPECT_FALSE(tallies(12, 0));
+  EXPECT_TRUE(tallies(11, 3));
+  // The value's items in the answer then lie beyond those that are tallied.
+  EXPECT_FALSE(tallies(0, 4));
 }
 
 TEST(Certificate, ExcludedHitsCountAmongThem) {

@@ -70,7 +70,7 @@ float Load(const LossTable& table, std::span<const Forecast> finds, int extra) {
 }  // namespace
 
 std::optional<uint8_t> ExtraDepthFor(const LossTable& table, const Sample::Cut& cut, uint32_t count,
-                                     uint32_t groups) {
+                                     uint32_t groups, double crowding) {
   if (groups < kLeastGroups) return std::nullopt;
   HeadCount all;
   for (const Sample::Find& find : cut.best) all.Add(find.weight);
@@ -95,7 +95,7 @@ std::optional<uint8_t> ExtraDepthFor(const LossTable& table, const Sample::Cut& 
   const double margin = std::max(1., kWithoutErrors + (kErrors * std::sqrt(variance / hits / length)));
   const double fatal = FatalFor(count);
   const double room = std::pow(groups / 64., 0.85) * std::pow(fatal / FatalFor(kLeastAnswer), 1.5);
-  const double most = room / margin * hits / (count - fatal);
+  const double most = room / margin * hits / (count - fatal) / crowding;
   for (int extra = 0; extra <= kMostExtraDepth; ++extra) {
     if (Load(table, finds, extra) <= most) return extra;
   }

@@ -10,8 +10,9 @@
 
 namespace genpin {
 
-// For an answer of `count` from so many groups. None if a strict round would be cheaper.
+// For an answer of `count` from so many groups, which tallies `crowding` times as many hits as a plain one.
+// None if a strict round would be cheaper.
 std::optional<uint8_t> ExtraDepthFor(const LossTable& table, const Sample::Cut& cut, uint32_t count,
-                                     uint32_t groups);
+                                     uint32_t groups, double crowding);
 
 }  // namespace genpin

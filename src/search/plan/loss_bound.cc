@@ -1,28 +1,29 @@
 #include "search/plan/loss_bound.h"
 
 #include <algorithm>
-#include <numeric>
 #include <span>
+#include <utility>
 #include <vector>
 
 namespace genpin {
 namespace {
 
 // A case less likely than this is left out, and counts as the worst.
-constexpr double kNegligible = 1e-14;
+constexpr double kNegligible = 1e-12;
 // Over this chance the bound is taken for 1.
 constexpr double kMostChance = 0.3;
 
 // The joint law of how many groups have failed and how many items are lost, as items join in the order of
 // their chances. A group has failed if it drew under the latest. Only losses under `fatal` are kept.
+template <class Count>
 class Losses {
  public:
-  void Start(uint32_t fatal, uint32_t groups) {
+  void Start(Count fatal, uint32_t groups) {
     fatal_ = fatal;
     groups_ = groups;
     laws_.assign(fatal, 0);
     laws_[0] = 1;
-    own_.resize(fatal);
+    own_.assign(2 * fatal, 0);
     chance_ = mean_ = left_out_ = 0;
   }
 
@@ -53,9 +54,10 @@ class Losses {
 
   // Moves a law into `own_`, and returns its sum.
   double Take(size_t failed) {
-    std::ranges::copy(Law(failed), own_.begin());
-    std::ranges::fill(Law(failed), 0);
-    return std::reduce(own_.begin(), own_.end());
+    double* const law = Law(failed).data();
+    double sum = 0;
+    for (uint32_t lost = 0; lost < fatal_; ++lost) sum += own_[fatal_ + lost] = std::exchange(law[lost], 0);
+    return sum;
   }
 
   // Calls `visit(k, its chance)` for a binomial law, for k up to `last`. What `mass` of cases would have
@@ -74,39 +76,41 @@ class Losses {
     }
   }
 
+  // Adds a share of `own_` to a law, with so many more items lost.
+  void Give(size_t failed, uint32_t more, double share) {
+    double* __restrict const law = Law(failed).data();
+    const double* __restrict const own = &own_[fatal_ - more];
+    for (uint32_t lost = 0; lost < fatal_; ++lost) law[lost] += share * own[lost];
+  }
+
   void FailMore(double chance) {
     for (size_t failed = rows(); failed-- > 0;) {
       Binomial(groups_ - failed, chance, groups_, Take(failed), [&](uint32_t more, double share) {
         if (failed + more >= rows()) laws_.resize((failed + more + 1) * fatal_);
-        double* const law = Law(failed + more).data();
-        for (uint32_t lost = 0; lost < fatal_; ++lost) law[lost] += share * own_[lost];
+        Give(failed + more, 0, share);
       });
     }
   }
 
   void Deal(size_t failed, uint32_t items) {
-    double* const law = Law(failed).data();
-    const auto lose = [&](uint32_t more, double share) {
-      for (uint32_t lost = more; lost < fatal_; ++lost) law[lost] += share * own_[lost - more];
-    };
     const double mass = Take(failed);
-    if (failed == groups_) return lose(items, 1);
-    Binomial(items, static_cast<double>(failed) / groups_, fatal_ - 1, mass, lose);
+    if (failed == groups_) return Give(failed, std::min<uint32_t>(items, fatal_), 1);
+    Binomial(items, static_cast<double>(failed) / groups_, fatal_ - 1, mass,
+             [&](uint32_t more, double share) { Give(failed, more, share); });
   }
 
-  uint32_t fatal_ = 1;
+  Count fatal_{};
   uint32_t groups_ = 1;
   std::vector<double> laws_;  // [groups that failed, items lost]
-  std::vector<double> own_;
+  std::vector<double> own_;   // a law, after as many zeros
   double chance_ = 0;
   double mean_ = 0;
   double left_out_ = 0;
 };
 
-}  // namespace
-
-double LossBound(const ChanceCounts& counts, uint32_t fatal, uint32_t groups) {
-  thread_local Losses losses;
+template <class Count>
+double BoundOf(const ChanceCounts& counts, Count fatal, uint32_t groups) {
+  thread_local Losses<Count> losses;
   losses.Start(fatal, groups);
   for (int code = kNoChance - 1; code >= 0; --code) {
     if (counts[code] == 0) continue;
@@ -117,11 +121,23 @@ double LossBound(const ChanceCounts& counts, uint32_t fatal, uint32_t groups) {
   return losses.Bound();
 }
 
+}  // namespace
+
+double LossBound(const ChanceCounts& counts, uint32_t fatal, uint32_t groups) {
+  // The usual one is worth its unrolled loops.
+  constexpr std::integral_constant<uint32_t, 11> kUsual;
+  return fatal == kUsual ? BoundOf(counts, kUsual, groups) : BoundOf(counts, fatal, groups);
+}
+
 bool LossBoundWithin(const ChanceCounts& counts, uint32_t fatal, uint32_t groups, double limit) {
-  const auto worst = std::ranges::find_if(counts, std::identity()) - counts.begin();
-  return std::ranges::any_of(std::array{32, 8, 1}, [&](int step) {
+  // Each code joins one that is at most so much worse.
+  return std::ranges::any_of(std::array{20, 5, 0}, [&](int most) {
     ChanceCounts raised{};
-    for (auto code = worst; code < kNoChance; ++code) raised[code - ((code - worst) % step)] += counts[code];
+    for (int code = 0, joined = -kNoChance; code < kNoChance; ++code) {
+      if (counts[code] == 0) continue;
+      if (code > joined + most) joined = code;
+      raised[joined] += counts[code];
+    }
     return LossBound(raised, fatal, groups) <= limit;
   });
 }

@@ -12,6 +12,9 @@ constexpr uint32_t kGrowth = 4;
 // If exclusions leave a threshold this margin, a second round is still rare.
 constexpr double kDeviationsAfterExclusions = 2;
 
+// The spare hits of a cap's values make a tally about so much longer.
+constexpr double kCrowdingOfSpares = 1.25;
+
 }  // namespace
 
 QuerySearch::QuerySearch(const SearchedCatalog& catalog, const Query& query, bool exact)
@@ -49,9 +52,11 @@ bool QuerySearch::Bears(const Sample::Cut& cut, Sample::Goal goal) const {
     all.Add(find.weight);
     if (!Excludes(find.id)) left.Add(find.weight);
   }
-  if (all.estimate() > kMostFirstHead && left.estimate() < all.estimate()) return false;
   // A cap leaves only a share of the finds.
-  const double needed = selection_ && selection_->capped() ? all.AtLeast(goal.deviations) : goal.items;
+  const bool capped = selection_ && selection_->capped();
+  const double head = capped ? all.estimate() : wanted() + all.estimate() - left.estimate();
+  if (head + FatalFor(wanted()) > kMostFirstHead) return false;
+  const double needed = capped ? all.AtLeast(goal.deviations) : goal.items;
   return left.estimate() == all.estimate() || left.AtLeast(kDeviationsAfterExclusions) >= needed;
 }
 
@@ -76,7 +81,9 @@ QueryHeader QuerySearch::Plan(std::span<const float> unit, const PreparedQueries
     const bool bears = Bears(cut, goal);
     if (bears && caution_ == Caution::kFirstRound) return header(cut, 0);
     if (bears && !(selection_ && selection_->replicas_test_seen())) {
-      if (const auto extra = ExtraDepthFor(searcher.loss_table(), cut, wanted(), searcher.GroupsIn(shards)))
+      const double crowding = selection_ && selection_->capped() && excludes_any() ? kCrowdingOfSpares : 1;
+      if (const auto extra =
+              ExtraDepthFor(searcher.loss_table(), cut, wanted(), searcher.GroupsIn(shards), crowding))
         return header(cut, *extra);
     }
     caution_ = Caution::kAnyLook;
@@ -108,13 +115,16 @@ bool QuerySearch::Choose(std::vector<Hit>& hits, Certificate& certificate) {
 // Every reply holds all that it found above its threshold. So above the highest threshold only lost items are
 // lacking, and the certificate bounds the chance that those are many.
 std::optional<Setback> QuerySearch::Settle(std::vector<Hit>& hits, const Extent& extent, uint32_t shards) {
-  RoundTerms terms{.caution = sent_.caution, .most_head = most_head_, .passed_over = extent.passed_over};
+  RoundTerms terms{.caution = sent_.caution,
+                   .exclusions = excludes_any(),
+                   .most_head = most_head_,
+                   .passed_over = extent.passed_over};
   if (sent_.caution == Caution::kAnyLook) most_head_ /= 2;
   if (sent_.caution == Caution::kLoose) {
     terms.groups = catalog_.searcher.GroupsIn(shards);
     terms.worst = catalog_.searcher.loss_table().Worst(sent_.extra_depth);
   }
-  Certificate certificate(terms, count_, selection_ && selection_->capped());
+  Certificate certificate(terms, count_, selection_ ? selection_->cap() : 0);
   std::erase_if(hits, [&](const Hit& hit) { return !(hit.score >= extent.threshold); });
   if (!Choose(hits, certificate)) return Setback::kLimit;
 

@@ -24,6 +24,7 @@ class SelectionPlan {
   SelectionPlan(const Selection& selection, size_t excluded, bool any_taken_down);
 
   bool capped() const { return selection_.cap.has_value(); }
+  uint32_t cap() const { return capped() ? selection_.cap->most : 0; }
   bool any_seen() const { return !selection_.seen.empty(); }
   bool Seen(int64_t id) const { return selection_.seen.contains(id); }
 
