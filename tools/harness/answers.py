@@ -62,7 +62,7 @@ def judge(reference: Reference, exchanges: list[Exchange], down: TakenDown, verd
         last = np.maximum(best.last, query.cap.bars(rows, best.rows, best.scores) if query.cap else best.last)
         # Near a score of 0, two sums for one item can differ by more than the tolerance.
         counted = np.isin(rows, best.rows) | (exact >= last - _TIE_TOLERANCE * abs(last))
-        _note_recall(exchange, float(np.mean(counted)), np.count_nonzero(~counted), verdict)
+        _note_recall(exchange, float(np.mean(counted)), int(np.sum(~counted)), verdict)
 
 
 def _note_recall(exchange: Exchange, recall: float, lacking: int, verdict: Verdict) -> None:
