@@ -44,6 +44,66 @@ A second round spends the 1% that may be late, so the last 2% of CPU are not wor
 The sample search first stopped after a share of the visited tiles had given nothing. At 40M that took 20 µs and missed half of the best, and the scan paid 500 µs for it. A find is worth
 a share of the whole scan, so the patience now grows with the catalog.
 
-## Left
+## A sample with weights
 
-Sampling long items more often should give the thresholds of a sample nearly three times the size, on this workload. Not built.
+The [tallied scan](tally-scan.md) pays twice for the sample's noise: in a threshold that too many items reach, and in the extra depth that keeps its tally safe.
+Against brute force, 456 items reached a threshold at 2M, and 542 at 40M, for answers of 200. The sample's own estimates were 383 and 469.
+
+### Which items to favour
+
+The variance of a count is least if an item's chance goes with the root of how often it is among the best. We binned the items by some features, and took each bin's rate from real answers.
+These are the sizes of an even sample that would do as well, as multiples, for the mean query.
+
+| Features | 2M | 40M |
+|---|---|---|
+| Length | 1.5 | 2.2 |
+| Length along its list's centroid | 1.9 | 2.3 |
+| A soft maximum of its scores against all centroids | 2.0 | 2.6 |
+| Its list alone | 1.2 | |
+| **The first two together** | 2.1 | 2.9 |
+| The length and the soft maximum | 2.1 | 2.8 |
+
+We had guessed that length alone gives nearly 3. The hardest query in a hundred does 15% to 35% worse than with an even sample.
+
+`index build` has no users, so the rates must come from stand-ins. This is the mean estimate at which the margin is met, with rates to the power of 0.7:
+
+| Stand-in | 2M | 40M | Heavy norms | Users unlike the items | No structure |
+|---|---|---|---|---|---|
+| None: an even sample | 375 | 465 | 375 | 375 | 375 |
+| **An item** | 325 | 367 | 237 | 431 | 376 |
+| The mean of an item's 16 neighbours | 317 | 347 | 235 | 529 | 376 |
+| Real users, which only `publish` has | 306 | 332 | 221 | 362 | 373 |
+
+Items are the simplest, and do the least harm. No item's chance falls under a quarter of the mean, and the weights keep the count right for any catalog.
+The other eleven hard cases lay between 357 and 384.
+
+### Each step, against brute force
+
+| Step | Items that reach it, 2M | 40M | Too few, 2M and 40M |
+|---|---|---|---|
+| 0.5.0, at 2.7 deviations | 456 | 542 | 0.01%, 0.02% |
+| Weights | 399 | | 0.01% |
+| Scores lose their allowance for rounding, unless copies could need it | 374 | 377 | 0.02%, 0.10% |
+| First looks are looser, and patience is earned by weight: more at 2M, and half at 40M | about 352 | about 378 | 0.04%, 0.10% |
+
+- Every score used to be lowered by three deviations of its rounding, since copies all err alike. That let a tenth more items through. Now the goal must be met by the scores as they are, and with 0.6 deviations less if all of them err.
+- A query has about 60 finds in place of 20. A heap of them took 39% of the search, so they are now sorted in bursts.
+- At 40M the search visits 108 tiles in place of 201, for 2% more items.
+- Looks that lose more of the sample saved under a tenth of its rows.
+- An estimate from more order statistics was not built. For an exponential tail, 200 of them would cut the deviation only from 0.33 to 0.25, and would assume that tail.
+
+### The forecast of the tally
+
+With weights, second rounds on a dealt index rose from 0.15% to 2.7%. We suspected exclusions, but it was the tally. The forecast took a find's cosine from the sample's own lists, whose centroids
+had moved out toward the favoured items. The sample now stores each item's list in the shards, which alone brought that to 0.15%.
+
+We then found the least extra depth at which each query's true best items pass, and fitted forecasts to fail 0.1% of the time at 2M. Each cell has the looks' cost, at 4.5% a depth, and the failures.
+
+| Forecast | 2M | 40M | Small topics | Duplicates |
+|---|---|---|---|---|
+| Knowing the answer | 1.015 | 1.035 | 1.11 | 1.74 |
+| Chances to the power of 0.3, and a rule for copies | 1.067, 0.15% | 1.126, 0.12% | 1.14, 3.6% | 1.88, 5.2% |
+| The sum of each hit's share of what the tally bears | 1.061, 0.10% | | 1.16, 0.3% | 1.73, 33% |
+| **The mean of that and the worst head's share** | 1.056, 0.09% | 1.140, 0.10% | 1.20, 0 | 1.96, 1.7% |
+
+The margin grows with the sample's standard error, and never falls under 1. With that floor, duplicates took 0.4% second rounds in the scan itself.
