@@ -119,10 +119,10 @@ class DealtScanner::Pass {
       for (const uint8_t query : plan.swept()) swept_.push_back(static_cast<Key>(crowd.first + query));
       stats_.visits += plan.firsts[kSkipped];
       if (plan.lookers() == 0) continue;
-      if (crowd.rules == &shard_->rules().strict()) {
-        LookStrictly(number, crowd, plan, fetching);
-      } else {
+      if (crowd.rules == &shard_->rules().loose()) {
         LookLoosely(number, hidden, crowd, plan, fetching);
+      } else {
+        LookStrictly(number, crowd, plan, fetching);
       }
       sure_.Test(number, {pairs_.get(), std::exchange(pair_count_, 0)});
     }

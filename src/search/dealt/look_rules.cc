@@ -15,6 +15,8 @@ constexpr double kSweptCosine = 0.36;
 constexpr int kLeastSwept = 24;
 // A strict look takes as long as fetching the rows of so many times four items.
 constexpr uint8_t kStrictBlindFours = 2;
+// And a sweep. The rare filters that are scored exactly seldom fill its blocks.
+constexpr uint8_t kExactBlindFours = 32;
 
 // Likewise. No sieve follows a strict look, so each row comes from memory.
 float RowPrice(size_t dim) { return 8 + (8 * static_cast<float>(ByteWidth(dim)) / 64); }
@@ -24,6 +26,12 @@ LookRules StrictRules(const LookPlan& plan, size_t dim) {
   LookRules rules{.sweep_depth = 1, .least_swept = kLeastSwept};
   while (rules.sweep_depth < kDepths && plan.Cost(kLevels - rules.sweep_depth) < sweep) ++rules.sweep_depth;
   rules.most_blind.fill(kStrictBlindFours);
+  return rules;
+}
+
+LookRules ExactRules() {
+  LookRules rules{.sweep_depth = 0};
+  rules.most_blind.fill(kExactBlindFours);
   return rules;
 }
 
@@ -79,7 +87,7 @@ Rulebook::Rulebook(const LossTable& losses, size_t dim, float cosine_spread, flo
       loose_(lossy_ ? LossyRules(losses, dim, cosine_spread)
                     : LooseRules(losses, dim, cosine_spread, kPairPrice)),
       strict_(StrictRules(strict_plan_, dim)),
-      exact_{.sweep_depth = 0} {}
+      exact_(ExactRules()) {}
 
 int Rulebook::ExtraDepthOf(const QueryHeader& header) const {
   if (header.caution == Caution::kLoose) return header.extra_depth;
