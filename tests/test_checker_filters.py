@@ -143,6 +143,6 @@ def test_an_unconfirmed_filter_or_another_runs_name_fails(model):
 
 
 def test_large_integers_are_compared_exactly_and_absent_rows_have_no_value():
-    column = Column.of(pa.array([2**53 + 1, 2**53, None, 7]), np.array([0, 1, 2, -1]), 4)
+    column = Column.empty(4).with_cells(pa.array([2**53 + 1, 2**53, None, 7]), np.array([0, 1, 2, -1]))
     condition = Condition.from_json({"attribute": "a", "max": 2.0**53})
     assert column.passes(condition, np.arange(4)).tolist() == [False, True, False, False]

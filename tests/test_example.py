@@ -1,14 +1,15 @@
-"""The PyTorch example's hit rate through a cluster matches its offline one."""
+"""The examples run, and show what they say."""
 
 import os
 import re
 import subprocess
+import sys
 
 import pytest
 from towers import histories
 
 from harness.export import Export
-from harness.program import ROOT
+from harness.program import ENVIRONMENT, GENPIN, ROOT
 
 PYTHON = os.environ.get("GENPIN_TORCH_PYTHON")
 
@@ -32,3 +33,15 @@ def test_hit_rates_match(cluster, tmp_path):
     printed = run("hit_rate.py", tmp_path / "run-1", "--cluster", cluster.directory)
     offline, served = map(float, re.findall(r"hit rate: (\S+)", printed))
     assert offline > 0.5 and served == pytest.approx(offline, abs=0.005)
+
+
+def test_no_upload_goes_missing(tmp_path):
+    env = ENVIRONMENT | {
+        "PATH": f"{GENPIN.parent}:{os.environ['PATH']}",
+        "PYTHONPATH": str(ROOT / "python/src"),
+    }
+    del env["GENPIN_UNSEALED"]
+    command = [sys.executable, ROOT / "examples/uploads/run.py", tmp_path]
+    printed = subprocess.run(command, env=env, check=True, stdout=subprocess.PIPE, text=True).stdout
+    assert re.findall(r"(\w+) serves ([1-9]\d*) of \2 uploads", printed)[1][0] == "tuesday", printed
+    assert len(re.findall(r"serves (\d+) of \1 uploads", printed)) == 3, printed

@@ -43,6 +43,7 @@ def test_conditions_are_sent_as_meant(tests, sent):
         {"filter": [Condition("a", none_of=b"DE")]},
         {"filter": [Condition("a", min=2**53 + 1)]},
         {"filter": [Condition("a", min="3")]},
+        {"filter": [Condition("a", min=datetime.fromisoformat("2027-01-08"))]},
         {"filter": [{"attribute": "a"}]},
         {"cap": Cap("a", -1)},
         {"exclude_bloom": list(range(32))},

@@ -44,7 +44,7 @@ def judge(reference: Reference, exchanges: list[Exchange], down: TakenDown, verd
         try:
             _check_form(exchange)
             user, rows, exact = _check_generation(reference, exchange)
-            rules, cap = rules_of(reference, exchange, down), cap_of(reference, exchange.request)
+            rules, cap = rules_of(reference, exchange, down), cap_of(reference, exchange)
             _check_eligibility(rows, rules, cap)
             _check_length(reference, rows, exchange.request.count, rules, cap)
         except _BrokenError as error:
@@ -53,7 +53,7 @@ def judge(reference: Reference, exchanges: list[Exchange], down: TakenDown, verd
         if len(rows) < (1 if cap else exchange.request.count):
             _note_recall(exchange, 1.0, 0, verdict)  # It holds every eligible item.
         else:
-            query = Query(user, len(rows), exact.min(), partial(owed, rules), cap)
+            query = Query(user, len(rows), exact.min(), partial(_counts, rules, rows), cap)
             searches.append((exchange, rows, exact, query))
     for (exchange, rows, exact, query), best in zip(
         searches, reference.best([each[-1] for each in searches])
@@ -63,6 +63,11 @@ def judge(reference: Reference, exchanges: list[Exchange], down: TakenDown, verd
         # Near a score of 0, two sums for one item can differ by more than the tolerance.
         counted = np.isin(rows, best.rows) | (exact >= last - _TIE_TOLERANCE * abs(last))
         _note_recall(exchange, float(np.mean(counted)), int(np.sum(~counted)), verdict)
+
+
+def _counts(rules: list[Rule], held: np.ndarray, rows: np.ndarray) -> np.ndarray:
+    """An item that a response was free to lack, and holds, competes with those that it owes."""
+    return np.asarray(owed(rules, rows) | np.isin(rows, held))
 
 
 def _note_recall(exchange: Exchange, recall: float, lacking: int, verdict: Verdict) -> None:

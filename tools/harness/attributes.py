@@ -23,8 +23,11 @@ class Column:
     codes: dict[str, int]
 
     @staticmethod
-    def of(cells: pa.Array, rows: np.ndarray, catalog: int) -> "Column":
-        """`rows` has each cell's row in the catalog, or -1."""
+    def empty(rows: int) -> "Column":
+        return Column(np.zeros(rows, np.int64), np.zeros(rows, np.int64), np.zeros(0, np.int64), {})
+
+    def with_cells(self, cells: pa.Array, rows: np.ndarray) -> "Column":
+        """A copy in which each cell replaces the values of its row, unless that is -1."""
         owners = np.arange(len(cells))
         if pa.types.is_nested(cells.type):
             owners, cells = compute.list_parent_indices(cells).to_numpy(), cells.flatten()
@@ -32,14 +35,17 @@ class Column:
             cells = cells.dictionary_decode()
         kept = compute.invert(cells.is_null(nan_is_null=True))
         owners, cells = owners[kept.to_numpy(zero_copy_only=False)], cells.filter(kept)
-        codes = {}
+        codes = dict(self.codes)
         if pa.types.is_string(cells.type) or pa.types.is_large_string(cells.type):
             encoded = cells.dictionary_encode()
-            codes, cells = {text: i for i, text in enumerate(encoded.dictionary.to_pylist())}, encoded.indices
-        values = cells.cast(pa.float64() if pa.types.is_floating(cells.type) else pa.int64()).to_numpy()
+            numbers = [codes.setdefault(text, len(codes)) for text in encoded.dictionary.to_pylist()]
+            cells = pa.array(numbers, pa.int64()).take(encoded.indices)
+        floats = self.values.dtype == np.float64 if len(self.values) else pa.types.is_floating(cells.type)
+        values = np.concatenate([self.values, cells.cast(pa.float64() if floats else pa.int64()).to_numpy()])
         lengths = np.bincount(owners, minlength=len(rows))
-        starts, counts, known = np.zeros(catalog, np.int64), np.zeros(catalog, np.int64), rows >= 0
-        starts[rows[known]], counts[rows[known]] = (np.cumsum(lengths) - lengths)[known], lengths[known]
+        starts, counts, known = self.starts.copy(), self.counts.copy(), rows >= 0
+        starts[rows[known]] = len(self.values) + (np.cumsum(lengths) - lengths)[known]
+        counts[rows[known]] = lengths[known]
         return Column(starts, counts, values, codes)
 
     def passes(self, condition: Condition, rows: np.ndarray) -> np.ndarray:
@@ -60,6 +66,11 @@ class Column:
         groups[valued] = np.unique(self.values[self.starts[rows[valued]]], return_inverse=True)[1]
         return groups
 
+    def was_set_since(self, earlier: "Column", rows: np.ndarray) -> np.ndarray:
+        return np.asarray(
+            (self.starts[rows] != earlier.starts[rows]) | (self.counts[rows] != earlier.counts[rows])
+        )
+
     def _exactly(self, bound: float, rounded: Callable[[float], int]) -> float:
         """NumPy would round 64-bit integers to compare them with a float."""
         return rounded(bound) if self.values.dtype == np.int64 and math.isfinite(bound) else bound
@@ -77,8 +88,15 @@ class Column:
         return found
 
 
-def read_columns(path: Path, rows_of: Callable[[np.ndarray], np.ndarray], catalog: int) -> dict[str, Column]:
+def with_file(
+    columns: dict[str, Column], path: Path | str, rows_of: Callable[[np.ndarray], np.ndarray]
+) -> dict[str, Column]:
+    """Only the attributes that `columns` has are changed."""
     table = parquet.read_table(path)
     rows = rows_of(table["item_id"].to_numpy())
-    names = (name for name in table.column_names if name != "item_id")
-    return {name: Column.of(table[name].combine_chunks(), rows, catalog) for name in names}
+    names = columns.keys() & table.column_names
+    return columns | {name: columns[name].with_cells(table[name].combine_chunks(), rows) for name in names}
+
+
+def empty_columns(path: Path, rows: int) -> dict[str, Column]:
+    return {name: Column.empty(rows) for name in parquet.read_schema(path).names if name != "item_id"}

@@ -92,9 +92,10 @@ class Run:
 
 
 class Benchmark:
-    def __init__(self, flags: argparse.Namespace) -> None:
+    def __init__(self, flags: argparse.Namespace, attributes: bool = False) -> None:
         signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the cluster is brought down.
         self._flags, self._out = flags, flags.out.resolve()
+        self._attributes = attributes
         self.seed = secrets.randbelow(10**9) if flags.seed == "fresh" else int(flags.seed)
         self.mean_recall: float | None = flags.mean_recall
         self.publish_flags = ["--mean-recall", flags.mean_recall] if flags.mean_recall else []
@@ -110,7 +111,9 @@ class Benchmark:
             Cluster(self._out, flags.shards, self._indexes).index(export)
 
     def _export(self, generation: int) -> Export:
-        return reference_export(self._out / "data", self._flags.items, generation, self.seed)
+        return reference_export(
+            self._out / "data", self._flags.items, generation, self.seed, attributes=self._attributes
+        )
 
     def __str__(self) -> str:
         flags = self._flags

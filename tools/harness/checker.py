@@ -64,7 +64,7 @@ def check(exchanges: list[Exchange], events: np.ndarray, timeline: Timeline, sha
 
     @lru_cache(maxsize=4)  # Rollbacks name the same few exports again and again.
     def references(export: str, index: str) -> Reference:
-        return Reference(Export(Path(export)), Path(index))
+        return Reference(Export(Path(export)), Path(index), timeline)
 
     samples = defaultdict(list)
     for exchange in exchanges:

@@ -9,16 +9,22 @@ order, and return one boolean for each. They are called many times and from seve
 no state.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
+from functools import partial
+from typing import TYPE_CHECKING
 
 import numpy as np
 
 from harness import bloom
-from harness.cap import RowCap
-from harness.record import Condition, Exchange, Request
+from harness.cap import NO_GROUP, RowCap
+from harness.item_log import changes_in_force
+from harness.record import Condition, Exchange
 from harness.reference import Reference
 from harness.verdict import Promise
+
+if TYPE_CHECKING:
+    from harness.attributes import Column
 
 RowTest = Callable[[np.ndarray], np.ndarray]
 
@@ -47,7 +53,11 @@ def rules_of(reference: Reference, exchange: Exchange, down: TakenDown) -> list[
         return bloom.may_hold(exchange.request.exclude_bloom, reference.ids[rows])
 
     return [
-        *(_condition_rule(reference, condition) for condition in exchange.request.filter),
+        *(
+            _condition_rule(each, _versions(reference, exchange, each.attribute))
+            for each in exchange.request.filter
+        ),
+        *_log_rules(reference, exchange),
         *(
             [Rule("eligibility", "an item is in the Bloom filter", seen)]
             if exchange.request.exclude_bloom
@@ -59,10 +69,14 @@ def rules_of(reference: Reference, exchange: Exchange, down: TakenDown) -> list[
     ]
 
 
-def cap_of(reference: Reference, request: Request) -> RowCap | None:
-    if request.cap is None:
+def cap_of(reference: Reference, exchange: Exchange) -> RowCap | None:
+    """An item whose value is being changed counts for no value, and is not owed."""
+    if (cap := exchange.request.cap) is None:
         return None
-    return RowCap(reference.attributes[request.cap.attribute].groups, request.cap.most)
+    versions = _versions(reference, exchange, cap.attribute)
+    return RowCap(
+        lambda rows: np.where(_changing(versions, rows), NO_GROUP, versions[0].groups(rows)), cap.most
+    )
 
 
 def owed(rules: list[Rule], rows: np.ndarray) -> np.ndarray:
@@ -75,12 +89,37 @@ def owed(rules: list[Rule], rows: np.ndarray) -> np.ndarray:
     return counted
 
 
-def _condition_rule(reference: Reference, condition: Condition) -> Rule:
-    column, fault = (
-        reference.attributes[condition.attribute],
-        f"an item fails the test of {condition.attribute}",
-    )
-    return Rule("eligibility", fault, lambda rows: ~column.passes(condition, rows))
+def _versions(reference: Reference, exchange: Exchange, attribute: str) -> "list[Column]":
+    counts = changes_in_force(reference.changes, exchange.received_ns, exchange.response.position)
+    return [reference.attributes[count][attribute] for count in counts]
+
+
+def _changing(versions: "list[Column]", rows: np.ndarray) -> np.ndarray:
+    return np.asarray(np.any([each.was_set_since(versions[0], rows) for each in versions], axis=0))
+
+
+def _condition_rule(condition: Condition, versions: "list[Column]") -> Rule:
+    def passes(rows: np.ndarray) -> np.ndarray:
+        return np.array([each.passes(condition, rows) for each in versions])
+
+    fault = f"an item fails the test of {condition.attribute}"
+    return Rule("eligibility", fault, lambda rows: ~passes(rows).any(0), lambda rows: ~passes(rows).all(0))
+
+
+def _log_rules(reference: Reference, exchange: Exchange) -> Iterator[Rule]:
+    def early(rows: np.ndarray) -> np.ndarray:
+        return np.asarray(reference.started_ns[rows] > exchange.received_ns)
+
+    def beyond_position(rows: np.ndarray) -> np.ndarray:
+        return np.asarray(reference.positions[rows] > exchange.response.position)
+
+    if len(reference.ids) > reference.catalog:
+        yield Rule(
+            "one generation", "an item was served before it was added to this run", early, beyond_position
+        )
+    if reference.changes and (cap := exchange.request.cap):
+        changing = partial(_changing, _versions(reference, exchange, cap.attribute))
+        yield Rule("eligibility", "", lambda rows: np.zeros(len(rows), bool), changing)
 
 
 def _among(sorted_rows: np.ndarray) -> RowTest:

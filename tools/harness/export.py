@@ -9,6 +9,8 @@ from itertools import islice
 from pathlib import Path
 from typing import Any
 
+import numpy as np
+
 from harness.program import ROOT, genpin
 
 
@@ -56,6 +58,13 @@ class Export:
         """What `publish` must be told about it."""
         path = self.directory / "publish_flags.txt"
         return path.read_text().split() if path.exists() else []
+
+    def rows_of(self, ids: np.ndarray) -> np.ndarray:
+        known = np.load(self.ids).astype(np.int64)
+        order = np.argsort(known)
+        rows = order[np.searchsorted(known, ids, sorter=order)]
+        assert np.array_equal(known[rows], ids)
+        return np.asarray(rows)
 
     def first_requests(self, count: int) -> list[dict[str, Any]]:
         with self.requests.open() as lines:

@@ -5,7 +5,7 @@ import os
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property, partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -15,7 +15,9 @@ from threadpoolctl import threadpool_limits
 
 from harness.cap import RowCap
 from harness.export import Export
+from harness.item_log import added_items, home_shards, position_of
 from harness.record import Request
+from harness.timeline import Addition, AttributeChange, Timeline
 
 if TYPE_CHECKING:
     from harness.attributes import Column
@@ -83,24 +85,57 @@ class Best:
 
 
 class Reference:
-    def __init__(self, export: Export, index: Path) -> None:
+    """Its rows are the export's, and then those that were added to its run."""
+
+    def __init__(self, export: Export, index: Path, timeline: Timeline) -> None:
         self.tower = Tower(export.tower)
+        self._export, self._index = export, index
         self._vectors = np.asarray(np.load(export.vectors, mmap_mode="r"))
         self.ids = np.load(export.ids).astype(np.int64)
+        self.shard_of_row = np.load(index / "item_shards.npy")
+        self.catalog = len(self.ids)
+        self.changes = sorted(filter(self._is_after_export, timeline.changes), key=position_of)
+        own = [each for each in timeline.additions if each.training_run == self.training_run]
+        self._added = list(added_items(list(filter(self._is_after_export, own)), self.ids))
+        before = np.zeros(self.catalog, np.int64)
+        self.positions = np.concatenate([before, *(each.positions for each in self._added)])
+        self.started_ns = np.concatenate([before, *(each.started_ns for each in self._added)])
+        if self._added:
+            self._vectors = np.concatenate([self._vectors, *(each.vectors for each in self._added)])
+            self.ids = np.concatenate([self.ids, *(each.ids for each in self._added)])
+            shards = home_shards(self.ids[self.catalog :], len(self._description["shards"]))
+            self.shard_of_row = np.concatenate([self.shard_of_row, shards])
         self._rows_by_id = np.argsort(self.ids)
         self._sorted_ids = self.ids[self._rows_by_id]
-        self.shard_of_row = np.load(index / "item_shards.npy")
-        self._export, self._index = export, index
 
     @cached_property
+    def _description(self) -> dict[str, Any]:
+        return dict(json.loads((self._index / "index.json").read_text()))
+
+    @property
     def training_run(self) -> str:
-        return str(json.loads((self._index / "index.json").read_text())["training_run"])
+        return str(self._description["training_run"])
+
+    def _is_after_export(self, write: Addition | AttributeChange) -> bool:
+        return position_of(write) > int(self._description.get("position", 0))
 
     @cached_property
-    def attributes(self) -> "dict[str, Column]":
-        from harness.attributes import read_columns  # Only filters need PyArrow.
+    def attributes(self) -> "list[dict[str, Column]]":
+        """Before any of `changes`, and after each."""
+        from harness.attributes import empty_columns, with_file  # Only filters need PyArrow.
 
-        return read_columns(self._export.attributes, self.rows, len(self.ids))
+        def rows_among(own: np.ndarray, ids: np.ndarray) -> np.ndarray:
+            return np.where(np.isin(ids, own), self.rows(ids), -1)
+
+        columns = empty_columns(self._export.attributes, len(self.ids))
+        columns = with_file(columns, self._export.attributes, partial(rows_among, self.ids[: self.catalog]))
+        for added in self._added:
+            if added.attributes:
+                columns = with_file(columns, added.attributes, partial(rows_among, added.ids))
+        versions = [columns]
+        for change in self.changes:
+            versions.append(with_file(versions[-1], change.attributes, self.rows))
+        return versions
 
     def rows(self, ids: np.ndarray) -> np.ndarray:
         """Each id's row in the export, or -1."""

@@ -35,9 +35,33 @@ class Takedown:
 
 
 @dataclass
+class Addition:
+    """One `items add`, or one call that adds, of these ids of an export. It has no position if it failed."""
+
+    training_run: str
+    export: str
+    ids: list[int]
+    started_ns: int
+    position: int | None = None
+    attributes: str = ""  # the Parquet file of theirs
+
+
+@dataclass
+class AttributeChange:
+    """One `items set`, likewise."""
+
+    attributes: str
+    started_ns: int
+    ended_ns: int = 0
+    position: int | None = None
+
+
+@dataclass
 class Timeline:
     publications: list[Publication] = field(default_factory=list)
     takedowns: list[Takedown] = field(default_factory=list)
+    additions: list[Addition] = field(default_factory=list)
+    changes: list[AttributeChange] = field(default_factory=list)
 
     def write(self, path: Path) -> None:
         path.write_text(json.dumps(asdict(self), indent=1))
@@ -48,6 +72,8 @@ class Timeline:
         return Timeline(
             [Publication(**entry) for entry in data["publications"]],
             [Takedown(**entry) for entry in data.get("takedowns", [])],
+            [Addition(**entry) for entry in data.get("additions", [])],
+            [AttributeChange(**entry) for entry in data.get("changes", [])],
         )
 
     def publication(self, generation: int) -> Publication | None:

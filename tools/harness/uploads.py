@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import time
 from pathlib import Path
 from tempfile import mkdtemp
 
@@ -9,31 +10,18 @@ import numpy as np
 
 from harness.cluster import Cluster
 from harness.export import Export
-
-
-def _mix(ids: np.ndarray) -> np.ndarray:
-    value = ids.astype(np.int64).view(np.uint64) + np.uint64(0x9E3779B97F4A7C15)
-    value = (value ^ (value >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
-    value = (value ^ (value >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
-    return np.asarray(value ^ (value >> np.uint64(31)))
-
-
-def home_shards(ids: np.ndarray, shards: int) -> np.ndarray:
-    """The shard of each added id, by the manual's formula."""
-    return np.array([value * shards >> 64 for value in _mix(ids).tolist()], np.uint16)
+from harness.item_log import home_shards, mix
+from harness.timeline import Addition
 
 
 def items_of(export: Export, ids: np.ndarray, directory: Path) -> Export:
     """The export's sealed rows of these ids, without its tower."""
-    known = np.load(export.ids)
-    order = np.argsort(known)
-    rows = order[np.searchsorted(known, ids, sorter=order)]
-    assert np.array_equal(known[rows], ids)
+    rows = export.rows_of(ids)
     directory.mkdir(parents=True)
     for name in ("item_vectors.npy", "item_ids.npy", "item_vectors.tags.npy"):
         np.save(directory / name, np.load(export.directory / name, mmap_mode="r")[rows])
     seal = json.loads((export.directory / "item_vectors.seal.json").read_text())
-    seal |= {"items": len(ids), "ids_digest": f"{int(_mix(ids).sum()):016x}"}
+    seal |= {"items": len(ids), "ids_digest": f"{int(mix(ids).sum()):016x}"}
     (directory / "item_vectors.seal.json").write_text(json.dumps(seal))
     for path in (export.directory / "training_run.txt", export.attributes):
         if path.exists():
@@ -54,8 +42,13 @@ def without(export: Export, ids: np.ndarray, directory: Path) -> Export:
 def add_items(cluster: Cluster, items: Export, *flags: object) -> int:
     """Returns the position."""
     files = ["--vectors", items.vectors, "--ids", items.ids, "--training-run", items.training_run]
-    files += ["--attributes", items.attributes] * items.attributes.exists()
-    return int(cluster.run("items add", *files, *flags).stdout.split()[-1])
+    entry = Addition(items.training_run, str(items.directory), np.load(items.ids).tolist(), time.time_ns())
+    if items.attributes.exists():
+        entry.attributes = str(items.attributes)
+        files += ["--attributes", items.attributes]
+    cluster.timeline.additions.append(entry)
+    entry.position = int(cluster.run("items add", *files, *flags).stdout.split()[-1])
+    return entry.position
 
 
 def judge_as_whole(cluster: Cluster, part: Export, whole: Export) -> None:

@@ -6,6 +6,7 @@ from genpin._filters import Cap, Condition
 from genpin._messages import Candidates, Refused, Request
 from genpin._seen import SeenFilter
 from genpin._string_ids import hash_catalog, hash_id
+from genpin._writer import LogState, Writer
 
 __all__ = [
     "AsyncClient",
@@ -13,9 +14,11 @@ __all__ = [
     "Cap",
     "Client",
     "Condition",
+    "LogState",
     "Refused",
     "Request",
     "SeenFilter",
+    "Writer",
     "hash_catalog",
     "hash_id",
 ]

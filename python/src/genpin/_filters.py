@@ -51,8 +51,12 @@ def _listed(name: str, values: Values | None) -> dict[str, list[Any]]:
 
 
 def _bound(value: float | datetime | None) -> float | None:
-    if value is None or isinstance(value, datetime):
-        return None if value is None else value.timestamp()
+    if value is None:
+        return None
+    if isinstance(value, datetime) and value.tzinfo:  # Without one it could be local time or UTC.
+        return value.timestamp()
+    if isinstance(value, datetime):
+        raise ValueError
     if float(value) != plain_value(value):  # such as text, NaN, or an integer that would be rounded
         raise ValueError
     return float(value)

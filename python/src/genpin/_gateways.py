@@ -62,6 +62,22 @@ def _adapt_to_gevent() -> None:
         importlib.import_module("grpc.experimental.gevent").init_gevent()
 
 
+def split_addresses(addresses: str | Sequence[str], role: str) -> list[str]:
+    listed = addresses.split(",") if isinstance(addresses, str) else addresses
+    if not (targets := [target.strip() for target in listed if target.strip()]):
+        raise ValueError(f"no {role} given: pass at least one host:port")
+    return targets
+
+
+def open_channel(api: Any, target: str, pems: list[bytes], options: dict[str, Any]) -> Any:
+    if api is grpc:
+        _adapt_to_gevent()
+    every = list((CHANNEL_OPTIONS | options).items())
+    if pems:
+        return api.secure_channel(target, grpc.ssl_channel_credentials(*pems), every)
+    return api.insecure_channel(target, every)
+
+
 class Gateway:
     def __init__(self, api: Any, target: str, address: str | None, pems: list[bytes], reserve: bool) -> None:
         """`api` is the module grpc or grpc.aio, whose channels have the same shape.
@@ -69,20 +85,14 @@ class Gateway:
         `address` is one of those of the name `target`. A `reserve` is the name itself, which gRPC looks up:
         it serves until the first look-up, and finds a new gateway when all that are known have gone.
         """
-        if api is grpc:
-            _adapt_to_gevent()
-        options = dict(CHANNEL_OPTIONS)
+        options: dict[str, Any] = {}
         if address:
             # The environment's rules for proxies go by name, so only the reserve follows them.
             options |= {"grpc.default_authority": target, "grpc.enable_http_proxy": 0}
             options |= {"grpc.ssl_target_name_override": target} if pems else {}
         if reserve:
             options["grpc.client_idle_timeout_ms"] = 5000  # which also forgets its addresses
-        if pems:
-            credentials = grpc.ssl_channel_credentials(*pems)
-            self.channel = api.secure_channel(address or target, credentials, list(options.items()))
-        else:
-            self.channel = api.insecure_channel(address or target, list(options.items()))
+        self.channel = open_channel(api, address or target, pems, options)
         self.unary = self.channel.unary_unary(
             "/genpin.v1.Candidates/GetCandidates",
             pb.CandidatesRequest.SerializeToString,
@@ -148,10 +158,7 @@ class Gateways:
     """Takes the gateways in turn. Thread-safe. Before the first call it starts nothing, and may fork."""
 
     def __init__(self, api: Any, addresses: str | Sequence[str], tls_dir: str | PathLike[str] | None) -> None:
-        listed = addresses.split(",") if isinstance(addresses, str) else addresses
-        self._targets = [target.strip() for target in listed if target.strip()]
-        if not self._targets:
-            raise ValueError("no gateway given: pass at least one host:port")
+        self._targets = split_addresses(addresses, "gateway")
         self._api, self._tls = api, None if tls_dir is None else TlsFiles(Path(tls_dir))
         self._names = Names(self._targets)
         self._named: dict[str, frozenset[str]] | None = None  # as of the last refresh

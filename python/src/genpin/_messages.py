@@ -103,7 +103,7 @@ _FIELDS: dict[str, tuple[Callable[[Any], Any], str]] = {
     "filter": (
         encode_filter,
         "a list of Conditions, whose lists hold strings or 64-bit integers, whose any_of is not empty, "
-        "and whose min and max are datetimes or numbers that a float holds exactly",
+        "and whose min and max are datetimes with a zone, or numbers that a float holds exactly",
     ),
     "min_position": (plain_value, "a whole number"),
     "cap": (encode_cap, "a Cap with a whole number"),

@@ -19,6 +19,7 @@ struct LoadFlags {
   LoadOptions options;
   Path requests;
   uint32_t timeout_ms = 0;
+  uint64_t min_position = 0;
   bool unary = false;
   bool http = false;
   bool json = false;
@@ -41,8 +42,9 @@ absl::Status Print(const pb::LoadSummary& summary, bool as_json) {
 absl::Status Load(LoadFlags& flags) {
   ASSIGN_OR_RETURN(const ClientTarget target, flags.target());
   ASSIGN_OR_RETURN(auto requests, ReadRequests(flags.requests));
-  if (flags.timeout_ms != 0) {
-    for (v1::CandidatesRequest& request : requests) request.set_timeout_ms(flags.timeout_ms);
+  for (v1::CandidatesRequest& request : requests) {
+    if (flags.timeout_ms != 0) request.set_timeout_ms(flags.timeout_ms);
+    request.set_min_position(std::max(request.min_position(), flags.min_position));
   }
   LoadOptions& options = flags.options;
   options.gateways = flags.http ? target.http : target.grpc;
@@ -73,6 +75,8 @@ void AddLoad(CLI::App& app) {
   command
       .add_option("--timeout-ms", flags->timeout_ms, "Every request's deadline, in place of its own or 1000")
       ->check(CLI::Range(1, 1000));
+  command.add_option("--min-position", flags->min_position,
+                     "The least position of the item log that answers cover");
   CLI::Option* unary =
       command.add_flag("--unary", flags->unary, "Make unary gRPC calls instead of streaming");
   command.add_flag("--http", flags->http, "Post JSON instead of streaming")->excludes(unary);

@@ -81,6 +81,7 @@ absl::StatusOr<v1::CandidatesRequest> RequestOf(const QueryFlags& flags) {
 
 void PrintTable(const v1::CandidatesResponse& response) {
   std::cout << "generation " << response.generation();
+  if (response.position() > 0) std::cout << ", position " << response.position();
   if (response.partial())
     std::cout << ", partial: missing shards " << absl::StrJoin(response.missing_shards(), ", ");
   std::cout << absl::StrFormat("\n%4s  %20s  %s\n", "rank", "item", "score");

@@ -1,0 +1,95 @@
+"""Measure what filters, caps and Bloom filters cost, or check them through a rollout and lost shards."""
+
+import argparse
+import json
+import time
+from collections.abc import Callable, Iterable
+from functools import partial
+from pathlib import Path
+
+from pyarrow import parquet
+
+from harness.attribute_workload import Fields, Filters, cap
+from harness.benchmark import Benchmark, add_flags, say
+from harness.checker import check_load
+from harness.cluster import Cluster
+from harness.seen_workload import with_seen
+
+USERS = 500
+SEEN = 20_000
+
+
+def written(cluster: Cluster, requests: Iterable[Fields]) -> Path:
+    path = cluster.directory / "requests.jsonl"
+    path.write_text("".join(json.dumps(request) + "\n" for request in requests))
+    return path
+
+
+def measure(benchmark: Benchmark, cluster: Cluster, flags: argparse.Namespace) -> None:
+    export = benchmark.exports[0]
+    filters = Filters(parquet.read_table(export.attributes), benchmark.seed)
+    kinds: dict[str, Callable[[], Fields]] = {
+        "plain": dict,
+        **filters.kinds,
+        "cap": partial(cap, "creator", 3),
+    }
+    traffic = {name: [user | draw() for user in export.first_requests(USERS)] for name, draw in kinds.items()}
+    traffic["seen"] = list(with_seen(export, USERS, SEEN))
+    for interface in flags.interfaces.split(","):
+        plain_us = 0.0
+        for name in ["plain", *(flags.kinds or list(traffic)[1:]), "plain"]:
+            more = [
+                "--requests",
+                written(cluster, traffic[name]),
+                *[f"--{interface}"] * (interface != "stream"),
+            ]
+            run = benchmark.run(cluster, flags.rate, flags.seconds, sample=50, flags=more)
+            check_load(cluster, run.load).require_pass()
+            plain_us = plain_us or sum(run.cpu_us.values())
+            say(
+                f"{interface}, {name}: {sum(run.cpu_us.values()) / plain_us:.2f} of plain; {run}; "
+                f"gateway {run.cpu_us['gateway']:.0f} us, client {run.summary['generator_cpu_us']:.0f} us"
+            )
+
+
+def check(benchmark: Benchmark, cluster: Cluster, flags: argparse.Namespace) -> None:
+    """A third of the time each: the first generation, the second, and the second with shards lost."""
+    first, second = benchmark.exports
+    requests = list(map(json.loads, first.filtered_requests.read_text().splitlines()))
+    for number, user in enumerate([*with_seen(first, USERS, SEEN), *with_seen(second, USERS, SEEN)]):
+        requests[number] = (requests[number] if number % 2 else {}) | user
+    third = flags.check / flags.rate / 3
+    more = "--requests", written(cluster, requests), "--sample", 2 * flags.check
+    load = benchmark.start_load(cluster, flags.rate, 3600, *more)
+    cluster.wait_for_traffic(load)
+    time.sleep(third)
+    cluster.publish(second)
+    time.sleep(third)
+    cluster.kill(*cluster.nodes("replica", shard=0))
+    time.sleep(third)
+    load.stop()
+    say(str({name: load.summary()[name] for name in ("sent", "complete", "partial", "refusals")}))
+    audits = (cluster.total("gateway", f"genpin_{name}_total") for name in ("audited", "answers_under_floor"))
+    say("The gateways audited {:.0f} answers, and found {:.0f} under the floor.".format(*audits))
+    cluster.down()
+    say(str(check_load(cluster, load).require_pass()))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    add_flags(parser)
+    parser.add_argument("kinds", nargs="*", help="of Filters, or cap or seen; by default all")
+    parser.add_argument("--seconds", type=int, default=4)
+    parser.add_argument("--rate", type=int, default=10_000)
+    parser.add_argument("--interfaces", default="stream", help="of stream, unary and http, with commas")
+    parser.add_argument(
+        "--check", type=int, metavar="ANSWERS", help="check at least so many, and time nothing"
+    )
+    flags = parser.parse_args()
+    benchmark = Benchmark(flags, attributes=True)
+    with benchmark.cluster() as cluster:
+        (check if flags.check else measure)(benchmark, cluster, flags)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,250 @@
+"""The client of the service Items."""
+
+import itertools
+import json
+import threading
+import time
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
+from os import PathLike
+from pathlib import Path
+from typing import Any
+
+import grpc
+import numpy as np
+from numpy.typing import ArrayLike
+
+from genpin import _forks
+from genpin._attribute_values import Attributes, encode_attributes
+from genpin._exchange import MESSAGE_BYTES
+from genpin._gateways import GATEWAY_FAULTS, REFRESH_SECONDS, open_channel, split_addresses
+from genpin._messages import Refused, decode_error
+from genpin._models import as_array
+from genpin._rows import Rows, as_ids
+from genpin._tls_files import TlsFiles
+from genpin.v1 import items_pb2 as pb
+
+# Seconds after which a silent controller is given up for another. A change of attributes waits for its fence.
+PATIENCE, FENCE_PATIENCE = 10.0, 30.0
+LONGEST_PAUSE = 1.0
+GAP_BATCH = 4096
+
+# From a training run and ids to their rows by that run's item tower, and their attributes.
+Embed = Callable[[str, np.ndarray], Rows | tuple[Rows, Attributes | None]]
+
+
+@dataclass(frozen=True)
+class LogState:
+    position: int
+    runs: list[str]  # that take items: the next two, and the rollback targets
+    serving: str | None
+    staged: str | None
+
+    @property
+    def live_runs(self) -> list[str]:
+        """Those that need each upload."""
+        return list(dict.fromkeys(run for run in (self.serving, self.staged) if run))
+
+
+def _decode(state: pb.ItemLogState) -> LogState:
+    serving = next((run.name for run in state.runs if run.serving), None)
+    staged = next((run.name for run in state.runs if run.staged), None)
+    return LogState(state.position, [run.name for run in state.runs], serving, staged)
+
+
+def _pieces(request_for: Callable[[slice], Any], first: int, end: int) -> Iterator[Any]:
+    """Requests for these rows, of which each fits in a message."""
+    request = request_for(slice(first, end))
+    if request.ByteSize() <= MESSAGE_BYTES or end - first == 1:
+        yield request
+    else:
+        yield from _pieces(request_for, first, (first + end) // 2)
+        yield from _pieces(request_for, (first + end) // 2, end)
+
+
+def _columns(cells: dict[str, list[pb.AttributeValue]], rows: slice) -> list[pb.AttributeColumn]:
+    return [pb.AttributeColumn(name=name, values=values[rows]) for name, values in cells.items()]
+
+
+class Writer:
+    """Adds items, and changes attributes. Thread-safe. Any call may raise Refused, and is safe to repeat."""
+
+    def __init__(
+        self,
+        controllers: str | Sequence[str],
+        *,
+        tls_dir: str | PathLike[str] | None = None,
+        timeout: float = 60,
+    ) -> None:
+        """`controllers` are the addresses of their --items-listen. `timeout` covers one message's retries."""
+        self._addresses = split_addresses(controllers, "controller")
+        self._tls = None if tls_dir is None else TlsFiles(Path(tls_dir))
+        self._timeout = timeout
+        self._lock, self._channels = threading.Lock(), dict[str, Any]()
+        self._turn, self._refreshed, self._closed = 0, 0.0, False
+
+    @classmethod
+    def local(cls, directory: str | PathLike[str], *, timeout: float = 60) -> "Writer":
+        """Connects to the cluster that `genpin cluster up --dir DIRECTORY` started."""
+        cluster = json.loads((Path(directory) / "cluster.json").read_text())
+        controllers = [node["grpc"] for node in cluster["nodes"] if node["role"] == "controller"]
+        tls_dir = Path(cluster["certs"]) / "writer" if cluster.get("certs") else None
+        return cls(controllers, tls_dir=tls_dir, timeout=timeout)
+
+    def state(self) -> LogState:
+        return self._call("GetState", pb.GetStateRequest(), PATIENCE)
+
+    def upload(self, item_ids: ArrayLike, embed: Embed) -> int:
+        """Adds items to the serving run and to a staged one, even one that comes meanwhile.
+
+        Returns a position of the log by which all of that is durable.
+        """
+        ids, state, done = as_ids(item_ids), self.state(), set[str]()
+        if not state.live_runs:
+            raise Refused(grpc.StatusCode.FAILED_PRECONDITION, "nothing is published, so no run takes items")
+        while run := next((run for run in state.live_runs if run not in done), None):
+            state = self._add_embedded(run, ids, embed)
+            done.add(run)
+        return state.position
+
+    def fill_gaps(self, embed: Embed) -> int:
+        """Gives the serving and the staged run what was added to any other run, and returns how many items.
+
+        Call it every few seconds. That ends a hold for `fresh-gap`, and makes up for a rollback.
+        """
+        state, filled = self.state(), 0
+        for run, other in itertools.product(state.live_runs, state.runs):
+            ids = self.missing(run, from_run=other) if run != other else as_ids([])
+            for first in range(0, len(ids), GAP_BATCH):
+                self._add_embedded(run, ids[first : first + GAP_BATCH], embed)
+            filled += len(ids)
+        return filled
+
+    def add(self, training_run: str, rows: Rows, attributes: Attributes | None = None) -> LogState:
+        """Adds sealed rows to one run, and returns once they are durable."""
+        return self._add(training_run, rows.ids, rows.vectors, rows.tags, attributes)
+
+    def add_unsealed(
+        self, training_run: str, item_ids: ArrayLike, vectors: ArrayLike, attributes: Attributes | None = None
+    ) -> LogState:
+        """The same, though nothing proves that the vectors are that run's."""
+        return self._add(training_run, as_ids(item_ids), as_array(vectors), None, attributes)
+
+    def set_attributes(self, item_ids: ArrayLike, attributes: Attributes) -> LogState:
+        """Returns once no response goes by an old value, after about 7 s. None clears a value."""
+        ids = as_ids(item_ids)
+        cells = encode_attributes(attributes, ids)
+
+        def request_for(rows: slice) -> pb.SetAttributesRequest:
+            return pb.SetAttributesRequest(item_ids=ids[rows].tolist(), attributes=_columns(cells, rows))
+
+        return self._write("SetAttributes", request_for, len(ids), 8, FENCE_PATIENCE)
+
+    def missing(self, training_run: str, from_run: str = "") -> np.ndarray:
+        """The ids that this run lacks, of those that were added to another, or else to the serving one."""
+        request = pb.ListMissingRequest(training_run=training_run, from_run=from_run).SerializeToString()
+
+        def read(channel: Any, seconds: float) -> np.ndarray:
+            send = channel.unary_stream("/genpin.v1.Items/ListMissing", bytes, pb.ItemIds.FromString)
+            return np.array(
+                [item for some in send(request, timeout=seconds) for item in some.item_ids], np.int64
+            )
+
+        return np.asarray(self._retry(read, self._timeout))
+
+    def close(self) -> None:
+        with self._lock:
+            channels, self._channels, self._closed = self._channels, {}, True
+        for channel in () if _forks.was_forked() else channels.values():
+            channel.close()
+
+    def __enter__(self) -> "Writer":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def _add_embedded(self, run: str, ids: np.ndarray, embed: Embed) -> LogState:
+        """A run that has been aborted meanwhile needs nothing."""
+        embedded = embed(run, ids.copy())
+        rows, attributes = (embedded, None) if isinstance(embedded, Rows) else embedded
+        if not np.array_equal(rows.ids, ids):
+            raise ValueError("embed must return the rows of the ids that it is given, in their order")
+        try:
+            return self.add(run, rows, attributes)
+        except Refused:
+            if run in (state := self.state()).runs or not state.live_runs:
+                raise
+            return state
+
+    def _add(
+        self,
+        run: str,
+        ids: np.ndarray,
+        vectors: np.ndarray,
+        tags: np.ndarray | None,
+        attributes: Attributes | None,
+    ) -> LogState:
+        if vectors.dtype.kind != "f" or vectors.ndim != 2 or len(vectors) != len(ids):
+            raise ValueError(
+                f"{len(ids)} ids got {vectors.dtype} of shape {vectors.shape}: give a row of floats for each"
+            )
+        cells = encode_attributes(attributes, ids)
+
+        def request_for(rows: slice) -> pb.AddItemsRequest:
+            return pb.AddItemsRequest(
+                training_run=run,
+                item_ids=ids[rows].tolist(),
+                vectors=vectors[rows].ravel().tolist(),
+                tags=[] if tags is None else tags[rows].tolist(),
+                unsealed=tags is None,
+                attributes=_columns(cells, rows),
+            )
+
+        return self._write("AddItems", request_for, len(ids), 4 * vectors.shape[1] + 16, PATIENCE)
+
+    def _write(
+        self, method: str, request_for: Callable[[slice], Any], rows: int, row_bytes: int, patience: float
+    ) -> LogState:
+        """`row_bytes` are those without attributes, for which a message leaves as much room again."""
+        state, step = None, max(1, MESSAGE_BYTES // (2 * row_bytes))
+        for first in range(0, rows, step):
+            for request in _pieces(request_for, first, min(first + step, rows)):
+                state = self._call(method, request, patience)
+        return state or self.state()
+
+    def _call(self, method: str, request: Any, patience: float) -> LogState:
+        sent = request.SerializeToString()
+
+        def call(channel: Any, seconds: float) -> Any:
+            send = channel.unary_unary(f"/genpin.v1.Items/{method}", bytes, pb.ItemLogState.FromString)
+            return send(sent, timeout=seconds)
+
+        return _decode(self._retry(call, patience))
+
+    def _retry(self, call: Callable[[Any, float], Any], patience: float) -> Any:
+        """Stays with a controller for as long as it answers."""
+        deadline, pause = time.monotonic() + self._timeout, 0.01
+        while True:
+            turn = self._turn
+            try:
+                return call(self._channel(turn), min(patience, deadline - time.monotonic()))
+            except grpc.RpcError as error:
+                if error.code() not in GATEWAY_FAULTS or time.monotonic() + pause >= deadline:
+                    raise decode_error(error) from None
+            self._turn = turn + 1
+            time.sleep(pause)
+            pause = min(2 * pause, LONGEST_PAUSE)
+
+    def _channel(self, turn: int) -> Any:
+        _forks.claim_grpc()
+        address = self._addresses[turn % len(self._addresses)]
+        with self._lock:
+            if self._closed:
+                raise Refused(grpc.StatusCode.CANCELLED, "the writer was closed")
+            if self._tls and time.monotonic() > self._refreshed + REFRESH_SECONDS:
+                self._refreshed = time.monotonic()
+                self._channels = {} if self._tls.reread() else self._channels  # Open calls keep theirs.
+            if address not in self._channels:
+                self._channels[address] = open_channel(grpc, address, self._tls.pems if self._tls else [], {})
+            return self._channels[address]

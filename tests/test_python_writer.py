@@ -1,0 +1,132 @@
+"""The Python writer against a controller whose answers the test decides."""
+
+from concurrent.futures import ThreadPoolExecutor
+from datetime import date, timedelta
+
+import grpc
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from genpin import Refused, Writer, seal
+from genpin._attribute_values import encode_attributes
+from genpin.v1 import items_pb2 as pb
+
+
+class Controller:
+    """`on_add(context)` may change `runs`, or abort the call."""
+
+    def __init__(self):
+        self.runs, self.added, self.on_add = (
+            [pb.TrainingRun(name="old", serving=True)],
+            [],
+            lambda context: None,
+        )
+        methods = {
+            "AddItems": grpc.unary_unary_rpc_method_handler(self.add, pb.AddItemsRequest.FromString),
+            "GetState": grpc.unary_unary_rpc_method_handler(self.state),
+        }
+        handler = grpc.method_handlers_generic_handler("genpin.v1.Items", methods)
+        self.server = grpc.server(ThreadPoolExecutor(2), [handler])
+        self.address = f"127.0.0.1:{self.server.add_insecure_port('127.0.0.1:0')}"
+        self.server.start()
+
+    def state(self, *_):
+        return pb.ItemLogState(position=len(self.added), runs=self.runs).SerializeToString()
+
+    def add(self, request, context):
+        self.on_add(context)
+        self.added.append(request)
+        return self.state()
+
+
+@pytest.fixture
+def controllers():
+    both = Controller(), Controller()
+    yield both
+    for each in both:
+        each.server.stop(None)
+
+
+@pytest.fixture
+def writer(controllers):
+    with Writer([each.address for each in controllers]) as writer:
+        yield writer
+
+
+def embed(run, ids):
+    return next(
+        seal.embed_rows([np.array(len(run))], [ids], lambda _, ids: np.ones((len(ids), 2), np.float32))
+    )
+
+
+def test_an_upload_reaches_a_run_that_is_staged_meanwhile(controllers, writer):
+    own = controllers[0]
+    own.on_add = lambda _: own.runs.extend(
+        [pb.TrainingRun(name="newer", staged=True), pb.TrainingRun(name="x")]
+    )
+    assert writer.upload([7], embed) == 2
+    assert [(each.training_run, *each.tags) for each in own.added] == [
+        (run, *embed(run, [7]).tags) for run in ("old", "newer")
+    ]
+
+
+def test_a_run_that_is_aborted_meanwhile_fails_no_upload_but_a_refusal_does(controllers, writer):
+    own = controllers[0]
+    own.runs.append(pb.TrainingRun(name="newer", staged=True))
+
+    def abort(context):
+        if own.added:
+            del own.runs[1:]
+            context.abort(grpc.StatusCode.FAILED_PRECONDITION, "scripted")
+
+    own.on_add = abort
+    assert writer.upload([7], embed) == 1
+    with pytest.raises(Refused, match="scripted"):
+        writer.upload([8], embed)
+
+
+def test_a_large_call_is_split_and_goes_on_at_another_controller(controllers, writer):
+    first, second = controllers
+    first.on_add = lambda context: first.added and context.abort(grpc.StatusCode.UNAVAILABLE, "scripted")
+    ids = np.arange(9000)
+    writer.add_unsealed("old", ids, np.zeros((9000, 128), np.float16), {"text": [f"{n:900}" for n in ids]})
+    sent = first.added + second.added
+    assert (len(first.added), [item for each in sent for item in each.item_ids]) == (1, ids.tolist())
+    assert [int(value.strings[0]) for each in sent for value in each.attributes[0].values] == ids.tolist()
+
+
+@pytest.mark.parametrize(
+    ("column", "sent"),
+    [
+        (np.array([12, np.nan]), {"ints": [12]}),
+        ([np.float32(0.5), None], {"floats": [0.5]}),
+        ([np.True_, []], {"ints": [1]}),
+        ([2**64 - 1, None], {"ints": [-1]}),
+        (["DE", None], {"strings": ["DE"]}),
+        ([np.array(["DE", None]), set()], {"strings": ["DE"]}),
+        (np.array(["1970-01-02T00:00:00.5", "NaT"], "M8[ns]"), {"floats": [86_400.5]}),
+        ([date(1970, 1, 2), None], {"ints": [86_400]}),
+        ([timedelta(minutes=1), None], {"ints": [60]}),
+    ],
+)
+def test_cells_are_sent_as_parquet_would_have_them(column, sent):
+    assert encode_attributes({"a": column}, np.arange(2)) == {
+        "a": [pb.AttributeValue(**sent), pb.AttributeValue()]
+    }
+
+
+@pytest.mark.parametrize(
+    "attributes",
+    [
+        {"a": "DE"},
+        {"a": [1]},
+        {"a": {1, 2}},
+        {"a": [b"x", b"y"]},
+        {"a": [["x", 1], []]},
+        pa.table({"item_id": [1, 0]}),
+    ],
+)
+def test_attributes_that_could_reach_the_wrong_item_or_value_are_refused(attributes):
+    with pytest.raises(ValueError, match="the attribute"):
+        encode_attributes(attributes, np.arange(2))
