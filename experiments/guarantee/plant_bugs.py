@@ -29,7 +29,6 @@ BUGS = [
     ("a look's bars one level off", "codes/look_plan.cc", "kLooks[look], first,", "kLooks[look], first + 1,"),
     ("a tile's level one too high", "codes/visits.h", "* kStepsPerE) + 1;", "* kStepsPerE) - 2;"),
     ("no union over looks", "scan/scan_job.cc", "1 : kAnyLookShare", "1 : 1"),
-    ("a further round as the first", "plan/search_batch.cc", "Caution::kAnyLook);", "Caution::kFirstRound);"),
     (
         "looks that follow the hits",
         "scan/itinerary.cc",
@@ -56,18 +55,48 @@ BUGS = [
     ("no allowance for a row's rounding", "codes/row_kernels.cc", "tile.error", "0.F"),
     ("no allowance for the query's", "codes/row_kernels.cc", "tile.longest", "0.F"),
     ("no allowance for float32", "scan/itinerary.cc", " + run.score_error", ""),
-    ("short answers accepted", "plan/search_batch.cc", "hits.size() >= search.wanted()", "!hits.empty()"),
     (
-        "a reply's limit ignored",
-        "plan/search_batch.cc",
-        "std::max(threshold, ConsumeHits(reply, hits))",
-        "(ConsumeHits(reply, hits), search.threshold)",
+        "rounds: a further one as the first",
+        "plan/query_search.cc",
+        "kExact) caution_ = Caution::kAnyLook",
+        "kExact) {}",
     ),
+    (
+        "rounds: short answers accepted",
+        "plan/query_search.cc",
+        "hits.size() < wanted()) {",
+        "hits.empty()) {",
+    ),
+    (
+        "rounds: a reply's limit ignored",
+        "plan/search_batch.cc",
+        "std::max(extent.threshold,",
+        "std::min(extent.threshold,",
+    ),
+    ("rounds: no tally", "plan/query_search.cc", " || !certificate.Tallies()", ""),
+    (
+        "rounds: all groups tallied",
+        "plan/query_search.cc",
+        "searcher.GroupsIn(shards);",
+        "searcher.GroupsIn(4);",
+    ),
+    ("rounds: any depth accepted", "plan/query_search.cc", "!certificate.Shallow() || ", ""),
+    ("rounds: one share for all", "plan/query_search.cc", "most_head_ /= 2", "most_head_ /= 1"),
+    ("rounds: a threshold after exclusions", "plan/query_search.cc", "prepared, false)", "prepared, true)"),
+    ("rounds: exclusions not tallied", "plan/query_search.cc", "certificate.PassOver(hit);", ""),
+    ("rounds: no imagined items", "plan/certificate.cc", "[terms.worst] = fatal_", "[terms.worst] = 0"),
+    (
+        "rounds: any number of spares",
+        "plan/certificate.cc",
+        "spares_suffice_ = false",
+        "spares_suffice_ = true",
+    ),
+    ("rounds: a bound without its tail", "plan/loss_bound.cc", "at_most = left_out_", "at_most = 0"),
 ]
 
 
 def failing_test(tree: Path) -> str | None:
-    for program in ("scan_test", "codes_test", "fit_test"):
+    for program in ("scan_test", "codes_test", "plan_test", "fit_test"):
         subprocess.run([tree / "dev", "build", program], check=True, stdout=subprocess.DEVNULL)
         command: list[Path | str] = [tree / "build/bin" / program, "--gtest_fail_fast"]
         result = subprocess.run(command, capture_output=True, text=True, timeout=600)

@@ -75,6 +75,17 @@ TEST_F(RoundsTest, TheTallyGoesByTheGroupsThatAnswered) {
   EXPECT_THAT(Play(other, some_at_risk, {0, 1}).setbacks, ElementsAre(0, 0, 1, 0));
 }
 
+TEST_F(RoundsTest, ExcludedHitsAreTalliedToo) {
+  const std::vector<int64_t> answer = Index().Search({&query_, 1})[0].ids;
+  const Query query{query_.vector, 200, std::span(answer).first(15)};
+  const auto excluded_at_risk = [&](std::vector<Hit>& hits, Extent&) {
+    for (Hit& hit : hits)
+      hit.chance = std::ranges::count(query.excluded, hit.id) > 0 ? CodeOfChance(0.05) : kNoChance;
+  };
+  SearchBatch batch(*Index().search.searcher, {&query, 1}, nullptr);
+  EXPECT_THAT(Play(batch, excluded_at_risk).setbacks, ElementsAre(0, 0, 1, 0));
+}
+
 TEST_F(RoundsTest, TooFewGroupsInReachTakeStrictBarsAtOnce) {
   EXPECT_EQ(HeaderOf(batch_.Plan(2)).caution, Caution::kAnyLook);
 }
