@@ -15,8 +15,6 @@ namespace genpin {
 namespace {
 
 constexpr size_t kSieve = LossDraws::kSieve;
-// A hit that could not be lost then states 3.7e-6, at which the tally admits a whole answer.
-constexpr uint64_t kDraws = 10'000'000;
 // A tile may take the shape that suits so much less depth than its deepest item needs.
 constexpr int kShapeLag = 12;
 // Of a pair that passes a look, in lines.

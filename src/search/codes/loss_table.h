@@ -24,6 +24,8 @@ namespace genpin {
 // It may always pass more items than these tests do.
 struct alignas(64) LossTable {
   using ByDepth = std::array<uint8_t, kDepths>;
+  // No chance under 37 in so many can be stated, and the tally must admit a whole answer at that.
+  static constexpr uint64_t kDraws = 10'000'000;
 
   // Over 128 dimensions, the first call for one takes two minutes or more of CPU. So an index stores
   // the result.

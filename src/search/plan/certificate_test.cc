@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "search/codes/loss_table.h"
+
 namespace genpin {
 namespace {
 
@@ -76,6 +78,11 @@ TEST(Certificate, FewerGroupsOrUnknownChancesFailIt) {
   terms = kLoose;
   terms.passed_over = 1;
   EXPECT_FALSE(Of(terms, {{200}}).Tallies());
+}
+
+TEST(Certificate, AWholeAnswerPassesAtTheLeastChanceOfADrawnTable) {
+  const ChanceCode least = CodeOfChance(LossDraws{.draws = LossTable::kDraws}.UpperChance(0));
+  EXPECT_TRUE(Of(kLoose, {{200, least}}, 200, 1).Tallies());
 }
 
 TEST(Certificate, ALongerAnswerBearsMore) {

@@ -83,6 +83,12 @@ TEST(LossBound, IsAMixtureOfBinomialsAtFullSize) {
   }
 }
 
+TEST(LossBound, WhatItLeavesOutOnlyRaisesIt) {
+  ChanceCounts counts{};
+  std::fill(counts.begin() + 60, counts.begin() + 250, 1);
+  for (const uint32_t fatal : {26, 101}) EXPECT_GT(LossBound(counts, fatal, 64), 0);
+}
+
 // Copies in a stratum go to distinct groups, and each group then fails for all of its copies at once.
 TEST(LossBound, CoversCopiesThatAreDealtByAShuffle) {
   constexpr uint32_t kGroups = 8;
