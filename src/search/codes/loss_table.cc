@@ -41,7 +41,7 @@ void SetStarts(const LossDraws& draws, size_t test, LossTable::ByDepth& starts) 
 }
 
 LossTable Make(size_t dim) {
-  if (RotatedDim(dim) > 128) return LossTable::From(LossDraws::Draw(dim, kDraws, RotatedDim(dim)));
+  if (RotatedDim(dim) > 128) return LossTable::From(LossDraws::Draw(dim, LossTable::kDraws, RotatedDim(dim)));
   std::string bytes;
   CHECK(absl::Base64Unescape(kLossTable128, &bytes));
   return LossTable::Parse(bytes).value();
