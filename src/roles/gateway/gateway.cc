@@ -11,7 +11,7 @@
 #include "io/tls/asio.h"
 #include "roles/gateway/api/frontend.h"
 #include "roles/gateway/generation.h"
-#include "roles/gateway/overload/door.h"
+#include "roles/gateway/overload/port_shedder.h"
 #include "roles/gateway/request/request_path.h"
 #include "roles/gateway/trial/live_trial.h"
 #include "roles/node/loading/memory.h"
@@ -31,9 +31,9 @@ constexpr Duration kRoomInterval = std::chrono::milliseconds(100);
 size_t LaneCount() { return std::min<size_t>((CoreCount() + 7) / 8, 4); }
 
 // Of the calling thread, which is one of a port's.
-Door& ThreadDoor() {
-  thread_local Door door;
-  return door;
+PortShedder& ThreadShedder() {
+  thread_local PortShedder shedder;
+  return shedder;
 }
 
 // An intake, and the path that its requests take.
@@ -85,7 +85,7 @@ class Pipeline final : public CandidateSource {
 
   absl::Status Screen(const Unparsed& message) override {
     const Instant now = BootClock::now();
-    const bool admitted = ThreadDoor().Admit(message, now);
+    const bool admitted = ThreadShedder().Admit(message, now);
     if (!message.single) return absl::OkStatus();
     absl::Status why = WhyTooLate(std::min(message.deadline, message.arrived + node_.request_life()), now);
     if (why.ok() && (!admitted || ordinary_.intake.Refuses(message.sender, now - message.arrived)))
@@ -143,7 +143,7 @@ class Pipeline final : public CandidateSource {
     for (const v1::CandidatesRequest* request : call->requests()) {
       Ticket ticket(call, request, life);
       ticket.work = std::max(ticket.work, price);
-      ThreadDoor().NoteLife(ticket.deadline - call->arrived);
+      ThreadShedder().NoteLife(ticket.deadline - call->arrived);
       tickets[all_costly || ticket.costly ? 1 : 0].push_back(std::move(ticket));
     }
     ordinary.intake.Add(std::move(tickets[0]));

@@ -1,4 +1,4 @@
-#include "roles/gateway/overload/door.h"
+#include "roles/gateway/overload/port_shedder.h"
 
 #include <gtest/gtest.h>
 
@@ -27,10 +27,10 @@ class Port {
       if (step % 10 == 0) queue_.push_back({.sender = {2, 0}, .arrived = now_});
       if (step % stride != 0) continue;
       for (int left = 50 * stride; left > 0 && !queue_.empty(); queue_.pop_front()) {
-        const bool admitted = door_.Admit(queue_.front(), now_);
+        const bool admitted = shedder_.Admit(queue_.front(), now_);
         left -= admitted ? 10 : 1;
         cpu_seconds_ += (admitted ? 10 : 1) * cost;
-        if (admitted) door_.NoteLife(life_);
+        if (admitted) shedder_.NoteLife(life_);
         counts.prompt += admitted && now_ - queue_.front().arrived <= 20ms ? 1 : 0;
         counts.refused += admitted ? 0 : 1;
         EXPECT_TRUE(admitted || queue_.front().sender.machine == 1);
@@ -49,10 +49,10 @@ class Port {
   double cpu_seconds_ = 0;
   uint64_t connections_ = 0;
   std::deque<Unparsed> queue_;
-  Door door_{[this] { return cpu_seconds_; }};
+  PortShedder shedder_{[this] { return cpu_seconds_; }};
 };
 
-TEST(Door, KeepsMostOfTheRateUnderOverloadAndRecovers) {
+TEST(PortShedder, KeepsMostOfTheRateUnderOverloadAndRecovers) {
   for (const Duration life : {50ms, 1000ms}) {
     for (const int rate : {6, 8, 15}) {
       Port port(life);
@@ -64,35 +64,35 @@ TEST(Door, KeepsMostOfTheRateUnderOverloadAndRecovers) {
   }
 }
 
-TEST(Door, ABacklogThatDrainsInTimeIsNotRefused) {
+TEST(PortShedder, ABacklogThatDrainsInTimeIsNotRefused) {
   Port port(1s);
   port.Run(1000, 4);
   port.Stall(600, 4);
   EXPECT_EQ(port.Run(5000, 4).refused, 0);
 }
 
-TEST(Door, ABacklogThatIsPastSavingMakesWay) {
+TEST(PortShedder, ABacklogThatIsPastSavingMakesWay) {
   Port port(50ms);
   port.Run(1000, 4);
   port.Stall(200, 4);
   EXPECT_GT(port.Run(1000, 4).prompt, 0.8 * 4 * 1000);
 }
 
-TEST(Door, SmallMessagesPassHoweverLongLargeOnesAreRefused) {
+TEST(PortShedder, SmallMessagesPassHoweverLongLargeOnesAreRefused) {
   double cpu_seconds = 0;
-  Door door([&] { return cpu_seconds; });
+  PortShedder shedder([&] { return cpu_seconds; });
   Instant now = BootClock::now();
   int large_refused = 0;
   for (uint64_t turn = 0; turn < 200; ++turn, now += 20ms, cpu_seconds += 0.01) {
     const Unparsed large{.sender = {1, 1 + (turn % 20)}, .arrived = now - 500ms, .bytes = 4 << 20};
-    large_refused += door.Admit(large, now) ? 0 : 1;
+    large_refused += shedder.Admit(large, now) ? 0 : 1;
     for (int i = 0; i < 3; ++i)
-      ASSERT_TRUE(door.Admit({.sender = {1, 0}, .arrived = now - 10ms}, now)) << turn;
+      ASSERT_TRUE(shedder.Admit({.sender = {1, 0}, .arrived = now - 10ms}, now)) << turn;
   }
   EXPECT_GT(large_refused, 150);
 }
 
-TEST(Door, AThreadThatWaitsForACoreRefusesNothing) {
+TEST(PortShedder, AThreadThatWaitsForACoreRefusesNothing) {
   Port port(1s);
   port.cost = 2e-6;
   EXPECT_EQ(port.Run(5000, 4, 150).refused, 0);

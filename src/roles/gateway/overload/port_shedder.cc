@@ -1,4 +1,4 @@
-#include "roles/gateway/overload/door.h"
+#include "roles/gateway/overload/port_shedder.h"
 
 #include <algorithm>
 #include <utility>
@@ -34,7 +34,7 @@ constexpr double kNegligible = 0.01;
 
 }  // namespace
 
-bool Door::Admit(const Unparsed& message, Instant now) {
+bool PortShedder::Admit(const Unparsed& message, Instant now) {
   if (now >= period_.began + kPeriod) Judge(now);
   const double work = 1 + (static_cast<double>(message.bytes) / kBytesInUnit);
   const Duration age = now - message.arrived;
@@ -48,12 +48,12 @@ bool Door::Admit(const Unparsed& message, Instant now) {
   return !refused;
 }
 
-void Door::NoteLife(Duration life) {
+void PortShedder::NoteLife(Duration life) {
   period_.lives += life;
   ++period_.requests;
 }
 
-void Door::Judge(Instant now) {
+void PortShedder::Judge(Instant now) {
   const Period period = std::exchange(period_, {.began = now, .cpu_seconds = cpu_seconds_()});
   // Next to nothing is parsed while a backlog is cleared.
   most_parsed_ = std::max(kBestKept * most_parsed_, period.came - period.refused);

@@ -16,9 +16,9 @@
 namespace genpin {
 
 // Used by that thread only.
-class Door {
+class PortShedder {
  public:
-  explicit Door(std::function<double()> cpu_seconds = ThreadCpuSeconds)
+  explicit PortShedder(std::function<double()> cpu_seconds = ThreadCpuSeconds)
       : cpu_seconds_(std::move(cpu_seconds)) {}
 
   // Whether to parse the message.
