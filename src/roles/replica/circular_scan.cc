@@ -11,6 +11,10 @@ constexpr size_t kReadingInQueries = 32;
 
 }  // namespace
 
+Duration CircularScan::Slice::DueToLoad(Duration time) const {
+  return time * queries / (queries + kReadingInQueries);
+}
+
 void CircularScan::Join(QueuedScan scan) {
   Member& member = members_.emplace_back(Member{.scan = std::move(scan)});
   std::vector<QueuedScan::Target>& targets = member.scan.targets;
@@ -67,7 +71,7 @@ void CircularScan::Finish(const Slice& slice, Instant began, Instant now, Member
     scan.cpu += (now - began) * scan.job->size() / std::max<size_t>(1, slice.queries);
     if (--reader.member->slices_under_way > 0 || reader.member->slices_to_take > 0) continue;
     const Duration beyond_usual = std::max(Duration(), now - scan.arrived - kUsualPass);
-    scan.queued = beyond_usual * slice.queries / (slice.queries + kReadingInQueries);
+    scan.queued = slice.DueToLoad(beyond_usual);
     ended.splice(ended.end(), members_, reader.member);
   }
 }

@@ -63,6 +63,9 @@ class CircularScan {
       const Eligibility* eligible;  // may be null
     };
 
+    // The part of `time` that is its queries' doing. The rest is for reading it.
+    Duration DueToLoad(Duration time) const;
+
     Place place;
     size_t runs = 0;
     std::vector<Reader> readers;

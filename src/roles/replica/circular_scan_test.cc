@@ -266,6 +266,14 @@ TEST_F(ScanQueueTest, LowerPrioritiesAreServedThoughOrdinaryFramesAlwaysWait) {
               std::future_status::ready);
 }
 
+TEST_F(ScanQueueTest, PassesForOneQueryKeepItBusyButAreLittleLoad) {
+  ScanQueue queue(CpuBackEnd(), 2, [] { return SIZE_MAX; }, metrics_);
+  EXPECT_FALSE(Add(queue, {ShardOf(20)}, Priority::kOrdinary, hours(1)).get());
+  queue.Upkeep(std::chrono::seconds(1000));
+  const double busy_seconds = 4 * 1000 * queue.busy();  // The ratio moves a quarter of the way.
+  EXPECT_NEAR(metrics_.load.Value() / busy_seconds, 1. / 33, 0.01);
+}
+
 TEST_F(ScanQueueTest, WorkingMemoryIsLimitedAndCanBeFreed) {
   constexpr int kThreads = 32;
   const Shards shards = {ShardOf(1)};

@@ -15,7 +15,9 @@ struct ReplicaMetrics {
         rows(Counter(registry, "genpin_rescored_rows_total", "Items scored again in float32.")),
         unanswered(Counter(registry, "genpin_unanswered_frames_total",
                            "Frames that were late, found no room, or named data that is not held.")),
-        busy(Gauge(registry, "genpin_scan_busy_ratio", "The share of the replica's cores that scan.")) {}
+        busy(Gauge(registry, "genpin_scan_busy_ratio", "The share of the replica's cores that scan.")),
+        load(Counter(registry, "genpin_scan_load_seconds_total",
+                     "Its rate is the estimated share of the replica's capacity that is in use.")) {}
 
   LatencyMetric latency;
   prometheus::Counter& scans;
@@ -24,6 +26,7 @@ struct ReplicaMetrics {
   prometheus::Counter& rows;
   prometheus::Counter& unanswered;
   prometheus::Gauge& busy;
+  prometheus::Counter& load;
 };
 
 }  // namespace genpin

@@ -156,7 +156,10 @@ void ScanQueue::Work() {
     ++tally_.slices;
     tally_.queries += slice.queries;
     tally_.stats += stats;
-    if (&scan != &scans_.back()) tally_.busy += now - began;
+    if (&scan != &scans_.back()) {
+      tally_.busy += now - began;
+      tally_.load += slice.DueToLoad(now - began);
+    }
     Conclude(ended);
     // The network and a loader get their turn now, and not while this thread holds a slice that frames wait
     // for.
@@ -185,6 +188,7 @@ void ScanQueue::Upkeep(Duration interval) {
   metrics_.items.Increment(static_cast<double>(tally.stats.visits * kTileItems));
   metrics_.rows.Increment(static_cast<double>(tally.stats.exact));
   metrics_.busy.Set(busy_);
+  metrics_.load.Increment(std::chrono::duration<double>(tally.load).count() / static_cast<double>(cores_));
   // Work of a low priority may never get its turn, and keeps its generation in memory.
   CircularScan::Members ended;
   for (size_t priority = 0; priority < kPriorities; ++priority) {

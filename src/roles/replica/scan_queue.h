@@ -74,6 +74,7 @@ class ScanQueue {
     uint64_t queries = 0;
     ScanStats stats;
     Duration busy{};
+    Duration load{};  // of that, what larger passes would not save
   } tally_ ABSL_GUARDED_BY(mutex_);
 
   std::vector<std::jthread> threads_;
