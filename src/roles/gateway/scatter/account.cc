@@ -9,6 +9,9 @@ namespace genpin {
 namespace {
 
 constexpr Duration kMargin = std::chrono::microseconds(500);
+// Where replicas share their cores, a frame that is up to this late has only waited for one, as its hedge
+// would.
+constexpr Duration kTurnOnACore = std::chrono::milliseconds(4);
 constexpr double kHedgeShare = 0.3;
 // All gateways spend theirs at once after a hiccup, so more would be a surge of load.
 constexpr double kHedgesSaved = 6;
@@ -34,7 +37,9 @@ void Patience::Observe(Duration round_trip, Duration queued) {
   median_queued_ += std::clamp(queued - median_queued_, -upper_quartile_ / 128, upper_quartile_ / 128);
 }
 
-Duration Patience::BeforeHedge() const { return **this + (2 * median_queued_); }
+Duration Patience::BeforeHedge(bool pooled) const {
+  return **this + (2 * median_queued_) + (pooled ? std::min(**this, kTurnOnACore) : Duration());
+}
 
 Duration Patience::operator*() const { return (upper_quartile_ * 6 / 5) + kMargin; }
 
@@ -94,6 +99,6 @@ size_t Account::NextInTurn(std::span<Account* const> copies) {
 
 bool Account::Full(Instant now) const { return now - kDropRemembered < dropped_; }
 
-void Account::EarnHedge() { hedges_ = std::min(kHedgesSaved, hedges_ + kHedgeShare); }
+void Account::EarnHedge(double frames) { hedges_ = std::min(kHedgesSaved, hedges_ + (frames * kHedgeShare)); }
 
 }  // namespace genpin

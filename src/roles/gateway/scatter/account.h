@@ -19,8 +19,9 @@ class Patience {
   // A frame that takes longer is slow.
   Duration operator*() const;
   // A frame that takes longer is worth a hedge. That is later while most frames queue, since no core is then
-  // spare, and a hedge lengthens everybody's pass.
-  Duration BeforeHedge() const;
+  // spare, and a hedge lengthens everybody's pass. It is also later where replicas are `pooled` on the same
+  // cores.
+  Duration BeforeHedge(bool pooled = false) const;
 
  private:
   Duration upper_quartile_ = std::chrono::milliseconds(3);
@@ -71,7 +72,7 @@ class Account {
 
   // Hedges add load, so a copy takes at most three for ten other frames. One that is cut among several copies
   // counts for each by its `part`.
-  void EarnHedge();
+  void EarnHedge(double frames = 1);
   bool CanTakeHedge() const { return hedges_ >= 1; }
   void TakeHedge(double part = 1) { hedges_ = std::max(0., hedges_ - part); }
 

@@ -19,9 +19,8 @@ using std::chrono::microseconds;
 constexpr Duration kRecheck = std::chrono::milliseconds(2);
 // A frame that is this late is taken for lost, and its hedge needs no budget.
 constexpr int kPatiencesUntilLost = 4;
-// Where replicas share their cores, a frame that is up to this late has only waited for one, as its hedge
-// would.
-constexpr Duration kTurnOnACore = std::chrono::milliseconds(4);
+// No other copy reads a divided shard at present, so a hedge costs its copy a pass, as several frames do.
+constexpr double kDividedHedgeCost = 5;
 
 // Its timer, its links' callbacks and its unsent frames keep it alive.
 class Exchange : public std::enable_shared_from_this<Exchange> {
@@ -80,8 +79,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     return hope;
   }
 
-  // No other copy reads a divided shard at present. So a hedge costs that copy a pass over it, which is
-  // several times the frame's own work, and would soon make both late.
+  // Hedging a reader that is only busy would soon make the other late too.
   static Instant Overdue(const Ask& ask) {
     if (!ask.pending || !ask.divided) return ask.overdue;
     return ask.link->account().OverdueUnlessBusy(ask.sent, ask.overdue - ask.sent);
@@ -125,7 +123,9 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
       Account& account = replacement.link->account();
       const double part =
           static_cast<double>(replacement.shards.size()) / static_cast<double>(ask.shards.size());
-      hedge || (ask.dropped && account.Full(now)) ? account.TakeHedge(part) : account.EarnHedge();
+      const double earns =
+          lane_.RoutesFor(round_).IsDivided(replacement.shards[0]) ? 1 / kDividedHedgeCost : 1;
+      hedge || (ask.dropped && account.Full(now)) ? account.TakeHedge(part) : account.EarnHedge(earns);
       Send(replacement, now);
     }
     GatewayMetrics& metrics = lane_.metrics();
@@ -154,15 +154,10 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   }
 
   Duration TimeBeforeHedge(uint32_t shard) {
-    const Patience& patience = lane_.PatienceOfSet(round_, shard);
-    Duration least{};
-    if (round_.priority != Priority::kOrdinary) {
-      least =
-          (round_.give_up - round_.planned) / 4;  // Work that waits behind other work has no usual latency.
-    } else if (lane_.RoutesFor(round_).pooled()) {
-      least = *patience + std::min(*patience, kTurnOnACore);
-    }
-    return std::max(least, patience.BeforeHedge());
+    const Duration usual = lane_.PatienceOfSet(round_, shard).BeforeHedge(lane_.RoutesFor(round_).pooled());
+    // Work that waits behind other work has no usual latency.
+    return round_.priority == Priority::kOrdinary ? usual
+                                                  : std::max(usual, (round_.give_up - round_.planned) / 4);
   }
 
   void Send(Ask& ask, Instant now) {

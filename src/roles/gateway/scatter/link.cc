@@ -190,11 +190,16 @@ uint64_t ReplicaLink::FloorPast(uint64_t generation) const {
   return retired ? known->second.floor : 0;
 }
 
-Duration ReplicaLink::Arrears(Instant now, bool reader) const {
-  if (silent()) return Duration::max();
-  const Duration patience = context_.patience.BeforeHedge();
-  return std::max(reader ? account_.Standstill(now, patience) : account_.Lag(now) - patience,
-                  Duration(draining_ || entry_->draining ? 1 : 0));
+Duration ReplicaLink::LeastArrears() const {
+  return silent() ? Duration::max() : Duration(draining_ || entry_->draining ? 1 : 0);
+}
+
+Duration ReplicaLink::Arrears(Instant now) const {
+  return std::max(LeastArrears(), account_.Lag(now) - context_.patience.BeforeHedge());
+}
+
+Duration ReplicaLink::ArrearsAsReader(Instant now, bool pooled) const {
+  return std::max(LeastArrears(), account_.Standstill(now, context_.patience.BeforeHedge(pooled)));
 }
 
 Duration ReplicaLink::Queueing(Priority priority, Instant now) const {

@@ -80,8 +80,9 @@ class ReplicaLink {
   const CorePool& pool() const { return pool_; }
   Account& account() { return account_; }
   // How far it is behind, or zero. One that is about to stop counts as just behind, and a silent one as last.
-  // A `reader` of a divided set is not behind while it is only busy.
-  Duration Arrears(Instant now, bool reader = false) const;
+  Duration Arrears(Instant now) const;
+  // The same for a reader of a divided set, which is behind only once its frames are worth a hedge.
+  Duration ArrearsAsReader(Instant now, bool pooled) const;
   // How long its last frame of that priority queued, or its arrears if those are more.
   Duration Queueing(Priority priority, Instant now) const;
 
@@ -111,6 +112,7 @@ class ReplicaLink {
   };
 
   std::span<const uint32_t> ToHold(uint32_t shard_count) const;
+  Duration LeastArrears() const;
   void Connect();
   int UpkeepsBetweenDials() const;
   void OnClose(const absl::Status& status);

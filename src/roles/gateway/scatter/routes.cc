@@ -53,13 +53,13 @@ Readers TakingTurns(const Routes::Copies& copies, std::span<const ReplicaLink* c
   return readers;
 }
 
-Readers Dividing(const Routes::Copies& copies, uint32_t shards, std::span<const ReplicaLink* const> tried,
-                 Instant now) {
+Readers Dividing(const Routes::Copies& copies, uint32_t shards, bool pooled,
+                 std::span<const ReplicaLink* const> tried, Instant now) {
   // A stretch can shrink by a shard at a time. But where copies stand by, a slow one can only give up all.
   const bool gradual = shards >= copies.size();
   const Numbers fit = FitCopies(copies, tried, [&](ReplicaLink& copy) {
     const bool slow = !gradual && copy.account().RelativeLatency() > kTooSlow;
-    return std::max(copy.Arrears(now, /*reader=*/true), Duration(slow ? 1 : 0));
+    return std::max(copy.ArrearsAsReader(now, pooled), Duration(slow ? 1 : 0));
   });
   if (fit.empty()) return {};
   Readers readers;
@@ -124,8 +124,8 @@ std::vector<Routes::Share> Routes::Divide(std::span<const uint32_t> shards,
     const Set& set = sets_[number];
     std::optional<Readers>& readers = readers_of_set[number];
     if (!readers)
-      readers =
-          set.divided ? Dividing(set.copies, set.shards, tried, now) : TakingTurns(set.copies, tried, now);
+      readers = set.divided ? Dividing(set.copies, set.shards, pooled(), tried, now)
+                            : TakingTurns(set.copies, tried, now);
     // On cores of their own, two readers take turns at the shard between them, to be equally busy.
     const double offset = pooled() ? std::fmod((number + 1) * kStride, 1) : turn_;
     const std::shared_ptr<ReplicaLink> none;
