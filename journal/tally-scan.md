@@ -1,6 +1,7 @@
 # A scan whose loose looks are certified afterwards
 
-**This is a design and a prototype. No index is served by it yet.** The prototype is in `experiments/tally_scan/`.
+This is the design as its prototype, `experiments/tally_scan/`, left it. [certifying-answers.md](certifying-answers.md) and [loss-table.md](loss-table.md) say where the product differs, and why:
+in small counts, paging, the table and the budget.
 
 ## The problem
 
