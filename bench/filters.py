@@ -45,6 +45,9 @@ def measure(benchmark: Benchmark, cluster: Cluster, flags: argparse.Namespace) -
             ]
             run = benchmark.run(cluster, flags.rate, flags.seconds, sample=50, flags=more)
             check_load(cluster, run.load).require_pass()
+            if run.summary["refused"] > run.summary["sent"] / 100:
+                say(f"{interface}, {name}: overloaded, so lower --rate; {run}")
+                continue
             plain_us = plain_us or sum(run.cpu_us.values())
             say(
                 f"{interface}, {name}: {sum(run.cpu_us.values()) / plain_us:.2f} of plain; {run}; "

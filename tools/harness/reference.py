@@ -110,7 +110,13 @@ class Reference:
 
     @cached_property
     def _description(self) -> dict[str, Any]:
-        return dict(json.loads((self._index / "index.json").read_text()))
+        """Of a stored index only `item_shards.npy` need be kept."""
+        path = self._index / "index.json"
+        return (
+            dict(json.loads(path.read_text()))
+            if path.exists()
+            else {"training_run": self._export.training_run}
+        )
 
     @property
     def training_run(self) -> str:
