@@ -40,6 +40,18 @@ def test_filtered_answers_are_right_through_a_rollout_and_a_lost_shard(start_clu
     assert cluster.total("gateway", "genpin_answers_under_floor_total") == 0
 
 
+def test_the_trial_holds_a_requirement_that_live_requests_do_not_meet(start_cluster, attributed):
+    cluster = start_cluster(1, 1)
+    cluster.publish(attributed[0])
+    cluster.wait_for_traffic(cluster.start_load(attributed[0], 100, 3600))
+    cluster.wait_for_status("the traffic to show", lambda status: status["requests_per_second"] > 10)
+    staging = cluster.start_publish(attributed[0], "--require-filter", "regions", "--no-wait")
+    assert "regions (required)" in staging.result().stderr
+    status = cluster.wait_for_status("a hold", lambda status: status["held"])
+    assert status["held_for"] == ["refusals"]
+    assert 'no condition on "regions"' in status["waiting_for"]
+
+
 def test_each_interface_filters_alike(cluster, attributed, traffic, tmp_path):
     cluster.publish(attributed[0])
     history = attributed[0].first_requests(1)[0]["item_ids"]

@@ -1,7 +1,7 @@
 """Requests and answers as plain Python values."""
 
 from collections.abc import Callable, Collection, Iterable, Mapping
-from dataclasses import dataclass, field
+from dataclasses import MISSING, dataclass, field, fields
 from numbers import Integral
 from typing import Any
 
@@ -109,6 +109,7 @@ _FIELDS: dict[str, tuple[Callable[[Any], Any], str]] = {
     "cap": (encode_cap, "a Cap with a whole number"),
     "exclude_bloom": (encode_bloom, "a SeenFilter, or its bytes"),
 }
+_UNSET = {each.name: each.default for each in fields(Request) if not each.default}
 # A gateway before 0.6 would ignore these, and not say so.
 _TO_CONFIRM = {
     pb.CandidatesRequest.DESCRIPTOR.fields_by_name[name].number
@@ -121,7 +122,8 @@ def encode(request: Request) -> pb.CandidatesRequest:
     values: dict[str, Any] = {}
     try:
         for name, (convert, _) in _FIELDS.items():
-            values[name] = convert(getattr(request, name))
+            if (value := getattr(request, name)) is not _UNSET.get(name, MISSING):
+                values[name] = convert(value)
         try:
             return pb.CandidatesRequest(**values)
         except _BAD_VALUE:

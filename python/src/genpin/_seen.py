@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Collection
+from functools import lru_cache
 
 import numpy as np
 
@@ -52,6 +53,7 @@ def _error(ids_in_block: float) -> float:
     return total
 
 
+@lru_cache
 def _most_ids_in_block(error: float) -> float:
     low, high = 0.0, 256.0
     for _ in range(24):

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "absl/strings/str_format.h"
+#include "absl/strings/str_join.h"
 #include "base/parallel_try.h"
 #include "base/status.h"
 #include "commands/publish/artifacts.h"
@@ -153,6 +154,14 @@ std::string Report(const CheckedPair& pair) {
   if (pair.change) {
     absl::StrAppendFormat(&text, "Catalog: %d items added and %d removed, against the serving generation.\n",
                           pair.change->added, pair.change->removed);
+  }
+  if (!manifest.index().attributes().empty()) {
+    const auto describe = [&](std::string* out, const pb::Attribute& attribute) {
+      const bool required = std::ranges::count(manifest.required_filters(), attribute.name()) > 0;
+      absl::StrAppend(out, attribute.name(), required ? " (required)" : "");
+    };
+    absl::StrAppend(&text, "Attributes: ", absl::StrJoin(manifest.index().attributes(), ", ", describe),
+                    ".\n");
   }
   text += manifest.index().has_seal()
               ? absl::StrFormat("Sealed: the tower and all items are of checkpoint %.12s.\n",

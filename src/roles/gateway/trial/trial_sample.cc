@@ -23,6 +23,7 @@ bool Fit(const std::vector<size_t>& bytes) {
   return std::reduce(bytes.begin(), bytes.end()) - std::ranges::max(bytes) <= kMostBytes;
 }
 
+// A generation may require a condition on some.
 size_t AttributesOf(const v1::CandidatesRequest& request) {
   std::set<std::string_view> names;
   for (const v1::Condition& condition : request.filter()) names.insert(condition.attribute());
@@ -42,8 +43,7 @@ size_t FormOf(const v1::CandidatesRequest& request) {
     form += absl::HashOf(name, feature.ints().empty(), feature.floats().empty(), feature.doubles().empty(),
                          size == views ? SIZE_MAX : rough(size));
   }
-  // A generation may also require a filter.
-  return form + (request.filter().empty() ? 0 : AttributesOf(request));
+  return form;
 }
 
 // Each is a form by itself. Their combinations would crowd out all others.
@@ -76,13 +76,19 @@ void TrialSample::Offer(const v1::CandidatesRequest& request) {
   std::vector<size_t> forms = FeaturesNotFinite(request);
   // The serving tower may refuse one that is not finite, so it cannot stand for those that are.
   absl::flat_hash_set<size_t>& met = forms.empty() ? finite_forms_ : other_forms_;
-  if (met.size() >= kMostForms) return;
   forms.push_back(FormOf(request));
-  if (std::ranges::all_of(forms, [&](size_t form) { return met.contains(form); })) return;
+  const size_t filter = AttributesOf(request);
+  const auto is_new = [](const absl::flat_hash_set<size_t>& known, size_t form) {
+    return known.size() < kMostForms && !known.contains(form);
+  };
+  if (std::ranges::none_of(forms, [&](size_t form) { return is_new(met, form); }) &&
+      !is_new(filters_, filter))
+    return;
   if (!ValidateRequest(request).ok()) return;
   novel_bytes_.push_back(request.SpaceUsedLong());
   if (!Fit(novel_bytes_)) return novel_bytes_.pop_back();  // A later window may have room for its form.
   met.insert(forms.begin(), forms.end());
+  filters_.insert(filter);
   window_.novel.push_back(request);
 }
 

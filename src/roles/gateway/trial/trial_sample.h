@@ -38,6 +38,7 @@ class TrialSample {
   size_t offered_ = 0;  // in this window
   absl::flat_hash_set<size_t> finite_forms_;
   absl::flat_hash_set<size_t> other_forms_;  // of requests with a NaN or an infinity
+  absl::flat_hash_set<size_t> filters_;  // apart, since their combinations with those would crowd both out
   absl::BitGen random_;
 };
 

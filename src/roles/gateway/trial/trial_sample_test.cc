@@ -44,6 +44,20 @@ TEST(TrialSample, HasARequestOfEachFormHoweverRare) {
   EXPECT_TRUE(IsCaught(WithCountry([](v1::Feature& country) { country.mutable_ints()->Resize(2, 1); })));
 }
 
+TEST(TrialSample, HasEachSetOfFilteredAttributesOnceWhateverTheHistories) {
+  TrialSample sample;
+  for (const int views : {1, 10, 100}) {
+    for (const char* attribute : {"a", "b", "c", "d"}) {
+      v1::CandidatesRequest request = Usual(views);
+      request.add_filter()->set_attribute(attribute);
+      sample.Offer(request);
+    }
+  }
+  EXPECT_EQ(sample.Take().novel.size(), 6);
+  sample.Offer(Usual(1));
+  EXPECT_EQ(sample.Take().novel.size(), 1);
+}
+
 TEST(TrialSample, HasARareRequestWithAFeatureThatIsNotFinite) {
   v1::CandidatesRequest request = Usual();
   request.mutable_features()->at("age").set_floats(0, NAN);
