@@ -2,6 +2,7 @@
 
 from concurrent.futures import ThreadPoolExecutor
 from datetime import date, timedelta
+from decimal import Decimal
 
 import grpc
 import numpy as np
@@ -103,6 +104,7 @@ def test_a_large_call_is_split_and_goes_on_at_another_controller(controllers, wr
         ([np.float32(0.5), None], {"floats": [0.5]}),
         ([np.True_, []], {"ints": [1]}),
         ([2**64 - 1, None], {"ints": [-1]}),
+        ([Decimal(2**60 + 1), None], {"ints": [2**60 + 1]}),
         (["DE", None], {"strings": ["DE"]}),
         ([np.array(["DE", None]), set()], {"strings": ["DE"]}),
         (np.array(["1970-01-02T00:00:00.5", "NaT"], "M8[ns]"), {"floats": [86_400.5]}),

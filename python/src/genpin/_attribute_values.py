@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Mapping
 from datetime import date, datetime, time, timedelta, timezone
+from decimal import Decimal
 from typing import Any
 
 import numpy as np
@@ -24,6 +25,8 @@ def _number_or_text(value: Any) -> Any:
         value = value.replace(tzinfo=value.tzinfo or timezone.utc).timestamp()
     if isinstance(value, timedelta):
         value = value.total_seconds()
+    if isinstance(value, Decimal):
+        return int(value) if value == int(value) else float(value)
     # pandas turns integers with gaps into floats. A float attribute takes integers too.
     return int(value) if isinstance(value, float) and value.is_integer() and abs(value) < 2**53 else value
 
@@ -48,11 +51,20 @@ def _encode_cell(cell: Any) -> pb.AttributeValue:
     )
 
 
+def _by_name(table: Any) -> Any:
+    if hasattr(table, "to_pydict"):  # Arrow
+        return table.to_pydict()
+    if hasattr(table, "get_columns"):  # Polars
+        return {column.name: column for column in table.get_columns()}
+    # The index of pandas may say which item each row is.
+    return table.reset_index() if "item_id" in getattr(getattr(table, "index", None), "names", ()) else table
+
+
 def encode_attributes(attributes: Attributes | None, ids: np.ndarray) -> dict[str, list[pb.AttributeValue]]:
     if attributes is None:
         return {}
     encoded = {}
-    for name, column in (attributes.to_pydict() if hasattr(attributes, "to_pydict") else attributes).items():
+    for name, column in _by_name(attributes).items():
         try:
             if isinstance(column, str):
                 raise TypeError
