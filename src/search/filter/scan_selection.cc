@@ -1,6 +1,7 @@
 #include "search/filter/scan_selection.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "base/raw_bytes.h"
@@ -8,11 +9,11 @@
 namespace genpin {
 namespace {
 
-// Then come the conditions, each with its lists, and last the Bloom filter.
+// Then come the conditions, each with its lists, the tiers, and last the Bloom filter.
 struct Header {
   uint16_t conditions;
   uint8_t counts_capped;
-  uint8_t unused = 0;
+  uint8_t tiers;
   Cap cap;  // none if its `most` is 0
 };
 
@@ -25,6 +26,11 @@ struct ConditionHeader {
   uint8_t allow_missing;
   uint8_t late;
   uint16_t unused = 0;
+};
+
+struct TierHeader {
+  float floor;
+  uint32_t values;
 };
 
 bool ConsumeList(std::string_view& bytes, size_t count, std::vector<Value>& list) {
@@ -49,6 +55,7 @@ std::string ScanSelection::Encode(const Selection& selection, const ScanDuties& 
   if (selection.filter.empty() && !selection.cap && seen.empty()) return bytes;
   Header header{.conditions = static_cast<uint16_t>(selection.filter.size()),
                 .counts_capped = static_cast<uint8_t>(duties.counts_capped),
+                .tiers = static_cast<uint8_t>(duties.tiers.size()),
                 .cap = selection.cap.value_or(Cap())};
   if (selection.cap) header.cap.most += std::min(duties.cap_room, UINT32_MAX - header.cap.most);
   Append(bytes, &header);
@@ -65,6 +72,11 @@ std::string ScanSelection::Encode(const Selection& selection, const ScanDuties& 
     Append(bytes, condition.any_of.data(), condition.any_of.size());
     Append(bytes, condition.none_of.data(), condition.none_of.size());
   }
+  for (const Tier& tier : duties.tiers) {
+    const TierHeader own{tier.floor, static_cast<uint32_t>(tier.values.size())};
+    Append(bytes, &own);
+    Append(bytes, tier.values.data(), tier.values.size());
+  }
   bytes += seen;
   return bytes;
 }
@@ -74,7 +86,7 @@ std::optional<ScanSelection> ScanSelection::Decode(std::string_view bytes, const
   if (!Consume(bytes, &header) || header.conditions > kMostConditions) return std::nullopt;
   ScanSelection selection{.counts_capped = header.counts_capped != 0};
   if (header.cap.most > 0) {
-    if (std::cmp_greater_equal(header.cap.attribute, schema.size())) return std::nullopt;
+    if (!Fits({.attribute = header.cap.attribute, .any_of = {0}}, schema)) return std::nullopt;
     selection.cap = header.cap;
   }
   for (size_t i = 0; i < header.conditions; ++i) {
@@ -93,9 +105,31 @@ std::optional<ScanSelection> ScanSelection::Decode(std::string_view bytes, const
       selection.masked.push_back(std::move(condition));
     }
   }
+  if (header.tiers > (selection.cap ? kMostTiers : 0)) return std::nullopt;
+  selection.tiers.resize(header.tiers);
+  for (Tier& tier : selection.tiers) {
+    TierHeader own{};
+    if (!Consume(bytes, &own) || std::isnan(own.floor) || own.values == 0 ||
+        !ConsumeList(bytes, own.values, tier.values))
+      return std::nullopt;
+    tier.floor = own.floor;
+  }
   if (!BloomFilter::IsValidSize(bytes.size())) return std::nullopt;
   selection.seen = bytes;
   return selection;
+}
+
+std::vector<Filter> ScanSelection::SplitByTier() {
+  if (!cap || tiers.empty()) return {};
+  std::vector<Filter> filters(tiers.size(), masked);
+  Condition others{.attribute = cap->attribute, .allow_missing = true};
+  for (size_t i = 0; i < tiers.size(); ++i) {
+    filters[i].push_back({.attribute = cap->attribute, .any_of = tiers[i].values});
+    others.none_of.insert(others.none_of.end(), tiers[i].values.begin(), tiers[i].values.end());
+  }
+  std::ranges::sort(others.none_of);
+  masked.push_back(std::move(others));
+  return filters;
 }
 
 }  // namespace genpin

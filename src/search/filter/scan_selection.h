@@ -11,8 +11,19 @@
 
 namespace genpin {
 
-// Only the first changes which items a reply may lack.
+// Values of the capped attribute that are expected to fill their cap above a score. A reply may lack their
+// items below it, which saves scoring all of a user's favourite topic on the way down to the others.
+struct Tier {
+  bool operator==(const Tier&) const = default;
+
+  float floor;
+  std::vector<Value> values;  // ascending, and in no other tier
+};
+inline constexpr size_t kMostTiers = 7;
+
+// Only the first two change which items a reply may lack.
 struct ScanDuties {
+  std::vector<Tier> tiers;
   // A replica keeps so many more of each value than the cap, since the gateway may drop some of them.
   uint32_t cap_room = 0;
   bool counts_capped = false;  // those that it does not keep, as passed over
@@ -39,10 +50,14 @@ struct ScanSelection {
   // Null if `bytes` are malformed, or do not fit `schema`. Keeps no pointer into them.
   static std::optional<ScanSelection> Decode(std::string_view bytes, const Schema& schema);
 
+  // Takes the tiers' values out of `masked`, and returns for each tier the filter that has only its own.
+  std::vector<Filter> SplitByTier();
+
   // An item must pass both.
   Filter masked;
   std::vector<BlockList> late;
   std::optional<Cap> cap;  // with its room
+  std::vector<Tier> tiers;
   bool counts_capped = false;
   std::string seen;  // a BloomFilter's bitset
 };

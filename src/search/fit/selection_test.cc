@@ -58,11 +58,12 @@ struct Catalog {
 
 class Selecting : public testing::TestWithParam<Dealing> {
  protected:
-  static Catalog& catalog() {
+  Catalog& catalog() const {
+    if (catalog_ != nullptr) return *catalog_;
     static absl::NoDestructor<std::map<Dealing, Catalog>> catalogs;
     return catalogs->try_emplace(GetParam(), GetParam()).first->second;
   }
-  static TestIndex& index() { return *catalog().index; }
+  TestIndex& index() const { return *catalog().index; }
 
   // All ids, best first.
   const std::vector<int64_t>& Ranking(size_t user) {
@@ -134,6 +135,7 @@ class Selecting : public testing::TestWithParam<Dealing> {
     return static_cast<double>(index().cost.scanned.exact) / static_cast<double>(queries_.size());
   }
 
+  Catalog* catalog_ = nullptr;  // in place of the one that tests share
   std::array<std::vector<int64_t>, kUsers> rankings_;
   std::vector<size_t> users_;
   std::vector<Query> queries_;
@@ -189,6 +191,41 @@ TEST_P(Selecting, ACapCountsOnlyItemsThatTheAnswerHas) {
   ExpectTheTruth(taken_down);
 }
 
+TEST_P(Selecting, ACapOnFewValuesScoresLittleOfTheCatalog) {
+  for (size_t user = 0; user < kUsers; ++user) {
+    Ask(user, {.cap = Cap{kTopic, 5}});
+    Ask(user, {.cap = Cap{kLanguage, 2}});  // which leaves 24
+  }
+  EXPECT_LT(ExpectTheTruth(), 1.2);
+  EXPECT_LT(ScoredEach(), kItems / 5);
+}
+
+TEST_P(Selecting, ACapIsRightInAFrameWithNoRoomForItsTiers) {
+  for (size_t user = 0; user < 4; ++user) Ask(user, {.cap = Cap{kTopic, 5}});
+  while (queries_.size() < kMostQueries - 2) Ask(0, {{{.attribute = kTags, .any_of = {1}}}}, {}, 1);
+  ExpectTheTruth();
+}
+
+// As after `items set`, which the gateway's sample does not follow.
+TEST_P(Selecting, ACapIsRightWhenTheSampleIsWrongAboutWhatFillsIt) {
+  Catalog changed(GetParam());
+  catalog_ = &changed;
+  std::vector<uint32_t> rows;
+  std::vector<int64_t> ids;
+  for (const int64_t id : std::span(Ranking(0)).first(kItems / 2)) {
+    if (changed.attributes.columns[kLanguage][TestIndex::RowOfId(id)][0] != 0) continue;
+    rows.push_back(TestIndex::RowOfId(ids.emplace_back(id)));
+  }
+  Attributes changes;
+  AddColumn(changes, "language", pb::Attribute::STRING, std::vector(ids.size(), std::vector<Value>{77}));
+  for (const auto& shard : index().search.shards) shard->attributes().Change(ids, changes);
+  changed.attributes = changed.attributes.With(rows, changes);
+  Ask(0, {.cap = Cap{kLanguage, 2}});
+  Ask(0, {{{.attribute = kLanguage, .any_of = {77}}}});
+  Ask(0, {{{.attribute = kLanguage, .any_of = {0}}}});
+  EXPECT_GT(ExpectTheTruth(), 1);
+}
+
 TEST_P(Selecting, ABloomFilterMayHideAnyPartOfTheRanking) {
   for (size_t user = 0; user < kUsers; ++user) {
     const std::vector<int64_t>& best = Ranking(user);
@@ -203,14 +240,14 @@ TEST_P(Selecting, ABloomFilterMayHideAnyPartOfTheRanking) {
 TEST_P(Selecting, ThePriceFollowsTheItemsThatAreScored) {
   const std::vector<int64_t>& best = Ranking(0);
   Ask(0, {{{.attribute = kDraw, .max = FloatValue(0.1)}}});
-  Ask(0, {.cap = Cap{kLanguage, 4}});
+  Ask(0, {.cap = Cap{kLanguage, 4000}}, {}, 2000);
   Ask(0, {.seen = Bloom(std::span(best).first(30'000), BloomFilter::kMostBytes)});
   Ask(0, {});
   SearchBatch batch(*index().search.searcher, queries_, nullptr);
   batch.Plan();
   const auto seconds = [&](size_t query) { return batch.PriceOf(query).value_or(ScanPrice()).seconds; };
   EXPECT_GT(seconds(0), 0);
-  EXPECT_GT(seconds(1), 30 * seconds(0));
+  EXPECT_GT(seconds(1), 4 * seconds(0));
   EXPECT_GT(seconds(2), 30 * seconds(0));
   EXPECT_FALSE(batch.PriceOf(3));
 }

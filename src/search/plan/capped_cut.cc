@@ -1,6 +1,7 @@
 #include "search/plan/capped_cut.h"
 
 #include <algorithm>
+#include <utility>
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
@@ -11,6 +12,12 @@ namespace {
 // Each search of the sample goes so many times deeper than the last, or than a query without a cap.
 constexpr double kFirstDepth = 2;
 constexpr double kGrowth = 4;
+constexpr double kGrowthAfterTier = 1.3;
+// Any one of a tier's values can cause a second round. Finds are items of the catalog, so they also prove it
+// outright, but for those that are excluded.
+constexpr double kSurelyFull = 3.2;
+constexpr double kSpareFinds = 1;
+constexpr double kLeastSpared = 0.25;
 
 // What some finds say of the number of items that a cap leaves.
 class CappedCount {
@@ -63,14 +70,65 @@ class CappedCount {
   HeadCount uncapped_;
 };
 
+// Of the values that the finds, best first, show to fill their cap, the first so many whose floor spares the
+// most. None unless that is a good part of the finds.
+Tier FullValues(std::span<const Sample::Find> finds, const Column& column, double most, double& hits) {
+  struct Group {
+    HeadCount above;
+    double finds = 0;
+    double weight = 0;  // of all its finds
+    bool full = false;
+  };
+  absl::flat_hash_map<Value, Group> groups;
+  double weight = 0;
+  for (const Sample::Find& find : finds) {
+    weight += find.weight;
+    for (const Value value : column[find.item]) groups[value].weight += find.weight;
+  }
+  Tier tier{};
+  size_t size = 0;
+  double above = 0;  // of the full values' finds
+  double below = 0;
+  double most_spared = kLeastSpared * weight;
+  double its_hits = 0;
+  for (const Sample::Find& find : finds) {
+    if (column[find.item].empty()) continue;
+    const Value value = column[find.item][0];
+    Group& group = groups[value];
+    if (group.full) {
+      above += find.weight;
+      below -= find.weight;
+      continue;
+    }
+    group.above.Add(find.weight);
+    group.full = std::max(++group.finds - kSpareFinds, group.above.AtLeast(kSurelyFull)) >= most;
+    if (!group.full) continue;
+    tier.values.push_back(value);
+    above += group.above.estimate();
+    below += group.weight - group.above.estimate();
+    if (below <= most_spared) continue;
+    most_spared = below;
+    its_hits = above;
+    size = tier.values.size();
+    tier.floor = find.score;
+  }
+  hits += its_hits;
+  tier.values.resize(size);
+  std::ranges::sort(tier.values);
+  return tier;
+}
+
 }  // namespace
 
-Sample::Cut CappedCut(const Cap& cap, const Attributes& attributes, Sample::Goal goal,
-                      absl::FunctionRef<Sample::Cut(Sample::Goal)> cut_at) {
+CappedCut FindCappedCut(const CappedGoal& wanted, const Attributes& attributes, CutSearch cut_at) {
+  const auto& [cap, goal, margin, tier_items] = wanted;
   const Column& column = attributes.columns[cap.attribute];
   thread_local std::vector<Sample::Find> finds;
-  for (double depth = kFirstDepth;; depth *= kGrowth) {
-    const Sample::Cut deep = cut_at({depth * goal.items, goal.deviations});
+  CappedCut found;
+  double in_tiers = 0;  // of the goal
+  std::span<const Value> full;
+  for (double items = kFirstDepth * goal.items;;) {
+    const Sample::Cut deep = cut_at({items, goal.deviations}, std::exchange(full, {}));
     finds.assign(deep.best.begin(), deep.best.end());
     for (const Sample::Find& find : finds) __builtin_prefetch(column.AddressOf(find.item));
     std::ranges::sort(finds, std::greater(), &Sample::Find::score);
@@ -78,10 +136,23 @@ Sample::Cut CappedCut(const Cap& cap, const Attributes& attributes, Sample::Goal
     for (size_t size = 0; const Sample::Find& find : finds) {
       count.Add(column[find.item], find.weight);
       ++size;
-      if (count.AtLeast(goal.deviations) >= goal.items)
-        return {.threshold = find.score, .best = std::span(finds).first(size)};
+      if (in_tiers + count.AtLeast(goal.deviations) < goal.items) continue;
+      found.cut = {.threshold = find.score, .best = std::span(finds).first(size)};
+      // A gateway drops every hit under the threshold.
+      for (const Tier& tier : found.tiers) found.cut.threshold = std::min(found.cut.threshold, tier.floor);
+      return found;
     }
-    if (deep.threshold == kNoThreshold) return {};
+    if (deep.threshold == kNoThreshold) return found;
+    Tier tier;
+    if (items >= tier_items && found.tiers.size() < kMostTiers)
+      tier = FullValues(finds, column, margin * cap.most, found.tier_hits);
+    if (tier.values.empty()) {
+      items *= kGrowth;
+      continue;
+    }
+    in_tiers += static_cast<double>(tier.values.size()) * cap.most;
+    full = found.tiers.emplace_back(std::move(tier)).values;
+    items *= kGrowthAfterTier;
   }
 }
 

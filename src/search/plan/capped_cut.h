@@ -3,15 +3,34 @@
 // journal/filters.md.
 #pragma once
 
+#include <span>
+#include <vector>
+
 #include "absl/functional/function_ref.h"
-#include "search/filter/selection.h"
+#include "search/filter/scan_selection.h"
 #include "search/plan/sample.h"
 
 namespace genpin {
 
-// The highest cut at which the goal is met after capping. `cut_at` gives one for a goal without the cap, and
-// `attributes` are the sample's. Cut::best holds until this thread's next call.
-Sample::Cut CappedCut(const Cap& cap, const Attributes& attributes, Sample::Goal goal,
-                      absl::FunctionRef<Sample::Cut(Sample::Goal)> cut_at);
+struct CappedGoal {
+  Cap cap;
+  Sample::Goal goal;  // after capping
+  double margin;      // of that over the answer's length, as for lost shards
+  // A tier takes the replicas about as long as scoring so many items.
+  double tier_items;
+};
+
+struct CappedCut {
+  // Its finds are those of no tier, and hold until this thread's next search.
+  Sample::Cut cut;
+  std::vector<Tier> tiers;
+  double tier_hits = 0;  // about so many items reach their tier's floor
+};
+
+// Gives a cut for a goal without the cap. It leaves out the `full` values, then and from then on.
+using CutSearch = absl::FunctionRef<Sample::Cut(Sample::Goal goal, std::span<const Value> full)>;
+
+// The highest cut that meets the goal. `attributes` are the sample's.
+CappedCut FindCappedCut(const CappedGoal& wanted, const Attributes& attributes, CutSearch cut_at);
 
 }  // namespace genpin

@@ -25,7 +25,7 @@ QuerySearch::QuerySearch(const SearchedCatalog& catalog, const Query& query, boo
       limit_(wanted() + excluded_.size() + std::min<size_t>(catalog.takedowns(), kGrowth * wanted())),
       caution_(exact ? Caution::kExact : catalog.searcher.first_caution()) {
   if (query.selection == nullptr || query.selection->empty()) return;
-  selection_.emplace(*query.selection, excluded_.size(), catalog.takedowns() > 0);
+  selection_.emplace(*query.selection, wanted(), excluded_.size(), catalog.takedowns() > 0);
 }
 
 Sample::Cut QuerySearch::CutAt(Sample::Goal goal, std::span<const float> unit,
@@ -54,7 +54,8 @@ bool QuerySearch::Bears(const Sample::Cut& cut, Sample::Goal goal) const {
   }
   // A cap leaves only a share of the finds.
   const bool capped = selection_ && selection_->capped();
-  const double head = capped ? all.estimate() : wanted() + all.estimate() - left.estimate();
+  const double head =
+      capped ? all.estimate() + selection_->tier_hits() : wanted() + all.estimate() - left.estimate();
   if (head + FatalFor(wanted()) > kMostFirstHead) return false;
   const double needed = capped ? all.AtLeast(goal.deviations) : goal.items;
   return left.estimate() == all.estimate() || left.AtLeast(kDeviationsAfterExclusions) >= needed;
@@ -67,12 +68,16 @@ QueryHeader QuerySearch::Plan(std::span<const float> unit, const PreparedQueries
                               uint32_t shards) {
   const Searcher& searcher = catalog_.searcher;
   const auto header = [&](const Sample::Cut& cut, uint8_t extra_depth) {
+    // A tier leaves items out uncounted, so with exclusions a strict round would not know its depth.
+    if (caution_ == Caution::kAnyLook && excludes_any() && selection_ && selection_->tiered())
+      caution_ = Caution::kExact;
     sent_ = {cut.threshold, selection_ ? selection_->Limit(limit_) : limit_,
              searcher.EndLevelFor(cut.end_level), cut.threshold == kNoThreshold ? Caution::kExact : caution_,
              extra_depth};
     if (caution_ != Caution::kExact) caution_ = Caution::kAnyLook;
     return sent_;
   };
+  if (reached_ && selection_ && excludes_any()) selection_->DropTiers();
   if (reached_) return header({.threshold = *std::exchange(reached_, {})}, 0);
 
   const Sample::Goal goal = searcher.GoalFor(surplus_ * wanted() * searcher.shards() / shards);
@@ -143,6 +148,10 @@ std::optional<Setback> QuerySearch::Settle(std::vector<Hit>& hits, const Extent&
       if (sent_.caution == Caution::kAnyLook) caution_ = Caution::kExact;
       return certificate.Shallow() ? Setback::kTally : Setback::kDepth;
     }
+  }
+  if (selection_ && !selection_->TiersHold(hits)) {
+    surplus_ *= kGrowth;
+    return Setback::kFewHits;
   }
   hits.resize(std::min<size_t>(hits.size(), count_));
   return std::nullopt;

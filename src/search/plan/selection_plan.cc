@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <numeric>
+#include <utility>
 
 #include "absl/container/flat_hash_map.h"
 #include "search/plan/capped_cut.h"
+#include "search/plan/certificate.h"
 
 namespace genpin {
 namespace {
@@ -24,6 +26,9 @@ constexpr double kScanTime = 1.2e-12;
 constexpr double kScoreTime = 0.8e-9;
 constexpr double kLookUpTime = 25e-9;
 constexpr double kSliceItems = 32'768;
+// A tier takes this share of a plain query's scan, and at least as long as scoring so many items.
+constexpr double kTierShare = 0.5;
+constexpr double kLeastTierItems = 500;
 
 bool IsLongBlockList(const Condition& condition) {
   return condition.none_of.size() > kMostMaskedValues && condition.only_blocks();
@@ -39,40 +44,56 @@ absl::flat_hash_map<Value, ValueCount>& CountsByValue() {
   return counts;
 }
 
+// Runs a program over the whole sample.
+class SampleMasking {
+ public:
+  explicit SampleMasking(const Eligibility& eligible) : base_(eligible.hidden()), hidden_(base_.size()) {
+    program().Start(0, base_.size());
+  }
+
+  static MaskProgram& program() {
+    thread_local MaskProgram program;
+    return program;
+  }
+  // Takes the steps that were added since the last call, and returns how many items are left.
+  size_t Run() {
+    thread_local std::vector<uint16_t> shown;
+    shown.resize(hidden_.size());
+    program().Run(0, std::exchange(base_, hidden_), {hidden_.data(), shown.data(), 1});
+    program().Start(0, hidden_.size());
+    return std::accumulate(shown.begin(), shown.end(), size_t{0});
+  }
+  Eligibility Result() && { return Eligibility(std::move(hidden_)); }
+
+ private:
+  std::span<const Bits> base_;
+  std::vector<Bits> hidden_;
+};
+
 double ItemsOf(const Sample& sample) { return sample.mean_weight() * static_cast<double>(sample.size()); }
 
 uint32_t Saturated(double number) { return static_cast<uint32_t>(std::min<double>(number, UINT32_MAX)); }
 
 }  // namespace
 
-SelectionPlan::SelectionPlan(const Selection& selection, size_t excluded, bool any_taken_down)
+SelectionPlan::SelectionPlan(const Selection& selection, size_t wanted, size_t excluded, bool any_taken_down)
     : selection_(selection),
+      wanted_(wanted),
       duties_{.cap_room = static_cast<uint32_t>(excluded + (any_taken_down ? kRoomForTakedowns : 0)),
               .counts_capped = selection.cap && (excluded > 0 || !selection.seen.empty())} {}
 
 Eligibility SelectionPlan::Filtered(const Sample& sample, const Eligibility& eligible) {
-  const size_t tiles = eligible.hidden().size();
-  std::vector<Bits> hidden(tiles);
-  thread_local MaskProgram program;
-  thread_local std::vector<uint16_t> shown;
-  shown.resize(tiles);
-  // Returns how many items are left.
-  const auto run_on = [&](std::span<const Bits> base) {
-    program.Run(0, base, {hidden.data(), shown.data(), 1});
-    program.Start(0, tiles);
-    return std::accumulate(shown.begin(), shown.end(), size_t{0});
-  };
-  program.Start(0, tiles);
+  SampleMasking masking(eligible);
   for (const Condition& condition : selection_.filter) {
-    if (!IsLongBlockList(condition)) sample.attributes().Compile(condition, program);
+    if (!IsLongBlockList(condition)) sample.attributes().Compile(condition, SampleMasking::program());
   }
-  size_t masked = run_on(eligible.hidden());
+  size_t masked = masking.Run();
   size_t left = masked;
   duties_.late = 0;
   for (size_t i = 0; i < selection_.filter.size(); ++i) {
     if (!IsLongBlockList(selection_.filter[i])) continue;
-    sample.attributes().Compile(selection_.filter[i], program);
-    left = run_on(hidden);
+    sample.attributes().Compile(selection_.filter[i], SampleMasking::program());
+    left = masking.Run();
     if (left * kMostHitsForEachKept >= masked) {
       duties_.late |= uint64_t{1} << i;
     } else {
@@ -81,17 +102,27 @@ Eligibility SelectionPlan::Filtered(const Sample& sample, const Eligibility& eli
   }
   unmasked_share_ = static_cast<double>(masked) / static_cast<double>(std::max<size_t>(1, sample.size()));
   late_factor_ = static_cast<double>(1 + masked) / static_cast<double>(1 + left);
-  return Eligibility(std::move(hidden));
+  return std::move(masking).Result();
+}
+
+Eligibility SelectionPlan::Without(std::span<const Value> full, const Sample& sample,
+                                   const Eligibility& eligible) {
+  SampleMasking masking(eligible);
+  sample.attributes().Compile({.attribute = selection_.cap.value_or(Cap()).attribute,
+                               .allow_missing = true,
+                               .none_of = {full.begin(), full.end()}},
+                              SampleMasking::program());
+  unmasked_share_ = late_factor_ * static_cast<double>(masking.Run()) / static_cast<double>(sample.size());
+  return std::move(masking).Result();
 }
 
 Sample::Cut SelectionPlan::CutAt(const Sample& sample, Sample::Goal goal, std::span<const float> unit,
                                  const PreparedQueries::Query& prepared, Sample::IdCheck check,
                                  const Eligibility* eligible, bool after_seen) {
+  if (eligible == nullptr) eligible = &sample.tiles().every_item();
   Eligibility filtered;
-  if (!selection_.filter.empty()) {
-    filtered = Filtered(sample, eligible == nullptr ? sample.tiles().every_item() : *eligible);
-    eligible = &filtered;
-  }
+  unmasked_share_ = 1;
+  if (!selection_.filter.empty()) eligible = &(filtered = Filtered(sample, *eligible));
   size_t seen = 0;
   const auto unseen = [&](int64_t id) {
     if (check && !(*check)(id)) return false;
@@ -100,12 +131,23 @@ Sample::Cut SelectionPlan::CutAt(const Sample& sample, Sample::Goal goal, std::s
     return !was_seen;
   };
   // A share of the tiles that was fitted to plain queries says nothing of where these items lie.
-  const auto cut_at = [&](Sample::Goal own) {
+  const auto cut_at = [&](Sample::Goal own, std::span<const Value> full) {
+    if (!full.empty()) eligible = &(filtered = Without(full, sample, *eligible));
     return sample.CutAt(own, 1, unit, prepared, after_seen && any_seen() ? unseen : check, eligible);
   };
-  const Sample::Cut cut = selection_.cap
-                              ? CappedCut(*selection_.cap, sample.attributes().attributes(), goal, cut_at)
-                              : cut_at(goal);
+  // Tiers that know of exclusions need an exact round. A strict one is cheaper, as deep as it may reach.
+  const double tier_items =
+      after_seen && duties_.counts_capped
+          ? kMostHead / double{kGrowth}
+          : std::max(kLeastTierItems, kTierShare * ItemsOf(sample) * kScanTime / kScoreTime);
+  auto [cut, tiers, tier_hits] = selection_.cap
+                                     ? FindCappedCut({.cap = *selection_.cap,
+                                                      .goal = goal,
+                                                      .margin = goal.items / static_cast<double>(wanted_),
+                                                      .tier_items = tier_items},
+                                                     sample.attributes().attributes(), cut_at)
+                                     : CappedCut{cut_at(goal, {})};
+  duties_.tiers = std::move(tiers);
   HeadCount found;
   HeadCount found_seen;
   for (const Sample::Find& find : cut.best) {
@@ -113,6 +155,7 @@ Sample::Cut SelectionPlan::CutAt(const Sample& sample, Sample::Goal goal, std::s
     if (!after_seen && Seen(find.id)) found_seen.Add(find.weight);
   }
   head_ = cut.threshold == kNoThreshold ? unmasked_share_ * ItemsOf(sample) : late_factor_ * found.estimate();
+  tier_hits_ = tier_hits;
   if (!any_seen()) return cut;
   const double usual_weight =
       cut.best.empty() ? sample.mean_weight() : found.estimate() / static_cast<double>(cut.best.size());
@@ -130,7 +173,7 @@ uint32_t SelectionPlan::Limit(uint32_t plain) const {
   const double limit = any_seen() && !duties_.tests_seen ? 2 * (plain + seen_hits_) : plain;
   if (!selection_.cap || duties_.cap_room == 0) return Saturated(limit);
   // A replica caps only hits that are over its limit, and a loose round is then in vain.
-  return Saturated(std::clamp(2 * head_, kGrowth * limit, kGrowth * kGrowth * limit));
+  return Saturated(std::clamp(2 * (head_ + tier_hits_), kGrowth * limit, kGrowth * kGrowth * limit));
 }
 
 ScanPrice SelectionPlan::Price(const Sample& sample, uint32_t shards) const {
@@ -141,8 +184,22 @@ ScanPrice SelectionPlan::Price(const Sample& sample, uint32_t shards) const {
   }
   const double slices = std::max<double>(shards, ItemsOf(sample) / kSliceItems);
   const auto dim = static_cast<double>(sample.dim());
-  return {(kScoreTime * dim * (head_ + seen_hits_)) + (kLookUpTime * slices * static_cast<double>(values)),
-          kScanTime * dim * ItemsOf(sample)};
+  const double plain = kScanTime * dim * ItemsOf(sample);
+  const auto tiers = static_cast<double>(duties_.tiers.size());
+  return {(kScoreTime * dim * (head_ + tier_hits_ + seen_hits_)) + (kTierShare * tiers * plain) +
+              ((1 + tiers) * kLookUpTime * slices * static_cast<double>(values)),
+          plain};
+}
+
+bool SelectionPlan::TiersHold(std::span<const Hit> answer) const {
+  return std::ranges::all_of(duties_.tiers, [&](const Tier& tier) {
+    if (answer.size() == wanted_ && answer.back().score >= tier.floor) return true;
+    // One under the floor is from a replica that had no room for the tier, and proves nothing of the others.
+    const auto fills = [&](const Hit& hit) {
+      return hit.has_value && hit.score >= tier.floor && std::ranges::binary_search(tier.values, hit.value);
+    };
+    return std::cmp_equal(std::ranges::count_if(answer, fills), tier.values.size() * cap());
+  });
 }
 
 SelectionPlan::Capping::Capping(SelectionPlan& plan) : plan_(plan) {

@@ -21,7 +21,7 @@ struct ScanPrice {
 class SelectionPlan {
  public:
   // `selection` must outlive this, and fit the sample's schema. The gateway may drop `excluded` ids.
-  SelectionPlan(const Selection& selection, size_t excluded, bool any_taken_down);
+  SelectionPlan(const Selection& selection, size_t wanted, size_t excluded, bool any_taken_down);
 
   bool capped() const { return selection_.cap.has_value(); }
   uint32_t cap() const { return capped() ? selection_.cap->most : 0; }
@@ -35,9 +35,15 @@ class SelectionPlan {
                     const Eligibility* eligible, bool after_seen);
   // For the round of the last cut. `plain` would do without a Selection.
   uint32_t Limit(uint32_t plain) const;
+  bool tiered() const { return !duties_.tiers.empty(); }
+  void DropTiers() { duties_.tiers.clear(); }
+  double tier_hits() const { return tier_hits_; }
   bool replicas_test_seen() const { return duties_.tests_seen; }
   ScanPrice Price(const Sample& sample, uint32_t shards) const;
   std::string ForReplicas() const { return ScanSelection::Encode(selection_, duties_); }
+
+  // Whether the tiers left out nothing that belongs in this answer, which is capped and best first.
+  bool TiersHold(std::span<const Hit> answer) const;
 
   // The cap of one round's answer. A thread has one at a time.
   class Capping {
@@ -56,10 +62,13 @@ class SelectionPlan {
  private:
   // It also decides which conditions replicas test late.
   Eligibility Filtered(const Sample& sample, const Eligibility& eligible);
+  Eligibility Without(std::span<const Value> full, const Sample& sample, const Eligibility& eligible);
 
   const Selection& selection_;
+  size_t wanted_;
   ScanDuties duties_;
   double head_ = 0;            // about so many items reach the last cut, and are scored
+  double tier_hits_ = 0;       // and besides, so many reach their tier's floor
   double unmasked_share_ = 1;  // of the items, which no mask hides from the replicas
   double late_factor_ = 1;     // so many of those for each that passes the late conditions
   double seen_hits_ = 0;       // at most about so many will come back only to be dropped

@@ -12,23 +12,50 @@ size_t MostHits(size_t limit) { return limit + (limit / 2); }
 
 }  // namespace
 
-ScanJob::ScanJob(size_t queries, size_t dim)
+ScanJob::ScanJob(Selections selections, std::vector<Part> parts, size_t dim)
     : dim_(dim),
-      most_bytes_(queries * (sizeof(QueryHeader) + (dim * sizeof(float)) + PreparedQueries::Bytes(dim))),
-      headers_(queries),
-      vectors_(queries * dim),
-      selections_(queries),
-      thresholds_(queries),
-      passed_over_(queries),
-      hits_(queries),
-      last_kept_(queries, INT64_MAX) {}
+      asked_(selections.size()),
+      selections_(std::move(selections)),
+      selects_(std::ranges::any_of(selections_, [](const auto& selection) { return selection != nullptr; })),
+      parts_(std::move(parts)),
+      headers_(asked_ + parts_.size()),
+      most_bytes_(size() * (sizeof(QueryHeader) + (dim * sizeof(float)) + PreparedQueries::Bytes(dim))),
+      vectors_(size() * dim),
+      thresholds_(size()),
+      passed_over_(asked_),
+      hits_(asked_),
+      last_kept_(asked_, INT64_MAX) {}
+
+// Tiers only save time, so those that find no room are not obeyed. They stay in their selection.
+std::vector<ScanJob::Part> ScanJob::Split(const Selections& selections) {
+  std::vector<Part> parts;
+  for (uint32_t query = 0; query < selections.size(); ++query) {
+    ScanSelection* const selection = selections[query].get();
+    if (selection == nullptr || selections.size() + parts.size() + selection->tiers.size() > kMostQueries)
+      continue;
+    for (size_t tier = 0; Filter& masked : selection->SplitByTier())
+      parts.emplace_back(query, selection->tiers[tier++].floor, std::move(masked));
+    selection->tiers.clear();
+  }
+  return parts;
+}
 
 std::unique_ptr<ScanJob> ScanJob::Parse(std::string_view request, size_t dim, const Sections& sections,
                                         const Schema& schema) {
   const size_t each = sizeof(QueryHeader) + (dim * sizeof(float));
   if (request.empty() || request.size() % each != 0 || request.size() / each > kMostQueries) return nullptr;
-  std::unique_ptr<ScanJob> job(new ScanJob(request.size() / each, dim));
-  for (size_t i = 0; QueryHeader& header : job->headers_) {
+  Selections selections(request.size() / each);
+  size_t selection_bytes = 0;
+  for (const auto [query, bytes] : sections.Entries(SectionId::kSelection)) {
+    std::optional<ScanSelection> selection = ScanSelection::Decode(bytes, schema);
+    if (query >= selections.size() || !selection) return nullptr;
+    selection_bytes += (1 + selection->tiers.size()) * bytes.size();
+    selections[query] = std::make_unique<ScanSelection>(*std::move(selection));
+  }
+  std::vector<Part> parts = Split(selections);
+  std::unique_ptr<ScanJob> job(new ScanJob(std::move(selections), std::move(parts), dim));
+  job->most_bytes_ += selection_bytes;
+  for (size_t i = 0; QueryHeader& header : std::span(job->headers_).first(job->asked_)) {
     float* vector = &job->vectors_[i * dim];
     Consume(request, &header);
     Consume(request, vector, dim);
@@ -38,21 +65,18 @@ std::unique_ptr<ScanJob> ScanJob::Parse(std::string_view request, size_t dim, co
         !(Dot(vector, vector, dim) < kNearlyUnit)) {
       return nullptr;
     }
+    // Its hits' chances would depend on the replica that they lie on, so a loose round must be doubted.
+    if (job->selections_[i] != nullptr && !job->selections_[i]->tiers.empty()) job->PassOver(i, 1);
     job->thresholds_[i++].store(header.threshold, std::memory_order_relaxed);
     job->most_bytes_ += MostHits(header.limit) * sizeof(Hit);
   }
-  return job->Select(sections, schema) ? std::move(job) : nullptr;
-}
-
-bool ScanJob::Select(const Sections& sections, const Schema& schema) {
-  for (const auto [query, bytes] : sections.Entries(SectionId::kSelection)) {
-    std::optional<ScanSelection> selection = ScanSelection::Decode(bytes, schema);
-    if (query >= size() || !selection) return false;
-    selections_[query] = std::make_unique<const ScanSelection>(*std::move(selection));
-    most_bytes_ += bytes.size();
-    selects_ = true;
+  for (size_t i = job->asked_; const Part& part : job->parts_) {
+    QueryHeader& header = job->headers_[i] = job->headers_[part.query];
+    header.threshold = std::max(header.threshold, part.floor);
+    std::copy_n(job->vector(part.query), dim, &job->vectors_[i * dim]);
+    job->thresholds_[i++].store(header.threshold, std::memory_order_relaxed);
   }
-  return true;
+  return job;
 }
 
 void ScanJob::Prepare(const Codebook& codebook) {
@@ -67,11 +91,13 @@ void ScanJob::Add(std::span<const Found> found, const Attributes& attributes) {
   constexpr size_t kUsualHits = 16;
   for (int step = 0; selects_ && step < kFetchSteps; ++step) {
     for (const auto& [query, hit, item] : found) {
-      if (selections_[query] != nullptr) FetchToJudge(*selections_[query], attributes, item, step);
+      if (const auto& selection = selections_[WholeOf(query)])
+        FetchToJudge(*selection, attributes, item, step);
     }
   }
   const absl::MutexLock lock(mutex_);
   for (auto [query, hit, item] : found) {
+    query = WholeOf(query);
     if (hit.score < threshold(query)) continue;
     if (selects_ && selections_[query] != nullptr) {
       const HitVerdict verdict = Judge(*selections_[query], attributes, item, hit);
@@ -105,13 +131,13 @@ void ScanJob::Trim(size_t query) {
 std::string ScanJob::Reply() {
   const absl::MutexLock lock(mutex_);
   size_t hits = 0;
-  for (size_t query = 0; query < size(); ++query) {
+  for (size_t query = 0; query < asked_; ++query) {
     Trim(query);
     hits += hits_[query].size();
   }
   std::string reply;
-  reply.reserve((size() * sizeof(HitsHeader)) + (hits * sizeof(Hit)));
-  for (size_t query = 0; query < size(); ++query)
+  reply.reserve((asked_ * sizeof(HitsHeader)) + (hits * sizeof(Hit)));
+  for (size_t query = 0; query < asked_; ++query)
     AppendHits(reply, hits_[query], {threshold(query), passed_over_[query].load(std::memory_order_relaxed)});
   return reply;
 }

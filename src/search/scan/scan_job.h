@@ -28,6 +28,7 @@ class ScanJob {
   static std::unique_ptr<ScanJob> Parse(std::string_view request, size_t dim, const Sections& sections = {},
                                         const Schema& schema = {});
 
+  // The request's queries, and then one more for each Tier of theirs, whose hits go to the query that has it.
   size_t size() const { return headers_.size(); }
   // What it takes with as many hits as it may hold.
   size_t most_bytes() const { return most_bytes_; }
@@ -48,6 +49,7 @@ class ScanJob {
   const PreparedQueries::Query& prepared(size_t i) const { return prepared_[i]; }
   // The conditions that a back end must test, before it adds a hit. Add tests the others.
   const Filter& masked(size_t i) const {
+    if (i >= asked_) return parts_[i - asked_].masked;
     return selections_[i] == nullptr ? no_filter_ : selections_[i]->masked;
   }
   // It rises once there are more hits than the limit.
@@ -68,17 +70,27 @@ class ScanJob {
   std::string Reply();
 
  private:
-  ScanJob(size_t queries, size_t dim);
-  bool Select(const Sections& sections, const Schema& schema);
+  using Selections = std::vector<std::unique_ptr<ScanSelection>>;
+  struct Part {
+    uint32_t query;
+    float floor;
+    Filter masked;
+  };
+
+  static std::vector<Part> Split(const Selections& selections);
+  ScanJob(Selections selections, std::vector<Part> parts, size_t dim);
+  uint32_t WholeOf(uint32_t query) const { return query < asked_ ? query : parts_[query - asked_].query; }
   void Trim(size_t query) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const size_t dim_;
-  size_t most_bytes_;
+  const size_t asked_;
+  const Selections selections_;  // null if a query has none
+  const bool selects_;
+  const std::vector<Part> parts_;
   std::vector<QueryHeader> headers_;
+  size_t most_bytes_;
   hwy::AlignedVector<float> vectors_;
-  std::vector<std::unique_ptr<const ScanSelection>> selections_;  // null if a query has none
   const Filter no_filter_;
-  bool selects_ = false;
   std::once_flag preparing_;
   PreparedQueries prepared_;
   std::once_flag deriving_;

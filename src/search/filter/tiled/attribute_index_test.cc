@@ -127,13 +127,15 @@ TEST_F(Masks, AReplicaGetsTheGatewaysSelectionOrRefusesIt) {
                              {.attribute = 4, .allow_missing = true, .none_of = {-9, 5}}},
                             Cap{0, 3},
                             BloomFilter(seen)};
-  const std::string bytes = ScanSelection::Encode(selection, {.cap_room = 2, .tests_seen = true, .late = 2});
+  const std::string bytes = ScanSelection::Encode(
+      selection, {.tiers = {{0.5F, {1, 7}}}, .cap_room = 2, .tests_seen = true, .late = 2});
   const ScanSelection got = ScanSelection::Decode(bytes, attributes_.schema).value_or(ScanSelection());
   EXPECT_EQ(got.masked, Filter{selection.filter[0]});
   ASSERT_EQ(got.late.size(), 1);
   EXPECT_TRUE(got.late[0].attribute == 4 && got.late[0].Admits({}) && got.late[0].Admits({{4}}));
   EXPECT_FALSE(got.late[0].Admits({{4, -9}}));
   EXPECT_EQ(got.cap, (Cap{0, 5}));
+  EXPECT_EQ(got.tiers, (std::vector<Tier>{{0.5F, {1, 7}}}));
   EXPECT_EQ(got.seen, seen);
 
   for (size_t size = 0; size < bytes.size() - seen.size(); ++size)
