@@ -14,8 +14,9 @@ namespace {
 
 // Nothing is promised of this search, so its rotation need not be secret.
 constexpr uint64_t kSeed = 0x5a3b1e0f7c9d2468;
-// A look then loses about one in thirty of the items that barely reach the score sought.
-constexpr double kMissChance = 0.2;
+// The bound is some times too cautious. Looks this loose let 2% more items reach a threshold than careful
+// ones do, and read a third less.
+constexpr double kMissChance = 0.9;
 // One query reads alone, so codes and rows both come from memory, a line at a time.
 float RowCost(size_t dim) { return (1 + (static_cast<float>(ByteWidth(dim)) / 64)); }
 // In standard deviations of a tile's scores: its best item's usual lead, and the least that is looked for.
@@ -26,7 +27,7 @@ constexpr float kLeastLead = 1.5;
 constexpr float kWorthOfAFind = 1.F / 1400;
 constexpr size_t kLeastPatience = 10;
 constexpr size_t kCheaperScan = 4;  // so many times, if it leaves tiles out
-constexpr size_t kGuesses = 2;
+constexpr size_t kGuesses = 4;
 
 int LevelAt(float cosine) {
   return kLevels + static_cast<int>(std::floor(kLevelsPerE * std::log(std::clamp(cosine, 1e-3F, 1.F))));
