@@ -6,6 +6,8 @@
 #include "absl/log/check.h"
 #include "base/sha256.h"
 #include "search/build/build.h"
+#include "search/cpu/cpu_back_end.h"
+#include "search/filter/test_attributes.h"
 #include "search/fit/local_search.h"
 #include "search/format/description.h"
 #include "target.h"
@@ -36,14 +38,36 @@ class RandomItems final : public ItemSource {
   std::array<int64_t, kItems> ids_{};
 };
 
+Attributes SomeAttributes() {
+  std::vector<std::vector<Value>> numbers(kItems);
+  std::vector<std::vector<Value>> lists(kItems);
+  for (Value item = 1; std::cmp_less(item, kItems); ++item) {
+    numbers[item] = {item * item % 40};
+    lists[item] = {item % 2, item};
+  }
+  Attributes attributes;
+  AddColumn(attributes, "number", pb::Attribute::INT64, numbers);
+  AddColumn(attributes, "list", pb::Attribute::STRING, lists, /*list=*/true);
+  return attributes;
+}
+
 const RandomItems kCatalog;
-const std::array<Query, 2> kQueries = {Query{.vector = std::span(kCatalog.vectors).first(kDim), .count = 5},
-                                       Query{.vector = std::span(kCatalog.vectors).last(kDim)}};
+const std::string kSeen(BloomFilter::kBlockBytes, 'w');
+const Selection kSelection{{{.attribute = 0, .min = 2, .max = 30},
+                            {.attribute = 1, .any_of = {0, 7}},
+                            {.attribute = 1, .none_of = {2, 4, 6, 8, 10, 12, 14, 16, 18}}},
+                           Cap{0, 2},
+                           BloomFilter(kSeen)};
+const std::array<Query, 2> kQueries = {
+    Query{.vector = std::span(kCatalog.vectors).first(kDim), .count = 5},
+    Query{.vector = std::span(kCatalog.vectors).last(kDim), .selection = &kSelection}};
 
 const LocalSearch& Index() {
   static const LocalSearch index = [] {
-    CHECK_OK(BuildIndex(kCatalog, {.shards = 2, .training_run = "run", .seed = 1, .sample_seed = 2},
-                        Scratch(), [](auto, auto) {}));
+    CHECK_OK(BuildIndex(
+        kCatalog,
+        {.shards = 2, .training_run = "run", .attributes = SomeAttributes(), .seed = 1, .sample_seed = 2},
+        Scratch(), [](auto, auto) {}));
     return LocalSearch::Open(Scratch(), {}).value();
   }();
   return index;
@@ -54,21 +78,23 @@ pb::IndexDescription Description() {
   return ReadIndexDescription(Scratch()).value();
 }
 
-std::string ScanOne(const Shard& shard, std::string_view request) {
-  static Scanner scanner;
-  const std::unique_ptr<ScanJob> job = ScanJob::Parse(request, kDim);
+std::string ScanOne(const LoadedShard& shard, std::string_view request, const Sections& sections) {
+  static const std::unique_ptr<ScanWorker> kScanner = CpuBackEnd().NewWorker();
+  const std::unique_ptr<ScanJob> job = ScanJob::Parse(request, kDim, sections, shard.attributes().schema());
   if (job == nullptr) return {};
-  scanner.Scan(shard, 0, shard.runs(), std::array{ScanReader{job.get()}});
+  kScanner->Scan(shard, 0, shard.runs(), std::array{ScanReader{job.get()}});
   return job->Reply();
 }
 
 // `first_shard` stands in for shard 0. One that keeps cutting its hits short is left to the deadline.
-void Search(const Searcher& searcher, absl::FunctionRef<std::string(std::string_view request)> first_shard) {
+void Search(const Searcher& searcher,
+            absl::FunctionRef<std::string(std::string_view, const Sections&)> first_shard) {
   static constexpr std::array<uint32_t, 2> kShards{0, 1};
   SearchBatch batch(searcher, kQueries, nullptr);
   for (int round = 0; !batch.finished() && round < kMostRounds; ++round) {
     const std::string request = batch.Plan();
-    const std::array replies{first_shard(request), ScanOne(*Index().shards[1], request)};
+    const std::array replies{first_shard(request, batch.sections()),
+                             ScanOne(*Index().shards[1], request, batch.sections())};
     batch.Merge(
         std::array{ScanReply{std::span(kShards).first(1), replies[0]},
                    ScanReply{std::span(kShards).last(1), replies[1]}},
@@ -76,27 +102,41 @@ void Search(const Searcher& searcher, absl::FunctionRef<std::string(std::string_
   }
 }
 
-std::string Honest(std::string_view request) { return ScanOne(*Index().shards[0], request); }
+std::string Honest(std::string_view request, const Sections& sections) {
+  return ScanOne(*Index().shards[0], request, sections);
+}
 
 std::vector<std::string> Requests() { return {SearchBatch(*Index().searcher, kQueries, nullptr).Plan()}; }
 
-std::vector<std::string> Replies() { return {Honest(Requests().front())}; }
+std::vector<std::string> Replies() { return {Honest(Requests().front(), {})}; }
+
+std::vector<std::string> Selections() {
+  return {ScanSelection::Encode(kSelection, {.tiers = {{0.5F, {4, 9}}}, .tests_seen = true, .late = 4})};
+}
 
 std::vector<std::string> Content(const pb::FileRef& file) {
   return {ReadFile(Scratch() / file.name()).value()};
 }
 
-void ScanRequest(std::string_view bytes) { Honest(bytes); }
+void ScanRequest(std::string_view bytes) { Honest(bytes, {}); }
+
+void ScanSelected(std::string_view bytes) {
+  SectionsBuilder sections;
+  sections.AddEntry(SectionId::kSelection, {1, bytes});
+  Honest(Requests().front(), std::move(sections).Build());
+}
 
 void MergeReply(std::string_view bytes) {
-  Search(*Index().searcher, [&](auto) { return std::string(bytes); });
+  Search(*Index().searcher, [&](auto, auto) { return std::string(bytes); });
 }
 
 void OpenShard(std::string_view bytes) {
   pb::IndexDescription index = Description();
   index.mutable_shards(0)->set_sha256(Sha256Of(bytes));
   const auto shard = Shard::Open(index, {}, 0, AsFile("fuzzed", bytes));
-  if (shard.ok()) Search(*Index().searcher, [&](auto request) { return ScanOne(**shard, request); });
+  if (shard.ok())
+    Search(*Index().searcher,
+           [&](auto request, auto sections) { return ScanOne(**shard, request, sections); });
 }
 
 void OpenSample(std::string_view bytes) {
@@ -107,6 +147,7 @@ void OpenSample(std::string_view bytes) {
 }
 
 const Target kRequest("scan-request", Requests, ScanRequest);
+const Target kSelected("scan-selection", Selections, ScanSelected);
 const Target kReply("scan-reply", Replies, MergeReply);
 const Target kShard("shard-file", [] { return Content(Description().shards(0)); }, OpenShard);
 const Target kSample("sample-file", [] { return Content(Description().routing()); }, OpenSample);

@@ -6,11 +6,13 @@
 
 #include "absl/log/check.h"
 #include "base/status.h"
+#include "search/filter/test_attributes.h"
 #include "search/format/shard_ids.h"
 
 namespace genpin {
 namespace {
 
+using testing::ElementsAre;
 using testing::ElementsAreArray;
 using testing::HasSubstr;
 
@@ -65,6 +67,24 @@ TEST_F(ItemsFileTest, AnUnknownRequiredSectionIsRefusedByName) {
   const absl::Status status = Read(With({.name = longest})).status();
   EXPECT_TRUE(absl::IsFailedPrecondition(status));
   EXPECT_THAT(status.message(), HasSubstr('"' + longest + '"'));
+}
+
+// A released section never changes its meaning.
+TEST_F(ItemsFileTest, AttributesAreStoredAsValuesAndStarts) {
+  Attributes attributes;
+  AddColumn(attributes, "score", pb::Attribute::FLOAT, {{FloatValue(1)}, {FloatValue(-2)}});
+  AddColumn(attributes, "tags", pb::Attribute::INT64, {{}, {8, 3}}, /*list=*/true);
+  const ItemsWriter writer = ItemsWriter::Create(path_, 5, 2, ViewOf(kRows, 2), false, attributes).value();
+  CHECK_OK(writer.Write(0, kRows, kIds, std::array<uint32_t, 2>{0, 1}));
+  const SectionFile file = SectionFile::Map(path_).value();
+  EXPECT_THAT(file.Section<int64_t>("values.0"), ElementsAre(0x3ff0'0000'0000'0000, -0x4000'0000'0000'0000));
+  EXPECT_THAT(file.Section<uint32_t>("starts.0"), ElementsAre());
+  EXPECT_THAT(file.Section<uint32_t>("starts.1"), ElementsAre(0, 0, 2));
+  EXPECT_THAT(Items::Read(file).value().attributes.columns[1][1], ElementsAre(8, 3));
+
+  std::string bytes = ReadFile(path_).value();
+  bytes[file.table().Find("starts.1")->offset + sizeof(uint32_t)] = 3;
+  EXPECT_TRUE(absl::IsDataLoss(Read(bytes).status()));
 }
 
 TEST_F(ItemsFileTest, ARepeatedNameIsDamage) {
