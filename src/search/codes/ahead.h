@@ -6,6 +6,13 @@
 
 namespace genpin {
 
+// Asks for all of it at once.
+template <size_t kStep = 64>
+void FetchSoon(const void* first, ptrdiff_t bytes) {
+  for (ptrdiff_t at = 0; at < bytes; at += kStep) __builtin_prefetch(static_cast<const char*>(first) + at);
+  asm volatile("");  // Or GCC drops the loop.
+}
+
 // Memory to bring into the cache. Kernels fetch a little at each step, about as fast as it can come, since a
 // burst would stall them.
 class Ahead {

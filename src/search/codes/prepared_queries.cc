@@ -52,7 +52,8 @@ PreparedQueries::PreparedQueries(MatrixView units, const Rotation& rotation, con
     const float scale = ByteScale(RowOf(units, i), range);
     int8_t* const rotated_bytes = &rotated_bytes_[i * ByteWidth(rotation.axes())];
     const double margin =
-        SieveMargin(RotatedDim(rotation.dim()), share_of(i) * kSieveShare * kGuaranteedMissChance);
+        SieveMargin(RotatedDim(rotation.dim()),
+                    share_of(i) * kSieveShare * std::min(plan.miss_chance(), kGuaranteedMissChance));
     queries_[i] = {&coded_[i],
                    bytes,
                    static_cast<float>(1 / rotated.lengths[i]),

@@ -34,8 +34,8 @@ struct Crowds {
   void ReadThresholds();
 
   // Of a member that takes strict looks, for the present group.
-  const CodedQuery& CodedOf(size_t i) const {
-    return *rotated_[members[i].reader]->strict[members[i].alike].coded;
+  const PreparedQueries::Query& StrictOf(size_t i) const {
+    return rotated_[members[i].reader]->strict[members[i].alike];
   }
   // What a member's product with a residual from that list's centroid must reach.
   float NeedOf(size_t i, size_t list) const { return ProductUnder(thresholds[i]) - scores[i][list]; }

@@ -14,6 +14,10 @@ constexpr size_t kLine = 64;
 // The rows of fewer pairs take less time than the sieve, which reads a whole tile.
 constexpr size_t kLeastSieved = 6;
 constexpr size_t kLeastSievedUnfetched = 48;
+// Likewise for the strict sieve, which turns the tile first.
+constexpr size_t kLeastSifted = 32;
+// A smaller crowd would leave most of a sweep's block empty.
+constexpr size_t kLeastStrictSwept = 16;
 constexpr size_t kPage = 4096;
 // The pages of so many tiles are touched at once, for the reason that sure_tests.h gives.
 constexpr size_t kTouchedTiles = 8;
@@ -151,14 +155,21 @@ class DealtScanner::Pass {
         first += 64;
       }
     }
+    const LaneTile& tile = tiles_->At(number);
+    const Rulebook& rules = shard_->rules();
+    const size_t unseen = pair_count_;
     for (const uint8_t i : std::span(plan.order).first(plan.firsts[kBlind])) {
-      const size_t query = crowd.first + i;
-      for (const Pair pair :
-           strict_.Take(tiles_->At(number), masks_.Hidden(query, number), shard_->rules().strict_plan(),
-                        crowds_.CodedOf(query), crowd.windows[i], fetching, stats_.lines)) {
-        AddPair(pair.item, query);
+      if (crowd.size >= kLeastStrictSwept &&
+          StrictLooks::Cost(tile, rules.strict_plan(), crowd, i) > rules.dearest_strict_look()) {
+        swept_.push_back(static_cast<Key>(crowd.first + i));
+        continue;
       }
+      pair_count_ += strict_.Take(tile, masks_.Hidden(crowd.first + i, number), rules.strict_plan(), crowd, i,
+                                  fetching, &pairs_[pair_count_]);
     }
+    const std::span passed(&pairs_[unseen], pair_count_ - unseen);
+    if (passed.size() >= (Streams() ? kLeastSifted : 3 * kLeastSifted))
+      pair_count_ = unseen + strict_.Sift(*tiles_, number, passed);
   }
 
   void AddPair(size_t item, size_t query) {
@@ -175,7 +186,7 @@ class DealtScanner::Pass {
   std::shared_ptr<const AttributeIndex> attributes_;
   Crowds crowds_;
   PassMasks masks_;
-  StrictLooks strict_;
+  StrictLooks strict_{crowds_, stats_};
   SureTests sure_{crowds_, masks_, stats_};
   std::vector<TilePlan> plans_;  // by crowd
   // Only what is used of these two is ever touched.

@@ -113,12 +113,13 @@ absl::StatusOr<LaneTiles> LaneTiles::Build(const Items& items, std::span<const R
   tiles.stride_ = sizeof(LaneTile) + (rotations.front().axes() * sizeof(Codes));
   tiles.width_ = ByteWidth(items.dim);
   const size_t tile_bytes = (count + kSpareTiles) * tiles.stride_;
-  ASSIGN_OR_RETURN(
-      tiles.memory_,
-      Pages::Allocate(tile_bytes + (places.size() * (tiles.width_ + sizeof(Residual) + sizeof(uint32_t)))));
+  ASSIGN_OR_RETURN(tiles.memory_,
+                   Pages::Allocate(tile_bytes + (places.size() * (tiles.width_ + sizeof(Fit) +
+                                                                  sizeof(Residual) + sizeof(uint32_t)))));
   std::span memory = tiles.memory_.bytes();
   tiles.tiles_ = Carve<char>(memory, tile_bytes);
   tiles.rows_ = Carve<uint8_t>(memory, places.size() * tiles.width_);
+  tiles.fits_ = Carve<Fit>(memory, places.size());
   tiles.residuals_ = Carve<Residual>(memory, places.size());
   const std::span kept = Carve<uint32_t>(memory, places.size());
   std::ranges::copy(places, kept.begin());
@@ -150,6 +151,7 @@ void LaneTiles::DescribeLanes(size_t number, std::span<const uint32_t> members) 
     const Residual& longest = residuals_[place];
     tile.slots[lane] = longest.list - tile.first_list;
     tile.classes[lane] = std::min(kDepths - 1, list_sizes_[longest.list] - longest.size);
+    tile.radius = std::max(tile.radius, longest.radius);
     Share& share = shares[tile.slots[lane]];
     ++share.lanes;
     share.least_class = std::min<int>(share.least_class, tile.classes[lane]);
@@ -169,7 +171,13 @@ void LaneTiles::Fill(size_t number, std::span<const uint32_t> members, const Ite
   auto& tile = reinterpret_cast<LaneTile&>(tiles_[number * stride_]);
   RowMajor<double> directions = MappedResiduals(items, members, rotation);
   for (auto direction : directions.rowwise()) direction.normalize();
-  rotation.Encode(directions, {reinterpret_cast<Codes*>(&tile + 1), rotation.axes()});
+  const std::vector<CodeSums> sums =
+      rotation.Encode(directions, {reinterpret_cast<Codes*>(&tile + 1), rotation.axes()});
+  for (size_t i = 0, first = number * kTileItems; i < kTileItems; ++i) {
+    if (members[i] != Places::kPadded)
+      fits_[first + SlotOf(i)] =
+          FitOf(items.dim, sums[i], double{tile.radius} / residuals_[first + i].radius);
+  }
   tile.rounding =
       RoundRows(ResidualsOf(items, members, [&](uint32_t) { return tile.main_list; }).cast<float>(),
                 &rows_[number * kTileItems * width_]);

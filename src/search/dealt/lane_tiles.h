@@ -10,6 +10,7 @@
 #include "absl/status/statusor.h"
 #include "base/pages.h"
 #include "search/codes/places.h"
+#include "search/codes/sieve.h"
 #include "search/dealt/lanes.h"
 #include "search/format/items.h"
 
@@ -37,6 +38,11 @@ class LaneTiles {
   // `tile` may be a few past the last, whose memory can be fetched.
   const char* Address(size_t tile) const { return tiles_.data() + (tile * stride_); }
   const LaneTile& At(size_t tile) const { return *reinterpret_cast<const LaneTile*>(Address(tile)); }
+  SievedTile Sieved(size_t tile) const {
+    return {{At(tile).codes(), (stride_ - sizeof(LaneTile)) / sizeof(Codes)},
+            &fits_[tile * kTileItems],
+            At(tile).radius};
+  }
   // The residuals at 8 bits, from that place on.
   const uint8_t* Rows(size_t place) const { return &rows_[place * width_]; }
 
@@ -57,6 +63,7 @@ class LaneTiles {
   Pages memory_;
   std::span<char> tiles_;
   std::span<uint8_t> rows_;
+  std::span<Fit> fits_;
   std::span<Residual> residuals_;
   Places places_;
 };

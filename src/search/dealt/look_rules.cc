@@ -18,13 +18,19 @@ constexpr uint8_t kStrictBlindFours = 2;
 // And a sweep. The rare filters that are scored exactly seldom fill its blocks.
 constexpr uint8_t kExactBlindFours = 32;
 
-// Likewise. No sieve follows a strict look, so each row comes from memory.
+// Likewise. A row comes from memory.
 float RowPrice(size_t dim) { return 8 + (8 * static_cast<float>(ByteWidth(dim)) / 64); }
 
-LookRules StrictRules(const LookPlan& plan, size_t dim) {
-  const float sweep = RowKernelsHere().sweep_cost * static_cast<float>(ByteWidth(dim)) / 64;
-  LookRules rules{.sweep_depth = 1, .least_swept = kLeastSwept};
-  while (rules.sweep_depth < kDepths && plan.Cost(kLevels - rules.sweep_depth) < sweep) ++rules.sweep_depth;
+// The sieve takes a third of that for a pair.
+Prices StrictPrices(size_t dim) { return {RowPrice(dim) / 3, RowPrice(dim), RowPrice(dim) / 3}; }
+
+// Each query sets up its own strict look, which makes that about twice as dear as its lines.
+float DearestStrictLook(size_t dim) {
+  return RowKernelsHere().sweep_cost * static_cast<float>(ByteWidth(dim)) / 64 / 2;
+}
+
+LookRules StrictRules() {
+  LookRules rules{.least_swept = kCrowd + 1};
   rules.most_blind.fill(kStrictBlindFours);
   return rules;
 }
@@ -56,7 +62,7 @@ LookRules LooseRules(const LossTable& table, size_t dim, float cosine_spread, do
 
 LookRules LossyRules(const LossTable& table, size_t dim, float cosine_spread) {
   constexpr double kSweptAloneCosine = 0.2;
-  LookRules rules = LooseRules(table, dim, cosine_spread, RowPrice(dim));
+  LookRules rules = LooseRules(table, dim, cosine_spread, RowPrice(dim) / 2);
   rules.sweep_depth = static_cast<int>(-kLevelsPerE * std::log(kSweptAloneCosine));
   rules.least_swept = 0;
   return rules;
@@ -64,7 +70,7 @@ LookRules LossyRules(const LossTable& table, size_t dim, float cosine_spread) {
 
 // So much less depth makes looks use up a part of the misses that are allowed.
 int SparedDepthFor(float mean_recall) {
-  return std::max(0, static_cast<int>(2.2 * std::log((1 - mean_recall) / 1e-4)));
+  return std::max(0, static_cast<int>(2 * std::log((1 - mean_recall) / 1e-4)));
 }
 
 }  // namespace
@@ -83,10 +89,11 @@ absl::StatusOr<std::shared_ptr<const Rulebook>> Rulebook::For(const pb::IndexDes
 Rulebook::Rulebook(const LossTable& losses, size_t dim, float cosine_spread, float mean_recall)
     : lossy_(mean_recall > 0),
       spared_depth_(lossy_ ? SparedDepthFor(mean_recall) : 0),
-      strict_plan_(dim, kGuaranteedMissChance * kAnyLookShare, cosine_spread, {RowPrice(dim)}),
+      strict_plan_(dim, kGuaranteedMissChance * kAnyLookShare, cosine_spread, StrictPrices(dim)),
+      dearest_strict_look_(DearestStrictLook(dim)),
       loose_(lossy_ ? LossyRules(losses, dim, cosine_spread)
                     : LooseRules(losses, dim, cosine_spread, kPairPrice)),
-      strict_(StrictRules(strict_plan_, dim)),
+      strict_(StrictRules()),
       exact_(ExactRules()) {}
 
 int Rulebook::ExtraDepthOf(const QueryHeader& header) const {

@@ -28,14 +28,17 @@ class Rulebook {
   bool lossy() const { return lossy_; }
 
   const LookRules& loose() const { return loose_; }
-  // These only say who sweeps a tile. The others take the looks of that plan, by strict_looks.h.
+  // These only say who visits a tile. They take the looks of that plan, by strict_looks.h.
   const LookRules& strict() const { return strict_; }
   const LookPlan& strict_plan() const { return strict_plan_; }
+  // In reads of a line. A crowd had better sweep a tile than take a dearer one.
+  float dearest_strict_look() const { return dearest_strict_look_; }
 
  private:
   bool lossy_;
   int spared_depth_;
   LookPlan strict_plan_;
+  float dearest_strict_look_;
   LookRules loose_;
   LookRules strict_;
   LookRules exact_;

@@ -38,7 +38,7 @@ RowTest SureTests::RowTestOf(size_t number) {
 void SureTests::Test(size_t tile, std::span<Pair> pairs) {
   stats_.rows += pairs.size();
   const size_t first = tile * kTileItems;
-  if (pairs.size() < std::max(kBurst / 2, crowds_.size / 2)) {
+  if (pairs.size() < std::max(2 * kBurst, 4 * crowds_.size)) {
     for (const size_t list = tiles_->At(tile).main_list; const Pair pair : pairs) {
       __builtin_prefetch(&crowds_.scores[pair.query][list]);
       candidates_.emplace_back(first + pair.item, pair.query);

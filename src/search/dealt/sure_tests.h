@@ -10,12 +10,6 @@
 
 namespace genpin {
 
-template <size_t kStep = 64>
-void FetchSoon(const void* first, ptrdiff_t bytes) {
-  for (ptrdiff_t at = 0; at < bytes; at += kStep) __builtin_prefetch(static_cast<const char*>(first) + at);
-  asm volatile("");  // Or GCC drops the loop.
-}
-
 // One thread's working memory. In a virtual machine, a fetch that misses the TLB holds up the core for the
 // whole walk, unless others follow at once. So pairs wait until there are many, and are fetched in bursts.
 class SureTests {

@@ -90,9 +90,18 @@ TEST_F(DealtTest, ExactAndStrictRoundsLoseNothing) {
   OnEveryTarget([&] {
     ScanStats strict;
     EXPECT_EQ(Scan(request, strict), all);
-    EXPECT_LT(strict.sweeps, strict.visits / 2);
-    EXPECT_LT(strict.rows, strict.visits * kTileItems / 10);
+    EXPECT_GT(strict.sweeps, 0);
+    EXPECT_LT(strict.sweeps, strict.visits);
   });
+
+  // So few queries sweep nothing.
+  ScanStats few;
+  Chances found;
+  for (size_t each = request.size() / kUsers, user = 0; user < kUsers; user += 10)
+    Read(Index().search.Scan(request.substr(user * each, 10 * each), few), user, found);
+  EXPECT_EQ(found, all);
+  EXPECT_EQ(few.sweeps, 0);
+  EXPECT_LT(few.rows, few.sieved / 2);
 }
 
 TEST_F(DealtTest, LooseLooksLoseNoMoreThanTheirHitsState) {
