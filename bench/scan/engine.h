@@ -48,6 +48,8 @@ class Job {
 
 inline std::unique_ptr<ScanWorker> NewWorker() { return CpuBackEnd().NewWorker(); }
 
+inline uint64_t Rotations(const ScanStats& work) { return work.rotations; }
+
 // Also counts the bars that the queries took, and why they go round again.
 inline void Merge(SearchBatch& batch, std::string_view request, size_t dim,
                   std::span<const ScanReply> replies, OnAnswer on_answer, Tallies& tallies) {
@@ -92,6 +94,8 @@ class Job {
 };
 
 inline std::unique_ptr<Scanner> NewWorker() { return std::make_unique<Scanner>(); }
+
+inline uint64_t Rotations(const ScanStats&) { return 0; }
 
 inline void Merge(SearchBatch& batch, std::string_view, size_t, std::span<const ScanReply> replies,
                   OnAnswer on_answer, Tallies&) {

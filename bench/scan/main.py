@@ -17,7 +17,7 @@ from statistics import mean, median
 from catalogs import HARD, ROOT, SHARDS, SLICE, Catalog
 
 Figures = dict[str, float]
-COUNTS = ("looks", "lines", "sweeps", "sieved", "rows", "exact")
+COUNTS = ("rotations", "looks", "lines", "sweeps", "sieved", "rows", "exact")
 # The last four are the causes of further rounds, in percent.
 TALLIES = ("extra_depth", "strict_percent", "few_hits", "limit", "tally", "depth")
 

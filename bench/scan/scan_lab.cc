@@ -61,6 +61,7 @@ class Lab {
         {"replicas", 1e6 * scale * (turn.replicas.preparing_seconds + turn.replicas.scanning_seconds)},
         {"preparing", 1e6 * scale * turn.replicas.preparing_seconds},
         {"planning", 1e6 * each * turn.planning_seconds},
+        {"rotations", scaled(Rotations(work))},
         {"looks", scaled(work.visits - work.sweeps)},
         {"lines", scaled(work.lines)},
         {"sweeps", scaled(work.sweeps)},

@@ -81,7 +81,8 @@ PreparedQueries Crowds::PrepareStrict(size_t reader, uint32_t group) const {
           [](size_t) { return 1; }};
 }
 
-// All jobs that need it are rotated together, so that the matrix is read less often.
+// Small jobs are rotated together, so that the matrix is read less often. Threads that start on one group at
+// once share its jobs out. None waits for another, but does again what that has not finished.
 size_t Crowds::RotateJobs(uint32_t group, bool kept) {
   const size_t dim = shard_->dim();
   const size_t axes = CodeAxes(dim);
@@ -89,36 +90,45 @@ size_t Crowds::RotateJobs(uint32_t group, bool kept) {
   Grow(units_, kRotatedAtOnce * dim);
   Grow(coordinates_, kRotatedAtOnce * matrix.stride());
   absl::InlinedVector<std::pair<Picks*, int8_t*>, kRotatedAtOnce> waiting;
+  const uint32_t number = shard_->NumberOf(group);
+  absl::InlinedVector<size_t, kRotatedAtOnce> unkept;  // readers whose queries are all done, or waiting
   const auto flush = [&] {
     matrix.Multiply(units_.data(), waiting.size(), coordinates_.data());
     for (size_t i = 0; const auto [picks, weights] : waiting)
       PickAxes({&coordinates_[i++ * matrix.stride()], axes}, *picks, weights);
     waiting.clear();
+    for (const size_t reader : unkept) derived_[reader]->Keep(number, rotated_[reader]);
+    unkept.clear();
   };
   size_t count = 0;
-  std::vector<size_t> fresh;
-  rotated_.resize(readers_.size());
-  for (size_t reader = 0; reader < readers_.size(); ++reader) {
-    rotated_[reader] = kept ? derived_[reader]->Kept(shard_->NumberOf(group)) : nullptr;
-    if (rotated_[reader] != nullptr) continue;
+  const auto rotate = [&](size_t reader) {
     const ScanJob& job = *readers_[reader].job;
     auto rotated = std::make_shared<RotatedQueries>(
         std::make_unique_for_overwrite<Picks[]>(job.size()),
         std::make_unique_for_overwrite<int8_t[]>(job.size() * axes), PrepareStrict(reader, group));
     for (size_t query = 0; query < job.size(); ++query) {
       if (&RulesOf(reader, query) != &shard_->rules().loose()) continue;
+      if (waiting.size() == kRotatedAtOnce) flush();
       const double scale = (*derived_[reader])[query].inverse_length;
       std::transform(job.vector(query), job.vector(query) + dim, &units_[waiting.size() * dim],
                      [&](float value) { return value * scale; });
       waiting.emplace_back(&rotated->picks[query], &rotated->weights[query * axes]);
-      if (waiting.size() == kRotatedAtOnce) flush();
     }
     rotated_[reader] = std::move(rotated);
     count += job.size();
-    if (kept) fresh.push_back(reader);
+    if (kept) unkept.push_back(reader);
+    if (kept && waiting.size() >= kRotatedAtOnce / 2) flush();
+  };
+  rotated_.assign(readers_.size(), nullptr);
+  for (size_t reader = 0; reader < readers_.size(); ++reader) {
+    if (!kept || derived_[reader]->Claim(number)) rotate(reader);
   }
   flush();
-  for (const size_t reader : fresh) derived_[reader]->Keep(shard_->NumberOf(group), rotated_[reader]);
+  for (size_t reader = 0; reader < readers_.size(); ++reader) {
+    if (rotated_[reader] == nullptr) rotated_[reader] = derived_[reader]->Kept(number);
+    if (rotated_[reader] == nullptr) rotate(reader);
+  }
+  flush();
   return count;
 }
 

@@ -76,9 +76,14 @@ std::shared_ptr<const RotatedQueries> DealtQueries::Kept(uint32_t group) const {
   return found == kept_.end() ? nullptr : found->second;
 }
 
+bool DealtQueries::Claim(uint32_t group) const {
+  const absl::MutexLock lock(mutex_);
+  return kept_.try_emplace(group).second;
+}
+
 void DealtQueries::Keep(uint32_t group, std::shared_ptr<const RotatedQueries> rotated) const {
   const absl::MutexLock lock(mutex_);
-  kept_.emplace(group, std::move(rotated));
+  kept_[group] = std::move(rotated);
 }
 
 }  // namespace genpin

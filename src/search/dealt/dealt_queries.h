@@ -54,6 +54,8 @@ class DealtQueries {
 
   // A group that takes several slices is worth rotating for once. Null if nobody has kept that.
   std::shared_ptr<const RotatedQueries> Kept(uint32_t group) const;
+  // Whether the caller is the first to set about that.
+  bool Claim(uint32_t group) const;
   void Keep(uint32_t group, std::shared_ptr<const RotatedQueries> rotated) const;
 
  private:

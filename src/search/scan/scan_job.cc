@@ -88,7 +88,7 @@ void ScanJob::Prepare(const Codebook& codebook) {
 }
 
 void ScanJob::Add(std::span<const Found> found, const Attributes& attributes) {
-  constexpr size_t kUsualHits = 16;
+  constexpr size_t kUsualHits = 32;
   for (int step = 0; selects_ && step < kFetchSteps; ++step) {
     for (const auto& [query, hit, item] : found) {
       if (const auto& selection = selections_[WholeOf(query)])
@@ -107,7 +107,8 @@ void ScanJob::Add(std::span<const Found> found, const Attributes& attributes) {
     std::vector<Hit>& all = hits_[query];
     // Of equal scores the lowest ids are kept, so this would only be sorted away again.
     if (hit.score == threshold(query) && hit.id > last_kept_[query]) continue;
-    if (all.empty()) all.reserve(kUsualHits);
+    if (all.size() == all.capacity())
+      all.reserve(std::min(std::max(kUsualHits, 4 * all.size()), MostHits(headers_[query].limit) + 1));
     all.push_back(hit);
     if (all.size() > MostHits(headers_[query].limit)) Trim(query);
   }
