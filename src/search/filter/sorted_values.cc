@@ -10,8 +10,8 @@ SortedValues::SortedValues(std::vector<Value> values) : values_(std::move(values
     least_ = values_.front();
     most_ = values_.back();
   }
-  // A bucket then has one or two values on average, if the span is a power of two.
-  const int bucket_bits = std::max(1, static_cast<int>(std::bit_width(values_.size())) - 1);
+  // A bucket then has at most one value on average, if the span is a power of two.
+  const int bucket_bits = std::max(1, static_cast<int>(std::bit_width(values_.size())));
   shift_ = std::max(0, static_cast<int>(std::bit_width(NumberOf(most_))) - bucket_bits);
   starts_.resize(NumberOf(most_) + 2);
   for (const Value value : values_) ++starts_[NumberOf(value) + 1];

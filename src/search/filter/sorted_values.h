@@ -35,7 +35,7 @@ class SortedValues {
   void FetchValues(Value value) const { __builtin_prefetch(&values_[*BucketOf(value)]); }
 
  private:
-  static constexpr size_t kNear = 6;
+  static constexpr size_t kNear = 4;
 
   size_t NumberOf(Value value) const {
     return (static_cast<uint64_t>(std::clamp(value, least_, most_)) - static_cast<uint64_t>(least_)) >>

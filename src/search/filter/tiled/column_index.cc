@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <bit>
+#include <cstring>
+#include <utility>
 
 #include "hwy/contrib/sort/vqsort.h"
 
@@ -10,6 +12,8 @@ namespace {
 
 // A value with so many items for each tile is common. Its masks then take at most 16 bytes for each.
 constexpr size_t kCommonPerTile = 4;
+// So many places are copied at once, whatever a list's length, which is too uneven to predict.
+constexpr size_t kShortList = 16;
 // In place of a place.
 constexpr uint32_t kCommon = UINT32_MAX;
 constexpr size_t kSpare = MaskProgram::kTogether;
@@ -70,6 +74,7 @@ ColumnIndex::ColumnIndex(const pb::Attribute& attribute, const Column& column,
   }
   starts_.push_back(places_.size());
   values_ = SortedValues(std::move(values));
+  places_.resize(places_.size() + kShortList);
   places_.shrink_to_fit();
   masks_.resize(masks_.size() + kSpare);
   masks_.shrink_to_fit();
@@ -112,21 +117,33 @@ void ColumnIndex::CompileList(std::span<const Value> values, Kind kind, MaskProg
   for (const uint32_t rank : ranks) __builtin_prefetch(&places_[starts_[rank]]);
   const size_t first_place = program.first_tile() * kTileItems;
   const size_t end_place = first_place + (program.tiles() * kTileItems);
-  Bits* marked = nullptr;
+  thread_local std::vector<uint32_t> gathered;
+  size_t count = 0;
   for (const uint32_t rank : ranks) {
-    const uint32_t* place = &places_[starts_[rank]];
-    const uint32_t* const last = places_.data() + starts_[rank + 1];
-    if (place[0] == kCommon) {
-      program.Add({.kind = kind, .items = &masks_[(place[1] * tiles_) + program.first_tile()]});
+    const uint32_t* first = &places_[starts_[rank]];
+    const uint32_t* end = places_.data() + starts_[rank + 1];
+    if (first[0] == kCommon) {
+      program.Add({.kind = kind, .items = &masks_[(first[1] * tiles_) + program.first_tile()]});
       continue;
     }
-    if (first_place > 0) place = std::lower_bound(place, last, first_place);
-    for (; place != last && *place < end_place; ++place) {
-      if (marked == nullptr) marked = program.NewMasks();
-      Set(marked[(*place - first_place) / kTileItems], *place);
+    if (gathered.size() < count + (end - first) + kShortList)
+      gathered.resize(2 * (count + (end - first) + kShortList));
+    std::memcpy(&gathered[count], first, kShortList * sizeof(uint32_t));
+    if (std::cmp_greater(end - first, kShortList)) {
+      if (program.tiles() < tiles_) {
+        first = std::lower_bound(first, end, first_place);
+        end = std::lower_bound(first, end, end_place);
+      }
+      std::copy(first, end, &gathered[count]);
     }
+    count += end - first;
   }
-  if (marked != nullptr) program.Add({.kind = kind, .items = marked});
+  if (count == 0) return;
+  Bits* const marked = program.NewMasks();
+  // Those of other slices go to the first of the spare tiles.
+  for (const uint32_t place : std::span(gathered).first(count))
+    Set(marked[std::min((place - first_place) / kTileItems, program.tiles())], place);
+  program.Add({.kind = kind, .items = marked});
 }
 
 }  // namespace genpin

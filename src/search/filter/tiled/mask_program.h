@@ -40,7 +40,7 @@ class MaskProgram {
     for (size_t i = 0; i < kTogether; ++i) __builtin_prefetch(step.items + i, 0, 2);
     steps_.push_back(step);
   }
-  // Empty masks for its tiles, which a step may point to.
+  // Empty masks for its tiles and the spare ones, which a step may point to.
   Bits* NewMasks();
 
   // Where the results for consecutive tiles go.
