@@ -51,12 +51,17 @@ enum class SectionId : uint32_t {
   // In a scan, positions that they must have reached, or else it is dropped. By query, so that rounds can
   // join.
   kLeastPosition = 271 | kRequired | kByQuery,
+  // In a scan, a position. The answer then has, as int64, the ids that the log has added or changed from
+  // there
+  // on, unless they are too many.
+  kChangedFrom = 272,
+  kChangedIds = 273,
 };
 
 // Those that this build takes into Frame::sections.
-inline constexpr std::array kFeatureSections = {SectionId::kRestored, SectionId::kCorePool,
-                                                SectionId::kSelection, SectionId::kPosition,
-                                                SectionId::kLeastPosition};
+inline constexpr std::array kFeatureSections = {
+    SectionId::kRestored,      SectionId::kCorePool,    SectionId::kSelection, SectionId::kPosition,
+    SectionId::kLeastPosition, SectionId::kChangedFrom, SectionId::kChangedIds};
 
 constexpr bool IsRequired(SectionId id) { return (static_cast<uint32_t>(id) & kRequired) != 0; }
 constexpr bool IsByQuery(SectionId id) { return (static_cast<uint32_t>(id) & kByQuery) != 0; }

@@ -101,7 +101,8 @@ absl::StatusOr<std::unique_ptr<Node>> Node::Start(const NodeOptions& options, Lo
                                            [&node] {
                                              ++node.complaints;
                                              node.wakeups.keeper.Notify();
-                                           }));
+                                           },
+                                           {options.peer_methods.begin(), options.peer_methods.end()}));
   peer_address.port = parts->peer_server->port();
   node.status.SetPeerAddress(peer_address.ToString());
 

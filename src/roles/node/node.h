@@ -122,6 +122,11 @@ struct MemoryRoom {
 };
 
 struct LoadMemory;
+namespace rpc {
+class ServerCall;
+}
+// By path, as rpc::Methods.
+using PeerMethods = std::map<std::string, std::function<std::shared_ptr<rpc::ServerCall>()>>;
 
 struct NodeOptions {
   enum class Role : uint8_t { kGateway, kReplica };
@@ -141,6 +146,7 @@ struct NodeOptions {
   Security security;
   // Frees what the role keeps only for speed. Called when a load does not fit, or the limit is lowered.
   std::function<void()> free_idle_memory = [] {};
+  PeerMethods peer_methods;  // the role's own
   // What the role keeps beside the generations, and cannot free.
   std::function<uint64_t()> other_memory = [] { return 0; };
   // What the loader takes for a shard. If empty, the node goes by the index's own estimate.

@@ -27,8 +27,11 @@ class RunningReplica final : public Replica {
     ASSIGN_OR_RETURN(tls_, TlsServerContext(options.security, Audience::kMembers));
     ASSIGN_OR_RETURN(store_, OpenStore(options.store));
     ASSIGN_OR_RETURN(etcd_, OpenEtcd(options.etcd, options.security));
-    follower_.emplace(*etcd_, StoreLayout(*store_), std::bind_front(&RunningReplica::takedowns, this),
-                      registry_);
+    ASSIGN_OR_RETURN(TlsContext peer_tls, TlsClientContext(options.security));
+    relay_.emplace(ItemLog(StoreLayout(*store_)));
+    options.peer_methods[kReadSegmentMethod] = [this] { return relay_->NewCall(); };
+    follower_.emplace(*etcd_, StoreLayout(*store_), std::move(peer_tls),
+                      std::bind_front(&RunningReplica::takedowns, this), registry_);
     options.other_memory = std::bind_front(&ItemFollower::bytes, &*follower_);
     ASSIGN_OR_RETURN(node_, Node::Start(options, std::bind_front(&RunningReplica::Load, this),
                                         std::bind_front(&RunningReplica::Report, this), registry_));
@@ -75,6 +78,7 @@ class RunningReplica final : public Replica {
 
   LoadReport Report() {
     follower_->UpdateMetrics();
+    relay_->Upkeep();
     return metrics_.latency.Recent();
   }
 
@@ -87,6 +91,7 @@ class RunningReplica final : public Replica {
   std::optional<ScanService> service_;
   std::unique_ptr<Store> store_;
   std::unique_ptr<Etcd> etcd_;
+  std::optional<SegmentRelay> relay_;
   std::optional<ItemFollower> follower_;
   std::unique_ptr<Node> node_;
   std::unique_ptr<HttpServer> http_;

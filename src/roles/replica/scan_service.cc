@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <thread>
 #include <utility>
 
@@ -26,6 +27,19 @@ constexpr size_t kRestorationsKept = 32;
 
 bool Names(const ScanTerms& terms, const Restoration& list) {
   return terms.takedown_version == list.version && terms.takedown_check == list.check;
+}
+
+Sections WithChangedIds(const Sections& sections, const QueuedScan& scan, uint64_t from) {
+  std::set<const AddedShards*> asked = {nullptr};
+  std::string ids;
+  for (const QueuedScan::Target& target : scan.targets) {
+    const AddedShards* const added = target.shard->added.get();
+    if (asked.insert(added).second && !added->recent().AppendSince(from - 1, ids)) return sections;
+  }
+  SectionsBuilder more;
+  more.Join(sections, 0);
+  more.Set(SectionId::kChangedIds, ids);
+  return std::move(more).Build();
 }
 
 Sections OwnCorePool() {
@@ -106,7 +120,9 @@ void ScanService::OnFrame(const std::shared_ptr<Channel>& channel, const Frame& 
     if (is_scan) metrics_.unanswered.Increment();
     return Send(*channel, std::move(reply));
   }
-  scan.done = [this, channel, reply = std::move(reply)](QueuedScan& done) mutable {
+  scan.done = [this, channel, reply = std::move(reply),
+               from = PositionIn(request.sections, SectionId::kChangedFrom)](QueuedScan& done) mutable {
+    if (from > 0) reply.sections = WithChangedIds(reply.sections, done, from);
     Answer(channel, std::move(reply), done);
   };
   queue_.Add(std::move(scan));

@@ -6,6 +6,7 @@
 #include "base/status.h"
 #include "io/store/deadline.h"
 #include "rollout/record/store/store_layout.h"
+#include "search/format/homes.h"
 #include "search/format/shard_ids.h"
 
 namespace genpin {
@@ -41,6 +42,32 @@ absl::StatusOr<std::vector<int64_t>> ReadCatalogIds(Store& store, const pb::Inde
   RETURN_IF_ERROR(ParallelTry(found.size(), read_shard, kShardsAtOnce));
   std::vector<int64_t> ids;
   for (const std::vector<int64_t>& of_shard : found) ids.insert(ids.end(), of_shard.begin(), of_shard.end());
+  std::ranges::sort(ids);
+  return ids;
+}
+
+absl::StatusOr<std::vector<int64_t>> ReadCatalogIdsOf(Store& store, const pb::IndexDescription& index,
+                                                      const std::vector<uint32_t>& shards) {
+  const StoreDeadline::Terms terms = StoreDeadline::Current();
+  std::vector<std::optional<std::vector<int64_t>>> found(shards.size());
+  const auto read_shard = [&](size_t i) -> absl::Status {
+    const StoreDeadline deadline(terms);
+    const std::string key = StoreLayout::FileKey(index.shards(static_cast<int>(shards[i])).sha256());
+    const auto read = [&](uint64_t offset, uint64_t bytes) { return ReadPart(store, key, offset, bytes); };
+    absl::StatusOr<std::optional<std::vector<int64_t>>> homed = ReadHomedIds(read);
+    if (homed.ok()) found[i] = *std::move(homed);
+    return Annotate(homed.status(), key);
+  };
+  RETURN_IF_ERROR(ParallelTry(found.size(), read_shard, kShardsAtOnce));
+  std::vector<int64_t> ids;
+  for (const std::optional<std::vector<int64_t>>& of_shard : found) {
+    if (!of_shard) {
+      return ReadCatalogIds(store, index, [&](int64_t id) {
+        return std::ranges::binary_search(shards, HomeShard(id, index.shards_size()));
+      });
+    }
+    ids.insert(ids.end(), of_shard->begin(), of_shard->end());
+  }
   std::ranges::sort(ids);
   return ids;
 }

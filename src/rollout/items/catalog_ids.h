@@ -14,5 +14,8 @@ namespace genpin {
 // Those for which `wanted` holds, ascending. It is called on several threads.
 absl::StatusOr<std::vector<int64_t>> ReadCatalogIds(Store& store, const pb::IndexDescription& index,
                                                     absl::FunctionRef<bool(int64_t)> wanted);
+// Those whose home is one of `shards`, which ascend. It reads only their part.
+absl::StatusOr<std::vector<int64_t>> ReadCatalogIdsOf(Store& store, const pb::IndexDescription& index,
+                                                      const std::vector<uint32_t>& shards);
 
 }  // namespace genpin

@@ -20,10 +20,10 @@ constexpr size_t kShortDigest = 16;
 // A store takes tens of milliseconds over each, and a run has tens of thousands.
 constexpr size_t kSegmentsAtOnce = 8;
 
-absl::Status Lost(const pb::ItemStream& stream, uint64_t position) {
+absl::Status Lost(std::string_view training_run, uint64_t position) {
   return absl::DataLossError(absl::StrFormat(
       "position %d of the item log is missing or damaged under %s in the store; restore it from a backup",
-      position, ItemLog::SegmentPrefix(stream.training_run())));
+      position, ItemLog::SegmentPrefix(training_run)));
 }
 
 }  // namespace
@@ -124,29 +124,41 @@ absl::StatusOr<std::vector<SegmentName>> ItemLog::ListSegments(const pb::ItemStr
     const auto [first, end] = known.equal_range(chain.back().previous_position);
     const auto found =
         std::find_if(first, end, [&](const auto& one) { return chain.back().Follows(one.second); });
-    if (found == end) return Lost(stream, chain.back().previous_position);
+    if (found == end) return Lost(stream.training_run(), chain.back().previous_position);
     chain.push_back(found->second);
   }
   std::ranges::reverse(chain);
   return chain;
 }
 
+absl::StatusOr<pb::ItemSegment> ItemLog::ReadSegment(std::string_view training_run,
+                                                     const SegmentName& name) const {
+  const absl::StatusOr<std::string> bytes =
+      catalog_.store().Get(SegmentPrefix(training_run) + name.ToString());
+  if (!IsLost(bytes.status())) RETURN_IF_ERROR(bytes.status());
+  pb::ItemSegment segment;
+  if (!bytes.ok() || Sha256Of(*bytes) != name.digest || !segment.ParseFromString(*bytes))
+    return Lost(training_run, name.position);
+  RETURN_IF_ERROR(CheckFormat("a segment of the item log", segment.format(), kItemLogFormat));
+  return segment;
+}
+
 absl::Status ItemLog::ReadSegments(const pb::ItemStream& stream, std::span<const SegmentName> names,
                                    Visitor visit) const {
-  const std::string prefix = SegmentPrefix(stream.training_run());
+  return FetchSegments(
+      names, [&](const SegmentName& name) { return ReadSegment(stream.training_run(), name); }, visit);
+}
+
+absl::Status ItemLog::FetchSegments(std::span<const SegmentName> names, Fetcher fetch, Visitor visit) {
   const StoreDeadline::Terms terms = StoreDeadline::Current();
   for (size_t first = 0; first < names.size(); first += kSegmentsAtOnce) {
     std::vector<pb::ItemSegment> segments(std::min(kSegmentsAtOnce, names.size() - first));
-    const auto fetch = [&](size_t i) -> absl::Status {
+    const auto fetch_one = [&](size_t i) -> absl::Status {
       const StoreDeadline deadline(terms);
-      const SegmentName& name = names[first + i];
-      const absl::StatusOr<std::string> bytes = catalog_.store().Get(prefix + name.ToString());
-      if (!IsLost(bytes.status())) RETURN_IF_ERROR(bytes.status());
-      if (!bytes.ok() || Sha256Of(*bytes) != name.digest || !segments[i].ParseFromString(*bytes))
-        return Lost(stream, name.position);
-      return CheckFormat("a segment of the item log", segments[i].format(), kItemLogFormat);
+      ASSIGN_OR_RETURN(segments[i], fetch(names[first + i]));
+      return absl::OkStatus();
     };
-    RETURN_IF_ERROR(ParallelTry(segments.size(), fetch, segments.size()));
+    RETURN_IF_ERROR(ParallelTry(segments.size(), fetch_one, segments.size()));
     for (const pb::ItemSegment& segment : segments) RETURN_IF_ERROR(visit(segment));
   }
   return absl::OkStatus();

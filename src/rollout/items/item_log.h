@@ -22,20 +22,13 @@
 #include <vector>
 
 #include "absl/functional/function_ref.h"
-#include "absl/numeric/int128.h"
 #include "absl/status/statusor.h"
-#include "base/mix.h"
 #include "genpin/internal/item_log.pb.h"
 #include "rollout/log/log.h"
 
 namespace genpin {
 
 inline constexpr uint32_t kItemLogFormat = 1;
-
-// The shard that serves an added item. The manual promises this formula.
-inline uint32_t HomeShard(int64_t id, uint32_t shards) {
-  return static_cast<uint32_t>(absl::Uint128High64(absl::uint128(Mix(id)) * shards));
-}
 
 struct SegmentName {
   // Nothing for any other object's name.
@@ -91,10 +84,14 @@ class ItemLog {
   // The stream's segments with positions above `after` that are not trimmed, in order. It lists the store
   // only for a reader that is far behind.
   absl::StatusOr<std::vector<SegmentName>> ListSegments(const pb::ItemStream& stream, uint64_t after) const;
-  // Verifies them, and calls `visit` for each in order. Several are fetched at a time.
+  // Verifies it.
+  absl::StatusOr<pb::ItemSegment> ReadSegment(std::string_view training_run, const SegmentName& name) const;
+  // Calls `visit` for each in order. Several are fetched at a time.
   using Visitor = absl::FunctionRef<absl::Status(const pb::ItemSegment&)>;
   absl::Status ReadSegments(const pb::ItemStream& stream, std::span<const SegmentName> names,
                             Visitor visit) const;
+  using Fetcher = absl::FunctionRef<absl::StatusOr<pb::ItemSegment>(const SegmentName&)>;
+  static absl::Status FetchSegments(std::span<const SegmentName> names, Fetcher fetch, Visitor visit);
 
  private:
   StoreLayout catalog_;

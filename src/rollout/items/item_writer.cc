@@ -16,7 +16,7 @@ namespace {
 constexpr std::chrono::seconds kEtcdTimeout{3};
 constexpr size_t kBytesForAnEntry = 8 << 20;
 // A reader that is further behind lists the stream.
-constexpr int kRecentSegments = 8;
+constexpr int kRecentSegments = 16;
 
 class EntryComposer final : public LogComposer {
  public:
@@ -105,7 +105,8 @@ class EntryComposer final : public LogComposer {
 
 }  // namespace
 
-absl::StatusOr<bool> ItemWriter::Step(uint64_t staged, Admission admit) {
+absl::StatusOr<bool> ItemWriter::Step(uint64_t staged, Admission admit,
+                                      const std::vector<std::string>& relays) {
   ASSIGN_OR_RETURN(const Etcd::Result found, etcd_.Run({.reads = {ItemLog::kHeadKey}}, kEtcdTimeout));
   const Etcd::Entry source{ItemLog::kHeadKey, found.Find(ItemLog::kHeadKey)};
   ASSIGN_OR_RETURN(const pb::ItemLogHead head, ItemLog::ParseHead(source.value));
@@ -128,7 +129,8 @@ absl::StatusOr<bool> ItemWriter::Step(uint64_t staged, Admission admit) {
     return false;
   }
   // It may be another writer's.
-  ASSIGN_OR_RETURN(const pb::ItemLogHead next, log_.ReadEntry(entry->position.version));
+  ASSIGN_OR_RETURN(pb::ItemLogHead next, log_.ReadEntry(entry->position.version));
+  next.mutable_relays()->Assign(relays.begin(), relays.end());
   RETURN_IF_ERROR(writer_.Commit(*entry, source, next.SerializeAsString(), {}));
   expected_ = next.position();
   return true;

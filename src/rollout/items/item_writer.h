@@ -21,7 +21,7 @@ class ItemWriter {
 
   // Commits one entry of the changes that wait, if any do, or brings etcd's head up to the store's. `staged`
   // is the id of the staged generation, or 0. Returns whether it found anything to do.
-  absl::StatusOr<bool> Step(uint64_t staged, Admission admit);
+  absl::StatusOr<bool> Step(uint64_t staged, Admission admit, const std::vector<std::string>& relays = {});
 
  private:
   Etcd& etcd_;

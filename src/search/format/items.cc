@@ -72,7 +72,8 @@ Items Items::Regrouped(size_t list_items) const {
 
 absl::StatusOr<ItemsWriter> ItemsWriter::Create(const Path& path, uint32_t shard, size_t items,
                                                 MatrixView centroids, bool in_groups,
-                                                const Attributes& attributes, const Sampling& sampling) {
+                                                const Attributes& attributes, const Sampling& sampling,
+                                                std::string_view homes) {
   ASSIGN_OR_RETURN(File file, File::Open(path, O_WRONLY | O_CREAT | O_TRUNC));
   SectionTable table{
       .magic = kMagic,
@@ -89,6 +90,8 @@ absl::StatusOr<ItemsWriter> ItemsWriter::Create(const Path& path, uint32_t shard
       {index_section::kListCentroids, std::as_bytes(sampling.centroids)}};
   std::erase_if(sampled, [](const auto& section) { return section.second.empty(); });
   for (const auto& [name, bytes] : sampled) table.entries.push_back({std::string(name), bytes.size()});
+  if (!homes.empty())
+    table.entries.push_back({std::string(index_section::kHomes), homes.size(), /*required=*/false});
   const AttributeSections attribute_sections(attributes);
   attribute_sections.AddTo(table);
   const std::string start = table.LayOut();
@@ -98,6 +101,7 @@ absl::StatusOr<ItemsWriter> ItemsWriter::Create(const Path& path, uint32_t shard
   RETURN_IF_ERROR(writer.Put<uint32_t>(file, index_section::kShard, 0, {&shard, 1}));
   RETURN_IF_ERROR(writer.Put<float>(file, index_section::kCentroids, 0, Flat(centroids)));
   for (const auto& [name, bytes] : sampled) RETURN_IF_ERROR(writer.Put(file, name, 0, bytes));
+  if (!homes.empty()) RETURN_IF_ERROR(writer.Put<char>(file, index_section::kHomes, 0, homes));
   return writer;
 }
 

@@ -64,7 +64,8 @@ class ItemsWriter {
  public:
   static absl::StatusOr<ItemsWriter> Create(const Path& path, uint32_t shard, size_t items,
                                             MatrixView centroids, bool in_groups = false,
-                                            const Attributes& attributes = {}, const Sampling& sampling = {});
+                                            const Attributes& attributes = {}, const Sampling& sampling = {},
+                                            std::string_view homes = "");
 
   // Sets the items from `first` on.
   absl::Status Write(size_t first, std::span<const float> rows, std::span<const int64_t> ids,

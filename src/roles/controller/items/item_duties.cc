@@ -1,6 +1,8 @@
 #include "roles/controller/items/item_duties.h"
 
 #include <atomic>
+#include <map>
+#include <ranges>
 
 #include "absl/log/log.h"
 #include "base/pause.h"
@@ -29,6 +31,20 @@ constexpr Duration kEtcdTimeout = 3s;
 constexpr Duration kGapInterval = 250ms;
 constexpr Duration kTrimInterval = 10min;
 constexpr int kSecondsBetweenWarnings = 10;
+constexpr size_t kMostRelays = 16;
+
+// Incarnations are random, so these lie in all zones, and few change when a replica comes or goes.
+std::vector<std::string> RelaysIn(const ClusterState& state) {
+  std::map<uint64_t, std::string> all;
+  for (const auto& [name, node] : state.nodes) {
+    if (!IsGateway(node) && BelongsTo(node, state.record->config()) && !node.member().draining())
+      all[node.member().incarnation()] = node.member().peer_address();
+  }
+  auto relays = all | std::views::values | std::views::take(kMostRelays);
+  std::vector<std::string> addresses;
+  std::ranges::copy(relays, std::back_inserter(addresses));
+  return addresses;
+}
 
 }  // namespace
 
@@ -69,8 +85,9 @@ void ItemDuties::WriteWhileLeading(const std::stop_token& stop) {
     if (!due.exchange(false)) continue;
     const auto step = [&]() -> absl::StatusOr<bool> {
       RETURN_IF_ERROR(CheckCurrentStore(catalog_, *state->record));
-      return writer.Step(state->record->staged().id(),
-                         [&](const pb::ItemChange& change) { return room.Take(*state, change, began); });
+      return writer.Step(
+          state->record->staged().id(),
+          [&](const pb::ItemChange& change) { return room.Take(*state, change, began); }, RelaysIn(*state));
     };
     const absl::StatusOr<bool> worked = step();
     LOG_IF_EVERY_N_SEC(WARNING, !worked.ok() && !stop.stop_requested(), kSecondsBetweenWarnings)

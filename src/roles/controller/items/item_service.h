@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "io/call_queue/call_queue.h"
 #include "io/net/listener.h"
-#include "roles/controller/items/call_queue.h"
 #include "rollout/items/item_client.h"
 #include "rollout/items/kept_runs.h"
 #include "rollout/operator/operator.h"

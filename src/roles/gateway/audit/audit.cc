@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "io/net/timer.h"
+#include "io/sections/position.h"
 #include "roles/gateway/generation.h"
 
 namespace genpin {
@@ -34,9 +35,20 @@ struct AuditedAnswer {
   std::string seen;
 };
 
+// Nothing if a replica cannot tell.
+std::optional<IdSet> ChangedIds(const RoundResult& result) {
+  std::vector<int64_t> ids;
+  for (const RoundResult::Answered& answer : result.answers) {
+    std::optional<std::string_view> bytes = answer.sections.Find(SectionId::kChangedIds);
+    if (!bytes && PositionIn(answer.sections, SectionId::kPosition) > 0) return std::nullopt;
+    for (int64_t id = 0; bytes && Consume(*bytes, &id);) ids.push_back(id);
+  }
+  return IdSet(ids);
+}
+
 }  // namespace
 
-double AuditRecall(const Answer& served, const Answer& exact) {
+double AuditRecall(const Answer& served, const Answer& exact, const IdSet& changed) {
   constexpr float kTie = 1e-5F;
   if (exact.item_ids.empty()) return 1;
   const IdSet found(served.item_ids);
@@ -48,12 +60,19 @@ double AuditRecall(const Answer& served, const Answer& exact) {
   }
   const auto good = std::ranges::count_if(served.scores, [&](float score) { return score >= last - tie; });
   const double missed = std::max(clearly_missed, static_cast<double>(std::ssize(exact.item_ids) - good));
-  return 1 - missed / static_cast<double>(exact.item_ids.size());
+  const IdSet due(exact.item_ids);
+  const auto changed_in = [&](const Answer& answer, const IdSet& other) {
+    return std::ranges::count_if(answer.item_ids,
+                                 [&](int64_t id) { return changed.contains(id) && !other.contains(id); });
+  };
+  const auto excused = static_cast<double>(changed_in(exact, found) + changed_in(served, due));
+  return 1 - std::max(0., missed - excused) / static_cast<double>(exact.item_ids.size());
 }
 
 struct Audit::Batch {
   Pin pin;
   std::vector<uint32_t> missing_shards;  // of all its answers
+  uint64_t position = UINT64_MAX;        // the lowest of those
   std::vector<AuditedAnswer> samples;
   std::vector<Query> queries;
   std::optional<SearchBatch> search;
@@ -71,7 +90,7 @@ void Audit::Earn(uint64_t cpu_us) {
   if (credit_us_ < 0) credit_us_ += static_cast<int64_t>(kCpuShare * static_cast<double>(cpu_us));
 }
 
-void Audit::Offer(const Pin& pin, const Query& query, const Answer& answer) {
+void Audit::Offer(const Pin& pin, const Query& query, const Answer& answer, uint64_t position) {
   if (credit_us_ < 0 || searching_) return;
   const Instant now = BootClock::now();
   if (now < next_sample_.load()) return;
@@ -89,6 +108,7 @@ void Audit::Offer(const Pin& pin, const Query& query, const Answer& answer) {
       if (gathering_ && gathering_ == batch.lock()) StartSearch(std::exchange(gathering_, nullptr));
     });
   }
+  gathering_->position = std::min(gathering_->position, position);
   gathering_->samples.push_back({{query.vector.begin(), query.vector.end()},
                                  query.count,
                                  {query.excluded.begin(), query.excluded.end()},
@@ -120,6 +140,7 @@ void Audit::StartSearch(const std::shared_ptr<Batch>& batch) {
 
 void Audit::Ask(const std::shared_ptr<Batch>& batch) {
   Round round = GatewayGeneration::PlanRound(batch->pin, *batch->search, batch->missing_shards, 0);
+  round.sections = WithPosition(round.sections, SectionId::kChangedFrom, batch->position + 1);
   round.priority = Priority::kAudit;
   round.give_up = round.deadline = batch->give_up;
   round.done = [this, batch](RoundResult result) {
@@ -130,11 +151,13 @@ void Audit::Ask(const std::shared_ptr<Batch>& batch) {
 
 void Audit::Merge(const std::shared_ptr<Batch>& batch, const RoundResult& result) {
   credit_us_ -= static_cast<int64_t>(result.cpu_us);
-  if (result.end == RoundResult::End::kScanned && result.missing == batch->missing_shards) {
+  const std::optional<IdSet> changed = ChangedIds(result);
+  if (result.end == RoundResult::End::kScanned && result.missing == batch->missing_shards && changed) {
     batch->search->Merge(result.Replies(), [&](size_t query, const Answer& exact) {
       const AuditedAnswer& sample = batch->samples[query];
       if (std::ranges::equal(exact.missing_shards, batch->missing_shards))
-        batch->recalls.push_back({AuditRecall({sample.served, sample.scores, {}}, exact), sample.count});
+        batch->recalls.push_back(
+            {AuditRecall({sample.served, sample.scores, {}}, exact, *changed), sample.count});
     });
     if (!batch->search->finished()) return Ask(batch);
     if (!batch->recalls.empty()) Judge(*batch);

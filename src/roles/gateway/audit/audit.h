@@ -16,8 +16,9 @@
 
 namespace genpin {
 
-// The share of `exact` that `served` holds. Items that tie with the last one stand in for each other.
-double AuditRecall(const Answer& served, const Answer& exact);
+// The share of `exact` that `served` holds. Items that tie with the last one stand in for each other. Each
+// item that only one of them has, and that has `changed` in between, accounts for one miss.
+double AuditRecall(const Answer& served, const Answer& exact, const IdSet& changed = IdSet());
 
 // Thread-safe. One batch of samples is gathered or searched at a time.
 class Audit {
@@ -30,7 +31,7 @@ class Audit {
   void Earn(uint64_t cpu_us);
 
   // May copy the query and its answer as a sample. Nearly always it returns at once.
-  void Offer(const Pin& pin, const Query& query, const Answer& answer);
+  void Offer(const Pin& pin, const Query& query, const Answer& answer, uint64_t position = 0);
 
  private:
   struct Batch;

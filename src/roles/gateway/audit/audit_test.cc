@@ -25,6 +25,15 @@ TEST(AuditRecall, CountsAMissOfTheLastItem) {
   EXPECT_EQ(AuditRecall({Ids{2}, Scores{0}, {}}, {Ids{1}, Scores{0}, {}}), 1);
 }
 
+TEST(AuditRecall, ExcusesWhatHasChangedSinceTheAnswer) {
+  const Ids ids = {1, 2, 3, 4};
+  const Scores scores = {9, 8, 7, 6};
+  const Answer served{ids, scores, {}};
+  EXPECT_EQ(AuditRecall(served, {Ids{7, 8, 1, 2}, Scores{11, 10, 9, 8}, {}}, IdSet({{7, 8}})), 1);
+  EXPECT_EQ(AuditRecall(served, {Ids{7, 8, 1, 2}, Scores{11, 10, 9, 8}, {}}, IdSet({{7, 1, 9}})), 0.75);
+  EXPECT_EQ(AuditRecall(served, {Ids{3, 4, 5, 6}, Scores{7, 6, 5, 4}, {}}, IdSet({{1, 2}})), 1);
+}
+
 TEST(LiveRecall, IsWithdrawnWhenOldOrOfAnEarlierGeneration) {
   prometheus::Registry registry;
   LiveRecall recall(registry);

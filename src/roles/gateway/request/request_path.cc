@@ -306,7 +306,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
       return why.ok() ? early_.push_back(std::move(ticket)) : outcomes.Refuse(ticket, why);
     }
     if (const auto own = queries_.QueriesOf(request); path_.audit != nullptr && own.size() == 1)
-      path_.audit->Offer(pin_, queries_.queries()[own.front()], answer);
+      path_.audit->Offer(pin_, queries_.queries()[own.front()], answer, position_);
     outcomes.Respond(ticket, pin_, answer, queries_.VectorsOf(request), position_);
   }
 

@@ -120,8 +120,8 @@ class CopyReader final : public rpc::ClientCall {
 absl::StatusOr<std::unique_ptr<net::Listener>> ServePeers(const std::string& listen, const Security& security,
                                                           const DiskCache& cache,
                                                           const std::function<pb::NodeStatus()>& status,
-                                                          const std::function<void()>& suspect) {
-  rpc::Methods methods;
+                                                          const std::function<void()>& suspect,
+                                                          rpc::Methods methods) {
   methods[kProbeMethod] = [status] { return std::make_shared<ProbeCall>(status); };
   methods[kCopyFileMethod] = [status, suspect, &cache] {
     return std::make_shared<CopyCall>(cache, status().member().cluster_id(), suspect);

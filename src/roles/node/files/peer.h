@@ -8,6 +8,7 @@
 
 #include "absl/status/statusor.h"
 #include "genpin/internal/control.pb.h"
+#include "io/grpc/server_call.h"
 #include "io/net/listener.h"
 #include "io/store/store.h"
 #include "io/tls/asio.h"
@@ -20,7 +21,8 @@ namespace genpin {
 absl::StatusOr<std::unique_ptr<net::Listener>> ServePeers(const std::string& listen, const Security& security,
                                                           const DiskCache& cache,
                                                           const std::function<pb::NodeStatus()>& status,
-                                                          const std::function<void()>& suspect);
+                                                          const std::function<void()>& suspect,
+                                                          rpc::Methods methods = {});
 
 // Streams a file to its end. Fails if the peer is dead or slow, or with `sink`'s error.
 absl::Status CopyFromPeer(const std::string& address, const TlsContext& tls, pb::CopyFileRequest request,

@@ -42,9 +42,12 @@ ServedShard::Mask AddedPart::Only(const std::vector<uint32_t>& shards) const {
   return masks_.emplace_front(shards, std::make_shared<const Eligibility>(data_->Hide(hide))).second;
 }
 
-AddedShards::AddedShards(ItemLog log, std::shared_ptr<const pb::Manifest> manifest,
+AddedShards::AddedShards(std::shared_ptr<SegmentReader> reader, std::shared_ptr<const pb::Manifest> manifest,
                          std::vector<uint32_t> shards)
-    : log_(log), manifest_(std::move(manifest)), shards_(std::move(shards)), held_(index().shards_size()) {
+    : reader_(std::move(reader)),
+      manifest_(std::move(manifest)),
+      shards_(std::move(shards)),
+      held_(index().shards_size()) {
   for (const uint32_t shard : shards_) held_[shard] = true;
 }
 
@@ -83,11 +86,13 @@ absl::Status AddedShards::Advance(const pb::ItemLogHead& head, const Takedowns& 
   if (!unread.empty() && stream.dim() != index().dim())
     return absl::DataLossError("the item log has vectors of another size for this training run");
   if (!unread.empty() && !in_catalog_) {
-    ASSIGN_OR_RETURN(in_catalog_,
-                     ReadCatalogIds(log_.catalog().store(), index(), [&](int64_t id) { return Holds(id); }));
+    ASSIGN_OR_RETURN(in_catalog_, ReadCatalogIdsOf(log_.catalog().store(), index(), shards_));
   }
   auto next = unread.begin();
-  RETURN_IF_ERROR(log_.ReadSegments(stream, unread, [&](const pb::ItemSegment& segment) {
+  const auto fetch = [&](const SegmentName& name) {
+    return reader_->Read(stream.training_run(), name, held_.size(), shards_);
+  };
+  RETURN_IF_ERROR(ItemLog::FetchSegments(unread, fetch, [&](const pb::ItemSegment& segment) {
     advancing_.AssertHeld();
     RETURN_IF_ERROR(Take(segment));
     last_ = *next++;
@@ -104,9 +109,11 @@ absl::Status AddedShards::ReadChanges(const pb::ItemStream& stream) {
   }
   if (unread.empty()) return absl::OkStatus();
   AttributeChanges later(index().attributes());
-  RETURN_IF_ERROR(log_.ReadSegments(stream, unread, [&](const pb::ItemSegment& segment) -> absl::Status {
+  const auto fetch = [&](const SegmentName& name) { return reader_->Read("", name); };
+  RETURN_IF_ERROR(ItemLog::FetchSegments(unread, fetch, [&](const pb::ItemSegment& segment) -> absl::Status {
     for (const pb::ItemBatch& batch : segment.batches()) {
       ASSIGN_OR_RETURN(const Attributes attributes, ColumnsOf(batch));
+      recent_.Note(segment.position(), batch.ids());
       later.Note(segment.position(), batch.ids(), attributes);
     }
     return absl::OkStatus();
@@ -152,6 +159,7 @@ absl::Status AddedShards::Take(const pb::ItemSegment& segment) {
       const int64_t id = ids[row];
       if (!Holds(id) || std::ranges::binary_search(*in_catalog_, id) || !added_.insert(id).second) continue;
       const float* const vector = batch.vectors().data() + (row * dim);
+      recent_.Note(segment.position(), {&id, 1});
       taken_.ids.push_back(id);
       taken_.vectors.insert(taken_.vectors.end(), vector, vector + dim);
       for (size_t number = 0; number < taken_.columns.size(); ++number)

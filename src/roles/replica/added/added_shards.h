@@ -13,8 +13,11 @@
 #include "absl/container/flat_hash_set.h"
 #include "absl/status/statusor.h"
 #include "absl/synchronization/mutex.h"
+#include "roles/replica/added/recent_ids.h"
+#include "roles/replica/added/segment_relay.h"
 #include "roles/replica/served_shard.h"
 #include "rollout/items/item_log.h"
+#include "search/format/homes.h"
 #include "search/fresh/attribute_changes.h"
 #include "search/fresh/parts.h"
 
@@ -48,10 +51,12 @@ class AddedShards {
   };
 
   // `shards` ascend. It begins with no items.
-  AddedShards(ItemLog log, std::shared_ptr<const pb::Manifest> manifest, std::vector<uint32_t> shards);
+  AddedShards(std::shared_ptr<SegmentReader> reader, std::shared_ptr<const pb::Manifest> manifest,
+              std::vector<uint32_t> shards);
 
   const std::vector<uint32_t>& shards() const { return shards_; }
   std::shared_ptr<const View> view() const;
+  const RecentIds& recent() const { return recent_; }
   size_t items() const;
   uint64_t bytes() const;
 
@@ -73,7 +78,8 @@ class AddedShards {
   absl::Status Show(uint64_t position, const Takedowns& takedowns) ABSL_EXCLUSIVE_LOCKS_REQUIRED(advancing_);
   absl::StatusOr<std::shared_ptr<const AddedPart>> Build(AddedRows rows, const Takedowns& takedowns) const;
 
-  const ItemLog log_;
+  const std::shared_ptr<SegmentReader> reader_;
+  const ItemLog log_ = reader_->log();
   const std::shared_ptr<const pb::Manifest> manifest_;
   const std::vector<uint32_t> shards_;
   std::vector<bool> held_;  // by shard
@@ -89,6 +95,7 @@ class AddedShards {
   SegmentName last_change_ ABSL_GUARDED_BY(advancing_);
   std::vector<std::weak_ptr<const LoadedShard>> attached_ ABSL_GUARDED_BY(advancing_);
   std::atomic<size_t> changed_values_ = 0;
+  RecentIds recent_;
 
   mutable absl::Mutex mutex_ ABSL_ACQUIRED_AFTER(advancing_);
   std::shared_ptr<const View> view_ ABSL_GUARDED_BY(mutex_) = std::make_shared<View>();

@@ -19,15 +19,16 @@ constexpr Duration kStoreTimeout = 2s;
 constexpr Duration kRetryInterval = 500ms;
 constexpr Duration kIdleInterval = 5s;
 // The mirror reads etcd more often than this, unless it is cut off.
-constexpr Duration kPatienceWithEtcd = 25s;
+constexpr Duration kPatienceWithEtcd = 45s;
 constexpr int kSecondsBetweenWarnings = 10;
 
 }  // namespace
 
-ItemFollower::ItemFollower(Etcd& etcd, StoreLayout catalog, std::function<Takedowns()> takedowns,
-                           prometheus::Registry& registry)
+ItemFollower::ItemFollower(Etcd& etcd, StoreLayout catalog, TlsContext tls,
+                           std::function<Takedowns()> takedowns, prometheus::Registry& registry)
     : etcd_(etcd),
       log_(catalog),
+      reader_(std::make_shared<SegmentReader>(log_, std::move(tls))),
       takedowns_(std::move(takedowns)),
       position_(
           Gauge(registry, "genpin_item_log_position", "The position that all its shards have reached.")),
@@ -58,7 +59,7 @@ absl::StatusOr<std::shared_ptr<AddedShards>> ItemFollower::Join(const LocalGener
     }
   }
   ASSIGN_OR_RETURN(const pb::ItemLogHead head, ReadHead());
-  const auto added = std::make_shared<AddedShards>(log_, files.manifest, std::move(shards));
+  const auto added = std::make_shared<AddedShards>(reader_, files.manifest, std::move(shards));
   RETURN_IF_ERROR(Annotate(added->Advance(head, takedowns_()), "cannot catch up with the item log"));
   {
     const absl::MutexLock lock(mutex_);
@@ -133,6 +134,7 @@ void ItemFollower::Hear(const EtcdMirror::News& news) {
     absl::StatusOr<pb::ItemLogHead> head = ItemLog::ParseHead(change.value);
     LOG_IF_EVERY_N_SEC(WARNING, !head.ok(), kSecondsBetweenWarnings) << head.status().message();
     if (!head.ok()) continue;
+    reader_->SetRelays({head->relays().begin(), head->relays().end()});
     {
       const absl::MutexLock lock(mutex_);
       doubted_ = head->position() < head_.position() ||

@@ -19,7 +19,7 @@ namespace genpin {
 // Thread-safe. What it is given must outlive it.
 class ItemFollower {
  public:
-  ItemFollower(Etcd& etcd, StoreLayout catalog, std::function<Takedowns()> takedowns,
+  ItemFollower(Etcd& etcd, StoreLayout catalog, TlsContext tls, std::function<Takedowns()> takedowns,
                prometheus::Registry& registry);
 
   // The added items of a shard that is being loaded, which have caught up with the log. They are followed for
@@ -52,6 +52,7 @@ class ItemFollower {
 
   Etcd& etcd_;
   const ItemLog log_;
+  const std::shared_ptr<SegmentReader> reader_;
   const std::function<Takedowns()> takedowns_;
   prometheus::Gauge& position_;
   prometheus::Gauge& lag_;

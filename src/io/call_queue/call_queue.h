@@ -54,12 +54,13 @@ class CallQueue {
  private:
   void Work(const std::stop_token& stop);
 
+  const size_t most_threads_;
   const size_t most_bytes_;
   const std::function<void(const Calls&)> serve_;
   absl::Mutex mutex_;
   absl::CondVar changed_;
   std::deque<std::weak_ptr<QueuedCall>> waiting_ ABSL_GUARDED_BY(mutex_);  // a caller may give up
-  std::vector<std::jthread> threads_;
+  std::vector<std::jthread> threads_;  // started under the lock, with the first call
 };
 
 }  // namespace genpin

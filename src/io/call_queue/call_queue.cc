@@ -1,4 +1,4 @@
-#include "roles/controller/items/call_queue.h"
+#include "io/call_queue/call_queue.h"
 
 #include <utility>
 
@@ -45,14 +45,17 @@ std::optional<absl::Status> QueuedCall::Pull(std::string& out) {
 }
 
 CallQueue::CallQueue(size_t threads, size_t most_bytes, std::function<void(const Calls&)> serve)
-    : most_bytes_(most_bytes), serve_(std::move(serve)) {
-  while (threads_.size() < threads) threads_.emplace_back(std::bind_front(&CallQueue::Work, this));
-}
+    : most_threads_(threads), most_bytes_(most_bytes), serve_(std::move(serve)) {}
 
 std::shared_ptr<rpc::ServerCall> CallQueue::NewCall() {
   return std::make_shared<QueuedCall>([this](const std::shared_ptr<QueuedCall>& call) {
     const absl::MutexLock lock(mutex_);
     if (waiting_.size() >= kLongestQueue) return absl::ResourceExhaustedError("too many calls are waiting");
+    try {
+      while (threads_.size() < most_threads_) threads_.emplace_back(std::bind_front(&CallQueue::Work, this));
+    } catch (const std::system_error& error) {
+      if (threads_.empty()) return absl::ResourceExhaustedError(error.what());
+    }
     waiting_.push_back(call);
     changed_.Signal();
     return absl::OkStatus();

@@ -1,0 +1,2 @@
+add_executable(added_items_cost cost.cc)
+target_link_libraries(added_items_cost PRIVATE genpin_fit genpin_fresh genpin_cpu genpin_input)

@@ -1,0 +1,1 @@
+genpin_library(call_queue genpin_grpc genpin_store)

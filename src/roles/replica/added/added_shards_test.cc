@@ -1,0 +1,196 @@
+#include "roles/replica/added/added_shards.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <filesystem>
+#include <numeric>
+
+#include "absl/log/check.h"
+#include "io/grpc/server.h"
+#include "rollout/items/batch_columns.h"
+#include "rollout/items/item_client.h"
+#include "rollout/items/item_writer.h"
+#include "search/build/build.h"
+#include "search/format/description.h"
+#include "testing/memory_etcd.h"
+#include "testing/memory_store.h"
+
+namespace genpin {
+namespace {
+
+constexpr size_t kDim = 4;
+constexpr uint32_t kShards = 4;
+constexpr int64_t kCatalog = 100;  // its ids are below this
+
+std::vector<int64_t> Ids(int64_t first, size_t count) {
+  std::vector<int64_t> ids(count);
+  std::iota(ids.begin(), ids.end(), first);
+  return ids;
+}
+
+Attributes Ratings(size_t items, Value rating) {
+  ColumnBuilder column;
+  for (size_t item = 0; item < items; ++item) column.Add({&rating, 1});
+  Attributes attributes{.columns = {std::move(column).Build()}};
+  attributes.schema.Add()->set_name("rating");
+  attributes.schema[0].set_type(pb::Attribute::INT64);
+  return attributes;
+}
+
+class Catalog final : public ItemSource {
+ public:
+  size_t dim() const override { return kDim; }
+  std::span<const int64_t> ids() const override { return ids_; }
+  absl::Status Read(size_t first, size_t count, float* out) const override {
+    std::iota(out, out + (count * kDim), static_cast<float>(first * kDim));
+    return absl::OkStatus();
+  }
+
+ private:
+  std::vector<int64_t> ids_ = Ids(0, kCatalog);
+};
+
+// The leader takes a step whenever a client sleeps.
+class AddedShardsTest : public testing::Test, public Environment {
+ protected:
+  AddedShardsTest() {
+    std::filesystem::create_directories(directory);
+    BuildOptions options{.shards = kShards, .training_run = "run"};
+    options.attributes = Ratings(kCatalog, 0);
+    CHECK_OK(BuildIndex(Catalog(), options, directory, [](auto...) {}));
+    *manifest->mutable_index() = ReadIndexDescription(directory).value();
+    for (const pb::FileRef& file : manifest->index().shards())
+      CHECK_OK(store.Create(StoreLayout::FileKey(file.sha256()), ReadFile(directory / file.name()).value()));
+    store.before_read = [this](std::string_view key) {
+      segments_read += key.starts_with(ItemLog::kSegments) ? 1 : 0;
+    };
+  }
+  ~AddedShardsTest() override { std::filesystem::remove_all(directory); }
+
+  Instant Now() override { return {}; }
+  void Sleep(Duration /*duration*/) override {
+    CHECK_OK(writer.Step(0, [](const pb::ItemChange&) { return absl::OkStatus(); }));
+  }
+  uint64_t Random() override { return ++draws; }
+
+  uint64_t Write(const std::string& run, const std::vector<int64_t>& ids, Value rating) {
+    pb::ItemChange change;
+    change.set_training_run(run);
+    change.set_dim(run.empty() ? 0 : kDim);
+    pb::ItemBatch& batch = *change.add_batches();
+    batch.mutable_ids()->Assign(ids.begin(), ids.end());
+    for (size_t i = 0; i < ids.size() * change.dim(); ++i)
+      batch.add_vectors(static_cast<float>(++draws % 97));
+    SetColumns(Ratings(ids.size(), rating), 0, batch);
+    return ItemClient(etcd, log.catalog(), *this).Append(change, Instant::max()).value();
+  }
+  absl::Status Advance(AddedShards& added) { return added.Advance(log.ReadHead(etcd).value(), {}); }
+
+  using Rated = std::multimap<int64_t, Value>;
+  static void Collect(const Shard& shard, Rated& rated) {
+    const Column column = shard.attributes().Current()->attributes().columns[0];
+    for (size_t item = 0; const int64_t id : shard.items().ids) rated.emplace(id, column[item++][0]);
+  }
+  static Rated Held(const AddedShards& added) {
+    Rated rated;
+    for (const auto view = added.view(); const auto& part : view->parts) Collect(part->data(), rated);
+    return rated;
+  }
+  static Rated Due(const std::vector<int64_t>& ids, Value rating, const std::vector<uint32_t>& shards) {
+    Rated rated;
+    for (const int64_t id : ids) {
+      if (std::ranges::count(shards, HomeShard(id, kShards)) > 0) rated.emplace(id, rating);
+    }
+    return rated;
+  }
+
+  const Path directory = Path(testing::TempDir()) / absl::StrCat("added-shards-", getpid());
+  const std::shared_ptr<pb::Manifest> manifest = std::make_shared<pb::Manifest>();
+  uint64_t draws = 0;
+  std::atomic<int> segments_read = 0;
+  MemoryEtcd etcd;
+  HookedStore store{absl::UnixEpoch};
+  ItemLog log{StoreLayout(store)};
+  ItemWriter writer{etcd, log.catalog(), *this};
+  const std::shared_ptr<SegmentReader> reader = std::make_shared<SegmentReader>(log, nullptr);
+  const std::vector<uint32_t> own = {1, 3};
+};
+
+TEST_F(AddedShardsTest, HoldsEachNewIdOfItsRunAndItsShardsOnceInFewParts) {
+  AddedShards added(reader, manifest, own);
+  Write("other", Ids(-1000, 1000), 1);
+  for (int64_t first = 0; first < 20'000; first += 200) {
+    const uint64_t position = Write("run", Ids(first, 300), 1);
+    CHECK_OK(Advance(added));
+    ASSERT_EQ(added.view()->position, position);
+    while (added.Merge({}).value()) continue;
+  }
+  EXPECT_EQ(Held(added), Due(Ids(kCatalog, 20'000), 1, own));
+  EXPECT_LE(added.view()->parts.size(), 4);
+}
+
+TEST_F(AddedShardsTest, AnExportsPositionHidesWhatCameBeforeButNoAdditionUndoesAChange) {
+  Write("run", Ids(200, 50), 1);
+  Write("", Ids(0, 10), 5);
+  manifest->mutable_index()->set_position(Write("", Ids(300, 50), 5));
+  Write("", Ids(10, 10), 6);
+  Write("run", Ids(300, 50), 1);
+  AddedShards added(reader, manifest, own);
+  CHECK_OK(Advance(added));
+  EXPECT_EQ(Held(added), Due(Ids(300, 50), 5, own));
+
+  std::vector<std::shared_ptr<const Shard>> shards;
+  for (int number = 0; const pb::FileRef& file : manifest->index().shards())
+    added.Attach(
+        shards.emplace_back(Shard::Open(manifest->index(), {}, number++, directory / file.name()).value()));
+  Write("", Ids(20, 330), 7);
+  Write("", Ids(30, 70), 8);
+  CHECK_OK(Advance(added));
+  EXPECT_EQ(Held(added), Due(Ids(300, 50), 7, own));
+  Rated catalog;
+  for (const auto& shard : shards) Collect(*shard, catalog);
+  ASSERT_EQ(catalog.size(), kCatalog);
+  for (const auto& [id, rating] : catalog)
+    EXPECT_EQ(rating, id < 10 ? 0 : 5 + std::min<Value>(id / 10, 3)) << id;
+}
+
+TEST_F(AddedShardsTest, StopsAtALostSegmentAndStartsOverIfTheStoreIsSetBack) {
+  AddedShards added(reader, manifest, own);
+  Write("run", Ids(200, 50), 1);
+  CHECK_OK(Advance(added));
+  Write("run", Ids(300, 50), 1);
+  CHECK_OK(store.Delete(store.List(ItemLog::kSegments)->back().key));
+  EXPECT_TRUE(absl::IsDataLoss(Advance(added)));
+  EXPECT_EQ(added.view()->position, 1);
+
+  for (const auto objects = store.List("default/items/"); const StoredObject& object : *objects)
+    CHECK_OK(store.Delete(object.key));
+  etcd.Restore(0);
+  Write("run", Ids(400, 50), 1);
+  Advance(added).IgnoreError();
+  CHECK_OK(Advance(added));
+  EXPECT_EQ(Held(added), Due(Ids(400, 50), 1, own));
+}
+
+TEST_F(AddedShardsTest, ReplicasShareOneReadingOfTheStoreAndGoOnWithoutTheirRelay) {
+  SegmentRelay relay(log);
+  auto server =
+      rpc::Serve("127.0.0.1:0", {}, 1, {{kReadSegmentMethod, [&] { return relay.NewCall(); }}}).value();
+  reader->SetRelays({absl::StrCat("127.0.0.1:", server->port())});
+  Write("run", Ids(200, 500), 1);
+  Write("", Ids(200, 500), 2);
+  for (uint32_t shard = 0; shard < kShards; ++shard) {
+    AddedShards added(reader, manifest, {shard});
+    CHECK_OK(Advance(added));
+    EXPECT_EQ(Held(added), Due(Ids(200, 500), 2, {shard}));
+  }
+  EXPECT_EQ(segments_read, 2);
+  server.reset();
+  AddedShards added(reader, manifest, own);
+  CHECK_OK(Advance(added));
+  EXPECT_EQ(Held(added), Due(Ids(200, 500), 2, own));
+}
+
+}  // namespace
+}  // namespace genpin

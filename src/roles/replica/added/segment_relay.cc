@@ -1,0 +1,219 @@
+#include "roles/replica/added/segment_relay.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "absl/log/log.h"
+#include "absl/synchronization/notification.h"
+#include "base/sha256.h"
+#include "base/status.h"
+#include "io/grpc/protocol.h"
+#include "io/store/deadline.h"
+#include "rollout/items/batch_columns.h"
+#include "search/format/homes.h"
+
+namespace genpin {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kThreads = 4;
+constexpr size_t kMostCachedBytes = 32 << 20;
+constexpr Duration kCacheLife = 20s;
+constexpr size_t kChunkBytes = 1 << 20;
+constexpr size_t kRelaysTried = 2;
+constexpr std::chrono::milliseconds kCallTimeout = 1500ms;
+constexpr Duration kShunTime = 10s;
+
+absl::StatusOr<pb::ItemSegment> PartOf(const pb::ItemSegment& whole, const pb::ReadSegmentRequest& request) {
+  if (request.shard_count() == 0) return whole;
+  pb::ItemSegment part;
+  part.set_position(whole.position());
+  for (const pb::ItemBatch& batch : whole.batches()) {
+    std::vector<uint32_t> rows;
+    for (uint32_t row = 0; const int64_t id : batch.ids()) {
+      if (std::ranges::binary_search(request.shards(), HomeShard(id, request.shard_count())))
+        rows.push_back(row);
+      ++row;
+    }
+    if (rows.empty()) continue;
+    pb::ItemBatch& some = *part.add_batches();
+    const std::span<const float> vectors = batch.vectors();
+    const size_t dim = vectors.size() / batch.ids_size();
+    for (const uint32_t row : rows) {
+      some.add_ids(batch.ids(static_cast<int>(row)));
+      const std::span vector = vectors.subspan(row * dim, dim);
+      some.mutable_vectors()->Add(vector.begin(), vector.end());
+    }
+    ASSIGN_OR_RETURN(const Attributes attributes, ColumnsOf(batch));
+    SetColumns(attributes.Select(rows), 0, some);
+  }
+  return part;
+}
+
+class SegmentCall final : public rpc::ClientCall {
+ public:
+  explicit SegmentCall(pb::ReadSegmentRequest request) : request_(std::move(request)) {}
+
+  bool Pull(std::string& out, bool /*going_away*/) override {
+    rpc::AppendMessage(request_, out);
+    return true;
+  }
+  absl::Status OnMessage(std::string_view message) override {
+    pb::FileChunk chunk;
+    if (!chunk.ParseFromString(message)) return absl::DataLossError("its reply is malformed");
+    bytes_ += chunk.data();
+    return absl::OkStatus();
+  }
+  void OnDone(const absl::Status& status) override {
+    status_ = status;
+    done_.Notify();
+  }
+
+  absl::StatusOr<pb::ItemSegment> Await() {
+    if (!done_.WaitForNotificationWithTimeout(absl::FromChrono(kCallTimeout)))
+      return absl::DeadlineExceededError("it is too slow");
+    RETURN_IF_ERROR(status_);
+    const std::string_view sealed = bytes_;
+    const size_t cut = std::min(sealed.find('\n'), sealed.size());
+    pb::ItemSegment segment;
+    if (cut == sealed.size() || Sha256Of(sealed.substr(cut + 1)) != sealed.substr(0, cut) ||
+        !segment.ParseFromString(sealed.substr(cut + 1)))
+      return absl::DataLossError("its reply is damaged");
+    return segment;
+  }
+
+ private:
+  const pb::ReadSegmentRequest request_;
+  std::string bytes_;
+  absl::Status status_;
+  absl::Notification done_;
+};
+
+}  // namespace
+
+SegmentRelay::SegmentRelay(ItemLog log)
+    : log_(log), calls_(kThreads, 0, [this](const CallQueue::Calls& calls) {
+        for (const auto& call : calls) {
+          absl::StatusOr<std::string> messages = Serve(call->request());
+          call->End(messages.status(), messages.ok() ? *std::move(messages) : "");
+        }
+      }) {}
+
+absl::StatusOr<std::string> SegmentRelay::Serve(std::string_view bytes) {
+  pb::ReadSegmentRequest request;
+  const std::optional<SegmentName> name =
+      request.ParseFromString(bytes) ? SegmentName::Parse(request.name()) : std::nullopt;
+  if (!name) return absl::InvalidArgumentError("the request is malformed");
+  const StoreDeadline deadline(2 * kCallTimeout);
+  ASSIGN_OR_RETURN(const auto whole, Get(request.training_run(), *name));
+  ASSIGN_OR_RETURN(const pb::ItemSegment part, PartOf(*whole, request));
+  const std::string sealed = StoreLayout::Seal(part);
+  std::string messages;
+  for (size_t first = 0; first < sealed.size(); first += kChunkBytes) {
+    pb::FileChunk chunk;
+    chunk.set_data(std::string_view(sealed).substr(first, kChunkBytes));
+    rpc::AppendMessage(chunk, messages);
+  }
+  return messages;
+}
+
+absl::StatusOr<std::shared_ptr<const pb::ItemSegment>> SegmentRelay::Get(std::string_view run,
+                                                                         const SegmentName& name) {
+  const std::string key = name.ToString();
+  absl::ReleasableMutexLock finding(mutex_);
+  const std::shared_ptr<Cached> cached = cache_.try_emplace(key, std::make_shared<Cached>()).first->second;
+  finding.Release();
+  const absl::MutexLock reading(cached->mutex);
+  if (cached->segment != nullptr) return cached->segment;
+  absl::StatusOr<pb::ItemSegment> segment = log_.ReadSegment(run, name);
+  {
+    const absl::MutexLock lock(mutex_);
+    bytes_ += arrivals_.emplace_back(key, segment.ok() ? segment->ByteSizeLong() : 0, BootClock::now()).bytes;
+  }
+  Upkeep();
+  RETURN_IF_ERROR(segment.status());
+  return cached->segment = std::make_shared<const pb::ItemSegment>(*std::move(segment));
+}
+
+void SegmentRelay::Upkeep() {
+  const absl::MutexLock lock(mutex_);
+  const Instant old = BootClock::now() - kCacheLife;
+  for (; !arrivals_.empty() && (bytes_ > kMostCachedBytes || arrivals_.front().at < old);
+       arrivals_.pop_front()) {
+    bytes_ -= arrivals_.front().bytes;
+    cache_.erase(arrivals_.front().name);
+  }
+}
+
+SegmentReader::~SegmentReader() {
+  if (loop_) loop_->Stop();
+}
+
+void SegmentReader::SetRelays(std::vector<std::string> addresses) {
+  const absl::MutexLock lock(mutex_);
+  if (addresses == relays_) return;
+  relays_ = std::move(addresses);
+  std::erase_if(shunned_until_, [](const auto& one) { return one.second < BootClock::now(); });
+  if (!loop_) return;
+  loop_->Post([this, relays = relays_] {
+    std::erase_if(connections_, [&](const auto& one) {
+      const bool gone = std::ranges::count(relays, one.first) == 0;
+      if (gone) one.second->Close(absl::CancelledError("it is no relay any more"));
+      return gone;
+    });
+  });
+}
+
+absl::StatusOr<pb::ItemSegment> SegmentReader::Read(std::string_view run, const SegmentName& name,
+                                                    uint32_t shard_count,
+                                                    const std::vector<uint32_t>& shards) {
+  pb::ReadSegmentRequest request;
+  request.set_training_run(run);
+  request.set_name(name.ToString());
+  request.set_shard_count(shard_count);
+  request.mutable_shards()->Assign(shards.begin(), shards.end());
+  for (const std::string& relay : RelaysFor(name)) {
+    RETURN_IF_ERROR(StoreDeadline::Check());
+    absl::StatusOr<pb::ItemSegment> segment = Ask(relay, request);
+    if (segment.ok()) return segment;
+    LOG_EVERY_N_SEC(INFO, 60) << "the relay " << relay
+                              << " has not passed on the item log: " << segment.status().message();
+    const absl::MutexLock lock(mutex_);
+    shunned_until_[relay] = BootClock::now() + kShunTime;
+  }
+  return log_.ReadSegment(run, name);
+}
+
+std::vector<std::string> SegmentReader::RelaysFor(const SegmentName& name) {
+  const absl::MutexLock lock(mutex_);
+  const Instant now = BootClock::now();
+  std::vector<std::string> chosen;
+  for (size_t i = 0; i < relays_.size() && chosen.size() < kRelaysTried; ++i) {
+    const std::string& relay = relays_[(Mix(name.position) % relays_.size() + i) % relays_.size()];
+    const auto shunned = shunned_until_.find(relay);
+    if (shunned == shunned_until_.end() || shunned->second < now) chosen.push_back(relay);
+  }
+  return chosen;
+}
+
+absl::StatusOr<pb::ItemSegment> SegmentReader::Ask(const std::string& relay,
+                                                   const pb::ReadSegmentRequest& request) {
+  ASSIGN_OR_RETURN(HostPort server, HostPort::Parse(relay));
+  try {
+    const absl::MutexLock lock(mutex_);
+    if (!loop_) loop_.emplace("item-relays");
+  } catch (const std::exception& error) {  // There is no thread or descriptor for it.
+    return absl::UnavailableError(error.what());
+  }
+  const auto call = std::make_shared<SegmentCall>(request);
+  loop_->Post([this, relay, server = std::move(server), call] {
+    std::shared_ptr<rpc::ClientConnection>& connection = connections_[relay];
+    if (connection == nullptr || !connection->TakesCalls())
+      connection = rpc::ClientConnection::Open(loop_->io(), server, tls_, Dialing::kAnyNode);
+    connection->Begin(kReadSegmentMethod, kCallTimeout.count(), call);
+  });
+  return call->Await();
+}
+
+}  // namespace genpin

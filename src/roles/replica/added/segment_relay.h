@@ -1,0 +1,84 @@
+// Keeps the item log's load on the store from growing with the fleet.
+//
+// The leader names a few replicas as relays, and each segment's position picks one of them. That one reads
+// the segment once, verifies it, and gives every replica the items of its own shards. So a replica gets a
+// part of each segment, and goes on following the log while it is cut off from the store. If relays fail it,
+// it reads the store itself.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "absl/synchronization/mutex.h"
+#include "io/call_queue/call_queue.h"
+#include "io/grpc/client_connection.h"
+#include "io/net/event_loop.h"
+#include "io/tls/asio.h"
+#include "rollout/items/item_log.h"
+
+namespace genpin {
+
+inline constexpr char kReadSegmentMethod[] = "/genpin.pb.ItemRelay/ReadSegment";
+
+// Thread-safe. It must outlive the server that has its calls.
+class SegmentRelay {
+ public:
+  explicit SegmentRelay(ItemLog log);
+
+  std::shared_ptr<rpc::ServerCall> NewCall() { return calls_.NewCall(); }
+  // Frees the segments that all have read by now. Call now and then.
+  void Upkeep();
+
+ private:
+  struct Cached {
+    absl::Mutex mutex;  // held while it is read
+    std::shared_ptr<const pb::ItemSegment> segment ABSL_GUARDED_BY(mutex);
+  };
+  struct Arrival {
+    std::string name;
+    size_t bytes = 0;
+    Instant at;
+  };
+
+  absl::StatusOr<std::string> Serve(std::string_view request);
+  absl::StatusOr<std::shared_ptr<const pb::ItemSegment>> Get(std::string_view run, const SegmentName& name);
+
+  const ItemLog log_;
+  absl::Mutex mutex_;
+  std::map<std::string, std::shared_ptr<Cached>> cache_ ABSL_GUARDED_BY(mutex_);  // by name
+  std::deque<Arrival> arrivals_ ABSL_GUARDED_BY(mutex_);
+  size_t bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  CallQueue calls_;
+};
+
+// Thread-safe.
+class SegmentReader {
+ public:
+  SegmentReader(ItemLog log, TlsContext tls) : log_(log), tls_(std::move(tls)) {}
+  ~SegmentReader();
+
+  const ItemLog& log() const { return log_; }
+  void SetRelays(std::vector<std::string> addresses);
+
+  // It has at least the items whose home is one of `shards`, of `shard_count`. With a count of 0, it has all.
+  absl::StatusOr<pb::ItemSegment> Read(std::string_view run, const SegmentName& name,
+                                       uint32_t shard_count = 0, const std::vector<uint32_t>& shards = {});
+
+ private:
+  std::vector<std::string> RelaysFor(const SegmentName& name);
+  absl::StatusOr<pb::ItemSegment> Ask(const std::string& relay, const pb::ReadSegmentRequest& request);
+
+  const ItemLog log_;
+  const TlsContext tls_;
+  absl::Mutex mutex_;
+  std::vector<std::string> relays_ ABSL_GUARDED_BY(mutex_);
+  std::map<std::string, Instant> shunned_until_ ABSL_GUARDED_BY(mutex_);
+  std::optional<EventLoop> loop_;  // started under the lock, with the first call
+  std::map<std::string, std::shared_ptr<rpc::ClientConnection>> connections_;  // the loop's
+};
+
+}  // namespace genpin
